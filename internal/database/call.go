@@ -1,0 +1,71 @@
+package database
+
+// Kind is the Hrana endpoint that a call came to. The values travel between nodes.
+type Kind uint8
+
+// The kinds of call.
+const (
+	PipelineV2 Kind = iota
+	PipelineV3
+	Cursor
+)
+
+// A Call is one Hrana request for one database.
+type Call struct {
+	Group uint64
+	Kind  Kind
+	// Body is the undecoded JSON. It must not change until the call is answered.
+	Body []byte
+	// Key is the idempotency key, if any.
+	Key string
+	// ReadOnly refuses every write.
+	ReadOnly bool
+	// IssuedAt is when the caller's token was made, in Unix microseconds. Zero, for
+	// administrators and insecure clusters, skips the check for revocation.
+	IssuedAt int64
+	// System marks Flotilla's own SQL, which may write the reserved _flotilla_* tables.
+	System bool
+}
+
+// Status is the outcome of a call. The values travel between nodes.
+type Status uint8
+
+// The outcomes of a call. All but OK and Unknown prove that it changed nothing.
+const (
+	// OK means that Body is the whole Hrana response, which may hold SQL errors.
+	OK Status = iota
+	// NotLeader asks to run the call again at Leader, or to look around if that is empty.
+	NotLeader
+	// NoGroup means that this node has no replica of the database.
+	NoGroup
+	// Deleted means that the database is gone for good.
+	Deleted
+	// NotApplied means that the call was refused, for the reason in Message.
+	NotApplied
+	// Unknown means that the call was applied wholly or not at all.
+	Unknown
+	// BadRequest means that the body or its baton is malformed.
+	BadRequest
+	// Unauthorized means that the caller's token has been revoked.
+	Unauthorized
+)
+
+var statusNames = [...]string{
+	"ok", "not_leader", "no_group", "deleted", "not_applied", "unknown", "bad_request",
+	"unauthorized",
+}
+
+func (s Status) String() string {
+	if int(s) >= len(statusNames) {
+		return "invalid"
+	}
+	return statusNames[s]
+}
+
+// A Reply answers a Call.
+type Reply struct {
+	Status  Status
+	Body    []byte
+	Leader  string // a node's name
+	Message string
+}
