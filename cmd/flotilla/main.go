@@ -1,0 +1,121 @@
+// Flotilla is a replicated SQLite server that gives every database its own Raft group.
+//
+// This package owns the command line and nothing else: flags, their FLOTILLA_* environment
+// variables, signals, exit codes and what is printed. Each command is a file.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// Exit codes. Scripts rely on them; the root command's help lists them.
+const (
+	exitFailure     = 1
+	exitUsage       = 2
+	exitPartial     = 3
+	exitUnavailable = 4
+	exitInterrupted = 130
+)
+
+// exitError is an error that asks for a particular exit code.
+type exitError struct {
+	code int
+	error
+}
+
+func (e exitError) Unwrap() error { return e.error }
+
+// usageErrorf reports a command line that can never work.
+func usageErrorf(format string, args ...any) error {
+	return exitError{exitUsage, fmt.Errorf(format, args...)}
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "flotilla",
+		Short: "Thousands of SQLite databases, each replicated by its own Raft group",
+		Long: `Flotilla runs thousands of SQLite databases, each replicated by its own Raft group.
+
+Every flag has an environment variable: --secret-file is FLOTILLA_SECRET_FILE.
+
+Exit codes: 0 success, 1 failure, 2 bad usage, 3 some databases failed or are at risk,
+4 the cluster could not be reached or could not answer, 130 interrupted.`,
+		Example:       "  flotilla dev --demo",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.AddCommand(
+	// Running nodes.
+
+	// Talking to a cluster.
+	)
+	return root
+}
+
+func main() {
+	// The first signal cancels the command's context and asks for a clean stop. The second
+	// finds the default handler back in place, and kills.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	os.Exit(execute(ctx, newRootCommand()))
+}
+
+// execute runs the command line, prints its error if any, and returns the exit code.
+func execute(ctx context.Context, root *cobra.Command) int {
+	parsed := false // errors before this is set are about the command line itself
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(
+			bindEnvironment(cmd.Flags()), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		parsed = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		return exitInterrupted
+	}
+	code := exitUsage
+	if parsed {
+		code = exitCode(err)
+	}
+	root.PrintErrln("flotilla:", err)
+	if code == exitUsage {
+		root.PrintErrf("See '%s --help'.\n", cmd.CommandPath())
+	}
+	return code
+}
+
+func exitCode(err error) int {
+	if e, ok := errors.AsType[exitError](err); ok {
+		return e.code
+	}
+	return exitFailure
+}
+
+// bindEnvironment gives each flag that the command line left out the value of its FLOTILLA_*
+// variable, if that is not empty.
+func bindEnvironment(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(f *pflag.Flag) {
+		name := "FLOTILLA_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
+		value := os.Getenv(name)
+		if f.Changed || value == "" {
+			return
+		}
+		if err := flags.Set(f.Name, value); err != nil {
+			errs = append(errs, fmt.Errorf("%s: %w", name, err))
+		}
+	})
+	return errors.Join(errs...)
+}
