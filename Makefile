@@ -1,0 +1,47 @@
+# `make test` is the whole check, and installs what it needs. `make build` needs only Go and gcc.
+
+# The tests under test/ start whole clusters, so they get about eight cores to a package.
+CLUSTERS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+SOAK     ?= 30m
+FUZZTIME ?= 30s
+
+.PHONY: build test deps lint unit race cluster soak fuzz clean
+.NOTPARALLEL:
+
+build:
+	go build -trimpath -o bin/flotilla ./cmd/flotilla
+
+test: deps lint unit race cluster
+
+deps:
+	scripts/install-deps.sh
+
+lint:
+	@files=$$(gofmt -l $$(go list -f '{{.Dir}}' ./...) | sort -u); \
+		test -z "$$files" || { echo "gofmt would change:"; echo "$$files"; exit 1; }
+	go mod tidy -diff
+	go vet ./...
+	go tool staticcheck ./...
+	@if curl -fsS -m 5 -o /dev/null https://vuln.go.dev/index/db.json 2>/dev/null; \
+		then go tool govulncheck ./...; \
+		else echo "govulncheck SKIPPED: its database cannot be reached"; fi
+
+unit:
+	go test -timeout 20m $$(go list ./... | grep -v /test/)
+
+race:
+	go test -timeout 30m -race ./cmd/... ./internal/...
+
+# Never cached: these depend on a binary and on packages that `go test` cannot see.
+cluster:
+	go test -timeout 40m -count 1 -p $(CLUSTERS) ./test/...
+
+# Tests named *Soak* skip themselves unless FLOTILLA_SOAK says how long to run.
+soak: deps fuzz
+	FLOTILLA_SOAK=$(SOAK) go test -timeout 0 -count 1 -p 1 -run Soak ./...
+
+fuzz:
+	scripts/fuzz.sh $(FUZZTIME)
+
+clean:
+	rm -rf bin

@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Installs what the tests need beyond Go: system programs (on Debian), and npm packages.
+# It does nothing, and needs no network, when all is in place.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+PATH=$PATH:/usr/sbin:/sbin
+
+# program:package
+needs=(
+	gcc:build-essential
+	curl:curl
+	sqlite3:sqlite3
+	chromium:chromium
+	mkfs.ext4:e2fsprogs
+	ip:iproute2
+	nft:nftables
+	taskset:util-linux
+	node:nodejs
+	npm:npm
+)
+
+missing=()
+for need in "${needs[@]}"; do
+	command -v "${need%:*}" >/dev/null || missing+=("${need#*:}")
+done
+
+if ((${#missing[@]})); then
+	if ! command -v apt-get >/dev/null; then
+		echo "Please install these, which the tests need: ${missing[*]}" >&2
+		exit 1
+	fi
+	apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)
+	((EUID == 0)) || apt=(sudo "${apt[@]}")
+	echo "Installing ${missing[*]}"
+	"${apt[@]}" update
+	"${apt[@]}" install -y --no-install-recommends "${missing[@]}" >/dev/null
+fi
+
+find . -name node_modules -prune -o -name package-lock.json -print | while read -r lock; do
+	dir=$(dirname "$lock")
+	if [[ ! $dir/node_modules/.package-lock.json -nt $lock ]]; then
+		echo "Installing npm packages in $dir"
+		(cd "$dir" && npm ci --no-audit --no-fund </dev/null)
+	fi
+done

@@ -1,0 +1,103 @@
+// Package layout checks the shape of the source tree: which package may import which, and where
+// cgo may appear.
+package layout
+
+import (
+	"go/build"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const (
+	root     = "../../internal"
+	internal = "github.com/flotilla-db/flotilla/internal/"
+)
+
+// layers lists the packages under internal/, top first. A package may import only those after
+// it. Subpackages stand with their parent, and tests may import anything.
+var layers = []string{
+	"node",
+	"bench",
+	"client",
+	"api",
+	"console",
+	"migrate",
+	"cluster",
+	"route",
+	"database",
+	"multiraft",
+	"hrana",
+	"sqlite",
+	"pages",
+	"raftlog",
+	"transport",
+	"auth",
+	"disk",
+}
+
+// forbidden lists imports that would point down and still be wrong.
+var forbidden = map[string][]string{
+	"multiraft": {"hrana", "sqlite"},                         // the engine knows no SQL
+	"bench":     {"api", "cluster", "database", "multiraft"}, // it sees what a client sees
+}
+
+func TestImportsPointDown(t *testing.T) {
+	for path, pkg := range packages(t) {
+		from := top(path)
+		if !slices.Contains(layers, from) {
+			t.Errorf("%s has no place in layers", path)
+			continue
+		}
+		for _, imported := range pkg.Imports {
+			rest, ok := strings.CutPrefix(imported, internal)
+			if !ok {
+				continue
+			}
+			to := top(rest)
+			if slices.Index(layers, to) < slices.Index(layers, from) ||
+				slices.Contains(forbidden[from], to) {
+				t.Errorf("%s must not import %s", path, rest)
+			}
+		}
+	}
+}
+
+func TestOnlySQLiteUsesCgo(t *testing.T) {
+	for path, pkg := range packages(t) {
+		if len(pkg.CgoFiles) > 0 && top(path) != "sqlite" {
+			t.Errorf("%s uses cgo in %v", path, pkg.CgoFiles)
+		}
+	}
+}
+
+func top(path string) string {
+	first, _, _ := strings.Cut(path, "/")
+	return first
+}
+
+// packages returns every package under internal/, by its path from there.
+func packages(t *testing.T) map[string]*build.Package {
+	t.Helper()
+	found := map[string]*build.Package{}
+	err := filepath.WalkDir(root, func(dir string, d fs.DirEntry, err error) error {
+		if err != nil || !d.IsDir() {
+			return err
+		}
+		if d.Name() == "testdata" {
+			return filepath.SkipDir
+		}
+		pkg, err := build.ImportDir(dir, 0)
+		if _, empty := err.(*build.NoGoError); empty {
+			return nil
+		}
+		found[strings.TrimPrefix(filepath.ToSlash(dir), root+"/")] = pkg
+		return err
+	})
+	if err != nil || len(found) == 0 {
+		t.Fatalf("found %d packages: %v", len(found), err)
+	}
+	return found
+}
