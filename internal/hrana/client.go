@@ -1,0 +1,273 @@
+package hrana
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+)
+
+// Statement is SQL with positional arguments, as Flotilla itself sends it. An argument is nil, a
+// bool, an int, int64, uint32 or uint64 (stored as its bits), a float64, a string or a []byte.
+type Statement struct {
+	SQL  string
+	Args []any
+}
+
+// SQL makes a Statement.
+func SQL(sql string, args ...any) Statement { return Statement{sql, args} }
+
+// Steps builds a call that opens a stream, runs the statements in order until one fails, and
+// closes the stream. Each commits by itself. ParseSteps reads the response.
+func Steps(stmts ...Statement) []byte {
+	b := []byte(`{"requests":[{"type":"batch","batch":{"steps":[`)
+	for i, stmt := range stmts {
+		b = append(separate(b), '{')
+		if i > 0 {
+			b = fmt.Appendf(b, `"condition":{"type":"ok","step":%d},`, i-1)
+		}
+		b = append(AppendString(append(b, `"stmt":{"sql":`...), stmt.SQL), `,"args":[`...)
+		for _, arg := range stmt.Args {
+			b = AppendValue(separate(b), valueOf(arg))
+		}
+		b = append(b, "]}}"...)
+	}
+	return append(b, `]}},{"type":"close"}]}`...)
+}
+
+// Transaction builds a call that commits all of the statements or none: if one fails, closing
+// the stream rolls back the rest. ParseTransaction reads the response.
+func Transaction(stmts ...Statement) []byte {
+	return Steps(append(append([]Statement{SQL("BEGIN")}, stmts...), SQL("COMMIT"))...)
+}
+
+func valueOf(arg any) Value {
+	switch v := arg.(type) {
+	case nil:
+		return Value{}
+	case bool:
+		if v {
+			return valueOf(1)
+		}
+		return valueOf(0)
+	case int:
+		return valueOf(int64(v))
+	case uint32:
+		return valueOf(int64(v))
+	case uint64:
+		return valueOf(int64(v))
+	case int64:
+		return Value{Type: Integer, Int: v}
+	case float64:
+		return Value{Type: Float, Float: v}
+	case string:
+		return Value{Type: Text, Bytes: []byte(v)}
+	case []byte:
+		return Value{Type: Blob, Bytes: v}
+	default:
+		panic(fmt.Sprintf("hrana: unsupported argument type %T", arg))
+	}
+}
+
+// Result is what a statement returned.
+type Result struct {
+	Cols            []Col
+	Rows            [][]Value
+	AffectedRows    int64
+	LastInsertRowID int64
+}
+
+// Text returns the content of a Text or Blob value, and "" for any other.
+func (v Value) Text() string { return string(v.Bytes) }
+
+// Response is a decoded response to a pipeline call. It points into the body.
+type Response struct {
+	Baton   string
+	Answers []Answer // one for each request
+}
+
+// Answer is the answer to one request.
+type Answer struct {
+	Err          *Error
+	Result       *Result   // of Execute
+	StepResults  []*Result // of Batch; nil for a step that failed or was skipped
+	StepErrors   []*Error  // of Batch; nil for a step that succeeded or was skipped
+	IsAutocommit bool      // of GetAutocommit
+}
+
+// ParseSteps reads the response to Steps: a result for each statement, or the first *Error.
+func ParseSteps(body []byte) ([]Result, error) {
+	response, err := ParseResponse(body)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Answers) == 0 {
+		return nil, errors.New("hrana: the response has no results")
+	}
+	batch := response.Answers[0]
+	if batch.Err != nil {
+		return nil, batch.Err
+	}
+	for _, err := range batch.StepErrors {
+		if err != nil {
+			return nil, err
+		}
+	}
+	results := make([]Result, len(batch.StepResults))
+	for i, result := range batch.StepResults {
+		if result == nil {
+			return nil, fmt.Errorf("hrana: step %d has neither a result nor an error", i)
+		}
+		results[i] = *result
+	}
+	return results, nil
+}
+
+// ParseTransaction reads the response to Transaction, as ParseSteps does.
+func ParseTransaction(body []byte) ([]Result, error) {
+	results, err := ParseSteps(body)
+	if err != nil {
+		return nil, err
+	}
+	if len(results) < 2 {
+		return nil, errors.New("hrana: the response is not that of a transaction")
+	}
+	return results[1 : len(results)-1], nil
+}
+
+// ParseResponse reads the response to any pipeline call.
+func ParseResponse(body []byte) (Response, error) {
+	var r Response
+	var p responseParser
+	p.reset(body)
+	for key := range p.s.fields {
+		switch string(key) {
+		case "baton":
+			r.Baton = string(p.s.string())
+		case "results":
+			for range p.s.elements {
+				r.Answers = append(r.Answers, p.answer())
+			}
+		default:
+			p.s.skip()
+		}
+	}
+	if err := p.s.finish(); err != nil {
+		return Response{}, fmt.Errorf("hrana: reading a response: %w", err)
+	}
+	return r, nil
+}
+
+// responseParser borrows a Pipeline's scanner and its decoding of values.
+type responseParser struct{ Pipeline }
+
+func (p *responseParser) answer() (a Answer) {
+	for key := range p.s.fields {
+		switch string(key) {
+		case "error":
+			a.Err = p.error()
+		case "response":
+			p.response(&a)
+		default:
+			p.s.skip()
+		}
+	}
+	return a
+}
+
+func (p *responseParser) response(a *Answer) {
+	for key := range p.s.fields {
+		switch string(key) {
+		case "is_autocommit":
+			a.IsAutocommit = p.s.bool()
+		case "result":
+			p.result(a)
+		default:
+			p.s.skip()
+		}
+	}
+}
+
+// result reads the result of an Execute or of a Batch, which have no field in common.
+func (p *responseParser) result(a *Answer) {
+	var single Result
+	for key := range p.s.fields {
+		switch string(key) {
+		case "step_results":
+			for range p.s.elements {
+				a.StepResults = append(a.StepResults, p.stepResult())
+			}
+		case "step_errors":
+			for range p.s.elements {
+				a.StepErrors = append(a.StepErrors, p.error())
+			}
+		default:
+			a.Result = &single
+			p.resultField(&single, key)
+		}
+	}
+}
+
+func (p *responseParser) stepResult() *Result {
+	if p.s.null() {
+		return nil
+	}
+	r := new(Result)
+	for key := range p.s.fields {
+		p.resultField(r, key)
+	}
+	return r
+}
+
+func (p *responseParser) resultField(r *Result, key []byte) {
+	switch string(key) {
+	case "cols":
+		for range p.s.elements {
+			name, declType := p.pair("name", "decltype")
+			r.Cols = append(r.Cols, Col{name, declType})
+		}
+	case "rows":
+		for range p.s.elements {
+			start := len(p.args)
+			for range p.s.elements {
+				p.args = append(p.args, p.value())
+			}
+			r.Rows = append(r.Rows, p.args[start:len(p.args):len(p.args)])
+		}
+	case "affected_row_count":
+		r.AffectedRows = p.integer(bytes.TrimSpace(p.s.raw()))
+	case "last_insert_rowid":
+		r.LastInsertRowID = p.integer(p.s.string())
+	default:
+		p.s.skip()
+	}
+}
+
+func (p *responseParser) integer(text []byte) int64 {
+	n, err := strconv.ParseInt(string(text), 10, 64)
+	p.s.check(err, "a 64-bit integer")
+	return n
+}
+
+func (p *responseParser) error() *Error {
+	if p.s.null() {
+		return nil
+	}
+	code, message := p.pair("code", "message")
+	return &Error{code, message}
+}
+
+// pair reads two string fields of an object.
+func (p *responseParser) pair(keyA, keyB string) (a, b string) {
+	for key := range p.s.fields {
+		switch string(key) {
+		case keyA:
+			a = string(p.s.string())
+		case keyB:
+			b = string(p.s.string())
+		default:
+			p.s.skip()
+		}
+	}
+	return a, b
+}

@@ -1,0 +1,354 @@
+package hrana
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"strconv"
+
+	"github.com/go-faster/jx"
+)
+
+const (
+	// MaxStatements bounds the requests and steps of one call together. Decoded, each takes ten
+	// times the room of its shortest JSON.
+	MaxStatements = 200_000
+
+	maxCondDepth = 32
+
+	// maxKeptBody is the largest call whose arenas are kept for the next one.
+	maxKeptBody = 64 << 10
+)
+
+// Pipeline is a decoded call. Its slices point into the body and into arenas that the next Decode
+// overwrites. The zero value is ready for use.
+type Pipeline struct {
+	Baton    []byte // nil opens a new stream
+	Requests []Request
+
+	// An arena that grows leaves earlier slices pointing at its old array, which stays valid.
+	steps []Step
+	terms []term
+	args  []Value
+	named []NamedArg
+	blobs []byte
+
+	s        scanner
+	bodySize int
+}
+
+// Decode reads the body of a pipeline call. Its errors quote no SQL and no argument.
+func (p *Pipeline) Decode(body []byte) error {
+	p.reset(body)
+	found := false
+	for key := range p.s.fields {
+		switch string(key) {
+		case "baton":
+			p.Baton = p.s.string()
+		case "requests":
+			found, p.Requests = true, p.Requests[:0]
+			for range p.s.elements {
+				p.Requests = append(p.Requests, Request{})
+				p.request(&p.Requests[len(p.Requests)-1])
+			}
+		default:
+			p.s.skip()
+		}
+	}
+	p.require(found, `a pipeline needs "requests"`)
+	return p.s.finish()
+}
+
+// DecodeCursor reads the body of a cursor call, as a pipeline of one Batch request.
+func (p *Pipeline) DecodeCursor(body []byte) error {
+	p.reset(body)
+	for key := range p.s.fields {
+		switch string(key) {
+		case "baton":
+			p.Baton = p.s.string()
+		case "batch":
+			p.Requests = append(p.Requests[:0], Request{Type: Batch, Steps: p.batch()})
+		default:
+			p.s.skip()
+		}
+	}
+	p.require(len(p.Requests) == 1, `a cursor needs a "batch"`)
+	return p.s.finish()
+}
+
+// Closes reports whether the call closes its stream.
+func (p *Pipeline) Closes() bool {
+	for i := range p.Requests {
+		if p.Requests[i].Type == Close {
+			return true
+		}
+	}
+	return false
+}
+
+// Release lets go of a large call, so that an idle Pipeline holds little memory.
+func (p *Pipeline) Release() {
+	if p.bodySize > maxKeptBody {
+		*p = Pipeline{}
+	}
+}
+
+func (p *Pipeline) reset(body []byte) {
+	p.Release()
+	p.Baton, p.Requests = nil, p.Requests[:0]
+	p.steps, p.terms, p.blobs = p.steps[:0], p.terms[:0], p.blobs[:0]
+	p.args, p.named = p.args[:0], p.named[:0]
+	p.bodySize = len(body)
+	p.s.reset(body)
+}
+
+func (p *Pipeline) require(ok bool, message string) {
+	if !ok && p.s.err == nil {
+		p.s.err = errors.New(message)
+	}
+}
+
+func (p *Pipeline) count() {
+	if len(p.Requests)+len(p.steps) > MaxStatements {
+		p.s.failf("a call can have at most %d requests and steps", MaxStatements)
+	}
+}
+
+func (p *Pipeline) request(r *Request) {
+	p.count()
+	var name, sql []byte
+	var id int32
+	var hasID, hasStmt, hasBatch bool
+	for key := range p.s.fields {
+		switch string(key) {
+		case "type":
+			name = p.s.string()
+		case "stmt":
+			hasStmt = true
+			p.stmt(&r.Stmt)
+		case "batch":
+			hasBatch, r.Steps = true, p.batch()
+		case "sql":
+			sql = p.s.string()
+		case "sql_id":
+			hasID, id = true, p.s.int32()
+		default:
+			p.s.skip()
+		}
+	}
+	switch r.Type = requestType(name); r.Type {
+	case Close, GetAutocommit:
+	case Execute:
+		p.require(hasStmt, `"execute" needs a "stmt"`)
+	case Batch:
+		p.require(hasBatch, `"batch" needs a "batch"`)
+	case Sequence, Describe:
+		p.require((sql != nil) != hasID, oneSQL)
+		r.Stmt = Stmt{SQL: sql, SQLID: id}
+	case StoreSQL:
+		p.require(sql != nil && hasID, `"store_sql" needs "sql" and "sql_id"`)
+		r.Stmt = Stmt{SQL: sql, SQLID: id}
+	case CloseSQL:
+		p.require(hasID, `"close_sql" needs "sql_id"`)
+		r.Stmt = Stmt{SQLID: id}
+	default:
+		p.s.failf("unknown request type %.32q", name)
+	}
+}
+
+const oneSQL = `exactly one of "sql" and "sql_id" must be given`
+
+func requestType(name []byte) RequestType {
+	for t, known := range requestNames {
+		if string(name) == known {
+			return RequestType(t)
+		}
+	}
+	return 0
+}
+
+func (p *Pipeline) batch() (steps []Step) {
+	for key := range p.s.fields {
+		if string(key) != "steps" {
+			p.s.skip()
+			continue
+		}
+		start := len(p.steps)
+		for range p.s.elements {
+			p.steps = append(p.steps, Step{})
+			p.step(&p.steps[len(p.steps)-1])
+		}
+		steps = p.steps[start:]
+	}
+	return steps
+}
+
+func (p *Pipeline) step(step *Step) {
+	p.count()
+	hasStmt := false
+	for key := range p.s.fields {
+		switch string(key) {
+		case "stmt":
+			hasStmt = true
+			p.stmt(&step.Stmt)
+		case "condition":
+			start := len(p.terms)
+			p.cond(1)
+			step.Cond = p.terms[start:]
+		default:
+			p.s.skip()
+		}
+	}
+	p.require(hasStmt, `a step needs a "stmt"`)
+}
+
+// cond appends one expression to p.terms: its operands, then its own term.
+func (p *Pipeline) cond(depth int) {
+	if depth > maxCondDepth {
+		p.s.failf("conditions can nest at most %d deep", maxCondDepth)
+		return
+	}
+	var name []byte
+	var step, operands uint32
+	hasStep := false
+	for key := range p.s.fields {
+		switch string(key) {
+		case "type":
+			name = p.s.string()
+		case "step":
+			hasStep, step = true, p.s.uint32()
+		case "cond":
+			operands++
+			p.cond(depth + 1)
+		case "conds":
+			for range p.s.elements {
+				operands++
+				p.cond(depth + 1)
+			}
+		default:
+			p.s.skip()
+		}
+	}
+	t, valid := term{n: operands}, true
+	switch string(name) {
+	case "ok":
+		t, valid = term{opOK, step}, hasStep && operands == 0
+	case "error":
+		t, valid = term{opError, step}, hasStep && operands == 0
+	case "is_autocommit":
+		t.op, valid = opAutocommit, operands == 0
+	case "not":
+		t.op, valid = opNot, operands == 1
+	case "and":
+		t.op = opAnd
+	case "or":
+		t.op = opOr
+	default:
+		p.s.failf("unknown condition type %.32q", name)
+	}
+	p.require(valid, "a condition has the wrong operands for its type")
+	p.terms = append(p.terms, t)
+}
+
+func (p *Pipeline) stmt(stmt *Stmt) {
+	*stmt = Stmt{WantRows: true}
+	hasID := false
+	for key := range p.s.fields {
+		switch string(key) {
+		case "sql":
+			stmt.SQL = p.s.string()
+		case "sql_id":
+			hasID, stmt.SQLID = true, p.s.int32()
+		case "want_rows":
+			stmt.WantRows = p.s.bool()
+		case "args":
+			start := len(p.args)
+			for range p.s.elements {
+				p.args = append(p.args, p.value())
+			}
+			stmt.Args = p.args[start:]
+		case "named_args":
+			start := len(p.named)
+			for range p.s.elements {
+				p.named = append(p.named, p.namedArg())
+			}
+			stmt.NamedArgs = p.named[start:]
+		default:
+			p.s.skip()
+		}
+	}
+	p.require((stmt.SQL != nil) != hasID, oneSQL)
+}
+
+func (p *Pipeline) namedArg() (arg NamedArg) {
+	hasValue := false
+	for key := range p.s.fields {
+		switch string(key) {
+		case "name":
+			arg.Name = p.s.string()
+		case "value":
+			hasValue, arg.Value = true, p.value()
+		default:
+			p.s.skip()
+		}
+	}
+	p.require(arg.Name != nil && hasValue, `a named argument needs "name" and "value"`)
+	return arg
+}
+
+func (p *Pipeline) value() Value {
+	var name, text, number, encoded []byte
+	for key := range p.s.fields {
+		switch string(key) {
+		case "type":
+			name = p.s.string()
+		case "value":
+			if p.s.json.Next() == jx.String {
+				text = p.s.string()
+			} else {
+				number = bytes.TrimSpace(p.s.raw())
+			}
+		case "base64":
+			encoded = p.s.string()
+		default:
+			p.s.skip()
+		}
+	}
+	switch string(name) {
+	case "integer":
+		if text == nil {
+			text = number // not in the specification, but what people type by hand
+		}
+		n, err := strconv.ParseInt(string(text), 10, 64)
+		p.require(err == nil, "an integer value must be a 64-bit decimal in a string")
+		return Value{Type: Integer, Int: n}
+	case "text":
+		p.require(text != nil, "a text value must be a string")
+		return Value{Type: Text, Bytes: text}
+	case "float":
+		// Out of range is how JSON spells infinity.
+		f, err := strconv.ParseFloat(string(number), 64)
+		p.require(err == nil || errors.Is(err, strconv.ErrRange), "a float value must be a number")
+		return Value{Type: Float, Float: f}
+	case "blob":
+		p.require(encoded != nil, `a blob value needs "base64"`)
+		return Value{Type: Blob, Bytes: p.blob(encoded)}
+	case "null":
+	default:
+		p.s.failf("unknown value type %.32q", name)
+	}
+	return Value{}
+}
+
+// blob decodes base64, which some clients pad and some do not.
+func (p *Pipeline) blob(encoded []byte) []byte {
+	encoded = bytes.TrimRight(encoded, "=")
+	start := len(p.blobs)
+	var err error
+	p.blobs, err = base64.RawStdEncoding.AppendDecode(p.blobs, encoded)
+	p.require(err == nil, "a blob value is not valid base64")
+	if len(p.blobs) == start {
+		return []byte{}
+	}
+	return p.blobs[start:]
+}

@@ -1,0 +1,111 @@
+package hrana
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/go-faster/jx"
+)
+
+// scanner reads JSON and remembers the first error, so that decoders read as plain loops. After
+// an error every loop ends and every read returns a zero value.
+type scanner struct {
+	json jx.Decoder
+	err  error
+}
+
+func (s *scanner) reset(data []byte) {
+	s.json.ResetBytes(data)
+	s.err = nil
+}
+
+func (s *scanner) failf(format string, args ...any) {
+	if s.err == nil {
+		s.err = fmt.Errorf(format, args...)
+	}
+}
+
+// check replaces the library's message, which grows with the nesting of the input.
+func (s *scanner) check(err error, want string) {
+	if err != nil && s.err == nil {
+		s.err = errors.New("malformed JSON: expected " + want)
+	}
+}
+
+// finish rejects anything after the top-level value and returns the first error.
+func (s *scanner) finish() error {
+	// Only at the very end of the input does Skip return io.EOF itself.
+	if s.err == nil && (s.json.Next() != jx.Invalid || s.json.Skip() != io.EOF) {
+		s.failf("malformed JSON: text after the end")
+	}
+	return s.err
+}
+
+// fields yields the key of each field of an object, and the loop reads or skips its value. A
+// field that is null means the same as an absent one throughout Hrana, and is not yielded.
+func (s *scanner) fields(yield func(key []byte) bool) {
+	it, err := s.json.ObjIter()
+	s.check(err, "an object")
+	for s.err == nil && it.Next() {
+		if !s.null() && !yield(it.Key()) {
+			return
+		}
+	}
+	s.check(it.Err(), "a field")
+}
+
+// elements yields once for each element of an array, and the loop reads it.
+func (s *scanner) elements(yield func() bool) {
+	it, err := s.json.ArrIter()
+	s.check(err, "an array")
+	for s.err == nil && it.Next() {
+		if !yield() {
+			return
+		}
+	}
+	s.check(it.Err(), "an element")
+}
+
+// null reads a null if one comes next.
+func (s *scanner) null() bool {
+	if s.json.Next() != jx.Null {
+		return false
+	}
+	s.check(s.json.Null(), "null")
+	return true
+}
+
+// string aliases the input unless the string has escapes.
+func (s *scanner) string() []byte {
+	b, err := s.json.StrBytes()
+	s.check(err, "a string")
+	return b
+}
+
+func (s *scanner) int32() int32 {
+	n, err := s.json.Int32()
+	s.check(err, "a 32-bit integer")
+	return n
+}
+
+func (s *scanner) uint32() uint32 {
+	n, err := s.json.UInt32()
+	s.check(err, "an unsigned 32-bit integer")
+	return n
+}
+
+func (s *scanner) bool() bool {
+	b, err := s.json.Bool()
+	s.check(err, "true or false")
+	return b
+}
+
+// raw returns the text of the next value, aliasing the input.
+func (s *scanner) raw() []byte {
+	b, err := s.json.Raw()
+	s.check(err, "a value")
+	return b
+}
+
+func (s *scanner) skip() { s.check(s.json.Skip(), "a value") }
