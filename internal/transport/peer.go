@@ -1,0 +1,204 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The wait between dials doubles from minBackoff to maxBackoff. It can stay short because a
+// refused dial costs little and an unanswered one is slow by itself.
+const (
+	minBackoff = 5 * time.Millisecond
+	maxBackoff = 100 * time.Millisecond
+)
+
+// A peer is the sending side of our dealings with one node: its queue, and while there is
+// anything to send, a goroutine that keeps a link open.
+type peer struct {
+	t    *Transport
+	name string
+
+	flushed chan struct{} // there is something to write
+	retire  chan struct{} // there are too many links
+	dirty   atomic.Bool   // listed in Transport.dirty
+	used    atomic.Int64  // when it last wrote, in Unix nanoseconds
+
+	mu      sync.Mutex
+	addr    string
+	pinned  bool // addr came from SetAddress
+	running bool // holds whenever anything is queued
+	down    bool // the last link or dial failed; nothing is queued, and running holds
+	wanted  bool // Send was called since run last looked
+	hurry   context.CancelFunc
+	queue   [channelCount][]byte // messages that the sender has not taken yet
+	unsent  [channelCount]int    // those, and what it took but has not written
+}
+
+func newPeer(t *Transport, name string) *peer {
+	return &peer{t: t, name: name, flushed: make(chan struct{}, 1), retire: make(chan struct{}, 1)}
+}
+
+func (p *peer) touch() { p.used.Store(time.Now().UnixNano()) }
+
+// enqueue reports whether the message was taken, whether it is the first since a Flush, and
+// whether the caller must start run.
+func (p *peer) enqueue(ch Channel, parts [][]byte) (queued, first, start bool) {
+	size := 0
+	for _, part := range parts {
+		size += len(part)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wanted = true
+	if p.down || size > MaxMessage || p.unsent[ch]+messageHeader+size > p.t.limits.queued {
+		return false, false, false
+	}
+	q := le.AppendUint32(grow(p.queue[ch], messageHeader+size), uint32(size))
+	for _, part := range parts {
+		q = append(q, part...)
+	}
+	p.queue[ch] = q
+	p.unsent[ch] += messageHeader + size
+	if start = !p.running; start {
+		p.running = true
+		p.touch()
+	}
+	return true, !p.dirty.Swap(true), start
+}
+
+// revive acts on a sign that a peer which was down can be reached again: messages are taken, and
+// it is dialled at once. Replies to a restarted node would otherwise be refused. p.mu is held.
+func (p *peer) revive() {
+	if p.down {
+		p.down = false
+		if p.hurry != nil {
+			p.hurry()
+		}
+	}
+}
+
+// run keeps a link open for as long as the peer is in use.
+func (p *peer) run() {
+	var (
+		backoff    time.Duration
+		lastWanted = time.Now()
+		complaint  refusal
+	)
+	for {
+		conn, err := p.connect(backoff)
+		if err == nil {
+			opened := time.Now()
+			err = newSender(p, conn).run()
+			if complaint = ""; time.Since(opened) > maxBackoff {
+				backoff = 0
+			}
+		}
+		if r, ok := errors.AsType[refusal](err); ok && r != complaint {
+			complaint = r
+			p.t.log.Warn("cannot link to peer", "peer", p.name, "reason", r)
+		}
+		if err == nil || errors.Is(err, context.Canceled) {
+			backoff = 0
+		} else {
+			backoff = min(max(2*backoff, minBackoff), maxBackoff)
+			p.fail(err)
+		}
+		if p.rest(&lastWanted) {
+			return
+		}
+	}
+}
+
+// connect waits, dials and greets. It returns context.Canceled if revive or Close cut it short.
+func (p *peer) connect(wait time.Duration) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(p.t.stopped)
+	defer cancel()
+	p.mu.Lock()
+	p.hurry = cancel
+	addr, down := p.addr, p.down
+	p.mu.Unlock()
+	if down {
+		// With nothing queued there is nothing for Close to wait for.
+		defer context.AfterFunc(p.t.leaving, cancel)()
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+	conn, err := p.t.dial(ctx, addr)
+	if err == nil {
+		err = p.greet(ctx, conn)
+	}
+	if err != nil {
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.down = false
+	return conn, nil
+}
+
+// greet closes conn if it fails.
+func (p *peer) greet(ctx context.Context, conn net.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, p.t.limits.handshake)
+	defer cancel()
+	keep := context.AfterFunc(ctx, func() { conn.Close() })
+	ours := hello{Cluster: p.t.clusterID(), From: p.t.name, To: p.name, Address: p.t.advertise}
+	var theirs hello
+	err := writeHello(conn, ours)
+	if err == nil {
+		theirs, err = readHello(conn)
+	}
+	switch {
+	case !keep():
+		return ctx.Err()
+	case err != nil:
+	case theirs.Refusal != "":
+		err = refusal(theirs.Refusal)
+	case theirs.Cluster != ours.Cluster || theirs.From != ours.To:
+		err = errMalformed
+	default:
+		return nil
+	}
+	conn.Close()
+	return err
+}
+
+// fail drops the queue, and reports the break if this is the first failure since Send took
+// messages.
+func (p *peer) fail(cause error) {
+	p.mu.Lock()
+	news := !p.down
+	p.down = true
+	p.queue, p.unsent = [channelCount][]byte{}, [channelCount]int{}
+	p.mu.Unlock()
+	if news {
+		p.t.broke(p.name, cause)
+	}
+}
+
+// rest reports whether run should end: nothing is queued, and if the peer is down, nobody has
+// asked for it lately. The next Send then starts afresh.
+func (p *peer) rest(lastWanted *time.Time) bool {
+	p.t.mu.Lock()
+	defer p.t.mu.Unlock()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.wanted {
+		p.wanted, *lastWanted = false, time.Now()
+	}
+	queued := p.unsent != [channelCount]int{} && p.t.stopped.Err() == nil
+	persisting := p.down && !p.t.closed && time.Since(*lastWanted) < p.t.limits.persist
+	if queued || persisting {
+		return false
+	}
+	p.running, p.down, p.hurry = false, false, nil
+	p.queue, p.unsent = [channelCount][]byte{}, [channelCount]int{}
+	delete(p.t.running, p)
+	return true
+}

@@ -1,0 +1,217 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+)
+
+var errLeft = errors.New("the peer shut down")
+
+func (t *Transport) accept() {
+	for {
+		conn, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // out of descriptors, most likely
+			time.Sleep(maxBackoff)
+			continue
+		}
+		t.mu.Lock()
+		if len(t.greeting) >= t.limits.handshakes {
+			t.greeting[0].Close()
+			t.greeting = slices.Delete(t.greeting, 0, 1)
+		}
+		t.greeting = append(t.greeting, conn)
+		t.mu.Unlock()
+		t.others.Go(func() { t.serve(conn.(*net.TCPConn)) })
+	}
+}
+
+// serve finds out what a new connection is, and reads from it if it is a link.
+func (t *Transport) serve(raw *net.TCPConn) {
+	defer context.AfterFunc(t.stopped, func() { raw.Close() })()
+	raw.SetKeepAliveConfig(keepAlive)
+	raw.SetDeadline(time.Now().Add(t.limits.handshake))
+
+	var r *receiver
+	conn, err := t.sniff(raw)
+	if err == nil && conn.first[0] == magic[0] {
+		r, err = t.welcome(conn)
+	}
+	t.mu.Lock()
+	t.greeting = slices.DeleteFunc(t.greeting, func(c net.Conn) bool { return c == net.Conn(raw) })
+	t.mu.Unlock()
+	raw.SetDeadline(time.Time{})
+
+	switch {
+	case err != nil:
+		t.metrics.strangers.Inc()
+		t.log.Debug("turned away a connection", "from", raw.RemoteAddr(), "cause", err)
+		raw.Close()
+	case r == nil:
+		t.control.adopt(conn)
+	default:
+		r.run()
+	}
+}
+
+// A sniffed connection gives back the byte that was read to tell links from HTTP.
+type sniffed struct {
+	net.Conn
+	first []byte
+}
+
+func (c *sniffed) Read(p []byte) (int, error) {
+	if len(c.first) == 0 {
+		return c.Conn.Read(p)
+	}
+	n := copy(p, c.first)
+	c.first = c.first[n:]
+	return n, nil
+}
+
+func (t *Transport) sniff(conn net.Conn) (_ *sniffed, err error) {
+	if t.tls != nil {
+		if conn, err = secure(t.stopped, conn, t.tls, tls.Server); err != nil {
+			return nil, err
+		}
+	}
+	c := &sniffed{Conn: conn, first: make([]byte, 1)}
+	_, err = io.ReadFull(conn, c.first)
+	return c, err
+}
+
+// welcome answers a greeting and reads the first frame. Only that frame shows that the dialler
+// still wants the link: after a pause, the port's backlog is full of greetings it gave up on.
+func (t *Transport) welcome(conn net.Conn) (*receiver, error) {
+	theirs, err := readHello(conn)
+	if err == nil {
+		err = t.admit(theirs)
+	}
+	if r, ok := errors.AsType[refusal](err); ok {
+		return nil, errors.Join(err, writeHello(conn, hello{Refusal: string(r)}))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := writeHello(conn, hello{Cluster: theirs.Cluster, From: t.name}); err != nil {
+		return nil, err
+	}
+	r := &receiver{
+		t:      t,
+		from:   theirs.From,
+		conn:   conn,
+		frames: frameReader{from: conn},
+		done:   make(chan struct{}),
+	}
+	if r.frame, err = r.frames.next(); err != nil {
+		return nil, err
+	}
+	p := t.peerNamed(theirs.From)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.pinned {
+		p.addr = reachable(theirs.Address, conn.RemoteAddr())
+	}
+	p.revive()
+	return r, nil
+}
+
+func (t *Transport) admit(h hello) error {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	switch cluster := t.clusterID(); {
+	case cluster == "" || t.closed:
+		return errors.New("starting or stopping") // passes by itself, so not worth a refusal
+	case h.Cluster != cluster:
+		return refusal("that address belongs to another cluster")
+	case h.To != t.name:
+		return refusal(fmt.Sprintf("that address belongs to node %q", t.name))
+	case h.From == "":
+		return errMalformed
+	case len(t.inbound) >= t.limits.inbound && t.inbound[h.From] == nil:
+		return refusal("the node has too many links")
+	}
+	return nil
+}
+
+// reachable completes an advertised address such as 0.0.0.0:7000 with the host it came from.
+func reachable(advertised string, source net.Addr) string {
+	host, port, err := net.SplitHostPort(advertised)
+	if err != nil || host != "" && !net.ParseIP(host).IsUnspecified() {
+		return advertised
+	}
+	return net.JoinHostPort(source.(*net.TCPAddr).IP.String(), port)
+}
+
+// A receiver delivers the messages of one link that a peer dialled.
+type receiver struct {
+	t      *Transport
+	from   string
+	conn   net.Conn
+	frames frameReader
+	frame  frame         // read, not yet delivered
+	done   chan struct{} // closed once it has delivered its last message and reported any break
+}
+
+func (r *receiver) run() {
+	t := r.t
+	t.mu.Lock()
+	previous := t.inbound[r.from]
+	t.inbound[r.from] = r
+	t.mu.Unlock()
+	if previous != nil { // one link at a time keeps the messages in order
+		previous.conn.Close()
+		<-previous.done
+	}
+
+	err := r.deliver()
+	r.conn.Close()
+	if err != nil {
+		t.broke(r.from, err)
+	}
+	close(r.done)
+
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.inbound[r.from] == r {
+		delete(t.inbound, r.from)
+	}
+}
+
+// deliver returns nil if the peer closed the link because it was idle.
+func (r *receiver) deliver() (err error) {
+	var assemblers [channelCount]assembler
+	for ; err == nil; r.frame, err = r.frames.next() {
+		for ch, slice := range r.frame.slices {
+			handler := r.t.handlers[ch].Load()
+			err := assemblers[ch].feed(slice, func(msg []byte) {
+				if handler != nil {
+					(*handler)(r.from, msg)
+				}
+			})
+			if err != nil {
+				return err
+			}
+		}
+		flags := r.frame.flags
+		if flags != 0 {
+			// If this fails, so does the next read.
+			r.conn.Write([]byte{byte(flags)})
+		}
+		switch {
+		case flags&flagIdle != 0:
+			return nil
+		case flags&flagLeaving != 0:
+			return errLeft
+		}
+	}
+	return err
+}

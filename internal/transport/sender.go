@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync/atomic"
+	"time"
+)
+
+// A sender writes a peer's queue to one link, until the link breaks or is no longer needed.
+//
+// TCP takes minutes to give up on a path that swallows packets, and never notices a paused
+// process or a stuck proxy. So a link in use asks for an acknowledgement now and then, and is
+// dropped if none comes. A link not in use costs nothing.
+type sender struct {
+	*peer
+	conn net.Conn
+
+	taken   [channelCount][]byte // swapped with the peer's queue
+	written [channelCount]int    // how much of taken has been put into frames
+	buf     []byte
+
+	probed  time.Time
+	probing atomic.Bool // a probe is unanswered, and the read deadline is set
+	ended   chan error  // why watch returned
+}
+
+func newSender(p *peer, conn net.Conn) *sender {
+	return &sender{peer: p, conn: conn, ended: make(chan error, 1)}
+}
+
+// run returns nil if the link was closed in good order, with nothing lost.
+func (s *sender) run() error {
+	defer s.conn.Close()
+	defer context.AfterFunc(s.t.stopped, func() { s.conn.Close() })()
+	s.t.others.Go(s.watch)
+
+	// The first frame makes this link replace the last one at the other end.
+	if err := s.write(frame{}); err != nil {
+		return err
+	}
+	idle := time.NewTicker(s.t.limits.idle)
+	defer idle.Stop()
+	for {
+		if err := s.drain(); err != nil {
+			return err
+		}
+		select {
+		case <-s.flushed:
+		case err := <-s.ended:
+			return err
+		case <-s.retire:
+			return s.hangUp(flagIdle)
+		case <-s.t.leaving.Done():
+			return s.hangUp(flagLeaving)
+		case <-idle.C:
+			if time.Since(time.Unix(0, s.used.Load())) >= s.t.limits.idle {
+				return s.hangUp(flagIdle)
+			}
+		}
+	}
+}
+
+// drain writes frames until one has taken all that was queued.
+func (s *sender) drain() error {
+	for {
+		f, size, more := s.nextFrame()
+		if size == 0 {
+			return nil
+		}
+		if err := s.write(f); err != nil || !more {
+			return err
+		}
+	}
+}
+
+func (s *sender) nextFrame() (f frame, size int, more bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ch := range channelCount {
+		if s.written[ch] == len(s.taken[ch]) {
+			s.taken[ch], s.queue[ch], s.written[ch] = s.queue[ch], recycle(s.taken[ch]), 0
+		}
+		rest := s.taken[ch][s.written[ch]:]
+		n := min(len(rest), maxSlice)
+		f.slices[ch] = rest[:n]
+		s.written[ch] += n
+		s.unsent[ch] -= n
+		size += n
+		more = more || s.unsent[ch] > 0
+	}
+	return f, size, more
+}
+
+func (s *sender) write(f frame) error {
+	now := time.Now()
+	s.used.Store(now.UnixNano())
+	deadline := now.Add(s.t.limits.silence)
+	if now.Sub(s.probed) >= s.t.limits.probe && !s.probing.Swap(true) {
+		f.flags |= flagProbe
+		s.probed = now
+		s.conn.SetReadDeadline(deadline)
+	}
+	s.buf = f.encode(s.buf)
+	s.conn.SetWriteDeadline(deadline)
+	_, err := s.conn.Write(s.buf)
+	s.t.metrics.frames.Inc()
+	s.t.metrics.sent.Add(float64(len(s.buf)))
+	return err
+}
+
+// watch takes acknowledgements, and learns at once of a peer that was killed.
+func (s *sender) watch() {
+	var b [1]byte
+	for {
+		_, err := io.ReadFull(s.conn, b[:])
+		if err == nil && b[0] == flagProbe {
+			s.conn.SetReadDeadline(time.Time{})
+			s.probing.Store(false)
+			continue
+		}
+		s.ended <- cmp.Or(err, errFarewell)
+		s.conn.Close() // ends a write that is stuck
+		return
+	}
+}
+
+var errFarewell = errors.New("the peer closed the link")
+
+// hangUp waits for the other end to confirm that it has read everything, so that the next link's
+// messages cannot overtake this one's.
+func (s *sender) hangUp(flag uint32) error {
+	if err := s.drain(); err != nil {
+		return err
+	}
+	if err := s.write(frame{flags: flag}); err != nil {
+		return err
+	}
+	select {
+	case err := <-s.ended:
+		if err == errFarewell {
+			return nil
+		}
+		return err
+	case <-time.After(s.t.limits.silence):
+		return os.ErrDeadlineExceeded
+	}
+}
