@@ -1,0 +1,145 @@
+package pages
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// A delta takes a file from one version to the next.
+//
+//	delta:  format(1)  size(varint)  sum(8)  record...
+//	record: blocks skipped(varint)  new hash(8)  length of runs(2)  run...
+//	run:    bytes skipped(varint)  length<<1|zeros(varint)  bytes, unless zeros
+//
+// Records ascend, and so do runs. A size below the previous one is a truncation. There is no run
+// that copies, although B-trees shift bytes all the time: it could not be replayed onto a blur.
+const deltaFormat = 1
+
+const (
+	maxHeader = 1 + binary.MaxVarintLen64 + 8
+	// maxRecord bounds a record. A run's header is at most 4 bytes, and the encoder starts a run
+	// only where that saves a word.
+	maxRecord = blockSize + 32
+	// maxZeroRecord bounds the record of a block that became all zeros.
+	maxZeroRecord = 32
+)
+
+var le = binary.LittleEndian
+
+func appendHeader(dst []byte, v Version) []byte {
+	dst = binary.AppendUvarint(append(dst, deltaFormat), uint64(v.Size))
+	return le.AppendUint64(dst, v.Sum)
+}
+
+// parseHeader returns the version that a delta leads to, and its records.
+func parseHeader(delta []byte) (Version, []byte, error) {
+	if len(delta) == 0 || delta[0] != deltaFormat {
+		return Version{}, nil, damaged("delta has an unknown format")
+	}
+	size, n := binary.Uvarint(delta[1:])
+	if n <= 0 || size > maxSize || len(delta) < 1+n+8 {
+		return Version{}, nil, damaged("delta has a malformed header")
+	}
+	return Version{Size: int64(size), Sum: le.Uint64(delta[1+n:])}, delta[1+n+8:], nil
+}
+
+// appendRecord appends the record that turns from into to.
+func appendRecord(dst []byte, skipped int64, hash uint64, from, to *[blockSize]byte) []byte {
+	dst = le.AppendUint64(binary.AppendUvarint(dst, uint64(skipped)), hash)
+	at := len(dst)
+	dst = appendRuns(append(dst, 0, 0), from, to)
+	le.PutUint16(dst[at:], uint16(len(dst)-at-2))
+	return dst
+}
+
+// appendRuns finds runs word by word, and trims their ends to the byte.
+func appendRuns(dst []byte, from, to *[blockSize]byte) []byte {
+	done := 0
+	for i := nextChange(from, to, 0); i < blockSize; i = nextChange(from, to, i) {
+		start := i + bits.TrailingZeros64(word(from, i)^word(to, i))/8
+		dst = binary.AppendUvarint(dst, uint64(start-done))
+		if word(to, i) == 0 {
+			for i < blockSize && word(to, i) == 0 {
+				i += 8
+			}
+			dst, done = binary.AppendUvarint(dst, uint64(i-start)<<1|1), i
+			continue
+		}
+		var last uint64
+		for ; i < blockSize; i += 8 {
+			w := word(to, i)
+			changed := w ^ word(from, i)
+			if changed == 0 || w == 0 {
+				break
+			}
+			last = changed
+		}
+		done = i - bits.LeadingZeros64(last)/8
+		dst = append(binary.AppendUvarint(dst, uint64(done-start)<<1), to[start:done]...)
+	}
+	return dst
+}
+
+// nextChange returns the offset of the first word at or after i that differs, or blockSize.
+func nextChange(a, b *[blockSize]byte, i int) int {
+	// Changes cluster, so look nearby before paying for a vectorised comparison.
+	for near := min(i+32, blockSize); i < near; i += 8 {
+		if word(a, i) != word(b, i) {
+			return i
+		}
+	}
+	for _, stride := range [...]int{512, 64} {
+		for i+stride <= blockSize && string(a[i:i+stride]) == string(b[i:i+stride]) {
+			i += stride
+		}
+	}
+	for i < blockSize && word(a, i) == word(b, i) {
+		i += 8
+	}
+	return i
+}
+
+func word(b *[blockSize]byte, i int) uint64 { return le.Uint64(b[i : i+8]) }
+
+// A patch is one delta's change to one block.
+type patch struct {
+	hash uint64 // of the block afterwards
+	runs []byte
+}
+
+// parseRecord returns the first record and the rest. The runs are checked when they are applied.
+func parseRecord(records []byte) (skipped int64, p patch, rest []byte, err error) {
+	skip, n := binary.Uvarint(records)
+	if n <= 0 || skip > maxSize/blockSize || len(records) < n+10 {
+		return 0, patch{}, nil, damaged("delta has a malformed record")
+	}
+	end := n + 10 + int(le.Uint16(records[n+8:]))
+	if end > len(records) {
+		return 0, patch{}, nil, damaged("delta ends inside a record")
+	}
+	p = patch{hash: le.Uint64(records[n:]), runs: records[n+10 : end]}
+	return int64(skip), p, records[end:], nil
+}
+
+func (p patch) apply(block *[blockSize]byte) error {
+	dst, runs := block[:], p.runs
+	for len(runs) > 0 {
+		skip, n := binary.Uvarint(runs)
+		if n <= 0 || skip > uint64(len(dst)) {
+			return damaged("delta has a run that starts outside its block")
+		}
+		dst, runs = dst[skip:], runs[n:]
+		code, n := binary.Uvarint(runs)
+		length, isZeros := code>>1, code&1 == 1
+		if n <= 0 || length > uint64(len(dst)) || !isZeros && length > uint64(len(runs)-n) {
+			return damaged("delta has a run that ends outside its block")
+		}
+		if runs = runs[n:]; isZeros {
+			clear(dst[:length])
+		} else {
+			runs = runs[copy(dst, runs[:length]):]
+		}
+		dst = dst[length:]
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package pages
+
+import (
+	"container/list"
+	"errors"
+	"io"
+	"io/fs"
+	"path"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// A file is a store's database file while it is open.
+type file struct {
+	disk.File
+	store  *Store
+	hashes *hashes // changed by Flush alone, under store.mu
+
+	users   int           // guarded by Pool.mu
+	element *list.Element // in Pool.open
+}
+
+// close ignores the error: whatever close could report, the next Sync reports too.
+func (f *file) close() { _ = f.Close() }
+
+// readPadded fills p, with zeros where the file has ended.
+func readPadded(f disk.File, p []byte, off int64) error {
+	n, err := f.ReadAt(p, off)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return damaged("%w", err)
+	}
+	clear(p[n:])
+	return nil
+}
+
+// acquire returns the store's file, opening it if need be. The caller must call Pool.done.
+func (s *Store) acquire() (*file, error) {
+	if s.closed.Load() {
+		return nil, ErrClosed
+	}
+	if f := s.pool.use(s); f != nil {
+		return f, nil
+	}
+	s.opening.Lock()
+	defer s.opening.Unlock()
+	if f := s.pool.use(s); f != nil {
+		return f, nil
+	}
+	// With no open file, no Flush is under way: the version stands still.
+	s.mu.Lock()
+	v, blurred := s.flushed, s.blurred
+	s.mu.Unlock()
+	data, err := s.openData(v)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{File: data, store: s, hashes: s.hashes}
+	if f.hashes == nil {
+		if f.hashes, err = s.openHashes(v); err == nil && !blurred {
+			err = f.check(v)
+		}
+		if err != nil {
+			f.close()
+			return nil, err
+		}
+		s.hashes = f.hashes
+	}
+	s.pool.admit(f)
+	return f, nil
+}
+
+func (s *Store) openData(v Version) (disk.File, error) {
+	fsys, name := s.pool.fs, dataPath(s.dir, s.name)
+	f, err := fsys.Open(name, disk.Existing)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return f, err
+	}
+	if v.Size == 0 {
+		if err := fsys.MkdirAll(s.dir); err != nil {
+			return nil, err
+		}
+		// A staged copy of nothing is not needed, and must never replace the new file.
+		if err := s.pool.unstage(s.dir); err != nil {
+			return nil, err
+		}
+		return fsys.Open(name, disk.Create)
+	}
+	// A crash came between the log record that names a staged copy and its rename.
+	if err = s.pool.Install(s.dir, s.name); err == nil {
+		f, err = fsys.Open(name, disk.Existing)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, damaged("%w", err)
+	}
+	return f, err
+}
+
+func (s *Store) openHashes(v Version) (*hashes, error) {
+	return readHashes(s.pool.fs, path.Join(s.dir, sidecarName), blocksIn(v.Size))
+}
+
+// check compares the file's size and hashes with a version. It reads no block.
+func (f *file) check(v Version) error {
+	size, err := f.Size()
+	if err != nil {
+		return err
+	}
+	if found := (Version{size, f.hashes.sumFrom(0)}); found != v {
+		return damaged("%s is at version %x, not %x", f.store.dir, found, v)
+	}
+	return nil
+}
+
+// hashOf returns the hash of a block as the last Flush left it.
+func (f *file) hashOf(no int64) uint64 {
+	f.store.mu.Lock()
+	defer f.store.mu.Unlock()
+	return f.hashes.get(no)
+}
+
+func (s *Store) verify(no int64, block *[blockSize]byte, hash uint64) error {
+	if hashBlock(no, block) != hash {
+		return damaged("block %d of %s fails its hash", no, dataPath(s.dir, s.name))
+	}
+	return nil
+}
+
+func dataPath(dir, name string) string { return path.Join(dir, name+".db") }
+
+// syncDirs makes dir's entries durable, and the path that leads to it.
+func syncDirs(fsys disk.FS, dir string) error {
+	for ; ; dir = path.Dir(dir) {
+		if err := fsys.SyncDir(dir); err != nil || dir == path.Dir(dir) {
+			return err
+		}
+	}
+}

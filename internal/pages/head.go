@@ -1,0 +1,342 @@
+package pages
+
+import (
+	"io"
+	"sync"
+	"sync/atomic"
+)
+
+// A Head is the leader's writable view: the file, overlaid with blocks that are sealed but not
+// flushed, overlaid with blocks that are written but not sealed. It belongs to one goroutine at a
+// time, but any may close it.
+//
+// The head reads from the file only blocks that are not in its overlay, and Flush writes only
+// blocks that are. So neither waits for the other's I/O to get a consistent block.
+type Head struct {
+	store  *Store
+	closed atomic.Bool
+
+	mu sync.Mutex // held over reads from the file, so Close only ever tries it
+	overlay
+	extent
+	sealed Version // as of the last Seal
+	seals  uint64  // deltas that Seal has returned,
+	landed uint64  // and how many of them the file has
+
+	mark      uint64 // numbers the spans that Undo can drop
+	marked    extent
+	markDirty int // length of overlay.dirty at the mark
+	undo      []undo
+}
+
+type extent struct {
+	size     int64
+	unsealed int // bounds the size of the next delta
+}
+
+// An undo restores a block that was already dirty at the mark.
+type undo struct {
+	block *block
+	was   *frame
+}
+
+// Head opens the writable view. No delta may be pending, the store must not be blurred, and the
+// previous head must be closed; otherwise the new one is born closed. Every delta committed while
+// it is open must be its own, in the order of Seal.
+func (s *Store) Head() *Head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &Head{store: s, sealed: s.flushed, mark: 1}
+	h.init(s.pool)
+	h.size, h.marked.size = s.flushed.Size, s.flushed.Size
+	if s.Pending() > 0 || s.blurred || s.head != nil || s.closed.Load() {
+		h.closed.Store(true)
+	} else {
+		s.head = h
+	}
+	return h
+}
+
+// Close drops the overlay. Later calls fail with ErrClosed, as do snapshots pinned from the head.
+func (h *Head) Close() {
+	h.closed.Store(true)
+	h.store.mu.Lock()
+	if h.store.head == h {
+		h.store.head = nil
+	}
+	h.store.mu.Unlock()
+	h.reap()
+}
+
+// lock reports whether the head is open. Either way the caller must unlock.
+func (h *Head) lock() bool {
+	h.mu.Lock()
+	return !h.closed.Load()
+}
+
+func (h *Head) unlock() {
+	h.mu.Unlock()
+	h.reap()
+}
+
+// reap frees a closed head's memory. If someone holds the lock, their unlock will.
+func (h *Head) reap() {
+	if h.closed.Load() && h.mu.TryLock() {
+		h.forgetUndo()
+		h.free()
+		h.mu.Unlock()
+	}
+}
+
+// Size returns the size of the file as the head shows it.
+func (h *Head) Size() int64 { return h.size }
+
+// Unsealed returns an upper bound on the next delta, about 4 KiB for each block changed since the
+// last Seal. It is 0 if nothing changed, and grows with every write that changes something.
+func (h *Head) Unsealed() int { return h.unsealed }
+
+// ReadAt implements io.ReaderAt.
+func (h *Head) ReadAt(p []byte, off int64) (n int, err error) {
+	defer h.unlock()
+	if !h.lock() {
+		return 0, ErrClosed
+	}
+	if off < 0 {
+		return 0, errNegative
+	}
+	want := len(p)
+	for p = p[:min(int64(want), max(0, h.size-off))]; n < len(p); {
+		at := off + int64(n)
+		b, err := h.load(at / blockSize)
+		if err != nil {
+			return n, err
+		}
+		n += copy(p[n:], b.image()[at%blockSize:])
+	}
+	if n < want {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// WriteAt implements io.WriterAt. After an error, part of p may have been written: call Undo.
+func (h *Head) WriteAt(p []byte, off int64) (n int, err error) {
+	defer h.unlock()
+	if !h.lock() {
+		return 0, ErrClosed
+	}
+	if off < 0 {
+		return 0, errNegative
+	}
+	if len(p) == 0 {
+		return 0, nil
+	}
+	if err := h.grow(min(off, maxSize) + int64(len(p))); err != nil {
+		return 0, err
+	}
+	for n < len(p) {
+		no, at := (off+int64(n))/blockSize, int((off+int64(n))%blockSize)
+		part := p[n:min(len(p), n+blockSize-at)]
+		if err := h.write(no, at, part); err != nil {
+			return n, err
+		}
+		n += len(part)
+	}
+	return n, nil
+}
+
+// Truncate sets the size of the file. After an error, call Undo.
+func (h *Head) Truncate(size int64) error {
+	defer h.unlock()
+	if !h.lock() {
+		return ErrClosed
+	}
+	if size < 0 {
+		return errNegative
+	}
+	if size >= h.size {
+		return h.grow(size)
+	}
+	if err := h.charge(1); err != nil {
+		return err
+	}
+	if at := int(size % blockSize); at > 0 {
+		if err := h.write(size/blockSize, at, zeros[at:]); err != nil {
+			return err
+		}
+	}
+	// The file keeps the dropped blocks until the next Flush. Cover them with zeros, in case the
+	// head grows over them again before that.
+	for no := blocksIn(size); no < blocksIn(h.size); no++ {
+		if err := h.erase(no); err != nil {
+			return err
+		}
+	}
+	h.size = size
+	return nil
+}
+
+func (h *Head) grow(size int64) error {
+	if size <= h.size {
+		return nil
+	}
+	if size > maxSize || size-h.sealed.Size > maxDelta {
+		return ErrTooLarge
+	}
+	if err := h.charge(1); err != nil {
+		return err
+	}
+	h.size = size
+	return nil
+}
+
+// charge accounts for bytes that the next delta may need.
+func (h *Head) charge(bytes int) error {
+	if h.unsealed == 0 {
+		bytes += maxHeader
+	}
+	if h.unsealed+bytes > maxDelta {
+		return ErrTooLarge
+	}
+	h.unsealed += bytes
+	return nil
+}
+
+func (h *Head) write(no int64, at int, p []byte) error {
+	b, err := h.load(no)
+	if err != nil {
+		return err
+	}
+	old := b.image()
+	if string(old[at:at+len(p)]) == string(p) {
+		return nil
+	}
+	cost := maxRecord
+	if b != nil && b.dirty && b.now != nil {
+		cost = 1
+	}
+	if err := h.charge(cost); err != nil {
+		return err
+	}
+	f := h.pool.frames.get()
+	if len(p) < blockSize {
+		*f.data = *old
+	}
+	copy(f.data[at:], p)
+	if b == nil {
+		b = h.add(no, nil, 0)
+	}
+	h.replace(b, f)
+	return nil
+}
+
+// erase makes a block all zeros without reading it.
+func (h *Head) erase(no int64) error {
+	if err := h.charge(maxZeroRecord); err != nil {
+		return err
+	}
+	b := h.blocks[no]
+	if b == nil {
+		f, err := h.store.acquire()
+		if err != nil {
+			return h.store.report(err)
+		}
+		b = h.add(no, unread, f.hashOf(no))
+		h.pool.done(f)
+	}
+	h.replace(b, nil)
+	return nil
+}
+
+// replace gives a block a new image. The old one goes to whichever of Seal and Undo needs it.
+func (h *Head) replace(b *block, f *frame) {
+	switch {
+	case !b.dirty:
+		h.uncache(b)
+		b.dirty, b.sealed = true, b.now
+		h.dirty = append(h.dirty, b)
+	case b.mark != h.mark:
+		h.undo = append(h.undo, undo{b, b.now})
+	default:
+		h.pool.frames.release(b.now)
+	}
+	b.now, b.mark = f, h.mark
+}
+
+// load returns a block, from the file if need be. It may return nil for a block of zeros.
+func (h *Head) load(no int64) (*block, error) {
+	if b := h.blocks[no]; b != nil {
+		h.refresh(b)
+		return b, nil
+	}
+	if no >= blocksIn(h.sealed.Size) {
+		return nil, nil
+	}
+	file, err := h.store.acquire()
+	if err != nil {
+		return nil, h.store.report(err)
+	}
+	defer h.pool.done(file)
+	f, hash := h.pool.frames.get(), file.hashOf(no)
+	if err = readPadded(file, f.data[:], no*blockSize); err == nil {
+		err = h.store.verify(no, f.data, hash)
+	}
+	if h.closed.Load() {
+		err = ErrClosed // another leader's delta may have been flushed over the block meanwhile
+	}
+	if err != nil {
+		h.pool.frames.release(f)
+		return nil, h.store.report(err)
+	}
+	b := h.add(no, f, hash)
+	h.keep(b)
+	return b, nil
+}
+
+func (b *block) image() *[blockSize]byte {
+	if b == nil {
+		return &zeros
+	}
+	return b.now.bytes()
+}
+
+// Mark sets the point that Undo returns to.
+func (h *Head) Mark() {
+	defer h.unlock()
+	if h.lock() {
+		h.setMark()
+	}
+}
+
+func (h *Head) setMark() {
+	h.forgetUndo()
+	h.mark++
+	h.marked, h.markDirty = h.extent, len(h.dirty)
+}
+
+func (h *Head) forgetUndo() {
+	for _, u := range h.undo {
+		h.pool.frames.release(u.was)
+	}
+	clear(h.undo)
+	h.undo = h.undo[:0]
+}
+
+// Undo drops all writes since the last Mark or Seal.
+func (h *Head) Undo() {
+	defer h.unlock()
+	if !h.lock() {
+		return
+	}
+	for i, u := range h.undo {
+		u.block.now, h.undo[i].was = u.was, u.block.now
+	}
+	for _, b := range h.dirty[h.markDirty:] {
+		h.pool.frames.release(b.now)
+		b.now, b.sealed, b.dirty = b.sealed, nil, false
+		h.keep(b)
+	}
+	clear(h.dirty[h.markDirty:])
+	h.dirty, h.extent = h.dirty[:h.markDirty], h.marked
+	h.setMark()
+}

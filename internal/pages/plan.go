@@ -1,0 +1,108 @@
+package pages
+
+import "slices"
+
+// A plan is a sequence of deltas regrouped by block, so that each block is visited once.
+type plan struct {
+	to Version
+	// Blocks below floor start from the file. The others start from zeros: the file never had
+	// them, or some delta cut them off, even if a later one grew the file again.
+	floor   int64
+	patches []patch
+	keys    []key // ascending
+}
+
+// A key is a block number and a position in plan.patches, packed so that keys sort fast, and the
+// patches of a block stay in log order.
+type key uint64
+
+func (k key) block() int64 { return int64(k >> 32) }
+
+// build plans the way from a version through some commits. It reuses p's memory.
+func (p *plan) build(from Version, commits []commit) error {
+	p.to, p.floor, p.patches, p.keys = from, blocksIn(from.Size), p.patches[:0], p.keys[:0]
+	for _, c := range commits {
+		if c.delta == nil {
+			continue
+		}
+		if err := p.add(c.delta); err != nil {
+			return err
+		}
+	}
+	slices.Sort(p.keys)
+	return nil
+}
+
+func (p *plan) add(delta []byte) error {
+	v, records, err := parseHeader(delta)
+	if err != nil {
+		return err
+	}
+	if v.Size-p.to.Size > maxDelta {
+		return damaged("delta grows the file from %d to %d bytes", p.to.Size, v.Size)
+	}
+	end := blocksIn(v.Size)
+	if v.Size < p.to.Size {
+		p.floor = min(p.floor, end)
+		p.keys = slices.DeleteFunc(p.keys, func(k key) bool { return k.block() >= end })
+	}
+	p.to = v
+	for no := int64(0); len(records) > 0; no++ {
+		skipped, patch, rest, err := parseRecord(records)
+		if err != nil {
+			return err
+		}
+		if no += skipped; no >= end {
+			return damaged("delta changes block %d of %d", no, end)
+		}
+		p.keys = append(p.keys, key(no)<<32|key(len(p.patches)))
+		p.patches, records = append(p.patches, patch), rest
+	}
+	return nil
+}
+
+// A change is the keys of one block.
+type change []key
+
+func (c change) block() int64 { return c[0].block() }
+
+// firstChange splits off the keys of the first block.
+func firstChange(keys []key) (change, []key) {
+	n := 1
+	for n < len(keys) && keys[n].block() == keys[0].block() {
+		n++
+	}
+	return keys[:n], keys[n:]
+}
+
+// changes yields the change of each block in turn.
+func (p *plan) changes(yield func(change) bool) {
+	for keys := p.keys; len(keys) > 0; {
+		var c change
+		if c, keys = firstChange(keys); !yield(c) {
+			return
+		}
+	}
+}
+
+// find returns a block's change, or nil.
+func (p *plan) find(no int64) change {
+	i, _ := slices.BinarySearch(p.keys, key(no)<<32)
+	if i == len(p.keys) || p.keys[i].block() != no {
+		return nil
+	}
+	c, _ := firstChange(p.keys[i:])
+	return c
+}
+
+// hash returns what a block must hash to after its change.
+func (p *plan) hash(c change) uint64 { return p.patches[uint32(c[len(c)-1])].hash }
+
+func (p *plan) apply(c change, block *[blockSize]byte) error {
+	for _, k := range c {
+		if err := p.patches[uint32(k)].apply(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}

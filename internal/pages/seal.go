@@ -1,0 +1,126 @@
+package pages
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+)
+
+// Deltas are encoded in a recycled buffer, so that each costs one allocation of the right size.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+const maxScratch = 1 << 20
+
+// Seal returns the delta of all writes since the last Seal, or nil if nothing changed or the head
+// is closed. Each block is compared and hashed once, however many transactions wrote it.
+func (h *Head) Seal() []byte {
+	defer h.unlock()
+	if !h.lock() || h.unsealed == 0 {
+		return nil
+	}
+	h.seals++
+	slices.SortFunc(h.dirty, func(a, b *block) int { return cmp.Compare(a.no, b.no) })
+	h.sealed.Size = h.size
+	for _, b := range h.dirty {
+		hash := b.hashNow()
+		h.sealed.Sum ^= b.hash ^ hash
+		b.hash = hash
+	}
+	delta := h.encode()
+	for _, b := range h.dirty {
+		h.pool.frames.release(b.sealed)
+		if !b.held {
+			h.held = append(h.held, b)
+		}
+		b.sealed, b.dirty, b.held, b.seal = nil, false, true, h.seals
+	}
+	clear(h.dirty)
+	h.dirty, h.unsealed = h.dirty[:0], 0
+	h.setMark()
+	return delta
+}
+
+func (b *block) hashNow() uint64 {
+	if b.now == nil {
+		return 0
+	}
+	return hashBlock(b.no, b.now.data)
+}
+
+func (h *Head) encode() []byte {
+	buffer := scratch.Get().(*[]byte)
+	defer scratch.Put(buffer)
+	delta, next := appendHeader((*buffer)[:0], h.sealed), int64(0)
+	for _, b := range h.dirty {
+		if b.no >= blocksIn(h.size) {
+			break
+		}
+		from, to := b.sealed.bytes(), b.now.bytes()
+		if b.sealed == unread {
+			from = opposite(to)
+		}
+		delta, next = appendRecord(delta, b.no-next, b.hash, from, to), b.no+1
+	}
+	if cap(delta) > maxScratch {
+		return delta
+	}
+	*buffer = delta
+	return bytes.Clone(delta)
+}
+
+// opposite returns a block that differs in every byte, so that a record overwrites them all.
+func opposite(block *[blockSize]byte) *[blockSize]byte {
+	other := new([blockSize]byte)
+	for i, c := range block {
+		other[i] = ^c
+	}
+	return other
+}
+
+// Pin returns a snapshot of what the head shows now, whether it is committed or not.
+func (h *Head) Pin() *Snapshot {
+	s := h.store
+	v := &Snapshot{store: s, head: h, version: Version{Size: h.size}}
+	defer h.unlock()
+	if !h.lock() {
+		return v
+	}
+	v.version.Sum, v.images = h.sealed.Sum, make(map[int64]image, len(h.held)+len(h.dirty))
+	for _, b := range h.dirty {
+		v.version.Sum ^= b.hash ^ b.hashNow()
+		v.images[b.no] = image{frame: b.now.retain()}
+	}
+	for _, b := range h.held {
+		if !b.dirty {
+			v.images[b.no] = image{frame: b.now.retain()}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	v.base, s.snapshots = s.flushed, append(s.snapshots, v)
+	return v
+}
+
+// copyOut spares Flush reading and patching a block, if the head has the very image it wants.
+func (h *Head) copyOut(no int64, hash uint64, dst *[blockSize]byte) bool {
+	defer h.unlock()
+	if !h.lock() {
+		return false
+	}
+	b := h.blocks[no]
+	if b == nil || b.dirty || b.hash != hash {
+		return false
+	}
+	*dst = *b.now.bytes()
+	return true
+}
+
+// flushed tells the head that n more of its deltas are in the file.
+func (h *Head) flushed(n uint64) {
+	defer h.unlock()
+	if h.lock() {
+		h.landed += n
+		h.releaseThrough(h.landed)
+	}
+}

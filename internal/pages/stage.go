@@ -1,0 +1,137 @@
+package pages
+
+import (
+	"errors"
+	"io/fs"
+	"path"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+const (
+	stagedName       = "staged"
+	quarantineSuffix = ".damaged"
+)
+
+// A Stage lays down a whole file in a directory of its own, under a name that nothing opens.
+type Stage struct {
+	pool    *Pool
+	dir     string
+	file    disk.File
+	hashes  hashes
+	version Version // of what is in the file
+	buffer  []byte  // the rest; less than one write
+}
+
+// Stage starts a copy in dir, which is made if need be and must not hold a store.
+func (p *Pool) Stage(dir string) (*Stage, error) {
+	if err := p.fs.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	if err := p.unstage(dir); err != nil {
+		return nil, err
+	}
+	f, err := p.fs.Open(path.Join(dir, stagedName), disk.Create)
+	if err != nil {
+		return nil, err
+	}
+	return &Stage{pool: p, dir: dir, file: f, buffer: make([]byte, 0, writeBlocks*blockSize)}, nil
+}
+
+func (p *Pool) unstage(dir string) error { return p.fs.RemoveAll(path.Join(dir, stagedName)) }
+
+// Write appends to the copy. After an error, only Abort is of use.
+func (s *Stage) Write(p []byte) (n int, err error) {
+	for n < len(p) {
+		take := min(len(p)-n, cap(s.buffer)-len(s.buffer))
+		s.buffer = append(s.buffer, p[n:n+take]...)
+		if n += take; len(s.buffer) == cap(s.buffer) {
+			if err := s.drain(); err != nil {
+				return n, err
+			}
+		}
+	}
+	return n, nil
+}
+
+func (s *Stage) drain() error {
+	if len(s.buffer) == 0 {
+		return nil
+	}
+	if _, err := s.file.WriteAt(s.buffer, s.version.Size); err != nil {
+		return err
+	}
+	first := s.version.Size / blockSize
+	s.version.Size += int64(len(s.buffer))
+	s.hashes.resize(blocksIn(s.version.Size))
+	padded := s.buffer[:cap(s.buffer)]
+	clear(padded[len(s.buffer):])
+	for no := first; no < blocksIn(s.version.Size); no++ {
+		hash := hashBlock(no, (*[blockSize]byte)(padded[(no-first)*blockSize:]))
+		s.hashes.set(no, hash)
+		s.version.Sum ^= hash
+	}
+	s.buffer = s.buffer[:0]
+	return nil
+}
+
+// Finish makes the copy durable, still under its temporary name, and returns its version.
+func (s *Stage) Finish() (Version, error) {
+	if err := s.drain(); err != nil {
+		return Version{}, err
+	}
+	// These syncs survive a power loss after the log has recorded that the copy is the replica.
+	if err := s.file.Sync(); err != nil {
+		return Version{}, err
+	}
+	if err := s.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName)); err != nil {
+		return Version{}, err
+	}
+	if err := syncDirs(s.pool.fs, s.dir); err != nil {
+		return Version{}, err
+	}
+	return s.version, s.file.Close()
+}
+
+// Abort removes the copy, finished or not, as far as it can.
+func (s *Stage) Abort() {
+	_ = s.file.Close()
+	_ = s.pool.unstage(s.dir)
+	_ = s.pool.fs.RemoveAll(path.Join(s.dir, sidecarName))
+}
+
+// Install renames the finished copy in dir to name.db. It does nothing if that is done already.
+func (p *Pool) Install(dir, name string) error {
+	err := p.fs.Rename(path.Join(dir, stagedName), dataPath(dir, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		var f disk.File
+		if f, err = p.fs.Open(dataPath(dir, name), disk.Existing); err == nil {
+			err = f.Close()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	// A lost rename would be done again, but an operator may be looking for the file by then.
+	return p.fs.SyncDir(dir)
+}
+
+// Quarantine renames the database in dir, so that nobody mistakes it for a replica.
+func (p *Pool) Quarantine(dir string) error {
+	names, err := p.fs.List(dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if file := path.Join(dir, name); strings.HasSuffix(name, ".db") {
+			if err := p.fs.Rename(file, file+quarantineSuffix); err != nil {
+				return err
+			}
+		}
+	}
+	// Survives a power loss that would bring the old name back.
+	return p.fs.SyncDir(dir)
+}

@@ -1,0 +1,143 @@
+package pages
+
+import (
+	"errors"
+	"path"
+	"sync"
+	"sync/atomic"
+)
+
+// A Store is one replica's file, and the committed deltas that have not reached it yet.
+//
+// Flush, Settle and Sync do I/O and must be called one at a time. All other methods are quick and
+// may be called from anywhere at any time.
+type Store struct {
+	pool      *Pool
+	dir, name string
+
+	pendingBytes atomic.Int64
+	closed       atomic.Bool
+	damaged      atomic.Bool
+
+	mu        sync.Mutex // never held over I/O; taken after Head.mu
+	index     uint64     // the file is at this index,
+	flushed   Version    // and this version,
+	blurred   bool       // unless a crash left parts of later ones in it
+	pending   []commit   // ascending, all above index
+	head      *Head
+	snapshots []*Snapshot
+
+	opening sync.Mutex // held while the file is opened
+	file    *file      // guarded by Pool.mu; nil while closed
+	hashes  *hashes    // outlives file while the sidecar is behind; see Pool.detach
+
+	// These belong to Flush, Settle and Sync.
+	attempted uint64 // a failed Flush may have written parts of commits up to here
+	opened    bool   // some Flush has found or made the file
+	unsynced  bool   // the file may have changed since it was last synced
+	unnamed   bool   // the directories may not have been synced since the files were made
+}
+
+type commit struct {
+	index uint64
+	delta []byte // nil if the entry left the file alone
+}
+
+// Store returns the store of dir/name.db, which was synced at index and version v. If anything
+// later may have been flushed since, it is blurred. A directory holds one store. Files are opened
+// on first use, and created then if v is empty.
+func (p *Pool) Store(dir, name string, index uint64, v Version, blurred bool) *Store {
+	unsure := blurred || v.Size == 0
+	return &Store{
+		pool: p, dir: dir, name: name,
+		index: index, flushed: v, blurred: blurred, unsynced: unsure, unnamed: unsure,
+	}
+}
+
+// Commit queues a committed delta for Flush, and keeps it. A nil delta only advances the index.
+// The queue is the caller's to bound, by Pending.
+func (s *Store) Commit(index uint64, delta []byte) {
+	if len(delta) == 0 {
+		delta = nil
+	}
+	s.mu.Lock()
+	s.pending = append(s.pending, commit{index, delta})
+	s.pendingBytes.Add(int64(len(delta)))
+	s.mu.Unlock()
+}
+
+// Pending returns the bytes of deltas that are committed and not flushed.
+func (s *Store) Pending() int64 { return s.pendingBytes.Load() }
+
+// Damaged reports whether any call on the store or its views has failed with ErrDamaged.
+func (s *Store) Damaged() bool { return s.damaged.Load() }
+
+// report passes an error on, and remembers damage.
+func (s *Store) report(err error) error {
+	if err != nil && errors.Is(err, ErrDamaged) {
+		s.damaged.Store(true)
+	}
+	return err
+}
+
+// Settle ends the blur: every entry that might have reached the file has been flushed again.
+func (s *Store) Settle() error {
+	f, err := s.acquire()
+	if err != nil {
+		return s.report(err)
+	}
+	defer s.pool.done(f)
+	if err := f.check(s.flushed); err != nil {
+		return s.report(err)
+	}
+	s.mu.Lock()
+	s.blurred = false
+	s.mu.Unlock()
+	return nil
+}
+
+// Sync makes all that was flushed durable. After a full disk it can be called again.
+func (s *Store) Sync() error {
+	if !s.unsynced {
+		return nil
+	}
+	f, err := s.acquire()
+	if err != nil {
+		return s.report(err)
+	}
+	defer s.pool.done(f)
+	// Survives a power loss after the log has dropped the deltas that were flushed.
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	if !f.hashes.clean() {
+		if err := f.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName)); err != nil {
+			return err
+		}
+	}
+	if s.unnamed {
+		// Without this, the same power loss could take the files' names.
+		if err := syncDirs(s.pool.fs, s.dir); err != nil {
+			return err
+		}
+	}
+	// An empty file has no sidecar yet, so there is one more name to come.
+	s.unsynced, s.unnamed = false, s.flushed.Size == 0
+	return nil
+}
+
+// Rest closes the file of a store that has gone quiet. The next use opens it again.
+func (s *Store) Rest() { s.pool.shut(s) }
+
+// Close fails the head and all snapshots with ErrClosed. A running Flush or Sync may finish. If
+// anything was flushed after the last Sync, the file is left blurred.
+func (s *Store) Close() {
+	s.closed.Store(true)
+	s.mu.Lock()
+	head := s.head
+	s.mu.Unlock()
+	if head != nil {
+		head.Close()
+	}
+	s.pool.shut(s)
+}
