@@ -1,14 +1,5 @@
 package cluster
 
-import "github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-
-// The types of [Cluster.Root] and [Cluster.Exec].
-type (
-	Statement = systemsql.Statement
-	Result    = systemsql.Result
-	SQLError  = systemsql.Error
-)
-
 // DatabasePage is one page of the directory, in order of name. Next is empty on the last.
 type DatabasePage struct {
 	Databases []DatabaseEntry `json:"databases"`

@@ -1,0 +1,149 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+const (
+	// fanOut bounds the shards that one call talks to at once; the rest wait.
+	fanOut = 32
+	// batch bounds the names in one transaction, which holds up the shard's lookups.
+	batch = 500
+)
+
+// Each runs idempotent statements as one transaction on every shard, and returns each shard's
+// results. Together the shards answered for every name exactly once.
+func (d *Directory) Each(ctx context.Context, stmts ...hrana.Statement) (
+	results [][]hrana.Result, err error) {
+	err = systemsql.Retry(ctx, func() error {
+		t := d.cluster.Topology()
+		results = make([][]hrana.Result, len(t.Shards))
+		var g errgroup.Group
+		g.SetLimit(fanOut)
+		for i, s := range t.Shards {
+			g.Go(func() (err error) {
+				results[i], err = d.try(ctx, t, s, s.To-1, stmts)
+				return err
+			})
+		}
+		return g.Wait()
+	})
+	return results, err
+}
+
+// List returns the first limit Live entries whose names follow after, and whether there are more.
+func (d *Directory) List(ctx context.Context, after string, limit int) ([]Entry, bool, error) {
+	// Names fall on shards at random, so a little over its share from each is nearly always enough.
+	each := min(limit+1, 2*limit/len(d.cluster.Topology().Shards)+16)
+	var page []Entry
+	for {
+		shards, err := d.Each(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
+			WHERE name > ? AND state = 2 AND `+Owned+` ORDER BY name LIMIT ?`, after, each))
+		if err != nil {
+			return nil, false, systemsql.Harmless(err)
+		}
+		var found []Entry
+		horizon := "" // no shard has kept back a name up to here; "" if none has kept back any
+		for _, results := range shards {
+			es := entries(results[0])
+			found = append(found, es...)
+			if len(es) == each && (horizon == "" || es[each-1].Name < horizon) {
+				horizon = es[each-1].Name
+			}
+		}
+		found = slices.DeleteFunc(found, func(e Entry) bool { return horizon != "" && e.Name > horizon })
+		slices.SortFunc(found, func(a, b Entry) int { return cmp.Compare(a.Name, b.Name) })
+		page = append(page, found...)
+		if len(page) > limit || horizon == "" {
+			return page[:min(limit, len(page))], len(page) > limit, nil
+		}
+		after = horizon
+	}
+}
+
+// Reservations returns the names that are being created, up to a batch from each shard.
+func (d *Directory) Reservations(ctx context.Context) ([]Entry, error) {
+	shards, err := d.Each(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
+		WHERE state = 1 AND `+Owned+` LIMIT ?`, batch))
+	if err != nil {
+		return nil, err
+	}
+	var found []Entry
+	for _, results := range shards {
+		found = append(found, entries(results[0])...)
+	}
+	return found, nil
+}
+
+// GetMany returns the rows of names. It tries each shard once, and leaves out the names of those
+// that did not answer.
+func (d *Directory) GetMany(ctx context.Context, names []string) map[string]Entry {
+	found := make(map[string]Entry, len(names))
+	inBatches(ctx, d, names, func(name string) string { return name },
+		func(names []string) []hrana.Statement {
+			list, _ := json.Marshal(names)
+			return []hrana.Statement{hrana.SQL(`SELECT `+columns+` FROM databases
+				WHERE name IN (SELECT value FROM json_each(?))`, string(list))}
+		},
+		func(names []string, results []hrana.Result) {
+			for _, name := range names {
+				found[name] = Entry{Name: name}
+			}
+			for _, e := range entries(results[0]) {
+				found[e.Name] = e
+			}
+		})
+	return found
+}
+
+// Hint records where groups live: the Nodes and NodesAt of each entry. It tries each shard once,
+// and returns the groups whose shards answered.
+func (d *Directory) Hint(ctx context.Context, hints []Entry) map[uint64]bool {
+	written := make(map[uint64]bool, len(hints))
+	inBatches(ctx, d, hints, func(e Entry) string { return e.Name },
+		func(hints []Entry) (stmts []hrana.Statement) {
+			for _, e := range hints {
+				stmts = append(stmts, hrana.SQL(`UPDATE databases SET nodes = ?1, nodes_at = ?2
+					WHERE name = ?3 AND id = ?4 AND state = 2 AND nodes_at <= ?2 AND `+Owned,
+					strings.Join(e.Nodes, " "), e.NodesAt, e.Name, e.Group))
+			}
+			return stmts
+		},
+		func(hints []Entry, _ []hrana.Result) {
+			for _, e := range hints {
+				written[e.Group] = true
+			}
+		})
+	return written
+}
+
+// inBatches sorts items by shard, runs a transaction for each batch of them, and passes those that
+// were answered to done. It is for background work, and runs one transaction at a time.
+func inBatches[T any](ctx context.Context, d *Directory, items []T, name func(T) string,
+	build func([]T) []hrana.Statement, done func([]T, []hrana.Result)) {
+	t := d.cluster.Topology()
+	byShard := map[uint64][]T{}
+	for _, item := range items {
+		from := t.ShardFor(name(item)).From
+		byShard[from] = append(byShard[from], item)
+	}
+	for _, items := range byShard {
+		s := t.ShardFor(name(items[0]))
+		for part := range slices.Chunk(items, batch) {
+			results, err := d.try(ctx, t, s, s.To-1, build(part))
+			if err != nil {
+				break
+			}
+			done(part, results)
+		}
+	}
+}

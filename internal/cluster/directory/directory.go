@@ -1,0 +1,212 @@
+// Package directory maps names to databases. It is the truth about which databases exist, and a
+// hint about where they are.
+//
+// The rows live in Flotilla's own replicated databases, sharded by the hash of the name. Every
+// read is linearizable. Every write is a compare-and-swap on the row's group id, so it may be
+// repeated, and is until it is answered or its context ends.
+//
+// A name's row goes round Creating, Live, Gone. The row is written before any replica is made, and
+// group ids are never reused, so a replica whose row is Gone or names another group is garbage for
+// good.
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// schema is that of every shard. span holds one row, the end of the hashes that the shard answers
+// for. It only ever shrinks, and it fences off nodes whose topology predates a split.
+var schema = []hrana.Statement{
+	hrana.SQL(`CREATE TABLE IF NOT EXISTS span (one PRIMARY KEY CHECK (one = 1), below INTEGER)`),
+	hrana.SQL(`CREATE TABLE IF NOT EXISTS databases (
+		name       TEXT PRIMARY KEY,
+		hash       INTEGER NOT NULL,
+		id         INTEGER NOT NULL,
+		state      INTEGER NOT NULL,
+		nodes      TEXT NOT NULL,
+		nodes_at   INTEGER NOT NULL DEFAULT 0,
+		owner      TEXT NOT NULL,
+		not_before INTEGER NOT NULL DEFAULT 0
+	) WITHOUT ROWID`),
+	hrana.SQL(`CREATE INDEX IF NOT EXISTS creating ON databases (name) WHERE state = 1`),
+}
+
+// Owned is the condition under which a shard answers for a row. Every statement on the table of
+// databases needs it: other rows have moved to an heir.
+const Owned = `hash < (SELECT below FROM span)`
+
+// State is where a name is in its life.
+type State int
+
+// The states of a name. The values are stored.
+const (
+	Gone State = iota // or never used
+	Creating
+	Live
+)
+
+// Entry is a name's row.
+type Entry struct {
+	Name  string
+	Group uint64
+	State State
+	Nodes []string
+	// NodesAt is the group's log index when Nodes was true. An older hint never replaces a newer.
+	NodesAt uint64
+	// Owner is the node that is creating the database, or marks the call that deleted it.
+	Owner string
+	// NotBefore revokes the tokens of earlier databases of this name, in Unix microseconds.
+	NotBefore int64
+}
+
+const columns = `name, id, state, nodes, nodes_at, owner, not_before`
+
+func entries(r hrana.Result) []Entry {
+	es := make([]Entry, len(r.Rows))
+	for i, row := range r.Rows {
+		es[i] = Entry{
+			Name: row[0].Text(), Group: uint64(row[1].Int), State: State(row[2].Int),
+			Nodes: strings.Fields(row[3].Text()), NodesAt: uint64(row[4].Int),
+			Owner: row[5].Text(), NotBefore: row[6].Int,
+		}
+	}
+	return es
+}
+
+// Cluster is what the directory needs of the node it runs on.
+type Cluster interface {
+	// Topology returns the node's copy of the topology.
+	Topology() *topology.Topology
+	// Outdated reports that t led to the wrong place, and returns when it is worth trying again.
+	Outdated(ctx context.Context, t *topology.Topology)
+	// Open returns a way to run SQL on a system database.
+	Open(topology.System) systemsql.DB
+}
+
+// Directory is a client of all shards. It keeps no state.
+type Directory struct{ cluster Cluster }
+
+// New returns a directory client.
+func New(c Cluster) *Directory { return &Directory{c} }
+
+// Init makes a founding shard ready for use. It may be repeated.
+func (d *Directory) Init(ctx context.Context, s topology.Shard) error {
+	_, err := d.write(ctx, s.System, append(schema[:len(schema):len(schema)], openSpan(s.To))...)
+	return err
+}
+
+func openSpan(below uint64) hrana.Statement {
+	return hrana.SQL(`INSERT OR IGNORE INTO span VALUES (1, ?)`, below)
+}
+
+var errMoved = fmt.Errorf("%w: that part of the directory is moving", systemsql.ErrNotApplied)
+
+// try runs a transaction on a shard once, and checks that the shard answers for the hash last.
+func (d *Directory) try(ctx context.Context, t *topology.Topology, s topology.Shard, last uint64,
+	stmts []hrana.Statement) ([]hrana.Result, error) {
+	results, err := d.cluster.Open(s.System).Transaction(ctx,
+		append([]hrana.Statement{hrana.SQL(`SELECT below FROM span`)}, stmts...)...)
+	if errors.Is(err, systemsql.ErrNoDatabase) ||
+		err == nil && (len(results[0].Rows) == 0 || uint64(results[0].Rows[0][0].Int) <= last) {
+		d.cluster.Outdated(ctx, t)
+		return nil, errMoved
+	}
+	if err != nil {
+		return nil, err
+	}
+	return results[1:], nil
+}
+
+// On runs idempotent statements as one transaction on the shard that holds a name.
+func (d *Directory) On(ctx context.Context, name string, stmts ...hrana.Statement) (
+	results []hrana.Result, err error) {
+	err = systemsql.Retry(ctx, func() error {
+		t := d.cluster.Topology()
+		results, err = d.try(ctx, t, t.ShardFor(name), topology.Hash(name), stmts)
+		return err
+	})
+	return results, err
+}
+
+// change runs writes on a name's row, and returns the row as they left it.
+func (d *Directory) change(ctx context.Context, name string, writes ...hrana.Statement) (
+	Entry, error) {
+	read := hrana.SQL(`SELECT `+columns+` FROM databases WHERE name = ?`, name)
+	results, err := d.On(ctx, name, append(writes, read)...)
+	if err != nil {
+		return Entry{}, err
+	}
+	if found := entries(results[len(writes)]); len(found) > 0 {
+		return found[0], nil
+	}
+	return Entry{Name: name}, nil
+}
+
+// Get returns a name's row. A name that was never used is Gone.
+func (d *Directory) Get(ctx context.Context, name string) (Entry, error) {
+	e, err := d.change(ctx, name)
+	return e, systemsql.Harmless(err)
+}
+
+// Reserve takes a free name for a group that owner is about to create. It returns the row, which
+// names another group if the name was not free.
+func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owner string) (
+	Entry, error) {
+	return d.change(ctx, name, hrana.SQL(`
+		INSERT INTO databases (name, hash, id, state, nodes, owner, not_before)
+		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 1, '', ?4,
+			coalesce((SELECT not_before FROM databases WHERE name = ?1), 0))
+		WHERE `+Owned+` AND NOT EXISTS
+			(SELECT 1 FROM databases WHERE name = ?1 AND (state != 0 OR id = ?3))
+		ON CONFLICT DO UPDATE SET id = ?3, state = 1, nodes = '', nodes_at = 0, owner = ?4`,
+		name, topology.Hash(name), group, owner))
+}
+
+// Restart passes a reservation from a group whose creation failed to another.
+func (d *Directory) Restart(ctx context.Context, name string, old, group uint64) (Entry, error) {
+	return d.change(ctx, name, hrana.SQL(
+		`UPDATE databases SET id = ? WHERE name = ? AND id = ? AND state = 1 AND `+Owned,
+		group, name, old))
+}
+
+// Publish makes a reserved group Live, unless the reservation was abandoned.
+func (d *Directory) Publish(ctx context.Context, name string, group uint64, nodes []string) (
+	Entry, error) {
+	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET state = 2, nodes = ?, owner = ''
+		WHERE name = ? AND id = ? AND state = 1 AND `+Owned, strings.Join(nodes, " "), name, group))
+}
+
+// Abandon frees a name that is still reserved for the group. Anyone may, at any time: the creator
+// finds out when it publishes. The row stays only if it has tokens to keep revoked.
+func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Entry, error) {
+	const reserved = ` WHERE name = ? AND id = ? AND state = 1 AND ` + Owned
+	return d.change(ctx, name,
+		hrana.SQL(`DELETE FROM databases`+reserved+` AND not_before = 0`, name, group),
+		hrana.SQL(`UPDATE databases SET state = 0, owner = ''`+reserved, name, group))
+}
+
+// Free releases the name of a group that has committed its tombstone. The first caller with a
+// mark leaves it in Owner, so that of several deletions exactly one succeeds.
+func (d *Directory) Free(ctx context.Context, name string, group uint64, notBefore int64,
+	mark string) (Entry, error) {
+	return d.change(ctx, name, hrana.SQL(`UPDATE databases
+		SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?)
+		WHERE name = ? AND id = ? AND owner = '' AND `+Owned, mark, notBefore, name, group))
+}
+
+// write runs idempotent statements on a system database whatever its span.
+func (d *Directory) write(ctx context.Context, s topology.System, stmts ...hrana.Statement) (
+	results []hrana.Result, err error) {
+	err = systemsql.Retry(ctx, func() error {
+		results, err = d.cluster.Open(s).Transaction(ctx, stmts...)
+		return err
+	})
+	return results, err
+}

@@ -1,0 +1,68 @@
+package directory
+
+import (
+	"context"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Bequeath moves the upper half of a shard to its heir. From its start until the topology names
+// the heir, nobody answers for those names: lookups wait, and cached routes keep working.
+//
+// It may be run again after a crash, or by two nodes at once. The parent stops writing before the
+// copy starts, so all copies are alike; and the heir takes none once it has a span, so a straggler
+// cannot bring back a row that has changed since.
+func (d *Directory) Bequeath(ctx context.Context, s topology.Shard) error {
+	if _, err := d.write(ctx, *s.Heir, schema...); err != nil {
+		return err
+	}
+	shrink := hrana.SQL(`UPDATE span SET below = min(below, ?)`, s.Middle())
+	if _, err := d.write(ctx, s.System, shrink); err != nil {
+		return err
+	}
+	for after := ""; ; {
+		results, err := d.write(ctx, s.System, hrana.SQL(`SELECT * FROM databases
+			WHERE name > ? AND hash >= ? AND hash < ? ORDER BY name LIMIT ?`,
+			after, s.Middle(), s.To, batch))
+		if err != nil {
+			return err
+		}
+		rows := results[0].Rows
+		if len(rows) == 0 {
+			_, err := d.write(ctx, *s.Heir, openSpan(s.To))
+			return err
+		}
+		if _, err := d.write(ctx, *s.Heir, inserts(rows)...); err != nil {
+			return err
+		}
+		after = rows[len(rows)-1][0].Text()
+	}
+}
+
+func inserts(rows [][]hrana.Value) []hrana.Statement {
+	sql := `INSERT OR IGNORE INTO databases SELECT ?` + strings.Repeat(", ?", len(rows[0])-1) +
+		` WHERE NOT EXISTS (SELECT 1 FROM span)`
+	stmts := make([]hrana.Statement, len(rows))
+	for i, row := range rows {
+		args := make([]any, len(row))
+		for j, v := range row {
+			switch v.Type {
+			case hrana.Integer:
+				args[j] = v.Int
+			case hrana.Text:
+				args[j] = v.Text()
+			}
+		}
+		stmts[i] = hrana.SQL(sql, args...)
+	}
+	return stmts
+}
+
+// Prune drops the rows that s bequeathed, once the topology names its heir. Skipping it wastes
+// space and nothing else.
+func (d *Directory) Prune(ctx context.Context, s topology.Shard) error {
+	_, err := d.write(ctx, s.System, hrana.SQL(`DELETE FROM databases WHERE hash >= ?`, s.Middle()))
+	return err
+}

@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Transfer asks for a group's leadership to pass to another voter.
+type Transfer struct {
+	Group *Group
+	To    *Node
+}
+
+// Strays returns up to limit transfers that hand groups to the cell that has most of their
+// replicas. Their new leader, who knows that cell's figures, then gathers the rest.
+func (v *View) Strays(groups []*Group, limit int) []Transfer {
+	var transfers []Transfer
+	for _, g := range groups {
+		home := v.home(g)
+		if g.Moving || home == v.Self.Cell || len(transfers) == limit {
+			continue
+		}
+		for _, n := range shuffled(g.Voters, v.Rand) {
+			if n.Cell == home && n.usable() {
+				transfers = append(transfers, Transfer{g, n})
+				break
+			}
+		}
+	}
+	return transfers
+}
+
+// scale weighs the cell's nodes by one figure, and tracks Self's share of levelling them.
+type scale struct {
+	self   *Node
+	figure func(*Node) *float64
+	mean   float64
+	least  float64
+	// room is how much each node below the mean may get from Self. Nodes above the mean divide a
+	// deficit in proportion to their excess, so together they fill it once.
+	room map[*Node]float64
+}
+
+func (v *View) weigh(figure func(*Node) *float64) *scale {
+	s := &scale{self: v.Self, figure: figure, least: *figure(v.Self), room: map[*Node]float64{}}
+	nodes := slices.DeleteFunc(slices.Clone(v.Cell), func(n *Node) bool {
+		return n != v.Self && (!n.usable() || n.Shy)
+	})
+	for _, n := range nodes {
+		s.mean += *figure(n) / float64(len(nodes))
+		s.least = min(s.least, *figure(n))
+	}
+	var excess float64
+	for _, n := range nodes {
+		excess += max(0, *figure(n)-s.mean)
+	}
+	for _, n := range nodes {
+		if s.excess() > 0 && *figure(n) < s.mean {
+			s.room[n] = (s.mean - *figure(n)) * s.excess() / excess
+		}
+	}
+	return s
+}
+
+func (s *scale) excess() float64 { return *s.figure(s.self) - s.mean }
+func (s *scale) gap() float64    { return *s.figure(s.self) - s.least }
+
+// give finds the voter with the most room for a group of that weight, and books it there. The two
+// nodes must end clearly closer than they were, so that no transfer invites its reverse.
+func (s *scale) give(g *Group, weight float64, allowed func(*Node) bool) *Node {
+	var to *Node
+	for _, n := range g.Voters {
+		if s.room[n] > s.room[to] && weight <= 0.6*(*s.figure(s.self)-*s.figure(n)) && allowed(n) {
+			to = n
+		}
+	}
+	if to != nil {
+		s.room[to] -= weight
+		s.self.Leaders, to.Leaders = s.self.Leaders-1, to.Leaders+1
+		s.self.Load, to.Load = s.self.Load-g.Load, to.Load+g.Load
+	}
+	return to
+}
+
+func load(n *Node) *float64    { return &n.Load }
+func leaders(n *Node) *float64 { return &n.Leaders }
+
+// Overloaded reports whether Self leads so much more of the cell's traffic than another node that
+// it should shed some. A few calls a second are never worth an election.
+func (v *View) Overloaded() bool {
+	s := v.weigh(load)
+	return s.excess() > 0.05*s.mean && s.gap() > max(100, 0.25*s.mean)
+}
+
+// Shed returns up to limit transfers of busy groups that bring Self's load down to the mean.
+func (v *View) Shed(groups []*Group, limit int) []Transfer {
+	s := v.weigh(load)
+	groups = slices.SortedFunc(slices.Values(groups), func(a, b *Group) int {
+		return cmp.Compare(b.Load, a.Load)
+	})
+	var transfers []Transfer
+	for _, g := range groups {
+		if s.excess() <= 0 || len(transfers) == limit || g.quiet() {
+			break
+		}
+		if !g.Leading || g.Moving {
+			continue
+		}
+		if to := s.give(g, g.Load, func(*Node) bool { return true }); to != nil {
+			transfers = append(transfers, Transfer{g, to})
+		}
+	}
+	return transfers
+}
+
+// Level returns up to limit transfers that even out the number of leaders. It hands a busy group
+// only to a node that stays less loaded than Self, so it never undoes the work of Shed.
+func (v *View) Level(groups []*Group, limit int) []Transfer {
+	s := v.weigh(leaders)
+	if s.excess() <= 0 || s.gap() <= max(2, 0.06*s.mean) {
+		return nil
+	}
+	var transfers []Transfer
+	for _, g := range v.movable(groups) {
+		if s.excess() <= 0 || len(transfers) == limit {
+			break
+		}
+		lighter := func(n *Node) bool { return g.quiet() || n.Load+2*g.Load <= v.Self.Load }
+		if !g.Leading {
+			continue
+		}
+		if to := s.give(g, 1, lighter); to != nil {
+			transfers = append(transfers, Transfer{g, to})
+		}
+	}
+	return transfers
+}

@@ -1,0 +1,138 @@
+// Package placement decides where replicas and leaders should be. It is pure: it is handed a
+// picture of a cell and a random source, and returns what to do.
+//
+// There is no planner for a cell. Every node runs the same rules on the same figures, for the
+// databases that it leads, and so takes only its share of any correction.
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+// Node is what placement knows of a node.
+type Node struct {
+	Name, Zone string
+	Cell       int
+	// Up means that it answers now. A node that is down is waited for, unless it is Leaving.
+	Up bool
+	// Leaving means that it must lose its replicas: it is draining, removed, or long dead.
+	Leaving bool
+	// Shy means that it should not be handed leadership: it is stopping, slow or partly cut off.
+	Shy  bool
+	Disk Disk
+	Free int64 // bytes
+
+	// The figures are known only for the nodes of one's own cell.
+	Replicas, Leaders float64
+	Load              float64 // calls a second on the databases that it leads
+}
+
+// Disk grades a node's free space. The gap between the grades keeps replicas from bouncing.
+type Disk int
+
+// The grades of free space.
+const (
+	DiskRoomy Disk = iota
+	DiskLow        // gets replicas only if no other node can
+	DiskFull       // gives replicas to nodes with room
+)
+
+// GradeDisk grades free space.
+func GradeDisk(free, total int64) Disk {
+	const plenty = 50 << 30 // on a large disk a percentage says little
+	switch {
+	case free < min(total/20, plenty/2):
+		return DiskFull
+	case free < min(total/10, plenty):
+		return DiskLow
+	}
+	return DiskRoomy
+}
+
+func (n *Node) usable() bool { return n.Up && !n.Leaving }
+
+// Choose picks n nodes of a cell for a new database, its leader first, and adds it to their
+// figures. If too few are up it makes up the number with nodes that are down, last.
+func Choose(cell []*Node, n int, rng *rand.Rand) []*Node {
+	cell = shuffled(cell, rng)
+	var chosen []*Node
+	for len(chosen) < n {
+		next := best(cell, chosen, func(c *Node) bool { return c.usable() })
+		if next == nil {
+			next = best(cell, chosen, func(c *Node) bool { return !c.Leaving })
+		}
+		if next == nil {
+			break
+		}
+		next.Replicas++
+		chosen = append(chosen, next)
+	}
+	slices.SortStableFunc(chosen, func(a, b *Node) int {
+		return cmp.Or(before(a.Up, b.Up), before(!a.Shy, !b.Shy), cmp.Compare(a.Leaders, b.Leaders))
+	})
+	if len(chosen) > 0 {
+		chosen[0].Leaders++
+	}
+	return chosen
+}
+
+// best returns the candidate that best joins a database's other nodes: one with room, then in a
+// new zone, then with the fewest replicas. It returns nil if none is allowed.
+func best(candidates, others []*Node, allowed func(*Node) bool) *Node {
+	var top *Node
+	for _, c := range candidates {
+		if !allowed(c) || slices.Contains(others, c) {
+			continue
+		}
+		if top == nil || cmp.Or(
+			cmp.Compare(c.Disk, top.Disk),
+			cmp.Compare(inZone(others, c.Zone), inZone(others, top.Zone)),
+			cmp.Compare(c.Replicas, top.Replicas)) < 0 {
+			top = c
+		}
+	}
+	return top
+}
+
+func inZone(nodes []*Node, zone string) (n int) {
+	for _, node := range nodes {
+		if node.Zone == zone {
+			n++
+		}
+	}
+	return n
+}
+
+// before orders true before false.
+func before(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// shuffled breaks ties at random. Fixed order would pair each node with the same few others, and
+// those few would inherit all of its work when it dies.
+func shuffled[T any](s []T, rng *rand.Rand) []T {
+	s = slices.Clone(s)
+	rng.Shuffle(len(s), func(i, j int) { s[i], s[j] = s[j], s[i] })
+	return s
+}
+
+func without(nodes []*Node, n *Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(m *Node) bool { return m == n })
+}
+
+// Names returns the names of nodes.
+func Names(nodes []*Node) []string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	return names
+}

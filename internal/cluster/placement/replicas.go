@@ -1,0 +1,278 @@
+package placement
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+)
+
+// View is what one node knows when it plans. Planning updates the figures in it.
+type View struct {
+	Self *Node
+	Cell []*Node // Self's, with Self
+	// Replicas is how many every database should have.
+	Replicas int
+	Rand     *rand.Rand
+}
+
+// Group is a database that Self leads, or would if it had a leader.
+type Group struct {
+	ID      uint64
+	Want    []*Node // where it is or is going
+	Voters  []*Node
+	Moving  bool // its members are not yet Want
+	Leading bool
+	Size    int64
+	Load    float64
+	// Home is the cell that a system database must live in; 0 for a tenant's.
+	Home int
+}
+
+// Move asks for a group's replicas to be on Want.
+type Move struct {
+	Group *Group
+	Want  []*Node
+}
+
+// Budget paces moves. One move may overdraw the bytes, so that any database can move.
+type Budget struct {
+	Moves int
+	Bytes int64
+}
+
+// Spend takes a moving group out of the budget.
+func (b *Budget) Spend(g *Group) { b.Moves, b.Bytes = b.Moves-1, b.Bytes-g.Size }
+
+func (b *Budget) left() bool { return b.Moves > 0 && b.Bytes > 0 }
+
+// Repair returns the moves that restore the rules: every replica on a node that stays, in one cell,
+// in as many zones as the cell has, and off full disks. Groups that lack a live replica come first.
+func (v *View) Repair(groups []*Group, budget *Budget) []Move {
+	groups = shuffled(groups, v.Rand)
+	slices.SortStableFunc(groups, func(a, b *Group) int { return up(a.Voters) - up(b.Voters) })
+	var moves []Move
+	for _, g := range groups {
+		// A move towards a node that is gone holds its part of the budget for ever: always mend it.
+		if !budget.left() && !g.Moving || 2*up(g.Voters) <= len(g.Voters) {
+			continue
+		}
+		if want := v.mend(g); want != nil {
+			v.count(g.Want, want, 1)
+			moves = append(moves, Move{g, want})
+			if !g.Moving {
+				budget.Spend(g)
+			}
+		}
+	}
+	return moves
+}
+
+func up(nodes []*Node) (n int) {
+	for _, node := range nodes {
+		if node.Up {
+			n++
+		}
+	}
+	return n
+}
+
+// mend returns better nodes for a group that breaks a rule, or nil.
+func (v *View) mend(g *Group) []*Node {
+	// A node that died before it got its replica is not worth waiting for.
+	lost := func(n *Node) bool { return n.Leaving || !n.Up && !slices.Contains(g.Voters, n) }
+	if len(g.Want) < v.Replicas || slices.ContainsFunc(g.Want, lost) {
+		return v.replace(g, lost)
+	}
+	if g.Moving || g.Home != 0 && g.Home != v.Self.Cell || v.home(g) != v.Self.Cell {
+		return nil
+	}
+	if stray := func(n *Node) bool { return n.Cell != v.Self.Cell }; slices.ContainsFunc(g.Want, stray) {
+		return v.replace(g, stray)
+	}
+	if up(g.Want) < len(g.Want) {
+		return nil // what follows can wait until the group is whole
+	}
+	for _, from := range fullestFirst(g.Want) {
+		rest := without(g.Want, from)
+		if from.Disk != DiskFull && inZone(rest, from.Zone) == 0 {
+			continue
+		}
+		to := best(v.Cell, g.Want, func(n *Node) bool {
+			gain := inZone(rest, from.Zone) - inZone(rest, n.Zone)
+			return v.fits(g, n) && (gain > 0 || gain == 0 && from.Disk == DiskFull)
+		})
+		if to != nil {
+			return append(rest, to)
+		}
+	}
+	return nil
+}
+
+// replace swaps a group's unwanted nodes for others of the cell. An unwanted node stays while there
+// is no other, so that a group never shrinks. It returns nil if nothing can be done.
+func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
+	want := slices.DeleteFunc(slices.Clone(g.Want), unwanted)
+	kept := len(want)
+	for len(want) < v.Replicas {
+		to := best(v.Cell, want, func(n *Node) bool {
+			return n.usable() && (n.Free > g.Size || slices.Contains(g.Voters, n))
+		})
+		if to == nil {
+			break
+		}
+		want = append(want, to)
+	}
+	if len(want) == kept {
+		return nil
+	}
+	for _, n := range g.Want {
+		if len(want) < v.Replicas && !slices.Contains(want, n) {
+			want = append(want, n)
+		}
+	}
+	return want
+}
+
+// home returns the cell that has most of a group's replicas, preferring Self's.
+func (v *View) home(g *Group) int {
+	home, most := v.Self.Cell, 0
+	for _, n := range g.Want {
+		count := 0
+		for _, m := range g.Want {
+			if m.Cell == n.Cell && !m.Leaving {
+				count++
+			}
+		}
+		if count > most || count == most && n.Cell == v.Self.Cell {
+			home, most = n.Cell, count
+		}
+	}
+	if g.Home == v.Self.Cell {
+		return g.Home
+	}
+	return home
+}
+
+// fits reports whether n may take a replica of g that could also stay where it is.
+func (v *View) fits(g *Group, n *Node) bool {
+	return n.usable() && n.Disk == DiskRoomy && n.Free > 2*g.Size
+}
+
+func (v *View) count(from, to []*Node, weight float64) {
+	for _, n := range from {
+		n.Replicas -= weight
+	}
+	for _, n := range to {
+		n.Replicas += weight
+	}
+}
+
+func fullestFirst(nodes []*Node) []*Node {
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b *Node) int {
+		return cmp.Compare(b.Replicas, a.Replicas)
+	})
+}
+
+// Spread returns moves from the cell's fullest nodes to its emptiest, quiet databases first.
+func (v *View) Spread(groups []*Group, budget *Budget) []Move {
+	var total, nodes float64
+	for _, n := range v.Cell {
+		if !n.Up && !n.Leaving {
+			return nil // it may be back soon, and then the moves would have to be undone
+		}
+		if n.usable() {
+			total, nodes = total+n.Replicas, nodes+1
+		}
+	}
+	slack := max(3, 0.05*total/max(nodes, 1))
+	var moves []Move
+	for _, g := range v.movable(groups) {
+		if !budget.left() {
+			break
+		}
+		from, to := v.steepest(g)
+		if to == nil || from.Replicas-to.Replicas <= slack {
+			continue
+		}
+		// Every node of the cell sees the same gap, so count each move as if all had made it. Where
+		// that would overshoot, draw lots.
+		want := append(without(g.Want, from), to)
+		if v.Rand.Float64() < (from.Replicas-to.Replicas)/(2*nodes) {
+			moves = append(moves, Move{g, want})
+			budget.Spend(g)
+		}
+		v.count(g.Want, want, nodes)
+	}
+	return moves
+}
+
+// steepest returns the move of one of g's replicas that closes the widest gap and loses no zone.
+func (v *View) steepest(g *Group) (from, to *Node) {
+	for _, f := range g.Want {
+		rest := without(g.Want, f)
+		for _, t := range v.Cell {
+			if !v.fits(g, t) || slices.Contains(g.Want, t) || inZone(rest, t.Zone) > inZone(rest, f.Zone) {
+				continue
+			}
+			if to == nil || f.Replicas-t.Replicas > from.Replicas-to.Replicas {
+				from, to = f, t
+			}
+		}
+	}
+	return from, to
+}
+
+// movable returns the tenants that are at rest and whole inside the cell, the quiet ones first.
+func (v *View) movable(groups []*Group) []*Group {
+	groups = slices.DeleteFunc(shuffled(groups, v.Rand), func(g *Group) bool {
+		return g.Moving || g.Home != 0 || slices.ContainsFunc(g.Want, func(n *Node) bool {
+			return !n.usable() || n.Cell != v.Self.Cell
+		})
+	})
+	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.quiet(), b.quiet()) })
+	return groups
+}
+
+func (g *Group) quiet() bool { return g.Load < 0.5 }
+
+// Density is a cell's replicas per usable node. A cell that cannot take more has no density.
+func Density(cell []*Node, replicas int) (density float64, nodes int, ok bool) {
+	var total float64
+	roomy := 0
+	for _, n := range cell {
+		total += n.Replicas
+		if n.usable() {
+			nodes++
+			if n.Disk == DiskRoomy {
+				roomy++
+			}
+		} else if !n.Leaving {
+			return 0, 0, false
+		}
+	}
+	return total / float64(max(nodes, 1)), nodes, roomy >= replicas
+}
+
+// Export returns Self's share of the databases that should leave for another cell with that
+// density and size. Busy ones go as readily as quiet ones, so that load follows the count.
+func (v *View) Export(groups []*Group, theirs float64, size int, budget *Budget) []*Group {
+	ours, nodes, _ := Density(v.Cell, v.Replicas)
+	if nodes == 0 || !Denser(ours, theirs) {
+		return nil
+	}
+	// Half of what would level the two cells: others may be filling that cell too.
+	level := (ours - theirs) * float64(nodes*size) / float64(nodes+size) / float64(v.Replicas)
+	share := int(level/2/float64(nodes) + v.Rand.Float64())
+	var leaving []*Group
+	for _, g := range shuffled(v.movable(groups), v.Rand) {
+		if len(leaving) == share || !budget.left() {
+			break
+		}
+		leaving = append(leaving, g)
+		budget.Spend(g)
+	}
+	return leaving
+}
+
+// Denser reports whether a cell has enough more replicas per node than another to give some away.
+func Denser(ours, theirs float64) bool { return ours-theirs > max(3, 0.06*ours) }

@@ -1,0 +1,194 @@
+// Package topology owns the one document that says what a cluster is made of: its nodes, their
+// cells, and where the root database and the directory's shards live.
+//
+// The root database holds the true copy, and changes it only by compare-and-swap on Version. Every
+// node caches one, on disk too. The package does no I/O, and a published Topology is never
+// modified: edit a [Topology.Clone].
+package topology
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const format = 1
+
+// Topology is one version of the document.
+type Topology struct {
+	Format  int    `json:"format"`
+	Cluster string `json:"cluster"`
+	Version uint64 `json:"version"`
+	// Replicas is how many copies every database has: three, or fewer in a cluster for trials.
+	Replicas int     `json:"replicas"`
+	Nodes    []Node  `json:"nodes"`  // sorted by name
+	Root     System  `json:"root"`   // the database that holds this document
+	Shards   []Shard `json:"shards"` // in order; their spans cover every hash once
+}
+
+// State is what an operator has decided about a node. Whether it is alive is not recorded.
+type State string
+
+// The states of a node.
+const (
+	Active   State = ""
+	Draining State = "draining"
+	// A Removed node stays in the document, so that "not listed" can only mean "my copy is old".
+	Removed State = "removed"
+)
+
+// Node is a member of the cluster, or a former one.
+type Node struct {
+	Name  string `json:"name"`
+	Peer  string `json:"peer"`
+	HTTP  string `json:"http"`
+	Zone  string `json:"zone,omitempty"`
+	Cell  int    `json:"cell"` // from 1; 0 once removed
+	State State  `json:"state,omitempty"`
+}
+
+// System locates one of Flotilla's own databases.
+type System struct {
+	Group uint64   `json:"group"`
+	Nodes []string `json:"nodes"` // a hint: the group's own configuration is the truth
+	Index uint64   `json:"index"` // the group's log index when Nodes was true
+	Cell  int      `json:"cell"`  // where it should live
+}
+
+// New describes a cluster of founders, whose system databases are yet to be placed.
+func New(cluster string, founders []Node) *Topology {
+	t := &Topology{Format: format, Cluster: cluster, Version: 1, Replicas: min(3, len(founders))}
+	for _, n := range founders {
+		t.add(n)
+	}
+	return t
+}
+
+// Encode returns the document's JSON.
+func (t *Topology) Encode() []byte {
+	b, _ := json.Marshal(t) // it holds nothing that can fail
+	return b
+}
+
+// Decode reads a document and checks all that the other methods rely on.
+func Decode(b []byte) (*Topology, error) {
+	t := new(Topology)
+	if err := json.Unmarshal(b, t); err != nil {
+		return nil, fmt.Errorf("reading the topology: %w", err)
+	}
+	if t.Format != format {
+		return nil, fmt.Errorf("%w: %d", ErrFormat, t.Format)
+	}
+	end := uint64(0)
+	for _, s := range t.Shards {
+		if s.From != end || s.To <= s.From {
+			return nil, errors.New("the topology's shards overlap or leave a gap")
+		}
+		end = s.To
+	}
+	sorted := slices.IsSortedFunc(t.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	if end != hashes || !sorted || t.Cluster == "" || t.Replicas < 1 {
+		return nil, errors.New("the topology is incomplete")
+	}
+	return t, nil
+}
+
+// ErrFormat reports a document written by a version of Flotilla that this one does not know.
+var ErrFormat = errors.New("unknown topology format")
+
+// Clone returns a copy that may be edited. Lists of nodes in it are replaced, never modified.
+func (t *Topology) Clone() *Topology {
+	c := *t
+	c.Nodes = slices.Clone(t.Nodes)
+	c.Shards = slices.Clone(t.Shards)
+	for i, s := range c.Shards {
+		if s.Heir != nil {
+			c.Shards[i].Heir = new(*s.Heir)
+		}
+	}
+	return &c
+}
+
+// Node returns the node of that name, even a removed one, or nil.
+func (t *Topology) Node(name string) *Node {
+	if i, ok := t.search(name); ok {
+		return &t.Nodes[i]
+	}
+	return nil
+}
+
+func (t *Topology) search(name string) (int, bool) {
+	return slices.BinarySearchFunc(t.Nodes, name, func(n Node, name string) int {
+		return cmp.Compare(n.Name, name)
+	})
+}
+
+// Members returns the nodes that have not been removed.
+func (t *Topology) Members() []Node {
+	return t.filter(func(n Node) bool { return n.State != Removed })
+}
+
+// Active returns the nodes that may be given replicas.
+func (t *Topology) Active() []Node {
+	return t.filter(func(n Node) bool { return n.State == Active })
+}
+
+// Cell returns the members of a cell.
+func (t *Topology) Cell(cell int) []Node {
+	return t.filter(func(n Node) bool { return n.State != Removed && n.Cell == cell })
+}
+
+func (t *Topology) filter(keep func(Node) bool) []Node {
+	var nodes []Node
+	for _, n := range t.Nodes {
+		if keep(n) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Cells returns the cells that have members, in order.
+func (t *Topology) Cells() []int {
+	var cells []int
+	for _, n := range t.Nodes {
+		if n.State != Removed {
+			cells = append(cells, n.Cell)
+		}
+	}
+	slices.Sort(cells)
+	return slices.Compact(cells)
+}
+
+// Systems returns the root, the shards and their heirs.
+func (t *Topology) Systems() []*System {
+	systems := []*System{&t.Root}
+	for i := range t.Shards {
+		systems = append(systems, &t.Shards[i].System)
+		if heir := t.Shards[i].Heir; heir != nil {
+			systems = append(systems, heir)
+		}
+	}
+	return systems
+}
+
+// System returns the system database with that group id, or nil.
+func (t *Topology) System(group uint64) *System {
+	for _, s := range t.Systems() {
+		if s.Group == group {
+			return s
+		}
+	}
+	return nil
+}
+
+// Names returns the names of nodes.
+func Names(nodes []Node) []string {
+	names := make([]string, len(nodes))
+	for i, n := range nodes {
+		names[i] = n.Name
+	}
+	return names
+}
