@@ -1,0 +1,149 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// Tenants' data is for the server's user alone.
+const (
+	dirPerm  = 0o700
+	filePerm = 0o600
+)
+
+type osFS struct{ root string }
+
+// NewOS returns the tree of real files under root, which it creates durably if need be.
+func NewOS(root string) (FS, error) {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return nil, err
+	}
+	if err := makeRoot(root); err != nil {
+		return nil, err
+	}
+	return osFS{root}, nil
+}
+
+// makeRoot syncs each parent it adds to, or a power loss could take the whole tree with it.
+func makeRoot(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	if err := makeRoot(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, dirPerm); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return syncDir(filepath.Dir(dir))
+}
+
+// Lock claims root for this process, until the result is closed or the process ends.
+func Lock(root string) (io.Closer, error) {
+	if err := makeRoot(root); err != nil {
+		return nil, err
+	}
+	dir, err := os.Open(root)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	if errors.Is(err, unix.EWOULDBLOCK) {
+		err = errors.New("another process is using it")
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("lock %s: %w", root, err), dir.Close())
+	}
+	return dir, nil
+}
+
+func (o osFS) path(path string) string { return filepath.Join(o.root, path) }
+
+func (o osFS) Open(path string, mode Mode) (File, error) {
+	flags := os.O_RDWR
+	if mode&Create != 0 {
+		flags |= os.O_CREATE
+	}
+	if mode&Direct != 0 {
+		flags |= directFlag
+	}
+	f, err := os.OpenFile(o.path(path), flags, filePerm)
+	if mode&Direct != 0 && errors.Is(err, syscall.EINVAL) {
+		return o.Open(path, mode&^Direct) // this file system has no direct I/O
+	}
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
+func (o osFS) RemoveAll(path string) error  { return os.RemoveAll(o.path(path)) }
+func (o osFS) MkdirAll(path string) error   { return os.MkdirAll(o.path(path), dirPerm) }
+func (o osFS) SyncDir(dir string) error     { return syncDir(o.path(dir)) }
+
+func (o osFS) List(dir string) ([]string, error) {
+	f, err := os.Open(o.path(dir))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	names, err := f.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}
+
+func (o osFS) Space() (free, total int64, err error) {
+	var st unix.Statfs_t
+	if err := unix.Statfs(o.root, &st); err != nil {
+		return 0, 0, &os.PathError{Op: "statfs", Path: o.root, Err: err}
+	}
+	block := uint64(st.Bsize)
+	return int64(st.Bavail * block), int64(st.Blocks * block), nil
+}
+
+func syncDir(dir string) error {
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return syncError(f.Sync())
+}
+
+func syncError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrSync, err)
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (f osFile) Sync() error { return syncError(f.syncData()) }
+
+// fill allocates the slow way, for file systems that cannot reserve space without writing it.
+func (f osFile) fill(size int64) error {
+	at, err := f.Size()
+	zeros := Aligned(1 << 20)
+	for ; at < size && err == nil; at += int64(len(zeros)) {
+		_, err = f.WriteAt(zeros[:min(int64(len(zeros)), size-at)], at)
+	}
+	return err
+}

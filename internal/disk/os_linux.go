@@ -1,0 +1,41 @@
+package disk
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+const directFlag = unix.O_DIRECT
+
+func (f osFile) syncData() error { return f.call("fdatasync", unix.Fdatasync) }
+
+func (f osFile) Allocate(size int64) error {
+	if size == 0 {
+		return nil
+	}
+	err := f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	if errors.Is(err, unix.EOPNOTSUPP) {
+		return f.fill(size)
+	}
+	return err
+}
+
+// call runs a system call on the descriptor, which a concurrent Close cannot recycle meanwhile.
+func (f osFile) call(name string, call func(fd int) error) error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var result error = unix.EINTR
+	err = conn.Control(func(fd uintptr) {
+		for result == unix.EINTR {
+			result = call(int(fd))
+		}
+	})
+	if err == nil && result != nil {
+		return &os.PathError{Op: name, Path: f.Name(), Err: result}
+	}
+	return err
+}

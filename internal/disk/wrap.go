@@ -1,0 +1,95 @@
+package disk
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Counted is an FS that counts what is asked of the disk.
+type Counted struct {
+	FS
+	syncs, written atomic.Uint64
+}
+
+// Count wraps fs.
+func Count(fs FS) *Counted { return &Counted{FS: fs} }
+
+// Syncs returns the number of syncs so far, of files and of directories.
+func (c *Counted) Syncs() uint64 { return c.syncs.Load() }
+
+// BytesWritten returns the number of bytes written so far.
+func (c *Counted) BytesWritten() uint64 { return c.written.Load() }
+
+// Open implements FS.
+func (c *Counted) Open(path string, mode Mode) (File, error) {
+	f, err := c.FS.Open(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return countedFile{f, c}, nil
+}
+
+// SyncDir implements FS.
+func (c *Counted) SyncDir(dir string) error {
+	c.syncs.Add(1)
+	return c.FS.SyncDir(dir)
+}
+
+type countedFile struct {
+	File
+	counts *Counted
+}
+
+func (f countedFile) WriteAt(p []byte, off int64) (int, error) {
+	n, err := f.File.WriteAt(p, off)
+	f.counts.written.Add(uint64(n))
+	return n, err
+}
+
+func (f countedFile) Sync() error {
+	f.counts.syncs.Add(1)
+	return f.File.Sync()
+}
+
+// SlowSync imitates a disk that does one sync at a time and takes at least d for each.
+func SlowSync(fs FS, d time.Duration) FS {
+	if d <= 0 {
+		return fs
+	}
+	return &slowFS{FS: fs, least: d}
+}
+
+type slowFS struct {
+	FS
+	least time.Duration
+	busy  sync.Mutex
+}
+
+func (s *slowFS) slowly(sync func() error) error {
+	s.busy.Lock()
+	defer s.busy.Unlock()
+	start := time.Now()
+	err := sync()
+	time.Sleep(s.least - time.Since(start))
+	return err
+}
+
+func (s *slowFS) Open(path string, mode Mode) (File, error) {
+	f, err := s.FS.Open(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return slowFile{f, s}, nil
+}
+
+func (s *slowFS) SyncDir(dir string) error {
+	return s.slowly(func() error { return s.FS.SyncDir(dir) })
+}
+
+type slowFile struct {
+	File
+	fs *slowFS
+}
+
+func (f slowFile) Sync() error { return f.fs.slowly(f.File.Sync) }
