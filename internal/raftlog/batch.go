@@ -1,0 +1,106 @@
+package raftlog
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// A batch starts on a block boundary, so that writing it never touches a synced sector, and runs
+// on across segments as far as it needs:
+//
+//	| position 8 | length 8 | hash of records 8 | hash of these three 8 | records | zeros |
+//
+// The position tells it from what a recycled file held before. The header's hash is seeded with
+// the log's random id, so that no tenant can plant a header in its data. And since a batch is
+// written only after the one before was synced, any header proves that all before it was durable.
+const (
+	headerSize = 32
+	blockSize  = disk.Alignment
+
+	// maxKeptBuffer bounds the two buffers that batches take turns with. A larger one is dropped.
+	maxKeptBuffer = 4 << 20
+)
+
+var le = binary.LittleEndian
+
+func roundUp(n int64) int64 { return (n + blockSize - 1) &^ (blockSize - 1) }
+
+type header struct {
+	pos, length int64 // length includes the header, not the padding
+	hash        uint64
+}
+
+func (h header) put(b []byte, id uint64) {
+	le.PutUint64(b, uint64(h.pos))
+	le.PutUint64(b[8:], uint64(h.length))
+	le.PutUint64(b[16:], h.hash)
+	le.PutUint64(b[24:], xxh3.HashSeed(b[:24], id))
+}
+
+// parseHeader reports whether b starts with a header that this log wrote at pos.
+func parseHeader(b []byte, pos int64, id uint64) (header, bool) {
+	h := header{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:])}
+	return h, h.pos == pos && h.length >= headerSize && le.Uint64(b[24:]) == xxh3.HashSeed(b[:24], id)
+}
+
+// Batch is a set of changes on its way to the disk.
+type Batch struct {
+	segments *segments
+	pos      int64
+	data     []byte // without the padding, for which it has the capacity
+	entries  int
+	valuable bool
+	trim     int64 // once the batch is durable, the log before this position is not needed
+}
+
+// Seal closes the open batch and returns it, or nil if it is empty. The previous one must be Done.
+func (l *Log) Seal() *Batch {
+	if len(l.open) == 0 {
+		return nil
+	}
+	assert(l.writing == nil, "a batch is still being written")
+	b := &Batch{l.segments, l.openAt, l.open, l.openEntries, l.valuable, l.spans[0].start}
+	l.writing = b
+	l.open, l.spare, l.openEntries, l.valuable = l.spare, nil, 0, false
+	l.startBatch(b.pos + int64(b.Size()))
+	return b
+}
+
+// Size returns the bytes that the batch takes on the disk.
+func (b *Batch) Size() int { return int(roundUp(int64(len(b.data)))) }
+
+// Entries returns the number of Raft entries in the batch.
+func (b *Batch) Entries() int { return b.entries }
+
+// Write makes the batch durable. If the batch exceeds [Log.Room] and the disk is full, it returns
+// syscall.ENOSPC without disk.ErrSync and may be called again. Any other error ends the log.
+func (b *Batch) Write() error {
+	padded := b.data[:b.Size()]
+	clear(padded[len(b.data):])
+	header{b.pos, int64(len(b.data)), xxh3.Hash(b.data[headerSize:])}.put(padded, b.segments.id)
+	return b.segments.write(padded, b.pos)
+}
+
+// Done tells the log that b's Write succeeded.
+func (l *Log) Done(b *Batch) {
+	assert(l.writing == b, "not the batch being written")
+	l.writing, l.synced, l.exposed = nil, b.pos+int64(b.Size()), b.valuable
+	l.trimmed, l.idleCalls = b.trim, 0
+	if cap(b.data) <= maxKeptBuffer {
+		l.spare = b.data[:0]
+	}
+}
+
+// reserve makes room for n more bytes in the open batch, keeping it aligned for direct I/O.
+func (l *Log) reserve(n int) {
+	used := max(len(l.open), headerSize)
+	if used+n > cap(l.open) {
+		grown := disk.Aligned(int(roundUp(int64(max(used+n, 2*cap(l.open))))))
+		copy(grown, l.open)
+		l.open = grown
+	}
+	l.open = l.open[:used]
+}

@@ -1,0 +1,154 @@
+// Package raftlog is the one log that all of a node's Raft groups share, so that one write and one
+// sync serve them all.
+//
+// Each group has a [Stream]. Changes to streams show in memory at once and gather in the open
+// [Batch]. A batch is atomic: after any crash, [Open] returns the log exactly as some batch left
+// it, and no earlier than the last one whose Write returned. If it cannot, it says [ErrDamaged].
+// The one exception is damage to the very last batch, which looks like a torn write; a log that
+// closes or falls idle appends an empty batch so that nothing of value is last.
+//
+// The package starts no goroutine and reads no clock. Its methods belong to one goroutine and do
+// no I/O, except for Open and Close. I/O is handed out as values ([Batch], [Chore], [Read]), which
+// may run on any goroutine, at the same time as each other.
+package raftlog
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+)
+
+// ErrDamaged means that the disk no longer holds something that was synced to it.
+var ErrDamaged = errors.New("raft log is damaged")
+
+// DefaultSegmentSize is small enough to free space in fine steps, and large enough that the
+// renames for recycling are rare.
+const DefaultSegmentSize = 16 << 20
+
+// Options configures a log.
+type Options struct {
+	// SegmentSize is the size of each file, rounded up to whole blocks. Zero means the default.
+	// An existing log keeps the size it was created with.
+	SegmentSize int64
+}
+
+// Log is an endless sequence of bytes, of which a moving window exists as segment files. A
+// position is an offset in that sequence.
+//
+//	segments.first <= spans[0].start <= synced <= openAt
+type Log struct {
+	segments *segments
+	streams  map[uint64]*Stream
+	meta     map[string]metaValue
+
+	open        []byte // room for the header, then records; empty if there are no records
+	openAt      int64  // where the open batch will be written
+	openEntries int
+	spare       []byte // the previous batch's buffer
+	writing     *Batch
+	synced      int64 // the end of the last batch that is Done
+	exposed     bool  // that batch holds something of value
+	valuable    bool  // so does the open one
+
+	reclaimer
+}
+
+type metaValue struct {
+	value []byte
+	pos   int64
+}
+
+// Close writes the open batch and closes the log. No Batch or Chore may be running.
+func (l *Log) Close() error {
+	var err error
+	if l.writing == nil { // otherwise its fate is unknown, and nothing may follow it
+		err = l.flush()
+		if err == nil && l.exposed {
+			l.appendTrailer()
+			err = l.flush()
+		}
+	}
+	if isFull(err) {
+		err = nil // nobody was told that these records are durable
+	}
+	return errors.Join(err, l.segments.writer.close())
+}
+
+func (l *Log) flush() error {
+	b := l.Seal()
+	if b == nil {
+		return nil
+	}
+	if err := b.Write(); err != nil {
+		return err
+	}
+	l.Done(b)
+	return nil
+}
+
+// Streams returns all streams, sorted by group.
+func (l *Log) Streams() []*Stream {
+	return slices.SortedFunc(maps.Values(l.streams), func(a, b *Stream) int {
+		return cmp.Compare(a.group, b.group)
+	})
+}
+
+// Create adds an empty stream for a group that has none.
+func (l *Log) Create(group uint64, b Base, state State) *Stream {
+	assert(l.streams[group] == nil, "the group already has a stream")
+	s := l.addStream(group)
+	s.state = state
+	s.Reset(b)
+	return s
+}
+
+func (l *Log) addStream(group uint64) *Stream {
+	s := &Stream{log: l, group: group, basePos: nowhere, listedIn: nowhere}
+	l.streams[group] = s
+	return s
+}
+
+// SetMeta stores a copy of a small node-wide record. A nil value deletes it.
+func (l *Log) SetMeta(key string, value []byte) {
+	l.setMeta(key, bytes.Clone(value), l.openAt)
+	l.appendMeta(key, value)
+}
+
+func (l *Log) setMeta(key string, value []byte, pos int64) {
+	if old, ok := l.meta[key]; ok {
+		l.permanent -= int64(len(key) + len(old.value) + maxOverhead)
+		delete(l.meta, key)
+	}
+	if value != nil {
+		l.permanent += int64(len(key) + len(value) + maxOverhead)
+		l.meta[key] = metaValue{value, pos}
+	}
+}
+
+// Meta returns a node-wide record, or nil. The caller must not change it.
+func (l *Log) Meta(key string) []byte { return l.meta[key].value }
+
+// MetaKeys returns the keys of all node-wide records, sorted.
+func (l *Log) MetaKeys() []string { return slices.Sorted(maps.Keys(l.meta)) }
+
+// Buffered returns the size of the open batch.
+func (l *Log) Buffered() int { return len(l.open) }
+
+// Size returns the bytes from the oldest batch that is kept to the end of the open one.
+func (l *Log) Size() int64 { return l.end() - l.spans[0].start }
+
+// Room returns how many more bytes the log can take without asking the disk for space.
+func (l *Log) Room() int64 { return max(l.segments.end.Load()-roundUp(l.end())-blockSize, 0) }
+
+// SegmentSize returns the size of the log's files.
+func (l *Log) SegmentSize() int64 { return l.segments.size }
+
+func (l *Log) end() int64 { return l.openAt + int64(len(l.open)) }
+
+func assert(ok bool, complaint string) {
+	if !ok {
+		panic("raftlog: " + complaint)
+	}
+}

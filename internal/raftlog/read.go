@@ -1,0 +1,78 @@
+package raftlog
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+)
+
+// maxReadGap is how much foreign data between two entries is cheaper to read than to skip.
+const maxReadGap = 2048
+
+// Read fetches entries from the disk. Until Run returns, their segments are not recycled, so every
+// Read must be run.
+type Read struct {
+	segments *segments
+	group    uint64
+	first    uint64
+	entries  []entryRef
+	finished atomic.Bool
+}
+
+// Read prepares to read the entries in [lo, hi): as many as fit in maxBytes, but at least one. It
+// stops before entries whose batch is not Done, and returns nil if lo is one, or is not readable.
+func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
+	if hi = min(hi, s.Last()+1); lo < s.first || lo >= hi {
+		return nil
+	}
+	refs, size := s.entries[lo-s.first:hi-s.first], 0
+	for i, e := range refs {
+		if size += int(e.size); e.pos >= s.log.synced || i > 0 && size > maxBytes {
+			refs = refs[:i]
+			break
+		}
+	}
+	if len(refs) == 0 {
+		return nil
+	}
+	r := &Read{segments: s.log.segments, group: s.group, first: lo, entries: slices.Clone(refs)}
+	s.log.reads = append(s.log.reads, r)
+	return r
+}
+
+// Run returns the entries, which the caller may keep. One that fails its checksum is ErrDamaged.
+func (r *Read) Run() ([]Entry, error) {
+	defer r.finished.Store(true)
+	files := reader{segments: r.segments}
+	defer files.close()
+
+	entries := make([]Entry, 0, len(r.entries))
+	for refs := r.entries; len(refs) > 0; {
+		n := 1
+		for n < len(refs) && refs[n].pos-refs[n-1].end() <= gapAllowedFor(refs[n]) {
+			n++
+		}
+		start := refs[0].pos
+		buf := make([]byte, refs[n-1].end()-start)
+		if err := files.readAt(buf, start); err != nil {
+			return nil, err
+		}
+		for _, e := range refs[:n] {
+			index := r.first + uint64(len(entries))
+			data := slices.Clip(buf[e.pos-start+crcSize : e.end()-start])
+			if le.Uint32(buf[e.pos-start:]) != entryCRC(data, e.pos) {
+				return nil, fmt.Errorf("%w: entry %d of group %d, at %d",
+					ErrDamaged, index, r.group, e.pos)
+			}
+			if len(data) == 0 {
+				data = nil
+			}
+			entries = append(entries, Entry{index, e.term, e.kind, data})
+		}
+		refs = refs[n:]
+	}
+	return entries, nil
+}
+
+// gapAllowedFor also keeps the memory that a read holds in proportion to what it returns.
+func gapAllowedFor(e entryRef) int64 { return min(maxReadGap, maxOverhead+int64(e.size)) }

@@ -1,0 +1,189 @@
+package raftlog
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// Space is reclaimed in three steps, and a crash between any two loses nothing:
+//
+//  1. For each stream that wrote in the oldest span, once it needs no entry there, its base record
+//     is written again if it lies there. So are node-wide records.
+//  2. A trim record follows them, in the same batch or a later one.
+//  3. When that batch is durable, a chore recycles the files before the trim.
+//
+// The log's own order does the work: a base that lets entries go is always durable no later than
+// the trim that relies on it.
+const (
+	// The log keeps reserveSegments ready beyond its end. They are what it lives on while the disk
+	// is full. Freed segments beyond maxSpareSegments are deleted.
+	reserveSegments  = 4
+	maxSpareSegments = 8
+
+	maxVisits = 1024 // streams per Maintain, which bounds its time and the bytes it appends
+
+	// These count calls to Maintain, since the log has no clock.
+	idleCallsBeforeTrailer = 5
+	callsBetweenRetries    = 10
+)
+
+type reclaimer struct {
+	spans     []span // never empty; the last one includes the open batch
+	trimmed   int64  // the latest durable trim
+	permanent int64  // bounds the size of all records that move forward for ever
+	reads     []*Read
+
+	chore     *Chore
+	starved   bool // the disk had no space for the reserve
+	retryIn   int
+	idleCalls int
+}
+
+// A span is the batches that start in one segment. It is freed whole.
+type span struct {
+	start   int64     // of its first batch
+	streams []*Stream // those with entries or a base record here that are not yet dealt with
+}
+
+// startBatch makes pos the place of the next batch.
+func (l *Log) startBatch(pos int64) {
+	l.openAt = pos
+	size := l.segments.size
+	if len(l.spans) == 0 || l.spans[len(l.spans)-1].start/size != pos/size {
+		l.spans = append(l.spans, span{start: pos})
+	}
+}
+
+// list notes that the open batch holds something that s needs.
+func (l *Log) list(s *Stream) {
+	if last := &l.spans[len(l.spans)-1]; s.listedIn != last.start {
+		s.listedIn = last.start
+		last.streams = append(last.streams, s)
+	}
+}
+
+// Maintain shrinks the log towards keep bytes, as far as the streams' bases allow, and returns the
+// file work that is due, if there is any and no chore is out. It may add to the open batch. Call
+// it after each Done, and regularly when idle.
+func (l *Log) Maintain(keep int64) *Chore {
+	if l.starved {
+		keep = 0 // the only space to be had is our own
+	}
+	// Below this size, moving records forward would fill segments as fast as it freed them.
+	l.trim(max(keep, 2*(l.permanent+l.segments.size)))
+
+	if l.exposed && l.writing == nil && len(l.open) == 0 {
+		if l.idleCalls++; l.idleCalls >= idleCallsBeforeTrailer {
+			l.appendTrailer()
+		}
+	}
+	return l.nextChore()
+}
+
+// Starved reports whether the disk is too full for the log to keep its reserve. It then frees all
+// it can, whatever Maintain is told to keep; advancing bases is what keeps it going.
+func (l *Log) Starved() bool { return l.starved }
+
+func (l *Log) trim(keep int64) {
+	start, visits := l.spans[0].start, maxVisits
+	for l.Size() > keep && len(l.spans) > 1 && l.vacateOldest(&visits) {
+		l.spans = l.spans[1:]
+	}
+	if l.spans[0].start != start {
+		l.moveMeta(l.spans[0].start)
+		l.appendRecord(recordTrim, 0, uint64(l.spans[0].start))
+	}
+}
+
+// vacateOldest reports whether no stream needs the oldest span any more. A stream that still does
+// stays last in the list, so that asking again is cheap.
+func (l *Log) vacateOldest(visits *int) bool {
+	oldest, end := &l.spans[0], l.spans[1].start
+	for ; len(oldest.streams) > 0; *visits-- {
+		s := oldest.streams[len(oldest.streams)-1]
+		if *visits == 0 || s.base.Index < s.Last() && s.oldestNeeded() < end {
+			return false
+		}
+		s.dropBefore(end)
+		if !s.removed && s.basePos < end {
+			s.setBase(s.base)
+			l.appendBase(recordBase, s)
+		}
+		oldest.streams = oldest.streams[:len(oldest.streams)-1]
+	}
+	oldest.streams = nil
+	return true
+}
+
+func (l *Log) moveMeta(before int64) {
+	var keys []string
+	for key, m := range l.meta {
+		if m.pos < before {
+			keys = append(keys, key)
+		}
+	}
+	slices.Sort(keys)
+	for _, key := range keys {
+		l.SetMeta(key, l.meta[key].value)
+	}
+}
+
+// Chore is file work that no client waits for: recycling, deleting and creating segments.
+type Chore struct {
+	segments *segments
+	free     int64 // segments that end at or before this position are not needed
+	tail     int64 // the start of the segment after the one being filled
+	full     bool
+}
+
+func (l *Log) nextChore() *Chore {
+	l.reads = slices.DeleteFunc(l.reads, func(r *Read) bool { return r.finished.Load() })
+	if l.chore != nil {
+		return nil
+	}
+	files := l.segments
+	free, tail := l.trimmed, files.startOf(l.openAt)+files.size
+	for _, r := range l.reads {
+		free = min(free, r.entries[0].pos)
+	}
+	l.retryIn = max(l.retryIn-1, 0)
+	short := files.end.Load() < tail+reserveSegments*files.size
+	l.starved = l.starved && short
+	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) {
+		return nil
+	}
+	l.chore = &Chore{segments: files, free: free, tail: tail}
+	return l.chore
+}
+
+// Run does the chore. A full disk is no error here; see [Log.Starved].
+func (c *Chore) Run() error {
+	files := c.segments
+	var err error
+	for err == nil && files.first.Load()+files.size <= c.free {
+		err = files.freeOldest(c.tail + maxSpareSegments*files.size)
+	}
+	if err == nil {
+		err = files.extend(c.tail + reserveSegments*files.size)
+	}
+	if c.full = isFull(err); c.full {
+		return nil
+	}
+	return err
+}
+
+func isFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) && !errors.Is(err, disk.ErrSync)
+}
+
+// Finish tells the log that c's Run returned.
+func (l *Log) Finish(c *Chore) {
+	assert(l.chore == c, "not the chore that is out")
+	l.chore, l.starved = nil, c.full
+	if c.full {
+		l.retryIn = callsBetweenRetries
+	}
+}

@@ -1,0 +1,187 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+)
+
+// A record is a kind and the fields listed here. Numbers are varints; data has its length first.
+//
+// Replay starts wherever the freed part of the log ends, so the meaning of a record must not
+// depend on earlier ones. That is why a base repeats the state: a stream's latest base record and
+// the entries above that base are all it needs from the past.
+const (
+	recordEntries   = 1 + iota // group, first index, count, then each: term, type, size, CRC 4, bytes
+	recordState                // group, term, vote, commit
+	recordBase                 // group, term, vote, commit, base index, base term, data
+	recordReset                // as recordBase, and drops the entries
+	recordRemove               // group
+	recordMeta                 // key, value
+	recordUnsetMeta            // key
+	recordTrim                 // the position of the oldest batch that is still needed
+)
+
+const (
+	maxOverhead = 1 + 7*binary.MaxVarintLen64 // of a record or an entry, besides its data
+	crcSize     = 4
+)
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// entryCRC covers the position too, so that a misdirected read or write cannot pass.
+func entryCRC(data []byte, pos int64) uint32 { return crc32.Update(uint32(pos), castagnoli, data) }
+
+// appendRecord starts a record in the open batch, with room for extra more bytes.
+func (l *Log) appendRecord(kind byte, extra int, fields ...uint64) {
+	l.reserve(maxOverhead + extra)
+	l.open = append(l.open, kind)
+	l.appendNumbers(fields...)
+	l.valuable = true
+}
+
+func (l *Log) appendNumbers(fields ...uint64) {
+	for _, f := range fields {
+		l.open = binary.AppendUvarint(l.open, f)
+	}
+}
+
+func (l *Log) appendData(data []byte) {
+	l.appendNumbers(uint64(len(data)))
+	l.open = append(l.open, data...)
+}
+
+func (l *Log) appendBase(kind byte, s *Stream) {
+	l.appendRecord(kind, len(s.base.Data),
+		s.group, s.state.Term, s.state.Vote, s.state.Commit, s.base.Index, s.base.Term)
+	l.appendData(s.base.Data)
+}
+
+func (l *Log) appendEntries(s *Stream, es []Entry) {
+	size := 0
+	for i := range es {
+		size += maxOverhead + len(es[i].Data)
+	}
+	l.appendRecord(recordEntries, size, s.group, es[0].Index, uint64(len(es)))
+	for i, e := range es {
+		assert(e.Index == es[0].Index+uint64(i), "entries are not consecutive")
+		l.appendNumbers(e.Term, uint64(e.Type), uint64(len(e.Data)))
+		pos := l.end()
+		l.open = append(le.AppendUint32(l.open, entryCRC(e.Data, pos)), e.Data...)
+		s.entries = append(s.entries, entryRef{pos, e.Term, uint32(len(e.Data)), e.Type})
+	}
+	l.openEntries += len(es)
+}
+
+func (l *Log) appendMeta(key string, value []byte) {
+	if value == nil {
+		l.appendRecord(recordUnsetMeta, len(key))
+		l.appendData([]byte(key))
+		return
+	}
+	l.appendRecord(recordMeta, len(key)+len(value))
+	l.appendData([]byte(key))
+	l.appendData(value)
+}
+
+// appendTrailer opens a batch without records, whose header vouches for the batch before it.
+func (l *Log) appendTrailer() { l.reserve(0) }
+
+// A decoder reads the records of one batch. After the first malformed field it returns zeros.
+type decoder struct {
+	rest []byte
+	end  int64 // the position where rest ends
+	bad  bool
+}
+
+func (d *decoder) pos() int64 { return d.end - int64(len(d.rest)) }
+
+func (d *decoder) fail() { d.rest, d.bad = nil, true }
+
+func (d *decoder) number() uint64 {
+	v, n := binary.Uvarint(d.rest)
+	if n <= 0 {
+		d.fail()
+		return 0
+	}
+	d.rest = d.rest[n:]
+	return v
+}
+
+func (d *decoder) take(n uint64) []byte {
+	if n > uint64(len(d.rest)) {
+		d.fail()
+		return nil
+	}
+	data := d.rest[:n]
+	d.rest = d.rest[n:]
+	return data
+}
+
+func (d *decoder) data() []byte { return d.take(d.number()) }
+func (d *decoder) state() State { return State{d.number(), d.number(), d.number()} }
+
+// replay applies the records of the batch at l.openAt.
+func (l *Log) replay(records []byte) error {
+	d := &decoder{rest: records, end: l.openAt + headerSize + int64(len(records))}
+	for len(d.rest) > 0 {
+		switch kind := d.number(); kind {
+		case recordEntries:
+			l.replayStream(d).replayEntries(d)
+		case recordState:
+			l.replayStream(d).state = d.state()
+		case recordBase, recordReset:
+			s := l.replayStream(d)
+			s.state = d.state()
+			s.setBase(Base{d.number(), d.number(), bytes.Clone(d.data())})
+			if kind == recordReset {
+				s.clear()
+			}
+		case recordRemove:
+			l.replayStream(d).forget()
+		case recordMeta:
+			l.setMeta(string(d.data()), bytes.Clone(d.data()), l.openAt)
+		case recordUnsetMeta:
+			l.setMeta(string(d.data()), nil, l.openAt)
+		case recordTrim:
+			l.trimmed = int64(d.number())
+		default:
+			d.fail()
+		}
+	}
+	if d.bad {
+		return fmt.Errorf("%w: malformed record in the batch at %d", ErrDamaged, l.openAt)
+	}
+	return nil
+}
+
+// replayStream also invents a stream whose base record is still to come.
+func (l *Log) replayStream(d *decoder) *Stream {
+	group := d.number()
+	if s := l.streams[group]; s != nil {
+		return s
+	}
+	return l.addStream(group)
+}
+
+func (s *Stream) replayEntries(d *decoder) {
+	index, count := d.number(), d.number()
+	switch {
+	case index == 0 || index+count <= index:
+		d.fail()
+	case len(s.entries) == 0 || index < s.first:
+		s.first, s.entries = index, nil // whatever came before has been freed
+	case index <= s.Last()+1:
+		s.entries = s.entries[:index-s.first]
+	default:
+		d.fail()
+	}
+	for ; count > 0 && !d.bad; count-- {
+		term, kind, size := d.number(), d.number(), d.number()
+		s.entries = append(s.entries, entryRef{d.pos(), term, uint32(size), uint8(kind)})
+		d.take(crcSize)
+		d.take(size)
+	}
+	s.log.list(s)
+}

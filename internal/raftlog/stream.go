@@ -1,0 +1,213 @@
+package raftlog
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+)
+
+// Entry is one Raft entry.
+type Entry struct {
+	Index, Term uint64
+	Type        uint8
+	Data        []byte
+}
+
+// State is what Raft must remember besides its entries.
+type State struct{ Term, Vote, Commit uint64 }
+
+// Base says that the group's own file is durable through Index, so that the log need not keep
+// the entries up to there. Data is the caller's, and should be small.
+type Base struct {
+	Index, Term uint64
+	Data        []byte
+}
+
+// nowhere is the position of something that is not in the log.
+const nowhere = -1
+
+// Stream is one group's part of the log. What it reports includes the open batch.
+//
+//	First()-1 <= Base().Index <= Last()
+type Stream struct {
+	log     *Log
+	group   uint64
+	removed bool
+	state   State
+
+	base    Base
+	basePos int64 // the batch that holds the latest base record
+
+	first      uint64     // the index of entries[0]
+	termBefore uint64     // the term of entry first-1
+	entries    []entryRef // positions ascend, because an append replaces all that follows it
+
+	listedIn int64 // the start of the last span that lists this stream
+}
+
+// An entryRef is all that memory holds of an entry.
+type entryRef struct {
+	pos  int64 // of its CRC, which its data follows
+	term uint64
+	size uint32
+	kind uint8
+}
+
+func (e entryRef) end() int64 { return e.pos + crcSize + int64(e.size) }
+
+// Group returns the id that the stream was created with.
+func (s *Stream) Group() uint64 { return s.group }
+
+// State returns the latest state.
+func (s *Stream) State() State { return s.state }
+
+// Base returns the latest base. The caller must not change its Data.
+func (s *Stream) Base() Base { return s.base }
+
+// First returns the oldest readable index. Entries at or below the base stay readable until
+// [Log.Maintain] needs their space.
+func (s *Stream) First() uint64 { return s.first }
+
+// Last returns the newest index, or First()-1 if there are no entries.
+func (s *Stream) Last() uint64 { return s.first + uint64(len(s.entries)) - 1 }
+
+// Term returns the term of entry i, which is known from First()-1 to Last().
+func (s *Stream) Term(i uint64) (uint64, bool) {
+	switch {
+	case i == s.first-1:
+		return s.termBefore, true
+	case i < s.first || i > s.Last():
+		return 0, false
+	}
+	return s.entries[i-s.first].term, true
+}
+
+// Type returns the type of entry i, which must be readable.
+func (s *Stream) Type(i uint64) uint8 { return s.entries[i-s.first].kind }
+
+// Bytes returns the size of the data of the readable entries in [lo, hi).
+func (s *Stream) Bytes(lo, hi uint64) int64 {
+	var total int64
+	for i := max(lo, s.first); i < min(hi, s.Last()+1); i++ {
+		total += int64(s.entries[i-s.first].size)
+	}
+	return total
+}
+
+// Age returns how far the log has grown since the stream's oldest entry above its base, or zero
+// if there is none. The stream keeps that much of the log from being freed.
+func (s *Stream) Age() int64 {
+	if s.base.Index == s.Last() {
+		return 0
+	}
+	return s.log.end() - s.oldestNeeded()
+}
+
+func (s *Stream) oldestNeeded() int64 { return s.entries[s.base.Index+1-s.first].pos }
+
+// Append copies consecutive entries into the open batch. They replace everything from the first
+// one's index on, which must be above the base and leave no gap.
+func (s *Stream) Append(es []Entry) {
+	if len(es) == 0 {
+		return
+	}
+	s.assertLive()
+	assert(s.base.Index < es[0].Index, "append at or below the base")
+	assert(es[0].Index <= s.Last()+1, "append leaves a gap")
+	s.entries = s.entries[:es[0].Index-s.first]
+	s.log.appendEntries(s, es)
+	s.log.list(s)
+}
+
+// SetState records the Raft state.
+func (s *Stream) SetState(state State) {
+	s.assertLive()
+	if state != s.state {
+		s.state = state
+		s.log.appendRecord(recordState, 0, s.group, state.Term, state.Vote, state.Commit)
+	}
+}
+
+// SetBase records a base and keeps the entries. The base may move backwards, down to First()-1.
+func (s *Stream) SetBase(b Base) {
+	s.assertLive()
+	term, ok := s.Term(b.Index)
+	assert(ok, "base outside the stream")
+	assert(term == b.Term, "base's term is not its entry's")
+	s.setBase(Base{b.Index, b.Term, bytes.Clone(b.Data)})
+	s.log.appendBase(recordBase, s)
+}
+
+// Reset records a base and drops all entries.
+func (s *Stream) Reset(b Base) {
+	s.assertLive()
+	s.setBase(Base{b.Index, b.Term, bytes.Clone(b.Data)})
+	s.clear()
+	s.log.appendBase(recordReset, s)
+}
+
+// Remove deletes the stream. It must not be changed afterwards.
+func (s *Stream) Remove() {
+	s.assertLive()
+	s.forget()
+	s.log.appendRecord(recordRemove, 0, s.group)
+}
+
+func (s *Stream) assertLive() { assert(!s.removed, "the stream was removed") }
+
+// footprint bounds the size of the stream's base record.
+func (s *Stream) footprint() int64 {
+	if s.basePos == nowhere {
+		return 0
+	}
+	return int64(maxOverhead + len(s.base.Data))
+}
+
+func (s *Stream) setBase(b Base) {
+	s.log.permanent -= s.footprint()
+	s.base, s.basePos = b, s.log.openAt
+	s.log.permanent += s.footprint()
+	s.log.list(s)
+}
+
+func (s *Stream) clear() { s.first, s.termBefore, s.entries = s.base.Index+1, s.base.Term, nil }
+
+func (s *Stream) forget() {
+	s.log.permanent -= s.footprint()
+	s.basePos, s.removed = nowhere, true
+	s.clear()
+	delete(s.log.streams, s.group)
+}
+
+// drop forgets the n oldest entries.
+func (s *Stream) drop(n int) {
+	if n == 0 {
+		return
+	}
+	s.first, s.termBefore, s.entries = s.first+uint64(n), s.entries[n-1].term, s.entries[n:]
+	if len(s.entries) == 0 {
+		s.entries = nil // a quiet group keeps no array
+	}
+}
+
+func (s *Stream) dropBefore(pos int64) {
+	s.drop(sort.Search(len(s.entries), func(i int) bool { return s.entries[i].pos >= pos }))
+}
+
+// settle joins the entries that replay found to the base it found.
+func (s *Stream) settle() error {
+	switch {
+	case s.basePos == nowhere:
+		return fmt.Errorf("%w: group %d has no base", ErrDamaged, s.group)
+	case len(s.entries) == 0:
+		s.clear()
+	case s.base.Index < s.first-1 || s.base.Index > s.Last():
+		return fmt.Errorf("%w: group %d has entries %d to %d and its base at %d",
+			ErrDamaged, s.group, s.first, s.Last(), s.base.Index)
+	case s.base.Index == s.first-1:
+		s.termBefore = s.base.Term
+	default:
+		s.drop(1) // the term before it may have been freed
+	}
+	return nil
+}
