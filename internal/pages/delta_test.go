@@ -1,0 +1,114 @@
+package pages
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+func FuzzRecordRoundTrip(f *testing.F) {
+	f.Add([]byte("the same, then one thing"), []byte("the same, then another"), uint16(4080))
+	f.Add(randomBlocks(1), []byte{}, uint16(0))
+	f.Add([]byte{}, randomBlocks(1), uint16(0))
+	f.Fuzz(func(t *testing.T, a, b []byte, at uint16) {
+		var from, to [blockSize]byte
+		copy(from[at%blockSize:], a)
+		copy(to[at%blockSize:], b)
+		record := appendRecord(nil, 1<<30, 42, &from, &to)
+		_, p, rest, err := parseRecord(record)
+		must(t, err)
+		if must(t, p.apply(&from)); from != to || len(rest) > 0 || len(record) > maxRecord {
+			t.Fatalf("a record of %d bytes did not make the block", len(record))
+		}
+	})
+}
+
+// FuzzDelta checks that any bytes either lead to the version they name or are called damage.
+func FuzzDelta(f *testing.F) {
+	file := randomBlocks(3)
+	h := install(f, NewPool(disk.NewMem(newRand()), Options{}), "d", file).Head()
+	write(f, h, 100, append([]byte("some bytes, then zeros"), zeros[:64]...))
+	must(f, h.Truncate(blockSize+10))
+	f.Add(h.Seal())
+	f.Add([]byte{deltaFormat + 1})
+	f.Fuzz(func(t *testing.T, delta []byte) {
+		if v, _, _ := parseHeader(delta); v.Size > 1<<20 && v.Size <= maxDelta+int64(len(file)) {
+			t.Skip("valid, but slow")
+		}
+		s := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file)
+		s.Commit(1, delta)
+		if _, err := readAll(s.Pin()); err != nil {
+			wantError(t, err, ErrDamaged)
+		}
+		_, v, err := s.Flush(1)
+		if errors.Is(err, ErrDamaged) {
+			return
+		}
+		must(t, err)
+		if got, err := readAll(s.Pin()); err != nil || versionOf(got) != v {
+			t.Fatalf("the file is not at the version that Flush returned: %v", err)
+		}
+	})
+}
+
+// BenchmarkPosting imitates a small transaction: ten pages, of which eight are hot, each with a
+// new header, shifted cell pointers and a new cell. The leader flushes too, as followers do, every
+// 200 postings.
+func BenchmarkPosting(b *testing.B) {
+	const blocks, batch = 5000, 200
+	fs, err := disk.NewOS(b.TempDir())
+	must(b, err)
+	pool, file, rng := NewPool(fs, Options{}), randomBlocks(blocks), newRand()
+	leader, follower := install(b, pool, "leader", file), install(b, pool, "follower", file)
+	h := leader.Head()
+	var index uint64
+	var phases [3]stopwatch
+	bytes := 0
+	for b.Loop() {
+		index++
+		for i := range 10 {
+			no := i
+			if i >= 8 {
+				no = rng.IntN(blocks)
+			}
+			page := insertCell(rng, file[no*blockSize:][:blockSize])
+			phases[0].start()
+			write(b, h, int64(no)*blockSize, page)
+			phases[0].stop()
+		}
+		phases[0].start()
+		delta := h.Seal()
+		phases[0].stop()
+		bytes += len(delta)
+		for i, s := range []*Store{leader, follower} {
+			if s.Commit(index, delta); index%batch == 0 {
+				phases[1+i].start()
+				_, _, err := s.Flush(index)
+				phases[1+i].stop()
+				must(b, err)
+			}
+		}
+	}
+	for i, name := range []string{"write+seal", "leader-flush", "follower-flush"} {
+		b.ReportMetric(float64(phases[i].total)/float64(index), name+"-ns/op")
+	}
+	b.ReportMetric(float64(bytes)/float64(index), "delta-B/op")
+}
+
+func insertCell(rng *rand.Rand, page []byte) []byte {
+	fill(rng, page[3:7])
+	fill(rng, page[8+rng.IntN(100):108])
+	fill(rng, page[200+rng.IntN(3800):][:40])
+	return page
+}
+
+type stopwatch struct {
+	since time.Time
+	total time.Duration
+}
+
+func (s *stopwatch) start() { s.since = time.Now() }
+func (s *stopwatch) stop()  { s.total += time.Since(s.since) }

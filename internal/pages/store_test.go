@@ -1,0 +1,254 @@
+package pages
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
+
+func randomBlocks(n int) []byte { return fill(newRand(), make([]byte, n*blockSize)) }
+
+func stage(t testing.TB, p *Pool, dir string, file []byte) Version {
+	t.Helper()
+	s, err := p.Stage(dir)
+	must(t, err)
+	for part := range slices.Chunk(file, 50_001) {
+		_, err = s.Write(part)
+		must(t, err)
+	}
+	v, err := s.Finish()
+	must(t, err)
+	return v
+}
+
+// install returns a store at index 0 that holds file.
+func install(t testing.TB, p *Pool, dir string, file []byte) *Store {
+	t.Helper()
+	v := stage(t, p, dir, file)
+	must(t, p.Install(dir, "t"))
+	return p.Store(dir, "t", 0, v, false)
+}
+
+func write(t testing.TB, h *Head, off int64, p []byte) {
+	t.Helper()
+	_, err := h.WriteAt(p, off)
+	must(t, err)
+}
+
+func flushDelta(s *Store, index uint64, delta []byte) error {
+	s.Commit(index, delta)
+	_, _, err := s.Flush(index)
+	return err
+}
+
+func readAll(v *Snapshot) ([]byte, error) { return io.ReadAll(io.NewSectionReader(v, 0, v.Size())) }
+
+func wantError(t *testing.T, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Fatalf("got error %v, want %v", got, want)
+	}
+}
+
+func TestRecoveryFinishesAnInstall(t *testing.T) {
+	for _, size := range []int{0, 1, blockSize, 600*blockSize + 512} {
+		mem, file := disk.NewMem(newRand()), randomBlocks(601)[:size]
+		v := stage(t, NewPool(mem, Options{}), "a/b", file)
+		if v != versionOf(file) {
+			t.Fatalf("staged %d bytes as %v", size, v)
+		}
+		mem.PowerLoss()
+		pool := NewPool(mem, Options{})
+		s := pool.Store("a/b", "t", 7, v, false)
+		must(t, flushDelta(s, 8, nil))
+		must(t, pool.Install("a/b", "t"))
+		got, err := readAll(s.Pin())
+		if err != nil || !bytes.Equal(got, file) {
+			t.Fatalf("%d bytes came back as %d: %v", size, len(got), err)
+		}
+		must(t, pool.Quarantine("a/b"))
+		if names, _ := mem.List("a/b"); !slices.Equal(names, []string{"hashes", "t.db.damaged"}) {
+			t.Fatalf("quarantine left %v", names)
+		}
+	}
+}
+
+func TestRotIsCaughtByEveryReader(t *testing.T) {
+	file := randomBlocks(3)
+	h := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file).Head()
+	write(t, h, blockSize, []byte("changed"))
+	delta := h.Seal()
+
+	readers := map[string]func(*Store) error{
+		"head": func(s *Store) error {
+			_, err := s.Head().ReadAt(make([]byte, 1), blockSize)
+			return err
+		},
+		"snapshot": func(s *Store) error { _, err := readAll(s.Pin()); return err },
+		"flush":    func(s *Store) error { return flushDelta(s, 1, delta) },
+	}
+	scribble := func(f disk.File, off int64) error {
+		_, err := f.WriteAt([]byte("?!"), off)
+		return err
+	}
+	rots := map[string]func(disk.FS, disk.File, disk.File) error{
+		"block":      func(_ disk.FS, db, _ disk.File) error { return scribble(db, blockSize+100) },
+		"size":       func(_ disk.FS, db, _ disk.File) error { return db.Truncate(2 * blockSize) },
+		"format":     func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 6) },
+		"hash":       func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8) },
+		"no file":    func(fs disk.FS, _, _ disk.File) error { return fs.RemoveAll("d/t.db") },
+		"no sidecar": func(fs disk.FS, _, _ disk.File) error { return fs.RemoveAll("d/hashes") },
+	}
+	for reader, read := range readers {
+		for name, rot := range rots {
+			t.Run(reader+"/"+name, func(t *testing.T) {
+				mem := disk.NewMem(newRand())
+				s := install(t, NewPool(mem, Options{}), "d", file)
+				db, err := mem.Open("d/t.db", disk.Existing)
+				must(t, err)
+				sidecar, err := mem.Open("d/hashes", disk.Existing)
+				must(t, err)
+				must(t, rot(mem, db, sidecar))
+				if wantError(t, read(s), ErrDamaged); !s.Damaged() {
+					t.Fatal("the store forgot the damage")
+				}
+			})
+		}
+	}
+}
+
+func TestDeltaFromAnotherVersionNeverReachesTheFile(t *testing.T) {
+	mem, file := disk.NewMem(newRand()), randomBlocks(2)
+	pool := NewPool(mem, Options{})
+	h, follower := install(t, pool, "leader", file).Head(), install(t, pool, "follower", file)
+	write(t, h, 0, []byte("skipped"))
+	h.Seal()
+	write(t, h, blockSize, []byte("sent"))
+	wantError(t, flushDelta(follower, 1, h.Seal()), ErrDamaged)
+	if got, _ := disk.ReadFile(mem, "follower/t.db"); !bytes.Equal(got, file) {
+		t.Fatal("the file changed")
+	}
+}
+
+func TestSnapshotExpiresRatherThanHoldBackFlush(t *testing.T) {
+	pool := NewPool(disk.NewMem(newRand()), Options{MaxSavedBytes: 2 * blockSize})
+	s := install(t, pool, "d", randomBlocks(3))
+	h, v := s.Head(), s.Pin()
+	for i, want := range []error{nil, nil, ErrTooOld} {
+		write(t, h, int64(i)*blockSize, []byte("new"))
+		must(t, flushDelta(s, uint64(i+1), h.Seal()))
+		_, err := readAll(v)
+		wantError(t, err, want)
+	}
+	if pool.saved.Load() != 0 {
+		t.Fatal("an expired snapshot kept its blocks")
+	}
+}
+
+func TestClosingAHeadClosesItsSnapshotsOnly(t *testing.T) {
+	s := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", randomBlocks(1))
+	h := s.Head()
+	wantError(t, s.Head().Truncate(0), ErrClosed)
+	uncommitted, committed := h.Pin(), s.Pin()
+	h.Close()
+	wantError(t, h.Truncate(0), ErrClosed)
+	_, err := readAll(uncommitted)
+	wantError(t, err, ErrClosed)
+	_, err = readAll(committed)
+	must(t, err)
+	s.Close()
+	_, err = readAll(committed)
+	wantError(t, err, ErrClosed)
+}
+
+func TestOneDeltaIsBounded(t *testing.T) {
+	h := NewPool(disk.NewMem(newRand()), Options{}).Store("d", "t", 0, Version{}, false).Head()
+	_, err := h.WriteAt([]byte{1}, maxDelta)
+	wantError(t, err, ErrTooLarge)
+	block := randomBlocks(1)
+	for err = nil; err == nil; {
+		_, err = h.WriteAt(block, h.Size())
+	}
+	wantError(t, err, ErrTooLarge)
+	if h.Undo(); h.Size() != 0 || h.Seal() != nil {
+		t.Fatal("Undo left something behind")
+	}
+}
+
+func TestOpenFilesAreBounded(t *testing.T) {
+	pool := NewPool(disk.NewMem(newRand()), Options{MaxOpenFiles: 2})
+	var heads []*Head
+	for i := range 5 {
+		heads = append(heads, pool.Store(fmt.Sprint(i), "t", 0, Version{}, false).Head())
+	}
+	for index := range uint64(3) {
+		for _, h := range heads {
+			write(t, h, h.Size(), randomBlocks(1))
+			must(t, flushDelta(h.store, index+1, h.Seal()))
+			if n := pool.open.Len(); n > 2 {
+				t.Fatalf("%d files are open", n)
+			}
+		}
+	}
+}
+
+// Every transaction moves an amount between two blocks, so every view must add up to zero, however
+// the writer, the flusher and the readers interleave.
+func TestConcurrentViewsStayConsistent(t *testing.T) {
+	const blocks, transactions = 2 * minCached, 3000
+	pool := NewPool(disk.NewMem(newRand()), Options{MaxCacheBytes: 1})
+	s := install(t, pool, "d", make([]byte, blocks*blockSize))
+	audit := func(v *Snapshot) {
+		defer v.Close()
+		file, err := readAll(v)
+		var total uint64
+		for block := range slices.Chunk(file, blockSize) {
+			total += le.Uint64(block)
+		}
+		if err != nil || total != 0 {
+			t.Errorf("a snapshot adds up to %d: %v", total, err)
+		}
+	}
+	var done atomic.Bool
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for !done.Load() {
+			audit(s.Pin())
+		}
+	})
+	wg.Go(func() {
+		for !done.Load() {
+			if _, _, err := s.Flush(transactions); err != nil {
+				t.Error(err)
+				return
+			}
+			s.Rest()
+		}
+	})
+	h, rng := s.Head(), newRand()
+	for index := range uint64(transactions) {
+		amount := rng.Uint64()
+		for _, amount := range []uint64{amount, -amount} {
+			balance, off := make([]byte, 8), rng.Int64N(blocks)*blockSize
+			_, err := h.ReadAt(balance, off)
+			must(t, err)
+			write(t, h, off, le.AppendUint64(nil, le.Uint64(balance)+amount))
+		}
+		if s.Commit(index+1, h.Seal()); index%50 == 0 {
+			v := h.Pin()
+			wg.Go(func() { audit(v) })
+		}
+	}
+	done.Store(true)
+	wg.Wait()
+}
