@@ -1,0 +1,50 @@
+# The shared log
+
+**Problem.** Thousands of groups must share one write and one sync per round, on a node with one CPU. The log
+must also tell a torn tail, which is dropped, from damage to something acknowledged, which must stop the node
+from voting; and it must free space although most groups sleep and write nothing.
+
+## What was chosen
+
+- **One byte sequence, cut into 16 MiB files.** A batch is a 32-byte header and records, padded to 4 KiB, and
+  simply runs on into the next file. Cutting batches into per-file fragments was the first sketch; it needed a
+  chain of checksums to keep the remains of a torn batch from joining a new one. With one header there are no remains.
+- **The header is the stamp.** One batch is in flight at a time, so any valid header proves that everything before
+  it was synced. On a bad batch, `Open` searches all later blocks of all files: a header there means damage, none
+  means a tear. Headers carry their position (recycled contents never match) and a hash seeded with a random log id
+  (a tenant cannot plant one in a blob).
+- **Missing files.** A gap shows in the names. Lost first files show against the last trim record. Lost last files
+  show because the file for the position *after* a batch is created before the batch is written.
+- **No second queue for reclamation.** A sleeping group is one base record, which repeats its Raft state. It is
+  appended again, then a trim record, and files go once that is durable. The first sketch tracked a durable base
+  beside the current one; the log's own order makes that unnecessary.
+- **Direct writes, cached reads.** A group's entries lie scattered among its neighbours', so replay after a
+  restart through direct reads would cost one disk request per entry. This was reasoned, not measured.
+- **A reserve of four files**, allocated and not written, so a new node does no I/O for them. When the disk cannot
+  supply the reserve, the log frees all it can and turns over in the files it has.
+
+## Measured
+
+`go test -bench . ./internal/raftlog`: batches of 200 entries of 1,000 bytes over 3,600 groups, including the
+appends, on a virtual ext4 disk shared with other work.
+
+| | per batch |
+|---|---|
+| Freshly allocated files (a sync also commits the file system's journal) | 372, 422 µs |
+| Recycled files | 260, 289 µs |
+| Recycled, on tmpfs (so CPU only) | 91 µs, or 0.46 µs an entry |
+
+Filling new files with zeros first would buy the difference during the log's first lap only, for twice the
+bytes written, so it is not done. `Open` on 512 MiB: 0.99 GB/s over three runs of which the first was cold, 2.2 GB/s over ten.
+
+## Tested
+
+A model test crashes the disk before a random call inside batch writes and chores, with and without power loss,
+with a full disk and slow reads: 300 seeds free about 19,000 segments. A second one damages closed logs in six
+ways, 3,600 times; each is reported or harmless.
+
+## Limits
+
+- Damage to the very last batch looks like a tear. An empty batch is appended on `Close` and after five idle
+  calls of `Maintain`, so this takes a crash of a busy node *and* rot in the batch of its last few milliseconds.
+- If every file is lost, the log looks new. Node identity deals with that.
