@@ -68,4 +68,7 @@ type Reply struct {
 	Body    []byte
 	Leader  string // a node's name
 	Message string
+	// Recorded says that Body is the committed result stored under the call's key, so that no
+	// other attempt at the call can take effect any more.
+	Recorded bool
 }
