@@ -1,0 +1,239 @@
+package route
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// The pause between laps doubles from minPause to maxPause, a small part of an election.
+const (
+	minPause = 5 * time.Millisecond
+	maxPause = 80 * time.Millisecond
+)
+
+// A call looks for its leader in laps: it asks the supposed leader, follows hints, asks the other
+// replicas, pauses, and starts again. It has at most one attempt outstanding, and is in exactly
+// one of these places: a contact's pending, the local Databases, Router.paused, a lookup's
+// waiters, or the list that unlock works off.
+type call struct {
+	database.Call
+	name    string // empty if the directory is not involved
+	done    func(database.Reply)
+	arrived time.Duration
+	place   *place // nil until the name is resolved
+
+	// doubt is set once an attempt may have been applied, or may yet be. It is never cleared.
+	doubt bool
+	// errand marks another node's call, which we pass on once and whose outcome we do not judge.
+	errand bool
+
+	// The latest attempt.
+	target string // the node asked to run it
+	relay  string // the node it went through, if any
+	sent   time.Duration
+
+	// This lap.
+	laps   int
+	asked  []string // nodes that did not run it
+	absent int      // how many of those have no replica
+	wake   time.Duration
+	why    string // why it still waits, for the message if patience runs out
+
+	finished bool
+	reply    database.Reply
+	next     *call
+}
+
+// repeatable reports whether the call can be sent again without knowing how it fared.
+func (c *call) repeatable() bool { return !c.errand && (c.ReadOnly || c.Key != "") }
+
+func (r *Router) admit(c *call, now time.Duration) bool {
+	c.arrived = now
+	full := r.calls >= maxCalls || r.calls > 0 && r.bytes+len(c.Body) > maxBytes
+	r.calls++
+	r.bytes += len(c.Body)
+	if full && !c.System {
+		r.refuse(c, "this node has too many calls in flight")
+		return false
+	}
+	return true
+}
+
+// advance makes the call's next attempt, or has it wait for one.
+func (r *Router) advance(c *call, now time.Duration) {
+	if r.expire(c, now) || !r.resolve(c) {
+		return
+	}
+	for {
+		node, ok := c.candidate()
+		if !ok {
+			r.endLap(c, now)
+			return
+		}
+		c.target, c.relay = node, ""
+		if node == r.name {
+			r.later(c)
+			return
+		}
+		p := r.contact(node)
+		switch r.reach(p, now) {
+		case near:
+			if r.forward(c, p, now) {
+				return
+			}
+		case hailed:
+			r.pause(c, now, maxPause) // cut short by its answer
+			return
+		case far:
+			if p.via != nil && node == c.place.leader && r.reach(p.via, now) == near {
+				if c.relay = p.via.name; r.forward(c, p.via, now) {
+					return
+				}
+			}
+		}
+		c.asked = append(c.asked, node)
+	}
+}
+
+// candidate returns the next node to ask in this lap. Every node tries the replicas in the same
+// order, so that calls to a leaderless group start one election and not three.
+func (c *call) candidate() (node string, ok bool) {
+	if leader := c.place.leader; leader != "" && !slices.Contains(c.asked, leader) {
+		return leader, true
+	}
+	for _, node := range c.place.nodes {
+		if !slices.Contains(c.asked, node) {
+			return node, true
+		}
+	}
+	return "", false
+}
+
+func (r *Router) endLap(c *call, now time.Duration) {
+	if c.name == "" && c.absent == len(c.asked) {
+		r.finish(c, database.Reply{Status: database.NoGroup})
+		return
+	}
+	if c.name != "" && (c.absent > 0 || c.laps > 2) {
+		r.refresh(c.name, c.place, now)
+	}
+	r.backOff(c, now, "the database has no leader that this node can reach")
+}
+
+func (r *Router) backOff(c *call, now time.Duration, why string) {
+	c.asked, c.absent, c.why = c.asked[:0], 0, why
+	r.pause(c, now, min(minPause<<min(c.laps, 8), maxPause))
+	c.laps++
+}
+
+func (r *Router) pause(c *call, now, d time.Duration) {
+	c.wake = now + d
+	r.paused = append(r.paused, c)
+	r.sweepBy(now, c.wake)
+}
+
+// settle takes the outcome of an attempt. An attempt that went unanswered is settled as Unknown.
+func (r *Router) settle(c *call, reply database.Reply) {
+	if c.errand {
+		r.finish(c, reply)
+		return
+	}
+	switch reply.Status {
+	case database.NotLeader:
+		r.redirect(c, reply.Leader)
+	case database.NoGroup:
+		c.absent++
+		r.redirect(c, "")
+	case database.Deleted:
+		if c.name == "" {
+			r.finish(c, reply)
+			return
+		}
+		// The name may be in use again, and only the directory can say that it is not.
+		c.place.stale = true
+		r.backOff(c, r.now(), "the database is being deleted")
+		return
+	case database.Unknown:
+		c.doubt = !c.ReadOnly
+		if !c.repeatable() {
+			r.finish(c, reply)
+			return
+		}
+		c.asked = append(c.asked, c.target)
+	default:
+		c.place.leader, reply.Leader = c.target, c.target
+		r.finish(c, reply)
+		return
+	}
+	r.metrics.retries.Inc()
+	r.advance(c, r.now())
+}
+
+// redirect notes that the target did not run the call, and whom it named instead.
+func (r *Router) redirect(c *call, leader string) {
+	c.asked = append(c.asked, c.target)
+	switch {
+	case leader == c.target:
+		if c.relay != "" { // it is the relay that speaks: it cannot reach the leader either
+			r.contact(leader).via = nil
+		}
+	case leader == "":
+		if c.place.leader == c.target {
+			c.place.leader = ""
+		}
+	default:
+		c.place.leader = leader
+		if c.relay != "" || c.target == r.name || leader == r.name {
+			return
+		}
+		// A follower hears from its leader. If we do not, go through the follower.
+		if p := r.contact(leader); r.reach(p, r.now()) == far {
+			p.via = r.contact(c.target)
+			c.asked = slices.DeleteFunc(c.asked, func(node string) bool { return node == leader })
+		}
+	}
+}
+
+// expire ends a call that may make no further attempt.
+func (r *Router) expire(c *call, now time.Duration) bool {
+	switch age := now - c.arrived; {
+	case r.closed:
+		r.refuse(c, "this node is shutting down")
+	case age >= patience, c.doubt && age >= r.keyTrust:
+		r.refuse(c, cmp.Or(c.why, "the database's leader did not answer"))
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Router) refuse(c *call, why string) {
+	r.finish(c, database.Reply{Status: database.NotApplied, Message: why})
+}
+
+// finish is the only way out. Whatever a later attempt says of itself, even an error from SQLite,
+// says nothing of an unanswered one, which may still be on its way. Only a result stored under
+// the key speaks for all attempts.
+func (r *Router) finish(c *call, reply database.Reply) {
+	if c.doubt && !reply.Recorded && reply.Status != database.Unknown {
+		reply = unanswered
+	}
+	switch reply.Status {
+	case database.NotApplied:
+		r.metrics.refused.Inc()
+	case database.Unknown:
+		r.metrics.unknown.Inc()
+	}
+	r.calls--
+	r.bytes -= len(c.Body)
+	c.finished, c.reply = true, reply
+	r.later(c)
+}
+
+var unanswered = database.Reply{
+	Status:  database.Unknown,
+	Message: "the database's leader was lost before it answered",
+}

@@ -1,0 +1,244 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/transport"
+)
+
+// A call that is sent to a dead node ends unknown, while one that is held back can go elsewhere.
+// So calls go only to a node that has lately answered us, which also shows that both directions
+// work. Replies prove that under load. Otherwise an inquiry does, which at the same time asks
+// after slow calls: no timeout has to guess how long a statement may take.
+const (
+	freshFor     = time.Second            // an answer vouches for its node this long
+	inquireAfter = 250 * time.Millisecond // without an answer
+	hailFor      = 100 * time.Millisecond // calls wait this long for a first answer
+
+	// How long after an unanswered inquiry the calls at that node are given up: soon if they can
+	// be tried elsewhere, later if giving up only makes their outcome unknown.
+	repeatAfter  = 750 * time.Millisecond
+	abandonAfter = 2 * time.Second
+
+	// maxInquiry bounds the calls that one inquiry names. The others get their turn by chance.
+	maxInquiry = 1024
+)
+
+// A contact is our dealings with one other node, in both directions.
+type contact struct {
+	name string
+
+	pending  map[uint64]*call // sent there, by attempt
+	answered time.Duration    // when we sent the latest message that it has answered
+	lost     time.Duration    // when a link last broke; older messages vouch for nothing
+	inquired time.Duration    // when we last inquired
+	silent   time.Duration    // when we made the oldest unanswered inquiry; zero if none
+	via      *contact         // a node that could reach it when we could not
+
+	serving map[uint64]struct{} // its calls that are running here
+	seen    time.Duration       // when we last answered it, after which it may send calls
+	mayCall bool                // we are closing, and it has not yet agreed to stop calling
+}
+
+func (r *Router) contact(node string) *contact {
+	p := r.contacts[node]
+	if p == nil {
+		p = &contact{name: node, pending: map[uint64]*call{}, serving: map[uint64]struct{}{}}
+		r.contacts[node] = p
+	}
+	return p
+}
+
+func (r *Router) anyContact(is func(*contact) bool) bool {
+	for _, p := range r.contacts {
+		if is(p) {
+			return true
+		}
+	}
+	return false
+}
+
+type distance int
+
+const (
+	near   distance = iota // it answers
+	hailed                 // it has just been asked whether it does
+	far
+)
+
+func (r *Router) reach(p *contact, now time.Duration) distance {
+	if now-p.answered < freshFor {
+		return near
+	}
+	// A failed inquiry is repeated sooner than usual, so that a restarted node is soon in use.
+	if now-p.inquired >= hailFor {
+		r.inquire(p, now)
+	}
+	if now-p.silent < hailFor && now-p.lost >= freshFor {
+		return hailed
+	}
+	return far
+}
+
+// forward reports whether the call may have been sent.
+func (r *Router) forward(c *call, p *contact, now time.Duration) bool {
+	r.lastID++
+	m := callMessage{id: r.lastID, call: c.Call}
+	if c.relay != "" {
+		m.onward = c.target
+		r.metrics.relayed.Inc()
+	}
+	r.header = m.appendHeader(r.header[:0])
+	if !r.transport.Send(p.name, transport.Calls, r.header, c.Body) {
+		return false
+	}
+	r.metrics.forwarded.Inc()
+	c.sent, p.pending[m.id], r.kick = now, c, true
+	r.sweepBy(now, now+inquireAfter)
+	return true
+}
+
+// tell sends a message that does not wait for the engine's next round.
+func (r *Router) tell(p *contact, m noteMessage) bool {
+	r.header = m.append(r.header[:0])
+	r.flush = true
+	return r.transport.Send(p.name, transport.Calls, r.header)
+}
+
+func (r *Router) inquire(p *contact, now time.Duration) {
+	m := noteMessage{kind: kindInquiry, stamp: now}
+	for id, c := range p.pending {
+		if now-c.sent >= inquireAfter && len(m.ids) < maxInquiry {
+			m.ids = append(m.ids, id)
+		}
+	}
+	p.inquired = now
+	if p.silent == 0 {
+		p.silent = now
+	}
+	if !r.tell(p, m) {
+		p.lost, p.answered = now, 0
+	}
+}
+
+// heard notes an answer to a message that we sent at the given time.
+func (r *Router) heard(p *contact, sent time.Duration) {
+	p.silent = 0
+	if sent > p.lost {
+		p.answered = max(p.answered, sent)
+	}
+}
+
+func (r *Router) replied(p *contact, m replyMessage) {
+	if c := p.pending[m.id]; c != nil {
+		delete(p.pending, m.id)
+		r.heard(p, c.sent)
+		r.settle(c, m.reply)
+	}
+}
+
+// reported takes the answer to an inquiry: the calls that the node does not have. Messages arrive
+// in order, so either such a call or its reply was lost.
+func (r *Router) reported(p *contact, m noteMessage, now time.Duration) {
+	if m.stamp > p.inquired {
+		return // meant for an earlier run of this node
+	}
+	r.heard(p, m.stamp)
+	for _, id := range m.ids {
+		if c := p.pending[id]; c != nil {
+			delete(p.pending, id)
+			r.settle(c, unanswered)
+		}
+	}
+	r.resumeFor(p, now)
+}
+
+func (r *Router) broke(node string) {
+	r.mu.Lock()
+	defer r.unlock()
+	if p := r.contacts[node]; p != nil {
+		now := r.now()
+		p.lost, p.answered, p.mayCall = now, 0, false
+		r.abandon(p, func(*call) bool { return true })
+		r.resumeFor(p, now)
+	}
+}
+
+// abandon stops waiting for the chosen calls at a node.
+func (r *Router) abandon(p *contact, chosen func(*call) bool) {
+	var calls []*call // settling may add to pending
+	for id, c := range p.pending {
+		if chosen(c) {
+			delete(p.pending, id)
+			calls = append(calls, c)
+		}
+	}
+	for _, c := range calls {
+		r.settle(c, unanswered)
+	}
+}
+
+// watch looks after the calls that are pending at a node.
+func (r *Router) watch(p *contact, now time.Duration) {
+	if silence := now - p.silent; p.silent != 0 && silence >= repeatAfter {
+		r.abandon(p, func(c *call) bool { return c.repeatable() || silence >= abandonAfter })
+	}
+	if now-p.inquired < inquireAfter {
+		return
+	}
+	for _, c := range p.pending {
+		if now-c.sent >= inquireAfter {
+			r.inquire(p, now)
+			return
+		}
+	}
+}
+
+// sweepBy makes sure that sweep runs no later than due.
+func (r *Router) sweepBy(now, due time.Duration) {
+	if r.sweepDue == 0 || due < r.sweepDue {
+		r.sweepDue = due
+		r.sweeper.Reset(due - now)
+	}
+}
+
+// sweep does all that is due to the passing of time. It runs only while calls are in flight.
+func (r *Router) sweep() {
+	r.mu.Lock()
+	defer r.unlock()
+	now := r.now()
+	r.sweepDue = 0
+	for _, p := range r.contacts {
+		if len(p.pending) > 0 {
+			r.watch(p, now)
+		}
+	}
+	r.expireLookups(now)
+	r.resume(now, func(c *call) bool { return c.wake <= now })
+	switch {
+	case len(r.paused) > 0:
+		r.sweepBy(now, now+minPause)
+	case r.calls > 0:
+		r.sweepBy(now, now+inquireAfter/2)
+	}
+}
+
+// resumeFor advances the calls that wait to learn whether a node answers.
+func (r *Router) resumeFor(p *contact, now time.Duration) {
+	r.resume(now, func(c *call) bool { return c.target == p.name })
+}
+
+func (r *Router) resume(now time.Duration, chosen func(*call) bool) {
+	var calls []*call // advancing may add to paused
+	r.paused = slices.DeleteFunc(r.paused, func(c *call) bool {
+		if chosen(c) {
+			calls = append(calls, c)
+			return true
+		}
+		return false
+	})
+	for _, c := range calls {
+		r.advance(c, now)
+	}
+}

@@ -1,0 +1,201 @@
+package route
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+const (
+	// cacheGeneration bounds each half of a cache. When the newer half is full the older is
+	// dropped, and its names are looked up again on their next use.
+	cacheGeneration = 1 << 16
+	// maxLookups bounds the lookups that run at once. Others queue, bounded by the calls that wait.
+	maxLookups = 64
+	// refreshEvery is how often a route that seems wrong is checked with the directory.
+	refreshEvery = 200 * time.Millisecond
+)
+
+// A place is what we believe about one group. All calls to the group share it, so that one call's
+// discovery of a new leader serves the rest. It never expires: a database that has a leader keeps
+// working while the directory has none.
+type place struct {
+	group     uint64
+	nodes     []string
+	leader    string
+	refreshed time.Duration
+	stale     bool // the name may no longer mean this group
+}
+
+func (p *place) setNodes(nodes []string) {
+	if !slices.Equal(p.nodes, nodes) {
+		p.nodes = slices.Clone(nodes)
+	}
+}
+
+type cache[K comparable] struct{ newer, older map[K]*place }
+
+func (c *cache[K]) get(key K) *place {
+	p := c.newer[key]
+	if p == nil {
+		if p = c.older[key]; p != nil {
+			c.put(key, p)
+		}
+	}
+	return p
+}
+
+func (c *cache[K]) put(key K, p *place) {
+	if c.newer == nil || len(c.newer) >= cacheGeneration {
+		c.older, c.newer = c.newer, map[K]*place{}
+	}
+	c.newer[key] = p
+}
+
+func (r *Router) learn(name string, route Route) *place {
+	p := r.names.get(name)
+	if p == nil || p.stale || p.group != route.Group {
+		r.forget(name)
+		p = &place{group: route.Group}
+		r.names.put(name, p)
+	}
+	p.setNodes(route.Nodes)
+	return p
+}
+
+func (r *Router) forget(name string) {
+	if p := r.names.get(name); p != nil {
+		p.stale = true
+	}
+	delete(r.names.newer, name)
+	delete(r.names.older, name)
+}
+
+// resolve gives the call a place and reports true, or else takes charge of the call.
+func (r *Router) resolve(c *call) bool {
+	if c.place == nil || c.place.stale {
+		p := r.names.get(c.name)
+		if p == nil || p.stale {
+			if l := r.lookUp(c.name); l.started == 0 {
+				l.waiters = append(l.waiters, c)
+			} else {
+				l.late = append(l.late, c)
+			}
+			c.why = "the directory did not answer"
+			now := r.now()
+			r.sweepBy(now, now+inquireAfter)
+			return false
+		}
+		c.place = p
+	}
+	if c.doubt && c.Group != c.place.group {
+		r.finish(c, unanswered) // its key means nothing to a new database of the same name
+		return false
+	}
+	c.Group = c.place.group
+	return true
+}
+
+type lookups struct {
+	byName  map[string]*lookup // queued or running
+	queue   []*lookup
+	running int
+	workers sync.WaitGroup
+}
+
+// A lookup is one question to the directory, shared by all calls to that name.
+type lookup struct {
+	name    string
+	waiters []*call // those that came before it started
+	late    []*call // the others
+	started time.Duration
+}
+
+// refresh checks a route with the directory, while calls go on using it.
+func (r *Router) refresh(name string, p *place, now time.Duration) {
+	if now-p.refreshed >= refreshEvery && len(r.lookups.queue) < maxCalls {
+		p.refreshed = now
+		r.lookUp(name)
+	}
+}
+
+func (r *Router) lookUp(name string) *lookup {
+	ls := &r.lookups
+	l := ls.byName[name]
+	if l == nil {
+		l = &lookup{name: name}
+		ls.byName[name] = l
+		ls.queue = append(ls.queue, l)
+		if ls.running < maxLookups {
+			ls.running++
+			ls.workers.Go(r.workOffLookups)
+		}
+	}
+	return l
+}
+
+func (r *Router) workOffLookups() {
+	ls := &r.lookups
+	r.mu.Lock()
+	defer r.unlock()
+	for len(ls.queue) > 0 && !r.closed {
+		l, directory := ls.queue[0], r.directory
+		ls.queue[0], ls.queue = nil, ls.queue[1:]
+		l.started = r.now()
+		r.unlock()
+
+		route, err := Route{}, errors.New("no directory yet")
+		if directory != nil {
+			ctx, cancel := context.WithTimeout(r.stopped, patience)
+			route, err = directory.Lookup(ctx, l.name)
+			cancel()
+		}
+
+		r.mu.Lock()
+		delete(ls.byName, l.name)
+		r.lookedUp(l, route, err)
+	}
+	ls.running--
+}
+
+func (r *Router) lookedUp(l *lookup, route Route, err error) {
+	r.metrics.lookups.Inc()
+	now, missing := r.now(), errors.Is(err, ErrNotFound)
+	if err == nil {
+		r.learn(l.name, route).refreshed = l.started
+	} else if missing {
+		r.forget(l.name)
+	}
+	// "Missing" is no proof for a late call, whose client may have seen the database created since
+	// the directory was read. Advancing it starts another lookup.
+	for i, c := range slices.Concat(l.waiters, l.late) {
+		switch {
+		case err != nil && !missing:
+			r.backOff(c, now, "the directory is unavailable")
+		case missing && i < len(l.waiters):
+			r.finish(c, database.Reply{Status: database.NoGroup})
+		default:
+			c.why = ""
+			r.advance(c, now)
+		}
+	}
+}
+
+// expireLookups ends the calls that have waited too long, and the queued lookups that only they
+// wanted.
+func (r *Router) expireLookups(now time.Duration) {
+	ls := &r.lookups
+	expired := func(c *call) bool { return r.expire(c, now) }
+	for name, l := range ls.byName {
+		wanted := len(l.waiters) > 0
+		l.waiters, l.late = slices.DeleteFunc(l.waiters, expired), slices.DeleteFunc(l.late, expired)
+		if wanted && len(l.waiters) == 0 && l.started == 0 {
+			delete(ls.byName, name)
+		}
+	}
+	ls.queue = slices.DeleteFunc(ls.queue, func(l *lookup) bool { return ls.byName[l.name] != l })
+}

@@ -1,0 +1,289 @@
+// Package route takes a call at any node to the leader of its database, and brings back the reply.
+//
+// It owns one promise: a call takes effect at most once, and NotApplied is proof. So a call is run
+// again only if every earlier attempt was provably not applied, or if it is read-only or has an
+// idempotency key. Once an attempt has gone unanswered, the call ends either in the result stored
+// under its key, or in Unknown. settle, in call.go, is the whole rule.
+//
+// Routes and leaders are hints. A wrong one costs a hop, because only a leader runs anything.
+//
+// No call has a goroutine or a timer. Calls move when a message arrives or the one sweep runs.
+package route
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/transport"
+)
+
+const (
+	// patience is how long a call looks for a leader. One that a live leader has taken may run for
+	// as long as the leader lets it.
+	patience = 3 * time.Second
+
+	// Clients' calls in flight from this node, and the bytes of their bodies. Beyond either a call
+	// is refused. Flotilla's own calls are exempt: clients' calls wait for them.
+	maxCalls = 16384
+	maxBytes = 256 << 20
+)
+
+// A Route says where a database's replicas were last known to be.
+type Route struct {
+	Group uint64
+	Nodes []string
+}
+
+// ErrNotFound is a Directory's proof that no database has the name.
+var ErrNotFound = errors.New("no such database")
+
+// A Directory finds databases by name, linearizably.
+type Directory interface {
+	Lookup(ctx context.Context, name string) (Route, error)
+}
+
+// Host is what a Router needs of a multiraft.Host.
+type Host interface {
+	Kick()
+}
+
+// Databases is what a Router needs of a database.Manager.
+type Databases interface {
+	Submit(c database.Call, done func(database.Reply))
+}
+
+// Transport is what a Router needs of a transport.Transport.
+type Transport interface {
+	Send(node string, ch transport.Channel, parts ...[]byte) bool
+	Flush()
+	Handle(ch transport.Channel, handler func(from string, msg []byte))
+	OnBreak(func(node string))
+}
+
+// Options configure a Router.
+type Options struct {
+	Name      string
+	Host      Host
+	Databases Databases
+	Transport Transport
+	// KeyLifetime is how long idempotency keys are kept. Zero stands for a minute or more.
+	KeyLifetime time.Duration
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
+}
+
+// A Router is safe for concurrent use.
+type Router struct {
+	name      string
+	host      Host
+	databases Databases
+	transport Transport
+	log       *slog.Logger
+	complaint sync.Once
+	metrics   metrics
+	epoch     time.Time     // times below are measured from it, on the monotonic clock
+	keyTrust  time.Duration // how long after a call arrived its key is sure to be remembered
+	stopped   context.Context
+	stop      context.CancelFunc
+
+	// mu guards all below, and every call, place and contact. Release it with unlock.
+	mu     sync.Mutex
+	closed bool
+	calls  int // admitted and not finished
+	bytes  int
+	lastID uint64 // starts at random, so that a reply to an earlier run matches nothing
+
+	directory Directory
+	names     cache[string]
+	groups    cache[uint64] // for SubmitTo
+	lookups   lookups
+	contacts  map[string]*contact
+	paused    []*call
+
+	sweeper  *time.Timer
+	sweepDue time.Duration // zero if the sweeper is not set
+	changed  chan struct{} // if not nil, closed by the next unlock
+	header   []byte        // scratch
+
+	// What must wait until mu is released.
+	first, last *call // to run here, or to hand back
+	kick, flush bool
+}
+
+// New returns a Router, which at once serves the calls that other nodes forward.
+func New(o Options) *Router {
+	r := &Router{
+		name:      o.Name,
+		host:      o.Host,
+		databases: o.Databases,
+		transport: o.Transport,
+		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		epoch:     time.Now().Add(-time.Hour), // so that the zero time is long ago
+		keyTrust:  cmp.Or(o.KeyLifetime, time.Minute) / 2,
+		lastID:    rand.Uint64(),
+		lookups:   lookups{byName: map[string]*lookup{}},
+		contacts:  map[string]*contact{},
+	}
+	r.stopped, r.stop = context.WithCancel(context.Background())
+	r.metrics = newMetrics(r, o.Registerer)
+	r.sweeper = time.AfterFunc(time.Hour, r.sweep)
+	r.sweeper.Stop()
+	o.Transport.OnBreak(r.broke)
+	o.Transport.Handle(transport.Calls, r.receive)
+	return r
+}
+
+// SetDirectory says where to look up names. Until then, calls by name wait.
+func (r *Router) SetDirectory(d Directory) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.directory = d
+}
+
+// Submit runs a call on the named database. It does not block. done is called exactly once, on
+// any goroutine, and must not block. Its status is OK, NoGroup (no database has the name),
+// NotApplied, Unknown, BadRequest or Unauthorized, and its Leader is the node that ran the call.
+func (r *Router) Submit(name string, dc database.Call, done func(database.Reply)) {
+	c := &call{Call: dc, name: name, done: done}
+	now := r.now()
+	r.mu.Lock()
+	defer r.unlock()
+	if r.admit(c, now) {
+		r.advance(c, now)
+	}
+}
+
+// SubmitTo is Submit for a database that is not in the directory. It answers NoGroup if every
+// listed node lacks a replica, and Deleted if any knows that the database was deleted.
+func (r *Router) SubmitTo(route Route, dc database.Call, done func(database.Reply)) {
+	c := &call{Call: dc, done: done}
+	now := r.now()
+	r.mu.Lock()
+	defer r.unlock()
+	if c.place = r.groups.get(route.Group); c.place == nil {
+		c.place = &place{group: route.Group}
+		r.groups.put(route.Group, c.place)
+	}
+	c.place.setNodes(route.Nodes)
+	if r.admit(c, now) {
+		r.advance(c, now)
+	}
+}
+
+// Learn records where a database is, and who leads it if that is known.
+func (r *Router) Learn(name string, route Route, leader string) {
+	r.mu.Lock()
+	defer r.unlock()
+	if p := r.learn(name, route); leader != "" {
+		p.leader = leader
+	}
+}
+
+// Forget makes the next call to a database ask the directory.
+func (r *Router) Forget(name string) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.forget(name)
+}
+
+// Drain waits until no call is in flight, from this node or to it, or until ctx ends.
+func (r *Router) Drain(ctx context.Context) {
+	r.await(ctx, func() bool {
+		return r.calls == 0 && !r.anyContact(func(p *contact) bool { return len(p.serving) > 0 })
+	})
+}
+
+// Close ends the calls in flight and refuses new ones. It returns once the nodes that forward to
+// this one have stopped doing so, which spares their calls an unknown outcome when the links
+// close. It must therefore come before the transport's Close.
+func (r *Router) Close() {
+	r.mu.Lock()
+	r.closed = true
+	r.stop()
+	now := r.now()
+	for _, p := range r.contacts {
+		r.abandon(p, func(*call) bool { return true })
+		r.takeLeave(p, now)
+	}
+	r.expireLookups(now)
+	r.resume(now, func(*call) bool { return true })
+	r.unlock()
+
+	ctx, cancel := context.WithTimeout(context.Background(), freshFor)
+	defer cancel()
+	r.await(ctx, func() bool {
+		return !r.anyContact(func(p *contact) bool { return p.mayCall })
+	})
+	r.lookups.workers.Wait()
+}
+
+func (r *Router) now() time.Duration { return time.Since(r.epoch) }
+
+// await waits until holds, which runs under mu, or until ctx ends.
+func (r *Router) await(ctx context.Context, holds func() bool) {
+	for {
+		r.mu.Lock()
+		if holds() {
+			r.mu.Unlock()
+			return
+		}
+		if r.changed == nil {
+			r.changed = make(chan struct{})
+		}
+		changed := r.changed
+		r.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// later has unlock run the call here, or hand it back if it is finished.
+func (r *Router) later(c *call) {
+	if r.last == nil {
+		r.first = c
+	} else {
+		r.last.next = c
+	}
+	r.last = c
+}
+
+// unlock releases mu, and then does what might call back into the Router.
+func (r *Router) unlock() {
+	next, kick, flush := r.first, r.kick, r.flush
+	r.first, r.last, r.kick, r.flush = nil, nil, false, false
+	if r.changed != nil {
+		close(r.changed)
+		r.changed = nil
+	}
+	r.mu.Unlock()
+
+	if flush {
+		r.transport.Flush()
+	} else if kick {
+		r.host.Kick()
+	}
+	for next != nil {
+		c := next
+		next, c.next = c.next, nil
+		if c.finished {
+			c.done(c.reply)
+			continue
+		}
+		r.databases.Submit(c.Call, func(reply database.Reply) {
+			r.mu.Lock()
+			defer r.unlock()
+			r.settle(c, reply)
+		})
+	}
+}

@@ -1,0 +1,109 @@
+package route
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/transport"
+)
+
+// receive runs on the reading goroutine of the sender's link.
+func (r *Router) receive(from string, msg []byte) {
+	d := newDecoder(msg)
+	switch kind := d.kind(); kind {
+	case kindCall:
+		if m := d.call(); d.ok {
+			m.call.Body = bytes.Clone(m.call.Body)
+			r.serve(from, m)
+		}
+	case kindReply:
+		if m := d.reply(); d.ok {
+			m.reply.Body = bytes.Clone(m.reply.Body)
+			r.mu.Lock()
+			r.replied(r.contact(from), m)
+			r.unlock()
+		}
+	default:
+		if m := d.note(kind); d.ok {
+			r.mu.Lock()
+			r.noted(r.contact(from), m, r.now())
+			r.unlock()
+		}
+	}
+	if !d.ok {
+		r.complaint.Do(func() { r.log.Warn("dropped a message in an unknown format", "from", from) })
+	}
+}
+
+// serve runs another node's call here, or passes it on if it was sent this way round a cut link.
+func (r *Router) serve(from string, m callMessage) {
+	r.mu.Lock()
+	p, id := r.contact(from), m.id
+	p.serving[id] = struct{}{}
+	done := func(reply database.Reply) { r.answer(p, id, reply) }
+	closed := r.closed
+	if !closed && m.onward != "" {
+		r.passOn(&call{Call: m.call, errand: true, target: m.onward, done: done})
+	}
+	r.unlock()
+
+	switch {
+	case closed:
+		done(database.Reply{Status: database.NotLeader, Leader: m.onward})
+	case m.onward == "":
+		r.databases.Submit(m.call, done)
+	}
+}
+
+// passOn never waits or retries: that is for the node at which the call arrived.
+func (r *Router) passOn(c *call) {
+	now, p := r.now(), r.contact(c.target)
+	if r.admit(c, now) && (r.reach(p, now) != near || !r.forward(c, p, now)) {
+		r.finish(c, database.Reply{Status: database.NotLeader, Leader: c.target})
+	}
+}
+
+// answer sends a reply and forgets the call in one step, so that no report can overtake the
+// reply. If the reply cannot be sent, the caller's next inquiry finds the call gone.
+func (r *Router) answer(p *contact, id uint64, reply database.Reply) {
+	now := r.now()
+	r.mu.Lock()
+	defer r.unlock()
+	delete(p.serving, id)
+	r.header = (&replyMessage{id: id, reply: reply}).appendHeader(r.header[:0])
+	r.transport.Send(p.name, transport.Calls, r.header, reply.Body)
+	p.seen, r.kick, r.flush = now, true, r.closed
+}
+
+func (r *Router) noted(p *contact, m noteMessage, now time.Duration) {
+	switch m.kind {
+	case kindInquiry:
+		if r.closed {
+			r.tell(p, noteMessage{kind: kindLeaving})
+			return
+		}
+		p.seen = now
+		missing := slices.DeleteFunc(m.ids, func(id uint64) bool {
+			_, running := p.serving[id]
+			return running
+		})
+		r.tell(p, noteMessage{kind: kindReport, stamp: m.stamp, ids: missing})
+	case kindReport:
+		r.reported(p, m, now)
+	case kindLeaving:
+		p.lost, p.answered = now, 0
+		r.tell(p, noteMessage{kind: kindFarewell})
+		r.resumeFor(p, now)
+	case kindFarewell: // it follows the node's last call, which has been answered
+		p.mayCall = false
+	}
+}
+
+// takeLeave asks a node to stop calling, if it might still take us to be near.
+func (r *Router) takeLeave(p *contact, now time.Duration) {
+	if now-p.seen < freshFor || len(p.serving) > 0 {
+		p.mayCall = r.tell(p, noteMessage{kind: kindLeaving})
+	}
+}

@@ -1,0 +1,154 @@
+package route
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// Messages on transport.Calls. Numbers are little-endian, and text is a uvarint length and bytes.
+//
+//	call   | version | kind | id u64 | group u64 | issued at u64 | Kind | flags | key | onward | body
+//	reply  | version | kind | id u64 | Status | flags | leader | message | body
+//	others | version | kind | stamp u64 | id u64 ...
+const wireVersion = 1
+
+const (
+	kindCall     = iota + 1
+	kindReply    // to a call
+	kindInquiry  // are you there, and do you still have these calls?
+	kindReport   // yes, but not these
+	kindLeaving  // send me no more calls
+	kindFarewell // I will not
+)
+
+const (
+	flagReadOnly = 1 << iota
+	flagSystem
+	flagRecorded
+)
+
+var le = binary.LittleEndian
+
+type callMessage struct {
+	id     uint64
+	onward string // if set, the node to pass the call to
+	call   database.Call
+}
+
+type replyMessage struct {
+	id    uint64
+	reply database.Reply
+}
+
+type noteMessage struct {
+	kind  byte
+	stamp time.Duration // the inquirer's time, echoed in the report
+	ids   []uint64
+}
+
+// appendHeader appends all but the body.
+func (m *callMessage) appendHeader(b []byte) []byte {
+	c := &m.call
+	b = le.AppendUint64(append(b, wireVersion, kindCall), m.id)
+	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.IssuedAt))
+	b = append(b, byte(c.Kind), flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem))
+	return appendText(appendText(b, c.Key), m.onward)
+}
+
+// appendHeader appends all but the body.
+func (m *replyMessage) appendHeader(b []byte) []byte {
+	b = le.AppendUint64(append(b, wireVersion, kindReply), m.id)
+	b = append(b, byte(m.reply.Status), flag(m.reply.Recorded, flagRecorded))
+	return appendText(appendText(b, m.reply.Leader), m.reply.Message)
+}
+
+func (m *noteMessage) append(b []byte) []byte {
+	b = le.AppendUint64(append(b, wireVersion, m.kind), uint64(m.stamp))
+	for _, id := range m.ids {
+		b = le.AppendUint64(b, id)
+	}
+	return b
+}
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func appendText(b []byte, s string) []byte {
+	return append(binary.AppendUvarint(b, uint64(len(s))), s...)
+}
+
+// A decoder yields zeros once it has failed. The bodies it returns point into the message.
+type decoder struct {
+	rest []byte
+	ok   bool
+}
+
+func newDecoder(msg []byte) decoder { return decoder{rest: msg, ok: true} }
+
+func (d *decoder) require(condition bool) bool {
+	d.ok = d.ok && condition
+	return d.ok
+}
+
+func (d *decoder) u8() (v byte) {
+	if d.require(len(d.rest) >= 1) {
+		v, d.rest = d.rest[0], d.rest[1:]
+	}
+	return v
+}
+
+func (d *decoder) u64() (v uint64) {
+	if d.require(len(d.rest) >= 8) {
+		v, d.rest = le.Uint64(d.rest), d.rest[8:]
+	}
+	return v
+}
+
+func (d *decoder) text() (s string) {
+	size, n := binary.Uvarint(d.rest)
+	if d.require(n > 0 && size <= uint64(len(d.rest)-n)) {
+		s, d.rest = string(d.rest[n:][:size]), d.rest[n:][size:]
+	}
+	return s
+}
+
+func (d *decoder) kind() byte {
+	d.require(d.u8() == wireVersion)
+	return d.u8()
+}
+
+func (d *decoder) call() (m callMessage) {
+	c := &m.call
+	m.id, c.Group, c.IssuedAt, c.Kind = d.u64(), d.u64(), int64(d.u64()), database.Kind(d.u8())
+	flags := d.u8()
+	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
+	c.Key, m.onward = d.text(), d.text()
+	c.Body = d.rest
+	d.require(c.Kind <= database.Cursor && flags&^(flagReadOnly|flagSystem) == 0)
+	return m
+}
+
+func (d *decoder) reply() (m replyMessage) {
+	m.id, m.reply.Status = d.u64(), database.Status(d.u8())
+	flags := d.u8()
+	m.reply.Recorded = flags&flagRecorded != 0
+	m.reply.Leader, m.reply.Message = d.text(), d.text()
+	m.reply.Body = d.rest
+	d.require(m.reply.Status <= database.Unauthorized && flags&^flagRecorded == 0)
+	return m
+}
+
+func (d *decoder) note(kind byte) noteMessage {
+	m := noteMessage{kind: kind, stamp: time.Duration(d.u64())}
+	d.require(kindInquiry <= kind && kind <= kindFarewell)
+	for d.ok && len(d.rest) > 0 {
+		m.ids = append(m.ids, d.u64())
+	}
+	return m
+}
