@@ -42,12 +42,19 @@ func (d *Directory) Each(ctx context.Context, stmts ...hrana.Statement) (
 
 // List returns the first limit Live entries whose names follow after, and whether there are more.
 func (d *Directory) List(ctx context.Context, after string, limit int) ([]Entry, bool, error) {
+	return d.listWhere(ctx, "true", after, limit)
+}
+
+// listWhere is List for the entries that meet an SQL condition.
+func (d *Directory) listWhere(ctx context.Context, condition, after string, limit int) (
+	[]Entry, bool, error) {
 	// Names fall on shards at random, so a little over its share from each is nearly always enough.
 	each := min(limit+1, 2*limit/len(d.cluster.Topology().Shards)+16)
 	var page []Entry
 	for {
 		shards, err := d.Each(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
-			WHERE name > ? AND state = 2 AND `+Owned+` ORDER BY name LIMIT ?`, after, each))
+			WHERE name > ? AND state = 2 AND `+condition+` AND `+Owned+`
+			ORDER BY name LIMIT ?`, after, each))
 		if err != nil {
 			return nil, false, systemsql.Harmless(err)
 		}

@@ -33,7 +33,10 @@ var schema = []hrana.Statement{
 		nodes      TEXT NOT NULL,
 		nodes_at   INTEGER NOT NULL DEFAULT 0,
 		owner      TEXT NOT NULL,
-		not_before INTEGER NOT NULL DEFAULT 0
+		not_before INTEGER NOT NULL DEFAULT 0,
+		migrated   INTEGER NOT NULL DEFAULT 0,
+		refused    INTEGER NOT NULL DEFAULT 0,
+		refusal    TEXT NOT NULL DEFAULT ''
 	) WITHOUT ROWID`),
 	hrana.SQL(`CREATE INDEX IF NOT EXISTS creating ON databases (name) WHERE state = 1`),
 }
@@ -64,9 +67,10 @@ type Entry struct {
 	Owner string
 	// NotBefore revokes the tokens of earlier databases of this name, in Unix microseconds.
 	NotBefore int64
+	Schema    Schema
 }
 
-const columns = `name, id, state, nodes, nodes_at, owner, not_before`
+const columns = `name, id, state, nodes, nodes_at, owner, not_before, migrated, refused, refusal`
 
 func entries(r hrana.Result) []Entry {
 	es := make([]Entry, len(r.Rows))
@@ -75,6 +79,7 @@ func entries(r hrana.Result) []Entry {
 			Name: row[0].Text(), Group: uint64(row[1].Int), State: State(row[2].Int),
 			Nodes: strings.Fields(row[3].Text()), NodesAt: uint64(row[4].Int),
 			Owner: row[5].Text(), NotBefore: row[6].Int,
+			Schema: Schema{row[7].Int, row[8].Int, row[9].Text()},
 		}
 	}
 	return es
@@ -165,7 +170,8 @@ func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owne
 			coalesce((SELECT not_before FROM databases WHERE name = ?1), 0))
 		WHERE `+Owned+` AND NOT EXISTS
 			(SELECT 1 FROM databases WHERE name = ?1 AND (state != 0 OR id = ?3))
-		ON CONFLICT DO UPDATE SET id = ?3, state = 1, nodes = '', nodes_at = 0, owner = ?4`,
+		ON CONFLICT DO UPDATE SET id = ?3, state = 1, nodes = '', nodes_at = 0, owner = ?4,
+			migrated = 0, refused = 0, refusal = ''`,
 		name, topology.Hash(name), group, owner))
 }
 

@@ -1,0 +1,80 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Schema is how far the fleet's migrations are known to have got in one database. It is a hint
+// that may lag; a new database starts from the zero value, which is how migrations find it.
+type Schema struct {
+	Migrated int64  // the database has this migration and all before it
+	Refused  int64  // the migration that it then refused, or 0
+	Refusal  string // SQLite's reason
+}
+
+// Behind is List for the databases that lack migration target and have refused none of current.
+func (d *Directory) Behind(ctx context.Context, target int64, current []int64, after string,
+	limit int) ([]Entry, bool, error) {
+	condition := fmt.Sprintf("migrated < %d AND refused NOT IN (%s)", target, sqlList(current))
+	return d.listWhere(ctx, condition, after, limit)
+}
+
+// Refusing is List for the databases that have refused one of the migrations.
+func (d *Directory) Refusing(ctx context.Context, migrations []int64, after string, limit int) (
+	[]Entry, bool, error) {
+	return d.listWhere(ctx, "refused IN ("+sqlList(migrations)+")", after, limit)
+}
+
+// ForgetRefusals makes the databases that refused one of the migrations count as Behind again.
+func (d *Directory) ForgetRefusals(ctx context.Context, migrations []int64) error {
+	_, err := d.Each(ctx, hrana.SQL(`UPDATE databases SET refused = 0, refusal = ''
+		WHERE refused IN (`+sqlList(migrations)+`) AND `+Owned))
+	return err
+}
+
+// Census counts the Live databases by their Schema, without its Refusal.
+func (d *Directory) Census(ctx context.Context) (map[Schema]int, error) {
+	shards, err := d.Each(ctx, hrana.SQL(`SELECT migrated, refused, count(*) FROM databases
+		WHERE state = 2 AND `+Owned+` GROUP BY 1, 2`))
+	if err != nil {
+		return nil, systemsql.Harmless(err)
+	}
+	census := map[Schema]int{}
+	for _, results := range shards {
+		for _, row := range results[0].Rows {
+			census[Schema{Migrated: row[0].Int, Refused: row[1].Int}] += int(row[2].Int)
+		}
+	}
+	return census, nil
+}
+
+// NoteSchemas records the Schema of each entry, unless its name has passed to another group.
+// A note that is out of date costs another visit to the database, and nothing else.
+// It tries each shard once.
+func (d *Directory) NoteSchemas(ctx context.Context, notes []Entry) {
+	inBatches(ctx, d, notes, func(e Entry) string { return e.Name },
+		func(notes []Entry) (stmts []hrana.Statement) {
+			for _, e := range notes {
+				stmts = append(stmts, hrana.SQL(`UPDATE databases
+					SET migrated = ?1, refused = ?2, refusal = ?3
+					WHERE name = ?4 AND id = ?5 AND state = 2 AND `+Owned,
+					e.Schema.Migrated, e.Schema.Refused, e.Schema.Refusal, e.Name, e.Group))
+			}
+			return stmts
+		},
+		func([]Entry, []hrana.Result) {})
+}
+
+func sqlList(ids []int64) string {
+	texts := make([]string, len(ids))
+	for i, id := range ids {
+		texts[i] = strconv.FormatInt(id, 10)
+	}
+	return strings.Join(texts, ", ")
+}
