@@ -1,0 +1,102 @@
+// The half of the page that looks at one database, which the URL's fragment names.
+
+import { $, bytes, call, cell, databaseLink, el, emptyRow, plural } from "./shared.js";
+
+const MATCHES_SHOWN = 10;
+const ROWS_SHOWN = 200;
+
+const opened = () => encodeURIComponent(location.hash.slice(1));
+
+// The directory is in order of name, so a search is one page that starts just before the prefix.
+async function search(prefix) {
+  const last = String.fromCharCode(prefix.charCodeAt(prefix.length - 1) - 1);
+  const after = encodeURIComponent(`${prefix.slice(0, -1)}${last}~`);
+  const page = await call(`v1/databases?after=${after}&limit=${MATCHES_SHOWN}`);
+  const rows = page.databases.filter((d) => d.name.startsWith(prefix)).map((d) =>
+    el("tr", {}, cell(databaseLink(d.name)), cell(d.nodes.join(" "))));
+  return rows.length > 0 ? rows : [emptyRow("No name starts with that.")];
+}
+
+$("#search").oninput = async () => {
+  const typed = $("#search").value;
+  const prefix = typed.trim().toLowerCase();
+  const rows = prefix ? await search(prefix).catch((error) => [emptyRow(error.message)]) : [];
+  if (typed !== $("#search").value) return; // a later search will answer
+  $("#matches tbody").replaceChildren(...rows);
+  $("#matches").hidden = !prefix;
+  $("#busiest").hidden = !!prefix;
+};
+
+async function open() {
+  const name = opened();
+  $("#database").hidden = !name;
+  $("#nothing-open").hidden = !!name;
+  $("#writes").checked = false;
+  for (const part of ["#database-note", "#replicas", "#query-note", "#result"]) {
+    $(part).replaceChildren();
+  }
+  if (!name) return;
+  $("#database-name").textContent = name;
+  const database = await call(`v1/databases/${name}`).catch((error) => error);
+  if (name !== opened()) return;
+  $("#database-note").textContent = database.message ?? bytes(database.size);
+  $("#replicas").replaceChildren(...(database.replicas ?? []).map(replicaChip));
+}
+
+function replicaChip({ node, role, applied, damaged }) {
+  const tone = damaged ? "bad" : { leader: "good", unreachable: "bad", learner: "warn" }[role];
+  return el("li", { className: tone ?? "quiet", title: `Applied through entry ${applied}` },
+    `${node} ${role}${damaged ? ", damaged" : ""}`);
+}
+
+addEventListener("hashchange", open);
+open();
+
+// execute runs one statement on a stream of its own. Unless it may write, it is never committed.
+async function execute(name, sql, writes) {
+  const steps = writes ? [{ stmt: { sql } }] : [
+    { stmt: { sql: "BEGIN TRANSACTION READONLY" } },
+    { stmt: { sql }, condition: { type: "ok", step: 0 } },
+  ];
+  const body = { requests: [{ type: "batch", batch: { steps } }, { type: "close" }] };
+  const [answer] = (await call(`db/${name}/v3/pipeline`, { body, timeout: 60_000 })).results;
+  const error = answer.error ?? answer.response.result.step_errors.find(Boolean);
+  if (error) throw new Error(error.message);
+  return answer.response.result.step_results.at(-1);
+}
+
+function valueCell({ type, value, base64 }) {
+  if (type === "null") return el("td", { className: "quiet" }, "NULL");
+  if (type !== "blob") return el("td", { title: value }, String(value));
+  return el("td", { className: "quiet" }, `blob of ${bytes(atob(base64).length)}`);
+}
+
+function showResult({ cols, rows, affected_row_count: changed }, milliseconds) {
+  const summary = cols.length > 0 ? plural(rows.length, "row") : `${plural(changed, "row")} changed`;
+  const cut = rows.length > ROWS_SHOWN ? `, the first ${ROWS_SHOWN} shown` : "";
+  $("#query-note").className = "quiet";
+  $("#query-note").textContent = `${summary} in ${milliseconds.toFixed(0)} ms${cut}`;
+  $("#result").replaceChildren(
+    el("tr", {}, ...cols.map((column) => el("th", {}, column.name ?? ""))),
+    ...rows.slice(0, ROWS_SHOWN).map((row) => el("tr", {}, ...row.map(valueCell))));
+}
+
+$("#query").onsubmit = async (event) => {
+  event.preventDefault();
+  const name = opened();
+  const began = performance.now();
+  $("#run").disabled = true;
+  try {
+    const result = await execute(name, $("#sql").value, $("#writes").checked);
+    if (name === opened()) showResult(result, performance.now() - began);
+  } catch (error) {
+    $("#query-note").className = "bad";
+    $("#query-note").textContent = error.message;
+    $("#result").replaceChildren();
+  }
+  $("#run").disabled = false;
+};
+
+$("#sql").onkeydown = (event) => {
+  if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) $("#run").click();
+};

@@ -1,0 +1,168 @@
+// The live half of the page. What it asks for does not grow with the number of databases.
+
+import {
+  $, bytes, call, cell, count, databaseLink, el, emptyRow, numberCell, plural, signedOut,
+} from "./shared.js";
+
+const CHART_POINTS = 60;
+const NODES_SHOWN = 12;
+const BUSIEST_SHOWN = 7;
+
+const samples = []; // the last CHART_POINTS overviews' figures
+let overview; // the last one
+let migrations = [];
+let recoveryPeak = 0; // the most replicas that the current recovery has had to do
+let allNodes = false;
+
+// every calls refresh, one call at a time, while someone is looking.
+async function every(interval, refresh) {
+  while (!signedOut()) {
+    if (!document.hidden) await refresh();
+    await new Promise((resolve) => setTimeout(resolve, interval));
+  }
+}
+
+every(1000, async () => {
+  try {
+    overview = await call("v1/status", { timeout: 5000 });
+  } catch (error) {
+    if (!signedOut()) showSilence(error);
+    return;
+  }
+  samples.push({ rate: overview.rate, p99: overview.p99_ms });
+  if (samples.length > CHART_POINTS) samples.shift();
+  showVerdict();
+  showFigures();
+  showWork();
+  showNodes();
+  showBusiest();
+});
+
+every(2000, async () => {
+  // If this fails the verdict says why; the last known progress stays.
+  migrations = await call("v1/migrations").then((reply) => reply.migrations, () => migrations);
+});
+
+function setVerdict(tone, headline, details, stale = false) {
+  $("#main").hidden = signedOut();
+  $("#live").classList.toggle("stale", stale);
+  $("#verdict").className = tone;
+  $("#headline").textContent = headline;
+  $("#details").replaceChildren(...details);
+  document.title = tone === "good" ? "Flotilla" : `${headline} · Flotilla`;
+}
+
+function showSilence(error) {
+  const others = (overview?.nodes ?? [])
+    .filter((node) => node.state === "up" && node.http !== location.host)
+    .slice(0, 4)
+    .map((node) => el("a", { href: `//${node.http}/` }, node.name));
+  const reason = error.name === "Error" ? error.message : "It does not answer.";
+  const advice = others.length > 0 ? " Try another:" : "";
+  setVerdict("bad", "Lost contact with this node", [reason, advice, ...others], true);
+}
+
+function showVerdict() {
+  const down = overview.nodes.filter((node) => node.state === "down");
+  const { unavailable, at_risk: atRisk, damaged } = overview;
+  const troubles = [
+    unavailable > 0 && `${plural(unavailable, "database")} without a majority`,
+    down.length > 0 && `${down.length === 1 ? down[0].name : plural(down.length, "node")} down`,
+    atRisk > 0 && `${plural(atRisk, "database")} short of a replica, still serving`,
+    damaged > 0 && `${plural(damaged, "replica")} damaged`,
+  ].filter(Boolean);
+  if (troubles.length === 0) {
+    setVerdict("good", "Nothing at risk", ["Every database has all its replicas."]);
+  } else if (unavailable > 0) {
+    setVerdict("bad", "Unavailable", [troubles.join(" · ")]);
+  } else {
+    setVerdict("warn", "At risk", [troubles.join(" · ")]);
+  }
+}
+
+function showFigures() {
+  const sum = (key) => overview.nodes.reduce((total, node) => total + node[key], 0);
+  const cells = overview.cells > 1 ? ` in ${overview.cells} cells` : "";
+  $("#cluster").textContent = plural(overview.nodes.length, "node") + cells;
+  $("#rate").textContent = count(overview.rate);
+  $("#p99").textContent = overview.p99_ms > 0 ? `${overview.p99_ms.toFixed(1)} ms` : "–";
+  $("#databases").textContent = count(overview.databases);
+  $("#awake").textContent = `${plural(sum("replicas"), "replica")}, ${count(sum("awake"))} awake`;
+  drawChart($("#rate-chart"), samples.map((sample) => sample.rate));
+  drawChart($("#p99-chart"), samples.map((sample) => sample.p99));
+}
+
+// drawChart plots values from zero, the newest at the right edge.
+function drawChart(svg, values) {
+  const top = 1.1 * Math.max(...values, 1);
+  const x = (i) => 100 - (100 * (values.length - 1 - i)) / (CHART_POINTS - 1);
+  const line = values.map((value, i) => `${x(i)},${100 - (100 * value) / top}`).join(" ");
+  svg.querySelector("polyline").setAttribute("points", line);
+  svg.querySelector("polygon").setAttribute("points", `${x(0)},100 ${line} 100,100`);
+}
+
+const task = (text, value, max, className = "") =>
+  el("p", { className }, text, el("progress", { max: Math.max(max, 1), value }));
+
+function showWork() {
+  const { recovering, recovery_bytes: left, recovery_seconds: seconds, moving } = overview;
+  const work = [];
+  recoveryPeak = recovering > 0 ? Math.max(recoveryPeak, recovering) : 0;
+  if (recovering > 0) {
+    const time = seconds > 0 ? `, about ${count(seconds)} s` : "";
+    const text = `Recovering ${plural(recovering, "replica")}: ${bytes(left)}${time} to go`;
+    work.push(task(text, recoveryPeak - recovering, recoveryPeak));
+  }
+  if (moving > 0) work.push(el("p", {}, `Moving ${plural(moving, "database")}`));
+  const m = migrations.find((m) => m.state !== "done") ?? migrations.at(-1);
+  if (m) {
+    const failed = m.failed > 0 ? `, ${count(m.failed)} failed` : "";
+    const text = `Migration ${m.name} ${m.state}: ${count(m.done)} of ${count(m.total)}${failed}`;
+    work.push(task(text, m.done, m.total, failed ? "warn" : ""));
+  }
+  $("#work").replaceChildren(...work);
+}
+
+function showNodes() {
+  // In a large cluster, the few that fit are those in trouble and then the busiest.
+  let nodes = overview.nodes;
+  const crowded = nodes.length > NODES_SHOWN;
+  if (crowded && !allNodes) {
+    const urgency = (node) => (node.state === "up" ? node.cpu : 1000);
+    nodes = nodes.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, NODES_SHOWN);
+  }
+  $("#nodes tbody").replaceChildren(...nodes.map(nodeRow));
+  $("#all-nodes").hidden = !crowded;
+  $("#all-nodes").textContent = allNodes ? "Show fewer" : `Show all ${overview.nodes.length}`;
+}
+
+$("#all-nodes").onclick = () => {
+  allNodes = !allNodes;
+  showNodes();
+};
+
+function nodeRow(node) {
+  const tone = { up: "good", down: "bad" }[node.state] ?? "warn";
+  const row = el("tr", { id: `node-${node.name}` },
+    cell(node.name, el("span", { className: "quiet" }, node.zone ? ` · ${node.zone}` : "")),
+    el("td", { className: `state ${tone}` }, node.state));
+  if (node.state === "down") {
+    row.append(el("td", { colSpan: 7 }));
+    return row;
+  }
+  row.append(
+    cell(el("progress", { value: node.cpu }), `${count(100 * node.cpu)}%`),
+    ...[
+      count(node.load), node.entries_per_sync > 0 ? node.entries_per_sync.toFixed(1) : "–",
+      count(node.leaders), count(node.replicas), bytes(node.log_bytes), bytes(node.disk_free),
+    ].map(numberCell));
+  return row;
+}
+
+function showBusiest() {
+  // Rows that moved under the pointer would be hard to click.
+  if ($("#busiest tbody").matches(":has(a:hover, a:focus-visible)")) return;
+  const rows = (overview.busiest ?? []).slice(0, BUSIEST_SHOWN).map((d) =>
+    el("tr", {}, cell(databaseLink(d.name)), cell(d.leader), numberCell(count(d.rate))));
+  $("#busiest tbody").replaceChildren(...(rows.length > 0 ? rows : [emptyRow("All are quiet.")]));
+}
