@@ -1,0 +1,264 @@
+// Connections and statements. Whatever enters SQLite for a connection sets fl_current first and
+// clears it last, because the goroutine may go on on another thread.
+
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+
+#include "_cgo_export.h"
+#include "bridge.h"
+
+// The progress handler runs every TICK instructions. An impatient connection gives up after a
+// few milliseconds' worth of them, or after PATIENCE_NANOS if they are slow ones.
+#define TICK 100
+#define PATIENCE_TICKS 1000
+#define PATIENCE_NANOS 50000000
+
+#define MAX_LENGTH (64 << 20) // of a string, a blob, a row or a statement
+
+static int64_t fl_now(void) {
+	struct timespec t;
+	clock_gettime(CLOCK_MONOTONIC, &t);
+	return t.tv_sec * (int64_t)1000000000 + t.tv_nsec;
+}
+
+int fl_init(void) {
+	int rc = sqlite3_config(SQLITE_CONFIG_MULTITHREAD);
+	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
+	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_URI, 0);
+	if (!rc) rc = fl_install_allocator();
+	if (!rc) rc = sqlite3_initialize();
+	return rc ? rc : fl_install_vfs();
+}
+
+static int on_progress(void *arg) {
+	fl_conn *c = arg;
+	// SQLite asks once more after it has committed, and would report the commit as interrupted.
+	if (c->wrote) return 0;
+	if (c->stopped) return 1;
+	int64_t now = fl_now();
+	if (c->ticks++ == 0) c->started = now;
+	int64_t elapsed = now - c->started;
+	if (__atomic_load_n(&c->interrupted, __ATOMIC_RELAXED)) {
+		c->stopped = FL_INTERRUPTED;
+	} else if (c->time_limit && elapsed > c->time_limit) {
+		c->stopped = FL_DEADLINE;
+	} else if (c->impatient && (c->ticks > PATIENCE_TICKS || elapsed > PATIENCE_NANOS)) {
+		c->stopped = FL_IMPATIENT;
+	}
+	return c->stopped;
+}
+
+// on_commit stops the writes that hide in a statement which claims to be read-only.
+static int on_commit(void *arg) { return ((fl_conn *)arg)->read_only; }
+
+static int on_authorize(
+	void *arg, int action, const char *a, const char *b, const char *schema, const char *trigger
+) {
+	switch (action) {
+	case SQLITE_READ:
+	case SQLITE_SELECT:
+	case SQLITE_RECURSIVE:
+	case SQLITE_TRANSACTION:
+	case SQLITE_SAVEPOINT:
+		return SQLITE_OK;
+	}
+	uintptr_t self = ((fl_conn *)arg)->self;
+	return goAuthorize(self, action, (char *)a, (char *)b, (char *)schema, trigger != 0);
+}
+
+// changes() and total_changes() answer for the session, not for the connection.
+
+static void sql_changes(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
+	fl_conn *c = sqlite3_user_data(ctx);
+	int in_trigger = sqlite3_total_changes64(c->db) != c->total_before;
+	sqlite3_result_int64(ctx, in_trigger ? sqlite3_changes64(c->db) : c->changes);
+}
+
+static void sql_total_changes(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
+	fl_conn *c = sqlite3_user_data(ctx);
+	sqlite3_result_int64(ctx, c->total_changes + sqlite3_total_changes64(c->db) - c->total_before);
+}
+
+static int confine(fl_conn *c) {
+	sqlite3 *db = c->db;
+	sqlite3_limit(db, SQLITE_LIMIT_LENGTH, MAX_LENGTH);
+	sqlite3_limit(db, SQLITE_LIMIT_SQL_LENGTH, MAX_LENGTH);
+	sqlite3_limit(db, SQLITE_LIMIT_ATTACHED, 1); // for VACUUM
+	sqlite3_limit(db, SQLITE_LIMIT_WORKER_THREADS, 0);
+	sqlite3_limit(db, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 5000);
+	sqlite3_progress_handler(db, TICK, on_progress, c);
+	sqlite3_commit_hook(db, on_commit, c);
+
+	int flags = SQLITE_UTF8 | SQLITE_INNOCUOUS;
+	int rc = sqlite3_set_authorizer(db, on_authorize, c);
+	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_DEFENSIVE, 1, NULL);
+	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, 0, NULL);
+	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0, NULL);
+	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, 1, NULL);
+	if (!rc) rc = sqlite3_create_function(db, "changes", 0, flags, c, sql_changes, 0, 0);
+	if (!rc) rc = sqlite3_create_function(db, "total_changes", 0, flags, c, sql_total_changes, 0, 0);
+	// One shows other sessions' statements and the other writes raw pages.
+	if (!rc) rc = sqlite3_create_module(db, "sqlite_stmt", 0, 0);
+	if (!rc) rc = sqlite3_create_module(db, "sqlite_dbpage", 0, 0);
+	return rc;
+}
+
+int fl_open(fl_conn *c) {
+	fl_current = c;
+	sqlite3 *db;
+	int rc = sqlite3_open_v2("main", &db, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "flotilla");
+	c->db = db; // from now on the VFS opens no file by name
+	c->autocommit = 1;
+	if (!rc) rc = confine(c);
+	fl_current = 0;
+	return rc;
+}
+
+void fl_close(fl_conn *c) {
+	fl_current = c;
+	sqlite3_close(c->db);
+	fl_current = 0;
+	c->memory_used = 0;
+	fl_repay(c);
+	free(c->row);
+	free(c);
+}
+
+// fl_foreign_keys sets the flag unless on is negative, and returns it.
+int fl_foreign_keys(fl_conn *c, int on) {
+	sqlite3_db_config(c->db, SQLITE_DBCONFIG_ENABLE_FKEY, on, &on);
+	return on;
+}
+
+fl_prepared fl_prepare(fl_conn *c, const char *sql, int size) {
+	fl_current = c;
+	c->wrote = c->stopped = 0;
+	fl_prepared p;
+	const char *tail = sql;
+	p.rc = sqlite3_prepare_v2(c->db, sql, size, &p.stmt, &tail);
+	p.used = tail - sql;
+	c->autocommit = sqlite3_get_autocommit(c->db);
+	fl_repay(c);
+	fl_current = 0;
+	return p;
+}
+
+void fl_finalize(fl_conn *c, sqlite3_stmt *s) {
+	fl_current = c;
+	sqlite3_finalize(s);
+	fl_current = 0;
+}
+
+// bind reads what Stmt.Bind wrote: for each argument a type, eight bytes, and any content.
+static int bind(sqlite3_stmt *s, const uint8_t *p, int count) {
+	int rc = SQLITE_OK;
+	for (int i = 1; i <= count && !rc; i++) {
+		int type = *p;
+		union {
+			int64_t integer;
+			double real;
+		} word;
+		memcpy(&word, p + 1, 8);
+		p += 9;
+		switch (type) {
+		case SQLITE_INTEGER:
+			rc = sqlite3_bind_int64(s, i, word.integer);
+			break;
+		case SQLITE_FLOAT:
+			rc = sqlite3_bind_double(s, i, word.real);
+			break;
+		case SQLITE_TEXT:
+			rc = sqlite3_bind_text(s, i, (const char *)p, word.integer, SQLITE_TRANSIENT);
+			p += word.integer;
+			break;
+		case SQLITE_BLOB:
+			rc = sqlite3_bind_blob(s, i, p, word.integer, SQLITE_TRANSIENT);
+			p += word.integer;
+			break;
+		}
+	}
+	return rc;
+}
+
+static int load_row(fl_conn *c, sqlite3_stmt *s) {
+	int count = sqlite3_column_count(s);
+	if (count > c->row_capacity) {
+		fl_value *row = realloc(c->row, count * sizeof(fl_value));
+		if (!row) return SQLITE_NOMEM;
+		c->row = row;
+		c->row_capacity = count;
+	}
+	for (int i = 0; i < count; i++) {
+		fl_value *v = &c->row[i];
+		switch (v->type = sqlite3_column_type(s, i)) {
+		case SQLITE_INTEGER:
+			v->integer = sqlite3_column_int64(s, i);
+			break;
+		case SQLITE_FLOAT:
+			v->real = sqlite3_column_double(s, i);
+			break;
+		case SQLITE_TEXT:
+		case SQLITE_BLOB:
+			v->bytes = v->type == SQLITE_TEXT ? sqlite3_column_text(s, i) : sqlite3_column_blob(s, i);
+			if (!v->bytes && sqlite3_errcode(c->db) == SQLITE_NOMEM) return SQLITE_NOMEM;
+			v->size = sqlite3_column_bytes(s, i);
+			break;
+		}
+	}
+	return SQLITE_ROW;
+}
+
+// finish leaves the statement ready to run again, with its error still on the connection.
+static void finish(fl_conn *c, sqlite3_stmt *s, int counts) {
+	// Resetting a write that has rows left would commit it.
+	if (sqlite3_stmt_busy(s) && !sqlite3_stmt_readonly(s)) {
+		sqlite3_interrupt(c->db);
+		sqlite3_step(s);
+	}
+	sqlite3_reset(s);
+	sqlite3_clear_bindings(s);
+	c->last_rowid = sqlite3_last_insert_rowid(c->db);
+	c->total_changes += sqlite3_total_changes64(c->db) - c->total_before;
+	if (counts) c->changes = sqlite3_changes64(c->db);
+	c->autocommit = sqlite3_get_autocommit(c->db);
+	if (c->memory_borrowed) fl_repay(c);
+}
+
+static int step(fl_conn *c, sqlite3_stmt *s, int counts) {
+	int rc = sqlite3_step(s);
+	c->recompiled = sqlite3_stmt_status(s, SQLITE_STMTSTATUS_REPREPARE, 0);
+	if (rc == SQLITE_ROW) rc = load_row(c, s);
+	if (rc != SQLITE_ROW) finish(c, s, counts);
+	return rc;
+}
+
+// fl_start binds the arguments and takes the first step. counts says that the statement is an
+// INSERT, UPDATE or DELETE. Any result but SQLITE_ROW ends the statement.
+int fl_start(fl_conn *c, sqlite3_stmt *s, int counts, const uint8_t *args, int count) {
+	fl_current = c;
+	c->wrote = c->stopped = 0;
+	c->total_before = sqlite3_total_changes64(c->db);
+	sqlite3_set_last_insert_rowid(c->db, c->last_rowid);
+	int rc = on_progress(c) ? SQLITE_INTERRUPT : bind(s, args, count);
+	if (rc) {
+		sqlite3_clear_bindings(s);
+	} else {
+		rc = step(c, s, counts);
+	}
+	fl_current = 0;
+	return rc;
+}
+
+int fl_step(fl_conn *c, sqlite3_stmt *s, int counts) {
+	fl_current = c;
+	int rc = step(c, s, counts);
+	fl_current = 0;
+	return rc;
+}
+
+void fl_abort(fl_conn *c, sqlite3_stmt *s) {
+	fl_current = c;
+	finish(c, s, 0);
+	fl_current = 0;
+}

@@ -1,0 +1,77 @@
+// The C half of the package. Go reads and writes these structs directly, so that a statement
+// without rows costs one crossing.
+
+#ifndef FLOTILLA_BRIDGE_H
+#define FLOTILLA_BRIDGE_H
+
+#include <sqlite3.h>
+#include <stdint.h>
+
+// A value of the current row. Text and blobs point into SQLite's memory until the next step.
+typedef struct {
+	int type;
+	int size;
+	int64_t integer;
+	double real;
+	const void *bytes;
+} fl_value;
+
+// Why the progress handler stopped a statement.
+enum { FL_RUNNING, FL_DEADLINE, FL_IMPATIENT, FL_INTERRUPTED };
+
+typedef struct {
+	sqlite3 *db;
+	uintptr_t self; // handles of the Go connection and of its main file
+	uintptr_t file;
+
+	// The session, which outlives connections.
+	int64_t last_rowid;
+	int64_t changes;
+	int64_t total_changes;
+
+	// Limits. Times are nanoseconds of fl_now.
+	int64_t memory_used;
+	int64_t memory_limit;
+	int64_t memory_borrowed; // from the process-wide budget
+	int64_t started;
+	int64_t time_limit;
+	int64_t ticks; // calls of the progress handler; the first sets started
+	int impatient;
+	int read_only;
+	int interrupted; // the only field that other threads write
+
+	// The statement that is running, or ran last.
+	int64_t total_before; // SQLite's own count when it began
+	int wrote;            // it has written to the main file
+	int stopped;
+	int recompiled; // how often SQLite has compiled it again
+	int autocommit;
+	fl_value *row;
+	int row_capacity;
+} fl_conn;
+
+// The connection that this thread is working for, which its allocations are charged to.
+extern __thread fl_conn *fl_current;
+
+int fl_install_allocator(void);
+int fl_install_vfs(void);
+void fl_repay(fl_conn *c);
+
+int fl_init(void);
+int fl_open(fl_conn *c);
+void fl_close(fl_conn *c);
+int fl_foreign_keys(fl_conn *c, int on);
+
+typedef struct {
+	int rc;
+	int used; // bytes of the text
+	sqlite3_stmt *stmt;
+} fl_prepared;
+
+fl_prepared fl_prepare(fl_conn *c, const char *sql, int size);
+void fl_finalize(fl_conn *c, sqlite3_stmt *s);
+int fl_start(fl_conn *c, sqlite3_stmt *s, int counts, const uint8_t *args, int count);
+int fl_step(fl_conn *c, sqlite3_stmt *s, int counts);
+void fl_abort(fl_conn *c, sqlite3_stmt *s);
+
+#endif

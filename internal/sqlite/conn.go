@@ -1,0 +1,277 @@
+// Package sqlite owns the binding to SQLite, and is the only cgo in Flotilla.
+//
+// A Conn runs SQL from untrusted tenants on one File, and can reach nothing else: no other
+// database, no extension, no setting that bears on storage. It keeps to its limits on memory and
+// time. It writes to its File only while it commits, so a rollback leaves no trace there.
+package sqlite
+
+// #include <stdlib.h>
+// #include "bridge.h"
+import "C"
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"runtime/cgo"
+	"sync"
+	"sync/atomic"
+	"time"
+	"unsafe"
+)
+
+// minVersion brought sqlite3_changes64, and JSON in every build.
+const minVersion = 3_038_000
+
+var initialize = sync.OnceValue(func() error {
+	if C.sqlite3_libversion_number() < minVersion {
+		return fmt.Errorf("sqlite: version %s is too old: Flotilla needs 3.38", Version())
+	}
+	if rc := C.fl_init(); rc != C.SQLITE_OK {
+		return fmt.Errorf("sqlite: initializing: %s", C.GoString(C.sqlite3_errstr(rc)))
+	}
+	return nil
+})
+
+// Version returns the version of the SQLite library in use.
+func Version() string { return C.GoString(C.sqlite3_libversion()) }
+
+// Options are the limits of a connection.
+type Options struct {
+	// MemoryLimit bounds all that SQLite allocates, changed pages included. Beyond it, or when
+	// all connections together hold 1 GiB in large pieces, statements fail with SQLITE_NOMEM.
+	MemoryLimit int64
+	// CacheSize is how many bytes of unchanged pages are kept.
+	CacheSize int
+	// TempDir takes the files of large sorts and of VACUUM. Empty means the system's.
+	TempDir string
+}
+
+// A Conn is a connection to one database. One goroutine at a time may use it.
+type Conn struct {
+	c       *C.fl_conn
+	closing sync.Mutex // keeps Interrupt from a freed c
+
+	main      openFile
+	tempDir   string
+	tempBytes int64
+	fault     error
+
+	access      Access
+	guard       guard
+	foreignKeys bool
+	pragmaSeen  bool // since Leave: a PRAGMA may have changed a flag
+	statements  map[string]*Stmt
+	args        []byte
+	pageSize    int64
+}
+
+// Open opens the database in source, which is read-only unless it is a File. Nobody else may
+// change it while the connection is open.
+func Open(source Source, o Options) (*Conn, error) {
+	if err := initialize(); err != nil {
+		return nil, err
+	}
+	c := &Conn{
+		c:           (*C.fl_conn)(C.calloc(1, C.sizeof_fl_conn)),
+		tempDir:     o.TempDir,
+		foreignKeys: true,
+		statements:  map[string]*Stmt{},
+	}
+	c.main = openFile{conn: c, source: source}
+	c.main.file, _ = source.(File)
+	c.c.self = C.uintptr_t(cgo.NewHandle(c))
+	c.c.file = C.uintptr_t(cgo.NewHandle(&c.main))
+	c.c.memory_limit = C.int64_t(o.MemoryLimit)
+	if err := c.configure(o); err != nil {
+		err = cmp.Or(c.fault, err)
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Conn) configure(o Options) error {
+	if rc := C.fl_open(c.c); rc != C.SQLITE_OK {
+		return c.error(rc)
+	}
+	// Without spilling, changed pages stay in the cache until COMMIT.
+	return c.configureWith(fmt.Sprintf(`
+		PRAGMA locking_mode = EXCLUSIVE;
+		PRAGMA journal_mode = MEMORY;
+		PRAGMA synchronous = OFF;
+		PRAGMA secure_delete = OFF;
+		PRAGMA cache_size = %d;
+		PRAGMA cache_spill = OFF`, -o.CacheSize/1024))
+}
+
+// configureWith runs PRAGMAs that the sandbox would refuse.
+func (c *Conn) configureWith(pragmas string) error {
+	defer c.SetAccess(c.access)
+	c.SetAccess(System)
+	c.StartClock(0)
+	c.guard.off = true
+	defer func() { c.guard.off = false }()
+	for script := NewScript([]byte(pragmas)); script.More(); {
+		s, err := c.PrepareNext(&script)
+		if err != nil {
+			return err
+		}
+		if err := s.Exec(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close rolls back any open transaction and frees the connection.
+func (c *Conn) Close() {
+	for _, s := range c.statements {
+		C.fl_finalize(c.c, s.s)
+	}
+	self, file := cgo.Handle(c.c.self), cgo.Handle(c.c.file)
+	c.closing.Lock()
+	conn := c.c
+	c.c = nil
+	c.closing.Unlock()
+	C.fl_close(conn)
+	self.Delete()
+	file.Delete()
+}
+
+// Interrupt makes the running statement and any later long one fail with ErrInterrupted. Any
+// goroutine may call it, even after Close.
+func (c *Conn) Interrupt() {
+	c.closing.Lock()
+	defer c.closing.Unlock()
+	if c.c != nil {
+		atomic.StoreInt32((*int32)(unsafe.Pointer(&c.c.interrupted)), 1)
+	}
+}
+
+// Fault returns the first error of the File, or of a commit that stopped half way. After one, the
+// File may hold part of a transaction, and the connection is good only for closing.
+func (c *Conn) Fault() error { return c.fault }
+
+// Autocommit reports whether no transaction is open.
+func (c *Conn) Autocommit() bool { return c.c.autocommit != 0 }
+
+// Rollback ends the open transaction, if there is one. A failure is a Fault.
+func (c *Conn) Rollback() {
+	if c.Autocommit() {
+		return
+	}
+	limit, impatient := c.c.time_limit, c.c.impatient
+	c.c.time_limit, c.c.impatient = 0, 0
+	if err := c.Query("ROLLBACK", nil, nil); err != nil && c.fault == nil {
+		c.fault = err
+	}
+	c.c.time_limit, c.c.impatient = limit, impatient
+}
+
+// Access is what statements may write.
+type Access uint8
+
+// The levels of access.
+const (
+	ReadWrite Access = iota // all but the reserved tables
+	ReadOnly
+	System // the reserved tables too
+)
+
+// SetAccess applies to statements prepared and run from now on.
+func (c *Conn) SetAccess(a Access) {
+	c.access = a
+	c.c.read_only = cBool(a == ReadOnly)
+}
+
+// StartClock gives the statements that follow this long in all, or for ever if it is zero. Then
+// they fail with ErrTimeLimit. It also makes the connection patient.
+func (c *Conn) StartClock(limit time.Duration) {
+	c.c.time_limit, c.c.ticks, c.c.impatient = C.int64_t(limit), 0, 0
+}
+
+// SetImpatient makes statements fail with ErrImpatient once they have done a few milliseconds of
+// work since StartClock.
+func (c *Conn) SetImpatient(on bool) { c.c.impatient = cBool(on) }
+
+// LimitSize makes writes fail with SQLITE_FULL that would grow the database beyond size bytes.
+func (c *Conn) LimitSize(size int64) error {
+	if c.StartClock(0); c.pageSize == 0 {
+		err := c.Query("PRAGMA page_size", nil, func(row *Stmt) { c.pageSize = row.Column(0).Int })
+		if err != nil {
+			return err
+		}
+	}
+	pages := min(max(size/c.pageSize, 1), math.MaxInt32)
+	return c.configureWith(fmt.Sprintf("PRAGMA max_page_count = %d", pages))
+}
+
+// A Session is all that SQL can learn of, or leave in, a connection outside a transaction.
+// Sessions can therefore take turns on a connection, and move between connections.
+type Session struct {
+	LastInsertRowID int64
+	Changes         int64
+	TotalChanges    int64
+	NoForeignKeys   bool
+}
+
+// Enter makes s the connection's session.
+func (c *Conn) Enter(s Session) {
+	c.c.last_rowid = C.int64_t(s.LastInsertRowID)
+	c.c.changes = C.int64_t(s.Changes)
+	c.c.total_changes = C.int64_t(s.TotalChanges)
+	if c.foreignKeys == s.NoForeignKeys {
+		c.foreignKeys = C.fl_foreign_keys(c.c, cBool(!s.NoForeignKeys)) != 0
+	}
+}
+
+// Leave returns the session as it now stands.
+func (c *Conn) Leave() Session {
+	if c.pragmaSeen {
+		c.foreignKeys = C.fl_foreign_keys(c.c, -1) != 0
+	}
+	s := Session{
+		LastInsertRowID: c.LastInsertRowID(),
+		Changes:         c.Changes(),
+		TotalChanges:    int64(c.c.total_changes),
+		NoForeignKeys:   !c.foreignKeys,
+	}
+	// This flag lasts until the next transaction ends, which could be another session's.
+	if c.pragmaSeen && c.Autocommit() {
+		if err := c.configureWith("PRAGMA defer_foreign_keys = OFF"); err != nil && c.fault == nil {
+			c.fault = err
+		}
+	}
+	c.pragmaSeen = false
+	return s
+}
+
+// LastInsertRowID is the session's last_insert_rowid().
+func (c *Conn) LastInsertRowID() int64 { return int64(c.c.last_rowid) }
+
+// Changes is the session's changes().
+func (c *Conn) Changes() int64 { return int64(c.c.changes) }
+
+// Query runs one statement, and calls row, unless it is nil, for each row of the result.
+func (c *Conn) Query(sql string, args []Value, row func(*Stmt)) error {
+	s, err := c.Prepare(unsafe.Slice(unsafe.StringData(sql), len(sql)))
+	if err != nil {
+		return err
+	}
+	defer s.Release()
+	more, err := s.Start(args)
+	for ; more; more, err = s.Next() {
+		if row != nil {
+			row(s)
+		}
+	}
+	return err
+}
+
+func cBool(b bool) C.int {
+	if b {
+		return 1
+	}
+	return 0
+}

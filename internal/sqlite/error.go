@@ -1,0 +1,73 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+// Error is a statement's failure, as its author should see it.
+type Error struct {
+	Code    string // SQLite's primary result code, such as "SQLITE_CONSTRAINT"
+	Message string
+}
+
+func (e *Error) Error() string { return e.Code + ": " + e.Message }
+
+// The codes that callers act on.
+const (
+	CodeFull      = "SQLITE_FULL"
+	CodeInterrupt = "SQLITE_INTERRUPT"
+	CodeNoMemory  = "SQLITE_NOMEM"
+)
+
+// Errors that are returned as they are, and can be compared.
+var (
+	ErrTimeLimit   = &Error{CodeInterrupt, "the call ran past its time limit; do less at once"}
+	ErrImpatient   = &Error{CodeInterrupt, "the statement is a long one"}
+	ErrInterrupted = &Error{CodeInterrupt, "the statement was interrupted"}
+	ErrReadOnly    = &Error{"SQLITE_READONLY", "attempt to write with read-only access"}
+
+	ErrNoStatement    = &Error{"SQL_NO_STATEMENT", "the SQL text holds no statement"}
+	ErrManyStatements = &Error{"SQL_MANY_STATEMENTS", "the SQL text holds more than one statement"}
+)
+
+var codeNames = [...]string{
+	"OK", "ERROR", "INTERNAL", "PERM", "ABORT", "BUSY", "LOCKED", "NOMEM", "READONLY", "INTERRUPT",
+	"IOERR", "CORRUPT", "NOTFOUND", "FULL", "CANTOPEN", "PROTOCOL", "EMPTY", "SCHEMA", "TOOBIG",
+	"CONSTRAINT", "MISMATCH", "MISUSE", "NOLFS", "AUTH", "FORMAT", "RANGE", "NOTADB", "NOTICE",
+	"WARNING",
+}
+
+// error explains the result code of the last call. It always returns an *Error.
+func (c *Conn) error(rc C.int) error {
+	err := c.explain(rc)
+	// Only OR FAIL commits and then reports an error on purpose.
+	if c.c.wrote != 0 && rc != C.SQLITE_CONSTRAINT && c.fault == nil {
+		c.fault = err
+	}
+	return err
+}
+
+func (c *Conn) explain(rc C.int) *Error {
+	refusal := c.guard.refusal
+	c.guard.refusal = ""
+	switch {
+	case c.c.stopped == C.FL_DEADLINE:
+		return ErrTimeLimit
+	case c.c.stopped == C.FL_IMPATIENT:
+		return ErrImpatient
+	case c.c.stopped == C.FL_INTERRUPTED:
+		return ErrInterrupted
+	case refusal != "":
+		return refused(refusal)
+	case rc == C.SQLITE_NOMEM:
+		return &Error{CodeNoMemory, "the statement needs more memory than it may have"}
+	case rc == C.SQLITE_FULL:
+		return &Error{CodeFull, "the database, or its temporary space, is at its size limit"}
+	case C.sqlite3_extended_errcode(c.c.db) == C.SQLITE_CONSTRAINT_COMMITHOOK:
+		return ErrReadOnly
+	}
+	name := "ERROR"
+	if int(rc&0xff) < len(codeNames) {
+		name = codeNames[rc&0xff]
+	}
+	return &Error{"SQLITE_" + name, C.GoString(C.sqlite3_errmsg(c.c.db))}
+}

@@ -1,0 +1,143 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"errors"
+	"io"
+	"os"
+	"runtime/cgo"
+	"unsafe"
+)
+
+// A Source holds the bytes of a database.
+type Source interface {
+	io.ReaderAt
+	Size() int64
+}
+
+// A File is a Source that can be changed.
+type File interface {
+	Source
+	io.WriterAt
+	Truncate(size int64) error
+}
+
+// maxTempBytes bounds the temporary files of a connection; beyond it they report SQLITE_FULL.
+const maxTempBytes = 4 << 30
+
+// An openFile is what a handle in vfs.c refers to.
+type openFile struct {
+	conn   *Conn
+	source Source
+	file   File // nil if read-only
+}
+
+func fileOf(handle C.uintptr_t) *openFile { return cgo.Handle(handle).Value().(*openFile) }
+
+// failed gives SQLite the code for err. Trouble with a temporary file fails only the statement.
+func (f *openFile) failed(err error, code C.int) C.int {
+	switch {
+	case err == nil:
+		return C.SQLITE_OK
+	case err == errTempFull:
+		return C.SQLITE_FULL
+	case f == &f.conn.main && f.conn.fault == nil:
+		f.conn.fault = err
+	}
+	return code
+}
+
+//export goRead
+func goRead(handle C.uintptr_t, p unsafe.Pointer, size C.int, offset C.int64_t) C.int {
+	f, buf := fileOf(handle), unsafe.Slice((*byte)(p), size)
+	n, err := f.source.ReadAt(buf, int64(offset))
+	switch {
+	case n == len(buf):
+		return C.SQLITE_OK
+	case err == io.EOF:
+		clear(buf[n:])
+		return C.SQLITE_IOERR_SHORT_READ
+	}
+	return f.failed(err, C.SQLITE_IOERR_READ)
+}
+
+//export goWrite
+func goWrite(handle C.uintptr_t, p unsafe.Pointer, size C.int, offset C.int64_t) C.int {
+	f := fileOf(handle)
+	if f.file == nil {
+		return f.failed(ErrReadOnly, C.SQLITE_IOERR_WRITE)
+	}
+	_, err := f.file.WriteAt(unsafe.Slice((*byte)(p), size), int64(offset))
+	return f.failed(err, C.SQLITE_IOERR_WRITE)
+}
+
+//export goTruncate
+func goTruncate(handle C.uintptr_t, size C.int64_t) C.int {
+	f := fileOf(handle)
+	if f.file == nil {
+		return f.failed(ErrReadOnly, C.SQLITE_IOERR_TRUNCATE)
+	}
+	return f.failed(f.file.Truncate(int64(size)), C.SQLITE_IOERR_TRUNCATE)
+}
+
+//export goSize
+func goSize(handle C.uintptr_t) C.int64_t { return C.int64_t(fileOf(handle).source.Size()) }
+
+//export goOpenTemp
+func goOpenTemp(conn C.uintptr_t) C.uintptr_t {
+	c := cgo.Handle(conn).Value().(*Conn)
+	f, err := os.CreateTemp(c.tempDir, "sqlite-")
+	if err != nil {
+		return 0
+	}
+	if err := os.Remove(f.Name()); err != nil {
+		f.Close()
+		return 0
+	}
+	temp := &tempFile{File: f, conn: c}
+	return C.uintptr_t(cgo.NewHandle(&openFile{conn: c, source: temp, file: temp}))
+}
+
+//export goCloseTemp
+func goCloseTemp(handle C.uintptr_t) {
+	temp := fileOf(handle).file.(*tempFile)
+	temp.conn.tempBytes -= temp.size
+	temp.Close()
+	cgo.Handle(handle).Delete()
+}
+
+var errTempFull = errors.New("sqlite: too much temporary data")
+
+// A tempFile has no name, so it vanishes when it is closed or the process dies.
+type tempFile struct {
+	*os.File
+	conn *Conn
+	size int64
+}
+
+func (t *tempFile) Size() int64 { return t.size }
+
+func (t *tempFile) resize(size int64) error {
+	if t.conn.tempBytes+size-t.size > maxTempBytes {
+		return errTempFull
+	}
+	t.conn.tempBytes += size - t.size
+	t.size = size
+	return nil
+}
+
+func (t *tempFile) WriteAt(p []byte, offset int64) (int, error) {
+	if err := t.resize(max(t.size, offset+int64(len(p)))); err != nil {
+		return 0, err
+	}
+	return t.File.WriteAt(p, offset)
+}
+
+func (t *tempFile) Truncate(size int64) error {
+	if err := t.resize(size); err != nil {
+		return err
+	}
+	return t.File.Truncate(size)
+}

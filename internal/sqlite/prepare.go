@@ -1,0 +1,127 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import "unsafe"
+
+// A connection keeps this many statements of up to this length. One more evicts one at random.
+const (
+	maxCachedStatements = 64
+	maxCachedSQL        = 8 << 10
+)
+
+// Prepare compiles sql, which must be one statement, or finds it compiled. The caller must
+// Release the statement before it prepares another.
+func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
+	// The sandbox acts at compile time, so what System access compiled is for it alone.
+	cached := c.statements[string(sql)]
+	if cached != nil && (!cached.system || c.access == System) {
+		return cached, nil
+	}
+	s, err := c.compileOnly(sql)
+	// Many a PRAGMA acts when it is compiled, and must be compiled each time.
+	if err == nil && cached == nil && !c.guard.pragma && len(sql) <= maxCachedSQL {
+		c.keep(string(sql), s)
+	}
+	return s, err
+}
+
+// Inspect is Prepare for a statement that will not be run. It shows the schema as it is now,
+// which a cached statement learns of only by running, and leaves the session as it was.
+func (c *Conn) Inspect(sql []byte) (*Stmt, error) {
+	foreignKeys := C.fl_foreign_keys(c.c, -1)
+	defer C.fl_foreign_keys(c.c, foreignKeys)
+	return c.compileOnly(sql)
+}
+
+func (c *Conn) compileOnly(sql []byte) (*Stmt, error) {
+	if sql = skipEmpty(sql); len(sql) == 0 {
+		return nil, ErrNoStatement
+	}
+	s, rest, err := c.compile(sql)
+	if err == nil && len(skipEmpty(rest)) > 0 {
+		s.Release()
+		return nil, ErrManyStatements
+	}
+	return s, err
+}
+
+func (c *Conn) keep(sql string, s *Stmt) {
+	if len(c.statements) >= maxCachedStatements {
+		for sql, evicted := range c.statements {
+			C.fl_finalize(c.c, evicted.s)
+			delete(c.statements, sql)
+			break
+		}
+	}
+	c.statements[sql], s.cached = s, true
+}
+
+// A Script is a series of statements.
+type Script struct {
+	// rest starts at a token. Unless empty it ends in NUL, without which SQLite would copy all
+	// of it for every statement.
+	rest []byte
+}
+
+// NewScript copies sql.
+func NewScript(sql []byte) Script {
+	return Script{skipEmpty(append(sql[:len(sql):len(sql)], 0))}
+}
+
+// More reports whether a statement remains.
+func (s *Script) More() bool { return len(s.rest) > 1 }
+
+// Verb classifies the next statement.
+func (s *Script) Verb() Verb { return VerbOf(s.rest) }
+
+// Skip passes over the next statement, which must be a Rollback.
+func (s *Script) Skip() {
+	_, rest := classify(s.rest)
+	s.rest = skipEmpty(rest)
+}
+
+// PrepareNext compiles the next statement of a script, which the caller must Release.
+func (c *Conn) PrepareNext(script *Script) (*Stmt, error) {
+	s, rest, err := c.compile(script.rest)
+	script.rest = skipEmpty(rest)
+	return s, err
+}
+
+// compile compiles the first statement of sql, which is not empty, and returns what follows it.
+func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
+	verb, rest := classify(sql)
+	if verb == BeginReadOnly {
+		sql = []byte("BEGIN")
+	}
+	c.guard.pragma, c.guard.defines, c.guard.refusal = false, false, ""
+	p := C.fl_prepare(c.c, (*C.char)(unsafe.Pointer(&sql[0])), C.int(len(sql)))
+	switch {
+	case p.rc != C.SQLITE_OK:
+		return nil, nil, c.error(p.rc)
+	case p.stmt == nil:
+		return nil, nil, ErrNoStatement
+	case verb != BeginReadOnly:
+		sql, rest = sql[:p.used], sql[p.used:]
+	}
+	s := &Stmt{
+		conn:     c,
+		s:        p.stmt,
+		verb:     verb,
+		system:   c.access == System,
+		readOnly: C.sqlite3_stmt_readonly(p.stmt) != 0,
+		params:   int(C.sqlite3_bind_parameter_count(p.stmt)),
+	}
+	// The authorizer is not told a table's new name, nor what a foreign key refers to.
+	if c.guard.defines && !s.system && MentionsReserved(sql) {
+		s.Release()
+		return nil, nil, refused(reservedRefusal)
+	}
+	if verb == with {
+		if s.verb = Change; s.readOnly {
+			s.verb = Other
+		}
+	}
+	return s, rest, nil
+}

@@ -1,0 +1,142 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"bytes"
+	"runtime/cgo"
+	"strings"
+)
+
+// reservedPrefix starts the names of Flotilla's own tables, which tenants can only read.
+const reservedPrefix = "_flotilla"
+
+const reservedRefusal = "names that start with " + reservedPrefix + " are reserved"
+
+// IsReserved reports whether only System access may create or change the named object.
+func IsReserved(name string) bool {
+	return len(name) >= len(reservedPrefix) &&
+		strings.EqualFold(name[:len(reservedPrefix)], reservedPrefix)
+}
+
+// MentionsReserved reports whether a word in sql, quoted or not, is a reserved name.
+func MentionsReserved(sql []byte) bool {
+	for at := 0; ; at++ {
+		n := bytes.IndexByte(sql[at:], reservedPrefix[0])
+		if n < 0 {
+			return false
+		}
+		at += n
+		word := sql[at:min(at+len(reservedPrefix), len(sql))]
+		if IsReserved(string(word)) && !endsInWord(sql[:at]) {
+			return true
+		}
+	}
+}
+
+// endsInWord takes bytes above ASCII for separators, since one such sequence is: the byte order
+// mark.
+func endsInWord(sql []byte) bool {
+	return len(sql) > 0 && sql[len(sql)-1] < 0x80 && isWordByte(sql[len(sql)-1])
+}
+
+// A guard is the state of a connection's authorizer. SQLite consults that whenever it compiles a
+// statement: the tenant's, or one of its own for VACUUM or a virtual table.
+type guard struct {
+	off       bool // the package is configuring the connection
+	vacuuming bool
+
+	// What it saw.
+	pragma  bool
+	defines bool // a table is created or altered
+	refusal string
+}
+
+func refused(reason string) *Error { return &Error{"SQLITE_AUTH", "not authorized: " + reason} }
+
+//export goAuthorize
+func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger C.int) C.int {
+	c := cgo.Handle(conn).Value().(*Conn)
+	if c.guard.off {
+		return C.SQLITE_OK
+	}
+	refusal := c.authorize(action, a, b, C.GoString(schema), inTrigger != 0)
+	if refusal == "" {
+		return C.SQLITE_OK
+	}
+	c.guard.refusal = refusal
+	return C.SQLITE_DENY
+}
+
+// authorize returns why an action is refused, or "" if it is not.
+func (c *Conn) authorize(action C.int, arg1, arg2 *C.char, schema string, inTrigger bool) string {
+	const noTemp = "TEMP objects are not supported; use an ordinary table or a WITH clause"
+	a, b := C.GoString(arg1), C.GoString(arg2)
+	switch action {
+	case C.SQLITE_ATTACH, C.SQLITE_DETACH:
+		if c.guard.vacuuming && arg1 != nil && a == "" {
+			return "" // its scratch database
+		}
+		return "ATTACH and VACUUM INTO are not supported; export the database instead"
+	case C.SQLITE_PRAGMA:
+		c.guard.pragma, c.pragmaSeen = true, true
+		return authorizePragma(strings.ToLower(a), arg2 != nil)
+	case C.SQLITE_FUNCTION:
+		if name := strings.ToLower(b); name == "load_extension" || name == "fts3_tokenizer" {
+			return name + "() is not available"
+		}
+		return ""
+	case C.SQLITE_CREATE_TEMP_TABLE, C.SQLITE_CREATE_TEMP_INDEX, C.SQLITE_CREATE_TEMP_VIEW,
+		C.SQLITE_CREATE_TEMP_TRIGGER:
+		return noTemp
+	case C.SQLITE_INSERT:
+		// However it is spelled, a TEMP object is entered in the temporary schema.
+		if schema == "temp" {
+			return noTemp
+		}
+		b = ""
+	case C.SQLITE_UPDATE:
+		b = "" // a column
+	case C.SQLITE_CREATE_TABLE, C.SQLITE_ALTER_TABLE:
+		c.guard.defines = true
+	case C.SQLITE_ANALYZE, C.SQLITE_REINDEX:
+		return ""
+	}
+	// A trigger is the tenant's code, whoever fires it.
+	trusted := c.guard.vacuuming || c.access == System && !inTrigger
+	if !trusted && (IsReserved(a) || IsReserved(b)) {
+		return reservedRefusal
+	}
+	return ""
+}
+
+// pragmas says of each permitted PRAGMA whether it may have an argument. Those that may not are
+// settings of the connection, which streams share, or of storage, which replication relies on.
+var pragmas = map[string]bool{
+	"application_id": true, "defer_foreign_keys": true, "foreign_key_check": true,
+	"foreign_key_list": true, "foreign_keys": true, "incremental_vacuum": true,
+	"index_info": true, "index_list": true, "index_xinfo": true, "integrity_check": true,
+	"optimize": true, "quick_check": true, "table_info": true, "table_list": true,
+	"table_xinfo": true, "user_version": true,
+
+	"auto_vacuum": false, "automatic_index": false, "busy_timeout": false, "cache_size": false,
+	"cache_spill": false, "collation_list": false, "compile_options": false,
+	"data_version": false, "database_list": false, "encoding": false, "freelist_count": false,
+	"function_list": false, "ignore_check_constraints": false, "journal_mode": false,
+	"legacy_alter_table": false, "locking_mode": false, "max_page_count": false,
+	"module_list": false, "page_count": false, "page_size": false, "pragma_list": false,
+	"query_only": false, "read_uncommitted": false, "recursive_triggers": false,
+	"schema_version": false, "secure_delete": false, "synchronous": false, "temp_store": false,
+}
+
+func authorizePragma(name string, hasArgument bool) string {
+	mayHaveArgument, known := pragmas[name]
+	switch {
+	case !known:
+		return "PRAGMA " + name + " is not supported"
+	case hasArgument && !mayHaveArgument:
+		return "PRAGMA " + name + " can be read but not set"
+	}
+	return ""
+}

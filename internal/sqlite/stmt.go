@@ -1,0 +1,167 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"encoding/binary"
+	"math"
+	"unsafe"
+)
+
+// Type is a storage class.
+type Type uint8
+
+// The storage classes. Null is the zero value, where SQLite has 5.
+const (
+	Null    Type = 0
+	Integer Type = C.SQLITE_INTEGER
+	Float   Type = C.SQLITE_FLOAT
+	Text    Type = C.SQLITE_TEXT
+	Blob    Type = C.SQLITE_BLOB
+)
+
+// Value is an SQL value.
+type Value struct {
+	Type  Type
+	Int   int64
+	Float float64
+	Bytes []byte // of Text and Blob
+}
+
+// Int makes an Integer.
+func Int(n int64) Value { return Value{Type: Integer, Int: n} }
+
+// A Stmt is a compiled statement.
+type Stmt struct {
+	// Memo is for the caller to keep what it derives from Columns. It becomes nil whenever they
+	// may have changed, which Start finds out.
+	Memo []byte
+
+	conn       *Conn
+	s          *C.sqlite3_stmt
+	verb       Verb
+	params     int
+	recompiled C.int
+	readOnly   bool
+	system     bool
+	cached     bool
+	running    bool // it has a current row
+}
+
+// Verb classifies the statement.
+func (s *Stmt) Verb() Verb { return s.verb }
+
+// ReadOnly reports whether the statement claims to change nothing. A few lie, and fail with
+// ErrReadOnly only when they commit.
+func (s *Stmt) ReadOnly() bool { return s.readOnly }
+
+// IsExplain reports whether the statement is an EXPLAIN.
+func (s *Stmt) IsExplain() bool { return C.sqlite3_stmt_isexplain(s.s) != 0 }
+
+// Params returns the number of parameters.
+func (s *Stmt) Params() int { return s.params }
+
+// ParamName returns the name of parameter i, counting from zero, or "" if it has none.
+func (s *Stmt) ParamName(i int) string {
+	return C.GoString(C.sqlite3_bind_parameter_name(s.s, C.int(i+1)))
+}
+
+// ColumnCount returns the number of columns of the result.
+func (s *Stmt) ColumnCount() int { return int(C.sqlite3_column_count(s.s)) }
+
+// ColumnName returns the name of a column of the result, and its declared type if it has one.
+func (s *Stmt) ColumnName(i int) (name, declType string) {
+	return C.GoString(C.sqlite3_column_name(s.s, C.int(i))),
+		C.GoString(C.sqlite3_column_decltype(s.s, C.int(i)))
+}
+
+// maxKeptArgs is the largest buffer of arguments that a connection keeps for the next statement.
+const maxKeptArgs = 16 << 10
+
+// Start runs the statement up to its first row, and reports whether there is one. Missing
+// arguments are NULL.
+func (s *Stmt) Start(args []Value) (bool, error) {
+	c := s.conn
+	if c.access == ReadOnly && !s.readOnly && !s.IsExplain() {
+		return false, ErrReadOnly
+	}
+	packed := pack(c.args[:0], args)
+	if cap(packed) <= maxKeptArgs {
+		c.args = packed
+	}
+	c.guard.vacuuming, c.guard.refusal = s.verb == vacuum, ""
+	rc := C.fl_start(c.c, s.s, cBool(s.verb == Change),
+		(*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
+	c.guard.vacuuming = false
+	if s.recompiled != c.c.recompiled {
+		s.recompiled, s.Memo = c.c.recompiled, nil
+	}
+	return s.stepped(rc)
+}
+
+// pack lays arguments out for bind in bridge.c.
+func pack(b []byte, args []Value) []byte {
+	for i := range args {
+		v := &args[i]
+		b = append(b, byte(v.Type))
+		switch v.Type {
+		case Text, Blob:
+			b = append(binary.NativeEndian.AppendUint64(b, uint64(len(v.Bytes))), v.Bytes...)
+		case Float:
+			b = binary.NativeEndian.AppendUint64(b, math.Float64bits(v.Float))
+		default:
+			b = binary.NativeEndian.AppendUint64(b, uint64(v.Int))
+		}
+	}
+	return b
+}
+
+// Next moves on from the current row, and reports whether there is another.
+func (s *Stmt) Next() (bool, error) {
+	return s.stepped(C.fl_step(s.conn.c, s.s, cBool(s.verb == Change)))
+}
+
+func (s *Stmt) stepped(rc C.int) (bool, error) {
+	s.running = rc == C.SQLITE_ROW
+	if s.running || rc == C.SQLITE_DONE {
+		return s.running, nil
+	}
+	return false, s.conn.error(rc)
+}
+
+// Column returns a value of the current row. Its bytes are valid until the next step.
+func (s *Stmt) Column(i int) Value {
+	v := &unsafe.Slice(s.conn.c.row, s.conn.c.row_capacity)[i]
+	switch t := Type(v._type); t {
+	case Integer:
+		return Value{Type: t, Int: int64(v.integer)}
+	case Float:
+		return Value{Type: t, Float: float64(v.real)}
+	case Text, Blob:
+		return Value{Type: t, Bytes: unsafe.Slice((*byte)(v.bytes), v.size)}
+	}
+	return Value{}
+}
+
+// Exec runs the statement to its end without arguments, and releases it.
+func (s *Stmt) Exec() error {
+	defer s.Release()
+	more, err := s.Start(nil)
+	for more {
+		more, err = s.Next()
+	}
+	return err
+}
+
+// Release ends the caller's use of the statement. A write that has rows left is rolled back, and
+// its whole transaction with it.
+func (s *Stmt) Release() {
+	if s.running {
+		C.fl_abort(s.conn.c, s.s)
+		s.running = false
+	}
+	if !s.cached {
+		C.fl_finalize(s.conn.c, s.s)
+	}
+}

@@ -1,0 +1,120 @@
+// A VFS that can open two things only: the connection's own File, and nameless temporary files.
+// Both are read and written in Go. Nobody shares them and nothing here is durable, so locking and
+// syncing do nothing.
+
+#include <string.h>
+
+#include "_cgo_export.h"
+#include "bridge.h"
+
+typedef struct {
+	sqlite3_file base;
+	fl_conn *conn;
+	uintptr_t handle;
+} go_file;
+
+static int is_main(go_file *f) { return f->handle == f->conn->file; }
+
+static int file_close(sqlite3_file *file) {
+	go_file *f = (go_file *)file;
+	if (!is_main(f)) goCloseTemp(f->handle);
+	return SQLITE_OK;
+}
+
+static int file_read(sqlite3_file *file, void *p, int size, sqlite3_int64 offset) {
+	return goRead(((go_file *)file)->handle, p, size, offset);
+}
+
+static int file_write(sqlite3_file *file, const void *p, int size, sqlite3_int64 offset) {
+	go_file *f = (go_file *)file;
+	f->conn->wrote |= is_main(f);
+	return goWrite(f->handle, (void *)p, size, offset);
+}
+
+static int file_truncate(sqlite3_file *file, sqlite3_int64 size) {
+	go_file *f = (go_file *)file;
+	f->conn->wrote |= is_main(f);
+	return goTruncate(f->handle, size);
+}
+
+static int file_size(sqlite3_file *file, sqlite3_int64 *size) {
+	*size = goSize(((go_file *)file)->handle);
+	return SQLITE_OK;
+}
+
+static int file_ignore(sqlite3_file *file, int flags) { return SQLITE_OK; }
+
+static int file_reserved(sqlite3_file *file, int *reserved) {
+	*reserved = 0;
+	return SQLITE_OK;
+}
+
+static int file_control(sqlite3_file *file, int op, void *arg) { return SQLITE_NOTFOUND; }
+
+static int file_sector_size(sqlite3_file *file) { return 512; }
+
+static int file_traits(sqlite3_file *file) { return SQLITE_IOCAP_POWERSAFE_OVERWRITE; }
+
+static const sqlite3_io_methods file_methods = {
+	.iVersion = 1,
+	.xClose = file_close,
+	.xRead = file_read,
+	.xWrite = file_write,
+	.xTruncate = file_truncate,
+	.xSync = file_ignore,
+	.xFileSize = file_size,
+	.xLock = file_ignore,
+	.xUnlock = file_ignore,
+	.xCheckReservedLock = file_reserved,
+	.xFileControl = file_control,
+	.xSectorSize = file_sector_size,
+	.xDeviceCharacteristics = file_traits,
+};
+
+static int vfs_open(sqlite3_vfs *vfs, const char *name, sqlite3_file *file, int flags, int *out) {
+	go_file *f = (go_file *)file;
+	fl_conn *c = fl_current;
+	*f = (go_file){.conn = c};
+	if (!name) {
+		f->handle = goOpenTemp(c->self);
+	} else if (flags & SQLITE_OPEN_MAIN_DB && !c->db) {
+		f->handle = c->file;
+	}
+	if (!f->handle) return SQLITE_CANTOPEN;
+	if (out) *out = flags;
+	file->pMethods = &file_methods;
+	return SQLITE_OK;
+}
+
+static int vfs_delete(sqlite3_vfs *vfs, const char *name, int sync) { return SQLITE_OK; }
+
+static int vfs_access(sqlite3_vfs *vfs, const char *name, int flags, int *exists) {
+	*exists = 0;
+	return SQLITE_OK;
+}
+
+static int vfs_full_name(sqlite3_vfs *vfs, const char *name, int size, char *out) {
+	sqlite3_snprintf(size, out, "%s", name);
+	return SQLITE_OK;
+}
+
+int fl_install_vfs(void) {
+	static sqlite3_vfs vfs = {
+		.iVersion = 2,
+		.szOsFile = sizeof(go_file),
+		.mxPathname = 64,
+		.zName = "flotilla",
+		.xOpen = vfs_open,
+		.xDelete = vfs_delete,
+		.xAccess = vfs_access,
+		.xFullPathname = vfs_full_name,
+	};
+	sqlite3_vfs *os = sqlite3_vfs_find(0);
+	if (!os) return SQLITE_ERROR;
+	vfs.xRandomness = os->xRandomness;
+	vfs.xSleep = os->xSleep;
+	vfs.xCurrentTime = os->xCurrentTime;
+	vfs.xCurrentTimeInt64 = os->xCurrentTimeInt64;
+	vfs.xGetLastError = os->xGetLastError;
+	return sqlite3_vfs_register(&vfs, 0);
+}
