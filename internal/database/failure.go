@@ -1,0 +1,77 @@
+package database
+
+import (
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// The failures of a request that are not SQLite's.
+var (
+	errStreamClosed = &sqlite.Error{Code: "STREAM_CLOSED",
+		Message: "an earlier request closed the stream"}
+	errResultTooLarge = &sqlite.Error{Code: "RESPONSE_TOO_LARGE",
+		Message: "the response would pass its size limit; ask for fewer rows at a time"}
+	errOutdated = &sqlite.Error{Code: hrana.CodeNotApplied,
+		Message: "this call ended a read-only transaction; send what follows it in the next"}
+
+	errTransactionLost = &sqlite.Error{Code: hrana.CodeNotApplied,
+		Message: "the stream's transaction is no longer open: it sat idle for too long, its " +
+			"leader changed, or this baton was used before. Send ROLLBACK or close the stream, " +
+			"and start over"}
+	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
+		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream"}
+
+	errSQLNotFound = &sqlite.Error{Code: "SQL_NOT_FOUND",
+		Message: "no SQL is stored under this id"}
+	errSQLExists = &sqlite.Error{Code: "SQL_ID_IN_USE",
+		Message: "SQL is already stored under this id; close it first"}
+	errSQLStoreFull = &sqlite.Error{Code: "SQL_STORE_TOO_MANY",
+		Message: "the stream stores too much SQL; close some"}
+)
+
+// maxMessage bounds an error message, which can quote any amount of SQL.
+const maxMessage = 512
+
+func describeError(err error) (code, message string) {
+	code, message = "SQLITE_IOERR", err.Error()
+	if e, ok := err.(*sqlite.Error); ok {
+		code, message = e.Code, e.Message
+	}
+	if len(message) > maxMessage {
+		message = message[:maxMessage] + "..."
+	}
+	return code, message
+}
+
+func decode(p *hrana.Pipeline, c *Call) error {
+	if c.Kind == Cursor {
+		return p.DecodeCursor(c.Body)
+	}
+	return p.Decode(c.Body)
+}
+
+// Failure returns the response that fails every request of c. It needs no state, and so works on
+// any node. The caller gets its baton back, unless the call closed the stream.
+func Failure(c Call, code, message string) []byte {
+	var p hrana.Pipeline
+	if decode(&p, &c) != nil {
+		p = hrana.Pipeline{Requests: []hrana.Request{{Type: hrana.Execute}}}
+	}
+	closes := p.Baton == nil || p.Closes()
+	var out hrana.Writer
+	out.Reset(make([]byte, 0, 1024), c.Kind == Cursor)
+	for i := range p.Requests {
+		// Stored SQL dies with its stream. Clients send these requests without waiting for the
+		// answer, and take an error in one for the end of the stream, which hides the real one.
+		switch t := p.Requests[i].Type; {
+		case closes && (t == hrana.Close || t == hrana.StoreSQL || t == hrana.CloseSQL):
+			out.OK(t)
+		default:
+			out.Fail(code, message)
+		}
+	}
+	if closes {
+		return out.Finish(nil)
+	}
+	return out.Finish(p.Baton)
+}
