@@ -253,3 +253,23 @@ func BenchmarkDecode(b *testing.B) {
 		}
 	}
 }
+
+// Whatever a socket passes on must be a valid pipeline, or it would fail its neighbours too.
+func FuzzDecodeMessage(f *testing.F) {
+	f.Add([]byte(`{"type":"hello","jwt":null}`))
+	f.Add([]byte(`{"type":"request","request_id":1,"request":` +
+		`{"type":"execute","stream_id":1,"stmt":{"sql_id":1}}}`))
+	f.Add([]byte(`{"type":"request","request_id":1,"request":` +
+		`{"type":"open_cursor","stream_id":1,"cursor_id":1,` + withCond("null")[1:] + `}`))
+	var p Pipeline
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		m, err := p.DecodeMessage(frame)
+		if err != nil || m.Request == nil {
+			return
+		}
+		err = p.Decode([]byte(`{"requests":[` + string(m.Request) + `]}`))
+		if err != nil || len(p.Requests) != 1 || p.Closes() {
+			t.Fatalf("%s: %v", m.Request, err)
+		}
+	})
+}

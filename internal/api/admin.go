@@ -1,0 +1,156 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+// Cluster is what the API needs of a *cluster.Cluster.
+type Cluster interface {
+	gate.Cluster
+
+	Create(ctx context.Context, name string, file io.Reader) error
+	Delete(ctx context.Context, name string) error
+	List(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
+	Describe(ctx context.Context, name string) (cluster.Database, error)
+	Export(ctx context.Context, name string) (io.ReadCloser, int64, error)
+	Verify(ctx context.Context, name string) (cluster.Verification, error)
+	Revoke(ctx context.Context, name string) error
+	SetMaxSize(ctx context.Context, name string, size int64) error
+	Rescue(ctx context.Context, name, node string) error
+
+	Nodes(ctx context.Context) ([]cluster.Node, error)
+	Drain(ctx context.Context, node string) error
+	Remove(ctx context.Context, node string) error
+	Overview(ctx context.Context) (cluster.Overview, error)
+}
+
+const defaultPage, maxPage = 1000, 10_000
+
+// admin translates between HTTP and a Cluster, which makes all decisions.
+type admin struct{ cluster Cluster }
+
+func (a admin) endpoints() map[string]Endpoint {
+	return map[string]Endpoint{
+		"GET /v1/databases":                    a.list,
+		"GET /v1/databases/{database}":         query(a.cluster.Describe),
+		"POST /v1/databases/{database}/verify": query(a.cluster.Verify),
+		"DELETE /v1/databases/{database}":      command(a.cluster.Delete, "database"),
+		"POST /v1/databases/{database}/revoke": command(a.cluster.Revoke, "database"),
+		"PATCH /v1/databases/{database}":       a.configure,
+		"POST /v1/databases/{database}/rescue": a.rescue,
+		"GET /v1/nodes":                        a.nodes,
+		"POST /v1/nodes/{node}/drain":          command(a.cluster.Drain, "node"),
+		"DELETE /v1/nodes/{node}":              command(a.cluster.Remove, "node"),
+		"GET /v1/status":                       a.status,
+	}
+}
+
+// named is the answer to a request that has nothing to tell but its success.
+type named struct {
+	Name string `json:"name"`
+}
+
+func query[T any](ask func(ctx context.Context, database string) (T, error)) Endpoint {
+	return func(r *http.Request) (int, any, error) {
+		answer, err := ask(r.Context(), r.PathValue("database"))
+		return http.StatusOK, answer, err
+	}
+}
+
+func command(do func(ctx context.Context, name string) error, wildcard string) Endpoint {
+	return func(r *http.Request) (int, any, error) {
+		name := r.PathValue(wildcard)
+		return http.StatusOK, named{name}, do(r.Context(), name)
+	}
+}
+
+func (a admin) create(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("database")
+	body := bufio.NewReader(&transfer{w: w, body: r.Body})
+	var file io.Reader = body
+	switch {
+	case r.ContentLength == 0:
+		file = nil
+	case r.ContentLength < 0:
+		if _, err := body.Peek(1); err == io.EOF {
+			file = nil
+		}
+	}
+	finish(w, r, http.StatusCreated, named{name}, a.cluster.Create(r.Context(), name, file))
+}
+
+func (a admin) export(w http.ResponseWriter, r *http.Request) {
+	name := r.PathValue("database")
+	file, size, err := a.cluster.Export(r.Context(), name)
+	if err != nil {
+		fail(w, r, problemOf(err))
+		return
+	}
+	defer file.Close()
+	w.Header().Set("Content-Type", "application/vnd.sqlite3")
+	w.Header().Set("Content-Disposition", `attachment; filename="`+name+`.db"`)
+	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	if _, err := io.Copy(&transfer{w: w}, file); err != nil {
+		panic(http.ErrAbortHandler) // so that the client cannot take a part for the whole
+	}
+}
+
+func (a admin) list(r *http.Request) (int, any, error) {
+	params, limit := r.URL.Query(), defaultPage
+	if text := params.Get("limit"); text != "" {
+		n, err := strconv.Atoi(text)
+		if err != nil || n < 1 {
+			return 0, nil, fmt.Errorf("%w: limit must be a positive number", cluster.ErrInvalid)
+		}
+		limit = min(n, maxPage)
+	}
+	page, err := a.cluster.List(r.Context(), params.Get("after"), limit)
+	if page.Databases == nil {
+		page.Databases = []cluster.DatabaseEntry{}
+	}
+	return http.StatusOK, page, err
+}
+
+func (a admin) configure(r *http.Request) (int, any, error) {
+	var change struct {
+		MaxSize *int64 `json:"max_size"`
+	}
+	err := json.NewDecoder(r.Body).Decode(&change)
+	if err != nil || change.MaxSize == nil || *change.MaxSize < 0 {
+		return 0, nil, fmt.Errorf(`%w: send {"max_size": BYTES}, or 0 for the default`,
+			cluster.ErrInvalid)
+	}
+	name := r.PathValue("database")
+	return http.StatusOK, named{name}, a.cluster.SetMaxSize(r.Context(), name, *change.MaxSize)
+}
+
+func (a admin) rescue(r *http.Request) (int, any, error) {
+	var survivor struct {
+		Node string `json:"node"`
+	}
+	if err := json.NewDecoder(r.Body).Decode(&survivor); err != nil || survivor.Node == "" {
+		return 0, nil, fmt.Errorf(`%w: send {"node": NAME}, the node whose replica is to be kept`,
+			cluster.ErrInvalid)
+	}
+	name := r.PathValue("database")
+	return http.StatusOK, named{name}, a.cluster.Rescue(r.Context(), name, survivor.Node)
+}
+
+func (a admin) nodes(r *http.Request) (int, any, error) {
+	nodes, err := a.cluster.Nodes(r.Context())
+	return http.StatusOK, map[string]any{"nodes": nodes}, err
+}
+
+func (a admin) status(r *http.Request) (int, any, error) {
+	overview, err := a.cluster.Overview(r.Context())
+	return http.StatusOK, overview, err
+}

@@ -1,0 +1,181 @@
+// Package api owns a node's client port: SQL over HTTP and WebSocket, administration, health and
+// metrics. Package gate holds what is common to all SQL calls, and package socket the WebSocket.
+//
+// Every error is JSON with a code, and no request is ever redirected. Connections are bounded in
+// number, and one that stops sending or reading is dropped. Shutdown first fails /readyz, and then
+// answers every request that it has accepted.
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/net/netutil"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/socket"
+	"github.com/flotilla-db/flotilla/internal/auth"
+)
+
+// Options configures a Server. Router and Cluster are required; zero means the default elsewhere.
+type Options struct {
+	Router   gate.Router
+	Cluster  Cluster
+	Verifier *auth.Verifier // nil on an insecure cluster
+	Ready    func() bool    // whether the node can serve or forward; nil means always
+
+	// Routes are further administrative endpoints, by http.ServeMux pattern.
+	Routes map[string]Endpoint
+	// Console serves / and /console/, to anyone.
+	Console http.Handler
+
+	// CertFile and KeyFile turn on TLS. They are read again when they change.
+	CertFile, KeyFile string
+
+	MaxBody        int64 // of a SQL call
+	MaxConnections int   // further ones wait in the kernel's backlog
+	// DrainDelay is how long Shutdown goes on serving while /readyz fails, so that load balancers
+	// turn away before connections close.
+	DrainDelay time.Duration
+
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+	Gatherer   prometheus.Gatherer // for /metrics
+}
+
+const (
+	defaultDrainDelay = 750 * time.Millisecond
+	maxConnections    = 32768
+	maxHeaderBytes    = 32 << 10
+
+	headerTimeout = 10 * time.Second
+	// Longer than clients and proxies keep an idle connection, so that they are the ones to close
+	// it, and no request crosses our close on the way.
+	idleTimeout = 5 * time.Minute
+)
+
+// Server serves one client port.
+type Server struct {
+	o        Options
+	gate     *gate.Gate
+	sockets  *socket.Server
+	mux      *http.ServeMux // all but /db/
+	http     *http.Server
+	tls      *tls.Config // nil without a certificate
+	origins  http.CrossOriginProtection
+	draining atomic.Bool
+}
+
+// New makes a Server. It fails only on a certificate that cannot be loaded.
+func New(o Options) (*Server, error) {
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	s := &Server{o: o}
+	if o.CertFile != "" || o.KeyFile != "" {
+		cert, err := loadCertificate(o.CertFile, o.KeyFile, o.Logger)
+		if err != nil {
+			return nil, err
+		}
+		s.tls = &tls.Config{GetCertificate: cert.get, NextProtos: []string{"http/1.1"}}
+	}
+	s.gate = gate.New(gate.Options{
+		Router: o.Router, Cluster: o.Cluster, Verifier: o.Verifier,
+		MaxBody: o.MaxBody, Registerer: o.Registerer,
+	})
+	s.sockets = socket.NewServer(s.gate, o.Registerer)
+	s.mux = s.routes()
+	s.http = &http.Server{
+		Handler:           s,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       gate.TransferTime(0), // handlers extend these two for large bodies
+		WriteTimeout:      gate.TransferTime(0),
+		IdleTimeout:       idleTimeout,
+		// Anyone can cause a failed handshake, so that is not worth a line by default.
+		ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
+	}
+	return s, nil
+}
+
+// Serve answers connections from l until Shutdown, and then returns nil.
+func (s *Server) Serve(l net.Listener) error {
+	addr, ok := l.Addr().(*net.TCPAddr)
+	if ok && !addr.IP.IsLoopback() && s.gate.Secure() && s.tls == nil {
+		s.o.Logger.Warn("tokens and data cross the network unencrypted: set --tls-cert and "+
+			"--tls-key, or end TLS at a proxy on this machine", "address", addr.String())
+	}
+	l = netutil.LimitListener(l, cmp.Or(s.o.MaxConnections, connectionLimit()))
+	if s.tls != nil {
+		l = tls.NewListener(l, s.tls)
+	}
+	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// connectionLimit leaves half of the file descriptors to the databases, the log and the peers.
+func connectionLimit() int {
+	var files syscall.Rlimit
+	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
+		return maxConnections
+	}
+	return int(min(files.Cur/2, maxConnections))
+}
+
+// Shutdown fails /readyz, keeps serving for DrainDelay, stops listening, and waits for the
+// requests that it has accepted. When ctx ends it drops what is left and returns ctx's error.
+// The router must keep working until Shutdown returns.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.draining.Store(true)
+	select {
+	case <-time.After(cmp.Or(s.o.DrainDelay, defaultDrainDelay)):
+	case <-ctx.Done():
+	}
+	sockets := make(chan error, 1)
+	go func() { sockets <- s.sockets.Shutdown(ctx) }()
+	err := s.http.Shutdown(ctx)
+	if err != nil {
+		_ = s.http.Close()
+	}
+	return cmp.Or(err, <-sockets)
+}
+
+// ServeHTTP answers one request.
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	defer s.reportPanic()
+	if s.draining.Load() && !isUpgrade(r) {
+		// A client that is told closes the connection itself, between two requests.
+		w.Header().Set("Connection", "close")
+	}
+	// Without tokens, any web page that an operator visits could otherwise use the cluster.
+	if !s.gate.Secure() && s.origins.Check(r) != nil {
+		fail(w, r, gate.Forbidden.Because("an insecure cluster refuses pages of other origins"))
+		return
+	}
+	if path, ok := strings.CutPrefix(r.URL.Path, "/db/"); ok {
+		s.serveDatabase(w, r, path)
+	} else {
+		s.mux.ServeHTTP(w, r)
+	}
+}
+
+// reportPanic logs a handler's panic as an error, which http.Server would log as noise.
+func (s *Server) reportPanic() {
+	if v := recover(); v != nil {
+		if v != http.ErrAbortHandler {
+			s.o.Logger.Error("a request panicked", "panic", v, "stack", string(debug.Stack()))
+		}
+		panic(http.ErrAbortHandler)
+	}
+}

@@ -1,0 +1,58 @@
+package api
+
+import (
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"log/slog"
+	"math/big"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+// writePair writes a self-signed certificate with a serial number, and its key.
+func writePair(t *testing.T, certFile, keyFile string, serial int64) {
+	public, private, err := ed25519.GenerateKey(nil)
+	check(t, err)
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial)}
+	cert, err := x509.CreateCertificate(nil, template, template, public, private)
+	check(t, err)
+	key, err := x509.MarshalPKCS8PrivateKey(private)
+	check(t, err)
+	for path, block := range map[string]*pem.Block{
+		certFile: {Type: "CERTIFICATE", Bytes: cert}, keyFile: {Type: "PRIVATE KEY", Bytes: key},
+	} {
+		check(t, os.WriteFile(path, pem.EncodeToMemory(block), 0o600))
+		check(t, os.Chtimes(path, time.Time{}, time.Unix(serial, 0)))
+	}
+}
+
+func TestCertificateFollowsItsFiles(t *testing.T) {
+	dir := t.TempDir()
+	certFile, keyFile := filepath.Join(dir, "cert"), filepath.Join(dir, "key")
+	if _, err := New(Options{CertFile: certFile, KeyFile: keyFile}); err == nil {
+		t.Fatal("started without its certificate")
+	}
+	writePair(t, certFile, keyFile, 1)
+	f := start(t, Options{CertFile: certFile, KeyFile: keyFile})
+	conn, err := tls.Dial("tcp", f.addr, &tls.Config{InsecureSkipVerify: true})
+	check(t, err)
+	conn.Close()
+
+	c, err := loadCertificate(certFile, keyFile, slog.New(slog.DiscardHandler))
+	check(t, err)
+	expect := func(serial int64) {
+		t.Helper()
+		c.checked = time.Time{}
+		if pair, _ := c.get(nil); pair.Leaf.SerialNumber.Int64() != serial {
+			t.Fatalf("serving certificate %v, want %d", pair.Leaf.SerialNumber, serial)
+		}
+	}
+	writePair(t, certFile, filepath.Join(dir, "elsewhere"), 2) // half a renewal
+	expect(1)
+	writePair(t, certFile, keyFile, 3)
+	expect(3)
+}

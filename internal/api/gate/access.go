@@ -1,0 +1,82 @@
+package gate
+
+import (
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+// Grant is what a token allows on one database. The leader, which knows of revocations, has the
+// last word on every call.
+type Grant struct {
+	Database string
+	readOnly bool
+	issuedAt int64 // 0 if the token cannot be revoked for this database
+}
+
+// Bearer returns the token in the value of an Authorization header, or "".
+func Bearer(authorization string) string {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// CheckName refuses what cannot be the name of a tenant's database, and so of all system ones.
+func CheckName(name string) *Problem {
+	if cluster.ValidName(name) {
+		return nil
+	}
+	return BadRequest.Because(
+		"%.70q is not a database name: names match [a-z0-9][a-z0-9_-]{0,62}", name)
+}
+
+// Secure reports whether the gate asks for tokens.
+func (g *Gate) Secure() bool { return g.verifier != nil }
+
+// Authorize checks a token for SQL on a database. It reveals nothing about which databases exist.
+func (g *Gate) Authorize(name, token string) (Grant, *Problem) {
+	if p := CheckName(name); p != nil {
+		return Grant{}, p
+	}
+	claims, p := g.verify(token)
+	switch {
+	case p != nil:
+		return Grant{}, p
+	case claims.Admin:
+		return Grant{Database: name, readOnly: claims.ReadOnly}, nil
+	case claims.Database == name:
+		return Grant{name, claims.ReadOnly, max(claims.IssuedAt, 1)}, nil
+	default:
+		return Grant{}, Forbidden.Because(
+			"the token is for another database; make one with `flotilla token --db %s`", name)
+	}
+}
+
+// AuthorizeAdmin checks a token for administration.
+func (g *Gate) AuthorizeAdmin(token string) *Problem {
+	claims, p := g.verify(token)
+	if p == nil && (!claims.Admin || claims.ReadOnly) {
+		return Forbidden.Because("this needs an admin token; make one with `flotilla token --admin`")
+	}
+	return p
+}
+
+func (g *Gate) verify(token string) (auth.Claims, *Problem) {
+	if !g.Secure() {
+		return auth.Claims{Admin: true}, nil
+	}
+	if token == "" {
+		g.metrics.badTokens.Inc()
+		return auth.Claims{}, Unauthorized.Because(
+			"no token was sent; make one with `flotilla token` and send it as a Bearer token")
+	}
+	claims, err := g.verifier.Verify(token)
+	if err != nil {
+		g.metrics.badTokens.Inc()
+		return auth.Claims{}, Unauthorized.Because("%v; make a new one with `flotilla token`", err)
+	}
+	return claims, nil
+}

@@ -1,0 +1,77 @@
+package gate
+
+import (
+	"bytes"
+	"io"
+	"time"
+)
+
+// patience is how long a large body waits, unread, for room in the budget.
+const patience = 5 * time.Second
+
+// MaxBody returns the largest body, or WebSocket message, that a client may send.
+func (g *Gate) MaxBody() int64 { return g.maxBody }
+
+// ReadBody reads a body for a database within the limit and the budget. size is its length, or
+// negative if that is unknown. Release the Hold once the call is answered.
+func (g *Gate) ReadBody(database string, r io.Reader, size int64) ([]byte, Hold, *Problem) {
+	if size < 0 {
+		return g.readUnsized(database, r)
+	}
+	if size > g.maxBody {
+		return nil, Hold{}, g.tooLarge()
+	}
+	hold, ok := g.budget.take(database, size, patience)
+	if !ok {
+		return nil, Hold{}, noRoom()
+	}
+	body := make([]byte, size)
+	if _, err := io.ReadFull(r, body); err != nil {
+		hold.Release()
+		return nil, Hold{}, unreadable(err)
+	}
+	return body, hold, nil
+}
+
+// readUnsized reserves the most that the body could need as soon as it proves not to be small.
+// Reserving bit by bit could leave many readers each waiting for the others' share.
+func (g *Gate) readUnsized(database string, r io.Reader) ([]byte, Hold, *Problem) {
+	body, err := io.ReadAll(io.LimitReader(r, min(Small, g.maxBody)+1))
+	var hold Hold
+	if err == nil && len(body) > Small {
+		var ok bool
+		if hold, ok = g.budget.take(database, g.maxBody, patience); !ok {
+			return nil, Hold{}, noRoom()
+		}
+		body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), r), g.maxBody+1))
+	}
+	switch {
+	case err != nil:
+		hold.Release()
+		return nil, Hold{}, unreadable(err)
+	case int64(len(body)) > g.maxBody:
+		hold.Release()
+		return nil, Hold{}, g.tooLarge()
+	}
+	hold.shrink(int64(len(body)))
+	return body, hold, nil
+}
+
+func (g *Gate) tooLarge() *Problem {
+	return TooLarge.Because("a request can have at most %d bytes; split it, or import a file",
+		g.maxBody)
+}
+
+func noRoom() *Problem {
+	return NotApplied.Because("too many large requests are in flight at this node; retry shortly")
+}
+
+func unreadable(err error) *Problem {
+	return BadRequest.Because("the body did not arrive in full (%v); send it again", err)
+}
+
+// TransferTime is how long a client may take to send or to read so many bytes.
+func TransferTime(size int64) time.Duration {
+	const slowest = 256 << 10 // bytes a second
+	return 30*time.Second + time.Duration(size/slowest)*time.Second
+}

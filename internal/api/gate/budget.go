@@ -1,0 +1,89 @@
+package gate
+
+import (
+	"sync"
+	"time"
+)
+
+// Small is the size up to which a body or a reply is not charged to the budget. The limits on
+// connections bound those, and so no flood of large calls can shut out small ones.
+const Small = 16 << 10
+
+// budget bounds the memory held by large bodies that wait for their answer and large replies that
+// wait for their reader. One database can use a third of it.
+type budget struct {
+	limit int64
+
+	mu    sync.Mutex
+	total int64            // <= limit; the sum of held
+	held  map[string]int64 // by database; no zeros
+	freed chan struct{}    // closed by the next release; nil if nobody waits
+}
+
+// Hold is a share of the budget. The zero value holds nothing.
+type Hold struct {
+	budget   *budget
+	database string
+	size     int64
+}
+
+// take waits up to patience for room.
+func (b *budget) take(database string, size int64, patience time.Duration) (Hold, bool) {
+	if size <= Small {
+		return Hold{}, true
+	}
+	timeout := time.After(patience)
+	for {
+		freed := b.try(database, size)
+		if freed == nil {
+			return Hold{b, database, size}, true
+		}
+		select {
+		case <-freed:
+		case <-timeout:
+			return Hold{}, false
+		}
+	}
+}
+
+// try charges size and returns nil, or returns a channel that says when to try again.
+func (b *budget) try(database string, size int64) <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	held := b.held[database]
+	if b.total+size <= b.limit && (held == 0 || held+size <= b.limit/3) {
+		b.total, b.held[database] = b.total+size, held+size
+		return nil
+	}
+	if b.freed == nil {
+		b.freed = make(chan struct{})
+	}
+	return b.freed
+}
+
+func (b *budget) used() float64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return float64(b.total)
+}
+
+// Release gives the share back. Releasing again does nothing.
+func (h *Hold) Release() { h.shrink(0) }
+
+func (h *Hold) shrink(size int64) {
+	if size >= h.size {
+		return
+	}
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.total -= h.size - size
+	if b.held[h.database] -= h.size - size; b.held[h.database] == 0 {
+		delete(b.held, h.database)
+	}
+	h.size = size
+	if b.freed != nil {
+		close(b.freed)
+		b.freed = nil
+	}
+}

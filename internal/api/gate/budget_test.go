@@ -1,0 +1,52 @@
+package gate
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestOneDatabaseCannotUseTheWholeBudget(t *testing.T) {
+	const third = 10 * Small
+	b := &New(Options{Budget: 3 * third}).budget
+	take := func(database string, size int64, want bool) Hold {
+		t.Helper()
+		hold, ok := b.take(database, size, 0)
+		if ok != want {
+			t.Fatalf("taking %d for %s: %v", size, database, ok)
+		}
+		return hold
+	}
+	first := take("a", third, true)
+	take("a", Small+1, false)
+	take("b", third, true)
+	take("c", third, true)
+	take("d", Small+1, false)
+	take("a", Small, true)
+
+	waited := make(chan bool)
+	go func() {
+		_, ok := b.take("d", third, time.Hour)
+		waited <- ok
+	}()
+	first.Release()
+	first.Release()
+	if !<-waited || b.used() != 3*third {
+		t.Fatalf("%v bytes are in use", b.used())
+	}
+}
+
+func TestABodyOfUnknownSizeHoldsOnlyWhatItHas(t *testing.T) {
+	g := New(Options{})
+	body, hold, p := g.ReadBody("a", strings.NewReader(strings.Repeat("x", 2*Small)), -1)
+	if p != nil || len(body) != 2*Small || g.budget.used() != 2*Small {
+		t.Fatalf("read %d bytes and hold %v: %v", len(body), g.budget.used(), p)
+	}
+	hold.Release()
+	if _, _, p := g.ReadBody("a", strings.NewReader("short"), 2*Small); p == nil {
+		t.Fatal("a truncated body was accepted")
+	}
+	if g.budget.used() != 0 || len(g.budget.held) != 0 {
+		t.Fatalf("still held: %v", g.budget.held)
+	}
+}

@@ -1,0 +1,170 @@
+// Package gate owns what happens to a client's SQL call at the node that accepts it, whatever
+// carried it there: checking its token and size, handing it to the router, and turning the reply
+// into a status and a body. It knows no HTTP server.
+//
+// It guarantees that an HTTP error means that nothing ran, and that the memory held by large
+// bodies and replies is bounded for the node and for each database.
+package gate
+
+import (
+	"cmp"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Router takes a call to its database's leader. It is a *route.Router.
+type Router interface {
+	Submit(name string, c database.Call, done func(database.Reply))
+}
+
+// Cluster is what the gate needs of a *cluster.Cluster.
+type Cluster interface {
+	HTTPAddress(node string) string
+	Observe(latency time.Duration)
+}
+
+// Options configures a Gate.
+type Options struct {
+	Router     Router
+	Cluster    Cluster
+	Verifier   *auth.Verifier // nil lets everyone do everything
+	MaxBody    int64          // 0 means DefaultMaxBody
+	Budget     int64          // for large bodies and replies; 0 means DefaultBudget
+	Registerer prometheus.Registerer
+}
+
+// The default limits, in bytes.
+const (
+	DefaultMaxBody = 32 << 20
+	DefaultBudget  = 384 << 20
+
+	maxKeyLength = 255
+)
+
+// Gate is safe for concurrent use.
+type Gate struct {
+	router   Router
+	cluster  Cluster
+	verifier *auth.Verifier
+	maxBody  int64
+	budget   budget
+	metrics  metrics
+}
+
+// New makes a Gate.
+func New(o Options) *Gate {
+	g := &Gate{
+		router:   o.Router,
+		cluster:  o.Cluster,
+		verifier: o.Verifier,
+		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
+		budget:   budget{limit: cmp.Or(o.Budget, DefaultBudget), held: map[string]int64{}},
+	}
+	g.metrics = newMetrics(o.Registerer, &g.budget)
+	return g
+}
+
+// Exchange is one call on its way through the gate.
+type Exchange struct {
+	Grant Grant
+	Kind  database.Kind
+	Key   string // the Idempotency-Key, if any
+	Body  []byte
+
+	start time.Time
+}
+
+// Response is the answer to an Exchange.
+type Response struct {
+	Problem *Problem // if not nil, nothing ran and there is no Body
+	Body    []byte   // a Hrana response, to be sent with status 200
+	Leader  string   // the HTTP address of the node that answered, or ""
+	Hold    Hold     // to be released once Body is written
+}
+
+// Submit starts the call and does not block. done is called once, on any goroutine, and must not
+// block either: it should pass the reply to the goroutine that will call Answer.
+func (g *Gate) Submit(x *Exchange, done func(database.Reply)) {
+	x.start = time.Now()
+	if len(x.Key) > maxKeyLength {
+		done(database.Reply{
+			Status:  database.BadRequest,
+			Message: "an Idempotency-Key can have at most 255 bytes; use a UUID",
+		})
+		return
+	}
+	g.router.Submit(x.Grant.Database, x.call(), done)
+}
+
+func (x *Exchange) call() database.Call {
+	return database.Call{
+		Kind: x.Kind, Body: x.Body, Key: x.Key,
+		ReadOnly: x.Grant.readOnly, IssuedAt: x.Grant.issuedAt,
+	}
+}
+
+// Answer turns the reply to a submitted call into its response.
+func (g *Gate) Answer(x *Exchange, reply database.Reply) Response {
+	var r Response
+	if reply.Leader != "" {
+		r.Leader = g.cluster.HTTPAddress(reply.Leader)
+	}
+	if reply.Status == database.OK {
+		var ok bool
+		if r.Hold, ok = g.budget.take(x.Grant.Database, int64(len(reply.Body)), 0); !ok {
+			// The call has run, so dropping its result is the same as losing it on the way.
+			reply.Status, reply.Message = database.Unknown, "the result was dropped, because "+
+				"too many large results are waiting for their readers; ask for fewer rows at once"
+		}
+	}
+	outcome := rejected
+	switch reply.Status {
+	case database.OK:
+		outcome, r.Body = answered, reply.Body
+	case database.NotApplied:
+		message := cmp.Or(reply.Message, "nothing was changed; retry shortly")
+		outcome, r.Body = notApplied, database.Failure(x.call(), hrana.CodeNotApplied, message)
+	case database.NoGroup:
+		r.Problem = NotFound.Because(
+			"there is no database %q; create it with `flotilla db create`", x.Grant.Database)
+	case database.BadRequest:
+		r.Problem = BadRequest.Because("%s", reply.Message)
+	case database.Unauthorized:
+		r.Problem = Unauthorized.Because("the token has been revoked, or is older than the " +
+			"database; make a new one with `flotilla token`")
+	default:
+		message := cmp.Or(reply.Message, "the call was applied wholly or not at all; "+
+			"check which, or repeat it with the same Idempotency-Key")
+		outcome, r.Body = unknown, database.Failure(x.call(), hrana.CodeOutcomeUnknown, message)
+	}
+	latency := time.Since(x.start)
+	g.cluster.Observe(latency)
+	g.metrics.latency.Observe(latency.Seconds())
+	g.metrics.calls[outcome].Inc()
+	return r
+}
+
+// Do submits the call and waits for its response. The router bounds the wait.
+func (g *Gate) Do(x *Exchange) Response {
+	w := waiters.Get().(*waiter)
+	g.Submit(x, w.done)
+	reply := <-w.reply
+	waiters.Put(w)
+	return g.Answer(x, reply)
+}
+
+type waiter struct {
+	reply chan database.Reply
+	done  func(database.Reply)
+}
+
+var waiters = sync.Pool{New: func() any {
+	reply := make(chan database.Reply, 1)
+	return &waiter{reply, func(r database.Reply) { reply <- r }}
+}}

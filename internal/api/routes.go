@@ -1,0 +1,144 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+// Endpoint answers an administrative request, whose token has been checked and whose body is
+// limited. body is sent as JSON, and err should wrap one of package cluster's errors.
+type Endpoint = func(r *http.Request) (status int, body any, err error)
+
+// maxAdminBody bounds the JSON of an administrative request. The largest are migrations.
+const maxAdminBody = 8 << 20
+
+func (s *Server) routes() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/", s.serveUnknown)
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		respond(w, http.StatusOK, []byte(`{"status":"alive"}`))
+	})
+	mux.HandleFunc("GET /readyz", s.serveReady)
+	if s.o.Console != nil {
+		mux.Handle("GET /{$}", s.o.Console)
+		mux.Handle("GET /console/", s.o.Console)
+	}
+
+	guard := func(pattern string, h http.HandlerFunc) { mux.Handle(pattern, s.adminOnly(h)) }
+	a := admin{s.o.Cluster}
+	guard("PUT /v1/databases/{database}", a.create)
+	guard("GET /v1/databases/{database}/export", a.export)
+	for _, endpoints := range []map[string]Endpoint{a.endpoints(), s.o.Routes} {
+		for pattern, endpoint := range endpoints {
+			guard(pattern, serveJSON(endpoint))
+		}
+	}
+	if s.o.Gatherer != nil {
+		guard("GET /metrics", promhttp.HandlerFor(s.o.Gatherer, promhttp.HandlerOpts{}).ServeHTTP)
+	}
+	guard("GET /debug/pprof/", pprof.Index)
+	guard("GET /debug/pprof/profile", pprof.Profile)
+	guard("GET /debug/pprof/trace", pprof.Trace)
+	return mux
+}
+
+func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
+	switch {
+	case s.draining.Load():
+		fail(w, r, gate.NotApplied.Because("this node is shutting down; use another"))
+	case s.o.Ready != nil && !s.o.Ready():
+		fail(w, r, gate.NotApplied.Because("this node cannot reach its cluster yet; use another"))
+	default:
+		respond(w, http.StatusOK, []byte(`{"status":"ready"}`))
+	}
+}
+
+// serveUnknown gives the errors that the mux would give as plain text.
+func (s *Server) serveUnknown(w http.ResponseWriter, r *http.Request) {
+	var allowed []string
+	for _, method := range []string{"GET", "PUT", "POST", "PATCH", "DELETE"} {
+		probe := &http.Request{Method: method, URL: r.URL}
+		if _, pattern := s.mux.Handler(probe); pattern != "/" {
+			allowed = append(allowed, method)
+		}
+	}
+	switch {
+	case len(allowed) > 0:
+		failMethod(w, r, strings.Join(allowed, ", "))
+	case isHranaPath(r.URL.Path[1:]):
+		fail(w, r, lostName())
+	default:
+		fail(w, r, gate.NotFound.Because("no such path; SQL is under /db/NAME/ and "+
+			"administration under /v1/"))
+	}
+}
+
+// adminOnly checks the token, and the name in a pattern's {database}.
+func (s *Server) adminOnly(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		p := s.gate.AuthorizeAdmin(gate.Bearer(r.Header.Get("Authorization")))
+		if name := r.PathValue("database"); p == nil && name != "" {
+			p = gate.CheckName(name)
+		}
+		if p != nil {
+			fail(w, r, p)
+			return
+		}
+		next(w, r)
+	}
+}
+
+func serveJSON(endpoint Endpoint) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength > maxAdminBody {
+			fail(w, r, problemOf(&http.MaxBytesError{Limit: maxAdminBody}))
+			return
+		}
+		limited := *r
+		limited.Body = http.MaxBytesReader(w, r.Body, maxAdminBody)
+		status, body, err := endpoint(&limited)
+		finish(w, r, status, body, err)
+	}
+}
+
+// finish sends what an Endpoint returned.
+func finish(w http.ResponseWriter, r *http.Request, status int, body any, err error) {
+	var text []byte
+	if err == nil {
+		text, err = json.Marshal(body)
+	}
+	if err != nil {
+		fail(w, r, problemOf(err))
+		return
+	}
+	respond(w, status, append(text, '\n'))
+}
+
+// problemOf claims that nothing happened only for an error that says so.
+func problemOf(err error) *gate.Problem {
+	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
+		return gate.TooLarge.Because("the body can have at most %d bytes", tooLarge.Limit)
+	}
+	switch {
+	case errors.Is(err, cluster.ErrUnknown):
+	case errors.Is(err, cluster.ErrNotApplied):
+		return gate.NotApplied.Because("%v; retry shortly", err)
+	case errors.Is(err, cluster.ErrNotFound):
+		return gate.NotFound.Because("%v; check the name", err)
+	case errors.Is(err, cluster.ErrExists):
+		return gate.Exists.Because("%v; choose another name, or delete it first", err)
+	case errors.Is(err, cluster.ErrInvalid):
+		return gate.BadRequest.Because("%v", err)
+	case errors.Is(err, cluster.ErrRefused):
+		return gate.Refused.Because("%v", err)
+	}
+	return gate.OutcomeUnknown.Because("%v; check whether it took effect before repeating it", err)
+}

@@ -1,0 +1,191 @@
+package socket
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+const (
+	// maxInFlight bounds the requests that have been read and whose answers have not been
+	// written. At the bound the socket is not read, and TCP holds the client back.
+	maxInFlight = 512
+
+	helloTimeout = 10 * time.Second
+	pingInterval = 30 * time.Second // keeps proxies from closing a quiet socket
+	// drainPatience is how long a shutdown waits for a client to end its transaction.
+	drainPatience = 5 * time.Second
+)
+
+// conn is one socket. Its reader owns the session, its writer sends all messages, and each stream
+// that has requests waiting has a goroutine that runs them.
+type conn struct {
+	server   *Server
+	ws       *websocket.Conn
+	database string
+
+	slots chan struct{} // one for each request in flight
+	out   chan outgoing // never full, since each message has a slot
+
+	runners      sync.WaitGroup
+	transactions atomic.Int32 // streams that may be inside one
+	broken       atomic.Bool  // no answer can reach the client, so no request should start
+}
+
+type outgoing struct {
+	message []byte
+	hold    gate.Hold // released once the message is written
+}
+
+func newConn(s *Server, ws *websocket.Conn, database string) *conn {
+	return &conn{
+		server: s, ws: ws, database: database,
+		slots: make(chan struct{}, maxInFlight),
+		out:   make(chan outgoing, maxInFlight),
+	}
+}
+
+// violation is a breach of the protocol, which ends the socket.
+type violation struct {
+	status websocket.StatusCode
+	reason string
+}
+
+func (v *violation) Error() string { return v.reason }
+
+func protocolError(reason string) error {
+	return &violation{websocket.StatusProtocolError, reason}
+}
+
+func (c *conn) serve() {
+	ctx, cancel := context.WithCancel(c.server.aborted)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { _ = c.ws.CloseNow() })()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		c.write()
+	}()
+	go c.watch(ctx)
+
+	session := newSession(c)
+	v, violated := errors.AsType[*violation](c.read(session))
+	if !violated {
+		c.broken.Store(true)
+	}
+	c.runners.Wait()
+	close(c.out)
+	session.close()
+	<-written
+	if violated {
+		const maxReason = 123 // all that fits in a close frame
+		_ = c.ws.Close(v.status, strings.ToValidUTF8(v.reason[:min(len(v.reason), maxReason)], ""))
+	}
+	_ = c.ws.CloseNow()
+}
+
+// read hands messages to the session until the socket ends or breaks the protocol.
+func (c *conn) read(session *session) error {
+	var decoder hrana.Pipeline
+	// Until it has shown a token, a client gets little time and memory.
+	c.ws.SetReadLimit(gate.Small)
+	deadline := time.AfterFunc(helloTimeout, func() { _ = c.ws.CloseNow() })
+	defer deadline.Stop()
+	for {
+		kind, r, err := c.ws.Reader(context.Background())
+		if err != nil {
+			return err
+		}
+		if kind != websocket.MessageText {
+			return &violation{websocket.StatusUnsupportedData, "Hrana in JSON uses text frames"}
+		}
+		c.slots <- struct{}{}
+		if session.greeted {
+			deadline.Reset(gate.TransferTime(c.server.gate.MaxBody()))
+		}
+		frame, hold, err := c.readFrame(r)
+		if err != nil {
+			return err
+		}
+		deadline.Stop()
+		message, err := decoder.DecodeMessage(frame)
+		if err != nil {
+			hold.Release()
+			return protocolError(err.Error())
+		}
+		if err := session.handle(message, hold); err != nil {
+			return err
+		}
+		c.ws.SetReadLimit(-1) // the gate has the limit
+	}
+}
+
+// readFrame ends the socket on a message that it cannot hold, whose request id is then unknown.
+func (c *conn) readFrame(r io.Reader) ([]byte, gate.Hold, error) {
+	frame, hold, p := c.server.gate.ReadBody(c.database, r, -1)
+	switch {
+	case p == nil:
+		return frame, hold, nil
+	case p.Code == gate.TooLarge.Code:
+		return nil, hold, &violation{websocket.StatusMessageTooBig, p.Message}
+	case p.Code == gate.NotApplied.Code:
+		// Without the code, which would not be true of requests that the client sent earlier.
+		return nil, hold, &violation{websocket.StatusTryAgainLater, "too many large requests"}
+	default:
+		return nil, hold, errors.New(p.Message)
+	}
+}
+
+// send queues the answer to a message that has a slot. It never blocks.
+func (c *conn) send(message []byte, hold gate.Hold) { c.out <- outgoing{message, hold} }
+
+func (c *conn) write() {
+	deadline := time.AfterFunc(time.Hour, func() { _ = c.ws.CloseNow() })
+	deadline.Stop()
+	for m := range c.out {
+		deadline.Reset(gate.TransferTime(int64(len(m.message))))
+		if c.ws.Write(context.Background(), websocket.MessageText, m.message) != nil {
+			c.broken.Store(true)
+			_ = c.ws.CloseNow()
+		}
+		deadline.Stop()
+		m.hold.Release()
+		<-c.slots
+	}
+}
+
+// watch pings the client, and closes the socket once the server drains and the socket is quiet.
+// TCP's keep-alive finds a client that has vanished.
+func (c *conn) watch(ctx context.Context) {
+	for c.server.draining.Err() == nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.server.draining.Done():
+		case <-time.After(pingInterval):
+			go func() {
+				ctx, cancel := context.WithTimeout(ctx, pingInterval)
+				defer cancel()
+				_ = c.ws.Ping(ctx)
+			}()
+		}
+	}
+	start := time.Now()
+	for len(c.slots) > 0 || c.transactions.Load() > 0 && time.Since(start) < drainPatience {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(5 * time.Millisecond):
+		}
+	}
+	_ = c.ws.Close(websocket.StatusGoingAway, "this node is shutting down; connect to another")
+}

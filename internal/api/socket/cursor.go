@@ -1,0 +1,84 @@
+package socket
+
+import (
+	"bytes"
+	"strconv"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// cursor holds the whole result of a batch, which the client fetches in parts. Nothing may be
+// shown before the batch has committed, so there is nothing to gain by asking the leader for less.
+type cursor struct {
+	id     int32
+	stream *stream
+
+	// These belong to the stream's goroutine.
+	entries []byte // not yet fetched, one to a line
+	hold    gate.Hold
+}
+
+// fill takes the answer to the cursor's batch, and returns the answer to open_cursor. A failure
+// of the whole batch is an entry too, since clients look for it there.
+func (c *cursor) fill(raw hrana.RawAnswer, hold gate.Hold) hrana.RawAnswer {
+	batch, err := raw.Parse()
+	if err != nil || len(batch.StepErrors) != len(batch.StepResults) {
+		batch.Err = &hrana.Error{
+			Code: hrana.CodeOutcomeUnknown, Message: "the leader's answer could not be read",
+		}
+	}
+	var w hrana.Writer
+	w.Reset(nil, true)
+	if batch.Err != nil {
+		w.Fail(batch.Err.Code, batch.Err.Message)
+	} else {
+		writeBatch(&w, batch)
+	}
+	_, c.entries, _ = bytes.Cut(w.Finish(nil), []byte("\n")) // the first line is for HTTP
+	c.hold = hold
+	return ok("open_cursor")
+}
+
+func writeBatch(w *hrana.Writer, batch hrana.Answer) {
+	w.Begin(hrana.Batch)
+	for step, result := range batch.StepResults {
+		switch err := batch.StepErrors[step]; {
+		case err != nil:
+			w.FailStmt(err.Code, err.Message)
+		case result == nil:
+			w.SkipStmt()
+		default:
+			w.BeginStmt(hrana.AppendCols(nil, result.Cols))
+			for _, row := range result.Rows {
+				w.BeginRow()
+				for _, v := range row {
+					w.Value(v)
+				}
+				w.EndRow()
+			}
+			w.EndStmt(result.AffectedRows, result.LastInsertRowID)
+		}
+	}
+	w.End()
+}
+
+// fetch returns at most maxCount entries, and stops early once they are no longer small.
+func (c *cursor) fetch(maxCount uint32) hrana.RawAnswer {
+	b := []byte(`{"type":"fetch_cursor","entries":[`)
+	for n := uint32(0); n < maxCount && len(c.entries) > 0 && len(b) < gate.Small; n++ {
+		if n > 0 {
+			b = append(b, ',')
+		}
+		var entry []byte
+		entry, c.entries, _ = bytes.Cut(c.entries, []byte("\n"))
+		b = append(b, entry...)
+	}
+	b = strconv.AppendBool(append(b, `],"done":`...), len(c.entries) == 0)
+	return hrana.RawAnswer{Response: append(b, '}')}
+}
+
+func (c *cursor) close() {
+	c.entries = nil
+	c.hold.Release()
+}

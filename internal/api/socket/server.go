@@ -1,0 +1,117 @@
+// Package socket owns Hrana over WebSocket. It ends at the node that accepted it: each stream's
+// requests become pipeline calls with a baton, so leaders know one protocol, and a socket outlives
+// any failover.
+//
+// A stream's requests run in order, and different streams' at once. Every request is answered
+// unless the socket breaks. When it closes, its open transactions are rolled back.
+package socket
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/coder/websocket"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+)
+
+// hrana1 is left out on purpose. Its one remaining user is the Go client, under which
+// database/sql sends a write again when the socket breaks before the answer.
+var subprotocols = []string{"hrana3", "hrana2"}
+
+// Server accepts sockets, and drains them at the end.
+type Server struct {
+	gate *gate.Gate
+	open prometheus.Gauge
+
+	draining, aborted context.Context
+	drain, abort      context.CancelFunc
+
+	mu    sync.Mutex // orders conns.Add before drain, and so before conns.Wait
+	conns sync.WaitGroup
+}
+
+// NewServer makes a Server whose calls pass through g.
+func NewServer(g *gate.Gate, r prometheus.Registerer) *Server {
+	s := &Server{gate: g}
+	s.draining, s.drain = context.WithCancel(context.Background())
+	s.aborted, s.abort = context.WithCancel(context.Background())
+	s.open = promauto.With(r).NewGauge(prometheus.GaugeOpts{
+		Name: "flotilla_websockets", Help: "Open WebSocket connections.",
+	})
+	return s
+}
+
+// Serve upgrades the request and serves the database on it until the socket closes. If it
+// returns a Problem, it has written nothing.
+func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string) *gate.Problem {
+	if p := gate.CheckName(database); p != nil {
+		return p
+	}
+	if !offersSubprotocol(r) {
+		return gate.BadRequest.Because("offer the WebSocket subprotocol hrana3 or hrana2; " +
+			"a client that has only hrana1 should use an http:// or https:// URL")
+	}
+	if !s.admit() {
+		return gate.NotApplied.Because("this node is shutting down; connect to another")
+	}
+	defer s.conns.Done()
+	// The origin matters only where no token is asked for.
+	options := websocket.AcceptOptions{
+		Subprotocols: subprotocols, InsecureSkipVerify: s.gate.Secure(),
+	}
+	ws, err := websocket.Accept(w, r, &options)
+	if err != nil {
+		return nil // Accept has answered
+	}
+	s.open.Inc()
+	defer s.open.Dec()
+	newConn(s, ws, database).serve()
+	return nil
+}
+
+func offersSubprotocol(r *http.Request) bool {
+	for _, line := range r.Header.Values("Sec-WebSocket-Protocol") {
+		for offer := range strings.SplitSeq(line, ",") {
+			if slices.Contains(subprotocols, strings.TrimSpace(offer)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Server) admit() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.draining.Err() != nil {
+		return false
+	}
+	s.conns.Add(1)
+	return true
+}
+
+// Shutdown lets each socket finish its requests and transactions, refusing new work with
+// NOT_APPLIED, and then closes it. When ctx ends it drops those that are left.
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.mu.Lock()
+	s.drain()
+	s.mu.Unlock()
+	closed := make(chan struct{})
+	go func() {
+		s.conns.Wait()
+		close(closed)
+	}()
+	defer s.abort()
+	select {
+	case <-closed:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

@@ -1,0 +1,196 @@
+package socket
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/coder/websocket"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// What one socket may hold. A request for more gets an error. Stored SQL has the limits of a
+// stream at the leader, since one batch may use all of it.
+const (
+	maxStreams     = 1024
+	maxStoredSQL   = 1000
+	maxStoredBytes = 1 << 20
+)
+
+// session is the state that a client's messages refer to by id. It belongs to the reader, and so
+// changes in the order of the messages, however long their requests wait.
+type session struct {
+	conn    *conn
+	greeted bool
+	token   string
+
+	streams map[int32]*stream
+	cursors map[int32]*cursor // at most one for each stream
+
+	// stored holds a store_sql request for each id, which precedes every request that uses it.
+	stored      map[int32][]byte
+	storedBytes int
+}
+
+func newSession(c *conn) *session {
+	return &session{
+		conn:    c,
+		streams: map[int32]*stream{}, cursors: map[int32]*cursor{}, stored: map[int32][]byte{},
+	}
+}
+
+func ok(requestType string) hrana.RawAnswer {
+	return hrana.RawAnswer{Response: []byte(`{"type":"` + requestType + `"}`)}
+}
+
+func failure(code, format string, args ...any) hrana.RawAnswer {
+	return hrana.RawAnswer{Error: hrana.AppendError(nil, code, fmt.Sprintf(format, args...))}
+}
+
+func refusal(p *gate.Problem) hrana.RawAnswer { return failure(p.Code, "%s", p.Message) }
+
+// queued is the answer of a handler that has left the answering to a stream.
+var queued = hrana.RawAnswer{}
+
+// handle answers a message or queues it on its stream. hold covers the message's frame.
+func (s *session) handle(m hrana.Message, hold gate.Hold) error {
+	j := &job{Message: m, hold: hold}
+	if m.Type == hrana.MsgHello {
+		defer j.hold.Release()
+		return s.hello(string(m.Token))
+	}
+	if !s.greeted {
+		return protocolError("the first message must be a hello")
+	}
+	if s.reusesID(m) {
+		j.hold.Release()
+		return protocolError("an id is in use already")
+	}
+	if answer := s.request(j); answer.Response != nil || answer.Error != nil {
+		j.hold.Release()
+		s.conn.send(answer.Message(m.RequestID), gate.Hold{})
+	}
+	return nil
+}
+
+func (s *session) hello(token string) error {
+	if _, p := s.conn.server.gate.Authorize(s.conn.database, token); p != nil {
+		message := hrana.AppendError([]byte(`{"type":"hello_error","error":`), p.Code, p.Message)
+		s.conn.send(append(message, '}'), gate.Hold{})
+		return &violation{websocket.StatusPolicyViolation, p.Message}
+	}
+	s.greeted, s.token = true, token
+	s.conn.send([]byte(`{"type":"hello_ok"}`), gate.Hold{})
+	return nil
+}
+
+func (s *session) reusesID(m hrana.Message) bool {
+	return m.Type == hrana.MsgOpenStream && s.streams[m.StreamID] != nil ||
+		m.Type == hrana.MsgOpenCursor && s.cursors[m.CursorID] != nil ||
+		m.Type == hrana.MsgStoreSQL && s.stored[m.SQLID] != nil
+}
+
+func (s *session) request(j *job) hrana.RawAnswer {
+	switch j.Type {
+	case hrana.MsgOpenStream:
+		if len(s.streams) >= maxStreams {
+			return failure("TOO_MANY_STREAMS", "a socket can have %d; close some", maxStreams)
+		}
+		s.streams[j.StreamID] = &stream{conn: s.conn}
+		return ok("open_stream")
+	case hrana.MsgCloseStream:
+		return s.closeStream(j)
+	case hrana.MsgStoreSQL:
+		return s.storeSQL(j.SQLID, j.SQL)
+	case hrana.MsgCloseSQL:
+		s.storedBytes -= len(s.stored[j.SQLID])
+		delete(s.stored, j.SQLID)
+		return ok("close_sql")
+	case hrana.MsgFetchCursor, hrana.MsgCloseCursor:
+		return s.onCursor(j)
+	default:
+		return s.onStream(j)
+	}
+}
+
+func (s *session) closeStream(j *job) hrana.RawAnswer {
+	st := s.streams[j.StreamID]
+	if st == nil {
+		return ok("close_stream") // its opening was refused
+	}
+	delete(s.streams, j.StreamID)
+	if j.cursor = st.cursor; j.cursor != nil {
+		delete(s.cursors, j.cursor.id)
+	}
+	st.enqueue(j)
+	return queued
+}
+
+func (s *session) storeSQL(id int32, sql []byte) hrana.RawAnswer {
+	if len(s.stored) >= maxStoredSQL || s.storedBytes+len(sql) > maxStoredBytes {
+		return failure("SQL_STORE_TOO_MANY", "a socket can store %d texts and %d bytes; close some",
+			maxStoredSQL, maxStoredBytes)
+	}
+	b := strconv.AppendInt([]byte(`{"type":"store_sql","sql_id":`), int64(id), 10)
+	s.stored[id] = append(hrana.AppendString(append(b, `,"sql":`...), sql), '}')
+	s.storedBytes += len(s.stored[id])
+	return ok("store_sql")
+}
+
+// onStream queues a request that needs the leader.
+func (s *session) onStream(j *job) hrana.RawAnswer {
+	st := s.streams[j.StreamID]
+	if st == nil {
+		return failure("STREAM_NOT_FOUND", "stream %d is not open", j.StreamID)
+	}
+	if st.cursor != nil {
+		return failure("CURSOR_OPEN", "close the cursor of stream %d first", j.StreamID)
+	}
+	// Again for each request, since the token may have expired since the hello.
+	var p *gate.Problem
+	if j.grant, p = s.conn.server.gate.Authorize(s.conn.database, s.token); p != nil {
+		return refusal(p)
+	}
+	// The leader gives the error for an id that is not stored, at the step that uses it.
+	j.SQLIDs = slices.DeleteFunc(j.SQLIDs, func(id int32) bool { return s.stored[id] == nil })
+	for _, id := range j.SQLIDs {
+		j.stored = append(j.stored, s.stored[id])
+	}
+	if j.Type == hrana.MsgOpenCursor {
+		j.cursor = &cursor{id: j.CursorID, stream: st}
+		st.cursor, s.cursors[j.CursorID] = j.cursor, j.cursor
+	}
+	st.enqueue(j)
+	return queued
+}
+
+// onCursor queues a fetch or a close behind the request that fills the cursor.
+func (s *session) onCursor(j *job) hrana.RawAnswer {
+	j.cursor = s.cursors[j.CursorID]
+	switch {
+	case j.cursor == nil && j.Type == hrana.MsgCloseCursor:
+		return ok("close_cursor") // its opening was refused
+	case j.cursor == nil:
+		return failure("CURSOR_NOT_FOUND", "cursor %d is not open", j.CursorID)
+	case j.Type == hrana.MsgCloseCursor:
+		delete(s.cursors, j.CursorID)
+		j.cursor.stream.cursor = nil
+	}
+	j.cursor.stream.enqueue(j)
+	return queued
+}
+
+// close rolls back what the client left open. No stream may be running.
+func (s *session) close() {
+	for _, c := range s.cursors {
+		c.close()
+	}
+	var closing sync.WaitGroup
+	for _, st := range s.streams {
+		closing.Go(st.close)
+	}
+	closing.Wait()
+}

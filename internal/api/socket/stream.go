@@ -1,0 +1,213 @@
+package socket
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// job is a request that waits its turn on a stream.
+type job struct {
+	hrana.Message
+	hold   gate.Hold // covers the frame
+	grant  gate.Grant
+	stored [][]byte // a store_sql request for each of SQLIDs
+	cursor *cursor  // that the request opens, reads or closes
+}
+
+func (j *job) needsLeader() bool { return j.Request != nil }
+
+func (j *job) size() int {
+	size := len(j.Request)
+	for _, store := range j.stored {
+		size += len(store)
+	}
+	return size
+}
+
+// stream runs its requests in order, with at most one call in flight.
+type stream struct {
+	conn   *conn
+	cursor *cursor // the open one, as the session sees it
+
+	mu      sync.Mutex
+	queue   []*job // bounded by the socket's slots
+	running bool   // a goroutine is in run; true whenever queue is not empty
+
+	// These belong to that goroutine.
+	baton         []byte     // nil before the first call
+	grant         gate.Grant // of the last call
+	inTransaction bool       // false only if the leader holds nothing for the baton
+	lost          bool       // the leader has closed the stream
+}
+
+func (s *stream) enqueue(j *job) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue = append(s.queue, j)
+	if !s.running {
+		s.running = true
+		s.conn.runners.Go(s.run)
+	}
+}
+
+func (s *stream) run() {
+	for jobs := s.next(); jobs != nil; jobs = s.next() {
+		if jobs[0].needsLeader() {
+			s.call(jobs)
+		} else {
+			s.conn.send(s.local(jobs[0]).Message(jobs[0].RequestID), gate.Hold{})
+		}
+		for _, j := range jobs {
+			j.hold.Release()
+		}
+	}
+}
+
+// next takes the next job. Small requests that have piled up behind it come along, so that a
+// client that does not wait for answers does not pay a round of replication for each.
+func (s *stream) next() []*job {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue) == 0 {
+		s.queue, s.running = nil, false
+		return nil
+	}
+	first, n := s.queue[0], 1
+	for size := first.size(); first.needsLeader() && n < len(s.queue); n++ {
+		j := s.queue[n]
+		if size += j.size(); size > gate.Small || j.Type != hrana.MsgOnStream ||
+			j.grant != first.grant {
+			break
+		}
+	}
+	jobs := slices.Clone(s.queue[:n])
+	s.queue = slices.Delete(s.queue, 0, n)
+	return jobs
+}
+
+func (s *stream) local(j *job) hrana.RawAnswer {
+	if j.Type == hrana.MsgFetchCursor {
+		return j.cursor.fetch(j.MaxCount)
+	}
+	if j.cursor != nil {
+		j.cursor.close()
+	}
+	if j.Type == hrana.MsgCloseCursor {
+		return ok("close_cursor")
+	}
+	s.close()
+	return ok("close_stream")
+}
+
+// call runs the jobs as one pipeline call and answers them.
+func (s *stream) call(jobs []*job) {
+	answers, hold := s.ask(jobs)
+	for i, j := range jobs {
+		var last gate.Hold // all answers point into one reply, which lives as long as the last
+		if i == len(jobs)-1 {
+			last = hold
+		}
+		if j.Type == hrana.MsgOpenCursor {
+			answers[i], last = j.cursor.fill(answers[i], last), gate.Hold{}
+		}
+		s.conn.send(answers[i].Message(j.RequestID), last)
+	}
+}
+
+// ask returns an answer for each job.
+func (s *stream) ask(jobs []*job) ([]hrana.RawAnswer, gate.Hold) {
+	all := func(a hrana.RawAnswer) ([]hrana.RawAnswer, gate.Hold) {
+		return slices.Repeat([]hrana.RawAnswer{a}, len(jobs)), gate.Hold{}
+	}
+	switch {
+	case s.lost:
+		return all(failure("STREAM_CLOSED", "the server has closed this stream; open another"))
+	case s.conn.broken.Load(), s.conn.server.draining.Err() != nil && !s.inTransaction:
+		return all(failure(hrana.CodeNotApplied, "this node is shutting down; connect to another"))
+	}
+	s.grant = jobs[0].grant
+	body, requests := s.pipeline(jobs)
+	response := s.do(body)
+	if response.Problem != nil {
+		return all(refusal(response.Problem))
+	}
+	baton, results, err := hrana.SplitResponse(response.Body)
+	if err != nil || len(results) != requests {
+		response.Hold.Release()
+		s.lost = true
+		return all(failure(hrana.CodeOutcomeUnknown, "the leader's answer could not be read"))
+	}
+	state, _ := results[requests-1].Parse()
+	if state.Err == nil {
+		s.lost = baton == nil
+		s.setInTransaction(!state.IsAutocommit)
+	} else if baton == nil && s.baton != nil {
+		s.lost = true // and must not go on as a new stream, outside its transaction
+	}
+	s.baton = bytes.Clone(baton)
+
+	answers := make([]hrana.RawAnswer, len(jobs))
+	for i, j := range jobs {
+		answers[i], results = results[len(j.stored)], results[2*len(j.stored)+1:]
+	}
+	return answers, response.Hold
+}
+
+// pipeline returns the body of the call, and how many requests it has. Stored SQL belongs to the
+// socket, so the leader gets it just before each request and forgets it just after. The last
+// request asks whether a transaction is open.
+func (s *stream) pipeline(jobs []*job) (body []byte, requests int) {
+	body = s.beginBody()
+	for _, j := range jobs {
+		for _, store := range j.stored {
+			body = append(append(body, store...), ',')
+		}
+		body = append(append(body, j.Request...), ',')
+		for _, id := range j.SQLIDs {
+			body = append(body, `{"type":"close_sql","sql_id":`...)
+			body = append(strconv.AppendInt(body, int64(id), 10), "},"...)
+		}
+		requests += 2*len(j.stored) + 1
+	}
+	return append(body, `{"type":"get_autocommit"}]}`...), requests + 1
+}
+
+func (s *stream) beginBody() []byte {
+	body := append(make([]byte, 0, 1024), '{')
+	if s.baton != nil {
+		body = append(hrana.AppendString(append(body, `"baton":`...), s.baton), ',')
+	}
+	return append(body, `"requests":[`...)
+}
+
+func (s *stream) do(body []byte) gate.Response {
+	return s.conn.server.gate.Do(&gate.Exchange{
+		Grant: s.grant, Kind: database.PipelineV3, Body: body,
+	})
+}
+
+func (s *stream) setInTransaction(open bool) {
+	switch {
+	case open && !s.inTransaction:
+		s.conn.transactions.Add(1)
+	case !open && s.inTransaction:
+		s.conn.transactions.Add(-1)
+	}
+	s.inTransaction = open
+}
+
+// close rolls back an open transaction; outside one the baton is all there is of the stream. If
+// the call is lost, the leader rolls back once the transaction has been idle for long enough.
+func (s *stream) close() {
+	if s.inTransaction && s.baton != nil {
+		response := s.do(append(s.beginBody(), `{"type":"close"}]}`...))
+		response.Hold.Release()
+	}
+	s.setInTransaction(false)
+}

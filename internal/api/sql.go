@@ -1,0 +1,120 @@
+package api
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// serveDatabase answers a request for /db/{path}.
+func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path string) {
+	name, endpoint, _ := strings.Cut(path, "/")
+	// Some clients add "/v3/pipeline" to a URL that ends in a slash already.
+	endpoint = strings.TrimLeft(endpoint, "/")
+	if s.gate.Secure() && r.Header["Origin"] != nil && allowOrigin(w, r) {
+		return
+	}
+	switch {
+	case endpoint == "v2/pipeline":
+		s.serveCall(w, r, name, database.PipelineV2)
+	case endpoint == "v3/pipeline":
+		s.serveCall(w, r, name, database.PipelineV3)
+	case endpoint == "v3/cursor":
+		s.serveCall(w, r, name, database.Cursor)
+	case endpoint == "v2" || endpoint == "v3":
+		serveVersion(w, r, name)
+	case endpoint == "" && isUpgrade(r):
+		if p := s.sockets.Serve(w, r, name); p != nil {
+			fail(w, r, p)
+		}
+	case isHranaPath(path):
+		fail(w, r, lostName())
+	default:
+		fail(w, r, gate.NotFound.Because("a database answers POST v2/pipeline, v3/pipeline and "+
+			"v3/cursor in JSON, and WebSocket with hrana2 or hrana3"))
+	}
+}
+
+func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, name string, kind database.Kind) {
+	if r.Method != http.MethodPost {
+		failMethod(w, r, http.MethodPost)
+		return
+	}
+	grant, p := s.gate.Authorize(name, gate.Bearer(r.Header.Get("Authorization")))
+	if p != nil {
+		fail(w, r, p)
+		return
+	}
+	if size := uint64(r.ContentLength); size > gate.Small { // or unknown
+		allowed := gate.TransferTime(int64(min(size, uint64(s.gate.MaxBody()))))
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(allowed))
+	}
+	body, hold, p := s.gate.ReadBody(name, r.Body, r.ContentLength)
+	if p != nil {
+		fail(w, r, p)
+		return
+	}
+	response := s.gate.Do(&gate.Exchange{
+		Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body,
+	})
+	hold.Release()
+	defer response.Hold.Release()
+	if response.Leader != "" {
+		w.Header()["Flotilla-Leader"] = []string{response.Leader}
+	}
+	if response.Problem != nil {
+		fail(w, r, response.Problem)
+	} else {
+		respond(w, http.StatusOK, response.Body)
+	}
+}
+
+// serveVersion answers a client's probe for a version of Hrana. It needs no token, and so must
+// not tell whether the database exists.
+func serveVersion(w http.ResponseWriter, r *http.Request, name string) {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		failMethod(w, r, http.MethodGet)
+	} else if p := gate.CheckName(name); p != nil {
+		fail(w, r, p)
+	} else {
+		respond(w, http.StatusOK, []byte("{}"))
+	}
+}
+
+// allowOrigin lets any web page call with a token that it has, and reports whether it has
+// answered a preflight request. Browsers attach no token by themselves, so this gives away nothing.
+func allowOrigin(w http.ResponseWriter, r *http.Request) (answered bool) {
+	h := w.Header()
+	h.Set("Access-Control-Allow-Origin", "*")
+	h.Set("Access-Control-Expose-Headers", "Flotilla-Leader")
+	if r.Method != http.MethodOptions {
+		return false
+	}
+	h.Set("Access-Control-Allow-Headers", "Authorization, *")
+	h.Set("Access-Control-Max-Age", "86400")
+	w.WriteHeader(http.StatusNoContent)
+	return true
+}
+
+func isUpgrade(r *http.Request) bool {
+	return strings.EqualFold(r.Header.Get("Upgrade"), "websocket")
+}
+
+// isHranaPath reports whether path is what a client adds to a database's URL.
+func isHranaPath(path string) bool {
+	switch path {
+	case "v2", "v3", "v2/pipeline", "v3/pipeline", "v3/cursor":
+		return true
+	}
+	return false
+}
+
+// lostName explains a request with no database in its path. Given /db/NAME, JavaScript clients
+// resolve their endpoint against it as a relative URL, which replaces the name.
+func lostName() *gate.Problem {
+	return gate.NotFound.Because("the path names no database; the URL must end in a slash, " +
+		"as in http://HOST:PORT/db/NAME/")
+}
