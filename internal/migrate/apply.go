@@ -1,0 +1,172 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// A database's ledger is the truth about its migrations. A row is inserted in the transaction
+// that it stands for, ahead of the migration's own SQL, so the primary key stops a second run.
+const (
+	createLedger = `CREATE TABLE IF NOT EXISTS _flotilla_migrations (
+	name TEXT PRIMARY KEY, checksum TEXT NOT NULL, applied_at TEXT NOT NULL
+) WITHOUT ROWID`
+	writeLedger = `INSERT INTO _flotilla_migrations VALUES (?, ?, datetime('now'))`
+	readLedger  = `SELECT name, checksum FROM _flotilla_migrations`
+
+	// checkForeignKeys turns any violation into an error, which is what stops a list of steps.
+	checkForeignKeys = `UPDATE _flotilla_migrations SET checksum = NULL
+		WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check)`
+	foreignKeysBroken = "_flotilla_migrations.checksum"
+)
+
+// maxRefusal bounds what a tenant's trigger can make the directory store.
+const maxRefusal = 500
+
+// A refusal is a database's own no to a migration. Any other error says nothing about the
+// migration, and is worth another try.
+type refusal string
+
+func (r refusal) Error() string { return string(r) }
+
+const errOtherSQL refusal = "the database has had other SQL under this migration's name"
+
+// exec runs statements on a tenant until one fails, and returns SQLite's error as a refusal.
+func (m *Migrator) exec(ctx context.Context, database string, stmts ...hrana.Statement) (
+	[]hrana.Result, error) {
+	results, err := m.cluster.Exec(ctx, database, stmts...)
+	e, ok := errors.AsType[*hrana.Error](err)
+	switch {
+	case !ok:
+		return results, err
+	case strings.HasSuffix(e.Message, foreignKeysBroken):
+		return nil, refusal("rows violate foreign keys after it; see PRAGMA foreign_key_check")
+	default:
+		return nil, refusal(strings.ToValidUTF8(e.Message[:min(len(e.Message), maxRefusal)], ""))
+	}
+}
+
+// lacksTable reports whether a read failed because nothing was ever written for it to read.
+func lacksTable(err error) bool {
+	return err != nil && strings.Contains(err.Error(), "no such table")
+}
+
+// ledger returns the checksum of each migration that a database has had, by name.
+func (m *Migrator) ledger(ctx context.Context, database string) (map[string]string, error) {
+	results, err := m.exec(ctx, database, hrana.SQL(readLedger))
+	if lacksTable(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	ledger := map[string]string{}
+	for _, row := range results[0].Rows {
+		ledger[row[0].Text()] = row[1].Text()
+	}
+	return ledger, nil
+}
+
+// transaction returns the steps that apply scripts, all but the COMMIT.
+func transaction(scripts ...script) []hrana.Statement {
+	var steps []hrana.Statement
+	noForeignKeys := slices.ContainsFunc(scripts, func(s script) bool { return s.noForeignKeys })
+	if noForeignKeys {
+		steps = append(steps, hrana.SQL("PRAGMA foreign_keys = OFF"))
+	}
+	steps = append(steps, hrana.SQL("BEGIN IMMEDIATE"), hrana.SQL(createLedger))
+	for _, s := range scripts {
+		steps = append(steps, hrana.SQL(writeLedger, s.name, s.checksum))
+		for _, statement := range s.statements {
+			steps = append(steps, hrana.SQL(statement))
+		}
+	}
+	if noForeignKeys {
+		steps = append(steps, hrana.SQL(checkForeignKeys))
+	}
+	return steps
+}
+
+// apply makes sure that a database has had s, given a ledger read from it earlier.
+func (m *Migrator) apply(ctx context.Context, database string, s script,
+	ledger map[string]string) error {
+	if ledger[s.name] == "" {
+		_, failure := m.exec(ctx, database, append(transaction(s), hrana.SQL("COMMIT"))...)
+		if _, refused := failure.(refusal); !refused {
+			return failure
+		}
+		// Another node may have got there first.
+		var err error
+		if ledger, err = m.ledger(ctx, database); err != nil {
+			return err
+		}
+		if ledger[s.name] == "" {
+			return failure
+		}
+	}
+	if ledger[s.name] != s.checksum {
+		return errOtherSQL
+	}
+	return nil
+}
+
+// visit takes a database through h, as far as it will go, and returns where it then stands.
+func (m *Migrator) visit(ctx context.Context, database string, h history) (
+	directory.Schema, error) {
+	var schema directory.Schema
+	ledger, err := m.ledger(ctx, database)
+	for _, next := range h {
+		if err == nil {
+			err = m.apply(ctx, database, next.script, ledger)
+		}
+		if r, refused := err.(refusal); refused {
+			schema.Refused, schema.Refusal = next.id, string(r)
+			return schema, nil
+		} else if err != nil {
+			return schema, err
+		}
+		schema.Migrated = next.id
+	}
+	return schema, nil
+}
+
+// A Rehearsal asks what migrations would do to one database.
+type Rehearsal struct {
+	Database   string      `json:"database"`
+	Migrations []Migration `json:"migrations"`
+}
+
+// Outcome answers a Rehearsal.
+type Outcome struct {
+	Pending []string `json:"pending"`         // the migrations that the database lacks
+	Error   string   `json:"error,omitempty"` // why it would refuse them
+}
+
+// Rehearse runs the migrations that a database lacks in one transaction, and rolls that back.
+func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
+	outcome := Outcome{Pending: []string{}}
+	ledger, err := m.ledger(ctx, r.Database)
+	var pending []script
+	for _, migration := range r.Migrations {
+		s, invalid := migration.parse()
+		switch {
+		case invalid != nil:
+			return outcome, invalid
+		case ledger[s.name] == "":
+			pending, outcome.Pending = append(pending, s), append(outcome.Pending, s.name)
+		case ledger[s.name] != s.checksum:
+			err = errOtherSQL
+		}
+	}
+	if err == nil && len(pending) > 0 {
+		_, err = m.exec(ctx, r.Database, append(transaction(pending...), hrana.SQL("ROLLBACK"))...)
+	}
+	if r, refused := err.(refusal); refused {
+		outcome.Error, err = string(r), nil
+	}
+	return outcome, err
+}

@@ -1,0 +1,128 @@
+package migrate
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+const (
+	maxBody         = 8 << 20
+	failuresPerPage = 1000
+)
+
+// A Route answers an administrator's request with a value to send as JSON, or with one of package
+// cluster's errors.
+type Route = func(*http.Request) (status int, body any, err error)
+
+// Routes returns the HTTP API of migrations, by http.ServeMux pattern.
+func (m *Migrator) Routes() map[string]Route {
+	return map[string]Route{
+		"GET /v1/migrations":                 m.serveList,
+		"POST /v1/migrations":                m.serveSubmit,
+		"POST /v1/migrations/rehearse":       m.serveRehearse,
+		"GET /v1/migrations/{name}":          m.serveStatus,
+		"GET /v1/migrations/{name}/failures": m.serveFailures,
+		"POST /v1/migrations/{name}/retry": m.thenStatus(func(r *http.Request) error {
+			return m.Retry(r.Context(), r.PathValue("name"))
+		}),
+		"POST /v1/migrations/{name}/resume": m.thenStatus(func(r *http.Request) error {
+			return m.Resume(r.Context(), r.PathValue("name"))
+		}),
+		"POST /v1/migrations/{name}/skip/{database}": m.thenStatus(func(r *http.Request) error {
+			return m.Skip(r.Context(), r.PathValue("name"), r.PathValue("database"))
+		}),
+	}
+}
+
+func decode(r *http.Request, into any) error {
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(into); err != nil {
+		return fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)
+	}
+	return nil
+}
+
+func (m *Migrator) serveList(r *http.Request) (int, any, error) {
+	h, err := m.history(r.Context())
+	if err != nil {
+		return 0, nil, err
+	}
+	statuses, err := m.statuses(r.Context(), h)
+	return http.StatusOK, map[string]any{"migrations": statuses}, err
+}
+
+func (m *Migrator) serveSubmit(r *http.Request) (int, any, error) {
+	var s Submission
+	if err := decode(r, &s); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusAccepted, map[string]string{"name": s.Name}, m.Submit(r.Context(), s)
+}
+
+func (m *Migrator) serveRehearse(r *http.Request) (int, any, error) {
+	var rehearsal Rehearsal
+	if err := decode(r, &rehearsal); err != nil {
+		return 0, nil, err
+	}
+	if !cluster.ValidName(rehearsal.Database) {
+		return 0, nil, fmt.Errorf("%w database name %q", cluster.ErrInvalid, rehearsal.Database)
+	}
+	outcome, err := m.Rehearse(r.Context(), rehearsal)
+	return http.StatusOK, outcome, err
+}
+
+func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {
+	h, err := m.historyTo(r.Context(), r.PathValue("name"))
+	if err != nil {
+		return 0, nil, err
+	}
+	statuses, err := m.statuses(r.Context(), h)
+	return http.StatusOK, statuses[len(h)-1], err
+}
+
+// thenStatus answers a change with the migration's Status after it.
+func (m *Migrator) thenStatus(change func(*http.Request) error) Route {
+	return func(r *http.Request) (int, any, error) {
+		if err := change(r); err != nil {
+			return 0, nil, err
+		}
+		status, body, err := m.serveStatus(r)
+		if err != nil {
+			err = fmt.Errorf("%w: %v", cluster.ErrUnknown, err) // it must not read as NOT_APPLIED
+		}
+		return status, body, err
+	}
+}
+
+// A Failure is a database's refusal of a migration.
+type Failure struct {
+	Database  string `json:"database"`
+	Migration string `json:"migration"`
+	Message   string `json:"message"`
+}
+
+// FailurePage is one page of failures, in order of database. Next is empty on the last.
+type FailurePage struct {
+	Failures []Failure `json:"failures"`
+	Next     string    `json:"next"`
+}
+
+func (m *Migrator) serveFailures(r *http.Request) (int, any, error) {
+	h, err := m.historyTo(r.Context(), r.PathValue("name"))
+	if err != nil {
+		return 0, nil, err
+	}
+	entries, more, err := m.cluster.Directory().Refusing(
+		r.Context(), h.ids(), r.URL.Query().Get("after"), failuresPerPage)
+	page := FailurePage{Failures: make([]Failure, len(entries))}
+	for i, e := range entries {
+		page.Failures[i] = Failure{e.Name, h[h.indexOfID(e.Schema.Refused)].name, e.Schema.Refusal}
+		if more {
+			page.Next = e.Name
+		}
+	}
+	return http.StatusOK, page, err
+}

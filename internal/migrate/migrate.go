@@ -1,0 +1,253 @@
+// Package migrate applies schema changes to every database of the fleet.
+//
+// Each database gets each migration at most once, atomically and in order, because it records the
+// migration in the same transaction. No database is missed, because the job keeps no list of its
+// own: it asks the directory, over and over, which databases are behind, and a new one starts
+// behind. So the job has no state to lose. It runs on the cluster's coordinator, and it does no
+// harm if for a while two nodes think they are that.
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+const (
+	// canaries is how many databases must take a migration before the rest get it.
+	canaries = 5
+
+	// The job is paced twice: by a rate, and by a window that slows it when the nodes are busy.
+	visitInterval = time.Second / 400
+	visitsAtOnce  = 16
+	// pageSize bounds the visits that are repeated if the coordinator dies.
+	pageSize = 200
+
+	tick = 500 * time.Millisecond
+	// sweepInterval is how long a database that was unavailable, or whose creator died before
+	// CatchUp, waits for the next try.
+	sweepInterval = 3 * time.Second
+	// patience bounds one step of the job, and visitPatience the migrating of one database.
+	patience      = 5 * time.Second
+	visitPatience = 2 * time.Minute
+)
+
+// Cluster is what migrations need of the node that they run on.
+type Cluster interface {
+	// Root runs one transaction on the root database.
+	Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error)
+	// Exec runs statements on a tenant until one fails, and rolls back what they leave open.
+	Exec(ctx context.Context, name string, stmts ...hrana.Statement) ([]hrana.Result, error)
+	Directory() *directory.Directory
+	// Coordinator reports whether this node is, most likely, the one that runs the job.
+	Coordinator() bool
+}
+
+// A Migrator is one node's part in migrations. It is safe for concurrent use.
+type Migrator struct {
+	cluster Cluster
+	log     *slog.Logger
+	known   atomic.Pointer[history] // as last read; only its scripts are trusted later
+}
+
+// New returns a Migrator, which does nothing in the background until Run.
+func New(c Cluster, log *slog.Logger) *Migrator {
+	m := &Migrator{cluster: c, log: log}
+	m.known.Store(new(history))
+	return m
+}
+
+// Run does the job whenever this node is the coordinator, until ctx ends.
+func (m *Migrator) Run(ctx context.Context) {
+	var sweptTo int64
+	var sweptAt time.Time
+	for ticks := time.Tick(tick); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if !m.cluster.Coordinator() {
+			continue
+		}
+		h, err := m.runTrials(ctx)
+		if len(h) > 0 && (h.lastID() != sweptTo || time.Since(sweptAt) > sweepInterval) {
+			err = m.sweep(ctx, h)
+			sweptTo, sweptAt = h.lastID(), time.Now()
+		}
+		if err != nil {
+			m.log.Debug("migrations wait for the cluster", "error", err)
+		}
+	}
+}
+
+// runTrials releases the migrations that pass their trial, and returns all that are released.
+func (m *Migrator) runTrials(ctx context.Context) (history, error) {
+	for {
+		h, err := within(ctx, m.history)
+		next := len(h.released())
+		if err != nil || next == len(h) || h[next].stage == paused {
+			return h[:next], err
+		}
+		verdict, err := m.trial(ctx, h[:next+1])
+		if err == nil && verdict != onTrial {
+			_, err = within(ctx, func(ctx context.Context) (any, error) {
+				return nil, m.restage(ctx, h[next].id, onTrial, verdict)
+			})
+		}
+		if err != nil || verdict == onTrial {
+			return h[:next], err
+		}
+		m.log.Info("migration ended its trial", "migration", h[next].name, "verdict", verdict)
+	}
+}
+
+// trial tries the last migration of h on a few databases, and returns the stage it has earned.
+func (m *Migrator) trial(ctx context.Context, h history) (stage, error) {
+	for after, more := "", true; ; {
+		census, err := within(ctx, m.cluster.Directory().Census)
+		if err != nil {
+			return onTrial, err
+		}
+		switch s := h.statuses(census)[len(h)-1]; {
+		case s.refusedBy > 0:
+			return paused, nil
+		case s.Done >= canaries || s.Done+s.Failed == s.Total || s.Done > 0 && !more:
+			return released, nil
+		case !more:
+			return onTrial, nil // no database is available
+		default:
+			if after, more, err = m.visitPage(ctx, h, after, canaries-s.Done); err != nil {
+				return onTrial, err
+			}
+		}
+	}
+}
+
+// sweep visits once each database that is behind h.
+func (m *Migrator) sweep(ctx context.Context, h history) (err error) {
+	for after, more := "", true; more && err == nil && m.cluster.Coordinator(); {
+		after, more, err = m.visitPage(ctx, h, after, pageSize)
+	}
+	return err
+}
+
+// visitPage visits the next few databases that are behind h.
+func (m *Migrator) visitPage(ctx context.Context, h history, after string, limit int) (
+	last string, more bool, err error) {
+	page, err := within(ctx, func(ctx context.Context) (page []directory.Entry, err error) {
+		page, more, err = m.cluster.Directory().Behind(ctx, h.lastID(), h.ids(), after, limit)
+		return page, err
+	})
+	if err != nil || len(page) == 0 {
+		return "", false, err
+	}
+	last = page[len(page)-1].Name
+	m.visitAll(ctx, h, page)
+	return last, more, ctx.Err()
+}
+
+// visitAll takes databases through h and tells the directory. One that does not answer stays
+// behind, and so is found again.
+func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.Entry) {
+	var visits errgroup.Group
+	visits.SetLimit(visitsAtOnce)
+	pace := time.Tick(visitInterval)
+	for i := range entries {
+		if i > 0 {
+			<-pace
+		}
+		visits.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, visitPatience)
+			defer cancel()
+			entries[i].Schema, _ = m.visit(ctx, entries[i].Name, h)
+			return nil
+		})
+	}
+	visits.Wait()
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	m.cluster.Directory().NoteSchemas(ctx, slices.DeleteFunc(entries, func(e directory.Entry) bool {
+		return e.Schema == directory.Schema{}
+	}))
+}
+
+// within gives up on a step that the cluster does not answer soon.
+func within[T any](ctx context.Context, step func(context.Context) (T, error)) (T, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	return step(ctx)
+}
+
+// CatchUp gives a database that was just created or imported every released migration, so that
+// its first user finds the current schema. If it cannot, the next sweep does.
+func (m *Migrator) CatchUp(ctx context.Context, database string) {
+	h, err := within(ctx, m.history)
+	if h = h.released(); err != nil || len(h) == 0 {
+		return
+	}
+	entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) {
+		return m.cluster.Directory().Get(ctx, database)
+	})
+	if err == nil {
+		m.visitAll(ctx, h, []directory.Entry{entry})
+	}
+}
+
+// Retry has the databases that refused a migration, or one before it, tried again.
+func (m *Migrator) Retry(ctx context.Context, name string) error {
+	h, err := m.historyTo(ctx, name)
+	if err != nil {
+		return err
+	}
+	if err := m.cluster.Directory().ForgetRefusals(ctx, h.ids()); err != nil {
+		return err
+	}
+	if next := len(h.released()); next < len(h) {
+		return m.restage(ctx, h[next].id, paused, onTrial)
+	}
+	return nil
+}
+
+// Resume releases a migration although it failed its trial.
+func (m *Migrator) Resume(ctx context.Context, name string) error {
+	h, err := m.historyTo(ctx, name)
+	if err != nil {
+		return err
+	}
+	return m.restage(ctx, h.lastID(), paused, released)
+}
+
+// Skip records in a database that it has had the migration that it refused, without running it.
+// That is for one whose schema was brought up to date by other means.
+func (m *Migrator) Skip(ctx context.Context, name, database string) error {
+	h, err := m.historyTo(ctx, name)
+	if err != nil {
+		return err
+	}
+	entry, err := m.cluster.Directory().Get(ctx, database)
+	if err != nil {
+		return err
+	}
+	if entry.State != directory.Live || entry.Schema.Refused != h.lastID() {
+		return fmt.Errorf("%w: %q has not failed at %q", cluster.ErrRefused, database, name)
+	}
+	empty := script{name: name, checksum: h[len(h)-1].checksum}
+	if err := m.apply(ctx, database, empty, nil); err != nil {
+		if _, refused := err.(refusal); refused {
+			return fmt.Errorf("%w: %w", cluster.ErrRefused, err)
+		}
+		return err
+	}
+	m.visitAll(ctx, h, []directory.Entry{entry})
+	return nil
+}
