@@ -24,6 +24,8 @@ for need in "${needs[@]}"; do
 	command -v "${need%:*}" >/dev/null || missing+=("${need#*:}")
 done
 
+[[ -e /usr/include/sqlite3.h ]] || missing+=(libsqlite3-dev)
+
 if ((${#missing[@]})); then
 	if ! command -v apt-get >/dev/null; then
 		echo "Please install these, which the tests need: ${missing[*]}" >&2

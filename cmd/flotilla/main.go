@@ -54,9 +54,16 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 some databases failed or are at
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-	// Running nodes.
+		// Running nodes.
 
-	// Talking to a cluster.
+		// Talking to a cluster.
+		newDBCommand(),
+		newSQLCommand(),
+		newMigrateCommand(),
+		newStatusCommand(),
+		newNodeCommand(),
+		newSecretCommand(),
+		newTokenCommand(),
 	)
 	return root
 }

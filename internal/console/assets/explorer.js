@@ -72,7 +72,7 @@ function valueCell({ type, value, base64 }) {
 }
 
 function showResult({ cols, rows, affected_row_count: changed }, milliseconds) {
-  const summary = cols.length > 0 ? plural(rows.length, "row") : `${plural(changed, "row")} changed`;
+  const summary = cols.length ? plural(rows.length, "row") : `${plural(changed, "row")} changed`;
   const cut = rows.length > ROWS_SHOWN ? `, the first ${ROWS_SHOWN} shown` : "";
   $("#query-note").className = "quiet";
   $("#query-note").textContent = `${summary} in ${milliseconds.toFixed(0)} ms${cut}`;

@@ -1,0 +1,225 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+func newDBCommand() *cobra.Command {
+	cmd := newGroupCommand("db", "Create, inspect, copy and delete databases",
+		"  flotilla db create acme\n  flotilla db export --all backup/")
+	r := newRemote(cmd)
+	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r))
+	for _, sub := range []*cobra.Command{
+		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), dbRescue(r),
+	} {
+		sub.ValidArgsFunction = r.complete(r.databaseNames)
+		cmd.AddCommand(sub)
+	}
+	return cmd
+}
+
+// named is the JSON outcome of a command that has nothing more to tell.
+type named struct {
+	Name string `json:"name"`
+}
+
+func dbCreate(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:     "create NAME",
+		Short:   "Create an empty database",
+		Example: "  flotilla db create acme",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			if err := r.Create(ctx, args[0]); err != nil {
+				return err
+			}
+			return r.report(named{args[0]}, "Created %s. Its URL is %s", args[0], r.URL(args[0]))
+		}),
+	}
+}
+
+func dbList(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:     "list",
+		Short:   "List the databases, without waking them",
+		Example: "  flotilla db list",
+		Args:    cobra.NoArgs,
+		RunE: r.run(func(ctx context.Context, _ []string) error {
+			databases, err := r.List(ctx)
+			if err != nil {
+				return err
+			}
+			if r.json {
+				return printJSON(r.out, map[string]any{"databases": databases})
+			}
+			t := newTable(r.out, "NAME", "NODES")
+			for _, d := range databases {
+				t.add(d.Name, strings.Join(d.Nodes, ","))
+			}
+			return t.flush()
+		}),
+	}
+}
+
+func dbDescribe(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:     "describe NAME",
+		Short:   "Show a database's size and replicas",
+		Example: "  flotilla db describe acme",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			d, err := r.Describe(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if r.json {
+				return printJSON(r.out, d)
+			}
+			size := formatBytes(d.Size)
+			if d.MaxSize > 0 {
+				size += " of at most " + formatBytes(d.MaxSize)
+			}
+			fmt.Fprintf(r.out, "%s  %s  %s\n\n", d.Name, size, r.URL(d.Name))
+			t := newTable(r.out, "NODE", "ROLE", "APPLIED")
+			for _, replica := range d.Replicas {
+				if replica.Damaged {
+					replica.Role += " (damaged)"
+				}
+				t.add(replica.Node, replica.Role, replica.Applied)
+			}
+			return t.flush()
+		}),
+	}
+}
+
+func dbVerify(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:     "verify NAME",
+		Short:   "Check that a database's replicas hold the same bytes",
+		Example: "  flotilla db verify acme",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			v, err := r.Verify(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if err := r.printVerification(v); err != nil || v.Identical {
+				return err
+			}
+			return errors.New("the replicas were not all found identical")
+		}),
+	}
+}
+
+func (r *remote) printVerification(v cluster.Verification) error {
+	if r.json {
+		return printJSON(r.out, v)
+	}
+	t := newTable(r.out, "NODE", "INDEX", "SHA-256")
+	for _, replica := range v.Replicas {
+		t.add(replica.Node, replica.Index, replica.SHA256+replica.Error)
+	}
+	if err := t.flush(); err != nil || !v.Identical {
+		return err
+	}
+	_, err := fmt.Fprintln(r.out, "\nThe replicas are identical.")
+	return err
+}
+
+func dbDelete(r *remote) *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:     "delete NAME",
+		Short:   "Delete a database and all its data",
+		Example: "  flotilla db delete acme --yes",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			name := args[0]
+			if !yes {
+				if err := r.confirm(ctx, "This destroys all data in "+name+".", name); err != nil {
+					return err
+				}
+			}
+			if err := r.Delete(ctx, name); err != nil {
+				return err
+			}
+			return r.report(named{name}, "Deleted %s.", name)
+		}),
+	}
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask, even at a terminal")
+	return cmd
+}
+
+func dbRevoke(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:     "revoke NAME",
+		Short:   "Revoke every token made so far for a database",
+		Example: "  flotilla db revoke acme",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			if err := r.Revoke(ctx, args[0]); err != nil {
+				return err
+			}
+			return r.report(named{args[0]}, "Revoked the tokens of %s.", args[0])
+		}),
+	}
+}
+
+func dbLimit(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:     "limit NAME SIZE",
+		Short:   "Set the size that a database may grow to",
+		Example: "  flotilla db limit acme 500MiB\n  flotilla db limit acme 0    # the default",
+		Args:    cobra.ExactArgs(2),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			size, err := humanize.ParseBytes(args[1])
+			if err != nil || size > math.MaxInt64 {
+				return usageErrorf("%q is not a size such as 500MiB", args[1])
+			}
+			if err := r.SetMaxSize(ctx, args[0], int64(size)); err != nil {
+				return err
+			}
+			limit := formatBytes(int64(size))
+			if size == 0 {
+				limit = "the default limit"
+			}
+			return r.report(named{args[0]}, "%s may grow to %s.", args[0], limit)
+		}),
+	}
+}
+
+func dbRescue(r *remote) *cobra.Command {
+	var node string
+	var acceptLoss bool
+	cmd := &cobra.Command{
+		Use:   "rescue NAME --node NODE --accept-data-loss",
+		Short: "Rebuild a database that has lost its majority for good",
+		Long: `Makes one surviving replica the truth, and rebuilds the others from it.
+Acknowledged writes that had not reached that replica are lost. If the other machines
+can be brought back, do that instead.`,
+		Example: "  flotilla db rescue acme --node n3 --accept-data-loss",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			if !acceptLoss {
+				return usageErrorf("a rescue may lose acknowledged writes; add --accept-data-loss")
+			}
+			if err := r.Rescue(ctx, args[0], node); err != nil {
+				return err
+			}
+			return r.report(named{args[0]}, "Rescued %s from its replica on %s.", args[0], node)
+		}),
+	}
+	cmd.Flags().StringVar(&node, "node", "", "`name` of the node whose replica survives")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "agree to lose the latest writes")
+	cobra.CheckErr(cmd.MarkFlagRequired("node"))
+	return cmd
+}

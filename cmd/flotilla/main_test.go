@@ -1,0 +1,117 @@
+package main
+
+// These tests need no cluster. Those in test/cli run the commands against real ones.
+
+import (
+	"bytes"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+func runCommand(t *testing.T, args ...string) (code int, output string) {
+	var out bytes.Buffer
+	root := newRootCommand()
+	root.SetOut(&out)
+	root.SetErr(&out)
+	root.SetArgs(args)
+	return execute(t.Context(), root), out.String()
+}
+
+func TestEveryCommandHasAnExample(t *testing.T) {
+	var check func(*cobra.Command)
+	check = func(cmd *cobra.Command) {
+		if cmd.Short == "" || cmd.Example == "" && cmd.Runnable() && !cmd.Hidden {
+			t.Errorf("%s lacks a summary or an example", cmd.CommandPath())
+		}
+		for _, sub := range cmd.Commands() {
+			check(sub)
+		}
+	}
+	check(newRootCommand())
+}
+
+func TestExitCodes(t *testing.T) {
+	for line, want := range map[string]int{
+		"db --help":                           0,
+		"nonsense":                            exitUsage,
+		"db nonsense":                         exitUsage,
+		"db create":                           exitUsage,
+		"db limit a lots":                     exitUsage,
+		"db rescue a --node n1":               exitUsage,
+		"sql --all DELETE":                    exitUsage,
+		"token --admin":                       exitUsage,
+		"token --admin --secret-file missing": exitFailure,
+		"status --url 127.0.0.1:1":            exitUnavailable,
+	} {
+		if got, output := runCommand(t, strings.Fields(line)...); got != want {
+			t.Errorf("flotilla %s: exit code %d, want %d: %s", line, got, want, output)
+		}
+	}
+}
+
+func TestFlagsOverrideTheEnvironment(t *testing.T) {
+	secret := filepath.Join(t.TempDir(), "secret")
+	runCommand(t, "secret", secret)
+	t.Setenv("FLOTILLA_SECRET_FILE", secret)
+	t.Setenv("FLOTILLA_TTL", "soon")
+	if _, output := runCommand(t, "token", "--admin"); !strings.Contains(output, "FLOTILLA_TTL") {
+		t.Errorf("a bad variable is not named: %s", output)
+	}
+	if code, output := runCommand(t, "token", "--admin", "--ttl", "1h"); code != 0 {
+		t.Errorf("exit code %d: %s", code, output)
+	}
+}
+
+func TestRowFormats(t *testing.T) {
+	row := []hrana.Value{
+		{}, {Type: hrana.Integer, Int: math.MaxInt64}, {Type: hrana.Float, Float: 2},
+		{Type: hrana.Text, Bytes: []byte("é,\x1b\n")}, {Type: hrana.Blob, Bytes: []byte{1}},
+	}
+	for format, want := range map[string]string{
+		"csv":  "a,b,c,d,e\n,9223372036854775807,2.0,\"é,\x1b\n\",x'01'\n",
+		"json": `{"a":null,"b":9223372036854775807,"c":2.0,"d":"é,\u001b\n","e":"x'01'"}` + "\n",
+		"table": `a     b                    c    d         e
+----  -------------------  ---  --------  -----
+NULL  9223372036854775807  2.0  é,\x1b\n  x'01'
+`,
+	} {
+		var out strings.Builder
+		rows := rowFormats[format](&out, []string{"a", "b", "c", "d", "e"})
+		rows.write(row)
+		if err := rows.flush(); err != nil || out.String() != want {
+			t.Errorf("%s: %v, got\n%s", format, err, out.String())
+		}
+	}
+}
+
+func TestMigrationsAreOrderedByNumber(t *testing.T) {
+	dir := t.TempDir()
+	add := func(name string) {
+		if err := os.WriteFile(filepath.Join(dir, name), []byte("SELECT 1"), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, name := range []string{"10_c.sql", "9_b.sql", "000_a.sql", "README"} {
+		add(name)
+	}
+	files, err := readMigrations(dir)
+	var names []string
+	for _, file := range files {
+		names = append(names, file.Name)
+	}
+	if err != nil || !slices.Equal(names, []string{"000_a", "9_b", "10_c"}) {
+		t.Errorf("got %v, %v", names, err)
+	}
+	add("09_again.sql")
+	if _, err := readMigrations(dir); err == nil {
+		t.Error("two files with one number were accepted")
+	}
+}

@@ -1,0 +1,190 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/client"
+)
+
+const (
+	defaultURL     = "http://127.0.0.1:8080"
+	pollInterval   = 250 * time.Millisecond
+	completionTime = 2 * time.Second
+)
+
+// remote is what the commands that talk to a cluster share: their flags, and once the command
+// runs, a client and somewhere to print.
+type remote struct {
+	url, token, caFile string
+	json               bool
+
+	*client.Client
+	out, errs io.Writer
+}
+
+// newRemote gives cmd and its subcommands the flags that reach a cluster.
+func newRemote(cmd *cobra.Command) *remote {
+	r := new(remote)
+	flags := cmd.PersistentFlags()
+	flags.StringVar(&r.url, "url", defaultURL, "`URL` of any node")
+	flags.StringVar(&r.token, "token", "", "`token` for a secure cluster; see 'flotilla token'")
+	flags.StringVar(&r.caFile, "ca-file", "", "PEM `file` of the authority to trust for https")
+	flags.BoolVar(&r.json, "json", false, "print JSON")
+	return r
+}
+
+func (r *remote) connect() (err error) {
+	config := new(tls.Config)
+	if r.caFile != "" {
+		pem, err := os.ReadFile(r.caFile)
+		if err != nil {
+			return err
+		}
+		config.RootCAs = x509.NewCertPool()
+		if !config.RootCAs.AppendCertsFromPEM(pem) {
+			return fmt.Errorf("%s holds no certificate", r.caFile)
+		}
+	}
+	if r.Client, err = client.New(r.url, r.token, config); err != nil {
+		return usageErrorf("--url: %w", err)
+	}
+	return nil
+}
+
+// run makes a command's RunE out of its action.
+func (r *remote) run(
+	action func(ctx context.Context, args []string) error,
+) func(*cobra.Command, []string) error {
+	return func(cmd *cobra.Command, args []string) error {
+		r.out, r.errs = cmd.OutOrStdout(), cmd.ErrOrStderr()
+		if err := r.connect(); err != nil {
+			return err
+		}
+		err := action(cmd.Context(), args)
+		switch {
+		case errors.Is(err, syscall.ECONNREFUSED):
+			return exitError{exitUnavailable, fmt.Errorf(
+				"no node listens at %s; set --url, or start one with 'flotilla dev'", r.url)}
+		case client.Unavailable(err):
+			return exitError{exitUnavailable, err}
+		case client.HasStatus(err, http.StatusUnauthorized) && r.token == "":
+			return errors.New("this cluster needs --token; make one with 'flotilla token'")
+		}
+		return err
+	}
+}
+
+// report prints the outcome of a command: value if JSON was asked for, else the sentence.
+func (r *remote) report(value any, format string, args ...any) error {
+	if r.json {
+		return printJSON(r.out, value)
+	}
+	_, err := fmt.Fprintf(r.out, format+"\n", args...)
+	return err
+}
+
+// complete offers names for a command's first argument, and files for the rest.
+func (r *remote) complete(
+	names func(ctx context.Context, prefix string) []string,
+) cobra.CompletionFunc {
+	return func(cmd *cobra.Command, args []string, prefix string) (
+		[]string, cobra.ShellCompDirective) {
+		if len(args) > 0 || bindEnvironment(cmd.Flags()) != nil || r.connect() != nil {
+			return nil, cobra.ShellCompDirectiveDefault
+		}
+		ctx, cancel := context.WithTimeout(cmd.Context(), completionTime)
+		defer cancel()
+		var matches []string
+		for _, name := range names(ctx, prefix) {
+			if strings.HasPrefix(name, prefix) {
+				matches = append(matches, name)
+			}
+		}
+		return matches, cobra.ShellCompDirectiveNoFileComp
+	}
+}
+
+func (r *remote) databaseNames(ctx context.Context, prefix string) (names []string) {
+	after := ""
+	if n := len(prefix); n > 0 {
+		after = prefix[:n-1] + string(prefix[n-1]-1) + "~" // sorts just before the prefix
+	}
+	page, _ := r.Page(ctx, after, 200) // completion has nowhere to show an error
+	for _, d := range page.Databases {
+		names = append(names, d.Name)
+	}
+	return names
+}
+
+func (r *remote) nodeNames(ctx context.Context, _ string) (names []string) {
+	nodes, _ := r.Nodes(ctx)
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// confirm asks before something that cannot be undone, if there is a person to ask.
+func (r *remote) confirm(ctx context.Context, warning, name string) error {
+	if !isTerminal(os.Stdin) {
+		return nil
+	}
+	fmt.Fprintf(r.errs, "%s\nType %s to go on: ", warning, name)
+	answer := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n')
+		answer <- strings.TrimSpace(line)
+	}()
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case typed := <-answer:
+		if typed != name {
+			return errors.New("nothing was changed")
+		}
+		return nil
+	}
+}
+
+// poll calls check until it reports done. It sits out spells in which the cluster cannot answer,
+// since the work that it waits for goes on regardless.
+func poll(ctx context.Context, check func() (done bool, err error)) error {
+	const patience = 30 * time.Second
+	for answered := time.Now(); ; {
+		done, err := check()
+		switch {
+		case err == nil && !done:
+			answered = time.Now()
+		case !client.Unavailable(err) || time.Since(answered) > patience:
+			return err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// newGroupCommand returns a command that only holds others.
+func newGroupCommand(use, short, example string) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Example: example,
+		// Without these, cobra answers a misspelt subcommand with help and success.
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+}

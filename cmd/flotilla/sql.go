@@ -1,0 +1,111 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+func newSQLCommand() *cobra.Command {
+	var (
+		all        bool
+		formatName string
+		parallel   int
+	)
+	cmd := &cobra.Command{
+		Use:   "sql (NAME [SQL] | --all SQL)",
+		Short: "Run SQL on one database, or a read on all of them",
+		Long: `Runs the SQL that is given, or piped in, and stops at the first error.
+With neither, it is a shell; type .help there.
+
+With --all, it runs one read on every database and prints the rows after their database's name.
+Databases that fail are named on standard error, and the exit code is then 3.`,
+		Example: `  flotilla sql acme
+  flotilla sql acme < schema.sql
+  flotilla sql --all --format csv "SELECT count(*) FROM entries"`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	r := newRemote(cmd)
+	cmd.ValidArgsFunction = r.complete(r.databaseNames)
+	cmd.RunE = r.run(func(ctx context.Context, args []string) error {
+		if r.json {
+			formatName = "json"
+		}
+		format, ok := rowFormats[formatName]
+		switch {
+		case !ok:
+			return usageErrorf("--format must be table, csv or json")
+		case all && len(args) > 1:
+			return usageErrorf("--all takes one statement and no database")
+		case all:
+			return r.readAll(ctx, args[0], format, parallel)
+		}
+		s := &shell{remote: r, name: args[0], stream: r.Stream(args[0]), format: format}
+		defer s.close(ctx)
+		switch {
+		case len(args) == 2:
+			return s.runScript(ctx, strings.NewReader(args[1]))
+		case isTerminal(cmd.InOrStdin()) && isTerminal(os.Stdout):
+			return s.interact(ctx)
+		default:
+			return s.runScript(ctx, cmd.InOrStdin())
+		}
+	})
+	flags := cmd.Flags()
+	flags.BoolVar(&all, "all", false, "run one read on every database")
+	flags.StringVar(&formatName, "format", "table", "table, csv, or json for an object to a line")
+	flags.IntVar(&parallel, "parallel", 16, "databases to read at once, with --all")
+	cobra.CheckErr(cmd.RegisterFlagCompletionFunc("format", cobra.FixedCompletions(
+		slices.Sorted(maps.Keys(rowFormats)), cobra.ShellCompDirectiveNoFileComp)))
+	return cmd
+}
+
+// readAll prints the rows of one read on every database, as they arrive.
+func (r *remote) readAll(ctx context.Context, sql string, format rowFormat, parallel int) error {
+	// The node refuses a write in any disguise. This spares the user 6,000 such refusals.
+	reads := []string{"SELECT", "WITH", "VALUES", "PRAGMA", "EXPLAIN"}
+	statements, _ := sqlite.Split(sql + "\n;")
+	if len(statements) != 1 || !slices.Contains(reads, sqlite.Outline(statements[0], 1)[0]) {
+		return usageErrorf("--all runs one read; to change every database, use 'flotilla migrate'")
+	}
+	names, err := r.allDatabases(ctx)
+	if err != nil {
+		return err
+	}
+	var columns []string // of the first database that answered
+	var rows rowWriter
+	failed, err := fleetJob[hrana.Result]{
+		label: "Reading", parallel: parallel, quiet: isTerminal(r.out),
+		work: func(ctx context.Context, name string) (hrana.Result, error) {
+			return r.Read(ctx, name, sql)
+		},
+		collect: func(name string, result hrana.Result) error {
+			these := append([]string{"database"}, columnNames(result)...)
+			if rows == nil {
+				columns, rows = these, format(r.out, these)
+			} else if !slices.Equal(these, columns) {
+				return fmt.Errorf("its columns are %v, not %v", these[1:], columns[1:])
+			}
+			for _, row := range result.Rows {
+				rows.write(append([]hrana.Value{{Type: hrana.Text, Bytes: []byte(name)}}, row...))
+			}
+			return nil
+		},
+	}.run(ctx, r, names)
+	if rows != nil {
+		err = errors.Join(err, rows.flush())
+	}
+	if err != nil {
+		return err
+	}
+	return someFailed(failed, len(names))
+}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/migrate"
+)
+
+const pageSize = 1000
+
+func databasePath(name string) string  { return "/v1/databases/" + url.PathEscape(name) }
+func nodePath(name string) string      { return "/v1/nodes/" + url.PathEscape(name) }
+func migrationPath(name string) string { return "/v1/migrations/" + url.PathEscape(name) }
+
+// Create makes an empty database.
+func (c *Client) Create(ctx context.Context, name string) error {
+	return c.call(ctx, http.MethodPut, databasePath(name), nil, nil)
+}
+
+// Import makes a database from a SQLite file.
+func (c *Client) Import(ctx context.Context, name string, file io.ReaderAt, size int64) error {
+	return retry(ctx, false, func() error {
+		body := io.NewSectionReader(file, 0, size)
+		return c.send(ctx, http.MethodPut, databasePath(name), body, size, io.Discard)
+	})
+}
+
+// Export writes a snapshot of a database to w. After an error, w may hold part of one.
+func (c *Client) Export(ctx context.Context, name string, w io.Writer) error {
+	return retry(ctx, true, func() error {
+		return c.send(ctx, http.MethodGet, databasePath(name)+"/export", nil, 0, w)
+	})
+}
+
+// Page lists up to limit databases whose names sort after the given one.
+func (c *Client) Page(ctx context.Context, after string, limit int) (cluster.DatabasePage, error) {
+	var page cluster.DatabasePage
+	path := fmt.Sprintf("/v1/databases?after=%s&limit=%d", url.QueryEscape(after), limit)
+	err := c.call(ctx, http.MethodGet, path, nil, &page)
+	return page, err
+}
+
+// List returns every database, in order of name.
+func (c *Client) List(ctx context.Context) ([]cluster.DatabaseEntry, error) {
+	all := []cluster.DatabaseEntry{}
+	for after := ""; ; {
+		page, err := c.Page(ctx, after, pageSize)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, page.Databases...)
+		if after = page.Next; after == "" {
+			return all, nil
+		}
+	}
+}
+
+// Describe returns the state of a database's replicas.
+func (c *Client) Describe(ctx context.Context, name string) (d cluster.Database, err error) {
+	err = c.call(ctx, http.MethodGet, databasePath(name), nil, &d)
+	return d, err
+}
+
+// Verify has a database's replicas compare their bytes.
+func (c *Client) Verify(ctx context.Context, name string) (v cluster.Verification, err error) {
+	err = c.call(ctx, http.MethodPost, databasePath(name)+"/verify", nil, &v)
+	return v, err
+}
+
+// Delete destroys a database.
+func (c *Client) Delete(ctx context.Context, name string) error {
+	return c.call(ctx, http.MethodDelete, databasePath(name), nil, nil)
+}
+
+// Revoke ends every token issued so far for a database.
+func (c *Client) Revoke(ctx context.Context, name string) error {
+	return c.call(ctx, http.MethodPost, databasePath(name)+"/revoke", nil, nil)
+}
+
+// SetMaxSize limits a database's size. Zero restores the default.
+func (c *Client) SetMaxSize(ctx context.Context, name string, size int64) error {
+	body := map[string]int64{"max_size": size}
+	return c.call(ctx, http.MethodPatch, databasePath(name), body, nil)
+}
+
+// Rescue rebuilds a database that has lost its majority from the replica on node.
+func (c *Client) Rescue(ctx context.Context, name, node string) error {
+	body := map[string]string{"node": node}
+	return c.call(ctx, http.MethodPost, databasePath(name)+"/rescue", body, nil)
+}
+
+// Nodes lists the cluster's members.
+func (c *Client) Nodes(ctx context.Context) ([]cluster.Node, error) {
+	var reply struct{ Nodes []cluster.Node }
+	err := c.call(ctx, http.MethodGet, "/v1/nodes", nil, &reply)
+	return reply.Nodes, err
+}
+
+// Drain starts moving a node's replicas away.
+func (c *Client) Drain(ctx context.Context, node string) error {
+	return c.call(ctx, http.MethodPost, nodePath(node)+"/drain", nil, nil)
+}
+
+// Remove makes the cluster forget a drained or dead node.
+func (c *Client) Remove(ctx context.Context, node string) error {
+	return c.call(ctx, http.MethodDelete, nodePath(node), nil, nil)
+}
+
+// Overview returns the whole cluster at a glance.
+func (c *Client) Overview(ctx context.Context) (o cluster.Overview, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/status", nil, &o)
+	return o, err
+}
+
+// Migrate submits a migration. Submitting the same one again changes nothing.
+func (c *Client) Migrate(ctx context.Context, s migrate.Submission) error {
+	return retry(ctx, true, func() error {
+		return c.call(ctx, http.MethodPost, "/v1/migrations", s, nil)
+	})
+}
+
+// Migrations returns the progress of every migration, oldest first.
+func (c *Client) Migrations(ctx context.Context) ([]migrate.Status, error) {
+	var reply struct{ Migrations []migrate.Status }
+	err := c.call(ctx, http.MethodGet, "/v1/migrations", nil, &reply)
+	return reply.Migrations, err
+}
+
+// MigrationFailures lists the databases that refused a migration or one before it.
+func (c *Client) MigrationFailures(ctx context.Context, name string) ([]migrate.Failure, error) {
+	all := []migrate.Failure{}
+	for after := ""; ; {
+		var page migrate.FailurePage
+		path := migrationPath(name) + "/failures?after=" + url.QueryEscape(after)
+		if err := c.call(ctx, http.MethodGet, path, nil, &page); err != nil {
+			return nil, err
+		}
+		all = append(all, page.Failures...)
+		if after = page.Next; after == "" {
+			return all, nil
+		}
+	}
+}
+
+// RetryMigration tries a migration again on the databases that MigrationFailures lists.
+func (c *Client) RetryMigration(ctx context.Context, name string) error {
+	return c.call(ctx, http.MethodPost, migrationPath(name)+"/retry", nil, nil)
+}
+
+// ResumeMigration lets a paused migration go on to the rest of the fleet.
+func (c *Client) ResumeMigration(ctx context.Context, name string) error {
+	return c.call(ctx, http.MethodPost, migrationPath(name)+"/resume", nil, nil)
+}
+
+// SkipMigration counts a migration as applied to a database that refused it.
+func (c *Client) SkipMigration(ctx context.Context, name, database string) error {
+	path := migrationPath(name) + "/skip/" + url.PathEscape(database)
+	return c.call(ctx, http.MethodPost, path, nil, nil)
+}
+
+// Rehearse runs on one database those of the migrations that it lacks, and rolls them back.
+func (c *Client) Rehearse(ctx context.Context, r migrate.Rehearsal) (migrate.Outcome, error) {
+	var outcome migrate.Outcome
+	err := c.call(ctx, http.MethodPost, "/v1/migrations/rehearse", r, &outcome)
+	return outcome, err
+}
