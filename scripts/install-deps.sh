@@ -14,6 +14,7 @@ needs=(
 	mkfs.ext4:e2fsprogs
 	ip:iproute2
 	nft:nftables
+	strace:strace
 	taskset:util-linux
 	node:nodejs
 	npm:npm

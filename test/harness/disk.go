@@ -1,0 +1,139 @@
+package harness
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// Wipe empties the data directory of a node that is not running.
+func (n *Node) Wipe() {
+	n.cluster.t.Helper()
+	if n.Running() {
+		n.cluster.t.Fatalf("%s is still running", n)
+	}
+	n.cluster.must(os.RemoveAll(n.Dir))
+}
+
+// Copy copies the data directory as a volume snapshot would, pausing the node meanwhile if it
+// runs. It returns the copy's path.
+func (n *Node) Copy() string {
+	n.cluster.t.Helper()
+	if n.Running() && !n.Paused() {
+		n.Pause()
+		defer n.Resume()
+	}
+	path := filepath.Join(n.cluster.t.TempDir(), "copy")
+	n.cluster.run("cp", "-a", n.Dir, path)
+	return path
+}
+
+// Restore replaces the data directory of a node that is not running with a copy.
+func (n *Node) Restore(path string) {
+	n.cluster.t.Helper()
+	n.Wipe()
+	n.cluster.run("cp", "-a", path, n.Dir)
+}
+
+// Replicas returns the paths of the node's *.db files, by database name.
+func (n *Node) Replicas() map[string][]string {
+	n.cluster.t.Helper()
+	found := map[string][]string{}
+	n.cluster.must(filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, err error) error {
+		if name, ok := strings.CutSuffix(filepath.Base(path), ".db"); ok {
+			found[name] = append(found[name], path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // a running node removed it meanwhile
+		}
+		return err
+	}))
+	return found
+}
+
+func (n *Node) image() string { return n.home() + ".ext4" }
+
+func (n *Node) format(size int64) {
+	c := n.cluster
+	c.must(os.WriteFile(n.image(), nil, 0o600))
+	c.must(os.Truncate(n.image(), size))
+	c.run("mkfs.ext4", "-q", "-b", "4096", "-m", "0", "-N", "16384", n.image())
+	n.mount()
+}
+
+func (n *Node) mount() {
+	// The long commit interval keeps ext4 from making durable what the node forgot to sync.
+	n.cluster.run("mount", "-o", "loop,commit=600", n.image(), n.home())
+	n.mounted = true
+}
+
+func (n *Node) unmount() {
+	n.cluster.run("umount", n.home())
+	n.mounted = false
+}
+
+// From linux/fs.h.
+const (
+	ioctlShutdown      = 0x8004587d
+	shutdownNoLogFlush = 2
+)
+
+// PowerLoss ends some nodes at one instant, and drops all that they had not synced. SIGKILL alone
+// would leave that in the page cache. Start brings them back.
+func PowerLoss(nodes ...*Node) {
+	for _, n := range nodes {
+		if !n.mounted {
+			n.cluster.t.Fatal("PowerLoss needs Options.DiskSize")
+		}
+		if n.Running() {
+			n.ExpectExit()
+			n.signal(unix.SIGSTOP)
+		}
+	}
+	for _, n := range nodes {
+		disk, err := os.Open(n.home())
+		n.cluster.must(err)
+		err = unix.IoctlSetPointerInt(int(disk.Fd()), ioctlShutdown, shutdownNoLogFlush)
+		n.cluster.must(errors.Join(err, disk.Close()))
+	}
+	Kill(nodes...)
+	for _, n := range nodes {
+		n.unmount()
+		n.mount()
+	}
+}
+
+// FillDisk takes all the free space on the node's disk but some bytes. It may be called again.
+func (n *Node) FillDisk(leave int64) {
+	c := n.cluster
+	c.t.Helper()
+	if !n.mounted {
+		c.t.Fatal("FillDisk needs Options.DiskSize")
+	}
+	f, err := os.OpenFile(n.filler(), os.O_WRONLY|os.O_CREATE, 0o600)
+	c.must(err)
+	defer f.Close()
+	for {
+		var disk unix.Statfs_t
+		c.must(unix.Statfs(n.home(), &disk))
+		info, err := f.Stat()
+		c.must(err)
+		take := min(int64(disk.Bavail)*disk.Bsize-leave, 16<<20)
+		if take <= 0 {
+			return
+		}
+		if err = unix.Fallocate(int(f.Fd()), 0, info.Size(), take); err == unix.ENOSPC {
+			return
+		}
+		c.must(err)
+	}
+}
+
+// FreeDisk undoes FillDisk.
+func (n *Node) FreeDisk() { n.cluster.must(os.Remove(n.filler())) }
+
+func (n *Node) filler() string { return filepath.Join(n.home(), "filler") }
