@@ -129,6 +129,13 @@ func (s *Store) Sync() error {
 // Rest closes the file of a store that has gone quiet. The next use opens it again.
 func (s *Store) Rest() { s.pool.shut(s) }
 
+// Pinned reports whether any snapshot is open.
+func (s *Store) Pinned() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.snapshots) > 0
+}
+
 // Close fails the head and all snapshots with ErrClosed. A running Flush or Sync may finish. If
 // anything was flushed after the last Sync, the file is left blurred.
 func (s *Store) Close() {

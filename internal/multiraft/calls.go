@@ -1,0 +1,175 @@
+package multiraft
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// The methods here bring the engine's to other goroutines. Those with a context wait for the
+// answer; if the context ends first, the outcome is unknown.
+
+// ask runs start on the loop and waits for the answer. abandon, if set, disposes of a late one.
+func ask[T any](
+	ctx context.Context, h *Host, start func(done func(T, error)), abandon func(T),
+) (value T, err error) {
+	type answer struct {
+		value T
+		err   error
+	}
+	answers := make(chan answer, 1)
+	h.post(func() {
+		if h.engine.Err() == nil {
+			start(func(value T, err error) { answers <- answer{value, err} })
+		}
+	})
+	select {
+	case a := <-answers:
+		return a.value, a.err
+	case <-h.done:
+		return value, ErrStopped
+	case <-ctx.Done():
+	}
+	if abandon != nil {
+		go func() {
+			select {
+			case a := <-answers:
+				if a.err == nil {
+					abandon(a.value)
+				}
+			case <-h.done:
+			}
+		}()
+	}
+	return value, ctx.Err()
+}
+
+func (h *Host) do(ctx context.Context, start func(done func(error))) error {
+	_, err := ask(ctx, h, func(done func(struct{}, error)) {
+		start(func(err error) { done(struct{}{}, err) })
+	}, nil)
+	return err
+}
+
+// look returns what read sees on the loop, or zero if the host has stopped.
+func look[T any](h *Host, read func() T) T {
+	value, _ := ask(context.Background(), h, func(done func(T, error)) { done(read(), nil) }, nil)
+	return value
+}
+
+// Incarnation is [Engine.Incarnation].
+func (h *Host) Incarnation() uint64 { return h.engine.Incarnation() }
+
+// Peer is [Engine.Peer]. It takes no lock.
+func (h *Host) Peer(node string) PeerState { return h.engine.Peer(node) }
+
+// Subscribe is [Engine.Subscribe]. It does not wait.
+func (h *Host) Subscribe(events Events) { h.post(func() { h.engine.Subscribe(events) }) }
+
+// Watch is [Engine.Watch]. It does not wait.
+func (h *Host) Watch(nodes []string) { h.post(func() { h.engine.Watch(nodes) }) }
+
+// Lead is [Engine.Lead]. It does not wait.
+func (h *Host) Lead(group uint64, lost func(), done func(*Tenure, error)) {
+	h.post(func() { h.engine.Lead(group, lost, done) })
+}
+
+// Transfer is [Engine.Transfer]. It does not wait.
+func (h *Host) Transfer(group uint64, node string) {
+	h.post(func() { h.engine.Transfer(group, node) })
+}
+
+// Found is [Engine.Found]. It does not return while it still reads file, so that should fail when
+// the context ends.
+func (h *Host) Found(ctx context.Context, group uint64, c Config, file io.Reader, campaign bool) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return h.do(context.WithoutCancel(ctx), func(done func(error)) {
+		h.engine.Found(group, c, file, campaign, done)
+	})
+}
+
+// Place is [Engine.Place].
+func (h *Host) Place(ctx context.Context, group uint64, nodes []string) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Place(group, nodes, done) })
+}
+
+// Configure is [Engine.Configure].
+func (h *Host) Configure(ctx context.Context, group uint64, change func(*Settings)) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Configure(group, change, done) })
+}
+
+// Tombstone is [Engine.Tombstone].
+func (h *Host) Tombstone(ctx context.Context, group uint64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Tombstone(group, done) })
+}
+
+// Destroy is [Engine.Destroy].
+func (h *Host) Destroy(ctx context.Context, group uint64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Destroy(group, done) })
+}
+
+// Rescue is [Engine.Rescue].
+func (h *Host) Rescue(ctx context.Context, group uint64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Rescue(group, done) })
+}
+
+// Confirm is [Engine.Confirm].
+func (h *Host) Confirm(ctx context.Context, group uint64) (Config, error) {
+	return ask(ctx, h, func(done func(Config, error)) { h.engine.Confirm(group, done) }, nil)
+}
+
+// Export is [Engine.Export].
+func (h *Host) Export(ctx context.Context, group uint64) (*pages.Snapshot, error) {
+	return ask(ctx, h, func(done func(*pages.Snapshot, error)) {
+		h.engine.Export(group, done)
+	}, (*pages.Snapshot).Close)
+}
+
+// Mark is [Engine.Mark].
+func (h *Host) Mark(ctx context.Context, group uint64) (uint64, error) {
+	return ask(ctx, h, func(done func(uint64, error)) { h.engine.Mark(group, done) }, nil)
+}
+
+// Digest is [Engine.Digest].
+func (h *Host) Digest(ctx context.Context, group, index uint64) ([sha256.Size]byte, error) {
+	return ask(ctx, h, func(done func([sha256.Size]byte, error)) {
+		h.engine.Digest(group, index, done)
+	}, nil)
+}
+
+// Status is [Engine.Status].
+func (h *Host) Status(group uint64) (Status, bool) {
+	status := look(h, func() *Status {
+		if status, ok := h.engine.Status(group); ok {
+			return &status
+		}
+		return nil
+	})
+	if status == nil {
+		return Status{}, false
+	}
+	return *status, true
+}
+
+// Groups is [Engine.Groups].
+func (h *Host) Groups() []Status { return look(h, h.engine.Groups) }
+
+// Stats is [Engine.Stats].
+func (h *Host) Stats() Stats { return look(h, h.engine.Stats) }
+
+// Handover gives away every leadership that another node can take, and takes no more.
+func (h *Host) Handover(ctx context.Context) {
+	h.post(h.engine.Leave)
+	for look(h, h.engine.HandOver) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(tick / 2):
+		}
+	}
+}

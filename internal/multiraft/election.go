@@ -1,0 +1,191 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A follower believes in its leader for as long as the leader's node is healthy and has not
+// restarted. When that ends, the survivors campaign one after another, in an order that they all
+// work out alike, so that the first usually wins unopposed.
+
+const (
+	// campaignStep separates the campaigns of two replicas. The wait doubles with each failure.
+	campaignStep = 100 * time.Millisecond
+	maxBackoff   = 4
+)
+
+// leaderClaim is a replica that has acted as leader, and the boot of its node when it did.
+type leaderClaim struct {
+	replica, term uint64
+	peer          *peer
+	boot          uint64
+}
+
+// election is a replica's search for a leader. It is zero while there is none going on.
+type election struct {
+	// due is when to campaign next.
+	due   time.Duration
+	tries int
+}
+
+// leaderOf returns the other node that this replica takes to be leading, or nil.
+func (e *Engine) leaderOf(g *group) *peer {
+	claim := &g.follows
+	if p := claim.peer; p != nil && claim.term >= g.hard.Term && g.lead == nil &&
+		p.view.healthy && p.view.boot == claim.boot {
+		return p
+	}
+	return nil
+}
+
+// follow notes a message that only a leader sends.
+func (e *Engine) follow(g *group, p *peer, m *pb.Message) {
+	if m.GetTerm() < max(g.follows.term, g.hard.Term) {
+		return
+	}
+	if claim := (leaderClaim{m.GetFrom(), m.GetTerm(), p, p.view.boot}); claim != g.follows {
+		g.follows = claim
+		e.counters.changes++
+	}
+	g.election = election{}
+}
+
+func (e *Engine) forgetLeader(g *group, replica uint64) {
+	if g.follows.replica == replica && g.follows.peer != nil {
+		g.follows.peer = nil
+		e.counters.changes++
+		e.attend(g)
+	}
+}
+
+// seekLeader campaigns when it is this replica's turn. It reports whether to stay awake for more.
+func (e *Engine) seekLeader(g *group) bool {
+	if e.leaderOf(g) != nil || !g.hasQuorum((*member).reachable) && !e.anyoneToAsk(g) {
+		g.election = election{} // only a change in a peer can make a difference, and that wakes it
+		return false
+	}
+	el := &g.election
+	rank := e.rank(g)
+	if el.due == 0 {
+		el.due = e.now + time.Duration(rank)*campaignStep
+	}
+	if e.now < el.due || e.stalled() || !e.serving() {
+		return true
+	}
+	if el.tries > maxBackoff && len(g.requests) == 0 && !e.active(g) {
+		*el = election{tries: maxBackoff}
+		e.remind(g, time.Second)
+		return false
+	}
+	wait := campaignStep << min(el.tries, maxBackoff)
+	el.due = e.now + wait + time.Duration(rank)*campaignStep/2 + time.Duration(e.rand.Int64N(int64(wait/2)))
+	el.tries++
+	if self := g.member(g.replica); self == nil || self.Learner || e.leaving {
+		for _, m := range g.members {
+			e.send(g, m.Replica, probe{})
+		}
+		return true
+	}
+	_ = g.raft.Campaign() // cannot fail
+	e.touched.add(g)
+	return true
+}
+
+// anyoneToAsk reports whether a replica that sees no quorum may simply have been removed: if a
+// member's node is up under a new identity, its configuration is likely out of date.
+func (e *Engine) anyoneToAsk(g *group) bool {
+	for i := range g.members {
+		if m := &g.members[i]; m.peer != nil && m.peer.view.reachable && !m.peer.holds(m.Member) {
+			e.doubt(g)
+			return true
+		}
+	}
+	return false
+}
+
+// rank is this replica's place in the order of campaigns. The replica voted for last comes first,
+// so that leaders stay where they were across a restart. The rest is spread by the group's id.
+func (e *Engine) rank(g *group) int {
+	key := func(replica uint64) uint64 {
+		if replica == g.hard.Vote {
+			return 0
+		}
+		mixed := (g.id ^ replica<<32 ^ replica) * 0x9e3779b97f4a7c15
+		return (mixed^mixed>>29)*0xbf58476d1ce4e5b9 | 1
+	}
+	rank := 2 * int(bit(g.file.damaged))
+	for i := range g.members {
+		m := &g.members[i]
+		if m.peer != nil && !m.Learner && m.healthy() && key(m.Replica) < key(g.replica) {
+			rank++
+		}
+	}
+	return rank
+}
+
+// considerPreVote reports whether Raft should answer a pre-vote. It does the work of CheckQuorum's
+// lease without ticks: a replica that has lost sight of a healthy leader cannot depose it.
+func (e *Engine) considerPreVote(g *group, m *pb.Message) bool {
+	from := m.GetFrom()
+	e.forgetLeader(g, from)
+	// A candidate that has seen a later term than the leader's knows better than we do.
+	if g.lead != nil || e.leaderOf(g) != nil && m.GetTerm() <= g.follows.term+1 {
+		e.reassure(g, from)
+		return false
+	}
+	g.follows.peer = nil
+	last := g.log.Last()
+	lastTerm, _ := g.log.Term(last)
+	if lastTerm > m.GetLogTerm() || lastTerm == m.GetLogTerm() && last > m.GetIndex() {
+		// The candidate cannot have our vote, so do not wait for it to give up.
+		if g.election.tries == 0 {
+			g.election.due = e.now
+		}
+	} else if g.election.tries == 0 {
+		g.election = election{due: max(g.election.due, e.now+2*campaignStep), tries: 1}
+	}
+	e.wake(g)
+	return true
+}
+
+// reassure tells a replica that looks for a leader that there is one.
+func (e *Engine) reassure(g *group, replica uint64) {
+	if g.lead != nil {
+		if m := g.member(replica); m != nil {
+			m.commit = 0
+		}
+		e.heartbeat(g)
+		e.wake(g)
+	} else if e.leaderOf(g) != nil {
+		e.send(g, replica, led{g.follows.replica})
+	}
+}
+
+// receiveLed sends waiting requests on to a leader that this node cannot reach but others can.
+func (e *Engine) receiveLed(g *group, body led) {
+	if m := g.member(body.leader); m != nil && m.peer != nil && g.lead == nil {
+		e.failRequests(g, &NotLeaderError{Leader: m.Node})
+	}
+}
+
+// roleChanged follows Raft into a new term or role.
+func (e *Engine) roleChanged(g *group) {
+	leading := g.raft.BasicStatus().RaftState == raft.StateLeader
+	if g.lead != nil && (!leading || g.lead.term != g.hard.Term) {
+		e.stopLeading(g)
+	}
+	if leading && g.lead == nil {
+		e.startLeading(g)
+	}
+	if !leading && e.leaderOf(g) == nil {
+		if g.election.due == 0 {
+			// Someone else is campaigning. Give them time.
+			g.election = election{due: e.now + 3*campaignStep, tries: 1}
+		}
+		e.wake(g)
+	}
+	e.counters.changes++
+}

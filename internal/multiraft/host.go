@@ -1,0 +1,229 @@
+package multiraft
+
+import (
+	crand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/transport"
+)
+
+const (
+	// busyRound is the least time between two rounds of a busy node. A quiet one does not wait.
+	busyRound = 5 * time.Millisecond
+	// maxInbox bounds the bytes of frames that wait for the loop. A link's reader waits for room.
+	maxInbox = 64 << 20
+)
+
+// HostOptions configure a [Host].
+type HostOptions struct {
+	Name string
+	// FS is the node's data directory.
+	FS        disk.FS
+	Transport *transport.Transport
+	// LogLimit is Limits.Log.
+	LogLimit   int64
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Host runs an [Engine] on a goroutine, with the real clock and network. It is safe for concurrent
+// use. Callbacks run on that goroutine: they must be quick, and must not call a method that waits.
+type Host struct {
+	engine    *Engine
+	transport *transport.Transport
+	logger    *slog.Logger
+	openedAt  time.Time
+
+	mu sync.Mutex
+	// inbox is what the next round starts with. Apart from frames, of which it holds inboxBytes,
+	// its callers bound it: each has a limited number of calls outstanding.
+	inbox, spare []func()
+	inboxBytes   int
+	inboxDrained sync.Cond
+	// stopped is set once the engine is closed. What is posted then runs at once, under lateMu.
+	stopped bool
+	lateMu  sync.Mutex
+
+	// kicked spares the channel all but the first call of Kick in a round.
+	kicked  atomic.Bool
+	kicks   chan struct{}
+	jobs    sync.WaitGroup
+	started sync.Once
+	done    chan struct{}
+	err     error
+}
+
+// Open recovers a node from its disk. Nothing runs until [Host.Start].
+func Open(o HostOptions) (*Host, error) {
+	h := &Host{
+		transport: o.Transport, kicks: make(chan struct{}, 1), done: make(chan struct{}),
+	}
+	h.inboxDrained.L = &h.mu
+	var seed [32]byte
+	crand.Read(seed[:])
+	engine, err := OpenEngine(Options{
+		Name: o.Name, FS: o.FS, Limits: Limits{Log: o.LogLimit}, Logger: o.Logger,
+		Rand: rand.New(rand.NewChaCha8(seed)),
+	}, hostEnv{h}, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	h.engine, h.logger = engine, engine.logger
+	if o.Registerer != nil {
+		o.Registerer.MustRegister(collector{h})
+	}
+	return h, nil
+}
+
+// Start begins the rounds. Each calls runSQL before Raft, so that what it proposes leaves at once.
+func (h *Host) Start(runSQL func()) {
+	h.started.Do(func() {
+		h.openedAt = time.Now()
+		h.transport.Handle(transport.Raft, h.receive)
+		h.transport.OnBreak(func(node string) { h.post(func() { h.engine.LinkBroke(node) }) })
+		go h.run(runSQL)
+	})
+}
+
+// Kick asks for a round soon.
+func (h *Host) Kick() {
+	if !h.kicked.Load() && !h.kicked.Swap(true) {
+		select {
+		case h.kicks <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (h *Host) post(f func()) {
+	h.mu.Lock()
+	if h.stopped {
+		h.mu.Unlock()
+		go func() {
+			<-h.done
+			h.lateMu.Lock()
+			defer h.lateMu.Unlock()
+			f() // a stopped engine refuses everything, but the caller must hear of it
+		}()
+		return
+	}
+	h.inbox = append(h.inbox, f)
+	h.mu.Unlock()
+	h.Kick()
+}
+
+func (h *Host) receive(node string, message []byte) {
+	frame, err := DecodeFrame(message)
+	if err != nil {
+		h.logger.Debug("dropped a frame", "peer", node, "error", err)
+		return
+	}
+	h.mu.Lock()
+	for h.inboxBytes > maxInbox && !h.stopped {
+		h.inboxDrained.Wait()
+	}
+	h.inboxBytes += len(message)
+	h.mu.Unlock()
+	h.post(func() { h.engine.Receive(node, frame) })
+}
+
+func (h *Host) drainInbox() {
+	h.mu.Lock()
+	inbox := h.inbox
+	h.inbox, h.inboxBytes = h.spare, 0
+	h.mu.Unlock()
+	h.inboxDrained.Broadcast()
+	h.engine.Advance(time.Since(h.openedAt), time.Now())
+	for _, f := range inbox {
+		f()
+	}
+	clear(inbox)
+	h.spare = inbox[:0]
+}
+
+func (h *Host) run(runSQL func()) {
+	e := h.engine
+	timer := time.NewTimer(0)
+	for e.Err() == nil {
+		began := time.Now()
+		h.kicked.Store(false)
+		h.drainInbox()
+		runSQL()
+		h.drainInbox()
+		e.Round()
+		h.transport.Flush()
+
+		if e.counters.busy() {
+			time.Sleep(busyRound - time.Since(began))
+		}
+		timer.Reset(e.Deadline() - time.Since(h.openedAt))
+		select {
+		case <-h.kicks:
+		case <-timer.C:
+		}
+	}
+	h.finish()
+}
+
+// finish closes an engine that has stopped, once the work that it started has returned.
+func (h *Host) finish() {
+	h.jobs.Wait()
+	h.mu.Lock()
+	h.stopped = true
+	h.mu.Unlock()
+	h.drainInbox()
+	h.err = h.engine.Err()
+	if err := h.engine.Close(); err != nil && h.err == ErrStopped {
+		h.err = err
+	}
+	close(h.done)
+}
+
+// Done is closed once the host has stopped, by Close or by itself.
+func (h *Host) Done() <-chan struct{} { return h.done }
+
+// Err returns why the host has stopped, or nil while it runs. After [ErrRetired] the node should
+// open it again. Any other error but [ErrStopped] means that the disk cannot be trusted.
+func (h *Host) Err() error {
+	select {
+	case <-h.done:
+		return h.err
+	default:
+		return nil
+	}
+}
+
+// Close writes all committed entries into their files, and stops.
+func (h *Host) Close() error {
+	h.post(func() { h.engine.Shutdown(func() {}) })
+	h.Start(func() {})
+	<-h.done
+	if errors.Is(h.err, ErrStopped) || errors.Is(h.err, ErrRetired) {
+		return nil
+	}
+	return h.err
+}
+
+// hostEnv keeps the methods of Env out of Host's own.
+type hostEnv struct{ h *Host }
+
+func (env hostEnv) Send(node string, parts ...[]byte) {
+	env.h.transport.Send(node, transport.Raft, parts...)
+}
+
+func (env hostEnv) Go(work, done func()) {
+	env.h.jobs.Go(func() {
+		work()
+		env.h.post(done)
+	})
+}
+
+func (env hostEnv) Post(f func()) { env.h.post(f) }

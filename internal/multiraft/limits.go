@@ -1,0 +1,48 @@
+package multiraft
+
+import (
+	"cmp"
+	"time"
+)
+
+// Limits bound an engine's disk and memory. A zero field takes its default. Small values make
+// rare paths common, which is what a simulation wants.
+type Limits struct {
+	// Log is the size at which the log takes no more writes. Checkpoints and reclamation are paced
+	// to stay well below it. The default is an eighth of the disk, and at most 2 GiB.
+	Log int64
+	// Segment is the size of one log file.
+	Segment int64
+	// Pending is the memory for committed deltas that are not yet in their files. Beyond it the
+	// largest are flushed; far beyond it they are left in the log and writes are refused.
+	Pending int64
+	// Piece is the most of a delta that one log entry carries.
+	Piece int
+	// Chunk is the most that one pull of a recovery brings.
+	Chunk int
+	// Tail is how many applied entries an active group keeps in memory for a slow follower. One
+	// that is further behind has to recover.
+	Tail int
+	// Reserve is the free disk space below which writes are refused.
+	Reserve int64
+}
+
+func (l Limits) withDefaults(diskSize int64) Limits {
+	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 2<<30))
+	l.Segment = cmp.Or(l.Segment, min(max(l.Log/32, 256<<10), 64<<20))
+	l.Pending = cmp.Or(l.Pending, 192<<20)
+	l.Piece = cmp.Or(l.Piece, 256<<10)
+	l.Chunk = cmp.Or(l.Chunk, 512<<10)
+	l.Tail = cmp.Or(l.Tail, 64)
+	l.Reserve = cmp.Or(l.Reserve, min(diskSize/16, 1<<30))
+	return l
+}
+
+const (
+	// tick is how often awake groups and dirty files are looked at.
+	tick = 50 * time.Millisecond
+
+	// maxUnsynced bounds the log's open batch. Beyond it a leader refuses writes and a follower
+	// drops appends, which the leader sends again.
+	maxUnsynced = 64 << 20
+)

@@ -1,0 +1,73 @@
+package multiraft
+
+import "github.com/prometheus/client_golang/prometheus"
+
+type metric struct {
+	desc  *prometheus.Desc
+	kind  prometheus.ValueType
+	value func(*Stats) float64
+}
+
+func gauge[T int | int64 | uint64 | float64](name, help string, value func(*Stats) T) metric {
+	desc := prometheus.NewDesc("flotilla_"+name, help, nil, nil)
+	return metric{desc, prometheus.GaugeValue, func(s *Stats) float64 { return float64(value(s)) }}
+}
+
+func counter(name, help string, value func(*Stats) uint64) metric {
+	m := gauge(name+"_total", help, value)
+	m.kind = prometheus.CounterValue
+	return m
+}
+
+var metrics = []metric{
+	gauge("replicas", "Replicas on this node.", func(s *Stats) int { return s.Replicas }),
+	gauge("leaders", "Groups that this node leads.", func(s *Stats) int { return s.Leaders }),
+	gauge("awake_groups", "Groups that are not asleep.", func(s *Stats) int { return s.Awake }),
+	gauge("backlog_groups", "Sleeping groups that wait their turn for an election or a repair.",
+		func(s *Stats) int { return s.Backlog }),
+	gauge("leaderless_groups", "Replicas that know no leader.",
+		func(s *Stats) int { return s.Leaderless }),
+	gauge("unavailable_groups", "Replicas that cannot reach a majority of their group.",
+		func(s *Stats) int { return s.Unavailable }),
+	gauge("at_risk_groups", "Groups led here with fewer working voters than they should have.",
+		func(s *Stats) int { return s.AtRisk }),
+	gauge("damaged_replicas", "Replicas that wait to be rebuilt.",
+		func(s *Stats) int { return s.Damaged }),
+	gauge("replaying_groups", "Replicas whose file is behind their log.",
+		func(s *Stats) int { return s.Replaying }),
+	gauge("recovery_groups", "Replicas that are catching up or wait to.",
+		func(s *Stats) int { return s.Recovering }),
+	gauge("recovery_bytes", "Bytes that they still lack.",
+		func(s *Stats) int64 { return s.RecoveryBytes }),
+	gauge("recovery_remaining_seconds", "Time that they will take at the recent rate.",
+		func(s *Stats) float64 { return s.RecoveryLeft.Seconds() }),
+	gauge("log_bytes", "Size of the shared log.", func(s *Stats) int64 { return s.LogBytes }),
+	gauge("pending_bytes", "Committed changes that are not yet in their files.",
+		func(s *Stats) int64 { return s.PendingBytes }),
+	gauge("disk_free_bytes", "Free space for the data directory.",
+		func(s *Stats) int64 { return s.DiskFree }),
+	gauge("disk_full", "One while writes are refused for lack of space.",
+		func(s *Stats) uint64 { return bit(s.DiskFull) }),
+	counter("recovered_bytes", "Bytes pulled by recoveries.",
+		func(s *Stats) uint64 { return s.RecoveredBytes }),
+	counter("log_syncs", "Syncs of the shared log.", func(s *Stats) uint64 { return s.LogSyncs }),
+	counter("log_entries", "Entries written to the shared log.",
+		func(s *Stats) uint64 { return s.LogEntries }),
+	counter("elections", "Elections won by this node.", func(s *Stats) uint64 { return s.Elections }),
+}
+
+// collector reads all metrics in one visit to the loop.
+type collector struct{ host *Host }
+
+func (collector) Describe(out chan<- *prometheus.Desc) {
+	for _, m := range metrics {
+		out <- m.desc
+	}
+}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	stats := c.host.Stats()
+	for _, m := range metrics {
+		out <- prometheus.MustNewConstMetric(m.desc, m.kind, m.value(&stats))
+	}
+}

@@ -1,0 +1,250 @@
+package multiraft
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// PeerState is what a node thinks of another. It guides routing and elections, never safety.
+type PeerState uint8
+
+const (
+	// PeerUnknown is a node that is not watched, or has not been for long enough to tell.
+	PeerUnknown PeerState = iota
+	PeerUp
+	// PeerDown is silent, deaf to this node, still starting, or stuck on its disk.
+	PeerDown
+)
+
+const (
+	pingEvery = 200 * time.Millisecond
+	// silentAfter allows for a ping and two TCP retransmissions.
+	silentAfter = 900 * time.Millisecond
+	// lateFrames is how long frames may trail the news that their link broke.
+	lateFrames = 100 * time.Millisecond
+	// stalledAfter is how long a log write may take before the node asks not to be relied on.
+	stalledAfter = 800 * time.Millisecond
+)
+
+type peer struct {
+	name string
+
+	// witnessed is its last standing that this node has seen, and saved the last one in the log.
+	witnessed, saved standing
+	// vouched is its memory of this node, found true. answered says that it has been asked.
+	vouched  standing
+	answered bool
+	// challenged is the last of its boots that was asked at once to vouch for witnessed.
+	challenged uint64
+
+	// groups counts the mentions of it in local configurations; mate is set by Watch.
+	groups int
+	mate   bool
+	// watchedSince is when it was last not watched, and askedAt when it last asked for pings.
+	watchedSince, askedAt time.Duration
+
+	// heard says that a frame came at heardAt, with flags, and the link has not broken since.
+	heard   bool
+	heardAt time.Duration
+	flags   flags
+	// mutedUntil keeps the last frames of a dead process from bringing it back to life.
+	mutedUntil time.Duration
+	// view is the verdict that the groups have last been told.
+	view  peerView
+	state PeerState
+
+	// out holds this round's items for it. pingNow sends a frame even if there are none.
+	out     []byte
+	pingNow bool
+}
+
+type peerView struct {
+	boot uint64
+	// reachable peers are sent messages. healthy ones are also fit to lead.
+	reachable, healthy bool
+	full               bool
+}
+
+type peerTable struct {
+	byName   map[string]*peer
+	list     []*peer
+	nextPing time.Duration
+	// states is replaced, never changed, so that it can be read off the loop.
+	states atomic.Pointer[map[string]PeerState]
+}
+
+// excuse keeps a pause of this node from counting as the silence of all others.
+func (t *peerTable) excuse(pause time.Duration) {
+	for _, p := range t.list {
+		p.heardAt += pause - pingEvery
+	}
+}
+
+func (e *Engine) peer(node string) *peer {
+	p := e.peers.byName[node]
+	if p == nil {
+		p = &peer{name: node, watchedSince: e.now, askedAt: -time.Hour, pingNow: true}
+		e.peers.byName[node] = p
+		e.peers.list = append(e.peers.list, p)
+	}
+	return p
+}
+
+// Peer returns a node's state. It may be called off the loop.
+func (e *Engine) Peer(node string) PeerState {
+	if node == e.name {
+		return PeerUp
+	}
+	return (*e.peers.states.Load())[node]
+}
+
+// Watch names the nodes to exchange pings with, besides those that share a group with this one.
+func (e *Engine) Watch(nodes []string) {
+	for _, node := range nodes {
+		if node != e.name {
+			e.peer(node)
+		}
+	}
+	for _, p := range e.peers.list {
+		p.mate = slices.Contains(nodes, p.name)
+	}
+}
+
+// LinkBroke reports that frames to or from a node may have been lost. This is how the death of a
+// process is noticed long before its silence would be.
+func (e *Engine) LinkBroke(node string) {
+	if p := e.peers.byName[node]; p != nil {
+		p.heard, p.mutedUntil = false, e.now+lateFrames
+		e.judge(p)
+	}
+}
+
+func (p *peer) watched() bool { return p.groups > 0 || p.mate }
+
+// holds reports whether the peer is still the node that was given a replica.
+func (p *peer) holds(m Member) bool { return p.witnessed.incarnation == m.Incarnation }
+
+// hear takes a frame's header and reports whether its items count.
+func (e *Engine) hear(p *peer, h header) bool {
+	if h.flags&flagWatching != 0 {
+		p.askedAt = e.now
+	}
+	trusted := e.witness(p, h)
+	e.admit()
+	if !trusted {
+		return false
+	}
+	if e.now >= p.mutedUntil || p.view.boot != h.sender.boot {
+		p.pingNow = p.pingNow || !p.heard || p.view.boot != h.sender.boot
+		p.heard, p.heardAt, p.flags = true, e.now, h.flags
+		e.judge(p)
+	}
+	return h.flags&flagStarting == 0
+}
+
+func (e *Engine) tickPeers() {
+	e.admit()
+	ping := e.now >= e.peers.nextPing
+	if ping {
+		e.peers.nextPing = e.now + pingEvery
+	}
+	for _, p := range e.peers.list {
+		if !p.watched() {
+			p.watchedSince = e.now
+		}
+		p.heard = p.heard && e.now-p.heardAt < silentAfter
+		p.pingNow = p.pingNow || ping && (p.watched() || e.now-p.askedAt < silentAfter)
+		e.judge(p)
+	}
+}
+
+// judge forms a view of the peer, and has the groups act on a change.
+func (e *Engine) judge(p *peer) {
+	was, view := p.view, peerView{boot: p.witnessed.boot, full: p.flags&flagFull != 0}
+	view.reachable = p.heard && p.flags&(flagHearsYou|flagStarting) == flagHearsYou
+	view.healthy = view.reachable && p.flags&flagStalled == 0
+	p.view = view
+	if view != was && p.groups > 0 {
+		e.counters.changes++
+		e.all.each(func(g *group) { e.peerChanged(g, p, was) })
+	}
+
+	state := PeerUnknown
+	switch {
+	case !p.watched():
+	case view.healthy:
+		state = PeerUp
+	case p.state != PeerUnknown || e.now-p.watchedSince > silentAfter:
+		state = PeerDown
+	}
+	if state != p.state {
+		e.publish(p, state)
+	}
+}
+
+func (e *Engine) publish(p *peer, state PeerState) {
+	if state == PeerDown || p.state == PeerDown && state == PeerUp {
+		e.logger.Info("a peer's state changed", "peer", p.name, "up", state == PeerUp)
+	}
+	p.state = state
+	states := maps.Clone(*e.peers.states.Load())
+	states[p.name] = state
+	e.peers.states.Store(&states)
+	for _, events := range e.events {
+		if events.Peer != nil && state != PeerUnknown {
+			events.Peer(p.name, state == PeerUp)
+		}
+	}
+}
+
+// busy reports whether this node or a peer serves enough writes to be worth sparing.
+func (e *Engine) busy() bool {
+	return e.counters.busy() || slices.ContainsFunc(e.peers.list, func(p *peer) bool {
+		return p.heard && p.flags&flagBusy != 0
+	})
+}
+
+// send queues a message for another replica of g. One for a node out of reach is dropped.
+func (e *Engine) send(g *group, to uint64, body body) {
+	if p := g.peerOf(to); p != nil {
+		p.send(item{g.id, g.replica, to, body})
+	}
+}
+
+func (e *Engine) reply(p *peer, to item, body body) {
+	p.send(item{to.group, to.to, to.from, body})
+}
+
+func (p *peer) send(it item) {
+	if p.view.reachable {
+		p.out = it.append(p.out)
+	}
+}
+
+func (e *Engine) ownFlags() flags {
+	return flagStarting*flags(bit(!e.serving())) |
+		flagStalled*flags(bit(e.stalled())) |
+		flagLeaving*flags(bit(e.leaving)) |
+		flagFull*flags(bit(e.full.Load())) |
+		flagBusy*flags(bit(e.counters.busy()))
+}
+
+func (e *Engine) sendFrames() {
+	const keptBuffer = 4 << 20
+	own := e.ownFlags()
+	for _, p := range e.peers.list {
+		if e.self.retiring || len(p.out) == 0 && !p.pingNow {
+			continue
+		}
+		h := header{own, e.self.standing, p.witnessed, p.vouched}
+		h.flags |= flagHearsYou*flags(bit(p.heard)) | flagWatching*flags(bit(p.watched()))
+		e.scratch = h.append(e.scratch[:0])
+		e.env.Send(p.name, e.scratch, p.out)
+		p.out, p.pingNow = p.out[:0], false
+		if cap(p.out) > keptBuffer {
+			p.out = nil
+		}
+	}
+}

@@ -1,0 +1,249 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// A replica that its leader cannot bring level from memory has to recover. The leader only offers;
+// the replica's node decides when, because it alone knows how many others are waiting. It pulls a
+// piece at a time, so nothing piles up anywhere:
+//
+//	offer → queue → pull → piece of the log → ... → level
+//	                    ↘ piece of the file → ... → install → pull the log
+
+const (
+	// recoverySlots is how many recoveries run at once. Groups without a quorum may double it.
+	recoverySlots = 8
+	// busyRecoveryRate bounds the bytes per second that are pulled while clients are busy.
+	busyRecoveryRate = 48 << 20
+	// recoveryCost is what a recovery counts for however small it is: it takes several syncs.
+	recoveryCost = 512 << 10
+	// pullWait is how long a pull may go unanswered. The recovery is then dropped, and offered again.
+	pullWait = 3 * time.Second
+	// offerEvery is how often a leader repeats its offer.
+	offerEvery = time.Second
+)
+
+type priority uint8
+
+const (
+	priorityEndangered priority = iota // the group has no quorum without this replica
+	priorityBusy
+	priorityQuiet
+)
+
+type recovery struct {
+	group, replica uint64
+	// The leader that last offered it.
+	leader       uint64
+	peer         *peer
+	term         uint64
+	priority     priority
+	left         int64
+	queued, over bool
+
+	// id is set once it runs. An answer with another id is stale.
+	id uint64
+	// due says that the next pull can go out. Otherwise the answer or the disk is awaited; in the
+	// first case until deadline.
+	due      bool
+	deadline time.Duration
+	// after is the last entry pulled.
+	after uint64
+
+	// While a file arrives: its description, its place, and how much of it is there.
+	copy       *fileCopy
+	generation uint32
+	stage      *pages.Stage
+	offset     int64
+	writing    bool
+}
+
+type recoveryQueue struct {
+	// byGroup holds every recovery, waiting or running; so there is at most one per group.
+	byGroup map[uint64]*recovery
+	// waiting may still list a recovery that has since started or moved up.
+	waiting [priorityQuiet + 1][]*recovery
+	running []*recovery
+	// credit is the bytes that may be pulled now, as of creditAt.
+	credit   int64
+	creditAt time.Duration
+}
+
+func (q *recoveryQueue) each(visit func(*recovery)) {
+	for _, r := range slices.Concat(q.running, q.waiting[0], q.waiting[1], q.waiting[2]) {
+		visit(r)
+	}
+}
+
+func (e *Engine) receiveOffer(p *peer, it item, o offer) {
+	g := e.groups[it.group]
+	if g != nil && g.replica < it.to {
+		// A node has one member of a group at a time, so the old one has been removed.
+		e.destroy(g, nil)
+		g = nil
+	}
+	if e.founding[it.group] || g != nil && (g.replica != it.to || g.frozen || o.term < g.hard.Term) {
+		return
+	}
+	q := &e.recoveries
+	r := q.byGroup[it.group]
+	if r != nil && r.id != 0 {
+		return
+	}
+	if r == nil {
+		r = &recovery{group: it.group, priority: o.priority}
+		q.byGroup[it.group] = r
+	}
+	if !r.queued || o.priority < r.priority {
+		r.priority, r.queued = o.priority, true
+		q.waiting[r.priority] = append(q.waiting[r.priority], r)
+	}
+	r.replica, r.leader, r.peer, r.term, r.left = it.to, it.from, p, o.term, o.bytes
+}
+
+func (e *Engine) scheduleRecoveries() {
+	q := &e.recoveries
+	if len(q.byGroup) == 0 || !e.serving() {
+		return
+	}
+	const burst = busyRecoveryRate / 10
+	q.credit = min(burst, q.credit+int64(min(e.now-q.creditAt, time.Second).Seconds()*busyRecoveryRate))
+	q.creditAt = e.now
+	if !e.busy() {
+		q.credit = burst
+	}
+	for _, r := range slices.Clone(q.running) {
+		switch {
+		case r.due && (r.priority == priorityEndangered || q.credit > 0) && e.log.Buffered() < maxUnsynced/4:
+			e.pull(r)
+		case !r.due && r.deadline != 0 && (e.now > r.deadline || !r.peer.view.reachable):
+			e.endRecovery(r)
+		}
+	}
+	for e.startRecovery(priorityEndangered, 2*recoverySlots) {
+	}
+	// One slot is kept for quiet groups, so that busy ones cannot starve them.
+	quiet := slices.ContainsFunc(q.running, func(r *recovery) bool { return r.priority == priorityQuiet })
+	for q.credit > 0 && !e.full.Load() {
+		if !quiet && e.startRecovery(priorityQuiet, recoverySlots) {
+			quiet = true
+		} else if !e.startRecovery(priorityBusy, recoverySlots) && !e.startRecovery(priorityQuiet, recoverySlots) {
+			break
+		}
+	}
+}
+
+func (e *Engine) startRecovery(class priority, slots int) bool {
+	q := &e.recoveries
+	for len(q.running) < slots && len(q.waiting[class]) > 0 {
+		r := q.waiting[class][0]
+		q.waiting[class] = q.waiting[class][1:]
+		if r.over || r.id != 0 {
+			continue
+		}
+		r.id = e.rand.Uint64() | 1
+		q.running = append(q.running, r)
+		e.pull(r)
+		return true
+	}
+	return false
+}
+
+func (e *Engine) pull(r *recovery) {
+	request := pull{id: r.id, needFile: true, offset: r.offset}
+	if g := e.groups[r.group]; g != nil && r.copy == nil {
+		// Committed entries are the only ones that are sure to match the leader's.
+		request.after, request.needFile = max(r.after, g.hard.Commit), g.file.damaged
+	}
+	r.due, r.deadline = false, e.now+pullWait
+	r.peer.send(item{r.group, r.replica, r.leader, request})
+}
+
+func (e *Engine) charge(bytes int) {
+	e.recoveries.credit -= int64(bytes)
+	e.counters.recovered(e.now, bytes)
+}
+
+// answered returns the recovery that waits for this answer, or nil.
+func (e *Engine) answered(group, id uint64) *recovery {
+	if r := e.recoveries.byGroup[group]; r != nil && r.id == id && !r.due && r.deadline != 0 {
+		return r
+	}
+	return nil
+}
+
+func (e *Engine) receiveDecline(it item, d decline) {
+	if r := e.answered(it.group, d.id); r != nil {
+		e.endRecovery(r)
+	}
+}
+
+func (e *Engine) receiveLogPiece(g *group, p *peer, piece logPiece) {
+	r, m := e.answered(g.id, piece.id), piece.message.Message
+	if r == nil || r.copy != nil {
+		return
+	}
+	e.receiveRaft(g, p, m)
+	e.charge(dataBytes(m.Entries))
+	r.after, r.left, r.due = m.GetIndex()+uint64(len(m.Entries)), piece.left, true
+	if piece.left == 0 || m.GetTerm() != r.term || e.congested(g) {
+		e.endRecovery(r)
+	}
+}
+
+func (e *Engine) receiveFilePiece(it item, piece filePiece) {
+	r := e.answered(it.group, piece.id)
+	if r == nil || piece.offset != r.offset || r.copy != nil && r.copy.index != piece.copy.index {
+		return
+	}
+	if r.copy == nil {
+		r.copy, r.generation = &piece.copy, e.rand.Uint32()
+		e.recoveries.credit -= recoveryCost
+	}
+	e.charge(len(piece.data))
+	r.offset += int64(len(piece.data))
+	r.left, r.deadline, r.writing = r.copy.version.Size-r.offset, 0, true
+
+	dir, last := replicaPath(r.group, r.replica, r.generation), r.left <= 0
+	var version pages.Version
+	stage := r.stage
+	e.background(func() (err error) {
+		if stage == nil {
+			if stage, err = e.pool.Stage(dir); err != nil {
+				return err
+			}
+		}
+		if _, err = stage.Write(piece.data); err == nil && last {
+			version, err = stage.Finish()
+		}
+		return err
+	}, func(err error) {
+		r.stage, r.writing = stage, false
+		switch {
+		case r.over || err != nil || last && (version != r.copy.version || !e.installCopy(r)):
+			e.endRecovery(r)
+		case !last:
+			r.due = true
+		}
+	})
+}
+
+// endRecovery frees a recovery's slot, whether it succeeded or not. If the replica is not level
+// yet, its leader will offer again.
+func (e *Engine) endRecovery(r *recovery) {
+	q := &e.recoveries
+	if !r.over {
+		r.over = true
+		delete(q.byGroup, r.group)
+		q.running = slices.DeleteFunc(q.running, func(other *recovery) bool { return other == r })
+	}
+	if stage := r.stage; stage != nil && !r.writing {
+		r.stage = nil
+		e.files.removing++
+		e.background(func() error { stage.Abort(); return nil }, func(error) { e.files.removing-- })
+	}
+}

@@ -1,0 +1,274 @@
+package multiraft
+
+import (
+	"fmt"
+	"io"
+	"path"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// A file becomes a replica's in four steps, so that a crash leaves the old one or the new one:
+//
+//  1. It is synced under a temporary name, in a directory of its own.
+//  2. A base record that names the directory is synced. This is the moment of change.
+//  3. It is renamed. Whoever opens it after a crash finishes this.
+//  4. The replica, frozen until now, takes part in its group again.
+
+// foundingGrace keeps a new group's followers from campaigning before its first leader exists.
+const foundingGrace = time.Minute
+
+// Found makes this node's replica of a new group, with the content of file, or empty if that is
+// nil. It must be called at most once per node and group: a second call could bring back a voter
+// that has forgotten its votes. With campaign, the replica stands for election at once.
+func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done func(error)) {
+	self := c.memberAt(e.name)
+	switch {
+	case e.closed != nil || e.self.retiring:
+		done(ErrStopped)
+		return
+	case self == nil || self.Incarnation != e.self.incarnation:
+		done(ErrIncarnation)
+		return
+	case e.groups[id] != nil || e.founding[id] || e.recoveries.byGroup[id] != nil:
+		done(ErrExists)
+		return
+	case e.full.Load():
+		done(ErrDiskFull)
+		return
+	}
+	first := fileCopy{index: 1, term: 1, config: foundingConfig(c)}
+	generation := e.rand.Uint32()
+	dir := replicaPath(id, self.Replica, generation)
+	e.founding[id] = true
+	e.background(func() (err error) {
+		first.version, err = e.stageFirstFile(dir, c.Name, file)
+		return err
+	}, func(err error) {
+		if err == nil && (e.closed != nil || e.self.retiring) {
+			err = ErrStopped
+		}
+		delete(e.founding, id)
+		if err != nil {
+			e.removeDir(dir)
+			done(err)
+			return
+		}
+		g := e.addGroup(id, self.Replica)
+		e.install(g, first, generation, file != nil, func(err error) {
+			g.election = election{due: e.now + foundingGrace}
+			if campaign && err == nil {
+				g.election.due, g.activeAt = e.now, e.now-activeFor+time.Second
+				e.wake(g)
+				e.touched.add(g)
+			}
+			done(err)
+		})
+	})
+}
+
+func foundingConfig(c Config) Config {
+	c = c.clone()
+	c.Index, c.Want = 0, nil
+	for _, m := range c.Members {
+		c.NextReplica = max(c.NextReplica, m.Replica+1)
+		c.Want = append(c.Want, m.Node)
+	}
+	return c
+}
+
+func (e *Engine) stageFirstFile(dir, name string, file io.Reader) (pages.Version, error) {
+	if file == nil {
+		// An empty file needs no sync: if a crash takes it, the first flush makes it again.
+		store := e.pool.Store(dir, name, 1, pages.Version{}, false)
+		defer store.Close()
+		_, version, err := store.Flush(1)
+		return version, err
+	}
+	stage, err := e.pool.Stage(dir)
+	if err != nil {
+		return pages.Version{}, err
+	}
+	var version pages.Version
+	if _, err = io.CopyBuffer(stage, file, make([]byte, 256<<10)); err == nil {
+		version, err = stage.Finish()
+	}
+	if err != nil {
+		stage.Abort()
+	}
+	return version, err
+}
+
+// installCopy installs the file that a recovery has staged, and reports whether it could.
+func (e *Engine) installCopy(r *recovery) bool {
+	g, self := e.groups[r.group], r.copy.config.member(r.replica)
+	switch {
+	case !e.serving() || self == nil || self.Incarnation != e.self.incarnation:
+		return false
+	case g == nil:
+		// Only a learner may start from nothing.
+		if !self.Learner || e.founding[r.group] {
+			return false
+		}
+		g = e.addGroup(r.group, r.replica)
+	case g.replica != r.replica || g.frozen || g.lead != nil:
+		return false
+	case r.copy.index <= g.applied && (!g.file.damaged || r.copy.index+1 < g.log.First()):
+		return false // it is of no use, or the entries that follow it are gone
+	}
+	r.stage = nil
+	e.install(g, *r.copy, r.generation, true, func(error) {
+		r.copy, r.offset, r.after, r.due = nil, 0, 0, true
+	})
+	return true
+}
+
+// install takes steps 2 to 4 for a staged file.
+func (e *Engine) install(g *group, c fileCopy, generation uint32, staged bool, done func(error)) {
+	old := g.file
+	e.closeStore(old)
+	e.halt(g, &NotLeaderError{})
+	g.file = newReplicaFile(generation, c.index, c.version)
+	if old == nil || c.config.Index > g.config.Index {
+		e.setConfig(g, c.config)
+	}
+	if g.hard.Term < c.term {
+		g.hard.Term, g.hard.Vote = c.term, 0
+	}
+	g.hard.Commit, g.applied = max(g.hard.Commit, c.index), max(g.applied, c.index)
+
+	base := g.base(c.index, c.term)
+	if g.log == nil {
+		g.log = e.log.Create(g.id, base, g.hard)
+	} else if term, ok := g.log.Term(c.index); ok && term == c.term {
+		g.log.SetBase(base)
+	} else {
+		// The copy is committed, so whatever disagrees with it never can be.
+		g.log.Reset(base)
+		g.tail = tail{}
+	}
+	e.saveState(g)
+	dir, name := g.dir(g.file), g.config.Name
+	e.whenSynced(func() {
+		if old != nil {
+			e.discard(g, old)
+		}
+		if !staged {
+			e.thaw(g, done)
+			return
+		}
+		e.files.removing++
+		e.background(func() error { return e.pool.Install(dir, name) }, func(error) {
+			// If the rename failed, the first use of the file tries it again.
+			e.files.removing--
+			e.dropRetired(g)
+			e.thaw(g, done)
+		})
+	})
+}
+
+// thaw restarts a frozen replica from its log, as if the node had restarted.
+func (e *Engine) thaw(g *group, done func(error)) {
+	if e.groups[g.id] != g || e.self.retiring {
+		done(ErrNoGroup)
+		return
+	}
+	defer e.contain(g)
+	err := e.startRaft(g)
+	g.frozen, g.broken = err != nil, err != nil
+	if g.log.Last() > g.log.Base().Index {
+		e.dirty.add(g)
+	}
+	if g.config.Index > 0 || g.log.Last() > 1 {
+		e.wake(g)
+		e.touched.add(g)
+	}
+	e.counters.changes++
+	done(err)
+}
+
+// dropRetired removes the file that a retired identity had of a group, now that there is a new one.
+func (e *Engine) dropRetired(g *group) {
+	name := fmt.Sprintf("%016x", g.id)
+	if !e.files.retired[name] {
+		return
+	}
+	delete(e.files.retired, name)
+	if len(e.files.retired) == 0 {
+		name = ""
+	}
+	e.removeDir(path.Join(retiredDir, name))
+}
+
+// Destroy removes this node's replica of a group. The caller must know that the group is gone for
+// good, or has committed a configuration without the replica.
+func (e *Engine) Destroy(id uint64, done func(error)) {
+	if g := e.groups[id]; g != nil {
+		e.destroy(g, func() { done(nil) })
+	} else {
+		done(nil)
+	}
+}
+
+func (e *Engine) destroy(g *group, done func()) {
+	why := error(ErrNoGroup)
+	if g.config.Deleted {
+		why = ErrDeleted
+	}
+	delete(e.groups, g.id)
+	e.halt(g, why)
+	e.closeStore(g.file)
+	e.all.remove(g)
+	e.dirty.remove(g)
+	e.mention(&g.config, -1)
+	e.counters.changes++
+	if r := e.recoveries.byGroup[g.id]; r != nil {
+		e.endRecovery(r)
+	}
+	e.endSupplies(func(s *supply) bool { return s.g == g })
+	g.log.Remove()
+	g.broken = true
+	e.whenSynced(func() {
+		e.discard(g, g.file)
+		if done != nil {
+			done()
+		}
+	})
+}
+
+// Rescue makes this replica its group's only voter, with whatever its log holds. Writes that only
+// the others had are lost. It is for an operator who knows that they will never return.
+func (e *Engine) Rescue(id uint64, done func(error)) {
+	// The lost majority may have got further than this replica knows, in terms and in ids.
+	const leap = 1 << 20
+	g := e.groups[id]
+	switch {
+	case g == nil || g.broken:
+		done(ErrNoGroup)
+		return
+	case g.file.damaged || g.frozen:
+		done(ErrDamaged)
+		return
+	}
+	e.halt(g, &NotLeaderError{})
+	next := g.config.clone()
+	next.Members = []Member{{g.replica, e.name, e.self.incarnation, false}}
+	next.Index, next.NextReplica = g.log.Last()+1, next.NextReplica+leap
+	if !g.wants(e.name) {
+		next.Want = append(next.Want[min(1, len(next.Want)):], e.name)
+	}
+	e.setConfig(g, next)
+	g.hard = raftlog.State{Term: g.hard.Term + leap, Commit: g.hard.Commit}
+	e.saveBase(g, g.log.Base().Index)
+	e.whenSynced(func() {
+		e.thaw(g, func(err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			e.await(id, needLead, 0, func(_ *group, err error) { done(err) })
+		})
+	})
+}

@@ -1,0 +1,181 @@
+package multiraft
+
+import (
+	"math"
+	"time"
+)
+
+// Status is one replica's own view of its group. Asking for it wakes nothing.
+type Status struct {
+	Group  uint64
+	Config Config
+	// Leader is the node that is believed to lead, or empty.
+	Leader        string
+	Leading       bool
+	Term, Applied uint64
+	// Size is that of the file, which may trail the latest writes by a few seconds.
+	Size    int64
+	Damaged bool
+	// Load is the recent commits and quorum checks per second, at the leader.
+	Load float64
+}
+
+// Stats sums up a node.
+type Stats struct {
+	Replicas, Leaders, Awake int
+	// Leaderless counts replicas that know no leader, and Unavailable those that cannot reach a
+	// quorum. AtRisk counts the groups led here that have fewer working voters than they want.
+	Leaderless, Unavailable, AtRisk, Damaged int
+
+	// Recovering counts replicas that are being brought level or wait to be, and RecoveryBytes
+	// what they still lack. RecoveredBytes is all that has been pulled since the start.
+	Recovering     int
+	RecoveryBytes  int64
+	RecoveredBytes uint64
+	// RecoveryLeft estimates the time that they will take at the recent rate.
+	RecoveryLeft time.Duration
+	// Replaying counts files that are behind their log, and Backlog groups waiting to be woken.
+	Replaying, Backlog int
+
+	LogBytes, PendingBytes, DiskFree int64
+	DiskFull                         bool
+	LogSyncs, LogEntries, Elections  uint64
+	// Load is the sum of Status.Load.
+	Load float64
+}
+
+// decayingRate estimates events per second over the last few seconds.
+type decayingRate struct {
+	rate float64
+	at   time.Duration
+}
+
+const rateMemory = 4 * time.Second
+
+func (r *decayingRate) value(now time.Duration) float64 {
+	if r.rate == 0 {
+		return 0
+	}
+	return r.rate * math.Exp(float64(r.at-now)/float64(rateMemory))
+}
+
+func (r *decayingRate) add(now time.Duration, events float64) {
+	if now-r.at >= tick {
+		r.rate, r.at = r.value(now), now
+	}
+	r.rate += events / rateMemory.Seconds()
+}
+
+type counters struct {
+	logSyncs, logEntries, elections, recoveredBytes uint64
+	recovery                                        decayingRate
+
+	// writers counts the groups with a client's entry in the current window, which ends at
+	// windowEnd; lastWriters is the count of the one before.
+	writers, lastWriters int
+	windowEnd            time.Duration
+
+	// changes counts events that may have changed census, which is current as of censusAt.
+	changes, censusAt uint64
+	census            Stats
+}
+
+const writerWindow = 4 * tick
+
+// note counts a client's entry.
+func (c *counters) note(g *group, now time.Duration) {
+	if g.wroteAt < c.windowEnd-writerWindow {
+		c.writers++
+	}
+	g.wroteAt, g.activeAt = now, now
+}
+
+func (c *counters) tick(now time.Duration) {
+	if now >= c.windowEnd {
+		c.lastWriters, c.writers, c.windowEnd = c.writers, 0, now+writerWindow
+	}
+}
+
+func (c *counters) recovered(now time.Duration, bytes int) {
+	c.recoveredBytes += uint64(bytes)
+	c.recovery.add(now, float64(bytes))
+}
+
+// busy reports whether so many groups are being written that batching them pays.
+func (c *counters) busy() bool { return c.lastWriters >= 16 }
+
+// Status returns this node's view of a group, if it has a replica.
+func (e *Engine) Status(id uint64) (Status, bool) {
+	if g := e.groups[id]; g != nil {
+		return e.status(g), true
+	}
+	return Status{}, false
+}
+
+// Groups returns the status of every replica.
+func (e *Engine) Groups() []Status {
+	statuses := make([]Status, len(e.all.groups))
+	for i, g := range e.all.groups {
+		statuses[i] = e.status(g)
+	}
+	return statuses
+}
+
+func (e *Engine) status(g *group) Status {
+	s := Status{
+		Group: g.id, Config: g.config, Leading: g.lead != nil, Term: g.hard.Term, Applied: g.applied,
+		Size: g.file.flushedVersion.Size, Damaged: g.file.damaged || g.broken,
+	}
+	if g.lead != nil {
+		s.Leader, s.Load = e.name, g.lead.load.value(e.now)
+	} else if p := e.leaderOf(g); p != nil {
+		s.Leader = p.name
+	}
+	return s
+}
+
+// Stats sums the node up. It looks at quiet groups only if something has changed since last time.
+func (e *Engine) Stats() Stats {
+	c := &e.counters
+	if c.changes != c.censusAt {
+		c.census, c.censusAt = e.census(), c.changes
+	}
+	s := c.census
+	s.Replicas, s.Awake, s.Backlog = len(e.all.groups), len(e.awake.groups), len(e.backlog)
+	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
+	s.DiskFull = e.full.Load()
+	s.LogSyncs, s.LogEntries, s.Elections = c.logSyncs, c.logEntries, c.elections
+	for _, g := range e.dirty.groups {
+		s.Replaying += int(bit(!g.file.damaged && g.file.fed < g.applied))
+		if g.lead != nil {
+			s.Load += g.lead.load.value(e.now)
+		}
+	}
+	s.Recovering, s.RecoveredBytes = len(e.recoveries.byGroup), c.recoveredBytes
+	for _, r := range e.recoveries.byGroup {
+		s.RecoveryBytes += r.left
+	}
+	if rate := c.recovery.value(e.now); rate >= 1 {
+		s.RecoveryLeft = time.Duration(min(float64(s.RecoveryBytes)/rate, 1e6) * float64(time.Second))
+	}
+	return s
+}
+
+func (e *Engine) census() (s Stats) {
+	for _, g := range e.all.groups {
+		s.Damaged += int(bit(g.file.damaged || g.broken))
+		s.Unavailable += int(bit(!g.hasQuorum((*member).reachable)))
+		if g.lead == nil {
+			s.Leaderless += int(bit(e.leaderOf(g) == nil))
+			continue
+		}
+		s.Leaders++
+		working := 0
+		for i := range g.members {
+			m := &g.members[i]
+			working += int(bit(!m.Learner && m.healthy() && !m.absent && !m.damaged))
+		}
+		s.AtRisk += int(bit(working < len(g.config.Want)))
+	}
+	return s
+}

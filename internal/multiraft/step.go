@@ -1,0 +1,157 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// receiveRaft passes a peer's message to Raft, unless the engine knows better.
+func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
+	from := m.GetFrom()
+	sender := g.member(from)
+	if sender == nil {
+		if !raft.IsResponseMsg(m.GetType()) && e.evict(g, p, from) {
+			return
+		}
+		g.outsider.replica, g.outsider.peer = from, p
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		e.follow(g, p, m)
+		if len(m.Entries) > 0 && e.congested(g) {
+			return
+		}
+	case pb.MsgHeartbeat:
+		if m.GetTerm() >= g.hard.Term && m.GetCommit() > g.log.Last() {
+			// A leader's heartbeat commits only what this replica has acknowledged.
+			e.retire(0, fmt.Errorf("%s holds its acknowledgement of a missing entry", p.name))
+			return
+		}
+		e.follow(g, p, m)
+	case pb.MsgPreVote:
+		if !e.considerPreVote(g, m) {
+			return
+		}
+	case pb.MsgAppResp, pb.MsgHeartbeatResp:
+		if g.lead != nil && sender != nil && m.GetTerm() == g.hard.Term {
+			e.hearFollower(g, sender, m)
+		}
+	}
+	e.step(g, m)
+}
+
+// congested reports whether the log has no room for more of g's entries. A unit that has begun is
+// let through, because the log cannot be freed until it ends.
+func (e *Engine) congested(g *group) bool {
+	return e.log.Buffered() > maxUnsynced || e.log.Size() > e.limits.Log && !g.file.unit.inUnit()
+}
+
+func (e *Engine) step(g *group, m *pb.Message) {
+	_ = g.raft.Step(m) // fails only for a response from a replica that has been removed
+	e.touched.add(g)
+}
+
+// process carries out all that Raft has to say about one group.
+func (e *Engine) process(g *group) {
+	defer e.contain(g)
+	for {
+		e.touched.remove(g)
+		if g.frozen {
+			return
+		}
+		e.submitProposals(g)
+		if g.raft.HasReady() {
+			e.handleReady(g, g.raft.Ready())
+		}
+		e.settleProposals(g)
+		e.serveRequests(g)
+		if !e.touched.has(g) {
+			return
+		}
+	}
+}
+
+func (e *Engine) handleReady(g *group, ready raft.Ready) {
+	before := g.hard
+	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
+		g.hard = raftlog.State{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit()}
+	}
+	if len(ready.Entries) > 0 || g.hard.Term != before.Term || g.hard.Vote != before.Vote {
+		e.saveEntries(g, ready.Entries)
+	}
+	// The role changes first: no other leader's delta may reach the file while a tenure is open.
+	if ready.SoftState != nil || g.hard.Term != before.Term {
+		e.roleChanged(g)
+	}
+	if g.lead != nil && len(ready.ReadStates) > 0 {
+		g.lead.confirm(ready.ReadStates, e.now)
+	}
+	for _, m := range ready.Messages {
+		switch m.GetType() {
+		case pb.MsgStorageAppend:
+			e.whenSaved(g, m.Responses...)
+		case pb.MsgStorageApply:
+			e.apply(g, m.Entries)
+			if !g.frozen {
+				e.step(g, m.Responses[0])
+			}
+		case pb.MsgVote:
+			// Raft would send this before the term is on disk. The replica could then win, lose
+			// power, and win the same term again with another log.
+			e.whenSaved(g, m)
+		case pb.MsgApp:
+			if g.lead == nil || e.worthSending(g, m, before.Commit) {
+				e.send(g, m.GetTo(), raftMessage{m})
+			}
+		case pb.MsgHeartbeatResp:
+			m.Commit, m.Reject = new(g.hard.Commit), new(g.file.damaged)
+			fallthrough
+		default:
+			e.send(g, m.GetTo(), raftMessage{m})
+		}
+	}
+	if g.lead != nil {
+		e.afterReady(g, before.Commit)
+	}
+}
+
+// deliver passes on a message that had to wait for the log.
+func (e *Engine) deliver(g *group, m *pb.Message) {
+	if m.GetTo() == g.replica {
+		e.step(g, m)
+	} else {
+		e.send(g, m.GetTo(), raftMessage{m})
+	}
+}
+
+// apply takes entries that are committed and in the local log.
+func (e *Engine) apply(g *group, entries []*pb.Entry) {
+	for _, entry := range entries {
+		g.applied = entry.GetIndex()
+		// A file that has fallen behind gets the entry from the log, when its turn comes.
+		if g.file.fed+1 == g.applied && e.mayFeed(g) {
+			e.feed(g, entry)
+		}
+		if entry.GetType() != pb.EntryNormal {
+			e.applyConfig(g, entry)
+		}
+		if g.frozen {
+			return
+		}
+	}
+	e.trimTail(g, e.limits.Tail)
+	e.dirty.add(g)
+}
+
+// trimTail keeps an unfinished unit, so that it can be written again if it holds the log back.
+func (e *Engine) trimTail(g *group, count int) {
+	index := g.applied
+	if g.file.fed == g.applied {
+		index = g.file.whole
+	}
+	g.tail.trim(index, count)
+}

@@ -1,0 +1,140 @@
+package multiraft
+
+import (
+	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+const (
+	// maxGroupQueue bounds a group's uncommitted deltas. Each counts as no more than
+	// largeDelta, so that one large transaction does not turn away the small ones behind it.
+	maxGroupQueue = 32 << 20
+	largeDelta    = 1 << 20
+	maxProposals  = 4096
+	// maxQueuedBytes bounds the uncommitted deltas of all groups together.
+	maxQueuedBytes = 512 << 20
+)
+
+// Tenure is the right to change a group's file. It is granted only once the file holds every
+// earlier delta, and ends with the term at the latest. So a delta made on its head is valid exactly
+// where it is proposed. Its methods may be called off the loop.
+type Tenure struct {
+	engine *Engine
+	group  *group
+	term   uint64
+	head   *pages.Head
+	onLost func()
+
+	lost, held atomic.Bool
+	// The engine keeps these current for Admit.
+	noQuorum, noRoom, backlogged atomic.Bool
+	settings                     atomic.Pointer[Settings]
+}
+
+// Lead asks for a tenure, ending any that the group has. lost is called if the engine ends it.
+func (e *Engine) Lead(id uint64, lost func(), done func(*Tenure, error)) {
+	if g := e.groups[id]; g != nil && g.lead != nil {
+		e.endTenure(g)
+	}
+	e.await(id, needHead, 0, func(g *group, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		e.endTenure(g)
+		t := &Tenure{engine: e, group: g, term: g.lead.term, head: e.store(g).Head(), onLost: lost}
+		t.settings.Store(new(g.config.Settings))
+		g.lead.tenure, g.activeAt = t, e.now
+		e.updateAdmission(g)
+		done(t, nil)
+	})
+}
+
+// Head is the file as it will be once all that was passed to Commit has committed.
+func (t *Tenure) Head() *pages.Head { return t.head }
+
+// Term is the Raft term of the tenure.
+func (t *Tenure) Term() uint64 { return t.term }
+
+// Settings returns the group's current settings.
+func (t *Tenure) Settings() Settings { return *t.settings.Load() }
+
+// Lost reports whether the tenure has ended.
+func (t *Tenure) Lost() bool { return t.lost.Load() }
+
+// Admit says whether work should be started, so that it can be refused before it has any effect.
+func (t *Tenure) Admit(write bool) error {
+	switch {
+	case t.lost.Load():
+		return &NotLeaderError{}
+	case t.noQuorum.Load():
+		return ErrNoQuorum
+	case write && (t.noRoom.Load() || t.engine.full.Load()):
+		return ErrDiskFull
+	case t.backlogged.Load() || write && t.engine.overloaded.Load():
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// Commit proposes a delta. Every one sealed on the head must be passed here, in order. done is
+// called on the loop, in the same order: with nil once the delta is durable on a majority, which
+// also shows that all that was read before this call was current; else with ErrNotApplied or
+// ErrUnknown.
+//
+// With a nil delta it only confirms reads: done gets nil once all earlier deltas have committed
+// and a majority has acknowledged this leader after the call, and otherwise ErrNotApplied.
+func (t *Tenure) Commit(delta []byte, done func(error)) {
+	e, g := t.engine, t.group
+	e.env.Post(func() {
+		if g.lead == nil || g.lead.tenure != t {
+			done(ErrNotApplied)
+			return
+		}
+		g.activeAt = e.now
+		g.lead.load.add(e.now, 1)
+		e.propose(g, delta, done)
+	})
+}
+
+// Hold asks voluntary changes of leader to wait a little, because a transaction is open.
+func (t *Tenure) Hold(held bool) { t.held.Store(held) }
+
+// Release ends the tenure, so that the group's file can close. Commits already made still finish.
+func (t *Tenure) Release() {
+	t.engine.env.Post(func() {
+		if g := t.group; g.lead != nil && g.lead.tenure == t {
+			t.onLost = nil
+			t.engine.endTenure(g)
+		}
+	})
+}
+
+func (e *Engine) endTenure(g *group) {
+	t := g.lead.tenure
+	if t == nil {
+		return
+	}
+	g.lead.tenure = nil
+	t.lost.Store(true)
+	t.head.Close()
+	if t.onLost != nil {
+		t.onLost()
+	}
+}
+
+func (e *Engine) updateAdmission(g *group) {
+	t := g.lead.tenure
+	if t == nil {
+		return
+	}
+	// What is committed but not yet on the local disk is still in memory, and counts too.
+	queued := g.log.Bytes(g.applied+1, g.hard.Commit+1)
+	for _, p := range g.proposals {
+		queued += min(p.size, largeDelta)
+	}
+	t.backlogged.Store(queued > maxGroupQueue || len(g.proposals) > maxProposals)
+	t.noQuorum.Store(!g.hasQuorum((*member).reachable))
+	t.noRoom.Store(!g.hasQuorum((*member).roomy))
+}
