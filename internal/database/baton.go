@@ -1,0 +1,93 @@
+package database
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"hash"
+)
+
+// A baton is a stream, in URL-safe base64:
+//
+//	version | varint... | (id, size, text)... | signature
+//
+// The signature also covers the group's id, so that a baton opens no other database, nor a later
+// one of the same name.
+const (
+	batonVersion  = 1
+	signatureSize = 16
+)
+
+var batonEncoding = base64.RawURLEncoding.Strict()
+
+var errBaton = errors.New("the baton was not issued for this database; open a new stream")
+
+type batonCodec struct {
+	key []byte
+	mac hash.Hash // made on first use
+}
+
+func (c *batonCodec) sign(payload []byte, group uint64) []byte {
+	if c.mac == nil {
+		c.mac = hmac.New(sha256.New, c.key)
+	}
+	c.mac.Reset()
+	c.mac.Write(binary.BigEndian.AppendUint64(nil, group))
+	c.mac.Write(payload)
+	return c.mac.Sum(nil)[:signatureSize]
+}
+
+func (c *batonCodec) encode(s *stream, group uint64) []byte {
+	var noForeignKeys int64
+	if s.session.NoForeignKeys {
+		noForeignKeys = 1
+	}
+	b := append(make([]byte, 0, 64+s.storedBytes), batonVersion)
+	for _, n := range [...]int64{
+		s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges, noForeignKeys,
+		int64(s.step.txn), int64(s.step.number), int64(s.aborted),
+	} {
+		b = binary.AppendVarint(b, n)
+	}
+	for _, sql := range s.stored {
+		b = binary.AppendVarint(binary.AppendVarint(b, int64(sql.id)), int64(len(sql.text)))
+		b = append(b, sql.text...)
+	}
+	return batonEncoding.AppendEncode(nil, append(b, c.sign(b, group)...))
+}
+
+// decode reads a baton into s. A nil baton opens a new stream.
+func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
+	s.reset()
+	if baton == nil {
+		return nil
+	}
+	b, err := batonEncoding.AppendDecode(nil, baton)
+	end := len(b) - signatureSize
+	if err != nil || end < 1 || b[0] != batonVersion || !hmac.Equal(b[end:], c.sign(b[:end], group)) {
+		return errBaton
+	}
+	// An insecure cluster's key is no secret, so even a signed baton may be malformed.
+	b, valid := b[1:end], true
+	next := func() int64 {
+		n, size := binary.Varint(b)
+		b, valid = b[max(size, 0):], valid && size > 0
+		return n
+	}
+	s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges = next(), next(), next()
+	s.session.NoForeignKeys = next() != 0
+	s.step, s.aborted = step{txn: uint64(next()), number: uint64(next())}, abortion(next())
+	for valid && len(b) > 0 {
+		id, size := next(), next()
+		if size < 0 || size > int64(len(b)) || s.store(int32(id), b[:size]) != nil {
+			return errBaton
+		}
+		b = b[size:]
+	}
+	if !valid {
+		return errBaton
+	}
+	return nil
+}

@@ -1,0 +1,357 @@
+package database
+
+import (
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// A fakeHost leads every group alone, on real files, and commits when it is told to.
+type fakeHost struct {
+	tb   testing.TB
+	m    *Manager
+	pool *pages.Pool
+	kick chan struct{}
+
+	mu        sync.Mutex
+	groups    map[uint64]*fakeGroup
+	commits   []fakeCommit
+	paused    bool // commits wait
+	frozen    bool // rounds wait
+	leadErr   error
+	writeErr  error // from Admit(true)
+	settings  multiraft.Settings
+	flushEach uint64 // deltas between flushes
+}
+
+type fakeGroup struct {
+	store  *pages.Store
+	index  uint64
+	tenure *fakeTenure
+}
+
+type fakeTenure struct {
+	h      *fakeHost
+	group  *fakeGroup
+	head   *pages.Head
+	onLost func()
+	lost   bool
+	held   bool
+}
+
+type fakeCommit struct {
+	tenure *fakeTenure
+	delta  []byte
+	done   func(error)
+}
+
+func newFake(tb testing.TB, o Options) *fakeHost {
+	fs, err := disk.NewOS(tb.TempDir())
+	if err != nil {
+		tb.Fatal(err)
+	}
+	h := &fakeHost{
+		tb: tb, pool: pages.NewPool(fs, pages.Options{}), kick: make(chan struct{}, 1),
+		groups: map[uint64]*fakeGroup{}, flushEach: 1,
+	}
+	o.BatonKey, o.TempDir, o.Logger = []byte("key"), tb.TempDir(), slog.New(slog.DiscardHandler)
+	h.m = newManager(h, o)
+	stop := make(chan struct{})
+	var loop sync.WaitGroup
+	loop.Go(func() {
+		for {
+			select {
+			case <-h.kick:
+				h.round()
+			case <-stop:
+				return
+			}
+		}
+	})
+	tb.Cleanup(func() {
+		h.m.Close()
+		close(stop)
+		loop.Wait()
+		for _, g := range h.groups {
+			g.store.Close()
+		}
+	})
+	return h
+}
+
+func (h *fakeHost) Kick() {
+	select {
+	case h.kick <- struct{}{}:
+	default:
+	}
+}
+
+// set changes the host's behaviour.
+func (h *fakeHost) set(change func()) {
+	h.mu.Lock()
+	change()
+	h.mu.Unlock()
+	h.Kick()
+}
+
+func (h *fakeHost) round() {
+	h.mu.Lock()
+	frozen := h.frozen
+	h.mu.Unlock()
+	if frozen {
+		return
+	}
+	h.m.RunRound()
+	h.mu.Lock()
+	var commits []fakeCommit
+	if !h.paused {
+		commits, h.commits = h.commits, nil
+	}
+	for _, c := range commits {
+		h.apply(c)
+	}
+	h.mu.Unlock()
+	for _, c := range commits {
+		c.done(nil)
+	}
+}
+
+func (h *fakeHost) apply(c fakeCommit) {
+	if g := c.tenure.group; c.delta != nil {
+		g.index++
+		if g.store.Commit(g.index, c.delta); g.index%h.flushEach == 0 {
+			h.flush(g)
+		}
+	}
+}
+
+func (h *fakeHost) flush(g *fakeGroup) {
+	if _, _, err := g.store.Flush(g.index); err != nil {
+		h.tb.Error(err)
+	}
+}
+
+func (h *fakeHost) Lead(group uint64, lost func(), done func(tenure, error)) {
+	h.mu.Lock()
+	if err := h.leadErr; err != nil {
+		h.mu.Unlock()
+		done(nil, err)
+		return
+	}
+	g := h.groups[group]
+	if g == nil {
+		g = &fakeGroup{store: h.pool.Store(fmt.Sprint(group), "db", 0, pages.Version{}, false)}
+		h.groups[group] = g
+	}
+	if g.tenure != nil && !g.tenure.lost {
+		h.tb.Error("two tenures at once")
+	}
+	h.flush(g)
+	t := &fakeTenure{h: h, group: g, head: g.store.Head(), onLost: lost}
+	g.tenure = t
+	h.mu.Unlock()
+	done(t, nil)
+}
+
+// depose ends the tenure of group 1, and its waiting commits with err. They take effect if apply.
+func (h *fakeHost) depose(err error, apply bool) {
+	h.mu.Lock()
+	t, commits := h.groups[1].tenure, h.commits
+	t.lost, h.commits, h.paused = true, nil, false
+	t.head.Close()
+	for _, c := range commits {
+		if apply {
+			h.apply(c)
+		}
+	}
+	h.mu.Unlock()
+	t.onLost()
+	for _, c := range commits {
+		c.done(err)
+	}
+}
+
+func (t *fakeTenure) Head() *pages.Head { return t.head }
+func (t *fakeTenure) Hold(held bool)    { t.h.set(func() { t.held = held }) }
+func (t *fakeTenure) Release()          { t.h.set(func() { t.lost = true; t.head.Close() }) }
+
+func (t *fakeTenure) Settings() multiraft.Settings {
+	t.h.mu.Lock()
+	defer t.h.mu.Unlock()
+	return t.h.settings
+}
+
+func (t *fakeTenure) Lost() bool {
+	t.h.mu.Lock()
+	defer t.h.mu.Unlock()
+	return t.lost
+}
+
+func (t *fakeTenure) Admit(write bool) error {
+	t.h.mu.Lock()
+	defer t.h.mu.Unlock()
+	if t.lost {
+		return &multiraft.NotLeaderError{}
+	} else if write {
+		return t.h.writeErr
+	}
+	return nil
+}
+
+func (t *fakeTenure) Commit(delta []byte, done func(error)) {
+	var lost bool
+	t.h.set(func() {
+		if lost = t.lost; !lost {
+			t.h.commits = append(t.h.commits, fakeCommit{t, delta, done})
+		}
+	})
+	if lost {
+		done(multiraft.ErrNotApplied)
+	}
+}
+
+// await waits for a condition on the state of the host and its Manager.
+func (h *fakeHost) await(what string, holds func() bool) {
+	h.tb.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(time.Millisecond) {
+		h.m.mu.Lock()
+		h.mu.Lock()
+		ok := holds()
+		h.mu.Unlock()
+		h.m.mu.Unlock()
+		if ok {
+			return
+		} else if time.Now().After(deadline) {
+			h.tb.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func (h *fakeHost) awaitCommits(n int) {
+	h.tb.Helper()
+	h.await("the calls have run", func() bool { return len(h.commits) >= n })
+}
+
+// submit sends a call, to group 1 unless it names another.
+func (h *fakeHost) submit(c Call) <-chan Reply {
+	c.Group = max(c.Group, 1)
+	reply := make(chan Reply, 1)
+	h.m.Submit(c, func(r Reply) { reply <- r })
+	return reply
+}
+
+// A client is a stream. Its calls are written as SQL, or as JSON if they start with a brace.
+type client struct {
+	h     *fakeHost
+	call  Call
+	baton string
+}
+
+func (h *fakeHost) client() *client { return &client{h: h} }
+
+const closeStream = `{"type":"close"}`
+
+func quote(s string) string {
+	b, _ := json.Marshal(s)
+	return string(b)
+}
+
+func body(baton string, requests ...string) []byte {
+	requests = slices.Clone(requests)
+	for i, r := range requests {
+		if !strings.HasPrefix(r, "{") {
+			requests[i] = `{"type":"execute","stmt":{"sql":` + quote(r) + `}}`
+		}
+	}
+	head := "{"
+	if baton != "" {
+		head = `{"baton":` + quote(baton) + ","
+	}
+	return []byte(head + `"requests":[` + strings.Join(requests, ",") + "]}")
+}
+
+func sequence(sql string) string { return `{"type":"sequence","sql":` + quote(sql) + "}" }
+
+func (c *client) send(requests ...string) <-chan Reply {
+	call := c.call
+	call.Body = body(c.baton, requests...)
+	return c.h.submit(call)
+}
+
+// read sums a reply up: its status unless OK, or else for each request its error code, its rows,
+// or "ok".
+func (c *client) read(reply <-chan Reply) string {
+	r := <-reply
+	if r.Status != OK {
+		return r.Status.String()
+	}
+	response, err := hrana.ParseResponse(r.Body)
+	if err != nil {
+		c.h.tb.Errorf("%v: %s", err, r.Body)
+	}
+	c.baton = response.Baton
+	var answers []string
+	for _, a := range response.Answers {
+		answers = append(answers, summary(a.Result, a.Err))
+	}
+	return strings.Join(answers, " ")
+}
+
+func summary(result *hrana.Result, err *hrana.Error) string {
+	if err != nil {
+		return err.Code
+	} else if result == nil || len(result.Rows) == 0 {
+		return "ok"
+	}
+	var values []string
+	for _, v := range slices.Concat(result.Rows...) {
+		values = append(values, [...]string{
+			hrana.Null: "null", hrana.Integer: fmt.Sprint(v.Int), hrana.Float: fmt.Sprint(v.Float),
+			hrana.Text: v.Text(), hrana.Blob: fmt.Sprintf("x%x", v.Bytes),
+		}[v.Type])
+	}
+	return strings.Join(values, ",")
+}
+
+func (c *client) check(reply <-chan Reply, want string) {
+	c.h.tb.Helper()
+	if got := c.read(reply); got != want {
+		c.h.tb.Errorf("got %.200q, want %q", got, want)
+	}
+}
+
+func (c *client) expect(want string, requests ...string) {
+	c.h.tb.Helper()
+	if got := c.read(c.send(requests...)); got != want {
+		c.h.tb.Errorf("%.200q: got %.200q, want %q", requests, got, want)
+	}
+}
+
+// expect runs requests on a new stream.
+func (h *fakeHost) expect(want string, requests ...string) {
+	h.tb.Helper()
+	h.client().expect(want, requests...)
+}
+
+// withTable returns a host whose database has a table t(a) with one row, 1.
+func withTable(tb testing.TB, o Options) *fakeHost {
+	h := newFake(tb, o)
+	h.expect("ok ok", "CREATE TABLE t(a UNIQUE)", "INSERT INTO t VALUES (1)")
+	return h
+}
+
+const (
+	all     = "SELECT a FROM t ORDER BY a"
+	counted = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) "
+	endless = counted + "SELECT count(*) FROM n"
+)

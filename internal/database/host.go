@@ -1,0 +1,60 @@
+package database
+
+import (
+	"errors"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// host is what a Manager needs of multiraft.Host.
+type host interface {
+	Lead(group uint64, lost func(), done func(tenure, error))
+	Kick()
+}
+
+// tenure is what it needs of multiraft.Tenure.
+type tenure interface {
+	Head() *pages.Head
+	Settings() multiraft.Settings
+	Lost() bool
+	Admit(write bool) error
+	Commit(delta []byte, done func(error))
+	Hold(bool)
+	Release()
+}
+
+type raftHost struct{ *multiraft.Host }
+
+func (h raftHost) Lead(group uint64, lost func(), done func(tenure, error)) {
+	h.Host.Lead(group, lost, func(t *multiraft.Tenure, err error) { done(t, err) })
+}
+
+// refusal answers a call that the host would not let run.
+func refusal(err error) Reply {
+	if notLeader, ok := errors.AsType[*multiraft.NotLeaderError](err); ok {
+		return Reply{Status: NotLeader, Leader: notLeader.Leader}
+	}
+	switch {
+	case errors.Is(err, multiraft.ErrStopped), errors.Is(err, multiraft.ErrDamaged):
+		return Reply{Status: NotLeader}
+	case errors.Is(err, multiraft.ErrNoGroup):
+		return Reply{Status: NoGroup}
+	case errors.Is(err, multiraft.ErrDeleted):
+		return Reply{Status: Deleted}
+	case errors.Is(err, multiraft.ErrNoQuorum):
+		return notApplied("too few of the database's replicas can be reached; retry later")
+	case errors.Is(err, multiraft.ErrOverloaded):
+		return notApplied(nodeOverloaded)
+	case errors.Is(err, multiraft.ErrDiskFull):
+		return notApplied("the disk is full; retry once space has been freed")
+	}
+	return notApplied(err.Error())
+}
+
+func notApplied(message string) Reply { return Reply{Status: NotApplied, Message: message} }
+
+const (
+	nodeOverloaded     = "the node is overloaded; retry after a pause"
+	databaseOverloaded = "the database has too many calls waiting; retry after a pause"
+)

@@ -1,0 +1,117 @@
+package database
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+)
+
+// foreignFile makes a database with the sqlite3 shell, which has no sandbox.
+func foreignFile(tb testing.TB, sql string) []byte {
+	path := filepath.Join(tb.TempDir(), "made.db")
+	if out, err := exec.Command("sqlite3", path, sql).CombinedOutput(); err != nil {
+		tb.Fatalf("sqlite3: %v: %s", err, out)
+	}
+	file, err := os.ReadFile(path)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return file
+}
+
+// imported checks a file, and returns it as it would be replicated.
+func imported(tb testing.TB, file []byte) ([]byte, error) {
+	path := filepath.Join(tb.TempDir(), "import.db")
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		tb.Fatal(err)
+	}
+	if err := CheckImport(path); err != nil {
+		if _, ok := errors.AsType[*ImportError](err); !ok {
+			tb.Fatalf("not blamed on the file: %v", err)
+		}
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
+// install makes a file the replica of a group.
+func (h *fakeHost) install(group uint64, file []byte) {
+	dir := fmt.Sprint(group)
+	stage, err := h.pool.Stage(dir)
+	if err != nil {
+		h.tb.Fatal(err)
+	}
+	_, writeErr := stage.Write(file)
+	version, err := stage.Finish()
+	if err := errors.Join(writeErr, err, h.pool.Install(dir, "db")); err != nil {
+		h.tb.Fatal(err)
+	}
+	h.set(func() { h.groups[group] = &fakeGroup{store: h.pool.Store(dir, "db", 0, version, false)} })
+}
+
+const sample = "CREATE TABLE t(a UNIQUE); INSERT INTO t VALUES (1);"
+
+func TestImportedFilesWork(t *testing.T) {
+	for _, setup := range []string{
+		"PRAGMA journal_mode = wal;", "PRAGMA page_size = 512;", "PRAGMA page_size = 65536;",
+		"PRAGMA auto_vacuum = full;", "PRAGMA encoding = 'utf-16';",
+		createKeys + "; CREATE TABLE _flotilla_migrations(name TEXT PRIMARY KEY);",
+	} {
+		file, err := imported(t, foreignFile(t, setup+sample))
+		if err != nil {
+			t.Fatalf("%s %v", setup, err)
+		}
+		h := newFake(t, Options{})
+		h.install(1, file)
+		h.keyed("k").expect("ok ok ok", "INSERT INTO t VALUES ('é')", "VACUUM", closeStream)
+		h.depose(nil, false)
+		h.expect("1,é ok", all, "PRAGMA integrity_check")
+	}
+}
+
+func TestHostileFilesAreRefused(t *testing.T) {
+	good := foreignFile(t, sample)
+	for name, file := range map[string][]byte{
+		"text":      []byte("not a database"),
+		"cut":       good[:len(good)-1],
+		"page lost": good[:len(good)-4096],
+		"zeroed":    slices.Concat(good[:4096], make([]byte, len(good)-4096)),
+		"future":    slices.Concat(good[:18], []byte{9, 9}, good[20:]),
+		"view":      foreignFile(t, "CREATE VIEW _flotilla_keys AS SELECT 1"),
+		"keys":      foreignFile(t, "CREATE TABLE _FLOTILLA_KEYS(a)"),
+		"trigger": foreignFile(t, "CREATE TABLE _flotilla_migrations(a); CREATE TRIGGER g "+
+			"BEFORE INSERT ON _flotilla_migrations BEGIN SELECT RAISE(IGNORE); END"),
+		"reference": foreignFile(t, "CREATE TABLE t(a REFERENCES _flotilla_keys(id))"),
+		"schema": foreignFile(t, sample+"PRAGMA writable_schema = on;"+
+			"UPDATE sqlite_schema SET sql = 'ATTACH ''x'' AS x' WHERE name = 't'"),
+	} {
+		if _, err := imported(t, file); err == nil {
+			t.Errorf("%s was accepted", name)
+		}
+	}
+}
+
+// FuzzImport checks that a file is either refused, or can be used without harm.
+func FuzzImport(f *testing.F) {
+	const small = "PRAGMA page_size = 512;" + sample
+	f.Add(foreignFile(f, small))
+	f.Add(foreignFile(f, small+createKeys+"; INSERT INTO _flotilla_keys VALUES (1, 2, 3, x'01')"))
+	f.Add(foreignFile(f, small+"CREATE VIRTUAL TABLE d USING fts5(a); INSERT INTO d VALUES ('x')"))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		file, err := imported(t, file)
+		if err != nil {
+			return
+		}
+		h := newFake(t, Options{MaxCallTime: time.Second})
+		h.install(1, file)
+		k := h.keyed("k")
+		if r := <-k.send("INSERT INTO t VALUES (2)", "SELECT * FROM d('x')", "VACUUM", closeStream); r.Status != OK {
+			t.Errorf("%+v", r)
+		}
+	})
+}

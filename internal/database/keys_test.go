@@ -1,0 +1,111 @@
+package database
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+func (h *fakeHost) keyed(key string) *client { return &client{h: h, call: Call{Key: key}} }
+
+const insertRandom = "INSERT INTO t VALUES (random()) RETURNING a"
+
+func TestARepeatReturnsTheFirstResult(t *testing.T) {
+	h := withTable(t, Options{})
+	k := h.keyed("k")
+	h.set(func() { h.paused = true })
+	lost := k.send(insertRandom, closeStream)
+	h.awaitCommits(1)
+	h.depose(multiraft.ErrUnknown, false)
+	k.check(lost, "unknown")
+
+	h.set(func() { h.paused = true })
+	pending := k.send(insertRandom, closeStream)
+	h.awaitCommits(1)
+	early := k.send(insertRandom, closeStream)
+	h.awaitCommits(2)
+	h.set(func() { h.paused = false })
+	first := <-pending
+	h.depose(nil, false)
+	h.expect("ok ok", "VACUUM", "BEGIN")
+	for _, repeat := range []Reply{<-early, <-k.send(insertRandom, closeStream)} {
+		if !first.Recorded || !repeat.Recorded || !bytes.Equal(repeat.Body, first.Body) {
+			t.Errorf("first %+v\nrepeat %+v", first, repeat)
+		}
+	}
+	k.expect("IDEMPOTENCY_MISMATCH ok", "DELETE FROM t", closeStream)
+	h.expect("2", "SELECT count(*) FROM t")
+}
+
+func TestOnlyACommitRecordsAKey(t *testing.T) {
+	h := withTable(t, Options{})
+	k := h.keyed("k")
+	k.expect("1 ok", all, closeStream)
+	k.expect("SQLITE_CONSTRAINT ok", "INSERT INTO t VALUES (1)", closeStream)
+	k.expect("ok ok ok", "BEGIN", "DELETE FROM t", closeStream)
+	k.expect("bad_request", "DELETE FROM t")
+	k.expect("ok ok", "DELETE FROM t", closeStream)
+	h.expect("1", "SELECT count(*) FROM _flotilla_keys")
+}
+
+func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
+	h := withTable(t, Options{KeyLifetime: time.Hour})
+	n := 0
+	// post lets time pass, moves to a new tenure, and posts.
+	post := func(elapsed time.Duration, restart bool, keysLeft string) {
+		t.Helper()
+		h.depose(nil, false)
+		h.await("the tenant is gone", func() bool {
+			if len(h.m.tenants) > 0 || h.m.sweeping {
+				return false
+			}
+			if h.m.born = h.m.born.Add(-elapsed); restart {
+				h.m.boot++
+			}
+			return true
+		})
+		n++
+		h.keyed(fmt.Sprint(n)).expect("ok ok", "UPDATE t SET a = a + 1", closeStream)
+		h.expect(keysLeft, "SELECT count(*) FROM _flotilla_keys")
+	}
+	post(0, false, "1")
+	post(100*time.Hour, true, "2") // another process's clock says nothing
+	post(59*time.Minute, false, "3")
+	post(2*time.Minute, false, "2")
+	post(2*time.Hour, false, "1")
+}
+
+func TestAFullDatabaseTakesKeys(t *testing.T) {
+	h := withTable(t, Options{})
+	h.set(func() { h.settings.MaxSize = 1 })
+	h.keyed("k").expect("ok ok", "DELETE FROM t", closeStream)
+}
+
+func TestAPostingsResponseIsSmallWhenAbbreviated(t *testing.T) {
+	h := withTable(t, Options{})
+	r := <-h.submit(Call{Body: hrana.Transaction(
+		hrana.SQL("INSERT INTO t VALUES (2)"), hrana.SQL("INSERT INTO t VALUES (3)"))})
+	if short := abbreviate(nil, r.Body); len(short) > 20 {
+		t.Errorf("%d bytes: %q", len(short), short)
+	}
+}
+
+func FuzzKeyRecord(f *testing.F) {
+	f.Add([]byte(`{"results":[null,null,{"type":"null"}]}`))
+	f.Add((&keyRecord{uptime: 1 << 40}).appendHeader(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if r, ok := parseKeyRecord(b); ok {
+			expand(r.response, 1<<20)
+		}
+		if bytes.ContainsFunc(b, func(r rune) bool { return r < ' ' }) {
+			return
+		}
+		if got, _ := expand(abbreviate(nil, b), len(b)); !bytes.Equal(got, b) {
+			t.Errorf("%q came back as %q", b, got)
+		}
+	})
+}

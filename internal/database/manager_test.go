@@ -1,0 +1,127 @@
+package database
+
+import (
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+func TestRefusalsOfTheHost(t *testing.T) {
+	h := newFake(t, Options{})
+	for err, want := range map[error]string{
+		&multiraft.NotLeaderError{Leader: "n2"}: "not_leader",
+		multiraft.ErrNoGroup:                    "no_group",
+		multiraft.ErrDeleted:                    "deleted",
+		multiraft.ErrNoQuorum:                   "not_applied",
+	} {
+		h.set(func() { h.leadErr = err })
+		h.expect(want, "SELECT 1")
+	}
+	h.await("nothing is left", func() bool { return len(h.m.tenants) == 0 })
+}
+
+func TestAFullDiskRefusesOnlyWrites(t *testing.T) {
+	h := withTable(t, Options{})
+	h.set(func() { h.writeErr = multiraft.ErrDiskFull })
+	h.expect("not_applied", all, "DELETE FROM t")
+	h.expect("not_applied", "BEGIN")
+	h.expect("1", all)
+}
+
+func TestRevokedTokens(t *testing.T) {
+	h := withTable(t, Options{})
+	h.set(func() { h.settings.NotBefore = 100 })
+	for issuedAt, want := range map[int64]string{0: "1", 99: "unauthorized", 100: "1"} {
+		(&client{h: h, call: Call{IssuedAt: issuedAt}}).expect(want, all)
+	}
+}
+
+func TestATurnIsOneDelta(t *testing.T) {
+	h := withTable(t, Options{})
+	h.set(func() { h.paused = true })
+	a := h.client()
+	reply := a.send("INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3)", "VACUUM")
+	h.awaitCommits(1)
+	h.depose(multiraft.ErrUnknown, true)
+	a.check(reply, "unknown")
+	h.expect("1,2,3", all)
+}
+
+func TestOnlyTheFlooderIsRefused(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	holder, flooder := h.client(), h.client()
+	holder.expect("ok", "BEGIN")
+	var replies []<-chan Reply
+	for i := range maxCalls {
+		replies = append(replies, flooder.send("UPDATE t SET a = a + 1"))
+		if i%64 == 0 || i == maxCalls-1 {
+			h.awaitWriters(i + 1)
+		}
+	}
+	flooder.expect("not_applied", "UPDATE t SET a = 0")
+	(&client{h: h, call: Call{Group: 2}}).expect("1", "SELECT 1")
+	holder.expect("ok", "COMMIT")
+	for _, reply := range replies {
+		flooder.check(reply, "ok")
+	}
+	h.expect("2049", all)
+}
+
+func TestALaggingNodeShedsThoseWhoAlreadyWait(t *testing.T) {
+	h := withTable(t, Options{})
+	h.await("the lane is idle", func() bool {
+		h.frozen = !h.m.worker.busy
+		return h.frozen
+	})
+	a, b := h.client(), &client{h: h, call: Call{Group: 2}}
+	first := a.send(all)
+	h.await("it is late", func() bool {
+		h.m.tenants[1].readyAt -= 2 * shedLag
+		return true
+	})
+	a.expect("not_applied", all)
+	other := b.send("SELECT 2")
+	h.set(func() { h.frozen = false })
+	a.check(first, "1")
+	b.check(other, "2")
+}
+
+func TestLongWorkHoldsUpNobodyElse(t *testing.T) {
+	h := withTable(t, Options{MaxCallTime: time.Hour})
+	report, writer := h.client(), &client{h: h, call: Call{Group: 2}}
+	reading := report.send(endless)
+	writing := writer.send("CREATE TABLE t(a)", "CREATE TABLE u AS "+endless)
+	h.await("both have left the lane", func() bool { return len(h.m.executors) == 3 })
+	h.expect("ok 1,2", "INSERT INTO t VALUES (2)", all)
+	h.m.Close()
+	report.check(reading, "not_leader")
+	writer.check(writing, "not_leader")
+	h.await("the write has left nothing", func() bool { return h.groups[2].index == 0 })
+}
+
+func TestALongReadMayTurnOutToWrite(t *testing.T) {
+	h := withTable(t, Options{})
+	const long = counted + "SELECT count(*) FROM (SELECT i FROM n LIMIT 100000)"
+	h.expect("100000 1", long, all)
+	h.keyed("k").expect("100000 ok ok", long, "INSERT INTO t VALUES (2)", closeStream)
+	h.expect("1,2", all)
+}
+
+func TestIdleDatabasesLeaveNothing(t *testing.T) {
+	h := withTable(t, Options{IdleTimeout: time.Millisecond, TransactionTimeout: time.Millisecond})
+	h.client().send("BEGIN READONLY")
+	h.client().send("BEGIN", "DELETE FROM t")
+	h.await("all is released", func() bool {
+		return len(h.m.tenants) == 0 && !h.m.sweeping && h.groups[1].tenure.lost &&
+			h.m.readers.Load() == 0 && h.m.callBytes.Load() == 0
+	})
+}
+
+func TestOpenDatabasesAreBounded(t *testing.T) {
+	h := newFake(t, Options{IdleTimeout: time.Hour})
+	for group := range uint64(idealTenants + 50) {
+		(&client{h: h, call: Call{Group: group + 1}}).expect("1", "SELECT 1")
+	}
+	h.await("some are closed", func() bool { return len(h.m.tenants) <= idealTenants })
+}

@@ -1,0 +1,43 @@
+package database
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	calls     [len(statusNames)]prometheus.Counter
+	demotions prometheus.Counter
+	replays   prometheus.Counter
+	timeouts  prometheus.Counter
+}
+
+func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
+	factory := promauto.With(r)
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	gauge := func(name, help string, value func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
+	}
+	ms := &metrics{
+		demotions: counter("flotilla_sql_demotions_total", "Turns that ran long and left the lane."),
+		replays:   counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
+		timeouts: counter("flotilla_sql_transaction_timeouts_total",
+			"Transactions rolled back for sitting idle."),
+	}
+	calls := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "flotilla_sql_calls_total", Help: "Calls that reached this node's databases.",
+	}, []string{"status"})
+	for status, name := range statusNames {
+		ms.calls[status] = calls.WithLabelValues(name)
+	}
+	gauge("flotilla_sql_readers", "Open snapshots of long reads and read-only transactions.",
+		func() float64 { return float64(m.readers.Load()) })
+	gauge("flotilla_open_databases", "Databases in use that this node leads.", func() float64 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return float64(len(m.tenants))
+	})
+	return ms
+}

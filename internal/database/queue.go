@@ -1,0 +1,24 @@
+package database
+
+// A queue is first in, first out. Its users bound it.
+type queue[T any] struct {
+	items []T
+	head  int // items before it have been popped
+}
+
+func (q *queue[T]) len() int { return len(q.items) - q.head }
+
+func (q *queue[T]) push(items ...T) { q.items = append(q.items, items...) }
+
+func (q *queue[T]) peek() T { return q.items[q.head] }
+
+func (q *queue[T]) pop() T {
+	item := q.items[q.head]
+	clear(q.items[q.head : q.head+1])
+	if q.head++; q.head > q.len() {
+		n := copy(q.items, q.items[q.head:])
+		clear(q.items[n:])
+		q.items, q.head = q.items[:n], 0
+	}
+	return item
+}

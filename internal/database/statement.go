@@ -1,0 +1,241 @@
+package database
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// statement runs one statement, and writes its result unless it fails.
+func (x *executor) statement(stmt *hrana.Stmt) error {
+	sql, err := x.stream.text(stmt)
+	switch {
+	case err != nil:
+		return err
+	case x.stream.aborted != notAborted:
+		if err = x.stream.recover(sqlite.VerbOf(sql)); err == nil {
+			x.out.BeginStmt(nil)
+			x.out.EndStmt(0, x.conn.LastInsertRowID())
+		}
+		return err
+	case x.outdated:
+		return errOutdated
+	case x.out.Len() > x.m.options.MaxResultSize:
+		return errResultTooLarge
+	}
+	inTxn := !x.conn.Autocommit()
+	s, err := x.conn.Prepare(sql)
+	if err != nil {
+		return x.settle(sqlite.Other, inTxn, err)
+	}
+	x.noteWrite(s)
+	err = x.query(s, stmt)
+	s.Release()
+	return x.settle(s.Verb(), inTxn, err)
+}
+
+// sequence runs the statements of a script until one fails, and ignores their rows.
+func (x *executor) sequence(stmt *hrana.Stmt) error {
+	sql, err := x.stream.text(stmt)
+	for script := sqlite.NewScript(sql); err == nil && script.More(); {
+		if x.stream.aborted != notAborted {
+			if err := x.stream.recover(script.Verb()); err != nil {
+				return err
+			}
+			script.Skip()
+			continue
+		}
+		if x.outdated {
+			return errOutdated
+		}
+		verb, inTxn := script.Verb(), !x.conn.Autocommit()
+		var s *sqlite.Stmt
+		if s, err = x.conn.PrepareNext(&script); err == nil {
+			x.noteWrite(s)
+			err = s.Exec()
+		}
+		err = x.settle(verb, inTxn, err)
+	}
+	return err
+}
+
+// noteWrite keeps a call that has begun to write where it is, however long it takes.
+func (x *executor) noteWrite(s *sqlite.Stmt) {
+	if x.canDivert && !s.ReadOnly() && !x.readOnly() {
+		x.canDivert = false
+		x.conn.SetImpatient(false)
+	}
+}
+
+// settle follows what a statement, and its error if any, did to the call and the transaction.
+func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
+	switch {
+	case x.conn.Fault() != nil:
+		x.halt = x.conn.Fault()
+	case err == sqlite.ErrImpatient:
+		x.halt = errNeedsReader
+	case err == sqlite.ErrInterrupted:
+		x.halt = err
+	case err == sqlite.ErrReadOnly && x.noWrites && !x.readOnly():
+		x.halt = errNeedsWriter
+	case err == sqlite.ErrTimeLimit:
+		// SQLite can notice the interruption after the statement has taken effect.
+		x.conn.Rollback()
+	}
+	ended := wasInTxn && x.conn.Autocommit()
+	if ended && err != nil {
+		x.stream.aborted = failed
+	}
+	if ended && x.pinned && x.txn != nil {
+		x.outdated = true
+	}
+	if began := verb == sqlite.BeginReadOnly && err == nil; began || ended && x.readOnlyTxn {
+		x.readOnlyTxn = began
+		x.setAccess()
+	}
+	if err == nil {
+		return x.halt
+	}
+	return err
+}
+
+func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
+	args, err := x.arguments(s, stmt)
+	if err != nil {
+		return err
+	}
+	more, err := s.Start(args)
+	clear(args)
+	if err != nil {
+		return err
+	}
+	if s.Memo == nil {
+		s.Memo = hrana.AppendCols(nil, columns(s))
+	}
+	x.out.BeginStmt(s.Memo)
+	width := 0
+	if more {
+		width = s.ColumnCount()
+	}
+	for ; more; more, err = s.Next() {
+		if stmt.WantRows && !x.row(s, width) {
+			return errResultTooLarge
+		}
+	}
+	if err != nil {
+		return err
+	}
+	var affected int64
+	if s.Verb() == sqlite.Change {
+		affected = x.conn.Changes()
+	}
+	x.out.EndStmt(affected, x.conn.LastInsertRowID())
+	return nil
+}
+
+var (
+	toHrana = [...]hrana.ValueType{
+		sqlite.Null: hrana.Null, sqlite.Integer: hrana.Integer, sqlite.Float: hrana.Float,
+		sqlite.Text: hrana.Text, sqlite.Blob: hrana.Blob,
+	}
+	toSQLite = [...]sqlite.Type{
+		hrana.Null: sqlite.Null, hrana.Integer: sqlite.Integer, hrana.Float: sqlite.Float,
+		hrana.Text: sqlite.Text, hrana.Blob: sqlite.Blob,
+	}
+)
+
+// row writes the current row, and reports whether it fitted.
+func (x *executor) row(s *sqlite.Stmt, width int) bool {
+	x.out.BeginRow()
+	for i := range width {
+		v := s.Column(i)
+		if x.out.Len()+len(v.Bytes) > x.m.options.MaxResultSize {
+			return false
+		}
+		x.out.Value(hrana.Value{Type: toHrana[v.Type], Int: v.Int, Float: v.Float, Bytes: v.Bytes})
+	}
+	x.out.EndRow()
+	return x.out.Len() <= x.m.options.MaxResultSize
+}
+
+func columns(s *sqlite.Stmt) []hrana.Col {
+	cols := make([]hrana.Col, s.ColumnCount())
+	for i := range cols {
+		cols[i].Name, cols[i].DeclType = s.ColumnName(i)
+	}
+	return cols
+}
+
+func argument(v *hrana.Value) sqlite.Value {
+	return sqlite.Value{Type: toSQLite[v.Type], Int: v.Int, Float: v.Float, Bytes: v.Bytes}
+}
+
+// arguments returns a value for each parameter. None may be missing, and none left over.
+func (x *executor) arguments(s *sqlite.Stmt, stmt *hrana.Stmt) ([]sqlite.Value, error) {
+	want, given := s.Params(), len(stmt.Args)
+	if given > want || given < want && len(stmt.NamedArgs) == 0 && !s.IsExplain() {
+		return nil, invalidArgs("the statement takes %d arguments, but got %d", want, given)
+	}
+	x.args = slices.Grow(x.args[:0], want)[:want]
+	clear(x.args)
+	for i := range stmt.Args {
+		x.args[i] = argument(&stmt.Args[i])
+	}
+	if len(stmt.NamedArgs) == 0 {
+		return x.args, nil
+	}
+
+	named := make(map[string]*hrana.Value, len(stmt.NamedArgs))
+	for i := range stmt.NamedArgs {
+		named[string(stmt.NamedArgs[i].Name)] = &stmt.NamedArgs[i].Value
+	}
+	used := make(map[string]bool, len(named))
+	for i := range want {
+		name := s.ParamName(i)
+		if name != "" && named[name] == nil {
+			name = name[1:] // clients may leave the prefix out
+		}
+		if v := named[name]; v != nil && name != "" {
+			x.args[i], used[name] = argument(v), true
+		} else if i >= given {
+			return nil, invalidArgs("no argument for parameter %d %s", i+1, s.ParamName(i))
+		}
+	}
+	for name := range named {
+		if !used[name] {
+			return nil, invalidArgs("the statement has no parameter %q", name)
+		}
+	}
+	return x.args, nil
+}
+
+func invalidArgs(format string, args ...any) error {
+	return &sqlite.Error{Code: "ARGS_INVALID", Message: fmt.Sprintf(format, args...)}
+}
+
+// describe writes the description of a statement unless it fails.
+func (x *executor) describe(stmt *hrana.Stmt) error {
+	sql, err := x.stream.text(stmt)
+	switch {
+	case err != nil:
+		return err
+	case x.outdated:
+		return errOutdated
+	case x.out.Len() > x.m.options.MaxResultSize:
+		return errResultTooLarge
+	}
+	inTxn := !x.conn.Autocommit()
+	s, err := x.conn.Inspect(sql)
+	if err != nil {
+		return x.settle(sqlite.Other, inTxn, err)
+	}
+	defer s.Release()
+	d := hrana.Description{Cols: columns(s), IsExplain: s.IsExplain(), IsReadOnly: s.ReadOnly()}
+	for i := range s.Params() {
+		d.Params = append(d.Params, s.ParamName(i))
+	}
+	x.out.Describe(d)
+	return nil
+}

@@ -1,0 +1,199 @@
+package database
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+type counter = atomic.Int64
+
+// A job is a call from Submit to its reply.
+type job struct {
+	Call
+	done    func(Reply)
+	arrived time.Duration
+
+	needsWriter bool // it writes, or leaves a transaction open that may
+
+	// While it waits for the commit that ends its turn, it has a response or a reader.
+	response []byte
+	wrote    bool
+	recorded bool // the response is the one stored under its key
+	reader   *reader
+}
+
+type tenantState uint8
+
+const (
+	resting tenantState = iota
+	ready               // in Manager.ready
+	running             // in a turn
+	rerun               // in a turn, and due another
+)
+
+// A tenant is a database that is in use.
+type tenant struct {
+	m     *Manager
+	group uint64
+
+	calls     counter // unanswered
+	callBytes counter
+	readers   counter // open ones, running or parked
+
+	// Guarded by Manager.mu.
+	state         tenantState
+	readyAt       time.Duration
+	usedAt        time.Duration
+	inbox         []*job             // for the next turn
+	grant         *grant             // for the next turn
+	backlog       int                // queue.len() as the last turn left it
+	inTransaction bool               // txn != nil as the last turn left it
+	parked        map[uint64]*reader // read-only transactions between calls, by id
+	readerSlots   chan struct{}      // made with the first reader
+
+	// The rest belongs to the worker whose turn it is.
+	queue    queue[*job]
+	waiting  queue[*job] // writers behind txn; they go first once it ends
+	held     []*job      // run in this turn
+	asking   bool        // for a tenure
+	tenure   tenure
+	head     *pages.Head // nil with tenure
+	broken   bool        // head has failed
+	settings multiraft.Settings
+
+	// conn is the only writer of head, and caches it. So these three go whenever head is undone.
+	conn    *sqlite.Conn
+	keys    *keyTable
+	txn     *transaction
+	maxSize int64 // as conn has it
+}
+
+// A grant is the host's answer to Lead.
+type grant struct {
+	tenure tenure
+	err    error
+}
+
+// schedule sees to it that t gets a turn that begins after now. The caller holds mu.
+func (m *Manager) schedule(t *tenant, now time.Duration) {
+	switch t.state {
+	case resting:
+		t.state, t.readyAt = ready, now
+		m.ready.push(t)
+	case running:
+		t.state = rerun
+	}
+}
+
+// notify applies a change for t's next turn, and asks for that turn. It does neither, and returns
+// false, if the Manager is closed.
+func (t *tenant) notify(change func()) bool {
+	m := t.m
+	m.mu.Lock()
+	if m.closed {
+		m.mu.Unlock()
+		return false
+	}
+	change()
+	m.schedule(t, m.now())
+	m.mu.Unlock()
+	m.host.Kick()
+	return true
+}
+
+// unused and idle need Manager.mu.
+func (t *tenant) unused() bool {
+	return t.calls.Load() == 0 && t.readers.Load() == 0 && !t.inTransaction
+}
+
+func (t *tenant) idle(now time.Duration) bool {
+	return now-t.usedAt >= t.m.options.IdleTimeout && t.unused()
+}
+
+// takeTurn is called with Manager.mu held, and releases it while the turn runs.
+func (t *tenant) takeTurn(x *executor) {
+	m, now := t.m, t.m.now()
+	t.state = running
+	t.queue.push(t.inbox...)
+	clear(t.inbox)
+	t.inbox = t.inbox[:0]
+	granted, closed, idle := t.grant, m.closed, t.idle(now)
+	t.grant = nil
+	abandoned := t.unparkAbandoned(now)
+	m.mu.Unlock()
+
+	for _, r := range abandoned {
+		r.close()
+	}
+	if granted != nil {
+		t.accept(granted)
+	}
+	if t.tenure != nil && (closed || idle || t.broken || t.tenure.Lost()) {
+		t.resign()
+	}
+	switch {
+	case closed:
+		t.refuseAll(Reply{Status: NotLeader})
+	case t.tenure != nil:
+		t.runTurn(x, now)
+	case !t.asking && t.queue.len()+t.waiting.len() > 0:
+		t.ask()
+	}
+
+	m.mu.Lock()
+	again := t.state == rerun || t.tenure != nil && (t.broken || t.hasRunnable())
+	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
+	if again {
+		m.schedule(t, m.now())
+	} else if t.tenure == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
+		delete(m.tenants, t.group)
+	}
+}
+
+func (t *tenant) ask() {
+	t.asking = true
+	lost := func() { t.notify(func() {}) }
+	t.m.host.Lead(t.group, lost, func(granted tenure, err error) {
+		if !t.notify(func() { t.grant = &grant{granted, err} }) && err == nil {
+			granted.Release()
+		}
+	})
+}
+
+func (t *tenant) accept(g *grant) {
+	t.asking = false
+	if g.err != nil {
+		t.refuseAll(refusal(g.err))
+		return
+	}
+	t.tenure, t.head, t.broken = g.tenure, g.tenure.Head(), false
+}
+
+// resign ends the tenure, and with it all that was made from its head.
+func (t *tenant) resign() {
+	t.disconnect()
+	t.tenure.Release()
+	t.tenure, t.head = nil, nil
+}
+
+func (t *tenant) refuseAll(r Reply) {
+	for t.waiting.len() > 0 {
+		t.answer(t.waiting.pop(), r)
+	}
+	for t.queue.len() > 0 {
+		t.answer(t.queue.pop(), r)
+	}
+}
+
+// answer ends a job. It may be called from any goroutine, but not with Manager.mu.
+func (t *tenant) answer(j *job, r Reply) {
+	t.m.metrics.calls[r.Status].Inc()
+	t.m.callBytes.Add(-int64(len(j.Body)))
+	t.callBytes.Add(-int64(len(j.Body)))
+	t.calls.Add(-1)
+	j.done(r)
+}

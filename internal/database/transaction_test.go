@@ -1,0 +1,145 @@
+package database
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+func (h *fakeHost) awaitWriters(n int) {
+	h.tb.Helper()
+	h.await("writers wait", func() bool {
+		t := h.m.tenants[1]
+		return t != nil && t.state == resting && t.waiting.len() == n
+	})
+}
+
+func TestWritersQueueBehindATransactionAndReadsDoNot(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a, b, c := h.client(), h.client(), h.client()
+	a.expect("ok ok", "BEGIN", "INSERT INTO t VALUES (2)")
+	plain := b.send("INSERT INTO t SELECT max(a) + 1 FROM t")
+	disguised := c.send(all, counted+"INSERT INTO t SELECT max(a) + 1 FROM t")
+	h.awaitWriters(2)
+	h.expect("1", all)
+	a.expect("1,2", all)
+	h.await("the transaction holds the tenure", func() bool { return h.groups[1].tenure.held })
+	a.expect("ok", "COMMIT")
+	b.check(plain, "ok")
+	c.check(disguised, "1,2,3 ok")
+	h.await("the tenure is let go", func() bool { return !h.groups[1].tenure.held })
+}
+
+func TestConcurrentTransactionsAreSerial(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	var clients sync.WaitGroup
+	for range 20 {
+		clients.Go(func() {
+			c := h.client()
+			for range 5 {
+				c.expect("ok", "BEGIN")
+				c.expect("ok", "UPDATE t SET a = 1 + "+c.read(c.send(all)))
+				c.expect("ok", "COMMIT")
+			}
+		})
+	}
+	clients.Wait()
+	h.expect("101", all)
+}
+
+func TestAnEndedTransactionNeverAutocommits(t *testing.T) {
+	for name, c := range map[string]struct {
+		code string
+		end  func(*fakeHost, *client)
+	}{
+		"leadership": {"NOT_APPLIED", func(h *fakeHost, _ *client) { h.depose(nil, false) }},
+		"idle": {"NOT_APPLIED", func(h *fakeHost, _ *client) {
+			h.await("the transaction ages", func() bool {
+				t := h.m.tenants[1]
+				if t.state == resting {
+					t.txn.idleFrom -= time.Hour
+				}
+				return t.state == resting
+			})
+			h.expect("ok", "DELETE FROM t WHERE a = 2")
+		}},
+		"conflict": {"SQLITE_ABORT", func(_ *fakeHost, a *client) {
+			a.expect("SQLITE_CONSTRAINT", "INSERT OR ROLLBACK INTO t VALUES (1)")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := withTable(t, Options{TransactionTimeout: time.Minute})
+			a := h.client()
+			a.expect("ok ok", "BEGIN IMMEDIATE", "INSERT INTO t VALUES (2)")
+			c.end(h, a)
+			for _, sql := range []string{
+				"INSERT INTO t VALUES (3)", sequence("INSERT INTO t VALUES (3)"), "COMMIT",
+				"ROLLBACK TO s",
+			} {
+				a.expect(c.code, sql)
+			}
+			a.expect("ok 1,4", sequence("ROLLBACK; INSERT INTO t VALUES (4)"), all)
+		})
+	}
+}
+
+func TestAnOldBatonDoesNotEnterItsTransaction(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	for _, begin := range []string{"BEGIN", "BEGIN READONLY"} {
+		a := h.client()
+		a.expect("ok", begin)
+		old := *a
+		a.expect("1", all)
+		old.expect("NOT_APPLIED NOT_APPLIED ok", all, "COMMIT", closeStream)
+		a.expect("1 ok", all, "COMMIT")
+	}
+}
+
+func TestAReadOnlyTransactionKeepsItsSnapshotAndBlocksNobody(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a, b := h.client(), h.client()
+	b.call.ReadOnly = true
+	a.expect("ok 1", "BEGIN TRANSACTION READONLY", all)
+	b.expect("ok", "BEGIN")
+	h.expect("ok", "INSERT INTO t VALUES (2)")
+	for _, c := range []*client{a, b} {
+		c.expect("1 SQLITE_READONLY 1", all, "DELETE FROM t", all)
+		c.expect("ok NOT_APPLIED", "COMMIT", all) // the snapshot would be stale
+		c.expect("1,2", all)
+	}
+	a.expect("ok SQLITE_READONLY ok ok", "BEGIN READONLY", "DELETE FROM t", "END", "DELETE FROM t")
+	if n := h.m.readers.Load(); n != 0 {
+		t.Errorf("%d readers are open", n)
+	}
+}
+
+func TestRepliesWaitForTheCommit(t *testing.T) {
+	for _, c := range []struct {
+		err         error
+		apply       bool
+		write, rows string
+	}{
+		{multiraft.ErrNotApplied, false, "not_leader", "1"},
+		{multiraft.ErrUnknown, false, "unknown", "1"},
+		{multiraft.ErrUnknown, true, "unknown", "1,2"},
+	} {
+		h := withTable(t, Options{})
+		a := h.client()
+		h.set(func() { h.paused = true })
+		var replies []<-chan Reply
+		for i, sql := range []string{
+			"INSERT INTO t VALUES (2)", all, "INSERT INTO t VALUES (2)", "BEGIN READONLY", "BEGIN",
+		} {
+			replies = append(replies, a.send(sql))
+			h.awaitCommits(i + 1)
+		}
+		h.depose(c.err, c.apply)
+		a.check(replies[0], c.write)
+		for _, reply := range replies[1:] {
+			a.check(reply, "not_leader")
+		}
+		h.expect(c.rows, all)
+	}
+}

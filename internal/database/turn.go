@@ -1,0 +1,122 @@
+package database
+
+import (
+	"errors"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// runTurn runs queued calls back to back, and commits all that they wrote as one delta.
+func (t *tenant) runTurn(x *executor, start time.Duration) {
+	t.settings = t.tenure.Settings()
+	t.expireTransaction(start)
+	for now := start; t.hasRunnable() && !t.broken; now = t.m.now() {
+		if now-start > turnTime || t.head.Unsealed() > turnBytes {
+			break
+		}
+		j := t.next()
+		if now-j.arrived > t.m.options.maxWait() {
+			t.answer(j, notApplied(waitedTooLong))
+			continue
+		}
+		t.dispatch(x, j)
+		x.reset()
+	}
+	t.commit()
+}
+
+const waitedTooLong = "the call waited too long behind other work on its database; retry"
+
+func (t *tenant) hasRunnable() bool {
+	return t.queue.len() > 0 || t.txn == nil && t.waiting.len() > 0
+}
+
+func (t *tenant) next() *job {
+	if t.txn == nil && t.waiting.len() > 0 {
+		return t.waiting.pop()
+	}
+	return t.queue.pop()
+}
+
+// dispatch decides where a call runs.
+func (t *tenant) dispatch(x *executor, j *job) {
+	if j.IssuedAt != 0 && j.IssuedAt < t.settings.NotBefore {
+		t.answer(j, Reply{Status: Unauthorized, Message: "the token has been revoked"})
+		return
+	}
+	if err := x.load(j); err != nil {
+		t.answer(j, Reply{Status: BadRequest, Message: err.Error()})
+		return
+	}
+	// A transaction was admitted when it began. Refusing it now would only prolong it.
+	if t.txn != nil && t.txn.step == x.stream.step {
+		t.write(x, j, nil)
+		return
+	}
+	if r := t.unpark(x.stream.step); r != nil {
+		r.start(j)
+		return
+	}
+
+	writeRefusal := t.tenure.Admit(true)
+	if writeRefusal != nil {
+		if err := t.tenure.Admit(false); err != nil {
+			t.answer(j, refusal(err))
+			return
+		}
+	}
+	switch {
+	case j.Key != "" && t.replay(j):
+	case t.txn == nil:
+		t.write(x, j, writeRefusal)
+	case j.needsWriter || x.seemsToWrite():
+		t.waiting.push(j)
+	default:
+		t.divert(j)
+	}
+}
+
+// hold keeps a response until the turn's commit.
+func (t *tenant) hold(j *job, response []byte) {
+	j.response = response
+	t.held = append(t.held, j)
+}
+
+// commit ends the turn. Its success proves both that all the held calls saw is committed, and
+// that this node still led after they arrived.
+func (t *tenant) commit() {
+	if len(t.held) == 0 {
+		return
+	}
+	held, delta := t.held, t.head.Seal()
+	t.held = nil
+	for _, j := range held {
+		if j.reader != nil {
+			j.reader.snapshot = t.head.Pin()
+		}
+	}
+	t.tenure.Commit(delta, func(err error) {
+		for _, j := range held {
+			t.release(j, err)
+		}
+	})
+}
+
+// release acts on the outcome of a job's turn. It runs on the host's loop.
+func (t *tenant) release(j *job, err error) {
+	switch {
+	case err == nil && j.reader != nil:
+		j.reader.start(j)
+	case err == nil:
+		t.answer(j, Reply{Status: OK, Body: j.response, Recorded: j.recorded})
+	case j.wrote && !errors.Is(err, multiraft.ErrNotApplied):
+		t.answer(j, Reply{Status: Unknown, Message: "the leader could not learn whether the " +
+			"write was committed; check, or retry with the same idempotency key"})
+	default:
+		if j.reader != nil {
+			j.reader.close()
+		}
+		t.answer(j, Reply{Status: NotLeader})
+	}
+}
