@@ -55,6 +55,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 some databases failed or are at
 	}
 	root.AddCommand(
 		// Running nodes.
+		newServeCommand(),
 
 		// Talking to a cluster.
 		newDBCommand(),

@@ -31,7 +31,7 @@ func (d *Directory) Each(ctx context.Context, stmts ...hrana.Statement) (
 		g.SetLimit(fanOut)
 		for i, s := range t.Shards {
 			g.Go(func() (err error) {
-				results[i], err = d.try(ctx, t, s, s.To-1, stmts)
+				results[i], err = d.try(ctx, s, s.To-1, stmts)
 				return err
 			})
 		}
@@ -146,7 +146,7 @@ func inBatches[T any](ctx context.Context, d *Directory, items []T, name func(T)
 	for _, items := range byShard {
 		s := t.ShardFor(name(items[0]))
 		for part := range slices.Chunk(items, batch) {
-			results, err := d.try(ctx, t, s, s.To-1, build(part))
+			results, err := d.try(ctx, s, s.To-1, build(part))
 			if err != nil {
 				break
 			}

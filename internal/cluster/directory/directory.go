@@ -12,7 +12,6 @@ package directory
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
@@ -61,7 +60,7 @@ type Entry struct {
 	Group uint64
 	State State
 	Nodes []string
-	// NodesAt is the group's log index when Nodes was true. An older hint never replaces a newer.
+	// NodesAt is the index of the configuration that Nodes is from. An older hint never replaces a newer.
 	NodesAt uint64
 	// Owner is the node that is creating the database, or marks the call that deleted it.
 	Owner string
@@ -89,8 +88,8 @@ func entries(r hrana.Result) []Entry {
 type Cluster interface {
 	// Topology returns the node's copy of the topology.
 	Topology() *topology.Topology
-	// Outdated reports that t led to the wrong place, and returns when it is worth trying again.
-	Outdated(ctx context.Context, t *topology.Topology)
+	// Outdated reports that the copy has led to the wrong shard. It does not block.
+	Outdated()
 	// Open returns a way to run SQL on a system database.
 	Open(topology.System) systemsql.DB
 }
@@ -114,17 +113,16 @@ func openSpan(below uint64) hrana.Statement {
 var errMoved = fmt.Errorf("%w: that part of the directory is moving", systemsql.ErrNotApplied)
 
 // try runs a transaction on a shard once, and checks that the shard answers for the hash last.
-func (d *Directory) try(ctx context.Context, t *topology.Topology, s topology.Shard, last uint64,
+func (d *Directory) try(ctx context.Context, s topology.Shard, last uint64,
 	stmts []hrana.Statement) ([]hrana.Result, error) {
 	results, err := d.cluster.Open(s.System).Transaction(ctx,
 		append([]hrana.Statement{hrana.SQL(`SELECT below FROM span`)}, stmts...)...)
-	if errors.Is(err, systemsql.ErrNoDatabase) ||
-		err == nil && (len(results[0].Rows) == 0 || uint64(results[0].Rows[0][0].Int) <= last) {
-		d.cluster.Outdated(ctx, t)
-		return nil, errMoved
-	}
 	if err != nil {
 		return nil, err
+	}
+	if span := results[0].Rows; len(span) == 0 || uint64(span[0][0].Int) <= last {
+		d.cluster.Outdated()
+		return nil, errMoved
 	}
 	return results[1:], nil
 }
@@ -133,8 +131,7 @@ func (d *Directory) try(ctx context.Context, t *topology.Topology, s topology.Sh
 func (d *Directory) On(ctx context.Context, name string, stmts ...hrana.Statement) (
 	results []hrana.Result, err error) {
 	err = systemsql.Retry(ctx, func() error {
-		t := d.cluster.Topology()
-		results, err = d.try(ctx, t, t.ShardFor(name), topology.Hash(name), stmts)
+		results, err = d.try(ctx, d.cluster.Topology().ShardFor(name), topology.Hash(name), stmts)
 		return err
 	})
 	return results, err
@@ -154,7 +151,7 @@ func (d *Directory) change(ctx context.Context, name string, writes ...hrana.Sta
 	return Entry{Name: name}, nil
 }
 
-// Get returns a name's row. A name that was never used is Gone.
+// Get returns a name's row. A name that was never used is Gone, with Group 0.
 func (d *Directory) Get(ctx context.Context, name string) (Entry, error) {
 	e, err := d.change(ctx, name)
 	return e, systemsql.Harmless(err)
@@ -190,12 +187,19 @@ func (d *Directory) Publish(ctx context.Context, name string, group uint64, node
 }
 
 // Abandon frees a name that is still reserved for the group. Anyone may, at any time: the creator
-// finds out when it publishes. The row stays only if it has tokens to keep revoked.
+// finds out when it publishes.
 func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Entry, error) {
-	const reserved = ` WHERE name = ? AND id = ? AND state = 1 AND ` + Owned
-	return d.change(ctx, name,
-		hrana.SQL(`DELETE FROM databases`+reserved+` AND not_before = 0`, name, group),
-		hrana.SQL(`UPDATE databases SET state = 0, owner = ''`+reserved, name, group))
+	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET state = 0, owner = ''
+		WHERE name = ? AND id = ? AND state = 1 AND `+Owned, name, group))
+}
+
+// Restore lists a database whose name has no row. Rows are never deleted, so its shard must have
+// been rescued from a replica that lagged.
+func (d *Directory) Restore(ctx context.Context, e Entry) (Entry, error) {
+	return d.change(ctx, e.Name, hrana.SQL(`
+		INSERT OR IGNORE INTO databases (name, hash, id, state, nodes, owner)
+		SELECT * FROM (SELECT ?, ? AS hash, ?, 2, ?, '') WHERE `+Owned,
+		e.Name, topology.Hash(e.Name), e.Group, strings.Join(e.Nodes, " ")))
 }
 
 // Free releases the name of a group that has committed its tombstone. The first caller with a

@@ -54,15 +54,12 @@ func GradeDisk(free, total int64) Disk {
 func (n *Node) usable() bool { return n.Up && !n.Leaving }
 
 // Choose picks n nodes of a cell for a new database, its leader first, and adds it to their
-// figures. If too few are up it makes up the number with nodes that are down, last.
+// figures. It picks fewer if too few are up.
 func Choose(cell []*Node, n int, rng *rand.Rand) []*Node {
 	cell = shuffled(cell, rng)
 	var chosen []*Node
 	for len(chosen) < n {
-		next := best(cell, chosen, func(c *Node) bool { return c.usable() })
-		if next == nil {
-			next = best(cell, chosen, func(c *Node) bool { return !c.Leaving })
-		}
+		next := best(cell, chosen, (*Node).usable)
 		if next == nil {
 			break
 		}
@@ -70,7 +67,7 @@ func Choose(cell []*Node, n int, rng *rand.Rand) []*Node {
 		chosen = append(chosen, next)
 	}
 	slices.SortStableFunc(chosen, func(a, b *Node) int {
-		return cmp.Or(before(a.Up, b.Up), before(!a.Shy, !b.Shy), cmp.Compare(a.Leaders, b.Leaders))
+		return cmp.Or(before(!a.Shy, !b.Shy), cmp.Compare(a.Leaders, b.Leaders))
 	})
 	if len(chosen) > 0 {
 		chosen[0].Leaders++

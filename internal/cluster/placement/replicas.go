@@ -28,6 +28,11 @@ type Group struct {
 	Home int
 }
 
+// Progressing reports whether g is moving, and not just waiting for nodes that are down.
+func (g *Group) Progressing() bool {
+	return g.Moving && up(g.Want) == len(g.Want) && 2*up(g.Voters) > len(g.Voters)
+}
+
 // Move asks for a group's replicas to be on Want.
 type Move struct {
 	Group *Group
@@ -52,14 +57,13 @@ func (v *View) Repair(groups []*Group, budget *Budget) []Move {
 	slices.SortStableFunc(groups, func(a, b *Group) int { return up(a.Voters) - up(b.Voters) })
 	var moves []Move
 	for _, g := range groups {
-		// A move towards a node that is gone holds its part of the budget for ever: always mend it.
-		if !budget.left() && !g.Moving || 2*up(g.Voters) <= len(g.Voters) {
+		if !budget.left() && !g.Progressing() || 2*up(g.Voters) <= len(g.Voters) {
 			continue
 		}
 		if want := v.mend(g); want != nil {
 			v.count(g.Want, want, 1)
 			moves = append(moves, Move{g, want})
-			if !g.Moving {
+			if !g.Progressing() { // else it has been paid for
 				budget.Spend(g)
 			}
 		}
@@ -235,10 +239,10 @@ func (v *View) movable(groups []*Group) []*Group {
 
 func (g *Group) quiet() bool { return g.Load < 0.5 }
 
-// Density is a cell's replicas per usable node. A cell that cannot take more has no density.
-func Density(cell []*Node, replicas int) (density float64, nodes int, ok bool) {
+// density returns a cell's replicas per usable node, the number of those, and how many have room.
+// A cell that waits for a node to return counts as having none.
+func density(cell []*Node) (perNode float64, nodes, roomy int) {
 	var total float64
-	roomy := 0
 	for _, n := range cell {
 		total += n.Replicas
 		if n.usable() {
@@ -247,23 +251,32 @@ func Density(cell []*Node, replicas int) (density float64, nodes int, ok bool) {
 				roomy++
 			}
 		} else if !n.Leaving {
-			return 0, 0, false
+			return 0, 0, 0
 		}
 	}
-	return total / float64(max(nodes, 1)), nodes, roomy >= replicas
+	return total / float64(max(nodes, 1)), nodes, roomy
 }
 
-// Export returns Self's share of the databases that should leave for another cell with that
-// density and size. Busy ones go as readily as quiet ones, so that load follows the count.
-func (v *View) Export(groups []*Group, theirs float64, size int, budget *Budget) []*Group {
-	ours, nodes, _ := Density(v.Cell, v.Replicas)
-	if nodes == 0 || !Denser(ours, theirs) {
+// Exceeds reports whether Self's cell has enough more replicas per node than another to give it
+// some, and that one can take them.
+func (v *View) Exceeds(other []*Node) bool {
+	ours, _, _ := density(v.Cell)
+	theirs, _, roomy := density(other)
+	return roomy >= v.Replicas && ours-theirs > max(3, 0.05*ours)
+}
+
+// Export returns Self's share of the databases that should leave for another cell.
+func (v *View) Export(groups []*Group, other []*Node, budget *Budget) []*Group {
+	if !v.Exceeds(other) {
 		return nil
 	}
+	ours, n, _ := density(v.Cell)
+	theirs, m, _ := density(other)
 	// Half of what would level the two cells: others may be filling that cell too.
-	level := (ours - theirs) * float64(nodes*size) / float64(nodes+size) / float64(v.Replicas)
-	share := int(level/2/float64(nodes) + v.Rand.Float64())
+	level := (ours - theirs) * float64(n*m) / float64(n+m) / float64(v.Replicas)
+	share := int(level/2/float64(n) + v.Rand.Float64())
 	var leaving []*Group
+	// Busy ones go as readily as quiet ones, so that load follows the count.
 	for _, g := range shuffled(v.movable(groups), v.Rand) {
 		if len(leaving) == share || !budget.left() {
 			break
@@ -274,5 +287,7 @@ func (v *View) Export(groups []*Group, theirs float64, size int, budget *Budget)
 	return leaving
 }
 
-// Denser reports whether a cell has enough more replicas per node than another to give some away.
-func Denser(ours, theirs float64) bool { return ours-theirs > max(3, 0.06*ours) }
+// Misplaced reports whether g is a system database that is at rest outside its home.
+func (v *View) Misplaced(g *Group) bool {
+	return g.Home != 0 && g.Home != v.Self.Cell && !g.Moving && v.home(g) != g.Home
+}

@@ -8,6 +8,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -33,6 +35,7 @@ func (db DB) Steps(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Resul
 	}
 	replies := make(chan database.Reply, 1)
 	call := database.Call{Kind: database.PipelineV2, Body: hrana.Steps(stmts...), System: true}
+	call.ReadOnly = !slices.ContainsFunc(stmts, mayWrite)
 	db(call, func(r database.Reply) { replies <- r })
 	select {
 	case r := <-replies:
@@ -40,6 +43,11 @@ func (db DB) Steps(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Resul
 	case <-ctx.Done():
 		return nil, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
 	}
+}
+
+// mayWrite is false for plain reads, which the router repeats as soon as a leader is lost.
+func mayWrite(s hrana.Statement) bool {
+	return !strings.HasPrefix(s.SQL, "SELECT ") && s.SQL != "BEGIN" && s.SQL != "COMMIT"
 }
 
 // Transaction commits all of the statements or none.

@@ -26,6 +26,8 @@ type Topology struct {
 	Nodes    []Node  `json:"nodes"`  // sorted by name
 	Root     System  `json:"root"`   // the database that holds this document
 	Shards   []Shard `json:"shards"` // in order; their spans cover every hash once
+	// Rescues counts the rescues of system databases, after which nodes check their replicas.
+	Rescues int `json:"rescues,omitempty"`
 }
 
 // State is what an operator has decided about a node. Whether it is alive is not recorded.
@@ -53,7 +55,7 @@ type Node struct {
 type System struct {
 	Group uint64   `json:"group"`
 	Nodes []string `json:"nodes"` // a hint: the group's own configuration is the truth
-	Index uint64   `json:"index"` // the group's log index when Nodes was true
+	Index uint64   `json:"index"` // that of the configuration that Nodes is from
 	Cell  int      `json:"cell"`  // where it should live
 }
 

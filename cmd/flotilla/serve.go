@@ -1,0 +1,69 @@
+package main
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/node"
+)
+
+func newServeCommand() *cobra.Command {
+	var c node.Config
+	var level string
+	cmd := &cobra.Command{
+		Use:   "serve",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster.
+
+The founders are all started with the same --init, and found the cluster once every one of them
+is present. Later nodes take --join. The same command line always restarts a node, also after
+its data directory was emptied or restored from a copy.
+
+On SIGTERM the node hands its leaderships over, finishes the requests that it has accepted,
+writes out its databases and exits 0.`,
+		Example: `  flotilla serve --name n1 --data /var/lib/flotilla --secret-file /etc/flotilla/secret \
+    --http :8080 --peer :7070 --init n1=10.0.0.1:7070,n2=10.0.0.2:7070,n3=10.0.0.3:7070
+
+  flotilla serve --name n4 --data /var/lib/flotilla --secret-file /etc/flotilla/secret \
+    --http :8080 --peer 10.0.0.4:7070 --join 10.0.0.1:7070,10.0.0.2:7070`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			var least slog.Level
+			if err := least.UnmarshalText([]byte(level)); err != nil {
+				return usageErrorf("--log-level takes debug, info, warn or error")
+			}
+			if err := c.Validate(); err != nil {
+				return usageErrorf("%w", err)
+			}
+			handler := slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: least})
+			c.Logger = slog.New(handler).With("node", c.Name)
+			return node.Run(cmd.Context(), c)
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&c.Name, "name", "", "this node's `name`, for good")
+	f.StringVar(&c.Data, "data", "", "the `directory` for its log and databases")
+	f.StringVar(&c.HTTP, "http", "", "the `host:port` to listen on for clients")
+	f.StringVar(&c.Peer, "peer", "", "the `host:port` to listen on for other nodes")
+	f.StringSliceVar(&c.Init, "init", nil, "every founder's `name=host:port` (its peer address)")
+	f.StringSliceVar(&c.Join, "join", nil, "the peer `host:port` of one or more members")
+	f.StringVar(&c.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret")
+	f.BoolVar(&c.Insecure, "insecure", false, "run without tokens and without TLS between nodes")
+	f.StringVar(&c.TLSCert, "tls-cert", "", "a certificate `file` for the client port")
+	f.StringVar(&c.TLSKey, "tls-key", "", "the `file` with its key")
+	f.StringVar(&c.AdvertiseHTTP, "advertise-http", "", "the `host:port` that clients reach it at")
+	f.StringVar(&c.AdvertisePeer, "advertise-peer", "", "the `host:port` that nodes reach it at")
+	f.StringVar(&c.Zone, "zone", "", "its failure `zone`; a database's replicas spread over zones")
+	f.DurationVar(&c.DeadAfter, "dead-after", cluster.DefaultDeadAfter,
+		"how long a node may be down before its replicas are rebuilt elsewhere")
+	f.DurationVar(&c.KeyLifetime, "key-lifetime", 10*time.Minute,
+		"how long an idempotency key is kept at least")
+	f.Int64Var(&c.LogLimit, "log-limit", 0, "the most `bytes` that the shared log may take")
+	f.DurationVar(&c.SlowSync, "slow-sync", 0, "pad every sync to this, to measure a slower disk")
+	f.StringVar(&level, "log-level", "info", "the least `level` to log: debug, info, warn or error")
+	return cmd
+}

@@ -1,0 +1,262 @@
+// Package cluster makes nodes a cluster: it founds and joins one, creates and deletes databases,
+// and keeps their replicas whole and evenly spread.
+//
+// None of it is on the path of a write. The topology (nodes, cells, shards) lives in a root
+// database and the names in a sharded directory, both replicated like any tenant's; every node
+// caches the first on disk and routes from a cache of the second. No node is in charge: each one
+// looks after the databases that it leads, by rules that all share (package placement).
+//
+// A replica is destroyed only on proof: a linearizable read of the directory, or of its group's
+// own configuration, that leaves it out.
+package cluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+	"github.com/flotilla-db/flotilla/internal/transport"
+)
+
+// DefaultDeadAfter outlasts a reboot, so that one does not cost a copy of the node's data.
+const DefaultDeadAfter = 10 * time.Minute
+
+// patience is how long an administrative call waits for elections and for nodes that are slow.
+const patience = 10 * time.Second
+
+// Options configure a node's part of the cluster.
+type Options struct {
+	Name string
+	Zone string
+	HTTP string // where clients reach this node
+
+	// Founders maps the founders' names to their peer addresses; Seeds are peer addresses of
+	// members. One of the two is set.
+	Founders map[string]string
+	Seeds    []string
+	// DeadAfter is how long a node may be down before its replicas are rebuilt elsewhere.
+	DeadAfter time.Duration
+
+	FS        disk.FS // the data directory
+	Record    *Record // from [ReadRecord]
+	TempDir   string  // for imports
+	Host      *multiraft.Host
+	Router    *route.Router
+	Transport *transport.Transport
+	Logger    *slog.Logger
+}
+
+// Cluster is one node's handle on the whole. It is safe for concurrent use.
+type Cluster struct {
+	o         Options
+	self      topology.Node
+	host      *multiraft.Host
+	log       *slog.Logger
+	peers     *rpc.Peers
+	directory *directory.Directory
+
+	membership membership
+	creator    creator
+	survey     survey
+	keeper     keeper
+	janitor    janitor
+	hints      hints
+	traffic    traffic
+
+	exports  slots
+	joined   atomic.Pointer[time.Time] // when the node had a working cluster; nil before
+	stopping atomic.Bool
+}
+
+// New prepares a node's part, and tells the transport and the host of the peers in o.Record. Call
+// it before the host starts, and [Cluster.Run] after.
+func New(o Options) *Cluster {
+	o.DeadAfter = cmp.Or(o.DeadAfter, DefaultDeadAfter)
+	c := &Cluster{
+		o:       o,
+		self:    topology.Node{Name: o.Name, Zone: o.Zone, HTTP: o.HTTP, Peer: o.Transport.Advertised()},
+		host:    o.Host,
+		log:     cmp.Or(o.Logger, slog.Default()),
+		exports: make(slots, maxExports),
+	}
+	c.peers = &rpc.Peers{
+		Client: o.Transport.Client(), Mux: o.Transport.Mux(), Sentinels: sentinels, Down: c.down,
+	}
+	c.directory = directory.New(shards{c})
+	c.membership.init()
+	c.creator.init()
+	c.survey.init()
+	c.keeper.init()
+	c.janitor.init()
+	c.hints.init()
+	if o.Record != nil {
+		c.install(o.Record.topology)
+	}
+	c.host.Subscribe(multiraft.Events{
+		Peer:   c.peerChanged,
+		Config: c.configChanged,
+		Doubt:  c.janitor.doubt,
+	})
+	return c
+}
+
+// Run founds or joins the cluster, and then does this node's share of its upkeep until ctx ends.
+// It returns nil then, [ErrRemoved], or the reason why the node cannot be a member.
+func (c *Cluster) Run(ctx context.Context) error {
+	c.serve()
+	ctx, stop := context.WithCancelCause(ctx)
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer stop(nil)
+	wg.Go(func() { stop(c.followTopology(ctx)) })
+	if err := c.bootstrap(ctx); err != nil {
+		stop(err)
+	} else {
+		c.joined.Store(new(time.Now()))
+		wg.Go(func() { c.keep(ctx) })
+		wg.Go(func() { c.tidy(ctx) })
+		wg.Go(func() { c.writeHints(ctx) })
+		wg.Go(func() { c.growDirectory(ctx) })
+	}
+	<-ctx.Done()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return err
+	}
+	return nil
+}
+
+// Ready reports whether the node can serve or forward requests: it is a member, is not stopping,
+// and hears from its cell. For a moment after it starts it waits to hear from all of the cell.
+func (c *Cluster) Ready() bool {
+	joined := c.joined.Load()
+	if joined == nil || c.stopping.Load() {
+		return false
+	}
+	mates, up := c.view().mates, 0
+	for _, mate := range mates {
+		if c.host.Peer(mate) == multiraft.PeerUp {
+			up++
+		}
+	}
+	return up == len(mates) || up > 0 && time.Since(*joined) > time.Second
+}
+
+// Served reports whether the node has been a working member since it started.
+func (c *Cluster) Served() bool { return c.joined.Load() != nil }
+
+// Leave makes Ready false, and asks other nodes to give this one no more replicas or leaders.
+func (c *Cluster) Leave() { c.stopping.Store(true) }
+
+// HTTPAddress returns where clients reach a node, or "". It takes no lock.
+func (c *Cluster) HTTPAddress(node string) string {
+	if v := c.view(); v != nil {
+		return v.http[node]
+	}
+	return ""
+}
+
+// Coordinator reports whether this node should run the cluster's one-of-a-kind jobs. It is true on
+// about one node: for a moment it may be on none, or on two.
+func (c *Cluster) Coordinator() bool {
+	if c.joined.Load() == nil {
+		return false
+	}
+	s, ok := c.host.Status(c.view().Root.Group)
+	return ok && c.minds(&s)
+}
+
+// Directory returns the client of the directory, for use once the node is a member.
+func (c *Cluster) Directory() *directory.Directory { return c.directory }
+
+// OnCreate sets work to do on each database created through this node, once it is usable and before
+// [Cluster.Create] returns. Call it before [Cluster.Run].
+func (c *Cluster) OnCreate(f func(ctx context.Context, name string)) { c.creator.created = f }
+
+// Root runs one transaction on the root database. SQLite's errors are *hrana.Error.
+func (c *Cluster) Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
+	if err := c.member(); err != nil {
+		return nil, err
+	}
+	return c.open(c.view().Root).Transaction(ctx, stmts...)
+}
+
+// Exec runs statements on a tenant's database in order, on one stream, until one fails. It returns
+// the results of those before it, and rolls back what they leave open. It may write reserved tables.
+func (c *Cluster) Exec(ctx context.Context, name string, stmts ...hrana.Statement) (
+	[]hrana.Result, error) {
+	db := systemsql.DB(func(call database.Call, done func(database.Reply)) {
+		c.o.Router.Submit(name, call, done)
+	})
+	results, err := db.Steps(ctx, stmts...)
+	if errors.Is(err, systemsql.ErrNoDatabase) {
+		return nil, notFound(name)
+	}
+	return results, err
+}
+
+// open returns a way to run SQL on a system database.
+func (c *Cluster) open(s topology.System) systemsql.DB {
+	return func(call database.Call, done func(database.Reply)) {
+		c.o.Router.SubmitTo(route.Route{Group: s.Group, Nodes: s.Nodes}, call, func(r database.Reply) {
+			if r.Status == database.NoGroup || r.Status == database.Deleted {
+				// System databases are never deleted, so this one has moved.
+				c.membership.suspect()
+				r = database.Reply{Status: database.NotApplied, Message: "the directory is moving"}
+			}
+			done(r)
+		})
+	}
+}
+
+// shards is the node as the directory sees it.
+type shards struct{ c *Cluster }
+
+func (s shards) Topology() *topology.Topology          { return s.c.view().Topology }
+func (s shards) Outdated()                             { s.c.membership.suspect() }
+func (s shards) Open(sys topology.System) systemsql.DB { return s.c.open(sys) }
+
+// member fails until the node has a cluster. After it has succeeded once, view is never nil.
+func (c *Cluster) member() error {
+	if c.joined.Load() == nil {
+		return fmt.Errorf("%w: this node has not joined its cluster yet", ErrNotApplied)
+	}
+	return nil
+}
+
+func (c *Cluster) down(node string) bool {
+	return node != c.self.Name && c.host.Peer(node) == multiraft.PeerDown
+}
+
+// configChanged and peerChanged run on the engine's loop.
+func (c *Cluster) configChanged(s multiraft.Status) {
+	c.keeper.events.Add(1)
+	c.hints.add(s)
+}
+
+func (c *Cluster) peerChanged(_ string, up bool) {
+	c.keeper.events.Add(1)
+	c.keeper.wake.ring()
+	if up {
+		// While we were apart, it may have deleted or moved something that we hold.
+		c.janitor.sweepSoon()
+	}
+}
+
+// newGroup draws a group id. Among a million databases, two share one with a chance of 1 in 10⁷;
+// in return no counter is shared, and none can be rolled back.
+func newGroup() uint64 { return 1 + rand.Uint64N(1<<63-1) }

@@ -1,0 +1,342 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	idleRound = 2 * time.Second
+	busyRound = 300 * time.Millisecond
+	// calmFor is how long a cell must have kept its nodes and its number of databases before it is
+	// balanced. Repairs do not wait.
+	calmFor = 2 * time.Second
+	// loadLasts is how long an uneven load must last to be mended. loadSettles is the further wait
+	// after that, until the new leaders' averages show what they were given.
+	loadLasts   = 3 * time.Second
+	loadSettles = 6 * time.Second
+	// visitEvery is how often a node compares its cell with another, picked at random.
+	visitEvery = 10 * time.Second
+
+	// What one node has in flight, of the groups that it leads. The receivers pace the bytes.
+	maxMoves     = 32
+	maxMoveBytes = 64 << 20
+	// Each handover costs an election and stalls its group briefly, so a round's are spread out.
+	maxTransfers    = 512
+	transfersAtOnce = 8
+	transferPause   = 40 * time.Millisecond
+)
+
+// keeper is the loop that looks after the groups that this node minds. A round asks the cell for
+// reports, and looks at the groups only if those have changed or the last round found work. So an
+// idle node does nothing per group.
+type keeper struct {
+	wake bell
+	rand *rand.Rand
+	// events counts the peers that came or went and the configurations that changed.
+	events atomic.Uint64
+
+	settled   string               // the situation in which the last look found nothing to do
+	downSince map[string]time.Time // of cell mates, and of others that hold our groups' replicas
+
+	shape     string // the cell's nodes and their states, since calmSince
+	databases int    // the cell's, at calmSince
+	calmSince time.Time
+	// fairUntil is the last time at which this node's share of the load counts as fair.
+	fairUntil time.Time
+
+	partner   int // the cell to compare with next; 0 to draw one
+	visitedAt time.Time
+	visitedIn uint64 // the version of the topology then
+}
+
+func (k *keeper) init() {
+	k.wake, k.rand, k.downSince = newBell(), newRand(), map[string]time.Time{}
+}
+
+func (c *Cluster) keep(ctx context.Context) {
+	for ctx.Err() == nil {
+		c.traffic.sample(time.Now(), c.host.Stats())
+		pause := idleRound
+		if c.runRound(ctx) {
+			pause = busyRound
+		}
+		// The jitter keeps a cell's nodes from all acting on the same figures.
+		sleep(ctx, 50*time.Millisecond)
+		c.keeper.wake.wait(ctx, pause*3/4+rand.N(pause/2))
+	}
+}
+
+// round is one pass of the keeper.
+type round struct {
+	*Cluster
+	placement.View
+	now     time.Time
+	view    *view
+	reports map[string]*report
+	nodes   map[string]*placement.Node // the cell, and others as the groups name them
+
+	calm, shed bool
+	// partner is another cell that should get some of our databases; nil if none is known to.
+	partner []*placement.Node
+
+	statuses []multiraft.Status
+	byID     map[uint64]*multiraft.Status
+	groups   []*placement.Group // those that this node minds
+	budget   placement.Budget
+}
+
+// runRound reports whether there is work in progress.
+func (c *Cluster) runRound(ctx context.Context) bool {
+	r := &round{Cluster: c, view: c.view(), nodes: map[string]*placement.Node{}}
+	r.reports = c.refreshSurvey(ctx, 0)
+	r.now = time.Now()
+	r.Replicas, r.Rand = r.view.Replicas, c.keeper.rand
+	r.Cell = cellOf(r.view, r.view.self.Cell, r.reports)
+	for _, n := range r.Cell {
+		r.nodes[n.Name] = n
+	}
+	if r.Self = r.nodes[c.self.Name]; r.Self == nil || !r.Self.Up || c.stopping.Load() {
+		return false
+	}
+	r.assess()
+	r.visit(ctx)
+
+	situation := r.situation()
+	if situation == c.keeper.settled && !r.shed && r.partner == nil {
+		return false
+	}
+	r.look()
+	working := r.act(ctx)
+	c.survey.census.Store(c.takeCensus(r.statuses, false))
+	if c.keeper.settled = situation; working {
+		c.keeper.settled = ""
+	}
+	return working
+}
+
+// assess adds to the reports what takes time to know: who is dead, and what has lasted.
+func (r *round) assess() {
+	k := &r.keeper
+	for name := range k.downSince {
+		r.node(name)
+	}
+	var shape strings.Builder
+	databases := 0
+	for _, n := range r.Cell {
+		r.checkDead(n)
+		if report := r.reports[n.Name]; report != nil {
+			// A node that is catching up would make a poor leader, and its figures are not yet true.
+			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell)
+			databases += report.Census.Databases
+		}
+		fmt.Fprint(&shape, n.Name, n.Up, n.Leaving, ";")
+	}
+	if shape.String() != k.shape || math.Abs(float64(databases-k.databases)) > 0.05*float64(databases) {
+		k.shape, k.databases, k.calmSince = shape.String(), databases, r.now
+	}
+	r.calm = r.now.Sub(k.calmSince) > calmFor
+
+	if !r.Overloaded() && r.now.After(k.fairUntil) {
+		k.fairUntil = r.now
+	}
+	if r.shed = r.now.Sub(k.fairUntil) > loadLasts; r.shed {
+		k.fairUntil = r.now.Add(loadSettles)
+	}
+}
+
+// checkDead marks a node as leaving once nobody in the cell has heard from it for DeadAfter.
+func (r *round) checkDead(n *placement.Node) {
+	k := &r.keeper
+	heard := !r.down(n.Name)
+	for _, report := range r.reports {
+		heard = heard || n.Cell == r.Self.Cell && !slices.Contains(report.Down, n.Name)
+	}
+	since, known := k.downSince[n.Name]
+	switch {
+	case heard:
+		delete(k.downSince, n.Name)
+	case !known:
+		k.downSince[n.Name] = r.now
+	case r.now.Sub(since) >= r.o.DeadAfter:
+		n.Leaving = true
+	}
+}
+
+// node describes any node. Of one outside the cell, only the topology and the engine know anything.
+func (r *round) node(name string) *placement.Node {
+	if n := r.nodes[name]; n != nil {
+		return n
+	}
+	n := &placement.Node{Name: name, Up: !r.down(name), Cell: -1}
+	if member := r.view.Node(name); member != nil {
+		n.Zone, n.Cell, n.Leaving = member.Zone, member.Cell, member.State != topology.Active
+	} else {
+		n.Shy = true
+		r.membership.suspect()
+	}
+	r.nodes[name] = n
+	r.checkDead(n)
+	return n
+}
+
+// situation sums up all that planning depends on, but for load.
+func (r *round) situation() string {
+	var b strings.Builder
+	own := r.reports[r.Self.Name]
+	fmt.Fprintln(&b, r.view.Version, r.calm, own.Replicas, own.Systems, own.Stats.Leaders,
+		r.keeper.events.Load())
+	for _, n := range r.Cell {
+		fmt.Fprintln(&b, n.Name, n.Up, n.Leaving, n.Shy, n.Disk, n.Replicas, n.Leaders)
+	}
+	dead := 0
+	for name := range r.keeper.downSince {
+		if r.node(name).Leaving {
+			dead++
+		}
+	}
+	fmt.Fprintln(&b, dead)
+	return b.String()
+}
+
+// visit asks another cell for its reports: now and then, to compare the two; at once when the
+// topology has changed, to pass that on; and every round while databases move there.
+func (r *round) visit(ctx context.Context) {
+	k := &r.keeper
+	others := slices.DeleteFunc(r.view.Cells(), func(cell int) bool { return cell == r.Self.Cell })
+	if len(others) == 0 ||
+		k.partner == 0 && r.view.Version == k.visitedIn && r.now.Sub(k.visitedAt) < visitEvery {
+		return
+	}
+	if !slices.Contains(others, k.partner) {
+		k.partner = others[r.Rand.IntN(len(others))]
+	}
+	k.visitedAt, k.visitedIn = r.now, r.view.Version
+	theirs := cellOf(r.view, k.partner, r.reportsOf(ctx, k.partner, false))
+	if r.calm && r.Exceeds(theirs) {
+		r.partner = theirs
+	} else {
+		k.partner = 0
+	}
+}
+
+// look describes the groups that this node minds.
+func (r *round) look() {
+	r.statuses, r.byID = r.host.Groups(), map[uint64]*multiraft.Status{}
+	r.budget = placement.Budget{Moves: maxMoves, Bytes: maxMoveBytes}
+	for i := range r.statuses {
+		s := &r.statuses[i]
+		system := r.view.systems[s.Group]
+		if s.Config.Deleted || !r.minds(s) || system == nil && isSystem(s.Config.Name) {
+			continue
+		}
+		g := &placement.Group{
+			ID: s.Group, Moving: moving(&s.Config), Leading: s.Leading, Size: s.Size, Load: s.Load,
+		}
+		if system != nil {
+			g.Home = system.Cell
+		}
+		for _, name := range s.Config.Want {
+			g.Want = append(g.Want, r.node(name))
+		}
+		for _, m := range s.Config.Members {
+			if !m.Learner {
+				g.Voters = append(g.Voters, r.node(m.Node))
+			}
+		}
+		if g.Progressing() {
+			r.budget.Spend(g)
+		}
+		r.groups, r.byID[s.Group] = append(r.groups, g), s
+	}
+}
+
+// act starts the most urgent kind of work that there is, and reports whether any is in progress.
+func (r *round) act(ctx context.Context) bool {
+	moves := r.Repair(r.groups, &r.budget)
+	urgent := len(moves)
+	moves = append(moves, r.rehome(ctx)...)
+	if len(moves) == 0 && r.calm {
+		moves = r.Spread(r.groups, &r.budget)
+	}
+	if len(moves) == 0 && r.partner != nil {
+		moves = r.sendTo(ctx, r.partner[0].Cell, r.View.Export(r.groups, r.partner, &r.budget))
+	}
+	r.move(ctx, moves, urgent)
+
+	transfers := r.Strays(r.groups, maxTransfers)
+	if len(transfers) == 0 && r.shed {
+		transfers = r.Shed(r.groups, maxTransfers)
+	}
+	if len(transfers) == 0 && r.calm {
+		transfers = r.Level(r.groups, maxTransfers)
+	}
+	for i, t := range transfers {
+		r.host.Transfer(t.Group.ID, t.To.Name)
+		if (i+1)%transfersAtOnce == 0 && !sleep(ctx, transferPause) {
+			break
+		}
+	}
+	return len(moves) > 0 || len(transfers) > 0 || r.budget.Moves < maxMoves
+}
+
+// rehome moves system databases to the cells that the topology gives them.
+func (r *round) rehome(ctx context.Context) (moves []placement.Move) {
+	for _, g := range r.groups {
+		if r.calm && r.Misplaced(g) {
+			moves = append(moves, r.sendTo(ctx, g.Home, []*placement.Group{g})...)
+		}
+	}
+	return moves
+}
+
+// sendTo has another cell choose nodes for groups.
+func (r *round) sendTo(ctx context.Context, cell int, groups []*placement.Group) (
+	moves []placement.Move) {
+	if len(groups) == 0 {
+		return nil
+	}
+	choices, _ := r.chooseIn(ctx, cell, len(groups))
+	for i, sites := range choices {
+		m := placement.Move{Group: groups[i]}
+		for _, s := range sites {
+			if n := r.node(s.Node); n.Cell == cell {
+				m.Want = append(m.Want, n)
+			}
+		}
+		if len(m.Want) == r.Replicas {
+			moves = append(moves, m)
+		}
+	}
+	return moves
+}
+
+// move hints the destinations to the directory, so that it can always find the groups, and then
+// has the engine move there. The first urgent moves are repairs, and go ahead without a hint.
+func (r *round) move(ctx context.Context, moves []placement.Move, urgent int) {
+	hints := make([]directory.Entry, len(moves))
+	for i, m := range moves {
+		hints[i] = hintOf(r.byID[m.Group.ID])
+		hints[i].Nodes = union(hints[i].Nodes, placement.Names(m.Want))
+	}
+	hinted := r.hint(ctx, hints)
+	ctx, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	each(moves, maxMoves, func(i int, m placement.Move) {
+		want := placement.Names(m.Want)
+		if (i < urgent || hinted[m.Group.ID]) && r.host.Place(ctx, m.Group.ID, want) == nil {
+			r.byID[m.Group.ID].Config.Want = want // for the census
+		}
+	})
+}

@@ -1,0 +1,203 @@
+package cluster
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// admit lists a node that asks to join, and returns the topology. A member that lost its disk is
+// listed already, and needs no commit: it must be able to return while the root has no majority.
+func (c *Cluster) admit(ctx context.Context, n topology.Node) (json.RawMessage, error) {
+	v := c.view()
+	if v == nil {
+		return nil, c.member()
+	}
+	old := v.Node(n.Name)
+	member := old != nil && old.State != topology.Removed
+	if member && c.listed(v.Topology, n) {
+		return v.encoded, nil
+	}
+	if member && old.Peer != n.Peer && c.answersAt(ctx, old.Peer, n) {
+		return nil, fmt.Errorf("%w: a node named %s is running at %s", ErrRefused, n.Name, old.Peer)
+	}
+	err := c.amend(ctx, func(t *topology.Topology) error {
+		if err := t.Join(n); err != nil {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+		return nil
+	})
+	if err == nil && !member {
+		c.log.Info("a node joined", "peer", n.Name, "cell", c.view().Node(n.Name).Cell)
+	}
+	return c.view().encoded, err
+}
+
+// answersAt reports whether another node with n's name is alive at an address.
+func (c *Cluster) answersAt(ctx context.Context, address string, n topology.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	g, err := callGreet.Call(ctx, c.peers, address, c.greeting())
+	return err == nil && g.Node.Name == n.Name && g.Node.Peer != n.Peer
+}
+
+// Nodes returns every member, by name.
+func (c *Cluster) Nodes(ctx context.Context) ([]Node, error) {
+	v, reports, err := c.reportAll(ctx, false)
+	if err != nil {
+		return nil, err
+	}
+	var nodes []Node
+	for _, n := range v.Members() {
+		nodes = append(nodes, describeNode(n, reports[n.Name]))
+	}
+	return nodes, nil
+}
+
+func describeNode(n topology.Node, r *report) Node {
+	node := Node{Name: n.Name, Cell: n.Cell, Zone: n.Zone, HTTP: n.HTTP, Peer: n.Peer}
+	switch {
+	case r == nil:
+		node.State = NodeDown
+		return node
+	case n.State != topology.Draining:
+		node.State = NodeUp
+	case r.Replicas+r.Systems > 0:
+		node.State = NodeDraining
+	default:
+		node.State = NodeDrained
+	}
+	node.Replicas, node.Leaders = r.Replicas, r.Leaders
+	return node
+}
+
+// inspect returns the members and the one of that name, from the root's latest topology.
+func (c *Cluster) inspect(ctx context.Context, name string) ([]Node, Node, error) {
+	if err := c.member(); err != nil {
+		return nil, Node{}, err
+	}
+	reading, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := systemsql.Retry(reading, func() error { _, err := c.readRoot(reading); return err })
+	if err != nil {
+		return nil, Node{}, err
+	}
+	nodes, err := c.Nodes(ctx)
+	if err != nil {
+		return nil, Node{}, err
+	}
+	i := slices.IndexFunc(nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return nil, Node{}, fmt.Errorf("node %q %w", name, ErrNotFound)
+	}
+	return nodes, nodes[i], nil
+}
+
+// Drain starts to move a node's replicas away. [Cluster.Nodes] shows the progress.
+func (c *Cluster) Drain(ctx context.Context, name string) error {
+	nodes, _, err := c.inspect(ctx, name)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(nodes, func(n Node) bool { return n.Name == name || n.State != NodeUp })
+	if need := c.view().Replicas; len(others) < need {
+		return fmt.Errorf("%w: every database needs %d nodes, and only %d others are up; "+
+			"add or start a node first", ErrRefused, need, len(others))
+	}
+	return c.retire(ctx, name, topology.Draining)
+}
+
+// Remove forgets a node that is drained or dead. A dead node's replicas are rebuilt at once.
+func (c *Cluster) Remove(ctx context.Context, name string) error {
+	nodes, node, err := c.inspect(ctx, name)
+	if err != nil {
+		return err
+	}
+	switch node.State {
+	case NodeUp:
+		return fmt.Errorf("%w: %s is up; drain it first", ErrRefused, name)
+	case NodeDraining:
+		return fmt.Errorf("%w: %s is still draining, with %d replicas left",
+			ErrRefused, name, node.Replicas)
+	case NodeDown:
+		if err := c.checkDispensable(ctx, nodes, node); err != nil {
+			return err
+		}
+	}
+	return c.retire(ctx, name, topology.Removed)
+}
+
+// checkDispensable refuses to give up on a dead node whose return is some database's only way back
+// to a majority.
+func (c *Cluster) checkDispensable(ctx context.Context, nodes []Node, dead Node) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var stranded atomic.Int64
+	err := parallel(nodes, 16, func(_ int, n Node) error {
+		if n.Cell != dead.Cell || n.State == NodeDown {
+			return nil
+		}
+		count, err := callStranded.Call(ctx, c.peers, n.Name, dead.Name)
+		stranded.Add(int64(count))
+		return err
+	})
+	if err != nil {
+		return systemsql.Harmless(err)
+	}
+	if n := stranded.Load(); n > 0 {
+		return fmt.Errorf("%w: %d databases have no majority without %s; start the other nodes "+
+			"that are down, or rescue those databases", ErrRefused, n, dead.Name)
+	}
+	return nil
+}
+
+// countStranded counts the groups minded here that have a voter on a dead node, and no majority.
+func (c *Cluster) countStranded(_ context.Context, dead string) (count int, _ error) {
+	for _, s := range c.host.Groups() {
+		voters, up := c.voters(&s)
+		if c.minds(&s) && slices.Contains(voters, dead) && 2*up <= len(voters) {
+			count++
+		}
+	}
+	return count, nil
+}
+
+// voters returns the nodes of a group's voters, and how many of them are up.
+func (c *Cluster) voters(s *multiraft.Status) (nodes []string, up int) {
+	for _, m := range s.Config.Members {
+		if !m.Learner {
+			nodes = append(nodes, m.Node)
+			if !c.down(m.Node) {
+				up++
+			}
+		}
+	}
+	return nodes, up
+}
+
+func (c *Cluster) retire(ctx context.Context, name string, state topology.State) error {
+	err := c.amend(ctx, func(t *topology.Topology) error {
+		// It was a member a moment ago, so if it is none now an earlier attempt has committed.
+		if err := t.Retire(name, state); err != nil && !errors.Is(err, topology.ErrNoNode) {
+			return fmt.Errorf("%w: %w", ErrRefused, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	c.log.Info("a node is retiring", "peer", name, "state", state)
+	// Once removed it has no cell mates left to hear the news from.
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	c.inquire(ctx, name, false)
+	return nil
+}

@@ -1,0 +1,195 @@
+// Package rpc carries typed control calls between nodes, as JSON over the peer port's HTTP.
+//
+// A call is made at most once. Its error is either the callee's, with the sentinels that a [Peers]
+// was given still recognisable, or says how far the call got: [ErrUnreachable] or [ErrBroken].
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"time"
+)
+
+var (
+	// ErrUnreachable is proof that a call was not delivered.
+	ErrUnreachable = errors.New("unreachable")
+	// ErrBroken reports a call that may have been carried out.
+	ErrBroken = errors.New("no answer")
+)
+
+const (
+	// prefix carries the protocol's version: a node that does not know it answers 404.
+	prefix = "/cluster/v1/"
+	// maxMessage bounds a request or an answer. The topology of 1,000 nodes takes 150 KB.
+	maxMessage = 16 << 20
+	// requestHeader holds the request of a call whose body is a file.
+	requestHeader = "Flotilla-Request"
+)
+
+// Peers makes and serves calls.
+type Peers struct {
+	Client *http.Client
+	Mux    *http.ServeMux
+	// Sentinels are the errors that keep their identity between nodes, matched by their text.
+	Sentinels []error
+	// Down reports whether a node is known to be dead. Calls to it are then given up.
+	Down func(node string) bool
+}
+
+// Method names a call and fixes its types.
+type Method[Request, Answer any] string
+
+// Handle serves the method.
+func (m Method[Q, A]) Handle(p *Peers, serve func(context.Context, Q) (A, error)) {
+	m.HandleFile(p, func(ctx context.Context, q Q, _ io.Reader) (A, error) { return serve(ctx, q) })
+}
+
+// HandleFile serves a method that may come with a file; file is nil if it did not.
+func (m Method[Q, A]) HandleFile(p *Peers, serve func(context.Context, Q, io.Reader) (A, error)) {
+	p.Mux.HandleFunc("POST "+prefix+string(m), func(w http.ResponseWriter, r *http.Request) {
+		var q Q
+		var answer A
+		file, err := readRequest(r, &q)
+		if err == nil {
+			answer, err = serve(r.Context(), q, file)
+		}
+		if err != nil {
+			p.writeError(w, err)
+			return
+		}
+		json.NewEncoder(w).Encode(answer)
+	})
+}
+
+func readRequest(r *http.Request, q any) (file io.Reader, err error) {
+	if header := r.Header.Get(requestHeader); header != "" {
+		return r.Body, json.Unmarshal([]byte(header), q)
+	}
+	return nil, readJSON(r.Body, q)
+}
+
+// readJSON reads to the end, which lets the connection be reused and its closing be noticed.
+func readJSON(r io.Reader, v any) error {
+	b, err := io.ReadAll(io.LimitReader(r, maxMessage))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(b, v)
+}
+
+// Call calls a node, by name or by HOST:PORT.
+func (m Method[Q, A]) Call(ctx context.Context, p *Peers, node string, q Q) (A, error) {
+	return m.CallFile(ctx, p, node, q, nil)
+}
+
+// CallFile is Call with a file, which may be nil.
+func (m Method[Q, A]) CallFile(ctx context.Context, p *Peers, node string, q Q,
+	file *io.SectionReader) (answer A, err error) {
+	body, _, err := p.post(ctx, node, string(m), q, file)
+	if err != nil {
+		return answer, err
+	}
+	defer body.Close()
+	if err := readJSON(body, &answer); err != nil {
+		return answer, fmt.Errorf("%w from %s: %v", ErrBroken, node, err)
+	}
+	return answer, nil
+}
+
+// Download names a call that is answered with a file.
+type Download[Request any] string
+
+// Handle serves the download. It closes the file.
+func (d Download[Q]) Handle(p *Peers, serve func(context.Context, Q) (io.ReadCloser, int64, error)) {
+	p.Mux.HandleFunc("POST "+prefix+string(d), func(w http.ResponseWriter, r *http.Request) {
+		var q Q
+		if _, err := readRequest(r, &q); err != nil {
+			p.writeError(w, err)
+			return
+		}
+		file, size, err := serve(r.Context(), q)
+		if err != nil {
+			p.writeError(w, err)
+			return
+		}
+		defer file.Close()
+		// With the length declared, a copy that fails halfway is an error at the reader too.
+		w.Header().Set("Content-Length", fmt.Sprint(size))
+		io.Copy(w, file)
+	})
+}
+
+// Call starts the download, and returns the file and its size.
+func (d Download[Q]) Call(ctx context.Context, p *Peers, node string, q Q) (
+	io.ReadCloser, int64, error) {
+	return p.post(ctx, node, string(d), q, nil)
+}
+
+func (p *Peers) post(ctx context.Context, node, method string, q any, file *io.SectionReader) (
+	io.ReadCloser, int64, error) {
+	encoded, err := json.Marshal(q)
+	if err != nil {
+		return nil, 0, err
+	}
+	ctx, stop := p.whileUp(ctx, node)
+	r, err := http.NewRequestWithContext(ctx, http.MethodPost, "http://"+node+prefix+method,
+		bytes.NewReader(encoded))
+	if err != nil {
+		stop()
+		return nil, 0, fmt.Errorf("%s is %w: %v", node, ErrUnreachable, err)
+	}
+	if file != nil {
+		r.Header.Set(requestHeader, string(encoded))
+		r.Body, r.GetBody, r.ContentLength = io.NopCloser(file), nil, file.Size()
+	}
+	resp, err := p.Client.Do(r)
+	if err != nil {
+		stop()
+		if e, ok := errors.AsType[*net.OpError](err); ok && e.Op == "dial" {
+			return nil, 0, fmt.Errorf("%s is %w: %v", node, ErrUnreachable, e.Err)
+		}
+		if e, ok := errors.AsType[*url.Error](err); ok {
+			err = e.Err
+		}
+		return nil, 0, fmt.Errorf("%w from %s: %v", ErrBroken, node, err)
+	}
+	body := &watchedBody{resp.Body, stop}
+	if resp.StatusCode != http.StatusOK {
+		defer body.Close()
+		return nil, 0, p.readError(node, resp)
+	}
+	return body, resp.ContentLength, nil
+}
+
+// whileUp returns a context that ends when the node is down. It lets a transfer take as long as it
+// needs without waiting for ever on a silent node.
+func (p *Peers) whileUp(ctx context.Context, node string) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var check func()
+	check = func() {
+		if p.Down(node) {
+			cancel()
+		} else if ctx.Err() == nil {
+			time.AfterFunc(time.Second, check)
+		}
+	}
+	first := time.AfterFunc(time.Second, check)
+	return ctx, func() { first.Stop(); cancel() }
+}
+
+type watchedBody struct {
+	io.ReadCloser
+	stop func()
+}
+
+func (b *watchedBody) Close() error {
+	defer b.stop()
+	return b.ReadCloser.Close()
+}

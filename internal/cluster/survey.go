@@ -1,0 +1,325 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	// reportTimeout is generous: a node at full load must not be taken for absent.
+	reportTimeout = 2 * time.Second
+	// warmUp is how long a node that has just started is spared new leaders.
+	warmUp = 3 * time.Second
+)
+
+// inquiry asks for a report, and tells the callee of the caller's topology.
+type inquiry struct {
+	From    string
+	Version uint64
+	// Detail asks for a fresh census, for an operator. It costs a scan of the node's groups.
+	Detail bool
+}
+
+// report is what a node says of itself. Counts are of tenants' databases.
+type report struct {
+	Node        string
+	Incarnation uint64
+	Version     uint64   // of its topology
+	Down        []string // the cell mates that it does not hear
+	Stopping    bool
+	Warming     bool
+
+	Replicas, Leaders int
+	Systems           int // replicas of system databases
+	Stats             multiraft.Stats
+	Free, Total       int64
+	Census            *census
+	Rates             rates
+}
+
+// survey holds the latest reports of the node's cell, its own included.
+type survey struct {
+	asking slots // held while asking; those who wait then use the answers
+	census atomic.Pointer[census]
+
+	mu      sync.Mutex
+	at      time.Time          // when the asking began
+	reports map[string]*report // replaced, never changed; nodes that did not answer are left out
+	// room is the cell as new databases see it, with those placed since the reports.
+	room []*placement.Node
+	rand *rand.Rand
+}
+
+func (s *survey) init() {
+	s.asking, s.rand = make(slots, 1), newRand()
+	s.census.Store(new(census))
+}
+
+func newRand() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+func (c *Cluster) answerInquiry(_ context.Context, q inquiry) (*report, error) {
+	c.offered(q.From, q.Version)
+	return c.report(q.Detail), nil
+}
+
+func (c *Cluster) report(detail bool) *report {
+	r := &report{
+		Node: c.self.Name, Incarnation: c.host.Incarnation(), Stopping: c.stopping.Load(),
+		Stats: c.host.Stats(), Census: c.survey.census.Load(), Rates: c.traffic.rates(),
+	}
+	r.Replicas, r.Leaders = r.Stats.Replicas, r.Stats.Leaders
+	r.Free, r.Total, _ = c.o.FS.Space() // on failure, a node with no room
+	joined := c.joined.Load()
+	r.Warming = joined == nil || time.Since(*joined) < warmUp
+	v := c.view()
+	if v == nil {
+		return r
+	}
+	r.Version = v.Version
+	r.Down = slices.DeleteFunc(slices.Clone(v.mates), func(mate string) bool { return !c.down(mate) })
+	for _, group := range c.systemReplicas(v) {
+		if s, ok := c.host.Status(group); ok {
+			r.Systems++
+			r.Replicas = max(0, r.Replicas-1)
+			if s.Leading {
+				r.Leaders = max(0, r.Leaders-1)
+			}
+		}
+	}
+	if detail {
+		r.Census = c.takeCensus(c.host.Groups(), true)
+	}
+	return r
+}
+
+// systemReplicas returns the system groups that v places on this node.
+func (c *Cluster) systemReplicas(v *view) (groups []uint64) {
+	for group, s := range v.systems {
+		if slices.Contains(s.Nodes, c.self.Name) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+func (c *Cluster) inquire(ctx context.Context, node string, detail bool) *report {
+	if node == c.self.Name {
+		return c.report(detail)
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	r, err := callReport.Call(ctx, c.peers, node, inquiry{c.self.Name, c.view().Version, detail})
+	if err != nil || r == nil || r.Census == nil {
+		return nil
+	}
+	c.offered(node, r.Version)
+	return r
+}
+
+// inquireCell returns the reports of this node and of the cell mates that answer.
+func (c *Cluster) inquireCell(ctx context.Context, detail bool) []*report {
+	nodes := append([]string{c.self.Name}, c.view().mates...)
+	reports := make([]*report, len(nodes))
+	each(nodes, len(nodes), func(i int, node string) {
+		if !c.down(node) {
+			reports[i] = c.inquire(ctx, node, detail)
+		}
+	})
+	return slices.DeleteFunc(reports, func(r *report) bool { return r == nil })
+}
+
+// refreshSurvey returns the cell's reports, asked for no longer than maxAge before the call.
+func (c *Cluster) refreshSurvey(ctx context.Context, maxAge time.Duration) map[string]*report {
+	s, oldest := &c.survey, time.Now().Add(-maxAge)
+	if s.asking.take(ctx) != nil {
+		return nil
+	}
+	defer s.asking.free()
+	if s.at.After(oldest) { // only the holder of the slot writes it
+		return s.reports
+	}
+	began, reports := time.Now(), map[string]*report{}
+	// The answers serve other callers too, so this one's leaving must not cut them short.
+	for _, r := range c.inquireCell(context.WithoutCancel(ctx), false) {
+		reports[r.Node] = r
+	}
+	v := c.view()
+	room := cellOf(v, v.self.Cell, reports)
+	for _, n := range room {
+		// Every node of the cell may be creating databases from the same figures. If each corrects
+		// only its share of an imbalance, together they do not overshoot.
+		if r := reports[n.Name]; r != nil {
+			n.Replicas = float64(r.Replicas) / float64(len(room))
+			n.Leaders = float64(r.Leaders) / float64(len(room))
+			n.Up = !r.Stopping
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.at, s.reports, s.room = began, reports, room
+	return reports
+}
+
+// cellOf describes a cell to placement. A node's replicas are counted where their groups want them,
+// so that neither a move in progress nor a wiped disk looks like an imbalance.
+func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
+	var nodes []*placement.Node
+	for _, member := range v.Cell(cell) {
+		n := &placement.Node{
+			Name: member.Name, Zone: member.Zone, Cell: cell, Leaving: member.State != topology.Active,
+		}
+		for _, r := range reports {
+			n.Replicas += float64(r.Census.Wanted[n.Name])
+		}
+		if r := reports[n.Name]; r != nil {
+			cutOff := slices.ContainsFunc(r.Down, func(mate string) bool { return reports[mate] != nil })
+			n.Up, n.Shy = true, r.Stopping || cutOff
+			n.Disk, n.Free = placement.GradeDisk(r.Free, r.Total), r.Free
+			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load
+		}
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+// choose picks the nodes for count new databases in this node's cell.
+func (c *Cluster) choose(ctx context.Context, count int) ([][]site, error) {
+	if err := c.member(); err != nil {
+		return nil, err
+	}
+	s := &c.survey
+	if c.surveyOutdated() {
+		c.refreshSurvey(ctx, 100*time.Millisecond)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	need := c.view().Replicas
+	choices := make([][]site, min(max(count, 1), maxMoves))
+	for i := range choices {
+		for _, n := range placement.Choose(s.room, need, s.rand) {
+			choices[i] = append(choices[i], site{n.Name, s.reports[n.Name].Incarnation})
+		}
+		// A majority is enough to start with: the keeper adds the rest when it can.
+		if up := len(choices[i]); 2*up <= need {
+			return nil, fmt.Errorf("%w: only %d nodes of the cell can take a database", ErrNotApplied, up)
+		}
+	}
+	return choices, nil
+}
+
+// surveyOutdated reports whether the cell has changed since it was last asked.
+func (c *Cluster) surveyOutdated() bool {
+	s, v := &c.survey, c.view()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.at.Before(v.since) || slices.ContainsFunc(v.mates, func(mate string) bool {
+		return c.down(mate) != (s.reports[mate] == nil)
+	})
+}
+
+// chooseIn is choose in any cell. New databases go elsewhere if that cell cannot take them.
+func (c *Cluster) chooseIn(ctx context.Context, cell, count int) ([][]site, error) {
+	if v := c.view(); cell != v.self.Cell {
+		choices, err := askCell(ctx, c, cell, func(ctx context.Context, node string) ([][]site, error) {
+			return callChoose.Call(ctx, c.peers, node, count)
+		})
+		if err == nil {
+			return choices, nil
+		}
+	}
+	return c.choose(ctx, count)
+}
+
+// askCell puts a question to one node of a cell after another, until one answers. Each asker starts
+// with its own favourite, so askers spread over the cell and keep few connections.
+func askCell[A any](ctx context.Context, c *Cluster, cell int,
+	ask func(ctx context.Context, node string) (A, error)) (answer A, err error) {
+	nodes := c.view().Cell(cell)
+	err = fmt.Errorf("cell %d has no nodes", cell)
+	for i := range nodes {
+		node := nodes[(int(topology.Hash(c.self.Name))+i)%len(nodes)].Name
+		attempt, cancel := context.WithTimeout(ctx, reportTimeout+time.Second)
+		answer, err = ask(attempt, node)
+		cancel()
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+	}
+	return answer, systemsql.Harmless(err)
+}
+
+// reportCell answers with fresh reports of this node's cell.
+func (c *Cluster) reportCell(ctx context.Context, q inquiry) ([]*report, error) {
+	if err := c.member(); err != nil {
+		return nil, err
+	}
+	c.offered(q.From, q.Version)
+	if q.Detail {
+		return c.inquireCell(ctx, true), nil
+	}
+	var reports []*report
+	for _, r := range c.refreshSurvey(ctx, 0) {
+		reports = append(reports, r)
+	}
+	return reports, nil
+}
+
+// reportsOf returns the reports of any cell; none if no node of it answers.
+func (c *Cluster) reportsOf(ctx context.Context, cell int, detail bool) map[string]*report {
+	v := c.view()
+	q := inquiry{c.self.Name, v.Version, detail}
+	var list []*report
+	if cell == v.self.Cell {
+		list, _ = c.reportCell(ctx, q)
+	} else {
+		list, _ = askCell(ctx, c, cell, func(ctx context.Context, node string) ([]*report, error) {
+			return callCell.Call(ctx, c.peers, node, q)
+		})
+	}
+	reports := map[string]*report{}
+	for _, r := range list {
+		reports[r.Node] = r
+		c.offered(r.Node, r.Version)
+	}
+	return reports
+}
+
+// reportAll asks one node of every cell for that cell's reports.
+func (c *Cluster) reportAll(ctx context.Context, detail bool) (*view, map[string]*report, error) {
+	if err := c.member(); err != nil {
+		return nil, nil, err
+	}
+	v := c.view()
+	var mu sync.Mutex
+	all := map[string]*report{}
+	collect := func(reports ...*report) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, r := range reports {
+			if r != nil {
+				all[r.Node] = r
+			}
+		}
+	}
+	each(v.Cells(), 64, func(_ int, cell int) {
+		for _, r := range c.reportsOf(ctx, cell, detail) {
+			collect(r)
+		}
+	})
+	// A node is down only if this one cannot reach it either: its cell may just have changed.
+	missing := slices.DeleteFunc(v.Members(), func(n topology.Node) bool {
+		return all[n.Name] != nil || c.down(n.Name)
+	})
+	each(missing, 64, func(_ int, n topology.Node) { collect(c.inquire(ctx, n.Name, detail)) })
+	return v, all, systemsql.Harmless(ctx.Err())
+}

@@ -1,0 +1,140 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+)
+
+// Operators call the system databases _root and _shard-0, _shard-1 and so on, in order of hash.
+const (
+	rootName    = "_root"
+	shardPrefix = "_shard-"
+)
+
+func isSystem(name string) bool { return strings.HasPrefix(name, "_") }
+
+// A shard's group is named for the version of the topology that it was made to succeed. If a later
+// version does not list it, none ever will.
+const shardGroupPrefix = "_directory-after-"
+
+func shardName(version uint64) string { return shardGroupPrefix + strconv.FormatUint(version, 10) }
+
+// stillborn reports whether a system group that v does not list is garbage, rather than too new.
+func (v *view) stillborn(name string) bool {
+	after, _ := strconv.ParseUint(strings.TrimPrefix(name, shardGroupPrefix), 10, 64)
+	return v.Version > after
+}
+
+// locateAny is locate for calls that operators may also make on system databases.
+func (c *Cluster) locateAny(ctx context.Context, name string) (route.Route, error) {
+	if !isSystem(name) {
+		return c.locate(ctx, name)
+	}
+	if err := c.member(); err != nil {
+		return route.Route{}, err
+	}
+	v := c.view()
+	s := v.Root
+	if name != rootName {
+		i, err := strconv.Atoi(strings.TrimPrefix(name, shardPrefix))
+		if err != nil || i < 0 || i >= len(v.Shards) {
+			return route.Route{}, fmt.Errorf("%w name: the system databases are %s and %s0 to %[3]s%d",
+				ErrInvalid, rootName, shardPrefix, len(v.Shards)-1)
+		}
+		s = v.Shards[i].System
+	}
+	return route.Route{Group: s.Group, Nodes: s.Nodes}, nil
+}
+
+// splitsAtOnce bounds the part of the directory that a crash of the splitting node keeps waiting.
+const splitsAtOnce = 32
+
+// growDirectory splits shards as the cluster grows, on the node that leads the root.
+func (c *Cluster) growDirectory(ctx context.Context) {
+	var settled *view // one that needs no split
+	for sleep(ctx, time.Second) {
+		v := c.view()
+		if v == settled || !c.Coordinator() {
+			continue
+		}
+		err := c.finishSplits(ctx)
+		switch wide := v.Outgrown(); {
+		case err != nil || v != c.view():
+		case len(wide) == 0:
+			settled = v
+		case time.Since(v.since) > time.Second: // any other change would undo the work
+			err = c.beginSplits(ctx, v, wide[:min(len(wide), splitsAtOnce)])
+			if err == nil {
+				err = c.finishSplits(ctx)
+			}
+		}
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errOvertaken) {
+			c.log.Warn("cannot split the directory yet", "error", err)
+			sleep(ctx, patience/2)
+		}
+	}
+}
+
+var errOvertaken = errors.New("the topology changed meanwhile")
+
+// beginSplits founds an heir for each shard, and lists them in the version after v or not at all.
+func (c *Cluster) beginSplits(ctx context.Context, v *view, shards []topology.Shard) error {
+	next := v.Clone()
+	heirs := make([]uint64, len(shards))
+	for i, s := range shards {
+		heirs[i] = newGroup()
+		next.SetHeir(s.Group, topology.System{Group: heirs[i]})
+	}
+	err := parallel(heirs, len(heirs), func(_ int, group uint64) error {
+		heir := next.System(group)
+		choices, err := c.chooseIn(ctx, heir.Cell, 1)
+		if err != nil {
+			return err
+		}
+		heir.Nodes = siteNames(choices[0])
+		config := multiraft.Config{Name: shardName(v.Version)}
+		return c.foundGroup(ctx, founding{group, config, true}, choices[0], nil)
+	})
+	if err != nil {
+		return err
+	}
+	return c.amend(ctx, func(t *topology.Topology) error {
+		if t.Version != v.Version {
+			return errOvertaken
+		}
+		for i, s := range shards {
+			t.SetHeir(s.Group, *next.System(heirs[i]))
+		}
+		return nil
+	})
+}
+
+// finishSplits completes the splits that the topology lists, whoever began them.
+func (c *Cluster) finishSplits(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 6*patience)
+	defer cancel()
+	var splitting []topology.Shard
+	for _, s := range c.view().Shards {
+		if s.Heir != nil {
+			splitting = append(splitting, s)
+		}
+	}
+	return parallel(splitting, splitsAtOnce, func(_ int, s topology.Shard) error {
+		if err := c.directory.Bequeath(ctx, s); err != nil {
+			return err
+		}
+		err := c.amend(ctx, func(t *topology.Topology) error { t.Inherit(s.Heir.Group); return nil })
+		if err != nil {
+			return err
+		}
+		return c.directory.Prune(ctx, s)
+	})
+}

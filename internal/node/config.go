@@ -1,0 +1,117 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"regexp"
+	"strings"
+	"time"
+)
+
+// Config is a node's command line. Zero means the default.
+type Config struct {
+	Name string
+	Data string
+	Zone string
+
+	HTTP, AdvertiseHTTP string
+	Peer, AdvertisePeer string
+
+	Init []string // the founders, each as NAME=HOST:PORT
+	Join []string // peer addresses of members
+
+	SecretFile      string
+	Insecure        bool
+	TLSCert, TLSKey string
+
+	DeadAfter   time.Duration
+	KeyLifetime time.Duration
+	LogLimit    int64
+	SlowSync    time.Duration // pads every sync, to measure as if on a slower disk
+
+	Logger *slog.Logger
+}
+
+// A node's name stands as the host in the URLs of calls between nodes.
+var nodeName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
+
+// Validate reports what is wrong with a Config, in terms of the flags.
+func (c *Config) Validate() error {
+	founders, err := c.founders()
+	switch {
+	case !nodeName.MatchString(c.Name):
+		return errors.New("--name takes up to 63 letters, digits, dots, dashes and underscores")
+	case c.Data == "":
+		return errors.New("--data is required")
+	case c.Insecure == (c.SecretFile != ""):
+		return errors.New("give one of --secret-file and --insecure")
+	case (c.TLSCert == "") != (c.TLSKey == ""):
+		return errors.New("--tls-cert and --tls-key go together")
+	case (len(c.Init) == 0) == (len(c.Join) == 0):
+		return errors.New("give one of --init and --join")
+	case err != nil:
+		return err
+	case len(founders) > 0 && founders[c.Name] == "":
+		return fmt.Errorf("--init does not list this node, %s; a later node takes --join", c.Name)
+	case c.DeadAfter < 0 || c.KeyLifetime < 0 || c.LogLimit < 0 || c.SlowSync < 0:
+		return errors.New("durations and sizes cannot be negative")
+	}
+	errs := []error{
+		checkAddress("--http", c.HTTP, false),
+		checkAddress("--peer", c.Peer, false),
+	}
+	for _, address := range c.Join {
+		errs = append(errs, checkAddress("--join", address, true))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	if checkAddress("", cmp.Or(c.peerAddress(), c.Peer), true) != nil {
+		return errors.New("other nodes cannot tell how to reach this one: set --advertise-peer HOST:PORT")
+	}
+	return nil
+}
+
+func (c *Config) founders() (map[string]string, error) {
+	founders := map[string]string{}
+	for _, founder := range c.Init {
+		name, address, _ := strings.Cut(founder, "=")
+		if !nodeName.MatchString(name) || founders[name] != "" {
+			return nil, fmt.Errorf("--init takes NAME=HOST:PORT, each name once, not %q", founder)
+		}
+		if err := checkAddress("--init", address, true); err != nil {
+			return nil, err
+		}
+		founders[name] = address
+	}
+	return founders, nil
+}
+
+// peerAddress returns where others reach this node, or "" if that is where it listens.
+func (c *Config) peerAddress() string {
+	founders, _ := c.founders()
+	return cmp.Or(c.AdvertisePeer, founders[c.Name])
+}
+
+// httpAddress returns where clients reach this node. If it listens on every interface, that is the
+// host at which its peers reach it.
+func (c *Config) httpAddress(listening, peer string) string {
+	host, port, _ := net.SplitHostPort(listening)
+	if wildcard(host) {
+		host, _, _ = net.SplitHostPort(peer)
+	}
+	return cmp.Or(c.AdvertiseHTTP, net.JoinHostPort(host, port))
+}
+
+func checkAddress(flag, address string, dialled bool) error {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || port == "" || dialled && wildcard(host) {
+		return fmt.Errorf("%s takes HOST:PORT, not %q", flag, address)
+	}
+	return nil
+}
+
+func wildcard(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

@@ -1,0 +1,24 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// newRegistry returns a registry with the metrics that belong to the process as a whole.
+func newRegistry(fs *disk.Counted) *prometheus.Registry {
+	counter := func(name, help string, read func() uint64) prometheus.Collector {
+		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help},
+			func() float64 { return float64(read()) })
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collectors.NewGoCollector(),
+		counter("flotilla_disk_syncs_total", "Syncs of any file or directory.", fs.Syncs),
+		counter("flotilla_disk_written_bytes_total", "Bytes written to any file.", fs.BytesWritten),
+	)
+	return registry
+}

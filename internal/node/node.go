@@ -1,0 +1,259 @@
+// Package node wires the parts of one node together, and owns the order in which they start and
+// stop. It decides nothing else.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/api"
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/console"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/migrate"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+	"github.com/flotilla-db/flotilla/internal/transport"
+)
+
+const (
+	// handoverLimit ends the wait for successors, which a node stopping with its cluster never gets.
+	handoverLimit = 5 * time.Second
+	// requestLimit is how long accepted requests have to finish.
+	requestLimit = 15 * time.Second
+)
+
+// Run runs a node until ctx ends, and then stops it cleanly and returns nil.
+func Run(ctx context.Context, c Config) error {
+	if err := c.Validate(); err != nil {
+		return err
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	// With a single thread, a sync or a call into SQLite holds up the network.
+	if runtime.GOMAXPROCS(0) < 2 {
+		runtime.GOMAXPROCS(2)
+	}
+	if err := os.MkdirAll(c.Data, 0o700); err != nil {
+		return err
+	}
+	lock, err := disk.Lock(c.Data)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	for {
+		err := (&node{Config: c}).run(ctx)
+		if !errors.Is(err, multiraft.ErrRetired) {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		c.Logger.Warn("this node's disk has lost what it once held; starting again as a learner")
+	}
+}
+
+// node is one life of a node, which ends early if the engine retires its identity.
+type node struct {
+	Config
+	secret   *auth.Secret // nil if insecure
+	registry *prometheus.Registry
+	fs       disk.FS
+	record   *cluster.Record
+
+	listener  net.Listener
+	transport *transport.Transport
+	host      *multiraft.Host
+	databases *database.Manager
+	router    *route.Router
+	cluster   *cluster.Cluster
+	migrator  *migrate.Migrator
+	api       *api.Server
+
+	closers []func() error // run last to first
+}
+
+func (n *node) run(ctx context.Context) (err error) {
+	defer func() {
+		for _, closer := range slices.Backward(n.closers) {
+			err = cmp.Or(err, closer())
+		}
+	}()
+	for _, step := range []func() error{n.openDirectory, n.listen, n.openEngine, n.openServices} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	return n.serve(ctx)
+}
+
+// openDirectory refuses what it must before anything in the directory is changed.
+func (n *node) openDirectory() (err error) {
+	if !n.Insecure {
+		if n.secret, err = auth.LoadSecret(n.SecretFile); err != nil {
+			return err
+		}
+	}
+	if n.fs, err = disk.NewOS(n.Data); err != nil {
+		return err
+	}
+	if n.SlowSync > 0 {
+		n.fs = disk.SlowSync(n.fs, n.SlowSync)
+	}
+	counted := disk.Count(n.fs)
+	n.fs, n.registry = counted, newRegistry(counted)
+	if n.record, err = cluster.ReadRecord(n.fs, n.Name, n.Logger); err != nil {
+		return err
+	}
+	return cmp.Or(os.RemoveAll(n.tempDir()), os.Mkdir(n.tempDir(), 0o700))
+}
+
+func (n *node) tempDir() string { return filepath.Join(n.Data, "tmp") }
+
+func (n *node) listen() (err error) {
+	if n.listener, err = net.Listen("tcp", n.HTTP); err != nil {
+		return fmt.Errorf("--http: %w", err)
+	}
+	n.closers = append(n.closers, func() error { n.listener.Close(); return nil })
+	o := transport.Options{
+		Name: n.Name, Listen: n.Peer, Advertise: n.peerAddress(),
+		Logger: n.Logger, Registerer: n.registry,
+	}
+	if n.secret != nil {
+		o.TLS = n.secret.PeerTLS()
+	}
+	if n.transport, err = transport.Listen(o); err != nil {
+		return fmt.Errorf("--peer: %w", err)
+	}
+	n.closers = append(n.closers, n.transport.Close)
+	return nil
+}
+
+func (n *node) openEngine() (err error) {
+	n.host, err = multiraft.Open(multiraft.HostOptions{
+		Name: n.Name, FS: n.fs, Transport: n.transport, LogLimit: n.LogLimit,
+		Logger: n.Logger, Registerer: n.registry,
+	})
+	if err != nil {
+		return err
+	}
+	batonKey := []byte("an insecure cluster has no secret")
+	if n.secret != nil {
+		batonKey = n.secret.Key("baton")
+	}
+	n.databases = database.NewManager(n.host, database.Options{
+		BatonKey: batonKey, KeyLifetime: n.KeyLifetime, TempDir: n.tempDir(),
+		Logger: n.Logger, Registerer: n.registry,
+	})
+	n.router = route.New(route.Options{
+		Name: n.Name, Host: n.host, Databases: n.databases, Transport: n.transport,
+		KeyLifetime: n.KeyLifetime, Logger: n.Logger, Registerer: n.registry,
+	})
+	founders, _ := n.founders()
+	n.cluster = cluster.New(cluster.Options{
+		Name: n.Name, Zone: n.Zone,
+		HTTP:     n.httpAddress(n.listener.Addr().String(), n.transport.Advertised()),
+		Founders: founders, Seeds: n.Join, DeadAfter: n.DeadAfter,
+		FS: n.fs, Record: n.record, TempDir: n.tempDir(),
+		Host: n.host, Router: n.router, Transport: n.transport, Logger: n.Logger,
+	})
+	n.router.SetDirectory(n.cluster)
+	n.host.Start(n.databases.RunRound)
+	n.closers = append(n.closers, func() error {
+		n.router.Close()
+		n.databases.Close()
+		return n.host.Close()
+	})
+	return nil
+}
+
+func (n *node) openServices() (err error) {
+	n.migrator = migrate.New(n.cluster, n.Logger)
+	n.cluster.OnCreate(n.migrator.CatchUp)
+	o := api.Options{
+		Router: n.router, Cluster: n.cluster, Ready: n.cluster.Ready,
+		Routes: n.migrator.Routes(), Console: console.Handler(),
+		CertFile: n.TLSCert, KeyFile: n.TLSKey,
+		Logger: n.Logger, Registerer: n.registry, Gatherer: n.registry,
+	}
+	if n.secret != nil {
+		o.Verifier = auth.NewVerifier(n.secret)
+	}
+	n.api, err = api.New(o)
+	return err
+}
+
+// serve runs the node until ctx ends or a part of it fails.
+func (n *node) serve(ctx context.Context) error {
+	// The background outlives ctx: requests that are still finishing need it.
+	background, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	defer stop()
+	ended := make(chan error, 2)
+	wg.Go(func() { ended <- n.api.Serve(n.listener) })
+	wg.Go(func() { ended <- n.cluster.Run(background) })
+	wg.Go(func() { n.migrator.Run(background) })
+	n.Logger.Info("listening", "http", n.listener.Addr().String(), "peer", n.transport.Addr())
+
+	var err error
+	select {
+	case <-ctx.Done():
+	case err = <-ended:
+	case <-n.host.Done():
+		err = n.host.Err()
+	}
+	if errors.Is(err, cluster.ErrRemoved) && n.cluster.Served() {
+		n.Logger.Info("this node was removed from the cluster")
+		err = nil
+	}
+	if err != nil {
+		n.abort()
+		return err
+	}
+	n.leave()
+	return nil
+}
+
+// leave stops the node without failing a request: it gives its leaderships away while load
+// balancers notice that it is not ready, and then finishes what it has accepted.
+func (n *node) leave() {
+	n.Logger.Info("stopping")
+	n.cluster.Leave()
+	ctx, cancel := context.WithTimeout(context.Background(), requestLimit)
+	defer cancel()
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, handoverLimit)
+		defer cancel()
+		n.host.Handover(ctx)
+	})
+	if err := n.api.Shutdown(ctx); err != nil {
+		n.Logger.Warn("some requests did not finish in time")
+	}
+	wg.Wait()
+	n.router.Drain(ctx)
+}
+
+// abort stops taking requests at once. Those that it has get a moment to hear that they failed.
+func (n *node) abort() {
+	n.cluster.Leave()
+	n.router.Close()
+	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
+	defer cancel()
+	n.api.Shutdown(ctx)
+}
