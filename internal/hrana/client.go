@@ -1,7 +1,6 @@
 package hrana
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"strconv"
@@ -230,12 +229,12 @@ func (p *responseParser) resultField(r *Result, key []byte) {
 		for range p.s.elements {
 			start := len(p.args)
 			for range p.s.elements {
-				p.args = append(p.args, p.value())
+				p.appendValue()
 			}
 			r.Rows = append(r.Rows, p.args[start:len(p.args):len(p.args)])
 		}
 	case "affected_row_count":
-		r.AffectedRows = p.integer(bytes.TrimSpace(p.s.raw()))
+		r.AffectedRows = p.integer(p.s.raw())
 	case "last_insert_rowid":
 		r.LastInsertRowID = p.integer(p.s.string())
 	default:

@@ -5,8 +5,6 @@ import (
 	"encoding/base64"
 	"errors"
 	"strconv"
-
-	"github.com/go-faster/jx"
 )
 
 const (
@@ -20,41 +18,59 @@ const (
 	maxKeptBody = 64 << 10
 )
 
-// Pipeline is a decoded call. Its slices point into the body and into arenas that the next Decode
-// overwrites. The zero value is ready for use.
+// Pipeline is a decoded call. Its slices point into the body and into memory that the next Decode
+// uses again, and must not be changed. The zero value is ready for use.
 type Pipeline struct {
 	Baton    []byte // nil opens a new stream
 	Requests []Request
 
 	// An arena that grows leaves earlier slices pointing at its old array, which stays valid.
-	steps []Step
-	terms []term
-	args  []Value
-	named []NamedArg
-	blobs []byte
+	requests []Request
+	steps    []Step
+	terms    []term
+	args     []Value
+	named    []NamedArg
+	blobs    []byte
+	baton    Value
 
 	s        scanner
 	bodySize int
+	shapes   shapes
+	learning *shape // set if this Pipeline is part of that shape
 }
 
 // Decode reads the body of a pipeline call. Its errors quote no SQL and no argument.
 func (p *Pipeline) Decode(body []byte) error {
+	if p.decodeKnown(body) {
+		return nil
+	}
+	err := p.decodeUnknown(body)
+	if err == nil {
+		p.learn(body)
+	}
+	return err
+}
+
+func (p *Pipeline) decodeUnknown(body []byte) error {
 	p.reset(body)
 	found := false
 	for key := range p.s.fields {
 		switch string(key) {
 		case "baton":
-			p.Baton = p.s.string()
+			p.require(p.Baton == nil, "a pipeline has two batons")
+			p.set(&p.baton, Text, p.s.raw())
+			p.Baton = p.baton.Bytes
 		case "requests":
-			found, p.Requests = true, p.Requests[:0]
+			found, p.requests = true, p.requests[:0]
 			for range p.s.elements {
-				p.Requests = append(p.Requests, Request{})
-				p.request(&p.Requests[len(p.Requests)-1])
+				p.requests = append(p.requests, Request{})
+				p.request(&p.requests[len(p.requests)-1])
 			}
 		default:
 			p.s.skip()
 		}
 	}
+	p.Requests = p.requests
 	p.require(found, `a pipeline needs "requests"`)
 	return p.s.finish()
 }
@@ -67,12 +83,13 @@ func (p *Pipeline) DecodeCursor(body []byte) error {
 		case "baton":
 			p.Baton = p.s.string()
 		case "batch":
-			p.Requests = append(p.Requests[:0], Request{Type: Batch, Steps: p.batch()})
+			p.requests = append(p.requests[:0], Request{Type: Batch, Steps: p.batch()})
 		default:
 			p.s.skip()
 		}
 	}
-	p.require(len(p.Requests) == 1, `a cursor needs a "batch"`)
+	p.Requests = p.requests
+	p.require(len(p.requests) == 1, `a cursor needs a "batch"`)
 	return p.s.finish()
 }
 
@@ -89,13 +106,13 @@ func (p *Pipeline) Closes() bool {
 // Release lets go of a large call, so that an idle Pipeline holds little memory.
 func (p *Pipeline) Release() {
 	if p.bodySize > maxKeptBody {
-		*p = Pipeline{}
+		*p = Pipeline{shapes: p.shapes}
 	}
 }
 
 func (p *Pipeline) reset(body []byte) {
 	p.Release()
-	p.Baton, p.Requests = nil, p.Requests[:0]
+	p.Baton, p.Requests, p.requests = nil, nil, p.requests[:0]
 	p.steps, p.terms, p.blobs = p.steps[:0], p.terms[:0], p.blobs[:0]
 	p.args, p.named = p.args[:0], p.named[:0]
 	p.bodySize = len(body)
@@ -109,7 +126,7 @@ func (p *Pipeline) require(ok bool, message string) {
 }
 
 func (p *Pipeline) count() {
-	if len(p.Requests)+len(p.steps) > MaxStatements {
+	if len(p.requests)+len(p.steps) > MaxStatements {
 		p.s.failf("a call can have at most %d requests and steps", MaxStatements)
 	}
 }
@@ -264,13 +281,14 @@ func (p *Pipeline) stmt(stmt *Stmt) {
 		case "args":
 			start := len(p.args)
 			for range p.s.elements {
-				p.args = append(p.args, p.value())
+				p.appendValue()
 			}
 			stmt.Args = p.args[start:]
 		case "named_args":
 			start := len(p.named)
 			for range p.s.elements {
-				p.named = append(p.named, p.namedArg())
+				p.named = append(p.named, NamedArg{})
+				p.namedArg(&p.named[len(p.named)-1])
 			}
 			stmt.NamedArgs = p.named[start:]
 		default:
@@ -280,75 +298,95 @@ func (p *Pipeline) stmt(stmt *Stmt) {
 	p.require((stmt.SQL != nil) != hasID, oneSQL)
 }
 
-func (p *Pipeline) namedArg() (arg NamedArg) {
+func (p *Pipeline) namedArg(arg *NamedArg) {
 	hasValue := false
 	for key := range p.s.fields {
 		switch string(key) {
 		case "name":
 			arg.Name = p.s.string()
 		case "value":
-			hasValue, arg.Value = true, p.value()
+			p.require(!hasValue, `a named argument has two values`)
+			hasValue = true
+			p.value(&arg.Value)
 		default:
 			p.s.skip()
 		}
 	}
 	p.require(arg.Name != nil && hasValue, `a named argument needs "name" and "value"`)
-	return arg
 }
 
-func (p *Pipeline) value() Value {
-	var name, text, number, encoded []byte
+// appendValue reads a value into the arena.
+func (p *Pipeline) appendValue() {
+	p.args = append(p.args, Value{})
+	p.value(&p.args[len(p.args)-1])
+}
+
+func (p *Pipeline) value(v *Value) {
+	var name, token, encoded []byte
 	for key := range p.s.fields {
 		switch string(key) {
 		case "type":
 			name = p.s.string()
 		case "value":
-			if p.s.json.Next() == jx.String {
-				text = p.s.string()
-			} else {
-				number = bytes.TrimSpace(p.s.raw())
-			}
+			token = p.s.raw()
 		case "base64":
-			encoded = p.s.string()
+			encoded = p.s.raw()
 		default:
 			p.s.skip()
 		}
 	}
 	switch string(name) {
-	case "integer":
-		if text == nil {
-			text = number // not in the specification, but what people type by hand
-		}
-		n, err := strconv.ParseInt(string(text), 10, 64)
-		p.require(err == nil, "an integer value must be a 64-bit decimal in a string")
-		return Value{Type: Integer, Int: n}
-	case "text":
-		p.require(text != nil, "a text value must be a string")
-		return Value{Type: Text, Bytes: text}
-	case "float":
-		// Out of range is how JSON spells infinity.
-		f, err := strconv.ParseFloat(string(number), 64)
-		p.require(err == nil || errors.Is(err, strconv.ErrRange), "a float value must be a number")
-		return Value{Type: Float, Float: f}
-	case "blob":
-		p.require(encoded != nil, `a blob value needs "base64"`)
-		return Value{Type: Blob, Bytes: p.blob(encoded)}
 	case "null":
+	case "integer":
+		p.set(v, Integer, token)
+	case "float":
+		p.set(v, Float, token)
+	case "text":
+		p.set(v, Text, token)
+	case "blob":
+		p.set(v, Blob, encoded)
 	default:
 		p.s.failf("unknown value type %.32q", name)
 	}
-	return Value{}
+}
+
+// set reads one of the parts in which calls of the same shape differ.
+func (p *Pipeline) set(v *Value, t ValueType, token []byte) {
+	if *v = p.scalar(t, token); p.learning != nil {
+		p.learning.cut(token, v)
+	}
+}
+
+// scalar converts a JSON token, which is nil if it was missing.
+func (p *Pipeline) scalar(t ValueType, token []byte) Value {
+	text, isString := unquote(token)
+	v := Value{Type: t}
+	var err error
+	switch t {
+	case Integer:
+		// A bare number is not in the specification, but it is what people type by hand.
+		v.Int, err = strconv.ParseInt(string(text), 10, 64)
+		p.require(err == nil, "an integer value must be a 64-bit decimal in a string")
+	case Float:
+		// Out of range is how JSON spells infinity.
+		v.Float, err = strconv.ParseFloat(string(token), 64)
+		p.require(err == nil || errors.Is(err, strconv.ErrRange), "a float value must be a number")
+	case Text:
+		v.Bytes = text
+		p.require(isString, "a text value or a baton must be a string")
+	case Blob:
+		v.Bytes, err = p.blob(text)
+		p.require(isString && err == nil, `a blob value needs a valid "base64"`)
+	}
+	return v
 }
 
 // blob decodes base64, which some clients pad and some do not.
-func (p *Pipeline) blob(encoded []byte) []byte {
-	encoded = bytes.TrimRight(encoded, "=")
+func (p *Pipeline) blob(encoded []byte) (blob []byte, err error) {
 	start := len(p.blobs)
-	var err error
-	p.blobs, err = base64.RawStdEncoding.AppendDecode(p.blobs, encoded)
-	p.require(err == nil, "a blob value is not valid base64")
+	p.blobs, err = base64.RawStdEncoding.AppendDecode(p.blobs, bytes.TrimRight(encoded, "="))
 	if len(p.blobs) == start {
-		return []byte{}
+		return []byte{}, err
 	}
-	return p.blobs[start:]
+	return p.blobs[start:], err
 }

@@ -48,6 +48,9 @@ func TestWarmCodecDoesNotAllocate(t *testing.T) {
 	var p Pipeline
 	var w Writer
 	body, buf := []byte(stockBatch), make([]byte, 0, 4096)
+	for range learnEvery {
+		_ = p.Decode(body)
+	}
 	allocs := testing.AllocsPerRun(100, func() {
 		if err := p.Decode(body); err != nil {
 			t.Fatal(err)
@@ -241,17 +244,6 @@ func FuzzValuesSurviveTheWire(f *testing.F) {
 			t.Fatalf("%s decoded as %+v", body, args)
 		}
 	})
-}
-
-func BenchmarkDecode(b *testing.B) {
-	var p Pipeline
-	body := []byte(stockBatch)
-	b.SetBytes(int64(len(body)))
-	for b.Loop() {
-		if err := p.Decode(body); err != nil {
-			b.Fatal(err)
-		}
-	}
 }
 
 // Whatever a socket passes on must be a valid pipeline, or it would fail its neighbours too.

@@ -1,6 +1,7 @@
 package hrana
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -105,7 +106,24 @@ func (s *scanner) bool() bool {
 func (s *scanner) raw() []byte {
 	b, err := s.json.Raw()
 	s.check(err, "a value")
+	for len(b) > 0 && b[0] <= ' ' {
+		b = b[1:]
+	}
 	return b
+}
+
+// unquote returns the content of a valid JSON string, and any other token as it is.
+func unquote(token []byte) (text []byte, isString bool) {
+	if len(token) == 0 || token[0] != '"' {
+		return token, false
+	}
+	if bytes.IndexByte(token, '\\') < 0 {
+		return token[1 : len(token)-1], true
+	}
+	var d jx.Decoder
+	d.ResetBytes(token)
+	text, err := d.StrAppend(make([]byte, 0, len(token)))
+	return text, err == nil
 }
 
 func (s *scanner) skip() { s.check(s.json.Skip(), "a value") }
