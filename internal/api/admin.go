@@ -41,16 +41,19 @@ type admin struct{ cluster Cluster }
 func (a admin) endpoints() map[string]Endpoint {
 	return map[string]Endpoint{
 		"GET /v1/databases":                    a.list,
-		"GET /v1/databases/{database}":         query(a.cluster.Describe),
-		"POST /v1/databases/{database}/verify": query(a.cluster.Verify),
 		"DELETE /v1/databases/{database}":      command(a.cluster.Delete, "database"),
 		"POST /v1/databases/{database}/revoke": command(a.cluster.Revoke, "database"),
 		"PATCH /v1/databases/{database}":       a.configure,
-		"POST /v1/databases/{database}/rescue": a.rescue,
-		"GET /v1/nodes":                        a.nodes,
-		"POST /v1/nodes/{node}/drain":          command(a.cluster.Drain, "node"),
-		"DELETE /v1/nodes/{node}":              command(a.cluster.Remove, "node"),
-		"GET /v1/status":                       a.status,
+
+		// These also take the names of Flotilla's own databases, which may need rescue too.
+		"GET /v1/databases/{name}":         query(a.cluster.Describe),
+		"POST /v1/databases/{name}/verify": query(a.cluster.Verify),
+		"POST /v1/databases/{name}/rescue": a.rescue,
+
+		"GET /v1/nodes":               a.nodes,
+		"POST /v1/nodes/{node}/drain": command(a.cluster.Drain, "node"),
+		"DELETE /v1/nodes/{node}":     command(a.cluster.Remove, "node"),
+		"GET /v1/status":              a.status,
 	}
 }
 
@@ -61,7 +64,7 @@ type named struct {
 
 func query[T any](ask func(ctx context.Context, database string) (T, error)) Endpoint {
 	return func(r *http.Request) (int, any, error) {
-		answer, err := ask(r.Context(), r.PathValue("database"))
+		answer, err := ask(r.Context(), r.PathValue("name"))
 		return http.StatusOK, answer, err
 	}
 }
@@ -141,7 +144,7 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 		return 0, nil, fmt.Errorf(`%w: send {"node": NAME}, the node whose replica is to be kept`,
 			cluster.ErrInvalid)
 	}
-	name := r.PathValue("database")
+	name := r.PathValue("name")
 	return http.StatusOK, named{name}, a.cluster.Rescue(r.Context(), name, survivor.Node)
 }
 

@@ -2,6 +2,7 @@ package socket
 
 import (
 	"bytes"
+	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -28,6 +29,14 @@ func (j *job) size() int {
 		size += len(store)
 	}
 	return size
+}
+
+var endOfTransaction = regexp.MustCompile(`(?i)\b(commit|end|rollback|release)\b`)
+
+// mayEndTransaction guesses. What follows the end of a read-only transaction needs a call of its
+// own, or the leader refuses it, since the transaction's snapshot is too old for it.
+func (j *job) mayEndTransaction() bool {
+	return endOfTransaction.Match(j.Request) || slices.ContainsFunc(j.stored, endOfTransaction.Match)
 }
 
 // stream runs its requests in order, with at most one call in flight.
@@ -82,7 +91,7 @@ func (s *stream) next() []*job {
 	for size := first.size(); first.needsLeader() && n < len(s.queue); n++ {
 		j := s.queue[n]
 		if size += j.size(); size > gate.Small || j.Type != hrana.MsgOnStream ||
-			j.grant != first.grant {
+			j.grant != first.grant || s.inTransaction && s.queue[n-1].mayEndTransaction() {
 			break
 		}
 	}
