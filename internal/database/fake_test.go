@@ -23,15 +23,16 @@ type fakeHost struct {
 	pool *pages.Pool
 	kick chan struct{}
 
-	mu        sync.Mutex
-	groups    map[uint64]*fakeGroup
-	commits   []fakeCommit
-	paused    bool // commits wait
-	frozen    bool // rounds wait
-	leadErr   error
-	writeErr  error // from Admit(true)
-	settings  multiraft.Settings
-	flushEach uint64 // deltas between flushes
+	mu         sync.Mutex
+	groups     map[uint64]*fakeGroup
+	commits    []fakeCommit
+	paused     bool // commits wait
+	frozen     bool // rounds wait
+	leadErr    error
+	writeErr   error // from Admit(true)
+	settings   multiraft.Settings
+	lazy       bool // files are not patched after each commit
+	deltaBytes int
 }
 
 type fakeGroup struct {
@@ -62,7 +63,7 @@ func newFake(tb testing.TB, o Options) *fakeHost {
 	}
 	h := &fakeHost{
 		tb: tb, pool: pages.NewPool(fs, pages.Options{}), kick: make(chan struct{}, 1),
-		groups: map[uint64]*fakeGroup{}, flushEach: 1,
+		groups: map[uint64]*fakeGroup{},
 	}
 	o.BatonKey, o.TempDir, o.Logger = []byte("key"), tb.TempDir(), slog.New(slog.DiscardHandler)
 	h.m = newManager(h, o)
@@ -129,7 +130,8 @@ func (h *fakeHost) round() {
 func (h *fakeHost) apply(c fakeCommit) {
 	if g := c.tenure.group; c.delta != nil {
 		g.index++
-		if g.store.Commit(g.index, c.delta); g.index%h.flushEach == 0 {
+		h.deltaBytes += len(c.delta)
+		if g.store.Commit(g.index, c.delta); !h.lazy {
 			h.flush(g)
 		}
 	}
