@@ -52,7 +52,8 @@ func TestCachedTokenStillExpires(t *testing.T) {
 	v := NewVerifier(s)
 	token := must(s.Sign(Claims{Database: "a", ReadOnly: true}, time.Hour))
 	for range 2 {
-		if c := must(v.Verify(token)); c.Database != "a" || !c.ReadOnly || c.Admin || c.IssuedAt == 0 {
+		c := must(v.Verify(token))
+		if c.Database != "a" || !c.ReadOnly || c.Admin || c.IssuedAt == 0 {
 			t.Fatalf("%+v", c)
 		}
 	}
@@ -69,18 +70,19 @@ func TestForgedTokensFail(t *testing.T) {
 	sign := func(m jwt.SigningMethod, key any, c jwt.MapClaims) string {
 		return must(jwt.NewWithClaims(m, c).SignedString(key))
 	}
+	hs256 := jwt.SigningMethodHS256
 	admin := jwt.MapClaims{"admin": true, "iat_us": 1, "exp": exp}
-	good := sign(jwt.SigningMethodHS256, key, admin)
+	good := sign(hs256, key, admin)
 	v := NewVerifier(s)
 	must(v.Verify(good))
 	forged := map[string]string{
 		"another secret":  must(other.Sign(Claims{Admin: true}, time.Hour)),
-		"another purpose": sign(jwt.SigningMethodHS256, s.Key("baton"), admin),
+		"another purpose": sign(hs256, s.Key("baton"), admin),
 		"no signature":    sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, admin),
 		"another method":  sign(jwt.SigningMethodHS512, key, admin),
-		"no expiry":       sign(jwt.SigningMethodHS256, key, jwt.MapClaims{"db": "a", "iat_us": 1}),
-		"no issue time":   sign(jwt.SigningMethodHS256, key, jwt.MapClaims{"db": "a", "exp": exp}),
-		"no scope":        sign(jwt.SigningMethodHS256, key, jwt.MapClaims{"iat_us": 1, "exp": exp}),
+		"no expiry":       sign(hs256, key, jwt.MapClaims{"db": "a", "iat_us": 1}),
+		"no issue time":   sign(hs256, key, jwt.MapClaims{"db": "a", "exp": exp}),
+		"no scope":        sign(hs256, key, jwt.MapClaims{"iat_us": 1, "exp": exp}),
 	}
 	for i := range good {
 		bad := good[:i] + string(good[i]^1) + good[i+1:]

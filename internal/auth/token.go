@@ -128,7 +128,8 @@ func (v *Verifier) Verify(token string) (Claims, error) {
 
 func (v *Verifier) parse(token string) (Claims, error) {
 	var p payload
-	_, err := v.parser.ParseWithClaims(token, &p, func(*jwt.Token) (any, error) { return v.key, nil })
+	key := func(*jwt.Token) (any, error) { return v.key, nil }
+	_, err := v.parser.ParseWithClaims(token, &p, key)
 	if err != nil || p.ExpiresAt == nil {
 		return Claims{}, ErrInvalid
 	}

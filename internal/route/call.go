@@ -197,12 +197,17 @@ func (r *Router) redirect(c *call, leader string) {
 	}
 }
 
+func (r *Router) hasTime(c *call, now time.Duration) bool {
+	age := now - c.arrived
+	return age < patience && (!c.doubt || age < r.keyTrust)
+}
+
 // expire ends a call that may make no further attempt.
 func (r *Router) expire(c *call, now time.Duration) bool {
-	switch age := now - c.arrived; {
+	switch {
 	case r.closed:
 		r.refuse(c, "this node is shutting down")
-	case age >= patience, c.doubt && age >= r.keyTrust:
+	case !r.hasTime(c, now):
 		r.refuse(c, cmp.Or(c.why, "the database's leader did not answer"))
 	default:
 		return false

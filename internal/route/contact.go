@@ -1,9 +1,11 @@
 package route
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -67,7 +69,13 @@ const (
 	far
 )
 
+// unfit reports what inquiries cannot show, such as a node that answers while its disk is stuck.
+func (r *Router) unfit(p *contact) bool { return r.host.Peer(p.name) == multiraft.PeerDown }
+
 func (r *Router) reach(p *contact, now time.Duration) distance {
+	if r.unfit(p) {
+		return far
+	}
 	if now-p.answered < freshFor {
 		return near
 	}
@@ -181,8 +189,11 @@ func (r *Router) abandon(p *contact, chosen func(*call) bool) {
 
 // watch looks after the calls that are pending at a node.
 func (r *Router) watch(p *contact, now time.Duration) {
-	if silence := now - p.silent; p.silent != 0 && silence >= repeatAfter {
-		r.abandon(p, func(c *call) bool { return c.repeatable() || silence >= abandonAfter })
+	switch silence := now - cmp.Or(p.silent, now); {
+	case silence >= abandonAfter:
+		r.abandon(p, func(*call) bool { return true })
+	case silence >= repeatAfter || r.unfit(p):
+		r.abandon(p, func(c *call) bool { return c.repeatable() && r.hasTime(c, now) })
 	}
 	if now-p.inquired < inquireAfter {
 		return

@@ -192,7 +192,8 @@ func (r *Router) expireLookups(now time.Duration) {
 	expired := func(c *call) bool { return r.expire(c, now) }
 	for name, l := range ls.byName {
 		wanted := len(l.waiters) > 0
-		l.waiters, l.late = slices.DeleteFunc(l.waiters, expired), slices.DeleteFunc(l.late, expired)
+		l.waiters = slices.DeleteFunc(l.waiters, expired)
+		l.late = slices.DeleteFunc(l.late, expired)
 		if wanted && len(l.waiters) == 0 && l.started == 0 {
 			delete(ls.byName, name)
 		}

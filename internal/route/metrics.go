@@ -12,7 +12,8 @@ type metrics struct {
 func newMetrics(r *Router, registerer prometheus.Registerer) metrics {
 	factory := promauto.With(registerer)
 	counter := func(name, help string) prometheus.Counter {
-		return factory.NewCounter(prometheus.CounterOpts{Name: "flotilla_route_" + name, Help: help})
+		name = "flotilla_route_" + name
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	calls := prometheus.GaugeOpts{Name: "flotilla_route_calls", Help: "Calls in flight."}
 	factory.NewGaugeFunc(calls, func() float64 {
@@ -22,7 +23,7 @@ func newMetrics(r *Router, registerer prometheus.Registerer) metrics {
 	})
 	return metrics{
 		forwarded: counter("forwarded_total", "Attempts sent to another node."),
-		relayed:   counter("relayed_total", "Attempts sent round a cut link, through a third node."),
+		relayed:   counter("relayed_total", "Attempts sent through a third node."),
 		retries:   counter("retries_total", "Attempts that did not reach a leader."),
 		lookups:   counter("lookups_total", "Names looked up in the directory."),
 		refused:   counter("not_applied_total", "Calls that ended in NOT_APPLIED."),

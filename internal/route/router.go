@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -53,6 +54,7 @@ type Directory interface {
 // Host is what a Router needs of a multiraft.Host.
 type Host interface {
 	Kick()
+	Peer(node string) multiraft.PeerState
 }
 
 // Databases is what a Router needs of a database.Manager.

@@ -19,7 +19,8 @@ func TestCallFindsTheLeaderFromAnyNodeAndRemembersIt(t *testing.T) {
 		w.elect("c")
 		for range 3 {
 			for at := range w.nodes {
-				if r := w.submit(at, "db", write).is(database.OK); r.Leader != "c" || string(r.Body) != "write" {
+				r := w.submit(at, "db", write).is(database.OK)
+				if r.Leader != "c" || string(r.Body) != "write" {
 					w.t.Fatalf("%+v", r)
 				}
 			}
@@ -73,7 +74,8 @@ func TestUnansweredCall(t *testing.T) {
 					began, o := time.Now(), w.strand(c.call)
 					lose(w)
 					o.is(c.want)
-					if n := w.applied(string(c.call.Body)); n != c.applied || time.Since(began) > patience {
+					n := w.applied(string(c.call.Body))
+					if n != c.applied || time.Since(began) > patience {
 						w.t.Fatalf("applied %d times, after %v", n, time.Since(began))
 					}
 				})
@@ -150,6 +152,18 @@ func TestWriteIsNotRiskedOnANodeThatHasNotAnsweredLately(t *testing.T) {
 	})
 }
 
+func TestCallsLeaveANodeThatAnswersButIsStuck(t *testing.T) {
+	simulate(t, func(w *world) {
+		began, o := time.Now(), w.strand(keyed)
+		w.change(func() { w.nodes["a"].unfit = true })
+		w.elect("b")
+		w.submit("x", "db", write).is(database.OK)
+		if o.is(database.OK); time.Since(began) > freshFor {
+			w.t.Fatal("the keyed call was left waiting")
+		}
+	})
+}
+
 func TestCallsGoAroundACutLink(t *testing.T) {
 	for _, at := range []string{"x", "b"} {
 		for _, cut := range []linkState{refusing, swallowing} {
@@ -160,7 +174,8 @@ func TestCallsGoAroundACutLink(t *testing.T) {
 						w.t.Fatalf("%+v", r)
 					}
 				}
-				if detours := w.nodes["b"].calls + w.nodes["c"].calls; w.applied("write") != 20 || detours > 6 {
+				detours := w.nodes["b"].calls + w.nodes["c"].calls
+				if w.applied("write") != 20 || detours > 6 {
 					w.t.Fatalf("followers were asked %d times", detours)
 				}
 			})
@@ -187,15 +202,21 @@ func TestStaleRoutes(t *testing.T) {
 		change func(w *world)
 		want   database.Status
 	}{
-		"deleted":   {func(w *world) { w.groups[1].deleted = true; clear(w.routes) }, database.NoGroup},
+		"deleted": {
+			func(w *world) { w.groups[1].deleted = true; clear(w.routes) }, database.NoGroup,
+		},
 		"destroyed": {func(w *world) { clear(w.groups); clear(w.routes) }, database.NoGroup},
-		"recreated": {func(w *world) { w.groups[1].deleted = true; w.create("db", 2, "c") }, database.OK},
-		"moved":     {func(w *world) { w.create("db", 1, "x") }, database.OK},
+		"recreated": {
+			func(w *world) { w.groups[1].deleted = true; w.create("db", 2, "c") }, database.OK,
+		},
+		"moved": {func(w *world) { w.create("db", 1, "x") }, database.OK},
 		"directory down": {
-			func(w *world) { w.groups[1].leader, w.lookupErr = "c", errors.New("down") }, database.OK,
+			func(w *world) { w.groups[1].leader, w.lookupErr = "c", errors.New("down") },
+			database.OK,
 		},
 		"destroyed, directory down": {
-			func(w *world) { clear(w.groups); w.lookupErr = errors.New("down") }, database.NotApplied,
+			func(w *world) { clear(w.groups); w.lookupErr = errors.New("down") },
+			database.NotApplied,
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -296,7 +317,8 @@ func TestEveryAnswerIsTrueUnderRandomFaults(t *testing.T) {
 				case 3:
 					w.isolate(a, working)
 				case 4:
-					w.change(func() { w.nodes[a].delay = time.Duration(random.IntN(400)) * latency })
+					delay := time.Duration(random.IntN(400)) * latency
+					w.change(func() { w.nodes[a].delay = delay })
 				}
 				c := database.Call{Body: fmt.Append(nil, i)}
 				if i%2 == 0 {
@@ -309,8 +331,10 @@ func TestEveryAnswerIsTrueUnderRandomFaults(t *testing.T) {
 			for i, o := range outcomes {
 				r, n := <-o.replies, w.applied(fmt.Sprint(i))
 				ok := r.Status == database.OK && n == 1 && string(r.Body) == fmt.Sprint(i)
-				if !ok && !(r.Status == database.NotApplied && n == 0) && !(r.Status == database.Unknown && n <= 1) {
-					w.t.Fatalf("seed %d: call %d ended %v and was applied %d times", seed, i, r.Status, n)
+				ok = ok || r.Status == database.NotApplied && n == 0
+				ok = ok || r.Status == database.Unknown && n <= 1
+				if !ok {
+					w.t.Fatalf("seed %d: call %d: %v, applied %d times", seed, i, r.Status, n)
 				}
 			}
 		})

@@ -33,7 +33,7 @@ func (r *Router) receive(from string, msg []byte) {
 		}
 	}
 	if !d.ok {
-		r.complaint.Do(func() { r.log.Warn("dropped a message in an unknown format", "from", from) })
+		r.complaint.Do(func() { r.log.Warn("dropped an unreadable message", "from", from) })
 	}
 }
 

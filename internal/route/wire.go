@@ -9,7 +9,7 @@ import (
 
 // Messages on transport.Calls. Numbers are little-endian, and text is a uvarint length and bytes.
 //
-//	call   | version | kind | id u64 | group u64 | issued at u64 | Kind | flags | key | onward | body
+//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | flags | key | onward | body
 //	reply  | version | kind | id u64 | Status | flags | leader | message | body
 //	others | version | kind | stamp u64 | id u64 ...
 const wireVersion = 1

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -61,6 +62,7 @@ type node struct {
 	handler func(string, []byte)
 	onBreak func(string)
 
+	unfit bool // in the eyes of the others' engines
 	calls int
 	delay time.Duration // between running a call and answering it
 	// script, if set, answers in the replica's stead.
@@ -160,6 +162,15 @@ func (w *world) Lookup(ctx context.Context, name string) (Route, error) {
 
 func (n *node) Kick()  {}
 func (n *node) Flush() {}
+
+func (n *node) Peer(name string) multiraft.PeerState {
+	n.w.mu.Lock()
+	defer n.w.mu.Unlock()
+	if n.w.nodes[name].unfit {
+		return multiraft.PeerDown
+	}
+	return multiraft.PeerUnknown
+}
 
 func (n *node) Handle(_ transport.Channel, h func(string, []byte)) { n.handler = h }
 func (n *node) OnBreak(f func(string))                             { n.onBreak = f }

@@ -165,7 +165,8 @@ func TestSendRefusesWhatItCannotTake(t *testing.T) {
 	if a.say("nobody", "x") {
 		t.Error("took a message for a node with no address")
 	}
-	if m := make([]byte, 600); !a.Send("b", Calls, m) || a.Send("b", Calls, m) || !a.Send("b", Raft, m) {
+	m := make([]byte, 600)
+	if !a.Send("b", Calls, m) || a.Send("b", Calls, m) || !a.Send("b", Raft, m) {
 		t.Error("each channel should take one message")
 	}
 }
@@ -261,7 +262,8 @@ func TestIdleAndSurplusLinksCloseWithoutLoss(t *testing.T) {
 		time.Sleep(time.Duration(i%4) * time.Millisecond)
 	}
 	for i := range 600 {
-		if m := await(t, peers[i%6].inbox); m.body != strconv.Itoa(i) || len(peers[i%6].breaks) > 0 {
+		m := await(t, peers[i%6].inbox)
+		if m.body != strconv.Itoa(i) || len(peers[i%6].breaks) > 0 {
 			t.Fatalf("message %d is %q, or a break was reported", i, m.body)
 		}
 	}

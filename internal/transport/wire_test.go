@@ -19,7 +19,8 @@ func TestMessagesSurviveAnyCutting(t *testing.T) {
 		var got []string
 		for a := new(assembler); len(stream) > 0; {
 			n := rapid.IntRange(1, len(stream)).Draw(t, "cut")
-			if err := a.feed(stream[:n], func(m []byte) { got = append(got, string(m)) }); err != nil {
+			err := a.feed(stream[:n], func(m []byte) { got = append(got, string(m)) })
+			if err != nil {
 				t.Fatal(err)
 			}
 			stream = stream[n:]
