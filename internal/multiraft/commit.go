@@ -10,9 +10,9 @@ import (
 const (
 	// outcomeWait is how long a proposal waits while its group commits nothing.
 	outcomeWait = 5 * time.Second
-	// maxUncommitted is how far a group's log may run ahead of its commit index. The rest of a large
-	// unit waits, so that other groups' entries get through between its pieces.
-	maxUncommitted = 1 << 20
+	// uncommittedPieces is how far a group's log may run ahead of its commit index. The rest of a
+	// large unit waits, so that other groups' entries get through between its pieces.
+	uncommittedPieces = 4
 )
 
 // proposal is a caller's wait for an entry to commit, or for a quorum check.
@@ -60,7 +60,7 @@ func (e *Engine) submitProposals(g *group) {
 	if lead == nil || lead.unproposed == 0 || lead.transferring {
 		return
 	}
-	room := maxUncommitted - g.log.Bytes(g.hard.Commit+1, g.log.Last()+1)
+	room := uncommittedPieces*int64(e.limits.Piece) - g.log.Bytes(g.hard.Commit+1, g.log.Last()+1)
 	check := false
 	for lead.unproposed > 0 {
 		p := g.proposals[len(g.proposals)-lead.unproposed]

@@ -199,7 +199,8 @@ func (e *Engine) tickLeader(g *group) bool {
 	e.updateAdmission(g)
 	changing := e.reconcile(g)
 	evicting := !behind && e.notifyEvicted(g)
-	if behind || changing || e.tickTransfer(g) || g.applied < lead.last && g.hasQuorum((*member).reachable) {
+	transferring := e.tickTransfer(g)
+	if behind || changing || transferring || g.applied < lead.last && g.hasQuorum((*member).reachable) {
 		return true
 	}
 	if recovering || evicting {

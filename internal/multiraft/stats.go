@@ -7,8 +7,8 @@ import (
 
 // Status is one replica's own view of its group. Asking for it wakes nothing.
 type Status struct {
-	Group  uint64
-	Config Config
+	Group, Replica uint64
+	Config         Config
 	// Leader is the node that is believed to lead, or empty.
 	Leader        string
 	Leading       bool
@@ -123,7 +123,8 @@ func (e *Engine) Groups() []Status {
 
 func (e *Engine) status(g *group) Status {
 	s := Status{
-		Group: g.id, Config: g.config, Leading: g.lead != nil, Term: g.hard.Term, Applied: g.applied,
+		Group: g.id, Replica: g.replica, Config: g.config,
+		Leading: g.lead != nil, Term: g.hard.Term, Applied: g.applied,
 		Size: g.file.flushedVersion.Size, Damaged: g.file.damaged || g.broken,
 	}
 	if g.lead != nil {

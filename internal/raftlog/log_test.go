@@ -91,9 +91,14 @@ func TestUnsyncedFileHoldsTheLog(t *testing.T) {
 
 // Sleeping groups that outweigh what the log is told to keep must not make it turn for ever.
 func TestIdleLogFallsSilent(t *testing.T) {
+	fallSilent(t, 5000, tiny)
+	fallSilent(t, 20, Options{SegmentSize: 2 * blockSize})
+}
+
+func fallSilent(t *testing.T, groups uint64, o Options) {
 	counted := disk.Count(newMem())
-	l := must(Open(counted, "log", tiny))
-	for group := range uint64(5000) {
+	l := must(Open(counted, "log", o))
+	for group := range groups {
 		l.Create(group, Base{Data: make([]byte, 150)}, State{})
 		round(l, 0)
 	}

@@ -89,6 +89,9 @@ func (l *Log) Starved() bool { return l.starved }
 
 func (l *Log) trim(keep int64) {
 	start, visits := l.spans[0].start, maxVisits
+	// Nothing here needs a trailer, which could itself call for the next trim. If these records
+	// rot after the files were freed, Open misses the files.
+	defer func(valuable bool) { l.valuable = valuable }(l.valuable)
 	for l.Size() > keep && len(l.spans) > 1 && l.vacateOldest(&visits) {
 		l.spans = l.spans[1:]
 	}

@@ -28,6 +28,7 @@ var layers = []string{
 	"cluster",
 	"route",
 	"database",
+	"sim",
 	"multiraft",
 	"hrana",
 	"sqlite",

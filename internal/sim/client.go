@@ -1,0 +1,271 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// call is a client's read or write.
+type call struct {
+	write bool
+	// size is how many bytes a write changes. Zero leaves it to chance.
+	size int
+	// done gets nil for success. It is not called if the node dies first.
+	done func(error)
+}
+
+// session stands in for the SQL layer: it runs one process's calls to one database on a tenure.
+type session struct {
+	p      *process
+	db     *database
+	queue  []call
+	tenure *multiraft.Tenure
+	asking bool
+	served int
+}
+
+var errDown = errors.New("the node is down")
+
+func (w *world) anyDatabase() *database { return pick(w.rng, w.databases...) }
+
+// randomCalls sends a burst of calls to one database.
+func (w *world) randomCalls() {
+	db := w.anyDatabase()
+	// Each database falls quiet now and then, for long enough to sleep.
+	if !db.founded || (uint64(w.now/time.Second)+3*db.id)%16 >= 13 {
+		return
+	}
+	for range pick(w.rng, 1, 1, 1, 4) {
+		write := !w.oneIn(3)
+		w.route(db, func(n *node, done func(error)) { n.submit(db, call{write: write, done: done}) }, nil)
+	}
+}
+
+// route tries something at the likely leader and follows hints, as a router would. Sometimes it
+// starts anywhere, so that deposed leaders get calls too.
+func (w *world) route(db *database, try func(*node, func(error)), done func(error)) {
+	var attempt func(n *node, hops int)
+	attempt = func(n *node, hops int) {
+		try(n, func(err error) {
+			var redirect *multiraft.NotLeaderError
+			if errors.As(err, &redirect) && redirect.Leader != "" && hops > 0 {
+				w.after(w.around(w.latency), func() { attempt(w.node(redirect.Leader), hops-1) })
+				return
+			}
+			if db.lastLeader = nil; err == nil {
+				db.lastLeader = n
+			}
+			if done != nil {
+				done(err)
+			}
+		})
+	}
+	if db.lastLeader == nil || w.oneIn(3) {
+		attempt(w.anyNode(), 2)
+	} else {
+		attempt(db.lastLeader, 2)
+	}
+}
+
+func (n *node) submit(db *database, c call) {
+	up := n.call(func(p *process) {
+		s := p.sessions[db]
+		if s == nil {
+			s = &session{p: p, db: db}
+			p.sessions[db] = s
+		}
+		s.queue = append(s.queue, c)
+		s.schedule()
+	})
+	if !up {
+		c.done(errDown)
+	}
+}
+
+func (s *session) schedule() {
+	if !slices.Contains(s.p.ready, s) {
+		s.p.ready = append(s.p.ready, s)
+		s.p.wakeIn(0)
+	}
+}
+
+func (s *session) serve() {
+	for len(s.queue) > 0 && !s.asking && s.p.alive() {
+		if s.tenure == nil || s.tenure.Lost() {
+			s.lead()
+			return
+		}
+		c := s.queue[0]
+		s.queue = s.queue[1:]
+		if err := s.run(c); err != nil {
+			s.finish(c, err)
+		}
+	}
+	w, served := s.db.w, s.served
+	w.after(w.around(pick[time.Duration](w.rng, 30, 1000)*time.Millisecond), func() {
+		if s.served == served {
+			s.release()
+		}
+	})
+}
+
+func (s *session) lead() {
+	s.asking, s.tenure = true, nil
+	answered := s.p.ask("Lead")
+	s.p.Post(func() {
+		s.p.engine.Lead(s.db.id, func() { s.db.w.mark("tenure lost") }, func(t *multiraft.Tenure, err error) {
+			if s.asking, s.tenure = false, t; !answered() {
+				return
+			}
+			if err == nil {
+				t.Hold(s.db.w.oneIn(10))
+				s.schedule()
+				return
+			}
+			queue := s.queue
+			s.queue = nil
+			for _, c := range queue {
+				s.finish(c, err)
+			}
+		})
+	})
+}
+
+func (s *session) release() {
+	if s.tenure != nil {
+		s.tenure.Release()
+		s.tenure = nil
+	}
+}
+
+// run starts a call, or returns why it did not.
+func (s *session) run(c call) error {
+	w, db, t := s.db.w, s.db, s.tenure
+	if err := t.Admit(c.write); err != nil {
+		return err
+	}
+	s.served++
+	began, revoked := db.moment(), t.Settings().NotBefore
+	from := w.rng.Int64N(int64(w.fileSize))
+	v, err := db.identify(t.Head(), from, from+pick[int64](w.rng, 100, 100, 1<<30))
+	var delta []byte
+	if err == nil && c.write {
+		v, err = s.change(v, c.size)
+		delta = t.Head().Seal()
+	}
+	if err != nil {
+		if !errors.Is(err, pages.ErrDamaged) || !db.rotten[s.p.node.index] {
+			w.failf("files: the leader's view of %s on %s failed: %v", db.name, s.p.node.name, err)
+		}
+		s.release()
+		return err
+	}
+	if len(delta) > w.limits.Piece {
+		w.mark("write in several pieces")
+	}
+	w.tracef("%s runs %s: %v, writing: %v", s.p.node.name, db.name, v, c.write)
+	answered := s.p.ask("Commit")
+	t.Commit(delta, func(err error) {
+		if !answered() {
+			return
+		}
+		if err == nil && revoked < began.revoked {
+			w.failf("linearizability: %s ran a call under old settings", db.name)
+		}
+		s.judge(c, v, began, err)
+		s.finish(c, err)
+	})
+	return nil
+}
+
+func (s *session) judge(c call, v *version, began moment, err error) {
+	w, db := s.db.w, s.db
+	w.tracef("%s answers %s: %v: %v", s.p.node.name, db.name, v, err)
+	switch {
+	case err == nil:
+		db.observe(v, began)
+		if c.write && w.crashOnAck {
+			w.blackoutNow()
+		}
+	case !c.write:
+	case errors.Is(err, multiraft.ErrUnknown):
+		v.unknown = true
+	default:
+		db.refuse(v)
+	}
+}
+
+// change makes a random write on the head, and returns the version that the head then shows.
+func (s *session) change(parent *version, size int) (*version, error) {
+	w, head := s.db.w, s.tenure.Head()
+	content := bytes.Clone(parent.content)
+	resize := func(size int) {
+		content = append(content[:min(size, len(content))], make([]byte, max(size-len(content), 0))...)
+	}
+	var errs []error
+	write := func(data []byte, at int) {
+		_, err := head.WriteAt(data, int64(at))
+		errs = append(errs, err)
+	}
+	if w.oneIn(10) { // a transaction that rolls back
+		write(w.noise(w.writeSize), w.rng.IntN(w.fileSize))
+		head.Undo()
+	}
+	if w.oneIn(15) {
+		resize(w.rng.IntN(w.fileSize))
+		errs = append(errs, head.Truncate(int64(len(content))))
+	}
+	if size == 0 {
+		if size = 1 + w.rng.IntN(min(w.writeSize, w.fileSize)); w.oneIn(25) {
+			size = 1 + w.rng.IntN(w.fileSize)
+		}
+	}
+	at := w.rng.IntN(max(w.fileSize-size, 0) + 1)
+	resize(max(len(content), at+size, stampSize))
+	copy(content[at:], w.noise(size))
+	v := s.db.derive(parent, content)
+	write(content[at:at+size], at)
+	write(content[:stampSize], 0)
+	err := errors.Join(errs...)
+	if err != nil {
+		head.Undo()
+	}
+	return v, err
+}
+
+func (w *world) noise(size int) []byte {
+	data, state := make([]byte, size), w.rng.Uint32()
+	for i := range data {
+		state = state*1664525 + 1013904223
+		data[i] = byte(state >> 24)
+	}
+	return data
+}
+
+var outcomes = map[error]string{
+	nil:                     "acknowledged",
+	multiraft.ErrNotApplied: "not applied",
+	multiraft.ErrUnknown:    "unknown",
+	multiraft.ErrNoQuorum:   "refused: no quorum",
+	multiraft.ErrDiskFull:   "refused: disk full",
+	multiraft.ErrOverloaded: "refused: overloaded",
+	multiraft.ErrDeleted:    "refused: deleted",
+}
+
+func (s *session) finish(c call, err error) {
+	kind := "read "
+	if c.write {
+		kind = "write "
+	}
+	if outcome, ok := outcomes[err]; ok {
+		s.db.w.mark(kind + outcome)
+	} else {
+		s.db.w.tracef("%s turns %s away: %v", s.p.node.name, s.db.name, err)
+	}
+	c.done(err)
+}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// Faults that destroy data are bounded by what is promised. A group that loses a majority may
+// stop for good, so such a group is doomed: it is excused from progress, and from nothing else.
+
+// latestConfig returns the newest configuration that any running replica has applied.
+func (w *world) latestConfig(db *database) (latest multiraft.Config) {
+	for _, n := range w.nodes {
+		if s, ok := n.status(db); ok && (latest.Members == nil || s.Config.Index > latest.Index) {
+			latest = s.Config
+		}
+	}
+	return latest
+}
+
+// survives reports whether db is sure to outlive the loss of all that n has of it.
+func (w *world) survives(db *database, n *node) bool {
+	config, voters := w.latestConfig(db), 0
+	for _, m := range config.Members {
+		at := w.node(m.Node)
+		s, ok := at.status(db)
+		switch {
+		case m.Learner:
+			continue
+		case !ok || s.Replica != m.Replica || s.Config.Index != config.Index:
+			return false
+		}
+		voters++
+	}
+	for _, other := range w.nodes {
+		if other != n && (other.forgetful || db.rotten[other.index]) {
+			return false
+		}
+	}
+	return db.founded && voters >= 3
+}
+
+// mayLose reports whether the run allows n to lose its part of these databases, and records it.
+func (w *world) mayLose(n *node, databases ...*database) bool {
+	atRisk := func(db *database) bool { return !db.gone && !db.doomed && !w.survives(db, n) }
+	if !w.reckless && slices.ContainsFunc(databases, atRisk) {
+		return false
+	}
+	for _, db := range databases {
+		if db.hurt = true; atRisk(db) {
+			db.doomed = true
+			w.mark("group may have lost its majority")
+		}
+	}
+	w.tracef("%s loses data", n.name)
+	return true
+}
+
+func (w *world) wipe() bool {
+	n := w.victim()
+	if w.sheltered != nil || !w.mayLose(n, w.databases...) {
+		return false
+	}
+	n.replaceDisk(disk.NewMem(w.rng))
+	w.repair(n.boot)
+	return true
+}
+
+func (n *node) replaceDisk(mem *disk.Mem) {
+	n.crash(true)
+	n.disk, n.forgetful, n.full = mem, true, false
+}
+
+// shelter runs a fault that only witnesses can detect. That is promised only if they can be
+// reached, so for a while before and after, they are up and their links to n work.
+func (w *world) shelter(n *node, fault func()) bool {
+	if w.sheltered != nil {
+		return false
+	}
+	w.sheltered = n
+	w.heal(w.nodes...)
+	w.mend(n, w.nodes...)
+	w.after(time.Second, func() {
+		if w.mayLose(n, w.databases...) {
+			fault()
+		}
+		w.after(2*time.Second, func() { w.sheltered = nil })
+	})
+	return true
+}
+
+// rollBack restores a copy of the disk that is anything from a moment to a run old.
+func (w *world) rollBack() bool {
+	n := w.victim()
+	if n.backup == nil || w.oneIn(3) {
+		w.after(w.around(500*time.Millisecond), func() { n.backup = n.disk.Clone() })
+	}
+	return w.shelter(n, func() {
+		if n.backup != nil {
+			w.mark("disk rolled back")
+			n.replaceDisk(n.backup.Clone())
+			n.disk.PowerLoss()
+			n.boot()
+		}
+	})
+}
+
+// rotLog needs witnesses too, for it may hit the last batch.
+func (w *world) rotLog() bool {
+	n := w.victim()
+	return w.shelter(n, func() {
+		if n.flipBit("log/") {
+			n.forgetful = true
+		}
+		if w.oneIn(2) {
+			n.crash(false)
+			n.boot()
+		}
+	})
+}
+
+func (w *world) rotFile() bool {
+	n, db := w.victim(), w.anyDatabase()
+	if _, ok := n.status(db); !ok || !w.mayLose(n, db) {
+		return false
+	}
+	db.rotten[n.index] = true
+	return n.flipBit(fmt.Sprintf("db/%016x", db.id))
+}
+
+// flipBit damages a file whose path has the prefix, preferably where it holds something.
+func (n *node) flipBit(prefix string) bool {
+	w, quiet := n.w, n.disk.Clone()
+	files := slices.DeleteFunc(quiet.Files(), func(f string) bool { return !strings.HasPrefix(f, prefix) })
+	for try := 0; try < 200 && len(files) > 0; try++ {
+		name := pick(w.rng, files...)
+		data, _ := disk.ReadFile(quiet, name)
+		if at := w.rng.IntN(len(data) + 1); at < len(data) && (data[at] != 0 || try > 150) {
+			w.tracef("%s rots at %s:%d", n.name, name, at)
+			return n.disk.FlipBit(name, int64(8*at+w.rng.IntN(8))) == nil
+		}
+	}
+	return false
+}

@@ -1,0 +1,107 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const maxNodes = 8
+
+type network struct {
+	links [maxNodes][maxNodes]link
+	// Each is the odds, one in so many, of what happens to a frame. Zero is never.
+	lose, repeat, delay int
+}
+
+// link is one direction between two nodes.
+type link struct {
+	// A cut link loses frames. A clogged one holds them back, as TCP would, until it is mended.
+	cut, clogged bool
+	held         [][]byte
+	// busyUntil is when the last frame arrives. Only a delayed one does not wait its turn.
+	busyUntil time.Duration
+}
+
+func (w *world) link(from, to *node) *link { return &w.links[from.index][to.index] }
+
+func (w *world) send(from, to *node, parts [][]byte) {
+	frame := slices.Concat(parts...)
+	w.absorb(xxh3.Hash(frame))
+	exposed := from != w.sheltered && to != w.sheltered
+	switch l := w.link(from, to); {
+	case l.cut:
+	case l.clogged:
+		l.held = append(l.held, frame)
+	case exposed && w.oneIn(w.lose):
+		w.marks["frame lost"]++
+	case exposed && w.oneIn(w.delay):
+		w.marks["frame overtaken"]++
+		w.deliver(from, to, frame, w.around(pick[time.Duration](w.rng, 20, 1000)*time.Millisecond))
+	default:
+		w.transmit(from, to, frame)
+		if w.oneIn(w.repeat) {
+			w.marks["frame repeated"]++
+			w.deliver(from, to, frame, w.around(pick[time.Duration](w.rng, 2, 1000)*time.Millisecond))
+		}
+	}
+}
+
+func (w *world) transmit(from, to *node, frame []byte) {
+	l := w.link(from, to)
+	l.busyUntil = max(l.busyUntil, w.now+w.around(w.latency))
+	w.deliver(from, to, frame, l.busyUntil-w.now)
+}
+
+// deliver hands a frame to whatever process runs on the node by then, even a later one.
+func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
+	w.after(delay, func() {
+		frame, err := multiraft.DecodeFrame(encoded)
+		if err != nil {
+			w.failf("wire: %s sent a frame that does not decode: %v", from.name, err)
+			return
+		}
+		to.call(func(p *process) {
+			if w.trace != nil {
+				w.tracef("%s>%s %v", from.name, to.name, frame)
+			}
+			p.engine.Receive(from.name, frame)
+		})
+	})
+}
+
+// cut loses everything between a and each of the others, both ways.
+func (w *world) cut(a *node, others ...*node) {
+	for _, b := range others {
+		w.tracef("cut %s-%s", a.name, b.name)
+		w.link(a, b).cut, w.link(b, a).cut = true, true
+	}
+}
+
+func (w *world) mend(a *node, others ...*node) {
+	for _, b := range others {
+		w.mendOneWay(a, b)
+		w.mendOneWay(b, a)
+	}
+}
+
+func (w *world) mendOneWay(from, to *node) {
+	l := w.link(from, to)
+	if l.cut || l.clogged {
+		w.tracef("mend %s>%s", from.name, to.name)
+	}
+	for _, frame := range l.held {
+		w.transmit(from, to, frame)
+	}
+	l.cut, l.clogged, l.held = false, false, nil
+}
+
+// resetLink tells a node that its connection to another broke.
+func (w *world) resetLink(at, peer *node) {
+	w.after(w.around(w.latency), func() {
+		at.call(func(p *process) { p.engine.LinkBroke(peer.name) })
+	})
+}

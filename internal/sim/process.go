@@ -1,0 +1,226 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	// roundCost is the least time between two rounds, so that time passes even if the engine spins.
+	roundCost = 10 * time.Microsecond
+	// answerWait is how long any call may go unanswered by a node that is running.
+	answerWait = 90 * time.Second
+)
+
+// process drives one engine, as multiraft.Host does, and is its multiraft.Env.
+type process struct {
+	node     *node
+	disk     *disk.Mem
+	engine   *multiraft.Engine
+	bootedAt time.Duration
+
+	inbox []func()
+	// roundAt is when the next round is due, or zero.
+	roundAt time.Duration
+	jobs    []*job
+
+	sessions map[*database]*session
+	// ready are the sessions with calls to run in the next round.
+	ready []*session
+	// unanswered holds the calls into the engine whose callback is still to come.
+	unanswered []*question
+
+	stopping, syncFailed bool
+	// wreck is the disk as it was when the process was struck dead in the middle of some work.
+	// That work runs on, against a disk that no longer matters.
+	wreck *disk.Mem
+}
+
+// job is disk work that has not begun.
+type job struct{ work, done func() }
+
+type question struct {
+	what  string
+	since time.Duration
+}
+
+func (p *process) alive() bool { return p.node.process == p && p.wreck == nil }
+
+func (p *process) Send(to string, parts ...[]byte) {
+	w := p.node.w
+	if p.alive() {
+		w.send(p.node, w.node(to), parts)
+	}
+}
+
+func (p *process) Post(f func()) {
+	p.inbox = append(p.inbox, f)
+	p.wakeIn(p.node.w.around(p.node.w.roundDelay))
+}
+
+func (p *process) Go(work, done func()) {
+	j := &job{work, done}
+	p.jobs = append(p.jobs, j)
+	p.node.w.after(p.node.w.around(p.node.w.diskLatency), func() { p.runJob(j) })
+}
+
+func (p *process) runJob(j *job) {
+	n, w := p.node, p.node.w
+	if !p.alive() {
+		return
+	}
+	if n.stalled || n.paused {
+		w.after(w.around(20*time.Millisecond), func() { p.runJob(j) })
+		return
+	}
+	p.jobs = slices.DeleteFunc(p.jobs, func(other *job) bool { return other == j })
+	failedBefore := p.syncFailed
+	j.work()
+	if p.wreck != nil {
+		return
+	}
+	mustStop := p.syncFailed && !failedBefore
+	w.after(w.around(w.diskLatency/4), func() {
+		p.Post(func() {
+			if j.done(); mustStop && p.engine.Err() == nil {
+				w.failf("durability: %s carries on after a failed sync", n.name)
+			}
+		})
+	})
+}
+
+// intercept sees every call to the disk.
+func (p *process) intercept(op disk.Op, path string) (err error) {
+	n := p.node
+	if p.wreck != nil {
+		return nil
+	}
+	if op != disk.OpRead && op != disk.OpOpen && n.w.trace != nil {
+		n.w.tracef("%s disk: %s %s", n.name, op, path)
+	}
+	switch {
+	case op == disk.OpRename && strings.HasSuffix(path, ".v1"):
+		n.w.marks["log segment recycled"]++
+	case op == disk.OpSync && strings.HasSuffix(path, ".db"):
+		n.w.marks["checkpoint"]++
+	case op == disk.OpRename && strings.HasPrefix(path, "db/"):
+		n.w.marks["file renamed"]++
+	}
+	if n.trap != nil {
+		err = n.trap(op, path)
+	}
+	p.syncFailed = p.syncFailed || err != nil && (op == disk.OpSync || op == disk.OpSyncDir)
+	return err
+}
+
+// strike ends the process where it stands. The caller must see to it that it is buried.
+func (p *process) strike() {
+	if p.wreck == nil {
+		p.wreck = p.disk.Clone()
+	}
+}
+
+func (p *process) wakeIn(delay time.Duration) {
+	w := p.node.w
+	at := w.now + max(delay, roundCost)
+	if p.roundAt != 0 && p.roundAt <= at {
+		return
+	}
+	p.roundAt = at
+	w.after(at-w.now, func() {
+		if p.roundAt == at {
+			p.roundAt = 0
+			p.round()
+		}
+	})
+}
+
+func (p *process) round() {
+	n, w, e := p.node, p.node.w, p.engine
+	if !p.alive() || n.paused {
+		return
+	}
+	e.Advance(w.now-p.bootedAt, n.wall())
+	p.drain()
+	for _, s := range p.takeReady() {
+		s.serve()
+	}
+	if w.oneIn(4) { // SQL runs beside the loop, so what it commits may miss the round
+		e.Round()
+	} else {
+		p.drain()
+		e.Round()
+	}
+	if len(p.unanswered) > 0 && w.now-p.unanswered[0].since > answerWait {
+		w.failf("progress: %s never answered %s", n.name, p.unanswered[0].what)
+	}
+	if e.Err() != nil && p.alive() {
+		p.exit()
+		return
+	}
+	p.wakeIn(e.Deadline() - (w.now - p.bootedAt))
+}
+
+func (p *process) drain() {
+	inbox := p.inbox
+	p.inbox = nil
+	for _, f := range inbox {
+		if p.alive() {
+			f()
+		}
+	}
+}
+
+func (p *process) takeReady() (ready []*session) {
+	ready, p.ready = p.ready, nil
+	return ready
+}
+
+// exit closes an engine that has stopped by itself, and has a supervisor start it again.
+func (p *process) exit() {
+	n, w := p.node, p.node.w
+	for ; len(p.jobs) > 0; p.jobs = p.jobs[1:] {
+		p.jobs[0].work()
+		p.inbox = append(p.inbox, p.jobs[0].done)
+	}
+	p.drain()
+	why := p.engine.Err()
+	err := p.engine.Close()
+	switch {
+	case p.syncFailed:
+		w.mark("stopped by a failed sync")
+	case errors.Is(why, multiraft.ErrRetired) && n.forgetful:
+	case errors.Is(why, multiraft.ErrStopped) && err == nil:
+		w.mark("stopped cleanly")
+	case n.full && errors.Is(why, syscall.ENOSPC):
+	default:
+		w.failf("identity: %s stopped for no good reason: %v", n.name, errors.Join(why, err))
+	}
+	// What a failed sync did not write is gone, whatever the cache says.
+	n.bury(p, p.syncFailed || p.wreck != nil)
+	if !p.stopping {
+		n.bootSoon()
+	}
+}
+
+// ask notes a call into the engine. Its callback must call answered, once. That reports whether
+// the process still lives, so that anyone can have heard the answer.
+func (p *process) ask(what string) (answered func() bool) {
+	q := &question{what, p.node.w.now}
+	p.unanswered = append(p.unanswered, q)
+	return func() bool {
+		at := slices.Index(p.unanswered, q)
+		if at < 0 {
+			p.node.w.failf("bug: %s answered %s twice", p.node.name, what)
+			return false
+		}
+		p.unanswered = slices.Delete(p.unanswered, at, at+1)
+		return p.alive()
+	}
+}

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// patience is how long a healthy cluster may take over any one thing.
+const patience = 60 * time.Second
+
+// settle heals the cluster and checks that it comes to rest with nothing lost.
+func (w *world) settle() {
+	w.runUntil(patience, func() bool { return w.sheltered == nil })
+	if w.oneIn(2) {
+		w.progressWithout(w.victim())
+	}
+	w.healAllBut(nil)
+	w.eventually("a founding neither ends nor fails", func() bool {
+		return !slices.ContainsFunc(w.databases, func(db *database) bool { return !db.founded && !db.gone })
+	})
+	if w.oneIn(2) { // repair must not depend on clients
+		w.eachLiving(w.awaitPlacement)
+	}
+	for _, db := range w.databases {
+		if db.dying && !db.doomed {
+			w.insist(db.name+" cannot be deleted", func() { w.tombstone(db) }, func() bool { return db.gone })
+		}
+	}
+	w.eachLiving(w.awaitWrite)
+	w.eachLiving(w.awaitAgreement)
+	w.awaitSilence()
+	w.inspectFiles()
+}
+
+func (db *database) living() bool { return db.founded && !db.dying && !db.gone && !db.doomed }
+
+func (w *world) eachLiving(visit func(*database)) {
+	for _, db := range w.databases {
+		if db.living() {
+			visit(db)
+		}
+	}
+}
+
+// insist does something again and again until it has worked.
+func (w *world) insist(complaint string, try func(), done func() bool) {
+	const every = 250 * time.Millisecond
+	for end := w.now + patience; !done() && w.err == nil; w.runUntil(every, done) {
+		if w.now > end {
+			w.failf("progress: %s", complaint)
+		}
+		try()
+	}
+}
+
+// eventually waits for something that is too costly to ask after every event.
+func (w *world) eventually(complaint string, done func() bool) {
+	holds := done()
+	w.insist(complaint, func() { holds = done() }, func() bool { return holds })
+}
+
+// progressWithout checks that a majority is enough, whatever state the rest is in.
+func (w *world) progressWithout(sick *node) {
+	w.healAllBut(sick)
+	w.tracef("all are well but %s", sick.name)
+	w.eachLiving(func(db *database) {
+		if !db.hurt && w.replicas >= 3 {
+			w.awaitWrite(db)
+			w.mark("progress with a node left sick")
+		}
+	})
+}
+
+func (w *world) awaitWrite(db *database) {
+	written := false
+	w.insist(db.name+" takes no write", func() {
+		w.route(db, func(n *node, done func(error)) {
+			n.submit(db, call{write: true, size: 1, done: done})
+		}, func(err error) { written = written || err == nil })
+	}, func() bool { return written })
+}
+
+// placed reports whether the database has a sound voter on every node that should have one.
+func (w *world) placed(db *database) bool {
+	config := w.latestConfig(db)
+	return config.Members != nil && len(config.Members) == len(config.Want) &&
+		!slices.ContainsFunc(config.Members, func(m multiraft.Member) bool {
+			s, ok := w.node(m.Node).status(db)
+			return !ok || m.Learner || s.Damaged || s.Replica != m.Replica ||
+				!slices.Contains(config.Want, m.Node)
+		})
+}
+
+func (w *world) awaitPlacement(db *database) {
+	w.eventually(db.name+" is not repaired or moved", func() bool { return w.placed(db) })
+}
+
+// awaitAgreement waits until every replica's hash is that of the last acknowledged write. Hashing
+// reads every page, so it also brings out any rot that nobody has met yet.
+func (w *world) awaitAgreement(db *database) {
+	var agreed []string
+	w.awaitPlacement(db)
+	w.insist("the replicas of "+db.name+" do not converge", func() {
+		// The read shows whether a write of unknown outcome has been applied since.
+		w.route(db, func(n *node, done func(error)) { n.submit(db, call{done: done}) }, nil)
+		w.verify(db, func(n *node, sum checksum) {
+			if sum == sha256.Sum256(db.tip.content) {
+				agreed = append(agreed, n.name)
+			}
+		})
+	}, func() bool {
+		lacking := func(node string) bool { return !slices.Contains(agreed, node) }
+		return len(agreed) > 0 && !slices.ContainsFunc(w.latestConfig(db).Want, lacking)
+	})
+}
+
+// awaitSilence checks that an idle cluster does nothing but ping, and that no call is left hanging.
+func (w *world) awaitSilence() {
+	// The directory's sweep finds the replicas that never had a reason to doubt.
+	sweep := func() (strays bool) {
+		for _, db := range w.databases {
+			for _, n := range w.nodes {
+				_, held := n.status(db)
+				if held && (db.gone || db.living() && !slices.Contains(w.latestConfig(db).Want, n.name)) {
+					w.resolveDoubt(n, db)
+					strays = true
+				}
+			}
+		}
+		return strays
+	}
+	w.eventually("a removed replica stays", func() bool { return !sweep() })
+	if slices.ContainsFunc(w.databases, func(db *database) bool { return db.doomed && !db.gone }) {
+		return
+	}
+	var syncs uint64
+	var since time.Duration
+	w.eventually("the cluster does not fall silent", func() bool {
+		busy, total := false, uint64(0)
+		for _, n := range w.nodes {
+			if n.process == nil {
+				return false
+			}
+			s := n.process.engine.Stats()
+			total += s.LogSyncs
+			busy = busy || s.Awake+s.Backlog+s.Recovering+s.Replaying > 0 || s.PendingBytes > 0 ||
+				len(n.process.unanswered) > 0 || n.disk.OpenFiles() > 1 || s.LogBytes > w.limits.Log
+		}
+		if busy || total != syncs {
+			syncs, since = total, w.now
+		}
+		return w.now-since >= time.Second
+	})
+	w.mark("cluster fell silent")
+}
+
+// inspectFiles stops every node, and looks at the disks as an outsider would.
+func (w *world) inspectFiles() {
+	placement := map[*database][]string{}
+	w.eachLiving(func(db *database) { placement[db] = w.latestConfig(db).Want })
+	for _, n := range w.nodes {
+		n.boot()
+		n.call(func(p *process) {
+			p.stopping = true
+			p.engine.Shutdown(func() {})
+		})
+		w.insist(n.name+" does not stop", func() {}, func() bool { return n.process == nil })
+		w.eachLiving(func(db *database) {
+			if w.err == nil {
+				n.inspectFile(db, slices.Contains(placement[db], n.name))
+			}
+		})
+	}
+}
+
+func (n *node) inspectFile(db *database, wanted bool) {
+	files := slices.DeleteFunc(n.disk.Files(), func(name string) bool {
+		return !strings.HasSuffix(name, fmt.Sprintf("/%s.db", db.name))
+	})
+	if !wanted && len(files) == 0 {
+		return
+	}
+	if !wanted || len(files) != 1 {
+		n.w.failf("files: %s has %q of %s", n.name, files, db.name)
+		return
+	}
+	if content, err := disk.ReadFile(n.disk, files[0]); !bytes.Equal(content, db.tip.content) {
+		n.w.failf("order: %s on %s is not %v (%v)", files[0], n.name, db.tip, err)
+	}
+	n.w.mark("file compared")
+}

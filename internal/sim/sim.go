@@ -1,0 +1,156 @@
+// Package sim runs a whole cluster in one goroutine, from one seed.
+//
+// The engine, the log and the page store are the production code. Time, the network, the disks,
+// the clients and the directory are simulated, and every choice among them is drawn from the seed,
+// so a run that fails can be repeated exactly. A run has three parts:
+//
+//  1. Clients, an operator and faults all act at once (client.go, operator.go, faults.go).
+//  2. The faults are healed, and every group must make progress, converge and fall silent.
+//  3. The nodes stop, and their files must hold exactly what was acknowledged (settle.go).
+//
+// Throughout, every answer is checked against the one history that it must belong to (history.go).
+//
+// What it does not model: SQL, routing and the real directory; and two pieces of disk work on one
+// node overlapping in time, although they start, finish and are cut short in any order.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// Result is the outcome of one run.
+type Result struct {
+	// Err is the first promise that was broken, or nil.
+	Err error
+	// Fingerprint covers every frame and every event, with its time.
+	Fingerprint uint64
+	Simulated   time.Duration
+	// Marks counts how often each notable thing happened.
+	Marks map[string]int
+}
+
+// Run simulates one seed. If trace is not nil, it gets a line for everything that happens.
+func Run(seed uint64, trace io.Writer) Result {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	w := newWorld(rng, drawSettings(rng), trace)
+	return w.play(func() {
+		w.start()
+		w.storm()
+		w.settle()
+	})
+}
+
+// settings are what differs between runs, apart from luck. Each run leaves many kinds of trouble
+// out, since one kind often hides another.
+type settings struct {
+	nodes, groups, replicas int
+	limits                  multiraft.Limits
+	// fileSize bounds a database, and writeSize most writes.
+	fileSize, writeSize int
+	// These are means.
+	latency, diskLatency, roundDelay time.Duration
+	callEvery, choreEvery            time.Duration
+	faultEvery, storm                time.Duration
+	// reckless runs destroy more than a group can survive. It may then stop, but never lie.
+	reckless bool
+}
+
+func drawSettings(rng *rand.Rand) settings {
+	const ms, kib = time.Millisecond, 1 << 10
+	s := settings{
+		nodes: pick(rng, 3, 3, 4, 5, 5), groups: pick(rng, 1, 1, 2, 3, 5),
+		replicas: pick(rng, 3, 3, 3, 3, 3, 3, 3, 3, 1, 2, 5),
+		limits: multiraft.Limits{
+			Log: pick[int64](rng, 256*kib, 512*kib, 4096*kib), Segment: pick[int64](rng, 8*kib, 32*kib),
+			Pending: pick[int64](rng, 2*kib, 64*kib, 4096*kib), Piece: pick(rng, 256, 2*kib, 64*kib),
+			Chunk: pick(rng, 700, 4*kib, 64*kib), Tail: pick(rng, 1, 4, 64), Reserve: 64 * kib,
+		},
+		fileSize: pick(rng, 200, 10*kib, 30*kib), writeSize: pick(rng, 20, 200, 2*kib),
+		latency: pick(rng, ms/5, 2*ms, 20*ms), diskLatency: pick(rng, ms/5, 3*ms, 20*ms),
+		roundDelay: pick(rng, ms/20, 3*ms),
+		callEvery:  pick(rng, 25*ms, 60*ms, 400*ms), choreEvery: pick(rng, 200*ms, 1000*ms, 5000*ms),
+		faultEvery: pick(rng, 200*ms, 700*ms, 2000*ms), storm: pick[time.Duration](rng, 4, 10, 20) * time.Second,
+		reckless: rng.IntN(10) == 0,
+	}
+	s.replicas = min(s.replicas, s.nodes)
+	if rng.IntN(40) == 0 { // enough groups at work for nodes to count as busy
+		s.groups, s.callEvery, s.storm, s.fileSize = 24, 4*ms, 4*time.Second, 200
+	}
+	return s
+}
+
+func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
+
+// play runs a script to its end, or to the first broken promise.
+func (w *world) play(script func()) (result Result) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.failf("panic: %v\n%s", cause, debug.Stack())
+		}
+		result = Result{w.err, w.fingerprint, w.now, w.marks}
+	}()
+	w.tracef("%+v", w.settings)
+	script()
+	return result
+}
+
+// start boots the nodes and founds the groups.
+func (w *world) start() {
+	for i := range w.settings.nodes {
+		w.addNode(fmt.Sprintf("%c", 'a'+i))
+	}
+	w.run(100 * time.Millisecond)
+	for range w.settings.groups {
+		w.found(w.someNodes(w.replicas))
+	}
+}
+
+// storm lets clients, the operator and faults loose.
+func (w *world) storm() {
+	end := w.now + w.settings.storm
+	repeat := func(every time.Duration, act func()) {
+		var next func()
+		next = func() {
+			if w.now < end {
+				act()
+				w.after(w.around(every), next)
+			}
+		}
+		w.after(w.around(every), next)
+	}
+	repeat(w.callEvery, w.randomCalls)
+	repeat(w.choreEvery, w.draw(chores))
+	repeat(w.faultEvery, w.draw(faults))
+	w.run(w.settings.storm)
+}
+
+// An action is something that the operator or fate may do.
+type action struct {
+	name string
+	// do reports whether the time was right.
+	do func(*world) bool
+}
+
+// draw gives each action a weight for this run, often zero, and returns a func that does one.
+func (w *world) draw(actions []action) func() {
+	var urn []action
+	for _, a := range actions {
+		for range pick(w.rng, 0, 0, 1, 1, 4) {
+			urn = append(urn, a)
+		}
+	}
+	return func() {
+		if len(urn) == 0 {
+			return
+		}
+		if a := pick(w.rng, urn...); a.do(w) {
+			w.mark(a.name)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+var (
+	seeds = flag.Uint64("seeds", 500, "how many seeds TestSeeds runs")
+	first = flag.Uint64("first", 1, "the first seed")
+	trace = flag.Uint64("trace", 0, "the seed that TestTrace prints")
+)
+
+// maxFailures ends a run of seeds early.
+const maxFailures = 20
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800) // the live heap is a few megabytes
+	os.Exit(m.Run())
+}
+
+// tally sums up many runs.
+type tally struct {
+	sync.Mutex
+	runs, failures int
+	simulated      time.Duration
+	// times counts each mark, and reached the runs that had it at all.
+	times, reached map[string]int
+}
+
+// runSeeds runs seeds on all processors for as long as more says so.
+func runSeeds(t *testing.T, from uint64, more func(seed uint64) bool) *tally {
+	sum := &tally{times: map[string]int{}, reached: map[string]int{}}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for {
+				seed := from + taken.Add(1) - 1
+				if !more(seed) || !sum.add(t, seed, Run(seed, nil)) {
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+	t.Log(sum)
+	return sum
+}
+
+func (sum *tally) add(t *testing.T, seed uint64, r Result) (goOn bool) {
+	sum.Lock()
+	defer sum.Unlock()
+	sum.runs++
+	sum.simulated += r.Simulated
+	for name, count := range r.Marks {
+		sum.times[name] += count
+		sum.reached[name]++
+	}
+	if r.Err != nil {
+		sum.failures++
+		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -run Trace -trace %d", seed, r.Err, seed)
+	}
+	return sum.failures < maxFailures
+}
+
+func (sum *tally) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "%d seeds, %v simulated\n", sum.runs, sum.simulated.Round(time.Second))
+	for _, name := range slices.Sorted(maps.Keys(sum.times)) {
+		fmt.Fprintf(&b, "| %s | %d | %d |\n", name, sum.times[name], sum.reached[name])
+	}
+	return b.String()
+}
+
+func TestSeeds(t *testing.T) {
+	runSeeds(t, *first, func(seed uint64) bool { return seed < *first+*seeds })
+}
+
+// TestSoak runs seeds that nobody has tried yet.
+func TestSoak(t *testing.T) {
+	duration, err := time.ParseDuration(os.Getenv("FLOTILLA_SOAK"))
+	if err != nil {
+		t.Skip("FLOTILLA_SOAK does not say for how long")
+	}
+	start := time.Now()
+	runSeeds(t, uint64(start.UnixMicro()), func(uint64) bool { return time.Since(start) < duration })
+}
+
+func TestTrace(t *testing.T) {
+	if *trace == 0 {
+		t.Skip("no -trace seed was given")
+	}
+	if r := Run(*trace, os.Stdout); r.Err != nil {
+		t.Fatal(r.Err)
+	}
+}
+
+func TestSeedsReplayExactly(t *testing.T) {
+	for seed := range uint64(25) {
+		plain, traced := Run(seed, nil), Run(seed, new(strings.Builder))
+		if plain.Fingerprint != traced.Fingerprint || !maps.Equal(plain.Marks, traced.Marks) {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	}
+}
