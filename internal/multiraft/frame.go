@@ -85,7 +85,9 @@ type (
 		id       uint64
 		after    uint64
 		needFile bool
-		offset   int64
+		// blank says that the sender has no replica yet.
+		blank  bool
+		offset int64
 	}
 	logPiece struct {
 		id      uint64
@@ -120,7 +122,7 @@ func (o offer) append(b []byte) []byte {
 }
 
 func (p pull) append(b []byte) []byte {
-	return appendUints(b, kindPull, p.id, p.after, bit(p.needFile), uint64(p.offset))
+	return appendUints(b, kindPull, p.id, p.after, bit(p.needFile), bit(p.blank), uint64(p.offset))
 }
 
 func (p logPiece) append(b []byte) []byte {
@@ -183,7 +185,7 @@ func (d *decoder) body(it item) body {
 	case kindOffer:
 		return offer{d.uint(), priority(min(d.uint(), uint64(priorityQuiet))), d.int()}
 	case kindPull:
-		return pull{d.uint(), d.uint(), d.bool(), d.int()}
+		return pull{d.uint(), d.uint(), d.bool(), d.bool(), d.int()}
 	case kindLogPiece:
 		p := logPiece{id: d.uint(), left: d.int()}
 		d.expectFormat(kindRaft)

@@ -154,8 +154,9 @@ func (e *Engine) startRecovery(class priority, slots int) bool {
 }
 
 func (e *Engine) pull(r *recovery) {
-	request := pull{id: r.id, needFile: true, offset: r.offset}
-	if g := e.groups[r.group]; g != nil && r.copy == nil {
+	g := e.groups[r.group]
+	request := pull{id: r.id, needFile: true, blank: g == nil, offset: r.offset}
+	if g != nil && r.copy == nil {
 		// Committed entries are the only ones that are sure to match the leader's.
 		request.after, request.needFile = max(r.after, g.hard.Commit), g.file.damaged
 	}

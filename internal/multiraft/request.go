@@ -31,7 +31,10 @@ const (
 	needLead need = iota
 	// needConfig also waits until the configuration may be changed.
 	needConfig
-	// needFile waits until the file can be read as of the last entry applied.
+	// needCopy is met once the file can be read as of the last entry applied, even if the term has
+	// committed nothing: it may not be able to until a follower has been sent the file.
+	needCopy
+	// needFile is needLead and needCopy together.
 	needFile
 	// needHead waits until the file holds every delta that was ever proposed.
 	needHead
@@ -71,7 +74,7 @@ func (e *Engine) serveRequests(g *group) {
 		e.failRequests(g, &NotLeaderError{Leader: p.name})
 		return
 	}
-	if !g.established() || g.lead.transferring {
+	if g.lead == nil || g.lead.transferring {
 		return
 	}
 	requests := g.requests
@@ -91,14 +94,14 @@ func (e *Engine) serveRequests(g *group) {
 }
 
 func (e *Engine) meets(g *group, r request) bool {
-	if g.applied < r.index {
+	if g.applied < r.index || r.need != needCopy && !g.established() {
 		return false
 	}
 	f := g.file
 	switch r.need {
 	case needConfig:
 		return g.applied >= g.lead.lastConfig
-	case needFile:
+	case needCopy, needFile:
 		if f.readable() && f.fed == g.applied {
 			return true
 		}
@@ -116,7 +119,7 @@ func (e *Engine) meets(g *group, r request) bool {
 
 // wantsFile reports whether a request waits for work on the file.
 func (g *group) wantsFile() bool {
-	return slices.ContainsFunc(g.requests, func(r request) bool { return r.need >= needFile })
+	return slices.ContainsFunc(g.requests, func(r request) bool { return r.need >= needCopy })
 }
 
 func (e *Engine) failRequests(g *group, err error) {

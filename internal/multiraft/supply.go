@@ -71,7 +71,7 @@ func (e *Engine) receivePull(g *group, p *peer, it item, request pull) {
 	case !request.needFile && g.logIsCheaper(request.after):
 		e.supplyLog(g, it.from, request, answer)
 	default:
-		e.startSupply(g, it.from, request.id, answer)
+		e.startSupply(g, it.from, request, answer)
 	}
 }
 
@@ -117,14 +117,14 @@ func (e *Engine) supplyLog(g *group, to uint64, request pull, answer func(body))
 	})
 }
 
-// startSupply pins the file. The view is linearizable, so that a deposed leader cannot bring back
-// to life, with nothing in its memory, a replica that has since voted and been removed.
-func (e *Engine) startSupply(g *group, to, id uint64, answer func(body)) {
+// startSupply pins the file.
+func (e *Engine) startSupply(g *group, to uint64, request pull, answer func(body)) {
+	id := request.id
 	if g.file.damaged || len(e.supplies) >= maxSupplies {
 		answer(decline{id})
 		return
 	}
-	e.awaitCurrent(g.id, needFile, func(g *group, err error) {
+	pin := func(g *group, err error) {
 		if err != nil || g.member(to) == nil || len(e.supplies) >= maxSupplies {
 			answer(decline{id})
 			return
@@ -134,7 +134,15 @@ func (e *Engine) startSupply(g *group, to, id uint64, answer func(body)) {
 		s.copy = fileCopy{g.file.whole, term, s.snapshot.Version(), g.config}
 		e.supplies = append(e.supplies, s)
 		e.supplyFile(s, 0, answer)
-	})
+	}
+	if request.blank {
+		// A deposed leader must not bring back to life, with nothing in its memory, a replica that
+		// has since voted and been removed.
+		e.awaitCurrent(g.id, needFile, pin)
+	} else {
+		// The quorum may depend on this very replica.
+		e.await(g.id, needCopy, 0, pin)
+	}
 }
 
 func (e *Engine) supplyFile(s *supply, offset int64, answer func(body)) {

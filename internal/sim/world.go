@@ -105,6 +105,9 @@ func (w *world) around(mean time.Duration) time.Duration {
 func (w *world) oneIn(n int) bool { return n > 0 && w.rng.IntN(n) == 0 }
 
 func (w *world) mark(name string) {
+	if w.err != nil {
+		return
+	}
 	w.marks[name]++
 	w.absorb(xxh3.HashString(name))
 	w.tracef("* %s", name)
@@ -132,4 +135,5 @@ func (w *world) failf(format string, args ...any) {
 			w.tracef("%v", n.process.engine)
 		}
 	}
+	w.trace = nil
 }
