@@ -213,7 +213,7 @@ func (e *Engine) tickLeader(g *group) bool {
 func (e *Engine) Transfer(group uint64, node string) {
 	if g := e.groups[group]; g != nil && g.lead != nil && e.serving() {
 		defer e.contain(g)
-		if m := g.config.memberAt(node); m != nil {
+		if m := g.config.memberAt(node); m != nil && g.member(m.Replica).roomy() {
 			e.startTransfer(g, m.Replica)
 			e.tickTransfer(g)
 		}
@@ -233,11 +233,12 @@ func (g *group) fitToLead(m *member, progress tracker.Progress) bool {
 		progress.Match+1 >= g.firstInMemory()
 }
 
-// bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to stay.
+// bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
+// stay, and then those with disk space.
 func (e *Engine) bestSuccessor(g *group) (best uint64) {
 	bestScore := 0
 	g.eachFollower(func(m *member, progress tracker.Progress) {
-		score := 1 + e.rand.IntN(1000) + 1000*int(bit(g.wants(m.Node)))
+		score := 1 + e.rand.IntN(1000) + 1000*int(2*bit(g.wants(m.Node))+bit(m.roomy()))
 		if g.fitToLead(m, progress) && score > bestScore {
 			best, bestScore = m.Replica, score
 		}
@@ -254,6 +255,12 @@ func (e *Engine) tickTransfer(g *group) bool {
 	}
 	if lead.successor == 0 && (e.leaving || g.file.damaged || !g.wants(e.name) && g.surplus()) {
 		e.startTransfer(g, e.bestSuccessor(g))
+	}
+	// A leader with a full disk refuses writes that the others could take.
+	if lead.successor == 0 && e.full.Load() {
+		if m := g.member(e.bestSuccessor(g)); m != nil && m.roomy() && g.wants(m.Node) {
+			e.startTransfer(g, m.Replica)
+		}
 	}
 	if lead.successor == 0 || lead.transferring {
 		return lead.transferring

@@ -192,6 +192,11 @@ func (e *Engine) setFreeSpace(free int64) {
 	if e.full.Swap(full) != full {
 		e.logger.Warn("free disk space crossed the reserve", "free", free, "refusing_writes", full)
 		e.peers.nextPing = e.now
+		for _, g := range e.dirty.groups { // which includes all that have a tenure
+			if g.lead != nil {
+				e.attend(g)
+			}
+		}
 	}
 }
 

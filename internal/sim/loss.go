@@ -42,7 +42,7 @@ func (w *world) survives(db *database, n *node) bool {
 			return false
 		}
 	}
-	return db.founded && voters >= 3
+	return db.founded && min(voters, w.replicas) >= 3
 }
 
 // mayLose reports whether the run allows n to lose its part of these databases, and records it.

@@ -187,8 +187,10 @@ func (n *node) bury(p *process, powerLoss bool) {
 
 // stop has the process hand its groups over and exit.
 func (n *node) stop() {
+	if n.process != nil {
+		n.process.stopping = true
+	}
 	n.call(func(p *process) {
-		p.stopping = true
 		p.engine.Leave()
 		p.engine.HandOver()
 		n.w.after(n.w.around(100*time.Millisecond), func() {
