@@ -1,0 +1,69 @@
+import { batchOnce, retry, send } from "./retry.js";
+
+const schema = [
+  `CREATE TABLE IF NOT EXISTS accounts (
+     name TEXT PRIMARY KEY,
+     balance INTEGER NOT NULL DEFAULT 0)`,
+  `CREATE TABLE IF NOT EXISTS entries (
+     id INTEGER PRIMARY KEY,
+     posted_at TEXT NOT NULL DEFAULT (datetime('now')),
+     memo TEXT NOT NULL)`,
+  `CREATE TABLE IF NOT EXISTS lines (
+     entry INTEGER NOT NULL REFERENCES entries,
+     account TEXT NOT NULL REFERENCES accounts,
+     cents INTEGER NOT NULL)`,
+  `CREATE TRIGGER IF NOT EXISTS keep_balance AFTER INSERT ON lines BEGIN
+     UPDATE accounts SET balance = balance + new.cents WHERE name = new.account;
+   END`,
+];
+
+// Ledger is the books of one firm, which have a database to themselves.
+export class Ledger {
+  #cluster;
+  #firm;
+  #database;
+
+  // cluster is { url, token }: any node or a load balancer, and a token unless it is insecure.
+  constructor(cluster, firm) {
+    this.#cluster = cluster;
+    this.#firm = encodeURIComponent(firm);
+    this.#database = { url: `${cluster.url}/db/${this.#firm}/`, authToken: cluster.token };
+  }
+
+  // open creates the firm's database, its tables and the accounts, unless they are there.
+  // It needs an admin token.
+  async open(accounts) {
+    const { url, token = "" } = this.#cluster;
+    const create = { method: "PUT", headers: { authorization: `Bearer ${token}` } };
+    const response = await retry(() =>
+      send(new Request(`${url}/v1/databases/${this.#firm}`, create)),
+    );
+    if (!response.ok && response.status !== 409) throw new Error((await response.json()).message);
+    const sql = "INSERT OR IGNORE INTO accounts (name) VALUES (?)";
+    const inserts = accounts.map((name) => ({ sql, args: [name] }));
+    await batchOnce(this.#database, [...schema, ...inserts], "write");
+  }
+
+  // post records an entry and returns its id. lines maps accounts to cents, which add up to zero.
+  // It is one batch and not an interactive transaction, so that it can be repeated as a whole.
+  async post(memo, lines) {
+    const amounts = Object.entries(lines).map(([account, cents]) => [account, BigInt(cents)]);
+    if (amounts.reduce((sum, [, cents]) => sum + cents, 0n) !== 0n) {
+      throw new Error("the lines of an entry must add up to zero");
+    }
+    const line = "INSERT INTO lines VALUES ((SELECT max(id) FROM entries), ?, ?)";
+    const statements = [
+      { sql: "INSERT INTO entries (memo) VALUES (?) RETURNING id", args: [memo] },
+      ...amounts.map((args) => ({ sql: line, args })),
+    ];
+    const [entry] = await batchOnce(this.#database, statements, "write");
+    return entry.rows[0].id;
+  }
+
+  // balances maps each account to its cents, counting every entry that has been acknowledged.
+  async balances() {
+    const sql = "SELECT name, balance FROM accounts ORDER BY name";
+    const [{ rows }] = await batchOnce(this.#database, [sql], "read");
+    return Object.fromEntries(rows.map((row) => [row.name, row.balance]));
+  }
+}

@@ -1,0 +1,77 @@
+// Package clients runs stock libSQL clients and ORMs, unmodified, against five real nodes. They
+// reach them through a round-robin proxy, with tokens, and leaders are killed under them.
+package clients
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"sync/atomic"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+type cluster struct {
+	*harness.Cluster
+	url string // of the proxy
+}
+
+func startCluster(t *testing.T) cluster {
+	c := harness.Start(t, harness.Options{Nodes: 5, Secure: true})
+	return cluster{c, startProxy(t, c.Nodes)}
+}
+
+// startProxy starts a plain load balancer: each request goes to the next node that accepts a
+// connection, and none is ever sent twice.
+func startProxy(t *testing.T, nodes []*harness.Node) string {
+	var turn atomic.Int64
+	dial := func(ctx context.Context, network, _ string) (conn net.Conn, err error) {
+		first := int(turn.Add(1))
+		for i := range nodes {
+			address := nodes[(first+i)%len(nodes)].HTTP
+			if conn, err = new(net.Dialer).DialContext(ctx, network, address); err == nil {
+				break
+			}
+		}
+		return conn, err
+	}
+	proxy := httptest.NewServer(&httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "http", "cluster"
+		},
+		Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+		},
+	})
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func (c cluster) token(database string, readOnly bool) string {
+	return c.NewToken("--db", database, fmt.Sprintf("--read-only=%v", readOnly))
+}
+
+func (c cluster) killLeader(database string) {
+	c.Eventually("a leader of "+database, func() error {
+		d, err := c.Nodes[0].Describe(database)
+		if err != nil || d.Leader == "" {
+			return fmt.Errorf("%+v, %v", d, err)
+		}
+		c.Node(d.Leader).Kill()
+		return nil
+	})
+}
+
+func (c cluster) restartKilled() {
+	for _, n := range c.Nodes {
+		if !n.Running() {
+			n.Start()
+		}
+	}
+	c.WaitReady()
+}

@@ -1,0 +1,133 @@
+package clients
+
+import (
+	"bytes"
+	"crypto/rand"
+	"database/sql"
+	"errors"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tursodatabase/libsql-client-go/libsql"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func open(t *testing.T, c cluster, name string) *sql.DB {
+	check(t, c.Nodes[0].Create(name, nil))
+	connector, err := libsql.NewConnector(c.url+"/db/"+name+"/",
+		libsql.WithAuthToken(c.token(name, false)))
+	check(t, err)
+	db := sql.OpenDB(connector)
+	t.Cleanup(func() { db.Close() })
+	_, err = db.Exec("CREATE TABLE lines (ref TEXT NOT NULL, amount INTEGER NOT NULL)")
+	check(t, err)
+	return db
+}
+
+// post writes two lines in an interactive transaction.
+func post(db *sql.DB, ref string) error {
+	tx, err := db.Begin()
+	if err != nil {
+		return err
+	}
+	for _, amount := range []int{5, -5} {
+		if _, err := tx.Exec("INSERT INTO lines VALUES (?, ?)", ref, amount); err != nil {
+			_ = tx.Rollback()
+			return err
+		}
+	}
+	return tx.Commit()
+}
+
+func TestGoStatements(t *testing.T) {
+	db := open(t, startCluster(t), "acme")
+	check(t, post(db, "a"))
+	result, err := db.Exec("INSERT INTO lines VALUES (:ref, 1)", sql.Named("ref", "b"))
+	check(t, err)
+	if id, _ := result.LastInsertId(); id != 3 {
+		t.Errorf("inserted row %d", id)
+	}
+	if _, err := db.Exec("INSERT INTO lines VALUES (NULL, 1)"); err == nil ||
+		!strings.Contains(err.Error(), "SQLITE_CONSTRAINT") {
+		t.Errorf("a null ref: %v", err)
+	}
+	var (
+		blob  []byte
+		float float64
+		null  sql.NullString
+	)
+	check(t, db.QueryRow("SELECT ?, ?, NULL", []byte{0, 255}, 2.0).Scan(&blob, &float, &null))
+	if !bytes.Equal(blob, []byte{0, 255}) || float != 2 || null.Valid {
+		t.Errorf("got %v, %v, %v", blob, float, null)
+	}
+}
+
+func TestGoAcrossFailover(t *testing.T) {
+	c := startCluster(t)
+	db := open(t, c, "acme")
+	var (
+		told         sync.Map // ref -> error
+		acknowledged atomic.Int64
+		stop         atomic.Bool
+		workers      sync.WaitGroup
+	)
+	defer stop.Store(true)
+	for range 4 {
+		workers.Go(func() {
+			for !stop.Load() {
+				ref := rand.Text()
+				err := post(db, ref)
+				if told.Store(ref, err); err == nil {
+					acknowledged.Add(1)
+				} else {
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+		})
+	}
+	for _, next := range []func(){func() { c.killLeader("acme") }, c.restartKilled, func() {}} {
+		goal := acknowledged.Load() + 30
+		c.Eventually("postings", func() error {
+			if acknowledged.Load() < goal {
+				return errors.New("too few were acknowledged")
+			}
+			return nil
+		})
+		next()
+	}
+	stop.Store(true)
+	workers.Wait()
+
+	lines := countLines(t, db)
+	for ref, outcome := range told.Range {
+		err, _ := outcome.(error)
+		n := lines[ref.(string)]
+		refused := err != nil && strings.Contains(err.Error(), "NOT_APPLIED")
+		if n != 0 && n != 2 || err == nil && n == 0 || refused && n != 0 {
+			t.Errorf("posting %s has %d lines, and its client was told: %v", ref, n, err)
+		}
+	}
+}
+
+func countLines(t *testing.T, db *sql.DB) map[string]int {
+	rows, err := db.Query("SELECT ref FROM lines")
+	check(t, err)
+	defer rows.Close()
+	lines := map[string]int{}
+	for rows.Next() {
+		var ref string
+		check(t, rows.Scan(&ref))
+		lines[ref]++
+	}
+	check(t, rows.Err())
+	return lines
+}

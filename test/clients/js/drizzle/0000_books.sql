@@ -1,0 +1,3 @@
+CREATE TABLE entries (id INTEGER PRIMARY KEY, ref TEXT NOT NULL);
+--> statement-breakpoint
+CREATE TABLE lines (id INTEGER PRIMARY KEY, ref TEXT NOT NULL);
