@@ -139,6 +139,11 @@ func (c Client) Healthy(name string) error {
 			return fmt.Errorf("%s is not healthy: %+v", name, d)
 		}
 	}
+	return c.Verify(name)
+}
+
+// Verify fails unless three replicas of a database hash to the same at one index.
+func (c Client) Verify(name string) error {
 	var v struct {
 		Identical bool
 		Replicas  []map[string]any

@@ -1,0 +1,87 @@
+package faults
+
+import (
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// Every node loses its disk in turn, so that in the end no original replica is left.
+func TestWipe(t *testing.T) {
+	tr := start(t, harness.Options{Nodes: 3, Secure: true})
+	for _, n := range tr.Nodes {
+		tr.wipe(n)
+	}
+	tr.finish()
+}
+
+func TestRollback(t *testing.T) {
+	tr := start(t, harness.Options{Nodes: 5})
+	tr.rollBackLeader()
+	tr.rollBackLeader()
+	tr.wipeLeader()
+	tr.finish()
+}
+
+func (tr *trial) wipeLeader() { tr.wipe(tr.victim()) }
+
+// wipe empties a node's disk, and kills it once more while it is getting its replicas back.
+func (tr *trial) wipe(n *harness.Node) {
+	tr.note("wiping %s", n)
+	n.Kill()
+	n.Wipe()
+	tr.restart(n)
+	tr.linger(2 * time.Second)
+	n.Kill()
+	tr.restart(n)
+	tr.allWritable()
+	tr.allWhole()
+}
+
+// rollBackLeader restores a copy that is only some hundreds of writes old.
+func (tr *trial) rollBackLeader() {
+	n := tr.victim()
+	old := n.Copy()
+	tr.allWritable()
+	tr.work()
+	tr.note("rolling back %s", n)
+	n.Kill()
+	n.Restore(old)
+	tr.restart(n)
+	tr.WaitReady()
+	tr.allWritable()
+	tr.allWhole()
+}
+
+// Writes are acknowledged by two nodes while the third is cut off. One of the two forgets them, and
+// the other is away. If the forgetful node voted, it and the stale one would make a majority that
+// has never heard of those writes.
+func TestForgetfulNodeDoesNotVote(t *testing.T) {
+	for name, forget := range map[string]func(n *harness.Node, old string){
+		"wiped":       func(n *harness.Node, _ string) { n.Wipe() },
+		"rolled back": (*harness.Node).Restore,
+	} {
+		t.Run(name, func(t *testing.T) {
+			tr := start(t, harness.Options{Nodes: 3, Proxy: true})
+			keeper, forgetful, stale := tr.Nodes[0], tr.Nodes[1], tr.Nodes[2]
+			old := forgetful.Copy()
+			tr.allWritable() // the stale node witnesses that the copy is not the latest
+			tr.work()
+			tr.Isolate(stale)
+			tr.allWritable(keeper, forgetful)
+			harness.Kill(keeper, forgetful)
+			tr.BreakLinks() // or the cut would deliver those writes after all
+			forget(forgetful, old)
+			tr.Heal()
+			tr.restart(forgetful)
+			for range 3 {
+				tr.interrogate(stale, func() { time.Sleep(2 * time.Second) })
+				tr.interrogate(forgetful, func() {})
+			}
+			tr.restart(keeper)
+			tr.allWhole()
+			tr.finish()
+		})
+	}
+}
