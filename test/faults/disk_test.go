@@ -167,7 +167,8 @@ func (tr *trial) failSync(n *harness.Node, flags ...string) {
 	tr.note("failing a sync of %s %v", n, flags)
 	n.ExpectExit()
 	before := len(n.Log())
-	strace := exec.Command("strace", append(flags, "--follow-forks", "--attach", fmt.Sprint(n.PID()),
+	strace := exec.Command("strace", append(flags,
+		"--follow-forks", "--attach", fmt.Sprint(n.PID()),
 		"--trace", "fsync,fdatasync", "--inject", "fsync,fdatasync:error=EIO:when=1")...)
 	if err := strace.Start(); err != nil {
 		tr.t.Fatal(err)

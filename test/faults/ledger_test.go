@@ -42,8 +42,8 @@ func entrySQL(id int64) []string {
 
 // postSQL is a whole transaction. Its last result but one is that of readSQL.
 func postSQL(id int64, more ...string) []string {
-	advance := fmt.Sprintf("UPDATE head SET length = length + 1, chain = (chain * 48271 + %d) %% %d",
-		id, chainModulus)
+	advance := fmt.Sprintf(
+		"UPDATE head SET length = length + 1, chain = (chain * 48271 + %d) %% %d", id, chainModulus)
 	return slices.Concat([]string{"BEGIN IMMEDIATE", advance}, entrySQL(id), more,
 		[]string{readSQL, "COMMIT"})
 }
@@ -108,7 +108,7 @@ func (l *ledger) post(c harness.Client) error {
 	return err
 }
 
-// postLarge replaces up to 6 MB of random bytes in the same transaction, enough to travel in pieces.
+// postLarge also replaces up to 6 MB of random bytes, enough to travel in pieces.
 func (l *ledger) postLarge(c harness.Client, rng *rand.Rand) {
 	call, n := l.begin("large", c, l.ids.Add(1)), 1+rng.IntN(2000)
 	rows, err := l.run(c, postSQL(call.id,

@@ -12,7 +12,7 @@ import (
 
 const (
 	placeholder = "value-00000000"
-	nameSchema  = "CREATE TABLE register (value); INSERT INTO register VALUES ('" + placeholder + "')"
+	nameSchema  = "CREATE TABLE register AS SELECT '" + placeholder + "' AS value"
 	// Clients move on to a new name after this many calls, which keeps Porcupine's search small.
 	callsPerName = 40
 )

@@ -241,7 +241,8 @@ func each(tr *trial, what string, n int, try func(i int) error) {
 		if len(failed) == 0 {
 			return nil
 		}
-		return fmt.Errorf("%d are left: %w", len(failed), errors.Join(failed[:min(3, len(failed))]...))
+		some := errors.Join(failed[:min(3, len(failed))]...)
+		return fmt.Errorf("%d are left: %w", len(failed), some)
 	})
 	tr.note("%s", what)
 }
@@ -259,7 +260,9 @@ func (tr *trial) eachLedger(what string, try func(*ledger) error) {
 // allWritable requires that every database takes a write, through some nodes or through any.
 func (tr *trial) allWritable(through ...*harness.Node) {
 	tr.t.Helper()
-	tr.eachLedger("all take writes", func(l *ledger) error { return l.post(tr.liveNode(through...)) })
+	tr.eachLedger("all take writes", func(l *ledger) error {
+		return l.post(tr.liveNode(through...))
+	})
 }
 
 // whole reports whether a database has three undamaged voters that answer.
@@ -297,7 +300,9 @@ func (tr *trial) work() {
 }
 
 // linger lets the load run for up to some time, where no progress is promised.
-func (tr *trial) linger(upTo time.Duration) { time.Sleep(time.Duration(tr.rng.Int64N(int64(upTo)))) }
+func (tr *trial) linger(upTo time.Duration) {
+	time.Sleep(time.Duration(tr.rng.Int64N(int64(upTo))))
+}
 
 // victim returns the leader of a hot database.
 func (tr *trial) victim() *harness.Node {

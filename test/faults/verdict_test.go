@@ -86,7 +86,7 @@ func readReplicas(paths []string) (ids []int64, err error) {
 		ids, state = append(ids, id), state.after(id)
 	}
 	if want := fmt.Sprintf("%d|%d|1", state.length, state.chain); lines[1] != want {
-		return nil, fmt.Errorf("%s holds part of a transaction: %s, not %s", paths[0], lines[1], want)
+		return nil, fmt.Errorf("%s is not atomic: %s, not %s", paths[0], lines[1], want)
 	}
 	return ids, nil
 }

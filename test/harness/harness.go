@@ -211,8 +211,8 @@ func Command(t testing.TB, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// Binary returns the path of the flotilla binary, which it builds on first use. FLOTILLA_TEST_BINARY
-// names another, such as one built with -race.
+// Binary returns the path of the flotilla binary, which it builds on first use.
+// FLOTILLA_TEST_BINARY names another, such as one built with -race.
 func Binary(t testing.TB) string {
 	t.Helper()
 	path, err := build()

@@ -190,7 +190,8 @@ func socketInode(local, remote *net.TCPAddr) (uint32, error) {
 	copy(body[28:], remote.IP.To4())
 	host.PutUint64(body[48:], ^uint64(0)) // no cookie
 
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC,
+		unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return 0, err
 	}

@@ -176,7 +176,8 @@ func (n *Node) Pause() {
 	n.cluster.Eventually(n.Name+" has stopped", func() error {
 		threads, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", n.PID()))
 		for _, path := range threads {
-			if stat, err := os.ReadFile(path); err == nil && !strings.Contains(string(stat), ") T ") {
+			stat, err := os.ReadFile(path)
+			if err == nil && !strings.Contains(string(stat), ") T ") {
 				return fmt.Errorf("a thread still runs: %s", stat)
 			}
 		}
