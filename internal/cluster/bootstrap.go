@@ -264,7 +264,7 @@ func (c *Cluster) found(ctx context.Context, founders []greeting) (*topology.Top
 		for i, name := range s.Nodes {
 			sites[i] = site{name, byName[name].Incarnation}
 		}
-		name := shardName(0)
+		name := shardName(0, s.Group)
 		if s == &t.Root {
 			name = rootName
 		}

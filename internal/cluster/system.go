@@ -22,14 +22,17 @@ const (
 func isSystem(name string) bool { return strings.HasPrefix(name, "_") }
 
 // A shard's group is named for the version of the topology that it was made to succeed. If a later
-// version does not list it, none ever will.
+// version does not list it, none ever will. The id keeps the names of a node's files distinct.
 const shardGroupPrefix = "_directory-after-"
 
-func shardName(version uint64) string { return shardGroupPrefix + strconv.FormatUint(version, 10) }
+func shardName(version, group uint64) string {
+	return fmt.Sprintf("%s%d-%016x", shardGroupPrefix, version, group)
+}
 
 // stillborn reports whether a system group that v does not list is garbage, rather than too new.
 func (v *view) stillborn(name string) bool {
-	after, _ := strconv.ParseUint(strings.TrimPrefix(name, shardGroupPrefix), 10, 64)
+	version, _, _ := strings.Cut(strings.TrimPrefix(name, shardGroupPrefix), "-")
+	after, _ := strconv.ParseUint(version, 10, 64)
 	return v.Version > after
 }
 
@@ -100,7 +103,7 @@ func (c *Cluster) beginSplits(ctx context.Context, v *view, shards []topology.Sh
 			return err
 		}
 		heir.Nodes = siteNames(choices[0])
-		config := multiraft.Config{Name: shardName(v.Version)}
+		config := multiraft.Config{Name: shardName(v.Version, group)}
 		return c.foundGroup(ctx, founding{group, config, true}, choices[0], nil)
 	})
 	if err != nil {

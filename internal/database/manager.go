@@ -68,6 +68,13 @@ func (o Options) withDefaults() Options {
 func (o *Options) maxWait() time.Duration     { return 3 * o.TransactionTimeout }
 func (o *Options) abandonment() time.Duration { return 6 * o.TransactionTimeout }
 
+// suspicion is how much of its wait for the lock counts as a new transaction's idle time. The
+// longer it waited, the likelier that its client has given up. If each of those got the full
+// timeout, the clients behind them would give up too, and the queue would never drain.
+func (o *Options) suspicion(waited time.Duration) time.Duration {
+	return min(2*waited, o.TransactionTimeout*9/10)
+}
+
 // The bounds of admission. A call that would pass one is refused at once with NotApplied.
 const (
 	// Unanswered calls of one database, and their bodies. Its first call may be of any size.

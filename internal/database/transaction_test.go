@@ -32,6 +32,28 @@ func TestWritersQueueBehindATransactionAndReadsDoNot(t *testing.T) {
 	h.await("the tenure is let go", func() bool { return !h.groups[1].tenure.held })
 }
 
+func TestATransactionThatWaitedLongGetsLessTimeToShowLife(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	age := func(change func(*tenant)) {
+		h.await("time passes", func() bool {
+			if t := h.m.tenants[1]; t.state == resting {
+				change(t)
+				return true
+			}
+			return false
+		})
+	}
+	holder, gone := h.client(), h.client()
+	holder.expect("ok", "BEGIN IMMEDIATE")
+	begun := gone.send("BEGIN IMMEDIATE")
+	h.awaitWriters(1)
+	age(func(t *tenant) { t.waiting.peek().arrived -= time.Hour })
+	holder.expect("ok", "COMMIT")
+	gone.check(begun, "ok")
+	age(func(t *tenant) { t.txn.idleFrom -= 10 * time.Minute })
+	h.expect("ok", "DELETE FROM t")
+}
+
 func TestConcurrentTransactionsAreSerial(t *testing.T) {
 	h := withTable(t, Options{TransactionTimeout: time.Hour})
 	var clients sync.WaitGroup

@@ -75,6 +75,9 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		j.recorded = err == nil
 	}
 	if err == nil {
+		if txn != nil && t.txn == nil {
+			txn.idleFrom -= t.m.options.suspicion(txn.idleFrom - j.arrived)
+		}
 		t.setTransaction(txn)
 		j.wrote = wrote
 		t.hold(j, response)
