@@ -1,0 +1,19 @@
+# From the repository's root: docker build -f deploy/Dockerfile -t flotilla .
+
+FROM golang:1.26-bookworm AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+COPY cmd cmd
+COPY internal internal
+# The tag links SQLite into the program, so that the image needs only the C library.
+RUN go build -trimpath -tags sqlite_fts5 -o /flotilla ./cmd/flotilla
+
+FROM debian:bookworm-slim
+RUN useradd --system --uid 10001 flotilla && install -d -o flotilla -m 0700 /var/lib/flotilla
+COPY --from=build /flotilla /usr/local/bin/flotilla
+USER 10001
+ENV FLOTILLA_DATA=/var/lib/flotilla FLOTILLA_HTTP=:8080 FLOTILLA_PEER=:7070
+VOLUME /var/lib/flotilla
+EXPOSE 8080 7070
+ENTRYPOINT ["flotilla"]
+CMD ["serve"]

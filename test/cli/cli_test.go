@@ -1,0 +1,199 @@
+// Package cli tests the commands that talk to a cluster, as a user runs them: the real binary
+// against real nodes.
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// An operator runs commands against one node.
+type operator struct {
+	t    *testing.T
+	node *harness.Node
+}
+
+// want runs a command line, and requires an exit code and some texts in its output.
+func (o operator) want(code int, args []string, texts ...string) (stdout string) {
+	o.t.Helper()
+	return o.pipe("", code, args, texts...)
+}
+
+// pipe is want with standard input.
+func (o operator) pipe(stdin string, code int, args []string, texts ...string) (stdout string) {
+	o.t.Helper()
+	var out, errs strings.Builder
+	cmd := harness.Command(o.t, args...)
+	cmd.Env = append(cmd.Env, "FLOTILLA_URL="+o.node.URL, "FLOTILLA_TOKEN="+o.node.Token)
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = strings.NewReader(stdin), &out, &errs
+	err := cmd.Run()
+	all := out.String() + errs.String()
+	if cmd.ProcessState.ExitCode() != code {
+		o.t.Fatalf("flotilla %q: %v, want exit code %d:\n%s", args, err, code, all)
+	}
+	for _, text := range texts {
+		if !strings.Contains(squeeze(all), text) {
+			o.t.Fatalf("flotilla %q did not print %q:\n%s", args, text, all)
+		}
+	}
+	return out.String()
+}
+
+// squeeze makes a table's text independent of its columns' widths.
+func squeeze(s string) string { return strings.Join(strings.Fields(s), " ") }
+
+// line splits words at spaces, and keeps further arguments whole.
+func line(words string, more ...string) []string { return append(strings.Fields(words), more...) }
+
+func firm(i int) string { return fmt.Sprintf("firm%03d", i) }
+
+// createFirms creates databases, each with a table t that holds its number.
+func createFirms(t *testing.T, n *harness.Node, count int) {
+	var g errgroup.Group
+	g.SetLimit(16)
+	for i := range count {
+		g.Go(func() error {
+			if err := n.Create(firm(i), nil); err != nil {
+				return err
+			}
+			_, err := n.Exec(firm(i), "CREATE TABLE t (n)", fmt.Sprintf("INSERT INTO t VALUES (%d)", i))
+			return err
+		})
+	}
+	must(t, g.Wait())
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func write(t *testing.T, dir, name, content string) {
+	t.Helper()
+	must(t, os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600))
+}
+
+func TestLifeOfADatabaseOnASecureCluster(t *testing.T) {
+	c := harness.Start(t, harness.Options{Secure: true})
+	o := operator{t, c.Nodes[0]}
+	o.want(1, line("db list --token="), "needs --token")
+	o.want(0, line("db create acme"), "/db/acme/")
+	o.want(1, line("db create acme"), "exists")
+	o.want(0, line("db list"), "acme n")
+	o.want(0, line("__complete db describe ac"), "acme")
+	o.want(0, line("db limit acme 1MiB"))
+	o.want(0, line("db describe acme"), "at most 1.0 MiB", "leader")
+	o.want(1, line("sql acme", "CREATE TABLE big AS SELECT zeroblob(2000000)"), "SQLITE_FULL")
+	o.want(0, line("db verify acme"), "identical")
+	o.want(0, line("status"), "Healthy", "n3 up")
+
+	token := c.NewToken("--db", "acme", "--read-only")
+	o.want(0, line("sql acme --token", token, "SELECT 6 * 7"), "42")
+	o.want(1, line("sql acme --token", token, "CREATE TABLE t (n)"))
+	o.want(1, line("migrate --token", token))
+	o.want(0, line("db revoke acme"))
+	o.want(1, line("sql acme --token", token, "SELECT 1"))
+
+	o.want(0, line("db delete acme"))
+	o.want(1, line("db describe acme"))
+}
+
+func TestSQL(t *testing.T) {
+	c := harness.Start(t, harness.Options{})
+	o := operator{t, c.Nodes[0]}
+	createFirms(t, o.node, 3)
+
+	o.pipe(`CREATE TABLE log (text);
+		CREATE TRIGGER note AFTER INSERT ON t BEGIN
+			INSERT INTO log VALUES ('a;
+b');
+		END;
+		BEGIN; INSERT INTO t VALUES (7); COMMIT;
+.tables
+.mode json
+		SELECT * FROM log`, 0, line("sql firm000"), "log t", `{"text":"a;\nb"}`)
+	o.pipe("BEGIN; DELETE FROM t; SELEC; COMMIT;", 1, line("sql firm000"), "syntax error")
+	o.pipe("BEGIN; DELETE FROM t;", 1, line("sql firm000"), "rolled back")
+	o.want(1, line("sql --all", "SELECT 1", "--url", o.node.URL+"/elsewhere"))
+
+	o.want(3, line("sql --all", "WITH x AS (SELECT 1) DELETE FROM t"), "3 of 3 databases failed")
+	got := o.want(0, line("sql --all --format csv", "SELECT n FROM t"))
+	if want := "database,n\nfirm000,0\nfirm000,7\nfirm001,1\nfirm002,2\n"; got != want {
+		t.Errorf("got %q, want %q", got, want)
+	}
+	o.want(3, line("sql --all --json", "SELECT count(*) AS n FROM log"),
+		`{"database":"firm000","n":1}`, "firm001: SQLITE_ERROR", "firm002: SQLITE_ERROR")
+}
+
+func TestAFleetIsRestoredIntoAFreshCluster(t *testing.T) {
+	const firms = 20
+	backup, again, migrations := t.TempDir(), t.TempDir(), t.TempDir()
+	old := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
+	createFirms(t, old.node, firms)
+	write(t, migrations, "1_noise.sql", `INSERT INTO t SELECT randomblob(100000)`)
+	old.want(0, line("migrate", migrations))
+
+	// What an interrupted export leaves behind: a whole file and part of another.
+	old.want(0, line("db export firm003", filepath.Join(backup, "firm003.db")))
+	write(t, backup, "firm004.db.partial", "SQLite")
+	old.want(0, line("db export --all", backup), "Exported 19 databases", "Skipped 1")
+
+	fresh := operator{t, harness.Start(t, harness.Options{}).Nodes[1]}
+	fresh.want(0, line("db import firm007", filepath.Join(backup, "firm007.db")))
+	write(t, backup, "junk.db", strings.Repeat("junk", 1024))
+	fresh.want(3, line("db import", backup), "Imported 19 databases", "Skipped 1", "junk: ")
+	// The files know which migrations they have had.
+	fresh.want(0, line("migrate", migrations), "1_noise done 20 0 20")
+
+	fresh.want(0, line("db export --all", again))
+	for i := range firms {
+		if a, b := dump(t, backup, firm(i)), dump(t, again, firm(i)); a != b || len(a) < 200000 {
+			t.Errorf("%s has a dump of %d bytes, and another of %d once restored", firm(i), len(a), len(b))
+		}
+	}
+	write(t, again, "firm000.db-wal", "commits")
+	fresh.want(1, line("db import copy", filepath.Join(again, "firm000.db")), "part of the data")
+}
+
+func dump(t *testing.T, dir, name string) string {
+	text, err := exec.Command("sqlite3", filepath.Join(dir, name+".db"), ".dump").Output()
+	must(t, err)
+	return string(text)
+}
+
+func TestNodesAreDrainedAndRemoved(t *testing.T) {
+	c := harness.Start(t, harness.Options{Nodes: 5})
+	o := operator{t, c.Nodes[0]}
+	createFirms(t, o.node, 20)
+	o.want(1, line("node remove n9"), "no node is named")
+	o.want(0, line("node drain n5"), "Drained n5")
+	o.want(0, line("node list"), "n5 drained")
+	c.Node("n5").ExpectExit()
+	o.want(0, line("node remove n5"), "Removed n5")
+
+	c.Node("n4").Kill()
+	c.Eventually("n4 is down", func() error {
+		var reply struct{ Nodes []struct{ State string } }
+		err := o.node.Admin(http.MethodGet, "/v1/nodes", nil, &reply)
+		if err == nil && (len(reply.Nodes) != 4 || reply.Nodes[3].State != "down") {
+			return fmt.Errorf("%+v", reply)
+		}
+		return err
+	})
+	o.want(3, line("status"), "AT RISK", "1 node down")
+	o.want(0, line("node remove n4"), "Removed n4")
+	for i := range 20 {
+		c.Eventually("the replicas are rebuilt", func() error { return o.node.Healthy(firm(i)) })
+	}
+}
