@@ -21,6 +21,7 @@ const (
 var layers = []string{
 	"node",
 	"bench",
+	"local",
 	"client",
 	"api",
 	"console",

@@ -1,0 +1,258 @@
+package driver
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/valyala/fasthttp"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/load"
+)
+
+const (
+	callTimeout  = 10 * time.Second // then the outcome is unknown
+	dialTimeout  = time.Second
+	queueTimeout = time.Second // a call that has no connection by then is dropped
+	queueLimit   = 50_000      // and so is one that finds so many others waiting
+)
+
+// A request is a call on its way to a connection.
+type request struct {
+	*load.Call
+	route   *route
+	bounces int       // how often it was turned away from a node before being sent
+	last    *endpoint // the last such node
+}
+
+// An endpoint is one node: whether it is ready, and a bounded pool of connections to it.
+type endpoint struct {
+	driver       *Driver
+	url, address string
+	secure       bool
+	down         atomic.Bool
+	ctx          context.Context // ends on close
+	cancel       context.CancelFunc
+
+	mu    sync.Mutex
+	open  int       // connections, with those being dialled
+	idle  []*conn   // a stack, so that few connections do most of the work; empty if queue is not
+	queue []request // waiting for a connection
+}
+
+// A conn has a goroutine that is always reading, so it notices at once when the node closes it.
+// Whoever takes it from the pool writes the request, which saves waking another goroutine.
+type conn struct {
+	net.Conn
+	request request // in flight; guarded by endpoint.mu
+}
+
+func newEndpoint(d *Driver, u *url.URL) *endpoint {
+	e := &endpoint{driver: d, url: u.Scheme + "://" + u.Host, address: u.Host}
+	e.secure = u.Scheme == "https"
+	e.ctx, e.cancel = context.WithCancel(context.Background())
+	go e.watch()
+	return e
+}
+
+func (e *endpoint) close() {
+	e.cancel()
+	e.down.Store(true)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, c := range e.idle {
+		c.Close()
+	}
+}
+
+func (e *endpoint) suits(r request) bool {
+	return !e.down.Load() && e != r.last && e.url != r.Avoid
+}
+
+// watch polls /readyz. The node is skipped from the second failure in a row to the next success.
+func (e *endpoint) watch() {
+	interval, failures := e.driver.o.Probe, 0
+	for tick := time.Tick(interval); ; {
+		select {
+		case <-e.ctx.Done():
+			e.down.Store(true)
+			return
+		case <-tick:
+		}
+		if failures++; e.ready(interval) {
+			failures = 0
+		}
+		if e.down.Store(failures >= 2); failures == 2 {
+			e.bounce()
+		}
+	}
+}
+
+func (e *endpoint) ready(timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(e.ctx, timeout)
+	defer cancel()
+	resp, err := e.driver.request(ctx, http.MethodGet, e.url+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	defer resp.Body.Close()
+	_, err = io.Copy(io.Discard, resp.Body)
+	return err == nil && resp.StatusCode == http.StatusOK
+}
+
+// bounce gives the calls that wait here to other nodes.
+func (e *endpoint) bounce() {
+	e.mu.Lock()
+	waiting := e.queue
+	e.queue = nil
+	e.mu.Unlock()
+	for _, r := range waiting {
+		r.bounces, r.last = r.bounces+1, e
+		e.driver.send(r)
+	}
+}
+
+func (e *endpoint) send(r request) {
+	r.Node = e.url
+	e.mu.Lock()
+	if n := len(e.idle); n > 0 {
+		c := e.idle[n-1]
+		e.idle, c.request = e.idle[:n-1], r
+		e.mu.Unlock()
+		e.write(c, r)
+		return
+	}
+	if len(e.queue) >= queueLimit {
+		e.mu.Unlock()
+		r.End(ledger.Dropped, 0)
+		return
+	}
+	e.queue = append(e.queue, r)
+	e.grow()
+	e.mu.Unlock()
+}
+
+// grow opens a connection if calls wait and the pool has room. The caller holds e.mu.
+func (e *endpoint) grow() {
+	if len(e.queue) > 0 && e.open < e.driver.o.Connections {
+		e.open++
+		go e.dial()
+	}
+}
+
+func (e *endpoint) warm(connections int) {
+	e.mu.Lock()
+	missing := max(0, connections-e.open)
+	e.open += missing
+	e.mu.Unlock()
+	for range missing {
+		e.dial()
+	}
+}
+
+// dial makes a connection that is already counted in e.open.
+func (e *endpoint) dial() {
+	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	dial := dialer.Dial
+	if e.secure {
+		dial = (&tls.Dialer{NetDialer: dialer, Config: e.driver.o.TLS}).Dial
+	}
+	socket, err := dial("tcp", e.address)
+	if err != nil {
+		e.mu.Lock()
+		e.open--
+		e.mu.Unlock()
+		e.bounce()
+		return
+	}
+	go e.serve(&conn{Conn: socket})
+}
+
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func (e *endpoint) write(c *conn, r request) {
+	b := buffers.Get().(*[]byte)
+	defer buffers.Put(b)
+	*b = appendRequest((*b)[:0], r.route.head, e.address, r.Call)
+	_ = c.SetDeadline(time.Now().Add(callTimeout)) // if it fails, so does the write
+	if _, err := c.Write(*b); err != nil {
+		c.Close() // serve then ends the call
+	}
+}
+
+// serve reads c's responses until it breaks.
+func (e *endpoint) serve(c *conn) {
+	defer e.discard(c)
+	reader := bufio.NewReaderSize(c, 2048)
+	var resp fasthttp.Response
+	for e.release(c) && resp.Read(reader) == nil {
+		r := e.take(c)
+		if r.Call == nil {
+			return // an answer to nothing
+		}
+		if e.driver.o.Routing == Leader {
+			r.route.leader.Store(e.driver.find(string(resp.Header.Peek("Flotilla-Leader"))))
+		}
+		if o, balance, err := interpret(r.Call, resp.StatusCode(), resp.Body()); err != nil {
+			r.Fail(err)
+		} else {
+			r.End(o, balance)
+		}
+		if resp.ConnectionClose() || c.SetDeadline(time.Time{}) != nil {
+			return
+		}
+	}
+}
+
+func (e *endpoint) take(c *conn) (r request) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	r, c.request = c.request, request{}
+	return r
+}
+
+// release gives a free connection the oldest waiting call, or else puts it in the pool.
+// It returns false if the connection is no longer wanted.
+func (e *endpoint) release(c *conn) bool {
+	for {
+		e.mu.Lock()
+		if len(e.queue) == 0 {
+			e.idle = append(e.idle, c)
+			e.mu.Unlock()
+			return e.ctx.Err() == nil
+		}
+		r := e.queue[0]
+		e.queue[0], e.queue = request{}, e.queue[1:]
+		if time.Since(r.Due) < queueTimeout {
+			c.request = r
+			e.mu.Unlock()
+			e.write(c, r)
+			return true
+		}
+		e.mu.Unlock()
+		r.End(ledger.Dropped, 0)
+	}
+}
+
+func (e *endpoint) discard(c *conn) {
+	e.mu.Lock()
+	if i := slices.Index(e.idle, c); i >= 0 {
+		e.idle = slices.Delete(e.idle, i, i+1)
+	}
+	e.open--
+	e.grow()
+	e.mu.Unlock()
+	c.Close()
+	if r := e.take(c); r.Call != nil {
+		r.End(ledger.Unknown, 0)
+	}
+}

@@ -1,0 +1,117 @@
+package load
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+)
+
+// A Recorder files each call under the second in which it was due.
+type Recorder struct {
+	start    time.Time
+	inFlight sync.WaitGroup
+
+	mu       sync.Mutex
+	seconds  []report.Second
+	misses   int64  // writes that failed or took longer than the limit
+	excluded string // a node
+}
+
+// Exclude leaves out of the latency figures the calls to a node that end from now on.
+// They are still counted and audited. An empty name ends the exclusion.
+func (r *Recorder) Exclude(node string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.excluded = node
+}
+
+// Misses returns how many writes so far failed or took longer than the limit.
+func (r *Recorder) Misses() int64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.misses
+}
+
+// Consumed adds to what the nodes consumed in a second.
+func (r *Recorder) Consumed(second int, u report.Usage) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.second(second).Usage.Add(u)
+}
+
+// Peek returns a copy of one second as it stands.
+func (r *Recorder) Peek(second int) (s report.Second) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s.Add(*r.second(second))
+	return s
+}
+
+// Seconds returns the first n seconds. Every call must have ended.
+func (r *Recorder) Seconds(n int) []report.Second {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.second(n)
+	return slices.Clone(r.seconds[:n])
+}
+
+func (r *Recorder) second(i int) *report.Second {
+	for len(r.seconds) <= i {
+		r.seconds = append(r.seconds, report.Second{})
+	}
+	return &r.seconds[i]
+}
+
+func (r *Recorder) at(t time.Time) *report.Second {
+	return r.second(int(t.Sub(r.start) / time.Second))
+}
+
+func tally(s *report.Second, c *Call) *report.Tally {
+	if c.IsRead() {
+		return &s.Reads
+	}
+	return &s.Writes
+}
+
+func (r *Recorder) offered(c *Call) {
+	r.inFlight.Add(1)
+	late := time.Since(c.Due)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := r.at(c.Due)
+	s.Lateness.Record(late)
+	tally(s, c).Offered++
+}
+
+func (r *Recorder) ended(c *Call, o ledger.Outcome) {
+	defer r.inFlight.Done()
+	took := time.Since(c.Due)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !c.IsRead() {
+		if o == ledger.OK {
+			r.at(c.Due.Add(took)).Completed++
+		}
+		if o != ledger.OK || report.ToMillis(took) >= report.Limit {
+			r.misses++
+		}
+	}
+	s := r.at(c.Due)
+	switch t := tally(s, c); {
+	case r.excluded != "" && c.Node == r.excluded:
+		t.Excluded++
+	case o == ledger.OK:
+		t.OK++
+		t.Latency.Record(took)
+	case o == ledger.Refused:
+		t.Refused++
+		s.Refusals.Record(took)
+	case o == ledger.Dropped:
+		t.Dropped++
+	default:
+		t.Unknown++
+	}
+}

@@ -1,0 +1,252 @@
+// Package report owns a benchmark's results: per-second series, the figures that follow from
+// them, and their forms as JSON, table and plot. Every figure can be computed again from the
+// series, so the reports of many generators merge exactly.
+package report
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+)
+
+const version = 1
+
+// A Report is the result of one run.
+type Report struct {
+	Version    int          `json:"version"`
+	Label      string       `json:"label"` // names the system or build in plots
+	Started    time.Time    `json:"started"`
+	Shape      ledger.Shape `json:"shape"`
+	SeedBytes  int64        `json:"seed_bytes"` // in all databases before the run, one copy
+	Conditions []string     `json:"conditions"` // what else must be said beside the figure
+	Audit      Audit        `json:"audit"`
+	Phases     []*Phase     `json:"phases"`
+}
+
+// An Audit is the verdict on every database. A run has no figure unless it passed.
+type Audit struct {
+	ledger.Checked
+	Databases int      `json:"databases"` // that passed, replicas included
+	Failed    int      `json:"failed"`
+	Failures  []string `json:"failures,omitempty"` // the first few
+}
+
+// Fail records one database's failure.
+func (a *Audit) Fail(reason string) {
+	if a.Failed++; len(a.Failures) < 10 {
+		a.Failures = append(a.Failures, reason)
+	}
+}
+
+// Passed reports whether every database was audited and none failed.
+func (r *Report) Passed() bool {
+	return r.Audit.Failed == 0 && r.Audit.Databases > 0
+}
+
+// Steady is the name of a phase of plain load: the only kind that can set the highest rate.
+const Steady = "steady"
+
+// A Phase is one stretch of load, with whatever was done to the cluster meanwhile.
+type Phase struct {
+	Name    string           `json:"name"`
+	Rate    float64          `json:"rate"` // writes per second, from all generators
+	Summary Summary          `json:"summary"`
+	Events  []Event          `json:"events,omitempty"`
+	Figures []Figure         `json:"figures,omitempty"`
+	Nodes   map[string]Usage `json:"nodes"`
+	Seconds []Second         `json:"seconds"`
+}
+
+// An Event is something done at the start of a second. Its figures, which Summarize fills in,
+// cover the time until the next event.
+type Event struct {
+	Second int    `json:"second"`
+	What   string `json:"what"`
+	Length int    `json:"length_s"`
+	Worst  Millis `json:"worst_window_p99_ms"`
+	// Seconds until p99 holds in every later 10 s window, and in every later second.
+	// They equal Length if it never did.
+	WindowsHoldAfter int `json:"windows_hold_after_s"`
+	SecondsHoldAfter int `json:"seconds_hold_after_s"`
+}
+
+// A Figure is a measurement that only one scenario makes.
+type Figure struct {
+	Name  string  `json:"name"`
+	Value float64 `json:"value"`
+	Unit  string  `json:"unit"`
+}
+
+// A Summary is a phase in the terms that docs/benchmark.md asks for.
+type Summary struct {
+	Held         bool    `json:"held"`
+	Offered      float64 `json:"offered_per_s"`
+	Acknowledged float64 `json:"acknowledged_per_s"`
+	P50          Millis  `json:"p50_ms"`
+	P99          Millis  `json:"p99_ms"`
+	P999         Millis  `json:"p999_ms"`
+	ReadP99      Millis  `json:"read_p99_ms"`
+	WorstWindow  Millis  `json:"worst_window_p99_ms"`
+	RefusalP99   Millis  `json:"refusal_p99_ms"`
+	LatenessP99  Millis  `json:"generator_lateness_p99_ms"`
+	Refused      int64   `json:"refused"`
+	Unknown      int64   `json:"unknown"`
+	Dropped      int64   `json:"dropped"`
+	Excluded     int64   `json:"excluded"`
+
+	CPUPerWrite    float64 `json:"cpu_us_per_write"`     // over all nodes
+	DiskPerWrite   float64 `json:"disk_bytes_per_write"` // over all nodes
+	NodeCPU        float64 `json:"busiest_node_cpu_percent"`
+	NodeSyncs      float64 `json:"busiest_node_syncs_per_s"`
+	EntriesPerSync float64 `json:"entries_per_sync"`
+	Usage          Usage   `json:"usage"`
+}
+
+// Summarize computes the phase's derived figures from its series.
+func (p *Phase) Summarize() {
+	t, n := Total(p.Seconds), float64(len(p.Seconds))
+	w, r := t.Writes, t.Reads
+	s := Summary{
+		Offered: ratio(float64(w.Offered), n), Acknowledged: ratio(float64(t.Completed), n),
+		P50: w.Quantile(0.5), P99: w.Quantile(0.99), P999: w.Quantile(0.999),
+		ReadP99:    r.Quantile(0.99),
+		RefusalP99: t.Refusals.Quantile(0.99), LatenessP99: t.Lateness.Quantile(0.99),
+		Refused: w.Refused + r.Refused, Unknown: w.Unknown + r.Unknown,
+		Dropped: w.Dropped + r.Dropped, Excluded: w.Excluded + r.Excluded,
+		CPUPerWrite:    ratio(t.Usage.CPU*1e6, float64(t.Completed)),
+		DiskPerWrite:   ratio(t.Usage.DiskBytes, float64(t.Completed)),
+		EntriesPerSync: ratio(t.Usage.Entries, t.Usage.LogSyncs),
+		Usage:          t.Usage,
+	}
+	for _, u := range p.Nodes {
+		s.NodeCPU = max(s.NodeCPU, ratio(100*u.CPU, n))
+		s.NodeSyncs = max(s.NodeSyncs, ratio(u.Syncs, n))
+	}
+	s.WorstWindow, _ = windows(p.Seconds, window)
+	s.Held = s.WorstWindow < Limit || p.Name == Steady && t.worst() < Limit
+	p.Summary = s
+	for i := range p.Seconds {
+		second := &p.Seconds[i]
+		second.P50, second.P99 = second.Writes.Quantile(0.5), second.Writes.Quantile(0.99)
+	}
+	end := len(p.Seconds)
+	for i := range slices.Backward(p.Events) {
+		e := &p.Events[i]
+		span := p.Seconds[min(e.Second, end):end]
+		e.Length, end = len(span), min(e.Second, end)
+		e.Worst, e.WindowsHoldAfter = windows(span, window)
+		_, e.SecondsHoldAfter = windows(span, 1)
+	}
+}
+
+const window = 10 // seconds
+
+// windows slides a window over seconds. It returns the worst p99 in any position, and the
+// position from which p99 always holds: len(seconds) if it fails in the last.
+func windows(seconds []Second, width int) (worst Millis, holdsFrom int) {
+	width = min(width, len(seconds))
+	for i := 0; i+width <= len(seconds); i++ {
+		p99 := Total(seconds[i : i+width]).worst()
+		worst = max(worst, p99)
+		if p99 >= Limit {
+			holdsFrom = i + 1
+		}
+	}
+	if holdsFrom+width > len(seconds) {
+		holdsFrom = len(seconds)
+	}
+	return worst, holdsFrom
+}
+
+func ratio(a, b float64) float64 {
+	if b == 0 {
+		return 0
+	}
+	return a / b
+}
+
+// Best returns the steady phase with the highest rate that held, or nil.
+func (r *Report) Best() (best *Phase) {
+	for _, p := range r.Phases {
+		if p.Name == Steady && p.Summary.Held && (best == nil || p.Rate > best.Rate) {
+			best = p
+		}
+	}
+	return best
+}
+
+// Merge adds the report of another generator that ran the same phases at the same time.
+func (r *Report) Merge(other *Report) error {
+	alike := func(a, b *Phase) bool { return a.Name == b.Name && a.Rate == b.Rate }
+	if r.Shape != other.Shape || !slices.EqualFunc(r.Phases, other.Phases, alike) {
+		return errors.New("the reports are of different runs")
+	}
+	r.SeedBytes += other.SeedBytes
+	r.Audit.Add(other.Audit.Checked)
+	r.Audit.Databases += other.Audit.Databases
+	r.Audit.Failed += other.Audit.Failed - len(other.Audit.Failures)
+	for _, failure := range other.Audit.Failures {
+		r.Audit.Fail(failure)
+	}
+	for i, p := range r.Phases {
+		p.merge(other.Phases[i])
+	}
+	return nil
+}
+
+// merge keeps the worse of two figures of one name, so all figures must be costs.
+func (p *Phase) merge(other *Phase) {
+	for i, s := range other.Seconds {
+		if i == len(p.Seconds) {
+			p.Seconds = append(p.Seconds, Second{})
+		}
+		p.Seconds[i].Add(s)
+	}
+	for name, u := range other.Nodes {
+		p.Nodes[name] = u
+	}
+	for _, f := range other.Figures {
+		i := slices.IndexFunc(p.Figures, func(g Figure) bool { return g.Name == f.Name })
+		if i < 0 {
+			p.Figures = append(p.Figures, f)
+		} else {
+			p.Figures[i].Value = max(p.Figures[i].Value, f.Value)
+		}
+	}
+}
+
+// Save writes the report to prefix.json, prefix.txt and prefix.svg.
+func (r *Report) Save(prefix string) error {
+	r.Version = version
+	data, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		os.MkdirAll(filepath.Dir(prefix), 0o755),
+		os.WriteFile(prefix+".json", data, 0o644),
+		os.WriteFile(prefix+".txt", []byte(r.Table()), 0o644),
+		os.WriteFile(prefix+".svg", r.Timeline(), 0o644))
+}
+
+// Load reads a report's JSON form.
+func Load(path string) (*Report, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	r := new(Report)
+	if err := json.Unmarshal(data, r); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if r.Version != version {
+		return nil, fmt.Errorf("%s: unknown report version %d", path, r.Version)
+	}
+	return r, nil
+}

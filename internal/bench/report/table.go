@@ -1,0 +1,122 @@
+package report
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// Table returns the report as text. Its last line is the Headline.
+func (r *Report) Table() string {
+	var b strings.Builder
+	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(w, "phase\ts\toffered/s\tacked/s\tp50 ms\tp99\tp99.9\tworst 10 s\tread p99\t"+
+		"refused\tunknown\tdropped\tlate p99\tp99 held\t")
+	for _, p := range r.Phases {
+		s := p.Summary
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%v\t%v\t%v\t%v\t%v\t%d\t%d\t%d\t%v\t%s\t\n",
+			p.Name, len(p.Seconds), Count(s.Offered), Count(s.Acknowledged), s.P50, s.P99, s.P999,
+			s.WorstWindow, s.ReadP99, s.Refused, s.Unknown, s.Dropped, s.LatenessP99,
+			map[bool]string{true: "yes", false: "NO"}[s.Held])
+	}
+	fmt.Fprintln(w, "\nphase\trate\tCPU µs/write\tdisk B/write\tentries/sync\telections\t"+
+		"worst node: CPU %\tsyncs/s\tmemory MB\tlog MB\tfiles\t")
+	for _, p := range r.Phases {
+		s, u := p.Summary, p.Summary.Usage
+		fmt.Fprintf(w, "%s\t%s\t%.0f\t%.0f\t%.1f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t\n",
+			p.Name, Count(p.Rate), s.CPUPerWrite, s.DiskPerWrite, s.EntriesPerSync, u.Elections,
+			s.NodeCPU, s.NodeSyncs, u.Memory/1e6, u.LogBytes/1e6, u.OpenFiles)
+	}
+	w.Flush()
+	for _, p := range r.Phases {
+		if details := p.Details(); details != "" {
+			fmt.Fprintf(&b, "\n%s at %s/s:\n%s", p.Name, Count(p.Rate), details)
+		}
+	}
+	fmt.Fprintf(&b, "\n%s\n%s\n", r.auditText(), r.Headline())
+	return b.String()
+}
+
+// Details returns a line for each of the phase's events and figures.
+func (p *Phase) Details() string {
+	var b strings.Builder
+	for _, e := range p.Events {
+		from := func(seconds int) string {
+			if seconds == e.Length {
+				return "never"
+			}
+			return fmt.Sprintf("from +%d s", seconds)
+		}
+		fmt.Fprintf(&b, "  at %d s, %s: worst 10 s p99 %v ms; "+
+			"p99 holds in every 10 s %s, in every second %s\n",
+			e.Second, e.What, e.Worst, from(e.WindowsHoldAfter), from(e.SecondsHoldAfter))
+	}
+	for _, f := range p.Figures {
+		value := strings.TrimSuffix(fmt.Sprintf("%.1f", f.Value), ".0")
+		fmt.Fprintln(&b, " ", f.Name+":", strings.TrimSpace(value+" "+f.Unit))
+	}
+	if s := p.Summary; s.Refused > 0 {
+		fmt.Fprintf(&b, "  time to a refusal, p99: %v ms\n", s.RefusalP99)
+	}
+	if n := p.Summary.Excluded; n > 0 {
+		fmt.Fprintf(&b, "  requests sent to the failed node, not counted: %d\n", n)
+	}
+	return b.String()
+}
+
+func (r *Report) auditText() string {
+	a := r.Audit
+	switch {
+	case a.Failed > 0:
+		return fmt.Sprintf("Audit FAILED for %d databases:\n  %s",
+			a.Failed, strings.Join(a.Failures, "\n  "))
+	case !r.Passed():
+		return "The audit did not run."
+	}
+	return fmt.Sprintf("Audit passed: %s acknowledged postings are there once, %s refused ones "+
+		"are not, %s of %s unknown ones are;\n%s reads were right; %s databases balance, "+
+		"with identical replicas.", Count(a.Acknowledged), Count(a.Refused),
+		Count(a.UnknownApplied), Count(a.Unknown), Count(a.Reads), Count(a.Databases))
+}
+
+// Headline returns the figure in one line, with everything that must be said beside it.
+func (r *Report) Headline() string {
+	figure := "no steady rate held p99 under 150 ms, audit passed"
+	switch best := r.Best(); {
+	case !r.Passed():
+		figure = "NO FIGURE, the audit did not pass"
+	case best != nil:
+		s := best.Summary
+		figure = fmt.Sprintf("%s writes/s held for %d s, p50 %v ms, p99 %v ms, "+
+			"%.0f µs CPU per write, audit passed",
+			Count(best.Rate), len(best.Seconds), s.P50, s.P99, s.CPUPerWrite)
+	case !r.has(Steady):
+		figure = "audit passed"
+	}
+	return fmt.Sprintf("%s: %s (%s)", r.Label, figure, r.setting())
+}
+
+func (r *Report) has(name string) bool {
+	for _, p := range r.Phases {
+		if p.Name == name {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Report) setting() string {
+	shape := fmt.Sprintf("%s databases, %s busy, size scale %g, quiet ones shrunk, %s MB of rows",
+		Count(r.Shape.Databases), Count(r.Shape.Busy), r.Shape.Scale, Count(r.SeedBytes/1e6))
+	return strings.Join(append([]string{shape}, r.Conditions...), "; ")
+}
+
+// Count formats a number that is not negative, rounded, with commas between thousands.
+func Count[N int | int64 | float64](n N) string {
+	s := strconv.FormatFloat(float64(n), 'f', 0, 64)
+	for i := len(s) - 3; i > 0; i -= 3 {
+		s = s[:i] + "," + s[i:]
+	}
+	return s
+}

@@ -1,0 +1,156 @@
+// Package local owns a cluster of `flotilla serve` processes on this machine: it starts them on
+// loopback, confines them to CPUs and memory, does to them what can be done from outside, and
+// leaves none running. It knows a node only by its command line, its signals and /readyz.
+package local
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+)
+
+// Options describe a cluster. One that is started again in the same Dir has its old data and ports.
+type Options struct {
+	Binary    string // empty: this program
+	Dir       string
+	Nodes     int
+	Port      int         // node i serves HTTP on Port+i; 0: any free port
+	CPUs      []int       // node i runs on CPUs[i] alone, if there is one
+	Secure    bool        // a secret, tokens and HTTPS
+	Memory    int64       // bytes for each node, page cache included; 0: no limit
+	OpenFiles uint64      // for each node; 0: as for this process
+	Args      []string    // more flags for serve
+	OnCrash   func(error) // called if a node exits unasked
+}
+
+// A Cluster is running nodes. Its methods, and those of one Node, must not run concurrently.
+type Cluster struct {
+	Nodes  []*Node
+	Secret *auth.Secret // nil unless secure
+	TLS    *tls.Config  // for clients; nil unless secure
+
+	o Options
+}
+
+// Start starts the nodes and waits until all are ready.
+func Start(ctx context.Context, o Options) (*Cluster, error) {
+	c := &Cluster{o: o}
+	if err := c.start(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context) (err error) {
+	if c.o.Binary == "" {
+		if c.o.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(c.o.Dir, 0o755); err != nil {
+		return err
+	}
+	if c.o.Secure {
+		if err := c.secure(); err != nil {
+			return err
+		}
+	}
+	var founders []string
+	for range c.o.Nodes {
+		n, err := c.newNode()
+		if err != nil {
+			return err
+		}
+		founders = append(founders, n.Name+"="+n.peer())
+	}
+	for _, n := range c.Nodes {
+		n.membership = "--init=" + strings.Join(founders, ",")
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	return c.Each(func(n *Node) error { return n.AwaitReady(ctx) })
+}
+
+// Join starts one more node, and waits until it is ready.
+func (c *Cluster) Join(ctx context.Context) (*Node, error) {
+	n, err := c.newNode()
+	if err != nil {
+		return nil, err
+	}
+	n.membership = "--join=" + c.Nodes[0].peer()
+	if err := n.Start(); err != nil {
+		return nil, err
+	}
+	return n, n.AwaitReady(ctx)
+}
+
+// Leave ends the node that joined last, and deletes its data.
+func (c *Cluster) Leave() error {
+	n := c.Nodes[len(c.Nodes)-1]
+	c.Nodes = c.Nodes[:len(c.Nodes)-1]
+	n.close()
+	return n.Wipe()
+}
+
+// Each calls do for all nodes at once.
+func (c *Cluster) Each(do func(*Node) error) error {
+	errs := make([]error, len(c.Nodes))
+	var wg sync.WaitGroup
+	for i, n := range c.Nodes {
+		wg.Go(func() { errs[i] = do(n) })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// Lend lets every pinned node run on these CPUs too, for work that is not measured.
+// Lend(nil) takes them back.
+func (c *Cluster) Lend(cpus []int) error {
+	return c.Each(func(n *Node) error {
+		if n.cpus == nil || !n.running() {
+			return nil
+		}
+		return Pin(n.Pid(), append(n.cpus[:1:1], cpus...))
+	})
+}
+
+// Close kills whichever nodes still run. Their data stays.
+func (c *Cluster) Close() {
+	for _, n := range c.Nodes {
+		n.close()
+	}
+}
+
+// SecretFile returns the path of a secure cluster's secret.
+func (c *Cluster) SecretFile() string { return c.path("secret") }
+
+func (c *Cluster) path(name string) string { return filepath.Join(c.o.Dir, name) }
+
+func (c *Cluster) newNode() (*Node, error) {
+	i := len(c.Nodes)
+	n := &Node{Name: fmt.Sprintf("n%d", i+1), cluster: c}
+	if err := n.choosePorts(); err != nil {
+		return nil, err
+	}
+	if c.o.Port != 0 {
+		n.httpPort = c.o.Port + i
+	}
+	if i < len(c.o.CPUs) {
+		n.cpus = c.o.CPUs[i : i+1]
+	}
+	n.URL = "http://" + loopback(n.httpPort)
+	if c.o.Secure {
+		n.URL = "https://" + loopback(n.httpPort)
+	}
+	c.Nodes = append(c.Nodes, n)
+	return n, nil
+}

@@ -1,0 +1,214 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// A Node is one `flotilla serve` command line, and the process that runs it if there is one.
+type Node struct {
+	Name string
+	URL  string
+
+	cluster            *Cluster
+	httpPort, peerPort int
+	membership         string // --init or --join
+	cpus               []int  // one, or nil
+	process            *process
+	cgroups            []string // made for it, to be removed
+}
+
+type process struct {
+	cmd    *exec.Cmd
+	doomed atomic.Bool   // it was asked to end, so its exit is no crash
+	exited chan struct{} // closed once err is set
+	err    error
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+func (n *Node) peer() string { return loopback(n.peerPort) }
+
+// Dir returns the node's data directory.
+func (n *Node) Dir() string { return n.cluster.path(n.Name) }
+
+// Log returns the path of the file that takes the node's output.
+func (n *Node) Log() string { return n.Dir() + ".log" }
+
+// Pid returns the id of the node's latest process.
+func (n *Node) Pid() int { return n.process.cmd.Process.Pid }
+
+func (n *Node) String() string {
+	s := fmt.Sprintf("%s  %s  pid %d", n.Name, n.URL, n.Pid())
+	if n.cpus != nil {
+		s += fmt.Sprintf("  cpu %d", n.cpus[0])
+	}
+	return s
+}
+
+// choosePorts picks ports once for the life of the directory, since peers remember them.
+func (n *Node) choosePorts() error {
+	path := n.Dir() + ".ports"
+	if text, err := os.ReadFile(path); err == nil {
+		_, err = fmt.Sscan(string(text), &n.httpPort, &n.peerPort)
+		return err
+	}
+	n.httpPort, n.peerPort = freePort(), freePort()
+	return os.WriteFile(path, fmt.Appendln(nil, n.httpPort, n.peerPort), 0o644)
+}
+
+// Ports come from below the range for outgoing connections, which could otherwise take the
+// port of a node while it is down. They count up, so that none is handed out twice.
+var (
+	firstPort  = rand.Int64N(20_000)
+	portsTried atomic.Int64
+)
+
+func freePort() (port int) {
+	for range 1000 {
+		port = int(10_000 + (firstPort+portsTried.Add(1))%20_000)
+		if l, err := net.Listen("tcp", loopback(port)); err == nil {
+			l.Close()
+			break
+		}
+	}
+	return port // if none was free, the node will say why it cannot listen
+}
+
+// Start starts the node, always with the same command line.
+func (n *Node) Start() error {
+	c := n.cluster
+	args := []string{"serve", "--name", n.Name, "--data", n.Dir(),
+		"--http", loopback(n.httpPort), "--peer", n.peer(), n.membership}
+	if c.o.Secure {
+		args = append(args, "--secret-file", c.SecretFile(),
+			"--tls-cert", c.path(certFile), "--tls-key", c.path(keyFile))
+	} else {
+		args = append(args, "--insecure")
+	}
+	log, err := os.OpenFile(n.Log(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	p := &process{cmd: exec.Command(c.o.Binary, append(args, c.o.Args...)...)}
+	p.cmd.Stdout, p.cmd.Stderr, p.exited = log, log, make(chan struct{})
+	if err := n.spawn(p.cmd); err != nil {
+		return fmt.Errorf("starting %s: %w", n.Name, err)
+	}
+	n.process = p
+	go func() {
+		if p.err = p.cmd.Wait(); p.err != nil || !p.doomed.Load() {
+			p.err = fmt.Errorf("%s ended (%v); %s says:\n%s",
+				n.Name, p.cmd.ProcessState, n.Log(), n.lastWords())
+		}
+		if !p.doomed.Load() && c.o.OnCrash != nil {
+			c.o.OnCrash(p.err)
+		}
+		close(p.exited)
+	}()
+	return n.limit()
+}
+
+// lastWords returns the start of a panic in the node's log, or else its last lines.
+func (n *Node) lastWords() string {
+	const most = 20
+	text, _ := os.ReadFile(n.Log())
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	from := max(0, len(lines)-most)
+	for i, line := range lines {
+		if strings.HasPrefix(line, "panic:") || strings.HasPrefix(line, "fatal error:") {
+			from = i
+		}
+	}
+	return strings.Join(lines[from:min(from+most, len(lines))], "\n")
+}
+
+// AwaitReady waits until the node says that it can serve requests.
+func (n *Node) AwaitReady(ctx context.Context) error {
+	client := http.Client{
+		Timeout:   time.Second,
+		Transport: &http.Transport{TLSClientConfig: n.cluster.TLS, DisableKeepAlives: true},
+	}
+	for deadline := time.After(2 * time.Minute); ; {
+		if resp, err := client.Get(n.URL + "/readyz"); err == nil {
+			resp.Body.Close()
+			if resp.StatusCode == http.StatusOK {
+				return nil
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-n.process.exited:
+			return n.process.err
+		case <-deadline:
+			return fmt.Errorf("%s is not ready; %s says:\n%s", n.Name, n.Log(), n.lastWords())
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}
+
+func (n *Node) running() bool {
+	if n.process == nil {
+		return false
+	}
+	select {
+	case <-n.process.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// Stop sends SIGTERM, and fails unless the node exits cleanly within a minute.
+func (n *Node) Stop() error {
+	if !n.running() {
+		return nil
+	}
+	n.process.doomed.Store(true)
+	err := n.process.cmd.Process.Signal(syscall.SIGTERM)
+	select {
+	case <-n.process.exited:
+		return n.process.err
+	case <-time.After(time.Minute):
+		return errors.Join(fmt.Errorf("%s ignored SIGTERM", n.Name), err, n.Kill())
+	}
+}
+
+// Kill sends SIGKILL and waits for the process to be gone.
+func (n *Node) Kill() error {
+	if !n.running() {
+		return nil
+	}
+	n.process.doomed.Store(true)
+	err := n.process.cmd.Process.Kill()
+	<-n.process.exited
+	return err
+}
+
+// Pause freezes the process, with its sockets open, until resume is called.
+func (n *Node) Pause() (resume func() error, err error) {
+	p := n.process.cmd.Process
+	return func() error { return p.Signal(syscall.SIGCONT) }, p.Signal(syscall.SIGSTOP)
+}
+
+// Wipe deletes the data of a node that is not running.
+func (n *Node) Wipe() error { return os.RemoveAll(n.Dir()) }
+
+func (n *Node) close() {
+	_ = n.Kill() // it fails only if the process had already ended
+	for _, dir := range n.cgroups {
+		_ = os.Remove(dir) // an empty group that stays behind does no harm
+	}
+}
