@@ -30,6 +30,27 @@ type Options struct {
 	OnCrash   func(error) // called if a node exits unasked
 }
 
+// Conditions returns what must be said beside a figure measured on such a cluster.
+func (o Options) Conditions() []string {
+	notes := []string{fmt.Sprintf("%d nodes on one CPU each", o.Nodes)}
+	if len(o.CPUs) < o.Nodes {
+		notes[0] = fmt.Sprintf("%d nodes, not pinned", o.Nodes)
+	}
+	if o.Secure {
+		notes = append(notes, "TLS and tokens")
+	}
+	if o.Memory != 0 {
+		notes = append(notes, fmt.Sprintf("%d MiB of memory each", o.Memory>>20))
+	}
+	if o.OpenFiles != 0 {
+		notes = append(notes, fmt.Sprintf("%d open files each", o.OpenFiles))
+	}
+	if len(o.Args) > 0 {
+		notes = append(notes, strings.Join(o.Args, " "))
+	}
+	return notes
+}
+
 // A Cluster is running nodes. Its methods, and those of one Node, must not run concurrently.
 type Cluster struct {
 	Nodes  []*Node
@@ -99,6 +120,14 @@ func (c *Cluster) Leave() error {
 	c.Nodes = c.Nodes[:len(c.Nodes)-1]
 	n.close()
 	return n.Wipe()
+}
+
+// URLs returns where the nodes serve HTTP.
+func (c *Cluster) URLs() (urls []string) {
+	for _, n := range c.Nodes {
+		urls = append(urls, n.URL)
+	}
+	return urls
 }
 
 // Each calls do for all nodes at once.

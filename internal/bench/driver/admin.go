@@ -166,7 +166,8 @@ func (d *Driver) Delete(ctx context.Context, name string) error {
 
 // Describe returns where a database lives.
 func (d *Driver) Describe(ctx context.Context, name string) (db Database, err error) {
-	return db, d.call(ctx, http.MethodGet, databases+name, &db)
+	err = d.call(ctx, http.MethodGet, databases+name, &db)
+	return db, err
 }
 
 // Nodes lists the cluster's members.
@@ -178,7 +179,8 @@ func (d *Driver) Nodes(ctx context.Context) ([]Node, error) {
 
 // Status returns how much repair and movement is left.
 func (d *Driver) Status(ctx context.Context) (s Status, err error) {
-	return s, d.call(ctx, http.MethodGet, "/v1/status", &s)
+	err = d.call(ctx, http.MethodGet, "/v1/status", &s)
+	return s, err
 }
 
 // Drain starts moving a node's replicas away.

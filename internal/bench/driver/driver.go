@@ -29,6 +29,9 @@ const (
 	Leader  = "leader" // the node that the last reply named
 )
 
+// Probe is how often the benchmark's rules have /readyz polled.
+const Probe = 250 * time.Millisecond
+
 // Options say how to reach a cluster.
 type Options struct {
 	URLs        []string

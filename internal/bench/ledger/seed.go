@@ -7,15 +7,6 @@ import (
 	"sync"
 )
 
-// Schema is a firm's tables in SQLite.
-const Schema = `
-CREATE TABLE accounts(id INTEGER PRIMARY KEY, code TEXT, name TEXT, balance INTEGER);
-CREATE TABLE entries(id INTEGER PRIMARY KEY, ref TEXT UNIQUE, posted_at INTEGER, memo TEXT);
-CREATE TABLE lines(
-  id INTEGER PRIMARY KEY, entry_id INTEGER, account_id INTEGER, amount INTEGER);
-CREATE INDEX lines_by_account ON lines(account_id, id);
-CREATE INDEX lines_by_entry ON lines(entry_id);`
-
 // The statements of a posting and of a balance read.
 const (
 	InsertEntry = "INSERT INTO entries(ref, posted_at, memo) VALUES (?, ?, ?)"
@@ -67,30 +58,4 @@ func AccountsSQL(n int) string {
 		rows = append(rows, fmt.Sprintf("(%d,'%d','Account %d',%d)", id, 1000+id, id, opening[id]))
 	}
 	return "INSERT INTO accounts VALUES " + strings.Join(rows, ",")
-}
-
-// SeedSQL yields the scripts that make a SQLite database of n postings. The indexes exist from
-// the start, so their pages are as full and as scattered as in a file that grew by use.
-func SeedSQL(n int) iter.Seq[string] {
-	const perScript = 500
-	return func(yield func(string) bool) {
-		if !yield(Schema + AccountsSQL(n)) {
-			return
-		}
-		var entries, lines []byte
-		for id, p := range Seed(n) {
-			entries = fmt.Appendf(entries, ",(NULL,'%s',%d,'%s')",
-				p.AppendRef(nil), int64(SeedTime), p.AppendMemo(nil))
-			lines = fmt.Appendf(lines, ",(NULL,%d,%d,%d),(NULL,%d,%d,%d)",
-				id, p.Debit, p.Amount, id, p.Credit, -p.Amount)
-			if id%perScript != 0 && id < int64(n) {
-				continue
-			}
-			if !yield(fmt.Sprintf("INSERT INTO entries VALUES %s; INSERT INTO lines VALUES %s",
-				entries[1:], lines[1:])) {
-				return
-			}
-			entries, lines = entries[:0], lines[:0]
-		}
-	}
 }

@@ -18,6 +18,33 @@ type Recorder struct {
 	seconds  []report.Second
 	misses   int64  // writes that failed or took longer than the limit
 	excluded string // a node
+	firms    map[*ledger.Firm]stall
+	longest  time.Duration // of all stalls that have ended
+}
+
+// A stall is a time during which a firm has postings to make and gets none acknowledged.
+type stall struct {
+	acknowledged time.Time // when the last stall ended
+	failing      time.Time // when the first posting that failed since then was due; or zero
+}
+
+// LongestStall returns the longest that any firm waited for some posting to be acknowledged.
+func (r *Recorder) LongestStall() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.longest
+}
+
+func (r *Recorder) watchStall(c *Call, ok bool, now time.Time) {
+	s, since := r.firms[c.Firm], c.Due
+	if !s.failing.IsZero() && s.failing.Before(since) {
+		since = s.failing
+	}
+	if s.failing = since; ok {
+		r.longest = max(r.longest, min(now.Sub(since), now.Sub(s.acknowledged)))
+		s = stall{acknowledged: now}
+	}
+	r.firms[c.Firm] = s
 }
 
 // Exclude leaves out of the latency figures the calls to a node that end from now on.
@@ -92,6 +119,7 @@ func (r *Recorder) ended(c *Call, o ledger.Outcome) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !c.IsRead() {
+		r.watchStall(c, o == ledger.OK, c.Due.Add(took))
 		if o == ledger.OK {
 			r.at(c.Due.Add(took)).Completed++
 		}

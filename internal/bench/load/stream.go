@@ -30,7 +30,8 @@ type Stream struct {
 // with idempotency keys, and a tenth as many reads.
 func Offer(t Target, firms []*ledger.Firm, shares []float64, rate float64, start time.Time,
 ) *Stream {
-	s := &Stream{Recorder: &Recorder{start: start}, target: t, firms: firms}
+	s := &Stream{target: t, firms: firms}
+	s.Recorder = &Recorder{start: start, firms: map[*ledger.Firm]stall{}}
 	total := 0.0
 	for _, share := range shares {
 		total += share

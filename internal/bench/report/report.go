@@ -4,9 +4,11 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -23,6 +25,8 @@ type Report struct {
 	Label      string       `json:"label"` // names the system or build in plots
 	Started    time.Time    `json:"started"`
 	Shape      ledger.Shape `json:"shape"`
+	Part       int          `json:"part"` // which generator made it, of how many
+	Parts      int          `json:"parts"`
 	SeedBytes  int64        `json:"seed_bytes"` // in all databases before the run, one copy
 	Conditions []string     `json:"conditions"` // what else must be said beside the figure
 	Audit      Audit        `json:"audit"`
@@ -32,6 +36,7 @@ type Report struct {
 // An Audit is the verdict on every database. A run has no figure unless it passed.
 type Audit struct {
 	ledger.Checked
+	Complete  bool     `json:"complete"`
 	Databases int      `json:"databases"` // that passed, replicas included
 	Failed    int      `json:"failed"`
 	Failures  []string `json:"failures,omitempty"` // the first few
@@ -46,7 +51,7 @@ func (a *Audit) Fail(reason string) {
 
 // Passed reports whether every database was audited and none failed.
 func (r *Report) Passed() bool {
-	return r.Audit.Failed == 0 && r.Audit.Databases > 0
+	return r.Audit.Failed == 0 && r.Audit.Complete
 }
 
 // Steady is the name of a phase of plain load: the only kind that can set the highest rate.
@@ -57,6 +62,8 @@ type Phase struct {
 	Name    string           `json:"name"`
 	Rate    float64          `json:"rate"` // writes per second, from all generators
 	Summary Summary          `json:"summary"`
+	Stall   Millis           `json:"longest_stall_ms"` // that any firm went without an acknowledgement
+	Error   string           `json:"error,omitempty"`  // why the scenario did not go as written
 	Events  []Event          `json:"events,omitempty"`
 	Figures []Figure         `json:"figures,omitempty"`
 	Nodes   map[string]Usage `json:"nodes"`
@@ -130,6 +137,7 @@ func (p *Phase) Summarize() {
 	}
 	s.WorstWindow, _ = windows(p.Seconds, window)
 	s.Held = s.WorstWindow < Limit || p.Name == Steady && t.worst() < Limit
+	s.Held = s.Held && p.Error == ""
 	p.Summary = s
 	for i := range p.Seconds {
 		second := &p.Seconds[i]
@@ -181,13 +189,38 @@ func (r *Report) Best() (best *Phase) {
 	return best
 }
 
-// Merge adds the report of another generator that ran the same phases at the same time.
-func (r *Report) Merge(other *Report) error {
+// Merge adds to the first of the reports those of the other generators that ran with it.
+// The audit of the result passes only if every generator's did, and none is missing.
+func Merge(reports []*Report) (*Report, error) {
+	r, seen := reports[0], map[int]bool{}
+	for _, other := range reports {
+		if seen[other.Part] {
+			return nil, fmt.Errorf("part %d is there twice", other.Part)
+		}
+		if seen[other.Part] = true; other != r {
+			if err := r.merge(other); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if missing := r.Parts - len(seen); missing > 0 {
+		r.Audit.Fail(fmt.Sprintf("%d of %d generators' reports are missing", missing, r.Parts))
+	}
+	r.Conditions = append(r.Conditions, fmt.Sprintf("%d generators", r.Parts))
+	r.Part, r.Parts = 0, 1
+	for _, p := range r.Phases {
+		p.Summarize()
+	}
+	return r, nil
+}
+
+func (r *Report) merge(other *Report) error {
 	alike := func(a, b *Phase) bool { return a.Name == b.Name && a.Rate == b.Rate }
 	if r.Shape != other.Shape || !slices.EqualFunc(r.Phases, other.Phases, alike) {
 		return errors.New("the reports are of different runs")
 	}
 	r.SeedBytes += other.SeedBytes
+	r.Audit.Complete = r.Audit.Complete && other.Audit.Complete
 	r.Audit.Add(other.Audit.Checked)
 	r.Audit.Databases += other.Audit.Databases
 	r.Audit.Failed += other.Audit.Failed - len(other.Audit.Failures)
@@ -208,9 +241,8 @@ func (p *Phase) merge(other *Phase) {
 		}
 		p.Seconds[i].Add(s)
 	}
-	for name, u := range other.Nodes {
-		p.Nodes[name] = u
-	}
+	p.Stall, p.Error = max(p.Stall, other.Stall), cmp.Or(p.Error, other.Error)
+	maps.Copy(p.Nodes, other.Nodes)
 	for _, f := range other.Figures {
 		i := slices.IndexFunc(p.Figures, func(g Figure) bool { return g.Name == f.Name })
 		if i < 0 {

@@ -56,6 +56,12 @@ func (p *Phase) Details() string {
 		value := strings.TrimSuffix(fmt.Sprintf("%.1f", f.Value), ".0")
 		fmt.Fprintln(&b, " ", f.Name+":", strings.TrimSpace(value+" "+f.Unit))
 	}
+	if p.Error != "" {
+		fmt.Fprintln(&b, "  FAILED:", p.Error)
+	}
+	if p.Stall > 3*Limit {
+		fmt.Fprintf(&b, "  longest that one firm had no posting acknowledged: %v ms\n", p.Stall)
+	}
 	if s := p.Summary; s.Refused > 0 {
 		fmt.Fprintf(&b, "  time to a refusal, p99: %v ms\n", s.RefusalP99)
 	}
@@ -72,7 +78,7 @@ func (r *Report) auditText() string {
 		return fmt.Sprintf("Audit FAILED for %d databases:\n  %s",
 			a.Failed, strings.Join(a.Failures, "\n  "))
 	case !r.Passed():
-		return "The audit did not run."
+		return "The audit did not finish."
 	}
 	return fmt.Sprintf("Audit passed: %s acknowledged postings are there once, %s refused ones "+
 		"are not, %s of %s unknown ones are;\n%s reads were right; %s databases balance, "+
@@ -109,6 +115,9 @@ func (r *Report) has(name string) bool {
 func (r *Report) setting() string {
 	shape := fmt.Sprintf("%s databases, %s busy, size scale %g, quiet ones shrunk, %s MB of rows",
 		Count(r.Shape.Databases), Count(r.Shape.Busy), r.Shape.Scale, Count(r.SeedBytes/1e6))
+	if r.Parts > 1 {
+		shape += fmt.Sprintf("; ONLY part %d of %d", r.Part, r.Parts)
+	}
 	return strings.Join(append([]string{shape}, r.Conditions...), "; ")
 }
 

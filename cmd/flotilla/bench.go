@@ -1,0 +1,242 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/bench"
+	"github.com/flotilla-db/flotilla/internal/bench/driver"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+	"github.com/flotilla-db/flotilla/internal/local"
+)
+
+func newBenchCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "bench", Short: "Measure a cluster, and audit its answers"}
+	cmd.AddCommand(newMonthEndCommand(), newMergeCommand(), newCurveCommand())
+	return cmd
+}
+
+// monthEnd is the command line of a benchmark run.
+type monthEnd struct {
+	config bench.Config
+	seeds  string
+
+	driver             driver.Options
+	secretFile, caFile string
+
+	nodes      local.Options
+	cpus       local.CPUs
+	memoryMB   int64
+	slowSync   time.Duration
+	serveFlags string
+	keep, stay bool
+}
+
+func newMonthEndCommand() *cobra.Command {
+	m := monthEnd{config: bench.Default("Flotilla")}
+	cmd := &cobra.Command{
+		Use:   "month-end",
+		Short: "Post to thousands of ledgers, and audit them afterwards",
+		Long: `Runs the month-end workload of docs/benchmark.md, and then audits every database.
+
+It starts its own nodes on the first of the CPUs that it may use, one each, and generates the
+load on the rest. With --urls it uses nodes that are already running. The phases are:
+
+` + bench.PhaseHelp(),
+		Example: `  flotilla bench month-end --rate 15000,20000 --out results/today
+  flotilla bench month-end --scale 0.1 --phases search/20s,overload,kill@15000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := m.config.Check(m.driver.URLs == nil); err != nil {
+				return usageErrorf("%w", err)
+			}
+			if m.driver.URLs != nil {
+				return m.runRemote(cmd.Context(), cmd.OutOrStdout())
+			}
+			return m.runLocal(cmd.Context(), cmd.OutOrStdout())
+		},
+	}
+	m.flags(cmd.Flags())
+	for _, flag := range []string{"secure", "slow-sync", "memory-mb", "serve-flags", "binary"} {
+		cmd.MarkFlagsMutuallyExclusive("urls", flag)
+	}
+	return cmd
+}
+
+func (m *monthEnd) flags(f *pflag.FlagSet) {
+	f.SortFlags = false
+	m.config.Flags(f)
+	f.StringVar(&m.seeds, "seeds", seedCache(), "directory that keeps seed files between runs")
+
+	f.IntVar(&m.nodes.Nodes, "nodes", 5, "number of nodes to start")
+	f.Var(&m.cpus, "node-cpus", "the nodes' CPUs, such as 0-4")
+	f.StringVar(&m.nodes.Binary, "binary", "", "flotilla program for the nodes (default: this one)")
+	f.StringVar(&m.nodes.Dir, "dir", ".", "directory in which the nodes' own is made")
+	f.BoolVar(&m.keep, "keep", false, "keep the nodes' data, and use what an earlier run kept")
+	f.BoolVar(&m.stay, "stay", false, "leave the nodes running after the report, until interrupted")
+	f.BoolVar(&m.nodes.Secure, "secure", false, "use a secret, a token per database, and HTTPS")
+	f.DurationVar(&m.slowSync, "slow-sync", 0, "serialise each node's syncs and pad them to this")
+	f.Int64Var(&m.memoryMB, "memory-mb", 0, "limit each node's memory, page cache included")
+	f.Uint64Var(&m.nodes.OpenFiles, "open-files", 0, "limit each node's open files")
+	f.StringVar(&m.serveFlags, "serve-flags", "", "more flags for each node, separated by spaces")
+
+	f.StringSliceVar(&m.driver.URLs, "urls", nil, "use these running nodes, each http://HOST:PORT")
+	f.StringVar(&m.driver.Token, "token", "", "admin token for --urls")
+	f.StringVar(&m.secretFile, "secret-file", "", "secret with which to sign tokens for --urls")
+	f.StringVar(&m.caFile, "ca-file", "", "certificate to trust for --urls")
+
+	f.StringVar(&m.driver.Routing, "route", driver.AnyNode,
+		"send a request to: any node, any in its database's cell, or the leader")
+	f.IntVar(&m.driver.Connections, "connections", 3000, "most connections to one node")
+	f.DurationVar(&m.driver.Probe, "probe", driver.Probe, "how often to poll each node's /readyz")
+}
+
+func seedCache() string {
+	dir, err := os.UserCacheDir()
+	if err != nil {
+		dir = os.TempDir()
+	}
+	return filepath.Join(dir, "flotilla", "seeds")
+}
+
+func (m *monthEnd) runRemote(ctx context.Context, w io.Writer) (err error) {
+	if m.secretFile != "" {
+		if m.driver.Secret, err = auth.LoadSecret(m.secretFile); err != nil {
+			return err
+		}
+	}
+	if m.caFile != "" {
+		pem, err := os.ReadFile(m.caFile)
+		if err != nil {
+			return err
+		}
+		m.driver.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		m.driver.TLS.RootCAs.AppendCertsFromPEM(pem)
+	}
+	notes := []string{fmt.Sprintf("%d nodes started elsewhere", len(m.driver.URLs))}
+	_, err = m.run(ctx, &bench.Flotilla{Notes: notes}, w)
+	return err
+}
+
+func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
+	ctx, crashed := context.WithCancelCause(ctx)
+	defer crashed(nil)
+	o, system := m.nodes, new(bench.Flotilla)
+	o.Memory, o.OnCrash, o.Args = m.memoryMB<<20, crashed, strings.Fields(m.serveFlags)
+	if m.slowSync > 0 {
+		o.Args = append(o.Args, "--slow-sync="+m.slowSync.String())
+	}
+	count := o.Nodes
+	if m.config.Grows() {
+		count++
+	}
+	if o.CPUs, system.Spare, err = bench.DivideCPUs(count, m.cpus); err != nil {
+		return err
+	}
+	if o.Dir = filepath.Join(o.Dir, "flotilla-bench"); !m.keep {
+		o.Dir += fmt.Sprint("-", os.Getpid())
+	}
+	system.Notes = o.Conditions()
+	if system.Local, err = startNodes(ctx, o, w); err != nil {
+		return err
+	}
+	defer system.Local.Close()
+	m.driver.URLs, m.driver.Secret, m.driver.TLS = system.Local.URLs(), system.Local.Secret,
+		system.Local.TLS
+	result, err := m.run(ctx, system, w)
+	if m.stay {
+		<-ctx.Done()
+	}
+	if m.keep {
+		return errors.Join(err, system.Local.Each((*local.Node).Stop))
+	}
+	system.Local.Close()
+	switch {
+	case err == nil || errors.Is(err, context.Canceled):
+		return errors.Join(err, os.RemoveAll(o.Dir))
+	case result != nil && result.Audit.Failed > 0:
+		return fmt.Errorf("%w\nThe nodes' data and logs are in %s", err, o.Dir)
+	}
+	err = errors.Join(err, system.Local.Each((*local.Node).Wipe))
+	return fmt.Errorf("%w\nThe nodes' logs are in %s", err, o.Dir)
+}
+
+func (m *monthEnd) run(ctx context.Context, system *bench.Flotilla, w io.Writer,
+) (_ *report.Report, err error) {
+	if system.Driver, err = driver.New(m.driver); err != nil {
+		return nil, err
+	}
+	defer system.Close()
+	if system.Seeds = m.seeds; m.driver.Routing != driver.AnyNode {
+		system.Notes = append(system.Notes, "routed by "+m.driver.Routing)
+	}
+	return bench.Run(ctx, m.config, system, w)
+}
+
+func loadReports(paths []string) (reports []*report.Report, err error) {
+	for _, path := range paths {
+		r, err := report.Load(path)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, r)
+	}
+	return reports, nil
+}
+
+func newMergeCommand() *cobra.Command {
+	var out string
+	cmd := &cobra.Command{
+		Use:   "merge REPORT.json...",
+		Short: "Merge the histograms and audits of generators that ran together",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			reports, err := loadReports(paths)
+			if err != nil {
+				return err
+			}
+			merged, err := report.Merge(reports)
+			if err != nil {
+				return err
+			}
+			fmt.Fprint(cmd.OutOrStdout(), merged.Table())
+			if out != "" {
+				err = merged.Save(out)
+			}
+			if !merged.Passed() {
+				err = errors.Join(err, errors.New("the audit did not pass"))
+			}
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&out, "out", "", "write the result to `PREFIX`.json, .txt and .svg")
+	return cmd
+}
+
+func newCurveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "curve REPORT.json...",
+		Short:   "Plot latency against rate, a line for each label, as SVG",
+		Example: "  flotilla bench curve flotilla-*.json postgres-*.json > latency.svg",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			reports, err := loadReports(paths)
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(report.Curve(reports))
+			}
+			return err
+		},
+	}
+}

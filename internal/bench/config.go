@@ -1,0 +1,156 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+)
+
+// A Config says what to run, whatever the system under test.
+type Config struct {
+	ledger.Shape
+	Label    string
+	Rates    []int
+	Duration time.Duration
+	WarmUp   time.Duration
+	Phases   []string // each NAME[@RATE][/DURATION]
+	Part     int      // this generator's number, from 0
+	Parts    int
+	StartAt  int64  // Unix time of the first phase; 0: as soon as possible
+	Out      string // where the report goes, without an extension; empty: nowhere
+}
+
+// Default returns the month end as docs/benchmark.md defines it.
+func Default(label string) Config {
+	return Config{
+		Shape: ledger.Shape{Databases: 6000, Busy: 400, Scale: 1},
+		Label: label, Rates: []int{15_000}, Duration: time.Minute, WarmUp: 5 * time.Second,
+		Phases: []string{report.Steady}, Parts: 1,
+	}
+}
+
+// Flags binds the configuration to a command line.
+func (c *Config) Flags(f *pflag.FlagSet) {
+	f.IntSliceVar(&c.Rates, "rate", c.Rates,
+		"writes per second; a steady phase runs at each, other phases at the first")
+	f.DurationVar(&c.Duration, "duration", c.Duration, "length of a steady phase")
+	f.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "length of the load before the first phase")
+	f.StringSliceVar(&c.Phases, "phases", c.Phases, "what to run, each as NAME[@RATE][/DURATION]")
+	f.IntVar(&c.Databases, "databases", c.Databases, "number of databases")
+	f.IntVar(&c.Busy, "busy", c.Busy, "how many of the databases get the load")
+	f.Float64Var(&c.Scale, "scale", c.Scale, "size of the busy databases; 1 is 5 to 200 MB")
+	f.StringVar(&c.Out, "out", c.Out, "write the report to `PREFIX`.json, .txt and .svg")
+	f.StringVar(&c.Label, "label", c.Label, "name of the system or build in reports")
+	f.IntVar(&c.Parts, "parts", c.Parts, "number of generators that share the databases and rate")
+	f.IntVar(&c.Part, "part", c.Part, "which of those generators this is, from 0")
+	f.Int64Var(&c.StartAt, "start-at", 0, "Unix time at which all the generators begin")
+}
+
+// A step is one phase to run.
+type step struct {
+	scenario
+	name string
+}
+
+// Check reports a configuration that cannot run. Faults need nodes that the benchmark started.
+func (c *Config) Check(ownNodes bool) error {
+	steps, err := c.plan()
+	for _, s := range steps {
+		if s.fault && !ownNodes {
+			return fmt.Errorf("phase %s needs nodes that the benchmark starts itself", s.name)
+		}
+		if s.name == search && c.Parts > 1 {
+			return errors.New("several generators cannot search together; give them rates")
+		}
+	}
+	return err
+}
+
+// Grows reports whether a phase adds a node, which then needs a CPU.
+func (c *Config) Grows() bool {
+	steps, _ := c.plan()
+	return slices.ContainsFunc(steps, func(s step) bool { return s.name == "grow" })
+}
+
+func (c *Config) plan() (steps []step, err error) {
+	switch {
+	case c.Part < 0 || c.Part >= c.Parts:
+		return nil, errors.New("--part must be from 0 to --parts minus 1")
+	case c.Busy < c.Parts || c.Busy > c.Databases || c.Scale <= 0:
+		return nil, errors.New("--busy must be from --parts to --databases, and --scale positive")
+	case len(c.Rates) == 0 || slices.Min(c.Rates) <= 0:
+		return nil, errors.New("--rate must be positive")
+	}
+	for _, text := range c.Phases {
+		more, err := c.parsePhase(text)
+		if err != nil {
+			return nil, fmt.Errorf("phase %q: %w", text, err)
+		}
+		steps = append(steps, more...)
+	}
+	return steps, nil
+}
+
+func (c *Config) parsePhase(text string) (steps []step, err error) {
+	text, length, hasLength := strings.Cut(text, "/")
+	name, rate, hasRate := strings.Cut(text, "@")
+	names, ok := groups[name]
+	if !ok {
+		names = []string{name}
+	}
+	for _, name := range names {
+		s := step{scenarios[name], name}
+		if s.about == "" {
+			return nil, errors.New("no such phase")
+		}
+		if hasLength {
+			s.length, err = time.ParseDuration(length)
+		} else if s.length == 0 {
+			s.length = c.Duration
+		}
+		if hasRate && err == nil {
+			s.rate, err = strconv.Atoi(rate)
+		}
+		if err != nil || s.length < time.Second || s.rate < 0 {
+			return nil, errors.New("it needs a rate, and a duration of at least 1s")
+		}
+		if name != report.Steady || hasRate {
+			steps = append(steps, s)
+			continue
+		}
+		for _, s.rate = range c.Rates {
+			steps = append(steps, s)
+		}
+	}
+	return steps, nil
+}
+
+// PhaseHelp describes every phase, one a line.
+func PhaseHelp() string {
+	var b strings.Builder
+	listed := map[string]bool{}
+	list := func(indent string, names []string) {
+		for _, name := range names {
+			if !listed[name] {
+				listed[name] = true
+				fmt.Fprintf(&b, "  %-14s%s\n", indent+name, scenarios[name].about)
+			}
+		}
+	}
+	list("", []string{report.Steady, search})
+	for _, group := range []string{"faults", "neighbours", "quiet"} {
+		fmt.Fprintf(&b, "  %-14sall of these:\n", group)
+		list("  ", groups[group])
+	}
+	list("", slices.Sorted(maps.Keys(scenarios)))
+	return b.String() + "  none          no load: only create the databases and audit them"
+}

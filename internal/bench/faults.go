@@ -1,0 +1,240 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/bench/driver"
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/load"
+	"github.com/flotilla-db/flotilla/internal/local"
+)
+
+// An outage is something done to one node, and later undone.
+type outage struct {
+	what, cure string
+	silent     bool // the node cannot answer, so only requests to the others count
+	inflict    func(*local.Node) (undo func() error, err error)
+}
+
+func kill(s *stage) {
+	s.suffer(outage{"killed", "restarted", true, func(n *local.Node) (func() error, error) {
+		return n.Start, n.Kill()
+	}})
+}
+
+func wipe(s *stage) {
+	s.suffer(outage{"killed", "restarted empty", true, func(n *local.Node) (func() error, error) {
+		return func() error { return errors.Join(n.Wipe(), n.Start()) }, n.Kill()
+	}})
+}
+
+func pause(s *stage) { s.suffer(outage{"paused", "resumed", true, (*local.Node).Pause}) }
+
+func isolate(s *stage) {
+	s.suffer(outage{"cut off", "reconnected", true, func(n *local.Node) (func() error, error) {
+		return n.Cut(s.flotilla.Local.Nodes...)
+	}})
+}
+
+func cut(s *stage) {
+	other := s.victim(1)
+	inflict := func(n *local.Node) (func() error, error) { return n.Cut(other) }
+	s.suffer(outage{"cut from " + other.Name, "reconnected", false, inflict})
+}
+
+func slowDisk(s *stage)  { s.suffer(outage{"has a slow disk", "recovers", false, throttle(5)}) }
+func stallDisk(s *stage) { s.suffer(outage{"has a stalled disk", "recovers", true, throttle(1)}) }
+
+func throttle(iops int) func(*local.Node) (func() error, error) {
+	return func(n *local.Node) (func() error, error) { return n.Throttle(iops) }
+}
+
+// victim returns a different node in each phase.
+func (s *stage) victim(offset int) *local.Node {
+	nodes := s.flotilla.Local.Nodes
+	return nodes[(len(s.report.Phases)+offset)%len(nodes)]
+}
+
+func (s *stage) suffer(o outage) {
+	n, avoid := s.victim(0), ""
+	busy, sleeping := s.ledBy(n, s.busy), s.ledBy(n, s.sleepers(100))
+	s.sleep(2 * leadIn) // in which the sleepers, woken by the question, fall asleep again
+	began := s.event("%s %s", n.Name, o.what)
+	if o.silent {
+		avoid = n.URL
+		s.stream.Exclude(avoid)
+	}
+	undo, err := o.inflict(n)
+	if s.check(err); err != nil {
+		return
+	}
+	s.took("the busy databases that it led all took a write after", s.probe(busy, avoid, began))
+	s.sleep(time.Until(began.Add(min(3*time.Second, s.length/2))))
+	s.took("sleeping ones then all took their first within", s.probe(sleeping, avoid, time.Now()))
+	s.sleep(time.Until(began.Add(s.length - time.Second/2)))
+
+	cured := s.event("%s %s", n.Name, o.cure)
+	s.check(undo())
+	s.check(n.AwaitReady(s.ctx))
+	s.took("ready after", time.Since(cured))
+	s.stream.Exclude("")
+	s.awaitLevel(cured)
+	s.awaitEven("leaders", cured, time.Minute, func(n driver.Node) int { return n.Leaders })
+	s.sleep(leadOut)
+}
+
+func (s *stage) ledBy(n *local.Node, firms []*ledger.Firm) (led []*ledger.Firm) {
+	var mu sync.Mutex
+	s.check(forEach(s.ctx, firms, 4, func(ctx context.Context, f *ledger.Firm) error {
+		db, err := s.flotilla.Describe(ctx, f.Name)
+		mu.Lock()
+		defer mu.Unlock()
+		if db.Leader == n.Name {
+			led = append(led, f)
+		}
+		return err
+	}))
+	return led
+}
+
+// probe returns how long after since the last of the firms had a new posting acknowledged. The
+// load alone would not tell: the least busy firm posts only a few times a second.
+func (s *stage) probe(firms []*ledger.Firm, avoid string, since time.Time) (longest time.Duration) {
+	const every, patience = 100 * time.Millisecond, time.Minute
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, f := range firms {
+		waiting, acknowledged := context.WithCancel(s.ctx)
+		succeed := sync.OnceFunc(func() {
+			acknowledged()
+			mu.Lock()
+			defer mu.Unlock()
+			longest = max(longest, time.Since(since))
+		})
+		attempt := func() {
+			if s.post(load.Call{Firm: f, Avoid: avoid}) {
+				succeed()
+			}
+		}
+		wg.Go(func() {
+			for wg.Go(attempt); sleep(waiting, every); wg.Go(attempt) {
+				if time.Since(since) > patience {
+					s.fail(errors.New(f.Name + " took no write for a minute"))
+				}
+			}
+		})
+	}
+	wg.Wait()
+	return longest
+}
+
+// awaitLevel waits until every node is up, and no replica is missing or catching up.
+func (s *stage) awaitLevel(since time.Time) {
+	s.await("level", since, 10*time.Minute, func() bool {
+		nodes, err := s.flotilla.Nodes(s.ctx)
+		for _, n := range nodes {
+			if n.State != "up" {
+				return false
+			}
+		}
+		status, statusErr := s.flotilla.Status(s.ctx)
+		return s.check(errors.Join(err, statusErr)) && status == driver.Status{}
+	})
+}
+
+// awaitEven waits until every node's count of something is within 10% of the mean.
+func (s *stage) awaitEven(what string, since time.Time, limit time.Duration,
+	count func(driver.Node) int,
+) {
+	var spread float64
+	s.await(what+" within 10% of even", since, limit, func() bool {
+		nodes, err := s.flotilla.Nodes(s.ctx)
+		mean := 0.0
+		for _, n := range nodes {
+			mean += float64(count(n)) / float64(len(nodes))
+		}
+		spread = 0
+		for _, n := range nodes {
+			spread = max(spread, math.Abs(float64(count(n))-mean)/max(mean, 10))
+		}
+		return s.check(err) && spread <= 0.1
+	})
+	s.figure("  furthest from even", 100*spread, "%")
+}
+
+func rebuild(s *stage) {
+	n := s.victim(0)
+	s.check(errors.Join(n.Kill(), n.Wipe()))
+	began := s.event("%s restarted empty", n.Name)
+	s.check(n.Start())
+	s.check(n.AwaitReady(s.ctx))
+	s.awaitLevel(began)
+	share := min(1, 3/float64(len(s.flotilla.Local.Nodes)))
+	s.figure("seeded rows rebuilt at",
+		share*float64(s.report.SeedBytes)/1e6/time.Since(began).Seconds(), "MB/s")
+}
+
+func rolling(s *stage) {
+	s.sleep(leadIn)
+	for _, n := range s.flotilla.Local.Nodes {
+		began := s.event("%s gets SIGTERM", n.Name)
+		s.check(n.Stop())
+		s.took(n.Name+" exited after", time.Since(began))
+		s.check(n.Start())
+		s.check(n.AwaitReady(s.ctx))
+		s.took("ready after", time.Since(began))
+		s.awaitLevel(began)
+	}
+	s.sleep(leadOut)
+}
+
+func killAll(s *stage) {
+	nodes := s.flotilla.Local
+	s.sleep(leadIn)
+	s.event("all killed")
+	s.check(nodes.Each((*local.Node).Kill))
+	s.sleep(time.Second)
+	began := s.event("all restarted")
+	s.check(nodes.Each((*local.Node).Start))
+	s.took("a write was acknowledged after", s.probe(s.busy[len(s.busy)-1:], "", began))
+	s.took("every busy database had taken one after", s.probe(s.busy, "", began))
+	s.sleep(time.Until(began.Add(s.length + leadOut)))
+}
+
+func grow(s *stage) {
+	const patience = 10 * time.Minute
+	f, replicas := s.flotilla, func(n driver.Node) int { return n.Replicas }
+	s.sleep(leadIn)
+	began := s.event("a node joins")
+	n, err := f.Local.Join(s.ctx)
+	if !s.check(err) || !s.check(f.Add(n.URL)) {
+		return
+	}
+	s.awaitEven("replicas", began, patience, replicas)
+	s.sleep(leadOut)
+
+	began = s.event("%s is drained", n.Name)
+	s.check(f.Drain(s.ctx, n.Name))
+	drained := s.await("drained", began, patience, func() bool {
+		nodes, err := f.Nodes(s.ctx)
+		for _, node := range nodes {
+			if node.Name == n.Name {
+				return node.State == "drained"
+			}
+		}
+		return !s.check(err)
+	})
+	if !drained {
+		return
+	}
+	f.Remove(n.URL)
+	s.sleep(time.Second) // for the calls that it still has
+	s.event("%s is removed", n.Name)
+	s.check(errors.Join(n.Stop(), f.Forget(s.ctx, n.Name), f.Local.Leave()))
+	s.awaitEven("replicas", began, patience, replicas)
+	s.sleep(leadOut)
+}

@@ -1,0 +1,224 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/load"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+)
+
+// A stage is a phase in progress: the load runs, and a scenario's script acts on the cluster.
+//
+// Scripts handle no errors. The first that one passes to check ends ctx, after which every wait
+// returns at once. So a script always runs to its end, and undoes what it did.
+type stage struct {
+	*run
+	step
+	flotilla *Flotilla // nil for another system
+	ctx      context.Context
+	fail     context.CancelCauseFunc
+	start    time.Time
+	stream   *load.Stream
+	result   *report.Phase
+}
+
+const (
+	// fallAsleep is how long a cluster gets after a load before it is taken to be quiet.
+	fallAsleep = 15 * time.Second
+	// interval separates phases on a shared schedule. Every call ends within it.
+	interval = 15 * time.Second
+)
+
+func (r *run) phase(ctx context.Context, st step) *report.Phase {
+	s := &stage{run: r, step: st}
+	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate), Nodes: map[string]report.Usage{}}
+	if ctx.Err() != nil {
+		return s.result
+	}
+	s.flotilla, _ = r.system.(*Flotilla)
+	s.ctx, s.fail = context.WithCancelCause(ctx)
+	defer s.fail(nil)
+	s.perform()
+	if ctx.Err() == nil && s.ctx.Err() != nil {
+		s.result.Error = context.Cause(s.ctx).Error()
+	}
+	s.result.Summarize()
+	r.report.Phases = append(r.report.Phases, s.result)
+	r.progress.finished(s.result)
+	return s.result
+}
+
+func (s *stage) perform() {
+	firms, shares := s.busy, []float64(nil)
+	for _, f := range firms {
+		shares = append(shares, f.Weight)
+	}
+	if s.alone {
+		firms, shares = firms[:1], []float64{1}
+	}
+	s.check(s.system.Prepare(s.ctx, firms, s.result.Rate/float64(s.Parts)))
+	if s.step.quiet && !s.rested && s.next.IsZero() {
+		s.progress.status("Waiting for the cluster to go quiet")
+		s.sleep(min(fallAsleep, s.length))
+	}
+	s.rested = s.step.quiet
+	s.sleep(time.Until(s.next) - time.Second)
+	meter := &meter{stage: s, last: map[string]report.Usage{}}
+	meter.read()
+	if s.start = time.Now(); s.next.After(s.start) {
+		s.start = s.next
+	}
+	s.stream = load.Offer(s.system, firms, shares, s.result.Rate, s.start)
+	stop := meter.start()
+	if s.script != nil {
+		s.script(s)
+	} else {
+		s.hold()
+	}
+	seconds := s.stream.Stop()
+	stop(seconds)
+	s.result.Seconds = s.stream.Seconds(seconds)
+	s.result.Stall = report.ToMillis(s.stream.LongestStall())
+	if !s.next.IsZero() {
+		s.next = s.next.Add(time.Duration(seconds)*time.Second + interval)
+	}
+}
+
+// hold lets the load run into the phase's last second. In a search it gives up as soon as the
+// misses exceed 1% of all that the phase would offer, since p99 can then no longer hold.
+func (s *stage) hold() {
+	const step = 250 * time.Millisecond
+	end := s.start.Add(s.length - 2*step)
+	hopeless := int64(s.result.Rate * s.length.Seconds() / 100)
+	for time.Now().Before(end) && s.sleep(min(step, time.Until(end))) {
+		if s.giveUp && s.stream.Misses() > hopeless {
+			return
+		}
+	}
+}
+
+func (s *stage) check(err error) bool {
+	if err != nil {
+		s.fail(err)
+	}
+	return s.ctx.Err() == nil
+}
+
+func (s *stage) sleep(d time.Duration) bool { return sleep(s.ctx, d) }
+
+func (s *stage) second() int { return int(time.Since(s.start) / time.Second) }
+
+// event waits for the next whole second, and notes what the script is about to do in it.
+func (s *stage) event(format string, args ...any) time.Time {
+	second := s.second() + 1
+	s.sleep(time.Until(s.start.Add(time.Duration(second) * time.Second)))
+	event := report.Event{Second: second, What: fmt.Sprintf(format, args...)}
+	s.result.Events = append(s.result.Events, event)
+	s.progress.printf("  at %d s: %s\n", second, event.What)
+	return time.Now()
+}
+
+func (s *stage) figure(name string, value float64, unit string) {
+	if s.ctx.Err() == nil {
+		figure := report.Figure{Name: name, Value: value, Unit: unit}
+		s.result.Figures = append(s.result.Figures, figure)
+	}
+}
+
+func (s *stage) took(name string, d time.Duration) {
+	if d < 10*time.Second {
+		s.figure(name, float64(report.ToMillis(d)), "ms")
+	} else {
+		s.figure(name, d.Seconds(), "s")
+	}
+}
+
+// await polls until done, and reports how long after since that was, or that it was not in time.
+func (s *stage) await(what string, since time.Time, limit time.Duration, done func() bool) bool {
+	for s.sleep(time.Second) && time.Since(since) < limit {
+		if done() {
+			s.took(what+" after", time.Since(since))
+			return true
+		}
+	}
+	s.took("NOT "+what+" after", limit)
+	return false
+}
+
+// post sends one posting outside the load, and reports whether it was acknowledged.
+func (s *stage) post(c load.Call) bool { return load.Do(s.system, c) == ledger.OK }
+
+// sleepers returns up to n quiet firms, those that scenarios have used least lately.
+func (s *stage) sleepers(n int) (firms []*ledger.Firm) {
+	for range min(n, len(s.run.quiet)) {
+		firms = append(firms, s.run.quiet[s.woken%len(s.run.quiet)])
+		s.woken++
+	}
+	return firms
+}
+
+// A meter reads the nodes' totals, and files what they consumed under the stage's seconds.
+type meter struct {
+	*stage
+	last map[string]report.Usage
+}
+
+// start reads once a second, and shows progress, until stop. A quiet cluster is read only at
+// the end, since being read would be most of its work.
+func (m *meter) start() (stop func(seconds int)) {
+	stopped, done := make(chan int), make(chan struct{})
+	go func() {
+		defer close(done)
+		for second := 0; ; second++ {
+			select {
+			case <-time.After(time.Until(m.stage.start.Add(time.Duration(second+1) * time.Second))):
+			case seconds := <-stopped:
+				m.stream.Consumed(seconds-1, m.read())
+				return
+			}
+			if !m.step.quiet {
+				m.stream.Consumed(second, m.read())
+			}
+			m.progress.running(m.result, second, m.stream.Peek(max(0, second-1)))
+		}
+	}()
+	return func(seconds int) {
+		stopped <- seconds
+		<-done
+	}
+}
+
+// read returns what the nodes consumed since the last read. Generators share the nodes out, so
+// that each is counted once. One that does not answer is counted when it next does.
+func (m *meter) read() (total report.Usage) {
+	ctx, cancel := context.WithTimeout(m.ctx, 900*time.Millisecond)
+	defer cancel()
+	var wg sync.WaitGroup
+	var mu sync.Mutex
+	for i, url := range m.system.URLs() {
+		if i%m.Parts != m.Part {
+			continue
+		}
+		wg.Go(func() {
+			now, err := m.system.Usage(ctx, url)
+			if err != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if last, ok := m.last[url]; ok {
+				node := m.result.Nodes[url]
+				node.Add(now.Since(last))
+				total.Add(now.Since(last))
+				m.result.Nodes[url] = node
+			}
+			m.last[url] = now
+		})
+	}
+	wg.Wait()
+	return total
+}
