@@ -56,6 +56,8 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 some databases failed or are at
 	root.AddCommand(
 		// Running nodes.
 		newServeCommand(),
+		newDevCommand(),
+		newBenchCommand(),
 
 		// Talking to a cluster.
 		newDBCommand(),
