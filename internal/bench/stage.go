@@ -66,7 +66,7 @@ func (s *stage) perform() {
 		s.sleep(min(fallAsleep, s.length))
 	}
 	s.rested = s.step.quiet
-	s.sleep(time.Until(s.next) - time.Second)
+	s.sleep(time.Until(s.next.Add(-time.Second)))
 	meter := &meter{stage: s, last: map[string]report.Usage{}}
 	meter.read()
 	if s.start = time.Now(); s.next.After(s.start) {

@@ -1,0 +1,124 @@
+package driver
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/load"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+)
+
+func batchReply(commit, firstError string) string {
+	return `{"results":[{"type":"ok"},{"type":"ok"},{"type":"ok"},{"type":"ok","response":{"result":` +
+		`{"step_results":[{},{},{},{},{},{},` + commit + `,null],"step_errors":[` + firstError + `]}}}]}`
+}
+
+func errorReply(code string) string {
+	return `{"results":[{"type":"error","error":{"code":"` + code + `","message":""}}]}`
+}
+
+const readReply = `{"results":[{"response":{"result":{"rows":[[{"type":"integer","value":"7"}]]}}}]}`
+
+func start(t *testing.T, handlers ...http.HandlerFunc) *Driver {
+	o := Options{Routing: AnyNode, Connections: 4, Probe: time.Hour}
+	for _, handler := range handlers {
+		server := httptest.NewServer(handler)
+		t.Cleanup(server.Close)
+		if o.URLs = append(o.URLs, server.URL); handler == nil {
+			server.Close()
+		}
+	}
+	d, err := New(o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(d.Close)
+	return d
+}
+
+func TestOutcomes(t *testing.T) {
+	for _, c := range []struct {
+		status int
+		body   string
+		want   ledger.Outcome
+	}{
+		{200, batchReply("{}", "null"), ledger.OK},
+		{200, errorReply("NOT_APPLIED"), ledger.Refused},
+		{200, batchReply("null", `{"code":"NOT_APPLIED"}`), ledger.Refused},
+		{200, errorReply("OUTCOME_UNKNOWN"), ledger.Unknown},
+		{0, "the connection breaks", ledger.Unknown},
+		{200, batchReply("null", "null"), ledger.Wrong},
+		{200, batchReply("null", `{"code":"SQLITE_CORRUPT"}`), ledger.Wrong},
+		{200, "{", ledger.Wrong},
+		{404, "{}", ledger.Wrong},
+	} {
+		var requests atomic.Int64
+		d := start(t, func(w http.ResponseWriter, _ *http.Request) {
+			if requests.Add(1); c.status == 0 {
+				panic(http.ErrAbortHandler)
+			}
+			w.WriteHeader(c.status)
+			fmt.Fprint(w, c.body)
+		})
+		got := load.Do(d, load.Call{Firm: ledger.NewFirm("a", 0)})
+		if got != c.want || requests.Load() != 1 {
+			t.Errorf("%d %s: outcome %d after %d requests", c.status, c.body, got, requests.Load())
+		}
+	}
+}
+
+func TestLoadGoesAroundADeadNode(t *testing.T) {
+	var writes, keyed atomic.Int64
+	d := start(t, nil, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if !json.Valid(body) || r.URL.Path != "/db/a/v2/pipeline" {
+			t.Errorf("%s: %s", r.URL, body)
+		}
+		if !strings.Contains(string(body), "COMMIT") {
+			fmt.Fprint(w, readReply)
+			return
+		}
+		if writes.Add(1); r.Header.Get("Idempotency-Key") != "" {
+			keyed.Add(1)
+		}
+		fmt.Fprint(w, batchReply("{}", "null"))
+	})
+	s := load.Offer(d, []*ledger.Firm{ledger.NewFirm("a", 0)}, []float64{1}, 500, time.Now())
+	total := report.Total(s.Seconds(s.Stop()))
+	w, r := total.Writes, total.Reads
+	if w.OK != w.Offered || w.OK != writes.Load() || r.OK != r.Offered ||
+		r.OK == 0 || keyed.Load() == 0 || keyed.Load() == w.OK {
+		t.Errorf("writes %+v, reads %+v; the node saw %d, %d with keys",
+			w, r, writes.Load(), keyed.Load())
+	}
+}
+
+func TestVerifyComparesTheHashesItself(t *testing.T) {
+	for last, differ := range map[string]bool{"aa": false, "bb": true} {
+		d := start(t, func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"identical":true,"replicas":[{"sha256":"aa"},{"sha256":%q}]}`, last)
+		})
+		if err := d.Verify(t.Context(), "a"); (err != nil) != differ {
+			t.Errorf("hashes aa and %s: %v", last, err)
+		}
+	}
+}
+
+func FuzzInterpret(f *testing.F) {
+	f.Add(batchReply("{}", "null"), int64(0))
+	f.Add(readReply, int64(1))
+	f.Fuzz(func(t *testing.T, body string, account int64) {
+		o, _, err := interpret(&load.Call{Account: account}, http.StatusOK, []byte(body))
+		if (err != nil) != (o == ledger.Wrong) {
+			t.Fatalf("outcome %d with error %v", o, err)
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package report
+
+import (
+	"encoding/xml"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+)
+
+// second has 1,000 writes, of which so many are refused and the rest take 10 ms.
+func second(refused int64) (s Second) {
+	s.Writes = Tally{Offered: 1000, OK: 1000 - refused, Refused: refused}
+	for range s.Writes.OK {
+		s.Writes.Latency.Record(10 * time.Millisecond)
+	}
+	s.Completed = s.Writes.OK
+	return s
+}
+
+func phase(name string, seconds int, refused map[int]int64) *Phase {
+	p := &Phase{Name: name, Rate: 1000, Nodes: map[string]Usage{}}
+	for i := range seconds {
+		p.Seconds = append(p.Seconds, second(refused[i]))
+	}
+	p.Summarize()
+	return p
+}
+
+func TestFailuresAreInfinitelySlow(t *testing.T) {
+	if p99 := second(10).Writes.Quantile(0.99); p99 > 11 {
+		t.Errorf("with 1%% refused, p99 is %v", p99)
+	}
+	if p99 := second(11).Writes.Quantile(0.99); p99 != infinite {
+		t.Errorf("with more than 1%% refused, p99 is %v", p99)
+	}
+}
+
+func TestAFaultIsJudgedByEveryWindow(t *testing.T) {
+	refused := map[int]int64{5: 200, 6: 150, 7: 50}
+	if !phase(Steady, 60, refused).Summary.Held {
+		t.Error("a steady phase is judged as a whole")
+	}
+	p := phase("kill", 60, refused)
+	p.Events = []Event{{Second: 5}, {Second: 40}}
+	p.Summarize()
+	fault, cure := p.Events[0], p.Events[1]
+	if p.Summary.Held || fault.WindowsHoldAfter != 2 || fault.SecondsHoldAfter != 3 ||
+		cure.WindowsHoldAfter != 0 {
+		t.Errorf("held %v, events %+v", p.Summary.Held, p.Events)
+	}
+}
+
+func TestMergeThroughFiles(t *testing.T) {
+	load := func(part int, refused int64) *Report {
+		r := &Report{Part: part, Parts: 2, Audit: Audit{Complete: true, Databases: 3},
+			Phases: []*Phase{phase(Steady, 1, map[int]int64{0: refused})}}
+		prefix := filepath.Join(t.TempDir(), "report")
+		if err := r.Save(prefix); err != nil {
+			t.Fatal(err)
+		}
+		r, err := Load(prefix + ".json")
+		if err != nil {
+			t.Fatal(err)
+		}
+		return r
+	}
+	r, err := Merge([]*Report{load(0, 0), load(1, 15)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := r.Phases[0].Summary
+	if !r.Passed() || r.Audit.Databases != 6 || !s.Held || s.Acknowledged != 1985 || s.P50 < 9 {
+		t.Errorf("merged into %+v, %+v", r.Audit, s)
+	}
+	for _, svg := range [][]byte{r.Timeline(), Curve([]*Report{r, load(0, 500)})} {
+		if err := xml.Unmarshal(svg, new(struct{})); err != nil {
+			t.Error(err)
+		}
+	}
+	if r, _ = Merge([]*Report{load(0, 0)}); !strings.Contains(r.Headline(), "NO FIGURE") {
+		t.Error("with a generator missing:", r.Headline())
+	}
+}
