@@ -1,0 +1,57 @@
+// Postgres-bench runs the month-end benchmark against PostgreSQL, sharded by hand: five primaries,
+// each with two quorum standbys, on the five CPUs that Flotilla's nodes would have. The data, the
+// mix, the generator and the audit are those of `flotilla bench month-end`.
+//
+// PostgreSQL has the easier job: its client knows each firm's shard, speaks the binary protocol
+// with prepared statements, and keeps no idempotency keys beyond the unique ref.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/pflag"
+
+	"github.com/flotilla-db/flotilla/internal/bench"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := run(ctx); err != nil {
+		fmt.Fprintln(os.Stderr, "postgres-bench:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context) (err error) {
+	config, p := bench.Default("PostgreSQL"), new(postgres)
+	config.Flags(pflag.CommandLine)
+	parent := pflag.String("dir", ".", "directory in which the servers' own is made")
+	pflag.Var(&p.cpus, "node-cpus", "the five nodes' CPUs, such as 0-4")
+	pflag.StringVar(&p.bin, "bin", "/usr/lib/postgresql/15/bin", "directory of PostgreSQL's programs")
+	pflag.IntVar(&p.port, "port", 21400, "first of fifteen ports")
+	pflag.IntVar(&p.connections, "connections", 40, "connections to each primary")
+	pflag.StringArrayVar(&p.settings, "set", nil, "one more line of postgresql.conf")
+	pflag.Parse()
+	if err := config.Check(false); err != nil {
+		return err
+	}
+	if p.cpus, p.spare, err = bench.DivideCPUs(nodes, p.cpus); err != nil {
+		return err
+	}
+	if len(p.cpus) != nodes {
+		return errors.New("this needs five CPUs for the nodes, and more for the generator")
+	}
+	if p.dir, err = os.MkdirTemp(*parent, "postgres-bench"); err != nil {
+		return err
+	}
+	defer os.RemoveAll(p.dir)
+	defer p.close()
+	_, err = bench.Run(ctx, config, p, os.Stdout)
+	return err
+}

@@ -1,0 +1,240 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/load"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+	"github.com/flotilla-db/flotilla/internal/local"
+)
+
+const (
+	nodes        = 5           // and as many shards
+	queueTimeout = time.Second // a call that waited so long for its connection is dropped
+	queueLimit   = 4096        // and so is one that finds so many waiting
+)
+
+// postgres is the sharded cluster as a bench.System.
+type postgres struct {
+	dir, bin    string
+	port        int
+	connections int
+	settings    []string
+	cpus, spare local.CPUs
+
+	shards []*shard
+	homes  map[string]*home // by firm
+	lanes  []*lane
+}
+
+// A shard has its primary on one node, and its standbys on the next two.
+type shard struct {
+	servers  [3]*server
+	pool     *pgxpool.Pool // for the audit
+	load     float64
+	replayed func() error // waits, once, until the standbys have replayed all of the run
+}
+
+// A lane is one connection. A busy firm always uses the same one, so that backends cache few
+// plans and never wait for each other's row locks, and entry ids are in commit order.
+type lane struct {
+	shard *shard
+	conn  *pgx.Conn
+	calls chan *load.Call
+	load  float64
+}
+
+// A home is where a firm lives, and its statements, which pgx prepares once.
+type home struct {
+	shard                *shard
+	lane                 *lane
+	insert, update, read string
+}
+
+func newHome(name string, sh *shard) *home {
+	in := strings.NewReplacer("@", strconv.Quote(name)+".").Replace
+	return &home{
+		shard: sh,
+		insert: in(`WITH e AS (
+			  INSERT INTO @entries(ref, posted_at, memo) VALUES ($1, $2, $3) RETURNING id)
+			INSERT INTO @lines(entry_id, account_id, amount)
+			VALUES ((SELECT id FROM e), $4, $5), ((SELECT id FROM e), $6, $7)`),
+		update: in(`UPDATE @accounts SET balance = balance + $1 WHERE id = $2`),
+		read:   in(`SELECT balance FROM @accounts WHERE id = $1`),
+	}
+}
+
+func (p *postgres) Create(ctx context.Context, firms []*ledger.Firm, created func()) error {
+	for i := range nodes {
+		sh := new(shard)
+		for r := range sh.servers {
+			sh.servers[r] = &server{postgres: p, data: fmt.Sprintf("shard%d-%d", i, r),
+				port: p.port + 3*i + r, node: (i + r) % nodes}
+		}
+		sh.replayed = sync.OnceValue(func() error { return sh.awaitReplay(ctx) })
+		p.shards = append(p.shards, sh)
+	}
+	placed := p.place(firms)
+	g, seeding := errgroup.WithContext(ctx)
+	for _, sh := range p.shards {
+		g.Go(func() error { return sh.create(seeding, placed[sh], created) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	for _, l := range p.lanes {
+		var err error
+		if l.conn, err = pgx.Connect(ctx, l.shard.servers[0].url()); err != nil {
+			return err
+		}
+		go p.serve(l)
+	}
+	return nil
+}
+
+// place does what a careful operator would: it gives each firm, from the busiest down, to the
+// least loaded shard and there to the least loaded connection.
+func (p *postgres) place(firms []*ledger.Firm) map[*shard][]*ledger.Firm {
+	placed, lanes := map[*shard][]*ledger.Firm{}, map[*shard][]*lane{}
+	p.homes = map[string]*home{}
+	for i, f := range firms {
+		sh := p.shards[i%nodes]
+		if f.Weight > 0 {
+			sh = slices.MinFunc(p.shards, func(a, b *shard) int { return cmp.Compare(a.load, b.load) })
+		}
+		h := newHome(f.Name, sh)
+		placed[sh], p.homes[f.Name] = append(placed[sh], f), h
+		if f.Weight == 0 {
+			continue
+		}
+		if len(lanes[sh]) < p.connections {
+			l := &lane{shard: sh, calls: make(chan *load.Call, queueLimit)}
+			lanes[sh], p.lanes = append(lanes[sh], l), append(p.lanes, l)
+		}
+		h.lane = slices.MinFunc(lanes[sh], func(a, b *lane) int { return cmp.Compare(a.load, b.load) })
+		sh.load, h.lane.load = sh.load+f.Weight, h.lane.load+f.Weight
+	}
+	return placed
+}
+
+func (p *postgres) Send(c *load.Call) {
+	select {
+	case p.homes[c.Firm.Name].lane.calls <- c:
+	default:
+		c.End(ledger.Dropped, 0)
+	}
+}
+
+func (p *postgres) serve(l *lane) {
+	for c := range l.calls {
+		if time.Since(c.Due) > queueTimeout || l.conn.IsClosed() {
+			c.End(ledger.Dropped, 0)
+		} else if balance, err := p.homes[c.Firm.Name].run(l.conn, c); err == nil {
+			c.End(ledger.OK, balance)
+		} else if l.conn.IsClosed() {
+			c.End(ledger.Unknown, 0)
+		} else {
+			c.Fail(err)
+		}
+	}
+}
+
+// run makes one round trip. A batch is one implicit transaction.
+func (h *home) run(conn *pgx.Conn, c *load.Call) (balance int64, err error) {
+	ctx := context.Background()
+	if c.IsRead() {
+		err = conn.QueryRow(ctx, h.read, c.Account).Scan(&balance)
+		return balance, err
+	}
+	var batch pgx.Batch
+	p := c.Posting
+	batch.Queue(h.insert, string(p.AppendRef(nil)), c.Due.UnixMilli(), string(p.AppendMemo(nil)),
+		p.Debit, p.Amount, p.Credit, -p.Amount)
+	batch.Queue(h.update, p.Amount, p.Debit)
+	batch.Queue(h.update, -p.Amount, p.Credit)
+	return 0, conn.SendBatch(ctx, &batch).Close()
+}
+
+func (p *postgres) Query(ctx context.Context, firm, sql string) (string, error) {
+	schema := strconv.Quote(firm)
+	sql = strings.NewReplacer("group_concat", "string_agg", "FROM ", "FROM "+schema+".").Replace(sql)
+	var value *string
+	if err := p.homes[firm].shard.pool.QueryRow(ctx, sql).Scan(&value); err != nil || value == nil {
+		return "", err
+	}
+	return *value, nil
+}
+
+// Verify waits for the standbys to replay the whole log. They take no queries, so their
+// contents are not compared.
+func (p *postgres) Verify(_ context.Context, f *ledger.Firm) error {
+	return p.homes[f.Name].shard.replayed()
+}
+
+func (sh *shard) awaitReplay(ctx context.Context) error {
+	var end string
+	if err := sh.pool.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&end); err != nil {
+		return err
+	}
+	condition := "count(*) = 2 FROM pg_stat_replication WHERE replay_lsn >= '" + end + "'"
+	return sh.servers[0].await(ctx, sh.pool, condition)
+}
+
+func (p *postgres) servers() (servers []*server) {
+	for _, sh := range p.shards {
+		servers = append(servers, sh.servers[:]...)
+	}
+	return servers
+}
+
+func (p *postgres) Prepare(context.Context, []*ledger.Firm, float64) error { return nil }
+
+// Relax lets the servers use every CPU for the audit.
+func (p *postgres) Relax() error {
+	for _, s := range p.servers() {
+		for _, pid := range s.pids() {
+			_ = local.Pin(pid, s.allCPUs()) // the process may have ended
+		}
+	}
+	return nil
+}
+
+func (p *postgres) URLs() (names []string) {
+	for node := range nodes {
+		names = append(names, strconv.Itoa(node))
+	}
+	return names
+}
+
+func (p *postgres) Usage(_ context.Context, node string) (u report.Usage, _ error) {
+	for _, s := range p.servers() {
+		if strconv.Itoa(s.node) == node {
+			s.usage(&u)
+		}
+	}
+	return u, nil
+}
+
+func (p *postgres) Conditions() []string {
+	return append([]string{"5 shards with quorum standbys on 5 CPUs", "routed by the client",
+		"standbys not compared"}, p.settings...)
+}
+
+func (p *postgres) close() {
+	for _, s := range p.servers() {
+		_ = s.stop(syscall.SIGQUIT) // its data is about to be deleted
+	}
+}

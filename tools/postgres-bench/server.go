@@ -1,0 +1,198 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+	"github.com/flotilla-db/flotilla/internal/local"
+)
+
+const (
+	common = `
+listen_addresses = '127.0.0.1'
+unix_socket_directories = ''
+max_connections = 220
+max_locks_per_transaction = 256
+jit = off
+`
+	// loading is for seeding, which is not measured.
+	loading = `
+wal_level = minimal
+max_wal_senders = 0
+wal_skip_threshold = 0
+fsync = off
+autovacuum = off
+shared_buffers = 400MB
+maintenance_work_mem = 256MB
+max_parallel_maintenance_workers = 0
+`
+	// serving is the best that trials found for this workload; see journal/benchmark.md.
+	serving = `
+fsync = on
+synchronous_commit = on
+synchronous_standby_names = 'ANY 1 (standby1, standby2)'
+hot_standby = off
+shared_buffers = 1GB
+min_wal_size = 1GB
+max_wal_size = 2GB
+commit_delay = 2000
+plan_cache_mode = force_generic_plan
+enable_seqscan = off
+enable_bitmapscan = off
+max_parallel_workers_per_gather = 0
+`
+)
+
+// A server is one PostgreSQL instance: a shard's primary, or one of its standbys.
+type server struct {
+	*postgres
+	data string
+	port int
+	node int // whose CPU it runs on
+	cmd  *exec.Cmd
+}
+
+// command returns a command that runs as the user postgres, if we are root: it refuses root.
+func (s *server) command(program string, args ...string) (*exec.Cmd, error) {
+	cmd := exec.Command(program, args...)
+	cmd.Dir, cmd.SysProcAttr = s.dir, &syscall.SysProcAttr{Setpgid: true}
+	if os.Geteuid() != 0 {
+		return cmd, nil
+	}
+	owner, err := user.Lookup("postgres")
+	if err != nil {
+		return nil, err
+	}
+	uid, _ := strconv.Atoi(owner.Uid)
+	gid, _ := strconv.Atoi(owner.Gid)
+	cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
+	return cmd, os.Chown(s.dir, uid, gid)
+}
+
+func (s *server) exec(program string, args ...string) error {
+	cmd, err := s.command(program, args...)
+	if err != nil {
+		return err
+	}
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", program, err, out)
+	}
+	return nil
+}
+
+// initialize makes an empty instance. Its large first WAL segment stands in for the recycled
+// ones of a server that has been running for long.
+func (s *server) initialize() error {
+	return s.exec(filepath.Join(s.bin, "initdb"), "-D", s.data, "-U", "bench", "-A", "trust",
+		"--no-locale", "-E", "UTF8", "--wal-segsize", "256", "--no-sync")
+}
+
+func (s *server) file(name string) string { return filepath.Join(s.dir, s.data, name) }
+
+func (s *server) start(settings string, cpus []int) error {
+	log, err := os.Create(s.file("log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd, err := s.command(filepath.Join(s.bin, "postgres"), "-D", s.data, "-p", fmt.Sprint(s.port))
+	if err != nil {
+		return err
+	}
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := os.WriteFile(s.file("postgresql.conf"), []byte(common+settings), 0o644); err != nil {
+		return err
+	}
+	if err := local.StartOn(cmd, cpus); err != nil {
+		return err
+	}
+	s.cmd = cmd
+	return nil
+}
+
+// stop ends the server: cleanly with SIGINT, at once with SIGQUIT.
+func (s *server) stop(signal syscall.Signal) error {
+	cmd := s.cmd
+	if s.cmd = nil; cmd == nil {
+		return nil
+	}
+	return errors.Join(cmd.Process.Signal(signal), cmd.Wait())
+}
+
+func (s *server) url() string {
+	return fmt.Sprintf("postgres://bench@127.0.0.1:%d/postgres?sslmode=disable", s.port)
+}
+
+// pool returns connections for work that is not measured, once the server meets a condition.
+func (s *server) pool(ctx context.Context, condition string) (*pgxpool.Pool, error) {
+	const options = "&pool_max_conns=4&default_query_exec_mode=simple_protocol"
+	pool, err := pgxpool.New(ctx, s.url()+options)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.await(ctx, pool, condition); err != nil {
+		pool.Close()
+		return nil, err
+	}
+	return pool, nil
+}
+
+func (s *server) await(ctx context.Context, pool *pgxpool.Pool, condition string) (err error) {
+	for start := time.Now(); time.Since(start) < 5*time.Minute; time.Sleep(100 * time.Millisecond) {
+		var met bool
+		if err = pool.QueryRow(ctx, "SELECT "+condition).Scan(&met); met || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if log, _ := os.ReadFile(s.file("log")); strings.Contains(string(log), "is shut down") {
+			return fmt.Errorf("%s stopped:\n%s", s.data, log)
+		}
+	}
+	return fmt.Errorf("%s: waited in vain for %s (%v)", s.data, condition, err)
+}
+
+func (s *server) ownCPU() []int  { return []int{s.cpus[s.node]} }
+func (s *server) allCPUs() []int { return slices.Concat(s.cpus, s.spare) }
+
+// pids returns the server's processes.
+func (s *server) pids() []int {
+	pids := []int{s.cmd.Process.Pid}
+	children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pids[0]))
+	for field := range strings.FieldsSeq(string(children)) {
+		pid, _ := strconv.Atoi(field)
+		pids = append(pids, pid)
+	}
+	return pids
+}
+
+// usage adds the server's totals to u: CPU and disk bytes, with those of its ended processes.
+func (s *server) usage(u *report.Usage) {
+	const ticksPerSecond = 100
+	for _, pid := range s.pids() {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+		_, rest, _ := strings.Cut(string(stat), ") ")
+		if fields := strings.Fields(rest); len(fields) > 14 {
+			for _, field := range fields[11:15] { // utime, stime, cutime, cstime
+				ticks, _ := strconv.ParseFloat(field, 64)
+				u.CPU += ticks / ticksPerSecond
+			}
+		}
+		io, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", pid))
+		if _, rest, ok := strings.Cut(string(io), "\nwrite_bytes: "); ok {
+			written, _ := strconv.ParseFloat(strings.Fields(rest)[0], 64)
+			u.DiskBytes += written
+		}
+	}
+}
