@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"sync"
@@ -44,7 +45,7 @@ type run struct {
 	system      System
 	progress    *progress
 	report      *report.Report
-	firms       []*ledger.Firm // all that this generator audits
+	firms       []*ledger.Firm // all that this generator audits, the quiet ones last
 	busy, quiet []*ledger.Firm
 	next        time.Time // when the next phase starts, if generators share a schedule
 	rested      bool      // there has been no load since the cluster had time to fall asleep
@@ -82,8 +83,9 @@ func Run(ctx context.Context, c Config, system System, w io.Writer) (*report.Rep
 		err = r.play(ctx, steps)
 	}
 	if err == nil {
-		err = r.audit(ctx)
-		r.report.Audit.Complete = err == nil
+		err = r.progress.count("Auditing databases", len(r.firms), func(audited func()) error {
+			return r.audit(ctx, audited)
+		})
 	}
 	if ctx.Err() != nil {
 		err = context.Cause(ctx)
@@ -152,32 +154,38 @@ func (r *run) search(ctx context.Context, s step) {
 	}
 }
 
-func (r *run) audit(ctx context.Context) error {
-	const atOnce = 24
+func (r *run) audit(ctx context.Context, audited func()) error {
+	const enoughFailures = 20
 	var mu sync.Mutex
 	audit := &r.report.Audit
-	return r.progress.count("Auditing databases", len(r.firms), func(audited func()) error {
-		return forEach(ctx, r.firms, atOnce, func(ctx context.Context, f *ledger.Firm) error {
-			defer audited()
-			checked, err := f.Audit(func(sql string) (string, error) {
-				return r.system.Query(ctx, f.Name, sql)
-			})
-			if err == nil {
-				err = r.system.Verify(ctx, f)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if audit.Add(checked); err == nil {
-				audit.Databases++
-			} else {
-				audit.Fail(fmt.Sprintf("%s: %v", f.Name, err))
-			}
-			if audit.Failed >= atOnce {
-				return errors.New("the audit stopped early, after many failures")
-			}
-			return nil
+	check := func(ctx context.Context, f *ledger.Firm) error {
+		defer audited()
+		checked, err := f.Audit(func(sql string) (string, error) {
+			return r.system.Query(ctx, f.Name, sql)
 		})
-	})
+		if err == nil {
+			err = r.system.Verify(ctx, f)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if audit.Add(checked); err == nil {
+			audit.Databases++
+		} else if audit.Fail(fmt.Sprintf("%s: %v", f.Name, err)); audit.Failed == enoughFailures {
+			return errors.New("the audit stopped early, after many failures")
+		}
+		return nil
+	}
+	// A busy firm's audit takes memory, and a quiet one's only round trips.
+	large := len(r.firms) - len(r.quiet)
+	err := forEach(ctx, r.firms[:large], 24, check)
+	if err == nil {
+		err = forEach(ctx, r.firms[large:], 32*min(runtime.GOMAXPROCS(0), 8), check)
+	}
+	audit.Complete = err == nil
+	return err
 }
 
 func (r *run) publish() (err error) {

@@ -38,6 +38,10 @@ CREATE INDEX ON lines(entry_id);`
 const seedSQL = `CREATE UNLOGGED TABLE seed(id bigint PRIMARY KEY, ref text, posted_at bigint,
   memo text, debit int, credit int, amount bigint)`
 
+// spareSegments leaves WAL segments to recycle, as a server has that has been running for long.
+const spareSegments = `count(pg_logical_emit_message(false, '', '')) = count(pg_switch_wal())
+  FROM generate_series(1, 32)`
+
 // create makes a shard's primary with these firms, and copies it to the standbys.
 func (sh *shard) create(ctx context.Context, firms []*ledger.Firm, created func()) error {
 	p := sh.servers[0]
@@ -55,7 +59,7 @@ func (sh *shard) create(ctx context.Context, firms []*ledger.Firm, created func(
 	if err := cmp.Or(p.stop(syscall.SIGINT), p.start(settings, p.allCPUs())); err != nil {
 		return err
 	}
-	pool, err := p.pool(ctx, "true")
+	pool, err := p.pool(ctx, spareSegments)
 	if err != nil {
 		return err
 	}

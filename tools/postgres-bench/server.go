@@ -39,14 +39,14 @@ shared_buffers = 400MB
 maintenance_work_mem = 256MB
 max_parallel_maintenance_workers = 0
 `
-	// serving is the best that trials found for this workload; see journal/benchmark.md.
+	// serving keeps every promise that Flotilla makes; journal/benchmark.md explains the rest.
 	serving = `
 fsync = on
 synchronous_commit = on
 synchronous_standby_names = 'ANY 1 (standby1, standby2)'
 hot_standby = off
 shared_buffers = 1GB
-min_wal_size = 1GB
+min_wal_size = 512MB
 max_wal_size = 2GB
 commit_delay = 2000
 plan_cache_mode = force_generic_plan
@@ -93,11 +93,9 @@ func (s *server) exec(program string, args ...string) error {
 	return nil
 }
 
-// initialize makes an empty instance. Its large first WAL segment stands in for the recycled
-// ones of a server that has been running for long.
 func (s *server) initialize() error {
 	return s.exec(filepath.Join(s.bin, "initdb"), "-D", s.data, "-U", "bench", "-A", "trust",
-		"--no-locale", "-E", "UTF8", "--wal-segsize", "256", "--no-sync")
+		"--no-locale", "-E", "UTF8", "--no-sync")
 }
 
 func (s *server) file(name string) string { return filepath.Join(s.dir, s.data, name) }
