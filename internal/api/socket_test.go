@@ -120,7 +120,8 @@ func (s *socketFixture) write(message string) {
 // send sends a request, given from the value of its "type" on, and returns its id.
 func (s *socketFixture) send(request string) int {
 	s.sent++
-	s.write(fmt.Sprintf(`{"type":"request","request_id":%d,"request":{"type":%s}}`, s.sent, request))
+	const message = `{"type":"request","request_id":%d,"request":{"type":%s}}`
+	s.write(fmt.Sprintf(message, s.sent, request))
 	return s.sent
 }
 

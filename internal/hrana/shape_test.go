@@ -44,7 +44,8 @@ func TestOnlyValuesMayDiffer(t *testing.T) {
 		t.Fatal("the shape was not recognised")
 	}
 	sameAsFresh(t, p, other)
-	for _, body := range []string{strings.Replace(other, `"x"`, `"y"`, 1), other + " ", other + "}"} {
+	otherSQL := strings.Replace(other, `"x"`, `"y"`, 1)
+	for _, body := range []string{otherSQL, other + " ", other + "}"} {
 		if p.decodeKnown([]byte(body)) {
 			t.Fatalf("%s was taken for a known shape", body)
 		}

@@ -59,7 +59,7 @@ func (g *Gate) Authorize(name, token string) (Grant, *Problem) {
 func (g *Gate) AuthorizeAdmin(token string) *Problem {
 	claims, p := g.verify(token)
 	if p == nil && (!claims.Admin || claims.ReadOnly) {
-		return Forbidden.Because("this needs an admin token; make one with `flotilla token --admin`")
+		return Forbidden.Because("this needs an admin token, from `flotilla token --admin`")
 	}
 	return p
 }

@@ -43,7 +43,8 @@ func (g *Gate) readUnsized(database string, r io.Reader) ([]byte, Hold, *Problem
 		if hold, ok = g.budget.take(database, g.maxBody, patience); !ok {
 			return nil, Hold{}, noRoom()
 		}
-		body, err = io.ReadAll(io.LimitReader(io.MultiReader(bytes.NewReader(body), r), g.maxBody+1))
+		whole := io.MultiReader(bytes.NewReader(body), r)
+		body, err = io.ReadAll(io.LimitReader(whole, g.maxBody+1))
 	}
 	switch {
 	case err != nil:

@@ -36,7 +36,8 @@ var endOfTransaction = regexp.MustCompile(`(?i)\b(commit|end|rollback|release)\b
 // mayEndTransaction guesses. What follows the end of a read-only transaction needs a call of its
 // own, or the leader refuses it, since the transaction's snapshot is too old for it.
 func (j *job) mayEndTransaction() bool {
-	return endOfTransaction.Match(j.Request) || slices.ContainsFunc(j.stored, endOfTransaction.Match)
+	ends := endOfTransaction.Match
+	return ends(j.Request) || slices.ContainsFunc(j.stored, ends)
 }
 
 // stream runs its requests in order, with at most one call in flight.

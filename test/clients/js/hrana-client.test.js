@@ -27,7 +27,8 @@ test("a cursor gives rows, errors and skipped steps", async (t) => {
   const { stream } = await open(t);
   const batch = stream.batch(true);
   const many = batch.step().query(`
-    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000) SELECT i FROM n`);
+    WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 5000)
+    SELECT i FROM n`);
   const broken = assert.rejects(batch.step().run("SELEC"), /syntax error/);
   await batch.execute();
   assert.equal((await many).rows.at(-1).i, 5000);

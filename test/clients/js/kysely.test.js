@@ -41,7 +41,9 @@ test("postings survive the death of their leader", async (t) => {
     post: (ref) =>
       db.transaction().execute(async (tx) => {
         await tx.insertInto("entries").values({ ref }).execute();
-        for (const amount of [5, -5]) await tx.insertInto("lines").values({ ref, amount }).execute();
+        for (const amount of [5, -5]) {
+          await tx.insertInto("lines").values({ ref, amount }).execute();
+        }
       }),
     query: async (text) => (await sql.raw(text).execute(db)).rows,
   });

@@ -40,7 +40,8 @@ for (const scheme of ["http", "ws"]) {
       assert.deepEqual([inserted.rowsAffected, inserted.lastInsertRowid], [2, 8n]);
       const deleted = await db.execute("DELETE FROM entries WHERE id = 7 RETURNING ref");
       assert.deepEqual([deleted.columns, deleted.rows[0].ref], [["ref"], "a"]);
-      assert.deepEqual((await db.execute("SELECT * FROM entries")).columnTypes, ["INTEGER", "TEXT"]);
+      const { columnTypes } = await db.execute("SELECT * FROM entries");
+      assert.deepEqual(columnTypes, ["INTEGER", "TEXT"]);
     });
 
     test("a batch that fails leaves nothing", async (t) => {

@@ -16,6 +16,7 @@ test("statements, cursors and transactions", async (t) => {
   await both("b", "c");
   await assert.rejects(both("d", null), { code: /^SQLITE_CONSTRAINT/ });
   const refs = [];
-  for await (const row of (await db.prepare("SELECT ref FROM entries")).iterate()) refs.push(row.ref);
+  const select = await db.prepare("SELECT ref FROM entries");
+  for await (const row of select.iterate()) refs.push(row.ref);
   assert.deepEqual(refs, ["a", "b", "c"]);
 });
