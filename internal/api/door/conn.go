@@ -1,0 +1,203 @@
+//go:build linux
+
+package door
+
+import (
+	"bytes"
+	"errors"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+	"unsafe"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// writeChunk is the most of one response that a turn writes, so that others need not wait.
+const writeChunk = 128 << 10
+
+// errDone ends a connection in good order.
+var errDone = errors.New("the last response is written")
+
+// A connection has one request at a time, and is not read from meanwhile. That keeps pipelined
+// responses in order, and leaves it to TCP to hold back a client that sends faster.
+//
+//	entering -> idle -> reading -> calling -> writing -> idle
+//	                                          ^    v
+//	                                         yielding
+type state uint8
+
+const (
+	entering state = iota // posted by the Door
+	idle
+	reading  // part of a request has come
+	calling  // the gate has it, and will post it
+	writing  // until the kernel has taken the whole response
+	yielding // posted by itself, between two chunks
+	gone
+)
+
+type conn struct {
+	socket *socket
+	stream net.Conn // the socket, or TLS over it
+
+	state    state
+	deadline time.Time // for leaving the state, unless a post is due
+	entered  time.Time // zero once it has sent a request
+	began    time.Time // when the request's first byte was read
+	in       []byte    // read and not yet served; at most maxRequest
+	last     bool      // close after this response
+
+	problem  *gate.Problem // why the gate refused the request; if nil, exchange was submitted
+	exchange gate.Exchange
+	done     func(database.Reply)
+	reply    database.Reply // written by done, before it posts
+	unsent   []byte         // of the response's body
+	hold     gate.Hold
+}
+
+// resume goes on with a connection that was posted.
+func (c *conn) resume(l *loop) error {
+	switch c.state {
+	case entering:
+		c.done = func(reply database.Reply) {
+			c.reply = reply
+			l.post(c)
+		}
+		l.conns[int32(c.socket.fd)] = c
+		c.state, c.entered, c.deadline = idle, l.now, l.now.Add(l.door.o.HeaderTimeout)
+		if err := l.poller.add(c.socket.fd); err != nil {
+			return err
+		}
+	case calling:
+		response := gate.Response{Problem: c.problem}
+		if c.problem == nil {
+			response = l.door.o.Gate.Answer(&c.exchange, c.reply)
+		}
+		c.exchange, c.reply = gate.Exchange{}, database.Reply{}
+		if err := c.respond(l, response); err != nil {
+			return err
+		}
+	case yielding:
+		c.state = writing
+	}
+	return c.advance(l)
+}
+
+// advance does what the socket allows without waiting.
+func (c *conn) advance(l *loop) error {
+	if c.state == writing {
+		if err := c.write(l); err != nil {
+			return err
+		}
+	}
+	if c.state == idle || c.state == reading {
+		return c.read(l)
+	}
+	return nil
+}
+
+func (c *conn) read(l *loop) error {
+	n, err := copy(l.in, c.in), error(nil)
+	for more := 0; err == nil && n < len(l.in); n += more {
+		more, err = c.stream.Read(l.in[n:])
+	}
+	if err == errWouldBlock {
+		err = nil
+	}
+	if n == 0 {
+		return err
+	}
+	if c.state == idle {
+		c.state, c.entered, c.began = reading, time.Time{}, l.now
+	}
+	r, verdict := parse(l.in[:n], min(gate.Small, l.door.o.Gate.MaxBody()))
+	switch verdict {
+	case nil:
+		// A client that closed its half after a whole request still gets the response.
+		c.in = append([]byte(nil), l.in[r.size:n]...)
+		c.call(l, r)
+		return nil
+	case errShortHead:
+		c.deadline = c.began.Add(l.door.o.HeaderTimeout)
+	case errShortBody:
+		c.deadline = c.began.Add(gate.TransferTime(0))
+	default:
+		if len(c.socket.backlog) > 0 {
+			return errDone // only a client that provokes TLS and never reads gets here
+		}
+		err = errForeign
+	}
+	c.in = append(c.in[:0], l.in[:n]...)
+	return err
+}
+
+func (c *conn) call(l *loop, r request) {
+	g := l.door.o.Gate
+	c.state, c.last = calling, r.close
+	l.calls++
+	authorization := unsafe.String(unsafe.SliceData(r.authorization), len(r.authorization))
+	grant, problem := g.Authorize(string(r.database), gate.Bearer(authorization)) // keeps no token
+	if c.problem = problem; problem != nil {
+		l.post(c)
+		return
+	}
+	c.exchange = gate.Exchange{
+		Grant: grant, Kind: r.kind, Key: string(r.key), Body: bytes.Clone(r.body),
+	}
+	g.Submit(&c.exchange, c.done)
+}
+
+// respond writes the head of the response, together with as much of the body as a turn allows.
+func (c *conn) respond(l *loop, r gate.Response) error {
+	l.calls--
+	status, body := http.StatusOK, r.Body
+	if r.Problem != nil {
+		status, body = r.Problem.Status, r.Problem.JSON()
+	}
+	c.last = c.last || l.door.o.Draining.Load()
+	c.state, c.hold = writing, r.Hold
+	c.deadline = l.now.Add(gate.TransferTime(int64(len(body))))
+
+	b := strconv.AppendInt(append(l.out[:0], "HTTP/1.1 "...), int64(status), 10)
+	b = append(append(b, ' '), http.StatusText(status)...)
+	b = append(b, "\r\nContent-Type: application/json\r\nContent-Length: "...)
+	b = strconv.AppendInt(b, int64(len(body)), 10)
+	b = append(append(b, "\r\nDate: "...), l.date...)
+	if r.Leader != "" {
+		b = append(append(b, "\r\nFlotilla-Leader: "...), r.Leader...)
+	}
+	if status == http.StatusUnauthorized {
+		b = append(b, "\r\nWww-Authenticate: Bearer"...)
+	}
+	if c.last {
+		b = append(b, "\r\nConnection: close"...)
+	}
+	n := min(len(body), writeChunk)
+	l.out, c.unsent = append(append(b, "\r\n\r\n"...), body[:n]...), body[n:]
+	_, err := c.stream.Write(l.out)
+	return err
+}
+
+func (c *conn) write(l *loop) error {
+	if err := c.socket.flush(); err != nil || len(c.socket.backlog) > 0 {
+		return err
+	}
+	if len(c.unsent) > 0 {
+		n := min(len(c.unsent), writeChunk)
+		if _, err := c.stream.Write(c.unsent[:n]); err != nil {
+			return err
+		}
+		c.state, c.unsent = yielding, c.unsent[n:]
+		l.post(c)
+		return nil
+	}
+	if c.last {
+		return errDone
+	}
+	c.hold.Release()
+	c.state, c.unsent, c.deadline = idle, nil, l.now.Add(l.door.o.IdleTimeout)
+	return nil
+}

@@ -1,0 +1,204 @@
+//go:build linux
+
+package door
+
+import (
+	"net/http"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// With busyAt calls in flight the loop rests between turns, so that one waking serves many
+	// requests. Those calls wait for the engine's rounds anyway. With fewer, it adds no delay.
+	busyAt = 16
+
+	sweepEvery = time.Second // for connections past their deadline
+)
+
+var Rest = time.Millisecond
+
+type phase = int32
+
+const (
+	serving   phase = iota
+	finishing       // close each connection once it is between requests
+	aborting        // close them all now
+)
+
+// A loop serves every connection that has not been passed on. Its goroutine owns all its fields
+// but the last few, and all connections that are not waiting for their call.
+type loop struct {
+	door   *Door
+	poller *poller
+	conns  map[int32]*conn // by descriptor
+	calls  int             // in flight
+
+	now   time.Time // as of this turn
+	swept time.Time
+	date  []byte // now, for the Date header
+	in    []byte // scratch for a request that arrives whole
+	out   []byte // scratch for a response
+	spare []*conn
+
+	mu     sync.Mutex
+	posted []*conn // new, or answered, or with more to write; each at most once
+
+	phase atomic.Int32
+	wake  chan struct{}
+	ended chan struct{}
+}
+
+func startLoop(d *Door) (l *loop, err error) {
+	l = &loop{
+		door:  d,
+		conns: map[int32]*conn{},
+		in:    make([]byte, maxRequest),
+		wake:  make(chan struct{}, 1),
+		ended: make(chan struct{}),
+	}
+	if l.poller, err = newPoller(l.ring); err != nil {
+		return nil, err
+	}
+	go l.run()
+	return l, nil
+}
+
+func (l *loop) ring() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+// post has the next turn attend to a connection. Any goroutine may call it.
+func (l *loop) post(c *conn) {
+	l.mu.Lock()
+	l.posted = append(l.posted, c)
+	first := len(l.posted) == 1
+	l.mu.Unlock()
+	if first {
+		l.ring()
+	}
+}
+
+func (l *loop) stop(p phase) {
+	l.phase.Store(p)
+	l.ring()
+}
+
+func (l *loop) run() {
+	defer close(l.ended)
+	defer l.poller.close()
+	sweep := time.NewTicker(sweepEvery)
+	defer sweep.Stop()
+	for {
+		phase := l.phase.Load() // first, so that the turn sees all that was posted before
+		worked, behind := l.turn()
+		due := phase != serving || l.now.Sub(l.swept) >= sweepEvery
+		if due && !behind || phase == aborting { // unread news may be a request that came in time
+			l.sweep(phase)
+		}
+		switch {
+		case phase != serving && len(l.conns) == 0:
+			return
+		case behind:
+		case worked && l.calls >= busyAt && Rest > 0:
+			time.Sleep(Rest)
+		default:
+			l.poller.arm()
+			select {
+			case <-l.wake:
+			case <-sweep.C:
+			}
+		}
+	}
+}
+
+// turn writes the responses that are ready and reads the requests that have come. It reports
+// whether there were any, and whether more are known to wait.
+func (l *loop) turn() (worked, behind bool) {
+	now := time.Now()
+	if now.Unix() != l.now.Unix() {
+		l.date = now.UTC().AppendFormat(l.date[:0], http.TimeFormat)
+	}
+	l.now = now
+
+	l.mu.Lock()
+	posted := l.posted
+	l.posted = l.spare[:0]
+	l.mu.Unlock()
+	for _, c := range posted {
+		l.attend(c, (*conn).resume)
+	}
+	clear(posted)
+	l.spare = posted
+
+	news := l.poller.news()
+	for _, event := range news {
+		c := l.conns[event.Fd]
+		const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+		c.socket.hungUp = c.socket.hungUp || event.Events&ended != 0
+		c.socket.readable = c.socket.readable || event.Events&(unix.EPOLLIN|ended) != 0
+		l.attend(c, (*conn).advance)
+	}
+	return len(posted)+len(news) > 0, len(news) == len(l.poller.events)
+}
+
+// attend takes one step with a connection. As with net/http, a panic costs that connection only.
+func (l *loop) attend(c *conn, step func(*conn, *loop) error) {
+	defer func() {
+		if v := recover(); v != nil {
+			l.door.o.Logger.Error("a request panicked", "panic", v, "stack", string(debug.Stack()))
+			l.drop(c)
+		}
+	}()
+	switch err := step(c, l); err {
+	case nil:
+	case errForeign:
+		l.pass(c)
+	default:
+		l.drop(c)
+	}
+}
+
+func (l *loop) sweep(p phase) {
+	l.swept = l.now
+	for _, c := range l.conns {
+		late := c.state != calling && c.state != yielding && l.now.After(c.deadline)
+		// A client that has only just connected is about to send.
+		resting := c.state == idle && l.now.Sub(c.entered) >= sweepEvery/2
+		if late || p == aborting || p == finishing && resting {
+			l.drop(c)
+		}
+	}
+}
+
+func (l *loop) forget(c *conn) {
+	if c.state == calling {
+		l.calls--
+	}
+	c.state = gone
+	c.hold.Release()
+	l.poller.remove(c.socket.fd)
+	delete(l.conns, int32(c.socket.fd))
+}
+
+func (l *loop) drop(c *conn) {
+	l.forget(c)
+	unix.Close(c.socket.fd)
+	l.door.release()
+}
+
+func (l *loop) pass(c *conn) {
+	l.forget(c)
+	if c.socket.attach() != nil {
+		l.door.release()
+		return
+	}
+	l.door.pass(c)
+}
