@@ -1,5 +1,6 @@
 // Package api owns a node's client port: SQL over HTTP and WebSocket, administration, health and
-// metrics. Package gate holds what is common to all SQL calls, and package socket the WebSocket.
+// metrics. Package gate holds what is common to all SQL calls, package door the connections and
+// the plainest of those calls, and package socket the WebSocket.
 //
 // Every error is JSON with a code, and no request is ever redirected. Connections are bounded in
 // number, and one that stops sending or reading is dropped. Shutdown first fails /readyz, and then
@@ -16,13 +17,14 @@ import (
 	"net/http"
 	"runtime/debug"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/net/netutil"
 
+	"github.com/flotilla-db/flotilla/internal/api/door"
 	"github.com/flotilla-db/flotilla/internal/api/gate"
 	"github.com/flotilla-db/flotilla/internal/api/socket"
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -75,6 +77,10 @@ type Server struct {
 	tls      *tls.Config // nil without a certificate
 	origins  http.CrossOriginProtection
 	draining atomic.Bool
+
+	mu      sync.Mutex
+	door    *door.Door // nil until Serve
+	stopped bool
 }
 
 // New makes a Server. It fails only on a certificate that cannot be loaded.
@@ -86,7 +92,11 @@ func New(o Options) (*Server, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.tls = &tls.Config{GetCertificate: cert.get, NextProtos: []string{"http/1.1"}}
+		s.tls = &tls.Config{
+			GetCertificate:              cert.get,
+			NextProtos:                  []string{"http/1.1"},
+			DynamicRecordSizingDisabled: true, // a response is one record, and one write
+		}
 	}
 	s.gate = gate.New(gate.Options{
 		Router: o.Router, Cluster: o.Cluster, Verifier: o.Verifier,
@@ -101,7 +111,8 @@ func New(o Options) (*Server, error) {
 		ReadTimeout:       gate.TransferTime(0), // handlers extend these two for large bodies
 		WriteTimeout:      gate.TransferTime(0),
 		IdleTimeout:       idleTimeout,
-		// Anyone can cause a failed handshake, so that is not worth a line by default.
+		ConnContext:       countCalls,
+		// Anyone can cause what it complains of, so that is not worth a line by default.
 		ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 	}
 	return s, nil
@@ -114,14 +125,42 @@ func (s *Server) Serve(l net.Listener) error {
 		s.o.Logger.Warn("tokens and data cross the network unencrypted: set --tls-cert and "+
 			"--tls-key, or end TLS at a proxy on this machine", "address", addr.String())
 	}
-	l = netutil.LimitListener(l, cmp.Or(s.o.MaxConnections, connectionLimit()))
-	if s.tls != nil {
-		l = tls.NewListener(l, s.tls)
+	d, err := s.openDoor(l)
+	if err != nil {
+		l.Close()
+	} else {
+		err = s.http.Serve(d)
 	}
-	if err := s.http.Serve(l); !errors.Is(err, http.ErrServerClosed) {
-		return err
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
 	}
-	return nil
+	return err
+}
+
+func (s *Server) openDoor(l net.Listener) (_ *door.Door, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped {
+		return nil, http.ErrServerClosed
+	}
+	s.door, err = door.Open(l, door.Options{
+		Gate: s.gate, TLS: s.tls, Logger: s.o.Logger, Draining: &s.draining,
+		MaxConnections: cmp.Or(s.o.MaxConnections, connectionLimit()),
+		HeaderTimeout:  headerTimeout,
+		IdleTimeout:    idleTimeout,
+	})
+	return s.door, err
+}
+
+func (s *Server) closeDoor(ctx context.Context) error {
+	s.mu.Lock()
+	d := s.door
+	s.stopped = true
+	s.mu.Unlock()
+	if d == nil {
+		return nil
+	}
+	return d.Shutdown(ctx)
 }
 
 // connectionLimit leaves half of the file descriptors to the databases, the log and the peers.
@@ -148,7 +187,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	if err != nil {
 		_ = s.http.Close()
 	}
-	return cmp.Or(err, <-sockets)
+	return cmp.Or(err, s.closeDoor(ctx), <-sockets)
 }
 
 // ServeHTTP answers one request.

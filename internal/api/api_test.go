@@ -81,6 +81,18 @@ func TestOutcomesOfACall(t *testing.T) {
 	f.expect(f.do("POST /db/acme/v2/pipeline", nil, "Idempotency-Key", long), 400, "255 bytes")
 }
 
+func TestConnectionFindsItsWayBackToTheDoor(t *testing.T) {
+	f := start(t, Options{})
+	f.client.Transport = &http.Transport{MaxConnsPerHost: 1}
+	f.expect(f.do("GET /db/acme/v3", nil), 200, "")
+	for i := 1; i <= callsBeforeReconnect; i++ {
+		a := f.do("POST /db/acme/v3/pipeline", text(oneInsert))
+		if a.Close != (i == callsBeforeReconnect) {
+			t.Fatalf("call %d: close is %v", i, a.Close)
+		}
+	}
+}
+
 func TestBodyLimit(t *testing.T) {
 	const limit = 100_000
 	f := start(t, Options{MaxBody: limit, Router: routerFunc(

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -61,6 +63,9 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, name string, 
 		Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body,
 	})
 	hold.Release()
+	if kind != database.Cursor && belongsAtDoor(r) {
+		w.Header().Set("Connection", "close")
+	}
 	defer response.Hold.Release()
 	if response.Leader != "" {
 		w.Header()["Flotilla-Leader"] = []string{response.Leader}
@@ -70,6 +75,27 @@ func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, name string, 
 	} else {
 		respond(w, http.StatusOK, response.Body)
 	}
+}
+
+// callsBeforeReconnect is how many small calls a connection may make here, at three times their
+// cost in package door, which a connection leaves for good with its first unusual request. A
+// proxy's pool would otherwise end up here whole.
+const callsBeforeReconnect = 200
+
+type callCounter struct{}
+
+func countCalls(ctx context.Context, _ net.Conn) context.Context {
+	return context.WithValue(ctx, callCounter{}, new(int))
+}
+
+// belongsAtDoor counts a call, and reports whether its client had better connect anew.
+func belongsAtDoor(r *http.Request) bool {
+	calls, ok := r.Context().Value(callCounter{}).(*int)
+	if !ok || r.ContentLength < 0 || r.ContentLength > gate.Small || r.Header["Origin"] != nil {
+		return false
+	}
+	*calls++
+	return *calls >= callsBeforeReconnect
 }
 
 // serveVersion answers a client's probe for a version of Hrana. It needs no token, and so must

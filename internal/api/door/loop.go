@@ -16,11 +16,10 @@ const (
 	// With busyAt calls in flight the loop rests between turns, so that one waking serves many
 	// requests. Those calls wait for the engine's rounds anyway. With fewer, it adds no delay.
 	busyAt = 16
+	rest   = time.Millisecond
 
 	sweepEvery = time.Second // for connections past their deadline
 )
-
-var Rest = time.Millisecond
 
 type phase = int32
 
@@ -107,8 +106,8 @@ func (l *loop) run() {
 		case phase != serving && len(l.conns) == 0:
 			return
 		case behind:
-		case worked && l.calls >= busyAt && Rest > 0:
-			time.Sleep(Rest)
+		case worked && l.calls >= busyAt:
+			time.Sleep(rest)
 		default:
 			l.poller.arm()
 			select {

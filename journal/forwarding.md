@@ -1,0 +1,41 @@
+# Forwarding calls, and knowing when one is lost
+
+## The problem
+
+Four calls in five arrive at a node that does not lead their database. A write that was sent to a
+node which then dies has an unknown outcome, and nothing can mend that afterwards. Yet a statement
+may rightly run for 30 s, so no timeout can tell a slow call from a lost one.
+
+## Decisions
+
+These were reasoned, not measured; `internal/route` has a test for each in simulated time.
+
+- **Ask, rather than time out.** After 250 ms without a reply, the caller sends the node one inquiry
+  that lists its slow calls. The node reports those that it does not have. Messages are ordered, so
+  such a call or its reply was lost. This also covers a loss that the caller's own links never see,
+  such as a reply that the other node could not queue.
+- **Send only to a node that answered within the last second.** The engine's pings cover only nodes
+  that share a cell, and an idle link is closed. Without this rule the first write to a long-dead
+  node would end unknown. It costs a quiet cluster one round trip, and a busy one nothing.
+- **Only a stored result ends doubt.** The first idea was to let any reply to the second attempt of a
+  keyed call stand, except `NOT_APPLIED`. That is wrong: the second attempt may fail a constraint and
+  record no key, and the first, delayed in a socket, may commit later. So the leader says whether a
+  reply is the one stored under the key, and every other becomes `OUTCOME_UNKNOWN`.
+- **A leaving node asks its callers to stop, and waits for their word.** The alternative was a last
+  message saying "what I have not answered, I never ran". That is no proof if an earlier reply was
+  lost, or if the message is read after the node has restarted.
+- **A late call does not share a 404.** Lookups of one name are shared, but a call that joins a
+  running lookup may come from a client that has seen the database created since.
+- **Go round a cut through the follower that named the leader.** It has just shown that it hears
+  from both ends. The relay tries once and judges nothing, so the retry rule stays in one place.
+
+## The links
+
+- **Each node dials the link it sends on.** There are two connections per pair, but no race over
+  which to keep.
+- **A channel is a byte stream that frames cut anywhere.** Large messages need no format of their
+  own, and delay the other channel by at most 256 KiB a frame.
+- **Acknowledgements, not `TCP_USER_TIMEOUT`.** The kernel of a paused process, or a stuck proxy,
+  goes on acknowledging. A link in use asks for one byte back each second, and is dropped after 3 s.
+- **A link replaces its predecessor with its first frame, not its greeting.** After a pause, the
+  port's backlog is full of greetings whose diallers have given up.
