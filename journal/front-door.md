@@ -23,7 +23,7 @@ included, in µs per request, for three alternating runs on a machine that was o
 | the same, 2 ms | 22, 22, 22 | 14, 15, 16 | | 10.3 ms |
 | the same, 4 ms | 17, 18, 20 | 12, 14, 15 | | 12.7 ms |
 
-The harness and the `fasthttp` contender are `internal/api/door/compare` in commit COMMIT.
+The harness and the `fasthttp` contender are `internal/api/door/compare` in commit 1b7d457.
 
 ## What was chosen
 
