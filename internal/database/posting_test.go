@@ -1,9 +1,9 @@
 package database
 
 import (
-	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,50 +78,69 @@ func cpuTime() time.Duration {
 }
 
 // BenchmarkPosting is the leader's share of month end, from JSON to delta and JSON: 80 databases
-// of 20 MB, rounds of 40 calls, half of them keyed. Patching the files is not counted.
+// of 20 MB, half of the calls keyed. Patching the files is not counted. The longer a round, the
+// more calls share a turn.
 func BenchmarkPosting(b *testing.B) {
-	const groups, round, roundsPerFlush = 80, 40, 200
 	h := newFake(b, Options{IdleTimeout: time.Hour})
 	file := foreignFile(b, ledger)
-	for group := range uint64(groups) {
+	for group := range uint64(ledgers) {
 		h.install(group+1, file)
 	}
 	h.set(func() { h.lazy = true })
+	rng := rand.New(rand.NewPCG(1, 2))
+	h.post(rng, ledgers*400, 40)
+	for _, round := range []int{40, 400} {
+		b.Run(fmt.Sprint("round=", round), func(b *testing.B) {
+			h.set(func() { h.deltaBytes = 0 })
+			cpu := h.post(rng, b.N, round)
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(cpu.Seconds()*1e6/float64(b.N), "cpu-µs/op")
+			h.set(func() { b.ReportMetric(float64(h.deltaBytes)/float64(b.N), "delta-B/op") })
+		})
+	}
+}
+
+const ledgers, postingsPerFlush = 80, 8000
+
+// post runs postings, and returns the processor time that they took.
+func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration) {
+	runtime.LockOSThread() // so that a profile can leave this thread out
+	defer runtime.UnlockOSThread()
 	var pending sync.WaitGroup
 	done := func(r Reply) {
-		if r.Status != OK || bytes.Contains(r.Body, []byte(`"code"`)) {
-			b.Errorf("%v %s %s", r.Status, r.Message, r.Body)
+		if r.Status != OK {
+			h.tb.Errorf("%v: %s", r.Status, r.Message)
 		}
 		pending.Done()
 	}
-	rng := rand.New(rand.NewPCG(1, 2))
-	run := func(postings int) (cpu time.Duration) {
-		for ; postings > 0; postings -= round * roundsPerFlush {
-			calls := make([]Call, min(postings, round*roundsPerFlush))
-			for i := range calls {
-				calls[i] = posting(rng, groups)
-			}
-			start := cpuTime()
-			for calls := range slices.Chunk(calls, round) {
-				pending.Add(len(calls))
-				for _, c := range calls {
-					h.m.Submit(c, done)
-				}
-				pending.Wait()
-			}
-			cpu += cpuTime() - start
-			h.set(func() {
-				for _, g := range h.groups {
-					h.flush(g)
-				}
-			})
+	for ; postings > 0; postings -= postingsPerFlush {
+		calls := make([]Call, min(postings, postingsPerFlush))
+		for i := range calls {
+			calls[i] = posting(rng, ledgers)
 		}
-		return cpu
+		start := cpuTime()
+		for calls := range slices.Chunk(calls, round) {
+			pending.Add(len(calls))
+			h.set(func() { h.frozen = true })
+			for _, c := range calls {
+				h.m.Submit(c, done)
+			}
+			h.set(func() { h.frozen = false })
+			pending.Wait()
+		}
+		cpu += cpuTime() - start
+		h.set(func() {
+			for _, g := range h.groups {
+				h.flush(g)
+			}
+		})
 	}
-	run(groups * 400)
-	h.set(func() { h.deltaBytes = 0 })
-	b.ResetTimer()
-	b.ReportMetric(float64(run(b.N).Nanoseconds())/1e3/float64(b.N), "cpu-µs/op")
-	h.set(func() { b.ReportMetric(float64(h.deltaBytes)/float64(b.N), "delta-B/op") })
-	b.ReportMetric(0, "ns/op")
+	return cpu
+}
+
+func TestThePostingOfTheBenchmarkCommits(t *testing.T) {
+	h := newFake(t, Options{})
+	h.expect("ok", sequence(strings.ReplaceAll(ledger, "00000", "00")))
+	<-h.submit(posting(rand.New(rand.NewPCG(1, 2)), 1))
+	h.expect("202", "SELECT count(*) FROM lines")
 }
