@@ -16,9 +16,13 @@
 
 #define MAX_LENGTH (64 << 20) // of a string, a blob, a row or a statement
 
+#ifndef CLOCK_MONOTONIC_COARSE
+#define CLOCK_MONOTONIC_COARSE CLOCK_MONOTONIC
+#endif
+
 static int64_t fl_now(void) {
 	struct timespec t;
-	clock_gettime(CLOCK_MONOTONIC, &t);
+	clock_gettime(CLOCK_MONOTONIC_COARSE, &t);
 	return t.tv_sec * (int64_t)1000000000 + t.tv_nsec;
 }
 
@@ -26,6 +30,7 @@ int fl_init(void) {
 	int rc = sqlite3_config(SQLITE_CONFIG_MULTITHREAD);
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_URI, 0);
+	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_PAGECACHE, NULL, 0, 0); // no pages in advance
 	if (!rc) rc = fl_install_allocator();
 	if (!rc) rc = sqlite3_initialize();
 	return rc ? rc : fl_install_vfs();

@@ -1,5 +1,6 @@
 // SQLite's allocator, which holds each connection to its limit and all of them to a budget.
 
+#include <pthread.h>
 #include <stdlib.h>
 
 #include "bridge.h"
@@ -43,29 +44,75 @@ static int charge(int64_t size) {
 }
 
 // Each allocation is preceded by its size.
-typedef int64_t header;
+typedef struct {
+	int64_t size;
+} header;
 
-static int mem_roundup(int size) { return (size + 7) & ~7; }
+// A transaction makes and frees some hundred small allocations: cursors, records, pieces of its
+// journal. Each thread keeps the last that it freed, which are still in the processor's cache.
+#define GRAIN 32
+#define MAX_SMALL 4608
+#define MAX_SPARE_BYTES (512 << 10) // beyond this they go back to malloc
 
-static int mem_size(void *p) { return ((header *)p)[-1]; }
+typedef struct spare {
+	struct spare *next;
+} spare;
+
+static __thread struct {
+	spare *lists[MAX_SMALL / GRAIN + 1];
+	int bytes;
+	int registered; // with drop_spares
+} spares;
+
+static pthread_key_t spares_key;
+
+static void drop_spares(void *unused) {
+	for (int i = 0; i <= MAX_SMALL / GRAIN; i++) {
+		for (spare *s; (s = spares.lists[i]);) {
+			spares.lists[i] = s->next;
+			free((header *)s - 1);
+		}
+	}
+}
+
+static int mem_roundup(int size) { return (size + GRAIN - 1) & -GRAIN; }
+
+static int mem_size(void *p) { return ((header *)p - 1)->size; }
 
 static void *mem_malloc(int size) {
+	size = mem_roundup(size);
 	if (!charge(size)) return 0;
+	spare *s = size <= MAX_SMALL ? spares.lists[size / GRAIN] : 0;
+	if (s) {
+		spares.lists[size / GRAIN] = s->next;
+		spares.bytes -= size;
+		return s;
+	}
 	header *h = malloc(sizeof(header) + size);
 	if (!h) {
 		charge(-size);
 		return 0;
 	}
-	*h = size;
+	h->size = size;
 	return h + 1;
 }
 
 static void mem_free(void *p) {
-	charge(-mem_size(p));
-	free((header *)p - 1);
+	int size = mem_size(p);
+	charge(-size);
+	if (size > MAX_SMALL || spares.bytes + size > MAX_SPARE_BYTES) {
+		free((header *)p - 1);
+		return;
+	}
+	if (!spares.registered) spares.registered = !pthread_setspecific(spares_key, &spares);
+	spare *s = p;
+	s->next = spares.lists[size / GRAIN];
+	spares.lists[size / GRAIN] = s;
+	spares.bytes += size;
 }
 
 static void *mem_realloc(void *p, int size) {
+	size = mem_roundup(size);
 	int growth = size - mem_size(p);
 	if (!charge(growth)) return 0;
 	header *h = realloc((header *)p - 1, sizeof(header) + size);
@@ -73,11 +120,13 @@ static void *mem_realloc(void *p, int size) {
 		charge(-growth);
 		return 0;
 	}
-	*h = size;
+	h->size = size;
 	return h + 1;
 }
 
-static int mem_init(void *unused) { return SQLITE_OK; }
+static int mem_init(void *unused) {
+	return pthread_key_create(&spares_key, drop_spares) ? SQLITE_ERROR : SQLITE_OK;
+}
 
 static void mem_shutdown(void *unused) {}
 
