@@ -100,7 +100,8 @@ func BenchmarkPosting(b *testing.B) {
 	}
 }
 
-const ledgers, postingsPerFlush = 80, 8000
+// After each stretch of postings a few files are patched, each once in about 100 postings.
+const ledgers, stretch, flushesPerStretch = 80, 400, 4
 
 // post runs postings, and returns the processor time that they took.
 func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration) {
@@ -113,8 +114,8 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 		}
 		pending.Done()
 	}
-	for ; postings > 0; postings -= postingsPerFlush {
-		calls := make([]Call, min(postings, postingsPerFlush))
+	for ; postings > 0; postings -= stretch {
+		calls := make([]Call, min(postings, stretch))
 		for i := range calls {
 			calls[i] = posting(rng, ledgers)
 		}
@@ -130,8 +131,8 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 		}
 		cpu += cpuTime() - start
 		h.set(func() {
-			for _, g := range h.groups {
-				h.flush(g)
+			for range flushesPerStretch {
+				h.flush(h.groups[1+rng.Uint64N(ledgers)])
 			}
 		})
 	}
