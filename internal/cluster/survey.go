@@ -210,9 +210,10 @@ func (c *Cluster) choose(ctx context.Context, count int) ([][]site, error) {
 		for _, n := range placement.Choose(s.room, need, s.rand) {
 			choices[i] = append(choices[i], site{n.Name, s.reports[n.Name].Incarnation})
 		}
-		// A majority is enough to start with: the keeper adds the rest when it can.
-		if up := len(choices[i]); 2*up <= need {
-			return nil, fmt.Errorf("%w: only %d nodes of the cell can take a database", ErrNotApplied, up)
+		// Two would not do for a start: a group of two that loses either disk has no majority.
+		if up := len(choices[i]); up < need {
+			return nil, fmt.Errorf("%w: a new database needs %d nodes, and only %d can take one",
+				ErrNotApplied, need, up)
 		}
 	}
 	return choices, nil

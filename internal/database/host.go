@@ -55,6 +55,7 @@ func refusal(err error) Reply {
 func notApplied(message string) Reply { return Reply{Status: NotApplied, Message: message} }
 
 const (
+	noTempSpace        = "the disk has no room for temporary files; retry once space has been freed"
 	nodeOverloaded     = "the node is overloaded; retry after a pause"
 	databaseOverloaded = "the database has too many calls waiting; retry after a pause"
 )

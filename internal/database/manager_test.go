@@ -125,3 +125,13 @@ func TestOpenDatabasesAreBounded(t *testing.T) {
 	}
 	h.await("some are closed", func() bool { return len(h.m.tenants) <= idealTenants })
 }
+
+func TestNoRoomForTemporaryFilesRefusesTheWholeCall(t *testing.T) {
+	h := withTable(t, Options{TempDir: t.TempDir() + "/missing"})
+	reply := <-h.client().send("INSERT INTO t VALUES (2)",
+		"CREATE TABLE big AS SELECT randomblob(4000000)", "VACUUM")
+	if reply.Status != NotApplied {
+		t.Fatalf("got %v: %s", reply.Status, reply.Body)
+	}
+	h.expect("1", all)
+}

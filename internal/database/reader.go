@@ -89,6 +89,8 @@ func (r *reader) serve(x *executor, j *job) {
 		}
 	case err == errNoSlot:
 		t.answer(j, notApplied(waitedTooLong))
+	case errors.Is(err, sqlite.ErrTempFile):
+		t.answer(j, notApplied(noTempSpace))
 	case errors.Is(err, pages.ErrTooOld):
 		t.answer(j, notApplied("the database changed too much during the read; retry"))
 	case isSQL && sqlErr != sqlite.ErrInterrupted:

@@ -106,6 +106,10 @@ func (t *tenant) undo() {
 // fail answers a call that could not be completed, having removed every trace of it.
 func (t *tenant) fail(j *job, err error) {
 	t.undo()
+	if errors.Is(err, sqlite.ErrTempFile) {
+		t.answer(j, notApplied(noTempSpace))
+		return
+	}
 	if errors.Is(err, pages.ErrTooLarge) {
 		err = &sqlite.Error{Code: "SQLITE_TOOBIG", Message: err.Error() + "; split it up"}
 	}

@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"runtime/cgo"
@@ -36,17 +37,28 @@ type openFile struct {
 
 func fileOf(handle C.uintptr_t) *openFile { return cgo.Handle(handle).Value().(*openFile) }
 
-// failed gives SQLite the code for err. Trouble with a temporary file fails only the statement.
+// failed gives SQLite the code for err. The disk's trouble is a fault, and not the statement's.
 func (f *openFile) failed(err error, code C.int) C.int {
 	switch {
 	case err == nil:
 		return C.SQLITE_OK
 	case err == errTempFull:
 		return C.SQLITE_FULL
-	case f == &f.conn.main && f.conn.fault == nil:
+	case f != &f.conn.main:
+		f.conn.tempFailed(err)
+	case f.conn.fault == nil:
 		f.conn.fault = err
 	}
 	return code
+}
+
+// ErrTempFile is the Fault of a connection that could not use a temporary file.
+var ErrTempFile = errors.New("a temporary file failed")
+
+func (c *Conn) tempFailed(err error) {
+	if c.fault == nil {
+		c.fault = fmt.Errorf("%w: %w", ErrTempFile, err)
+	}
 }
 
 //export goRead
@@ -90,10 +102,12 @@ func goOpenTemp(conn C.uintptr_t) C.uintptr_t {
 	c := cgo.Handle(conn).Value().(*Conn)
 	f, err := os.CreateTemp(c.tempDir, "sqlite-")
 	if err != nil {
+		c.tempFailed(err)
 		return 0
 	}
 	if err := os.Remove(f.Name()); err != nil {
 		f.Close()
+		c.tempFailed(err)
 		return 0
 	}
 	temp := &tempFile{File: f, conn: c}
