@@ -84,18 +84,8 @@ func (n *Node) spawn(cmd *exec.Cmd) error {
 // gid tells the node's sockets from its peers', which have the same address.
 func (n *Node) gid() uint32 { return uint32(n.peerPort) }
 
-func (n *Node) limit() error {
-	o := n.cluster.o
-	if o.OpenFiles != 0 {
-		limit := unix.Rlimit{Cur: o.OpenFiles, Max: o.OpenFiles}
-		if err := unix.Prlimit(n.Pid(), unix.RLIMIT_NOFILE, &limit, nil); err != nil {
-			return fmt.Errorf("limiting open files: %w", err)
-		}
-	}
-	if o.Memory == 0 {
-		return nil
-	}
-	size := fmt.Sprint(o.Memory)
+func (n *Node) limitMemory(bytes int64) error {
+	size := fmt.Sprint(bytes)
 	return n.control("memory", setting{"memory.limit_in_bytes", size}, setting{"memory.max", size})
 }
 

@@ -11,6 +11,7 @@ import (
 var errNotLinux = errors.New("confining processes and cutting links need Linux")
 
 func AllowedCPUs() CPUs                            { return nil }
+func (n *Node) limitMemory(int64) error            { return errNotLinux }
 func Pin(int, []int) error                         { return errNotLinux }
 func (n *Node) Throttle(int) (func() error, error) { return nil, errNotLinux }
 func (n *Node) Cut(...*Node) (func() error, error) { return nil, errNotLinux }
@@ -25,11 +26,4 @@ func StartOn(cmd *exec.Cmd, cpus []int) error {
 func (n *Node) spawn(cmd *exec.Cmd) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	return StartOn(cmd, n.cpus)
-}
-
-func (n *Node) limit() error {
-	if o := n.cluster.o; o.Memory != 0 || o.OpenFiles != 0 {
-		return errNotLinux
-	}
-	return nil
 }

@@ -85,10 +85,9 @@ func freePort() (port int) {
 	return port // if none was free, the node will say why it cannot listen
 }
 
-// Start starts the node, always with the same command line.
-func (n *Node) Start() error {
+func (n *Node) command() *exec.Cmd {
 	c := n.cluster
-	args := []string{"serve", "--name", n.Name, "--data", n.Dir(),
+	args := []string{c.o.Binary, "serve", "--name", n.Name, "--data", n.Dir(),
 		"--http", loopback(n.httpPort), "--peer", n.peer(), n.membership}
 	if c.o.Secure {
 		args = append(args, "--secret-file", c.SecretFile(),
@@ -96,13 +95,22 @@ func (n *Node) Start() error {
 	} else {
 		args = append(args, "--insecure")
 	}
+	if limit := c.o.OpenFiles; limit != 0 { // from the start, since the node sizes itself by it
+		args = append([]string{"sh", "-c", `ulimit -n $0 && exec "$@"`, fmt.Sprint(limit)}, args...)
+	}
+	return exec.Command(args[0], append(args[1:], c.o.Args...)...)
+}
+
+// Start starts the node, always with the same command line.
+func (n *Node) Start() error {
+	c := n.cluster
 	log, err := os.OpenFile(n.Log(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	p := &process{cmd: exec.Command(c.o.Binary, append(args, c.o.Args...)...)}
-	p.cmd.Stdout, p.cmd.Stderr, p.exited = log, log, make(chan struct{})
+	p := &process{cmd: n.command(), exited: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr = log, log
 	if err := n.spawn(p.cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
@@ -117,7 +125,10 @@ func (n *Node) Start() error {
 		}
 		close(p.exited)
 	}()
-	return n.limit()
+	if c.o.Memory == 0 {
+		return nil
+	}
+	return n.limitMemory(c.o.Memory)
 }
 
 // lastWords returns the start of a panic in the node's log, or else its last lines.
