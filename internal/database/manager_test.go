@@ -1,6 +1,7 @@
 package database
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -127,7 +128,10 @@ func TestOpenDatabasesAreBounded(t *testing.T) {
 }
 
 func TestNoRoomForTemporaryFilesRefusesTheWholeCall(t *testing.T) {
-	h := withTable(t, Options{TempDir: t.TempDir() + "/missing"})
+	h := withTable(t, Options{})
+	if err := os.Remove(h.m.options.TempDir); err != nil {
+		t.Fatal(err)
+	}
 	reply := <-h.client().send("INSERT INTO t VALUES (2)",
 		"CREATE TABLE big AS SELECT randomblob(4000000)", "VACUUM")
 	if reply.Status != NotApplied {
