@@ -86,12 +86,18 @@ func (e *Engine) submitProposals(g *group) {
 		}
 	}
 	if check {
-		if lead.confirmed == lead.asked {
-			lead.confirmedAt = e.now
-		}
-		lead.asked++
-		g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, lead.asked))
+		e.checkQuorum(g)
 	}
+}
+
+// checkQuorum starts a check, whose success stands for all earlier ones too.
+func (e *Engine) checkQuorum(g *group) {
+	lead := g.lead
+	if lead.confirmed == lead.asked {
+		lead.confirmedAt = e.now
+	}
+	lead.asked++
+	g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, lead.asked))
 }
 
 // proposePiece fails only if Raft has stopped leading, which its next Ready will show.

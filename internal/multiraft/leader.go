@@ -157,7 +157,7 @@ func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 		}
 		level = m.reachable() && progress.Match == g.lead.last && m.commit == g.hard.Commit && !m.damaged
 	})
-	if p.view.reachable && (!level || !g.config.placed()) {
+	if p.view.reachable && (!level || !g.settled()) {
 		e.attend(g)
 	}
 }

@@ -21,12 +21,16 @@ func (m *member) lost() bool {
 	return m.peer != nil && (m.peer.witnessed.incarnation > m.Incarnation || m.absent && !m.Learner)
 }
 
+// settled reports whether the group has the members that it wants, and none is lost.
+func (g *group) settled() bool {
+	return g.config.placed() && !slices.ContainsFunc(g.members, func(m member) bool { return m.lost() })
+}
+
 // reconcile takes the next step from the members that a group has to those that it wants, and
 // reports whether it should be asked again soon. A move adds a learner, promotes it once it is
 // level, and only then removes the old voter. A lost member is no use to anyone, and goes first.
 func (e *Engine) reconcile(g *group) bool {
-	if g.config.Deleted || !g.hasQuorum((*member).reachable) ||
-		g.config.placed() && !slices.ContainsFunc(g.members, func(m member) bool { return m.lost() }) {
+	if g.config.Deleted || !g.hasQuorum((*member).reachable) || g.settled() {
 		return false
 	}
 	if !g.established() || g.applied < g.lead.lastConfig || g.lead.transferring {
@@ -134,6 +138,9 @@ func (e *Engine) applyConfig(g *group, entry *pb.Entry) {
 		return
 	}
 	g.lead.prodded = true
+	if g.lead.confirmed < g.lead.asked {
+		e.checkQuorum(g) // Raft would go on waiting for the answer of a voter that has been removed
+	}
 	if next.Deleted {
 		e.endTenure(g)
 	} else if g.lead.tenure != nil {

@@ -224,6 +224,9 @@ func (e *Engine) loadGroup(stream *raftlog.Stream) error {
 	if stream.Last() > base.Index {
 		e.dirty.add(g)
 	}
+	if g.applied < g.hard.Commit {
+		e.touched.add(g) // even without a quorum, or the file would stay blurred and hold the log
+	}
 	return e.startRaft(g)
 }
 

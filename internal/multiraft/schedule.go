@@ -1,6 +1,10 @@
 package multiraft
 
-import "time"
+import (
+	"math"
+	"slices"
+	"time"
+)
 
 const (
 	// Jobs on files run this many at a time: few in the background, so that they yield to clients,
@@ -146,11 +150,11 @@ func (e *Engine) rest(g *group, idle bool) {
 	if index > g.log.Base().Index {
 		e.saveBase(g, index)
 	}
-	// Entries that cannot commit, for want of a quorum, must not hold the whole log back.
+	// For want of a quorum, a unit may stay unfinished and entries uncommitted. They are written
+	// again, so that they do not hold the whole log back.
 	first, end := g.log.Base().Index+1, g.log.Last()+1
-	if first < end && first >= g.firstInMemory() &&
-		g.log.Age() > e.limits.Log/4+2*g.log.Bytes(first, end) {
-		e.appendToLog(g, g.tail.entries[first-g.firstInMemory():])
+	if first < end && g.log.Age() > e.limits.Log/4+2*g.log.Bytes(first, end) {
+		e.appendToLog(g, slices.Concat(f.unit.entries, g.tail.slice(g.applied+1, end, math.MaxUint64)))
 		e.saveState(g)
 	}
 	if !idle || g.lead != nil && g.lead.tenure != nil || f.store != nil && f.store.Pinned() {

@@ -147,7 +147,7 @@ func (e *Engine) apply(g *group, entries []*pb.Entry) {
 	e.dirty.add(g)
 }
 
-// trimTail keeps an unfinished unit, so that it can be written again if it holds the log back.
+// trimTail keeps an unfinished unit, whose memory is in use anyway, for followers that lack it.
 func (e *Engine) trimTail(g *group, count int) {
 	index := g.applied
 	if g.file.fed == g.applied {

@@ -48,6 +48,8 @@ type assembler struct {
 	// another; an entry of a later term shows that it never will.
 	pieces [][]byte
 	term   uint64
+	// entries are all those since the unit began, of whatever kind.
+	entries []*pb.Entry
 }
 
 func (a *assembler) inUnit() bool { return len(a.pieces) > 0 }
@@ -55,6 +57,16 @@ func (a *assembler) inUnit() bool { return len(a.pieces) > 0 }
 // add takes the next entry. It returns the delta that the entry completes, if any, and whether
 // the entry is a mark.
 func (a *assembler) add(entry *pb.Entry) (delta []byte, mark bool, err error) {
+	delta, mark, err = a.assemble(entry)
+	if a.inUnit() {
+		a.entries = append(a.entries, entry)
+	} else {
+		a.entries = nil
+	}
+	return delta, mark, err
+}
+
+func (a *assembler) assemble(entry *pb.Entry) (delta []byte, mark bool, err error) {
 	if entry.GetTerm() != a.term {
 		*a = assembler{term: entry.GetTerm()}
 	}

@@ -137,6 +137,11 @@ func (w *world) awaitSilence() {
 		return strays
 	}
 	w.eventually("a removed replica stays", func() bool { return !sweep() })
+	w.eventually("a log stays over its limit", func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool {
+			return n.process == nil || n.process.engine.Stats().LogBytes > w.limits.Log
+		})
+	})
 	if slices.ContainsFunc(w.databases, func(db *database) bool { return db.doomed && !db.gone }) {
 		return
 	}
@@ -151,7 +156,7 @@ func (w *world) awaitSilence() {
 			s := n.process.engine.Stats()
 			total += s.LogSyncs
 			busy = busy || s.Awake+s.Backlog+s.Recovering+s.Replaying > 0 || s.PendingBytes > 0 ||
-				len(n.process.unanswered) > 0 || n.disk.OpenFiles() > 1 || s.LogBytes > w.limits.Log
+				len(n.process.unanswered) > 0 || n.disk.OpenFiles() > 1
 		}
 		if busy || total != syncs {
 			syncs, since = total, w.now
