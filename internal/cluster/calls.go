@@ -75,7 +75,9 @@ func (c *Cluster) serve() {
 	callStranded.Handle(p, c.countStranded)
 	callCreating.Handle(p, c.creator.creating)
 	callFound.HandleFile(p, c.foundReplica)
-	callDestroy.Handle(p, onGroup(h.Destroy))
+	callDestroy.Handle(p, func(ctx context.Context, group uint64) (none, error) {
+		return none{}, h.Destroy(ctx, group, multiraft.AnyReplica)
+	})
 	callRescue.Handle(p, onGroup(h.Rescue))
 	callDigest.Handle(p, func(ctx context.Context, m mark) ([32]byte, error) {
 		return h.Digest(ctx, m.Group, m.Index)

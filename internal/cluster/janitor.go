@@ -143,7 +143,7 @@ func (c *Cluster) audit(ctx context.Context, replicas []multiraft.Status, chores
 		} else if e, ok := entries[s.Config.Name]; ok {
 			verdict = c.judgeTenant(ctx, &s, e, doubted)
 		}
-		if verdict == garbage && c.host.Destroy(ctx, s.Group) == nil {
+		if verdict == garbage && c.host.Destroy(ctx, s.Group, s.Replica) == nil {
 			dropped.Add(1)
 		} else if verdict != wanted {
 			c.janitor.schedule(s.Group, probation, doubted)

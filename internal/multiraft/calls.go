@@ -109,8 +109,8 @@ func (h *Host) Tombstone(ctx context.Context, group uint64) error {
 }
 
 // Destroy is [Engine.Destroy].
-func (h *Host) Destroy(ctx context.Context, group uint64) error {
-	return h.do(ctx, func(done func(error)) { h.engine.Destroy(group, done) })
+func (h *Host) Destroy(ctx context.Context, group, replica uint64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Destroy(group, replica, done) })
 }
 
 // Rescue is [Engine.Rescue].

@@ -40,7 +40,9 @@ type identity struct {
 	history []standing
 	// admitted is set once every peer has had its chance to object.
 	admitted bool
-	// retiring is set once one has.
+	// soleVoter says that the node could answer for some group without meeting any witness.
+	soleVoter bool
+	// retiring is set once a peer has objected.
 	retiring bool
 	// unsaved says that something witnessed has not been written to the log yet.
 	unsaved bool
@@ -149,8 +151,9 @@ func (e *Engine) saveWitnessed() {
 }
 
 // admit lets the node speak for its replicas, once all who share one have answered or timed out.
+// A sole voter waits for every node that it knows.
 func (e *Engine) admit() {
-	silent := func(p *peer) bool { return p.groups > 0 && !p.answered }
+	silent := func(p *peer) bool { return (p.groups > 0 || e.self.soleVoter) && !p.answered }
 	if e.self.admitted || e.self.retiring ||
 		e.now < admissionWait && slices.ContainsFunc(e.peers.list, silent) {
 		return

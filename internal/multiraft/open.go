@@ -206,6 +206,7 @@ func (e *Engine) loadGroup(stream *raftlog.Stream) error {
 		g.file.blurredTo = g.hard.Commit
 	}
 	e.setConfig(g, record.config)
+	e.self.soleVoter = e.self.soleVoter || g.config.voters() == 1
 
 	g.applied = g.hard.Commit
 	for i := max(base.Index, g.config.Index) + 1; i <= g.applied; i++ {

@@ -160,6 +160,9 @@ func (e *Engine) pull(r *recovery) {
 		// Committed entries are the only ones that are sure to match the leader's.
 		request.after, request.needFile = max(r.after, g.hard.Commit), g.file.damaged
 	}
+	if g != nil && g.file.damaged {
+		e.writer.lagSeenAt = e.now // the copy is of use only with the entries that arrive meanwhile
+	}
 	r.due, r.deadline = false, e.now+pullWait
 	r.peer.send(item{r.group, r.replica, r.leader, request})
 }

@@ -202,10 +202,14 @@ func (e *Engine) dropRetired(g *group) {
 	e.removeDir(path.Join(retiredDir, name))
 }
 
-// Destroy removes this node's replica of a group. The caller must know that the group is gone for
-// good, or has committed a configuration without the replica.
-func (e *Engine) Destroy(id uint64, done func(error)) {
-	if g := e.groups[id]; g != nil {
+// AnyReplica tells Destroy that the whole group is gone.
+const AnyReplica = 0
+
+// Destroy removes a replica, if this node has it. The caller must know that its group is gone for
+// good, or has committed a configuration without it. While the caller was finding that out, the
+// node may have been given a new replica of the same group, which is left alone.
+func (e *Engine) Destroy(id, replica uint64, done func(error)) {
+	if g := e.groups[id]; g != nil && (replica == g.replica || replica == AnyReplica) {
 		e.destroy(g, func() { done(nil) })
 	} else {
 		done(nil)

@@ -144,6 +144,8 @@ func (e *Engine) expireRequests(g *group) {
 			err = &NotLeaderError{}
 		case g.file.damaged:
 			err = ErrDamaged
+		case e.full.Load() && e.now < g.file.retryAt+leaderWait:
+			err = ErrDiskFull // the file cannot be brought up to date
 		case waited < requestWait:
 			return
 		default:

@@ -65,7 +65,7 @@ func (w *world) route(db *database, try func(*node, func(error)), done func(erro
 			}
 		})
 	}
-	if db.lastLeader == nil || w.oneIn(3) {
+	if db.lastLeader == nil || w.oneIn(2) {
 		attempt(w.anyNode(), 2)
 	} else {
 		attempt(db.lastLeader, 2)
@@ -167,6 +167,9 @@ func (s *session) run(c call) error {
 	}
 	if len(delta) > w.limits.Piece {
 		w.mark("write in several pieces")
+	}
+	if c.write && w.oneIn(20) || len(delta) > 4*w.limits.Piece {
+		w.delicate(s.p.node, "delicate: write in flight")
 	}
 	w.tracef("%s runs %s: %v, writing: %v", s.p.node.name, db.name, v, c.write)
 	answered := s.p.ask("Commit")

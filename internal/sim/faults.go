@@ -25,6 +25,14 @@ var faults = []action{
 		n.paused = true
 		w.repair(n.resume)
 	})},
+	{"freeze", onNode(func(w *world, n *node) { // it wakes, and runs for a while before any news
+		n.paused = true
+		w.cut(n, w.nodes...)
+		w.repair(func() {
+			n.resume()
+			w.repair(func() { w.mend(n, w.nodes...) })
+		})
+	})},
 	{"stalled disk", onNode(func(w *world, n *node) {
 		n.stalled = true
 		w.repair(func() { n.stalled = false })
@@ -36,6 +44,11 @@ var faults = []action{
 	{"clock jump", onNode(func(w *world, n *node) { n.skew = w.around(48*time.Hour) - 48*time.Hour })},
 	{"node cut off", onNode(func(w *world, n *node) {
 		w.cut(n, w.nodes...)
+		if w.oneIn(2) { // the others know at once, and it does not
+			for _, peer := range w.nodes {
+				w.resetLink(peer, n)
+			}
+		}
 		w.repair(func() { w.mend(n, w.nodes...) })
 	})},
 	{"partial cut", func(w *world) bool {
@@ -59,6 +72,7 @@ var faults = []action{
 	{"rollback", (*world).rollBack},
 	{"flipped bit in a log", (*world).rotLog},
 	{"flipped bit in a file", (*world).rotFile},
+	{"lost file", (*world).loseFile},
 }
 
 func onNode(do func(*world, *node)) func(*world) bool {
@@ -73,8 +87,11 @@ func onNode(do func(*world, *node)) func(*world) bool {
 	}
 }
 
-// victim favours leaders.
+// victim favours leaders, and nodes at a delicate moment.
 func (w *world) victim() *node {
+	if w.target != nil && !w.oneIn(3) {
+		return w.target
+	}
 	if n := w.anyDatabase().lastLeader; n != nil && w.oneIn(2) {
 		return n
 	}

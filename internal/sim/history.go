@@ -40,6 +40,7 @@ type database struct {
 	// A database is founded once, may then be asked to die, and is gone when that was acknowledged
 	// or its founding failed.
 	founded, dying, gone bool
+	leaders              map[uint64]*process // by term
 	// lastLeader is where clients try first.
 	lastLeader *node
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 	"time"
@@ -130,13 +131,34 @@ func (w *world) rotFile() bool {
 		return false
 	}
 	db.rotten[n.index] = true
-	return n.flipBit(fmt.Sprintf("db/%016x", db.id))
+	return n.flipBit(db.dir())
+}
+
+// loseFile removes a replica's file, its hashes or its whole directory while the node is down.
+func (w *world) loseFile() bool {
+	n, db := w.victim(), w.anyDatabase()
+	if w.sheltered != nil || len(n.files(db.dir())) == 0 || !w.mayLose(n, db) {
+		return false
+	}
+	db.rotten[n.index] = true
+	w.outage(n, false)
+	if files := n.files(db.dir()); len(files) > 0 {
+		name := pick(w.rng, files...)
+		return n.disk.RemoveAll(pick(w.rng, name, path.Dir(name))) == nil
+	}
+	return false
+}
+
+// dir is how the names of the database's directories begin.
+func (db *database) dir() string { return fmt.Sprintf("db/%016x", db.id) }
+
+func (n *node) files(prefix string) []string {
+	return slices.DeleteFunc(n.disk.Files(), func(f string) bool { return !strings.HasPrefix(f, prefix) })
 }
 
 // flipBit damages a file whose path has the prefix, preferably where it holds something.
 func (n *node) flipBit(prefix string) bool {
-	w, quiet := n.w, n.disk.Clone()
-	files := slices.DeleteFunc(quiet.Files(), func(f string) bool { return !strings.HasPrefix(f, prefix) })
+	w, files, quiet := n.w, n.files(prefix), n.disk.Clone() // reading it springs no trap
 	for try := 0; try < 200 && len(files) > 0; try++ {
 		name := pick(w.rng, files...)
 		data, _ := disk.ReadFile(quiet, name)

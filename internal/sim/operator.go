@@ -69,7 +69,7 @@ func (w *world) atLeader(
 // found creates a database, empty or imported. The last of the nodes is to lead it.
 func (w *world) found(nodes []*node) *database {
 	id := uint64(len(w.databases) + 1)
-	db := &database{w: w, id: id, name: fmt.Sprint("db", id)}
+	db := &database{w: w, id: id, name: fmt.Sprint("db", id), leaders: map[uint64]*process{}}
 	var content []byte
 	if w.oneIn(2) {
 		content = w.noise(stampSize + w.rng.IntN(w.fileSize))
@@ -206,10 +206,8 @@ func (w *world) resolveDoubt(n *node, db *database) {
 	}
 	replica := status.Replica
 	destroy := func(p *process) {
-		if status, ok := p.engine.Status(db.id); ok && status.Replica == replica {
-			w.mark("replica destroyed")
-			p.engine.Destroy(db.id, func(error) {})
-		}
+		w.mark("replica destroyed")
+		p.engine.Destroy(db.id, replica, func(error) {})
 	}
 	if db.gone {
 		n.call(destroy)
@@ -227,19 +225,19 @@ func (w *world) resolveDoubt(n *node, db *database) {
 		case errors.Is(err, multiraft.ErrDeleted) || err == nil && config.Deleted:
 			db.gone = true
 		case err == nil && !slices.ContainsFunc(config.Members, isReplica):
-			n.call(destroy)
+			w.after(w.around(500*time.Millisecond), func() { n.call(destroy) })
 		}
 	})
 }
 
 func (w *world) noteConfig(s multiraft.Status) {
 	w.tracef("db%d is now %+v", s.Group, s.Config)
-	switch members := s.Config.Members; {
+	switch n, members := w.node(s.Leader), s.Config.Members; {
 	case slices.ContainsFunc(members, func(m multiraft.Member) bool { return m.Learner }):
-		w.mark("configuration with a learner")
+		w.delicate(n, "delicate: group has a learner")
 	case len(members) > len(s.Config.Want):
-		w.mark("configuration with a spare voter")
+		w.delicate(n, "delicate: group has a spare voter")
 	case len(members) < len(s.Config.Want):
-		w.mark("configuration short of a voter")
+		w.delicate(n, "delicate: group lacks a voter")
 	}
 }

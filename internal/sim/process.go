@@ -110,7 +110,7 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 	case op == disk.OpSync && strings.HasSuffix(path, ".db"):
 		n.w.marks["checkpoint"]++
 	case op == disk.OpRename && strings.HasPrefix(path, "db/"):
-		n.w.marks["file renamed"]++
+		n.w.delicate(n, "delicate: file renamed")
 	}
 	if n.trap != nil {
 		err = n.trap(op, path)
@@ -157,6 +157,7 @@ func (p *process) round() {
 		p.drain()
 		e.Round()
 	}
+	p.watchElections()
 	if len(p.unanswered) > 0 && w.now-p.unanswered[0].since > answerWait {
 		w.failf("progress: %s never answered %s", n.name, p.unanswered[0].what)
 	}
@@ -165,6 +166,22 @@ func (p *process) round() {
 		return
 	}
 	p.wakeIn(e.Deadline() - (w.now - p.bootedAt))
+}
+
+// watchElections checks that no term has two leaders, not even one node in two of its lives.
+func (p *process) watchElections() {
+	w := p.node.w
+	for _, db := range w.databases {
+		s, _ := p.engine.Status(db.id)
+		if !s.Leading || db.leaders[s.Term] == p || !p.alive() {
+			continue
+		}
+		if db.leaders[s.Term] != nil {
+			w.failf("order: term %d of %s has a second leader, %s", s.Term, db.name, p.node.name)
+		}
+		db.leaders[s.Term] = p
+		w.delicate(p.node, "delicate: election won")
+	}
 }
 
 func (p *process) drain() {

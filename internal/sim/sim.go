@@ -57,6 +57,8 @@ type settings struct {
 	latency, diskLatency, roundDelay time.Duration
 	callEvery, choreEvery            time.Duration
 	faultEvery, storm                time.Duration
+	// temper is the odds, one in so many, that a delicate moment brings a fault.
+	temper int
 	// reckless runs destroy more than a group can survive. It may then stop, but never lie.
 	reckless bool
 }
@@ -76,7 +78,7 @@ func drawSettings(rng *rand.Rand) settings {
 		roundDelay: pick(rng, ms/20, 3*ms),
 		callEvery:  pick(rng, 25*ms, 60*ms, 400*ms), choreEvery: pick(rng, 200*ms, 1000*ms, 5000*ms),
 		faultEvery: pick(rng, 200*ms, 700*ms, 2000*ms), storm: pick[time.Duration](rng, 4, 10, 20) * time.Second,
-		reckless: rng.IntN(10) == 0,
+		temper: pick(rng, 0, 2, 6), reckless: rng.IntN(10) == 0,
 	}
 	s.replicas = min(s.replicas, s.nodes)
 	if rng.IntN(40) == 0 { // enough groups at work for nodes to count as busy
@@ -126,8 +128,26 @@ func (w *world) storm() {
 	}
 	repeat(w.callEvery, w.randomCalls)
 	repeat(w.choreEvery, w.draw(chores))
-	repeat(w.faultEvery, w.draw(faults))
+	fault := w.draw(faults)
+	repeat(w.faultEvery, fault)
+	w.provoked = fault
 	w.run(w.settings.storm)
+	w.provoked = nil
+}
+
+// delicate notes that n is at a moment that faults at random times would rarely hit.
+func (w *world) delicate(n *node, what string) {
+	w.mark(what)
+	if w.provoked == nil || !w.oneIn(w.temper) {
+		return
+	}
+	w.after(w.around(w.latency+w.diskLatency), func() {
+		if w.provoked != nil {
+			w.target = n
+			w.provoked()
+			w.target = nil
+		}
+	})
 }
 
 // An action is something that the operator or fate may do.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -18,6 +19,7 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 500, "how many seeds TestSeeds runs")
 	first = flag.Uint64("first", 1, "the first seed")
+	hunt  = flag.String("hunt", "", "the failure that TestHunt looks for")
 	trace = flag.Uint64("trace", 0, "the seed that TestTrace prints")
 )
 
@@ -83,8 +85,36 @@ func (sum *tally) String() string {
 	return b.String()
 }
 
+// rareEvents must go on happening, or the seeds no longer test what they seem to.
+var rareEvents = []string{
+	"write not applied", "write unknown", "unknown write had applied", "read not applied",
+	"write refused: disk full", "write refused: no quorum", "write refused: overloaded",
+	"write refused: deleted", "write in several pieces", "export checked", "replicas compared",
+	"frame lost", "frame repeated", "frame overtaken", "checkpoint", "log segment recycled",
+	"crash at a disk call", "crash inside disk work", "start cut short", "stopped by a failed sync",
+	"power loss at an acknowledgement", "disk rolled back", "identity retired", "new identity",
+	"damaged log noticed", "damaged file noticed", "replica destroyed", "delicate: file renamed",
+	"delicate: group has a spare voter", "delicate: group lacks a voter",
+	"progress with a node left sick", "cluster fell silent", "file compared",
+}
+
 func TestSeeds(t *testing.T) {
-	runSeeds(t, *first, func(seed uint64) bool { return seed < *first+*seeds })
+	if raceDetector {
+		t.Skip("a simulation has one goroutine")
+	}
+	sum := runSeeds(t, *first, func(seed uint64) bool { return seed < *first+*seeds })
+	if sum.runs < 500 {
+		return
+	}
+	required := slices.Clone(rareEvents)
+	for _, a := range slices.Concat(faults, chores) {
+		required = append(required, a.name)
+	}
+	for _, name := range required {
+		if sum.reached[name] == 0 {
+			t.Errorf("no seed reached %q", name)
+		}
+	}
 }
 
 // TestSoak runs seeds that nobody has tried yet.
@@ -95,6 +125,19 @@ func TestSoak(t *testing.T) {
 	}
 	start := time.Now()
 	runSeeds(t, uint64(start.UnixMicro()), func(uint64) bool { return time.Since(start) < duration })
+}
+
+// TestHunt is run by TestPlantedBugs, on code with a bug in it.
+func TestHunt(t *testing.T) {
+	if *hunt == "" {
+		t.Skip("no -hunt was given")
+	}
+	wanted := regexp.MustCompile(*hunt)
+	for seed := *first; seed < *first+*seeds; seed++ {
+		if err := Run(seed, nil).Err; err != nil && wanted.MatchString(err.Error()) {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
 }
 
 func TestTrace(t *testing.T) {

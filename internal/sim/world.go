@@ -27,6 +27,10 @@ type world struct {
 	network
 	// sheltered is the node, if any, around which no fault may happen for now.
 	sheltered *node
+	// provoked draws a fault when something delicate begins, at odds of one in temper. It strikes
+	// target, the node where that is.
+	provoked func()
+	target   *node
 	// era counts the times that everything was healed. Repairs from before then are void.
 	era int
 	// crashOnAck cuts all power at the moment that the next write is acknowledged.

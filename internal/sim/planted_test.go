@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// A plant is a bug that the simulator must notice. It exists only in an overlay for one build.
+type plant struct {
+	name  string
+	edits []edit
+	// caught matches the complaint that is due. scenario is the test that must make it; if that is
+	// empty, random seeds must.
+	caught, scenario string
+}
+
+// An edit replaces text that occurs once in a file under internal/.
+type edit struct{ file, old, new string }
+
+const wrongAnswer = "durability|linearizability|refusal|order|atomicity"
+
+var plants = []plant{
+	{name: "skipped log sync", caught: "durability|lost nothing|no good reason", edits: []edit{
+		{"raftlog/segments.go", "err := f.Sync(); err != nil", "err := error(nil); err != nil"},
+	}},
+	{name: "log freed before the file's sync", caught: "files: .* not by a fault", edits: []edit{
+		{"multiraft/files.go", "err = store.Sync()", "err = nil"},
+	}},
+	{name: "reply before commit", caught: "durability", edits: []edit{
+		{"multiraft/commit.go", "case leading && p.index <= g.hard.Commit:", "case leading:"},
+	}},
+	{name: "read without quorum", caught: "linearizability", edits: []edit{
+		{"multiraft/commit.go", "p.check > g.lead.confirmed", "false"},
+	}},
+	{name: "wiped node votes", caught: wrongAnswer, scenario: "TestWipedNodeDoesNotVote", edits: []edit{
+		{"multiraft/peers.go", "return p.witnessed.incarnation == m.Incarnation", "return true"},
+		{"multiraft/membership.go", "m.peer.witnessed.incarnation > m.Incarnation", "false"},
+		{"multiraft/engine.go", "if g == nil || g.replica != it.to || g.broken {", `
+			if m, ok := it.body.(raftMessage); ok && g == nil {
+				if m.GetType().String() == "MsgPreVote" || m.GetType().String() == "MsgVote" ||
+					m.GetType().String() == "MsgApp" {
+					answer := newMessage(m.GetType()+1, it.to, it.from, m.GetTerm())
+					*answer.Index = m.GetIndex() + uint64(len(m.Entries))
+					e.reply(p, it, raftMessage{answer})
+				}
+				return
+			}
+			if g == nil || g.replica != it.to || g.broken {`},
+	}},
+	{
+		name: "rolled-back node votes", caught: wrongAnswer, scenario: "TestRolledBackNodeDoesNotVote",
+		edits: []edit{{"multiraft/identity.go", "if !e.self.knows(h.remembered) {", "if false {"}},
+	},
+	{
+		name: "vote request before its term is durable", caught: "not on b's disk",
+		scenario: "TestVoteRequestWaitsForItsTerm",
+		edits:    []edit{{"multiraft/step.go", "e.whenSaved(g, m)\n", "e.deliver(g, m)\n"}},
+	},
+	{name: "refusal without proof", caught: "refusal", edits: []edit{
+		{"multiraft/commit.go", "case p.check != 0 && !leading:", "case !leading:"},
+	}},
+	{name: "file ahead of the durable commit index", caught: "files", edits: []edit{
+		{"multiraft/writer.go", "open.commits = append(open.commits, savedCommit{g, g.hard.Commit})",
+			"g.durableCommit = 1 << 62"},
+	}},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if raceDetector {
+		t.Skip("the builds with bugs are made without the race detector")
+	}
+	for _, p := range plants {
+		t.Run(p.name, func(t *testing.T) {
+			t.Parallel()
+			out, err := exec.Command("go", "test", "-overlay", p.overlay(t), "-vet=off", "-count=1",
+				"-run", "^"+cmp.Or(p.scenario, "TestHunt")+"$", "-hunt", p.caught, "-seeds=3000",
+			).CombinedOutput()
+			complaint := regexp.MustCompile(`seed \d+: .*(` + p.caught + `).*`).Find(out)
+			if err == nil || complaint == nil {
+				t.Fatalf("not caught:\n%s", out)
+			}
+			t.Logf("%s", complaint)
+		})
+	}
+}
+
+// overlay writes the edited files, and returns the file that tells the go command about them.
+func (p plant) overlay(t *testing.T) string {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, replace := t.TempDir(), map[string]string{}
+	for _, e := range p.edits {
+		original, err := filepath.Abs(filepath.Join("..", e.file))
+		check(err)
+		source, err := os.ReadFile(original)
+		check(err)
+		if strings.Count(string(source), e.old) != 1 {
+			t.Fatalf("%s has changed, so this bug must be planted anew: %q", e.file, e.old)
+		}
+		replace[original] = filepath.Join(dir, filepath.Base(e.file))
+		edited := strings.Replace(string(source), e.old, e.new, 1)
+		check(os.WriteFile(replace[original], []byte(edited), 0o600))
+	}
+	description, err := json.Marshal(map[string]any{"Replace": replace})
+	check(err)
+	name := filepath.Join(dir, "overlay.json")
+	check(os.WriteFile(name, description, 0o600))
+	return name
+}

@@ -1,0 +1,149 @@
+package sim
+
+import (
+	"errors"
+	"flag"
+	"io"
+	"math/rand/v2"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+var traceScenes = flag.Bool("scenes", false, "trace the scenarios")
+
+// A scene is a cluster in which nothing goes wrong unless a script says so. It begins with one
+// database on a, b and c, led by a, that has taken a write; d is spare.
+type scene struct {
+	*world
+	a, b, c, d *node
+	db         *database
+}
+
+// perform runs a script with several kinds of luck. Every checker of a random run is at work, and
+// the cluster must settle afterwards.
+func perform(t *testing.T, script func(*scene)) {
+	t.Helper()
+	for seed := range uint64(10) {
+		performSeed(t, seed, script)
+	}
+}
+
+func performSeed(t *testing.T, seed uint64, script func(*scene)) {
+	t.Helper()
+	var trace io.Writer
+	if *traceScenes {
+		trace = os.Stdout
+	}
+	s := &scene{world: newWorld(rand.New(rand.NewPCG(seed, 0)), settings{
+		nodes: 4, replicas: 3, fileSize: 20 << 10, writeSize: 100,
+		latency: time.Millisecond, diskLatency: time.Millisecond, roundDelay: 50 * time.Microsecond,
+		limits: multiraft.Limits{
+			Log: 256 << 10, Segment: 16 << 10, Piece: 512, Chunk: 8 << 10, Tail: 4, Reserve: 64 << 10,
+		},
+	}, trace)}
+	result := s.play(func() {
+		s.start()
+		s.a, s.b, s.c, s.d = s.nodes[0], s.nodes[1], s.nodes[2], s.nodes[3]
+		s.db = s.create(s.b, s.c, s.a)
+		script(s)
+		s.settle()
+	})
+	if result.Err != nil {
+		t.Fatalf("seed %d: %v", seed, result.Err)
+	}
+}
+
+// create makes a database that the last node leads.
+func (s *scene) create(nodes ...*node) *database {
+	db := s.found(nodes)
+	s.until("the founding", func() bool { return db.founded })
+	s.expect(s.finish(s.begin(nodes[len(nodes)-1], db, call{write: true})), nil)
+	s.run(500 * time.Millisecond)
+	return db
+}
+
+func (s *scene) until(what string, done func() bool) {
+	if !s.runUntil(patience, done) {
+		s.failf("scenario: waited in vain for %s", what)
+	}
+}
+
+func (s *scene) check(ok bool, complaint string) {
+	if !ok {
+		s.failf("scenario: %s", complaint)
+	}
+}
+
+func (s *scene) expect(err, want error) {
+	if !errors.Is(err, want) {
+		s.failf("scenario: got %v, want %v", err, want)
+	}
+}
+
+var errUnanswered = errors.New("no answer yet")
+
+// begin submits a call, and returns where its answer will be.
+func (s *scene) begin(n *node, db *database, c call) *error {
+	answer := errUnanswered
+	c.done = func(err error) { answer = err }
+	n.submit(db, c)
+	return &answer
+}
+
+func (s *scene) finish(answer *error) error {
+	s.until("an answer", func() bool { return *answer != errUnanswered })
+	return *answer
+}
+
+func (s *scene) write(n *node) error { return s.finish(s.begin(n, s.db, call{write: true})) }
+func (s *scene) read(n *node) error  { return s.finish(s.begin(n, s.db, call{})) }
+
+// operate makes one call into a node's engine, and waits for its answer.
+func (s *scene) operate(n *node, start func(*multiraft.Engine, func(error))) error {
+	answer := errUnanswered
+	n.call(func(p *process) { start(p.engine, func(err error) { answer = err }) })
+	return s.finish(&answer)
+}
+
+func (s *scene) move(leader *node, to ...*node) {
+	s.expect(s.operate(leader, func(e *multiraft.Engine, done func(error)) {
+		e.Place(s.db.id, names(to), done)
+	}), nil)
+}
+
+func (s *scene) transfer(from, to *node) {
+	from.call(func(p *process) { p.engine.Transfer(s.db.id, to.name) })
+}
+
+func (s *scene) status(n *node) multiraft.Status {
+	status, _ := n.status(s.db)
+	return status
+}
+
+// writeAtOneOf insists until one of the nodes has acknowledged a write.
+func (s *scene) writeAtOneOf(nodes ...*node) {
+	written := false
+	s.insist(s.db.name+" takes no write", func() {
+		written = s.write(pick(s.rng, nodes...)) == nil
+	}, func() bool { return written })
+}
+
+// outrun has a write so much that what it logged before is freed.
+func (s *scene) outrun(db *database) {
+	for range 150 {
+		s.expect(s.finish(s.begin(s.a, db, call{write: true})), nil)
+		s.run(10 * time.Millisecond)
+	}
+}
+
+// staysUnavailable tries to make the nodes answer, for longer than any timeout.
+func (s *scene) staysUnavailable(nodes ...*node) {
+	for end := s.now + 10*time.Second; s.now < end && s.err == nil; s.run(200 * time.Millisecond) {
+		answer := s.begin(pick(s.rng, nodes...), s.db, call{write: s.oneIn(2)})
+		s.runUntil(3*time.Second, func() bool { return *answer != errUnanswered })
+		s.check(*answer != nil, "a minority answered")
+	}
+}
