@@ -8,3 +8,13 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A database created within milliseconds of a node's restart, in a cell with no spare node, got two replicas; the next death left it without a majority | The migration test killed another node just then, in 3 of 6 runs | `TestAMigrationRunsExactlyOnceThroughDeaths` |
 | With one node of three away, a new database was founded on two. Losing either disk before the third joined left it without a majority for good | `TestForgetfulNodeDoesNotVote` | The same; creation now needs three nodes |
 | On a full disk, a statement that needed a temporary file failed with `SQLITE_IOERR` rather than `NOT_APPLIED`, so clients would not retry it | `TestFullDisk` | `TestNoRoomForTemporaryFilesRefusesTheWholeCall` |
+| A transfer of leadership that Raft gave up was never cleared while the group was also changing members: no more writes or repairs | simulator | `sim.TestFailedTransferIsForgotten` |
+| A new leader sent its file only once its term had committed, which needed the follower that was waiting for the file: the group hung with two of three replicas up | simulator, 1.5% of seeds | `sim.TestNewLeaderSendsItsFileToTheFollowerItNeeds` |
+| A leader with a full disk kept leading, and refused writes that the others had room for | simulator | `sim.TestFullLeaderHandsOver` |
+| A sleeping group never replaced a wiped member if it had no quorum at the moment it heard of it | simulator | `sim.TestQuietGroupIsRepairedOnceItsQuorumReturns` |
+| A read in flight when the group shrank to one voter was never confirmed, and held back every later reply | simulator | `sim.TestReadOutlivesTheVoterItWaitedFor` |
+| After a restart, a half-committed large write of a group without a quorum pinned the log, until the node refused writes for all groups | simulator | `sim.TestUnfinishedUnitDoesNotHoldTheLog` |
+| The janitor destroyed by group, so a slow verdict on a removed replica could destroy its healthy successor on the same node | reading, while modelling the janitor | `sim.TestLateDestroySparesTheNewReplica` |
+| A rolled-back node answered for groups of which it was the only voter before its witnesses could object: acknowledged writes vanished | simulator | `sim.TestRolledBackSoleVoterWaitsForWitnesses` |
+| With four voters, as during a move, a leader cut off from two kept the third from voting, so nobody led | simulator | `sim.TestStrandedLeaderReleasesItsFollower` |
+| With two-block segments an idle log wrote for ever: each trailer called for a trim, and each trim for a trailer | simulator | `raftlog.TestIdleLogFallsSilent` |

@@ -222,6 +222,8 @@ func (e *Engine) receiveItem(p *peer, it item) {
 		if !e.evict(g, p, it.from) {
 			e.reassure(g, it.from)
 		}
+	case stranded:
+		e.forgetLeader(g, it.from)
 	case led:
 		e.receiveLed(g, body)
 	case pull:

@@ -59,6 +59,7 @@ const (
 	kindLogPiece
 	kindFilePiece
 	kindDecline
+	kindStranded
 )
 
 type (
@@ -73,6 +74,8 @@ type (
 	probe struct{}
 	// led turns a pre-vote down because the sender still hears the leader.
 	led struct{ leader uint64 }
+	// stranded frees a follower to vote for others: its leader cannot reach a quorum.
+	stranded struct{}
 
 	// offer tells a replica that the leader cannot bring it level from memory.
 	offer struct {
@@ -114,6 +117,7 @@ type fileCopy struct {
 func (absent) append(b []byte) []byte    { return appendUints(b, kindAbsent) }
 func (removed) append(b []byte) []byte   { return appendUints(b, kindRemoved) }
 func (probe) append(b []byte) []byte     { return appendUints(b, kindProbe) }
+func (stranded) append(b []byte) []byte  { return appendUints(b, kindStranded) }
 func (l led) append(b []byte) []byte     { return appendUints(b, kindLed, l.leader) }
 func (d decline) append(b []byte) []byte { return appendUints(b, kindDecline, d.id) }
 
@@ -180,6 +184,8 @@ func (d *decoder) body(it item) body {
 		return removed{}
 	case kindProbe:
 		return probe{}
+	case kindStranded:
+		return stranded{}
 	case kindLed:
 		return led{d.uint()}
 	case kindOffer:

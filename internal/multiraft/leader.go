@@ -157,7 +157,8 @@ func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 		}
 		level = m.reachable() && progress.Match == g.lead.last && m.commit == g.hard.Commit && !m.damaged
 	})
-	if p.view.reachable && (!level || !g.settled()) {
+	if p.view.reachable && (!level || !g.settled()) ||
+		g.config.voters() > 3 && !g.hasQuorum((*member).reachable) {
 		e.attend(g)
 	}
 }
@@ -193,7 +194,8 @@ func (e *Engine) tickLeader(g *group) bool {
 		}
 	})
 	unconfirmed := lead.confirmed < lead.asked && len(g.proposals) > 0
-	if beat || lead.transferring || unconfirmed && e.now-lead.confirmedAt >= resendAfter {
+	stranded := e.releaseFollowers(g)
+	if lead.transferring || !stranded && (beat || unconfirmed && e.now-lead.confirmedAt >= resendAfter) {
 		e.heartbeat(g)
 	}
 	e.updateAdmission(g)
@@ -203,10 +205,25 @@ func (e *Engine) tickLeader(g *group) bool {
 	if behind || changing || transferring || g.applied < lead.last && g.hasQuorum((*member).reachable) {
 		return true
 	}
-	if recovering || evicting {
+	if recovering || evicting || stranded {
 		e.remind(g, offerEvery) // the wait may be long, and thousands of groups may share it
 	}
 	return false
+}
+
+// releaseFollowers reports whether the leader reaches some voters but no quorum, and tells them so.
+// With four voters or more, the majority may need their votes to elect another.
+func (e *Engine) releaseFollowers(g *group) (told bool) {
+	if g.hasQuorum((*member).reachable) {
+		return false
+	}
+	for i := range g.members {
+		if m := &g.members[i]; m.peer != nil && !m.Learner && m.reachable() {
+			e.send(g, m.Replica, stranded{})
+			told = true
+		}
+	}
+	return told
 }
 
 // Transfer asks a group that this node leads to hand leadership to another, if that is quick.

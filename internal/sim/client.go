@@ -159,7 +159,7 @@ func (s *session) run(c call) error {
 		delta = t.Head().Seal()
 	}
 	if err != nil {
-		if !errors.Is(err, pages.ErrDamaged) || !db.rotten[s.p.node.index] {
+		if !errors.Is(err, pages.ErrDamaged) || !s.p.node.mayFindDamage(db) {
 			w.failf("files: the leader's view of %s on %s failed: %v", db.name, s.p.node.name, err)
 		}
 		s.release()

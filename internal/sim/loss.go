@@ -62,6 +62,9 @@ func (w *world) mayLose(n *node, databases ...*database) bool {
 	return true
 }
 
+// mayFindDamage allows for a log that has lost its last batch, and so is behind its files.
+func (n *node) mayFindDamage(db *database) bool { return db.rotten[n.index] || n.forgetful }
+
 func (w *world) wipe() bool {
 	n := w.victim()
 	if w.sheltered != nil || !w.mayLose(n, w.databases...) {

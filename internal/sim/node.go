@@ -216,7 +216,7 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 	case strings.Contains(r.Message, "database file is damaged"):
 		w.mark("damaged file noticed")
 		// A rebuild would repair what a bug had done, and hide it.
-		if db := w.database(attrs["database"]); !db.rotten[l.n.index] {
+		if db := w.database(attrs["database"]); !l.n.mayFindDamage(db) {
 			w.failf("files: %s on %s is damaged, and not by a fault: %s", db.name, l.n.name, attrs["why"])
 		}
 	case strings.Contains(r.Message, "log is damaged"):

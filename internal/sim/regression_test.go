@@ -99,6 +99,16 @@ func TestRolledBackSoleVoterWaitsForWitnesses(t *testing.T) {
 	})
 }
 
+func TestStrandedLeaderReleasesItsFollower(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.move(s.a, s.nodes...)
+		s.run(time.Second)
+		s.awaitSilence()
+		s.cut(s.a, s.c, s.d)
+		s.writeAtOneOf(s.b, s.c, s.d)
+	})
+}
+
 func TestLateDestroySparesTheNewReplica(t *testing.T) {
 	perform(t, func(s *scene) {
 		old := s.status(s.c).Replica
