@@ -1,0 +1,174 @@
+package elastic
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func contains(err error, text string) bool { return err != nil && strings.Contains(err.Error(), text) }
+
+func TestWipedNodesFindTheirCluster(t *testing.T) {
+	f := startFleet(t, harness.Options{Secure: true}, 20)
+	joiner := f.Join()
+	before := f.awaitEven(4)
+	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	// The first founder is the one that would found a second cluster.
+	for _, n := range []*harness.Node{f.Nodes[0], joiner} {
+		n.Kill()
+		n.Wipe()
+		n.Start()
+		n.WaitReady()
+		var s status
+		f.must(n.Admin(http.MethodGet, "/v1/status", nil, &s))
+		if s.Cluster != before.Cluster {
+			t.Fatalf("%s is in cluster %s, want %s", n, s.Cluster, before.Cluster)
+		}
+		f.awaitEven(4)
+		for _, name := range append([]string{"_root", "_shard-0", "_shard-1", "_shard-2", "_shard-3"},
+			f.databases...) {
+			f.Eventually(name+" has three voters", func() error { return f.hasVoters(name, 3) })
+		}
+	}
+	stop()
+	f.audit()
+}
+
+func (f *fleet) hasVoters(name string, want int) error {
+	d, err := f.any().Describe(name)
+	for _, r := range d.Replicas {
+		if r.Role != "leader" && r.Role != "follower" {
+			return fmt.Errorf("%+v", d)
+		}
+	}
+	if err == nil && len(d.Replicas) != want {
+		return fmt.Errorf("%+v", d)
+	}
+	return err
+}
+
+func TestBlankFoundersWaitForOneThatMayNotBe(t *testing.T) {
+	f := startFleet(t, harness.Options{}, 1)
+	before, err := f.status()
+	f.must(err)
+	harness.Stop(f.Nodes...)
+	for _, n := range f.Nodes[:2] {
+		n.Wipe()
+		n.Start()
+	}
+	f.Eventually("the first founder says why it waits", func() error {
+		if !strings.Contains(f.Nodes[0].Log(), "waiting to found or join") {
+			return errors.New("it has not")
+		}
+		return nil
+	})
+	f.expect(f.Nodes[0].Create("early", nil), http.StatusServiceUnavailable, "not joined")
+
+	f.Nodes[2].Start()
+	f.WaitReady()
+	if after, err := f.status(); err != nil || after.Cluster != before.Cluster {
+		t.Fatalf("the cluster was %s and is %s: %v", before.Cluster, after.Cluster, err)
+	}
+	// Two of three disks are gone, so this is also the rescue of everything.
+	survivor := map[string]string{"node": f.Nodes[2].Name}
+	all := []string{"_root", "_shard-0", "_shard-1", "_shard-2", "_shard-3"}
+	rescue := func(name string) error {
+		return f.any().Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", survivor, nil)
+	}
+	f.must(rescue(all[0]))
+	f.must(forEach(all[1:], rescue))
+	f.must(rescue(f.databases[0]))
+	f.audit()
+	f.expect(rescue(f.databases[0]), http.StatusConflict, "needs no rescue")
+}
+
+func TestFoundingSurvivesCrashes(t *testing.T) {
+	f := startFleet(t, harness.Options{}, 0)
+	// Founding takes some tens of milliseconds, so these kills fall before, during and after it.
+	for _, delay := range []time.Duration{20, 40, 60, 90, 130, 200} {
+		harness.Kill(f.Nodes...)
+		for _, n := range f.Nodes {
+			n.Wipe()
+			n.Start()
+		}
+		time.Sleep(delay * time.Millisecond)
+		f.Nodes[0].Kill()
+		f.Nodes[0].Start()
+		f.WaitReady()
+		f.Eventually("a database is created", func() error { return f.Nodes[0].Create("one", nil) })
+		for _, n := range f.Nodes {
+			f.Eventually("every node finds it", func() error { return n.Healthy("one") })
+		}
+	}
+}
+
+func TestRestartNeedsNoRecord(t *testing.T) {
+	f := startFleet(t, harness.Options{}, 5)
+	n := f.Nodes[0]
+	n.Stop()
+	f.must(os.WriteFile(filepath.Join(n.Dir, "cluster.json"), []byte(`{"format":1,"no`), 0o600))
+	n.Start()
+	n.WaitReady()
+	f.audit()
+}
+
+// serve runs a node that is expected to refuse to start, and returns what it said.
+func serve(t *testing.T, name, dir string, flags ...string) error {
+	free := func() string {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer l.Close()
+		return l.Addr().String()
+	}
+	args := []string{"serve", "--name", name, "--data", dir, "--http", free(), "--peer", free()}
+	out, err := harness.Command(t, append(args, flags...)...).CombinedOutput()
+	return fmt.Errorf("%s: %w", out, err)
+}
+
+func TestRefusalsToStart(t *testing.T) {
+	ours, theirs := harness.Start(t, harness.Options{}), harness.Start(t, harness.Options{Nodes: 1})
+	n1, n3 := ours.Nodes[0], ours.Nodes[2]
+	n3.Stop()
+	join := func(n *harness.Node) []string { return []string{"--insecure", "--join", n.Peer} }
+	for reason, err := range map[string]error{
+		"--secret-file":        serve(t, "n9", t.TempDir(), "--join", n1.Peer),
+		"in use":               serve(t, "n1", n1.Dir, join(n1)...),
+		`belongs to node "n3"`: serve(t, "n9", n3.Dir, join(n1)...),
+		"belongs to cluster":   serve(t, "n3", n3.Dir, join(theirs.Nodes[0])...),
+		"n2 is running at":     serve(t, "n2", t.TempDir(), join(n1)...),
+		"for trials":           serve(t, "n9", t.TempDir(), join(theirs.Nodes[0])...),
+	} {
+		if !contains(err, reason) || !contains(err, "exit status") {
+			t.Errorf("got %v, want a failure that says %q", err, reason)
+		}
+	}
+	n3.Start()
+	n3.WaitReady()
+}
+
+func TestTrialClusters(t *testing.T) {
+	for nodes := 1; nodes <= 2; nodes++ {
+		f := startFleet(t, harness.Options{Nodes: nodes}, 1)
+		harness.Stop(f.Nodes...)
+		for _, n := range f.Nodes {
+			n.Start()
+		}
+		f.WaitReady()
+		f.Eventually("it has a replica on every node", func() error {
+			return f.hasVoters(f.databases[0], nodes)
+		})
+		if !strings.Contains(f.Nodes[0].Log(), "for trials only") {
+			t.Error("it did not warn")
+		}
+	}
+}

@@ -1,0 +1,262 @@
+package elastic
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// watchVoters fails the test if a database is ever described with fewer than three voters.
+func (f *fleet) watchVoters(via *harness.Node) (stop func()) {
+	stopped, done := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(done)
+		for i := 0; ; i++ {
+			select {
+			case <-stopped:
+				return
+			case <-time.After(5 * time.Millisecond):
+			}
+			if d, err := via.Describe(f.databases[i%len(f.databases)]); err == nil && len(d.Replicas) < 3 {
+				f.t.Errorf("a move left too few replicas: %+v", d)
+			}
+		}
+	}()
+	return func() { close(stopped); <-done }
+}
+
+func TestGrowAndShrink(t *testing.T) {
+	f := startFleet(t, harness.Options{Nodes: 5}, 300)
+	leaver := f.Nodes[0]
+	stop := f.write(f.databases, f.Others(leaver), 10*time.Millisecond)
+	defer f.watchVoters(f.Nodes[1])()
+	f.Join()
+	f.awaitEven(6)
+
+	f.expect(f.remove(leaver), http.StatusConflict, "drain it first")
+	f.must(f.drain(leaver))
+	f.awaitState(leaver, "drained")
+	f.awaitNoStrays()
+	leaver.ExpectExit()
+	f.must(f.remove(leaver))
+	if code := leaver.Wait(); code != 0 {
+		t.Errorf("the removed node exited with %d", code)
+	}
+	f.expect(f.remove(leaver), http.StatusNotFound, "")
+	f.awaitEven(5)
+	stop()
+	f.audit()
+	f.awaitNoStrays()
+}
+
+func TestMovesSurviveCrashes(t *testing.T) {
+	f := startFleet(t, harness.Options{Nodes: 4}, 300)
+	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	joiner, leaver := f.Join(), f.Nodes[3]
+	f.must(f.drain(leaver))
+	for _, n := range []*harness.Node{joiner, f.Nodes[0], leaver, f.Nodes[1], joiner} {
+		time.Sleep(150 * time.Millisecond)
+		n.Kill()
+		n.Start()
+		n.WaitReady()
+	}
+	f.awaitState(leaver, "drained")
+	f.awaitEven(4)
+	stop()
+	f.audit()
+	f.awaitNoStrays()
+}
+
+func TestADeadNodeIsReplaced(t *testing.T) {
+	f := startFleet(t, harness.Options{Nodes: 5, Flags: []string{"--dead-after", "2s"}}, 200)
+	dead := f.Nodes[1]
+	stop := f.write(f.databases, f.Others(dead), 10*time.Millisecond)
+	dead.Kill()
+	f.awaitEven(4)
+
+	// It comes back with replicas that have all been replaced, and is filled again.
+	dead.Start()
+	f.awaitEven(5)
+	stop()
+	f.audit()
+	f.awaitNoStrays()
+}
+
+func TestARemovedNodeHarmsNothing(t *testing.T) {
+	f := startFleet(t, harness.Options{Nodes: 4}, 60)
+	dead := f.Nodes[0]
+	stop := f.write(f.databases, f.Others(dead), 10*time.Millisecond)
+	dead.Kill()
+	f.awaitState(dead, "down")
+	f.must(f.remove(dead))
+	f.awaitEven(3)
+
+	dead.Start()
+	dead.ExpectExit()
+	if code := dead.Wait(); code == 0 || !strings.Contains(dead.Log(), "was removed") {
+		t.Errorf("it exited with %d and said %s", code, dead.Log())
+	}
+	dead.Wipe()
+	dead.Start()
+	f.awaitEven(4)
+	stop()
+	f.audit()
+}
+
+func TestChangesThatWouldLoseAQuorumAreRefused(t *testing.T) {
+	f := startFleet(t, harness.Options{}, 40)
+	f.expect(f.drain(f.Nodes[0]), http.StatusConflict, "add or start a node first")
+	f.Join()
+	f.Join()
+	f.awaitEven(5)
+
+	// Two nodes that share tenants, while the root keeps its majority.
+	root, err := f.any().Describe("_root")
+	f.must(err)
+	dead := f.Nodes
+	for _, r := range root.Replicas {
+		dead = slices.DeleteFunc(slices.Clone(dead), func(n *harness.Node) bool { return n.Name == r.Node })
+	}
+	dead[1] = f.Node(root.Replicas[0].Node)
+	harness.Kill(dead...)
+	f.awaitStatus("some databases have no majority", func(s status) error {
+		if s.Unavailable == 0 || s.node(dead[0].Name).State+s.node(dead[1].Name).State != "downdown" {
+			return errors.New("none yet")
+		}
+		return nil
+	})
+	f.expect(f.remove(dead[0]), http.StatusConflict, "no majority without")
+	f.expect(f.drain(f.Others(dead...)[0]), http.StatusConflict, "only 2 others are up")
+}
+
+func TestReplicasSpreadOverZones(t *testing.T) {
+	f := startFleet(t, harness.Options{Flags: []string{"--zone", "a"}}, 60)
+	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	for _, zone := range []string{"b", "c", "c"} {
+		f.Join("--zone", zone)
+	}
+	zones := map[string]string{"n1": "a", "n2": "a", "n3": "a", "n4": "b", "n5": "c", "n6": "c"}
+	f.Eventually("every database is in three zones", func() error {
+		return forEach(f.databases, func(name string) error {
+			d, err := f.any().Describe(name)
+			var in []string
+			for _, r := range d.Replicas {
+				in = append(in, zones[r.Node])
+			}
+			if slices.Sort(in); err == nil && !slices.Equal(in, []string{"a", "b", "c"}) {
+				return fmt.Errorf("%s is in %v", name, in)
+			}
+			return err
+		})
+	})
+	stop()
+	f.audit()
+}
+
+func TestLeadersReturnToANodeThatReturns(t *testing.T) {
+	f := startFleet(t, harness.Options{Nodes: 5}, 300)
+	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	away := f.Nodes[2]
+	away.Stop()
+	f.awaitState(away, "down")
+	away.Start()
+	f.awaitEven(5)
+	stop()
+	f.audit()
+}
+
+func TestBusyLeadersAreSpread(t *testing.T) {
+	f := startFleet(t, harness.Options{Nodes: 5}, 200)
+	f.awaitEven(5)
+	var busy []string
+	for _, name := range f.databases {
+		if d, err := f.any().Describe(name); err == nil && d.Leader == "n1" {
+			busy = append(busy, name)
+		}
+	}
+	began := time.Now()
+	stop := f.write(busy, f.Nodes, 0)
+	f.awaitStatus("no node leads most of the load", func(s status) error {
+		var total, most float64
+		for _, m := range s.Nodes {
+			total, most = total+m.Load, max(most, m.Load)
+		}
+		if total < 100 || most > 0.3*total {
+			return errors.New("one does")
+		}
+		return nil
+	})
+	t.Logf("mended after %v", time.Since(began))
+	f.awaitEven(5)
+	stop()
+	f.audit()
+}
+
+func TestCellsSplitAndMerge(t *testing.T) {
+	f := startFleet(t, harness.Options{Nodes: 5}, 340)
+	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	for range 12 {
+		f.Join()
+	}
+	f.create(170) // while the directory splits
+	f.awaitStatus("cells and shards have split", func(s status) error {
+		if s.Cells != 3 || s.Shards != 8 {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	f.checkListed()
+	f.awaitCells(f.awaitEven(17))
+
+	leavers := f.Nodes[9:]
+	for _, n := range leavers {
+		f.must(f.drain(n))
+	}
+	for _, n := range leavers {
+		f.awaitState(n, "drained")
+	}
+	harness.Stop(leavers...)
+	for _, n := range leavers {
+		f.must(f.remove(n))
+	}
+	if s := f.awaitEven(9); s.Cells != 1 {
+		t.Errorf("nine nodes form %d cells", s.Cells)
+	}
+	stop()
+	f.checkListed()
+	f.audit()
+	f.awaitNoStrays()
+}
+
+// awaitCells waits until every database lies inside one cell, and every cell holds a shard.
+func (f *fleet) awaitCells(s status) {
+	f.t.Helper()
+	cellOf := func(name string) (int, error) {
+		d, err := f.any().Describe(name)
+		for _, r := range d.Replicas {
+			if s.node(r.Node).Cell != s.node(d.Leader).Cell {
+				return 0, fmt.Errorf("%+v straddles cells", d)
+			}
+		}
+		return s.node(d.Leader).Cell, err
+	}
+	f.Eventually("databases lie inside cells", func() error {
+		cells := map[int]bool{}
+		for i := range s.Shards {
+			cell, err := cellOf(fmt.Sprintf("_shard-%d", i))
+			if cells[cell] = true; err != nil {
+				return err
+			}
+		}
+		if len(cells) != s.Cells {
+			return fmt.Errorf("only cells %v hold shards", cells)
+		}
+		return forEach(f.databases, func(name string) error { _, err := cellOf(name); return err })
+	})
+}
