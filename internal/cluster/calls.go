@@ -31,6 +31,7 @@ const (
 	callCreating rpc.Method[uint64, bool]             = "creating"
 	callFound    rpc.Method[founding, none]           = "found"
 	callDestroy  rpc.Method[uint64, none]             = "destroy"
+	callDoubt    rpc.Method[[]uint64, none]           = "doubt"
 	callRescue   rpc.Method[uint64, none]             = "rescue"
 	callDigest   rpc.Method[mark, [32]byte]           = "digest"
 	callStatus   rpc.Method[uint64, multiraft.Status] = "status"
@@ -77,6 +78,12 @@ func (c *Cluster) serve() {
 	callFound.HandleFile(p, c.foundReplica)
 	callDestroy.Handle(p, func(ctx context.Context, group uint64) (none, error) {
 		return none{}, h.Destroy(ctx, group, multiraft.AnyReplica)
+	})
+	callDoubt.Handle(p, func(_ context.Context, groups []uint64) (none, error) {
+		for _, group := range groups {
+			c.janitor.doubt(group)
+		}
+		return none{}, nil
 	})
 	callRescue.Handle(p, onGroup(h.Rescue))
 	callDigest.Handle(p, func(ctx context.Context, m mark) ([32]byte, error) {

@@ -55,21 +55,41 @@ func (c *Cluster) writeHints(ctx context.Context) {
 	// A move changes a group several times in a row; the pause lets one write cover them.
 	for c.hints.wake.wait(ctx, forever) && sleep(ctx, 250*time.Millisecond) {
 		entries := c.hints.take()
-		written := c.hint(ctx, entries)
-		if len(written) == len(entries) {
-			continue
-		}
+		before := c.hint(ctx, entries)
+		departed := map[string][]uint64{}
 		for _, e := range entries {
-			if !written[e.Group] {
+			nodes, written := before[e.Group]
+			if !written {
 				c.hints.put(e)
 			}
+			for _, node := range nodes {
+				if !slices.Contains(e.Nodes, node) {
+					departed[node] = append(departed[node], e.Group)
+				}
+			}
 		}
-		sleep(ctx, time.Second)
+		c.sowDoubt(ctx, departed)
+		if len(before) < len(entries) {
+			sleep(ctx, time.Second)
+		}
 	}
 }
 
-// hint writes hints, those of system databases to the topology, and returns the groups it wrote.
-func (c *Cluster) hint(ctx context.Context, entries []directory.Entry) map[uint64]bool {
+// sowDoubt has nodes check replicas that their groups have left. The engine tells them too, but
+// forgets to if the leader changes first; and a sleeping replica would never find out by itself.
+func (c *Cluster) sowDoubt(ctx context.Context, groups map[string][]uint64) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	each(slices.Collect(maps.Keys(groups)), 16, func(_ int, node string) {
+		if !c.down(node) { // else it sweeps when it is back
+			callDoubt.Call(ctx, c.peers, node, groups[node])
+		}
+	})
+}
+
+// hint writes hints, those of system databases to the topology. For each group that it wrote, it
+// returns the nodes that were hinted before.
+func (c *Cluster) hint(ctx context.Context, entries []directory.Entry) map[uint64][]string {
 	var tenants, systems []directory.Entry
 	for _, e := range entries {
 		if isSystem(e.Name) {
@@ -80,22 +100,23 @@ func (c *Cluster) hint(ctx context.Context, entries []directory.Entry) map[uint6
 	}
 	writing, cancel := context.WithTimeout(ctx, patience/2)
 	defer cancel()
-	written := c.directory.Hint(writing, tenants)
+	before := c.directory.Hint(writing, tenants)
 	if len(systems) == 0 {
-		return written
+		return before
 	}
+	old := map[uint64][]string{}
 	err := c.amend(ctx, func(t *topology.Topology) error {
 		for _, e := range systems {
 			if s := t.System(e.Group); s != nil && e.NodesAt >= s.Index && !sameSet(s.Nodes, e.Nodes) {
-				s.Nodes, s.Index = e.Nodes, e.NodesAt
+				old[e.Group], s.Nodes, s.Index = s.Nodes, e.Nodes, e.NodesAt
 			}
 		}
 		return nil
 	})
 	if err == nil {
 		for _, e := range systems {
-			written[e.Group] = true
+			before[e.Group] = old[e.Group]
 		}
 	}
-	return written
+	return before
 }

@@ -51,7 +51,9 @@ func (j *janitor) checkLater(group uint64) { j.schedule(group, probation, false)
 func (j *janitor) schedule(group uint64, delay time.Duration, doubted bool) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	next := chore{time.Now().Add(delay), doubted}
+	// Rounding makes a stream of chores fall due in batches.
+	now := time.Now()
+	next := chore{now.Add(now.Add(delay).Round(delay / 2).Sub(now)), doubted}
 	if old, ok := j.due[group]; ok {
 		next.doubted = next.doubted || old.doubted
 		if old.at.Before(next.at) {
@@ -209,15 +211,18 @@ func (c *Cluster) judgeMember(ctx context.Context, s *multiraft.Status, hint dir
 	if s.Config.Index > hint.NodesAt && !sameSet(nodes, hint.Nodes) {
 		c.hints.add(*s)
 	}
-	if !doubted && slices.Contains(hint.Nodes, c.self.Name) && slices.Contains(nodes, c.self.Name) {
+	// Being in the hint is not enough: it may be from the middle of a move that took us away.
+	if !doubted && sameSet(nodes, hint.Nodes) && slices.Contains(s.Config.Want, c.self.Name) {
 		return wanted, nil
 	}
 	config, _, err := c.confirm(ctx, route.Route{Group: s.Group, Nodes: union(hint.Nodes, nodes)})
 	switch {
 	case err != nil:
 		return undecided, err
-	case slices.Contains(nodesOf(&config), c.self.Name):
+	case slices.Contains(config.Want, c.self.Name):
 		return wanted, nil
+	case slices.Contains(memberNodes(&config), c.self.Name):
+		return undecided, nil
 	}
 	return garbage, nil
 }

@@ -335,7 +335,8 @@ func (r *round) move(ctx context.Context, moves []placement.Move, urgent int) {
 	defer cancel()
 	each(moves, maxMoves, func(i int, m placement.Move) {
 		want := placement.Names(m.Want)
-		if (i < urgent || hinted[m.Group.ID]) && r.host.Place(ctx, m.Group.ID, want) == nil {
+		_, findable := hinted[m.Group.ID]
+		if (i < urgent || findable) && r.host.Place(ctx, m.Group.ID, want) == nil {
 			r.byID[m.Group.ID].Config.Want = want // for the census
 		}
 	})

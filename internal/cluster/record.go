@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,17 +12,15 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-const (
-	recordFile   = "cluster.json"
-	recordFormat = 1
-)
+const recordFile = "cluster.json"
 
 // Record is what a node keeps about its cluster: whose directory this is, and the last topology
 // that it saw. With it a restart needs no other node, and the whole cluster can start cold.
 type Record struct{ topology *topology.Topology }
 
+// recordJSON is the file. Its format is that of the topology, which the checksum covers, so that
+// an unknown one can be told from rot.
 type recordJSON struct {
-	Format   int             `json:"format"`
 	Node     string          `json:"node"`
 	Checksum uint32          `json:"checksum"` // of Node and Topology
 	Topology json.RawMessage `json:"topology"`
@@ -46,8 +43,6 @@ func ReadRecord(fsys disk.FS, node string, log *slog.Logger) (*Record, error) {
 	var r recordJSON
 	err = json.Unmarshal(b, &r)
 	switch {
-	case err == nil && r.Format > recordFormat:
-		return nil, fmt.Errorf("%s has format %d, which this version does not know", recordFile, r.Format)
 	case err != nil || r.Checksum != r.sum() || r.Node == "":
 		log.Warn("the record of the cluster is damaged; asking peers", "file", recordFile)
 		return nil, nil
@@ -64,11 +59,11 @@ func ReadRecord(fsys disk.FS, node string, log *slog.Logger) (*Record, error) {
 // writeRecord is durable when it returns. For the first founder that is the moment of founding:
 // without the sync, a power loss would leave it blank and free to found again.
 func writeRecord(fsys disk.FS, node string, t *topology.Topology) error {
-	r := recordJSON{Format: recordFormat, Node: node, Topology: t.Encode()}
+	r := recordJSON{Node: node, Topology: t.Encode()}
 	r.Checksum = r.sum()
-	var b bytes.Buffer
-	if err := json.NewEncoder(&b).Encode(r); err != nil {
+	b, err := json.Marshal(r)
+	if err != nil {
 		return err
 	}
-	return disk.WriteFile(fsys, recordFile, b.Bytes())
+	return disk.WriteFile(fsys, recordFile, b)
 }

@@ -185,6 +185,9 @@ func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
 			cutOff := slices.ContainsFunc(r.Down, func(mate string) bool { return reports[mate] != nil })
 			n.Up, n.Shy = true, r.Stopping || cutOff
 			n.Disk, n.Free = placement.GradeDisk(r.Free, r.Total), r.Free
+			if r.Stats.DiskFull {
+				n.Disk = placement.DiskFull
+			}
 			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load
 		}
 		nodes = append(nodes, n)

@@ -22,6 +22,7 @@ func (f *fleet) export(name string) (file []byte) {
 }
 
 func TestLifeOfADatabase(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5, Secure: true}, 100)
 	f.awaitEven(5)
 	f.checkListed()
@@ -98,6 +99,7 @@ func (f *fleet) stallImport(n *harness.Node, name string) (abandon func()) {
 }
 
 func TestAbandonedImportsFreeTheName(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 4}, 0)
 	importer, other := f.Nodes[0], f.Nodes[1]
 	for name, end := range map[string]func(abandon func()){
@@ -123,6 +125,7 @@ func TestAbandonedImportsFreeTheName(t *testing.T) {
 // Whatever a crash interrupts, a name ends with a whole database or with nothing, and as its
 // client was told.
 func TestCreatesAndDeletesAcrossCrashes(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 0)
 	var stopped atomic.Bool
 	var exists, gone []string // as far as clients were told for sure
@@ -182,6 +185,7 @@ func TestCreatesAndDeletesAcrossCrashes(t *testing.T) {
 }
 
 func TestDeletionReachesANodeThatWasCutOff(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Proxy: true}, 10)
 	away, via := f.Nodes[2], f.Nodes[0]
 	f.Isolate(away)
@@ -194,10 +198,8 @@ func TestDeletionReachesANodeThatWasCutOff(t *testing.T) {
 		})
 	}
 	f.databases = f.databases[:5]
-	f.Eventually("a database is created on two nodes", func() error { return via.Create("late", nil) })
+	f.expect(via.Create("late", nil), http.StatusServiceUnavailable, "needs 3 nodes")
 	f.BreakLinks()
 	f.Heal()
-	f.Eventually("it gets its third replica", func() error { return via.Healthy("late") })
-	f.must(via.Delete("late"))
 	f.awaitNoStrays()
 }

@@ -17,6 +17,7 @@ import (
 func contains(err error, text string) bool { return err != nil && strings.Contains(err.Error(), text) }
 
 func TestWipedNodesFindTheirCluster(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Secure: true}, 20)
 	joiner := f.Join()
 	before := f.awaitEven(4)
@@ -56,6 +57,7 @@ func (f *fleet) hasVoters(name string, want int) error {
 }
 
 func TestBlankFoundersWaitForOneThatMayNotBe(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{}, 1)
 	before, err := f.status()
 	f.must(err)
@@ -91,6 +93,7 @@ func TestBlankFoundersWaitForOneThatMayNotBe(t *testing.T) {
 }
 
 func TestFoundingSurvivesCrashes(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{}, 0)
 	// Founding takes some tens of milliseconds, so these kills fall before, during and after it.
 	for _, delay := range []time.Duration{20, 40, 60, 90, 130, 200} {
@@ -111,6 +114,7 @@ func TestFoundingSurvivesCrashes(t *testing.T) {
 }
 
 func TestRestartNeedsNoRecord(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{}, 5)
 	n := f.Nodes[0]
 	n.Stop()
@@ -136,13 +140,14 @@ func serve(t *testing.T, name, dir string, flags ...string) error {
 }
 
 func TestRefusalsToStart(t *testing.T) {
+	t.Parallel()
 	ours, theirs := harness.Start(t, harness.Options{}), harness.Start(t, harness.Options{Nodes: 1})
 	n1, n3 := ours.Nodes[0], ours.Nodes[2]
 	n3.Stop()
 	join := func(n *harness.Node) []string { return []string{"--insecure", "--join", n.Peer} }
 	for reason, err := range map[string]error{
 		"--secret-file":        serve(t, "n9", t.TempDir(), "--join", n1.Peer),
-		"in use":               serve(t, "n1", n1.Dir, join(n1)...),
+		"is using it":          serve(t, "n1", n1.Dir, join(n1)...),
 		`belongs to node "n3"`: serve(t, "n9", n3.Dir, join(n1)...),
 		"belongs to cluster":   serve(t, "n3", n3.Dir, join(theirs.Nodes[0])...),
 		"n2 is running at":     serve(t, "n2", t.TempDir(), join(n1)...),
@@ -157,6 +162,7 @@ func TestRefusalsToStart(t *testing.T) {
 }
 
 func TestTrialClusters(t *testing.T) {
+	t.Parallel()
 	for nodes := 1; nodes <= 2; nodes++ {
 		f := startFleet(t, harness.Options{Nodes: nodes}, 1)
 		harness.Stop(f.Nodes...)

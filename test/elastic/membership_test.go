@@ -32,6 +32,7 @@ func (f *fleet) watchVoters(via *harness.Node) (stop func()) {
 }
 
 func TestGrowAndShrink(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 300)
 	leaver := f.Nodes[0]
 	stop := f.write(f.databases, f.Others(leaver), 10*time.Millisecond)
@@ -56,6 +57,7 @@ func TestGrowAndShrink(t *testing.T) {
 }
 
 func TestMovesSurviveCrashes(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 4}, 300)
 	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
 	joiner, leaver := f.Join(), f.Nodes[3]
@@ -74,6 +76,7 @@ func TestMovesSurviveCrashes(t *testing.T) {
 }
 
 func TestADeadNodeIsReplaced(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5, Flags: []string{"--dead-after", "2s"}}, 200)
 	dead := f.Nodes[1]
 	stop := f.write(f.databases, f.Others(dead), 10*time.Millisecond)
@@ -89,6 +92,7 @@ func TestADeadNodeIsReplaced(t *testing.T) {
 }
 
 func TestARemovedNodeHarmsNothing(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 4}, 60)
 	dead := f.Nodes[0]
 	stop := f.write(f.databases, f.Others(dead), 10*time.Millisecond)
@@ -110,6 +114,7 @@ func TestARemovedNodeHarmsNothing(t *testing.T) {
 }
 
 func TestChangesThatWouldLoseAQuorumAreRefused(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{}, 40)
 	f.expect(f.drain(f.Nodes[0]), http.StatusConflict, "add or start a node first")
 	f.Join()
@@ -136,6 +141,7 @@ func TestChangesThatWouldLoseAQuorumAreRefused(t *testing.T) {
 }
 
 func TestReplicasSpreadOverZones(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Flags: []string{"--zone", "a"}}, 60)
 	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
 	for _, zone := range []string{"b", "c", "c"} {
@@ -160,6 +166,7 @@ func TestReplicasSpreadOverZones(t *testing.T) {
 }
 
 func TestLeadersReturnToANodeThatReturns(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 300)
 	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
 	away := f.Nodes[2]
@@ -172,6 +179,7 @@ func TestLeadersReturnToANodeThatReturns(t *testing.T) {
 }
 
 func TestBusyLeadersAreSpread(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 200)
 	f.awaitEven(5)
 	var busy []string
@@ -199,6 +207,7 @@ func TestBusyLeadersAreSpread(t *testing.T) {
 }
 
 func TestCellsSplitAndMerge(t *testing.T) {
+	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 340)
 	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
 	for range 12 {

@@ -112,25 +112,30 @@ func (d *Directory) GetMany(ctx context.Context, names []string) map[string]Entr
 	return found
 }
 
-// Hint records where groups live: the Nodes and NodesAt of each entry. It tries each shard once,
-// and returns the groups whose shards answered.
-func (d *Directory) Hint(ctx context.Context, hints []Entry) map[uint64]bool {
-	written := make(map[uint64]bool, len(hints))
+// Hint records where groups live: the Nodes and NodesAt of each entry. It tries each shard once.
+// For each group whose shard answered, it returns the nodes that were hinted before.
+func (d *Directory) Hint(ctx context.Context, hints []Entry) map[uint64][]string {
+	const row = ` WHERE name = ?1 AND id = ?2 AND state = 2 AND nodes_at <= ?3 AND ` + Owned
+	before := make(map[uint64][]string, len(hints))
 	inBatches(ctx, d, hints, func(e Entry) string { return e.Name },
 		func(hints []Entry) (stmts []hrana.Statement) {
 			for _, e := range hints {
-				stmts = append(stmts, hrana.SQL(`UPDATE databases SET nodes = ?1, nodes_at = ?2
-					WHERE name = ?3 AND id = ?4 AND state = 2 AND nodes_at <= ?2 AND `+Owned,
-					strings.Join(e.Nodes, " "), e.NodesAt, e.Name, e.Group))
+				stmts = append(stmts,
+					hrana.SQL(`SELECT nodes FROM databases`+row, e.Name, e.Group, e.NodesAt),
+					hrana.SQL(`UPDATE databases SET nodes_at = ?3, nodes = ?4`+row,
+						e.Name, e.Group, e.NodesAt, strings.Join(e.Nodes, " ")))
 			}
 			return stmts
 		},
-		func(hints []Entry, _ []hrana.Result) {
-			for _, e := range hints {
-				written[e.Group] = true
+		func(hints []Entry, results []hrana.Result) {
+			for i, e := range hints {
+				before[e.Group] = nil
+				for _, row := range results[2*i].Rows {
+					before[e.Group] = strings.Fields(row[0].Text())
+				}
 			}
 		})
-	return written
+	return before
 }
 
 // inBatches sorts items by shard, runs a transaction for each batch of them, and passes those that

@@ -89,7 +89,7 @@ func leaders(n *Node) *float64 { return &n.Leaders }
 // it should shed some. A few calls a second are never worth an election.
 func (v *View) Overloaded() bool {
 	s := v.weigh(load)
-	return s.excess() > 0.05*s.mean && s.gap() > max(100, 0.25*s.mean)
+	return s.excess() > 0.05*s.mean && s.gap() > max(25, 0.25*s.mean)
 }
 
 // Shed returns up to limit transfers of busy groups that bring Self's load down to the mean.

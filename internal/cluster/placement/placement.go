@@ -41,7 +41,7 @@ const (
 
 // GradeDisk grades free space.
 func GradeDisk(free, total int64) Disk {
-	const plenty = 50 << 30 // on a large disk a percentage says little
+	const plenty = 8 << 30 // on a large disk a percentage says little
 	switch {
 	case free < min(total/20, plenty/2):
 		return DiskFull

@@ -199,13 +199,14 @@ func (v *View) Spread(groups []*Group, budget *Budget) []Move {
 			continue
 		}
 		// Every node of the cell sees the same gap, so count each move as if all had made it. Where
-		// that would overshoot, draw lots.
+		// fewer moves would close the gap, draw lots.
+		weight := min(nodes, (from.Replicas-to.Replicas)/2)
 		want := append(without(g.Want, from), to)
-		if v.Rand.Float64() < (from.Replicas-to.Replicas)/(2*nodes) {
+		if v.Rand.Float64() < weight/nodes {
 			moves = append(moves, Move{g, want})
 			budget.Spend(g)
 		}
-		v.count(g.Want, want, nodes)
+		v.count(g.Want, want, weight)
 	}
 	return moves
 }

@@ -1,0 +1,205 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/transport"
+)
+
+// node is a cluster of one, with real shards. It loses every fifth answer.
+type node struct {
+	*Directory
+	t         *testing.T
+	host      *multiraft.Host
+	databases *database.Manager
+	top       *topology.Topology
+	calls     atomic.Int64
+	outdated  func()
+}
+
+func (n *node) Topology() *topology.Topology { return n.top }
+func (n *node) Outdated()                    { n.outdated() }
+
+func (n *node) Open(s topology.System) systemsql.DB {
+	return func(c database.Call, done func(database.Reply)) {
+		c.Group = s.Group
+		n.databases.Submit(c, func(r database.Reply) {
+			if n.calls.Add(1)%5 == 0 && !c.ReadOnly {
+				r = database.Reply{Status: database.Unknown}
+			}
+			done(r)
+		})
+		n.host.Kick()
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func start(t *testing.T) *node {
+	quiet := slog.New(slog.DiscardHandler)
+	link := must(transport.Listen(transport.Options{Name: "n", Listen: "127.0.0.1:0", Logger: quiet}))
+	n := &node{t: t, top: topology.New("test", []topology.Node{{Name: "n"}})}
+	n.Directory = New(n)
+	n.host = must(multiraft.Open(multiraft.HostOptions{
+		Name: "n", FS: must(disk.NewOS(t.TempDir())), Transport: link, Logger: quiet,
+	}))
+	n.databases = database.NewManager(n.host,
+		database.Options{BatonKey: []byte("key"), TempDir: t.TempDir(), Logger: quiet})
+	n.host.Start(n.databases.RunRound)
+	t.Cleanup(func() { n.databases.Close(); n.host.Close(); link.Close() })
+	n.top.Lay(n.found)
+	for _, s := range n.top.Shards {
+		must(0, n.Init(t.Context(), s))
+	}
+	return n
+}
+
+func (n *node) found() uint64 {
+	group := rand.Uint64() >> 1
+	config := multiraft.Config{
+		Name: "_shard", Members: []multiraft.Member{{Replica: 1, Node: "n", Incarnation: n.host.Incarnation()}},
+	}
+	return must(group, n.host.Found(n.t.Context(), group, config, nil, true))
+}
+
+func (n *node) create(name string, group uint64) {
+	must(n.Reserve(n.t.Context(), name, group, "n"))
+	must(n.Publish(n.t.Context(), name, group, []string{"a", "b"}))
+}
+
+func TestLifeOfAName(t *testing.T) {
+	n, ctx := start(t), t.Context()
+	expect := func(what string, e Entry, group uint64, state State) Entry {
+		t.Helper()
+		if e.Group != group || e.State != state {
+			t.Fatalf("%s: %+v", what, e)
+		}
+		return e
+	}
+	expect("unused", must(n.Get(ctx, "x")), 0, Gone)
+	expect("reserved", must(n.Reserve(ctx, "x", 1, "n")), 1, Creating)
+	expect("a rival", must(n.Reserve(ctx, "x", 2, "n")), 1, Creating)
+	expect("restarted", must(n.Restart(ctx, "x", 1, 3)), 3, Creating)
+	expect("a late publication", must(n.Publish(ctx, "x", 1, nil)), 3, Creating)
+	expect("abandoned", must(n.Abandon(ctx, "x", 3)), 3, Gone)
+	expect("its creator is fenced", must(n.Publish(ctx, "x", 3, nil)), 3, Gone)
+	expect("a late reservation", must(n.Reserve(ctx, "x", 3, "n")), 3, Gone)
+
+	n.create("x", 4)
+	expect("a late abandonment", must(n.Abandon(ctx, "x", 4)), 4, Live)
+	expect("freed by a janitor", must(n.Free(ctx, "x", 4, 100, "")), 4, Gone)
+	must(n.Free(ctx, "x", 4, 90, "first"))
+	if e := must(n.Free(ctx, "x", 4, 110, "second")); e.Owner != "first" {
+		t.Errorf("two deletions both succeeded: %+v", e)
+	}
+	if e := expect("used again", must(n.Reserve(ctx, "x", 5, "n")), 5, Creating); e.NotBefore != 100 {
+		t.Errorf("old tokens would open the new database: %+v", e)
+	}
+	expect("a late deletion", must(n.Free(ctx, "x", 4, 0, "third")), 5, Creating)
+	expect("not restored over a row", must(n.Restore(ctx, Entry{Name: "x", Group: 9})), 5, Creating)
+	expect("restored", must(n.Restore(ctx, Entry{Name: "y", Group: 9})), 9, Live)
+}
+
+func TestOldHintsLose(t *testing.T) {
+	n := start(t)
+	n.create("x", 1)
+	for _, e := range []Entry{
+		{Name: "x", Group: 1, Nodes: []string{"new"}, NodesAt: 9},
+		{Name: "x", Group: 1, Nodes: []string{"old"}, NodesAt: 8},
+		{Name: "x", Group: 2, Nodes: []string{"other"}, NodesAt: 10},
+	} {
+		n.Hint(t.Context(), []Entry{e})
+	}
+	if e := n.GetMany(t.Context(), []string{"x"})["x"]; !slices.Equal(e.Nodes, []string{"new"}) {
+		t.Fatalf("%+v", e)
+	}
+}
+
+func (n *node) list(limit int) (names []string) {
+	for after := ""; ; after = names[len(names)-1] {
+		page, more, err := n.List(n.t.Context(), after, limit)
+		if must(0, err); len(page) > limit || more && len(page) < limit {
+			n.t.Fatalf("a page of %d has %d", limit, len(page))
+		}
+		for _, e := range page {
+			names = append(names, e.Name)
+		}
+		if !more {
+			return names
+		}
+	}
+}
+
+// fill creates names that nearly all fall on the first shard, which is the hard case for List.
+func (n *node) fill() (names []string) {
+	for i := 0; len(names) < 120; i++ {
+		if name := fmt.Sprint("db", i); n.top.ShardFor(name).From == 0 || i%40 == 0 {
+			n.create(name, uint64(i+1))
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func TestList(t *testing.T) {
+	n := start(t)
+	names := n.fill()
+	must(n.Reserve(t.Context(), "unfinished", 1, "n"))
+	for _, limit := range []int{1, 7, 60, 120, 1000} {
+		if got := n.list(limit); !slices.Equal(got, names) {
+			t.Errorf("in pages of %d: %v", limit, got)
+		}
+	}
+}
+
+func TestSplit(t *testing.T) {
+	n, ctx := start(t), t.Context()
+	names := n.fill()
+	heir := n.found()
+	n.top.SetHeir(n.top.Shards[0].Group, topology.System{Group: heir})
+	parent := n.top.Shards[0]
+	moved := names[slices.IndexFunc(names, func(name string) bool {
+		return topology.Hash(name) >= parent.Middle() && topology.Hash(name) < parent.To
+	})]
+	group := must(n.Get(ctx, moved)).Group
+	must(0, n.Bequeath(ctx, parent))
+
+	// A node that has not heard of the split can neither read nor write what has moved.
+	stale, cancel := context.WithCancel(ctx)
+	n.outdated = cancel
+	if _, err := n.Get(stale, moved); !errors.Is(err, systemsql.ErrNotApplied) {
+		t.Fatalf("the parent answered for a name that has moved: %v", err)
+	}
+	n.outdated = func() { n.top.Inherit(heir) }
+	if e := must(n.Free(ctx, moved, group, 1, "mark")); e.State != Gone {
+		t.Fatalf("%+v", e)
+	}
+
+	// Nor can a second node that was finishing the same split bring the row back.
+	must(0, n.Bequeath(ctx, parent))
+	names = slices.DeleteFunc(names, func(name string) bool { return name == moved })
+	for range 2 {
+		if got := n.list(50); !slices.Equal(got, names) {
+			t.Fatalf("after the split: %v", got)
+		}
+		must(0, n.Prune(ctx, parent))
+	}
+}
