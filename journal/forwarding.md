@@ -39,3 +39,20 @@ These were reasoned, not measured; `internal/route` has a test for each in simul
   goes on acknowledging. A link in use asks for one byte back each second, and is dropped after 3 s.
 - **A link replaces its predecessor with its first frame, not its greeting.** After a pause, the
   port's backlog is full of greetings whose diallers have given up.
+
+## What the hop costs
+
+Three nodes sharing one CPU took 3,500 postings/s, two thirds of them forwarded. Shares of `perf`'s
+samples:
+
+| | |
+|---|---|
+| `Router.Submit`, with the copy into the frame or the local queue | 1.3% |
+| Receiving calls and replies, with the copy out of the frame | 1.4% |
+| Sending replies | 0.4% |
+| Writing frames, which also carry all of Raft | 3.0% |
+| Reading frames, likewise | 1.2% |
+
+That left nothing worth a second design. Pooling the forwarded bodies could save about 0.5%, at the
+price of a buffer that is reused while something still points into it, and was not built. Nor was
+writing frames on the engine's own goroutine: waking the senders is 0.3%.
