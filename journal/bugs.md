@@ -18,3 +18,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A rolled-back node answered for groups of which it was the only voter before its witnesses could object: acknowledged writes vanished | simulator | `sim.TestRolledBackSoleVoterWaitsForWitnesses` |
 | With four voters, as during a move, a leader cut off from two kept the third from voting, so nobody led | simulator | `sim.TestStrandedLeaderReleasesItsFollower` |
 | With two-block segments an idle log wrote for ever: each trailer called for a trim, and each trim for a trailer | simulator | `raftlog.TestIdleLogFallsSilent` |
+| A follower believed for ever in a leader that had been removed from a healthy node, and refused the vote that the group needed | simulator | `sim.TestFollowerOfARemovedLeaderVotes` |

@@ -161,6 +161,8 @@ func (e *Engine) reassure(g *group, replica uint64) {
 		e.wake(g)
 	} else if e.leaderOf(g) != nil {
 		e.send(g, replica, led{g.follows.replica})
+		// Its node is healthy, but the leader itself may have been removed.
+		e.send(g, g.follows.replica, probe{})
 	}
 }
 

@@ -219,6 +219,7 @@ func (e *Engine) receiveItem(p *peer, it item) {
 	case absent:
 		e.receiveAbsent(g, it.from)
 	case probe:
+		e.forgetLeader(g, it.from)
 		if !e.evict(g, p, it.from) {
 			e.reassure(g, it.from)
 		}

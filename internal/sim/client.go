@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -25,8 +26,9 @@ type session struct {
 	db     *database
 	queue  []call
 	tenure *multiraft.Tenure
-	asking bool
-	served int
+	// waiting is set while it asks for a tenure, or dawdles.
+	waiting bool
+	served  int
 }
 
 var errDown = errors.New("the node is down")
@@ -95,7 +97,7 @@ func (s *session) schedule() {
 }
 
 func (s *session) serve() {
-	for len(s.queue) > 0 && !s.asking && s.p.alive() {
+	for len(s.queue) > 0 && !s.waiting && s.p.alive() {
 		if s.tenure == nil || s.tenure.Lost() {
 			s.lead()
 			return
@@ -108,18 +110,18 @@ func (s *session) serve() {
 	}
 	w, served := s.db.w, s.served
 	w.after(w.around(pick[time.Duration](w.rng, 30, 1000)*time.Millisecond), func() {
-		if s.served == served {
+		if s.served == served && !s.waiting {
 			s.release()
 		}
 	})
 }
 
 func (s *session) lead() {
-	s.asking, s.tenure = true, nil
+	s.waiting, s.tenure = true, nil
 	answered := s.p.ask("Lead")
 	s.p.Post(func() {
 		s.p.engine.Lead(s.db.id, func() { s.db.w.mark("tenure lost") }, func(t *multiraft.Tenure, err error) {
-			if s.asking, s.tenure = false, t; !answered() {
+			if s.waiting, s.tenure = false, t; !answered() {
 				return
 			}
 			if err == nil {
@@ -159,7 +161,8 @@ func (s *session) run(c call) error {
 		delta = t.Head().Seal()
 	}
 	if err != nil {
-		if !errors.Is(err, pages.ErrDamaged) || !s.p.node.mayFindDamage(db) {
+		rot := errors.Is(err, pages.ErrDamaged) && s.p.node.mayFindDamage(db)
+		if !rot && !errors.Is(err, syscall.ENOMEM) && !errors.Is(err, syscall.ENOSPC) {
 			w.failf("files: the leader's view of %s on %s failed: %v", db.name, s.p.node.name, err)
 		}
 		s.release()
@@ -172,11 +175,7 @@ func (s *session) run(c call) error {
 		w.delicate(s.p.node, "delicate: write in flight")
 	}
 	w.tracef("%s runs %s: %v, writing: %v", s.p.node.name, db.name, v, c.write)
-	answered := s.p.ask("Commit")
-	t.Commit(delta, func(err error) {
-		if !answered() {
-			return
-		}
+	s.commit(t, delta, func(err error) {
 		if err == nil && revoked < began.revoked {
 			w.failf("linearizability: %s ran a call under old settings", db.name)
 		}
@@ -184,6 +183,30 @@ func (s *session) run(c call) error {
 		s.finish(c, err)
 	})
 	return nil
+}
+
+// commit sometimes dawdles, like a thread that has lost its processor with a delta in its hands.
+func (s *session) commit(t *multiraft.Tenure, delta []byte, done func(error)) {
+	commit := func() {
+		answered := s.p.ask("Commit")
+		t.Commit(delta, func(err error) {
+			if answered() {
+				done(err)
+			}
+		})
+	}
+	w := s.db.w
+	if w.provoked == nil || !w.oneIn(100) {
+		commit()
+		return
+	}
+	s.waiting = true
+	w.delicate(s.p.node, "delicate: commit held up")
+	w.after(w.around(time.Second), func() {
+		s.waiting = false
+		commit()
+		s.schedule()
+	})
 }
 
 func (s *session) judge(c call, v *version, began moment, err error) {

@@ -17,6 +17,7 @@ var faults = []action{
 	{"power loss armed for an acknowledgement", onNode(func(w *world, _ *node) { w.crashOnAck = true })},
 	{"crash armed for a disk call", onNode((*world).ambush)},
 	{"sync armed to fail", onNode((*world).failSync)},
+	{"disk call armed to fail", onNode((*world).failCall)},
 	{"restart", onNode(func(w *world, n *node) {
 		n.stop()
 		w.repair(n.boot)
@@ -163,6 +164,19 @@ func (w *world) failSync(n *node) {
 		}
 		n.trap = nil
 		return syscall.EIO
+	}
+}
+
+// failCall fails one call about a replica's files, as a lack of descriptors or memory would.
+func (w *world) failCall(n *node) {
+	kind := pick(w.rng, disk.OpOpen, disk.OpWrite, disk.OpRename, disk.OpMkdir, disk.OpTruncate)
+	n.trap = func(op disk.Op, path string) error {
+		if op != kind || !strings.HasPrefix(path, "db/") || n.process == nil {
+			return nil
+		}
+		w.mark("disk call failed")
+		n.trap = nil
+		return syscall.ENOMEM
 	}
 }
 

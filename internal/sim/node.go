@@ -118,7 +118,9 @@ func (n *node) boot() {
 	}
 	p.engine, n.process, n.paused = engine, p, false
 	n.checkIdentity(engine.Incarnation())
-	engine.Watch(names(w.nodes))
+	if !w.strangers {
+		engine.Watch(names(w.nodes))
+	}
 	engine.Subscribe(multiraft.Events{
 		Doubt:  func(group uint64) { w.resolveDoubt(n, w.databases[group-1]) },
 		Config: w.noteConfig,

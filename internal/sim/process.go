@@ -28,7 +28,8 @@ type process struct {
 	inbox []func()
 	// roundAt is when the next round is due, or zero.
 	roundAt time.Duration
-	jobs    []*job
+	// jobs have not begun.
+	jobs []*job
 
 	sessions map[*database]*session
 	// ready are the sessions with calls to run in the next round.
@@ -36,14 +37,20 @@ type process struct {
 	// unanswered holds the calls into the engine whose callback is still to come.
 	unanswered []*question
 
+	// working is the job whose code is on top of the stack, if any.
+	working *job
+
 	stopping, syncFailed bool
 	// wreck is the disk as it was when the process was struck dead in the middle of some work.
 	// That work runs on, against a disk that no longer matters.
 	wreck *disk.Mem
 }
 
-// job is disk work that has not begun.
-type job struct{ work, done func() }
+// job is a piece of disk work.
+type job struct {
+	work, done func()
+	syncFailed bool
+}
 
 type question struct {
 	what  string
@@ -65,7 +72,7 @@ func (p *process) Post(f func()) {
 }
 
 func (p *process) Go(work, done func()) {
-	j := &job{work, done}
+	j := &job{work: work, done: done}
 	p.jobs = append(p.jobs, j)
 	p.node.w.after(p.node.w.around(p.node.w.diskLatency), func() { p.runJob(j) })
 }
@@ -80,15 +87,16 @@ func (p *process) runJob(j *job) {
 		return
 	}
 	p.jobs = slices.DeleteFunc(p.jobs, func(other *job) bool { return other == j })
-	failedBefore := p.syncFailed
+	outer := p.working
+	p.working = j
 	j.work()
+	p.working = outer
 	if p.wreck != nil {
 		return
 	}
-	mustStop := p.syncFailed && !failedBefore
 	w.after(w.around(w.diskLatency/4), func() {
 		p.Post(func() {
-			if j.done(); mustStop && p.engine.Err() == nil {
+			if j.done(); j.syncFailed && p.engine.Err() == nil {
 				w.failf("durability: %s carries on after a failed sync", n.name)
 			}
 		})
@@ -98,6 +106,9 @@ func (p *process) runJob(j *job) {
 // intercept sees every call to the disk.
 func (p *process) intercept(op disk.Op, path string) (err error) {
 	n := p.node
+	if p.working != nil && (op == disk.OpWrite || op == disk.OpSync) && !strings.HasSuffix(path, ".tmp") {
+		n.w.overlap()
+	}
 	if p.wreck != nil {
 		return nil
 	}
@@ -115,7 +126,11 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 	if n.trap != nil {
 		err = n.trap(op, path)
 	}
-	p.syncFailed = p.syncFailed || err != nil && (op == disk.OpSync || op == disk.OpSyncDir)
+	if err != nil && (op == disk.OpSync || op == disk.OpSyncDir) {
+		if p.syncFailed = true; p.working != nil {
+			p.working.syncFailed = true
+		}
+	}
 	return err
 }
 
@@ -161,7 +176,7 @@ func (p *process) round() {
 	if len(p.unanswered) > 0 && w.now-p.unanswered[0].since > answerWait {
 		w.failf("progress: %s never answered %s", n.name, p.unanswered[0].what)
 	}
-	if e.Err() != nil && p.alive() {
+	if e.Err() != nil && p.alive() && p.working == nil {
 		p.exit()
 		return
 	}

@@ -59,11 +59,13 @@ func TestReadOutlivesTheVoterItWaitedFor(t *testing.T) {
 		s.move(s.a, s.a, s.b)
 		s.awaitPlacement(s.db)
 		s.move(s.a, s.a)
-		for len(s.status(s.a).Config.Members) > 1 && s.err == nil {
-			s.begin(s.a, s.db, call{})
-			s.run(200 * time.Microsecond)
-		}
-		s.expect(s.write(s.a), nil)
+		s.b.stalled = true // before it has acknowledged its own removal
+		s.run(200 * time.Millisecond)
+		s.link(s.a, s.b).cut = true
+		read := s.begin(s.a, s.db, call{})
+		s.run(20 * time.Millisecond)
+		s.b.stalled = false
+		s.expect(s.finish(read), nil)
 	})
 }
 
@@ -106,6 +108,20 @@ func TestStrandedLeaderReleasesItsFollower(t *testing.T) {
 		s.awaitSilence()
 		s.cut(s.a, s.c, s.d)
 		s.writeAtOneOf(s.b, s.c, s.d)
+	})
+}
+
+// The leader is gone although its node is healthy, and c has no reason to suspect it.
+func TestFollowerOfARemovedLeaderVotes(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.db.hurt = true
+		s.cut(s.a, s.b)
+		s.run(2 * time.Second)
+		s.expect(s.operate(s.a, func(e *multiraft.Engine, done func(error)) {
+			e.Destroy(s.db.id, multiraft.AnyReplica, done)
+		}), nil)
+		s.writeAtOneOf(s.b, s.c)
+		s.mend(s.a, s.b)
 	})
 }
 

@@ -10,8 +10,7 @@
 //
 // Throughout, every answer is checked against the one history that it must belong to (history.go).
 //
-// What it does not model: SQL, routing and the real directory; and two pieces of disk work on one
-// node overlapping in time, although they start, finish and are cut short in any order.
+// It does not model SQL, routing or the real directory, and it cannot see a data race.
 package sim
 
 import (
@@ -59,6 +58,10 @@ type settings struct {
 	faultEvery, storm                time.Duration
 	// temper is the odds, one in so many, that a delicate moment brings a fault.
 	temper int
+	// overlapOdds says how often the world goes on in the middle of a job.
+	overlapOdds int
+	// strangers watch only the nodes that they share a group with.
+	strangers bool
 	// reckless runs destroy more than a group can survive. It may then stop, but never lie.
 	reckless bool
 }
@@ -78,11 +81,16 @@ func drawSettings(rng *rand.Rand) settings {
 		roundDelay: pick(rng, ms/20, 3*ms),
 		callEvery:  pick(rng, 25*ms, 60*ms, 400*ms), choreEvery: pick(rng, 200*ms, 1000*ms, 5000*ms),
 		faultEvery: pick(rng, 200*ms, 700*ms, 2000*ms), storm: pick[time.Duration](rng, 4, 10, 20) * time.Second,
-		temper: pick(rng, 0, 2, 6), reckless: rng.IntN(10) == 0,
+		temper: pick(rng, 0, 2, 6), overlapOdds: pick(rng, 0, 1, 4),
+		strangers: rng.IntN(4) == 0, reckless: rng.IntN(10) == 0,
 	}
 	s.replicas = min(s.replicas, s.nodes)
 	if rng.IntN(40) == 0 { // enough groups at work for nodes to count as busy
 		s.groups, s.callEvery, s.storm, s.fileSize = 24, 4*ms, 4*time.Second, 200
+	}
+	if rng.IntN(100) == 0 { // single writes larger than the log
+		s.groups, s.callEvery, s.fileSize, s.writeSize = 2, 400*ms, 400*kib, 100*kib
+		s.limits.Log, s.limits.Piece, s.limits.Chunk = 256*kib, 8*kib, 64*kib
 	}
 	return s
 }

@@ -96,6 +96,7 @@ var rareEvents = []string{
 	"damaged log noticed", "damaged file noticed", "replica destroyed", "delicate: file renamed",
 	"delicate: group has a spare voter", "delicate: group lacks a voter",
 	"progress with a node left sick", "cluster fell silent", "file compared",
+	"world ran inside a disk call", "disk call failed",
 }
 
 func TestSeeds(t *testing.T) {

@@ -18,9 +18,10 @@ type world struct {
 	settings
 	rng *rand.Rand
 
-	now       time.Duration
-	events    eventQueue
-	scheduled uint64
+	now         time.Duration
+	events      eventQueue
+	scheduled   uint64
+	overlapping bool
 
 	nodes     []*node
 	databases []*database
@@ -85,7 +86,7 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 			return true
 		}
 		if len(w.events) == 0 || w.events[0].at > end {
-			w.now = end
+			w.now = max(w.now, end)
 			break
 		}
 		next := w.events[0]
@@ -94,6 +95,19 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 		next.run()
 	}
 	return false
+}
+
+// overlap is called from inside a job's write or sync, and lets the whole world go on meanwhile:
+// the loop, readers and other jobs. That takes no goroutine, as long as none of them waits for a
+// lock that the job holds, which the log and the page store promise.
+func (w *world) overlap() {
+	if w.overlapping || !w.oneIn(w.overlapOdds) {
+		return
+	}
+	w.marks["world ran inside a disk call"]++
+	w.overlapping = true
+	w.run(w.around(w.diskLatency + w.latency))
+	w.overlapping = false
 }
 
 // around returns a duration with the given mean, and sometimes far from it.
