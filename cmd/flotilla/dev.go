@@ -23,7 +23,7 @@ func newDevCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine, without authentication",
-		Long: `Runs a cluster on loopback, one process per node, without authentication, until Ctrl-C.
+		Long: `Runs a cluster on loopback, one process per node, until Ctrl-C.
 Kill a node to see the others carry on. The data is deleted at the end, unless you give --data.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

@@ -101,7 +101,7 @@ func (r *run) hogName() string { return fmt.Sprintf("neighbour-%d", r.Part) }
 func (r *run) play(ctx context.Context, steps []step) error {
 	if r.StartAt != 0 {
 		if r.next = time.Unix(r.StartAt, 0); time.Until(r.next) < 0 {
-			return errors.New("--start-at has passed; create the databases first, with --phases none")
+			return errors.New("--start-at has passed; first create the databases: --phases none")
 		}
 	}
 	for i, s := range steps {

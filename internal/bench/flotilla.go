@@ -54,7 +54,9 @@ func (f *Flotilla) Create(ctx context.Context, firms []*ledger.Firm, created fun
 	var sizes []int
 	for _, firm := range firms {
 		if n := firm.Seeded; files[n] == nil {
-			files[n] = sync.OnceValues(func() (string, error) { return ledger.SeedFile(f.Seeds, n) })
+			files[n] = sync.OnceValues(func() (string, error) {
+				return ledger.SeedFile(f.Seeds, n)
+			})
 			sizes = append(sizes, n)
 		}
 	}

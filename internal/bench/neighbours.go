@@ -56,7 +56,7 @@ func reports(s *stage) {
 	s.nuisance("a firm runs reports", 100, func() {
 		start := time.Now()
 		s.exec(counter+"SELECT sum(amount %% (i + account_id)) FROM n CROSS JOIN lines", passes)()
-		passes = max(1, int(float64(passes)*min(aim, s.length).Seconds()/time.Since(start).Seconds()))
+		passes = max(1, passes*int(min(aim, s.length))/int(time.Since(start)))
 	}, nil)
 }
 

@@ -24,7 +24,7 @@ type progress struct {
 const clearLine = "\r\x1b[K"
 
 func newProgress(w io.Writer) *progress {
-	p := &progress{w: w}
+	p := &progress{w: w, shown: time.Now()}
 	if f, ok := w.(*os.File); ok {
 		info, err := f.Stat()
 		p.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0
@@ -79,7 +79,8 @@ func (p *progress) running(phase *report.Phase, second int, s report.Second) {
 
 func (p *progress) finished(phase *report.Phase) {
 	s := phase.Summary
-	p.printf("%s %s/s for %d s: %s acknowledged/s, p50 %v ms, p99 %v ms, %.0f µs CPU per write\n%s",
+	p.printf("%s %s/s for %d s: %s acknowledged/s, p50 %v ms, p99 %v ms, %.0f µs CPU per write\n",
 		phase.Name, report.Count(phase.Rate), len(phase.Seconds), report.Count(s.Acknowledged),
-		s.P50, s.P99, s.CPUPerWrite, phase.Details())
+		s.P50, s.P99, s.CPUPerWrite)
+	p.printf("%s", phase.Details())
 }

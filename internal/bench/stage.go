@@ -35,7 +35,8 @@ const (
 
 func (r *run) phase(ctx context.Context, st step) *report.Phase {
 	s := &stage{run: r, step: st}
-	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate), Nodes: map[string]report.Usage{}}
+	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate)}
+	s.result.Nodes = map[string]report.Usage{}
 	if ctx.Err() != nil {
 		return s.result
 	}

@@ -36,6 +36,9 @@ func (o Options) Conditions() []string {
 	if len(o.CPUs) < o.Nodes {
 		notes[0] = fmt.Sprintf("%d nodes, not pinned", o.Nodes)
 	}
+	if InMemory(filepath.Dir(o.Dir)) {
+		notes = append(notes, "data in memory, so syncs are free")
+	}
 	if o.Secure {
 		notes = append(notes, "TLS and tokens")
 	}

@@ -103,6 +103,12 @@ func (n *Node) Throttle(iops int) (lift func() error, err error) {
 	return func() error { return set(0, "max") }, set(iops, iops)
 }
 
+// InMemory reports whether a directory is on tmpfs.
+func InMemory(dir string) bool {
+	var st unix.Statfs_t
+	return unix.Statfs(dir, &st) == nil && st.Type == unix.TMPFS_MAGIC
+}
+
 // diskOf returns "major:minor" of the whole disk that holds path.
 func diskOf(path string) (string, error) {
 	var st unix.Stat_t

@@ -12,6 +12,7 @@ var errNotLinux = errors.New("confining processes and cutting links need Linux")
 
 func AllowedCPUs() CPUs                            { return nil }
 func (n *Node) limitMemory(int64) error            { return errNotLinux }
+func InMemory(string) bool                         { return false }
 func Pin(int, []int) error                         { return errNotLinux }
 func (n *Node) Throttle(int) (func() error, error) { return nil, errNotLinux }
 func (n *Node) Cut(...*Node) (func() error, error) { return nil, errNotLinux }

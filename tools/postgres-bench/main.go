@@ -33,7 +33,7 @@ func run(ctx context.Context) (err error) {
 	config.Flags(pflag.CommandLine)
 	parent := pflag.String("dir", ".", "directory in which the servers' own is made")
 	pflag.Var(&p.cpus, "node-cpus", "the five nodes' CPUs, such as 0-4")
-	pflag.StringVar(&p.bin, "bin", "/usr/lib/postgresql/15/bin", "directory of PostgreSQL's programs")
+	pflag.StringVar(&p.bin, "bin", "/usr/lib/postgresql/15/bin", "where PostgreSQL's programs are")
 	pflag.IntVar(&p.port, "port", 21400, "first of fifteen ports")
 	pflag.IntVar(&p.connections, "connections", 40, "connections to each primary")
 	pflag.StringArrayVar(&p.settings, "set", nil, "one more line of postgresql.conf")

@@ -113,7 +113,7 @@ func (p *postgres) place(firms []*ledger.Firm) map[*shard][]*ledger.Firm {
 	for i, f := range firms {
 		sh := p.shards[i%nodes]
 		if f.Weight > 0 {
-			sh = slices.MinFunc(p.shards, func(a, b *shard) int { return cmp.Compare(a.load, b.load) })
+			sh = slices.MinFunc(p.shards, lighterShard)
 		}
 		h := newHome(f.Name, sh)
 		placed[sh], p.homes[f.Name] = append(placed[sh], f), h
@@ -124,11 +124,14 @@ func (p *postgres) place(firms []*ledger.Firm) map[*shard][]*ledger.Firm {
 			l := &lane{shard: sh, calls: make(chan *load.Call, queueLimit)}
 			lanes[sh], p.lanes = append(lanes[sh], l), append(p.lanes, l)
 		}
-		h.lane = slices.MinFunc(lanes[sh], func(a, b *lane) int { return cmp.Compare(a.load, b.load) })
+		h.lane = slices.MinFunc(lanes[sh], lighterLane)
 		sh.load, h.lane.load = sh.load+f.Weight, h.lane.load+f.Weight
 	}
 	return placed
 }
+
+func lighterShard(a, b *shard) int { return cmp.Compare(a.load, b.load) }
+func lighterLane(a, b *lane) int   { return cmp.Compare(a.load, b.load) }
 
 func (p *postgres) Send(c *load.Call) {
 	select {
@@ -169,8 +172,8 @@ func (h *home) run(conn *pgx.Conn, c *load.Call) (balance int64, err error) {
 }
 
 func (p *postgres) Query(ctx context.Context, firm, sql string) (string, error) {
-	schema := strconv.Quote(firm)
-	sql = strings.NewReplacer("group_concat", "string_agg", "FROM ", "FROM "+schema+".").Replace(sql)
+	from := "FROM " + strconv.Quote(firm) + "."
+	sql = strings.NewReplacer("group_concat", "string_agg", "FROM ", from).Replace(sql)
 	var value *string
 	if err := p.homes[firm].shard.pool.QueryRow(ctx, sql).Scan(&value); err != nil || value == nil {
 		return "", err
@@ -186,7 +189,8 @@ func (p *postgres) Verify(_ context.Context, f *ledger.Firm) error {
 
 func (sh *shard) awaitReplay(ctx context.Context) error {
 	var end string
-	if err := sh.pool.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&end); err != nil {
+	err := sh.pool.QueryRow(ctx, "SELECT pg_current_wal_flush_lsn()::text").Scan(&end)
+	if err != nil {
 		return err
 	}
 	condition := "count(*) = 2 FROM pg_stat_replication WHERE replay_lsn >= '" + end + "'"
@@ -229,8 +233,12 @@ func (p *postgres) Usage(_ context.Context, node string) (u report.Usage, _ erro
 }
 
 func (p *postgres) Conditions() []string {
-	return append([]string{"5 shards with quorum standbys on 5 CPUs", "routed by the client",
-		"standbys not compared"}, p.settings...)
+	notes := []string{"5 shards with quorum standbys on 5 CPUs", "routed by the client",
+		"standbys not compared"}
+	if local.InMemory(p.dir) {
+		notes = append(notes, "data in memory, so syncs are free")
+	}
+	return append(notes, p.settings...)
 }
 
 func (p *postgres) close() {

@@ -87,8 +87,8 @@ func (sh *shard) create(ctx context.Context, firms []*ledger.Firm, created func(
 func (sh *shard) start(ctx context.Context, settings string) (err error) {
 	primary := sh.servers[0]
 	for i, s := range sh.servers {
-		follow := fmt.Sprintf("primary_conninfo = '%s&application_name=standby%d'", primary.url(), i)
-		if err := s.start(settings+follow, s.ownCPU()); err != nil {
+		const follow = "primary_conninfo = '%s&application_name=standby%d'"
+		if err := s.start(settings+fmt.Sprintf(follow, primary.url(), i), s.ownCPU()); err != nil {
 			return err
 		}
 	}
@@ -116,7 +116,8 @@ func (s *server) seed(ctx context.Context, firms []*ledger.Firm, created func())
 		g.Go(func() error {
 			defer created()
 			n := f.Seeded
-			_, err := pool.Exec(ctx, fmt.Sprintf(firmSQL, f.Name, ledger.AccountsSQL(n), n, n+1, 2*n+1))
+			sql := fmt.Sprintf(firmSQL, f.Name, ledger.AccountsSQL(n), n, n+1, 2*n+1)
+			_, err := pool.Exec(ctx, sql)
 			return err
 		})
 	}

@@ -162,7 +162,7 @@ func (d *Driver) learnCells(ctx context.Context, firms []*ledger.Firm) ([]*endpo
 		}
 		cell := cells[cellOf[db.Leader]]
 		if len(cell) == 0 {
-			return nil, fmt.Errorf("no URL is the advertised address of a node in %s's cell", f.Name)
+			return nil, fmt.Errorf("no node of %s's cell advertises one of the URLs", f.Name)
 		}
 		if d.route(f).cell = cell; !slices.Contains(used, cell[0]) {
 			used = append(used, cell...)

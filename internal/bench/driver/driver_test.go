@@ -17,15 +17,16 @@ import (
 )
 
 func batchReply(commit, firstError string) string {
-	return `{"results":[{"type":"ok"},{"type":"ok"},{"type":"ok"},{"type":"ok","response":{"result":` +
-		`{"step_results":[{},{},{},{},{},{},` + commit + `,null],"step_errors":[` + firstError + `]}}}]}`
+	return `{"results":[{},{},{},{"response":{"result":{"step_results":[{},{},{},{},{},{},` +
+		commit + `,null],"step_errors":[` + firstError + `]}}}]}`
 }
 
 func errorReply(code string) string {
 	return `{"results":[{"type":"error","error":{"code":"` + code + `","message":""}}]}`
 }
 
-const readReply = `{"results":[{"response":{"result":{"rows":[[{"type":"integer","value":"7"}]]}}}]}`
+const readReply = `{"results":[{"response":{"result":{"rows":` +
+	`[[{"type":"integer","value":"7"}]]}}}]}`
 
 func start(t *testing.T, handlers ...http.HandlerFunc) *Driver {
 	o := Options{Routing: AnyNode, Connections: 4, Probe: time.Hour}
@@ -71,6 +72,18 @@ func TestOutcomes(t *testing.T) {
 		got := load.Do(d, load.Call{Firm: ledger.NewFirm("a", 0)})
 		if got != c.want || requests.Load() != 1 {
 			t.Errorf("%d %s: outcome %d after %d requests", c.status, c.body, got, requests.Load())
+		}
+	}
+}
+
+func TestOnlyNumbersMayDifferFromAKnownAcknowledgement(t *testing.T) {
+	const known = `[{"id":"99"},null]`
+	for body, want := range map[string]bool{
+		known: true, `[{"id":"100"},null]`: true,
+		`[{"id":""},null]`: false, `[null,null]`: false, known[:9]: false, known + "1": false,
+	} {
+		if sameButNumbers([]byte(known), []byte(body)) != want {
+			t.Errorf("%s: want %v", body, want)
 		}
 	}
 }

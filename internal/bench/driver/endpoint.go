@@ -43,6 +43,8 @@ type endpoint struct {
 	ctx          context.Context // ends on close
 	cancel       context.CancelFunc
 
+	acknowledgement atomic.Pointer[[]byte] // the last that was parsed
+
 	mu    sync.Mutex
 	open  int       // connections, with those being dialled
 	idle  []*conn   // a stack, so that few connections do most of the work; empty if queue is not
@@ -202,15 +204,30 @@ func (e *endpoint) serve(c *conn) {
 		if e.driver.o.Routing == Leader {
 			r.route.leader.Store(e.driver.find(string(resp.Header.Peek("Flotilla-Leader"))))
 		}
-		if o, balance, err := interpret(r.Call, resp.StatusCode(), resp.Body()); err != nil {
-			r.Fail(err)
-		} else {
-			r.End(o, balance)
-		}
+		e.finish(r.Call, resp.StatusCode(), resp.Body())
 		if resp.ConnectionClose() || c.SetDeadline(time.Time{}) != nil {
 			return
 		}
 	}
+}
+
+// finish ends a call with its response. Parsing would be a third of the generator's work, but
+// acknowledgements differ only in their numbers, so most need only be compared with the last.
+func (e *endpoint) finish(c *load.Call, status int, body []byte) {
+	posting := !c.IsRead() && status == http.StatusOK
+	if known := e.acknowledgement.Load(); posting && known != nil && sameButNumbers(*known, body) {
+		c.End(ledger.OK, 0)
+		return
+	}
+	o, balance, err := interpret(c, status, body)
+	if err != nil {
+		c.Fail(err)
+		return
+	}
+	if posting && o == ledger.OK {
+		e.acknowledgement.Store(new(slices.Clone(body)))
+	}
+	c.End(o, balance)
 }
 
 func (e *endpoint) take(c *conn) (r request) {

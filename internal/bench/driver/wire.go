@@ -148,3 +148,22 @@ func onlyValue(resp hrana.Response) (hrana.Value, bool) {
 	}
 	return hrana.Value{}, false
 }
+
+// sameButNumbers reports whether a and b are equal, if every run of digits counts as the same.
+func sameButNumbers(a, b []byte) bool {
+	digit := func(text []byte, i int) bool { return i < len(text) && text[i]-'0' < 10 }
+	i, j := 0, 0
+	for i < len(a) && j < len(b) {
+		if digit(a, i) && digit(b, j) {
+			for ; digit(a, i); i++ {
+			}
+			for ; digit(b, j); j++ {
+			}
+		} else if a[i] == b[j] {
+			i, j = i+1, j+1
+		} else {
+			return false
+		}
+	}
+	return i == len(a) && j == len(b)
+}

@@ -100,15 +100,15 @@ func TestAuditPassesAnHonestServer(t *testing.T) {
 
 // lies maps the audit's complaint to a server's misdeed.
 var lies = map[string]func(*server){
-	"is lost":               func(s *server) { s.post(false, OK) },
-	"was applied":           func(s *server) { s.post(true, Refused) },
-	"was never sent":        func(s *server) { s.apply(newPosting(s.key+1, 3)) },
-	"wrong answer":          func(s *server) { s.Complain(errors.New("HTTP 500")) },
-	"do not balance":        func(s *server) { s.exec(UpdateBalance, integer(1), integer(7)) },
-	"seeded lines changed":  func(s *server) { s.exec("UPDATE lines SET amount = 0 WHERE id = 3") },
-	"has 3 lines":           func(s *server) { s.exec(InsertLine, integer(1), integer(0)) },
-	"which is missing":      func(s *server) { s.exec("DELETE FROM entries WHERE id = 60") },
-	"differs from what was": func(s *server) { s.exec("UPDATE entries SET memo = '' WHERE id = 60") },
+	"is lost":              func(s *server) { s.post(false, OK) },
+	"was applied":          func(s *server) { s.post(true, Refused) },
+	"was never sent":       func(s *server) { s.apply(newPosting(s.key+1, 3)) },
+	"wrong answer":         func(s *server) { s.Complain(errors.New("HTTP 500")) },
+	"do not balance":       func(s *server) { s.exec(UpdateBalance, integer(1), integer(7)) },
+	"seeded lines changed": func(s *server) { s.exec("UPDATE lines SET amount = 0 WHERE id = 3") },
+	"has 3 lines":          func(s *server) { s.exec(InsertLine, integer(1), integer(0)) },
+	"which is missing":     func(s *server) { s.exec("DELETE FROM entries WHERE id = 60") },
+	"differs from":         func(s *server) { s.exec("UPDATE entries SET memo = '' WHERE id = 60") },
 	"is a duplicate": func(s *server) {
 		s.exec("ALTER TABLE entries RENAME TO strict")
 		s.exec("CREATE TABLE entries(id INTEGER PRIMARY KEY, ref, posted_at, memo)")

@@ -32,7 +32,8 @@ const (
 	seedSQL = `SELECT count(*) || ',' || sum(account_id * amount) FROM lines WHERE id <= %d`
 
 	entriesSQL = `SELECT group_concat(id || ',' || ref || ',' || memo, ',') FROM entries`
-	linesSQL   = `SELECT group_concat(entry_id || ',' || account_id || ',' || amount, ',') FROM lines`
+	linesSQL   = `SELECT group_concat(entry_id || ',' || account_id || ',' || amount, ',')
+		FROM lines`
 
 	rowsPerQuery = 10_000
 )

@@ -9,8 +9,8 @@ import (
 	"slices"
 )
 
-// Timeline returns an SVG plot of rate, latency and memory, second by second.
-func (r *Report) Timeline() []byte {
+// Timeline returns an SVG plot of rate, latency and memory in these phases, second by second.
+func (r *Report) Timeline(phases ...*Phase) []byte {
 	rate := panel{label: "writes/s", height: 170,
 		series: []series{{name: "acknowledged"}, {name: "not acknowledged"}, {name: "offered"}}}
 	latency := panel{label: "latency, ms", height: 210, latency: true,
@@ -18,7 +18,7 @@ func (r *Report) Timeline() []byte {
 	memory := panel{label: "largest node, MB", height: 100,
 		series: []series{{name: "memory"}, {name: "log"}}}
 	c := chart{title: r.Label + ": month end", subtitle: r.setting(), axis: "seconds"}
-	for _, p := range r.Phases {
+	for _, p := range phases {
 		c.marks = append(c.marks, mark{c.span, fmt.Sprintf("%s %s/s", p.Name, Count(p.Rate))})
 		for _, e := range p.Events {
 			c.marks = append(c.marks, mark{c.span + float64(e.Second), e.What})
@@ -125,10 +125,14 @@ func (c *chart) draw(panels ...panel) []byte {
 		c.text(c.x(x), top+16, `text-anchor="middle"`, Count(x))
 	}
 	c.text((left+right)/2, top+34, `text-anchor="middle"`, c.axis)
-	for i, m := range c.marks {
-		y := 62 + 12*float64(i%4)
-		c.rule(c.x(m.x), y-8, c.x(m.x), top, `stroke="#8c959f" stroke-dasharray="2 3"`)
-		c.text(c.x(m.x)+3, y, `font-size="10" fill="#57606a"`, m.label)
+	var rows [4]float64 // where the last label in each ends; one that finds no room is left out
+	for _, m := range c.marks {
+		x, y := c.x(m.x), 106.0
+		if row := slices.IndexFunc(rows[:], func(end float64) bool { return end < x }); row >= 0 {
+			y, rows[row] = 62+12*float64(row), x+6*float64(len(m.label))
+			c.text(x+3, y, `font-size="10" fill="#57606a"`, m.label)
+		}
+		c.rule(x, y-8, x, top, `stroke="#8c959f" stroke-dasharray="2 3"`)
 	}
 	return fmt.Appendf(nil, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 1000 %.0f" `+
 		`font-family="sans-serif" font-size="12">`+

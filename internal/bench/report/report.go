@@ -62,7 +62,7 @@ type Phase struct {
 	Name    string           `json:"name"`
 	Rate    float64          `json:"rate"` // writes per second, from all generators
 	Summary Summary          `json:"summary"`
-	Stall   Millis           `json:"longest_stall_ms"` // that any firm went without an acknowledgement
+	Stall   Millis           `json:"longest_stall_ms"` // of any firm's acknowledgements
 	Error   string           `json:"error,omitempty"`  // why the scenario did not go as written
 	Events  []Event          `json:"events,omitempty"`
 	Figures []Figure         `json:"figures,omitempty"`
@@ -253,18 +253,25 @@ func (p *Phase) merge(other *Phase) {
 	}
 }
 
-// Save writes the report to prefix.json, prefix.txt and prefix.svg.
+// Save writes the report to prefix.json, prefix.txt and prefix.svg. Each phase with events also
+// gets a plot of its own, named by its position and its name.
 func (r *Report) Save(prefix string) error {
 	r.Version = version
 	data, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}
-	return errors.Join(
+	err = errors.Join(
 		os.MkdirAll(filepath.Dir(prefix), 0o755),
 		os.WriteFile(prefix+".json", data, 0o644),
 		os.WriteFile(prefix+".txt", []byte(r.Table()), 0o644),
-		os.WriteFile(prefix+".svg", r.Timeline(), 0o644))
+		os.WriteFile(prefix+".svg", r.Timeline(r.Phases...), 0o644))
+	for i, p := range r.Phases {
+		if path := fmt.Sprintf("%s-%d-%s.svg", prefix, i, p.Name); len(p.Events) > 0 {
+			err = errors.Join(err, os.WriteFile(path, r.Timeline(p), 0o644))
+		}
+	}
+	return err
 }
 
 // Load reads a report's JSON form.

@@ -73,7 +73,7 @@ func TestMergeThroughFiles(t *testing.T) {
 	if !r.Passed() || r.Audit.Databases != 6 || !s.Held || s.Acknowledged != 1985 || s.P50 < 9 {
 		t.Errorf("merged into %+v, %+v", r.Audit, s)
 	}
-	for _, svg := range [][]byte{r.Timeline(), Curve([]*Report{r, load(0, 500)})} {
+	for _, svg := range [][]byte{r.Timeline(r.Phases...), Curve([]*Report{r, load(0, 500)})} {
 		if err := xml.Unmarshal(svg, new(struct{})); err != nil {
 			t.Error(err)
 		}

@@ -82,7 +82,7 @@ func (r *Report) auditText() string {
 	}
 	return fmt.Sprintf("Audit passed: %s acknowledged postings are there once, %s refused ones "+
 		"are not, %s of %s unknown ones are;\n%s reads were right; %s databases balance, "+
-		"with identical replicas.", Count(a.Acknowledged), Count(a.Refused),
+		"and their replicas agree.", Count(a.Acknowledged), Count(a.Refused),
 		Count(a.UnknownApplied), Count(a.Unknown), Count(a.Reads), Count(a.Databases))
 }
 
