@@ -42,6 +42,7 @@ func dbCreate(r *remote) *cobra.Command {
 			if err := r.Create(ctx, args[0]); err != nil {
 				return err
 			}
+			r.warnIfUnmigrated(ctx, args[0])
 			return r.report(named{args[0]}, "Created %s. Its URL is %s", args[0], r.URL(args[0]))
 		}),
 	}

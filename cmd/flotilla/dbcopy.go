@@ -78,6 +78,7 @@ exist are left as they are, so the same command resumes an interrupted import.`,
 			if err != nil {
 				return err
 			}
+			r.warnIfUnmigrated(ctx, args[0])
 			return r.report(copySummary{Copied: 1, Bytes: size},
 				"Imported %s (%s). Its URL is %s", args[0], formatBytes(size), r.URL(args[0]))
 		}),
@@ -192,6 +193,7 @@ func (r *remote) importAll(ctx context.Context, dir string, parallel int) error 
 		}
 		return size, err
 	}
+	defer r.warnIfUnmigrated(ctx, names...)
 	return r.copyAll(ctx, "Import", names, parallel, importOne)
 }
 

@@ -195,6 +195,18 @@ func (r *remote) awaitMigrations(ctx context.Context) error {
 	return err
 }
 
+// warnIfUnmigrated tells of new databases that refused a migration. They exist all the same, so
+// neither that nor failing to find out is an error.
+func (r *remote) warnIfUnmigrated(ctx context.Context, databases ...string) {
+	_, failures, _ := r.migrationState(ctx)
+	for _, f := range failures {
+		if slices.Contains(databases, f.Database) {
+			fmt.Fprintf(r.errs, "Warning: %s failed migration %s: %s\n",
+				f.Database, f.Migration, printable(f.Message))
+		}
+	}
+}
+
 // reportMigrations prints where each migration stands and why any database refused one.
 func (r *remote) reportMigrations(ctx context.Context) error {
 	all, failures, err := r.migrationState(ctx)

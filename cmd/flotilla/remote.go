@@ -78,6 +78,8 @@ func (r *remote) run(
 		case errors.Is(err, syscall.ECONNREFUSED):
 			return exitError{exitUnavailable, fmt.Errorf(
 				"no node listens at %s; set --url, or start one with 'flotilla dev'", r.url)}
+		case errors.As(err, new(x509.UnknownAuthorityError)):
+			return fmt.Errorf("%w; name yours with --ca-file", err)
 		case client.Unavailable(err):
 			return exitError{exitUnavailable, err}
 		case client.HasStatus(err, http.StatusUnauthorized) && r.token == "":

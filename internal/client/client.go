@@ -122,9 +122,9 @@ func (c *Client) send(
 	defer response.Body.Close()
 	if response.StatusCode >= http.StatusMultipleChoices {
 		refusal := &Error{Status: response.StatusCode}
-		err := json.NewDecoder(io.LimitReader(response.Body, maxErrorBody)).Decode(refusal)
-		if err != nil || refusal.Message == "" {
-			refusal.Message = fmt.Sprintf("%s answered %s", c.base, response.Status)
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBody))
+		if json.Unmarshal(body, refusal) != nil || refusal.Message == "" {
+			refusal.Message = fmt.Sprintf("%s answered %s: %.100q", c.base, response.Status, body)
 		}
 		return refusal
 	}

@@ -97,7 +97,7 @@ func TestConsole(t *testing.T) {
 	p.sees("#verdict", "Nothing at risk")
 	p.sees("#databases", "3")
 	p.sees("#work", "Migration notes done: 3 of 3")
-	p.sees("#awake", "9 replicas")
+	p.sees("#awake", "9 replicas, 0 awake") // although the page keeps asking
 
 	p.fill("#search", "bolt")
 	p.sees("#matches tr:last-child:not(:first-child)", "bolton")
