@@ -184,8 +184,10 @@ func (h *fakeHost) depose(err error, apply bool) {
 }
 
 func (t *fakeTenure) Head() *pages.Head { return t.head }
-func (t *fakeTenure) Hold(held bool)    { t.h.set(func() { t.held = held }) }
-func (t *fakeTenure) Release()          { t.h.set(func() { t.lost = true; t.head.Close() }) }
+func (t *fakeTenure) Count(int)         {}
+
+func (t *fakeTenure) Hold(held bool) { t.h.set(func() { t.held = held }) }
+func (t *fakeTenure) Release()       { t.h.set(func() { t.lost = true; t.head.Close() }) }
 
 func (t *fakeTenure) Settings() multiraft.Settings {
 	t.h.mu.Lock()

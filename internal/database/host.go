@@ -20,6 +20,7 @@ type tenure interface {
 	Lost() bool
 	Admit(write bool) error
 	Commit(delta []byte, done func(error))
+	Count(calls int)
 	Hold(bool)
 	Release()
 }

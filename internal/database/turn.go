@@ -96,6 +96,7 @@ func (t *tenant) commit() {
 			j.reader.snapshot = t.head.Pin()
 		}
 	}
+	t.tenure.Count(len(held))
 	t.tenure.Commit(delta, func(err error) {
 		for _, j := range held {
 			t.release(j, err)

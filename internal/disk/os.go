@@ -82,7 +82,7 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f}, nil
+	return osFile{f, mode&Direct != 0}, nil
 }
 
 func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
@@ -126,7 +126,10 @@ func syncError(err error) error {
 	return fmt.Errorf("%w: %w", ErrSync, err)
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	direct bool
+}
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()

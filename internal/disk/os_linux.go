@@ -9,7 +9,25 @@ import (
 
 const directFlag = unix.O_DIRECT
 
-func (f osFile) syncData() error { return f.call("fdatasync", unix.Fdatasync) }
+// syncSlice is how much of a file is written back at a time. A plain fdatasync queues every dirty
+// page at once, and a write to the log then waits behind them all.
+const syncSlice = 2 << 20
+
+func (f osFile) syncData() error {
+	if !f.direct {
+		size, err := f.Size()
+		for at := int64(0); at+syncSlice < size && err == nil; at += syncSlice {
+			err = f.call("sync_file_range", func(fd int) error {
+				return unix.SyncFileRange(fd, at, syncSlice, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+			})
+		}
+		// A write error is reported only once, so one seen here is the sync's.
+		if err != nil && !errors.Is(err, unix.ENOSYS) {
+			return err
+		}
+	}
+	return f.call("fdatasync", unix.Fdatasync)
+}
 
 func (f osFile) Allocate(size int64) error {
 	if size == 0 {

@@ -73,8 +73,9 @@ type Engine struct {
 
 	groups map[uint64]*group
 	// Every group is in all. touched ones may have output; awake ones are ticked; dirty ones have
-	// entries beyond their checkpoint or an open file. A quiet group is in none of these three.
-	all, touched, awake, dirty groupSet
+	// entries beyond their checkpoint or an open file; a request waits for a hurried one's file.
+	// A quiet group is only in all.
+	all, touched, awake, dirty, hurried groupSet
 	// backlog queues sleeping groups with something to do that can wait. Each is in it once.
 	backlog []reminder
 	// founding holds the groups whose first file is being staged.

@@ -46,9 +46,9 @@ type replicaFile struct {
 	damaged bool
 
 	// working is set while a job runs on the file. afterwards is called when it ends.
-	working    bool
-	afterwards func()
-	retryAt    time.Duration
+	working, checkpointing bool
+	afterwards             func()
+	retryAt                time.Duration
 }
 
 func newReplicaFile(generation uint32, index uint64, version pages.Version) *replicaFile {
@@ -130,8 +130,9 @@ func (e *Engine) work(g *group, job func() error, done func()) {
 	e.files.working++
 	e.background(job, func(err error) {
 		defer e.contain(g)
-		f.working = false
 		e.files.working--
+		e.files.checkpointing -= int(bit(f.checkpointing))
+		f.working, f.checkpointing = false, false
 		e.files.changed = true
 		switch {
 		case f.afterwards != nil:
@@ -179,7 +180,10 @@ func (e *Engine) replay(g *group) {
 	e.work(g, func() (err error) {
 		entries, err = read.Run()
 		return err
-	}, func() { feed(raftEntries(entries)) })
+	}, func() {
+		feed(raftEntries(entries))
+		e.files.replays = append(e.files.replays, nominee{g: g}) // there may be more
+	})
 }
 
 // mayFlush reports whether a flush would get anywhere. If it is the commit index that is not
@@ -208,6 +212,8 @@ func (e *Engine) flush(g *group, checkpoint bool) {
 	settle := f.blurredTo != 0 && f.fed >= f.blurredTo && complete
 	var index uint64
 	var version pages.Version
+	f.checkpointing = checkpoint
+	e.files.checkpointing += int(bit(checkpoint))
 	e.work(g, func() (err error) {
 		if index, version, err = store.Flush(upTo); err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 // rare paths common, which is what a simulation wants.
 type Limits struct {
 	// Log is the size at which the log takes no more writes. Checkpoints and reclamation are paced
-	// to stay well below it. The default is an eighth of the disk, and at most 2 GiB.
+	// to stay well below it. The default is an eighth of the disk, and at most 4 GiB.
 	Log int64
 	// Segment is the size of one log file.
 	Segment int64
@@ -28,7 +28,7 @@ type Limits struct {
 }
 
 func (l Limits) withDefaults(diskSize int64) Limits {
-	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 2<<30))
+	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 4<<30))
 	l.Segment = cmp.Or(l.Segment, min(max(l.Log/32, 256<<10), 64<<20))
 	l.Pending = cmp.Or(l.Pending, 192<<20)
 	l.Piece = cmp.Or(l.Piece, 256<<10)

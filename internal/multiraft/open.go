@@ -51,6 +51,7 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 		founding: map[uint64]bool{},
 		all:      groupSet{slot: slotAll}, touched: groupSet{slot: slotTouched},
 		awake: groupSet{slot: slotAwake}, dirty: groupSet{slot: slotDirty},
+		hurried: groupSet{slot: slotHurried},
 	}
 	if e.logger == nil {
 		e.logger = slog.New(slog.DiscardHandler)

@@ -113,6 +113,7 @@ func (e *Engine) meets(g *group, r request) bool {
 		return true
 	}
 	e.dirty.add(g)
+	e.hurried.add(g)
 	e.files.changed = true
 	return false
 }

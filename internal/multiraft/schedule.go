@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -8,25 +9,44 @@ import (
 
 const (
 	// Jobs on files run this many at a time: few in the background, so that they yield to clients,
-	// and more for a file that a client is waiting for.
-	backgroundJobs, urgentJobs = 2, 6
+	// and more when a client waits for one or a bound is near.
+	backgroundJobs, urgentJobs = 3, 6
 	// flushAfter is how long a file may be idle before it is brought up to date, and closeAfter
-	// how long before it is checkpointed and closed.
-	flushAfter, closeAfter = 2 * time.Second, 5 * time.Second
-	// checkpointEvery spaces checkpoints out, unless the log is filling up. Each costs two syncs.
-	checkpointEvery = 40 * time.Millisecond
+	// how long before it may be checkpointed and closed.
+	flushAfter, closeAfter = 2 * time.Second, 4 * time.Second
 	// flushShare is the share of Limits.Pending at which one file is flushed regardless.
 	flushShare = 48
+
+	// Busy files are checkpointed in turn, at an even pace, each once per lap. A long lap lets many
+	// changes to a page share one write; a short one makes a restart quick. A lap is over after
+	// lapTime, or once lapShare of the log has been written.
+	lapTime  = time.Minute
+	lapShare = 0.6
+	// closeRate bounds the idle files checkpointed per second while clients are busy.
+	closeRate = 25
+
+	// surveyRate bounds the dirty groups that are looked at per tick, on average.
+	surveyRate = 512
 )
 
 // fileScheduler decides which file to work on next.
 type fileScheduler struct {
 	// pending sums replicaFile.pending.
-	pending           int64
-	working, removing int
-	// changed asks for a look at the files before the next tick, and awaitsLog after the next sync.
+	pending int64
+	// working counts the jobs on files, of which checkpointing are checkpoints.
+	working, checkpointing, removing int
+	// changed asks for another look at the queues, and awaitsLog for one after the next sync.
 	changed, awaitsLog bool
-	checkpointAt       time.Duration
+
+	// The last survey's findings, most pressing last. Each is checked again when its turn comes.
+	replays, flushes, checkpoints, closes []nominee
+	surveyAt                              time.Duration
+
+	// These many checkpoints of busy and of idle files may start now. They were last topped up at
+	// creditAt, and logged is what has been written to the log since.
+	lapCredit, closeCredit float64
+	creditAt               time.Duration
+	logged                 int64
 
 	free          int64
 	spaceAt       time.Duration
@@ -36,20 +56,10 @@ type fileScheduler struct {
 	retired map[string]bool
 }
 
-// choice keeps the group with the highest score.
-type choice struct {
+type nominee struct {
 	g     *group
 	score int64
 }
-
-func (c *choice) consider(g *group, score int64) {
-	if c.g == nil || score > c.score {
-		*c = choice{g, score}
-	}
-}
-
-// fileChoices are the best candidates for each kind of background job.
-type fileChoices struct{ checkpoint, flush, replay choice }
 
 func (e *Engine) scheduleFiles(ticked bool) {
 	s := &e.files
@@ -57,39 +67,98 @@ func (e *Engine) scheduleFiles(ticked bool) {
 		return
 	}
 	s.changed, s.awaitsLog = false, false
-	var best fileChoices
-	e.dirty.each(func(g *group) { e.inspect(g, &best) })
-
-	limit := backgroundJobs
-	if e.logFilling() || s.pending > 3*e.limits.Pending/2 {
-		limit = urgentJobs - 1
+	e.hurried.each(e.hurry)
+	// A node that is shutting down must see the last of its work before it stops.
+	surveyed := ticked && e.now >= s.surveyAt || e.closed != nil && s.nominees() == 0
+	if surveyed {
+		e.survey()
 	}
-	if g := best.checkpoint.g; g != nil && s.working < limit &&
-		(e.now >= s.checkpointAt || best.checkpoint.score > e.limits.Log/2 || e.logFilling()) {
-		s.checkpointAt, s.changed = e.now+checkpointEvery, true
-		e.flush(g, true)
-	}
-	if g := best.flush.g; g != nil && s.working < limit && !g.file.working {
-		s.changed = true
-		e.flush(g, false)
-	}
-	if g := best.replay.g; g != nil && s.working < limit && !g.file.working {
-		e.replay(g)
-	}
-	if e.closed != nil && best == (fileChoices{}) && s.working+s.removing == 0 && !s.awaitsLog &&
+	nominees := s.nominees()
+	e.startJobs()
+	if e.closed != nil && surveyed && nominees+s.working+s.removing == 0 && !s.awaitsLog &&
 		e.writer.idle() && !e.writer.open.aboutGroups && !e.writer.tending {
 		e.stop(ErrStopped)
 		e.closed()
 	}
 }
 
-// logFilling reports whether checkpoints cannot wait.
+func (s *fileScheduler) nominees() int {
+	return len(s.replays) + len(s.flushes) + len(s.checkpoints) + len(s.closes)
+}
+
+// hurry takes the next step towards a file that a request is waiting for.
+func (e *Engine) hurry(g *group) {
+	defer e.contain(g)
+	switch {
+	case g.frozen || !g.wantsFile():
+		e.hurried.remove(g)
+	case !e.workable(g) || e.files.working >= urgentJobs:
+	case g.file.fed < g.applied && (g.file.pending == 0 || !e.pressed(g)):
+		e.replay(g)
+	case e.mayFlush(g):
+		e.flush(g, false)
+	}
+}
+
+func (e *Engine) workable(g *group) bool {
+	f := g.file
+	return !f.working && !f.damaged && !g.frozen && e.now >= f.retryAt
+}
+
+func (e *Engine) idleFor(g *group) time.Duration { return e.now - max(g.file.changedAt, g.activeAt) }
+
+// pressed reports whether the group's deltas should leave memory.
+func (e *Engine) pressed(g *group) bool {
+	return g.file.pending > e.limits.Pending/flushShare ||
+		e.files.pending+e.pool.OverlayBytes() > e.limits.Pending
+}
+
+// logFilling reports whether no checkpoint can wait.
 func (e *Engine) logFilling() bool { return e.closed != nil || e.full.Load() || e.log.Starved() }
 
-// inspect does for a dirty group what needs no I/O or cannot wait, and nominates it for the rest.
-func (e *Engine) inspect(g *group, best *fileChoices) {
-	defer e.contain(g)
+func (e *Engine) wantsReplay(g *group) bool {
+	return g.file.fed < g.applied && e.mayFeed(g) && (g.file.pending == 0 || !e.pressed(g))
+}
+
+func (e *Engine) wantsFlush(g *group) bool {
 	f := g.file
+	settling := f.blurredTo != 0 && f.fed >= f.blurredTo
+	return (settling || e.pressed(g) || e.idleFor(g) > flushAfter) && e.mayFlush(g)
+}
+
+// mayCheckpoint reports whether a checkpoint would move the base.
+func (e *Engine) mayCheckpoint(g *group) bool {
+	f := g.file
+	return f.blurredTo == 0 && f.lastDelta > g.log.Base().Index &&
+		(f.flushed > g.log.Base().Index || e.mayFlush(g))
+}
+
+// survey looks at every dirty group, and ranks those whose file needs work.
+func (e *Engine) survey() {
+	s := &e.files
+	s.surveyAt = e.now + tick*time.Duration(len(e.dirty.groups)/surveyRate)
+	queues := []*[]nominee{&s.replays, &s.flushes, &s.checkpoints, &s.closes}
+	for _, queue := range queues {
+		clear(*queue)
+		*queue = (*queue)[:0]
+	}
+	e.dirty.each(e.inspect)
+	for _, queue := range queues {
+		slices.SortStableFunc(*queue, func(a, b nominee) int { return cmp.Compare(a.score, b.score) })
+	}
+
+	elapsed := e.now - s.creditAt
+	laps := max(float64(elapsed)/float64(lapTime), float64(s.logged)/(lapShare*float64(e.limits.Log)))
+	busyFiles := float64(len(s.checkpoints) + s.checkpointing)
+	s.lapCredit = min(s.lapCredit+laps*busyFiles, max(2, busyFiles/4))
+	s.closeCredit = min(s.closeCredit+elapsed.Seconds()*closeRate, closeRate)
+	s.creditAt, s.logged = e.now, 0
+}
+
+// inspect does for a dirty group what needs no I/O, and nominates it for the rest.
+func (e *Engine) inspect(g *group) {
+	defer e.contain(g)
+	s, f := &e.files, g.file
 	if g.broken {
 		e.dirty.remove(g)
 		return
@@ -100,41 +169,70 @@ func (e *Engine) inspect(g *group, best *fileChoices) {
 	if f.working || g.frozen || e.now < f.retryAt {
 		return
 	}
-	age, base := g.log.Age(), g.log.Base().Index
-	idle := e.now - max(f.changedAt, g.activeAt)
-	due := age > e.limits.Log/4 || idle > closeAfter || e.logFilling()
-	if f.damaged || f.blurredTo == 0 && f.lastDelta <= base && f.fed == g.applied {
-		if due {
-			e.rest(g, idle > closeAfter)
+	age, idle := g.log.Age(), e.idleFor(g) > closeAfter
+	if f.damaged || f.blurredTo == 0 && f.lastDelta <= g.log.Base().Index && f.fed == g.applied {
+		if idle || age > e.limits.Log/4 || e.logFilling() {
+			e.rest(g, idle)
 		}
 		return
 	}
-
-	urgent := g.wantsFile() && e.files.working < urgentJobs
-	memory := e.files.pending + e.pool.OverlayBytes()
-	pressed := f.pending > e.limits.Pending/flushShare || memory > e.limits.Pending
+	if e.wantsReplay(g) {
+		s.replays = append(s.replays, nominee{g, age + int64(bit(e.active(g)))*e.limits.Log})
+	}
+	if e.wantsFlush(g) {
+		s.flushes = append(s.flushes, nominee{g, f.pending})
+	}
 	switch {
-	case f.fed < g.applied && !(pressed && f.pending > 0) && (urgent || e.mayFeed(g)):
-		if urgent {
-			e.replay(g)
-		} else {
-			best.replay.consider(g, age+int64(bit(e.active(g)))*e.limits.Log)
-		}
-	case urgent && e.mayFlush(g):
-		e.flush(g, false)
-	case due && f.blurredTo == 0 && (e.mayFlush(g) || f.flushed > base && f.store != nil):
-		best.checkpoint.consider(g, age)
-		if pressed || idle > flushAfter {
-			e.nominateFlush(g, best)
-		}
-	case pressed || idle > flushAfter || f.blurredTo != 0:
-		e.nominateFlush(g, best)
+	case f.blurredTo != 0 || f.lastDelta <= g.log.Base().Index:
+	case e.logFilling() && !e.mayCheckpoint(g):
+	case idle:
+		s.closes = append(s.closes, nominee{g, age})
+	default:
+		s.checkpoints = append(s.checkpoints, nominee{g, age})
 	}
 }
 
-func (e *Engine) nominateFlush(g *group, best *fileChoices) {
-	if e.mayFlush(g) {
-		best.flush.consider(g, g.file.pending)
+// startJobs works through the survey's findings, as far as the limits allow.
+func (e *Engine) startJobs() {
+	s := &e.files
+	limit := backgroundJobs
+	if e.logFilling() || !e.busy() || s.pending > 3*e.limits.Pending/2 {
+		limit = urgentJobs - 1
+	}
+	// next pops the most pressing nominee that still wants the job.
+	next := func(queue *[]nominee, wants func(*group) bool) *group {
+		for len(*queue) > 0 && s.working < limit {
+			g := (*queue)[len(*queue)-1].g
+			if *queue = (*queue)[:len(*queue)-1]; e.workable(g) && wants(g) {
+				return g
+			}
+		}
+		return nil
+	}
+	// Checkpoints wait for the disk, and must leave room for the flushes that free memory.
+	checkpoint := func(queue *[]nominee, credit *float64, unpaced bool) bool {
+		overdue := len(*queue) > 0 && (*queue)[len(*queue)-1].score > e.limits.Log*3/4
+		if s.checkpointing >= limit-1 || *credit < 1 && !unpaced && !overdue && !e.logFilling() {
+			return false
+		}
+		g := next(queue, e.mayCheckpoint)
+		if g != nil {
+			*credit = max(0, *credit-1)
+			e.flush(g, true)
+		}
+		return g != nil
+	}
+	for started := true; started; {
+		started = checkpoint(&s.checkpoints, &s.lapCredit, false)
+		started = checkpoint(&s.closes, &s.closeCredit, !e.busy()) || started
+		if g := next(&s.flushes, e.wantsFlush); g != nil {
+			e.flush(g, false)
+			started = true
+		}
+		if g := next(&s.replays, e.wantsReplay); g != nil {
+			e.replay(g)
+			started = true
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ const (
 	slotTouched
 	slotAwake
 	slotDirty
+	slotHurried
 	slotCount
 )
 

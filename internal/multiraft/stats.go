@@ -16,7 +16,7 @@ type Status struct {
 	// Size is that of the file, which may trail the latest writes by a few seconds.
 	Size    int64
 	Damaged bool
-	// Load is the recent commits and quorum checks per second, at the leader.
+	// Load is the recent calls per second, at the leader.
 	Load float64
 }
 

@@ -27,6 +27,7 @@ type Tenure struct {
 	onLost func()
 
 	lost, held atomic.Bool
+	calls      atomic.Int64
 	// The engine keeps these current for Admit.
 	noQuorum, noRoom, backlogged atomic.Bool
 	settings                     atomic.Pointer[Settings]
@@ -93,10 +94,13 @@ func (t *Tenure) Commit(delta []byte, done func(error)) {
 			return
 		}
 		g.activeAt = e.now
-		g.lead.load.add(e.now, 1)
+		g.lead.load.add(e.now, float64(max(1, t.calls.Swap(0))))
 		e.propose(g, delta, done)
 	})
 }
+
+// Count says how many calls the next Commit stands for. Leaders are balanced by them.
+func (t *Tenure) Count(calls int) { t.calls.Add(int64(calls)) }
 
 // Hold asks voluntary changes of leader to wait a little, because a transaction is open.
 func (t *Tenure) Hold(held bool) { t.held.Store(held) }

@@ -186,6 +186,7 @@ func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
 		case err != nil:
 			e.stop(fmt.Errorf("writing the log: %w", err))
 		default:
+			e.files.logged += int64(batch.Size())
 			e.counters.logSyncs++
 			e.counters.logEntries += uint64(batch.Entries())
 			e.log.Done(batch)
