@@ -19,3 +19,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | With four voters, as during a move, a leader cut off from two kept the third from voting, so nobody led | simulator | `sim.TestStrandedLeaderReleasesItsFollower` |
 | With two-block segments an idle log wrote for ever: each trailer called for a trim, and each trim for a trailer | simulator | `raftlog.TestIdleLogFallsSilent` |
 | A follower believed for ever in a leader that had been removed from a healthy node, and refused the vote that the group needed | simulator | `sim.TestFollowerOfARemovedLeaderVotes` |
+| On a disk with no free block, a database whose last writes could not be flushed served no reads, because a tenure waited for the flush | `TestSoak`, seed 302 | `TestModel` in `pages` opens heads after failed flushes; `TestFullDiskServesIdleDatabases` |

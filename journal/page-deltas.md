@@ -47,3 +47,7 @@ The first flush truncated the file only if a batch went below its starting size.
 after a crash or a full disk: a batch that grows the file, shrinks it and grows it again over a hole
 finds the old bytes in the hole. Flush now always cuts the file back to the blocks that it starts
 from. `TestModel` covers such schedules.
+
+A head at first opened only on a fully flushed file. On a disk with no free block that flush never
+succeeds, so an idle database could not even be read. A head can now inherit pending deltas into its
+overlay. The engine still flushes first whenever it can, since that needs no memory.

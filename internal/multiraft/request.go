@@ -36,7 +36,7 @@ const (
 	needCopy
 	// needFile is needLead and needCopy together.
 	needFile
-	// needHead waits until the file holds every delta that was ever proposed.
+	// needHead waits until the store holds every delta that was ever proposed.
 	needHead
 )
 
@@ -106,7 +106,9 @@ func (e *Engine) meets(g *group, r request) bool {
 			return true
 		}
 	case needHead:
-		if f.readable() && f.fed >= g.lead.lastUnit && f.flushed >= f.lastDelta && g.lead.unproposed == 0 {
+		// A disk too full to flush must not stop reads. The head then keeps the rest in memory.
+		flushed := f.flushed >= f.lastDelta || e.now < f.retryAt
+		if f.readable() && f.fed >= g.lead.lastUnit && flushed && g.lead.unproposed == 0 {
 			return true
 		}
 	default:

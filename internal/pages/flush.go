@@ -31,7 +31,7 @@ func (s *Store) Flush(upTo uint64) (index uint64, v Version, err error) {
 	commits := s.pending[:n:n]
 	s.mu.Unlock()
 
-	if slices.ContainsFunc(commits, func(c commit) bool { return c.delta != nil }) {
+	if countDeltas(commits) > 0 {
 		err = s.flush(commits)
 	} else if err = s.openOnce(); err == nil {
 		s.mu.Lock()
@@ -71,29 +71,27 @@ func (s *Store) flush(commits []commit) error {
 	}
 	s.mu.Lock()
 	f.updateHashes()
-	deltas := s.advance(len(commits), f.to)
+	deltas, head := countDeltas(commits), s.head
+	s.advance(len(commits), f.to)
 	s.mu.Unlock()
-	// A head opens only while no delta is pending, so all of these were its own.
-	if f.head != nil {
-		f.head.flushed(deltas)
+	// Every pending delta is one that the open head has sealed or inherited.
+	if head != nil {
+		head.flushed(deltas)
 	}
 	return nil
 }
 
-// advance records that the first n pending commits are in the file, and counts their deltas.
-func (s *Store) advance(n int, v Version) (deltas uint64) {
+// advance records that the first n pending commits are in the file.
+func (s *Store) advance(n int, v Version) {
 	var bytes int64
 	for _, c := range s.pending[:n] {
-		if s.index = c.index; c.delta != nil {
-			deltas, bytes = deltas+1, bytes+int64(len(c.delta))
-		}
+		s.index, bytes = c.index, bytes+int64(len(c.delta))
 	}
 	s.flushed = v
 	s.pendingBytes.Add(-bytes)
 	if s.pending = slices.Delete(s.pending, 0, n); len(s.pending) == 0 && cap(s.pending) > 512 {
 		s.pending = nil
 	}
-	return deltas
 }
 
 func (f *flush) recycle() {

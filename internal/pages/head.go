@@ -20,8 +20,10 @@ type Head struct {
 	overlay
 	extent
 	sealed Version // as of the last Seal
-	seals  uint64  // deltas that Seal has returned,
+	seals  uint64  // deltas that it has inherited or sealed,
 	landed uint64  // and how many of them the file has
+	// inheritance is the deltas that were pending when it opened, until its first use.
+	inheritance *Snapshot
 
 	mark      uint64 // numbers the spans that Undo can drop
 	marked    extent
@@ -40,20 +42,25 @@ type undo struct {
 	was   *frame
 }
 
-// Head opens the writable view. No delta may be pending, the store must not be blurred, and the
-// previous head must be closed; otherwise the new one is born closed. Every delta committed while
-// it is open must be its own, in the order of Seal.
+// Head opens the writable view of the last committed version. The store must not be blurred, and
+// the previous head must be closed; otherwise the new one is born closed. Every delta committed
+// while it is open must be its own, in the order of Seal.
+//
+// Pending deltas cost it a block of memory for each that they change, so flush first if possible.
 func (s *Store) Head() *Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := &Head{store: s, sealed: s.flushed, mark: 1}
 	h.init(s.pool)
-	h.size, h.marked.size = s.flushed.Size, s.flushed.Size
-	if s.Pending() > 0 || s.blurred || s.head != nil || s.closed.Load() {
+	if s.blurred || s.head != nil || s.closed.Load() {
 		h.closed.Store(true)
-	} else {
-		s.head = h
+		return h
 	}
+	if s.head, h.seals = h, countDeltas(s.pending); h.seals > 0 {
+		h.inheritance = s.pin()
+		h.sealed = h.inheritance.version
+	}
+	h.size, h.marked.size = h.sealed.Size, h.sealed.Size
 	return h
 }
 
@@ -71,6 +78,9 @@ func (h *Head) Close() {
 // lock reports whether the head is open. Either way the caller must unlock.
 func (h *Head) lock() bool {
 	h.mu.Lock()
+	if h.inheritance != nil && !h.closed.Load() {
+		h.inherit()
+	}
 	return !h.closed.Load()
 }
 
@@ -82,6 +92,7 @@ func (h *Head) unlock() {
 // reap frees a closed head's memory. If someone holds the lock, their unlock will.
 func (h *Head) reap() {
 	if h.closed.Load() && h.mu.TryLock() {
+		h.dropInheritance()
 		h.forgetUndo()
 		h.free()
 		h.mu.Unlock()

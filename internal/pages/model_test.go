@@ -37,6 +37,7 @@ type model struct {
 	images      [][]byte
 	replicas    [2]*replica // the leader and a follower
 	pins        []pin
+	recovering  bool
 }
 
 type replica struct {
@@ -91,6 +92,8 @@ func (m *model) step() {
 		m.sync(r)
 	case n < 84:
 		m.crash(r)
+	case n < 85:
+		m.reopenHead()
 	case n < 86:
 		r.store.Rest()
 	case n < 89:
@@ -138,6 +141,16 @@ func (m *model) seal() {
 	m.deltas, m.images = append(m.deltas, delta), append(m.images, m.marked)
 }
 
+// reopenHead starts a new tenure without waiting for a flush.
+func (m *model) reopenHead() {
+	m.closePins()
+	m.head.Close()
+	leader := m.replicas[0]
+	m.commit(leader, uint64(len(m.deltas)))
+	m.head, m.marked = leader.store.Head(), m.images[leader.committed]
+	m.now = slices.Clone(m.marked)
+}
+
 func (m *model) commit(r *replica, upTo uint64) {
 	for r.committed < upTo {
 		r.committed++
@@ -156,7 +169,10 @@ func (m *model) flush(r *replica, upTo uint64) {
 		if len(m.pins) > 0 {
 			m.checkPin(m.rng.IntN(len(m.pins)))
 		}
-		r.store.Rest()
+		if r.store.Rest(); r == m.replicas[0] && !m.recovering && m.rng.IntN(2) == 0 {
+			m.reopenHead()
+			m.checkRead(m.head, m.now)
+		}
 		upTo = m.between(upTo, r.committed)
 		index, v, err = r.store.Flush(upTo)
 	}
@@ -175,6 +191,8 @@ func (m *model) sync(r *replica) {
 // crash cuts the power, maybe again during replay, and recovers as the engine would.
 func (m *model) crash(r *replica) {
 	m.closePins()
+	m.recovering = true
+	defer func() { m.recovering = false }()
 	reached := r.flushed
 	for again := true; again; again = m.rng.IntN(3) == 0 {
 		r.store.Close()
@@ -191,8 +209,7 @@ func (m *model) crash(r *replica) {
 	must(m.t, r.store.Settle())
 	m.checkFile(r)
 	if r == m.replicas[0] {
-		m.head, m.marked = r.store.Head(), m.images[r.flushed]
-		m.now = slices.Clone(m.marked)
+		m.reopenHead()
 	}
 }
 

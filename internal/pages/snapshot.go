@@ -43,6 +43,10 @@ var errBlurred = errors.New("pages: the file is blurred")
 func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.pin()
+}
+
+func (s *Store) pin() *Snapshot {
 	v := &Snapshot{store: s, version: s.flushed, base: s.flushed, commits: slices.Clone(s.pending)}
 	for _, c := range slices.Backward(v.commits) {
 		if c.delta != nil {
@@ -103,10 +107,14 @@ func (v *Snapshot) readPart(p []byte, no int64, at int) (int, error) {
 	return copy(p, whole.data[at:]), nil
 }
 
-func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
+func (v *Snapshot) makePlan() error {
 	v.planOnce.Do(func() { v.planErr = v.plan.build(v.base, v.commits) })
-	if v.planErr != nil {
-		return v.planErr
+	return v.planErr
+}
+
+func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
+	if err := v.makePlan(); err != nil {
+		return err
 	}
 	img, err := v.start(no, block)
 	if err != nil {

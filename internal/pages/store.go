@@ -43,6 +43,15 @@ type commit struct {
 	delta []byte // nil if the entry left the file alone
 }
 
+func countDeltas(commits []commit) (n uint64) {
+	for _, c := range commits {
+		if c.delta != nil {
+			n++
+		}
+	}
+	return n
+}
+
 // Store returns the store of dir/name.db, which was synced at index and version v. If anything
 // later may have been flushed since, it is blurred. A directory holds one store. Files are opened
 // on first use, and created then if v is empty.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -110,6 +111,27 @@ func TestFullDisk(t *testing.T) {
 	tr.fillAll(0)
 	tr.fillLeader()
 	tr.finish()
+}
+
+// A database that goes idle and wakes again on a full disk has writes that are in no file yet.
+func TestFullDiskServesIdleDatabases(t *testing.T) {
+	tr := start(t, harness.Options{Nodes: 3, DiskSize: diskSize})
+	tr.stopLoad()
+	tr.eachLedger("all have grown", func(l *ledger) error {
+		return l.postLarge(tr.liveNode(), 10)
+	})
+	for range 60 { // longer than a database stays open unused
+		for _, n := range tr.Nodes {
+			n.FillDisk(0)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	tr.eachLedger("all serve reads", func(l *ledger) error { return l.read(tr.liveNode()) })
+	for _, n := range tr.Nodes {
+		n.FreeDisk()
+	}
+	tr.allWritable()
+	tr.judge()
 }
 
 // fillAll leaves every disk with so many bytes free.

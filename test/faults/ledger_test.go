@@ -108,15 +108,16 @@ func (l *ledger) post(c harness.Client) error {
 	return err
 }
 
-// postLarge also replaces up to 6 MB of random bytes, enough to travel in pieces.
-func (l *ledger) postLarge(c harness.Client, rng *rand.Rand) {
-	call, n := l.begin("large", c, l.ids.Add(1)), 1+rng.IntN(2000)
+// postLarge also replaces the bulk table with n rows of 3 KB.
+func (l *ledger) postLarge(c harness.Client, n int) error {
+	call := l.begin("large", c, l.ids.Add(1))
 	rows, err := l.run(c, postSQL(call.id,
 		"DELETE FROM bulk",
 		fmt.Sprintf(`WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d)
 			INSERT INTO bulk SELECT %d, randomblob(3000) FROM n`, n, call.id),
 		fmt.Sprintf("UPDATE head SET bulk_id = %d, bulk_rows = %d", call.id, n))...)
 	l.end(call, rows, err)
+	return err
 }
 
 // vacuum rewrites and shrinks the file, and must change nothing that a client can see.

@@ -140,7 +140,7 @@ func (tr *trial) useBulk(rng *rand.Rand) {
 	if l := tr.ledgers[rng.IntN(bulky)]; rng.IntN(4) == 0 {
 		l.vacuum(tr.anyNode())
 	} else {
-		l.postLarge(tr.anyNode(), rng)
+		_ = l.postLarge(tr.anyNode(), 1+rng.IntN(2000)) // enough to travel in pieces
 	}
 }
 

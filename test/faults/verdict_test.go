@@ -20,6 +20,11 @@ func (tr *trial) finish() {
 	tr.allWritable()
 	tr.work()
 	tr.stopLoad()
+	tr.judge()
+}
+
+func (tr *trial) judge() {
+	tr.t.Helper()
 	tr.names.retire()
 	tr.eachLedger("all are level and identical", func(l *ledger) error {
 		if err := l.read(tr.liveNode()); err != nil {
