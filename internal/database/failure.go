@@ -1,6 +1,8 @@
 package database
 
 import (
+	"sync"
+
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -50,12 +52,17 @@ func decode(p *hrana.Pipeline, c *Call) error {
 	return p.Decode(c.Body)
 }
 
+// Refusals come in floods, and a Pipeline is much faster on a shape that it has seen.
+var pipelines = sync.Pool{New: func() any { return new(hrana.Pipeline) }}
+
 // Failure returns the response that fails every request of c. It needs no state, and so works on
 // any node. The caller gets its baton back, unless the call closed the stream.
 func Failure(c Call, code, message string) []byte {
-	var p hrana.Pipeline
-	if decode(&p, &c) != nil {
-		p = hrana.Pipeline{Requests: []hrana.Request{{Type: hrana.Execute}}}
+	p := pipelines.Get().(*hrana.Pipeline)
+	defer pipelines.Put(p)
+	defer p.Release()
+	if decode(p, &c) != nil {
+		p = &hrana.Pipeline{Requests: []hrana.Request{{Type: hrana.Execute}}}
 	}
 	closes := p.Baton == nil || p.Closes()
 	var out hrana.Writer

@@ -14,7 +14,6 @@
 package database
 
 import (
-	"bytes"
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
@@ -75,26 +74,10 @@ func (o *Options) suspicion(waited time.Duration) time.Duration {
 	return min(2*waited, o.TransactionTimeout*9/10)
 }
 
-// The bounds of admission. A call that would pass one is refused at once with NotApplied.
 const (
-	// Unanswered calls of one database, and their bodies. Its first call may be of any size.
-	maxCalls     = 2048
-	maxCallBytes = 64 << 20
-	// Once the node has this much in bodies, each database may have only its fair share.
-	maxNodeBytes   = 256 << 20
-	fairShareBytes = 256 << 10
-
-	// When databases wait this long for their turn, each may have only one call waiting.
-	shedLag = 80 * time.Millisecond
-	// When they wait this long, none may add any.
-	maxLag = time.Second
-
-	// Above idealTenants, opening a database closes an idle one.
-	idealTenants = 512
-	maxTenants   = 4096
+	sweepInterval = 250 * time.Millisecond
+	closeTimeout  = 3 * time.Second
 )
-
-const sweepInterval = 250 * time.Millisecond
 
 // A Manager serves all databases of one node. It is safe for concurrent use.
 type Manager struct {
@@ -113,6 +96,7 @@ type Manager struct {
 	mu        sync.Mutex
 	tenants   map[uint64]*tenant
 	ready     queue[*tenant] // waiting for a turn, each at most once
+	caughtUp  time.Duration  // when a turn last began promptly
 	worker    *worker        // the one that has the lane
 	executors map[*executor]struct{}
 	sweeping  bool // a sweep is scheduled
@@ -166,72 +150,6 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 	m.host.Kick()
 }
 
-// admit returns the tenant that will take the call, or else the refusal.
-func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
-	if m.closed {
-		return nil, Reply{Status: NotLeader}
-	}
-	var lag time.Duration
-	if m.ready.len() > 0 {
-		lag = now - m.ready.peek().readyAt
-	}
-	t := m.tenants[c.Group]
-	if lag > maxLag || t == nil && len(m.tenants) >= maxTenants {
-		return nil, notApplied(nodeOverloaded)
-	}
-	if t == nil {
-		t = m.open(c.Group, now)
-	}
-	calls, size := t.calls.Load(), t.callBytes.Load()+int64(len(c.Body))
-	switch {
-	case t.inTransaction && calls < 2*maxCalls && size < 2*maxCallBytes && hasBaton(c.Body):
-		// The calls that wait for a transaction must not keep it from ending.
-	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
-		return nil, notApplied(databaseOverloaded)
-	case lag > shedLag && len(t.inbox)+t.backlog > 0,
-		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
-		return nil, notApplied(nodeOverloaded)
-	}
-	return t, Reply{}
-}
-
-// hasBaton guesses without decoding.
-func hasBaton(body []byte) bool {
-	_, rest, found := bytes.Cut(body, []byte(`"baton"`))
-	return found && bytes.HasPrefix(bytes.TrimLeft(rest, ": \t\r\n"), []byte(`"`))
-}
-
-func (m *Manager) open(group uint64, now time.Duration) *tenant {
-	if len(m.tenants) >= idealTenants {
-		m.evict(now)
-	}
-	t := &tenant{m: m, group: group, usedAt: now}
-	m.tenants[group] = t
-	if !m.sweeping {
-		m.sweeping = true
-		time.AfterFunc(sweepInterval, m.sweep)
-	}
-	return t
-}
-
-// evict retires the longest unused of a few idle tenants, by making it seem older still.
-func (m *Manager) evict(now time.Duration) {
-	var oldest *tenant
-	samples := 16
-	for _, t := range m.tenants {
-		if t.state == resting && t.unused() && (oldest == nil || t.usedAt < oldest.usedAt) {
-			oldest = t
-		}
-		if samples--; samples == 0 {
-			break
-		}
-	}
-	if oldest != nil {
-		oldest.usedAt -= m.options.IdleTimeout
-		m.schedule(oldest, now)
-	}
-}
-
 // sweep gives a turn to each tenant that may have a timeout to act on. It stops when there are no
 // tenants, so an idle node has no timer.
 func (m *Manager) sweep() {
@@ -267,5 +185,16 @@ func (m *Manager) Close() {
 		m.worker.rouse()
 	}
 	m.mu.Unlock()
-	m.goroutines.Wait()
+
+	// SQLite cannot be interrupted inside a function, and some can be made to run for hours.
+	stopped := make(chan struct{})
+	go func() {
+		m.goroutines.Wait()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+	case <-time.After(closeTimeout):
+		m.options.Logger.Warn("leaving behind a statement that does not stop")
+	}
 }

@@ -78,13 +78,20 @@ func TestALaggingNodeShedsThoseWhoAlreadyWait(t *testing.T) {
 	a, b := h.client(), &client{h: h, call: Call{Group: 2}}
 	first := a.send(all)
 	h.await("it is late", func() bool {
-		h.m.tenants[1].readyAt -= 2 * shedLag
+		h.m.tenants[1].readyAt -= 2 * shedDelay
+		h.m.caughtUp += time.Hour // but only just now
+		return true
+	})
+	second := a.send(all)
+	h.await("it stays late", func() bool {
+		h.m.caughtUp -= 2 * time.Hour
 		return true
 	})
 	a.expect("not_applied", all)
 	other := b.send("SELECT 2")
 	h.set(func() { h.frozen = false })
 	a.check(first, "1")
+	a.check(second, "1")
 	b.check(other, "2")
 }
 

@@ -8,10 +8,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// Readers beyond the open bounds are refused, and those beyond the running bounds wait.
+// A database is refused another reader once it has as many open as the node has left. Readers
+// beyond the running bounds wait.
 const (
-	maxOpenReaders          = 1024
-	maxTenantOpenReaders    = 256
+	maxOpenReaders          = 512
 	maxRunningReaders       = 32
 	maxTenantRunningReaders = 4
 )
@@ -27,7 +27,7 @@ type reader struct {
 
 // divert gives a call a reader, which starts when the turn has committed.
 func (t *tenant) divert(j *job) {
-	if t.readers.Load() >= maxTenantOpenReaders || t.m.readers.Load() >= maxOpenReaders {
+	if t.readers.Load() >= maxOpenReaders-t.m.readers.Load() {
 		t.answer(j, notApplied("too many long reads and read-only transactions are open; retry"))
 		return
 	}
@@ -128,7 +128,7 @@ func (r *reader) run(x *executor, j *job) (response []byte, err error) {
 	o := &r.t.m.options
 	if r.conn == nil {
 		r.conn, err = sqlite.Open(r.snapshot,
-			sqlite.Options{MemoryLimit: o.MaxMemory / 4, CacheSize: 4 << 20, TempDir: o.TempDir})
+			sqlite.Options{MemoryLimit: o.MaxMemory / 4, CacheSize: 2 << 20, TempDir: o.TempDir})
 		if err != nil {
 			return nil, err
 		}

@@ -1,8 +1,10 @@
 package database
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -110,6 +112,31 @@ func TestAGreedyStatementFailsAlone(t *testing.T) {
 	h.expect("SQLITE_FULL 1", "INSERT INTO t VALUES (zeroblob(1000000))", all)
 	h.set(func() { h.settings.MaxSize = 0 })
 	h.expect("ok", "INSERT INTO t VALUES (zeroblob(1000000))")
+}
+
+// With SQLite 3.40, each of these overflowed the stack and ended the process.
+func TestEndlessNestingFailsAlone(t *testing.T) {
+	h := withTable(t, Options{MaxMemory: 128 << 20})
+	h.expect("ok ok", "CREATE VIRTUAL TABLE d USING fts5(a)", "INSERT INTO d VALUES ('a')")
+	views := []string{"BEGIN; CREATE VIEW v0 AS SELECT 1 AS a"}
+	for i := range 100 {
+		view := fmt.Sprintf("CREATE VIEW v%d AS WITH c0 AS (SELECT a FROM v%d)", i+1, i)
+		for k := range 300 {
+			view += fmt.Sprintf(", c%d AS (SELECT a FROM c%d)", k+1, k)
+		}
+		views = append(views, view+" SELECT a FROM c300")
+	}
+	h.expect("ok ok", sequence(strings.Join(views, ";")), "COMMIT")
+	for _, sql := range []string{
+		"SELECT * FROM v100",
+		"SELECT json_set('{}', '$' || replace(hex(zeroblob(1000000)), '00', '.a'), 1)",
+		"SELECT * FROM d('a' || replace(hex(zeroblob(300000)), '00', ' NOT b'))",
+	} {
+		if got := h.client().read(h.client().send(sql)); !strings.HasPrefix(got, "SQLITE_") {
+			t.Errorf("%s: %.80s", sql, got)
+		}
+	}
+	h.expect("1", all)
 }
 
 func TestALargeSortSpillsToATemporaryFile(t *testing.T) {

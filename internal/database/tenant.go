@@ -82,6 +82,9 @@ type grant struct {
 func (m *Manager) schedule(t *tenant, now time.Duration) {
 	switch t.state {
 	case resting:
+		if m.ready.len() == 0 {
+			m.caughtUp = now
+		}
 		t.state, t.readyAt = ready, now
 		m.ready.push(t)
 	case running:
@@ -117,7 +120,9 @@ func (t *tenant) idle(now time.Duration) bool {
 // takeTurn is called with Manager.mu held, and releases it while the turn runs.
 func (t *tenant) takeTurn(x *executor) {
 	m, now := t.m, t.m.now()
-	t.state = running
+	if t.state = running; now-t.readyAt < promptLag {
+		m.caughtUp = now
+	}
 	t.queue.push(t.inbox...)
 	clear(t.inbox)
 	t.inbox = t.inbox[:0]

@@ -10,7 +10,7 @@ import (
 )
 
 // cacheSize is small because a miss costs little: see journal/posting-cost.md.
-const cacheSize = 256 << 10
+const cacheSize = 128 << 10
 
 // A transaction is one that a stream has left open on the tenant's connection.
 type transaction struct {

@@ -1,5 +1,5 @@
-// Connections and statements. Whatever enters SQLite for a connection sets fl_current first and
-// clears it last, because the goroutine may go on on another thread.
+// Connections and statements. Whatever enters SQLite for a connection calls fl_enter first and
+// clears fl_current last, because the goroutine may go on on another thread.
 
 #include <stdlib.h>
 #include <string.h>
@@ -110,7 +110,7 @@ static int confine(fl_conn *c) {
 }
 
 int fl_open(fl_conn *c) {
-	fl_current = c;
+	fl_enter(c);
 	sqlite3 *db;
 	int rc = sqlite3_open_v2("main", &db, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "flotilla");
 	c->db = db; // from now on the VFS opens no file by name
@@ -121,7 +121,7 @@ int fl_open(fl_conn *c) {
 }
 
 void fl_close(fl_conn *c) {
-	fl_current = c;
+	fl_enter(c);
 	sqlite3_close(c->db);
 	fl_current = 0;
 	c->memory_used = 0;
@@ -137,7 +137,7 @@ int fl_foreign_keys(fl_conn *c, int on) {
 }
 
 fl_prepared fl_prepare(fl_conn *c, const char *sql, int size) {
-	fl_current = c;
+	fl_enter(c);
 	c->wrote = c->stopped = 0;
 	fl_prepared p;
 	const char *tail = sql;
@@ -150,7 +150,7 @@ fl_prepared fl_prepare(fl_conn *c, const char *sql, int size) {
 }
 
 void fl_finalize(fl_conn *c, sqlite3_stmt *s) {
-	fl_current = c;
+	fl_enter(c);
 	sqlite3_finalize(s);
 	fl_current = 0;
 }
@@ -241,7 +241,7 @@ static int step(fl_conn *c, sqlite3_stmt *s, int counts) {
 // fl_start binds the arguments and takes the first step. counts says that the statement is an
 // INSERT, UPDATE or DELETE. Any result but SQLITE_ROW ends the statement.
 int fl_start(fl_conn *c, sqlite3_stmt *s, int counts, const uint8_t *args, int count) {
-	fl_current = c;
+	fl_enter(c);
 	c->wrote = c->stopped = 0;
 	c->total_before = sqlite3_total_changes64(c->db);
 	sqlite3_set_last_insert_rowid(c->db, c->last_rowid);
@@ -256,14 +256,14 @@ int fl_start(fl_conn *c, sqlite3_stmt *s, int counts, const uint8_t *args, int c
 }
 
 int fl_step(fl_conn *c, sqlite3_stmt *s, int counts) {
-	fl_current = c;
+	fl_enter(c);
 	int rc = step(c, s, counts);
 	fl_current = 0;
 	return rc;
 }
 
 void fl_abort(fl_conn *c, sqlite3_stmt *s) {
-	fl_current = c;
+	fl_enter(c);
 	finish(c, s, 0);
 	fl_current = 0;
 }

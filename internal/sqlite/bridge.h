@@ -53,6 +53,8 @@ typedef struct {
 // The connection that this thread is working for, which its allocations are charged to.
 extern __thread fl_conn *fl_current;
 
+void fl_enter(fl_conn *c);
+int fl_too_deep(void);
 int fl_install_allocator(void);
 int fl_install_vfs(void);
 void fl_repay(fl_conn *c);

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"runtime"
 	"runtime/cgo"
 	"sync"
 	"sync/atomic"
@@ -33,13 +34,20 @@ var initialize = sync.OnceValue(func() error {
 	return nil
 })
 
+// The main thread alone has a small stack (see stack.c), so keep other goroutines off it.
+func init() { runtime.LockOSThread() }
+
+// Outdated reports whether the library is older than the fixes of the last known ways to corrupt
+// its memory from SQL. A distribution may have brought those back to it.
+func Outdated() bool { return C.sqlite3_libversion_number() < 3_050_002 }
+
 // Version returns the version of the SQLite library in use.
 func Version() string { return C.GoString(C.sqlite3_libversion()) }
 
 // Options are the limits of a connection.
 type Options struct {
 	// MemoryLimit bounds all that SQLite allocates, changed pages included. Beyond it, or when
-	// all connections together hold 1 GiB in large pieces, statements fail with SQLITE_NOMEM.
+	// it holds more than is left of the 1 GiB that all share, statements fail with SQLITE_NOMEM.
 	MemoryLimit int64
 	// CacheSize is how many bytes of unchanged pages are kept.
 	CacheSize int

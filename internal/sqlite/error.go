@@ -59,7 +59,7 @@ func (c *Conn) explain(rc C.int) *Error {
 	case refusal != "":
 		return refused(refusal)
 	case rc == C.SQLITE_NOMEM:
-		return &Error{CodeNoMemory, "the statement needs more memory than it may have"}
+		return &Error{CodeNoMemory, "the statement needs more memory, or nests deeper, than it may"}
 	case rc == C.SQLITE_FULL:
 		return &Error{CodeFull, "the database, or its temporary space, is at its size limit"}
 	case C.sqlite3_extended_errcode(c.c.db) == C.SQLITE_CONSTRAINT_COMMITHOOK:

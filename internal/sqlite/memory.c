@@ -8,13 +8,14 @@
 __thread fl_conn *fl_current;
 
 // A connection's first STEP bytes are its own. The rest it borrows, a STEP at a time, from what
-// all connections share. When that is spent, whoever asks for more gets SQLITE_NOMEM.
+// all connections share. It gets SQLITE_NOMEM rather than leave less than it holds, so the greedy
+// fail first.
 #define STEP ((int64_t)4 << 20)
 static int64_t budget = (int64_t)1 << 30;
 
 static int borrow(fl_conn *c, int64_t used) {
 	int64_t more = (used - c->memory_borrowed - 1) / STEP * STEP;
-	if (__atomic_sub_fetch(&budget, more, __ATOMIC_RELAXED) < 0) {
+	if (__atomic_sub_fetch(&budget, more, __ATOMIC_RELAXED) < c->memory_borrowed) {
 		__atomic_add_fetch(&budget, more, __ATOMIC_RELAXED);
 		return 0;
 	}
@@ -34,6 +35,7 @@ void fl_repay(fl_conn *c) {
 static int charge(int64_t size) {
 	fl_conn *c = fl_current;
 	if (!c) return 1;
+	if (size > 0 && fl_too_deep()) return 0;
 	int64_t used = c->memory_used + size;
 	if (size > 0 && used > STEP) {
 		if (used > c->memory_limit) return 0;

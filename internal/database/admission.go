@@ -1,0 +1,103 @@
+package database
+
+import (
+	"bytes"
+	"time"
+)
+
+// The bounds of admission. A call that would pass one is refused at once with NotApplied.
+const (
+	// Unanswered calls of one database, and their bodies. Its first call may be of any size.
+	maxCalls     = 2048
+	maxCallBytes = 64 << 20
+	// Once the node has this much in bodies, each database may have only its fair share.
+	maxNodeBytes   = 256 << 20
+	fairShareBytes = 256 << 10
+
+	// The lane is overloaded once no turn has begun within promptLag for burstTime. A shorter
+	// hitch, such as a collection or a busy disk, is better waited out than refused.
+	promptLag = 20 * time.Millisecond
+	burstTime = 400 * time.Millisecond
+	// Then a database that has calls waiting may not add one that would wait longer than
+	// shedDelay. Those that send most are refused first, and a quiet one never.
+	shedDelay    = 80 * time.Millisecond
+	callsPerTurn = 16 // roughly
+	// When databases wait this long for a turn, none may add any.
+	maxLag = time.Second
+
+	// Above idealTenants, opening a database closes an idle one.
+	idealTenants = 512
+	maxTenants   = 4096
+)
+
+// admit returns the tenant that will take the call, or else the refusal.
+func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
+	if m.closed {
+		return nil, Reply{Status: NotLeader}
+	}
+	var lag time.Duration
+	if m.ready.len() > 0 {
+		lag = now - m.ready.peek().readyAt
+	}
+	t := m.tenants[c.Group]
+	if lag > maxLag || t == nil && len(m.tenants) >= maxTenants {
+		return nil, notApplied(nodeOverloaded)
+	}
+	if t == nil {
+		t = m.open(c.Group, now)
+	}
+	calls, size := t.calls.Load(), t.callBytes.Load()+int64(len(c.Body))
+	switch {
+	case t.inTransaction && calls < 2*maxCalls && size < 2*maxCallBytes && hasBaton(c.Body):
+		// The calls that wait for a transaction must not keep it from ending.
+	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
+		return nil, notApplied(databaseOverloaded)
+	case now-m.caughtUp > burstTime && t.expectedDelay(lag) > shedDelay,
+		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
+		return nil, notApplied(nodeOverloaded)
+	}
+	return t, Reply{}
+}
+
+// expectedDelay is how long the calls that are queued now would keep another one waiting.
+func (t *tenant) expectedDelay(lag time.Duration) time.Duration {
+	queued := len(t.inbox) + t.backlog
+	return lag * time.Duration((queued+callsPerTurn-1)/callsPerTurn)
+}
+
+// hasBaton guesses without decoding.
+func hasBaton(body []byte) bool {
+	_, rest, found := bytes.Cut(body, []byte(`"baton"`))
+	return found && bytes.HasPrefix(bytes.TrimLeft(rest, ": \t\r\n"), []byte(`"`))
+}
+
+func (m *Manager) open(group uint64, now time.Duration) *tenant {
+	if len(m.tenants) >= idealTenants {
+		m.evict(now)
+	}
+	t := &tenant{m: m, group: group, usedAt: now}
+	m.tenants[group] = t
+	if !m.sweeping {
+		m.sweeping = true
+		time.AfterFunc(sweepInterval, m.sweep)
+	}
+	return t
+}
+
+// evict retires the longest unused of a few idle tenants, by making it seem older still.
+func (m *Manager) evict(now time.Duration) {
+	var oldest *tenant
+	samples := 16
+	for _, t := range m.tenants {
+		if t.state == resting && t.unused() && (oldest == nil || t.usedAt < oldest.usedAt) {
+			oldest = t
+		}
+		if samples--; samples == 0 {
+			break
+		}
+	}
+	if oldest != nil {
+		oldest.usedAt -= m.options.IdleTimeout
+		m.schedule(oldest, now)
+	}
+}

@@ -1,0 +1,35 @@
+// Tenants can make SQLite recurse without end: a chain of views, a long JSON path, a full-text
+// query. Recent versions limit the cases they know of. An overflow would end the process, so there
+// is a general defence too, in two halves.
+//
+// Recursion that builds something must allocate, and the allocator refuses once the stack is deep.
+// Recursion over what has been built is bounded by the memory limit, and stacks are large enough
+// for that. Their pages cost nothing until they are used.
+
+#define _GNU_SOURCE
+#include <pthread.h>
+
+#include "bridge.h"
+
+#define STACK_SIZE (256 << 20)
+#define DEEP (1 << 20)
+
+static __thread char *entered_at;
+
+void fl_enter(fl_conn *c) {
+	fl_current = c;
+	entered_at = __builtin_frame_address(0);
+}
+
+int fl_too_deep(void) { return entered_at - (char *)__builtin_frame_address(0) > DEEP; }
+
+#ifdef __GLIBC__
+// This runs before Go starts any thread.
+__attribute__((constructor)) static void enlarge_stacks(void) {
+	pthread_attr_t attr;
+	pthread_attr_init(&attr);
+	pthread_attr_setstacksize(&attr, STACK_SIZE);
+	pthread_setattr_default_np(&attr);
+	pthread_attr_destroy(&attr);
+}
+#endif
