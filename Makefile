@@ -6,11 +6,14 @@ CLUSTERS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 SOAK     ?= 30m
 FUZZTIME ?= 30s
 
+# These compile a recent SQLite into the binary. Without them it uses the system's.
+BUNDLED = -tags sqlite_fts5,sqlite_math_functions
+
 .PHONY: build test deps lint unit race cluster soak fuzz clean
 .NOTPARALLEL:
 
 build:
-	go build -trimpath -o bin/flotilla ./cmd/flotilla
+	go build -trimpath $(BUNDLED) -o bin/flotilla ./cmd/flotilla
 
 test: deps lint unit race cluster
 
@@ -29,6 +32,7 @@ lint:
 
 unit:
 	go test -timeout 20m $$(go list ./... | grep -v /test/)
+	go test $(BUNDLED) ./internal/sqlite ./internal/database
 
 race:
 	go test -timeout 30m -race ./cmd/... ./internal/...

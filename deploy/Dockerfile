@@ -6,7 +6,7 @@ COPY go.mod go.sum ./
 COPY cmd cmd
 COPY internal internal
 # The tag links SQLite into the program, so that the image needs only the C library.
-RUN go build -trimpath -tags sqlite_fts5 -o /flotilla ./cmd/flotilla
+RUN go build -trimpath -tags sqlite_fts5,sqlite_math_functions -o /flotilla ./cmd/flotilla
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 10001 flotilla && install -d -o flotilla -m 0700 /var/lib/flotilla

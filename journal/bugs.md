@@ -20,3 +20,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | With two-block segments an idle log wrote for ever: each trailer called for a trim, and each trim for a trailer | simulator | `raftlog.TestIdleLogFallsSilent` |
 | A follower believed for ever in a leader that had been removed from a healthy node, and refused the vote that the group needed | simulator | `sim.TestFollowerOfARemovedLeaderVotes` |
 | On a disk with no free block, a database whose last writes could not be flushed served no reads, because a tenure waited for the flush | `TestSoak`, seed 302 | `TestModel` in `pages` opens heads after failed flushes; `TestFullDiskServesIdleDatabases` |
+| With the system's SQLite 3.40, one read-only query (chained views, a long JSON path or FTS5 query) overflowed the stack and ended the process | Attacking the sandbox by hand | `database.TestEndlessNestingFailsAlone` |

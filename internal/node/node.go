@@ -27,6 +27,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -154,6 +155,10 @@ func (n *node) openEngine() (err error) {
 	batonKey := []byte("an insecure cluster has no secret")
 	if n.secret != nil {
 		batonKey = n.secret.Key("baton")
+		if sqlite.Outdated() {
+			n.Logger.Warn("this SQLite may have bugs that tenants can exploit; use `make build`",
+				"version", sqlite.Version())
+		}
 	}
 	n.databases = database.NewManager(n.host, database.Options{
 		BatonKey: batonKey, KeyLifetime: n.KeyLifetime, TempDir: n.tempDir(),

@@ -1,0 +1,182 @@
+package sqlite
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+)
+
+// The sandbox and the limits are attacked through Hrana, in package database.
+
+type memFile struct {
+	data       []byte
+	writesLeft int // if positive, the write that makes it zero fails
+}
+
+var errDisk = errors.New("the disk failed")
+
+func (f *memFile) Size() int64 { return int64(len(f.data)) }
+
+func (f *memFile) ReadAt(p []byte, off int64) (int, error) {
+	return bytes.NewReader(f.data).ReadAt(p, off)
+}
+
+func (f *memFile) WriteAt(p []byte, off int64) (int, error) {
+	if f.writesLeft--; f.writesLeft == 0 {
+		return 0, errDisk
+	}
+	f.data = append(f.data, make([]byte, max(0, int(off)+len(p)-len(f.data)))...)
+	return copy(f.data[off:], p), nil
+}
+
+func (f *memFile) Truncate(size int64) error {
+	f.data = f.data[:size]
+	return nil
+}
+
+func open(t testing.TB, source Source, sql ...string) *Conn {
+	c, err := Open(source, Options{MemoryLimit: 64 << 20, CacheSize: 64 << 10, TempDir: t.TempDir()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	run(t, c, sql...)
+	return c
+}
+
+// run returns the last integer that the statements yield.
+func run(t testing.TB, c *Conn, statements ...string) (n int64) {
+	t.Helper()
+	for _, sql := range statements {
+		if err := c.Query(sql, nil, func(row *Stmt) { n = row.Column(0).Int }); err != nil {
+			t.Fatalf("%s: %v", sql, err)
+		}
+	}
+	return n
+}
+
+const (
+	counted = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) "
+	fill    = counted + "INSERT INTO t SELECT randomblob(1000) FROM n LIMIT 5000"
+)
+
+func TestTheFileChangesOnlyAtCommit(t *testing.T) {
+	f := new(memFile)
+	c := open(t, f, "CREATE TABLE t(a)", fill, "VACUUM")
+	before := slices.Clone(f.data)
+	for _, sql := range []string{"BEGIN", fill, "SAVEPOINT s", "DELETE FROM t", "ROLLBACK TO s"} {
+		if run(t, c, sql); !bytes.Equal(f.data, before) {
+			t.Fatalf("%s changed the file", sql)
+		}
+	}
+	if c.Rollback(); !bytes.Equal(f.data, before) {
+		t.Fatal("the rollback changed the file")
+	}
+}
+
+func TestACommitThatStopsHalfWayIsAFault(t *testing.T) {
+	f := new(memFile)
+	c := open(t, f, "CREATE TABLE t(a)")
+	f.writesLeft = 3
+	if err := c.Query(fill, nil, nil); err == nil || c.Fault() != errDisk {
+		t.Errorf("error %v, fault %v", err, c.Fault())
+	}
+}
+
+func TestASourceIsNeverWritten(t *testing.T) {
+	f := new(memFile)
+	open(t, f, "CREATE TABLE t(a)")
+	c := open(t, io.NewSectionReader(f, 0, f.Size()))
+	if err := c.Query("INSERT INTO t VALUES (1)", nil, nil); err == nil {
+		t.Error("a write succeeded")
+	}
+}
+
+// SQLite consults the progress handler once more after a statement has committed.
+func TestAnInterruptedWriteHasNotCommitted(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a)")
+	var inserted int64
+	for phase := range 30 {
+		c.StartClock(0)
+		for range phase % 3 {
+			run(t, c, "SELECT 1")
+		}
+		c.SetImpatient(true)
+		for c.Query("INSERT INTO t VALUES (1)", nil, nil) == nil {
+			inserted++
+		}
+	}
+	c.StartClock(0)
+	if n := run(t, c, "SELECT count(*) FROM t"); n != inserted {
+		t.Errorf("%d inserts succeeded, but there are %d rows", inserted, n)
+	}
+}
+
+func TestMemoryIsGivenBack(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a)", "BEGIN", fill, fill)
+	if c.c.memory_borrowed == 0 {
+		t.Error("a large transaction borrowed nothing")
+	}
+	for i := range 10 * maxCachedStatements {
+		run(t, c, "SELECT 1"+string(bytes.Repeat([]byte(" "), i)))
+	}
+	if run(t, c, "COMMIT"); c.c.memory_borrowed != 0 || c.c.memory_used > 1<<20 {
+		t.Errorf("%d bytes in use, %d borrowed", c.c.memory_used, c.c.memory_borrowed)
+	}
+}
+
+func TestChangesInATrigger(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a)", "CREATE TABLE log(n)",
+		`CREATE TRIGGER g AFTER INSERT ON t BEGIN
+			INSERT INTO log VALUES (0), (0); INSERT INTO log VALUES (changes()); END`)
+	if n := run(t, c, "INSERT INTO t VALUES (1)", "SELECT max(n) * 10 + changes() FROM log"); n != 21 {
+		t.Errorf("got %d", n)
+	}
+}
+
+func TestVerbOf(t *testing.T) {
+	for sql, want := range map[string]Verb{
+		"insert into t values (1)":            Change,
+		"; /* a */ -- b\n\uFEFFDelete FROM t": Change,
+		"inserted":                            Other,
+		"BEGIN":                               Other,
+		"begin immediate":                     BeginWrite,
+		"BEGIN TRANSACTION READONLY;":         BeginReadOnly,
+		"ROLLBACK TRANSACTION -- all":         Rollback,
+		"ROLLBACK TO s":                       Other,
+		"VACUUM main":                         vacuum,
+		"VACUUM INTO ''":                      Other,
+		"/*/ INSERT":                          Other,
+	} {
+		if got := VerbOf([]byte(sql)); got != want {
+			t.Errorf("%q: got %d, want %d", sql, got, want)
+		}
+	}
+}
+
+// FuzzSandbox checks that no script changes a reserved table or leaves a TEMP object.
+func FuzzSandbox(f *testing.F) {
+	f.Add("CREATE TABLE t(a); CREATE TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM _flotilla_x; END")
+	f.Add("BEGIN READONLY; ALTER TABLE t RENAME TO \"_flotilla_y\"; ROLLBACK; VACUUM")
+	f.Add("PRAGMA temp.user_version = 1; CREATE VIEW temp.v AS SELECT 1")
+	f.Fuzz(func(t *testing.T, sql string) {
+		c := open(t, new(memFile))
+		c.SetAccess(System)
+		run(t, c, "CREATE TABLE _flotilla_x(a)", "INSERT INTO _flotilla_x VALUES (7)")
+		c.SetAccess(ReadWrite)
+		c.SetImpatient(true)
+		for script := NewScript([]byte(sql)); script.More(); {
+			if s, err := c.PrepareNext(&script); err == nil {
+				_ = s.Exec()
+			}
+		}
+		c.StartClock(0)
+		n := run(t, c, `SELECT (SELECT sum(a) FROM _flotilla_x) + (SELECT count(*) FROM
+			sqlite_temp_schema) + count(*) FROM sqlite_schema WHERE tbl_name GLOB '_flotilla*'`)
+		if n != 8 {
+			t.Errorf("got %d", n)
+		}
+	})
+}
