@@ -166,6 +166,7 @@ func (r *remote) confirm(ctx context.Context, warning, name string) error {
 func poll(ctx context.Context, check func() (done bool, err error)) error {
 	const patience = 30 * time.Second
 	for answered := time.Now(); ; {
+		began := time.Now()
 		done, err := check()
 		switch {
 		case err == nil && !done:
@@ -174,7 +175,8 @@ func poll(ctx context.Context, check func() (done bool, err error)) error {
 			return err
 		}
 		select {
-		case <-time.After(pollInterval):
+		// Asking costs the cluster more the larger the fleet is.
+		case <-time.After(min(max(5*time.Since(began), pollInterval), 5*time.Second)):
 		case <-ctx.Done():
 			return ctx.Err()
 		}

@@ -127,3 +127,16 @@ func wakes(s *stage) {
 	s.figures("their first writes", all)
 	s.sleep(leadOut)
 }
+
+func migration(s *stage) {
+	s.sleep(leadIn)
+	began := s.event("every database gets a new column")
+	column := fmt.Sprint("added_", began.UnixMilli())
+	s.check(s.flotilla.Migrate(s.ctx, column, "ALTER TABLE entries ADD COLUMN "+column))
+	s.await("migrated", began, 5*time.Minute, func() bool {
+		done, err := s.flotilla.Migrated(s.ctx, column)
+		s.check(err)
+		return done
+	})
+	s.sleep(leadOut)
+}

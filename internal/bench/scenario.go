@@ -71,6 +71,8 @@ var scenarios = map[string]scenario{
 	"open-txn": neighbour("one firm leaves transactions open", openTransaction),
 	"wakes": {about: "a thousand sleeping databases wake within two seconds",
 		script: wakes, length: brief, rate: 10_000},
+	"migrate": {about: "add a column to every database",
+		script: migration, length: brief, rate: 10_000},
 
 	"idle":        quiet("no requests: what sleeping databases cost", nil),
 	"single":      quiet("one client posts to one database", single),

@@ -201,7 +201,6 @@ func (c *Cluster) choose(ctx context.Context, count int) ([][]site, error) {
 		return nil, err
 	}
 	s := &c.survey
-	c.awaitReturning(ctx)
 	if c.surveyOutdated() {
 		c.refreshSurvey(ctx, 0)
 	}
@@ -220,25 +219,6 @@ func (c *Cluster) choose(ctx context.Context, count int) ([][]site, error) {
 		}
 	}
 	return choices, nil
-}
-
-// awaitReturning waits a moment for mates that count as down and yet answer, if a new database
-// cannot do without them. A node that has restarted is ready a little before it is heard again.
-func (c *Cluster) awaitReturning(ctx context.Context) {
-	v := c.view()
-	down := slices.DeleteFunc(slices.Clone(v.mates), func(mate string) bool { return !c.down(mate) })
-	if 1+len(v.mates)-len(down) >= v.Replicas {
-		return
-	}
-	ctx, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
-	defer cancel()
-	each(down, len(down), func(_ int, mate string) {
-		if c.inquire(ctx, mate, false) == nil {
-			return
-		}
-		for c.down(mate) && sleep(ctx, 10*time.Millisecond) {
-		}
-	})
 }
 
 // surveyOutdated reports whether the cell has changed since it was last asked.

@@ -188,6 +188,21 @@ func (d *Driver) Drain(ctx context.Context, node string) error {
 	return d.call(ctx, http.MethodPost, "/v1/nodes/"+node+"/drain", nil)
 }
 
+// Migrate starts a migration of every database.
+func (d *Driver) Migrate(ctx context.Context, name, sql string) error {
+	body, _ := json.Marshal(map[string]string{"name": name, "sql": sql})
+	return retry(ctx, func() error {
+		return d.exchange(ctx, http.MethodPost, "/v1/migrations", bytes.NewReader(body), io.Discard)
+	})
+}
+
+// Migrated reports whether every database has had a migration.
+func (d *Driver) Migrated(ctx context.Context, name string) (bool, error) {
+	var m struct{ Done, Total int }
+	err := d.call(ctx, http.MethodGet, "/v1/migrations/"+name, &m)
+	return m.Done == m.Total, err
+}
+
 // Forget removes a drained node from the cluster.
 func (d *Driver) Forget(ctx context.Context, node string) error {
 	return d.call(ctx, http.MethodDelete, "/v1/nodes/"+node, nil)

@@ -1,4 +1,4 @@
-// The live half of the page. What it asks for does not grow with the number of databases.
+// The live half of the page. What it is sent does not grow with the number of databases.
 
 import {
   $, bytes, call, cell, count, databaseLink, el, emptyRow, numberCell, plural, signedOut,
@@ -14,11 +14,14 @@ let migrations = [];
 let recoveryPeak = 0; // the most replicas that the current recovery has had to do
 let allNodes = false;
 
-// every calls refresh, one call at a time, while someone is looking.
+// every calls refresh, one call at a time, while someone is looking. An answer that takes
+// long costs the nodes much, so it is asked for less often.
 async function every(interval, refresh) {
   while (!signedOut()) {
+    const began = performance.now();
     if (!document.hidden) await refresh();
-    await new Promise((resolve) => setTimeout(resolve, interval));
+    const pause = Math.min(Math.max(10 * (performance.now() - began), interval), 5000);
+    await new Promise((resolve) => setTimeout(resolve, pause));
   }
 }
 
