@@ -56,3 +56,16 @@ samples:
 That left nothing worth a second design. Pooling the forwarded bodies could save about 0.5%, at the
 price of a buffer that is reused while something still points into it, and was not built. Nor was
 writing frames on the engine's own goroutine: waking the senders is 0.3%.
+
+## How soon to stop trusting a silent node
+
+At first calls kept going to a node for the whole second that its last answer vouched for it, and
+each unkeyed write among them ended unknown. Now, once every call to it has gone unanswered for
+100 ms, new ones wait for an inquiry or go round. Unknown outcomes with five nodes on two CPUs at
+1,500 postings/s, one run each:
+
+| Fault | Trusted for 1 s | For 100 ms |
+|---|---|---|
+| A node is paused | 129 | 22 |
+| One link is cut | 64 | 8 |
+| A node is cut off | 125 | 17 |

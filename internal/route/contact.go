@@ -15,6 +15,7 @@ import (
 // after slow calls: no timeout has to guess how long a statement may take.
 const (
 	freshFor     = time.Second            // an answer vouches for its node this long
+	suspectAfter = 100 * time.Millisecond // unless it then leaves every call unanswered this long
 	inquireAfter = 250 * time.Millisecond // without an answer
 	hailFor      = 100 * time.Millisecond // calls wait this long for a first answer
 
@@ -33,6 +34,7 @@ type contact struct {
 
 	pending  map[uint64]*call // sent there, by attempt
 	answered time.Duration    // when we sent the latest message that it has answered
+	unheard  time.Duration    // when we sent the first call since we last heard from it; zero if none
 	lost     time.Duration    // when a link last broke; older messages vouch for nothing
 	inquired time.Duration    // when we last inquired
 	silent   time.Duration    // when we made the oldest unanswered inquiry; zero if none
@@ -76,11 +78,11 @@ func (r *Router) reach(p *contact, now time.Duration) distance {
 	if r.unfit(p) {
 		return far
 	}
-	if now-p.answered < freshFor {
+	if now-p.answered < freshFor && now-cmp.Or(p.unheard, now) < suspectAfter {
 		return near
 	}
 	// A failed inquiry is repeated sooner than usual, so that a restarted node is soon in use.
-	if now-p.inquired >= hailFor {
+	if p.silent == 0 || now-p.inquired >= hailFor {
 		r.inquire(p, now)
 	}
 	if now-p.silent < hailFor && now-p.lost >= freshFor {
@@ -103,6 +105,7 @@ func (r *Router) forward(c *call, p *contact, now time.Duration) bool {
 	}
 	r.metrics.forwarded.Inc()
 	c.sent, p.pending[m.id], r.kick = now, c, true
+	p.unheard = cmp.Or(p.unheard, now)
 	r.sweepBy(now, now+inquireAfter)
 	return true
 }
@@ -132,7 +135,7 @@ func (r *Router) inquire(p *contact, now time.Duration) {
 
 // heard notes an answer to a message that we sent at the given time.
 func (r *Router) heard(p *contact, sent time.Duration) {
-	p.silent = 0
+	p.silent, p.unheard = 0, 0
 	if sent > p.lost {
 		p.answered = max(p.answered, sent)
 	}

@@ -152,6 +152,20 @@ func TestWriteIsNotRiskedOnANodeThatHasNotAnsweredLately(t *testing.T) {
 	})
 }
 
+func TestWritesAreHeldBackSoonAfterANodeFallsSilent(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.submit("x", "db", read).is(database.OK)
+		w.isolate("a", swallowing)
+		lost := w.submit("x", "db", write)
+		time.Sleep(suspectAfter)
+		held := w.submit("x", "db", write)
+		time.Sleep(freshFor)
+		w.elect("b")
+		held.is(database.OK)
+		lost.is(database.Unknown)
+	})
+}
+
 func TestCallsLeaveANodeThatAnswersButIsStuck(t *testing.T) {
 	simulate(t, func(w *world) {
 		began, o := time.Now(), w.strand(keyed)
