@@ -73,7 +73,7 @@ Exit codes: 0 success, 1 failure, 2 bad usage, 3 some databases failed or are at
 
 func main() {
 	if len(os.Args) > 1 && os.Args[1] == "serve" {
-		loosenTimers()
+		tuneProcess()
 	}
 	// The first signal cancels the command's context and asks for a clean stop. The second
 	// finds the default handler back in place, and kills.

@@ -1,6 +1,0 @@
-//go:build !linux
-
-package main
-
-// Only Linux has timer slack.
-func loosenTimers() {}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// tuneProcess asks the kernel for what suits a node (journal/speed.md). None of it matters to
+// correctness, so whatever fails is done without.
+func tuneProcess() {
+	restartTuned()
+	adviseHugeHeap()
+}
+
+// restartTuned makes the settings that have to precede the first thread and the first malloc, and
+// so starts the process again. It leaves alone what an operator has chosen.
+func restartTuned() {
+	const (
+		marker              = "FLOTILLA_TUNED"
+		defaultSlack, slack = 50 * time.Microsecond, 250 * time.Microsecond
+	)
+	self, err := os.Executable()
+	if err != nil || os.Getenv(marker) != "" {
+		return
+	}
+	env := append(os.Environ(), marker+"=1")
+	if os.Getenv("GLIBC_TUNABLES") == "" {
+		// Huge pages for SQLite's memory too. Only the main arena gets them.
+		env = append(env, "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.arena_max=1")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if runtime.NumCPU() <= 2 {
+		// Go's monitor thread naps for 20 µs at a time, and each waking interrupts the real work.
+		if ns, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); ns == int(defaultSlack) {
+			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
+		}
+		// A thread that wakes waits its turn, instead of taking the CPU from one in mid-batch.
+		if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
+			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attr.Nice}, 0)
+		}
+	}
+	_ = unix.Exec(self, os.Args, env)
+}
+
+// adviseHugeHeap has the heap grow into huge pages. A node touches each database's memory only
+// now and then, so most accesses would otherwise miss the TLB, which is dear in a virtual machine.
+//
+// Go has no switch for this. But it keeps the addresses of an allocation that has been freed, and
+// the kernel keeps the advice. The memory is never touched.
+func adviseHugeHeap() {
+	const reach = 1536 << 20
+	_ = unix.Madvise(make([]byte, reach), unix.MADV_HUGEPAGE)
+	debug.FreeOSMemory()
+}
