@@ -44,5 +44,20 @@ Go runtime's own poller, which no server built on `net.Conn` can have.
   socket that never blocks, because it treats "no data yet" like a deadline and keeps its half-read
   record.
 
+## Handshakes take turns
+
+While a node was cut off in a run with TLS, the load generator opened thousands of connections and
+both CPUs of the test went to handshakes. A real failure sends a node's clients to the others in the
+same way. With a goroutine for each handshake, the engine queues behind all of them, for longer than
+its peers wait before they take it for dead. So only one handshake computes at a time on a small
+node. For 1,500 at once (RSA-2048) at a one-CPU node, beside one client that writes, three runs:
+
+| | Slowest write | Then all were answered after |
+|---|---|---|
+| All runnable at once | 1,218, 984, 839 ms | 2.7 s |
+| In turns | 39, 24, 28 ms | 2.9 s |
+
+## What is left
+
 One loop serves the whole port. By these figures that caps a node near 70,000 requests/s, however
 many CPUs it has.

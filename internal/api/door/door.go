@@ -5,10 +5,9 @@ package door
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
-	"io"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -20,6 +19,7 @@ type Door struct {
 	loop     *loop
 	slots    chan struct{} // one for each open connection
 	passed   chan net.Conn // to net/http; never full, since each holds a slot
+	crypto   chan struct{} // one for each handshake that is computing
 	failed   chan error    // of the listener
 
 	closing context.Context
@@ -34,6 +34,7 @@ func Open(l net.Listener, o Options) (*Door, error) {
 		listener: l,
 		slots:    make(chan struct{}, o.MaxConnections),
 		passed:   make(chan net.Conn, o.MaxConnections),
+		crypto:   make(chan struct{}, 1+runtime.NumCPU()/4),
 		failed:   make(chan error, 1),
 	}
 	d.closing, d.close = context.WithCancel(context.Background())
@@ -117,25 +118,6 @@ func (d *Door) accept() {
 }
 
 func (d *Door) release() { <-d.slots }
-
-func (d *Door) handshake(raw net.Conn) {
-	ctx, cancel := context.WithTimeout(d.closing, d.o.HeaderTimeout)
-	defer cancel()
-	s := &socket{Conn: raw}
-	secured := tls.Server(s, d.o.TLS)
-	err := secured.HandshakeContext(ctx)
-	if err == nil {
-		d.enter(&conn{socket: s, stream: secured})
-		return
-	}
-	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {
-		io.WriteString(raw, "HTTP/1.0 400 Bad Request\r\n\r\nThis port takes HTTPS only.\n")
-	}
-	// Anyone can cause a failed handshake, so that is not worth a line by default.
-	d.o.Logger.Debug("TLS handshake failed", "from", raw.RemoteAddr(), "error", err)
-	raw.Close()
-	d.release()
-}
 
 func (d *Door) enter(c *conn) {
 	if c.socket.detach() != nil {

@@ -234,6 +234,17 @@ func TestSilentClientsAreDroppedButNotSlowCalls(t *testing.T) {
 	})
 }
 
+func TestStalledHandshakesKeepNobodyFromTheirTurn(t *testing.T) {
+	bothWays(t, Options{}, func(f *fixture) {
+		for range 2 * cap(f.door.crypto) {
+			conn := must(net.Dial("tcp", f.door.Addr().String()))
+			defer conn.Close()
+			io.WriteString(conn, "\x16\x03\x01")
+		}
+		f.dial().send(post("acme", "x")).expect(200, "x")
+	})
+}
+
 func TestShutdown(t *testing.T) {
 	bothWays(t, Options{}, func(f *fixture) {
 		rested := f.dial().send(post("acme", ""))
