@@ -40,7 +40,9 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 	}
 }
 
-func (s *Server) serveCall(w http.ResponseWriter, r *http.Request, name string, kind database.Kind) {
+func (s *Server) serveCall(
+	w http.ResponseWriter, r *http.Request, name string, kind database.Kind,
+) {
 	if r.Method != http.MethodPost {
 		failMethod(w, r, http.MethodPost)
 		return

@@ -34,7 +34,7 @@ type contact struct {
 
 	pending  map[uint64]*call // sent there, by attempt
 	answered time.Duration    // when we sent the latest message that it has answered
-	unheard  time.Duration    // when we sent the first call since we last heard from it; zero if none
+	unheard  time.Duration    // when we first sent a call after its last answer; zero if never
 	lost     time.Duration    // when a link last broke; older messages vouch for nothing
 	inquired time.Duration    // when we last inquired
 	silent   time.Duration    // when we made the oldest unanswered inquiry; zero if none
