@@ -19,12 +19,13 @@ func (tr *trial) finish() {
 	tr.WaitReady()
 	tr.allWritable()
 	tr.work()
-	tr.stopLoad()
 	tr.judge()
 }
 
-func (tr *trial) judge() {
+// quiesce stops the load, and waits until all replicas have all that it wrote.
+func (tr *trial) quiesce() {
 	tr.t.Helper()
+	tr.stopLoad()
 	tr.names.retire()
 	tr.eachLedger("all are level and identical", func(l *ledger) error {
 		if err := l.read(tr.liveNode()); err != nil {
@@ -32,6 +33,11 @@ func (tr *trial) judge() {
 		}
 		return tr.liveNode().Healthy(l.name)
 	})
+}
+
+func (tr *trial) judge() {
+	tr.t.Helper()
+	tr.quiesce()
 	harness.Stop(tr.Nodes...)
 
 	files := map[string][]string{}
