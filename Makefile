@@ -6,7 +6,7 @@ CLUSTERS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 SOAK     ?= 30m
 FUZZTIME ?= 30s
 
-# These compile a recent SQLite into the binary. Without them it uses the system's.
+# With these, all of SQLite comes from its Go module: see internal/sqlite/library.go.
 BUNDLED = -tags sqlite_fts5,sqlite_math_functions
 
 .PHONY: build test deps lint unit race cluster soak fuzz clean

@@ -13,6 +13,9 @@ func TestAllOfSQLite(t *testing.T) {
 		{"1,1.5,é,x00ff,null,,x", "SELECT 1, 1.5, 'é', x'00ff', NULL, '', x''"},
 		{"2", "INSERT INTO t VALUES (2) RETURNING a"},
 		{"7", `SELECT '{"a":7}' ->> '$.a'`},
+		{"7,ab", "SELECT jsonb('[7]') ->> 0, concat('a', 'b')"},
+		{"2,3,8,3,2,null,null,3", "SELECT ceil(1.5), floor('3'), pow(2, 3), log(2, 8), log(100), " +
+			"ln(0), sqrt('x'), trunc(pi())"},
 		{"ok", "CREATE VIRTUAL TABLE docs USING fts5(body)"},
 		{"ok", "CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO docs VALUES (new.a); END;"},
 		{"ok", "INSERT INTO t VALUES ('red fox')"},

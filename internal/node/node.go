@@ -155,10 +155,9 @@ func (n *node) openEngine() (err error) {
 	batonKey := []byte("an insecure cluster has no secret")
 	if n.secret != nil {
 		batonKey = n.secret.Key("baton")
-		if sqlite.Outdated() {
-			n.Logger.Warn("this SQLite may have bugs that tenants can exploit; use `make build`",
-				"version", sqlite.Version())
-		}
+	}
+	if !sqlite.HasFTS5() {
+		n.Logger.Warn("this build lacks full-text search; build with `make build`")
 	}
 	n.databases = database.NewManager(n.host, database.Options{
 		BatonKey: batonKey, KeyLifetime: n.KeyLifetime, TempDir: n.tempDir(),

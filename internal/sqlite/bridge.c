@@ -115,6 +115,7 @@ int fl_open(fl_conn *c) {
 	int rc = sqlite3_open_v2("main", &db, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "flotilla");
 	c->db = db; // from now on the VFS opens no file by name
 	c->autocommit = 1;
+	if (!rc) rc = fl_extend(db);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;

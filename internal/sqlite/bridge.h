@@ -57,6 +57,8 @@ void fl_enter(fl_conn *c);
 int fl_too_deep(void);
 int fl_install_allocator(void);
 int fl_install_vfs(void);
+int fl_has_fts5(void);
+int fl_extend(sqlite3 *db);
 void fl_repay(fl_conn *c);
 
 int fl_init(void);

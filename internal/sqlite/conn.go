@@ -21,13 +21,7 @@ import (
 	"unsafe"
 )
 
-// minVersion brought sqlite3_changes64, and JSON in every build.
-const minVersion = 3_038_000
-
 var initialize = sync.OnceValue(func() error {
-	if C.sqlite3_libversion_number() < minVersion {
-		return fmt.Errorf("sqlite: version %s is too old: Flotilla needs 3.38", Version())
-	}
 	if rc := C.fl_init(); rc != C.SQLITE_OK {
 		return fmt.Errorf("sqlite: initializing: %s", C.GoString(C.sqlite3_errstr(rc)))
 	}
@@ -36,13 +30,6 @@ var initialize = sync.OnceValue(func() error {
 
 // The main thread alone has a small stack (see stack.c), so keep other goroutines off it.
 func init() { runtime.LockOSThread() }
-
-// Outdated reports whether the library is older than the fixes of the last known ways to corrupt
-// its memory from SQL. A distribution may have brought those back to it.
-func Outdated() bool { return C.sqlite3_libversion_number() < 3_050_002 }
-
-// Version returns the version of the SQLite library in use.
-func Version() string { return C.GoString(C.sqlite3_libversion()) }
 
 // Options are the limits of a connection.
 type Options struct {
