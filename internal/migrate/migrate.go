@@ -30,7 +30,7 @@ const (
 	visitInterval = time.Second / 400
 	visitsAtOnce  = 16
 	// pageSize bounds the visits that are repeated if the coordinator dies.
-	pageSize = 200
+	pageSize = 500
 
 	tick = 500 * time.Millisecond
 	// sweepInterval is how long a database that was unavailable, or whose creator died before

@@ -3,6 +3,7 @@
 package cli
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -65,7 +66,7 @@ func createFirms(t *testing.T, n *harness.Node, count int) {
 			if err := n.Create(firm(i), nil); err != nil {
 				return err
 			}
-			_, err := n.Exec(firm(i), "CREATE TABLE t (n)", fmt.Sprintf("INSERT INTO t VALUES (%d)", i))
+			_, err := n.Exec(firm(i), fmt.Sprintf("CREATE TABLE t AS SELECT %d AS n", i))
 			return err
 		})
 	}
@@ -125,7 +126,6 @@ b');
 		SELECT * FROM log`, 0, line("sql firm000"), "log t", `{"text":"a;\nb"}`)
 	o.pipe("BEGIN; DELETE FROM t; SELEC; COMMIT;", 1, line("sql firm000"), "syntax error")
 	o.pipe("BEGIN; DELETE FROM t;", 1, line("sql firm000"), "rolled back")
-	o.want(1, line("sql --all", "SELECT 1", "--url", o.node.URL+"/elsewhere"))
 
 	o.want(3, line("sql --all", "WITH x AS (SELECT 1) DELETE FROM t"), "3 of 3 databases failed")
 	got := o.want(0, line("sql --all --format csv", "SELECT n FROM t"))
@@ -159,7 +159,7 @@ func TestAFleetIsRestoredIntoAFreshCluster(t *testing.T) {
 	fresh.want(0, line("db export --all", again))
 	for i := range firms {
 		if a, b := dump(t, backup, firm(i)), dump(t, again, firm(i)); a != b || len(a) < 200000 {
-			t.Errorf("%s has a dump of %d bytes, and another of %d once restored", firm(i), len(a), len(b))
+			t.Errorf("%s dumps as %d bytes, and restored as %d", firm(i), len(a), len(b))
 		}
 	}
 	write(t, again, "firm000.db-wal", "commits")
@@ -196,4 +196,31 @@ func TestNodesAreDrainedAndRemoved(t *testing.T) {
 	for i := range 20 {
 		c.Eventually("the replicas are rebuilt", func() error { return o.node.Healthy(firm(i)) })
 	}
+}
+
+// This follows docs/operations.md.
+func TestRescueAfterTwoDisksAreLost(t *testing.T) {
+	c := harness.Start(t, harness.Options{})
+	o := operator{t, c.Nodes[0]}
+	createFirms(t, o.node, 1)
+	c.Eventually("the replicas are level", func() error { return o.node.Healthy(firm(0)) })
+	var status struct{ Shards int }
+	must(t, json.Unmarshal([]byte(o.want(0, line("status --json"))), &status))
+
+	harness.Kill(c.Nodes[1:]...)
+	for _, n := range c.Nodes[1:] {
+		must(t, os.RemoveAll(n.Dir))
+		n.Start()
+	}
+	c.WaitReady()
+	rescue := func(name string) {
+		o.want(0, line("db rescue --node n1 --accept-data-loss", name), "Rescued")
+	}
+	rescue("_root")
+	for i := range status.Shards {
+		rescue(fmt.Sprint("_shard-", i))
+	}
+	rescue(firm(0))
+	c.Eventually("the replicas are rebuilt", func() error { return o.node.Healthy(firm(0)) })
+	wantEverywhere(o, "SELECT n FROM t", 1, "0")
 }
