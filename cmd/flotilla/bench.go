@@ -199,9 +199,10 @@ func loadReports(paths []string) (reports []*report.Report, err error) {
 func newMergeCommand() *cobra.Command {
 	var out string
 	cmd := &cobra.Command{
-		Use:   "merge REPORT.json...",
-		Short: "Merge the histograms and audits of generators that ran together",
-		Args:  cobra.MinimumNArgs(1),
+		Use:     "merge REPORT.json...",
+		Short:   "Merge the histograms and audits of generators that ran together",
+		Example: "  flotilla bench merge part0.json part1.json --out whole",
+		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			reports, err := loadReports(paths)
 			if err != nil {

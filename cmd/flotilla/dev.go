@@ -25,7 +25,8 @@ func newDevCommand() *cobra.Command {
 		Short: "Run a cluster on this machine, without authentication",
 		Long: `Runs a cluster on loopback, one process per node, until Ctrl-C.
 Kill a node to see the others carry on. The data is deleted at the end, unless you give --data.`,
-		Args: cobra.NoArgs,
+		Example: "  flotilla dev --demo\n  flotilla dev --nodes 3 --data flotilla-data",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			err := runDev(cmd.Context(), o, demo, cmd.OutOrStdout())
 			if errors.Is(err, context.Canceled) {

@@ -66,7 +66,8 @@ func createFirms(t *testing.T, n *harness.Node, count int) {
 			if err := n.Create(firm(i), nil); err != nil {
 				return err
 			}
-			_, err := n.Exec(firm(i), fmt.Sprintf("CREATE TABLE t AS SELECT %d AS n", i))
+			_, err := n.Exec(firm(i), "CREATE TABLE t (n)",
+				fmt.Sprintf("INSERT INTO t VALUES (%d)", i))
 			return err
 		})
 	}
