@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -172,12 +173,13 @@ func (c *Cluster) HTTPAddress(node string) string {
 
 // Coordinator reports whether this node should run the cluster's one-of-a-kind jobs. It is true on
 // about one node: for a moment it may be on none, or on two.
-func (c *Cluster) Coordinator() bool {
-	if c.joined.Load() == nil {
-		return false
+// There, rootIndex changes whenever the root database does.
+func (c *Cluster) Coordinator() (rootIndex uint64, ok bool) {
+	if !c.Served() || !slices.Contains(c.view().Root.Nodes, c.self.Name) {
+		return 0, false
 	}
 	s, ok := c.host.Status(c.view().Root.Group)
-	return ok && c.minds(&s)
+	return s.Applied, ok && c.minds(&s)
 }
 
 // Directory returns the client of the directory, for use once the node is a member.
@@ -249,8 +251,7 @@ func (c *Cluster) configChanged(s multiraft.Status) {
 }
 
 func (c *Cluster) peerChanged(_ string, up bool) {
-	c.keeper.events.Add(1)
-	c.keeper.wake.ring()
+	c.keeper.rouse()
 	if up {
 		// While we were apart, it may have deleted or moved something that we hold.
 		c.janitor.sweepSoon()

@@ -113,7 +113,7 @@ func (c *Cluster) tidy(ctx context.Context) {
 // reclaimReservations frees names whose creator died before it made any replica. They do no harm,
 // so one node is enough, and failure does not matter.
 func (c *Cluster) reclaimReservations(ctx context.Context) {
-	if !c.Coordinator() {
+	if _, ok := c.Coordinator(); !ok {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience/2)

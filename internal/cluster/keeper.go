@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -19,6 +18,10 @@ import (
 const (
 	idleRound = 2 * time.Second
 	busyRound = 300 * time.Millisecond
+	// A node whose cell has not changed for dozeAfter asks only every dozeRound, until something
+	// happens to it. Asking every idleRound was a fifth of an idle node's CPU.
+	dozeAfter = 15 * time.Second
+	dozeRound = 15 * time.Second
 	// calmFor is how long a cell must have kept its nodes and its number of databases before it is
 	// balanced. Repairs do not wait.
 	calmFor = 2 * time.Second
@@ -56,6 +59,10 @@ type keeper struct {
 	// fairUntil is the last time at which this node's share of the load counts as fair.
 	fairUntil time.Time
 
+	// What the last round saw of this node, when it ran, and when the situation last changed.
+	own              ownState
+	ranAt, changedAt time.Time
+
 	partner   int // the cell to compare with next; 0 to draw one
 	visitedAt time.Time
 	visitedIn uint64 // the version of the topology then
@@ -65,17 +72,42 @@ func (k *keeper) init() {
 	k.wake, k.rand, k.downSince = newBell(), newRand(), map[string]time.Time{}
 }
 
+// rouse asks for a round at once.
+func (k *keeper) rouse() {
+	k.events.Add(1)
+	k.wake.ring()
+}
+
 func (c *Cluster) keep(ctx context.Context) {
 	for ctx.Err() == nil {
-		c.traffic.sample(time.Now(), c.host.Stats())
+		now, stats := time.Now(), c.host.Stats()
+		c.traffic.sample(now, stats)
 		pause := idleRound
-		if c.runRound(ctx) {
+		if !c.mayDoze(now, stats) && c.runRound(ctx) {
 			pause = busyRound
 		}
 		// The jitter keeps a cell's nodes from all acting on the same figures.
 		sleep(ctx, 50*time.Millisecond)
 		c.keeper.wake.wait(ctx, pause*3/4+rand.N(pause/2))
 	}
+}
+
+// ownState is what a node knows of its situation without asking anyone.
+type ownState struct {
+	view              *view
+	events            uint64
+	replicas, leaders int
+}
+
+func (c *Cluster) mayDoze(now time.Time, stats multiraft.Stats) bool {
+	k := &c.keeper
+	own := ownState{c.view(), k.events.Load(), stats.Replicas, stats.Leaders}
+	if own == k.own && stats.Load < 1 && len(k.downSince) == 0 &&
+		now.Sub(k.changedAt) > dozeAfter && now.Sub(k.ranAt) < dozeRound {
+		return true
+	}
+	k.own, k.ranAt = own, now
+	return false
 }
 
 // round is one pass of the keeper.
@@ -117,6 +149,7 @@ func (c *Cluster) runRound(ctx context.Context) bool {
 	if situation == c.keeper.settled && !r.shed && r.partner == nil {
 		return false
 	}
+	c.keeper.changedAt = r.now
 	r.look()
 	working := r.act(ctx)
 	c.survey.census.Store(c.takeCensus(r.statuses, false))
@@ -133,17 +166,20 @@ func (r *round) assess() {
 		r.node(name)
 	}
 	var shape strings.Builder
-	databases := 0
+	databases, leaderless := 0, 0
 	for _, n := range r.Cell {
 		r.checkDead(n)
 		if report := r.reports[n.Name]; report != nil {
 			// A node that is catching up would make a poor leader, and its figures are not yet true.
 			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell)
 			databases += report.Census.Databases
+			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
 		}
 		fmt.Fprint(&shape, n.Name, n.Up, n.Leaving, ";")
 	}
-	if shape.String() != k.shape || math.Abs(float64(databases-k.databases)) > 0.05*float64(databases) {
+	// While many are being created or elect leaders, the nodes' counts do not add up.
+	churn := max(databases-k.databases, k.databases-databases, leaderless)
+	if shape.String() != k.shape || churn > databases/20 {
 		k.shape, k.databases, k.calmSince = shape.String(), databases, r.now
 	}
 	r.calm = r.now.Sub(k.calmSince) > calmFor

@@ -43,10 +43,11 @@ type membership struct {
 	ahead     atomic.Pointer[string] // a node that has a newer version
 	suspected atomic.Bool            // the view has led to a wrong place
 	wake      bell
+	changed   bell // for growDirectory
 	amending  slots
 }
 
-func (m *membership) init() { m.wake, m.amending = newBell(), make(slots, 1) }
+func (m *membership) init() { m.wake, m.changed, m.amending = newBell(), newBell(), make(slots, 1) }
 
 // suspect asks for a newer topology, from the root if no peer offers one soon.
 func (m *membership) suspect() {
@@ -107,6 +108,7 @@ func (c *Cluster) install(t *topology.Topology) {
 	}
 	c.membership.view.Store(v)
 	c.membership.wake.ring()
+	c.membership.changed.ring()
 	c.keeper.wake.ring()
 }
 
@@ -152,7 +154,7 @@ func (c *Cluster) catchUp(ctx context.Context) {
 	suspected := m.suspected.Swap(false)
 	if suspected && m.ahead.Load() == nil {
 		// Give gossip time, in proportion to the number of nodes that might all turn to the root.
-		c.keeper.wake.ring()
+		c.keeper.rouse()
 		sleep(ctx, 100*time.Millisecond+rand.N(time.Duration(len(v.Nodes))*3*time.Millisecond))
 	}
 	if node := m.ahead.Swap(nil); node != nil {

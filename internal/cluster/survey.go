@@ -226,9 +226,10 @@ func (c *Cluster) surveyOutdated() bool {
 	s, v := &c.survey, c.view()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.at.Before(v.since) || slices.ContainsFunc(v.mates, func(mate string) bool {
-		return c.down(mate) != (s.reports[mate] == nil)
-	})
+	return s.at.Before(v.since) || time.Since(s.at) > 2*idleRound ||
+		slices.ContainsFunc(v.mates, func(mate string) bool {
+			return c.down(mate) != (s.reports[mate] == nil)
+		})
 }
 
 // chooseIn is choose in any cell. New databases go elsewhere if that cell cannot take them.

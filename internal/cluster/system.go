@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -62,20 +63,20 @@ const splitsAtOnce = 32
 
 // growDirectory splits shards as the cluster grows, on the node that leads the root.
 func (c *Cluster) growDirectory(ctx context.Context) {
-	var settled *view // one that needs no split
-	for sleep(ctx, time.Second) {
+	for pause := time.Duration(0); c.membership.changed.wait(ctx, pause) && sleep(ctx, time.Second); {
 		v := c.view()
-		if v == settled || !c.Coordinator() {
+		wide := v.Outgrown()
+		if pause = 0; len(wide) == 0 && len(v.splitting()) == 0 {
+			pause = forever
+			continue
+		}
+		if _, ok := c.Coordinator(); !ok {
 			continue
 		}
 		err := c.finishSplits(ctx)
-		switch wide := v.Outgrown(); {
-		case err != nil || v != c.view():
-		case len(wide) == 0:
-			settled = v
-		case time.Since(v.since) > time.Second: // any other change would undo the work
-			err = c.beginSplits(ctx, v, wide[:min(len(wide), splitsAtOnce)])
-			if err == nil {
+		// Any other change of the topology would undo the work, so wait for a lull.
+		if err == nil && v == c.view() && time.Since(v.since) > time.Second {
+			if err = c.beginSplits(ctx, v, wide[:min(len(wide), splitsAtOnce)]); err == nil {
 				err = c.finishSplits(ctx)
 			}
 		}
@@ -84,6 +85,12 @@ func (c *Cluster) growDirectory(ctx context.Context) {
 			sleep(ctx, patience/2)
 		}
 	}
+}
+
+func (v *view) splitting() []topology.Shard {
+	return slices.DeleteFunc(slices.Clone(v.Shards), func(s topology.Shard) bool {
+		return s.Heir == nil
+	})
 }
 
 var errOvertaken = errors.New("the topology changed meanwhile")
@@ -124,13 +131,7 @@ func (c *Cluster) beginSplits(ctx context.Context, v *view, shards []topology.Sh
 func (c *Cluster) finishSplits(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*patience)
 	defer cancel()
-	var splitting []topology.Shard
-	for _, s := range c.view().Shards {
-		if s.Heir != nil {
-			splitting = append(splitting, s)
-		}
-	}
-	return parallel(splitting, splitsAtOnce, func(_ int, s topology.Shard) error {
+	return parallel(c.view().splitting(), splitsAtOnce, func(_ int, s topology.Shard) error {
 		if err := c.directory.Bequeath(ctx, s); err != nil {
 			return err
 		}

@@ -48,8 +48,9 @@ type Cluster interface {
 	// Exec runs statements on a tenant until one fails, and rolls back what they leave open.
 	Exec(ctx context.Context, name string, stmts ...hrana.Statement) ([]hrana.Result, error)
 	Directory() *directory.Directory
-	// Coordinator reports whether this node is, most likely, the one that runs the job.
-	Coordinator() bool
+	// Coordinator reports whether this node is, most likely, the one that runs the job. If so,
+	// rootIndex changes whenever the root database does.
+	Coordinator() (rootIndex uint64, ok bool)
 }
 
 // A Migrator is one node's part in migrations. It is safe for concurrent use.
@@ -70,16 +71,21 @@ func New(c Cluster, log *slog.Logger) *Migrator {
 func (m *Migrator) Run(ctx context.Context) {
 	var sweptTo int64
 	var sweptAt time.Time
+	var emptyAt uint64 // an index of the root at which there were no migrations
 	for ticks := time.Tick(tick); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		if !m.cluster.Coordinator() {
-			continue
+		rootIndex, ok := m.cluster.Coordinator()
+		if !ok || rootIndex == emptyAt {
+			continue // reading the root would keep it awake
 		}
 		h, err := m.runTrials(ctx)
+		if err == nil && len(*m.known.Load()) == 0 {
+			emptyAt = rootIndex
+		}
 		if len(h) > 0 && (h.lastID() != sweptTo || time.Since(sweptAt) > sweepInterval) {
 			err = m.sweep(ctx, h)
 			sweptTo, sweptAt = h.lastID(), time.Now()
@@ -88,6 +94,11 @@ func (m *Migrator) Run(ctx context.Context) {
 			m.log.Debug("migrations wait for the cluster", "error", err)
 		}
 	}
+}
+
+func (m *Migrator) coordinating() bool {
+	_, ok := m.cluster.Coordinator()
+	return ok
 }
 
 // runTrials releases the migrations that pass their trial, and returns all that are released.
@@ -135,7 +146,7 @@ func (m *Migrator) trial(ctx context.Context, h history) (stage, error) {
 
 // sweep visits once each database that is behind h.
 func (m *Migrator) sweep(ctx context.Context, h history) (err error) {
-	for after, more := "", true; more && err == nil && m.cluster.Coordinator(); {
+	for after, more := "", true; more && err == nil && m.coordinating(); {
 		after, more, err = m.visitPage(ctx, h, after, pageSize)
 	}
 	return err
