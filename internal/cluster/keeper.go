@@ -255,15 +255,19 @@ func (r *round) visit(ctx context.Context) {
 		k.partner == 0 && r.view.Version == k.visitedIn && r.now.Sub(k.visitedAt) < visitEvery {
 		return
 	}
-	if !slices.Contains(others, k.partner) {
+	// Our own exports disturb the calm, so only starting them needs it.
+	exporting := slices.Contains(others, k.partner)
+	if !exporting {
 		k.partner = others[r.Rand.IntN(len(others))]
 	}
 	k.visitedAt, k.visitedIn = r.now, r.view.Version
 	theirs := cellOf(r.view, k.partner, r.reportsOf(ctx, k.partner, false))
-	if r.calm && r.Exceeds(theirs) {
+	if (r.calm || exporting) && r.Exceeds(theirs) {
 		r.partner = theirs
-	} else {
-		k.partner = 0
+		return
+	}
+	if k.partner = 0; exporting || r.Exceeds(theirs) {
+		k.visitedAt = time.Time{} // there may be more to do
 	}
 }
 
