@@ -21,3 +21,5 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A follower believed for ever in a leader that had been removed from a healthy node, and refused the vote that the group needed | simulator | `sim.TestFollowerOfARemovedLeaderVotes` |
 | On a disk with no free block, a database whose last writes could not be flushed served no reads, because a tenure waited for the flush | `TestSoak`, seed 302 | `TestModel` in `pages` opens heads after failed flushes; `TestFullDiskServesIdleDatabases` |
 | With the system's SQLite 3.40, one read-only query (chained views, a long JSON path or FTS5 query) overflowed the stack and ended the process | Attacking the sandbox by hand | `database.TestEndlessNestingFailsAlone` |
+| A replica that missed its removal, because the leader crashed or handed over just then, kept its file for ever, so a drain might never end | Stray files after moves across crashes | `TestMovesSurviveCrashes`, `TestCreatesAndDeletesAcrossCrashes` |
+| Nodes that balanced from the same figures could move replicas back and forth for hundreds of rounds | The lockstep model of placement | `TestJoinAndDrain` |

@@ -24,10 +24,10 @@ its data directory was emptied or restored from a copy.
 
 On SIGTERM the node hands its leaderships over, finishes the requests that it has accepted,
 writes out its databases and exits 0.`,
-		Example: `  flotilla serve --name n1 --data /var/lib/flotilla --secret-file /etc/flotilla/secret \
+		Example: `  flotilla serve --name n1 --data /var/lib/flotilla --secret-file secret \
     --http :8080 --peer :7070 --init n1=10.0.0.1:7070,n2=10.0.0.2:7070,n3=10.0.0.3:7070
 
-  flotilla serve --name n4 --data /var/lib/flotilla --secret-file /etc/flotilla/secret \
+  flotilla serve --name n4 --data /var/lib/flotilla --secret-file secret \
     --http :8080 --peer 10.0.0.4:7070 --join 10.0.0.1:7070,10.0.0.2:7070`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {

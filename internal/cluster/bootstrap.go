@@ -90,12 +90,12 @@ func (c *Cluster) seeds() []string {
 }
 
 // greet returns the greetings of the seeds that answer in time, in random order.
-func (c *Cluster) greet(ctx context.Context, timeout time.Duration) (answers []greeting, err error) {
+func (c *Cluster) greet(ctx context.Context, timeout time.Duration) ([]greeting, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	seeds, ours := c.seeds(), c.greeting()
-	answers = make([]greeting, len(seeds))
-	err = parallel(seeds, 32, func(i int, address string) (err error) {
+	answers := make([]greeting, len(seeds))
+	err := parallel(seeds, 32, func(i int, address string) (err error) {
 		answers[i], err = callGreet.Call(ctx, c.peers, address, ours)
 		answers[i].address = address
 		return err
@@ -236,7 +236,8 @@ func (c *Cluster) found(ctx context.Context, founders []greeting) (*topology.Top
 		case !maps.Equal(g.Founders, c.o.Founders):
 			return nil, fmt.Errorf("%s was started with another --init list", name)
 		case g.Tenants:
-			return nil, fmt.Errorf("%s is not blank: it holds databases but no %s", name, recordFile)
+			return nil,
+				fmt.Errorf("%s is not blank: it holds databases but no %s", name, recordFile)
 		}
 		byName[g.Node.Name] = g
 	}
@@ -257,7 +258,8 @@ func (c *Cluster) found(ctx context.Context, founders []greeting) (*topology.Top
 	}
 	rng := newRand()
 	for _, s := range t.Systems() {
-		s.Nodes = placement.Names(placement.Choose(cells[s.Cell], t.Replicas, rng))
+		cell := cells[s.Cell]
+		s.Nodes = placement.Names(placement.Choose(cell, placement.Copies(cell, t.Replicas), rng))
 	}
 	return t, parallel(t.Systems(), 16, func(_ int, s *topology.System) error {
 		sites := make([]site, len(s.Nodes))
@@ -310,7 +312,8 @@ func (c *Cluster) createTables(ctx context.Context, t *topology.Topology) error 
 	return systemsql.Retry(ctx, func() error {
 		_, err := c.open(t.Root).Transaction(ctx,
 			hrana.SQL(`CREATE TABLE IF NOT EXISTS topology (
-				one PRIMARY KEY CHECK (one = 1), version INTEGER NOT NULL, document TEXT NOT NULL)`),
+				one PRIMARY KEY CHECK (one = 1),
+				version INTEGER NOT NULL, document TEXT NOT NULL)`),
 			hrana.SQL(`INSERT OR IGNORE INTO topology VALUES (1, ?, ?)`,
 				working.Version, string(working.Encode())))
 		if err == nil {

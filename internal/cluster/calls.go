@@ -26,7 +26,7 @@ const (
 
 	callReport   rpc.Method[inquiry, *report]         = "report"
 	callCell     rpc.Method[inquiry, []*report]       = "cell"
-	callChoose   rpc.Method[int, [][]site]            = "choose"
+	callChoose   rpc.Method[order, [][]site]          = "choose"
 	callStranded rpc.Method[string, int]              = "stranded"
 	callCreating rpc.Method[uint64, bool]             = "creating"
 	callFound    rpc.Method[founding, none]           = "found"

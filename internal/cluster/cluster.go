@@ -89,8 +89,10 @@ type Cluster struct {
 func New(o Options) *Cluster {
 	o.DeadAfter = cmp.Or(o.DeadAfter, DefaultDeadAfter)
 	c := &Cluster{
-		o:       o,
-		self:    topology.Node{Name: o.Name, Zone: o.Zone, HTTP: o.HTTP, Peer: o.Transport.Advertised()},
+		o: o,
+		self: topology.Node{
+			Name: o.Name, Zone: o.Zone, HTTP: o.HTTP, Peer: o.Transport.Advertised(),
+		},
 		host:    o.Host,
 		log:     cmp.Or(o.Logger, slog.Default()),
 		exports: make(slots, maxExports),
@@ -198,7 +200,8 @@ func (c *Cluster) Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.R
 }
 
 // Exec runs statements on a tenant's database in order, on one stream, until one fails. It returns
-// the results of those before it, and rolls back what they leave open. It may write reserved tables.
+// the results of those before it, and rolls back what they leave open. It may write reserved
+// tables.
 func (c *Cluster) Exec(ctx context.Context, name string, stmts ...hrana.Statement) (
 	[]hrana.Result, error) {
 	db := systemsql.DB(func(call database.Call, done func(database.Reply)) {
@@ -214,7 +217,8 @@ func (c *Cluster) Exec(ctx context.Context, name string, stmts ...hrana.Statemen
 // open returns a way to run SQL on a system database.
 func (c *Cluster) open(s topology.System) systemsql.DB {
 	return func(call database.Call, done func(database.Reply)) {
-		c.o.Router.SubmitTo(route.Route{Group: s.Group, Nodes: s.Nodes}, call, func(r database.Reply) {
+		to := route.Route{Group: s.Group, Nodes: s.Nodes}
+		c.o.Router.SubmitTo(to, call, func(r database.Reply) {
 			if r.Status == database.NoGroup || r.Status == database.Deleted {
 				// System databases are never deleted, so this one has moved.
 				c.membership.suspect()

@@ -130,7 +130,8 @@ func (cr *creation) reserve(ctx context.Context, name string) error {
 			cr.entry = e
 			return nil
 		case e.State == directory.Gone || !cr.reclaim(ctx, e):
-			return fmt.Errorf("%w: database %q is being created; try again shortly", ErrNotApplied, name)
+			return fmt.Errorf("%w: database %q is being created; try again shortly", ErrNotApplied,
+				name)
 		}
 	}
 }
@@ -176,7 +177,8 @@ func (cr *creation) receive(file io.Reader) (err error) {
 func (cr *creation) found(ctx context.Context) error {
 	for run := 1; ; run++ {
 		err := cr.foundOnce(ctx)
-		if err == nil || run == foundingRuns || !sleep(ctx, time.Duration(run)*100*time.Millisecond) {
+		if err == nil || run == foundingRuns ||
+			!sleep(ctx, time.Duration(run)*100*time.Millisecond) {
 			return err
 		}
 		if err := cr.restart(ctx); err != nil {
@@ -188,7 +190,7 @@ func (cr *creation) found(ctx context.Context) error {
 func (cr *creation) foundOnce(ctx context.Context) error {
 	active := cr.view().active
 	cell := active[cr.creator.turn.Add(1)%uint64(len(active))].Cell
-	choices, err := cr.chooseIn(ctx, cell, 1)
+	choices, err := cr.chooseIn(ctx, cell, order{Databases: 1})
 	if err != nil {
 		return err
 	}

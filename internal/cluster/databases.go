@@ -26,8 +26,7 @@ func notFound(name string) error { return fmt.Errorf("database %q %w", name, Err
 
 func (c *Cluster) checkName(name string) error {
 	if !ValidName(name) {
-		return fmt.Errorf("%w name: use up to 63 of a-z, 0-9, _ and -, and start with a letter or digit",
-			ErrInvalid)
+		return fmt.Errorf("%w name: names match [a-z0-9][a-z0-9_-]{0,62}", ErrInvalid)
 	}
 	return c.member()
 }
@@ -46,7 +45,8 @@ func (c *Cluster) locate(ctx context.Context, name string) (route.Route, error) 
 	if e.State != directory.Live {
 		return route.Route{}, notFound(name)
 	}
-	if v := c.view(); slices.ContainsFunc(e.Nodes, func(n string) bool { return v.Node(n) == nil }) {
+	v := c.view()
+	if slices.ContainsFunc(e.Nodes, func(n string) bool { return v.Node(n) == nil }) {
 		c.membership.suspect()
 	}
 	return route.Route{Group: e.Group, Nodes: e.Nodes}, nil
@@ -74,7 +74,8 @@ func (c *Cluster) List(ctx context.Context, after string, limit int) (DatabasePa
 	defer cancel()
 	entries, more, err := c.directory.List(ctx, after, min(limit, maxPage))
 	for _, e := range entries {
-		page.Databases = append(page.Databases, DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group})
+		page.Databases = append(page.Databases,
+			DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group})
 	}
 	if more {
 		page.Next = entries[len(entries)-1].Name
@@ -91,22 +92,42 @@ func (c *Cluster) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	_, _, err = atLeader(ctx, c, r, callTombstone, r.Group)
-	if err != nil && !errors.Is(err, multiraft.ErrDeleted) {
-		// Another deletion may have destroyed the replicas.
-		if _, gone := c.locate(ctx, name); errors.Is(gone, ErrNotFound) && errors.Is(err, ErrNotApplied) {
+	if errors.Is(err, ErrNotApplied) && c.vanished(ctx, r) {
+		// Another deletion has destroyed the replicas, or they have moved, or all their disks are
+		// lost. In the last case there is no group left to fence, and the name must not be stuck.
+		now, gone := c.locate(ctx, name)
+		if gone != nil {
 			return gone
 		}
+		if now.Group == r.Group && sameSet(now.Nodes, r.Nodes) {
+			err = nil
+		}
+	}
+	if err != nil && !errors.Is(err, multiraft.ErrDeleted) {
 		return err
 	}
 	mark := crand.Text()
 	e, err := c.bury(context.WithoutCancel(ctx), name, r, mark)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%w: %q is deleted, but its name is not free yet: %v", ErrUnknown, name, err)
+		return fmt.Errorf("%w: %q is deleted, but its name is not free yet: %v", ErrUnknown, name,
+			err)
 	case e.Group == r.Group && e.Owner != mark:
 		return notFound(name) // another call deleted it first
 	}
 	return nil
+}
+
+// vanished reports whether each node of a route is removed, or says that it has no replica.
+func (c *Cluster) vanished(ctx context.Context, r route.Route) bool {
+	words, _ := c.askReplicas(ctx, r)
+	for node, w := range words {
+		n := c.view().Node(node)
+		if !errors.Is(w.err, multiraft.ErrNoGroup) && (n == nil || n.State != topology.Removed) {
+			return false
+		}
+	}
+	return true
 }
 
 // bury frees the name of a group that has committed its tombstone, and destroys its replicas.

@@ -31,6 +31,7 @@ func (c *Cluster) Describe(ctx context.Context, name string) (Database, error) {
 	}
 	d := Database{Name: name, Size: best.Size, MaxSize: best.Config.Settings.MaxSize}
 	nodes := memberNodes(&best.Config)
+	voters, _ := c.voters(&best)
 	if len(nodes) == 0 {
 		nodes = r.Nodes
 	}
@@ -42,9 +43,7 @@ func (c *Cluster) Describe(ctx context.Context, name string) (Database, error) {
 			replica.Role = RoleUnreachable
 		case w.Leading && w.Term == best.Term:
 			replica.Role, d.Leader = RoleLeader, node
-		case w.err != nil || slices.ContainsFunc(best.Config.Members, func(m multiraft.Member) bool {
-			return m.Node == node && m.Learner
-		}):
+		case w.err != nil || !slices.Contains(voters, node):
 			replica.Role = RoleLearner
 		}
 		d.Replicas = append(d.Replicas, replica)
@@ -63,7 +62,8 @@ type word struct {
 
 // askReplicas asks the route's nodes, and then any others that they name. It also returns the
 // status that knows most: the leader's, if there is one.
-func (c *Cluster) askReplicas(ctx context.Context, r route.Route) (map[string]word, multiraft.Status) {
+func (c *Cluster) askReplicas(ctx context.Context, r route.Route) (
+	map[string]word, multiraft.Status) {
 	words := map[string]word{}
 	var best multiraft.Status
 	for nodes := r.Nodes; len(nodes) > 0; {
@@ -109,7 +109,8 @@ func (c *Cluster) Verify(ctx context.Context, name string) (v Verification, err 
 	return v, nil
 }
 
-func (c *Cluster) compare(ctx context.Context, r route.Route) (v Verification, again bool, _ error) {
+func (c *Cluster) compare(ctx context.Context, r route.Route) (
+	v Verification, again bool, _ error) {
 	config, _, err := c.confirm(ctx, r)
 	if err != nil {
 		return v, false, err

@@ -107,7 +107,8 @@ func (c *Cluster) hint(ctx context.Context, entries []directory.Entry) map[uint6
 	old := map[uint64][]string{}
 	err := c.amend(ctx, func(t *topology.Topology) error {
 		for _, e := range systems {
-			if s := t.System(e.Group); s != nil && e.NodesAt >= s.Index && !sameSet(s.Nodes, e.Nodes) {
+			s := t.System(e.Group)
+			if s != nil && e.NodesAt >= s.Index && !sameSet(s.Nodes, e.Nodes) {
 				old[e.Group], s.Nodes, s.Index = s.Nodes, e.Nodes, e.NodesAt
 			}
 		}

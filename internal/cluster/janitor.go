@@ -180,7 +180,8 @@ func (c *Cluster) judgeTenant(ctx context.Context, s *multiraft.Status, e direct
 	}
 	verdict, err := c.judgeMember(ctx, s, e, doubted)
 	if errors.Is(err, multiraft.ErrDeleted) {
-		if _, err := c.bury(ctx, e.Name, route.Route{Group: e.Group, Nodes: e.Nodes}, ""); err == nil {
+		r := route.Route{Group: e.Group, Nodes: e.Nodes}
+		if _, err := c.bury(ctx, e.Name, r, ""); err == nil {
 			return garbage
 		}
 	}

@@ -170,7 +170,8 @@ func (r *round) assess() {
 	for _, n := range r.Cell {
 		r.checkDead(n)
 		if report := r.reports[n.Name]; report != nil {
-			// A node that is catching up would make a poor leader, and its figures are not yet true.
+			// A node that is catching up would make a poor leader, and its figures are not yet
+			// true.
 			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell)
 			databases += report.Census.Databases
 			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
@@ -347,7 +348,7 @@ func (r *round) sendTo(ctx context.Context, cell int, groups []*placement.Group)
 	if len(groups) == 0 {
 		return nil
 	}
-	choices, _ := r.chooseIn(ctx, cell, len(groups))
+	choices, _ := r.chooseIn(ctx, cell, order{len(groups), groups[0].Home != 0})
 	for i, sites := range choices {
 		m := placement.Move{Group: groups[i]}
 		for _, s := range sites {
@@ -355,7 +356,7 @@ func (r *round) sendTo(ctx context.Context, cell int, groups []*placement.Group)
 				m.Want = append(m.Want, n)
 			}
 		}
-		if len(m.Want) == r.Replicas {
+		if len(m.Want) == len(sites) {
 			moves = append(moves, m)
 		}
 	}

@@ -107,7 +107,9 @@ func (c *Cluster) Drain(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(nodes, func(n Node) bool { return n.Name == name || n.State != NodeUp })
+	others := slices.DeleteFunc(nodes, func(n Node) bool {
+		return n.Name == name || n.State != NodeUp
+	})
 	if need := c.view().Replicas; len(others) < need {
 		return fmt.Errorf("%w: every database needs %d nodes, and only %d others are up; "+
 			"add or start a node first", ErrRefused, need, len(others))

@@ -102,7 +102,8 @@ func (n *NodeOverview) fill(r *report) {
 	n.Activity = Activity{
 		Databases: r.Census.Databases,
 		// The engine also knows of replicas that are missing or damaged on nodes that are up.
-		AtRisk:      max(r.Census.AtRisk, min(r.Stats.AtRisk, r.Census.Databases-r.Census.Unavailable)),
+		AtRisk: max(r.Census.AtRisk,
+			min(r.Stats.AtRisk, r.Census.Databases-r.Census.Unavailable)),
 		Unavailable: r.Census.Unavailable, Moving: r.Census.Moving,
 		Rate: r.Rates.Requests, P99: r.Rates.P99, Damaged: r.Stats.Damaged,
 		Recovering: r.Stats.Recovering, RecoveryBytes: r.Stats.RecoveryBytes,

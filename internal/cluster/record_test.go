@@ -48,7 +48,8 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 			t.Fatal(err)
 		}
 		r, err := ReadRecord(rotten, "n1", quiet)
-		if err != nil || r != nil && string(r.topology.Encode()) != string(sound.topology.Encode()) {
+		if err != nil || r != nil &&
+			string(r.topology.Encode()) != string(sound.topology.Encode()) {
 			t.Fatalf("bit %d: %v, %v", bit, r, err)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -86,7 +87,9 @@ func (c *Cluster) report(detail bool) *report {
 		return r
 	}
 	r.Version = v.Version
-	r.Down = slices.DeleteFunc(slices.Clone(v.mates), func(mate string) bool { return !c.down(mate) })
+	r.Down = slices.DeleteFunc(slices.Clone(v.mates), func(mate string) bool {
+		return !c.down(mate)
+	})
 	for _, group := range c.systemReplicas(v) {
 		if s, ok := c.host.Status(group); ok {
 			r.Systems++
@@ -176,13 +179,16 @@ func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
 	var nodes []*placement.Node
 	for _, member := range v.Cell(cell) {
 		n := &placement.Node{
-			Name: member.Name, Zone: member.Zone, Cell: cell, Leaving: member.State != topology.Active,
+			Name: member.Name, Zone: member.Zone, Cell: cell,
+			Leaving: member.State != topology.Active,
 		}
 		for _, r := range reports {
 			n.Replicas += float64(r.Census.Wanted[n.Name])
 		}
 		if r := reports[n.Name]; r != nil {
-			cutOff := slices.ContainsFunc(r.Down, func(mate string) bool { return reports[mate] != nil })
+			cutOff := slices.ContainsFunc(r.Down, func(mate string) bool {
+				return reports[mate] != nil
+			})
 			n.Up, n.Shy = true, r.Stopping || cutOff
 			n.Disk, n.Free = placement.GradeDisk(r.Free, r.Total), r.Free
 			if r.Stats.DiskFull {
@@ -195,8 +201,14 @@ func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
 	return nodes
 }
 
-// choose picks the nodes for count new databases in this node's cell.
-func (c *Cluster) choose(ctx context.Context, count int) ([][]site, error) {
+// order asks a cell for room.
+type order struct {
+	Databases int
+	System    bool
+}
+
+// choose picks the nodes for new databases in this node's cell.
+func (c *Cluster) choose(ctx context.Context, o order) ([][]site, error) {
 	if err := c.member(); err != nil {
 		return nil, err
 	}
@@ -207,9 +219,13 @@ func (c *Cluster) choose(ctx context.Context, count int) ([][]site, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	need := c.view().Replicas
-	choices := make([][]site, min(max(count, 1), maxMoves))
+	choices := make([][]site, min(max(o.Databases, 1), maxMoves))
+	copies := need
+	if o.System {
+		copies = placement.Copies(s.room, need)
+	}
 	for i := range choices {
-		for _, n := range placement.Choose(s.room, need, s.rand) {
+		for _, n := range placement.Choose(s.room, copies, s.rand) {
 			choices[i] = append(choices[i], site{n.Name, s.reports[n.Name].Incarnation})
 		}
 		// Two would not do for a start: a group of two that loses either disk has no majority.
@@ -233,28 +249,25 @@ func (c *Cluster) surveyOutdated() bool {
 }
 
 // chooseIn is choose in any cell. New databases go elsewhere if that cell cannot take them.
-func (c *Cluster) chooseIn(ctx context.Context, cell, count int) ([][]site, error) {
+func (c *Cluster) chooseIn(ctx context.Context, cell int, o order) ([][]site, error) {
 	if v := c.view(); cell != v.self.Cell {
-		choices, err := askCell(ctx, c, cell, func(ctx context.Context, node string) ([][]site, error) {
-			return callChoose.Call(ctx, c.peers, node, count)
-		})
-		if err == nil {
+		if choices, err := askCell(ctx, c, cell, callChoose, o); err == nil {
 			return choices, nil
 		}
 	}
-	return c.choose(ctx, count)
+	return c.choose(ctx, o)
 }
 
 // askCell puts a question to one node of a cell after another, until one answers. Each asker starts
 // with its own favourite, so askers spread over the cell and keep few connections.
-func askCell[A any](ctx context.Context, c *Cluster, cell int,
-	ask func(ctx context.Context, node string) (A, error)) (answer A, err error) {
+func askCell[Q, A any](ctx context.Context, c *Cluster, cell int, m rpc.Method[Q, A], q Q) (
+	answer A, err error) {
 	nodes := c.view().Cell(cell)
 	err = fmt.Errorf("cell %d has no nodes", cell)
 	for i := range nodes {
 		node := nodes[(int(topology.Hash(c.self.Name))+i)%len(nodes)].Name
 		attempt, cancel := context.WithTimeout(ctx, reportTimeout+time.Second)
-		answer, err = ask(attempt, node)
+		answer, err = m.Call(attempt, c.peers, node, q)
 		cancel()
 		if err == nil || ctx.Err() != nil {
 			break
@@ -287,9 +300,7 @@ func (c *Cluster) reportsOf(ctx context.Context, cell int, detail bool) map[stri
 	if cell == v.self.Cell {
 		list, _ = c.reportCell(ctx, q)
 	} else {
-		list, _ = askCell(ctx, c, cell, func(ctx context.Context, node string) ([]*report, error) {
-			return callCell.Call(ctx, c.peers, node, q)
-		})
+		list, _ = askCell(ctx, c, cell, callCell, q)
 	}
 	reports := map[string]*report{}
 	for _, r := range list {

@@ -50,8 +50,8 @@ func (c *Cluster) locateAny(ctx context.Context, name string) (route.Route, erro
 	if name != rootName {
 		i, err := strconv.Atoi(strings.TrimPrefix(name, shardPrefix))
 		if err != nil || i < 0 || i >= len(v.Shards) {
-			return route.Route{}, fmt.Errorf("%w name: the system databases are %s and %s0 to %[3]s%d",
-				ErrInvalid, rootName, shardPrefix, len(v.Shards)-1)
+			return route.Route{}, fmt.Errorf("%w name: try %s, or %s0 to %s%d",
+				ErrInvalid, rootName, shardPrefix, shardPrefix, len(v.Shards)-1)
 		}
 		s = v.Shards[i].System
 	}
@@ -63,7 +63,8 @@ const splitsAtOnce = 32
 
 // growDirectory splits shards as the cluster grows, on the node that leads the root.
 func (c *Cluster) growDirectory(ctx context.Context) {
-	for pause := time.Duration(0); c.membership.changed.wait(ctx, pause) && sleep(ctx, time.Second); {
+	var pause time.Duration
+	for c.membership.changed.wait(ctx, pause) && sleep(ctx, time.Second) {
 		v := c.view()
 		wide := v.Outgrown()
 		if pause = 0; len(wide) == 0 && len(v.splitting()) == 0 {
@@ -105,7 +106,7 @@ func (c *Cluster) beginSplits(ctx context.Context, v *view, shards []topology.Sh
 	}
 	err := parallel(heirs, len(heirs), func(_ int, group uint64) error {
 		heir := next.System(group)
-		choices, err := c.chooseIn(ctx, heir.Cell, 1)
+		choices, err := c.chooseIn(ctx, heir.Cell, order{Databases: 1, System: true})
 		if err != nil {
 			return err
 		}
@@ -135,7 +136,10 @@ func (c *Cluster) finishSplits(ctx context.Context) error {
 		if err := c.directory.Bequeath(ctx, s); err != nil {
 			return err
 		}
-		err := c.amend(ctx, func(t *topology.Topology) error { t.Inherit(s.Heir.Group); return nil })
+		err := c.amend(ctx, func(t *topology.Topology) error {
+			t.Inherit(s.Heir.Group)
+			return nil
+		})
 		if err != nil {
 			return err
 		}

@@ -32,7 +32,8 @@ import (
 )
 
 const (
-	// handoverLimit ends the wait for successors, which a node stopping with its cluster never gets.
+	// handoverLimit ends the wait for successors, which a node stopping with its cluster never
+	// gets.
 	handoverLimit = 5 * time.Second
 	// requestLimit is how long accepted requests have to finish.
 	requestLimit = 15 * time.Second

@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -73,9 +75,15 @@ func TestLifeOfADatabase(t *testing.T) {
 	_, err = client.Exec("copy", "SELECT 1")
 	f.expect(err, http.StatusUnauthorized, "")
 
-	f.must(f.any().Admin(http.MethodPatch, "/v1/databases/copy", map[string]int{"max_size": 65536}, nil))
+	f.must(f.any().Admin(http.MethodPatch, "/v1/databases/copy", map[string]int{"max_size": 65536},
+		nil))
 	_, err = f.any().Exec("copy", "CREATE TABLE t AS SELECT randomblob(100000)")
 	f.expect(err, http.StatusOK, "SQLITE_FULL")
+}
+
+func uploads(n *harness.Node) []string {
+	paths, _ := filepath.Glob(filepath.Join(n.Dir, "tmp", "import-*"))
+	return paths
 }
 
 // stallImport starts an import and leaves it waiting for the rest of its file.
@@ -90,7 +98,7 @@ func (f *fleet) stallImport(n *harness.Node, name string) (abandon func()) {
 	}()
 	upload.Write(make([]byte, 1<<16))
 	f.Eventually("the upload is being spooled", func() error {
-		if spooled, _ := filepath.Glob(filepath.Join(n.Dir, "tmp", "import-*")); len(spooled) == 0 {
+		if len(uploads(n)) == 0 {
 			return errors.New("it is not")
 		}
 		return nil
@@ -116,7 +124,7 @@ func TestAbandonedImportsFreeTheName(t *testing.T) {
 			importer.Start()
 			importer.WaitReady()
 		}
-		if spooled, _ := filepath.Glob(filepath.Join(importer.Dir, "tmp", "import-*")); len(spooled) > 0 {
+		if spooled := uploads(importer); len(spooled) > 0 {
 			t.Errorf("%s left %v", name, spooled)
 		}
 	}
@@ -131,7 +139,7 @@ func TestCreatesAndDeletesAcrossCrashes(t *testing.T) {
 	var exists, gone []string // as far as clients were told for sure
 	finished := make(chan error)
 	go func() {
-		finished <- forEach([]string{"a", "b", "c", "d", "e", "f", "g", "h"}, func(client string) error {
+		finished <- forEach(strings.Split("abcdefgh", ""), func(client string) error {
 			for i := 0; !stopped.Load(); i++ {
 				name := fmt.Sprintf("%s-%d", client, i)
 				err := f.any().Create(name, nil)
@@ -173,7 +181,11 @@ func TestCreatesAndDeletesAcrossCrashes(t *testing.T) {
 		}
 		return forEach(f.databases, func(name string) error { return f.any().Healthy(name) })
 	})
-	f.must(forEach(exists, func(name string) error { return f.any().Healthy(name) }))
+	for _, name := range exists {
+		if !slices.Contains(f.databases, name) {
+			t.Errorf("%s was created and is not listed", name)
+		}
+	}
 	f.must(forEach(gone, func(name string) error {
 		if _, err := f.any().Describe(name); harness.Status(err) != http.StatusNotFound {
 			return fmt.Errorf("%s should be gone: %v", name, err)
@@ -181,7 +193,8 @@ func TestCreatesAndDeletesAcrossCrashes(t *testing.T) {
 		return nil
 	}))
 	f.awaitNoStrays()
-	t.Logf("%d exist and %d are gone for sure; %d are listed", len(exists), len(gone), len(f.databases))
+	t.Logf("%d exist and %d are gone for sure; %d are listed", len(exists), len(gone),
+		len(f.databases))
 }
 
 func TestDeletionReachesANodeThatWasCutOff(t *testing.T) {
@@ -202,4 +215,33 @@ func TestDeletionReachesANodeThatWasCutOff(t *testing.T) {
 	f.BreakLinks()
 	f.Heal()
 	f.awaitNoStrays()
+}
+
+// The directory outlives three lost disks of five only by a rescue, and a database may not at all.
+func TestTheNameOfALostDatabaseCanBeUsedAgain(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 5}, 1)
+	name := f.databases[0]
+	backup := f.export(name)
+	d, err := f.any().Describe(name)
+	f.must(err)
+	var lost []*harness.Node
+	for _, r := range d.Replicas {
+		lost = append(lost, f.Node(r.Node))
+	}
+	harness.Kill(lost...)
+	for _, n := range lost {
+		n.Wipe()
+		n.Start()
+	}
+	f.WaitReady()
+	survivor := map[string]string{"node": f.Others(lost...)[0].Name}
+	rescue := func(name string) error {
+		return f.any().Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", survivor, nil)
+	}
+	f.must(rescue(systems[0]))
+	f.must(forEach(systems[1:], rescue))
+	f.Eventually("it is deleted", func() error { return f.any().Delete(name) })
+	f.must(f.any().Create(name, backup))
+	f.audit()
 }

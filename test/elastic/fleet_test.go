@@ -18,6 +18,9 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
+// systems are the system databases of a small cluster.
+var systems = []string{"_root", "_shard-0", "_shard-1", "_shard-2", "_shard-3"}
+
 // fleet is a cluster with databases, and a record of what clients wrote to them.
 type fleet struct {
 	*harness.Cluster
@@ -76,8 +79,8 @@ func (f *fleet) create(count int) {
 	}))
 }
 
-// write keeps clients writing to the databases through the nodes until stop is called.
-func (f *fleet) write(databases []string, nodes []*harness.Node, pause time.Duration) (stop func()) {
+// write keeps clients writing to the databases through the nodes until its result is called.
+func (f *fleet) write(databases []string, nodes []*harness.Node, pause time.Duration) func() {
 	var stopped atomic.Bool
 	var wg sync.WaitGroup
 	nodes = slices.Clone(nodes)
@@ -93,7 +96,7 @@ func (f *fleet) write(databases []string, nodes []*harness.Node, pause time.Dura
 			}
 		})
 	}
-	stop = func() { stopped.Store(true); wg.Wait() }
+	stop := func() { stopped.Store(true); wg.Wait() }
 	f.t.Cleanup(stop)
 	return stop
 }
@@ -183,9 +186,13 @@ func (f *fleet) awaitStatus(what string, check func(status) error) (s status) {
 func (f *fleet) awaitEven(nodes int) status {
 	f.t.Helper()
 	return f.awaitStatus("replicas and leaders are even", func(s status) error {
-		up := slices.DeleteFunc(slices.Clone(s.Nodes), func(m member) bool { return m.State != "up" })
+		up := slices.DeleteFunc(slices.Clone(s.Nodes), func(m member) bool {
+			return m.State != "up"
+		})
 		leaders, total := float64(len(f.databases))/float64(nodes), 0
-		near := func(n int, mean float64) bool { return math.Abs(float64(n)-mean) <= max(3, mean/10) }
+		near := func(n int, mean float64) bool {
+			return math.Abs(float64(n)-mean) <= max(3, mean/10)
+		}
 		for _, m := range up {
 			if total += m.Replicas; !near(m.Replicas, 3*leaders) || !near(m.Leaders, leaders) {
 				return fmt.Errorf("%s is uneven", m.Name)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ import (
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
-func contains(err error, text string) bool { return err != nil && strings.Contains(err.Error(), text) }
+func contains(err error, text string) bool {
+	return err != nil && strings.Contains(err.Error(), text)
+}
 
 func TestWipedNodesFindTheirCluster(t *testing.T) {
 	t.Parallel()
@@ -34,8 +37,7 @@ func TestWipedNodesFindTheirCluster(t *testing.T) {
 			t.Fatalf("%s is in cluster %s, want %s", n, s.Cluster, before.Cluster)
 		}
 		f.awaitEven(4)
-		for _, name := range append([]string{"_root", "_shard-0", "_shard-1", "_shard-2", "_shard-3"},
-			f.databases...) {
+		for _, name := range slices.Concat(systems, f.databases) {
 			f.Eventually(name+" has three voters", func() error { return f.hasVoters(name, 3) })
 		}
 	}
@@ -81,12 +83,11 @@ func TestBlankFoundersWaitForOneThatMayNotBe(t *testing.T) {
 	}
 	// Two of three disks are gone, so this is also the rescue of everything.
 	survivor := map[string]string{"node": f.Nodes[2].Name}
-	all := []string{"_root", "_shard-0", "_shard-1", "_shard-2", "_shard-3"}
 	rescue := func(name string) error {
 		return f.any().Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", survivor, nil)
 	}
-	f.must(rescue(all[0]))
-	f.must(forEach(all[1:], rescue))
+	f.must(rescue(systems[0]))
+	f.must(forEach(systems[1:], rescue))
 	f.must(rescue(f.databases[0]))
 	f.audit()
 	f.expect(rescue(f.databases[0]), http.StatusConflict, "needs no rescue")

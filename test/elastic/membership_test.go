@@ -23,7 +23,8 @@ func (f *fleet) watchVoters(via *harness.Node) (stop func()) {
 				return
 			case <-time.After(5 * time.Millisecond):
 			}
-			if d, err := via.Describe(f.databases[i%len(f.databases)]); err == nil && len(d.Replicas) < 3 {
+			d, err := via.Describe(f.databases[i%len(f.databases)])
+			if err == nil && len(d.Replicas) < 3 {
 				f.t.Errorf("a move left too few replicas: %+v", d)
 			}
 		}
@@ -121,21 +122,20 @@ func TestChangesThatWouldLoseAQuorumAreRefused(t *testing.T) {
 	f.Join()
 	f.awaitEven(5)
 
-	// Two nodes that share tenants, while the root keeps its majority.
-	root, err := f.any().Describe("_root")
-	f.must(err)
-	dead := f.Nodes
-	for _, r := range root.Replicas {
-		dead = slices.DeleteFunc(slices.Clone(dead), func(n *harness.Node) bool { return n.Name == r.Node })
+	// The system databases now have five replicas, and keep their majority.
+	for _, name := range systems {
+		f.Eventually(name+" has five voters", func() error { return f.hasVoters(name, 5) })
 	}
-	dead[1] = f.Node(root.Replicas[0].Node)
+	dead := f.Nodes[:2]
 	harness.Kill(dead...)
 	f.awaitStatus("some databases have no majority", func(s status) error {
-		if s.Unavailable == 0 || s.node(dead[0].Name).State+s.node(dead[1].Name).State != "downdown" {
+		if s.Unavailable == 0 ||
+			s.node(dead[0].Name).State+s.node(dead[1].Name).State != "downdown" {
 			return errors.New("none yet")
 		}
 		return nil
 	})
+	f.checkListed()
 	f.expect(f.remove(dead[0]), http.StatusConflict, "no majority without")
 	f.expect(f.drain(f.Others(dead...)[0]), http.StatusConflict, "only 2 others are up")
 }

@@ -67,7 +67,9 @@ func (d *Directory) listWhere(ctx context.Context, condition, after string, limi
 				horizon = es[each-1].Name
 			}
 		}
-		found = slices.DeleteFunc(found, func(e Entry) bool { return horizon != "" && e.Name > horizon })
+		found = slices.DeleteFunc(found, func(e Entry) bool {
+			return horizon != "" && e.Name > horizon
+		})
 		slices.SortFunc(found, func(a, b Entry) int { return cmp.Compare(a.Name, b.Name) })
 		page = append(page, found...)
 		if len(page) > limit || horizon == "" {

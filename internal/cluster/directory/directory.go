@@ -60,7 +60,8 @@ type Entry struct {
 	Group uint64
 	State State
 	Nodes []string
-	// NodesAt is the index of the configuration that Nodes is from. An older hint never replaces a newer.
+	// NodesAt is the index of the configuration that Nodes is from. An older hint never replaces a
+	// newer.
 	NodesAt uint64
 	// Owner is the node that is creating the database, or marks the call that deleted it.
 	Owner string

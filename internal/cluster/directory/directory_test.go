@@ -54,7 +54,8 @@ func must[T any](v T, err error) T {
 
 func start(t *testing.T) *node {
 	quiet := slog.New(slog.DiscardHandler)
-	link := must(transport.Listen(transport.Options{Name: "n", Listen: "127.0.0.1:0", Logger: quiet}))
+	link := must(transport.Listen(transport.Options{Name: "n", Listen: "127.0.0.1:0",
+		Logger: quiet}))
 	n := &node{t: t, top: topology.New("test", []topology.Node{{Name: "n"}})}
 	n.Directory = New(n)
 	n.host = must(multiraft.Open(multiraft.HostOptions{
@@ -74,7 +75,8 @@ func start(t *testing.T) *node {
 func (n *node) found() uint64 {
 	group := rand.Uint64() >> 1
 	config := multiraft.Config{
-		Name: "_shard", Members: []multiraft.Member{{Replica: 1, Node: "n", Incarnation: n.host.Incarnation()}},
+		Name:    "_shard",
+		Members: []multiraft.Member{{Replica: 1, Node: "n", Incarnation: n.host.Incarnation()}},
 	}
 	return must(group, n.host.Found(n.t.Context(), group, config, nil, true))
 }
@@ -109,7 +111,8 @@ func TestLifeOfAName(t *testing.T) {
 	if e := must(n.Free(ctx, "x", 4, 110, "second")); e.Owner != "first" {
 		t.Errorf("two deletions both succeeded: %+v", e)
 	}
-	if e := expect("used again", must(n.Reserve(ctx, "x", 5, "n")), 5, Creating); e.NotBefore != 100 {
+	e := expect("used again", must(n.Reserve(ctx, "x", 5, "n")), 5, Creating)
+	if e.NotBefore != 100 {
 		t.Errorf("old tokens would open the new database: %+v", e)
 	}
 	expect("a late deletion", must(n.Free(ctx, "x", 4, 0, "third")), 5, Creating)

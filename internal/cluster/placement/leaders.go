@@ -120,8 +120,10 @@ func (v *View) Level(groups []*Group, limit int) []Transfer {
 	if s.excess() <= 0 || s.gap() <= max(2, 0.06*s.mean) {
 		return nil
 	}
+	groups = v.movable(groups)
+	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.quiet(), b.quiet()) })
 	var transfers []Transfer
-	for _, g := range v.movable(groups) {
+	for _, g := range groups {
 		if s.excess() <= 0 || len(transfers) == limit {
 			break
 		}

@@ -53,6 +53,24 @@ func GradeDisk(free, total int64) Disk {
 
 func (n *Node) usable() bool { return n.Up && !n.Leaving }
 
+// SystemReplicas is how many replicas a system database has in a cell that has as many nodes. A
+// tenant that loses its majority stops alone; a shard takes with it every name that is not cached.
+const SystemReplicas = 5
+
+// Copies returns how many replicas a system database should have in a cell, given a tenant's.
+func Copies(cell []*Node, replicas int) int {
+	staying := 0
+	for _, n := range cell {
+		if !n.Leaving {
+			staying++
+		}
+	}
+	if staying < SystemReplicas {
+		return replicas // four would survive no more deaths than three
+	}
+	return SystemReplicas
+}
+
 // Choose picks n nodes of a cell for a new database, its leader first, and adds it to their
 // figures. It picks fewer if too few are up.
 func Choose(cell []*Node, n int, rng *rand.Rand) []*Node {

@@ -235,7 +235,8 @@ func TestFullDisksAreEmptiedAndLowOnesSpared(t *testing.T) {
 	w.nodes[0].Disk, w.nodes[5].Disk = GradeDisk(4, 100), GradeDisk(9, 100)
 	w.settle()
 	if nodes := w.figures(); nodes[0].Replicas > 0 || nodes[5].Replicas > 0 {
-		t.Errorf("the full node has %v replicas, the low one %v", nodes[0].Replicas, nodes[5].Replicas)
+		t.Errorf("the full node has %v replicas, the low one %v", nodes[0].Replicas,
+			nodes[5].Replicas)
 	}
 }
 
@@ -289,4 +290,30 @@ func TestCellsGatherAndEvenOut(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestSystemDatabasesHaveFiveReplicasOrThree(t *testing.T) {
+	w := newWorld(t, 1, 5, 0)
+	cell := w.figures()
+	v := &View{Self: cell[0], Cell: cell, Replicas: 3, Rand: w.rand}
+	g := &Group{Home: 1, Want: cell[:3], Voters: cell[:3]}
+	if g.Want = v.mend(g); len(g.Want) != 5 {
+		t.Fatalf("in a cell of five it wants %v", Names(g.Want))
+	}
+	g.Voters = g.Want
+	cell[1].Leaving, cell[2].Up = true, false
+	want := Names(v.mend(g))
+	if len(want) != 3 || slices.Contains(want, "1") || slices.Contains(want, "2") {
+		t.Fatalf("with one leaving and one down it wants %v", want)
+	}
+}
+
+func TestANewNodeTakesItsShareOfTheLoad(t *testing.T) {
+	w := newWorld(t, 1, 5, 3000)
+	for _, d := range w.databases[:300] {
+		d.load = 30
+	}
+	w.join(1, 1, "")
+	w.settle()
+	w.checkEven("calls", func(n *Node) float64 { return n.Load }, 0.25)
 }

@@ -10,7 +10,7 @@ import (
 type View struct {
 	Self *Node
 	Cell []*Node // Self's, with Self
-	// Replicas is how many every database should have.
+	// Replicas is how many a tenant should have.
 	Replicas int
 	Rand     *rand.Rand
 }
@@ -84,13 +84,14 @@ func up(nodes []*Node) (n int) {
 func (v *View) mend(g *Group) []*Node {
 	// A node that died before it got its replica is not worth waiting for.
 	lost := func(n *Node) bool { return n.Leaving || !n.Up && !slices.Contains(g.Voters, n) }
-	if len(g.Want) < v.Replicas || slices.ContainsFunc(g.Want, lost) {
+	if len(g.Want) != v.copies(g) && !g.Moving || slices.ContainsFunc(g.Want, lost) {
 		return v.replace(g, lost)
 	}
 	if g.Moving || g.Home != 0 && g.Home != v.Self.Cell || v.home(g) != v.Self.Cell {
 		return nil
 	}
-	if stray := func(n *Node) bool { return n.Cell != v.Self.Cell }; slices.ContainsFunc(g.Want, stray) {
+	stray := func(n *Node) bool { return n.Cell != v.Self.Cell }
+	if slices.ContainsFunc(g.Want, stray) {
 		return v.replace(g, stray)
 	}
 	if up(g.Want) < len(g.Want) {
@@ -112,12 +113,23 @@ func (v *View) mend(g *Group) []*Node {
 	return nil
 }
 
+func (v *View) copies(g *Group) int {
+	if g.Home == 0 {
+		return v.Replicas
+	}
+	return Copies(v.Cell, v.Replicas)
+}
+
 // replace swaps a group's unwanted nodes for others of the cell. An unwanted node stays while there
 // is no other, so that a group never shrinks. It returns nil if nothing can be done.
 func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
 	want := slices.DeleteFunc(slices.Clone(g.Want), unwanted)
-	kept := len(want)
-	for len(want) < v.Replicas {
+	kept, copies := len(want), v.copies(g)
+	if kept >= copies {
+		slices.SortStableFunc(want, func(a, b *Node) int { return before(a.Up, b.Up) })
+		return want[:copies]
+	}
+	for len(want) < copies {
 		to := best(v.Cell, want, func(n *Node) bool {
 			return n.usable() && (n.Free > g.Size || slices.Contains(g.Voters, n))
 		})
@@ -130,7 +142,7 @@ func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
 		return nil
 	}
 	for _, n := range g.Want {
-		if len(want) < v.Replicas && !slices.Contains(want, n) {
+		if len(want) < copies && !slices.Contains(want, n) {
 			want = append(want, n)
 		}
 	}
@@ -177,7 +189,7 @@ func fullestFirst(nodes []*Node) []*Node {
 	})
 }
 
-// Spread returns moves from the cell's fullest nodes to its emptiest, quiet databases first.
+// Spread returns moves from the cell's fullest nodes to its emptiest.
 func (v *View) Spread(groups []*Group, budget *Budget) []Move {
 	var total, nodes float64
 	for _, n := range v.Cell {
@@ -216,7 +228,8 @@ func (v *View) steepest(g *Group) (from, to *Node) {
 	for _, f := range g.Want {
 		rest := without(g.Want, f)
 		for _, t := range v.Cell {
-			if !v.fits(g, t) || slices.Contains(g.Want, t) || inZone(rest, t.Zone) > inZone(rest, f.Zone) {
+			if !v.fits(g, t) || slices.Contains(g.Want, t) ||
+				inZone(rest, t.Zone) > inZone(rest, f.Zone) {
 				continue
 			}
 			if to == nil || f.Replicas-t.Replicas > from.Replicas-to.Replicas {
@@ -227,15 +240,14 @@ func (v *View) steepest(g *Group) (from, to *Node) {
 	return from, to
 }
 
-// movable returns the tenants that are at rest and whole inside the cell, the quiet ones first.
+// movable returns the tenants that are at rest and whole inside the cell, in random order. Busy
+// ones must move as readily as quiet ones: a node can only lead the load whose replicas it has.
 func (v *View) movable(groups []*Group) []*Group {
-	groups = slices.DeleteFunc(shuffled(groups, v.Rand), func(g *Group) bool {
+	return slices.DeleteFunc(shuffled(groups, v.Rand), func(g *Group) bool {
 		return g.Moving || g.Home != 0 || slices.ContainsFunc(g.Want, func(n *Node) bool {
 			return !n.usable() || n.Cell != v.Self.Cell
 		})
 	})
-	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.quiet(), b.quiet()) })
-	return groups
 }
 
 func (g *Group) quiet() bool { return g.Load < 0.5 }
@@ -277,8 +289,7 @@ func (v *View) Export(groups []*Group, other []*Node, budget *Budget) []*Group {
 	level := (ours - theirs) * float64(n*m) / float64(n+m) / float64(v.Replicas)
 	share := int(level/2/float64(n) + v.Rand.Float64())
 	var leaving []*Group
-	// Busy ones go as readily as quiet ones, so that load follows the count.
-	for _, g := range shuffled(v.movable(groups), v.Rand) {
+	for _, g := range v.movable(groups) {
 		if len(leaving) == share || !budget.left() {
 			break
 		}

@@ -107,7 +107,8 @@ func (m Method[Q, A]) CallFile(ctx context.Context, p *Peers, node string, q Q,
 type Download[Request any] string
 
 // Handle serves the download. It closes the file.
-func (d Download[Q]) Handle(p *Peers, serve func(context.Context, Q) (io.ReadCloser, int64, error)) {
+func (d Download[Q]) Handle(p *Peers,
+	serve func(context.Context, Q) (io.ReadCloser, int64, error)) {
 	p.Mux.HandleFunc("POST "+prefix+string(d), func(w http.ResponseWriter, r *http.Request) {
 		var q Q
 		if _, err := readRequest(r, &q); err != nil {

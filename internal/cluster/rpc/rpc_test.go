@@ -45,7 +45,8 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 	if err := try("known"); !errors.Is(err, errKnown) || err.Error() != "wrapped: known" {
 		t.Error(err)
 	}
-	if e, _ := errors.AsType[*multiraft.NotLeaderError](try("leader")); e == nil || e.Leader != "n2" {
+	e, _ := errors.AsType[*multiraft.NotLeaderError](try("leader"))
+	if e == nil || e.Leader != "n2" {
 		t.Error(e)
 	}
 	if err := try("die"); !errors.Is(err, ErrBroken) || errors.Is(err, ErrUnreachable) {
@@ -75,13 +76,15 @@ func TestFiles(t *testing.T) {
 		return prefix + string(b), err
 	})
 	file := io.NewSectionReader(strings.NewReader("file"), 0, 4)
-	if got, err := upload.CallFile(t.Context(), p, node, "a ", file); got != "a file" || err != nil {
+	got, err := upload.CallFile(t.Context(), p, node, "a ", file)
+	if got != "a file" || err != nil {
 		t.Errorf("got %q, %v", got, err)
 	}
 
 	const download Download[int] = "download"
 	download.Handle(p, func(context.Context, int) (io.ReadCloser, int64, error) {
-		return io.NopCloser(io.MultiReader(strings.NewReader("half"), iotest.ErrReader(errKnown))), 8, nil
+		return io.NopCloser(io.MultiReader(strings.NewReader("half"), iotest.ErrReader(errKnown))),
+			8, nil
 	})
 	body, _, err := download.Call(t.Context(), p, node, 0)
 	if err == nil {

@@ -28,8 +28,8 @@ func (t *Topology) Join(n Node) error {
 		return nil
 	}
 	if t.Replicas < 3 {
-		return errors.New("a cluster with fewer than three founders is for trials and takes no more " +
-			"nodes; found a larger one and import the databases")
+		return errors.New("a cluster with fewer than three founders is for trials and takes " +
+			"no more nodes; found a larger one and import the databases")
 	}
 	t.add(n)
 	return nil
@@ -155,7 +155,7 @@ func (t *Topology) spreadSystems() {
 	}
 	for _, s := range slices.Backward(t.Systems()) { // the root last: it should move least
 		emptiest := slices.MinFunc(cells, func(a, b int) int { return count[a] - count[b] })
-		if _, exists := slices.BinarySearch(cells, s.Cell); !exists || count[s.Cell] > count[emptiest]+1 {
+		if !slices.Contains(cells, s.Cell) || count[s.Cell] > count[emptiest]+1 {
 			count[s.Cell]--
 			count[emptiest]++
 			s.Cell = emptiest

@@ -42,8 +42,9 @@ func (t *Topology) Lay(newGroup func() uint64) {
 	t.Root = System{Group: newGroup()}
 	n := uint64(t.shardsWanted())
 	for i := range n {
-		t.Shards = append(t.Shards,
-			Shard{System: System{Group: newGroup()}, From: i * hashes / n, To: (i + 1) * hashes / n})
+		t.Shards = append(t.Shards, Shard{
+			System: System{Group: newGroup()}, From: i * hashes / n, To: (i + 1) * hashes / n,
+		})
 	}
 	t.spreadSystems()
 }
@@ -84,7 +85,8 @@ func (t *Topology) Inherit(heir uint64) {
 	for i, s := range t.Shards {
 		if s.Heir != nil && s.Heir.Group == heir {
 			t.Shards[i].To, t.Shards[i].Heir = s.Middle(), nil
-			t.Shards = slices.Insert(t.Shards, i+1, Shard{System: *s.Heir, From: s.Middle(), To: s.To})
+			t.Shards = slices.Insert(t.Shards, i+1,
+				Shard{System: *s.Heir, From: s.Middle(), To: s.To})
 			return
 		}
 	}

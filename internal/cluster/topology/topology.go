@@ -21,7 +21,7 @@ type Topology struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
 	Version uint64 `json:"version"`
-	// Replicas is how many copies every database has: three, or fewer in a cluster for trials.
+	// Replicas is how many copies every tenant has: three, or fewer in a cluster for trials.
 	Replicas int     `json:"replicas"`
 	Nodes    []Node  `json:"nodes"`  // sorted by name
 	Root     System  `json:"root"`   // the database that holds this document
@@ -90,7 +90,9 @@ func Decode(b []byte) (*Topology, error) {
 		}
 		end = s.To
 	}
-	sorted := slices.IsSortedFunc(t.Nodes, func(a, b Node) int { return cmp.Compare(a.Name, b.Name) })
+	sorted := slices.IsSortedFunc(t.Nodes, func(a, b Node) int {
+		return cmp.Compare(a.Name, b.Name)
+	})
 	if end != hashes || !sorted || t.Cluster == "" || t.Replicas < 1 {
 		return nil, errors.New("the topology is incomplete")
 	}

@@ -43,7 +43,8 @@ func check(t *Topology) error {
 		if size[cell] > MaxCell || size[cell] < MinCell && len(cells) > 1 {
 			return fmt.Errorf("cells have sizes %v", size)
 		}
-		if share := len(t.Systems()) / len(cells); systems[cell] < share || systems[cell] > share+1 {
+		share := len(t.Systems()) / len(cells)
+		if systems[cell] < share || systems[cell] > share+1 {
 			return fmt.Errorf("cells have %v system databases", systems)
 		}
 	}

@@ -1,0 +1,44 @@
+# Repair and balancing without a planner
+
+**Problem.** Replicas and leaders must stay even, dead nodes must be replaced, and no node may be one
+that all repairs pass through. Idle, it must cost nothing per group.
+
+| Option | Why not |
+|---|---|
+| One planner for the cluster, or a steward for each cell | It needs an election, and either every group's state or a protocol to delegate to the leaders, who alone can change a group |
+| **Every node plans for the groups that it leads, from the same reports** | Chosen. The rules are pure functions. The risk is that all correct the same imbalance at once |
+
+`placement_test.go` runs the worst case: all nodes plan from identical figures and see nothing of each
+other. It requires that the moves stop.
+
+## What went wrong
+
+- **Overshoot.** Each node counted its move as if all had made it. With a small gap that count crossed
+  over, and the node then planned the opposite move: 10,572 changes where 98 replicas had to move.
+  The count is now capped at half the gap, and nodes draw lots for the last few moves.
+- **Counting files.** A wiped node has none and would attract everything, and a move counts twice while
+  it lasts. So replicas are counted where their groups *want* them, as reported by the leaders.
+- **Balancing during elections.** After a restart with 100,000 databases the leaders' counts did not add
+  up, and needless moves began. A cell is now balanced only once its nodes have stayed the same for 2 s,
+  and its leaderless or new databases are under 5%. Repairs do not wait.
+- **Moving quiet databases first** looked kind to p99. But a new node then holds no busy replica, and
+  can never be handed any load. They now move in random order.
+
+## Load
+
+A node that leads a quarter of the mean more than the lightest, for 3 s, hands busy groups over until it
+is at the mean, and then waits 6 s, since the receivers' averages start from zero. A transfer must leave
+the two nodes clearly closer, so one hot database stays put. Counts are levelled with quiet groups, and
+with busy ones only towards a lighter node, so the two rules cannot undo each other.
+
+With all busy databases led by one of five nodes, no node led over 30% of the load after 10 to 14 s
+(five runs of `TestBusyLeadersAreSpread`, three shared CPUs). One earlier run on starved CPUs took 53 s,
+when gaps under 100 commits a second were ignored; that floor is now 25.
+
+## Idle cost
+
+A round looks at groups only if the cell's reports have changed. With 60,000 replicas a node, idle CPU
+was 1.13 to 1.18% while nodes asked each other every 2 s, and 0.86 to 0.95% once a quiet cell dropped to
+every 15 s. It was 1.0% with no databases at all, so what remains is pings and the Go runtime. The
+node that runs migrations paid 0.6 to 0.8% more for reading the root twice a second; without migrations
+it now looks at its own replica's index first.

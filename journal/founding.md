@@ -1,0 +1,46 @@
+# Founding, joining and the topology
+
+**Problem.** The same command line must found a cluster once, restart a node, and bring back a node
+whose disk was emptied, without ever founding a second cluster. And a whole cluster must start cold,
+although the list of its nodes is kept in a database that lives on those nodes.
+
+## Founding
+
+A node is *blank* if it has no `cluster.json` and no tenant's replica. A blank node greets the addresses
+on its command line. If any has a cluster, it joins that one. Only the first founder by name may found,
+and only when every founder has answered that it is blank.
+
+| Option | Why not |
+|---|---|
+| Every founder makes its replica of a root with a fixed group id | A wiped founder cannot tell the first time from the second, and would vote again with no memory |
+| Found with a majority of the founders | Two wiped nodes of three would found a second cluster while the third is down |
+| **One founder, all present, fresh group ids for each attempt** | Chosen. A crash leaves only groups that no topology names, and janitors drop those |
+
+The moment of founding is the sync of the first founder's `cluster.json`. Five processes on tmpfs were
+ready 0.5 s after the first started.
+
+The limit: if *every* founder is wiped at once, they are blank and found again, even while nodes that
+joined later still hold the old cluster. The two refuse each other's traffic.
+
+A directory of another cluster is refused when more than half of the seeds say so. "Any seed" was the
+first idea, but then one stray node would keep all rightful members from restarting.
+
+## One document
+
+Nodes, cells and the places of the root and the shards are one JSON document in the root database,
+changed by compare-and-swap on its version. Tables of rows were the plan. But cells split and merge by
+rules over all nodes, every node needs all of it cached on disk, and a pure function from document to
+document can be tested with random histories (`TestCellsKeepTheirBounds`). Edits that arrive during a
+commit share the next one: 100 processes started at once on three CPUs were all ready after 4 s.
+
+Nobody polls the root. The version rides on the reports that cell mates exchange anyway, a node that
+adopts a new one visits a random other cell, and whoever is behind pulls from the node that told it.
+A node reads the root only if its copy has led it to a wrong place and no peer offers a better one.
+
+A removed node stays in the document, marked. Otherwise "not listed" could mean removed or too new, and
+a leader with an old copy would move replicas off a node that had just joined.
+
+## Group ids are random
+
+A counter would sit in one database that every creation passes through, and a rescue could roll it back.
+63 random bits collide among a million databases with a chance of 1 in 10⁷.
