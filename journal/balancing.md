@@ -31,8 +31,8 @@ is at the mean, and then waits 6 s, since the receivers' averages start from zer
 the two nodes clearly closer, so one hot database stays put. Counts are levelled with quiet groups, and
 with busy ones only towards a lighter node, so the two rules cannot undo each other.
 
-With all busy databases led by one of five nodes, no node led over 30% of the load after 10 to 14 s
-(five runs of `TestBusyLeadersAreSpread`, three shared CPUs). One earlier run on starved CPUs took 53 s,
+With all busy databases led by one of five nodes, no node led over 30% of the load after 10 to 15 s
+(six runs of `TestBusyLeadersAreSpread`, three shared CPUs). One earlier run on starved CPUs took 53 s,
 when gaps under 100 commits a second were ignored; that floor is now 25.
 
 ## Idle cost
