@@ -23,3 +23,10 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | With the system's SQLite 3.40, one read-only query (chained views, a long JSON path or FTS5 query) overflowed the stack and ended the process | Attacking the sandbox by hand | `database.TestEndlessNestingFailsAlone` |
 | A replica that missed its removal, because the leader crashed or handed over just then, kept its file for ever, so a drain might never end | Stray files after moves across crashes | `TestMovesSurviveCrashes`, `TestCreatesAndDeletesAcrossCrashes` |
 | Nodes that balanced from the same figures could move replicas back and forth for hundreds of rounds | The lockstep model of placement | `TestJoinAndDrain` |
+| A delayed "I have no such replica" from a learner removed it after it had become a voter, leaving two | simulator | `sim.TestOvertakenFrameRemovesNoVoter` |
+| A file transfer that took longer than the leader's log lasts started again for ever | simulator | `sim.TestFileTransferOutlastsTheLog` |
+| A leader deposed earlier in the round forwarded a read to its successor, which dropped the whole frame as malformed | simulator | `sim.TestDeposedLeaderForwardsNothing` |
+| A clean stop left a file behind its log if a job on it had failed in the last second | simulator | `sim.TestCleanStopRetriesAFailedFlush` |
+| A quiet leader's last sync had no witness until the next ping, so a rollback within 200 ms of a write went unnoticed | simulator | `sim.TestLeadersLastSyncIsWitnessed` |
+| A reader that finished an interrupted rename could be the only one to see a sync fail, and the node carried on | simulator | `pages.TestReaderNeverSyncs` |
+| A new group whose first leader was wiped before its election stayed unrepaired for a minute | simulator | `sim.TestGroupThatLosesItsFounderIsRepairedAtOnce` |

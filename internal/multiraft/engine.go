@@ -177,8 +177,10 @@ func (e *Engine) Receive(node string, frame *Frame) {
 	if !e.hear(p, frame.header) {
 		return
 	}
+	// A replica that was absent when an overtaken frame left may have become a voter since.
+	overtaken := frame.header.sender.position < p.witnessed.position
 	for _, it := range frame.items {
-		if e.serving() {
+		if _, isAbsent := it.body.(absent); e.serving() && !(isAbsent && overtaken) {
 			e.receiveItem(p, it)
 		}
 	}
@@ -282,7 +284,10 @@ func (e *Engine) Shutdown(done func()) {
 		return
 	}
 	e.awake.each(func(g *group) { e.resign(g, &NotLeaderError{}) })
-	e.dirty.each(func(g *group) { e.resign(g, &NotLeaderError{}) })
+	e.dirty.each(func(g *group) {
+		e.resign(g, &NotLeaderError{})
+		g.file.retryAt = 0 // a job that failed gets its last chance
+	})
 	e.recoveries.each(e.endRecovery)
 	e.files.changed = true
 }

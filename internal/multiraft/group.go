@@ -210,12 +210,12 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 		s.g.config.confState(), nil
 }
 
-func (s storage) FirstIndex() (uint64, error) { return s.g.log.First(), nil }
+func (s storage) FirstIndex() (uint64, error) { return s.g.first(), nil }
 
 func (s storage) LastIndex() (uint64, error) { return s.g.log.Last(), nil }
 
 func (s storage) Term(index uint64) (uint64, error) {
-	if term, ok := s.g.log.Term(index); ok {
+	if term, ok := s.g.term(index); ok {
 		return term, nil
 	} else if index > s.g.log.Last() {
 		return 0, raft.ErrUnavailable
@@ -236,11 +236,35 @@ func (s storage) Snapshot() (*pb.Snapshot, error) {
 
 func (g *group) firstInMemory() uint64 { return g.log.Last() + 1 - uint64(len(g.tail.entries)) }
 
+// first returns the oldest entry that is to be had. The tail may outlast the log's copy.
+func (g *group) first() uint64 { return min(g.log.First(), g.firstInMemory()) }
+
+// term knows the terms from first()-1 on.
+func (g *group) term(index uint64) (uint64, bool) {
+	first := g.firstInMemory()
+	switch term, ok := g.log.Term(index); {
+	case ok || index > g.log.Last() || index+1 < first:
+		return term, ok
+	case index+1 == first:
+		return g.tail.termBefore, true
+	}
+	return g.tail.entries[index-first].GetTerm(), true
+}
+
+// remember adds entries that are in the log to the tail.
+func (g *group) remember(entries []*pb.Entry) {
+	if g.tail.append(entries); g.tail.entries[0] == entries[0] {
+		g.tail.termBefore, _ = g.log.Term(entries[0].GetIndex() - 1)
+	}
+}
+
 // tail holds consecutive entries in memory.
 type tail struct {
 	// entries is never overwritten, because Raft keeps slices of it.
 	entries []*pb.Entry
 	bytes   int
+	// termBefore is the term of the entry before the first.
+	termBefore uint64
 }
 
 // append replaces everything from the first new entry on.
@@ -276,7 +300,7 @@ func (t *tail) trim(index uint64, count int) {
 	for len(t.entries) > 0 && t.entries[0].GetIndex() <= index &&
 		(len(t.entries) > count || t.bytes > keptBytes) {
 		size := len(t.entries[0].Data)
-		t.bytes -= size
+		t.bytes, t.termBefore = t.bytes-size, t.entries[0].GetTerm()
 		t.entries = t.entries[1:]
 		if size > keptBytes/16 || len(t.entries) == 0 {
 			t.entries = append([]*pb.Entry(nil), t.entries...) // or the old array would keep it alive

@@ -47,6 +47,11 @@ type leadership struct {
 	transferAt   time.Duration
 	transferring bool
 
+	// Until keepUntil, the entries after keepAfter stay in memory for a follower that is being sent
+	// the file. The log may turn over in less time than that takes.
+	keepAfter uint64
+	keepUntil time.Duration
+
 	// evicted are removed replicas that have not confirmed it. Only the latest few are kept; the
 	// others find out when they next look for a leader.
 	evicted []member

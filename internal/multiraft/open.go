@@ -220,7 +220,7 @@ func (e *Engine) loadGroup(stream *raftlog.Stream) error {
 		if err != nil {
 			return err
 		}
-		g.tail.append(raftEntries(entries))
+		g.remember(raftEntries(entries))
 		next += uint64(len(entries))
 	}
 	if stream.Last() > base.Index {

@@ -251,7 +251,8 @@ func (e *Engine) rest(g *group, idle bool) {
 	// For want of a quorum, a unit may stay unfinished and entries uncommitted. They are written
 	// again, so that they do not hold the whole log back.
 	first, end := g.log.Base().Index+1, g.log.Last()+1
-	if first < end && g.log.Age() > e.limits.Log/4+2*g.log.Bytes(first, end) {
+	size, limit := g.log.Bytes(first, end), e.limits.Log
+	if first < end && g.log.Age() > min(limit/4+2*size, max(limit*3/4, (limit+9*size)/8)) {
 		e.appendToLog(g, slices.Concat(f.unit.entries, g.tail.slice(g.applied+1, end, math.MaxUint64)))
 		e.saveState(g)
 	}
@@ -260,7 +261,7 @@ func (e *Engine) rest(g *group, idle bool) {
 	}
 	e.closeStore(f)
 	e.trimTail(g, 0)
-	if first == end {
+	if len(g.tail.entries) == 0 && first == end {
 		e.dirty.remove(g)
 	}
 }

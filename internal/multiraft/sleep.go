@@ -94,6 +94,9 @@ func (e *Engine) peerChanged(g *group, p *peer, was peerView) {
 	if e.leaderOf(g) != nil {
 		return
 	}
+	if g.log.Last() == 1 && !g.settled() {
+		g.election = election{} // a founder is lost, so there is no point in a new group's grace
+	}
 	if !e.active(g) && len(g.requests) == 0 {
 		e.attend(g)
 		return

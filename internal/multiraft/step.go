@@ -107,6 +107,8 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 			if g.lead == nil || e.worthSending(g, m, before.Commit) {
 				e.send(g, m.GetTo(), raftMessage{m})
 			}
+		case pb.MsgReadIndex, pb.MsgTransferLeader:
+			// Raft had stepped down earlier in the round, and would forward these to the new leader.
 		case pb.MsgHeartbeatResp:
 			m.Commit, m.Reject = new(g.hard.Commit), new(g.file.damaged)
 			fallthrough
@@ -121,10 +123,19 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 
 // deliver passes on a message that had to wait for the log.
 func (e *Engine) deliver(g *group, m *pb.Message) {
-	if m.GetTo() == g.replica {
-		e.step(g, m)
-	} else {
+	if m.GetTo() != g.replica {
 		e.send(g, m.GetTo(), raftMessage{m})
+		return
+	}
+	e.step(g, m)
+	// A follower's sync is witnessed through its acknowledgement. A leader's counts just as much,
+	// and on a quiet node no frame would tell of it until the next ping.
+	if g.lead != nil && !e.counters.busy() {
+		for i := range g.members {
+			if p := g.members[i].peer; p != nil {
+				p.pingNow = true
+			}
+		}
 	}
 }
 
@@ -152,6 +163,10 @@ func (e *Engine) trimTail(g *group, count int) {
 	index := g.applied
 	if g.file.fed == g.applied {
 		index = g.file.whole
+	}
+	if lead := g.lead; lead != nil && e.now < lead.keepUntil &&
+		g.tail.bytes < keptChunks*e.limits.Chunk/max(1, len(e.supplies)) {
+		index = min(index, lead.keepAfter)
 	}
 	g.tail.trim(index, count)
 }

@@ -17,6 +17,9 @@ const (
 	maxSupplies = 64
 	// supplyWait is how long a file stays pinned for a receiver that has stopped pulling.
 	supplyWait = 10 * time.Second
+	// keptChunks, times Limits.Chunk, is the memory that all supplies share for the entries that
+	// follow their files. Beyond it those are left to the log.
+	keptChunks = 64
 )
 
 // supply is the leader's side of a file transfer.
@@ -55,7 +58,7 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 // logIsCheaper reports whether a replica that has the entries up to after should be sent the rest,
 // rather than the file.
 func (g *group) logIsCheaper(after uint64) bool {
-	return after+1 >= g.log.First() && after <= g.log.Last() && (g.file.damaged ||
+	return after+1 >= g.first() && after <= g.log.Last() && (g.file.damaged ||
 		g.log.Bytes(after+1, g.log.Last()+1) <= g.file.flushedVersion.Size+recoveryCost)
 }
 
@@ -78,7 +81,7 @@ func (e *Engine) receivePull(g *group, p *peer, it item, request pull) {
 // supplyLog answers with an ordinary append, as Raft would if it had the entries in memory.
 func (e *Engine) supplyLog(g *group, to uint64, request pull, answer func(body)) {
 	lead, next := g.lead, request.after+1
-	afterTerm, _ := g.log.Term(request.after)
+	afterTerm, _ := g.term(request.after)
 	send := func(entries []*pb.Entry) {
 		m := newMessage(pb.MsgApp, g.replica, to, lead.term)
 		*m.Index, *m.LogTerm, *m.Commit, m.Entries = request.after, afterTerm, g.hard.Commit, entries
@@ -87,6 +90,9 @@ func (e *Engine) supplyLog(g *group, to uint64, request pull, answer func(body))
 			piece.left = 1 + g.log.Bytes(rest, g.log.Last()+1)
 		}
 		answer(piece)
+		if e.now < lead.keepUntil {
+			lead.keepUntil = e.now + pullWait
+		}
 		if member := g.member(to); member != nil {
 			member.absent, member.damaged, member.offeredAt = false, false, e.now
 		}
@@ -151,6 +157,12 @@ func (e *Engine) supplyFile(s *supply, offset int64, answer func(body)) {
 		return
 	}
 	s.pulledAt = e.now
+	if lead := s.g.lead; lead != nil {
+		if e.now >= lead.keepUntil {
+			lead.keepAfter = s.copy.index
+		}
+		lead.keepUntil = e.now + pullWait
+	}
 	data := make([]byte, min(size-offset, int64(e.limits.Chunk)))
 	e.background(func() error {
 		if n, err := s.snapshot.ReadAt(data, offset); n < len(data) {

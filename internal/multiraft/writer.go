@@ -98,7 +98,7 @@ func (e *Engine) saveState(g *group) {
 func (e *Engine) saveEntries(g *group, entries []*pb.Entry) {
 	if len(entries) > 0 {
 		e.appendToLog(g, entries)
-		g.tail.append(entries)
+		g.remember(entries)
 		e.dirty.add(g)
 		if last := entries[len(entries)-1]; last.GetType() == pb.EntryNormal && len(last.Data) > 0 {
 			e.counters.note(g, e.now)

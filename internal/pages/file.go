@@ -85,8 +85,10 @@ func (s *Store) openData(v Version) (disk.File, error) {
 		}
 		return fsys.Open(name, disk.Create)
 	}
-	// A crash came between the log record that names a staged copy and its rename.
-	if err = s.pool.Install(s.dir, s.name); err == nil {
+	// A crash came between the log record that names a staged copy and its rename. A lost rename is
+	// done again, so there is no sync here, whose failure only a reader might see.
+	err = fsys.Rename(path.Join(s.dir, stagedName), name)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		f, err = fsys.Open(name, disk.Existing)
 	}
 	if errors.Is(err, fs.ErrNotExist) {

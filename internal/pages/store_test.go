@@ -83,6 +83,20 @@ func TestRecoveryFinishesAnInstall(t *testing.T) {
 	}
 }
 
+// A failed sync must stop the node, and a reader is in no position to see to that.
+func TestReaderNeverSyncs(t *testing.T) {
+	mem := disk.NewMem(newRand())
+	v := stage(t, NewPool(mem, Options{}), "d", randomBlocks(1))
+	mem.SetFault(func(op disk.Op, path string) error {
+		if op == disk.OpSync || op == disk.OpSyncDir {
+			t.Errorf("%s %s", op, path)
+		}
+		return nil
+	})
+	_, err := readAll(NewPool(mem, Options{}).Store("d", "t", 7, v, false).Pin())
+	must(t, err)
+}
+
 func TestRotIsCaughtByEveryReader(t *testing.T) {
 	file := randomBlocks(3)
 	h := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file).Head()

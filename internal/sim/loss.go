@@ -83,7 +83,8 @@ func (n *node) replaceDisk(mem *disk.Mem) {
 // shelter runs a fault that only witnesses can detect. That is promised only if they can be
 // reached, so for a while before and after, they are up and their links to n work.
 func (w *world) shelter(n *node, fault func()) bool {
-	if w.sheltered != nil || w.strangers { // strangers may have stopped watching n long ago
+	// Strangers may have stopped watching n long ago, and a sole voter's last writes have no witness.
+	if w.sheltered != nil || w.strangers || w.replicas == 1 {
 		return false
 	}
 	w.sheltered = n

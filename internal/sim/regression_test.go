@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -122,6 +124,114 @@ func TestFollowerOfARemovedLeaderVotes(t *testing.T) {
 		}), nil)
 		s.writeAtOneOf(s.b, s.c)
 		s.mend(s.a, s.b)
+	})
+}
+
+func TestOvertakenFrameRemovesNoVoter(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.d.stalled = true // so that it stays absent
+		s.move(s.a, s.nodes...)
+		s.run(80 * time.Millisecond)
+		link := s.link(s.d, s.a)
+		link.clogged = true
+		s.expect(s.read(s.a), nil)
+		s.run(100 * time.Millisecond)
+		late := link.held
+		s.mend(s.d, s.a)
+		s.d.stalled = false
+		s.awaitPlacement(s.db)
+
+		replica := s.status(s.d).Replica
+		for _, frame := range late {
+			s.transmit(s.d, s.a, frame)
+		}
+		s.run(2 * time.Second)
+		s.check(s.status(s.d).Replica == replica, "a healthy voter was replaced")
+	})
+}
+
+func TestFileTransferOutlastsTheLog(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: s.fileSize})), nil)
+		other := s.create(s.a)
+		other.hurt = true
+		s.move(s.a, s.nodes...)
+		// d's link carries a frame each way now and then, while a's log turns over and over.
+		for round := 0; !s.placed(s.db) && s.err == nil; round++ {
+			s.check(round < 60, "the transfer starts again and again")
+			s.link(s.d, s.a).clogged = true
+			for i := range 50 {
+				s.begin(s.a, []*database{s.db, other}[min(i%8, 1)], call{write: true, size: 1})
+				s.run(12 * time.Millisecond)
+			}
+			s.mend(s.d, s.a)
+		}
+	})
+}
+
+// The request reaches Raft in the round in which it hears of a new leader.
+func TestDeposedLeaderForwardsNothing(t *testing.T) {
+	perform(t, func(s *scene) {
+		for _, n := range []*node{s.b, s.c} {
+			s.link(n, s.a).clogged, s.link(s.a, n).cut = true, true
+			s.resetLink(n, s.a)
+		}
+		s.writeAtOneOf(s.b, s.c)
+		s.mendOneWay(s.a, s.b)
+		s.mendOneWay(s.a, s.c)
+		s.run(300 * time.Millisecond)
+		s.begin(s.a, s.db, call{})
+		s.run(time.Millisecond)
+		s.a.paused = true
+		s.begin(s.a, s.db, call{})
+		s.mend(s.a, s.nodes...)
+		s.run(20 * time.Millisecond)
+		s.a.resume()
+	})
+}
+
+func TestCleanStopRetriesAFailedFlush(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.write(s.a), nil)
+		s.b.trap = func(op disk.Op, path string) error {
+			if op != disk.OpWrite || !strings.HasSuffix(path, ".db") {
+				return nil
+			}
+			s.b.trap = nil
+			return syscall.ENOMEM
+		}
+		s.run(500 * time.Millisecond)
+		s.until("the flush", func() bool { return s.b.trap == nil })
+		s.run(50 * time.Millisecond)
+		s.b.stop()
+		s.until("the stop", func() bool { return s.b.process == nil })
+		s.b.inspectFile(s.db, true)
+	})
+}
+
+// The copy is older than the write by only that write, and the leader dies as it answers.
+func TestLeadersLastSyncIsWitnessed(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.a.backup = s.a.disk.Clone()
+		s.c.stalled = true
+		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 1})), nil)
+		s.mayLose(s.a, s.db)
+		s.a.replaceDisk(s.a.backup)
+		s.a.boot()
+		s.until("a to retire", func() bool { return s.marks["identity retired"] > 0 })
+	})
+}
+
+func TestGroupThatLosesItsFounderIsRepairedAtOnce(t *testing.T) {
+	perform(t, func(s *scene) {
+		db := s.found([]*node{s.a, s.b, s.d})
+		s.until("the founding", func() bool { return db.founded })
+		s.mayLose(s.d, db)
+		s.d.replaceDisk(disk.NewMem(s.rng))
+		s.d.boot()
+		s.run(10 * time.Second)
+		founder := s.latestConfig(db).Members[2]
+		s.check(founder.Incarnation == s.d.incarnation, "the group waits for a leader that is gone")
 	})
 }
 
