@@ -34,15 +34,11 @@ func restartTuned() {
 	}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if runtime.NumCPU() <= 2 {
-		// Go's monitor thread naps for 20 µs at a time, and each waking interrupts the real work.
-		if ns, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0); ns == int(defaultSlack) {
-			_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
-		}
-		// A thread that wakes waits its turn, instead of taking the CPU from one in mid-batch.
-		if attr, err := unix.SchedGetAttr(0, 0); err == nil && attr.Policy == unix.SCHED_NORMAL {
-			_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: attr.Nice}, 0)
-		}
+	// Go's monitor thread naps for 20 µs at a time, and on a small node each waking interrupts the
+	// real work (journal/timer-slack.md).
+	current, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	if runtime.NumCPU() <= 2 && current == int(defaultSlack) {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
 	}
 	_ = unix.Exec(self, os.Args, env)
 }

@@ -76,6 +76,7 @@ func (m *Manager) work(w *worker, x *executor) {
 // The host calls it at the start of each round, from one goroutine.
 func (m *Manager) RunRound() {
 	m.mu.Lock()
+	m.endGathering(m.now())
 	w := m.worker
 	if m.closed || !w.busy && m.ready.len() == 0 {
 		m.mu.Unlock()

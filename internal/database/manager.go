@@ -97,7 +97,8 @@ type Manager struct {
 	tenants   map[uint64]*tenant
 	ready     queue[*tenant] // waiting for a turn, each at most once
 	caughtUp  time.Duration  // when a turn last began promptly
-	worker    *worker        // the one that has the lane
+	gather    gatherer
+	worker    *worker // the one that has the lane
 	executors map[*executor]struct{}
 	sweeping  bool // a sweep is scheduled
 	closed    bool
@@ -118,6 +119,7 @@ func newManager(h host, o Options) *Manager {
 		executors:   map[*executor]struct{}{},
 	}
 	m.roundTimer.Stop()
+	m.gather.alarm = time.AfterFunc(roundWait, h.Kick)
 	m.metrics = newMetrics(m, o.Registerer)
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -145,7 +147,7 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 	m.callBytes.Add(int64(len(c.Body)))
 	t.inbox = append(t.inbox, &job{Call: c, done: done, arrived: now})
 	t.usedAt = now
-	m.schedule(t, now)
+	m.enqueue(t, now)
 	m.mu.Unlock()
 	m.host.Kick()
 }

@@ -29,10 +29,11 @@ type job struct {
 type tenantState uint8
 
 const (
-	resting tenantState = iota
-	ready               // in Manager.ready
-	running             // in a turn
-	rerun               // in a turn, and due another
+	resting   tenantState = iota
+	gathering             // in gatherer.tenants
+	ready                 // in Manager.ready
+	running               // in a turn
+	rerun                 // in a turn, and due another
 )
 
 // A tenant is a database that is in use.
@@ -48,6 +49,8 @@ type tenant struct {
 	state         tenantState
 	readyAt       time.Duration
 	usedAt        time.Duration
+	turnAt        time.Duration // when its last turn began
+	overlapUntil  time.Duration
 	inbox         []*job             // for the next turn
 	grant         *grant             // for the next turn
 	backlog       int                // queue.len() as the last turn left it
@@ -81,7 +84,7 @@ type grant struct {
 // schedule sees to it that t gets a turn that begins after now. The caller holds mu.
 func (m *Manager) schedule(t *tenant, now time.Duration) {
 	switch t.state {
-	case resting:
+	case resting, gathering:
 		if m.ready.len() == 0 {
 			m.caughtUp = now
 		}
@@ -120,7 +123,7 @@ func (t *tenant) idle(now time.Duration) bool {
 // takeTurn is called with Manager.mu held, and releases it while the turn runs.
 func (t *tenant) takeTurn(x *executor) {
 	m, now := t.m, t.m.now()
-	if t.state = running; now-t.readyAt < promptLag {
+	if t.state, t.turnAt = running, now; now-t.readyAt < promptLag {
 		m.caughtUp = now
 	}
 	t.queue.push(t.inbox...)
@@ -150,6 +153,7 @@ func (t *tenant) takeTurn(x *executor) {
 	}
 
 	m.mu.Lock()
+	m.gather.inTurns += m.now() - now
 	again := t.state == rerun || t.tenure != nil && (t.broken || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	if again {

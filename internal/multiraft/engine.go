@@ -135,6 +135,7 @@ func (e *Engine) Round() {
 	if e.err != nil {
 		return
 	}
+	e.counters.rounds++
 	ticked := e.now >= e.nextTick
 	if ticked {
 		e.nextTick = e.now + tick

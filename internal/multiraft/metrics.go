@@ -13,7 +13,7 @@ func gauge[T int | int64 | uint64 | float64](name, help string, value func(*Stat
 	return metric{desc, prometheus.GaugeValue, func(s *Stats) float64 { return float64(value(s)) }}
 }
 
-func counter(name, help string, value func(*Stats) uint64) metric {
+func counter[T uint64 | float64](name, help string, value func(*Stats) T) metric {
 	m := gauge(name+"_total", help, value)
 	m.kind = prometheus.CounterValue
 	return m
@@ -51,6 +51,9 @@ var metrics = []metric{
 	counter("recovered_bytes", "Bytes pulled by recoveries.",
 		func(s *Stats) uint64 { return s.RecoveredBytes }),
 	counter("log_syncs", "Syncs of the shared log.", func(s *Stats) uint64 { return s.LogSyncs }),
+	counter("log_sync_seconds", "Time from sealing a batch to acting on its sync.",
+		func(s *Stats) float64 { return s.LogSyncTime.Seconds() }),
+	counter("rounds", "Rounds of the engine.", func(s *Stats) uint64 { return s.Rounds }),
 	counter("log_entries", "Entries written to the shared log.",
 		func(s *Stats) uint64 { return s.LogEntries }),
 	counter("elections", "Elections won by this node.", func(s *Stats) uint64 { return s.Elections }),

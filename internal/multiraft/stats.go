@@ -37,9 +37,11 @@ type Stats struct {
 	// Replaying counts files that are behind their log, and Backlog groups waiting to be woken.
 	Replaying, Backlog int
 
-	LogBytes, PendingBytes, DiskFree int64
-	DiskFull                         bool
-	LogSyncs, LogEntries, Elections  uint64
+	LogBytes, PendingBytes, DiskFree        int64
+	DiskFull                                bool
+	LogSyncs, LogEntries, Elections, Rounds uint64
+	// LogSyncTime is the time that all those syncs took, as the loop saw it.
+	LogSyncTime time.Duration
 	// Load is the sum of Status.Load.
 	Load float64
 }
@@ -67,8 +69,9 @@ func (r *decayingRate) add(now time.Duration, events float64) {
 }
 
 type counters struct {
-	logSyncs, logEntries, elections, recoveredBytes uint64
-	recovery                                        decayingRate
+	rounds, logSyncs, logEntries, elections, recoveredBytes uint64
+	logSyncTime                                             time.Duration
+	recovery                                                decayingRate
 
 	// writers counts the groups with a client's entry in the current window, which ends at
 	// windowEnd; lastWriters is the count of the one before.
@@ -146,6 +149,7 @@ func (e *Engine) Stats() Stats {
 	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
 	s.DiskFull = e.full.Load()
 	s.LogSyncs, s.LogEntries, s.Elections = c.logSyncs, c.logEntries, c.elections
+	s.Rounds, s.LogSyncTime = c.rounds, c.logSyncTime
 	for _, g := range e.dirty.groups {
 		s.Replaying += int(bit(!g.file.damaged && g.file.fed < g.applied))
 		if g.lead != nil {

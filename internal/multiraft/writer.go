@@ -188,6 +188,7 @@ func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
 		default:
 			e.files.logged += int64(batch.Size())
 			e.counters.logSyncs++
+			e.counters.logSyncTime += e.now - e.writer.sealedAt
 			e.counters.logEntries += uint64(batch.Entries())
 			e.log.Done(batch)
 			e.self.position = position

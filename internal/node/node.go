@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,10 @@ func Run(ctx context.Context, c Config) error {
 	// With a single thread, a sync or a call into SQLite holds up the network.
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
+	}
+	// Most of the heap is pages and deltas, which are cheap to collect and dear to keep twice.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(60)
 	}
 	if err := os.MkdirAll(c.Data, 0o700); err != nil {
 		return err

@@ -1,0 +1,83 @@
+package database
+
+import (
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// A turn costs much the same for one call as for several: cold caches, a diff, and an entry in
+// three logs. So while the CPU is short, a busy database's calls gather for a moment after each
+// turn. That spends latency where it buys capacity, and none on a node that has CPU to spare.
+const (
+	// The time between a database's turns grows from nothing to maxGather as the share of the CPU
+	// that is in use grows from gatherFrom to gatherFully. Gathering lowers that share in turn.
+	maxGather               = 50 * time.Millisecond
+	gatherFrom, gatherFully = 0.5, 0.85
+	// fullTurn calls need not wait for more.
+	fullTurn = 12
+	// Only a database whose calls have overlapped within overlapMemory gathers them. A client that
+	// waits for each reply would gain nothing.
+	overlapMemory = 2 * time.Second
+
+	usageWindow = 100 * time.Millisecond
+)
+
+// gatherer is guarded by Manager.mu.
+type gatherer struct {
+	tenants  []*tenant // some may have had their turn for another reason
+	interval time.Duration
+	alarm    *time.Timer // asks for a round while there are tenants
+
+	// usage is the recent share of the CPU, or of the lane's time if that is higher.
+	usage            float64
+	measuredAt       time.Duration
+	cpuTime, inTurns time.Duration
+}
+
+// enqueue sees to it that t gets a turn for a call that has just arrived. The caller holds mu.
+func (m *Manager) enqueue(t *tenant, now time.Duration) {
+	if t.calls.Load() > 1 {
+		t.overlapUntil = now + overlapMemory
+	}
+	worthwhile := now < t.turnAt+m.gather.interval && now < t.overlapUntil &&
+		len(t.inbox) < fullTurn && !t.inTransaction
+	switch {
+	case worthwhile && t.state == resting:
+		t.state = gathering
+		m.gather.tenants = append(m.gather.tenants, t)
+	case !worthwhile || t.state != gathering:
+		m.schedule(t, now)
+	}
+}
+
+// endGathering schedules the tenants that have waited long enough. The caller holds mu.
+func (m *Manager) endGathering(now time.Duration) {
+	g := &m.gather
+	g.measure(now)
+	g.tenants = slices.DeleteFunc(g.tenants, func(t *tenant) bool {
+		if t.state == gathering && now >= t.turnAt+g.interval {
+			m.schedule(t, now)
+		}
+		return t.state != gathering
+	})
+	if len(g.tenants) > 0 {
+		g.alarm.Reset(roundWait)
+	}
+}
+
+func (g *gatherer) measure(now time.Duration) {
+	elapsed := now - g.measuredAt
+	if elapsed < usageWindow {
+		return
+	}
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // cannot fail with these arguments
+	cpuTime := time.Duration(used.Utime.Nano() + used.Stime.Nano())
+	busy := max((cpuTime-g.cpuTime)/time.Duration(runtime.NumCPU()), g.inTurns)
+	g.usage += (min(1, float64(busy)/float64(elapsed)) - g.usage) / 4
+	g.measuredAt, g.cpuTime, g.inTurns = now, cpuTime, 0
+	shortage := (g.usage - gatherFrom) / (gatherFully - gatherFrom)
+	g.interval = time.Duration(min(max(shortage, 0), 1) * float64(maxGather))
+}
