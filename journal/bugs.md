@@ -30,3 +30,6 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A quiet leader's last sync had no witness until the next ping, so a rollback within 200 ms of a write went unnoticed | simulator | `sim.TestLeadersLastSyncIsWitnessed` |
 | A reader that finished an interrupted rename could be the only one to see a sync fail, and the node carried on | simulator | `pages.TestReaderNeverSyncs` |
 | A new group whose first leader was wiped before its election stayed unrepaired for a minute | simulator | `sim.TestGroupThatLosesItsFounderIsRepairedAtOnce` |
+| A removed replica was told to destroy itself before its removal was durable on the leader, which after a power loss needed its vote | simulator | `sim.TestReplicaIsEvictedOnlyOnceItsRemovalIsDurable` |
+| A follower whose log was full of uncommitted entries dropped the new leader's first entry, the only thing that could commit them | simulator | `sim.TestNewLeaderCommitsThroughFullLogs` |
+| Groups without a quorum rewrote their entries for ever, each ageing the others | simulator | `sim.TestStuckGroupsDoNotChaseEachOther` |

@@ -45,6 +45,10 @@ type replicaFile struct {
 	// damaged files are not fed or read. The replica goes on voting and keeping its log.
 	damaged bool
 
+	// The entries from carriedFirst on were last carried forward when that count stood at carriedAt.
+	carriedFirst uint64
+	carriedAt    int64
+
 	// working is set while a job runs on the file. afterwards is called when it ends.
 	working, checkpointing bool
 	afterwards             func()

@@ -154,9 +154,10 @@ func (e *Engine) applyConfig(g *group, entry *pb.Entry) {
 	}
 }
 
-// evict tells a replica that it has been removed, if it has, and reports whether it did.
+// evict tells a replica that it has been removed, if it has, and reports whether it did. That
+// waits until the configuration is durable, or a power loss could leave us needing its vote.
 func (e *Engine) evict(g *group, p *peer, replica uint64) bool {
-	if !g.config.removed(replica) {
+	if !g.config.removed(replica) || g.durableCommit < g.config.Index {
 		return false
 	}
 	p.send(item{g.id, g.replica, replica, removed{}})
@@ -168,7 +169,8 @@ func (e *Engine) evict(g *group, p *peer, replica uint64) bool {
 func (e *Engine) notifyEvicted(g *group) (waiting bool) {
 	for _, m := range g.lead.evicted {
 		if m.reachable() {
-			waiting = e.evict(g, m.peer, m.Replica)
+			e.evict(g, m.peer, m.Replica)
+			waiting = true
 		}
 	}
 	return waiting
@@ -239,6 +241,13 @@ func (e *Engine) Confirm(id uint64, done func(Config, error)) {
 			done(Config{}, err)
 			return
 		}
-		done(g.config, nil)
+		config := g.config
+		if g.durableCommit >= config.Index {
+			done(config, nil)
+			return
+		}
+		// The caller may destroy a replica on the strength of it: see evict.
+		e.saveState(g)
+		e.whenSynced(func() { done(config, nil) })
 	})
 }

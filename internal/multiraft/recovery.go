@@ -194,7 +194,7 @@ func (e *Engine) receiveLogPiece(g *group, p *peer, piece logPiece) {
 	e.receiveRaft(g, p, m)
 	e.charge(dataBytes(m.Entries))
 	r.after, r.left, r.due = m.GetIndex()+uint64(len(m.Entries)), piece.left, true
-	if piece.left == 0 || m.GetTerm() != r.term || e.congested(g) {
+	if piece.left == 0 || m.GetTerm() != r.term || e.congested(g) && !g.opensTerm(m) {
 		e.endRecovery(r)
 	}
 }

@@ -48,6 +48,9 @@ type fileScheduler struct {
 	creditAt               time.Duration
 	logged                 int64
 
+	// carried counts the bytes that carryForward has written.
+	carried int64
+
 	free          int64
 	spaceAt       time.Duration
 	checkingSpace bool
@@ -248,22 +251,35 @@ func (e *Engine) rest(g *group, idle bool) {
 	if index > g.log.Base().Index {
 		e.saveBase(g, index)
 	}
-	// For want of a quorum, a unit may stay unfinished and entries uncommitted. They are written
-	// again, so that they do not hold the whole log back.
-	first, end := g.log.Base().Index+1, g.log.Last()+1
-	size, limit := g.log.Bytes(first, end), e.limits.Log
-	if first < end && g.log.Age() > min(limit/4+2*size, max(limit*3/4, (limit+9*size)/8)) {
-		e.appendToLog(g, slices.Concat(f.unit.entries, g.tail.slice(g.applied+1, end, math.MaxUint64)))
-		e.saveState(g)
-	}
+	e.carryForward(g)
 	if !idle || g.lead != nil && g.lead.tenure != nil || f.store != nil && f.store.Pinned() {
 		return
 	}
 	e.closeStore(f)
 	e.trimTail(g, 0)
-	if len(g.tail.entries) == 0 && first == end {
+	if len(g.tail.entries) == 0 && g.log.Age() == 0 {
 		e.dirty.remove(g)
 	}
+}
+
+// carryForward writes the entries above a resting group's base again. For want of a quorum they
+// may stay uncommitted, or an unfinished unit, and they must not hold the whole log back.
+func (e *Engine) carryForward(g *group) {
+	s, f := &e.files, g.file
+	first, end := g.log.Base().Index+1, g.log.Last()+1
+	// What was itself carried forward does not count as age, or groups would chase each other.
+	live := g.log.Bytes(first, end)
+	if f.carriedFirst == first {
+		live = max(live, s.carried-f.carriedAt)
+	}
+	if g.log.Age()-live <= e.limits.Log/4 {
+		return
+	}
+	f.carriedFirst, f.carriedAt = first, s.carried
+	before := e.log.Buffered()
+	e.appendToLog(g, slices.Concat(f.unit.entries, g.tail.slice(g.applied+1, end, math.MaxUint64)))
+	e.saveState(g)
+	s.carried += int64(e.log.Buffered() - before)
 }
 
 // watchSpace looks at the disk's free space about once a second.

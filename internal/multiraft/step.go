@@ -22,7 +22,7 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 	switch m.GetType() {
 	case pb.MsgApp:
 		e.follow(g, p, m)
-		if len(m.Entries) > 0 && e.congested(g) {
+		if len(m.Entries) > 0 && e.congested(g) && !g.opensTerm(m) {
 			return
 		}
 	case pb.MsgHeartbeat:
@@ -48,6 +48,13 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 // let through, because the log cannot be freed until it ends.
 func (e *Engine) congested(g *group) bool {
 	return e.log.Buffered() > maxUnsynced || e.log.Size() > e.limits.Log && !g.file.unit.inUnit()
+}
+
+// opensTerm reports whether an append is from a leader that has yet to commit in its term. It is
+// let through a full log, which may be full of entries that only this can commit.
+func (g *group) opensTerm(m *pb.Message) bool {
+	term, ok := g.log.Term(m.GetCommit())
+	return ok && term < m.GetTerm()
 }
 
 func (e *Engine) step(g *group, m *pb.Message) {

@@ -161,8 +161,7 @@ func (s *session) run(c call) error {
 		delta = t.Head().Seal()
 	}
 	if err != nil {
-		rot := errors.Is(err, pages.ErrDamaged) && s.p.node.mayFindDamage(db)
-		if !rot && !errors.Is(err, syscall.ENOMEM) && !errors.Is(err, syscall.ENOSPC) {
+		if !s.excuses(err) {
 			w.failf("files: the leader's view of %s on %s failed: %v", db.name, s.p.node.name, err)
 		}
 		s.release()
@@ -183,6 +182,15 @@ func (s *session) run(c call) error {
 		s.finish(c, err)
 	})
 	return nil
+}
+
+// excuses reports whether a fault accounts for an error from the head. One that fails while it
+// opens reports only that it is closed.
+func (s *session) excuses(err error) bool {
+	rot := s.p.node.mayFindDamage(s.db)
+	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
+		errors.Is(err, pages.ErrDamaged) && rot ||
+		errors.Is(err, pages.ErrClosed) && (rot || s.p.callFailed)
 }
 
 // commit sometimes dawdles, like a thread that has lost its processor with a delta in its hands.

@@ -175,7 +175,7 @@ func (w *world) failCall(n *node) {
 			return nil
 		}
 		w.mark("disk call failed")
-		n.trap = nil
+		n.trap, n.process.callFailed = nil, true
 		return syscall.ENOMEM
 	}
 }

@@ -40,7 +40,7 @@ type process struct {
 	// working is the job whose code is on top of the stack, if any.
 	working *job
 
-	stopping, syncFailed bool
+	stopping, syncFailed, callFailed bool
 	// wreck is the disk as it was when the process was struck dead in the middle of some work.
 	// That work runs on, against a disk that no longer matters.
 	wreck *disk.Mem

@@ -176,7 +176,7 @@ func TestDeposedLeaderForwardsNothing(t *testing.T) {
 			s.link(n, s.a).clogged, s.link(s.a, n).cut = true, true
 			s.resetLink(n, s.a)
 		}
-		s.writeAtOneOf(s.b, s.c)
+		s.until("an election", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
 		s.mendOneWay(s.a, s.b)
 		s.mendOneWay(s.a, s.c)
 		s.run(300 * time.Millisecond)
@@ -232,6 +232,57 @@ func TestGroupThatLosesItsFounderIsRepairedAtOnce(t *testing.T) {
 		s.run(10 * time.Second)
 		founder := s.latestConfig(db).Members[2]
 		s.check(founder.Incarnation == s.d.incarnation, "the group waits for a leader that is gone")
+	})
+}
+
+func TestReplicaIsEvictedOnlyOnceItsRemovalIsDurable(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.db.hurt = true
+		s.move(s.a, s.a, s.b)
+		s.awaitPlacement(s.db)
+		s.move(s.a, s.a)
+		s.until("b's removal", func() bool { return len(s.status(s.a).Config.Members) == 1 })
+		s.a.stalled = true
+		s.run(500 * time.Millisecond)
+		s.a.crash(true)
+	})
+}
+
+func TestNewLeaderCommitsThroughFullLogs(t *testing.T) {
+	perform(t, func(s *scene) {
+		// Several groups each leave as much uncommitted as they may, on both logs.
+		s.limits.Piece, s.fileSize = 64<<10, 100<<10
+		s.a.crash(false)
+		s.a.boot()
+		databases := []*database{s.create(s.b, s.a), s.create(s.b, s.a), s.create(s.b, s.a)}
+		s.link(s.b, s.a).cut = true
+		for _, db := range databases {
+			db.hurt = true
+			s.begin(s.a, db, call{write: true, size: s.fileSize})
+		}
+		s.run(500 * time.Millisecond)
+		s.a.crash(true)
+	})
+}
+
+func TestStuckGroupsDoNotChaseEachOther(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.limits.Piece, s.fileSize = 64<<10, 40<<10
+		s.a.crash(false)
+		s.a.boot()
+		var databases []*database
+		for range 6 {
+			databases = append(databases, s.create(s.b, s.a))
+		}
+		s.cut(s.a, s.b)
+		for _, db := range databases {
+			db.hurt = true
+			s.begin(s.a, db, call{write: true, size: s.fileSize})
+		}
+		s.run(10 * time.Second)
+		syncs := s.a.process.engine.Stats().LogSyncs
+		s.run(10 * time.Second)
+		s.check(s.a.process.engine.Stats().LogSyncs == syncs, "the log keeps turning")
 	})
 }
 

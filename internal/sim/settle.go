@@ -34,12 +34,19 @@ func (w *world) settle() {
 		}
 	}
 	w.eachLiving(w.awaitWrite)
+	if w.anyDoomed() { // then awaitSilence cannot wait for the writes that are still on their way
+		w.run(10 * time.Second)
+	}
 	w.eachLiving(w.awaitAgreement)
 	w.awaitSilence()
 	w.inspectFiles()
 }
 
 func (db *database) living() bool { return db.founded && !db.dying && !db.gone && !db.doomed }
+
+func (w *world) anyDoomed() bool {
+	return slices.ContainsFunc(w.databases, func(db *database) bool { return db.doomed && !db.gone })
+}
 
 func (w *world) eachLiving(visit func(*database)) {
 	for _, db := range w.databases {
@@ -142,7 +149,7 @@ func (w *world) awaitSilence() {
 			return n.process == nil || n.process.engine.Stats().LogBytes > w.limits.Log
 		})
 	})
-	if slices.ContainsFunc(w.databases, func(db *database) bool { return db.doomed && !db.gone }) {
+	if w.anyDoomed() {
 		return
 	}
 	var syncs uint64
