@@ -66,7 +66,8 @@ func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
 	}
 	b, err := batonEncoding.AppendDecode(nil, baton)
 	end := len(b) - signatureSize
-	if err != nil || end < 1 || b[0] != batonVersion || !hmac.Equal(b[end:], c.sign(b[:end], group)) {
+	if err != nil || end < 1 || b[0] != batonVersion ||
+		!hmac.Equal(b[end:], c.sign(b[:end], group)) {
 		return errBaton
 	}
 	// An insecure cluster's key is no secret, so even a signed baton may be malformed.

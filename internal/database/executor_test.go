@@ -95,7 +95,8 @@ func TestSequenceStopsAtAnError(t *testing.T) {
 func TestDescribeSeesTheCurrentSchema(t *testing.T) {
 	h := withTable(t, Options{})
 	h.expect("1 ok", "SELECT * FROM t", "ALTER TABLE t ADD COLUMN fresh TEXT")
-	for _, request := range []string{`{"type":"describe","sql":"SELECT * FROM t"}`, "SELECT * FROM t"} {
+	const describe = `{"type":"describe","sql":"SELECT * FROM t"}`
+	for _, request := range []string{describe, "SELECT * FROM t"} {
 		if r := <-h.client().send(request); !strings.Contains(string(r.Body), "fresh") {
 			t.Errorf("%s: %s", request, r.Body)
 		}
@@ -105,7 +106,8 @@ func TestDescribeSeesTheCurrentSchema(t *testing.T) {
 
 func TestStreamStateTravelsInTheBaton(t *testing.T) {
 	h := withTable(t, Options{})
-	const state = "SELECT last_insert_rowid(), changes(), total_changes(), * FROM pragma_foreign_keys"
+	const state = "SELECT last_insert_rowid(), changes(), total_changes(), " +
+		"* FROM pragma_foreign_keys"
 	const stored = `{"type":"execute","stmt":{"sql_id":7}}`
 	a := h.client()
 	a.expect("ok ok ok ok", "INSERT INTO t VALUES (2)", "INSERT INTO t VALUES (3), (4)",

@@ -24,6 +24,9 @@ const (
 	importTimePerByte = time.Second / (1 << 20)
 )
 
+// maxImportedKeys bounds the index that the leader will keep in memory.
+const maxImportedKeys = 5_000_000
+
 // CheckImport checks a file from outside, and makes it fit to be a replica. It returns an
 // *ImportError if the fault is the file's. It does not sync the file.
 func CheckImport(path string) error {
@@ -43,7 +46,7 @@ func CheckImport(path string) error {
 	go func() {
 		thread := lockThread()
 		defer thread.release()
-		thread.lowerAfter(writerGraceTime, writerNiceness)
+		thread.lowerIfBusy(writerNiceness)
 		outcome <- checkContent(io.NewSectionReader(f, 0, info.Size()), filepath.Dir(path))
 	}()
 	err = <-outcome
@@ -93,14 +96,22 @@ func checkContent(source sqlite.Source, tempDir string) error {
 	conn.SetAccess(sqlite.ReadOnly)
 	conn.StartClock(importBaseTime + time.Duration(source.Size())*importTimePerByte)
 
-	var problem string
+	problem, hasKeys := "", false
 	err = conn.Query("SELECT type, name, tbl_name, sql FROM sqlite_schema", nil,
 		func(row *sqlite.Stmt) {
 			text := func(i int) string { return string(row.Column(i).Bytes) }
+			hasKeys = hasKeys || strings.EqualFold(text(1), keyTableName)
 			if !permitted(text(0), text(1), text(2), text(3)) {
 				problem = fmt.Sprintf("%.80q uses a reserved name", text(1))
 			}
 		})
+	if err == nil && problem == "" && hasKeys {
+		err = conn.Query("SELECT count(*) FROM "+keyTableName, nil, func(row *sqlite.Stmt) {
+			if row.Column(0).Int > maxImportedKeys {
+				problem = "it has too many idempotency keys; empty " + keyTableName
+			}
+		})
+	}
 	if err == nil && problem == "" {
 		err = conn.Query("PRAGMA integrity_check(1)", nil, func(row *sqlite.Stmt) {
 			if verdict := string(row.Column(0).Bytes); verdict != "ok" {

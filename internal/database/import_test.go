@@ -51,7 +51,8 @@ func (h *fakeHost) install(group uint64, file []byte) {
 	if err := errors.Join(writeErr, err, h.pool.Install(dir, "db")); err != nil {
 		h.tb.Fatal(err)
 	}
-	h.set(func() { h.groups[group] = &fakeGroup{store: h.pool.Store(dir, "db", 0, version, false)} })
+	store := h.pool.Store(dir, "db", 0, version, false)
+	h.set(func() { h.groups[group] = &fakeGroup{store: store} })
 }
 
 const sample = "CREATE TABLE t(a UNIQUE); INSERT INTO t VALUES (1);"
@@ -110,7 +111,8 @@ func FuzzImport(f *testing.F) {
 		h := newFake(t, Options{MaxCallTime: time.Second})
 		h.install(1, file)
 		k := h.keyed("k")
-		if r := <-k.send("INSERT INTO t VALUES (2)", "SELECT * FROM d('x')", "VACUUM", closeStream); r.Status != OK {
+		r := <-k.send("INSERT INTO t VALUES (2)", "SELECT * FROM d('x')", "VACUUM", closeStream)
+		if r.Status != OK {
 			t.Errorf("%+v", r)
 		}
 	})

@@ -109,3 +109,17 @@ func FuzzKeyRecord(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkLoadKeys is what a new leader pays for a busy database's keys, in the unit of one key.
+func BenchmarkLoadKeys(b *testing.B) {
+	const keys = 200_000
+	h := newFake(b, Options{})
+	h.install(1, foreignFile(b, fmt.Sprintf("%s; %s INSERT INTO %s "+
+		"SELECT i, random(), i, zeroblob(85) FROM n LIMIT %d",
+		createKeys, counted, keyTableName, keys)))
+	for b.Loop() {
+		h.keyed("k").expect("ok", closeStream)
+		h.depose(nil, false)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keys), "ns/key")
+}

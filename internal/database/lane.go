@@ -104,6 +104,6 @@ func (m *Manager) watch(w *worker) {
 		return
 	}
 	m.metrics.demotions.Inc()
-	w.thread.lowerAfter(writerGraceTime, writerNiceness)
+	w.thread.lowerIfBusy(writerNiceness)
 	m.startWorker()
 }

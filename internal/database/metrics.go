@@ -21,7 +21,7 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}
 	ms := &metrics{
-		demotions: counter("flotilla_sql_demotions_total", "Turns that ran long and left the lane."),
+		demotions: counter("flotilla_sql_demotions_total", "Long turns that left the lane."),
 		replays:   counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
 		timeouts: counter("flotilla_sql_transaction_timeouts_total",
 			"Transactions rolled back for sitting idle."),

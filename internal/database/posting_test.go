@@ -30,7 +30,8 @@ const ledger = `
 var postingFormat = func() string {
 	const number, text = `{"type":"float","value":%d}`, `{"type":"text","value":"%s"}`
 	stmt := func(sql, args string, rows bool) string {
-		return fmt.Sprintf(`"stmt":{%s,"args":[%s],"named_args":[],"want_rows":%t}}`, sql, args, rows)
+		return fmt.Sprintf(`"stmt":{%s,"args":[%s],"named_args":[],"want_rows":%t}}`,
+			sql, args, rows)
 	}
 	after := func(step int) string {
 		return fmt.Sprintf(`{"condition":{"type":"ok","step":%d},`, step)
@@ -42,7 +43,8 @@ var postingFormat = func() string {
 			"VALUES ((SELECT max(id) FROM entries), ?, ?)",
 		"UPDATE accounts SET balance = balance + ? WHERE id = ?",
 	} {
-		requests = append(requests, fmt.Sprintf(`{"type":"store_sql","sql_id":%d,"sql":%q}`, id, sql))
+		requests = append(requests,
+			fmt.Sprintf(`{"type":"store_sql","sql_id":%d,"sql":%q}`, id, sql))
 	}
 	steps := []string{
 		"{" + stmt(`"sql":"BEGIN IMMEDIATE"`, "", false),

@@ -116,7 +116,7 @@ func (r *reader) runInSlot(x *executor, j *job) (response []byte, err error) {
 	go func() {
 		thread := lockThread()
 		defer thread.release()
-		thread.lowerAfter(readerGraceTime, readerNiceness)
+		thread.lowerIfBusy(readerNiceness)
 		response, err = r.run(x, j)
 		close(done)
 	}()

@@ -114,7 +114,7 @@ func TestAGreedyStatementFailsAlone(t *testing.T) {
 	h.expect("ok", "INSERT INTO t VALUES (zeroblob(1000000))")
 }
 
-// With SQLite 3.40, each of these overflowed the stack and ended the process.
+// Each of these ended the process under SQLite 3.40, whose FTS5 a plain build may have.
 func TestEndlessNestingFailsAlone(t *testing.T) {
 	h := withTable(t, Options{MaxMemory: 128 << 20})
 	h.expect("ok ok", "CREATE VIRTUAL TABLE d USING fts5(a)", "INSERT INTO d VALUES ('a')")

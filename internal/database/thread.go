@@ -12,10 +12,9 @@ const (
 	writerNiceness = 10
 	readerNiceness = 19
 
-	// The grace keeps short work that was merely unlucky, and waited for the disk or the
-	// processor, from being starved as well.
-	writerGraceTime = 20 * time.Millisecond
-	readerGraceTime = 10 * time.Millisecond
+	// graceTime is processor time. Short work that merely had to wait, for the disk or for the
+	// processor, must not be starved as well.
+	graceTime = 5 * time.Millisecond
 )
 
 // A thread is an operating system thread that one goroutine has to itself.
@@ -32,16 +31,23 @@ func lockThread() *thread {
 	return &thread{id: threadID()}
 }
 
-// lowerAfter lowers the thread's priority, unless it has been released by then.
-func (t *thread) lowerAfter(d time.Duration, niceness int) {
-	time.AfterFunc(d, func() {
+// lowerIfBusy lowers the thread's priority once it has worked for graceTime from now on.
+func (t *thread) lowerIfBusy(niceness int) {
+	start := threadTime(t.id)
+	var check func()
+	check = func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		if !t.released {
+		switch {
+		case t.released:
+		case threadTime(t.id)-start < graceTime:
+			time.AfterFunc(graceTime, check)
+		default:
 			t.lowered = true
 			setNiceness(t.id, niceness)
 		}
-	})
+	}
+	time.AfterFunc(graceTime, check)
 }
 
 // release is the last thing that the goroutine does. Only a privileged process can raise a

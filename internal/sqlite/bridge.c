@@ -80,7 +80,7 @@ static void sql_changes(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
 	sqlite3_result_int64(ctx, in_trigger ? sqlite3_changes64(c->db) : c->changes);
 }
 
-static void sql_total_changes(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
+static void sql_total(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
 	fl_conn *c = sqlite3_user_data(ctx);
 	sqlite3_result_int64(ctx, c->total_changes + sqlite3_total_changes64(c->db) - c->total_before);
 }
@@ -102,7 +102,7 @@ static int confine(fl_conn *c) {
 	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0, NULL);
 	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, 1, NULL);
 	if (!rc) rc = sqlite3_create_function(db, "changes", 0, flags, c, sql_changes, 0, 0);
-	if (!rc) rc = sqlite3_create_function(db, "total_changes", 0, flags, c, sql_total_changes, 0, 0);
+	if (!rc) rc = sqlite3_create_function(db, "total_changes", 0, flags, c, sql_total, 0, 0);
 	// One shows other sessions' statements and the other writes raw pages.
 	if (!rc) rc = sqlite3_create_module(db, "sqlite_stmt", 0, 0);
 	if (!rc) rc = sqlite3_create_module(db, "sqlite_dbpage", 0, 0);
@@ -206,7 +206,8 @@ static int load_row(fl_conn *c, sqlite3_stmt *s) {
 			break;
 		case SQLITE_TEXT:
 		case SQLITE_BLOB:
-			v->bytes = v->type == SQLITE_TEXT ? sqlite3_column_text(s, i) : sqlite3_column_blob(s, i);
+			v->bytes = v->type == SQLITE_TEXT ? sqlite3_column_text(s, i)
+			                                  : sqlite3_column_blob(s, i);
 			if (!v->bytes && sqlite3_errcode(c->db) == SQLITE_NOMEM) return SQLITE_NOMEM;
 			v->size = sqlite3_column_bytes(s, i);
 			break;

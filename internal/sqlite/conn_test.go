@@ -37,7 +37,8 @@ func (f *memFile) Truncate(size int64) error {
 }
 
 func open(t testing.TB, source Source, sql ...string) *Conn {
-	c, err := Open(source, Options{MemoryLimit: 64 << 20, CacheSize: 64 << 10, TempDir: t.TempDir()})
+	o := Options{MemoryLimit: 64 << 20, CacheSize: 64 << 10, TempDir: t.TempDir()}
+	c, err := Open(source, o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -131,7 +132,8 @@ func TestChangesInATrigger(t *testing.T) {
 	c := open(t, new(memFile), "CREATE TABLE t(a)", "CREATE TABLE log(n)",
 		`CREATE TRIGGER g AFTER INSERT ON t BEGIN
 			INSERT INTO log VALUES (0), (0); INSERT INTO log VALUES (changes()); END`)
-	if n := run(t, c, "INSERT INTO t VALUES (1)", "SELECT max(n) * 10 + changes() FROM log"); n != 21 {
+	n := run(t, c, "INSERT INTO t VALUES (1)", "SELECT max(n) * 10 + changes() FROM log")
+	if n != 21 {
 		t.Errorf("got %d", n)
 	}
 }
@@ -158,7 +160,8 @@ func TestVerbOf(t *testing.T) {
 
 // FuzzSandbox checks that no script changes a reserved table or leaves a TEMP object.
 func FuzzSandbox(f *testing.F) {
-	f.Add("CREATE TABLE t(a); CREATE TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM _flotilla_x; END")
+	f.Add("CREATE TABLE t(a);" +
+		"CREATE TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM _flotilla_x; END")
 	f.Add("BEGIN READONLY; ALTER TABLE t RENAME TO \"_flotilla_y\"; ROLLBACK; VACUUM")
 	f.Add("PRAGMA temp.user_version = 1; CREATE VIEW temp.v AS SELECT 1")
 	f.Fuzz(func(t *testing.T, sql string) {

@@ -49,7 +49,8 @@ static void sql_math(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
 		}
 		x[i] = sqlite3_value_double(argv[i]);
 	}
-	sqlite3_result_double(ctx, f->binary ? f->binary(x[0], x[1]) : f->unary ? f->unary(x[0]) : M_PI);
+	double y = f->binary ? f->binary(x[0], x[1]) : f->unary ? f->unary(x[0]) : M_PI;
+	sqlite3_result_double(ctx, y);
 }
 
 int fl_extend(sqlite3 *db) {

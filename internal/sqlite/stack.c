@@ -1,5 +1,5 @@
 // Tenants can make SQLite recurse without end: a chain of views, a long JSON path, a full-text
-// query. Recent versions limit the cases they know of. An overflow would end the process, so there
+// query. It limits the cases that it knows of. An overflow would end the process, so there
 // is a general defence too, in two halves.
 //
 // Recursion that builds something must allocate, and the allocator refuses once the stack is deep.

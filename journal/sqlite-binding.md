@@ -1,0 +1,50 @@
+# Getting SQLite into the binary
+
+**Problem.** `go build ./cmd/flotilla`, with no tags, must give a recent SQLite with FTS5, and we
+do not commit other people's code. `github.com/mattn/go-sqlite3` compiles the amalgamation, but has
+FTS5 and the mathematical functions only under build tags. A cgo package cannot set another's flags,
+nor name a file in the module cache.
+
+| Option | Outcome |
+|---|---|
+| A module with FTS5 by default (tailscale/sqlite, go-llsqlite/crawshaw, eatonphil/gosqlite, rqlite's fork) | None could be had where this was built, so none was tried |
+| A SQLite in pure Go | Not tried again: earlier experiments had them a fifth to two fifths slower |
+| The system's library (Debian 12: 3.40.1) | Used first, and for the `baseline` tag. Dropped, see below |
+| **mattn's 3.54 always; under a plain build, FTS5 from Debian's static library** | Chosen |
+
+The system's library seemed the plain answer. Then three of nine hand-written attacks ended the
+process, each with one read-only statement: 30,000 chained CTEs, a JSON path a million deep, and an
+FTS5 query of 300,000 `NOT`s. 3.54 refused all three. 3.40 also lacks `jsonb()` and `concat()`.
+Speed did not decide it: 60.4 to 60.6 µs a posting against 55.2 to 58.0 in one run side by side, and
+no clear difference in two others.
+
+Debian does not build from the amalgamation, so `fts5.o` is a member of its own in `libsqlite3.a`,
+and it refers only to SQLite's public interface. The linker takes that one member. The mathematical
+functions are a table over libm. `make build` sets the tags and needs neither.
+
+**What it costs.** On a Linux outside Debian's family a plain build may not link, and needs
+`-tags sqlite_fts5`. Only Debian 12 was tried. A weak symbol would have let it degrade, but needs a
+linker flag that cgo does not allow. And a plain build has the system's older FTS5.
+
+## Stack overflow
+
+Since that FTS5 still has one of the three, and others may be unknown, the defence is general
+(`stack.c`): the allocator refuses when the stack is more than 1 MiB deep, and threads get 256 MiB
+of address space for what recurses without allocating. With it 3.40 failed all three with
+`SQLITE_NOMEM`, up to 9 million `NOT`s. It rests on each level costing more heap than stack. That
+held for these cases; it is not a proof.
+
+## Traps in the sandbox
+
+- The progress handler runs once more *after* a statement has committed, and would report a commit
+  as interrupted. It says nothing once the statement has written to the file.
+- Resetting `INSERT ... RETURNING` early commits it, so an oversized result interrupts it instead.
+- Flag PRAGMAs act when compiled, even by `describe` or `EXPLAIN`. They are never cached, and the
+  flags are read back or reset when a stream leaves the connection.
+- A cached statement is not authorized again. Those compiled for Flotilla itself are marked.
+- The authorizer is not told a table's new name, nor what a foreign key refers to. Those statements'
+  text is searched for reserved names.
+- `SELECT optimize(t)` on FTS4 writes and claims to be read-only. A commit hook stops it.
+
+**Not solved.** SQLite cannot be interrupted inside one function, and `instr()` on two huge strings
+is quadratic. Such a call keeps a low-priority thread, and its own database, until it returns.
