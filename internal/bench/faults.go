@@ -61,7 +61,7 @@ func (s *stage) victim(offset int) *local.Node {
 
 func (s *stage) suffer(o outage) {
 	n, avoid := s.victim(0), ""
-	busy, sleeping := s.ledBy(n, s.busy), s.ledBy(n, s.sleepers(100))
+	busy, sleeping := s.ledBy(n.Name, s.busy), s.ledBy(n.Name, s.sleepers(100))
 	s.sleep(2 * leadIn) // in which the sleepers, woken by the question, fall asleep again
 	began := s.event("%s %s", n.Name, o.what)
 	if o.silent {
@@ -72,28 +72,69 @@ func (s *stage) suffer(o outage) {
 	if s.check(err); err != nil {
 		return
 	}
-	s.took("the busy databases that it led all took a write after", s.probe(busy, avoid, began))
-	s.sleep(time.Until(began.Add(min(3*time.Second, s.length/2))))
-	s.took("sleeping ones then all took their first within", s.probe(sleeping, avoid, time.Now()))
+	s.timeFailover(busy, sleeping, avoid, began)
 	s.sleep(time.Until(began.Add(s.length - time.Second/2)))
 
 	cured := s.event("%s %s", n.Name, o.cure)
 	s.check(undo())
 	s.check(n.AwaitReady(s.ctx))
 	s.took("ready after", time.Since(cured))
+	s.timeReturn(cured)
+}
+
+// watchOutage watches the first node while somebody else fails it and brings it back. The failure is
+// dated from the last poll that the node answered, so no figure is too low.
+func watchOutage(s *stage) {
+	url := s.flotilla.URLs()[0]
+	name, err := s.flotilla.NameOf(s.ctx, url)
+	s.check(err)
+	busy, sleeping := s.ledBy(name, s.busy), s.ledBy(name, s.sleepers(100))
+	s.sleep(2 * leadIn)
+	s.progress.printf("  waiting for %s to fail\n", name)
+	began := s.awaitReadiness(url, false)
+	s.stream.Exclude(url)
+	s.eventAt(began, name+" stops answering")
+	s.timeFailover(busy, sleeping, url, began)
+
+	cured := s.awaitReadiness(url, true)
+	s.eventAt(cured, name+" is ready again")
+	s.timeReturn(cured)
+}
+
+// awaitReadiness polls a node until it is ready, or is not. It returns the time of the last
+// poll that said otherwise.
+func (s *stage) awaitReadiness(url string, want bool) (before time.Time) {
+	const every, timeout = 10 * time.Millisecond, 400 * time.Millisecond
+	for before = time.Now(); s.sleep(every); {
+		sent := time.Now()
+		if s.flotilla.Ready(s.ctx, url, timeout) == want {
+			break
+		}
+		before = sent
+	}
+	return before
+}
+
+func (s *stage) timeFailover(busy, sleeping []*ledger.Firm, avoid string, began time.Time) {
+	s.took("the busy databases that it led all took a write after", s.probe(busy, avoid, began))
+	s.sleep(time.Until(began.Add(min(3*time.Second, s.length/2))))
+	s.took("sleeping ones then all took their first within", s.probe(sleeping, avoid, time.Now()))
+}
+
+func (s *stage) timeReturn(cured time.Time) {
 	s.stream.Exclude("")
 	s.awaitLevel(cured)
 	s.awaitEven("leaders", cured, time.Minute, func(n driver.Node) int { return n.Leaders })
 	s.sleep(leadOut)
 }
 
-func (s *stage) ledBy(n *local.Node, firms []*ledger.Firm) (led []*ledger.Firm) {
+func (s *stage) ledBy(node string, firms []*ledger.Firm) (led []*ledger.Firm) {
 	var mu sync.Mutex
 	s.check(forEach(s.ctx, firms, 4, func(ctx context.Context, f *ledger.Firm) error {
 		db, err := s.flotilla.Describe(ctx, f.Name)
 		mu.Lock()
 		defer mu.Unlock()
-		if db.Leader == n.Name {
+		if db.Leader == node {
 			led = append(led, f)
 		}
 		return err

@@ -58,6 +58,8 @@ var scenarios = map[string]scenario{
 	"rolling":    fault("SIGTERM and restart each node in turn", rolling),
 	"kill-all":   fault("kill every node, and start them again", killAll),
 	"grow":       fault("add a node, wait until it has its share, drain and remove it", grow),
+	"outage": {about: "wait while you fail the first node of --urls, and bring it back",
+		script: watchOutage, length: brief},
 	"rebuild": {about: "wipe a node of a quiet cluster, and time its rebuilding",
 		script: rebuild, length: brief, quiet: true, fault: true},
 

@@ -117,10 +117,15 @@ func (s *stage) second() int { return int(time.Since(s.start) / time.Second) }
 func (s *stage) event(format string, args ...any) time.Time {
 	second := s.second() + 1
 	s.sleep(time.Until(s.start.Add(time.Duration(second) * time.Second)))
-	event := report.Event{Second: second, What: fmt.Sprintf(format, args...)}
-	s.result.Events = append(s.result.Events, event)
-	s.progress.printf("  at %d s: %s\n", second, event.What)
+	s.eventAt(s.start.Add(time.Duration(second)*time.Second), fmt.Sprintf(format, args...))
 	return time.Now()
+}
+
+// eventAt notes what happened at a moment, under the second that holds it.
+func (s *stage) eventAt(t time.Time, what string) {
+	event := report.Event{Second: int(t.Sub(s.start) / time.Second), What: what}
+	s.result.Events = append(s.result.Events, event)
+	s.progress.printf("  at %d s: %s\n", event.Second, what)
 }
 
 func (s *stage) figure(name string, value float64, unit string) {

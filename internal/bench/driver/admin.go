@@ -2,6 +2,7 @@ package driver
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -175,6 +176,17 @@ func (d *Driver) Nodes(ctx context.Context) ([]Node, error) {
 	var list struct{ Nodes []Node }
 	err := d.call(ctx, http.MethodGet, "/v1/nodes", &list)
 	return list.Nodes, err
+}
+
+// NameOf returns the name of the member that advertises a URL.
+func (d *Driver) NameOf(ctx context.Context, url string) (string, error) {
+	nodes, err := d.Nodes(ctx)
+	for _, n := range nodes {
+		if e := d.find(n.HTTP); e != nil && e.url == url {
+			return n.Name, nil
+		}
+	}
+	return "", cmp.Or(err, fmt.Errorf("no node advertises %s", url))
 }
 
 // Status returns how much repair and movement is left.

@@ -90,7 +90,7 @@ func (e *endpoint) watch() {
 			return
 		case <-tick:
 		}
-		if failures++; e.ready(interval) {
+		if failures++; e.driver.Ready(e.ctx, e.url, interval) {
 			failures = 0
 		}
 		if e.down.Store(failures >= 2); failures == 2 {
@@ -99,10 +99,11 @@ func (e *endpoint) watch() {
 	}
 }
 
-func (e *endpoint) ready(timeout time.Duration) bool {
-	ctx, cancel := context.WithTimeout(e.ctx, timeout)
+// Ready reports whether a node passes /readyz in time.
+func (d *Driver) Ready(ctx context.Context, url string, timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	resp, err := e.driver.request(ctx, http.MethodGet, e.url+"/readyz", nil)
+	resp, err := d.request(ctx, http.MethodGet, url+"/readyz", nil)
 	if err != nil {
 		return false
 	}
