@@ -38,7 +38,8 @@ func (m raftMessage) describe() string {
 // String describes the node, its peers and each of its replicas.
 func (e *Engine) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "node %s %+v, serving %v\n  %+v", e.name, e.self.standing, e.serving(), e.Stats())
+	fmt.Fprintf(&b, "node %s %+v, serving %v\n  %+v",
+		e.name, e.self.standing, e.serving(), e.Stats())
 	for _, p := range e.peers.list {
 		fmt.Fprintf(&b, "\n  peer %s: incarnation %d, %+v", p.name, p.witnessed.incarnation, p.view)
 	}
@@ -52,11 +53,11 @@ func (e *Engine) describe(b *strings.Builder, g *group) {
 	fmt.Fprintf(b, "\n  group %d, replica %d: %+v, applied %d, awake %v, dirty %v, frozen %v",
 		g.id, g.replica, g.hard, g.applied, e.awake.has(g), e.dirty.has(g), g.frozen)
 	fmt.Fprintf(b, "\n    %+v", g.config)
-	fmt.Fprintf(b, "\n    log %d..%d, base %d, in memory from %d, age %d; %d requests, %d proposals",
+	fmt.Fprintf(b, "\n    log %d..%d, base %d, tail from %d, age %d; %d requests, %d proposals",
 		g.log.First(), g.log.Last(), g.log.Base().Index, g.firstInMemory(), g.log.Age(),
 		len(g.requests), len(g.proposals))
 	f := g.file
-	fmt.Fprintf(b, "\n    file: fed %d, whole %d, last delta %d, flushed %d, blurred to %d, damaged %v",
+	fmt.Fprintf(b, "\n    file: fed %d, whole %d, delta %d, flushed %d, blurred to %d, damaged %v",
 		f.fed, f.whole, f.lastDelta, f.flushed, f.blurredTo, f.damaged)
 	if g.lead == nil {
 		fmt.Fprintf(b, "\n    follows %d of term %d (believed: %v), election %+v",

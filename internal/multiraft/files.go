@@ -45,7 +45,7 @@ type replicaFile struct {
 	// damaged files are not fed or read. The replica goes on voting and keeping its log.
 	damaged bool
 
-	// The entries from carriedFirst on were last carried forward when that count stood at carriedAt.
+	// The entries from carriedFirst on were carried forward when that count stood at carriedAt.
 	carriedFirst uint64
 	carriedAt    int64
 

@@ -200,14 +200,16 @@ func (e *Engine) tickLeader(g *group) bool {
 	})
 	unconfirmed := lead.confirmed < lead.asked && len(g.proposals) > 0
 	stranded := e.releaseFollowers(g)
-	if lead.transferring || !stranded && (beat || unconfirmed && e.now-lead.confirmedAt >= resendAfter) {
+	if lead.transferring || !stranded &&
+		(beat || unconfirmed && e.now-lead.confirmedAt >= resendAfter) {
 		e.heartbeat(g)
 	}
 	e.updateAdmission(g)
 	changing := e.reconcile(g)
 	evicting := !behind && e.notifyEvicted(g)
 	transferring := e.tickTransfer(g)
-	if behind || changing || transferring || g.applied < lead.last && g.hasQuorum((*member).reachable) {
+	if behind || changing || transferring ||
+		g.applied < lead.last && g.hasQuorum((*member).reachable) {
 		return true
 	}
 	if recovering || evicting || stranded {

@@ -23,7 +23,8 @@ func (m *member) lost() bool {
 
 // settled reports whether the group has the members that it wants, and none is lost.
 func (g *group) settled() bool {
-	return g.config.placed() && !slices.ContainsFunc(g.members, func(m member) bool { return m.lost() })
+	return g.config.placed() &&
+		!slices.ContainsFunc(g.members, func(m member) bool { return m.lost() })
 }
 
 // reconcile takes the next step from the members that a group has to those that it wants, and

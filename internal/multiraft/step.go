@@ -115,7 +115,7 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 				e.send(g, m.GetTo(), raftMessage{m})
 			}
 		case pb.MsgReadIndex, pb.MsgTransferLeader:
-			// Raft had stepped down earlier in the round, and would forward these to the new leader.
+			// Raft stepped down earlier in the round, and would forward these to the new leader.
 		case pb.MsgHeartbeatResp:
 			m.Commit, m.Reject = new(g.hard.Commit), new(g.file.damaged)
 			fallthrough

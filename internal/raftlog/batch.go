@@ -43,7 +43,8 @@ func (h header) put(b []byte, id uint64) {
 // parseHeader reports whether b starts with a header that this log wrote at pos.
 func parseHeader(b []byte, pos int64, id uint64) (header, bool) {
 	h := header{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:])}
-	return h, h.pos == pos && h.length >= headerSize && le.Uint64(b[24:]) == xxh3.HashSeed(b[:24], id)
+	return h, h.pos == pos && h.length >= headerSize &&
+		le.Uint64(b[24:]) == xxh3.HashSeed(b[:24], id)
 }
 
 // Batch is a set of changes on its way to the disk.

@@ -13,7 +13,7 @@ import (
 // depend on earlier ones. That is why a base repeats the state: a stream's latest base record and
 // the entries above that base are all it needs from the past.
 const (
-	recordEntries   = 1 + iota // group, first index, count, then each: term, type, size, CRC 4, bytes
+	recordEntries   = 1 + iota // group, first index, count, then each: term, type, size, CRC, bytes
 	recordState                // group, term, vote, commit
 	recordBase                 // group, term, vote, commit, base index, base term, data
 	recordReset                // as recordBase, and drops the entries

@@ -43,9 +43,15 @@ func (w *world) randomCalls() {
 		return
 	}
 	for range pick(w.rng, 1, 1, 1, 4) {
-		write := !w.oneIn(3)
-		w.route(db, func(n *node, done func(error)) { n.submit(db, call{write: write, done: done}) }, nil)
+		w.request(db, call{write: !w.oneIn(3)})
 	}
+}
+
+// request routes a call, whose done may be nil.
+func (w *world) request(db *database, c call) {
+	w.route(db, func(n *node, done func(error)) {
+		n.submit(db, call{c.write, c.size, done})
+	}, c.done)
 }
 
 // route tries something at the likely leader and follows hints, as a router would. Sometimes it
@@ -109,7 +115,7 @@ func (s *session) serve() {
 		}
 	}
 	w, served := s.db.w, s.served
-	w.after(w.around(pick[time.Duration](w.rng, 30, 1000)*time.Millisecond), func() {
+	w.after(w.aroundMillis(30, 1000), func() {
 		if s.served == served && !s.waiting {
 			s.release()
 		}
@@ -119,8 +125,9 @@ func (s *session) serve() {
 func (s *session) lead() {
 	s.waiting, s.tenure = true, nil
 	answered := s.p.ask("Lead")
+	lost := func() { s.db.w.mark("tenure lost") }
 	s.p.Post(func() {
-		s.p.engine.Lead(s.db.id, func() { s.db.w.mark("tenure lost") }, func(t *multiraft.Tenure, err error) {
+		s.p.engine.Lead(s.db.id, lost, func(t *multiraft.Tenure, err error) {
 			if s.waiting, s.tenure = false, t; !answered() {
 				return
 			}
@@ -239,7 +246,8 @@ func (s *session) change(parent *version, size int) (*version, error) {
 	w, head := s.db.w, s.tenure.Head()
 	content := bytes.Clone(parent.content)
 	resize := func(size int) {
-		content = append(content[:min(size, len(content))], make([]byte, max(size-len(content), 0))...)
+		kept := min(size, len(content))
+		content = append(content[:kept], make([]byte, size-kept)...)
 	}
 	var errs []error
 	write := func(data []byte, at int) {

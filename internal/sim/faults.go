@@ -14,7 +14,9 @@ var faults = []action{
 	{"kill", onNode(func(w *world, n *node) { w.outage(n, false) })},
 	{"power loss", onNode(func(w *world, n *node) { w.outage(n, true) })},
 	{"power loss of all nodes", onNode(func(w *world, _ *node) { w.blackout() })},
-	{"power loss armed for an acknowledgement", onNode(func(w *world, _ *node) { w.crashOnAck = true })},
+	{"power loss armed for an acknowledgement", onNode(func(w *world, _ *node) {
+		w.crashOnAck = true
+	})},
 	{"crash armed for a disk call", onNode((*world).ambush)},
 	{"sync armed to fail", onNode((*world).failSync)},
 	{"disk call armed to fail", onNode((*world).failCall)},
@@ -42,7 +44,9 @@ var faults = []action{
 		n.fill(pick[int64](w.rng, 0, 10<<10, 100<<10))
 		w.repair(n.makeRoom)
 	})},
-	{"clock jump", onNode(func(w *world, n *node) { n.skew = w.around(48*time.Hour) - 48*time.Hour })},
+	{"clock jump", onNode(func(w *world, n *node) {
+		n.skew = w.around(48*time.Hour) - 48*time.Hour
+	})},
 	{"node cut off", onNode(func(w *world, n *node) {
 		w.cut(n, w.nodes...)
 		if w.oneIn(2) { // the others know at once, and it does not
@@ -61,11 +65,16 @@ var faults = []action{
 		w.repair(func() { w.mend(a, b) })
 		return true
 	}},
-	{"one-way cut", onNode(func(w *world, n *node) { w.obstruct(n, func(l *link) { l.cut = true }) })},
-	{"clogged links", onNode(func(w *world, n *node) { w.obstruct(n, func(l *link) { l.clogged = true }) })},
+	{"one-way cut", onNode(func(w *world, n *node) {
+		w.obstruct(n, func(l *link) { l.cut = true })
+	})},
+	{"clogged links", onNode(func(w *world, n *node) {
+		w.obstruct(n, func(l *link) { l.clogged = true })
+	})},
 	{"connection reset", onNode(func(w *world, n *node) { w.resetLink(w.anyNode(), n) })},
 	{"bad network", func(w *world) bool {
-		w.lose, w.repeat, w.delay = pick(w.rng, 0, 30, 4), pick(w.rng, 0, 30, 4), pick(w.rng, 0, 30, 4)
+		odds := func() int { return pick(w.rng, 0, 30, 4) }
+		w.lose, w.repeat, w.delay = odds(), odds(), odds()
 		w.after(w.around(5*time.Second), func() { w.lose, w.repeat, w.delay = 0, 0, 0 })
 		return true
 	}},
@@ -102,7 +111,7 @@ func (w *world) victim() *node {
 // repair undoes a fault: at once, after an election, or after every timeout has passed.
 func (w *world) repair(undo func()) {
 	era := w.era
-	w.after(w.around(pick[time.Duration](w.rng, 20, 400, 1500, 4000)*time.Millisecond), func() {
+	w.after(w.aroundMillis(20, 400, 1500, 4000), func() {
 		if w.era == era {
 			undo()
 		}

@@ -72,7 +72,8 @@ func TestReadWaitsForTheWritesItSaw(t *testing.T) {
 func TestOverwrittenWriteIsNotApplied(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.cut(s.a, s.nodes...)
-		first, second := s.begin(s.a, s.db, call{write: true}), s.begin(s.a, s.db, call{write: true})
+		first := s.begin(s.a, s.db, call{write: true})
+		second := s.begin(s.a, s.db, call{write: true})
 		s.writeAtOneOf(s.b, s.c)
 		s.expect(*first, errUnanswered)
 		s.mend(s.a, s.nodes...)
@@ -85,7 +86,7 @@ func TestOverwrittenWriteIsNotApplied(t *testing.T) {
 func TestSteppingDownIsNoProof(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.link(s.b, s.a).cut, s.link(s.c, s.a).cut = true, true
-		write := s.begin(s.a, s.db, call{write: true, size: 1}) // one piece, so b and c get it whole
+		write := s.begin(s.a, s.db, call{write: true, size: 1}) // one piece, which they both get
 		s.writeAtOneOf(s.b, s.c)
 		s.mend(s.a, s.nodes...)
 		err := s.finish(write)
@@ -177,7 +178,7 @@ func TestRottenLeaderIsRebuilt(t *testing.T) {
 			}
 		}
 		s.check(s.read(s.a) != nil, "a rotten page was served")
-		s.until("the damage to be noticed", func() bool { return s.marks["damaged file noticed"] > 0 })
+		s.until("a to notice", func() bool { return s.marks["damaged file noticed"] > 0 })
 	})
 }
 

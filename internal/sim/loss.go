@@ -83,7 +83,7 @@ func (n *node) replaceDisk(mem *disk.Mem) {
 // shelter runs a fault that only witnesses can detect. That is promised only if they can be
 // reached, so for a while before and after, they are up and their links to n work.
 func (w *world) shelter(n *node, fault func()) bool {
-	// Strangers may have stopped watching n long ago, and a sole voter's last writes have no witness.
+	// Strangers may not be watching n, and a sole voter's last writes have no witness.
 	if w.sheltered != nil || w.strangers || w.replicas == 1 {
 		return false
 	}
@@ -157,7 +157,9 @@ func (w *world) loseFile() bool {
 func (db *database) dir() string { return fmt.Sprintf("db/%016x", db.id) }
 
 func (n *node) files(prefix string) []string {
-	return slices.DeleteFunc(n.disk.Files(), func(f string) bool { return !strings.HasPrefix(f, prefix) })
+	return slices.DeleteFunc(n.disk.Files(), func(f string) bool {
+		return !strings.HasPrefix(f, prefix)
+	})
 }
 
 // flipBit damages a file whose path has the prefix, preferably where it holds something.

@@ -40,12 +40,12 @@ func (w *world) send(from, to *node, parts [][]byte) {
 		w.marks["frame lost"]++
 	case exposed && w.oneIn(w.delay):
 		w.marks["frame overtaken"]++
-		w.deliver(from, to, frame, w.around(pick[time.Duration](w.rng, 20, 1000)*time.Millisecond))
+		w.deliver(from, to, frame, w.aroundMillis(20, 1000))
 	default:
 		w.transmit(from, to, frame)
 		if w.oneIn(w.repeat) {
 			w.marks["frame repeated"]++
-			w.deliver(from, to, frame, w.around(pick[time.Duration](w.rng, 2, 1000)*time.Millisecond))
+			w.deliver(from, to, frame, w.aroundMillis(2, 1000))
 		}
 	}
 }

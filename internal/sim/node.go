@@ -124,7 +124,9 @@ func (n *node) boot() {
 	engine.Subscribe(multiraft.Events{
 		Doubt:  func(group uint64) { w.resolveDoubt(n, w.databases[group-1]) },
 		Config: w.noteConfig,
-		Broken: func(group uint64, err error) { w.failf("bug: group %d on %s: %v", group, n.name, err) },
+		Broken: func(group uint64, err error) {
+			w.failf("bug: group %d on %s: %v", group, n.name, err)
+		},
 	})
 	p.wakeIn(0)
 }
@@ -219,7 +221,8 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 		w.mark("damaged file noticed")
 		// A rebuild would repair what a bug had done, and hide it.
 		if db := w.database(attrs["database"]); !l.n.mayFindDamage(db) {
-			w.failf("files: %s on %s is damaged, and not by a fault: %s", db.name, l.n.name, attrs["why"])
+			w.failf("files: %s on %s is damaged, and not by a fault: %s",
+				db.name, l.n.name, attrs["why"])
 		}
 	case strings.Contains(r.Message, "log is damaged"):
 		w.mark("damaged log noticed")

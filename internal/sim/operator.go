@@ -23,7 +23,7 @@ var chores = []action{
 			w.tombstone(db)
 		}
 	})},
-	{"move", onDatabase(func(w *world, db *database) { w.place(db, w.someNodes(w.replicas), nil) })},
+	{"move", onDatabase(func(w *world, db *database) { w.place(db, w.someNodes(w.replicas)) })},
 	{"transfer", onDatabase(func(w *world, db *database) {
 		to := w.anyNode()
 		for _, n := range w.nodes {
@@ -109,10 +109,10 @@ func (w *world) foundRest(db *database, config multiraft.Config, nodes []*node) 
 	})
 }
 
-func (w *world) place(db *database, nodes []*node, done func(error)) {
+func (w *world) place(db *database, nodes []*node) {
 	w.atLeader(db, "place", func(e *multiraft.Engine, done func(error)) {
 		e.Place(db.id, names(nodes), done)
-	}, done)
+	}, nil)
 }
 
 func (w *world) tombstone(db *database) {

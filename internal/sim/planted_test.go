@@ -23,7 +23,7 @@ type plant struct {
 // An edit replaces text that occurs once in a file under internal/.
 type edit struct{ file, old, new string }
 
-const wrongAnswer = "durability|linearizability|refusal|order|atomicity"
+const lie = "durability|linearizability|refusal|order|atomicity"
 
 var plants = []plant{
 	{name: "skipped log sync", caught: "durability|lost nothing|no good reason", edits: []edit{
@@ -35,10 +35,11 @@ var plants = []plant{
 	{name: "reply before commit", caught: "durability", edits: []edit{
 		{"multiraft/commit.go", "case leading && p.index <= g.hard.Commit:", "case leading:"},
 	}},
-	{name: "read without quorum", caught: "linearizability", edits: []edit{
-		{"multiraft/commit.go", "p.check > g.lead.confirmed", "false"},
-	}},
-	{name: "wiped node votes", caught: wrongAnswer, scenario: "TestWipedNodeDoesNotVote", edits: []edit{
+	{
+		name: "read without quorum", caught: lie, scenario: "DeposedLeaderShowsNothing",
+		edits: []edit{{"multiraft/commit.go", "p.check > g.lead.confirmed", "false"}},
+	},
+	{name: "wiped node votes", caught: lie, scenario: "WipedNodeDoesNotVote", edits: []edit{
 		{"multiraft/peers.go", "return p.witnessed.incarnation == m.Incarnation", "return true"},
 		{"multiraft/membership.go", "m.peer.witnessed.incarnation > m.Incarnation", "false"},
 		{"multiraft/engine.go", "if g == nil || g.replica != it.to || g.broken {", `
@@ -54,19 +55,20 @@ var plants = []plant{
 			if g == nil || g.replica != it.to || g.broken {`},
 	}},
 	{
-		name: "rolled-back node votes", caught: wrongAnswer, scenario: "TestRolledBackNodeDoesNotVote",
+		name: "rolled-back node votes", caught: lie, scenario: "RolledBackNodeDoesNotVote",
 		edits: []edit{{"multiraft/identity.go", "if !e.self.knows(h.remembered) {", "if false {"}},
 	},
 	{
 		name: "vote request before its term is durable", caught: "not on b's disk",
-		scenario: "TestVoteRequestWaitsForItsTerm",
+		scenario: "VoteRequestWaitsForItsTerm",
 		edits:    []edit{{"multiraft/step.go", "e.whenSaved(g, m)\n", "e.deliver(g, m)\n"}},
 	},
 	{name: "refusal without proof", caught: "refusal", edits: []edit{
 		{"multiraft/commit.go", "case p.check != 0 && !leading:", "case !leading:"},
 	}},
 	{name: "file ahead of the durable commit index", caught: "files", edits: []edit{
-		{"multiraft/writer.go", "open.commits = append(open.commits, savedCommit{g, g.hard.Commit})",
+		{"multiraft/writer.go",
+			"open.commits = append(open.commits, savedCommit{g, g.hard.Commit})",
 			"g.durableCommit = 1 << 62"},
 	}},
 }
@@ -79,7 +81,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			out, err := exec.Command("go", "test", "-overlay", p.overlay(t), "-vet=off", "-count=1",
-				"-run", "^"+cmp.Or(p.scenario, "TestHunt")+"$", "-hunt", p.caught, "-seeds=3000",
+				"-run", "^Test"+cmp.Or(p.scenario, "Hunt")+"$", "-hunt", p.caught, "-seeds=3000",
 			).CombinedOutput()
 			complaint := regexp.MustCompile(`seed \d+: .*(` + p.caught + `).*`).Find(out)
 			if err == nil || complaint == nil {

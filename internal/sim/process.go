@@ -106,7 +106,9 @@ func (p *process) runJob(j *job) {
 // intercept sees every call to the disk.
 func (p *process) intercept(op disk.Op, path string) (err error) {
 	n := p.node
-	if p.working != nil && (op == disk.OpWrite || op == disk.OpSync) && !strings.HasSuffix(path, ".tmp") {
+	// The log holds a lock while it makes a temporary file.
+	if p.working != nil && (op == disk.OpWrite || op == disk.OpSync) &&
+		!strings.HasSuffix(path, ".tmp") {
 		n.w.overlap()
 	}
 	if p.wreck != nil {

@@ -176,12 +176,12 @@ func TestDeposedLeaderForwardsNothing(t *testing.T) {
 			s.link(n, s.a).clogged, s.link(s.a, n).cut = true, true
 			s.resetLink(n, s.a)
 		}
-		s.until("an election", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
+		s.until("a leader", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
 		s.mendOneWay(s.a, s.b)
 		s.mendOneWay(s.a, s.c)
 		s.run(300 * time.Millisecond)
 		s.begin(s.a, s.db, call{})
-		s.run(time.Millisecond)
+		s.run(20 * time.Millisecond) // for a tenure
 		s.a.paused = true
 		s.begin(s.a, s.db, call{})
 		s.mend(s.a, s.nodes...)

@@ -41,7 +41,8 @@ func performSeed(t *testing.T, seed uint64, script func(*scene)) {
 		nodes: 4, replicas: 3, fileSize: 20 << 10, writeSize: 100,
 		latency: time.Millisecond, diskLatency: time.Millisecond, roundDelay: 50 * time.Microsecond,
 		limits: multiraft.Limits{
-			Log: 256 << 10, Segment: 16 << 10, Piece: 512, Chunk: 8 << 10, Tail: 4, Reserve: 64 << 10,
+			Log: 256 << 10, Segment: 16 << 10, Piece: 512,
+			Chunk: 8 << 10, Tail: 4, Reserve: 64 << 10,
 		},
 	}, trace)}
 	result := s.play(func() {

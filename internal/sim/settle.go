@@ -23,14 +23,15 @@ func (w *world) settle() {
 	}
 	w.healAllBut(nil)
 	w.eventually("a founding neither ends nor fails", func() bool {
-		return !slices.ContainsFunc(w.databases, func(db *database) bool { return !db.founded && !db.gone })
+		return !w.any(func(db *database) bool { return !db.founded && !db.gone })
 	})
 	if w.oneIn(2) { // repair must not depend on clients
 		w.eachLiving(w.awaitPlacement)
 	}
 	for _, db := range w.databases {
 		if db.dying && !db.doomed {
-			w.insist(db.name+" cannot be deleted", func() { w.tombstone(db) }, func() bool { return db.gone })
+			gone := func() bool { return db.gone }
+			w.insist(db.name+" cannot be deleted", func() { w.tombstone(db) }, gone)
 		}
 	}
 	w.eachLiving(w.awaitWrite)
@@ -44,8 +45,10 @@ func (w *world) settle() {
 
 func (db *database) living() bool { return db.founded && !db.dying && !db.gone && !db.doomed }
 
+func (w *world) any(is func(*database) bool) bool { return slices.ContainsFunc(w.databases, is) }
+
 func (w *world) anyDoomed() bool {
-	return slices.ContainsFunc(w.databases, func(db *database) bool { return db.doomed && !db.gone })
+	return w.any(func(db *database) bool { return db.doomed && !db.gone })
 }
 
 func (w *world) eachLiving(visit func(*database)) {
@@ -88,9 +91,9 @@ func (w *world) progressWithout(sick *node) {
 func (w *world) awaitWrite(db *database) {
 	written := false
 	w.insist(db.name+" takes no write", func() {
-		w.route(db, func(n *node, done func(error)) {
-			n.submit(db, call{write: true, size: 1, done: done})
-		}, func(err error) { written = written || err == nil })
+		w.request(db, call{write: true, size: 1, done: func(err error) {
+			written = written || err == nil
+		}})
 	}, func() bool { return written })
 }
 
@@ -116,7 +119,7 @@ func (w *world) awaitAgreement(db *database) {
 	w.awaitPlacement(db)
 	w.insist("the replicas of "+db.name+" do not converge", func() {
 		// The read shows whether a write of unknown outcome has been applied since.
-		w.route(db, func(n *node, done func(error)) { n.submit(db, call{done: done}) }, nil)
+		w.request(db, call{})
 		w.verify(db, func(n *node, sum checksum) {
 			if sum == sha256.Sum256(db.tip.content) {
 				agreed = append(agreed, n.name)
@@ -135,7 +138,8 @@ func (w *world) awaitSilence() {
 		for _, db := range w.databases {
 			for _, n := range w.nodes {
 				_, held := n.status(db)
-				if held && (db.gone || db.living() && !slices.Contains(w.latestConfig(db).Want, n.name)) {
+				wanted := slices.Contains(w.latestConfig(db).Want, n.name)
+				if held && (db.gone || db.living() && !wanted) {
 					w.resolveDoubt(n, db)
 					strays = true
 				}

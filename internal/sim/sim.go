@@ -70,18 +70,22 @@ func drawSettings(rng *rand.Rand) settings {
 	const ms, kib = time.Millisecond, 1 << 10
 	s := settings{
 		nodes: pick(rng, 3, 3, 4, 5, 5), groups: pick(rng, 1, 1, 2, 3, 5),
-		replicas: pick(rng, 3, 3, 3, 3, 3, 3, 3, 3, 1, 2, 5),
+		replicas: pick(rng, 3, 3, 3, 3, 3, 3, 3, 1, 2, 5, 5),
 		limits: multiraft.Limits{
-			Log: pick[int64](rng, 256*kib, 512*kib, 4096*kib), Segment: pick[int64](rng, 8*kib, 32*kib),
-			Pending: pick[int64](rng, 2*kib, 64*kib, 4096*kib), Piece: pick(rng, 256, 2*kib, 64*kib),
-			Chunk: pick(rng, 700, 4*kib, 64*kib), Tail: pick(rng, 1, 4, 64), Reserve: 64 * kib,
+			Log:     pick[int64](rng, 256*kib, 512*kib, 4096*kib),
+			Segment: pick[int64](rng, 8*kib, 32*kib),
+			Pending: pick[int64](rng, 2*kib, 64*kib, 4096*kib),
+			Piece:   pick(rng, 256, 2*kib, 64*kib),
+			Chunk:   pick(rng, 700, 4*kib, 64*kib), Tail: pick(rng, 1, 4, 64), Reserve: 64 * kib,
 		},
 		fileSize: pick(rng, 200, 10*kib, 30*kib), writeSize: pick(rng, 20, 200, 2*kib),
 		latency: pick(rng, ms/5, 2*ms, 20*ms), diskLatency: pick(rng, ms/5, 3*ms, 20*ms),
 		roundDelay: pick(rng, ms/20, 3*ms),
-		callEvery:  pick(rng, 25*ms, 60*ms, 400*ms), choreEvery: pick(rng, 200*ms, 1000*ms, 5000*ms),
-		faultEvery: pick(rng, 200*ms, 700*ms, 2000*ms), storm: pick[time.Duration](rng, 4, 10, 20) * time.Second,
-		temper: pick(rng, 0, 2, 6), overlapOdds: pick(rng, 0, 1, 4),
+		callEvery:  pick(rng, 25*ms, 60*ms, 400*ms),
+		choreEvery: pick(rng, 200*ms, 1000*ms, 5000*ms),
+		faultEvery: pick(rng, 200*ms, 700*ms, 2000*ms),
+		storm:      pick[time.Duration](rng, 4, 10, 20) * time.Second,
+		temper:     pick(rng, 0, 2, 6), overlapOdds: pick(rng, 0, 1, 4),
 		strangers: rng.IntN(4) == 0, reckless: rng.IntN(10) == 0,
 	}
 	s.replicas = min(s.replicas, s.nodes)

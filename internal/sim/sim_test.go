@@ -71,7 +71,8 @@ func (sum *tally) add(t *testing.T, seed uint64, r Result) (goOn bool) {
 	}
 	if r.Err != nil {
 		sum.failures++
-		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -run Trace -trace %d", seed, r.Err, seed)
+		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -run Trace -trace %d",
+			seed, r.Err, seed)
 	}
 	return sum.failures < maxFailures
 }
@@ -125,7 +126,8 @@ func TestSoak(t *testing.T) {
 		t.Skip("FLOTILLA_SOAK does not say for how long")
 	}
 	start := time.Now()
-	runSeeds(t, uint64(start.UnixMicro()), func(uint64) bool { return time.Since(start) < duration })
+	more := func(uint64) bool { return time.Since(start) < duration }
+	runSeeds(t, uint64(start.UnixMicro()), more)
 }
 
 // TestHunt is run by TestPlantedBugs, on code with a bug in it.

@@ -120,6 +120,11 @@ func (w *world) around(mean time.Duration) time.Duration {
 	return d
 }
 
+// aroundMillis is around one of several means.
+func (w *world) aroundMillis(means ...time.Duration) time.Duration {
+	return w.around(pick(w.rng, means...) * time.Millisecond)
+}
+
 func (w *world) oneIn(n int) bool { return n > 0 && w.rng.IntN(n) == 0 }
 
 func (w *world) mark(name string) {
