@@ -58,12 +58,14 @@ type Migrator struct {
 	cluster Cluster
 	log     *slog.Logger
 	known   atomic.Pointer[history] // as last read; only its scripts are trusted later
+	shared  sharedRead
 }
 
 // New returns a Migrator, which does nothing in the background until Run.
 func New(c Cluster, log *slog.Logger) *Migrator {
 	m := &Migrator{cluster: c, log: log}
 	m.known.Store(new(history))
+	m.shared.read = m.history
 	return m
 }
 
@@ -202,7 +204,7 @@ func within[T any](ctx context.Context, step func(context.Context) (T, error)) (
 // CatchUp gives a database that was just created or imported every released migration, so that
 // its first user finds the current schema. If it cannot, the next sweep does.
 func (m *Migrator) CatchUp(ctx context.Context, database string) {
-	h, err := within(ctx, m.history)
+	h, err := m.shared.get(ctx)
 	if h = h.released(); err != nil || len(h) == 0 {
 		return
 	}

@@ -1,0 +1,65 @@
+package migrate
+
+import (
+	"context"
+	"sync"
+)
+
+// A sharedRead lets callers share reads of the history. Every creation in the cluster needs one,
+// and all of them go to the root's leader: with at most one in flight from each node, the slower
+// the root is, the more creations each read serves.
+//
+// A caller gets only a read that began after it asked, so its result is still linearizable.
+type sharedRead struct {
+	read func(context.Context) (history, error)
+
+	mu      sync.Mutex
+	running bool
+	next    *reading // has not begun; nil if nobody waits for one
+}
+
+type reading struct {
+	done    chan struct{} // closed once the fields below are set
+	history history
+	err     error
+}
+
+func (s *sharedRead) get(ctx context.Context) (history, error) {
+	r := s.join()
+	select {
+	case <-r.done:
+		return r.history, r.err
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// join returns the next reading to begin.
+func (s *sharedRead) join() *reading {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.next == nil {
+		s.next = &reading{done: make(chan struct{})}
+	}
+	if !s.running {
+		s.running = true
+		go s.run()
+	}
+	return s.next
+}
+
+func (s *sharedRead) run() {
+	for r := s.take(); r != nil; r = s.take() {
+		// The result serves several callers, so no one caller's leaving may cut it short.
+		r.history, r.err = within(context.Background(), s.read)
+		close(r.done)
+	}
+}
+
+func (s *sharedRead) take() (r *reading) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r, s.next = s.next, nil
+	s.running = r != nil
+	return r
+}
