@@ -1,0 +1,308 @@
+package independent
+
+import (
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A fault leaves every member running and connected. It stays within docs/guarantees.md: only
+// one disk at a time forgets, and a rollback has a witness that answers.
+type fault struct {
+	name      string
+	needsRoot bool
+	inflict   func(s *storm, n []*node) // n is the members, shuffled
+}
+
+const shortFaults = "kill,pause,one-way,rollback,partition,power-all,wipe-and-vote,term,replace"
+
+var faults = []fault{
+	{"kill", false, func(s *storm, n []*node) { s.outage(s.kill, n[:1]) }},
+	{"kill-two", false, func(s *storm, n []*node) { s.outage(s.kill, n[:2]) }},
+	{"kill-all", false, func(s *storm, n []*node) { s.twice(s.kill, n) }},
+	{"term", false, func(s *storm, n []*node) { s.outage(s.terminate, n[:1]) }},
+	{"term-all", false, func(s *storm, n []*node) { s.outage(s.terminate, n) }},
+	{"term-while-cut", false, func(s *storm, n []*node) {
+		s.net.cut(n[:1], n[1:])
+		s.blink()
+		s.outage(s.terminate, n[:1])
+		s.heal()
+	}},
+	{"pause", false, func(s *storm, n []*node) { s.pause(n[:1]) }},
+	{"pause-two", false, func(s *storm, n []*node) { s.pause(n[:2]) }},
+	{"wake-alone", false, func(s *storm, n []*node) { // a deposed leader that nobody can tell
+		s.net.cut(n[:1], n[1:])
+		s.pause(n[:1])
+		s.endure()
+	}},
+	{"isolate", false, func(s *storm, n []*node) { s.net.cut(n[:1], n[1:]); s.endure() }},
+	{"partition", false, func(s *storm, n []*node) { s.net.cut(n[:2], n[2:]); s.endure() }},
+	{"bridge", false, func(s *storm, n []*node) { s.net.cut(n[:2], n[3:]); s.endure() }},
+	{"one-way", false, func(s *storm, n []*node) { s.net.mute(n[1:], n[:1]); s.endure() }},
+	{"other-way", false, func(s *storm, n []*node) { s.net.mute(n[:1], n[1:]); s.endure() }},
+	{"flap", false, func(s *storm, _ []*node) {
+		for range 8 {
+			n := s.shuffled()
+			s.net.mute(n[:2], n[1:4])
+			s.blink()
+			s.heal()
+		}
+	}},
+	{"wipe", false, func(s *storm, n []*node) { s.kill(n[0]); s.wipe(n[0]); s.start(n[0]) }},
+	{"wipe-and-kill", false, func(s *storm, n []*node) { s.wipeAnd(s.kill, n) }},
+	{"wipe-and-vote", false, func(s *storm, n []*node) { s.temptToVote(n, s.wipe, nil) }},
+	{"rollback", false, func(s *storm, n []*node) {
+		s.backUp(n[0])
+		s.hold()
+		s.kill(n[0])
+		s.restore(n[0])
+		s.start(n[0])
+	}},
+	{"rollback-and-vote", false, func(s *storm, n []*node) {
+		s.backUp(n[0])
+		s.hold()
+		s.temptToVote(n, s.restore, nil)
+	}},
+	{"rollback-witnesses-restart", false, func(s *storm, n []*node) {
+		s.backUp(n[0])
+		s.hold()
+		s.temptToVote(n, s.restore, s.kill)
+	}},
+	{"rot-files", false, func(s *storm, n []*node) {
+		s.terminate(n[0])
+		s.rot(n[0], func(path string) bool {
+			return strings.HasPrefix(filepath.Base(path), ledgerPrefix) && filepath.Ext(path) == ".db"
+		})
+		s.start(n[0])
+		s.hold()
+		s.load.awaitIdentical()
+	}},
+	{"rot-log", false, func(s *storm, n []*node) {
+		s.kill(n[0])
+		s.rot(n[0], func(path string) bool { return filepath.Base(filepath.Dir(path)) == "log" })
+		s.start(n[0])
+	}},
+	{"replace", false, func(s *storm, _ []*node) { s.grow(); s.retire(func() {}) }},
+	{"replace-and-kill", false, func(s *storm, n []*node) {
+		s.grow()
+		s.outage(s.kill, n[:1])
+		s.settle()
+		s.retire(func() { s.outage(s.kill, s.shuffled()[:2]) })
+	}},
+	{"replace-dead", false, (*storm).replaceDead},
+	{"clients-vanish", false, (*storm).vanish},
+	{"power-one", true, func(s *storm, n []*node) { s.twice(s.powerOff, n[:1]) }},
+	{"power-all", true, func(s *storm, n []*node) { s.twice(s.powerOff, n) }},
+	{"power-then-minority", true, func(s *storm, n []*node) { // each sync counts, not just one
+		s.net.cut(n[:2], n[2:])
+		s.hold()
+		s.powerOff(n...)
+		s.heal()
+		s.start(n[:3]...)
+		s.hold()
+		s.hold()
+		s.start(n[3:]...)
+	}},
+	{"power-after-term", true, func(s *storm, n []*node) { s.terminate(n...); s.outage(s.powerOff, n) }},
+	{"wipe-and-power", true, func(s *storm, n []*node) { s.wipeAnd(s.powerOff, n) }},
+	{"failed-sync", true, func(s *storm, n []*node) {
+		n[0].process.Load().doomed.Store(true)
+		s.unplug(n[0])
+		s.expectExit(n[0], 1, "its disk failed")
+		s.replug(n[0])
+		s.start(n[0])
+	}},
+	{"full-disks", true, (*storm).fillDisks},
+}
+
+// A storm inflicts faults. The seed decides their order, victims and lengths.
+type storm struct {
+	*cluster
+	load *load
+	rand *rand.Rand
+}
+
+func (s *storm) shuffled() []*node {
+	n := s.nodes()
+	s.rand.Shuffle(len(n), func(i, j int) { n[i], n[j] = n[j], n[i] })
+	return n
+}
+
+// hold outlasts an election; blink ends somewhere inside one.
+func (s *storm) hold()  { time.Sleep(time.Duration(1800+s.rand.IntN(1200)) * time.Millisecond) }
+func (s *storm) blink() { time.Sleep(time.Duration(s.rand.IntN(1500)) * time.Millisecond) }
+
+func (s *storm) heal() {
+	s.rec.event("heal", nil)
+	s.net.heal(s.rand.IntN(2) == 0)
+}
+
+func (s *storm) endure() { s.hold(); s.heal() }
+
+func (s *storm) pause(n []*node) {
+	s.signal(syscall.SIGSTOP, n...)
+	s.hold()
+	s.signal(syscall.SIGCONT, n...)
+}
+
+func (s *storm) outage(stop func(...*node), n []*node) {
+	stop(n...)
+	s.hold()
+	s.start(n...)
+}
+
+// twice stops nodes, and stops them again while they recover.
+func (s *storm) twice(stop func(...*node), n []*node) {
+	stop(n...)
+	s.start(n...)
+	s.blink()
+	stop(n...)
+	s.start(n...)
+}
+
+// wipeAnd stops the whole cluster while one node is being rebuilt.
+func (s *storm) wipeAnd(stop func(...*node), n []*node) {
+	s.kill(n[0])
+	s.wipe(n[0])
+	s.start(n[0])
+	s.blink()
+	s.twice(stop, n)
+}
+
+// temptToVote lets two nodes fall behind, and then leaves them alone with a third that forgot.
+// Were it to vote, they would be a majority that lacks acknowledged writes.
+func (s *storm) temptToVote(n []*node, forget func(*node), restartStale func(...*node)) {
+	forgetful, stale, current := n[0], n[1:3], n[3:]
+	s.net.cut(stale, append([]*node{forgetful}, current...))
+	s.hold()
+	s.hold()
+	s.kill(append([]*node{forgetful}, current...)...)
+	if restartStale != nil {
+		restartStale(stale...)
+	}
+	s.net.heal(true)
+	if restartStale != nil {
+		s.start(stale...)
+		s.awaitPage("/healthz", stale...)
+		s.hold()
+	}
+	forget(forgetful)
+	s.start(forgetful)
+	s.hold()
+	s.hold()
+	s.start(current...)
+}
+
+// rot flips bits in the files that match.
+func (s *storm) rot(n *node, match func(path string) bool) {
+	s.changeDisk(n, "rot", func() {
+		r := rand.New(rand.NewPCG(s.rand.Uint64(), 0))
+		s.must(filepath.WalkDir(n.data(), func(path string, d fs.DirEntry, err error) error {
+			if err != nil || d.IsDir() || !match(path) {
+				return err
+			}
+			content, err := os.ReadFile(path)
+			if err != nil || len(content) == 0 {
+				return err
+			}
+			content[r.IntN(len(content))] ^= 1 << r.IntN(8)
+			return os.WriteFile(path, content, 0)
+		}))
+	})
+}
+
+// grow adds a node, and waits until replicas have begun to move to it.
+func (s *storm) grow() {
+	n := s.join()
+	s.await(n.name+" to get replicas", func() bool { return s.load.nodeState(n).Replicas >= 5 })
+	s.settle()
+}
+
+// leaver chooses a node to remove. The first three stay, so that every command line names a
+// member; all five do under the benchmark, whose list of URLs is fixed.
+func (s *storm) leaver() *node {
+	stay := s.nodes()[:3]
+	if *monthEnd != "" {
+		stay = s.nodes()[:founders]
+	}
+	return slices.DeleteFunc(s.shuffled(), func(n *node) bool { return slices.Contains(stay, n) })[0]
+}
+
+// retire drains and removes a node, and does something else while it drains.
+func (s *storm) retire(meanwhile func()) {
+	n := s.leaver()
+	s.rec.event("drain", []*node{n})
+	s.await(n.name+" to start draining", func() bool {
+		return s.load.admin("POST", "/v1/nodes/"+n.name+"/drain", nil).Outcome == ok
+	})
+	meanwhile()
+	s.await(n.name+" to be drained", func() bool { return s.load.nodeState(n).State == "drained" })
+	n.process.Load().doomed.Store(true)
+	s.remove(n)
+	s.expectExit(n, 0, "its removal")
+}
+
+func (s *storm) remove(n *node) {
+	s.forget(n)
+	s.rec.event("remove", []*node{n})
+	s.await(n.name+" to be removed", func() bool {
+		c := s.load.admin("DELETE", "/v1/nodes/"+n.name, nil)
+		return c.Outcome == ok || c.Code == "NOT_FOUND"
+	})
+}
+
+// replaceDead removes a dead node, whose machine then boots again with its old disk.
+func (s *storm) replaceDead([]*node) {
+	s.grow()
+	n := s.leaver()
+	s.kill(n)
+	s.remove(n)
+	s.settle()
+	s.start(n)
+	n.process.Load().doomed.Store(true)
+	s.hold()
+	s.kill(n)
+}
+
+// vanish has clients die one after another inside transactions on the busiest ledger, which
+// keeps its other writers waiting for longer than their timeout.
+func (s *storm) vanish([]*node) {
+	for range 2 {
+		s.load.running.Go(func() {
+			txn := &stream{load: s.load, db: s.load.ledgers[0]}
+			if _, open := txn.step(execute("BEGIN")); open {
+				txn.step(execute(readHead))
+			}
+		})
+	}
+	time.Sleep(15 * time.Second)
+}
+
+func (s *storm) fillDisks(n []*node) {
+	n = n[:1+s.rand.IntN(len(n))]
+	s.rec.event("fill", n)
+	for _, n := range n {
+		f, err := os.Create(filepath.Join(n.disk, "ballast"))
+		s.must(err)
+		for size, step := int64(0), int64(1<<30); step >= 4096; {
+			if unix.Fallocate(int(f.Fd()), 0, size, step) == nil {
+				size += step
+			} else {
+				step /= 4
+			}
+		}
+		f.Close()
+	}
+	s.hold()
+	s.hold()
+	for _, n := range n {
+		s.must(os.Remove(filepath.Join(n.disk, "ballast")))
+	}
+}
