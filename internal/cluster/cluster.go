@@ -131,6 +131,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 		stop(err)
 	} else {
 		c.joined.Store(new(time.Now()))
+		c.membership.wake.ring() // its addresses may have changed
 		wg.Go(func() { c.keep(ctx) })
 		wg.Go(func() { c.tidy(ctx) })
 		wg.Go(func() { c.writeHints(ctx) })

@@ -35,6 +35,8 @@ const (
 	// What one node has in flight, of the groups that it leads. The receivers pace the bytes.
 	maxMoves     = 32
 	maxMoveBytes = 64 << 20
+	// In a cell that commits more than busyLoad times a second, it is a quarter of that.
+	busyLoad = 500
 	// Each handover costs an election and stalls its group briefly, so a round's are spread out.
 	maxTransfers    = 512
 	transfersAtOnce = 8
@@ -126,7 +128,8 @@ type round struct {
 	statuses []multiraft.Status
 	byID     map[uint64]*multiraft.Status
 	groups   []*placement.Group // those that this node minds
-	budget   placement.Budget
+	// budget is what remains of the allowance for moves.
+	allowance, budget placement.Budget
 }
 
 // runRound reports whether there is work in progress.
@@ -272,10 +275,22 @@ func (r *round) visit(ctx context.Context) {
 	}
 }
 
+func (r *round) pace() placement.Budget {
+	var load float64
+	for _, n := range r.Cell {
+		load += n.Load
+	}
+	if load > busyLoad {
+		return placement.Budget{Moves: maxMoves / 4, Bytes: maxMoveBytes / 4}
+	}
+	return placement.Budget{Moves: maxMoves, Bytes: maxMoveBytes}
+}
+
 // look describes the groups that this node minds.
 func (r *round) look() {
 	r.statuses, r.byID = r.host.Groups(), map[uint64]*multiraft.Status{}
-	r.budget = placement.Budget{Moves: maxMoves, Bytes: maxMoveBytes}
+	r.allowance = r.pace()
+	r.budget = r.allowance
 	for i := range r.statuses {
 		s := &r.statuses[i]
 		system := r.view.systems[s.Group]
@@ -329,7 +344,7 @@ func (r *round) act(ctx context.Context) bool {
 			break
 		}
 	}
-	return len(moves) > 0 || len(transfers) > 0 || r.budget.Moves < maxMoves
+	return len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
 }
 
 // rehome moves system databases to the cells that the topology gives them.

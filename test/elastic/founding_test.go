@@ -125,6 +125,24 @@ func TestRestartNeedsNoRecord(t *testing.T) {
 	f.audit()
 }
 
+func TestANodeChangesItsAddresses(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{}, 20)
+	mover := f.Join()
+	f.awaitEven(4)
+	// One node misses the move, and never hears of it from its command line.
+	away := f.Nodes[1]
+	mover.Stop()
+	mover.Relocate()
+	away.Stop()
+	mover.Start()
+	mover.WaitReady()
+	away.Start()
+	away.WaitReady()
+	f.awaitEven(4)
+	f.audit()
+}
+
 // serve runs a node that is expected to refuse to start, and returns what it said.
 func serve(t *testing.T, name, dir string, flags ...string) error {
 	free := func() string {

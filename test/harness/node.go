@@ -229,3 +229,10 @@ func (n *Node) postMortem() {
 		t.Logf("keeping the files of %s: %v", n, err)
 	}
 }
+
+// Relocate gives a node that is not running new addresses. It does not work behind the proxy.
+func (n *Node) Relocate() {
+	n.HTTP, n.listen = n.cluster.freeAddress(), n.cluster.freeAddress()
+	n.Peer, n.URL = n.listen, "http://"+n.HTTP
+	n.args = append(n.args, "--http", n.HTTP, "--peer", n.listen) // the last of a flag counts
+}
