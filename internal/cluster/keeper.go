@@ -33,7 +33,9 @@ const (
 	visitEvery = 10 * time.Second
 
 	// What one node has in flight, of the groups that it leads. The receivers pace the bytes.
-	maxMoves     = 32
+	maxMoves = 32
+	// A node that lacks shyBytes of its replicas is given no leaderships.
+	shyBytes     = 32 << 20
 	maxMoveBytes = 64 << 20
 	// In a cell that commits more than busyLoad times a second, it is a quarter of that.
 	busyLoad = 500
@@ -175,7 +177,8 @@ func (r *round) assess() {
 		if report := r.reports[n.Name]; report != nil {
 			// A node that is catching up would make a poor leader, and its figures are not yet
 			// true.
-			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell)
+			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell) ||
+				report.Stats.RecoveryBytes > shyBytes
 			databases += report.Census.Databases
 			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
 		}

@@ -189,7 +189,7 @@ func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
 			cutOff := slices.ContainsFunc(r.Down, func(mate string) bool {
 				return reports[mate] != nil
 			})
-			n.Up, n.Shy = true, r.Stopping || cutOff
+			n.Up, n.Shy = true, r.Stopping || cutOff || r.Stats.DiskSlow
 			n.Disk, n.Free = placement.GradeDisk(r.Free, r.Total), r.Free
 			if r.Stats.DiskFull {
 				n.Disk = placement.DiskFull

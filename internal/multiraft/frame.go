@@ -35,6 +35,7 @@ const (
 	flagLeaving                    // it is giving its leaderships away
 	flagFull                       // its disk is nearly full
 	flagBusy                       // it serves enough writes for recovery to hold back
+	flagSlow                       // its disk works, but too slowly to keep up
 )
 
 // item is a message from one replica to another.

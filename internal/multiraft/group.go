@@ -81,6 +81,9 @@ func (m *member) healthy() bool { return m.reachable() && (m.peer == nil || m.pe
 
 func (m *member) roomy() bool { return m.reachable() && (m.peer == nil || !m.peer.view.full) }
 
+// soundDisk reports whether another node's disk is neither full nor slow.
+func (m *member) soundDisk() bool { return m.roomy() && m.peer.flags&flagSlow == 0 }
+
 // hasQuorum reports whether a majority of the voters are as described.
 func (g *group) hasQuorum(is func(*member) bool) bool {
 	count := 0

@@ -258,11 +258,11 @@ func (g *group) fitToLead(m *member, progress tracker.Progress) bool {
 }
 
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
-// stay, and then those with disk space.
+// stay, and then those with a sound disk.
 func (e *Engine) bestSuccessor(g *group) (best uint64) {
 	bestScore := 0
 	g.eachFollower(func(m *member, progress tracker.Progress) {
-		score := 1 + e.rand.IntN(1000) + 1000*int(2*bit(g.wants(m.Node))+bit(m.roomy()))
+		score := 1 + e.rand.IntN(1000) + 1000*int(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
 		if g.fitToLead(m, progress) && score > bestScore {
 			best, bestScore = m.Replica, score
 		}
@@ -280,9 +280,9 @@ func (e *Engine) tickTransfer(g *group) bool {
 	if lead.successor == 0 && (e.leaving || g.file.damaged || !g.wants(e.name) && g.surplus()) {
 		e.startTransfer(g, e.bestSuccessor(g))
 	}
-	// A leader with a full disk refuses writes that the others could take.
-	if lead.successor == 0 && e.full.Load() {
-		if m := g.member(e.bestSuccessor(g)); m != nil && m.roomy() && g.wants(m.Node) {
+	// A leader with a full or slow disk holds up writes that the others could take.
+	if lead.successor == 0 && (e.full.Load() || e.slow() && e.active(g)) {
+		if m := g.member(e.bestSuccessor(g)); m != nil && m.soundDisk() && g.wants(m.Node) {
 			e.startTransfer(g, m.Replica)
 		}
 	}

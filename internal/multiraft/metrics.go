@@ -48,6 +48,8 @@ var metrics = []metric{
 		func(s *Stats) int64 { return s.DiskFree }),
 	gauge("disk_full", "One while writes are refused for lack of space.",
 		func(s *Stats) uint64 { return bit(s.DiskFull) }),
+	gauge("disk_slow", "One while leaderships are given away because syncs are slow.",
+		func(s *Stats) uint64 { return bit(s.DiskSlow) }),
 	counter("recovered_bytes", "Bytes pulled by recoveries.",
 		func(s *Stats) uint64 { return s.RecoveredBytes }),
 	counter("log_syncs", "Syncs of the shared log.", func(s *Stats) uint64 { return s.LogSyncs }),

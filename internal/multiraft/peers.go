@@ -19,9 +19,9 @@ const (
 )
 
 const (
-	pingEvery = 200 * time.Millisecond
+	pingEvery = 150 * time.Millisecond
 	// silentAfter allows for a ping and two TCP retransmissions.
-	silentAfter = 900 * time.Millisecond
+	silentAfter = 750 * time.Millisecond
 	// lateFrames is how long frames may trail the news that their link broke.
 	lateFrames = 100 * time.Millisecond
 	// stalledAfter is how long a log write may take before the node asks not to be relied on.
@@ -227,6 +227,7 @@ func (e *Engine) ownFlags() flags {
 	return flagStarting*flags(bit(!e.serving())) |
 		flagStalled*flags(bit(e.stalled())) |
 		flagLeaving*flags(bit(e.leaving)) |
+		flagSlow*flags(bit(e.slow())) |
 		flagFull*flags(bit(e.full.Load())) |
 		flagBusy*flags(bit(e.counters.busy()))
 }

@@ -18,7 +18,7 @@ const (
 	// recoverySlots is how many recoveries run at once. Groups without a quorum may double it.
 	recoverySlots = 8
 	// busyRecoveryRate bounds the bytes per second that are pulled while clients are busy.
-	busyRecoveryRate = 48 << 20
+	busyRecoveryRate = 32 << 20
 	// recoveryCost is what a recovery counts for however small it is: it takes several syncs.
 	recoveryCost = 512 << 10
 	// pullWait is how long a pull may go unanswered. The recovery is then dropped, and offered again.

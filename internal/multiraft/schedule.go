@@ -252,7 +252,7 @@ func (e *Engine) rest(g *group, idle bool) {
 		e.saveBase(g, index)
 	}
 	e.carryForward(g)
-	if !idle || g.lead != nil && g.lead.tenure != nil || f.store != nil && f.store.Pinned() {
+	if !idle || g.lead != nil && (g.lead.tenure != nil || e.awake.has(g)) || f.store != nil && f.store.Pinned() {
 		return
 	}
 	e.closeStore(f)

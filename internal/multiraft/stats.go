@@ -38,7 +38,7 @@ type Stats struct {
 	Replaying, Backlog int
 
 	LogBytes, PendingBytes, DiskFree        int64
-	DiskFull                                bool
+	DiskFull, DiskSlow                      bool
 	LogSyncs, LogEntries, Elections, Rounds uint64
 	// LogSyncTime is the time that all those syncs took, as the loop saw it.
 	LogSyncTime time.Duration
@@ -147,7 +147,7 @@ func (e *Engine) Stats() Stats {
 	s := c.census
 	s.Replicas, s.Awake, s.Backlog = len(e.all.groups), len(e.awake.groups), len(e.backlog)
 	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
-	s.DiskFull = e.full.Load()
+	s.DiskFull, s.DiskSlow = e.full.Load(), e.slow()
 	s.LogSyncs, s.LogEntries, s.Elections = c.logSyncs, c.logEntries, c.elections
 	s.Rounds, s.LogSyncTime = c.rounds, c.logSyncTime
 	for _, g := range e.dirty.groups {

@@ -23,6 +23,10 @@ type logWriter struct {
 	// retry writes the sealed batch again, after a full disk.
 	retry func()
 
+	// slowSyncs counts the latest syncs in a row that were slow.
+	slowSyncs int
+	slowUntil time.Duration
+
 	tending bool
 	// lagSeenAt is when a follower was last known to need old entries.
 	lagSeenAt time.Duration
@@ -147,6 +151,24 @@ func (e *Engine) stalled() bool {
 	return !e.writer.idle() && e.now-e.writer.sealedAt > stalledAfter
 }
 
+// A disk is slow from the last of slowRun syncs in a row that each took slowSync, until slowFor
+// has passed without such a run. One that is merely busy has quick syncs in between.
+const (
+	slowSync = 120 * time.Millisecond
+	slowRun  = 5
+	slowFor  = 10 * time.Second
+)
+
+func (w *logWriter) noteSync(now time.Duration) {
+	if w.slowSyncs++; now-w.sealedAt < slowSync {
+		w.slowSyncs = 0
+	} else if w.slowSyncs >= slowRun {
+		w.slowUntil = now + slowFor
+	}
+}
+
+func (e *Engine) slow() bool { return e.now < e.writer.slowUntil }
+
 // writeLog starts the round's one write and sync, unless the last is still running.
 func (e *Engine) writeLog(ticked bool) {
 	w := &e.writer
@@ -187,6 +209,7 @@ func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
 			e.stop(fmt.Errorf("writing the log: %w", err))
 		default:
 			e.files.logged += int64(batch.Size())
+			e.writer.noteSync(e.now)
 			e.counters.logSyncs++
 			e.counters.logSyncTime += e.now - e.writer.sealedAt
 			e.counters.logEntries += uint64(batch.Entries())
