@@ -170,6 +170,10 @@ func (e *Engine) reassure(g *group, replica uint64) {
 func (e *Engine) receiveLed(g *group, body led) {
 	if m := g.member(body.leader); m != nil && m.peer != nil && g.lead == nil {
 		e.failRequests(g, &NotLeaderError{Leader: m.Node})
+		if e.active(g) && g.election.due != 0 {
+			// The sender may just be slower to notice a death. That is no reason to back off.
+			g.election = election{due: e.now + campaignStep}
+		}
 	}
 }
 
