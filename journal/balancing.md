@@ -23,6 +23,10 @@ other. It requires that the moves stop.
   and its leaderless or new databases are under 5%. Repairs do not wait.
 - **Moving quiet databases first** looked kind to p99. But a new node then holds no busy replica, and
   can never be handed any load. They now move in random order.
+- **The pace.** Each leader has up to 32 moves and 64 MB in flight. Draining a sixth node at 2,000 writes
+  a second (2,000 databases, scale 0.05, six nodes and the generator on three CPUs) took 7 s, with a worst
+  10 s p99 of 171, 111 and 141 ms. At a quarter of that pace it took 21 s, with 37 and 41 ms. A busy cell
+  now uses the quarter.
 
 ## Load
 

@@ -326,8 +326,9 @@ func (r *round) act(ctx context.Context) bool {
 	moves := r.Repair(r.groups, &r.budget)
 	urgent := len(moves)
 	moves = append(moves, r.rehome(ctx)...)
+	uneven := false
 	if len(moves) == 0 && r.calm {
-		moves = r.Spread(r.groups, &r.budget)
+		moves, uneven = r.Spread(r.groups, &r.budget)
 	}
 	if len(moves) == 0 && r.partner != nil {
 		moves = r.sendTo(ctx, r.partner[0].Cell, r.View.Export(r.groups, r.partner, &r.budget))
@@ -347,7 +348,7 @@ func (r *round) act(ctx context.Context) bool {
 			break
 		}
 	}
-	return len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
+	return uneven || len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
 }
 
 // rehome moves system databases to the cells that the topology gives them.

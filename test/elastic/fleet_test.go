@@ -169,6 +169,8 @@ func (s status) node(name string) member {
 // awaitStatus waits until the cluster's status passes a check, and returns it.
 func (f *fleet) awaitStatus(what string, check func(status) error) (s status) {
 	f.t.Helper()
+	began := time.Now()
+	defer func() { f.t.Logf("%s after %v", what, time.Since(began).Round(time.Second)) }()
 	f.Eventually(what, func() (err error) {
 		if s, err = f.status(); err != nil {
 			return err

@@ -188,7 +188,6 @@ func TestBusyLeadersAreSpread(t *testing.T) {
 			busy = append(busy, name)
 		}
 	}
-	began := time.Now()
 	stop := f.write(busy, f.Nodes, 0)
 	f.awaitStatus("no node leads most of the load", func(s status) error {
 		var total, most float64
@@ -200,7 +199,6 @@ func TestBusyLeadersAreSpread(t *testing.T) {
 		}
 		return nil
 	})
-	t.Logf("mended after %v", time.Since(began))
 	f.awaitEven(5)
 	stop()
 	f.audit()

@@ -82,7 +82,7 @@ func (w *world) plan(self int) (moves []Move, transfers []Transfer) {
 	}
 	budget := &Budget{Moves: 32, Bytes: 1}
 	if moves = v.Repair(groups, budget); len(moves) == 0 {
-		moves = v.Spread(groups, budget)
+		moves, _ = v.Spread(groups, budget)
 	}
 	if other := inCell(nodes, nodes[w.rand.IntN(len(nodes))].Cell); len(moves) == 0 {
 		for _, g := range v.Export(groups, other, budget) {

@@ -189,19 +189,19 @@ func fullestFirst(nodes []*Node) []*Node {
 	})
 }
 
-// Spread returns moves from the cell's fullest nodes to its emptiest.
-func (v *View) Spread(groups []*Group, budget *Budget) []Move {
+// Spread returns moves from the cell's fullest nodes to its emptiest. If it left one to
+// chance, it should be asked again even though nothing has changed.
+func (v *View) Spread(groups []*Group, budget *Budget) (moves []Move, again bool) {
 	var total, nodes float64
 	for _, n := range v.Cell {
 		if !n.Up && !n.Leaving {
-			return nil // it may be back soon, and then the moves would have to be undone
+			return nil, false // it may be back soon, and then moves would have to be undone
 		}
 		if n.usable() {
 			total, nodes = total+n.Replicas, nodes+1
 		}
 	}
 	slack := max(3, 0.05*total/max(nodes, 1))
-	var moves []Move
 	for _, g := range v.movable(groups) {
 		if !budget.left() {
 			break
@@ -219,8 +219,9 @@ func (v *View) Spread(groups []*Group, budget *Budget) []Move {
 			budget.Spend(g)
 		}
 		v.count(g.Want, want, weight)
+		again = true
 	}
-	return moves
+	return moves, again
 }
 
 // steepest returns the move of one of g's replicas that closes the widest gap and loses no zone.
