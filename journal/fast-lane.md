@@ -39,6 +39,15 @@ The columns differ in more than the rule: in the first the generator shared the 
 databases were smaller. Offered 20,000/s, the node acknowledged 10,968/s, against 11,776/s when
 offered 12,000, and refused the rest within 62 ms (p99).
 
+## Waiting for a transaction
+
+Writers first waited in order of arrival. A `BEGIN` whose client has given up still gets the
+database, and holds it until it times out, so once the wait passed the clients' patience it stayed
+there. Counting the wait as idle time cut each such hold to about half a second, and was not enough
+at two `BEGIN`s a second. Now calls that close their stream go first, and for 2.5 s after a timeout
+the rest go newest first. Newest first for as long as anyone waits was rejected: on a busy database
+it would starve the oldest.
+
 **Limits.** Reads wait behind their own database's long write, because the head belongs to one
 thread at a time. A call that ends an interactive read-only transaction cannot run further
 statements, since its snapshot is stale by then; they fail with `NOT_APPLIED`.

@@ -128,7 +128,11 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 			for _, c := range calls {
 				h.m.Submit(c, done)
 			}
-			h.set(func() { h.frozen = false })
+			h.await("the calls need not gather", func() bool {
+				h.frozen, h.m.gather.usage, h.m.gather.interval = false, 0, 0
+				return true
+			})
+			h.Kick()
 			pending.Wait()
 		}
 		cpu += cpuTime() - start

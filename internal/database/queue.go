@@ -22,3 +22,11 @@ func (q *queue[T]) pop() T {
 	}
 	return item
 }
+
+func (q *queue[T]) popNewest() T {
+	last := len(q.items) - 1
+	item := q.items[last]
+	clear(q.items[last:])
+	q.items = q.items[:last]
+	return item
+}

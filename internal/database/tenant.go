@@ -60,9 +60,9 @@ type tenant struct {
 
 	// The rest belongs to the worker whose turn it is.
 	queue    queue[*job]
-	waiting  queue[*job] // writers behind txn; they go first once it ends
-	held     []*job      // run in this turn
-	asking   bool        // for a tenure
+	waiting  writers // behind txn; they go first once it ends
+	held     []*job  // run in this turn
+	asking   bool    // for a tenure
 	tenure   tenure
 	head     *pages.Head // nil with tenure
 	broken   bool        // head has failed

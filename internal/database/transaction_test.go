@@ -165,3 +165,32 @@ func TestRepliesWaitForTheCommit(t *testing.T) {
 		h.expect(c.rows, all)
 	}
 }
+
+// Each BEGIN whose client has left holds the database until it times out. Live clients must not
+// wait for all of them, or they will leave too.
+func TestLiveWritersPassBeginsWhoseClientsHaveLeft(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	h.expect("ok", "BEGIN")
+	const left = 3
+	for i := range left {
+		h.client().send("BEGIN IMMEDIATE")
+		h.awaitWriters(i + 1)
+	}
+	a, b := h.client(), h.client()
+	begin := a.send("BEGIN IMMEDIATE")
+	h.awaitWriters(left + 1)
+	write := b.send("INSERT INTO t VALUES (2)", closeStream)
+	h.awaitWriters(left + 2)
+
+	h.await("the open transaction times out", func() bool {
+		t := h.m.tenants[1]
+		if t.state == resting {
+			t.txn.idleFrom -= 2 * time.Hour
+		}
+		return t.state == resting
+	})
+	h.awaitWriters(left)
+	b.check(write, "ok ok")
+	a.check(begin, "ok")
+	a.expect("1,2 ok", all, "COMMIT")
+}

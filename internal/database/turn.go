@@ -15,7 +15,7 @@ func (t *tenant) runTurn(x *executor, start time.Duration) {
 		if now-start > turnTime || t.head.Unsealed() > turnBytes {
 			break
 		}
-		j := t.next()
+		j := t.next(now)
 		if now-j.arrived > t.m.options.maxWait() {
 			t.answer(j, notApplied(waitedTooLong))
 			continue
@@ -32,9 +32,9 @@ func (t *tenant) hasRunnable() bool {
 	return t.queue.len() > 0 || t.txn == nil && t.waiting.len() > 0
 }
 
-func (t *tenant) next() *job {
+func (t *tenant) next(now time.Duration) *job {
 	if t.txn == nil && t.waiting.len() > 0 {
-		return t.waiting.pop()
+		return t.waiting.next(now)
 	}
 	return t.queue.pop()
 }
@@ -71,7 +71,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	case t.txn == nil:
 		t.write(x, j, writeRefusal)
 	case j.needsWriter || x.seemsToWrite():
-		t.waiting.push(j)
+		t.waiting.push(j, x.pipeline.Closes())
 	default:
 		t.divert(j)
 	}

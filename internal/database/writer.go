@@ -137,6 +137,7 @@ func (t *tenant) expireTransaction(now time.Duration) {
 	idle := now - t.txn.idleFrom
 	if idle > o.abandonment() || idle > o.TransactionTimeout && t.waiting.len() > 0 {
 		t.m.metrics.timeouts.Inc()
+		t.waiting.suspectUntil = now + o.TransactionTimeout/2
 		t.disconnect()
 	}
 }

@@ -1,0 +1,50 @@
+package database
+
+import "time"
+
+// writers are the calls that wait for a database's open transaction.
+//
+// Nothing here says whether a call's client is still there. One that has given up on a BEGIN gets
+// the database all the same, and holds it until it times out. In order of arrival that feeds on
+// itself: the wait outgrows the clients' patience, and then every BEGIN is of that kind. So:
+//
+//   - calls that close their stream go first, since they cannot hold anything;
+//   - for a while after a timeout the others go newest first, as the likeliest to have a client.
+type writers struct {
+	closing      queue[*job]
+	lasting      queue[*job]
+	suspectUntil time.Duration
+}
+
+func (w *writers) len() int { return w.closing.len() + w.lasting.len() }
+
+func (w *writers) push(j *job, closes bool) {
+	if closes {
+		w.closing.push(j)
+	} else {
+		w.lasting.push(j)
+	}
+}
+
+// next takes the call that should run now.
+func (w *writers) next(now time.Duration) *job {
+	switch {
+	case w.closing.len() > 0:
+		return w.closing.pop()
+	case now < w.suspectUntil:
+		return w.lasting.popNewest()
+	}
+	return w.lasting.pop()
+}
+
+// peek and pop are of the call that has waited longest.
+func (w *writers) peek() *job { return w.oldest().peek() }
+func (w *writers) pop() *job  { return w.oldest().pop() }
+
+func (w *writers) oldest() *queue[*job] {
+	if w.lasting.len() == 0 ||
+		w.closing.len() > 0 && w.closing.peek().arrived < w.lasting.peek().arrived {
+		return &w.closing
+	}
+	return &w.lasting
+}
