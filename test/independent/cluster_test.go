@@ -283,11 +283,18 @@ func (c *cluster) settle() {
 
 func (c *cluster) await(what string, done func() bool) {
 	c.t.Helper()
+	if !eventually(done) {
+		c.t.Fatalf("VIOLATION waited %v for %s", *patience, what)
+	}
+}
+
+func eventually(done func() bool) bool {
 	for end := time.Now().Add(*patience); !done(); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(end) {
-			c.t.Fatalf("VIOLATION waited %v for %s", *patience, what)
+			return false
 		}
 	}
+	return true
 }
 
 func (c *cluster) cli(at *node, args ...string) *exec.Cmd {

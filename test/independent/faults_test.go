@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -47,6 +48,11 @@ var faults = []fault{
 	{"bridge", false, func(s *storm, n []*node) { s.net.cut(n[:2], n[3:]); s.endure() }},
 	{"one-way", false, func(s *storm, n []*node) { s.net.mute(n[1:], n[:1]); s.endure() }},
 	{"other-way", false, func(s *storm, n []*node) { s.net.mute(n[:1], n[1:]); s.endure() }},
+	// These last until every ledger has taken a write in spite of them.
+	{"stay-dead", false, func(s *storm, n []*node) { s.kill(n[0]); s.load.awaitWrites(); s.start(n[0]) }},
+	{"stay-deaf", false, func(s *storm, n []*node) { s.net.mute(n[1:], n[:1]); s.overcome() }},
+	{"stay-mute", false, func(s *storm, n []*node) { s.net.mute(n[:1], n[1:]); s.overcome() }},
+	{"stay-half-cut", false, func(s *storm, n []*node) { s.net.cut(n[:1], n[3:]); s.overcome() }},
 	{"flap", false, func(s *storm, _ []*node) {
 		for range 8 {
 			n := s.shuffled()
@@ -58,6 +64,9 @@ var faults = []fault{
 	{"wipe", false, func(s *storm, n []*node) { s.kill(n[0]); s.wipe(n[0]); s.start(n[0]) }},
 	{"wipe-and-kill", false, func(s *storm, n []*node) { s.wipeAnd(s.kill, n) }},
 	{"wipe-and-vote", false, func(s *storm, n []*node) { s.temptToVote(n, s.wipe, nil) }},
+	{"wipe-alone", false, func(s *storm, n []*node) {
+		s.temptToVote(n, func(n *node) { s.wipe(n); s.runAlone(n) }, s.kill)
+	}},
 	{"rollback", false, func(s *storm, n []*node) {
 		s.backUp(n[0])
 		s.hold()
@@ -75,6 +84,19 @@ var faults = []fault{
 		s.hold()
 		s.temptToVote(n, s.restore, s.kill)
 	}},
+	{"rollback-unwitnessed-at-first", false, func(s *storm, n []*node) {
+		s.backUp(n[0])
+		s.hold()
+		s.temptToVote(n, func(n *node) { s.restore(n); s.runAlone(n); s.runAlone(n) }, nil)
+	}},
+	{"rollback-past-wipe", false, func(s *storm, n []*node) { // an identity that was given up
+		s.backUp(n[0])
+		s.kill(n[0])
+		s.wipe(n[0])
+		s.start(n[0])
+		s.settle()
+		s.temptToVote(n, s.restore, s.kill)
+	}},
 	{"rot-files", false, func(s *storm, n []*node) {
 		s.terminate(n[0])
 		s.rot(n[0], func(path string) bool {
@@ -89,6 +111,10 @@ var faults = []fault{
 		s.rot(n[0], func(path string) bool { return filepath.Base(filepath.Dir(path)) == "log" })
 		s.start(n[0])
 	}},
+	{"lose-log", false, func(s *storm, n []*node) { s.loseDirectory(n[0], "log") }},
+	{"lose-files", false, func(s *storm, n []*node) { s.loseDirectory(n[0], "db") }},
+	{"old-files", false, func(s *storm, n []*node) { s.restoreDirectory(n[0], "db") }},
+	{"old-log", false, func(s *storm, n []*node) { s.restoreDirectory(n[0], "log") }},
 	{"replace", false, func(s *storm, _ []*node) { s.grow(); s.retire(func() {}) }},
 	{"replace-and-kill", false, func(s *storm, n []*node) {
 		s.grow()
@@ -146,6 +172,8 @@ func (s *storm) heal() {
 
 func (s *storm) endure() { s.hold(); s.heal() }
 
+func (s *storm) overcome() { s.hold(); s.load.awaitWrites(); s.heal() }
+
 func (s *storm) pause(n []*node) {
 	s.signal(syscall.SIGSTOP, n...)
 	s.hold()
@@ -198,6 +226,46 @@ func (s *storm) temptToVote(n []*node, forget func(*node), restartStale func(...
 	s.hold()
 	s.hold()
 	s.start(current...)
+}
+
+// runAlone lets a stopped node run for a while where it can reach nobody.
+func (s *storm) runAlone(n *node) {
+	s.net.cut([]*node{n}, s.nodes())
+	s.start(n)
+	s.hold()
+	s.kill(n)
+	s.net.heal(true)
+}
+
+// damage changes one directory of a node, and leaves the rest as it was.
+func (s *storm) damage(n *node, name string, change func(dir string)) {
+	s.terminate(n)
+	s.changeDisk(n, "damage "+name, func() { change(filepath.Join(n.data(), name)) })
+	s.start(n)
+	s.hold()
+	if name == "db" { // damage to a file is only found when it is read
+		var verifies errgroup.Group
+		verifies.SetLimit(32)
+		for db := range s.load.list() {
+			verifies.Go(func() error { s.load.verify(db); return nil })
+		}
+		verifies.Wait()
+		s.load.awaitIdentical()
+	}
+}
+
+func (s *storm) loseDirectory(n *node, name string) {
+	s.damage(n, name, func(dir string) { s.must(os.RemoveAll(dir)) })
+}
+
+func (s *storm) restoreDirectory(n *node, name string) {
+	s.backUp(n)
+	s.hold()
+	s.damage(n, name, func(dir string) {
+		s.must(os.RemoveAll(dir))
+		s.run("mv", filepath.Join(n.disk+".copy", name), dir)
+		s.must(os.RemoveAll(n.disk + ".copy"))
+	})
 }
 
 // rot flips bits in the files that match.
@@ -302,6 +370,9 @@ func (s *storm) fillDisks(n []*node) {
 	}
 	s.hold()
 	s.hold()
+	for _, db := range s.load.ledgers {
+		s.await(db.name+" to answer a read on a full disk", func() bool { return s.load.tryRead(db) })
+	}
 	for _, n := range n {
 		s.must(os.Remove(filepath.Join(n.disk, "ballast")))
 	}

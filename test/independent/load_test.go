@@ -61,7 +61,7 @@ var operations = []struct {
 	{60, func(l *load, _ *ledger) { l.repeatAny() }}, {60, (*load).claim},
 	{40, (*load).interactive}, {20, (*load).snapshot}, {30, (*load).trespass},
 	{3, (*load).large}, {3, (*load).export}, {2, (*load).vacuum},
-	{2, func(l *load, db *ledger) { l.verify(db) }},
+	{2, func(l *load, db *ledger) { l.verify(db.name) }},
 }
 
 func newLoad(c *cluster) *load {
@@ -191,9 +191,12 @@ func (l *load) anyWay(c *call, token, sql string) answer {
 	return l.pipeline(c, token, "", "", execute(sql), closeStream)
 }
 
-func (l *load) read(db *ledger) {
+func (l *load) read(db *ledger) { l.tryRead(db) }
+
+func (l *load) tryRead(db *ledger) bool {
 	c := &call{DB: db.name, Kind: "read"}
 	l.saw(c, l.anyWay(c, []string{db.token, db.readOnly}[rand.IntN(2)], readHead))
+	return c.Outcome == ok
 }
 
 func (l *load) statement(db *ledger) { l.tryStatement(db) }
@@ -390,28 +393,28 @@ func query(path, sql string) (string, error) {
 	return strings.TrimSpace(string(out)), err
 }
 
-func (l *load) verify(db *ledger) bool {
+func (l *load) verify(name string) bool {
 	var v struct {
 		Identical bool
 		Replicas  []struct{}
 	}
-	json.Unmarshal([]byte(l.admin("POST", "/v1/databases/"+db.name+"/verify", nil).Received), &v)
+	json.Unmarshal([]byte(l.admin("POST", "/v1/databases/"+name+"/verify", nil).Received), &v)
 	return v.Identical && len(v.Replicas) >= 3
 }
 
 func (l *load) awaitIdentical() {
 	for _, db := range l.ledgers {
-		l.verify(db) // starts every repair, before waiting for any
+		l.verify(db.name) // starts every repair, before waiting for any
 	}
 	for _, db := range l.ledgers {
-		l.cluster.await(db.name+" to verify", func() bool { return l.verify(db) })
+		l.cluster.await(db.name+" to verify", func() bool { return l.verify(db.name) })
 	}
 }
 
-// awaitWrites requires every ledger to take a write.
+// awaitWrites requires every ledger to take a write. A failure lets the run go on to its checks.
 func (l *load) awaitWrites() {
 	waiting := slices.Clone(l.ledgers)
-	l.cluster.await("every ledger to take a write", func() bool {
+	eventually(func() bool {
 		var tries sync.WaitGroup
 		for i, db := range waiting {
 			tries.Go(func() {
@@ -424,4 +427,7 @@ func (l *load) awaitWrites() {
 		waiting = slices.DeleteFunc(waiting, func(db *ledger) bool { return db == nil })
 		return len(waiting) == 0
 	})
+	for _, db := range waiting {
+		l.cluster.t.Errorf("VIOLATION %s took no write for %v", db.name, *patience)
+	}
 }

@@ -21,7 +21,7 @@ var (
 	workDir    = flag.String("dir", "", "where to make the run's directory, which a failure keeps")
 	keep       = flag.Bool("keep", false, "keep the record and the logs of a run that passes")
 	seed       = flag.Uint64("seed", 1, "decides the faults' order, victims and lengths")
-	faultList  = flag.String("faults", shortFaults, "the faults to inflict, or all")
+	faultList  = flag.String("faults", shortFaults, "the faults to inflict, as kill,wipe or all or all,no-wipe")
 	length     = flag.Duration("for", 0, "repeat the faults, shuffled, for this long (default: once each)")
 	rate       = flag.Int("rate", 300, "recorded operations a second, in hundreds")
 	databases  = flag.Int("databases", 40, "the number of ledgers")
@@ -105,9 +105,12 @@ func (s *storm) rage(chosen []fault, length time.Duration) (migrations []string)
 		ended := time.Now()
 		s.settle()
 		s.load.awaitWrites()
-		s.t.Logf("%3d %s %-26s %4.1fs, recovered in %4.1fs, %d writes acknowledged",
+		s.t.Logf("%3d %s %-29s %4.1fs, recovered in %4.1fs, %d writes acknowledged",
 			i+1, start.Format(time.TimeOnly), f.name, ended.Sub(start).Seconds(),
 			time.Since(ended).Seconds(), s.rec.acknowledged()-acks)
+		if s.t.Failed() {
+			break
+		}
 	}
 	return migrations
 }
@@ -291,14 +294,17 @@ func canMount(t *testing.T, dir string) bool {
 }
 
 func chooseFaults(t *testing.T, list string, images bool) (chosen []fault) {
-	if list == "all" {
-		chosen = slices.Clone(faults)
-	} else {
-		for name := range strings.SplitSeq(list, ",") {
-			i := slices.IndexFunc(faults, func(f fault) bool { return f.name == name })
-			if i < 0 {
-				t.Fatalf("there is no fault called %q", name)
-			}
+	for word := range strings.SplitSeq(list, ",") {
+		name, without := strings.CutPrefix(word, "no-")
+		named := func(f fault) bool { return f.name == name }
+		switch i := slices.IndexFunc(faults, named); {
+		case word == "all":
+			chosen = append(chosen, faults...)
+		case i < 0:
+			t.Fatalf("there is no fault called %q", name)
+		case without:
+			chosen = slices.DeleteFunc(chosen, named)
+		default:
 			chosen = append(chosen, faults[i])
 		}
 	}
