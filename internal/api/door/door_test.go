@@ -234,6 +234,19 @@ func TestSilentClientsAreDroppedButNotSlowCalls(t *testing.T) {
 	})
 }
 
+func TestIdleConnectionsMakeRoomForNewOnes(t *testing.T) {
+	bothWays(t, Options{MaxConnections: 2}, func(f *fixture) {
+		waiting := f.dial().send(post("held", "x"))
+		answer := <-f.held
+		rested := f.dial().send(post("acme", ""))
+		rested.expect(200, "")
+		f.dial().send(post("acme", "new")).expect(200, "new")
+		rested.expectClosed()
+		answer()
+		waiting.expect(200, "x")
+	})
+}
+
 func TestStalledHandshakesKeepNobodyFromTheirTurn(t *testing.T) {
 	bothWays(t, Options{}, func(f *fixture) {
 		for range 2 * cap(f.door.crypto) {

@@ -19,6 +19,10 @@ const (
 	rest   = time.Millisecond
 
 	sweepEvery = time.Second // for connections past their deadline
+
+	// Once nine slots in ten are taken, connections that have been idle for crowdedIdle are closed.
+	// Pools that grew during a rush would otherwise lock every newcomer out until they time out.
+	crowdedIdle = 2 * time.Second
 )
 
 type phase = int32
@@ -167,11 +171,14 @@ func (l *loop) attend(c *conn, step func(*conn, *loop) error) {
 
 func (l *loop) sweep(p phase) {
 	l.swept = l.now
+	crowded := 10*len(l.door.slots) >= 9*cap(l.door.slots)
 	for _, c := range l.conns {
 		late := c.state != calling && c.state != yielding && l.now.After(c.deadline)
 		// A client that has only just connected is about to send.
 		resting := c.state == idle && l.now.Sub(c.entered) >= sweepEvery/2
-		if late || p == aborting || p == finishing && resting {
+		surplus := crowded && c.state == idle && c.entered.IsZero() &&
+			c.deadline.Sub(l.now) <= l.door.o.IdleTimeout-crowdedIdle
+		if late || surplus || p == aborting || p == finishing && resting {
 			l.drop(c)
 		}
 	}
