@@ -34,6 +34,7 @@ type gatherer struct {
 	usage            float64
 	measuredAt       time.Duration
 	cpuTime, inTurns time.Duration
+	turns, lateTurns int // since measuredAt
 }
 
 // enqueue sees to it that t gets a turn for a call that has just arrived. The caller holds mu.
@@ -76,6 +77,9 @@ func (g *gatherer) measure(now time.Duration) {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // cannot fail with these arguments
 	cpuTime := time.Duration(used.Utime.Nano() + used.Stime.Nano())
 	busy := max((cpuTime-g.cpuTime)/time.Duration(runtime.NumCPU()), g.inTurns)
+	// What other programs or a hypervisor take of the CPU shows only in turns that begin late.
+	busy = max(busy, elapsed*time.Duration(2*g.lateTurns)/time.Duration(max(1, g.turns)))
+	g.turns, g.lateTurns = 0, 0
 	g.usage += (min(1, float64(busy)/float64(elapsed)) - g.usage) / 4
 	g.measuredAt, g.cpuTime, g.inTurns = now, cpuTime, 0
 	shortage := (g.usage - gatherFrom) / (gatherFully - gatherFrom)

@@ -123,8 +123,11 @@ func (t *tenant) idle(now time.Duration) bool {
 // takeTurn is called with Manager.mu held, and releases it while the turn runs.
 func (t *tenant) takeTurn(x *executor) {
 	m, now := t.m, t.m.now()
+	m.gather.turns++
 	if t.state, t.turnAt = running, now; now-t.readyAt < promptLag {
 		m.caughtUp = now
+	} else {
+		m.gather.lateTurns++
 	}
 	t.queue.push(t.inbox...)
 	clear(t.inbox)
