@@ -61,7 +61,8 @@ func Run(ctx context.Context, c Config, system System, w io.Writer) (*report.Rep
 	}
 	// The generator's heap is small and its garbage plenty. Collecting it would make calls late.
 	defer debug.SetGCPercent(debug.SetGCPercent(400))
-	r := &run{Config: c, system: system, progress: newProgress(w), firms: c.Firms(c.Part, c.Parts)}
+	r := &run{Config: c, system: system, progress: newProgress(w)}
+	r.firms = c.Firms(c.Part, c.Parts, c.Own...)
 	r.report = &report.Report{
 		Label: c.Label, Started: time.Now().UTC(), Shape: c.Shape, Conditions: system.Conditions(),
 		Part: c.Part, Parts: c.Parts,

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 )
 
@@ -114,23 +115,30 @@ const (
 
 // Firms returns part i of n of the firms, the largest and busiest first. Each generator takes
 // one part, so it alone knows its firms' histories and can audit them by itself.
-func (s Shape) Firms(i, n int) []*Firm {
+// If busy lists ranks, those are the part's busy firms instead of the ones dealt to it.
+func (s Shape) Firms(i, n int, busy ...int) []*Firm {
 	total := 0.0
 	for rank := range s.Busy {
 		total += s.load(rank)
 	}
 	var firms []*Firm
+	ranks := slices.Sorted(slices.Values(busy))
 	for round := 0; round*n < s.Databases; round++ {
 		rank := round*n + i
 		if round%2 == 1 { // dealing back and forth evens out the parts' loads
 			rank = round*n + n - 1 - i
 		}
+		if rank < s.Databases && (rank >= s.Busy || len(busy) == 0) {
+			ranks = append(ranks, rank)
+		}
+	}
+	for _, rank := range ranks {
 		name := fmt.Sprintf("firm-%06d", rank)
 		if rank < s.Busy {
 			f := NewFirm(name, s.size(rank))
 			f.Weight = s.load(rank) / total
 			firms = append(firms, f)
-		} else if rank < s.Databases {
+		} else {
 			firms = append(firms, NewFirm(name, quietSize))
 		}
 	}
