@@ -6,8 +6,8 @@ the same binary ranged from 55 to 100 within the hour, so only runs made at the 
 neighbouring cores, are compared. Most were made with SQLite 3.40.
 
 At first it was 62 to 66: SQLite 24, reading the head 11, writing it 9, decoding 9.4
-(see `decoding-calls.md`), sealing 7. It is now 53 to 58 in rounds of 40 calls, and 46 to 51 in
-rounds of 400.
+(see `decoding-calls.md`), sealing 7. With what was kept it was 53 to 58 in rounds of 40 calls, and
+46 to 51 in rounds of 400. A last run, with the whole machine loaded, gave 69 to 81 and 51 to 59.
 
 | Tried | Rounds of 40 | Against | |
 |---|---|---|---|
