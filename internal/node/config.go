@@ -70,7 +70,7 @@ func (c *Config) Validate() error {
 		return err
 	}
 	if checkAddress("", cmp.Or(c.peerAddress(), c.Peer), true) != nil {
-		return errors.New("other nodes need an address for this one: set --advertise-peer HOST:PORT")
+		return errors.New("other nodes need an address for this one: set --advertise-peer")
 	}
 	return nil
 }
