@@ -35,3 +35,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | Groups without a quorum rewrote their entries for ever, each ageing the others | simulator | `sim.TestStuckGroupsDoNotChaseEachOther` |
 | The shorter timeout was not enough: after two clients vanished inside transactions, the queue stayed older than its clients' patience, and the database took no writes for good | `test/independent`, `clients-vanish` | `database.TestLiveWritersPassBeginsWhoseClientsHaveLeft` |
 | After a rush, clients' idle connections filled the door's slots, and the node accepted nobody for two minutes | audits that hung on [separate machines](separate-machines.md) | `door.TestIdleConnectionsMakeRoomForNewOnes` |
+| A removed replica that alone remembered the commit of its removal would neither campaign nor vote for a shorter log, and the group hung | simulator, once in 100,000 seeds | `sim.TestRemovedReplicaTellsOfTheCommit` |

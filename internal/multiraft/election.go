@@ -85,6 +85,10 @@ func (e *Engine) seekLeader(g *group) bool {
 	el.tries++
 	if self := g.member(g.replica); self == nil || self.Learner || e.leaving {
 		for _, m := range g.members {
+			if self == nil {
+				term, _ := g.log.Term(g.hard.Commit)
+				e.send(g, m.Replica, farewell{g.hard.Term, g.hard.Commit, term})
+			}
 			e.send(g, m.Replica, probe{})
 		}
 		return true
@@ -174,6 +178,21 @@ func (e *Engine) receiveLed(g *group, body led) {
 			// The sender may just be slower to notice a death. That is no reason to back off.
 			g.election = election{due: e.now + campaignStep}
 		}
+	}
+}
+
+// receiveFarewell learns of a commit from a replica that it has removed. That one cannot campaign,
+// and if its log is the longer, it will not vote for those who still count on it either.
+//
+// Raft is told by a heartbeat, which is sound because the logs match up to the index, and because
+// it lifts this replica out of any term whose leader may lack that entry.
+func (e *Engine) receiveFarewell(g *group, from uint64, f farewell) {
+	term, ok := g.log.Term(f.index)
+	current := !e.touched.has(g) // or Raft may have replaced the entry this round
+	if ok && term == f.indexTerm && f.index > g.hard.Commit && current && g.lead == nil {
+		m := newMessage(pb.MsgHeartbeat, from, g.replica, max(f.term, g.hard.Term))
+		*m.Commit = f.index
+		e.step(g, m)
 	}
 }
 

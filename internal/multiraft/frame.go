@@ -61,6 +61,7 @@ const (
 	kindFilePiece
 	kindDecline
 	kindStranded
+	kindFarewell
 )
 
 type (
@@ -77,6 +78,8 @@ type (
 	led struct{ leader uint64 }
 	// stranded frees a follower to vote for others: its leader cannot reach a quorum.
 	stranded struct{}
+	// farewell is a removed replica's last committed entry, for those that do not know it yet.
+	farewell struct{ term, index, indexTerm uint64 }
 
 	// offer tells a replica that the leader cannot bring it level from memory.
 	offer struct {
@@ -121,6 +124,10 @@ func (probe) append(b []byte) []byte     { return appendUints(b, kindProbe) }
 func (stranded) append(b []byte) []byte  { return appendUints(b, kindStranded) }
 func (l led) append(b []byte) []byte     { return appendUints(b, kindLed, l.leader) }
 func (d decline) append(b []byte) []byte { return appendUints(b, kindDecline, d.id) }
+
+func (f farewell) append(b []byte) []byte {
+	return appendUints(b, kindFarewell, f.term, f.index, f.indexTerm)
+}
 
 func (o offer) append(b []byte) []byte {
 	return appendUints(b, kindOffer, o.term, uint64(o.priority), uint64(o.bytes))
@@ -187,6 +194,8 @@ func (d *decoder) body(it item) body {
 		return probe{}
 	case kindStranded:
 		return stranded{}
+	case kindFarewell:
+		return farewell{d.uint(), d.uint(), d.uint()}
 	case kindLed:
 		return led{d.uint()}
 	case kindOffer:

@@ -7,11 +7,10 @@ import (
 )
 
 const (
-	// maxGroupQueue bounds a group's uncommitted deltas. Each counts as no more than
-	// largeDelta, so that one large transaction does not turn away the small ones behind it.
-	maxGroupQueue = 32 << 20
-	largeDelta    = 1 << 20
-	maxProposals  = 4096
+	// queuedPieces bounds a group's uncommitted deltas. Each counts as no more than
+	// uncommittedPieces, so that one large transaction does not turn away the small ones behind it.
+	queuedPieces = 128
+	maxProposals = 4096
 	// maxQueuedBytes bounds the uncommitted deltas of all groups together.
 	maxQueuedBytes = 512 << 20
 )
@@ -135,10 +134,11 @@ func (e *Engine) updateAdmission(g *group) {
 	}
 	// What is committed but not yet on the local disk is still in memory, and counts too.
 	queued := g.log.Bytes(g.applied+1, g.hard.Commit+1)
+	piece := int64(e.limits.Piece)
 	for _, p := range g.proposals {
-		queued += min(p.size, largeDelta)
+		queued += min(p.size, uncommittedPieces*piece)
 	}
-	t.backlogged.Store(queued > maxGroupQueue || len(g.proposals) > maxProposals)
+	t.backlogged.Store(queued > queuedPieces*piece || len(g.proposals) > maxProposals)
 	t.noQuorum.Store(!g.hasQuorum((*member).reachable))
 	t.noRoom.Store(!g.hasQuorum((*member).roomy))
 }

@@ -40,6 +40,10 @@ var faults = []action{
 		n.stalled = true
 		w.repair(func() { n.stalled = false })
 	})},
+	{"slow disk", onNode(func(w *world, n *node) {
+		n.slow = true
+		w.repair(func() { n.slow = false })
+	})},
 	{"full disk", onNode(func(w *world, n *node) {
 		n.fill(pick[int64](w.rng, 0, 10<<10, 100<<10))
 		w.repair(n.makeRoom)
@@ -223,7 +227,7 @@ func (n *node) makeRoom() {
 func (w *world) heal(nodes ...*node) {
 	w.crashOnAck = false
 	for _, n := range nodes {
-		n.trap, n.stalled = nil, false
+		n.trap, n.stalled, n.slow = nil, false, false
 		n.makeRoom()
 		if p := n.process; p != nil && (p.stopping || p.wreck != nil || p.syncFailed) {
 			n.crash(p.syncFailed)

@@ -27,7 +27,7 @@ type node struct {
 	running *process // the same, but set already while it starts
 	skew    time.Duration
 
-	paused, stalled, full bool
+	paused, stalled, slow, full bool
 	// trap, if set, sees each call to the disk before it happens.
 	trap func(op disk.Op, path string) error
 	// backup is a copy of the disk from some time ago.

@@ -74,7 +74,12 @@ func (p *process) Post(f func()) {
 func (p *process) Go(work, done func()) {
 	j := &job{work: work, done: done}
 	p.jobs = append(p.jobs, j)
-	p.node.w.after(p.node.w.around(p.node.w.diskLatency), func() { p.runJob(j) })
+	w := p.node.w
+	delay := w.around(w.diskLatency)
+	if p.node.slow {
+		delay += 150 * time.Millisecond
+	}
+	w.after(delay, func() { p.runJob(j) })
 }
 
 func (p *process) runJob(j *job) {

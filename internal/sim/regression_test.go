@@ -286,6 +286,26 @@ func TestStuckGroupsDoNotChaseEachOther(t *testing.T) {
 	})
 }
 
+// Only b remembers that its removal committed, and its log is too long for it to vote for a.
+func TestRemovedReplicaTellsOfTheCommit(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.db.hurt = true
+		s.move(s.a, s.a, s.b)
+		s.awaitPlacement(s.db)
+		s.run(time.Second)
+		s.expect(s.read(s.a), nil) // for a tenure
+		s.move(s.a, s.a)
+		s.b.stalled = true
+		s.run(200 * time.Millisecond) // a logs b's removal
+		s.a.stalled = true
+		s.begin(s.a, s.db, call{write: true, size: 1})
+		s.run(100 * time.Millisecond)
+		s.b.stalled = false
+		s.until("b's removal", func() bool { return len(s.status(s.b).Config.Members) == 1 })
+		s.a.crash(true)
+	})
+}
+
 func TestLateDestroySparesTheNewReplica(t *testing.T) {
 	perform(t, func(s *scene) {
 		old := s.status(s.c).Replica
