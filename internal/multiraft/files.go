@@ -106,10 +106,10 @@ func (e *Engine) feed(g *group, entry *pb.Entry) {
 	if err != nil {
 		panic(fmt.Sprintf("entry %d: %v", index, err))
 	}
-	if len(delta) > 0 {
-		e.store(g).Commit(index, delta)
+	if len(delta.first) > 0 {
+		e.store(g).Commit(index, delta.first, delta.rest...)
 		f.lastDelta, f.changedAt = index, e.now
-		e.setPending(f, f.pending+int64(len(delta)))
+		e.setPending(f, f.store.Pending())
 	}
 	f.fed = index
 	if !f.unit.inUnit() {

@@ -22,7 +22,7 @@ const (
 	// lapTime, or once lapShare of the log has been written.
 	lapTime  = time.Minute
 	lapShare = 0.6
-	// closeRate bounds the idle files checkpointed per second while clients are busy.
+	// closeRate bounds the idle files checkpointed per second while clients are writing.
 	closeRate = 25
 
 	// surveyRate bounds the dirty groups that are looked at per tick, on average.
@@ -227,7 +227,7 @@ func (e *Engine) startJobs() {
 	}
 	for started := true; started; {
 		started = checkpoint(&s.checkpoints, &s.lapCredit, false)
-		started = checkpoint(&s.closes, &s.closeCredit, !e.busy()) || started
+		started = checkpoint(&s.closes, &s.closeCredit, e.counters.lastWriters == 0) || started
 		if g := next(&s.flushes, e.wantsFlush); g != nil {
 			e.flush(g, false)
 			started = true

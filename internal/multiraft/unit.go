@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"bytes"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -42,6 +41,12 @@ func decodePiece(b []byte) (piece, error) {
 	return p, d.err
 }
 
+// unit is a delta as its entries carried it. Joining a large one would hold up the loop.
+type unit struct {
+	first []byte
+	rest  [][]byte
+}
+
 // assembler turns committed entries back into deltas.
 type assembler struct {
 	// pieces is the unfinished unit, all from term. Its leader either finishes it or starts
@@ -56,7 +61,7 @@ func (a *assembler) inUnit() bool { return len(a.pieces) > 0 }
 
 // add takes the next entry. It returns the delta that the entry completes, if any, and whether
 // the entry is a mark.
-func (a *assembler) add(entry *pb.Entry) (delta []byte, mark bool, err error) {
+func (a *assembler) add(entry *pb.Entry) (delta unit, mark bool, err error) {
 	delta, mark, err = a.assemble(entry)
 	if a.inUnit() {
 		a.entries = append(a.entries, entry)
@@ -66,30 +71,30 @@ func (a *assembler) add(entry *pb.Entry) (delta []byte, mark bool, err error) {
 	return delta, mark, err
 }
 
-func (a *assembler) assemble(entry *pb.Entry) (delta []byte, mark bool, err error) {
+func (a *assembler) assemble(entry *pb.Entry) (delta unit, mark bool, err error) {
 	if entry.GetTerm() != a.term {
 		*a = assembler{term: entry.GetTerm()}
 	}
 	if entry.GetType() != pb.EntryNormal || len(entry.Data) == 0 {
-		return nil, false, nil
+		return unit{}, false, nil
 	}
 	p, err := decodePiece(entry.Data)
 	if err != nil || p.kind == pieceMark {
-		return nil, err == nil, err
+		return unit{}, err == nil, err
 	}
 	if p.number == 0 {
 		a.pieces = nil
 	}
 	switch {
 	case p.number != uint64(len(a.pieces)):
-		return nil, false, errMalformed
+		return unit{}, false, errMalformed
 	case p.kind == pieceMore:
 		a.pieces = append(a.pieces, p.data)
-		return nil, false, nil
+		return unit{}, false, nil
 	case p.number == 0:
-		return p.data, false, nil
+		return unit{first: p.data}, false, nil
 	}
-	delta = bytes.Join(append(a.pieces, p.data), nil)
+	delta = unit{a.pieces[0], append(a.pieces[1:], p.data)}
 	a.pieces = nil
 	return delta, false, nil
 }

@@ -85,7 +85,7 @@ func (s *Store) flush(commits []commit) error {
 func (s *Store) advance(n int, v Version) {
 	var bytes int64
 	for _, c := range s.pending[:n] {
-		s.index, bytes = c.index, bytes+int64(len(c.delta))
+		s.index, bytes = c.index, bytes+c.size()
 	}
 	s.flushed = v
 	s.pendingBytes.Add(-bytes)

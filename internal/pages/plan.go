@@ -27,7 +27,7 @@ func (p *plan) build(from Version, commits []commit) error {
 		if c.delta == nil {
 			continue
 		}
-		if err := p.add(c.delta); err != nil {
+		if err := p.add(c.whole()); err != nil {
 			return err
 		}
 	}

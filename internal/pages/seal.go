@@ -51,7 +51,12 @@ func (b *block) hashNow() uint64 {
 func (h *Head) encode() []byte {
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
-	delta, next := appendHeader((*buffer)[:0], h.sealed), int64(0)
+	room := (*buffer)[:0]
+	if h.unsealed > 16*maxScratch {
+		// Growing would copy it all in one go, which no other goroutine can interrupt.
+		room = make([]byte, 0, h.unsealed)
+	}
+	delta, next := appendHeader(room, h.sealed), int64(0)
 	for _, b := range h.dirty {
 		if b.no >= blocksIn(h.size) {
 			break
@@ -62,10 +67,11 @@ func (h *Head) encode() []byte {
 		}
 		delta, next = appendRecord(delta, b.no-next, b.hash, from, to), b.no+1
 	}
-	if cap(delta) > maxScratch {
+	if cap(delta) <= maxScratch {
+		*buffer = delta
+	} else if len(delta) > cap(delta)/8 {
 		return delta
 	}
-	*buffer = delta
 	return bytes.Clone(delta)
 }
 

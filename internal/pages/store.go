@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"bytes"
 	"errors"
 	"path"
 	"sync"
@@ -41,6 +42,23 @@ type Store struct {
 type commit struct {
 	index uint64
 	delta []byte // nil if the entry left the file alone
+	// rest continues a delta that came in pieces. Joining them is left to whoever reads it.
+	rest [][]byte
+}
+
+func (c commit) size() int64 {
+	size := len(c.delta)
+	for _, piece := range c.rest {
+		size += len(piece)
+	}
+	return int64(size)
+}
+
+func (c commit) whole() []byte {
+	if len(c.rest) == 0 {
+		return c.delta
+	}
+	return bytes.Join(append([][]byte{c.delta}, c.rest...), nil)
 }
 
 func countDeltas(commits []commit) (n uint64) {
@@ -65,13 +83,17 @@ func (p *Pool) Store(dir, name string, index uint64, v Version, blurred bool) *S
 
 // Commit queues a committed delta for Flush, and keeps it. A nil delta only advances the index.
 // The queue is the caller's to bound, by Pending.
-func (s *Store) Commit(index uint64, delta []byte) {
-	if len(delta) == 0 {
-		delta = nil
+func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
+	c := commit{index, delta, rest}
+	if len(delta) < maxHeader {
+		c = commit{index: index, delta: c.whole()} // Pin reads the header without joining
+	}
+	if len(c.delta) == 0 {
+		c.delta = nil
 	}
 	s.mu.Lock()
-	s.pending = append(s.pending, commit{index, delta})
-	s.pendingBytes.Add(int64(len(delta)))
+	s.pending = append(s.pending, c)
+	s.pendingBytes.Add(c.size())
 	s.mu.Unlock()
 }
 
