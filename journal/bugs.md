@@ -36,3 +36,5 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | The shorter timeout was not enough: after two clients vanished inside transactions, the queue stayed older than its clients' patience, and the database took no writes for good | `test/independent`, `clients-vanish` | `database.TestLiveWritersPassBeginsWhoseClientsHaveLeft` |
 | After a rush, clients' idle connections filled the door's slots, and the node accepted nobody for two minutes | audits that hung on [separate machines](separate-machines.md) | `door.TestIdleConnectionsMakeRoomForNewOnes` |
 | A removed replica that alone remembered the commit of its removal would neither campaign nor vote for a shorter log, and the group hung | simulator, once in 100,000 seeds | `sim.TestRemovedReplicaTellsOfTheCommit` |
+| A keyed write that changed no byte recorded no key, so its repeat ran again and could overwrite a later write | The independent check | `database.TestAWriteThatChangesNothingRecordsItsKey`, `independent.TestKeys` |
+| The stored results of keyed calls were exempt from the size limit, so one tenant could fill three disks | The independent check | `database.TestKeysDoNotEscapeTheSizeLimit` |

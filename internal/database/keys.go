@@ -17,6 +17,9 @@ type keyTable struct {
 	expireAt int64            // no key is worth deleting before then
 }
 
+// keySlack is how far keys may take a database beyond its size limit.
+const keySlack = 256 << 10
+
 var errKeyRecord = &sqlite.Error{Code: "SQLITE_CORRUPT",
 	Message: "the record of this idempotency key cannot be read"}
 
@@ -99,7 +102,7 @@ func (t *tenant) recall(j *job) (response []byte, err error) {
 	return response, err
 }
 
-// remember records the key of a call that has written. replay has looked for it in this turn.
+// remember records the key of a call that has committed. replay has looked for it in this turn.
 func (t *tenant) remember(x *executor, j *job, response []byte) error {
 	k, uptime := t.keys, t.m.now().Milliseconds()
 	hash := xxh3.HashString128(j.Key)
@@ -107,9 +110,13 @@ func (t *tenant) remember(x *executor, j *job, response []byte) error {
 	record, now := abbreviate(r.appendHeader(x.buffer[:0]), response), uptime+k.offset
 
 	err := t.appendKey(hash.Lo, now, record)
-	// A full database must still take the keyed calls that make room in it.
+	// A full database must still take the keyed calls that make room in it. So keys may go a
+	// little beyond the limit, once those that have had their time are gone.
 	if e, ok := err.(*sqlite.Error); ok && e.Code == sqlite.CodeFull {
-		if err = t.limitSize(math.MaxInt64); err == nil {
+		if err = t.limitSize(min(t.maxSize, math.MaxInt64-keySlack) + keySlack); err == nil && k.exists {
+			err = t.expireKeys(now)
+		}
+		if err == nil {
 			err = t.appendKey(hash.Lo, now, record)
 		}
 	}
@@ -134,8 +141,8 @@ func (t *tenant) appendKey(hash uint64, now int64, record []byte) error {
 	return err
 }
 
-// expireKeys deletes the oldest keys that have had their time. It runs just after an insert, so
-// the newest row, which carries the clock, always stays.
+// expireKeys deletes the oldest keys that have had their time. It runs only together with an
+// insert, so there is always a newest row to carry the clock.
 func (t *tenant) expireKeys(now int64) error {
 	k, o := t.keys, &t.m.options
 	// A key's life is counted from its reply, which follows its row.

@@ -123,3 +123,20 @@ func BenchmarkLoadKeys(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*keys), "ns/key")
 }
+
+func TestAWriteThatChangesNothingRecordsItsKey(t *testing.T) {
+	h := withTable(t, Options{})
+	k := h.keyed("k")
+	k.expect("ok ok", "UPDATE t SET a = 1", closeStream)
+	h.expect("ok", "UPDATE t SET a = 2")
+	k.expect("ok ok", "UPDATE t SET a = 1", closeStream)
+	h.expect("2", all)
+}
+
+func TestKeysDoNotEscapeTheSizeLimit(t *testing.T) {
+	h := withTable(t, Options{})
+	h.set(func() { h.settings.MaxSize = 1 << 20 })
+	const large = "INSERT INTO t VALUES (2) RETURNING randomblob(2000000)"
+	h.keyed("k").expect("SQLITE_FULL ok", large, closeStream)
+	h.expect("1", all)
+}

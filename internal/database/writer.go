@@ -64,15 +64,17 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		t.fail(j, err)
 		return
 	}
+	commits := t.conn.Commits()
 	response, txn, err := x.run(t.conn, conditions{
 		txn:       t.txn,
 		noWrites:  writeRefusal != nil,
 		canDivert: t.txn == nil && !j.needsWriter,
 	})
 	wrote := t.head.Unsealed() != before
-	if err == nil && wrote && j.Key != "" {
+	// A write that happened to change nothing needs its key too: its repeat might change much.
+	if err == nil && j.Key != "" && (wrote || t.conn.Commits() != commits) {
 		err = t.remember(x, j, response)
-		j.recorded = err == nil
+		wrote, j.recorded = true, err == nil
 	}
 	if err == nil {
 		if txn != nil && t.txn == nil {

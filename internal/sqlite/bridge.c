@@ -55,7 +55,11 @@ static int on_progress(void *arg) {
 }
 
 // on_commit stops the writes that hide in a statement which claims to be read-only.
-static int on_commit(void *arg) { return ((fl_conn *)arg)->read_only; }
+static int on_commit(void *arg) {
+	fl_conn *c = arg;
+	if (!c->read_only) c->commits++;
+	return c->read_only;
+}
 
 static int on_authorize(
 	void *arg, int action, const char *a, const char *b, const char *schema, const char *trigger

@@ -42,6 +42,7 @@ typedef struct {
 
 	// The statement that is running, or ran last.
 	int64_t total_before; // SQLite's own count when it began
+	uint64_t commits;     // write transactions so far, even those that changed nothing
 	int wrote;            // it has written to the main file
 	int stopped;
 	int recompiled; // how often SQLite has compiled it again
