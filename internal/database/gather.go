@@ -1,7 +1,6 @@
 package database
 
 import (
-	"os"
 	"runtime"
 	"slices"
 	"syscall"
@@ -25,8 +24,6 @@ const (
 	usageWindow = 100 * time.Millisecond
 )
 
-var noGathering = os.Getenv("FLOTILLA_EXPERIMENT") == "no-gathering"
-
 // gatherer is guarded by Manager.mu.
 type gatherer struct {
 	tenants  []*tenant // some may have had their turn for another reason
@@ -45,7 +42,7 @@ func (m *Manager) enqueue(t *tenant, now time.Duration) {
 	if t.calls.Load() > 1 {
 		t.overlapUntil = now + overlapMemory
 	}
-	worthwhile := !noGathering && now < t.turnAt+m.gather.interval && now < t.overlapUntil &&
+	worthwhile := now < t.turnAt+m.gather.interval && now < t.overlapUntil &&
 		len(t.inbox) < fullTurn && !t.inTransaction
 	switch {
 	case worthwhile && t.state == resting:

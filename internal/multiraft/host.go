@@ -161,7 +161,7 @@ func (h *Host) run(runSQL func()) {
 		e.Round()
 		h.transport.Flush()
 
-		if experiment == "fixed-rounds" || experiment != "unpaced-rounds" && e.counters.busy() {
+		if e.counters.busy() {
 			time.Sleep(busyRound - time.Since(began))
 		}
 		timer.Reset(e.Deadline() - time.Since(h.openedAt))

@@ -112,7 +112,7 @@ func (e *Engine) idleFor(g *group) time.Duration { return e.now - max(g.file.cha
 
 // pressed reports whether the group's deltas should leave memory.
 func (e *Engine) pressed(g *group) bool {
-	return experiment == "eager" || g.file.pending > e.limits.Pending/flushShare ||
+	return g.file.pending > e.limits.Pending/flushShare ||
 		e.files.pending+e.pool.OverlayBytes() > e.limits.Pending
 }
 

@@ -200,7 +200,7 @@ func (e *Engine) writeLog(ticked bool) {
 }
 
 func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
-	e.background(e.syncPerGroup(batch.Write), func(err error) {
+	e.background(batch.Write, func(err error) {
 		switch {
 		case errors.Is(err, syscall.ENOSPC) && e.closed == nil:
 			// Nothing is lost by waiting: the node looks stalled, and its groups go on without it.
