@@ -115,12 +115,16 @@ var faults = []fault{
 	{"lose-files", false, func(s *storm, n []*node) { s.loseDirectory(n[0], "db") }},
 	{"old-files", false, func(s *storm, n []*node) { s.restoreDirectory(n[0], "db") }},
 	{"old-log", false, func(s *storm, n []*node) { s.restoreDirectory(n[0], "log") }},
-	{"replace", false, func(s *storm, _ []*node) { s.grow(); s.retire(func() {}) }},
+	{"replace", false, func(s *storm, _ []*node) { s.grow(); s.retire(s.leaver(), func() {}) }},
 	{"replace-and-kill", false, func(s *storm, n []*node) {
 		s.grow()
 		s.outage(s.kill, n[:1])
 		s.settle()
-		s.retire(func() { s.outage(s.kill, s.shuffled()[:2]) })
+		s.retire(s.leaver(), func() { s.outage(s.kill, s.shuffled()[:2]) })
+	}},
+	{"drain-and-restart", false, func(s *storm, _ []*node) {
+		n := s.grow()
+		s.retire(n, func() { s.outage(s.kill, []*node{n}) })
 	}},
 	{"replace-dead", false, (*storm).replaceDead},
 	{"clients-vanish", false, (*storm).vanish},
@@ -287,10 +291,11 @@ func (s *storm) rot(n *node, match func(path string) bool) {
 }
 
 // grow adds a node, and waits until replicas have begun to move to it.
-func (s *storm) grow() {
+func (s *storm) grow() *node {
 	n := s.join()
 	s.await(n.name+" to get replicas", func() bool { return s.load.nodeState(n).Replicas >= 5 })
 	s.settle()
+	return n
 }
 
 // leaver chooses a node to remove. The first three stay, so that every command line names a
@@ -304,8 +309,7 @@ func (s *storm) leaver() *node {
 }
 
 // retire drains and removes a node, and does something else while it drains.
-func (s *storm) retire(meanwhile func()) {
-	n := s.leaver()
+func (s *storm) retire(n *node, meanwhile func()) {
 	s.rec.event("drain", []*node{n})
 	s.await(n.name+" to start draining", func() bool {
 		return s.load.admin("POST", "/v1/nodes/"+n.name+"/drain", nil).Outcome == ok
