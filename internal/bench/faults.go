@@ -82,8 +82,8 @@ func (s *stage) suffer(o outage) {
 	s.timeReturn(cured)
 }
 
-// watchOutage watches the first node while somebody else fails it and brings it back. The failure is
-// dated from the last poll that the node answered, so no figure is too low.
+// watchOutage watches the first node while somebody else fails it and brings it back. The failure
+// is dated from the last poll that the node answered, so no figure is too low.
 func watchOutage(s *stage) {
 	url := s.flotilla.URLs()[0]
 	name, err := s.flotilla.NameOf(s.ctx, url)

@@ -113,7 +113,8 @@ func (t *tenant) remember(x *executor, j *job, response []byte) error {
 	// A full database must still take the keyed calls that make room in it. So keys may go a
 	// little beyond the limit, once those that have had their time are gone.
 	if e, ok := err.(*sqlite.Error); ok && e.Code == sqlite.CodeFull {
-		if err = t.limitSize(min(t.maxSize, math.MaxInt64-keySlack) + keySlack); err == nil && k.exists {
+		err = t.limitSize(min(t.maxSize, math.MaxInt64-keySlack) + keySlack)
+		if err == nil && k.exists {
 			err = t.expireKeys(now)
 		}
 		if err == nil {

@@ -84,7 +84,9 @@ func (h *Host) Transfer(group uint64, node string) {
 
 // Found is [Engine.Found]. It does not return while it still reads file, so that should fail when
 // the context ends.
-func (h *Host) Found(ctx context.Context, group uint64, c Config, file io.Reader, campaign bool) error {
+func (h *Host) Found(
+	ctx context.Context, group uint64, c Config, file io.Reader, campaign bool,
+) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}

@@ -81,7 +81,8 @@ func (e *Engine) seekLeader(g *group) bool {
 		return false
 	}
 	wait := campaignStep << min(el.tries, maxBackoff)
-	el.due = e.now + wait + time.Duration(rank)*campaignStep/2 + time.Duration(e.rand.Int64N(int64(wait/2)))
+	jitter := time.Duration(e.rand.Int64N(int64(wait / 2)))
+	el.due = e.now + wait + time.Duration(rank)*campaignStep/2 + jitter
 	el.tries++
 	if self := g.member(g.replica); self == nil || self.Learner || e.leaving {
 		for _, m := range g.members {

@@ -74,7 +74,8 @@ func (g *group) dir(f *replicaFile) string { return replicaPath(g.id, g.replica,
 func (e *Engine) store(g *group) *pages.Store {
 	f := g.file
 	if f.store == nil {
-		f.store = e.pool.Store(g.dir(f), g.config.Name, g.log.Base().Index, f.version, f.blurredTo != 0)
+		blurred := f.blurredTo != 0
+		f.store = e.pool.Store(g.dir(f), g.config.Name, g.log.Base().Index, f.version, blurred)
 		f.changedAt = e.now
 		e.dirty.add(g)
 	}
@@ -252,7 +253,8 @@ func (e *Engine) flush(g *group, checkpoint bool) {
 // damage takes a file out of use. It is kept until the leader's copy has replaced it.
 func (e *Engine) damage(g *group, why error) {
 	f := g.file
-	e.logger.Warn("a database file is damaged and will be rebuilt", "database", g.config.Name, "why", why)
+	e.logger.Warn("a database file is damaged and will be rebuilt",
+		"database", g.config.Name, "why", why)
 	if g.lead != nil {
 		e.endTenure(g)
 	}

@@ -306,7 +306,8 @@ func (t *tail) trim(index uint64, count int) {
 		t.bytes, t.termBefore = t.bytes-size, t.entries[0].GetTerm()
 		t.entries = t.entries[1:]
 		if size > keptBytes/16 || len(t.entries) == 0 {
-			t.entries = append([]*pb.Entry(nil), t.entries...) // or the old array would keep it alive
+			// Copied, or the old array would keep the entry alive.
+			t.entries = append([]*pb.Entry(nil), t.entries...)
 		}
 	}
 }

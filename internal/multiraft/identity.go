@@ -29,7 +29,9 @@ type standing struct {
 	position uint64
 }
 
-func (s standing) append(b []byte) []byte { return appendUints(b, s.incarnation, s.boot, s.position) }
+func (s standing) append(b []byte) []byte {
+	return appendUints(b, s.incarnation, s.boot, s.position)
+}
 
 func (d *decoder) standing() standing { return standing{d.uint(), d.uint(), d.uint()} }
 
@@ -78,7 +80,8 @@ func (e *Engine) boot(floor uint64) error {
 	self := &e.self
 	if stored := e.log.Meta(metaStanding); stored == nil {
 		// The clock is only a first guess: a witness of a later incarnation will object.
-		self.incarnation = max(floor+1, uint64(max(e.wall.UnixMilli(), 0))<<10) + e.rand.Uint64N(1<<10)
+		clock := uint64(max(e.wall.UnixMilli(), 0)) << 10
+		self.incarnation = max(floor+1, clock) + e.rand.Uint64N(1<<10)
 	} else {
 		last, history := decoder{rest: stored}, decoder{rest: e.log.Meta(metaHistory)}
 		history.expectFormat(identityFormat)
@@ -167,7 +170,8 @@ func (e *Engine) retire(floor uint64, why error) {
 	if e.self.retiring {
 		return
 	}
-	e.logger.Warn("this node has lost data that it had synced; it will rejoin as a new one", "why", why)
+	e.logger.Warn("this node has lost data that it had synced; it will rejoin as a new one",
+		"why", why)
 	e.self.admitted, e.self.retiring = false, true
 	e.all.each(func(g *group) { e.halt(g, &NotLeaderError{}) })
 	floor = max(floor, e.self.incarnation)

@@ -71,7 +71,9 @@ type followerState struct {
 
 func (e *Engine) startLeading(g *group) {
 	last := g.log.Last()
-	g.lead = &leadership{term: g.hard.Term, last: last, lastUnit: last, lastNews: last, lastConfig: last}
+	g.lead = &leadership{
+		term: g.hard.Term, last: last, lastUnit: last, lastNews: last, lastConfig: last,
+	}
 	g.follows, g.election = leaderClaim{}, election{}
 	for i := range g.members {
 		g.members[i].followerState = followerState{answeredAt: e.now}
@@ -160,7 +162,8 @@ func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 		if was.reachable && !p.view.reachable {
 			g.raft.ReportUnreachable(m.Replica)
 		}
-		level = m.reachable() && progress.Match == g.lead.last && m.commit == g.hard.Commit && !m.damaged
+		level = m.reachable() && progress.Match == g.lead.last &&
+			m.commit == g.hard.Commit && !m.damaged
 	})
 	if p.view.reachable && (!level || !g.settled()) ||
 		g.config.voters() > 3 && !g.hasQuorum((*member).reachable) {

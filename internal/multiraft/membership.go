@@ -43,7 +43,8 @@ func (e *Engine) reconcile(g *group) bool {
 		return false
 	}
 	if kind == pb.ConfChangeRemoveNode {
-		next.Members = slices.DeleteFunc(next.Members, func(m Member) bool { return m.Replica == replica })
+		next.Members = slices.DeleteFunc(next.Members,
+			func(m Member) bool { return m.Replica == replica })
 	}
 	e.proposeConfig(g, next, kind, replica, func(error) {})
 	return true
@@ -85,7 +86,8 @@ func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) 
 		if p := e.peers.byName[node]; p != nil && p.view.healthy && next.memberAt(node) == nil {
 			replica := next.NextReplica
 			next.NextReplica++
-			next.Members = append(next.Members, Member{replica, node, p.witnessed.incarnation, true})
+			learner := Member{replica, node, p.witnessed.incarnation, true}
+			next.Members = append(next.Members, learner)
 			return pb.ConfChangeAddLearnerNode, replica
 		}
 	}
@@ -178,7 +180,8 @@ func (e *Engine) notifyEvicted(g *group) (waiting bool) {
 }
 
 func (lead *leadership) forgetEvicted(replica uint64) {
-	lead.evicted = slices.DeleteFunc(lead.evicted, func(m member) bool { return m.Replica == replica })
+	lead.evicted = slices.DeleteFunc(lead.evicted,
+		func(m member) bool { return m.Replica == replica })
 }
 
 // amend commits a change to anything but the members. done is called once it is applied here.

@@ -58,7 +58,8 @@ var metrics = []metric{
 	counter("rounds", "Rounds of the engine.", func(s *Stats) uint64 { return s.Rounds }),
 	counter("log_entries", "Entries written to the shared log.",
 		func(s *Stats) uint64 { return s.LogEntries }),
-	counter("elections", "Elections won by this node.", func(s *Stats) uint64 { return s.Elections }),
+	counter("elections", "Elections won by this node.",
+		func(s *Stats) uint64 { return s.Elections }),
 }
 
 // collector reads all metrics in one visit to the loop.

@@ -21,7 +21,8 @@ const (
 	busyRecoveryRate = 32 << 20
 	// recoveryCost is what a recovery counts for however small it is: it takes several syncs.
 	recoveryCost = 512 << 10
-	// pullWait is how long a pull may go unanswered. The recovery is then dropped, and offered again.
+	// pullWait is how long a pull may go unanswered. The recovery is then dropped, and offered
+	// again.
 	pullWait = 3 * time.Second
 	// offerEvery is how often a leader repeats its offer.
 	offerEvery = time.Second
@@ -86,7 +87,8 @@ func (e *Engine) receiveOffer(p *peer, it item, o offer) {
 		e.destroy(g, nil)
 		g = nil
 	}
-	if e.founding[it.group] || g != nil && (g.replica != it.to || g.frozen || o.term < g.hard.Term) {
+	if e.founding[it.group] ||
+		g != nil && (g.replica != it.to || g.frozen || o.term < g.hard.Term) {
 		return
 	}
 	q := &e.recoveries
@@ -111,14 +113,16 @@ func (e *Engine) scheduleRecoveries() {
 		return
 	}
 	const burst = busyRecoveryRate / 10
-	q.credit = min(burst, q.credit+int64(min(e.now-q.creditAt, time.Second).Seconds()*busyRecoveryRate))
+	earned := int64(min(e.now-q.creditAt, time.Second).Seconds() * busyRecoveryRate)
+	q.credit = min(burst, q.credit+earned)
 	q.creditAt = e.now
 	if !e.busy() {
 		q.credit = burst
 	}
 	for _, r := range slices.Clone(q.running) {
 		switch {
-		case r.due && (r.priority == priorityEndangered || q.credit > 0) && e.log.Buffered() < maxUnsynced/4:
+		case r.due && (r.priority == priorityEndangered || q.credit > 0) &&
+			e.log.Buffered() < maxUnsynced/4:
 			e.pull(r)
 		case !r.due && r.deadline != 0 && (e.now > r.deadline || !r.peer.view.reachable):
 			e.endRecovery(r)
@@ -127,11 +131,13 @@ func (e *Engine) scheduleRecoveries() {
 	for e.startRecovery(priorityEndangered, 2*recoverySlots) {
 	}
 	// One slot is kept for quiet groups, so that busy ones cannot starve them.
-	quiet := slices.ContainsFunc(q.running, func(r *recovery) bool { return r.priority == priorityQuiet })
+	quiet := slices.ContainsFunc(q.running,
+		func(r *recovery) bool { return r.priority == priorityQuiet })
 	for q.credit > 0 && !e.full.Load() {
 		if !quiet && e.startRecovery(priorityQuiet, recoverySlots) {
 			quiet = true
-		} else if !e.startRecovery(priorityBusy, recoverySlots) && !e.startRecovery(priorityQuiet, recoverySlots) {
+		} else if !e.startRecovery(priorityBusy, recoverySlots) &&
+			!e.startRecovery(priorityQuiet, recoverySlots) {
 			break
 		}
 	}

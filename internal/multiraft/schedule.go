@@ -108,7 +108,9 @@ func (e *Engine) workable(g *group) bool {
 	return !f.working && !f.damaged && !g.frozen && e.now >= f.retryAt
 }
 
-func (e *Engine) idleFor(g *group) time.Duration { return e.now - max(g.file.changedAt, g.activeAt) }
+func (e *Engine) idleFor(g *group) time.Duration {
+	return e.now - max(g.file.changedAt, g.activeAt)
+}
 
 // pressed reports whether the group's deltas should leave memory.
 func (e *Engine) pressed(g *group) bool {
@@ -147,11 +149,13 @@ func (e *Engine) survey() {
 	}
 	e.dirty.each(e.inspect)
 	for _, queue := range queues {
-		slices.SortStableFunc(*queue, func(a, b nominee) int { return cmp.Compare(a.score, b.score) })
+		slices.SortStableFunc(*queue,
+			func(a, b nominee) int { return cmp.Compare(a.score, b.score) })
 	}
 
 	elapsed := e.now - s.creditAt
-	laps := max(float64(elapsed)/float64(lapTime), float64(s.logged)/(lapShare*float64(e.limits.Log)))
+	laps := max(float64(elapsed)/float64(lapTime),
+		float64(s.logged)/(lapShare*float64(e.limits.Log)))
 	busyFiles := float64(len(s.checkpoints) + s.checkpointing)
 	s.lapCredit = min(s.lapCredit+laps*busyFiles, max(2, busyFiles/4))
 	s.closeCredit = min(s.closeCredit+elapsed.Seconds()*closeRate, closeRate)
@@ -252,7 +256,8 @@ func (e *Engine) rest(g *group, idle bool) {
 		e.saveBase(g, index)
 	}
 	e.carryForward(g)
-	if !idle || g.lead != nil && (g.lead.tenure != nil || e.awake.has(g)) || f.store != nil && f.store.Pinned() {
+	if !idle || g.lead != nil && (g.lead.tenure != nil || e.awake.has(g)) ||
+		f.store != nil && f.store.Pinned() {
 		return
 	}
 	e.closeStore(f)

@@ -161,7 +161,8 @@ func (e *Engine) Stats() Stats {
 		s.RecoveryBytes += r.left
 	}
 	if rate := c.recovery.value(e.now); rate >= 1 {
-		s.RecoveryLeft = time.Duration(min(float64(s.RecoveryBytes)/rate, 1e6) * float64(time.Second))
+		seconds := min(float64(s.RecoveryBytes)/rate, 1e6)
+		s.RecoveryLeft = time.Duration(seconds * float64(time.Second))
 	}
 	return s
 }

@@ -44,7 +44,8 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 	}
 	level := map[uint64]bool{g.replica: true}
 	g.eachFollower(func(other *member, progress tracker.Progress) {
-		level[other.Replica] = other.reachable() && !other.absent && progress.Next >= g.firstInMemory()
+		level[other.Replica] = other.reachable() && !other.absent &&
+			progress.Next >= g.firstInMemory()
 	})
 	if !m.Learner && !g.hasQuorum(func(m *member) bool { return level[m.Replica] }) {
 		o.priority = priorityEndangered
@@ -65,7 +66,8 @@ func (g *group) logIsCheaper(after uint64) bool {
 func (e *Engine) receivePull(g *group, p *peer, it item, request pull) {
 	e.writer.lagSeenAt = e.now
 	answer := func(b body) { e.reply(p, it, b) }
-	at := slices.IndexFunc(e.supplies, func(s *supply) bool { return s.id == request.id && s.g == g })
+	at := slices.IndexFunc(e.supplies,
+		func(s *supply) bool { return s.id == request.id && s.g == g })
 	switch {
 	case at >= 0 && request.needFile:
 		e.supplyFile(e.supplies[at], request.offset, answer)
@@ -84,7 +86,8 @@ func (e *Engine) supplyLog(g *group, to uint64, request pull, answer func(body))
 	afterTerm, _ := g.term(request.after)
 	send := func(entries []*pb.Entry) {
 		m := newMessage(pb.MsgApp, g.replica, to, lead.term)
-		*m.Index, *m.LogTerm, *m.Commit, m.Entries = request.after, afterTerm, g.hard.Commit, entries
+		*m.Index, *m.LogTerm, *m.Commit = request.after, afterTerm, g.hard.Commit
+		m.Entries = entries
 		piece := logPiece{id: request.id, message: raftMessage{m}}
 		if rest := next + uint64(len(entries)); rest <= g.log.Last() {
 			piece.left = 1 + g.log.Bytes(rest, g.log.Last()+1)

@@ -27,7 +27,8 @@ const (
 )
 
 func appendPiece(b []byte, kind pieceKind, number uint64, wall time.Time, data []byte) []byte {
-	return append(appendUints(b, entryFormat, uint64(kind), number, uint64(wall.UnixMilli())), data...)
+	b = appendUints(b, entryFormat, uint64(kind), number, uint64(wall.UnixMilli()))
+	return append(b, data...)
 }
 
 func decodePiece(b []byte) (piece, error) {

@@ -116,7 +116,8 @@ func (e *Engine) appendToLog(g *group, entries []*pb.Entry) {
 	converted := e.writer.entries[:0]
 	for _, entry := range entries {
 		converted = append(converted, raftlog.Entry{
-			Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.Data,
+			Index: entry.GetIndex(), Term: entry.GetTerm(),
+			Type: uint8(entry.GetType()), Data: entry.Data,
 		})
 	}
 	g.log.Append(converted)
