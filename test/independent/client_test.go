@@ -92,6 +92,7 @@ type client struct {
 	cluster *cluster
 	rec     *record
 	http    *http.Client
+	only    *node // if set, gets every request
 }
 
 func newClient(c *cluster) *client {
@@ -105,7 +106,7 @@ func (cl *client) begin(c *call) (context.Context, context.CancelFunc, string) {
 	if (c.Write != 0 || c.Put != "") && rand.IntN(40) == 0 {
 		timeout = rand.N(10 * time.Millisecond)
 	}
-	n := cl.cluster.anyNode()
+	n := cmp.Or(cl.only, cl.cluster.anyNode())
 	c.Node, c.Start = n.name, cl.rec.now()
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	return ctx, cancel, n.url

@@ -126,6 +126,17 @@ var faults = []fault{
 		n := s.grow()
 		s.retire(n, func() { s.outage(s.kill, []*node{n}) })
 	}},
+	{"drain-self-and-restart", false, func(s *storm, others []*node) {
+		n := s.grow()
+		s.outage(s.kill, others[:1])
+		s.settle()
+		s.drain(&client{cluster: s.cluster, rec: s.rec, http: s.load.http, only: n}, n)
+		s.kill(n, others[1])
+		s.hold()
+		s.load.nodeState(n) // for the record
+		s.start(n, others[1])
+		s.removeDrained(n)
+	}},
 	{"replace-dead", false, (*storm).replaceDead},
 	{"clients-vanish", false, (*storm).vanish},
 	{"power-one", true, func(s *storm, n []*node) { s.twice(s.powerOff, n[:1]) }},
@@ -310,11 +321,19 @@ func (s *storm) leaver() *node {
 
 // retire drains and removes a node, and does something else while it drains.
 func (s *storm) retire(n *node, meanwhile func()) {
+	s.drain(s.load.client, n)
+	meanwhile()
+	s.removeDrained(n)
+}
+
+func (s *storm) drain(via *client, n *node) {
 	s.rec.event("drain", []*node{n})
 	s.await(n.name+" to start draining", func() bool {
-		return s.load.admin("POST", "/v1/nodes/"+n.name+"/drain", nil).Outcome == ok
+		return via.admin("POST", "/v1/nodes/"+n.name+"/drain", nil).Outcome == ok
 	})
-	meanwhile()
+}
+
+func (s *storm) removeDrained(n *node) {
 	s.await(n.name+" to be drained", func() bool { return s.load.nodeState(n).State == "drained" })
 	n.process.Load().doomed.Store(true)
 	s.remove(n)
