@@ -59,6 +59,8 @@ type Options struct {
 	Host      *multiraft.Host
 	Router    *route.Router
 	Transport *transport.Transport
+	// Overloads counts the calls that the node's databases have refused for want of CPU.
+	Overloads func() uint64
 	Logger    *slog.Logger
 }
 
@@ -78,6 +80,7 @@ type Cluster struct {
 	janitor    janitor
 	hints      hints
 	traffic    traffic
+	handicap   handicap
 
 	exports  slots
 	joined   atomic.Pointer[time.Time] // when the node had a working cluster; nil before

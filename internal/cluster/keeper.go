@@ -148,6 +148,7 @@ func (c *Cluster) runRound(ctx context.Context) bool {
 		return false
 	}
 	r.assess()
+	r.updateHandicap()
 	r.visit(ctx)
 
 	situation := r.situation()
@@ -301,7 +302,8 @@ func (r *round) look() {
 			continue
 		}
 		g := &placement.Group{
-			ID: s.Group, Moving: moving(&s.Config), Leading: s.Leading, Size: s.Size, Load: s.Load,
+			ID: s.Group, Moving: moving(&s.Config), Leading: s.Leading, Size: s.Size,
+			Load: s.Load * (1 + r.reports[r.Self.Name].Handicap),
 		}
 		if system != nil {
 			g.Home = system.Cell

@@ -41,7 +41,7 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 	}
 	t := m.tenants[c.Group]
 	if lag > maxLag || t == nil && len(m.tenants) >= maxTenants {
-		return nil, notApplied(nodeOverloaded)
+		return nil, m.shed()
 	}
 	if t == nil {
 		t = m.open(c.Group, now)
@@ -54,9 +54,21 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 		return nil, notApplied(databaseOverloaded)
 	case now-m.caughtUp > burstTime && t.expectedDelay(lag) > shedDelay,
 		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
-		return nil, notApplied(nodeOverloaded)
+		return nil, m.shed()
 	}
 	return t, Reply{}
+}
+
+func (m *Manager) shed() Reply {
+	m.overloads++
+	return notApplied(nodeOverloaded)
+}
+
+// Overloads counts the calls that were refused because the node, not their database, had too many.
+func (m *Manager) Overloads() uint64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.overloads
 }
 
 // expectedDelay is how long the calls that are queued now would keep another one waiting.

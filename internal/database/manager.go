@@ -97,6 +97,7 @@ type Manager struct {
 	tenants   map[uint64]*tenant
 	ready     queue[*tenant] // waiting for a turn, each at most once
 	caughtUp  time.Duration  // when a turn last began promptly
+	overloads uint64
 	gather    gatherer
 	worker    *worker // the one that has the lane
 	executors map[*executor]struct{}

@@ -180,6 +180,7 @@ func (n *node) openEngine() (err error) {
 		Founders: founders, Seeds: n.Join, DeadAfter: n.DeadAfter,
 		FS: n.fs, Record: n.record, TempDir: n.tempDir(),
 		Host: n.host, Router: n.router, Transport: n.transport, Logger: n.Logger,
+		Overloads: n.databases.Overloads,
 	})
 	n.router.SetDirectory(n.cluster)
 	n.host.Start(n.databases.RunRound)
