@@ -38,3 +38,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A removed replica that alone remembered the commit of its removal would neither campaign nor vote for a shorter log, and the group hung | simulator, once in 100,000 seeds | `sim.TestRemovedReplicaTellsOfTheCommit` |
 | A keyed write that changed no byte recorded no key, so its repeat ran again and could overwrite a later write | The independent check | `database.TestAWriteThatChangesNothingRecordsItsKey`, `independent.TestKeys` |
 | The stored results of keyed calls were exempt from the size limit, so one tenant could fill three disks | The independent check | `database.TestKeysDoNotEscapeTheSizeLimit` |
+| An acknowledged drain never took effect if the node that committed it died before it told anyone: no one else read the root | The independent check | `independent.TestPromises` with `-faults drain-self-and-restart` |

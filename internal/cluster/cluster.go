@@ -259,6 +259,9 @@ func (c *Cluster) configChanged(s multiraft.Status) {
 }
 
 func (c *Cluster) peerChanged(_ string, up bool) {
+	if !up {
+		c.membership.doubt()
+	}
 	c.keeper.rouse()
 	if up {
 		// While we were apart, it may have deleted or moved something that we hold.

@@ -42,12 +42,22 @@ type membership struct {
 
 	ahead     atomic.Pointer[string] // a node that has a newer version
 	suspected atomic.Bool            // the view has led to a wrong place
-	wake      bell
-	changed   bell // for growDirectory
-	amending  slots
+	// unsure is set until the root has been read since this node started or a peer died. A version
+	// spreads from the node that committed it, and that one may have died before it told anyone.
+	unsure   atomic.Bool
+	wake     bell
+	changed  bell // for growDirectory
+	amending slots
 }
 
-func (m *membership) init() { m.wake, m.changed, m.amending = newBell(), newBell(), make(slots, 1) }
+func (m *membership) init() {
+	m.wake, m.changed, m.amending = newBell(), newBell(), make(slots, 1)
+}
+
+func (m *membership) doubt() {
+	m.unsure.Store(true)
+	m.wake.ring()
+}
 
 // suspect asks for a newer topology, from the root if no peer offers one soon.
 func (m *membership) suspect() {
@@ -118,6 +128,7 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 	var recorded uint64
 	if c.o.Record != nil {
 		recorded = c.o.Record.topology.Version
+		m.doubt()
 	}
 	for pause := forever; m.wake.wait(ctx, pause); {
 		pause = forever
@@ -143,6 +154,10 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 		if v.removed() {
 			return ErrRemoved
 		}
+		if m.unsure.Swap(false) && !c.refresh(ctx) {
+			m.unsure.Store(true)
+			pause = time.Second
+		}
 		// While a large cluster forms, versions come by the hundred. Take only a few a second.
 		sleep(ctx, time.Duration(len(v.Nodes))*time.Millisecond)
 	}
@@ -161,10 +176,16 @@ func (c *Cluster) catchUp(ctx context.Context) {
 		c.pull(ctx, *node)
 	}
 	if suspected && c.view() == v && v.Version > 1 {
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-		defer cancel()
-		c.readRoot(ctx) // whoever still suspects will ring again
+		c.refresh(ctx) // whoever still suspects will ring again
 	}
+}
+
+// refresh reads the root if it answers promptly, and reports whether it did.
+func (c *Cluster) refresh(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := c.readRoot(ctx)
+	return err == nil
 }
 
 func (c *Cluster) pull(ctx context.Context, node string) {
