@@ -5,8 +5,8 @@ once was measured, before this project, at 17 µs per posting and replica agains
 sync per file is the very thing that the shared log exists to avoid.
 
 **The design.** Three steps, each as late as a bound allows: an applied delta waits in memory; the largest
-backlog is flushed when memory is short, or a file when it has been idle; a file is synced when its oldest
-entry holds back a quarter of the log, or it goes to sleep. A follower that is short of memory simply stops
+backlog is flushed when memory is short, or a file when it has been idle; busy files are synced in turn, each
+once a minute or per three fifths of the log, and any file when it goes to sleep. A follower that is short of memory simply stops
 taking deltas, and reads them from the log later by the same code that replays after a restart.
 
 **The blur, and a simpler way out of it.** After a crash the file is a mixture of versions up to the last

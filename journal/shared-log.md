@@ -6,8 +6,9 @@ from voting; and it must free space although most groups sleep and write nothing
 
 ## What was chosen
 
-- **One byte sequence, cut into 16 MiB files.** A batch is a 32-byte header and records, padded to 4 KiB, and
-  simply runs on into the next file. Cutting batches into per-file fragments was the first sketch; it needed a
+- **One byte sequence, cut into files** (16 MiB when this was measured; now a 32nd of the log's limit, at most 64).
+  A batch is a 32-byte header and records, padded to 4 KiB, and simply runs on into the next file.
+  Cutting batches into per-file fragments was the first sketch; it needed a
   chain of checksums to keep the remains of a torn batch from joining a new one. With one header there are no remains.
 - **The header is the stamp.** One batch is in flight at a time, so any valid header proves that everything before
   it was synced. On a bad batch, `Open` searches all later blocks of all files: a header there means damage, none

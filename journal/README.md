@@ -1,0 +1,48 @@
+# Journal
+
+Why Flotilla is built as it is: for each decision, the problem, what was tried and what was measured. An entry
+speaks of the code as it was then. [docs/](../docs) says what holds now.
+
+**Replication and storage**
+
+- [shared-log.md](shared-log.md): one log for all groups, and telling a torn tail from damage.
+- [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
+- [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
+- [elections.md](elections.md): finding a dead leader without ticking its followers.
+- [recovery.md](recovery.md): why a replica that is behind catches up outside Raft.
+- [identity.md](identity.md): noticing a disk that went back in time.
+
+**SQL**
+
+- [sqlite-binding.md](sqlite-binding.md): getting SQLite into the binary, and the traps in its sandbox.
+- [fast-lane.md](fast-lane.md): one worker for short calls, and how long ones leave it.
+- [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
+- [migrations.md](migrations.md): reaching every database once, and missing none.
+
+**Clients**
+
+- [front-door.md](front-door.md): why the commonest request bypasses `net/http`.
+- [decoding-calls.md](decoding-calls.md): recognising a call's shape instead of parsing it.
+- [forwarding.md](forwarding.md): telling a slow call from a lost one.
+- [websocket.md](websocket.md): why a socket ends at the node that accepted it.
+
+**The cluster**
+
+- [founding.md](founding.md): one command line that founds, restarts and rejoins.
+- [directory.md](directory.md): names, and creates and deletes that survive a crash.
+- [balancing.md](balancing.md): repair and balance without a planner.
+- [cells.md](cells.md): how nodes are grouped, and what broke at each size.
+
+**Speed**
+
+- [speed.md](speed.md): where the whole system's time went, and what won it back.
+- [posting-cost.md](posting-cost.md): what one write costs its leader.
+- [timer-slack.md](timer-slack.md): the Go runtime's monitor thread on one CPU.
+- [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
+
+**Testing**
+
+- [fault-tests.md](fault-tests.md): real processes under load while things fail.
+- [independent-check.md](independent-check.md): every promise, checked from outside.
+- [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
+- [bugs.md](bugs.md): every bug that could lose data, give a wrong answer or hang, with its test.
