@@ -9,6 +9,9 @@ FUZZTIME ?= 30s
 # With these, all of SQLite comes from its Go module: see internal/sqlite/library.go.
 BUNDLED = -tags sqlite_fts5,sqlite_math_functions
 
+# Where scripts/install-deps.sh puts a newer Node.js if the system's is too old.
+export PATH := $(CURDIR)/bin/node/node_modules/.bin:$(PATH)
+
 .PHONY: build test deps lint unit race cluster soak fuzz clean
 .NOTPARALLEL:
 

@@ -3,7 +3,7 @@
 # It does nothing, and needs no network, when all is in place.
 set -euo pipefail
 cd "$(dirname "$0")/.."
-PATH=$PATH:/usr/sbin:/sbin
+PATH=$PWD/bin/node/node_modules/.bin:$PATH:/usr/sbin:/sbin
 
 # program:package
 needs=(
@@ -12,6 +12,7 @@ needs=(
 	sqlite3:sqlite3
 	chromium:chromium
 	mkfs.ext4:e2fsprogs
+	mount:mount
 	ip:iproute2
 	nft:nftables
 	strace:strace
@@ -26,6 +27,7 @@ for need in "${needs[@]}"; do
 done
 
 [[ -e /usr/include/sqlite3.h ]] || missing+=(libsqlite3-dev)
+[[ -e /etc/ssl/certs/ca-certificates.crt ]] || missing+=(ca-certificates)
 
 if ((${#missing[@]})); then
 	if ! command -v apt-get >/dev/null; then
@@ -37,6 +39,14 @@ if ((${#missing[@]})); then
 	echo "Installing ${missing[*]}"
 	"${apt[@]}" update
 	"${apt[@]}" install -y --no-install-recommends "${missing[@]}" >/dev/null
+fi
+
+# Prisma refuses a Node.js before 20.19, and Debian 12 has 18. The Makefile looks in bin/node first.
+if ! printf '%s\n' v20.19 "$(node --version)" | sort --version-sort --check=quiet; then
+	echo "Installing Node.js 22 in bin/node"
+	mkdir -p bin/node
+	npm install --prefix bin/node --no-package-lock --no-audit --no-fund node@22 </dev/null
+	hash -r
 fi
 
 find . -name node_modules -prune -o -name package-lock.json -print | while read -r lock; do
