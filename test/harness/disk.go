@@ -74,6 +74,9 @@ func (n *Node) mount() {
 func (n *Node) unmount() {
 	n.cluster.run("umount", n.home())
 	n.mounted = false
+	// A mount namespace made meanwhile would keep the file system alive, and the next mount would
+	// get that one back, still shut down. Removing the mount point unmounts it everywhere.
+	n.cluster.must(errors.Join(os.Remove(n.home()), os.Mkdir(n.home(), 0o755)))
 }
 
 // From linux/fs.h.

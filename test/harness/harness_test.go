@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 )
 
@@ -43,6 +44,11 @@ func TestPowerLossDropsWhatWasNotSynced(t *testing.T) {
 	_, err = f.WriteAt([]byte("cached, and longer"), 0)
 	c.must(err)
 	c.must(f.Close())
+	// Another test may make a mount namespace at any time, which holds a copy of our mount.
+	bystander := exec.Command("sleep", "600")
+	bystander.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNS}
+	c.must(bystander.Start())
+	defer func() { _, _ = bystander.Process.Kill(), bystander.Wait() }()
 	PowerLoss(n)
 	if got, err := os.ReadFile(path); string(got) != "synced" {
 		t.Fatalf("the file holds %q: %v", got, err)
