@@ -65,9 +65,10 @@ func TestArguments(t *testing.T) {
 
 func TestBatchAndCursor(t *testing.T) {
 	h := withTable(t, Options{})
-	reply := <-h.submit(Call{Body: hrana.Transaction(
-		hrana.SQL("INSERT INTO t VALUES (?)", 2), hrana.SQL("INSERT INTO t VALUES (?)", 1))})
-	if _, err := hrana.ParseTransaction(reply.Body); err == nil {
+	reply := <-h.submit(Call{Body: hrana.Steps(hrana.SQL("BEGIN"),
+		hrana.SQL("INSERT INTO t VALUES (?)", 2), hrana.SQL("INSERT INTO t VALUES (?)", 1),
+		hrana.SQL("COMMIT"))})
+	if _, err := hrana.ParseSteps(reply.Body); err == nil {
 		t.Error("a duplicate was inserted")
 	}
 	h.expect("1", all)

@@ -87,8 +87,9 @@ func TestAFullDatabaseTakesKeys(t *testing.T) {
 
 func TestAPostingsResponseIsSmallWhenAbbreviated(t *testing.T) {
 	h := withTable(t, Options{})
-	r := <-h.submit(Call{Body: hrana.Transaction(
-		hrana.SQL("INSERT INTO t VALUES (2)"), hrana.SQL("INSERT INTO t VALUES (3)"))})
+	r := <-h.submit(Call{Body: hrana.Steps(hrana.SQL("BEGIN"),
+		hrana.SQL("INSERT INTO t VALUES (2)"), hrana.SQL("INSERT INTO t VALUES (3)"),
+		hrana.SQL("COMMIT"))})
 	if short := abbreviate(nil, r.Body); len(short) > 20 {
 		t.Errorf("%d bytes: %q", len(short), short)
 	}

@@ -34,12 +34,6 @@ func Steps(stmts ...Statement) []byte {
 	return append(b, `]}},{"type":"close"}]}`...)
 }
 
-// Transaction builds a call that commits all of the statements or none: if one fails, closing
-// the stream rolls back the rest. ParseTransaction reads the response.
-func Transaction(stmts ...Statement) []byte {
-	return Steps(append(append([]Statement{SQL("BEGIN")}, stmts...), SQL("COMMIT"))...)
-}
-
 func valueOf(arg any) Value {
 	switch v := arg.(type) {
 	case nil:
@@ -120,18 +114,6 @@ func ParseSteps(body []byte) ([]Result, error) {
 		results[i] = *result
 	}
 	return results, nil
-}
-
-// ParseTransaction reads the response to Transaction, as ParseSteps does.
-func ParseTransaction(body []byte) ([]Result, error) {
-	results, err := ParseSteps(body)
-	if err != nil {
-		return nil, err
-	}
-	if len(results) < 2 {
-		return nil, errors.New("hrana: the response is not that of a transaction")
-	}
-	return results[1 : len(results)-1], nil
 }
 
 // ParseResponse reads the response to any pipeline call.

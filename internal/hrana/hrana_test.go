@@ -198,7 +198,7 @@ func TestParseStepsReturnsTheFirstError(t *testing.T) {
 	var w Writer
 	w.Reset(nil, false)
 	writeBatch(&w)
-	_, err := ParseTransaction(w.Finish(nil))
+	_, err := ParseSteps(w.Finish(nil))
 	if e, ok := errors.AsType[*Error](err); !ok || e.Code != "SQLITE_FULL" {
 		t.Fatal(err)
 	}
@@ -210,7 +210,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add([]byte(`{"results":[{"response":{"result":{"rows":[[{"type":"null"}]]}}}]}`))
 	var p Pipeline
 	f.Fuzz(func(t *testing.T, body []byte) {
-		_, _ = ParseTransaction(body)
+		_, _ = ParseSteps(body)
 		for _, decode := range []func([]byte) error{p.Decode, p.DecodeCursor} {
 			if decode(body) != nil {
 				continue
@@ -232,7 +232,7 @@ func FuzzValuesSurviveTheWire(f *testing.F) {
 	f.Add("\"\\\n\x00é😀", []byte{255}, int64(1), 1e21)
 	f.Add("a\xff\xc3", []byte("abcd"), int64(0), 5e-324)
 	f.Fuzz(func(t *testing.T, text string, blob []byte, n int64, x float64) {
-		body := Transaction(SQL("SELECT ?,?,?,?", text, blob, n, x))
+		body := Steps(SQL("BEGIN"), SQL("SELECT ?,?,?,?", text, blob, n, x), SQL("COMMIT"))
 		var p Pipeline
 		if err := p.Decode(body); err != nil || !json.Valid(body) || !utf8.Valid(body) {
 			t.Fatalf("%s: %v", body, err)

@@ -95,7 +95,7 @@ func (m *model) step() {
 	case n < 85:
 		m.reopenHead()
 	case n < 86:
-		r.store.Rest()
+		r.store.pool.shut(r.store)
 	case n < 89:
 		m.pins = append(m.pins, pin{r.store.Pin(), m.images[r.committed]})
 	case n < 91:
@@ -169,7 +169,8 @@ func (m *model) flush(r *replica, upTo uint64) {
 		if len(m.pins) > 0 {
 			m.checkPin(m.rng.IntN(len(m.pins)))
 		}
-		if r.store.Rest(); r == m.replicas[0] && !m.recovering && m.rng.IntN(2) == 0 {
+		r.store.pool.shut(r.store)
+		if r == m.replicas[0] && !m.recovering && m.rng.IntN(2) == 0 {
 			m.reopenHead()
 			m.checkRead(m.head, m.now)
 		}

@@ -157,9 +157,6 @@ func (s *Store) Sync() error {
 	return nil
 }
 
-// Rest closes the file of a store that has gone quiet. The next use opens it again.
-func (s *Store) Rest() { s.pool.shut(s) }
-
 // Pinned reports whether any snapshot is open.
 func (s *Store) Pinned() bool {
 	s.mu.Lock()

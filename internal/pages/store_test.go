@@ -246,7 +246,7 @@ func TestConcurrentViewsStayConsistent(t *testing.T) {
 				t.Error(err)
 				return
 			}
-			s.Rest()
+			s.pool.shut(s)
 		}
 	})
 	h, rng := s.Head(), newRand()

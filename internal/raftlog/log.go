@@ -139,9 +139,6 @@ func (l *Log) Buffered() int { return len(l.open) }
 // Size returns the bytes from the oldest batch that is kept to the end of the open one.
 func (l *Log) Size() int64 { return l.end() - l.spans[0].start }
 
-// Room returns how many more bytes the log can take without asking the disk for space.
-func (l *Log) Room() int64 { return max(l.segments.end.Load()-roundUp(l.end())-blockSize, 0) }
-
 // SegmentSize returns the size of the log's files.
 func (l *Log) SegmentSize() int64 { return l.segments.size }
 

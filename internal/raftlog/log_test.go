@@ -46,8 +46,9 @@ func TestFullDiskLivesOnItsOwnSegments(t *testing.T) {
 	for range callsBetweenRetries {
 		round(l, 1<<30)
 	}
-	if l.Starved() || l.Room() < 3*tiny.SegmentSize {
-		t.Fatalf("no reserve after space returned: room for %d bytes", l.Room())
+	room := l.segments.end.Load() - roundUp(l.end()) - blockSize
+	if l.Starved() || room < 3*tiny.SegmentSize {
+		t.Fatalf("no reserve after space returned: room for %d bytes", room)
 	}
 }
 
