@@ -217,6 +217,10 @@ func (c *cluster) unplug(n *node) {
 
 func (c *cluster) replug(n *node) {
 	c.await(n.name+"'s disk to unmount", func() bool { return unix.Unmount(n.disk, 0) == nil })
+	// A mount namespace made meanwhile has a copy of the mount, and mounting the image again would
+	// return that dead file system. Removing the mount point ends all such copies.
+	c.must(os.Remove(n.disk))
+	c.must(os.Mkdir(n.disk, 0o755))
 	c.mount(n)
 }
 

@@ -1,0 +1,122 @@
+# The independent check
+
+[`test/independent`](../test/independent) was written from the documents and `flotilla --help`,
+without reading the server or its other tests, and imports nothing from them.
+
+    go test ./test/independent                                       # nine faults, about a minute
+    go test ./test/independent -v -timeout 0 -faults all -for 20m    # all of them, shuffled by -seed
+    go test ./test/independent -v -timeout 0 -faults all -for 20m -keep -disk 32G -patience 5m \
+        -node-cpus 0,1,2,3,4,5 -month-end '--rate 15000'             # and under the month-end load
+
+A failure keeps `record.jsonl` (every request, answer and fault), `violations.txt`, the nodes' logs
+and their disks. Power loss needs root; without it those faults are skipped loudly, unless `CI=true`.
+
+## Method
+
+Five nodes run with a secret, each on its own ext4 image, and talk through relays that can hold back
+either direction of any link. Calls arrive open-loop at random nodes, as pipelines, cursors and
+WebSocket requests. Some outwait a pause, and some hang up within milliseconds.
+
+Each of 40 *ledgers* is an append-only table with no key against duplicates. A row holds a
+`random()` that the write returns, and a trigger folds it into a running hash that reads return. The
+rows in the final **files**, read by the stock `sqlite3`, are therefore the order of all writes, and
+every answer names one point in it. Linearizability is then decided exactly, with no search. Creates
+and deletes race on a few names, and Porcupine checks those.
+
+Between faults the check waits for `flotilla status` to exit 0, as an operator is told to, and for
+one write on each ledger. It waits for nothing else before it destroys the next disk.
+
+## Promises
+
+The rule in brackets is the word that starts a violation's line.
+
+| Promise | Where | Check |
+|---|---|---|
+| An acknowledged write survives crashes, pauses, cuts and power loss | guarantees 1 | It is in the files, with the values it returned (`lost`, `result`) |
+| It is on a *majority* of disks | 1 | `power-then-minority` boots only some nodes after a power loss; wipes follow writes at once |
+| A minority's failure does not stop a database | 1 | `stay-*` faults last until every ledger has taken a write |
+| One order; byte-identical replicas | 2 | SHA-256 of all `NAME.db` after SIGTERM, the benchmark's too; at least three each (`replicas`); `integrity_check`; `verify` |
+| Reads are linearizable | 3 | A read is a prefix of the final order (`dirty`), ends between writes (`torn`), and respects real time (`order`) |
+| So are constraint errors, exports and reads in transactions | 3 | The same rules. Writers race for a `UNIQUE` value; exports are opened with `sqlite3` |
+| So are 404 and 409; a deleted database never returns | 3, api | Porcupine (`names`); no ledger ever gets 404 (`protocol`) |
+| A delete frees the space | interface | No file of an unlisted database remains (`leftover`) |
+| A refused write was not applied | 4 | `refused` |
+| An unknown write is whole or absent | 4 | `torn`, for writes of up to 12 MB |
+| A keyed write is applied once, and repeats return the first result | 4 | Retries, races and repeats up to 9.5 minutes later (`twice`, `result`) |
+| The same key with another body is refused | interface | `protocol`, `refused` |
+| A lost transaction never autocommits | 4 | A write follows each failed step, and replays spent batons (`refused`, `invented`) |
+| Transactions are serial, never get `SQLITE_BUSY`, and read-only ones are snapshots | clients | A transaction writes directly after what it read (`isolation`); a snapshot is read twice |
+| An idle transaction is rolled back, and writers go on | clients | `clients-vanish` |
+| A node that forgot does not vote or answer | 5 | `*-and-vote` and the like leave it alone with two stale nodes; see below |
+| It is rebuilt with the same command line, and founds no second cluster | 5 | `status` exits 0, and the files are compared; `wipe-alone` |
+| Damage is found and repaired | 5 | Flipped bits in files and log; `log/` or `db/` alone lost or restored |
+| A failed sync exits 1; SIGTERM exits 0; nothing else ends a node | guarantees, interface | Every exit is checked |
+| A full disk serves reads, and recovers | guarantees | `full-disks` |
+| Nodes join, drain and are removed, dead or alive | operations | `replace*`; a removed node boots again with its old disk |
+| Each migration is applied once, in order | migrations | Started among the faults, and read from the files (`migrations`) |
+| Read-only, revoked, foreign and forged tokens cannot write | security | Tried throughout, also on rebuilt replicas (`protocol`, `refused`) |
+| Errors have documented statuses and start with their code; no 500 | api | Every answer (`protocol`) |
+
+Rollbacks are tried with witnesses that are up, that have themselves restarted since, and that can be
+reached only after the restored node has run alone; and with a copy of an identity that was given up.
+
+**Not checked here:**
+
+- Torn sectors and disks that lie. Shutting ext4 down drops unsynced data but tears nothing.
+- Clock jumps: all nodes share this machine's clock.
+- `db rescue`, unwitnessed rollbacks and the loss of two disks, which may lose writes by design.
+- TLS on the client port, attacks on the peer port, the SQL sandbox, size limits, the console, stock
+  client libraries, and clusters of more than one cell.
+- Speed. A recovery may take up to `-patience`.
+
+The seed fixes the faults' order, victims and lengths. Real processes do not replay exactly.
+
+## Does it catch lies?
+
+Every clean run ends by doctoring its own record in 19 ways, and each must break the expected rule:
+a write lost, refused yet applied, doubled, halved, invented or reordered; a stale, future, torn or
+dirty read; a changed repeat; one flipped bit in a replica; and so on. `TestDoctoredNames` does the
+same with seven histories of creates and deletes.
+
+## Violations found
+
+| | Found on | What | Shown by | Since |
+|---|---|---|---|---|
+| 1 | `1459552` | After two transactions lost their clients, a database took no write while its load lasted: queued `BEGIN`s of clients that had hung up kept the queue older than the timeout | `clients-vanish` | Fixed |
+| 2 | `c22297d` | A keyed write that changed no byte recorded no key, so its repeat undid a later write | `TestKeys` | Fixed |
+| 3 | `c22297d` | The stored results of keyed calls escaped the size limit: 93 MB under a limit of 1 MB | `TestKeys` | Fixed |
+| 4 | `c22297d` | A node acknowledged its own drain and was killed; it came back `up` for good | `drain-self-and-restart` | Fixed |
+
+2 and 3 were found by hand, along with probes that found nothing: stale batons, savepoints across a
+failover, tampering with the table of keys, a damaged import, swapped directories, and a rescue.
+
+## Runs
+
+All on two shared cores and memory-backed images, at 200 or 300 recorded operations a second.
+*Month-end* here is small: 1,000 writes a second to 600 databases. **None was at full load.**
+
+| Commit | Seed | Faults | Calls | Result |
+|---|---|---|---|---|
+| `1459552` | 1 | The default nine | 20,093 | Clean |
+| `1459552` | 1 | All, in order | | **Violation 1** at the sixth |
+| `1459552` | 2 | 9, month-end at 1,500/s | | Void: the relays' own search for sockets starved the links; rewritten |
+| `1459552` | 1 | A first `clients-vanish`, whose clients sent only `BEGIN` | 7,536 | Clean; it did not provoke violation 1 |
+| `1459552` | 1 | `clients-vanish` | | **Violation 1** |
+| `1459552` | 3 | 14: rollbacks, rot, wipes, power, full disks, replacements | 63,325 | Clean |
+| `1f17108` | 4 | 4: `log/` or `db/` lost or old | 11,828 | Clean |
+| `1f17108` | 4 | 8: late witnesses, `stay-*` | 58,894 | Clean, but `stay-deaf` took 62 s |
+| `1f17108` | 2 | 16, month-end | 124,419 | Clean; the audit passed 267,661 postings |
+| `1f17108` | 5 | 22, 150 ledgers, `--dead-after 2s`, a 128 MiB log, 3 ms syncs | 129,907 | Clean |
+| `c22297d` | 1 | All, in order | | **Violation 4** at the 36th, so the record was not checked |
+| `c22297d` | 1 | The nine after that one | 26,563 | Clean |
+| `c22297d` | 6 | 24, month-end, `--dead-after 2s` | 149,428 | Clean; 340,544 postings. One `replace-dead` took 66 s, not 6: unexplained |
+| `c22297d` | 1 | `drain-and-restart`, three times | 13,186 | Clean |
+| `c22297d` | 1 | `drain-self-and-restart` | | **Violation 4** |
+| `8079a99` | 1 | The default nine, and `TestKeys` | 24,810 | Clean |
+| `8079a99` | 7, 8 | 12 with month-end; 10 without | | Void: after a power loss the image was mounted again still shut down; see `replug` |
+| `17bd07f` | 1 | 8, with those of violations 1 and 4, and `TestKeys` | 35,129 | Clean |
+| `17bd07f` | 8 | 23: `replace-dead`, `power-all`, `wipe`; `--dead-after 2s` | 42,120 | Clean |
+
+One weakness of the check: while a node is cut off, clients that pick it abandon transactions, and
+each holds the busiest ledger for the documented 5 s. That alone can nearly fill its time, so the
+`stay-*` faults can be slow with no fault in the server.
