@@ -26,6 +26,7 @@ type Config struct {
 	Part     int      // this generator's number, from 0
 	Parts    int
 	Own      []int  // the ranks of this generator's busy firms; empty: they are dealt out
+	Meter    string // the one node whose usage it reads; empty: its share of them
 	StartAt  int64  // Unix time of the first phase; 0: as soon as possible
 	Out      string // where the report goes, without an extension; empty: nowhere
 }
@@ -54,6 +55,7 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.IntVar(&c.Parts, "parts", c.Parts, "number of generators that share the databases and rate")
 	f.IntVar(&c.Part, "part", c.Part, "which of those generators this is, from 0")
 	f.IntSliceVar(&c.Own, "own", nil, "this generator's busy firms by number, such as one cell's")
+	f.StringVar(&c.Meter, "meter", "", "read the usage of this `URL` only, not of a share of nodes")
 	f.Int64Var(&c.StartAt, "start-at", 0, "Unix time at which all the generators begin")
 }
 

@@ -206,7 +206,7 @@ func (m *meter) read() (total report.Usage) {
 	var wg sync.WaitGroup
 	var mu sync.Mutex
 	for i, url := range m.system.URLs() {
-		if i%m.Parts != m.Part {
+		if url != m.Meter && (m.Meter != "" || i%m.Parts != m.Part) {
 			continue
 		}
 		wg.Go(func() {
