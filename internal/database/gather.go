@@ -14,7 +14,7 @@ const (
 	// The time between a database's turns grows from nothing to maxGather as the share of the CPU
 	// that is in use grows from gatherFrom to gatherFully. Gathering lowers that share in turn.
 	maxGather               = 50 * time.Millisecond
-	gatherFrom, gatherFully = 0.5, 0.85
+	gatherFrom, gatherFully = 0.6, 0.88
 	// fullTurn calls need not wait for more.
 	fullTurn = 12
 	// Only a database whose calls have overlapped within overlapMemory gathers them. A client that

@@ -38,6 +38,8 @@ type replicaFile struct {
 	flushedVersion      pages.Version
 	// pending is the bytes between flushed and fed.
 	pending int64
+	// unsynced is the bytes fed since the last checkpoint began.
+	unsynced int64
 
 	// blurredTo, after a restart, is the last entry that may have reached the file in part. The
 	// file is not read until replay has passed it. It is zero from then on.
@@ -110,6 +112,7 @@ func (e *Engine) feed(g *group, entry *pb.Entry) {
 	if len(delta.first) > 0 {
 		e.store(g).Commit(index, delta.first, delta.rest...)
 		f.lastDelta, f.changedAt = index, e.now
+		f.unsynced += max(0, f.store.Pending()-f.pending)
 		e.setPending(f, f.store.Pending())
 	}
 	f.fed = index

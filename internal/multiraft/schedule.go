@@ -47,6 +47,7 @@ type fileScheduler struct {
 	lapCredit, closeCredit float64
 	creditAt               time.Duration
 	logged                 int64
+	meanShare              float64 // of the busy files
 
 	// carried counts the bytes that carryForward has written.
 	carried int64
@@ -156,10 +157,27 @@ func (e *Engine) survey() {
 	elapsed := e.now - s.creditAt
 	laps := max(float64(elapsed)/float64(lapTime),
 		float64(s.logged)/(lapShare*float64(e.limits.Log)))
+	s.meanShare = 0
+	for _, n := range s.checkpoints {
+		s.meanShare += logShare(n.g) / float64(len(s.checkpoints))
+	}
 	busyFiles := float64(len(s.checkpoints) + s.checkpointing)
 	s.lapCredit = min(s.lapCredit+laps*busyFiles, max(2, busyFiles/4))
 	s.closeCredit = min(s.closeCredit+elapsed.Seconds()*closeRate, closeRate)
 	s.creditAt, s.logged = e.now, 0
+}
+
+// logShare is the part of the log since the group's checkpoint that is its own.
+func logShare(g *group) float64 {
+	return float64(g.file.unsynced) / float64(max(g.log.Age(), g.file.unsynced, 1))
+}
+
+// checkpointCost weighs a checkpoint against the average one, so that the disk gets an even flow.
+func (s *fileScheduler) checkpointCost(g *group) float64 {
+	if s.meanShare == 0 {
+		return 1
+	}
+	return min(max(logShare(g)/s.meanShare, 0.1), 4)
 }
 
 // inspect does for a dirty group what needs no I/O, and nominates it for the rest.
@@ -217,21 +235,25 @@ func (e *Engine) startJobs() {
 		return nil
 	}
 	// Checkpoints wait for the disk, and must leave room for the flushes that free memory.
-	checkpoint := func(queue *[]nominee, credit *float64, unpaced bool) bool {
+	checkpoint := func(queue *[]nominee, credit *float64, cost func(*group) float64) bool {
 		overdue := len(*queue) > 0 && (*queue)[len(*queue)-1].score > e.limits.Log*3/4
-		if s.checkpointing >= limit-1 || *credit < 1 && !unpaced && !overdue && !e.logFilling() {
+		if s.checkpointing >= limit-1 || *credit < 1 && !overdue && !e.logFilling() {
 			return false
 		}
 		g := next(queue, e.mayCheckpoint)
 		if g != nil {
-			*credit = max(0, *credit-1)
+			if *credit >= 1 {
+				*credit -= cost(g)
+			}
+			g.file.unsynced = 0
 			e.flush(g, true)
 		}
 		return g != nil
 	}
+	closeCost := func(*group) float64 { return float64(bit(e.counters.lastWriters > 0)) }
 	for started := true; started; {
-		started = checkpoint(&s.checkpoints, &s.lapCredit, false)
-		started = checkpoint(&s.closes, &s.closeCredit, e.counters.lastWriters == 0) || started
+		started = checkpoint(&s.checkpoints, &s.lapCredit, s.checkpointCost)
+		started = checkpoint(&s.closes, &s.closeCredit, closeCost) || started
 		if g := next(&s.flushes, e.wantsFlush); g != nil {
 			e.flush(g, false)
 			started = true

@@ -26,6 +26,8 @@ type logWriter struct {
 	// slowSyncs counts the latest syncs in a row that were slow.
 	slowSyncs int
 	slowUntil time.Duration
+	// stalledUntil bridges the moment between two writes that hang.
+	stalledUntil time.Duration
 
 	tending bool
 	// lagSeenAt is when a follower was last known to need old entries.
@@ -149,7 +151,8 @@ func (e *Engine) whenSynced(f func()) {
 func (w *logWriter) idle() bool { return w.sealed == w.synced }
 
 func (e *Engine) stalled() bool {
-	return !e.writer.idle() && e.now-e.writer.sealedAt > stalledAfter
+	w := &e.writer
+	return !w.idle() && e.now-w.sealedAt > stalledAfter || e.now < w.stalledUntil
 }
 
 // A disk is slow from the last of slowRun syncs in a row that each took slowSync, until slowFor
@@ -165,6 +168,9 @@ func (w *logWriter) noteSync(now time.Duration) {
 		w.slowSyncs = 0
 	} else if w.slowSyncs >= slowRun {
 		w.slowUntil = now + slowFor
+	}
+	if w.slowSyncs > 1 && now-w.sealedAt > stalledAfter {
+		w.stalledUntil = now + stalledAfter
 	}
 }
 

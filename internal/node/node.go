@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -49,10 +48,6 @@ func Run(ctx context.Context, c Config) error {
 	// With a single thread, a sync or a call into SQLite holds up the network.
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
-	}
-	// Most of the heap is pages and deltas, which are cheap to collect and dear to keep twice.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(60)
 	}
 	if err := os.MkdirAll(c.Data, 0o700); err != nil {
 		return err
@@ -219,6 +214,7 @@ func (n *node) serve(ctx context.Context) error {
 	wg.Go(func() { ended <- n.api.Serve(n.listener) })
 	wg.Go(func() { ended <- n.cluster.Run(background) })
 	wg.Go(func() { n.migrator.Run(background) })
+	wg.Go(func() { governMemory(background) })
 	n.Logger.Info("listening", "http", n.listener.Addr().String(), "peer", n.transport.Addr())
 
 	var err error

@@ -57,6 +57,7 @@ extern __thread fl_conn *fl_current;
 void fl_enter(fl_conn *c);
 int fl_too_deep(void);
 int fl_install_allocator(void);
+void fl_release_memory(void);
 int fl_install_vfs(void);
 int fl_has_fts5(void);
 int fl_extend(sqlite3 *db);

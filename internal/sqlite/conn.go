@@ -148,6 +148,9 @@ func (c *Conn) Interrupt() {
 // File may hold part of a transaction, and the connection is good only for closing.
 func (c *Conn) Fault() error { return c.fault }
 
+// ReleaseMemory gives the operating system what closed connections have freed.
+func ReleaseMemory() { C.fl_release_memory() }
+
 // Commits counts the write transactions that have committed, whether or not they changed a byte.
 func (c *Conn) Commits() uint64 { return uint64(c.c.commits) }
 

@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 #include <stdlib.h>
+#ifdef __GLIBC__
+#include <malloc.h>
+#endif
 
 #include "bridge.h"
 
@@ -124,6 +127,12 @@ static void *mem_realloc(void *p, int size) {
 	}
 	h->size = size;
 	return h + 1;
+}
+
+void fl_release_memory(void) {
+#ifdef __GLIBC__
+	malloc_trim(0);
+#endif
 }
 
 static int mem_init(void *unused) {

@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A collection takes a busy node's one CPU for some 80 ms, and shows in p99. So the heap may grow
+// well beyond what is live while that is affordable, and only a little when it is not.
+const (
+	affordableHeap       = 900 << 20
+	minGrowth, maxGrowth = 25, 150 // percent
+
+	memoryPeriod = 500 * time.Millisecond
+	// A node that allocates less than this in a period is idle.
+	idleAllocation = 2 << 20
+	// An idle node gives memory back after idleAfter, and again whenever that time has doubled,
+	// since its databases close only gradually.
+	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
+)
+
+// governMemory paces the garbage collector until ctx ends, unless the operator has chosen to.
+func governMemory(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	ticker := time.NewTicker(memoryPeriod)
+	defer ticker.Stop()
+	var allocated uint64
+	var idle time.Duration
+	growth, releaseAt := 0, idleAfter
+	for {
+		runtimemetrics.Read(samples)
+		live := int64(max(samples[0].Value.Uint64(), 1))
+		if next := int(min(max((affordableHeap-live)*100/live, minGrowth), maxGrowth)); next != growth {
+			growth = next
+			debug.SetGCPercent(growth)
+		}
+		if idle += memoryPeriod; samples[1].Value.Uint64()-allocated > idleAllocation {
+			idle, releaseAt = 0, idleAfter
+		}
+		allocated = samples[1].Value.Uint64()
+		if idle >= releaseAt && releaseAt < idleUntil {
+			releaseAt *= 2
+			debug.FreeOSMemory()
+			sqlite.ReleaseMemory()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
