@@ -102,7 +102,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 	if parsed {
 		code = exitCode(err)
 	}
-	root.PrintErrln("flotilla:", err)
+	root.PrintErrln("flotilla:", printableLines(err.Error()))
 	if code == exitUsage {
 		root.PrintErrf("See '%s --help'.\n", cmd.CommandPath())
 	}

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -54,6 +55,18 @@ func TestExitCodes(t *testing.T) {
 		if got, output := runCommand(t, strings.Fields(line)...); got != want {
 			t.Errorf("flotilla %s: exit code %d, want %d: %s", line, got, want, output)
 		}
+	}
+}
+
+func TestATenantsErrorCannotSteerTheTerminal(t *testing.T) {
+	var out bytes.Buffer
+	root := &cobra.Command{SilenceErrors: true, SilenceUsage: true}
+	root.RunE = func(*cobra.Command, []string) error { return errors.New("a\x1b[2J\nb") }
+	root.SetErr(&out)
+	root.SetArgs([]string{})
+	execute(t.Context(), root)
+	if want := "flotilla: a\\x1b[2J\nb\n"; out.String() != want {
+		t.Errorf("got %q, want %q", out.String(), want)
 	}
 }
 

@@ -57,6 +57,15 @@ func printable(s string) string {
 	return b.String()
 }
 
+// printableLines is printable for text that may have several lines.
+func printableLines(s string) string {
+	lines := strings.Split(s, "\n")
+	for i, line := range lines {
+		lines[i] = printable(line)
+	}
+	return strings.Join(lines, "\n")
+}
+
 // tableWindow bounds the rows that a table holds back in order to align them. Beyond it they are
 // printed, and later columns may only widen.
 const tableWindow = 1000

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -83,11 +84,14 @@ func (t tableRows) write(row []hrana.Value) {
 }
 
 // csvRows leaves errors to flush: a csv.Writer keeps the first.
-type csvRows struct{ w *csv.Writer }
+type csvRows struct {
+	w        *csv.Writer
+	terminal bool // a file or a pipe gets the exact text
+}
 
 func newCSVRows(w io.Writer, columns []string) rowWriter {
-	c := csvRows{csv.NewWriter(w)}
-	c.w.Write(columns)
+	c := csvRows{csv.NewWriter(w), isTerminal(w)}
+	c.writeCells(slices.Clone(columns))
 	return c
 }
 
@@ -95,6 +99,15 @@ func (c csvRows) write(row []hrana.Value) {
 	cells := make([]string, len(row))
 	for i, v := range row {
 		cells[i] = formatValue(v, "")
+	}
+	c.writeCells(cells)
+}
+
+func (c csvRows) writeCells(cells []string) {
+	if c.terminal {
+		for i, cell := range cells {
+			cells[i] = printable(cell)
+		}
 	}
 	c.w.Write(cells)
 }

@@ -46,6 +46,7 @@ type Options struct {
 	CertFile, KeyFile string
 
 	MaxBody        int64 // of a SQL call
+	Budget         int64 // see gate.Options
 	MaxConnections int   // further ones wait in the kernel's backlog
 	// DrainDelay is how long Shutdown goes on serving while /readyz fails, so that load balancers
 	// turn away before connections close.
@@ -100,7 +101,7 @@ func New(o Options) (*Server, error) {
 	}
 	s.gate = gate.New(gate.Options{
 		Router: o.Router, Cluster: o.Cluster, Verifier: o.Verifier,
-		MaxBody: o.MaxBody, Registerer: o.Registerer,
+		MaxBody: o.MaxBody, Budget: o.Budget, Registerer: o.Registerer,
 	})
 	s.sockets = socket.NewServer(s.gate, o.Registerer)
 	s.mux = s.routes()

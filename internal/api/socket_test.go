@@ -93,7 +93,11 @@ type socketFixture struct {
 func dial(t *testing.T, o Options) *socketFixture {
 	leader := echoLeader{make(chan struct{}, 10), make(chan struct{})}
 	o.Router = routerFunc(leader.call)
-	f := start(t, o)
+	return start(t, o).dial(leader)
+}
+
+func (f *fixture) dial(leader echoLeader) *socketFixture {
+	t := f.T
 	ws, _, err := websocket.Dial(t.Context(), "ws://"+f.addr+"/db/acme",
 		&websocket.DialOptions{Subprotocols: []string{"hrana3-protobuf", "hrana2", "hrana3"}})
 	check(t, err)

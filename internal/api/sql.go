@@ -56,7 +56,7 @@ func (s *Server) serveCall(
 		allowed := gate.TransferTime(int64(min(size, uint64(s.gate.MaxBody()))))
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(allowed))
 	}
-	body, hold, p := s.gate.ReadBody(name, r.Body, r.ContentLength)
+	body, hold, p := s.gate.ReadBody(grant, r.Body, r.ContentLength)
 	if p != nil {
 		fail(w, r, p)
 		return

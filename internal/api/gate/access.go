@@ -10,9 +10,10 @@ import (
 // Grant is what a token allows on one database. The leader, which knows of revocations, has the
 // last word on every call.
 type Grant struct {
-	Database string
-	readOnly bool
-	issuedAt int64 // 0 if the token cannot be revoked for this database
+	Database  string
+	readOnly  bool
+	issuedAt  int64 // 0 if the token cannot be revoked for this database
+	expiresAt int64 // set with issuedAt
 }
 
 // Bearer returns the token in the value of an Authorization header, or "".
@@ -48,7 +49,7 @@ func (g *Gate) Authorize(name, token string) (Grant, *Problem) {
 	case claims.Admin:
 		return Grant{Database: name, readOnly: claims.ReadOnly}, nil
 	case claims.Database == name:
-		return Grant{name, claims.ReadOnly, max(claims.IssuedAt, 1)}, nil
+		return Grant{name, claims.ReadOnly, max(claims.IssuedAt, 1), claims.ExpiresAt}, nil
 	default:
 		return Grant{}, Forbidden.Because(
 			"the token is for another database; make one with `flotilla token --db %s`", name)

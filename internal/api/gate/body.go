@@ -14,16 +14,16 @@ func (g *Gate) MaxBody() int64 { return g.maxBody }
 
 // ReadBody reads a body for a database within the limit and the budget. size is its length, or
 // negative if that is unknown. Release the Hold once the call is answered.
-func (g *Gate) ReadBody(database string, r io.Reader, size int64) ([]byte, Hold, *Problem) {
+func (g *Gate) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hold, *Problem) {
 	if size < 0 {
-		return g.readUnsized(database, r)
+		return g.readUnsized(grant, r)
 	}
 	if size > g.maxBody {
 		return nil, Hold{}, g.tooLarge()
 	}
-	hold, ok := g.budget.take(database, size, patience)
-	if !ok {
-		return nil, Hold{}, noRoom()
+	hold, p := g.reserve(grant, size)
+	if p != nil {
+		return nil, Hold{}, p
 	}
 	body := make([]byte, size)
 	if _, err := io.ReadFull(r, body); err != nil {
@@ -35,13 +35,13 @@ func (g *Gate) ReadBody(database string, r io.Reader, size int64) ([]byte, Hold,
 
 // readUnsized reserves the most that the body could need as soon as it proves not to be small.
 // Reserving bit by bit could leave many readers each waiting for the others' share.
-func (g *Gate) readUnsized(database string, r io.Reader) ([]byte, Hold, *Problem) {
+func (g *Gate) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Problem) {
 	body, err := io.ReadAll(io.LimitReader(r, min(Small, g.maxBody)+1))
 	var hold Hold
 	if err == nil && len(body) > Small {
-		var ok bool
-		if hold, ok = g.budget.take(database, g.maxBody, patience); !ok {
-			return nil, Hold{}, noRoom()
+		var p *Problem
+		if hold, p = g.reserve(grant, g.maxBody); p != nil {
+			return nil, Hold{}, p
 		}
 		whole := io.MultiReader(bytes.NewReader(body), r)
 		body, err = io.ReadAll(io.LimitReader(whole, g.maxBody+1))
@@ -54,8 +54,22 @@ func (g *Gate) readUnsized(database string, r io.Reader) ([]byte, Hold, *Problem
 		hold.Release()
 		return nil, Hold{}, g.tooLarge()
 	}
-	hold.shrink(int64(len(body)))
+	hold.Shrink(int64(len(body)))
 	return body, hold, nil
+}
+
+func (g *Gate) reserve(grant Grant, size int64) (Hold, *Problem) {
+	if size <= Small {
+		return Hold{}, nil
+	}
+	if p := g.confirm(grant); p != nil {
+		return Hold{}, p
+	}
+	hold, ok := g.budget.take(grant.Database, size, patience)
+	if !ok {
+		return Hold{}, noRoom()
+	}
+	return hold, nil
 }
 
 func (g *Gate) tooLarge() *Problem {

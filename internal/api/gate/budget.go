@@ -9,10 +9,10 @@ import (
 // connections bound those, and so no flood of large calls can shut out small ones.
 const Small = 16 << 10
 
-// budget bounds the memory held by large bodies that wait for their answer and large replies that
-// wait for their reader. One database can use a third of it.
+// budget bounds the memory that clients can make a node hold.
 type budget struct {
 	limit int64
+	share int64 // of one database, unless it has a single hold
 
 	mu    sync.Mutex
 	total int64            // <= limit; the sum of held
@@ -20,7 +20,11 @@ type budget struct {
 	freed chan struct{}    // closed by the next release; nil if nobody waits
 }
 
-// Hold is a share of the budget. The zero value holds nothing.
+func newBudget(limit, share int64) budget {
+	return budget{limit: limit, share: share, held: map[string]int64{}}
+}
+
+// Hold is a part of a budget. The zero value holds nothing.
 type Hold struct {
 	budget   *budget
 	database string
@@ -51,7 +55,7 @@ func (b *budget) try(database string, size int64) <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	held := b.held[database]
-	if b.total+size <= b.limit && (held == 0 || held+size <= b.limit/3) {
+	if b.total+size <= b.limit && (held == 0 || held+size <= b.share) {
 		b.total, b.held[database] = b.total+size, held+size
 		return nil
 	}
@@ -67,10 +71,11 @@ func (b *budget) used() float64 {
 	return float64(b.total)
 }
 
-// Release gives the share back. Releasing again does nothing.
-func (h *Hold) Release() { h.shrink(0) }
+// Release gives the part back. Releasing again does nothing.
+func (h *Hold) Release() { h.Shrink(0) }
 
-func (h *Hold) shrink(size int64) {
+// Shrink gives back all but size.
+func (h *Hold) Shrink(size int64) {
 	if size >= h.size {
 		return
 	}

@@ -37,13 +37,13 @@ func TestOneDatabaseCannotUseTheWholeBudget(t *testing.T) {
 }
 
 func TestABodyOfUnknownSizeHoldsOnlyWhatItHas(t *testing.T) {
-	g := New(Options{})
-	body, hold, p := g.ReadBody("a", strings.NewReader(strings.Repeat("x", 2*Small)), -1)
+	g, a := New(Options{}), Grant{Database: "a"}
+	body, hold, p := g.ReadBody(a, strings.NewReader(strings.Repeat("x", 2*Small)), -1)
 	if p != nil || len(body) != 2*Small || g.budget.used() != 2*Small {
 		t.Fatalf("read %d bytes and hold %v: %v", len(body), g.budget.used(), p)
 	}
 	hold.Release()
-	if _, _, p := g.ReadBody("a", strings.NewReader("short"), 2*Small); p == nil {
+	if _, _, p := g.ReadBody(a, strings.NewReader("short"), 2*Small); p == nil {
 		t.Fatal("a truncated body was accepted")
 	}
 	if g.budget.used() != 0 || len(g.budget.held) != 0 {

@@ -3,7 +3,7 @@
 // into a status and a body. It knows no HTTP server.
 //
 // It guarantees that an HTTP error means that nothing ran, and that the memory held by large
-// bodies and replies is bounded for the node and for each database.
+// bodies and replies, and by sockets, is bounded for the node and for each database.
 package gate
 
 import (
@@ -35,7 +35,7 @@ type Options struct {
 	Cluster    Cluster
 	Verifier   *auth.Verifier // nil lets everyone do everything
 	MaxBody    int64          // 0 means DefaultMaxBody
-	Budget     int64          // for large bodies and replies; 0 means DefaultBudget
+	Budget     int64          // of each of the two budgets; 0 means DefaultBudget
 	Registerer prometheus.Registerer
 }
 
@@ -53,20 +53,25 @@ type Gate struct {
 	cluster  Cluster
 	verifier *auth.Verifier
 	maxBody  int64
-	budget   budget
 	metrics  metrics
+
+	budget    budget // for large bodies that wait for their answer and replies for their reader
+	sockets   budget // for what sockets hold beyond their allowances
+	confirmed confirmations
 }
 
 // New makes a Gate.
 func New(o Options) *Gate {
+	limit := cmp.Or(o.Budget, DefaultBudget)
 	g := &Gate{
 		router:   o.Router,
 		cluster:  o.Cluster,
 		verifier: o.Verifier,
 		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
-		budget:   budget{limit: cmp.Or(o.Budget, DefaultBudget), held: map[string]int64{}},
+		budget:   newBudget(limit, limit/3),
+		sockets:  newBudget(limit, limit/3),
 	}
-	g.metrics = newMetrics(o.Registerer, &g.budget)
+	g.metrics = newMetrics(o.Registerer, &g.budget, &g.sockets)
 	return g
 }
 

@@ -21,7 +21,7 @@ type metrics struct {
 	badTokens prometheus.Counter
 }
 
-func newMetrics(r prometheus.Registerer, b *budget) (m metrics) {
+func newMetrics(r prometheus.Registerer, bodies, sockets *budget) (m metrics) {
 	f := promauto.With(r)
 	calls := f.NewCounterVec(prometheus.CounterOpts{
 		Name: "flotilla_requests_total",
@@ -44,6 +44,10 @@ func newMetrics(r prometheus.Registerer, b *budget) (m metrics) {
 	f.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "flotilla_request_held_bytes",
 		Help: "Memory held by large requests and large replies.",
-	}, b.used)
+	}, bodies.used)
+	f.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "flotilla_websocket_held_bytes",
+		Help: "Memory reserved by WebSockets beyond their allowances.",
+	}, sockets.used)
 	return m
 }

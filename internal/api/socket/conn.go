@@ -32,6 +32,7 @@ type conn struct {
 	server   *Server
 	ws       *websocket.Conn
 	database string
+	account  *gate.Account
 
 	slots chan struct{} // one for each request in flight
 	out   chan outgoing // never full, since each message has a slot
@@ -43,12 +44,12 @@ type conn struct {
 
 type outgoing struct {
 	message []byte
-	hold    gate.Hold // released once the message is written
+	holds   []gate.Hold // released once the message is written
 }
 
 func newConn(s *Server, ws *websocket.Conn, database string) *conn {
 	return &conn{
-		server: s, ws: ws, database: database,
+		server: s, ws: ws, database: database, account: s.gate.NewAccount(),
 		slots: make(chan struct{}, maxInFlight),
 		out:   make(chan outgoing, maxInFlight),
 	}
@@ -112,7 +113,7 @@ func (c *conn) read(session *session) error {
 		if session.greeted {
 			deadline.Reset(gate.TransferTime(c.server.gate.MaxBody()))
 		}
-		frame, hold, err := c.readFrame(r)
+		frame, hold, err := c.readFrame(session.grant, r)
 		if err != nil {
 			return err
 		}
@@ -122,7 +123,7 @@ func (c *conn) read(session *session) error {
 			hold.Release()
 			return protocolError(err.Error())
 		}
-		if err := session.handle(message, hold); err != nil {
+		if err := session.handle(message, len(frame), hold); err != nil {
 			return err
 		}
 		c.ws.SetReadLimit(-1) // the gate has the limit
@@ -130,23 +131,42 @@ func (c *conn) read(session *session) error {
 }
 
 // readFrame ends the socket on a message that it cannot hold, whose request id is then unknown.
-func (c *conn) readFrame(r io.Reader) ([]byte, gate.Hold, error) {
-	frame, hold, p := c.server.gate.ReadBody(c.database, r, -1)
+func (c *conn) readFrame(grant gate.Grant, r io.Reader) ([]byte, gate.Hold, error) {
+	frame, hold, p := c.server.gate.ReadBody(grant, r, -1)
+	return frame, hold, ending(p)
+}
+
+// reserve finds room for a request that has a slot. The socket is not read meanwhile, and is ended
+// only if none of its own requests is left to make room.
+func (c *conn) reserve(grant gate.Grant, size int) (gate.Hold, error) {
+	for {
+		alone := len(c.slots) == 1
+		hold, p := c.account.Take(grant, int64(size))
+		if p == nil || p.Code != gate.NotApplied.Code || alone {
+			return hold, ending(p)
+		}
+	}
+}
+
+// ending returns the error with which a Problem, if there is one, ends the socket.
+func ending(p *gate.Problem) error {
 	switch {
 	case p == nil:
-		return frame, hold, nil
+		return nil
 	case p.Code == gate.TooLarge.Code:
-		return nil, hold, &violation{websocket.StatusMessageTooBig, p.Message}
+		return &violation{websocket.StatusMessageTooBig, p.Message}
 	case p.Code == gate.NotApplied.Code:
 		// Without the code, which would not be true of requests that the client sent earlier.
-		return nil, hold, &violation{websocket.StatusTryAgainLater, "too many large requests"}
+		return &violation{websocket.StatusTryAgainLater, "this node has no room for the request"}
+	case p.Code == gate.BadRequest.Code:
+		return errors.New(p.Message)
 	default:
-		return nil, hold, errors.New(p.Message)
+		return &violation{websocket.StatusPolicyViolation, p.Message}
 	}
 }
 
 // send queues the answer to a message that has a slot. It never blocks.
-func (c *conn) send(message []byte, hold gate.Hold) { c.out <- outgoing{message, hold} }
+func (c *conn) send(message []byte, holds ...gate.Hold) { c.out <- outgoing{message, holds} }
 
 func (c *conn) write() {
 	deadline := time.AfterFunc(time.Hour, func() { _ = c.ws.CloseNow() })
@@ -158,7 +178,9 @@ func (c *conn) write() {
 			_ = c.ws.CloseNow()
 		}
 		deadline.Stop()
-		m.hold.Release()
+		for _, hold := range m.holds {
+			hold.Release()
+		}
 		<-c.slots
 	}
 }

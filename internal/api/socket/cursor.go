@@ -16,12 +16,12 @@ type cursor struct {
 
 	// These belong to the stream's goroutine.
 	entries []byte // not yet fetched, one to a line
-	hold    gate.Hold
+	holds   []gate.Hold
 }
 
 // fill takes the answer to the cursor's batch, and returns the answer to open_cursor. A failure
 // of the whole batch is an entry too, since clients look for it there.
-func (c *cursor) fill(raw hrana.RawAnswer, hold gate.Hold) hrana.RawAnswer {
+func (c *cursor) fill(raw hrana.RawAnswer, holds ...gate.Hold) hrana.RawAnswer {
 	batch, err := raw.Parse()
 	if err != nil || len(batch.StepErrors) != len(batch.StepResults) {
 		batch.Err = &hrana.Error{
@@ -36,7 +36,7 @@ func (c *cursor) fill(raw hrana.RawAnswer, hold gate.Hold) hrana.RawAnswer {
 		writeBatch(&w, batch)
 	}
 	_, c.entries, _ = bytes.Cut(w.Finish(nil), []byte("\n")) // the first line is for HTTP
-	c.hold = hold
+	c.holds = holds
 	return ok("open_cursor")
 }
 
@@ -78,7 +78,8 @@ func (c *cursor) fetch(maxCount uint32) hrana.RawAnswer {
 	return hrana.RawAnswer{Response: append(b, '}')}
 }
 
-func (c *cursor) close() {
+// close returns what the cursor held, which must outlast the answers to its fetches.
+func (c *cursor) close() []gate.Hold {
 	c.entries = nil
-	c.hold.Release()
+	return c.holds
 }

@@ -20,25 +20,33 @@ const (
 	maxStoredBytes = 1 << 20
 )
 
+// entrySize is about what an idle stream, or a stored text apart from its bytes, takes in memory.
+const entrySize = 256
+
 // session is the state that a client's messages refer to by id. It belongs to the reader, and so
 // changes in the order of the messages, however long their requests wait.
 type session struct {
 	conn    *conn
 	greeted bool
 	token   string
+	grant   gate.Grant // as of the hello
 
 	streams map[int32]*stream
 	cursors map[int32]*cursor // at most one for each stream
 
-	// stored holds a store_sql request for each id, which precedes every request that uses it.
-	stored      map[int32][]byte
+	stored      map[int32]*storedSQL
 	storedBytes int
+}
+
+type storedSQL struct {
+	request []byte // a store_sql, which precedes every request that uses the text
+	room    gate.Hold
 }
 
 func newSession(c *conn) *session {
 	return &session{
-		conn:    c,
-		streams: map[int32]*stream{}, cursors: map[int32]*cursor{}, stored: map[int32][]byte{},
+		conn: c, stored: map[int32]*storedSQL{},
+		streams: map[int32]*stream{}, cursors: map[int32]*cursor{},
 	}
 }
 
@@ -56,7 +64,7 @@ func refusal(p *gate.Problem) hrana.RawAnswer { return failure(p.Code, "%s", p.M
 var queued = hrana.RawAnswer{}
 
 // handle answers a message or queues it on its stream. hold covers the message's frame.
-func (s *session) handle(m hrana.Message, hold gate.Hold) error {
+func (s *session) handle(m hrana.Message, frameSize int, hold gate.Hold) error {
 	j := &job{Message: m, hold: hold}
 	if m.Type == hrana.MsgHello {
 		defer j.hold.Release()
@@ -69,21 +77,43 @@ func (s *session) handle(m hrana.Message, hold gate.Hold) error {
 		j.hold.Release()
 		return protocolError("an id is in use already")
 	}
+	var err error
+	if j.room, err = s.conn.reserve(s.grant, s.cost(m, frameSize)); err != nil {
+		j.hold.Release()
+		return err
+	}
 	if answer := s.request(j); answer.Response != nil || answer.Error != nil {
 		j.hold.Release()
-		s.conn.send(answer.Message(m.RequestID), gate.Hold{})
+		s.conn.send(answer.Message(m.RequestID), j.room)
 	}
 	return nil
 }
 
+// cost is the most that a request can make the socket hold, apart from a large frame or reply,
+// which the gate counts by itself.
+func (s *session) cost(m hrana.Message, frameSize int) int {
+	const longestEscape = len(`\ufffd`)
+	size := entrySize + min(frameSize, gate.Small) + longestEscape*min(len(m.SQL), maxStoredBytes)
+	if m.Request != nil || m.Type == hrana.MsgFetchCursor {
+		size += gate.Small // its answer
+	}
+	for _, id := range m.SQLIDs {
+		if text := s.stored[id]; text != nil {
+			size += 2 * len(text.request) // kept even if closed, and copied into the call
+		}
+	}
+	return size
+}
+
 func (s *session) hello(token string) error {
-	if _, p := s.conn.server.gate.Authorize(s.conn.database, token); p != nil {
+	grant, p := s.conn.server.gate.Authorize(s.conn.database, token)
+	if p != nil {
 		message := hrana.AppendError([]byte(`{"type":"hello_error","error":`), p.Code, p.Message)
-		s.conn.send(append(message, '}'), gate.Hold{})
+		s.conn.send(append(message, '}'))
 		return &violation{websocket.StatusPolicyViolation, p.Message}
 	}
-	s.greeted, s.token = true, token
-	s.conn.send([]byte(`{"type":"hello_ok"}`), gate.Hold{})
+	s.greeted, s.token, s.grant = true, token, grant
+	s.conn.send([]byte(`{"type":"hello_ok"}`))
 	return nil
 }
 
@@ -99,15 +129,14 @@ func (s *session) request(j *job) hrana.RawAnswer {
 		if len(s.streams) >= maxStreams {
 			return failure("TOO_MANY_STREAMS", "a socket can have %d; close some", maxStreams)
 		}
-		s.streams[j.StreamID] = &stream{conn: s.conn}
+		s.streams[j.StreamID] = &stream{conn: s.conn, room: j.keep(entrySize)}
 		return ok("open_stream")
 	case hrana.MsgCloseStream:
 		return s.closeStream(j)
 	case hrana.MsgStoreSQL:
-		return s.storeSQL(j.SQLID, j.SQL)
+		return s.storeSQL(j)
 	case hrana.MsgCloseSQL:
-		s.storedBytes -= len(s.stored[j.SQLID])
-		delete(s.stored, j.SQLID)
+		s.closeSQL(j.SQLID)
 		return ok("close_sql")
 	case hrana.MsgFetchCursor, hrana.MsgCloseCursor:
 		return s.onCursor(j)
@@ -129,15 +158,24 @@ func (s *session) closeStream(j *job) hrana.RawAnswer {
 	return queued
 }
 
-func (s *session) storeSQL(id int32, sql []byte) hrana.RawAnswer {
-	if len(s.stored) >= maxStoredSQL || s.storedBytes+len(sql) > maxStoredBytes {
+func (s *session) storeSQL(j *job) hrana.RawAnswer {
+	if len(s.stored) >= maxStoredSQL || s.storedBytes+len(j.SQL) > maxStoredBytes {
 		return failure("SQL_STORE_TOO_MANY", "a socket can store %d texts and %d bytes; close some",
 			maxStoredSQL, maxStoredBytes)
 	}
-	b := strconv.AppendInt([]byte(`{"type":"store_sql","sql_id":`), int64(id), 10)
-	s.stored[id] = append(hrana.AppendString(append(b, `,"sql":`...), sql), '}')
-	s.storedBytes += len(s.stored[id])
+	b := strconv.AppendInt([]byte(`{"type":"store_sql","sql_id":`), int64(j.SQLID), 10)
+	b = append(hrana.AppendString(append(b, `,"sql":`...), j.SQL), '}')
+	s.stored[j.SQLID] = &storedSQL{b, j.keep(entrySize + len(b))}
+	s.storedBytes += len(b)
 	return ok("store_sql")
+}
+
+func (s *session) closeSQL(id int32) {
+	if text := s.stored[id]; text != nil {
+		s.storedBytes -= len(text.request)
+		text.room.Release()
+		delete(s.stored, id)
+	}
 }
 
 // onStream queues a request that needs the leader.
@@ -157,7 +195,7 @@ func (s *session) onStream(j *job) hrana.RawAnswer {
 	// The leader gives the error for an id that is not stored, at the step that uses it.
 	j.SQLIDs = slices.DeleteFunc(j.SQLIDs, func(id int32) bool { return s.stored[id] == nil })
 	for _, id := range j.SQLIDs {
-		j.stored = append(j.stored, s.stored[id])
+		j.stored = append(j.stored, s.stored[id].request)
 	}
 	if j.Type == hrana.MsgOpenCursor {
 		j.cursor = &cursor{id: j.CursorID, stream: st}
@@ -186,7 +224,12 @@ func (s *session) onCursor(j *job) hrana.RawAnswer {
 // close rolls back what the client left open. No stream may be running.
 func (s *session) close() {
 	for _, c := range s.cursors {
-		c.close()
+		for _, hold := range c.close() {
+			hold.Release()
+		}
+	}
+	for id := range s.stored {
+		s.closeSQL(id)
 	}
 	var closing sync.WaitGroup
 	for _, st := range s.streams {

@@ -15,13 +15,21 @@ import (
 // job is a request that waits its turn on a stream.
 type job struct {
 	hrana.Message
-	hold   gate.Hold // covers the frame
+	hold   gate.Hold // covers a large frame
+	room   gate.Hold // covers the rest of its cost, until its answer is written
 	grant  gate.Grant
 	stored [][]byte // a store_sql request for each of SQLIDs
 	cursor *cursor  // that the request opens, reads or closes
 }
 
 func (j *job) needsLeader() bool { return j.Request != nil }
+
+// keep takes the job's room for something of that size that outlives it.
+func (j *job) keep(size int) (room gate.Hold) {
+	room, j.room = j.room, gate.Hold{}
+	room.Shrink(int64(size))
+	return room
+}
 
 func (j *job) size() int {
 	size := len(j.Request)
@@ -44,6 +52,7 @@ func (j *job) mayEndTransaction() bool {
 type stream struct {
 	conn   *conn
 	cursor *cursor // the open one, as the session sees it
+	room   gate.Hold
 
 	mu      sync.Mutex
 	queue   []*job // bounded by the socket's slots
@@ -71,7 +80,7 @@ func (s *stream) run() {
 		if jobs[0].needsLeader() {
 			s.call(jobs)
 		} else {
-			s.conn.send(s.local(jobs[0]).Message(jobs[0].RequestID), gate.Hold{})
+			s.local(jobs[0])
 		}
 		for _, j := range jobs {
 			j.hold.Release()
@@ -101,18 +110,21 @@ func (s *stream) next() []*job {
 	return jobs
 }
 
-func (s *stream) local(j *job) hrana.RawAnswer {
+// local runs and answers a job that is no call.
+func (s *stream) local(j *job) {
 	if j.Type == hrana.MsgFetchCursor {
-		return j.cursor.fetch(j.MaxCount)
+		s.conn.send(j.cursor.fetch(j.MaxCount).Message(j.RequestID), j.room)
+		return
 	}
+	answer, holds := ok("close_cursor"), []gate.Hold{j.room}
 	if j.cursor != nil {
-		j.cursor.close()
+		holds = append(holds, j.cursor.close()...)
 	}
-	if j.Type == hrana.MsgCloseCursor {
-		return ok("close_cursor")
+	if j.Type == hrana.MsgCloseStream {
+		s.close()
+		answer = ok("close_stream")
 	}
-	s.close()
-	return ok("close_stream")
+	s.conn.send(answer.Message(j.RequestID), holds...)
 }
 
 // call runs the jobs as one pipeline call and answers them.
@@ -124,9 +136,9 @@ func (s *stream) call(jobs []*job) {
 			last = hold
 		}
 		if j.Type == hrana.MsgOpenCursor {
-			answers[i], last = j.cursor.fill(answers[i], last), gate.Hold{}
+			answers[i], last = j.cursor.fill(answers[i], last, j.keep(gate.Small)), gate.Hold{}
 		}
-		s.conn.send(answers[i].Message(j.RequestID), last)
+		s.conn.send(answers[i].Message(j.RequestID), last, j.room)
 	}
 }
 
@@ -220,4 +232,5 @@ func (s *stream) close() {
 		response.Hold.Release()
 	}
 	s.setInTransaction(false)
+	s.room.Release()
 }

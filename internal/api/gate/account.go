@@ -1,0 +1,45 @@
+package gate
+
+import "time"
+
+// allowance is what each socket may hold by itself. It is enough for a few small requests at a
+// time, so that no flood of other sockets can shut one out.
+const allowance = 4 * Small
+
+// Account is the memory of one socket, which unlike an HTTP connection can have many requests
+// waiting and keeps things between them. What passes its allowance comes from a budget that all
+// sockets share.
+type Account struct {
+	gate *Gate
+	own  budget
+}
+
+// NewAccount opens an Account. It needs no closing once its Holds are released.
+func (g *Gate) NewAccount() *Account { return &Account{g, newBudget(allowance, allowance)} }
+
+// Take waits a few seconds for room, and then gives NotApplied.
+func (a *Account) Take(grant Grant, size int64) (Hold, *Problem) {
+	var timeout <-chan time.Time
+	for {
+		ownFreed := a.own.try(grant.Database, size)
+		if ownFreed == nil {
+			return Hold{&a.own, grant.Database, size}, nil
+		}
+		if p := a.gate.confirm(grant); p != nil {
+			return Hold{}, p
+		}
+		sharedFreed := a.gate.sockets.try(grant.Database, size)
+		if sharedFreed == nil {
+			return Hold{&a.gate.sockets, grant.Database, size}, nil
+		}
+		if timeout == nil {
+			timeout = time.After(patience)
+		}
+		select {
+		case <-ownFreed:
+		case <-sharedFreed:
+		case <-timeout:
+			return Hold{}, noRoom()
+		}
+	}
+}
