@@ -44,5 +44,6 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 
 - [fault-tests.md](fault-tests.md): real processes under load while things fail.
 - [independent-check.md](independent-check.md): every promise, checked from outside.
+- [break-in.md](break-in.md): attacks made from the documents alone, and the few that worked.
 - [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
 - [bugs.md](bugs.md): every bug that could lose data, give a wrong answer or hang, with its test.

@@ -39,3 +39,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A keyed write that changed no byte recorded no key, so its repeat ran again and could overwrite a later write | The independent check | `database.TestAWriteThatChangesNothingRecordsItsKey`, `independent.TestKeys` |
 | The stored results of keyed calls were exempt from the size limit, so one tenant could fill three disks | The independent check | `database.TestKeysDoNotEscapeTheSizeLimit` |
 | An acknowledged drain never took effect if the node that committed it died before it told anyone: no one else read the root | The independent check | `independent.TestPromises` with `-faults drain-self-and-restart` |
+| Stored SQL and queued requests were bounded for each WebSocket and not for the node, so one read-only token could exhaust its memory | [The break-in](break-in.md) | `api.TestSocketsShareABudgetForStoredSQL`, `api.TestQueuedRequestsWaitForTheBudget` |
+| Closing a cursor gave its memory back to the budget while its fetched rows still waited for a client that did not read | Reading the code after the break-in | `api.TestAClosedCursorCountsUntilItsRowsAreRead` |
+| A revoked token could reserve its database's whole share of memory with bodies that it never sent, so rightful large calls failed | The break-in | `api.TestARevokedTokenReservesNothing` |
+| `flotilla sql` printed a tenant's error text raw, so a trigger could steer the operator's terminal | The break-in | `main.TestATenantsErrorCannotSteerTheTerminal` |
