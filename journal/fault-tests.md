@@ -35,5 +35,6 @@ of the test meant for it.
 The load nearly stopped during faults: one run made about 17,000 calls in 88 s. A client whose
 `ROLLBACK` went to a dead node left its transaction open for 5 s; the clients queued behind it gave
 up after 3 s, and each of their `BEGIN`s was then granted, to nobody, for 5 s more. The second half
-was a bug in the server (see [bugs.md](bugs.md)). For the first, clients now end a stream at another
-node if a connection is refused.
+was a bug in the server (see [bugs.md](bugs.md)). For the first, we made clients end a stream at another
+node if a connection was refused. A review found that less strict, since it took away the very load
+that had shown the bug, then only half fixed. The original load is back.

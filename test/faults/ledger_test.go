@@ -188,11 +188,11 @@ func (l *ledger) converse(rng *rand.Rand) {
 	if err = l.step(stream, append([]string{advance}, entrySQL(call.id)...)); err != nil ||
 		rng.IntN(5) == 0 {
 		// Whatever this answers, the transaction never saw a COMMIT.
-		_, _ = l.hangUp(stream, "ROLLBACK")
+		_, _ = stream.Finish(l.anyNode(), "ROLLBACK")
 		l.end(call, nil, errAbandoned)
 		return
 	}
-	if results, err = l.hangUp(stream, readSQL, "COMMIT"); err != nil {
+	if results, err = stream.Finish(l.anyNode(), readSQL, "COMMIT"); err != nil {
 		l.end(call, nil, streamError(err))
 		return
 	}
@@ -214,18 +214,6 @@ func (l *ledger) step(stream *harness.Stream, statements []string) (err error) {
 		}
 	}
 	return nil
-}
-
-// hangUp ends a stream at the first node that takes the connection. Every transaction left open
-// idles its database for seconds, and a test with little load finds little.
-func (l *ledger) hangUp(s *harness.Stream, statements ...string) (rows []harness.Rows, err error) {
-	for range 3 {
-		rows, err = s.Finish(l.anyNode(), statements...)
-		if !harness.Refused(err) || harness.Status(err) != 0 {
-			break
-		}
-	}
-	return rows, err
 }
 
 var errAbandoned = errors.New("the transaction ended without a commit")
