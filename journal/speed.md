@@ -64,6 +64,8 @@ small databases, audited, alternating with the others.
 | No gathering | 177, 187 | 80, 93 | 163–167 | 13,500–14,900 |
 
 - Unpaced rounds are quicker while there is CPU, but cost 14% more of it and up to seven times the syncs.
+- Rounds that are always 5 ms are the same under load, but starve a lone client that waits for each reply: its
+  busiest node made 60 syncs/s with them, and 1,050 without.
 - Eager files cost less CPU than we expected, and three times the writes to the page cache.
 - **On small data gathering gains nothing and costs latency.** It stays because at full size it does gain, and
   it now starts later, at 60% of the CPU rather than 50%.
@@ -74,7 +76,13 @@ small databases, audited, alternating with the others.
 | Also a write and a sync per group, in parallel | 302, 340 | 40, 51 | 77, 125 | 4,180–4,746 |
 
 That is on a disk that syncs in 0.2 ms and many files at once. The rival is an emulation: it keeps the shared log
-and adds each group's own write and sync.
+and adds each group's own write and sync. With a node's syncs serialised and padded to 2 ms, one run each, the
+shared log held 15,000/s (p99 136 ms, 158 syncs/s), and the rival missed at 1,000/s (p99 602 ms).
+
+## Idle
+
+With 3,600 replicas asleep, a node used 1.2% of a CPU after we shortened the ping interval to 150 ms for quicker
+failover. Nearly all of it was being woken. An idle node now pings every 400 ms and tells its peers so: 0.6%.
 
 ## Not tried
 

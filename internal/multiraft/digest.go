@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -40,6 +41,8 @@ type digestQueue struct {
 	byMark  map[mark]*digest
 	list    []*digest
 	running int
+	// expireAt is no later than the first time that a wait for a mark runs out.
+	expireAt time.Duration
 }
 
 // Export pins a group's file, linearizably. The caller must close the snapshot.
@@ -97,6 +100,7 @@ func (e *Engine) addDigest(m mark) *digest {
 		q.list = slices.Delete(q.list, oldest, oldest+1)
 	}
 	d := &digest{mark: m, since: e.now}
+	q.expireAt = min(q.expireAt, e.now+markWait)
 	q.byMark[m], q.list = d, append(q.list, d)
 	return d
 }
@@ -152,9 +156,18 @@ func (d *digest) finish(err error) {
 
 // expireDigests gives up on marks that a replica has not reached in time, or has passed blurred.
 func (e *Engine) expireDigests() {
-	for _, d := range e.digests.list {
-		if !d.reached && !d.over && e.now-d.since > markWait {
+	q := &e.digests
+	if e.now < q.expireAt {
+		return
+	}
+	q.expireAt = math.MaxInt64
+	for _, d := range q.list {
+		switch {
+		case d.reached || d.over:
+		case e.now-d.since >= markWait:
 			d.finish(ErrNoDigest)
+		default:
+			q.expireAt = min(q.expireAt, d.since+markWait)
 		}
 	}
 }

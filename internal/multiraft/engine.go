@@ -111,8 +111,8 @@ func (e *Engine) Err() error { return e.err }
 
 // Advance tells the engine the time: now since it was opened, and wall by the calendar.
 func (e *Engine) Advance(now time.Duration, wall time.Time) {
-	if gap := now - e.now; gap > 2*pingEvery {
-		e.peers.excuse(gap)
+	if late := now - max(e.now, e.peers.nextPing); late > pingEvery {
+		e.peers.excuse(late)
 	}
 	e.now, e.wall = now, wall
 }

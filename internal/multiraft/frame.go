@@ -36,6 +36,7 @@ const (
 	flagFull                       // its disk is nearly full
 	flagBusy                       // it serves enough writes for recovery to hold back
 	flagSlow                       // its disk works, but too slowly to keep up
+	flagResting                    // its next ping is further off than usual
 )
 
 // item is a message from one replica to another.

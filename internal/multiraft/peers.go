@@ -22,6 +22,9 @@ const (
 	pingEvery = 150 * time.Millisecond
 	// silentAfter allows for a ping and two TCP retransmissions.
 	silentAfter = 750 * time.Millisecond
+	// An idle node's pings are most of what it costs, so it leaves restPause more between them,
+	// and says so.
+	restPause = 250 * time.Millisecond
 	// lateFrames is how long frames may trail the news that their link broke.
 	lateFrames = 100 * time.Millisecond
 	// stalledAfter is how long a log write may take before the node asks not to be relied on.
@@ -78,7 +81,7 @@ type peerTable struct {
 // excuse keeps a pause of this node from counting as the silence of all others.
 func (t *peerTable) excuse(pause time.Duration) {
 	for _, p := range t.list {
-		p.heardAt += pause - pingEvery
+		p.heardAt += pause
 	}
 }
 
@@ -149,13 +152,17 @@ func (e *Engine) tickPeers() {
 	ping := e.now >= e.peers.nextPing
 	if ping {
 		e.peers.nextPing = e.now + pingEvery
+		if e.serving() && len(e.awake.groups)+len(e.dirty.groups)+len(e.backlog) == 0 {
+			e.peers.nextPing += restPause
+		}
 	}
 	for _, p := range e.peers.list {
 		if !p.watched() {
 			p.watchedSince = e.now
 		}
-		p.heard = p.heard && e.now-p.heardAt < silentAfter
-		p.pingNow = p.pingNow || ping && (p.watched() || e.now-p.askedAt < silentAfter)
+		patience := silentAfter + restPause*time.Duration(bit(p.flags&flagResting != 0))
+		p.heard = p.heard && e.now-p.heardAt < patience
+		p.pingNow = p.pingNow || ping && (p.watched() || e.now-p.askedAt < patience)
 		e.judge(p)
 	}
 }
@@ -227,6 +234,7 @@ func (e *Engine) ownFlags() flags {
 	return flagStarting*flags(bit(!e.serving())) |
 		flagStalled*flags(bit(e.stalled())) |
 		flagLeaving*flags(bit(e.leaving)) |
+		flagResting*flags(bit(e.peers.nextPing-e.now > pingEvery)) |
 		flagSlow*flags(bit(e.slow())) |
 		flagFull*flags(bit(e.full.Load())) |
 		flagBusy*flags(bit(e.counters.busy()))

@@ -16,10 +16,10 @@ const (
 	affordableHeap       = 900 << 20
 	minGrowth, maxGrowth = 25, 150 // percent
 
-	memoryPeriod = 500 * time.Millisecond
+	memoryPeriod = time.Second
 	// A node that allocates less than this in a period is idle.
-	idleAllocation = 2 << 20
-	// An idle node gives memory back after idleAfter, and again whenever that time has doubled,
+	idleAllocation = 4 << 20
+	// An idle node gives memory back after idleAfter, and again after four and sixteen times as long,
 	// since its databases close only gradually.
 	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
 )
@@ -47,7 +47,7 @@ func governMemory(ctx context.Context) {
 		}
 		allocated = samples[1].Value.Uint64()
 		if idle >= releaseAt && releaseAt < idleUntil {
-			releaseAt *= 2
+			releaseAt *= 4
 			debug.FreeOSMemory()
 			sqlite.ReleaseMemory()
 		}
