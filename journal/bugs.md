@@ -43,3 +43,5 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | Closing a cursor gave its memory back to the budget while its fetched rows still waited for a client that did not read | Reading the code after the break-in | `api.TestAClosedCursorCountsUntilItsRowsAreRead` |
 | A revoked token could reserve its database's whole share of memory with bodies that it never sent, so rightful large calls failed | The break-in | `api.TestARevokedTokenReservesNothing` |
 | `flotilla sql` printed a tenant's error text raw, so a trigger could steer the operator's terminal | The break-in | `main.TestATenantsErrorCannotSteerTheTerminal` |
+| A leader whose disk hung while it had nothing to write kept leading, although its only reachable follower needed entries from that disk | simulator, once in 200,000 seeds | `sim.TestLeaderThatCannotReadItsLogIsReplaced` |
+| If one heartbeat's answer was lost, a sleeping leader never heard that a follower's file was damaged | simulator, once in 200,000 seeds | `sim.TestDamageIsReportedUntilItIsHeard` |

@@ -70,6 +70,7 @@ func (e *Engine) tickGroup(g *group) {
 		busy = e.tickLeader(g)
 	} else {
 		busy = e.seekLeader(g)
+		e.reportDamage(g)
 	}
 	if g.config.Deleted {
 		e.doubt(g)
@@ -80,6 +81,17 @@ func (e *Engine) tickGroup(g *group) {
 	} else if !busy {
 		e.awake.remove(g)
 	}
+}
+
+// reportDamage asks for heartbeats, whose answers tell the leader, until the file is replaced.
+func (e *Engine) reportDamage(g *group) {
+	if !g.file.damaged {
+		return
+	}
+	if e.leaderOf(g) != nil && e.recoveries.byGroup[g.id] == nil {
+		e.send(g, g.follows.replica, probe{})
+	}
+	e.remind(g, offerEvery)
 }
 
 // peerChanged lets one group react to a new view of a peer.

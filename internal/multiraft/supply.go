@@ -49,6 +49,7 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 	})
 	if !m.Learner && !g.hasQuorum(func(m *member) bool { return level[m.Replica] }) {
 		o.priority = priorityEndangered
+		e.saveState(g) // the group now depends on this disk, and only a write shows that it hangs
 	} else if e.active(g) {
 		o.priority = priorityBusy
 	}

@@ -306,6 +306,40 @@ func TestRemovedReplicaTellsOfTheCommit(t *testing.T) {
 	})
 }
 
+// a has nothing to write, so nothing shows that its disk hangs; b needs entries from that disk.
+func TestLeaderThatCannotReadItsLogIsReplaced(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.cut(s.a, s.b)
+		for range 20 {
+			s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 1})), nil)
+		}
+		s.run(time.Second)
+		s.cut(s.a, s.c)
+		s.begin(s.a, s.db, call{write: true, size: 1})
+		s.run(500 * time.Millisecond)
+		s.a.stalled = true
+		s.mend(s.a, s.b)
+		s.until("b to follow", func() bool { return s.status(s.b).Leader == s.a.name })
+		s.writeAtOneOf(s.a, s.b, s.c)
+	})
+}
+
+func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.mayLose(s.b, s.db)
+		s.db.rotten[s.b.index] = true
+		s.b.crash(false)
+		s.expect(s.b.disk.RemoveAll("db"), nil)
+		s.b.boot()
+		s.until("b to follow", func() bool { return s.status(s.b).Leader == s.a.name })
+		s.lose = 1
+		s.run(200 * time.Millisecond)
+		s.lose = 0
+		s.awaitPlacement(s.db)
+	})
+}
+
 func TestLateDestroySparesTheNewReplica(t *testing.T) {
 	perform(t, func(s *scene) {
 		old := s.status(s.c).Replica
