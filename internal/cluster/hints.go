@@ -55,24 +55,37 @@ func (c *Cluster) writeHints(ctx context.Context) {
 	// A move changes a group several times in a row; the pause lets one write cover them.
 	for c.hints.wake.wait(ctx, forever) && sleep(ctx, 250*time.Millisecond) {
 		entries := c.hints.take()
-		before := c.hint(ctx, entries)
-		departed := map[string][]uint64{}
+		written := c.hint(ctx, entries)
 		for _, e := range entries {
-			nodes, written := before[e.Group]
-			if !written {
+			if !written[e.Group] {
 				c.hints.put(e)
 			}
-			for _, node := range nodes {
-				if !slices.Contains(e.Nodes, node) {
-					departed[node] = append(departed[node], e.Group)
-				}
-			}
 		}
-		c.sowDoubt(ctx, departed)
-		if len(before) < len(entries) {
+		if len(written) < len(entries) {
 			sleep(ctx, time.Second)
 		}
 	}
+}
+
+// hint writes hints, and returns the groups for which it did. Only the write that drops a node from
+// a hint can know of that, so every write must tell the nodes that it dropped.
+func (c *Cluster) hint(ctx context.Context, entries []directory.Entry) (written map[uint64]bool) {
+	before := c.swapHints(ctx, entries)
+	written = map[uint64]bool{}
+	departed := map[string][]uint64{}
+	for _, e := range entries {
+		nodes, ok := before[e.Group]
+		if ok {
+			written[e.Group] = true
+		}
+		for _, node := range nodes {
+			if !slices.Contains(e.Nodes, node) {
+				departed[node] = append(departed[node], e.Group)
+			}
+		}
+	}
+	c.sowDoubt(ctx, departed)
+	return written
 }
 
 // sowDoubt has nodes check replicas that their groups have left. The engine tells them too, but
@@ -87,9 +100,9 @@ func (c *Cluster) sowDoubt(ctx context.Context, groups map[string][]uint64) {
 	})
 }
 
-// hint writes hints, those of system databases to the topology. For each group that it wrote, it
-// returns the nodes that were hinted before.
-func (c *Cluster) hint(ctx context.Context, entries []directory.Entry) map[uint64][]string {
+// swapHints writes hints, those of system databases to the topology. For each group that it wrote,
+// it returns the nodes that were hinted before.
+func (c *Cluster) swapHints(ctx context.Context, entries []directory.Entry) map[uint64][]string {
 	var tenants, systems []directory.Entry
 	for _, e := range entries {
 		if isSystem(e.Name) {

@@ -147,6 +147,10 @@ func (c *Cluster) runRound(ctx context.Context) bool {
 	if r.Self = r.nodes[c.self.Name]; r.Self == nil || !r.Self.Up || c.stopping.Load() {
 		return false
 	}
+	if r.Self.Leaving && r.reports[c.self.Name].Stats.Replicas > 0 {
+		// Word of a replica's removal can be lost, and a drain must end all the same.
+		c.janitor.sweepSoon()
+	}
 	r.assess()
 	r.updateHandicap()
 	r.visit(ctx)
@@ -397,8 +401,7 @@ func (r *round) move(ctx context.Context, moves []placement.Move, urgent int) {
 	defer cancel()
 	each(moves, maxMoves, func(i int, m placement.Move) {
 		want := placement.Names(m.Want)
-		_, findable := hinted[m.Group.ID]
-		if (i < urgent || findable) && r.host.Place(ctx, m.Group.ID, want) == nil {
+		if (i < urgent || hinted[m.Group.ID]) && r.host.Place(ctx, m.Group.ID, want) == nil {
 			r.byID[m.Group.ID].Config.Want = want // for the census
 		}
 	})
