@@ -313,14 +313,13 @@ func TestLeaderThatCannotReadItsLogIsReplaced(t *testing.T) {
 		for range 20 {
 			s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 1})), nil)
 		}
-		s.run(time.Second)
-		s.cut(s.a, s.c)
-		s.begin(s.a, s.db, call{write: true, size: 1})
-		s.run(500 * time.Millisecond)
+		s.mendOneWay(s.b, s.a) // or a would have news of b to write down later
+		s.run(10 * time.Second)
 		s.a.stalled = true
 		s.mend(s.a, s.b)
-		s.until("b to follow", func() bool { return s.status(s.b).Leader == s.a.name })
-		s.writeAtOneOf(s.a, s.b, s.c)
+		s.run(200 * time.Millisecond)
+		s.cut(s.a, s.c)
+		s.writeAtOneOf(s.b, s.c)
 	})
 }
 
@@ -332,10 +331,10 @@ func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
 		s.b.crash(false)
 		s.expect(s.b.disk.RemoveAll("db"), nil)
 		s.b.boot()
-		s.until("b to follow", func() bool { return s.status(s.b).Leader == s.a.name })
-		s.lose = 1
-		s.run(200 * time.Millisecond)
-		s.lose = 0
+		s.run(40 * time.Millisecond)
+		s.link(s.b, s.a).cut = true // so a hears of b's search only through c
+		s.run(600 * time.Millisecond)
+		s.mend(s.b, s.a)
 		s.awaitPlacement(s.db)
 	})
 }
