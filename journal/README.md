@@ -42,8 +42,10 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 
 **Testing**
 
+- [simulator.md](simulator.md): a whole cluster from one seed.
 - [fault-tests.md](fault-tests.md): real processes under load while things fail.
 - [independent-check.md](independent-check.md): every promise, checked from outside.
 - [break-in.md](break-in.md): attacks made from the documents alone, and the few that worked.
+- [break-in.md](break-in.md): attacks on a secure cluster, and what gave way.
 - [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
 - [bugs.md](bugs.md): every bug that could lose data, give a wrong answer or hang, with its test.
