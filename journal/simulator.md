@@ -28,7 +28,7 @@ cluster in one goroutine, from a seed.
 
 Seeds 1 to 100,000 ran clean at the commit "multiraft: a removed replica tells of the commit; sim: slow disks" (f16e9a2):
 531 simulated hours in 11.5 minutes on 6 cores. That is not the end of the bugs. The 100,000 before had found two hangs, and the
-next 100,000 found two more, since fixed. See `bugs.md`: nearly all that the simulator found were hangs.
+next 128,000 found three more, since fixed. See `bugs.md`: nearly all that the simulator found were hangs.
 
 | | times | seeds |
 |---|---|---|
@@ -85,6 +85,7 @@ that sends a file to a blank replica.
 - With overlapping jobs, a failed sync was blamed on the wrong one.
 - Files were compared while a last write was still on its way, in runs that skip the wait for silence.
 - A log that loses its last batch to rot leaves its files ahead of it; they are then rightly found damaged.
+- The directory's sweep ran once, and missed the replica of an abandoned founding that finished later.
 - A head that fails while opening reports only that it is closed.
 
 ## What it does not show

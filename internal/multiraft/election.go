@@ -137,7 +137,9 @@ func (e *Engine) considerPreVote(g *group, m *pb.Message) bool {
 	from := m.GetFrom()
 	e.forgetLeader(g, from)
 	// A candidate that has seen a later term than the leader's knows better than we do.
-	if g.lead != nil || e.leaderOf(g) != nil && m.GetTerm() <= g.follows.term+1 {
+	// And a leader without a quorum gives way: the candidate may know a later configuration.
+	if g.lead != nil && g.hasQuorum((*member).present) ||
+		e.leaderOf(g) != nil && m.GetTerm() <= g.follows.term+1 {
 		e.reassure(g, from)
 		return false
 	}

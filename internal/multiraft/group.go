@@ -77,6 +77,9 @@ func (m *member) reachable() bool {
 	return m.peer == nil || m.peer.view.reachable && m.peer.holds(m.Member)
 }
 
+// present reports whether the replica, and not just its node, can answer its leader.
+func (m *member) present() bool { return m.reachable() && !m.absent }
+
 func (m *member) healthy() bool { return m.reachable() && (m.peer == nil || m.peer.view.healthy) }
 
 func (m *member) roomy() bool { return m.reachable() && (m.peer == nil || !m.peer.view.full) }

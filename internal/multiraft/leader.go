@@ -224,11 +224,11 @@ func (e *Engine) tickLeader(g *group) bool {
 // releaseFollowers reports whether the leader reaches some voters but no quorum, and tells them so.
 // With four voters or more, the majority may need their votes to elect another.
 func (e *Engine) releaseFollowers(g *group) (told bool) {
-	if g.hasQuorum((*member).reachable) {
+	if g.hasQuorum((*member).present) {
 		return false
 	}
 	for i := range g.members {
-		if m := &g.members[i]; m.peer != nil && !m.Learner && m.reachable() {
+		if m := &g.members[i]; m.peer != nil && !m.Learner && m.present() {
 			e.send(g, m.Replica, stranded{})
 			told = true
 		}

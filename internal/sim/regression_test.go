@@ -339,6 +339,14 @@ func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
 	})
 }
 
+// The leader still counts on a voter that its follower knows to be removed. This one has no
+// scenario yet, so its seed stands in for as long as it takes the same course.
+func TestStrandedLeaderGivesWay(t *testing.T) {
+	if err := Run(415428, nil).Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestLateDestroySparesTheNewReplica(t *testing.T) {
 	perform(t, func(s *scene) {
 		old := s.status(s.c).Replica

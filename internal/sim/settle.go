@@ -159,7 +159,7 @@ func (w *world) awaitSilence() {
 	var syncs uint64
 	var since time.Duration
 	w.eventually("the cluster does not fall silent", func() bool {
-		busy, total := false, uint64(0)
+		busy, total := sweep(), uint64(0) // an abandoned founding may have ended since
 		for _, n := range w.nodes {
 			if n.process == nil {
 				return false
