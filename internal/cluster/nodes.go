@@ -177,7 +177,7 @@ func (c *Cluster) voters(s *multiraft.Status) (nodes []string, up int) {
 	for _, m := range s.Config.Members {
 		if !m.Learner {
 			nodes = append(nodes, m.Node)
-			if !c.down(m.Node) {
+			if c.holds(s, m.Node) {
 				up++
 			}
 		}

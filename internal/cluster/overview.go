@@ -26,11 +26,16 @@ func (c *Cluster) minds(s *multiraft.Status) bool {
 		return s.Leading
 	}
 	for _, m := range s.Config.Members {
-		if !m.Learner && !c.down(m.Node) {
+		if !m.Learner && c.holds(s, m.Node) {
 			return m.Node == c.self.Name
 		}
 	}
 	return false
+}
+
+// holds reports whether a member's node is up and still has its replica.
+func (c *Cluster) holds(s *multiraft.Status, node string) bool {
+	return !c.down(node) && !slices.Contains(s.Lost, node)
 }
 
 // moving reports whether a group's voters are not yet where it wants them.

@@ -16,6 +16,8 @@ type Status struct {
 	// Size is that of the file, which may trail the latest writes by a few seconds.
 	Size    int64
 	Damaged bool
+	// Lost names the nodes that are members in Config, but known not to have their replica.
+	Lost []string
 	// Load is the recent calls per second, at the leader.
 	Load float64
 }
@@ -129,6 +131,11 @@ func (e *Engine) status(g *group) Status {
 		Group: g.id, Replica: g.replica, Config: g.config,
 		Leading: g.lead != nil, Term: g.hard.Term, Applied: g.applied,
 		Size: g.file.flushedVersion.Size, Damaged: g.file.damaged || g.broken,
+	}
+	for i := range g.members {
+		if m := &g.members[i]; m.lost() {
+			s.Lost = append(s.Lost, m.Node)
+		}
 	}
 	if g.lead != nil {
 		s.Leader, s.Load = e.name, g.lead.load.value(e.now)

@@ -30,6 +30,15 @@ func TestRescue(t *testing.T) {
 		}
 	}
 
+	tr.Eventually("the status shows every database without a majority", func() error {
+		var status struct{ Unavailable int }
+		err := survivor.Admin(http.MethodGet, "/v1/status", nil, &status)
+		if err == nil && status.Unavailable < len(tr.ledgers) {
+			err = fmt.Errorf("it shows %d of %d", status.Unavailable, len(tr.ledgers))
+		}
+		return err
+	})
+
 	rescue := func(name string) error {
 		out, err := harness.Command(t, "db", "rescue", name, "--node", survivor.Name,
 			"--accept-data-loss", "--url", survivor.URL).CombinedOutput()
