@@ -6,7 +6,7 @@ cluster in one goroutine, from a seed.
 
     go test ./internal/sim                                  # 500 seeds, scenarios, planted bugs: 24 s on 2 cores
     go test ./internal/sim -run 'Seeds$' -v -timeout 0 -seeds 100000
-    go test ./internal/sim -run Trace -trace 1234           # every frame and disk call, then each node's state
+    go test ./internal/sim -v -run Trace -replay 1234       # every frame and disk call, then each node's state
 
 ## Choices
 
@@ -88,9 +88,45 @@ that sends a file to a blank replica.
 - The directory's sweep ran once, and missed the replica of an abandoned founding that finished later.
 - A head that fails while opening reports only that it is closed.
 
+## Review of those corrections
+
+Someone who had not written the simulator read each change. None could have hidden a wrong answer. Four
+excused more than they needed to, and were narrowed.
+
+| Correction | Verdict |
+|---|---|
+| Clean stop before healing | As strict |
+| Wipe in a two-replica group in mid-move | As strict: the third voter may be on its way out, so the wipe can cost a majority. Reckless runs still do it |
+| Failed sync blamed on its own job | Stricter: every failed sync must stop the node, not only the first |
+| Wait for the last write | It gave repair 10 s more. The wait now comes after the deadlines |
+| Files ahead of a rotten log | It also excused damage after a wipe or a rollback. Now only in a process that started after log rot |
+| Repeated sweep | It cleared any late stray. Now only those of abandoned foundings |
+| Head that fails while opening | One failed call excused every database of the process. Now only the one that it hit |
+
+**Sole voters.** Seed 43487 (at a837d85) lost two acknowledged writes, and rollbacks and log rot were then taken out of all runs
+with one replica. The failure is within the documented limit: the peers had last seen the node at position 131, the
+copy was at 136, and the lost writes were answered 42 and 28 ms before the rollback with no frame in between. But the
+exclusion also dropped every rollback that *had* a witness. The faults are back, and the checker forgets only what the
+voter did after its last frame that arrived. In 2,000 seeds bent towards this case, 1,864 rollbacks and 491 excused writes
+showed no violation; with a sole voter's wait for its witnesses taken out, such seeds fail. The same faults are also
+back in runs whose nodes watch only those that they share a group with.
+
+Two more things were mended. The log's limit is again checked while the cluster falls silent, not only before. And the
+documented way to replay a seed ran nothing, because `go test` takes `-trace` for itself: the flag is now `-replay`.
+
+**`receiveFarewell`** moves a commit index with a made-up heartbeat. By reading, it is safe:
+
+- The sender's commit index is a true one, and an equal term at that index means equal logs up to it. The check reads
+  the log only when Raft has nothing unsaved that could differ from it.
+- The receiver rises to the sender's term, which is at least the one that committed the entry. So every leader that it
+  can still obey has the entry, and Raft's "I have up to my commit index" answer to an old append stays true.
+- Raft takes the sender for the leader of that term. That keeps the vote, and at worst refuses one until the next
+  term. The engine never asks Raft who leads, and the answer to the heartbeat has no context, so it confirms no read.
+- A leader ignores it. A rescue leaps 2^20 terms, so entries of the abandoned history match none written since.
+
 ## What it does not show
 
-- Rollbacks and rot in the log happen only while witnesses can be reached, and never to a group's sole voter. A rollback
-  that no peer witnessed loses writes, as seed runs with sole voters showed: their last writes have no witness until the next ping.
+- Rollbacks and rot in the log happen only while witnesses can be reached, so never to a sole voter that no node watches.
+  What a sole voter did after its last frame arrived has no witness, and is excused (`witness.go`).
 - A group that may have lost its majority must stay truthful, but need not make progress.
 - SQL, idempotency keys, routing, the directory, `Host` and data races are outside it. `Rescue` has only a scenario.

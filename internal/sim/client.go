@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -195,9 +196,12 @@ func (s *session) run(c call) error {
 // opens reports only that it is closed.
 func (s *session) excuses(err error) bool {
 	rot := s.p.node.mayFindDamage(s.db)
+	callFailed := slices.ContainsFunc(s.p.failedPaths, func(path string) bool {
+		return strings.HasPrefix(path, s.db.dir())
+	})
 	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
 		errors.Is(err, pages.ErrDamaged) && rot ||
-		errors.Is(err, pages.ErrClosed) && (rot || s.p.callFailed)
+		errors.Is(err, pages.ErrClosed) && (rot || callFailed)
 }
 
 // commit sometimes dawdles, like a thread that has lost its processor with a delta in its hands.

@@ -188,7 +188,7 @@ func (w *world) failCall(n *node) {
 			return nil
 		}
 		w.mark("disk call failed")
-		n.trap, n.process.callFailed = nil, true
+		n.trap, n.process.failedPaths = nil, append(n.process.failedPaths, path)
 		return syscall.ENOMEM
 	}
 }

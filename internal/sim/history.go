@@ -48,6 +48,8 @@ type database struct {
 	rotten [maxNodes]bool
 	// hurt is set if it has lost a replica, and doomed if that may have been one too many.
 	hurt, doomed bool
+	// revived is set if its sole voter may have forgotten a deletion that had no witness.
+	revived bool
 }
 
 func (w *world) database(name string) *database {
@@ -111,9 +113,9 @@ func (db *database) moment() moment { return moment{db.tip, db.revoked, db.gone}
 func (db *database) observe(v *version, began moment) {
 	w := db.w
 	switch {
-	case began.gone && db.founded:
+	case began.gone && db.founded && !db.revived:
 		w.failf("linearizability: %s answered after its deletion", db.name)
-	case v.committed && v.depth < began.tip.depth:
+	case v.committed && began.tip.committed && v.depth < began.tip.depth:
 		w.failf("linearizability: %s showed %v after %v", db.name, v, began.tip)
 	}
 	if v.committed {

@@ -62,8 +62,10 @@ func (w *world) mayLose(n *node, databases ...*database) bool {
 	return true
 }
 
-// mayFindDamage allows for a log that has lost its last batch, and so is behind its files.
-func (n *node) mayFindDamage(db *database) bool { return db.rotten[n.index] || n.forgetful }
+// mayFindDamage allows for a log that has lost its last batch to rot, and so is behind its files.
+func (n *node) mayFindDamage(db *database) bool {
+	return db.rotten[n.index] || n.forgetful && n.running.afterRot
+}
 
 func (w *world) wipe() bool {
 	n := w.victim()
@@ -83,11 +85,10 @@ func (n *node) replaceDisk(mem *disk.Mem) {
 // shelter runs a fault that only witnesses can detect. That is promised only if they can be
 // reached, so for a while before and after, they are up and their links to n work.
 func (w *world) shelter(n *node, fault func()) bool {
-	// Strangers may not be watching n, and a sole voter's last writes have no witness.
-	if w.sheltered != nil || w.strangers || w.replicas == 1 {
+	if w.sheltered != nil || w.strangers && w.replicas == 1 { // then nobody watches n at all
 		return false
 	}
-	w.sheltered = n
+	w.sheltered, w.witnessed = n, w.testimony()
 	w.heal(w.nodes...)
 	w.mend(n, w.nodes...)
 	w.after(time.Second, func() {
@@ -108,6 +109,7 @@ func (w *world) rollBack() bool {
 	return w.shelter(n, func() {
 		if n.backup != nil {
 			w.mark("disk rolled back")
+			w.excuseUnwitnessed(n)
 			n.replaceDisk(n.backup.Clone())
 			n.disk.PowerLoss()
 			n.boot()
@@ -120,9 +122,10 @@ func (w *world) rotLog() bool {
 	n := w.victim()
 	return w.shelter(n, func() {
 		if n.flipBit("log/") {
-			n.forgetful = true
+			n.forgetful, n.logRotted = true, true
 		}
 		if w.oneIn(2) {
+			w.excuseUnwitnessed(n)
 			n.crash(false)
 			n.boot()
 		}

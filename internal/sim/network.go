@@ -58,6 +58,10 @@ func (w *world) transmit(from, to *node, frame []byte) {
 
 // deliver hands a frame to whatever process runs on the node by then, even a later one.
 func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
+	var told *testimony
+	if from == w.sheltered {
+		told = w.testimony()
+	}
 	w.after(delay, func() {
 		frame, err := multiraft.DecodeFrame(encoded)
 		if err != nil {
@@ -69,6 +73,9 @@ func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
 				w.tracef("%s>%s %v", from.name, to.name, frame)
 			}
 			p.engine.Receive(from.name, frame)
+			if told != nil && told.at >= w.witnessed.at {
+				w.witnessed = told
+			}
 		})
 	})
 }

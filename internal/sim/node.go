@@ -37,6 +37,8 @@ type node struct {
 	// that one's, and only then may it take a new one.
 	incarnation uint64
 	forgetful   bool
+	// logRotted is set once a bit has flipped in its log, and so perhaps in its backup.
+	logRotted bool
 }
 
 func (w *world) addNode(name string) {
@@ -100,7 +102,7 @@ func (n *node) boot() {
 	if !n.full {
 		n.disk.SetCapacity(diskSize)
 	}
-	n.running = p
+	n.running, p.afterRot = p, n.logRotted
 	n.disk.SetFault(p.intercept)
 	engine, err := multiraft.OpenEngine(multiraft.Options{
 		Name: n.name, FS: n.disk, Limits: w.limits, Logger: slog.New(logWatcher{n}),

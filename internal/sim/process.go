@@ -40,7 +40,11 @@ type process struct {
 	// working is the job whose code is on top of the stack, if any.
 	working *job
 
-	stopping, syncFailed, callFailed bool
+	stopping, syncFailed bool
+	// afterRot says that it started from a log that may have rotted.
+	afterRot bool
+	// failedPaths are those of the disk calls that were made to fail.
+	failedPaths []string
 	// wreck is the disk as it was when the process was struck dead in the middle of some work.
 	// That work runs on, against a disk that no longer matters.
 	wreck *disk.Mem

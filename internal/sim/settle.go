@@ -35,9 +35,6 @@ func (w *world) settle() {
 		}
 	}
 	w.eachLiving(w.awaitWrite)
-	if w.anyDoomed() { // then awaitSilence cannot wait for the writes that are still on their way
-		w.run(10 * time.Second)
-	}
 	w.eachLiving(w.awaitAgreement)
 	w.awaitSilence()
 	w.inspectFiles()
@@ -131,35 +128,40 @@ func (w *world) awaitAgreement(db *database) {
 	})
 }
 
-// awaitSilence checks that an idle cluster does nothing but ping, and that no call is left hanging.
-func (w *world) awaitSilence() {
-	// The directory's sweep finds the replicas that never had a reason to doubt.
-	sweep := func() (strays bool) {
-		for _, db := range w.databases {
-			for _, n := range w.nodes {
-				_, held := n.status(db)
-				wanted := slices.Contains(w.latestConfig(db).Want, n.name)
-				if held && (db.gone || db.living() && !wanted) {
-					w.resolveDoubt(n, db)
-					strays = true
-				}
+// sweep does as the directory does, and finds the replicas that never had a reason to doubt.
+func (w *world) sweep(databases []*database) (strays bool) {
+	for _, db := range databases {
+		for _, n := range w.nodes {
+			_, held := n.status(db)
+			wanted := slices.Contains(w.latestConfig(db).Want, n.name)
+			if held && (db.gone || db.living() && !wanted) {
+				w.resolveDoubt(n, db)
+				strays = true
 			}
 		}
-		return strays
 	}
-	w.eventually("a removed replica stays", func() bool { return !sweep() })
+	return strays
+}
+
+// awaitSilence checks that an idle cluster does nothing but ping, and that no call is left hanging.
+func (w *world) awaitSilence() {
+	w.eventually("a removed replica stays", func() bool { return !w.sweep(w.databases) })
 	w.eventually("a log stays over its limit", func() bool {
 		return !slices.ContainsFunc(w.nodes, func(n *node) bool {
 			return n.process == nil || n.process.engine.Stats().LogBytes > w.limits.Log
 		})
 	})
-	if w.anyDoomed() {
+	if w.anyDoomed() { // it may never fall silent
+		w.run(10 * time.Second) // for the writes that are still on their way
 		return
 	}
+	abandoned := slices.DeleteFunc(slices.Clone(w.databases), func(db *database) bool {
+		return db.founded
+	})
 	var syncs uint64
 	var since time.Duration
 	w.eventually("the cluster does not fall silent", func() bool {
-		busy, total := sweep(), uint64(0) // an abandoned founding may have ended since
+		busy, total := w.sweep(abandoned), uint64(0) // their founding may have ended since
 		for _, n := range w.nodes {
 			if n.process == nil {
 				return false
@@ -167,7 +169,8 @@ func (w *world) awaitSilence() {
 			s := n.process.engine.Stats()
 			total += s.LogSyncs
 			busy = busy || s.Awake+s.Backlog+s.Recovering+s.Replaying > 0 || s.PendingBytes > 0 ||
-				len(n.process.unanswered) > 0 || n.disk.OpenFiles() > 1
+				len(n.process.unanswered) > 0 || n.disk.OpenFiles() > 1 ||
+				s.LogBytes > w.limits.Log
 		}
 		if busy || total != syncs {
 			syncs, since = total, w.now

@@ -17,10 +17,10 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 500, "how many seeds TestSeeds runs")
-	first = flag.Uint64("first", 1, "the first seed")
-	hunt  = flag.String("hunt", "", "the failure that TestHunt looks for")
-	trace = flag.Uint64("trace", 0, "the seed that TestTrace prints")
+	seeds  = flag.Uint64("seeds", 500, "how many seeds TestSeeds runs")
+	first  = flag.Uint64("first", 1, "the first seed")
+	hunt   = flag.String("hunt", "", "the failure that TestHunt looks for")
+	replay = flag.Uint64("replay", 0, "the seed that TestTrace prints")
 )
 
 // maxFailures ends a run of seeds early.
@@ -71,7 +71,7 @@ func (sum *tally) add(t *testing.T, seed uint64, r Result) (goOn bool) {
 	}
 	if r.Err != nil {
 		sum.failures++
-		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -run Trace -trace %d",
+		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -v -run Trace -replay %d",
 			seed, r.Err, seed)
 	}
 	return sum.failures < maxFailures
@@ -97,7 +97,7 @@ var rareEvents = []string{
 	"damaged log noticed", "damaged file noticed", "replica destroyed", "delicate: file renamed",
 	"delicate: group has a spare voter", "delicate: group lacks a voter",
 	"progress with a node left sick", "cluster fell silent", "file compared",
-	"world ran inside a disk call", "disk call failed",
+	"world ran inside a disk call", "disk call failed", "sole voter may forget",
 }
 
 func TestSeeds(t *testing.T) {
@@ -144,10 +144,10 @@ func TestHunt(t *testing.T) {
 }
 
 func TestTrace(t *testing.T) {
-	if *trace == 0 {
-		t.Skip("no -trace seed was given")
+	if *replay == 0 {
+		t.Skip("no -replay seed was given")
 	}
-	if r := Run(*trace, os.Stdout); r.Err != nil {
+	if r := Run(*replay, os.Stdout); r.Err != nil {
 		t.Fatal(r.Err)
 	}
 }
