@@ -30,3 +30,94 @@ either, but does not count: its script mistook a killed process for a running on
 60 restarts, so some losses hit machines that were already down. The second had the same schedule. In
 it, writes were acknowledged again within 4 s of each loss of all five, 1 or 2 s of which the nodes
 were left down.
+
+## Five machines against a hundred
+
+Each node had 1,200 databases, 80 of them busy (`--scale 0.01`), and a generator on its other core. The
+reference is the **same hundred machines as twenty clusters of five**, since one cluster's figure says
+more about its slowest machine than about Flotilla. Rates rose in steps of 500 a node, for 15 or 20 s each;
+these are short runs, one each. A cluster's figure is its highest step with p99 under 150 ms.
+
+| Run, commit | Five machines, writes/s a node | 100 machines, by cell | Bar: 80% | 100 machines, any node |
+|---|---|---|---|---|
+| 1: 360d0cd for five, 5c60e0f for 100 | Of 15 clusters, 11 held 2,000, and 3 held 3,000 (no step between); 5 more audits hung | 1,000; **no figure**, since one audit failed | missed | not run |
+| 2: 9657d7f | median 2,500 | 1,500 (p99 72 ms; 197 ms at 2,000) | 60%, missed | 1,000 did not hold |
+| 3: 21ca2d3 | median 2,500 (one 1,500, six 2,000, seven 2,500, six 3,000) | **2,000** (p99 129 ms; 297 ms at 2,500) | **80%, just met** | 750 (p99 140 ms; 204 ms at 1,000) |
+
+With steps this coarse, 80% means somewhere between 67% and 100%. CPU tells the same story more
+finely: at 2,000 a node, a write cost 200 µs on a hundred machines, and a median of 188 on five. With
+requests to any node it cost 367 µs at 1,000 a node, against 281 by cell.
+
+![Rate and idle cost against cluster size](../docs/plots/scale.svg)
+
+The rest of run 3, whose audits all passed (27 million postings at 100 machines):
+
+| | Five | A hundred |
+|---|---|---|
+| Forming, from starting all to all being ready | 1.2 s | 1.2 s; then 14 cells |
+| Creating 1,200 databases a node, slowest generator | 17.8 s (median 11.0) | 19.6 s (median 15.7) |
+| Idle CPU a node, median (highest) | 1.13% (4.3%), in run 1, sooner after the filling | 0.77% (1.25%) |
+| Idle memory a node, median | 155 MB, in run 1 | 161 MB |
+| Peers a node, idle; bar: 16 | 4 | 6 to 8 |
+| Ten nodes of ten cells killed at 100,000/s, for 15 s | | nothing lost; no firm waited over 1.43 s; p99 76 ms over the 30 s, 194 ms in the worst 10 s |
+
+### What broke
+
+**At five: a full door.** After an overload, the generators' idle connections held all of a node's
+slots, and it accepted nobody until they timed out. That is why run 1's audit failed at 100, and the five
+that hung at five look the same. Idle connections now make room, and it has not happened since.
+
+**At five: a busy core that looked half idle.** Calls gather when the CPU is short, which was judged by
+the process's own CPU time. With others on the core that never passed 55 to 65%, however far behind the
+node was. Turns that begin late now count too.
+
+**At 100: the slowest machine sets the p99.** In run 1, 15 machines made most of the refusals, and some
+made none. In a cluster of five, one machine refused 195,234 calls, and the others 8,194 together.
+Balancing gave all an equal share, and could not even see refused calls. Now a node that refuses while a
+mate does not counts its load for more (`internal/cluster/handicap.go`). From run 2 to run 3, refusals at
+3,000 a node fell from 5.2% of the writes offered to 0.7%. Other commits lie between those runs too.
+
+**At 100: the measurement.** In run 1 every generator talked to every node, and the tunnel then took 70%
+of a core at 2,000 a node. From run 2 on, a generator drives busy firms of its own cell only (`--own`), as
+it does among five. Run 1's idle figure (2.5%) is void: other generators had begun.
+
+**At 100, by reading: the root.** Every creation read the list of migrations from the root's leader, a
+million times for a thousand nodes. Creations at one node now share those reads. The gain is not measured.
+
+**Not mended: a cold start.** When the full rate meets sleeping databases and empty route caches, the
+first seconds have refusals and a p99 near or over a second. Every figure here follows a warm-up.
+
+## A thousand machines: not run
+
+They were asked for once, after run 3, and could not be had. **The largest run is 100 machines with
+120,000 databases**, and nothing is claimed beyond it.
+
+## Month end on five machines
+
+The full workload (6,000 databases, 8,250 MB) at 15,000 writes/s, with the generator on a sixth machine
+of four cores. All runs used the same five machines and the same, growing data. Every audit passed.
+
+| Commit | Length | p50, p99 ms | Refused | Worst node's CPU | Note |
+|---|---|---|---|---|---|
+| 360d0cd | 180 s | 33, 209 | 0.4% | 74% | 824 MB of memory, 1,461 MB of log |
+| 360d0cd | 50 s | 44, infinite | 2.6% | 80% | while being profiled |
+| 9657d7f | 30 s | 78, infinite | 20% | 87% | just after a restart; the slowest machine refused nearly all of them |
+| c72f8fc, with the handicap | 30, 30, 40 s | 35, **146**; 32, **143**; 32, 274 | 0.1 to 0.5% | 71% | |
+| c72f8fc | 100 s | 39, 208 | 0.3% | 68% | while being profiled |
+| c72f8fc | 70 s | 36, 344 | 0.7% | 71% | the node at nice -15, which did not help |
+
+**The bar of 150 ms is not held here.** Refusals came in single seconds in which the node's core had no
+idle time, and either the tunnel had 20 to 40% of it or Go was collecting.
+
+Faults at 15,000/s with `--phases outage`, at 9657d7f, on a cluster that was missing the bar already:
+
+| | Busy databases write again | Sleeping ones | p99 while away | After the return |
+|---|---|---|---|---|
+| Killed for 30 s | 634 ms, **missed** (500) | 273 ms | missed | ready in 3 s, level in 34 s, leaders even in 36 s; p99 missed |
+| Cut off for 19 s | 1,506 ms, **missed** (1,500) | 237 ms | missed | level in 20 s, leaders even in 22 s; p99 missed |
+
+Memory stayed under 1 GB, but the log reached 2,528 MB, over its limit of 2 GiB.
+
+With 20 ms round trips and 1% loss (d3852ba, 10,000/s for 90 s) no node took another for down, and
+nothing was refused; p99 was 268 ms. There were 11 elections. They may have been the balancer's, since the
+cluster had just restarted, but the counter cannot tell.
