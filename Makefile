@@ -3,6 +3,8 @@
 
 # The tests under test/ start whole clusters, so they get about eight cores to a package.
 CLUSTERS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+# Each node reserves up to 320 MB for its log, so the disk bounds a package's tests at once.
+AT_ONCE  ?= $(shell n=$$(nproc); echo $$(( n < 4 ? n : 4 )))
 SOAK     ?= 30m
 FUZZTIME ?= 30s
 
@@ -42,7 +44,7 @@ race:
 
 # Never cached: these depend on a binary and on packages that `go test` cannot see.
 cluster:
-	go test -timeout 40m -count 1 -p $(CLUSTERS) ./test/...
+	go test -timeout 40m -count 1 -p $(CLUSTERS) -parallel $(AT_ONCE) ./test/...
 
 # Tests named *Soak* skip themselves unless FLOTILLA_SOAK says how long to run.
 soak: deps fuzz
