@@ -38,3 +38,11 @@ up after 3 s, and each of their `BEGIN`s was then granted, to nobody, for 5 s mo
 was a bug in the server (see [bugs.md](bugs.md)). For the first, we made clients end a stream at another
 node if a connection was refused. A review found that less strict, since it took away the very load
 that had shown the bug, then only half fixed. The original load is back.
+
+## A test that was wrong
+
+`TestRollback` once left a briefly used database without a majority. Its logs showed why: after one node was
+rolled back, the database had two voters and a learner that had held the file for 0.44 s when the test wiped one
+of the two. Between faults the test waited for the 200 ledgers to be whole, but not for the databases that the load
+creates and deletes, so it destroyed two disks of three, which nothing promises to survive. It now waits for those
+too, which also requires that they are repaired.

@@ -66,6 +66,20 @@ func (n *names) call(c harness.Client, name string, v verb) (err error) {
 	return err
 }
 
+// allWhole waits until each name so far is free, or has a database with three replicas.
+func (n *names) allWhole() {
+	n.t.Helper()
+	n.mu.Lock()
+	used := (n.made + callsPerName - 1) / callsPerName
+	n.mu.Unlock()
+	each(n.trial, "so have the brief ones", used, func(i int) error {
+		if err := n.whole(fmt.Sprint("brief-", i)); harness.Status(err) != http.StatusNotFound {
+			return err
+		}
+		return nil
+	})
+}
+
 // retire reads each name a last time, whatever state the faults left it in, and deletes it.
 func (n *names) retire() {
 	n.t.Helper()

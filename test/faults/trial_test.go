@@ -266,8 +266,8 @@ func (tr *trial) allWritable(through ...*harness.Node) {
 }
 
 // whole reports whether a database has three undamaged voters that answer.
-func (tr *trial) whole(l *ledger) error {
-	d, err := tr.liveNode().Describe(l.name)
+func (tr *trial) whole(name string) error {
+	d, err := tr.liveNode().Describe(name)
 	voters := 0
 	for _, r := range d.Replicas {
 		if (r.Role == "leader" || r.Role == "follower") && !r.Damaged && r.Applied > 0 {
@@ -284,7 +284,8 @@ func (tr *trial) whole(l *ledger) error {
 func (tr *trial) allWhole() {
 	tr.t.Helper()
 	tr.WaitReady()
-	tr.eachLedger("all have three replicas", tr.whole)
+	tr.eachLedger("all have three replicas", func(l *ledger) error { return tr.whole(l.name) })
+	tr.names.allWhole()
 }
 
 // work lets the load run until it has made some hundreds of writes.
