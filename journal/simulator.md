@@ -68,6 +68,13 @@ next 128,000 found three more, since fixed. See `bugs.md`: nearly all that the s
 | cluster fell silent | 93,296 | 93,296 |
 | file compared | 736,100 | 91,466 |
 
+Two later runs:
+
+| Commit | Result |
+|---|---|
+| 0c1b434 | Stopped after four minutes, with no failure so far, because the review below changed the simulator |
+| b91a23a (same engine) | Seeds 1 to 100,000 clean: 540 simulated hours in 8.9 minutes on 6 cores. 11,120,714 writes acknowledged, 26,828 rollbacks; a sole voter was put at risk 464 times, and 110 unwitnessed writes were excused |
+
 The ordinary test executes 94% of the engine's statements (not counting `Host`), 90% of the log's and 88% of the page store's.
 
 ## How sharp it is
@@ -90,7 +97,7 @@ that sends a file to a blank replica.
 
 ## Review of those corrections
 
-Someone who had not written the simulator read each change. None could have hidden a wrong answer. Four
+Someone who had not written the simulator read each change. None touched the checks on answers. Four
 excused more than they needed to, and were narrowed.
 
 | Correction | Verdict |
