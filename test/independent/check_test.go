@@ -19,6 +19,7 @@ func check(calls []call, ledgers map[string][]row) (violations []string) {
 			violations = append(violations, fmt.Sprintf("protocol: %s: %s", describe(c), flaw))
 		}
 	}
+	violations = append(violations, checkIsolated(calls)...)
 	for name, calls := range byDB {
 		if strings.HasPrefix(name, namePrefix) {
 			violations = append(violations, checkName(name, calls)...)
@@ -27,6 +28,23 @@ func check(calls []call, ledgers map[string][]row) (violations []string) {
 		}
 	}
 	slices.Sort(violations)
+	return violations
+}
+
+// checkIsolated objects to a read or write that succeeded at a node that could reach no other.
+// Either the node answered without a majority, or the relays leak.
+func checkIsolated(calls []call) (violations []string) {
+	for _, cut := range calls {
+		if cut.Kind != "isolated" {
+			continue
+		}
+		for _, c := range calls {
+			if c.Node == cut.Node && c.Start > cut.Start && c.End < cut.End &&
+				c.Outcome == ok && (c.Saw != nil || c.Write != 0) {
+				violations = append(violations, "alone: "+describe(c))
+			}
+		}
+	}
 	return violations
 }
 

@@ -54,6 +54,8 @@ type cluster struct {
 	net           *network
 	rec           *record
 
+	unplugged, dropped int // disks that lost power, and those that then lacked an unsynced file
+
 	mu      sync.Mutex
 	members []*node
 	all     []*node // the removed ones too
@@ -226,12 +228,19 @@ func (c *cluster) replug(n *node) {
 
 func (c *cluster) powerOff(nodes ...*node) {
 	c.signal(syscall.SIGKILL, nodes...)
+	const canary = "never synced"
 	for _, n := range nodes {
+		c.must(os.WriteFile(filepath.Join(n.disk, "canary"), []byte(canary), 0o644))
 		c.unplug(n)
 	}
 	c.kill(nodes...)
 	for _, n := range nodes {
 		c.replug(n)
+		c.unplugged++
+		if left, _ := os.ReadFile(filepath.Join(n.disk, "canary")); string(left) != canary {
+			c.dropped++
+		}
+		c.must(os.RemoveAll(filepath.Join(n.disk, "canary")))
 	}
 }
 

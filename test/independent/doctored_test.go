@@ -72,6 +72,10 @@ var forgeries = []struct {
 			Code: "SQLITE_CONSTRAINT", Write: -1, Claim: -1})
 	}},
 	{"transaction overtaken", "isolation", func(e *evidence) { e.last("batch").Follows = &head{} }},
+	{"answer without a majority", "alone", func(e *evidence) {
+		c := *e.last("read")
+		e.calls = append(e.calls, call{Kind: "isolated", Node: c.Node, Start: c.Start - 1, End: c.End + 1})
+	}},
 	{"false 404", "protocol", func(e *evidence) { e.last("read").Code = "NOT_FOUND" }},
 	{"bad token accepted", "protocol", func(e *evidence) { e.last("read").Kind = "trespass" }},
 }

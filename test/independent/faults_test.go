@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -43,7 +44,7 @@ var faults = []fault{
 		s.pause(n[:1])
 		s.endure()
 	}},
-	{"isolate", false, func(s *storm, n []*node) { s.net.cut(n[:1], n[1:]); s.endure() }},
+	{"isolate", false, (*storm).isolate},
 	{"partition", false, func(s *storm, n []*node) { s.net.cut(n[:2], n[2:]); s.endure() }},
 	{"bridge", false, func(s *storm, n []*node) { s.net.cut(n[:2], n[3:]); s.endure() }},
 	{"one-way", false, func(s *storm, n []*node) { s.net.mute(n[1:], n[:1]); s.endure() }},
@@ -122,6 +123,13 @@ var faults = []fault{
 		s.settle()
 		s.retire(s.leaver(), func() { s.outage(s.kill, s.shuffled()[:2]) })
 	}},
+	{"fill-and-drain", false, func(s *storm, others []*node) { // unlike replace, moves half a share
+		n := s.grow()
+		s.await(n.name+" to get half its share", func() bool {
+			return 2*s.load.nodeState(n).Replicas > s.load.nodeState(others[0]).Replicas
+		})
+		s.retire(n, func() { s.blink(); s.outage(s.kill, others[:1]) })
+	}},
 	{"drain-and-restart", false, func(s *storm, _ []*node) {
 		n := s.grow()
 		s.retire(n, func() { s.outage(s.kill, []*node{n}) })
@@ -152,6 +160,7 @@ var faults = []fault{
 		s.start(n[3:]...)
 	}},
 	{"power-after-term", true, func(s *storm, n []*node) { s.terminate(n...); s.outage(s.powerOff, n) }},
+	{"revoke-and-power", true, (*storm).revokeAndPowerOff},
 	{"wipe-and-power", true, func(s *storm, n []*node) { s.wipeAnd(s.powerOff, n) }},
 	{"failed-sync", true, func(s *storm, n []*node) {
 		n[0].process.Load().doomed.Store(true)
@@ -188,6 +197,15 @@ func (s *storm) heal() {
 func (s *storm) endure() { s.hold(); s.heal() }
 
 func (s *storm) overcome() { s.hold(); s.load.awaitWrites(); s.heal() }
+
+// isolate cuts a node off from all others, and notes when it could therefore answer nothing.
+func (s *storm) isolate(n []*node) {
+	s.net.cut(n[:1], n[1:])
+	from := s.rec.now()
+	s.hold()
+	s.rec.add(&call{Kind: "isolated", Node: n[0].name, Start: from, End: s.rec.now(), Outcome: ok})
+	s.heal()
+}
 
 func (s *storm) pause(n []*node) {
 	s.signal(syscall.SIGSTOP, n...)
@@ -374,6 +392,36 @@ func (s *storm) vanish([]*node) {
 		})
 	}
 	time.Sleep(15 * time.Second)
+}
+
+// revokeAndPowerOff cuts all power as soon as a create, a revocation and a delete are acknowledged.
+func (s *storm) revokeAndPowerOff(n []*node) {
+	id := s.load.lastID.Add(1)
+	kept, gone := fmt.Sprint(namePrefix, "kept-", id), fmt.Sprint(namePrefix, "gone-", id)
+	insist := func(method, db, verb string, body []byte, already string) {
+		s.await(method+" "+db+verb, func() bool {
+			c := s.load.admin(method, "/v1/databases/"+db+verb, body)
+			return c.Outcome == ok || c.Code == already
+		})
+	}
+	insist("PUT", gone, "", s.load.names.seed, "ALREADY_EXISTS")
+	insist("PUT", kept, "", s.load.names.seed, "ALREADY_EXISTS")
+	token := s.token("--db", kept)
+	insist("DELETE", gone, "", nil, "NOT_FOUND")
+	insist("POST", kept, "/revoke", nil, "")
+	s.powerOff(n...)
+	s.start(n...)
+	for _, try := range [][3]string{{kept, token, "UNAUTHORIZED"}, {kept, s.admin, ""}, {gone, s.admin, "NOT_FOUND"}} {
+		var c *call
+		s.await(try[0]+" to answer", func() bool {
+			c = &call{DB: try[0]}
+			s.load.pipeline(c, try[1], "", "", execute("SELECT now FROM mark"), closeStream)
+			return c.Outcome != unknown && c.Code != "NOT_APPLIED" && c.Code != "UNSENT"
+		})
+		if c.Code != try[2] {
+			s.t.Errorf("VIOLATION after a power loss %s answers %s, not %q", c.DB, c.Received, try[2])
+		}
+	}
 }
 
 func (s *storm) fillDisks(n []*node) {

@@ -1,13 +1,18 @@
 package independent
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // replicaFiles finds every tenant's NAME.db on the stopped members.
@@ -40,6 +45,51 @@ func checkFiles(listed map[string]bool, files map[string][]string) (violations [
 	for name, paths := range files {
 		if !listed[name] {
 			violations = append(violations, fmt.Sprintf("leftover: %s is deleted, but has %v", name, paths))
+		}
+	}
+	return violations
+}
+
+// checkContents opens one file of every database. It must be sound and have had each migration
+// once, in order. The benchmark's books must balance, whatever its own audit says.
+func checkContents(files map[string][]string, migrations []string) (violations []string) {
+	const books = `
+		SELECT 'account ' || id FROM accounts
+			WHERE balance != (SELECT coalesce(sum(amount), 0) FROM lines WHERE account_id = accounts.id) LIMIT 1;
+		SELECT 'entry ' || id FROM entries
+			WHERE (SELECT count(*) < 2 OR sum(amount) != 0 FROM lines WHERE entry_id = entries.id) LIMIT 1;`
+	var mu sync.Mutex
+	var all errgroup.Group
+	all.SetLimit(runtime.NumCPU())
+	for name, paths := range files {
+		all.Go(func() error {
+			sql := "PRAGMA integrity_check; SELECT name FROM migrated ORDER BY rowid;"
+			if !strings.HasPrefix(name, ledgerPrefix) && !strings.HasPrefix(name, namePrefix) {
+				sql += books
+			}
+			got, err := query(paths[0], sql)
+			if err != nil || got != "ok\n"+strings.Join(migrations, "\n") {
+				mu.Lock()
+				defer mu.Unlock()
+				violations = append(violations, fmt.Sprintf("contents: %s gives %q", paths[0], got))
+			}
+			return nil
+		})
+	}
+	all.Wait()
+	return violations
+}
+
+// checkLogs looks for tokens and the secret in what the nodes printed.
+func (c *cluster) checkLogs() (violations []string) {
+	secret, err := os.ReadFile(c.secret)
+	c.must(err)
+	header, _, _ := strings.Cut(c.admin, ".") // with which every token starts
+	for _, n := range c.all {
+		log, err := os.ReadFile(filepath.Join(c.dir, n.name+".log"))
+		c.must(err)
+		if bytes.Contains(log, []byte(header)) || bytes.Contains(log, bytes.TrimSpace(secret)) {
+			violations = append(violations, "leak: "+n.name+" logged a token or the secret")
 		}
 	}
 	return violations

@@ -3,20 +3,13 @@ package independent
 import (
 	"encoding/json"
 	"fmt"
-	"path/filepath"
 	"reflect"
 	"testing"
 )
 
 // TestKeys holds idempotency keys to their promises in cases that the ledgers never meet.
 func TestKeys(t *testing.T) {
-	dir := runDirectory(t)
-	rec, err := newRecord(filepath.Join(dir, "record.jsonl"))
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(rec.close)
-	cl := newClient(startCluster(t, program(t, dir), dir, false, rec))
+	cl := quietCluster(t, "first")
 	must := func(t *testing.T, db, key, sql string) [][]value {
 		c, rows := cl.run(db, key, sql)
 		if c.Outcome != ok {

@@ -75,10 +75,12 @@ func runCheck(t *testing.T, list string, length time.Duration) {
 		if ledgers[db.name], err = readLedger(path); err != nil {
 			t.Fatal("VIOLATION ", err)
 		}
-		got, _ := query(path, "SELECT name FROM migrated ORDER BY rowid")
-		if !slices.Equal(strings.Fields(got), migrations) {
-			violations = append(violations, fmt.Sprintf("migrations: %s got %q", db.name, got))
-		}
+	}
+	violations = append(violations, checkContents(files, migrations)...)
+	violations = append(violations, c.checkLogs()...)
+	t.Logf("%d of %d disks that lost power dropped unsynced data", c.dropped, c.unplugged)
+	if c.unplugged > 0 && c.dropped == 0 {
+		t.Error("the power losses lost nothing, so they checked nothing")
 	}
 	violations = append(violations, check(rec.calls, ledgers)...)
 	report(t, rec.calls, len(listed), violations)
