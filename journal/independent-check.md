@@ -1,12 +1,13 @@
 # The independent check
 
 [`test/independent`](../test/independent) was written from the documents and `flotilla --help`,
-without reading the server or its other tests, and imports nothing from them.
+without reading the server or its other tests, and imports nothing from them. A second author, who
+had not read them either, reviewed it, extended it, and ran it [at full load](#runs-at-full-load).
 
     go test ./test/independent                                       # nine faults, about a minute
     go test ./test/independent -v -timeout 0 -faults all -for 20m    # all of them, shuffled by -seed
-    go test ./test/independent -v -timeout 0 -faults all -for 20m -keep -disk 32G -patience 5m \
-        -node-cpus 0,1,2,3,4,5 -month-end '--rate 15000'             # and under the month-end load
+    go test ./test/independent -v -timeout 0 -run Promises -faults all -for 8m -keep -disk 16G -patience 4m \
+        -node-cpus 0,1,2,3,4,5 -month-end '--rate 15000 --scale 0.05'   # under the month-end load; 25 GB
 
 A failure keeps `record.jsonl` (every request, answer and fault), `violations.txt`, the nodes' logs
 and their disks. Power loss needs root; without it those faults are skipped loudly, unless `CI=true`.
@@ -53,9 +54,22 @@ The rule in brackets is the word that starts a violation's line.
 | A failed sync exits 1; SIGTERM exits 0; nothing else ends a node | guarantees, interface | Every exit is checked |
 | A full disk serves reads, and recovers | guarantees | `full-disks` |
 | Nodes join, drain and are removed, dead or alive | operations | `replace*`; a removed node boots again with its old disk |
-| Each migration is applied once, in order | migrations | Started among the faults, and read from the files (`migrations`) |
+| Each migration is applied once, in order | migrations | Started among the faults, and read from a file of every database (`contents`) |
 | Read-only, revoked, foreign and forged tokens cannot write | security | Tried throughout, also on rebuilt replicas (`protocol`, `refused`) |
 | Errors have documented statuses and start with their code; no 500 | api | Every answer (`protocol`) |
+| Without a majority there are no reads or writes | 3 | A node that is cut off from all others answers none (`alone`) |
+| Every replica is a plain, sound SQLite file | README 2 | `integrity_check` on a file of every database. The benchmark's books must balance there too, whatever its own audit says (`contents`) |
+| A create, a delete and a revocation are durable once acknowledged | api, security | `revoke-and-power` |
+| Nodes join and drain under load | README | `fill-and-drain` moves half a node's share there and back. `replace` moves only the first few replicas |
+| With two disks lost a database answers nothing, `status` says so, and a rescue restores three replicas | 1, operations | `TestTwoDisksLost` |
+| A database with a majority refuses a rescue, and a live node its removal | guarantees, api | `TestRefusals` |
+| Bad names, damaged imports and bodies over 32 MiB are refused; using a name creates nothing | api | `TestRefusals` |
+| Administration, metrics and profiles need an admin token; tokens expire | security | `TestRefusals` |
+| `ATTACH`, `VACUUM INTO`, TEMP, extensions, storage PRAGMAs, `_flotilla*` and system databases are refused | security | `TestRefusals`, with one plain attempt at each |
+| `serve` refuses to run without a secret, or on a directory that is in use or another node's | interface | `TestRefusals` |
+| Tokens and the secret are never logged | security | The logs of every run (`leak`) |
+| Keys hold for writes that change nothing, and their results count towards the size limit | 4 | `TestKeys` |
+| The log stays within its limit; a node under load takes about 1 GB | operations | Sampled by hand in the runs at full load; see violation 6 |
 
 Rollbacks are tried with witnesses that are up, that have themselves restarted since, and that can be
 reached only after the restored node has run alone; and with a copy of an identity that was given up.
@@ -64,19 +78,42 @@ reached only after the restored node has run alone; and with a copy of an identi
 
 - Torn sectors and disks that lie. Shutting ext4 down drops unsynced data but tears nothing.
 - Clock jumps: all nodes share this machine's clock.
-- `db rescue`, unwitnessed rollbacks and the loss of two disks, which may lose writes by design.
-- TLS on the client port, attacks on the peer port, the SQL sandbox, size limits, the console, stock
-  client libraries, and clusters of more than one cell.
+- Unwitnessed rollbacks, which may lose writes by design. A rescue under load, or of `_root` or a shard.
+- That a key outlives a jump of the clock, or lasts beyond 9.5 minutes.
+- Placement: zones, more than one cell, clusters of one to three nodes, and refusing a create without three.
+- The client port: TLS and its renewal, origins, smuggling, `Flotilla-Leader`, `hrana2`, the 0.75 s and the
+  close code after SIGTERM, and every limit in api.md and security.md except those of a body and a database.
+- Attacks on the peer port, batons used on another database, disguised escapes from the sandbox, and
+  arguments in logs. [break-in.md](break-in.md) has some of these.
+- Migrations that fail: the trial, pausing, `--skip`, `--retry`, dry runs, and their pace.
+- FTS5, foreign keys, stock client libraries, the console, `dev`, the fleet commands (`sql --all`,
+  `db export --all`, `db import`), `deploy/`, alerts, and upgrades.
+- That a quiet database costs nothing, that `status` wakes none, and the README's table of other systems.
 - Speed. A recovery may take up to `-patience`.
 
 The seed fixes the faults' order, victims and lengths. Real processes do not replay exactly.
 
 ## Does it catch lies?
 
-Every clean run ends by doctoring its own record in 19 ways, and each must break the expected rule:
+Every clean run ends by doctoring its own record in 20 ways, and each must break the expected rule:
 a write lost, refused yet applied, doubled, halved, invented or reordered; a stale, future, torn or
 dirty read; a changed repeat; one flipped bit in a replica; and so on. `TestDoctoredNames` does the
 same with seven histories of creates and deletes.
+
+## Review of two repairs to the check
+
+**The rewritten relays.** The first version was never committed, so the two cannot be compared; the present
+one was judged by itself. It changes no rule, limit or load. It had one gap: a connection whose dialer it cannot
+name passes through every cut, and nothing showed that a cut held. That happens when the dialer has already closed it.
+The rule `alone` now fails a run in which an isolated node completes any read or write.
+
+**`replug` removes the mount point.** As strict as before. It acts only after the shutdown and the unmount, and
+so can save no unsynced data. If the dead file system did come back, the node would exit and fail the run. But nothing
+showed that a power loss lost anything, so each now leaves an unsynced file, and a run fails if all of those survive.
+
+What remains weak: the images are in memory, so a sync is short unless `--slow-sync` pads it. Any sync on ext4
+commits all earlier changes to directories, which hides a missing sync of one. The postings of the month-end load are
+held against their answers by the benchmark's audit, which is not independent; only their files are checked here.
 
 ## Violations found
 
@@ -86,14 +123,16 @@ same with seven histories of creates and deletes.
 | 2 | `c22297d` | A keyed write that changed no byte recorded no key, so its repeat undid a later write | `TestKeys` | Fixed |
 | 3 | `c22297d` | The stored results of keyed calls escaped the size limit: 93 MB under a limit of 1 MB | `TestKeys` | Fixed |
 | 4 | `c22297d` | A node acknowledged its own drain and was killed; it came back `up` for good | `drain-self-and-restart` | Fixed |
+| 5 | `9274f26` | With the disks of a database's leader and one follower emptied, `status` said "Healthy" and exited 0 at every node, which tells an operator to go on to the last copy | `TestTwoDisksLost` | Fixed |
+| 6 | `9274f26` | While a peer was rebuilt, `log/` stayed at 2,057 MiB under a limit of 1,994: one segment over | `du`, in run A | Open |
 
 2 and 3 were found by hand, along with probes that found nothing: stale batons, savepoints across a
 failover, tampering with the table of keys, a damaged import, swapped directories, and a rescue.
 
-## Runs
+## Runs at small load
 
 All on two shared cores and memory-backed images, at 200 or 300 recorded operations a second.
-*Month-end* here is small: 1,000 writes a second to 600 databases. **None was at full load.**
+*Month-end* here is small: 1,000 writes a second to 600 databases.
 
 | Commit | Seed | Faults | Calls | Result |
 |---|---|---|---|---|
