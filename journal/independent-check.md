@@ -7,7 +7,7 @@ had not read them either, reviewed it, extended it, and ran it [at full load](#r
     go test ./test/independent                                       # nine faults, about a minute
     go test ./test/independent -v -timeout 0 -faults all -for 20m    # all of them, shuffled by -seed
     go test ./test/independent -v -timeout 0 -run Promises -faults all -for 8m -keep -disk 16G -patience 4m \
-        -node-cpus 0,1,2,3,4,5 -month-end '--rate 15000 --scale 0.05'   # under the month-end load; 25 GB
+        -node-cpus 0,1,2,3,4,5 -month-end '--rate 15000 --scale 0.05'   # under the month-end load; 30 GB
 
 A failure keeps `record.jsonl` (every request, answer and fault), `violations.txt`, the nodes' logs
 and their disks. Power loss needs root; without it those faults are skipped loudly, unless `CI=true`.
@@ -124,10 +124,38 @@ held against their answers by the benchmark's audit, which is not independent; o
 | 3 | `c22297d` | The stored results of keyed calls escaped the size limit: 93 MB under a limit of 1 MB | `TestKeys` | Fixed |
 | 4 | `c22297d` | A node acknowledged its own drain and was killed; it came back `up` for good | `drain-self-and-restart` | Fixed |
 | 5 | `9274f26` | With the disks of a database's leader and one follower emptied, `status` said "Healthy" and exited 0 at every node, which tells an operator to go on to the last copy | `TestTwoDisksLost` | Fixed |
-| 6 | `9274f26` | While a peer was rebuilt, `log/` stayed at 2,057 MiB under a limit of 1,994: one segment over | `du`, in run A | Open |
+| 6 | `9274f26` | While a peer was rebuilt, `log/` stayed at 2,057 MiB under a limit of 1,994: one segment over | `du`, in run A | Open: the same peak on `a22619c`, and never more |
 
 2 and 3 were found by hand, along with probes that found nothing: stale batons, savepoints across a
 failover, tampering with the table of keys, a damaged import, swapped directories, and a rescue.
+
+## Runs at full load
+
+Each offered 15,000 postings a second to 6,000 databases, 400 of them busy, beside 300 recorded operations a second.
+**Sizes were a twentieth of the benchmark's** (`--scale 0.05`, 465 MB of rows at the start), and the images were in memory.
+Each node had one CPU. Tokens and TLS between nodes were on; the client port had no TLS.
+
+| Run | Commit | Seed | Load | Faults | Acknowledged | Postings audited | Calls | Databases compared | Result |
+|---|---|---|---|---|---|---|---|---|---|
+| A | `9274f26` | 101 | 540 s | 14 | 13,676/s | 7,439,053 | 233,554 | 6,166 | Clean; violation 6 seen beside it |
+| A2 | `0c1b434` | 102 | 555 s, 2 ms syncs | 29 | 12,032/s | 6,752,980 | 246,255 | 6,160 | Clean |
+| B, after the last fix | `a22619c` | 103 | 780 s | 16 | 14,035/s | 11,023,141 | 333,623 | 6,218 | Clean; violation 6 remains |
+
+- **A:** `kill`, `pause`, `isolate`, `partition`, `one-way`, `wipe`, `wipe-and-vote`, `rollback`, `rollback-and-vote`,
+  `replace`, `power-one`, `power-all`. It predates the rules `alone` and `leak`, and `contents` beyond the ledgers.
+- **A2:** `kill-two`, `kill-all`, `term`, `term-all`, `pause-two`, `wake-alone`, `isolate`, `bridge`, `other-way`, `flap`,
+  `stay-dead`, `stay-half-cut`, `rot-files`, `fill-and-drain`, `drain-self-and-restart`, `replace-dead`, `clients-vanish`,
+  `power-then-minority`, `power-after-term`, `revoke-and-power`, `failed-sync`, `full-disks`.
+- **B:** those of A, `fill-and-drain` and `revoke-and-power`. The month-end load ended half a minute before the last drain did.
+
+No run was void or repeated. All 32 disks that lost power in A2 and B dropped their unsynced file. With no load,
+`TestTwoDisksLost` failed on `9274f26` (violation 5). It passes on `b91a23a`, and on `a22619c` with the rest of the default
+tests (seed 1, nine faults, 20,781 calls).
+
+These runs show that answers were right, not that they were fast. The faults follow each other without a rest and some
+stop every node, so 9%, 20% and 6% of postings were not acknowledged, and no run held its p99. A wiped or rolled-back node
+took 72 to 99 s to rebuild even at this size. Stopping all nodes at once with SIGTERM took up to about 36 s. The largest node
+had 1,651 MB resident.
 
 ## Runs at small load
 
