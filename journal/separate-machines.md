@@ -24,12 +24,15 @@ beforehand, so some fell during recovery:
 |---|---|---|---|---|---|
 | a1350b7 | 2,219,330 | 907,406 | 115,763 (5,200) | 220,929 | 91 s |
 | 360d0cd | 2,956,323 | 137,989 | 149,652 (5,946) | 293,607 | 5.3 s |
+| a0396ec | 3,024,205 | 130,795 | 86,679 (3,503) | 303,298 | 5.2 s |
 
 **The bar is met by the second run: nothing was lost**, and all replicas agreed. The first lost nothing
 either, but does not count: its script mistook a killed process for a running one and skipped 17 of the
 60 restarts, so some losses hit machines that were already down. The second had the same schedule. In
 it, writes were acknowledged again within 4 s of each loss of all five, 1 or 2 s of which the nodes
-were left down.
+were left down. The third repeated the schedule on a late commit. One machine's network came up late, so
+only 19 of its losses, 7 of all five, fell in the 400 s, and the rest while databases were being created
+or warmed up.
 
 ## Five machines against a hundred
 
@@ -94,7 +97,37 @@ They were asked for once, after run 3, and could not be had. **The largest run i
 
 ## Month end on five machines
 
-The full workload (6,000 databases, 8,250 MB) at 15,000 writes/s, with the generator on a sixth machine
+At commit a0396ec, with 6,000 databases and the generator on a sixth machine of four cores. Each of the
+three runs had its own five machines. Every audit passed.
+
+**Ten minutes at 15,000 writes/s: p99 168 ms, so the bar of 150 is missed.** The databases were at scale
+2.7 (22,181 MB of rows). They ended at 15 GB on each 24 GB disk, twice the memory; somewhat more would have
+fitted. p50 was 36 ms, 0.2% were refused, and a write cost 203 µs, with 172 syncs/s at the busiest node.
+Memory and log were level from the first minute, at 1,093 and 1,388 MB. No node took another for down;
+there were 50 elections, and the nodes ended with 1.3 to 3.0 million calls served, as the handicap intends.
+
+**Twenty ms round trips and 1% loss, ten minutes at 10,000/s: no elections. Met.** p99 was 103 ms.
+
+**Faults at 15,000/s, each for 30 s: missed.** Scale 1, in this order, by `--phases outage`. Without a fault
+these five had p99 156 ms, so they had no room for one. The slowest, which was not the victim, made
+over 80% of the refusals in the first five.
+
+| The node is | Busy databases write again (bar) | Sleeping ones (500 ms) | Level (60 s) | Leaders even | Refused |
+|---|---|---|---|---|---|
+| killed | **642 ms** (500) | 285 ms | 42 s | 43 s | 4.5% |
+| killed | **1,181 ms** (500) | 373 ms | 31 s | 33 s | 9.7% |
+| killed | **1,458 ms** (500) | 361 ms | 29 s | 32 s | 14% |
+| frozen | **1,516 ms** (1,500) | 330 ms | 32 s | 33 s | 3.1% |
+| cut off | **2,065 ms** (1,500) | 319 ms | 27 s | **not in 60 s** | 7.6% |
+| cut off | **2,738 ms** (1,500) | 282 ms | 28 s | 31 s | 5.4% |
+
+**p99 did not hold in any of them**, away or back. A killed node was ready about 3 s after its start (bar: 5).
+Memory stayed under 1,230 MB. **The log reached 2,545 to 2,948 MB, over its limit of 2 GiB.** Nothing was
+lost: 9,120,717 postings were there once. There was no time left to mend any of this.
+
+### Earlier runs
+
+The full workload (8,250 MB) at 15,000 writes/s, with the generator on a sixth machine
 of four cores. All runs used the same five machines and the same, growing data. Every audit passed.
 
 | Commit | Length | p50, p99 ms | Refused | Worst node's CPU | Note |
