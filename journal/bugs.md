@@ -48,3 +48,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | If a group began its next move just after it had removed a replica, that move's hint erased the removed node without telling it. The node kept the replica, and its drain never ended | `TestCellsSplitAndMerge`, on too few CPUs and with slow syncs | `cluster.TestAnyHintTellsTheNodeThatItDrops`. A draining node now also sweeps its replicas |
 | A leader that did not know that a destroyed voter had been removed lacked a quorum, and refused its vote to the follower that knew | simulator, once in 230,000 seeds | `sim.TestStrandedLeaderGivesWay`, by its seed only |
 | With two of its three disks wiped, a database was missing from `flotilla status`, which said that nothing was at risk: a node that was up counted as holding its replica | The second independent check | `TestRescue`, `independent.TestTwoDisksLost` |
+| Leaders stayed uneven for good when the node with too many shared no group that it led with the one that had too few | `TestADeadNodeIsReplaced`, once; the cause was inferred from its figures | `placement.TestLeadersReachAShortNodeThroughOthers` |

@@ -122,6 +122,20 @@ func (v *View) Level(groups []*Group, limit int) []Transfer {
 	}
 	groups = v.movable(groups)
 	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.quiet(), b.quiet()) })
+	if transfers := v.level(s, groups, limit); len(transfers) > 0 {
+		return transfers
+	}
+	// Self may share no group that it leads with the nodes that are short. Then it gives one to
+	// each node in between, which passes one of its own on.
+	for _, n := range v.Cell {
+		if n != v.Self && n.usable() && !n.Shy {
+			s.room[n] = 1
+		}
+	}
+	return v.level(s, groups, limit)
+}
+
+func (v *View) level(s *scale, groups []*Group, limit int) []Transfer {
 	var transfers []Transfer
 	for _, g := range groups {
 		if s.excess() <= 0 || len(transfers) == limit {
