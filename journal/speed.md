@@ -89,3 +89,24 @@ failover. Nearly all of it was being woken. An idle node now pings every 400 ms 
 A head that keeps patches instead of page images ([posting-cost.md](posting-cost.md)); a delta that can say "these
 bytes moved", which would shrink the log but break idempotent replay; and followers that patch their file only at
 its checkpoint.
+
+## Where the microseconds go
+
+Five seconds of `perf` on one node during a 10-minute run at 15,000/s, full size, at `a0da3da`. The run cost 209 µs
+a write over all nodes, and this node was 39% idle.
+
+| Share of the busy time | |
+|---|---|
+| 21% | SQLite itself, and what no other row has (by subtraction) |
+| 16% | The engine: Raft, rounds, filling the log's batch |
+| 14% | Patching and syncing files |
+| 11% | SQLite's reads and writes of the head |
+| 11% | Peer links, with decoding frames and forwarded calls |
+| 10% | Turns: decoding, binding, keys, sealing the delta |
+| 9% | The front door, most of it the kernel's TCP |
+| 6% | Go's scheduler, monitor and collector |
+| 2% | Writing the log |
+
+That run held: p50 28 ms, p99 83.5 ms, nothing refused, no election, 144 syncs/s of 51 entries, 1,032 MB, audit
+passed. Its worst 10 s had a p99 of 317 ms, and other tests shared the machine. The same workload on another machine
+cost 305 µs a write and did not hold: see [docs/performance.md](../docs/performance.md).
