@@ -122,7 +122,8 @@ over 80% of the refusals in the first five.
 | cut off | **2,738 ms** (1,500) | 282 ms | 28 s | 31 s | 5.4% |
 
 **p99 did not hold in any of them**, away or back. A killed node was ready about 3 s after its start (bar: 5).
-Memory stayed under 1,230 MB. **The log reached 2,545 to 2,948 MB, over its limit of 2 GiB.** Nothing was
+Memory stayed under 1,230 MB. **The log reached 2,545 to 2,948 MB, over its limit of 2 GiB.** (That limit is in doubt, here and
+below: by these commits the default was an eighth of the disk, up to 4 GiB, and the one in force was not recorded.) Nothing was
 lost: 9,120,717 postings were there once. There was no time left to mend any of this.
 
 ### Earlier runs
