@@ -139,7 +139,7 @@ Each node had one CPU. Tokens and TLS between nodes were on; the client port had
 |---|---|---|---|---|---|---|---|---|---|
 | A | `9274f26` | 101 | 540 s | 14 | 13,676/s | 7,439,053 | 233,554 | 6,166 | Clean; violation 6 seen beside it |
 | A2 | `0c1b434` | 102 | 555 s, 2 ms syncs | 29 | 12,032/s | 6,752,980 | 246,255 | 6,160 | Clean |
-| B, after the last fix | `a22619c` | 103 | 780 s | 16 | 14,035/s | 11,023,141 | 333,623 | 6,218 | Clean; violation 6 remains |
+| B | `a22619c` | 103 | 780 s | 16 | 14,035/s | 11,023,141 | 333,623 | 6,218 | Clean; violation 6 remains |
 
 - **A:** `kill`, `pause`, `isolate`, `partition`, `one-way`, `wipe`, `wipe-and-vote`, `rollback`, `rollback-and-vote`,
   `replace`, `power-one`, `power-all`. It predates the rules `alone` and `leak`, and `contents` beyond the ledgers.
@@ -156,6 +156,12 @@ These runs show that answers were right, not that they were fast. The faults fol
 stop every node, so 9%, 20% and 6% of postings were not acknowledged, and no run held its p99. A wiped or rolled-back node
 took 72 to 99 s to rebuild even at this size. Stopping all nodes at once with SIGTERM took up to about 36 s. The largest node
 had 1,651 MB resident.
+
+**After the last fix,** a shorter and smaller run was made once, on `cc523e4` with seed 104: 15,000 postings a second for
+165 s, but to **2,000 databases at `--scale 0.02`** (179 MB of rows), and otherwise set up as above. Its 12 faults were
+`kill`, `pause` and `power-all` twice each, and `partition` and `wipe` three times each; a wipe came last. It had no rollback,
+join or drain. **It was clean:** 78,307 calls, 2,083 databases compared, and 2,421,296 acknowledged postings audited.
+It acknowledged 14,354 a second and did not hold its p99. The peak of `log/` (violation 6) was not sampled by hand.
 
 ## Runs at small load
 
