@@ -124,7 +124,7 @@ held against their answers by the benchmark's audit, which is not independent; o
 | 3 | `c22297d` | The stored results of keyed calls escaped the size limit: 93 MB under a limit of 1 MB | `TestKeys` | Fixed |
 | 4 | `c22297d` | A node acknowledged its own drain and was killed; it came back `up` for good | `drain-self-and-restart` | Fixed |
 | 5 | `9274f26` | With the disks of a database's leader and one follower emptied, `status` said "Healthy" and exited 0 at every node, which tells an operator to go on to the last copy | `TestTwoDisksLost` | Fixed |
-| 6 | `9274f26` | While a peer was rebuilt, `log/` stayed at 2,057 MiB under a limit of 1,994: one segment over | `du`, in run A | Open: the same peak on `a22619c`, and never more |
+| 6 | `9274f26` | While a peer was rebuilt, `log/` stayed at 2,057 MiB under a limit of 1,994: one segment over | `du`, in run A | Fixed later: the limit now counts every file ([shared-log.md](shared-log.md)) |
 
 2 and 3 were found by hand, along with probes that found nothing: stale batons, savepoints across a
 failover, tampering with the table of keys, a damaged import, swapped directories, and a rescue.

@@ -23,6 +23,10 @@ from voting; and it must free space although most groups sleep and write nothing
   restart through direct reads would cost one disk request per entry. This was reasoned, not measured.
 - **A reserve of four files**, allocated and not written, so a new node does no I/O for them. When the disk cannot
   supply the reserve, the log frees all it can and turns over in the files it has.
+- **The limit is on the directory.** It used to be on the bytes in use, so up to ten partly used and spare files
+  came on top (2,057 MiB were seen under a limit of 1,994). Now spare files are kept only as far as they fit, and
+  the log counts as full four files early: one for each ragged end, two for writes already under way. Having the
+  writer wait for a file would be stricter, but the records that free the log go through the same writer.
 
 ## Measured
 

@@ -63,7 +63,7 @@ writes out its databases and exits 0.`,
 	f.DurationVar(&c.KeyLifetime, "key-lifetime", 10*time.Minute,
 		"how long an idempotency key is kept at least")
 	f.Int64Var(&c.LogLimit, "log-limit", 0,
-		"the most `bytes` in the shared log, besides a few spare segments "+
+		"the most `bytes` in the shared log's files "+
 			"(default an eighth of the disk, up to 4 GiB)")
 	f.DurationVar(&c.SlowSync, "slow-sync", 0, "pad every sync to this, to measure a slower disk")
 	f.StringVar(&level, "log-level", "info", "the least `level` to log: debug, info, warn or error")

@@ -144,10 +144,11 @@ func (e *Engine) Round() {
 	for len(e.touched.groups) > 0 {
 		e.touched.each(e.process)
 	}
+	e.writer.incoming = 0
 	e.scheduleFiles(ticked)
 	e.scheduleRecoveries()
 	e.writeLog(ticked)
-	e.overloaded.Store(e.log.Buffered() > maxUnsynced || e.log.Size() > e.limits.Log ||
+	e.overloaded.Store(e.log.Buffered() > maxUnsynced || e.log.Full(0) ||
 		e.files.pending > 3*e.limits.Pending || e.queuedBytes > maxQueuedBytes)
 	if e.err == nil {
 		e.sendFrames()

@@ -8,8 +8,9 @@ import (
 // Limits bound an engine's disk and memory. A zero field takes its default. Small values make
 // rare paths common, which is what a simulation wants.
 type Limits struct {
-	// Log is the size at which the log takes no more writes. Checkpoints and reclamation are paced
-	// to stay well below it. The default is an eighth of the disk, and at most 4 GiB.
+	// Log bounds the log's files. Writes are refused before they would pass it, and checkpoints and
+	// reclamation are paced to stay well below. The default is an eighth of the disk, and at most
+	// 4 GiB. An open engine keeps here what is left for entries: the log's capacity.
 	Log int64
 	// Segment is the size of one log file.
 	Segment int64

@@ -71,10 +71,12 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	if err != nil {
 		return e, fmt.Errorf("setting the retired identity aside: %w", err)
 	}
-	e.log, err = raftlog.Open(e.fs, logDir, raftlog.Options{SegmentSize: e.limits.Segment})
+	e.log, err = raftlog.Open(e.fs, logDir,
+		raftlog.Options{SegmentSize: e.limits.Segment, MaxSize: e.limits.Log})
 	if err != nil {
 		return e, fmt.Errorf("opening the log: %w", err)
 	}
+	e.limits.Log = e.log.Capacity()
 	if err := e.recoverNode(floor); err != nil {
 		return e, errors.Join(err, e.log.Close())
 	}

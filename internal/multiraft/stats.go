@@ -39,7 +39,11 @@ type Stats struct {
 	// Replaying counts files that are behind their log, and Backlog groups waiting to be woken.
 	Replaying, Backlog int
 
-	LogBytes, PendingBytes, DiskFree        int64
+	// LogBytes is the part of the log that is in use, LogDiskBytes all its files, and LogLimit the
+	// bound on those.
+	LogBytes, LogDiskBytes, LogLimit int64
+
+	PendingBytes, DiskFree                  int64
 	DiskFull, DiskSlow                      bool
 	LogSyncs, LogEntries, Elections, Rounds uint64
 	// LogSyncTime is the time that all those syncs took, as the loop saw it.
@@ -154,6 +158,7 @@ func (e *Engine) Stats() Stats {
 	s := c.census
 	s.Replicas, s.Awake, s.Backlog = len(e.all.groups), len(e.awake.groups), len(e.backlog)
 	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
+	s.LogDiskBytes, s.LogLimit = e.log.DiskSize(), e.log.MaxSize()
 	s.DiskFull, s.DiskSlow = e.full.Load(), e.slow()
 	s.LogSyncs, s.LogEntries, s.Elections = c.logSyncs, c.logEntries, c.elections
 	s.Rounds, s.LogSyncTime = c.rounds, c.logSyncTime

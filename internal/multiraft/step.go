@@ -25,6 +25,7 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 		if len(m.Entries) > 0 && e.congested(g) && !g.opensTerm(m) {
 			return
 		}
+		e.writer.incoming += dataBytes(m.Entries)
 	case pb.MsgHeartbeat:
 		if m.GetTerm() >= g.hard.Term && m.GetCommit() > g.log.Last() {
 			// A leader's heartbeat commits only what this replica has acknowledged.
@@ -47,7 +48,7 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 // congested reports whether the log has no room for more of g's entries. A unit that has begun is
 // let through, because the log cannot be freed until it ends.
 func (e *Engine) congested(g *group) bool {
-	return e.log.Buffered() > maxUnsynced || e.log.Size() > e.limits.Log && !g.file.unit.inUnit()
+	return e.log.Buffered() > maxUnsynced || e.log.Full(e.writer.incoming) && !g.file.unit.inUnit()
 }
 
 // opensTerm reports whether an append is from a leader that has yet to commit in its term. It is

@@ -29,6 +29,9 @@ type logWriter struct {
 	// stalledUntil bridges the moment between two writes that hang.
 	stalledUntil time.Duration
 
+	// incoming is the entries that Raft has been handed in this round, and the log not yet.
+	incoming int
+
 	tending bool
 	// lagSeenAt is when a follower was last known to need old entries.
 	lagSeenAt time.Duration

@@ -32,7 +32,18 @@ type Options struct {
 	// SegmentSize is the size of each file, rounded up to whole blocks. Zero means the default.
 	// An existing log keeps the size it was created with.
 	SegmentSize int64
+	// MaxSize bounds the files together, spare ones included. Zero means no bound. It holds as long
+	// as the caller appends less than two segments to a log that is [Log.Full]. A bound of less
+	// than eight segments is raised to that.
+	MaxSize int64
 }
+
+// Of MaxSize, one segment goes to what is already freed in the first file, one to what is not yet
+// written in the last, and headroomSegments to what was under way when the log became full.
+const (
+	headroomSegments = 2
+	slackSegments    = headroomSegments + 2
+)
 
 // Log is an endless sequence of bytes, of which a moving window exists as segment files. A
 // position is an offset in that sequence.
@@ -138,6 +149,21 @@ func (l *Log) Buffered() int { return len(l.open) }
 
 // Size returns the bytes from the oldest batch that is kept to the end of the open one.
 func (l *Log) Size() int64 { return l.end() - l.spans[0].start }
+
+// MaxSize returns the bound on the files that is in force.
+func (l *Log) MaxSize() int64 { return l.segments.maxSize }
+
+// Capacity returns the Size that fits within MaxSize.
+func (l *Log) Capacity() int64 { return l.MaxSize() - slackSegments*l.segments.size }
+
+// Full reports whether the files would have no room for another n bytes. What has been trimmed
+// counts until a chore has freed it.
+func (l *Log) Full(n int) bool {
+	return l.end()+int64(n)-l.segments.first.Load() > l.Capacity()+l.segments.size
+}
+
+// DiskSize returns the size of the files.
+func (l *Log) DiskSize() int64 { return l.segments.end.Load() - l.segments.first.Load() }
 
 // SegmentSize returns the size of the log's files.
 func (l *Log) SegmentSize() int64 { return l.segments.size }

@@ -14,6 +14,7 @@ import (
 func Open(fs disk.FS, dir string, o Options) (*Log, error) {
 	files, err := findSegments(fs, dir, roundUp(cmp.Or(o.SegmentSize, DefaultSegmentSize)))
 	if err == nil {
+		files.maxSize = max(files.startOf(cmp.Or(o.MaxSize, 1<<60)), 2*slackSegments*files.size)
 		l := &Log{segments: files, streams: map[uint64]*Stream{}, meta: map[string]metaValue{}}
 		if err = l.recover(); err == nil {
 			return l, nil

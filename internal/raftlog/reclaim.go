@@ -19,7 +19,7 @@ import (
 // the trim that relies on it.
 const (
 	// The log keeps reserveSegments ready beyond its end. They are what it lives on while the disk
-	// is full. Freed segments beyond maxSpareSegments are deleted.
+	// is full. Freed segments beyond maxSpareSegments are deleted. Both yield to Options.MaxSize.
 	reserveSegments  = 4
 	maxSpareSegments = 8
 
@@ -153,7 +153,7 @@ func (l *Log) nextChore() *Chore {
 		free = min(free, r.entries[0].pos)
 	}
 	l.retryIn = max(l.retryIn-1, 0)
-	short := files.end.Load() < tail+reserveSegments*files.size
+	short := files.end.Load() < files.within(tail+reserveSegments*files.size)
 	l.starved = l.starved && short
 	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) {
 		return nil
@@ -170,7 +170,7 @@ func (c *Chore) Run() error {
 		err = files.freeOldest(c.tail + maxSpareSegments*files.size)
 	}
 	if err == nil {
-		err = files.extend(c.tail + reserveSegments*files.size)
+		err = files.extend(files.within(c.tail + reserveSegments*files.size))
 	}
 	if c.full = isFull(err); c.full {
 		return nil

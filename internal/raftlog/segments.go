@@ -29,6 +29,8 @@ type segments struct {
 	dir  string
 	id   uint64
 	size int64
+	// maxSize bounds end-first, unless a batch needs more. It is a multiple of size.
+	maxSize int64
 
 	naming     sync.Mutex // held, over I/O, to change first or end
 	first, end atomic.Int64
@@ -95,6 +97,9 @@ func (s *segments) path(pos int64) string {
 	return path.Join(s.dir, fmt.Sprintf(nameFormat, s.startOf(pos), s.size, s.id))
 }
 
+// within returns end, or as much of it as maxSize allows.
+func (s *segments) within(end int64) int64 { return min(end, s.first.Load()+s.maxSize) }
+
 // extend creates segments until they reach end.
 func (s *segments) extend(end int64) error {
 	for s.end.Load() < end {
@@ -125,7 +130,8 @@ func (s *segments) create(end int64) error {
 func (s *segments) freeOldest(enough int64) (err error) {
 	s.naming.Lock()
 	defer s.naming.Unlock()
-	oldest, recycle := s.path(s.first.Load()), s.end.Load() < enough
+	first, end := s.first.Load(), s.end.Load()
+	oldest, recycle := s.path(first), end < enough && end-first <= s.maxSize
 	if recycle {
 		err = s.fs.Rename(oldest, s.path(s.end.Load()))
 	} else {
