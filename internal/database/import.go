@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -106,8 +107,10 @@ func checkContent(source sqlite.Source, tempDir string) error {
 			}
 		})
 	if err == nil && problem == "" && hasKeys {
-		err = conn.Query("SELECT count(*) FROM "+keyTableName, nil, func(row *sqlite.Stmt) {
-			if row.Column(0).Int > maxImportedKeys {
+		// It is the range of ids that counts, since one summary stands for many.
+		err = conn.Query("SELECT min(id), max(id) FROM "+keyTableName, nil, func(row *sqlite.Stmt) {
+			first, last := row.Column(0).Int, row.Column(1).Int
+			if first < 0 || last > math.MaxInt64/2 || last-first >= maxImportedKeys {
 				problem = "it has too many idempotency keys; empty " + keyTableName
 			}
 		})

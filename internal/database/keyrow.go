@@ -6,6 +6,10 @@ import "encoding/binary"
 // stand for, so they survive exactly what it survives. Rows are added at one end and removed at
 // the other; an index on the key would dirty a random page for each, so that is kept in memory.
 //
+// A new leader has to build that index before its first keyed call. So the last row of each span of
+// ids is not a key but a summary: the hashes of the rows before it, which it outlives. A span
+// without one, as the newest is, is read row by row.
+//
 // "at" is milliseconds on the table's own clock, which only ever advances by time that some
 // process measured with a monotonic clock. It may run slow, which lengthens a key's life.
 const (
@@ -13,15 +17,18 @@ const (
 	createKeys   = "CREATE TABLE " + keyTableName +
 		" (id INTEGER PRIMARY KEY, hash INTEGER, at INTEGER, record BLOB)"
 	findKeys   = "SELECT 1 FROM sqlite_schema WHERE name = '" + keyTableName + "'"
-	scanKeys   = "SELECT id, hash FROM " + keyTableName
-	lastKey    = "SELECT at, record FROM " + keyTableName + " ORDER BY id DESC LIMIT 1"
+	scanKeys   = "SELECT id, hash FROM " + keyTableName + " WHERE id BETWEEN ? AND ? ORDER BY id"
+	nextKey    = "SELECT id FROM " + keyTableName + " WHERE id > ? ORDER BY id LIMIT 1"
+	lastKey    = "SELECT at, record, id FROM " + keyTableName + " ORDER BY id DESC LIMIT 1"
 	oldestKeys = "SELECT id, hash, at FROM " + keyTableName + " ORDER BY id LIMIT ?"
 	selectKey  = "SELECT record FROM " + keyTableName + " WHERE id = ?"
-	insertKey  = "INSERT INTO " + keyTableName + " (hash, at, record) VALUES (?, ?, ?)"
+	insertKey  = "INSERT INTO " + keyTableName + " (id, hash, at, record) VALUES (?, ?, ?, ?)"
 	deleteKeys = "DELETE FROM " + keyTableName + " WHERE id <= ?"
 
 	// expiryBatch is the most keys that one call deletes.
 	expiryBatch = 256
+	// spanMask is the low bits of an id, all of which are set in a summary's.
+	spanMask = 1<<10 - 1
 )
 
 // A keyRecord is the rest of a row.
@@ -36,6 +43,8 @@ type keyRecord struct {
 const (
 	keyRecordVersion = 1
 	keyRecordFixed   = 21
+	// summaryVersion begins a summary. Eight bytes follow for each of the rows just before it.
+	summaryVersion = 2
 )
 
 func (r *keyRecord) appendHeader(b []byte) []byte {
@@ -53,4 +62,12 @@ func parseKeyRecord(b []byte) (r keyRecord, ok bool) {
 	uptime, n := binary.Uvarint(b[keyRecordFixed:])
 	r.uptime, r.response = uptime, b[keyRecordFixed+max(n, 0):]
 	return r, n > 0
+}
+
+// parseSummary returns the hashes in a record, if it is a summary.
+func parseSummary(b []byte) (hashes []byte, ok bool) {
+	if len(b)%8 != 1 || len(b)/8 > spanMask || b[0] != summaryVersion {
+		return nil, false
+	}
+	return b[1:], true
 }

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 type keyTable struct {
 	exists   bool
 	index    map[uint64]int64 // the low half of a key's hash, to its row
+	last     int64            // the newest row
 	offset   int64            // the table's clock less the Manager's
 	expireAt int64            // no key is worth deleting before then
 }
@@ -43,20 +45,46 @@ func (t *tenant) loadKeys() error {
 	if err := t.query(findKeys, func(*sqlite.Stmt) { k.exists = true }); err != nil || !k.exists {
 		return err
 	}
-	err := t.query(scanKeys, func(row *sqlite.Stmt) {
-		k.index[uint64(row.Column(1).Int)] = row.Column(0).Int
-	})
-	if err != nil {
-		return err
-	}
 	// The clock goes on from the last row. The time since counts only if this process timed it.
-	return t.query(lastKey, func(row *sqlite.Stmt) {
+	err := t.query(lastKey, func(row *sqlite.Stmt) {
 		since := t.m.now().Milliseconds()
 		if r, ok := parseKeyRecord(row.Column(1).Bytes); ok && r.boot == t.m.boot {
 			since = int64(r.uptime)
 		}
-		k.offset = row.Column(0).Int - since
+		k.offset, k.last = row.Column(0).Int-since, row.Column(2).Int
 	})
+	for id := int64(0); err == nil && id < k.last; id |= spanMask {
+		after := id
+		id = k.last
+		err = t.query(nextKey, func(row *sqlite.Stmt) { id = row.Column(0).Int }, sqlite.Int(after))
+		if after == 0 {
+			k.index = make(map[uint64]int64, min(k.last-id, maxImportedKeys))
+		}
+		if err == nil {
+			err = t.indexSpan(id)
+		}
+	}
+	return err
+}
+
+// indexSpan adds the keys from a row to the end of its span to the index.
+func (t *tenant) indexSpan(first int64) error {
+	index, end, summarised := t.keys.index, first|spanMask, false
+	err := t.query(selectKey, func(row *sqlite.Stmt) {
+		var hashes []byte
+		hashes, summarised = parseSummary(row.Column(0).Bytes)
+		for id := end - int64(len(hashes)/8); id < end; id, hashes = id+1, hashes[8:] {
+			if id >= first { // the others have expired
+				index[binary.LittleEndian.Uint64(hashes)] = id
+			}
+		}
+	}, sqlite.Int(end))
+	if err != nil || summarised {
+		return err
+	}
+	return t.query(scanKeys, func(row *sqlite.Stmt) {
+		index[uint64(row.Column(1).Int)] = row.Column(0).Int
+	}, sqlite.Int(first), sqlite.Int(end))
 }
 
 // replay reports whether it has dealt with a call, because its key is known or cannot be read.
@@ -134,10 +162,39 @@ func (t *tenant) appendKey(hash uint64, now int64, record []byte) error {
 		}
 		t.keys.exists = true
 	}
-	err := t.query(insertKey, nil,
-		sqlite.Int(int64(hash)), sqlite.Int(now), sqlite.Value{Type: sqlite.Blob, Bytes: record})
+	if (t.keys.last+1)&spanMask == spanMask {
+		if err := t.appendSummary(now); err != nil {
+			return err
+		}
+	}
+	err := t.appendRow(hash, now, record)
 	if err == nil {
-		t.keys.index[hash] = t.conn.LastInsertRowID()
+		t.keys.index[hash] = t.keys.last
+	}
+	return err
+}
+
+// appendSummary ends a span.
+func (t *tenant) appendSummary(now int64) error {
+	last, summary := t.keys.last, []byte{summaryVersion}
+	err := t.query(scanKeys, func(row *sqlite.Stmt) {
+		rowsLeft := int(last + 1 - row.Column(0).Int)
+		if len(summary) == 1 {
+			summary = append(summary, make([]byte, 8*rowsLeft)...)
+		}
+		binary.LittleEndian.PutUint64(summary[len(summary)-8*rowsLeft:], uint64(row.Column(1).Int))
+	}, sqlite.Int(last&^spanMask), sqlite.Int(last))
+	if err != nil {
+		return err
+	}
+	return t.appendRow(0, now, summary)
+}
+
+func (t *tenant) appendRow(hash uint64, now int64, record []byte) error {
+	err := t.query(insertKey, nil, sqlite.Int(t.keys.last+1), sqlite.Int(int64(hash)),
+		sqlite.Int(now), sqlite.Value{Type: sqlite.Blob, Bytes: record})
+	if err == nil {
+		t.keys.last++
 	}
 	return err
 }

@@ -79,6 +79,41 @@ func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
 	post(2*time.Hour, false, "1")
 }
 
+// The first span is from before there were summaries, and has a key where one would be.
+func TestANewLeaderFindsKeysInEveryKindOfSpan(t *testing.T) {
+	h := newFake(t, Options{KeyLifetime: time.Hour})
+	h.install(1, foreignFile(t, fmt.Sprintf("CREATE TABLE t(a); %s; %s INSERT INTO %s "+
+		"SELECT i, i, 0, x'01' FROM n LIMIT %d", createKeys, counted, keyTableName, spanMask)))
+	const keys = 2*spanMask + 10
+	post := func(from, to int) {
+		for i := from; i < to; i++ {
+			<-h.keyed(fmt.Sprint(i)).send(insertRandom, closeStream)
+		}
+	}
+	age := func() {
+		h.depose(nil, false)
+		h.await("the tenant is gone", func() bool {
+			if len(h.m.tenants) > 0 || h.m.sweeping {
+				return false
+			}
+			h.m.born = h.m.born.Add(-40 * time.Minute)
+			return true
+		})
+	}
+	post(0, 100)
+	age()
+	post(100, keys)
+	age()
+	post(0, keys)
+	h.expect(fmt.Sprint(keys), "SELECT count(*) FROM t")
+	h.expect("2", "SELECT count(*) FROM _flotilla_keys WHERE hash = 0")
+
+	post(keys, keys+10) // these delete the first hundred, which a summary still lists
+	h.depose(nil, false)
+	post(0, keys)
+	h.expect(fmt.Sprint(keys+10+100), "SELECT count(*) FROM t")
+}
+
 func TestAFullDatabaseTakesKeys(t *testing.T) {
 	h := withTable(t, Options{})
 	h.set(func() { h.settings.MaxSize = 1 })
@@ -102,6 +137,7 @@ func FuzzKeyRecord(f *testing.F) {
 		if r, ok := parseKeyRecord(b); ok {
 			expand(r.response, 1<<20)
 		}
+		parseSummary(b)
 		if bytes.ContainsFunc(b, func(r rune) bool { return r < ' ' }) {
 			return
 		}
@@ -116,8 +152,8 @@ func BenchmarkLoadKeys(b *testing.B) {
 	const keys = 200_000
 	h := newFake(b, Options{})
 	h.install(1, foreignFile(b, fmt.Sprintf("%s; %s INSERT INTO %s "+
-		"SELECT i, random(), i, zeroblob(85) FROM n LIMIT %d",
-		createKeys, counted, keyTableName, keys)))
+		"SELECT i, random(), i, iif(~i & %d, zeroblob(45), x'02' || randomblob(%d)) "+
+		"FROM n LIMIT %d", createKeys, counted, keyTableName, spanMask, 8*spanMask, keys)))
 	for b.Loop() {
 		h.keyed("k").expect("ok", closeStream)
 		h.depose(nil, false)
