@@ -12,7 +12,39 @@ import (
 const (
 	minPause = 5 * time.Millisecond
 	maxPause = 80 * time.Millisecond
+	// doubtRouteAfter is how long a leader may be missing before the directory is asked again.
+	doubtRouteAfter = time.Second
 )
+
+// A search is what the calls to one group share while it seems to have no leader. They start laps
+// one at a time and the rest wait, or a silent node's calls would swamp the others with questions.
+type search struct {
+	began, failed time.Duration // when its first and its latest lap came to nothing
+	nextLap       time.Duration
+}
+
+// running is false again if no lap fails for a while: the last one has then been taken by a leader
+// that is slow to answer it, or by a replica that is being elected.
+func (s *search) running(now time.Duration) bool { return now-s.failed < 2*maxPause }
+
+func (s *search) fail(now time.Duration) {
+	if !s.running(now) {
+		s.began = now
+	}
+	s.failed = now
+}
+
+// mayLap reports whether a call may start a lap now, and if so makes the others wait.
+func (s *search) mayLap(now time.Duration) bool {
+	if !s.running(now) {
+		return true
+	}
+	if now < s.nextLap {
+		return false
+	}
+	s.nextLap = now + min(max(now-s.began, minPause), maxPause)
+	return true
+}
 
 // A call looks for its leader in laps: it asks the supposed leader, follows hints, asks the other
 // replicas, pauses, and starts again. It has at most one attempt outstanding, and is in exactly
@@ -67,6 +99,11 @@ func (r *Router) advance(c *call, now time.Duration) {
 	if r.expire(c, now) || !r.resolve(c) {
 		return
 	}
+	if s := &c.place.search; len(c.asked) == 0 && !s.mayLap(now) {
+		c.why = noLeader
+		r.pause(c, now, s.nextLap-now)
+		return
+	}
 	for {
 		node, ok := c.candidate()
 		if !ok {
@@ -117,10 +154,23 @@ func (r *Router) endLap(c *call, now time.Duration) {
 		r.finish(c, database.Reply{Status: database.NoGroup})
 		return
 	}
-	if c.name != "" && (c.absent > 0 || c.laps > 2) {
+	s := &c.place.search
+	s.fail(now)
+	if c.name != "" && (c.absent > 0 || now-s.began > doubtRouteAfter) {
 		r.refresh(c.name, c.place, now)
 	}
-	r.backOff(c, now, "the database has no leader that this node can reach")
+	r.backOff(c, now, noLeader)
+}
+
+const noLeader = "the database has no leader that this node can reach"
+
+// found notes who has run a call, and sends on the calls that were waiting to know.
+func (r *Router) found(p *place, leader string) {
+	p.leader = leader
+	if p.search != (search{}) {
+		p.search = search{}
+		r.resume(r.now(), func(c *call) bool { return c.place == p })
+	}
 }
 
 func (r *Router) backOff(c *call, now time.Duration, why string) {
@@ -164,8 +214,9 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		}
 		c.asked = append(c.asked, c.target)
 	default:
-		c.place.leader, reply.Leader = c.target, c.target
+		reply.Leader = c.target
 		r.finish(c, reply)
+		r.found(c.place, c.target)
 		return
 	}
 	r.metrics.retries.Inc()

@@ -27,6 +27,7 @@ type place struct {
 	group     uint64
 	nodes     []string
 	leader    string
+	search    search
 	refreshed time.Duration
 	stale     bool // the name may no longer mean this group
 }

@@ -46,6 +46,40 @@ func TestCallWaitsOutAnElection(t *testing.T) {
 	})
 }
 
+func TestCallsToALeaderlessGroupShareOneSearch(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.submit("x", "db", read).is(database.OK)
+		w.isolate("a", refusing)
+		var waiting []outcome
+		for range 500 {
+			waiting = append(waiting, w.submit("x", "db", write))
+			time.Sleep(latency)
+		}
+		w.change(func() {
+			if asked := w.nodes["b"].calls; asked > 30 || w.lookups > 1 {
+				w.t.Errorf("a follower was asked %d times, the directory %d", asked, w.lookups)
+			}
+		})
+		w.elect("c")
+		elected := time.Now()
+		for _, o := range waiting {
+			o.is(database.OK)
+		}
+		if late := time.Since(elected); late > 2*maxPause {
+			w.t.Fatalf("the last was answered %v after the election", late)
+		}
+	})
+}
+
+func TestRouteIsLookedUpAgainIfNoneOfItsNodesAnswers(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.submit("x", "db", read).is(database.OK)
+		w.isolate("x", refusing)
+		w.change(func() { w.create("db", 1, "x") })
+		w.submit("x", "db", write).is(database.OK)
+	})
+}
+
 func TestCallIsRefusedIfNoLeaderAppears(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.elect("")
