@@ -46,6 +46,7 @@ def summary(phase):
     latency = "/".join(number(s[key]) for key in ("p50_ms", "p99_ms", "worst_window_p99_ms"))
     fields = {
         "ref": s["refused"], "unk": s["unknown"], "drop": s["dropped"], "el": usage["elections"],
+        "ho": usage.get("handovers"),
         "us": s["cpu_us_per_write"], "kB": s["disk_bytes_per_write"] / 1e3,
         "cpu": s["busiest_node_cpu_percent"], "sy": s["busiest_node_syncs_per_s"],
         "MB": usage["memory_bytes"] / 1e6, "log": usage["log_bytes"] / 1e6,

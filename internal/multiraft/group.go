@@ -48,6 +48,8 @@ type group struct {
 	// follows is the last leader heard from.
 	follows  leaderClaim
 	election election
+	// offeredTerm is the term for which a leader last asked this replica to succeed it.
+	offeredTerm uint64
 
 	// requests wait for this replica to lead; proposals for their outcome, oldest first.
 	requests  []request

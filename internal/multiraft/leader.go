@@ -78,7 +78,11 @@ func (e *Engine) startLeading(g *group) {
 	for i := range g.members {
 		g.members[i].followerState = followerState{answeredAt: e.now}
 	}
-	e.counters.elections++
+	if g.hard.Term == g.offeredTerm {
+		e.counters.handovers++
+	} else {
+		e.counters.elections++
+	}
 	e.wake(g)
 }
 

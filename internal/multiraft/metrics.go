@@ -61,8 +61,10 @@ var metrics = []metric{
 	counter("rounds", "Rounds of the engine.", func(s *Stats) uint64 { return s.Rounds }),
 	counter("log_entries", "Entries written to the shared log.",
 		func(s *Stats) uint64 { return s.LogEntries }),
-	counter("elections", "Elections won by this node.",
+	counter("elections", "Elections won by this node in groups that had no leader.",
 		func(s *Stats) uint64 { return s.Elections }),
+	counter("handovers", "Leaderships that another node handed to this one on purpose.",
+		func(s *Stats) uint64 { return s.Handovers }),
 }
 
 // collector reads all metrics in one visit to the loop.

@@ -43,9 +43,11 @@ type Stats struct {
 	// bound on those.
 	LogBytes, LogDiskBytes, LogLimit int64
 
-	PendingBytes, DiskFree                  int64
-	DiskFull, DiskSlow                      bool
-	LogSyncs, LogEntries, Elections, Rounds uint64
+	PendingBytes, DiskFree       int64
+	DiskFull, DiskSlow           bool
+	LogSyncs, LogEntries, Rounds uint64
+	// Elections counts the leaderships won for want of a leader, Handovers those given by one.
+	Elections, Handovers uint64
 	// LogSyncTime is the time that all those syncs took, as the loop saw it.
 	LogSyncTime time.Duration
 	// Load is the sum of Status.Load.
@@ -75,9 +77,10 @@ func (r *decayingRate) add(now time.Duration, events float64) {
 }
 
 type counters struct {
-	rounds, logSyncs, logEntries, elections, recoveredBytes uint64
-	logSyncTime                                             time.Duration
-	recovery                                                decayingRate
+	rounds, logSyncs, logEntries, recoveredBytes uint64
+	elections, handovers                         uint64
+	logSyncTime                                  time.Duration
+	recovery                                     decayingRate
 
 	// writers counts the groups with a client's entry in the current window, which ends at
 	// windowEnd; lastWriters is the count of the one before.
@@ -160,7 +163,8 @@ func (e *Engine) Stats() Stats {
 	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
 	s.LogDiskBytes, s.LogLimit = e.log.DiskSize(), e.log.MaxSize()
 	s.DiskFull, s.DiskSlow = e.full.Load(), e.slow()
-	s.LogSyncs, s.LogEntries, s.Elections = c.logSyncs, c.logEntries, c.elections
+	s.LogSyncs, s.LogEntries = c.logSyncs, c.logEntries
+	s.Elections, s.Handovers = c.elections, c.handovers
 	s.Rounds, s.LogSyncTime = c.rounds, c.logSyncTime
 	for _, g := range e.dirty.groups {
 		s.Replaying += int(bit(!g.file.damaged && g.file.fed < g.applied))

@@ -33,6 +33,8 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 			return
 		}
 		e.follow(g, p, m)
+	case pb.MsgTimeoutNow:
+		g.offeredTerm = m.GetTerm() + 1
 	case pb.MsgPreVote:
 		if !e.considerPreVote(g, m) {
 			return

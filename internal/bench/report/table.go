@@ -21,12 +21,12 @@ func (r *Report) Table() string {
 			map[bool]string{true: "yes", false: "NO"}[s.Held])
 	}
 	fmt.Fprintln(w, "\nphase\trate\tCPU µs/write\tdisk B/write\tentries/sync\telections\t"+
-		"worst node: CPU %\tsyncs/s\tmemory MB\tlog MB\tfiles\t")
+		"hand-overs\tworst node: CPU %\tsyncs/s\tmemory MB\tlog MB\tfiles\t")
 	for _, p := range r.Phases {
 		s, u := p.Summary, p.Summary.Usage
-		fmt.Fprintf(w, "%s\t%s\t%.0f\t%.0f\t%.1f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t\n",
+		fmt.Fprintf(w, "%s\t%s\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t\n",
 			p.Name, Count(p.Rate), s.CPUPerWrite, s.DiskPerWrite, s.EntriesPerSync, u.Elections,
-			s.NodeCPU, s.NodeSyncs, u.Memory/1e6, u.LogBytes/1e6, u.OpenFiles)
+			u.Handovers, s.NodeCPU, s.NodeSyncs, u.Memory/1e6, u.LogBytes/1e6, u.OpenFiles)
 	}
 	w.Flush()
 	for _, p := range r.Phases {

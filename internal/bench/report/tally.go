@@ -132,6 +132,7 @@ type Usage struct {
 	Entries   float64 `json:"log_entries"`
 	DiskBytes float64 `json:"disk_bytes"`
 	Elections float64 `json:"elections"`
+	Handovers float64 `json:"handovers"`
 	// Gauges, of which the highest at any one node is kept.
 	Memory        float64 `json:"memory_bytes"`
 	OpenFiles     float64 `json:"open_files"`
@@ -163,6 +164,7 @@ func (u *Usage) addCounters(other Usage, sign float64) {
 	u.Entries += sign * other.Entries
 	u.DiskBytes += sign * other.DiskBytes
 	u.Elections += sign * other.Elections
+	u.Handovers += sign * other.Handovers
 }
 
 // A Second holds the requests that were due in one second of a phase, whenever they ended.
