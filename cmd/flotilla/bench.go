@@ -138,6 +138,7 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	if m.slowSync > 0 {
 		o.Args = append(o.Args, "--slow-sync="+m.slowSync.String())
 	}
+	o.Delayable = m.config.DelaysSyncs()
 	count := o.Nodes
 	if m.config.Grows() {
 		count++

@@ -66,6 +66,8 @@ writes out its databases and exits 0.`,
 		"the most `bytes` in the shared log's files "+
 			"(default an eighth of the disk, up to 4 GiB)")
 	f.DurationVar(&c.SlowSync, "slow-sync", 0, "pad every sync to this, to measure a slower disk")
+	f.StringVar(&c.SlowWhile, "slow-while", "",
+		"while this `file` exists every sync takes 200 ms, to rehearse a failing disk")
 	f.StringVar(&level, "log-level", "info", "the least `level` to log: debug, info, warn or error")
 	return cmd
 }

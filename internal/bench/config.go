@@ -80,9 +80,14 @@ func (c *Config) Check(ownNodes bool) error {
 }
 
 // Grows reports whether a phase adds a node, which then needs a CPU.
-func (c *Config) Grows() bool {
+func (c *Config) Grows() bool { return c.plays("grow") }
+
+// DelaysSyncs reports whether a phase slows a node's syncs, for which it must be started.
+func (c *Config) DelaysSyncs() bool { return c.plays("slow-sync") }
+
+func (c *Config) plays(phase string) bool {
 	steps, _ := c.plan()
-	return slices.ContainsFunc(steps, func(s step) bool { return s.name == "grow" })
+	return slices.ContainsFunc(steps, func(s step) bool { return s.name == phase })
 }
 
 func (c *Config) plan() (steps []step, err error) {

@@ -49,6 +49,10 @@ func cut(s *stage) {
 func slowDisk(s *stage)  { s.suffer(outage{"has a slow disk", "recovers", false, throttle(5)}) }
 func stallDisk(s *stage) { s.suffer(outage{"has a stalled disk", "recovers", true, throttle(1)}) }
 
+func slowSync(s *stage) {
+	s.suffer(outage{"takes 200 ms to sync", "recovers", false, (*local.Node).DelaySyncs})
+}
+
 func throttle(iops int) func(*local.Node) (func() error, error) {
 	return func(n *local.Node) (func() error, error) { return n.Throttle(iops) }
 }
@@ -61,7 +65,7 @@ func (s *stage) victim(offset int) *local.Node {
 
 func (s *stage) suffer(o outage) {
 	n, avoid := s.victim(0), ""
-	busy, sleeping := s.ledBy(n.Name, s.busy), s.ledBy(n.Name, s.sleepers(100))
+	led := s.wards(n.Name)
 	s.sleep(2 * leadIn) // in which the sleepers, woken by the question, fall asleep again
 	began := s.event("%s %s", n.Name, o.what)
 	if o.silent {
@@ -72,10 +76,11 @@ func (s *stage) suffer(o outage) {
 	if s.check(err); err != nil {
 		return
 	}
-	s.timeFailover(busy, sleeping, avoid, began)
+	s.timeFailover(led, avoid, began)
 	s.sleep(time.Until(began.Add(s.length - time.Second/2)))
 
 	cured := s.event("%s %s", n.Name, o.cure)
+	s.stream.Readmit(cured)
 	s.check(undo())
 	s.check(n.AwaitReady(s.ctx))
 	s.took("ready after", time.Since(cured))
@@ -88,16 +93,17 @@ func watchOutage(s *stage) {
 	url := s.flotilla.URLs()[0]
 	name, err := s.flotilla.NameOf(s.ctx, url)
 	s.check(err)
-	busy, sleeping := s.ledBy(name, s.busy), s.ledBy(name, s.sleepers(100))
+	led := s.wards(name)
 	s.sleep(2 * leadIn)
 	s.progress.printf("  waiting for %s to fail\n", name)
 	began := s.awaitReadiness(url, false)
 	s.stream.Exclude(url)
 	s.eventAt(began, name+" stops answering")
-	s.timeFailover(busy, sleeping, url, began)
+	s.timeFailover(led, url, began)
 
 	cured := s.awaitReadiness(url, true)
 	s.eventAt(cured, name+" is ready again")
+	s.stream.Readmit(cured)
 	s.timeReturn(cured)
 }
 
@@ -115,14 +121,24 @@ func (s *stage) awaitReadiness(url string, want bool) (before time.Time) {
 	return before
 }
 
-func (s *stage) timeFailover(busy, sleeping []*ledger.Firm, avoid string, began time.Time) {
-	s.took("the busy databases that it led all took a write after", s.probe(busy, avoid, began))
+// wards are the databases that a node leads: all the busy ones, and two samples of the sleeping.
+type wards struct{ busy, wokenAtOnce, wokenLater []*ledger.Firm }
+
+func (s *stage) wards(node string) wards {
+	return wards{s.ledBy(node, s.busy), s.ledBy(node, s.sleepers(100)), s.ledBy(node, s.sleepers(100))}
+}
+
+func (s *stage) timeFailover(led wards, avoid string, began time.Time) {
+	woken := make(chan time.Duration)
+	go func() { woken <- s.probe(led.wokenAtOnce, avoid, began) }()
+	s.took("the busy databases that it led all took a write after", s.probe(led.busy, avoid, began))
+	s.took("sleeping ones, woken at once, after", <-woken)
 	s.sleep(time.Until(began.Add(min(3*time.Second, s.length/2))))
-	s.took("sleeping ones then all took their first within", s.probe(sleeping, avoid, time.Now()))
+	s.took("sleeping ones then all took their first within",
+		s.probe(led.wokenLater, avoid, time.Now()))
 }
 
 func (s *stage) timeReturn(cured time.Time) {
-	s.stream.Exclude("")
 	s.awaitLevel(cured)
 	s.awaitEven("leaders", cured, time.Minute, func(n driver.Node) int { return n.Leaders })
 	s.sleep(leadOut)

@@ -53,6 +53,7 @@ var scenarios = map[string]scenario{
 	"pause":      fault("freeze a node for the duration", pause),
 	"isolate":    fault("cut a node off from all others", isolate),
 	"cut":        fault("cut the link between two nodes", cut),
+	"slow-sync":  fault("let each of one node's syncs take 200 ms", slowSync),
 	"slow-disk":  fault("let one node's disk take 5 writes a second", slowDisk),
 	"stall-disk": fault("let it take 1 a second", stallDisk),
 	"rolling":    fault("SIGTERM and restart each node in turn", rolling),
@@ -90,8 +91,8 @@ var scenarios = map[string]scenario{
 
 var groups = map[string][]string{
 	"none": {},
-	"faults": {"kill", "wipe", "pause", "isolate", "cut", "slow-disk", "stall-disk", "rolling",
-		"kill-all"},
+	"faults": {"kill", "wipe", "pause", "isolate", "cut", "slow-sync", "slow-disk", "stall-disk",
+		"rolling", "kill-all"},
 	"neighbours": {"flood", "reports", "bulk", "index", "vacuum", "import", "export", "open-txn",
 		"wakes"},
 	"quiet": {"idle", "first-write", "single", "keys"},

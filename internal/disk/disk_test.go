@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -153,6 +155,19 @@ func TestCountAndSlowSync(t *testing.T) {
 		took := time.Since(start)
 		if counted.Syncs() != 2 || counted.BytesWritten() != 10 || took != 2*time.Second {
 			t.Fatal(counted.Syncs(), counted.BytesWritten(), took)
+		}
+	})
+}
+
+func TestSyncsAreSlowOnlyWhileTheMarkerExists(t *testing.T) {
+	marker := filepath.Join(t.TempDir(), "slow")
+	synctest.Test(t, func(t *testing.T) {
+		start, fs := time.Now(), SlowWhile(newMem(1), marker)
+		check(fs.SyncDir("."))
+		check(os.WriteFile(marker, nil, 0o600))
+		check(fs.SyncDir("."))
+		if took := time.Since(start); took != 200*time.Millisecond {
+			t.Fatal(took)
 		}
 	})
 }

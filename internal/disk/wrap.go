@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,22 +58,34 @@ func SlowSync(fs FS, d time.Duration) FS {
 	if d <= 0 {
 		return fs
 	}
-	return &slowFS{FS: fs, least: d}
+	var busy sync.Mutex
+	return &slowFS{fs, func(sync func() error) error {
+		busy.Lock()
+		defer busy.Unlock()
+		return pad(sync, d)
+	}}
+}
+
+// SlowWhile imitates a disk on which every sync takes 200 ms for as long as a file exists.
+func SlowWhile(fs FS, marker string) FS {
+	return &slowFS{fs, func(sync func() error) error {
+		if _, err := os.Stat(marker); err != nil {
+			return sync()
+		}
+		return pad(sync, 200*time.Millisecond)
+	}}
+}
+
+func pad(sync func() error, least time.Duration) error {
+	start := time.Now()
+	err := sync()
+	time.Sleep(least - time.Since(start))
+	return err
 }
 
 type slowFS struct {
 	FS
-	least time.Duration
-	busy  sync.Mutex
-}
-
-func (s *slowFS) slowly(sync func() error) error {
-	s.busy.Lock()
-	defer s.busy.Unlock()
-	start := time.Now()
-	err := sync()
-	time.Sleep(s.least - time.Since(start))
-	return err
+	slowly func(sync func() error) error
 }
 
 func (s *slowFS) Open(path string, mode Mode) (File, error) {

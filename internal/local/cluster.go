@@ -26,6 +26,7 @@ type Options struct {
 	Secure    bool        // a secret, tokens and HTTPS
 	Memory    int64       // bytes for each node, page cache included; 0: no limit
 	OpenFiles uint64      // for each node; 0: as for this process
+	Delayable bool        // allows Node.DelaySyncs
 	Args      []string    // more flags for serve
 	OnCrash   func(error) // called if a node exits unasked
 }

@@ -95,6 +95,9 @@ func (n *Node) command() *exec.Cmd {
 	} else {
 		args = append(args, "--insecure")
 	}
+	if c.o.Delayable {
+		args = append(args, "--slow-while", n.slowMarker())
+	}
 	if limit := c.o.OpenFiles; limit != 0 { // from the start, since the node sizes itself by it
 		args = append([]string{"sh", "-c", `ulimit -n $0 && exec "$@"`, fmt.Sprint(limit)}, args...)
 	}
@@ -213,6 +216,14 @@ func (n *Node) Pause() (resume func() error, err error) {
 	p := n.process.cmd.Process
 	return func() error { return p.Signal(syscall.SIGCONT) }, p.Signal(syscall.SIGSTOP)
 }
+
+// DelaySyncs makes each of the node's syncs take 200 ms, until lift is called.
+func (n *Node) DelaySyncs() (lift func() error, err error) {
+	marker := n.slowMarker()
+	return func() error { return os.Remove(marker) }, os.WriteFile(marker, nil, 0o644)
+}
+
+func (n *Node) slowMarker() string { return n.Dir() + ".slow" }
 
 // Wipe deletes the data of a node that is not running.
 func (n *Node) Wipe() error { return os.RemoveAll(n.Dir()) }

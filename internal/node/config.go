@@ -31,6 +31,7 @@ type Config struct {
 	KeyLifetime time.Duration
 	LogLimit    int64
 	SlowSync    time.Duration // pads every sync, to measure as if on a slower disk
+	SlowWhile   string        // a file that makes syncs very slow for as long as it exists
 
 	Logger *slog.Logger
 }

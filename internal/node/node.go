@@ -116,6 +116,9 @@ func (n *node) openDirectory() (err error) {
 	if n.SlowSync > 0 {
 		n.fs = disk.SlowSync(n.fs, n.SlowSync)
 	}
+	if n.SlowWhile != "" {
+		n.fs = disk.SlowWhile(n.fs, n.SlowWhile)
+	}
 	counted := disk.Count(n.fs)
 	n.fs, n.registry = counted, newRegistry(counted)
 	if n.record, err = cluster.ReadRecord(n.fs, n.Name, n.Logger); err != nil {

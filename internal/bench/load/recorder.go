@@ -16,8 +16,9 @@ type Recorder struct {
 
 	mu       sync.Mutex
 	seconds  []report.Second
-	misses   int64  // writes that failed or took longer than the limit
-	excluded string // a node
+	misses   int64     // writes that failed or took longer than the limit
+	excluded string    // a node,
+	returned time.Time // until then, unless that is zero
 	firms    map[*ledger.Firm]stall
 	longest  time.Duration // of all stalls that have ended
 }
@@ -48,11 +49,19 @@ func (r *Recorder) watchStall(c *Call, ok bool, now time.Time) {
 }
 
 // Exclude leaves out of the latency figures the calls to a node that end from now on.
-// They are still counted and audited. An empty name ends the exclusion.
+// They are still counted and audited.
 func (r *Recorder) Exclude(node string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.excluded = node
+	r.excluded, r.returned = node, time.Time{}
+}
+
+// Readmit ends the exclusion for the calls that are due from a moment on. Earlier ones stay out
+// whenever they end: a paused node answers them only once it has resumed.
+func (r *Recorder) Readmit(from time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.returned = from
 }
 
 // Misses returns how many writes so far failed or took longer than the limit.
@@ -129,7 +138,8 @@ func (r *Recorder) ended(c *Call, o ledger.Outcome) {
 	}
 	s := r.at(c.Due)
 	switch t := tally(s, c); {
-	case r.excluded != "" && c.Node == r.excluded:
+	case r.excluded != "" && c.Node == r.excluded &&
+		(r.returned.IsZero() || c.Due.Before(r.returned)):
 		t.Excluded++
 	case o == ledger.OK:
 		t.OK++
