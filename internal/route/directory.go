@@ -15,7 +15,9 @@ const (
 	// dropped, and its names are looked up again on their next use.
 	cacheGeneration = 1 << 16
 	// maxLookups bounds the lookups that run at once. Others queue, bounded by the calls that wait.
-	maxLookups = 64
+	// A node that has just started needs the routes of all busy databases at once, and a shard
+	// answers many in the time of one.
+	maxLookups = 512
 	// refreshEvery is how often a route that seems wrong is checked with the directory.
 	refreshEvery = 200 * time.Millisecond
 )

@@ -97,11 +97,11 @@ type Router struct {
 	stop      context.CancelFunc
 
 	// mu guards all below, and every call, place and contact. Release it with unlock.
-	mu     sync.Mutex
-	closed bool
-	calls  int // admitted and not finished
-	bytes  int
-	lastID uint64 // starts at random, so that a reply to an earlier run matches nothing
+	mu               sync.Mutex
+	draining, closed bool
+	calls            int // admitted and not finished
+	bytes            int
+	lastID           uint64 // starts at random, so that a reply to an earlier run matches nothing
 
 	directory Directory
 	names     cache[string]
@@ -196,8 +196,13 @@ func (r *Router) Forget(name string) {
 	r.forget(name)
 }
 
-// Drain waits until no call is in flight, from this node or to it, or until ctx ends.
+// Drain turns other nodes' calls away from now on, and waits until no call is in flight, from this
+// node or to it, or until ctx ends. A leader that could not hand over would otherwise go on taking
+// calls until it stopped, and leave the last of them unknown.
 func (r *Router) Drain(ctx context.Context) {
+	r.mu.Lock()
+	r.draining = true
+	r.unlock()
 	r.await(ctx, func() bool {
 		return r.calls == 0 && !r.anyContact(func(p *contact) bool { return len(p.serving) > 0 })
 	})

@@ -348,6 +348,18 @@ func TestNoCallEndsUnknownWhenANodeLeavesInGoodOrder(t *testing.T) {
 	})
 }
 
+func TestALeaderThatCouldNotHandOverTakesNoCallOnceDrained(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.submit("x", "db", read).is(database.OK)
+		w.nodes["a"].Drain(context.Background())
+		late := w.strand(write)
+		w.nodes["a"].Close()
+		w.isolate("a", swallowing)
+		w.elect("b")
+		late.is(database.OK)
+	})
+}
+
 func TestEveryAnswerIsTrueUnderRandomFaults(t *testing.T) {
 	names := []string{"a", "b", "c", "x"}
 	for seed := range uint64(60) {

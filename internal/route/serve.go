@@ -43,7 +43,7 @@ func (r *Router) serve(from string, m callMessage) {
 	p, id := r.contact(from), m.id
 	p.serving[id] = struct{}{}
 	done := func(reply database.Reply) { r.answer(p, id, reply) }
-	closed := r.closed
+	closed := r.draining || r.closed
 	if !closed && m.onward != "" {
 		r.passOn(&call{Call: m.call, errand: true, target: m.onward, done: done})
 	}
