@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"runtime/debug"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -88,6 +89,9 @@ type Engine struct {
 	supplies   []*supply
 	digests    digestQueue
 	counters   counters
+	replays    pace
+	// cpu is the percentage of the node's CPU that was in use lately.
+	cpu uint64
 
 	// queuedBytes is the size of all deltas that wait to be proposed or committed.
 	queuedBytes int64
@@ -99,6 +103,8 @@ type Engine struct {
 	// leaving is set once the node gives its leaderships away, closed once it serves nothing more.
 	leaving bool
 	closed  func()
+	// drained is set once it has then finished all its work.
+	drained bool
 	// err is why the engine has stopped. From then on it sends nothing.
 	err error
 }
@@ -292,7 +298,7 @@ func (e *Engine) Shutdown(done func()) {
 		e.resign(g, &NotLeaderError{})
 		g.file.retryAt = 0 // a job that failed gets its last chance
 	})
-	e.recoveries.each(e.endRecovery)
+	e.endRecoveries()
 	e.files.changed = true
 }
 
@@ -304,5 +310,13 @@ func (e *Engine) Close() error {
 		e.halt(g, &NotLeaderError{})
 		e.closeStore(g.file)
 	})
-	return e.log.Close()
+	// After a clean stop the log is of use only to a peer that is away. The rest would just make
+	// the next start slow.
+	var err error
+	if e.drained && !e.anyAway() {
+		if err = e.log.Shrink(); errors.Is(err, syscall.ENOSPC) {
+			err = nil
+		}
+	}
+	return errors.Join(err, e.log.Close())
 }

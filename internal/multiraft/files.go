@@ -166,6 +166,7 @@ func (e *Engine) work(g *group, job func() error, done func()) {
 // restart, or those for which there was no memory.
 func (e *Engine) replay(g *group) {
 	feed := func(entries []*pb.Entry) {
+		e.replays.credit -= int64(dataBytes(entries))
 		for _, entry := range entries {
 			if entry.GetIndex() == g.file.fed+1 {
 				e.feed(g, entry)

@@ -23,6 +23,8 @@ type header struct {
 	remembered standing
 	// vouched is the receiver's memory of the sender, which the sender has found in its history.
 	vouched standing
+	// cpu is the percentage of the sender's CPU that was in use lately.
+	cpu uint64
 }
 
 type flags uint64
@@ -164,14 +166,14 @@ func (it item) append(b []byte) []byte {
 
 func (h header) append(b []byte) []byte {
 	b = appendUints(b, frameFormat, uint64(h.flags))
-	return h.vouched.append(h.remembered.append(h.sender.append(b)))
+	return appendUints(h.vouched.append(h.remembered.append(h.sender.append(b))), h.cpu)
 }
 
 // DecodeFrame decodes what an engine sent. The frame does not alias b.
 func DecodeFrame(b []byte) (*Frame, error) {
 	d := decoder{rest: b}
 	d.expectFormat(frameFormat)
-	f := &Frame{header: header{flags(d.uint()), d.standing(), d.standing(), d.standing()}}
+	f := &Frame{header: header{flags(d.uint()), d.standing(), d.standing(), d.standing(), d.uint()}}
 	for len(d.rest) > 0 {
 		it := item{group: d.uint(), from: d.uint(), to: d.uint()}
 		it.body = d.body(it)

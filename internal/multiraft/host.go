@@ -152,8 +152,10 @@ func (h *Host) drainInbox() {
 func (h *Host) run(runSQL func()) {
 	e := h.engine
 	timer := time.NewTimer(0)
+	var cpu cpuMeter
 	for e.Err() == nil {
 		began := time.Now()
+		cpu.report(e, began)
 		h.kicked.Store(false)
 		h.drainInbox()
 		runSQL()

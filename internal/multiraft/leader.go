@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -265,11 +266,14 @@ func (g *group) fitToLead(m *member, progress tracker.Progress) bool {
 }
 
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
-// stay, and then those with a sound disk.
+// stay, then those with a sound disk, and for a busy group then those with time to spare.
 func (e *Engine) bestSuccessor(g *group) (best uint64) {
 	bestScore := 0
 	g.eachFollower(func(m *member, progress tracker.Progress) {
-		score := 1 + e.rand.IntN(1000) + 1000*int(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
+		score := 1 + e.rand.IntN(1000) + 1e5*int(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
+		if e.active(g) {
+			score += 50 * (100 - int(min(m.peer.cpu, 100))) // 20 points always outweigh chance
+		}
 		if g.fitToLead(m, progress) && score > bestScore {
 			best, bestScore = m.Replica, score
 		}
@@ -284,7 +288,7 @@ func (e *Engine) tickTransfer(g *group) bool {
 		lead.successor, lead.transferring = 0, false // Raft has given up
 		e.touched.add(g)
 	}
-	if lead.successor == 0 && (e.leaving || g.file.damaged || !g.wants(e.name) && g.surplus()) {
+	if lead.successor == 0 && (g.file.damaged || !g.wants(e.name) && g.surplus()) {
 		e.startTransfer(g, e.bestSuccessor(g))
 	}
 	// A leader with a full or slow disk holds up writes that the others could take.
@@ -321,19 +325,33 @@ func (e *Engine) Leave() {
 	e.peers.nextPing = e.now
 }
 
-// HandOver wakes the next few groups that a leaving node still leads, busy ones first. It reports
-// whether any is left that another node could take.
+// HandOver starts to transfer the next few groups that a leaving node still leads. It is to be
+// called every tick or so, and reports whether any is left that another node could take.
+//
+// Each transfer costs the others an election, and a busy one a cold start too. So under load they
+// are spread over a second or two.
 func (e *Engine) HandOver() (left bool) {
 	const atOnce = 256
-	for _, busy := range []bool{true, false} {
-		for _, g := range e.all.groups {
-			if g.lead == nil || e.active(g) != busy || e.bestSuccessor(g) == 0 {
-				continue
-			}
-			left = true
-			if busy || len(e.awake.groups) < atOnce {
-				e.tickTransfer(g)
-			}
+	busy, quiet := math.MaxInt, atOnce-len(e.awake.groups)
+	if e.busy() {
+		busy, quiet = 1+len(e.awake.groups)/64, 8+len(e.all.groups)/512
+	}
+	for _, g := range e.all.groups {
+		if g.lead == nil {
+			continue
+		}
+		quota := &quiet
+		if e.active(g) {
+			quota = &busy
+		}
+		if left && *quota <= 0 {
+			continue
+		}
+		successor := e.bestSuccessor(g)
+		if left = left || successor != 0; successor != 0 && g.lead.successor == 0 && *quota > 0 {
+			*quota--
+			e.startTransfer(g, successor)
+			e.tickTransfer(g)
 		}
 	}
 	return left

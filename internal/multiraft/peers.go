@@ -48,15 +48,18 @@ type peer struct {
 	// watchedSince is when it was last not watched, and askedAt when it last asked for pings.
 	watchedSince, askedAt time.Duration
 
-	// heard says that a frame came at heardAt, with flags, and the link has not broken since.
+	// heard says that a frame came at heardAt, with these two, and the link has not broken since.
 	heard   bool
 	heardAt time.Duration
 	flags   flags
+	cpu     uint64
 	// mutedUntil keeps the last frames of a dead process from bringing it back to life.
 	mutedUntil time.Duration
 	// view is the verdict that the groups have last been told.
 	view  peerView
 	state PeerState
+
+	supplier supplier
 
 	// out holds this round's items for it. pingNow sends a frame even if there are none.
 	out     []byte
@@ -141,7 +144,7 @@ func (e *Engine) hear(p *peer, h header) bool {
 	}
 	if e.now >= p.mutedUntil || p.view.boot != h.sender.boot {
 		p.pingNow = p.pingNow || !p.heard || p.view.boot != h.sender.boot
-		p.heard, p.heardAt, p.flags = true, e.now, h.flags
+		p.heard, p.heardAt, p.flags, p.cpu = true, e.now, h.flags, h.cpu
 		e.judge(p)
 	}
 	return h.flags&flagStarting == 0
@@ -247,7 +250,7 @@ func (e *Engine) sendFrames() {
 		if e.self.retiring || len(p.out) == 0 && !p.pingNow {
 			continue
 		}
-		h := header{own, e.self.standing, p.witnessed, p.vouched}
+		h := header{own, e.self.standing, p.witnessed, p.vouched, e.cpu}
 		h.flags |= flagHearsYou*flags(bit(p.heard)) | flagWatching*flags(bit(p.watched()))
 		e.scratch = h.append(e.scratch[:0])
 		e.env.Send(p.name, e.scratch, p.out)

@@ -16,9 +16,10 @@ import (
 
 const (
 	// recoverySlots is how many recoveries run at once. Groups without a quorum may double it.
-	recoverySlots = 8
-	// busyRecoveryRate bounds the bytes per second that are pulled while clients are busy.
-	busyRecoveryRate = 32 << 20
+	recoverySlots = 16
+	// While clients are busy, one peer supplies at most supplySlots of them, and busySlots of busy
+	// groups. Those are best done one after another, since they fall behind while they wait.
+	supplySlots, busySlots = 4, 2
 	// recoveryCost is what a recovery counts for however small it is: it takes several syncs.
 	recoveryCost = 512 << 10
 	// pullWait is how long a pull may go unanswered. The recovery is then dropped, and offered
@@ -39,12 +40,12 @@ const (
 type recovery struct {
 	group, replica uint64
 	// The leader that last offered it.
-	leader       uint64
-	peer         *peer
-	term         uint64
-	priority     priority
-	left         int64
-	queued, over bool
+	leader   uint64
+	peer     *peer
+	term     uint64
+	priority priority
+	left     int64
+	over     bool
 
 	// id is set once it runs. An answer with another id is stale.
 	id uint64
@@ -66,17 +67,27 @@ type recovery struct {
 type recoveryQueue struct {
 	// byGroup holds every recovery, waiting or running; so there is at most one per group.
 	byGroup map[uint64]*recovery
-	// waiting may still list a recovery that has since started or moved up.
-	waiting [priorityQuiet + 1][]*recovery
 	running []*recovery
-	// credit is the bytes that may be pulled now, as of creditAt.
-	credit   int64
-	creditAt time.Duration
+	pace    pace
+	// turn is the peer, in peerTable.list, whose waiting recoveries are looked at first.
+	turn int
 }
 
-func (q *recoveryQueue) each(visit func(*recovery)) {
-	for _, r := range slices.Concat(q.running, q.waiting[0], q.waiting[1], q.waiting[2]) {
-		visit(r)
+// supplier is a peer as the source of recoveries. Each is drawn on at its own pace, so that the
+// cost of a node's return is spread evenly, whichever offers came first.
+type supplier struct {
+	// waiting may still list a recovery that has since started, moved up or changed its peer.
+	waiting [priorityQuiet + 1][]*recovery
+	pace    pace
+}
+
+func (e *Engine) endRecoveries() {
+	for _, r := range slices.Clone(e.recoveries.running) {
+		e.endRecovery(r)
+	}
+	clear(e.recoveries.byGroup)
+	for _, p := range e.peers.list {
+		p.supplier = supplier{}
 	}
 }
 
@@ -100,9 +111,9 @@ func (e *Engine) receiveOffer(p *peer, it item, o offer) {
 		r = &recovery{group: it.group, priority: o.priority}
 		q.byGroup[it.group] = r
 	}
-	if !r.queued || o.priority < r.priority {
-		r.priority, r.queued = o.priority, true
-		q.waiting[r.priority] = append(q.waiting[r.priority], r)
+	if r.peer != p || o.priority < r.priority {
+		r.priority = o.priority
+		p.supplier.waiting[r.priority] = append(p.supplier.waiting[r.priority], r)
 	}
 	r.replica, r.leader, r.peer, r.term, r.left = it.to, it.from, p, o.term, o.bytes
 }
@@ -112,49 +123,71 @@ func (e *Engine) scheduleRecoveries() {
 	if len(q.byGroup) == 0 || !e.serving() {
 		return
 	}
-	const burst = busyRecoveryRate / 10
-	earned := int64(min(e.now-q.creditAt, time.Second).Seconds() * busyRecoveryRate)
-	q.credit = min(burst, q.credit+earned)
-	q.creditAt = e.now
-	if !e.busy() {
-		q.credit = burst
+	e.earn(&q.pace, pullFloor, e.cpu)
+	for _, p := range e.peers.list {
+		e.earn(&p.supplier.pace, supplyFloor, p.cpu)
 	}
 	for _, r := range slices.Clone(q.running) {
 		switch {
-		case r.due && (r.priority == priorityEndangered || q.credit > 0) &&
-			e.log.Buffered() < maxUnsynced/4:
+		case r.due && e.mayPull(r.peer, r.priority):
 			e.pull(r)
 		case !r.due && r.deadline != 0 && (e.now > r.deadline || !r.peer.view.reachable):
 			e.endRecovery(r)
 		}
 	}
-	for e.startRecovery(priorityEndangered, 2*recoverySlots) {
+	for e.startRecovery(priorityEndangered) {
 	}
 	// One slot is kept for quiet groups, so that busy ones cannot starve them.
-	quiet := slices.ContainsFunc(q.running,
-		func(r *recovery) bool { return r.priority == priorityQuiet })
-	for q.credit > 0 && !e.full.Load() {
-		if !quiet && e.startRecovery(priorityQuiet, recoverySlots) {
-			quiet = true
-		} else if !e.startRecovery(priorityBusy, recoverySlots) &&
-			!e.startRecovery(priorityQuiet, recoverySlots) {
-			break
-		}
+	if !slices.ContainsFunc(q.running, func(r *recovery) bool { return r.priority == priorityQuiet }) {
+		e.startRecovery(priorityQuiet)
+	}
+	for e.startRecovery(priorityBusy) {
+	}
+	for !e.busyOnesWait() && e.startRecovery(priorityQuiet) {
 	}
 }
 
-func (e *Engine) startRecovery(class priority, slots int) bool {
+func (e *Engine) busyOnesWait() bool {
+	return slices.ContainsFunc(e.peers.list,
+		func(p *peer) bool { return len(p.supplier.waiting[priorityBusy]) > 0 })
+}
+
+func (e *Engine) mayPull(p *peer, class priority) bool {
+	paid := e.recoveries.pace.credit > 0 && p.supplier.pace.credit > 0
+	return (paid || class == priorityEndangered) && e.log.Buffered() < maxUnsynced/4
+}
+
+// hasSlot reports whether another recovery of a class may start from a peer.
+func (e *Engine) hasSlot(p *peer, class priority) bool {
+	running := e.recoveries.running
+	if class == priorityEndangered {
+		return len(running) < 2*recoverySlots
+	}
+	all, busy := 0, 0
+	for _, r := range running {
+		all += int(bit(r.peer == p))
+		busy += int(bit(r.peer == p && r.priority == priorityBusy))
+	}
+	return len(running) < recoverySlots && !e.full.Load() && e.mayPull(p, class) &&
+		(!e.busy() || all < supplySlots && (class == priorityQuiet || busy < busySlots))
+}
+
+// startRecovery starts one of a class, taking the peers in turn, and reports whether it could.
+func (e *Engine) startRecovery(class priority) bool {
 	q := &e.recoveries
-	for len(q.running) < slots && len(q.waiting[class]) > 0 {
-		r := q.waiting[class][0]
-		q.waiting[class] = q.waiting[class][1:]
-		if r.over || r.id != 0 {
-			continue
+	for i := range e.peers.list {
+		at := (q.turn + i) % len(e.peers.list)
+		p := e.peers.list[at]
+		for waiting := &p.supplier.waiting[class]; len(*waiting) > 0 && e.hasSlot(p, class); {
+			r := (*waiting)[0]
+			if *waiting = (*waiting)[1:]; r.over || r.id != 0 || r.peer != p {
+				continue
+			}
+			r.id, q.turn = e.rand.Uint64()|1, at+1
+			q.running = append(q.running, r)
+			e.pull(r)
+			return true
 		}
-		r.id = e.rand.Uint64() | 1
-		q.running = append(q.running, r)
-		e.pull(r)
-		return true
 	}
 	return false
 }
@@ -173,8 +206,9 @@ func (e *Engine) pull(r *recovery) {
 	r.peer.send(item{r.group, r.replica, r.leader, request})
 }
 
-func (e *Engine) charge(bytes int) {
-	e.recoveries.credit -= int64(bytes)
+func (e *Engine) charge(r *recovery, bytes int) {
+	e.recoveries.pace.credit -= int64(bytes)
+	r.peer.supplier.pace.credit -= int64(bytes)
 	e.counters.recovered(e.now, bytes)
 }
 
@@ -198,7 +232,7 @@ func (e *Engine) receiveLogPiece(g *group, p *peer, piece logPiece) {
 		return
 	}
 	e.receiveRaft(g, p, m)
-	e.charge(dataBytes(m.Entries))
+	e.charge(r, dataBytes(m.Entries))
 	r.after, r.left, r.due = m.GetIndex()+uint64(len(m.Entries)), piece.left, true
 	if piece.left == 0 || m.GetTerm() != r.term || e.congested(g) && !g.opensTerm(m) {
 		e.endRecovery(r)
@@ -212,9 +246,9 @@ func (e *Engine) receiveFilePiece(it item, piece filePiece) {
 	}
 	if r.copy == nil {
 		r.copy, r.generation = &piece.copy, e.rand.Uint32()
-		e.recoveries.credit -= recoveryCost
+		e.recoveries.pace.credit -= recoveryCost
 	}
-	e.charge(len(piece.data))
+	e.charge(r, len(piece.data))
 	r.offset += int64(len(piece.data))
 	r.left, r.deadline, r.writing = r.copy.version.Size-r.offset, 0, true
 

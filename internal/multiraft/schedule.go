@@ -81,6 +81,7 @@ func (e *Engine) scheduleFiles(ticked bool) {
 	e.startJobs()
 	if e.closed != nil && surveyed && nominees+s.working+s.removing == 0 && !s.awaitsLog &&
 		e.writer.idle() && !e.writer.open.aboutGroups && !e.writer.tending {
+		e.drained = true
 		e.stop(ErrStopped)
 		e.closed()
 	}
@@ -257,6 +258,9 @@ func (e *Engine) startJobs() {
 		if g := next(&s.flushes, e.wantsFlush); g != nil {
 			e.flush(g, false)
 			started = true
+		}
+		if n := len(s.replays); n == 0 || !e.mayReplay(s.replays[n-1].g) {
+			continue
 		}
 		if g := next(&s.replays, e.wantsReplay); g != nil {
 			e.replay(g)

@@ -52,6 +52,8 @@ type Stats struct {
 	LogSyncTime time.Duration
 	// Load is the sum of Status.Load.
 	Load float64
+	// Busy says that this node or a peer serves enough writes for background work to hold back.
+	Busy bool
 }
 
 // decayingRate estimates events per second over the last few seconds.
@@ -162,7 +164,7 @@ func (e *Engine) Stats() Stats {
 	s.Replicas, s.Awake, s.Backlog = len(e.all.groups), len(e.awake.groups), len(e.backlog)
 	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
 	s.LogDiskBytes, s.LogLimit = e.log.DiskSize(), e.log.MaxSize()
-	s.DiskFull, s.DiskSlow = e.full.Load(), e.slow()
+	s.DiskFull, s.DiskSlow, s.Busy = e.full.Load(), e.slow(), e.busy()
 	s.LogSyncs, s.LogEntries = c.logSyncs, c.logEntries
 	s.Elections, s.Handovers = c.elections, c.handovers
 	s.Rounds, s.LogSyncTime = c.rounds, c.logSyncTime

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -182,6 +183,9 @@ func (e *Engine) slow() bool { return e.now < e.writer.slowUntil }
 // writeLog starts the round's one write and sync, unless the last is still running.
 func (e *Engine) writeLog(ticked bool) {
 	w := &e.writer
+	if e.err != nil {
+		return
+	}
 	if ticked {
 		e.tendLog()
 		if retry := w.retry; retry != nil {
@@ -274,14 +278,17 @@ func (e *Engine) tendLog() {
 	})
 }
 
+func (e *Engine) anyAway() bool {
+	return slices.ContainsFunc(e.peers.list,
+		func(p *peer) bool { return p.groups > 0 && !p.view.healthy })
+}
+
 // logToKeep returns how much log is worth its space although the files no longer need it. While
 // a follower is away or behind, that is as much as fits: entries are cheaper to send than files.
 func (e *Engine) logToKeep() int64 {
 	const lagMemory = 5 * time.Second
-	for _, p := range e.peers.list {
-		if p.groups > 0 && !p.view.healthy {
-			e.writer.lagSeenAt = e.now
-		}
+	if e.anyAway() {
+		e.writer.lagSeenAt = e.now
 	}
 	switch {
 	case e.full.Load():

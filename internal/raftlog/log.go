@@ -8,8 +8,8 @@
 // closes or falls idle appends an empty batch so that nothing of value is last.
 //
 // The package starts no goroutine and reads no clock. Its methods belong to one goroutine and do
-// no I/O, except for Open and Close. I/O is handed out as values ([Batch], [Chore], [Read]), which
-// may run on any goroutine, at the same time as each other.
+// no I/O, except for Open, Shrink and Close. I/O is handed out as values ([Batch], [Chore],
+// [Read]), which may run on any goroutine, at the same time as each other.
 package raftlog
 
 import (
@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -85,6 +86,22 @@ func (l *Log) Close() error {
 		err = nil // nobody was told that these records are durable
 	}
 	return errors.Join(err, l.segments.writer.close())
+}
+
+// Shrink frees all that the streams' bases allow, so that the next Open has little to read. Like
+// Close, it does its own I/O. Every Batch must be Done and every Chore finished.
+func (l *Log) Shrink() error {
+	l.trim(0, math.MaxInt)
+	if err := l.flush(); err != nil {
+		return err
+	}
+	files := l.segments
+	for files.first.Load()+files.size <= l.trimmed {
+		if err := files.freeOldest(0); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Log) flush() error {

@@ -269,3 +269,23 @@ func BenchmarkOpen(b *testing.B) {
 		check(must(Open(fs, "log", Options{})).Close())
 	}
 }
+
+func TestShrinkLeavesOnlyWhatIsNeeded(t *testing.T) {
+	mem := newMem()
+	l := must(Open(mem, "log", tiny))
+	s := l.Create(1, Base{}, State{})
+	for range 100 {
+		appendOne(s, 3000)
+		round(l, 1<<30)
+	}
+	s.SetBase(Base{Index: 99, Term: 1})
+	check(l.Shrink())
+	check(l.Close())
+	l = must(Open(mem, "log", tiny))
+	if files := l.DiskSize() / tiny.SegmentSize; files > reserveSegments+4 {
+		t.Fatalf("%d files are left", files)
+	}
+	if entries := must(l.Streams()[0].Read(100, 101, 1).Run()); len(entries[0].Data) != 3000 {
+		t.Fatal("the entry above the base is gone")
+	}
+}

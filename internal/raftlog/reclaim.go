@@ -72,8 +72,7 @@ func (l *Log) Maintain(keep int64) *Chore {
 	if l.starved {
 		keep = 0 // the only space to be had is our own
 	}
-	// Below this size, moving records forward would fill segments as fast as it freed them.
-	l.trim(max(keep, 2*(l.permanent+l.segments.size)))
+	l.trim(keep, maxVisits)
 
 	if l.exposed && l.writing == nil && len(l.open) == 0 {
 		if l.idleCalls++; l.idleCalls >= idleCallsBeforeTrailer {
@@ -87,8 +86,10 @@ func (l *Log) Maintain(keep int64) *Chore {
 // it can, whatever Maintain is told to keep; advancing bases is what keeps it going.
 func (l *Log) Starved() bool { return l.starved }
 
-func (l *Log) trim(keep int64) {
-	start, visits := l.spans[0].start, maxVisits
+func (l *Log) trim(keep int64, visits int) {
+	// Below this size, moving records forward would fill segments as fast as it freed them.
+	keep = max(keep, 2*(l.permanent+l.segments.size))
+	start := l.spans[0].start
 	// Nothing here needs a trailer, which could itself call for the next trim. If these records
 	// rot after the files were freed, Open misses the files.
 	defer func(valuable bool) { l.valuable = valuable }(l.valuable)

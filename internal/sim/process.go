@@ -173,6 +173,7 @@ func (p *process) round() {
 		return
 	}
 	e.Advance(w.now-p.bootedAt, n.wall())
+	e.NoteCPU(float64((w.now - p.bootedAt) / (700 * time.Millisecond) % 2))
 	p.drain()
 	for _, s := range p.takeReady() {
 		s.serve()

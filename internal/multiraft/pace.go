@@ -1,0 +1,83 @@
+package multiraft
+
+import (
+	"runtime"
+	"syscall"
+	"time"
+)
+
+// While clients are busy, catching up and replay get a floor of bytes per second, so that they end
+// whatever the load, and more only from CPUs that have time to spare. On a quiet cluster nothing
+// is paced.
+const (
+	// supplyFloor is what a node may pull from one peer, and pullFloor from all together. A node
+	// that was away gains on its leaders only by what it pulls beyond what they write.
+	supplyFloor, pullFloor = 8 << 20, 32 << 20
+	// replayFloor is the entries that are read back from the log into their files.
+	replayFloor = 32 << 20
+
+	// A pace rises by its floor every paceRise, up to maxPace times it, and falls in paceFall.
+	maxPace            = 4
+	paceRise, paceFall = time.Second, 100 * time.Millisecond
+	// paceBurst is how much unused time a pace can save up.
+	paceBurst = 50 * time.Millisecond
+
+	// A CPU has time to spare while less than spareBelow percent of it is in use. Beyond that,
+	// calls begin to wait for it.
+	spareBelow = 70
+	cpuWindow  = 100 * time.Millisecond
+)
+
+// A pace hands out bytes. Work may start while there is credit, and is paid for once its size is
+// known.
+type pace struct {
+	// extra is the multiple of the floor that is allowed on top of it.
+	extra  float64
+	credit int64
+	at     time.Duration
+}
+
+func (e *Engine) earn(p *pace, floor float64, cpu uint64) {
+	elapsed := min(e.now-p.at, time.Second).Seconds()
+	if cpu < spareBelow {
+		p.extra = min(p.extra+elapsed/paceRise.Seconds(), maxPace-1)
+	} else {
+		p.extra = max(p.extra-elapsed/paceFall.Seconds(), 0)
+	}
+	rate := floor * (1 + p.extra)
+	burst := int64(rate * paceBurst.Seconds())
+	p.credit, p.at = min(p.credit+int64(rate*elapsed), burst), e.now
+	if !e.busy() {
+		p.extra, p.credit = 0, burst
+	}
+}
+
+// NoteCPU tells the engine what share of the node's CPU was in use lately.
+func (e *Engine) NoteCPU(share float64) { e.cpu = uint64(100 * share) }
+
+// mayReplay reports whether a replay that nobody waits for may start. It yields to those that
+// somebody does wait for, but not so long that the log fills.
+func (e *Engine) mayReplay(g *group) bool {
+	e.earn(&e.replays, replayFloor, e.cpu)
+	return e.logFilling() || g.log.Age() > e.limits.Log*3/4 ||
+		e.replays.credit > 0 && (len(e.hurried.groups) == 0 || e.files.working == 0)
+}
+
+// A cpuMeter measures the process's use of its CPUs.
+type cpuMeter struct {
+	at   time.Time
+	used time.Duration
+}
+
+// report tells the engine of a window that has ended.
+func (m *cpuMeter) report(e *Engine, now time.Time) {
+	elapsed := now.Sub(m.at)
+	if elapsed < cpuWindow {
+		return
+	}
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
+	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	e.NoteCPU(float64(used-m.used) / float64(elapsed) / float64(runtime.NumCPU()))
+	m.at, m.used = now, used
+}
