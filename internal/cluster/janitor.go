@@ -21,6 +21,9 @@ const (
 	sweepDelay = 3 * time.Second
 	// sweepGap keeps a flapping peer from costing more than a few milliseconds a second.
 	sweepGap = 20 * time.Second
+	// All of a cell sweep when one of it returns, which is when they have least to spare. So under
+	// load a sweep is spread over sweepTime.
+	sweepTime = 15 * time.Second
 )
 
 // janitor compares this node's replicas with the directory, and finishes what crashes left half
@@ -61,6 +64,20 @@ func (j *janitor) schedule(group uint64, delay time.Duration, doubted bool) {
 		}
 	}
 	j.due[group] = next
+	j.wake.ring()
+}
+
+// spread turns a sweep into chores. Those that are already due at some time stay so.
+func (j *janitor) spread(replicas []multiraft.Status) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	now := time.Now()
+	for i, s := range replicas {
+		if _, ok := j.due[s.Group]; !ok {
+			delay := sweepTime * time.Duration(i) / time.Duration(len(replicas))
+			j.due[s.Group] = chore{at: now.Add(delay)}
+		}
+	}
 	j.wake.ring()
 }
 
@@ -105,6 +122,13 @@ func (c *Cluster) tidy(ctx context.Context) {
 		})
 		if sweep {
 			c.reclaimReservations(ctx)
+		}
+		if sweep && c.host.Stats().Busy {
+			c.janitor.spread(replicas)
+			replicas = slices.DeleteFunc(replicas, func(s multiraft.Status) bool {
+				_, due := chores[s.Group]
+				return !due
+			})
 		}
 		c.audit(ctx, replicas, chores)
 	}

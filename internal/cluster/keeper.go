@@ -39,10 +39,16 @@ const (
 	maxMoveBytes = 64 << 20
 	// In a cell that commits more than busyLoad times a second, it is a quarter of that.
 	busyLoad = 500
-	// Each handover costs an election and stalls its group briefly, so a round's are spread out.
-	maxTransfers    = 512
-	transfersAtOnce = 8
-	transferPause   = 40 * time.Millisecond
+	// A node that has more than shyReplays files to replay is given none either.
+	shyReplays = 16
+
+	// Each handover costs an election, and a busy database's a cold start too. So the pause after
+	// one depends on what it was, and on whether the cell is busy. What is not done in
+	// transferTime is planned afresh.
+	maxTransfers                       = 512
+	idlePause, quietPause, loadedPause = 5 * time.Millisecond, 10 * time.Millisecond,
+		150 * time.Millisecond
+	transferTime = 4 * time.Second
 )
 
 // keeper is the loop that looks after the groups that this node minds. A round asks the cell for
@@ -183,7 +189,7 @@ func (r *round) assess() {
 			// A node that is catching up would make a poor leader, and its figures are not yet
 			// true.
 			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell) ||
-				report.Stats.RecoveryBytes > shyBytes
+				report.Stats.RecoveryBytes > shyBytes || report.Stats.Replaying > shyReplays
 			databases += report.Census.Databases
 			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
 		}
@@ -199,9 +205,7 @@ func (r *round) assess() {
 	if !r.Overloaded() && r.now.After(k.fairUntil) {
 		k.fairUntil = r.now
 	}
-	if r.shed = r.now.Sub(k.fairUntil) > loadLasts; r.shed {
-		k.fairUntil = r.now.Add(loadSettles)
-	}
+	r.shed = r.now.Sub(k.fairUntil) > loadLasts
 }
 
 // checkDead marks a node as leaving once nobody in the cell has heard from it for DeadAfter.
@@ -283,12 +287,16 @@ func (r *round) visit(ctx context.Context) {
 	}
 }
 
-func (r *round) pace() placement.Budget {
+func (r *round) busy() bool {
 	var load float64
 	for _, n := range r.Cell {
 		load += n.Load
 	}
-	if load > busyLoad {
+	return load > busyLoad
+}
+
+func (r *round) pace() placement.Budget {
+	if r.busy() {
 		return placement.Budget{Moves: maxMoves / 4, Bytes: maxMoveBytes / 4}
 	}
 	return placement.Budget{Moves: maxMoves, Bytes: maxMoveBytes}
@@ -341,20 +349,39 @@ func (r *round) act(ctx context.Context) bool {
 	}
 	r.move(ctx, moves, urgent)
 
-	transfers := r.Strays(r.groups, maxTransfers)
+	transfers, why := r.Strays(r.groups, maxTransfers), "cell"
 	if len(transfers) == 0 && r.shed {
-		transfers = r.Shed(r.groups, maxTransfers)
+		transfers, why = r.Shed(r.groups, maxTransfers), "load"
 	}
 	if len(transfers) == 0 && r.calm {
-		transfers = r.Level(r.groups, maxTransfers)
+		transfers, why = r.Level(r.groups, maxTransfers), "count"
 	}
-	for i, t := range transfers {
-		r.host.Transfer(t.Group.ID, t.To.Name)
-		if (i+1)%transfersAtOnce == 0 && !sleep(ctx, transferPause) {
-			break
-		}
+	if len(transfers) > 0 {
+		r.log.Debug("handing leaderships over", "databases", len(transfers), "why", why,
+			"first_to", transfers[0].To.Name)
+		r.transfer(ctx, transfers)
+	}
+	if r.shed {
+		r.keeper.fairUntil = time.Now().Add(loadSettles)
 	}
 	return uneven || len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
+}
+
+func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {
+	ctx, cancel := context.WithTimeout(ctx, transferTime)
+	defer cancel()
+	for _, t := range transfers {
+		r.host.Transfer(t.Group.ID, t.To.Name)
+		pause := idlePause
+		if r.busy() {
+			if pause = quietPause; !t.Group.Quiet() {
+				pause = loadedPause
+			}
+		}
+		if !sleep(ctx, pause) || r.stopping.Load() {
+			return
+		}
+	}
 }
 
 // rehome moves system databases to the cells that the topology gives them.
