@@ -66,6 +66,8 @@ type followerState struct {
 	// answeredAt is when it last acknowledged entries, or owed nothing.
 	answeredAt time.Duration
 	offeredAt  time.Duration
+	// sentFrom is the first entry of the last append, unless it has answered one since.
+	sentFrom uint64
 	// absent is set if its node has no such replica, damaged if its file is.
 	absent, damaged bool
 }
@@ -113,13 +115,36 @@ func (e *Engine) worthSending(g *group, m *pb.Message, lastCommit uint64) bool {
 		// Raft tells each follower of each commit, which would double a busy group's messages.
 		return g.lead.prodded || g.lead.lastNews > lastCommit
 	}
-	// A nearly full disk is spared for as long as the group can do without it.
 	to := g.member(m.GetTo())
-	return to == nil || to.roomy() || !g.hasQuorum((*member).roomy)
+	if to == nil {
+		return true
+	}
+	// A nearly full disk is spared for as long as the group can do without it, and so is a stalled
+	// one, once it has heard who leads.
+	if !to.roomy() && g.hasQuorum((*member).roomy) || g.sparesStalled(to) && g.established() {
+		return false
+	}
+	// Until a follower has answered, Raft repeats all its entries after each heartbeat, and so after
+	// each read. The bare question does as well: if they did arrive, they only wait for a sync.
+	if first := m.GetIndex() + 1; to.sentFrom == first {
+		m.Entries = nil
+	} else {
+		to.sentFrom = first
+	}
+	return true
+}
+
+// sparesStalled reports whether a follower is unfit, and the group can commit without it. What it
+// was sent would only pile up in its memory. It catches up when its node is healthy again.
+func (g *group) sparesStalled(m *member) bool {
+	return !m.healthy() && g.hasQuorum(func(m *member) bool { return m.healthy() && !m.absent })
 }
 
 func (e *Engine) hearFollower(g *group, from *member, m *pb.Message) {
 	from.absent = false
+	if m.GetType() == pb.MsgAppResp {
+		from.sentFrom = 0
+	}
 	if m.GetType() == pb.MsgAppResp && !m.GetReject() {
 		from.answeredAt = e.now
 		return
@@ -158,9 +183,11 @@ func (e *Engine) receiveAbsent(g *group, replica uint64) {
 
 func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 	e.updateAdmission(g)
-	level := true
+	level, needed := true, false
 	g.eachFollower(func(m *member, progress tracker.Progress) {
 		if m.peer != p {
+			// One that was spared may now have to stand in.
+			needed = needed || m.reachable() && !m.healthy() && !g.sparesStalled(m)
 			return
 		}
 		m.offeredAt = 0
@@ -170,7 +197,7 @@ func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 		level = m.reachable() && progress.Match == g.lead.last &&
 			m.commit == g.hard.Commit && !m.damaged
 	})
-	if p.view.reachable && (!level || !g.settled()) ||
+	if p.view.reachable && (!level || !g.settled()) || needed ||
 		g.config.voters() > 3 && !g.hasQuorum((*member).reachable) {
 		e.attend(g)
 	}
@@ -191,7 +218,7 @@ func (e *Engine) tickLeader(g *group) bool {
 	var beat, behind, recovering bool
 	g.eachFollower(func(m *member, progress tracker.Progress) {
 		switch {
-		case !m.reachable() || m.absent && !m.Learner:
+		case !m.reachable() || m.absent && !m.Learner || g.sparesStalled(m):
 		case m.absent || m.damaged || progress.Next < g.firstInMemory():
 			beat = e.offer(g, m, progress) && !m.absent || beat
 			recovering = true

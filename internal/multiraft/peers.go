@@ -27,8 +27,9 @@ const (
 	restPause = 250 * time.Millisecond
 	// lateFrames is how long frames may trail the news that their link broke.
 	lateFrames = 100 * time.Millisecond
-	// stalledAfter is how long a log write may take before the node asks not to be relied on.
-	stalledAfter = 800 * time.Millisecond
+	// stalledAfter is how long a log write may take before the node asks not to be relied on. It
+	// has handed its busy groups over by then, which fails no call: see hungSync.
+	stalledAfter = time.Second
 )
 
 type peer struct {

@@ -160,17 +160,19 @@ func (e *Engine) stalled() bool {
 }
 
 // A disk is slow from the last of slowRun syncs in a row that each took slowSync, until slowFor
-// has passed without such a run. One that is merely busy has quick syncs in between.
+// has passed without such a run. One that is merely busy has quick syncs in between. One sync
+// that takes hungSync is enough, and counts before it ends.
 const (
 	slowSync = 120 * time.Millisecond
 	slowRun  = 5
+	hungSync = 700 * time.Millisecond
 	slowFor  = 10 * time.Second
 )
 
 func (w *logWriter) noteSync(now time.Duration) {
 	if w.slowSyncs++; now-w.sealedAt < slowSync {
 		w.slowSyncs = 0
-	} else if w.slowSyncs >= slowRun {
+	} else if w.slowSyncs >= slowRun || now-w.sealedAt > hungSync {
 		w.slowUntil = now + slowFor
 	}
 	if w.slowSyncs > 1 && now-w.sealedAt > stalledAfter {
@@ -178,7 +180,10 @@ func (w *logWriter) noteSync(now time.Duration) {
 	}
 }
 
-func (e *Engine) slow() bool { return e.now < e.writer.slowUntil }
+func (e *Engine) slow() bool {
+	w := &e.writer
+	return !w.idle() && e.now-w.sealedAt > hungSync || e.now < w.slowUntil
+}
 
 // writeLog starts the round's one write and sync, unless the last is still running.
 func (e *Engine) writeLog(ticked bool) {

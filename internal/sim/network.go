@@ -24,6 +24,7 @@ type link struct {
 	held         [][]byte
 	// busyUntil is when the last frame arrives. Only a delayed one does not wait its turn.
 	busyUntil time.Duration
+	bytes     int // sent so far
 }
 
 func (w *world) link(from, to *node) *link { return &w.links[from.index][to.index] }
@@ -31,6 +32,7 @@ func (w *world) link(from, to *node) *link { return &w.links[from.index][to.inde
 func (w *world) send(from, to *node, parts [][]byte) {
 	frame := slices.Concat(parts...)
 	w.absorb(xxh3.Hash(frame))
+	w.link(from, to).bytes += len(frame)
 	exposed := from != w.sheltered && to != w.sheltered
 	switch l := w.link(from, to); {
 	case l.cut:

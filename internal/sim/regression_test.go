@@ -360,12 +360,3 @@ func TestLateDestroySparesTheNewReplica(t *testing.T) {
 		s.check(s.placed(s.db), "the new replica was destroyed")
 	})
 }
-
-func TestHandoverIsNotCountedAsAnElection(t *testing.T) {
-	perform(t, func(s *scene) {
-		s.transfer(s.a, s.b)
-		s.until("the handover", func() bool { return s.status(s.b).Leading })
-		stats := s.b.process.engine.Stats()
-		s.check(stats.Handovers == 1 && stats.Elections == 0, "the handover was miscounted")
-	})
-}

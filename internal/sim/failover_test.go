@@ -1,0 +1,71 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// rush has a node write and read for a while, and returns what that sent to another.
+func (s *scene) rush(leader, follower *node, length time.Duration) (bytes int) {
+	before := s.link(leader, follower).bytes
+	for end := s.now + length; s.now < end && s.err == nil; s.run(20 * time.Millisecond) {
+		s.expect(s.write(leader), nil)
+		s.expect(s.read(leader), nil)
+	}
+	return s.link(leader, follower).bytes - before
+}
+
+func TestLeaderWithAHungDiskHandsOverAndFailsNoWrite(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.a.stalled = true
+		for end := s.now + 900*time.Millisecond; s.now < end; s.run(20 * time.Millisecond) {
+			if s.status(s.a).Leading {
+				s.begin(s.a, s.db, call{write: true})
+			}
+		}
+		b, c := s.b.process.engine.Stats(), s.c.process.engine.Stats()
+		s.check(b.Handovers+c.Handovers == 1 && b.Elections+c.Elections == 0, "no handover")
+		s.a.stalled = false
+	})
+}
+
+func TestStalledFollowerIsSparedUntilItIsNeeded(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.writeSize = 1000
+		usual := s.rush(s.a, s.b, time.Second)
+		s.b.stalled = true
+		s.rush(s.a, s.b, 1500*time.Millisecond)
+		s.check(s.rush(s.a, s.b, time.Second) < usual/2, "it is still sent entries")
+		s.run(time.Second)
+		s.check(s.a.process.engine.Stats().Awake == 0, "it keeps its leader awake")
+		s.c.crash(true)
+		s.b.stalled = false
+		s.writeAtOneOf(s.a)
+	})
+}
+
+func TestNewLeaderDoesNotRepeatEntriesThatWaitForASync(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.writeSize = 1000
+		s.transfer(s.a, s.b)
+		s.c.stalled = true
+		s.until("the handover", func() bool { return s.status(s.b).Leading })
+		s.expect(s.write(s.b), nil)
+		toA, toC := s.link(s.b, s.a).bytes, s.link(s.b, s.c).bytes
+		for range 50 {
+			s.expect(s.read(s.b), nil)
+		}
+		toA, toC = s.link(s.b, s.a).bytes-toA, s.link(s.b, s.c).bytes-toC
+		s.check(toC < 2*toA, "each read sent it the entries again")
+		s.c.stalled = false
+	})
+}
+
+func TestHandoverIsNotCountedAsAnElection(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.transfer(s.a, s.b)
+		s.until("the handover", func() bool { return s.status(s.b).Leading })
+		stats := s.b.process.engine.Stats()
+		s.check(stats.Handovers == 1 && stats.Elections == 0, "the handover was miscounted")
+	})
+}
