@@ -29,6 +29,8 @@ type election struct {
 	// due is when to campaign next.
 	due   time.Duration
 	tries int
+	// reassured lets a quiet group sleep: another replica hears a leader that this one cannot.
+	reassured bool
 }
 
 // leaderOf returns the other node that this replica takes to be leading, or nil.
@@ -63,7 +65,8 @@ func (e *Engine) forgetLeader(g *group, replica uint64) {
 
 // seekLeader campaigns when it is this replica's turn. It reports whether to stay awake for more.
 func (e *Engine) seekLeader(g *group) bool {
-	if e.leaderOf(g) != nil || !g.hasQuorum((*member).reachable) && !e.anyoneToAsk(g) {
+	if e.leaderOf(g) != nil || g.election.reassured ||
+		!g.hasQuorum((*member).reachable) && !e.anyoneToAsk(g) {
 		g.election = election{} // only a change in a peer can make a difference, and that wakes it
 		return false
 	}
@@ -138,7 +141,8 @@ func (e *Engine) considerPreVote(g *group, m *pb.Message) bool {
 	e.forgetLeader(g, from)
 	// A candidate that has seen a later term than the leader's knows better than we do.
 	// And a leader without a quorum gives way: the candidate may know a later configuration.
-	if g.lead != nil && g.hasQuorum((*member).present) ||
+	// So does a stalled one, whose heartbeat would only end each campaign that it has asked for.
+	if g.lead != nil && g.hasQuorum((*member).present) && !e.stalled() ||
 		e.leaderOf(g) != nil && m.GetTerm() <= g.follows.term+1 {
 		e.reassure(g, from)
 		return false
@@ -177,7 +181,10 @@ func (e *Engine) reassure(g *group, replica uint64) {
 func (e *Engine) receiveLed(g *group, body led) {
 	if m := g.member(body.leader); m != nil && m.peer != nil && g.lead == nil {
 		e.failRequests(g, &NotLeaderError{Leader: m.Node})
-		if e.active(g) && g.election.due != 0 {
+		if !e.active(g) {
+			// The sender campaigns if it loses the leader too, and any request wakes this replica.
+			g.election = election{reassured: true}
+		} else if g.election.due != 0 {
 			// The sender may just be slower to notice a death. That is no reason to back off.
 			g.election = election{due: e.now + campaignStep}
 		}

@@ -119,6 +119,7 @@ func (e *Engine) Err() error { return e.err }
 func (e *Engine) Advance(now time.Duration, wall time.Time) {
 	if late := now - max(e.now, e.peers.nextPing); late > pingEvery {
 		e.peers.excuse(late)
+		e.writer.sealedAt += late // nor is a pause the fault of the disk
 	}
 	e.now, e.wall = now, wall
 }
@@ -240,6 +241,8 @@ func (e *Engine) receiveItem(p *peer, it item) {
 		e.receiveFarewell(g, it.from, body)
 	case led:
 		e.receiveLed(g, body)
+	case bridge:
+		e.receiveBridge(g, it.from, body)
 	case pull:
 		e.receivePull(g, p, it, body)
 	case logPiece:

@@ -65,6 +65,7 @@ const (
 	kindDecline
 	kindStranded
 	kindFarewell
+	kindBridge
 )
 
 type (
@@ -83,6 +84,8 @@ type (
 	stranded struct{}
 	// farewell is a removed replica's last committed entry, for those that do not know it yet.
 	farewell struct{ term, index, indexTerm uint64 }
+	// bridge asks a follower whether it reaches a voter that the leader does not. An echo says yes.
+	bridge struct{ to uint64 }
 
 	// offer tells a replica that the leader cannot bring it level from memory.
 	offer struct {
@@ -126,6 +129,7 @@ func (removed) append(b []byte) []byte   { return appendUints(b, kindRemoved) }
 func (probe) append(b []byte) []byte     { return appendUints(b, kindProbe) }
 func (stranded) append(b []byte) []byte  { return appendUints(b, kindStranded) }
 func (l led) append(b []byte) []byte     { return appendUints(b, kindLed, l.leader) }
+func (r bridge) append(b []byte) []byte  { return appendUints(b, kindBridge, r.to) }
 func (d decline) append(b []byte) []byte { return appendUints(b, kindDecline, d.id) }
 
 func (f farewell) append(b []byte) []byte {
@@ -199,6 +203,8 @@ func (d *decoder) body(it item) body {
 		return stranded{}
 	case kindFarewell:
 		return farewell{d.uint(), d.uint(), d.uint()}
+	case kindBridge:
+		return bridge{d.uint()}
 	case kindLed:
 		return led{d.uint()}
 	case kindOffer:

@@ -47,6 +47,8 @@ type leadership struct {
 	successor    uint64
 	transferAt   time.Duration
 	transferring bool
+	// bridgeAt is when the followers may next be asked to take over for a cut link.
+	bridgeAt time.Duration
 
 	// Until keepUntil, the entries after keepAfter stay in memory for a follower that is being sent
 	// the file. The log may turn over in less time than that takes.
@@ -242,6 +244,7 @@ func (e *Engine) tickLeader(g *group) bool {
 	e.updateAdmission(g)
 	changing := e.reconcile(g)
 	evicting := !behind && e.notifyEvicted(g)
+	e.seekBridge(g)
 	transferring := e.tickTransfer(g)
 	if behind || changing || transferring ||
 		g.applied < lead.last && g.hasQuorum((*member).reachable) {

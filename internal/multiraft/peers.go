@@ -57,8 +57,10 @@ type peer struct {
 	// mutedUntil keeps the last frames of a dead process from bringing it back to life.
 	mutedUntil time.Duration
 	// view is the verdict that the groups have last been told.
-	view  peerView
-	state PeerState
+	view peerView
+	// viewSince is when it last came into reach or went out of it.
+	viewSince time.Duration
+	state     PeerState
 
 	supplier supplier
 
@@ -176,7 +178,9 @@ func (e *Engine) judge(p *peer) {
 	was, view := p.view, peerView{boot: p.witnessed.boot, full: p.flags&flagFull != 0}
 	view.reachable = p.heard && p.flags&(flagHearsYou|flagStarting) == flagHearsYou
 	view.healthy = view.reachable && p.flags&flagStalled == 0
-	p.view = view
+	if p.view = view; view.reachable != was.reachable {
+		p.viewSince = e.now
+	}
 	if view != was && p.groups > 0 {
 		e.counters.changes++
 		e.all.each(func(g *group) { e.peerChanged(g, p, was) })

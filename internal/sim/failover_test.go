@@ -69,3 +69,48 @@ func TestHandoverIsNotCountedAsAnElection(t *testing.T) {
 		s.check(stats.Handovers == 1 && stats.Elections == 0, "the handover was miscounted")
 	})
 }
+
+func TestQuietGroupLeavesAStalledLeaderThatIsQuickToAnswer(t *testing.T) {
+	perform(t, func(s *scene) {
+		other := s.create(s.d, s.a)
+		other.hurt = true
+		s.awaitSilence()
+		s.run(5 * time.Second)
+		s.a.stalled = true
+		s.begin(s.a, other, call{write: true})
+		for range 100 {
+			// The followers hear each other a little later than they hear the leader.
+			s.link(s.b, s.c).busyUntil = s.now + 30*time.Millisecond
+			s.link(s.c, s.b).busyUntil = s.now + 30*time.Millisecond
+			s.run(15 * time.Millisecond)
+		}
+		s.check(s.status(s.b).Leading || s.status(s.c).Leading, "the stalled node still leads")
+		s.a.stalled = false
+	})
+}
+
+func TestBusyLeaderGoesAroundACutLinkOnce(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.run(3 * time.Second)
+		term := s.status(s.a).Term
+		s.cut(s.a, s.b)
+		for end := s.now + 8*time.Second; s.now < end && s.err == nil; s.run(50 * time.Millisecond) {
+			s.writeAtOneOf(s.a, s.c)
+		}
+		s.check(s.status(s.c).Leading && s.status(s.c).Term == term+1, "c did not take over, once")
+		s.mend(s.a, s.b)
+	})
+}
+
+func TestQuietGroupSleepsThroughACutLink(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.run(6 * time.Second)
+		s.cut(s.a, s.b)
+		s.run(2 * time.Second)
+		stats := s.b.process.engine.Stats()
+		s.check(stats.Awake+stats.Backlog == 0 && s.status(s.a).Leading, "b keeps campaigning")
+		s.a.crash(true)
+		s.until("an election", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
+		s.mend(s.a, s.b)
+	})
+}
