@@ -48,9 +48,10 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 }
 
 // congested reports whether the log has no room for more of g's entries. A unit that has begun is
-// let through, because the log cannot be freed until it ends.
+// let through once all before it is checkpointed, because no more can be freed until it ends.
 func (e *Engine) congested(g *group) bool {
-	return e.log.Buffered() > maxUnsynced || e.log.Full(e.writer.incoming) && !g.file.unit.inUnit()
+	holdsLog := g.file.unit.inUnit() && g.file.lastDelta <= g.log.Base().Index
+	return e.log.Buffered() > maxUnsynced || e.log.Full(e.writer.incoming) && !holdsLog
 }
 
 // opensTerm reports whether an append is from a leader that has yet to commit in its term. It is
