@@ -56,6 +56,8 @@ type File interface {
 	// Allocate grows the file to size and reserves the space, so that writes inside it cannot
 	// find the disk full.
 	Allocate(size int64) error
+	// Prefetch hints that a range is about to be read. It does not wait for the disk.
+	Prefetch(off, size int64)
 	// Sync makes the file's bytes and size durable.
 	Sync() error
 }

@@ -194,6 +194,8 @@ func (f *memFile) Truncate(size int64) error {
 	return f.do(OpTruncate, func() error { return f.resize(size) })
 }
 
+func (f *memFile) Prefetch(_, _ int64) {}
+
 func (f *memFile) Allocate(size int64) error {
 	return f.do(OpAllocate, func() error { return f.resize(max(size, f.node.now.size)) })
 }

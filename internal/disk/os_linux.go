@@ -40,6 +40,12 @@ func (f osFile) Allocate(size int64) error {
 	return err
 }
 
+func (f osFile) Prefetch(off, size int64) {
+	_ = f.call("fadvise", func(fd int) error { // only a hint
+		return unix.Fadvise(fd, off, size, unix.FADV_WILLNEED)
+	})
+}
+
 // call runs a system call on the descriptor, which a concurrent Close cannot recycle meanwhile.
 func (f osFile) call(name string, call func(fd int) error) error {
 	conn, err := f.SyscallConn()

@@ -270,6 +270,31 @@ func BenchmarkOpen(b *testing.B) {
 	}
 }
 
+// BenchmarkCatchUp reads a quarter of the groups back from a log that is not in the cache.
+func BenchmarkCatchUp(b *testing.B) {
+	const groups, each, size = 240, 110, 4500
+	for range b.N {
+		b.StopTimer()
+		l := must(Open(must(disk.NewOS(b.TempDir())), "log", Options{SegmentSize: 64 << 20}))
+		for g := range uint64(groups) {
+			l.Create(g+1, Base{}, State{})
+		}
+		streams := l.Streams()
+		for i := range groups * each {
+			if appendOne(streams[rand.IntN(groups)], size); i%30 == 29 {
+				round(l, 1<<40)
+			}
+		}
+		b.StartTimer()
+		for _, s := range streams[:groups/4] {
+			must(s.Read(1, s.Last()+1, 1<<20).Run())
+		}
+		b.StopTimer()
+		b.SetBytes(groups / 4 * each * size)
+		check(l.Close())
+	}
+}
+
 func TestShrinkLeavesOnlyWhatIsNeeded(t *testing.T) {
 	mem := newMem()
 	l := must(Open(mem, "log", tiny))

@@ -46,18 +46,19 @@ func (r *Read) Run() ([]Entry, error) {
 	files := reader{segments: r.segments}
 	defer files.close()
 
+	// The log is written past the cache, so most of these come from the disk. Asked for together,
+	// they cost one wait instead of one each.
+	for refs := range r.runs {
+		files.prefetch(refs[0].pos, refs[len(refs)-1].end())
+	}
 	entries := make([]Entry, 0, len(r.entries))
-	for refs := r.entries; len(refs) > 0; {
-		n := 1
-		for n < len(refs) && refs[n].pos-refs[n-1].end() <= gapAllowedFor(refs[n]) {
-			n++
-		}
+	for refs := range r.runs {
 		start := refs[0].pos
-		buf := make([]byte, refs[n-1].end()-start)
+		buf := make([]byte, refs[len(refs)-1].end()-start)
 		if err := files.readAt(buf, start); err != nil {
 			return nil, err
 		}
-		for _, e := range refs[:n] {
+		for _, e := range refs {
 			index := r.first + uint64(len(entries))
 			data := slices.Clip(buf[e.pos-start+crcSize : e.end()-start])
 			if le.Uint32(buf[e.pos-start:]) != entryCRC(data, e.pos) {
@@ -69,9 +70,22 @@ func (r *Read) Run() ([]Entry, error) {
 			}
 			entries = append(entries, Entry{index, e.term, e.kind, data})
 		}
-		refs = refs[n:]
 	}
 	return entries, nil
+}
+
+// runs yields the entries in groups that lie close enough together for one read.
+func (r *Read) runs(yield func([]entryRef) bool) {
+	for refs := r.entries; len(refs) > 0; {
+		n := 1
+		for n < len(refs) && refs[n].pos-refs[n-1].end() <= gapAllowedFor(refs[n]) {
+			n++
+		}
+		if !yield(refs[:n]) {
+			return
+		}
+		refs = refs[n:]
+	}
 }
 
 // gapAllowedFor also keeps the memory that a read holds in proportion to what it returns.

@@ -214,6 +214,13 @@ type reader struct {
 	cursor
 }
 
+// prefetch covers as much of [from, to) as is in one file. Errors are left for the read to find.
+func (r *reader) prefetch(from, to int64) {
+	if f, err := r.seek(r.segments, from, disk.Existing); err == nil {
+		f.Prefetch(from%r.segments.size, to-from)
+	}
+}
+
 func (r *reader) readAt(buf []byte, pos int64) error {
 	size := r.segments.size
 	for len(buf) > 0 {
