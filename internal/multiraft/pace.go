@@ -14,11 +14,11 @@ const (
 	// that was away gains on its leaders only by what it pulls beyond what they write.
 	supplyFloor, pullFloor = 8 << 20, 32 << 20
 	// replayFloor is the entries that are read back from the log into their files.
-	replayFloor = 32 << 20
+	replayFloor = 48 << 20
 
 	// A pace rises by its floor every paceRise, up to maxPace times it, and falls in paceFall.
 	maxPace            = 4
-	paceRise, paceFall = time.Second, 100 * time.Millisecond
+	paceRise, paceFall = 500 * time.Millisecond, 200 * time.Millisecond
 	// paceBurst is how much unused time a pace can save up.
 	paceBurst = 50 * time.Millisecond
 
@@ -59,8 +59,25 @@ func (e *Engine) NoteCPU(share float64) { e.cpu = uint64(100 * share) }
 // somebody does wait for, but not so long that the log fills.
 func (e *Engine) mayReplay(g *group) bool {
 	e.earn(&e.replays, replayFloor, e.cpu)
-	return e.logFilling() || g.log.Age() > e.limits.Log*3/4 ||
+	return e.logFilling() || e.holdsLogBack(g) ||
 		e.replays.credit > 0 && (len(e.hurried.groups) == 0 || e.files.working == 0)
+}
+
+// holdsLogBack reports whether the log will fill unless g's file is soon replayed and synced.
+func (e *Engine) holdsLogBack(g *group) bool { return g.log.Age() > e.limits.Log*5/8 }
+
+// replayRank orders replays: first to free the log, then those that clients may want, then by age.
+func (e *Engine) replayRank(g *group) int64 {
+	return g.log.Age() + int64(bit(e.holdsLogBack(g) || e.active(g)))*e.limits.Log
+}
+
+// pullRate is the floor of all pulls together. The last of the log is left to replicas that are
+// level: once it is full they fall behind too, and all that is pulled is dropped.
+func (e *Engine) pullRate() float64 {
+	if e.log.Size() > e.limits.Log*15/16 {
+		return pullFloor / 16
+	}
+	return pullFloor
 }
 
 // A cpuMeter measures the process's use of its CPUs.

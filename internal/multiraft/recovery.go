@@ -123,7 +123,7 @@ func (e *Engine) scheduleRecoveries() {
 	if len(q.byGroup) == 0 || !e.serving() {
 		return
 	}
-	e.earn(&q.pace, pullFloor, e.cpu)
+	e.earn(&q.pace, e.pullRate(), e.cpu)
 	for _, p := range e.peers.list {
 		e.earn(&p.supplier.pace, supplyFloor, p.cpu)
 	}

@@ -203,7 +203,7 @@ func (e *Engine) inspect(g *group) {
 		return
 	}
 	if e.wantsReplay(g) {
-		s.replays = append(s.replays, nominee{g, age + int64(bit(e.active(g)))*e.limits.Log})
+		s.replays = append(s.replays, nominee{g, e.replayRank(g)})
 	}
 	if e.wantsFlush(g) {
 		s.flushes = append(s.flushes, nominee{g, f.pending})
