@@ -39,6 +39,7 @@ const (
 	flagBusy                       // it serves enough writes for recovery to hold back
 	flagSlow                       // its disk works, but too slowly to keep up
 	flagResting                    // its next ping is further off than usual
+	flagJammed                     // its log has no room for entries
 )
 
 // item is a message from one replica to another.

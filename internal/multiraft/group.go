@@ -84,6 +84,8 @@ func (m *member) present() bool { return m.reachable() && !m.absent }
 
 func (m *member) healthy() bool { return m.reachable() && (m.peer == nil || m.peer.view.healthy) }
 
+func (m *member) logging() bool { return m.healthy() && (m.peer == nil || !m.peer.view.jammed) }
+
 func (m *member) roomy() bool { return m.reachable() && (m.peer == nil || !m.peer.view.full) }
 
 // soundDisk reports whether another node's disk is neither full nor slow.

@@ -121,9 +121,9 @@ func (e *Engine) worthSending(g *group, m *pb.Message, lastCommit uint64) bool {
 	if to == nil {
 		return true
 	}
-	// A nearly full disk is spared for as long as the group can do without it, and so is a stalled
-	// one, once it has heard who leads.
-	if !to.roomy() && g.hasQuorum((*member).roomy) || g.sparesStalled(to) && g.established() {
+	// A nearly full disk is spared for as long as the group can do without it, and so is a stuck
+	// log, once it has heard who leads.
+	if !to.roomy() && g.hasQuorum((*member).roomy) || g.spares(to) && g.established() {
 		return false
 	}
 	// Until a follower has answered, Raft repeats all its entries after each heartbeat, and so after
@@ -136,10 +136,11 @@ func (e *Engine) worthSending(g *group, m *pb.Message, lastCommit uint64) bool {
 	return true
 }
 
-// sparesStalled reports whether a follower is unfit, and the group can commit without it. What it
-// was sent would only pile up in its memory. It catches up when its node is healthy again.
-func (g *group) sparesStalled(m *member) bool {
-	return !m.healthy() && g.hasQuorum(func(m *member) bool { return m.healthy() && !m.absent })
+// spares reports whether a follower cannot log entries just now, and the group can commit without
+// it. What it was sent would pile up in its memory, or be dropped and sent again and again. It
+// catches up when its node says that it can.
+func (g *group) spares(m *member) bool {
+	return !m.logging() && g.hasQuorum(func(m *member) bool { return m.logging() && !m.absent })
 }
 
 func (e *Engine) hearFollower(g *group, from *member, m *pb.Message) {
@@ -189,7 +190,7 @@ func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 	g.eachFollower(func(m *member, progress tracker.Progress) {
 		if m.peer != p {
 			// One that was spared may now have to stand in.
-			needed = needed || m.reachable() && !m.healthy() && !g.sparesStalled(m)
+			needed = needed || m.reachable() && !m.logging() && !g.spares(m)
 			return
 		}
 		m.offeredAt = 0
@@ -220,7 +221,7 @@ func (e *Engine) tickLeader(g *group) bool {
 	var beat, behind, recovering bool
 	g.eachFollower(func(m *member, progress tracker.Progress) {
 		switch {
-		case !m.reachable() || m.absent && !m.Learner || g.sparesStalled(m):
+		case !m.reachable() || m.absent && !m.Learner || g.spares(m):
 		case m.absent || m.damaged || progress.Next < g.firstInMemory():
 			beat = e.offer(g, m, progress) && !m.absent || beat
 			recovering = true

@@ -73,7 +73,7 @@ type peerView struct {
 	boot uint64
 	// reachable peers are sent messages. healthy ones are also fit to lead.
 	reachable, healthy bool
-	full               bool
+	full, jammed       bool
 }
 
 type peerTable struct {
@@ -177,6 +177,7 @@ func (e *Engine) tickPeers() {
 func (e *Engine) judge(p *peer) {
 	was, view := p.view, peerView{boot: p.witnessed.boot, full: p.flags&flagFull != 0}
 	view.reachable = p.heard && p.flags&(flagHearsYou|flagStarting) == flagHearsYou
+	view.jammed = p.flags&flagJammed != 0
 	view.healthy = view.reachable && p.flags&flagStalled == 0
 	if p.view = view; view.reachable != was.reachable {
 		p.viewSince = e.now
@@ -243,6 +244,7 @@ func (e *Engine) ownFlags() flags {
 		flagStalled*flags(bit(e.stalled())) |
 		flagLeaving*flags(bit(e.leaving)) |
 		flagResting*flags(bit(e.peers.nextPing-e.now > pingEvery)) |
+		flagJammed*flags(bit(e.now < e.writer.jammedUntil)) |
 		flagSlow*flags(bit(e.slow())) |
 		flagFull*flags(bit(e.full.Load())) |
 		flagBusy*flags(bit(e.counters.busy()))

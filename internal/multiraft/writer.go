@@ -29,6 +29,8 @@ type logWriter struct {
 	slowUntil time.Duration
 	// stalledUntil bridges the moment between two writes that hang.
 	stalledUntil time.Duration
+	// jammedUntil asks leaders to hold back entries, since some had to be dropped.
+	jammedUntil time.Duration
 
 	// incoming is the entries that Raft has been handed in this round, and the log not yet.
 	incoming int

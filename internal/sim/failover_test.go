@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"strings"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // rush has a node write and read for a while, and returns what that sent to another.
@@ -112,5 +116,24 @@ func TestQuietGroupSleepsThroughACutLink(t *testing.T) {
 		s.a.crash(true)
 		s.until("an election", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
 		s.mend(s.a, s.b)
+	})
+}
+
+func TestFollowerWithAFullLogIsSpared(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.b.trap = func(op disk.Op, name string) error {
+			if op == disk.OpWrite && strings.HasPrefix(name, "db/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		for s.status(s.b).Applied+2 >= s.status(s.a).Applied && s.err == nil {
+			s.rush(s.a, s.b, time.Millisecond)
+		}
+		sent := 0
+		s.link(s.a, s.b).watch = func(frame string) { sent += strings.Count(frame, "MsgApp{") }
+		s.rush(s.a, s.b, 3*time.Second)
+		s.check(sent < 30, "the leader keeps sending what is dropped")
+		s.b.trap = nil
 	})
 }

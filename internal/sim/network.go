@@ -25,6 +25,8 @@ type link struct {
 	// busyUntil is when the last frame arrives. Only a delayed one does not wait its turn.
 	busyUntil time.Duration
 	bytes     int // sent so far
+	// watch, if set, is shown each frame that arrives.
+	watch func(frame string)
 }
 
 func (w *world) link(from, to *node) *link { return &w.links[from.index][to.index] }
@@ -69,6 +71,9 @@ func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
 		if err != nil {
 			w.failf("wire: %s sent a frame that does not decode: %v", from.name, err)
 			return
+		}
+		if watch := w.link(from, to).watch; watch != nil {
+			watch(frame.String())
 		}
 		to.call(func(p *process) {
 			if w.trace != nil {
