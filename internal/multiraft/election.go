@@ -73,7 +73,12 @@ func (e *Engine) seekLeader(g *group) bool {
 	el := &g.election
 	rank := e.rank(g)
 	if el.due == 0 {
-		el.due = e.now + time.Duration(rank)*campaignStep
+		el.due = e.now
+		// The other replicas of a quiet group are asleep, and all callers ask the same one first.
+		alone := len(g.requests) > 0 && !e.active(g) && g.log.Last() > 1
+		if !alone || g.file.damaged {
+			el.due += time.Duration(rank) * campaignStep
+		}
 	}
 	if e.now < el.due || e.stalled() || !e.serving() {
 		return true
@@ -139,6 +144,7 @@ func (e *Engine) rank(g *group) int {
 func (e *Engine) considerPreVote(g *group, m *pb.Message) bool {
 	from := m.GetFrom()
 	e.forgetLeader(g, from)
+	e.suspect(e.leaderOf(g))
 	// A candidate that has seen a later term than the leader's knows better than we do.
 	// And a leader without a quorum gives way: the candidate may know a later configuration.
 	// So does a stalled one, whose heartbeat would only end each campaign that it has asked for.

@@ -166,9 +166,22 @@ func (e *Engine) tickPeers() {
 		if !p.watched() {
 			p.watchedSince = e.now
 		}
-		patience := silentAfter + restPause*time.Duration(bit(p.flags&flagResting != 0))
+		patience := p.patience()
 		p.heard = p.heard && e.now-p.heardAt < patience
 		p.pingNow = p.pingNow || ping && (p.watched() || e.now-p.askedAt < patience)
+		e.judge(p)
+	}
+}
+
+func (p *peer) patience() time.Duration {
+	return silentAfter + restPause*time.Duration(bit(p.flags&flagResting != 0))
+}
+
+// suspect takes another node's word that a peer is silent, if this one was about to say the same.
+// Otherwise the first to notice would be turned down, and have to campaign again.
+func (e *Engine) suspect(p *peer) {
+	if p != nil && e.now-p.heardAt >= p.patience()-tick {
+		p.heard = false
 		e.judge(p)
 	}
 }

@@ -137,3 +137,30 @@ func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 		s.b.trap = nil
 	})
 }
+
+func TestAnyReplicaOfAQuietGroupCampaignsAtOnceForARequest(t *testing.T) {
+	for _, asked := range []int{1, 2} {
+		perform(t, func(s *scene) {
+			s.run(6 * time.Second)
+			s.cut(s.a, s.nodes[asked]) // so that the other has no reason to wake
+			s.run(2 * time.Second)
+			began := s.now
+			s.finish(s.begin(s.nodes[asked], s.db, call{}))
+			s.check(s.now-began < 50*time.Millisecond, "it waited for a replica that was asleep")
+			s.mend(s.a, s.nodes[asked])
+		})
+	}
+}
+
+func TestSurvivorsOfASilentLeaderElectAtTheFirstTry(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.rush(s.a, s.b, time.Second)
+		turnedDown := false
+		watch := func(frame string) { turnedDown = turnedDown || strings.Contains(frame, "led{") }
+		s.link(s.b, s.c).watch, s.link(s.c, s.b).watch = watch, watch
+		s.cut(s.a, s.b, s.c)
+		s.until("an election", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
+		s.check(!turnedDown, "the first to notice was turned down")
+		s.mend(s.a, s.b, s.c)
+	})
+}
