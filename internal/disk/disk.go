@@ -25,6 +25,9 @@ const (
 	// Direct bypasses the page cache where the file system can. Offsets, lengths and buffers
 	// must then be multiples of Alignment.
 	Direct Mode = 1 << 1
+	// Scattered stops the kernel from guessing what will be read next. Its guesses fill the page
+	// cache with the neighbours of each page that is wanted.
+	Scattered Mode = 1 << 2
 )
 
 // Alignment is the granularity of Direct files.
@@ -56,8 +59,17 @@ type File interface {
 	// Allocate grows the file to size and reserves the space, so that writes inside it cannot
 	// find the disk full.
 	Allocate(size int64) error
-	// Prefetch hints that a range is about to be read. It does not wait for the disk.
-	Prefetch(off, size int64)
 	// Sync makes the file's bytes and size durable.
 	Sync() error
+
+	// The rest changes only when the disk works, not what a read returns or a crash leaves.
+
+	// ReadCached fills p if that takes no wait for the disk, and reports whether it did. Unlike
+	// the other methods, it must not run at the same time as Close.
+	ReadCached(p []byte, off int64) bool
+	// Prefetch starts reading a range into memory.
+	Prefetch(off, length int64)
+	// WriteBack hands a range's changes to the disk, which leaves less for Sync to do. It fails
+	// as Sync does.
+	WriteBack(off, length int64) error
 }

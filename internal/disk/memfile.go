@@ -194,8 +194,6 @@ func (f *memFile) Truncate(size int64) error {
 	return f.do(OpTruncate, func() error { return f.resize(size) })
 }
 
-func (f *memFile) Prefetch(_, _ int64) {}
-
 func (f *memFile) Allocate(size int64) error {
 	return f.do(OpAllocate, func() error { return f.resize(max(size, f.node.now.size)) })
 }
@@ -226,3 +224,10 @@ func (f *memFile) Close() error {
 	f.disk.handles--
 	return nil
 }
+
+// Nothing counts as cached, so that every read is one that a test can fail. A write-back promises
+// nothing, and a power loss may keep any unsynced sector as it is.
+
+func (f *memFile) ReadCached([]byte, int64) bool     { return false }
+func (f *memFile) Prefetch(off, length int64)        {}
+func (f *memFile) WriteBack(off, length int64) error { return nil }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -82,7 +83,11 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return osFile{f, mode&Direct != 0}, nil
+	file := &osFile{File: f, fd: f.Fd()}
+	if mode&Scattered != 0 {
+		file.adviseScattered()
+	}
+	return file, nil
 }
 
 func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
@@ -128,10 +133,12 @@ func syncError(err error) error {
 
 type osFile struct {
 	*os.File
-	direct bool
+	fd uintptr
+	// blind is set once the file system has said that it cannot tell what is in memory.
+	blind atomic.Bool
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -139,10 +146,16 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f osFile) Sync() error { return syncError(f.syncData()) }
+func (f *osFile) Sync() error { return syncError(f.syncData()) }
+
+// readBlind is ReadCached where all that can be done is to hope.
+func (f *osFile) readBlind(p []byte, off int64) bool {
+	n, _ := f.ReadAt(p, off)
+	return n == len(p)
+}
 
 // fill allocates the slow way, for file systems that cannot reserve space without writing it.
-func (f osFile) fill(size int64) error {
+func (f *osFile) fill(size int64) error {
 	at, err := f.Size()
 	zeros := Aligned(1 << 20)
 	for ; at < size && err == nil; at += int64(len(zeros)) {

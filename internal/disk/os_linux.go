@@ -3,33 +3,50 @@ package disk
 import (
 	"errors"
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const directFlag = unix.O_DIRECT
 
-// syncSlice is how much of a file is written back at a time. A plain fdatasync queues every dirty
-// page at once, and a write to the log then waits behind them all.
-const syncSlice = 2 << 20
+func (f *osFile) syncData() error { return f.call("fdatasync", unix.Fdatasync) }
 
-func (f osFile) syncData() error {
-	if !f.direct {
-		size, err := f.Size()
-		for at := int64(0); at+syncSlice < size && err == nil; at += syncSlice {
-			err = f.call("sync_file_range", func(fd int) error {
-				return unix.SyncFileRange(fd, at, syncSlice, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
-			})
-		}
-		// A write error is reported only once, so one seen here is the sync's.
-		if err != nil && !errors.Is(err, unix.ENOSYS) {
-			return err
-		}
+func (f *osFile) WriteBack(off, length int64) error {
+	err := f.call("sync_file_range", func(fd int) error {
+		return unix.SyncFileRange(fd, off, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
+	if errors.Is(err, unix.ENOSYS) {
+		return nil
 	}
-	return f.call("fdatasync", unix.Fdatasync)
+	// A write error is reported only once, so one seen here is the sync's.
+	return syncError(err)
 }
 
-func (f osFile) Allocate(size int64) error {
+func (f *osFile) ReadCached(p []byte, off int64) bool {
+	if f.blind.Load() || len(p) == 0 {
+		return f.readBlind(p, off)
+	}
+	vector := unix.Iovec{Base: &p[0]}
+	vector.SetLen(len(p))
+	n, _, errno := unix.Syscall6(unix.SYS_PREADV2, f.fd, uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(off), uintptr(off>>32), unix.RWF_NOWAIT)
+	if errno == unix.EOPNOTSUPP || errno == unix.ENOSYS {
+		f.blind.Store(true)
+		return f.readBlind(p, off)
+	}
+	return errno == 0 && int(n) == len(p)
+}
+
+func (f *osFile) Prefetch(off, length int64) { f.advise(off, length, unix.FADV_WILLNEED) }
+func (f *osFile) adviseScattered()           { f.advise(0, 0, unix.FADV_RANDOM) }
+
+// advise may fail: that costs only time.
+func (f *osFile) advise(off, length int64, advice int) {
+	_ = f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, off, length, advice) })
+}
+
+func (f *osFile) Allocate(size int64) error {
 	if size == 0 {
 		return nil
 	}
@@ -40,14 +57,8 @@ func (f osFile) Allocate(size int64) error {
 	return err
 }
 
-func (f osFile) Prefetch(off, size int64) {
-	_ = f.call("fadvise", func(fd int) error { // only a hint
-		return unix.Fadvise(fd, off, size, unix.FADV_WILLNEED)
-	})
-}
-
 // call runs a system call on the descriptor, which a concurrent Close cannot recycle meanwhile.
-func (f osFile) call(name string, call func(fd int) error) error {
+func (f *osFile) call(name string, call func(fd int) error) error {
 	conn, err := f.SyscallConn()
 	if err != nil {
 		return err

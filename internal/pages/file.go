@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
@@ -16,12 +17,38 @@ type file struct {
 	store  *Store
 	hashes *hashes // changed by Flush alone, under store.mu
 
+	// scanEnd is the offset after the last read that missed the page cache, and after what was
+	// fetched with it; scanned is the length of that.
+	scanEnd, scanned atomic.Int64
+
 	users   int           // guarded by Pool.mu
 	element *list.Element // in Pool.open
 }
 
 // close ignores the error: whatever close could report, the next Sync reports too.
 func (f *file) close() { _ = f.Close() }
+
+// maxReadAhead bounds what one read fetches on the guess that a scan is under way.
+const maxReadAhead = 1 << 20
+
+// read fills p like readPadded, and calls beforeWaiting if it has to go to the disk.
+func (f *file) read(p []byte, off int64, beforeWaiting func()) error {
+	if f.ReadCached(p, off) {
+		return nil
+	}
+	// A scan of one table skips the pages of the others, and those that are in memory.
+	length, last := int64(len(p)), f.scanned.Load()
+	if gap := off - f.scanEnd.Load(); gap >= -last && gap <= max(last, 4*blockSize) {
+		length = max(length, min(4*last, maxReadAhead))
+		f.Prefetch(off, length)
+	}
+	f.scanEnd.Store(off + length)
+	f.scanned.Store(length)
+	if beforeWaiting != nil {
+		beforeWaiting()
+	}
+	return readPadded(f, p, off)
+}
 
 // readPadded fills p, with zeros where the file has ended.
 func readPadded(f disk.File, p []byte, off int64) error {
@@ -71,7 +98,7 @@ func (s *Store) acquire() (*file, error) {
 
 func (s *Store) openData(v Version) (disk.File, error) {
 	fsys, name := s.pool.fs, dataPath(s.dir, s.name)
-	f, err := fsys.Open(name, disk.Existing)
+	f, err := fsys.Open(name, disk.Scattered)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return f, err
 	}
@@ -83,13 +110,13 @@ func (s *Store) openData(v Version) (disk.File, error) {
 		if err := s.pool.unstage(s.dir); err != nil {
 			return nil, err
 		}
-		return fsys.Open(name, disk.Create)
+		return fsys.Open(name, disk.Create|disk.Scattered)
 	}
 	// A crash came between the log record that names a staged copy and its rename. A lost rename is
 	// done again, so there is no sync here, whose failure only a reader might see.
 	err = fsys.Rename(path.Join(s.dir, stagedName), name)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		f, err = fsys.Open(name, disk.Existing)
+		f, err = fsys.Open(name, disk.Scattered)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, damaged("%w", err)

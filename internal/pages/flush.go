@@ -13,6 +13,7 @@ type flush struct {
 	head    *Head // may be nil
 	index   uint64
 	blurred bool
+	fetched int64 // the blocks below it that the plan changes have been asked of the disk
 	buffer  [writeBlocks * blockSize]byte
 }
 
@@ -88,6 +89,7 @@ func (s *Store) advance(n int, v Version) {
 		s.index, bytes = c.index, bytes+c.size()
 	}
 	s.flushed = v
+	s.spool.releaseThrough(s.index)
 	s.pendingBytes.Add(-bytes)
 	if s.pending = slices.Delete(s.pending, 0, n); len(s.pending) == 0 && cap(s.pending) > 512 {
 		s.pending = nil
@@ -96,12 +98,13 @@ func (s *Store) advance(n int, v Version) {
 
 func (f *flush) recycle() {
 	clear(f.patches)
-	f.store, f.file, f.head = nil, nil, nil
+	f.store, f.file, f.head, f.fetched = nil, nil, nil, 0
 	flushes.Put(f)
 }
 
 func (f *flush) run(commits []commit) error {
 	from := f.store.flushed
+	f.store.pool.options.Yield()
 	if err := f.build(from, commits); err != nil {
 		return err
 	}
@@ -166,6 +169,7 @@ func (f *flush) cut(end int64) error {
 
 // patch rewrites adjacent blocks, with at most one read and one write.
 func (f *flush) patch(span []change) error {
+	f.store.pool.options.Yield()
 	first := span[0].block()
 	var ready [writeBlocks]bool
 	lo, hi := len(span), 0 // the blocks to read
@@ -184,8 +188,7 @@ func (f *flush) patch(span []change) error {
 	}
 	if lo < hi {
 		clear(ready[lo:hi])
-		err := readPadded(f.file, f.buffer[lo*blockSize:hi*blockSize], (first+int64(lo))*blockSize)
-		if err != nil {
+		if err := f.read(f.buffer[lo*blockSize:hi*blockSize], first+int64(lo)); err != nil {
 			return err
 		}
 	}
@@ -207,6 +210,27 @@ func (f *flush) patch(span []change) error {
 	off := first * blockSize
 	_, err := f.file.WriteAt(f.buffer[:min(int64(len(span))*blockSize, f.to.Size-off)], off)
 	return err
+}
+
+// fetchAhead is how many blocks a flush asks of the disk at once.
+const fetchAhead = 32
+
+// read fills p from a block on. If the page cache lacks that, it probably lacks the plan's next
+// blocks too, and the disk can fetch them side by side.
+func (f *flush) read(p []byte, no int64) error {
+	if f.file.ReadCached(p, no*blockSize) {
+		return nil
+	}
+	if no >= f.fetched {
+		keys := f.from(no)
+		for n := 0; n < fetchAhead && len(keys) > 0 && keys[0].block() < f.floor; n++ {
+			var c change
+			c, keys = firstChange(keys)
+			f.file.Prefetch(c.block()*blockSize, blockSize)
+			f.fetched = c.block() + 1
+		}
+	}
+	return readPadded(f.file, p, no*blockSize)
 }
 
 func (f *flush) block(i int) *[blockSize]byte { return (*[blockSize]byte)(f.buffer[i*blockSize:]) }

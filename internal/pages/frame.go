@@ -1,18 +1,30 @@
 package pages
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 )
 
-// maxSpareFrames bounds the free list at 16 MiB. The garbage collector gets the rest.
-const maxSpareFrames = 4096
+// Frames are made a slab at a time. Tens of thousands of objects of their own would be most of
+// what the garbage collector has to visit.
+const (
+	slabFrames = 64
+	// maxEmptySlabs bounds what is kept of unused slabs at 16 MiB.
+	maxEmptySlabs = 64
+)
 
 // A frame is an image of a block in memory. It never changes once it is filled, so heads and
 // snapshots share it freely. The nil frame is a block of zeros.
 type frame struct {
-	data *[blockSize]byte // allocated apart: it fits a size class and has nothing to scan
+	data *[blockSize]byte
+	slab *slab
 	refs atomic.Int32
+}
+
+type slab struct {
+	frames [slabFrames]frame
+	inUse  int // guarded by frames.mu
 }
 
 // unread stands for a block that a truncation dropped without reading it.
@@ -36,24 +48,37 @@ func (f *frame) retain() *frame {
 type frames struct {
 	inUse atomic.Int64
 
-	mu    sync.Mutex
-	spare []*frame
+	mu         sync.Mutex
+	spare      []*frame // all that are not in use
+	emptySlabs int      // those with no frame in use
 }
 
 // get returns a frame with one reference and arbitrary contents.
 func (fs *frames) get() *frame {
 	fs.inUse.Add(1)
-	var f *frame
 	fs.mu.Lock()
-	if n := len(fs.spare) - 1; n >= 0 {
-		f, fs.spare[n], fs.spare = fs.spare[n], nil, fs.spare[:n]
+	if len(fs.spare) == 0 {
+		fs.addSlab()
+	}
+	n := len(fs.spare) - 1
+	f := fs.spare[n]
+	fs.spare[n], fs.spare = nil, fs.spare[:n]
+	if f.slab.inUse++; f.slab.inUse == 1 {
+		fs.emptySlabs--
 	}
 	fs.mu.Unlock()
-	if f == nil {
-		f = &frame{data: new([blockSize]byte)}
-	}
 	f.refs.Store(1)
 	return f
+}
+
+func (fs *frames) addSlab() {
+	s, data := new(slab), new([slabFrames][blockSize]byte)
+	for i := range s.frames {
+		f := &s.frames[i]
+		f.data, f.slab = &data[i], s
+		fs.spare = append(fs.spare, f)
+	}
+	fs.emptySlabs++
 }
 
 func (fs *frames) release(f *frame) {
@@ -62,8 +87,13 @@ func (fs *frames) release(f *frame) {
 	}
 	fs.inUse.Add(-1)
 	fs.mu.Lock()
-	if len(fs.spare) < maxSpareFrames {
-		fs.spare = append(fs.spare, f)
+	fs.spare = append(fs.spare, f)
+	if f.slab.inUse--; f.slab.inUse == 0 {
+		fs.emptySlabs++
+	}
+	if fs.emptySlabs > maxEmptySlabs {
+		fs.spare = slices.DeleteFunc(fs.spare, func(f *frame) bool { return f.slab.inUse == 0 })
+		fs.emptySlabs = 0
 	}
 	fs.mu.Unlock()
 }

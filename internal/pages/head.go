@@ -16,6 +16,8 @@ type Head struct {
 	store  *Store
 	closed atomic.Bool
 
+	beforeWaiting func()
+
 	mu sync.Mutex // held over reads from the file, so Close only ever tries it
 	overlay
 	extent
@@ -98,6 +100,10 @@ func (h *Head) reap() {
 		h.mu.Unlock()
 	}
 }
+
+// BeforeWaiting has the head call f, unless it is nil, whenever it is about to wait for the disk.
+// f must not use the head.
+func (h *Head) BeforeWaiting(f func()) { h.beforeWaiting = f }
 
 // Size returns the size of the file as the head shows it.
 func (h *Head) Size() int64 { return h.size }
@@ -289,7 +295,7 @@ func (h *Head) load(no int64) (*block, error) {
 	}
 	defer h.pool.done(file)
 	f, hash := h.pool.frames.get(), file.hashOf(no)
-	if err = readPadded(file, f.data[:], no*blockSize); err == nil {
+	if err = file.read(f.data[:], no*blockSize, h.beforeWaiting); err == nil {
 		err = h.store.verify(no, f.data, hash)
 	}
 	if h.closed.Load() {

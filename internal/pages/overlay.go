@@ -4,7 +4,7 @@ const (
 	// A head caches between these many blocks, depending on how full the pool is. It needs the
 	// old image of each block that SQLite writes, which SQLite may have read long ago.
 	minCached = 16
-	maxCached = 256
+	maxCached = 64
 )
 
 // A block is a head's record of one block. It is cached, and may be dropped at any time, exactly
@@ -32,7 +32,7 @@ type overlay struct {
 	held   []*block
 	cache  block // sentinel of a ring: cache.newer is the oldest block
 	cached int
-	spare  *block // the last record dropped; a cache miss usually follows
+	spare  []*block // unused records, which like frames are made many at a time
 }
 
 func (o *overlay) init(pool *Pool) {
@@ -42,10 +42,15 @@ func (o *overlay) init(pool *Pool) {
 
 // add records a block that the caller will make dirty or cache.
 func (o *overlay) add(no int64, f *frame, hash uint64) *block {
-	b := o.spare
-	if o.spare = nil; b == nil {
-		b = new(block)
+	if len(o.spare) == 0 {
+		records := make([]block, min(max(len(o.blocks)/2, minCached), 256))
+		for i := range records {
+			o.spare = append(o.spare, &records[i])
+		}
 	}
+	n := len(o.spare) - 1
+	b := o.spare[n]
+	o.spare = o.spare[:n]
 	*b = block{no: no, now: f, hash: hash}
 	o.blocks[no] = b
 	return b
@@ -54,7 +59,7 @@ func (o *overlay) add(no int64, f *frame, hash uint64) *block {
 func (o *overlay) drop(b *block) {
 	o.pool.frames.release(b.now)
 	delete(o.blocks, b.no)
-	o.spare = b
+	b.now, o.spare = nil, append(o.spare, b)
 }
 
 // keep caches a block if nothing else keeps it, and drops others to make room.

@@ -87,13 +87,19 @@ func (p *plan) changes(yield func(change) bool) {
 	}
 }
 
+// from returns the keys from a block on.
+func (p *plan) from(no int64) []key {
+	i, _ := slices.BinarySearch(p.keys, key(no)<<32)
+	return p.keys[i:]
+}
+
 // find returns a block's change, or nil.
 func (p *plan) find(no int64) change {
-	i, _ := slices.BinarySearch(p.keys, key(no)<<32)
-	if i == len(p.keys) || p.keys[i].block() != no {
+	keys := p.from(no)
+	if len(keys) == 0 || keys[0].block() != no {
 		return nil
 	}
-	c, _ := firstChange(p.keys[i:])
+	c, _ := firstChange(keys)
 	return c
 }
 

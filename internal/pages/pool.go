@@ -20,6 +20,9 @@ type Options struct {
 	// MaxSavedBytes bounds the old blocks kept for snapshots (256 MiB). The snapshot that would
 	// exceed it fails with ErrTooOld.
 	MaxSavedBytes int64
+	// Yield is called every few microseconds of Flush and between the slices of a sync, with no
+	// lock held. It may keep them waiting for work that is more urgent.
+	Yield func()
 }
 
 // A Pool holds what a node's stores share: descriptors and memory. It is safe for concurrent use.
@@ -39,6 +42,9 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 1024)
 	o.MaxCacheBytes = cmp.Or(o.MaxCacheBytes, 128<<20)
 	o.MaxSavedBytes = cmp.Or(o.MaxSavedBytes, 256<<20)
+	if o.Yield == nil {
+		o.Yield = func() {}
+	}
 	return &Pool{fs: fs, options: o}
 }
 
@@ -46,6 +52,21 @@ func NewPool(fs disk.FS, o Options) *Pool {
 // caller's to bound, by flushing and by refusing writes.
 func (p *Pool) OverlayBytes() int64 {
 	return max(0, p.frames.inUse.Load()*blockSize-p.cached.Load()-p.saved.Load())
+}
+
+// syncSlice is how much of a file is written back at a time. A plain sync queues every dirty page
+// at once, and a write to the log then waits behind them all.
+const syncSlice = 2 << 20
+
+// sync makes a file of some size durable, a slice at a time.
+func (p *Pool) sync(f disk.File, size int64) error {
+	for at := int64(0); at < size && size > syncSlice; at += syncSlice {
+		p.options.Yield()
+		if err := f.WriteBack(at, syncSlice); err != nil {
+			return err
+		}
+	}
+	return f.Sync()
 }
 
 // use returns s's open file, or nil. The caller must call done.

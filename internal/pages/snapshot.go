@@ -57,6 +57,7 @@ func (s *Store) pin() *Snapshot {
 	if s.blurred {
 		v.err = errBlurred
 	}
+	s.spool.pin()
 	s.snapshots = append(s.snapshots, v)
 	return v
 }
@@ -151,7 +152,7 @@ func (v *Snapshot) start(no int64, block *[blockSize]byte) (image, error) {
 	}
 	defer v.store.pool.done(f)
 	hash := f.hashOf(no)
-	readErr := readPadded(f, block[:], no*blockSize)
+	readErr := f.read(block[:], no*blockSize, nil)
 	// Flush saves a block before it writes. If there is still no image, it did not interfere.
 	if img, ok, err := v.copyImage(no, block); ok || err != nil {
 		return img, err

@@ -82,7 +82,7 @@ func (s *Stage) Finish() (Version, error) {
 		return Version{}, err
 	}
 	// These syncs survive a power loss after the log has recorded that the copy is the replica.
-	if err := s.file.Sync(); err != nil {
+	if err := s.pool.sync(s.file, s.version.Size); err != nil {
 		return Version{}, err
 	}
 	if err := s.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName)); err != nil {

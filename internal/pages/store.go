@@ -25,6 +25,7 @@ type Store struct {
 	flushed   Version    // and this version,
 	blurred   bool       // unless a crash left parts of later ones in it
 	pending   []commit   // ascending, all above index
+	spool     spool      // has many of their deltas
 	head      *Head
 	snapshots []*Snapshot
 
@@ -81,7 +82,7 @@ func (p *Pool) Store(dir, name string, index uint64, v Version, blurred bool) *S
 	}
 }
 
-// Commit queues a committed delta for Flush, and keeps it. A nil delta only advances the index.
+// Commit queues a committed delta for Flush, and may keep it. A nil delta only advances the index.
 // The queue is the caller's to bound, by Pending.
 func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 	c := commit{index, delta, rest}
@@ -92,6 +93,10 @@ func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 		c.delta = nil
 	}
 	s.mu.Lock()
+	// A quiet store gets no chunk, which would stay nearly empty.
+	if c.delta != nil && len(c.rest) == 0 && len(c.delta) <= maxSpooled && s.Pending() > chunkSize/2 {
+		c.delta = s.spool.add(index, c.delta)
+	}
 	s.pending = append(s.pending, c)
 	s.pendingBytes.Add(c.size())
 	s.mu.Unlock()
@@ -138,7 +143,7 @@ func (s *Store) Sync() error {
 	}
 	defer s.pool.done(f)
 	// Survives a power loss after the log has dropped the deltas that were flushed.
-	if err := f.Sync(); err != nil {
+	if err := s.pool.sync(f.File, s.flushed.Size); err != nil {
 		return err
 	}
 	if !f.hashes.clean() {
