@@ -34,6 +34,8 @@ type executor struct {
 	batons  batonCodec
 	running atomic.Pointer[sqlite.Conn]
 	stopped atomic.Bool
+	// beforeWaiting is called, on the executor's thread, when a head must go to the disk.
+	beforeWaiting func()
 
 	// Set by load.
 	call     *Call

@@ -8,10 +8,10 @@ import (
 )
 
 // A turn costs much the same for one call as for several: cold caches, a diff, and an entry in
-// three logs. So while the CPU is short, a busy database's calls gather for a moment after each
-// turn. That spends latency where it buys capacity, and none on a node that has CPU to spare.
+// three logs. So while the CPU is short, a busy database's first call waits a moment for
+// others. That spends latency where it buys capacity, and none on a node that has CPU to spare.
 const (
-	// The time between a database's turns grows from nothing to maxGather as the share of the CPU
+	// That wait grows from nothing to maxGather as the share of the CPU
 	// that is in use grows from gatherFrom to gatherFully. Gathering lowers that share in turn.
 	maxGather               = 50 * time.Millisecond
 	gatherFrom, gatherFully = 0.6, 0.88
@@ -42,11 +42,11 @@ func (m *Manager) enqueue(t *tenant, now time.Duration) {
 	if t.calls.Load() > 1 {
 		t.overlapUntil = now + overlapMemory
 	}
-	worthwhile := now < t.turnAt+m.gather.interval && now < t.overlapUntil &&
+	worthwhile := m.gather.interval > 0 && now < t.overlapUntil &&
 		len(t.inbox) < fullTurn && !t.inTransaction
 	switch {
 	case worthwhile && t.state == resting:
-		t.state = gathering
+		t.state, t.gatherFrom = gathering, now
 		m.gather.tenants = append(m.gather.tenants, t)
 	case !worthwhile || t.state != gathering:
 		m.schedule(t, now)
@@ -58,7 +58,7 @@ func (m *Manager) endGathering(now time.Duration) {
 	g := &m.gather
 	g.measure(now)
 	g.tenants = slices.DeleteFunc(g.tenants, func(t *tenant) bool {
-		if t.state == gathering && now >= t.turnAt+g.interval {
+		if t.state == gathering && now >= t.gatherFrom+g.interval {
 			m.schedule(t, now)
 		}
 		return t.state != gathering

@@ -4,49 +4,75 @@ import "time"
 
 // The lane is one worker that gives the ready databases a turn each, in order. One thread that
 // runs everything back to back keeps the processor's caches warm, but must never be stuck. So a
-// turn that is still running after two rounds keeps its thread, and the lane gets a new one.
+// turn that has to wait for the disk, or is still running after two rounds, keeps its thread, and
+// another worker takes the lane.
 const (
 	// roundWait is the longest that a round waits for the worker.
 	roundWait = 4 * time.Millisecond
 	// A turn starts no further call after turnTime, or once it has changed turnBytes.
 	turnTime  = time.Millisecond
 	turnBytes = 4 << 20
+	// With maxAside turns outside the lane, the next that needs the disk waits for it in the lane.
+	// As many workers stay on standby.
+	maxAside = 16
 )
 
-type worker struct {
-	wake   chan struct{} // it has work; sent only while it is not busy
-	rested chan struct{} // it has run out of work
+// lane is guarded by Manager.mu.
+type lane struct {
+	worker  *worker
+	busy    bool          // it has been given work, and has not run out
+	rested  chan struct{} // it has run out
+	turns   uint64        // begun so far
+	watched uint64        // the value of turns when a round last gave up waiting
 
-	// Guarded by Manager.mu.
-	thread  *thread
-	busy    bool
-	turns   uint64 // begun so far
-	watched uint64 // the value of turns when a round last gave up waiting
+	aside   int // turns that have lost the lane and still run
+	standby []*worker
 }
 
-// startWorker gives the lane to a new worker. The caller holds mu.
-func (m *Manager) startWorker() {
-	w := &worker{wake: make(chan struct{}, 1), rested: make(chan struct{}, 1), busy: true}
-	m.worker = w
-	x := m.newExecutor()
+type worker struct {
+	wake   chan struct{} // it has the lane and work, or the Manager is closed
+	thread *thread       // set before its first turn
+	inTurn bool
+}
+
+// passLane gives the lane to another worker, which looks for work. The caller holds mu.
+func (m *Manager) passLane() {
+	l := &m.lane
+	l.busy = true
+	if n := len(l.standby) - 1; n >= 0 {
+		l.worker, l.standby = l.standby[n], l.standby[:n]
+		l.worker.wake <- struct{}{}
+		return
+	}
+	w, x := &worker{wake: make(chan struct{}, 1)}, m.newExecutor()
+	l.worker, x.beforeWaiting = w, func() { m.stepAside(w) }
 	m.goroutines.Go(func() { m.work(w, x) })
 }
 
-// rouse makes the worker look for work. The caller holds Manager.mu.
-func (w *worker) rouse() {
-	if w.busy {
+// rouse makes the lane's worker look for work.
+func (l *lane) rouse() {
+	if l.busy {
 		return
 	}
 	select {
-	case <-w.rested:
+	case <-l.rested:
 	default:
 	}
-	w.busy = true
-	w.wake <- struct{}{}
+	l.busy = true
+	l.worker.wake <- struct{}{}
+}
+
+// close has every worker finish what is ready, and end.
+func (l *lane) close() {
+	l.rouse()
+	for _, w := range l.standby {
+		w.wake <- struct{}{}
+	}
+	l.standby = nil
 }
 
 func (m *Manager) work(w *worker, x *executor) {
-	thread := lockThread()
+	thread, l := lockThread(), &m.lane
 	defer thread.release()
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -54,21 +80,46 @@ func (m *Manager) work(w *worker, x *executor) {
 	w.thread = thread
 	for {
 		switch {
-		case m.ready.len() > 0 && (m.worker == w || m.closed):
-			w.turns++
+		case m.ready.len() > 0 && (l.worker == w || m.closed):
+			l.turns++
+			w.inTurn = true
 			m.ready.pop().takeTurn(x)
+			w.inTurn = false
+			continue
 		case m.closed:
 			return
-		case m.worker != w:
-			m.worker.rouse() // the long turn may have left calls behind
-			return
+		case l.worker == w:
+			l.busy = false
+			l.rested <- struct{}{}
 		default:
-			w.busy = false
-			w.rested <- struct{}{}
-			m.mu.Unlock()
-			<-w.wake
-			m.mu.Lock()
+			if l.aside--; m.ready.len() > 0 {
+				l.rouse() // the turn has left calls behind
+			}
+			if !thread.reprieve() || len(l.standby) >= maxAside {
+				return
+			}
+			l.standby = append(l.standby, w)
 		}
+		m.mu.Unlock()
+		<-w.wake
+		m.mu.Lock()
+	}
+}
+
+// relieve takes the lane from a worker that is in a turn. The caller holds mu.
+func (m *Manager) relieve() {
+	m.lane.aside++
+	m.lane.worker.thread.lowerIfBusy(writerNiceness)
+	m.passLane()
+}
+
+// stepAside is called by a worker that is about to wait for the disk.
+func (m *Manager) stepAside(w *worker) {
+	m.metrics.diskWaits.Inc()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.lane.worker == w && m.ready.len() > 0 && m.lane.aside < maxAside && !m.closed {
+		m.relieve()
 	}
 }
 
@@ -77,33 +128,32 @@ func (m *Manager) work(w *worker, x *executor) {
 func (m *Manager) RunRound() {
 	m.mu.Lock()
 	m.endGathering(m.now())
-	w := m.worker
-	if m.closed || !w.busy && m.ready.len() == 0 {
+	if m.closed || !m.lane.busy && m.ready.len() == 0 {
 		m.mu.Unlock()
 		return
 	}
-	w.rouse()
+	m.lane.rouse()
 	m.mu.Unlock()
 
 	m.roundTimer.Reset(roundWait)
 	select {
-	case <-w.rested:
+	case <-m.lane.rested:
 		m.roundTimer.Stop()
 	case <-m.roundTimer.C:
-		m.watch(w)
+		m.watch()
 		m.host.Kick() // so that the next round looks again
 	}
 }
 
-// watch replaces a worker that is in the same turn as it was a round ago.
-func (m *Manager) watch(w *worker) {
+// watch relieves a worker that is in the same turn as it was a round ago.
+func (m *Manager) watch() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.closed || !w.busy || w.turns == 0 || w.turns != w.watched {
-		w.watched = w.turns
+	l := &m.lane
+	if m.closed || !l.worker.inTurn || l.turns != l.watched {
+		l.watched = l.turns
 		return
 	}
 	m.metrics.demotions.Inc()
-	w.thread.lowerIfBusy(writerNiceness)
-	m.startWorker()
+	m.relieve()
 }

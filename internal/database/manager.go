@@ -99,7 +99,7 @@ type Manager struct {
 	caughtUp  time.Duration  // when a turn last began promptly
 	overloads uint64
 	gather    gatherer
-	worker    *worker // the one that has the lane
+	lane      lane
 	executors map[*executor]struct{}
 	sweeping  bool // a sweep is scheduled
 	closed    bool
@@ -116,6 +116,7 @@ func newManager(h host, o Options) *Manager {
 		boot:        rand.Uint32(),
 		readerSlots: make(chan struct{}, maxRunningReaders),
 		roundTimer:  time.NewTimer(roundWait),
+		lane:        lane{rested: make(chan struct{}, 1)},
 		tenants:     map[uint64]*tenant{},
 		executors:   map[*executor]struct{}{},
 	}
@@ -124,7 +125,7 @@ func newManager(h host, o Options) *Manager {
 	m.metrics = newMetrics(m, o.Registerer)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.startWorker()
+	m.passLane()
 	return m
 }
 
@@ -185,7 +186,7 @@ func (m *Manager) Close() {
 		for _, t := range m.tenants {
 			m.schedule(t, m.now())
 		}
-		m.worker.rouse()
+		m.lane.close()
 	}
 	m.mu.Unlock()
 

@@ -72,7 +72,7 @@ func TestOnlyTheFlooderIsRefused(t *testing.T) {
 func TestALaggingNodeShedsThoseWhoAlreadyWait(t *testing.T) {
 	h := withTable(t, Options{})
 	h.await("the lane is idle", func() bool {
-		h.frozen = !h.m.worker.busy
+		h.frozen = !h.m.lane.busy
 		return h.frozen
 	})
 	a, b := h.client(), &client{h: h, call: Call{Group: 2}}

@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	calls     [len(statusNames)]prometheus.Counter
 	demotions prometheus.Counter
+	diskWaits prometheus.Counter
 	replays   prometheus.Counter
 	timeouts  prometheus.Counter
 }
@@ -22,7 +23,9 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 	}
 	ms := &metrics{
 		demotions: counter("flotilla_sql_demotions_total", "Long turns that left the lane."),
-		replays:   counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
+		diskWaits: counter("flotilla_sql_disk_waits_total",
+			"Pages that a turn needed and the page cache lacked."),
+		replays: counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
 		timeouts: counter("flotilla_sql_transaction_timeouts_total",
 			"Transactions rolled back for sitting idle."),
 	}

@@ -49,7 +49,7 @@ type tenant struct {
 	state         tenantState
 	readyAt       time.Duration
 	usedAt        time.Duration
-	turnAt        time.Duration // when its last turn began
+	gatherFrom    time.Duration // when the first of the calls that gather arrived
 	overlapUntil  time.Duration
 	inbox         []*job             // for the next turn
 	grant         *grant             // for the next turn
@@ -124,7 +124,7 @@ func (t *tenant) idle(now time.Duration) bool {
 func (t *tenant) takeTurn(x *executor) {
 	m, now := t.m, t.m.now()
 	m.gather.turns++
-	if t.state, t.turnAt = running, now; now-t.readyAt < promptLag {
+	if t.state = running; now-t.readyAt < promptLag {
 		m.caughtUp = now
 	} else {
 		m.gather.lateTurns++

@@ -21,9 +21,9 @@ const (
 type thread struct {
 	id int
 
-	mu       sync.Mutex
-	lowered  bool
-	released bool
+	mu        sync.Mutex
+	lowered   bool
+	reprieves int // each voids the checks that were started before it
 }
 
 func lockThread() *thread {
@@ -33,13 +33,15 @@ func lockThread() *thread {
 
 // lowerIfBusy lowers the thread's priority once it has worked for graceTime from now on.
 func (t *thread) lowerIfBusy(niceness int) {
-	start := threadTime(t.id)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	start, reprieves := threadTime(t.id), t.reprieves
 	var check func()
 	check = func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		switch {
-		case t.released:
+		case t.reprieves != reprieves:
 		case threadTime(t.id)-start < graceTime:
 			time.AfterFunc(graceTime, check)
 		default:
@@ -50,12 +52,18 @@ func (t *thread) lowerIfBusy(niceness int) {
 	time.AfterFunc(graceTime, check)
 }
 
+// reprieve calls lowerIfBusy off, and reports whether that was in time.
+func (t *thread) reprieve() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.reprieves++
+	return !t.lowered
+}
+
 // release is the last thing that the goroutine does. Only a privileged process can raise a
 // priority again, so a lowered thread stays locked, and the runtime ends it with the goroutine.
 func (t *thread) release() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.released = true; !t.lowered {
+	if t.reprieve() {
 		runtime.UnlockOSThread()
 	}
 }

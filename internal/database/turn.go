@@ -10,6 +10,7 @@ import (
 // runTurn runs queued calls back to back, and commits all that they wrote as one delta.
 func (t *tenant) runTurn(x *executor, start time.Duration) {
 	t.settings = t.tenure.Settings()
+	t.head.BeforeWaiting(x.beforeWaiting)
 	t.expireTransaction(start)
 	for now := start; t.hasRunnable() && !t.broken; now = t.m.now() {
 		if now-start > turnTime || t.head.Unsealed() > turnBytes {
