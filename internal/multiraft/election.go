@@ -102,7 +102,7 @@ func (e *Engine) seekLeader(g *group) bool {
 		}
 		return true
 	}
-	_ = g.raft.Campaign() // cannot fail
+	_ = e.loadRaft(g).Campaign() // cannot fail
 	e.touched.add(g)
 	return true
 }

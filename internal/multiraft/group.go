@@ -30,6 +30,7 @@ type group struct {
 		peer    *peer
 	}
 
+	// raft is nil in a follower that rests.
 	raft *raft.RawNode
 	log  *raftlog.Stream
 	// tail is a suffix of log that includes every entry above applied.
@@ -160,12 +161,16 @@ func (e *Engine) mention(c *Config, count int) {
 	}
 }
 
-// startRaft makes a RawNode from the group's log, as a follower that knows no leader.
+// loadRaft makes sure that the group has a RawNode. A new one starts from the log, as a follower
+// that knows no leader. It is dropped again once the group has come to rest.
 //
 // Raft's own timers are not used. Followers are never ticked: nodes watch nodes, and the engine
 // decides who campaigns when (election.go). A leader is ticked only to make it send a heartbeat.
-func (e *Engine) startRaft(g *group) (err error) {
-	g.raft, err = raft.NewRawNode(&raft.Config{
+func (e *Engine) loadRaft(g *group) *raft.RawNode {
+	if g.raft != nil {
+		return g.raft
+	}
+	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        g.replica,
 		Storage:                   storage{g},
 		Applied:                   g.applied,
@@ -181,7 +186,22 @@ func (e *Engine) startRaft(g *group) (err error) {
 		MaxInflightBytes:          8 << 20,
 		Logger:                    quietRaft,
 	})
-	return err
+	if err != nil {
+		panic(err)
+	}
+	g.raft, g.file.changedAt = node, e.now
+	e.dirty.add(g)
+	return node
+}
+
+// unloadRaft drops a follower's RawNode if the log has all that it knows, and reports whether it
+// could. To Raft that is a restart. The node's two dozen objects would be most of what a quiet
+// group costs, since the garbage collector visits each of them every few seconds.
+func (e *Engine) unloadRaft(g *group) bool {
+	if !e.touched.has(g) && !e.awake.has(g) && g.lastBatch <= e.writer.synced {
+		g.raft = nil
+	}
+	return g.raft == nil
 }
 
 // halt takes a replica out of service and answers all who wait on it.

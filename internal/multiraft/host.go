@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,7 @@ type Host struct {
 	kicked  atomic.Bool
 	kicks   chan struct{}
 	jobs    sync.WaitGroup
+	slack   slack
 	started sync.Once
 	done    chan struct{}
 	err     error
@@ -67,10 +69,11 @@ func Open(o HostOptions) (*Host, error) {
 		transport: o.Transport, kicks: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	h.inboxDrained.L = &h.mu
+	h.slack.init()
 	var seed [32]byte
 	crand.Read(seed[:])
 	engine, err := OpenEngine(Options{
-		Name: o.Name, FS: o.FS, Limits: Limits{Log: o.LogLimit}, Logger: o.Logger,
+		Name: o.Name, FS: o.FS, Limits: Limits{Log: o.LogLimit}, Logger: o.Logger, Yield: h.slack.await,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, hostEnv{h}, time.Now())
 	if err != nil {
@@ -153,9 +156,11 @@ func (h *Host) run(runSQL func()) {
 	e := h.engine
 	timer := time.NewTimer(0)
 	var cpu cpuMeter
+	oneCPU := runtime.NumCPU() == 1
 	for e.Err() == nil {
 		began := time.Now()
 		cpu.report(e, began)
+		h.slack.setTaken(oneCPU && e.counters.busy() && e.filesCanWait())
 		h.kicked.Store(false)
 		h.drainInbox()
 		runSQL()
@@ -163,9 +168,11 @@ func (h *Host) run(runSQL func()) {
 		e.Round()
 		h.transport.Flush()
 
-		if e.counters.busy() {
-			time.Sleep(busyRound - time.Since(began))
+		rest := (busyRound - time.Since(began)) * time.Duration(bit(e.counters.busy()))
+		if rest > 0 || len(h.kicks) == 0 {
+			h.slack.setTaken(false)
 		}
+		time.Sleep(rest)
 		timer.Reset(e.Deadline() - time.Since(h.openedAt))
 		select {
 		case <-h.kicks:
@@ -177,6 +184,7 @@ func (h *Host) run(runSQL func()) {
 
 // finish closes an engine that has stopped, once the work that it started has returned.
 func (h *Host) finish() {
+	h.slack.setTaken(false)
 	h.jobs.Wait()
 	h.mu.Lock()
 	h.stopped = true

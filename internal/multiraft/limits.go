@@ -31,7 +31,7 @@ type Limits struct {
 func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 4<<30))
 	l.Segment = cmp.Or(l.Segment, min(max(l.Log/32, 256<<10), 64<<20))
-	l.Pending = cmp.Or(l.Pending, 192<<20)
+	l.Pending = cmp.Or(l.Pending, 256<<20)
 	l.Piece = cmp.Or(l.Piece, 256<<10)
 	l.Chunk = cmp.Or(l.Chunk, 512<<10)
 	l.Tail = cmp.Or(l.Tail, 64)

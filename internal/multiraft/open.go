@@ -46,7 +46,7 @@ func OpenEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	e := &Engine{
 		name: o.Name, env: env, fs: o.FS, rand: o.Rand, logger: o.Logger, wall: wall,
-		pool:     pages.NewPool(o.FS, pages.Options{}),
+		pool:     pages.NewPool(o.FS, pages.Options{Yield: o.Yield}),
 		groups:   map[uint64]*group{},
 		founding: map[uint64]bool{},
 		all:      groupSet{slot: slotAll}, touched: groupSet{slot: slotTouched},
@@ -231,7 +231,7 @@ func (e *Engine) loadGroup(stream *raftlog.Stream) error {
 	if g.applied < g.hard.Commit {
 		e.touched.add(g) // even without a quorum, or the file would stay blurred and hold the log
 	}
-	return e.startRaft(g)
+	return nil
 }
 
 // matchDirectories removes files that the log does not name, which a crash has left of a transfer

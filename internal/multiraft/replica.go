@@ -176,8 +176,7 @@ func (e *Engine) thaw(g *group, done func(error)) {
 		return
 	}
 	defer e.contain(g)
-	err := e.startRaft(g)
-	g.frozen, g.broken = err != nil, err != nil
+	g.raft, g.frozen, g.broken = nil, false, false
 	if g.log.Last() > g.log.Base().Index {
 		e.dirty.add(g)
 	}
@@ -186,7 +185,7 @@ func (e *Engine) thaw(g *group, done func(error)) {
 		e.touched.add(g)
 	}
 	e.counters.changes++
-	done(err)
+	done(nil)
 }
 
 // dropRetired removes the file that a retired identity had of a group, now that there is a new one.

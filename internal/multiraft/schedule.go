@@ -123,6 +123,12 @@ func (e *Engine) pressed(g *group) bool {
 // logFilling reports whether no checkpoint can wait.
 func (e *Engine) logFilling() bool { return e.closed != nil || e.full.Load() || e.log.Starved() }
 
+// filesCanWait reports whether no client waits for work on a file, and no bound is near.
+func (e *Engine) filesCanWait() bool {
+	return len(e.hurried.groups) == 0 && !e.logFilling() && e.log.Size() < e.limits.Log*7/8 &&
+		e.files.pending+e.pool.OverlayBytes() < e.limits.Pending*5/4
+}
+
 func (e *Engine) wantsReplay(g *group) bool {
 	return g.file.fed < g.applied && e.mayFeed(g) && (g.file.pending == 0 || !e.pressed(g))
 }
@@ -221,7 +227,10 @@ func (e *Engine) inspect(g *group) {
 // startJobs works through the survey's findings, as far as the limits allow.
 func (e *Engine) startJobs() {
 	s := &e.files
-	limit := backgroundJobs
+	limit, flushLimit := backgroundJobs, 1
+	if !e.filesCanWait() || !e.busy() {
+		flushLimit = urgentJobs
+	}
 	if e.logFilling() || !e.busy() || s.pending > 3*e.limits.Pending/2 {
 		limit = urgentJobs - 1
 	}
@@ -255,9 +264,12 @@ func (e *Engine) startJobs() {
 	for started := true; started; {
 		started = checkpoint(&s.checkpoints, &s.lapCredit, s.checkpointCost)
 		started = checkpoint(&s.closes, &s.closeCredit, closeCost) || started
-		if g := next(&s.flushes, e.wantsFlush); g != nil {
-			e.flush(g, false)
-			started = true
+		// Flushes need only the CPU, and side by side they would crowd the rounds out of it.
+		if s.working-s.checkpointing < flushLimit {
+			if g := next(&s.flushes, e.wantsFlush); g != nil {
+				e.flush(g, false)
+				started = true
+			}
 		}
 		if n := len(s.replays); n == 0 || !e.mayReplay(s.replays[n-1].g) {
 			continue
@@ -288,7 +300,7 @@ func (e *Engine) rest(g *group, idle bool) {
 	}
 	e.closeStore(f)
 	e.trimTail(g, 0)
-	if len(g.tail.entries) == 0 && g.log.Age() == 0 {
+	if len(g.tail.entries) == 0 && g.log.Age() == 0 && (g.lead != nil || e.unloadRaft(g)) {
 		e.dirty.remove(g)
 	}
 }

@@ -67,7 +67,7 @@ func (g *group) opensTerm(m *pb.Message) bool {
 }
 
 func (e *Engine) step(g *group, m *pb.Message) {
-	_ = g.raft.Step(m) // fails only for a response from a replica that has been removed
+	_ = e.loadRaft(g).Step(m) // fails only for a response from a replica that has been removed
 	e.touched.add(g)
 }
 
@@ -80,7 +80,7 @@ func (e *Engine) process(g *group) {
 			return
 		}
 		e.submitProposals(g)
-		if g.raft.HasReady() {
+		if e.loadRaft(g).HasReady() {
 			e.handleReady(g, g.raft.Ready())
 		}
 		e.settleProposals(g)
@@ -170,8 +170,17 @@ func (e *Engine) apply(g *group, entries []*pb.Entry) {
 			return
 		}
 	}
-	e.trimTail(g, e.limits.Tail)
+	e.trimTail(g, e.tailToKeep(g))
 	e.dirty.add(g)
+}
+
+// tailToKeep returns how many applied entries are worth their memory. A follower needs some only
+// if it should come to lead, and then the other is seldom more than a few behind.
+func (e *Engine) tailToKeep(g *group) int {
+	if g.lead != nil {
+		return e.limits.Tail
+	}
+	return (e.limits.Tail + 7) / 8
 }
 
 // trimTail keeps an unfinished unit, whose memory is in use anyway, for followers that lack it.

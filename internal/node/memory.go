@@ -10,11 +10,13 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// A collection takes a busy node's one CPU for some 80 ms, and shows in p99. So the heap may grow
+// A collection takes a busy node's one CPU for some 30 ms, and shows in p99. So the heap may grow
 // well beyond what is live while that is affordable, and only a little when it is not.
 const (
 	affordableHeap       = 900 << 20
-	minGrowth, maxGrowth = 25, 150 // percent
+	minGrowth, maxGrowth = 15, 150 // percent
+	// busyRoom spares a node that has just got busy several collections a second.
+	busyRoom = 128 << 20
 
 	memoryPeriod = time.Second
 	// A node that allocates less than this in a period is idle.
@@ -23,6 +25,15 @@ const (
 	// since its databases close only gradually.
 	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
 )
+
+// growthFor returns by what percentage the heap may grow before the next collection.
+func growthFor(live int64, idle bool) int {
+	room := min(affordableHeap-live, live*maxGrowth/100)
+	if !idle {
+		room = max(room, min(busyRoom, affordableHeap-live))
+	}
+	return int(min(max(room*100/live, minGrowth), 400))
+}
 
 // governMemory paces the garbage collector until ctx ends, unless the operator has chosen to.
 func governMemory(ctx context.Context) {
@@ -38,7 +49,7 @@ func governMemory(ctx context.Context) {
 	for {
 		runtimemetrics.Read(samples)
 		live := int64(max(samples[0].Value.Uint64(), 1))
-		if next := int(min(max((affordableHeap-live)*100/live, minGrowth), maxGrowth)); next != growth {
+		if next := growthFor(live, idle > 0); next != growth {
 			growth = next
 			debug.SetGCPercent(growth)
 		}
