@@ -8,13 +8,13 @@ import (
 
 // While clients are busy, catching up and replay get a floor of bytes per second, so that they end
 // whatever the load, and more only from CPUs that have time to spare. On a quiet cluster nothing
-// is paced.
+// is paced. The floors are in Limits.Chunk, so 8, 32 and 48 MiB/s by default.
 const (
 	// supplyFloor is what a node may pull from one peer, and pullFloor from all together. A node
 	// that was away gains on its leaders only by what it pulls beyond what they write.
-	supplyFloor, pullFloor = 8 << 20, 32 << 20
+	supplyFloor, pullFloor = 16, 64
 	// replayFloor is the entries that are read back from the log into their files.
-	replayFloor = 48 << 20
+	replayFloor = 96
 
 	// A pace rises by its floor every paceRise, up to maxPace times it, and falls in paceFall.
 	maxPace            = 4
@@ -44,8 +44,8 @@ func (e *Engine) earn(p *pace, floor float64, cpu uint64) {
 	} else {
 		p.extra = max(p.extra-elapsed/paceFall.Seconds(), 0)
 	}
-	rate := floor * (1 + p.extra)
-	burst := int64(rate * paceBurst.Seconds())
+	rate := floor * float64(e.limits.Chunk) * (1 + p.extra)
+	burst := 1 + int64(rate*paceBurst.Seconds())
 	p.credit, p.at = min(p.credit+int64(rate*elapsed), burst), e.now
 	if !e.busy() {
 		p.extra, p.credit = 0, burst

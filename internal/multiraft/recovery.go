@@ -20,7 +20,7 @@ const (
 	// While clients are busy, one peer supplies at most supplySlots of them, and busySlots of busy
 	// groups. Those are best done one after another, since they fall behind while they wait.
 	supplySlots, busySlots = 4, 2
-	// recoveryCost is what a recovery counts for however small it is: it takes several syncs.
+	// recoveryCost is what sending a file counts for besides its bytes: it takes several syncs.
 	recoveryCost = 512 << 10
 	// pullWait is how long a pull may go unanswered. The recovery is then dropped, and offered
 	// again.
@@ -246,7 +246,7 @@ func (e *Engine) receiveFilePiece(it item, piece filePiece) {
 	}
 	if r.copy == nil {
 		r.copy, r.generation = &piece.copy, e.rand.Uint32()
-		e.recoveries.pace.credit -= recoveryCost
+		e.recoveries.pace.credit -= int64(e.limits.Chunk) // however small it is, it takes syncs
 	}
 	e.charge(r, len(piece.data))
 	r.offset += int64(len(piece.data))

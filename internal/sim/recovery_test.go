@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // The limit is on the directory, spare files included: while the log is kept for a peer that is
@@ -38,5 +41,85 @@ func TestLogFilesStayWithinTheLimit(t *testing.T) {
 		}
 		s.check(writeUntilRefused(), "a log that cannot be freed took every write")
 		s.b.trap = nil
+	})
+}
+
+// monthEnd founds enough databases on a, b and c for the nodes to count as busy, led by a and b in
+// turn, and writes to each until stopped. It returns the first failure so far when asked.
+func (s *scene) monthEnd() (databases []*database, failure func() error, stop func()) {
+	for i := range 20 {
+		databases = append(databases, s.create(s.c, s.nodes[1-i%2], s.nodes[i%2]))
+	}
+	var failed error
+	stopped := false
+	var write func()
+	write = func() {
+		for _, db := range databases {
+			for _, n := range s.nodes {
+				if status, _ := n.status(db); status.Leading {
+					n.submit(db, call{write: true, size: 1, done: func(err error) {
+						if errors.Is(err, multiraft.ErrUnknown) {
+							failed = err
+						}
+					}})
+				}
+			}
+		}
+		if !stopped {
+			s.after(50*time.Millisecond, write)
+		}
+	}
+	write()
+	s.run(time.Second)
+	return databases, func() error { return failed }, func() { stopped = true }
+}
+
+// Catching up yields to clients, and ends all the same.
+func TestReturningNodeCatchesUpAtAPace(t *testing.T) {
+	performSeed(t, 0, func(s *scene) {
+		s.limits.Log, s.limits.Chunk, s.fileSize = 16<<20, 4<<10, 200
+		for _, n := range s.nodes {
+			n.crash(false)
+			n.boot()
+		}
+		databases, _, stop := s.monthEnd()
+		defer stop()
+		s.c.crash(false)
+		s.run(10 * time.Second)
+		s.c.boot()
+		began := s.now
+		s.until("c to be level", func() bool {
+			// Two peers supply at most four times 16 chunks a second each, and ten may be under way.
+			allowed := (10 + 128*(s.now-began).Seconds()) * float64(s.limits.Chunk)
+			s.check(float64(s.c.process.engine.Stats().RecoveredBytes) <= allowed, "c pulls too fast")
+			return !slices.ContainsFunc(databases, func(db *database) bool {
+				ahead, _ := s.a.status(db)
+				behind, _ := s.c.status(db)
+				return behind.Applied+4 < ahead.Applied
+			})
+		})
+		s.check(s.c.process.engine.Stats().RecoveredBytes > 32*uint64(s.limits.Chunk),
+			"c had little to catch up on")
+	})
+}
+
+func TestBusyNodeLeavesAFewGroupsAtATime(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.fileSize = 200
+		_, failure, stop := s.monthEnd()
+		defer stop()
+		e := s.a.process.engine
+		s.a.call(func(*process) { e.Leave() })
+		for left := true; left && s.err == nil; {
+			leaders := e.Stats().Leaders
+			s.a.call(func(*process) { left = e.HandOver() })
+			s.run(25 * time.Millisecond)
+			s.check(leaders-e.Stats().Leaders < 6, "a handed its groups over in a burst")
+			s.check(s.now < time.Minute, "a keeps some group")
+		}
+		s.run(time.Second)
+		s.check(e.Stats().Leaders == 0, "a still leads")
+		s.expect(failure(), nil)
+		s.a.crash(false)
 	})
 }
