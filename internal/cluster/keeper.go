@@ -342,7 +342,9 @@ func (r *round) act(ctx context.Context) bool {
 	moves = append(moves, r.rehome(ctx)...)
 	uneven := false
 	if len(moves) == 0 && r.calm {
-		moves, uneven = r.Spread(r.groups, &r.budget)
+		if uneven = r.censusLags(); !uneven {
+			moves, uneven = r.Spread(r.groups, &r.budget)
+		}
 	}
 	if len(moves) == 0 && r.partner != nil {
 		moves = r.sendTo(ctx, r.partner[0].Cell, r.View.Export(r.groups, r.partner, &r.budget))
@@ -365,6 +367,18 @@ func (r *round) act(ctx context.Context) bool {
 		r.keeper.fairUntil = time.Now().Add(loadSettles)
 	}
 	return uneven || len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
+}
+
+// censusLags reports whether many groups have changed leaders since the nodes counted them. Some
+// are then counted twice or not at all, which would pass for uneven replicas.
+func (r *round) censusLags() bool {
+	databases, changed := 0, 0
+	for _, report := range r.reports {
+		led := report.Census.Databases - report.Census.Unavailable
+		databases += led
+		changed += max(led-report.Leaders, report.Leaders-led)
+	}
+	return changed > 8+databases/100
 }
 
 func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {

@@ -297,12 +297,12 @@ func (g *group) fitToLead(m *member, progress tracker.Progress) bool {
 }
 
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
-// stay, then those with a sound disk, and for a busy group then those with time to spare.
+// stay, then those with a sound disk, and under load then those with time to spare.
 func (e *Engine) bestSuccessor(g *group) (best uint64) {
-	bestScore := 0
+	bestScore, busy := 0, e.busy()
 	g.eachFollower(func(m *member, progress tracker.Progress) {
 		score := 1 + e.rand.IntN(1000) + 1e5*int(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
-		if e.active(g) {
+		if busy {
 			score += 50 * (100 - int(min(m.peer.cpu, 100))) // 20 points always outweigh chance
 		}
 		if g.fitToLead(m, progress) && score > bestScore {

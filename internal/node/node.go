@@ -32,9 +32,9 @@ import (
 )
 
 const (
-	// handoverLimit ends the wait for successors, which a node stopping with its cluster never
-	// gets.
-	handoverLimit = 5 * time.Second
+	// handoverLimit ends the wait for transfers that keep failing. Under load they are paced, and
+	// take a few seconds.
+	handoverLimit = 10 * time.Second
 	// requestLimit is how long accepted requests have to finish.
 	requestLimit = 15 * time.Second
 )
