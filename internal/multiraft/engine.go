@@ -132,7 +132,7 @@ func (e *Engine) Deadline() time.Duration {
 	case len(e.touched.groups) > 0:
 		return e.now
 	case len(e.awake.groups)+len(e.dirty.groups)+len(e.backlog)+len(e.supplies) > 0,
-		len(e.recoveries.byGroup) > 0, e.self.unsaved:
+		len(e.recoveries.byGroup) > 0, !e.writer.idle(), e.self.unsaved:
 		return e.nextTick
 	}
 	return max(e.nextTick, e.peers.nextPing)

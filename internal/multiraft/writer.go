@@ -20,6 +20,7 @@ type logWriter struct {
 	// if it is above synced. The open batch is sealed+1.
 	synced, sealed uint64
 	sealedAt       time.Duration
+	sealedIn       uint64 // the round
 	open, writing  sequel
 	// retry writes the sealed batch again, after a full disk.
 	retry func()
@@ -156,9 +157,18 @@ func (e *Engine) whenSynced(f func()) {
 
 func (w *logWriter) idle() bool { return w.sealed == w.synced }
 
+// diskWait returns how long the disk is known to have spent on the batch that is being written.
+// A loop that is short of CPU hears late of any sync, but within a few rounds.
+func (e *Engine) diskWait() time.Duration {
+	const roundsToHear = 3
+	if w := &e.writer; !w.idle() && e.counters.rounds-w.sealedIn >= roundsToHear {
+		return e.now - w.sealedAt
+	}
+	return 0
+}
+
 func (e *Engine) stalled() bool {
-	w := &e.writer
-	return !w.idle() && e.now-w.sealedAt > stalledAfter || e.now < w.stalledUntil
+	return e.diskWait() > stalledAfter || e.now < e.writer.stalledUntil
 }
 
 // A disk is slow from the last of slowRun syncs in a row that each took slowSync, until slowFor
@@ -171,21 +181,18 @@ const (
 	slowFor  = 10 * time.Second
 )
 
-func (w *logWriter) noteSync(now time.Duration) {
-	if w.slowSyncs++; now-w.sealedAt < slowSync {
+func (w *logWriter) noteSync(now, took time.Duration) {
+	if w.slowSyncs++; took < slowSync {
 		w.slowSyncs = 0
-	} else if w.slowSyncs >= slowRun || now-w.sealedAt > hungSync {
+	} else if w.slowSyncs >= slowRun || took > hungSync {
 		w.slowUntil = now + slowFor
 	}
-	if w.slowSyncs > 1 && now-w.sealedAt > stalledAfter {
+	if w.slowSyncs > 1 && took > stalledAfter {
 		w.stalledUntil = now + stalledAfter
 	}
 }
 
-func (e *Engine) slow() bool {
-	w := &e.writer
-	return !w.idle() && e.now-w.sealedAt > hungSync || e.now < w.slowUntil
-}
+func (e *Engine) slow() bool { return e.diskWait() > hungSync || e.now < e.writer.slowUntil }
 
 // writeLog starts the round's one write and sync, unless the last is still running.
 func (e *Engine) writeLog(ticked bool) {
@@ -215,7 +222,7 @@ func (e *Engine) writeLog(ticked bool) {
 	if batch == nil {
 		return
 	}
-	w.sealed, w.sealedAt = w.sealed+1, e.now
+	w.sealed, w.sealedAt, w.sealedIn = w.sealed+1, e.now, e.counters.rounds
 	w.open, w.writing = w.writing, w.open
 	e.writeBatch(batch, standing.position)
 }
@@ -230,7 +237,7 @@ func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
 			e.stop(fmt.Errorf("writing the log: %w", err))
 		default:
 			e.files.logged += int64(batch.Size())
-			e.writer.noteSync(e.now)
+			e.writer.noteSync(e.now, e.diskWait())
 			e.counters.logSyncs++
 			e.counters.logSyncTime += e.now - e.writer.sealedAt
 			e.counters.logEntries += uint64(batch.Entries())

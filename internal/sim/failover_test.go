@@ -164,3 +164,16 @@ func TestSurvivorsOfASilentLeaderElectAtTheFirstTry(t *testing.T) {
 		s.mend(s.a, s.b, s.c)
 	})
 }
+
+func TestSlowRoundsAreNotTakenForASlowDisk(t *testing.T) {
+	perform(t, func(s *scene) {
+		for range 20 {
+			s.begin(s.a, s.db, call{write: true})
+			s.a.process.roundAt = s.now // so that nothing starts a round before the next one here
+			s.run(140 * time.Millisecond)
+			s.a.process.roundAt = 0
+			s.a.process.round()
+		}
+		s.check(!s.a.process.engine.Stats().DiskSlow, "the disk got the blame")
+	})
+}
