@@ -148,7 +148,7 @@ func (e *Engine) considerPreVote(g *group, m *pb.Message) bool {
 	// A candidate that has seen a later term than the leader's knows better than we do.
 	// And a leader without a quorum gives way: the candidate may know a later configuration.
 	// So does a stalled one, whose heartbeat would only end each campaign that it has asked for.
-	if g.lead != nil && g.hasQuorum((*member).present) && !e.stalled() ||
+	if g.lead != nil && g.hasQuorum((*member).present) && !e.stalledAlone(g) ||
 		e.leaderOf(g) != nil && m.GetTerm() <= g.follows.term+1 {
 		e.reassure(g, from)
 		return false

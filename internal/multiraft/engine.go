@@ -157,6 +157,7 @@ func (e *Engine) Round() {
 	e.scheduleFiles(ticked)
 	e.scheduleRecoveries()
 	e.writeLog(ticked)
+	e.watchLogRoom()
 	e.overloaded.Store(e.log.Buffered() > maxUnsynced || e.log.Full(0) ||
 		e.files.pending > 3*e.limits.Pending || e.queuedBytes > maxQueuedBytes)
 	if e.err == nil {

@@ -37,7 +37,7 @@ const (
 	flagLeaving                    // it is giving its leaderships away
 	flagFull                       // its disk is nearly full
 	flagBusy                       // it serves enough writes for recovery to hold back
-	flagSlow                       // its disk works, but too slowly to keep up
+	flagSlow                       // its disk is slow, or has just been
 	flagResting                    // its next ping is further off than usual
 	flagJammed                     // its log has no room for entries
 )

@@ -90,7 +90,7 @@ func (m *member) logging() bool { return m.healthy() && (m.peer == nil || !m.pee
 func (m *member) roomy() bool { return m.reachable() && (m.peer == nil || !m.peer.view.full) }
 
 // soundDisk reports whether another node's disk is neither full nor slow.
-func (m *member) soundDisk() bool { return m.roomy() && m.peer.flags&flagSlow == 0 }
+func (m *member) soundDisk() bool { return m.roomy() && m.peer.flags&(flagSlow|flagJammed) == 0 }
 
 // hasQuorum reports whether a majority of the voters are as described.
 func (g *group) hasQuorum(is func(*member) bool) bool {

@@ -323,8 +323,8 @@ func (e *Engine) tickTransfer(g *group) bool {
 		e.startTransfer(g, e.bestSuccessor(g))
 	}
 	// A leader with a full or slow disk holds up writes that the others could take.
-	if lead.successor == 0 && (e.full.Load() || e.slow() && e.active(g)) {
-		if m := g.member(e.bestSuccessor(g)); m != nil && m.soundDisk() && g.wants(m.Node) {
+	if lead.successor == 0 && (e.full.Load() || e.failing() && e.active(g)) {
+		if m := g.member(e.bestSuccessor(g)); m != nil && e.doesBetter(m) && g.wants(m.Node) {
 			e.startTransfer(g, m.Replica)
 		}
 	}

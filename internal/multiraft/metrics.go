@@ -51,7 +51,7 @@ var metrics = []metric{
 		func(s *Stats) int64 { return s.DiskFree }),
 	gauge("disk_full", "One while writes are refused for lack of space.",
 		func(s *Stats) uint64 { return bit(s.DiskFull) }),
-	gauge("disk_slow", "One while leaderships are given away because syncs are slow.",
+	gauge("disk_slow", "One while it is given no leaderships because its syncs are slow.",
 		func(s *Stats) uint64 { return bit(s.DiskSlow) }),
 	counter("recovered_bytes", "Bytes pulled by recoveries.",
 		func(s *Stats) uint64 { return s.RecoveredBytes }),

@@ -27,9 +27,6 @@ const (
 	restPause = 250 * time.Millisecond
 	// lateFrames is how long frames may trail the news that their link broke.
 	lateFrames = 100 * time.Millisecond
-	// stalledAfter is how long a log write may take before the node asks not to be relied on. It
-	// has handed its busy groups over by then, which fails no call: see hungSync.
-	stalledAfter = time.Second
 )
 
 type peer struct {
@@ -37,6 +34,8 @@ type peer struct {
 
 	// witnessed is its last standing that this node has seen, and saved the last one in the log.
 	witnessed, saved standing
+	// syncedAt is when witnessed last moved.
+	syncedAt time.Duration
 	// vouched is its memory of this node, found true. answered says that it has been asked.
 	vouched  standing
 	answered bool
@@ -140,13 +139,20 @@ func (e *Engine) hear(p *peer, h header) bool {
 	if h.flags&flagWatching != 0 {
 		p.askedAt = e.now
 	}
+	before := p.witnessed
 	trusted := e.witness(p, h)
+	if p.witnessed != before {
+		p.syncedAt = e.now
+	}
 	e.admit()
 	if !trusted {
 		return false
 	}
 	if e.now >= p.mutedUntil || p.view.boot != h.sender.boot {
 		p.pingNow = p.pingNow || !p.heard || p.view.boot != h.sender.boot
+		if h.flags&^p.flags&flagSlow != 0 {
+			e.writer.open.aboutGroups = true // a sync shows whether this disk does any better
+		}
 		p.heard, p.heardAt, p.flags, p.cpu = true, e.now, h.flags, h.cpu
 		e.judge(p)
 	}
@@ -191,7 +197,7 @@ func (e *Engine) judge(p *peer) {
 	was, view := p.view, peerView{boot: p.witnessed.boot, full: p.flags&flagFull != 0}
 	view.reachable = p.heard && p.flags&(flagHearsYou|flagStarting) == flagHearsYou
 	view.jammed = p.flags&flagJammed != 0
-	view.healthy = view.reachable && p.flags&flagStalled == 0
+	view.healthy = view.reachable && (p.flags&flagStalled == 0 || e.shaky())
 	if p.view = view; view.reachable != was.reachable {
 		p.viewSince = e.now
 	}
@@ -254,12 +260,9 @@ func (p *peer) send(it item) {
 
 func (e *Engine) ownFlags() flags {
 	return flagStarting*flags(bit(!e.serving())) |
-		flagStalled*flags(bit(e.stalled())) |
+		e.diskFlags() |
 		flagLeaving*flags(bit(e.leaving)) |
 		flagResting*flags(bit(e.peers.nextPing-e.now > pingEvery)) |
-		flagJammed*flags(bit(e.now < e.writer.jammedUntil)) |
-		flagSlow*flags(bit(e.slow())) |
-		flagFull*flags(bit(e.full.Load())) |
 		flagBusy*flags(bit(e.counters.busy()))
 }
 

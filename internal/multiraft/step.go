@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -24,7 +23,7 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 	case pb.MsgApp:
 		e.follow(g, p, m)
 		if len(m.Entries) > 0 && e.congested(g) && !g.opensTerm(m) {
-			e.writer.jammedUntil = e.now + jammedFor
+			e.writer.health.jammedUntil = e.now + jammedFor
 			return
 		}
 		e.writer.incoming += dataBytes(m.Entries)
@@ -48,9 +47,6 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 	}
 	e.step(g, m)
 }
-
-// jammedFor is how long a log that has dropped entries is left alone to make room.
-const jammedFor = time.Second
 
 // congested reports whether the log has no room for more of g's entries. A unit that has begun is
 // let through once all before it is checkpointed, because no more can be freed until it ends.

@@ -25,13 +25,7 @@ type logWriter struct {
 	// retry writes the sealed batch again, after a full disk.
 	retry func()
 
-	// slowSyncs counts the latest syncs in a row that were slow.
-	slowSyncs int
-	slowUntil time.Duration
-	// stalledUntil bridges the moment between two writes that hang.
-	stalledUntil time.Duration
-	// jammedUntil asks leaders to hold back entries, since some had to be dropped.
-	jammedUntil time.Duration
+	health diskHealth
 
 	// incoming is the entries that Raft has been handed in this round, and the log not yet.
 	incoming int
@@ -157,43 +151,6 @@ func (e *Engine) whenSynced(f func()) {
 
 func (w *logWriter) idle() bool { return w.sealed == w.synced }
 
-// diskWait returns how long the disk is known to have spent on the batch that is being written.
-// A loop that is short of CPU hears late of any sync, but within a few rounds.
-func (e *Engine) diskWait() time.Duration {
-	const roundsToHear = 3
-	if w := &e.writer; !w.idle() && e.counters.rounds-w.sealedIn >= roundsToHear {
-		return e.now - w.sealedAt
-	}
-	return 0
-}
-
-func (e *Engine) stalled() bool {
-	return e.diskWait() > stalledAfter || e.now < e.writer.stalledUntil
-}
-
-// A disk is slow from the last of slowRun syncs in a row that each took slowSync, until slowFor
-// has passed without such a run. One that is merely busy has quick syncs in between. One sync
-// that takes hungSync is enough, and counts before it ends.
-const (
-	slowSync = 120 * time.Millisecond
-	slowRun  = 5
-	hungSync = 700 * time.Millisecond
-	slowFor  = 10 * time.Second
-)
-
-func (w *logWriter) noteSync(now, took time.Duration) {
-	if w.slowSyncs++; took < slowSync {
-		w.slowSyncs = 0
-	} else if w.slowSyncs >= slowRun || took > hungSync {
-		w.slowUntil = now + slowFor
-	}
-	if w.slowSyncs > 1 && took > stalledAfter {
-		w.stalledUntil = now + stalledAfter
-	}
-}
-
-func (e *Engine) slow() bool { return e.diskWait() > hungSync || e.now < e.writer.slowUntil }
-
 // writeLog starts the round's one write and sync, unless the last is still running.
 func (e *Engine) writeLog(ticked bool) {
 	w := &e.writer
@@ -237,7 +194,7 @@ func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
 			e.stop(fmt.Errorf("writing the log: %w", err))
 		default:
 			e.files.logged += int64(batch.Size())
-			e.writer.noteSync(e.now, e.diskWait())
+			e.noteSync()
 			e.counters.logSyncs++
 			e.counters.logSyncTime += e.now - e.writer.sealedAt
 			e.counters.logEntries += uint64(batch.Entries())

@@ -121,13 +121,8 @@ func TestQuietGroupSleepsThroughACutLink(t *testing.T) {
 
 func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 	perform(t, func(s *scene) {
-		s.b.trap = func(op disk.Op, name string) error {
-			if op == disk.OpWrite && strings.HasPrefix(name, "db/") {
-				return syscall.ENOSPC
-			}
-			return nil
-		}
-		for s.status(s.b).Applied+2 >= s.status(s.a).Applied && s.err == nil {
+		s.b.trap = failWritesToFiles
+		for s.status(s.b).Applied+10 >= s.status(s.a).Applied && s.err == nil {
 			s.rush(s.a, s.b, time.Millisecond)
 		}
 		sent := 0
@@ -176,4 +171,45 @@ func TestSlowRoundsAreNotTakenForASlowDisk(t *testing.T) {
 		}
 		s.check(!s.a.process.engine.Stats().DiskSlow, "the disk got the blame")
 	})
+}
+
+func TestDisksThatStallTogetherMoveNoLeader(t *testing.T) {
+	for _, length := range []time.Duration{800, 1100, 2000, 5000} {
+		perform(t, func(s *scene) {
+			term := s.status(s.a).Term
+			post := func(length time.Duration) {
+				for end := s.now + length; s.now < end && s.err == nil; s.run(20 * time.Millisecond) {
+					s.begin(s.a, s.db, call{write: true, size: 1})
+				}
+			}
+			for _, n := range []*node{s.a, s.b, s.c} {
+				s.after(s.around(20*time.Millisecond), func() {
+					n.stalled = true
+					s.after(length*time.Millisecond+s.around(50*time.Millisecond),
+						func() { n.stalled = false })
+				})
+			}
+			post(length*time.Millisecond + 3*time.Second)
+			s.check(s.status(s.a).Term == term, "the leader changed")
+			s.expect(s.write(s.a), nil)
+		})
+	}
+}
+
+func TestLeaderWhoseLogStaysFullHandsOver(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.a.trap = failWritesToFiles
+		for range 400 {
+			s.writeAtOneOf(s.a, s.b, s.c)
+		}
+		s.check(!s.status(s.a).Leading, "a's log did not fill")
+		s.a.trap = nil
+	})
+}
+
+func failWritesToFiles(op disk.Op, name string) error {
+	if op == disk.OpWrite && strings.HasPrefix(name, "db/") {
+		return syscall.ENOSPC
+	}
+	return nil
 }
