@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -32,7 +31,7 @@ const (
 type creator struct {
 	creates, imports, arrivals slots
 
-	turn   atomic.Uint64 // takes cells in turn, each as often as it has nodes
+	turn   atomic.Uint64 // on the rota of cells
 	groups sync.Map      // the ids of the groups that this node is creating now
 
 	created func(ctx context.Context, name string) // may be nil
@@ -42,7 +41,6 @@ func (cr *creator) init() {
 	cr.creates = make(slots, maxCreates)
 	cr.imports = make(slots, maxImports)
 	cr.arrivals = make(slots, maxArrivals)
-	cr.turn.Store(rand.Uint64N(1 << 32))
 }
 
 func (cr *creator) creating(_ context.Context, group uint64) (bool, error) {
@@ -188,8 +186,7 @@ func (cr *creation) found(ctx context.Context) error {
 }
 
 func (cr *creation) foundOnce(ctx context.Context) error {
-	active := cr.view().active
-	cell := active[cr.creator.turn.Add(1)%uint64(len(active))].Cell
+	cell := cr.view().rota.Cell(cr.creator.turn.Add(1) - 1)
 	choices, err := cr.chooseIn(ctx, cell, order{Databases: 1})
 	if err != nil {
 		return err

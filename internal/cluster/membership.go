@@ -24,7 +24,7 @@ type view struct {
 	since   time.Time
 	self    topology.Node
 	mates   []string // the other members of self's cell
-	active  []topology.Node
+	rota    topology.Rota
 	http    map[string]string
 	systems map[uint64]*topology.System
 }
@@ -87,7 +87,7 @@ func (c *Cluster) adopt(t *topology.Topology) {
 func (c *Cluster) install(t *topology.Topology) {
 	old := c.view()
 	v := &view{
-		Topology: t, encoded: t.Encode(), since: time.Now(), active: t.Active(),
+		Topology: t, encoded: t.Encode(), since: time.Now(), rota: t.Rota(c.self.Name),
 		self:    topology.Node{State: topology.Removed},
 		http:    map[string]string{},
 		systems: map[uint64]*topology.System{},
