@@ -188,6 +188,9 @@ func (c *Cluster) Coordinator() (rootIndex uint64, ok bool) {
 	return s.Applied, ok && c.minds(&s)
 }
 
+// Size returns how many nodes the cluster has, once this one is a member.
+func (c *Cluster) Size() int { return len(c.view().Nodes) }
+
 // Directory returns the client of the directory, for use once the node is a member.
 func (c *Cluster) Directory() *directory.Directory { return c.directory }
 

@@ -48,6 +48,8 @@ type Cluster interface {
 	// Exec runs statements on a tenant until one fails, and rolls back what they leave open.
 	Exec(ctx context.Context, name string, stmts ...hrana.Statement) ([]hrana.Result, error)
 	Directory() *directory.Directory
+	// Size returns how many nodes the cluster has.
+	Size() int
 	// Coordinator reports whether this node is, most likely, the one that runs the job. If so,
 	// rootIndex changes whenever the root database does.
 	Coordinator() (rootIndex uint64, ok bool)
@@ -66,6 +68,7 @@ func New(c Cluster, log *slog.Logger) *Migrator {
 	m := &Migrator{cluster: c, log: log}
 	m.known.Store(new(history))
 	m.shared.read = m.history
+	m.shared.gap = func() time.Duration { return time.Duration(c.Size()) * rootShare }
 	return m
 }
 

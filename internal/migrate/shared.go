@@ -3,15 +3,20 @@ package migrate
 import (
 	"context"
 	"sync"
+	"time"
 )
 
+// rootShare is the least mean time between reads at the root's leader, when every node creates.
+const rootShare = time.Millisecond
+
 // A sharedRead lets callers share reads of the history. Every creation in the cluster needs one,
-// and all of them go to the root's leader: with at most one in flight from each node, the slower
-// the root is, the more creations each read serves.
+// and all of them go to the root's leader: each node has at most one in flight, and begins them
+// further apart the more nodes there are. So the root's load does not grow with the cluster.
 //
 // A caller gets only a read that began after it asked, so its result is still linearizable.
 type sharedRead struct {
 	read func(context.Context) (history, error)
+	gap  func() time.Duration // the least from the start of one read to that of the next
 
 	mu      sync.Mutex
 	running bool
@@ -50,9 +55,11 @@ func (s *sharedRead) join() *reading {
 
 func (s *sharedRead) run() {
 	for r := s.take(); r != nil; r = s.take() {
+		rested := time.After(s.gap())
 		// The result serves several callers, so no one caller's leaving may cut it short.
 		r.history, r.err = within(context.Background(), s.read)
 		close(r.done)
+		<-rested
 	}
 }
 

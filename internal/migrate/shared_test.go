@@ -3,6 +3,8 @@ package migrate
 import (
 	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestCallersShareOnlyAReadThatHasNotBegun(t *testing.T) {
@@ -10,7 +12,7 @@ func TestCallersShareOnlyAReadThatHasNotBegun(t *testing.T) {
 	s := &sharedRead{read: func(context.Context) (history, error) {
 		began <- struct{}{}
 		return <-answers, nil
-	}}
+	}, gap: func() time.Duration { return 0 }}
 	first := s.join()
 	<-began
 	second, third := s.join(), s.join()
@@ -25,4 +27,21 @@ func TestCallersShareOnlyAReadThatHasNotBegun(t *testing.T) {
 	if len(first.history) != 0 || len(second.history) != 1 {
 		t.Errorf("they got %v and %v", first.history, second.history)
 	}
+}
+
+func TestANodeSpacesItsReadsOfTheRoot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &sharedRead{
+			read: func(context.Context) (history, error) { return nil, nil },
+			gap:  func() time.Duration { return time.Second },
+		}
+		began := time.Now()
+		for i := range 3 {
+			s.get(t.Context())
+			if waited := time.Since(began); waited != time.Duration(i)*time.Second {
+				t.Errorf("read %d began after %v", i, waited)
+			}
+		}
+		time.Sleep(time.Second) // for the last gap
+	})
 }
