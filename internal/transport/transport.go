@@ -49,6 +49,7 @@ type limits struct {
 	// queued bounds the unsent bytes for one peer on one channel. Beyond it Send fails.
 	queued int
 	// links bounds the links that this node dials. Beyond it the least recently used is closed.
+	// Replies need links too, and a directory shard's leader may be answering every node.
 	links int
 	// handshakes bounds the connections that have not yet said who they are. Beyond it the oldest
 	// is closed, so that strangers who hold connections open cannot lock members out.
@@ -66,7 +67,7 @@ type limits struct {
 
 var defaultLimits = limits{
 	queued:     MaxMessage + 15<<20,
-	links:      256,
+	links:      1024,
 	handshakes: 256,
 	inbound:    1024,
 	handshake:  2 * time.Second,
