@@ -116,7 +116,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 			return
 		}
 		p := r.contact(node)
-		switch r.reach(p, now) {
+		switch r.reach(c, p, now) {
 		case near:
 			if r.forward(c, p, now) {
 				return
@@ -125,7 +125,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 			r.pause(c, now, maxPause) // cut short by its answer
 			return
 		case far:
-			if p.via != nil && node == c.place.leader && r.reach(p.via, now) == near {
+			if p.via != nil && node == c.place.leader && r.reach(c, p.via, now) == near {
 				if c.relay = p.via.name; r.forward(c, p.via, now) {
 					return
 				}
@@ -241,7 +241,7 @@ func (r *Router) redirect(c *call, leader string) {
 			return
 		}
 		// A follower hears from its leader. If we do not, go through the follower.
-		if p := r.contact(leader); r.reach(p, r.now()) == far {
+		if p := r.contact(leader); r.reach(c, p, r.now()) == far {
 			p.via = r.contact(c.target)
 			c.asked = slices.DeleteFunc(c.asked, func(node string) bool { return node == leader })
 		}

@@ -18,6 +18,9 @@ const (
 	suspectAfter = 100 * time.Millisecond // unless it then leaves every call unanswered this long
 	inquireAfter = 250 * time.Millisecond // without an answer
 	hailFor      = 100 * time.Millisecond // calls wait this long for a first answer
+	// Calls to the directory wait longer outside the cell, where links must first be dialled both
+	// ways. If they did not, a slow network would have every node dial every replica of every shard.
+	hailAfarFor = 750 * time.Millisecond
 
 	// How long after an unanswered inquiry the calls at that node are given up: soon if they can
 	// be tried elsewhere, later if giving up only makes their outcome unknown.
@@ -74,18 +77,22 @@ const (
 // unfit reports what inquiries cannot show, such as a node that answers while its disk is stuck.
 func (r *Router) unfit(p *contact) bool { return r.host.Peer(p.name) == multiraft.PeerDown }
 
-func (r *Router) reach(p *contact, now time.Duration) distance {
+func (r *Router) reach(c *call, p *contact, now time.Duration) distance {
 	if r.unfit(p) {
 		return far
 	}
 	if now-p.answered < freshFor && now-cmp.Or(p.unheard, now) < suspectAfter {
 		return near
 	}
+	wait := hailFor
+	if c.System && r.host.Peer(p.name) == multiraft.PeerUnknown {
+		wait = hailAfarFor
+	}
 	// A failed inquiry is repeated sooner than usual, so that a restarted node is soon in use.
-	if p.silent == 0 || now-p.inquired >= hailFor {
+	if p.silent == 0 || now-p.inquired >= wait {
 		r.inquire(p, now)
 	}
-	if now-p.silent < hailFor && now-p.lost >= freshFor {
+	if now-p.silent < wait && now-p.lost >= freshFor {
 		return hailed
 	}
 	return far

@@ -320,6 +320,22 @@ func TestCallsAndLookupsAreBounded(t *testing.T) {
 	})
 }
 
+func TestDirectoryCallWaitsForASlowLinkRatherThanDialEveryReplica(t *testing.T) {
+	simulate(t, func(w *world) {
+		x := w.nodes["x"]
+		w.link("x", "a", swallowing)
+		o, done := w.outcome()
+		x.SubmitTo(w.routes["db"], database.Call{System: true, Body: write.Body}, done)
+		time.Sleep(hailAfarFor - latency)
+		x.mu.Lock()
+		if len(x.contacts) != 1 {
+			t.Errorf("it has turned to %d nodes", len(x.contacts))
+		}
+		x.mu.Unlock()
+		o.is(database.OK) // in the end it goes around
+	})
+}
+
 func TestSubmitToNeedsEveryNodeToDenyTheGroup(t *testing.T) {
 	simulate(t, func(w *world) {
 		submit := func() outcome {

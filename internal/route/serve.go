@@ -60,7 +60,7 @@ func (r *Router) serve(from string, m callMessage) {
 // passOn never waits or retries: that is for the node at which the call arrived.
 func (r *Router) passOn(c *call) {
 	now, p := r.now(), r.contact(c.target)
-	if r.admit(c, now) && (r.reach(p, now) != near || !r.forward(c, p, now)) {
+	if r.admit(c, now) && (r.reach(c, p, now) != near || !r.forward(c, p, now)) {
 		r.finish(c, database.Reply{Status: database.NotLeader, Leader: c.target})
 	}
 }
