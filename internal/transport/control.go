@@ -51,7 +51,7 @@ func newControl(t *Transport) *control {
 	}
 	c.pool = &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			return t.dial(ctx, addr)
+			return t.dial(ctx, addr, keepAlive)
 		},
 		MaxIdleConns:        128,
 		MaxIdleConnsPerHost: 32,

@@ -130,7 +130,7 @@ func (p *peer) connect(wait time.Duration) (net.Conn, error) {
 		case <-ctx.Done():
 		}
 	}
-	conn, err := p.t.dial(ctx, addr)
+	conn, err := p.t.dial(ctx, addr, linkKeepAlive)
 	if err == nil {
 		err = p.greet(ctx, conn)
 	}

@@ -58,6 +58,7 @@ func (t *Transport) serve(raw *net.TCPConn) {
 	case r == nil:
 		t.control.adopt(conn)
 	default:
+		raw.SetKeepAliveConfig(linkKeepAlive)
 		r.run()
 	}
 }

@@ -309,10 +309,11 @@ func (t *Transport) broke(node string, cause error) {
 }
 
 // dial connects to a peer port, through TLS if the cluster uses it.
-func (t *Transport) dial(ctx context.Context, addr string) (net.Conn, error) {
+func (t *Transport) dial(ctx context.Context, addr string, k net.KeepAliveConfig) (
+	net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.limits.handshake)
 	defer cancel()
-	dialer := net.Dialer{KeepAliveConfig: keepAlive}
+	dialer := net.Dialer{KeepAliveConfig: k}
 	conn, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil || t.tls == nil {
 		return conn, err
@@ -328,6 +329,12 @@ func (t *Transport) dial(ctx context.Context, addr string) (net.Conn, error) {
 // keepAlive ends a connection whose other end vanished while we were only waiting to read.
 var keepAlive = net.KeepAliveConfig{
 	Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 5,
+}
+
+// linkKeepAlive does the same for a link, but only after its dialler should have closed it as idle.
+// Links in use have their own probes, and a node may have a thousand that are not in use.
+var linkKeepAlive = net.KeepAliveConfig{
+	Enable: true, Idle: 3 * defaultLimits.idle, Interval: time.Second, Count: 5,
 }
 
 // signal wakes the reader of a channel of capacity one.
