@@ -63,6 +63,15 @@ func (c *Cluster) Create(ctx context.Context, name string, file io.Reader) error
 	if err := c.checkName(name); err != nil {
 		return err
 	}
+	err := c.create(ctx, name, file)
+	// This mostly waits, so it holds no place in the queue.
+	if err == nil && c.creator.created != nil {
+		c.creator.created(ctx, name)
+	}
+	return err
+}
+
+func (c *Cluster) create(ctx context.Context, name string, file io.Reader) error {
 	queue := c.creator.creates
 	if file != nil {
 		queue = c.creator.imports
@@ -90,10 +99,7 @@ func (c *Cluster) Create(ctx context.Context, name string, file io.Reader) error
 		c.directory.Abandon(ending, name, cr.entry.Group)
 		return err
 	}
-	if err = cr.publish(ending); err == nil && c.creator.created != nil {
-		c.creator.created(ctx, name)
-	}
-	return err
+	return cr.publish(ending)
 }
 
 func (cr *creation) newGroup() uint64 {

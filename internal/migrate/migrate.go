@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
@@ -61,11 +62,13 @@ type Migrator struct {
 	log     *slog.Logger
 	known   atomic.Pointer[history] // as last read; only its scripts are trusted later
 	shared  sharedRead
+	// catchUps bounds the new databases being migrated; more wait.
+	catchUps *semaphore.Weighted
 }
 
 // New returns a Migrator, which does nothing in the background until Run.
 func New(c Cluster, log *slog.Logger) *Migrator {
-	m := &Migrator{cluster: c, log: log}
+	m := &Migrator{cluster: c, log: log, catchUps: semaphore.NewWeighted(2 * visitsAtOnce)}
 	m.known.Store(new(history))
 	m.shared.read = m.history
 	m.shared.gap = func() time.Duration { return time.Duration(c.Size()) * rootShare }
@@ -208,9 +211,10 @@ func within[T any](ctx context.Context, step func(context.Context) (T, error)) (
 // its first user finds the current schema. If it cannot, the next sweep does.
 func (m *Migrator) CatchUp(ctx context.Context, database string) {
 	h, err := m.shared.get(ctx)
-	if h = h.released(); err != nil || len(h) == 0 {
+	if h = h.released(); err != nil || len(h) == 0 || m.catchUps.Acquire(ctx, 1) != nil {
 		return
 	}
+	defer m.catchUps.Release(1)
 	entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) {
 		return m.cluster.Directory().Get(ctx, database)
 	})

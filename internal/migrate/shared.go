@@ -7,7 +7,7 @@ import (
 )
 
 // rootShare is the least mean time between reads at the root's leader, when every node creates.
-const rootShare = time.Millisecond
+const rootShare = 3 * time.Millisecond
 
 // A sharedRead lets callers share reads of the history. Every creation in the cluster needs one,
 // and all of them go to the root's leader: each node has at most one in flight, and begins them
