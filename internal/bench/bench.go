@@ -181,9 +181,14 @@ func (r *run) audit(ctx context.Context, audited func()) error {
 	}
 	// A busy firm's audit takes memory, and a quiet one's only round trips.
 	large := len(r.firms) - len(r.quiet)
-	err := forEach(ctx, r.firms[:large], 24, check)
+	many, few := 32*min(runtime.GOMAXPROCS(0), 8), 24
+	if r.Parts > 1 {
+		// The requests of all generators pile up at the slowest cell.
+		many, few = 8, 8
+	}
+	err := forEach(ctx, r.firms[:large], few, check)
 	if err == nil {
-		err = forEach(ctx, r.firms[large:], 32*min(runtime.GOMAXPROCS(0), 8), check)
+		err = forEach(ctx, r.firms[large:], many, check)
 	}
 	audit.Complete = err == nil
 	return err
