@@ -38,6 +38,8 @@ type replicaFile struct {
 	flushedVersion      pages.Version
 	// pending is the bytes between flushed and fed.
 	pending int64
+	// footprint adds what the leader's head holds for them, as of the last feed or flush.
+	footprint int64
 	// unsynced is the bytes fed since the last checkpoint began.
 	unsynced int64
 
@@ -88,13 +90,21 @@ func (e *Engine) closeStore(f *replicaFile) {
 	if f != nil && f.store != nil {
 		f.store.Close()
 		f.store = nil
-		e.setPending(f, 0)
+		e.measure(f)
 	}
 }
 
-func (e *Engine) setPending(f *replicaFile, bytes int64) {
-	e.files.pending += bytes - f.pending
-	f.pending = bytes
+// measure updates the books of the memory that a file takes.
+func (e *Engine) measure(f *replicaFile) {
+	var pending, footprint int64
+	if f.store != nil {
+		pending, footprint = f.store.Pending(), f.store.Footprint()
+	}
+	s, most := &e.files, e.limits.Pending/flushShare
+	s.pending += pending - f.pending
+	s.footprint += footprint - f.footprint
+	s.pressure += min(footprint, most) - min(f.footprint, most)
+	f.pending, f.footprint = pending, footprint
 }
 
 // mayFeed reports whether there is memory for more of g's deltas.
@@ -113,7 +123,7 @@ func (e *Engine) feed(g *group, entry *pb.Entry) {
 		e.store(g).Commit(index, delta.first, delta.rest...)
 		f.lastDelta, f.changedAt = index, e.now
 		f.unsynced += max(0, f.store.Pending()-f.pending)
-		e.setPending(f, f.store.Pending())
+		e.measure(f)
 	}
 	f.fed = index
 	if !f.unit.inUnit() {
@@ -243,7 +253,7 @@ func (e *Engine) flush(g *group, checkpoint bool) {
 			}
 		}
 		f.flushed, f.flushAsked, f.flushedVersion = max(f.flushed, index), upTo, version
-		e.setPending(f, store.Pending())
+		e.measure(f)
 		if settle {
 			f.blurredTo = 0
 		}

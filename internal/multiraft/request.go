@@ -106,9 +106,7 @@ func (e *Engine) meets(g *group, r request) bool {
 			return true
 		}
 	case needHead:
-		// A disk too full to flush must not stop reads. The head then keeps the rest in memory.
-		flushed := f.flushed >= f.lastDelta || e.now < f.retryAt
-		if f.readable() && f.fed >= g.lead.lastUnit && flushed && g.lead.unproposed == 0 {
+		if f.readable() && f.fed >= g.lead.lastUnit && g.lead.unproposed == 0 {
 			return true
 		}
 	default:

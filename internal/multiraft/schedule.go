@@ -15,7 +15,7 @@ const (
 	// how long before it may be checkpointed and closed.
 	flushAfter, closeAfter = 2 * time.Second, 4 * time.Second
 	// flushShare is the share of Limits.Pending at which one file is flushed regardless.
-	flushShare = 48
+	flushShare = 32
 
 	// Busy files are checkpointed in turn, at an even pace, each once per lap. A long lap lets many
 	// changes to a page share one write; a short one makes a restart quick. A lap is over after
@@ -31,8 +31,9 @@ const (
 
 // fileScheduler decides which file to work on next.
 type fileScheduler struct {
-	// pending sums replicaFile.pending.
-	pending int64
+	// pending and footprint sum those of the files. pressure counts each footprint only up to the
+	// size at which it is flushed regardless, or one large transaction would have them all flushed.
+	pending, footprint, pressure int64
 	// working counts the jobs on files, of which checkpointing are checkpoints.
 	working, checkpointing, removing int
 	// changed asks for another look at the queues, and awaitsLog for one after the next sync.
@@ -116,8 +117,7 @@ func (e *Engine) idleFor(g *group) time.Duration {
 
 // pressed reports whether the group's deltas should leave memory.
 func (e *Engine) pressed(g *group) bool {
-	return g.file.pending > e.limits.Pending/flushShare ||
-		e.files.pending+e.pool.OverlayBytes() > e.limits.Pending
+	return g.file.footprint > e.limits.Pending/flushShare || e.files.pressure > e.limits.Pending
 }
 
 // logFilling reports whether no checkpoint can wait.
@@ -126,7 +126,7 @@ func (e *Engine) logFilling() bool { return e.closed != nil || e.full.Load() || 
 // filesCanWait reports whether no client waits for work on a file, and no bound is near.
 func (e *Engine) filesCanWait() bool {
 	return len(e.hurried.groups) == 0 && !e.logFilling() && e.log.Size() < e.limits.Log*7/8 &&
-		e.files.pending+e.pool.OverlayBytes() < e.limits.Pending*5/4
+		e.files.pressure < e.limits.Pending*5/4 && e.files.footprint < 3*e.limits.Pending
 }
 
 func (e *Engine) wantsReplay(g *group) bool {
@@ -212,7 +212,7 @@ func (e *Engine) inspect(g *group) {
 		s.replays = append(s.replays, nominee{g, e.replayRank(g)})
 	}
 	if e.wantsFlush(g) {
-		s.flushes = append(s.flushes, nominee{g, f.pending})
+		s.flushes = append(s.flushes, nominee{g, f.footprint})
 	}
 	switch {
 	case f.blurredTo != 0 || f.lastDelta <= g.log.Base().Index:
@@ -231,7 +231,7 @@ func (e *Engine) startJobs() {
 	if !e.filesCanWait() || !e.busy() {
 		flushLimit = urgentJobs
 	}
-	if e.logFilling() || !e.busy() || s.pending > 3*e.limits.Pending/2 {
+	if e.logFilling() || !e.busy() || s.pressure > 3*e.limits.Pending/2 {
 		limit = urgentJobs - 1
 	}
 	// next pops the most pressing nominee that still wants the job.

@@ -121,6 +121,40 @@ func parseRecord(records []byte) (skipped int64, p patch, rest []byte, err error
 	return int64(skip), p, records[end:], nil
 }
 
+// pieces reads records that may be cut anywhere, and copies only those that are.
+type pieces struct {
+	first []byte
+	rest  [][]byte
+}
+
+func (r *pieces) more() bool {
+	r.skip(0)
+	return len(r.first) > 0
+}
+
+func (r *pieces) skip(n int) {
+	for n >= len(r.first) && len(r.rest) > 0 {
+		n, r.first, r.rest = n-len(r.first), r.rest[0], r.rest[1:]
+	}
+	r.first = r.first[n:]
+}
+
+func (r *pieces) next() (skipped int64, p patch, err error) {
+	from := r.first
+	skipped, p, after, err := parseRecord(from)
+	if err != nil && len(r.rest) > 0 {
+		from = append(make([]byte, 0, len(from)+maxRecord), from...)
+		for i := 0; i < len(r.rest) && len(from) < cap(from); i++ {
+			from = append(from, r.rest[i][:min(len(r.rest[i]), cap(from)-len(from))]...)
+		}
+		skipped, p, after, err = parseRecord(from)
+	}
+	if err == nil {
+		r.skip(len(from) - len(after))
+	}
+	return skipped, p, err
+}
+
 func (p patch) apply(block *[blockSize]byte) error {
 	dst, runs := block[:], p.runs
 	for len(runs) > 0 {

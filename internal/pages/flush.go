@@ -250,6 +250,7 @@ func (f *flush) updateHashes() {
 	hashes.resize(blocksIn(f.to.Size))
 	for c := range f.changes {
 		hashes.set(c.block(), f.hash(c))
+		f.store.written.add(c.block())
 	}
 }
 

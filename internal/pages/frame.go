@@ -46,16 +46,14 @@ func (f *frame) retain() *frame {
 
 // frames recycles frames, the most recently used first, as it is likeliest to be in a CPU cache.
 type frames struct {
-	inUse atomic.Int64
-
 	mu         sync.Mutex
 	spare      []*frame // all that are not in use
-	emptySlabs int      // those with no frame in use
+	inUse      int
+	emptySlabs int // those with no frame in use
 }
 
 // get returns a frame with one reference and arbitrary contents.
 func (fs *frames) get() *frame {
-	fs.inUse.Add(1)
 	fs.mu.Lock()
 	if len(fs.spare) == 0 {
 		fs.addSlab()
@@ -63,6 +61,7 @@ func (fs *frames) get() *frame {
 	n := len(fs.spare) - 1
 	f := fs.spare[n]
 	fs.spare[n], fs.spare = nil, fs.spare[:n]
+	fs.inUse++
 	if f.slab.inUse++; f.slab.inUse == 1 {
 		fs.emptySlabs--
 	}
@@ -85,9 +84,9 @@ func (fs *frames) release(f *frame) {
 	if f == nil || f == unread || f.refs.Add(-1) > 0 {
 		return
 	}
-	fs.inUse.Add(-1)
 	fs.mu.Lock()
 	fs.spare = append(fs.spare, f)
+	fs.inUse--
 	if f.slab.inUse--; f.slab.inUse == 0 {
 		fs.emptySlabs++
 	}

@@ -11,7 +11,7 @@ import (
 // time, but any may close it.
 //
 // The head reads from the file only blocks that are not in its overlay, and Flush writes only
-// blocks that are. So neither waits for the other's I/O to get a consistent block.
+// blocks that are, or that it has inherited. So neither waits for the other's I/O to get a consistent block.
 type Head struct {
 	store  *Store
 	closed atomic.Bool
@@ -24,8 +24,8 @@ type Head struct {
 	sealed Version // as of the last Seal
 	seals  uint64  // deltas that it has inherited or sealed,
 	landed uint64  // and how many of them the file has
-	// inheritance is the deltas that were pending when it opened, until its first use.
-	inheritance *Snapshot
+
+	inheritance *inheritance // nil once the file has it
 
 	mark      uint64 // numbers the spans that Undo can drop
 	marked    extent
@@ -47,8 +47,6 @@ type undo struct {
 // Head opens the writable view of the last committed version. The store must not be blurred, and
 // the previous head must be closed; otherwise the new one is born closed. Every delta committed
 // while it is open must be its own, in the order of Seal.
-//
-// Pending deltas cost it a block of memory for each that they change, so flush first if possible.
 func (s *Store) Head() *Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -59,8 +57,12 @@ func (s *Store) Head() *Head {
 		return h
 	}
 	if s.head, h.seals = h, countDeltas(s.pending); h.seals > 0 {
-		h.inheritance = s.pin()
-		h.sealed = h.inheritance.version
+		h.inheritance = &inheritance{base: s.flushed, commits: s.keepPending(), seals: h.seals}
+		var err error
+		if h.sealed, err = lastVersion(s.flushed, h.inheritance.commits); s.report(err) != nil {
+			s.head = nil
+			h.closed.Store(true)
+		}
 	}
 	h.size, h.marked.size = h.sealed.Size, h.sealed.Size
 	return h
@@ -72,6 +74,7 @@ func (h *Head) Close() {
 	h.store.mu.Lock()
 	if h.store.head == h {
 		h.store.head = nil
+		h.store.heldBlocks.Store(0)
 	}
 	h.store.mu.Unlock()
 	h.reap()
@@ -80,9 +83,6 @@ func (h *Head) Close() {
 // lock reports whether the head is open. Either way the caller must unlock.
 func (h *Head) lock() bool {
 	h.mu.Lock()
-	if h.inheritance != nil && !h.closed.Load() {
-		h.inherit()
-	}
 	return !h.closed.Load()
 }
 
@@ -94,7 +94,7 @@ func (h *Head) unlock() {
 // reap frees a closed head's memory. If someone holds the lock, their unlock will.
 func (h *Head) reap() {
 	if h.closed.Load() && h.mu.TryLock() {
-		h.dropInheritance()
+		h.inheritance = nil
 		h.forgetUndo()
 		h.free()
 		h.mu.Unlock()
@@ -258,8 +258,11 @@ func (h *Head) erase(no int64) error {
 		if err != nil {
 			return h.store.report(err)
 		}
-		b = h.add(no, unread, f.hashOf(no))
-		h.pool.done(f)
+		from, err := h.sourceOf(no, f)
+		if h.pool.done(f); err != nil {
+			return h.store.report(err)
+		}
+		b = h.add(no, unread, from.hash)
 	}
 	h.replace(b, nil)
 	return nil
@@ -289,15 +292,8 @@ func (h *Head) load(no int64) (*block, error) {
 	if no >= blocksIn(h.sealed.Size) {
 		return nil, nil
 	}
-	file, err := h.store.acquire()
-	if err != nil {
-		return nil, h.store.report(err)
-	}
-	defer h.pool.done(file)
-	f, hash := h.pool.frames.get(), file.hashOf(no)
-	if err = file.read(f.data[:], no*blockSize, h.beforeWaiting); err == nil {
-		err = h.store.verify(no, f.data, hash)
-	}
+	f := h.pool.frames.get()
+	hash, err := h.fetch(no, f.data)
 	if h.closed.Load() {
 		err = ErrClosed // another leader's delta may have been flushed over the block meanwhile
 	}
@@ -308,6 +304,30 @@ func (h *Head) load(no int64) (*block, error) {
 	b := h.add(no, f, hash)
 	h.keep(b)
 	return b, nil
+}
+
+// fetch reads a block that is not in the overlay, and returns its hash.
+func (h *Head) fetch(no int64, data *[blockSize]byte) (uint64, error) {
+	file, err := h.store.acquire()
+	if err != nil {
+		return 0, err
+	}
+	defer h.pool.done(file)
+	from, err := h.sourceOf(no, file)
+	if err != nil {
+		return 0, err
+	}
+	if !from.inFile {
+		clear(data[:])
+	} else if err := file.read(data[:], no*blockSize, h.beforeWaiting); err != nil {
+		return 0, err
+	}
+	if from.change != nil {
+		if err := from.plan.apply(from.change, data); err != nil {
+			return 0, err
+		}
+	}
+	return from.hash, h.store.verify(no, data, from.hash)
 }
 
 func (b *block) image() *[blockSize]byte {

@@ -1,42 +1,50 @@
 package pages
 
-// inherit fills the overlay of a head that was opened over pending deltas, as if it had sealed them
-// itself. It waits for the head's first use, because it reads from the file.
-func (h *Head) inherit() {
-	if err := h.holdChanges(h.inheritance); err != nil {
-		h.store.report(err)
-		h.closed.Store(true)
-	}
-	h.dropInheritance()
+// An inheritance is the deltas that were pending when a head opened. The head applies them to each
+// block that it reads, so a new leader need not wait for a flush. They only overwrite, so it does
+// not matter how far a flush has got with them, even within a block.
+type inheritance struct {
+	base    Version // of the file then
+	commits []commit
+	seals   uint64 // it is over once the file has these many of the head's deltas
+	plan    *plan  // made on first use
 }
 
-func (h *Head) dropInheritance() {
-	if h.inheritance != nil {
-		h.inheritance.Close()
-		h.inheritance = nil
+// inherited returns the plan of the deltas that the head has inherited and the file may lack, or
+// nil if there are none.
+func (h *Head) inherited() (*plan, error) {
+	in := h.inheritance
+	if in == nil {
+		return nil, nil
 	}
+	if in.plan == nil {
+		p := new(plan)
+		if err := p.build(in.base, in.commits); err != nil {
+			return nil, err
+		}
+		in.plan = p
+	}
+	return in.plan, nil
 }
 
-func (h *Head) holdChanges(v *Snapshot) error {
-	if err := v.makePlan(); err != nil {
-		return err
+// A source says how to come by a block that is not in the overlay.
+type source struct {
+	inFile bool // or else it starts as zeros
+	plan   *plan
+	change change // to apply on top, if any
+	hash   uint64 // of the result
+}
+
+func (h *Head) sourceOf(no int64, f *file) (source, error) {
+	p, err := h.inherited()
+	if p == nil {
+		return source{inFile: true, hash: f.hashOf(no)}, err
 	}
-	hold := func(no int64, f *frame, hash uint64) {
-		b := h.add(no, f, hash)
-		b.held, b.seal, h.held = true, h.seals, append(h.held, b)
+	from := source{inFile: no < p.floor, plan: p, change: p.find(no)}
+	if from.change != nil {
+		from.hash = p.hash(from.change)
+	} else if from.inFile {
+		from.hash = f.hashOf(no)
 	}
-	for c := range v.plan.changes {
-		f := h.pool.frames.get()
-		hold(c.block(), f, v.plan.hash(c))
-		if err := v.readBlock(c.block(), f.data); err != nil {
-			return err
-		}
-	}
-	// The file may hold anything where a delta cut it off or left a hole.
-	for no := v.plan.floor; no < v.plan.peak; no++ {
-		if h.blocks[no] == nil {
-			hold(no, nil, 0)
-		}
-	}
-	return nil
+	return from, nil
 }

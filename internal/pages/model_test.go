@@ -16,8 +16,9 @@ import (
 // TestModel runs a leader and a follower against plain byte slices, through writes, truncations,
 // rollbacks, snapshots, failed flushes, power losses and restarts.
 func TestModel(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(500) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
 			m := newModel(t, seed)
 			for range 300 {
 				m.step()
@@ -92,9 +93,9 @@ func (m *model) step() {
 		m.sync(r)
 	case n < 84:
 		m.crash(r)
-	case n < 85:
-		m.reopenHead()
 	case n < 86:
+		m.reopenHead()
+	case n < 87:
 		r.store.pool.shut(r.store)
 	case n < 89:
 		m.pins = append(m.pins, pin{r.store.Pin(), m.images[r.committed]})
@@ -154,7 +155,11 @@ func (m *model) reopenHead() {
 func (m *model) commit(r *replica, upTo uint64) {
 	for r.committed < upTo {
 		r.committed++
-		r.store.Commit(r.committed, m.deltas[r.committed-1])
+		parts := [][]byte{m.deltas[r.committed-1]}
+		if len(parts[0]) > 0 && r.committed%2 == 0 {
+			parts = slices.Collect(slices.Chunk(parts[0], 1<<(r.committed/2%14)))
+		}
+		r.store.Commit(r.committed, parts[0], parts[1:]...)
 	}
 }
 
@@ -256,12 +261,13 @@ func (m *model) finish() {
 	for _, r := range m.replicas {
 		m.commit(r, uint64(len(m.deltas)))
 		m.flush(r, r.committed)
-		if r.pool.OverlayBytes() != 0 || r.store.Pending() != 0 {
-			m.t.Fatalf("%d bytes of overlay after the last flush", r.pool.OverlayBytes())
+		if r.pool.frames.inUse*blockSize != int(r.pool.cached.Load()+r.pool.saved.Load()) ||
+			r.store.Footprint() != 0 || r.store.Pending() != 0 {
+			m.t.Fatalf("%d frames in use after the last flush", r.pool.frames.inUse)
 		}
 		m.sync(r)
 		r.store.Close()
-		if n := r.pool.frames.inUse.Load(); n != 0 || r.pool.open.Len() != 0 {
+		if n := r.pool.frames.inUse; n != 0 || r.pool.open.Len() != 0 {
 			m.t.Fatalf("%d frames and %d files leaked", n, r.pool.open.Len())
 		}
 		r.mem.PowerLoss()

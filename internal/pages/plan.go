@@ -27,7 +27,7 @@ func (p *plan) build(from Version, commits []commit) error {
 		if c.delta == nil {
 			continue
 		}
-		if err := p.add(c.whole()); err != nil {
+		if err := p.add(c); err != nil {
 			return err
 		}
 	}
@@ -35,8 +35,8 @@ func (p *plan) build(from Version, commits []commit) error {
 	return nil
 }
 
-func (p *plan) add(delta []byte) error {
-	v, records, err := parseHeader(delta)
+func (p *plan) add(c commit) error {
+	v, first, err := parseHeader(c.delta)
 	if err != nil {
 		return err
 	}
@@ -49,8 +49,9 @@ func (p *plan) add(delta []byte) error {
 		p.keys = slices.DeleteFunc(p.keys, func(k key) bool { return k.block() >= end })
 	}
 	p.to, p.peak = v, max(p.peak, end)
-	for no := int64(0); len(records) > 0; no++ {
-		skipped, patch, rest, err := parseRecord(records)
+	records := pieces{first, c.rest}
+	for no := int64(0); records.more(); no++ {
+		skipped, patch, err := records.next()
 		if err != nil {
 			return err
 		}
@@ -58,7 +59,7 @@ func (p *plan) add(delta []byte) error {
 			return damaged("delta changes block %d of %d", no, end)
 		}
 		p.keys = append(p.keys, key(no)<<32|key(len(p.patches)))
-		p.patches, records = append(p.patches, patch), rest
+		p.patches = append(p.patches, patch)
 	}
 	return nil
 }

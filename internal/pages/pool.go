@@ -48,27 +48,6 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	return &Pool{fs: fs, options: o}
 }
 
-// OverlayBytes returns the memory in blocks that heads wrote and files do not have yet. It is the
-// caller's to bound, by flushing and by refusing writes.
-func (p *Pool) OverlayBytes() int64 {
-	return max(0, p.frames.inUse.Load()*blockSize-p.cached.Load()-p.saved.Load())
-}
-
-// syncSlice is how much of a file is written back at a time. A plain sync queues every dirty page
-// at once, and a write to the log then waits behind them all.
-const syncSlice = 2 << 20
-
-// sync makes a file of some size durable, a slice at a time.
-func (p *Pool) sync(f disk.File, size int64) error {
-	for at := int64(0); at < size && size > syncSlice; at += syncSlice {
-		p.options.Yield()
-		if err := f.WriteBack(at, syncSlice); err != nil {
-			return err
-		}
-	}
-	return f.Sync()
-}
-
 // use returns s's open file, or nil. The caller must call done.
 func (p *Pool) use(s *Store) *file {
 	p.mu.Lock()

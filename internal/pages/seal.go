@@ -38,6 +38,7 @@ func (h *Head) Seal() []byte {
 	clear(h.dirty)
 	h.dirty, h.unsealed = h.dirty[:0], 0
 	h.setMark()
+	h.countHeld()
 	return delta
 }
 
@@ -95,16 +96,19 @@ func (h *Head) Pin() *Snapshot {
 	v.version.Sum, v.images = h.sealed.Sum, make(map[int64]image, len(h.held)+len(h.dirty))
 	for _, b := range h.dirty {
 		v.version.Sum ^= b.hash ^ b.hashNow()
-		v.images[b.no] = image{frame: b.now.retain()}
+		v.images[b.no] = image{frame: b.now.retain(), final: true}
 	}
 	for _, b := range h.held {
 		if !b.dirty {
-			v.images[b.no] = image{frame: b.now.retain()}
+			v.images[b.no] = image{frame: b.now.retain(), final: true}
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	v.base, s.snapshots = s.flushed, append(s.snapshots, v)
+	if in := h.inheritance; in != nil {
+		v.base, v.commits = in.base, in.commits
+	}
 	return v
 }
 
@@ -126,7 +130,19 @@ func (h *Head) copyOut(no int64, hash uint64, dst *[blockSize]byte) bool {
 func (h *Head) flushed(n uint64) {
 	defer h.unlock()
 	if h.lock() {
-		h.landed += n
+		if h.landed += n; h.inheritance != nil && h.landed >= h.inheritance.seals {
+			h.inheritance = nil
+		}
 		h.releaseThrough(h.landed)
+		h.countHeld()
+	}
+}
+
+// countHeld keeps Store.Footprint current. A head that has been closed no longer counts.
+func (h *Head) countHeld() {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	if h.store.head == h {
+		h.store.heldBlocks.Store(int64(len(h.held)))
 	}
 }

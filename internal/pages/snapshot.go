@@ -18,7 +18,7 @@ type Snapshot struct {
 	head    *Head // if it was pinned from one
 	version Version
 	base    Version  // of the file at the pin
-	commits []commit // pending at the pin
+	commits []commit // pending at the pin, or those that the head has inherited
 
 	planOnce sync.Once
 	plan     plan
@@ -33,6 +33,7 @@ type Snapshot struct {
 // An image is a block that a snapshot cannot get from the file.
 type image struct {
 	frame *frame
+	final bool   // it came from the head, and has all deltas
 	saved bool   // it came from the file, unchecked,
 	hash  uint64 // and should have this hash
 }
@@ -43,21 +44,11 @@ var errBlurred = errors.New("pages: the file is blurred")
 func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.pin()
-}
-
-func (s *Store) pin() *Snapshot {
-	v := &Snapshot{store: s, version: s.flushed, base: s.flushed, commits: slices.Clone(s.pending)}
-	for _, c := range slices.Backward(v.commits) {
-		if c.delta != nil {
-			v.version, _, v.err = parseHeader(c.delta)
-			break
-		}
-	}
+	v := &Snapshot{store: s, base: s.flushed, commits: s.keepPending()}
+	v.version, v.err = lastVersion(v.base, v.commits)
 	if s.blurred {
 		v.err = errBlurred
 	}
-	s.spool.pin()
 	s.snapshots = append(s.snapshots, v)
 	return v
 }
@@ -121,7 +112,7 @@ func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
 	if err != nil {
 		return err
 	}
-	if c := v.plan.find(no); c != nil {
+	if c := v.plan.find(no); c != nil && !img.final {
 		if err := v.plan.apply(c, block); err != nil {
 			return err
 		}
@@ -135,16 +126,13 @@ func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
 
 // start fills block with what the deltas apply to, and says whether and how to check it.
 func (v *Snapshot) start(no int64, block *[blockSize]byte) (image, error) {
-	if v.head == nil && no >= v.plan.floor {
+	img, ok, err := v.copyImage(no, block)
+	if err == nil && !img.final && no >= v.plan.floor {
 		clear(block[:])
 		return image{}, nil
 	}
-	if img, ok, err := v.copyImage(no, block); ok || err != nil {
+	if ok || err != nil {
 		return img, err
-	}
-	if no >= v.plan.floor {
-		clear(block[:])
-		return image{}, nil
 	}
 	f, err := v.store.acquire()
 	if err != nil {

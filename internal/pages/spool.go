@@ -19,7 +19,7 @@ type chunk struct {
 	buffer *[chunkSize]byte
 	used   int
 	last   uint64 // the index of its last delta
-	pinned bool   // a snapshot has seen it, so only the collector knows when it is free
+	pinned bool   // a snapshot or a head has seen it, so only the collector knows when it is free
 }
 
 // add returns the spool's copy of the delta at an index.

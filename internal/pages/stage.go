@@ -20,6 +20,7 @@ type Stage struct {
 	dir     string
 	file    disk.File
 	hashes  hashes
+	written blockSet
 	version Version // of what is in the file
 	buffer  []byte  // the rest; less than one write
 }
@@ -70,6 +71,7 @@ func (s *Stage) drain() error {
 	for no := first; no < blocksIn(s.version.Size); no++ {
 		hash := hashBlock(no, (*[blockSize]byte)(padded[(no-first)*blockSize:]))
 		s.hashes.set(no, hash)
+		s.written.add(no)
 		s.version.Sum ^= hash
 	}
 	s.buffer = s.buffer[:0]
@@ -82,7 +84,7 @@ func (s *Stage) Finish() (Version, error) {
 		return Version{}, err
 	}
 	// These syncs survive a power loss after the log has recorded that the copy is the replica.
-	if err := s.pool.sync(s.file, s.version.Size); err != nil {
+	if err := s.pool.sync(s.file, s.written.all); err != nil {
 		return Version{}, err
 	}
 	if err := s.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName)); err != nil {

@@ -1,9 +1,9 @@
 package pages
 
 import (
-	"bytes"
 	"errors"
 	"path"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -17,6 +17,7 @@ type Store struct {
 	dir, name string
 
 	pendingBytes atomic.Int64
+	heldBlocks   atomic.Int64 // by the open head
 	closed       atomic.Bool
 	damaged      atomic.Bool
 
@@ -34,16 +35,17 @@ type Store struct {
 	hashes  *hashes    // outlives file while the sidecar is behind; see Pool.detach
 
 	// These belong to Flush, Settle and Sync.
-	attempted uint64 // a failed Flush may have written parts of commits up to here
-	opened    bool   // some Flush has found or made the file
-	unsynced  bool   // the file may have changed since it was last synced
-	unnamed   bool   // the directories may not have been synced since the files were made
+	attempted uint64   // a failed Flush may have written parts of commits up to here
+	opened    bool     // some Flush has found or made the file
+	unsynced  bool     // the file may have changed since it was last synced
+	written   blockSet // where it is known to have
+	unnamed   bool     // the directories may not have been synced since the files were made
 }
 
 type commit struct {
 	index uint64
 	delta []byte // nil if the entry left the file alone
-	// rest continues a delta that came in pieces. Joining them is left to whoever reads it.
+	// rest continues a delta that came in pieces. They are never joined.
 	rest [][]byte
 }
 
@@ -55,13 +57,6 @@ func (c commit) size() int64 {
 	return int64(size)
 }
 
-func (c commit) whole() []byte {
-	if len(c.rest) == 0 {
-		return c.delta
-	}
-	return bytes.Join(append([][]byte{c.delta}, c.rest...), nil)
-}
-
 func countDeltas(commits []commit) (n uint64) {
 	for _, c := range commits {
 		if c.delta != nil {
@@ -69,6 +64,23 @@ func countDeltas(commits []commit) (n uint64) {
 		}
 	}
 	return n
+}
+
+// lastVersion returns where some commits take a file.
+func lastVersion(from Version, commits []commit) (Version, error) {
+	for _, c := range slices.Backward(commits) {
+		if c.delta != nil {
+			v, _, err := parseHeader(c.delta)
+			return v, err
+		}
+	}
+	return from, nil
+}
+
+// keepPending returns the pending commits for use beyond their flush. The caller holds mu.
+func (s *Store) keepPending() []commit {
+	s.spool.pin()
+	return slices.Clone(s.pending)
 }
 
 // Store returns the store of dir/name.db, which was synced at index and version v. If anything
@@ -86,8 +98,9 @@ func (p *Pool) Store(dir, name string, index uint64, v Version, blurred bool) *S
 // The queue is the caller's to bound, by Pending.
 func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 	c := commit{index, delta, rest}
-	if len(delta) < maxHeader {
-		c = commit{index: index, delta: c.whole()} // Pin reads the header without joining
+	// Whoever reads the header finds it in one piece.
+	for len(c.delta) < maxHeader && len(c.rest) > 0 {
+		c.delta, c.rest = slices.Concat(c.delta, c.rest[0]), c.rest[1:]
 	}
 	if len(c.delta) == 0 {
 		c.delta = nil
@@ -104,6 +117,10 @@ func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 
 // Pending returns the bytes of deltas that are committed and not flushed.
 func (s *Store) Pending() int64 { return s.pendingBytes.Load() }
+
+// Footprint returns the memory that a Flush would free: the pending deltas, and the blocks that the
+// head holds until the file has them. It is the caller's to bound.
+func (s *Store) Footprint() int64 { return s.Pending() + s.heldBlocks.Load()*blockSize }
 
 // Damaged reports whether any call on the store or its views has failed with ErrDamaged.
 func (s *Store) Damaged() bool { return s.damaged.Load() }
@@ -143,7 +160,7 @@ func (s *Store) Sync() error {
 	}
 	defer s.pool.done(f)
 	// Survives a power loss after the log has dropped the deltas that were flushed.
-	if err := s.pool.sync(f.File, s.flushed.Size); err != nil {
+	if err := s.pool.sync(f.File, s.written.all); err != nil {
 		return err
 	}
 	if !f.hashes.clean() {
@@ -158,7 +175,7 @@ func (s *Store) Sync() error {
 		}
 	}
 	// An empty file has no sidecar yet, so there is one more name to come.
-	s.unsynced, s.unnamed = false, s.flushed.Size == 0
+	s.unsynced, s.written, s.unnamed = false, nil, s.flushed.Size == 0
 	return nil
 }
 

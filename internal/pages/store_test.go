@@ -266,3 +266,90 @@ func TestConcurrentViewsStayConsistent(t *testing.T) {
 	done.Store(true)
 	wg.Wait()
 }
+
+func TestASnapshotOutlivesTheSpoolOfItsDeltas(t *testing.T) {
+	rng, file := rand.New(rand.NewPCG(3, 4)), randomBlocks(40)
+	s := install(t, NewPool(disk.NewMem(rng), Options{}), "a", file)
+	h, index := s.Head(), uint64(0)
+	rewrite := func() {
+		for no := range int64(40) {
+			write(t, h, no*blockSize, fill(rng, file[no*blockSize:][:blockSize]))
+			index++
+			s.Commit(index, h.Seal())
+		}
+	}
+	rewrite()
+	if len(s.spool.chunks) == 0 {
+		t.Fatal("nothing was spooled")
+	}
+	pin, want := s.Pin(), slices.Clone(file)
+	for range 3 {
+		_, _, err := s.Flush(index)
+		must(t, err)
+		if len(s.spool.chunks) > 0 || s.Footprint() > 0 {
+			t.Fatal("the flush left memory behind")
+		}
+		rewrite()
+	}
+	got, err := readAll(pin)
+	if must(t, err); !bytes.Equal(got, want) {
+		t.Fatal("the snapshot has changed")
+	}
+}
+
+// A watchedFile records how it is used. Only its first block is in the page cache.
+type watchedFile struct {
+	disk.File
+	calls []string
+}
+
+func (f *watchedFile) note(what string, off, length int64) {
+	f.calls = append(f.calls, fmt.Sprint(what, off/blockSize, "+", length/blockSize))
+}
+
+func (f *watchedFile) ReadAt(p []byte, _ int64) (int, error) { return len(p), nil }
+func (f *watchedFile) ReadCached(_ []byte, off int64) bool   { return off == 0 }
+func (f *watchedFile) Prefetch(off, length int64)            { f.note("fetch ", off, length) }
+func (f *watchedFile) Sync() error                           { f.note("sync ", 0, 0); return nil }
+
+func (f *watchedFile) WriteBack(off, length int64) error {
+	f.note("write ", off, length)
+	return nil
+}
+
+func (f *watchedFile) want(t *testing.T, calls ...string) {
+	t.Helper()
+	if !slices.Equal(f.calls, calls) {
+		t.Fatalf("got %q, want %q", f.calls, calls)
+	}
+	f.calls = nil
+}
+
+func TestWriteBackBoundsWhatTheDiskHasQueued(t *testing.T) {
+	var changed blockSet
+	for i := range int64(100) {
+		changed.add(10 * i)
+	}
+	for i := range int64(500) {
+		changed.add(5000 + i)
+	}
+	f := new(watchedFile)
+	must(t, NewPool(nil, Options{}).sync(f, changed.all))
+	f.want(t, "write 0+631", "write 640+4580", "write 5220+256", "sync 0+0")
+}
+
+func TestOnlyAScanReadsAhead(t *testing.T) {
+	watched, waits := new(watchedFile), 0
+	f := &file{File: watched}
+	read := func(blocks ...int64) {
+		for _, no := range blocks {
+			must(t, f.read(make([]byte, blockSize), no*blockSize, func() { waits++ }))
+		}
+	}
+	read(900, 0, 70, 400)
+	if watched.want(t); waits != 3 {
+		t.Fatalf("announced %d waits, want 3", waits)
+	}
+	read(401, 406, 422, 9000)
+	watched.want(t, "fetch 401+4", "fetch 406+16", "fetch 422+64")
+}
