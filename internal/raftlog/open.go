@@ -24,8 +24,10 @@ func Open(fs disk.FS, dir string, o Options) (*Log, error) {
 }
 
 func (l *Log) recover() error {
-	scan := &scanner{reader: reader{segments: l.segments}, end: l.segments.end.Load()}
+	files := reader{segments: l.segments}
+	scan := &scanner{reader: files, ahead: files, end: l.segments.end.Load()}
 	defer scan.close()
+	defer scan.ahead.close()
 
 	// The oldest file may begin with the end of a batch that was freed.
 	start, found, err := scan.findHeader(l.segments.first.Load())
@@ -70,8 +72,9 @@ func (l *Log) recover() error {
 	return scan.sync(last, l.openAt)
 }
 
-// scanWindow is how much a scanner reads at a time: it stays in the processor's cache.
-const scanWindow = 256 << 10
+// scanWindow is how much a scanner reads at a time: it stays in the processor's cache. scanAhead is
+// how much it has the disk fetch meanwhile.
+const scanWindow, scanAhead = 256 << 10, 8 << 20
 
 // A scanner reads the log forwards.
 type scanner struct {
@@ -79,6 +82,19 @@ type scanner struct {
 	end    int64
 	window []byte
 	at     int64 // the position of window
+
+	ahead reader
+	asked int64 // the disk has been asked for everything from at to here
+}
+
+// lookAhead keeps the disk busy while the window is parsed. Left to the kernel, which starts anew
+// in each file, a log that was not in the cache took twice as long.
+func (s *scanner) lookAhead() {
+	for s.asked = max(s.asked, s.at); s.asked < min(s.at+scanAhead, s.end); {
+		to := min(s.asked+scanWindow, s.segments.startOf(s.asked)+s.segments.size)
+		s.ahead.prefetch(s.asked, to)
+		s.asked = to
+	}
 }
 
 // peek returns n bytes at pos, which are valid until the next call.
@@ -92,6 +108,7 @@ func (s *scanner) peek(pos, n int64) ([]byte, error) {
 			s.window = make([]byte, size)
 		}
 		s.window, s.at = s.window[:size], pos
+		s.lookAhead()
 		if err := s.readAt(s.window, pos); err != nil {
 			return nil, err
 		}
