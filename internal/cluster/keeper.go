@@ -42,13 +42,11 @@ const (
 	// A node that has more than shyReplays files to replay is given none either.
 	shyReplays = 16
 
-	// Each handover costs an election, and a busy database's a cold start too. So the pause after
-	// one depends on what it was, and on whether the cell is busy. What is not done in
-	// transferTime is planned afresh.
-	maxTransfers                       = 512
-	idlePause, quietPause, loadedPause = 5 * time.Millisecond, 10 * time.Millisecond,
-		150 * time.Millisecond
-	transferTime = 4 * time.Second
+	// Each handover costs an election, and a busy database's a cold start too. So there is a pause
+	// after each, and in a busy cell the load that changes hands is spread over shedTime.
+	maxTransfers                    = 512
+	idlePause, quietPause, maxPause = 5 * time.Millisecond, 10 * time.Millisecond, time.Second
+	shedTime                        = 5 * time.Second
 )
 
 // keeper is the loop that looks after the groups that this node minds. A round asks the cell for
@@ -382,17 +380,17 @@ func (r *round) censusLags() bool {
 }
 
 func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {
-	ctx, cancel := context.WithTimeout(ctx, transferTime)
-	defer cancel()
+	load, least := busyLoad/5.0, idlePause // so that a little load takes little time
+	for _, t := range transfers {
+		load += t.Group.Load
+	}
+	if r.busy() {
+		least = quietPause
+	}
 	for _, t := range transfers {
 		r.host.Transfer(t.Group.ID, t.To.Name)
-		pause := idlePause
-		if r.busy() {
-			if pause = quietPause; !t.Group.Quiet() {
-				pause = loadedPause
-			}
-		}
-		if !sleep(ctx, pause) || r.stopping.Load() {
+		share := time.Duration(t.Group.Load / load * float64(shedTime))
+		if !sleep(ctx, min(max(share, least), maxPause)) || r.stopping.Load() {
 			return
 		}
 	}

@@ -92,8 +92,6 @@ type Engine struct {
 	digests    digestQueue
 	counters   counters
 	replays    pace
-	// cpu is the percentage of the node's CPU that was in use lately.
-	cpu uint64
 
 	// queuedBytes is the size of all deltas that wait to be proposed or committed.
 	queuedBytes int64

@@ -23,8 +23,13 @@ type header struct {
 	remembered standing
 	// vouched is the receiver's memory of the sender, which the sender has found in its history.
 	vouched standing
-	// cpu is the percentage of the sender's CPU that was in use lately.
-	cpu uint64
+	usage   usage
+}
+
+// usage is how hard a node has been working in the last moments.
+type usage struct {
+	cpu   uint64 // percent
+	calls uint64 // a second, in the groups that it leads
 }
 
 type flags uint64
@@ -171,14 +176,17 @@ func (it item) append(b []byte) []byte {
 
 func (h header) append(b []byte) []byte {
 	b = appendUints(b, frameFormat, uint64(h.flags))
-	return appendUints(h.vouched.append(h.remembered.append(h.sender.append(b))), h.cpu)
+	b = h.vouched.append(h.remembered.append(h.sender.append(b)))
+	return appendUints(b, h.usage.cpu, h.usage.calls)
 }
 
 // DecodeFrame decodes what an engine sent. The frame does not alias b.
 func DecodeFrame(b []byte) (*Frame, error) {
 	d := decoder{rest: b}
 	d.expectFormat(frameFormat)
-	f := &Frame{header: header{flags(d.uint()), d.standing(), d.standing(), d.standing(), d.uint()}}
+	f := &Frame{header: header{
+		flags(d.uint()), d.standing(), d.standing(), d.standing(), usage{d.uint(), d.uint()},
+	}}
 	for len(d.rest) > 0 {
 		it := item{group: d.uint(), from: d.uint(), to: d.uint()}
 		it.body = d.body(it)

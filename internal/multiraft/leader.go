@@ -297,13 +297,14 @@ func (g *group) fitToLead(m *member, progress tracker.Progress) bool {
 }
 
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
-// stay, then those with a sound disk, and under load then those with time to spare.
+// stay, then those with a sound disk, and under load then those that run fewer calls.
 func (e *Engine) bestSuccessor(g *group) (best uint64) {
 	bestScore, busy := 0, e.busy()
 	g.eachFollower(func(m *member, progress tracker.Progress) {
 		score := 1 + e.rand.IntN(1000) + 1e5*int(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
 		if busy {
-			score += 50 * (100 - int(min(m.peer.cpu, 100))) // 20 points always outweigh chance
+			// Not by CPU: a node with more calls gathers them for longer, and looks little busier.
+			score += 3 * int(30_000-min(m.peer.usage.calls, 30_000))
 		}
 		if g.fitToLead(m, progress) && score > bestScore {
 			best, bestScore = m.Replica, score
@@ -360,12 +361,12 @@ func (e *Engine) Leave() {
 // called every tick or so, and reports whether any is left that another node could take.
 //
 // Each transfer costs the others an election, and a busy one a cold start too. So under load they
-// are spread over a second or two.
+// are spread over a few seconds.
 func (e *Engine) HandOver() (left bool) {
 	const atOnce = 256
 	busy, quiet := math.MaxInt, atOnce-len(e.awake.groups)
 	if e.busy() {
-		busy, quiet = 1+len(e.awake.groups)/64, 8+len(e.all.groups)/512
+		busy, quiet = 1+len(e.awake.groups)/256, 8+len(e.all.groups)/512
 	}
 	for _, g := range e.all.groups {
 		if g.lead == nil {

@@ -37,9 +37,9 @@ type pace struct {
 	at     time.Duration
 }
 
-func (e *Engine) earn(p *pace, floor float64, cpu uint64) {
+func (e *Engine) earn(p *pace, floor float64, u usage) {
 	elapsed := min(e.now-p.at, time.Second).Seconds()
-	if cpu < spareBelow {
+	if u.cpu < spareBelow {
 		p.extra = min(p.extra+elapsed/paceRise.Seconds(), maxPace-1)
 	} else {
 		p.extra = max(p.extra-elapsed/paceFall.Seconds(), 0)
@@ -53,12 +53,12 @@ func (e *Engine) earn(p *pace, floor float64, cpu uint64) {
 }
 
 // NoteCPU tells the engine what share of the node's CPU was in use lately.
-func (e *Engine) NoteCPU(share float64) { e.cpu = uint64(100 * share) }
+func (e *Engine) NoteCPU(share float64) { e.counters.usage.cpu = uint64(100 * share) }
 
 // mayReplay reports whether a replay that nobody waits for may start. It yields to those that
 // somebody does wait for, but not so long that the log fills.
 func (e *Engine) mayReplay(g *group) bool {
-	e.earn(&e.replays, replayFloor, e.cpu)
+	e.earn(&e.replays, replayFloor, e.counters.usage)
 	return e.logFilling() || e.holdsLogBack(g) ||
 		e.replays.credit > 0 && (len(e.hurried.groups) == 0 || e.files.working == 0)
 }

@@ -52,7 +52,7 @@ type peer struct {
 	heard   bool
 	heardAt time.Duration
 	flags   flags
-	cpu     uint64
+	usage   usage
 	// mutedUntil keeps the last frames of a dead process from bringing it back to life.
 	mutedUntil time.Duration
 	// view is the verdict that the groups have last been told.
@@ -153,7 +153,7 @@ func (e *Engine) hear(p *peer, h header) bool {
 		if h.flags&^p.flags&flagSlow != 0 {
 			e.writer.open.aboutGroups = true // a sync shows whether this disk does any better
 		}
-		p.heard, p.heardAt, p.flags, p.cpu = true, e.now, h.flags, h.cpu
+		p.heard, p.heardAt, p.flags, p.usage = true, e.now, h.flags, h.usage
 		e.judge(p)
 	}
 	return h.flags&flagStarting == 0
@@ -273,7 +273,7 @@ func (e *Engine) sendFrames() {
 		if e.self.retiring || len(p.out) == 0 && !p.pingNow {
 			continue
 		}
-		h := header{own, e.self.standing, p.witnessed, p.vouched, e.cpu}
+		h := header{own, e.self.standing, p.witnessed, p.vouched, e.counters.usage}
 		h.flags |= flagHearsYou*flags(bit(p.heard)) | flagWatching*flags(bit(p.watched()))
 		e.scratch = h.append(e.scratch[:0])
 		e.env.Send(p.name, e.scratch, p.out)

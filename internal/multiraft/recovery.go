@@ -123,9 +123,9 @@ func (e *Engine) scheduleRecoveries() {
 	if len(q.byGroup) == 0 || !e.serving() {
 		return
 	}
-	e.earn(&q.pace, e.pullRate(), e.cpu)
+	e.earn(&q.pace, e.pullRate(), e.counters.usage)
 	for _, p := range e.peers.list {
-		e.earn(&p.supplier.pace, supplyFloor, p.cpu)
+		e.earn(&p.supplier.pace, supplyFloor, p.usage)
 	}
 	for _, r := range slices.Clone(q.running) {
 		switch {

@@ -115,9 +115,12 @@ func (e *Engine) idleFor(g *group) time.Duration {
 	return e.now - max(g.file.changedAt, g.activeAt)
 }
 
-// pressed reports whether the group's deltas should leave memory.
+// pressed reports whether the group's deltas should leave memory. Room is kept for the pages of a
+// leader even while the node leads nothing, or it would owe a burst of flushes just as it began to.
 func (e *Engine) pressed(g *group) bool {
-	return g.file.footprint > e.limits.Pending/flushShare || e.files.pressure > e.limits.Pending
+	s, most := &e.files, e.limits.Pending
+	return g.file.footprint > most/flushShare || s.pressure > most ||
+		min(s.pending, s.pressure) > most*5/8
 }
 
 // logFilling reports whether no checkpoint can wait.

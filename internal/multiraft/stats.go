@@ -89,6 +89,10 @@ type counters struct {
 	writers, lastWriters int
 	windowEnd            time.Duration
 
+	// calls counts those that this node has run in the current window.
+	calls uint64
+	usage usage
+
 	// changes counts events that may have changed census, which is current as of censusAt.
 	changes, censusAt uint64
 	census            Stats
@@ -106,6 +110,8 @@ func (c *counters) note(g *group, now time.Duration) {
 
 func (c *counters) tick(now time.Duration) {
 	if now >= c.windowEnd {
+		elapsed := now - c.windowEnd + writerWindow
+		c.usage.calls, c.calls = c.calls*uint64(time.Second)/uint64(elapsed), 0
 		c.lastWriters, c.writers, c.windowEnd = c.writers, 0, now+writerWindow
 	}
 }

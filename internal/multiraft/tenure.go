@@ -93,7 +93,9 @@ func (t *Tenure) Commit(delta []byte, done func(error)) {
 			return
 		}
 		g.activeAt = e.now
-		g.lead.load.add(e.now, float64(max(1, t.calls.Swap(0))))
+		calls := max(1, t.calls.Swap(0))
+		g.lead.load.add(e.now, float64(calls))
+		e.counters.calls += uint64(calls)
 		e.propose(g, delta, done)
 	})
 }

@@ -100,7 +100,7 @@ func (v *View) Shed(groups []*Group, limit int) []Transfer {
 	})
 	var transfers []Transfer
 	for _, g := range groups {
-		if s.excess() <= 0 || len(transfers) == limit || g.Quiet() {
+		if s.excess() <= 0 || len(transfers) == limit || g.quiet() {
 			break
 		}
 		if !g.Leading || g.Moving {
@@ -121,7 +121,7 @@ func (v *View) Level(groups []*Group, limit int) []Transfer {
 		return nil
 	}
 	groups = v.movable(groups)
-	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.Quiet(), b.Quiet()) })
+	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.quiet(), b.quiet()) })
 	if transfers := v.level(s, groups, limit); len(transfers) > 0 {
 		return transfers
 	}
@@ -141,7 +141,7 @@ func (v *View) level(s *scale, groups []*Group, limit int) []Transfer {
 		if s.excess() <= 0 || len(transfers) == limit {
 			break
 		}
-		lighter := func(n *Node) bool { return g.Quiet() || n.Load+2*g.Load <= v.Self.Load }
+		lighter := func(n *Node) bool { return g.quiet() || n.Load+2*g.Load <= v.Self.Load }
 		if !g.Leading {
 			continue
 		}

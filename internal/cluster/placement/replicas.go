@@ -251,8 +251,7 @@ func (v *View) movable(groups []*Group) []*Group {
 	})
 }
 
-// Quiet reports whether g has next to no calls.
-func (g *Group) Quiet() bool { return g.Load < 0.5 }
+func (g *Group) quiet() bool { return g.Load < 0.5 }
 
 // density returns a cell's replicas per usable node, the number of those, and how many have room.
 // A cell that waits for a node to return counts as having none.
