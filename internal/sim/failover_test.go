@@ -121,6 +121,12 @@ func TestQuietGroupSleepsThroughACutLink(t *testing.T) {
 
 func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 	perform(t, func(s *scene) {
+		s.limits.Tail = 1000 // so that the leader has the entries to send again
+		s.a.crash(false)
+		s.a.boot()
+		s.writeAtOneOf(s.a, s.b, s.c)
+		s.transfer(s.node(s.status(s.b).Leader), s.a)
+		s.until("a to lead again", func() bool { return s.status(s.a).Leading })
 		s.b.trap = failWritesToFiles
 		for s.status(s.b).Applied+10 >= s.status(s.a).Applied && s.err == nil {
 			s.rush(s.a, s.b, time.Millisecond)
@@ -128,7 +134,7 @@ func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 		sent := 0
 		s.link(s.a, s.b).watch = func(frame string) { sent += strings.Count(frame, "MsgApp{") }
 		s.rush(s.a, s.b, 3*time.Second)
-		s.check(sent < 30, "the leader keeps sending what is dropped")
+		s.check(sent < 22, "the leader keeps sending what is dropped")
 		s.b.trap = nil
 	})
 }
