@@ -61,6 +61,10 @@ func newFake(tb testing.TB, o Options) *fakeHost {
 	if err != nil {
 		tb.Fatal(err)
 	}
+	return newFakeOn(tb, fs, o)
+}
+
+func newFakeOn(tb testing.TB, fs disk.FS, o Options) *fakeHost {
 	h := &fakeHost{
 		tb: tb, pool: pages.NewPool(fs, pages.Options{}), kick: make(chan struct{}, 1),
 		groups: map[uint64]*fakeGroup{},

@@ -118,7 +118,7 @@ func (m *Manager) stepAside(w *worker) {
 	m.metrics.diskWaits.Inc()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.lane.worker == w && m.ready.len() > 0 && m.lane.aside < maxAside && !m.closed {
+	if l := &m.lane; l.worker == w && w.inTurn && m.ready.len() > 0 && l.aside < maxAside && !m.closed {
 		m.relieve()
 	}
 }

@@ -1,0 +1,100 @@
+package database
+
+import (
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// A stickyFS has nothing cached, and makes reads of group 1 wait while it is locked.
+type stickyFS struct {
+	disk.FS
+	sync.RWMutex
+}
+
+type stickyFile struct {
+	disk.File
+	fs *stickyFS
+}
+
+func (fs *stickyFS) Open(path string, mode disk.Mode) (disk.File, error) {
+	f, err := fs.FS.Open(path, mode)
+	if err == nil && strings.HasPrefix(path, "1/") {
+		f = stickyFile{f, fs}
+	}
+	return f, err
+}
+
+func (f stickyFile) ReadAt(p []byte, off int64) (int, error) {
+	f.fs.RLock()
+	defer f.fs.RUnlock()
+	return f.File.ReadAt(p, off)
+}
+
+func (h *fakeHost) freeze() {
+	h.await("the lane is idle", func() bool {
+		h.frozen = !h.m.lane.busy && h.m.ready.len() == 0
+		return h.frozen
+	})
+}
+
+// There are no rounds here, so nothing but the turn itself can give the lane away.
+func TestATurnThatWaitsForTheDiskLeavesTheLane(t *testing.T) {
+	fs := &stickyFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
+	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
+	slow, quick := h.client(), &client{h: h, call: Call{Group: 2}}
+	slow.expect("ok", "CREATE TABLE t AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 2000")
+	quick.expect("1", "SELECT 1")
+
+	for range 3 { // the later ones find a worker on standby
+		h.freeze()
+		fs.Lock()
+		waiting, passing := slow.send("SELECT max(i) FROM t"), quick.send("SELECT 2")
+		h.m.mu.Lock()
+		h.m.lane.rouse()
+		h.m.mu.Unlock()
+		h.awaitCommits(1)
+		fs.Unlock()
+		h.set(func() { h.frozen = false })
+		quick.check(passing, "2")
+		slow.check(waiting, "2000")
+		h.await("every turn is back", func() bool { return h.m.lane.aside == 0 })
+	}
+}
+
+func TestCallsGatherFromTheFirstUntilATurnIsFull(t *testing.T) {
+	h := withTable(t, Options{IdleTimeout: time.Hour})
+	h.freeze()
+	stateAfter := func(calls int, change func(*tenant)) (state tenantState) {
+		for range calls {
+			h.client().send(all)
+		}
+		h.await("it can be seen", func() bool {
+			change(h.m.tenants[1])
+			h.m.endGathering(h.m.now())
+			state = h.m.tenants[1].state
+			return true
+		})
+		return state
+	}
+	short := func(t *tenant) {
+		t.overlapUntil = time.Hour
+		h.m.gather.interval, h.m.gather.measuredAt = time.Minute, time.Hour
+	}
+	for _, waited := range []bool{false, true} {
+		if stateAfter(0, short); stateAfter(fullTurn-1, short) != gathering {
+			t.Fatal("the calls did not gather")
+		}
+		if waited && stateAfter(0, func(t *tenant) { t.gatherFrom -= time.Minute }) != ready ||
+			!waited && stateAfter(1, short) != ready {
+			t.Fatal("the calls go on gathering")
+		}
+		h.set(func() { h.frozen = false })
+		h.await("they are answered", func() bool { return h.m.tenants[1].unused() })
+		h.freeze()
+	}
+}
