@@ -9,6 +9,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
 - [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
 - [elections.md](elections.md): finding a dead leader without ticking its followers.
+- [failover.md](failover.md): what a dead node, a cut link or a bad disk cost under load, and why.
 - [recovery.md](recovery.md): why a replica that is behind catches up outside Raft.
 - [identity.md](identity.md): noticing a disk that went back in time.
 

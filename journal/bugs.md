@@ -49,3 +49,5 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A leader that did not know that a destroyed voter had been removed lacked a quorum, and refused its vote to the follower that knew | simulator, once in 230,000 seeds | `sim.TestStrandedLeaderGivesWay`, by its seed only |
 | With two of its three disks wiped, a database was missing from `flotilla status`, which said that nothing was at risk: a node that was up counted as holding its replica | The second independent check | `TestRescue`, `independent.TestTwoDisksLost` |
 | Leaders stayed uneven for good when the node with too many shared no group that it led with the one that had too few | `TestADeadNodeIsReplaced`, once; the cause was inferred from its figures | `placement.TestLeadersReachAShortNodeThroughOthers` |
+| A leader whose disk had stalled answered each pre-vote with a heartbeat, which ended the campaign. A sleeping database took no write for 29 s | the benchmark's `stall-disk` | `sim.TestQuietGroupLeavesAStalledLeaderThatIsQuickToAnswer` |
+| A leader whose log could not be freed refused writes for good, although the other replicas could have taken them | `sim.TestStuckGroupsDoNotChaseEachOther`, once a tenure needed no flush | `sim.TestLeaderWhoseLogStaysFullHandsOver` |

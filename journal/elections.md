@@ -37,4 +37,4 @@ new work as soon as it sees no quorum, and the first message of a later term dep
   them dead on waking.
 - *A vote request leaves before its term is on disk* with asynchronous writes. The engine holds it.
 
-Failover times are in [docs/performance.md](../docs/performance.md).
+What load added to this is in [failover.md](failover.md). Failover times are in [docs/performance.md](../docs/performance.md).

@@ -18,6 +18,12 @@ map, built when a tenure first meets a key.
 
 The map is what a failover pays for: each database that moves reads its keys once.
 
+**Summaries.** That was [too slow](failover.md). Now every 1,024th row holds the hashes of the 1,023 before it,
+and a new leader reads only those and the newest rows: 0.06 µs a key, 12 ms for 200,000, most of it Go's
+map. It costs eight more bytes a key. A summary is an ordinary row, so it expires just after its keys, and a
+span from before there were summaries is read row by row. A second table and a hand-made hash table were
+considered and not built.
+
 **The result is abbreviated, not compressed.** A posting's response is some 900 bytes of boilerplate
 around a few row ids. JSON has no bytes below 32, so those stand for 24 fixed phrases. A general
 compressor was not tried.

@@ -125,7 +125,8 @@ func (s *stage) awaitReadiness(url string, want bool) (before time.Time) {
 type wards struct{ busy, wokenAtOnce, wokenLater []*ledger.Firm }
 
 func (s *stage) wards(node string) wards {
-	return wards{s.ledBy(node, s.busy), s.ledBy(node, s.sleepers(100)), s.ledBy(node, s.sleepers(100))}
+	sample := func() []*ledger.Firm { return s.ledBy(node, s.sleepers(100)) }
+	return wards{s.ledBy(node, s.busy), sample(), sample()}
 }
 
 func (s *stage) timeFailover(led wards, avoid string, began time.Time) {

@@ -126,8 +126,8 @@ func (e *Engine) worthSending(g *group, m *pb.Message, lastCommit uint64) bool {
 	if !to.roomy() && g.hasQuorum((*member).roomy) || g.spares(to) && g.established() {
 		return false
 	}
-	// Until a follower has answered, Raft repeats all its entries after each heartbeat, and so after
-	// each read. The bare question does as well: if they did arrive, they only wait for a sync.
+	// Until a follower has answered, Raft repeats all its entries after each heartbeat, and so
+	// after each read. The bare question does as well: if they arrived, they only wait for a sync.
 	if first := m.GetIndex() + 1; to.sentFrom == first {
 		m.Entries = nil
 	} else {

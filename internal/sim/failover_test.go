@@ -19,7 +19,9 @@ func (s *scene) rush(leader, follower *node, length time.Duration) (bytes int) {
 	return s.link(leader, follower).bytes - before
 }
 
-func TestLeaderWithAHungDiskHandsOverAndFailsNoWrite(t *testing.T) {
+func (s *scene) followerLeads() bool { return s.status(s.b).Leading || s.status(s.c).Leading }
+
+func TestLeaderWithAHungDiskHandsOver(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.a.stalled = true
 		for end := s.now + 900*time.Millisecond; s.now < end; s.run(20 * time.Millisecond) {
@@ -88,7 +90,7 @@ func TestQuietGroupLeavesAStalledLeaderThatIsQuickToAnswer(t *testing.T) {
 			s.link(s.c, s.b).busyUntil = s.now + 30*time.Millisecond
 			s.run(15 * time.Millisecond)
 		}
-		s.check(s.status(s.b).Leading || s.status(s.c).Leading, "the stalled node still leads")
+		s.check(s.followerLeads(), "the stalled node still leads")
 		s.a.stalled = false
 	})
 }
@@ -98,8 +100,9 @@ func TestBusyLeaderGoesAroundACutLinkOnce(t *testing.T) {
 		s.run(3 * time.Second)
 		term := s.status(s.a).Term
 		s.cut(s.a, s.b)
-		for end := s.now + 8*time.Second; s.now < end && s.err == nil; s.run(50 * time.Millisecond) {
+		for end := s.now + 8*time.Second; s.now < end && s.err == nil; {
 			s.writeAtOneOf(s.a, s.c)
+			s.run(50 * time.Millisecond)
 		}
 		s.check(s.status(s.c).Leading && s.status(s.c).Term == term+1, "c did not take over, once")
 		s.mend(s.a, s.b)
@@ -114,7 +117,7 @@ func TestQuietGroupSleepsThroughACutLink(t *testing.T) {
 		stats := s.b.process.engine.Stats()
 		s.check(stats.Awake+stats.Backlog == 0 && s.status(s.a).Leading, "b keeps campaigning")
 		s.a.crash(true)
-		s.until("an election", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
+		s.until("an election", s.followerLeads)
 		s.mend(s.a, s.b)
 	})
 }
@@ -160,7 +163,7 @@ func TestSurvivorsOfASilentLeaderElectAtTheFirstTry(t *testing.T) {
 		watch := func(frame string) { turnedDown = turnedDown || strings.Contains(frame, "led{") }
 		s.link(s.b, s.c).watch, s.link(s.c, s.b).watch = watch, watch
 		s.cut(s.a, s.b, s.c)
-		s.until("an election", func() bool { return s.status(s.b).Leading || s.status(s.c).Leading })
+		s.until("an election", s.followerLeads)
 		s.check(!turnedDown, "the first to notice was turned down")
 		s.mend(s.a, s.b, s.c)
 	})
@@ -184,8 +187,9 @@ func TestDisksThatStallTogetherMoveNoLeader(t *testing.T) {
 		perform(t, func(s *scene) {
 			term := s.status(s.a).Term
 			post := func(length time.Duration) {
-				for end := s.now + length; s.now < end && s.err == nil; s.run(20 * time.Millisecond) {
+				for end := s.now + length; s.now < end && s.err == nil; {
 					s.begin(s.a, s.db, call{write: true, size: 1})
+					s.run(20 * time.Millisecond)
 				}
 			}
 			for _, n := range []*node{s.a, s.b, s.c} {

@@ -1,0 +1,91 @@
+# A node, a link or a disk fails under load
+
+**The problem.** On five separate machines a failover took 642, then 1,181, then 1,458 ms, each time longer
+than the last. A stalled disk made the *healthy* nodes refuse requests, and took a node to 1.93 GB.
+
+**How it was looked at.** A throwaway build logged when each busy group campaigned, won, got its tenure and had
+its keys, and `/metrics` was read twice a second. Unless a figure says otherwise: five nodes on one Xeon core
+each, beside other work, 15,000 writes/s, 6,000 databases at `--scale 0.1`. For the disk faults each node
+had an ext4 file system of its own on a loop device, so that throttling one delayed no other. Most ran once.
+
+## Where a failover's time went
+
+Milliseconds after a SIGKILL, before any change, at `--scale 0.25` and after five minutes of load:
+
+| | Noticed | Won | Tenure | Keys loaded |
+|---|---|---|---|---|
+| Median group | 24 | 66 | 113 | 143 |
+| Last group | 25 | 76 | 179 | 463 |
+
+- **Elections were not the problem**, although they take six paced rounds and two syncs. Nor were the 1,100
+  sleeping groups' elections: they are over in three seconds, and a survivor's CPU was 60 to 68% meanwhile.
+- **Keys.** Reading them cost 0.4 µs each, and there are more every minute for ten minutes. Worse, a turn
+  that long is taken for a tenant's slow query and left a tenth of the CPU. That fits the failovers that grew,
+  but was not reproduced at that size. [Summaries](idempotency-keys.md) made it 0.06 µs.
+- **The flush before a tenure** took the last group up to 190 ms once more deltas were kept pending. A head now
+  patches them in as it reads.
+- **A silent leader's calls** each asked every replica, relay and the directory, a dozen times a second. Now the
+  calls to one group share one search (`route/call.go`). This was read from the code and shown in a test,
+  not measured under load.
+- **Two survivors notice a silence up to a tick apart.** The first was turned down, and tried again 100 ms
+  later. Now its pre-vote counts as a second opinion. The last group won 222 ms after the first node noticed, and
+  now 70 ms (at 20,000/s). The 750 ms of silence were left alone: they are what keeps a lossy network quiet.
+- **A request to a sleeping group** waited 100 ms for a replica of better rank, which was asleep.
+
+## A disk that stalls
+
+| With one write a second allowed | p99 in the first ten seconds | Refused | Most memory |
+|---|---|---|---|
+| Before | 334, 186, 823, ∞, ∞, ∞, ∞, 190, 207, 64 | 3,173 | 1,472 MB |
+| After, with half the log limit | 124, 65, 39, 39, 89, 75, 65, 40, 40, 39 | none | 963 MB |
+
+The guess was that the router shunned a node that could still forward. It was three other things.
+
+1. **Raft repeats itself.** A new leader probes a follower with all its entries, again after each heartbeat's
+   answer, until they are acknowledged. A stalled node answers heartbeats at once, and never acknowledges;
+   and each read is a heartbeat. Now a repeated probe carries no entries, and a follower that is stalled is sent
+   none at all while the group has a quorum without it.
+2. **The stalled leader undid its own succession.** It answered each pre-vote with a heartbeat, and having
+   nothing else to do, was quicker than the other follower's vote. One sleeping database took no write for 29 s.
+   Now it gives way.
+3. **Being deposed fails calls; handing over does not.** A leader commits through its followers, and needs its own
+   disk for neither that nor a hand-over. So it gives its busy groups away after 700 ms, before its followers lose
+   patience at 1 s.
+
+## A disk that is slow
+
+The benchmark's `slow-disk` never gave 200 ms syncs: five writes a second, shared with checkpoints, stall the log.
+It stays, and `slow-sync` gives the real thing. That held for 36 s, until the slow node's 1 GiB log was full. It
+then dropped what it was sent, its leaders sent it again, and p99 was over 200 ms or infinite for most of half a
+minute. Now a full log says so in each frame, and is spared like a stalled one. With a log of half that size, full after
+12 s, one second in 45 was over 150 ms. A leader whose own log stays full for 2 s hands over.
+
+## False alarms
+
+- **A loop that is short of CPU hears late of every sync.** At three times the highest rate a node fell to six
+  rounds a second, took its disk for slow and gave everything away; 11 of those hand-overs timed out into
+  elections. A sync now counts as slow only if it also outlasts three rounds. The same overload then had no election,
+  though rounds had also been made cheaper in between.
+- **The first rule for a hung sync made things worse.** The one disk under five nodes hiccuped for 750 ms, some
+  nodes crossed the threshold and some did not, and 270 leaders moved to two nodes. No threshold mends that. Verdicts are
+  now relative (`multiraft/health.go`): a successor must have completed a sync since the leader's began to hang, and a
+  node whose own disk just hiccuped deposes nobody. The simulator showed that an idle follower cannot know, so it tries a sync when
+  it hears of a peer's trouble. All five file systems frozen together for 0.75, 0.8, 1.1 and 2 s at 20,000/s: no
+  peer was taken for down. After the 2 s, admission refused calls for about a second.
+- **The counter.** Hand-overs were counted as elections. They are now counted apart.
+
+## A cut link
+
+Requests already went around one, and p99 held from the next second. But leaders stayed, with no replica to spare, and some
+600 sleeping groups on each of the two nodes campaigned in vain for as long as it lasted. Now those sleep once the third
+replica says that it hears the leader, and a busy group's leader asks that replica whether it reaches both, and
+hands over (`multiraft/bridge.go`): 85 hand-overs, all but one in one second, and no election. The price is that three nodes then
+lead most of what two did. Letting the cut-off follower's pre-vote trigger this was rejected, since it sleeps once no entries arrive.
+
+## A cold start
+
+Against the second after it, the first 0.7 s at 24,000/s cost each node about 75 ms more CPU: half of it keys, then
+the collector, lookups and new connections. With even leaders nothing is refused (below). After a restart of all nodes by
+SIGTERM, two of them led 130 to 140 busy databases each and the others 44 to 70, and at 24,000/s those two refused 7,500 calls in two
+seconds. The balancer counts leaders while nothing is busy, and cannot know which will be. **That is not mended.**
+
