@@ -28,6 +28,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
@@ -56,7 +57,7 @@ type Options struct {
 	FS        disk.FS // the data directory
 	Record    *Record // from [ReadRecord]
 	TempDir   string  // for imports
-	Host      *multiraft.Host
+	Host      *host.Host
 	Router    *route.Router
 	Transport *transport.Transport
 	// Overloads counts the calls that the node's databases have refused for want of CPU.
@@ -68,7 +69,7 @@ type Options struct {
 type Cluster struct {
 	o         Options
 	self      topology.Node
-	host      *multiraft.Host
+	host      *host.Host
 	log       *slog.Logger
 	peers     *rpc.Peers
 	directory *directory.Directory

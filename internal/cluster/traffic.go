@@ -4,9 +4,9 @@ import (
 	"math"
 	"math/bits"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -52,9 +52,7 @@ func (t *traffic) sample(now time.Time, stats multiraft.Stats) {
 	if seconds < 1 {
 		return
 	}
-	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	cpu := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	cpu := machine.CPUTime()
 	syncs := float64(stats.LogSyncs - t.stats.LogSyncs)
 	r := &rates{
 		CPU:            (cpu - t.cpu).Seconds() / seconds,

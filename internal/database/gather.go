@@ -1,10 +1,10 @@
 package database
 
 import (
-	"runtime"
 	"slices"
-	"syscall"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
 // A turn costs much the same for one call as for several: cold caches, a diff, and an entry in
@@ -33,7 +33,8 @@ type gatherer struct {
 	// usage is the recent share of the CPU, or of the lane's time if that is higher.
 	usage            float64
 	measuredAt       time.Duration
-	cpuTime, inTurns time.Duration
+	cpu              machine.Meter
+	inTurns          time.Duration
 	turns, lateTurns int // since measuredAt
 }
 
@@ -73,15 +74,12 @@ func (g *gatherer) measure(now time.Duration) {
 	if elapsed < usageWindow {
 		return
 	}
-	var used syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // cannot fail with these arguments
-	cpuTime := time.Duration(used.Utime.Nano() + used.Stime.Nano())
-	busy := max((cpuTime-g.cpuTime)/time.Duration(runtime.NumCPU()), g.inTurns)
+	busy := max(g.cpu.Share(elapsed), float64(g.inTurns)/float64(elapsed))
 	// What other programs or a hypervisor take of the CPU shows only in turns that begin late.
-	busy = max(busy, elapsed*time.Duration(2*g.lateTurns)/time.Duration(max(1, g.turns)))
+	busy = max(busy, float64(2*g.lateTurns)/float64(max(1, g.turns)))
 	g.turns, g.lateTurns = 0, 0
-	g.usage += (min(1, float64(busy)/float64(elapsed)) - g.usage) / 4
-	g.measuredAt, g.cpuTime, g.inTurns = now, cpuTime, 0
+	g.usage += (min(1, busy) - g.usage) / 4
+	g.measuredAt, g.inTurns = now, 0
 	shortage := (g.usage - gatherFrom) / (gatherFully - gatherFrom)
 	g.interval = time.Duration(min(max(shortage, 0), 1) * float64(maxGather))
 }

@@ -3,12 +3,13 @@ package database
 import (
 	"errors"
 
+	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
-// host is what a Manager needs of multiraft.Host.
-type host interface {
+// engine is what a Manager needs of host.Host.
+type engine interface {
 	Lead(group uint64, lost func(), done func(tenure, error))
 	Kick()
 }
@@ -25,7 +26,7 @@ type tenure interface {
 	Release()
 }
 
-type raftHost struct{ *multiraft.Host }
+type raftHost struct{ *host.Host }
 
 func (h raftHost) Lead(group uint64, lost func(), done func(tenure, error)) {
 	h.Host.Lead(group, lost, func(t *multiraft.Tenure, err error) { done(t, err) })

@@ -22,7 +22,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/host"
 )
 
 // Options configure a Manager. Zero means the default.
@@ -81,7 +81,7 @@ const (
 
 // A Manager serves all databases of one node. It is safe for concurrent use.
 type Manager struct {
-	host    host
+	host    engine
 	options Options
 	metrics *metrics
 	born    time.Time
@@ -105,10 +105,10 @@ type Manager struct {
 	closed    bool
 }
 
-// NewManager returns a Manager for the groups of host, which must call RunRound.
-func NewManager(host *multiraft.Host, o Options) *Manager { return newManager(raftHost{host}, o) }
+// NewManager returns a Manager for the groups of h, which must call RunRound.
+func NewManager(h *host.Host, o Options) *Manager { return newManager(raftHost{h}, o) }
 
-func newManager(h host, o Options) *Manager {
+func newManager(h engine, o Options) *Manager {
 	m := &Manager{
 		host:        h,
 		options:     o.withDefaults(),

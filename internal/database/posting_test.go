@@ -8,9 +8,10 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
 const ledger = `
@@ -73,12 +74,6 @@ func posting(rng *rand.Rand, groups int) Call {
 	return c
 }
 
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // BenchmarkPosting is the leader's share of month end, from JSON to delta and JSON: 80 databases
 // of 20 MB, half of the calls keyed. Patching the files is not counted. The longer a round, the
 // more calls share a turn.
@@ -121,7 +116,7 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 		for i := range calls {
 			calls[i] = posting(rng, ledgers)
 		}
-		start := cpuTime()
+		start := machine.CPUTime()
 		for calls := range slices.Chunk(calls, round) {
 			pending.Add(len(calls))
 			h.set(func() { h.frozen = true })
@@ -135,7 +130,7 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 			h.Kick()
 			pending.Wait()
 		}
-		cpu += cpuTime() - start
+		cpu += machine.CPUTime() - start
 		h.set(func() {
 			for range flushesPerStretch {
 				h.flush(h.groups[1+rng.Uint64N(ledgers)])

@@ -5,8 +5,8 @@
 // watch nodes, and only a request or a change in a peer's state wakes a group.
 //
 // [Engine] is a state machine. It is handed time, frames and finished disk work, and starts no
-// goroutine, so that a whole cluster can run from one seed. [Host] gives it a goroutine, a clock
-// and a network.
+// goroutine, so that a whole cluster can run from one seed. Package host gives it a goroutine, a
+// clock and a network.
 //
 // The package guarantees:
 //

@@ -136,6 +136,9 @@ func (e *Engine) Deadline() time.Duration {
 	return max(e.nextTick, e.peers.nextPing)
 }
 
+// Busy reports whether so many groups are being written that it pays to space the rounds out.
+func (e *Engine) Busy() bool { return e.counters.busy() }
+
 // Round acts on everything that has happened since the last one. It starts at most one log write
 // and sends at most one frame to each peer.
 func (e *Engine) Round() {

@@ -299,7 +299,7 @@ func (g *group) fitToLead(m *member, progress tracker.Progress) bool {
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
 // stay, then those with a sound disk, and under load then those that run fewer calls.
 func (e *Engine) bestSuccessor(g *group) (best uint64) {
-	bestScore, busy := 0, e.busy()
+	bestScore, busy := 0, e.cellBusy()
 	g.eachFollower(func(m *member, progress tracker.Progress) {
 		score := 1 + e.rand.IntN(1000) + 1e5*int(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
 		if busy {
@@ -365,7 +365,7 @@ func (e *Engine) Leave() {
 func (e *Engine) HandOver() (left bool) {
 	const atOnce = 256
 	busy, quiet := math.MaxInt, atOnce-len(e.awake.groups)
-	if e.busy() {
+	if e.cellBusy() {
 		busy, quiet = 1+len(e.awake.groups)/256, 8+len(e.all.groups)/512
 	}
 	for _, g := range e.all.groups {

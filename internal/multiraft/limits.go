@@ -14,6 +14,8 @@ type Limits struct {
 	Log int64
 	// Segment is the size of one log file.
 	Segment int64
+	// Memory is what the whole node has, if that is known. It only sets defaults.
+	Memory int64
 	// Pending is the memory for committed deltas that are not yet in their files. Beyond it the
 	// largest are flushed; far beyond it they are left in the log and writes are refused.
 	Pending int64
@@ -31,7 +33,7 @@ type Limits struct {
 func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 4<<30))
 	l.Segment = cmp.Or(l.Segment, min(max(l.Log/32, 256<<10), 64<<20))
-	l.Pending = cmp.Or(l.Pending, 256<<20)
+	l.Pending = cmp.Or(l.Pending, min(l.Memory/12, 256<<20), 256<<20)
 	l.Piece = cmp.Or(l.Piece, 256<<10)
 	l.Chunk = cmp.Or(l.Chunk, 512<<10)
 	l.Tail = cmp.Or(l.Tail, 64)

@@ -1,10 +1,6 @@
 package multiraft
 
-import (
-	"runtime"
-	"syscall"
-	"time"
-)
+import "time"
 
 // While clients are busy, catching up and replay get a floor of bytes per second, so that they end
 // whatever the load, and more only from CPUs that have time to spare. On a quiet cluster nothing
@@ -25,7 +21,6 @@ const (
 	// A CPU has time to spare while less than spareBelow percent of it is in use. Beyond that,
 	// calls begin to wait for it.
 	spareBelow = 70
-	cpuWindow  = 100 * time.Millisecond
 )
 
 // A pace hands out bytes. Work may start while there is credit, and is paid for once its size is
@@ -47,7 +42,7 @@ func (e *Engine) earn(p *pace, floor float64, u usage) {
 	rate := floor * float64(e.limits.Chunk) * (1 + p.extra)
 	burst := 1 + int64(rate*paceBurst.Seconds())
 	p.credit, p.at = min(p.credit+int64(rate*elapsed), burst), e.now
-	if !e.busy() {
+	if !e.cellBusy() {
 		p.extra, p.credit = 0, burst
 	}
 }
@@ -78,23 +73,4 @@ func (e *Engine) pullRate() float64 {
 		return pullFloor / 16
 	}
 	return pullFloor
-}
-
-// A cpuMeter measures the process's use of its CPUs.
-type cpuMeter struct {
-	at   time.Time
-	used time.Duration
-}
-
-// report tells the engine of a window that has ended.
-func (m *cpuMeter) report(e *Engine, now time.Time) {
-	elapsed := now.Sub(m.at)
-	if elapsed < cpuWindow {
-		return
-	}
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
-	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	e.NoteCPU(float64(used-m.used) / float64(elapsed) / float64(runtime.NumCPU()))
-	m.at, m.used = now, used
 }

@@ -234,9 +234,9 @@ func (e *Engine) publish(p *peer, state PeerState) {
 	}
 }
 
-// busy reports whether this node or a peer serves enough writes to be worth sparing.
-func (e *Engine) busy() bool {
-	return e.counters.busy() || slices.ContainsFunc(e.peers.list, func(p *peer) bool {
+// cellBusy reports whether this node or a peer serves enough writes to be worth sparing.
+func (e *Engine) cellBusy() bool {
+	return e.Busy() || slices.ContainsFunc(e.peers.list, func(p *peer) bool {
 		return p.heard && p.flags&flagBusy != 0
 	})
 }
@@ -263,7 +263,7 @@ func (e *Engine) ownFlags() flags {
 		e.diskFlags() |
 		flagLeaving*flags(bit(e.leaving)) |
 		flagResting*flags(bit(e.peers.nextPing-e.now > pingEvery)) |
-		flagBusy*flags(bit(e.counters.busy()))
+		flagBusy*flags(bit(e.Busy()))
 }
 
 func (e *Engine) sendFrames() {

@@ -169,7 +169,7 @@ func (e *Engine) hasSlot(p *peer, class priority) bool {
 		busy += int(bit(r.peer == p && r.priority == priorityBusy))
 	}
 	return len(running) < recoverySlots && !e.full.Load() && e.mayPull(p, class) &&
-		(!e.busy() || all < supplySlots && (class == priorityQuiet || busy < busySlots))
+		(!e.cellBusy() || all < supplySlots && (class == priorityQuiet || busy < busySlots))
 }
 
 // startRecovery starts one of a class, taking the peers in turn, and reports whether it could.

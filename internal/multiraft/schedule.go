@@ -126,8 +126,8 @@ func (e *Engine) pressed(g *group) bool {
 // logFilling reports whether no checkpoint can wait.
 func (e *Engine) logFilling() bool { return e.closed != nil || e.full.Load() || e.log.Starved() }
 
-// filesCanWait reports whether no client waits for work on a file, and no bound is near.
-func (e *Engine) filesCanWait() bool {
+// FilesCanWait reports whether no client waits for work on a file, and no bound is near.
+func (e *Engine) FilesCanWait() bool {
 	return len(e.hurried.groups) == 0 && !e.logFilling() && e.log.Size() < e.limits.Log*7/8 &&
 		e.files.pressure < e.limits.Pending*5/4 && e.files.footprint < 3*e.limits.Pending
 }
@@ -231,10 +231,10 @@ func (e *Engine) inspect(g *group) {
 func (e *Engine) startJobs() {
 	s := &e.files
 	limit, flushLimit := backgroundJobs, 1
-	if !e.filesCanWait() || !e.busy() {
+	if !e.FilesCanWait() || !e.cellBusy() {
 		flushLimit = urgentJobs
 	}
-	if e.logFilling() || !e.busy() || s.pressure > 3*e.limits.Pending/2 {
+	if e.logFilling() || !e.cellBusy() || s.pressure > 3*e.limits.Pending/2 {
 		limit = urgentJobs - 1
 	}
 	// next pops the most pressing nominee that still wants the job.

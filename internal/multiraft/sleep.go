@@ -47,7 +47,7 @@ func (e *Engine) attend(g *group) {
 
 func (e *Engine) drainBacklog() {
 	turns := backlogQuiet
-	if e.busy() {
+	if e.cellBusy() {
 		turns = backlogBusy
 	}
 	for ; turns > 0 && len(e.backlog) > 0 && e.backlog[0].at <= e.now; turns-- {

@@ -170,7 +170,7 @@ func (e *Engine) Stats() Stats {
 	s.Replicas, s.Awake, s.Backlog = len(e.all.groups), len(e.awake.groups), len(e.backlog)
 	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
 	s.LogDiskBytes, s.LogLimit = e.log.DiskSize(), e.log.MaxSize()
-	s.DiskFull, s.DiskSlow, s.Busy = e.full.Load(), e.slow(), e.busy()
+	s.DiskFull, s.DiskSlow, s.Busy = e.full.Load(), e.slow(), e.cellBusy()
 	s.LogSyncs, s.LogEntries = c.logSyncs, c.logEntries
 	s.Elections, s.Handovers = c.elections, c.handovers
 	s.Rounds, s.LogSyncTime = c.rounds, c.logSyncTime

@@ -142,7 +142,7 @@ func (e *Engine) deliver(g *group, m *pb.Message) {
 	e.step(g, m)
 	// A follower's sync is witnessed through its acknowledgement. A leader's counts just as much,
 	// and on a quiet node no frame would tell of it until the next ping.
-	if g.lead != nil && !e.counters.busy() {
+	if g.lead != nil && !e.Busy() {
 		for i := range g.members {
 			if p := g.members[i].peer; p != nil {
 				p.pingNow = true

@@ -7,14 +7,15 @@ import (
 	runtimemetrics "runtime/metrics"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // A collection takes a busy node's one CPU for some 30 ms, and shows in p99. So the heap may grow
 // well beyond what is live while that is affordable, and only a little when it is not.
 const (
-	affordableHeap       = 900 << 20
-	minGrowth, maxGrowth = 15, 150 // percent
+	maxAffordable        = 900 << 20 // and at most three tenths of the node's memory
+	minGrowth, maxGrowth = 15, 150   // percent
 	// busyRoom spares a node that has just got busy several collections a second.
 	busyRoom = 128 << 20
 
@@ -28,6 +29,7 @@ const (
 
 // growthFor returns by what percentage the heap may grow before the next collection.
 func growthFor(live int64, idle bool) int {
+	affordableHeap := min(machine.Memory()/10*3, maxAffordable)
 	room := min(affordableHeap-live, live*maxGrowth/100)
 	if !idle {
 		room = max(room, min(busyRoom, affordableHeap-live))

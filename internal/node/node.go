@@ -24,6 +24,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/console"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
@@ -79,7 +80,7 @@ type node struct {
 
 	listener  net.Listener
 	transport *transport.Transport
-	host      *multiraft.Host
+	host      *host.Host
 	databases *database.Manager
 	router    *route.Router
 	cluster   *cluster.Cluster
@@ -149,7 +150,7 @@ func (n *node) listen() (err error) {
 }
 
 func (n *node) openEngine() (err error) {
-	n.host, err = multiraft.Open(multiraft.HostOptions{
+	n.host, err = host.Open(host.Options{
 		Name: n.Name, FS: n.fs, Transport: n.transport, LogLimit: n.LogLimit,
 		Logger: n.Logger, Registerer: n.registry,
 	})

@@ -51,7 +51,7 @@ type Directory interface {
 	Lookup(ctx context.Context, name string) (Route, error)
 }
 
-// Host is what a Router needs of a multiraft.Host.
+// Host is what a Router needs of a host.Host.
 type Host interface {
 	Kick()
 	Peer(node string) multiraft.PeerState

@@ -18,7 +18,7 @@ const (
 	answerWait = 90 * time.Second
 )
 
-// process drives one engine, as multiraft.Host does, and is its multiraft.Env.
+// process drives one engine, as host.Host does, and is its multiraft.Env.
 type process struct {
 	node     *node
 	disk     *disk.Mem

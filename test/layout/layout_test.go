@@ -30,6 +30,7 @@ var layers = []string{
 	"route",
 	"database",
 	"sim",
+	"host",
 	"multiraft",
 	"hrana",
 	"sqlite",
@@ -38,12 +39,13 @@ var layers = []string{
 	"transport",
 	"auth",
 	"disk",
+	"machine",
 }
 
 // forbidden lists imports that would point down and still be wrong.
 var forbidden = map[string][]string{
-	"multiraft": {"hrana", "sqlite"},                         // the engine knows no SQL
-	"bench":     {"api", "cluster", "database", "multiraft"}, // it sees what a client sees
+	"multiraft": {"hrana", "sqlite", "transport", "machine"},         // no SQL, and no real world
+	"bench":     {"api", "cluster", "database", "host", "multiraft"}, // it sees what a client sees
 }
 
 func TestImportsPointDown(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
@@ -22,7 +23,7 @@ import (
 type node struct {
 	*Directory
 	t         *testing.T
-	host      *multiraft.Host
+	host      *host.Host
 	databases *database.Manager
 	top       *topology.Topology
 	calls     atomic.Int64
@@ -58,7 +59,7 @@ func start(t *testing.T) *node {
 		Logger: quiet}))
 	n := &node{t: t, top: topology.New("test", []topology.Node{{Name: "n"}})}
 	n.Directory = New(n)
-	n.host = must(multiraft.Open(multiraft.HostOptions{
+	n.host = must(host.Open(host.Options{
 		Name: "n", FS: must(disk.NewOS(t.TempDir())), Transport: link, Logger: quiet,
 	}))
 	n.databases = database.NewManager(n.host,

@@ -1,4 +1,4 @@
-package multiraft
+package host
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -30,7 +31,7 @@ func ask[T any](
 	case a := <-answers:
 		return a.value, a.err
 	case <-h.done:
-		return value, ErrStopped
+		return value, multiraft.ErrStopped
 	case <-ctx.Done():
 	}
 	if abandon != nil {
@@ -60,32 +61,32 @@ func look[T any](h *Host, read func() T) T {
 	return value
 }
 
-// Incarnation is [Engine.Incarnation].
+// Incarnation is [multiraft.Engine.Incarnation].
 func (h *Host) Incarnation() uint64 { return h.engine.Incarnation() }
 
-// Peer is [Engine.Peer]. It takes no lock.
-func (h *Host) Peer(node string) PeerState { return h.engine.Peer(node) }
+// Peer is [multiraft.Engine.Peer]. It takes no lock.
+func (h *Host) Peer(node string) multiraft.PeerState { return h.engine.Peer(node) }
 
-// Subscribe is [Engine.Subscribe]. It does not wait.
-func (h *Host) Subscribe(events Events) { h.post(func() { h.engine.Subscribe(events) }) }
+// Subscribe is [multiraft.Engine.Subscribe]. It does not wait.
+func (h *Host) Subscribe(events multiraft.Events) { h.post(func() { h.engine.Subscribe(events) }) }
 
-// Watch is [Engine.Watch]. It does not wait.
+// Watch is [multiraft.Engine.Watch]. It does not wait.
 func (h *Host) Watch(nodes []string) { h.post(func() { h.engine.Watch(nodes) }) }
 
-// Lead is [Engine.Lead]. It does not wait.
-func (h *Host) Lead(group uint64, lost func(), done func(*Tenure, error)) {
+// Lead is [multiraft.Engine.Lead]. It does not wait.
+func (h *Host) Lead(group uint64, lost func(), done func(*multiraft.Tenure, error)) {
 	h.post(func() { h.engine.Lead(group, lost, done) })
 }
 
-// Transfer is [Engine.Transfer]. It does not wait.
+// Transfer is [multiraft.Engine.Transfer]. It does not wait.
 func (h *Host) Transfer(group uint64, node string) {
 	h.post(func() { h.engine.Transfer(group, node) })
 }
 
-// Found is [Engine.Found]. It does not return while it still reads file, so that should fail when
-// the context ends.
+// Found is [multiraft.Engine.Found]. It does not return while it still reads file, so that should
+// fail when the context ends.
 func (h *Host) Found(
-	ctx context.Context, group uint64, c Config, file io.Reader, campaign bool,
+	ctx context.Context, group uint64, c multiraft.Config, file io.Reader, campaign bool,
 ) error {
 	if err := ctx.Err(); err != nil {
 		return err
@@ -95,74 +96,78 @@ func (h *Host) Found(
 	})
 }
 
-// Place is [Engine.Place].
+// Place is [multiraft.Engine.Place].
 func (h *Host) Place(ctx context.Context, group uint64, nodes []string) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Place(group, nodes, done) })
 }
 
-// Configure is [Engine.Configure].
-func (h *Host) Configure(ctx context.Context, group uint64, change func(*Settings)) error {
+// Configure is [multiraft.Engine.Configure].
+func (h *Host) Configure(
+	ctx context.Context, group uint64, change func(*multiraft.Settings),
+) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Configure(group, change, done) })
 }
 
-// Tombstone is [Engine.Tombstone].
+// Tombstone is [multiraft.Engine.Tombstone].
 func (h *Host) Tombstone(ctx context.Context, group uint64) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Tombstone(group, done) })
 }
 
-// Destroy is [Engine.Destroy].
+// Destroy is [multiraft.Engine.Destroy].
 func (h *Host) Destroy(ctx context.Context, group, replica uint64) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Destroy(group, replica, done) })
 }
 
-// Rescue is [Engine.Rescue].
+// Rescue is [multiraft.Engine.Rescue].
 func (h *Host) Rescue(ctx context.Context, group uint64) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Rescue(group, done) })
 }
 
-// Confirm is [Engine.Confirm].
-func (h *Host) Confirm(ctx context.Context, group uint64) (Config, error) {
-	return ask(ctx, h, func(done func(Config, error)) { h.engine.Confirm(group, done) }, nil)
+// Confirm is [multiraft.Engine.Confirm].
+func (h *Host) Confirm(ctx context.Context, group uint64) (multiraft.Config, error) {
+	return ask(ctx, h, func(done func(multiraft.Config, error)) { h.engine.Confirm(group, done) }, nil)
 }
 
-// Export is [Engine.Export].
+// Export is [multiraft.Engine.Export].
 func (h *Host) Export(ctx context.Context, group uint64) (*pages.Snapshot, error) {
 	return ask(ctx, h, func(done func(*pages.Snapshot, error)) {
 		h.engine.Export(group, done)
 	}, (*pages.Snapshot).Close)
 }
 
-// Mark is [Engine.Mark].
+// Mark is [multiraft.Engine.Mark].
 func (h *Host) Mark(ctx context.Context, group uint64) (uint64, error) {
 	return ask(ctx, h, func(done func(uint64, error)) { h.engine.Mark(group, done) }, nil)
 }
 
-// Digest is [Engine.Digest].
+// Digest is [multiraft.Engine.Digest].
 func (h *Host) Digest(ctx context.Context, group, index uint64) ([sha256.Size]byte, error) {
 	return ask(ctx, h, func(done func([sha256.Size]byte, error)) {
 		h.engine.Digest(group, index, done)
 	}, nil)
 }
 
-// Status is [Engine.Status].
-func (h *Host) Status(group uint64) (Status, bool) {
-	status := look(h, func() *Status {
+// Status is [multiraft.Engine.Status].
+func (h *Host) Status(group uint64) (multiraft.Status, bool) {
+	status := look(h, func() *multiraft.Status {
 		if status, ok := h.engine.Status(group); ok {
 			return &status
 		}
 		return nil
 	})
 	if status == nil {
-		return Status{}, false
+		return multiraft.Status{}, false
 	}
 	return *status, true
 }
 
-// Groups is [Engine.Groups].
-func (h *Host) Groups() []Status { return look(h, h.engine.Groups) }
+// Groups is [multiraft.Engine.Groups].
+func (h *Host) Groups() []multiraft.Status { return look(h, h.engine.Groups) }
 
-// Stats is [Engine.Stats].
-func (h *Host) Stats() Stats { return look(h, h.engine.Stats) }
+// Stats is [multiraft.Engine.Stats].
+func (h *Host) Stats() multiraft.Stats { return look(h, h.engine.Stats) }
+
+const handoverPoll = 25 * time.Millisecond
 
 // Handover gives away every leadership that another node can take, and takes no more.
 func (h *Host) Handover(ctx context.Context) {
@@ -171,7 +176,7 @@ func (h *Host) Handover(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(tick / 2):
+		case <-time.After(handoverPoll):
 		}
 	}
 }

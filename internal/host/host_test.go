@@ -1,4 +1,4 @@
-package multiraft_test
+package host_test
 
 import (
 	"bytes"
@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
@@ -24,7 +25,7 @@ type node struct {
 	name, addr string
 	fs         disk.FS
 	transport  *transport.Transport
-	host       *multiraft.Host
+	host       *host.Host
 }
 
 type cluster struct {
@@ -76,7 +77,7 @@ func (c *cluster) start(n *node) {
 		n.transport.SetAddress(other.name, other.addr)
 		other.transport.SetAddress(n.name, n.addr)
 	}
-	n.host, err = multiraft.Open(multiraft.HostOptions{
+	n.host, err = host.Open(host.Options{
 		Name: n.name, FS: n.fs, Transport: n.transport, LogLimit: 32 << 20, Logger: logger,
 	})
 	check(c.t, err)

@@ -1,4 +1,4 @@
-package multiraft
+package host
 
 import (
 	"sync"

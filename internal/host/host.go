@@ -1,11 +1,14 @@
-package multiraft
+// Package host gives a [multiraft.Engine] what it leaves out so that it can be simulated: a
+// goroutine, a clock and a network. It owns the pace of the rounds, and who gets the CPU between
+// them.
+package host
 
 import (
+	"cmp"
 	crand "crypto/rand"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,32 +16,36 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
 const (
 	// busyRound is the least time between two rounds of a busy node. A quiet one does not wait.
 	busyRound = 5 * time.Millisecond
+	// cpuWindow is how often the engine is told how busy the CPU is.
+	cpuWindow = 100 * time.Millisecond
 	// maxInbox bounds the bytes of frames that wait for the loop. A link's reader waits for room.
 	maxInbox = 64 << 20
 )
 
-// HostOptions configure a [Host].
-type HostOptions struct {
+// Options configure a [Host].
+type Options struct {
 	Name string
 	// FS is the node's data directory.
 	FS        disk.FS
 	Transport *transport.Transport
-	// LogLimit is Limits.Log.
+	// LogLimit is [multiraft.Limits.Log].
 	LogLimit   int64
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
 
-// Host runs an [Engine] on a goroutine, with the real clock and network. It is safe for concurrent
+// Host runs an [multiraft.Engine] on a goroutine, with the real clock and network. It is safe for concurrent
 // use. Callbacks run on that goroutine: they must be quick, and must not call a method that waits.
 type Host struct {
-	engine    *Engine
+	engine    *multiraft.Engine
 	transport *transport.Transport
 	logger    *slog.Logger
 	openedAt  time.Time
@@ -64,22 +71,24 @@ type Host struct {
 }
 
 // Open recovers a node from its disk. Nothing runs until [Host.Start].
-func Open(o HostOptions) (*Host, error) {
+func Open(o Options) (*Host, error) {
 	h := &Host{
-		transport: o.Transport, kicks: make(chan struct{}, 1), done: make(chan struct{}),
+		transport: o.Transport, logger: cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		kicks: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	h.inboxDrained.L = &h.mu
 	h.slack.init()
 	var seed [32]byte
 	crand.Read(seed[:])
-	engine, err := OpenEngine(Options{
-		Name: o.Name, FS: o.FS, Limits: Limits{Log: o.LogLimit}, Logger: o.Logger, Yield: h.slack.await,
+	engine, err := multiraft.OpenEngine(multiraft.Options{
+		Name: o.Name, FS: o.FS, Limits: multiraft.Limits{Log: o.LogLimit, Memory: machine.Memory()},
+		Logger: o.Logger, Yield: h.slack.await,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, hostEnv{h}, time.Now())
 	if err != nil {
 		return nil, err
 	}
-	h.engine, h.logger = engine, engine.logger
+	h.engine = engine
 	if o.Registerer != nil {
 		o.Registerer.MustRegister(collector{h})
 	}
@@ -124,7 +133,7 @@ func (h *Host) post(f func()) {
 }
 
 func (h *Host) receive(node string, message []byte) {
-	frame, err := DecodeFrame(message)
+	frame, err := multiraft.DecodeFrame(message)
 	if err != nil {
 		h.logger.Debug("dropped a frame", "peer", node, "error", err)
 		return
@@ -155,12 +164,15 @@ func (h *Host) drainInbox() {
 func (h *Host) run(runSQL func()) {
 	e := h.engine
 	timer := time.NewTimer(0)
-	var cpu cpuMeter
-	oneCPU := runtime.NumCPU() == 1
+	var cpu machine.Meter
+	var meteredAt time.Time
 	for e.Err() == nil {
 		began := time.Now()
-		cpu.report(e, began)
-		h.slack.setTaken(oneCPU && e.counters.busy() && e.filesCanWait())
+		if elapsed := began.Sub(meteredAt); elapsed >= cpuWindow {
+			e.NoteCPU(cpu.Share(elapsed))
+			meteredAt = began
+		}
+		h.slack.setTaken(machine.CPUs() <= 1 && e.Busy() && e.FilesCanWait())
 		h.kicked.Store(false)
 		h.drainInbox()
 		runSQL()
@@ -168,7 +180,10 @@ func (h *Host) run(runSQL func()) {
 		e.Round()
 		h.transport.Flush()
 
-		rest := (busyRound - time.Since(began)) * time.Duration(bit(e.counters.busy()))
+		var rest time.Duration
+		if e.Busy() {
+			rest = busyRound - time.Since(began)
+		}
 		if rest > 0 || len(h.kicks) == 0 {
 			h.slack.setTaken(false)
 		}
@@ -191,7 +206,7 @@ func (h *Host) finish() {
 	h.mu.Unlock()
 	h.drainInbox()
 	h.err = h.engine.Err()
-	if err := h.engine.Close(); err != nil && h.err == ErrStopped {
+	if err := h.engine.Close(); err != nil && h.err == multiraft.ErrStopped {
 		h.err = err
 	}
 	close(h.done)
@@ -200,8 +215,8 @@ func (h *Host) finish() {
 // Done is closed once the host has stopped, by Close or by itself.
 func (h *Host) Done() <-chan struct{} { return h.done }
 
-// Err returns why the host has stopped, or nil while it runs. After [ErrRetired] the node should
-// open it again. Any other error but [ErrStopped] means that the disk cannot be trusted.
+// Err returns why the host has stopped, or nil while it runs. After [multiraft.ErrRetired] the node should
+// open it again. Any other error but [multiraft.ErrStopped] means that the disk cannot be trusted.
 func (h *Host) Err() error {
 	select {
 	case <-h.done:
@@ -216,13 +231,13 @@ func (h *Host) Close() error {
 	h.post(func() { h.engine.Shutdown(func() {}) })
 	h.Start(func() {})
 	<-h.done
-	if errors.Is(h.err, ErrStopped) || errors.Is(h.err, ErrRetired) {
+	if errors.Is(h.err, multiraft.ErrStopped) || errors.Is(h.err, multiraft.ErrRetired) {
 		return nil
 	}
 	return h.err
 }
 
-// hostEnv keeps the methods of Env out of Host's own.
+// hostEnv keeps the methods of [multiraft.Env] out of Host's own.
 type hostEnv struct{ h *Host }
 
 func (env hostEnv) Send(node string, parts ...[]byte) {

@@ -1,0 +1,99 @@
+package host
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+type stats = multiraft.Stats
+
+type metric struct {
+	desc  *prometheus.Desc
+	kind  prometheus.ValueType
+	value func(*stats) float64
+}
+
+func gauge[T int | int64 | uint64 | float64](name, help string, value func(*stats) T) metric {
+	desc := prometheus.NewDesc("flotilla_"+name, help, nil, nil)
+	return metric{desc, prometheus.GaugeValue, func(s *stats) float64 { return float64(value(s)) }}
+}
+
+func counter[T uint64 | float64](name, help string, value func(*stats) T) metric {
+	m := gauge(name+"_total", help, value)
+	m.kind = prometheus.CounterValue
+	return m
+}
+
+func flag(name, help string, value func(*stats) bool) metric {
+	return gauge(name, help, func(s *stats) int {
+		if value(s) {
+			return 1
+		}
+		return 0
+	})
+}
+
+var metrics = []metric{
+	gauge("replicas", "Replicas on this node.", func(s *stats) int { return s.Replicas }),
+	gauge("leaders", "Groups that this node leads.", func(s *stats) int { return s.Leaders }),
+	gauge("awake_groups", "Groups that are not asleep.", func(s *stats) int { return s.Awake }),
+	gauge("backlog_groups", "Sleeping groups that wait their turn for an election or a repair.",
+		func(s *stats) int { return s.Backlog }),
+	gauge("leaderless_groups", "Replicas that know no leader.",
+		func(s *stats) int { return s.Leaderless }),
+	gauge("unavailable_groups", "Replicas that cannot reach a majority of their group.",
+		func(s *stats) int { return s.Unavailable }),
+	gauge("at_risk_groups", "Groups led here with fewer working voters than they should have.",
+		func(s *stats) int { return s.AtRisk }),
+	gauge("damaged_replicas", "Replicas that wait to be rebuilt.",
+		func(s *stats) int { return s.Damaged }),
+	gauge("replaying_groups", "Replicas whose file is behind their log.",
+		func(s *stats) int { return s.Replaying }),
+	gauge("recovery_groups", "Replicas that are catching up or wait to.",
+		func(s *stats) int { return s.Recovering }),
+	gauge("recovery_bytes", "Bytes that they still lack.",
+		func(s *stats) int64 { return s.RecoveryBytes }),
+	gauge("recovery_remaining_seconds", "Time that they will take at the recent rate.",
+		func(s *stats) float64 { return s.RecoveryLeft.Seconds() }),
+	gauge("log_bytes", "Size of the shared log.", func(s *stats) int64 { return s.LogBytes }),
+	gauge("log_disk_bytes", "Size of the log's files, spare ones included.",
+		func(s *stats) int64 { return s.LogDiskBytes }),
+	gauge("log_limit_bytes", "The bound on those.", func(s *stats) int64 { return s.LogLimit }),
+	gauge("pending_bytes", "Committed changes that are not yet in their files.",
+		func(s *stats) int64 { return s.PendingBytes }),
+	gauge("disk_free_bytes", "Free space for the data directory.",
+		func(s *stats) int64 { return s.DiskFree }),
+	flag("disk_full", "One while writes are refused for lack of space.",
+		func(s *stats) bool { return s.DiskFull }),
+	flag("disk_slow", "One while it is given no leaderships because its syncs are slow.",
+		func(s *stats) bool { return s.DiskSlow }),
+	counter("recovered_bytes", "Bytes pulled by recoveries.",
+		func(s *stats) uint64 { return s.RecoveredBytes }),
+	counter("log_syncs", "Syncs of the shared log.", func(s *stats) uint64 { return s.LogSyncs }),
+	counter("log_sync_seconds", "Time from sealing a batch to acting on its sync.",
+		func(s *stats) float64 { return s.LogSyncTime.Seconds() }),
+	counter("rounds", "Rounds of the engine.", func(s *stats) uint64 { return s.Rounds }),
+	counter("log_entries", "Entries written to the shared log.",
+		func(s *stats) uint64 { return s.LogEntries }),
+	counter("elections", "Elections won by this node in groups that had no leader.",
+		func(s *stats) uint64 { return s.Elections }),
+	counter("handovers", "Leaderships that another node handed to this one on purpose.",
+		func(s *stats) uint64 { return s.Handovers }),
+}
+
+// collector reads all metrics in one visit to the loop.
+type collector struct{ host *Host }
+
+func (collector) Describe(out chan<- *prometheus.Desc) {
+	for _, m := range metrics {
+		out <- m.desc
+	}
+}
+
+func (c collector) Collect(out chan<- prometheus.Metric) {
+	now := c.host.Stats()
+	for _, m := range metrics {
+		out <- prometheus.MustNewConstMetric(m.desc, m.kind, m.value(&now))
+	}
+}

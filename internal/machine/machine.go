@@ -1,0 +1,85 @@
+// Package machine says how much of a machine the process may use, and has used. In a container
+// that is less than the runtime sees. Nothing here bears on correctness, so whatever cannot be
+// found out counts as no limit.
+package machine
+
+import (
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+var limits = sync.OnceValues(func() (cpus float64, memory int64) {
+	return readLimits(os.DirFS("/"), float64(runtime.NumCPU()))
+})
+
+// CPUs returns how many processors' time the process may use.
+func CPUs() float64 {
+	cpus, _ := limits()
+	return cpus
+}
+
+// Memory returns how many bytes the process may use, page cache included.
+func Memory() int64 {
+	_, memory := limits()
+	return memory
+}
+
+// CPUTime returns the processor time that the process has used.
+func CPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // cannot fail with these arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// A Meter measures the process's use of its processors. The zero value is ready.
+type Meter struct{ used time.Duration }
+
+// Share returns what share of [CPUs] was in use since the last call, which was elapsed ago.
+func (m *Meter) Share(elapsed time.Duration) float64 {
+	before := m.used
+	m.used = CPUTime()
+	return min(1, float64(m.used-before)/float64(elapsed)/CPUs())
+}
+
+// readLimits takes the tightest limits of the process's control groups and of all above them.
+func readLimits(root fs.FS, cpus float64) (float64, int64) {
+	// word returns a number in a file, or infinity. Control groups say "max" or -1 for that.
+	word := func(name string, i int) float64 {
+		text, _ := fs.ReadFile(root, name)
+		if words := strings.Fields(string(text)); i < len(words) {
+			if n, err := strconv.ParseFloat(words[i], 64); err == nil && n > 0 {
+				return n
+			}
+		}
+		return math.Inf(1)
+	}
+	lowerCPUs := func(quota, period float64) {
+		if !math.IsInf(period, 1) {
+			cpus = min(cpus, quota/period)
+		}
+	}
+	memory := min(word("proc/meminfo", 1)*1024, 1<<60)
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(groups)) {
+		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
+		controllers, group, _ := strings.Cut(line, ":") // there are none in version 2
+		for group = path.Clean("/" + group); ; group = path.Dir(group) {
+			dir := path.Join("sys/fs/cgroup", controllers, group) + "/"
+			lowerCPUs(word(dir+"cpu.max", 0), word(dir+"cpu.max", 1))
+			lowerCPUs(word(dir+"cpu.cfs_quota_us", 0), word(dir+"cpu.cfs_period_us", 0))
+			memory = min(memory, word(dir+"memory.max", 0), word(dir+"memory.limit_in_bytes", 0))
+			if group == "/" {
+				break
+			}
+		}
+	}
+	return cpus, int64(memory)
+}
