@@ -118,7 +118,8 @@ func (m *Manager) stepAside(w *worker) {
 	m.metrics.diskWaits.Inc()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l := &m.lane; l.worker == w && w.inTurn && m.ready.len() > 0 && l.aside < maxAside && !m.closed {
+	l := &m.lane
+	if l.worker == w && w.inTurn && m.ready.len() > 0 && l.aside < maxAside && !m.closed {
 		m.relieve()
 	}
 }

@@ -11,7 +11,8 @@ import (
 // time, but any may close it.
 //
 // The head reads from the file only blocks that are not in its overlay, and Flush writes only
-// blocks that are, or that it has inherited. So neither waits for the other's I/O to get a consistent block.
+// blocks that are, or that it has inherited. So neither waits for the other's I/O to get a
+// consistent block.
 type Head struct {
 	store  *Store
 	closed atomic.Bool

@@ -107,7 +107,8 @@ func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 	}
 	s.mu.Lock()
 	// A quiet store gets no chunk, which would stay nearly empty.
-	if c.delta != nil && len(c.rest) == 0 && len(c.delta) <= maxSpooled && s.Pending() > chunkSize/2 {
+	busy := s.Pending() > chunkSize/2
+	if busy && c.delta != nil && len(c.rest) == 0 && len(c.delta) <= maxSpooled {
 		c.delta = s.spool.add(index, c.delta)
 	}
 	s.pending = append(s.pending, c)
