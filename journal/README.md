@@ -37,6 +37,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 **Speed**
 
 - [speed.md](speed.md): where the whole system's time went, and what won it back.
+- [tail-latency.md](tail-latency.md): why p99 was missed with CPU to spare.
+- [little-memory.md](little-memory.md): data that does not fit the page cache.
 - [posting-cost.md](posting-cost.md): what one write costs its leader.
 - [timer-slack.md](timer-slack.md): the Go runtime's monitor thread on one CPU.
 - [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
@@ -47,6 +49,5 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [fault-tests.md](fault-tests.md): real processes under load while things fail.
 - [independent-check.md](independent-check.md): every promise, checked from outside.
 - [break-in.md](break-in.md): attacks made from the documents alone, and the few that worked.
-- [break-in.md](break-in.md): attacks on a secure cluster, and what gave way.
 - [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
 - [bugs.md](bugs.md): every bug that could lose data, give a wrong answer or hang, with its test.

@@ -13,8 +13,12 @@ taking deltas, and reads them from the log later by the same code that replays a
 entry flushed. Raft does not sync the commit index, so a restarted node may not know that those entries were
 committed, and would have to ask a leader before it could trust its own file. We turned it round: a flush
 never goes past a commit index that is durable in the local log. Flushes are late anyway, so under load
-this costs nothing, and replay to the stored commit index always ends the blur, with no peer's help. The
-price is one more sync before a new leader runs its first statement.
+this costs nothing, and replay to the stored commit index always ends the blur, with no peer's help.
+
+**Memory is counted file by file.** One budget for all pending deltas and overlays meant that a VACUUM of
+200 MB put the node over it for seconds, and every other file was then flushed as fast as it changed. The
+other firms' worst p99 was 239 ms. A file now counts only up to the size at which it is flushed regardless,
+and its delta is never joined into one piece; the next run gave 97 ms.
 
 **Replies do not wait for apply.** etcd/raft applies only what is on the local disk, so a leader with a slow
 disk would slow its clients. A reply is released by the commit index instead, which two followers can move.

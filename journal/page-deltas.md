@@ -48,6 +48,14 @@ after a crash or a full disk: a batch that grows the file, shrinks it and grows 
 finds the old bytes in the hole. Flush now always cuts the file back to the blocks that it starts
 from. `TestModel` covers such schedules.
 
+## Opening a head over pending deltas
+
 A head at first opened only on a fully flushed file. On a disk with no free block that flush never
-succeeds, so an idle database could not even be read. A head can now inherit pending deltas into its
-overlay. The engine still flushes first whenever it can, since that needs no memory.
+succeeds, so an idle database could not even be read. Next it could take the pending deltas into its
+overlay, but the engine still flushed first whenever it could. That put a flush, and any checkpoint
+already running on the file, between an election and the first write.
+
+Now the head keeps the list of deltas, and patches each block as it reads it. Deltas only overwrite,
+so it does not matter how far a concurrent flush has got. `TestModel` failed two first attempts: one
+kept a truncated block that had never been read, and one let a snapshot start from a saved block that an
+inherited truncation had cut off.

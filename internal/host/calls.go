@@ -125,7 +125,9 @@ func (h *Host) Rescue(ctx context.Context, group uint64) error {
 
 // Confirm is [multiraft.Engine.Confirm].
 func (h *Host) Confirm(ctx context.Context, group uint64) (multiraft.Config, error) {
-	return ask(ctx, h, func(done func(multiraft.Config, error)) { h.engine.Confirm(group, done) }, nil)
+	return ask(ctx, h, func(done func(multiraft.Config, error)) {
+		h.engine.Confirm(group, done)
+	}, nil)
 }
 
 // Export is [multiraft.Engine.Export].

@@ -42,8 +42,8 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Host runs an [multiraft.Engine] on a goroutine, with the real clock and network. It is safe for concurrent
-// use. Callbacks run on that goroutine: they must be quick, and must not call a method that waits.
+// Host runs an engine on a goroutine. It is safe for concurrent use. Callbacks run on that
+// goroutine: they must be quick, and must not call a method that waits.
 type Host struct {
 	engine    *multiraft.Engine
 	transport *transport.Transport
@@ -215,8 +215,9 @@ func (h *Host) finish() {
 // Done is closed once the host has stopped, by Close or by itself.
 func (h *Host) Done() <-chan struct{} { return h.done }
 
-// Err returns why the host has stopped, or nil while it runs. After [multiraft.ErrRetired] the node should
-// open it again. Any other error but [multiraft.ErrStopped] means that the disk cannot be trusted.
+// Err returns why the host has stopped, or nil while it runs. After [multiraft.ErrRetired] the
+// node should open it again. Any other error but [multiraft.ErrStopped] means that the disk cannot
+// be trusted.
 func (h *Host) Err() error {
 	select {
 	case <-h.done:

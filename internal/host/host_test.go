@@ -53,8 +53,9 @@ func newCluster(t *testing.T, size int, file []byte) *cluster {
 	})
 	config := multiraft.Config{Name: "books"}
 	for i, n := range c.nodes[:3] {
-		config.Members = append(config.Members,
-			multiraft.Member{Replica: uint64(i + 1), Node: n.name, Incarnation: n.host.Incarnation()})
+		config.Members = append(config.Members, multiraft.Member{
+			Replica: uint64(i + 1), Node: n.name, Incarnation: n.host.Incarnation(),
+		})
 	}
 	for i := 2; i >= 0; i-- {
 		check(t, c.nodes[i].host.Found(t.Context(), group, config, bytes.NewReader(file), i == 0))
@@ -69,7 +70,8 @@ func (c *cluster) start(n *node) {
 		check(c.t, err)
 	}
 	logger := slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("node", n.name)
-	n.transport, err = transport.Listen(transport.Options{Name: n.name, Listen: n.addr, Logger: logger})
+	n.transport, err = transport.Listen(
+		transport.Options{Name: n.name, Listen: n.addr, Logger: logger})
 	check(c.t, err)
 	n.addr = n.transport.Advertised()
 	n.transport.SetCluster("test")

@@ -16,14 +16,15 @@ import (
 const (
 	maxAffordable        = 900 << 20 // and at most three tenths of the node's memory
 	minGrowth, maxGrowth = 15, 150   // percent
-	// busyRoom spares a node that has just got busy several collections a second.
-	busyRoom = 128 << 20
+	// A node that has just got busy would collect several times a second. So a small heap may grow
+	// by busyRoom, if that is no more than busyGrowth percent.
+	busyRoom, busyGrowth = 128 << 20, 400
 
 	memoryPeriod = time.Second
 	// A node that allocates less than this in a period is idle.
 	idleAllocation = 4 << 20
-	// An idle node gives memory back after idleAfter, and again after four and sixteen times as long,
-	// since its databases close only gradually.
+	// An idle node gives memory back after idleAfter, and again after four and sixteen times as
+	// long, since its databases close only gradually.
 	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
 )
 
@@ -34,7 +35,7 @@ func growthFor(live int64, idle bool) int {
 	if !idle {
 		room = max(room, min(busyRoom, affordableHeap-live))
 	}
-	return int(min(max(room*100/live, minGrowth), 400))
+	return int(min(max(room*100/live, minGrowth), busyGrowth))
 }
 
 // governMemory paces the garbage collector until ctx ends, unless the operator has chosen to.
@@ -42,7 +43,9 @@ func governMemory(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	samples := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	samples := []runtimemetrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+	}
 	ticker := time.NewTicker(memoryPeriod)
 	defer ticker.Stop()
 	var allocated uint64
