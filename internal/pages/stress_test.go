@@ -1,0 +1,152 @@
+package pages
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// TestTenuresOverlapFlushes does at once, on real files, what TestModel does in turn: heads come
+// and go over pending deltas while those are flushed, synced and read through snapshots.
+func TestTenuresOverlapFlushes(t *testing.T) {
+	for seed := range uint64(2) {
+		fs, err := disk.NewOS(t.TempDir())
+		must(t, err)
+		pool := NewPool(fs, Options{MaxCacheBytes: 1, MaxOpenFiles: 1})
+		var stores sync.WaitGroup
+		// Two stores take each other's descriptor, frames and chunks.
+		for i, dir := range []string{"a", "b"} {
+			s := &stress{t: t, rng: rand.New(rand.NewPCG(seed, uint64(i)))}
+			s.store = pool.Store(dir, "t", 0, Version{}, false)
+			stores.Go(s.run)
+		}
+		stores.Wait()
+		if n := pool.frames.inUse; n != 0 || pool.open.Len() != 0 {
+			t.Fatalf("%d frames and %d files leaked", n, pool.open.Len())
+		}
+	}
+}
+
+const stressBlocks = 3 * minCached
+
+type stress struct {
+	t       *testing.T
+	rng     *rand.Rand
+	store   *Store
+	flushes chan uint64
+	others  sync.WaitGroup
+
+	index     uint64
+	committed []byte
+}
+
+func (s *stress) run() {
+	s.flushes = make(chan uint64, 1)
+	s.others.Go(s.flush)
+	for range 100 {
+		s.tenure()
+	}
+	s.flushes <- s.index
+	close(s.flushes)
+	s.others.Wait()
+	got, err := disk.ReadFile(s.store.pool.fs, dataPath(s.store.dir, "t"))
+	if err != nil || !bytes.Equal(got, s.committed) || s.store.Damaged() {
+		s.t.Errorf("the file differs from what was committed, or counts as damaged: %v", err)
+	}
+	s.store.Close()
+}
+
+func (s *stress) flush() {
+	for upTo := range s.flushes {
+		_, _, err := s.store.Flush(upTo)
+		if err == nil && upTo%16 == 0 {
+			err = s.store.Sync()
+		}
+		if err != nil {
+			s.t.Error(err)
+		}
+	}
+}
+
+// tenure commits some deltas of a new head, and leaves a last one sealed and lost.
+func (s *stress) tenure() {
+	h, now := s.store.Head(), slices.Clone(s.committed)
+	defer h.Close()
+	for left := s.rng.IntN(12); ; left-- {
+		if s.rng.IntN(4) == 0 {
+			select {
+			case s.flushes <- s.index - s.rng.Uint64N(min(s.index, 8)+1):
+			default:
+			}
+		}
+		now = s.change(h, now)
+		delta := h.Seal()
+		switch s.rng.IntN(6) {
+		case 0:
+			s.audit(h.Pin(), slices.Clone(now), s.rng.IntN(2) == 0)
+		case 1:
+			s.audit(s.store.Pin(), s.committed, false)
+		case 2:
+			s.compare(h, now)
+		}
+		if left == 0 {
+			return
+		}
+		s.commit(delta, now)
+	}
+}
+
+func (s *stress) change(h *Head, now []byte) []byte {
+	for range 1 + s.rng.IntN(3) {
+		var err error
+		if off := s.rng.IntN(stressBlocks * blockSize); s.rng.IntN(24) == 0 {
+			now, err = resized(now, off), h.Truncate(int64(off))
+		} else {
+			p := fill(s.rng, make([]byte, 1+s.rng.IntN(blockSize)))
+			now = resized(now, max(len(now), off+len(p)))
+			copy(now[off:], p)
+			_, err = h.WriteAt(p, int64(off))
+		}
+		if err != nil {
+			s.t.Error(err)
+		}
+	}
+	return now
+}
+
+func (s *stress) commit(delta, image []byte) {
+	parts := [][]byte{delta}
+	if len(delta) > 0 && s.rng.IntN(4) == 0 {
+		parts = slices.Collect(slices.Chunk(delta, 1+s.rng.IntN(len(delta))))
+	}
+	s.index++
+	s.store.Commit(s.index, parts[0], parts[1:]...)
+	s.committed = slices.Clone(image)
+}
+
+// audit reads a snapshot twice: first while the tenure waits, if asked to, then while it goes on.
+func (s *stress) audit(v *Snapshot, want []byte, first bool) {
+	if first {
+		s.compare(v, want)
+	}
+	s.others.Go(func() {
+		defer v.Close()
+		got, err := readAll(v)
+		if ended := v.head != nil && errors.Is(err, ErrClosed); !ended && !bytes.Equal(got, want) {
+			s.t.Errorf("a snapshot has changed: %v", err)
+		}
+	})
+}
+
+func (s *stress) compare(r io.ReaderAt, want []byte) {
+	got := make([]byte, len(want)+1)
+	if n, err := r.ReadAt(got, 0); err != io.EOF || !bytes.Equal(got[:n], want) {
+		s.t.Errorf("%T shows the wrong bytes: %v", r, err)
+	}
+}
