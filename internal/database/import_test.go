@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -116,4 +117,22 @@ func FuzzImport(f *testing.F) {
 			t.Errorf("%+v", r)
 		}
 	})
+}
+
+// The index of keys is sized in advance by the range of their ids, which a file can forge.
+func TestForgedKeyIDsCostNoMemory(t *testing.T) {
+	file, err := imported(t, foreignFile(t, fmt.Sprintf(
+		"%s; INSERT INTO %s VALUES (1, 1, 0, x'01'), (%d, 2, 0, x'01')",
+		createKeys, keyTableName, maxImportedKeys)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := newFake(t, Options{})
+	h.install(1, file)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	h.keyed("k").expect("ok", closeStream)
+	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 32<<20 {
+		t.Fatalf("a file of %d bytes took %d", len(file), after.TotalAlloc-before.TotalAlloc)
+	}
 }

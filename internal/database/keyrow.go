@@ -27,6 +27,8 @@ const (
 
 	// expiryBatch is the most keys that one call deletes.
 	expiryBatch = 256
+	// minKeyRow is the least that a key takes of the file, however far apart ids claim to be.
+	minKeyRow = 32
 	// spanMask is the low bits of an id, all of which are set in a summary's.
 	spanMask = 1<<10 - 1
 )

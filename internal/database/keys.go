@@ -58,7 +58,8 @@ func (t *tenant) loadKeys() error {
 		id = k.last
 		err = t.query(nextKey, func(row *sqlite.Stmt) { id = row.Column(0).Int }, sqlite.Int(after))
 		if after == 0 {
-			k.index = make(map[uint64]int64, min(k.last-id, maxImportedKeys))
+			expected := min(k.last-id, t.head.Size()/minKeyRow, maxImportedKeys)
+			k.index = make(map[uint64]int64, expected)
 		}
 		if err == nil {
 			err = t.indexSpan(id)
