@@ -4,16 +4,16 @@ import "time"
 
 // While clients are busy, catching up and replay get a floor of bytes per second, so that they end
 // whatever the load, and more only from CPUs that have time to spare. On a quiet cluster nothing
-// is paced. The floors are in Limits.Chunk, so 8, 32 and 48 MiB/s by default.
+// is paced. The floors are in Limits.Chunk, so 12, 48 and 56 MiB/s by default.
 const (
 	// supplyFloor is what a node may pull from one peer, and pullFloor from all together. A node
 	// that was away gains on its leaders only by what it pulls beyond what they write.
-	supplyFloor, pullFloor = 16, 64
+	supplyFloor, pullFloor = 24, 96
 	// replayFloor is the entries that are read back from the log into their files.
-	replayFloor = 96
+	replayFloor = 112
 
 	// A pace rises by its floor every paceRise, up to maxPace times it, and falls in paceFall.
-	maxPace            = 4
+	maxPace            = 2.5
 	paceRise, paceFall = 500 * time.Millisecond, 200 * time.Millisecond
 	// paceBurst is how much unused time a pace can save up.
 	paceBurst = 50 * time.Millisecond

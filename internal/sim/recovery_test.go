@@ -89,7 +89,7 @@ func TestReturningNodeCatchesUpAtAPace(t *testing.T) {
 		s.c.boot()
 		began := s.now
 		s.until("c to be level", func() bool {
-			// Two peers supply at most four times 16 chunks a second each, and ten may be under way.
+			// Two peers supply less than 64 chunks a second each, and ten may be under way.
 			allowed := (10 + 128*(s.now-began).Seconds()) * float64(s.limits.Chunk)
 			s.check(float64(s.c.process.engine.Stats().RecoveredBytes) <= allowed, "c pulls too fast")
 			return !slices.ContainsFunc(databases, func(db *database) bool {
