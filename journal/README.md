@@ -11,6 +11,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [elections.md](elections.md): finding a dead leader without ticking its followers.
 - [failover.md](failover.md): what a dead node, a cut link or a bad disk cost under load, and why.
 - [recovery.md](recovery.md): why a replica that is behind catches up outside Raft.
+- [returning.md](returning.md): pacing a node's return, restart and rebuilding under load.
 - [identity.md](identity.md): noticing a disk that went back in time.
 
 **SQL**

@@ -52,3 +52,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A leader whose disk had stalled answered each pre-vote with a heartbeat, which ended the campaign. A sleeping database took no write for 29 s | the benchmark's `stall-disk` | `sim.TestQuietGroupLeavesAStalledLeaderThatIsQuickToAnswer` |
 | A leader whose log could not be freed refused writes for good, although the other replicas could have taken them | `sim.TestStuckGroupsDoNotChaseEachOther`, once a tenure needed no flush | `sim.TestLeaderWhoseLogStaysFullHandsOver` |
 | An imported file of 8 KB with two forged key ids made its leader allocate 150 MB for the index of keys | review | `database.TestForgedKeyIDsCostNoMemory` |
+| A node that was stopping and could not hand a group over took its calls until it closed, so the last of them ended unknown | reading | `route.TestALeaderThatCouldNotHandOverTakesNoCallOnceDrained` |

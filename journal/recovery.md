@@ -15,7 +15,7 @@ would send to all of the node's replicas at once, at the leaders' pace. Other sy
 We chose the third by reasoning; the others were not built.
 
 **How it works.** The leader sends an *offer* with a priority. The receiver queues offers (no quorum
-without this replica, then busy, then quiet), runs eight at a time under a byte budget, and *pulls* one
+without this replica, then busy, then quiet), runs a few at a time [at a pace](returning.md), and *pulls* one
 piece at a time. The leader answers with entries or with the file, whichever is smaller. A piece of log is
 an ordinary `MsgApp` built by hand, so Raft's own checks apply and its own acknowledgement moves the
 leader's progress. A file never goes through Raft's snapshot code: the replica is frozen, the file is
