@@ -15,7 +15,7 @@ const (
 	maxQueuedBytes = 512 << 20
 )
 
-// Tenure is the right to change a group's file. It is granted only once the file holds every
+// Tenure is the right to change a group's file. It is granted only once the store holds every
 // earlier delta, and ends with the term at the latest. So a delta made on its head is valid exactly
 // where it is proposed. Its methods may be called off the loop.
 type Tenure struct {

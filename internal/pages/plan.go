@@ -8,7 +8,6 @@ type plan struct {
 	// Blocks below floor start from the file. The others start from zeros: the file never had
 	// them, or some delta cut them off, even if a later one grew the file again.
 	floor   int64
-	peak    int64 // the most blocks that the file has on the way
 	patches []patch
 	keys    []key // ascending
 }
@@ -22,7 +21,6 @@ func (k key) block() int64 { return int64(k >> 32) }
 // build plans the way from a version through some commits. It reuses p's memory.
 func (p *plan) build(from Version, commits []commit) error {
 	p.to, p.floor, p.patches, p.keys = from, blocksIn(from.Size), p.patches[:0], p.keys[:0]
-	p.peak = p.floor
 	for _, c := range commits {
 		if c.delta == nil {
 			continue
@@ -48,7 +46,7 @@ func (p *plan) add(c commit) error {
 		p.floor = min(p.floor, end)
 		p.keys = slices.DeleteFunc(p.keys, func(k key) bool { return k.block() >= end })
 	}
-	p.to, p.peak = v, max(p.peak, end)
+	p.to = v
 	records := pieces{first, c.rest}
 	for no := int64(0); records.more(); no++ {
 		skipped, patch, err := records.next()

@@ -128,6 +128,7 @@ func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 		s.a.crash(false)
 		s.a.boot()
 		s.writeAtOneOf(s.a, s.b, s.c)
+		s.until("b to know who leads", func() bool { return s.status(s.b).Leader != "" })
 		s.transfer(s.node(s.status(s.b).Leader), s.a)
 		s.until("a to lead again", func() bool { return s.status(s.a).Leading })
 		s.b.trap = failWritesToFiles
