@@ -40,7 +40,7 @@ const seedSQL = `CREATE UNLOGGED TABLE seed(id bigint PRIMARY KEY, ref text, pos
 
 // spareSegments leaves WAL segments to recycle, as a server has that has been running for long.
 const spareSegments = `count(pg_logical_emit_message(false, '', '')) = count(pg_switch_wal())
-  FROM generate_series(1, 32)`
+  FROM generate_series(1, 64)`
 
 // create makes a shard's primary with these firms, and copies it to the standbys.
 func (sh *shard) create(ctx context.Context, firms []*ledger.Firm, created func()) error {
