@@ -18,6 +18,9 @@ const (
 	// hitch, such as a collection or a busy disk, is better waited out than refused.
 	promptLag = 20 * time.Millisecond
 	burstTime = 400 * time.Millisecond
+	// So is the start of many tenures, after a failover or on a cold node. Each that starts before
+	// the lane is overloaded puts that off until tenureTime later.
+	tenureTime = 600 * time.Millisecond
 	// Then a database that has calls waiting may not add one that would wait longer than
 	// shedDelay. Those that send most are refused first, and a quiet one never.
 	shedDelay    = 80 * time.Millisecond
@@ -52,11 +55,22 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 		// The calls that wait for a transaction must not keep it from ending.
 	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
 		return nil, notApplied(databaseOverloaded)
-	case now-m.caughtUp > burstTime && t.expectedDelay(lag) > shedDelay,
+	case m.overloaded(now) && t.expectedDelay(lag) > shedDelay,
 		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
 		return nil, m.shed()
 	}
 	return t, Reply{}
+}
+
+func (m *Manager) overloaded(now time.Duration) bool {
+	lateFor := now - m.caughtUp
+	return lateFor > burstTime && now >= m.settlingUntil || lateFor > burstTime+tenureTime
+}
+
+func (m *Manager) noteTenure(now time.Duration) {
+	if now-m.caughtUp <= burstTime {
+		m.settlingUntil = now + tenureTime
+	}
 }
 
 func (m *Manager) shed() Reply {

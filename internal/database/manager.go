@@ -93,16 +93,18 @@ type Manager struct {
 	callBytes   counter // bodies of unanswered calls
 	readers     counter // open ones
 
-	mu        sync.Mutex
-	tenants   map[uint64]*tenant
-	ready     queue[*tenant] // waiting for a turn, each at most once
-	caughtUp  time.Duration  // when a turn last began promptly
-	overloads uint64
-	gather    gatherer
-	lane      lane
-	executors map[*executor]struct{}
-	sweeping  bool // a sweep is scheduled
-	closed    bool
+	mu       sync.Mutex
+	tenants  map[uint64]*tenant
+	ready    queue[*tenant] // waiting for a turn, each at most once
+	caughtUp time.Duration  // when a turn last began promptly
+	// settlingUntil is when the work of the latest new tenures should be done.
+	settlingUntil time.Duration
+	overloads     uint64
+	gather        gatherer
+	lane          lane
+	executors     map[*executor]struct{}
+	sweeping      bool // a sweep is scheduled
+	closed        bool
 }
 
 // NewManager returns a Manager for the groups of h, which must call RunRound.

@@ -146,3 +146,14 @@ func TestNoRoomForTemporaryFilesRefusesTheWholeCall(t *testing.T) {
 	}
 	h.expect("1", all)
 }
+
+func TestNewTenuresPutSheddingOffButNotForEver(t *testing.T) {
+	var m Manager
+	now := time.Duration(0)
+	for ; !m.overloaded(now) && now < time.Minute; now += time.Millisecond {
+		m.noteTenure(now)
+	}
+	if now != burstTime+tenureTime {
+		t.Fatalf("shedding began after %v", now)
+	}
+}

@@ -133,7 +133,9 @@ func (t *tenant) takeTurn(x *executor) {
 	clear(t.inbox)
 	t.inbox = t.inbox[:0]
 	granted, closed, idle := t.grant, m.closed, t.idle(now)
-	t.grant = nil
+	if t.grant = nil; granted != nil && granted.err == nil {
+		m.noteTenure(now)
+	}
 	abandoned := t.unparkAbandoned(now)
 	m.mu.Unlock()
 
