@@ -90,7 +90,7 @@ func (e *Engine) seekLeader(g *group) bool {
 	}
 	wait := campaignStep << min(el.tries, maxBackoff)
 	jitter := time.Duration(e.rand.Int64N(int64(wait / 2)))
-	el.due = e.now + wait + time.Duration(rank)*campaignStep/2 + jitter
+	el.due = e.now + wait + time.Duration(rank)*campaignStep + jitter
 	el.tries++
 	if self := g.member(g.replica); self == nil || self.Learner || e.leaving {
 		for _, m := range g.members {
@@ -123,7 +123,7 @@ func (e *Engine) anyoneToAsk(g *group) bool {
 // so that leaders stay where they were across a restart. The rest is spread by the group's id.
 func (e *Engine) rank(g *group) int {
 	key := func(replica uint64) uint64 {
-		if replica == g.hard.Vote {
+		if replica == g.hard.Vote && g.election.tries == 0 { // after a tie, each voted for itself
 			return 0
 		}
 		mixed := (g.id ^ replica<<32 ^ replica) * 0x9e3779b97f4a7c15
@@ -191,8 +191,9 @@ func (e *Engine) receiveLed(g *group, body led) {
 			// The sender campaigns if it loses the leader too, and any request wakes this replica.
 			g.election = election{reassured: true}
 		} else if g.election.due != 0 {
-			// The sender may just be slower to notice a death. That is no reason to back off.
-			g.election = election{due: e.now + campaignStep}
+			// The sender may just be slower to notice a death. That is no reason to back off,
+			// least of all by a step, which is when the sender's own turn would come.
+			g.election = election{due: e.now + tick/5}
 		}
 	}
 }

@@ -224,3 +224,20 @@ func failWritesToFiles(op disk.Op, name string) error {
 	}
 	return nil
 }
+
+func TestSurvivorThatWasTurnedDownDoesNotTieWithTheOther(t *testing.T) {
+	for _, first := range []int{1, 2} {
+		perform(t, func(s *scene) {
+			s.rush(s.a, s.b, time.Second)
+			term := s.status(s.a).Term
+			s.cut(s.a, s.b, s.c)
+			s.latency = 10 * time.Millisecond
+			s.resetLink(s.nodes[first], s.a)
+			s.run(15 * time.Millisecond)
+			s.resetLink(s.nodes[3-first], s.a)
+			s.until("an election", s.followerLeads)
+			s.check(max(s.status(s.b).Term, s.status(s.c).Term) == term+1, "the vote was split")
+			s.mend(s.a, s.b, s.c)
+		})
+	}
+}
