@@ -25,7 +25,7 @@ Each was found in the nodes' metrics, sampled every second.
 Three more were mended from reading the code, without proof that they mattered. Every node swept all its replicas
 three seconds after a peer's return, and now takes 15 s over it. Counts taken amid hundreds of hand-overs could pass
 for uneven replicas. And a leader that could not hand over took calls until the moment it stopped, which leaves the
-last of them unknown. An earlier rolling restart had 127 unknown calls; none of the seven here had any, with
+last of them unknown. An earlier rolling restart had 127 unknown calls; none of the eight here had any, with
 or without that change.
 
 ## The pace
@@ -55,8 +55,8 @@ from each peer and 48 in all.
 | | Before | After |
 |---|---|---|
 | Back after 30 s: p99; level; leaders even | 248; 30 s; 33 s | 117; 14 s; 24 s. At 20,000/s: 159, missed; 23 s; 26 s |
-| Rolling restart: p99 | 176 | 124 and 85. At 20,000/s: 164, missed |
-| Back empty: p99; level | 138; 149 s | With 120 busy databases of up to 200 MB: 176 and 55; 25 s |
+| Rolling restart: p99 | 176 | 103. Before the last floor: 124, 85, and 164 at 20,000/s, which misses |
+| Back empty: p99; level | 138; 149 s | 123; 64 s |
 | Resumed after 30 s: p99; level | not run | 126; 33 s |
 | Reconnected after 30 s at 20,000/s: p99; level | not run | 111; 51 s |
 | All killed: every busy database writes; p99 holds | 2.7 s; 3 s | 2.5 s; 3 s |
@@ -64,8 +64,10 @@ from each peer and 48 in all.
 | A migration at 10,000/s: p99 | 50 | unchanged code |
 | Rebuilding on a quiet cluster | not run | 345 MB/s |
 
-Only the first row's "after" has the last floor. On the way, returns gave 172, ∞ (the full log above, while the machine was also
+The rows for a return after a kill, a rolling restart, an empty disk and killing all are of the last code; the others are from on the way.
+Earlier, returns gave 172, ∞ (the full log above, while the machine was also
 compiling), 98 (45 s away, so by files), 120, 132 and 101, and 229 at 20,000/s; rolling restarts gave 122 (in a run that a new bug then ended), 156 and ∞ (1,713 refusals by a node that had just restarted).
+An empty disk with 120 busy databases of up to 200 MB gave 176, for no cause that was found, and 55 when repeated under a profiler.
 
 At full size on one real disk, before the last floor: a rolling restart 116, with nothing refused or unknown; a quiet rebuild
 320 MB/s; and **a return with an empty disk 189, which misses**. That was level after 212 s, and its worst seconds came just after,
