@@ -14,6 +14,8 @@ frees its database for writes. If it writes after all, it goes back to the lane.
 the worker in the same turn as the last round did starts a new worker. This is watched from outside,
 because a commit or a single function never reaches the progress handler.
 
+A turn that must wait for the disk leaves in the same way, at once: see [little-memory.md](little-memory.md).
+
 A thread is lowered (nice 10 for writes, 19 for reads) after 5 ms of *processor* time. The first
 version used 20 ms on the wall, which would also starve a posting that had only been waiting.
 

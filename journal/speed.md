@@ -5,6 +5,8 @@ from a 32-core virtual machine on which other work ran all the time; one binary'
 to half within the hour. They are short runs, compared only with their neighbours, and those marked † stopped
 before the audit. *Full size* is the benchmark's 400 busy databases at 8 GB; *small* is a quarter or a tenth.
 
+This file ends at `4f32309`. [tail-latency.md](tail-latency.md) and [little-memory.md](little-memory.md) go on from there.
+
 ## The start
 
 Tag `baseline` (`b1bc904`) is the first commit that did the whole job. Just before it, with 6,000 databases at a
