@@ -85,7 +85,32 @@ lead most of what two did. Letting the cut-off follower's pre-vote trigger this 
 ## A cold start
 
 Against the second after it, the first 0.7 s at 24,000/s cost each node about 75 ms more CPU: half of it keys, then
-the collector, lookups and new connections. With even leaders nothing is refused (below). After a restart of all nodes by
+the collector, lookups and new connections. With even leaders nothing was refused at that rate, and the
+first second's p99 was 141 ms. After a restart of all nodes by
 SIGTERM, two of them led 130 to 140 busy databases each and the others 44 to 70, and at 24,000/s those two refused 7,500 calls in two
-seconds. The balancer counts leaders while nothing is busy, and cannot know which will be. **That is not mended.**
+seconds. The balancer counts leaders while nothing is busy, and cannot know which will be. **That is not mended.** Of
+three starts at 15,000/s within seconds of such a restart, one refused 2,278 calls in its first two seconds.
 
+## With a month end's keys
+
+Data in memory, after 8 million postings. Times are until the last busy database, and the last sleeping one that was
+woken at the moment of the fault, took a write. Every audit passed, and no node passed 1,140 MB.
+
+| Fault | Commit | Busy | Sleeping | p99 of the first five seconds |
+|---|---|---|---|---|
+| Kill | `64b36eb` | 194, 243, **565** | 206, 265, 338 | under 150, but ∞ in the third's first |
+| Kill | with patient admission | 439, 332, **625** | 330, 255, 293 | 157 to 295 in the first, then under 90 |
+| Kill | `9be1641` | 173, 231, 285 | 215, 195, 297 | at most 151 in the first, then under 120 |
+| Pause | `64b36eb` | 1,354 | 1,338 | 1,253, 276, 63, 56, 56 |
+| Cut off | `64b36eb` | 1,166 | 1,155 | ∞, 272, 76, 64, **165** |
+| One link cut | `64b36eb` | 231 | 249 | 129, 82, 74, **216**, 77 |
+
+- **The 565.** One survivor won 51 of the 93 groups and collected its garbage at the same time. Its lane was late for 400 ms, so
+  admission refused 384 calls just as the burst was ending. New tenures now put shedding off, by 600 ms at most.
+- **The 625.** A survivor that noticed first was turned down and waited one step, which is exactly when the other's turn
+  came. After the tie both had voted for themselves, so both ranked first, and they tied again. It now retries at the next tick, and a
+  vote counts for rank only in the first try.
+- The 165 and the 216 were not looked into. The first fell in a second with 91 of the balancer's hand-overs.
+
+With 1% of the peers' packets dropped for three minutes at 20,000/s there was no election. One link was twice taken for down
+for under a second. That run had no added delay, so the bar's 20 ms round trip was not measured again.
