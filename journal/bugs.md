@@ -53,3 +53,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A leader whose log could not be freed refused writes for good, although the other replicas could have taken them | `sim.TestStuckGroupsDoNotChaseEachOther`, once a tenure needed no flush | `sim.TestLeaderWhoseLogStaysFullHandsOver` |
 | An imported file of 8 KB with two forged key ids made its leader allocate 150 MB for the index of keys | review | `database.TestForgedKeyIDsCostNoMemory` |
 | A node that was stopping and could not hand a group over took its calls until it closed, so the last of them ended unknown | reading | `route.TestALeaderThatCouldNotHandOverTakesNoCallOnceDrained` |
+| A follower whose log was full of one unfinished unit said that it was jammed, so its leader withheld the rest, which alone could free it. The node took no entries for any database again | simulator, seed 227917 | `sim.TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest` |
+| A damaged replica was never replaced if its node's log turned over while each copy came | simulator, seed 18800 | `sim.TestDamagedReplicaIsReplacedWhileItsLogTurnsOver` |
+| A follower went on vouching for a leader that had removed itself, since its question had no address, and the other voter could not be elected | simulator, seed 43789 | `sim.TestFollowerStopsVouchingForARemovedLeader`, by its seed only |
+| A new database whose founder campaigned once and then vanished had no leader for a minute, even with calls waiting | simulator, seed 45246 | `sim.TestRequestEndsTheGraceOfAFounderThatCampaignedAndVanished` |

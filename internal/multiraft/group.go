@@ -120,6 +120,8 @@ func (g *group) peerOf(replica uint64) *peer {
 		}
 	} else if g.outsider.replica == replica {
 		return g.outsider.peer
+	} else if g.follows.replica == replica {
+		return g.follows.peer // a leader that has removed itself
 	}
 	return nil
 }

@@ -71,11 +71,22 @@ func (e *Engine) noteSync() {
 }
 
 func (e *Engine) watchLogRoom() {
-	if h := &e.writer.health; e.log.Full(0) {
-		h.jammedUntil = e.now + jammedFor
-	} else {
+	switch h := &e.writer.health; {
+	case !e.log.Full(0):
 		h.roomAt = e.now
+	case slices.ContainsFunc(e.dirty.groups, (*group).owesCheckpoint):
+		h.jammedUntil = e.now + jammedFor
+	default:
+		// Being left alone would not help. What remains can be freed only once a leader has sent
+		// the rest of a unit, or the news of a commit.
+		h.jammedUntil = 0
 	}
+}
+
+// owesCheckpoint reports whether the node can free some of g's entries by its own work.
+func (g *group) owesCheckpoint() bool {
+	f := g.file
+	return !f.damaged && !g.frozen && (f.lastDelta > g.log.Base().Index || f.fed < g.applied)
 }
 
 func (e *Engine) shaky() bool {

@@ -206,6 +206,15 @@ func (e *Engine) pull(r *recovery) {
 	r.peer.send(item{r.group, r.replica, r.leader, request})
 }
 
+// keepsTailForCopy reports whether a damaged replica holds on to the entries that arrive while its
+// new file does. Other groups may turn the log over in less time than that takes. Beyond a bound,
+// which the log must have room for, they are left to the log.
+func (e *Engine) keepsTailForCopy(g *group) bool {
+	q, most := &e.recoveries, min(keptChunks*e.limits.Chunk, int(e.limits.Segment))
+	r := q.byGroup[g.id]
+	return r != nil && r.id != 0 && g.tail.bytes < most/len(q.running)
+}
+
 func (e *Engine) charge(r *recovery, bytes int) {
 	e.recoveries.pace.credit -= int64(bytes)
 	r.peer.supplier.pace.credit -= int64(bytes)

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"fmt"
 	"io"
+	"math"
 	"path"
 	"time"
 
@@ -115,7 +116,7 @@ func (e *Engine) installCopy(r *recovery) bool {
 		g = e.addGroup(r.group, r.replica)
 	case g.replica != r.replica || g.frozen || g.lead != nil:
 		return false
-	case r.copy.index <= g.applied && (!g.file.damaged || r.copy.index+1 < g.log.First()):
+	case r.copy.index <= g.applied && (!g.file.damaged || r.copy.index+1 < g.first()):
 		return false // it is of no use, or the entries that follow it are gone
 	}
 	r.stage = nil
@@ -144,6 +145,12 @@ func (e *Engine) install(g *group, c fileCopy, generation uint32, staged bool, d
 		g.log = e.log.Create(g.id, base, g.hard)
 	} else if term, ok := g.log.Term(c.index); ok && term == c.term {
 		g.log.SetBase(base)
+	} else if term, ok := g.term(c.index); ok && term == c.term {
+		// The log has turned over while the copy came. One batch takes both changes, so no crash
+		// loses an entry that was acknowledged.
+		since := g.tail.slice(c.index+1, g.log.Last()+1, math.MaxUint64)
+		g.log.Reset(base)
+		e.appendToLog(g, since)
 	} else {
 		// The copy is committed, so whatever disagrees with it never can be.
 		g.log.Reset(base)

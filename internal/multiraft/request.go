@@ -53,7 +53,7 @@ func (e *Engine) await(id uint64, need need, index uint64, done func(*group, err
 	case len(g.requests) >= maxRequests:
 		done(nil, ErrOverloaded)
 	default:
-		if len(g.requests) == 0 && g.election.tries != 1 {
+		if el := g.election; len(g.requests) == 0 && (el.tries != 1 || el.due > e.now+leaderWait) {
 			g.election = election{} // do not sit out a long backoff, or a new group's grace
 		}
 		g.requests = append(g.requests, request{need, index, e.now, done})

@@ -181,6 +181,9 @@ func (e *Engine) tailToKeep(g *group) int {
 
 // trimTail keeps an unfinished unit, whose memory is in use anyway, for followers that lack it.
 func (e *Engine) trimTail(g *group, count int) {
+	if g.file.damaged && e.keepsTailForCopy(g) {
+		return
+	}
 	index := g.applied
 	if g.file.fed == g.applied {
 		index = g.file.whole

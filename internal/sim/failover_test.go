@@ -241,3 +241,28 @@ func TestSurvivorThatWasTurnedDownDoesNotTieWithTheOther(t *testing.T) {
 		})
 	}
 }
+
+// Only the rest of a unit can free a log that is full of its beginning, so that is not spared.
+func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.limits.Log *= 8
+		for _, n := range []*node{s.a, s.c} {
+			n.crash(false)
+			n.boot()
+		}
+		s.limits.Log /= 8
+		s.writeAtOneOf(s.a, s.c, s.b)
+		s.until("b to know who leads", func() bool { return s.status(s.b).Leader != "" })
+		s.transfer(s.node(s.status(s.b).Leader), s.a)
+		s.until("a to lead again", func() bool { return s.status(s.a).Leading })
+		s.run(10 * time.Second) // b has no checkpoint left to make
+		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})), nil)
+		applied := s.status(s.a).Applied
+		s.until("b's log to fill", func() bool {
+			return s.b.process.engine.Stats().LogBytes > s.limits.Log
+		})
+		s.b.crash(false)
+		s.b.boot()
+		s.until("b to catch up", func() bool { return s.status(s.b).Applied >= applied })
+	})
+}

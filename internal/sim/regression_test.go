@@ -347,6 +347,52 @@ func TestStrandedLeaderGivesWay(t *testing.T) {
 	}
 }
 
+// A follower believes in a leader that has removed itself, and has to ask it to find out. The other
+// needs its vote. The seed stands in for a scenario.
+func TestFollowerStopsVouchingForARemovedLeader(t *testing.T) {
+	if err := Run(43789, nil).Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRequestEndsTheGraceOfAFounderThatCampaignedAndVanished(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.link(s.a, s.d).cut, s.link(s.b, s.d).cut = true, true
+		s.db = s.found([]*node{s.a, s.b, s.d})
+		s.until("the founding", func() bool { return s.db.founded })
+		s.run(50 * time.Millisecond)
+		s.cut(s.d, s.a, s.b)
+		s.run(2 * time.Second)
+		began := s.now
+		s.writeAtOneOf(s.a, s.b)
+		s.check(s.now-began < 5*time.Second, "the others waited for the founder")
+		s.mend(s.d, s.a, s.b)
+	})
+}
+
+func TestDamagedReplicaIsReplacedWhileItsLogTurnsOver(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 100 << 10})), nil)
+		s.awaitSilence()
+		s.limits.Chunk, s.latency = 1<<10, 10*time.Millisecond
+		s.mayLose(s.b, s.db)
+		s.db.rotten[s.b.index] = true
+		for _, n := range []*node{s.a, s.b, s.c} {
+			n.crash(false)
+		}
+		s.expect(s.b.disk.RemoveAll("db"), nil)
+		s.heal(s.a, s.b, s.c)
+		s.until("the damage to show", func() bool { return s.status(s.b).Damaged })
+		for end := s.now + 20*time.Second; s.now < end && s.status(s.b).Damaged; {
+			s.verify(s.db, func(*node, checksum) {})
+			s.run(50 * time.Millisecond)
+		}
+		s.check(!s.status(s.b).Damaged, "each copy came too late")
+		s.b.crash(true)
+		s.b.boot()
+	})
+}
+
 func TestLateDestroySparesTheNewReplica(t *testing.T) {
 	perform(t, func(s *scene) {
 		old := s.status(s.c).Replica
