@@ -48,6 +48,8 @@ type process struct {
 	// wreck is the disk as it was when the process was struck dead in the middle of some work.
 	// That work runs on, against a disk that no longer matters.
 	wreck *disk.Mem
+	// stoppedWhileFull says that the job that stopped it met a full disk, which may have room now.
+	stoppedWhileFull bool
 }
 
 // job is a piece of disk work.
@@ -98,15 +100,21 @@ func (p *process) runJob(j *job) {
 	p.jobs = slices.DeleteFunc(p.jobs, func(other *job) bool { return other == j })
 	outer := p.working
 	p.working = j
+	full := n.full
 	j.work()
+	full = full || n.full
 	p.working = outer
 	if p.wreck != nil {
 		return
 	}
 	w.after(w.around(w.diskLatency/4), func() {
 		p.Post(func() {
+			running := p.engine.Err() == nil
 			if j.done(); j.syncFailed && p.engine.Err() == nil {
 				w.failf("durability: %s carries on after a failed sync", n.name)
+			}
+			if running && p.engine.Err() != nil {
+				p.stoppedWhileFull = full
 			}
 		})
 	})
@@ -242,7 +250,7 @@ func (p *process) exit() {
 	case errors.Is(why, multiraft.ErrRetired) && n.forgetful:
 	case errors.Is(why, multiraft.ErrStopped) && err == nil:
 		w.mark("stopped cleanly")
-	case n.full && errors.Is(why, syscall.ENOSPC):
+	case p.stoppedWhileFull && errors.Is(why, syscall.ENOSPC):
 	default:
 		w.failf("identity: %s stopped for no good reason: %v", n.name, errors.Join(why, err))
 	}
