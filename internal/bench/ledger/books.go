@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,13 +30,16 @@ const (
 	// One statement, so one snapshot: a posting of unknown outcome may still be on its way.
 	closingSQL = `SELECT (SELECT max(id) FROM entries) || ',' || (SELECT max(id) FROM lines)
 		|| ',' || group_concat(id || ',' || balance, ',') FROM accounts`
-	seedSQL = `SELECT count(*) || ',' || sum(account_id * amount) FROM lines WHERE id <= %d`
+	seedSQL = `SELECT count(*) || ',' || coalesce(sum(account_id * amount), 0) FROM lines
+		WHERE id > %d AND id <= %d`
 
 	entriesSQL = `SELECT group_concat(id || ',' || ref || ',' || memo, ',') FROM entries`
 	linesSQL   = `SELECT group_concat(entry_id || ',' || account_id || ',' || amount, ',')
 		FROM lines`
 
 	rowsPerQuery = 10_000
+	// rowsPerSum keeps a large firm on a slow disk within the server's time limit for a call.
+	rowsPerSum = 200_000
 )
 
 func fetchBooks(query Query, seeded int) (*books, error) {
@@ -71,11 +75,24 @@ func checkSeed(query Query, seeded int) error {
 	for id, balance := range Opening(seeded) {
 		sum += int64(id) * balance
 	}
-	got, err := query(fmt.Sprintf(seedSQL, 2*seeded))
-	if err == nil && got != fmt.Sprintf("%d,%d", 2*seeded, sum) {
+	last := 2 * int64(seeded)
+	var lines, found int64
+	for after := int64(-math.MaxInt64); after < last; {
+		upTo := min(last, max(after, 0)+rowsPerSum)
+		text, err := query(fmt.Sprintf(seedSQL, after, upTo))
+		if err != nil {
+			return err
+		}
+		f := &fields{rest: text}
+		lines, found, after = lines+f.number(), found+f.number(), upTo
+		if f.err != nil {
+			return f.err
+		}
+	}
+	if lines != last || found != sum {
 		return errors.New("the seeded lines changed, or the database was seeded at another size")
 	}
-	return err
+	return nil
 }
 
 func (b *books) addLine(f *fields) {
