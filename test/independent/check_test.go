@@ -20,6 +20,8 @@ func check(calls []call, ledgers map[string][]row) (violations []string) {
 		}
 	}
 	violations = append(violations, checkIsolated(calls)...)
+	violations = append(violations, checkDiffering(calls)...)
+	violations = append(violations, checkRolling(calls, ledgers)...)
 	for name, calls := range byDB {
 		if strings.HasPrefix(name, namePrefix) {
 			violations = append(violations, checkName(name, calls)...)
@@ -42,6 +44,45 @@ func checkIsolated(calls []call) (violations []string) {
 			if c.Node == cut.Node && c.Start > cut.Start && c.End < cut.End &&
 				c.Outcome == ok && (c.Saw != nil || c.Write != 0) {
 				violations = append(violations, "alone: "+describe(c))
+			}
+		}
+	}
+	return violations
+}
+
+func ofKind(calls []call, kind string) (found []call) {
+	for _, c := range calls {
+		if c.Kind == kind {
+			found = append(found, c)
+		}
+	}
+	return found
+}
+
+// checkDiffering objects to replicas that had different hashes at one index, though nobody had
+// damaged them. A later rebuild would hide that from the comparison of the files.
+func checkDiffering(calls []call) (violations []string) {
+	damages := ofKind(calls, "damaged")
+	for _, c := range ofKind(calls, "differ") {
+		if !slices.ContainsFunc(damages, func(d call) bool { return d.Start < c.End && c.Start < d.End }) {
+			violations = append(violations, "diverged: "+describe(c))
+		}
+	}
+	return violations
+}
+
+// checkRolling objects to a call that a node accepted and left unknown during a rolling restart.
+// A connection may break only under a call that was not run.
+func checkRolling(calls []call, ledgers map[string][]row) (violations []string) {
+	for _, rolling := range ofKind(calls, "rolling") {
+		for _, c := range calls {
+			if c.Start < rolling.Start || c.End > rolling.End || c.Outcome != unknown || c.GaveUp {
+				continue
+			}
+			ran := c.Write != 0 && c.Kind != "keyed" && // whose rows may be another attempt's
+				slices.ContainsFunc(ledgers[c.DB], func(r row) bool { return r.Write == c.Write })
+			if ran || c.Code == "OUTCOME_UNKNOWN" {
+				violations = append(violations, "rolling: "+describe(c))
 			}
 		}
 	}

@@ -68,6 +68,7 @@ func (c *call) fail(p *problem) {
 
 func (c *call) broke(err error) {
 	c.Outcome, c.Code, c.Received = unknown, "BROKEN", err.Error()
+	c.GaveUp = errors.Is(err, context.DeadlineExceeded)
 	if op := (*net.OpError)(nil); errors.As(err, &op) && op.Op == "dial" {
 		c.Outcome, c.Code = refused, "UNSENT"
 	}
@@ -130,7 +131,7 @@ func (cl *client) send(c *call, method, path, token, key string, body []byte) []
 		body, err = io.ReadAll(resp.Body)
 	}
 	if err != nil {
-		c.broke(err)
+		c.broke(errors.Join(err, ctx.Err()))
 		return nil
 	}
 	c.Received = resp.Status + " " + printable(body)
@@ -230,7 +231,7 @@ func (cl *client) socket(c *call, token, sql string) answer {
 	for {
 		_, message, err := ws.Read(ctx)
 		if err != nil {
-			c.broke(err)
+			c.broke(cmp.Or(ctx.Err(), err))
 			return answer{}
 		}
 		var reply struct {

@@ -36,6 +36,8 @@ type process struct {
 
 func (n *node) data() string { return filepath.Join(n.disk, "data") }
 
+func (n *node) slowFile() string { return n.disk + ".slow" }
+
 func (p *process) exits(within time.Duration) bool {
 	select {
 	case <-p.exited:
@@ -89,7 +91,7 @@ func (c *cluster) add(how ...string) *node {
 	n.disk = filepath.Join(c.dir, "disks", n.name)
 	n.args = append([]string{c.binary, "serve", "--name", n.name, "--data", n.data(),
 		"--http", host + ":21080", "--peer", host + ":21070", "--advertise-peer", n.peer,
-		"--secret-file", c.secret}, how...)
+		"--secret-file", c.secret, "--slow-while", n.slowFile()}, how...)
 	n.args = append(n.args, strings.Fields(*serveFlags)...)
 	if cpus := strings.Split(*nodeCPUs, ","); *nodeCPUs != "" {
 		n.args = append([]string{"taskset", "-c", cpus[min(i, len(cpus))-1]}, n.args...)

@@ -76,6 +76,14 @@ var forgeries = []struct {
 		c := *e.last("read")
 		e.calls = append(e.calls, call{Kind: "isolated", Node: c.Node, Start: c.Start - 1, End: c.End + 1})
 	}},
+	{"replicas differed for a while", "diverged", func(e *evidence) {
+		e.calls = append(e.calls, call{Kind: "differ", Outcome: ok})
+	}},
+	{"unanswered in a rolling restart", "rolling", func(e *evidence) {
+		c := e.last("batch")
+		c.Outcome, c.Code = unknown, "BROKEN"
+		e.calls = append(e.calls, call{Kind: "rolling", Start: c.Start, End: c.End})
+	}},
 	{"false 404", "protocol", func(e *evidence) { e.last("read").Code = "NOT_FOUND" }},
 	{"bad token accepted", "protocol", func(e *evidence) { e.last("read").Kind = "trespass" }},
 }

@@ -99,6 +99,7 @@ var faults = []fault{
 		s.temptToVote(n, s.restore, s.kill)
 	}},
 	{"rot-files", false, func(s *storm, n []*node) {
+		defer s.excuseDamage(s.rec.now())
 		s.terminate(n[0])
 		s.rot(n[0], func(path string) bool {
 			return strings.HasPrefix(filepath.Base(path), ledgerPrefix) && filepath.Ext(path) == ".db"
@@ -170,6 +171,19 @@ var faults = []fault{
 		s.start(n[0])
 	}},
 	{"full-disks", true, (*storm).fillDisks},
+	{"rolling", false, (*storm).rolling},
+	{"cut-link", false, (*storm).cutLink},
+	{"slow-disk", false, func(s *storm, n []*node) { s.slow(n[:1], s.load.awaitWrites) }},
+	{"slow-and-power", true, func(s *storm, n []*node) {
+		s.slow(n[:3], func() { s.outage(s.powerOff, n) })
+	}},
+	{"stall-disk", true, func(s *storm, n []*node) { s.stall(n[:1], s.load.awaitWrites) }},
+	{"stall-and-kill", true, func(s *storm, n []*node) {
+		s.stall(n[:1], func() { s.outage(s.kill, n[1:2]) })
+	}},
+	{"stall-all", true, func(s *storm, n []*node) { s.stall(n, func() {}) }},
+	{"away", false, func(s *storm, n []*node) { s.stayAway(n[0], 30*time.Second) }},
+	{"away-and-interrupted", true, (*storm).interruptReturn},
 }
 
 // A storm inflicts faults. The seed decides their order, victims and lengths.
@@ -272,6 +286,7 @@ func (s *storm) runAlone(n *node) {
 
 // damage changes one directory of a node, and leaves the rest as it was.
 func (s *storm) damage(n *node, name string, change func(dir string)) {
+	defer s.excuseDamage(s.rec.now())
 	s.terminate(n)
 	s.changeDisk(n, "damage "+name, func() { change(filepath.Join(n.data(), name)) })
 	s.start(n)
@@ -285,6 +300,11 @@ func (s *storm) damage(n *node, name string, change func(dir string)) {
 		verifies.Wait()
 		s.load.awaitIdentical()
 	}
+}
+
+// excuseDamage notes that from then until now a replica had a reason to differ from the others.
+func (s *storm) excuseDamage(from time.Duration) {
+	s.rec.add(&call{Kind: "damaged", Start: from, End: s.rec.now(), Outcome: ok})
 }
 
 func (s *storm) loseDirectory(n *node, name string) {

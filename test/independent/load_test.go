@@ -246,7 +246,7 @@ func (l *load) attempt(w keyedWrite) bool {
 func (l *load) keyedBatch(db *ledger) {
 	w := keyedWrite{db, *l.newWrite(db, "keyed", 2), time.Now()}
 	l.mu.Lock()
-	l.keyed = append(l.keyed[max(0, len(l.keyed)-20000):], w)
+	l.keyed = append(l.keyed[max(0, len(l.keyed)-40000):], w)
 	l.mu.Unlock()
 	if rand.IntN(4) == 0 {
 		l.running.Go(func() { l.attempt(w) })
@@ -396,9 +396,20 @@ func query(path, sql string) (string, error) {
 func (l *load) verify(name string) bool {
 	var v struct {
 		Identical bool
-		Replicas  []struct{}
+		Replicas  []struct {
+			Index  int64
+			SHA256 string
+		}
 	}
-	json.Unmarshal([]byte(l.admin("POST", "/v1/databases/"+name+"/verify", nil).Received), &v)
+	c := l.admin("POST", "/v1/databases/"+name+"/verify", nil)
+	json.Unmarshal([]byte(c.Received), &v)
+	sums := map[int64]string{}
+	for _, r := range v.Replicas {
+		if sums[r.Index] = cmp.Or(sums[r.Index], r.SHA256); r.SHA256 != "" && r.SHA256 != sums[r.Index] {
+			l.rec.add(&call{DB: name, Kind: "differ", Node: c.Node, Start: c.Start, End: c.End,
+				Outcome: ok, Received: c.Received})
+		}
+	}
 	return v.Identical && len(v.Replicas) >= 3
 }
 

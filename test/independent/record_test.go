@@ -23,6 +23,7 @@ type call struct {
 	Outcome        outcome
 	Code           string `json:",omitempty"`
 	Flaw           string `json:",omitempty"` // how the answer breaks the protocol by itself
+	GaveUp         bool   `json:",omitempty"` // the client hung up
 
 	Write   int64  `json:",omitempty"` // the id of the write; repeats of a key share it
 	Parts   int    `json:",omitempty"` // its number of rows

@@ -56,6 +56,7 @@ func runCheck(t *testing.T, list string, length time.Duration) {
 	l := newLoad(c)
 	awaitMonthEnd := startMonthEnd(c, length)
 
+	stopWatching := l.watchBounds()
 	l.start()
 	s := &storm{cluster: c, load: l, rand: rand.New(rand.NewPCG(*seed, 0))}
 	migrations := s.rage(chosen, length)
@@ -64,8 +65,10 @@ func runCheck(t *testing.T, list string, length time.Duration) {
 
 	listed := l.finish(migrations)
 	c.terminate(c.nodes()...)
+	used := stopWatching()
+	t.Log(used)
 	files := c.replicaFiles()
-	violations := checkFiles(listed, files)
+	violations := append(checkFiles(listed, files), used.check()...)
 	ledgers := map[string][]row{}
 	for _, db := range l.ledgers {
 		if len(files[db.name]) == 0 {
