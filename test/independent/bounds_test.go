@@ -103,10 +103,9 @@ func mostResident(pid int) (bytes int64) {
 
 // metric reads one of a node's own figures.
 func (cl *client) metric(n *node, name string) (value float64) {
-	at := &client{cluster: cl.cluster, rec: cl.rec, http: cl.http, only: n}
 	line := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`)
 	cl.cluster.await(n.name+" to report "+name, func() bool {
-		match := line.FindSubmatch(at.send(&call{}, "GET", "/metrics", cl.cluster.admin, "", nil))
+		match := line.FindSubmatch(cl.at(n).send(&call{}, "GET", "/metrics", cl.cluster.admin, "", nil))
 		if match != nil {
 			value, _ = strconv.ParseFloat(string(match[1]), 64)
 		}

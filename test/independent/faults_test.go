@@ -139,7 +139,7 @@ var faults = []fault{
 		n := s.grow()
 		s.outage(s.kill, others[:1])
 		s.settle()
-		s.drain(&client{cluster: s.cluster, rec: s.rec, http: s.load.http, only: n}, n)
+		s.drain(s.load.at(n), n)
 		s.kill(n, others[1])
 		s.hold()
 		s.load.nodeState(n) // for the record

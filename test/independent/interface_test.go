@@ -1,0 +1,173 @@
+package independent
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+)
+
+// answer repeats a statement until its database gives an answer of its own.
+func (cl *client) answer(db, key, sql string) (c *call, rows [][]value) {
+	cl.cluster.await(db+" to answer "+sql, func() bool {
+		c, rows = cl.run(db, key, sql)
+		return c.Code != "NOT_APPLIED" && c.Code != "UNSENT"
+	})
+	return c, rows
+}
+
+func (cl *client) create(db string) {
+	cl.cluster.await(db+" to be created", func() bool {
+		return cl.admin("PUT", "/v1/databases/"+db, nil).Outcome == ok
+	})
+}
+
+func (cl *client) at(n *node) *client {
+	return &client{cluster: cl.cluster, rec: cl.rec, http: cl.http, only: n}
+}
+
+// TestInterface tries once each the promises that no load reaches.
+func TestInterface(t *testing.T) {
+	cl := quietCluster(t, "acme")
+	t.Run("SQL", cl.checkSQL)
+	t.Run("batons and old tokens", cl.checkBatons)
+	t.Run("a migration that fails", cl.checkFailedMigration)
+	t.Run("arguments are not logged", cl.checkArguments)
+	t.Run("SIGTERM closes sockets", cl.checkGoingAway)
+	t.Run("without the directory", cl.checkWithoutDirectory)
+}
+
+func (cl *client) checkSQL(t *testing.T) {
+	cl.create("sql")
+	for _, try := range []struct{ key, sql, code, value string }{
+		{"", "CREATE TABLE parent (id INTEGER PRIMARY KEY)", "", ""},
+		{"", "CREATE TABLE child (parent REFERENCES parent)", "", ""},
+		{"k", "INSERT INTO child VALUES (1)", "SQLITE_CONSTRAINT", ""},
+		{"k", "INSERT INTO parent VALUES (1)", "", ""}, // the failed call recorded no key
+		{"k", "INSERT INTO child VALUES (1)", "IDEMPOTENCY_MISMATCH", ""},
+		{"", "INSERT INTO child VALUES (1) RETURNING zeroblob(34000000)", "RESPONSE_TOO_LARGE", ""},
+		{"", "SELECT count(*) FROM child", "", "0"},
+		{"", "CREATE VIRTUAL TABLE words USING fts5 (body)", "", ""},
+		{"", "INSERT INTO words VALUES ('month end'), ('year end')", "", ""},
+		{"", "VACUUM", "", ""},
+		{"", "SELECT body FROM words WHERE words MATCH 'year'", "", "year end"},
+	} {
+		c, rows := cl.answer("sql", try.key, try.sql)
+		if (c.Outcome == ok) != (try.code == "") || !strings.HasPrefix(c.Code, try.code) ||
+			try.value != "" && (len(rows) != 1 || rows[0][0].Value != try.value) {
+			t.Errorf("VIOLATION %s gets %.300s", try.sql, c.Received)
+		}
+	}
+}
+
+func (cl *client) checkBatons(t *testing.T) {
+	const db = "twice"
+	cl.create(db)
+	token, first := cl.cluster.token("--db", db), &call{DB: db}
+	baton := cl.pipeline(first, token, "", "", execute("SELECT 1")).baton
+	if baton == "" {
+		t.Fatal("no baton in ", first.Received)
+	}
+	mustRefuse := func(why, db, token, baton string) {
+		c := &call{DB: db}
+		if cl.pipeline(c, token, "", baton, execute("SELECT 1")); c.Outcome != refused {
+			t.Errorf("VIOLATION %s gets %s", why, c.Received)
+		}
+	}
+	mustRefuse("a baton without a token", db, "", baton)
+	mustRefuse("another database's baton", "acme", cl.cluster.admin, baton)
+	cl.cluster.await(db+" to be deleted", func() bool {
+		return cl.admin("DELETE", "/v1/databases/"+db, nil).Outcome == ok
+	})
+	cl.create(db)
+	mustRefuse("a baton of an earlier database", db, cl.cluster.admin, baton)
+	mustRefuse("a token of an earlier database", db, token, "")
+}
+
+func (cl *client) checkFailedMigration(t *testing.T) {
+	body, _ := json.Marshal(object{"name": "broken", "sql": "CREATE TABLE half (x); DROP TABLE missing;"})
+	if c := cl.admin("POST", "/v1/migrations", body); c.Outcome != ok {
+		t.Fatal(c.Code)
+	}
+	cl.cluster.await("the migration to pause", func() bool {
+		var m struct{ State string }
+		json.Unmarshal([]byte(cl.admin("GET", "/v1/migrations/broken", nil).Received), &m)
+		return m.State == "paused"
+	})
+	for db := range (&load{client: cl}).list() {
+		if c, rows := cl.answer(db, "", "SELECT 1 FROM sqlite_schema WHERE name = 'half'"); c.Outcome != ok || len(rows) > 0 {
+			t.Errorf("VIOLATION %s kept half a migration: %s", db, c.Received)
+		}
+	}
+}
+
+func (cl *client) checkArguments(t *testing.T) {
+	const private = "an-argument-to-keep-private"
+	for _, sql := range []string{"SELECT ?", "SELECT json(?)", "INSERT INTO missing VALUES (?)"} {
+		statement := object{"sql": sql, "args": []object{{"type": "text", "value": private}}}
+		cl.pipeline(&call{DB: "acme"}, cl.cluster.admin, "", "",
+			object{"type": "execute", "stmt": statement}, closeStream)
+	}
+	for _, n := range cl.cluster.nodes() {
+		log, err := os.ReadFile(filepath.Join(cl.cluster.dir, n.name+".log"))
+		if err != nil || bytes.Contains(log, []byte(private)) {
+			t.Errorf("VIOLATION %s logged an argument (%v)", n.name, err)
+		}
+	}
+}
+
+func (cl *client) checkGoingAway(t *testing.T) {
+	c, n := cl.cluster, cl.cluster.nodes()[0]
+	ws, _, err := websocket.Dial(t.Context(), n.url+"/db/acme/",
+		&websocket.DialOptions{Subprotocols: []string{"hrana2"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer ws.CloseNow()
+	var hello struct{ Type string }
+	wsjson.Write(t.Context(), ws, object{"type": "hello", "jwt": c.admin})
+	if err := wsjson.Read(t.Context(), ws, &hello); hello.Type != "hello_ok" {
+		t.Fatalf("VIOLATION hrana2's hello gets %q (%v)", hello.Type, err)
+	}
+	c.signal(syscall.SIGTERM, n)
+	if _, _, err := ws.Read(t.Context()); websocket.CloseStatus(err) != websocket.StatusGoingAway {
+		t.Errorf("VIOLATION the socket ends with %v", err)
+	}
+	if resp, err := http.Get(n.url + "/readyz"); err == nil && resp.Body.Close() == nil &&
+		resp.StatusCode == http.StatusOK {
+		t.Error("VIOLATION a node that is stopping says that it is ready")
+	}
+	c.expectExit(n, 0, "SIGTERM")
+	c.start(n)
+	c.settle()
+}
+
+// checkWithoutDirectory leaves two nodes of five, which are a majority of one database alone.
+func (cl *client) checkWithoutDirectory(t *testing.T) {
+	c, left := cl.cluster, cl.holders("acme")[:2]
+	for _, n := range left {
+		cl.at(n).answer("acme", "", "SELECT 1")
+	}
+	c.kill(slices.DeleteFunc(c.nodes(), func(n *node) bool { return slices.Contains(left, n) })...)
+	for i, n := range left {
+		c.await("acme to take a write at "+n.name, func() bool {
+			write, _ := cl.at(n).run("acme", "", fmt.Sprintf("UPDATE t SET x = %d", i+2))
+			return write.Outcome == ok
+		})
+	}
+	if unsure, _ := cl.at(left[0]).run("unmade", "", "SELECT 1"); unsure.Code != "NOT_APPLIED" {
+		t.Errorf("VIOLATION a node that cannot know of a name answers %s", unsure.Received)
+	}
+	if created := cl.at(left[0]).admin("PUT", "/v1/databases/late", nil); created.Outcome == ok {
+		t.Error("VIOLATION two nodes created a database")
+	}
+}
