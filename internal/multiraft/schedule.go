@@ -297,6 +297,9 @@ func (e *Engine) rest(g *group, idle bool) {
 		e.saveBase(g, index)
 	}
 	e.carryForward(g)
+	if idle && f.unit.inUnit() && e.log.Full(0) {
+		e.doubt(g) // if the group is gone, the rest of the unit will never come
+	}
 	if !idle || g.lead != nil && (g.lead.tenure != nil || e.awake.has(g)) ||
 		f.store != nil && f.store.Pinned() {
 		return

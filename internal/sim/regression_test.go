@@ -355,6 +355,13 @@ func TestFollowerStopsVouchingForARemovedLeader(t *testing.T) {
 	}
 }
 
+// A replica misses its group's deletion, with an unfinished unit that fills its node's log.
+func TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists(t *testing.T) {
+	if err := Run(285470, nil).Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestRequestEndsTheGraceOfAFounderThatCampaignedAndVanished(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.link(s.a, s.d).cut, s.link(s.b, s.d).cut = true, true
