@@ -2,15 +2,19 @@ package independent
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
@@ -169,5 +173,53 @@ func (cl *client) checkWithoutDirectory(t *testing.T) {
 	}
 	if created := cl.at(left[0]).admin("PUT", "/v1/databases/late", nil); created.Outcome == ok {
 		t.Error("VIOLATION two nodes created a database")
+	}
+}
+
+// TestAbandonedImports hangs up on imports at every stage and deletes those that took effect. After
+// SIGTERM no copy that they staged may pass for a replica.
+func TestAbandonedImports(t *testing.T) {
+	cl := quietCluster(t, "acme")
+	c, l := cl.cluster, &load{client: cl}
+	file := l.sqliteFile("seed", "CREATE TABLE t AS SELECT 1 AS x")
+	var names []string
+	abandon := func(step time.Duration) {
+		var imports sync.WaitGroup
+		for i := range 100 {
+			name := fmt.Sprint("abandoned-", len(names))
+			names = append(names, name)
+			imports.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Duration(i)*step)
+				defer cancel()
+				url := c.anyNode().url + "/v1/databases/" + name
+				req, _ := http.NewRequestWithContext(ctx, "PUT", url, bytes.NewReader(file))
+				req.Header.Set("Authorization", "Bearer "+c.admin)
+				if resp, err := cl.http.Do(req); err == nil {
+					resp.Body.Close()
+				}
+			})
+			time.Sleep(step)
+		}
+		imports.Wait()
+	}
+	abandon(200 * time.Microsecond)
+	abandon(time.Millisecond)
+	s := &storm{cluster: c, rand: rand.New(rand.NewPCG(*seed, 0))}
+	s.slow(c.nodes(), func() { abandon(20 * time.Millisecond) }) // which lengthens every stage
+	for _, name := range names {
+		c.await(name+" to be created", func() bool {
+			created := cl.admin("PUT", "/v1/databases/"+name, nil)
+			return created.Outcome == ok || created.Code == "ALREADY_EXISTS"
+		})
+		c.await(name+" to be deleted", func() bool {
+			return cl.admin("DELETE", "/v1/databases/"+name, nil).Outcome == ok
+		})
+	}
+	c.settle()
+	l.awaitRest()
+	listed := l.list()
+	c.terminate(c.nodes()...)
+	for _, v := range checkFiles(listed, c.replicaFiles()) {
+		t.Error("VIOLATION ", v)
 	}
 }

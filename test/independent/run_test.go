@@ -152,11 +152,7 @@ func (l *load) finish(migrations []string) map[string]bool {
 		l.read(db)
 	}
 	l.awaitIdentical()
-	c.await("replicas to stop moving", func() bool {
-		before := l.replicaCounts()
-		time.Sleep(3 * time.Second)
-		return before != "[]" && before == l.replicaCounts()
-	})
+	l.awaitRest()
 	listed := l.list()
 	for name, answers := range exists {
 		if answers != listed[name] {
@@ -164,6 +160,14 @@ func (l *load) finish(migrations []string) map[string]bool {
 		}
 	}
 	return listed
+}
+
+func (l *load) awaitRest() {
+	l.cluster.await("replicas to stop moving", func() bool {
+		before := l.replicaCounts()
+		time.Sleep(3 * time.Second)
+		return before != "[]" && before == l.replicaCounts()
+	})
 }
 
 func (l *load) replicaCounts() string {
