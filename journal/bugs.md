@@ -58,3 +58,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A follower went on vouching for a leader that had removed itself, since its question had no address, and the other voter could not be elected | simulator, seed 43789 | `sim.TestFollowerStopsVouchingForARemovedLeader`, by its seed only |
 | A new database whose founder campaigned once and then vanished had no leader for a minute, even with calls waiting | simulator, seed 45246 | `sim.TestRequestEndsTheGraceOfAFounderThatCampaignedAndVanished` |
 | A replica that missed its database's deletion kept an unfinished unit that filled its node's log, and had no reason to ask | simulator, seed 285470 | `sim.TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists`, by its seed only |
+| An import whose client hung up could leave a replica, named like a live one, for ten seconds or until after a clean stop: the order to destroy it overtook its founding | The independent check, at full load | `TestAbandonedImports` in `test/independent` |

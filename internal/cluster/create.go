@@ -88,7 +88,9 @@ func (c *Cluster) create(ctx context.Context, name string, file io.Reader) error
 	}
 	err := cr.receive(file)
 	if err == nil {
-		err = systemsql.Harmless(cr.found(ctx))
+		// From here on it does not matter whether the caller stays. Giving up on a node that is
+		// making its replica would leave that replica to appear after it was destroyed.
+		err = systemsql.Harmless(cr.found(context.WithoutCancel(ctx)))
 	}
 	// The caller may be gone, but the name must not be left reserved.
 	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
@@ -303,7 +305,13 @@ func (c *Cluster) foundReplica(ctx context.Context, f founding, file io.Reader) 
 	}
 	// If the creator dies, nobody else knows of this replica.
 	defer c.janitor.checkLater(f.Group)
-	return none{}, c.host.Found(ctx, f.Group, f.Config, file, f.Campaign)
+	err := c.host.Found(ctx, f.Group, f.Config, file, f.Campaign)
+	if err == nil && ctx.Err() != nil {
+		// The creator has given the group up, and its word to destroy may have come too early.
+		err = ctx.Err()
+		_ = c.host.Destroy(context.WithoutCancel(ctx), f.Group, multiraft.AnyReplica)
+	}
+	return none{}, err
 }
 
 // destroy asks nodes to drop their replicas of a group that is gone for good. One that does not
