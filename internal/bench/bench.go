@@ -118,9 +118,12 @@ func (r *run) play(ctx context.Context, steps []step) error {
 		if i == 0 && !s.quiet && r.WarmUp >= time.Second {
 			r.phase(ctx, step{scenario{rate: s.rate, length: r.WarmUp}, "warm-up"})
 		}
-		if s.name == search {
+		switch s.name {
+		case search:
 			r.search(ctx, s)
-		} else {
+		case descend:
+			r.descend(ctx, s)
+		default:
 			r.phase(ctx, s)
 		}
 	}
@@ -129,16 +132,14 @@ func (r *run) play(ctx context.Context, steps []step) error {
 
 // search brackets the highest rate that holds, and then halves the bracket until it is 5% wide.
 func (r *run) search(ctx context.Context, s step) {
-	const stride, precision, lowest, rest = 1.4, 1.05, 100, 3 * time.Second
-	s.name, s.giveUp = report.Steady, true
+	const stride, precision, lowest = 1.4, 1.05, 100
 	held, missed := 0.0, math.Inf(1)
 	for rate := float64(s.rate); ctx.Err() == nil; {
 		s.rate = int(math.Round(rate))
-		if r.phase(ctx, s).Summary.Held {
+		if r.holds(ctx, s) {
 			held = rate
 		} else {
 			missed = rate
-			sleep(ctx, rest)
 		}
 		if missed <= held*precision || missed < lowest {
 			return
@@ -153,6 +154,25 @@ func (r *run) search(ctx context.Context, s step) {
 		unit := math.Pow(10, math.Floor(math.Log10(rate))-2) // three significant digits
 		rate = math.Round(rate/unit) * unit
 	}
+}
+
+// descend is a quicker search: a rate that is too high misses early, so only the last runs in full.
+func (r *run) descend(ctx context.Context, s step) {
+	for _, s.rate = range r.Rates {
+		if r.holds(ctx, s) || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// holds plays a steady phase, which ends as soon as it cannot hold.
+func (r *run) holds(ctx context.Context, s step) bool {
+	s.name, s.giveUp = report.Steady, true
+	held := r.phase(ctx, s).Summary.Held
+	if !held {
+		sleep(ctx, rest)
+	}
+	return held
 }
 
 func (r *run) audit(ctx context.Context, audited func()) error {

@@ -72,7 +72,7 @@ func (c *Config) Check(ownNodes bool) error {
 		if s.fault && !ownNodes {
 			return fmt.Errorf("phase %s needs nodes that the benchmark starts itself", s.name)
 		}
-		if s.name == search && c.Parts > 1 {
+		if (s.name == search || s.name == descend) && c.Parts > 1 {
 			return errors.New("several generators cannot search together; give them rates")
 		}
 	}
@@ -157,7 +157,7 @@ func PhaseHelp() string {
 			}
 		}
 	}
-	list("", []string{report.Steady, search})
+	list("", []string{report.Steady, search, descend})
 	for _, group := range []string{"faults", "neighbours", "quiet"} {
 		fmt.Fprintf(&b, "  %-14sall of these:\n", group)
 		list("  ", groups[group])

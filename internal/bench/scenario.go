@@ -26,8 +26,11 @@ type scenario struct {
 }
 
 const (
-	search = "search"
-	brief  = 30 * time.Second
+	search  = "search"
+	descend = "descend"
+	brief   = 30 * time.Second
+	// rest follows a rate that did not hold, so that the next starts without its backlog.
+	rest = 3 * time.Second
 	// leadIn shows the normal state before a script acts, and leadOut fills a window after it.
 	leadIn, leadOut = 4 * time.Second, 12 * time.Second
 )
@@ -47,6 +50,7 @@ func quiet(about string, script func(*stage)) scenario {
 var scenarios = map[string]scenario{
 	report.Steady: {about: "the month-end load alone"},
 	search:        {about: "steady phases, until the highest rate that holds is known to 5%"},
+	descend:       {about: "steady phases at each --rate in turn, until one holds"},
 
 	"kill":       fault("kill a node, and start it again after the duration", kill),
 	"wipe":       fault("the same, but it returns with an empty disk", wipe),
