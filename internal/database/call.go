@@ -34,7 +34,8 @@ type Status uint8
 const (
 	// OK means that Body is the whole Hrana response, which may hold SQL errors.
 	OK Status = iota
-	// NotLeader asks to run the call again at Leader, or to look around if that is empty.
+	// NotLeader asks to run the call again at Leader, or to look around if that is empty. A Message
+	// says why the call should be refused if no other replica takes it.
 	NotLeader
 	// NoGroup means that this node has no replica of the database.
 	NoGroup

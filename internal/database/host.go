@@ -45,7 +45,9 @@ func refusal(err error) Reply {
 	case errors.Is(err, multiraft.ErrDeleted):
 		return Reply{Status: Deleted}
 	case errors.Is(err, multiraft.ErrNoQuorum):
-		return notApplied("too few of the database's replicas can be reached; retry later")
+		// The others may well have a majority, and a leader.
+		return Reply{Status: NotLeader,
+			Message: "too few of the database's replicas can be reached; retry later"}
 	case errors.Is(err, multiraft.ErrOverloaded):
 		return notApplied(nodeOverloaded)
 	case errors.Is(err, multiraft.ErrDiskFull):

@@ -14,7 +14,7 @@ func TestRefusalsOfTheHost(t *testing.T) {
 		&multiraft.NotLeaderError{Leader: "n2"}: "not_leader",
 		multiraft.ErrNoGroup:                    "no_group",
 		multiraft.ErrDeleted:                    "deleted",
-		multiraft.ErrNoQuorum:                   "not_applied",
+		multiraft.ErrNoQuorum:                   "not_leader",
 	} {
 		h.set(func() { h.leadErr = err })
 		h.expect(want, "SELECT 1")

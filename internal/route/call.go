@@ -68,11 +68,12 @@ type call struct {
 	sent   time.Duration
 
 	// This lap.
-	laps   int
-	asked  []string // nodes that did not run it
-	absent int      // how many of those have no replica
-	wake   time.Duration
-	why    string // why it still waits, for the message if patience runs out
+	laps    int
+	asked   []string // nodes that did not run it
+	absent  int      // how many of those have no replica
+	refusal string   // why one of those thinks that waiting will not help
+	wake    time.Duration
+	why     string // why it still waits, for the message if patience runs out
 
 	finished bool
 	reply    database.Reply
@@ -154,6 +155,13 @@ func (r *Router) endLap(c *call, now time.Duration) {
 		r.finish(c, database.Reply{Status: database.NoGroup})
 		return
 	}
+	if c.refusal != "" {
+		if c.name != "" {
+			r.refresh(c.name, c.place, now)
+		}
+		r.refuse(c, c.refusal)
+		return
+	}
 	s := &c.place.search
 	s.fail(now)
 	if c.name != "" && (c.absent > 0 || now-s.began > doubtRouteAfter) {
@@ -193,6 +201,7 @@ func (r *Router) settle(c *call, reply database.Reply) {
 	}
 	switch reply.Status {
 	case database.NotLeader:
+		c.refusal = cmp.Or(reply.Message, c.refusal)
 		r.redirect(c, reply.Leader)
 	case database.NoGroup:
 		c.absent++

@@ -231,6 +231,28 @@ func TestCallsGoAroundACutLink(t *testing.T) {
 	}
 }
 
+func TestCallsLeaveALeaderThatHasLostItsMajority(t *testing.T) {
+	for _, at := range []string{"x", "b"} { // b reaches it only through c
+		simulate(t, func(w *world) {
+			w.link("b", "a", refusing)
+			w.submit(at, "db", write).is(database.OK)
+			w.change(func() {
+				w.nodes["a"].script = func(database.Call) database.Reply {
+					return database.Reply{Status: database.NotLeader, Message: "no quorum"}
+				}
+			})
+			w.elect("")
+			began := time.Now()
+			r := w.submit(at, "db", write).is(database.NotApplied)
+			if r.Message != "no quorum" || time.Since(began) > patience/4 {
+				w.t.Fatalf("%+v after %v", r, time.Since(began))
+			}
+			w.elect("c")
+			w.submit(at, "db", write).is(database.OK)
+		})
+	}
+}
+
 func TestRelayThatLosesTheLeaderDoesNotClaimProof(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.link("x", "a", refusing)
