@@ -159,3 +159,28 @@ func TestTwoDisksLost(t *testing.T) {
 	c.settle()
 	c.await(db+" to have three identical replicas", identical)
 }
+
+// TestLeaderCutFromItsFollowers leaves a leader its links to the other nodes. Its followers are a
+// majority, so the database must go on at every node.
+func TestLeaderCutFromItsFollowers(t *testing.T) {
+	const db = "acme"
+	for name, rest := range map[string]time.Duration{"awake": 0, "asleep": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			cl := quietCluster(t, db)
+			c, holders := cl.cluster, cl.holders(db)
+			writeEverywhere := func() {
+				for _, n := range c.nodes() {
+					c.await(db+" to take a write at "+n.name, func() bool {
+						write, _ := cl.at(n).run(db, "", "UPDATE t SET x = x + 1")
+						return write.Outcome == ok
+					})
+				}
+			}
+			writeEverywhere()
+			time.Sleep(rest)
+			c.net.cut(holders[2:], holders[:2])
+			time.Sleep(2 * time.Second) // for the nodes to notice
+			writeEverywhere()
+		})
+	}
+}
