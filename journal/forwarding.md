@@ -69,3 +69,13 @@ each unkeyed write among them ended unknown. Now, once every call to it has gone
 | A node is paused | 129 | 22 |
 | One link is cut | 64 | 8 |
 | A node is cut off | 125 | 17 |
+
+## A node that is cut from two others
+
+The independent check cut one node from two of the other four. Databases with exactly those three replicas took no
+write for four minutes, although two of them had elected a leader. The old leader answered "no majority", routers took
+that for a leader's last word, and those that could not reach it kept a relay to it. The answer now means "ask the
+others", and the call is refused only if that lap finds nobody. We kept it to one lap, since calls that waited out
+their three seconds for every database without a majority would crowd out the healthy ones.
+
+That left the cut-off node itself, which reaches no replica that could name a relay. It now tries any node that is up.

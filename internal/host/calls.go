@@ -67,6 +67,9 @@ func (h *Host) Incarnation() uint64 { return h.engine.Incarnation() }
 // Peer is [multiraft.Engine.Peer]. It takes no lock.
 func (h *Host) Peer(node string) multiraft.PeerState { return h.engine.Peer(node) }
 
+// PeersUp is [multiraft.Engine.PeersUp]. It takes no lock.
+func (h *Host) PeersUp() []string { return h.engine.PeersUp() }
+
 // Subscribe is [multiraft.Engine.Subscribe]. It does not wait.
 func (h *Host) Subscribe(events multiraft.Events) { h.post(func() { h.engine.Subscribe(events) }) }
 

@@ -108,6 +108,16 @@ func (e *Engine) Peer(node string) PeerState {
 	return (*e.peers.states.Load())[node]
 }
 
+// PeersUp returns the watched nodes that are up, in no order. It may be called off the loop.
+func (e *Engine) PeersUp() (nodes []string) {
+	for node, state := range *e.peers.states.Load() {
+		if state == PeerUp {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
 // Watch names the nodes to exchange pings with, besides those that share a group with this one.
 func (e *Engine) Watch(nodes []string) {
 	for _, node := range nodes {

@@ -2,6 +2,7 @@ package route
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -68,12 +69,15 @@ type call struct {
 	sent   time.Duration
 
 	// This lap.
-	laps    int
-	asked   []string // nodes that did not run it
-	absent  int      // how many of those have no replica
-	refusal string   // why one of those thinks that waiting will not help
-	wake    time.Duration
-	why     string // why it still waits, for the message if patience runs out
+	laps      int
+	asked     []string // nodes that did not run it
+	absent    int      // how many of those have no replica
+	refusal   string   // why one of them thinks that waiting will not help
+	unreached []string // those of them that never saw it, being out of reach
+	detours   int      // how often those have been tried again,
+	through   *contact // by way of this node, unless a better one is known
+	wake      time.Duration
+	why       string // why it still waits, for the message if patience runs out
 
 	finished bool
 	reply    database.Reply
@@ -126,14 +130,34 @@ func (r *Router) advance(c *call, now time.Duration) {
 			r.pause(c, now, maxPause) // cut short by its answer
 			return
 		case far:
-			if p.via != nil && node == c.place.leader && r.reach(c, p.via, now) == near {
-				if c.relay = p.via.name; r.forward(c, p.via, now) {
-					return
-				}
+			if r.sendAround(c, p, now) {
+				return
 			}
+			c.unreached = append(c.unreached, node)
 		}
 		c.asked = append(c.asked, node)
 	}
+}
+
+// sendAround sends a call for a node that is out of reach through another, or has it wait to. It
+// reports whether it did.
+func (r *Router) sendAround(c *call, p *contact, now time.Duration) bool {
+	via := p.via
+	if c.through != nil && (via == nil || r.unfit(via)) {
+		via = c.through
+	}
+	if via == nil || via == p || c.through == nil && p.name != c.place.leader {
+		return false
+	}
+	switch r.reach(c, via, now) {
+	case near:
+		c.relay = via.name
+		return r.forward(c, via, now)
+	case hailed:
+		r.pause(c, now, minPause)
+		return true
+	}
+	return false
 }
 
 // candidate returns the next node to ask in this lap. Every node tries the replicas in the same
@@ -155,19 +179,46 @@ func (r *Router) endLap(c *call, now time.Duration) {
 		r.finish(c, database.Reply{Status: database.NoGroup})
 		return
 	}
+	s := &c.place.search
+	overdue := s.running(now) && now-s.began > doubtRouteAfter
+	if c.name != "" && (c.absent > 0 || overdue || c.refusal != "") {
+		r.refresh(c.name, c.place, now)
+	}
+	if (overdue || c.refusal != "") && r.detour(c, now) {
+		return
+	}
 	if c.refusal != "" {
-		if c.name != "" {
-			r.refresh(c.name, c.place, now)
-		}
 		r.refuse(c, c.refusal)
 		return
 	}
-	s := &c.place.search
 	s.fail(now)
-	if c.name != "" && (c.absent > 0 || now-s.began > doubtRouteAfter) {
-		r.refresh(c.name, c.place, now)
-	}
 	r.backOff(c, now, noLeader)
+}
+
+// detour tries the replicas that were out of reach again, through a node that need not have one.
+// It reports whether it does.
+func (r *Router) detour(c *call, now time.Duration) bool {
+	if len(c.unreached) == 0 || c.detours == 2 {
+		return false
+	}
+	if c.through == nil {
+		up := r.host.PeersUp()
+		if len(up) == 0 {
+			return false
+		}
+		c.through = r.contact(up[rand.IntN(len(up))])
+	}
+	c.asked = slices.DeleteFunc(c.asked, func(node string) bool {
+		return slices.Contains(c.unreached, node)
+	})
+	c.unreached = c.unreached[:0]
+	// A relay does not wait to learn whether a node answers it, so it gets a second chance.
+	if c.detours++; c.detours == 1 {
+		r.advance(c, now)
+	} else {
+		r.pause(c, now, maxPause)
+	}
+	return true
 }
 
 const noLeader = "the database has no leader that this node can reach"
@@ -183,6 +234,7 @@ func (r *Router) found(p *place, leader string) {
 
 func (r *Router) backOff(c *call, now time.Duration, why string) {
 	c.asked, c.absent, c.why = c.asked[:0], 0, why
+	c.unreached, c.detours, c.through = nil, 0, nil
 	r.pause(c, now, min(minPause<<min(c.laps, 8), maxPause))
 	c.laps++
 }
@@ -223,7 +275,9 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		}
 		c.asked = append(c.asked, c.target)
 	default:
-		reply.Leader = c.target
+		if reply.Leader = c.target; c.relay != "" {
+			r.contact(c.target).via = r.contact(c.relay)
+		}
 		r.finish(c, reply)
 		r.found(c.place, c.target)
 		return
@@ -238,7 +292,7 @@ func (r *Router) redirect(c *call, leader string) {
 	switch {
 	case leader == c.target:
 		if c.relay != "" { // it is the relay that speaks: it cannot reach the leader either
-			r.contact(leader).via = nil
+			r.contact(leader).via, c.unreached = nil, append(c.unreached, leader)
 		}
 	case leader == "":
 		if c.place.leader == c.target {
@@ -252,7 +306,9 @@ func (r *Router) redirect(c *call, leader string) {
 		// A follower hears from its leader. If we do not, go through the follower.
 		if p := r.contact(leader); r.reach(c, p, r.now()) == far {
 			p.via = r.contact(c.target)
-			c.asked = slices.DeleteFunc(c.asked, func(node string) bool { return node == leader })
+			isLeader := func(node string) bool { return node == leader }
+			c.asked = slices.DeleteFunc(c.asked, isLeader)
+			c.unreached = slices.DeleteFunc(c.unreached, isLeader)
 		}
 	}
 }

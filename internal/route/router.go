@@ -55,6 +55,7 @@ type Directory interface {
 type Host interface {
 	Kick()
 	Peer(node string) multiraft.PeerState
+	PeersUp() []string
 }
 
 // Databases is what a Router needs of a database.Manager.

@@ -253,6 +253,27 @@ func TestCallsLeaveALeaderThatHasLostItsMajority(t *testing.T) {
 	}
 }
 
+func TestCallsGoThroughAnyNodeToReplicasThatAreOutOfReach(t *testing.T) {
+	for _, refusal := range []string{"", "no quorum"} {
+		simulate(t, func(w *world) {
+			w.link("a", "b", refusing)
+			w.link("a", "c", refusing)
+			w.elect("c")
+			w.change(func() {
+				w.nodes["a"].script = func(database.Call) database.Reply {
+					return database.Reply{Status: database.NotLeader, Message: refusal}
+				}
+			})
+			for range 10 {
+				w.submit("a", "db", write).is(database.OK)
+			}
+			if w.applied("write") != 10 || w.nodes["b"].calls > 2 {
+				w.t.Fatalf("the way was not remembered: b was asked %d times", w.nodes["b"].calls)
+			}
+		})
+	}
+}
+
 func TestRelayThatLosesTheLeaderDoesNotClaimProof(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.link("x", "a", refusing)

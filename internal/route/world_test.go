@@ -172,6 +172,17 @@ func (n *node) Peer(name string) multiraft.PeerState {
 	return multiraft.PeerUnknown
 }
 
+func (n *node) PeersUp() (up []string) {
+	n.w.mu.Lock()
+	defer n.w.mu.Unlock()
+	for name, other := range n.w.nodes {
+		if other != n && !other.unfit && n.w.links[[2]string{n.name, name}] == working {
+			up = append(up, name)
+		}
+	}
+	return up
+}
+
 func (n *node) Handle(_ transport.Channel, h func(string, []byte)) { n.handler = h }
 func (n *node) OnBreak(f func(string))                             { n.onBreak = f }
 
