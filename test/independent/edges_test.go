@@ -184,3 +184,33 @@ func TestLeaderCutFromItsFollowers(t *testing.T) {
 		})
 	}
 }
+
+// TestLeaderHalfHeard cuts a leader's links in one direction. All other nodes must serve its database.
+func TestLeaderHalfHeard(t *testing.T) {
+	const db = "acme"
+	cl := quietCluster(t, db)
+	c := cl.cluster
+	for name, cut := range map[string]func(leader, followers, others []*node){
+		"mute to its followers": func(leader, followers, _ []*node) { c.net.mute(leader, followers) },
+		"deaf to its followers": func(leader, followers, _ []*node) { c.net.mute(followers, leader) },
+		"mute to all":           func(leader, _, others []*node) { c.net.mute(leader, others) },
+		"deaf to all":           func(leader, _, others []*node) { c.net.mute(others, leader) },
+	} {
+		writeAt := func(nodes []*node) {
+			for _, n := range nodes {
+				c.await(db+" to take a write at "+n.name+", with its leader "+name, func() bool {
+					write, _ := cl.at(n).run(db, "", "UPDATE t SET x = x + 1")
+					return write.Outcome == ok
+				})
+			}
+		}
+		writeAt(c.nodes())
+		holders := cl.holders(db)
+		others := slices.DeleteFunc(c.nodes(), func(n *node) bool { return n == holders[2] })
+		cut(holders[2:], holders[:2], others)
+		time.Sleep(2 * time.Second) // for the nodes to notice
+		writeAt(others)
+		c.net.heal(true)
+		c.settle()
+	}
+}
