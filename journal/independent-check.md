@@ -2,7 +2,8 @@
 
 [`test/independent`](../test/independent) was written from the documents and `flotilla --help`,
 without reading the server or its other tests, and imports nothing from them. A second author, who
-had not read them either, reviewed it, extended it, and ran it [at full load](#runs-at-full-load).
+had not read them either, reviewed it, extended it, and ran it [at full load](#runs-at-full-load). A third did
+the same after the work on failover and recovery: see [the latest runs](#after-the-work-on-failover-and-recovery).
 
     go test ./test/independent                                       # nine faults, about a minute
     go test ./test/independent -v -timeout 0 -faults all -for 20m    # all of them, shuffled by -seed
@@ -29,18 +30,19 @@ one write on each ledger. It waits for nothing else before it destroys the next 
 
 ## Promises
 
-The rule in brackets is the word that starts a violation's line.
+The rule in brackets is the word that starts a violation's line. A promise held in every run that
+tried it, unless its row names a [violation](#violations-found) or that table says so.
 
 | Promise | Where | Check |
 |---|---|---|
 | An acknowledged write survives crashes, pauses, cuts and power loss | guarantees 1 | It is in the files, with the values it returned (`lost`, `result`) |
 | It is on a *majority* of disks | 1 | `power-then-minority` boots only some nodes after a power loss; wipes follow writes at once |
-| A minority's failure does not stop a database | 1 | `stay-*` faults last until every ledger has taken a write |
+| A minority's failure does not stop a database | 1 | `stay-*` faults last until every ledger has taken a write; violation 8 |
 | One order; byte-identical replicas | 2 | SHA-256 of all `NAME.db` after SIGTERM, the benchmark's too; at least three each (`replicas`); `integrity_check`; `verify` |
 | Reads are linearizable | 3 | A read is a prefix of the final order (`dirty`), ends between writes (`torn`), and respects real time (`order`) |
 | So are constraint errors, exports and reads in transactions | 3 | The same rules. Writers race for a `UNIQUE` value; exports are opened with `sqlite3` |
 | So are 404 and 409; a deleted database never returns | 3, api | Porcupine (`names`); no ledger ever gets 404 (`protocol`) |
-| A delete frees the space | interface | No file of an unlisted database remains (`leftover`) |
+| A delete frees the space | interface | No file of an unlisted database remains (`leftover`); violation 7 |
 | A refused write was not applied | 4 | `refused` |
 | An unknown write is whole or absent | 4 | `torn`, for writes of up to 12 MB |
 | A keyed write is applied once, and repeats return the first result | 4 | Retries, races and repeats up to 9.5 minutes later (`twice`, `result`) |
@@ -54,7 +56,7 @@ The rule in brackets is the word that starts a violation's line.
 | A failed sync exits 1; SIGTERM exits 0; nothing else ends a node | guarantees, interface | Every exit is checked |
 | A full disk serves reads, and recovers | guarantees | `full-disks` |
 | Nodes join, drain and are removed, dead or alive | operations | `replace*`; a removed node boots again with its old disk |
-| Each migration is applied once, in order | migrations | Started among the faults, and read from a file of every database (`contents`) |
+| Each migration is applied once, in order | migrations | Started among the faults, and read from a file of every database (`contents`); violation 9 |
 | Read-only, revoked, foreign and forged tokens cannot write | security | Tried throughout, also on rebuilt replicas (`protocol`, `refused`) |
 | Errors have documented statuses and start with their code; no 500 | api | Every answer (`protocol`) |
 | Without a majority there are no reads or writes | 3 | A node that is cut off from all others answers none (`alone`) |
@@ -69,7 +71,19 @@ The rule in brackets is the word that starts a violation's line.
 | `serve` refuses to run without a secret, or on a directory that is in use or another node's | interface | `TestRefusals` |
 | Tokens and the secret are never logged | security | The logs of every run (`leak`) |
 | Keys hold for writes that change nothing, and their results count towards the size limit | 4 | `TestKeys` |
-| The log stays within its limit; a node under load takes about 1 GB | operations | Sampled by hand in the runs at full load; see violation 6 |
+| The files in `log/` stay within the limit | guarantees | Their sizes, four times a second on every node (`log`); violation 6 |
+| A node stays under 1.5 GB, whatever has failed | the aim in the README | The kernel's high-water mark of each process (`memory`) |
+| Replicas never differ, not even until a rebuild | 2 | No `verify` shows two hashes at one index, unless a file was damaged on purpose (`diverged`) |
+| A node that gets SIGTERM finishes what it accepted | api, `serve --help` | In `rolling` no call gets `OUTCOME_UNKNOWN`, and no connection breaks under a write that ran (`rolling`) |
+| Calls go around a cut link | operations | `cut-link`, which also pauses and kills the nodes between. `TestLeaderCutFromItsFollowers` and `TestLeaderHalfHeard` want a write at each node; violation 8 |
+| Databases leave a slow or stalled disk; when all stall, calls wait | operations | `slow-disk` and `stall-disk` last until every ledger has taken a write; `stall-and-kill`, `stall-all`, `slow-and-power` |
+| A node that was long away catches up; a transfer can be interrupted | operations | `away`; `away-and-interrupted` stops it, a supplier and then all nodes meanwhile |
+| A staged copy is never called `NAME.db` | interface | `replicas`, `leftover`; `TestAbandonedImports`; violation 7 |
+| A database with a majority works while the directory has none; an unknown name then gets `NOT_APPLIED`, not 404 | interface | `TestInterface` |
+| A baton or token opens no other database, nor a later one of its name | security | `TestInterface` |
+| Foreign keys are on, FTS5 works, a result over 32 MiB fails its write, and a call that failed records no key | README, api, 4 | `TestInterface` |
+| A migration that fails pauses, and leaves nothing | migrations | `TestInterface` |
+| SQL arguments are not logged; after SIGTERM `/readyz` fails and a `hrana2` socket closes with 1001 | security, api | `TestInterface` |
 
 Rollbacks are tried with witnesses that are up, that have themselves restarted since, and that can be
 reached only after the restored node has run alone; and with a copy of an identity that was given up.
@@ -80,25 +94,26 @@ reached only after the restored node has run alone; and with a copy of an identi
 - Clock jumps: all nodes share this machine's clock.
 - Unwitnessed rollbacks, which may lose writes by design. A rescue under load, or of `_root` or a shard.
 - That a key outlives a jump of the clock, or lasts beyond 9.5 minutes.
-- Placement: zones, more than one cell, clusters of one to three nodes, and refusing a create without three.
-- The client port: TLS and its renewal, origins, smuggling, `Flotilla-Leader`, `hrana2`, the 0.75 s and the
-  close code after SIGTERM, and every limit in api.md and security.md except those of a body and a database.
-- Attacks on the peer port, batons used on another database, disguised escapes from the sandbox, and
-  arguments in logs. [break-in.md](break-in.md) has some of these.
-- Migrations that fail: the trial, pausing, `--skip`, `--retry`, dry runs, and their pace.
-- FTS5, foreign keys, stock client libraries, the console, `dev`, the fleet commands (`sql --all`,
+- Placement: zones, more than one cell, and clusters of one to three nodes.
+- The client port: TLS and its renewal, origins, smuggling, `Flotilla-Leader`, the 0.75 s after SIGTERM, and
+  every limit in api.md and security.md except those of a body, a result and a database.
+- Attacks on the peer port, and disguised escapes from the sandbox. [break-in.md](break-in.md) has some of these.
+- Migrations: `--skip`, `--retry`, `--resume`, dry runs, and their pace.
+- That elections stand still while nothing fails; the order and pace of recovery; the limit on open files.
+- Stock client libraries, the console, `dev`, the fleet commands (`sql --all`,
   `db export --all`, `db import`), `deploy/`, alerts, and upgrades.
 - That a quiet database costs nothing, that `status` wakes none, and the README's table of other systems.
-- Speed. A recovery may take up to `-patience`.
+- Speed. A recovery may take up to `-patience`, and the `stay-*` faults want one write on each ledger at *any* node.
 
 The seed fixes the faults' order, victims and lengths. Real processes do not replay exactly.
 
 ## Does it catch lies?
 
-Every clean run ends by doctoring its own record in 20 ways, and each must break the expected rule:
+Every clean run ends by doctoring its own record in 22 ways, and each must break the expected rule:
 a write lost, refused yet applied, doubled, halved, invented or reordered; a stale, future, torn or
 dirty read; a changed repeat; one flipped bit in a replica; and so on. `TestDoctoredNames` does the
-same with seven histories of creates and deletes.
+same with seven histories of creates and deletes. The rules `log` and `memory` are not doctored, but fail if they
+sampled nothing. No real answer has yet shown two hashes: `diverged` has fired only on a doctored record.
 
 ## Review of two repairs to the check
 
@@ -125,9 +140,47 @@ held against their answers by the benchmark's audit, which is not independent; o
 | 4 | `c22297d` | A node acknowledged its own drain and was killed; it came back `up` for good | `drain-self-and-restart` | Fixed |
 | 5 | `9274f26` | With the disks of a database's leader and one follower emptied, `status` said "Healthy" and exited 0 at every node, which tells an operator to go on to the last copy | `TestTwoDisksLost` | Fixed |
 | 6 | `9274f26` | While a peer was rebuilt, `log/` stayed at 2,057 MiB under a limit of 1,994: one segment over | `du`, in run A | Fixed later: the limit now counts every file ([shared-log.md](shared-log.md)) |
+| 7 | `c55afdc` | An import whose client hung up left a `NAME.db` with its contents for about ten seconds, and for good if SIGTERM came first: beside a later database of that name, or after a delete. No read ever showed it | Run C; `TestAbandonedImports` | Fixed in `3ce8f2f`. It remains if the creating node fails, which guarantees.md now says; the check makes no allowance for that |
+| 8 | `6511dd3` | With one node cut from two others, databases that had their replicas on those three refused nearly every call, at every node, for the four minutes until the cut was healed. Two of their replicas were connected throughout | Run D; `TestLeaderCutFromItsFollowers` | Fixed in `11b1953` and `ec7b4b1` |
+| 9 | `ec7b4b1` | One database had its six migrations once each, but in the order 3, 0, 4, 1, 5, 2. Its name had been deleted and created again while an earlier create was still migrating, which seems to have gone on with the new database | Run E | **Open** |
 
 2 and 3 were found by hand, along with probes that found nothing: stale batons, savepoints across a
 failover, tampering with the table of keys, a damaged import, swapped directories, and a rescue.
+
+## After the work on failover and recovery
+
+These were set up as the [earlier runs at full load](#runs-at-full-load), but at `--scale 0.15` (1,284 MB of rows at the start).
+Until then the load kept too few keyed writes to repeat any after about seven minutes; it now keeps twice as many.
+
+| Run | Commit | Seed | Load | Faults | Acknowledged | Postings audited | Calls | Databases compared | Most in `log/`, of 1,932 MiB | Most memory | Result |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| C | `c55afdc` | 201 | 900 s | 22 | 13,935/s | 12,609,873 | 383,099 | 6,246 | 1,807 | 1,407 MB | **Violation 7** |
+| D | `6511dd3` | 202 | 1,380 s | 8 | 14,405/s | 19,954,622 | 582,806 | 6,354 | 1,745 | 1,420 MB | **Violation 8** |
+| E | `ec7b4b1` | 206 | 900 s | 42 | 13,443/s | 12,163,697 | 385,086 | 6,230 | 1,807 | 1,412 MB | **Violation 9** |
+
+- **C:** `kill`, `pause`, `isolate`, `partition`, `one-way`, `cut-link`, `wipe`, `wipe-and-vote`, `rollback-and-vote`, `fill-and-drain`,
+  `rolling`, `term-all`, `power-one`, `power-all`, `slow-disk`, `slow-and-power`, `stall-disk`, `away-and-interrupted`.
+- **D** was to have all the others. It had `lose-files`, `term`, `bridge`, `power-after-term`, `pause-two`, `rollback-witnesses-restart`,
+  `rollback-unwitnessed-at-first`, and `stay-half-cut`, where the violation ended the faults. Its record and files were right.
+- **E**, after the fixes of 7 and 8: `kill`, `kill-two`, `kill-all`, `pause`, `wake-alone`, `isolate`, `partition`, `bridge`, `one-way`, `flap`,
+  `stay-half-cut` (twice), `stay-deaf`, `stay-mute`, `cut-link`, `wipe-and-vote`, `rollback-and-vote`, `fill-and-drain`, `rolling`, `term-all`,
+  `term-while-cut`, `power-one`, `power-all`, `power-then-minority`, `slow-and-power`, `revoke-and-power`, `stall-disk`,
+  `stall-and-kill`, `failed-sync`, `full-disks`. It is not C or D again: it has its own seed, and the fault of violation 8.
+
+No run was void or repeated, and none lost a write or gave a wrong answer. None held its p99. **None was clean**, so their records were
+not doctored afterwards. All 68 disks that lost power dropped their unsynced file. A wiped or rolled-back node was rebuilt in 49 to 108 s.
+The rule `rolling` held in three rolling restarts; it judges the recorded calls, not the month-end postings. In E the three
+`stay-half-cut` took 3 s each. `stay-deaf` and `stay-mute` took 12 to 14 s, and `term-while-cut` 16 and 19 s.
+
+Without the month-end load:
+
+| Commit | Seed | Faults | Calls | Result |
+|---|---|---|---|---|
+| `12e1b70` | 1 | 8: the new ones but `away*`, and `rot-files` | 26,155 | Clean |
+| `ec54c3a` | 1 | `stay-half-cut` for 30 s | 19,263 | Clean, though violation 8 was not yet fixed |
+| `ec54c3a` | 203, 204, 205 | The 32 that C and D had not reached | 45,412; 32,732; 43,738 | Clean |
+
+The tests that use no load all pass on `ec7b4b1`.
 
 ## Runs at full load
 
