@@ -209,15 +209,15 @@ func (c *Cluster) Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.R
 
 // Exec runs statements on a tenant's database in order, on one stream, until one fails. It returns
 // the results of those before it, and rolls back what they leave open. It may write reserved
-// tables.
-func (c *Cluster) Exec(ctx context.Context, name string, stmts ...hrana.Statement) (
+// tables. It goes by the entry's group, since the name may pass to another database between calls.
+func (c *Cluster) Exec(ctx context.Context, e directory.Entry, stmts ...hrana.Statement) (
 	[]hrana.Result, error) {
 	db := systemsql.DB(func(call database.Call, done func(database.Reply)) {
-		c.o.Router.Submit(name, call, done)
+		c.o.Router.SubmitTo(route.Route{Group: e.Group, Nodes: e.Nodes}, call, done)
 	})
 	results, err := db.Steps(ctx, stmts...)
 	if errors.Is(err, systemsql.ErrNoDatabase) {
-		return nil, notFound(name)
+		return nil, notFound(e.Name)
 	}
 	return results, err
 }

@@ -3,9 +3,11 @@ package migrate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -36,10 +38,19 @@ func (r refusal) Error() string { return string(r) }
 
 const errOtherSQL refusal = "the database has had other SQL under this migration's name"
 
+// find returns the live database that has a name now.
+func (m *Migrator) find(ctx context.Context, name string) (directory.Entry, error) {
+	db, err := m.cluster.Directory().Get(ctx, name)
+	if err == nil && db.State != directory.Live {
+		err = fmt.Errorf("database %q %w", name, cluster.ErrNotFound)
+	}
+	return db, err
+}
+
 // exec runs statements on a tenant until one fails, and returns SQLite's error as a refusal.
-func (m *Migrator) exec(ctx context.Context, database string, stmts ...hrana.Statement) (
+func (m *Migrator) exec(ctx context.Context, db directory.Entry, stmts ...hrana.Statement) (
 	[]hrana.Result, error) {
-	results, err := m.cluster.Exec(ctx, database, stmts...)
+	results, err := m.cluster.Exec(ctx, db, stmts...)
 	e, ok := errors.AsType[*hrana.Error](err)
 	switch {
 	case !ok:
@@ -57,8 +68,8 @@ func lacksTable(err error) bool {
 }
 
 // ledger returns the checksum of each migration that a database has had, by name.
-func (m *Migrator) ledger(ctx context.Context, database string) (map[string]string, error) {
-	results, err := m.exec(ctx, database, hrana.SQL(readLedger))
+func (m *Migrator) ledger(ctx context.Context, db directory.Entry) (map[string]string, error) {
+	results, err := m.exec(ctx, db, hrana.SQL(readLedger))
 	if lacksTable(err) {
 		return nil, nil
 	} else if err != nil {
@@ -92,16 +103,16 @@ func transaction(scripts ...script) []hrana.Statement {
 }
 
 // apply makes sure that a database has had s, given a ledger read from it earlier.
-func (m *Migrator) apply(ctx context.Context, database string, s script,
+func (m *Migrator) apply(ctx context.Context, db directory.Entry, s script,
 	ledger map[string]string) error {
 	if ledger[s.name] == "" {
-		_, failure := m.exec(ctx, database, append(transaction(s), hrana.SQL("COMMIT"))...)
+		_, failure := m.exec(ctx, db, append(transaction(s), hrana.SQL("COMMIT"))...)
 		if _, refused := failure.(refusal); !refused {
 			return failure
 		}
 		// Another node may have got there first.
 		var err error
-		if ledger, err = m.ledger(ctx, database); err != nil {
+		if ledger, err = m.ledger(ctx, db); err != nil {
 			return err
 		}
 		if ledger[s.name] == "" {
@@ -115,13 +126,13 @@ func (m *Migrator) apply(ctx context.Context, database string, s script,
 }
 
 // visit takes a database through h, as far as it will go, and returns where it then stands.
-func (m *Migrator) visit(ctx context.Context, database string, h history) (
+func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	directory.Schema, error) {
 	var schema directory.Schema
-	ledger, err := m.ledger(ctx, database)
+	ledger, err := m.ledger(ctx, db)
 	for _, next := range h {
 		if err == nil {
-			err = m.apply(ctx, database, next.script, ledger)
+			err = m.apply(ctx, db, next.script, ledger)
 		}
 		if r, refused := err.(refusal); refused {
 			schema.Refused, schema.Refusal = next.id, string(r)
@@ -149,7 +160,11 @@ type Outcome struct {
 // Rehearse runs the migrations that a database lacks in one transaction, and rolls that back.
 func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 	outcome := Outcome{Pending: []string{}}
-	ledger, err := m.ledger(ctx, r.Database)
+	db, err := m.find(ctx, r.Database)
+	if err != nil {
+		return outcome, err
+	}
+	ledger, err := m.ledger(ctx, db)
 	var pending []script
 	for _, migration := range r.Migrations {
 		s, invalid := migration.parse()
@@ -163,7 +178,7 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 		}
 	}
 	if err == nil && len(pending) > 0 {
-		_, err = m.exec(ctx, r.Database, append(transaction(pending...), hrana.SQL("ROLLBACK"))...)
+		_, err = m.exec(ctx, db, append(transaction(pending...), hrana.SQL("ROLLBACK"))...)
 	}
 	if r, refused := err.(refusal); refused {
 		outcome.Error, err = string(r), nil

@@ -47,7 +47,7 @@ type Cluster interface {
 	// Root runs one transaction on the root database.
 	Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error)
 	// Exec runs statements on a tenant until one fails, and rolls back what they leave open.
-	Exec(ctx context.Context, name string, stmts ...hrana.Statement) ([]hrana.Result, error)
+	Exec(ctx context.Context, db directory.Entry, stmts ...hrana.Statement) ([]hrana.Result, error)
 	Directory() *directory.Directory
 	// Size returns how many nodes the cluster has.
 	Size() int
@@ -188,7 +188,7 @@ func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.
 		visits.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, visitPatience)
 			defer cancel()
-			entries[i].Schema, _ = m.visit(ctx, entries[i].Name, h)
+			entries[i].Schema, _ = m.visit(ctx, entries[i], h)
 			return nil
 		})
 	}
@@ -216,7 +216,7 @@ func (m *Migrator) CatchUp(ctx context.Context, database string) {
 	}
 	defer m.catchUps.Release(1)
 	entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) {
-		return m.cluster.Directory().Get(ctx, database)
+		return m.find(ctx, database)
 	})
 	if err == nil {
 		m.visitAll(ctx, h, []directory.Entry{entry})
@@ -262,7 +262,7 @@ func (m *Migrator) Skip(ctx context.Context, name, database string) error {
 		return fmt.Errorf("%w: %q has not failed at %q", cluster.ErrRefused, database, name)
 	}
 	empty := script{name: name, checksum: h[len(h)-1].checksum}
-	if err := m.apply(ctx, database, empty, nil); err != nil {
+	if err := m.apply(ctx, entry, empty, nil); err != nil {
 		if _, refused := err.(refusal); refused {
 			return fmt.Errorf("%w: %w", cluster.ErrRefused, err)
 		}
