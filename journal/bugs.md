@@ -61,3 +61,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | An import whose client hung up could leave a replica, named like a live one, for ten seconds or until after a clean stop: the order to destroy it overtook its founding | The independent check, at full load | `TestAbandonedImports` in `test/independent` |
 | A leader cut off from both followers, but not from other nodes, refused calls as if that were final. Routers kept sending them there, and the majority took no write until the cut healed. The cut-off node itself knew no relay | The independent check, at full load | `TestLeaderCutFromItsFollowers` in `test/independent`, `route.TestCallsLeaveALeaderThatHasLostItsMajority`, `database.TestRefusalsOfTheHost` |
 | A name that was deleted and created again while its first creation still applied migrations got them out of order: they were addressed by name, and now go by group | The independent check, at full load | `TestRecreatedWhileMigrating` in `test/independent` |
+| With one voter down, another alone knew that a removal had committed, but had too short a log to win. The third still counted on the removed replica, so the group had no leader | `make soak`, seed 1799092562005571 | `sim.TestLosingCandidateTellsOfTheCommit`, by its seed only |

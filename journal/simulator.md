@@ -121,7 +121,7 @@ back in runs whose nodes watch only those that they share a group with.
 Two more things were mended. The log's limit is again checked while the cluster falls silent, not only before. And the
 documented way to replay a seed ran nothing, because `go test` takes `-trace` for itself: the flag is now `-replay`.
 
-**`receiveFarewell`** moves a commit index with a made-up heartbeat. By reading, it is safe:
+**`receiveCommitted`** moves a commit index with a made-up heartbeat. By reading, it is safe:
 
 - The sender's commit index is a true one, and an equal term at that index means equal logs up to it. The check reads
   the log only when Raft has nothing unsaved that could differ from it.

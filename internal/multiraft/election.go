@@ -92,12 +92,12 @@ func (e *Engine) seekLeader(g *group) bool {
 	jitter := time.Duration(e.rand.Int64N(int64(wait / 2)))
 	el.due = e.now + wait + time.Duration(rank)*campaignStep + jitter
 	el.tries++
-	if self := g.member(g.replica); self == nil || self.Learner || e.leaving {
+	self := g.member(g.replica)
+	if self == nil || el.tries > maxBackoff {
+		e.announceCommit(g)
+	}
+	if self == nil || self.Learner || e.leaving {
 		for _, m := range g.members {
-			if self == nil {
-				term, _ := g.log.Term(g.hard.Commit)
-				e.send(g, m.Replica, farewell{g.hard.Term, g.hard.Commit, term})
-			}
 			e.send(g, m.Replica, probe{})
 		}
 		return true
@@ -198,12 +198,20 @@ func (e *Engine) receiveLed(g *group, body led) {
 	}
 }
 
-// receiveFarewell learns of a commit from a replica that it has removed. That one cannot campaign,
-// and if its log is the longer, it will not vote for those who still count on it either.
+// announceCommit is for a replica that cannot win. It may alone know that a removal has committed,
+// while those who could win still count on the removed voter.
+func (e *Engine) announceCommit(g *group) {
+	term, _ := g.log.Term(g.hard.Commit)
+	for _, m := range g.members {
+		e.send(g, m.Replica, committed{g.hard.Term, g.hard.Commit, term})
+	}
+}
+
+// receiveCommitted learns of a commit from a replica that does not lead.
 //
 // Raft is told by a heartbeat, which is sound because the logs match up to the index, and because
 // it lifts this replica out of any term whose leader may lack that entry.
-func (e *Engine) receiveFarewell(g *group, from uint64, f farewell) {
+func (e *Engine) receiveCommitted(g *group, from uint64, f committed) {
 	term, ok := g.log.Term(f.index)
 	current := !e.touched.has(g) // or Raft may have replaced the entry this round
 	if ok && term == f.indexTerm && f.index > g.hard.Commit && current && g.lead == nil {

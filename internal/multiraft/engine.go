@@ -241,8 +241,8 @@ func (e *Engine) receiveItem(p *peer, it item) {
 		}
 	case stranded:
 		e.forgetLeader(g, it.from)
-	case farewell:
-		e.receiveFarewell(g, it.from, body)
+	case committed:
+		e.receiveCommitted(g, it.from, body)
 	case led:
 		e.receiveLed(g, body)
 	case bridge:

@@ -70,7 +70,7 @@ const (
 	kindFilePiece
 	kindDecline
 	kindStranded
-	kindFarewell
+	kindCommitted
 	kindBridge
 )
 
@@ -88,8 +88,8 @@ type (
 	led struct{ leader uint64 }
 	// stranded frees a follower to vote for others: its leader cannot reach a quorum.
 	stranded struct{}
-	// farewell is a removed replica's last committed entry, for those that do not know it yet.
-	farewell struct{ term, index, indexTerm uint64 }
+	// committed is the sender's last committed entry, for those that have no leader to tell them.
+	committed struct{ term, index, indexTerm uint64 }
 	// bridge asks a follower whether it reaches a voter that the leader does not. An echo says yes.
 	bridge struct{ to uint64 }
 
@@ -138,8 +138,8 @@ func (l led) append(b []byte) []byte     { return appendUints(b, kindLed, l.lead
 func (r bridge) append(b []byte) []byte  { return appendUints(b, kindBridge, r.to) }
 func (d decline) append(b []byte) []byte { return appendUints(b, kindDecline, d.id) }
 
-func (f farewell) append(b []byte) []byte {
-	return appendUints(b, kindFarewell, f.term, f.index, f.indexTerm)
+func (f committed) append(b []byte) []byte {
+	return appendUints(b, kindCommitted, f.term, f.index, f.indexTerm)
 }
 
 func (o offer) append(b []byte) []byte {
@@ -210,8 +210,8 @@ func (d *decoder) body(it item) body {
 		return probe{}
 	case kindStranded:
 		return stranded{}
-	case kindFarewell:
-		return farewell{d.uint(), d.uint(), d.uint()}
+	case kindCommitted:
+		return committed{d.uint(), d.uint(), d.uint()}
 	case kindBridge:
 		return bridge{d.uint()}
 	case kindLed:

@@ -23,7 +23,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	for _, body := range []body{
 		app, absent{}, removed{}, probe{}, stranded{}, led{1}, offer{term: 2, bytes: 9},
 		pull{id: 1, after: 5, blank: true}, logPiece{id: 1, message: app},
-		decline{1}, farewell{3, 2, 1}, bridge{2},
+		decline{1}, committed{3, 2, 1}, bridge{2},
 		filePiece{id: 1, copy: fileCopy{index: 4, config: config}, data: []byte("page")},
 	} {
 		encoded := (&Frame{items: []item{{9, 1, 2, body}}}).encode()

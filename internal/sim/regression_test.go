@@ -413,3 +413,11 @@ func TestLateDestroySparesTheNewReplica(t *testing.T) {
 		s.check(s.placed(s.db), "the new replica was destroyed")
 	})
 }
+
+// One voter alone knows that a removal committed, and its log is too short to win. The other still
+// counts on the removed replica, which is gone.
+func TestLosingCandidateTellsOfTheCommit(t *testing.T) {
+	if err := Run(1799092562005571, nil).Err; err != nil {
+		t.Fatal(err)
+	}
+}
