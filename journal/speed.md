@@ -111,4 +111,4 @@ a write over all nodes, and this node was 39% idle.
 
 That run held: p50 28 ms, p99 83.5 ms, nothing refused, no election, 144 syncs/s of 51 entries, 1,032 MB, audit
 passed. Its worst 10 s had a p99 of 317 ms, and other tests shared the machine. The same workload on another machine
-cost 305 µs a write and did not hold: see [docs/performance.md](../docs/performance.md).
+cost 305 µs a write and did not hold: see [tail-latency.md](tail-latency.md).
