@@ -142,7 +142,7 @@ held against their answers by the benchmark's audit, which is not independent; o
 | 6 | `9274f26` | While a peer was rebuilt, `log/` stayed at 2,057 MiB under a limit of 1,994: one segment over | `du`, in run A | Fixed later: the limit now counts every file ([shared-log.md](shared-log.md)) |
 | 7 | `c55afdc` | An import whose client hung up left a `NAME.db` with its contents for about ten seconds, and for good if SIGTERM came first: beside a later database of that name, or after a delete. No read ever showed it | Run C; `TestAbandonedImports` | Fixed in `3ce8f2f`. It remains if the creating node fails, which guarantees.md now says; the check makes no allowance for that |
 | 8 | `6511dd3` | With one node cut from two others, databases that had their replicas on those three refused nearly every call, at every node, for the four minutes until the cut was healed. Two of their replicas were connected throughout | Run D; `TestLeaderCutFromItsFollowers` | Fixed in `11b1953` and `ec7b4b1` |
-| 9 | `ec7b4b1` | One database had its six migrations once each, but in the order 3, 0, 4, 1, 5, 2. Its name had been deleted and created again while an earlier create was still migrating, which seems to have gone on with the new database | Run E | **Open** |
+| 9 | `ec7b4b1` | One database had its six migrations once each, but in the order 3, 0, 4, 1, 5, 2. Its name had been deleted and created again while an earlier create was still migrating, which went on with the new database | Run E; `TestRecreatedWhileMigrating` | Fixed in `3aac41d` |
 
 2 and 3 were found by hand, along with probes that found nothing: stale batons, savepoints across a
 failover, tampering with the table of keys, a damaged import, swapped directories, and a rescue.
@@ -157,6 +157,7 @@ Until then the load kept too few keyed writes to repeat any after about seven mi
 | C | `c55afdc` | 201 | 900 s | 22 | 13,935/s | 12,609,873 | 383,099 | 6,246 | 1,807 | 1,407 MB | **Violation 7** |
 | D | `6511dd3` | 202 | 1,380 s | 8 | 14,405/s | 19,954,622 | 582,806 | 6,354 | 1,745 | 1,420 MB | **Violation 8** |
 | E | `ec7b4b1` | 206 | 900 s | 42 | 13,443/s | 12,163,697 | 385,086 | 6,230 | 1,807 | 1,412 MB | **Violation 9** |
+| F | `e084570` | 207 | 420 s | 15 | 14,263/s | 6,065,069 | 186,956 | 6,138 | 1,869 | 1,370 MB | Clean |
 
 - **C:** `kill`, `pause`, `isolate`, `partition`, `one-way`, `cut-link`, `wipe`, `wipe-and-vote`, `rollback-and-vote`, `fill-and-drain`,
   `rolling`, `term-all`, `power-one`, `power-all`, `slow-disk`, `slow-and-power`, `stall-disk`, `away-and-interrupted`.
@@ -166,9 +167,13 @@ Until then the load kept too few keyed writes to repeat any after about seven mi
   `stay-half-cut` (twice), `stay-deaf`, `stay-mute`, `cut-link`, `wipe-and-vote`, `rollback-and-vote`, `fill-and-drain`, `rolling`, `term-all`,
   `term-while-cut`, `power-one`, `power-all`, `power-then-minority`, `slow-and-power`, `revoke-and-power`, `stall-disk`,
   `stall-and-kill`, `failed-sync`, `full-disks`. It is not C or D again: it has its own seed, and the fault of violation 8.
+- **F**, after the last fix, was shorter for want of time: `kill`, `pause`, `isolate`, `partition`, `stay-half-cut`, `cut-link`,
+  `wipe-and-vote`, `rollback`, `replace`, `term`, `power-one`, `power-all`, `stall-disk`. It had no rolling restart, and its join and
+  drain moved only a few replicas.
 
-No run was void or repeated, and none lost a write or gave a wrong answer. None held its p99. **None was clean**, so their records were
-not doctored afterwards. All 68 disks that lost power dropped their unsynced file. A wiped or rolled-back node was rebuilt in 49 to 108 s.
+No run was void or repeated, and none lost a write or gave a wrong answer. None held its p99. **Only F was clean.** Each of the three
+longer runs found something new, and 7 and 9 are races that such a run meets by luck, so a fourth might have too.
+All 80 disks that lost power dropped their unsynced file. A wiped or rolled-back node was rebuilt in 49 to 108 s.
 The rule `rolling` held in three rolling restarts; it judges the recorded calls, not the month-end postings. In E the three
 `stay-half-cut` took 3 s each. `stay-deaf` and `stay-mute` took 12 to 14 s, and `term-while-cut` 16 and 19 s.
 
@@ -180,7 +185,7 @@ Without the month-end load:
 | `ec54c3a` | 1 | `stay-half-cut` for 30 s | 19,263 | Clean, though violation 8 was not yet fixed |
 | `ec54c3a` | 203, 204, 205 | The 32 that C and D had not reached | 45,412; 32,732; 43,738 | Clean |
 
-The tests that use no load all pass on `ec7b4b1`.
+The tests that use no load all pass on `e084570`. Those for violations 7, 8 and 9 failed before their fixes.
 
 ## Runs at full load
 
