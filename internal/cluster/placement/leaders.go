@@ -85,11 +85,14 @@ func (s *scale) give(g *Group, weight float64, allowed func(*Node) bool) *Node {
 func load(n *Node) *float64    { return &n.Load }
 func leaders(n *Node) *float64 { return &n.Leaders }
 
+// trifle is a difference in calls a second that is never worth an election.
+const trifle = 25
+
 // Overloaded reports whether Self leads so much more of the cell's traffic than another node that
-// it should shed some. A few calls a second are never worth an election.
+// it should shed some.
 func (v *View) Overloaded() bool {
 	s := v.weigh(load)
-	return s.excess() > 0.05*s.mean && s.gap() > max(25, 0.25*s.mean)
+	return s.excess() > 0.05*s.mean && s.gap() > max(trifle, 0.25*s.mean)
 }
 
 // Shed returns up to limit transfers of busy groups that bring Self's load down to the mean.
@@ -114,7 +117,8 @@ func (v *View) Shed(groups []*Group, limit int) []Transfer {
 }
 
 // Level returns up to limit transfers that even out the number of leaders. It hands a busy group
-// only to a node that stays less loaded than Self, so it never undoes the work of Shed.
+// only to a node that stays less loaded than Self, or within a trifle of every node, so it never
+// undoes the work of Shed.
 func (v *View) Level(groups []*Group, limit int) []Transfer {
 	s := v.weigh(leaders)
 	if s.excess() <= 0 || s.gap() <= max(2, 0.06*s.mean) {
@@ -137,11 +141,14 @@ func (v *View) Level(groups []*Group, limit int) []Transfer {
 
 func (v *View) level(s *scale, groups []*Group, limit int) []Transfer {
 	var transfers []Transfer
+	leastLoad := v.weigh(load).least
 	for _, g := range groups {
 		if s.excess() <= 0 || len(transfers) == limit {
 			break
 		}
-		lighter := func(n *Node) bool { return g.quiet() || n.Load+2*g.Load <= v.Self.Load }
+		lighter := func(n *Node) bool {
+			return g.quiet() || n.Load+2*g.Load <= max(v.Self.Load, leastLoad+0.8*trifle)
+		}
 		if !g.Leading {
 			continue
 		}

@@ -20,3 +20,20 @@ func TestLeadersReachAShortNodeThroughOthers(t *testing.T) {
 		t.Errorf("%d transfers, want one to each of the two other voters", got)
 	}
 }
+
+// The node that is short shares only groups with a call a second, and has a few more such calls.
+func TestATrifleOfLoadDoesNotKeepLeadersUneven(t *testing.T) {
+	for perGroup, want := range map[float64]bool{1.2: true, 120: false} {
+		self := &Node{Name: "a", Up: true, Cell: 1, Leaders: 31, Load: 13 * perGroup}
+		short := &Node{Name: "b", Up: true, Cell: 1, Leaders: 25, Load: 22 * perGroup}
+		cell := []*Node{self, short}
+		v := &View{Self: self, Cell: cell, Rand: rand.New(rand.NewPCG(1, 1))}
+		var groups []*Group
+		for range 13 {
+			groups = append(groups, &Group{Voters: cell, Want: cell, Leading: true, Load: perGroup})
+		}
+		if got := len(v.Level(groups, 100)); got > 0 != want {
+			t.Errorf("%d transfers at %v calls a second for each group", got, perGroup)
+		}
+	}
+}
