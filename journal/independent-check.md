@@ -187,6 +187,9 @@ Without the month-end load:
 
 The tests that use no load all pass on `e084570`. Those for violations 7, 8 and 9 failed before their fixes.
 
+One fix to leader balancing came later (`c6c25a3`). Its author ran the unchanged check on it for 300 s, at 15,000/s and
+`--scale 0.05`, with eight faults, among them a rolling restart and a drain (seed 208). That was clean too.
+
 ## Runs at full load
 
 Each offered 15,000 postings a second to 6,000 databases, 400 of them busy, beside 300 recorded operations a second.
