@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -133,7 +134,7 @@ func (h *Host) post(f func()) {
 }
 
 func (h *Host) receive(node string, message []byte) {
-	frame, err := multiraft.DecodeFrame(message)
+	frame, err := wire.Decode(message)
 	if err != nil {
 		h.logger.Debug("dropped a frame", "peer", node, "error", err)
 		return

@@ -3,6 +3,8 @@ package multiraft
 import (
 	"slices"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 // When the link between a leader and one follower is cut, the group goes on with no replica to
@@ -20,7 +22,7 @@ const (
 )
 
 func (e *Engine) seekBridge(g *group) {
-	if e.now < g.lead.bridgeAt || g.lead.load.value(e.now) < bridgeLoad {
+	if e.now < g.lead.bridgeAt || g.lead.load.Value(e.now) < bridgeLoad {
 		return
 	}
 	g.lead.bridgeAt = e.now + bridgeEvery
@@ -29,7 +31,7 @@ func (e *Engine) seekBridge(g *group) {
 			continue
 		}
 		for _, m := range g.members {
-			e.send(g, m.Replica, bridge{lost.Replica})
+			e.send(g, m.Replica, wire.Bridge{To: lost.Replica})
 		}
 	}
 }
@@ -39,8 +41,8 @@ func (e *Engine) cutOff(m *member) bool {
 		e.now-m.peer.viewSince >= bridgeEvery
 }
 
-func (e *Engine) receiveBridge(g *group, from uint64, b bridge) {
-	sender, lost := g.member(from), g.member(b.to)
+func (e *Engine) receiveBridge(g *group, from uint64, b wire.Bridge) {
+	sender, lost := g.member(from), g.member(b.To)
 	switch {
 	case sender == nil || sender.peer == nil || lost == nil || lost.peer == nil:
 	case g.lead != nil:

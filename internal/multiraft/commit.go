@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 )
 
 const (
@@ -70,9 +72,9 @@ func (e *Engine) submitProposals(g *group) {
 			continue
 		}
 		n := min(len(p.rest), e.limits.Piece)
-		kind := pieceMore
+		kind := entries.More
 		if n == len(p.rest) {
-			kind = pieceLast
+			kind = entries.Last
 		}
 		if room <= 0 || !e.proposePiece(g, kind, p.pieces, p.rest[:n]) {
 			break
@@ -80,7 +82,7 @@ func (e *Engine) submitProposals(g *group) {
 		lead.last++
 		lead.lastUnit = lead.last
 		p.rest, p.pieces, room = p.rest[n:], p.pieces+1, room-int64(n)
-		if kind == pieceLast {
+		if kind == entries.Last {
 			p.rest, p.index = nil, lead.last
 			lead.unproposed--
 		}
@@ -101,8 +103,8 @@ func (e *Engine) checkQuorum(g *group) {
 }
 
 // proposePiece fails only if Raft has stopped leading, which its next Ready will show.
-func (e *Engine) proposePiece(g *group, kind pieceKind, number uint64, data []byte) bool {
-	e.scratch = appendPiece(e.scratch[:0], kind, number, e.wall, data)
+func (e *Engine) proposePiece(g *group, kind entries.Kind, number uint64, data []byte) bool {
+	e.scratch = entries.AppendPiece(e.scratch[:0], kind, number, e.wall, data)
 	return g.raft.Propose(e.scratch) == nil // Raft copies it
 }
 
@@ -201,7 +203,7 @@ func (e *Engine) expireProposals(g *group) {
 		torn := lead.unproposed > 0 && g.proposals[len(g.proposals)-lead.unproposed].pieces > 0
 		e.dropUnproposed(g)
 		// An empty unit takes the place of the torn one, which would hold checkpoints back.
-		if torn && e.proposePiece(g, pieceLast, 0, nil) {
+		if torn && e.proposePiece(g, entries.Last, 0, nil) {
 			lead.last++
 			lead.lastUnit = lead.last
 		}

@@ -9,39 +9,13 @@ import (
 
 // These descriptions are for people who debug. They hold no tenant's data, and nothing parses them.
 
-// String describes a frame in one line.
-func (f *Frame) String() string {
-	var b strings.Builder
-	fmt.Fprintf(&b, "[%07b at %d]", f.header.flags, f.header.sender.position)
-	for _, it := range f.items {
-		fmt.Fprintf(&b, " g%d:%d>%d ", it.group, it.from, it.to)
-		switch body := it.body.(type) {
-		case raftMessage:
-			b.WriteString(body.describe())
-		case logPiece:
-			fmt.Fprintf(&b, "logPiece{left %d, %s}", body.left, body.message.describe())
-		case filePiece:
-			fmt.Fprintf(&b, "filePiece{index %d, %d+%d of %d}",
-				body.copy.index, body.offset, len(body.data), body.copy.version.Size)
-		default:
-			b.WriteString(strings.TrimPrefix(fmt.Sprintf("%T%+v", body, body), "multiraft."))
-		}
-	}
-	return b.String()
-}
-
-func (m raftMessage) describe() string {
-	return fmt.Sprintf("%v{term %d, at %d/%d+%d, commit %d, reject %v}", m.GetType(), m.GetTerm(),
-		m.GetLogTerm(), m.GetIndex(), len(m.Entries), m.GetCommit(), m.GetReject())
-}
-
 // String describes the node, its peers and each of its replicas.
 func (e *Engine) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "node %s %+v, serving %v\n  %+v",
-		e.name, e.self.standing, e.serving(), e.Stats())
+		e.name, e.self.Standing, e.serving(), e.Stats())
 	for _, p := range e.peers.list {
-		fmt.Fprintf(&b, "\n  peer %s: incarnation %d, %+v", p.name, p.witnessed.incarnation, p.view)
+		fmt.Fprintf(&b, "\n  peer %s: incarnation %d, %+v", p.name, p.witnessed.Incarnation, p.view)
 	}
 	for _, g := range e.all.groups {
 		e.describe(&b, g)

@@ -8,10 +8,14 @@
 // goroutine, so that a whole cluster can run from one seed. Package host gives it a goroutine, a
 // clock and a network.
 //
+// What stands alone is in a package below this one: wire for frames, roster for a group's
+// configuration, entries for the log in memory, witness for a node's identity, health for its disk,
+// datadir for its files, digest for comparing replicas, and the small codec and rate.
+//
 // The package guarantees:
 //
 //   - A delta is proposed only in the term, and on top of the state, in which it was made
-//     (tenure.go), and takes effect wholly or not at all (unit.go).
+//     (tenure.go), and takes effect wholly or not at all (package entries).
 //   - [ErrNotApplied] is proof (commit.go).
 //   - A file holds only entries that the local log durably knows to be committed, and the log is
 //     freed only behind a synced file (files.go).

@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 // A follower believes in its leader for as long as the leader's node is healthy and has not
@@ -98,7 +100,7 @@ func (e *Engine) seekLeader(g *group) bool {
 	}
 	if self == nil || self.Learner || e.leaving {
 		for _, m := range g.members {
-			e.send(g, m.Replica, probe{})
+			e.send(g, m.Replica, wire.Probe{})
 		}
 		return true
 	}
@@ -177,15 +179,15 @@ func (e *Engine) reassure(g *group, replica uint64) {
 		e.heartbeat(g)
 		e.wake(g)
 	} else if e.leaderOf(g) != nil {
-		e.send(g, replica, led{g.follows.replica})
+		e.send(g, replica, wire.Led{Leader: g.follows.replica})
 		// Its node is healthy, but the leader itself may have been removed.
-		e.send(g, g.follows.replica, probe{})
+		e.send(g, g.follows.replica, wire.Probe{})
 	}
 }
 
 // receiveLed sends waiting requests on to a leader that this node cannot reach but others can.
-func (e *Engine) receiveLed(g *group, body led) {
-	if m := g.member(body.leader); m != nil && m.peer != nil && g.lead == nil {
+func (e *Engine) receiveLed(g *group, body wire.Led) {
+	if m := g.member(body.Leader); m != nil && m.peer != nil && g.lead == nil {
 		e.failRequests(g, &NotLeaderError{Leader: m.Node})
 		if !e.active(g) {
 			// The sender campaigns if it loses the leader too, and any request wakes this replica.
@@ -202,8 +204,9 @@ func (e *Engine) receiveLed(g *group, body led) {
 // while those who could win still count on the removed voter.
 func (e *Engine) announceCommit(g *group) {
 	term, _ := g.log.Term(g.hard.Commit)
+	news := wire.Committed{Term: g.hard.Term, Index: g.hard.Commit, IndexTerm: term}
 	for _, m := range g.members {
-		e.send(g, m.Replica, committed{g.hard.Term, g.hard.Commit, term})
+		e.send(g, m.Replica, news)
 	}
 }
 
@@ -211,12 +214,12 @@ func (e *Engine) announceCommit(g *group) {
 //
 // Raft is told by a heartbeat, which is sound because the logs match up to the index, and because
 // it lifts this replica out of any term whose leader may lack that entry.
-func (e *Engine) receiveCommitted(g *group, from uint64, f committed) {
-	term, ok := g.log.Term(f.index)
+func (e *Engine) receiveCommitted(g *group, from uint64, f wire.Committed) {
+	term, ok := g.log.Term(f.Index)
 	current := !e.touched.has(g) // or Raft may have replaced the entry this round
-	if ok && term == f.indexTerm && f.index > g.hard.Commit && current && g.lead == nil {
-		m := newMessage(pb.MsgHeartbeat, from, g.replica, max(f.term, g.hard.Term))
-		*m.Commit = f.index
+	if ok && term == f.IndexTerm && f.Index > g.hard.Commit && current && g.lead == nil {
+		m := wire.NewMessage(pb.MsgHeartbeat, from, g.replica, max(f.Term, g.hard.Term))
+		*m.Commit = f.Index
 		e.step(g, m)
 	}
 }

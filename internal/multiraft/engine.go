@@ -11,6 +11,12 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
+	"github.com/flotilla-db/flotilla/internal/multiraft/health"
+	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -27,6 +33,13 @@ type Env interface {
 	// It is the only method that is also called from outside the loop.
 	Post(f func())
 }
+
+// These are part of the engine's interface.
+type (
+	Config   = roster.Config
+	Member   = roster.Member
+	Settings = roster.Settings
+)
 
 // Options configure an [Engine].
 type Options struct {
@@ -65,6 +78,7 @@ type Engine struct {
 	logger *slog.Logger
 	events []Events
 
+	dir  *datadir.Dir
 	log  *raftlog.Log
 	pool *pages.Pool
 	self identity
@@ -86,12 +100,13 @@ type Engine struct {
 
 	peers      peerTable
 	writer     logWriter
+	health     health.Disk
 	files      fileScheduler
 	recoveries recoveryQueue
 	supplies   []*supply
-	digests    digestQueue
+	digests    *digest.Queue
 	counters   counters
-	replays    pace
+	replays    rate.Pace
 
 	// queuedBytes is the size of all deltas that wait to be proposed or committed.
 	queuedBytes int64
@@ -174,7 +189,7 @@ func (e *Engine) tick() {
 	}
 	e.awake.each(e.tickGroup)
 	e.expireSupplies()
-	e.expireDigests()
+	e.digests.Expire(e.now)
 	e.watchSpace()
 }
 
@@ -182,74 +197,74 @@ func (e *Engine) tick() {
 func (e *Engine) serving() bool { return e.self.admitted && e.closed == nil && e.err == nil }
 
 // Receive takes a frame from another node.
-func (e *Engine) Receive(node string, frame *Frame) {
+func (e *Engine) Receive(node string, frame *wire.Frame) {
 	if node == e.name || e.err != nil {
 		return
 	}
 	p := e.peer(node)
-	if !e.hear(p, frame.header) {
+	if !e.hear(p, frame.Header) {
 		return
 	}
 	// A replica that was absent when an overtaken frame left may have become a voter since.
-	overtaken := frame.header.sender.position < p.witnessed.position
-	for _, it := range frame.items {
-		if _, isAbsent := it.body.(absent); e.serving() && !(isAbsent && overtaken) {
+	overtaken := frame.Header.Sender.Position < p.witnessed.Position
+	for _, it := range frame.Items {
+		if _, isAbsent := it.Body.(wire.Absent); e.serving() && !(isAbsent && overtaken) {
 			e.receiveItem(p, it)
 		}
 	}
 }
 
-func (e *Engine) receiveItem(p *peer, it item) {
-	g := e.groups[it.group]
+func (e *Engine) receiveItem(p *peer, it wire.Item) {
+	g := e.groups[it.Group]
 	if g != nil {
 		defer e.contain(g)
 	}
 	// These also concern replicas that do not exist yet.
-	switch body := it.body.(type) {
-	case offer:
+	switch body := it.Body.(type) {
+	case wire.Offer:
 		e.receiveOffer(p, it, body)
 		return
-	case filePiece:
+	case wire.FilePiece:
 		e.receiveFilePiece(it, body)
 		return
-	case decline:
+	case wire.Decline:
 		e.receiveDecline(it, body)
 		return
 	}
-	if _, ok := it.body.(removed); ok && g != nil && g.replica == it.to {
+	if _, ok := it.Body.(wire.Removed); ok && g != nil && g.replica == it.To {
 		e.destroy(g, nil)
 		g = nil
 	}
-	if g == nil || g.replica != it.to || g.broken {
-		if _, ok := it.body.(absent); !ok && !e.founding[it.group] {
-			e.reply(p, it, absent{})
+	if g == nil || g.replica != it.To || g.broken {
+		if _, ok := it.Body.(wire.Absent); !ok && !e.founding[it.Group] {
+			e.reply(p, it, wire.Absent{})
 		}
 		return
 	}
 	if g.frozen {
 		return
 	}
-	switch body := it.body.(type) {
-	case raftMessage:
+	switch body := it.Body.(type) {
+	case wire.RaftMessage:
 		e.receiveRaft(g, p, body.Message)
-	case absent:
-		e.receiveAbsent(g, it.from)
-	case probe:
-		e.forgetLeader(g, it.from)
-		if !e.evict(g, p, it.from) {
-			e.reassure(g, it.from)
+	case wire.Absent:
+		e.receiveAbsent(g, it.From)
+	case wire.Probe:
+		e.forgetLeader(g, it.From)
+		if !e.evict(g, p, it.From) {
+			e.reassure(g, it.From)
 		}
-	case stranded:
-		e.forgetLeader(g, it.from)
-	case committed:
-		e.receiveCommitted(g, it.from, body)
-	case led:
+	case wire.Stranded:
+		e.forgetLeader(g, it.From)
+	case wire.Committed:
+		e.receiveCommitted(g, it.From, body)
+	case wire.Led:
 		e.receiveLed(g, body)
-	case bridge:
-		e.receiveBridge(g, it.from, body)
-	case pull:
+	case wire.Bridge:
+		e.receiveBridge(g, it.From, body)
+	case wire.Pull:
 		e.receivePull(g, p, it, body)
-	case logPiece:
+	case wire.LogPiece:
 		e.receiveLogPiece(g, p, body)
 	}
 }
@@ -266,7 +281,7 @@ func (e *Engine) contain(g *group) {
 	g.broken = true
 	e.halt(g, &NotLeaderError{})
 	for _, m := range g.members {
-		e.send(g, m.Replica, absent{})
+		e.send(g, m.Replica, wire.Absent{})
 	}
 	for _, events := range e.events {
 		if events.Broken != nil {

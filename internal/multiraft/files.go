@@ -3,11 +3,12 @@ package multiraft
 import (
 	"errors"
 	"fmt"
-	"path"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -29,7 +30,7 @@ type replicaFile struct {
 
 	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
 	fed, whole uint64
-	unit       assembler
+	unit       entries.Assembler
 	// lastDelta is the last entry that changed the file, and changedAt is when it was fed.
 	lastDelta uint64
 	changedAt time.Duration
@@ -68,11 +69,7 @@ func newReplicaFile(generation uint32, index uint64, version pages.Version) *rep
 
 func (f *replicaFile) readable() bool { return !f.damaged && f.blurredTo == 0 }
 
-func replicaPath(group, replica uint64, generation uint32) string {
-	return path.Join(replicaDir, fmt.Sprintf("%016x-%d-%08x", group, replica, generation))
-}
-
-func (g *group) dir(f *replicaFile) string { return replicaPath(g.id, g.replica, f.generation) }
+func (g *group) dir(f *replicaFile) string { return datadir.Replica(g.id, g.replica, f.generation) }
 
 // store opens the group's file. It stays open until the group has been idle and checkpointed.
 func (e *Engine) store(g *group) *pages.Store {
@@ -115,18 +112,18 @@ func (e *Engine) mayFeed(g *group) bool {
 // feed takes in the entry after file.fed.
 func (e *Engine) feed(g *group, entry *pb.Entry) {
 	f, index := g.file, entry.GetIndex()
-	delta, isMark, err := f.unit.add(entry)
+	delta, isMark, err := f.unit.Add(entry)
 	if err != nil {
 		panic(fmt.Sprintf("entry %d: %v", index, err))
 	}
-	if len(delta.first) > 0 {
-		e.store(g).Commit(index, delta.first, delta.rest...)
+	if len(delta.First) > 0 {
+		e.store(g).Commit(index, delta.First, delta.Rest...)
 		f.lastDelta, f.changedAt = index, e.now
 		f.unsynced += max(0, f.store.Pending()-f.pending)
 		e.measure(f)
 	}
 	f.fed = index
-	if !f.unit.inUnit() {
+	if !f.unit.InUnit() {
 		f.whole = index
 	}
 	if f.lastDelta <= f.flushed && !f.working {
@@ -175,9 +172,9 @@ func (e *Engine) work(g *group, job func() error, done func()) {
 // replay feeds the next entries that the file has missed: all since its checkpoint after a
 // restart, or those for which there was no memory.
 func (e *Engine) replay(g *group) {
-	feed := func(entries []*pb.Entry) {
-		e.replays.credit -= int64(dataBytes(entries))
-		for _, entry := range entries {
+	feed := func(missed []*pb.Entry) {
+		e.replays.Pay(entries.DataBytes(missed))
+		for _, entry := range missed {
 			if entry.GetIndex() == g.file.fed+1 {
 				e.feed(g, entry)
 			}
@@ -185,7 +182,7 @@ func (e *Engine) replay(g *group) {
 	}
 	next, batch := g.file.fed+1, 4*e.limits.Chunk
 	if next >= g.firstInMemory() {
-		feed(g.tail.slice(next, g.applied+1, uint64(batch)))
+		feed(g.tail.Slice(next, g.applied+1, uint64(batch)))
 		e.files.changed = true
 		e.touched.add(g)
 		return
@@ -195,12 +192,12 @@ func (e *Engine) replay(g *group) {
 		e.files.awaitsLog = true // they are being written again
 		return
 	}
-	var entries []raftlog.Entry
+	var stored []raftlog.Entry
 	e.work(g, func() (err error) {
-		entries, err = read.Run()
+		stored, err = read.Run()
 		return err
 	}, func() {
-		feed(raftEntries(entries))
+		feed(entries.FromLog(stored))
 		e.files.replays = append(e.files.replays, nominee{g: g}) // there may be more
 	})
 }
@@ -272,7 +269,7 @@ func (e *Engine) damage(g *group, why error) {
 	if g.lead != nil {
 		e.endTenure(g)
 	}
-	f.damaged, f.blurredTo, f.unit = true, 0, assembler{}
+	f.damaged, f.blurredTo, f.unit = true, 0, entries.Assembler{}
 	e.closeStore(f)
 	e.saveBase(g, g.log.Base().Index)
 	e.counters.changes++

@@ -11,6 +11,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -34,7 +36,7 @@ type group struct {
 	raft *raft.RawNode
 	log  *raftlog.Stream
 	// tail is a suffix of log that includes every entry above applied.
-	tail    tail
+	tail    entries.Tail
 	hard    raftlog.State
 	applied uint64
 	// durableCommit is a commit index that a restart would know. The file never gets ahead of it.
@@ -90,7 +92,9 @@ func (m *member) logging() bool { return m.healthy() && (m.peer == nil || !m.pee
 func (m *member) roomy() bool { return m.reachable() && (m.peer == nil || !m.peer.view.full) }
 
 // soundDisk reports whether another node's disk is neither full nor slow.
-func (m *member) soundDisk() bool { return m.roomy() && m.peer.flags&(flagSlow|flagJammed) == 0 }
+func (m *member) soundDisk() bool {
+	return m.roomy() && m.peer.flags&(wire.FlagSlow|wire.FlagJammed) == 0
+}
 
 // hasQuorum reports whether a majority of the voters are as described.
 func (g *group) hasQuorum(is func(*member) bool) bool {
@@ -100,7 +104,7 @@ func (g *group) hasQuorum(is func(*member) bool) bool {
 			count++
 		}
 	}
-	return count > g.config.voters()/2
+	return count > g.config.Voters()/2
 }
 
 func (g *group) member(replica uint64) *member {
@@ -239,7 +243,7 @@ type storage struct{ g *group }
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	hard := s.g.hard
 	return &pb.HardState{Term: &hard.Term, Vote: &hard.Vote, Commit: &hard.Commit},
-		s.g.config.confState(), nil
+		s.g.config.ConfState(), nil
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.g.first(), nil }
@@ -259,14 +263,14 @@ func (s storage) Entries(lo, hi, maxBytes uint64) ([]*pb.Entry, error) {
 	if lo < s.g.firstInMemory() {
 		return nil, raft.ErrCompacted
 	}
-	return s.g.tail.slice(lo, hi, maxBytes), nil
+	return s.g.tail.Slice(lo, hi, maxBytes), nil
 }
 
 func (s storage) Snapshot() (*pb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
 }
 
-func (g *group) firstInMemory() uint64 { return g.log.Last() + 1 - uint64(len(g.tail.entries)) }
+func (g *group) firstInMemory() uint64 { return g.log.Last() + 1 - uint64(g.tail.Len()) }
 
 // first returns the oldest entry that is to be had. The tail may outlast the log's copy.
 func (g *group) first() uint64 { return min(g.log.First(), g.firstInMemory()) }
@@ -274,84 +278,14 @@ func (g *group) first() uint64 { return min(g.log.First(), g.firstInMemory()) }
 // term knows the terms from first()-1 on.
 func (g *group) term(index uint64) (uint64, bool) {
 	first := g.firstInMemory()
-	switch term, ok := g.log.Term(index); {
-	case ok || index > g.log.Last() || index+1 < first:
+	if term, ok := g.log.Term(index); ok || index > g.log.Last() || index+1 < first {
 		return term, ok
-	case index+1 == first:
-		return g.tail.termBefore, true
 	}
-	return g.tail.entries[index-first].GetTerm(), true
+	return g.tail.Term(index + 1 - first), true
 }
 
 // remember adds entries that are in the log to the tail.
 func (g *group) remember(entries []*pb.Entry) {
-	if g.tail.append(entries); g.tail.entries[0] == entries[0] {
-		g.tail.termBefore, _ = g.log.Term(entries[0].GetIndex() - 1)
-	}
-}
-
-// tail holds consecutive entries in memory.
-type tail struct {
-	// entries is never overwritten, because Raft keeps slices of it.
-	entries []*pb.Entry
-	bytes   int
-	// termBefore is the term of the entry before the first.
-	termBefore uint64
-}
-
-// append replaces everything from the first new entry on.
-func (t *tail) append(entries []*pb.Entry) {
-	if n := len(t.entries); n > 0 && entries[0].GetIndex() <= t.entries[n-1].GetIndex() {
-		keep := max(0, int(entries[0].GetIndex())-int(t.entries[0].GetIndex()))
-		t.bytes -= dataBytes(t.entries[keep:])
-		t.entries = t.entries[:keep:keep]
-	}
-	t.entries = append(t.entries, entries...)
-	t.bytes += dataBytes(entries)
-}
-
-// slice returns the entries in [lo, hi) that fit in maxBytes, and at least one.
-func (t *tail) slice(lo, hi, maxBytes uint64) []*pb.Entry {
-	if lo == hi {
-		return nil
-	}
-	first := t.entries[0].GetIndex()
-	entries := t.entries[lo-first : hi-first]
-	n, size := 1, uint64(len(entries[0].Data))
-	for ; n < len(entries); n++ {
-		if size += uint64(len(entries[n].Data)); size > maxBytes {
-			break
-		}
-	}
-	return entries[:n:n]
-}
-
-// trim drops entries up to index, as far as is needed to keep at most count of them.
-func (t *tail) trim(index uint64, count int) {
-	const keptBytes = 1 << 20
-	for len(t.entries) > 0 && t.entries[0].GetIndex() <= index &&
-		(len(t.entries) > count || t.bytes > keptBytes) {
-		size := len(t.entries[0].Data)
-		t.bytes, t.termBefore = t.bytes-size, t.entries[0].GetTerm()
-		t.entries = t.entries[1:]
-		if size > keptBytes/16 || len(t.entries) == 0 {
-			// Copied, or the old array would keep the entry alive.
-			t.entries = append([]*pb.Entry(nil), t.entries...)
-		}
-	}
-}
-
-func dataBytes(entries []*pb.Entry) (n int) {
-	for _, entry := range entries {
-		n += len(entry.Data)
-	}
-	return n
-}
-
-func raftEntries(entries []raftlog.Entry) []*pb.Entry {
-	converted := make([]*pb.Entry, len(entries))
-	for i, entry := range entries {
-		converted[i] = newEntry(entry.Index, entry.Term, pb.EntryType(entry.Type), entry.Data)
-	}
-	return converted
+	termBefore, _ := g.log.Term(entries[0].GetIndex() - 1)
+	g.tail.Append(entries, termBefore)
 }

@@ -7,6 +7,9 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 const (
@@ -58,7 +61,7 @@ type leadership struct {
 	// evicted are removed replicas that have not confirmed it. Only the latest few are kept; the
 	// others find out when they next look for a leader.
 	evicted []member
-	load    decayingRate
+	load    rate.Meter
 }
 
 // followerState is what a leader knows of a follower beyond Raft's Progress.
@@ -201,7 +204,7 @@ func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 			m.commit == g.hard.Commit && !m.damaged
 	})
 	if p.view.reachable && (!level || !g.settled()) || needed ||
-		g.config.voters() > 3 && !g.hasQuorum((*member).reachable) {
+		g.config.Voters() > 3 && !g.hasQuorum((*member).reachable) {
 		e.attend(g)
 	}
 }
@@ -265,7 +268,7 @@ func (e *Engine) releaseFollowers(g *group) (told bool) {
 	}
 	for i := range g.members {
 		if m := &g.members[i]; m.peer != nil && !m.Learner && m.present() {
-			e.send(g, m.Replica, stranded{})
+			e.send(g, m.Replica, wire.Stranded{})
 			told = true
 		}
 	}
@@ -276,7 +279,7 @@ func (e *Engine) releaseFollowers(g *group) (told bool) {
 func (e *Engine) Transfer(group uint64, node string) {
 	if g := e.groups[group]; g != nil && g.lead != nil && e.serving() {
 		defer e.contain(g)
-		if m := g.config.memberAt(node); m != nil && g.member(m.Replica).roomy() {
+		if m := g.config.MemberAt(node); m != nil && g.member(m.Replica).roomy() {
 			e.startTransfer(g, m.Replica)
 			e.tickTransfer(g)
 		}
@@ -292,8 +295,8 @@ func (e *Engine) startTransfer(g *group, successor uint64) {
 
 // fitToLead reports whether a follower could take over at once.
 func (g *group) fitToLead(m *member, progress tracker.Progress) bool {
-	return !m.Learner && m.healthy() && m.peer.flags&flagLeaving == 0 && !m.absent && !m.damaged &&
-		progress.Match+1 >= g.firstInMemory()
+	return !m.Learner && m.healthy() && m.peer.flags&wire.FlagLeaving == 0 && !m.absent &&
+		!m.damaged && progress.Match+1 >= g.firstInMemory()
 }
 
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
@@ -304,7 +307,7 @@ func (e *Engine) bestSuccessor(g *group) (best uint64) {
 		score := 1 + e.rand.IntN(1000) + 1e5*int(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
 		if busy {
 			// Not by CPU: a node with more calls gathers them for longer, and looks little busier.
-			score += 3 * int(30_000-min(m.peer.usage.calls, 30_000))
+			score += 3 * int(30_000-min(m.peer.usage.Calls, 30_000))
 		}
 		if g.fitToLead(m, progress) && score > bestScore {
 			best, bestScore = m.Replica, score

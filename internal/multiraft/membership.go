@@ -1,12 +1,17 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 // maxEvicted bounds the removed replicas that a leader keeps telling so.
@@ -14,16 +19,16 @@ const maxEvicted = 4
 
 func (g *group) wants(node string) bool { return slices.Contains(g.config.Want, node) }
 
-func (g *group) surplus() bool { return g.config.voters() > len(g.config.Want) }
+func (g *group) surplus() bool { return g.config.Voters() > len(g.config.Want) }
 
 // lost reports whether a voter is known to be gone for good.
 func (m *member) lost() bool {
-	return m.peer != nil && (m.peer.witnessed.incarnation > m.Incarnation || m.absent && !m.Learner)
+	return m.peer != nil && (m.peer.witnessed.Incarnation > m.Incarnation || m.absent && !m.Learner)
 }
 
 // settled reports whether the group has the members that it wants, and none is lost.
 func (g *group) settled() bool {
-	return g.config.placed() &&
+	return g.config.Placed() &&
 		!slices.ContainsFunc(g.members, func(m member) bool { return m.lost() })
 }
 
@@ -37,7 +42,7 @@ func (e *Engine) reconcile(g *group) bool {
 	if !g.established() || g.applied < g.lead.lastConfig || g.lead.transferring {
 		return true
 	}
-	next := g.config.clone()
+	next := g.config.Clone()
 	kind, replica := e.nextChange(g, &next)
 	if replica == 0 {
 		return false
@@ -74,19 +79,21 @@ func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) 
 		for _, m := range g.members {
 			staying += int(bit(!m.Learner && m.Replica != spare.Replica && working[m.Replica]))
 		}
-		if staying > (g.config.voters()-1)/2 {
+		if staying > (g.config.Voters()-1)/2 {
 			return pb.ConfChangeRemoveNode, spare.Replica
 		}
 	}
 	if level != nil {
-		next.member(level.Replica).Learner = false
+		next.Member(level.Replica).Learner = false
 		return pb.ConfChangeAddNode, level.Replica
 	}
 	for _, node := range g.config.Want {
-		if p := e.peers.byName[node]; p != nil && p.view.healthy && next.memberAt(node) == nil {
+		if p := e.peers.byName[node]; p != nil && p.view.healthy && next.MemberAt(node) == nil {
 			replica := next.NextReplica
 			next.NextReplica++
-			learner := Member{replica, node, p.witnessed.incarnation, true}
+			learner := Member{
+				Replica: replica, Node: node, Incarnation: p.witnessed.Incarnation, Learner: true,
+			}
 			next.Members = append(next.Members, learner)
 			return pb.ConfChangeAddLearnerNode, replica
 		}
@@ -101,7 +108,7 @@ func (e *Engine) proposeConfig(
 ) {
 	err := g.raft.ProposeConfChange(&pb.ConfChangeV2{
 		Changes: []*pb.ConfChangeSingle{{Type: &kind, NodeId: &replica}},
-		Context: next.append(nil),
+		Context: next.Append(nil),
 	})
 	if err != nil {
 		done(&NotLeaderError{})
@@ -114,10 +121,10 @@ func (e *Engine) proposeConfig(
 func (e *Engine) applyConfig(g *group, entry *pb.Entry) {
 	var change pb.ConfChangeV2
 	err := proto.Unmarshal(entry.Data, &change)
-	d := decoder{rest: change.Context, err: err}
-	next := d.config()
-	if d.err != nil {
-		panic(fmt.Sprintf("configuration in entry %d: %v", entry.GetIndex(), d.err))
+	d := codec.NewDecoder(change.Context)
+	next := roster.Decode(&d)
+	if err := cmp.Or(err, d.Err()); err != nil {
+		panic(fmt.Sprintf("configuration in entry %d: %v", entry.GetIndex(), err))
 	}
 	if next.Index != g.config.Index {
 		return // a copied file or a rescue has brought a later configuration
@@ -125,7 +132,7 @@ func (e *Engine) applyConfig(g *group, entry *pb.Entry) {
 	next.Index = entry.GetIndex()
 	if lead := g.lead; lead != nil {
 		for _, m := range g.members {
-			if next.member(m.Replica) == nil && m.peer != nil && !m.lost() {
+			if next.Member(m.Replica) == nil && m.peer != nil && !m.lost() {
 				lead.evicted = append(lead.evicted[max(0, len(lead.evicted)+1-maxEvicted):], m)
 			}
 		}
@@ -160,10 +167,10 @@ func (e *Engine) applyConfig(g *group, entry *pb.Entry) {
 // evict tells a replica that it has been removed, if it has, and reports whether it did. That
 // waits until the configuration is durable, or a power loss could leave us needing its vote.
 func (e *Engine) evict(g *group, p *peer, replica uint64) bool {
-	if !g.config.removed(replica) || g.durableCommit < g.config.Index {
+	if !g.config.Removed(replica) || g.durableCommit < g.config.Index {
 		return false
 	}
-	p.send(item{g.id, g.replica, replica, removed{}})
+	p.send(wire.Item{Group: g.id, From: g.replica, To: replica, Body: wire.Removed{}})
 	return true
 }
 
@@ -195,7 +202,7 @@ func (e *Engine) amend(id uint64, change func(*Config), done func(error)) {
 			done(ErrDeleted)
 			return
 		}
-		next := g.config.clone()
+		next := g.config.Clone()
 		change(&next)
 		index := g.lead.last + 1
 		e.proposeConfig(g, next, pb.ConfChangeUpdateNode, 0, func(err error) {

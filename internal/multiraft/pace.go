@@ -1,6 +1,9 @@
 package multiraft
 
-import "time"
+import (
+	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
 
 // While clients are busy, catching up and replay get a floor of bytes per second, so that they end
 // whatever the load, and more only from CPUs that have time to spare. On a quiet cluster nothing
@@ -12,50 +15,24 @@ const (
 	// replayFloor is the entries that are read back from the log into their files.
 	replayFloor = 112
 
-	// A pace rises by its floor every paceRise, up to maxPace times it, and falls in paceFall.
-	maxPace            = 2.5
-	paceRise, paceFall = 500 * time.Millisecond, 200 * time.Millisecond
-	// paceBurst is how much unused time a pace can save up.
-	paceBurst = 50 * time.Millisecond
-
 	// A CPU has time to spare while less than spareBelow percent of it is in use. Beyond that,
 	// calls begin to wait for it.
 	spareBelow = 70
 )
 
-// A pace hands out bytes. Work may start while there is credit, and is paid for once its size is
-// known.
-type pace struct {
-	// extra is the multiple of the floor that is allowed on top of it.
-	extra  float64
-	credit int64
-	at     time.Duration
-}
-
-func (e *Engine) earn(p *pace, floor float64, u usage) {
-	elapsed := min(e.now-p.at, time.Second).Seconds()
-	if u.cpu < spareBelow {
-		p.extra = min(p.extra+elapsed/paceRise.Seconds(), maxPace-1)
-	} else {
-		p.extra = max(p.extra-elapsed/paceFall.Seconds(), 0)
-	}
-	rate := floor * float64(e.limits.Chunk) * (1 + p.extra)
-	burst := 1 + int64(rate*paceBurst.Seconds())
-	p.credit, p.at = min(p.credit+int64(rate*elapsed), burst), e.now
-	if !e.cellBusy() {
-		p.extra, p.credit = 0, burst
-	}
+func (e *Engine) earn(p *rate.Pace, floor float64, u wire.Usage) {
+	p.Earn(e.now, floor*float64(e.limits.Chunk), u.CPU < spareBelow, e.cellBusy())
 }
 
 // NoteCPU tells the engine what share of the node's CPU was in use lately.
-func (e *Engine) NoteCPU(share float64) { e.counters.usage.cpu = uint64(100 * share) }
+func (e *Engine) NoteCPU(share float64) { e.counters.usage.CPU = uint64(100 * share) }
 
 // mayReplay reports whether a replay that nobody waits for may start. It yields to those that
 // somebody does wait for, but not so long that the log fills.
 func (e *Engine) mayReplay(g *group) bool {
 	e.earn(&e.replays, replayFloor, e.counters.usage)
 	return e.logFilling() || e.holdsLogBack(g) ||
-		e.replays.credit > 0 && (len(e.hurried.groups) == 0 || e.files.working == 0)
+		e.replays.HasCredit() && (len(e.hurried.groups) == 0 || e.files.working == 0)
 }
 
 // holdsLogBack reports whether the log will fill unless g's file is soon replayed and synced.

@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
 // PeerState is what a node thinks of another. It guides routing and elections, never safety.
@@ -33,11 +36,11 @@ type peer struct {
 	name string
 
 	// witnessed is its last standing that this node has seen, and saved the last one in the log.
-	witnessed, saved standing
+	witnessed, saved witness.Standing
 	// syncedAt is when witnessed last moved.
 	syncedAt time.Duration
 	// vouched is its memory of this node, found true. answered says that it has been asked.
-	vouched  standing
+	vouched  witness.Standing
 	answered bool
 	// challenged is the last of its boots that was asked at once to vouch for witnessed.
 	challenged uint64
@@ -51,8 +54,8 @@ type peer struct {
 	// heard says that a frame came at heardAt, with these two, and the link has not broken since.
 	heard   bool
 	heardAt time.Duration
-	flags   flags
-	usage   usage
+	flags   wire.Flags
+	usage   wire.Usage
 	// mutedUntil keeps the last frames of a dead process from bringing it back to life.
 	mutedUntil time.Duration
 	// view is the verdict that the groups have last been told.
@@ -142,11 +145,11 @@ func (e *Engine) LinkBroke(node string) {
 func (p *peer) watched() bool { return p.groups > 0 || p.mate }
 
 // holds reports whether the peer is still the node that was given a replica.
-func (p *peer) holds(m Member) bool { return p.witnessed.incarnation == m.Incarnation }
+func (p *peer) holds(m Member) bool { return p.witnessed.Incarnation == m.Incarnation }
 
 // hear takes a frame's header and reports whether its items count.
-func (e *Engine) hear(p *peer, h header) bool {
-	if h.flags&flagWatching != 0 {
+func (e *Engine) hear(p *peer, h wire.Header) bool {
+	if h.Flags&wire.FlagWatching != 0 {
 		p.askedAt = e.now
 	}
 	before := p.witnessed
@@ -158,15 +161,15 @@ func (e *Engine) hear(p *peer, h header) bool {
 	if !trusted {
 		return false
 	}
-	if e.now >= p.mutedUntil || p.view.boot != h.sender.boot {
-		p.pingNow = p.pingNow || !p.heard || p.view.boot != h.sender.boot
-		if h.flags&^p.flags&flagSlow != 0 {
+	if e.now >= p.mutedUntil || p.view.boot != h.Sender.Boot {
+		p.pingNow = p.pingNow || !p.heard || p.view.boot != h.Sender.Boot
+		if h.Flags&^p.flags&wire.FlagSlow != 0 {
 			e.writer.open.aboutGroups = true // a sync shows whether this disk does any better
 		}
-		p.heard, p.heardAt, p.flags, p.usage = true, e.now, h.flags, h.usage
+		p.heard, p.heardAt, p.flags, p.usage = true, e.now, h.Flags, h.Usage
 		e.judge(p)
 	}
-	return h.flags&flagStarting == 0
+	return h.Flags&wire.FlagStarting == 0
 }
 
 func (e *Engine) tickPeers() {
@@ -190,7 +193,7 @@ func (e *Engine) tickPeers() {
 }
 
 func (p *peer) patience() time.Duration {
-	return silentAfter + restPause*time.Duration(bit(p.flags&flagResting != 0))
+	return silentAfter + restPause*time.Duration(bit(p.flags&wire.FlagResting != 0))
 }
 
 // suspect takes another node's word that a peer is silent, if this one was about to say the same.
@@ -204,10 +207,10 @@ func (e *Engine) suspect(p *peer) {
 
 // judge forms a view of the peer, and has the groups act on a change.
 func (e *Engine) judge(p *peer) {
-	was, view := p.view, peerView{boot: p.witnessed.boot, full: p.flags&flagFull != 0}
-	view.reachable = p.heard && p.flags&(flagHearsYou|flagStarting) == flagHearsYou
-	view.jammed = p.flags&flagJammed != 0
-	view.healthy = view.reachable && (p.flags&flagStalled == 0 || e.shaky())
+	was, view := p.view, peerView{boot: p.witnessed.Boot, full: p.flags&wire.FlagFull != 0}
+	view.reachable = p.heard && p.flags&(wire.FlagHearsYou|wire.FlagStarting) == wire.FlagHearsYou
+	view.jammed = p.flags&wire.FlagJammed != 0
+	view.healthy = view.reachable && (p.flags&wire.FlagStalled == 0 || e.shaky())
 	if p.view = view; view.reachable != was.reachable {
 		p.viewSince = e.now
 	}
@@ -247,33 +250,33 @@ func (e *Engine) publish(p *peer, state PeerState) {
 // cellBusy reports whether this node or a peer serves enough writes to be worth sparing.
 func (e *Engine) cellBusy() bool {
 	return e.Busy() || slices.ContainsFunc(e.peers.list, func(p *peer) bool {
-		return p.heard && p.flags&flagBusy != 0
+		return p.heard && p.flags&wire.FlagBusy != 0
 	})
 }
 
 // send queues a message for another replica of g. One for a node out of reach is dropped.
-func (e *Engine) send(g *group, to uint64, body body) {
+func (e *Engine) send(g *group, to uint64, body wire.Body) {
 	if p := g.peerOf(to); p != nil {
-		p.send(item{g.id, g.replica, to, body})
+		p.send(wire.Item{Group: g.id, From: g.replica, To: to, Body: body})
 	}
 }
 
-func (e *Engine) reply(p *peer, to item, body body) {
-	p.send(item{to.group, to.to, to.from, body})
+func (e *Engine) reply(p *peer, to wire.Item, body wire.Body) {
+	p.send(wire.Item{Group: to.Group, From: to.To, To: to.From, Body: body})
 }
 
-func (p *peer) send(it item) {
+func (p *peer) send(it wire.Item) {
 	if p.view.reachable {
-		p.out = it.append(p.out)
+		p.out = it.Append(p.out)
 	}
 }
 
-func (e *Engine) ownFlags() flags {
-	return flagStarting*flags(bit(!e.serving())) |
+func (e *Engine) ownFlags() wire.Flags {
+	return wire.FlagStarting.If(!e.serving()) |
 		e.diskFlags() |
-		flagLeaving*flags(bit(e.leaving)) |
-		flagResting*flags(bit(e.peers.nextPing-e.now > pingEvery)) |
-		flagBusy*flags(bit(e.Busy()))
+		wire.FlagLeaving.If(e.leaving) |
+		wire.FlagResting.If(e.peers.nextPing-e.now > pingEvery) |
+		wire.FlagBusy.If(e.Busy())
 }
 
 func (e *Engine) sendFrames() {
@@ -283,9 +286,12 @@ func (e *Engine) sendFrames() {
 		if e.self.retiring || len(p.out) == 0 && !p.pingNow {
 			continue
 		}
-		h := header{own, e.self.standing, p.witnessed, p.vouched, e.counters.usage}
-		h.flags |= flagHearsYou*flags(bit(p.heard)) | flagWatching*flags(bit(p.watched()))
-		e.scratch = h.append(e.scratch[:0])
+		h := wire.Header{
+			Flags: own, Sender: e.self.Standing, Remembered: p.witnessed, Vouched: p.vouched,
+			Usage: e.counters.usage,
+		}
+		h.Flags |= wire.FlagHearsYou.If(p.heard) | wire.FlagWatching.If(p.watched())
+		e.scratch = h.Append(e.scratch[:0])
 		e.env.Send(p.name, e.scratch, p.out)
 		p.out, p.pingNow = p.out[:0], false
 		if cap(p.out) > keptBuffer {

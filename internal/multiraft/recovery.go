@@ -4,6 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -29,21 +33,13 @@ const (
 	offerEvery = time.Second
 )
 
-type priority uint8
-
-const (
-	priorityEndangered priority = iota // the group has no quorum without this replica
-	priorityBusy
-	priorityQuiet
-)
-
 type recovery struct {
 	group, replica uint64
 	// The leader that last offered it.
 	leader   uint64
 	peer     *peer
 	term     uint64
-	priority priority
+	priority wire.Priority
 	left     int64
 	over     bool
 
@@ -57,7 +53,7 @@ type recovery struct {
 	after uint64
 
 	// While a file arrives: its description, its place, and how much of it is there.
-	copy       *fileCopy
+	copy       *wire.FileCopy
 	generation uint32
 	stage      *pages.Stage
 	offset     int64
@@ -68,7 +64,7 @@ type recoveryQueue struct {
 	// byGroup holds every recovery, waiting or running; so there is at most one per group.
 	byGroup map[uint64]*recovery
 	running []*recovery
-	pace    pace
+	pace    rate.Pace
 	// turn is the peer, in peerTable.list, whose waiting recoveries are looked at first.
 	turn int
 }
@@ -77,8 +73,8 @@ type recoveryQueue struct {
 // cost of a node's return is spread evenly, whichever offers came first.
 type supplier struct {
 	// waiting may still list a recovery that has since started, moved up or changed its peer.
-	waiting [priorityQuiet + 1][]*recovery
-	pace    pace
+	waiting [wire.PriorityQuiet + 1][]*recovery
+	pace    rate.Pace
 }
 
 func (e *Engine) endRecoveries() {
@@ -91,31 +87,31 @@ func (e *Engine) endRecoveries() {
 	}
 }
 
-func (e *Engine) receiveOffer(p *peer, it item, o offer) {
-	g := e.groups[it.group]
-	if g != nil && g.replica < it.to {
+func (e *Engine) receiveOffer(p *peer, it wire.Item, o wire.Offer) {
+	g := e.groups[it.Group]
+	if g != nil && g.replica < it.To {
 		// A node has one member of a group at a time, so the old one has been removed.
 		e.destroy(g, nil)
 		g = nil
 	}
-	if e.founding[it.group] ||
-		g != nil && (g.replica != it.to || g.frozen || o.term < g.hard.Term) {
+	if e.founding[it.Group] ||
+		g != nil && (g.replica != it.To || g.frozen || o.Term < g.hard.Term) {
 		return
 	}
 	q := &e.recoveries
-	r := q.byGroup[it.group]
+	r := q.byGroup[it.Group]
 	if r != nil && r.id != 0 {
 		return
 	}
 	if r == nil {
-		r = &recovery{group: it.group, priority: o.priority}
-		q.byGroup[it.group] = r
+		r = &recovery{group: it.Group, priority: o.Priority}
+		q.byGroup[it.Group] = r
 	}
-	if r.peer != p || o.priority < r.priority {
-		r.priority = o.priority
+	if r.peer != p || o.Priority < r.priority {
+		r.priority = o.Priority
 		p.supplier.waiting[r.priority] = append(p.supplier.waiting[r.priority], r)
 	}
-	r.replica, r.leader, r.peer, r.term, r.left = it.to, it.from, p, o.term, o.bytes
+	r.replica, r.leader, r.peer, r.term, r.left = it.To, it.From, p, o.Term, o.Bytes
 }
 
 func (e *Engine) scheduleRecoveries() {
@@ -135,45 +131,46 @@ func (e *Engine) scheduleRecoveries() {
 			e.endRecovery(r)
 		}
 	}
-	for e.startRecovery(priorityEndangered) {
+	for e.startRecovery(wire.PriorityEndangered) {
 	}
 	// One slot is kept for quiet groups, so that busy ones cannot starve them.
-	if !slices.ContainsFunc(q.running, func(r *recovery) bool { return r.priority == priorityQuiet }) {
-		e.startRecovery(priorityQuiet)
+	quiet := func(r *recovery) bool { return r.priority == wire.PriorityQuiet }
+	if !slices.ContainsFunc(q.running, quiet) {
+		e.startRecovery(wire.PriorityQuiet)
 	}
-	for e.startRecovery(priorityBusy) {
+	for e.startRecovery(wire.PriorityBusy) {
 	}
-	for !e.busyOnesWait() && e.startRecovery(priorityQuiet) {
+	for !e.busyOnesWait() && e.startRecovery(wire.PriorityQuiet) {
 	}
 }
 
 func (e *Engine) busyOnesWait() bool {
 	return slices.ContainsFunc(e.peers.list,
-		func(p *peer) bool { return len(p.supplier.waiting[priorityBusy]) > 0 })
+		func(p *peer) bool { return len(p.supplier.waiting[wire.PriorityBusy]) > 0 })
 }
 
-func (e *Engine) mayPull(p *peer, class priority) bool {
-	paid := e.recoveries.pace.credit > 0 && p.supplier.pace.credit > 0
-	return (paid || class == priorityEndangered) && e.log.Buffered() < maxUnsynced/4
+func (e *Engine) mayPull(p *peer, class wire.Priority) bool {
+	paid := e.recoveries.pace.HasCredit() && p.supplier.pace.HasCredit()
+	return (paid || class == wire.PriorityEndangered) && e.log.Buffered() < maxUnsynced/4
 }
 
 // hasSlot reports whether another recovery of a class may start from a peer.
-func (e *Engine) hasSlot(p *peer, class priority) bool {
+func (e *Engine) hasSlot(p *peer, class wire.Priority) bool {
 	running := e.recoveries.running
-	if class == priorityEndangered {
+	if class == wire.PriorityEndangered {
 		return len(running) < 2*recoverySlots
 	}
 	all, busy := 0, 0
 	for _, r := range running {
 		all += int(bit(r.peer == p))
-		busy += int(bit(r.peer == p && r.priority == priorityBusy))
+		busy += int(bit(r.peer == p && r.priority == wire.PriorityBusy))
 	}
 	return len(running) < recoverySlots && !e.full.Load() && e.mayPull(p, class) &&
-		(!e.cellBusy() || all < supplySlots && (class == priorityQuiet || busy < busySlots))
+		(!e.cellBusy() || all < supplySlots && (class == wire.PriorityQuiet || busy < busySlots))
 }
 
 // startRecovery starts one of a class, taking the peers in turn, and reports whether it could.
-func (e *Engine) startRecovery(class priority) bool {
+func (e *Engine) startRecovery(class wire.Priority) bool {
 	q := &e.recoveries
 	for i := range e.peers.list {
 		at := (q.turn + i) % len(e.peers.list)
@@ -194,16 +191,16 @@ func (e *Engine) startRecovery(class priority) bool {
 
 func (e *Engine) pull(r *recovery) {
 	g := e.groups[r.group]
-	request := pull{id: r.id, needFile: true, blank: g == nil, offset: r.offset}
+	request := wire.Pull{ID: r.id, NeedFile: true, Blank: g == nil, Offset: r.offset}
 	if g != nil && r.copy == nil {
 		// Committed entries are the only ones that are sure to match the leader's.
-		request.after, request.needFile = max(r.after, g.hard.Commit), g.file.damaged
+		request.After, request.NeedFile = max(r.after, g.hard.Commit), g.file.damaged
 	}
 	if g != nil && g.file.damaged {
 		e.writer.lagSeenAt = e.now // the copy is of use only with the entries that arrive meanwhile
 	}
 	r.due, r.deadline = false, e.now+pullWait
-	r.peer.send(item{r.group, r.replica, r.leader, request})
+	r.peer.send(wire.Item{Group: r.group, From: r.replica, To: r.leader, Body: request})
 }
 
 // keepsTailForCopy reports whether a damaged replica holds on to the entries that arrive while its
@@ -212,12 +209,12 @@ func (e *Engine) pull(r *recovery) {
 func (e *Engine) keepsTailForCopy(g *group) bool {
 	q, most := &e.recoveries, min(keptChunks*e.limits.Chunk, int(e.limits.Segment))
 	r := q.byGroup[g.id]
-	return r != nil && r.id != 0 && g.tail.bytes < most/len(q.running)
+	return r != nil && r.id != 0 && g.tail.Bytes() < most/len(q.running)
 }
 
 func (e *Engine) charge(r *recovery, bytes int) {
-	e.recoveries.pace.credit -= int64(bytes)
-	r.peer.supplier.pace.credit -= int64(bytes)
+	e.recoveries.pace.Pay(bytes)
+	r.peer.supplier.pace.Pay(bytes)
 	e.counters.recovered(e.now, bytes)
 }
 
@@ -229,39 +226,39 @@ func (e *Engine) answered(group, id uint64) *recovery {
 	return nil
 }
 
-func (e *Engine) receiveDecline(it item, d decline) {
-	if r := e.answered(it.group, d.id); r != nil {
+func (e *Engine) receiveDecline(it wire.Item, d wire.Decline) {
+	if r := e.answered(it.Group, d.ID); r != nil {
 		e.endRecovery(r)
 	}
 }
 
-func (e *Engine) receiveLogPiece(g *group, p *peer, piece logPiece) {
-	r, m := e.answered(g.id, piece.id), piece.message.Message
+func (e *Engine) receiveLogPiece(g *group, p *peer, piece wire.LogPiece) {
+	r, m := e.answered(g.id, piece.ID), piece.Message.Message
 	if r == nil || r.copy != nil {
 		return
 	}
 	e.receiveRaft(g, p, m)
-	e.charge(r, dataBytes(m.Entries))
-	r.after, r.left, r.due = m.GetIndex()+uint64(len(m.Entries)), piece.left, true
-	if piece.left == 0 || m.GetTerm() != r.term || e.congested(g) && !g.opensTerm(m) {
+	e.charge(r, entries.DataBytes(m.Entries))
+	r.after, r.left, r.due = m.GetIndex()+uint64(len(m.Entries)), piece.Left, true
+	if piece.Left == 0 || m.GetTerm() != r.term || e.congested(g) && !g.opensTerm(m) {
 		e.endRecovery(r)
 	}
 }
 
-func (e *Engine) receiveFilePiece(it item, piece filePiece) {
-	r := e.answered(it.group, piece.id)
-	if r == nil || piece.offset != r.offset || r.copy != nil && r.copy.index != piece.copy.index {
+func (e *Engine) receiveFilePiece(it wire.Item, piece wire.FilePiece) {
+	r := e.answered(it.Group, piece.ID)
+	if r == nil || piece.Offset != r.offset || r.copy != nil && r.copy.Index != piece.Copy.Index {
 		return
 	}
 	if r.copy == nil {
-		r.copy, r.generation = &piece.copy, e.rand.Uint32()
-		e.recoveries.pace.credit -= int64(e.limits.Chunk) // however small it is, it takes syncs
+		r.copy, r.generation = &piece.Copy, e.rand.Uint32()
+		e.recoveries.pace.Pay(e.limits.Chunk) // however small it is, it takes syncs
 	}
-	e.charge(r, len(piece.data))
-	r.offset += int64(len(piece.data))
-	r.left, r.deadline, r.writing = r.copy.version.Size-r.offset, 0, true
+	e.charge(r, len(piece.Data))
+	r.offset += int64(len(piece.Data))
+	r.left, r.deadline, r.writing = r.copy.Version.Size-r.offset, 0, true
 
-	dir, last := replicaPath(r.group, r.replica, r.generation), r.left <= 0
+	dir, last := datadir.Replica(r.group, r.replica, r.generation), r.left <= 0
 	var version pages.Version
 	stage := r.stage
 	e.background(func() (err error) {
@@ -270,14 +267,14 @@ func (e *Engine) receiveFilePiece(it item, piece filePiece) {
 				return err
 			}
 		}
-		if _, err = stage.Write(piece.data); err == nil && last {
+		if _, err = stage.Write(piece.Data); err == nil && last {
 			version, err = stage.Finish()
 		}
 		return err
 	}, func(err error) {
 		r.stage, r.writing = stage, false
 		switch {
-		case r.over || err != nil || last && (version != r.copy.version || !e.installCopy(r)):
+		case r.over || err != nil || last && (version != r.copy.Version || !e.installCopy(r)):
 			e.endRecovery(r)
 		case !last:
 			r.due = true

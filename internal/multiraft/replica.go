@@ -1,12 +1,14 @@
 package multiraft
 
 import (
-	"fmt"
 	"io"
 	"math"
-	"path"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -25,12 +27,12 @@ const foundingGrace = time.Minute
 // nil. It must be called at most once per node and group: a second call could bring back a voter
 // that has forgotten its votes. With campaign, the replica stands for election at once.
 func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done func(error)) {
-	self := c.memberAt(e.name)
+	self := c.MemberAt(e.name)
 	switch {
 	case e.closed != nil || e.self.retiring:
 		done(ErrStopped)
 		return
-	case self == nil || self.Incarnation != e.self.incarnation:
+	case self == nil || self.Incarnation != e.self.Incarnation:
 		done(ErrIncarnation)
 		return
 	case e.groups[id] != nil || e.founding[id] || e.recoveries.byGroup[id] != nil:
@@ -40,12 +42,12 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 		done(ErrDiskFull)
 		return
 	}
-	first := fileCopy{index: 1, term: 1, config: foundingConfig(c)}
+	first := wire.FileCopy{Index: 1, Term: 1, Config: roster.Founding(c)}
 	generation := e.rand.Uint32()
-	dir := replicaPath(id, self.Replica, generation)
+	dir := datadir.Replica(id, self.Replica, generation)
 	e.founding[id] = true
 	e.background(func() (err error) {
-		first.version, err = e.stageFirstFile(dir, c.Name, file)
+		first.Version, err = e.stageFirstFile(dir, c.Name, file)
 		return err
 	}, func(err error) {
 		if err == nil && (e.closed != nil || e.self.retiring) {
@@ -68,16 +70,6 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 			done(err)
 		})
 	})
-}
-
-func foundingConfig(c Config) Config {
-	c = c.clone()
-	c.Index, c.Want = 0, nil
-	for _, m := range c.Members {
-		c.NextReplica = max(c.NextReplica, m.Replica+1)
-		c.Want = append(c.Want, m.Node)
-	}
-	return c
 }
 
 func (e *Engine) stageFirstFile(dir, name string, file io.Reader) (pages.Version, error) {
@@ -104,9 +96,9 @@ func (e *Engine) stageFirstFile(dir, name string, file io.Reader) (pages.Version
 
 // installCopy installs the file that a recovery has staged, and reports whether it could.
 func (e *Engine) installCopy(r *recovery) bool {
-	g, self := e.groups[r.group], r.copy.config.member(r.replica)
+	g, self := e.groups[r.group], r.copy.Config.Member(r.replica)
 	switch {
-	case !e.serving() || self == nil || self.Incarnation != e.self.incarnation:
+	case !e.serving() || self == nil || self.Incarnation != e.self.Incarnation:
 		return false
 	case g == nil:
 		// Only a learner may start from nothing.
@@ -116,7 +108,7 @@ func (e *Engine) installCopy(r *recovery) bool {
 		g = e.addGroup(r.group, r.replica)
 	case g.replica != r.replica || g.frozen || g.lead != nil:
 		return false
-	case r.copy.index <= g.applied && (!g.file.damaged || r.copy.index+1 < g.first()):
+	case r.copy.Index <= g.applied && (!g.file.damaged || r.copy.Index+1 < g.first()):
 		return false // it is of no use, or the entries that follow it are gone
 	}
 	r.stage = nil
@@ -127,34 +119,36 @@ func (e *Engine) installCopy(r *recovery) bool {
 }
 
 // install takes steps 2 to 4 for a staged file.
-func (e *Engine) install(g *group, c fileCopy, generation uint32, staged bool, done func(error)) {
+func (e *Engine) install(
+	g *group, c wire.FileCopy, generation uint32, staged bool, done func(error),
+) {
 	old := g.file
 	e.closeStore(old)
 	e.halt(g, &NotLeaderError{})
-	g.file = newReplicaFile(generation, c.index, c.version)
-	if old == nil || c.config.Index > g.config.Index {
-		e.setConfig(g, c.config)
+	g.file = newReplicaFile(generation, c.Index, c.Version)
+	if old == nil || c.Config.Index > g.config.Index {
+		e.setConfig(g, c.Config)
 	}
-	if g.hard.Term < c.term {
-		g.hard.Term, g.hard.Vote = c.term, 0
+	if g.hard.Term < c.Term {
+		g.hard.Term, g.hard.Vote = c.Term, 0
 	}
-	g.hard.Commit, g.applied = max(g.hard.Commit, c.index), max(g.applied, c.index)
+	g.hard.Commit, g.applied = max(g.hard.Commit, c.Index), max(g.applied, c.Index)
 
-	base := g.base(c.index, c.term)
+	base := g.base(c.Index, c.Term)
 	if g.log == nil {
 		g.log = e.log.Create(g.id, base, g.hard)
-	} else if term, ok := g.log.Term(c.index); ok && term == c.term {
+	} else if term, ok := g.log.Term(c.Index); ok && term == c.Term {
 		g.log.SetBase(base)
-	} else if term, ok := g.term(c.index); ok && term == c.term {
+	} else if term, ok := g.term(c.Index); ok && term == c.Term {
 		// The log has turned over while the copy came. One batch takes both changes, so no crash
 		// loses an entry that was acknowledged.
-		since := g.tail.slice(c.index+1, g.log.Last()+1, math.MaxUint64)
+		since := g.tail.Slice(c.Index+1, g.log.Last()+1, math.MaxUint64)
 		g.log.Reset(base)
 		e.appendToLog(g, since)
 	} else {
 		// The copy is committed, so whatever disagrees with it never can be.
 		g.log.Reset(base)
-		g.tail = tail{}
+		g.tail = entries.Tail{}
 	}
 	e.saveState(g)
 	dir, name := g.dir(g.file), g.config.Name
@@ -170,7 +164,9 @@ func (e *Engine) install(g *group, c fileCopy, generation uint32, staged bool, d
 		e.background(func() error { return e.pool.Install(dir, name) }, func(error) {
 			// If the rename failed, the first use of the file tries it again.
 			e.files.removing--
-			e.dropRetired(g)
+			if obsolete, ok := e.dir.Replaced(g.id); ok {
+				e.removeDir(obsolete)
+			}
 			e.thaw(g, done)
 		})
 	})
@@ -193,19 +189,6 @@ func (e *Engine) thaw(g *group, done func(error)) {
 	}
 	e.counters.changes++
 	done(nil)
-}
-
-// dropRetired removes the file that a retired identity had of a group, now that there is a new one.
-func (e *Engine) dropRetired(g *group) {
-	name := fmt.Sprintf("%016x", g.id)
-	if !e.files.retired[name] {
-		return
-	}
-	delete(e.files.retired, name)
-	if len(e.files.retired) == 0 {
-		name = ""
-	}
-	e.removeDir(path.Join(retiredDir, name))
 }
 
 // AnyReplica tells Destroy that the whole group is gone.
@@ -263,8 +246,8 @@ func (e *Engine) Rescue(id uint64, done func(error)) {
 		return
 	}
 	e.halt(g, &NotLeaderError{})
-	next := g.config.clone()
-	next.Members = []Member{{g.replica, e.name, e.self.incarnation, false}}
+	next := g.config.Clone()
+	next.Members = []Member{{Replica: g.replica, Node: e.name, Incarnation: e.self.Incarnation}}
 	next.Index, next.NextReplica = g.log.Last()+1, next.NextReplica+leap
 	if !g.wants(e.name) {
 		next.Want = append(next.Want[min(1, len(next.Want)):], e.name)

@@ -57,8 +57,6 @@ type fileScheduler struct {
 	spaceAt       time.Duration
 	checkingSpace bool
 	complainAt    time.Duration
-	// retired names the groups of which a retired identity has left a file.
-	retired map[string]bool
 }
 
 type nominee struct {
@@ -297,7 +295,7 @@ func (e *Engine) rest(g *group, idle bool) {
 		e.saveBase(g, index)
 	}
 	e.carryForward(g)
-	if idle && f.unit.inUnit() && e.log.Full(0) {
+	if idle && f.unit.InUnit() && e.log.Full(0) {
 		e.doubt(g) // if the group is gone, the rest of the unit will never come
 	}
 	if !idle || g.lead != nil && (g.lead.tenure != nil || e.awake.has(g)) ||
@@ -306,7 +304,7 @@ func (e *Engine) rest(g *group, idle bool) {
 	}
 	e.closeStore(f)
 	e.trimTail(g, 0)
-	if len(g.tail.entries) == 0 && g.log.Age() == 0 && (g.lead != nil || e.unloadRaft(g)) {
+	if g.tail.Len() == 0 && g.log.Age() == 0 && (g.lead != nil || e.unloadRaft(g)) {
 		e.dirty.remove(g)
 	}
 }
@@ -326,7 +324,8 @@ func (e *Engine) carryForward(g *group) {
 	}
 	f.carriedFirst, f.carriedAt = first, s.carried
 	before := e.log.Buffered()
-	e.appendToLog(g, slices.Concat(f.unit.entries, g.tail.slice(g.applied+1, end, math.MaxUint64)))
+	unapplied := g.tail.Slice(g.applied+1, end, math.MaxUint64)
+	e.appendToLog(g, slices.Concat(f.unit.Unfinished(), unapplied))
 	e.saveState(g)
 	s.carried += int64(e.log.Buffered() - before)
 }

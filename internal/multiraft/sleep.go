@@ -1,6 +1,10 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
 
 // A group is ticked only while it is awake, and it is awake only while a tick could help it: a
 // leader until its followers are level, a follower while it looks for a leader. What is not urgent
@@ -89,7 +93,7 @@ func (e *Engine) reportDamage(g *group) {
 		return
 	}
 	if e.leaderOf(g) != nil && e.recoveries.byGroup[g.id] == nil {
-		e.send(g, g.follows.replica, probe{})
+		e.send(g, g.follows.replica, wire.Probe{})
 	}
 	e.remind(g, offerEvery)
 }

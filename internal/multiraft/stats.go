@@ -1,8 +1,11 @@
 package multiraft
 
 import (
-	"math"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 // Status is one replica's own view of its group. Asking for it wakes nothing.
@@ -56,33 +59,11 @@ type Stats struct {
 	Busy bool
 }
 
-// decayingRate estimates events per second over the last few seconds.
-type decayingRate struct {
-	rate float64
-	at   time.Duration
-}
-
-const rateMemory = 4 * time.Second
-
-func (r *decayingRate) value(now time.Duration) float64 {
-	if r.rate == 0 {
-		return 0
-	}
-	return r.rate * math.Exp(float64(r.at-now)/float64(rateMemory))
-}
-
-func (r *decayingRate) add(now time.Duration, events float64) {
-	if now-r.at >= tick {
-		r.rate, r.at = r.value(now), now
-	}
-	r.rate += events / rateMemory.Seconds()
-}
-
 type counters struct {
 	rounds, logSyncs, logEntries, recoveredBytes uint64
 	elections, handovers                         uint64
 	logSyncTime                                  time.Duration
-	recovery                                     decayingRate
+	recovery                                     rate.Meter
 
 	// writers counts the groups with a client's entry in the current window, which ends at
 	// windowEnd; lastWriters is the count of the one before.
@@ -91,7 +72,7 @@ type counters struct {
 
 	// calls counts those that this node has run in the current window.
 	calls uint64
-	usage usage
+	usage wire.Usage
 
 	// changes counts events that may have changed census, which is current as of censusAt.
 	changes, censusAt uint64
@@ -111,14 +92,14 @@ func (c *counters) note(g *group, now time.Duration) {
 func (c *counters) tick(now time.Duration) {
 	if now >= c.windowEnd {
 		elapsed := now - c.windowEnd + writerWindow
-		c.usage.calls, c.calls = c.calls*uint64(time.Second)/uint64(elapsed), 0
+		c.usage.Calls, c.calls = c.calls*uint64(time.Second)/uint64(elapsed), 0
 		c.lastWriters, c.writers, c.windowEnd = c.writers, 0, now+writerWindow
 	}
 }
 
 func (c *counters) recovered(now time.Duration, bytes int) {
 	c.recoveredBytes += uint64(bytes)
-	c.recovery.add(now, float64(bytes))
+	c.recovery.Add(now, float64(bytes))
 }
 
 // busy reports whether so many groups are being written that batching them pays.
@@ -153,7 +134,7 @@ func (e *Engine) status(g *group) Status {
 		}
 	}
 	if g.lead != nil {
-		s.Leader, s.Load = e.name, g.lead.load.value(e.now)
+		s.Leader, s.Load = e.name, g.lead.load.Value(e.now)
 	} else if p := e.leaderOf(g); p != nil {
 		s.Leader = p.name
 	}
@@ -177,15 +158,15 @@ func (e *Engine) Stats() Stats {
 	for _, g := range e.dirty.groups {
 		s.Replaying += int(bit(!g.file.damaged && g.file.fed < g.applied))
 		if g.lead != nil {
-			s.Load += g.lead.load.value(e.now)
+			s.Load += g.lead.load.Value(e.now)
 		}
 	}
 	s.Recovering, s.RecoveredBytes = len(e.recoveries.byGroup), c.recoveredBytes
 	for _, r := range e.recoveries.byGroup {
 		s.RecoveryBytes += r.left
 	}
-	if rate := c.recovery.value(e.now); rate >= 1 {
-		seconds := min(float64(s.RecoveryBytes)/rate, 1e6)
+	if speed := c.recovery.Value(e.now); speed >= 1 {
+		seconds := min(float64(s.RecoveryBytes)/speed, 1e6)
 		s.RecoveryLeft = time.Duration(seconds * float64(time.Second))
 	}
 	return s
@@ -209,3 +190,6 @@ func (e *Engine) census() (s Stats) {
 	}
 	return s
 }
+
+// bit counts a truth value.
+func bit(set bool) uint64 { return codec.Bit(set) }

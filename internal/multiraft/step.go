@@ -6,6 +6,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -23,10 +25,10 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 	case pb.MsgApp:
 		e.follow(g, p, m)
 		if len(m.Entries) > 0 && e.congested(g) && !g.opensTerm(m) {
-			e.writer.health.jammedUntil = e.now + jammedFor
+			e.health.Jam(e.now)
 			return
 		}
-		e.writer.incoming += dataBytes(m.Entries)
+		e.writer.incoming += entries.DataBytes(m.Entries)
 	case pb.MsgHeartbeat:
 		if m.GetTerm() >= g.hard.Term && m.GetCommit() > g.log.Last() {
 			// A leader's heartbeat commits only what this replica has acknowledged.
@@ -51,7 +53,7 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 // congested reports whether the log has no room for more of g's entries. A unit that has begun is
 // let through once all before it is checkpointed, because no more can be freed until it ends.
 func (e *Engine) congested(g *group) bool {
-	holdsLog := g.file.unit.inUnit() && g.file.lastDelta <= g.log.Base().Index
+	holdsLog := g.file.unit.InUnit() && g.file.lastDelta <= g.log.Base().Index
 	return e.log.Buffered() > maxUnsynced || e.log.Full(e.writer.incoming) && !holdsLog
 }
 
@@ -117,7 +119,7 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 			e.whenSaved(g, m)
 		case pb.MsgApp:
 			if g.lead == nil || e.worthSending(g, m, before.Commit) {
-				e.send(g, m.GetTo(), raftMessage{m})
+				e.send(g, m.GetTo(), wire.RaftMessage{Message: m})
 			}
 		case pb.MsgReadIndex, pb.MsgTransferLeader:
 			// Raft stepped down earlier in the round, and would forward these to the new leader.
@@ -125,7 +127,7 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 			m.Commit, m.Reject = new(g.hard.Commit), new(g.file.damaged)
 			fallthrough
 		default:
-			e.send(g, m.GetTo(), raftMessage{m})
+			e.send(g, m.GetTo(), wire.RaftMessage{Message: m})
 		}
 	}
 	if g.lead != nil {
@@ -136,7 +138,7 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 // deliver passes on a message that had to wait for the log.
 func (e *Engine) deliver(g *group, m *pb.Message) {
 	if m.GetTo() != g.replica {
-		e.send(g, m.GetTo(), raftMessage{m})
+		e.send(g, m.GetTo(), wire.RaftMessage{Message: m})
 		return
 	}
 	e.step(g, m)
@@ -189,8 +191,8 @@ func (e *Engine) trimTail(g *group, count int) {
 		index = g.file.whole
 	}
 	if lead := g.lead; lead != nil && e.now < lead.keepUntil &&
-		g.tail.bytes < keptChunks*e.limits.Chunk/max(1, len(e.supplies)) {
+		g.tail.Bytes() < keptChunks*e.limits.Chunk/max(1, len(e.supplies)) {
 		index = min(index, lead.keepAfter)
 	}
-	g.tail.trim(index, count)
+	g.tail.Trim(index, count)
 }

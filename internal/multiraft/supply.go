@@ -8,6 +8,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -26,7 +28,7 @@ const (
 type supply struct {
 	id       uint64
 	g        *group
-	copy     fileCopy
+	copy     wire.FileCopy
 	snapshot *pages.Snapshot
 	pulledAt time.Duration
 }
@@ -38,9 +40,11 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 		return false
 	}
 	m.offeredAt = e.now
-	o := offer{term: g.lead.term, priority: priorityQuiet, bytes: g.file.flushedVersion.Size}
+	o := wire.Offer{
+		Term: g.lead.term, Priority: wire.PriorityQuiet, Bytes: g.file.flushedVersion.Size,
+	}
 	if after := progress.Next - 1; !m.absent && !m.damaged && g.logIsCheaper(after) {
-		o.bytes = g.log.Bytes(after+1, g.log.Last()+1)
+		o.Bytes = g.log.Bytes(after+1, g.log.Last()+1)
 	}
 	level := map[uint64]bool{g.replica: true}
 	g.eachFollower(func(other *member, progress tracker.Progress) {
@@ -48,10 +52,10 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 			progress.Next >= g.firstInMemory()
 	})
 	if !m.Learner && !g.hasQuorum(func(m *member) bool { return level[m.Replica] }) {
-		o.priority = priorityEndangered
+		o.Priority = wire.PriorityEndangered
 		e.saveState(g) // the group now depends on this disk, and only a write shows that it hangs
 	} else if e.active(g) {
-		o.priority = priorityBusy
+		o.Priority = wire.PriorityBusy
 	}
 	e.send(g, m.Replica, o)
 	return true
@@ -64,34 +68,34 @@ func (g *group) logIsCheaper(after uint64) bool {
 		g.log.Bytes(after+1, g.log.Last()+1) <= g.file.flushedVersion.Size+recoveryCost)
 }
 
-func (e *Engine) receivePull(g *group, p *peer, it item, request pull) {
+func (e *Engine) receivePull(g *group, p *peer, it wire.Item, request wire.Pull) {
 	e.writer.lagSeenAt = e.now
-	answer := func(b body) { e.reply(p, it, b) }
+	answer := func(b wire.Body) { e.reply(p, it, b) }
 	at := slices.IndexFunc(e.supplies,
-		func(s *supply) bool { return s.id == request.id && s.g == g })
+		func(s *supply) bool { return s.id == request.ID && s.g == g })
 	switch {
-	case at >= 0 && request.needFile:
-		e.supplyFile(e.supplies[at], request.offset, answer)
-	case g.lead == nil || g.member(it.from) == nil || request.offset != 0:
-		answer(decline{request.id})
-	case !request.needFile && g.logIsCheaper(request.after):
-		e.supplyLog(g, it.from, request, answer)
+	case at >= 0 && request.NeedFile:
+		e.supplyFile(e.supplies[at], request.Offset, answer)
+	case g.lead == nil || g.member(it.From) == nil || request.Offset != 0:
+		answer(wire.Decline{ID: request.ID})
+	case !request.NeedFile && g.logIsCheaper(request.After):
+		e.supplyLog(g, it.From, request, answer)
 	default:
-		e.startSupply(g, it.from, request, answer)
+		e.startSupply(g, it.From, request, answer)
 	}
 }
 
 // supplyLog answers with an ordinary append, as Raft would if it had the entries in memory.
-func (e *Engine) supplyLog(g *group, to uint64, request pull, answer func(body)) {
-	lead, next := g.lead, request.after+1
-	afterTerm, _ := g.term(request.after)
+func (e *Engine) supplyLog(g *group, to uint64, request wire.Pull, answer func(wire.Body)) {
+	lead, next := g.lead, request.After+1
+	afterTerm, _ := g.term(request.After)
 	send := func(entries []*pb.Entry) {
-		m := newMessage(pb.MsgApp, g.replica, to, lead.term)
-		*m.Index, *m.LogTerm, *m.Commit = request.after, afterTerm, g.hard.Commit
+		m := wire.NewMessage(pb.MsgApp, g.replica, to, lead.term)
+		*m.Index, *m.LogTerm, *m.Commit = request.After, afterTerm, g.hard.Commit
 		m.Entries = entries
-		piece := logPiece{id: request.id, message: raftMessage{m}}
+		piece := wire.LogPiece{ID: request.ID, Message: wire.RaftMessage{Message: m}}
 		if rest := next + uint64(len(entries)); rest <= g.log.Last() {
-			piece.left = 1 + g.log.Bytes(rest, g.log.Last()+1)
+			piece.Left = 1 + g.log.Bytes(rest, g.log.Last()+1)
 		}
 		answer(piece)
 		if e.now < lead.keepUntil {
@@ -103,49 +107,51 @@ func (e *Engine) supplyLog(g *group, to uint64, request pull, answer func(body))
 		e.wake(g)
 	}
 	if next >= g.firstInMemory() {
-		send(g.tail.slice(next, g.log.Last()+1, uint64(e.limits.Chunk)))
+		send(g.tail.Slice(next, g.log.Last()+1, uint64(e.limits.Chunk)))
 		return
 	}
 	read := g.log.Read(next, g.log.Last()+1, e.limits.Chunk)
 	if read == nil {
-		answer(decline{request.id})
+		answer(wire.Decline{ID: request.ID})
 		return
 	}
-	var entries []raftlog.Entry
+	var stored []raftlog.Entry
 	e.background(func() (err error) {
-		entries, err = read.Run()
+		stored, err = read.Run()
 		return err
 	}, func(err error) {
 		switch {
 		case errors.Is(err, raftlog.ErrDamaged):
 			e.retire(0, err)
 		case err != nil || g.lead != lead:
-			answer(decline{request.id})
+			answer(wire.Decline{ID: request.ID})
 		default:
-			send(raftEntries(entries))
+			send(entries.FromLog(stored))
 		}
 	})
 }
 
 // startSupply pins the file.
-func (e *Engine) startSupply(g *group, to uint64, request pull, answer func(body)) {
-	id := request.id
+func (e *Engine) startSupply(g *group, to uint64, request wire.Pull, answer func(wire.Body)) {
+	id := request.ID
 	if g.file.damaged || len(e.supplies) >= maxSupplies {
-		answer(decline{id})
+		answer(wire.Decline{ID: id})
 		return
 	}
 	pin := func(g *group, err error) {
 		if err != nil || g.member(to) == nil || len(e.supplies) >= maxSupplies {
-			answer(decline{id})
+			answer(wire.Decline{ID: id})
 			return
 		}
 		s := &supply{id: id, g: g, snapshot: e.store(g).Pin()}
 		term, _ := g.log.Term(g.file.whole)
-		s.copy = fileCopy{g.file.whole, term, s.snapshot.Version(), g.config}
+		s.copy = wire.FileCopy{
+			Index: g.file.whole, Term: term, Version: s.snapshot.Version(), Config: g.config,
+		}
 		e.supplies = append(e.supplies, s)
 		e.supplyFile(s, 0, answer)
 	}
-	if request.blank {
+	if request.Blank {
 		// A deposed leader must not bring back to life, with nothing in its memory, a replica that
 		// has since voted and been removed.
 		e.awaitCurrent(g.id, needFile, pin)
@@ -155,15 +161,15 @@ func (e *Engine) startSupply(g *group, to uint64, request pull, answer func(body
 	}
 }
 
-func (e *Engine) supplyFile(s *supply, offset int64, answer func(body)) {
-	size := s.copy.version.Size
+func (e *Engine) supplyFile(s *supply, offset int64, answer func(wire.Body)) {
+	size := s.copy.Version.Size
 	if offset < 0 || offset > size {
 		return
 	}
 	s.pulledAt = e.now
 	if lead := s.g.lead; lead != nil {
 		if e.now >= lead.keepUntil {
-			lead.keepAfter = s.copy.index
+			lead.keepAfter = s.copy.Index
 		}
 		lead.keepUntil = e.now + pullWait
 	}
@@ -175,9 +181,9 @@ func (e *Engine) supplyFile(s *supply, offset int64, answer func(body)) {
 		return nil
 	}, func(err error) {
 		if err != nil {
-			answer(decline{s.id})
+			answer(wire.Decline{ID: s.id})
 		} else {
-			answer(filePiece{s.id, s.copy, offset, data})
+			answer(wire.FilePiece{ID: s.id, Copy: s.copy, Offset: offset, Data: data})
 		}
 		if err != nil || offset+int64(len(data)) == size {
 			e.endSupplies(func(other *supply) bool { return other == s })

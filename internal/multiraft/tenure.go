@@ -94,7 +94,7 @@ func (t *Tenure) Commit(delta []byte, done func(error)) {
 		}
 		g.activeAt = e.now
 		calls := max(1, t.calls.Swap(0))
-		g.lead.load.add(e.now, float64(calls))
+		g.lead.load.Add(e.now, float64(calls))
 		e.counters.calls += uint64(calls)
 		e.propose(g, delta, done)
 	})

@@ -10,6 +10,8 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -24,8 +26,6 @@ type logWriter struct {
 	open, writing  sequel
 	// retry writes the sealed batch again, after a full disk.
 	retry func()
-
-	health diskHealth
 
 	// incoming is the entries that Raft has been handed in this round, and the log not yet.
 	incoming int
@@ -71,15 +71,16 @@ type baseRecord struct {
 const baseFormat = 1
 
 func decodeBase(b []byte) (baseRecord, error) {
-	d := decoder{rest: b}
-	d.expectFormat(baseFormat)
-	record := baseRecord{d.uint(), uint32(d.uint()), d.bool(), d.version(), d.config()}
-	return record, d.err
+	d := codec.NewDecoder(b)
+	d.ExpectFormat(baseFormat)
+	record := baseRecord{d.Uint(), uint32(d.Uint()), d.Bool(), d.Version(), roster.Decode(&d)}
+	return record, d.Err()
 }
 
 func (g *group) base(index, term uint64) raftlog.Base {
-	b := appendUints(nil, baseFormat, g.replica, uint64(g.file.generation), bit(g.file.damaged))
-	b = g.config.append(appendVersion(b, g.file.version))
+	b := codec.AppendUints(nil, baseFormat, g.replica, uint64(g.file.generation),
+		codec.Bit(g.file.damaged))
+	b = g.config.Append(codec.AppendVersion(b, g.file.version))
 	return raftlog.Base{Index: index, Term: term, Data: b}
 }
 
@@ -169,10 +170,10 @@ func (e *Engine) writeLog(ticked bool) {
 	}
 	// A batch of nothing but witnessed standings does not move this node's own, or two idle nodes
 	// would keep each other writing for ever.
-	standing := e.self.standing
+	standing := e.self.Standing
 	if w.open.aboutGroups {
-		standing.position++
-		e.log.SetMeta(metaStanding, standing.append(nil))
+		standing.Position++
+		e.log.SetMeta(metaStanding, standing.Append(nil))
 	}
 	e.saveWitnessed()
 	batch := e.log.Seal()
@@ -181,7 +182,7 @@ func (e *Engine) writeLog(ticked bool) {
 	}
 	w.sealed, w.sealedAt, w.sealedIn = w.sealed+1, e.now, e.counters.rounds
 	w.open, w.writing = w.writing, w.open
-	e.writeBatch(batch, standing.position)
+	e.writeBatch(batch, standing.Position)
 }
 
 func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
@@ -194,12 +195,12 @@ func (e *Engine) writeBatch(batch *raftlog.Batch, position uint64) {
 			e.stop(fmt.Errorf("writing the log: %w", err))
 		default:
 			e.files.logged += int64(batch.Size())
-			e.noteSync()
+			e.health.NoteSync(e.now, e.diskWait())
 			e.counters.logSyncs++
 			e.counters.logSyncTime += e.now - e.writer.sealedAt
 			e.counters.logEntries += uint64(batch.Entries())
 			e.log.Done(batch)
-			e.self.position = position
+			e.self.Position = position
 			e.batchSynced()
 		}
 	})

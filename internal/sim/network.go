@@ -6,7 +6,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 const maxNodes = 8
@@ -67,7 +67,7 @@ func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
 		told = w.testimony()
 	}
 	w.after(delay, func() {
-		frame, err := multiraft.DecodeFrame(encoded)
+		frame, err := wire.Decode(encoded)
 		if err != nil {
 			w.failf("wire: %s sent a frame that does not decode: %v", from.name, err)
 			return

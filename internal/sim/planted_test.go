@@ -40,23 +40,23 @@ var plants = []plant{
 		edits: []edit{{"multiraft/commit.go", "p.check > g.lead.confirmed", "false"}},
 	},
 	{name: "wiped node votes", caught: lie, scenario: "WipedNodeDoesNotVote", edits: []edit{
-		{"multiraft/peers.go", "return p.witnessed.incarnation == m.Incarnation", "return true"},
-		{"multiraft/membership.go", "m.peer.witnessed.incarnation > m.Incarnation", "false"},
-		{"multiraft/engine.go", "if g == nil || g.replica != it.to || g.broken {", `
-			if m, ok := it.body.(raftMessage); ok && g == nil {
+		{"multiraft/peers.go", "return p.witnessed.Incarnation == m.Incarnation", "return true"},
+		{"multiraft/membership.go", "m.peer.witnessed.Incarnation > m.Incarnation", "false"},
+		{"multiraft/engine.go", "if g == nil || g.replica != it.To || g.broken {", `
+			if m, ok := it.Body.(wire.RaftMessage); ok && g == nil {
 				if m.GetType().String() == "MsgPreVote" || m.GetType().String() == "MsgVote" ||
 					m.GetType().String() == "MsgApp" {
-					answer := newMessage(m.GetType()+1, it.to, it.from, m.GetTerm())
+					answer := wire.NewMessage(m.GetType()+1, it.To, it.From, m.GetTerm())
 					*answer.Index = m.GetIndex() + uint64(len(m.Entries))
-					e.reply(p, it, raftMessage{answer})
+					e.reply(p, it, wire.RaftMessage{Message: answer})
 				}
 				return
 			}
-			if g == nil || g.replica != it.to || g.broken {`},
+			if g == nil || g.replica != it.To || g.broken {`},
 	}},
 	{
 		name: "rolled-back node votes", caught: lie, scenario: "RolledBackNodeDoesNotVote",
-		edits: []edit{{"multiraft/identity.go", "if !e.self.knows(h.remembered) {", "if false {"}},
+		edits: []edit{{"multiraft/identity.go", "if !e.self.Knows(h.Remembered) {", "if false {"}},
 	},
 	{
 		name: "vote request before its term is durable", caught: "not on b's disk",

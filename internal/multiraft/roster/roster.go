@@ -1,9 +1,13 @@
-package multiraft
+// Package roster owns a group's configuration: its members, where they should be, and its
+// settings. A replica id is given out once, so any Config can tell who has been removed.
+package roster
 
 import (
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 )
 
 // Member is one replica of a group.
@@ -43,16 +47,29 @@ type Config struct {
 	NextReplica uint64
 }
 
-const configFormat = 1
+const format = 1
 
-func (c *Config) clone() Config {
+// Founding returns the first Config of a group that is to have the members of c.
+func Founding(c Config) Config {
+	c = c.Clone()
+	c.Index, c.Want = 0, nil
+	for _, m := range c.Members {
+		c.NextReplica = max(c.NextReplica, m.Replica+1)
+		c.Want = append(c.Want, m.Node)
+	}
+	return c
+}
+
+// Clone returns a Config that may be changed.
+func (c *Config) Clone() Config {
 	clone := *c
 	clone.Members = slices.Clone(c.Members)
 	clone.Want = slices.Clone(c.Want)
 	return clone
 }
 
-func (c *Config) member(replica uint64) *Member {
+// Member returns the member with a replica id, or nil.
+func (c *Config) Member(replica uint64) *Member {
 	for i := range c.Members {
 		if c.Members[i].Replica == replica {
 			return &c.Members[i]
@@ -61,7 +78,8 @@ func (c *Config) member(replica uint64) *Member {
 	return nil
 }
 
-func (c *Config) memberAt(node string) *Member {
+// MemberAt returns the member on a node, or nil.
+func (c *Config) MemberAt(node string) *Member {
 	for i := range c.Members {
 		if c.Members[i].Node == node {
 			return &c.Members[i]
@@ -70,11 +88,13 @@ func (c *Config) memberAt(node string) *Member {
 	return nil
 }
 
-func (c *Config) removed(replica uint64) bool {
-	return replica < c.NextReplica && c.member(replica) == nil
+// Removed reports whether a replica was once a member and is no longer.
+func (c *Config) Removed(replica uint64) bool {
+	return replica < c.NextReplica && c.Member(replica) == nil
 }
 
-func (c *Config) voters() int {
+// Voters counts the members that are not learners.
+func (c *Config) Voters() int {
 	n := 0
 	for _, m := range c.Members {
 		if !m.Learner {
@@ -84,14 +104,15 @@ func (c *Config) voters() int {
 	return n
 }
 
-// placed reports whether the group's voters are exactly where they are wanted.
-func (c *Config) placed() bool {
+// Placed reports whether the group's voters are exactly where they are wanted.
+func (c *Config) Placed() bool {
 	return len(c.Members) == len(c.Want) && !slices.ContainsFunc(c.Members, func(m Member) bool {
 		return m.Learner || !slices.Contains(c.Want, m.Node)
 	})
 }
 
-func (c *Config) confState() *pb.ConfState {
+// ConfState returns the members as Raft wants them.
+func (c *Config) ConfState() *pb.ConfState {
 	state := pb.EnsureConfState(nil)
 	for _, m := range c.Members {
 		if m.Learner {
@@ -103,32 +124,35 @@ func (c *Config) confState() *pb.ConfState {
 	return state
 }
 
-func (c *Config) append(b []byte) []byte {
-	b = appendUints(b, configFormat, c.Index, c.NextReplica, bit(c.Deleted),
+// Append encodes the Config.
+func (c *Config) Append(b []byte) []byte {
+	b = codec.AppendUints(b, format, c.Index, c.NextReplica, codec.Bit(c.Deleted),
 		uint64(c.Settings.MaxSize), uint64(c.Settings.NotBefore))
-	b = appendBytes(b, c.Name)
-	b = appendUints(b, uint64(len(c.Members)))
+	b = codec.AppendBytes(b, c.Name)
+	b = codec.AppendUints(b, uint64(len(c.Members)))
 	for _, m := range c.Members {
-		b = appendBytes(appendUints(b, m.Replica, m.Incarnation, bit(m.Learner)), m.Node)
+		b = codec.AppendUints(b, m.Replica, m.Incarnation, codec.Bit(m.Learner))
+		b = codec.AppendBytes(b, m.Node)
 	}
-	b = appendUints(b, uint64(len(c.Want)))
+	b = codec.AppendUints(b, uint64(len(c.Want)))
 	for _, node := range c.Want {
-		b = appendBytes(b, node)
+		b = codec.AppendBytes(b, node)
 	}
 	return b
 }
 
-func (d *decoder) config() Config {
-	d.expectFormat(configFormat)
-	c := Config{Index: d.uint(), NextReplica: d.uint(), Deleted: d.bool()}
-	c.Settings = Settings{MaxSize: d.int(), NotBefore: d.int()}
-	c.Name = d.string()
-	for range d.count() {
-		m := Member{Replica: d.uint(), Incarnation: d.uint(), Learner: d.bool(), Node: d.string()}
+// Decode reads what Append wrote.
+func Decode(d *codec.Decoder) Config {
+	d.ExpectFormat(format)
+	c := Config{Index: d.Uint(), NextReplica: d.Uint(), Deleted: d.Bool()}
+	c.Settings = Settings{MaxSize: d.Int(), NotBefore: d.Int()}
+	c.Name = d.Text()
+	for range d.Count() {
+		m := Member{Replica: d.Uint(), Incarnation: d.Uint(), Learner: d.Bool(), Node: d.Text()}
 		c.Members = append(c.Members, m)
 	}
-	for range d.count() {
-		c.Want = append(c.Want, d.string())
+	for range d.Count() {
+		c.Want = append(c.Want, d.Text())
 	}
 	return c
 }

@@ -1,0 +1,41 @@
+// Package entries owns a group's log entries while they are in memory: the pieces into which a
+// delta is cut, the [Assembler] that joins them again, and the [Tail] that Raft reads.
+//
+// A delta comes out of the assembler whole or not at all, and a slice that the tail has handed out
+// never changes.
+package entries
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// New makes an entry and all that its fields point to in one allocation.
+func New(index, term uint64, kind pb.EntryType, data []byte) *pb.Entry {
+	box := &struct {
+		entry       pb.Entry
+		index, term uint64
+		kind        pb.EntryType
+	}{index: index, term: term, kind: kind}
+	entry := &box.entry
+	entry.Index, entry.Term, entry.Type, entry.Data = &box.index, &box.term, &box.kind, data
+	return entry
+}
+
+// DataBytes sums the sizes of the entries' data.
+func DataBytes(entries []*pb.Entry) (n int) {
+	for _, entry := range entries {
+		n += len(entry.Data)
+	}
+	return n
+}
+
+// FromLog converts what was read from the log.
+func FromLog(entries []raftlog.Entry) []*pb.Entry {
+	converted := make([]*pb.Entry, len(entries))
+	for i, entry := range entries {
+		converted[i] = New(entry.Index, entry.Term, pb.EntryType(entry.Type), entry.Data)
+	}
+	return converted
+}

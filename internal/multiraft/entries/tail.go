@@ -1,0 +1,72 @@
+package entries
+
+import pb "go.etcd.io/raft/v3/raftpb"
+
+// Tail holds consecutive entries in memory.
+type Tail struct {
+	// entries is never overwritten, because Raft keeps slices of it.
+	entries []*pb.Entry
+	bytes   int
+	// termBefore is the term of the entry before the first.
+	termBefore uint64
+}
+
+// Len returns the number of entries.
+func (t *Tail) Len() int { return len(t.entries) }
+
+// Bytes returns the size of their data.
+func (t *Tail) Bytes() int { return t.bytes }
+
+// Term returns the term of the nth entry, counting from one. Zero is the entry before the first.
+func (t *Tail) Term(n uint64) uint64 {
+	if n == 0 {
+		return t.termBefore
+	}
+	return t.entries[n-1].GetTerm()
+}
+
+// Append replaces everything from the first new entry on. termBefore is the term of the entry
+// before that one.
+func (t *Tail) Append(entries []*pb.Entry, termBefore uint64) {
+	if n := len(t.entries); n > 0 && entries[0].GetIndex() <= t.entries[n-1].GetIndex() {
+		keep := max(0, int(entries[0].GetIndex())-int(t.entries[0].GetIndex()))
+		t.bytes -= DataBytes(t.entries[keep:])
+		t.entries = t.entries[:keep:keep]
+	}
+	if len(t.entries) == 0 {
+		t.termBefore = termBefore
+	}
+	t.entries = append(t.entries, entries...)
+	t.bytes += DataBytes(entries)
+}
+
+// Slice returns the entries in [lo, hi) that fit in maxBytes, and at least one.
+func (t *Tail) Slice(lo, hi, maxBytes uint64) []*pb.Entry {
+	if lo == hi {
+		return nil
+	}
+	first := t.entries[0].GetIndex()
+	entries := t.entries[lo-first : hi-first]
+	n, size := 1, uint64(len(entries[0].Data))
+	for ; n < len(entries); n++ {
+		if size += uint64(len(entries[n].Data)); size > maxBytes {
+			break
+		}
+	}
+	return entries[:n:n]
+}
+
+// Trim drops entries up to index, as far as is needed to keep at most count of them.
+func (t *Tail) Trim(index uint64, count int) {
+	const keptBytes = 1 << 20
+	for len(t.entries) > 0 && t.entries[0].GetIndex() <= index &&
+		(len(t.entries) > count || t.bytes > keptBytes) {
+		size := len(t.entries[0].Data)
+		t.bytes, t.termBefore = t.bytes-size, t.entries[0].GetTerm()
+		t.entries = t.entries[1:]
+		if size > keptBytes/16 || len(t.entries) == 0 {
+			// Copied, or the old array would keep the entry alive.
+			t.entries = append([]*pb.Entry(nil), t.entries...)
+		}
+	}
+}

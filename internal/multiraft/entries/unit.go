@@ -1,0 +1,109 @@
+package entries
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+)
+
+const format = 1
+
+// piece is the content of an ordinary log entry. A delta is a unit of one or more pieces,
+// numbered from zero, so that a large one blocks neither the log nor a link.
+type piece struct {
+	kind   Kind
+	number uint64
+	// wall is the leader's clock, in Unix milliseconds. Nothing may depend on it being right.
+	wall int64
+	data []byte
+}
+
+// Kind says what part a piece plays.
+type Kind uint64
+
+const (
+	More Kind = iota // more of the unit follows
+	Last             // the unit takes effect
+	Mark             // not part of any unit: every replica hashes its file here
+)
+
+// AppendPiece encodes the content of an entry.
+func AppendPiece(b []byte, kind Kind, number uint64, wall time.Time, data []byte) []byte {
+	b = codec.AppendUints(b, format, uint64(kind), number, uint64(wall.UnixMilli()))
+	return append(b, data...)
+}
+
+func decodePiece(b []byte) (piece, error) {
+	d := codec.NewDecoder(b)
+	d.ExpectFormat(format)
+	p := piece{kind: Kind(d.Uint()), number: d.Uint(), wall: d.Int()}
+	if p.kind > Mark {
+		d.Fail(codec.ErrMalformed)
+	}
+	p.data = d.Rest()
+	return p, d.Err()
+}
+
+// Unit is a delta as its entries carried it. Joining a large one would hold up the loop.
+type Unit struct {
+	First []byte
+	Rest  [][]byte
+}
+
+// Assembler turns committed entries back into deltas.
+type Assembler struct {
+	// pieces is the unfinished unit, all from term. Its leader either finishes it or starts
+	// another; an entry of a later term shows that it never will.
+	pieces [][]byte
+	term   uint64
+	// entries are all those since the unit began, of whatever kind.
+	entries []*pb.Entry
+}
+
+// Unfinished returns all entries since the unfinished unit began.
+func (a *Assembler) Unfinished() []*pb.Entry { return a.entries }
+
+// InUnit reports whether a unit has begun and may yet be finished.
+func (a *Assembler) InUnit() bool { return len(a.pieces) > 0 }
+
+// Add takes the next entry. It returns the delta that the entry completes, if any, and whether
+// the entry is a mark.
+func (a *Assembler) Add(entry *pb.Entry) (delta Unit, mark bool, err error) {
+	delta, mark, err = a.assemble(entry)
+	if a.InUnit() {
+		a.entries = append(a.entries, entry)
+	} else {
+		a.entries = nil
+	}
+	return delta, mark, err
+}
+
+func (a *Assembler) assemble(entry *pb.Entry) (delta Unit, mark bool, err error) {
+	if entry.GetTerm() != a.term {
+		*a = Assembler{term: entry.GetTerm()}
+	}
+	if entry.GetType() != pb.EntryNormal || len(entry.Data) == 0 {
+		return Unit{}, false, nil
+	}
+	p, err := decodePiece(entry.Data)
+	if err != nil || p.kind == Mark {
+		return Unit{}, err == nil, err
+	}
+	if p.number == 0 {
+		a.pieces = nil
+	}
+	switch {
+	case p.number != uint64(len(a.pieces)):
+		return Unit{}, false, codec.ErrMalformed
+	case p.kind == More:
+		a.pieces = append(a.pieces, p.data)
+		return Unit{}, false, nil
+	case p.number == 0:
+		return Unit{First: p.data}, false, nil
+	}
+	delta = Unit{a.pieces[0], append(a.pieces[1:], p.data)}
+	a.pieces = nil
+	return delta, false, nil
+}

@@ -1,0 +1,87 @@
+// Package health owns a node's verdicts on its own disk, which it draws from the log's syncs.
+//
+// From mild to grave a disk is shaky, slow, failing or stalled. One hiccup never outlasts its sync
+// as more than shaky. The package has no clock: now is the engine's time, and wait is how long the
+// sync under way has taken so far.
+package health
+
+import "time"
+
+const (
+	// A disk is shaky during a sync that takes ShakySync, or after two slow ones in a row, and for
+	// shakyFor after that.
+	ShakySync = 250 * time.Millisecond
+	shakyFor  = time.Second
+
+	// It is failing during a sync that takes HungSync, or after slowRun in a row that each took
+	// slowSync. One that is merely busy has quick syncs in between. Its busy groups are then handed
+	// over, which fails no call, and it is given none for slowFor.
+	slowSync = 120 * time.Millisecond
+	slowRun  = 5
+	HungSync = 700 * time.Millisecond
+	slowFor  = 10 * time.Second
+
+	// It is stalled once a sync has taken stalledAfter. Followers then elect other leaders.
+	stalledAfter = time.Second
+
+	// jammedFor is how long a log that has dropped entries is left alone to make room. One that
+	// stays full for fullTooLong is failing too.
+	jammedFor   = time.Second
+	fullTooLong = 2 * time.Second
+)
+
+// Disk is the record of one disk. The zero value is a sound one.
+type Disk struct {
+	// slowSyncs counts the latest syncs in a row that were slow.
+	slowSyncs                          int
+	shakyUntil, slowUntil, jammedUntil time.Duration
+	// stalledUntil bridges the moment between two writes that hang.
+	stalledUntil time.Duration
+	// roomAt is when the log last had room.
+	roomAt time.Duration
+}
+
+// NoteSync is called as a sync ends.
+func (d *Disk) NoteSync(now, took time.Duration) {
+	if d.slowSyncs++; took < slowSync {
+		d.slowSyncs = 0
+	}
+	if d.slowSyncs > 1 || took > ShakySync {
+		d.shakyUntil = now + shakyFor
+	}
+	if d.slowSyncs >= slowRun || d.slowSyncs > 1 && took > HungSync {
+		d.slowUntil = now + slowFor
+	}
+	if d.slowSyncs > 1 && took > stalledAfter {
+		d.stalledUntil = now + stalledAfter
+	}
+}
+
+// NoteRoom is called while the log has room.
+func (d *Disk) NoteRoom(now time.Duration) { d.roomAt = now }
+
+// Jam asks for the log to be left alone for a while.
+func (d *Disk) Jam(now time.Duration) { d.jammedUntil = now + jammedFor }
+
+// Unjam takes that back.
+func (d *Disk) Unjam() { d.jammedUntil = 0 }
+
+// Jammed reports whether the node should be sent no entries.
+func (d *Disk) Jammed(now time.Duration) bool { return now < d.jammedUntil }
+
+// Shaky reports whether it is in no position to judge the disks of others.
+func (d *Disk) Shaky(now, wait time.Duration) bool { return wait > ShakySync || now < d.shakyUntil }
+
+// Slow reports whether it should be given no leaderships.
+func (d *Disk) Slow(now, wait time.Duration) bool { return wait > HungSync || now < d.slowUntil }
+
+// Failing reports whether it should give away those of its busy groups.
+func (d *Disk) Failing(now, wait time.Duration, logFull bool) bool {
+	return wait > HungSync || d.slowSyncs > 0 && d.Slow(now, wait) ||
+		logFull && now-d.roomAt > fullTooLong
+}
+
+// Stalled reports whether its followers should elect other leaders.
+func (d *Disk) Stalled(now, wait time.Duration) bool {
+	return wait > stalledAfter || now < d.stalledUntil
+}

@@ -1,0 +1,69 @@
+package health
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+func verdicts(d *Disk, now, wait time.Duration) string {
+	var all []string
+	for name, holds := range map[string]bool{
+		"shaky": d.Shaky(now, wait), "slow": d.Slow(now, wait),
+		"failing": d.Failing(now, wait, false), "stalled": d.Stalled(now, wait),
+	} {
+		if holds {
+			all = append(all, name)
+		}
+	}
+	slices.Sort(all)
+	return strings.Join(all, " ")
+}
+
+func TestVerdicts(t *testing.T) {
+	type syncs = []time.Duration
+	const quick, hung = time.Millisecond, stalledAfter + 1
+	run := slices.Repeat(syncs{slowSync}, slowRun)
+	for name, c := range map[string]struct {
+		syncs syncs
+		wait  time.Duration
+		want  string
+	}{
+		"sound":           {syncs{quick, quick}, quick, ""},
+		"busy":            {slices.Repeat(syncs{slowSync, quick}, 2*slowRun), 0, ""},
+		"one hiccup":      {syncs{quick, hung}, 0, "shaky"},
+		"slow throughout": {run, 0, "failing shaky slow"},
+		"recovering":      {append(run, quick), 0, "shaky slow"},
+		"hanging":         {nil, hung, "failing shaky slow stalled"},
+		"between hangs":   {syncs{hung, hung}, 0, "failing shaky slow stalled"},
+	} {
+		var d Disk
+		var now time.Duration
+		for _, took := range c.syncs {
+			now += took
+			d.NoteSync(now, took)
+		}
+		if got := verdicts(&d, now, c.wait); got != c.want {
+			t.Errorf("%s: %q, not %q", name, got, c.want)
+		}
+		if got := verdicts(&d, now+slowFor, 0); got != "" {
+			t.Errorf("%s: still %q much later", name, got)
+		}
+	}
+}
+
+func TestFullLog(t *testing.T) {
+	var d Disk
+	const now = time.Hour
+	d.NoteRoom(now)
+	if d.Failing(now+fullTooLong, 0, true) || !d.Failing(now+fullTooLong+1, 0, true) {
+		t.Error("a log fails by staying full, not by filling")
+	}
+	if d.Jam(now); !d.Jammed(now) || d.Jammed(now+jammedFor) {
+		t.Error("a jam lasts for jammedFor")
+	}
+	if d.Unjam(); d.Jammed(now) {
+		t.Error("still jammed")
+	}
+}

@@ -1,0 +1,77 @@
+// Package rate owns the arithmetic of things per second: a [Meter] that estimates a rate, and a
+// [Pace] that limits one. Neither has a clock; both are told the time, which never goes back.
+package rate
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// memory is the time in which a meter forgets all but 1/e.
+	memory = 4 * time.Second
+	// decayEvery spares a busy meter from working its decay out at each event.
+	decayEvery = 50 * time.Millisecond
+)
+
+// Meter estimates events per second over the last few seconds.
+type Meter struct {
+	rate float64
+	at   time.Duration
+}
+
+// Value returns the estimate.
+func (m *Meter) Value(now time.Duration) float64 {
+	if m.rate == 0 {
+		return 0
+	}
+	return m.rate * math.Exp(float64(m.at-now)/float64(memory))
+}
+
+// Add counts events.
+func (m *Meter) Add(now time.Duration, events float64) {
+	if now-m.at >= decayEvery {
+		m.rate, m.at = m.Value(now), now
+	}
+	m.rate += events / memory.Seconds()
+}
+
+const (
+	// A pace rises by its floor every paceRise, up to maxPace times it, and falls in paceFall.
+	maxPace            = 2.5
+	paceRise, paceFall = 500 * time.Millisecond, 200 * time.Millisecond
+	// paceBurst is how much unused time a pace can save up.
+	paceBurst = 50 * time.Millisecond
+)
+
+// A Pace hands out bytes. Work may start while there is credit, and is paid for once its size is
+// known.
+type Pace struct {
+	// extra is the multiple of the floor that is allowed on top of it.
+	extra  float64
+	credit int64
+	at     time.Duration
+}
+
+// Earn adds credit for the time since the last call: floor bytes a second, and more while there is
+// CPU to spare. Unless limited is set, every debt is forgiven.
+func (p *Pace) Earn(now time.Duration, floor float64, spare, limited bool) {
+	elapsed := min(now-p.at, time.Second).Seconds()
+	if spare {
+		p.extra = min(p.extra+elapsed/paceRise.Seconds(), maxPace-1)
+	} else {
+		p.extra = max(p.extra-elapsed/paceFall.Seconds(), 0)
+	}
+	rate := floor * (1 + p.extra)
+	burst := 1 + int64(rate*paceBurst.Seconds())
+	p.credit, p.at = min(p.credit+int64(rate*elapsed), burst), now
+	if !limited {
+		p.extra, p.credit = 0, burst
+	}
+}
+
+// HasCredit reports whether work may start.
+func (p *Pace) HasCredit() bool { return p.credit > 0 }
+
+// Pay charges for work, even beyond the credit.
+func (p *Pace) Pay(bytes int) { p.credit -= int64(bytes) }

@@ -1,0 +1,46 @@
+package rate
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func near(got, want float64) bool { return math.Abs(got-want) <= want/50 }
+
+func TestMeterSettlesAndForgets(t *testing.T) {
+	var m Meter
+	var now time.Duration
+	for ; now < time.Minute; now += time.Millisecond {
+		m.Add(now, 2)
+	}
+	if !near(m.Value(now), 2000) || !near(m.Value(now+memory), 2000/math.E) {
+		t.Errorf("2000 a second read as %v, and later %v", m.Value(now), m.Value(now+memory))
+	}
+}
+
+func TestPace(t *testing.T) {
+	const floor, piece = 1 << 20, 4096
+	var p Pace
+	var now time.Duration
+	// spend takes all that the pace gives for a minute, and returns the bytes a second.
+	spend := func(spare bool) (bytes float64) {
+		for end := now + time.Minute; now < end; now += time.Millisecond {
+			for p.Earn(now, floor, spare, true); p.HasCredit(); bytes += piece {
+				p.Pay(piece)
+			}
+		}
+		return bytes / 60
+	}
+	if got := spend(true); !near(got, maxPace*floor) {
+		t.Errorf("with CPU to spare: %v", got)
+	}
+	now += time.Hour // which cannot be saved up
+	if got := spend(false); !near(got, floor) {
+		t.Errorf("without: %v", got)
+	}
+	p.Pay(100 * floor)
+	if p.Earn(now, floor, false, false); !p.HasCredit() {
+		t.Error("a pace without limit holds work back")
+	}
+}

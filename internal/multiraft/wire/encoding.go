@@ -1,0 +1,177 @@
+package wire
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
+)
+
+const format = 1
+
+const (
+	kindRaft = iota + 1
+	kindAbsent
+	kindRemoved
+	kindProbe
+	kindLed
+	kindOffer
+	kindPull
+	kindLogPiece
+	kindFilePiece
+	kindDecline
+	kindStranded
+	kindCommitted
+	kindBridge
+)
+
+func (Absent) append(b []byte) []byte    { return codec.AppendUints(b, kindAbsent) }
+func (Removed) append(b []byte) []byte   { return codec.AppendUints(b, kindRemoved) }
+func (Probe) append(b []byte) []byte     { return codec.AppendUints(b, kindProbe) }
+func (Stranded) append(b []byte) []byte  { return codec.AppendUints(b, kindStranded) }
+func (l Led) append(b []byte) []byte     { return codec.AppendUints(b, kindLed, l.Leader) }
+func (r Bridge) append(b []byte) []byte  { return codec.AppendUints(b, kindBridge, r.To) }
+func (d Decline) append(b []byte) []byte { return codec.AppendUints(b, kindDecline, d.ID) }
+
+func (f Committed) append(b []byte) []byte {
+	return codec.AppendUints(b, kindCommitted, f.Term, f.Index, f.IndexTerm)
+}
+
+func (o Offer) append(b []byte) []byte {
+	return codec.AppendUints(b, kindOffer, o.Term, uint64(o.Priority), uint64(o.Bytes))
+}
+
+func (p Pull) append(b []byte) []byte {
+	return codec.AppendUints(b, kindPull, p.ID, p.After,
+		codec.Bit(p.NeedFile), codec.Bit(p.Blank), uint64(p.Offset))
+}
+
+func (p LogPiece) append(b []byte) []byte {
+	return p.Message.append(codec.AppendUints(b, kindLogPiece, p.ID, uint64(p.Left)))
+}
+
+func (p FilePiece) append(b []byte) []byte {
+	b = codec.AppendUints(b, kindFilePiece, p.ID, uint64(p.Offset), p.Copy.Index, p.Copy.Term)
+	b = p.Copy.Config.Append(codec.AppendVersion(b, p.Copy.Version))
+	return codec.AppendBytes(b, p.Data)
+}
+
+func (m RaftMessage) append(b []byte) []byte {
+	b = codec.AppendUints(b, kindRaft, uint64(m.GetType()), m.GetTerm(),
+		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), codec.Bit(m.GetReject()), m.GetRejectHint())
+	b = codec.AppendUints(codec.AppendBytes(b, m.Context), uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		b = codec.AppendUints(b, entry.GetTerm(), uint64(entry.GetType()))
+		b = codec.AppendBytes(b, entry.Data)
+	}
+	return b
+}
+
+// Append encodes an item, to follow a header or another item.
+func (it Item) Append(b []byte) []byte {
+	return it.Body.append(codec.AppendUints(b, it.Group, it.From, it.To))
+}
+
+// Append encodes a header, with which a frame begins.
+func (h Header) Append(b []byte) []byte {
+	b = codec.AppendUints(b, format, uint64(h.Flags))
+	b = h.Vouched.Append(h.Remembered.Append(h.Sender.Append(b)))
+	return codec.AppendUints(b, h.Usage.CPU, h.Usage.Calls)
+}
+
+// Decode decodes what an engine sent. The frame does not alias b.
+func Decode(b []byte) (*Frame, error) {
+	d := codec.NewDecoder(b)
+	d.ExpectFormat(format)
+	f := &Frame{Header: Header{
+		Flags(d.Uint()),
+		witness.DecodeStanding(&d), witness.DecodeStanding(&d), witness.DecodeStanding(&d),
+		Usage{d.Uint(), d.Uint()},
+	}}
+	for len(d.Rest()) > 0 {
+		it := Item{Group: d.Uint(), From: d.Uint(), To: d.Uint()}
+		it.Body = decodeBody(&d, it)
+		f.Items = append(f.Items, it)
+	}
+	if d.Err() != nil {
+		return nil, d.Err()
+	}
+	return f, nil
+}
+
+func decodeBody(d *codec.Decoder, it Item) Body {
+	switch d.Uint() {
+	case kindRaft:
+		return decodeRaft(d, it)
+	case kindAbsent:
+		return Absent{}
+	case kindRemoved:
+		return Removed{}
+	case kindProbe:
+		return Probe{}
+	case kindStranded:
+		return Stranded{}
+	case kindCommitted:
+		return Committed{d.Uint(), d.Uint(), d.Uint()}
+	case kindBridge:
+		return Bridge{d.Uint()}
+	case kindLed:
+		return Led{d.Uint()}
+	case kindOffer:
+		return Offer{d.Uint(), Priority(min(d.Uint(), uint64(PriorityQuiet))), d.Int()}
+	case kindPull:
+		return Pull{d.Uint(), d.Uint(), d.Bool(), d.Bool(), d.Int()}
+	case kindLogPiece:
+		p := LogPiece{ID: d.Uint(), Left: d.Int()}
+		d.ExpectFormat(kindRaft)
+		p.Message = decodeRaft(d, it)
+		return p
+	case kindFilePiece:
+		p := FilePiece{ID: d.Uint(), Offset: d.Int()}
+		p.Copy = FileCopy{d.Uint(), d.Uint(), d.Version(), roster.Decode(d)}
+		p.Data = d.Bytes()
+		return p
+	case kindDecline:
+		return Decline{d.Uint()}
+	}
+	d.Fail(codec.ErrMalformed)
+	return nil
+}
+
+func decodeRaft(d *codec.Decoder, it Item) RaftMessage {
+	m := NewMessage(pb.MessageType(d.Uint()), it.From, it.To, d.Uint())
+	*m.LogTerm, *m.Index, *m.Commit = d.Uint(), d.Uint(), d.Uint()
+	*m.Reject, *m.RejectHint = d.Bool(), d.Uint()
+	m.Context = d.Bytes()
+	if n := d.Count(); n > 0 {
+		m.Entries = make([]*pb.Entry, n)
+	}
+	for i := range m.Entries {
+		index := *m.Index + 1 + uint64(i)
+		m.Entries[i] = entries.New(index, d.Uint(), pb.EntryType(d.Uint()), d.Bytes())
+	}
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow,
+		pb.MsgPreVote, pb.MsgPreVoteResp, pb.MsgVote, pb.MsgVoteResp:
+	default:
+		d.Fail(codec.ErrMalformed)
+	}
+	return RaftMessage{m}
+}
+
+// NewMessage makes a message and all that its fields point to in one allocation.
+func NewMessage(kind pb.MessageType, from, to, term uint64) *pb.Message {
+	box := &struct {
+		message                                      pb.Message
+		from, to, term, logTerm, index, commit, hint uint64
+		kind                                         pb.MessageType
+		reject                                       bool
+	}{kind: kind, from: from, to: to, term: term}
+	m := &box.message
+	m.Type, m.From, m.To, m.Term = &box.kind, &box.from, &box.to, &box.term
+	m.LogTerm, m.Index, m.Commit = &box.logTerm, &box.index, &box.commit
+	m.Reject, m.RejectHint = &box.reject, &box.hint
+	return m
+}

@@ -1,0 +1,137 @@
+// Package wire owns what engines say to each other: the messages, and the bytes of a frame.
+//
+// Decoding takes any bytes without panicking, lets through only the Raft messages that a peer may
+// send, and copies what it keeps.
+package wire
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// Frame is all that one node says to another in one round: a header about the two nodes, then
+// items about groups. A frame without items is a ping.
+type Frame struct {
+	Header Header
+	Items  []Item
+}
+
+// Header is what the two nodes know of each other.
+type Header struct {
+	Flags Flags
+	// Sender is where the sender's log stands on disk.
+	Sender witness.Standing
+	// Remembered is the last standing of the receiver that the sender has witnessed.
+	Remembered witness.Standing
+	// Vouched is the receiver's memory of the sender, which the sender has found in its history.
+	Vouched witness.Standing
+	Usage   Usage
+}
+
+// Usage is how hard a node has been working in the last moments.
+type Usage struct {
+	CPU   uint64 // percent
+	Calls uint64 // a second, in the groups that it leads
+}
+
+// Flags describe the sender.
+type Flags uint64
+
+const (
+	FlagHearsYou Flags = 1 << iota // the receiver's frames arrive
+	FlagWatching                   // the sender wants pings
+	FlagStarting                   // it is still asking its peers what they remember
+	FlagStalled                    // its log write has hung
+	FlagLeaving                    // it is giving its leaderships away
+	FlagFull                       // its disk is nearly full
+	FlagBusy                       // it serves enough writes for recovery to hold back
+	FlagSlow                       // its disk is slow, or has just been
+	FlagResting                    // its next ping is further off than usual
+	FlagJammed                     // its log has no room for entries
+)
+
+// If returns f if set is true, and otherwise no flags.
+func (f Flags) If(set bool) Flags { return f * Flags(codec.Bit(set)) }
+
+// Item is a message from one replica to another.
+type Item struct {
+	Group, From, To uint64
+	Body            Body
+}
+
+// Body is one of the messages below.
+type Body interface {
+	// append encodes the body, starting with its kind.
+	append(b []byte) []byte
+}
+
+type (
+	// RaftMessage is Raft's own. The engine adds two things to a heartbeat's response: Commit is
+	// the follower's commit index, and Reject says that its file is damaged.
+	RaftMessage struct{ *pb.Message }
+	// Absent answers for a replica that the node does not have.
+	Absent struct{}
+	// Removed tells a replica that a committed configuration no longer has it.
+	Removed struct{}
+	// Probe asks for a sign of the leader, on behalf of a replica that cannot campaign.
+	Probe struct{}
+	// Led turns a pre-vote down because the sender still hears the leader.
+	Led struct{ Leader uint64 }
+	// Stranded frees a follower to vote for others: its leader cannot reach a quorum.
+	Stranded struct{}
+	// Committed is the sender's last committed entry, for those that have no leader to tell them.
+	Committed struct{ Term, Index, IndexTerm uint64 }
+	// Bridge asks a follower whether it reaches a voter that the leader does not. An echo says yes.
+	Bridge struct{ To uint64 }
+
+	// Offer tells a replica that the leader cannot bring it level from memory.
+	Offer struct {
+		Term     uint64
+		Priority Priority
+		Bytes    int64
+	}
+	// Pull asks for the next piece of a recovery: entries after an index, or the file at offset.
+	Pull struct {
+		ID       uint64
+		After    uint64
+		NeedFile bool
+		// Blank says that the sender has no replica yet.
+		Blank  bool
+		Offset int64
+	}
+	// LogPiece answers a pull with entries. Left is zero if they are the last.
+	LogPiece struct {
+		ID      uint64
+		Left    int64
+		Message RaftMessage
+	}
+	// FilePiece answers a pull with a part of the file.
+	FilePiece struct {
+		ID     uint64
+		Copy   FileCopy
+		Offset int64
+		Data   []byte
+	}
+	// Decline ends a recovery that the sender cannot serve.
+	Decline struct{ ID uint64 }
+)
+
+// Priority says how soon a recovery is needed.
+type Priority uint8
+
+const (
+	PriorityEndangered Priority = iota // the group has no quorum without this replica
+	PriorityBusy
+	PriorityQuiet
+)
+
+// FileCopy describes a replica's file at a committed entry that is not inside a unit.
+type FileCopy struct {
+	Index, Term uint64
+	Version     pages.Version
+	Config      roster.Config
+}

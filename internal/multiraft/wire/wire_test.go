@@ -1,0 +1,73 @@
+package wire
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
+)
+
+func (f *Frame) encode() []byte {
+	b := f.Header.Append(nil)
+	for _, it := range f.Items {
+		b = it.Append(b)
+	}
+	return b
+}
+
+// Whatever decodes must survive another round trip unchanged.
+func FuzzDecode(f *testing.F) {
+	app := RaftMessage{NewMessage(pb.MsgApp, 1, 2, 3)}
+	app.Entries = []*pb.Entry{entries.New(1, 3, pb.EntryNormal, []byte("delta"))}
+	config := roster.Founding(roster.Config{Name: "db", Members: []roster.Member{{Node: "a"}}})
+	header := Header{Flags: FlagBusy, Vouched: witness.Standing{Boot: 5}, Usage: Usage{50, 9}}
+	for _, body := range []Body{
+		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9},
+		Pull{ID: 1, After: 5, Blank: true}, LogPiece{ID: 1, Message: app},
+		Decline{1}, Committed{3, 2, 1}, Bridge{2},
+		FilePiece{ID: 1, Copy: FileCopy{Index: 4, Config: config}, Data: []byte("page")},
+	} {
+		encoded := (&Frame{header, []Item{{9, 1, 2, body}}}).encode()
+		if frame, err := Decode(encoded); err != nil || !bytes.Equal(frame.encode(), encoded) {
+			f.Fatalf("%T does not survive the wire: %v", body, err)
+		}
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		frame, err := Decode(b)
+		if err != nil {
+			return
+		}
+		again, err := Decode(frame.encode())
+		if err != nil || !bytes.Equal(again.encode(), frame.encode()) {
+			t.Fatalf("%v came back as %v: %v", frame, again, err)
+		}
+	})
+}
+
+func TestPeersCannotSendLocalMessages(t *testing.T) {
+	for _, kind := range []pb.MessageType{pb.MsgHup, pb.MsgProp, pb.MsgSnap, pb.MsgStorageApply} {
+		frame := Frame{Items: []Item{{9, 1, 2, RaftMessage{NewMessage(kind, 1, 2, 3)}}}}
+		if _, err := Decode(frame.encode()); err == nil {
+			t.Errorf("%v was let through", kind)
+		}
+	}
+}
+
+func TestDataIsCopiedAndNeverDescribed(t *testing.T) {
+	encoded := (&Frame{Items: []Item{{9, 1, 2, FilePiece{Data: []byte("secret")}}}}).encode()
+	frame, err := Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	clear(encoded)
+	data, text := frame.Items[0].Body.(FilePiece).Data, frame.String()
+	if string(data) != "secret" || strings.Contains(text, "secret") {
+		t.Errorf("data %q, described as %s", data, text)
+	}
+}
