@@ -34,6 +34,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [directory.md](directory.md): names, and creates and deletes that survive a crash.
 - [balancing.md](balancing.md): repair and balance without a planner.
 - [cells.md](cells.md): how nodes are grouped, and what broke at each size.
+- [administrative-crowds.md](administrative-crowds.md): why administrative calls take turns.
 
 **Speed**
 

@@ -64,3 +64,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | With one voter down, another alone knew that a removal had committed, but had too short a log to win. The third still counted on the removed replica, so the group had no leader | `make soak`, seed 1799092562005571 | `sim.TestLosingCandidateTellsOfTheCommit`, by its seed only |
 | Leaders stayed uneven when the node with too few shared only groups of about a call a second, and had a dozen more calls than its peers: too few to shed, and enough to refuse it more | `TestCellsSplitAndMerge`, once; the cause was inferred from its figures | `placement.TestATrifleOfLoadDoesNotKeepLeadersUneven` |
 | A power loss while a retired identity was being set aside could take its old files, because `retired/` was not synced before they were moved there | Cutting the power at each step, on the simulated disk | `datadir.TestRetiringSurvivesPowerLossAtAnyStep` |
+| Thousands of administrative calls at once kept the rounds from the CPU, so nodes took each other for down and most writes failed | audits on [separate machines](separate-machines.md) | `api.TestACrowdOfAuditorsTakesTurns` |

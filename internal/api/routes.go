@@ -34,11 +34,11 @@ func (s *Server) routes() *http.ServeMux {
 
 	guard := func(pattern string, h http.HandlerFunc) { mux.Handle(pattern, s.adminOnly(h)) }
 	a := admin{s.o.Cluster}
-	guard("PUT /v1/databases/{database}", a.create)
-	guard("GET /v1/databases/{database}/export", a.export)
+	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
+	guard("GET /v1/databases/{database}/export", turnstile(a.export))
 	for _, endpoints := range []map[string]Endpoint{a.endpoints(), s.o.Routes} {
 		for pattern, endpoint := range endpoints {
-			guard(pattern, serveJSON(endpoint))
+			guard(pattern, turnstile(serveJSON(endpoint)))
 		}
 	}
 	if s.o.Gatherer != nil {
