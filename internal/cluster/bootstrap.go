@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -197,8 +198,8 @@ func (c *Cluster) tryToEnter(ctx context.Context) error {
 		// We have since told a blank first founder that we are blank too, and it may act on that.
 		return errors.New("the first founder started over")
 	}
-	if err := writeRecord(c.o.FS, c.self.Name, t); err != nil {
-		return fmt.Errorf("%w: writing %s: %w", ErrRefused, recordFile, err)
+	if err := record.Write(c.o.FS, c.self.Name, t); err != nil {
+		return fmt.Errorf("%w: writing %s: %w", ErrRefused, record.File, err)
 	}
 	c.install(t)
 	return nil
@@ -237,7 +238,7 @@ func (c *Cluster) found(ctx context.Context, founders []greeting) (*topology.Top
 			return nil, fmt.Errorf("%s was started with another --init list", name)
 		case g.Tenants:
 			return nil,
-				fmt.Errorf("%s is not blank: it holds databases but no %s", name, recordFile)
+				fmt.Errorf("%s is not blank: it holds databases but no %s", name, record.File)
 		}
 		byName[g.Node.Name] = g
 	}

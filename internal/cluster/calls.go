@@ -186,13 +186,7 @@ func refusal(err error) bool {
 }
 
 // nodesOf returns every node that has a replica of a group or is about to, the members first.
-func nodesOf(config *multiraft.Config) []string {
-	var nodes []string
-	for _, m := range config.Members {
-		nodes = append(nodes, m.Node)
-	}
-	return union(nodes, config.Want)
-}
+func nodesOf(config *multiraft.Config) []string { return union(config.Nodes(), config.Want) }
 
 // union returns the names in a and b without repeats, in order of appearance.
 func union(a, b []string) []string {

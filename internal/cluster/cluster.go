@@ -26,6 +26,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/traffic"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host"
@@ -54,9 +55,9 @@ type Options struct {
 	// DeadAfter is how long a node may be down before its replicas are rebuilt elsewhere.
 	DeadAfter time.Duration
 
-	FS        disk.FS // the data directory
-	Record    *Record // from [ReadRecord]
-	TempDir   string  // for imports
+	FS        disk.FS            // the data directory
+	Record    *topology.Topology // as package record read it
+	TempDir   string             // for imports
 	Host      *host.Host
 	Router    *route.Router
 	Transport *transport.Transport
@@ -80,7 +81,7 @@ type Cluster struct {
 	keeper     keeper
 	janitor    janitor
 	hints      hints
-	traffic    traffic
+	traffic    traffic.Meter
 	handicap   handicap
 
 	exports  slots
@@ -112,7 +113,7 @@ func New(o Options) *Cluster {
 	c.janitor.init()
 	c.hints.init()
 	if o.Record != nil {
-		c.install(o.Record.topology)
+		c.install(o.Record)
 	}
 	c.host.Subscribe(multiraft.Events{
 		Peer:   c.peerChanged,
@@ -177,6 +178,9 @@ func (c *Cluster) HTTPAddress(node string) string {
 	}
 	return ""
 }
+
+// Observe counts one SQL request from a client. It takes no lock.
+func (c *Cluster) Observe(latency time.Duration) { c.traffic.Observe(latency) }
 
 // Coordinator reports whether this node should run the cluster's one-of-a-kind jobs. It is true on
 // about one node: for a moment it may be on none, or on two.

@@ -16,12 +16,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// The size of a page of [Cluster.List].
-const (
-	defaultPage = 1000
-	maxPage     = 10000
-)
-
 func notFound(name string) error { return fmt.Errorf("database %q %w", name, ErrNotFound) }
 
 func (c *Cluster) checkName(name string) error {
@@ -61,18 +55,15 @@ func (c *Cluster) Lookup(ctx context.Context, name string) (route.Route, error) 
 	return r, err
 }
 
-// List returns the databases whose names follow after. It wakes none of them.
+// List returns up to limit databases whose names follow after. It wakes none of them.
 func (c *Cluster) List(ctx context.Context, after string, limit int) (DatabasePage, error) {
 	page := DatabasePage{Databases: []DatabaseEntry{}}
 	if err := c.member(); err != nil {
 		return page, err
 	}
-	if limit <= 0 {
-		limit = defaultPage
-	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	entries, more, err := c.directory.List(ctx, after, min(limit, maxPage))
+	entries, more, err := c.directory.List(ctx, after, limit)
 	for _, e := range entries {
 		page.Databases = append(page.Databases,
 			DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group})

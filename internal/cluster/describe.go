@@ -30,7 +30,7 @@ func (c *Cluster) Describe(ctx context.Context, name string) (Database, error) {
 		return Database{}, c.deleted(ctx, name, r, multiraft.ErrDeleted)
 	}
 	d := Database{Name: name, Size: best.Size, MaxSize: best.Config.Settings.MaxSize}
-	nodes := memberNodes(&best.Config)
+	nodes := best.Config.Nodes()
 	voters, _ := c.voters(&best)
 	if len(nodes) == 0 {
 		nodes = r.Nodes
@@ -80,16 +80,12 @@ func (c *Cluster) askReplicas(ctx context.Context, r route.Route) (
 				best = w.Status
 			}
 		}
-		nodes = slices.DeleteFunc(memberNodes(&best.Config), func(node string) bool {
+		nodes = slices.DeleteFunc(best.Config.Nodes(), func(node string) bool {
 			_, asked := words[node]
 			return asked
 		})
 	}
 	return words, best
-}
-
-func memberNodes(config *multiraft.Config) []string {
-	return nodesOf(&multiraft.Config{Members: config.Members})
 }
 
 // Verify has every replica hash its real bytes at one log index. Replicas are identical only if all
@@ -119,7 +115,7 @@ func (c *Cluster) compare(ctx context.Context, r route.Route) (
 	if err != nil {
 		return v, false, systemsql.Harmless(err)
 	}
-	nodes := memberNodes(&config)
+	nodes := config.Nodes()
 	v.Replicas = make([]ReplicaDigest, len(nodes))
 	each(nodes, len(nodes), func(i int, node string) {
 		v.Replicas[i] = ReplicaDigest{Node: node, Index: index}

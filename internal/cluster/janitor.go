@@ -246,7 +246,7 @@ func (c *Cluster) judgeMember(ctx context.Context, s *multiraft.Status, hint dir
 		return undecided, err
 	case slices.Contains(config.Want, c.self.Name):
 		return wanted, nil
-	case slices.Contains(memberNodes(&config), c.self.Name):
+	case slices.Contains(config.Nodes(), c.self.Name):
 		return undecided, nil
 	}
 	return garbage, nil

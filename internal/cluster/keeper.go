@@ -89,7 +89,7 @@ func (k *keeper) rouse() {
 func (c *Cluster) keep(ctx context.Context) {
 	for ctx.Err() == nil {
 		now, stats := time.Now(), c.host.Stats()
-		c.traffic.sample(now, stats)
+		c.traffic.Sample(now, stats)
 		pause := idleRound
 		if !c.mayDoze(now, stats) && c.runRound(ctx) {
 			pause = busyRound
@@ -312,7 +312,7 @@ func (r *round) look() {
 			continue
 		}
 		g := &placement.Group{
-			ID: s.Group, Moving: moving(&s.Config), Leading: s.Leading, Size: s.Size,
+			ID: s.Group, Moving: !s.Config.Placed(), Leading: s.Leading, Size: s.Size,
 			Load: s.Load * (1 + r.reports[r.Self.Name].Handicap),
 		}
 		if system != nil {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -127,7 +128,7 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 	m := &c.membership
 	var recorded uint64
 	if c.o.Record != nil {
-		recorded = c.o.Record.topology.Version
+		recorded = c.o.Record.Version
 		m.doubt()
 	}
 	for pause := forever; m.wake.wait(ctx, pause); {
@@ -142,7 +143,7 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 		v := c.view()
 		if v.Version > recorded {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
-			switch err := writeRecord(c.o.FS, c.self.Name, v.Topology); {
+			switch err := record.Write(c.o.FS, c.self.Name, v.Topology); {
 			case errors.Is(err, disk.ErrSync):
 				return err
 			case err != nil:

@@ -38,14 +38,6 @@ func (c *Cluster) holds(s *multiraft.Status, node string) bool {
 	return !c.down(node) && !slices.Contains(s.Lost, node)
 }
 
-// moving reports whether a group's voters are not yet where it wants them.
-func moving(config *multiraft.Config) bool {
-	return len(config.Members) != len(config.Want) ||
-		slices.ContainsFunc(config.Members, func(m multiraft.Member) bool {
-			return m.Learner || !slices.Contains(config.Want, m.Node)
-		})
-}
-
 func (c *Cluster) takeCensus(groups []multiraft.Status, detail bool) *census {
 	count, need := &census{Wanted: map[string]int{}}, c.view().Replicas
 	for i := range groups {
@@ -63,7 +55,7 @@ func (c *Cluster) takeCensus(groups []multiraft.Status, detail bool) *census {
 		case up < need:
 			count.AtRisk++
 		}
-		if moving(&s.Config) {
+		if !s.Config.Placed() {
 			count.Moving++
 		}
 		if detail && s.Leading && s.Load >= 0.05 {

@@ -13,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/traffic"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -47,7 +48,7 @@ type report struct {
 	Stats             multiraft.Stats
 	Free, Total       int64
 	Census            *census
-	Rates             rates
+	Rates             traffic.Rates
 }
 
 // survey holds the latest reports of the node's cell, its own included.
@@ -78,7 +79,7 @@ func (c *Cluster) answerInquiry(_ context.Context, q inquiry) (*report, error) {
 func (c *Cluster) report(detail bool) *report {
 	r := &report{
 		Node: c.self.Name, Incarnation: c.host.Incarnation(), Stopping: c.stopping.Load(),
-		Stats: c.host.Stats(), Census: c.survey.census.Load(), Rates: c.traffic.rates(),
+		Stats: c.host.Stats(), Census: c.survey.census.Load(), Rates: c.traffic.Rates(),
 	}
 	r.Replicas, r.Leaders = r.Stats.Replicas, r.Stats.Leaders
 	r.Free, r.Total, _ = c.o.FS.Space() // on failure, a node with no room

@@ -21,6 +21,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/console"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -76,7 +78,7 @@ type node struct {
 	secret   *auth.Secret // nil if insecure
 	registry *prometheus.Registry
 	fs       disk.FS
-	record   *cluster.Record
+	record   *topology.Topology // as the data directory has it; nil if it has none
 
 	listener  net.Listener
 	transport *transport.Transport
@@ -122,7 +124,7 @@ func (n *node) openDirectory() (err error) {
 	}
 	counted := disk.Count(n.fs)
 	n.fs, n.registry = counted, newRegistry(counted)
-	if n.record, err = cluster.ReadRecord(n.fs, n.Name, n.Logger); err != nil {
+	if n.record, err = record.Read(n.fs, n.Name, n.Logger); err != nil {
 		return err
 	}
 	return cmp.Or(os.RemoveAll(n.tempDir()), os.Mkdir(n.tempDir(), 0o700))

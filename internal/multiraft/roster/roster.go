@@ -88,6 +88,14 @@ func (c *Config) MemberAt(node string) *Member {
 	return nil
 }
 
+// Nodes returns where the members are.
+func (c *Config) Nodes() (nodes []string) {
+	for _, m := range c.Members {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
+
 // Removed reports whether a replica was once a member and is no longer.
 func (c *Config) Removed(replica uint64) bool {
 	return replica < c.NextReplica && c.Member(replica) == nil
