@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -23,7 +21,8 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "bench", Short: "Measure a cluster, and audit its answers"}
+	cmd := newGroupCommand("bench", "Measure a cluster, and audit its answers",
+		"  flotilla bench month-end --out results/first")
 	cmd.AddCommand(newMonthEndCommand(), newMergeCommand(), newCurveCommand())
 	return cmd
 }
@@ -117,13 +116,8 @@ func (m *monthEnd) runRemote(ctx context.Context, w io.Writer) (err error) {
 			return err
 		}
 	}
-	if m.caFile != "" {
-		pem, err := os.ReadFile(m.caFile)
-		if err != nil {
-			return err
-		}
-		m.driver.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
-		m.driver.TLS.RootCAs.AppendCertsFromPEM(pem)
+	if m.driver.TLS, err = trusting(m.caFile); err != nil {
+		return err
 	}
 	notes := []string{fmt.Sprintf("%d nodes started elsewhere", len(m.driver.URLs))}
 	_, err = m.run(ctx, &bench.Flotilla{Notes: notes}, w)

@@ -46,17 +46,26 @@ func newRemote(cmd *cobra.Command) *remote {
 	return r
 }
 
-func (r *remote) connect() (err error) {
-	config := new(tls.Config)
-	if r.caFile != "" {
-		pem, err := os.ReadFile(r.caFile)
-		if err != nil {
-			return err
-		}
-		config.RootCAs = x509.NewCertPool()
-		if !config.RootCAs.AppendCertsFromPEM(pem) {
-			return fmt.Errorf("%s holds no certificate", r.caFile)
-		}
+// trusting returns a client's TLS settings for the authority in a file, or nil for the system's.
+func trusting(caFile string) (*tls.Config, error) {
+	if caFile == "" {
+		return nil, nil
+	}
+	pem, err := os.ReadFile(caFile)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no certificate", caFile)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}
+
+func (r *remote) connect() error {
+	config, err := trusting(r.caFile)
+	if err != nil {
+		return err
 	}
 	if r.Client, err = client.New(r.url, r.token, config); err != nil {
 		return usageErrorf("--url: %w", err)

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/term"
+
 	"github.com/flotilla-db/flotilla/internal/bench/report"
 )
 
@@ -24,12 +26,8 @@ type progress struct {
 const clearLine = "\r\x1b[K"
 
 func newProgress(w io.Writer) *progress {
-	p := &progress{w: w, shown: time.Now()}
-	if f, ok := w.(*os.File); ok {
-		info, err := f.Stat()
-		p.terminal = err == nil && info.Mode()&os.ModeCharDevice != 0
-	}
-	return p
+	f, ok := w.(*os.File)
+	return &progress{w: w, terminal: ok && term.IsTerminal(int(f.Fd())), shown: time.Now()}
 }
 
 func (p *progress) printf(format string, args ...any) {

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -20,10 +21,9 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 			x.out.EndStmt(0, x.conn.LastInsertRowID())
 		}
 		return err
-	case x.outdated:
-		return errOutdated
-	case x.out.Len() > x.m.options.MaxResultSize:
-		return errResultTooLarge
+	}
+	if err := x.mayAnswer(); err != nil {
+		return err
 	}
 	inTxn := !x.conn.Autocommit()
 	s, err := x.conn.Prepare(sql)
@@ -34,6 +34,17 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 	err = x.query(s, stmt)
 	s.Release()
 	return x.settle(s.Verb(), inTxn, err)
+}
+
+// mayAnswer says why the response can take no further result, if it cannot.
+func (x *executor) mayAnswer() error {
+	switch {
+	case x.outdated:
+		return errOutdated
+	case x.out.Len() > x.m.options.MaxResultSize:
+		return errResultTooLarge
+	}
+	return nil
 }
 
 // sequence runs the statements of a script until one fails, and ignores their rows.
@@ -218,13 +229,8 @@ func invalidArgs(format string, args ...any) error {
 // describe writes the description of a statement unless it fails.
 func (x *executor) describe(stmt *hrana.Stmt) error {
 	sql, err := x.stream.text(stmt)
-	switch {
-	case err != nil:
+	if err = cmp.Or(err, x.mayAnswer()); err != nil {
 		return err
-	case x.outdated:
-		return errOutdated
-	case x.out.Len() > x.m.options.MaxResultSize:
-		return errResultTooLarge
 	}
 	inTxn := !x.conn.Autocommit()
 	s, err := x.conn.Inspect(sql)

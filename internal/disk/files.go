@@ -21,6 +21,15 @@ func misalignment(b []byte) int {
 	return int(uintptr(unsafe.Pointer(unsafe.SliceData(b))) % Alignment)
 }
 
+// SyncDirs makes dir's entries durable, and the path that leads to it.
+func SyncDirs(fs FS, dir string) error {
+	for dir = path.Clean(dir); ; dir = path.Dir(dir) {
+		if err := fs.SyncDir(dir); err != nil || dir == path.Dir(dir) {
+			return err
+		}
+	}
+}
+
 // ReadFile returns the whole of a file.
 func ReadFile(fs FS, name string) ([]byte, error) {
 	f, err := fs.Open(name, Existing)

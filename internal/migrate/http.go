@@ -3,19 +3,15 @@ package migrate
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 )
 
-const (
-	maxBody         = 8 << 20
-	failuresPerPage = 1000
-)
+const failuresPerPage = 1000
 
 // A Route answers an administrator's request with a value to send as JSON, or with one of package
-// cluster's errors.
+// cluster's errors. The server has checked the token, and limits the body.
 type Route = func(*http.Request) (status int, body any, err error)
 
 // Routes returns the HTTP API of migrations, by http.ServeMux pattern.
@@ -39,7 +35,7 @@ func (m *Migrator) Routes() map[string]Route {
 }
 
 func decode(r *http.Request, into any) error {
-	if err := json.NewDecoder(io.LimitReader(r.Body, maxBody)).Decode(into); err != nil {
+	if err := json.NewDecoder(r.Body).Decode(into); err != nil {
 		return fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)
 	}
 	return nil

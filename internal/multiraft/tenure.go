@@ -21,7 +21,6 @@ const (
 type Tenure struct {
 	engine *Engine
 	group  *group
-	term   uint64
 	head   *pages.Head
 	onLost func()
 
@@ -43,7 +42,7 @@ func (e *Engine) Lead(id uint64, lost func(), done func(*Tenure, error)) {
 			return
 		}
 		e.endTenure(g)
-		t := &Tenure{engine: e, group: g, term: g.lead.term, head: e.store(g).Head(), onLost: lost}
+		t := &Tenure{engine: e, group: g, head: e.store(g).Head(), onLost: lost}
 		t.settings.Store(new(g.config.Settings))
 		g.lead.tenure, g.activeAt = t, e.now
 		e.updateAdmission(g)
@@ -53,9 +52,6 @@ func (e *Engine) Lead(id uint64, lost func(), done func(*Tenure, error)) {
 
 // Head is the file as it will be once all that was passed to Commit has committed.
 func (t *Tenure) Head() *pages.Head { return t.head }
-
-// Term is the Raft term of the tenure.
-func (t *Tenure) Term() uint64 { return t.term }
 
 // Settings returns the group's current settings.
 func (t *Tenure) Settings() Settings { return *t.settings.Load() }

@@ -155,12 +155,3 @@ func (s *Store) verify(no int64, block *[blockSize]byte, hash uint64) error {
 }
 
 func dataPath(dir, name string) string { return path.Join(dir, name+".db") }
-
-// syncDirs makes dir's entries durable, and the path that leads to it.
-func syncDirs(fsys disk.FS, dir string) error {
-	for ; ; dir = path.Dir(dir) {
-		if err := fsys.SyncDir(dir); err != nil || dir == path.Dir(dir) {
-			return err
-		}
-	}
-}

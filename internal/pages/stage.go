@@ -90,7 +90,7 @@ func (s *Stage) Finish() (Version, error) {
 	if err := s.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName)); err != nil {
 		return Version{}, err
 	}
-	if err := syncDirs(s.pool.fs, s.dir); err != nil {
+	if err := disk.SyncDirs(s.pool.fs, s.dir); err != nil {
 		return Version{}, err
 	}
 	return s.version, s.file.Close()

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // A Store is one replica's file, and the committed deltas that have not reached it yet.
@@ -171,7 +173,7 @@ func (s *Store) Sync() error {
 	}
 	if s.unnamed {
 		// Without this, the same power loss could take the files' names.
-		if err := syncDirs(s.pool.fs, s.dir); err != nil {
+		if err := disk.SyncDirs(s.pool.fs, s.dir); err != nil {
 			return err
 		}
 	}

@@ -76,7 +76,7 @@ func (b *Batch) Size() int { return int(roundUp(int64(len(b.data)))) }
 // Entries returns the number of Raft entries in the batch.
 func (b *Batch) Entries() int { return b.entries }
 
-// Write makes the batch durable. If the batch exceeds [Log.Room] and the disk is full, it returns
+// Write makes the batch durable. If it needs a new segment and the disk is full, it returns
 // syscall.ENOSPC without disk.ErrSync and may be called again. Any other error ends the log.
 func (b *Batch) Write() error {
 	padded := b.data[:b.Size()]

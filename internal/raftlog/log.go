@@ -182,9 +182,6 @@ func (l *Log) Full(n int) bool {
 // DiskSize returns the size of the files.
 func (l *Log) DiskSize() int64 { return l.segments.end.Load() - l.segments.first.Load() }
 
-// SegmentSize returns the size of the log's files.
-func (l *Log) SegmentSize() int64 { return l.segments.size }
-
 func (l *Log) end() int64 { return l.openAt + int64(len(l.open)) }
 
 func assert(ok bool, complaint string) {

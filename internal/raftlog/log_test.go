@@ -183,7 +183,7 @@ func TestConcurrentUseOfRealFiles(t *testing.T) {
 	}
 	check(l.Close())
 	l = must(Open(fs, "log", Options{}))
-	if l.Streams()[0].Last() != 200 || l.SegmentSize() != tiny.SegmentSize {
+	if l.Streams()[0].Last() != 200 || l.segments.size != tiny.SegmentSize {
 		t.Fatal("reopened differently")
 	}
 }

@@ -44,13 +44,8 @@ func findSegments(fs disk.FS, dir string, size int64) (*segments, error) {
 		return nil, err
 	}
 	// A killed process may have left names that the next power loss would take back.
-	for d := path.Clean(dir); ; d = path.Dir(d) {
-		if err := fs.SyncDir(d); err != nil {
-			return nil, err
-		}
-		if d == path.Dir(d) {
-			break
-		}
+	if err := disk.SyncDirs(fs, dir); err != nil {
+		return nil, err
 	}
 	names, err := fs.List(dir)
 	if err != nil {

@@ -19,7 +19,7 @@ const (
 	inquireAfter = 250 * time.Millisecond // without an answer
 	hailFor      = 100 * time.Millisecond // calls wait this long for a first answer
 	// Calls to the directory wait longer outside the cell, where links must first be dialled both
-	// ways. If they did not, a slow network would have every node dial every replica of every shard.
+	// ways. Otherwise a slow network would have every node dial every replica of every shard.
 	hailAfarFor = 750 * time.Millisecond
 
 	// How long after an unanswered inquiry the calls at that node are given up: soon if they can

@@ -16,6 +16,7 @@ func pieceOf(term uint64, kind Kind, number uint64, data string) *pb.Entry {
 func TestAssembler(t *testing.T) {
 	type log = []*pb.Entry
 	begun, config := pieceOf(1, More, 0, "a"), New(0, 1, pb.EntryConfChangeV2, []byte("?"))
+	mark := pieceOf(1, Mark, 0, "")
 	for name, c := range map[string]struct {
 		log        log
 		want       string
@@ -24,7 +25,7 @@ func TestAssembler(t *testing.T) {
 		"one piece":   {log{pieceOf(1, Last, 0, "a")}, "a;", 0},
 		"three":       {log{begun, pieceOf(1, More, 1, "b"), pieceOf(1, Last, 2, "c")}, "abc;", 0},
 		"unfinished":  {log{begun, config}, "", 2},
-		"marked":      {log{begun, pieceOf(1, Mark, 0, ""), pieceOf(1, Last, 1, "b")}, "mark;ab;", 0},
+		"marked":      {log{begun, mark, pieceOf(1, Last, 1, "b")}, "mark;ab;", 0},
 		"begun again": {log{begun, pieceOf(1, Last, 0, "x")}, "x;", 0},
 		"new leader":  {log{begun, New(0, 2, pb.EntryNormal, nil)}, "", 0},
 		"other term":  {log{begun, pieceOf(2, Last, 1, "b")}, "error;", 0},
