@@ -52,10 +52,7 @@ func Run(ctx context.Context, c Config) error {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
-	if err := os.MkdirAll(c.Data, 0o700); err != nil {
-		return err
-	}
-	lock, err := disk.Lock(c.Data)
+	lock, err := disk.Lock(c.Data) // which makes it if need be, durably
 	if err != nil {
 		return err
 	}
