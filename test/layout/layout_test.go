@@ -1,10 +1,11 @@
-// Package layout checks the shape of the source tree: which package may import which, and where
-// cgo may appear.
+// Package layout checks the shape of the source tree: which package may import which, where cgo
+// may appear, and that every package is described.
 package layout
 
 import (
 	"go/build"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -73,6 +74,21 @@ func TestOnlySQLiteUsesCgo(t *testing.T) {
 	for path, pkg := range packages(t) {
 		if len(pkg.CgoFiles) > 0 && top(path) != "sqlite" {
 			t.Errorf("%s uses cgo in %v", path, pkg.CgoFiles)
+		}
+	}
+}
+
+func TestEveryPackageIsDescribed(t *testing.T) {
+	architecture, err := os.ReadFile("../../docs/architecture.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for path, pkg := range packages(t) {
+		if !strings.HasPrefix(pkg.Doc, "Package "+pkg.Name+" ") {
+			t.Errorf("%s does not open with what it owns", path)
+		}
+		if !strings.Contains(string(architecture), "`"+pkg.Name+"`") {
+			t.Errorf("docs/architecture.md does not mention %s", path)
 		}
 	}
 }
