@@ -91,7 +91,8 @@ func TestReturningNodeCatchesUpAtAPace(t *testing.T) {
 		s.until("c to be level", func() bool {
 			// Two peers supply less than 64 chunks a second each, and ten may be under way.
 			allowed := (10 + 128*(s.now-began).Seconds()) * float64(s.limits.Chunk)
-			s.check(float64(s.c.process.engine.Stats().RecoveredBytes) <= allowed, "c pulls too fast")
+			pulled := s.c.process.engine.Stats().RecoveredBytes
+			s.check(float64(pulled) <= allowed, "c pulls too fast")
 			return !slices.ContainsFunc(databases, func(db *database) bool {
 				ahead, _ := s.a.status(db)
 				behind, _ := s.c.status(db)

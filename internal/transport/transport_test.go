@@ -115,6 +115,12 @@ func (n *node) links() int {
 	return len(n.running)
 }
 
+func (n *node) linksIn() int {
+	n.mu.RLock()
+	defer n.mu.RUnlock()
+	return len(n.inbound)
+}
+
 func TestMessagesArriveInOrderAndRepliesFindTheirWay(t *testing.T) {
 	bothWays(t, func(t *testing.T, o Options) {
 		a, b := pair(t, o)
@@ -270,6 +276,46 @@ func TestIdleAndSurplusLinksCloseWithoutLoss(t *testing.T) {
 	eventually(t, "all links close", func() bool { return a.links() == 0 })
 	if len(a.breaks) > 0 {
 		t.Fatal("a break was reported")
+	}
+}
+
+func TestLeastRecentlyUsedLinkMakesRoom(t *testing.T) {
+	a := start(t, Options{Name: "a"}, func(l *limits) { l.links, l.idle = 2, time.Hour })
+	peers := map[string]*node{}
+	for _, name := range []string{"b", "c", "d"} {
+		peers[name] = start(t, Options{Name: name})
+		a.SetAddress(name, peers[name].Addr())
+	}
+	for _, name := range []string{"b", "c", "b", "d"} {
+		a.say(name, "hello")
+		await(t, peers[name].inbox)
+	}
+	eventually(t, "c's link alone is closed", func() bool {
+		return a.links() == 2 && peers["c"].linksIn() == 0
+	})
+	if peers["b"].linksIn() != 1 || len(a.breaks)+len(peers["c"].breaks) > 0 {
+		t.Fatal("a link in use was closed, or a break was reported")
+	}
+}
+
+func TestLinksBeyondTheLimitAreRefusedUntilThereIsRoom(t *testing.T) {
+	a, b := pair(t, Options{}, func(l *limits) { l.inbound = 1 })
+	a.say("b", "first")
+	await(t, b.inbox)
+	late := start(t, Options{Name: "late"})
+	late.SetAddress("b", b.Addr())
+	late.say("b", "second")
+	if await(t, late.breaks); len(b.inbox) > 0 {
+		t.Fatal("a second link was accepted")
+	}
+	a.Close()
+	late.reach(t, b)
+}
+
+// A directory shard's leader may have to answer every node of the largest cluster.
+func TestDefaultLimitsAllowALinkToEachOfAThousandNodes(t *testing.T) {
+	if l := defaultLimits; min(l.links, l.inbound) < 1000 {
+		t.Errorf("%d links out and %d in", l.links, l.inbound)
 	}
 }
 

@@ -106,7 +106,8 @@ func TestAMigrationRunsExactlyOnceThroughDeaths(t *testing.T) {
 		return n.Admin(http.MethodPost, "/v1/migrations", map[string]string{
 			"name": fmt.Sprint("m", round),
 			"sql": `CREATE TABLE IF NOT EXISTS runs (n); INSERT INTO runs
-				WITH s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s LIMIT 10000) SELECT max(i) FROM s`,
+				WITH s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s LIMIT 10000)
+				SELECT max(i) FROM s`,
 		}, nil)
 	}
 	await := func(n *harness.Node, round, done int) {

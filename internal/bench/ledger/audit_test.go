@@ -108,7 +108,7 @@ var lies = map[string]func(*server){
 	"seeded lines changed": func(s *server) { s.exec("UPDATE lines SET amount = 0 WHERE id = 3") },
 	"has 3 lines":          func(s *server) { s.exec(InsertLine, integer(1), integer(0)) },
 	"which is missing":     func(s *server) { s.exec("DELETE FROM entries WHERE id = 60") },
-	"differs from":         func(s *server) { s.exec("UPDATE entries SET memo = '' WHERE id = 60") },
+	"differs from":         func(s *server) { s.exec("UPDATE entries SET memo='' WHERE id=60") },
 	"is a duplicate": func(s *server) {
 		s.exec("ALTER TABLE entries RENAME TO strict")
 		s.exec("CREATE TABLE entries(id INTEGER PRIMARY KEY, ref, posted_at, memo)")

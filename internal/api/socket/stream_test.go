@@ -1,0 +1,44 @@
+package socket
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Whole sockets are tested through their server, in package api.
+
+func TestWhichRequestsShareACall(t *testing.T) {
+	request := func(sql string) *job {
+		return &job{Message: hrana.Message{Type: hrana.MsgOnStream, Request: []byte(sql)}}
+	}
+	read, commit := request("SELECT"), request("commit")
+	large := request(strings.Repeat("x", gate.Small))
+	storedCommit, renewed := request("7"), request("SELECT")
+	storedCommit.stored, renewed.grant = [][]byte{[]byte("COMMIT")}, gate.Grant{Database: "acme"}
+	fetch := &job{Message: hrana.Message{Type: hrana.MsgFetchCursor}}
+	for name, c := range map[string]struct {
+		inTransaction bool
+		queue         []*job
+		want          []int
+	}{
+		"small ones":             {false, []*job{read, commit, read}, []int{3}},
+		"after a transaction":    {true, []*job{read, commit, read}, []int{2, 1}},
+		"ended by stored SQL":    {true, []*job{storedCommit, read}, []int{1, 1}},
+		"a large one":            {false, []*job{read, large, read}, []int{1, 1, 1}},
+		"under another token":    {false, []*job{read, renewed}, []int{1, 1}},
+		"one that is not a call": {false, []*job{read, fetch, read}, []int{1, 1, 1}},
+	} {
+		s := &stream{queue: c.queue, inTransaction: c.inTransaction}
+		var calls []int
+		for jobs := s.next(); jobs != nil; jobs = s.next() {
+			calls = append(calls, len(jobs))
+		}
+		if !slices.Equal(calls, c.want) {
+			t.Errorf("%s: calls of %v requests, not %v", name, calls, c.want)
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"context"
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/bench/load"
+	"github.com/flotilla-db/flotilla/internal/bench/report"
+)
+
+// limited answers every call at once while the rate is within its capacity, and else refuses all.
+type limited struct {
+	System
+	capacity, rate float64
+}
+
+func (l *limited) Prepare(_ context.Context, _ []*ledger.Firm, rate float64) error {
+	l.rate = rate
+	return nil
+}
+
+func (l *limited) Send(c *load.Call) {
+	if l.rate <= l.capacity {
+		c.End(ledger.OK, 0)
+	} else {
+		c.End(ledger.Refused, 0)
+	}
+}
+
+func (*limited) Relax() error   { return nil }
+func (*limited) URLs() []string { return nil }
+
+const length = 5 // seconds
+
+// played plays one phase on a fake clock.
+func played(t *testing.T, phase string, capacity float64, rates ...int) *report.Report {
+	result := new(report.Report)
+	synctest.Test(t, func(t *testing.T) {
+		c := Default("fake")
+		c.Phases, c.Rates, c.Duration, c.WarmUp = []string{phase}, rates, length*time.Second, 0
+		firm := ledger.NewFirm("firm", 0)
+		firm.Weight = 1
+		r := &run{
+			Config: c, system: &limited{capacity: capacity}, progress: newProgress(io.Discard),
+			report: result, busy: []*ledger.Firm{firm},
+		}
+		steps, err := c.plan()
+		if err == nil {
+			err = r.play(t.Context(), steps)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+	return result
+}
+
+func TestDescendStopsAtTheFirstRateThatHolds(t *testing.T) {
+	for capacity, want := range map[float64][]float64{
+		900: {800}, 500: {800, 600, 400}, 100: {800, 600, 400, 200},
+	} {
+		var rates []float64
+		for _, p := range played(t, descend, capacity, 800, 600, 400, 200).Phases {
+			rates = append(rates, p.Rate)
+			// A rate that holds is played in full, and no other for long.
+			holds := p.Rate <= capacity
+			if p.Name != report.Steady || p.Summary.Held != holds ||
+				(len(p.Seconds) == length) != holds {
+				t.Errorf("%s at %v of %v: held %v, after %d s",
+					p.Name, p.Rate, capacity, p.Summary.Held, len(p.Seconds))
+			}
+		}
+		if !slices.Equal(rates, want) {
+			t.Errorf("with a capacity of %v it played %v", capacity, rates)
+		}
+	}
+}
+
+func TestSearchFindsTheCapacityFromEitherSide(t *testing.T) {
+	const capacity = 777
+	for _, first := range []int{200, 3000} {
+		best := played(t, search, capacity, first).Best()
+		if best == nil || best.Rate > capacity || best.Rate*1.05 < capacity {
+			t.Errorf("from %d it found %+v", first, best)
+		}
+	}
+	if best := played(t, search, 0, 200).Best(); best != nil {
+		t.Errorf("a system that refuses everything held %v", best.Rate)
+	}
+}
+
+func TestImpossibleRunsAreRefused(t *testing.T) {
+	for phase, possible := range map[string]bool{
+		"steady@100/2s": true, "neighbours": true, "none": true,
+		"stedy": false, "steady/1ms": false, "steady@x": false,
+		"kill": false, search: false, descend: false,
+	} {
+		c := Default("fake")
+		c.Phases, c.Parts = []string{phase}, 2
+		if err := c.Check(false); (err == nil) != possible {
+			t.Errorf("%s, from two generators on others' nodes: %v", phase, err)
+		}
+	}
+}
