@@ -14,9 +14,27 @@ write, with data in memory and a few dozen small databases, for three alternatin
 | 1 ms | 104, 96, 90 | 183, 185, 193 | 19.3 ms |
 
 The gain is clear where nodes are woken often for little work, and within the noise on a single
-busy node. 250 µs has most of it and adds no latency: a lone client's p50 was 0.5 ms with it.
+busy node. We first chose 250 µs.
 
 Setting the slack of the `sysmon` thread alone did as well (236, 219, 200 against 191, 185, 185 with
 1 ms), but takes `CAP_SYS_NICE` and a guess at the thread's id. A C constructor would run early
 enough, but for every command, the load generator included. So `flotilla serve`, on one or two CPUs
 and if nobody has chosen a slack for it, sets its own and executes itself again.
+
+## From 250 µs to 2 ms
+
+`perf` misled us about what was left. Its own timer and the monitor's fall into step, so the monitor got
+0.3% of the samples at 4,000 Hz and over 5% at 3,000. The kernel's own count, in `/proc/PID/task/*/schedstat`,
+has no such fault. For nodes of one cluster at 25,000 writes/s:
+
+| Slack | The monitor wakes, a second | Its share of the CPU | All context switches, a second |
+|---|---|---|---|
+| 250 µs | 1,651 | 3.0% | 4,950 |
+| 1 ms | 878, 875 | 1.1%, 1.1% | 3,464, 3,473 |
+| **2 ms** | 465, 466 | 0.7%, 0.6% | 2,506, 2,512 |
+
+Each waking also costs the thread that it interrupts, and in a virtual machine the timer is the hypervisor's.
+
+The price is that the monitor is also what takes a Go processor from a thread that waits in a system call. With
+two processors, the log's sync and a file's would have left the CPU idle for up to 4 ms. So the calls that are
+known to wait give their processor up themselves (`internal/disk/wait_linux.go`).

@@ -21,7 +21,7 @@ func tuneProcess() {
 func restartTuned() {
 	const (
 		marker              = "FLOTILLA_TUNED"
-		defaultSlack, slack = 50 * time.Microsecond, 250 * time.Microsecond
+		defaultSlack, slack = 50 * time.Microsecond, 2 * time.Millisecond
 	)
 	self, err := os.Executable()
 	if err != nil || os.Getenv(marker) != "" {

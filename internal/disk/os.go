@@ -83,7 +83,7 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &osFile{File: f, fd: f.Fd()}
+	file := &osFile{File: f, fd: f.Fd(), direct: mode&Direct != 0}
 	if mode&Scattered != 0 {
 		file.adviseScattered()
 	}
@@ -133,7 +133,8 @@ func syncError(err error) error {
 
 type osFile struct {
 	*os.File
-	fd uintptr
+	fd     uintptr
+	direct bool
 	// blind is set once the file system has said that it cannot tell what is in memory.
 	blind atomic.Bool
 }

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"os"
 	"unsafe"
 
@@ -10,11 +11,30 @@ import (
 
 const directFlag = unix.O_DIRECT
 
-func (f *osFile) syncData() error { return f.call("fdatasync", unix.Fdatasync) }
+func (f *osFile) syncData() error { return f.call("fdatasync", fdatasync) }
+
+func (f *osFile) WriteAt(p []byte, off int64) (n int, err error) {
+	if !f.direct {
+		return f.File.WriteAt(p, off)
+	}
+	err = f.call("write", func(fd int) error {
+		for n < len(p) {
+			written, err := pwriteDirect(fd, p[n:], off+int64(n))
+			if err != nil {
+				return err
+			} else if written == 0 {
+				return io.ErrShortWrite
+			}
+			n += written
+		}
+		return nil
+	})
+	return n, err
+}
 
 func (f *osFile) WriteBack(off, length int64) error {
 	err := f.call("sync_file_range", func(fd int) error {
-		return unix.SyncFileRange(fd, off, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+		return syncFileRange(fd, off, length, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
 	})
 	if errors.Is(err, unix.ENOSYS) {
 		return nil
