@@ -66,3 +66,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A power loss while a retired identity was being set aside could take its old files, because `retired/` was not synced before they were moved there | Cutting the power at each step, on the simulated disk | `datadir.TestRetiringSurvivesPowerLossAtAnyStep` |
 | Thousands of administrative calls at once kept the rounds from the CPU, so nodes took each other for down and most writes failed | audits on [separate machines](separate-machines.md) | `api.TestACrowdOfAuditorsTakesTurns` |
 | A node made its data directory before the code that makes it durably could, so the directory's own name was never synced. A file system that promises no more than POSIX could lose it all in a power loss | Reading the code | `TestNewDataDirectoryIsSyncedIntoItsParent` in `test/cli` |
+| If a node died while it created a database, the others kept files named like live replicas for ten seconds, or for good if they were stopped. A first file now gets its name only once the database is published | The independent check | `TestACreatorThatDiesLeavesNoFileNamedLikeAReplica`; the simulator checks every naming |

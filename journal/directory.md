@@ -12,7 +12,9 @@ in bulk, and a crash at any step must leave a whole database or nothing.
 | **Reserve the row first; anyone may abandon a reservation** | Chosen. Publishing is a compare-and-swap, so abandoning is always safe. Asking the creator first is only politeness |
 
 Each new replica checks itself against the directory about 10 s after its birth, which covers a creator
-that died. Deleting needs no record of intent: the tombstone is one, and any replica that sees it frees
+that died. Its file had the database's name from birth, so a creation that failed left strays. Now it is named only
+once its node knows that the name is published: from the creator, from any use, or from the directory, which it also
+asks as it stops. That is one more call to each replica. Deleting needs no record of intent: the tombstone is one, and any replica that sees it frees
 the name. Rows are never deleted. They keep old tokens revoked, and they let a replica tell "deleted"
 from "a rescued shard has forgotten me", in which case it lists itself again.
 

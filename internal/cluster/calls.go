@@ -30,6 +30,7 @@ const (
 	callStranded rpc.Method[string, int]              = "stranded"
 	callCreating rpc.Method[uint64, bool]             = "creating"
 	callFound    rpc.Method[founding, none]           = "found"
+	callPublish  rpc.Method[uint64, none]             = "publish"
 	callDestroy  rpc.Method[uint64, none]             = "destroy"
 	callDoubt    rpc.Method[[]uint64, none]           = "doubt"
 	callRescue   rpc.Method[uint64, none]             = "rescue"
@@ -76,6 +77,7 @@ func (c *Cluster) serve() {
 	callStranded.Handle(p, c.countStranded)
 	callCreating.Handle(p, c.creator.creating)
 	callFound.HandleFile(p, c.foundReplica)
+	callPublish.Handle(p, onGroup(h.Publish))
 	callDestroy.Handle(p, func(ctx context.Context, group uint64) (none, error) {
 		return none{}, h.Destroy(ctx, group, multiraft.AnyReplica)
 	})

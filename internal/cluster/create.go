@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -27,7 +28,7 @@ const (
 
 // creator makes databases: it reserves the name, founds the replicas, and publishes the name. A
 // crash between those steps leaves a reservation that the next creation of that name, or the
-// janitor of any replica, abandons.
+// janitor of any replica, abandons. No file has the name until its node knows that it is published.
 type creator struct {
 	creates, imports, arrivals slots
 
@@ -97,7 +98,7 @@ func (c *Cluster) create(ctx context.Context, name string, file io.Reader) error
 	defer cancel()
 	if err != nil {
 		// This call will never publish, so its replicas are garbage whatever the directory says.
-		c.destroy(ending, cr.entry.Group, siteNames(cr.sites))
+		c.tell(ending, callDestroy, cr.entry.Group, siteNames(cr.sites))
 		c.directory.Abandon(ending, name, cr.entry.Group)
 		return err
 	}
@@ -209,7 +210,7 @@ func (cr *creation) foundOnce(ctx context.Context) error {
 func (cr *creation) restart(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	cr.destroy(ctx, cr.entry.Group, siteNames(cr.sites))
+	cr.tell(ctx, callDestroy, cr.entry.Group, siteNames(cr.sites))
 	cr.sites = nil
 	cr.refreshSurvey(ctx, 50*time.Millisecond) // a node has died, or has a new incarnation
 	group := cr.newGroup()
@@ -235,6 +236,7 @@ func (cr *creation) publish(ctx context.Context) error {
 		return fmt.Errorf("%w: the name was released while %q was being created", ErrUnknown, name)
 	}
 	cr.o.Router.Learn(name, r, r.Nodes[0])
+	cr.tell(ctx, callPublish, r.Group, r.Nodes)
 	return nil
 }
 
@@ -314,14 +316,15 @@ func (c *Cluster) foundReplica(ctx context.Context, f founding, file io.Reader) 
 	return none{}, err
 }
 
-// destroy asks nodes to drop their replicas of a group that is gone for good. One that does not
-// hear finds out when its janitor next sweeps.
-func (c *Cluster) destroy(ctx context.Context, group uint64, nodes []string) {
+// tell informs nodes that a group is published, or gone for good. One that does not hear finds out
+// through its janitor.
+func (c *Cluster) tell(ctx context.Context, news rpc.Method[uint64, none], group uint64,
+	nodes []string) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	each(nodes, len(nodes), func(_ int, node string) {
 		if !c.down(node) {
-			callDestroy.Call(ctx, c.peers, node, group)
+			news.Call(ctx, c.peers, node, group)
 		}
 	})
 }

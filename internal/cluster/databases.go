@@ -129,7 +129,7 @@ func (c *Cluster) bury(ctx context.Context, name string, r route.Route, mark str
 	e, err := c.directory.Free(ctx, name, r.Group, time.Now().UnixMicro(), mark)
 	if err == nil {
 		c.o.Router.Forget(name)
-		c.destroy(ctx, r.Group, r.Nodes)
+		c.tell(ctx, callDestroy, r.Group, r.Nodes)
 	}
 	return e, err
 }

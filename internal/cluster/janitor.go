@@ -24,6 +24,8 @@ const (
 	// All of a cell sweep when one of it returns, which is when they have least to spare. So under
 	// load a sweep is spread over sweepTime.
 	sweepTime = 15 * time.Second
+	// settleTime is how long a node that is stopping waits for the directory.
+	settleTime = 2 * time.Second
 )
 
 // janitor compares this node's replicas with the directory, and finishes what crashes left half
@@ -134,6 +136,19 @@ func (c *Cluster) tidy(ctx context.Context) {
 	}
 }
 
+// Settle is the janitor's last word before the node stops, about the replicas whose creation or
+// deletion it has not seen the end of. Those that it cannot settle stay as they are.
+func (c *Cluster) Settle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	unsettled := slices.DeleteFunc(c.host.Groups(), func(s multiraft.Status) bool {
+		return !s.Unpublished && !s.Config.Deleted
+	})
+	if len(unsettled) > 0 && c.Served() {
+		c.audit(ctx, unsettled, nil)
+	}
+}
+
 // reclaimReservations frees names whose creator died before it made any replica. They do no harm,
 // so one node is enough, and failure does not matter.
 func (c *Cluster) reclaimReservations(ctx context.Context) {
@@ -231,6 +246,9 @@ func (c *Cluster) judgeMember(ctx context.Context, s *multiraft.Status, hint dir
 	doubted bool) (verdict, error) {
 	if s.Config.Deleted {
 		return undecided, multiraft.ErrDeleted
+	}
+	if s.Unpublished && c.host.Publish(ctx, s.Group) != nil {
+		return undecided, nil
 	}
 	nodes := nodesOf(&s.Config)
 	if s.Config.Index > hint.NodesAt && !sameSet(nodes, hint.Nodes) {

@@ -49,7 +49,7 @@ func (h *fakeHost) install(group uint64, file []byte) {
 	}
 	_, writeErr := stage.Write(file)
 	version, err := stage.Finish()
-	if err := errors.Join(writeErr, err, h.pool.Install(dir, "db")); err != nil {
+	if err := errors.Join(writeErr, err, h.pool.Install(dir, "db", version)); err != nil {
 		h.tb.Fatal(err)
 	}
 	store := h.pool.Store(dir, "db", 0, version, false)

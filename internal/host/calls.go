@@ -99,6 +99,11 @@ func (h *Host) Found(
 	})
 }
 
+// Publish is [multiraft.Engine.Publish].
+func (h *Host) Publish(ctx context.Context, group uint64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Publish(group, done) })
+}
+
 // Place is [multiraft.Engine.Place].
 func (h *Host) Place(ctx context.Context, group uint64, nodes []string) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Place(group, nodes, done) })

@@ -49,6 +49,8 @@ type replicaFile struct {
 	blurredTo uint64
 	// damaged files are not fed or read. The replica goes on voting and keeping its log.
 	damaged bool
+	// An unpublished file is still under its temporary name, and has no store.
+	unpublished bool
 
 	// The entries from carriedFirst on were carried forward when that count stood at carriedAt.
 	carriedFirst uint64
@@ -75,6 +77,7 @@ func (g *group) dir(f *replicaFile) string { return datadir.Replica(g.id, g.repl
 func (e *Engine) store(g *group) *pages.Store {
 	f := g.file
 	if f.store == nil {
+		e.publishFile(g, func() {})
 		blurred := f.blurredTo != 0
 		f.store = e.pool.Store(g.dir(f), g.config.Name, g.log.Base().Index, f.version, blurred)
 		f.changedAt = e.now

@@ -121,7 +121,8 @@ func (e *Engine) loadGroup(stream *raftlog.Stream) error {
 	g.log, g.hard = stream, stream.State()
 	g.durableCommit = g.hard.Commit
 	g.file = newReplicaFile(record.generation, base.Index, record.version)
-	g.file.damaged = record.damaged
+	g.file.damaged = record.flags&baseDamaged != 0
+	g.file.unpublished = record.flags&baseUnpublished != 0
 	if g.hard.Commit > base.Index {
 		g.file.blurredTo = g.hard.Commit
 	}

@@ -19,6 +19,8 @@ import (
 //  2. A base record that names the directory is synced. This is the moment of change.
 //  3. It is renamed. Whoever opens it after a crash finishes this.
 //  4. The replica, frozen until now, takes part in its group again.
+//
+// A new group's first file skips step 3 until it is published, since its creation may yet fail.
 
 // foundingGrace keeps a new group's followers from campaigning before its first leader exists.
 const foundingGrace = time.Minute
@@ -26,6 +28,7 @@ const foundingGrace = time.Minute
 // Found makes this node's replica of a new group, with the content of file, or empty if that is
 // nil. It must be called at most once per node and group: a second call could bring back a voter
 // that has forgotten its votes. With campaign, the replica stands for election at once.
+// The file does not have the database's name until [Engine.Publish].
 func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done func(error)) {
 	self := c.MemberAt(e.name)
 	switch {
@@ -47,7 +50,9 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 	dir := datadir.Replica(id, self.Replica, generation)
 	e.founding[id] = true
 	e.background(func() (err error) {
-		first.Version, err = e.stageFirstFile(dir, c.Name, file)
+		if file != nil {
+			first.Version, err = e.stageFirstFile(dir, file)
+		}
 		return err
 	}, func(err error) {
 		if err == nil && (e.closed != nil || e.self.retiring) {
@@ -60,7 +65,7 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 			return
 		}
 		g := e.addGroup(id, self.Replica)
-		e.install(g, first, generation, file != nil, func(err error) {
+		e.install(g, first, generation, true, func(err error) {
 			g.election = election{due: e.now + foundingGrace}
 			if campaign && err == nil {
 				g.election.due, g.activeAt = e.now, e.now-activeFor+time.Second
@@ -72,14 +77,7 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 	})
 }
 
-func (e *Engine) stageFirstFile(dir, name string, file io.Reader) (pages.Version, error) {
-	if file == nil {
-		// An empty file needs no sync: if a crash takes it, the first flush makes it again.
-		store := e.pool.Store(dir, name, 1, pages.Version{}, false)
-		defer store.Close()
-		_, version, err := store.Flush(1)
-		return version, err
-	}
+func (e *Engine) stageFirstFile(dir string, file io.Reader) (pages.Version, error) {
 	stage, err := e.pool.Stage(dir)
 	if err != nil {
 		return pages.Version{}, err
@@ -112,7 +110,7 @@ func (e *Engine) installCopy(r *recovery) bool {
 		return false // it is of no use, or the entries that follow it are gone
 	}
 	r.stage = nil
-	e.install(g, *r.copy, r.generation, true, func(error) {
+	e.install(g, *r.copy, r.generation, false, func(error) {
 		r.copy, r.offset, r.after, r.due = nil, 0, 0, true
 	})
 	return true
@@ -120,12 +118,13 @@ func (e *Engine) installCopy(r *recovery) bool {
 
 // install takes steps 2 to 4 for a staged file.
 func (e *Engine) install(
-	g *group, c wire.FileCopy, generation uint32, staged bool, done func(error),
+	g *group, c wire.FileCopy, generation uint32, unpublished bool, done func(error),
 ) {
 	old := g.file
 	e.closeStore(old)
 	e.halt(g, &NotLeaderError{})
 	g.file = newReplicaFile(generation, c.Index, c.Version)
+	g.file.unpublished = unpublished
 	if old == nil || c.Config.Index > g.config.Index {
 		e.setConfig(g, c.Config)
 	}
@@ -151,24 +150,59 @@ func (e *Engine) install(
 		g.tail = entries.Tail{}
 	}
 	e.saveState(g)
-	dir, name := g.dir(g.file), g.config.Name
+	f := g.file
 	e.whenSynced(func() {
 		if old != nil {
 			e.discard(g, old)
 		}
-		if !staged {
+		if unpublished {
 			e.thaw(g, done)
 			return
 		}
-		e.files.removing++
-		e.background(func() error { return e.pool.Install(dir, name) }, func(error) {
-			// If the rename failed, the first use of the file tries it again.
-			e.files.removing--
+		e.nameFile(g, f, func() {
 			if obsolete, ok := e.dir.Replaced(g.id); ok {
 				e.removeDir(obsolete)
 			}
 			e.thaw(g, done)
 		})
+	})
+}
+
+// nameFile takes step 3. If that fails, the first use of the file tries again.
+func (e *Engine) nameFile(g *group, f *replicaFile, done func()) {
+	dir, name, version := g.dir(f), g.config.Name, f.version
+	e.files.removing++
+	e.background(func() error { return e.pool.Install(dir, name, version) }, func(error) {
+		e.files.removing--
+		if e.groups[g.id] != g || g.file != f {
+			e.whenSynced(func() { e.discard(g, f) }) // its removal may have come too early
+		}
+		done()
+	})
+}
+
+// Publish gives a founding replica's file its name. The caller must know that the creation of the
+// group has succeeded. Any use of the group shows that too, and has the same effect.
+func (e *Engine) Publish(id uint64, done func(error)) {
+	if g := e.groups[id]; g != nil {
+		e.publishFile(g, func() { done(nil) })
+	} else {
+		done(ErrNoGroup)
+	}
+}
+
+func (e *Engine) publishFile(g *group, done func()) {
+	f := g.file
+	if !f.unpublished || g.frozen || e.err != nil {
+		done()
+		return
+	}
+	f.unpublished = false
+	e.nameFile(g, f, func() {
+		if !g.frozen {
+			e.saveBase(g, g.log.Base().Index)
+		}
+		done()
 	})
 }
 

@@ -19,6 +19,8 @@ type Status struct {
 	// Size is that of the file, which may trail the latest writes by a few seconds.
 	Size    int64
 	Damaged bool
+	// Unpublished says that the replica does not know whether its group's creation succeeded.
+	Unpublished bool
 	// Lost names the nodes that are members in Config, but known not to have their replica.
 	Lost []string
 	// Load is the recent calls per second, at the leader.
@@ -127,6 +129,7 @@ func (e *Engine) status(g *group) Status {
 		Group: g.id, Replica: g.replica, Config: g.config,
 		Leading: g.lead != nil, Term: g.hard.Term, Applied: g.applied,
 		Size: g.file.flushedVersion.Size, Damaged: g.file.damaged || g.broken,
+		Unpublished: g.file.unpublished,
 	}
 	for i := range g.members {
 		if m := &g.members[i]; m.lost() {

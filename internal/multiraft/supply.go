@@ -134,7 +134,10 @@ func (e *Engine) supplyLog(g *group, to uint64, request wire.Pull, answer func(w
 // startSupply pins the file.
 func (e *Engine) startSupply(g *group, to uint64, request wire.Pull, answer func(wire.Body)) {
 	id := request.ID
-	if g.file.damaged || len(e.supplies) >= maxSupplies {
+	if g.file.unpublished {
+		e.doubt(g) // a copy would get the name, so find out first
+	}
+	if g.file.unpublished || g.file.damaged || len(e.supplies) >= maxSupplies {
 		answer(wire.Decline{ID: id})
 		return
 	}

@@ -33,8 +33,11 @@ type Tenure struct {
 
 // Lead asks for a tenure, ending any that the group has. lost is called if the engine ends it.
 func (e *Engine) Lead(id uint64, lost func(), done func(*Tenure, error)) {
-	if g := e.groups[id]; g != nil && g.lead != nil {
-		e.endTenure(g)
+	if g := e.groups[id]; g != nil {
+		e.publishFile(g, func() {}) // the quorum may depend on a copy of the file
+		if g.lead != nil {
+			e.endTenure(g)
+		}
 	}
 	e.await(id, needHead, 0, func(g *group, err error) {
 		if err != nil {

@@ -62,7 +62,7 @@ type baseRecord struct {
 	replica uint64
 	// generation names the copy of the file that the entries after the base apply to.
 	generation uint32
-	damaged    bool
+	flags      uint64
 	version    pages.Version
 	// config may be from an entry after the base.
 	config Config
@@ -70,16 +70,22 @@ type baseRecord struct {
 
 const baseFormat = 1
 
+// The flags of a base record.
+const (
+	baseDamaged = 1 << iota
+	baseUnpublished
+)
+
 func decodeBase(b []byte) (baseRecord, error) {
 	d := codec.NewDecoder(b)
 	d.ExpectFormat(baseFormat)
-	record := baseRecord{d.Uint(), uint32(d.Uint()), d.Bool(), d.Version(), roster.Decode(&d)}
+	record := baseRecord{d.Uint(), uint32(d.Uint()), d.Uint(), d.Version(), roster.Decode(&d)}
 	return record, d.Err()
 }
 
 func (g *group) base(index, term uint64) raftlog.Base {
-	b := codec.AppendUints(nil, baseFormat, g.replica, uint64(g.file.generation),
-		codec.Bit(g.file.damaged))
+	flags := baseDamaged*codec.Bit(g.file.damaged) | baseUnpublished*codec.Bit(g.file.unpublished)
+	b := codec.AppendUints(nil, baseFormat, g.replica, uint64(g.file.generation), flags)
 	b = g.config.Append(codec.AppendVersion(b, g.file.version))
 	return raftlog.Base{Index: index, Term: term, Data: b}
 }

@@ -256,6 +256,7 @@ func (n *node) leave() {
 		n.Logger.Warn("some requests did not finish in time")
 	}
 	wg.Wait()
+	n.cluster.Settle(ctx)
 	n.router.Drain(ctx)
 }
 

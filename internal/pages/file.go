@@ -103,14 +103,7 @@ func (s *Store) openData(v Version) (disk.File, error) {
 		return f, err
 	}
 	if v.Size == 0 {
-		if err := fsys.MkdirAll(s.dir); err != nil {
-			return nil, err
-		}
-		// A staged copy of nothing is not needed, and must never replace the new file.
-		if err := s.pool.unstage(s.dir); err != nil {
-			return nil, err
-		}
-		return fsys.Open(name, disk.Create|disk.Scattered)
+		return s.pool.createEmpty(s.dir, s.name)
 	}
 	// A crash came between the log record that names a staged copy and its rename. A lost rename is
 	// done again, so there is no sync here, whose failure only a reader might see.

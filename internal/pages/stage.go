@@ -103,8 +103,16 @@ func (s *Stage) Abort() {
 	_ = s.pool.fs.RemoveAll(path.Join(s.dir, sidecarName))
 }
 
-// Install renames the finished copy in dir to name.db. It does nothing if that is done already.
-func (p *Pool) Install(dir, name string) error {
+// Install renames the finished copy in dir, of version v, to name.db. It does nothing if that is
+// done already. An empty file needs no copy, and no sync: its store would make it again.
+func (p *Pool) Install(dir, name string, v Version) error {
+	if v.Size == 0 {
+		f, err := p.createEmpty(dir, name)
+		if err != nil {
+			return err
+		}
+		return f.Close()
+	}
 	err := p.fs.Rename(path.Join(dir, stagedName), dataPath(dir, name))
 	if errors.Is(err, fs.ErrNotExist) {
 		var f disk.File
@@ -117,6 +125,18 @@ func (p *Pool) Install(dir, name string) error {
 	}
 	// A lost rename would be done again, but an operator may be looking for the file by then.
 	return p.fs.SyncDir(dir)
+}
+
+// createEmpty opens dir/name.db, which it makes if need be.
+func (p *Pool) createEmpty(dir, name string) (disk.File, error) {
+	if err := p.fs.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	// A staged copy of nothing is not needed, and must never replace the new file.
+	if err := p.unstage(dir); err != nil {
+		return nil, err
+	}
+	return p.fs.Open(dataPath(dir, name), disk.Create|disk.Scattered)
 }
 
 // Quarantine renames the database in dir, so that nobody mistakes it for a replica.

@@ -35,7 +35,7 @@ func stage(t testing.TB, p *Pool, dir string, file []byte) Version {
 func install(t testing.TB, p *Pool, dir string, file []byte) *Store {
 	t.Helper()
 	v := stage(t, p, dir, file)
-	must(t, p.Install(dir, "t"))
+	must(t, p.Install(dir, "t", v))
 	return p.Store(dir, "t", 0, v, false)
 }
 
@@ -71,7 +71,7 @@ func TestRecoveryFinishesAnInstall(t *testing.T) {
 		pool := NewPool(mem, Options{})
 		s := pool.Store("a/b", "t", 7, v, false)
 		must(t, flushDelta(s, 8, nil))
-		must(t, pool.Install("a/b", "t"))
+		must(t, pool.Install("a/b", "t", v))
 		got, err := readAll(s.Pin())
 		if err != nil || !bytes.Equal(got, file) {
 			t.Fatalf("%d bytes came back as %d: %v", size, len(got), err)

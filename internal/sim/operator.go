@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -92,6 +93,11 @@ func (w *world) found(nodes []*node) *database {
 func (w *world) foundRest(db *database, config multiraft.Config, nodes []*node) {
 	if len(nodes) == 0 {
 		db.founded = !db.gone
+		for _, m := range config.Members {
+			if db.founded && !w.oneIn(4) { // the creator may die before it has told them all
+				w.node(m.Node).publish(db)
+			}
+		}
 		return
 	}
 	nodes[0].call(func(p *process) {
@@ -107,6 +113,19 @@ func (w *world) foundRest(db *database, config multiraft.Config, nodes []*node) 
 			}
 		})
 	})
+}
+
+func (n *node) publish(db *database) {
+	n.call(func(p *process) { p.engine.Publish(db.id, func(error) {}) })
+}
+
+// checkPublished is told of each file that is getting its database's name.
+func (w *world) checkPublished(path string) {
+	for _, db := range w.databases {
+		if !db.founded && strings.HasPrefix(path, db.dir()) {
+			w.failf("files: %s is named although %s was never created", path, db.name)
+		}
+	}
 }
 
 func (w *world) place(db *database, nodes []*node) {
@@ -212,6 +231,10 @@ func (w *world) resolveDoubt(n *node, db *database) {
 	if db.gone {
 		n.call(destroy)
 		return
+	}
+	if db.founded && status.Unpublished {
+		w.mark("published late")
+		n.publish(db)
 	}
 	var config multiraft.Config
 	w.atLeader(db, "confirm", func(e *multiraft.Engine, done func(error)) {

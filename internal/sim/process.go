@@ -142,6 +142,10 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 	case op == disk.OpRename && strings.HasPrefix(path, "db/"):
 		n.w.delicate(n, "delicate: file renamed")
 	}
+	if op == disk.OpOpen && strings.HasSuffix(path, ".db") ||
+		op == disk.OpRename && strings.HasSuffix(path, "/staged") {
+		n.w.checkPublished(path)
+	}
 	if n.trap != nil {
 		err = n.trap(op, path)
 	}

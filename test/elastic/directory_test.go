@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -195,6 +196,66 @@ func TestCreatesAndDeletesAcrossCrashes(t *testing.T) {
 	f.awaitNoStrays()
 	t.Logf("%d exist and %d are gone for sure; %d are listed", len(exists), len(gone),
 		len(f.databases))
+}
+
+// The others stop before they can have found out which creations the dead node had finished.
+func TestACreatorThatDiesLeavesNoFileNamedLikeAReplica(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{}, 0)
+	creator, others := f.Nodes[0], f.Nodes[1:]
+	files := [][]byte{nil, sqliteFile(f)}
+	var drawn atomic.Int64
+	var created sync.Map
+	var clients sync.WaitGroup
+	for i := range 32 {
+		clients.Go(func() {
+			for creator.Running() {
+				name := fmt.Sprint("firm-", drawn.Add(1))
+				if creator.Create(name, files[i%2]) == nil {
+					created.Store(name, nil)
+				}
+			}
+		})
+	}
+	f.Eventually("many are created", func() error {
+		if drawn.Load() < 200 {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	creator.Kill()
+	clients.Wait()
+	harness.Stop(others...)
+	left := []map[string][]string{others[0].Replicas(), others[1].Replicas()}
+
+	for _, n := range f.Nodes {
+		n.Start()
+	}
+	f.Eventually("the directory is read", func() (err error) {
+		f.databases, err = f.list()
+		return err
+	})
+	for _, replicas := range left {
+		for name, paths := range replicas {
+			if name[0] != '_' && !slices.Contains(f.databases, name) {
+				t.Errorf("%s never existed, and yet there was %s", name, paths)
+			}
+		}
+		for name := range created.Range {
+			if len(replicas[name.(string)]) != 1 {
+				t.Errorf("%s was created, and a node had no file of that name", name)
+			}
+		}
+	}
+	f.awaitNoStrays() // the rest get their names without being used
+}
+
+// sqliteFile returns a small database that the cluster does not have.
+func sqliteFile(f *fleet) []byte {
+	f.create(1)
+	file := f.export(f.databases[0])
+	f.must(f.any().Delete(f.databases[0]))
+	return file
 }
 
 func TestDeletionReachesANodeThatWasCutOff(t *testing.T) {
