@@ -128,9 +128,7 @@ func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 		s.a.crash(false)
 		s.a.boot()
 		s.writeAtOneOf(s.a, s.b, s.c)
-		s.until("b to know who leads", func() bool { return s.status(s.b).Leader != "" })
-		s.transfer(s.node(s.status(s.b).Leader), s.a)
-		s.until("a to lead again", func() bool { return s.status(s.a).Leading })
+		s.makeLeader(s.a)
 		s.b.trap = failWritesToFiles
 		for s.status(s.b).Applied+10 >= s.status(s.a).Applied && s.err == nil {
 			s.rush(s.a, s.b, time.Millisecond)
@@ -252,9 +250,7 @@ func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
 		}
 		s.limits.Log /= 8
 		s.writeAtOneOf(s.a, s.c, s.b)
-		s.until("b to know who leads", func() bool { return s.status(s.b).Leader != "" })
-		s.transfer(s.node(s.status(s.b).Leader), s.a)
-		s.until("a to lead again", func() bool { return s.status(s.a).Leading })
+		s.makeLeader(s.a)
 		s.run(10 * time.Second) // b has no checkpoint left to make
 		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})), nil)
 		applied := s.status(s.a).Applied

@@ -76,12 +76,13 @@ func (s *scene) monthEnd() (databases []*database, failure func() error, stop fu
 
 // Catching up yields to clients, and ends all the same.
 func TestReturningNodeCatchesUpAtAPace(t *testing.T) {
-	performSeed(t, 0, func(s *scene) {
+	perform(t, func(s *scene) {
 		s.limits.Log, s.limits.Chunk, s.fileSize = 16<<20, 4<<10, 200
 		for _, n := range s.nodes {
 			n.crash(false)
 			n.boot()
 		}
+		s.awaitPeers()
 		databases, _, stop := s.monthEnd()
 		defer stop()
 		s.c.crash(false)

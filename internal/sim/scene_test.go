@@ -72,6 +72,15 @@ func (s *scene) until(what string, done func() bool) {
 	}
 }
 
+// awaitPeers waits until all nodes take each other for up.
+func (s *scene) awaitPeers() {
+	for _, n := range s.nodes {
+		s.until(n.name+" to hear from all", func() bool {
+			return len(n.process.engine.PeersUp()) == len(s.nodes)-1
+		})
+	}
+}
+
 func (s *scene) check(ok bool, complaint string) {
 	if !ok {
 		s.failf("scenario: %s", complaint)
@@ -117,6 +126,15 @@ func (s *scene) move(leader *node, to ...*node) {
 
 func (s *scene) transfer(from, to *node) {
 	from.call(func(p *process) { p.engine.Transfer(s.db.id, to.name) })
+}
+
+// makeLeader has to insist, since a transfer is refused until n is level.
+func (s *scene) makeLeader(n *node) {
+	s.insist(n.name+" does not come to lead", func() {
+		for _, from := range s.nodes {
+			s.transfer(from, n)
+		}
+	}, func() bool { return s.status(n).Leading })
 }
 
 func (s *scene) status(n *node) multiraft.Status {

@@ -89,6 +89,9 @@ func drawSettings(rng *rand.Rand) settings {
 		strangers: rng.IntN(4) == 0, reckless: rng.IntN(10) == 0,
 	}
 	s.replicas = min(s.replicas, s.nodes)
+	if s.replicas == 1 { // only a reckless run takes anything from a sole voter
+		s.reckless = rng.IntN(2) == 0
+	}
 	if rng.IntN(40) == 0 { // enough groups at work for nodes to count as busy
 		s.groups, s.callEvery, s.storm, s.fileSize = 24, 4*ms, 4*time.Second, 200
 	}
