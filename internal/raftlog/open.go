@@ -73,8 +73,8 @@ func (l *Log) recover() error {
 }
 
 // scanWindow is how much a scanner reads at a time: it stays in the processor's cache. scanAhead is
-// how much it has the disk fetch meanwhile.
-const scanWindow, scanAhead = 256 << 10, 8 << 20
+// how much it has the disk fetch meanwhile. More is hardly quicker, and keeps others off the disk.
+const scanWindow, scanAhead = 256 << 10, 1 << 20
 
 // A scanner reads the log forwards.
 type scanner struct {

@@ -6,8 +6,12 @@ import (
 	"sync/atomic"
 )
 
-// maxReadGap is how much foreign data between two entries is cheaper to read than to skip.
-const maxReadGap = 2048
+const (
+	// maxReadGap is how much foreign data between two entries is cheaper to read than to skip.
+	maxReadGap = 2048
+	// readsAtOnce bounds what one Read puts in the disk's queue, ahead of the next batch.
+	readsAtOnce = 32
+)
 
 // Read fetches entries from the disk. Until Run returns, their segments are not recycled, so every
 // Read must be run.
@@ -46,30 +50,40 @@ func (r *Read) Run() ([]Entry, error) {
 	files := reader{segments: r.segments}
 	defer files.close()
 
-	// The log is written past the cache, so most of these come from the disk. Asked for together,
-	// they cost one wait instead of one each.
-	for refs := range r.runs {
-		files.prefetch(refs[0].pos, refs[len(refs)-1].end())
-	}
 	entries := make([]Entry, 0, len(r.entries))
-	for refs := range r.runs {
-		start := refs[0].pos
-		buf := make([]byte, refs[len(refs)-1].end()-start)
-		if err := files.readAt(buf, start); err != nil {
-			return nil, err
+	for runs := range slices.Chunk(slices.Collect(r.runs), readsAtOnce) {
+		// The log is written past the cache, so most of these come from the disk. Asked for
+		// together, they cost one wait instead of one each.
+		for _, refs := range runs {
+			files.prefetch(refs[0].pos, refs[len(refs)-1].end())
 		}
-		for _, e := range refs {
-			index := r.first + uint64(len(entries))
-			data := slices.Clip(buf[e.pos-start+crcSize : e.end()-start])
-			if le.Uint32(buf[e.pos-start:]) != entryCRC(data, e.pos) {
-				return nil, fmt.Errorf("%w: entry %d of group %d, at %d",
-					ErrDamaged, index, r.group, e.pos)
+		for _, refs := range runs {
+			var err error
+			if entries, err = r.appendRun(entries, &files, refs); err != nil {
+				return nil, err
 			}
-			if len(data) == 0 {
-				data = nil
-			}
-			entries = append(entries, Entry{index, e.term, e.kind, data})
 		}
+	}
+	return entries, nil
+}
+
+func (r *Read) appendRun(entries []Entry, files *reader, refs []entryRef) ([]Entry, error) {
+	start := refs[0].pos
+	buf := make([]byte, refs[len(refs)-1].end()-start)
+	if err := files.readAt(buf, start); err != nil {
+		return nil, err
+	}
+	for _, e := range refs {
+		index := r.first + uint64(len(entries))
+		data := slices.Clip(buf[e.pos-start+crcSize : e.end()-start])
+		if le.Uint32(buf[e.pos-start:]) != entryCRC(data, e.pos) {
+			return nil, fmt.Errorf("%w: entry %d of group %d, at %d",
+				ErrDamaged, index, r.group, e.pos)
+		}
+		if len(data) == 0 {
+			data = nil
+		}
+		entries = append(entries, Entry{index, e.term, e.kind, data})
 	}
 	return entries, nil
 }

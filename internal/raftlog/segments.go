@@ -203,7 +203,8 @@ func (c *cursor) close() error {
 }
 
 // A reader goes through the page cache, although writes bypass it. A group's entries are scattered
-// among its neighbours', and after a restart or an outage the neighbours are read too.
+// among its neighbours', and after a restart or an outage the neighbours are read too. It
+// does its own reading ahead, since the kernel's can put megabytes in front of a write.
 type reader struct {
 	segments *segments
 	cursor
@@ -211,7 +212,7 @@ type reader struct {
 
 // prefetch covers as much of [from, to) as is in one file. Errors are left for the read to find.
 func (r *reader) prefetch(from, to int64) {
-	if f, err := r.seek(r.segments, from, disk.Existing); err == nil {
+	if f, err := r.seek(r.segments, from, disk.Scattered); err == nil {
 		f.Prefetch(from%r.segments.size, to-from)
 	}
 }
@@ -219,7 +220,7 @@ func (r *reader) prefetch(from, to int64) {
 func (r *reader) readAt(buf []byte, pos int64) error {
 	size := r.segments.size
 	for len(buf) > 0 {
-		f, err := r.seek(r.segments, pos, disk.Existing)
+		f, err := r.seek(r.segments, pos, disk.Scattered)
 		if err != nil {
 			return err
 		}
