@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -60,11 +61,15 @@ func (s *Stage) drain() error {
 	if len(s.buffer) == 0 {
 		return nil
 	}
-	if _, err := s.file.WriteAt(s.buffer, s.version.Size); err != nil {
-		return err
-	}
 	first := s.version.Size / blockSize
-	s.version.Size += int64(len(s.buffer))
+	// Linux caches a file in pieces as large as its writes, and counts all of a piece as dirty for
+	// one changed block. Larger ones would soon have it write the whole disk back, at its own pace.
+	for block := range slices.Chunk(s.buffer, blockSize) {
+		if _, err := s.file.WriteAt(block, s.version.Size); err != nil {
+			return err
+		}
+		s.version.Size += int64(len(block))
+	}
 	s.hashes.resize(blocksIn(s.version.Size))
 	padded := s.buffer[:cap(s.buffer)]
 	clear(padded[len(s.buffer):])
