@@ -3,6 +3,7 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -28,7 +29,7 @@ const (
 	// loadLasts is how long an uneven load must last to be mended. loadSettles is the further wait
 	// after that, until the new leaders' averages show what they were given.
 	loadLasts   = 3 * time.Second
-	loadSettles = 6 * time.Second
+	loadSettles = 2 * time.Second
 	// visitEvery is how often a node compares its cell with another, picked at random.
 	visitEvery = 10 * time.Second
 
@@ -390,10 +391,17 @@ func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {
 	for _, t := range transfers {
 		r.host.Transfer(t.Group.ID, t.To.Name)
 		share := time.Duration(t.Group.Load / load * float64(shedTime))
-		if !sleep(ctx, min(max(share, least), maxPause)) || r.stopping.Load() {
+		if !sleep(ctx, min(max(share, least), maxPause)) || r.outdated(ctx) {
 			return
 		}
 	}
+}
+
+// outdated reports whether a node has come, gone or begun to stop since the round's plan was made.
+// What it led then goes to the same nodes as the plan would fill.
+func (r *round) outdated(ctx context.Context) bool {
+	return r.stopping.Load() || !maps.EqualFunc(r.reports, r.refreshSurvey(ctx, maxPause/2),
+		func(was, is *report) bool { return was.Stopping == is.Stopping })
 }
 
 // rehome moves system databases to the cells that the topology gives them.

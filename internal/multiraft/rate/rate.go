@@ -10,14 +10,16 @@ import (
 const (
 	// memory is the time in which a meter forgets all but 1/e.
 	memory = 4 * time.Second
+	// leastAge keeps a meter's first few events from passing for a high rate.
+	leastAge = time.Second
 	// decayEvery spares a busy meter from working its decay out at each event.
 	decayEvery = 50 * time.Millisecond
 )
 
-// Meter estimates events per second over the last few seconds.
+// Meter estimates events per second over the last few seconds, or since its first if that is less.
 type Meter struct {
-	rate float64
-	at   time.Duration
+	rate      float64
+	at, since time.Duration
 }
 
 // Value returns the estimate.
@@ -25,13 +27,22 @@ func (m *Meter) Value(now time.Duration) float64 {
 	if m.rate == 0 {
 		return 0
 	}
-	return m.rate * math.Exp(float64(m.at-now)/float64(memory))
+	// A young meter has filled only part of its memory. Without this a node that had just been given
+	// leaders would seem to have room for more.
+	return m.decayed(now) / (1 - decay(max(now-m.since, leastAge)))
 }
+
+func (m *Meter) decayed(now time.Duration) float64 { return m.rate * decay(now-m.at) }
+
+func decay(d time.Duration) float64 { return math.Exp(-float64(d) / float64(memory)) }
 
 // Add counts events.
 func (m *Meter) Add(now time.Duration, events float64) {
+	if m.rate == 0 {
+		m.since = now
+	}
 	if now-m.at >= decayEvery {
-		m.rate, m.at = m.Value(now), now
+		m.rate, m.at = m.decayed(now), now
 	}
 	m.rate += events / memory.Seconds()
 }

@@ -44,3 +44,14 @@ func TestPace(t *testing.T) {
 		t.Error("a pace without limit holds work back")
 	}
 }
+
+func TestYoungMeterIsNotLow(t *testing.T) {
+	var m Meter
+	now := time.Hour
+	for ; now < time.Hour+leastAge; now += time.Millisecond {
+		m.Add(now, 2)
+	}
+	if !near(m.Value(now), 2000) {
+		t.Errorf("2000 a second read as %v", m.Value(now))
+	}
+}
