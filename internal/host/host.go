@@ -83,7 +83,7 @@ func Open(o Options) (*Host, error) {
 	crand.Read(seed[:])
 	engine, err := multiraft.OpenEngine(multiraft.Options{
 		Name: o.Name, FS: o.FS, Limits: multiraft.Limits{Log: o.LogLimit, Memory: machine.Memory()},
-		Logger: o.Logger, Yield: h.slack.await,
+		Logger: o.Logger, Pacer: &h.slack,
 		Rand: rand.New(rand.NewChaCha8(seed)),
 	}, hostEnv{h}, time.Now())
 	if err != nil {
@@ -173,7 +173,9 @@ func (h *Host) run(runSQL func()) {
 			e.NoteCPU(cpu.Share(elapsed))
 			meteredAt = began
 		}
-		h.slack.setTaken(machine.CPUs() <= 1 && e.Busy() && e.FilesCanWait())
+		patience := e.Patience()
+		h.slack.setPatience(patience)
+		h.slack.setTaken(machine.CPUs() <= 1 && e.Busy() && patience > 0)
 		h.kicked.Store(false)
 		h.drainInbox()
 		runSQL()
@@ -200,6 +202,7 @@ func (h *Host) run(runSQL func()) {
 
 // finish closes an engine that has stopped, once the work that it started has returned.
 func (h *Host) finish() {
+	h.slack.setPatience(0)
 	h.slack.setTaken(false)
 	h.jobs.Wait()
 	h.mu.Lock()

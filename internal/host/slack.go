@@ -3,15 +3,28 @@ package host
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// slack is the time between rounds. A sixth of a busy node's work is on files, and nobody waits
-// for it. Go has no priorities, so that work would take its turn with the rounds, and delay every
-// client. It runs in the slack instead, and a node that falls behind puts it off to catch up.
+const (
+	// After a slice of write-back the disk is left alone for restPercent of the time that the slice
+	// took, so that a slow disk gets the fewest. One that hangs needs no rest longer than maxRest.
+	restPercent = 100
+	maxRest     = 100 * time.Millisecond
+)
+
+// slack is what the rounds leave of the CPU and of the disk. A sixth of a busy node's work is on
+// files, and most of its disk's, and nobody waits for it. Neither Go nor the disk has priorities,
+// so that work would take its turn with the rounds, and delay every client. It runs in the slack
+// instead, and a node that falls behind puts it off to catch up.
 type slack struct {
 	taken atomic.Bool // by a round
 	mu    sync.Mutex
 	freed sync.Cond
+
+	// disk is held for a slice and the rest after it: a write to the log waits behind one at most.
+	disk sync.Mutex
+	rest atomic.Int64 // in percent
 }
 
 func (s *slack) init() { s.freed.L = &s.mu }
@@ -24,8 +37,10 @@ func (s *slack) setTaken(taken bool) {
 	}
 }
 
-// await returns when there is slack.
-func (s *slack) await() {
+func (s *slack) setPatience(patience float64) { s.rest.Store(int64(patience * restPercent)) }
+
+// Yield returns when no round is running.
+func (s *slack) Yield() {
 	if !s.taken.Load() {
 		return
 	}
@@ -34,4 +49,15 @@ func (s *slack) await() {
 	for s.taken.Load() {
 		s.freed.Wait()
 	}
+}
+
+// WriteBack runs write in its turn.
+func (s *slack) WriteBack(write func() error) error {
+	s.disk.Lock()
+	defer s.disk.Unlock()
+	s.Yield()
+	began := time.Now()
+	err := write()
+	time.Sleep(min(time.Since(began)*time.Duration(s.rest.Load())/100, maxRest))
+	return err
 }

@@ -50,8 +50,8 @@ type Options struct {
 	// Rand is the engine's only source of chance. No two boots may share its seed.
 	Rand   *rand.Rand
 	Logger *slog.Logger
-	// Yield, if set, is called all along by the jobs on files, and may hold them up.
-	Yield func()
+	// Pacer, if set, may hold up the jobs on files, as far as [Engine.Patience] allows.
+	Pacer pages.Pacer
 }
 
 // Events are called on the loop. Any of them may be nil.

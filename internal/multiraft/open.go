@@ -36,7 +36,7 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	e := &Engine{
 		name: o.Name, env: env, fs: o.FS, rand: o.Rand, logger: o.Logger, wall: wall,
 		dir:      datadir.New(o.FS),
-		pool:     pages.NewPool(o.FS, pages.Options{Yield: o.Yield}),
+		pool:     pages.NewPool(o.FS, pages.Options{Pacer: o.Pacer}),
 		groups:   map[uint64]*group{},
 		founding: map[uint64]bool{},
 		all:      groupSet{slot: slotAll}, touched: groupSet{slot: slotTouched},

@@ -42,6 +42,8 @@ type fileScheduler struct {
 	// The last survey's findings, most pressing last. Each is checked again when its turn comes.
 	replays, flushes, checkpoints, closes []nominee
 	surveyAt                              time.Duration
+	// oldest is how far back in the log any group then needed it.
+	oldest int64
 
 	// These many checkpoints of busy and of idle files may start now. They were last topped up at
 	// creditAt, and logged is what has been written to the log since.
@@ -124,10 +126,18 @@ func (e *Engine) pressed(g *group) bool {
 // logFilling reports whether no checkpoint can wait.
 func (e *Engine) logFilling() bool { return e.closed != nil || e.full.Load() || e.log.Starved() }
 
-// FilesCanWait reports whether no client waits for work on a file, and no bound is near.
-func (e *Engine) FilesCanWait() bool {
-	return len(e.hurried.groups) == 0 && !e.logFilling() && e.log.Size() < e.limits.Log*7/8 &&
-		e.files.pressure < e.limits.Pending*5/4 && e.files.footprint < 3*e.limits.Pending
+// Patience says how far the work on files may give way to clients: from one, down to zero when
+// somebody waits for that work or a bound is near. It goes by the part of the log that the files
+// need, since the rest is kept only in case a follower should.
+func (e *Engine) Patience() float64 {
+	const fullBelow, noneAbove = 0.5, 0.8
+	s := &e.files
+	if len(e.hurried.groups) > 0 || e.logFilling() || !e.cellBusy() ||
+		s.pressure >= e.limits.Pending*5/4 || s.footprint >= 3*e.limits.Pending {
+		return 0
+	}
+	needed := float64(s.oldest) / float64(e.limits.Log)
+	return min(max((noneAbove-needed)/(noneAbove-fullBelow), 0), 1)
 }
 
 func (e *Engine) wantsReplay(g *group) bool {
@@ -156,6 +166,7 @@ func (e *Engine) survey() {
 		clear(*queue)
 		*queue = (*queue)[:0]
 	}
+	s.oldest = 0
 	e.dirty.each(e.inspect)
 	for _, queue := range queues {
 		slices.SortStableFunc(*queue,
@@ -185,7 +196,7 @@ func (s *fileScheduler) checkpointCost(g *group) float64 {
 	if s.meanShare == 0 {
 		return 1
 	}
-	return min(max(logShare(g)/s.meanShare, 0.1), 4)
+	return min(max(logShare(g)/s.meanShare, 0.1), 16)
 }
 
 // inspect does for a dirty group what needs no I/O, and nominates it for the rest.
@@ -199,10 +210,13 @@ func (e *Engine) inspect(g *group) {
 	if f.store != nil && f.store.Damaged() && !g.frozen {
 		e.damage(g, errUnreadable)
 	}
-	if f.working || g.frozen || e.now < f.retryAt {
+	if g.frozen {
 		return
 	}
 	age, idle := g.log.Age(), e.idleFor(g) > closeAfter
+	if s.oldest = max(s.oldest, age); f.working || e.now < f.retryAt {
+		return
+	}
 	if f.damaged || f.blurredTo == 0 && f.lastDelta <= g.log.Base().Index && f.fed == g.applied {
 		if idle || age > e.limits.Log/4 || e.logFilling() {
 			e.rest(g, idle)
@@ -229,7 +243,7 @@ func (e *Engine) inspect(g *group) {
 func (e *Engine) startJobs() {
 	s := &e.files
 	limit, flushLimit := backgroundJobs, 1
-	if !e.FilesCanWait() || !e.cellBusy() {
+	if e.Patience() == 0 {
 		flushLimit = urgentJobs
 	}
 	if e.logFilling() || !e.cellBusy() || s.pressure > 3*e.limits.Pending/2 {

@@ -31,8 +31,10 @@ type logWriter struct {
 	incoming int
 
 	tending bool
-	// lagSeenAt is when a follower was last known to need old entries.
+	// lagSeenAt is when a follower was last known to need old entries, and kept how much of the log
+	// was last kept for it.
 	lagSeenAt time.Duration
+	kept      int64
 	entries   []raftlog.Entry
 }
 
@@ -263,16 +265,21 @@ func (e *Engine) anyAway() bool {
 
 // logToKeep returns how much log is worth its space although the files no longer need it. While
 // a follower is away or behind, that is as much as fits: entries are cheaper to send than files.
+// Afterwards it is given back gradually, since a disk that discards a gigabyte at once stalls.
 func (e *Engine) logToKeep() int64 {
-	const lagMemory = 5 * time.Second
+	const lagMemory, shrinkTime = 5 * time.Second, 30 * time.Second
+	w := &e.writer
 	if e.anyAway() {
-		e.writer.lagSeenAt = e.now
+		w.lagSeenAt = e.now
 	}
+	most, since := e.limits.Log*7/8, e.now-w.lagSeenAt-lagMemory
 	switch {
 	case e.full.Load():
 		return 0
-	case e.now-e.writer.lagSeenAt < lagMemory:
-		return e.limits.Log * 7 / 8
+	case since < 0:
+		w.kept = min(e.log.Size(), most)
+		return most
 	}
-	return e.limits.Log / 8
+	given := float64(e.limits.Log) * min(float64(since)/float64(shrinkTime), 1)
+	return max(e.limits.Log/8, w.kept-int64(given))
 }

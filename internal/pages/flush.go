@@ -104,7 +104,7 @@ func (f *flush) recycle() {
 
 func (f *flush) run(commits []commit) error {
 	from := f.store.flushed
-	f.store.pool.options.Yield()
+	f.store.pool.options.Pacer.Yield()
 	if err := f.build(from, commits); err != nil {
 		return err
 	}
@@ -169,7 +169,7 @@ func (f *flush) cut(end int64) error {
 
 // patch rewrites adjacent blocks, with at most one read and one write.
 func (f *flush) patch(span []change) error {
-	f.store.pool.options.Yield()
+	f.store.pool.options.Pacer.Yield()
 	first := span[0].block()
 	var ready [writeBlocks]bool
 	lo, hi := len(span), 0 // the blocks to read

@@ -20,10 +20,22 @@ type Options struct {
 	// MaxSavedBytes bounds the old blocks kept for snapshots (256 MiB). The snapshot that would
 	// exceed it fails with ErrTooOld.
 	MaxSavedBytes int64
-	// Yield is called every few microseconds of Flush and between the slices of a sync, with no
-	// lock held. It may keep them waiting for work that is more urgent.
-	Yield func()
+	// Pacer keeps the work on files out of the way of what is more urgent. By default nothing does.
+	Pacer Pacer
 }
+
+// A Pacer may hold up the work on files. It is called with no lock held.
+type Pacer interface {
+	// Yield is called every few microseconds of a flush.
+	Yield()
+	// WriteBack runs write, which hands the disk one slice of a sync and waits for it.
+	WriteBack(write func() error) error
+}
+
+type flatOut struct{}
+
+func (flatOut) Yield()                             {}
+func (flatOut) WriteBack(write func() error) error { return write() }
 
 // A Pool holds what a node's stores share: descriptors and memory. It is safe for concurrent use.
 type Pool struct {
@@ -42,8 +54,8 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 1024)
 	o.MaxCacheBytes = cmp.Or(o.MaxCacheBytes, 128<<20)
 	o.MaxSavedBytes = cmp.Or(o.MaxSavedBytes, 256<<20)
-	if o.Yield == nil {
-		o.Yield = func() {}
+	if o.Pacer == nil {
+		o.Pacer = flatOut{}
 	}
 	return &Pool{fs: fs, options: o}
 }

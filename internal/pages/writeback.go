@@ -15,10 +15,10 @@ const sliceWrites, sliceBlocks = 64, 256
 func (p *Pool) sync(f disk.File, changed iter.Seq[int64]) error {
 	var first, end int64
 	var writes, blocks int
+	slice := func() error { return f.WriteBack(first*blockSize, (end-first)*blockSize) }
 	for no := range changed {
 		if blocks == sliceBlocks || writes == sliceWrites && no != end {
-			p.options.Yield()
-			if err := f.WriteBack(first*blockSize, (end-first)*blockSize); err != nil {
+			if err := p.options.Pacer.WriteBack(slice); err != nil {
 				return err
 			}
 			writes, blocks = 0, 0

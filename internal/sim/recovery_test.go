@@ -125,3 +125,32 @@ func TestBusyNodeLeavesAFewGroupsAtATime(t *testing.T) {
 		s.a.crash(false)
 	})
 }
+
+// What is kept for a peer can go at any time, so it is no reason to hurry the files. And it goes
+// little by little once the peer is back.
+func TestLogKeptForAPeerHurriesNothing(t *testing.T) {
+	performSeed(t, 0, func(s *scene) {
+		s.limits.Log, s.limits.Segment, s.fileSize = 4<<20, 64<<10, 200
+		for _, n := range s.nodes {
+			n.crash(false)
+			n.boot()
+		}
+		_, _, stop := s.monthEnd()
+		s.c.crash(false)
+		e := s.a.process.engine
+		for range 120 {
+			s.run(time.Second)
+			s.check(e.Patience() > 0, "a hurries its files")
+		}
+		size := e.Stats().LogBytes
+		s.check(size > s.limits.Log*5/8, "a keeps little for c")
+		stop()
+		s.c.boot()
+		for size > s.limits.Log/4 && s.err == nil {
+			s.run(time.Second)
+			s.check(size-e.Stats().LogBytes < s.limits.Log/8, "a frees its log in a burst")
+			s.check(s.now < 5*time.Minute, "a keeps its log")
+			size = e.Stats().LogBytes
+		}
+	})
+}
