@@ -20,9 +20,9 @@ const (
 	batch = 500
 )
 
-// Each runs idempotent statements as one transaction on every shard, and returns each shard's
+// onEach runs idempotent statements as one transaction on every shard, and returns each shard's
 // results. Together the shards answered for every name exactly once.
-func (d *Directory) Each(ctx context.Context, stmts ...hrana.Statement) (
+func (d *Directory) onEach(ctx context.Context, stmts ...hrana.Statement) (
 	results [][]hrana.Result, err error) {
 	err = systemsql.Retry(ctx, func() error {
 		t := d.cluster.Topology()
@@ -52,8 +52,8 @@ func (d *Directory) listWhere(ctx context.Context, condition, after string, limi
 	each := min(limit+1, 2*limit/len(d.cluster.Topology().Shards)+16)
 	var page []Entry
 	for {
-		shards, err := d.Each(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
-			WHERE name > ? AND state = 2 AND `+condition+` AND `+Owned+`
+		shards, err := d.onEach(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
+			WHERE name > ? AND state = 2 AND `+condition+` AND `+owned+`
 			ORDER BY name LIMIT ?`, after, each))
 		if err != nil {
 			return nil, false, systemsql.Harmless(err)
@@ -81,8 +81,8 @@ func (d *Directory) listWhere(ctx context.Context, condition, after string, limi
 
 // Reservations returns the names that are being created, up to a batch from each shard.
 func (d *Directory) Reservations(ctx context.Context) ([]Entry, error) {
-	shards, err := d.Each(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
-		WHERE state = 1 AND `+Owned+` LIMIT ?`, batch))
+	shards, err := d.onEach(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
+		WHERE state = 1 AND `+owned+` LIMIT ?`, batch))
 	if err != nil {
 		return nil, err
 	}
@@ -117,7 +117,7 @@ func (d *Directory) GetMany(ctx context.Context, names []string) map[string]Entr
 // Hint records where groups live: the Nodes and NodesAt of each entry. It tries each shard once.
 // For each group whose shard answered, it returns the nodes that were hinted before.
 func (d *Directory) Hint(ctx context.Context, hints []Entry) map[uint64][]string {
-	const row = ` WHERE name = ?1 AND id = ?2 AND state = 2 AND nodes_at <= ?3 AND ` + Owned
+	const row = ` WHERE name = ?1 AND id = ?2 AND state = 2 AND nodes_at <= ?3 AND ` + owned
 	before := make(map[uint64][]string, len(hints))
 	inBatches(ctx, d, hints, func(e Entry) string { return e.Name },
 		func(hints []Entry) (stmts []hrana.Statement) {

@@ -40,9 +40,9 @@ var schema = []hrana.Statement{
 	hrana.SQL(`CREATE INDEX IF NOT EXISTS creating ON databases (name) WHERE state = 1`),
 }
 
-// Owned is the condition under which a shard answers for a row. Every statement on the table of
+// owned is the condition under which a shard answers for a row. Every statement on the table of
 // databases needs it: other rows have moved to an heir.
-const Owned = `hash < (SELECT below FROM span)`
+const owned = `hash < (SELECT below FROM span)`
 
 // State is where a name is in its life.
 type State int
@@ -128,8 +128,8 @@ func (d *Directory) try(ctx context.Context, s topology.Shard, last uint64,
 	return results[1:], nil
 }
 
-// On runs idempotent statements as one transaction on the shard that holds a name.
-func (d *Directory) On(ctx context.Context, name string, stmts ...hrana.Statement) (
+// onShardOf runs idempotent statements as one transaction on the shard that holds a name.
+func (d *Directory) onShardOf(ctx context.Context, name string, stmts ...hrana.Statement) (
 	results []hrana.Result, err error) {
 	err = systemsql.Retry(ctx, func() error {
 		results, err = d.try(ctx, d.cluster.Topology().ShardFor(name), topology.Hash(name), stmts)
@@ -142,7 +142,7 @@ func (d *Directory) On(ctx context.Context, name string, stmts ...hrana.Statemen
 func (d *Directory) change(ctx context.Context, name string, writes ...hrana.Statement) (
 	Entry, error) {
 	read := hrana.SQL(`SELECT `+columns+` FROM databases WHERE name = ?`, name)
-	results, err := d.On(ctx, name, append(writes, read)...)
+	results, err := d.onShardOf(ctx, name, append(writes, read)...)
 	if err != nil {
 		return Entry{}, err
 	}
@@ -166,7 +166,7 @@ func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owne
 		INSERT INTO databases (name, hash, id, state, nodes, owner, not_before)
 		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 1, '', ?4,
 			coalesce((SELECT not_before FROM databases WHERE name = ?1), 0))
-		WHERE `+Owned+` AND NOT EXISTS
+		WHERE `+owned+` AND NOT EXISTS
 			(SELECT 1 FROM databases WHERE name = ?1 AND (state != 0 OR id = ?3))
 		ON CONFLICT DO UPDATE SET id = ?3, state = 1, nodes = '', nodes_at = 0, owner = ?4,
 			migrated = 0, refused = 0, refusal = ''`,
@@ -176,7 +176,7 @@ func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owne
 // Restart passes a reservation from a group whose creation failed to another.
 func (d *Directory) Restart(ctx context.Context, name string, old, group uint64) (Entry, error) {
 	return d.change(ctx, name, hrana.SQL(
-		`UPDATE databases SET id = ? WHERE name = ? AND id = ? AND state = 1 AND `+Owned,
+		`UPDATE databases SET id = ? WHERE name = ? AND id = ? AND state = 1 AND `+owned,
 		group, name, old))
 }
 
@@ -184,14 +184,14 @@ func (d *Directory) Restart(ctx context.Context, name string, old, group uint64)
 func (d *Directory) Publish(ctx context.Context, name string, group uint64, nodes []string) (
 	Entry, error) {
 	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET state = 2, nodes = ?, owner = ''
-		WHERE name = ? AND id = ? AND state = 1 AND `+Owned, strings.Join(nodes, " "), name, group))
+		WHERE name = ? AND id = ? AND state = 1 AND `+owned, strings.Join(nodes, " "), name, group))
 }
 
 // Abandon frees a name that is still reserved for the group. Anyone may, at any time: the creator
 // finds out when it publishes.
 func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Entry, error) {
 	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET state = 0, owner = ''
-		WHERE name = ? AND id = ? AND state = 1 AND `+Owned, name, group))
+		WHERE name = ? AND id = ? AND state = 1 AND `+owned, name, group))
 }
 
 // Restore lists a database whose name has no row. Rows are never deleted, so its shard must have
@@ -199,7 +199,7 @@ func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Ent
 func (d *Directory) Restore(ctx context.Context, e Entry) (Entry, error) {
 	return d.change(ctx, e.Name, hrana.SQL(`
 		INSERT OR IGNORE INTO databases (name, hash, id, state, nodes, owner)
-		SELECT * FROM (SELECT ?, ? AS hash, ?, 2, ?, '') WHERE `+Owned,
+		SELECT * FROM (SELECT ?, ? AS hash, ?, 2, ?, '') WHERE `+owned,
 		e.Name, topology.Hash(e.Name), e.Group, strings.Join(e.Nodes, " ")))
 }
 
@@ -209,7 +209,7 @@ func (d *Directory) Free(ctx context.Context, name string, group uint64, notBefo
 	mark string) (Entry, error) {
 	return d.change(ctx, name, hrana.SQL(`UPDATE databases
 		SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?)
-		WHERE name = ? AND id = ? AND owner = '' AND `+Owned, mark, notBefore, name, group))
+		WHERE name = ? AND id = ? AND owner = '' AND `+owned, mark, notBefore, name, group))
 }
 
 // write runs idempotent statements on a system database whatever its span.

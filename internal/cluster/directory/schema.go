@@ -33,15 +33,15 @@ func (d *Directory) Refusing(ctx context.Context, migrations []int64, after stri
 
 // ForgetRefusals makes the databases that refused one of the migrations count as Behind again.
 func (d *Directory) ForgetRefusals(ctx context.Context, migrations []int64) error {
-	_, err := d.Each(ctx, hrana.SQL(`UPDATE databases SET refused = 0, refusal = ''
-		WHERE refused IN (`+sqlList(migrations)+`) AND `+Owned))
+	_, err := d.onEach(ctx, hrana.SQL(`UPDATE databases SET refused = 0, refusal = ''
+		WHERE refused IN (`+sqlList(migrations)+`) AND `+owned))
 	return err
 }
 
 // Census counts the Live databases by their Schema, without its Refusal.
 func (d *Directory) Census(ctx context.Context) (map[Schema]int, error) {
-	shards, err := d.Each(ctx, hrana.SQL(`SELECT migrated, refused, count(*) FROM databases
-		WHERE state = 2 AND `+Owned+` GROUP BY 1, 2`))
+	shards, err := d.onEach(ctx, hrana.SQL(`SELECT migrated, refused, count(*) FROM databases
+		WHERE state = 2 AND `+owned+` GROUP BY 1, 2`))
 	if err != nil {
 		return nil, systemsql.Harmless(err)
 	}
@@ -63,7 +63,7 @@ func (d *Directory) NoteSchemas(ctx context.Context, notes []Entry) {
 			for _, e := range notes {
 				stmts = append(stmts, hrana.SQL(`UPDATE databases
 					SET migrated = ?1, refused = ?2, refusal = ?3
-					WHERE name = ?4 AND id = ?5 AND state = 2 AND `+Owned,
+					WHERE name = ?4 AND id = ?5 AND state = 2 AND `+owned,
 					e.Schema.Migrated, e.Schema.Refused, e.Schema.Refusal, e.Name, e.Group))
 			}
 			return stmts
