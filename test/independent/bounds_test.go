@@ -105,7 +105,8 @@ func mostResident(pid int) (bytes int64) {
 func (cl *client) metric(n *node, name string) (value float64) {
 	line := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`)
 	cl.cluster.await(n.name+" to report "+name, func() bool {
-		match := line.FindSubmatch(cl.at(n).send(&call{}, "GET", "/metrics", cl.cluster.admin, "", nil))
+		match := line.FindSubmatch(cl.at(n).send(&call{}, "GET", "/metrics",
+			cl.cluster.admin, "", nil))
 		if match != nil {
 			value, _ = strconv.ParseFloat(string(match[1]), 64)
 		}

@@ -15,11 +15,14 @@ func check(calls []call, ledgers map[string][]row) (violations []string) {
 	byDB := map[string][]call{}
 	for _, c := range calls {
 		byDB[c.DB] = append(byDB[c.DB], c)
-		if flaw := cmp.Or(c.Flaw, unexpected(c)); flaw != "" {
+		if c.Kind == "unlike" {
+			violations = append(violations, "sqlite: "+c.Flaw)
+		} else if flaw := cmp.Or(c.Flaw, unexpected(c)); flaw != "" {
 			violations = append(violations, fmt.Sprintf("protocol: %s: %s", describe(c), flaw))
 		}
 	}
 	violations = append(violations, checkIsolated(calls)...)
+	violations = append(violations, checkFrozen(calls)...)
 	violations = append(violations, checkDiffering(calls)...)
 	violations = append(violations, checkRolling(calls, ledgers)...)
 	for name, calls := range byDB {
@@ -50,6 +53,19 @@ func checkIsolated(calls []call) (violations []string) {
 	return violations
 }
 
+// checkFrozen objects to a write that was acknowledged while at most one disk could store it.
+func checkFrozen(calls []call) (violations []string) {
+	for _, frozen := range ofKind(calls, "frozen") {
+		for _, c := range calls {
+			if c.Start > frozen.Start && c.End < frozen.End && c.Outcome == ok && c.Write != 0 &&
+				!c.Never && c.Kind != "keyed" { // which an earlier attempt may have stored
+				violations = append(violations, "frozen: "+describe(c))
+			}
+		}
+	}
+	return violations
+}
+
 func ofKind(calls []call, kind string) (found []call) {
 	for _, c := range calls {
 		if c.Kind == kind {
@@ -64,7 +80,8 @@ func ofKind(calls []call, kind string) (found []call) {
 func checkDiffering(calls []call) (violations []string) {
 	damages := ofKind(calls, "damaged")
 	for _, c := range ofKind(calls, "differ") {
-		if !slices.ContainsFunc(damages, func(d call) bool { return d.Start < c.End && c.Start < d.End }) {
+		if !slices.ContainsFunc(damages,
+			func(d call) bool { return d.Start < c.End && c.Start < d.End }) {
 			violations = append(violations, "diverged: "+describe(c))
 		}
 	}

@@ -97,7 +97,8 @@ type client struct {
 }
 
 func newClient(c *cluster) *client {
-	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true}
+	transport := &http.Transport{MaxIdleConnsPerHost: 256, DisableCompression: true,
+		TLSClientConfig: c.tls}
 	return &client{cluster: c, rec: c.rec, http: &http.Client{Transport: transport}}
 }
 
@@ -181,7 +182,8 @@ func (cl *client) pipeline(c *call, token, key, baton string, requests ...object
 }
 
 func (cl *client) cursor(c *call, token, sql string) (a answer) {
-	body, _ := json.Marshal(object{"batch": object{"steps": []object{{"stmt": object{"sql": sql}}}}})
+	steps := []object{{"stmt": object{"sql": sql}}}
+	body, _ := json.Marshal(object{"batch": object{"steps": steps}})
 	body = cl.send(c, "POST", "/db/"+c.DB+"/v3/cursor", token, "", body)
 	if c.Outcome != ok {
 		return a
@@ -208,42 +210,63 @@ func (cl *client) cursor(c *call, token, sql string) (a answer) {
 }
 
 func (cl *client) socket(c *call, token, sql string) answer {
+	return cl.converse(c, token, []string{sql})
+}
+
+// converse runs statements on a socket's stream. It sends each round at once, and the next only if
+// all of that succeeded. The call's outcome is that of the last statement sent.
+func (cl *client) converse(c *call, token string, rounds ...[]string) (a answer) {
 	ctx, cancel, url := cl.begin(c)
 	defer cancel()
 	defer func() { c.End = cl.rec.now() }()
-	c.Sent = "WebSocket " + sql
+	c.Sent = fmt.Sprint("WebSocket ", rounds)
 	ws, _, err := websocket.Dial(ctx, url+"/db/"+c.DB+"/",
-		&websocket.DialOptions{Subprotocols: []string{"hrana3"}})
+		&websocket.DialOptions{Subprotocols: []string{"hrana3"}, HTTPClient: cl.http})
 	if err != nil {
 		c.Outcome, c.Code, c.Received = refused, "UNSENT", err.Error()
 		return answer{}
 	}
 	defer ws.CloseNow()
-	request := execute(sql)
-	request["stream_id"] = 1
-	for _, message := range []object{
-		{"type": "hello", "jwt": token},
-		{"type": "request", "request_id": 1, "request": object{"type": "open_stream", "stream_id": 1}},
-		{"type": "request", "request_id": 2, "request": request},
-	} {
-		wsjson.Write(ctx, ws, message) // a failure shows when reading
+	id := 0
+	ask := func(request object) { // a failure shows when reading
+		id++
+		request["stream_id"] = 1
+		wsjson.Write(ctx, ws, object{"type": "request", "request_id": id, "request": request})
 	}
-	for {
-		_, message, err := ws.Read(ctx)
-		if err != nil {
-			c.broke(cmp.Or(ctx.Err(), err))
+	wsjson.Write(ctx, ws, object{"type": "hello", "jwt": token})
+	ask(object{"type": "open_stream"})
+	for _, round := range rounds {
+		first := id + 1
+		for _, sql := range round {
+			ask(execute(sql))
+		}
+		for left := len(round); left > 0; {
+			_, message, err := ws.Read(ctx)
+			if err != nil {
+				c.broke(cmp.Or(ctx.Err(), err))
+				return answer{}
+			}
+			var reply struct {
+				ID       int `json:"request_id"`
+				Error    *problem
+				Response response
+			}
+			if json.Unmarshal(message, &reply); reply.ID < first {
+				continue
+			}
+			left--
+			c.Received += string(message)
+			if reply.ID == id {
+				a.rows = append(a.rows, c.read(reply.Error, reply.Response)...)
+			} else {
+				a.rows = append(a.rows, reply.Response.Result.Rows...)
+			}
+		}
+		if c.Outcome != ok {
 			return answer{}
 		}
-		var reply struct {
-			ID       int `json:"request_id"`
-			Error    *problem
-			Response response
-		}
-		if json.Unmarshal(message, &reply); reply.ID == 2 {
-			c.Received = string(message)
-			return answer{rows: c.read(reply.Error, reply.Response)}
-		}
 	}
+	return a
 }
 
 // admin makes and records an administrative call. Its body is left in Received.

@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"crypto/tls"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -23,6 +24,7 @@ const founders = 5
 // A node is a machine: a name, a disk, and one command line that never changes.
 type node struct {
 	name, url, peer string
+	number          int
 	disk            string // a mount point when the run has images
 	args            []string
 	process         atomic.Pointer[process]
@@ -53,6 +55,7 @@ type cluster struct {
 	subnet        string
 	images        bool
 	secret, admin string
+	tls           *tls.Config // nil if the client port has none
 	net           *network
 	rec           *record
 
@@ -71,6 +74,9 @@ func startCluster(t *testing.T, binary, dir string, images bool, rec *record) *c
 	t.Cleanup(c.destroy)
 	c.run(binary, "secret", c.secret)
 	c.admin = c.token("--admin")
+	if *clientTLS {
+		c.tls = c.certify()
+	}
 	var list []string
 	for i := 1; i <= founders; i++ {
 		list = append(list, fmt.Sprintf("n%d=%s%d:21071", i, c.subnet, i))
@@ -88,10 +94,16 @@ func (c *cluster) add(how ...string) *node {
 	i := len(c.all) + 1
 	host := fmt.Sprint(c.subnet, i)
 	n := &node{name: fmt.Sprint("n", i), url: "http://" + host + ":21080", peer: host + ":21071"}
+	n.number = i
 	n.disk = filepath.Join(c.dir, "disks", n.name)
 	n.args = append([]string{c.binary, "serve", "--name", n.name, "--data", n.data(),
 		"--http", host + ":21080", "--peer", host + ":21070", "--advertise-peer", n.peer,
 		"--secret-file", c.secret, "--slow-while", n.slowFile()}, how...)
+	n.args = append(n.args, "--key-lifetime", keyLifetime.String())
+	if c.tls != nil {
+		n.url = "https://" + host + ":21080"
+		n.args = append(n.args, "--tls-cert", c.certFile(), "--tls-key", c.keyFile())
+	}
 	n.args = append(n.args, strings.Fields(*serveFlags)...)
 	if cpus := strings.Split(*nodeCPUs, ","); *nodeCPUs != "" {
 		n.args = append([]string{"taskset", "-c", cpus[min(i, len(cpus))-1]}, n.args...)
@@ -273,7 +285,8 @@ func (c *cluster) restore(n *node) {
 }
 
 func (c *cluster) awaitPage(path string, nodes ...*node) {
-	client := http.Client{Timeout: 2 * time.Second}
+	transport := &http.Transport{TLSClientConfig: c.tls, DisableKeepAlives: true}
+	client := http.Client{Transport: transport, Timeout: 2 * time.Second}
 	for _, n := range nodes {
 		c.await(n.name+path, func() bool {
 			resp, err := client.Get(n.url + path)
@@ -313,6 +326,9 @@ func eventually(done func() bool) bool {
 }
 
 func (c *cluster) cli(at *node, args ...string) *exec.Cmd {
+	if c.tls != nil {
+		args = append(args, "--ca-file", c.certFile())
+	}
 	return exec.Command(c.binary, append(args, "--url", at.url, "--token", c.admin)...)
 }
 

@@ -42,7 +42,9 @@ var forgeries = []struct {
 	name, rule string
 	forge      func(*evidence)
 }{
-	{"acknowledged write lost", "lost", func(e *evidence) { e.rows = e.rows[:e.last("batch").Rows[0].Seq-1] }},
+	{"acknowledged write lost", "lost", func(e *evidence) {
+		e.rows = e.rows[:e.last("batch").Rows[0].Seq-1]
+	}},
 	{"refused write applied", "refused", func(e *evidence) {
 		c := e.last("batch")
 		c.Outcome, c.Code = refused, "NOT_APPLIED"
@@ -62,10 +64,20 @@ var forgeries = []struct {
 		e.addRow(-1, 0)
 	}},
 	{"rolled-back write applied", "invented", func(e *evidence) { e.addRow(-1, 0) }},
-	{"stale read", "order", func(e *evidence) { e.last("read").Saw = e.headAt(e.last("batch").Rows[0].Seq - 1) }},
-	{"read of the future", "order", func(e *evidence) { c := e.last("read"); c.Start, c.End = 0, 1 }},
-	{"writes reordered", "order", func(e *evidence) { c := e.last("batch"); c.Start, c.End = 0, 1 }},
-	{"read of half a batch", "torn", func(e *evidence) { e.last("read").Saw = e.headAt(e.last("batch").Rows[0].Seq) }},
+	{"stale read", "order", func(e *evidence) {
+		e.last("read").Saw = e.headAt(e.last("batch").Rows[0].Seq - 1)
+	}},
+	{"read of the future", "order", func(e *evidence) {
+		c := e.last("read")
+		c.Start, c.End = 0, 1
+	}},
+	{"writes reordered", "order", func(e *evidence) {
+		c := e.last("batch")
+		c.Start, c.End = 0, 1
+	}},
+	{"read of half a batch", "torn", func(e *evidence) {
+		e.last("read").Saw = e.headAt(e.last("batch").Rows[0].Seq)
+	}},
 	{"read of a lost state", "dirty", func(e *evidence) { e.last("read").Saw = &head{1, -1, 1} }},
 	{"conflict with a lost row", "dirty", func(e *evidence) {
 		e.calls = append(e.calls, call{DB: e.calls[0].DB, Kind: "claim", Outcome: refused,
@@ -74,7 +86,12 @@ var forgeries = []struct {
 	{"transaction overtaken", "isolation", func(e *evidence) { e.last("batch").Follows = &head{} }},
 	{"answer without a majority", "alone", func(e *evidence) {
 		c := *e.last("read")
-		e.calls = append(e.calls, call{Kind: "isolated", Node: c.Node, Start: c.Start - 1, End: c.End + 1})
+		e.calls = append(e.calls,
+			call{Kind: "isolated", Node: c.Node, Start: c.Start - 1, End: c.End + 1})
+	}},
+	{"acknowledged before a disk had it", "frozen", func(e *evidence) {
+		c := e.last("batch")
+		e.calls = append(e.calls, call{Kind: "frozen", Start: c.Start - 1, End: c.End + 1})
 	}},
 	{"replicas differed for a while", "diverged", func(e *evidence) {
 		e.calls = append(e.calls, call{Kind: "differ", Outcome: ok})
@@ -89,7 +106,8 @@ var forgeries = []struct {
 }
 
 // checkDoctored tells one lie at a time in the record of a clean run, and expects each caught.
-func checkDoctored(t *testing.T, calls []call, ledgers map[string][]row, files map[string][]string) {
+func checkDoctored(t *testing.T, calls []call, ledgers map[string][]row,
+	files map[string][]string) {
 	const db = ledgerPrefix + "0"
 	calls = slices.DeleteFunc(slices.Clone(calls), func(c call) bool { return c.DB != db })
 	for _, f := range forgeries {
@@ -108,13 +126,16 @@ func checkDoctored(t *testing.T, calls []call, ledgers map[string][]row, files m
 		t.Fatal(err)
 	}
 	listed, two := map[string]bool{db: true}, files[db][:2:2]
-	expectCaught(t, "one bit differs", "replicas", checkFiles(listed, map[string][]string{db: append(two, flipped)}))
+	expectCaught(t, "one bit differs", "replicas",
+		checkFiles(listed, map[string][]string{db: append(two, flipped)}))
 	expectCaught(t, "replica missing", "replicas", checkFiles(listed, map[string][]string{db: two}))
 	expectCaught(t, "deleted file stays", "leftover", checkFiles(nil, map[string][]string{db: two}))
 }
 
 func TestDoctoredNames(t *testing.T) {
-	create := func(mark string, o outcome) call { return call{Kind: "create", Put: mark, Outcome: o} }
+	create := func(mark string, o outcome) call {
+		return call{Kind: "create", Put: mark, Outcome: o}
+	}
 	look := func(mark string) call { return call{Kind: "look", Got: mark, Outcome: ok} }
 	missing := call{Kind: "look", Outcome: refused, Code: "NOT_FOUND"}
 	taken := call{Kind: "create", Outcome: refused, Code: "ALREADY_EXISTS"}
@@ -127,7 +148,8 @@ func TestDoctoredNames(t *testing.T) {
 		}
 		return checkName("name", calls)
 	}
-	if v := inTurn(create("a", unknown), missing, taken, swap, look("b"), deleted, missing); v != nil {
+	v := inTurn(create("a", unknown), missing, taken, swap, look("b"), deleted, missing)
+	if v != nil {
 		t.Errorf("an honest history was rejected: %v", v)
 	}
 	for name, calls := range map[string][]call{
@@ -145,7 +167,8 @@ func TestDoctoredNames(t *testing.T) {
 
 func expectCaught(t *testing.T, lie, rule string, violations []string) {
 	t.Helper()
-	if !slices.ContainsFunc(violations, func(v string) bool { return strings.HasPrefix(v, rule+":") }) {
+	if !slices.ContainsFunc(violations,
+		func(v string) bool { return strings.HasPrefix(v, rule+":") }) {
 		t.Errorf("%s: not caught by the rule %q", lie, rule)
 	}
 }

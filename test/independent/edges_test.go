@@ -60,9 +60,11 @@ func TestRefusals(t *testing.T) {
 		{"DELETE", "/v1/nodes/" + holder.name, c.admin, "", "REFUSED"},
 		{"PUT", "/v1/databases/acme", c.admin, "", "ALREADY_EXISTS"},
 		{"PUT", "/v1/databases/Acme", c.admin, "", "BAD_REQUEST"},
-		{"PUT", "/v1/databases/torn", c.admin, "SQLite format 3\x00" + strings.Repeat("x", 8176), "BAD_REQUEST"},
+		{"PUT", "/v1/databases/torn", c.admin, "SQLite format 3\x00" + strings.Repeat("x", 8176),
+			"BAD_REQUEST"},
 		{"GET", "/v1/databases/torn", c.admin, "", "NOT_FOUND"},
-		{"POST", "/db/unmade/v3/pipeline", c.admin, `{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}`, "NOT_FOUND"},
+		{"POST", "/db/unmade/v3/pipeline", c.admin,
+			`{"requests":[{"type":"execute","stmt":{"sql":"SELECT 1"}}]}`, "NOT_FOUND"},
 		{"POST", "/db/acme/v3/pipeline", c.admin, strings.Repeat(" ", 32<<20+1), "TOO_LARGE"},
 		{"GET", "/v1/databases", "", "", "UNAUTHORIZED"},
 		{"GET", "/metrics", "", "", "UNAUTHORIZED"},
@@ -72,8 +74,10 @@ func TestRefusals(t *testing.T) {
 	} {
 		got := &call{}
 		cl.send(got, try.method, try.path, try.token, "", []byte(try.body))
-		if got.Code != try.code && (try.code != "TOO_LARGE" || got.Code != "BROKEN") { // while still sending
-			t.Errorf("VIOLATION %s %s gets %.200s, not %s", try.method, try.path, got.Received, try.code)
+		if got.Code != try.code &&
+			(try.code != "TOO_LARGE" || got.Code != "BROKEN") { // while still sending
+			t.Errorf("VIOLATION %s %s gets %.200s, not %s", try.method,
+				try.path, got.Received, try.code)
 		}
 	}
 
@@ -93,7 +97,8 @@ func TestRefusals(t *testing.T) {
 	brief := c.token("--db", db, "--ttl", "1s")
 	time.Sleep(2 * time.Second)
 	expired := &call{DB: db}
-	if cl.pipeline(expired, brief, "", "", execute("SELECT 1"), closeStream); expired.Code != "UNAUTHORIZED" {
+	cl.pipeline(expired, brief, "", "", execute("SELECT 1"), closeStream)
+	if expired.Code != "UNAUTHORIZED" {
 		t.Errorf("VIOLATION an expired token gets %s", expired.Received)
 	}
 
@@ -101,7 +106,8 @@ func TestRefusals(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), *patience)
 		defer cancel()
 		cmd := exec.CommandContext(ctx, c.binary, append([]string{"serve", "--data", n.data(),
-			"--http", c.subnet + "99:21080", "--peer", c.subnet + "99:21070", "--join", holder.peer}, flags...)...)
+			"--http", c.subnet + "99:21080", "--peer", c.subnet + "99:21070",
+			"--join", holder.peer}, flags...)...)
 		if out, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() <= 0 {
 			t.Errorf("VIOLATION a node started %s: %s", why, out)
 		}
@@ -145,12 +151,14 @@ func TestTwoDisksLost(t *testing.T) {
 	}
 
 	c.await(db+" to be rescued", func() bool {
-		return c.cli(survivor, "db", "rescue", db, "--node", survivor.name, "--accept-data-loss").Run() == nil
+		return c.cli(survivor, "db", "rescue", db, "--node", survivor.name,
+			"--accept-data-loss").Run() == nil
 	})
 	var rows [][]value
 	c.await(db+" to answer", func() bool {
 		var read *call
-		read, rows = cl.run(db, "", "SELECT x FROM t WHERE x NOT IN ("+strings.Join(writes, ", ")+")")
+		read, rows = cl.run(db, "",
+			"SELECT x FROM t WHERE x NOT IN ("+strings.Join(writes, ", ")+")")
 		return read.Outcome == ok
 	})
 	if len(rows) != 1 || number(rows[0][0]) != 1 {
@@ -185,16 +193,20 @@ func TestLeaderCutFromItsFollowers(t *testing.T) {
 	}
 }
 
-// TestLeaderHalfHeard cuts a leader's links in one direction. All other nodes must serve its database.
+// TestLeaderHalfHeard cuts a leader's links in one direction. The others must serve its database.
 func TestLeaderHalfHeard(t *testing.T) {
 	const db = "acme"
 	cl := quietCluster(t, db)
 	c := cl.cluster
 	for name, cut := range map[string]func(leader, followers, others []*node){
-		"mute to its followers": func(leader, followers, _ []*node) { c.net.mute(leader, followers) },
-		"deaf to its followers": func(leader, followers, _ []*node) { c.net.mute(followers, leader) },
-		"mute to all":           func(leader, _, others []*node) { c.net.mute(leader, others) },
-		"deaf to all":           func(leader, _, others []*node) { c.net.mute(others, leader) },
+		"mute to its followers": func(leader, followers, _ []*node) {
+			c.net.mute(leader, followers)
+		},
+		"deaf to its followers": func(leader, followers, _ []*node) {
+			c.net.mute(followers, leader)
+		},
+		"mute to all": func(leader, _, others []*node) { c.net.mute(leader, others) },
+		"deaf to all": func(leader, _, others []*node) { c.net.mute(others, leader) },
 	} {
 		writeAt := func(nodes []*node) {
 			for _, n := range nodes {

@@ -38,6 +38,7 @@ func (s *storm) stall(nodes []*node, meanwhile func()) {
 		s.run("fsfreeze", "--freeze", n.disk)
 		defer s.run("fsfreeze", "--unfreeze", n.disk)
 	}
+	s.frozenAt = s.rec.now()
 	s.hold()
 	meanwhile()
 	s.rec.event("thaw", nodes)

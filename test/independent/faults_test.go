@@ -50,7 +50,11 @@ var faults = []fault{
 	{"one-way", false, func(s *storm, n []*node) { s.net.mute(n[1:], n[:1]); s.endure() }},
 	{"other-way", false, func(s *storm, n []*node) { s.net.mute(n[:1], n[1:]); s.endure() }},
 	// These last until every ledger has taken a write in spite of them.
-	{"stay-dead", false, func(s *storm, n []*node) { s.kill(n[0]); s.load.awaitWrites(); s.start(n[0]) }},
+	{"stay-dead", false, func(s *storm, n []*node) {
+		s.kill(n[0])
+		s.load.awaitWrites()
+		s.start(n[0])
+	}},
 	{"stay-deaf", false, func(s *storm, n []*node) { s.net.mute(n[1:], n[:1]); s.overcome() }},
 	{"stay-mute", false, func(s *storm, n []*node) { s.net.mute(n[:1], n[1:]); s.overcome() }},
 	{"stay-half-cut", false, func(s *storm, n []*node) { s.net.cut(n[:1], n[3:]); s.overcome() }},
@@ -102,7 +106,8 @@ var faults = []fault{
 		defer s.excuseDamage(s.rec.now())
 		s.terminate(n[0])
 		s.rot(n[0], func(path string) bool {
-			return strings.HasPrefix(filepath.Base(path), ledgerPrefix) && filepath.Ext(path) == ".db"
+			return strings.HasPrefix(filepath.Base(path), ledgerPrefix) &&
+				filepath.Ext(path) == ".db"
 		})
 		s.start(n[0])
 		s.hold()
@@ -160,7 +165,10 @@ var faults = []fault{
 		s.hold()
 		s.start(n[3:]...)
 	}},
-	{"power-after-term", true, func(s *storm, n []*node) { s.terminate(n...); s.outage(s.powerOff, n) }},
+	{"power-after-term", true, func(s *storm, n []*node) {
+		s.terminate(n...)
+		s.outage(s.powerOff, n)
+	}},
 	{"revoke-and-power", true, (*storm).revokeAndPowerOff},
 	{"wipe-and-power", true, func(s *storm, n []*node) { s.wipeAnd(s.powerOff, n) }},
 	{"failed-sync", true, func(s *storm, n []*node) {
@@ -184,6 +192,26 @@ var faults = []fault{
 	{"stall-all", true, func(s *storm, n []*node) { s.stall(n, func() {}) }},
 	{"away", false, func(s *storm, n []*node) { s.stayAway(n[0], 30*time.Second) }},
 	{"away-and-interrupted", true, (*storm).interruptReturn},
+	{"stall-majority", true, (*storm).stallMajority},
+	{"power-torn", true, func(s *storm, n []*node) {
+		s.twice(s.tearAndPowerOff, n)
+		s.settle()
+		s.slow(n, func() { s.outage(s.tearAndPowerOff, n) }) // so that the logs have a tail to tear
+	}},
+	{"power-in-turn", true, (*storm).powerOffInTurn},
+	{"churn", false, (*storm).churn},
+	{"ghost", false, (*storm).ghost},
+	{"join-and-cut", false, (*storm).joinAndCut},
+	{"drain-and-wipe", false, func(s *storm, _ []*node) {
+		n := s.grow()
+		s.hold()
+		s.retire(n, func() { s.kill(n); s.wipe(n); s.start(n) })
+	}},
+	{"drain-and-power", true, func(s *storm, _ []*node) { // of a node with its full share
+		n := s.nodes()[3]
+		s.grow()
+		s.retire(n, func() { s.hold(); s.twice(s.tearAndPowerOff, s.nodes()); s.hold() })
+	}},
 }
 
 // A storm inflicts faults. The seed decides their order, victims and lengths.
@@ -191,6 +219,8 @@ type storm struct {
 	*cluster
 	load *load
 	rand *rand.Rand
+
+	frozenAt time.Duration // when the latest stall had reached all of its disks
 }
 
 func (s *storm) shuffled() []*node {
@@ -348,13 +378,15 @@ func (s *storm) grow() *node {
 }
 
 // leaver chooses a node to remove. The first three stay, so that every command line names a
-// member; all five do under the benchmark, whose list of URLs is fixed.
+// member; all five do under the benchmark, whose list of URLs is fixed, or if draining takes long.
 func (s *storm) leaver() *node {
 	stay := s.nodes()[:3]
-	if *monthEnd != "" {
+	if *monthEnd != "" || *firmCount > 1000 {
 		stay = s.nodes()[:founders]
 	}
-	return slices.DeleteFunc(s.shuffled(), func(n *node) bool { return slices.Contains(stay, n) })[0]
+	return slices.DeleteFunc(s.shuffled(), func(n *node) bool {
+		return slices.Contains(stay, n)
+	})[0]
 }
 
 // retire drains and removes a node, and does something else while it drains.
@@ -431,7 +463,8 @@ func (s *storm) revokeAndPowerOff(n []*node) {
 	insist("POST", kept, "/revoke", nil, "")
 	s.powerOff(n...)
 	s.start(n...)
-	for _, try := range [][3]string{{kept, token, "UNAUTHORIZED"}, {kept, s.admin, ""}, {gone, s.admin, "NOT_FOUND"}} {
+	for _, try := range [][3]string{{kept, token, "UNAUTHORIZED"},
+		{kept, s.admin, ""}, {gone, s.admin, "NOT_FOUND"}} {
 		var c *call
 		s.await(try[0]+" to answer", func() bool {
 			c = &call{DB: try[0]}
@@ -439,7 +472,8 @@ func (s *storm) revokeAndPowerOff(n []*node) {
 			return c.Outcome != unknown && c.Code != "NOT_APPLIED" && c.Code != "UNSENT"
 		})
 		if c.Code != try[2] {
-			s.t.Errorf("VIOLATION after a power loss %s answers %s, not %q", c.DB, c.Received, try[2])
+			s.t.Errorf("VIOLATION after a power loss %s answers %s, not %q",
+				c.DB, c.Received, try[2])
 		}
 	}
 }
@@ -462,7 +496,9 @@ func (s *storm) fillDisks(n []*node) {
 	s.hold()
 	s.hold()
 	for _, db := range s.load.ledgers {
-		s.await(db.name+" to answer a read on a full disk", func() bool { return s.load.tryRead(db) })
+		s.await(db.name+" to answer a read on a full disk", func() bool {
+			return s.load.tryRead(db)
+		})
 	}
 	for _, n := range n {
 		s.must(os.Remove(filepath.Join(n.disk, "ballast")))

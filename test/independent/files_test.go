@@ -44,7 +44,8 @@ func checkFiles(listed map[string]bool, files map[string][]string) (violations [
 	}
 	for name, paths := range files {
 		if !listed[name] {
-			violations = append(violations, fmt.Sprintf("leftover: %s is deleted, but has %v", name, paths))
+			violations = append(violations,
+				fmt.Sprintf("leftover: %s is deleted, but has %v", name, paths))
 		}
 	}
 	return violations
@@ -55,16 +56,19 @@ func checkFiles(listed map[string]bool, files map[string][]string) (violations [
 func checkContents(files map[string][]string, migrations []string) (violations []string) {
 	const books = `
 		SELECT 'account ' || id FROM accounts
-			WHERE balance != (SELECT coalesce(sum(amount), 0) FROM lines WHERE account_id = accounts.id) LIMIT 1;
+			WHERE balance != (SELECT coalesce(sum(amount), 0) FROM lines
+				WHERE account_id = accounts.id) LIMIT 1;
 		SELECT 'entry ' || id FROM entries
-			WHERE (SELECT count(*) < 2 OR sum(amount) != 0 FROM lines WHERE entry_id = entries.id) LIMIT 1;`
+			WHERE (SELECT count(*) < 2 OR sum(amount) != 0 FROM lines
+				WHERE entry_id = entries.id) LIMIT 1;`
 	var mu sync.Mutex
 	var all errgroup.Group
-	all.SetLimit(runtime.NumCPU())
+	all.SetLimit(runtime.GOMAXPROCS(0))
 	for name, paths := range files {
 		all.Go(func() error {
 			sql := "PRAGMA integrity_check; SELECT name FROM migrated ORDER BY rowid;"
-			if !strings.HasPrefix(name, ledgerPrefix) && !strings.HasPrefix(name, namePrefix) {
+			if !strings.HasPrefix(name, ledgerPrefix) && !strings.HasPrefix(name, namePrefix) &&
+				name != twinsDB {
 				sql += books
 			}
 			got, err := query(paths[0], sql)

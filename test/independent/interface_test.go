@@ -98,7 +98,8 @@ func (cl *client) checkBatons(t *testing.T) {
 }
 
 func (cl *client) checkFailedMigration(t *testing.T) {
-	body, _ := json.Marshal(object{"name": "broken", "sql": "CREATE TABLE half (x); DROP TABLE missing;"})
+	body, _ := json.Marshal(object{"name": "broken",
+		"sql": "CREATE TABLE half (x); DROP TABLE missing;"})
 	if c := cl.admin("POST", "/v1/migrations", body); c.Outcome != ok {
 		t.Fatal(c.Code)
 	}
@@ -108,7 +109,8 @@ func (cl *client) checkFailedMigration(t *testing.T) {
 		return m.State == "paused"
 	})
 	for db := range (&load{client: cl}).list() {
-		if c, rows := cl.answer(db, "", "SELECT 1 FROM sqlite_schema WHERE name = 'half'"); c.Outcome != ok || len(rows) > 0 {
+		c, rows := cl.answer(db, "", "SELECT 1 FROM sqlite_schema WHERE name = 'half'")
+		if c.Outcome != ok || len(rows) > 0 {
 			t.Errorf("VIOLATION %s kept half a migration: %s", db, c.Received)
 		}
 	}

@@ -45,10 +45,12 @@ func TestKeys(t *testing.T) {
 			t.Fatalf("setting the limit: %s", c.Code)
 		}
 		for i := range 20 { // each may be refused
-			cl.run(db, fmt.Sprint("key-", i), fmt.Sprintf("INSERT INTO t VALUES (1) RETURNING randomblob(%d)", result))
+			cl.run(db, fmt.Sprint("key-", i),
+				fmt.Sprintf("INSERT INTO t VALUES (1) RETURNING randomblob(%d)", result))
 		}
 		var about struct{ Size int }
-		cl.cluster.must(json.Unmarshal([]byte(cl.admin("GET", "/v1/databases/"+db, nil).Received), &about))
+		cl.cluster.must(json.Unmarshal([]byte(cl.admin("GET", "/v1/databases/"+db, nil).Received),
+			&about))
 		if about.Size > limit+2*result { // the call that crosses the limit may keep its result
 			t.Errorf("VIOLATION the database has %d bytes, and a limit of %d", about.Size, limit)
 		}

@@ -38,6 +38,7 @@ type load struct {
 	*client
 	ledgers []*ledger
 	names   *names
+	rush    *rush
 	lastID  atomic.Int64
 	running sync.WaitGroup
 	quit    chan struct{}
@@ -60,6 +61,7 @@ var operations = []struct {
 	{250, (*load).read}, {200, (*load).statement}, {150, (*load).batch}, {150, (*load).keyedBatch},
 	{60, func(l *load, _ *ledger) { l.repeatAny() }}, {60, (*load).claim},
 	{40, (*load).interactive}, {20, (*load).snapshot}, {30, (*load).trespass},
+	{30, (*load).loose}, {20, (*load).overSocket},
 	{3, (*load).large}, {3, (*load).export}, {2, (*load).vacuum},
 	{2, func(l *load, db *ledger) { l.verify(db.name) }},
 }
@@ -83,6 +85,8 @@ func newLoad(c *cluster) *load {
 		db.token, db.readOnly = c.token("--db", db.name), c.token("--db", db.name, "--read-only")
 		l.ledgers = append(l.ledgers, db)
 	}
+	l.create(twinsDB)
+	l.rush = newRush(l)
 	return l
 }
 
@@ -117,6 +121,19 @@ func (l *load) start() {
 		}
 	})
 	l.every(80*time.Millisecond, func() { l.running.Go(l.names.step) })
+	for i := range 6 {
+		l.running.Go(func() { l.runTwins(i, 100*time.Millisecond, l.goesOn) })
+	}
+	l.rush.start()
+}
+
+func (l *load) goesOn() bool {
+	select {
+	case <-l.quit:
+		return false
+	default:
+		return true
+	}
 }
 
 func (l *load) every(period time.Duration, do func()) {
@@ -216,6 +233,27 @@ func (l *load) batch(db *ledger) {
 	l.commit(c, db.token, "", inserts(c, "NULL"))
 }
 
+// loose makes several writes in one call and no transaction. They still have one outcome.
+func (l *load) loose(db *ledger) {
+	c := l.newWrite(db, "loose", 3)
+	var steps []object
+	for _, sql := range inserts(c, "NULL") {
+		steps = append(steps, object{"stmt": object{"sql": sql}})
+	}
+	batch := object{"type": "batch", "batch": object{"steps": steps}}
+	l.wrote(c, l.pipeline(c, db.token, "", "", batch, closeStream))
+}
+
+// overSocket waits only for a transaction's BEGIN, and sometimes hangs up in place of its COMMIT.
+func (l *load) overSocket(db *ledger) {
+	c := l.newWrite(db, "socket", 3)
+	rest := inserts(c, "NULL")
+	if c.Never = rand.IntN(8) == 0; !c.Never {
+		rest = append(rest, "COMMIT")
+	}
+	l.wrote(c, l.converse(c, db.token, []string{"BEGIN"}, rest))
+}
+
 // claim races others for a UNIQUE value. A loser learns from its error that the winner exists.
 func (l *load) claim(db *ledger) {
 	c := l.newWrite(db, "claim", 2)
@@ -272,10 +310,13 @@ func (l *load) repeatAny() {
 		w = l.keyed[n-1-rand.IntN(1+rand.IntN(n))]
 	}
 	l.mu.Unlock()
-	if time.Since(w.born) < 9*time.Minute+30*time.Second {
+	if time.Since(w.born) < repeatWithin() {
 		l.attempt(w)
 	}
 }
+
+// repeatWithin leaves a repeat time to arrive.
+func repeatWithin() time.Duration { return *keyLifetime - 30*time.Second }
 
 // A stream sends each of its requests to another node.
 type stream struct {
@@ -361,7 +402,8 @@ func (l *load) snapshot(db *ledger) {
 // trespass writes with a token that is read-only, revoked, another database's or forged.
 func (l *load) trespass(db *ledger) {
 	other := l.ledgers[(slices.Index(l.ledgers, db)+1)%len(l.ledgers)]
-	forged := db.token[:strings.LastIndex(db.token, ".")] + other.token[strings.LastIndex(other.token, "."):]
+	forged := db.token[:strings.LastIndex(db.token, ".")] +
+		other.token[strings.LastIndex(other.token, "."):]
 	c := l.newWrite(db, "trespass", 1)
 	c.Never = true
 	token := []string{db.readOnly, db.revoked, other.token, forged}[rand.IntN(4)]
@@ -405,7 +447,8 @@ func (l *load) verify(name string) bool {
 	json.Unmarshal([]byte(c.Received), &v)
 	sums := map[int64]string{}
 	for _, r := range v.Replicas {
-		if sums[r.Index] = cmp.Or(sums[r.Index], r.SHA256); r.SHA256 != "" && r.SHA256 != sums[r.Index] {
+		if sums[r.Index] = cmp.Or(sums[r.Index], r.SHA256); r.SHA256 != "" &&
+			r.SHA256 != sums[r.Index] {
 			l.rec.add(&call{DB: name, Kind: "differ", Node: c.Node, Start: c.Start, End: c.End,
 				Outcome: ok, Received: c.Received})
 		}

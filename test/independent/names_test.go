@@ -125,8 +125,10 @@ func checkName(name string, calls []call) []string {
 		history = append(history,
 			porcupine.Operation{Input: in, Call: int64(c.Start), Return: int64(end(c))})
 	}
-	if got := porcupine.CheckOperationsTimeout(nameModel, history, time.Minute); got != porcupine.Ok {
-		return []string{fmt.Sprintf("names: %s: no order of its calls explains them (%s)", name, got)}
+	got := porcupine.CheckOperationsTimeout(nameModel, history, time.Minute)
+	if got != porcupine.Ok {
+		return []string{fmt.Sprintf("names: %s: no order of its calls explains them (%s)",
+			name, got)}
 	}
 	return nil
 }

@@ -62,8 +62,10 @@ func (w *network) serve(in net.Conn, to, back string) {
 
 	from := sync.OnceValue(func() string { return w.dialer(in) })
 	done := make(chan struct{}, 2)
-	go func() { w.pump(out, in, func() [2]string { return [2]string{from(), to} }); done <- struct{}{} }()
-	go func() { w.pump(in, out, func() [2]string { return [2]string{to, from()} }); done <- struct{}{} }()
+	forth := func() [2]string { return [2]string{from(), to} }
+	reverse := func() [2]string { return [2]string{to, from()} }
+	go func() { w.pump(out, in, forth); done <- struct{}{} }()
+	go func() { w.pump(in, out, reverse); done <- struct{}{} }()
 	<-done
 
 	w.mu.Lock()
@@ -100,7 +102,8 @@ func (w *network) isCut(link func() [2]string) bool {
 
 // dialer names the node that holds the other end of c, or returns "" if it has gone.
 func (w *network) dialer(c net.Conn) string {
-	socket := fmt.Sprintf("socket:[%d]", inode(c.RemoteAddr().(*net.TCPAddr), c.LocalAddr().(*net.TCPAddr)))
+	socket := fmt.Sprintf("socket:[%d]",
+		inode(c.RemoteAddr().(*net.TCPAddr), c.LocalAddr().(*net.TCPAddr)))
 	w.scan.Lock()
 	defer w.scan.Unlock()
 	if _, seen := w.owners[socket]; seen || socket == "socket:[0]" {
@@ -120,7 +123,8 @@ func (w *network) dialer(c net.Conn) string {
 
 // inode asks the kernel for one TCP socket, as sock_diag(7) describes. It returns 0 for none.
 func inode(local, remote *net.TCPAddr) uint32 {
-	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC,
+		unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		panic(err)
 	}

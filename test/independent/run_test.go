@@ -21,16 +21,23 @@ var (
 	workDir    = flag.String("dir", "", "where to make the run's directory, which a failure keeps")
 	keep       = flag.Bool("keep", false, "keep the record and the logs of a run that passes")
 	seed       = flag.Uint64("seed", 1, "decides the faults' order, victims and lengths")
-	faultList  = flag.String("faults", shortFaults, "the faults to inflict, as kill,wipe or all or all,no-wipe")
-	length     = flag.Duration("for", 0, "repeat the faults, shuffled, for this long (default: once each)")
-	rate       = flag.Int("rate", 300, "recorded operations a second, in hundreds")
-	databases  = flag.Int("databases", 40, "the number of ledgers")
-	patience   = flag.Duration("patience", 2*time.Minute, "how long any recovery may take")
-	diskSize   = flag.String("disk", "4G", "the size of each node's sparse image")
-	nodeCPUs   = flag.String("node-cpus", "", "a CPU for each node, as 0,1,2,3,4,5; later nodes get the last")
+	faultList  = flag.String("faults", shortFaults,
+		"the faults to inflict, as kill,wipe or all or all,no-wipe")
+	length = flag.Duration("for", 0,
+		"repeat the faults, shuffled, for this long (default: once each)")
+	rate      = flag.Int("rate", 300, "recorded operations a second, in hundreds")
+	databases = flag.Int("databases", 40, "the number of ledgers")
+	patience  = flag.Duration("patience", 2*time.Minute, "how long any recovery may take")
+	diskSize  = flag.String("disk", "4G", "the size of each node's sparse image")
+	nodeCPUs  = flag.String("node-cpus", "",
+		"a CPU for each node, as 0,1,2,3,4,5; later nodes get the last")
 	serveFlags = flag.String("serve-flags", "", "more flags for each node")
-	monthEnd   = flag.String("month-end", "", "run the benchmark too, with these flags, as '--rate 15000'")
-	loadTail   = flag.Duration("month-end-tail", 2*time.Minute, "how long it runs on, for the last fault to end")
+	monthEnd   = flag.String("month-end", "",
+		"run the benchmark too, with these flags, as '--rate 15000'")
+	clientTLS   = flag.Bool("tls", false, "use TLS on the client port too, in TestPromises")
+	keyLifetime = flag.Duration("key-lifetime", 10*time.Minute, "shorten it to see keys expire")
+	loadTail    = flag.Duration("month-end-tail", 2*time.Minute,
+		"how long it runs on, for the last fault to end")
 )
 
 func TestPromises(t *testing.T) { runCheck(t, *faultList, *length) }
@@ -62,6 +69,7 @@ func runCheck(t *testing.T, list string, length time.Duration) {
 	migrations := s.rage(chosen, length)
 	awaitMonthEnd()
 	l.stop()
+	t.Log(l.rush)
 
 	listed := l.finish(migrations)
 	c.terminate(c.nodes()...)
@@ -81,15 +89,20 @@ func runCheck(t *testing.T, list string, length time.Duration) {
 	}
 	violations = append(violations, checkContents(files, migrations)...)
 	violations = append(violations, c.checkLogs()...)
+	violations = append(violations, l.rush.audit(files)...)
 	t.Logf("%d of %d disks that lost power dropped unsynced data", c.dropped, c.unplugged)
 	if c.unplugged > 0 && c.dropped == 0 {
 		t.Error("the power losses lost nothing, so they checked nothing")
 	}
 	violations = append(violations, check(rec.calls, ledgers)...)
 	report(t, rec.calls, len(listed), violations)
-	os.WriteFile(filepath.Join(dir, "violations.txt"), []byte(strings.Join(violations, "\n")), 0o644)
+	os.WriteFile(filepath.Join(dir, "violations.txt"), []byte(strings.Join(violations, "\n")),
+		0o644)
 	if !t.Failed() {
 		t.Run("doctored", func(t *testing.T) { checkDoctored(t, rec.calls, ledgers, files) })
+		t.Run("doctored postings", func(t *testing.T) {
+			checkDoctoredFirm(t, l.rush.firms[0], files)
+		})
 	}
 }
 
@@ -99,7 +112,9 @@ func (s *storm) rage(chosen []fault, length time.Duration) (migrations []string)
 	s.hold()
 	for i := 0; i < len(chosen) && length == 0 || time.Since(began) < length; i++ {
 		if i%len(chosen) == 0 && length > 0 {
-			s.rand.Shuffle(len(chosen), func(i, j int) { chosen[i], chosen[j] = chosen[j], chosen[i] })
+			s.rand.Shuffle(len(chosen), func(i, j int) {
+				chosen[i], chosen[j] = chosen[j], chosen[i]
+			})
 		}
 		if i%8 == 0 {
 			migrations = append(migrations, s.load.migrate(len(migrations)))
@@ -123,7 +138,8 @@ func (s *storm) rage(chosen []fault, length time.Duration) (migrations []string)
 func (l *load) migrate(i int) string {
 	name := fmt.Sprintf("m%03d", i)
 	body, _ := json.Marshal(object{"name": name,
-		"sql": "CREATE TABLE IF NOT EXISTS migrated (name); INSERT INTO migrated VALUES ('" + name + "');"})
+		"sql": "CREATE TABLE IF NOT EXISTS migrated (name); INSERT INTO migrated VALUES ('" +
+			name + "');"})
 	l.cluster.await("a migration to start", func() bool {
 		return l.admin("POST", "/v1/migrations", body).Outcome == ok
 	})
@@ -211,6 +227,9 @@ func startMonthEnd(c *cluster, length time.Duration) (wait func()) {
 	}
 	common := append([]string{"bench", "month-end", "--urls", strings.Join(urls, ","),
 		"--secret-file", c.secret}, strings.Fields(*monthEnd)...)
+	if c.tls != nil {
+		common = append(common, "--ca-file", c.certFile())
+	}
 	c.run(c.binary, append(common, "--phases", "none")...)
 
 	path := filepath.Join(c.dir, "month-end.log")
@@ -285,7 +304,8 @@ func program(t *testing.T, dir string) string {
 		return *binaryPath
 	}
 	path := filepath.Join(dir, "flotilla")
-	if out, err := exec.Command("go", "build", "-o", path, "../../cmd/flotilla").CombinedOutput(); err != nil {
+	out, err := exec.Command("go", "build", "-o", path, "../../cmd/flotilla").CombinedOutput()
+	if err != nil {
 		t.Fatalf("building: %v\n%s", err, out)
 	}
 	return path
@@ -321,7 +341,8 @@ func chooseFaults(t *testing.T, list string, images bool) (chosen []fault) {
 		skip := f.needsRoot && !images
 		if skip {
 			t.Run(f.name, func(t *testing.T) {
-				fmt.Fprintf(os.Stderr, "*** SKIPPED %s: it needs root and loop devices ***\n", f.name)
+				fmt.Fprintf(os.Stderr, "*** SKIPPED %s: it needs root and loop devices ***\n",
+					f.name)
 				t.SkipNow()
 			})
 		}

@@ -1,0 +1,438 @@
+package independent
+
+import (
+	"cmp"
+	"database/sql/driver"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/mattn/go-sqlite3"
+)
+
+const twinsDB = "twins"
+
+var twinScripts = flag.Int("scripts", 300, "how many scripts each twin runs in TestAgainstSQLite")
+
+// TestAgainstSQLite has many clients run random SQL on one database at once, so that the server
+// runs their calls together. Each must get what it would from a stock SQLite of its own.
+func TestAgainstSQLite(t *testing.T) {
+	cl := quietCluster(t, twinsDB)
+	limit := 4_000_000 + 20_000**twinScripts // which leaves room for the results of keyed calls
+	body := fmt.Appendf(nil, `{"max_size":%d}`, limit)
+	if c := cl.admin("PATCH", "/v1/databases/"+twinsDB, body); c.Outcome != ok {
+		t.Fatal(c.Code)
+	}
+	done := make(chan struct{})
+	var all, bullies sync.WaitGroup
+	bullies.Go(func() { cl.bully(limit, done) })
+	for i := range 16 {
+		all.Go(func() {
+			left := *twinScripts
+			cl.runTwins(i, 0, func() bool { left--; return left >= 0 })
+		})
+	}
+	all.Wait()
+	close(done)
+	bullies.Wait()
+	report(t, cl.rec.calls, 0, check(cl.rec.calls, nil))
+	if !slices.ContainsFunc(ofKind(cl.rec.calls, "twin"),
+		func(c call) bool { return c.Outcome == ok }) {
+		t.Error("no script ran")
+	}
+}
+
+// bully runs into the server's own limits in the midst of a transaction. That must leave nothing,
+// and harm none of the calls around it.
+func (cl *client) bully(limit int, done chan struct{}) {
+	const write = "UPDATE t SET x = x + 1"
+	for {
+		for _, sql := range []string{
+			fmt.Sprintf("INSERT INTO t VALUES (zeroblob(%d))", limit),
+			"UPDATE t SET x = 3 RETURNING zeroblob(34000000)",
+			"UPDATE t SET x = length(randomblob(900000000))",
+			"CREATE TEMP TABLE refused (x)",
+		} {
+			c := &call{DB: twinsDB}
+			cl.pipeline(c, cl.cluster.admin, "", "", transaction(write, sql), closeStream)
+			read, rows := cl.answer(twinsDB, "", "SELECT sum(x), count(*) FROM t")
+			if c.Outcome == ok || read.Outcome != unknown && fmt.Sprint(rows) != "[[{1} {1}]]" {
+				cl.cluster.t.Errorf("VIOLATION %s gets %.300s, and leaves %v",
+					sql, c.Received, rows)
+				return
+			}
+			select {
+			case <-done:
+				return
+			case <-time.After(100 * time.Millisecond):
+			}
+		}
+	}
+}
+
+// A twin keeps the same tables in Flotilla and in a private file of stock SQLite.
+type twin struct {
+	*client
+	author
+	path    string
+	scripts int
+}
+
+// runTwins runs scripts while there are more. A twin whose tables are in doubt gets a successor.
+func (cl *client) runTwins(id int, pause time.Duration, more func() bool) {
+	r := rand.New(rand.NewPCG(*seed, uint64(100+id)))
+	for generation := 0; more(); generation++ {
+		w := &twin{client: cl, author: author{r, fmt.Sprintf("t%d_%d_", id, generation)}}
+		w.path = filepath.Join(cl.cluster.dir, w.prefix+"twin")
+		sure := w.play([]request{{"schema", []statement{w.fill(twinSchema)}}}, false)
+		for sure && more() {
+			time.Sleep(pause)
+			sure = w.play(w.script(), r.IntN(4) == 0)
+			if sure && r.IntN(8) == 0 {
+				sure = w.play(w.dump(), false)
+			}
+		}
+		if sure {
+			w.play(w.dump(), false)
+		}
+		os.Remove(w.path)
+		drops := []string{"DROP VIEW IF EXISTS " + w.prefix + "v"}
+		for _, table := range append([]string{"#x"}, twinTables...) {
+			drops = append(drops, w.fill("DROP TABLE IF EXISTS "+table).sql)
+		}
+		cl.pipeline(&call{DB: twinsDB}, cl.cluster.admin, "", "",
+			transaction(drops...), closeStream)
+	}
+}
+
+// play runs a script on both, in one call or in one for each request. It returns whether the two
+// must still be alike.
+func (w *twin) play(script []request, apart bool) (sure bool) {
+	w.scripts++
+	before := w.commits()
+	want, err := runStock(w.path, script)
+	if err != nil {
+		w.cluster.t.Error(err)
+		return false
+	}
+	calls, key := [][]request{script}, ""
+	if apart {
+		calls = slices.Collect(slices.Chunk(script, 1))
+	} else if w.IntN(2) == 0 {
+		key = fmt.Sprint(w.prefix, w.scripts)
+	}
+	// A call that committed nothing has no key, so a lost copy of it may yet run, and then commit.
+	repeatable := key != "" && w.commits() != before
+
+	var baton string
+	var got []string
+	for i, requests := range calls {
+		body, skip := encode(requests, baton, i == len(calls)-1, w.IntN(2) == 0)
+		c, reply := w.insist(key, body, len(calls) == 1, repeatable)
+		if c.Outcome != ok {
+			if baton != "" {
+				w.pipeline(&call{DB: twinsDB}, w.cluster.admin, "", baton, closeStream)
+			}
+			return false
+		}
+		var answers []string
+		answers, baton = decode(reply, skip, requests)
+		got = append(got, answers...)
+	}
+	if difference := differ(script, want, got); difference != "" {
+		w.rec.add(&call{DB: twinsDB, Kind: "unlike", Outcome: ok, Flaw: difference})
+		return false
+	}
+	return true
+}
+
+// commits is the stock file's change counter.
+func (w *twin) commits() (counter [4]byte) {
+	if f, err := os.Open(w.path); err == nil {
+		f.ReadAt(counter[:], 24)
+		f.Close()
+	}
+	return counter
+}
+
+// insist sends a call again for as long as the documents say that this is safe.
+func (w *twin) insist(key string, body []byte, whole, repeatable bool) (c *call, reply []byte) {
+	for range 100 {
+		c = &call{DB: twinsDB, Kind: "twin"}
+		reply = w.send(c, "POST", "/db/"+twinsDB+"/v3/pipeline", w.cluster.admin, key, body)
+		for _, code := range []string{"NOT_APPLIED", "OUTCOME_UNKNOWN"} {
+			if strings.Contains(string(reply), `"`+code+`"`) {
+				c.fail(&problem{code, code})
+			}
+		}
+		w.rec.add(c)
+		if c.Outcome == ok || !whole || c.Outcome == unknown && !repeatable {
+			break
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+	return c, reply
+}
+
+// encode makes a call's body. If it stores its texts first, skip is their number.
+func encode(requests []request, baton string, last, stored bool) (body []byte, skip int) {
+	var stores, list []object
+	text := func(s statement) object {
+		args := []object{}
+		for _, arg := range s.args {
+			args = append(args, hranaValue(arg))
+		}
+		if !stored || !last { // ids are free again only on a new stream
+			return object{"sql": s.sql, "args": args, "named_args": []object{}, "want_rows": true}
+		}
+		stores = append(stores, object{"type": "store_sql", "sql_id": len(stores), "sql": s.sql})
+		return object{"sql_id": len(stores) - 1, "args": args, "want_rows": true}
+	}
+	for _, r := range requests {
+		switch r.kind {
+		case "execute":
+			list = append(list, object{"type": "execute", "stmt": text(r.steps[0])})
+		case "batch":
+			var steps []object
+			for i, s := range r.steps {
+				step, previous := object{"stmt": text(s)}, object{"type": "ok", "step": i - 1}
+				switch s.condition {
+				case "ok":
+					step["condition"] = previous
+				case "not":
+					step["condition"] = object{"type": "not", "cond": previous}
+				}
+				steps = append(steps, step)
+			}
+			list = append(list, object{"type": "batch", "batch": object{"steps": steps}})
+		default:
+			var texts []string
+			for _, s := range r.steps {
+				texts = append(texts, s.sql)
+			}
+			list = append(list, object{"type": "sequence", "sql": strings.Join(texts, ";\n")})
+		}
+	}
+	if last {
+		list = append(list, closeStream)
+	}
+	whole := object{"requests": append(stores, list...)}
+	if baton != "" {
+		whole["baton"] = baton
+	}
+	body, _ = json.Marshal(whole)
+	return body, len(stores)
+}
+
+func hranaValue(v any) object {
+	switch v := v.(type) {
+	case int64:
+		return object{"type": "integer", "value": fmt.Sprint(v)}
+	case float64:
+		return object{"type": "float", "value": v}
+	case string:
+		return object{"type": "text", "value": v}
+	case []byte:
+		return object{"type": "blob", "base64": base64.RawStdEncoding.EncodeToString(v)}
+	}
+	return object{"type": "null"}
+}
+
+type column struct{ Name string }
+
+type stepResult struct {
+	Cols     []column
+	Rows     [][]object
+	Affected int64  `json:"affected_row_count"`
+	LastID   string `json:"last_insert_rowid"`
+}
+
+// render says what a step did, leaving out the figures that Hrana does not define for it.
+func render(s statement, r *stepResult, p *problem) string {
+	switch {
+	case p != nil:
+		family := strings.SplitN(p.Code+"_", "_", 3)
+		return "error " + family[0] + "_" + family[1] + ": " +
+			strings.TrimPrefix(p.Message, p.Code+": ")
+	case r == nil:
+		return "skipped"
+	}
+	for _, row := range r.Rows {
+		for _, v := range row {
+			if padded, isBlob := v["base64"].(string); isBlob {
+				v["base64"] = strings.TrimRight(padded, "=")
+			}
+		}
+	}
+	out := fmt.Sprint(r.Cols, r.Rows)
+	verb, _, _ := strings.Cut(s.sql, " ")
+	if verb == "INSERT" || verb == "UPDATE" || verb == "DELETE" {
+		out += fmt.Sprint(" affected ", r.Affected)
+	}
+	if verb == "INSERT" && r.Affected > 0 {
+		out += " rowid " + cmp.Or(r.LastID, "0")
+	}
+	return out
+}
+
+// decode renders each step of each request; a sequence has one answer for all of its steps.
+func decode(body []byte, skip int, requests []request) (answers []string, baton string) {
+	var reply struct {
+		Baton   string
+		Results []struct {
+			Error    *problem
+			Response struct {
+				Result struct {
+					stepResult
+					Results []*stepResult `json:"step_results"`
+					Errors  []*problem    `json:"step_errors"`
+				}
+			}
+		}
+	}
+	if json.Unmarshal(body, &reply) != nil || len(reply.Results) < skip+len(requests) {
+		return []string{"malformed: " + string(body)}, ""
+	}
+	for i, r := range requests {
+		p, result := reply.Results[skip+i].Error, reply.Results[skip+i].Response.Result
+		switch {
+		case r.kind == "execute":
+			answers = append(answers, render(r.steps[0], &result.stepResult, p))
+		case r.kind != "batch" || len(result.Results) != len(r.steps) ||
+			len(result.Errors) != len(r.steps):
+			answers = append(answers, render(statement{}, &stepResult{}, p))
+		default:
+			for j, s := range r.steps {
+				answers = append(answers, render(s, result.Results[j], result.Errors[j]))
+			}
+		}
+	}
+	return answers, reply.Baton
+}
+
+func differ(script []request, want, got []string) string {
+	var steps []string
+	for _, r := range script {
+		if r.kind == "execute" || r.kind == "batch" {
+			for _, s := range r.steps {
+				steps = append(steps, fmt.Sprint(r.kind[:1], ":", s.sql, s.args))
+			}
+		} else {
+			steps = append(steps, fmt.Sprint(r.steps))
+		}
+	}
+	got = append(got, make([]string, len(want))...)
+	for i := range want {
+		if got[i] != want[i] && (want[i] != anyError || !strings.HasPrefix(got[i], "error ")) {
+			return fmt.Sprintf("%s gives %.300q, and in SQLite %.300q, after %s",
+				steps[i], got[i], want[i], strings.Join(steps[:i], "; "))
+		}
+	}
+	return ""
+}
+
+const anyError = "any error"
+
+// A stock is one connection of stock SQLite, with the one difference that docs/clients.md names:
+// after a rollback that the client did not ask for, statements fail until it sends ROLLBACK.
+type stock struct {
+	*sqlite3.SQLiteConn
+	lost bool
+}
+
+func runStock(path string, script []request) (answers []string, err error) {
+	conn, err := (&sqlite3.SQLiteDriver{}).Open(path + "?_fk=1&_sync=0&_journal=MEMORY")
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	db := &stock{SQLiteConn: conn.(*sqlite3.SQLiteConn)}
+	for _, r := range script {
+		switch r.kind {
+		case "schema":
+			_, err = db.Exec(r.steps[0].sql, nil)
+			answers = append(answers, render(statement{}, &stepResult{}, nil))
+		case "sequence":
+			answer := render(statement{}, &stepResult{}, nil)
+			for _, s := range r.steps {
+				if out, succeeded := db.step(s); !succeeded {
+					answer = out
+					break
+				}
+			}
+			answers = append(answers, answer)
+		default:
+			succeeded := false
+			for _, s := range r.steps {
+				out := "skipped"
+				if s.condition == "" || succeeded == (s.condition == "ok") {
+					out, succeeded = db.step(s)
+				} else {
+					succeeded = false
+				}
+				answers = append(answers, out)
+			}
+		}
+	}
+	return answers, err
+}
+
+func (db *stock) step(s statement) (answer string, succeeded bool) {
+	if db.lost {
+		if db.lost = s.sql != "ROLLBACK"; db.lost {
+			return anyError, false
+		}
+		return render(s, &stepResult{}, nil), true
+	}
+	inTransaction := !db.AutoCommit()
+	result, err := db.query(s)
+	if failure := (sqlite3.Error{}); errors.As(err, &failure) {
+		db.lost = inTransaction && db.AutoCommit()
+		code := map[sqlite3.ErrNo]string{sqlite3.ErrError: "SQLITE_ERROR",
+			sqlite3.ErrConstraint: "SQLITE_CONSTRAINT", sqlite3.ErrMismatch: "SQLITE_MISMATCH"}
+		return render(s, nil, &problem{code[failure.Code], failure.Error()}), false
+	}
+	counts, _ := db.query(statement{sql: "SELECT changes(), last_insert_rowid()"})
+	fmt.Sscan(counts.Rows[0][0]["value"].(string), &result.Affected)
+	result.LastID = counts.Rows[0][1]["value"].(string)
+	return render(s, result, nil), true
+}
+
+func (db *stock) query(s statement) (*stepResult, error) {
+	var args []driver.Value
+	for _, arg := range s.args {
+		args = append(args, arg)
+	}
+	rows, err := db.Query(strings.TrimSuffix(s.sql, ";"), args)
+	if err != nil {
+		return nil, err
+	}
+	defer rows.Close()
+	result := &stepResult{}
+	for _, name := range rows.Columns() {
+		result.Cols = append(result.Cols, column{name})
+	}
+	for values := make([]driver.Value, len(result.Cols)); ; {
+		if err := rows.Next(values); err == io.EOF {
+			return result, nil
+		} else if err != nil {
+			return nil, err
+		}
+		var row []object
+		for _, v := range values {
+			row = append(row, hranaValue(v))
+		}
+		result.Rows = append(result.Rows, row)
+	}
+}
