@@ -41,6 +41,7 @@ var layers = []string{
 	"auth",
 	"disk",
 	"machine",
+	"prefetch",
 }
 
 // forbidden lists imports that would point down and still be wrong.
