@@ -1,9 +1,6 @@
 package pages
 
-import (
-	"encoding/binary"
-	"math/bits"
-)
+import "encoding/binary"
 
 // A delta takes a file from one version to the next.
 //
@@ -51,55 +48,6 @@ func appendRecord(dst []byte, skipped int64, hash uint64, from, to *[blockSize]b
 	le.PutUint16(dst[at:], uint16(len(dst)-at-2))
 	return dst
 }
-
-// appendRuns finds runs word by word, and trims their ends to the byte.
-func appendRuns(dst []byte, from, to *[blockSize]byte) []byte {
-	done := 0
-	for i := nextChange(from, to, 0); i < blockSize; i = nextChange(from, to, i) {
-		start := i + bits.TrailingZeros64(word(from, i)^word(to, i))/8
-		dst = binary.AppendUvarint(dst, uint64(start-done))
-		if word(to, i) == 0 {
-			for i < blockSize && word(to, i) == 0 {
-				i += 8
-			}
-			dst, done = binary.AppendUvarint(dst, uint64(i-start)<<1|1), i
-			continue
-		}
-		var last uint64
-		for ; i < blockSize; i += 8 {
-			w := word(to, i)
-			changed := w ^ word(from, i)
-			if changed == 0 || w == 0 {
-				break
-			}
-			last = changed
-		}
-		done = i - bits.LeadingZeros64(last)/8
-		dst = append(binary.AppendUvarint(dst, uint64(done-start)<<1), to[start:done]...)
-	}
-	return dst
-}
-
-// nextChange returns the offset of the first word at or after i that differs, or blockSize.
-func nextChange(a, b *[blockSize]byte, i int) int {
-	// Changes cluster, so look nearby before paying for a vectorised comparison.
-	for near := min(i+32, blockSize); i < near; i += 8 {
-		if word(a, i) != word(b, i) {
-			return i
-		}
-	}
-	for _, stride := range [...]int{512, 64} {
-		for i+stride <= blockSize && string(a[i:i+stride]) == string(b[i:i+stride]) {
-			i += stride
-		}
-	}
-	for i < blockSize && word(a, i) == word(b, i) {
-		i += 8
-	}
-	return i
-}
-
-func word(b *[blockSize]byte, i int) uint64 { return le.Uint64(b[i : i+8]) }
 
 // A patch is one delta's change to one block.
 type patch struct {

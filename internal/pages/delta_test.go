@@ -3,6 +3,7 @@ package pages
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,51 @@ func FuzzRecordRoundTrip(f *testing.F) {
 			t.Fatalf("a record of %d bytes did not make the block", len(record))
 		}
 	})
+}
+
+// Runs of changed, unchanged and zeroed bytes begin and end everywhere in a word and in a wordSet.
+func TestRecordsOfRandomEdits(t *testing.T) {
+	rng := newRand()
+	for range 20000 {
+		var from, to [blockSize]byte
+		for _, block := range []*[blockSize]byte{&from, &to} {
+			*block = from
+			for range rng.IntN(20) {
+				run := block[rng.IntN(blockSize):]
+				if run = run[:min(len(run), rng.IntN(2<<rng.IntN(12)))]; rng.IntN(3) == 0 {
+					clear(run)
+				} else {
+					fill(rng, run)
+				}
+			}
+		}
+		var quick, portable [2]wordSet
+		compare(&from, &to, &quick[0], &quick[1])
+		if compareWords(&from, &to, &portable[0], &portable[1]); quick != portable {
+			t.Fatalf("compare found %x, and compareWords %x", quick, portable)
+		}
+		runs, alike := appendRuns(nil, &from, &to), from == to
+		must(t, patch{runs: runs}.apply(&from))
+		if from != to || alike && len(runs) > 0 || len(runs) > maxRecord-maxHeader {
+			t.Fatalf("%d bytes of runs did not make the block", len(runs))
+		}
+	}
+}
+
+func TestPlansSortByBlockAndThenByLogOrder(t *testing.T) {
+	rng := newRand()
+	var p plan
+	for range 500 {
+		blocks := uint64(1) << rng.IntN(32)
+		p.keys = p.keys[:0]
+		for i := range key(rng.IntN(600)) {
+			p.keys = append(p.keys, key(rng.Uint64N(blocks))<<32|i)
+		}
+		want := slices.Sorted(slices.Values(p.keys))
+		if p.sort(); !slices.Equal(p.keys, want) {
+			t.Fatalf("the keys of %d blocks are out of order", blocks)
+		}
+	}
 }
 
 // FuzzDelta checks that any bytes either lead to the version they name or are called damage.

@@ -106,6 +106,15 @@ func (h *Head) reap() {
 // f must not use the head.
 func (h *Head) BeforeWaiting(f func()) { h.beforeWaiting = f }
 
+// Prefetch is worth calling after a pause. It readies the blocks that were used since it was last
+// called, as a database's next transaction takes much the same way as its last.
+func (h *Head) Prefetch() {
+	defer h.unlock()
+	if h.lock() {
+		h.prefetch()
+	}
+}
+
 // Size returns the size of the file as the head shows it.
 func (h *Head) Size() int64 { return h.size }
 
@@ -134,6 +143,7 @@ func (h *Head) ReadAt(p []byte, off int64) (n int, err error) {
 	if n < want {
 		return n, io.EOF
 	}
+	h.prefetchImage()
 	return n, nil
 }
 
@@ -253,7 +263,7 @@ func (h *Head) erase(no int64) error {
 	if err := h.charge(maxZeroRecord); err != nil {
 		return err
 	}
-	b := h.blocks[no]
+	b := h.blocks.get(no)
 	if b == nil {
 		f, err := h.store.acquire()
 		if err != nil {
@@ -286,7 +296,7 @@ func (h *Head) replace(b *block, f *frame) {
 
 // load returns a block, from the file if need be. It may return nil for a block of zeros.
 func (h *Head) load(no int64) (*block, error) {
-	if b := h.blocks[no]; b != nil {
+	if b := h.blocks.get(no); b != nil {
 		h.refresh(b)
 		return b, nil
 	}

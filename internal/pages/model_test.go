@@ -104,6 +104,7 @@ func (m *model) step() {
 	case n < 96 && len(m.pins) > 0:
 		m.checkPin(m.rng.IntN(len(m.pins)))
 	default:
+		m.head.Prefetch()
 		m.checkRead(m.head, m.now)
 	}
 }

@@ -1,10 +1,18 @@
 package pages
 
+import (
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/prefetch"
+)
+
 const (
 	// A head caches between these many blocks, depending on how full the pool is. It needs the
 	// old image of each block that SQLite writes, which SQLite may have read long ago.
 	minCached = 16
 	maxCached = 64
+	// maxRecent bounds the blocks that are remembered for Prefetch. Later ones are not.
+	maxRecent = 40
 )
 
 // A block is a head's record of one block. It is cached, and may be dropped at any time, exactly
@@ -13,13 +21,15 @@ type block struct {
 	no   int64
 	now  *frame // what the head shows
 	hash uint64 // as of the last Seal
+	next *block // in its bucket of the table
 
-	dirty  bool   // written since the last Seal
 	sealed *frame // while dirty: as of the last Seal
 	mark   uint64 // equals Head.mark if Undo already knows how to restore it
+	seal   uint64 // the last that changed it
 
-	held bool   // the file does not have the last seal that changed it,
-	seal uint64 // which is this one
+	dirty  bool // written since the last Seal
+	held   bool // the file does not have seal
+	recent bool // in overlay.recent
 
 	older, newer *block // in the cache; nil otherwise
 }
@@ -27,23 +37,27 @@ type block struct {
 // An overlay is the blocks that a head has in memory.
 type overlay struct {
 	pool   *Pool
-	blocks map[int64]*block
+	blocks table
 	dirty  []*block // in order of first write
 	held   []*block
 	cache  block // sentinel of a ring: cache.newer is the oldest block
 	cached int
 	spare  []*block // unused records, which like frames are made many at a time
+
+	// These are only hints. Their records and images may have gone to other blocks meanwhile.
+	recent   []*block        // used since the last Prefetch
+	expected []prefetch.Span // images that are not asked for yet, the next one last
 }
 
 func (o *overlay) init(pool *Pool) {
-	o.pool, o.blocks = pool, make(map[int64]*block)
+	o.pool = pool
 	o.cache.older, o.cache.newer = &o.cache, &o.cache
 }
 
 // add records a block that the caller will make dirty or cache.
 func (o *overlay) add(no int64, f *frame, hash uint64) *block {
 	if len(o.spare) == 0 {
-		records := make([]block, min(max(len(o.blocks)/2, minCached), 256))
+		records := make([]block, min(max(o.blocks.len/2, minCached), 256))
 		for i := range records {
 			o.spare = append(o.spare, &records[i])
 		}
@@ -52,13 +66,13 @@ func (o *overlay) add(no int64, f *frame, hash uint64) *block {
 	b := o.spare[n]
 	o.spare = o.spare[:n]
 	*b = block{no: no, now: f, hash: hash}
-	o.blocks[no] = b
+	o.blocks.add(b)
 	return b
 }
 
 func (o *overlay) drop(b *block) {
 	o.pool.frames.release(b.now)
-	delete(o.blocks, b.no)
+	o.blocks.remove(b)
 	b.now, o.spare = nil, append(o.spare, b)
 }
 
@@ -90,11 +104,45 @@ func (o *overlay) uncache(b *block) {
 	}
 }
 
-// refresh makes a cached block the last to be dropped.
+// refresh notes that a block is in use, and makes it the last to be dropped.
 func (o *overlay) refresh(b *block) {
+	if !b.recent && len(o.recent) < maxRecent {
+		b.recent, o.recent = true, append(o.recent, b)
+	}
 	if b.older != nil {
 		b.unlink()
 		o.link(b)
+	}
+}
+
+// prefetch asks for the way to each recent block, one step of all of them at a time.
+func (o *overlay) prefetch() {
+	for _, b := range o.recent {
+		prefetch.Value(b)
+	}
+	prefetch.Value(o.cache.newer) // the next to be dropped
+	for _, b := range o.recent {
+		prefetch.Value(o.blocks.bucket(b.no))
+		prefetch.Value(b.now)
+	}
+	o.expected = o.expected[:0]
+	for _, b := range slices.Backward(o.recent) {
+		if b.recent = false; b.now != nil && b.now != unread {
+			prefetch.Value(&b.now.slab.inUse)
+			o.expected = append(o.expected, prefetch.Of(b.now.data))
+		}
+	}
+	o.recent = o.recent[:0]
+	o.prefetchImage()
+	o.prefetchImage()
+}
+
+// prefetchImage asks for the next image that is expected. One at a time, they arrive while SQLite
+// works on the one before.
+func (o *overlay) prefetchImage() {
+	if n := len(o.expected) - 1; n >= 0 {
+		o.expected[n].Fetch()
+		o.expected = o.expected[:n]
 	}
 }
 
@@ -124,7 +172,7 @@ func (o *overlay) releaseThrough(seal uint64) {
 
 // free gives back all memory.
 func (o *overlay) free() {
-	for _, b := range o.blocks {
+	for b := range o.blocks.all {
 		o.pool.frames.release(b.now)
 		o.pool.frames.release(b.sealed)
 	}

@@ -1,6 +1,10 @@
 package pages
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/prefetch"
+)
 
 // A plan is a sequence of deltas regrouped by block, so that each block is visited once.
 type plan struct {
@@ -10,6 +14,7 @@ type plan struct {
 	floor   int64
 	patches []patch
 	keys    []key // ascending
+	spare   []key // for sorting
 }
 
 // A key is a block number and a position in plan.patches, packed so that keys sort fast, and the
@@ -21,7 +26,11 @@ func (k key) block() int64 { return int64(k >> 32) }
 // build plans the way from a version through some commits. It reuses p's memory.
 func (p *plan) build(from Version, commits []commit) error {
 	p.to, p.floor, p.patches, p.keys = from, blocksIn(from.Size), p.patches[:0], p.keys[:0]
-	for _, c := range commits {
+	for i, c := range commits {
+		if i+1 < len(commits) { // they have waited for seconds
+			next := commits[i+1].delta
+			prefetch.Slice(next[:min(len(next), maxSpooled)])
+		}
 		if c.delta == nil {
 			continue
 		}
@@ -29,8 +38,33 @@ func (p *plan) build(from Version, commits []commit) error {
 			return err
 		}
 	}
-	slices.Sort(p.keys)
+	p.sort()
 	return nil
+}
+
+// sort orders the keys by block. They were made in log order, so a stable radix sort need look at
+// nothing else, and for most files at only two bytes of that.
+func (p *plan) sort() {
+	var used key
+	for _, k := range p.keys {
+		used |= k
+	}
+	for shift := 32; shift < 64 && used>>shift != 0; shift += 8 {
+		var next [256]int // where the next key with each digit goes
+		for _, k := range p.keys {
+			next[byte(k>>shift)]++
+		}
+		at := 0
+		for digit, n := range next {
+			next[digit], at = at, at+n
+		}
+		sorted := slices.Grow(p.spare[:0], at)[:at]
+		for _, k := range p.keys {
+			sorted[next[byte(k>>shift)]] = k
+			next[byte(k>>shift)]++
+		}
+		p.keys, p.spare = sorted, p.keys
+	}
 }
 
 func (p *plan) add(c commit) error {

@@ -118,7 +118,7 @@ func (h *Head) copyOut(no int64, hash uint64, dst *[blockSize]byte) bool {
 	if !h.lock() {
 		return false
 	}
-	b := h.blocks[no]
+	b := h.blocks.get(no)
 	if b == nil || b.dirty || b.hash != hash {
 		return false
 	}
