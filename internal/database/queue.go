@@ -12,6 +12,9 @@ func (q *queue[T]) push(items ...T) { q.items = append(q.items, items...) }
 
 func (q *queue[T]) peek() T { return q.items[q.head] }
 
+// first returns the next n items, or all if there are fewer.
+func (q *queue[T]) first(n int) []T { return q.items[q.head:][:min(n, q.len())] }
+
 func (q *queue[T]) pop() T {
 	item := q.items[q.head]
 	clear(q.items[q.head : q.head+1])

@@ -5,12 +5,18 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
 // runTurn runs queued calls back to back, and commits all that they wrote as one delta.
 func (t *tenant) runTurn(x *executor, start time.Duration) {
 	t.settings = t.tenure.Settings()
 	t.head.BeforeWaiting(x.beforeWaiting)
+	// Unless this database had the last turn too, nothing of it is in the processor's cache.
+	cold := x.lastGroup != t.group
+	if x.lastGroup = t.group; cold {
+		t.prefetch()
+	}
 	t.expireTransaction(start)
 	for now := start; t.hasRunnable() && !t.broken; now = t.m.now() {
 		if now-start > turnTime || t.head.Unsealed() > turnBytes {
@@ -25,6 +31,23 @@ func (t *tenant) runTurn(x *executor, start time.Duration) {
 		x.reset()
 	}
 	t.commit()
+	// Its pages would be as cold by its next turn, and the head has them too.
+	if cold && t.conn != nil {
+		t.conn.DropPages()
+	}
+}
+
+func (t *tenant) prefetch() {
+	next := t.queue.first(fullTurn)
+	for _, j := range next {
+		prefetch.Value(j)
+	}
+	if t.head.Prefetch(); t.conn != nil {
+		t.conn.Prefetch()
+	}
+	for _, j := range next {
+		prefetch.Slice(j.Body[:min(len(j.Body), 2<<10)])
+	}
 }
 
 const waitedTooLong = "the call waited too long behind other work on its database; retry"

@@ -9,8 +9,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// cacheSize is small because a miss costs little: see journal/posting-cost.md.
-const cacheSize = 128 << 10
+// cacheSize need only serve one turn, and a miss costs little: see journal/cold-memory.md.
+const cacheSize = 256 << 10
 
 // A transaction is one that a stream has left open on the tenant's connection.
 type transaction struct {

@@ -31,6 +31,7 @@ int fl_init(void) {
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_MEMSTATUS, 0);
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_URI, 0);
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_PAGECACHE, NULL, 0, 0); // no pages in advance
+	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0); // a thread's spares are warmer
 	if (!rc) rc = fl_install_allocator();
 	if (!rc) rc = sqlite3_initialize();
 	return rc ? rc : fl_install_vfs();
@@ -113,10 +114,12 @@ static int confine(fl_conn *c) {
 	return rc;
 }
 
-int fl_open(fl_conn *c) {
+int fl_open(fl_conn *c, fl_footprint *made) {
 	fl_enter(c);
 	sqlite3 *db;
+	c->noting = made;
 	int rc = sqlite3_open_v2("main", &db, SQLITE_OPEN_READWRITE | SQLITE_OPEN_NOMUTEX, "flotilla");
+	c->noting = 0;
 	c->db = db; // from now on the VFS opens no file by name
 	c->autocommit = 1;
 	if (!rc) rc = fl_extend(db);
@@ -135,18 +138,26 @@ void fl_close(fl_conn *c) {
 	free(c);
 }
 
+void fl_drop_pages(fl_conn *c) {
+	fl_enter(c);
+	sqlite3_db_release_memory(c->db);
+	fl_current = 0;
+}
+
 // fl_foreign_keys sets the flag unless on is negative, and returns it.
 int fl_foreign_keys(fl_conn *c, int on) {
 	sqlite3_db_config(c->db, SQLITE_DBCONFIG_ENABLE_FKEY, on, &on);
 	return on;
 }
 
-fl_prepared fl_prepare(fl_conn *c, const char *sql, int size) {
+fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made) {
 	fl_enter(c);
 	c->wrote = c->stopped = 0;
 	fl_prepared p;
 	const char *tail = sql;
+	c->noting = made;
 	p.rc = sqlite3_prepare_v2(c->db, sql, size, &p.stmt, &tail);
+	c->noting = 0;
 	p.used = tail - sql;
 	c->autocommit = sqlite3_get_autocommit(c->db);
 	fl_repay(c);

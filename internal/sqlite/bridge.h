@@ -19,6 +19,16 @@ typedef struct {
 // Why the progress handler stopped a statement.
 enum { FL_RUNNING, FL_DEADLINE, FL_IMPATIENT, FL_INTERRUPTED };
 
+// The allocations that some work has made and not freed, or the first so many.
+#define FL_MAX_NOTED 64
+typedef struct {
+	int count;
+	struct {
+		uintptr_t address;
+		int size;
+	} at[FL_MAX_NOTED];
+} fl_footprint;
+
 typedef struct {
 	sqlite3 *db;
 	uintptr_t self; // handles of the Go connection and of its main file
@@ -49,6 +59,8 @@ typedef struct {
 	int autocommit;
 	fl_value *row;
 	int row_capacity;
+
+	fl_footprint *noting; // while it opens or compiles
 } fl_conn;
 
 // The connection that this thread is working for, which its allocations are charged to.
@@ -64,8 +76,9 @@ int fl_extend(sqlite3 *db);
 void fl_repay(fl_conn *c);
 
 int fl_init(void);
-int fl_open(fl_conn *c);
+int fl_open(fl_conn *c, fl_footprint *made);
 void fl_close(fl_conn *c);
+void fl_drop_pages(fl_conn *c);
 int fl_foreign_keys(fl_conn *c, int on);
 
 typedef struct {
@@ -74,7 +87,7 @@ typedef struct {
 	sqlite3_stmt *stmt;
 } fl_prepared;
 
-fl_prepared fl_prepare(fl_conn *c, const char *sql, int size);
+fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made);
 void fl_finalize(fl_conn *c, sqlite3_stmt *s);
 int fl_start(fl_conn *c, sqlite3_stmt *s, int counts, const uint8_t *args, int count);
 int fl_step(fl_conn *c, sqlite3_stmt *s, int counts);

@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 	"unsafe"
+
+	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
 var initialize = sync.OnceValue(func() error {
@@ -56,7 +58,8 @@ type Conn struct {
 	guard       guard
 	foreignKeys bool
 	pragmaSeen  bool // since Leave: a PRAGMA may have changed a flag
-	statements  map[string]*Stmt
+	statements  statementCache
+	footprint   []prefetch.Span // of SQLite's connection, pager and cache
 	args        []byte
 	pageSize    int64
 }
@@ -71,7 +74,6 @@ func Open(source Source, o Options) (*Conn, error) {
 		c:           (*C.fl_conn)(C.calloc(1, C.sizeof_fl_conn)),
 		tempDir:     o.TempDir,
 		foreignKeys: true,
-		statements:  map[string]*Stmt{},
 	}
 	c.main = openFile{conn: c, source: source}
 	c.main.file, _ = source.(File)
@@ -87,9 +89,11 @@ func Open(source Source, o Options) (*Conn, error) {
 }
 
 func (c *Conn) configure(o Options) error {
-	if rc := C.fl_open(c.c); rc != C.SQLITE_OK {
+	var made C.fl_footprint
+	if rc := C.fl_open(c.c, &made); rc != C.SQLITE_OK {
 		return c.error(rc)
 	}
+	c.footprint = spansOf(&made)
 	// Without spilling, changed pages stay in the cache until COMMIT.
 	return c.configureWith(fmt.Sprintf(`
 		PRAGMA locking_mode = EXCLUSIVE;
@@ -121,8 +125,8 @@ func (c *Conn) configureWith(pragmas string) error {
 
 // Close rolls back any open transaction and frees the connection.
 func (c *Conn) Close() {
-	for _, s := range c.statements {
-		C.fl_finalize(c.c, s.s)
+	for _, e := range c.statements {
+		C.fl_finalize(c.c, e.stmt.s)
 	}
 	self, file := cgo.Handle(c.c.self), cgo.Handle(c.c.file)
 	c.closing.Lock()

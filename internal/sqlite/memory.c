@@ -80,6 +80,26 @@ static void drop_spares(void *unused) {
 	}
 }
 
+// noted returns a new allocation, after entering it in the footprint that is being taken, if any.
+static void *noted(void *p, int size) {
+	fl_footprint *f = fl_current ? fl_current->noting : 0;
+	if (f && f->count < FL_MAX_NOTED) {
+		f->at[f->count].address = (uintptr_t)p;
+		f->at[f->count++].size = size;
+	}
+	return p;
+}
+
+static void unnote(void *p) {
+	fl_footprint *f = fl_current ? fl_current->noting : 0;
+	for (int i = f ? f->count : 0; i-- > 0;) {
+		if (f->at[i].address == (uintptr_t)p) {
+			f->at[i] = f->at[--f->count];
+			return;
+		}
+	}
+}
+
 static int mem_roundup(int size) { return (size + GRAIN - 1) & -GRAIN; }
 
 static int mem_size(void *p) { return ((header *)p - 1)->size; }
@@ -91,7 +111,7 @@ static void *mem_malloc(int size) {
 	if (s) {
 		spares.lists[size / GRAIN] = s->next;
 		spares.bytes -= size;
-		return s;
+		return noted(s, size);
 	}
 	header *h = malloc(sizeof(header) + size);
 	if (!h) {
@@ -99,12 +119,13 @@ static void *mem_malloc(int size) {
 		return 0;
 	}
 	h->size = size;
-	return h + 1;
+	return noted(h + 1, size);
 }
 
 static void mem_free(void *p) {
 	int size = mem_size(p);
 	charge(-size);
+	unnote(p);
 	if (size > MAX_SMALL || spares.bytes + size > MAX_SPARE_BYTES) {
 		free((header *)p - 1);
 		return;
@@ -120,13 +141,14 @@ static void *mem_realloc(void *p, int size) {
 	size = mem_roundup(size);
 	int growth = size - mem_size(p);
 	if (!charge(growth)) return 0;
+	unnote(p);
 	header *h = realloc((header *)p - 1, sizeof(header) + size);
 	if (!h) {
 		charge(-growth);
 		return 0;
 	}
 	h->size = size;
-	return h + 1;
+	return noted(h + 1, size);
 }
 
 void fl_release_memory(void) {

@@ -5,24 +5,18 @@ import "C"
 
 import "unsafe"
 
-// A connection keeps this many statements of up to this length. One more evicts one at random.
-const (
-	maxCachedStatements = 64
-	maxCachedSQL        = 8 << 10
-)
-
 // Prepare compiles sql, which must be one statement, or finds it compiled. The caller must
 // Release the statement before it prepares another.
 func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
 	// The sandbox acts at compile time, so what System access compiled is for it alone.
-	cached := c.statements[string(sql)]
+	cached := c.statements.find(sql)
 	if cached != nil && (!cached.system || c.access == System) {
 		return cached, nil
 	}
 	s, err := c.compileOnly(sql)
 	// Many a PRAGMA acts when it is compiled, and must be compiled each time.
 	if err == nil && cached == nil && !c.guard.pragma && len(sql) <= maxCachedSQL {
-		c.keep(string(sql), s)
+		c.keep(sql, s)
 	}
 	return s, err
 }
@@ -45,17 +39,6 @@ func (c *Conn) compileOnly(sql []byte) (*Stmt, error) {
 		return nil, ErrManyStatements
 	}
 	return s, err
-}
-
-func (c *Conn) keep(sql string, s *Stmt) {
-	if len(c.statements) >= maxCachedStatements {
-		for sql, evicted := range c.statements {
-			C.fl_finalize(c.c, evicted.s)
-			delete(c.statements, sql)
-			break
-		}
-	}
-	c.statements[sql], s.cached = s, true
 }
 
 // A Script is a series of statements.
@@ -96,7 +79,8 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		sql = []byte("BEGIN")
 	}
 	c.guard.pragma, c.guard.defines, c.guard.refusal = false, false, ""
-	p := C.fl_prepare(c.c, (*C.char)(unsafe.Pointer(&sql[0])), C.int(len(sql)))
+	var made C.fl_footprint
+	p := C.fl_prepare(c.c, (*C.char)(unsafe.Pointer(&sql[0])), C.int(len(sql)), &made)
 	switch {
 	case p.rc != C.SQLITE_OK:
 		return nil, nil, c.error(p.rc)
@@ -106,12 +90,13 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		sql, rest = sql[:p.used], sql[p.used:]
 	}
 	s := &Stmt{
-		conn:     c,
-		s:        p.stmt,
-		verb:     verb,
-		system:   c.access == System,
-		readOnly: C.sqlite3_stmt_readonly(p.stmt) != 0,
-		params:   int(C.sqlite3_bind_parameter_count(p.stmt)),
+		conn:      c,
+		s:         p.stmt,
+		footprint: spansOf(&made),
+		verb:      verb,
+		system:    c.access == System,
+		readOnly:  C.sqlite3_stmt_readonly(p.stmt) != 0,
+		params:    int(C.sqlite3_bind_parameter_count(p.stmt)),
 	}
 	// The authorizer is not told a table's new name, nor what a foreign key refers to.
 	if c.guard.defines && !s.system && MentionsReserved(sql) {

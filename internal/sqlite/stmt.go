@@ -7,6 +7,8 @@ import (
 	"encoding/binary"
 	"math"
 	"unsafe"
+
+	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
 // Type is a storage class.
@@ -40,6 +42,8 @@ type Stmt struct {
 
 	conn       *Conn
 	s          *C.sqlite3_stmt
+	sql        string          // if it is cached
+	footprint  []prefetch.Span // of s
 	verb       Verb
 	params     int
 	recompiled C.int
