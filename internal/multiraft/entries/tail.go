@@ -7,6 +7,8 @@ type Tail struct {
 	// entries is never overwritten, because Raft keeps slices of it.
 	entries []*pb.Entry
 	bytes   int
+	// first is the index of entries[0], if there is one. Reading it there would miss the cache.
+	first uint64
 	// termBefore is the term of the entry before the first.
 	termBefore uint64
 }
@@ -28,13 +30,14 @@ func (t *Tail) Term(n uint64) uint64 {
 // Append replaces everything from the first new entry on. termBefore is the term of the entry
 // before that one.
 func (t *Tail) Append(entries []*pb.Entry, termBefore uint64) {
-	if n := len(t.entries); n > 0 && entries[0].GetIndex() <= t.entries[n-1].GetIndex() {
-		keep := max(0, int(entries[0].GetIndex())-int(t.entries[0].GetIndex()))
+	index := entries[0].GetIndex()
+	if n := uint64(len(t.entries)); n > 0 && index < t.first+n {
+		keep := max(index, t.first) - t.first
 		t.bytes -= DataBytes(t.entries[keep:])
 		t.entries = t.entries[:keep:keep]
 	}
 	if len(t.entries) == 0 {
-		t.termBefore = termBefore
+		t.first, t.termBefore = index, termBefore
 	}
 	t.entries = append(t.entries, entries...)
 	t.bytes += DataBytes(entries)
@@ -45,8 +48,7 @@ func (t *Tail) Slice(lo, hi, maxBytes uint64) []*pb.Entry {
 	if lo == hi {
 		return nil
 	}
-	first := t.entries[0].GetIndex()
-	entries := t.entries[lo-first : hi-first]
+	entries := t.entries[lo-t.first : hi-t.first]
 	n, size := 1, uint64(len(entries[0].Data))
 	for ; n < len(entries); n++ {
 		if size += uint64(len(entries[n].Data)); size > maxBytes {
@@ -59,11 +61,10 @@ func (t *Tail) Slice(lo, hi, maxBytes uint64) []*pb.Entry {
 // Trim drops entries up to index, as far as is needed to keep at most count of them.
 func (t *Tail) Trim(index uint64, count int) {
 	const keptBytes = 1 << 20
-	for len(t.entries) > 0 && t.entries[0].GetIndex() <= index &&
-		(len(t.entries) > count || t.bytes > keptBytes) {
+	for len(t.entries) > 0 && t.first <= index && (len(t.entries) > count || t.bytes > keptBytes) {
 		size := len(t.entries[0].Data)
 		t.bytes, t.termBefore = t.bytes-size, t.entries[0].GetTerm()
-		t.entries = t.entries[1:]
+		t.entries, t.first = t.entries[1:], t.first+1
 		if size > keptBytes/16 || len(t.entries) == 0 {
 			// Copied, or the old array would keep the entry alive.
 			t.entries = append([]*pb.Entry(nil), t.entries...)
