@@ -122,7 +122,7 @@ func (l *load) start() {
 	})
 	l.every(80*time.Millisecond, func() { l.running.Go(l.names.step) })
 	for i := range 6 {
-		l.running.Go(func() { l.runTwins(i, 100*time.Millisecond, l.goesOn) })
+		l.running.Go(func() { l.runTwins(i, i%2 == 0, 100*time.Millisecond, l.goesOn) })
 	}
 	l.rush.start()
 }

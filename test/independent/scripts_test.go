@@ -95,9 +95,10 @@ type statement struct {
 	sql       string
 	args      []any
 	condition string // "", "ok" or "not"
+	noRows    bool
 }
 
-// A request is one of Hrana's: an execute, a batch, or a sequence.
+// A request is one of Hrana's: an execute, a batch, a sequence or a get_autocommit.
 type request struct {
 	kind  string
 	steps []statement
@@ -107,13 +108,35 @@ type request struct {
 type author struct {
 	*rand.Rand
 	prefix string
+	few    []string // if set, the only writes, so that the server can keep all of them prepared
+}
+
+// schema is plainer with few writes, since a server may take short cuts where it finds no trigger.
+func (a author) schema() statement {
+	if a.few == nil {
+		return a.fill(twinSchema)
+	}
+	plain, _, _ := strings.Cut(twinSchema, "CREATE TRIGGER")
+	return a.fill(strings.Replace(plain, " DEFERRABLE INITIALLY DEFERRED", "", 1))
+}
+
+func (a *author) narrow() {
+	for _, template := range twinWrites[:1+a.IntN(2)] {
+		a.few = append(a.few, strings.Replace(template, "OR?", "", 1))
+	}
+	for range 6 {
+		a.few = append(a.few, strings.Replace(pick(*a, twinWrites...), "OR?", a.clause(), 1))
+	}
+}
+
+func (a author) clause() string {
+	return pick(a, "", "", "", "OR IGNORE", "OR REPLACE", "OR REPLACE", "OR FAIL", "OR ROLLBACK")
 }
 
 func pick[T any](a author, from ...T) T { return from[a.IntN(len(from))] }
 
 func (a author) fill(template string) (s statement) {
-	clause := pick(a, "", "", "", "OR IGNORE", "OR REPLACE", "OR REPLACE", "OR FAIL", "OR ROLLBACK")
-	s.sql = strings.NewReplacer("#", a.prefix, "OR?", clause).Replace(template)
+	s.sql = strings.NewReplacer("#", a.prefix, "OR?", a.clause()).Replace(template)
 	for _, rest := range strings.Split(s.sql, "?")[1:] {
 		if rest[0] == 'k' {
 			s.args = append(s.args, int64(a.IntN(20)))
@@ -128,10 +151,15 @@ func (a author) fill(template string) (s statement) {
 func (a author) statements(most int, odd bool) (steps []statement) {
 	for range 1 + a.IntN(most) {
 		from := pick(a, twinWrites, twinWrites, twinWrites, twinReads)
-		if odd && a.IntN(3) == 0 {
+		switch {
+		case a.few != nil:
+			from = pick(a, a.few, a.few, a.few, twinReads[:3])
+		case odd && a.IntN(3) == 0:
 			from = twinOddities
 		}
-		steps = append(steps, a.fill(pick(a, from...)))
+		s := a.fill(pick(a, from...))
+		s.noRows = a.IntN(8) == 0
+		steps = append(steps, s)
 	}
 	return steps
 }
@@ -146,13 +174,15 @@ func (a author) script() (requests []request) {
 		requests = executes(statement{sql: pick(a, "BEGIN", "BEGIN IMMEDIATE", "SAVEPOINT a")})
 	}
 	for range 1 + a.IntN(3) {
-		switch a.IntN(6) {
+		switch a.IntN(7) {
 		case 0:
 			requests = append(requests, a.guarded())
 		case 1:
 			requests = append(requests, request{"batch", a.statements(6, true)})
 		case 2:
 			requests = append(requests, a.sequence())
+		case 3:
+			requests = append(requests, request{kind: "get_autocommit"})
 		default:
 			requests = append(requests, executes(a.statements(3, true)...)...)
 		}

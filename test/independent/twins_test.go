@@ -18,6 +18,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
 	"github.com/mattn/go-sqlite3"
 )
 
@@ -28,6 +30,11 @@ var twinScripts = flag.Int("scripts", 300, "how many scripts each twin runs in T
 // TestAgainstSQLite has many clients run random SQL on one database at once, so that the server
 // runs their calls together. Each must get what it would from a stock SQLite of its own.
 func TestAgainstSQLite(t *testing.T) {
+	t.Run("any SQL", func(t *testing.T) { compareWithSQLite(t, false) })
+	t.Run("few texts", func(t *testing.T) { compareWithSQLite(t, true) })
+}
+
+func compareWithSQLite(t *testing.T, few bool) {
 	cl := quietCluster(t, twinsDB)
 	limit := 4_000_000 + 20_000**twinScripts // which leaves room for the results of keyed calls
 	body := fmt.Appendf(nil, `{"max_size":%d}`, limit)
@@ -40,7 +47,7 @@ func TestAgainstSQLite(t *testing.T) {
 	for i := range 16 {
 		all.Go(func() {
 			left := *twinScripts
-			cl.runTwins(i, 0, func() bool { left--; return left >= 0 })
+			cl.runTwins(i, few, 0, func() bool { left--; return left >= 0 })
 		})
 	}
 	all.Wait()
@@ -89,14 +96,17 @@ type twin struct {
 	scripts int
 }
 
-// runTwins runs scripts while there are more. A twin whose tables are in doubt gets a successor.
-func (cl *client) runTwins(id int, pause time.Duration, more func() bool) {
+// runTwins runs scripts while there are more. A twin that is old, or in doubt, gets a successor.
+func (cl *client) runTwins(id int, few bool, pause time.Duration, more func() bool) {
 	r := rand.New(rand.NewPCG(*seed, uint64(100+id)))
 	for generation := 0; more(); generation++ {
-		w := &twin{client: cl, author: author{r, fmt.Sprintf("t%d_%d_", id, generation)}}
+		w := &twin{client: cl, author: author{Rand: r}}
+		if w.prefix = fmt.Sprintf("t%d_%d_", id, generation); few {
+			w.narrow()
+		}
 		w.path = filepath.Join(cl.cluster.dir, w.prefix+"twin")
-		sure := w.play([]request{{"schema", []statement{w.fill(twinSchema)}}}, false)
-		for sure && more() {
+		sure := w.play([]request{{"schema", []statement{w.schema()}}}, false)
+		for sure && w.scripts < 500 && more() {
 			time.Sleep(pause)
 			sure = w.play(w.script(), r.IntN(4) == 0)
 			if sure && r.IntN(8) == 0 {
@@ -127,9 +137,10 @@ func (w *twin) play(script []request, apart bool) (sure bool) {
 		return false
 	}
 	calls, key := [][]request{script}, ""
-	if apart {
+	overSocket := apart && w.IntN(2) == 0
+	if apart && !overSocket {
 		calls = slices.Collect(slices.Chunk(script, 1))
-	} else if w.IntN(2) == 0 {
+	} else if !apart && w.IntN(2) == 0 {
 		key = fmt.Sprint(w.prefix, w.scripts)
 	}
 	// A call that committed nothing has no key, so a lost copy of it may yet run, and then commit.
@@ -139,7 +150,13 @@ func (w *twin) play(script []request, apart bool) (sure bool) {
 	var got []string
 	for i, requests := range calls {
 		body, skip := encode(requests, baton, i == len(calls)-1, w.IntN(2) == 0)
-		c, reply := w.insist(key, body, len(calls) == 1, repeatable)
+		var c *call
+		var reply []byte
+		if overSocket {
+			c, reply = w.stream(body)
+		} else {
+			c, reply = w.insist(key, body, len(calls) == 1, repeatable)
+		}
 		if c.Outcome != ok {
 			if baton != "" {
 				w.pipeline(&call{DB: twinsDB}, w.cluster.admin, "", baton, closeStream)
@@ -171,17 +188,64 @@ func (w *twin) insist(key string, body []byte, whole, repeatable bool) (c *call,
 	for range 100 {
 		c = &call{DB: twinsDB, Kind: "twin"}
 		reply = w.send(c, "POST", "/db/"+twinsDB+"/v3/pipeline", w.cluster.admin, key, body)
-		for _, code := range []string{"NOT_APPLIED", "OUTCOME_UNKNOWN"} {
-			if strings.Contains(string(reply), `"`+code+`"`) {
-				c.fail(&problem{code, code})
-			}
-		}
-		w.rec.add(c)
+		w.note(c, reply)
 		if c.Outcome == ok || !whole || c.Outcome == unknown && !repeatable {
 			break
 		}
 		time.Sleep(200 * time.Millisecond)
 	}
+	return c, reply
+}
+
+func (w *twin) note(c *call, reply []byte) {
+	for _, code := range []string{"NOT_APPLIED", "OUTCOME_UNKNOWN"} {
+		if strings.Contains(string(reply), `"`+code+`"`) {
+			c.fail(&problem{code, code})
+		}
+	}
+	w.rec.add(c)
+}
+
+// stream sends a pipeline's requests over a socket, all at once, and answers as a pipeline would.
+func (w *twin) stream(body []byte) (c *call, reply []byte) {
+	c = &call{DB: twinsDB, Kind: "twin", Sent: "WebSocket " + string(body)}
+	ctx, cancel, url := w.begin(c)
+	defer cancel()
+	defer func() { c.End = w.rec.now(); w.note(c, reply) }()
+	ws, _, err := websocket.Dial(ctx, url+"/db/"+c.DB+"/",
+		&websocket.DialOptions{Subprotocols: []string{"hrana3"}, HTTPClient: w.http})
+	if err != nil {
+		c.broke(err)
+		return c, nil
+	}
+	defer ws.CloseNow()
+	ws.SetReadLimit(-1)
+	var pipeline struct{ Requests []object }
+	json.Unmarshal(body, &pipeline)
+	requests := append([]object{{"type": "open_stream"}}, pipeline.Requests...)
+	requests[len(requests)-1] = object{"type": "close_stream"}
+	wsjson.Write(ctx, ws, object{"type": "hello", "jwt": w.cluster.admin})
+	for id, request := range requests {
+		if request["type"] != "store_sql" {
+			request["stream_id"] = 1
+		}
+		wsjson.Write(ctx, ws, object{"type": "request", "request_id": id, "request": request})
+	}
+	results := make([]json.RawMessage, len(requests))
+	for range 1 + len(requests) {
+		_, message, err := ws.Read(ctx)
+		if err != nil {
+			c.broke(err)
+			return c, nil
+		}
+		var about struct {
+			ID int `json:"request_id"`
+		}
+		json.Unmarshal(message, &about)
+		results[about.ID] = message
+	}
+	reply, _ = json.Marshal(object{"results": results[1:]})
+	c.Outcome, c.Received = ok, string(reply)
 	return c, reply
 }
 
@@ -194,10 +258,10 @@ func encode(requests []request, baton string, last, stored bool) (body []byte, s
 			args = append(args, hranaValue(arg))
 		}
 		if !stored || !last { // ids are free again only on a new stream
-			return object{"sql": s.sql, "args": args, "named_args": []object{}, "want_rows": true}
+			return object{"sql": s.sql, "args": args, "want_rows": !s.noRows}
 		}
 		stores = append(stores, object{"type": "store_sql", "sql_id": len(stores), "sql": s.sql})
-		return object{"sql_id": len(stores) - 1, "args": args, "want_rows": true}
+		return object{"sql_id": len(stores) - 1, "args": args, "want_rows": !s.noRows}
 	}
 	for _, r := range requests {
 		switch r.kind {
@@ -216,6 +280,8 @@ func encode(requests []request, baton string, last, stored bool) (body []byte, s
 				steps = append(steps, step)
 			}
 			list = append(list, object{"type": "batch", "batch": object{"steps": steps}})
+		case "get_autocommit":
+			list = append(list, object{"type": r.kind})
 		default:
 			var texts []string
 			for _, s := range r.steps {
@@ -293,7 +359,8 @@ func decode(body []byte, skip int, requests []request) (answers []string, baton 
 		Results []struct {
 			Error    *problem
 			Response struct {
-				Result struct {
+				Autocommit bool `json:"is_autocommit"`
+				Result     struct {
 					stepResult
 					Results []*stepResult `json:"step_results"`
 					Errors  []*problem    `json:"step_errors"`
@@ -307,6 +374,8 @@ func decode(body []byte, skip int, requests []request) (answers []string, baton 
 	for i, r := range requests {
 		p, result := reply.Results[skip+i].Error, reply.Results[skip+i].Response.Result
 		switch {
+		case r.kind == "get_autocommit":
+			answers = append(answers, fmt.Sprint(reply.Results[skip+i].Response.Autocommit))
 		case r.kind == "execute":
 			answers = append(answers, render(r.steps[0], &result.stepResult, p))
 		case r.kind != "batch" || len(result.Results) != len(r.steps) ||
@@ -329,7 +398,7 @@ func differ(script []request, want, got []string) string {
 				steps = append(steps, fmt.Sprint(r.kind[:1], ":", s.sql, s.args))
 			}
 		} else {
-			steps = append(steps, fmt.Sprint(r.steps))
+			steps = append(steps, fmt.Sprint(r))
 		}
 	}
 	got = append(got, make([]string, len(want))...)
@@ -363,6 +432,8 @@ func runStock(path string, script []request) (answers []string, err error) {
 		case "schema":
 			_, err = db.Exec(r.steps[0].sql, nil)
 			answers = append(answers, render(statement{}, &stepResult{}, nil))
+		case "get_autocommit":
+			answers = append(answers, fmt.Sprint(db.AutoCommit() && !db.lost))
 		case "sequence":
 			answer := render(statement{}, &stepResult{}, nil)
 			for _, s := range r.steps {
@@ -402,6 +473,9 @@ func (db *stock) step(s statement) (answer string, succeeded bool) {
 		code := map[sqlite3.ErrNo]string{sqlite3.ErrError: "SQLITE_ERROR",
 			sqlite3.ErrConstraint: "SQLITE_CONSTRAINT", sqlite3.ErrMismatch: "SQLITE_MISMATCH"}
 		return render(s, nil, &problem{code[failure.Code], failure.Error()}), false
+	}
+	if s.noRows {
+		result.Rows = nil
 	}
 	counts, _ := db.query(statement{sql: "SELECT changes(), last_insert_rowid()"})
 	fmt.Sscan(counts.Rows[0][0]["value"].(string), &result.Affected)
