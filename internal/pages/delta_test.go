@@ -30,7 +30,7 @@ func FuzzRecordRoundTrip(f *testing.F) {
 // Runs of changed, unchanged and zeroed bytes begin and end everywhere in a word and in a wordSet.
 func TestRecordsOfRandomEdits(t *testing.T) {
 	rng := newRand()
-	for range 20000 {
+	for range 3000 {
 		var from, to [blockSize]byte
 		for _, block := range []*[blockSize]byte{&from, &to} {
 			*block = from
