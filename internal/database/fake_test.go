@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -135,7 +136,7 @@ func (h *fakeHost) apply(c fakeCommit) {
 	if g := c.tenure.group; c.delta != nil {
 		g.index++
 		h.deltaBytes += len(c.delta)
-		if g.store.Commit(g.index, c.delta); !h.lazy {
+		if g.store.Commit(g.index, bytes.Clone(c.delta)); !h.lazy {
 			h.flush(g)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
@@ -122,6 +123,7 @@ func (t *tenant) commit() {
 	}
 	t.tenure.Count(len(held))
 	t.tenure.Commit(delta, func(err error) {
+		pages.Recycle(delta)
 		for _, j := range held {
 			t.release(j, err)
 		}

@@ -80,7 +80,7 @@ func (t *Tenure) Admit(write bool) error {
 // Commit proposes a delta. Every one sealed on the head must be passed here, in order. done is
 // called on the loop, in the same order: with nil once the delta is durable on a majority, which
 // also shows that all that was read before this call was current; else with ErrNotApplied or
-// ErrUnknown.
+// ErrUnknown. By then the engine has finished with the delta's memory.
 //
 // With a nil delta it only confirms reads: done gets nil once all earlier deltas have committed
 // and a majority has acknowledged this leader after the call, and otherwise ErrNotApplied.

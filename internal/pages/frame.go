@@ -4,6 +4,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
 // Frames are made a slab at a time. Tens of thousands of objects of their own would be most of
@@ -36,6 +38,8 @@ func (f *frame) bytes() *[blockSize]byte {
 	}
 	return f.data
 }
+
+func (f *frame) address() uintptr { return prefetch.Of(f.bytes()).Addr }
 
 func (f *frame) retain() *frame {
 	if f != nil && f != unread {

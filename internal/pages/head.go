@@ -106,8 +106,8 @@ func (h *Head) reap() {
 // f must not use the head.
 func (h *Head) BeforeWaiting(f func()) { h.beforeWaiting = f }
 
-// Prefetch is worth calling after a pause. It readies the blocks that were used since it was last
-// called, as a database's next transaction takes much the same way as its last.
+// Prefetch is worth calling after a pause. It readies the blocks that were used after each of the
+// last two, as a database's next transaction takes much the same way as its last.
 func (h *Head) Prefetch() {
 	defer h.unlock()
 	if h.lock() {
@@ -291,7 +291,7 @@ func (h *Head) replace(b *block, f *frame) {
 	default:
 		h.pool.frames.release(b.now)
 	}
-	b.now, b.mark = f, h.mark
+	b.now, b.hint, b.mark = f, f.address(), h.mark
 }
 
 // load returns a block, from the file if need be. It may return nil for a block of zeros.

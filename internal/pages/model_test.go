@@ -140,7 +140,8 @@ func (m *model) seal() {
 		m.t.Fatalf("sealed %d bytes, with %d unsealed", len(delta), bound)
 	}
 	m.marked = slices.Clone(m.now)
-	m.deltas, m.images = append(m.deltas, delta), append(m.images, m.marked)
+	m.deltas, m.images = append(m.deltas, slices.Clone(delta)), append(m.images, m.marked)
+	Recycle(delta)
 }
 
 // reopenHead starts a new tenure without waiting for a flush.

@@ -11,25 +11,28 @@ const (
 	// old image of each block that SQLite writes, which SQLite may have read long ago.
 	minCached = 16
 	maxCached = 64
-	// maxRecent bounds the blocks that are remembered for Prefetch. Later ones are not.
-	maxRecent = 40
+	// maxRegular bounds the blocks that are remembered for Prefetch. Later ones are not.
+	maxRegular = 40
+	// maxPrefetchedBuckets are fetched in the time that it takes to wait for two of them.
+	maxPrefetchedBuckets = 512
 )
 
 // A block is a head's record of one block. It is cached, and may be dropped at any time, exactly
 // when it is neither dirty nor held.
 type block struct {
 	no   int64
-	now  *frame // what the head shows
-	hash uint64 // as of the last Seal
-	next *block // in its bucket of the table
+	now  *frame  // what the head shows
+	hint uintptr // where its image is likely to be, which saves waiting for the frame
+	hash uint64  // as of the last Seal
+	next *block  // in its bucket of the table
 
 	sealed *frame // while dirty: as of the last Seal
 	mark   uint64 // equals Head.mark if Undo already knows how to restore it
 	seal   uint64 // the last that changed it
 
-	dirty  bool // written since the last Seal
-	held   bool // the file does not have seal
-	recent bool // in overlay.recent
+	dirty  bool   // written since the last Seal
+	held   bool   // the file does not have seal
+	usedIn uint32 // the last visit that used it
 
 	older, newer *block // in the cache; nil otherwise
 }
@@ -44,8 +47,10 @@ type overlay struct {
 	cached int
 	spare  []*block // unused records, which like frames are made many at a time
 
-	// These are only hints. Their records and images may have gone to other blocks meanwhile.
-	recent   []*block        // used since the last Prefetch
+	// A visit lasts from one Prefetch to the next. These are only hints: records and images may
+	// have gone to other blocks meanwhile.
+	visit    uint32
+	regular  []*block        // used in this visit and the last
 	expected []prefetch.Span // images that are not asked for yet, the next one last
 }
 
@@ -65,7 +70,7 @@ func (o *overlay) add(no int64, f *frame, hash uint64) *block {
 	n := len(o.spare) - 1
 	b := o.spare[n]
 	o.spare = o.spare[:n]
-	*b = block{no: no, now: f, hash: hash}
+	*b = block{no: no, now: f, hint: f.address(), hash: hash, usedIn: o.visit}
 	o.blocks.add(b)
 	return b
 }
@@ -106,33 +111,37 @@ func (o *overlay) uncache(b *block) {
 
 // refresh notes that a block is in use, and makes it the last to be dropped.
 func (o *overlay) refresh(b *block) {
-	if !b.recent && len(o.recent) < maxRecent {
-		b.recent, o.recent = true, append(o.recent, b)
+	if away := o.visit - b.usedIn; away == 1 && len(o.regular) < maxRegular {
+		o.regular = append(o.regular, b)
+	} else if away > 1 {
+		prefetch.Value(b.now)
+		b.imageSpan().Fetch()
 	}
+	b.usedIn = o.visit
 	if b.older != nil {
 		b.unlink()
 		o.link(b)
 	}
 }
 
-// prefetch asks for the way to each recent block, one step of all of them at a time.
+func (b *block) imageSpan() prefetch.Span { return prefetch.Span{Addr: b.hint, Size: blockSize} }
+
+// prefetch begins a visit. It asks for the way to each regular block, one step of all at a time.
 func (o *overlay) prefetch() {
-	for _, b := range o.recent {
+	for _, b := range o.regular {
 		prefetch.Value(b)
 	}
 	prefetch.Value(o.cache.newer) // the next to be dropped
-	for _, b := range o.recent {
-		prefetch.Value(o.blocks.bucket(b.no))
-		prefetch.Value(b.now)
+	if len(o.blocks.buckets) <= maxPrefetchedBuckets {
+		prefetch.Slice(o.blocks.buckets)
 	}
 	o.expected = o.expected[:0]
-	for _, b := range slices.Backward(o.recent) {
-		if b.recent = false; b.now != nil && b.now != unread {
-			prefetch.Value(&b.now.slab.inUse)
-			o.expected = append(o.expected, prefetch.Of(b.now.data))
-		}
+	for _, b := range slices.Backward(o.regular) {
+		prefetch.Value(o.blocks.bucket(b.no))
+		prefetch.Value(b.now)
+		o.expected = append(o.expected, b.imageSpan())
 	}
-	o.recent = o.recent[:0]
+	o.visit, o.regular = o.visit+1, o.regular[:0]
 	o.prefetchImage()
 	o.prefetchImage()
 }

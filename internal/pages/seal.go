@@ -7,10 +7,10 @@ import (
 	"sync"
 )
 
-// Deltas are encoded in a recycled buffer, so that each costs one allocation of the right size.
+// Deltas are encoded in a recycled buffer, and copied once their size is known.
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
-const maxScratch = 1 << 20
+const maxScratch, maxRecycled = 1 << 20, 32 << 10
 
 // Seal returns the delta of all writes since the last Seal, or nil if nothing changed or the head
 // is closed. Each block is compared and hashed once, however many transactions wrote it.
@@ -73,7 +73,20 @@ func (h *Head) encode() []byte {
 	} else if len(delta) > cap(delta)/8 {
 		return delta
 	}
+	if spare, ok := spareDeltas.Get().(*[]byte); ok {
+		return append(*spare, delta...)
+	}
 	return bytes.Clone(delta)
+}
+
+var spareDeltas sync.Pool // of *[]byte, empty
+
+// Recycle lets a later Seal use the memory of a delta that nobody will look at again. Deltas would
+// otherwise be a tenth of all that a busy node allocates.
+func Recycle(delta []byte) {
+	if delta != nil && cap(delta) <= maxRecycled {
+		spareDeltas.Put(new(delta[:0]))
+	}
 }
 
 // opposite returns a block that differs in every byte, so that a record overwrites them all.

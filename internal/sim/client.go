@@ -208,7 +208,9 @@ func (s *session) excuses(err error) bool {
 func (s *session) commit(t *multiraft.Tenure, delta []byte, done func(error)) {
 	commit := func() {
 		answered := s.p.ask("Commit")
-		t.Commit(delta, func(err error) {
+		lent := slices.Clone(delta)
+		t.Commit(lent, func(err error) {
+			clear(lent) // a database uses the memory again
 			if answered() {
 				done(err)
 			}
