@@ -67,3 +67,5 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | Thousands of administrative calls at once kept the rounds from the CPU, so nodes took each other for down and most writes failed | audits on [separate machines](separate-machines.md) | `api.TestACrowdOfAuditorsTakesTurns` |
 | A node made its data directory before the code that makes it durably could, so the directory's own name was never synced. A file system that promises no more than POSIX could lose it all in a power loss | Reading the code | `TestNewDataDirectoryIsSyncedIntoItsParent` in `test/cli` |
 | If a node died while it created a database, the others kept files named like live replicas for ten seconds, or for good if they were stopped. A first file now gets its name only once the database is published | The independent check | `TestACreatorThatDiesLeavesNoFileNamedLikeAReplica`; the simulator checks every naming |
+| A removed replica was destroyed while only its leader knew that the removal had committed. If the leader failed then, the other two waited for a third vote of four until it returned. A voter is now demoted first | simulator, 9 in 5,000 seeds that end just after a move | `sim.TestReplicaStaysUntilAMajorityKnowsThatItIsNotNeeded`, `sim.TestStrandedLeaderReleasesItsLearner` |
+| A leader with a full disk kept a group, and refused its writes, if the only voter that it reached was due to leave | simulator, once in 15,000 such seeds | `sim.TestFullLeaderHandsOverToAVoterThatIsToLeave` |

@@ -95,10 +95,11 @@ func (e *Engine) seekLeader(g *group) bool {
 	el.due = e.now + wait + time.Duration(rank)*campaignStep + jitter
 	el.tries++
 	self := g.member(g.replica)
-	if self == nil || el.tries > maxBackoff {
+	votes := self != nil && !self.Learner
+	if !votes || el.tries > maxBackoff {
 		e.announceCommit(g)
 	}
-	if self == nil || self.Learner || e.leaving {
+	if !votes || e.leaving {
 		for _, m := range g.members {
 			e.send(g, m.Replica, wire.Probe{})
 		}
@@ -200,8 +201,8 @@ func (e *Engine) receiveLed(g *group, body wire.Led) {
 	}
 }
 
-// announceCommit is for a replica that cannot win. It may alone know that a removal has committed,
-// while those who could win still count on the removed voter.
+// announceCommit is for a replica that cannot win. It may alone know that a voter has been demoted
+// or removed, while those who could win still count on it.
 func (e *Engine) announceCommit(g *group) {
 	term, _ := g.log.Term(g.hard.Commit)
 	news := wire.Committed{Term: g.hard.Term, Index: g.hard.Commit, IndexTerm: term}

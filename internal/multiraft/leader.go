@@ -204,7 +204,7 @@ func (e *Engine) followerChanged(g *group, p *peer, was peerView) {
 			m.commit == g.hard.Commit && !m.damaged
 	})
 	if p.view.reachable && (!level || !g.settled()) || needed ||
-		g.config.Voters() > 3 && !g.hasQuorum((*member).reachable) {
+		len(g.members) > 3 && !g.hasQuorum((*member).reachable) {
 		e.attend(g)
 	}
 }
@@ -260,14 +260,15 @@ func (e *Engine) tickLeader(g *group) bool {
 	return false
 }
 
-// releaseFollowers reports whether the leader reaches some voters but no quorum, and tells them so.
-// With four voters or more, the majority may need their votes to elect another.
+// releaseFollowers reports whether the leader reaches some replicas but no quorum, and tells them
+// so. With four or more, the majority may need their votes to elect another: even a learner's, if
+// they have not heard that it is one.
 func (e *Engine) releaseFollowers(g *group) (told bool) {
 	if g.hasQuorum((*member).present) {
 		return false
 	}
 	for i := range g.members {
-		if m := &g.members[i]; m.peer != nil && !m.Learner && m.present() {
+		if m := &g.members[i]; m.peer != nil && m.present() {
 			e.send(g, m.Replica, wire.Stranded{})
 			told = true
 		}
@@ -328,7 +329,9 @@ func (e *Engine) tickTransfer(g *group) bool {
 	}
 	// A leader with a full or slow disk holds up writes that the others could take.
 	if lead.successor == 0 && (e.full.Load() || e.failing() && e.active(g)) {
-		if m := g.member(e.bestSuccessor(g)); m != nil && e.doesBetter(m) && g.wants(m.Node) {
+		// One that is about to be demoted would hand the group straight back.
+		m := g.member(e.bestSuccessor(g))
+		if m != nil && e.doesBetter(m) && (g.wants(m.Node) || !g.surplus()) {
 			e.startTransfer(g, m.Replica)
 		}
 	}

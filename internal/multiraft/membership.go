@@ -34,7 +34,12 @@ func (g *group) settled() bool {
 
 // reconcile takes the next step from the members that a group has to those that it wants, and
 // reports whether it should be asked again soon. A move adds a learner, promotes it once it is
-// level, and only then removes the old voter. A lost member is no use to anyone, and goes first.
+// level, demotes the old voter, and only then removes it. A lost member is no use to anyone, and
+// goes first.
+//
+// The demotion is what lets the old replica go. Until the others know that it has committed they
+// count on that vote, and if only the leader knew, its failure would leave them without a quorum.
+// The removal's entry carries that news, so a majority has it on disk once the removal commits.
 func (e *Engine) reconcile(g *group) bool {
 	if g.config.Deleted || !g.hasQuorum((*member).reachable) || g.settled() {
 		return false
@@ -80,7 +85,8 @@ func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) 
 			staying += int(bit(!m.Learner && m.Replica != spare.Replica && working[m.Replica]))
 		}
 		if staying > (g.config.Voters()-1)/2 {
-			return pb.ConfChangeRemoveNode, spare.Replica
+			next.Member(spare.Replica).Learner = true
+			return pb.ConfChangeAddLearnerNode, spare.Replica
 		}
 	}
 	if level != nil {

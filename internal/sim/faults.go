@@ -223,6 +223,24 @@ func (n *node) makeRoom() {
 	n.disk.SetCapacity(diskSize)
 }
 
+// afflict may add a fault that nothing repairs until all is healed.
+func (w *world) afflict(n *node) {
+	switch w.rng.IntN(8) {
+	case 0, 1:
+		n.crash(w.oneIn(2))
+	case 2:
+		n.paused = true
+	case 3:
+		n.stalled = true
+	case 4:
+		w.cut(n, w.nodes...)
+	case 5:
+		w.cut(n, w.anyNode())
+	case 6:
+		n.fill(pick[int64](w.rng, 0, 10<<10))
+	}
+}
+
 // heal brings nodes back to health, but does not mend their links.
 func (w *world) heal(nodes ...*node) {
 	w.crashOnAck = false

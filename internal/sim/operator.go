@@ -255,12 +255,22 @@ func (w *world) resolveDoubt(n *node, db *database) {
 
 func (w *world) noteConfig(s multiraft.Status) {
 	w.tracef("db%d is now %+v", s.Group, s.Config)
+	if w.provoked != nil && w.oneIn(2) { // the directory tells the nodes that it drops
+		w.after(w.around(w.latency), func() { w.sweep(w.databases[s.Group-1 : s.Group]) })
+	}
+	unwanted := func(m multiraft.Member) bool {
+		return m.Learner && !slices.Contains(s.Config.Want, m.Node)
+	}
 	switch n, members := w.node(s.Leader), s.Config.Members; {
+	case slices.ContainsFunc(members, unwanted):
+		w.delicate(n, "delicate: group has demoted a voter")
 	case slices.ContainsFunc(members, func(m multiraft.Member) bool { return m.Learner }):
 		w.delicate(n, "delicate: group has a learner")
 	case len(members) > len(s.Config.Want):
 		w.delicate(n, "delicate: group has a spare voter")
 	case len(members) < len(s.Config.Want):
 		w.delicate(n, "delicate: group lacks a voter")
+	case s.Config.Placed():
+		w.delicate(n, "delicate: group has its members")
 	}
 }

@@ -47,6 +47,7 @@ func TestLogFilesStayWithinTheLimit(t *testing.T) {
 // monthEnd founds enough databases on a, b and c for the nodes to count as busy, led by a and b in
 // turn, and writes to each until stopped. It returns the first failure so far when asked.
 func (s *scene) monthEnd() (databases []*database, failure func() error, stop func()) {
+	s.awaitPeers()
 	for i := range 20 {
 		databases = append(databases, s.create(s.c, s.nodes[1-i%2], s.nodes[i%2]))
 	}
@@ -82,7 +83,6 @@ func TestReturningNodeCatchesUpAtAPace(t *testing.T) {
 			n.crash(false)
 			n.boot()
 		}
-		s.awaitPeers()
 		databases, _, stop := s.monthEnd()
 		defer stop()
 		s.c.crash(false)

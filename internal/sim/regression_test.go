@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -286,7 +287,7 @@ func TestStuckGroupsDoNotChaseEachOther(t *testing.T) {
 	})
 }
 
-// Only b remembers that its removal committed, and its log is too long for it to vote for a.
+// Only b remembers that its demotion committed, and its log is too long for it to vote for a.
 func TestRemovedReplicaTellsOfTheCommit(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.db.hurt = true
@@ -296,12 +297,12 @@ func TestRemovedReplicaTellsOfTheCommit(t *testing.T) {
 		s.expect(s.read(s.a), nil) // for a tenure
 		s.move(s.a, s.a)
 		s.b.stalled = true
-		s.run(200 * time.Millisecond) // a logs b's removal
+		s.run(200 * time.Millisecond) // a logs b's demotion
 		s.a.stalled = true
 		s.begin(s.a, s.db, call{write: true, size: 1})
 		s.run(100 * time.Millisecond)
 		s.b.stalled = false
-		s.until("b's removal", func() bool { return len(s.status(s.b).Config.Members) == 1 })
+		s.until("b's demotion", func() bool { return s.voters(s.b) == 1 })
 		s.a.crash(true)
 	})
 }
@@ -419,5 +420,59 @@ func TestLateDestroySparesTheNewReplica(t *testing.T) {
 func TestLosingCandidateTellsOfTheCommit(t *testing.T) {
 	if err := Run(1799092562005571, nil).Err; err != nil {
 		t.Fatal(err)
+	}
+}
+
+// Only the leader knows that c has lost its vote. If c went now, and the leader failed, the other
+// two would be waiting for a third vote of four.
+func TestReplicaStaysUntilAMajorityKnowsThatItIsNotNeeded(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.hideDemotion(s.b, s.d)
+		s.c.crash(false)
+		s.c.boot() // it asks who leads, and so may hear that it is removed
+		s.run(500 * time.Millisecond)
+		s.a.crash(false)
+		s.writeAtOneOf(s.b, s.d)
+	})
+}
+
+// Only a and c know that c has lost its vote, and a reaches nobody else. The others need that vote.
+func TestStrandedLeaderReleasesItsLearner(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.hideDemotion(s.b, s.d)
+		s.cut(s.a, s.b, s.d)
+		s.writeAtOneOf(s.b, s.d)
+	})
+}
+
+// The only voter that a reaches is the one that is to leave.
+func TestFullLeaderHandsOverToAVoterThatIsToLeave(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.d.crash(false)
+		s.run(time.Second)
+		s.move(s.a, s.a, s.b, s.d)
+		s.cut(s.a, s.b)
+		s.run(10 * time.Second)
+		s.a.fill(32 << 10)
+		s.run(2 * time.Second)
+		s.writeAtOneOf(s.a, s.b, s.c)
+	})
+}
+
+// hideDemotion moves c's replica to d. The entry that takes c's vote reaches all and
+// commits, but from then on the given nodes hear nothing from a.
+func (s *scene) hideDemotion(from ...*node) {
+	for _, n := range from {
+		l := s.link(s.a, n)
+		l.watch = func(frame string) {
+			config := s.status(s.a).Config
+			if config.Voters() == 4 && strings.Contains(frame, fmt.Sprintf("/%d+1", config.Index)) {
+				l.cut, l.watch = true, nil
+			}
+		}
+	}
+	s.move(s.a, s.a, s.b, s.d)
+	for _, voters := range []int{4, 3} {
+		s.until("the next step", func() bool { return s.voters(s.a) == voters })
 	}
 }

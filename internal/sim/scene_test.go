@@ -142,6 +142,12 @@ func (s *scene) status(n *node) multiraft.Status {
 	return status
 }
 
+// voters counts those that n knows of.
+func (s *scene) voters(n *node) int {
+	config := s.status(n).Config
+	return config.Voters()
+}
+
 // writeAtOneOf insists until one of the nodes has acknowledged a write.
 func (s *scene) writeAtOneOf(nodes ...*node) {
 	written := false

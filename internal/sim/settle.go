@@ -18,7 +18,9 @@ const patience = 60 * time.Second
 // settle heals the cluster and checks that it comes to rest with nothing lost.
 func (w *world) settle() {
 	w.runUntil(patience, func() bool { return w.sheltered == nil })
-	if w.oneIn(2) {
+	if w.stricken != nil {
+		w.progressWithout(w.stricken)
+	} else if w.oneIn(2) {
 		w.progressWithout(w.victim())
 	}
 	w.healAllBut(nil)
@@ -76,6 +78,7 @@ func (w *world) eventually(complaint string, done func() bool) {
 // progressWithout checks that a majority is enough, whatever state the rest is in.
 func (w *world) progressWithout(sick *node) {
 	w.healAllBut(sick)
+	w.afflict(sick)
 	w.tracef("all are well but %s", sick.name)
 	w.eachLiving(func(db *database) {
 		if !db.hurt && w.replicas >= 3 {

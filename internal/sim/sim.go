@@ -18,6 +18,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -64,6 +65,10 @@ type settings struct {
 	strangers bool
 	// reckless runs destroy more than a group can survive. It may then stop, but never lie.
 	reckless bool
+	// favoured are faults and chores that come often, whatever else is drawn.
+	favoured []string
+	// climax, if set, ends the storm just after such a delicate moment, with the node there sick.
+	climax string
 }
 
 func drawSettings(rng *rand.Rand) settings {
@@ -92,14 +97,38 @@ func drawSettings(rng *rand.Rand) settings {
 	if s.replicas == 1 { // only a reckless run takes anything from a sole voter
 		s.reckless = rng.IntN(2) == 0
 	}
-	if rng.IntN(40) == 0 { // enough groups at work for nodes to count as busy
+	s.drawTheme(rng)
+	return s
+}
+
+// drawTheme bends some runs towards states that are otherwise rare. A hang shows only if the storm
+// ends in it, since the next restart would clear it. So where hangs have been found, storms are
+// short and crowded.
+func (s *settings) drawTheme(rng *rand.Rand) {
+	const ms, kib = time.Millisecond, 1 << 10
+	switch draw := rng.IntN(200); {
+	case draw < 5: // enough groups at work for nodes to count as busy
 		s.groups, s.callEvery, s.storm, s.fileSize = 24, 4*ms, 4*time.Second, 200
-	}
-	if rng.IntN(100) == 0 { // single writes larger than the log
+	case draw < 7: // single writes larger than the log
 		s.groups, s.callEvery, s.fileSize, s.writeSize = 2, 400*ms, 400*kib, 100*kib
 		s.limits.Log, s.limits.Piece, s.limits.Chunk = 256*kib, 8*kib, 64*kib
+	case draw < 11: // the same, and databases are deleted or moved in the middle of them
+		s.groups, s.callEvery, s.fileSize, s.writeSize = 3, 200*ms, 400*kib, 400*kib
+		s.limits.Log, s.limits.Piece, s.limits.Chunk = 256*kib, 8*kib, 64*kib
+		s.storm, s.temper, s.choreEvery = pick(rng, 1000*ms, 2000*ms), 2, 300*ms
+		s.favoured = []string{pick(rng, "delete", "move"), "node cut off"}
+		s.climax = pick(rng, "", "delicate: write in flight")
+	case draw < 30: // a leader fails just as it has won, or has brought a follower level
+		s.storm, s.climax = 4*time.Second, pick(rng, "delicate: election won", "delicate: file renamed")
+	case draw < 100: // replicas that disagree on who the members are
+		s.nodes, s.replicas, s.groups = pick(rng, 4, 5), 3, 1
+		s.fileSize, s.reckless = 200, false
+		s.storm, s.temper, s.choreEvery = 2*time.Second, pick(rng, 0, 2), 100*ms
+		s.callEvery, s.latency = pick(rng, 10*ms, 25*ms, 400*ms), pick(rng, 2*ms, 20*ms)
+		s.favoured = []string{"move", "one-way cut"}
+		s.climax = "delicate: group " + pick(rng, "has a spare voter", "has demoted a voter",
+			"has demoted a voter", "has its members")
 	}
-	return s
 }
 
 func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
@@ -130,11 +159,11 @@ func (w *world) start() {
 
 // storm lets clients, the operator and faults loose.
 func (w *world) storm() {
-	end := w.now + w.settings.storm
+	w.calmAt = w.now + w.settings.storm
 	repeat := func(every time.Duration, act func()) {
 		var next func()
 		next = func() {
-			if w.now < end {
+			if w.now < w.calmAt {
 				act()
 				w.after(w.around(every), next)
 			}
@@ -146,13 +175,16 @@ func (w *world) storm() {
 	fault := w.draw(faults)
 	repeat(w.faultEvery, fault)
 	w.provoked = fault
-	w.run(w.settings.storm)
+	w.runUntil(w.settings.storm, func() bool { return w.now >= w.calmAt })
 	w.provoked = nil
 }
 
 // delicate notes that n is at a moment that faults at random times would rarely hit.
 func (w *world) delicate(n *node, what string) {
 	w.mark(what)
+	if w.provoked != nil && what == w.climax && w.stricken == nil && w.oneIn(2) {
+		w.endStormAt(n)
+	}
 	if w.provoked == nil || !w.oneIn(w.temper) {
 		return
 	}
@@ -163,6 +195,19 @@ func (w *world) delicate(n *node, what string) {
 			w.target = nil
 		}
 	})
+}
+
+// endStormAt ends the storm in a moment, in which only some hear from n, and then leaves n sick.
+func (w *world) endStormAt(n *node) {
+	w.stricken, w.calmAt = n, min(w.calmAt, w.now+w.aroundMillis(5, 50, 300))
+	w.lose = pick(w.rng, 0, 2)
+	for _, peer := range w.someNodes(w.rng.IntN(len(w.nodes))) {
+		w.after(w.around(2*w.latency)-w.latency, func() {
+			if w.now < w.calmAt && w.sheltered == nil {
+				w.link(n, peer).cut = true
+			}
+		})
+	}
 }
 
 // An action is something that the operator or fate may do.
@@ -176,7 +221,11 @@ type action struct {
 func (w *world) draw(actions []action) func() {
 	var urn []action
 	for _, a := range actions {
-		for range pick(w.rng, 0, 0, 1, 1, 4) {
+		weight := pick(w.rng, 0, 0, 1, 1, 4)
+		if slices.Contains(w.favoured, a.name) {
+			weight = 2 * len(actions)
+		}
+		for range weight {
 			urn = append(urn, a)
 		}
 	}

@@ -34,6 +34,9 @@ type world struct {
 	// target, the node where that is.
 	provoked func()
 	target   *node
+	// calmAt is when the storm ends, and stricken the node where its climax was, if it had one.
+	calmAt   time.Duration
+	stricken *node
 	// era counts the times that everything was healed. Repairs from before then are void.
 	era int
 	// crashOnAck cuts all power at the moment that the next write is acknowledged.
