@@ -151,7 +151,7 @@ func (w *world) awaitSilence() {
 	w.eventually("a removed replica stays", func() bool { return !w.sweep(w.databases) })
 	w.eventually("a log stays over its limit", func() bool {
 		return !slices.ContainsFunc(w.nodes, func(n *node) bool {
-			return n.process == nil || n.process.engine.Stats().LogBytes > w.limits.Log
+			return n.process == nil || n.process.engine.Stats().LogBytes > n.logAllowance()
 		})
 	})
 	if w.anyDoomed() { // it may never fall silent
@@ -181,6 +181,18 @@ func (w *world) awaitSilence() {
 		return w.now-since >= time.Second
 	})
 	w.mark("cluster fell silent")
+}
+
+// logAllowance is the log's limit. Where one write can be larger than that, a doomed group adds the
+// one that it can neither finish nor forget, as docs/guarantees.md says.
+func (n *node) logAllowance() int64 {
+	allowance, largest := n.w.limits.Log, int64(n.w.fileSize)
+	for _, db := range n.w.databases {
+		if _, held := n.status(db); held && db.doomed && largest > n.w.limits.Log {
+			allowance += largest
+		}
+	}
+	return allowance
 }
 
 // inspectFiles stops every node, and looks at the disks as an outsider would.
