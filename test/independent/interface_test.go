@@ -225,3 +225,33 @@ func TestAbandonedImports(t *testing.T) {
 		t.Error("VIOLATION ", v)
 	}
 }
+
+// TestCreatorKilled kills a node amid its imports, and stops the others at once. No file may pass
+// for a replica of a database that never was, and every import that was acknowledged must last.
+func TestCreatorKilled(t *testing.T) {
+	cl := quietCluster(t, "acme")
+	c, l := cl.cluster, &load{client: cl}
+	file := l.sqliteFile("seed", "CREATE TABLE t AS SELECT 1 AS x")
+	n, created := c.nodes(), make([]*call, 150)
+	name := func(i int) string { return fmt.Sprint("cut-short-", i) }
+	var imports sync.WaitGroup
+	for i := range created {
+		imports.Go(func() { created[i] = cl.at(n[0]).admin("PUT", "/v1/databases/"+name(i), file) })
+		time.Sleep(time.Millisecond)
+	}
+	c.kill(n[0])
+	imports.Wait()
+	c.terminate(n[1:]...)
+	left := c.replicaFiles()
+	c.start(n...)
+	c.settle()
+	for i, create := range created {
+		read, rows := cl.answer(name(i), "", "SELECT x FROM t")
+		exists := fmt.Sprint(rows) == "[[{1}]]"
+		if !exists && (create.Outcome == ok || len(left[name(i)]) > 0) ||
+			exists && create.Outcome == refused {
+			t.Errorf("VIOLATION the import of %s was %s and left %v, but it answers %s",
+				name(i), create.Outcome, left[name(i)], read.Received)
+		}
+	}
+}
