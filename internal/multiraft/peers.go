@@ -25,6 +25,8 @@ const (
 	pingEvery = 150 * time.Millisecond
 	// silentAfter allows for a ping and two TCP retransmissions.
 	silentAfter = 750 * time.Millisecond
+	// A busy node pings at every tick, and what waits for it piles up quickly.
+	busySilentAfter = silentAfter - pingEvery
 	// An idle node's pings are most of what it costs, so it leaves restPause more between them,
 	// and says so.
 	restPause = 250 * time.Millisecond
@@ -176,10 +178,7 @@ func (e *Engine) tickPeers() {
 	e.admit()
 	ping := e.now >= e.peers.nextPing
 	if ping {
-		e.peers.nextPing = e.now + pingEvery
-		if e.serving() && len(e.awake.groups)+len(e.dirty.groups)+len(e.backlog) == 0 {
-			e.peers.nextPing += restPause
-		}
+		e.peers.nextPing = e.now + e.pingPause()
 	}
 	for _, p := range e.peers.list {
 		if !p.watched() {
@@ -192,7 +191,20 @@ func (e *Engine) tickPeers() {
 	}
 }
 
+func (e *Engine) pingPause() time.Duration {
+	switch {
+	case e.Busy():
+		return tick
+	case e.serving() && len(e.awake.groups)+len(e.dirty.groups)+len(e.backlog) == 0:
+		return pingEvery + restPause
+	}
+	return pingEvery
+}
+
 func (p *peer) patience() time.Duration {
+	if p.flags&wire.FlagBusy != 0 {
+		return busySilentAfter
+	}
 	return silentAfter + restPause*time.Duration(bit(p.flags&wire.FlagResting != 0))
 }
 

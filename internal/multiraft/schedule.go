@@ -20,7 +20,7 @@ const (
 	// Busy files are checkpointed in turn, at an even pace, each once per lap. A long lap lets many
 	// changes to a page share one write; a short one makes a restart quick. A lap is over after
 	// lapTime, or once lapShare of the log has been written.
-	lapTime  = time.Minute
+	lapTime  = 45 * time.Second
 	lapShare = 0.6
 	// closeRate bounds the idle files checkpointed per second while clients are writing.
 	closeRate = 25
