@@ -69,3 +69,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | If a node died while it created a database, the others kept files named like live replicas for ten seconds, or for good if they were stopped. A first file now gets its name only once the database is published | The independent check | `TestACreatorThatDiesLeavesNoFileNamedLikeAReplica`; the simulator checks every naming |
 | A removed replica was destroyed while only its leader knew that the removal had committed. If the leader failed then, the other two waited for a third vote of four until it returned. A voter is now demoted first | simulator, 9 in 5,000 seeds that end just after a move | `sim.TestReplicaStaysUntilAMajorityKnowsThatItIsNotNeeded`, `sim.TestStrandedLeaderReleasesItsLearner` |
 | A leader with a full disk kept a group, and refused its writes, if the only voter that it reached was due to leave | simulator, once in 15,000 such seeds | `sim.TestFullLeaderHandsOverToAVoterThatIsToLeave` |
+| A VACUUM held six copies of its database, and took a node past its memory | the benchmark's `vacuum` | `sqlite.TestVacuumHoldsNoCopyOfTheDatabase`, `pages.TestALargeTransactionKeepsOneImageOfEachBlock` |

@@ -29,7 +29,7 @@ type slab struct {
 	inUse  int // guarded by frames.mu
 }
 
-// unread stands for a block that a truncation dropped without reading it.
+// unread stands for an old image that only the file has.
 var unread = new(frame)
 
 func (f *frame) bytes() *[blockSize]byte {

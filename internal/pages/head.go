@@ -285,6 +285,10 @@ func (h *Head) replace(b *block, f *frame) {
 	case !b.dirty:
 		h.uncache(b)
 		b.dirty, b.sealed = true, b.now
+		if len(h.dirty) >= h.pool.options.MaxOldImages && !b.held && b.now != nil {
+			h.pool.frames.release(b.now)
+			b.sealed = unread
+		}
 		h.dirty = append(h.dirty, b)
 	case b.mark != h.mark:
 		h.undo = append(h.undo, undo{b, b.now})

@@ -60,7 +60,7 @@ func newModel(t *testing.T, seed uint64) *model {
 	for i := range m.replicas {
 		r := &replica{mem: disk.NewMem(m.rng)}
 		r.flaky = &flakyFS{FS: r.mem}
-		r.pool = NewPool(r.flaky, Options{MaxCacheBytes: 1})
+		r.pool = NewPool(r.flaky, Options{MaxCacheBytes: 1, MaxOldImages: int(seed % 4)})
 		r.store = r.pool.Store("a/b", "t", 0, Version{}, false)
 		m.replicas[i] = r
 	}

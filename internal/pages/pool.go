@@ -20,6 +20,9 @@ type Options struct {
 	// MaxSavedBytes bounds the old blocks kept for snapshots (256 MiB). The snapshot that would
 	// exceed it fails with ErrTooOld.
 	MaxSavedBytes int64
+	// MaxOldImages bounds the blocks whose old image a head keeps for Seal although the file has it
+	// too (4,096). Those of the rest of a large transaction are read again.
+	MaxOldImages int
 	// Pacer keeps the work on files out of the way of what is more urgent. By default nothing does.
 	Pacer Pacer
 }
@@ -54,6 +57,7 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 1024)
 	o.MaxCacheBytes = cmp.Or(o.MaxCacheBytes, 128<<20)
 	o.MaxSavedBytes = cmp.Or(o.MaxSavedBytes, 256<<20)
+	o.MaxOldImages = cmp.Or(o.MaxOldImages, 4096)
 	if o.Pacer == nil {
 		o.Pacer = flatOut{}
 	}

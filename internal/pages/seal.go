@@ -57,6 +57,7 @@ func (h *Head) encode() []byte {
 		// Growing would copy it all in one go, which no other goroutine can interrupt.
 		room = make([]byte, 0, h.unsealed)
 	}
+	var old *[blockSize]byte
 	delta, next := appendHeader(room, h.sealed), int64(0)
 	for _, b := range h.dirty {
 		if b.no >= blocksIn(h.size) {
@@ -64,7 +65,13 @@ func (h *Head) encode() []byte {
 		}
 		from, to := b.sealed.bytes(), b.now.bytes()
 		if b.sealed == unread {
-			from = opposite(to)
+			if old == nil {
+				old = new([blockSize]byte)
+			}
+			from = old
+			if _, err := h.fetch(b.no, old); err != nil {
+				oppose(old, to)
+			}
 		}
 		delta, next = appendRecord(delta, b.no-next, b.hash, from, to), b.no+1
 	}
@@ -89,13 +96,11 @@ func Recycle(delta []byte) {
 	}
 }
 
-// opposite returns a block that differs in every byte, so that a record overwrites them all.
-func opposite(block *[blockSize]byte) *[blockSize]byte {
-	other := new([blockSize]byte)
+// oppose makes other differ from a block in every byte, so that a record overwrites them all.
+func oppose(other, block *[blockSize]byte) {
 	for i, c := range block {
 		other[i] = ^c
 	}
-	return other
 }
 
 // Pin returns a snapshot of what the head shows now, whether it is committed or not.

@@ -199,6 +199,21 @@ func TestOneDeltaIsBounded(t *testing.T) {
 	}
 }
 
+func TestALargeTransactionKeepsOneImageOfEachBlock(t *testing.T) {
+	const blocks = 3 * 4096
+	pool, file := NewPool(disk.NewMem(newRand()), Options{}), randomBlocks(blocks)
+	h := install(t, pool, "a", file).Head()
+	for off := int64(0); off < h.Size(); off += blockSize {
+		write(t, h, off, []byte{^file[off]})
+	}
+	if held := pool.frames.inUse; held > blocks*3/2 {
+		t.Errorf("it holds %d images of %d blocks", held, blocks)
+	}
+	if delta := h.Seal(); len(delta) > 20*blocks {
+		t.Errorf("one byte in each of %d blocks makes a delta of %d", blocks, len(delta))
+	}
+}
+
 func TestOpenFilesAreBounded(t *testing.T) {
 	pool := NewPool(disk.NewMem(newRand()), Options{MaxOpenFiles: 2})
 	var heads []*Head

@@ -144,6 +144,26 @@ void fl_drop_pages(fl_conn *c) {
 	fl_current = 0;
 }
 
+// differs is for PRAGMA journal_mode, which fails only by answering with another mode.
+static int differs(void *wanted, int columns, char **row, char **names) {
+	return sqlite3_stricmp(row[0], wanted);
+}
+
+// fl_write_through has changed pages go to the file early and unjournalled, or ends that. It must
+// not be stopped, and a defensive connection would refuse it.
+int fl_write_through(fl_conn *c, int on) {
+	fl_enter(c);
+	sqlite3_progress_handler(c->db, 0, 0, 0);
+	sqlite3_db_config(c->db, SQLITE_DBCONFIG_DEFENSIVE, 0, NULL);
+	const char *pragmas = on ? "PRAGMA journal_mode = OFF; PRAGMA cache_spill = ON"
+				 : "PRAGMA journal_mode = MEMORY; PRAGMA cache_spill = OFF";
+	int rc = sqlite3_exec(c->db, pragmas, differs, on ? "off" : "memory", 0);
+	sqlite3_db_config(c->db, SQLITE_DBCONFIG_DEFENSIVE, 1, NULL);
+	sqlite3_progress_handler(c->db, TICK, on_progress, c);
+	fl_current = 0;
+	return rc;
+}
+
 // fl_foreign_keys sets the flag unless on is negative, and returns it.
 int fl_foreign_keys(fl_conn *c, int on) {
 	sqlite3_db_config(c->db, SQLITE_DBCONFIG_ENABLE_FKEY, on, &on);

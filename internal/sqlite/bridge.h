@@ -77,6 +77,7 @@ void fl_repay(fl_conn *c);
 
 int fl_init(void);
 int fl_open(fl_conn *c, fl_footprint *made);
+int fl_write_through(fl_conn *c, int on);
 void fl_close(fl_conn *c);
 void fl_drop_pages(fl_conn *c);
 int fl_foreign_keys(fl_conn *c, int on);

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -83,6 +84,43 @@ func TestACommitThatStopsHalfWayIsAFault(t *testing.T) {
 	f.writesLeft = 3
 	if err := c.Query(fill, nil, nil); err == nil || c.Fault() != errDisk {
 		t.Errorf("error %v, fault %v", err, c.Fault())
+	}
+}
+
+const fortyMegabytes = "CREATE TABLE t AS WITH RECURSIVE n(i) AS " +
+	"(SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 40000) SELECT i, randomblob(1000) FROM n"
+
+func TestVacuumHoldsNoCopyOfTheDatabase(t *testing.T) {
+	file := new(memFile)
+	c := open(t, file, fortyMegabytes, "DELETE FROM t WHERE i = 1")
+	c.c.memory_limit = 8 << 20
+	run(t, c, "VACUUM")
+	c.c.memory_limit = 64 << 20
+
+	// Afterwards, and after one that was refused, a transaction can be rolled back as before.
+	before := slices.Clone(file.data)
+	run(t, c, "BEGIN")
+	if c.Query("VACUUM", nil, nil) == nil {
+		t.Error("VACUUM ran inside a transaction")
+	}
+	run(t, c, "UPDATE t SET i = 0 WHERE i < 9000", "ROLLBACK")
+	if n := run(t, c, "SELECT count(*) FROM t WHERE i > 0"); n != 39999 || c.Fault() != nil ||
+		!bytes.Equal(file.data, before) {
+		t.Errorf("the rollback left %d rows, or changed the file: %v", n, c.Fault())
+	}
+}
+
+func TestAVacuumThatStopsHalfWayIsAFault(t *testing.T) {
+	file := new(memFile)
+	open(t, file, strings.Replace(fortyMegabytes, "40000", "400", 1), "DELETE FROM t WHERE i % 2")
+	for writes := 1; ; writes++ {
+		broken := &memFile{data: slices.Clone(file.data), writesLeft: writes}
+		c := open(t, broken)
+		if err := c.Query("VACUUM", nil, nil); err == nil {
+			return
+		} else if c.Fault() == nil {
+			t.Fatalf("write %d failed, and there is no fault: %v", writes, err)
+		}
 	}
 }
 

@@ -90,14 +90,21 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 	if c.access == ReadOnly && !s.readOnly && !s.IsExplain() {
 		return false, ErrReadOnly
 	}
+	if s.verb == vacuum {
+		return c.vacuum(func() (bool, error) { return s.start(args) })
+	}
+	return s.start(args)
+}
+
+func (s *Stmt) start(args []Value) (bool, error) {
+	c := s.conn
 	packed := pack(c.args[:0], args)
 	if cap(packed) <= maxKeptArgs {
 		c.args = packed
 	}
-	c.guard.vacuuming, c.guard.refusal = s.verb == vacuum, ""
+	c.guard.refusal = ""
 	rc := C.fl_start(c.c, s.s, cBool(s.verb == Change),
 		(*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
-	c.guard.vacuuming = false
 	if s.recompiled != c.c.recompiled {
 		s.recompiled, s.Memo = c.c.recompiled, nil
 	}

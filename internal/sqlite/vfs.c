@@ -49,7 +49,12 @@ static int file_reserved(sqlite3_file *file, int *reserved) {
 	return SQLITE_OK;
 }
 
-static int file_control(sqlite3_file *file, int op, void *arg) { return SQLITE_NOTFOUND; }
+static int file_control(sqlite3_file *file, int op, void *arg) {
+	go_file *f = (go_file *)file;
+	// From here on a VACUUM changes pages that it cannot restore: see vacuum.go.
+	f->conn->wrote |= op == SQLITE_FCNTL_OVERWRITE && is_main(f);
+	return SQLITE_NOTFOUND;
+}
 
 static int file_sector_size(sqlite3_file *file) { return 512; }
 
