@@ -27,6 +27,7 @@ func (w *world) settle() {
 	w.eventually("a founding neither ends nor fails", func() bool {
 		return !w.any(func(db *database) bool { return !db.founded && !db.gone })
 	})
+	w.eventually("a move is neither begun nor refused", func() bool { return !w.isAsked("place") })
 	if w.oneIn(2) { // repair must not depend on clients
 		w.eachLiving(w.awaitPlacement)
 	}
@@ -48,6 +49,14 @@ func (w *world) any(is func(*database) bool) bool { return slices.ContainsFunc(w
 
 func (w *world) anyDoomed() bool {
 	return w.any(func(db *database) bool { return db.doomed && !db.gone })
+}
+
+// isAsked reports whether some engine has yet to answer a call of that kind.
+func (w *world) isAsked(what string) bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool {
+		return n.process != nil && slices.ContainsFunc(n.process.unanswered,
+			func(q *question) bool { return q.what == what })
+	})
 }
 
 func (w *world) eachLiving(visit func(*database)) {
@@ -80,12 +89,27 @@ func (w *world) progressWithout(sick *node) {
 	w.healAllBut(sick)
 	w.afflict(sick)
 	w.tracef("all are well but %s", sick.name)
+	w.run(pick(w.rng, 0, 0, 8*time.Second)) // the groups may fall asleep first
 	w.eachLiving(func(db *database) {
 		if !db.hurt && w.replicas >= 3 {
 			w.awaitWrite(db)
 			w.mark("progress with a node left sick")
+			if sick.process == nil && len(w.nodes) > w.replicas && w.oneIn(2) {
+				w.moveAwayFrom(sick, db)
+			}
 		}
 	})
+}
+
+// moveAwayFrom does as the cluster does for a node that stays dead.
+func (w *world) moveAwayFrom(dead *node, db *database) {
+	nodes := slices.DeleteFunc(w.someNodes(len(w.nodes)), func(n *node) bool { return n == dead })
+	w.insist(db.name+" does not leave a dead node", func() {
+		if slices.Contains(w.latestConfig(db).Want, dead.name) {
+			w.place(db, nodes[:w.replicas])
+		}
+	}, func() bool { return w.placed(db) })
+	w.mark("dead node replaced")
 }
 
 func (w *world) awaitWrite(db *database) {

@@ -121,13 +121,14 @@ func (s *settings) drawTheme(rng *rand.Rand) {
 	case draw < 30: // a leader fails just as it has won, or has brought a follower level
 		s.storm, s.climax = 4*time.Second, pick(rng, "delicate: election won", "delicate: file renamed")
 	case draw < 100: // replicas that disagree on who the members are
-		s.nodes, s.replicas, s.groups = pick(rng, 4, 5), 3, 1
+		s.nodes, s.replicas, s.groups = pick(rng, 4, 5), pick(rng, 3, 3, 3, 3, 2, 1), 1
 		s.fileSize, s.reckless = 200, false
 		s.storm, s.temper, s.choreEvery = 2*time.Second, pick(rng, 0, 2), 100*ms
 		s.callEvery, s.latency = pick(rng, 10*ms, 25*ms, 400*ms), pick(rng, 2*ms, 20*ms)
-		s.favoured = []string{"move", "one-way cut"}
-		s.climax = "delicate: group " + pick(rng, "has a spare voter", "has demoted a voter",
-			"has demoted a voter", "has its members")
+		s.favoured = []string{"move", pick(rng, "one-way cut", "one-way cut", "power loss",
+			"bad network", "wipe", "lost file", "stalled disk", "full disk")}
+		s.climax = pick(rng, "delicate: group has a spare voter", "delicate: group has its members",
+			"delicate: group has demoted a voter", "delicate: election won", "")
 	}
 }
 
