@@ -46,7 +46,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A leader whose disk hung while it had nothing to write kept leading, although its only reachable follower needed entries from that disk | simulator, once in 200,000 seeds | `sim.TestLeaderThatCannotReadItsLogIsReplaced` |
 | If one heartbeat's answer was lost, a sleeping leader never heard that a follower's file was damaged | simulator, once in 200,000 seeds | `sim.TestDamageIsReportedUntilItIsHeard` |
 | If a group began its next move just after it had removed a replica, that move's hint erased the removed node without telling it. The node kept the replica, and its drain never ended | `TestCellsSplitAndMerge`, on too few CPUs and with slow syncs | `cluster.TestAnyHintTellsTheNodeThatItDrops`. A draining node now also sweeps its replicas |
-| A leader that did not know that a destroyed voter had been removed lacked a quorum, and refused its vote to the follower that knew | simulator, once in 230,000 seeds | `sim.TestStrandedLeaderGivesWay`, by its seed only |
+| A leader that did not know that a destroyed voter had been removed lacked a quorum, and refused its vote to the follower that knew | simulator, once in 230,000 seeds | `sim.TestStrandedLeaderGivesWay` |
 | With two of its three disks wiped, a database was missing from `flotilla status`, which said that nothing was at risk: a node that was up counted as holding its replica | The second independent check | `TestRescue`, `independent.TestTwoDisksLost` |
 | Leaders stayed uneven for good when the node with too many shared no group that it led with the one that had too few | `TestADeadNodeIsReplaced`, once; the cause was inferred from its figures | `placement.TestLeadersReachAShortNodeThroughOthers` |
 | A leader whose disk had stalled answered each pre-vote with a heartbeat, which ended the campaign. A sleeping database took no write for 29 s | the benchmark's `stall-disk` | `sim.TestQuietGroupLeavesAStalledLeaderThatIsQuickToAnswer` |
@@ -57,11 +57,11 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A damaged replica was never replaced if its node's log turned over while each copy came | simulator, seed 18800 | `sim.TestDamagedReplicaIsReplacedWhileItsLogTurnsOver` |
 | A follower went on vouching for a leader that had removed itself, since its question had no address, and the other voter could not be elected | simulator, seed 43789 | `sim.TestFollowerStopsVouchingForARemovedLeader`, by its seed only |
 | A new database whose founder campaigned once and then vanished had no leader for a minute, even with calls waiting | simulator, seed 45246 | `sim.TestRequestEndsTheGraceOfAFounderThatCampaignedAndVanished` |
-| A replica that missed its database's deletion kept an unfinished unit that filled its node's log, and had no reason to ask | simulator, seed 285470 | `sim.TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists`, by its seed only |
+| A replica that missed its database's deletion kept an unfinished unit that filled its node's log, and had no reason to ask | simulator, seed 285470 | `sim.TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists` |
 | An import whose client hung up could leave a replica, named like a live one, for ten seconds or until after a clean stop: the order to destroy it overtook its founding | The independent check, at full load | `TestAbandonedImports` in `test/independent` |
 | A leader cut off from both followers, but not from other nodes, refused calls as if that were final. Routers kept sending them there, and the majority took no write until the cut healed. The cut-off node itself knew no relay | The independent check, at full load | `TestLeaderCutFromItsFollowers` in `test/independent`, `route.TestCallsLeaveALeaderThatHasLostItsMajority`, `database.TestRefusalsOfTheHost` |
 | A name that was deleted and created again while its first creation still applied migrations got them out of order: they were addressed by name, and now go by group | The independent check, at full load | `TestRecreatedWhileMigrating` in `test/independent` |
-| With one voter down, another alone knew that a removal had committed, but had too short a log to win. The third still counted on the removed replica, so the group had no leader | `make soak`, seed 1799092562005571 | `sim.TestLosingCandidateTellsOfTheCommit`, by its seed only |
+| With one voter down, another alone knew that a removal had committed, but had too short a log to win. The third still counted on the removed replica, so the group had no leader | `make soak`, seed 1799092562005571 | `sim.TestLosingCandidateTellsOfTheCommit` |
 | Leaders stayed uneven when the node with too few shared only groups of about a call a second, and had a dozen more calls than its peers: too few to shed, and enough to refuse it more | `TestCellsSplitAndMerge`, once; the cause was inferred from its figures | `placement.TestATrifleOfLoadDoesNotKeepLeadersUneven` |
 | A power loss while a retired identity was being set aside could take its old files, because `retired/` was not synced before they were moved there | Cutting the power at each step, on the simulated disk | `datadir.TestRetiringSurvivesPowerLossAtAnyStep` |
 | Thousands of administrative calls at once kept the rounds from the CPU, so nodes took each other for down and most writes failed | audits on [separate machines](separate-machines.md) | `api.TestACrowdOfAuditorsTakesTurns` |

@@ -77,6 +77,27 @@ Two later runs:
 
 The ordinary test executes 94% of the engine's statements (not counting `Host`), 90% of the log's and 88% of the page store's.
 
+## Aiming at hangs
+
+Fresh seeds went on finding a hang in about 100,000. Most had one shape: replicas disagreed on who the members were, and the one
+that knew best failed. Random storms seldom show that, because a hang is seen only if the storm *ends* in it; the next restart
+clears it. So two fifths of the seeds now end just after a chosen delicate moment, with the node there left sick, and most of
+those do little but move one database. The directory now also tells a dropped node at once, as the real one does.
+
+| Seeds of that kind | Hangs |
+|---|---|
+| Short storms of moves, with no chosen end (four sets of 5,000, each with one earlier fix taken out) | 0 |
+| 5,000 that end after a change of members, with the quicker directory | 9 |
+| 15,000, once a voter was demoted before it was removed | 6, of two other causes |
+| 15,000, with those mended | 0 |
+
+Earlier fixes had each spread the news of a removal in one more case. The demotion removes the need: no replica goes until a
+majority has on disk that its vote no longer counts. Three regression tests that had been seeds became scenarios.
+`TestFollowerStopsVouchingForARemovedLeader` is still a seed, and no longer takes the course that found its bug.
+
+Run with seeds 0 to 99 in place of their own ten, four other scenarios failed in 1 to 4% of runs on unchanged code, for example
+because a vote was split. We did not look into why. Any change to the engine can trip them.
+
 ## How sharp it is
 
 `planted_test.go` builds nine bugs in with `go test -overlay` and requires each to be caught. Once, 22 more

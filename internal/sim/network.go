@@ -27,6 +27,8 @@ type link struct {
 	bytes     int // sent so far
 	// watch, if set, is shown each frame that arrives.
 	watch func(frame string)
+	// drops, if set, picks frames to lose as they arrive.
+	drops func(frame string) bool
 }
 
 func (w *world) link(from, to *node) *link { return &w.links[from.index][to.index] }
@@ -70,6 +72,9 @@ func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
 		frame, err := wire.Decode(encoded)
 		if err != nil {
 			w.failf("wire: %s sent a frame that does not decode: %v", from.name, err)
+			return
+		}
+		if drops := w.link(from, to).drops; drops != nil && drops(frame.String()) {
 			return
 		}
 		if watch := w.link(from, to).watch; watch != nil {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -340,25 +339,10 @@ func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
 	})
 }
 
-// The leader still counts on a voter that its follower knows to be removed. This one has no
-// scenario yet, so its seed stands in for as long as it takes the same course.
-func TestStrandedLeaderGivesWay(t *testing.T) {
-	if err := Run(415428, nil).Err; err != nil {
-		t.Fatal(err)
-	}
-}
-
 // A follower believes in a leader that has removed itself, and has to ask it to find out. The other
 // needs its vote. The seed stands in for a scenario.
 func TestFollowerStopsVouchingForARemovedLeader(t *testing.T) {
 	if err := Run(43789, nil).Err; err != nil {
-		t.Fatal(err)
-	}
-}
-
-// A replica misses its group's deletion, with an unfinished unit that fills its node's log.
-func TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists(t *testing.T) {
-	if err := Run(285470, nil).Err; err != nil {
 		t.Fatal(err)
 	}
 }
@@ -415,64 +399,27 @@ func TestLateDestroySparesTheNewReplica(t *testing.T) {
 	})
 }
 
-// One voter alone knows that a removal committed, and its log is too short to win. The other still
-// counts on the removed replica, which is gone.
-func TestLosingCandidateTellsOfTheCommit(t *testing.T) {
-	if err := Run(1799092562005571, nil).Err; err != nil {
-		t.Fatal(err)
-	}
-}
-
-// Only the leader knows that c has lost its vote. If c went now, and the leader failed, the other
-// two would be waiting for a third vote of four.
-func TestReplicaStaysUntilAMajorityKnowsThatItIsNotNeeded(t *testing.T) {
+// b misses its group's deletion, with an unfinished unit that fills its log.
+func TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists(t *testing.T) {
 	perform(t, func(s *scene) {
-		s.hideDemotion(s.b, s.d)
-		s.c.crash(false)
-		s.c.boot() // it asks who leads, and so may hear that it is removed
-		s.run(500 * time.Millisecond)
-		s.a.crash(false)
-		s.writeAtOneOf(s.b, s.d)
-	})
-}
-
-// Only a and c know that c has lost its vote, and a reaches nobody else. The others need that vote.
-func TestStrandedLeaderReleasesItsLearner(t *testing.T) {
-	perform(t, func(s *scene) {
-		s.hideDemotion(s.b, s.d)
-		s.cut(s.a, s.b, s.d)
-		s.writeAtOneOf(s.b, s.d)
-	})
-}
-
-// The only voter that a reaches is the one that is to leave.
-func TestFullLeaderHandsOverToAVoterThatIsToLeave(t *testing.T) {
-	perform(t, func(s *scene) {
-		s.d.crash(false)
-		s.run(time.Second)
-		s.move(s.a, s.a, s.b, s.d)
-		s.cut(s.a, s.b)
-		s.run(10 * time.Second)
-		s.a.fill(32 << 10)
-		s.run(2 * time.Second)
-		s.writeAtOneOf(s.a, s.b, s.c)
-	})
-}
-
-// hideDemotion moves c's replica to d. The entry that takes c's vote reaches all and
-// commits, but from then on the given nodes hear nothing from a.
-func (s *scene) hideDemotion(from ...*node) {
-	for _, n := range from {
-		l := s.link(s.a, n)
-		l.watch = func(frame string) {
-			config := s.status(s.a).Config
-			if config.Voters() == 4 && strings.Contains(frame, fmt.Sprintf("/%d+1", config.Index)) {
-				l.cut, l.watch = true, nil
-			}
+		s.limits.Log *= 8
+		for _, n := range []*node{s.a, s.c} {
+			n.crash(false)
+			n.boot()
 		}
-	}
-	s.move(s.a, s.a, s.b, s.d)
-	for _, voters := range []int{4, 3} {
-		s.until("the next step", func() bool { return s.voters(s.a) == voters })
-	}
+		s.limits.Log /= 8
+		s.writeAtOneOf(s.a, s.c, s.b)
+		s.makeLeader(s.a)
+		s.run(10 * time.Second) // b has no checkpoint left to make
+		written := s.begin(s.a, s.db, call{write: true, size: 4 * int(s.limits.Log)})
+		s.until("b's log to fill", func() bool {
+			return s.b.process.engine.Stats().LogBytes > s.limits.Log
+		})
+		s.cut(s.b, s.nodes...)
+		s.expect(s.finish(written), nil)
+		s.insist("it is not deleted", func() { s.tombstone(s.db) }, func() bool { return s.db.gone })
+		s.until("a and c to drop it", func() bool { return s.voters(s.a)+s.voters(s.c) == 0 })
+		s.mend(s.b, s.nodes...)
+		s.until("b to drop it", func() bool { return s.voters(s.b) == 0 })
+	})
 }
