@@ -37,7 +37,10 @@ func (s *slack) setTaken(taken bool) {
 	}
 }
 
-func (s *slack) setPatience(patience float64) { s.rest.Store(int64(patience * restPercent)) }
+// setPatience takes the engine's. The disk's rests are the first thing to be given up.
+func (s *slack) setPatience(patience float64) {
+	s.rest.Store(int64(max(0, 2*patience-1) * restPercent))
+}
 
 // Yield returns when no round is running.
 func (s *slack) Yield() {

@@ -174,7 +174,7 @@ func (e *Engine) Round() {
 	e.scheduleRecoveries()
 	e.writeLog(ticked)
 	e.watchLogRoom()
-	e.overloaded.Store(e.log.Buffered() > maxUnsynced || e.log.Full(0) ||
+	e.overloaded.Store(e.log.Buffered() > maxUnsynced || e.logShort() ||
 		e.files.pending > 3*e.limits.Pending || e.queuedBytes > maxQueuedBytes)
 	if e.err == nil {
 		e.sendFrames()

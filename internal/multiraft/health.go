@@ -23,10 +23,19 @@ func (e *Engine) diskWait() time.Duration {
 	return 0
 }
 
+// Checkpoints that fall behind are met in steps. With crowdedAt of its log waiting for them, a node
+// takes over from no other that is in the same trouble. At shortAt it refuses writes. The rest is
+// for what its leaders send, since dropping that would only add recoveries to the disks' work.
+const crowdedAt, shortAt = 3.0 / 4, 15.0 / 16
+
+func (e *Engine) logShort() bool { return e.log.Full(0) || e.logOwed() > shortAt }
+
 func (e *Engine) watchLogRoom() {
+	if !e.logShort() {
+		e.health.NoteRoom(e.now)
+	}
 	switch {
 	case !e.log.Full(0):
-		e.health.NoteRoom(e.now)
 	case slices.ContainsFunc(e.dirty.groups, (*group).owesCheckpoint):
 		e.health.Jam(e.now)
 	default:
@@ -44,7 +53,7 @@ func (g *group) owesCheckpoint() bool {
 
 func (e *Engine) shaky() bool   { return e.health.Shaky(e.now, e.diskWait()) }
 func (e *Engine) slow() bool    { return e.health.Slow(e.now, e.diskWait()) }
-func (e *Engine) failing() bool { return e.health.Failing(e.now, e.diskWait(), e.log.Full(0)) }
+func (e *Engine) failing() bool { return e.health.Failing(e.now, e.diskWait(), e.logShort()) }
 func (e *Engine) stalled() bool { return e.health.Stalled(e.now, e.diskWait()) }
 
 // stalledAlone reports whether this node's disk is stalled, and those of g's others are not shaky.
@@ -57,7 +66,7 @@ func (e *Engine) stalledAlone(g *group) bool {
 // doesBetter reports whether a follower's disk is sound. While this node's hangs, only a sync is
 // proof: a disk with nothing to write cannot know that it would hang too.
 func (e *Engine) doesBetter(m *member) bool {
-	return m.soundDisk() &&
+	return m.soundDisk() && !(e.logShort() && m.peer.flags&wire.FlagCrowded != 0) &&
 		(e.diskWait() <= health.HungSync || m.peer.syncedAt > e.writer.sealedAt+health.ShakySync)
 }
 
@@ -65,5 +74,6 @@ func (e *Engine) diskFlags() wire.Flags {
 	return wire.FlagStalled.If(e.stalled()) |
 		wire.FlagSlow.If(e.slow() || e.shaky()) |
 		wire.FlagJammed.If(e.health.Jammed(e.now)) |
+		wire.FlagCrowded.If(e.logOwed() > crowdedAt) |
 		wire.FlagFull.If(e.full.Load())
 }

@@ -42,7 +42,7 @@ type fileScheduler struct {
 	// The last survey's findings, most pressing last. Each is checked again when its turn comes.
 	replays, flushes, checkpoints, closes []nominee
 	surveyAt                              time.Duration
-	// oldest is how far back in the log any group then needed it.
+	// oldest is the age of the oldest entry that was then waiting for a checkpoint.
 	oldest int64
 
 	// These many checkpoints of busy and of idle files may start now. They were last topped up at
@@ -130,15 +130,17 @@ func (e *Engine) logFilling() bool { return e.closed != nil || e.full.Load() || 
 // somebody waits for that work or a bound is near. It goes by the part of the log that the files
 // need, since the rest is kept only in case a follower should.
 func (e *Engine) Patience() float64 {
-	const fullBelow, noneAbove = 0.5, 0.8
+	const fullBelow, noneAbove = 0.4, 0.85
 	s := &e.files
 	if len(e.hurried.groups) > 0 || e.logFilling() || !e.cellBusy() ||
 		s.pressure >= e.limits.Pending*5/4 || s.footprint >= 3*e.limits.Pending {
 		return 0
 	}
-	needed := float64(s.oldest) / float64(e.limits.Log)
-	return min(max((noneAbove-needed)/(noneAbove-fullBelow), 0), 1)
+	return min(max((noneAbove-e.logOwed())/(noneAbove-fullBelow), 0), 1)
 }
+
+// logOwed returns the share of the log that is waiting for checkpoints.
+func (e *Engine) logOwed() float64 { return float64(e.files.oldest) / float64(e.limits.Log) }
 
 func (e *Engine) wantsReplay(g *group) bool {
 	return g.file.fed < g.applied && e.mayFeed(g) && (g.file.pending == 0 || !e.pressed(g))
@@ -210,13 +212,13 @@ func (e *Engine) inspect(g *group) {
 	if f.store != nil && f.store.Damaged() && !g.frozen {
 		e.damage(g, errUnreadable)
 	}
-	if g.frozen {
+	if g.owesCheckpoint() {
+		s.oldest = max(s.oldest, g.log.Age())
+	}
+	if f.working || g.frozen || e.now < f.retryAt {
 		return
 	}
 	age, idle := g.log.Age(), e.idleFor(g) > closeAfter
-	if s.oldest = max(s.oldest, age); f.working || e.now < f.retryAt {
-		return
-	}
 	if f.damaged || f.blurredTo == 0 && f.lastDelta <= g.log.Base().Index && f.fed == g.applied {
 		if idle || age > e.limits.Log/4 || e.logFilling() {
 			e.rest(g, idle)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
@@ -260,5 +262,38 @@ func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
 		s.b.crash(false)
 		s.b.boot()
 		s.until("b to catch up", func() bool { return s.status(s.b).Applied >= applied })
+	})
+}
+
+// When no node's checkpoints keep up, writes are refused while the followers can still take what
+// was accepted, and leaders stay where they are.
+func TestLogsThatAllFillOnlyRefuseWrites(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.limits.Log = 2 << 20
+		nodes := []*node{s.a, s.b, s.c}
+		for _, n := range nodes {
+			n.crash(false)
+			n.boot()
+		}
+		s.writeAtOneOf(nodes...)
+		s.run(time.Second)
+		leader := s.node(s.status(s.a).Leader)
+		term := s.status(leader).Term
+		for _, n := range nodes {
+			n.trap = failWritesToFiles
+		}
+		for s.write(leader) == nil && s.err == nil {
+			s.run(20 * time.Millisecond)
+		}
+		for range 50 {
+			s.expect(s.write(leader), multiraft.ErrOverloaded)
+			s.run(100 * time.Millisecond)
+		}
+		for _, n := range nodes {
+			stats := n.process.engine.Stats()
+			s.check(stats.LogBytes < stats.LogLimit-3*s.limits.Segment, n.name+"'s log is full")
+			s.check(s.status(n).Term == term, "the group changed hands")
+			n.trap = nil
+		}
 	})
 }

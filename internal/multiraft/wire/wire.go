@@ -52,6 +52,7 @@ const (
 	FlagSlow                       // its disk is slow, or has just been
 	FlagResting                    // its next ping is further off than usual
 	FlagJammed                     // its log has no room for entries
+	FlagCrowded                    // its checkpoints are falling behind
 )
 
 // If returns f if set is true, and otherwise no flags.
