@@ -70,3 +70,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A removed replica was destroyed while only its leader knew that the removal had committed. If the leader failed then, the other two waited for a third vote of four until it returned. A voter is now demoted first | simulator, 9 in 5,000 seeds that end just after a move | `sim.TestReplicaStaysUntilAMajorityKnowsThatItIsNotNeeded`, `sim.TestStrandedLeaderReleasesItsLearner` |
 | A leader with a full disk kept a group, and refused its writes, if the only voter that it reached was due to leave | simulator, once in 15,000 such seeds | `sim.TestFullLeaderHandsOverToAVoterThatIsToLeave` |
 | A VACUUM held six copies of its database, and took a node past its memory | the benchmark's `vacuum` | `sqlite.TestVacuumHoldsNoCopyOfTheDatabase`, `pages.TestALargeTransactionKeepsOneImageOfEachBlock` |
+| If one step of an interactive transaction was lost on its way to a leader that lived on, the rest could commit without it. A call that fails as a whole now hands back a marked baton | The independent check, at full load | `database.TestATransactionDoesNotCommitWithAStepMissing`, `TestStepLostOnItsWay` in `test/independent` |

@@ -1,12 +1,14 @@
 package database
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"hash"
+	"slices"
 )
 
 // A baton is a stream, in URL-safe base64:
@@ -14,8 +16,9 @@ import (
 //	version | varint... | (id, size, text)... | signature
 //
 // The signature also covers the group's id, so that a baton opens no other database, nor a later
-// one of the same name.
+// one of the same name. Any node may append gapMark, which can only cost the holder a transaction.
 const (
+	gapMark       = "~"
 	batonVersion  = 1
 	signatureSize = 16
 )
@@ -23,6 +26,15 @@ const (
 var batonEncoding = base64.RawURLEncoding.Strict()
 
 var errBaton = errors.New("the baton was not issued for this database; open a new stream")
+
+// MarkGap returns the baton to go on with after a call that failed as a whole. The leader may never
+// have seen that call, and must not commit the rest of a transaction without it.
+func MarkGap(baton []byte) []byte {
+	if baton == nil || bytes.HasSuffix(baton, []byte(gapMark)) {
+		return baton
+	}
+	return append(slices.Clip(baton), gapMark...)
+}
 
 type batonCodec struct {
 	key []byte
@@ -64,6 +76,7 @@ func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
 	if baton == nil {
 		return nil
 	}
+	baton, s.gap = bytes.CutSuffix(baton, []byte(gapMark))
 	b, err := batonEncoding.AppendDecode(nil, baton)
 	end := len(b) - signatureSize
 	if err != nil || end < 1 || b[0] != batonVersion ||

@@ -171,7 +171,8 @@ func TestFailure(t *testing.T) {
 		want, baton string
 		body        []byte
 	}{
-		{"X X", "b", body("b", all, `{"type":"store_sql","sql_id":1,"sql":"x"}`)},
+		{"X X", "b~", body("b", all, `{"type":"store_sql","sql_id":1,"sql":"x"}`)},
+		{"X", "b~", body("b~", all)},
 		{"X ok", "", body("b", all, closeStream)},
 		{"X", "", []byte("{")},
 	} {

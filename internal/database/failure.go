@@ -18,8 +18,8 @@ var (
 
 	errTransactionLost = &sqlite.Error{Code: hrana.CodeNotApplied,
 		Message: "the stream's transaction is no longer open: it sat idle for too long, its " +
-			"leader changed, or this baton was used before. Send ROLLBACK or close the stream, " +
-			"and start over"}
+			"leader changed, one of its calls failed, or this baton was used before. Send " +
+			"ROLLBACK or close the stream, and start over"}
 	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
 		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream"}
 
@@ -56,7 +56,7 @@ func decode(p *hrana.Pipeline, c *Call) error {
 var pipelines = sync.Pool{New: func() any { return new(hrana.Pipeline) }}
 
 // Failure returns the response that fails every request of c. It needs no state, and so works on
-// any node. The caller gets its baton back, unless the call closed the stream.
+// any node. The caller gets its baton back, marked, unless the call closed the stream.
 func Failure(c Call, code, message string) []byte {
 	p := pipelines.Get().(*hrana.Pipeline)
 	defer pipelines.Put(p)
@@ -80,5 +80,5 @@ func Failure(c Call, code, message string) []byte {
 	if closes {
 		return out.Finish(nil)
 	}
-	return out.Finish(p.Baton)
+	return out.Finish(MarkGap(p.Baton))
 }

@@ -34,6 +34,7 @@ const (
 type stream struct {
 	session     sqlite.Session
 	step        step
+	gap         bool // a call since step has failed as a whole
 	aborted     abortion
 	stored      []storedSQL // the texts point into the call
 	storedBytes int

@@ -54,6 +54,25 @@ func TestATransactionThatWaitedLongGetsLessTimeToShowLife(t *testing.T) {
 	h.expect("ok", "DELETE FROM t")
 }
 
+func TestATransactionDoesNotCommitWithAStepMissing(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a := h.client()
+	lose := func(sql string) {
+		reply := make(chan Reply, 1)
+		reply <- Reply{Body: Failure(Call{Body: body(a.baton, sql)}, "OUTCOME_UNKNOWN", "lost")}
+		a.check(reply, "OUTCOME_UNKNOWN")
+	}
+	a.expect("ok ok", "BEGIN", "INSERT INTO t VALUES (2)")
+	lose("INSERT INTO t VALUES (3)")
+	a.expect("NOT_APPLIED NOT_APPLIED", "INSERT INTO t VALUES (4)", "COMMIT")
+	h.expect("ok 1,5", "INSERT INTO t VALUES (5)", all) // nobody waits for it to time out
+	a.expect("ok", "ROLLBACK")
+
+	lose(all) // outside a transaction there is nothing to lose
+	a.expect("ok ok", "BEGIN", "INSERT INTO t VALUES (6)")
+	a.expect("ok 1,5,6", "COMMIT", all)
+}
+
 func TestConcurrentTransactionsAreSerial(t *testing.T) {
 	h := withTable(t, Options{TransactionTimeout: time.Hour})
 	var clients sync.WaitGroup

@@ -74,10 +74,13 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		t.answer(j, Reply{Status: BadRequest, Message: err.Error()})
 		return
 	}
-	// A transaction was admitted when it began. Refusing it now would only prolong it.
 	if t.txn != nil && t.txn.step == x.stream.step {
-		t.write(x, j, nil)
-		return
+		if !x.stream.gap {
+			// A transaction was admitted when it began. Refusing it now would only prolong it.
+			t.write(x, j, nil)
+			return
+		}
+		t.disconnect() // the call then finds its transaction lost
 	}
 	if r := t.unpark(x.stream.step); r != nil {
 		r.start(j)

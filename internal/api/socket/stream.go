@@ -157,6 +157,7 @@ func (s *stream) ask(jobs []*job) ([]hrana.RawAnswer, gate.Hold) {
 	body, requests := s.pipeline(jobs)
 	response := s.do(body)
 	if response.Problem != nil {
+		s.baton = database.MarkGap(s.baton)
 		return all(refusal(response.Problem))
 	}
 	baton, results, err := hrana.SplitResponse(response.Body)
