@@ -43,6 +43,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [little-memory.md](little-memory.md): data that does not fit the page cache.
 - [vacuum.md](vacuum.md): the copies that a VACUUM held, and which could go.
 - [posting-cost.md](posting-cost.md): what one write costs its leader.
+- [cold-memory.md](cold-memory.md): prefetching, and one copy of each page.
 - [timer-slack.md](timer-slack.md): the Go runtime's monitor thread on one CPU.
 - [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
 

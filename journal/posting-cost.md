@@ -30,3 +30,5 @@ database's next turn. That is why a larger cache is slower.
 diffs from there, and kept patches rather than images, would touch half as much memory. The functions
 that it would remove add up to about 16 µs, and it would add reads from the file. It is the one large
 gain left in sight, and a rewrite of the head.
+
+[cold-memory.md](cold-memory.md) goes on from here, and reverses the choice about the cache between turns.

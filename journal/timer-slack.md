@@ -38,3 +38,7 @@ Each waking also costs the thread that it interrupts, and in a virtual machine t
 The price is that the monitor is also what takes a Go processor from a thread that waits in a system call. With
 two processors, the log's sync and a file's would have left the CPU idle for up to 4 ms. So the calls that are
 known to wait give their processor up themselves (`internal/disk/wait_linux.go`).
+
+In alternating runs at 15,000/s a write cost 207 and 211 µs with 250 µs of slack, 204 with 1 ms, and 194 and 184 with 2 ms.
+p50 was 29 to 30 ms in all, and a lone client's 0.4 ms with 2 ms. Beside long reports, index builds and a killed node, one run
+each, p99 was 81, 80 and 56 ms with 2 ms, and 79, 75 and 69 with 250 µs. The data was in memory.
