@@ -121,7 +121,7 @@ func (e *Engine) scheduleRecoveries() {
 	}
 	e.earn(&q.pace, e.pullRate(), e.counters.usage)
 	for _, p := range e.peers.list {
-		e.earn(&p.supplier.pace, supplyFloor, p.usage)
+		e.earn(&p.supplier.pace, supplyBase, p.usage)
 	}
 	for _, r := range slices.Clone(q.running) {
 		switch {

@@ -48,8 +48,7 @@ func (m *Meter) Add(now time.Duration, events float64) {
 }
 
 const (
-	// A pace rises by its floor every paceRise, up to maxPace times it, and falls in paceFall.
-	maxPace            = 2.5
+	// A pace rises by its base in paceRise, and falls by as much in paceFall.
 	paceRise, paceFall = 500 * time.Millisecond, 200 * time.Millisecond
 	// paceBurst is how much unused time a pace can save up.
 	paceBurst = 50 * time.Millisecond
@@ -58,22 +57,18 @@ const (
 // A Pace hands out bytes. Work may start while there is credit, and is paid for once its size is
 // known.
 type Pace struct {
-	// extra is the multiple of the floor that is allowed on top of it.
+	// extra is the multiple of the base that is allowed on top of it. It may be negative.
 	extra  float64
 	credit int64
 	at     time.Duration
 }
 
-// Earn adds credit for the time since the last call: floor bytes a second, and more while there is
-// CPU to spare. Unless limited is set, every debt is forgiven.
-func (p *Pace) Earn(now time.Duration, floor float64, spare, limited bool) {
+// Earn adds credit for the time since the last call, at a rate that moves from base bytes a second
+// towards aim times that. Unless limited is set, every debt is forgiven.
+func (p *Pace) Earn(now time.Duration, base, aim float64, limited bool) {
 	elapsed := min(now-p.at, time.Second).Seconds()
-	if spare {
-		p.extra = min(p.extra+elapsed/paceRise.Seconds(), maxPace-1)
-	} else {
-		p.extra = max(p.extra-elapsed/paceFall.Seconds(), 0)
-	}
-	rate := floor * (1 + p.extra)
+	p.extra = min(max(aim-1, p.extra-elapsed/paceFall.Seconds()), p.extra+elapsed/paceRise.Seconds())
+	rate := base * (1 + p.extra)
 	burst := 1 + int64(rate*paceBurst.Seconds())
 	p.credit, p.at = min(p.credit+int64(rate*elapsed), burst), now
 	if !limited {

@@ -20,27 +20,27 @@ func TestMeterSettlesAndForgets(t *testing.T) {
 }
 
 func TestPace(t *testing.T) {
-	const floor, piece = 1 << 20, 4096
+	const base, piece = 1 << 20, 4096
 	var p Pace
 	var now time.Duration
 	// spend takes all that the pace gives for a minute, and returns the bytes a second.
-	spend := func(spare bool) (bytes float64) {
+	spend := func(aim float64) (bytes float64) {
 		for end := now + time.Minute; now < end; now += time.Millisecond {
-			for p.Earn(now, floor, spare, true); p.HasCredit(); bytes += piece {
+			for p.Earn(now, base, aim, true); p.HasCredit(); bytes += piece {
 				p.Pay(piece)
 			}
 		}
 		return bytes / 60
 	}
-	if got := spend(true); !near(got, maxPace*floor) {
+	if got := spend(2.5); !near(got, 2.5*base) {
 		t.Errorf("with CPU to spare: %v", got)
 	}
 	now += time.Hour // which cannot be saved up
-	if got := spend(false); !near(got, floor) {
+	if got := spend(0.5); !near(got, base/2) {
 		t.Errorf("without: %v", got)
 	}
-	p.Pay(100 * floor)
-	if p.Earn(now, floor, false, false); !p.HasCredit() {
+	p.Pay(100 * base)
+	if p.Earn(now, base, 1, false); !p.HasCredit() {
 		t.Error("a pace without limit holds work back")
 	}
 }
