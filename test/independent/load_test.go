@@ -122,7 +122,8 @@ func (l *load) start() {
 	})
 	l.every(80*time.Millisecond, func() { l.running.Go(l.names.step) })
 	for i := range 6 {
-		l.running.Go(func() { l.runTwins(i, i%2 == 0, 100*time.Millisecond, l.goesOn) })
+		few := []repertoire{fewTexts, anySQL}[i%2]
+		l.running.Go(func() { l.runTwins(i, few, 100*time.Millisecond, l.goesOn) })
 	}
 	l.rush.start()
 }

@@ -7,11 +7,12 @@ import (
 	"strings"
 )
 
-// In these texts # stands for a twin's prefix, so that twins share a database and no table.
+// In these texts # stands for a twin's prefix, so that twins share a database and no table. Rowids
+// are all declared, or one twin's VACUUM could change another's.
 const twinSchema = `
 	CREATE TABLE #p (id INTEGER PRIMARY KEY, u UNIQUE, n NOT NULL DEFAULT 0 CHECK (n < 18));
 	CREATE TABLE #c (id INTEGER PRIMARY KEY AUTOINCREMENT, p REFERENCES #p ON DELETE CASCADE, v);
-	CREATE TABLE #d (p REFERENCES #p DEFERRABLE INITIALLY DEFERRED, v);
+	CREATE TABLE #d (id INTEGER PRIMARY KEY, p REFERENCES #p DEFERRABLE INITIALLY DEFERRED, v);
 	CREATE TABLE #w (k PRIMARY KEY, v) WITHOUT ROWID;
 	CREATE TABLE #r (id INTEGER PRIMARY KEY ON CONFLICT ROLLBACK, v UNIQUE ON CONFLICT FAIL);
 	CREATE TABLE #s (id INTEGER PRIMARY KEY, i INTEGER, t TEXT) STRICT;
@@ -48,7 +49,7 @@ var (
 		"UPDATE #c SET v = ?v WHERE p = ?k",
 		"UPDATE #c SET v = printf('%.*c', 900 * ?k, 'x') WHERE id = (SELECT max(id) FROM #c)",
 		"DELETE FROM #c WHERE id < (SELECT max(id) - ?k FROM #c)",
-		"INSERT INTO #d VALUES (?k, ?v)",
+		"INSERT INTO #d (p, v) VALUES (?k, ?v)",
 		"DELETE FROM #d WHERE p NOT IN (SELECT id FROM #p)",
 		"DELETE FROM #d",
 		"INSERT OR? INTO #w VALUES (?k, ?v)",
@@ -81,9 +82,23 @@ var (
 		"SAVEPOINT a", "SAVEPOINT b", "RELEASE a", "RELEASE b", "ROLLBACK TO a", "ROLLBACK TO b",
 		"SAVEPOINT a", "RELEASE a", "ROLLBACK TO a", "/* so */ commit transaction;",
 		"PRAGMA defer_foreign_keys = ON", "PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON",
-		"CREATE TABLE #x (a, b AS (a * 2))", "DROP TABLE #x", "ALTER TABLE #x ADD c DEFAULT 7",
+		"CREATE TABLE #x (id INTEGER PRIMARY KEY, a, b AS (a * 2))", "DROP TABLE #x", "VACUUM",
+		"ALTER TABLE #x ADD c DEFAULT 7",
 		"ALTER TABLE #x DROP c", "CREATE UNIQUE INDEX #xa ON #x (a)",
 		"INSERT OR? INTO #x (a) VALUES (?k) RETURNING *", "INSERT INTO #x (a) VALUES (?k)",
+	}
+	// These change tens of megabytes, and undo that in every way.
+	twinBulk = []string{
+		`INSERT OR REPLACE INTO #s
+			WITH n(id) AS (VALUES (100) UNION SELECT id + 1 FROM n LIMIT 8000)
+			SELECT id, ?k, printf('%.*c', 3000, char(65 + id % 26)) FROM n`,
+		"UPDATE #s SET i = i + 1, t = substr(t, 9) || printf('%08d', id + i)",
+		"UPDATE #s SET t = lower(t), i = abs(-9223372036854775807 - (id > 8000))",
+		"UPDATE OR FAIL #s SET t = upper(t), i = iif(id < 7000, i, 'text')",
+		"DELETE FROM #s WHERE id % 5 = ?k % 5",
+		"VACUUM", "VACUUM", "SAVEPOINT a", "ROLLBACK TO a", "ROLLBACK", "COMMIT", "BEGIN",
+		"SELECT count(*), sum(id * i), sum(id * unicode(t)), sum(substr(t, -8) + 0) FROM #s",
+		"PRAGMA integrity_check",
 	}
 	twinValues = []any{nil, int64(0), int64(-1), int64(7), int64(math.MinInt64), int64(1 << 53),
 		0.1, -2.5e300, 3.0, "", "12", "it's \"é\" \\ \n 💶 \u2028", []byte{0, 255, 7}}
@@ -120,13 +135,18 @@ func (a author) schema() statement {
 	return a.fill(strings.Replace(plain, " DEFERRABLE INITIALLY DEFERRED", "", 1))
 }
 
-func (a *author) narrow() {
-	for _, template := range twinWrites[:1+a.IntN(2)] {
-		a.few = append(a.few, strings.Replace(template, "OR?", "", 1))
-	}
+// A repertoire picks an author's few statements.
+type repertoire func(author) []string
+
+func anySQL(author) []string  { return nil }
+func bulkSQL(author) []string { return twinBulk }
+
+func fewTexts(a author) []string {
+	few := []string{"INSERT INTO #p VALUES (?k, ?k, ?k)"}
 	for range 6 {
-		a.few = append(a.few, strings.Replace(pick(*a, twinWrites...), "OR?", a.clause(), 1))
+		few = append(few, strings.Replace(pick(a, twinWrites...), "OR?", a.clause(), 1))
 	}
+	return few
 }
 
 func (a author) clause() string {
@@ -160,6 +180,9 @@ func (a author) statements(most int, odd bool) (steps []statement) {
 		s := a.fill(pick(a, from...))
 		s.noRows = a.IntN(8) == 0
 		steps = append(steps, s)
+		if s.sql == "VACUUM" { // which leaves a last rowid that counts the other twins' tables too
+			steps = append(steps, a.fill("INSERT INTO #a (v) VALUES (0)"))
+		}
 	}
 	return steps
 }
@@ -225,7 +248,10 @@ func (a author) sequence() request {
 func (a author) dump() []request {
 	var steps []statement
 	for _, table := range twinTables {
-		steps = append(steps, a.fill("SELECT * FROM "+table+" ORDER BY 1, 2"))
+		if table == "#s" { // whose texts may be too much for one result
+			table = "(SELECT id, i, length(t), substr(t, 1, 20), substr(t, -20) FROM #s)"
+		}
+		steps = append(steps, a.fill("SELECT * FROM "+table+" ORDER BY 1"))
 	}
 	return []request{{"batch", steps}}
 }

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,11 +31,12 @@ var twinScripts = flag.Int("scripts", 300, "how many scripts each twin runs in T
 // TestAgainstSQLite has many clients run random SQL on one database at once, so that the server
 // runs their calls together. Each must get what it would from a stock SQLite of its own.
 func TestAgainstSQLite(t *testing.T) {
-	t.Run("any SQL", func(t *testing.T) { compareWithSQLite(t, false) })
-	t.Run("few texts", func(t *testing.T) { compareWithSQLite(t, true) })
+	t.Run("any SQL", func(t *testing.T) { compareWithSQLite(t, anySQL) })
+	t.Run("few texts", func(t *testing.T) { compareWithSQLite(t, fewTexts) })
+	t.Run("bulk", compareBulk)
 }
 
-func compareWithSQLite(t *testing.T, few bool) {
+func compareWithSQLite(t *testing.T, few repertoire) {
 	cl := quietCluster(t, twinsDB)
 	limit := 4_000_000 + 20_000**twinScripts // which leaves room for the results of keyed calls
 	body := fmt.Appendf(nil, `{"max_size":%d}`, limit)
@@ -58,6 +60,27 @@ func compareWithSQLite(t *testing.T, few bool) {
 		func(c call) bool { return c.Outcome == ok }) {
 		t.Error("no script ran")
 	}
+}
+
+// compareBulk makes changes too large for a server to keep in memory, amid small ones.
+func compareBulk(t *testing.T) {
+	cl := quietCluster(t, twinsDB)
+	var done atomic.Bool
+	var small sync.WaitGroup
+	for i := range 3 {
+		small.Go(func() { cl.runTwins(1+i, fewTexts, 0, func() bool { return !done.Load() }) })
+	}
+	left := *twinScripts / 10
+	cl.runTwins(0, bulkSQL, 0, func() bool {
+		if left--; left%10 == 0 {
+			(&load{client: cl}).verify(twinsDB)
+		}
+		return left >= 0
+	})
+	done.Store(true)
+	small.Wait()
+	cl.cluster.await("a verify", func() bool { return (&load{client: cl}).verify(twinsDB) })
+	report(t, cl.rec.calls, 1, check(cl.rec.calls, nil))
 }
 
 // bully runs into the server's own limits in the midst of a transaction. That must leave nothing,
@@ -97,13 +120,11 @@ type twin struct {
 }
 
 // runTwins runs scripts while there are more. A twin that is old, or in doubt, gets a successor.
-func (cl *client) runTwins(id int, few bool, pause time.Duration, more func() bool) {
+func (cl *client) runTwins(id int, few repertoire, pause time.Duration, more func() bool) {
 	r := rand.New(rand.NewPCG(*seed, uint64(100+id)))
 	for generation := 0; more(); generation++ {
 		w := &twin{client: cl, author: author{Rand: r}}
-		if w.prefix = fmt.Sprintf("t%d_%d_", id, generation); few {
-			w.narrow()
-		}
+		w.prefix, w.few = fmt.Sprintf("t%d_%d_", id, generation), few(w.author)
 		w.path = filepath.Join(cl.cluster.dir, w.prefix+"twin")
 		sure := w.play([]request{{"schema", []statement{w.schema()}}}, false)
 		for sure && w.scripts < 500 && more() {
