@@ -15,6 +15,8 @@ const (
 	activeFor = 5 * time.Second
 	// The backlog wakes this many groups per tick, on a busy cluster and on a quiet one.
 	backlogBusy, backlogQuiet = 10, 100
+	// headStart lets the busy groups deal with a change in a peer before the quiet ones begin to.
+	headStart = 500 * time.Millisecond
 	// doubtEvery is how often a replica asks whether its group still exists.
 	doubtEvery = 5 * time.Second
 )
@@ -45,7 +47,7 @@ func (e *Engine) attend(g *group) {
 	if e.active(g) {
 		e.wake(g)
 	} else if !e.awake.has(g) {
-		e.remind(g, 0)
+		e.remind(g, headStart*time.Duration(bit(e.cellBusy())))
 	}
 }
 
