@@ -97,7 +97,8 @@ var groups = map[string][]string{
 	"none": {},
 	"faults": {"kill", "wipe", "pause", "isolate", "cut", "slow-sync", "slow-disk", "stall-disk",
 		"rolling", "kill-all"},
-	"neighbours": {"flood", "reports", "bulk", "index", "vacuum", "import", "export", "open-txn",
+	// A flood leaves the neighbour's database too large to VACUUM, so it comes after that.
+	"neighbours": {"reports", "bulk", "index", "vacuum", "import", "export", "open-txn", "flood",
 		"wakes"},
 	"quiet": {"idle", "first-write", "single", "keys"},
 }
