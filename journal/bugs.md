@@ -71,3 +71,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A leader with a full disk kept a group, and refused its writes, if the only voter that it reached was due to leave | simulator, once in 15,000 such seeds | `sim.TestFullLeaderHandsOverToAVoterThatIsToLeave` |
 | A VACUUM held six copies of its database, and took a node past its memory | the benchmark's `vacuum` | `sqlite.TestVacuumHoldsNoCopyOfTheDatabase`, `pages.TestALargeTransactionKeepsOneImageOfEachBlock` |
 | If one step of an interactive transaction was lost on its way to a leader that lived on, the rest could commit without it. A call that fails as a whole now hands back a marked baton | The independent check, at full load | `database.TestATransactionDoesNotCommitWithAStepMissing`, `TestStepLostOnItsWay` in `test/independent` |
+| A statement that ran for over three seconds was refused, not run again, if its leader changed meanwhile: the time counted as a search for a leader | `elastic.TestLifeOfADatabase` on too few CPUs; the cause is inferred | `route.TestLongCallAtADeposedLeaderIsRunAgain` |

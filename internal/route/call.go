@@ -56,6 +56,7 @@ type call struct {
 	name    string // empty if the directory is not involved
 	done    func(database.Reply)
 	arrived time.Duration
+	excused time.Duration // of its age, which a leader spent on it before being deposed
 	place   *place // nil until the name is resolved
 
 	// doubt is set once an attempt may have been applied, or may yet be. It is never cleared.
@@ -115,7 +116,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 			r.endLap(c, now)
 			return
 		}
-		c.target, c.relay = node, ""
+		c.target, c.relay, c.sent = node, "", now
 		if node == r.name {
 			r.later(c)
 			return
@@ -253,6 +254,9 @@ func (r *Router) settle(c *call, reply database.Reply) {
 	}
 	switch reply.Status {
 	case database.NotLeader:
+		if took := r.now() - c.sent; took > longRun && c.excused == 0 {
+			c.excused = took
+		}
 		c.refusal = cmp.Or(reply.Message, c.refusal)
 		r.redirect(c, reply.Leader)
 	case database.NoGroup:
@@ -315,7 +319,7 @@ func (r *Router) redirect(c *call, leader string) {
 
 func (r *Router) hasTime(c *call, now time.Duration) bool {
 	age := now - c.arrived
-	return age < patience && (!c.doubt || age < r.keyTrust)
+	return age-c.excused < patience && (!c.doubt || age < r.keyTrust)
 }
 
 // expire ends a call that may make no further attempt.

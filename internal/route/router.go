@@ -30,6 +30,9 @@ const (
 	// patience is how long a call looks for a leader. One that a live leader has taken may run for
 	// as long as the leader lets it.
 	patience = 3 * time.Second
+	// An attempt that lasts longRun was running, since no replica waits that long for an election.
+	// One such does not count against patience.
+	longRun = 2500 * time.Millisecond
 
 	// Clients' calls in flight from this node, and the bytes of their bodies. Beyond either a call
 	// is refused. Flotilla's own calls are exempt: clients' calls wait for them.

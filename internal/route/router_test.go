@@ -176,6 +176,19 @@ func TestLongCallAtALiveLeaderIsLeftToFinish(t *testing.T) {
 	})
 }
 
+func TestLongCallAtADeposedLeaderIsRunAgain(t *testing.T) {
+	for _, at := range []string{"x", "a"} {
+		simulate(t, func(w *world) {
+			w.submit(at, "db", read).is(database.OK)
+			w.change(func() { w.nodes["a"].delay = 2 * patience })
+			w.elect("c")
+			if w.submit(at, "db", write).is(database.OK); w.applied("write") != 1 {
+				w.t.Fatal("it was not applied once")
+			}
+		})
+	}
+}
+
 func TestWriteIsNotRiskedOnANodeThatHasNotAnsweredLately(t *testing.T) {
 	simulate(t, func(w *world) {
 		w.submit("x", "db", read).is(database.OK)
