@@ -57,7 +57,7 @@ type call struct {
 	done    func(database.Reply)
 	arrived time.Duration
 	excused time.Duration // of its age, which a leader spent on it before being deposed
-	place   *place // nil until the name is resolved
+	place   *place        // nil until the name is resolved
 
 	// doubt is set once an attempt may have been applied, or may yet be. It is never cleared.
 	doubt bool
