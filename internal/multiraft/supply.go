@@ -62,10 +62,13 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 }
 
 // logIsCheaper reports whether a replica that has the entries up to after should be sent the rest,
-// rather than the file.
+// rather than the file. A copy ends before any unfinished unit, so it may have nothing to bring.
 func (g *group) logIsCheaper(after uint64) bool {
-	return after+1 >= g.first() && after <= g.log.Last() && (g.file.damaged ||
-		g.log.Bytes(after+1, g.log.Last()+1) <= g.file.flushedVersion.Size+recoveryCost)
+	if after+1 < g.first() || after > g.log.Last() {
+		return false
+	}
+	return g.file.damaged || after >= g.file.whole ||
+		g.log.Bytes(after+1, g.log.Last()+1) <= g.file.flushedVersion.Size+recoveryCost
 }
 
 func (e *Engine) receivePull(g *group, p *peer, it wire.Item, request wire.Pull) {

@@ -154,3 +154,26 @@ func TestLogKeptForAPeerHurriesNothing(t *testing.T) {
 		}
 	})
 }
+
+// c lacks only the beginning of a unit, which is far larger than the file, and a needs c to end it.
+func TestFollowerThatLacksOnlyAnUnfinishedUnitIsSentTheLog(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.limits.Log, s.limits.Segment, s.limits.Piece = 8<<20, 256<<10, 64<<10
+		for _, n := range s.nodes {
+			n.crash(false)
+			n.boot()
+		}
+		s.writeAtOneOf(s.a, s.b, s.c)
+		s.makeLeader(s.a)
+		s.run(time.Second)
+		s.cut(s.c, s.nodes...)
+		before := s.status(s.a).Applied
+		s.begin(s.a, s.db, call{write: true, size: 2 << 20})
+		s.until("half of it", func() bool { return s.status(s.a).Applied > before+16 })
+		s.a.crash(false)
+		s.b.crash(false)
+		s.a.boot()
+		s.mend(s.c, s.nodes...)
+		s.writeAtOneOf(s.a, s.c)
+	})
+}
