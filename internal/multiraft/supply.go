@@ -43,7 +43,7 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 	o := wire.Offer{
 		Term: g.lead.term, Priority: wire.PriorityQuiet, Bytes: g.file.flushedVersion.Size,
 	}
-	if after := progress.Next - 1; !m.absent && !m.damaged && g.logIsCheaper(after) {
+	if after := progress.Next - 1; !m.absent && !m.damaged && e.logIsCheaper(g, after) {
 		o.Bytes = g.log.Bytes(after+1, g.log.Last()+1)
 	}
 	level := map[uint64]bool{g.replica: true}
@@ -62,13 +62,18 @@ func (e *Engine) offer(g *group, m *member, progress tracker.Progress) bool {
 }
 
 // logIsCheaper reports whether a replica that has the entries up to after should be sent the rest,
-// rather than the file. A copy ends before any unfinished unit, so it may have nothing to bring.
-func (g *group) logIsCheaper(after uint64) bool {
+// rather than the file. A file stands only for whole units: what follows them has to be sent anyway,
+// and may be all that is lacking.
+func (e *Engine) logIsCheaper(g *group, after uint64) bool {
+	f, inFile := g.file, g.applied
 	if after+1 < g.first() || after > g.log.Last() {
 		return false
 	}
-	return g.file.damaged || after >= g.file.whole ||
-		g.log.Bytes(after+1, g.log.Last()+1) <= g.file.flushedVersion.Size+recoveryCost
+	if f.fed == g.applied {
+		inFile = f.whole
+	}
+	fileCost := f.flushedVersion.Size + min(recoveryCost, e.limits.Log/16)
+	return f.damaged || inFile <= after || g.log.Bytes(after+1, inFile+1) <= fileCost
 }
 
 func (e *Engine) receivePull(g *group, p *peer, it wire.Item, request wire.Pull) {
@@ -81,7 +86,7 @@ func (e *Engine) receivePull(g *group, p *peer, it wire.Item, request wire.Pull)
 		e.supplyFile(e.supplies[at], request.Offset, answer)
 	case g.lead == nil || g.member(it.From) == nil || request.Offset != 0:
 		answer(wire.Decline{ID: request.ID})
-	case !request.NeedFile && g.logIsCheaper(request.After):
+	case !request.NeedFile && e.logIsCheaper(g, request.After):
 		e.supplyLog(g, it.From, request, answer)
 	default:
 		e.startSupply(g, it.From, request, answer)
