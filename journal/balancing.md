@@ -46,3 +46,11 @@ was 1.13 to 1.18% while nodes asked each other every 2 s, and 0.86 to 0.95% once
 every 15 s. It was 1.0% with no databases at all, so what remains is pings and the Go runtime. The
 node that runs migrations paid 0.6 to 0.8% more for reading the root twice a second; without migrations
 it now looks at its own replica's index first.
+
+## A rolling restart overshot
+
+A node that had just restarted was given 5,400 calls a second where the mean was 4,100. A group's load was an average over four
+seconds that began at zero with each new leader, so the node looked empty for seconds after it was full. And plans, which take 5 s
+to carry out, went on while the next node gave all its groups to the same place. A young average is now divided by the part of its
+memory that it has filled, which let the wait after shedding fall from 6 s to 2; and a plan ends when a node comes, goes or begins to
+stop. In the next run no node passed 4,900.

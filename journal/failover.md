@@ -114,3 +114,10 @@ woken at the moment of the fault, took a write. Every audit passed, and no node 
 
 With 1% of the peers' packets dropped for three minutes at 20,000/s there was no election. One link was twice taken for down
 for under a second. That run had no added delay, so the bar's 20 ms round trip was not measured again.
+
+## Later
+
+- **Silence is 600 ms for a busy peer**, which now pings at every tick, so that the 150 ms allowed for a ping could go. Each 100 ms also
+  queues 330 calls for the new leaders. A pause took 1,154 and 1,267 ms before, and 948 after; a cut-off 1,442 and 1,023, and 926.
+- **Sleeping groups wait half a second** before they elect, so that the busy ones have the survivors' CPU. This was not measured alone.
+- **The "second spike" of a cut-off** was not seen again once [the disk was shared better](sharing-the-disk.md). We never tied it to one cause.

@@ -40,6 +40,10 @@ behind, at up to *w*, the rate at which its log would grow. After *a* seconds aw
 51 and 103 s: suppliers finish unevenly, and once the log has moved on they must send files. The floor is now 12 MiB/s
 from each peer and 48 in all.
 
+Later, on separate machines with no CPU to spare, that floor took the suppliers to 90 to 98%, and the worst 10 s of a return to 639 ms.
+The pace now falls to three fifths of it above 82%. The next return there had 266, no worse than the time away, and was level in 32 s
+instead of 25. A quarter of the returning node's CPU went to the first touches of its heap, which that hypervisor makes dear.
+
 ## Wrong guesses
 
 - **That pacing by CPU would mend p99.** The total rate was never too high; its distribution was. Spare CPU only shortens things.

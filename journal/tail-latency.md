@@ -86,3 +86,23 @@ At 28,000/s a write costs about 150 µs: 45% is SQL on the leader, 18% files, 11
 links, and the rest Go's runtime. No function has more than 6%, and the top ones are copies and first touches of
 cold pages. The goal of 40,000/s needs 110 µs with the same headroom. The ideas that we have left are worth 1 to 6%
 each: a head that keeps patches, one SQLite transaction per turn, a flat journal, a flat table of blocks.
+
+## On a slow machine, the collector again
+
+On five separate machines where a write costs 250 µs, nearly every second with calls over 150 ms had a collection in it. Marking some
+135,000 objects took 70 to 240 ms there, every 6 to 8 s, and cost 200 to 500 slow calls when the node was 85% busy. One cluster
+switched settings every 7 or 10 s under a steady load; each figure is the mean of about 36 seconds.
+
+| Load | Setting | Calls a second over 100 ms | Over 150 ms | CPU, % |
+|---|---|---|---|---|
+| 15,000/s | **As it is** | 226 | 37 | 75 |
+| | One Go processor, for gentler marking | 2,086 | 103 | 71 |
+| | Rounds of 10 ms | 783 | 59 | 72 |
+| 16,000/s | **As it is** | 392 | 53 | 79 |
+| | Three processors; four | 362; 527 | 64; 118 | 80; 80 |
+| 18,500/s | **As it is** | 3,049 | 652 | 82 |
+| | Gathering for 28 ms at most | 1,794 | 618 | 85 |
+| | Gathering only from 75% of the CPU | 3,058 | 1,270 | 85 |
+
+Nothing paid. What would: a third of the objects are sleeping leaders' Raft state, and three fifths of what is allocated are the
+bytes of entries and of calls. A larger heap would too, but an overloaded node already reaches 1.24 GB of its 1.5.
