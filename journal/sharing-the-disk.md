@@ -49,7 +49,7 @@ bar of 10. With 45 s it came after 6.5.
 
 ## When the disk cannot keep up
 
-At 32,000 writes/s the disk, at about 400 MB/s, fell behind for good, and all five logs filled after 110 s. Followers then dropped
+At 32,000 writes/s the disk, at about 400 MB/s, fell behind for good, and the logs filled after 110 s. Followers then dropped
 entries, which made recoveries, and every leader handed over to a node as full as itself: 2,646 hand-overs, 168 elections and 7%
 refused. Now a node refuses writes when checkpoints are 15/16 of the log behind, and leaves the rest to what its leaders send. It
 hands over only to a node that is under 3/4. The simulator shows that; our one attempt to fill the logs again, at 33,000/s for two
