@@ -54,13 +54,13 @@ func (s *slack) Yield() {
 	}
 }
 
-// WriteBack runs write in its turn.
-func (s *slack) WriteBack(write func() error) error {
+// Occupy runs work in its turn.
+func (s *slack) Occupy(work func() error) error {
 	s.disk.Lock()
 	defer s.disk.Unlock()
 	s.Yield()
 	began := time.Now()
-	err := write()
+	err := work()
 	time.Sleep(min(time.Since(began)*time.Duration(s.rest.Load())/100, maxRest))
 	return err
 }

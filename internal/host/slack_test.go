@@ -19,7 +19,7 @@ func TestWriteBackIsOneSliceAtATimeBetweenRounds(t *testing.T) {
 	var wg sync.WaitGroup
 	for range 16 {
 		wg.Go(func() {
-			err := s.WriteBack(func() error {
+			err := s.Occupy(func() error {
 				if inRound.Load() || writing.Swap(true) {
 					t.Error("a slice began beside a round or another slice")
 				}

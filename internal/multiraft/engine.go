@@ -78,10 +78,11 @@ type Engine struct {
 	logger *slog.Logger
 	events []Events
 
-	dir  *datadir.Dir
-	log  *raftlog.Log
-	pool *pages.Pool
-	self identity
+	dir   *datadir.Dir
+	log   *raftlog.Log
+	pool  *pages.Pool
+	pacer pages.Pacer
+	self  identity
 
 	// now never goes back. wall may jump, and is only ever recorded.
 	now      time.Duration
@@ -336,7 +337,7 @@ func (e *Engine) Close() error {
 	// the next start slow.
 	var err error
 	if e.drained && !e.anyAway() {
-		if err = e.log.Shrink(); errors.Is(err, syscall.ENOSPC) {
+		if err = e.log.Shrink(e.pacer.Occupy); errors.Is(err, syscall.ENOSPC) {
 			err = nil
 		}
 	}

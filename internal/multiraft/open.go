@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -36,6 +37,7 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	e := &Engine{
 		name: o.Name, env: env, fs: o.FS, rand: o.Rand, logger: o.Logger, wall: wall,
 		dir:      datadir.New(o.FS),
+		pacer:    cmp.Or[pages.Pacer](o.Pacer, pages.FlatOut{}),
 		pool:     pages.NewPool(o.FS, pages.Options{Pacer: o.Pacer}),
 		groups:   map[uint64]*group{},
 		founding: map[uint64]bool{},

@@ -31,14 +31,18 @@ type Options struct {
 type Pacer interface {
 	// Yield is called every few microseconds of a flush.
 	Yield()
-	// WriteBack runs write, which hands the disk one slice of a sync and waits for it.
-	WriteBack(write func() error) error
+	// Occupy runs work that keeps the disk busy for a moment, such as one slice of a sync.
+	Occupy(work func() error) error
 }
 
-type flatOut struct{}
+// FlatOut is the Pacer that holds nothing up.
+type FlatOut struct{}
 
-func (flatOut) Yield()                             {}
-func (flatOut) WriteBack(write func() error) error { return write() }
+// Yield implements Pacer.
+func (FlatOut) Yield() {}
+
+// Occupy implements Pacer.
+func (FlatOut) Occupy(work func() error) error { return work() }
 
 // A Pool holds what a node's stores share: descriptors and memory. It is safe for concurrent use.
 type Pool struct {
@@ -59,7 +63,7 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	o.MaxSavedBytes = cmp.Or(o.MaxSavedBytes, 256<<20)
 	o.MaxOldImages = cmp.Or(o.MaxOldImages, 4096)
 	if o.Pacer == nil {
-		o.Pacer = flatOut{}
+		o.Pacer = FlatOut{}
 	}
 	return &Pool{fs: fs, options: o}
 }

@@ -18,7 +18,7 @@ func (p *Pool) sync(f disk.File, changed iter.Seq[int64]) error {
 	slice := func() error { return f.WriteBack(first*blockSize, (end-first)*blockSize) }
 	for no := range changed {
 		if blocks == sliceBlocks || writes == sliceWrites && no != end {
-			if err := p.options.Pacer.WriteBack(slice); err != nil {
+			if err := p.options.Pacer.Occupy(slice); err != nil {
 				return err
 			}
 			writes, blocks = 0, 0

@@ -89,15 +89,16 @@ func (l *Log) Close() error {
 }
 
 // Shrink frees all that the streams' bases allow, so that the next Open has little to read. Like
-// Close, it does its own I/O. Every Batch must be Done and every Chore finished.
-func (l *Log) Shrink() error {
+// Close, it does its own I/O. Every Batch must be Done and every Chore finished. Each file
+// is deleted through inTurn, since a disk may do nothing else while it discards one.
+func (l *Log) Shrink(inTurn func(work func() error) error) error {
 	l.trim(0, math.MaxInt)
 	if err := l.flush(); err != nil {
 		return err
 	}
 	files := l.segments
 	for files.first.Load()+files.size <= l.trimmed {
-		if err := files.freeOldest(0); err != nil {
+		if err := inTurn(func() error { return files.freeOldest(0) }); err != nil {
 			return err
 		}
 	}

@@ -304,7 +304,14 @@ func TestShrinkLeavesOnlyWhatIsNeeded(t *testing.T) {
 		round(l, 1<<30)
 	}
 	s.SetBase(Base{Index: 99, Term: 1})
-	check(l.Shrink())
+	check(l.Shrink(func(work func() error) error {
+		before := l.DiskSize()
+		err := work()
+		if freed := before - l.DiskSize(); freed != tiny.SegmentSize {
+			t.Errorf("one turn freed %d bytes", freed)
+		}
+		return err
+	}))
 	check(l.Close())
 	l = must(Open(mem, "log", tiny))
 	if files := l.DiskSize() / tiny.SegmentSize; files > reserveSegments+4 {
