@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +103,13 @@ var nameModel = porcupine.Model{
 	},
 }
 
+// implies reports whether both calls got 404, and inner ran within outer. Wherever inner fits in an
+// order, outer fits beside it. Left in, dozens of such calls would make the search endless.
+func implies(inner, outer call) bool {
+	return inner.Code == "NOT_FOUND" && outer.Code == "NOT_FOUND" &&
+		outer.Start < inner.Start && inner.End < outer.End
+}
+
 func checkName(name string, calls []call) []string {
 	var history []porcupine.Operation
 	end := func(c call) time.Duration {
@@ -113,6 +121,9 @@ func checkName(name string, calls []call) []string {
 	for i, c := range calls {
 		informs := c.Outcome == ok || c.Code == "NOT_FOUND" || c.Code == "ALREADY_EXISTS"
 		if !informs && (c.Outcome == refused || c.Kind == "look") {
+			continue
+		}
+		if slices.ContainsFunc(calls, func(d call) bool { return implies(d, c) }) {
 			continue
 		}
 		in := nameCall{call: c}
