@@ -95,6 +95,11 @@ Earlier fixes had each spread the news of a removal in one more case. The demoti
 majority has on disk that its vote no longer counts. Three regression tests that had been seeds became scenarios.
 `TestFollowerStopsVouchingForARemovedLeader` is still a seed, and no longer takes the course that found its bug.
 
+Seeds 1 to 100,000 ran clean at aa1fadb (614 simulated hours). Of 39,088 fresh ones there, seed 1799100850456384 failed: a group
+without a majority filled a node's log with one unfinished write, and another group that needed that node took none. That stall
+is [a known limit](../docs/guarantees.md#where-progress-can-stall) and is **not mended**. The checker now recognises it, only where a
+write can be larger than the log.
+
 Run with seeds 0 to 99 in place of their own ten, four other scenarios failed in 1 to 4% of runs on unchanged code, for example
 because a vote was split. We did not look into why. Any change to the engine can trip them.
 

@@ -113,12 +113,38 @@ func (w *world) moveAwayFrom(dead *node, db *database) {
 }
 
 func (w *world) awaitWrite(db *database) {
-	written := false
+	written, end := false, w.now+patience
 	w.insist(db.name+" takes no write", func() {
 		w.request(db, call{write: true, size: 1, done: func(err error) {
 			written = written || err == nil
 		}})
-	}, func() bool { return written })
+	}, func() bool { return written || w.now >= end && w.isBlockedByLostGroup(db) })
+}
+
+// isBlockedByLostGroup recognises the stall that docs/guarantees.md admits. Writes can be larger
+// than the log, and one of db's nodes is over its limit while it holds another group that has lost
+// data and has no majority.
+func (w *world) isBlockedByLostGroup(db *database) bool {
+	blocked := int64(w.fileSize) > w.limits.Log && slices.ContainsFunc(w.nodes, func(n *node) bool {
+		if _, held := n.status(db); !held || n.process.engine.Stats().LogBytes <= w.limits.Log {
+			return false
+		}
+		up := append(n.process.engine.PeersUp(), n.name)
+		return w.any(func(other *database) bool {
+			s, held := n.status(other)
+			heard := 0
+			for _, m := range s.Config.Members {
+				if !m.Learner && slices.Contains(up, m.Node) && !slices.Contains(s.Lost, m.Node) {
+					heard++
+				}
+			}
+			return held && other != db && other.hurt && heard <= s.Config.Voters()/2
+		})
+	})
+	if blocked {
+		w.mark("blocked by a group without a majority")
+	}
+	return blocked
 }
 
 // placed reports whether the database has a sound voter on every node that should have one.
