@@ -23,6 +23,12 @@ const (
 	signatureSize = 16
 )
 
+// The flags of a session.
+const (
+	noForeignKeys = 1 << iota
+	deferForeignKeys
+)
+
 var batonEncoding = base64.RawURLEncoding.Strict()
 
 var errBaton = errors.New("the baton was not issued for this database; open a new stream")
@@ -52,13 +58,16 @@ func (c *batonCodec) sign(payload []byte, group uint64) []byte {
 }
 
 func (c *batonCodec) encode(s *stream, group uint64) []byte {
-	var noForeignKeys int64
+	var flags int64
 	if s.session.NoForeignKeys {
-		noForeignKeys = 1
+		flags |= noForeignKeys
+	}
+	if s.session.DeferForeignKeys {
+		flags |= deferForeignKeys
 	}
 	b := append(make([]byte, 0, 64+s.storedBytes), batonVersion)
 	for _, n := range [...]int64{
-		s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges, noForeignKeys,
+		s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges, flags,
 		int64(s.step.txn), int64(s.step.number), int64(s.aborted),
 	} {
 		b = binary.AppendVarint(b, n)
@@ -91,7 +100,9 @@ func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
 		return n
 	}
 	s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges = next(), next(), next()
-	s.session.NoForeignKeys = next() != 0
+	flags := next()
+	s.session.NoForeignKeys = flags&noForeignKeys != 0
+	s.session.DeferForeignKeys = flags&deferForeignKeys != 0
 	s.step, s.aborted = step{txn: uint64(next()), number: uint64(next())}, abortion(next())
 	for valid && len(b) > 0 {
 		id, size := next(), next()

@@ -137,6 +137,19 @@ func TestForeignKeyFlagsDoNotLeak(t *testing.T) {
 	}
 }
 
+func TestDeferredForeignKeysLastUntilTheStreamsNextTransactionEnds(t *testing.T) {
+	h := withTable(t, Options{})
+	const orphan = "INSERT INTO child VALUES (99)"
+	h.expect("ok", "CREATE TABLE child(a REFERENCES t(a))")
+	a := h.client()
+	a.expect("ok", "PRAGMA defer_foreign_keys = on")
+	h.expect("ok SQLITE_CONSTRAINT ok", "BEGIN", orphan, closeStream)
+	a.expect("1", "PRAGMA defer_foreign_keys")
+	a.expect("ok", "BEGIN")
+	a.expect("ok SQLITE_CONSTRAINT ok", orphan, "COMMIT", "ROLLBACK")
+	a.expect("ok SQLITE_CONSTRAINT ok", "BEGIN", orphan, "ROLLBACK")
+}
+
 func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 	h := withTable(t, Options{})
 	a := h.client()

@@ -219,6 +219,8 @@ type Session struct {
 	Changes         int64
 	TotalChanges    int64
 	NoForeignKeys   bool
+	// DeferForeignKeys is for the next transaction. Once that has begun, the connection keeps it.
+	DeferForeignKeys bool
 }
 
 // Enter makes s the connection's session.
@@ -228,6 +230,10 @@ func (c *Conn) Enter(s Session) {
 	c.c.total_changes = C.int64_t(s.TotalChanges)
 	if c.foreignKeys == s.NoForeignKeys {
 		c.foreignKeys = C.fl_foreign_keys(c.c, cBool(!s.NoForeignKeys)) != 0
+	}
+	if s.DeferForeignKeys {
+		c.fault = cmp.Or(c.fault, c.configureWith("PRAGMA defer_foreign_keys = ON"))
+		c.pragmaSeen = true
 	}
 }
 
@@ -244,9 +250,14 @@ func (c *Conn) Leave() Session {
 	}
 	// This flag lasts until the next transaction ends, which could be another session's.
 	if c.pragmaSeen && c.Autocommit() {
-		if err := c.configureWith("PRAGMA defer_foreign_keys = OFF"); err != nil && c.fault == nil {
-			c.fault = err
+		c.StartClock(0)
+		err := c.Query("PRAGMA defer_foreign_keys", nil, func(row *Stmt) {
+			s.DeferForeignKeys = row.Column(0).Int != 0
+		})
+		if s.DeferForeignKeys {
+			err = c.configureWith("PRAGMA defer_foreign_keys = OFF")
 		}
+		c.fault = cmp.Or(c.fault, err)
 	}
 	c.pragmaSeen = false
 	return s
