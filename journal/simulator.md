@@ -97,8 +97,9 @@ majority has on disk that its vote no longer counts. Three regression tests that
 
 Seeds 1 to 100,000 ran clean at aa1fadb (614 simulated hours). Of 39,088 fresh ones there, seed 1799100850456384 failed: a group
 without a majority filled a node's log with one unfinished write, and another group that needed that node took none. That stall
-is [a known limit](../docs/guarantees.md#where-progress-can-stall) and is **not mended**. The checker now recognises it, only where a
-write can be larger than the log.
+is [a known limit](../docs/guarantees.md#where-progress-can-stall) and is **not mended**. For a while the checker excused it, and likewise
+a log that such a write keeps over its limit (seed 3001881 at the time); the 100,000 ran with the second excuse. Both were taken out
+again: a documented stall is still a stall, and a long run should go on finding it until it is mended.
 
 Run with seeds 0 to 99 in place of their own ten, four other scenarios failed in 1 to 4% of runs on unchanged code, for example
 because a vote was split. We did not look into why. Any change to the engine can trip them.

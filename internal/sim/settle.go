@@ -113,38 +113,12 @@ func (w *world) moveAwayFrom(dead *node, db *database) {
 }
 
 func (w *world) awaitWrite(db *database) {
-	written, end := false, w.now+patience
+	written := false
 	w.insist(db.name+" takes no write", func() {
 		w.request(db, call{write: true, size: 1, done: func(err error) {
 			written = written || err == nil
 		}})
-	}, func() bool { return written || w.now >= end && w.isBlockedByLostGroup(db) })
-}
-
-// isBlockedByLostGroup recognises the stall that docs/guarantees.md admits. Writes can be larger
-// than the log, and one of db's nodes is over its limit while it holds another group that has lost
-// data and has no majority.
-func (w *world) isBlockedByLostGroup(db *database) bool {
-	blocked := int64(w.fileSize) > w.limits.Log && slices.ContainsFunc(w.nodes, func(n *node) bool {
-		if _, held := n.status(db); !held || n.process.engine.Stats().LogBytes <= w.limits.Log {
-			return false
-		}
-		up := append(n.process.engine.PeersUp(), n.name)
-		return w.any(func(other *database) bool {
-			s, held := n.status(other)
-			heard := 0
-			for _, m := range s.Config.Members {
-				if !m.Learner && slices.Contains(up, m.Node) && !slices.Contains(s.Lost, m.Node) {
-					heard++
-				}
-			}
-			return held && other != db && other.hurt && heard <= s.Config.Voters()/2
-		})
-	})
-	if blocked {
-		w.mark("blocked by a group without a majority")
-	}
-	return blocked
+	}, func() bool { return written })
 }
 
 // placed reports whether the database has a sound voter on every node that should have one.
@@ -201,7 +175,7 @@ func (w *world) awaitSilence() {
 	w.eventually("a removed replica stays", func() bool { return !w.sweep(w.databases) })
 	w.eventually("a log stays over its limit", func() bool {
 		return !slices.ContainsFunc(w.nodes, func(n *node) bool {
-			return n.process == nil || n.process.engine.Stats().LogBytes > n.logAllowance()
+			return n.process == nil || n.process.engine.Stats().LogBytes > w.limits.Log
 		})
 	})
 	if w.anyDoomed() { // it may never fall silent
@@ -231,18 +205,6 @@ func (w *world) awaitSilence() {
 		return w.now-since >= time.Second
 	})
 	w.mark("cluster fell silent")
-}
-
-// logAllowance is the log's limit. Where one write can be larger than that, a doomed group adds the
-// one that it can neither finish nor forget, as docs/guarantees.md says.
-func (n *node) logAllowance() int64 {
-	allowance, largest := n.w.limits.Log, int64(n.w.fileSize)
-	for _, db := range n.w.databases {
-		if _, held := n.status(db); held && db.doomed && largest > n.w.limits.Log {
-			allowance += largest
-		}
-	}
-	return allowance
 }
 
 // inspectFiles stops every node, and looks at the disks as an outsider would.
