@@ -4,13 +4,15 @@ Every run on more than one machine, the failed ones too. The latest come first.
 
 | Bar | Measured | |
 |---|---|---|
-| Power losses under load lose nothing | 24 losses, 9 of all five machines; the audit passed | met |
+| Power losses under load lose nothing | twice 24 losses, 9 of all five machines; both audits passed | met |
 | No election with 20 ms round trips and 1% loss | none in 10 minutes at 10,000/s | met |
-| 15,000/s for 10 minutes, p99 under 150 ms | 9.9% refused, and the audit did not finish; earlier, on faster machines, 168 ms | **missed** |
-| Killed at 15,000/s: writes again within 500 ms | 599 to 830 ms (at 10,000/s, 269 to 439) | **missed** |
-| Silent at 15,000/s: within 1.5 s | 1.3 to 2.3 s (at 10,000/s, 1.2 to 1.7) | **missed** |
-| p99 holds while the node is away, and when it returns | never at 15,000/s | **missed** |
-| The node is level within 60 s; memory and log stay in bounds | at most 30 s, 1,125 MB, and 2,880 of 4,096 MiB | met |
+| 15,000/s for 10 minutes, p99 under 150 ms | 129, 104 and 109 ms, and no election; at 2.7 times the size, only older commits ran, and missed | met at scale 1 |
+| Killed: writes again within 500 ms | 421, 605 and 287 ms at 15,000/s; 658, 734 and 399 at 12,000/s | **missed** in 3 of 6 |
+| Silent: within 1.5 s | 0.97 to 1.57 s at 15,000/s; 0.87 to 1.56 at 12,000/s | **missed** in 2 of 18 |
+| A sleeping database then takes its first write within 500 ms | 124 to 762 ms | **missed** in 2 of 24 |
+| p99 holds while the node is away, and when it returns | in 2 of 12 faults at 15,000/s, and 3 of 12 at 12,000/s; in no kill | **missed** |
+| The node is ready within 5 s, and level within 60 s | at most 4.3 s, and 39 s after that | met |
+| Memory and log stay in bounds | at most 1,121 MB, and 2,816 of 4,096 MiB | met |
 | 100 machines: 80% of the rate per node of five | 2,000 against 2,500, in steps of 500 | just met |
 | 1,000 machines | asked for twice, and not to be had; a run on 300 has no figure | **not run** |
 
@@ -21,69 +23,73 @@ Rates here are lower and less steady than on one machine. Security was off.
 
 ## Month end on five machines
 
-Six sets ran side by side, each of five servers and a generator of four cores, with 6,000 databases.
+Commit aa1fadb. Four sets ran side by side, each of five servers and a generator of four cores, with 6,000
+databases at scale 1 (8,250 MB of rows). **Interrupts were moved to the other core**, as on one machine they are
+off the nodes' CPUs; that of one disk queue could not be moved. Every audit passed, and no node crashed or hung.
 
-**These machines had no slack at 15,000/s.** A write cost 235 to 290 µs, against 203 on those of the
-earlier runs, and the cost drifted upwards for half an hour. With no fault the node's core was 78 to 98%
-busy, 63 to 84% of it in the node, so four could not do the work of five. Little was stolen by the host
-(0 to 2%) or spent waiting for the disk (1 to 3%). The slowness is not the newer code's: the older
-4f32309, run between the other two on the same machines, was no better. p99 in ms, at scale 1:
+### Ten minutes at 15,000/s
 
-| Set | ca29791, 30 s | 4f32309, 40 s | aa676e7, 40 s | aa676e7 at 10,000/s, 20 s |
-|---|---|---|---|---|
-| A | 152 | 410 (0.9% refused) | 412 (0.9%) | 71 |
-| B | 132 | infinite (8.9%) | infinite (3.2%) | 167 |
-| C | 171 | infinite (12%) | infinite (1.3%) | 109 |
+On fresh data, after a warm-up of 30 s. There was no election, and no node took another for down.
 
-Why the cores slowed is not known. The sets may have shared hosts with each other.
+| Set | p50, p99 ms | Worst 10 s (windows over 150 ms, of 591) | Refused | µs a write | Node's core: busy, stolen | Memory, log MB |
+|---|---|---|---|---|---|---|
+| A | 58, **129** | 453 (116) | 0.05% | 257 | 76 to 84%, up to 1.2% | 1,044, 1,108 |
+| B | 54, **104** | 253 (16) | 0.01% | 244 | 71 to 80%, up to 1.3% | 1,078, 1,093 |
+| C | 50, **109** | 234 (54) | 0.03% | 237 | 69 to 78%, up to 2.9% | 1,043, 1,108 |
 
-### Ten minutes
-
-The databases were at scale 2.7 (22,181 MB of rows): 15 GB a node, twice its memory. That left 8 GB of
-each disk free, of which the log may take another 2.5, so somewhat more would have fitted.
-
-| Commit | Rate | p50, p99 ms | Refused | µs a write | Syncs/s | Memory, log MB | Audit |
-|---|---|---|---|---|---|---|---|
-| ca29791 | 15,000 | 75, infinite | 9.9% | 289 | 163 | 1,086, 1,393 | **failed**: no figure |
-| 9d3a3ae, the same data | 10,000 | 53, **200** | 0.3% | 378 | 176 | 1,037, 995 | passed |
-| a0396ec, earlier machines | 15,000 | 36, **168** | 0.2% | 203 | 172 | 1,093, 1,388 | passed |
-
-The first audit found no discrepancy in 5,999 databases, but could not check the second largest: one of its
-statements ran past the server's time limit. Its only unbounded statement summed all seeded lines at once,
-and now sums them in parts. The next audit found that firm's books right, but it could not know which of the
-first run's postings had been acknowledged. No rate was shown to hold for ten minutes on these machines.
+The warm-ups, which begin with sleeping databases, had a p99 of 250, 124 and 144 ms.
 
 ### Faults
 
-By `--phases outage` at scale 1, each for 30 s, once on each of the sets A, B and C. Times are to the moment
-when the last busy database that the node led took a write, in ms. All six audits passed (44 million
-postings).
+By `--phases outage`, after a warm-up of 30 s. The same node of each set suffered each fault in turn, for 30 s:
+first at 15,000/s, and then on the same data at 12,000/s. *Powered off* is cut off, killed, and later reconnected
+and started. A cell gives the sets A, B and C, in ms unless it says otherwise, and what misses its bar is bold.
+The six audits covered 36 million postings.
 
-| The node is | Bar | ca29791, 15,000/s | aa676e7, 15,000/s | aa676e7, 10,000/s |
+![A node of set A is killed at 15,000/s, and returns](../docs/plots/separate.svg)
+
+| At 15,000/s | Killed | Frozen | Cut off | Powered off |
 |---|---|---|---|---|
-| killed | 500 | **734, 616, 614** | **717, 599, 830** | 301, 439, 269 |
-| frozen | 1,500 | 1,368, 1,271, 1,339 | 1,315, **1,605**, 1,398 | 1,185, **1,671, 1,630** |
-| cut off | 1,500 | **1,543**, 1,259, **2,149** | **2,293, 2,092, 1,510** | 1,258, **1,747**, 1,321 |
-| First write to a sleeping one, from 3 s on | 500 | 194 to 315 | 207 to **518** | 109 to 401 |
-| Level after the return, s | 60 | 19 to 30 | 17 to 30 | 2 to 17 |
-| Leaders within 10% of even, s | | 23 to 52 | 22 to 47 | 18 to 56 |
-| Refused, over the whole phase | | 0.2 to 11% | 0.6 to 15% | 0.02 to 1.1% |
+| Its busy databases have all taken a write | 421, **605**, 287 | 971, 1,005, 1,488 | 1,162, 1,383, 1,144 | 1,407, **1,569**, 1,127 |
+| Sleeping ones, woken at once | 352, 471, 350 | 894, 935, **1,524** | 1,018, **1,509**, 1,072 | 1,071, 928, 1,052 |
+| Sleeping ones, woken from 3 s on | 304, 191, 312 | 208, 380, 232 | **762**, 363, 220 | 168, **575**, 221 |
+| p99 while away, worst 10 s | **186, 406, 159** | 134, **245, 158** | **infinite, infinite**, 130 | **232, 303**, 143 |
+| p99 on its return, worst 10 s | **385, 203, 244** | **293, 212, 239** | **179, infinite**, 139 | **infinite, 261**, 142 |
+| Ready, s | 4.3, 3.5, 2.8 | | | 3.6, 3.5, 2.3 |
+| Level, s | 34, 35, 26 | 30, 31, 26 | 29, 26, 31 | 34, 39, 30 |
+| Leaders within 10% of even, s | 36, 38, 30 | 33, 35, 29 | 31, 30, 32 | 38, 43, 34 |
+| Refused over the phase, % | 0.10, 0.06, 0.02 | 0.26, 0.08, 0.05 | 0.17, 0.35, 0 | 0.46, 0.08, 0 |
 
-- **p99 did not hold at 15,000/s in any of the 18.** At 10,000/s it held while the node was away in two of
-  the three kills (worst 10 s: 111 and 130 ms), not in the silent cases, and never throughout a return
-  (the best: 160 ms).
-- A killed node answered again 3 to 6 s after the 30 s were up, which includes sending the command to start
-  it. So the bar of 5 s was not shown to be met every time.
-- The limit on the log was 4 GiB, by `flotilla_log_limit_bytes`. Its files reached 2,880 MiB.
+| At 12,000/s | Killed | Frozen | Cut off | Powered off |
+|---|---|---|---|---|
+| Its busy databases have all taken a write | **658, 734**, 399 | 1,206, **1,564**, 869 | 1,368, 1,204, 1,044 | 1,375, 1,112, 1,254 |
+| Sleeping ones, woken at once | **650, 757**, 373 | 1,004, 1,161, 933 | 988, 861, 1,031 | 1,114, 862, 1,317 |
+| Sleeping ones, woken from 3 s on | 224, 153, 124 | 232, 220, 174 | 167, 180, 178 | 150, 144, 258 |
+| p99 while away, worst 10 s | **155, 182**, 91 | 134, **158**, 133 | 130, **168**, 116 | 141, **222**, 142 |
+| p99 on its return, worst 10 s | **200, 260, 153** | **170, 239**, 133 | 136, **171**, 144 | **175, 214, 175** |
+| Ready, s | 1.7, 1.7, 1.1 | | | 1.8, 1.6, 1.4 |
+| Level, s | 28, 28, 24 | 21, 28, 19 | 19, 21, 23 | 23, 25, 22 |
+| Leaders within 10% of even, s | 32, 32, 41 | 27, 39, 22 | 23, 25, 29 | 29, 28, 36 |
+| Refused over the phase, % | 0, 0, 0 | 0, 0.03, 0 | 0.01, 0, 0 | 0.04, 0.05, 0 |
 
-At a0396ec, on the earlier machines, kills took 642, 1,181 and 1,458 ms, a freeze 1,516, and cuts 2,065 and
-2,738, with 3 to 14% refused. The log reached 2,948 MB; its limit was not recorded.
+*While away* runs from 2 s after the second of a kill, or 3 s after that of a silent fault. *Ready* is timed on the
+machine itself, from starting the program to `/readyz`. *Level* and *even* count from when the node was ready.
+
+- **12,000/s left little more slack.** A write cost 249 to 302 µs, against 214 to 245 at 15,000/s. While a node
+  was away the others' cores were 69 to 87% busy, against 72 to 93%. Why its kills took longer is not known.
+  The others saw them after 76 to 183 ms, against 15 to 58, which explains only a part.
+- **Set C did best, and the host took least from it.** At 15,000/s up to 4.3, 3.7 and 0.4% of a node's core was
+  stolen, and up to 13, 17 and 1.4% of the other core.
+- **p99 also failed with no fault**, in some window before 5 of the 12 faults at 15,000/s, and 2 of the 12 at 12,000/s. Before
+  A's freeze at 15,000/s, 1.1% of the writes of 20 s were refused, while one machine lost 30% of its other core to the host.
+- A node that was resumed went down and up once more in some peers' eyes, just after its return.
+- Memory reached 1,121 MB, the log's files 2,816 MiB, and open files 2,406.
 
 ### A slow and lossy network
 
-With 20 ms round trips and 1% loss between the servers, for ten minutes at 10,000/s (ca29791), there was
-**no election**, and no node took another for down. The balancer made 31 hand-overs. p99 was 174 ms, 0.05%
-were refused, and the audit passed. At a0396ec there was no election either, and p99 was 103 ms.
+With 20 ms round trips and 1% loss between the servers, for ten minutes at 10,000/s, there was **no election**
+and no hand-over, and no node took another for down. A busy peer now counts as silent after 600 ms. p50 was
+76 ms and p99 124 (182 in the worst 10 s), and nothing was refused.
 
 ### Power loss
 
@@ -98,15 +104,49 @@ beforehand, so some fell during recovery:
 
 | Commit | Acknowledged, all there once | Refused, none there | Unknown (applied) | Reads right | Longest stall of a firm |
 |---|---|---|---|---|---|
-| **aa676e7** | 2,866,218 | 244,839 | 129,633 (12,687) | 286,072 | 8.1 s |
-| a0396ec | 3,024,205 | 130,795 | 86,679 (3,503) | 303,298 | 5.2 s |
+| **aa1fadb** | 3,000,615 | 114,133 | 125,862 (9,030) | 300,074 | 6.4 s |
+| aa1fadb, one restart skipped | 2,969,098 | 146,265 | 126,808 (10,035) | 296,612 | 6.7 s |
+| aa676e7 | 2,866,218 | 244,839 | 129,633 (12,687) | 286,072 | 8.1 s |
+| a0396ec, 19 losses under load | 3,024,205 | 130,795 | 86,679 (3,503) | 303,298 | 5.2 s |
 | 360d0cd | 2,956,323 | 137,989 | 149,652 (5,946) | 293,607 | 5.3 s |
-| a1350b7 | 2,219,330 | 907,406 | 115,763 (5,200) | 220,929 | 91 s |
+| a1350b7, 17 restarts skipped | 2,219,330 | 907,406 | 115,763 (5,200) | 220,929 | 91 s |
 
-**Nothing was lost in any**, and all replicas agreed. In the latest run every fault fell under load, and
-every restart was counted. Its order was drawn anew, since the earlier one had not been kept. At a0396ec only
-19 losses fell in the 400 s. The run at a1350b7 does not count: its script mistook a killed process for a
-running one and skipped 17 restarts, so some losses hit machines that were already down.
+**Nothing was lost in any**, and all replicas agreed. In the latest run every fault fell under load and hit
+running nodes, and all 60 restarts were ready within 1.9 s. A file written at each start, and not synced, was
+lost all 60 times. In the two runs that skipped restarts, the script mistook a killed process for a running one,
+so some faults found a machine already down. The latest run repeats the same faults with the script mended.
+
+**What this cannot show:** these power losses kept direct writes, synced or not, and the log is written
+directly. So they would not catch a missing sync of the log. That is left to the [simulator](simulator.md).
+
+## Earlier runs on five machines
+
+Until the trials, interrupts were left where they fell. Audits passed unless it is said.
+
+**Trials shortly before aa1fadb**, on one set at 15,000/s. Steady for 70 s, with interrupts on the node's core, p99
+was 172 ms. Writes resumed 174, 777 (not audited) and 540 ms after three kills; the worst 10 s were 211, infinite
+and 244 ms while the node was away, and infinite, 639 and 266 on its return.
+
+**ca29791 and aa676e7 had no slack at 15,000/s.** A write cost 235 to 290 µs, and with no fault the node's core was
+78 to 98% busy. In runs of 30 or 40 s p99 went from 132 ms to infinite (3.2% refused) as the cores slowed, for
+no known reason. The older 4f32309, run between them, was no better (up to 12% refused).
+
+**Ten minutes at scale 2.7** (22,181 MB of rows: 15 GB a node, twice its memory) never held, and was not repeated
+at aa1fadb. At 15,000/s p99 was 168 ms (a0396ec, on faster machines) and infinite (ca29791, 9.9% refused); at
+10,000/s it was 200 (9d3a3ae). The run of ca29791 has no figure: its **audit failed**, because one statement on the
+second largest database ran past the time limit. That is now done in parts, and the next audit found the firm's
+books right, though it could not know which of the first run's postings had been acknowledged.
+
+**Faults at 15,000/s** (ca29791, aa676e7). Writes resumed 599 to 830 ms after a kill, and 1.3 to 2.3 s after a freeze
+or cut. p99 held in none of the 18, and up to 15% were refused. At 10,000/s the times were 269 to 439 ms and 1.2 to
+1.7 s, and p99 held in no return. The node was level within 30 s; memory reached 1,125 MB and the log 2,880 MiB. At
+a0396ec a kill took up to 1,458 ms and a cut 2,738, and at 9657d7f 634 and 1,506.
+
+**The lossy network** had no election at ca29791 (p99 174 ms) or a0396ec (103). At d3852ba it had 11 in 90 s, when that
+counter still included the balancer's hand-overs.
+
+**The first runs**, at 15,000/s for 30 to 180 s (360d0cd, 9657d7f, c72f8fc), had a p99 from 143 ms to infinite. The worst,
+just after a restart, had 20% refused, nearly all at the slowest machine.
 
 ## Many machines
 
@@ -203,17 +243,3 @@ What broke on the way:
   (`internal/cluster/handicap.go`). Refusals at 3,000 a node fell from 5.2% to 0.7%, with other commits between.
 - **At 100, the measurement.** When every generator talked to every node, the tunnel took 70% of a core at
   2,000 a node. Hence `--own`.
-
-## The first runs on five machines
-
-At 15,000/s and scale 1, on one set with growing data. Every audit passed.
-
-| Commit | Length | p99 ms | Refused | Note |
-|---|---|---|---|---|
-| 360d0cd | 180, 50 s | 209, infinite | 0.4, 2.6% | the second while being profiled |
-| 9657d7f | 30 s | infinite | 20% | just after a restart; nearly all at the slowest machine |
-| c72f8fc, with the handicap | 30, 30, 40 s | 146, 143, 274 | 0.1 to 0.5% | |
-| c72f8fc | 100, 70 s | 208, 344 | 0.3, 0.7% | while being profiled; at nice -15, which did not help |
-
-At 9657d7f, failover took 634 ms after a kill and 1,506 after a cut, and p99 did not hold. At d3852ba, 90 s on
-the lossy network had 11 elections, when that counter still included the balancer's hand-overs.
