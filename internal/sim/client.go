@@ -57,16 +57,19 @@ func (w *world) request(db *database, c call) {
 
 // route tries something at the likely leader and follows hints, as a router would. Sometimes it
 // starts anywhere, so that deposed leaders get calls too.
-func (w *world) route(db *database, try func(*node, func(error)), done func(error)) {
+func (w *world) route(db *database, try func(*node, func(error)), done func(error)) *trip {
+	t := new(trip)
 	var attempt func(n *node, hops int)
 	attempt = func(n *node, hops int) {
+		t.node, t.process = n, n.process
 		try(n, func(err error) {
 			var redirect *multiraft.NotLeaderError
 			if errors.As(err, &redirect) && redirect.Leader != "" && hops > 0 {
+				t.node = nil
 				w.after(w.around(w.latency), func() { attempt(w.node(redirect.Leader), hops-1) })
 				return
 			}
-			if db.lastLeader = nil; err == nil {
+			if t.over, db.lastLeader = true, nil; err == nil {
 				db.lastLeader = n
 			}
 			if done != nil {
@@ -79,7 +82,18 @@ func (w *world) route(db *database, try func(*node, func(error)), done func(erro
 	} else {
 		attempt(db.lastLeader, 2)
 	}
+	return t
 }
+
+// A trip is a call on its way to a leader.
+type trip struct {
+	node    *node // nil between two
+	process *process
+	over    bool
+}
+
+// pending reports whether the call may yet take effect. A process that dies answers nothing.
+func (t *trip) pending() bool { return !t.over && (t.node == nil || t.node.process == t.process) }
 
 func (n *node) submit(db *database, c call) {
 	up := n.call(func(p *process) {

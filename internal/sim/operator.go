@@ -49,8 +49,8 @@ func onDatabase(do func(*world, *database)) func(*world) bool {
 // atLeader routes one call into the engine. done may be nil.
 func (w *world) atLeader(
 	db *database, what string, start func(*multiraft.Engine, func(error)), done func(error),
-) {
-	w.route(db, func(n *node, done func(error)) {
+) *trip {
+	return w.route(db, func(n *node, done func(error)) {
 		up := n.call(func(p *process) {
 			answered := p.ask(what)
 			w.tracef("%s is asked to %s %s", n.name, what, db.name)
@@ -129,9 +129,9 @@ func (w *world) checkPublished(path string) {
 }
 
 func (w *world) place(db *database, nodes []*node) {
-	w.atLeader(db, "place", func(e *multiraft.Engine, done func(error)) {
+	w.moves = append(w.moves, w.atLeader(db, "place", func(e *multiraft.Engine, done func(error)) {
 		e.Place(db.id, names(nodes), done)
-	}, nil)
+	}, nil))
 }
 
 func (w *world) tombstone(db *database) {

@@ -27,7 +27,9 @@ func (w *world) settle() {
 	w.eventually("a founding neither ends nor fails", func() bool {
 		return !w.any(func(db *database) bool { return !db.founded && !db.gone })
 	})
-	w.eventually("a move is neither begun nor refused", func() bool { return !w.isAsked("place") })
+	w.eventually("a move is neither begun nor refused", func() bool {
+		return !slices.ContainsFunc(w.moves, (*trip).pending)
+	})
 	if w.oneIn(2) { // repair must not depend on clients
 		w.eachLiving(w.awaitPlacement)
 	}
@@ -49,14 +51,6 @@ func (w *world) any(is func(*database) bool) bool { return slices.ContainsFunc(w
 
 func (w *world) anyDoomed() bool {
 	return w.any(func(db *database) bool { return db.doomed && !db.gone })
-}
-
-// isAsked reports whether some engine has yet to answer a call of that kind.
-func (w *world) isAsked(what string) bool {
-	return slices.ContainsFunc(w.nodes, func(n *node) bool {
-		return n.process != nil && slices.ContainsFunc(n.process.unanswered,
-			func(q *question) bool { return q.what == what })
-	})
 }
 
 func (w *world) eachLiving(visit func(*database)) {

@@ -37,6 +37,8 @@ type world struct {
 	// calmAt is when the storm ends, and stricken the node where its climax was, if it had one.
 	calmAt   time.Duration
 	stricken *node
+	// moves are the calls that ask for a database to be placed.
+	moves []*trip
 	// era counts the times that everything was healed. Repairs from before then are void.
 	era int
 	// crashOnAck cuts all power at the moment that the next write is acknowledged.
