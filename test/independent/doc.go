@@ -4,7 +4,7 @@
 // It starts five secure nodes, records what clients send and get while the nodes fail, and then
 // holds that record against the replicas' files. journal/independent-check.md lists the promises.
 //
-//	go test ./test/independent                                      # a minute
+//	go test ./test/independent                                      # a few minutes
 //	go test ./test/independent -v -timeout 0 -faults all -for 20m   # every fault, shuffled
 //	go test ./test/independent -args -help                          # the other flags
 package independent
