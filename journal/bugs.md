@@ -74,3 +74,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A statement that ran for over three seconds was refused, not run again, if its leader changed meanwhile: the time counted as a search for a leader | `elastic.TestLifeOfADatabase` on too few CPUs; the cause is inferred | `route.TestLongCallAtADeposedLeaderIsRunAgain` |
 | A follower that lacked only an unfinished unit, larger than the file, was sent the file again and again, which ends before that unit. A group that needed that follower took no write | `TestForgetfulNodeDoesNotVote`, once; the cause was inferred from its figures | `sim.TestFollowerThatLacksOnlyAnUnfinishedUnitIsSentTheLog` |
 | `PRAGMA defer_foreign_keys`, sent in a call of its own before `BEGIN`, was accepted and forgotten | The independent check, against stock SQLite | `database.TestDeferredForeignKeysLastUntilTheStreamsNextTransactionEnds`, `TestDeferredAheadOfBegin` in `test/independent` |
+| **A wrong answer:** a statement cached while `defer_foreign_keys` was on was reused after it went off, by any stream. An INSERT that then failed its foreign key stayed in its transaction. The cache is now bypassed while the flag may be on | The independent check, against stock SQLite | `database.TestStatementCompiledWhileKeysWereDeferredIsNotReused`, and `-run PreparedWhile` in `test/independent` |

@@ -150,6 +150,21 @@ func TestDeferredForeignKeysLastUntilTheStreamsNextTransactionEnds(t *testing.T)
 	a.expect("ok SQLITE_CONSTRAINT ok", "BEGIN", orphan, "ROLLBACK")
 }
 
+func TestStatementCompiledWhileKeysWereDeferredIsNotReused(t *testing.T) {
+	const orphan = "INSERT INTO child VALUES (99)"
+	for _, cachedBefore := range []bool{false, true} {
+		h := withTable(t, Options{})
+		h.expect("ok", "CREATE TABLE child(a REFERENCES t(a))")
+		if cachedBefore {
+			h.expect("SQLITE_CONSTRAINT", orphan)
+		}
+		a := h.client()
+		a.expect("ok ok", "BEGIN", "PRAGMA defer_foreign_keys = on")
+		a.expect("ok ok", orphan, "ROLLBACK")
+		h.expect("ok SQLITE_CONSTRAINT 0 ok", "BEGIN", orphan, "SELECT count(*) FROM child", "COMMIT")
+	}
+}
+
 func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 	h := withTable(t, Options{})
 	a := h.client()

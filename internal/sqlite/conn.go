@@ -58,6 +58,7 @@ type Conn struct {
 	guard       guard
 	foreignKeys bool
 	pragmaSeen  bool // since Leave: a PRAGMA may have changed a flag
+	deferring   bool // defer_foreign_keys may be on
 	statements  statementCache
 	footprint   []prefetch.Span // of SQLite's connection, pager and cache
 	args        []byte
@@ -233,7 +234,7 @@ func (c *Conn) Enter(s Session) {
 	}
 	if s.DeferForeignKeys {
 		c.fault = cmp.Or(c.fault, c.configureWith("PRAGMA defer_foreign_keys = ON"))
-		c.pragmaSeen = true
+		c.deferring = true
 	}
 }
 
@@ -249,7 +250,7 @@ func (c *Conn) Leave() Session {
 		NoForeignKeys:   !c.foreignKeys,
 	}
 	// This flag lasts until the next transaction ends, which could be another session's.
-	if c.pragmaSeen && c.Autocommit() {
+	if c.deferring && c.Autocommit() {
 		c.StartClock(0)
 		err := c.Query("PRAGMA defer_foreign_keys", nil, func(row *Stmt) {
 			s.DeferForeignKeys = row.Column(0).Int != 0
@@ -257,7 +258,7 @@ func (c *Conn) Leave() Session {
 		if s.DeferForeignKeys {
 			err = c.configureWith("PRAGMA defer_foreign_keys = OFF")
 		}
-		c.fault = cmp.Or(c.fault, err)
+		c.fault, c.deferring = cmp.Or(c.fault, err), false
 	}
 	c.pragmaSeen = false
 	return s

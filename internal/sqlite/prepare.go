@@ -8,6 +8,11 @@ import "unsafe"
 // Prepare compiles sql, which must be one statement, or finds it compiled. The caller must
 // Release the statement before it prepares another.
 func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
+	// What is compiled while foreign keys are deferred neither checks them first nor can be undone
+	// alone, and SQLite does not compile it again when the flag goes off by itself.
+	if c.deferring {
+		return c.compileOnly(sql)
+	}
 	// The sandbox acts at compile time, so what System access compiled is for it alone.
 	cached := c.statements.find(sql)
 	if cached != nil && (!cached.system || c.access == System) {

@@ -81,6 +81,7 @@ func (c *Conn) authorize(action C.int, arg1, arg2 *C.char, schema string, inTrig
 		return "ATTACH and VACUUM INTO are not supported; export the database instead"
 	case C.SQLITE_PRAGMA:
 		c.guard.pragma, c.pragmaSeen = true, true
+		c.deferring = c.deferring || strings.EqualFold(a, "defer_foreign_keys")
 		return authorizePragma(strings.ToLower(a), arg2 != nil)
 	case C.SQLITE_FUNCTION:
 		if name := strings.ToLower(b); name == "load_extension" || name == "fts3_tokenizer" {

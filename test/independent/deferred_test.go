@@ -17,3 +17,20 @@ func TestDeferredAheadOfBegin(t *testing.T) {
 		}
 	}
 }
+
+// TestPreparedWhileDeferred has one stream run an INSERT under deferred foreign keys. When that
+// text later breaks a key in another's transaction, its row must not stay.
+func TestPreparedWhileDeferred(t *testing.T) {
+	const db, orphan = "acme", "INSERT INTO child VALUES (1)"
+	cl := quietCluster(t, db)
+	cl.expect(t, db, "CREATE TABLE parent (id INTEGER PRIMARY KEY)", "[]")
+	cl.expect(t, db, "CREATE TABLE child (parent REFERENCES parent)", "[]")
+	var c *call
+	for _, first := range []string{"PRAGMA defer_foreign_keys = ON", "SELECT 1"} {
+		c = &call{DB: db}
+		cl.pipeline(c, cl.cluster.admin, "", "", execute("BEGIN"), execute(first), execute(orphan),
+			execute("COMMIT"), closeStream)
+		t.Log(c.Received)
+	}
+	cl.expect(t, db, "SELECT count(*) FROM child", "[[{0}]]")
+}
