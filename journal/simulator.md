@@ -102,7 +102,8 @@ a log that such a write keeps over its limit (seed 3001881 at the time); the 100
 again: a documented stall is still a stall, and a long run should go on finding it until it is mended.
 
 Seed 1799102557418788, of 37,330 fresh ones at 6b65e2b, failed because the checker was wrong: its one sweep ran while a move was on its
-way to a leader. Sweeping again and again would have hidden a replica that came back late, as a second reader saw. It now waits for the move.
+way to a leader. Sweeping again and again would have hidden a replica that came back late, as a second reader saw. It now waits for the move. With that, at ec3e508,
+seeds 1 to 50,000 had one failure (25295) and 34,596 fresh ones another (1799103306457530). Both are a log that such an unfinished write keeps over its limit.
 
 Run with seeds 0 to 99 in place of their own ten, four other scenarios failed in 1 to 4% of runs on unchanged code, for example
 because a vote was split. We did not look into why. Any change to the engine can trip them.
