@@ -145,7 +145,7 @@ The rules `log` and `memory` are not doctored, but fail if they sampled nothing.
 | 9 | `ec7b4b1` | One database had its six migrations once each, but in the order 3, 0, 4, 1, 5, 2. Its name had been deleted and created again while an earlier create was still migrating, which went on with the new database | Run E; `TestRecreatedWhileMigrating` | Fixed in `3aac41d` |
 | 10 | `660b6a5` | A statement of an interactive transaction was lost on a cut link, and got `OUTCOME_UNKNOWN`. The stream went on around the cut, and `COMMIT` succeeded without it. Only a client that had not waited for that answer, or ignored it, was misled | Run I; `TestStepLostOnItsWay` | Fixed in `9b5b895` |
 | 11 | `aa1fadb` | `PRAGMA defer_foreign_keys = ON`, sent in a call of its own ahead of `BEGIN`, was forgotten. A write that SQLite takes got a constraint error | Runs N, O, P; `TestDeferredAheadOfBegin` | Fixed in `080d0c2` |
-| 12 | `6b65e2b` | An `INSERT` that broke a foreign key got its error, but the row stayed in the transaction and was committed. Its text had been prepared earlier, for another stream, while that PRAGMA was on | Run T | **Open** |
+| 12 | `6b65e2b` | An `INSERT` that broke a foreign key got its error, but the row stayed in the transaction and was committed. Its text had been prepared earlier, for another stream, while that PRAGMA was on | Run T; `TestPreparedWhileDeferred` | Fixed in `399be43` |
 
 A long run meets such as 7, 9, 10 and 12 only by luck, so a clean run does not show that there is no other.
 
@@ -184,14 +184,18 @@ The 66 faults were split into four sets, so that each run fits in memory. The lo
 | R | `6b65e2b` | 4 | 314 | 703 s | 10,555,323 | 9,601,005 | 312,042 | 1,341 | Clean |
 | S | `6b65e2b` | 3 | 313 | 481 s | 7,225,235 | 6,263,201 | 206,591 | 1,378 | Clean |
 | T | `6b65e2b` | 2 | 312 | 705 s, TLS | 10,576,409 | 9,242,645 | 296,567 | 1,325 | **Violation 12** |
+| U | `399be43` | 2 | 312 | 679 s, TLS | 10,185,668 | 9,060,435 | 284,982 | 1,295 | Clean |
+| V | `399be43` | 1 | 311 | 686 s, TLS | 10,297,482 | 9,152,628 | 285,521 | 1,462 | Clean |
+
+**After the last fix (`399be43`) there was time for sets 1 and 2 only**, which are 34 of the 66 faults. Sets 3 and 4 last ran on `6b65e2b`.
 
 No run lost a posting, read a wrong balance or left replicas that differed. Each compared about 6,150 databases. Every disk that lost
 power dropped its unsynced file. `log/` came within a MiB of its limit in most runs, and never passed it. A wiped or rolled-back node was
-rebuilt in 30 to 110 s. On `6b65e2b` the default tests passed on two cores, and so did `TestAgainstSQLite` with 160,241 calls.
+rebuilt in 30 to 110 s. On `399be43` every default test passed, and so did `TestAgainstSQLite` with 63,643 more calls.
 
 **Run M.** In its rolling restart 21 calls got `OUTCOME_UNKNOWN`, within 17 s in which the nodes kept taking each other for down.
 Other tests were then running on the CPUs that carried this run's relays, and the three restarts after they ended had none.
-That is the likely cause, but it is not proven, and nothing in the server was changed for it. Q had no such neighbour.
+That is the likely cause, but it is not proven, and nothing in the server was changed for it. Q and V had no such neighbour.
 Porcupine also gave up on one name's history, which had 25 overlapping 404s. The check now leaves out a 404 whose span contains
 another's, which cannot hide a violation; someone else reviewed that. The history then proved to be legal.
 
