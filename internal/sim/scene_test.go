@@ -12,7 +12,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
-var traceScenes = flag.Bool("scenes", false, "trace the scenarios")
+var (
+	takes     = flag.Uint64("takes", 10, "with how many seeds each scenario is performed")
+	traceTake = flag.Int64("take", -1, "the one seed with which to perform and trace scenarios")
+)
 
 // A scene is a cluster in which nothing goes wrong unless a script says so. It begins with one
 // database on a, b and c, led by a, that has taken a write; d is spare.
@@ -26,7 +29,11 @@ type scene struct {
 // the cluster must settle afterwards.
 func perform(t *testing.T, script func(*scene)) {
 	t.Helper()
-	for seed := range uint64(10) {
+	if *traceTake >= 0 {
+		performSeed(t, uint64(*traceTake), script)
+		return
+	}
+	for seed := range *takes {
 		performSeed(t, seed, script)
 	}
 }
@@ -34,7 +41,7 @@ func perform(t *testing.T, script func(*scene)) {
 func performSeed(t *testing.T, seed uint64, script func(*scene)) {
 	t.Helper()
 	var trace io.Writer
-	if *traceScenes {
+	if *traceTake >= 0 {
 		trace = os.Stdout
 	}
 	s := &scene{world: newWorld(rand.New(rand.NewPCG(seed, 0)), settings{
@@ -53,7 +60,7 @@ func performSeed(t *testing.T, seed uint64, script func(*scene)) {
 		s.settle()
 	})
 	if result.Err != nil {
-		t.Fatalf("seed %d: %v", seed, result.Err)
+		t.Errorf("seed %d: %v", seed, result.Err)
 	}
 }
 
