@@ -75,3 +75,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A follower that lacked only an unfinished unit, larger than the file, was sent the file again and again, which ends before that unit. A group that needed that follower took no write | `TestForgetfulNodeDoesNotVote`, once; the cause was inferred from its figures | `sim.TestFollowerThatLacksOnlyAnUnfinishedUnitIsSentTheLog` |
 | `PRAGMA defer_foreign_keys`, sent in a call of its own before `BEGIN`, was accepted and forgotten | The independent check, against stock SQLite | `database.TestDeferredForeignKeysLastUntilTheStreamsNextTransactionEnds`, `TestDeferredAheadOfBegin` in `test/independent` |
 | **A wrong answer:** a statement cached while `defer_foreign_keys` was on was reused after it went off, by any stream. An INSERT that then failed its foreign key stayed in its transaction. The cache is now bypassed while the flag may be on | The independent check, against stock SQLite | `database.TestStatementCompiledWhileKeysWereDeferredIsNotReused`, and `-run PreparedWhile` in `test/independent` |
+| **A wrong answer:** in a trigger, `changes()` missed a statement that changed no row, so "update, or else insert" inserted nothing. Later in the same statement it could give another stream's count | Review of what streams share | `database.TestChangesInATriggerCountsItsOwnStatements`, `TestChangesAfterATriggerIsNotAnotherStreams` |
+| **A wrong answer:** a `PRAGMA foreign_keys` or `defer_foreign_keys` that was refused, described or explained could take effect, and expired no statement. Another stream could then get an INSERT that checked no foreign key | The same review | `database.TestASettingThatDoesNotRunHasNoEffect` |
+| A cached `EXPLAIN` showed indexes and tables that had been dropped | The same review | `database.TestCachedStatementsFollowTheSchema` |
+| `PRAGMA temp.user_version = N` and `temp.application_id` were accepted, seen by other streams, and lost with the connection | The same review | `database.TestNothingCanBeLeftInTheTemporaryDatabase` |

@@ -23,10 +23,12 @@ const (
 	signatureSize = 16
 )
 
-// The flags of a session.
+// The flags of a session. A new one needs no new version, which would end every open stream during
+// an upgrade: a node refuses only the batons that have a flag it does not know.
 const (
 	noForeignKeys = 1 << iota
 	deferForeignKeys
+	knownFlags = 1<<iota - 1
 )
 
 var batonEncoding = base64.RawURLEncoding.Strict()
@@ -111,7 +113,7 @@ func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
 		}
 		b = b[size:]
 	}
-	if !valid {
+	if !valid || flags&^knownFlags != 0 {
 		return errBaton
 	}
 	return nil

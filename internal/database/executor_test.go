@@ -178,6 +178,17 @@ func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 	a.expect("bad_request", "SELECT 1")
 }
 
+func TestABatonWithAFlagOfALaterReleaseIsRefused(t *testing.T) {
+	var codec batonCodec
+	for flags, want := range map[byte]error{knownFlags: nil, knownFlags + 1: errBaton} {
+		b := []byte{batonVersion, 0, 0, 0, 2 * flags, 0, 0, 0}
+		baton := batonEncoding.AppendEncode(nil, append(b, codec.sign(b, 1)...))
+		if err := codec.decode(new(stream), baton, 1); err != want {
+			t.Errorf("flags %b: %v", flags, err)
+		}
+	}
+}
+
 func FuzzBaton(f *testing.F) {
 	f.Add([]byte{batonVersion, 0, 0, 0, 0, 0, 0, 0, 2, 2, 'x'})
 	f.Fuzz(func(t *testing.T, payload []byte) {

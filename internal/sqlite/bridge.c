@@ -34,6 +34,7 @@ int fl_init(void) {
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0); // a thread's spares are warmer
 	if (!rc) rc = fl_install_allocator();
 	if (!rc) rc = sqlite3_initialize();
+	if (!rc) rc = fl_locate_counters();
 	return rc ? rc : fl_install_vfs();
 }
 
@@ -77,19 +78,6 @@ static int on_authorize(
 	return goAuthorize(self, action, (char *)a, (char *)b, (char *)schema, trigger != 0);
 }
 
-// changes() and total_changes() answer for the session, not for the connection.
-
-static void sql_changes(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
-	fl_conn *c = sqlite3_user_data(ctx);
-	int in_trigger = sqlite3_total_changes64(c->db) != c->total_before;
-	sqlite3_result_int64(ctx, in_trigger ? sqlite3_changes64(c->db) : c->changes);
-}
-
-static void sql_total(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
-	fl_conn *c = sqlite3_user_data(ctx);
-	sqlite3_result_int64(ctx, c->total_changes + sqlite3_total_changes64(c->db) - c->total_before);
-}
-
 static int confine(fl_conn *c) {
 	sqlite3 *db = c->db;
 	sqlite3_limit(db, SQLITE_LIMIT_LENGTH, MAX_LENGTH);
@@ -100,14 +88,11 @@ static int confine(fl_conn *c) {
 	sqlite3_progress_handler(db, TICK, on_progress, c);
 	sqlite3_commit_hook(db, on_commit, c);
 
-	int flags = SQLITE_UTF8 | SQLITE_INNOCUOUS;
 	int rc = sqlite3_set_authorizer(db, on_authorize, c);
 	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_DEFENSIVE, 1, NULL);
 	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_LOAD_EXTENSION, 0, NULL);
 	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FTS3_TOKENIZER, 0, NULL);
 	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_ENABLE_FKEY, 1, NULL);
-	if (!rc) rc = sqlite3_create_function(db, "changes", 0, flags, c, sql_changes, 0, 0);
-	if (!rc) rc = sqlite3_create_function(db, "total_changes", 0, flags, c, sql_total, 0, 0);
 	// One shows other sessions' statements and the other writes raw pages.
 	if (!rc) rc = sqlite3_create_module(db, "sqlite_stmt", 0, 0);
 	if (!rc) rc = sqlite3_create_module(db, "sqlite_dbpage", 0, 0);
@@ -252,7 +237,7 @@ static int load_row(fl_conn *c, sqlite3_stmt *s) {
 }
 
 // finish leaves the statement ready to run again, with its error still on the connection.
-static void finish(fl_conn *c, sqlite3_stmt *s, int counts) {
+static void finish(fl_conn *c, sqlite3_stmt *s) {
 	// Resetting a write that has rows left would commit it.
 	if (sqlite3_stmt_busy(s) && !sqlite3_stmt_readonly(s)) {
 		sqlite3_interrupt(c->db);
@@ -260,47 +245,44 @@ static void finish(fl_conn *c, sqlite3_stmt *s, int counts) {
 	}
 	sqlite3_reset(s);
 	sqlite3_clear_bindings(s);
-	c->last_rowid = sqlite3_last_insert_rowid(c->db);
-	c->total_changes += sqlite3_total_changes64(c->db) - c->total_before;
-	if (counts) c->changes = sqlite3_changes64(c->db);
+	fl_save_counters(c);
 	c->autocommit = sqlite3_get_autocommit(c->db);
 	if (c->memory_borrowed) fl_repay(c);
 }
 
-static int step(fl_conn *c, sqlite3_stmt *s, int counts) {
+static int step(fl_conn *c, sqlite3_stmt *s) {
 	int rc = sqlite3_step(s);
 	c->recompiled = sqlite3_stmt_status(s, SQLITE_STMTSTATUS_REPREPARE, 0);
 	if (rc == SQLITE_ROW) rc = load_row(c, s);
-	if (rc != SQLITE_ROW) finish(c, s, counts);
+	if (rc != SQLITE_ROW) finish(c, s);
 	return rc;
 }
 
-// fl_start binds the arguments and takes the first step. counts says that the statement is an
-// INSERT, UPDATE or DELETE. Any result but SQLITE_ROW ends the statement.
-int fl_start(fl_conn *c, sqlite3_stmt *s, int counts, const uint8_t *args, int count) {
+// fl_start binds the arguments and takes the first step. Any result but SQLITE_ROW ends the
+// statement.
+int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count) {
 	fl_enter(c);
 	c->wrote = c->stopped = 0;
-	c->total_before = sqlite3_total_changes64(c->db);
-	sqlite3_set_last_insert_rowid(c->db, c->last_rowid);
+	fl_load_counters(c);
 	int rc = on_progress(c) ? SQLITE_INTERRUPT : bind(s, args, count);
 	if (rc) {
 		sqlite3_clear_bindings(s);
 	} else {
-		rc = step(c, s, counts);
+		rc = step(c, s);
 	}
 	fl_current = 0;
 	return rc;
 }
 
-int fl_step(fl_conn *c, sqlite3_stmt *s, int counts) {
+int fl_step(fl_conn *c, sqlite3_stmt *s) {
 	fl_enter(c);
-	int rc = step(c, s, counts);
+	int rc = step(c, s);
 	fl_current = 0;
 	return rc;
 }
 
 void fl_abort(fl_conn *c, sqlite3_stmt *s) {
 	fl_enter(c);
-	finish(c, s, 0);
+	finish(c, s);
 	fl_current = 0;
 }

@@ -51,9 +51,8 @@ typedef struct {
 	int interrupted; // the only field that other threads write
 
 	// The statement that is running, or ran last.
-	int64_t total_before; // SQLite's own count when it began
-	uint64_t commits;     // write transactions so far, even those that changed nothing
-	int wrote;            // it has written to the main file
+	uint64_t commits; // write transactions so far, even those that changed nothing
+	int wrote;        // it has written to the main file
 	int stopped;
 	int recompiled; // how often SQLite has compiled it again
 	int autocommit;
@@ -74,6 +73,9 @@ int fl_install_vfs(void);
 int fl_has_fts5(void);
 int fl_extend(sqlite3 *db);
 void fl_repay(fl_conn *c);
+int fl_locate_counters(void);
+void fl_load_counters(fl_conn *c);
+void fl_save_counters(fl_conn *c);
 
 int fl_init(void);
 int fl_open(fl_conn *c, fl_footprint *made);
@@ -90,8 +92,8 @@ typedef struct {
 
 fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made);
 void fl_finalize(fl_conn *c, sqlite3_stmt *s);
-int fl_start(fl_conn *c, sqlite3_stmt *s, int counts, const uint8_t *args, int count);
-int fl_step(fl_conn *c, sqlite3_stmt *s, int counts);
+int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count);
+int fl_step(fl_conn *c, sqlite3_stmt *s);
 void fl_abort(fl_conn *c, sqlite3_stmt *s);
 
 #endif

@@ -56,6 +56,14 @@ func (c *Conn) keep(sql []byte, s *Stmt) {
 	*evicted = entry
 }
 
+func (c *Conn) forgetStatements() {
+	for _, e := range c.statements {
+		C.fl_finalize(c.c, e.stmt.s)
+	}
+	clear(c.statements)
+	c.statements = c.statements[:0]
+}
+
 // DropPages frees the cached pages, but for those that an open transaction has changed. The next
 // connection on this thread gets their memory while it is still in the processor's cache.
 func (c *Conn) DropPages() { C.fl_drop_pages(c.c) }

@@ -57,7 +57,7 @@ type Conn struct {
 	access      Access
 	guard       guard
 	foreignKeys bool
-	pragmaSeen  bool // since Leave: a PRAGMA may have changed a flag
+	flagsSet    bool // since Leave
 	deferring   bool // defer_foreign_keys may be on
 	statements  statementCache
 	footprint   []prefetch.Span // of SQLite's connection, pager and cache
@@ -126,9 +126,7 @@ func (c *Conn) configureWith(pragmas string) error {
 
 // Close rolls back any open transaction and frees the connection.
 func (c *Conn) Close() {
-	for _, e := range c.statements {
-		C.fl_finalize(c.c, e.stmt.s)
-	}
+	c.forgetStatements()
 	self, file := cgo.Handle(c.c.self), cgo.Handle(c.c.file)
 	c.closing.Lock()
 	conn := c.c
@@ -240,7 +238,7 @@ func (c *Conn) Enter(s Session) {
 
 // Leave returns the session as it now stands.
 func (c *Conn) Leave() Session {
-	if c.pragmaSeen {
+	if c.flagsSet {
 		c.foreignKeys = C.fl_foreign_keys(c.c, -1) != 0
 	}
 	s := Session{
@@ -260,7 +258,7 @@ func (c *Conn) Leave() Session {
 		}
 		c.fault, c.deferring = cmp.Or(c.fault, err), false
 	}
-	c.pragmaSeen = false
+	c.flagsSet = false
 	return s
 }
 

@@ -19,19 +19,29 @@ func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
 		return cached, nil
 	}
 	s, err := c.compileOnly(sql)
-	// Many a PRAGMA acts when it is compiled, and must be compiled each time.
-	if err == nil && cached == nil && !c.guard.pragma && len(sql) <= maxCachedSQL {
+	// Many a PRAGMA is answered when it is compiled, and must be compiled each time.
+	if err == nil && cached == nil && !c.guard.pragma && s.verb != define &&
+		len(sql) <= maxCachedSQL {
 		c.keep(sql, s)
 	}
 	return s, err
 }
 
 // Inspect is Prepare for a statement that will not be run. It shows the schema as it is now,
-// which a cached statement learns of only by running, and leaves the session as it was.
-func (c *Conn) Inspect(sql []byte) (*Stmt, error) {
-	foreignKeys := C.fl_foreign_keys(c.c, -1)
-	defer C.fl_foreign_keys(c.c, foreignKeys)
-	return c.compileOnly(sql)
+// which a cached statement learns of only by running.
+func (c *Conn) Inspect(sql []byte) (*Stmt, error) { return c.compileOnly(sql) }
+
+// set puts a setting into effect. SQLite does that as it compiles the PRAGMA, even one that then
+// never runs, so the authorizer has it ignore such a PRAGMA everywhere but here.
+func (c *Conn) set(pragma string) error {
+	c.forgetStatements() // the flags are compiled into them
+	c.guard.setting = true
+	defer func() { c.guard.setting = false }()
+	s, err := c.compileOnly([]byte(pragma))
+	if err == nil {
+		s.Release()
+	}
+	return err
 }
 
 func (c *Conn) compileOnly(sql []byte) (*Stmt, error) {
@@ -80,10 +90,14 @@ func (c *Conn) PrepareNext(script *Script) (*Stmt, error) {
 // compile compiles the first statement of sql, which is not empty, and returns what follows it.
 func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	verb, rest := classify(sql)
-	if verb == BeginReadOnly {
+	switch verb {
+	case BeginReadOnly:
 		sql = []byte("BEGIN")
+	case define:
+		// SQLite finds out that a statement is stale when it opens the file, which some never do.
+		c.forgetStatements()
 	}
-	c.guard.pragma, c.guard.defines, c.guard.refusal = false, false, ""
+	c.guard.sighting = sighting{}
 	var made C.fl_footprint
 	p := C.fl_prepare(c.c, (*C.char)(unsafe.Pointer(&sql[0])), C.int(len(sql)), &made)
 	switch {
@@ -107,6 +121,9 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	if c.guard.defines && !s.system && MentionsReserved(sql) {
 		s.Release()
 		return nil, nil, refused(reservedRefusal)
+	}
+	if c.guard.ignored {
+		s.verb, s.sql = setting, string(sql)
 	}
 	if verb == with {
 		if s.verb = Change; s.readOnly {

@@ -46,9 +46,14 @@ func endsInWord(sql []byte) bool {
 type guard struct {
 	off       bool // the package is configuring the connection
 	vacuuming bool
+	setting   bool // see Conn.set
+	sighting
+}
 
-	// What it saw.
+// A sighting is what the authorizer saw of a statement.
+type sighting struct {
 	pragma  bool
+	ignored bool // it is a setting
 	defines bool // a table is created or altered
 	refusal string
 }
@@ -61,12 +66,28 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 	if c.guard.off {
 		return C.SQLITE_OK
 	}
+	if action == C.SQLITE_PRAGMA && b != nil && !c.admitSetting(strings.ToLower(C.GoString(a))) {
+		return C.SQLITE_IGNORE
+	}
 	refusal := c.authorize(action, a, b, C.GoString(schema), inTrigger != 0)
 	if refusal == "" {
 		return C.SQLITE_OK
 	}
 	c.guard.refusal = refusal
 	return C.SQLITE_DENY
+}
+
+// admitSetting is given each PRAGMA that has an argument, and reports whether to compile it.
+func (c *Conn) admitSetting(name string) bool {
+	switch {
+	case name != "foreign_keys" && name != "defer_foreign_keys":
+	case !c.guard.setting:
+		c.guard.pragma, c.guard.ignored = true, true
+		return false
+	default:
+		c.flagsSet, c.deferring = true, c.deferring || name == "defer_foreign_keys"
+	}
+	return true
 }
 
 // authorize returns why an action is refused, or "" if it is not.
@@ -80,9 +101,12 @@ func (c *Conn) authorize(action C.int, arg1, arg2 *C.char, schema string, inTrig
 		}
 		return "ATTACH and VACUUM INTO are not supported; export the database instead"
 	case C.SQLITE_PRAGMA:
-		c.guard.pragma, c.pragmaSeen = true, true
-		c.deferring = c.deferring || strings.EqualFold(a, "defer_foreign_keys")
-		return authorizePragma(strings.ToLower(a), arg2 != nil)
+		c.guard.pragma, a = true, strings.ToLower(a)
+		inHeader := a == "user_version" || a == "application_id"
+		if inHeader && arg2 != nil && strings.EqualFold(schema, "temp") {
+			return noTemp
+		}
+		return authorizePragma(a, arg2 != nil)
 	case C.SQLITE_FUNCTION:
 		if name := strings.ToLower(b); name == "load_extension" || name == "fts3_tokenizer" {
 			return name + "() is not available"

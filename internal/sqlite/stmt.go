@@ -42,7 +42,7 @@ type Stmt struct {
 
 	conn       *Conn
 	s          *C.sqlite3_stmt
-	sql        string          // if it is cached
+	sql        string          // if it is cached or a setting
 	footprint  []prefetch.Span // of s
 	verb       Verb
 	params     int
@@ -90,8 +90,15 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 	if c.access == ReadOnly && !s.readOnly && !s.IsExplain() {
 		return false, ErrReadOnly
 	}
-	if s.verb == vacuum {
+	switch s.verb {
+	case vacuum:
 		return c.vacuum(func() (bool, error) { return s.start(args) })
+	case setting:
+		// Compiled, it does nothing, but fails as any statement would once time is up.
+		if more, err := s.start(args); err != nil || s.IsExplain() {
+			return more, err
+		}
+		return false, c.set(s.sql)
 	}
 	return s.start(args)
 }
@@ -103,8 +110,7 @@ func (s *Stmt) start(args []Value) (bool, error) {
 		c.args = packed
 	}
 	c.guard.refusal = ""
-	rc := C.fl_start(c.c, s.s, cBool(s.verb == Change),
-		(*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
+	rc := C.fl_start(c.c, s.s, (*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
 	if s.recompiled != c.c.recompiled {
 		s.recompiled, s.Memo = c.c.recompiled, nil
 	}
@@ -130,7 +136,7 @@ func pack(b []byte, args []Value) []byte {
 
 // Next moves on from the current row, and reports whether there is another.
 func (s *Stmt) Next() (bool, error) {
-	return s.stepped(C.fl_step(s.conn.c, s.s, cBool(s.verb == Change)))
+	return s.stepped(C.fl_step(s.conn.c, s.s))
 }
 
 func (s *Stmt) stepped(rc C.int) (bool, error) {

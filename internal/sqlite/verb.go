@@ -14,6 +14,8 @@ const (
 	BeginReadOnly      // libSQL's BEGIN [TRANSACTION] READONLY
 	Rollback           // of the whole transaction
 	vacuum             // without INTO
+	define             // CREATE, DROP or ALTER
+	setting            // a PRAGMA that sets a flag of the Session; only the authorizer can tell
 	with               // a Change unless it is read-only
 )
 
@@ -45,6 +47,8 @@ func classify(sql []byte) (Verb, []byte) {
 		if w.ended() {
 			return Rollback, w
 		}
+	case w.take("CREATE") || w.take("DROP") || w.take("ALTER"):
+		return define, nil
 	case w.take("VACUUM"):
 		if w.take("MAIN"); w.ended() {
 			return vacuum, nil
