@@ -60,6 +60,8 @@ var metrics = []metric{
 	gauge("log_disk_bytes", "Size of the log's files, spare ones included.",
 		func(s *stats) int64 { return s.LogDiskBytes }),
 	gauge("log_limit_bytes", "The bound on those.", func(s *stats) int64 { return s.LogLimit }),
+	gauge("log_spilled_bytes", "Unfinished writes that were moved out of the shared log.",
+		func(s *stats) int64 { return s.SpilledBytes }),
 	gauge("pending_bytes", "Committed changes that are not yet in their files.",
 		func(s *stats) int64 { return s.PendingBytes }),
 	gauge("disk_free_bytes", "Free space for the data directory.",

@@ -52,10 +52,6 @@ type replicaFile struct {
 	// An unpublished file is still under its temporary name, and has no store.
 	unpublished bool
 
-	// The entries from carriedFirst on were carried forward when that count stood at carriedAt.
-	carriedFirst uint64
-	carriedAt    int64
-
 	// working is set while a job runs on the file. afterwards is called when it ends.
 	working, checkpointing bool
 	afterwards             func()

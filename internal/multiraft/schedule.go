@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -52,8 +51,10 @@ type fileScheduler struct {
 	logged                 int64
 	meanShare              float64 // of the busy files
 
-	// carried counts the bytes that carryForward has written.
-	carried int64
+	// stuck lists the groups that the last survey found holding the log back to no purpose. One at
+	// a time is spilling.
+	stuck    []*group
+	spilling bool
 
 	free          int64
 	spaceAt       time.Duration
@@ -80,8 +81,9 @@ func (e *Engine) scheduleFiles(ticked bool) {
 	}
 	nominees := s.nominees()
 	e.startJobs()
+	e.spillNext()
 	if e.closed != nil && surveyed && nominees+s.working+s.removing == 0 && !s.awaitsLog &&
-		e.writer.idle() && !e.writer.open.aboutGroups && !e.writer.tending {
+		e.writer.idle() && !e.writer.open.aboutGroups && !e.writer.tending && !s.spilling {
 		e.drained = true
 		e.stop(ErrStopped)
 		e.closed()
@@ -168,7 +170,7 @@ func (e *Engine) survey() {
 		clear(*queue)
 		*queue = (*queue)[:0]
 	}
-	s.oldest = 0
+	s.oldest, s.stuck = 0, nil
 	e.dirty.each(e.inspect)
 	for _, queue := range queues {
 		slices.SortStableFunc(*queue,
@@ -310,8 +312,10 @@ func (e *Engine) rest(g *group, idle bool) {
 	if index > g.log.Base().Index {
 		e.saveBase(g, index)
 	}
-	e.carryForward(g)
-	if idle && f.unit.InUnit() && e.log.Full(0) {
+	if e.stuck(g) {
+		e.files.stuck = append(e.files.stuck, g)
+	}
+	if idle && f.unit.InUnit() {
 		e.doubt(g) // if the group is gone, the rest of the unit will never come
 	}
 	if !idle || g.lead != nil && (g.lead.tenure != nil || e.awake.has(g)) ||
@@ -320,30 +324,10 @@ func (e *Engine) rest(g *group, idle bool) {
 	}
 	e.closeStore(f)
 	e.trimTail(g, 0)
-	if g.tail.Len() == 0 && g.log.Age() == 0 && (g.lead != nil || e.unloadRaft(g)) {
+	if g.tail.Len() == 0 && g.log.Last() == g.log.Base().Index &&
+		(g.lead != nil || e.unloadRaft(g)) {
 		e.dirty.remove(g)
 	}
-}
-
-// carryForward writes the entries above a resting group's base again. For want of a quorum they
-// may stay uncommitted, or an unfinished unit, and they must not hold the whole log back.
-func (e *Engine) carryForward(g *group) {
-	s, f := &e.files, g.file
-	first, end := g.log.Base().Index+1, g.log.Last()+1
-	// What was itself carried forward does not count as age, or groups would chase each other.
-	live := g.log.Bytes(first, end)
-	if f.carriedFirst == first {
-		live = max(live, s.carried-f.carriedAt)
-	}
-	if g.log.Age()-live <= e.limits.Log/4 {
-		return
-	}
-	f.carriedFirst, f.carriedAt = first, s.carried
-	before := e.log.Buffered()
-	unapplied := g.tail.Slice(g.applied+1, end, math.MaxUint64)
-	e.appendToLog(g, slices.Concat(f.unit.Unfinished(), unapplied))
-	e.saveState(g)
-	s.carried += int64(e.log.Buffered() - before)
 }
 
 // watchSpace looks at the disk's free space about once a second.

@@ -44,9 +44,11 @@ type Stats struct {
 	// Replaying counts files that are behind their log, and Backlog groups waiting to be woken.
 	Replaying, Backlog int
 
-	// LogBytes is the part of the log that is in use, LogDiskBytes all its files, and LogLimit the
+	// LogBytes is the part of the log that is in use, LogDiskBytes all its segments, and LogLimit the
 	// bound on those.
 	LogBytes, LogDiskBytes, LogLimit int64
+	// SpilledBytes is what groups that are stuck keep beside those.
+	SpilledBytes int64
 
 	PendingBytes, DiskFree       int64
 	DiskFull, DiskSlow           bool
@@ -154,6 +156,7 @@ func (e *Engine) Stats() Stats {
 	s.Replicas, s.Awake, s.Backlog = len(e.all.groups), len(e.awake.groups), len(e.backlog)
 	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
 	s.LogDiskBytes, s.LogLimit = e.log.DiskSize(), e.log.MaxSize()
+	s.SpilledBytes = e.log.SpilledSize()
 	s.DiskFull, s.DiskSlow, s.Busy = e.full.Load(), e.slow(), e.cellBusy()
 	s.LogSyncs, s.LogEntries = c.logSyncs, c.logEntries
 	s.Elections, s.Handovers = c.elections, c.handovers

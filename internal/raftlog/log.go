@@ -9,7 +9,7 @@
 //
 // The package starts no goroutine and reads no clock. Its methods belong to one goroutine and do
 // no I/O, except for Open, Shrink and Close. I/O is handed out as values ([Batch], [Chore],
-// [Read]), which may run on any goroutine, at the same time as each other.
+// [Read], [Spill]), which may run on any goroutine, at the same time as each other.
 package raftlog
 
 import (
@@ -33,7 +33,7 @@ type Options struct {
 	// SegmentSize is the size of each file, rounded up to whole blocks. Zero means the default.
 	// An existing log keeps the size it was created with.
 	SegmentSize int64
-	// MaxSize bounds the files together, spare ones included. Zero means no bound. It holds as long
+	// MaxSize bounds the segments together, spare ones included. Zero means no bound. It holds as long
 	// as the caller appends less than two segments to a log that is [Log.Full]. A bound of less
 	// than eight segments is raised to that.
 	MaxSize int64

@@ -81,11 +81,20 @@ func (s modelStream) compare(got *Stream) error {
 	if len(want) == 0 {
 		return nil
 	}
-	entries, err := got.Read(got.First(), got.Last()+1, 1<<30).Run()
-	if err == nil && !slices.EqualFunc(entries, want, sameEntry) {
+	var entries []Entry
+	for len(entries) < len(want) {
+		more, err := got.Read(got.First()+uint64(len(entries)), got.Last()+1, 1<<30).Run()
+		if err != nil {
+			return err
+		}
+		if entries = append(entries, more...); got.spill == nil {
+			break // one read must bring them all
+		}
+	}
+	if !slices.EqualFunc(entries, want, sameEntry) {
 		return errors.New("entries differ")
 	}
-	return err
+	return nil
 }
 
 func sameEntry(a, b Entry) bool {
@@ -103,6 +112,7 @@ type trial struct {
 	now, sealed, durable model
 	batch                *Batch
 	chore                *Chore
+	spill                *Spill
 	reads                []func()
 }
 
@@ -138,7 +148,7 @@ func (tr *trial) recovered(mem *disk.Mem) (*Log, model) {
 func (tr *trial) restart() {
 	tr.log, tr.durable = tr.recovered(tr.mem)
 	tr.now, tr.sealed = tr.durable.clone(), tr.durable
-	tr.batch, tr.chore, tr.reads = nil, nil, nil
+	tr.batch, tr.chore, tr.spill, tr.reads = nil, nil, nil, nil
 }
 
 // crashDuring runs some I/O, and restarts from the disk as it was before one of its calls.
@@ -303,11 +313,15 @@ func TestCrashesLeaveWholeBatches(t *testing.T) {
 
 // Whatever happens to a closed log, Open either says so or returns all that it held.
 func TestDamageIsNeverSilent(t *testing.T) {
+	damageClosedLogs(t, (*trial).step, (*trial).damage)
+}
+
+func damageClosedLogs(t *testing.T, step func(*trial), damage func(*trial, *disk.Mem) string) {
 	noticed := 0
 	for seed := range uint64(60) {
 		tr := newTrial(t, seed)
 		for range 400 {
-			tr.step()
+			step(tr)
 		}
 		tr.mem.SetCapacity(1 << 30)
 		if tr.batch != nil {
@@ -316,7 +330,7 @@ func TestDamageIsNeverSilent(t *testing.T) {
 		check(tr.log.Close())
 		for range 60 {
 			mem := tr.mem.Clone()
-			what := tr.damage(mem)
+			what := damage(tr, mem)
 			l, err := Open(mem, "a/log", tr.options)
 			if err == nil {
 				err = tr.now.compare(l)

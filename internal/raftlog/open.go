@@ -69,7 +69,10 @@ func (l *Log) recover() error {
 			return err
 		}
 	}
-	return scan.sync(last, l.openAt)
+	if err := scan.sync(last, l.openAt); err != nil {
+		return err
+	}
+	return l.sweepSpills()
 }
 
 // scanWindow is how much a scanner reads at a time: it stays in the processor's cache. scanAhead is

@@ -13,25 +13,39 @@ const (
 	readsAtOnce = 32
 )
 
-// Read fetches entries from the disk. Until Run returns, their segments are not recycled, so every
+// Read fetches entries from the disk. Until Run returns, their files are kept, so every
 // Read must be run.
 type Read struct {
 	segments *segments
+	spill    *spillFile // if set, the entries are in this file
 	group    uint64
 	first    uint64
 	entries  []entryRef
 	finished atomic.Bool
 }
 
+// A source is where a Read finds its entries.
+type source interface {
+	prefetch(from, to int64)
+	readAt(buf []byte, pos int64) error
+	close() error
+}
+
 // Read prepares to read the entries in [lo, hi): as many as fit in maxBytes, but at least one. It
-// stops before entries whose batch is not Done, and returns nil if lo is one, or is not readable.
+// stops where a spill ends, and before entries whose batch is not Done. It returns nil if lo is one
+// of those, or is not readable.
 func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 	if hi = min(hi, s.Last()+1); lo < s.first || lo >= hi {
 		return nil
 	}
+	r := &Read{segments: s.log.segments, group: s.group, first: lo}
 	refs, size := s.entries[lo-s.first:hi-s.first], 0
+	if f := s.spill; f.has(lo) {
+		r.spill, refs = f, f.entries[lo-f.first:min(hi, f.last+1)-f.first]
+	}
 	for i, e := range refs {
-		if size += int(e.size); e.pos >= s.log.synced || i > 0 && size > maxBytes {
+		if size += int(e.size); r.spill == nil && e.pos >= s.log.synced ||
+			i > 0 && size > maxBytes {
 			refs = refs[:i]
 			break
 		}
@@ -39,7 +53,7 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 	if len(refs) == 0 {
 		return nil
 	}
-	r := &Read{segments: s.log.segments, group: s.group, first: lo, entries: slices.Clone(refs)}
+	r.entries = slices.Clone(refs)
 	s.log.reads = append(s.log.reads, r)
 	return r
 }
@@ -47,7 +61,10 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 // Run returns the entries, which the caller may keep. One that fails its checksum is ErrDamaged.
 func (r *Read) Run() ([]Entry, error) {
 	defer r.finished.Store(true)
-	files := reader{segments: r.segments}
+	var files source = &reader{segments: r.segments}
+	if r.spill != nil {
+		files = &spillReader{fs: r.segments.fs, name: r.segments.spillPath(r.spill.id)}
+	}
 	defer files.close()
 
 	entries := make([]Entry, 0, len(r.entries))
@@ -59,7 +76,7 @@ func (r *Read) Run() ([]Entry, error) {
 		}
 		for _, refs := range runs {
 			var err error
-			if entries, err = r.appendRun(entries, &files, refs); err != nil {
+			if entries, err = r.appendRun(entries, files, refs); err != nil {
 				return nil, err
 			}
 		}
@@ -67,7 +84,7 @@ func (r *Read) Run() ([]Entry, error) {
 	return entries, nil
 }
 
-func (r *Read) appendRun(entries []Entry, files *reader, refs []entryRef) ([]Entry, error) {
+func (r *Read) appendRun(entries []Entry, files source, refs []entryRef) ([]Entry, error) {
 	start := refs[0].pos
 	buf := make([]byte, refs[len(refs)-1].end()-start)
 	if err := files.readAt(buf, start); err != nil {

@@ -36,6 +36,10 @@ type reclaimer struct {
 	permanent int64  // bounds the size of all records that move forward for ever
 	reads     []*Read
 
+	lastSpill   uint64       // numbers the spill files
+	spilled     int64        // the size of those that streams have
+	staleSpills []*spillFile // the others, until a chore takes them
+
 	chore     *Chore
 	starved   bool // the disk had no space for the reserve
 	retryIn   int
@@ -108,7 +112,7 @@ func (l *Log) vacateOldest(visits *int) bool {
 	oldest, end := &l.spans[0], l.spans[1].start
 	for ; len(oldest.streams) > 0; *visits-- {
 		s := oldest.streams[len(oldest.streams)-1]
-		if *visits == 0 || s.base.Index < s.Last() && s.oldestNeeded() < end {
+		if *visits == 0 || s.oldestNeeded() < end {
 			return false
 		}
 		s.dropBefore(end)
@@ -135,11 +139,12 @@ func (l *Log) moveMeta(before int64) {
 	}
 }
 
-// Chore is file work that no client waits for: recycling, deleting and creating segments.
+// Chore is file work that no client waits for: recycling, deleting and creating files.
 type Chore struct {
 	segments *segments
-	free     int64 // segments that end at or before this position are not needed
-	tail     int64 // the start of the segment after the one being filled
+	free     int64        // segments that end at or before this position are not needed
+	tail     int64        // the start of the segment after the one being filled
+	spills   []*spillFile // still to be deleted
 	full     bool
 }
 
@@ -151,21 +156,28 @@ func (l *Log) nextChore() *Chore {
 	files := l.segments
 	free, tail := l.trimmed, files.startOf(l.openAt)+files.size
 	for _, r := range l.reads {
-		free = min(free, r.entries[0].pos)
+		if r.spill == nil {
+			free = min(free, r.entries[0].pos)
+		}
 	}
 	l.retryIn = max(l.retryIn-1, 0)
 	short := files.end.Load() < files.within(tail+reserveSegments*files.size)
 	l.starved = l.starved && short
-	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) {
+	spills := l.takeDeletable()
+	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills) == 0 {
 		return nil
 	}
-	l.chore = &Chore{segments: files, free: free, tail: tail}
+	l.chore = &Chore{segments: files, free: free, tail: tail, spills: spills}
 	return l.chore
 }
 
 // Run does the chore. A full disk is no error here; see [Log.Starved].
 func (c *Chore) Run() error {
 	files := c.segments
+	// This needs no sync: Open deletes whatever comes back.
+	c.spills = slices.DeleteFunc(c.spills, func(f *spillFile) bool {
+		return files.fs.RemoveAll(files.spillPath(f.id)) == nil
+	})
 	var err error
 	for err == nil && files.first.Load()+files.size <= c.free {
 		err = files.freeOldest(c.tail + maxSpareSegments*files.size)
@@ -187,6 +199,7 @@ func isFull(err error) bool {
 func (l *Log) Finish(c *Chore) {
 	assert(l.chore == c, "not the chore that is out")
 	l.chore, l.starved = nil, c.full
+	l.staleSpills = append(l.staleSpills, c.spills...)
 	if c.full {
 		l.retryIn = callsBetweenRetries
 	}

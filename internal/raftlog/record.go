@@ -21,6 +21,7 @@ const (
 	recordMeta                 // key, value
 	recordUnsetMeta            // key
 	recordTrim                 // the position of the oldest batch that is still needed
+	recordSpill                // group, file, hash, first and last index; follows each base
 )
 
 const (
@@ -36,26 +37,28 @@ func entryCRC(data []byte, pos int64) uint32 { return crc32.Update(uint32(pos), 
 // appendRecord starts a record in the open batch, with room for extra more bytes.
 func (l *Log) appendRecord(kind byte, extra int, fields ...uint64) {
 	l.reserve(maxOverhead + extra)
-	l.open = append(l.open, kind)
-	l.appendNumbers(fields...)
+	l.open = appendNumbers(append(l.open, kind), fields...)
 	l.valuable = true
 }
 
-func (l *Log) appendNumbers(fields ...uint64) {
+func appendNumbers(b []byte, fields ...uint64) []byte {
 	for _, f := range fields {
-		l.open = binary.AppendUvarint(l.open, f)
+		b = binary.AppendUvarint(b, f)
 	}
+	return b
 }
 
 func (l *Log) appendData(data []byte) {
-	l.appendNumbers(uint64(len(data)))
-	l.open = append(l.open, data...)
+	l.open = append(appendNumbers(l.open, uint64(len(data))), data...)
 }
 
 func (l *Log) appendBase(kind byte, s *Stream) {
 	l.appendRecord(kind, len(s.base.Data),
 		s.group, s.state.Term, s.state.Vote, s.state.Commit, s.base.Index, s.base.Term)
 	l.appendData(s.base.Data)
+	if f := s.spill; f != nil {
+		l.appendRecord(recordSpill, 0, s.group, f.id, f.hash, f.first, f.last)
+	}
 }
 
 func (l *Log) appendEntries(s *Stream, es []Entry) {
@@ -64,14 +67,20 @@ func (l *Log) appendEntries(s *Stream, es []Entry) {
 		size += maxOverhead + len(es[i].Data)
 	}
 	l.appendRecord(recordEntries, size, s.group, es[0].Index, uint64(len(es)))
+	l.open, s.entries = encodeEntries(l.open, l.openAt, es, s.entries)
+	l.openEntries += len(es)
+}
+
+// encodeEntries appends entries to b, which will be written at start, and where they are to refs.
+func encodeEntries(b []byte, start int64, es []Entry, refs []entryRef) ([]byte, []entryRef) {
 	for i, e := range es {
 		assert(e.Index == es[0].Index+uint64(i), "entries are not consecutive")
-		l.appendNumbers(e.Term, uint64(e.Type), uint64(len(e.Data)))
-		pos := l.end()
-		l.open = append(le.AppendUint32(l.open, entryCRC(e.Data, pos)), e.Data...)
-		s.entries = append(s.entries, entryRef{pos, e.Term, uint32(len(e.Data)), e.Type})
+		b = appendNumbers(b, e.Term, uint64(e.Type), uint64(len(e.Data)))
+		pos := start + int64(len(b))
+		b = append(le.AppendUint32(b, entryCRC(e.Data, pos)), e.Data...)
+		refs = append(refs, entryRef{pos, e.Term, uint32(len(e.Data)), e.Type})
 	}
-	l.openEntries += len(es)
+	return b, refs
 }
 
 func (l *Log) appendMeta(key string, value []byte) {
@@ -122,6 +131,14 @@ func (d *decoder) take(n uint64) []byte {
 func (d *decoder) data() []byte { return d.take(d.number()) }
 func (d *decoder) state() State { return State{d.number(), d.number(), d.number()} }
 
+func (d *decoder) entry() entryRef {
+	term, kind, size := d.number(), d.number(), d.number()
+	e := entryRef{d.pos(), term, uint32(size), uint8(kind)}
+	d.take(crcSize)
+	d.take(size)
+	return e
+}
+
 // replay applies the records of the batch at l.openAt.
 func (l *Log) replay(records []byte) error {
 	d := &decoder{rest: records, end: l.openAt + headerSize + int64(len(records))}
@@ -133,11 +150,14 @@ func (l *Log) replay(records []byte) error {
 			l.replayStream(d).state = d.state()
 		case recordBase, recordReset:
 			s := l.replayStream(d)
-			s.state = d.state()
+			s.state, s.spill = d.state(), nil
 			s.setBase(Base{d.number(), d.number(), bytes.Clone(d.data())})
 			if kind == recordReset {
 				s.clear()
 			}
+		case recordSpill:
+			s := l.replayStream(d)
+			s.spill = &spillFile{id: d.number(), hash: d.number(), first: d.number(), last: d.number()}
 		case recordRemove:
 			l.replayStream(d).forget()
 		case recordMeta:
@@ -178,10 +198,8 @@ func (s *Stream) replayEntries(d *decoder) {
 		d.fail()
 	}
 	for ; count > 0 && !d.bad; count-- {
-		term, kind, size := d.number(), d.number(), d.number()
-		s.entries = append(s.entries, entryRef{d.pos(), term, uint32(size), uint8(kind)})
-		d.take(crcSize)
-		d.take(size)
+		s.entries = append(s.entries, d.entry())
 	}
+	s.cutSpill(index)
 	s.log.list(s)
 }

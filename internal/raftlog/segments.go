@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -57,10 +58,13 @@ func findSegments(fs disk.FS, dir string, size int64) (*segments, error) {
 			return nil, err
 		}
 	}
-	if s.end.Load() == 0 {
-		return s, s.extend(1)
+	if s.end.Load() > 0 {
+		return s, nil
 	}
-	return s, nil
+	if slices.ContainsFunc(names, isSpill) {
+		return nil, fmt.Errorf("%w: all segments are missing", ErrDamaged)
+	}
+	return s, s.extend(1)
 }
 
 // adopt appends a file that was found, if it is a segment.
@@ -183,15 +187,21 @@ func (c *cursor) seek(s *segments, pos int64, mode disk.Mode) (disk.File, error)
 	if err := c.close(); err != nil {
 		return nil, err
 	}
-	f, err := s.fs.Open(s.path(pos), mode)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
+	f, err := openPart(s.fs, s.path(pos), mode)
 	if err != nil {
 		return nil, err
 	}
 	c.file, c.start = f, s.startOf(pos)
 	return f, nil
+}
+
+// openPart opens a file that the log cannot do without.
+func openPart(in disk.FS, name string, mode disk.Mode) (disk.File, error) {
+	f, err := in.Open(name, mode)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return f, err
 }
 
 func (c *cursor) close() error {
@@ -225,13 +235,21 @@ func (r *reader) readAt(buf []byte, pos int64) error {
 			return err
 		}
 		part := buf[:min(int64(len(buf)), size-pos%size)]
-		if n, err := f.ReadAt(part, pos%size); n < len(part) {
-			if errors.Is(err, io.EOF) {
-				return fmt.Errorf("%w: %s is cut short", ErrDamaged, r.segments.path(pos))
-			}
-			return err
+		if err := readPart(f, part, pos%size); err != nil {
+			return fmt.Errorf("%s: %w", r.segments.path(pos), err)
 		}
 		buf, pos = buf[len(part):], pos+int64(len(part))
 	}
 	return nil
+}
+
+func readPart(f disk.File, buf []byte, offset int64) error {
+	switch n, err := f.ReadAt(buf, offset); {
+	case n == len(buf):
+		return nil
+	case errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: a file is cut short", ErrDamaged)
+	default:
+		return err
+	}
 }

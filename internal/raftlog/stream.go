@@ -41,6 +41,9 @@ type Stream struct {
 	first      uint64     // the index of entries[0]
 	termBefore uint64     // the term of entry first-1
 	entries    []entryRef // positions ascend, because an append replaces all that follows it
+	// spill, if set, has some of the entries, and at least one above the base. Their positions here
+	// may have been freed, and are nowhere after a restart.
+	spill *spillFile
 
 	listedIn int64 // the start of the last span that lists this stream
 }
@@ -94,16 +97,22 @@ func (s *Stream) Bytes(lo, hi uint64) int64 {
 	return total
 }
 
-// Age returns how far the log has grown since the stream's oldest entry above its base, or zero
+// Age returns how far the log has grown since the oldest entry that the stream needs of it, or zero
 // if there is none. The stream keeps that much of the log from being freed.
-func (s *Stream) Age() int64 {
-	if s.base.Index == s.Last() {
-		return 0
-	}
-	return s.log.end() - s.oldestNeeded()
-}
+func (s *Stream) Age() int64 { return s.log.end() - s.oldestNeeded() }
 
-func (s *Stream) oldestNeeded() int64 { return s.entries[s.base.Index+1-s.first].pos }
+// oldestNeeded returns the position of the first entry that is above the base and not spilled, or
+// else the end of the log.
+func (s *Stream) oldestNeeded() int64 {
+	index := s.base.Index + 1
+	if s.spill.has(index) {
+		index = s.spill.last + 1
+	}
+	if index > s.Last() {
+		return s.log.end()
+	}
+	return s.entries[index-s.first].pos
+}
 
 // Append copies consecutive entries into the open batch. They replace everything from the first
 // one's index on, which must be above the base and leave no gap.
@@ -115,6 +124,9 @@ func (s *Stream) Append(es []Entry) {
 	assert(s.base.Index < es[0].Index, "append at or below the base")
 	assert(es[0].Index <= s.Last()+1, "append leaves a gap")
 	s.entries = s.entries[:es[0].Index-s.first]
+	if s.cutSpill(es[0].Index); s.spillSpent() {
+		s.setSpill(nil)
+	}
 	s.log.appendEntries(s, es)
 	s.log.list(s)
 }
@@ -135,12 +147,16 @@ func (s *Stream) SetBase(b Base) {
 	assert(ok, "base outside the stream")
 	assert(term == b.Term, "base's term is not its entry's")
 	s.setBase(Base{b.Index, b.Term, bytes.Clone(b.Data)})
+	if s.spillSpent() {
+		s.setSpill(nil)
+	}
 	s.log.appendBase(recordBase, s)
 }
 
 // Reset records a base and drops all entries.
 func (s *Stream) Reset(b Base) {
 	s.assertLive()
+	s.setSpill(nil)
 	s.setBase(Base{b.Index, b.Term, bytes.Clone(b.Data)})
 	s.clear()
 	s.log.appendBase(recordReset, s)
@@ -149,6 +165,7 @@ func (s *Stream) Reset(b Base) {
 // Remove deletes the stream. It must not be changed afterwards.
 func (s *Stream) Remove() {
 	s.assertLive()
+	s.setSpill(nil)
 	s.forget()
 	s.log.appendRecord(recordRemove, 0, s.group)
 }
@@ -190,12 +207,18 @@ func (s *Stream) drop(n int) {
 	}
 }
 
+// dropBefore forgets the entries that will be gone with the log before pos.
 func (s *Stream) dropBefore(pos int64) {
-	s.drop(sort.Search(len(s.entries), func(i int) bool { return s.entries[i].pos >= pos }))
+	s.drop(sort.Search(len(s.entries), func(i int) bool {
+		return s.entries[i].pos >= pos || s.spill != nil && s.first+uint64(i) >= s.spill.first
+	}))
 }
 
 // settle joins the entries that replay found to the base it found.
 func (s *Stream) settle() error {
+	if err := s.loadSpill(); err != nil {
+		return err
+	}
 	switch {
 	case s.basePos == nowhere:
 		return fmt.Errorf("%w: group %d has no base", ErrDamaged, s.group)

@@ -242,7 +242,8 @@ func TestSurvivorThatWasTurnedDownDoesNotTieWithTheOther(t *testing.T) {
 	}
 }
 
-// Only the rest of a unit can free a log that is full of its beginning, so that is not spared.
+// Failing a spill, only the rest of a unit can free a log that is full of its beginning. So that
+// log is not spared.
 func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Log *= 8
@@ -254,12 +255,14 @@ func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
 		s.writeAtOneOf(s.a, s.c, s.b)
 		s.makeLeader(s.a)
 		s.run(10 * time.Second) // b has no checkpoint left to make
+		s.b.trap = failSpills
 		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})), nil)
 		applied := s.status(s.a).Applied
 		s.until("b's log to fill", func() bool {
 			return s.b.process.engine.Stats().LogBytes > s.limits.Log
 		})
 		s.b.crash(false)
+		s.b.trap = failSpills
 		s.b.boot()
 		s.until("b to catch up", func() bool { return s.status(s.b).Applied >= applied })
 	})

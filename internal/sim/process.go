@@ -139,6 +139,8 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 		n.w.marks["log segment recycled"]++
 	case op == disk.OpSync && strings.HasSuffix(path, ".db"):
 		n.w.marks["checkpoint"]++
+	case op == disk.OpRename && strings.HasPrefix(path, "log/spill-"):
+		n.w.marks["entries spilled"]++
 	case op == disk.OpRename && strings.HasPrefix(path, "db/"):
 		n.w.delicate(n, "delicate: file renamed")
 	}

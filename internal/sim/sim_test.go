@@ -98,7 +98,7 @@ var rareEvents = []string{
 	"delicate: group has a spare voter", "delicate: group lacks a voter",
 	"progress with a node left sick", "cluster fell silent", "file compared",
 	"world ran inside a disk call", "disk call failed", "sole voter may forget",
-	"delicate: group has demoted a voter", "dead node replaced",
+	"delicate: group has demoted a voter", "dead node replaced", "entries spilled",
 }
 
 func TestSeeds(t *testing.T) {

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+func failSpills(op disk.Op, name string) error {
+	if op == disk.OpWrite && strings.HasPrefix(name, "log/spill-") {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+func (n *node) stats() multiraft.Stats { return n.process.engine.Stats() }
+
+// The database loses its majority for good, when b has more of one write than its log can hold.
+func TestUnitLargerThanTheLogDoesNotBlockOtherGroups(t *testing.T) {
+	perform(t, func(s *scene) {
+		other := s.create(s.d, s.b)
+		other.hurt = true
+		s.run(10 * time.Second) // b has no checkpoint left to make
+		before := s.status(s.b).Applied
+		s.begin(s.a, s.db, call{write: true, size: 4 * int(s.limits.Log)})
+		s.until("half of it", func() bool {
+			return int(s.status(s.b).Applied-before)*s.limits.Piece > 2*int(s.limits.Log)
+		})
+		s.a.crash(false)
+		s.c.crash(false)
+		for range 2 {
+			s.run(3 * time.Second)
+			s.check(s.b.stats().LogBytes <= s.limits.Log, "b's log stays over its limit")
+			for range 150 {
+				s.begin(s.b, s.db, call{}) // its clients do not give up
+				s.expect(s.finish(s.begin(s.b, other, call{write: true})), nil)
+				s.run(50 * time.Millisecond)
+			}
+			s.b.crash(true)
+			s.b.boot()
+		}
+	})
+}
+
+// The others finish the unit without c, which has to join its spilled beginning to the rest.
+func TestPowerLossAnywhereInASpill(t *testing.T) {
+	atEveryDiskCall(t, func(s *scene) {
+		s.limits.Log, s.limits.Piece = 8*s.limits.Log, 32<<10
+		for _, n := range []*node{s.a, s.b} {
+			n.crash(false)
+			n.boot()
+		}
+		s.limits.Log /= 8
+		s.writeAtOneOf(s.a, s.b, s.c)
+		s.makeLeader(s.a)
+		s.run(10 * time.Second)
+		before := s.status(s.c).Applied
+		written := s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})
+		s.until("its beginning", func() bool { return s.status(s.c).Applied > before })
+		s.cut(s.c, s.nodes...)
+		s.expect(s.finish(written), nil)
+	}, func(s *scene) {
+		s.run(2 * time.Second)
+		s.until("c to spill", func() bool { return s.c.process != nil && s.c.stats().SpilledBytes > 0 })
+		s.mend(s.c, s.nodes...)
+		s.until("c to let go of it", func() bool {
+			return s.c.process != nil && len(s.c.files("log/spill-")) == 0
+		})
+	})
+}
+
+// With c gone and no room to spill, the write can only finish by way of b's overfull log.
+func TestUnitLargerThanTheLogCommitsWithoutASpill(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.c.crash(false)
+		s.run(10 * time.Second) // neither has a checkpoint left to make
+		s.a.trap, s.b.trap = failSpills, failSpills
+		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})), nil)
+	})
+}
