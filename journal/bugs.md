@@ -79,3 +79,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | **A wrong answer:** a `PRAGMA foreign_keys` or `defer_foreign_keys` that was refused, described or explained could take effect, and expired no statement. Another stream could then get an INSERT that checked no foreign key | The same review | `database.TestASettingThatDoesNotRunHasNoEffect` |
 | A cached `EXPLAIN` showed indexes and tables that had been dropped | The same review | `database.TestCachedStatementsFollowTheSchema` |
 | `PRAGMA temp.user_version = N` and `temp.application_id` were accepted, seen by other streams, and lost with the connection | The same review | `database.TestNothingCanBeLeftInTheTemporaryDatabase` |
+| A group that lost its majority with more unfinished entries than the log holds, or several that did together, blocked the node's other groups | simulator, seeds 25295, 1799103306457530 and 1799100850456384 | `sim.TestUnitLargerThanTheLogDoesNotBlockOtherGroups`, `sim.TestPowerLossAnywhereInASpill` |

@@ -28,6 +28,27 @@ from voting; and it must free space although most groups sleep and write nothing
   the log counts as full four files early: one for each ragged end, two for writes already under way. Having the
   writer wait for a file would be stricter, but the records that free the log go through the same writer.
 
+## Groups that are stuck
+
+The log is freed from its old end, behind checkpoints. A group without a majority may hold uncommitted entries, or the
+beginning of a large write, for days. No checkpoint frees those, and they may not be dropped: the absent replicas may have
+finished the write.
+
+| Option | What happened |
+|---|---|
+| Write them again at the log's end whenever they get old (until `7e4d46f`) | Works while they are small. Groups chased each other until copies stopped counting as age. And no copying makes room when they are as large as the log: 1 simulator seed in 50,000 stalled, and 11, 7, 12 and 1 of 200 seeds in four scenarios |
+| Let the base move into the unit, with its beginning in a side file | Not built. It breaks invariant 3, and does nothing for uncommitted entries |
+| Leave them out of the limit, in place | Not built. Segments are freed in order, so all that came after would stay too |
+| **Spill** them to a file of their own, inside `raftlog` | Kept. The three seeds pass, and those four scenarios pass with 200 seeds each |
+
+A spill is one more place where a stream's entries may be, so Raft and the engine do not know of it. It costs two syncs for
+each stuck group, once, where copying went on for ever. It needs new space, which copying did not: on a disk that is full
+to the last block a stuck group holds the log until space returns.
+
+Two things went wrong first. A log with all its spare files went over its limit by one tiny spill, so spare files now leave room for a
+segment's worth. And a scenario that needed a log to be full of one write could no longer fill it. It now makes spills fail, and since it
+had caught its bug in only one seed of ten, a second one was added that catches it in the first.
+
 ## Measured
 
 `go test -bench . ./internal/raftlog`: batches of 200 entries of 1,000 bytes over 3,600 groups, including the

@@ -96,8 +96,9 @@ func (s *segments) path(pos int64) string {
 	return path.Join(s.dir, fmt.Sprintf(nameFormat, s.startOf(pos), s.size, s.id))
 }
 
-// within returns end, or as much of it as maxSize allows.
-func (s *segments) within(end int64) int64 { return min(end, s.first.Load()+s.maxSize) }
+// within returns end, or as much of it as spare segments may take. They leave the last of the
+// headroom free, since what was under way may end up in spill files instead.
+func (s *segments) within(end int64) int64 { return min(end, s.first.Load()+s.maxSize-s.size) }
 
 // extend creates segments until they reach end.
 func (s *segments) extend(end int64) error {
@@ -130,7 +131,7 @@ func (s *segments) freeOldest(enough int64) (err error) {
 	s.naming.Lock()
 	defer s.naming.Unlock()
 	first, end := s.first.Load(), s.end.Load()
-	oldest, recycle := s.path(first), end < enough && end-first <= s.maxSize
+	oldest, recycle := s.path(first), end < enough && end-first < s.maxSize
 	if recycle {
 		err = s.fs.Rename(oldest, s.path(s.end.Load()))
 	} else {

@@ -126,7 +126,7 @@ func (l *Log) FinishSpill(sp *Spill) {
 	l.appendBase(recordBase, s)
 }
 
-// SpilledSize returns the size of the streams' own files, which MaxSize does not bound.
+// SpilledSize returns the size of the spill files. MaxSize has room for one segment's worth.
 func (l *Log) SpilledSize() int64 { return l.spilled }
 
 // setSpill replaces the stream's file. The entries that only the old one had are forgotten.
