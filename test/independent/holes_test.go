@@ -27,7 +27,7 @@ func TestStepLostOnItsWay(t *testing.T) {
 			})[0]
 			run := open(t, cl.at(entry), db)
 			if code := run("BEGIN"); code != "" {
-				t.Skip("BEGIN got ", code)
+				t.Fatal("BEGIN on a healthy cluster got ", code)
 			}
 			codes := []string{run("INSERT INTO t VALUES (1)")}
 			c.net.mute([]*node{entry}, holders[2:])
