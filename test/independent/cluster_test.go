@@ -19,7 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const founders = 5
+var founders = 5
 
 // A node is a machine: a name, a disk, and one command line that never changes.
 type node struct {

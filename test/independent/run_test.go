@@ -64,12 +64,14 @@ func runCheck(t *testing.T, list string, length time.Duration) {
 	awaitMonthEnd := startMonthEnd(c, length)
 
 	stopWatching := l.watchBounds()
+	replay := l.startCrowd()
 	l.start()
 	s := &storm{cluster: c, load: l, rand: rand.New(rand.NewPCG(*seed, 0))}
 	migrations := s.rage(chosen, length)
 	awaitMonthEnd()
 	l.stop()
 	t.Log(l.rush)
+	replay()
 
 	listed := l.finish(migrations)
 	c.terminate(c.nodes()...)

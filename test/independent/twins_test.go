@@ -447,7 +447,10 @@ func runStock(path string, script []request) (answers []string, err error) {
 		return nil, err
 	}
 	defer conn.Close()
-	db := &stock{SQLiteConn: conn.(*sqlite3.SQLiteConn)}
+	return (&stock{SQLiteConn: conn.(*sqlite3.SQLiteConn)}).run(script)
+}
+
+func (db *stock) run(script []request) (answers []string, err error) {
 	for _, r := range script {
 		switch r.kind {
 		case "schema":
