@@ -80,3 +80,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A cached `EXPLAIN` showed indexes and tables that had been dropped | The same review | `database.TestCachedStatementsFollowTheSchema` |
 | `PRAGMA temp.user_version = N` and `temp.application_id` were accepted, seen by other streams, and lost with the connection | The same review | `database.TestNothingCanBeLeftInTheTemporaryDatabase` |
 | A group that lost its majority with more unfinished entries than the log holds, or several that did together, blocked the node's other groups | simulator, seeds 25295, 1799103306457530 and 1799100850456384 | `sim.TestUnitLargerThanTheLogDoesNotBlockOtherGroups`, `sim.TestPowerLossAnywhereInASpill` |
+| **A wrong answer:** when a long read was stopped to be moved to a reader, FTS4 took that for damage, and `PRAGMA integrity_check` reported a malformed index. A stopped statement now yields no row and commits nothing | Stopping 26 kinds of read at every tick | `sqlite.TestAStoppedStatementGivesNoAnswer` |

@@ -56,11 +56,13 @@ static int on_progress(void *arg) {
 	return c->stopped;
 }
 
-// on_commit stops the writes that hide in a statement which claims to be read-only.
+// on_commit refuses the writes that hide in a statement which claims to be read-only, and those of
+// a statement that went on after it was stopped.
 static int on_commit(void *arg) {
 	fl_conn *c = arg;
-	if (!c->read_only) c->commits++;
-	return c->read_only;
+	if (c->read_only || c->stopped) return 1;
+	c->commits++;
+	return 0;
 }
 
 static int on_authorize(
@@ -253,6 +255,8 @@ static void finish(fl_conn *c, sqlite3_stmt *s) {
 static int step(fl_conn *c, sqlite3_stmt *s) {
 	int rc = sqlite3_step(s);
 	c->recompiled = sqlite3_stmt_status(s, SQLITE_STMTSTATUS_REPREPARE, 0);
+	// A virtual table runs statements of its own, and may take their interruption for an answer.
+	if (c->stopped) rc = SQLITE_INTERRUPT;
 	if (rc == SQLITE_ROW) rc = load_row(c, s);
 	if (rc != SQLITE_ROW) finish(c, s);
 	return rc;

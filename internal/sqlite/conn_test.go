@@ -166,6 +166,20 @@ func TestMemoryIsGivenBack(t *testing.T) {
 	}
 }
 
+// FTS4 takes the interruption of its own statement for damage, and reports that in a row.
+func TestAStoppedStatementGivesNoAnswer(t *testing.T) {
+	c := open(t, new(memFile), "CREATE VIRTUAL TABLE docs USING fts4(a)",
+		counted+"INSERT INTO docs SELECT i FROM n LIMIT 50000")
+	c.StartClock(0)
+	c.SetImpatient(true)
+	err := c.Query("PRAGMA integrity_check(docs)", nil, func(row *Stmt) {
+		t.Errorf("the answer is %q", row.Column(0).Bytes)
+	})
+	if err != ErrImpatient {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 func TestChangesInATrigger(t *testing.T) {
 	c := open(t, new(memFile), "CREATE TABLE t(a)", "CREATE TABLE log(n)",
 		`CREATE TRIGGER g AFTER INSERT ON t BEGIN
