@@ -81,3 +81,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | `PRAGMA temp.user_version = N` and `temp.application_id` were accepted, seen by other streams, and lost with the connection | The same review | `database.TestNothingCanBeLeftInTheTemporaryDatabase` |
 | A group that lost its majority with more unfinished entries than the log holds, or several that did together, blocked the node's other groups | simulator, seeds 25295, 1799103306457530 and 1799100850456384 | `sim.TestUnitLargerThanTheLogDoesNotBlockOtherGroups`, `sim.TestPowerLossAnywhereInASpill` |
 | **A wrong answer:** when a long read was stopped to be moved to a reader, FTS4 took that for damage, and `PRAGMA integrity_check` reported a malformed index. A stopped statement now yields no row and commits nothing | Stopping 26 kinds of read at every tick | `sqlite.TestAStoppedStatementGivesNoAnswer` |
+| A migration ran with the rights of Flotilla's own SQL, and could empty `_flotilla_migrations` or `_flotilla_keys`. One that names a reserved table is now refused | The independent check | `migrate.TestCheckRefusesWhatCouldChangeAReservedTable` |

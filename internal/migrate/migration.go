@@ -29,7 +29,7 @@ type Migration struct {
 	SQL  string `json:"sql"`
 }
 
-// Check reports, as cluster.ErrInvalid, why m could never be applied atomically.
+// Check reports, as cluster.ErrInvalid, why m could never be applied safely.
 func (m Migration) Check() error {
 	_, err := m.parse()
 	return err
@@ -67,6 +67,10 @@ func (m Migration) parse() (script, error) {
 		if verb := controlsTransaction.FindString(outline); verb != "" &&
 			!rollsBackTo.MatchString(outline) {
 			return invalid("it already runs in a transaction, so it cannot hold " + verb)
+		}
+		// It runs in the same call as the ledger's statements, and so with their rights.
+		if sqlite.MentionsReserved([]byte(statement)) {
+			return invalid("it cannot use a name that starts with _flotilla")
 		}
 		if setting := setsForeignKeys.FindStringSubmatch(outline); setting != nil {
 			s.noForeignKeys = s.noForeignKeys || !meansOn.MatchString(setting[2])
