@@ -17,6 +17,9 @@ const (
 	// campaignStep separates the campaigns of two replicas. The wait doubles with each failure.
 	campaignStep = 100 * time.Millisecond
 	maxBackoff   = 4
+	// ballotTime allows for the other side's sync and a round trip, on nodes that are short of both
+	// CPU and disk. Only a lost frame makes anyone wait that long in vain.
+	ballotTime = 500 * time.Millisecond
 )
 
 // leaderClaim is a replica that has acted as leader, and the boot of its node when it did.
@@ -33,6 +36,8 @@ type election struct {
 	tries int
 	// reassured lets a quiet group sleep: another replica hears a leader that this one cannot.
 	reassured bool
+	// yielded voids this replica's last pre-vote, which has crossed a rival's.
+	yielded bool
 }
 
 // leaderOf returns the other node that this replica takes to be leading, or nil.
@@ -54,7 +59,7 @@ func (e *Engine) follow(g *group, p *peer, m *pb.Message) {
 		g.follows = claim
 		e.counters.changes++
 	}
-	g.election = election{}
+	g.election, g.ballotEnds = election{}, 0
 }
 
 func (e *Engine) forgetLeader(g *group, replica uint64) {
@@ -82,7 +87,7 @@ func (e *Engine) seekLeader(g *group) bool {
 			el.due += time.Duration(rank) * campaignStep
 		}
 	}
-	if e.now < el.due || e.stalled() || !e.serving() {
+	if e.now < el.due || e.awaitsBallot(g) || e.stalled() || !e.serving() {
 		return true
 	}
 	if el.tries > maxBackoff && len(g.requests) == 0 && !e.active(g) {
@@ -93,7 +98,7 @@ func (e *Engine) seekLeader(g *group) bool {
 	wait := campaignStep << min(el.tries, maxBackoff)
 	jitter := time.Duration(e.rand.Int64N(int64(wait / 2)))
 	el.due = e.now + wait + time.Duration(rank)*campaignStep + jitter
-	el.tries++
+	el.tries, el.yielded = el.tries+1, false
 	self := g.member(g.replica)
 	votes := self != nil && !self.Learner
 	if !votes || el.tries > maxBackoff {
@@ -108,6 +113,13 @@ func (e *Engine) seekLeader(g *group) bool {
 	_ = e.loadRaft(g).Campaign() // cannot fail
 	e.touched.add(g)
 	return true
+}
+
+// awaitsBallot reports whether the vote that this replica has cast, perhaps for itself, may yet
+// elect a leader. A new campaign would throw it away, and be no quicker.
+func (e *Engine) awaitsBallot(g *group) bool {
+	candidate := g.member(g.hard.Vote)
+	return e.now < g.ballotEnds && candidate != nil && candidate.healthy()
 }
 
 // anyoneToAsk reports whether a replica that sees no quorum may simply have been removed: if a
@@ -164,11 +176,23 @@ func (e *Engine) considerPreVote(g *group, m *pb.Message) bool {
 		if g.election.tries == 0 {
 			g.election.due = e.now
 		}
-	} else if g.election.tries == 0 {
-		g.election = election{due: max(g.election.due, e.now+2*campaignStep), tries: 1}
+	} else {
+		e.makeWay(g, from)
 	}
 	e.wake(g)
 	return true
+}
+
+// makeWay puts this replica's campaign off for a rival's. Two whose pre-votes cross would each be
+// granted the other's and then split the vote, so one of them gives its own up. It does that only
+// in its first tries, since the rival may be unable to win.
+func (e *Engine) makeWay(g *group, rival uint64) {
+	el := g.election
+	yields := rival < g.replica && el.tries <= 2
+	if el.tries == 0 || yields && !el.yielded {
+		due := max(el.due, e.now+2*campaignStep)
+		g.election = election{due: due, tries: max(el.tries, 1), yielded: yields}
+	}
 }
 
 // reassure tells a replica that looks for a leader that there is one.

@@ -51,6 +51,8 @@ type group struct {
 	// follows is the last leader heard from.
 	follows  leaderClaim
 	election election
+	// ballotEnds is when to stop waiting for the outcome of hard.Vote, or zero if that is known.
+	ballotEnds time.Duration
 	// offeredTerm is the term for which a leader last asked this replica to succeed it.
 	offeredTerm uint64
 
@@ -125,7 +127,7 @@ func (g *group) peerOf(replica uint64) *peer {
 	} else if g.outsider.replica == replica {
 		return g.outsider.peer
 	} else if g.follows.replica == replica {
-		return g.follows.peer // a leader that has removed itself
+		return g.follows.peer // a leader that config does not name
 	}
 	return nil
 }

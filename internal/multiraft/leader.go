@@ -82,7 +82,7 @@ func (e *Engine) startLeading(g *group) {
 	g.lead = &leadership{
 		term: g.hard.Term, last: last, lastUnit: last, lastNews: last, lastConfig: last,
 	}
-	g.follows, g.election = leaderClaim{}, election{}
+	g.follows, g.election, g.ballotEnds = leaderClaim{}, election{}, 0
 	for i := range g.members {
 		g.members[i].followerState = followerState{answeredAt: e.now}
 	}

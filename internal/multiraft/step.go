@@ -42,6 +42,14 @@ func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
 		if !e.considerPreVote(g, m) {
 			return
 		}
+	case pb.MsgPreVoteResp:
+		if g.election.yielded && !m.GetReject() {
+			return
+		}
+	case pb.MsgVoteResp:
+		if m.GetReject() {
+			g.ballotEnds = 0
+		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
 		if g.lead != nil && sender != nil && m.GetTerm() == g.hard.Term {
 			e.hearFollower(g, sender, m)
@@ -97,6 +105,9 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 	if len(ready.Entries) > 0 || g.hard.Term != before.Term || g.hard.Vote != before.Vote {
 		e.saveEntries(g, ready.Entries)
 	}
+	if (g.hard.Term != before.Term || g.hard.Vote != before.Vote) && g.follows.term < g.hard.Term {
+		g.ballotEnds = e.now + 2*ballotTime // until it is on disk
+	}
 	// The role changes first: no other leader's delta may reach the file while a tenure is open.
 	if ready.SoftState != nil || g.hard.Term != before.Term {
 		e.roleChanged(g)
@@ -137,6 +148,9 @@ func (e *Engine) handleReady(g *group, ready raft.Ready) {
 
 // deliver passes on a message that had to wait for the log.
 func (e *Engine) deliver(g *group, m *pb.Message) {
+	if m.GetType() == pb.MsgVoteResp && !m.GetReject() && g.ballotEnds != 0 {
+		g.ballotEnds = e.now + ballotTime
+	}
 	if m.GetTo() != g.replica {
 		e.send(g, m.GetTo(), wire.RaftMessage{Message: m})
 		return

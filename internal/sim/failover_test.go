@@ -54,11 +54,11 @@ func TestStalledFollowerIsSparedUntilItIsNeeded(t *testing.T) {
 
 func TestNewLeaderDoesNotRepeatEntriesThatWaitForASync(t *testing.T) {
 	perform(t, func(s *scene) {
-		s.writeSize = 1000
 		s.transfer(s.a, s.b)
 		s.c.stalled = true
 		s.until("the handover", func() bool { return s.status(s.b).Leading })
-		s.expect(s.write(s.b), nil)
+		// A write of more pieces than b keeps in memory would have c recover, once and rightly.
+		s.expect(s.finish(s.begin(s.b, s.db, call{write: true, size: 500})), nil)
 		toA, toC := s.link(s.b, s.a).bytes, s.link(s.b, s.c).bytes
 		for range 50 {
 			s.expect(s.read(s.b), nil)
@@ -127,10 +127,12 @@ func TestQuietGroupSleepsThroughACutLink(t *testing.T) {
 func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Tail = 1000 // so that the leader has the entries to send again
+		s.fileSize = 1000    // so that no one write puts b far behind, or fills a's log too
 		s.a.crash(false)
 		s.a.boot()
 		s.writeAtOneOf(s.a, s.b, s.c)
 		s.makeLeader(s.a)
+		s.until("b to be level", func() bool { return s.status(s.b).Applied == s.status(s.a).Applied })
 		s.b.trap = failWritesToFiles
 		for s.status(s.b).Applied+10 >= s.status(s.a).Applied && s.err == nil {
 			s.rush(s.a, s.b, time.Millisecond)
@@ -240,6 +242,31 @@ func TestSurvivorThatWasTurnedDownDoesNotTieWithTheOther(t *testing.T) {
 			s.mend(s.a, s.b, s.c)
 		})
 	}
+}
+
+func TestPreVotesThatCrossSplitNoVote(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.rush(s.a, s.b, time.Second)
+		term := s.status(s.a).Term
+		s.link(s.b, s.c).clogged, s.link(s.c, s.b).clogged = true, true
+		s.a.crash(false)
+		s.run(200 * time.Millisecond) // both have had their turn
+		s.mend(s.b, s.c)
+		s.until("an election", s.followerLeads)
+		s.check(max(s.status(s.b).Term, s.status(s.c).Term) == term+1, "the vote was split")
+	})
+}
+
+func TestSlowSyncsDoNotStartAnElectionOver(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.rush(s.a, s.b, time.Second)
+		term := s.status(s.a).Term
+		s.b.slow, s.c.slow = true, true
+		s.a.crash(false)
+		s.until("an election", s.followerLeads)
+		s.check(max(s.status(s.b).Term, s.status(s.c).Term) == term+1, "a vote was thrown away")
+		s.b.slow, s.c.slow = false, false
+	})
 }
 
 // Failing a spill, only the rest of a unit can free a log that is full of its beginning. So that

@@ -35,7 +35,12 @@ func TestWriteWaitsForTwoDisks(t *testing.T) {
 func TestVoteRequestWaitsForItsTerm(t *testing.T) {
 	perform(t, func(s *scene) {
 		term := s.status(s.a).Term
-		s.b.stalled = true
+		// Stalled any earlier, b might rightly be passed over while a waits for a transaction.
+		s.link(s.a, s.b).watch = func(frame string) {
+			if strings.Contains(frame, "MsgTimeoutNow") {
+				s.b.stalled, s.link(s.a, s.b).watch = true, nil
+			}
+		}
 		s.transfer(s.a, s.b)
 		s.until("b's campaign", func() bool { return s.status(s.b).Term > term })
 		s.run(40 * time.Millisecond)
@@ -74,6 +79,8 @@ func TestOverwrittenWriteIsNotApplied(t *testing.T) {
 		s.cut(s.a, s.nodes...)
 		first := s.begin(s.a, s.db, call{write: true})
 		second := s.begin(s.a, s.db, call{write: true})
+		s.run(20 * time.Millisecond)
+		s.fileSize = 200 // after a large write a would be sent the file, which tells it nothing
 		s.writeAtOneOf(s.b, s.c)
 		s.expect(*first, errUnanswered)
 		s.mend(s.a, s.nodes...)
@@ -266,7 +273,14 @@ func TestFullDisksRefuseWritesAndServeReads(t *testing.T) {
 		for _, n := range s.nodes {
 			n.fill(free)
 		}
-		s.run(2 * time.Second)
+		for range 2000 {
+			s.run(time.Millisecond)
+			for _, n := range s.nodes {
+				if left, _, _ := n.disk.Space(); left > free {
+					n.fill(free) // it has made room by giving up some of its log
+				}
+			}
+		}
 		leader = s.node(s.status(s.a).Leader) // the first to notice may have handed over
 		s.expect(s.write(leader), multiraft.ErrDiskFull)
 		return leader

@@ -339,12 +339,38 @@ func TestDamageIsReportedUntilItIsHeard(t *testing.T) {
 	})
 }
 
-// A follower believes in a leader that has removed itself, and has to ask it to find out. The other
-// needs its vote. The seed stands in for a scenario.
+// c believes in a leader that its configuration does not name, and has to ask it to find out that
+// it is gone. The other voter, which c does not know either, needs its vote.
 func TestFollowerStopsVouchingForARemovedLeader(t *testing.T) {
-	if err := Run(43789, nil).Err; err != nil {
-		t.Fatal(err)
-	}
+	perform(t, func(s *scene) {
+		s.db.hurt = true
+		s.cut(s.c, s.nodes...)
+		for _, other := range []*node{s.a, s.b} {
+			s.move(s.a, other, s.c, s.d)
+			s.until("the move", func() bool {
+				config := s.status(s.d).Config
+				return config.Placed() && config.MemberAt(other.name) != nil
+			})
+		}
+		s.makeLeader(s.d)
+		s.run(time.Second)
+		s.link(s.d, s.c).drops = func(frame string) bool {
+			return strings.Contains(frame, "Offer") || strings.Contains(frame, "MsgApp")
+		}
+		s.mend(s.c, s.d)
+		s.insist("c does not hear of d", func() { s.read(s.d) },
+			func() bool { return s.status(s.c).Leader == s.d.name })
+		s.cut(s.d, s.b)
+		s.run(2 * time.Second)
+		s.expect(s.operate(s.d, func(e *multiraft.Engine, done func(error)) {
+			e.Destroy(s.db.id, multiraft.AnyReplica, done)
+		}), nil)
+		s.link(s.d, s.c).drops = nil
+		s.mend(s.c, s.b)
+		s.writeAtOneOf(s.b, s.c)
+		s.mend(s.d, s.b)
+		s.mend(s.c, s.a)
+	})
 }
 
 func TestRequestEndsTheGraceOfAFounderThatCampaignedAndVanished(t *testing.T) {
