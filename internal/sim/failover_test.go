@@ -128,8 +128,7 @@ func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Tail = 1000 // so that the leader has the entries to send again
 		s.fileSize = 1000    // so that no one write puts b far behind, or fills a's log too
-		s.a.crash(false)
-		s.a.boot()
+		s.restart(s.a)
 		s.writeAtOneOf(s.a, s.b, s.c)
 		s.makeLeader(s.a)
 		s.until("b to be level", func() bool { return s.status(s.b).Applied == s.status(s.a).Applied })
@@ -274,10 +273,7 @@ func TestSlowSyncsDoNotStartAnElectionOver(t *testing.T) {
 func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Log *= 8
-		for _, n := range []*node{s.a, s.c} {
-			n.crash(false)
-			n.boot()
-		}
+		s.restart(s.a, s.c)
 		s.limits.Log /= 8
 		s.writeAtOneOf(s.a, s.c, s.b)
 		s.makeLeader(s.a)
@@ -301,10 +297,7 @@ func TestLogsThatAllFillOnlyRefuseWrites(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Log = 2 << 20
 		nodes := []*node{s.a, s.b, s.c}
-		for _, n := range nodes {
-			n.crash(false)
-			n.boot()
-		}
+		s.restart(nodes...)
 		s.writeAtOneOf(nodes...)
 		s.run(time.Second)
 		leader := s.node(s.status(s.a).Leader)

@@ -79,10 +79,7 @@ func (s *scene) monthEnd() (databases []*database, failure func() error, stop fu
 func TestReturningNodeCatchesUpAtAPace(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Log, s.limits.Chunk, s.fileSize = 16<<20, 4<<10, 200
-		for _, n := range s.nodes {
-			n.crash(false)
-			n.boot()
-		}
+		s.restart(s.nodes...)
 		databases, _, stop := s.monthEnd()
 		defer stop()
 		s.c.crash(false)
@@ -131,10 +128,7 @@ func TestBusyNodeLeavesAFewGroupsAtATime(t *testing.T) {
 func TestLogKeptForAPeerHurriesNothing(t *testing.T) {
 	performSeed(t, 0, func(s *scene) {
 		s.limits.Log, s.limits.Segment, s.fileSize = 4<<20, 64<<10, 200
-		for _, n := range s.nodes {
-			n.crash(false)
-			n.boot()
-		}
+		s.restart(s.nodes...)
 		_, _, stop := s.monthEnd()
 		s.c.crash(false)
 		e := s.a.process.engine
@@ -159,10 +153,7 @@ func TestLogKeptForAPeerHurriesNothing(t *testing.T) {
 func TestFollowerThatLacksOnlyAnUnfinishedUnitIsSentTheLog(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Log, s.limits.Segment, s.limits.Piece = 8<<20, 256<<10, 64<<10
-		for _, n := range s.nodes {
-			n.crash(false)
-			n.boot()
-		}
+		s.restart(s.nodes...)
 		s.writeAtOneOf(s.a, s.b, s.c)
 		s.makeLeader(s.a)
 		s.run(time.Second)

@@ -76,8 +76,7 @@ func TestUnfinishedUnitDoesNotHoldTheLog(t *testing.T) {
 		s.tearUnit()
 		s.c.crash(true)
 		s.run(100 * time.Millisecond)
-		s.b.crash(false)
-		s.b.boot()
+		s.restart(s.b)
 		s.run(2 * time.Second)
 		other := s.create(s.d, s.b)
 		other.hurt = true
@@ -252,8 +251,7 @@ func TestNewLeaderCommitsThroughFullLogs(t *testing.T) {
 	perform(t, func(s *scene) {
 		// Several groups each leave as much uncommitted as they may, on both logs.
 		s.limits.Piece, s.fileSize = 64<<10, 100<<10
-		s.a.crash(false)
-		s.a.boot()
+		s.restart(s.a)
 		databases := []*database{s.create(s.b, s.a), s.create(s.b, s.a), s.create(s.b, s.a)}
 		s.link(s.b, s.a).cut = true
 		for _, db := range databases {
@@ -268,8 +266,7 @@ func TestNewLeaderCommitsThroughFullLogs(t *testing.T) {
 func TestStuckGroupsDoNotChaseEachOther(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Piece, s.fileSize = 64<<10, 40<<10
-		s.a.crash(false)
-		s.a.boot()
+		s.restart(s.a)
 		var databases []*database
 		for range 6 {
 			databases = append(databases, s.create(s.b, s.a))
@@ -362,11 +359,14 @@ func TestFollowerStopsVouchingForARemovedLeader(t *testing.T) {
 			func() bool { return s.status(s.c).Leader == s.d.name })
 		s.cut(s.d, s.b)
 		s.run(2 * time.Second)
+		s.link(s.c, s.d).cut = true // or its answer to a last heartbeat would bring it the news
+		s.run(20 * time.Millisecond)
 		s.expect(s.operate(s.d, func(e *multiraft.Engine, done func(error)) {
 			e.Destroy(s.db.id, multiraft.AnyReplica, done)
 		}), nil)
+		s.run(20 * time.Millisecond)
 		s.link(s.d, s.c).drops = nil
-		s.mend(s.c, s.b)
+		s.mend(s.c, s.b, s.d)
 		s.writeAtOneOf(s.b, s.c)
 		s.mend(s.d, s.b)
 		s.mend(s.c, s.a)
@@ -429,10 +429,7 @@ func TestLateDestroySparesTheNewReplica(t *testing.T) {
 func TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.limits.Log *= 8
-		for _, n := range []*node{s.a, s.c} {
-			n.crash(false)
-			n.boot()
-		}
+		s.restart(s.a, s.c)
 		s.limits.Log /= 8
 		s.writeAtOneOf(s.a, s.c, s.b)
 		s.makeLeader(s.a)

@@ -73,6 +73,14 @@ func (s *scene) create(nodes ...*node) *database {
 	return db
 }
 
+// restart kills each node and starts it again, under the limits that are set by now.
+func (s *scene) restart(nodes ...*node) {
+	for _, n := range nodes {
+		n.crash(false)
+		n.boot()
+	}
+}
+
 func (s *scene) until(what string, done func() bool) {
 	if !s.runUntil(patience, done) {
 		s.failf("scenario: waited in vain for %s", what)

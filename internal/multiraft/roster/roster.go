@@ -70,18 +70,17 @@ func (c *Config) Clone() Config {
 
 // Member returns the member with a replica id, or nil.
 func (c *Config) Member(replica uint64) *Member {
-	for i := range c.Members {
-		if c.Members[i].Replica == replica {
-			return &c.Members[i]
-		}
-	}
-	return nil
+	return c.find(func(m *Member) bool { return m.Replica == replica })
 }
 
 // MemberAt returns the member on a node, or nil.
 func (c *Config) MemberAt(node string) *Member {
+	return c.find(func(m *Member) bool { return m.Node == node })
+}
+
+func (c *Config) find(is func(*Member) bool) *Member {
 	for i := range c.Members {
-		if c.Members[i].Node == node {
+		if is(&c.Members[i]) {
 			return &c.Members[i]
 		}
 	}
