@@ -18,7 +18,7 @@ const (
 	campaignStep = 100 * time.Millisecond
 	maxBackoff   = 4
 	// ballotTime allows for the other side's sync and a round trip, on nodes that are short of both
-	// CPU and disk. Only a lost frame makes anyone wait that long in vain.
+	// CPU and disk. A refusal or a broken link ends the wait, so it is seldom in vain.
 	ballotTime = 500 * time.Millisecond
 )
 

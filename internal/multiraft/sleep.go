@@ -112,6 +112,9 @@ func (e *Engine) peerChanged(g *group, p *peer, was peerView) {
 	if e.leaderOf(g) != nil {
 		return
 	}
+	if p.view.reachable != was.reachable {
+		g.ballotEnds = 0 // a vote may have been lost with the link
+	}
 	if g.log.Last() == 1 && !g.settled() {
 		g.election = election{} // a founder is lost, so there is no point in a new group's grace
 	}

@@ -131,7 +131,9 @@ func TestFollowerWithAFullLogIsSpared(t *testing.T) {
 		s.restart(s.a)
 		s.writeAtOneOf(s.a, s.b, s.c)
 		s.makeLeader(s.a)
-		s.until("b to be level", func() bool { return s.status(s.b).Applied == s.status(s.a).Applied })
+		s.until("b to be level", func() bool {
+			return s.status(s.b).Applied == s.status(s.a).Applied
+		})
 		s.b.trap = failWritesToFiles
 		for s.status(s.b).Applied+10 >= s.status(s.a).Applied && s.err == nil {
 			s.rush(s.a, s.b, time.Millisecond)
