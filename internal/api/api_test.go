@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -96,7 +97,9 @@ func TestConnectionFindsItsWayBackToTheDoor(t *testing.T) {
 func TestBodyLimit(t *testing.T) {
 	const limit = 100_000
 	f := start(t, Options{MaxBody: limit, Router: routerFunc(
-		func(_ string, c database.Call) database.Reply { return database.Reply{Body: c.Body} },
+		func(_ string, c database.Call) database.Reply {
+			return database.Reply{Body: bytes.Clone(c.Body)}
+		},
 	)})
 	for _, body := range []func(string) io.Reader{text, chunked} {
 		fits := strings.Repeat("x", limit)

@@ -14,7 +14,8 @@ const (
 type Call struct {
 	Group uint64
 	Kind  Kind
-	// Body is the undecoded JSON. It must not change until the call is answered.
+	// Body is the undecoded JSON. It must not change until the call is answered. From then on
+	// nothing reads it, and the caller may use its memory again.
 	Body []byte
 	// Key is the idempotency key, if any.
 	Key string
@@ -65,7 +66,8 @@ func (s Status) String() string {
 
 // A Reply answers a Call.
 type Reply struct {
-	Status  Status
+	Status Status
+	// Body is the receiver's alone, to its capacity.
 	Body    []byte
 	Leader  string // a node's name
 	Message string

@@ -1,11 +1,11 @@
 package database
 
 import (
-	"bytes"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
 
+	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -139,7 +139,7 @@ func (x *executor) run(conn *sqlite.Conn, c conditions) ([]byte, *transaction, e
 		return response, txn, nil
 	}
 	x.buffer = response
-	return bytes.Clone(response), txn, nil
+	return buffers.Clone(response), txn, nil
 }
 
 func (x *executor) begin(conn *sqlite.Conn, c conditions) {

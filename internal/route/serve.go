@@ -1,10 +1,10 @@
 package route
 
 import (
-	"bytes"
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
@@ -15,12 +15,12 @@ func (r *Router) receive(from string, msg []byte) {
 	switch kind := d.kind(); kind {
 	case kindCall:
 		if m := d.call(); d.ok {
-			m.call.Body = bytes.Clone(m.call.Body)
+			m.call.Body = buffers.Clone(m.call.Body)
 			r.serve(from, m)
 		}
 	case kindReply:
 		if m := d.reply(); d.ok {
-			m.reply.Body = bytes.Clone(m.reply.Body)
+			m.reply.Body = buffers.Clone(m.reply.Body)
 			r.mu.Lock()
 			r.replied(r.contact(from), m)
 			r.unlock()
@@ -40,9 +40,13 @@ func (r *Router) receive(from string, msg []byte) {
 // serve runs another node's call here, or passes it on if it was sent this way round a cut link.
 func (r *Router) serve(from string, m callMessage) {
 	r.mu.Lock()
-	p, id := r.contact(from), m.id
+	p, id, body := r.contact(from), m.id, m.call.Body
 	p.serving[id] = struct{}{}
-	done := func(reply database.Reply) { r.answer(p, id, reply) }
+	done := func(reply database.Reply) {
+		r.answer(p, id, reply)
+		buffers.Free(body)
+		buffers.Free(reply.Body)
+	}
 	closed := r.draining || r.closed
 	if !closed && m.onward != "" {
 		r.passOn(&call{Call: m.call, errand: true, target: m.onward, done: done})

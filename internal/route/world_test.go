@@ -241,15 +241,15 @@ func (n *node) run(c database.Call) database.Reply {
 	case g.leader != n.name:
 		return database.Reply{Status: database.NotLeader, Leader: g.leader}
 	case c.ReadOnly:
-		return database.Reply{Body: c.Body}
+		return database.Reply{Body: bytes.Clone(c.Body)}
 	case g.keys[c.Key] != nil:
-		return database.Reply{Body: g.keys[c.Key], Recorded: true}
+		return database.Reply{Body: bytes.Clone(g.keys[c.Key]), Recorded: true}
 	default:
 		g.applied[string(c.Body)]++
 		if c.Key != "" {
-			g.keys[c.Key] = c.Body
+			g.keys[c.Key] = bytes.Clone(c.Body)
 		}
-		return database.Reply{Body: c.Body, Recorded: c.Key != ""}
+		return database.Reply{Body: bytes.Clone(c.Body), Recorded: c.Key != ""}
 	}
 }
 

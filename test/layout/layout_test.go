@@ -41,6 +41,7 @@ var layers = []string{
 	"auth",
 	"disk",
 	"machine",
+	"buffers",
 	"prefetch",
 }
 

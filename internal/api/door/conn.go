@@ -3,7 +3,6 @@
 package door
 
 import (
-	"bytes"
 	"errors"
 	"net"
 	"net/http"
@@ -12,6 +11,7 @@ import (
 	"unsafe"
 
 	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
@@ -76,10 +76,14 @@ func (c *conn) resume(l *loop) error {
 		if c.problem == nil {
 			response = l.door.o.Gate.Answer(&c.exchange, c.reply)
 		}
-		c.exchange, c.reply = gate.Exchange{}, database.Reply{}
 		if err := c.respond(l, response); err != nil {
 			return err
 		}
+		buffers.Free(c.exchange.Body)
+		if len(c.unsent) == 0 {
+			buffers.Free(c.reply.Body)
+		}
+		c.exchange, c.reply = gate.Exchange{}, database.Reply{}
 	case yielding:
 		c.state = writing
 	}
@@ -145,7 +149,7 @@ func (c *conn) call(l *loop, r request) {
 		return
 	}
 	c.exchange = gate.Exchange{
-		Grant: grant, Kind: r.kind, Key: string(r.key), Body: bytes.Clone(r.body),
+		Grant: grant, Kind: r.kind, Key: string(r.key), Body: buffers.Clone(r.body),
 	}
 	g.Submit(&c.exchange, c.done)
 }

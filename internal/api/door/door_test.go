@@ -42,7 +42,7 @@ func (*fixture) HTTPAddress(node string) string { return node + ":80" }
 func (*fixture) Observe(time.Duration)          {}
 
 func (f *fixture) Submit(name string, c database.Call, done func(database.Reply)) {
-	echo := func() { done(database.Reply{Body: c.Body, Leader: "n1"}) }
+	echo := func() { done(database.Reply{Body: bytes.Clone(c.Body), Leader: "n1"}) }
 	switch name {
 	case "held":
 		f.held <- echo

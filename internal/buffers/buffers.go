@@ -1,0 +1,55 @@
+// Package buffers owns the memory of small byte slices between two uses.
+//
+// Half of what a busy node would allocate is the bytes of calls, replies and entries, and each
+// collection delays hundreds of calls (journal/collector.md). Freeing is optional: what is not freed
+// is left to the collector. So only an owner that is certain should free.
+package buffers
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"unsafe"
+)
+
+// Slices of other sizes are not worth keeping.
+const minSize, maxSize = 128, 32 << 10
+
+// poison overwrites what is freed. Neither a call nor an entry can begin with it.
+const poison = 0xdb
+
+// sizes are the allocator's own, so a recycled slice takes no more memory than a new one.
+var sizes = func() (sizes []int) {
+	for n := minSize; n <= maxSize; n = sizes[len(sizes)-1] + 1 {
+		sizes = append(sizes, cap(slices.Grow([]byte(nil), n)))
+	}
+	return sizes
+}()
+
+// pools[i] holds the first bytes of arrays of sizes[i]. The collector takes what goes unused.
+var pools = make([]sync.Pool, len(sizes))
+
+// Clone is [bytes.Clone], into freed memory if there is any.
+func Clone(b []byte) []byte {
+	i, _ := slices.BinarySearch(sizes, len(b))
+	if len(b) < minSize || i == len(sizes) {
+		return bytes.Clone(b)
+	}
+	if first, ok := pools[i].Get().(*byte); ok {
+		return append(unsafe.Slice(first, sizes[i])[:0], b...)
+	}
+	return append(make([]byte, 0, sizes[i]), b...)
+}
+
+// Free gives up b, to its capacity. Nothing may use any part of that afterwards.
+func Free(b []byte) {
+	i, ok := slices.BinarySearch(sizes, cap(b))
+	if !ok {
+		return
+	}
+	b = b[:min(cap(b), poisoned)]
+	for k := range b {
+		b[k] = poison
+	}
+	pools[i].Put(unsafe.SliceData(b))
+}
