@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
@@ -115,6 +117,10 @@ type Engine struct {
 	overloaded, full atomic.Bool
 
 	scratch []byte
+	// spent are the entries that followers' tails have dropped in this round. They are applied, so
+	// Raft holds them only in messages that it has yet to hand over, and then the group is touched,
+	// or frozen and never to use that RawNode again. The log and the frames hold copies.
+	spent []*pb.Entry
 
 	// leaving is set once the node gives its leaderships away, closed once it serves nothing more.
 	leaving bool
@@ -170,6 +176,7 @@ func (e *Engine) Round() {
 	for len(e.touched.groups) > 0 {
 		e.touched.each(e.process)
 	}
+	e.freeSpent()
 	e.writer.incoming = 0
 	e.scheduleFiles(ticked)
 	e.scheduleRecoveries()

@@ -208,5 +208,17 @@ func (e *Engine) trimTail(g *group, count int) {
 		g.tail.Bytes() < keptChunks*e.limits.Chunk/max(1, len(e.supplies)) {
 		index = min(index, lead.keepAfter)
 	}
-	g.tail.Trim(index, count)
+	// A leader's entries are Raft's own copies. Nothing would ask for that much memory again.
+	if dropped := g.tail.Trim(index, count); g.lead == nil {
+		e.spent = append(e.spent, dropped...)
+	}
+}
+
+// freeSpent must be called only while no group is touched.
+func (e *Engine) freeSpent() {
+	for _, entry := range e.spent {
+		entries.Free(entry)
+	}
+	clear(e.spent)
+	e.spent = e.spent[:0]
 }

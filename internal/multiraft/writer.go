@@ -128,7 +128,7 @@ func (e *Engine) appendToLog(g *group, entries []*pb.Entry) {
 	converted := e.writer.entries[:0]
 	for _, entry := range entries {
 		converted = append(converted, raftlog.Entry{
-			Index: entry.GetIndex(), Term: entry.GetTerm(),
+			Index: entry.GetIndex(), Term: *entry.Term, // panics if it was freed
 			Type: uint8(entry.GetType()), Data: entry.Data,
 		})
 	}

@@ -29,7 +29,7 @@ func (p *plan) build(from Version, commits []commit) error {
 	for i, c := range commits {
 		if i+1 < len(commits) { // they have waited for seconds
 			next := commits[i+1].delta
-			prefetch.Slice(next[:min(len(next), maxSpooled)])
+			prefetch.Slice(next[:min(len(next), MaxCopied)])
 		}
 		if c.delta == nil {
 			continue

@@ -4,8 +4,8 @@ import "sync"
 
 const (
 	chunkSize = 64 << 10
-	// maxSpooled is the largest delta that is worth a copy.
-	maxSpooled = chunkSize / 4
+	// MaxCopied is the largest delta that is worth a copy.
+	MaxCopied = chunkSize / 4
 )
 
 var chunkBuffers = sync.Pool{New: func() any { return new([chunkSize]byte) }}

@@ -96,8 +96,9 @@ func (p *Pool) Store(dir, name string, index uint64, v Version, blurred bool) *S
 	}
 }
 
-// Commit queues a committed delta for Flush, and may keep it. A nil delta only advances the index.
-// The queue is the caller's to bound, by Pending.
+// Commit queues a committed delta for Flush. It copies one that comes in one piece of at most
+// MaxCopied bytes, and may keep any other. A nil delta only advances the index. The queue is the
+// caller's to bound, by Pending.
 func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 	c := commit{index, delta, rest}
 	// Whoever reads the header finds it in one piece.
@@ -108,10 +109,12 @@ func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 		c.delta = nil
 	}
 	s.mu.Lock()
-	// A quiet store gets no chunk, which would stay nearly empty.
-	busy := s.Pending() > chunkSize/2
-	if busy && c.delta != nil && len(c.rest) == 0 && len(c.delta) <= maxSpooled {
+	switch {
+	case c.delta == nil || len(c.rest) > 0 || len(c.delta) > MaxCopied:
+	case s.Pending() > chunkSize/2:
 		c.delta = s.spool.add(index, c.delta)
+	default: // a quiet store gets no chunk, which would stay nearly empty
+		c.delta = slices.Clone(c.delta)
 	}
 	s.pending = append(s.pending, c)
 	s.pendingBytes.Add(c.size())

@@ -368,3 +368,22 @@ func TestOnlyAScanReadsAhead(t *testing.T) {
 	read(401, 406, 422, 9000)
 	watched.want(t, "fetch 401+4", "fetch 406+16", "fetch 422+64")
 }
+
+func TestASmallDeltaIsTheCallersAgainAfterCommit(t *testing.T) {
+	rng, file := newRand(), randomBlocks(40)
+	s := install(t, NewPool(disk.NewMem(rng), Options{}), "a", file)
+	h := s.Head()
+	for no := range int64(40) { // a quiet store at first, and then a busy one
+		write(t, h, no*blockSize, fill(rng, file[no*blockSize:][:blockSize]))
+		delta := h.Seal()
+		s.Commit(uint64(no+1), delta)
+		clear(delta)
+	}
+	h.Close()
+	_, _, err := s.Flush(40)
+	must(t, err)
+	got, err := readAll(s.Pin())
+	if must(t, err); !bytes.Equal(got, file) {
+		t.Fatal("the store kept the caller's memory")
+	}
+}

@@ -71,6 +71,9 @@ var plants = []plant{
 			"open.commits = append(open.commits, savedCommit{g, g.hard.Commit})",
 			"g.durableCommit = 1 << 62"},
 	}},
+	{name: "entry freed before its file has it", caught: "files|bug", edits: []edit{
+		{"pages/store.go", "c.delta = slices.Clone(c.delta)", ""},
+	}},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -89,8 +89,8 @@ func (d *Decoder) Count() int {
 	return int(n)
 }
 
-// view returns bytes that alias the input.
-func (d *Decoder) view() []byte {
+// View returns bytes that alias the input.
+func (d *Decoder) View() []byte {
 	n := d.Count()
 	b := d.rest[:n:n]
 	d.rest = d.rest[n:]
@@ -98,9 +98,9 @@ func (d *Decoder) view() []byte {
 }
 
 // Bytes returns a copy.
-func (d *Decoder) Bytes() []byte { return append([]byte(nil), d.view()...) }
+func (d *Decoder) Bytes() []byte { return append([]byte(nil), d.View()...) }
 
-func (d *Decoder) Text() string { return string(d.view()) }
+func (d *Decoder) Text() string { return string(d.View()) }
 
 func (d *Decoder) Version() pages.Version { return pages.Version{Size: d.Int(), Sum: d.Uint()} }
 

@@ -2,12 +2,15 @@
 // delta is cut, the [Assembler] that joins them again, and the [Tail] that Raft reads.
 //
 // A delta comes out of the assembler whole or not at all, and a slice that the tail has handed out
-// never changes.
+// never changes, though an entry that it has dropped may be freed.
 package entries
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/buffers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -21,6 +24,27 @@ func New(index, term uint64, kind pb.EntryType, data []byte) *pb.Entry {
 	entry := &box.entry
 	entry.Index, entry.Term, entry.Type, entry.Data = &box.index, &box.term, &box.kind, data
 	return entry
+}
+
+// Data decodes the data of an entry into memory that [Free] can take back.
+func Data(d *codec.Decoder) []byte {
+	if data := d.View(); len(data) > 0 {
+		return buffers.Clone(data)
+	}
+	return nil
+}
+
+// Free lets an entry's data be used again, unless an [Assembler] or a [pages.Store] may have kept
+// it. The caller must hold the only other reference. The entry is left without its term, so that an
+// attempt to send, log or apply it panics.
+func Free(entry *pb.Entry) {
+	if entry.GetType() != pb.EntryNormal || len(entry.Data) > pages.MaxCopied {
+		return
+	}
+	if p, err := decodePiece(entry.Data); err == nil && p.kind == Last && p.number == 0 {
+		buffers.Free(entry.Data)
+		entry.Term, entry.Data = nil, nil
+	}
 }
 
 // DataBytes sums the sizes of the entries' data.

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 func pieceOf(term uint64, kind Kind, number uint64, data string) *pb.Entry {
@@ -97,4 +99,31 @@ func TestTrim(t *testing.T) {
 	if tail.Trim(13, 100); tail.Len() != 1 || tail.Bytes() != 1<<20 {
 		t.Errorf("kept %d large entries, %d bytes", tail.Len(), tail.Bytes())
 	}
+}
+
+func TestFreeSparesWhatOthersMayHaveKept(t *testing.T) {
+	large := string(make([]byte, pages.MaxCopied+1))
+	for name, entry := range map[string]*pb.Entry{
+		"first piece": pieceOf(1, More, 0, "a"),
+		"last piece":  pieceOf(1, Last, 1, "a"),
+		"mark":        pieceOf(1, Mark, 0, ""),
+		"large":       pieceOf(1, Last, 0, large),
+		"empty":       New(0, 1, pb.EntryNormal, nil),
+		"config":      New(0, 1, pb.EntryConfChangeV2, pieceOf(1, Last, 0, "a").Data),
+	} {
+		if Free(entry); entry.Term == nil {
+			t.Errorf("%s was freed", name)
+		}
+	}
+}
+
+func TestAFreedEntryCannotBeApplied(t *testing.T) {
+	entry := pieceOf(1, Last, 0, "a")
+	Free(entry)
+	defer func() {
+		if recover() == nil {
+			t.Error("it was taken for an empty one")
+		}
+	}()
+	new(Assembler).Add(entry)
 }

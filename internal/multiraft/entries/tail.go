@@ -58,9 +58,11 @@ func (t *Tail) Slice(lo, hi, maxBytes uint64) []*pb.Entry {
 	return entries[:n:n]
 }
 
-// Trim drops entries up to index, as far as is needed to keep at most count of them.
-func (t *Tail) Trim(index uint64, count int) {
+// Trim drops entries up to index, as far as is needed to keep at most count of them. It returns
+// those that it dropped.
+func (t *Tail) Trim(index uint64, count int) []*pb.Entry {
 	const keptBytes = 1 << 20
+	before := t.entries
 	for len(t.entries) > 0 && t.first <= index && (len(t.entries) > count || t.bytes > keptBytes) {
 		size := len(t.entries[0].Data)
 		t.bytes, t.termBefore = t.bytes-size, t.entries[0].GetTerm()
@@ -70,4 +72,5 @@ func (t *Tail) Trim(index uint64, count int) {
 			t.entries = append([]*pb.Entry(nil), t.entries...)
 		}
 	}
+	return before[:len(before)-len(t.entries)]
 }

@@ -81,7 +81,7 @@ func (a *Assembler) Add(entry *pb.Entry) (delta Unit, mark bool, err error) {
 }
 
 func (a *Assembler) assemble(entry *pb.Entry) (delta Unit, mark bool, err error) {
-	if entry.GetTerm() != a.term {
+	if *entry.Term != a.term { // panics if it was freed
 		*a = Assembler{term: entry.GetTerm()}
 	}
 	if entry.GetType() != pb.EntryNormal || len(entry.Data) == 0 {

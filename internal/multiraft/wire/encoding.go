@@ -63,7 +63,7 @@ func (m RaftMessage) append(b []byte) []byte {
 		m.GetLogTerm(), m.GetIndex(), m.GetCommit(), codec.Bit(m.GetReject()), m.GetRejectHint())
 	b = codec.AppendUints(codec.AppendBytes(b, m.Context), uint64(len(m.Entries)))
 	for _, entry := range m.Entries {
-		b = codec.AppendUints(b, entry.GetTerm(), uint64(entry.GetType()))
+		b = codec.AppendUints(b, *entry.Term, uint64(entry.GetType())) // panics if it was freed
 		b = codec.AppendBytes(b, entry.Data)
 	}
 	return b
@@ -150,7 +150,7 @@ func decodeRaft(d *codec.Decoder, it Item) RaftMessage {
 	}
 	for i := range m.Entries {
 		index := *m.Index + 1 + uint64(i)
-		m.Entries[i] = entries.New(index, d.Uint(), pb.EntryType(d.Uint()), d.Bytes())
+		m.Entries[i] = entries.New(index, d.Uint(), pb.EntryType(d.Uint()), entries.Data(d))
 	}
 	switch m.GetType() {
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeat, pb.MsgHeartbeatResp, pb.MsgTimeoutNow,
