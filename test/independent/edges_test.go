@@ -14,13 +14,16 @@ import (
 
 // quietCluster starts five nodes with no load, and one database that holds the number 1.
 func quietCluster(t *testing.T, db string) *client {
-	dir := runDirectory(t)
+	return quietClusterIn(t, runDirectory(t), false, db)
+}
+
+func quietClusterIn(t *testing.T, dir string, images bool, db string) *client {
 	rec, err := newRecord(filepath.Join(dir, "record.jsonl"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(rec.close)
-	cl := newClient(startCluster(t, program(t, dir), dir, false, rec))
+	cl := newClient(startCluster(t, program(t, dir), dir, images, rec))
 	cl.cluster.await(db+" to be created", func() bool {
 		return cl.admin("PUT", "/v1/databases/"+db, nil).Outcome == ok
 	})

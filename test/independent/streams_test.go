@@ -52,11 +52,11 @@ func TestLongStreams(t *testing.T) {
 }
 
 // A full-text table runs statements of its own whenever it flushes, which changes() counts.
-// So a group does without one or the other. None writes to the R*Tree, since a stock connection
-// can keep its snapshot after such a write has failed.
+// So a group does without one or the other. None uses the R*Tree, for which a stock connection
+// can hold on to its snapshot after a failure.
 var shunned = []*regexp.Regexp{
-	regexp.MustCompile(`changes\(|INTO w_b `),
-	regexp.MustCompile(`total_changes|\bw_[fhv]\b|INTO w_b `),
+	regexp.MustCompile(`changes\(|\bw_b\b`),
+	regexp.MustCompile(`total_changes|\bw_[bfhv]\b`),
 }
 
 type streamGroup struct {
