@@ -22,17 +22,17 @@ func TestAssembler(t *testing.T) {
 	for name, c := range map[string]struct {
 		log        log
 		want       string
-		unfinished int
+		unfinished bool
 	}{
-		"one piece":   {log{pieceOf(1, Last, 0, "a")}, "a;", 0},
-		"three":       {log{begun, pieceOf(1, More, 1, "b"), pieceOf(1, Last, 2, "c")}, "abc;", 0},
-		"unfinished":  {log{begun, config}, "", 2},
-		"marked":      {log{begun, mark, pieceOf(1, Last, 1, "b")}, "mark;ab;", 0},
-		"begun again": {log{begun, pieceOf(1, Last, 0, "x")}, "x;", 0},
-		"new leader":  {log{begun, New(0, 2, pb.EntryNormal, nil)}, "", 0},
-		"other term":  {log{begun, pieceOf(2, Last, 1, "b")}, "error;", 0},
-		"gap":         {log{begun, pieceOf(1, Last, 2, "c")}, "error;", 2},
-		"no piece":    {log{pieceOf(1, Mark+1, 0, "")}, "error;", 0},
+		"one piece":   {log{pieceOf(1, Last, 0, "a")}, "a;", false},
+		"three":       {log{begun, pieceOf(1, More, 1, "b"), pieceOf(1, Last, 2, "c")}, "abc;", false},
+		"unfinished":  {log{begun, config}, "", true},
+		"marked":      {log{begun, mark, pieceOf(1, Last, 1, "b")}, "mark;ab;", false},
+		"begun again": {log{begun, pieceOf(1, Last, 0, "x")}, "x;", false},
+		"new leader":  {log{begun, New(0, 2, pb.EntryNormal, nil)}, "", false},
+		"other term":  {log{begun, pieceOf(2, Last, 1, "b")}, "error;", false},
+		"gap":         {log{begun, pieceOf(1, Last, 2, "c")}, "error;", true},
+		"no piece":    {log{pieceOf(1, Mark+1, 0, "")}, "error;", false},
 	} {
 		var a Assembler
 		var got string
@@ -46,8 +46,8 @@ func TestAssembler(t *testing.T) {
 				got += string(delta.First) + string(slices.Concat(delta.Rest...)) + ";"
 			}
 		}
-		if got != c.want || len(a.Unfinished()) != c.unfinished {
-			t.Errorf("%s: got %q and %d unfinished", name, got, len(a.Unfinished()))
+		if got != c.want || a.InUnit() != c.unfinished {
+			t.Errorf("%s: got %q and unfinished is %v", name, got, a.InUnit())
 		}
 	}
 }

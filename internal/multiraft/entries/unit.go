@@ -58,12 +58,7 @@ type Assembler struct {
 	// another; an entry of a later term shows that it never will.
 	pieces [][]byte
 	term   uint64
-	// entries are all those since the unit began, of whatever kind.
-	entries []*pb.Entry
 }
-
-// Unfinished returns all entries since the unfinished unit began.
-func (a *Assembler) Unfinished() []*pb.Entry { return a.entries }
 
 // InUnit reports whether a unit has begun and may yet be finished.
 func (a *Assembler) InUnit() bool { return len(a.pieces) > 0 }
@@ -71,16 +66,6 @@ func (a *Assembler) InUnit() bool { return len(a.pieces) > 0 }
 // Add takes the next entry. It returns the delta that the entry completes, if any, and whether
 // the entry is a mark.
 func (a *Assembler) Add(entry *pb.Entry) (delta Unit, mark bool, err error) {
-	delta, mark, err = a.assemble(entry)
-	if a.InUnit() {
-		a.entries = append(a.entries, entry)
-	} else {
-		a.entries = nil
-	}
-	return delta, mark, err
-}
-
-func (a *Assembler) assemble(entry *pb.Entry) (delta Unit, mark bool, err error) {
 	if *entry.Term != a.term { // panics if it was freed
 		*a = Assembler{term: entry.GetTerm()}
 	}
