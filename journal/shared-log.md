@@ -49,6 +49,9 @@ Two things went wrong first. A log with all its spare files went over its limit 
 segment's worth. And a scenario that needed a log to be full of one write could no longer fill it. It now makes spills fail, and since it
 had caught its bug in only one seed of ten, a second one was added that catches it in the first.
 
+On real processes, `TestMajorityLostInALargeWrite` passed 20 runs of 20, and fails with spills switched off. Its first draft had four nodes
+and hung now and then, because the two that it killed could be the directory's majority too.
+
 ## Measured
 
 `go test -bench . ./internal/raftlog`: batches of 200 entries of 1,000 bytes over 3,600 groups, including the
