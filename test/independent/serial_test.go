@@ -86,7 +86,7 @@ func TestSmallClusters(t *testing.T) {
 	}
 }
 
-// startCrowd adds a crowd to a load. The function that it returns is for when the load has stopped.
+// startCrowd adds a crowd and echoes to a load. What it returns is for when the load has stopped.
 func (l *load) startCrowd() (replay func()) {
 	if *crowdSize == 0 {
 		return func() {}
@@ -95,6 +95,8 @@ func (l *load) startCrowd() (replay func()) {
 	for id := range *crowdSize {
 		l.running.Go(func() { w.run(id, 1, 200*time.Millisecond, l.goesOn) })
 	}
+	echoes := l.newEchoes(0)
+	l.every(100*time.Millisecond, func() { l.running.Go(func() { l.echo(echoes) }) })
 	return w.replay
 }
 
