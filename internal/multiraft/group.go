@@ -287,7 +287,10 @@ func (g *group) term(index uint64) (uint64, bool) {
 }
 
 // remember adds entries that are in the log to the tail.
-func (g *group) remember(entries []*pb.Entry) {
-	termBefore, _ := g.log.Term(entries[0].GetIndex() - 1)
-	g.tail.Append(entries, termBefore)
+func (g *group) remember(logged []*pb.Entry) {
+	if g.lead != nil {
+		logged = entries.Compact(logged)
+	}
+	termBefore, _ := g.log.Term(logged[0].GetIndex() - 1)
+	g.tail.Append(logged, termBefore)
 }

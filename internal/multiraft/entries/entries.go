@@ -26,6 +26,16 @@ func New(index, term uint64, kind pb.EntryType, data []byte) *pb.Entry {
 	return entry
 }
 
+// Compact returns entries with the same data, made by [New]. Those that Raft makes are four objects
+// each, and a collection costs by the object.
+func Compact(entries []*pb.Entry) []*pb.Entry {
+	compact := make([]*pb.Entry, len(entries))
+	for i, entry := range entries {
+		compact[i] = New(entry.GetIndex(), entry.GetTerm(), entry.GetType(), entry.Data)
+	}
+	return compact
+}
+
 // Data decodes the data of an entry into memory that [Free] can take back.
 func Data(d *codec.Decoder) []byte {
 	if data := d.View(); len(data) > 0 {

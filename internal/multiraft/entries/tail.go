@@ -39,6 +39,10 @@ func (t *Tail) Append(entries []*pb.Entry, termBefore uint64) {
 	if len(t.entries) == 0 {
 		t.first, t.termBefore = index, termBefore
 	}
+	// The array keeps alive what has been trimmed from it, so it gets little room to spare.
+	if n := len(t.entries) + len(entries); n > cap(t.entries) {
+		t.entries = append(make([]*pb.Entry, 0, n+n/4+2), t.entries...)
+	}
 	t.entries = append(t.entries, entries...)
 	t.bytes += DataBytes(entries)
 }
