@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
@@ -126,7 +126,7 @@ func (t *tenant) commit() {
 	}
 	t.tenure.Count(len(held))
 	t.tenure.Commit(delta, func(err error) {
-		pages.Recycle(delta)
+		buffers.Free(delta)
 		for _, j := range held {
 			t.release(j, err)
 		}

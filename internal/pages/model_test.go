@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
@@ -141,7 +142,7 @@ func (m *model) seal() {
 	}
 	m.marked = slices.Clone(m.now)
 	m.deltas, m.images = append(m.deltas, slices.Clone(delta)), append(m.images, m.marked)
-	Recycle(delta)
+	buffers.Free(delta)
 }
 
 // reopenHead starts a new tenure without waiting for a flush.

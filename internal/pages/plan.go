@@ -29,7 +29,7 @@ func (p *plan) build(from Version, commits []commit) error {
 	for i, c := range commits {
 		if i+1 < len(commits) { // they have waited for seconds
 			next := commits[i+1].delta
-			prefetch.Slice(next[:min(len(next), MaxCopied)])
+			prefetch.Slice(next[:min(len(next), 16<<10)])
 		}
 		if c.delta == nil {
 			continue

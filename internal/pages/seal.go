@@ -1,19 +1,21 @@
 package pages
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/buffers"
 )
 
 // Deltas are encoded in a recycled buffer, and copied once their size is known.
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
-const maxScratch, maxRecycled = 1 << 20, 32 << 10
+const maxScratch = 1 << 20
 
 // Seal returns the delta of all writes since the last Seal, or nil if nothing changed or the head
-// is closed. Each block is compared and hashed once, however many transactions wrote it.
+// is closed. Each block is compared and hashed once, however many transactions wrote it. The delta
+// is the caller's, which may pass it to [buffers.Free].
 func (h *Head) Seal() []byte {
 	defer h.unlock()
 	if !h.lock() || h.unsealed == 0 {
@@ -80,20 +82,7 @@ func (h *Head) encode() []byte {
 	} else if len(delta) > cap(delta)/8 {
 		return delta
 	}
-	if spare, ok := spareDeltas.Get().(*[]byte); ok {
-		return append(*spare, delta...)
-	}
-	return bytes.Clone(delta)
-}
-
-var spareDeltas sync.Pool // of *[]byte, empty
-
-// Recycle lets a later Seal use the memory of a delta that nobody will look at again. Deltas would
-// otherwise be a tenth of all that a busy node allocates.
-func Recycle(delta []byte) {
-	if delta != nil && cap(delta) <= maxRecycled {
-		spareDeltas.Put(new(delta[:0]))
-	}
+	return buffers.Clone(delta)
 }
 
 // oppose makes other differ from a block in every byte, so that a record overwrites them all.

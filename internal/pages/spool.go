@@ -5,7 +5,7 @@ import "sync"
 const (
 	chunkSize = 64 << 10
 	// MaxCopied is the largest delta that is worth a copy.
-	MaxCopied = chunkSize / 4
+	MaxCopied = chunkSize / 2
 )
 
 var chunkBuffers = sync.Pool{New: func() any { return new([chunkSize]byte) }}
