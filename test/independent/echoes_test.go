@@ -19,7 +19,7 @@ func TestEchoes(t *testing.T) {
 	stop := func() { done.Store(true); all.Wait() }
 	defer stop()
 	for i := range 3 {
-		db := cl.newEchoes(i)
+		db := cl.newEchoes(fmt.Sprint("echoes-", i))
 		for range 3 {
 			all.Go(func() {
 				for !done.Load() {
@@ -41,8 +41,7 @@ func TestEchoes(t *testing.T) {
 	report(t, cl.rec.calls, 0, check(cl.rec.calls, nil))
 }
 
-func (cl *client) newEchoes(i int) (db string) {
-	db = fmt.Sprint("echoes-", i)
+func (cl *client) newEchoes(db string) string {
 	cl.create(db)
 	cl.persist(db, "table", "CREATE TABLE echoes (slot INTEGER PRIMARY KEY, tag, times, body)")
 	return db

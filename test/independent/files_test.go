@@ -68,7 +68,7 @@ func checkContents(files map[string][]string, migrations []string) (violations [
 		all.Go(func() error {
 			sql := "PRAGMA integrity_check; SELECT name FROM migrated ORDER BY rowid;"
 			if !strings.HasPrefix(name, ledgerPrefix) && !strings.HasPrefix(name, namePrefix) &&
-				name != twinsDB {
+				!strings.HasPrefix(name, twinsDB) {
 				sql += books
 			}
 			got, err := query(paths[0], sql)

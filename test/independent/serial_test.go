@@ -91,11 +91,11 @@ func (l *load) startCrowd() (replay func()) {
 	if *crowdSize == 0 {
 		return func() {}
 	}
-	w := l.newCrowd("crowd")
+	w := l.newCrowd(twinsDB + "-crowd")
 	for id := range *crowdSize {
 		l.running.Go(func() { w.run(id, 1, 200*time.Millisecond, l.goesOn) })
 	}
-	echoes := l.newEchoes(0)
+	echoes := l.newEchoes(twinsDB + "-echoes")
 	l.every(100*time.Millisecond, func() { l.running.Go(func() { l.echo(echoes) }) })
 	return w.replay
 }
