@@ -14,6 +14,7 @@ func TestTenants(t *testing.T) {
 	cl := quietCluster(t, "acme")
 	t.Run("disguised writes", cl.checkDisguises)
 	t.Run("revoked amid a transaction", cl.checkRevokedStream)
+	t.Run("a socket's end", cl.checkSocketEnd)
 	t.Run("unusual files", cl.checkUnusualFiles)
 	t.Run("what a migration may hold", cl.checkMigrationFiles)
 }
@@ -94,6 +95,36 @@ func (cl *client) checkRevokedStream(t *testing.T) {
 	if cl.pipeline(c, readOnly, "", baton, execute("SELECT * FROM t")); c.Code != "UNAUTHORIZED" {
 		t.Errorf("VIOLATION a revoked token's snapshot gets %s", c.Received)
 	}
+}
+
+// checkSocketEnd requires a socket's transaction to go with it, and the socket with its database.
+func (cl *client) checkSocketEnd(t *testing.T) {
+	const db = "sockets"
+	cl.create(db)
+	cl.expect(t, db, "CREATE TABLE t (x)", "[]")
+	c := &call{DB: db}
+	cl.converse(c, cl.cluster.admin, []string{"BEGIN"}, []string{"INSERT INTO t VALUES (1)"})
+	if c.Outcome != ok {
+		t.Fatal(c.Received)
+	}
+	cl.persist(db, "next", "INSERT INTO t VALUES (2)")
+	cl.expect(t, db, "SELECT x FROM t", "[[{2}]]")
+
+	run := socketStream(t, cl.at(cl.cluster.anyNode()), db)
+	if code := run("BEGIN"); code != "" {
+		t.Fatal("BEGIN gets ", code)
+	}
+	cl.cluster.await(db+" to be deleted", func() bool {
+		return cl.admin("DELETE", "/v1/databases/"+db, nil).Outcome == ok
+	})
+	cl.create(db)
+	cl.expect(t, db, "CREATE TABLE t (x)", "[]")
+	for _, sql := range []string{"INSERT INTO t VALUES (3)", "INSERT INTO t VALUES (4)", "COMMIT"} {
+		if run(sql) == "" {
+			t.Errorf("VIOLATION %s succeeds in a transaction of an earlier database", sql)
+		}
+	}
+	cl.expect(t, db, "SELECT x FROM t", "[]")
 }
 
 func (cl *client) checkUnusualFiles(t *testing.T) {
