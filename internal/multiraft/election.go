@@ -17,6 +17,9 @@ const (
 	// campaignStep separates the campaigns of two replicas. The wait doubles with each failure.
 	campaignStep = 100 * time.Millisecond
 	maxBackoff   = 4
+	// campaignGap is the least time between two campaigns of one replica, whatever starts its
+	// search over. The heartbeat of a stalled leader does, and comes in answer to each.
+	campaignGap = tick / 5
 	// ballotTime allows for the other side's sync and a round trip, on nodes that are short of both
 	// CPU and disk. A refusal or a broken link ends the wait, so it is seldom in vain.
 	ballotTime = 500 * time.Millisecond
@@ -87,7 +90,7 @@ func (e *Engine) seekLeader(g *group) bool {
 			el.due += time.Duration(rank) * campaignStep
 		}
 	}
-	if e.now < el.due || e.awaitsBallot(g) || e.stalled() || !e.serving() {
+	if e.now < max(el.due, g.mayCampaignAt) || e.awaitsBallot(g) || e.stalled() || !e.serving() {
 		return true
 	}
 	if el.tries > maxBackoff && len(g.requests) == 0 && !e.active(g) {
@@ -98,7 +101,7 @@ func (e *Engine) seekLeader(g *group) bool {
 	wait := campaignStep << min(el.tries, maxBackoff)
 	jitter := time.Duration(e.rand.Int64N(int64(wait / 2)))
 	el.due = e.now + wait + time.Duration(rank)*campaignStep + jitter
-	el.tries, el.yielded = el.tries+1, false
+	el.tries, el.yielded, g.mayCampaignAt = el.tries+1, false, e.now+campaignGap
 	self := g.member(g.replica)
 	votes := self != nil && !self.Learner
 	if !votes || el.tries > maxBackoff {
@@ -220,7 +223,7 @@ func (e *Engine) receiveLed(g *group, body wire.Led) {
 		} else if g.election.due != 0 {
 			// The sender may just be slower to notice a death. That is no reason to back off,
 			// least of all by a step, which is when the sender's own turn would come.
-			g.election = election{due: e.now + tick/5}
+			g.election = election{due: e.now + campaignGap}
 		}
 	}
 }

@@ -52,7 +52,8 @@ type group struct {
 	follows  leaderClaim
 	election election
 	// ballotEnds is when to stop waiting for the outcome of hard.Vote, or zero if that is known.
-	ballotEnds time.Duration
+	ballotEnds    time.Duration
+	mayCampaignAt time.Duration
 	// offeredTerm is the term for which a leader last asked this replica to succeed it.
 	offeredTerm uint64
 

@@ -270,6 +270,25 @@ func TestSlowSyncsDoNotStartAnElectionOver(t *testing.T) {
 	})
 }
 
+// Each of c's campaigns brings two heartbeats from a, one by way of b. The second starts the next.
+func TestFollowerOfTwoStalledNodesDoesNotSpin(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.latency = 100 * time.Microsecond
+		link, asked := s.link(s.a, s.c), 0
+		link.drops = func(frame string) bool { return strings.Contains(frame, "MsgTimeoutNow") }
+		s.a.stalled, s.b.stalled = true, true
+		s.begin(s.a, s.db, call{write: true, size: 1})
+		s.run(1500 * time.Millisecond)
+		s.link(s.c, s.a).watch = func(frame string) { asked += strings.Count(frame, "MsgPreVote{") }
+		for range 20 {
+			s.run(50 * time.Millisecond)
+			s.check(asked <= 7, "c campaigns as fast as it is answered")
+			asked = 0
+		}
+		s.a.stalled, s.b.stalled, link.drops = false, false, nil
+	})
+}
+
 // Failing a spill, only the rest of a unit can free a log that is full of its beginning. So that
 // log is not spared.
 func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
