@@ -55,7 +55,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A node that was stopping and could not hand a group over took its calls until it closed, so the last of them ended unknown | reading | `route.TestALeaderThatCouldNotHandOverTakesNoCallOnceDrained` |
 | A follower whose log was full of one unfinished unit said that it was jammed, so its leader withheld the rest, which alone could free it. The node took no entries for any database again | simulator, seed 227917 | `sim.TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest` |
 | A damaged replica was never replaced if its node's log turned over while each copy came | simulator, seed 18800 | `sim.TestDamagedReplicaIsReplacedWhileItsLogTurnsOver` |
-| A follower went on vouching for a leader that had removed itself, since its question had no address, and the other voter could not be elected | simulator, seed 43789 | `sim.TestFollowerStopsVouchingForARemovedLeader`, by its seed only |
+| A follower went on vouching for a leader that had removed itself, since its question had no address, and the other voter could not be elected | simulator, seed 43789 | `sim.TestFollowerStopsVouchingForARemovedLeader` |
 | A new database whose founder campaigned once and then vanished had no leader for a minute, even with calls waiting | simulator, seed 45246 | `sim.TestRequestEndsTheGraceOfAFounderThatCampaignedAndVanished` |
 | A replica that missed its database's deletion kept an unfinished unit that filled its node's log, and had no reason to ask | simulator, seed 285470 | `sim.TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists` |
 | An import whose client hung up could leave a replica, named like a live one, for ten seconds or until after a clean stop: the order to destroy it overtook its founding | The independent check, at full load | `TestAbandonedImports` in `test/independent` |
@@ -71,7 +71,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A leader with a full disk kept a group, and refused its writes, if the only voter that it reached was due to leave | simulator, once in 15,000 such seeds | `sim.TestFullLeaderHandsOverToAVoterThatIsToLeave` |
 | A VACUUM held six copies of its database, and took a node past its memory | the benchmark's `vacuum` | `sqlite.TestVacuumHoldsNoCopyOfTheDatabase`, `pages.TestALargeTransactionKeepsOneImageOfEachBlock` |
 | If one step of an interactive transaction was lost on its way to a leader that lived on, the rest could commit without it. A call that fails as a whole now hands back a marked baton | The independent check, at full load | `database.TestATransactionDoesNotCommitWithAStepMissing`, `TestStepLostOnItsWay` in `test/independent` |
-| A statement that ran for over three seconds was refused, not run again, if its leader changed meanwhile: the time counted as a search for a leader | `elastic.TestLifeOfADatabase` on too few CPUs; the cause is inferred | `route.TestLongCallAtADeposedLeaderIsRunAgain` |
+| A statement that ran for over three seconds was refused, not run again, if its leader changed meanwhile: the time counted as a search for a leader | `elastic.TestLifeOfADatabase` on too few CPUs. Confirmed later: in 5 of 70 such runs the leader changed after 2.6 to 6 s, and the second attempt succeeded | `route.TestLongCallAtADeposedLeaderIsRunAgain` |
 | A follower that lacked only an unfinished unit, larger than the file, was sent the file again and again, which ends before that unit. A group that needed that follower took no write | `TestForgetfulNodeDoesNotVote`, once; the cause was inferred from its figures | `sim.TestFollowerThatLacksOnlyAnUnfinishedUnitIsSentTheLog` |
 | `PRAGMA defer_foreign_keys`, sent in a call of its own before `BEGIN`, was accepted and forgotten | The independent check, against stock SQLite | `database.TestDeferredForeignKeysLastUntilTheStreamsNextTransactionEnds`, `TestDeferredAheadOfBegin` in `test/independent` |
 | **A wrong answer:** a statement cached while `defer_foreign_keys` was on was reused after it went off, by any stream. An INSERT that then failed its foreign key stayed in its transaction. The cache is now bypassed while the flag may be on | The independent check, against stock SQLite | `database.TestStatementCompiledWhileKeysWereDeferredIsNotReused`, and `-run PreparedWhile` in `test/independent` |
@@ -82,3 +82,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A group that lost its majority with more unfinished entries than the log holds, or several that did together, blocked the node's other groups | simulator, seeds 25295, 1799103306457530 and 1799100850456384 | `sim.TestUnitLargerThanTheLogDoesNotBlockOtherGroups`, `sim.TestPowerLossAnywhereInASpill` |
 | **A wrong answer:** when a long read was stopped to be moved to a reader, FTS4 took that for damage, and `PRAGMA integrity_check` reported a malformed index. A stopped statement now yields no row and commits nothing | Stopping 26 kinds of read at every tick | `sqlite.TestAStoppedStatementGivesNoAnswer` |
 | A migration ran with the rights of Flotilla's own SQL, and could empty `_flotilla_migrations` or `_flotilla_keys`. One that names a reserved table is now refused | The independent check | `migrate.TestCheckRefusesWhatCouldChangeAReservedTable` |
+| With syncs of 60 ms or more, a candidate started over before its votes could arrive, and a failover took a second | A scenario, run with more seeds | `sim.TestSlowSyncsDoNotStartAnElectionOver` |
+| Two survivors whose pre-votes crossed split the vote | The same | `sim.TestPreVotesThatCrossSplitNoVote` |
+| A replica that missed its group's deletion kept an unfinished unit, and never asked, unless its log was quite full | The same | `sim.TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists`, with `-take 13` |
+| The follower of two stalled nodes campaigned as fast as it was answered | A log of campaigns, with `--slow-sync 60ms` | `sim.TestFollowerOfTwoStalledNodesDoesNotSpin` |

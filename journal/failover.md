@@ -121,3 +121,26 @@ for under a second. That run had no added delay, so the bar's 20 ms round trip w
   queues 330 calls for the new leaders. A pause took 1,154 and 1,267 ms before, and 948 after; a cut-off 1,442 and 1,023, and 926.
 - **Sleeping groups wait half a second** before they elect, so that the busy ones have the survivors' CPU. This was not measured alone.
 - **The "second spike" of a cut-off** was not seen again once [the disk was shared better](sharing-the-disk.md). We never tied it to one cause.
+
+## Elections that got in their own way
+
+A kill soon after all nodes were restarted sometimes took 0.6 to 1.2 s. With three nodes, 1,000 databases and data in memory, two such kills
+showed nothing unusual: no file was still blurred or behind, and the last busy group had won after 32 and 68 ms. But the simulator
+showed two faults that need only slow syncs or slow frames, which a shared disk supplies.
+
+- **A candidate threw its own election away.** Its next campaign was due 100 to 150 ms after the pre-vote, whatever had happened since,
+  and two syncs and two round trips had to fit in that. A vote is now given 500 ms from when it is on disk. The first version
+  waited that long even if the link had broken meanwhile, and two scenarios caught it.
+- **Pre-votes that crossed were both granted**, and the vote was split. Now the replica with the higher id gives its own up.
+
+On those three nodes with `--slow-sync 60ms`, at 3,000 writes/s, one kill each:
+
+| | Busy groups | Their campaigns | Median won after | Last |
+|---|---|---|---|---|
+| Before | 100 | 543 | 906 ms | 1,280 ms or more |
+| After | 41 | 80 | 322 ms | 506 ms |
+
+The dead node led more groups in the first run, and neither was audited. The range fits the slow kills, but **we have not shown that this was their cause**.
+
+The second run also showed one group campaigning 1,349 times in a second. With two nodes stalled, the leader's heartbeats ended each of the
+third's campaigns and started the next. Campaigns are now at least 10 ms apart.

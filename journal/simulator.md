@@ -7,6 +7,7 @@ cluster in one goroutine, from a seed.
     go test ./internal/sim                                  # 500 seeds, scenarios, planted bugs: 24 s on 2 cores
     go test ./internal/sim -run 'Seeds$' -v -timeout 0 -seeds 100000
     go test ./internal/sim -v -run Trace -replay 1234       # every frame and disk call, then each node's state
+    go test ./internal/sim -run FullDisks -takes 500        # a scenario with more seeds; -take 377 traces one
 
 ## Choices
 
@@ -93,20 +94,40 @@ those do little but move one database. The directory now also tells a dropped no
 
 Earlier fixes had each spread the news of a removal in one more case. The demotion removes the need: no replica goes until a
 majority has on disk that its vote no longer counts. Three regression tests that had been seeds became scenarios.
-`TestFollowerStopsVouchingForARemovedLeader` is still a seed, and no longer takes the course that found its bug.
+So, later, did `TestFollowerStopsVouchingForARemovedLeader`. A leader no longer removes itself, so its follower now has a configuration
+too old to name it.
 
 Seeds 1 to 100,000 ran clean at aa1fadb (614 simulated hours). Of 39,088 fresh ones there, seed 1799100850456384 failed: a group
 without a majority filled a node's log with one unfinished write, and another group that needed that node took none. That stall
-is [a known limit](../docs/guarantees.md#where-progress-can-stall) and is **not mended**. For a while the checker excused it, and likewise
+was a known limit for some time. For a while the checker excused it, and likewise
 a log that such a write keeps over its limit (seed 3001881 at the time); the 100,000 ran with the second excuse. Both were taken out
-again: a documented stall is still a stall, and a long run should go on finding it until it is mended.
+again: a documented stall is still a stall, and a long run should go on finding it.
 
 Seed 1799102557418788, of 37,330 fresh ones at 6b65e2b, failed because the checker was wrong: its one sweep ran while a move was on its
 way to a leader. Sweeping again and again would have hidden a replica that came back late, as a second reader saw. It now waits for the move. With that, at ec3e508,
 seeds 1 to 50,000 had one failure (25295) and 34,596 fresh ones another (1799103306457530). Both are a log that such an unfinished write keeps over its limit.
 
-Run with seeds 0 to 99 in place of their own ten, four other scenarios failed in 1 to 4% of runs on unchanged code, for example
-because a vote was split. We did not look into why. Any change to the engine can trip them.
+That stall has since been mended by [spills](shared-log.md). A build that spills any group at random, all the time, made 297,265
+of them in 5,000 seeds, and none of those failed.
+
+## Scenarios with other luck
+
+Each scenario is performed with ten seeds. With hundreds (`-takes`), eleven failed now and then. Four of them had found faults of the engine.
+
+| Scenario | Failed | Cause |
+|---|---|---|
+| `SurvivorThatWasTurnedDown` | 11 of 400 | **The engine**: pre-votes that crossed, and a candidate that started over too soon ([failover.md](failover.md)) |
+| `NewLeaderCommitsThroughFullLogs`, `StuckGroupsDoNotChaseEachOther` | 11 and 7 of 200 | **The engine**: the stall above, with many small holders in place of one large |
+| `ReplicaThatHoldsAFullLog` | 12 of 200 | **The engine**: the replica asked only while the log was quite full |
+| `UnfinishedUnitDoesNotHoldTheLog` | 1 of 200 | A write was refused as overload. That has not happened since spills; we did not trace it |
+| `VoteRequestWaitsForItsTerm` | 10 of 2,000 | The leader waited for a transaction, and by then rightly passed the stalled node over. It now stalls when it is asked |
+| `FullDisksRefuseWrites` | 19 of 6,000 | Nodes freed a segment, and so had room. What they free is now taken away too |
+| `NewLeaderDoesNotRepeatEntries` | 2 of 200 | One write in 25 is large, and the follower's one recovery was counted as repeats. Its size is now fixed |
+| `OverwrittenWriteIsNotApplied` | 2 of 200 | After a large write the old leader was sent a file, from which it rightly cannot tell. The same remedy |
+| `FollowerWithAFullLogIsSpared` | 1 of 200 | A follower that was merely behind was taken for full. The same remedy, and it starts level |
+| `LateWitnessStillObjects` | 1 of 500 | A frame that was on its way passed the cut, and the node retired before it could be used |
+
+In the last six only the set-up changed, and no check. A second reader read the first five of those, and broke the engine under three.
 
 ## How sharp it is
 

@@ -222,6 +222,7 @@ func TestLateWitnessStillObjects(t *testing.T) {
 		incarnation := s.b.incarnation
 		s.forgetWrite(s.b.disk.Clone())
 		s.cut(s.b, s.nodes...)
+		s.run(20 * time.Millisecond) // a frame that is still on its way would be an early witness
 		s.b.boot()
 		for range 10 {
 			s.run(200 * time.Millisecond)
