@@ -52,11 +52,10 @@ func TestLongStreams(t *testing.T) {
 }
 
 // A full-text table runs statements of its own whenever it flushes, which changes() counts.
-// So a group does without one or the other. None uses the R*Tree, for which a stock connection
-// can hold on to its snapshot after a failure.
+// So a group does without one or the other.
 var shunned = []*regexp.Regexp{
-	regexp.MustCompile(`changes\(|\bw_b\b`),
-	regexp.MustCompile(`total_changes|\bw_[bfhv]\b`),
+	regexp.MustCompile(`changes\(`),
+	regexp.MustCompile(`total_changes|\bw_[fhv]\b`),
 }
 
 type streamGroup struct {
@@ -77,6 +76,16 @@ type longStream struct {
 func (s *longStream) inTransaction() bool { return s.lost || !s.AutoCommit() }
 
 func (s *longStream) writes() bool { return s.inTransaction() && !s.snapshot }
+
+// refresh ends a snapshot that an R*Tree may have kept after a failure, and loads the schema that
+// other connections have left. Either ends a deferral of foreign keys, so that is put back.
+func (s *longStream) refresh() {
+	if s.AutoCommit() {
+		deferred, _ := s.query(statement{sql: "PRAGMA defer_foreign_keys"})
+		s.Exec(fmt.Sprint("SELECT count(*) FROM sqlite_schema; SELECT count(*) FROM sqlite_schema;",
+			"PRAGMA defer_foreign_keys = ", deferred.Rows[0][0]["value"]), nil)
+	}
+}
 
 func (g *streamGroup) open(round int) {
 	g.db = fmt.Sprint(g.name, "-", round)
@@ -160,8 +169,7 @@ func (g *streamGroup) play(s *longStream, steps []statement) (sure bool) {
 			steps[i].sql, steps[i].args = "SELECT last_insert_rowid()", nil
 		}
 	}
-	// Else SQLite may refuse a statement by a schema that another connection has since changed.
-	s.query(statement{sql: "SELECT * FROM missing"})
+	s.refresh()
 	script := []request{{"batch", steps}}
 	if steps[len(steps)-1].condition == "" && g.IntN(2) == 0 {
 		script = executes(steps...)
