@@ -108,7 +108,7 @@ way to a leader. Sweeping again and again would have hidden a replica that came 
 seeds 1 to 50,000 had one failure (25295) and 34,596 fresh ones another (1799103306457530). Both are a log that such an unfinished write keeps over its limit.
 
 That stall has since been mended by [spills](shared-log.md). A build that spills any group at random, all the time, made 297,265
-of them in 5,000 seeds, and none of those failed.
+of them in 5,000 seeds, and none of those failed. With the engine of ab5452b, 78,093 fresh seeds ran clean (481 simulated hours).
 
 ## Scenarios with other luck
 
