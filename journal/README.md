@@ -40,6 +40,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 
 - [speed.md](speed.md): where the whole system's time went, and what won it back.
 - [tail-latency.md](tail-latency.md): why p99 was missed with CPU to spare.
+- [collector.md](collector.md): recycling calls and entries, for fewer garbage collections.
 - [sharing-the-disk.md](sharing-the-disk.md): keeping checkpoints, the kernel and a restart out of the log's way.
 - [little-memory.md](little-memory.md): data that does not fit the page cache.
 - [vacuum.md](vacuum.md): the copies that a VACUUM held, and which could go.

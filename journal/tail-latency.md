@@ -25,7 +25,7 @@ Marking costs by the object, since each is a cache miss, and not by the byte. A 
 other two took it to 65. The last was a surprise: "a quiet group does nothing" had been true of our code, and
 false of the collector, which visited two dozen objects for each.
 
-Not tried: recycling entries' and requests' bytes, which are most of the 17 kB allocated per write. Their
+Left for [later](collector.md): recycling entries' and requests' bytes, which are most of the 17 kB allocated per write. Their
 lifetimes run through Raft and through retries, and a mistake would corrupt data.
 
 ## Files, in the slack

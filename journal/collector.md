@@ -1,0 +1,68 @@
+# Fewer collections
+
+**The problem.** Nearly every second with slow calls [had a garbage collection in it](tail-latency.md). A collection can be made rarer,
+shorter or gentler. All runs here are at `--scale 0.1`, in memory, on one machine beside other work.
+
+## Rarer: recycling
+
+A node at 15,000 writes/s allocated 895 MB in 12 s.
+
+| What | Share | Now |
+|---|---|---|
+| Entries, decoded by followers | 27% | Freed at the end of the round in which the tail drops them |
+| Bodies of calls and replies | 25% | Freed by whoever copied them in, once the answer is sent |
+| Raft's copy of each proposal | 11% | As it was |
+| Raft's messages, and all else | 37% | As it was |
+
+`internal/buffers` keeps freed slices in the allocator's own sizes. Freeing is optional, so only the plain cases free: not a leader's
+entries, the pieces of a large unit, overwritten entries, or calls that came through `net/http`.
+
+A use after freeing would corrupt data, so it is made loud. The first bytes of a freed slice are always overwritten, and all of them
+under the race detector. A freed entry has no term, and sending, logging or applying it panics. The simulator catches a planted
+mistake at seed 2. The door's test failed at once, because its fake router answered with the call's own body.
+
+**Wrong guess:** we first recycled only entries of up to 16 KiB, the most that a store copied. But a loaded node gathers more calls
+into each entry, so it was just then that the limit told: 8.6 kB a write, and 6.8 with 32 KiB.
+
+## Shorter: fewer objects
+
+Marking is mostly one cache miss for each pointer, however small its object. A leader's tail now holds each entry as two objects, where
+Raft makes five, and its array keeps fewer dropped entries alive. We did not measure this alone.
+
+## Measured
+
+Alternating runs of 40 s at 28,000/s, with the busiest node at 76 to 83%. Counts are over all five nodes, for 33 s.
+
+| | Before, `9877049` | After, `379466d` |
+|---|---|---|
+| Allocated per write, kB | 15.8, 15.6, 15.7 | 6.6, 6.8, 6.8 |
+| Collections | 28, 27, 29 | 12, 12, 13 |
+| Mean time of marking, ms | 122, 120, 118 | 88, 97, 90 |
+| p99, ms | 132, 148, 132 | 102, 97, 95 |
+| Worst 10 s | 160, 231, 208 | 118, 114, 118 |
+| Seconds with p99 over 150 | 5, 9, 5 | 2, 2, 2 |
+| Refused | 234, 786, 589 | 0, 0, 0 |
+| CPU, µs a write | 140, 145, 142 | 135, 131, 131 |
+| Memory, MB | 1,030, 1,027, 1,023 | 1,003, 1,017, 1,009 |
+
+**The machine's moods are as large as this gain in p99.** An earlier series, with the limit of 16 KiB, halved the collections (28, 27, 31
+against 15, 16, 15) and showed no gain: p99 was 140, 105, 106 before, and 136, 95, 137 after.
+
+| Three times that load, for 8 s | Before | After |
+|---|---|---|
+| Peak memory, MB | 1,308, 1,264 | 1,308, 1,336, 1,313 |
+| Acknowledged a second | 48,383, 38,897 | **33,122**, 44,592, 47,383 |
+| Idle for the next 20 s, and 15 more, MB | 174, 187 | 180, 192 |
+
+The run of 33,122 also had 8 elections and 346 unknown outcomes, and the others none. Its writes cost a fifth more CPU afterwards too, so we
+suspect the host, but did not show it. Freed slices count as live until two collections have passed, which may be why the peak is higher.
+
+A kill at 15,000/s held (`5f22e22`: worst 97 away, 127 returning). One at 22,000/s did not (0.5% refused). Every audit passed.
+
+## Not done
+
+- **A larger heap.** A busy node's already grows to 850 MB of the 900 that it may have. Letting a young heap grow faster would, by the
+  trace of one start, spare about one collection.
+- **Gentler marking.** Go marks on whichever thread is free, so the kernel cannot be told to favour the others.
+- **Avoiding Raft's copy**, by proposing a placeholder and swapping the data in. A mistake would commit an empty entry for a write.
+- **Dropping a sleeping leader's `RawNode`**, a third of the objects. Raft can only restart as a follower.
