@@ -2,6 +2,7 @@ package independent
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -40,8 +41,11 @@ func (w *network) relay(name, front, back string) error {
 	go func() {
 		for {
 			in, err := l.Accept()
-			if err != nil {
+			if errors.Is(err, net.ErrClosed) {
 				return
+			} else if err != nil { // such as too many open files, which must not cut a node off
+				time.Sleep(5 * time.Millisecond)
+				continue
 			}
 			go w.serve(in, name, back)
 		}

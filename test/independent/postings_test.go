@@ -229,6 +229,11 @@ func (r *rush) poll() {
 		})
 	}
 	r.doors.Store(&doors)
+	for _, d := range known {
+		if !slices.Contains(doors, d) { // a removed node's would use up this process's files
+			d.CloseIdleConnections()
+		}
+	}
 }
 
 func (r *rush) newDoor(n *node) *door {
