@@ -2,17 +2,24 @@
 
 Every run on more than one machine, the failed ones too. The latest come first.
 
-| Bar | Measured | |
+**The latest five-machine runs, of ab5452b, drew faster machines than those of aa1fadb.** On the same machines,
+[the old code and the new](#before-and-after-on-the-same-machines) differed little. So the slower machines' misses are not known to be mended.
+
+| Bar | ab5452b | aa1fadb, on slower machines |
 |---|---|---|
-| Power losses under load lose nothing | twice 24 losses, 9 of all five machines; both audits passed | met |
-| No election with 20 ms round trips and 1% loss | none in 10 minutes at 10,000/s | met |
-| 15,000/s for 10 minutes, p99 under 150 ms | 129, 104 and 109 ms, and no election; at 2.7 times the size, only older commits ran, and missed | met at scale 1 |
-| Killed: writes again within 500 ms | 421, 605 and 287 ms at 15,000/s; 658, 734 and 399 at 12,000/s | **missed** in 3 of 6 |
-| Silent: within 1.5 s | 0.97 to 1.57 s at 15,000/s; 0.87 to 1.56 at 12,000/s | **missed** in 2 of 18 |
-| A sleeping database then takes its first write within 500 ms | 124 to 762 ms | **missed** in 2 of 24 |
-| p99 holds while the node is away, and when it returns | in 2 of 12 faults at 15,000/s, and 3 of 12 at 12,000/s; in no kill | **missed** |
-| The node is ready within 5 s, and level within 60 s | at most 4.3 s, and 39 s after that | met |
-| Memory and log stay in bounds | at most 1,121 MB, and 2,816 of 4,096 MiB | met |
+| Power losses under load lose nothing | met: 24 losses, 9 of all five machines | met, twice |
+| No election with 20 ms round trips and 1% loss | not run | met: 10 minutes at 10,000/s |
+| 15,000/s for 10 minutes, p99 under 150 ms | met: 71, 75 and 83 ms, and no election | met: 129, 104 and 109 ms |
+| The same at 2.7 times the size | not run | not run; older commits **missed** |
+| Killed: writes again within 500 ms | 200 to 532 ms: **missed** in 1 of 10 | 287 to 734 ms: **missed** in 3 of 6 |
+| Silent: within 1.5 s | 0.87 to 1.73 s: **missed** in 1 of 9 | 0.87 to 1.57 s: **missed** in 2 of 18 |
+| A sleeping database then takes its first write within 500 ms | met: 96 to 291 ms | 124 to 762 ms: **missed** in 2 of 24 |
+| p99 holds while the node is away, and when it returns | **missed** in 2 of 12, and in 3 of 7 kills after a restart of all | **missed** in 19 of 24 |
+| The node is ready within 5 s, and level within 60 s | met: 4.2 s at most, and 24 s after that | met: 4.3 and 39 s |
+| Memory and log stay in bounds | met: 1,090 MB, and 2,688 of 4,096 MiB | met: 1,121 MB, and 2,816 MiB |
+
+| Bar | Measured, with older commits | |
+|---|---|---|
 | 100 machines: 80% of the rate per node of five | 2,000 against 2,500, in steps of 500 | just met |
 | 1,000 machines | asked for twice, and not to be had; a run on 300 has no figure | **not run** |
 
@@ -23,9 +30,9 @@ Rates here are lower and less steady than on one machine. Security was off.
 
 ## Month end on five machines
 
-Commit aa1fadb. Four sets ran side by side, each of five servers and a generator of four cores, with 6,000
+Commit ab5452b, by plain `go build`. Three sets ran side by side, each of five servers and a generator of four cores, with 6,000
 databases at scale 1 (8,250 MB of rows). **Interrupts were moved to the other core**, as on one machine they are
-off the nodes' CPUs; that of one disk queue could not be moved. Every audit passed, and no node crashed or hung.
+off the nodes' CPUs; those of some device queues could not be moved. Every audit passed, and no node crashed or hung.
 
 ### Ten minutes at 15,000/s
 
@@ -33,61 +40,81 @@ On fresh data, after a warm-up of 30 s. There was no election, and no node took 
 
 | Set | p50, p99 ms | Worst 10 s (windows over 150 ms, of 591) | Refused | µs a write | Node's core: busy, stolen | Memory, log MB |
 |---|---|---|---|---|---|---|
-| A | 58, **129** | 453 (116) | 0.05% | 257 | 76 to 84%, up to 1.2% | 1,044, 1,108 |
-| B | 54, **104** | 253 (16) | 0.01% | 244 | 71 to 80%, up to 1.3% | 1,078, 1,093 |
-| C | 50, **109** | 234 (54) | 0.03% | 237 | 69 to 78%, up to 2.9% | 1,043, 1,108 |
+| A | 33, **71** | 169 (9) | none | 195 | 61 to 65%, up to 1.9% | 1,056, 1,111 |
+| B | 35, **75** | 104 (0) | none | 200 | 61 to 71%, up to 1.9% | 1,053, 1,135 |
+| C | 35, **83** | 178 (22) | none | 200 | 63 to 66%, up to 2.8% | 1,042, 1,166 |
 
-The warm-ups, which begin with sleeping databases, had a p99 of 250, 124 and 144 ms.
+The warm-ups, which begin with sleeping databases, had a p99 of 74, 78 and 77 ms.
 
 ### Faults
 
-By `--phases outage`, after a warm-up of 30 s. The same node of each set suffered each fault in turn, for 30 s:
-first at 15,000/s, and then on the same data at 12,000/s. *Powered off* is cut off, killed, and later reconnected
-and started. A cell gives the sets A, B and C, in ms unless it says otherwise, and what misses its bar is bold.
-The six audits covered 36 million postings.
+By `--phases outage` at 15,000/s, on fresh data after a warm-up of 30 s. The same node of each set suffered each fault in
+turn, for 30 s. *Powered off* is cut off, killed, and later reconnected and started. A cell gives the sets A, B and C, in ms
+unless it says otherwise, and what misses its bar is bold. The three audits covered 17 million postings.
 
 ![A node of set A is killed at 15,000/s, and returns](../docs/plots/separate.svg)
 
-| At 15,000/s | Killed | Frozen | Cut off | Powered off |
+| | Killed | Frozen | Cut off | Powered off |
 |---|---|---|---|---|
-| Its busy databases have all taken a write | 421, **605**, 287 | 971, 1,005, 1,488 | 1,162, 1,383, 1,144 | 1,407, **1,569**, 1,127 |
-| Sleeping ones, woken at once | 352, 471, 350 | 894, 935, **1,524** | 1,018, **1,509**, 1,072 | 1,071, 928, 1,052 |
-| Sleeping ones, woken from 3 s on | 304, 191, 312 | 208, 380, 232 | **762**, 363, 220 | 168, **575**, 221 |
-| p99 while away, worst 10 s | **186, 406, 159** | 134, **245, 158** | **infinite, infinite**, 130 | **232, 303**, 143 |
-| p99 on its return, worst 10 s | **385, 203, 244** | **293, 212, 239** | **179, infinite**, 139 | **infinite, 261**, 142 |
-| Ready, s | 4.3, 3.5, 2.8 | | | 3.6, 3.5, 2.3 |
-| Level, s | 34, 35, 26 | 30, 31, 26 | 29, 26, 31 | 34, 39, 30 |
-| Leaders within 10% of even, s | 36, 38, 30 | 33, 35, 29 | 31, 30, 32 | 38, 43, 34 |
-| Refused over the phase, % | 0.10, 0.06, 0.02 | 0.26, 0.08, 0.05 | 0.17, 0.35, 0 | 0.46, 0.08, 0 |
-
-| At 12,000/s | Killed | Frozen | Cut off | Powered off |
-|---|---|---|---|---|
-| Its busy databases have all taken a write | **658, 734**, 399 | 1,206, **1,564**, 869 | 1,368, 1,204, 1,044 | 1,375, 1,112, 1,254 |
-| Sleeping ones, woken at once | **650, 757**, 373 | 1,004, 1,161, 933 | 988, 861, 1,031 | 1,114, 862, 1,317 |
-| Sleeping ones, woken from 3 s on | 224, 153, 124 | 232, 220, 174 | 167, 180, 178 | 150, 144, 258 |
-| p99 while away, worst 10 s | **155, 182**, 91 | 134, **158**, 133 | 130, **168**, 116 | 141, **222**, 142 |
-| p99 on its return, worst 10 s | **200, 260, 153** | **170, 239**, 133 | 136, **171**, 144 | **175, 214, 175** |
-| Ready, s | 1.7, 1.7, 1.1 | | | 1.8, 1.6, 1.4 |
-| Level, s | 28, 28, 24 | 21, 28, 19 | 19, 21, 23 | 23, 25, 22 |
-| Leaders within 10% of even, s | 32, 32, 41 | 27, 39, 22 | 23, 25, 29 | 29, 28, 36 |
-| Refused over the phase, % | 0, 0, 0 | 0, 0.03, 0 | 0.01, 0, 0 | 0.04, 0.05, 0 |
+| Its busy databases have all taken a write | 279, 277, 209 | **1,729**, 869, 917 | 1,058, 1,044, 961 | 955, 913, 986 |
+| Sleeping ones, woken at once | 253, 262, 247 | 886, 842, 817 | 929, 764, 821 | 814, 766, 830 |
+| Sleeping ones, woken from 3 s on | 162, 161, 156 | 291, 219, 206 | 169, 182, 185 | 256, 184, 169 |
+| p99 while away, worst 10 s | 72, 109, 82 | **283**, 104, 99 | 104, 113, 105 | 123, 126, 128 |
+| p99 on its return, worst 10 s | **158**, 105, 126 | 114, 113, 89 | 117, 141, 112 | 126, 95, 88 |
+| Ready, s | 3.3, 2.9, 1.9 | | | 1.9, 1.6, 1.3 |
+| Level, s | 22, 24, 19 | 17, 18, 16 | 16, 18, 21 | 21, 18, 17 |
+| Leaders within 10% of even, s | 26, 27, 29 | 20, 22, 21 | 21, 21, 25 | 43, 39, 35 |
+| Refused over the phase, % | 0, 0, 0 | 0.06, 0, 0 | 0, 0.001, 0 | 0, 0, 0 |
 
 *While away* runs from 2 s after the second of a kill, or 3 s after that of a silent fault. *Ready* is timed on the
 machine itself, from starting the program to `/readyz`. *Level* and *even* count from when the node was ready.
 
-- **12,000/s left little more slack.** A write cost 249 to 302 µs, against 214 to 245 at 15,000/s. While a node
-  was away the others' cores were 69 to 87% busy, against 72 to 93%. Why its kills took longer is not known.
-  The others saw them after 76 to 183 ms, against 15 to 58, which explains only a part.
-- **Set C did best, and the host took least from it.** At 15,000/s up to 4.3, 3.7 and 0.4% of a node's core was
-  stolen, and up to 13, 17 and 1.4% of the other core.
-- **p99 also failed with no fault**, in some window before 5 of the 12 faults at 15,000/s, and 2 of the 12 at 12,000/s. Before
-  A's freeze at 15,000/s, 1.1% of the writes of 20 s were refused, while one machine lost 30% of its other core to the host.
+- **During A's failover from the freeze**, the host took 18 to 40% of one survivor's core, and up to half of its other core.
+  All four had seen the fault within 0.7 s.
+- Each fault had 1,190 to 1,237 elections; the node had led about 1,200 databases. While it was away the others' cores were 63 to 82% busy.
 - A node that was resumed went down and up once more in some peers' eyes, just after its return.
-- Memory reached 1,121 MB, the log's files 2,816 MiB, and open files 2,406.
+- Memory reached 1,090 MB, the log's files 2,688 MiB, and open files 2,492.
+
+### A kill soon after all nodes were restarted
+
+On the same data, with the load begun as soon as all were ready. The node was again away for 30 s.
+
+| | All got SIGKILL; the kill 50 s after the restart | All got SIGTERM; the kill after 28 s |
+|---|---|---|
+| Its busy databases have all taken a write | 330, 478, 200 | 351, 211, **532** |
+| Sleeping ones, woken at once | 442, 496, 276 | 399, 289, 389 |
+| Sleeping ones, woken from 3 s on | 169, 140, 135 | 103, 115, 96 |
+| p99 while away, worst 10 s | 105, 105, 84 | 90, **154**, 85 |
+| p99 on its return, worst 10 s | 105, 125, 106 | 110, 84, **160** |
+| Refused over the phase, % | 0, 0, 0 | 0, 0.006, 0 |
+| The warm-up before it (30 s; 5 s): p99 | infinite, 975, 416 | 393, 506, 532 |
+| Refused in that, % | 1.4, 0.7, 0.3 | 0, 0, 0.02 |
+
+**The full rate is too much for a cluster that has just restarted**, with the old code as with the new.
+
+### Before and after on the same machines
+
+399be43 has neither the [recycled buffers](collector.md) nor the last [election fixes](failover.md). Each set ran three times at 15,000/s:
+a warm-up of 30 s, 120 s steady, a kill, and the audit. The first run was on fresh data. Before each of the others, all nodes got
+SIGTERM and the other binary. The new one was d5ad91b, and ab5452b in B's third run. Old runs are in italics.
+
+| Run | Steady p99, ms | µs a write | Writes after the kill, ms | Worst 10 s on the return | Refused in the warm-up, % |
+|---|---|---|---|---|---|
+| First | *55*, 47, *51* | *177*, 166, *172* | *206*, 242, *335* | *92*, 81, *106* | *0*, 0, *0* |
+| Second | 57, *73*, 58 | 182, *201*, 190 | 294, *431*, 256 | 100, *131*, 103 | 0.4, *0.9*, 2.0 |
+| Third | *62*, 73, *79* | *182*, 192, *199* | *231*, 334, *247* | ***155***, **238**, *124* | *5.4*, 0.3, *0* |
+
+All nine audits passed. p99 held while the node was away, and after the warm-ups only B's third run refused anything (0.05% of its kill's phase).
+**There is no regression, and no clear gain:** the runs differ as much by their order as by their code. The old code's 172 to 201 µs a write,
+against aa1fadb's 237 to 257, suggest how much faster these machines were.
+
+**Going back to the old binary cost a node its data.** In C's third run, the node that had been killed took its log for damaged, and was
+rebuilt under load. The only new kind of record is the one that names a spill (2222e14). That log was not kept, but in the later runs every set's
+failed node wrote a few spills of some kilobytes, about 20 s after a return. So it takes no large write to rule out a downgrade past that commit.
 
 ### A slow and lossy network
 
-With 20 ms round trips and 1% loss between the servers, for ten minutes at 10,000/s, there was **no election**
+At aa1fadb, with 20 ms round trips and 1% loss between the servers, for ten minutes at 10,000/s, there was **no election**
 and no hand-over, and no node took another for down. A busy peer now counts as silent after 600 ms. p50 was
 76 ms and p99 124 (182 in the worst 10 s), and nothing was refused.
 
@@ -104,17 +131,18 @@ beforehand, so some fell during recovery:
 
 | Commit | Acknowledged, all there once | Refused, none there | Unknown (applied) | Reads right | Longest stall of a firm |
 |---|---|---|---|---|---|
-| **aa1fadb** | 3,000,615 | 114,133 | 125,862 (9,030) | 300,074 | 6.4 s |
+| **ab5452b** | 3,034,737 | 96,337 | 111,233 (3,322) | 304,322 | 5.3 s |
+| aa1fadb | 3,000,615 | 114,133 | 125,862 (9,030) | 300,074 | 6.4 s |
 | aa1fadb, one restart skipped | 2,969,098 | 146,265 | 126,808 (10,035) | 296,612 | 6.7 s |
 | aa676e7 | 2,866,218 | 244,839 | 129,633 (12,687) | 286,072 | 8.1 s |
 | a0396ec, 19 losses under load | 3,024,205 | 130,795 | 86,679 (3,503) | 303,298 | 5.2 s |
 | 360d0cd | 2,956,323 | 137,989 | 149,652 (5,946) | 293,607 | 5.3 s |
 | a1350b7, 17 restarts skipped | 2,219,330 | 907,406 | 115,763 (5,200) | 220,929 | 91 s |
 
-**Nothing was lost in any**, and all replicas agreed. In the latest run every fault fell under load and hit
+**Nothing was lost in any**, and all replicas agreed. In the two latest runs every fault fell under load and hit
 running nodes, and all 60 restarts were ready within 1.9 s. A file written at each start, and not synced, was
 lost all 60 times. In the two runs that skipped restarts, the script mistook a killed process for a running one,
-so some faults found a machine already down. The latest run repeats the same faults with the script mended.
+so some faults found a machine already down. The two latest repeat the same faults with the script mended.
 
 **What this cannot show:** these power losses kept direct writes, synced or not, and the log is written
 directly. So they would not catch a missing sync of the log. That is left to the [simulator](simulator.md).
@@ -122,6 +150,11 @@ directly. So they would not catch a missing sync of the log. That is left to the
 ## Earlier runs on five machines
 
 Until the trials, interrupts were left where they fell. Audits passed unless it is said.
+
+**aa1fadb** had the same ten minutes and faults, with interrupts moved; this file at `5cee8d0` has the tables. A write cost 237 to 257 µs,
+and the node's core was 69 to 84% busy. Over ten minutes p99 was 129, 104 and 109 ms, the worst 10 s were 453, 253 and 234, and up to
+0.05% were refused. Writes resumed 421, 605 and 287 ms after a kill at 15,000/s, and 658, 734 and 399 at 12,000/s; why those
+took longer is not known. p99 held in 2 of 12 faults at 15,000/s and 3 of 12 at 12,000/s, and in no kill. It also failed before 7 of the 24.
 
 **Trials shortly before aa1fadb**, on one set at 15,000/s. Steady for 70 s, with interrupts on the node's core, p99
 was 172 ms. Writes resumed 174, 777 (not audited) and 540 ms after three kills; the worst 10 s were 211, infinite
@@ -132,7 +165,7 @@ and 244 ms while the node was away, and infinite, 639 and 266 on its return.
 no known reason. The older 4f32309, run between them, was no better (up to 12% refused).
 
 **Ten minutes at scale 2.7** (22,181 MB of rows: 15 GB a node, twice its memory) never held, and was not repeated
-at aa1fadb. At 15,000/s p99 was 168 ms (a0396ec, on faster machines) and infinite (ca29791, 9.9% refused); at
+at aa1fadb or since. At 15,000/s p99 was 168 ms (a0396ec, on faster machines) and infinite (ca29791, 9.9% refused); at
 10,000/s it was 200 (9d3a3ae). The run of ca29791 has no figure: its **audit failed**, because one statement on the
 second largest database ran past the time limit. That is now done in parts, and the next audit found the firm's
 books right, though it could not know which of the first run's postings had been acknowledged.
