@@ -1,12 +1,12 @@
 # The independent check
 
 [`test/independent`](../test/independent) was written from the documents and `flotilla --help`, without reading the server
-or its other tests, and imports nothing from them. Four authors have worked on it in turn under that rule. Each listed
+or its other tests, and imports nothing from them. Five authors have worked on it in turn under that rule. Each listed
 the promises afresh, judged what was there, and added what it left out.
 
     go test ./test/independent                                       # nine faults and the tests without load
     go test ./test/independent -v -timeout 0 -faults all -for 20m    # all 66, shuffled by -seed
-    go test ./test/independent -v -timeout 0 -run Promises -faults all -for 8m -disk 8G -patience 4m -tls \
+    go test ./test/independent -v -timeout 0 -run Promises -faults all -for 8m -disk 8G -patience 4m -tls -crowd 4 \
         -node-cpus 0,1,2,3,4,5 -postings 15000 -firms 6000 -scale 0.05 -key-lifetime 3m   # month end; 15 GB
     go test ./test/independent -run AgainstSQLite -scripts 10000 -seed 2
 
@@ -17,7 +17,7 @@ and their disks. Power loss needs root; without it those faults are skipped loud
 
 Five nodes run with a secret, each on its own ext4 image, and talk through relays that can hold back
 either direction of any link. Calls arrive open-loop at random nodes, as pipelines, cursors and
-WebSocket requests. Some outwait a pause, and some hang up within milliseconds. There are four loads at once.
+WebSocket requests. Some outwait a pause, and some hang up within milliseconds. There are up to six loads at once.
 
 - Each of 40 **ledgers** is an append-only table with no key against duplicates. A row holds a `random()` that the write
   returns, and a trigger folds it into a running hash that reads return. The rows in the final *files*, read by the stock
@@ -31,6 +31,9 @@ WebSocket requests. Some outwait a pause, and some hang up within milliseconds. 
   Rows, errors, messages, counts and rowids must be equal. The scripts have conflict clauses, triggers that raise, deferred
   keys, savepoints, schema changes and misplaced `COMMIT`s, in one call, in several, or over a socket. The one allowed
   difference is the documented one: after a rollback that nobody asked for, statements fail until `ROLLBACK`.
+- With `-crowd`, a **crowd** runs random transactions on the *same* tables, with virtual tables, every action of a foreign key, and
+  changes of schema. Each first takes a numbered ticket. Stock SQLite then runs them in the tickets' order, and must give every answer,
+  also of those that rolled back. **Echoes** send texts of up to 400 KB, which must come back and be stored unchanged.
 - Creates and deletes race on a few **names**, and Porcupine checks those.
 
 Between faults the check waits for `flotilla status` to exit 0, as an operator is told to, and for
@@ -101,6 +104,14 @@ tried it, unless its row names a [violation](#violations-found) or that table sa
 | A dry run changes nothing; `--resume`, `--skip` and `--retry` work; an export keeps the record of migrations | migrations, operations | `TestOperations`, with `db export --all` and `db import` |
 | Limits on stored SQL, steps and keys | api | `TestOperations` |
 | The client port takes TLS 1.2 and later, and a renewed certificate | security | `-tls`; `TestRenewedCertificate` |
+| Any SQL on shared tables is serial, and a key repeats its answer byte for byte | clients, 4 | The crowd (`sqlite`), under faults and in `TestSharedTables` |
+| Streams keep their own settings, rowid and snapshot, as pipelines or cursors | clients | `TestLongStreams`: four at a time beside four stock connections, across kills |
+| No call gets another's bytes | security | Echoes (`protocol`), under faults and in `TestEchoes` |
+| A write that loses its majority blocks no other database, and ends whole or absent | guarantees | `TestStuckWrites`: 20 MB in a log of 16 MiB, while the node that is left fails too |
+| Clusters of one and of three nodes keep their promises | 1, operations | `TestSmallClusters`: a crowd, while all are killed and one of three is wiped |
+| A read-only token cannot write, however disguised; a revocation ends an open snapshot; a transaction ends with its socket or database | security, api | `TestTenants` |
+| Files of any page size, encoding, journal or vacuum mode can be imported | api | `TestTenants` |
+| A migration may turn foreign keys off, but not commit or touch `_flotilla*` | migrations | `TestTenants`; violation 13 |
 | With three disks of five lost, `_root`, the shards and a database can be rescued | guarantees | `TestDirectoryRescued` |
 
 Rollbacks are tried with witnesses that are up, that have themselves restarted since, and that can be
@@ -111,8 +122,10 @@ reached only after the restored node has run alone; and with a copy of an identi
 
 - Tears within a 4 KiB page, and disks that lie. Clock jumps: all nodes share this machine's clock.
 - Unwitnessed rollbacks, which may lose writes by design. A rescue under load.
-- Placement: zones, more than one cell, and clusters of one to three nodes.
+- Placement: zones, more than one cell, and a cluster of two. Those of one and three get no month-end load.
 - The client port: origins, smuggling, `Flotilla-Leader`, the 0.75 s after SIGTERM, and the limits on time, sockets and connections.
+- FTS5 as a plain `go build` links it. That older version ignores `OR IGNORE` and `OR ROLLBACK` on a duplicate rowid. The crowd uses
+  FTS5 only with `-tags sqlite_fts5`, and else FTS4. Nor is `changes()` compared after a commit that flushes a full-text table.
 - Attacks on the peer port, and disguised escapes from the sandbox. [break-in.md](break-in.md) has some of these.
 - That elections stand still while nothing fails; the order and pace of recovery and of migrations; the limit on open files.
 - Stock client libraries, the console, `dev`, `sql --all`, `deploy/`, alerts, and upgrades.
@@ -146,74 +159,64 @@ The rules `log` and `memory` are not doctored, but fail if they sampled nothing.
 | 10 | `660b6a5` | A statement of an interactive transaction was lost on a cut link, and got `OUTCOME_UNKNOWN`. The stream went on around the cut, and `COMMIT` succeeded without it. Only a client that had not waited for that answer, or ignored it, was misled | Run I; `TestStepLostOnItsWay` | Fixed in `9b5b895` |
 | 11 | `aa1fadb` | `PRAGMA defer_foreign_keys = ON`, sent in a call of its own ahead of `BEGIN`, was forgotten. A write that SQLite takes got a constraint error | Runs N, O, P; `TestDeferredAheadOfBegin` | Fixed in `080d0c2` |
 | 12 | `6b65e2b` | An `INSERT` that broke a foreign key got its error, but the row stayed in the transaction and was committed. Its text had been prepared earlier, for another stream, while that PRAGMA was on | Run T; `TestPreparedWhileDeferred` | Fixed in `399be43` |
+| 13 | `22547c7` | A migration could empty or drop `_flotilla_migrations`, which no tenant may. That took an admin token | `TestTenants` | Fixed in `8c03700` |
 
 A long run meets such as 7, 9, 10 and 12 only by luck, so a clean run does not show that there is no other.
 
 ## Runs
 
-Each of these offered 15,000 postings a second to 6,000 databases, 400 of them busy, beside 300 operations a second on the
-ledgers. Each node had one CPU. Tokens and TLS between nodes were on. **The busy databases began at a twentieth of the
-benchmark's size** (0.15 in C to F), and the images were in memory. The faults follow each other without a rest and some stop every node,
-so these runs show that answers were right, not that they were fast.
+Unless it says otherwise, each run offered 15,000 postings a second to 6,000 databases, 400 of them busy, beside 300 operations a second
+on the ledgers. Each node had one CPU. Tokens and TLS between nodes were on. **The busy databases began at a twentieth of the
+benchmark's size**, and the images were in memory. The faults follow each other without a rest and some stop every node,
+so these runs show that answers were right, not that they were fast. The log's limit was 964 MiB, and keys lasted three minutes.
 
-The 66 faults were split into four sets, so that each run fits in memory. The log's limit was 964 MiB, and keys lasted three minutes.
+### The last code, `ab5452b`
 
-1. `kill`, `rollback`, `pause`, `power-torn`, `wipe-and-vote`, `isolate`, `stall-majority`, `rolling`, `partition`, `lose-log`, `churn`,
-   `fill-and-drain`, `power-all`, `one-way`, `stay-half-cut`, `term`, `stall-disk`, `revoke-and-power`.
-2. `rollback-past-wipe`, `kill-two`, `lose-files`, `flap`, `wipe-and-kill`, `power-in-turn`, `join-and-cut`, `stay-dead`, `ghost`,
-   `drain-and-wipe`, `pause-two`, `kill-all`, `power-then-minority`, `full-disks`, `replace`, `wipe`.
-3. `rollback-and-vote`, `rollback-unwitnessed-at-first`, `away-and-interrupted`, `wake-alone`, `rot-log`, `bridge`, `cut-link`, `slow-disk`,
-   `wipe-and-power`, `stall-all`, `drain-and-restart`, `power-after-term`, `failed-sync`, `clients-vanish`, `stay-deaf`, `power-one`.
-4. `rollback-witnesses-restart`, `old-files`, `old-log`, `wipe-alone`, `other-way`, `stay-mute`, `term-all`, `term-while-cut`, `rot-files`,
-   `replace-and-kill`, `drain-self-and-restart`, `replace-dead`, `slow-and-power`, `stall-and-kill`, `away`, `drain-and-power`.
+All 66 faults ran once each, in three sets, with a crowd of four and TLS on the client port. Set a had a plain `go build`, and the
+others the tags of `make build`.
 
-*Acknowledged* counts calls, so it includes the repeats of keys, which are about 2%. *TLS* is that of the client port.
+- **a:** `kill,rollback,pause,power-torn,wipe-and-vote,isolate,stall-majority,rolling,partition,lose-log,kill-two,power-in-turn,wipe,pause-two,churn,fill-and-drain,power-all,one-way,stay-half-cut,term,stall-disk,revoke-and-power,join-and-cut,ghost`
+- **b:** `rollback-and-vote,rollback-unwitnessed-at-first,away-and-interrupted,wake-alone,rot-log,bridge,cut-link,slow-disk,rollback-past-wipe,wipe-and-power,stall-all,lose-files,full-disks,drain-and-restart,power-after-term,failed-sync,clients-vanish,stay-deaf,power-one,drain-and-wipe,replace`
+- **c:** `rollback-witnesses-restart,old-files,flap,old-log,stay-dead,wipe-alone,other-way,kill-all,stay-mute,term-all,wipe-and-kill,term-while-cut,power-then-minority,rot-files,replace-and-kill,drain-self-and-restart,replace-dead,slow-and-power,stall-and-kill,away,drain-and-power`
 
-| Run | Commit | Set | Seed | Load | Postings | Acknowledged | Other calls | Most memory | Result |
+*Acknowledged* counts calls, so it includes the repeats of keys, which are about 2%.
+
+| Set | Seed | Faults | Load | Postings | Acknowledged | Other calls | Most memory | Most log | Result |
 |---|---|---|---|---|---|---|---|---|---|
-| H | `dcec229` | 1 | 302 | 581 s, TLS | 8,722,222 | 7,965,188 | 240,266 | 1,331 MB | Clean |
-| I | `660b6a5` | 2 | 303 | 451 s | 6,779,147 | 6,239,796 | 200,261 | 1,302 | **Violation 10** |
-| J | `e7da61a` | 3 | 304 | 652 s, 2 ms syncs | 9,782,463 | 9,187,737 | 281,659 | 1,289 | Clean |
-| K | `8887198` | 4 | 305 | 677 s, TLS | 10,168,929 | 8,939,906 | 291,828 | 1,294 | Clean |
-| L | `b855e4b` | 2 | 303 | 419 s | 6,294,474 | 5,769,692 | 189,429 | 1,402 | Clean |
-| M | `aa1fadb` | 1 | 311 | 654 s, TLS | 9,810,099 | 8,613,023 | 267,049 | 1,308 | **Failed** `rolling` and `names`; see below |
-| N | `aa1fadb` | 4 | 314 | 737 s | 11,068,222 | 10,102,255 | 320,995 | 1,352 | **Violation 11** |
-| O | `aa1fadb` | 3 | 313 | 514 s | 7,717,399 | 6,674,406 | 216,018 | 1,375 | **Violation 11** |
-| P | `aa1fadb` | 2 | 312 | 743 s, TLS | 11,156,376 | 9,899,997 | 312,373 | 1,271 | **Violation 11** |
-| Q | `6b65e2b` | 1 | 311 | 576 s, TLS | 8,648,181 | 7,649,305 | 244,313 | 1,345 | Clean |
-| R | `6b65e2b` | 4 | 314 | 703 s | 10,555,323 | 9,601,005 | 312,042 | 1,341 | Clean |
-| S | `6b65e2b` | 3 | 313 | 481 s | 7,225,235 | 6,263,201 | 206,591 | 1,378 | Clean |
-| T | `6b65e2b` | 2 | 312 | 705 s, TLS | 10,576,409 | 9,242,645 | 296,567 | 1,325 | **Violation 12** |
-| U | `399be43` | 2 | 312 | 679 s, TLS | 10,185,668 | 9,060,435 | 284,982 | 1,295 | Clean |
-| V | `399be43` | 1 | 311 | 686 s, TLS | 10,297,482 | 9,152,628 | 285,521 | 1,462 | Clean |
+| a | 421 | 24 | 792 s | 11,891,423 | 10,724,467 | 355,800 | 1,329 MB | 902 MiB | Clean |
+| b | 422 | 21 | 831 s | 12,466,707 | 11,101,263 | 380,823 | 1,306 | 933 | Clean |
+| c | 423 | 16 of 21 | | | | | | | **Failed** through a fault of the check, and not audited |
+| c | 423 | 21 | 930 s | 13,960,153 | 12,158,873 | 420,125 | 1,361 | 933 | Clean |
 
-**After the last fix (`399be43`) there was time for sets 1 and 2 only**, which are 34 of the 66 faults. Sets 3 and 4 last ran on `6b65e2b`.
+Each clean run compared about 6,200 databases, and all 81 disks that lost power dropped their unsynced file.
 
-No run lost a posting, read a wrong balance or left replicas that differed. Each compared about 6,150 databases. Every disk that lost
-power dropped its unsynced file. `log/` came within a MiB of its limit in most runs, and never passed it. A wiped or rolled-back node was
-rebuilt in 30 to 110 s. On `399be43` every default test passed, and so did `TestAgainstSQLite` with 63,643 more calls.
+**The first run of c** waited four minutes for a new node to get replicas. The check had kept its idle connections to two removed nodes,
+and ran out of files just as the third joined. Its relays gave up for good at a failed `accept`, which cut that node off. Starving the check
+of files during a join brought the same symptom, and no longer does since `ef79920`. Someone else reviewed that repair, which changed no limit,
+timing, workload or seed.
 
-**Run M.** In its rolling restart 21 calls got `OUTCOME_UNKNOWN`, within 17 s in which the nodes kept taking each other for down.
-Other tests were then running on the CPUs that carried this run's relays, and the three restarts after they ended had none.
-That is the likely cause, but it is not proven, and nothing in the server was changed for it. Q and V had no such neighbour.
-Porcupine also gave up on one name's history, which had 25 overlapping 404s. The check now leaves out a 404 whose span contains
-another's, which cannot hide a violation; someone else reviewed that. The history then proved to be legal.
+Every default test passed too. So did longer runs with seed 424: `TestAgainstSQLite` with 167,421 calls, `TestSharedTables` with 59,976
+transactions, `TestLongStreams` with 30,368 calls, `TestEchoes`, `TestSmallClusters`, and `TestStuckWrites` with ten writes, all seen in a spill file.
+
+### On the way there
+
+| Run | Commit | Seed | Faults | Load | Postings | Other calls | Result |
+|---|---|---|---|---|---|---|---|
+| W | `7e4d46f` | 413 | 16 | 544 s | 8,172,353 | 226,296 | Clean |
+| X | `7e4d46f` | 414 | 16 | 714 s | 10,714,825 | 316,631 | Clean |
+| Y | `49cfab1` | 415 | 28 | 482 s at 5,000/s, with `--dead-after 5s` and a log of 128 MiB | 2,413,506 | 216,866 | **Failed** `log` and `contents` |
+| Z | `379466d` | 416 | 17 | 412 s | 6,192,342 | 178,576 | Clean |
+| AA | `4445351` | 417 | 25 | 319 s at 300/s, with the race detector in the nodes | 95,793 | 70,394 | Clean |
+
+In Y, `log/` reached 133 MiB four seconds after a majority had returned. The load has writes of 12 MB, and so small a log keeps only 8 MiB for those
+under way, so this fits an exception in [guarantees.md](../docs/guarantees.md#the-logs-limit). That is not proven, and the run was not repeated.
+`contents` failed because the check looked for a firm's books in the crowd's database. Z was stopped in its first minute to mend that, and begun again.
+
+While `TestLongStreams` was written, it differed several times through its stock side: a stale schema, a snapshot that an R*Tree kept, a deferral that
+reloading the schema ended, `changes()` after a full-text flush, and an FTS5 integrity check that failed there alone. It now avoids these.
 
 ### Earlier
 
-These used the benchmark's generator and audit for the postings, and had no twins. None was void or repeated.
-
-| Run | Commit | Seed | Load | Faults | Postings audited | Other calls | Result |
-|---|---|---|---|---|---|---|---|
-| A | `9274f26` | 101 | 540 s | 14 | 7,439,053 | 233,554 | Clean; violation 6 seen beside it |
-| A2 | `0c1b434` | 102 | 555 s, 2 ms syncs | 29 | 6,752,980 | 246,255 | Clean |
-| B | `a22619c` | 103 | 780 s | 16 | 11,023,141 | 333,623 | Clean; violation 6 remained, and a node had 1,651 MB |
-| C | `c55afdc` | 201 | 900 s | 22 | 12,609,873 | 383,099 | **Violation 7** |
-| D | `6511dd3` | 202 | 1,380 s | 8 | 19,954,622 | 582,806 | **Violation 8**, which ended the faults |
-| E | `ec7b4b1` | 206 | 900 s | 42 | 12,163,697 | 385,086 | **Violation 9** |
-| F | `e084570` | 207 | 420 s | 15 | 6,065,069 | 186,956 | Clean |
-| G | `afaed21` | 301 | 1,020 s | 31 | 13,667,875 | 434,560 | Clean |
-
-Some thirty smaller runs found violations 1 and 4. Three of them were void through faults of the check, which were repaired and
-reviewed by the next author: its relays starved the links, and an image was mounted again while still shut down.
-One `replace-dead` took 66 s and not 6, which was never explained. This file at `afaed21` lists them all.
+This file at `7e4d46f` has 23 more runs, A to V, which found violations 6 to 12, and at `afaed21` some thirty smaller ones. None lost a posting, read a wrong
+balance or left replicas that differed. Two things were never explained for certain. In run M, 21 calls got `OUTCOME_UNKNOWN` in a rolling restart, probably
+because other tests were starving the relays. And one `replace-dead` took 66 s and not 6.
