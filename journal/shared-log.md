@@ -42,12 +42,14 @@ finished the write.
 | **Spill** them to a file of their own, inside `raftlog` | Kept. The three seeds pass, and those four scenarios pass with 200 seeds each |
 
 A spill is one more place where a stream's entries may be, so Raft and the engine do not know of it. It costs two syncs for
-each stuck group, once, where copying went on for ever. It needs new space, which copying did not: on a disk that is full
+each stuck group, once (a node that returns under load makes a few small ones), where copying went on for ever. It needs new space, which copying did not: on a disk that is full
 to the last block a stuck group holds the log until space returns.
 
 Two things went wrong first. A log with all its spare files went over its limit by one tiny spill, so spare files now leave room for a
 segment's worth. And a scenario that needed a log to be full of one write could no longer fill it. It now makes spills fail, and since it
 had caught its bug in only one seed of ten, a second one was added that catches it in the first.
+
+Left as they are: a spill heeds neither the disk's reserve nor the pace of other file work, and the simulator's check of the log's size counts only segments.
 
 On real processes, `TestMajorityLostInALargeWrite` passed 20 runs of 20, and fails with spills switched off. Its first draft had four nodes
 and hung now and then, because the two that it killed could be the directory's majority too.
