@@ -14,6 +14,11 @@ import (
 // clean, so a second attempt proves nothing: whoever sees this error must stop the node.
 var ErrSync = errors.New("sync failed")
 
+// ErrUnknownFormat marks data that is intact, by its checksum, but that this build cannot read:
+// another build wrote it. That is not damage, and repairing it would destroy good data on every
+// node that changed builds. Whoever sees this error must stop, and change nothing.
+var ErrUnknownFormat = errors.New("written in a format that this build of Flotilla does not know")
+
 // Mode says how a file is opened. Files are always open for reading and writing.
 type Mode uint8
 
