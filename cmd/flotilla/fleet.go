@@ -86,6 +86,7 @@ func (j fleetJob[T]) start(ctx context.Context, names []string) <-chan chan flee
 
 func failsEverywhere(err error) bool {
 	return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOSPC) ||
+		errors.Is(err, client.ErrTimeout) ||
 		client.HasStatus(err, http.StatusUnauthorized) ||
 		client.HasStatus(err, http.StatusForbidden)
 }

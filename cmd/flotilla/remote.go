@@ -29,6 +29,7 @@ const (
 // runs, a client and somewhere to print.
 type remote struct {
 	url, token, caFile string
+	timeout, maxTime   time.Duration
 	json               bool
 
 	*client.Client
@@ -42,6 +43,10 @@ func newRemote(cmd *cobra.Command) *remote {
 	flags.StringVar(&r.url, "url", defaultURL, "`URL` of any node")
 	flags.StringVar(&r.token, "token", "", "`token` for a secure cluster; see 'flotilla token'")
 	flags.StringVar(&r.caFile, "ca-file", "", "PEM `file` of the authority to trust for https")
+	flags.DurationVar(&r.timeout, "timeout", client.DefaultTimeout,
+		"give up on a node that is silent for this long")
+	flags.DurationVar(&r.maxTime, "max-time", 0,
+		"give up after this long in all, even if the cluster answers")
 	flags.BoolVar(&r.json, "json", false, "print JSON")
 	return r
 }
@@ -67,7 +72,11 @@ func (r *remote) connect() error {
 	if err != nil {
 		return err
 	}
-	if r.Client, err = client.New(r.url, r.token, config); err != nil {
+	if r.timeout <= 0 || r.maxTime < 0 {
+		return usageErrorf("--timeout and --max-time must be positive")
+	}
+	o := client.Options{Token: r.token, TLS: config, Timeout: r.timeout}
+	if r.Client, err = client.New(r.url, o); err != nil {
 		return usageErrorf("--url: %w", err)
 	}
 	return nil
@@ -82,20 +91,35 @@ func (r *remote) run(
 		if err := r.connect(); err != nil {
 			return err
 		}
-		err := action(cmd.Context(), args)
-		switch {
-		case errors.Is(err, syscall.ECONNREFUSED):
-			return exitError{exitUnavailable, fmt.Errorf(
-				"no node listens at %s; set --url, or start one with 'flotilla dev'", r.url)}
-		case errors.As(err, new(x509.UnknownAuthorityError)):
-			return fmt.Errorf("%w; name yours with --ca-file", err)
-		case client.Unavailable(err):
-			return exitError{exitUnavailable, err}
-		case client.HasStatus(err, http.StatusUnauthorized) && r.token == "":
-			return errors.New("this cluster needs --token; make one with 'flotilla token'")
+		ctx := cmd.Context()
+		if r.maxTime > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, r.maxTime)
+			defer cancel()
 		}
-		return err
+		return r.advise(ctx, action(ctx, args))
 	}
+}
+
+// advise gives a command's error its exit code and adds what to do about it. It drops none of the
+// error's text, which may tell how far the command came.
+func (r *remote) advise(ctx context.Context, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case ctx.Err() == context.DeadlineExceeded:
+		return exitError{exitUnavailable, fmt.Errorf("%w\n--max-time is over", err)}
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return exitError{exitUnavailable, fmt.Errorf(
+			"%w\nno node listens there; set --url, or start one with 'flotilla dev'", err)}
+	case errors.As(err, new(x509.UnknownAuthorityError)):
+		return fmt.Errorf("%w\nname your authority with --ca-file", err)
+	case client.Unavailable(err):
+		return exitError{exitUnavailable, err}
+	case client.HasStatus(err, http.StatusUnauthorized) && r.token == "":
+		return fmt.Errorf("%w\nthis cluster needs --token; make one with 'flotilla token'", err)
+	}
+	return err
 }
 
 // report prints the outcome of a command: value if JSON was asked for, else the sentence.
@@ -148,10 +172,10 @@ func (r *remote) nodeNames(ctx context.Context, _ string) (names []string) {
 	return names
 }
 
-// confirm asks before something that cannot be undone, if there is a person to ask.
+// confirm asks before something that cannot be undone. Its command must have a --yes that skips it.
 func (r *remote) confirm(ctx context.Context, warning, name string) error {
 	if !isTerminal(os.Stdin) {
-		return nil
+		return usageErrorf("%s There is no terminal to ask at, so add --yes", warning)
 	}
 	fmt.Fprintf(r.errs, "%s\nType %s to go on: ", warning, name)
 	answer := make(chan string, 1)

@@ -17,6 +17,11 @@ func databasePath(name string) string  { return "/v1/databases/" + url.PathEscap
 func nodePath(name string) string      { return "/v1/nodes/" + url.PathEscape(name) }
 func migrationPath(name string) string { return "/v1/migrations/" + url.PathEscape(name) }
 
+// inspection returns a POST that changes nothing, and takes as long as its database is large.
+func inspection(path string) exchange {
+	return exchange{method: http.MethodPost, path: path, readOnly: true, lengthy: true}
+}
+
 // Create makes an empty database.
 func (c *Client) Create(ctx context.Context, name string) error {
 	return c.call(ctx, http.MethodPut, databasePath(name), nil, nil)
@@ -25,15 +30,20 @@ func (c *Client) Create(ctx context.Context, name string) error {
 // Import makes a database from a SQLite file.
 func (c *Client) Import(ctx context.Context, name string, file io.ReaderAt, size int64) error {
 	return retry(ctx, false, func() error {
-		body := io.NewSectionReader(file, 0, size)
-		return c.send(ctx, http.MethodPut, databasePath(name), body, size, io.Discard)
+		return c.send(ctx, exchange{
+			method: http.MethodPut, path: databasePath(name), lengthy: true,
+			body: io.NewSectionReader(file, 0, size), size: size, out: io.Discard,
+		})
 	})
 }
 
 // Export writes a snapshot of a database to w. After an error, w may hold part of one.
 func (c *Client) Export(ctx context.Context, name string, w io.Writer) error {
 	return retry(ctx, true, func() error {
-		return c.send(ctx, http.MethodGet, databasePath(name)+"/export", nil, 0, w)
+		return c.send(ctx, exchange{
+			method: http.MethodGet, path: databasePath(name) + "/export", lengthy: true,
+			out: w, mediaType: "application/vnd.sqlite3",
+		})
 	})
 }
 
@@ -68,7 +78,7 @@ func (c *Client) Describe(ctx context.Context, name string) (d cluster.Database,
 
 // Verify has a database's replicas compare their bytes.
 func (c *Client) Verify(ctx context.Context, name string) (v cluster.Verification, err error) {
-	err = c.call(ctx, http.MethodPost, databasePath(name)+"/verify", nil, &v)
+	err = c.callAs(ctx, inspection(databasePath(name)+"/verify"), nil, &v)
 	return v, err
 }
 
@@ -166,6 +176,6 @@ func (c *Client) SkipMigration(ctx context.Context, name, database string) error
 // Rehearse runs on one database those of the migrations that it lacks, and rolls them back.
 func (c *Client) Rehearse(ctx context.Context, r migrate.Rehearsal) (migrate.Outcome, error) {
 	var outcome migrate.Outcome
-	err := c.call(ctx, http.MethodPost, "/v1/migrations/rehearse", r, &outcome)
+	err := c.callAs(ctx, inspection("/v1/migrations/rehearse"), r, &outcome)
 	return outcome, err
 }

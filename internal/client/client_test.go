@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -8,6 +10,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
 // failOnce returns a client of a node that refuses the first request, and the count of requests.
@@ -17,13 +22,14 @@ func failOnce(t *testing.T, status int, code, wantBody string) (*Client, *atomic
 		if body, _ := io.ReadAll(r.Body); string(body) != wantBody {
 			t.Errorf("got body %q", body)
 		}
+		w.Header().Set("Content-Type", "application/json")
 		if calls.Add(1) == 1 {
 			w.WriteHeader(status)
 		}
 		fmt.Fprintf(w, `{"code":%q,"message":"no"}`, code)
 	}))
 	t.Cleanup(node.Close)
-	c, err := New(node.URL, "", nil)
+	c, err := New(node.URL, Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,5 +52,99 @@ func TestUnknownOutcomeIsRetriedOnlyForReads(t *testing.T) {
 	c, calls = failOnce(t, http.StatusGatewayTimeout, "OUTCOME_UNKNOWN", "")
 	if _, err := c.Describe(t.Context(), "a"); err != nil || calls.Load() != 2 {
 		t.Errorf("describe: %d calls, %v", calls.Load(), err)
+	}
+}
+
+func serve(t *testing.T, timeout time.Duration, node http.HandlerFunc) *Client {
+	server := httptest.NewServer(node)
+	t.Cleanup(server.Close)
+	c, err := New(server.URL, Options{Timeout: timeout})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func answer(w http.ResponseWriter, status int, code string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	fmt.Fprintf(w, `{"code":%q,"message":"%[1]s: no"}`, code)
+}
+
+func TestARedirectIsNotFollowed(t *testing.T) {
+	c := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/elsewhere" {
+			answer(w, http.StatusOK, "")
+		} else {
+			http.Redirect(w, r, "/elsewhere", http.StatusFound)
+		}
+	})
+	if err := c.Delete(t.Context(), "a"); err == nil || !strings.Contains(err.Error(), "redirects") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAChangeThatMayHaveBeenMadeSaysSo(t *testing.T) {
+	const timeout = 500 * time.Millisecond
+	var calls atomic.Int32
+	for name, node := range map[string]http.HandlerFunc{
+		"a broken connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"a proxy's 503":       func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(503) },
+		"a proxy's page":      func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") },
+		"silence": func(_ http.ResponseWriter, r *http.Request) {
+			io.Copy(io.Discard, r.Body)
+			<-r.Context().Done()
+		},
+		"a refusal of the second attempt": func(w http.ResponseWriter, _ *http.Request) {
+			if calls.Add(1) == 1 {
+				answer(w, http.StatusGatewayTimeout, "OUTCOME_UNKNOWN")
+			} else {
+				answer(w, http.StatusUnauthorized, "UNAUTHORIZED")
+			}
+		},
+	} {
+		err := serve(t, timeout, node).Migrate(t.Context(), migrate.Submission{})
+		if !Uncertain(err) || !Unavailable(err) || strings.Count(err.Error(), "OUTCOME_UNKNOWN") != 1 {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+
+	ctx, interrupt := context.WithCancel(t.Context())
+	c := serve(t, 0, func(_ http.ResponseWriter, r *http.Request) {
+		interrupt()
+		<-r.Context().Done()
+	})
+	if err := c.Delete(ctx, "a"); !Uncertain(err) || !errors.Is(err, context.Canceled) {
+		t.Errorf("an interrupt: %v", err)
+	}
+	c, _ = New("127.0.0.1:1", Options{})
+	if err := c.Delete(t.Context(), "a"); Uncertain(err) || !Unavailable(err) {
+		t.Errorf("no connection: %v", err)
+	}
+}
+
+func TestLengthyWorkLastsAsLongAsItsNode(t *testing.T) {
+	var probes atomic.Int32
+	c := serve(t, 300*time.Millisecond, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/healthz" && probes.Add(1) == 1 {
+			answer(w, http.StatusOK, "")
+		} else {
+			<-r.Context().Done()
+		}
+	})
+	_, err := c.Verify(t.Context(), "a")
+	if !errors.Is(err, ErrTimeout) || Uncertain(err) || probes.Load() == 0 {
+		t.Errorf("after %d probes: %v", probes.Load(), err)
+	}
+}
+
+func TestSQLThatWouldArriveAlteredIsNotSent(t *testing.T) {
+	c := serve(t, 0, func(http.ResponseWriter, *http.Request) { t.Error("it was sent") })
+	for _, sql := range []string{"SELECT 'M\xfcller'", "DELETE FROM t\x00 WHERE 0"} {
+		_, executeErr := c.Stream("a").Execute(t.Context(), sql)
+		_, readErr := c.Read(t.Context(), "a", sql)
+		if executeErr == nil || readErr == nil {
+			t.Errorf("%q: %v, %v", sql, executeErr, readErr)
+		}
 	}
 }

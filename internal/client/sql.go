@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -14,11 +16,27 @@ func pipelinePath(database string) string {
 	return "/db/" + url.PathEscape(database) + "/v3/pipeline"
 }
 
+// CheckSQL refuses text that would not reach SQLite as it is. JSON carries only UTF-8, and SQLite
+// stops reading at a NUL.
+func CheckSQL(sql string) error {
+	switch {
+	case !utf8.ValidString(sql):
+		return errors.New("the SQL is not UTF-8; convert it, as with iconv -f latin1 -t utf-8")
+	case strings.Contains(sql, "\x00"):
+		return errors.New("the SQL holds a NUL byte; write char(0) instead")
+	}
+	return nil
+}
+
 // Read runs one statement in a read-only transaction that is never committed.
 func (c *Client) Read(ctx context.Context, database, sql string) (result hrana.Result, err error) {
+	if err := CheckSQL(sql); err != nil {
+		return result, err
+	}
 	body := hrana.Steps(hrana.SQL("BEGIN TRANSACTION READONLY"), hrana.SQL(sql))
 	err = retry(ctx, true, func() error {
-		reply, err := c.post(ctx, http.MethodPost, pipelinePath(database), body)
+		x := exchange{method: http.MethodPost, path: pipelinePath(database), readOnly: true}
+		reply, err := c.fetch(ctx, x, body)
 		if err != nil {
 			return err
 		}
@@ -56,6 +74,9 @@ func (s *Stream) InTransaction() bool { return s.inTransaction }
 
 // Execute runs one statement. SQLite's own refusal is an *hrana.Error.
 func (s *Stream) Execute(ctx context.Context, sql string) (result hrana.Result, err error) {
+	if err := CheckSQL(sql); err != nil {
+		return result, err
+	}
 	try := func() error {
 		answers, err := s.call(ctx,
 			request{Type: "execute", Stmt: &statement{sql}}, request{Type: "get_autocommit"})
@@ -69,7 +90,7 @@ func (s *Stream) Execute(ctx context.Context, sql string) (result hrana.Result, 
 			return answers[0].Err
 		}
 		if answers[0].Result == nil {
-			return errMalformed
+			return uncertainError{errMalformed}
 		}
 		result = *answers[0].Result
 		return nil
@@ -110,16 +131,16 @@ func (s *Stream) call(ctx context.Context, requests ...request) ([]hrana.Answer,
 	if err != nil {
 		return nil, err
 	}
-	reply, err := s.client.post(ctx, http.MethodPost, s.path, body)
+	reply, err := s.client.fetch(ctx, exchange{method: http.MethodPost, path: s.path}, body)
 	if err != nil {
 		return nil, err
 	}
 	response, err := hrana.ParseResponse(reply)
 	if err != nil {
-		return nil, err
+		return nil, uncertainError{err}
 	}
 	if len(response.Answers) != len(requests) {
-		return nil, errMalformed
+		return nil, uncertainError{errMalformed}
 	}
 	s.baton = response.Baton
 	return response.Answers, nil

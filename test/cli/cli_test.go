@@ -107,7 +107,8 @@ func TestLifeOfADatabaseOnASecureCluster(t *testing.T) {
 	o.want(0, line("db revoke acme"))
 	o.want(1, line("sql acme --token", token, "SELECT 1"))
 
-	o.want(0, line("db delete acme"))
+	o.want(2, line("db delete acme"), "add --yes")
+	o.want(0, line("db delete acme --yes"))
 	o.want(1, line("db describe acme"))
 }
 

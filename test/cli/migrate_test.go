@@ -46,7 +46,7 @@ func TestMigrationsPauseFailAndRecover(t *testing.T) {
 	write(t, dir, "3_three.sql", "CREATE TABLE three (n)")
 	o.want(3, migrate(""), "3_three paused 4 1 12")
 	o.want(3, migrate("--resume"), "3_three done 11 1 12")
-	o.want(0, line("db delete firm002"))
+	o.want(0, line("db delete firm002 --yes"))
 	o.want(0, line("migrate"), "3_three done 11 0 11")
 	o.want(0, line("db create empty"), "Warning: empty failed migration 1_memo", "Created")
 }
@@ -91,7 +91,7 @@ func TestLateDatabasesAreMigratedOnArrival(t *testing.T) {
 
 	o.node = c.Nodes[2]
 	o.want(0, line("db import halfway", file))
-	o.want(0, line("db delete a"))
+	o.want(0, line("db delete a --yes"))
 	o.want(0, line("db create a"))
 	wantEverywhere(o, "SELECT n FROM runs", 2, "11")
 }

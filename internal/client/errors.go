@@ -1,0 +1,78 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// ErrTimeout reports a node that stayed silent.
+var ErrTimeout = errors.New("timed out")
+
+// Error is an HTTP error. It has no Code if it came from a proxy.
+type Error struct {
+	Status  int    `json:"-"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+// noAnswerError reports a request that got no whole response.
+type noAnswerError struct {
+	node  string
+	cause error
+}
+
+func (e noAnswerError) Error() string { return fmt.Sprintf("no answer from %s: %v", e.node, e.cause) }
+func (e noAnswerError) Unwrap() error { return e.cause }
+
+// uncertainError reports a change that was sent, and neither confirmed nor refused.
+type uncertainError struct{ cause error }
+
+func (e uncertainError) Unwrap() error { return e.cause }
+
+func (e uncertainError) Error() string {
+	if code(e.cause) == hrana.CodeOutcomeUnknown {
+		return e.cause.Error()
+	}
+	return fmt.Sprintf("%s: %v; the request may have taken effect",
+		hrana.CodeOutcomeUnknown, e.cause)
+}
+
+// Uncertain reports whether the call that returned err may have taken effect all the same.
+func Uncertain(err error) bool {
+	e, isSQL := errors.AsType[*hrana.Error](err)
+	return errors.As(err, new(uncertainError)) || isSQL && e.Code == hrana.CodeOutcomeUnknown
+}
+
+// Unavailable reports whether err means that the cluster gave no answer, as opposed to a no.
+func Unavailable(err error) bool {
+	e, isHTTP := errors.AsType[*Error](err)
+	return isHTTP && e.Status >= http.StatusInternalServerError || Uncertain(err) ||
+		errors.As(err, new(noAnswerError)) || code(err) == hrana.CodeNotApplied
+}
+
+// HasStatus reports whether err is a refusal with the given HTTP status.
+func HasStatus(err error, status int) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && e.Status == status
+}
+
+// refused reports whether err proves that a request changed nothing. A proxy's 5xx does not.
+func refused(err error) bool {
+	e, ok := errors.AsType[*Error](err)
+	return ok && (e.Status < http.StatusInternalServerError || e.Code == hrana.CodeNotApplied)
+}
+
+func code(err error) string {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Code
+	}
+	if e, ok := errors.AsType[*hrana.Error](err); ok {
+		return e.Code
+	}
+	return ""
+}

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+)
+
+// lengthyTimeouts is how many timeouts a node that is alive gets for lengthy work.
+const lengthyTimeouts = 60
+
+// A watchdog cancels a request once no byte has moved for the client's timeout, so that a transfer
+// may be of any size. Checking or hashing a large database is silent for longer than that. Such a
+// request goes on while its node answers /healthz, for up to lengthyTimeouts.
+type watchdog struct {
+	began   time.Time
+	moved   atomic.Int64 // when a byte last moved, since began
+	writing atomic.Bool  // the request waits for its own output, such as a pager, and not the node
+	cancel  context.CancelCauseFunc
+}
+
+// watch returns the context for one request.
+func (c *Client) watch(ctx context.Context, lengthy bool) (context.Context, *watchdog) {
+	w := &watchdog{began: time.Now()}
+	ctx, w.cancel = context.WithCancelCause(ctx)
+	go func() {
+		for wait := c.timeout; ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(wait):
+			}
+			switch silent := w.silence(); {
+			case silent < c.timeout:
+				wait = c.timeout - silent
+			case lengthy && silent/lengthyTimeouts < c.timeout && c.alive(ctx):
+				wait = c.timeout
+			default:
+				w.cancel(fmt.Errorf("%w after %v", ErrTimeout, silent.Round(c.timeout)))
+			}
+		}
+	}()
+	return ctx, w
+}
+
+func (c *Client) alive(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	return c.send(ctx, exchange{method: http.MethodGet, path: "/healthz", out: io.Discard}) == nil
+}
+
+func (w *watchdog) stop() { w.cancel(nil) }
+
+func (w *watchdog) reset() { w.moved.Store(int64(time.Since(w.began))) }
+
+func (w *watchdog) silence() time.Duration {
+	if w.writing.Load() {
+		return 0
+	}
+	return time.Since(w.began) - time.Duration(w.moved.Load())
+}
+
+type watchedReader struct {
+	r     io.Reader
+	watch *watchdog
+}
+
+func (r watchedReader) Read(p []byte) (int, error) {
+	defer r.watch.reset()
+	return r.r.Read(p)
+}
+
+type watchedWriter struct {
+	w     io.Writer
+	watch *watchdog
+	err   error // w's, which is no fault of the node's
+}
+
+func (w *watchedWriter) Write(p []byte) (n int, _ error) {
+	w.watch.writing.Store(true)
+	n, w.err = w.w.Write(p)
+	w.watch.reset()
+	w.watch.writing.Store(false)
+	return n, w.err
+}
