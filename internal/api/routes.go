@@ -127,18 +127,27 @@ func problemOf(err error) *gate.Problem {
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
 		return gate.TooLarge.Because("the body can have at most %d bytes", tooLarge.Limit)
 	}
+	text := outcomeLabels.Replace(err.Error())
 	switch {
 	case errors.Is(err, cluster.ErrUnknown):
 	case errors.Is(err, cluster.ErrNotApplied):
-		return gate.NotApplied.Because("%v; retry shortly", err)
+		return gate.NotApplied.Because("%s; retry shortly", text)
 	case errors.Is(err, cluster.ErrNotFound):
-		return gate.NotFound.Because("%v; check the name", err)
+		return gate.NotFound.Because("%s; check the name", text)
 	case errors.Is(err, cluster.ErrExists):
-		return gate.Exists.Because("%v; choose another name, or delete it first", err)
+		return gate.Exists.Because("%s; choose another name, or delete it first", text)
 	case errors.Is(err, cluster.ErrInvalid):
-		return gate.BadRequest.Because("%v", err)
+		return gate.BadRequest.Because("%s", text)
 	case errors.Is(err, cluster.ErrRefused):
-		return gate.Refused.Because("%v", err)
+		return gate.Refused.Because("%s", text)
 	}
-	return gate.OutcomeUnknown.Because("%v; check whether it took effect before repeating it", err)
+	return gate.OutcomeUnknown.Because("%s; check whether it took effect before repeating it", text)
 }
+
+// outcomeLabels removes what the layers below have said of the outcome. The problem's code says it
+// once, and an inner "not applied" may be about one step of a call that did take effect.
+var outcomeLabels = strings.NewReplacer(
+	cluster.ErrRefused.Error()+": ", "",
+	cluster.ErrNotApplied.Error()+": ", "", gate.NotApplied.Code+": ", "",
+	cluster.ErrUnknown.Error()+": ", "", gate.OutcomeUnknown.Code+": ", "",
+)
