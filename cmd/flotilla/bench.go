@@ -37,7 +37,6 @@ type monthEnd struct {
 
 	nodes      local.Options
 	cpus       local.CPUs
-	memoryMB   int64
 	slowSync   time.Duration
 	serveFlags string
 	keep, stay bool
@@ -68,7 +67,7 @@ load on the rest. With --urls it uses nodes that are already running. The phases
 		},
 	}
 	m.flags(cmd.Flags())
-	for _, flag := range []string{"secure", "slow-sync", "memory-mb", "serve-flags", "binary"} {
+	for _, flag := range []string{"secure", "slow-sync", "memory", "serve-flags", "binary"} {
 		cmd.MarkFlagsMutuallyExclusive("urls", flag)
 	}
 	return cmd
@@ -87,7 +86,7 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 	f.BoolVar(&m.stay, "stay", false, "leave the nodes running after the report, until interrupted")
 	f.BoolVar(&m.nodes.Secure, "secure", false, "use a secret, a token per database, and HTTPS")
 	f.DurationVar(&m.slowSync, "slow-sync", 0, "serialise each node's syncs and pad them to this")
-	f.Int64Var(&m.memoryMB, "memory-mb", 0, "limit each node's memory, page cache included")
+	f.Var((*byteSize)(&m.nodes.Memory), "memory", "limit each node's memory, page cache included")
 	f.Uint64Var(&m.nodes.OpenFiles, "open-files", 0, "limit each node's open files")
 	f.StringVar(&m.serveFlags, "serve-flags", "", "more flags for each node, separated by spaces")
 
@@ -128,7 +127,7 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	ctx, crashed := context.WithCancelCause(ctx)
 	defer crashed(nil)
 	o, system := m.nodes, new(bench.Flotilla)
-	o.Memory, o.OnCrash, o.Args = m.memoryMB<<20, crashed, strings.Fields(m.serveFlags)
+	o.OnCrash, o.Args = crashed, strings.Fields(m.serveFlags)
 	if m.slowSync > 0 {
 		o.Args = append(o.Args, "--slow-sync="+m.slowSync.String())
 	}

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -156,7 +154,7 @@ func dbDelete(r *remote) *cobra.Command {
 			return r.report(named{name}, "Deleted %s.", name)
 		}),
 	}
-	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask, even at a terminal")
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask; needed without a terminal")
 	return cmd
 }
 
@@ -182,9 +180,9 @@ func dbLimit(r *remote) *cobra.Command {
 		Example: "  flotilla db limit acme 500MiB\n  flotilla db limit acme 0    # the default",
 		Args:    cobra.ExactArgs(2),
 		RunE: r.run(func(ctx context.Context, args []string) error {
-			size, err := humanize.ParseBytes(args[1])
-			if err != nil || size > math.MaxInt64 {
-				return usageErrorf("%q is not a size such as 500MiB", args[1])
+			var size byteSize
+			if err := size.Set(args[1]); err != nil {
+				return usageErrorf("%w", err)
 			}
 			if err := r.SetMaxSize(ctx, args[0], int64(size)); err != nil {
 				return err

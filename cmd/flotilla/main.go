@@ -24,6 +24,11 @@ const (
 	exitPartial     = 3
 	exitUnavailable = 4
 	exitInterrupted = 130
+
+	// After these a node must not be restarted blindly, and deploy/flotilla.service does not.
+	// The numbers are EX_DATAERR and EX_IOERR of sysexits.h.
+	exitUnknownFormat = 65
+	exitSyncFailed    = 74
 )
 
 // exitError is an error that asks for a particular exit code.
@@ -46,9 +51,11 @@ func newRootCommand() *cobra.Command {
 		Long: `Flotilla runs thousands of SQLite databases, each replicated by its own Raft group.
 
 Every flag has an environment variable: --secret-file is FLOTILLA_SECRET_FILE.
+Sizes and durations take units: 256MiB, 90s, 30d.
 
-Exit codes: 0 success, 1 failure, 2 bad usage, 3 some databases failed or are at risk,
-4 the cluster could not be reached or could not answer, 130 interrupted.`,
+Exit codes: 0 all of the job was done, 1 failure, 2 bad usage, 3 some databases failed or are at
+risk, 4 the cluster could not be reached or could not answer, 130 interrupted. After 4 and 130, a
+change that was under way may have been made. 'flotilla serve --help' has a node's own codes.`,
 		Example:       "  flotilla dev --demo",
 		SilenceErrors: true,
 		SilenceUsage:  true,
@@ -91,18 +98,20 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		parsed = err == nil
 		return err
 	}
+	acceptDays(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
-	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
-		return exitInterrupted
-	}
-	code := exitUsage
-	if parsed {
+	code, message := exitUsage, err.Error()
+	switch {
+	case ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))):
+		code = exitInterrupted
+		message = strings.ReplaceAll(message, context.Canceled.Error(), "interrupted")
+	case parsed:
 		code = exitCode(err)
 	}
-	root.PrintErrln("flotilla:", printableLines(err.Error()))
+	root.PrintErrln("flotilla:", printableLines(message))
 	if code == exitUsage {
 		root.PrintErrf("See '%s --help'.\n", cmd.CommandPath())
 	}

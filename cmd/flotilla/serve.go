@@ -1,12 +1,14 @@
 package main
 
 import (
+	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/node"
 )
 
@@ -23,7 +25,10 @@ is present. Later nodes take --join. The same command line always restarts a nod
 its data directory was emptied or restored from a copy.
 
 On SIGTERM the node hands its leaderships over, finishes the requests that it has accepted,
-writes out its databases and exits 0.`,
+writes out its databases and exits 0.
+
+Two exit codes call for an operator, and not for a restart: 74, a sync failed, so the disk may have
+dropped data; and 65, the data directory or a peer has a format that this build does not know.`,
 		Example: `  flotilla serve --name n1 --data /var/lib/flotilla --secret-file secret \
     --http :8080 --peer :7070 --init n1=10.0.0.1:7070,n2=10.0.0.2:7070,n3=10.0.0.3:7070
 
@@ -40,7 +45,7 @@ writes out its databases and exits 0.`,
 			}
 			handler := slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: least})
 			c.Logger = slog.New(handler).With("node", c.Name)
-			return node.Run(cmd.Context(), c)
+			return nodeExit(node.Run(cmd.Context(), c))
 		},
 	}
 	f := cmd.Flags()
@@ -62,12 +67,20 @@ writes out its databases and exits 0.`,
 		"how long a node may be down before its replicas are rebuilt elsewhere")
 	f.DurationVar(&c.KeyLifetime, "key-lifetime", 10*time.Minute,
 		"how long an idempotency key is kept at least")
-	f.Int64Var(&c.LogLimit, "log-limit", 0,
-		"the most `bytes` in the shared log's files "+
-			"(default an eighth of the disk, up to 4 GiB)")
+	f.Var((*byteSize)(&c.LogLimit), "log-limit",
+		"the largest `size` of the shared log (default an eighth of the disk, up to 4GiB)")
 	f.DurationVar(&c.SlowSync, "slow-sync", 0, "pad every sync to this, to measure a slower disk")
 	f.StringVar(&c.SlowWhile, "slow-while", "",
 		"while this `file` exists every sync takes 200 ms, to rehearse a failing disk")
 	f.StringVar(&level, "log-level", "info", "the least `level` to log: debug, info, warn or error")
 	return cmd
+}
+
+// nodeExit gives their own exit codes to the errors that a restart would hide or repeat.
+func nodeExit(err error) error {
+	switch {
+	case errors.Is(err, disk.ErrSync):
+		return exitError{exitSyncFailed, err}
+	}
+	return err
 }

@@ -197,7 +197,7 @@ func (tr *trial) failSync(n *harness.Node, flags ...string) {
 	}
 	code := n.Wait()
 	_ = strace.Wait() // it ends with the node, whose exit is what counts
-	if said := n.Log()[before:]; code != 1 || !strings.Contains(said, "sync failed") {
+	if said := n.Log()[before:]; code != 74 || !strings.Contains(said, "sync failed") {
 		tr.t.Errorf("%s exited with %d, saying:\n%s", n, code, said)
 	}
 	tr.allWritable()
