@@ -26,7 +26,7 @@ const shellHelp = `End a statement with a semicolon. A transaction left idle is 
 
 // userObjects leaves out SQLite's and Flotilla's own tables.
 const userObjects = `FROM sqlite_schema
-	WHERE tbl_name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB '_flotilla_*'`
+	WHERE tbl_name NOT GLOB 'sqlite_*' AND tbl_name NOT GLOB 'libsql_flotilla_*'`
 
 var errQuit = errors.New("quit")
 

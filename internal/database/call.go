@@ -24,7 +24,7 @@ type Call struct {
 	// IssuedAt is when the caller's token was made, in Unix microseconds. Zero, for
 	// administrators and insecure clusters, skips the check for revocation.
 	IssuedAt int64
-	// System marks Flotilla's own SQL, which may write the reserved _flotilla_* tables.
+	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
 }
 

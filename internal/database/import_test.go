@@ -62,7 +62,7 @@ func TestImportedFilesWork(t *testing.T) {
 	for _, setup := range []string{
 		"PRAGMA journal_mode = wal;", "PRAGMA page_size = 512;", "PRAGMA page_size = 65536;",
 		"PRAGMA auto_vacuum = full;", "PRAGMA encoding = 'utf-16';",
-		createKeys + "; CREATE TABLE _flotilla_migrations(name TEXT PRIMARY KEY);",
+		createKeys + "; CREATE TABLE libsql_flotilla_migrations(name TEXT PRIMARY KEY);",
 	} {
 		file, err := imported(t, foreignFile(t, setup+sample))
 		if err != nil {
@@ -84,11 +84,11 @@ func TestHostileFilesAreRefused(t *testing.T) {
 		"page lost": good[:len(good)-4096],
 		"zeroed":    slices.Concat(good[:4096], make([]byte, len(good)-4096)),
 		"future":    slices.Concat(good[:18], []byte{9, 9}, good[20:]),
-		"view":      foreignFile(t, "CREATE VIEW _flotilla_keys AS SELECT 1"),
-		"keys":      foreignFile(t, "CREATE TABLE _FLOTILLA_KEYS(a)"),
-		"trigger": foreignFile(t, "CREATE TABLE _flotilla_migrations(a); CREATE TRIGGER g "+
-			"BEFORE INSERT ON _flotilla_migrations BEGIN SELECT RAISE(IGNORE); END"),
-		"reference": foreignFile(t, "CREATE TABLE t(a REFERENCES _flotilla_keys(id))"),
+		"view":      foreignFile(t, "CREATE VIEW libsql_flotilla_keys AS SELECT 1"),
+		"keys":      foreignFile(t, "CREATE TABLE LIBSQL_FLOTILLA_KEYS(a)"),
+		"trigger": foreignFile(t, "CREATE TABLE libsql_flotilla_migrations(a); CREATE TRIGGER g "+
+			"BEFORE INSERT ON libsql_flotilla_migrations BEGIN SELECT RAISE(IGNORE); END"),
+		"reference": foreignFile(t, "CREATE TABLE t(a REFERENCES libsql_flotilla_keys(id))"),
 		"schema": foreignFile(t, sample+"PRAGMA writable_schema = on;"+
 			"UPDATE sqlite_schema SET sql = 'ATTACH ''x'' AS x' WHERE name = 't'"),
 	} {
@@ -102,7 +102,7 @@ func TestHostileFilesAreRefused(t *testing.T) {
 func FuzzImport(f *testing.F) {
 	const small = "PRAGMA page_size = 512;" + sample
 	f.Add(foreignFile(f, small))
-	f.Add(foreignFile(f, small+createKeys+"; INSERT INTO _flotilla_keys VALUES (1, 2, 3, x'01')"))
+	f.Add(foreignFile(f, small+createKeys+"; INSERT INTO "+keyTableName+" VALUES (1, 2, 3, x'01')"))
 	f.Add(foreignFile(f, small+"CREATE VIRTUAL TABLE d USING fts5(a); INSERT INTO d VALUES ('x')"))
 	f.Fuzz(func(t *testing.T, file []byte) {
 		file, err := imported(t, file)

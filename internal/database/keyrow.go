@@ -13,7 +13,7 @@ import "encoding/binary"
 // "at" is milliseconds on the table's own clock, which only ever advances by time that some
 // process measured with a monotonic clock. It may run slow, which lengthens a key's life.
 const (
-	keyTableName = "_flotilla_keys"
+	keyTableName = "libsql_flotilla_keys"
 	createKeys   = "CREATE TABLE " + keyTableName +
 		" (id INTEGER PRIMARY KEY, hash INTEGER, at INTEGER, record BLOB)"
 	findKeys   = "SELECT 1 FROM sqlite_schema WHERE name = '" + keyTableName + "'"

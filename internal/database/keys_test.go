@@ -49,7 +49,7 @@ func TestOnlyACommitRecordsAKey(t *testing.T) {
 	k.expect("ok ok ok", "BEGIN", "DELETE FROM t", closeStream)
 	k.expect("bad_request", "DELETE FROM t")
 	k.expect("ok ok", "DELETE FROM t", closeStream)
-	h.expect("1", "SELECT count(*) FROM _flotilla_keys")
+	h.expect("1", "SELECT count(*) FROM libsql_flotilla_keys")
 }
 
 func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
@@ -70,7 +70,7 @@ func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
 		})
 		n++
 		h.keyed(fmt.Sprint(n)).expect("ok ok", "UPDATE t SET a = a + 1", closeStream)
-		h.expect(keysLeft, "SELECT count(*) FROM _flotilla_keys")
+		h.expect(keysLeft, "SELECT count(*) FROM libsql_flotilla_keys")
 	}
 	post(0, false, "1")
 	post(100*time.Hour, true, "2") // another process's clock says nothing
@@ -106,7 +106,7 @@ func TestANewLeaderFindsKeysInEveryKindOfSpan(t *testing.T) {
 	age()
 	post(0, keys)
 	h.expect(fmt.Sprint(keys), "SELECT count(*) FROM t")
-	h.expect("2", "SELECT count(*) FROM _flotilla_keys WHERE hash = 0")
+	h.expect("2", "SELECT count(*) FROM libsql_flotilla_keys WHERE hash = 0")
 
 	post(keys, keys+10) // these delete the first hundred, which a summary still lists
 	h.depose(nil, false)

@@ -33,16 +33,18 @@ func TestSQLCannotLeaveItsDatabase(t *testing.T) {
 		"PRAGMA case_sensitive_like = 1", "PRAGMA ignore_check_constraints = 1",
 		"SELECT * FROM pragma_hard_heap_limit",
 
-		insertKey, deleteKeys, "DELETE FROM _flotilla_keys", "UPDATE _FLOTILLA_KEYS SET at = 0",
-		"DROP TABLE _flotilla_keys", "ALTER TABLE _flotilla_keys RENAME TO mine",
-		"ALTER TABLE t RENAME TO _flotilla_migrations", "ALTER TABLE docs RENAME TO '_Flotilla'",
+		insertKey, deleteKeys, "DELETE FROM libsql_flotilla_keys",
+		"UPDATE LIBSQL_FLOTILLA_KEYS SET at = 0",
+		"DROP TABLE libsql_flotilla_keys", "ALTER TABLE libsql_flotilla_keys RENAME TO mine",
+		"ALTER TABLE t RENAME TO libsql_flotilla_migrations",
+		"ALTER TABLE docs RENAME TO '_Flotilla'",
 		"ALTER TABLE t RENAME TO \uFEFF_flotilla_x", "CREATE TABLE [_flotilla_x](a)",
-		"CREATE VIEW _flotilla_migrations AS SELECT 1", "CREATE INDEX _flotilla_x ON t(a)",
+		"CREATE VIEW libsql_flotilla_migrations AS SELECT 1", "CREATE INDEX _flotilla_x ON t(a)",
 		"CREATE VIRTUAL TABLE _flotilla USING fts5(a)",
-		"CREATE UNIQUE INDEX i ON _flotilla_keys(at)",
-		"CREATE TRIGGER g BEFORE INSERT ON _flotilla_keys BEGIN SELECT RAISE(IGNORE); END",
-		"CREATE TABLE c(a REFERENCES _flotilla_keys(id))",
-		"ALTER TABLE t ADD COLUMN b REFERENCES _flotilla_keys(id)",
+		"CREATE UNIQUE INDEX i ON libsql_flotilla_keys(at)",
+		"CREATE TRIGGER g BEFORE INSERT ON libsql_flotilla_keys BEGIN SELECT RAISE(IGNORE); END",
+		"CREATE TABLE c(a REFERENCES libsql_flotilla_keys(id))",
+		"ALTER TABLE t ADD COLUMN b REFERENCES libsql_flotilla_keys(id)",
 	} {
 		h.expect("SQLITE_AUTH SQLITE_AUTH", sql, sequence(sql))
 	}

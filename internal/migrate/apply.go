@@ -15,16 +15,16 @@ import (
 // A database's ledger is the truth about its migrations. A row is inserted in the transaction
 // that it stands for, ahead of the migration's own SQL, so the primary key stops a second run.
 const (
-	createLedger = `CREATE TABLE IF NOT EXISTS _flotilla_migrations (
+	createLedger = `CREATE TABLE IF NOT EXISTS libsql_flotilla_migrations (
 	name TEXT PRIMARY KEY, checksum TEXT NOT NULL, applied_at TEXT NOT NULL
 ) WITHOUT ROWID`
-	writeLedger = `INSERT INTO _flotilla_migrations VALUES (?, ?, datetime('now'))`
-	readLedger  = `SELECT name, checksum FROM _flotilla_migrations`
+	writeLedger = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now'))`
+	readLedger  = `SELECT name, checksum FROM libsql_flotilla_migrations`
 
 	// checkForeignKeys turns any violation into an error, which is what stops a list of steps.
-	checkForeignKeys = `UPDATE _flotilla_migrations SET checksum = NULL
+	checkForeignKeys = `UPDATE libsql_flotilla_migrations SET checksum = NULL
 		WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check)`
-	foreignKeysBroken = "_flotilla_migrations.checksum"
+	foreignKeysBroken = "libsql_flotilla_migrations.checksum"
 )
 
 // maxRefusal bounds what a tenant's trigger can make the directory store.

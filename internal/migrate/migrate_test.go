@@ -39,14 +39,15 @@ func TestCheckRefusesWhatCouldEscapeTheTransaction(t *testing.T) {
 
 func TestCheckRefusesWhatCouldChangeAReservedTable(t *testing.T) {
 	for _, sql := range []string{
-		"DELETE FROM _flotilla_migrations", "DROP TABLE a; DROP TABLE main.[_FLOTILLA_keys]",
+		"DELETE FROM libsql_flotilla_migrations",
+		"DROP TABLE a; DROP TABLE main.[LIBSQL_FLOTILLA_keys]",
 		"ALTER TABLE a RENAME TO '_flotilla_x'",
 	} {
 		if err := (Migration{"m", sql}).Check(); !errors.Is(err, cluster.ErrInvalid) {
 			t.Errorf("%q: %v", sql, err)
 		}
 	}
-	const harmless = "-- for _flotilla_migrations\nCREATE TABLE my_flotilla(a)"
+	const harmless = "-- for libsql_flotilla_migrations\nCREATE TABLE my_flotilla(a)"
 	if err := (Migration{"m", harmless}).Check(); err != nil {
 		t.Error(err)
 	}

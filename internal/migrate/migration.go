@@ -70,7 +70,7 @@ func (m Migration) parse() (script, error) {
 		}
 		// It runs in the same call as the ledger's statements, and so with their rights.
 		if sqlite.MentionsReserved([]byte(statement)) {
-			return invalid("it cannot use a name that starts with _flotilla")
+			return invalid("it cannot use a name that starts with libsql_flotilla or _flotilla")
 		}
 		if setting := setsForeignKeys.FindStringSubmatch(outline); setting != nil {
 			s.noForeignKeys = s.noForeignKeys || !meansOn.MatchString(setting[2])

@@ -4,35 +4,39 @@ package sqlite
 import "C"
 
 import (
-	"bytes"
 	"runtime/cgo"
 	"strings"
 )
 
-// reservedPrefix starts the names of Flotilla's own tables, which tenants can only read.
-const reservedPrefix = "_flotilla"
+// The names of Flotilla's own tables, which tenants can only read, start with ReservedPrefix. Tools
+// such as drizzle-kit drop the tables that they do not know, but leave libsql_* to the server.
+// Older exports have FormerPrefix in its place.
+const (
+	ReservedPrefix = "libsql" + FormerPrefix
+	FormerPrefix   = "_flotilla"
+)
 
-const reservedRefusal = "names that start with " + reservedPrefix + " are reserved"
+const reservedRefusal = "names that start with " + ReservedPrefix + " or " + FormerPrefix +
+	" are reserved"
 
 // IsReserved reports whether only System access may create or change the named object.
 func IsReserved(name string) bool {
-	return len(name) >= len(reservedPrefix) &&
-		strings.EqualFold(name[:len(reservedPrefix)], reservedPrefix)
+	return hasPrefixFold(name, ReservedPrefix) || hasPrefixFold(name, FormerPrefix)
+}
+
+func hasPrefixFold(name, prefix string) bool {
+	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
 }
 
 // MentionsReserved reports whether a word in sql, quoted or not, is a reserved name.
 func MentionsReserved(sql []byte) bool {
-	for at := 0; ; at++ {
-		n := bytes.IndexByte(sql[at:], reservedPrefix[0])
-		if n < 0 {
-			return false
-		}
-		at += n
-		word := sql[at:min(at+len(reservedPrefix), len(sql))]
-		if IsReserved(string(word)) && !endsInWord(sql[:at]) {
+	for at := range sql {
+		word := sql[at:min(at+len(ReservedPrefix), len(sql))]
+		if !endsInWord(sql[:at]) && IsReserved(string(word)) {
 			return true
 		}
 	}
+	return false
 }
 
 // endsInWord takes bytes above ASCII for separators, since one such sequence is: the byte order

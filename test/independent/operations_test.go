@@ -122,7 +122,7 @@ func (cl *client) checkFleet(t *testing.T) {
 	flotilla(0, "migrate", dir, "--dry-run")
 	cl.expect(t, "acme", history, "SQLITE_ERROR")
 	flotilla(0, "migrate", dir)
-	cl.expect(t, "acme", "DELETE FROM _flotilla_migrations", "SQLITE_AUTH")
+	cl.expect(t, "acme", "DELETE FROM libsql_flotilla_migrations", "SQLITE_AUTH")
 
 	// Every database is in the trial, so one that refuses pauses the job.
 	cl.create("odd")

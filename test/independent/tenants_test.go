@@ -170,7 +170,7 @@ func (cl *client) checkMigrationFiles(t *testing.T) {
 		"DELETE FROM child; COMMIT; DELETE FROM parent":        true,
 		"DELETE FROM child; /**/ end; DELETE FROM parent":      true,
 		"ROLLBACK; DELETE FROM parent":                         true,
-		"DELETE FROM _flotilla_migrations":                     true,
+		"DELETE FROM libsql_flotilla_migrations":               true,
 		"INSERT OR ROLLBACK INTO parent VALUES (1); SELECT 1":  true,
 		"SAVEPOINT a; DELETE FROM child; RELEASE a; SELECT 1;": false,
 	} {
