@@ -19,8 +19,18 @@ and only when every founder has answered that it is blank.
 The moment of founding is the sync of the first founder's `cluster.json`. Five processes on tmpfs were
 ready 0.5 s after the first started.
 
-The limit: if *every* founder is wiped at once, they are blank and found again, even while nodes that
-joined later still hold the old cluster. The two refuse each other's traffic.
+A blank node knows only its command line, and that was not enough in two cases. A founder with a new disk
+waited for ever once its fellow founders had been retired. And if every founder was blank at once, they founded
+again, though nodes that joined later still held the old cluster.
+
+| Option | Why not |
+|---|---|
+| Tell operators to edit `--init` when founders leave | The same command line is promised to work, and the edit is missed until a disk dies |
+| Keep the members' addresses outside the data directory | A node has no other place to write |
+| **Members invite the cell mates that are down, and founders listen for a second before they found** | Chosen. The cluster knows the blank node's address, even when the node knows nobody's |
+
+The limit: blank founders that no cell mate can reach in that second cannot be told from new ones, and found a
+cluster. The two refuse each other's traffic.
 
 A directory of another cluster is refused when more than half of the seeds say so. "Any seed" was the
 first idea, but then one stray node would keep all rightful members from restarting.

@@ -20,9 +20,9 @@ import (
 
 // A cluster is founded in three steps, and a crash may fall anywhere:
 //
-//  1. The first founder by name hears from every founder that it is blank, and makes the replicas
-//     of the root and the shards under fresh group ids. If it dies now it starts over, and the
-//     janitors later drop what it made.
+//  1. The first founder by name hears from every founder that it is blank and that no cluster has
+//     invited it, and makes the replicas of the root and the shards under fresh group ids. If it
+//     dies now it starts over, and the janitors later drop what it made.
 //  2. It writes its record: topology version 1. The cluster now exists, and every node that is
 //     blank, whether late, new or wiped, learns of it from any node that is not.
 //  3. Someone creates the system tables and publishes version 2. Nodes are ready from then on.
@@ -36,6 +36,8 @@ type greeting struct {
 	Version     uint64
 	// Tenants means that it has no record but does hold databases, and so is not blank.
 	Tenants bool
+	// Uninvited means that it has listened for a while, and no cluster has asked for it.
+	Uninvited bool
 
 	address string // at which it answered
 }
@@ -48,6 +50,7 @@ func (c *Cluster) greeting() greeting {
 		g.Tenants = slices.ContainsFunc(c.host.Groups(), func(s multiraft.Status) bool {
 			return !isSystem(s.Config.Name)
 		})
+		g.Uninvited = c.invitations.none()
 	}
 	return g
 }
@@ -151,7 +154,8 @@ func (c *Cluster) resume(ctx context.Context) error {
 	return nil
 }
 
-// enter gives a blank node a cluster: the one that its seeds have, or else a new one.
+// enter gives a blank node a cluster: the one that its seeds have, or one that invites it, or else
+// a new one.
 func (c *Cluster) enter(ctx context.Context) error {
 	complaint := time.Now().Add(5 * time.Second)
 	for pause := 20 * time.Millisecond; ; pause = min(pause+pause/8, 500*time.Millisecond) {
@@ -178,9 +182,11 @@ func (c *Cluster) tryToEnter(ctx context.Context) error {
 	answers, silence := c.greet(ctx, 2*time.Second)
 	var t *topology.Topology
 	var err error
-	switch member := mostCommonCluster(answers); {
+	switch member, inviter := mostCommonCluster(answers), c.invitations.latest(); {
 	case member != nil:
 		t, err = c.join(ctx, member.address)
+	case inviter != "":
+		t, err = c.join(ctx, inviter)
 	case silence != nil:
 		return silence
 	case c.self.Name != c.firstFounder():
@@ -239,6 +245,8 @@ func (c *Cluster) found(ctx context.Context, founders []greeting) (*topology.Top
 		case g.Tenants:
 			return nil,
 				fmt.Errorf("%s is not blank: it holds databases but no %s", name, record.File)
+		case !g.Uninvited && len(founders) >= 3: // a cluster for trials has only its founders
+			return nil, fmt.Errorf("%s may be a member of a cluster already", name)
 		}
 		byName[g.Node.Name] = g
 	}
@@ -250,6 +258,7 @@ func (c *Cluster) found(ctx context.Context, founders []greeting) (*topology.Top
 		nodes = append(nodes, byName[name].Node)
 		c.o.Transport.SetAddress(name, byName[name].Node.Peer)
 	}
+	c.log.Info("founding a cluster", "founders", len(nodes))
 	t := topology.New(crand.Text(), nodes)
 	t.Lay(newGroup)
 

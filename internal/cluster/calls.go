@@ -21,6 +21,7 @@ type none struct{}
 // Everything that nodes ask of each other. A node calls itself the same way.
 const (
 	callGreet    rpc.Method[greeting, greeting]             = "greet"
+	callInvite   rpc.Method[greeting, greeting]             = "invite"
 	callJoin     rpc.Method[topology.Node, json.RawMessage] = "join"
 	callTopology rpc.Method[none, json.RawMessage]          = "topology"
 
@@ -64,6 +65,10 @@ type setting struct {
 func (c *Cluster) serve() {
 	p, h := c.peers, c.host
 	callGreet.Handle(p, c.greeted)
+	callInvite.Handle(p, func(ctx context.Context, from greeting) (greeting, error) {
+		c.invitations.note(from.Node.Peer)
+		return c.greeted(ctx, from)
+	})
 	callJoin.Handle(p, c.admit)
 	callTopology.Handle(p, func(context.Context, none) (json.RawMessage, error) {
 		if v := c.view(); v != nil {

@@ -75,14 +75,15 @@ type Cluster struct {
 	peers     *rpc.Peers
 	directory *directory.Directory
 
-	membership membership
-	creator    creator
-	survey     survey
-	keeper     keeper
-	janitor    janitor
-	hints      hints
-	traffic    traffic.Meter
-	handicap   handicap
+	membership  membership
+	invitations invitations
+	creator     creator
+	survey      survey
+	keeper      keeper
+	janitor     janitor
+	hints       hints
+	traffic     traffic.Meter
+	handicap    handicap
 
 	exports  slots
 	joined   atomic.Pointer[time.Time] // when the node had a working cluster; nil before
@@ -126,6 +127,7 @@ func New(o Options) *Cluster {
 // Run founds or joins the cluster, and then does this node's share of its upkeep until ctx ends.
 // It returns nil then, [ErrRemoved], or the reason why the node cannot be a member.
 func (c *Cluster) Run(ctx context.Context) error {
+	c.invitations.since = time.Now()
 	c.serve()
 	ctx, stop := context.WithCancelCause(ctx)
 	var wg sync.WaitGroup
@@ -137,6 +139,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	} else {
 		c.joined.Store(new(time.Now()))
 		c.membership.wake.ring() // its addresses may have changed
+		wg.Go(func() { c.inviteMates(ctx) })
 		wg.Go(func() { c.keep(ctx) })
 		wg.Go(func() { c.tidy(ctx) })
 		wg.Go(func() { c.writeHints(ctx) })
@@ -269,6 +272,7 @@ func (c *Cluster) configChanged(s multiraft.Status) {
 func (c *Cluster) peerChanged(_ string, up bool) {
 	if !up {
 		c.membership.doubt()
+		c.membership.mateDown.ring()
 	}
 	c.keeper.rouse()
 	if up {

@@ -48,11 +48,13 @@ type membership struct {
 	unsure   atomic.Bool
 	wake     bell
 	changed  bell // for growDirectory
+	mateDown bell // for inviteMates
 	amending slots
 }
 
 func (m *membership) init() {
-	m.wake, m.changed, m.amending = newBell(), newBell(), make(slots, 1)
+	m.wake, m.changed, m.mateDown = newBell(), newBell(), newBell()
+	m.amending = make(slots, 1)
 }
 
 func (m *membership) doubt() {
@@ -120,6 +122,7 @@ func (c *Cluster) install(t *topology.Topology) {
 	c.membership.view.Store(v)
 	c.membership.wake.ring()
 	c.membership.changed.ring()
+	c.membership.mateDown.ring()
 	c.keeper.wake.ring()
 }
 

@@ -93,16 +93,75 @@ func TestBlankFoundersWaitForOneThatMayNotBe(t *testing.T) {
 	f.expect(rescue(f.databases[0]), http.StatusConflict, "needs no rescue")
 }
 
+// The founders' command lines name only each other, and the cluster has outgrown them.
+func TestBlankFoundersAreFoundByLaterMembers(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{}, 5)
+	founders := slices.Clone(f.Nodes)
+	via := f.Join()
+	f.Join()
+	f.Join()
+	for _, n := range founders[1:] {
+		f.must(f.drain(n))
+		f.awaitState(n, "drained")
+		n.Stop()
+		f.Eventually(n.Name+" is removed", func() error { return f.remove(n) })
+	}
+	before := f.awaitEven(4)
+	startBlank := func(nodes ...*harness.Node) {
+		harness.Kill(nodes...)
+		for _, n := range nodes {
+			n.Wipe()
+			n.Start()
+		}
+		f.WaitReady()
+		for _, n := range nodes {
+			var s status
+			f.must(n.Admin(http.MethodGet, "/v1/status", nil, &s))
+			if s.Cluster != before.Cluster {
+				t.Fatalf("%s is in cluster %s, and %s in %s", n, s.Cluster, via, before.Cluster)
+			}
+		}
+	}
+	startBlank(founders[0])
+	f.audit()
+	for _, name := range systems {
+		f.Eventually(name+" has three voters", func() error { return f.hasVoters(name, 3) })
+	}
+	startBlank(founders...) // all present and blank, as on the first day
+	f.audit()
+}
+
 func TestFoundingSurvivesCrashes(t *testing.T) {
 	t.Parallel()
+	crashFounder(t, func(*fleet, int) {})
+}
+
+// Founders wait before they begin, so here the delays count from the beginning.
+func TestFoundingSurvivesCrashesOnceBegun(t *testing.T) {
+	t.Parallel()
+	crashFounder(t, func(f *fleet, earlier int) {
+		for end := time.Now().Add(harness.Patience); foundings(f) == earlier; {
+			if time.Sleep(time.Millisecond); time.Now().After(end) {
+				t.Fatal("no cluster is being founded")
+			}
+		}
+	})
+}
+
+func foundings(f *fleet) int { return strings.Count(f.Nodes[0].Log(), "founding a cluster") }
+
+func crashFounder(t *testing.T, begin func(f *fleet, earlier int)) {
 	f := startFleet(t, harness.Options{}, 0)
 	// Founding takes some tens of milliseconds, so these kills fall before, during and after it.
 	for _, delay := range []time.Duration{20, 40, 60, 90, 130, 200} {
 		harness.Kill(f.Nodes...)
+		earlier := foundings(f)
 		for _, n := range f.Nodes {
 			n.Wipe()
 			n.Start()
 		}
+		begin(f, earlier)
 		time.Sleep(delay * time.Millisecond)
 		f.Nodes[0].Kill()
 		f.Nodes[0].Start()
