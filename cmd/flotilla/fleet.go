@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +43,8 @@ func (j fleetJob[T]) run(ctx context.Context, r *remote, names []string) (failed
 			o.err = j.collect(name, o.result)
 		}
 		if ctx.Err() != nil || failsEverywhere(o.err) {
-			return failed, errors.Join(ctx.Err(), o.err)
+			return failed, fmt.Errorf("stopped at %s, %s of %s: %w",
+				name, formatCount(i+1), formatCount(len(names)), cmp.Or(o.err, ctx.Err()))
 		}
 		if o.err != nil {
 			failed++

@@ -168,7 +168,11 @@ func (c *Client) noAnswer(ctx context.Context, err error) error {
 	if e, ok := errors.AsType[*url.Error](err); ok {
 		err = e.Err
 	}
-	return noAnswerError{c.base, cmp.Or(context.Cause(ctx), err)}
+	err = cmp.Or(context.Cause(ctx), err)
+	if errors.As(err, new(bodyError)) {
+		return err
+	}
+	return noAnswerError{c.base, err}
 }
 
 func (c *Client) refusal(response *http.Response) *Error {

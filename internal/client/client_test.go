@@ -148,3 +148,15 @@ func TestSQLThatWouldArriveAlteredIsNotSent(t *testing.T) {
 		}
 	}
 }
+
+type unreadable struct{}
+
+func (unreadable) ReadAt([]byte, int64) (int, error) { return 0, io.ErrNoProgress }
+
+func TestAnUnreadableFileIsNotTheNodesFault(t *testing.T) {
+	c := serve(t, 0, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
+	err := c.Import(t.Context(), "a", unreadable{}, 4096)
+	if !errors.Is(err, io.ErrNoProgress) || Unavailable(err) {
+		t.Errorf("got %v", err)
+	}
+}

@@ -61,10 +61,18 @@ func HasStatus(err error, status int) bool {
 	return ok && e.Status == status
 }
 
+// NotFound reports whether err is a node's proof that there is no such thing, and not a proxy's 404.
+func NotFound(err error) bool { return code(err) == "NOT_FOUND" }
+
+// Exists reports whether err is a node's proof that a name is taken.
+func Exists(err error) bool { return code(err) == "ALREADY_EXISTS" }
+
 // refused reports whether err proves that a request changed nothing. A proxy's 5xx does not.
 func refused(err error) bool {
-	e, ok := errors.AsType[*Error](err)
-	return ok && (e.Status < http.StatusInternalServerError || e.Code == hrana.CodeNotApplied)
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Status < http.StatusInternalServerError || e.Code == hrana.CodeNotApplied
+	}
+	return errors.As(err, new(bodyError))
 }
 
 func code(err error) string {

@@ -63,14 +63,24 @@ func (w *watchdog) silence() time.Duration {
 	return time.Since(w.began) - time.Duration(w.moved.Load())
 }
 
+// A bodyError is a failure to read a request's body. No node has then got all of it.
+type bodyError struct{ error }
+
+func (e bodyError) Unwrap() error { return e.error }
+
 type watchedReader struct {
 	r     io.Reader
 	watch *watchdog
 }
 
 func (r watchedReader) Read(p []byte) (int, error) {
-	defer r.watch.reset()
-	return r.r.Read(p)
+	n, err := r.r.Read(p)
+	r.watch.reset()
+	if err != nil && err != io.EOF {
+		err = bodyError{err}
+		r.watch.cancel(err)
+	}
+	return n, err
 }
 
 type watchedWriter struct {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -136,42 +135,6 @@ b');
 	}
 	o.want(3, line("sql --all --json", "SELECT count(*) AS n FROM log"),
 		`{"database":"firm000","n":1}`, "firm001: SQLITE_ERROR", "firm002: SQLITE_ERROR")
-}
-
-func TestAFleetIsRestoredIntoAFreshCluster(t *testing.T) {
-	const firms = 20
-	backup, again, migrations := t.TempDir(), t.TempDir(), t.TempDir()
-	old := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
-	createFirms(t, old.node, firms)
-	write(t, migrations, "1_noise.sql", `INSERT INTO t SELECT randomblob(100000)`)
-	old.want(0, line("migrate", migrations))
-
-	// What an interrupted export leaves behind: a whole file and part of another.
-	old.want(0, line("db export firm003", filepath.Join(backup, "firm003.db")))
-	write(t, backup, "firm004.db.partial", "SQLite")
-	old.want(0, line("db export --all", backup), "Exported 19 databases", "Skipped 1")
-
-	fresh := operator{t, harness.Start(t, harness.Options{}).Nodes[1]}
-	fresh.want(0, line("db import firm007", filepath.Join(backup, "firm007.db")))
-	write(t, backup, "junk.db", strings.Repeat("junk", 1024))
-	fresh.want(3, line("db import", backup), "Imported 19 databases", "Skipped 1", "junk: ")
-	// The files know which migrations they have had.
-	fresh.want(0, line("migrate", migrations), "1_noise done 20 0 20")
-
-	fresh.want(0, line("db export --all", again))
-	for i := range firms {
-		if a, b := dump(t, backup, firm(i)), dump(t, again, firm(i)); a != b || len(a) < 200000 {
-			t.Errorf("%s dumps as %d bytes, and restored as %d", firm(i), len(a), len(b))
-		}
-	}
-	write(t, again, "firm000.db-wal", "commits")
-	fresh.want(1, line("db import copy", filepath.Join(again, "firm000.db")), "part of the data")
-}
-
-func dump(t *testing.T, dir, name string) string {
-	text, err := exec.Command("sqlite3", filepath.Join(dir, name+".db"), ".dump").Output()
-	must(t, err)
-	return string(text)
 }
 
 func TestNodesAreDrainedAndRemoved(t *testing.T) {

@@ -152,7 +152,8 @@ func (cl *client) checkFleet(t *testing.T) {
 		return cl.admin("DELETE", "/v1/databases/odd", nil).Outcome == ok
 	})
 	cl.expect(t, "acme", "INSERT INTO steps VALUES (4)", "[]")
-	flotilla(0, "db", "import", backup)
+	flotilla(3, "db", "import", backup) // acme is not restored, so this is no success
+	flotilla(0, "db", "import", backup, "--skip-existing")
 	cl.expect(t, "odd", history, "[[{1,2,3}]]")
 	cl.expect(t, "acme", history, "[[{1,2,3,4}]]")
 }

@@ -24,6 +24,7 @@ var layers = []string{
 	"bench",
 	"local",
 	"client",
+	"exports",
 	"api",
 	"console",
 	"migrate",

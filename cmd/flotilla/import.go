@@ -1,0 +1,180 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/exports"
+)
+
+// An importer is one run of db import.
+type importer struct {
+	*remote
+	parallel                 int
+	skipExisting, incomplete bool
+}
+
+func dbImport(r *remote) *cobra.Command {
+	im := &importer{remote: r}
+	cmd := &cobra.Command{
+		Use:   "import (NAME FILE | DIR)",
+		Short: "Create databases from plain SQLite files",
+		Long: `Creates a database from a SQLite file that no program has open. Given a directory, it
+creates a database NAME from each NAME.db in it. Files from 'db export --all' are checked against
+their manifest.
+
+An import never changes a database that exists. One that holds just what its file holds counts as
+done, so the same command resumes an interrupted import. One that holds anything else is a failure.
+docs/operations.md shows how to put an export in place of a live database.`,
+		Example: "  flotilla db import acme acme.db\n  flotilla db import backup/2027-01-31",
+		Args:    cobra.RangeArgs(1, 2),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			if len(args) == 1 {
+				return im.importAll(ctx, args[0])
+			}
+			return im.importOne(ctx, args[0], args[1])
+		}),
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&im.parallel, "parallel", 16, "databases to copy at once")
+	flags.BoolVar(&im.skipExisting, "skip-existing", false,
+		"pass over databases that exist, whatever they hold")
+	flags.BoolVar(&im.incomplete, "incomplete", false,
+		"import what there is of an export that was not finished")
+	return cmd
+}
+
+func (im *importer) importOne(ctx context.Context, name, path string) error {
+	source, err := exports.OpenAlone(path)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	s, err := im.create(ctx, name, source)
+	if err != nil {
+		return err
+	}
+	im.warnIfUnmigrated(ctx, name)
+	switch {
+	case s.Present > 0:
+		return im.report(s, "%s already holds just what %s holds.", name, path)
+	case s.Skipped > 0:
+		return im.report(s, "Skipped %s, which exists.", name)
+	}
+	return im.report(s, "Imported %s (%s). Its URL is %s", name, formatBytes(s.Bytes), im.URL(name))
+}
+
+func (im *importer) create(ctx context.Context, name string, source *exports.Source,
+) (copySummary, error) {
+	err := im.Import(ctx, name, source, source.Size())
+	if client.Exists(err) {
+		return im.compare(ctx, name, source)
+	}
+	return copySummary{Copied: 1, Bytes: source.Size()}, err
+}
+
+// compare settles the import of a database that exists, perhaps from an earlier run.
+func (im *importer) compare(ctx context.Context, name string, source *exports.Source,
+) (copySummary, error) {
+	if im.skipExisting {
+		return copySummary{Skipped: 1}, nil
+	}
+	switch same, err := source.Matches(im.snapshot(ctx, name)); {
+	case err != nil:
+		return copySummary{}, fmt.Errorf("the database exists, and comparing it failed: %w", err)
+	case !same:
+		return copySummary{}, errors.New("the database exists and differs from the file; it was " +
+			"left as it is. If it was imported earlier and has been written to or migrated " +
+			"since, add --skip-existing")
+	}
+	return copySummary{Present: 1}, nil
+}
+
+func (im *importer) importAll(ctx context.Context, dir string) error {
+	names, manifest, err := im.survey(dir)
+	if err != nil {
+		return err
+	}
+	existing, err := im.allDatabases(ctx)
+	if err != nil {
+		return err
+	}
+	s, err := im.copyAll(ctx, "Importing", names, im.parallel,
+		func(ctx context.Context, name string) (copySummary, error) {
+			_, exists := slices.BinarySearch(existing, name)
+			switch {
+			case exists && im.skipExisting:
+				return copySummary{Skipped: 1}, nil
+			case manifest != nil && !manifest.Lists(name):
+				return copySummary{}, fmt.Errorf("its file is not in %s", exports.ManifestName)
+			}
+			source, err := exports.Open(filepath.Join(dir, name+exports.Suffix), manifest)
+			if err != nil {
+				return copySummary{}, err
+			}
+			defer source.Close()
+			if exists {
+				return im.compare(ctx, name, source)
+			}
+			return im.create(ctx, name, source)
+		})
+	if !client.Unavailable(err) {
+		im.warnIfUnmigrated(ctx, names...)
+	}
+	text := fmt.Sprintf("Imported %s (%s).", plural(s.Copied, "database"), formatBytes(s.Bytes)) +
+		sentence(s.Present, "Found %s already imported") +
+		sentence(s.Skipped, "Skipped %s already there") +
+		sentence(s.Unknown, "Got no answer for %s, which may have been imported") +
+		sentence(s.Failed, "This run did not import %s")
+	switch {
+	case manifest == nil:
+		text += " There is no manifest to tell whether files are missing."
+	case !manifest.Complete:
+		text += " The export was not finished, so it may lack others."
+	}
+	return errors.Join(im.report(s, "%s", text), err)
+}
+
+// survey returns the databases that a directory holds or should hold, and its manifest if any.
+func (im *importer) survey(dir string) (names []string, _ *exports.Manifest, _ error) {
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		return nil, nil, usageErrorf("a single file needs a name: flotilla db import NAME %s", dir)
+	}
+	manifest, err := exports.ReadManifest(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	if manifest != nil {
+		if !manifest.Complete && !im.incomplete {
+			return nil, nil, fmt.Errorf("the export to %s was not finished, so nothing was "+
+				"imported; finish it, or add --incomplete to import what there is", dir)
+		}
+		names = manifest.Names()
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, file := range files {
+		suffix := strings.ToLower(filepath.Ext(file.Name()))
+		if name, ok := strings.CutSuffix(file.Name(), exports.Suffix); ok {
+			names = append(names, name)
+		} else if slices.Contains([]string{".db", ".db3", ".sqlite", ".sqlite3"}, suffix) {
+			return nil, nil, fmt.Errorf("%s would be left out, so nothing was imported; "+
+				"call it NAME%s, or move it away", filepath.Join(dir, file.Name()), exports.Suffix)
+		}
+	}
+	if len(names) == 0 && manifest == nil {
+		return nil, nil, fmt.Errorf("%s holds no %s files", dir, exports.Suffix)
+	}
+	slices.Sort(names)
+	return slices.Compact(names), manifest, nil
+}

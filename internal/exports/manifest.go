@@ -1,0 +1,124 @@
+package exports
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// ManifestName is the manifest's name in its directory.
+const ManifestName = "MANIFEST.jsonl"
+
+const format = 1
+
+// The manifest is a JSON object to a line, so that it can grow with the export: a header, an entry
+// for each file, and at last a trailer.
+type (
+	header struct {
+		Format int       `json:"format"`
+		Began  time.Time `json:"began"`
+	}
+	entry struct {
+		Name string `json:"name"`
+		ID   uint64 `json:"id,string"` // tells the database from another of that name
+		checksum
+	}
+	trailer struct {
+		Complete  bool `json:"complete"`
+		Databases int  `json:"databases"`
+	}
+)
+
+// A Manifest says what a directory of exports should hold.
+type Manifest struct {
+	Began    time.Time
+	Complete bool // every database of the cluster was exported
+
+	entries map[string]entry
+}
+
+// ReadManifest returns a directory's manifest, or nil if it has none.
+func ReadManifest(dir string) (*Manifest, error) {
+	path := filepath.Join(dir, ManifestName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	m, err := parseManifest(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+func parseManifest(text []byte) (*Manifest, error) {
+	// A crash can tear the last line. Its file had no name yet.
+	text = text[:bytes.LastIndexByte(text, '\n')+1]
+	lines := json.NewDecoder(bytes.NewReader(text))
+	var h header
+	if err := lines.Decode(&h); err != nil || h.Format != format {
+		return nil, errors.New("it is damaged, or of a format that this build does not know")
+	}
+	m := &Manifest{Began: h.Began, entries: map[string]entry{}}
+	for {
+		var line struct {
+			entry
+			trailer
+		}
+		switch err := lines.Decode(&line); {
+		case err == io.EOF:
+			return m, nil
+		case err != nil:
+			return nil, fmt.Errorf("it is damaged: %w", err)
+		case line.Complete && line.Databases == len(m.entries):
+			m.Complete = true
+		case line.Name != "" && !m.Complete:
+			m.entries[line.Name] = line.entry
+		default:
+			return nil, errors.New("it is damaged: it does not list as many databases as it counts")
+		}
+	}
+}
+
+// Names returns the databases that it lists, in order.
+func (m *Manifest) Names() []string { return slices.Sorted(maps.Keys(m.entries)) }
+
+// Lists reports whether it has an entry for a database.
+func (m *Manifest) Lists(name string) bool {
+	_, ok := m.entries[name]
+	return ok
+}
+
+// encode writes the header and the entries.
+func (m *Manifest) encode(w io.Writer) error {
+	lines := json.NewEncoder(w)
+	errs := []error{lines.Encode(header{format, m.Began})}
+	for _, name := range m.Names() {
+		errs = append(errs, lines.Encode(m.entries[name]))
+	}
+	return errors.Join(errs...)
+}
+
+// check fails unless a file's contents are those that were exported.
+func (e entry) check(f *os.File) error {
+	sum, err := copySummed(io.Discard, func(w io.Writer) error {
+		_, err := io.Copy(w, f)
+		return err
+	})
+	if err == nil && sum != e.checksum {
+		err = fmt.Errorf("%s is not as it was exported: its checksum differs from that in %s",
+			f.Name(), ManifestName)
+	}
+	return err
+}

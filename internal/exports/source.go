@@ -1,0 +1,133 @@
+package exports
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+// A Source is a SQLite file that is fit to be imported, as far as can be told without SQLite.
+type Source struct {
+	file   *os.File
+	paths  []string // as given, and with its links followed
+	opened os.FileInfo
+}
+
+// Open opens a file for import. If the manifest lists it, it must be as it was exported. The
+// manifest may be nil.
+func Open(path string, m *Manifest) (*Source, error) {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil, err
+	}
+	s := &Source{paths: []string{path, target}}
+	switch s.opened, err = os.Stat(target); {
+	case err != nil:
+		return nil, err
+	case !s.opened.Mode().IsRegular():
+		return nil, fmt.Errorf("%s is not a regular file", path)
+	}
+	if err := s.checkStill(); err != nil {
+		return nil, err
+	}
+	if s.Size() == 0 {
+		return nil, fmt.Errorf("%s is empty, as a failed copy would be; "+
+			"for an empty database, use 'flotilla db create'", path)
+	}
+	if s.file, err = os.Open(target); err != nil {
+		return nil, err
+	}
+	if name, ok := strings.CutSuffix(filepath.Base(path), Suffix); ok && m != nil && m.Lists(name) {
+		if err := m.entries[name].check(s.file); err != nil {
+			s.Close()
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// OpenAlone is Open with the manifest that lies beside the file, if any does.
+func OpenAlone(path string) (*Source, error) {
+	target, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil, err
+	}
+	m, err := ReadManifest(filepath.Dir(target))
+	if err != nil {
+		return nil, fmt.Errorf("%w; to import the file unchecked, copy it elsewhere", err)
+	}
+	return Open(target, m)
+}
+
+// checkStill fails if a program has left part of the database in a journal, or is writing to it.
+// The file alone would import cleanly, but lack commits or hold half of one.
+func (s *Source) checkStill() error {
+	for _, path := range s.paths {
+		if journal := journalOf(path); journal != "" {
+			return fmt.Errorf("%s holds part of the data; import a copy made by: "+
+				"sqlite3 %s \"VACUUM INTO 'copy.db'\"", journal, path)
+		}
+	}
+	now, err := os.Stat(s.paths[0])
+	if err == nil && (now.Size() != s.Size() || !now.ModTime().Equal(s.opened.ModTime())) {
+		err = fmt.Errorf("%s changed while it was read; stop the program that uses it", s.paths[0])
+	}
+	return err
+}
+
+// Size returns the file's size.
+func (s *Source) Size() int64 { return s.opened.Size() }
+
+// ReadAt withholds the file's end if the file has changed, so that no node gets all of it.
+func (s *Source) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := s.file.ReadAt(p, offset)
+	if offset+int64(len(p)) >= s.Size() {
+		if err := s.checkStill(); err != nil {
+			return 0, err
+		}
+	}
+	return n, err
+}
+
+// Close closes the file.
+func (s *Source) Close() error { return s.file.Close() }
+
+var errDiffers = errors.New("the contents differ")
+
+// Matches reports whether a snapshot is what importing the file gives.
+func (s *Source) Matches(snapshot Snapshot) (bool, error) {
+	c := comparison{source: s}
+	err := snapshot(&c)
+	if errors.Is(err, errDiffers) {
+		return false, nil
+	}
+	return err == nil && c.offset == s.Size(), err
+}
+
+type comparison struct {
+	source *Source
+	offset int64
+}
+
+func (c *comparison) Write(theirs []byte) (int, error) {
+	ours := make([]byte, len(theirs))
+	n, err := c.source.ReadAt(ours, c.offset)
+	if err != nil && err != io.EOF {
+		return 0, err
+	}
+	// These two bytes of the header give the journal mode, which an import resets.
+	for _, at := range []int64{18, 19} {
+		if i := at - c.offset; 0 <= i && i < int64(n) {
+			ours[i] = theirs[i]
+		}
+	}
+	if !bytes.Equal(ours[:n], theirs) {
+		return 0, errDiffers
+	}
+	c.offset += int64(n)
+	return n, nil
+}
