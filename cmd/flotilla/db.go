@@ -18,6 +18,7 @@ func newDBCommand() *cobra.Command {
 	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r))
 	for _, sub := range []*cobra.Command{
 		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), dbRescue(r),
+		dbToken(r),
 	} {
 		sub.ValidArgsFunction = r.complete(r.databaseNames)
 		cmd.AddCommand(sub)

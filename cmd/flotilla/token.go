@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -33,8 +34,9 @@ func newTokenCommand() *cobra.Command {
 		Use:   "token --secret-file FILE (--db NAME [--read-only] | --admin)",
 		Short: "Make a token for one database, or for administration",
 		Long: `Signs a token with the cluster's secret, without contacting the cluster.
-Create a database before making its token: one that is older than the database does not open it.`,
-		Example: `  flotilla token --secret-file secret --db acme --ttl 720h
+Create a database before making its token: one that is older than the database does not open it.
+That goes by this machine's clock. 'flotilla db token' asks the cluster, and depends on no clock.`,
+		Example: `  flotilla token --secret-file secret --db acme --ttl 30d
   export FLOTILLA_TOKEN=$(flotilla token --secret-file secret --admin)`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -61,10 +63,33 @@ Create a database before making its token: one that is older than the database d
 	flags.StringVar(&claims.Database, "db", "", "`name` of the one database that the token opens")
 	flags.BoolVar(&claims.ReadOnly, "read-only", false, "allow no writes")
 	flags.BoolVar(&claims.Admin, "admin", false, "allow administration, and SQL on every database")
-	flags.DurationVar(&ttl, "ttl", 24*time.Hour, "time until the token expires")
+	flags.DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	cobra.CheckErr(cmd.MarkFlagRequired("secret-file"))
 	cmd.MarkFlagsOneRequired("db", "admin")
 	cmd.MarkFlagsMutuallyExclusive("db", "admin")
 	cmd.MarkFlagsMutuallyExclusive("read-only", "admin")
+	return cmd
+}
+
+func dbToken(r *remote) *cobra.Command {
+	var ttl time.Duration
+	var readOnly bool
+	cmd := &cobra.Command{
+		Use:   "token NAME",
+		Short: "Have the cluster make a token for a database",
+		Long: `Makes a token that is bound to the database as it is now. Whatever any clock says, it opens
+no later database of that name, and 'flotilla db revoke' ends it.`,
+		Example: "  flotilla db token acme --ttl 30d",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			issued, err := r.IssueToken(ctx, args[0], ttl, readOnly)
+			if err != nil {
+				return err
+			}
+			return r.report(issued, "%s", issued.Token)
+		}),
+	}
+	cmd.Flags().BoolVar(&readOnly, "read-only", false, "allow no writes")
+	cmd.Flags().DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	return cmd
 }

@@ -24,6 +24,7 @@ type Cluster interface {
 	Export(ctx context.Context, name string) (io.ReadCloser, int64, error)
 	Verify(ctx context.Context, name string) (cluster.Verification, error)
 	Revoke(ctx context.Context, name string) error
+	TokenEpoch(ctx context.Context, name string) (int64, error)
 	SetMaxSize(ctx context.Context, name string, size int64) error
 	Rescue(ctx context.Context, name, node string) error
 

@@ -32,10 +32,10 @@ import (
 
 // Options configures a Server. Router and Cluster are required; zero means the default elsewhere.
 type Options struct {
-	Router   gate.Router
-	Cluster  Cluster
-	Verifier *auth.Verifier // nil on an insecure cluster
-	Ready    func() bool    // whether the node can serve or forward; nil means always
+	Router  gate.Router
+	Cluster Cluster
+	Secret  *auth.Secret // nil on an insecure cluster
+	Ready   func() bool  // whether the node can serve or forward; nil means always
 
 	// Routes are further administrative endpoints, by http.ServeMux pattern.
 	Routes map[string]Endpoint
@@ -99,8 +99,12 @@ func New(o Options) (*Server, error) {
 			DynamicRecordSizingDisabled: true, // a response is one record, and one write
 		}
 	}
+	var verifier *auth.Verifier
+	if o.Secret != nil {
+		verifier = auth.NewVerifier(o.Secret)
+	}
 	s.gate = gate.New(gate.Options{
-		Router: o.Router, Cluster: o.Cluster, Verifier: o.Verifier,
+		Router: o.Router, Cluster: o.Cluster, Verifier: verifier,
 		MaxBody: o.MaxBody, Budget: o.Budget, Registerer: o.Registerer,
 	})
 	s.sockets = socket.NewServer(s.gate, o.Registerer)

@@ -121,10 +121,10 @@ func TestBodyLimit(t *testing.T) {
 }
 
 func TestTokens(t *testing.T) {
-	verifier, sign := newSecret(t)
+	secret, sign := newSecret(t)
 	_, forge := newSecret(t)
 	f := start(t, Options{
-		Verifier: verifier,
+		Secret:   secret,
 		Gatherer: prometheus.NewRegistry(),
 		Routes: map[string]Endpoint{"POST /v1/extra": func(*http.Request) (int, any, error) {
 			return 200, nil, nil
@@ -165,8 +165,8 @@ func TestOtherOriginsNeedATokenToBeAskedFor(t *testing.T) {
 	insecure := start(t, Options{})
 	insecure.expect(insecure.do("POST "+call, nil, "Origin", page), 403, "other origins")
 
-	verifier, _ := newSecret(t)
-	preflight := start(t, Options{Verifier: verifier}).do("OPTIONS "+call, nil, "Origin", page)
+	secret, _ := newSecret(t)
+	preflight := start(t, Options{Secret: secret}).do("OPTIONS "+call, nil, "Origin", page)
 	if preflight.StatusCode != 204 || preflight.Header.Get("Access-Control-Allow-Origin") != "*" {
 		t.Fatalf("preflight: %v", preflight.Response)
 	}

@@ -38,6 +38,8 @@ type fakeCluster struct {
 func (*fakeCluster) HTTPAddress(node string) string { return node + ":8080" }
 func (*fakeCluster) Observe(time.Duration)          {}
 
+func (*fakeCluster) TokenEpoch(context.Context, string) (int64, error) { return 77, nil }
+
 func (c *fakeCluster) Delete(context.Context, string) error { return c.err }
 
 func (c *fakeCluster) Create(_ context.Context, name string, file io.Reader) error {
@@ -142,13 +144,13 @@ func (f *fixture) expect(a answer, status int, text string) {
 	}
 }
 
-// newSecret returns a verifier, and a function that makes tokens for it.
-func newSecret(t *testing.T) (*auth.Verifier, func(auth.Claims) string) {
+// newSecret returns a secret, and a function that makes tokens for it.
+func newSecret(t *testing.T) (*auth.Secret, func(auth.Claims) string) {
 	path := filepath.Join(t.TempDir(), "secret")
 	check(t, auth.WriteSecret(path))
 	secret, err := auth.LoadSecret(path)
 	check(t, err)
-	return auth.NewVerifier(secret), func(c auth.Claims) string {
+	return secret, func(c auth.Claims) string {
 		token, err := secret.Sign(c, time.Hour)
 		check(t, err)
 		return token

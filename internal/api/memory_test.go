@@ -111,10 +111,10 @@ func TestAClosedCursorCountsUntilItsRowsAreRead(t *testing.T) {
 }
 
 func TestARevokedTokenReservesNothing(t *testing.T) {
-	verifier, sign := newSecret(t)
+	secret, sign := newSecret(t)
 	token := sign(auth.Claims{Database: "acme"})
 	f := start(t, Options{
-		Verifier: verifier,
+		Secret: secret,
 		Router: routerFunc(func(string, database.Call) database.Reply {
 			return database.Reply{Status: database.Unauthorized}
 		}),

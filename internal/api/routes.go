@@ -36,6 +36,7 @@ func (s *Server) routes() *http.ServeMux {
 	a := admin{s.o.Cluster}
 	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
 	guard("GET /v1/databases/{database}/export", turnstile(a.export))
+	guard("POST /v1/databases/{database}/tokens", turnstile(serveJSON(s.issueToken)))
 	for _, endpoints := range []map[string]Endpoint{a.endpoints(), s.o.Routes} {
 		for pattern, endpoint := range endpoints {
 			guard(pattern, turnstile(serveJSON(endpoint)))

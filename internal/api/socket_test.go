@@ -230,8 +230,8 @@ func TestSocketFinishesItsTransactionBeforeShutdown(t *testing.T) {
 }
 
 func TestSocketNeedsItsDatabasesToken(t *testing.T) {
-	verifier, sign := newSecret(t)
-	s := dial(t, Options{Verifier: verifier})
+	secret, sign := newSecret(t)
+	s := dial(t, Options{Secret: secret})
 	s.write(fmt.Sprintf(`{"type":"hello","jwt":%q}`, sign(auth.Claims{Database: "acme"})))
 	s.send(`"open_stream","stream_id":1`)
 	s.await(s.execute(1, "BEGIN"), "response_ok")
@@ -242,7 +242,7 @@ func TestSocketNeedsItsDatabasesToken(t *testing.T) {
 	s.awaitClose(websocket.StatusPolicyViolation)
 	<-s.rollbacks
 
-	s = dial(t, Options{Verifier: verifier})
+	s = dial(t, Options{Secret: secret})
 	s.send(`"open_stream","stream_id":1`)
 	s.awaitClose(websocket.StatusProtocolError)
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"sync"
@@ -25,17 +26,21 @@ var (
 
 // Claims say what a token allows: one database, or administration.
 type Claims struct {
+	ID       string // tells this token from all others
 	Database string
 	ReadOnly bool
 	Admin    bool
 	// Unix microseconds. IssuedAt is compared with the moment a database was created or had its
 	// tokens revoked, for which JWT's whole seconds are too coarse. It is never zero.
 	IssuedAt, ExpiresAt int64
+	// Epoch is that moment as the database had it when the cluster made the token, which is good
+	// only while it stays the same. It is zero in a token that was made from the secret alone.
+	Epoch int64
 }
 
 func (c Claims) wellFormed() bool {
 	if c.Admin {
-		return c.IssuedAt > 0 && c.Database == "" && !c.ReadOnly
+		return c.IssuedAt > 0 && c.Database == "" && !c.ReadOnly && c.Epoch == 0
 	}
 	return c.IssuedAt > 0 && c.Database != ""
 }
@@ -47,25 +52,33 @@ type payload struct {
 	ReadOnly     bool   `json:"ro,omitempty"`
 	Admin        bool   `json:"admin,omitempty"`
 	IssuedMicros int64  `json:"iat_us"`
+	Epoch        int64  `json:"epoch,omitempty"`
 }
 
+// DefaultTTL is how long a token lasts unless its maker says otherwise.
+const DefaultTTL = 24 * time.Hour
+
 // Sign returns a JWT that expires ttl from now, rounded up to a second. It ignores c.ExpiresAt,
-// and takes a zero c.IssuedAt to mean now.
+// takes a zero c.IssuedAt to mean now, and draws an ID if c has none.
 func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) {
 	now := time.Now()
 	if c.IssuedAt == 0 {
 		c.IssuedAt = now.UnixMicro()
+	}
+	if c.ID == "" {
+		c.ID = rand.Text()
 	}
 	if !c.wellFormed() {
 		return "", errors.New("a token is either for one database or for full administration")
 	}
 	expiry := now.Add(ttl).Add(time.Second - 1)
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
-		RegisteredClaims: jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(expiry)},
+		RegisteredClaims: jwt.RegisteredClaims{ID: c.ID, ExpiresAt: jwt.NewNumericDate(expiry)},
 		Database:         c.Database,
 		ReadOnly:         c.ReadOnly,
 		Admin:            c.Admin,
 		IssuedMicros:     c.IssuedAt,
+		Epoch:            c.Epoch,
 	}).SignedString(s.Key(tokenPurpose))
 }
 
@@ -95,7 +108,7 @@ func NewVerifier(s *Secret) *Verifier {
 }
 
 // Verify returns the claims of a genuine token that has not expired. It keeps no reference to
-// token. Revocation is the database's to check, against IssuedAt.
+// token. Revocation is the database's to check, against Epoch or IssuedAt.
 func (v *Verifier) Verify(token string) (Claims, error) {
 	if len(token) > maxTokenSize {
 		return Claims{}, ErrInvalid
@@ -134,11 +147,13 @@ func (v *Verifier) parse(token string) (Claims, error) {
 		return Claims{}, ErrInvalid
 	}
 	c := Claims{
+		ID:        p.ID,
 		Database:  p.Database,
 		ReadOnly:  p.ReadOnly,
 		Admin:     p.Admin,
 		IssuedAt:  p.IssuedMicros,
 		ExpiresAt: p.ExpiresAt.UnixMicro(),
+		Epoch:     p.Epoch,
 	}
 	if !c.wellFormed() {
 		return Claims{}, ErrInvalid

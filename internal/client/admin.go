@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/migrate"
@@ -116,6 +117,20 @@ func (c *Client) Delete(ctx context.Context, name string) error {
 // Revoke ends every token issued so far for a database.
 func (c *Client) Revoke(ctx context.Context, name string) error {
 	return c.call(ctx, http.MethodPost, databasePath(name)+"/revoke", nil, nil)
+}
+
+// IssuedToken is a token that the cluster has made.
+type IssuedToken struct {
+	Token string `json:"token"`
+	ID    string `json:"id"`
+}
+
+// IssueToken has the cluster make a token for a database.
+func (c *Client) IssueToken(ctx context.Context, name string, ttl time.Duration, readOnly bool) (
+	t IssuedToken, err error) {
+	body := map[string]any{"ttl": ttl.String(), "read_only": readOnly}
+	err = c.call(ctx, http.MethodPost, databasePath(name)+"/tokens", body, &t)
+	return t, err
 }
 
 // SetMaxSize limits a database's size. Zero restores the default.

@@ -37,6 +37,7 @@ const (
 	callRescue   rpc.Method[uint64, none]             = "rescue"
 	callDigest   rpc.Method[mark, [32]byte]           = "digest"
 	callStatus   rpc.Method[uint64, multiraft.Status] = "status"
+	callClock    rpc.Method[none, int64]              = "clock"
 
 	// These must reach the group's leader.
 	callConfirm   rpc.Method[uint64, multiraft.Config] = "confirm"
@@ -92,7 +93,12 @@ func (c *Cluster) serve() {
 		}
 		return none{}, nil
 	})
-	callRescue.Handle(p, onGroup(h.Rescue))
+	callRescue.Handle(p, func(ctx context.Context, group uint64) (none, error) {
+		return none{}, c.rescueReplica(ctx, group, func() error { return h.Rescue(ctx, group) })
+	})
+	callClock.Handle(p, func(context.Context, none) (int64, error) {
+		return time.Now().UnixMicro(), nil
+	})
 	callDigest.Handle(p, func(ctx context.Context, m mark) ([32]byte, error) {
 		return h.Digest(ctx, m.Group, m.Index)
 	})

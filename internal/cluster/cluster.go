@@ -84,6 +84,7 @@ type Cluster struct {
 	hints       hints
 	traffic     traffic.Meter
 	handicap    handicap
+	cutoffs     cutoffChecks
 
 	exports  slots
 	joined   atomic.Pointer[time.Time] // when the node had a working cluster; nil before
@@ -113,6 +114,7 @@ func New(o Options) *Cluster {
 	c.keeper.init()
 	c.janitor.init()
 	c.hints.init()
+	c.cutoffs.init(o.Router)
 	if o.Record != nil {
 		c.install(o.Record)
 	}
@@ -134,6 +136,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 	defer wg.Wait()
 	defer stop(nil)
 	wg.Go(func() { stop(c.followTopology(ctx)) })
+	wg.Go(func() { c.checkCutoffs(ctx) })
 	if err := c.bootstrap(ctx); err != nil {
 		stop(err)
 	} else {

@@ -201,6 +201,8 @@ func (cr *creation) foundOnce(ctx context.Context) error {
 		return err
 	}
 	cr.sites = choices[0]
+	// No token that was made before now is for this database.
+	cr.entry.NotBefore = cr.nextCutoff(ctx, cr.entry.NotBefore, siteNames(cr.sites))
 	f := founding{Group: cr.entry.Group, Campaign: true, Config: multiraft.Config{
 		Name: cr.entry.Name, Settings: multiraft.Settings{NotBefore: cr.entry.NotBefore},
 	}}
@@ -227,7 +229,7 @@ func (cr *creation) restart(ctx context.Context) error {
 
 func (cr *creation) publish(ctx context.Context) error {
 	name, r := cr.entry.Name, route.Route{Group: cr.entry.Group, Nodes: siteNames(cr.sites)}
-	e, err := cr.directory.Publish(ctx, name, r.Group, r.Nodes)
+	e, err := cr.directory.Publish(ctx, name, r.Group, r.Nodes, cr.entry.NotBefore)
 	if err != nil {
 		return err
 	}

@@ -176,11 +176,6 @@ func (c *Cluster) Export(ctx context.Context, name string) (io.ReadCloser, int64
 	}
 }
 
-// Revoke makes every token issued so far for a database useless.
-func (c *Cluster) Revoke(ctx context.Context, name string) error {
-	return c.configure(ctx, name, setting{NotBefore: time.Now().UnixMicro()})
-}
-
 // SetMaxSize limits a database's size in bytes; 0 restores the default.
 func (c *Cluster) SetMaxSize(ctx context.Context, name string, size int64) error {
 	if size < 0 {

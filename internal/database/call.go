@@ -24,8 +24,19 @@ type Call struct {
 	// IssuedAt is when the caller's token was made, in Unix microseconds. Zero, for
 	// administrators and insecure clusters, skips the check for revocation.
 	IssuedAt int64
+	// Bound says that no clock gave IssuedAt: it is the database's NotBefore when the token was
+	// made, and any other revokes the token.
+	Bound bool
 	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
+}
+
+// revoked reports whether a database with this NotBefore refuses the caller's token.
+func (c *Call) revoked(notBefore int64) bool {
+	if c.Bound {
+		return c.IssuedAt != notBefore
+	}
+	return c.IssuedAt != 0 && c.IssuedAt < notBefore
 }
 
 // Status is the outcome of a call. The values travel between nodes.

@@ -157,3 +157,12 @@ func TestNewTenuresPutSheddingOffButNotForEver(t *testing.T) {
 		t.Fatalf("shedding began after %v", now)
 	}
 }
+
+// A cut-off from a clock that was ahead, in a database that is gone, must not open a later one.
+func TestABoundTokenNeedsTheVeryCutoffThatItWasMadeAt(t *testing.T) {
+	h := withTable(t, Options{})
+	h.set(func() { h.settings.NotBefore = 100 })
+	for epoch, want := range map[int64]string{99: "unauthorized", 100: "1", 101: "unauthorized"} {
+		(&client{h: h, call: Call{IssuedAt: epoch, Bound: true}}).expect(want, all)
+	}
+}

@@ -66,7 +66,7 @@ func (t *tenant) next(now time.Duration) *job {
 
 // dispatch decides where a call runs.
 func (t *tenant) dispatch(x *executor, j *job) {
-	if j.IssuedAt != 0 && j.IssuedAt < t.settings.NotBefore {
+	if j.revoked(t.settings.NotBefore) {
 		t.answer(j, Reply{Status: Unauthorized, Message: "the token has been revoked"})
 		return
 	}

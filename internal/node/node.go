@@ -194,13 +194,10 @@ func (n *node) openServices() (err error) {
 	n.migrator = migrate.New(n.cluster, n.Logger)
 	n.cluster.OnCreate(n.migrator.CatchUp)
 	o := api.Options{
-		Router: n.router, Cluster: n.cluster, Ready: n.cluster.Ready,
+		Router: n.router, Cluster: n.cluster, Secret: n.secret, Ready: n.cluster.Ready,
 		Routes: n.migrator.Routes(), Console: console.Handler(),
 		CertFile: n.TLSCert, KeyFile: n.TLSKey,
 		Logger: n.Logger, Registerer: n.registry, Gatherer: n.registry,
-	}
-	if n.secret != nil {
-		o.Verifier = auth.NewVerifier(n.secret)
 	}
 	n.api, err = api.New(o)
 	return err

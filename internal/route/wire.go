@@ -27,6 +27,7 @@ const (
 	flagReadOnly = 1 << iota
 	flagSystem
 	flagRecorded
+	flagBound
 )
 
 var le = binary.LittleEndian
@@ -53,7 +54,8 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	c := &m.call
 	b = le.AppendUint64(append(b, wireVersion, kindCall), m.id)
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.IssuedAt))
-	b = append(b, byte(c.Kind), flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem))
+	b = append(b, byte(c.Kind),
+		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.Bound, flagBound))
 	return appendText(appendText(b, c.Key), m.onward)
 }
 
@@ -128,9 +130,10 @@ func (d *decoder) call() (m callMessage) {
 	m.id, c.Group, c.IssuedAt, c.Kind = d.u64(), d.u64(), int64(d.u64()), database.Kind(d.u8())
 	flags := d.u8()
 	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
+	c.Bound = flags&flagBound != 0
 	c.Key, m.onward = d.text(), d.text()
 	c.Body = d.rest
-	d.require(c.Kind <= database.Cursor && flags&^(flagReadOnly|flagSystem) == 0)
+	d.require(c.Kind <= database.Cursor && flags&^(flagReadOnly|flagSystem|flagBound) == 0)
 	return m
 }
 

@@ -2,6 +2,7 @@ package gate
 
 import (
 	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -14,6 +15,19 @@ type Grant struct {
 	readOnly  bool
 	issuedAt  int64 // 0 if the token cannot be revoked for this database
 	expiresAt int64 // set with issuedAt
+	bound     bool  // issuedAt is the token's epoch, and not the reading of a clock
+}
+
+// maxAhead is how far in the future a token may be dated. Its calls wait until that moment, since
+// a revocation before then would not reach it.
+const maxAhead = 5 * time.Second
+
+// early returns how long the grant must wait to be used, if that is positive.
+func (g Grant) early(now time.Time) time.Duration {
+	if g.bound || g.issuedAt == 0 {
+		return 0
+	}
+	return time.UnixMicro(g.issuedAt).Sub(now)
 }
 
 // Bearer returns the token in the value of an Authorization header, or "".
@@ -48,12 +62,19 @@ func (g *Gate) Authorize(name, token string) (Grant, *Problem) {
 		return Grant{}, p
 	case claims.Admin:
 		return Grant{Database: name, readOnly: claims.ReadOnly}, nil
-	case claims.Database == name:
-		return Grant{name, claims.ReadOnly, max(claims.IssuedAt, 1), claims.ExpiresAt}, nil
-	default:
+	case claims.Database != name:
 		return Grant{}, Forbidden.Because(
 			"the token is for another database; make one with `flotilla token --db %s`", name)
+	case claims.Epoch != 0:
+		return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt, true}, nil
 	}
+	grant := Grant{name, claims.ReadOnly, claims.IssuedAt, claims.ExpiresAt, false}
+	if early := grant.early(time.Now()); early > maxAhead {
+		return Grant{}, Unauthorized.Because("the token is dated %v ahead of this node's clock; "+
+			"set the clocks right, or get one from `flotilla db token %s`",
+			early.Round(time.Second), name)
+	}
+	return grant, nil
 }
 
 // AuthorizeAdmin checks a token for administration.

@@ -65,7 +65,8 @@ type Entry struct {
 	NodesAt uint64
 	// Owner is the node that is creating the database, or marks the call that deleted it.
 	Owner string
-	// NotBefore revokes the tokens of earlier databases of this name, in Unix microseconds.
+	// NotBefore revokes the tokens issued before it, in Unix microseconds. It only ever rises, also
+	// when the name passes to another database.
 	NotBefore int64
 	Schema    Schema
 }
@@ -181,10 +182,28 @@ func (d *Directory) Restart(ctx context.Context, name string, old, group uint64)
 }
 
 // Publish makes a reserved group Live, unless the reservation was abandoned.
-func (d *Directory) Publish(ctx context.Context, name string, group uint64, nodes []string) (
+func (d *Directory) Publish(ctx context.Context, name string, group uint64, nodes []string,
+	notBefore int64) (Entry, error) {
+	return d.change(ctx, name, hrana.SQL(`UPDATE databases
+		SET state = 2, nodes = ?, owner = '', not_before = max(not_before, ?)
+		WHERE name = ? AND id = ? AND state = 1 AND `+owned,
+		strings.Join(nodes, " "), notBefore, name, group))
+}
+
+// Revoke raises the NotBefore of a Live group.
+func (d *Directory) Revoke(ctx context.Context, name string, group uint64, notBefore int64) (
 	Entry, error) {
-	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET state = 2, nodes = ?, owner = ''
-		WHERE name = ? AND id = ? AND state = 1 AND `+owned, strings.Join(nodes, " "), name, group))
+	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET not_before = max(not_before, ?)
+		WHERE name = ? AND id = ? AND state = 2 AND `+owned, notBefore, name, group))
+}
+
+// Rescuing is Revoke for a group that is about to lose its latest commits. Those may include
+// migrations, so its Schema is forgotten.
+func (d *Directory) Rescuing(ctx context.Context, name string, group uint64, notBefore int64) (
+	Entry, error) {
+	return d.change(ctx, name, hrana.SQL(`UPDATE databases
+		SET not_before = max(not_before, ?), migrated = 0, refused = 0, refusal = ''
+		WHERE name = ? AND id = ? AND state = 2 AND `+owned, notBefore, name, group))
 }
 
 // Abandon frees a name that is still reserved for the group. Anyone may, at any time: the creator

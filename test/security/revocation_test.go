@@ -1,0 +1,189 @@
+package security
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func admin(t *testing.T, n *harness.Node, request string, body, reply any) {
+	t.Helper()
+	method, path, _ := strings.Cut(request, " ")
+	if err := n.Admin(method, path, body, reply); err != nil {
+		t.Fatalf("%s: %v", request, err)
+	}
+}
+
+// issue has the cluster make a token.
+func issue(t *testing.T, n *harness.Node, database string, flags ...string) string {
+	args := append([]string{"db", "token", database, "--url", n.URL, "--token", n.Token}, flags...)
+	return strings.TrimSpace(string(must(harness.Command(t, args...).Output())))
+}
+
+// signAhead makes a token as a machine would whose clock is ahead.
+func signAhead(c *harness.Cluster, database string, ahead time.Duration) string {
+	claims := auth.Claims{Database: database, IssuedAt: time.Now().Add(ahead).UnixMicro()}
+	return must(must(auth.LoadSecret(c.SecretFile)).Sign(claims, 24*time.Hour))
+}
+
+func TestATokenOpensOnlyTheDatabaseThatItWasMadeFor(t *testing.T) {
+	c := start(t)
+	n := c.Nodes[0]
+
+	t.Run("made before the database", func(t *testing.T) {
+		early := c.NewToken("--db", "later")
+		create(t, c, "later")
+		expectRead(t, c, early, "later", 401)
+		admin(t, n, "DELETE /v1/databases/later", nil, nil)
+		between := c.NewToken("--db", "later")
+		create(t, c, "later")
+		expectRead(t, c, between, "later", 401)
+		expectRead(t, c, c.NewToken("--db", "later"), "later", 200)
+	})
+
+	t.Run("made by a clock that is ahead", func(t *testing.T) {
+		expectRead(t, c, signAhead(c, "thief", time.Hour), "thief", 401)
+		slightly := signAhead(c, "thief", time.Second)
+		expectRead(t, c, slightly, "thief", 200)
+		admin(t, n, "POST /v1/databases/thief/revoke", nil, nil)
+		expectRead(t, c, slightly, "thief", 401)
+	})
+
+	t.Run("made by the cluster", func(t *testing.T) {
+		reader := issue(t, n, "thief", "--read-only", "--ttl", "30d")
+		expectRead(t, c, reader, "thief", 200)
+		expectRead(t, c, reader, "victim", 403)
+		if _, err := as(n, reader).Exec("thief", "DELETE FROM t"); err == nil {
+			t.Error("a read-only token wrote")
+		}
+		admin(t, n, "POST /v1/databases/thief/revoke", nil, nil)
+		expectRead(t, c, reader, "thief", 401)
+		writer := issue(t, n, "thief")
+		must(as(n, writer).Exec("thief", "DELETE FROM t"))
+		admin(t, n, "DELETE /v1/databases/thief", nil, nil)
+		if err := n.Admin("POST", "/v1/databases/thief/tokens", nil, nil); harness.Status(err) != 404 {
+			t.Errorf("a token for no database: %v", err)
+		}
+		create(t, c, "thief")
+		expectRead(t, c, writer, "thief", 401)
+	})
+
+	t.Run("imported into a cluster with the same secret", func(t *testing.T) {
+		old := []string{c.NewToken("--db", "victim"), issue(t, n, "victim")}
+		admin(t, n, "POST /v1/databases/victim/revoke", nil, nil)
+		old = append(old, c.NewToken("--db", "victim"), issue(t, n, "victim"))
+		var file []byte
+		admin(t, n, "GET /v1/databases/victim/export", nil, &file)
+		harness.Kill(c.Nodes...)
+		for _, n := range c.Nodes {
+			n.Wipe()
+			n.Start()
+		}
+		c.WaitReady()
+		c.Eventually("the import", func() error { return n.Create("victim", file) })
+		for _, token := range old {
+			expectRead(t, c, token, "victim", 401)
+		}
+		expectRead(t, c, c.NewToken("--db", "victim"), "victim", 200)
+	})
+}
+
+// missRevocation revokes a database's tokens while the survivor is down, and then loses its other
+// two replicas. It returns the tokens that were revoked, and those made afterwards.
+func missRevocation(t *testing.T, c *harness.Cluster, database string, survivor *harness.Node,
+	lost []*harness.Node) (revoked, valid []string) {
+	tokens := func() []string {
+		return []string{c.NewToken("--db", database), issue(t, lost[0], database)}
+	}
+	revoked = tokens()
+	c.Eventually("all replicas are level", func() error { return survivor.Healthy(database) })
+	survivor.Stop()
+	c.Eventually("the revocation", func() error {
+		return lost[0].Admin("POST", "/v1/databases/"+database+"/revoke", nil, nil)
+	})
+	valid = tokens()
+	harness.Kill(lost...)
+	survivor.Start()
+	for _, n := range lost {
+		n.Wipe()
+		n.Start()
+	}
+	return revoked, valid
+}
+
+// rescue rescues databases in order, and tries revoked tokens on the last of them all the while.
+func rescue(t *testing.T, c *harness.Cluster, survivor *harness.Node, revoked []string,
+	databases ...string) {
+	tenant := databases[len(databases)-1]
+	var done atomic.Bool
+	var thieves sync.WaitGroup
+	defer thieves.Wait()
+	defer done.Store(true)
+	for _, token := range slices.Repeat(revoked, 4) {
+		thieves.Go(func() {
+			for ; !done.Load(); time.Sleep(time.Millisecond) {
+				if _, err := as(survivor, token).Exec(tenant, "SELECT * FROM t"); err == nil {
+					t.Error("a revoked token read the database")
+					return
+				}
+			}
+		})
+	}
+	for _, name := range databases {
+		c.Eventually(name+" is rescued", func() error {
+			return survivor.Admin("POST", "/v1/databases/"+name+"/rescue",
+				map[string]string{"node": survivor.Name}, nil)
+		})
+	}
+	c.WaitReady()
+	c.Eventually("the database is whole", func() error { return survivor.Healthy(tenant) })
+}
+
+func systemDatabases(t *testing.T, n *harness.Node) []string {
+	var status struct{ Shards int }
+	admin(t, n, "GET /v1/status", nil, &status)
+	names := []string{"_root"}
+	for i := range status.Shards {
+		names = append(names, fmt.Sprint("_shard-", i))
+	}
+	return names
+}
+
+// Of five nodes all have the directory, which so outlives the two that the database loses.
+func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
+	c := harness.Start(t, harness.Options{Nodes: 5, Secure: true})
+	create(t, c, "victim")
+	var holders []*harness.Node
+	for _, r := range must(c.Nodes[0].Describe("victim")).Replicas {
+		holders = append(holders, c.Node(r.Node))
+	}
+	survivor := holders[0]
+	revoked, later := missRevocation(t, c, "victim", survivor, holders[1:])
+	c.Eventually("the root answers", func() error {
+		return survivor.Admin("GET", "/v1/migrations", nil, nil)
+	})
+	rescue(t, c, survivor, revoked, "victim")
+	for i := range revoked {
+		expectRead(t, c, revoked[i], "victim", 401)
+		expectRead(t, c, later[i], "victim", 200)
+	}
+}
+
+func TestARescueOfTheDirectoryTooRevokesAllTokens(t *testing.T) {
+	c := start(t)
+	survivor, system := c.Nodes[0], systemDatabases(t, c.Nodes[0])
+	revoked, later := missRevocation(t, c, "victim", survivor, c.Nodes[1:])
+	rescue(t, c, survivor, revoked, append(system, "victim")...)
+	for _, token := range append(revoked, later...) {
+		expectRead(t, c, token, "victim", 401)
+	}
+	expectRead(t, c, c.NewToken("--db", "victim"), "victim", 200)
+	expectRead(t, c, issue(t, survivor, "victim"), "victim", 200)
+}
