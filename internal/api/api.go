@@ -41,6 +41,8 @@ type Options struct {
 	Routes map[string]Endpoint
 	// Console serves / and /console/, to anyone.
 	Console http.Handler
+	// Hosts are the public names under which an insecure cluster answers browsers.
+	Hosts []string
 
 	// CertFile and KeyFile turn on TLS. They are read again when they change.
 	CertFile, KeyFile string
@@ -76,7 +78,7 @@ type Server struct {
 	mux      *http.ServeMux // all but /db/
 	http     *http.Server
 	tls      *tls.Config // nil without a certificate
-	origins  http.CrossOriginProtection
+	browsers *browserPolicy
 	draining atomic.Bool
 
 	mu      sync.Mutex
@@ -87,7 +89,7 @@ type Server struct {
 // New makes a Server. It fails only on a certificate that cannot be loaded.
 func New(o Options) (*Server, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	s := &Server{o: o}
+	s := &Server{o: o, browsers: newBrowserPolicy(o.Hosts)}
 	if o.CertFile != "" || o.KeyFile != "" {
 		cert, err := loadCertificate(o.CertFile, o.KeyFile, o.Logger)
 		if err != nil {
@@ -202,10 +204,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// A client that is told closes the connection itself, between two requests.
 		w.Header().Set("Connection", "close")
 	}
-	// Without tokens, any web page that an operator visits could otherwise use the cluster.
-	if !s.gate.Secure() && s.origins.Check(r) != nil {
-		fail(w, r, gate.Forbidden.Because("an insecure cluster refuses pages of other origins"))
-		return
+	if !s.gate.Secure() {
+		if p := s.browsers.check(r); p != nil {
+			fail(w, r, p)
+			return
+		}
 	}
 	if path, ok := strings.CutPrefix(r.URL.Path, "/db/"); ok {
 		s.serveDatabase(w, r, path)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -25,6 +26,7 @@ type Config struct {
 
 	SecretFile      string
 	Insecure        bool
+	AllowHosts      []string // further names of this node, for browsers, if it is insecure
 	TLSCert, TLSKey string
 
 	DeadAfter   time.Duration
@@ -105,6 +107,13 @@ func (c *Config) httpAddress(listening, peer string) string {
 		host, _, _ = net.SplitHostPort(peer)
 	}
 	return cmp.Or(c.AdvertiseHTTP, net.JoinHostPort(host, port))
+}
+
+// hosts returns the names that this node is known to go by.
+func (c *Config) hosts() []string {
+	machine, _ := os.Hostname()
+	own := []string{c.Name, machine, c.HTTP, c.AdvertiseHTTP, c.Peer, c.peerAddress()}
+	return append(own, c.AllowHosts...)
 }
 
 func checkAddress(flag, address string, dialled bool) error {

@@ -195,7 +195,7 @@ func (n *node) openServices() (err error) {
 	n.cluster.OnCreate(n.migrator.CatchUp)
 	o := api.Options{
 		Router: n.router, Cluster: n.cluster, Secret: n.secret, Ready: n.cluster.Ready,
-		Routes: n.migrator.Routes(), Console: console.Handler(),
+		Routes: n.migrator.Routes(), Console: console.Handler(), Hosts: n.hosts(),
 		CertFile: n.TLSCert, KeyFile: n.TLSKey,
 		Logger: n.Logger, Registerer: n.registry, Gatherer: n.registry,
 	}

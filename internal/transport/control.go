@@ -16,6 +16,10 @@ const (
 	headerCluster = "Flotilla-Cluster"
 )
 
+// headerPeer is on every request. No web page can send a header that starts with Sec-, so none can
+// use the peer port of an insecure cluster, under whatever name.
+const headerPeer = "Sec-Flotilla-Peer"
+
 // control is the HTTP side of the peer port. To its server it is the listener, and to its client
 // the round tripper.
 type control struct {
@@ -90,6 +94,12 @@ func (c *control) Close() error   { c.shut(); return nil }
 func (c *control) Addr() net.Addr { return c.t.listener.Addr() }
 
 func (c *control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Header.Get(headerPeer) == "" {
+		c.t.metrics.strangers.Inc()
+		http.Error(w, "this is a node's port for other nodes; clients use its --http address",
+			http.StatusForbidden)
+		return
+	}
 	node, theirs, ours := r.Header.Get(headerNode), r.Header.Get(headerCluster), c.t.clusterID()
 	if node != "" && node != c.t.name || theirs != "" && ours != "" && theirs != ours {
 		w.Header().Set(headerNode, c.t.name)
@@ -100,6 +110,8 @@ func (c *control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *control) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set(headerPeer, "1")
 	if r.URL.Port() != "" {
 		return c.pool.RoundTrip(r)
 	}
@@ -111,7 +123,6 @@ func (c *control) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return nil, &net.OpError{Op: "dial", Err: fmt.Errorf("no address for node %q", node)}
 	}
-	r = r.Clone(r.Context())
 	r.URL.Host = addr
 	r.Header.Set(headerNode, node)
 	r.Header.Set(headerCluster, c.t.clusterID())
