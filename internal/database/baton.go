@@ -9,6 +9,7 @@ import (
 	"errors"
 	"hash"
 	"slices"
+	"strings"
 )
 
 // A baton is a stream, in URL-safe base64:
@@ -16,10 +17,10 @@ import (
 //	version | varint... | (id, size, text)... | signature
 //
 // The signature also covers the group's id, so that a baton opens no other database, nor a later
-// one of the same name. Any node may append gapMark, which can only cost the holder a transaction.
+// one of the same name. Any node may append a mark, which can only cost the holder a transaction.
 const (
-	gapMark       = "~"
-	batonVersion  = 1
+	markSign      = "~" // as many times as the mark's value
+	batonVersion  = 2
 	signatureSize = 16
 )
 
@@ -35,14 +36,33 @@ var batonEncoding = base64.RawURLEncoding.Strict()
 
 var errBaton = errors.New("the baton was not issued for this database; open a new stream")
 
-// MarkGap returns the baton to go on with after a call that failed as a whole. The leader may never
-// have seen that call, and must not commit the rest of a transaction without it.
-func MarkGap(baton []byte) []byte {
-	if baton == nil || bytes.HasSuffix(baton, []byte(gapMark)) {
+// A mark says what has happened to a stream's calls since its baton was issued.
+type mark uint8
+
+const (
+	unmarked mark = iota
+	// One failed as a whole. The leader may never have seen it, and must not commit the rest of a
+	// transaction without it.
+	gap
+	// One that may have committed the transaction has an unknown outcome.
+	inDoubt
+)
+
+func cutMark(baton []byte) ([]byte, mark) {
+	bare := bytes.TrimRight(baton, markSign)
+	return bare, mark(min(len(baton)-len(bare), int(inDoubt)))
+}
+
+func addMark(baton []byte, m mark) []byte {
+	bare, had := cutMark(baton)
+	if baton == nil || had >= m {
 		return baton
 	}
-	return append(slices.Clip(baton), gapMark...)
+	return append(slices.Clip(bare), strings.Repeat(markSign, int(m))...)
 }
+
+// MarkGap returns the baton to go on with after a call that was refused as a whole.
+func MarkGap(baton []byte) []byte { return addMark(baton, gap) }
 
 type batonCodec struct {
 	key []byte
@@ -70,7 +90,7 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 	b := append(make([]byte, 0, 64+s.storedBytes), batonVersion)
 	for _, n := range [...]int64{
 		s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges, flags,
-		int64(s.step.txn), int64(s.step.number), int64(s.aborted),
+		int64(s.step.txn), int64(s.step.number), s.step.commitRow, int64(s.ended),
 	} {
 		b = binary.AppendVarint(b, n)
 	}
@@ -83,15 +103,28 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 
 // decode reads a baton into s. A nil baton opens a new stream.
 func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
+	return readBaton(s, baton, func(payload, signature []byte) bool {
+		return hmac.Equal(signature, c.sign(payload, group))
+	})
+}
+
+// peekBaton reads a baton without checking it, for decisions that concern only its holder.
+func peekBaton(baton []byte) (s stream) {
+	if readBaton(&s, baton, func(_, _ []byte) bool { return true }) != nil {
+		return stream{}
+	}
+	return s
+}
+
+func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) bool) error {
 	s.reset()
 	if baton == nil {
 		return nil
 	}
-	baton, s.gap = bytes.CutSuffix(baton, []byte(gapMark))
+	baton, s.mark = cutMark(baton)
 	b, err := batonEncoding.AppendDecode(nil, baton)
 	end := len(b) - signatureSize
-	if err != nil || end < 1 || b[0] != batonVersion ||
-		!hmac.Equal(b[end:], c.sign(b[:end], group)) {
+	if err != nil || end < 1 || b[0] != batonVersion || !signed(b[:end], b[end:]) {
 		return errBaton
 	}
 	// An insecure cluster's key is no secret, so even a signed baton may be malformed.
@@ -105,7 +138,8 @@ func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
 	flags := next()
 	s.session.NoForeignKeys = flags&noForeignKeys != 0
 	s.session.DeferForeignKeys = flags&deferForeignKeys != 0
-	s.step, s.aborted = step{txn: uint64(next()), number: uint64(next())}, abortion(next())
+	s.step = step{txn: uint64(next()), number: uint64(next()), commitRow: next()}
+	s.ended = ending(next())
 	for valid && len(b) > 0 {
 		id, size := next(), next()
 		if size < 0 || size > int64(len(b)) || s.store(int32(id), b[:size]) != nil {

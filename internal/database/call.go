@@ -8,7 +8,14 @@ const (
 	PipelineV2 Kind = iota
 	PipelineV3
 	Cursor
+	// Socket is a pipeline of requests that a client sent one by one, and that should not suffer
+	// for sharing a call. The leader runs at least the first, and fails those that are better off
+	// in the next call with CodeDeferred.
+	Socket
 )
+
+// CodeDeferred fails a request that was not run, as were none of those behind it.
+const CodeDeferred = "DEFERRED"
 
 // A Call is one Hrana request for one database.
 type Call struct {
@@ -82,7 +89,8 @@ type Reply struct {
 	Body    []byte
 	Leader  string // a node's name
 	Message string
-	// Recorded says that Body is the committed result stored under the call's key, so that no
-	// other attempt at the call can take effect any more.
+	// Recorded says that Body speaks for every attempt at the call, and that no other can take
+	// effect any more. It is the result stored under the call's key, or comes from the leader that
+	// has the call's transaction or knows how it ended.
 	Recorded bool
 }

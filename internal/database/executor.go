@@ -1,9 +1,11 @@
 package database
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -19,6 +21,8 @@ var (
 // conditions are what the place where a call runs allows it.
 type conditions struct {
 	txn       *transaction // open on the connection; the call is its next step
+	ended     ending       // of the baton's transaction, if that is not txn; by default, lost
+	keys      *keyTable    // nil on a snapshot
 	noWrites  bool         // a write ends the call with errNeedsWriter
 	canDivert bool         // a long read ends the call with errNeedsReader
 	pinned    bool         // the connection shows a snapshot
@@ -26,6 +30,13 @@ type conditions struct {
 
 // maxKeptResponse is the largest buffer that an executor keeps for the next call.
 const maxKeptResponse = 64 << 10
+
+// A Socket call starts no further request once it has run for socketTime, or has a response of
+// socketBytes. So each has nearly all of a call's limits to itself.
+const (
+	socketTime  = 100 * time.Millisecond
+	socketBytes = 64 << 10
+)
 
 // An executor gives Hrana's requests their meaning. It holds one call at a time, and buffers
 // that it reuses for the next.
@@ -46,10 +57,18 @@ type executor struct {
 	// Set by run.
 	conditions
 	conn        *sqlite.Conn
-	readOnlyTxn bool  // the open transaction began with READONLY
-	outdated    bool  // the transaction that the snapshot was kept for has ended
-	closed      bool  // the stream
-	halt        error // why the call cannot go on
+	readOnlyTxn bool          // the open transaction began with READONLY
+	outdated    bool          // the transaction that the snapshot was kept for has ended
+	closed      bool          // the stream
+	halt        error         // why the call cannot go on
+	started     time.Duration // if it has a transaction, or is of Kind Socket
+	ranSQL      bool
+	commits     uint64 // of conn, when the call began
+
+	// Also set by run, for its caller.
+	onlyRead         bool // all of it succeeded, and no run of it could have written
+	savepoints       bool // the transaction that it began has some
+	commitUnrecorded bool // it committed txn and closed its stream, so its response is final
 
 	out      hrana.Writer
 	buffer   []byte
@@ -122,6 +141,7 @@ func (x *executor) run(conn *sqlite.Conn, c conditions) ([]byte, *transaction, e
 	for i := 0; i < len(x.pipeline.Requests) && x.halt == nil; i++ {
 		x.request(&x.pipeline.Requests[i])
 	}
+	x.onlyRead = x.onlyRead && conn.Commits() == x.commits
 	txn := x.end()
 	x.running.Store(nil)
 	if err := conn.Fault(); err != nil {
@@ -146,8 +166,13 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.conn, x.conditions = conn, c
 	x.readOnlyTxn = c.txn != nil && c.txn.readOnly
 	x.outdated, x.closed, x.halt = false, false, nil
+	x.ranSQL, x.commits = false, conn.Commits()
+	x.onlyRead, x.savepoints, x.commitUnrecorded = true, false, false
 	if c.txn == nil && x.stream.step.txn != 0 {
-		x.stream.aborted = lost
+		x.stream.ended = cmp.Or(c.ended, lost)
+	}
+	if c.txn != nil || x.call.Kind == Socket {
+		x.started = x.m.now()
 	}
 	if x.stopped.Load() {
 		x.halt = sqlite.ErrInterrupted
@@ -177,10 +202,33 @@ func (x *executor) end() *transaction {
 	}
 	next := step{txn: rand.Uint64() | 1}
 	if x.txn != nil {
-		next = step{txn: x.txn.step.txn, number: x.txn.step.number + 1}
+		next = x.txn.step
+		next.number++
+	} else if !x.readOnly() {
+		if next.commitRow, x.halt = x.keys.nextRow(); x.halt != nil {
+			x.conn.Rollback()
+			return nil
+		}
 	}
 	x.stream.step = next
 	return &transaction{step: next, readOnly: x.readOnly(), idleFrom: x.m.now()}
+}
+
+// endTransaction follows the statement that ended the transaction which the call came to continue.
+func (x *executor) endTransaction(err error) {
+	s := x.txn.step
+	x.txn, x.outdated = nil, x.pinned
+	switch {
+	case err != nil || x.halt != nil || x.conn.Commits() == x.commits:
+	case x.pipeline.Closes():
+		x.commitUnrecorded = true
+	default: // now, since the call may go on to leave another transaction open
+		session := x.conn.Leave()
+		x.halt = x.keys.recordCommit(s, nil, nil)
+		x.conn.Enter(session)
+		x.conn.StartClock(max(1, x.m.options.MaxCallTime-(x.m.now()-x.started)))
+		x.setAccess()
+	}
 }
 
 // readOnly reports whether the caller has no right to write at this point.
@@ -197,14 +245,35 @@ func (x *executor) setAccess() {
 	}
 }
 
-// autocommit is false for an aborted transaction, so that clients know to roll it back.
+// autocommit is false for a transaction that has ended unasked, so that clients know to end it too.
 func (x *executor) autocommit() bool {
-	return x.conn.Autocommit() && x.stream.aborted == notAborted
+	return x.conn.Autocommit() && x.stream.ended == notEnded
+}
+
+// defers reports whether a request is left for the next call.
+func (x *executor) defers(r *hrana.Request) bool {
+	switch r.Type {
+	case hrana.Execute, hrana.Batch, hrana.Sequence, hrana.Describe:
+		if x.ranSQL {
+			return x.outdated || x.out.Len() > socketBytes || x.m.now()-x.started > socketTime
+		}
+		x.ranSQL = true
+	}
+	return false
+}
+
+func (x *executor) fail(err error) {
+	x.onlyRead = false
+	x.out.Fail(describeError(err))
 }
 
 func (x *executor) request(r *hrana.Request) {
-	if x.closed {
-		x.out.Fail(describeError(errStreamClosed))
+	switch {
+	case x.closed:
+		x.fail(errStreamClosed)
+		return
+	case x.call.Kind == Socket && x.defers(r):
+		x.fail(errDeferred)
 		return
 	}
 	var err error
@@ -235,7 +304,7 @@ func (x *executor) request(r *hrana.Request) {
 		x.closed = true
 	}
 	if err != nil {
-		x.out.Fail(describeError(err))
+		x.fail(err)
 	} else {
 		x.out.OK(r.Type)
 	}
@@ -250,6 +319,10 @@ func (x *executor) batch(steps []hrana.Step) {
 		} else {
 			outcomes = append(outcomes, hrana.Skipped)
 			x.out.SkipStmt()
+			if x.onlyRead { // another run might not skip it
+				sql, _ := x.stream.text(&steps[i].Stmt)
+				x.onlyRead = sqlite.VerbOf(sql) == sqlite.Rollback
+			}
 		}
 	}
 	x.outcomes = outcomes
@@ -258,6 +331,7 @@ func (x *executor) batch(steps []hrana.Step) {
 
 func (x *executor) step(stmt *hrana.Stmt) hrana.Outcome {
 	if err := x.statement(stmt); err != nil {
+		x.onlyRead = false
 		x.out.FailStmt(describeError(err))
 		return hrana.Failed
 	}

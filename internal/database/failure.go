@@ -1,6 +1,7 @@
 package database
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -17,9 +18,13 @@ var (
 		Message: "this call ended a read-only transaction; send what follows it in the next"}
 
 	errTransactionLost = &sqlite.Error{Code: hrana.CodeNotApplied,
-		Message: "the stream's transaction is no longer open: it sat idle for too long, its " +
-			"leader changed, one of its calls failed, or this baton was used before. Send " +
-			"ROLLBACK or close the stream, and start over"}
+		Message: "the stream's transaction has ended and changed nothing: it sat idle for too " +
+			"long, its leader changed, one of its calls failed, or this baton was used before. " +
+			"Send ROLLBACK or close the stream, and start over"}
+	errCommitted = &sqlite.Error{Code: "TRANSACTION_COMMITTED",
+		Message: "this statement was not run, because an earlier call has committed the stream's " +
+			"transaction. Do not start it over; send COMMIT or close the stream"}
+	errDeferred          = &sqlite.Error{Code: CodeDeferred, Message: "send this request in the next call"}
 	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
 		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream"}
 
@@ -33,6 +38,12 @@ var (
 
 // maxMessage bounds an error message, which can quote any amount of SQL.
 const maxMessage = 512
+
+// statementError returns err if it is the SQL's own doing, and not the node's.
+func statementError(err error) (*sqlite.Error, bool) {
+	e, ok := err.(*sqlite.Error)
+	return e, ok && e != sqlite.ErrInterrupted
+}
 
 func describeError(err error) (code, message string) {
 	code, message = "SQLITE_IOERR", err.Error()
@@ -57,6 +68,9 @@ var pipelines = sync.Pool{New: func() any { return new(hrana.Pipeline) }}
 
 // Failure returns the response that fails every request of c. It needs no state, and so works on
 // any node. The caller gets its baton back, marked, unless the call closed the stream.
+//
+// Without state it cannot tell whether an earlier attempt has committed the call's transaction. So
+// where NOT_APPLIED would be taken for the transaction's outcome, it says OUTCOME_UNKNOWN.
 func Failure(c Call, code, message string) []byte {
 	p := pipelines.Get().(*hrana.Pipeline)
 	defer pipelines.Put(p)
@@ -64,7 +78,13 @@ func Failure(c Call, code, message string) []byte {
 	if decode(p, &c) != nil {
 		p = &hrana.Pipeline{Requests: []hrana.Request{{Type: hrana.Execute}}}
 	}
-	closes := p.Baton == nil || p.Closes()
+	closes, m := p.Baton == nil || p.Closes(), gap
+	if s := peekBaton(p.Baton); s.asksOutcome(p) {
+		if m = inDoubt; code == hrana.CodeNotApplied {
+			code, message = hrana.CodeOutcomeUnknown,
+				"cannot tell now whether the transaction has committed; ask again: "+message
+		}
+	}
 	var out hrana.Writer
 	out.Reset(make([]byte, 0, 1024), c.Kind == Cursor)
 	for i := range p.Requests {
@@ -80,5 +100,39 @@ func Failure(c Call, code, message string) []byte {
 	if closes {
 		return out.Finish(nil)
 	}
-	return out.Finish(MarkGap(p.Baton))
+	return out.Finish(addMark(p.Baton, m))
+}
+
+// asksOutcome reports whether the answer to a call tells the client how a transaction has ended
+// that may have committed.
+func (s *stream) asksOutcome(p *hrana.Pipeline) bool {
+	if s.step.commitRow == 0 {
+		return s.ended == committed
+	}
+	for verb := range s.verbs(p) {
+		if verb == sqlite.Commit || verb == sqlite.Rollback || verb == sqlite.MayEnd {
+			return true
+		}
+	}
+	return s.mark == inDoubt
+}
+
+// maxLoneCommit keeps OnlyCommits quick. It leaves room for a baton with some stored SQL.
+const maxLoneCommit = 64 << 10
+
+// OnlyCommits reports whether the call's one statement is the COMMIT of an interactive transaction
+// that may have written. Like a call with a key, it can be repeated.
+func (c *Call) OnlyCommits() bool {
+	if len(c.Body) > maxLoneCommit || !hasBaton(c.Body) {
+		return false
+	}
+	p := pipelines.Get().(*hrana.Pipeline)
+	defer pipelines.Put(p)
+	defer p.Release()
+	if decode(p, c) != nil {
+		return false
+	}
+	s := peekBaton(p.Baton)
+	return s.step.commitRow != 0 &&
+		slices.Equal(slices.Collect(s.verbs(p)), []sqlite.Verb{sqlite.Commit})
 }

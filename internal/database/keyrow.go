@@ -10,6 +10,10 @@ import "encoding/binary"
 // ids is not a key but a summary: the hashes of the rows before it, which it outlives. A span
 // without one, as the newest is, is read row by row.
 //
+// The commit of an interactive transaction is such a row too, with a hash of zero. It needs no
+// index: nobody else writes while the transaction is open, so its baton can say from the start which
+// row it will get. That row then holds its id, or proves that it never committed, or has expired.
+//
 // "at" is milliseconds on the table's own clock, which only ever advances by time that some
 // process measured with a monotonic clock. It may run slow, which lengthens a key's life.
 const (
@@ -35,11 +39,11 @@ const (
 
 // A keyRecord is the rest of a row.
 type keyRecord struct {
-	check    uint64 // the high half of the key's hash
+	check    uint64 // the high half of the key's hash, or the transaction's id
 	body     uint64 // the hash of the call
 	boot     uint32 // which Manager wrote the row,
 	uptime   uint64 // and its clock then
-	response []byte // abbreviated
+	response []byte // abbreviated; empty for a commit whose stream went on
 }
 
 const (

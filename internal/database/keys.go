@@ -7,71 +7,114 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// A keyTable is a tenure's view of the table. It lives as long as the connection.
+// A keyTable is the leader's view of the table that keyrow.go describes. It lives as long as the
+// connection, and reads the table only once it is asked something.
 type keyTable struct {
+	m       *Manager
+	head    *pages.Head
+	conn    *sqlite.Conn
+	maxSize int64        // of the database, as conn has it
+	spare   *sqlite.Conn // see query
+
+	opened   bool // the next three are known
 	exists   bool
-	index    map[uint64]int64 // the low half of a key's hash, to its row
 	last     int64            // the newest row
 	offset   int64            // the table's clock less the Manager's
-	expireAt int64            // no key is worth deleting before then
+	index    map[uint64]int64 // the low half of a key's hash, to its row; nil until needed
+	expireAt int64            // no row is worth deleting before then
 }
 
-// keySlack is how far keys may take a database beyond its size limit.
-const keySlack = 256 << 10
+// A full database must still take the calls that make room in it, so their rows may go keySlack
+// beyond its size limit. Those of calls that changed nothing must not use all of that up.
+const (
+	keySlack  = 256 << 10
+	idleSlack = keySlack / 2
+)
 
-var errKeyRecord = &sqlite.Error{Code: "SQLITE_CORRUPT",
-	Message: "the record of this idempotency key cannot be read"}
+var errKeyRecord = &sqlite.Error{Code: "SQLITE_CORRUPT", Message: "its record is damaged"}
 
-// query runs Flotilla's own SQL on the tenant's connection.
-func (t *tenant) query(sql string, row func(*sqlite.Stmt), args ...sqlite.Value) error {
-	t.conn.SetAccess(sqlite.System)
-	t.conn.StartClock(0)
-	err := t.conn.Query(sql, args, row)
-	if fault := t.conn.Fault(); fault != nil {
+// query runs Flotilla's own SQL. While the connection is in a tenant's transaction it can only
+// read, and does so on a spare: the transaction may have used up the connection's memory, and an
+// error could roll it back.
+func (k *keyTable) query(sql string, row func(*sqlite.Stmt), args ...sqlite.Value) (err error) {
+	conn := k.conn
+	if !conn.Autocommit() {
+		if k.spare == nil {
+			readOnly := struct{ sqlite.Source }{k.head}
+			if k.spare, err = sqlite.Open(readOnly, k.m.options.forWriter()); err != nil {
+				return err
+			}
+		}
+		conn = k.spare
+	}
+	conn.SetAccess(sqlite.System)
+	conn.StartClock(0)
+	err = conn.Query(sql, args, row)
+	if fault := conn.Fault(); fault != nil {
 		return fault
 	}
 	return err
 }
 
-func (t *tenant) loadKeys() error {
-	if err := t.connect(); err != nil || t.keys != nil {
+// closeSpare must come before the head next changes.
+func (k *keyTable) closeSpare() {
+	if k.spare != nil {
+		k.spare.Close()
+		k.spare = nil
+	}
+}
+
+func (k *keyTable) open() error {
+	if k.opened {
+		return nil
+	}
+	err := k.query(findKeys, func(*sqlite.Stmt) { k.exists = true })
+	if err == nil && k.exists {
+		// The clock goes on from the last row. The time since counts only if this process timed it.
+		err = k.query(lastKey, func(row *sqlite.Stmt) {
+			since := k.m.now().Milliseconds()
+			if r, ok := parseKeyRecord(row.Column(1).Bytes); ok && r.boot == k.m.boot {
+				since = int64(r.uptime)
+			}
+			k.offset, k.last = row.Column(0).Int-since, row.Column(2).Int
+		})
+	}
+	k.opened = err == nil
+	return err
+}
+
+func (k *keyTable) loadIndex() error {
+	err := k.open()
+	if err != nil || k.index != nil {
 		return err
 	}
-	k := &keyTable{index: map[uint64]int64{}}
-	t.keys = k
-	if err := t.query(findKeys, func(*sqlite.Stmt) { k.exists = true }); err != nil || !k.exists {
-		return err
-	}
-	// The clock goes on from the last row. The time since counts only if this process timed it.
-	err := t.query(lastKey, func(row *sqlite.Stmt) {
-		since := t.m.now().Milliseconds()
-		if r, ok := parseKeyRecord(row.Column(1).Bytes); ok && r.boot == t.m.boot {
-			since = int64(r.uptime)
-		}
-		k.offset, k.last = row.Column(0).Int-since, row.Column(2).Int
-	})
+	index := map[uint64]int64{}
 	for id := int64(0); err == nil && id < k.last; id |= spanMask {
 		after := id
 		id = k.last
-		err = t.query(nextKey, func(row *sqlite.Stmt) { id = row.Column(0).Int }, sqlite.Int(after))
+		err = k.query(nextKey, func(row *sqlite.Stmt) { id = row.Column(0).Int }, sqlite.Int(after))
 		if after == 0 {
-			expected := min(k.last-id, t.head.Size()/minKeyRow, maxImportedKeys)
-			k.index = make(map[uint64]int64, expected)
+			expected := min(k.last-id, k.head.Size()/minKeyRow, maxImportedKeys)
+			index = make(map[uint64]int64, expected)
 		}
 		if err == nil {
-			err = t.indexSpan(id)
+			err = k.indexSpan(index, id)
 		}
+	}
+	if err == nil {
+		k.index = index
 	}
 	return err
 }
 
 // indexSpan adds the keys from a row to the end of its span to the index.
-func (t *tenant) indexSpan(first int64) error {
-	index, end, summarised := t.keys.index, first|spanMask, false
-	err := t.query(selectKey, func(row *sqlite.Stmt) {
+func (k *keyTable) indexSpan(index map[uint64]int64, first int64) error {
+	end, summarised := first|spanMask, false
+	err := k.query(selectKey, func(row *sqlite.Stmt) {
 		var hashes []byte
 		hashes, summarised = parseSummary(row.Column(0).Bytes)
 		for id := end - int64(len(hashes)/8); id < end; id, hashes = id+1, hashes[8:] {
@@ -83,102 +126,155 @@ func (t *tenant) indexSpan(first int64) error {
 	if err != nil || summarised {
 		return err
 	}
-	return t.query(scanKeys, func(row *sqlite.Stmt) {
+	return k.query(scanKeys, func(row *sqlite.Stmt) {
 		index[uint64(row.Column(1).Int)] = row.Column(0).Int
 	}, sqlite.Int(first), sqlite.Int(end))
 }
 
-// replay reports whether it has dealt with a call, because its key is known or cannot be read.
-func (t *tenant) replay(j *job) bool {
-	t.head.Mark()
-	response, err := t.recall(j)
-	switch {
-	case err != nil:
-		t.fail(j, err)
-	case response != nil:
-		t.m.metrics.replays.Inc()
-		t.hold(j, response)
-	}
-	return err != nil || response != nil
-}
+// A match is how a row compares with a call.
+type match uint8
 
-// recall returns the answer to a call whose key is known, and nil for any other.
-func (t *tenant) recall(j *job) (response []byte, err error) {
-	if err := t.loadKeys(); err != nil {
-		return nil, err
-	}
-	hash := xxh3.HashString128(j.Key)
-	id, known := t.keys.index[hash.Lo]
-	if !known {
-		return nil, nil
-	}
-	readable := false
-	err = t.query(selectKey, func(row *sqlite.Stmt) {
+const (
+	noRow     match = iota
+	otherID         // it is another key's or transaction's
+	otherBody       // or else has no result
+	sameBody
+)
+
+// compare reads a row. If that is the call's own, it returns the result in it.
+func (k *keyTable) compare(id int64, check uint64, body []byte) (m match, result []byte, _ error) {
+	readable := true
+	err := k.query(selectKey, func(row *sqlite.Stmt) {
 		var r keyRecord
 		switch r, readable = parseKeyRecord(row.Column(0).Bytes); {
-		case !readable || r.check != hash.Hi:
-		case r.body != xxh3.Hash(j.Body):
-			response = Failure(j.Call, "IDEMPOTENCY_MISMATCH",
-				"the key was used with a different request; use a new key for each")
+		case !readable || r.check != check:
+			m = otherID
+		case len(r.response) == 0 || r.body != xxh3.Hash(body):
+			m = otherBody
 		default:
-			response, readable = expand(r.response, 2*t.m.options.MaxResultSize)
-			j.recorded = readable
+			m = sameBody
+			result, readable = expand(r.response, 2*k.m.options.MaxResultSize)
 		}
 	}, sqlite.Int(id))
 	if err == nil && !readable {
 		err = errKeyRecord
 	}
-	return response, err
+	return m, result, err
 }
 
-// remember records the key of a call that has committed. replay has looked for it in this turn.
-func (t *tenant) remember(x *executor, j *job, response []byte) error {
-	k, uptime := t.keys, t.m.now().Milliseconds()
-	hash := xxh3.HashString128(j.Key)
-	r := keyRecord{check: hash.Hi, body: xxh3.Hash(j.Body), boot: t.m.boot, uptime: uint64(uptime)}
-	record, now := abbreviate(r.appendHeader(x.buffer[:0]), response), uptime+k.offset
+// findKey compares a call with the one that is recorded under its key.
+func (k *keyTable) findKey(c *Call) (match, []byte, error) {
+	defer k.closeSpare()
+	if err := k.loadIndex(); err != nil {
+		return noRow, nil, err
+	}
+	hash := xxh3.HashString128(c.Key)
+	id, known := k.index[hash.Lo]
+	if !known {
+		return noRow, nil, nil
+	}
+	m, result, err := k.compare(id, hash.Hi, c.Body)
+	if err == nil && m == noRow {
+		err = errKeyRecord
+	}
+	return m, result, err
+}
 
-	err := t.appendKey(hash.Lo, now, record)
-	// A full database must still take the keyed calls that make room in it. So keys may go a
-	// little beyond the limit, once those that have had their time are gone.
+var errExpired = &sqlite.Error{Code: "SQLITE_NOTFOUND", Message: "it ended too long ago"}
+
+// findCommit says how a transaction ended that is no longer open. If body is the very call that
+// committed it and closed its stream, it returns that call's result too.
+func (k *keyTable) findCommit(s step, body []byte) (ending, []byte, error) {
+	defer k.closeSpare()
+	if err := k.open(); err != nil || s.commitRow > k.last {
+		return lost, nil, err
+	}
+	m, result, err := k.compare(s.commitRow, s.txn, body)
+	switch {
+	case err != nil || m == otherID:
+		return lost, nil, err
+	case m == noRow:
+		return lost, nil, errExpired
+	}
+	return committed, result, nil
+}
+
+// nextRow returns the id that the next key or commit will get.
+func (k *keyTable) nextRow() (int64, error) {
+	defer k.closeSpare()
+	err := k.open()
+	if (k.last+1)&spanMask == spanMask {
+		return k.last + 2, err
+	}
+	return k.last + 1, err
+}
+
+// recordKey records the result of a call, whose key findKey has missed in this turn.
+func (k *keyTable) recordKey(c *Call, result, scratch []byte, slack int64) error {
+	hash := xxh3.HashString128(c.Key)
+	r := keyRecord{check: hash.Hi, body: xxh3.Hash(c.Body)}
+	err := k.record(hash.Lo, r, result, scratch, slack)
+	if err == nil && k.index != nil {
+		k.index[hash.Lo] = k.last
+	}
+	return err
+}
+
+// recordCommit records that a transaction has committed. The call and its result may be nil.
+func (k *keyTable) recordCommit(s step, body, result []byte) error {
+	err := k.record(0, keyRecord{check: s.txn, body: xxh3.Hash(body)}, result, nil, keySlack)
+	if err == nil && k.last != s.commitRow {
+		return &sqlite.Error{Code: "SQLITE_INTERNAL", Message: "the commit's row was taken"}
+	}
+	return err
+}
+
+func (k *keyTable) record(hash uint64, r keyRecord, result, scratch []byte, slack int64) error {
+	if err := k.open(); err != nil {
+		return err
+	}
+	uptime := k.m.now().Milliseconds()
+	r.boot, r.uptime = k.m.boot, uint64(uptime)
+	record, now := abbreviate(r.appendHeader(scratch[:0]), result), uptime+k.offset
+
+	err := k.appendRecord(hash, now, record)
 	if e, ok := err.(*sqlite.Error); ok && e.Code == sqlite.CodeFull {
-		err = t.limitSize(min(t.maxSize, math.MaxInt64-keySlack) + keySlack)
+		err = k.conn.LimitSize(min(k.maxSize, math.MaxInt64-slack) + slack)
 		if err == nil && k.exists {
-			err = t.expireKeys(now)
+			err = k.expire(now)
 		}
 		if err == nil {
-			err = t.appendKey(hash.Lo, now, record)
+			err = k.appendRecord(hash, now, record)
+		}
+		if err == nil {
+			err = k.conn.LimitSize(k.maxSize)
 		}
 	}
 	if err != nil || now < k.expireAt {
 		return err
 	}
-	return t.expireKeys(now)
+	return k.expire(now)
 }
 
-func (t *tenant) appendKey(hash uint64, now int64, record []byte) error {
-	if !t.keys.exists {
-		if err := t.query(createKeys, nil); err != nil {
+func (k *keyTable) appendRecord(hash uint64, now int64, record []byte) error {
+	if !k.exists {
+		if err := k.query(createKeys, nil); err != nil {
 			return err
 		}
-		t.keys.exists = true
+		k.exists = true
 	}
-	if (t.keys.last+1)&spanMask == spanMask {
-		if err := t.appendSummary(now); err != nil {
+	if (k.last+1)&spanMask == spanMask {
+		if err := k.appendSummary(now); err != nil {
 			return err
 		}
 	}
-	err := t.appendRow(hash, now, record)
-	if err == nil {
-		t.keys.index[hash] = t.keys.last
-	}
-	return err
+	return k.appendRow(hash, now, record)
 }
 
 // appendSummary ends a span.
-func (t *tenant) appendSummary(now int64) error {
-	last, summary := t.keys.last, []byte{summaryVersion}
-	err := t.query(scanKeys, func(row *sqlite.Stmt) {
+func (k *keyTable) appendSummary(now int64) error {
+	last, summary := k.last, []byte{summaryVersion}
+	err := k.query(scanKeys, func(row *sqlite.Stmt) {
 		rowsLeft := int(last + 1 - row.Column(0).Int)
 		if len(summary) == 1 {
 			summary = append(summary, make([]byte, 8*rowsLeft)...)
@@ -188,27 +284,27 @@ func (t *tenant) appendSummary(now int64) error {
 	if err != nil {
 		return err
 	}
-	return t.appendRow(0, now, summary)
+	return k.appendRow(0, now, summary)
 }
 
-func (t *tenant) appendRow(hash uint64, now int64, record []byte) error {
-	err := t.query(insertKey, nil, sqlite.Int(t.keys.last+1), sqlite.Int(int64(hash)),
+func (k *keyTable) appendRow(hash uint64, now int64, record []byte) error {
+	err := k.query(insertKey, nil, sqlite.Int(k.last+1), sqlite.Int(int64(hash)),
 		sqlite.Int(now), sqlite.Value{Type: sqlite.Blob, Bytes: record})
 	if err == nil {
-		t.keys.last++
+		k.last++
 	}
 	return err
 }
 
-// expireKeys deletes the oldest keys that have had their time. It runs only together with an
+// expire deletes the oldest rows that have had their time. It runs only together with an
 // insert, so there is always a newest row to carry the clock.
-func (t *tenant) expireKeys(now int64) error {
-	k, o := t.keys, &t.m.options
+func (k *keyTable) expire(now int64) error {
+	o := &k.m.options
 	// A key's life is counted from its reply, which follows its row.
 	lifetime := (o.KeyLifetime + min(o.KeyLifetime/8, 10*time.Second)).Milliseconds() + 1
 	var last int64
 	expired, alive := false, false
-	err := t.query(oldestKeys, func(row *sqlite.Stmt) {
+	err := k.query(oldestKeys, func(row *sqlite.Stmt) {
 		id, hash, at := row.Column(0).Int, uint64(row.Column(1).Int), row.Column(2).Int
 		switch {
 		case alive:
@@ -224,5 +320,5 @@ func (t *tenant) expireKeys(now int64) error {
 	if err != nil || !expired {
 		return err
 	}
-	return t.query(deleteKeys, nil, sqlite.Int(last))
+	return k.query(deleteKeys, nil, sqlite.Int(last))
 }

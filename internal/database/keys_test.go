@@ -41,15 +41,16 @@ func TestARepeatReturnsTheFirstResult(t *testing.T) {
 	h.expect("2", "SELECT count(*) FROM t")
 }
 
-func TestOnlyACommitRecordsAKey(t *testing.T) {
-	h := withTable(t, Options{})
-	k := h.keyed("k")
-	k.expect("1 ok", all, closeStream)
-	k.expect("SQLITE_CONSTRAINT ok", "INSERT INTO t VALUES (1)", closeStream)
-	k.expect("ok ok ok", "BEGIN", "DELETE FROM t", closeStream)
-	k.expect("bad_request", "DELETE FROM t")
-	k.expect("ok ok", "DELETE FROM t", closeStream)
-	h.expect("1", "SELECT count(*) FROM libsql_flotilla_keys")
+// age lets time pass, and moves to a new tenure.
+func (h *fakeHost) age(elapsed time.Duration) {
+	h.depose(nil, false)
+	h.await("the tenant is gone", func() bool {
+		if len(h.m.tenants) > 0 || h.m.sweeping {
+			return false
+		}
+		h.m.born = h.m.born.Add(-elapsed)
+		return true
+	})
 }
 
 func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
@@ -58,16 +59,9 @@ func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
 	// post lets time pass, moves to a new tenure, and posts.
 	post := func(elapsed time.Duration, restart bool, keysLeft string) {
 		t.Helper()
-		h.depose(nil, false)
-		h.await("the tenant is gone", func() bool {
-			if len(h.m.tenants) > 0 || h.m.sweeping {
-				return false
-			}
-			if h.m.born = h.m.born.Add(-elapsed); restart {
-				h.m.boot++
-			}
-			return true
-		})
+		if h.age(elapsed); restart {
+			h.m.boot++
+		}
 		n++
 		h.keyed(fmt.Sprint(n)).expect("ok ok", "UPDATE t SET a = a + 1", closeStream)
 		h.expect(keysLeft, "SELECT count(*) FROM libsql_flotilla_keys")
@@ -90,20 +84,10 @@ func TestANewLeaderFindsKeysInEveryKindOfSpan(t *testing.T) {
 			<-h.keyed(fmt.Sprint(i)).send(insertRandom, closeStream)
 		}
 	}
-	age := func() {
-		h.depose(nil, false)
-		h.await("the tenant is gone", func() bool {
-			if len(h.m.tenants) > 0 || h.m.sweeping {
-				return false
-			}
-			h.m.born = h.m.born.Add(-40 * time.Minute)
-			return true
-		})
-	}
 	post(0, 100)
-	age()
+	h.age(40 * time.Minute)
 	post(100, keys)
-	age()
+	h.age(40 * time.Minute)
 	post(0, keys)
 	h.expect(fmt.Sprint(keys), "SELECT count(*) FROM t")
 	h.expect("2", "SELECT count(*) FROM libsql_flotilla_keys WHERE hash = 0")

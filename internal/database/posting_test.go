@@ -146,3 +146,19 @@ func TestThePostingOfTheBenchmarkCommits(t *testing.T) {
 	<-h.submit(posting(rand.New(rand.NewPCG(1, 2)), 1))
 	h.expect("202", "SELECT count(*) FROM lines")
 }
+
+// BenchmarkInteractive is the leader's share of a transaction in three calls.
+func BenchmarkInteractive(b *testing.B) {
+	h := newFake(b, Options{IdleTimeout: time.Hour})
+	h.install(1, foreignFile(b, ledger))
+	h.set(func() { h.deltaBytes = 0 })
+	start := machine.CPUTime()
+	for b.Loop() {
+		c := h.client()
+		c.expect("ok", "BEGIN")
+		c.expect("ok", "INSERT INTO lines(entry_id, account_id, amount) VALUES (1, 2, 3)")
+		c.expect("ok ok", "COMMIT", closeStream)
+	}
+	b.ReportMetric((machine.CPUTime()-start).Seconds()*1e6/float64(b.N), "cpu-µs/op")
+	h.set(func() { b.ReportMetric(float64(h.deltaBytes)/float64(b.N), "delta-B/op") })
+}

@@ -25,16 +25,23 @@ type reader struct {
 	txn      *transaction
 }
 
-// divert gives a call a reader, which starts when the turn has committed.
-func (t *tenant) divert(j *job) {
+// newReader returns nil if the database has had its share. The turn's commit gives it its snapshot.
+func (t *tenant) newReader() *reader {
 	if t.readers.Load() >= maxOpenReaders-t.m.readers.Load() {
-		t.answer(j, notApplied("too many long reads and read-only transactions are open; retry"))
-		return
+		return nil
 	}
 	t.readers.Add(1)
 	t.m.readers.Add(1)
-	j.reader = &reader{t: t}
-	t.held = append(t.held, j)
+	return &reader{t: t}
+}
+
+// divert gives a call a reader, which starts when the turn has committed.
+func (t *tenant) divert(j *job) {
+	if j.reader = t.newReader(); j.reader == nil {
+		t.answer(j, notApplied("too many long reads and read-only transactions are open; retry"))
+		return
+	}
+	t.hold(j, nil)
 }
 
 func (r *reader) close() {
@@ -78,10 +85,16 @@ func (r *reader) serve(x *executor, j *job) {
 	if err != nil || r.txn == nil || !t.park(r) {
 		r.close()
 	}
-	sqlErr, isSQL := err.(*sqlite.Error)
+	onlyRead := err == nil && x.onlyRead
+	if e, ok := statementError(err); ok {
+		response, err = j.failure(e), nil
+	}
+	if err == nil && j.recordsKey() && !onlyRead {
+		j.unrecorded, err = response, errNeedsWriter
+	}
 	switch {
 	case err == nil:
-		t.answer(j, Reply{Status: OK, Body: response})
+		t.answer(j, Reply{Status: OK, Body: response, Recorded: j.recorded})
 	case err == errNeedsWriter:
 		j.needsWriter, j.arrived = true, t.m.now()
 		if !t.notify(func() { t.inbox = append(t.inbox, j) }) {
@@ -93,8 +106,6 @@ func (r *reader) serve(x *executor, j *job) {
 		t.answer(j, notApplied(noTempSpace))
 	case errors.Is(err, pages.ErrTooOld):
 		t.answer(j, notApplied("the database changed too much during the read; retry"))
-	case isSQL && sqlErr != sqlite.ErrInterrupted:
-		t.answer(j, Reply{Status: OK, Body: Failure(j.Call, sqlErr.Code, sqlErr.Message)})
 	default:
 		t.answer(j, Reply{Status: NotLeader})
 	}
@@ -129,6 +140,9 @@ func (r *reader) run(x *executor, j *job) (response []byte, err error) {
 	if r.conn == nil {
 		r.conn, err = sqlite.Open(r.snapshot,
 			sqlite.Options{MemoryLimit: o.MaxMemory / 4, CacheSize: 2 << 20, TempDir: o.TempDir})
+		if err == nil && r.txn != nil { // it began on the tenant's connection
+			err = r.conn.Query("BEGIN", nil, nil)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -136,7 +150,8 @@ func (r *reader) run(x *executor, j *job) (response []byte, err error) {
 	if err := x.load(j); err != nil {
 		return nil, err
 	}
-	response, r.txn, err = x.run(r.conn, conditions{txn: r.txn, noWrites: true, pinned: true})
+	response, r.txn, err = x.run(r.conn,
+		conditions{txn: r.txn, ended: j.ended, noWrites: true, pinned: true})
 	return response, err
 }
 

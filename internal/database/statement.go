@@ -15,7 +15,7 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 	switch {
 	case err != nil:
 		return err
-	case x.stream.aborted != notAborted:
+	case x.stream.ended != notEnded:
 		if err = x.stream.recover(sqlite.VerbOf(sql)); err == nil {
 			x.out.BeginStmt(nil)
 			x.out.EndStmt(0, x.conn.LastInsertRowID())
@@ -51,7 +51,7 @@ func (x *executor) mayAnswer() error {
 func (x *executor) sequence(stmt *hrana.Stmt) error {
 	sql, err := x.stream.text(stmt)
 	for script := sqlite.NewScript(sql); err == nil && script.More(); {
-		if x.stream.aborted != notAborted {
+		if x.stream.ended != notEnded {
 			if err := x.stream.recover(script.Verb()); err != nil {
 				return err
 			}
@@ -74,6 +74,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 
 // noteWrite keeps a call that has begun to write where it is, however long it takes.
 func (x *executor) noteWrite(s *sqlite.Stmt) {
+	x.onlyRead = x.onlyRead && s.ReadOnly()
 	if x.canDivert && !s.ReadOnly() && !x.readOnly() {
 		x.canDivert = false
 		x.conn.SetImpatient(false)
@@ -97,11 +98,12 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 	}
 	ended := wasInTxn && x.conn.Autocommit()
 	if ended && err != nil {
-		x.stream.aborted = failed
+		x.stream.ended = failed
 	}
-	if ended && x.pinned && x.txn != nil {
-		x.outdated = true
+	if ended && x.txn != nil {
+		x.endTransaction(err)
 	}
+	x.savepoints = verb == sqlite.Savepoint || x.savepoints && !ended
 	if began := verb == sqlite.BeginReadOnly && err == nil; began || ended && x.readOnlyTxn {
 		x.readOnlyTxn = began
 		x.setAccess()

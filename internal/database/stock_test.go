@@ -86,6 +86,7 @@ type twin struct {
 	*client
 	conn    *stock.SQLiteConn
 	aborted bool // an error has ended its transaction, and it has not yet sent ROLLBACK
+	failed  bool // one of its statements has
 }
 
 func compareWithStock(t *testing.T, seed uint64) {
@@ -111,7 +112,11 @@ func compareWithStock(t *testing.T, seed uint64) {
 		if writer == nil && rng.IntN(30) == 0 {
 			h.depose(multiraft.ErrNotApplied, false)
 		}
-		got, want := w.ask(call), w.askStock(call)
+		want := w.askStock(call)
+		if w.failed && !mayWrite {
+			w.call.Key = "" // or its error would wait for the writer, to be recorded
+		}
+		got := w.ask(call)
 		history = append(history, fmt.Sprintf("%d%s %q: %s", i, w.call.Key, call, got))
 		if got != want {
 			recent := strings.Join(history[max(0, n-30):], "\n")
@@ -189,7 +194,7 @@ func (w *twin) askStock(call []string) string {
 			inTxn := !w.conn.AutoCommit()
 			var err error
 			if answer, err = w.query(sql); err != nil {
-				answer, w.aborted = err.Error(), inTxn && w.conn.AutoCommit()
+				answer, w.aborted, w.failed = err.Error(), inTxn && w.conn.AutoCommit(), true
 			}
 		}
 		answers = append(answers, answer)

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -14,28 +15,30 @@ const (
 )
 
 // A step names the one call that may continue a transaction. A baton with any other step, such as
-// one that was used before, finds its transaction lost.
+// one that was used before, finds its transaction over.
 type step struct {
-	txn    uint64 // random; zero outside a transaction
-	number uint64
+	txn       uint64 // random; zero outside a transaction
+	number    uint64
+	commitRow int64 // of the key table, where its commit goes; zero if it cannot write
 }
 
-// An abortion is why the server ended a transaction that the client believes open. Until the
-// client acknowledges it, the statements meant for that transaction must not commit one by one.
-type abortion uint8
+// An ending is what became of a transaction that the client believes open. Until the client
+// acknowledges it, the statements meant for that transaction must not commit one by one.
+type ending uint8
 
 const (
-	notAborted abortion = iota
-	lost                // with its connection
-	failed              // SQLite rolled it back after an error
+	notEnded  ending = iota
+	lost             // with its connection
+	failed           // SQLite rolled it back after an error
+	committed        // by a call whose answer did not arrive
 )
 
 // A stream is all the state of a Hrana stream, but for its open transaction.
 type stream struct {
 	session     sqlite.Session
 	step        step
-	gap         bool // a call since step has failed as a whole
-	aborted     abortion
+	mark        mark
+	ended       ending
 	stored      []storedSQL // the texts point into the call
 	storedBytes int
 }
@@ -50,13 +53,18 @@ func (s *stream) reset() {
 	*s = stream{stored: s.stored[:0]}
 }
 
-// recover is what a statement does in an aborted transaction.
+// recover is what a statement does in a transaction that has ended.
 func (s *stream) recover(verb sqlite.Verb) error {
+	was := s.ended
+	if verb == sqlite.Rollback || verb == sqlite.Commit && was == committed {
+		s.ended = notEnded
+	}
 	switch {
-	case verb == sqlite.Rollback:
-		s.aborted = notAborted
+	case was == committed && verb != sqlite.Commit:
+		return errCommitted
+	case s.ended == notEnded:
 		return nil
-	case s.aborted == lost:
+	case was == lost:
 		return errTransactionLost
 	}
 	return errTransactionFailed
@@ -74,6 +82,33 @@ func (s *stream) text(stmt *hrana.Stmt) ([]byte, error) {
 		return s.stored[i].text, nil
 	}
 	return nil, errSQLNotFound
+}
+
+// verbs yields the verb of each statement that a call may run, and stores and forgets SQL as the
+// call would. A script counts as one statement, which may end a transaction.
+func (s *stream) verbs(p *hrana.Pipeline) iter.Seq[sqlite.Verb] {
+	verbOf := func(stmt *hrana.Stmt) sqlite.Verb {
+		sql, _ := s.text(stmt)
+		return sqlite.VerbOf(sql)
+	}
+	return func(yield func(sqlite.Verb) bool) {
+		for i, more := 0, true; more && i < len(p.Requests); i++ {
+			switch r := &p.Requests[i]; r.Type {
+			case hrana.StoreSQL:
+				_ = s.store(r.Stmt.SQLID, r.Stmt.SQL)
+			case hrana.CloseSQL:
+				s.forget(r.Stmt.SQLID)
+			case hrana.Sequence:
+				more = yield(sqlite.MayEnd)
+			case hrana.Execute:
+				more = yield(verbOf(&r.Stmt))
+			case hrana.Batch:
+				for k := 0; more && k < len(r.Steps); k++ {
+					more = yield(verbOf(&r.Steps[k].Stmt))
+				}
+			}
+		}
+	}
 }
 
 func (s *stream) store(id int32, text []byte) error {

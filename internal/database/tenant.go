@@ -17,12 +17,15 @@ type job struct {
 	done    func(Reply)
 	arrived time.Duration
 
-	needsWriter bool // it writes, or leaves a transaction open that may
+	needsWriter bool   // it writes, or leaves a transaction open that may
+	unrecorded  []byte // the result from a reader, which only the writer can record under its key
+	ended       ending // of its baton's transaction, if that was looked up
 
-	// While it waits for the commit that ends its turn, it has a response or a reader.
+	// While it waits for the commit that ends its turn, it has a response, a reader that will make
+	// one, or both: then the reader takes the transaction that the call began.
 	response []byte
 	wrote    bool
-	recorded bool // the response is the one stored under its key
+	recorded bool // see Reply.Recorded
 	reader   *reader
 }
 
@@ -69,10 +72,9 @@ type tenant struct {
 	settings multiraft.Settings
 
 	// conn is the only writer of head, and caches it. So these three go whenever head is undone.
-	conn    *sqlite.Conn
-	keys    *keyTable
-	txn     *transaction
-	maxSize int64 // as conn has it
+	conn *sqlite.Conn
+	keys *keyTable
+	txn  *transaction
 }
 
 // A grant is the host's answer to Lead.

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,17 @@ func (h *fakeHost) awaitWriters(n int) {
 	h.await("writers wait", func() bool {
 		t := h.m.tenants[1]
 		return t != nil && t.state == resting && t.waiting.len() == n
+	})
+}
+
+// atRest changes the tenant between its turns.
+func (h *fakeHost) atRest(change func(*tenant)) {
+	h.await("the tenant rests", func() bool {
+		t := h.m.tenants[1]
+		if t.state == resting {
+			change(t)
+		}
+		return t.state == resting
 	})
 }
 
@@ -32,25 +44,16 @@ func TestWritersQueueBehindATransactionAndReadsDoNot(t *testing.T) {
 	h.await("the tenure is let go", func() bool { return !h.groups[1].tenure.held })
 }
 
-func TestATransactionThatWaitedLongGetsLessTimeToShowLife(t *testing.T) {
+func TestATransactionThatWaitedThroughATimeoutGetsLessTimeToShowLife(t *testing.T) {
 	h := withTable(t, Options{TransactionTimeout: time.Hour})
-	age := func(change func(*tenant)) {
-		h.await("time passes", func() bool {
-			if t := h.m.tenants[1]; t.state == resting {
-				change(t)
-				return true
-			}
-			return false
-		})
-	}
 	holder, gone := h.client(), h.client()
 	holder.expect("ok", "BEGIN IMMEDIATE")
 	begun := gone.send("BEGIN IMMEDIATE")
 	h.awaitWriters(1)
-	age(func(t *tenant) { t.waiting.peek().arrived -= time.Hour })
-	holder.expect("ok", "COMMIT")
+	h.atRest(func(t *tenant) { t.waiting.peek().arrived -= time.Hour })
+	h.atRest(func(t *tenant) { t.txn.idleFrom -= 2 * time.Hour })
 	gone.check(begun, "ok")
-	age(func(t *tenant) { t.txn.idleFrom -= 10 * time.Minute })
+	h.atRest(func(t *tenant) { t.txn.idleFrom -= 10 * time.Minute })
 	h.expect("ok", "DELETE FROM t")
 }
 
@@ -97,13 +100,7 @@ func TestAnEndedTransactionNeverAutocommits(t *testing.T) {
 	}{
 		"leadership": {"NOT_APPLIED", func(h *fakeHost, _ *client) { h.depose(nil, false) }},
 		"idle": {"NOT_APPLIED", func(h *fakeHost, _ *client) {
-			h.await("the transaction ages", func() bool {
-				t := h.m.tenants[1]
-				if t.state == resting {
-					t.txn.idleFrom -= time.Hour
-				}
-				return t.state == resting
-			})
+			h.atRest(func(t *tenant) { t.txn.idleFrom -= time.Hour })
 			h.expect("ok", "DELETE FROM t WHERE a = 2")
 		}},
 		"conflict": {"SQLITE_ABORT", func(_ *fakeHost, a *client) {
@@ -128,13 +125,15 @@ func TestAnEndedTransactionNeverAutocommits(t *testing.T) {
 
 func TestAnOldBatonDoesNotEnterItsTransaction(t *testing.T) {
 	h := withTable(t, Options{TransactionTimeout: time.Hour})
-	for _, begin := range []string{"BEGIN", "BEGIN READONLY"} {
+	for begin, then := range map[string]string{
+		"BEGIN": "NOT_APPLIED NOT_APPLIED", "BEGIN READONLY": "1 ok",
+	} {
 		a := h.client()
 		a.expect("ok", begin)
 		old := *a
 		a.expect("1", all)
 		old.expect("NOT_APPLIED NOT_APPLIED ok", all, "COMMIT", closeStream)
-		a.expect("1 ok", all, "COMMIT")
+		a.expect(then, all, "COMMIT")
 	}
 }
 
@@ -201,15 +200,57 @@ func TestLiveWritersPassBeginsWhoseClientsHaveLeft(t *testing.T) {
 	write := b.send("INSERT INTO t VALUES (2)", closeStream)
 	h.awaitWriters(left + 2)
 
-	h.await("the open transaction times out", func() bool {
-		t := h.m.tenants[1]
-		if t.state == resting {
-			t.txn.idleFrom -= 2 * time.Hour
-		}
-		return t.state == resting
-	})
+	h.atRest(func(t *tenant) { t.txn.idleFrom -= 2 * time.Hour })
 	h.awaitWriters(left)
 	b.check(write, "ok ok")
 	a.check(begin, "ok")
 	a.expect("1,2 ok", all, "COMMIT")
+}
+
+func TestAReadOnlyTransactionThatFollowsAWriteBlocksNobody(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a, b := h.client(), h.client()
+	h.set(func() { h.frozen = true }) // so that the two share a turn
+	begun := a.send("INSERT INTO t VALUES (2)", "BEGIN TRANSACTION READONLY", all)
+	write := b.send("INSERT INTO t VALUES (3)")
+	h.set(func() { h.frozen = false })
+	a.check(begun, "ok ok 1,2")
+	h.await("the writer is not kept waiting", func() bool { return len(write) > 0 })
+	a.expect("1,2 SQLITE_READONLY ok", all, "DELETE FROM t", "COMMIT")
+	a.expect("1,2,3", all)
+
+	a.expect("ok ok ok", "DELETE FROM t", "BEGIN TRANSACTION READONLY", "SAVEPOINT s")
+	a.expect("ok ok", "RELEASE s", "COMMIT")
+}
+
+func TestWaitingBehindALiveTransactionCostsNoIdleTime(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	holder, next := h.client(), h.client()
+	holder.expect("ok", "BEGIN IMMEDIATE")
+	begun := next.send("BEGIN IMMEDIATE")
+	h.awaitWriters(1)
+	h.atRest(func(t *tenant) {
+		t.waiting.peek().arrived -= time.Hour
+		t.waiting.lastTimeout -= time.Hour
+	})
+	holder.expect("ok", "COMMIT")
+	next.check(begun, "ok")
+	h.atRest(func(t *tenant) { t.txn.idleFrom -= 10 * time.Minute })
+	write := h.client().send("DELETE FROM t")
+	h.awaitWriters(1)
+	h.expect("1", all) // a further turn, in which the transaction could have timed out
+	next.expect("1 ok", all, "COMMIT")
+	holder.check(write, "ok")
+}
+
+func TestRequestsOfASocketDoNotSufferForSharingACall(t *testing.T) {
+	h := withTable(t, Options{MaxResultSize: 300_000})
+	s := &client{h: h, call: Call{Kind: Socket}}
+	const large = "SELECT zeroblob(200000)"
+	if got := s.read(s.send(large, large, all)); !strings.HasSuffix(got, "0 DEFERRED DEFERRED") {
+		t.Errorf("got ...%s", got[len(got)-50:])
+	}
+	s.expect("ok", "BEGIN READONLY")
+	s.expect("ok DEFERRED", "\nCOMMIT", "DELETE FROM t")
+	s.expect("ok", "DELETE FROM t")
 }

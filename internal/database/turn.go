@@ -74,15 +74,18 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		t.answer(j, Reply{Status: BadRequest, Message: err.Error()})
 		return
 	}
-	if t.txn != nil && t.txn.step == x.stream.step {
-		if !x.stream.gap {
+	s := x.stream.step
+	j.recorded = s.commitRow != 0 // it gets the transaction's next step, or its fate
+	if t.txn != nil && t.txn.step.txn == s.txn {
+		if t.txn.step == s && x.stream.mark == unmarked {
 			// A transaction was admitted when it began. Refusing it now would only prolong it.
 			t.write(x, j, nil)
 			return
 		}
-		t.disconnect() // the call then finds its transaction lost
+		// The call will be told that its transaction is lost, so no other may commit it later.
+		t.disconnect()
 	}
-	if r := t.unpark(x.stream.step); r != nil {
+	if r := t.unpark(s); r != nil {
 		r.start(j)
 		return
 	}
@@ -95,7 +98,10 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		}
 	}
 	switch {
-	case j.Key != "" && t.replay(j):
+	case j.Key != "" && t.replayKey(j):
+	case s.commitRow != 0 && t.replayCommit(j, s):
+	case t.txn == nil && j.unrecorded != nil:
+		t.recordAlone(j, j.unrecorded)
 	case t.txn == nil:
 		t.write(x, j, writeRefusal)
 	case j.needsWriter || x.seemsToWrite():
@@ -136,17 +142,19 @@ func (t *tenant) commit() {
 // release acts on the outcome of a job's turn. It runs on the host's loop.
 func (t *tenant) release(j *job, err error) {
 	switch {
-	case err == nil && j.reader != nil:
+	case err == nil && j.response == nil:
 		j.reader.start(j)
+		return
+	case j.reader != nil && (err != nil || !t.park(j.reader)):
+		j.reader.close()
+	}
+	switch {
 	case err == nil:
 		t.answer(j, Reply{Status: OK, Body: j.response, Recorded: j.recorded})
 	case j.wrote && !errors.Is(err, multiraft.ErrNotApplied):
 		t.answer(j, Reply{Status: Unknown, Message: "the leader could not learn whether the " +
-			"write was committed; check, or retry with the same idempotency key"})
+			"write was committed; repeat it with its idempotency key, or repeat its COMMIT"})
 	default:
-		if j.reader != nil {
-			j.reader.close()
-		}
 		t.answer(j, Reply{Status: NotLeader})
 	}
 }

@@ -19,26 +19,28 @@ type transaction struct {
 	idleFrom time.Duration
 }
 
+func (o *Options) forWriter() sqlite.Options {
+	return sqlite.Options{MemoryLimit: o.MaxMemory, CacheSize: cacheSize, TempDir: o.TempDir}
+}
+
 // connect makes sure that the tenant has its connection.
 func (t *tenant) connect() error {
 	o := &t.m.options
 	if t.conn == nil {
-		conn, err := sqlite.Open(t.head,
-			sqlite.Options{MemoryLimit: o.MaxMemory, CacheSize: cacheSize, TempDir: o.TempDir})
+		conn, err := sqlite.Open(t.head, o.forWriter())
 		if err != nil {
 			return err
 		}
-		t.conn, t.maxSize = conn, 0
+		t.conn, t.keys = conn, &keyTable{m: t.m, head: t.head, conn: conn}
 	}
-	return t.limitSize(cmp.Or(t.settings.MaxSize, o.MaxSize))
-}
-
-func (t *tenant) limitSize(size int64) error {
-	if size == t.maxSize {
-		return nil
+	// A transaction keeps the limit that it began with.
+	if size := cmp.Or(t.settings.MaxSize, o.MaxSize); size != t.keys.maxSize && t.txn == nil {
+		if err := t.conn.LimitSize(size); err != nil {
+			return err
+		}
+		t.keys.maxSize = size
 	}
-	t.maxSize = size
-	return t.conn.LimitSize(size)
+	return nil
 }
 
 func (t *tenant) disconnect() {
@@ -64,25 +66,34 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		t.fail(j, err)
 		return
 	}
-	commits := t.conn.Commits()
+	s := x.stream.step
 	response, txn, err := x.run(t.conn, conditions{
 		txn:       t.txn,
+		ended:     j.ended,
+		keys:      t.keys,
 		noWrites:  writeRefusal != nil,
 		canDivert: t.txn == nil && !j.needsWriter,
 	})
-	wrote := t.head.Unsealed() != before
-	// A write that happened to change nothing needs its key too: its repeat might change much.
-	if err == nil && j.Key != "" && (wrote || t.conn.Commits() != commits) {
-		err = t.remember(x, j, response)
-		wrote, j.recorded = true, err == nil
-	}
-	if err == nil {
-		if txn != nil && t.txn == nil {
-			txn.idleFrom -= t.m.options.suspicion(txn.idleFrom - j.arrived)
+	switch {
+	case err != nil:
+	case x.commitUnrecorded:
+		err = t.keys.recordCommit(s, j.Body, response)
+	case !j.recordsKey() || x.onlyRead:
+	case writeRefusal != nil:
+		err = errNeedsWriter
+	default:
+		slack := int64(keySlack)
+		if t.head.Unsealed() == before {
+			slack = idleSlack
 		}
-		t.setTransaction(txn)
+		err = t.keys.recordKey(&j.Call, response, x.buffer, slack)
+		j.recorded = err == nil
+	}
+	wrote := t.head.Unsealed() != before
+	if err == nil {
 		j.wrote = wrote
 		t.hold(j, response)
+		t.keepOpen(txn, j, x.savepoints)
 		return
 	}
 	if err != errNeedsReader && err != errNeedsWriter {
@@ -97,6 +108,22 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	} else {
 		t.answer(j, refusal(writeRefusal))
 	}
+}
+
+// keepOpen looks after the transaction, if any, that a held call has left on the connection.
+func (t *tenant) keepOpen(txn *transaction, j *job, savepoints bool) {
+	began := txn != nil && txn.step.number == 0
+	if began && txn.readOnly && !savepoints {
+		// It followed a write in its call. On a snapshot of this moment it holds up nobody.
+		if j.reader = t.newReader(); j.reader != nil {
+			j.reader.txn, txn = txn, nil
+			t.conn.Rollback()
+			t.commit()
+		}
+	} else if began && j.arrived < t.waiting.lastTimeout {
+		txn.idleFrom -= t.m.options.suspicion(txn.idleFrom - j.arrived)
+	}
+	t.setTransaction(txn)
 }
 
 // undo takes back all that was written since the head's mark, and any open transaction.
@@ -115,10 +142,19 @@ func (t *tenant) fail(j *job, err error) {
 	if errors.Is(err, pages.ErrTooLarge) {
 		err = &sqlite.Error{Code: "SQLITE_TOOBIG", Message: err.Error() + "; split it up"}
 	}
-	if e, ok := err.(*sqlite.Error); ok && e != sqlite.ErrInterrupted {
-		t.hold(j, Failure(j.Call, e.Code, e.Message))
-		return
+	switch e, ok := statementError(err); {
+	case !ok:
+		t.abandon(j, err)
+	case j.recordsKey():
+		t.recordAlone(j, j.failure(e))
+	default:
+		t.hold(j, j.failure(e))
 	}
+}
+
+// abandon gives up a head that cannot be used, and sends the call to look for another.
+func (t *tenant) abandon(j *job, err error) {
+	t.disconnect()
 	if !errors.Is(err, pages.ErrClosed) && err != sqlite.ErrInterrupted {
 		t.m.options.Logger.Warn("cannot use a replica", "group", t.group, "error", err)
 	}
@@ -139,7 +175,7 @@ func (t *tenant) expireTransaction(now time.Duration) {
 	idle := now - t.txn.idleFrom
 	if idle > o.abandonment() || idle > o.TransactionTimeout && t.waiting.len() > 0 {
 		t.m.metrics.timeouts.Inc()
-		t.waiting.suspectUntil = now + o.TransactionTimeout/2
+		t.waiting.lastTimeout, t.waiting.suspectUntil = now, now+o.TransactionTimeout/2
 		t.disconnect()
 	}
 }

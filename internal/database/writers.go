@@ -9,10 +9,12 @@ import "time"
 // itself: the wait outgrows the clients' patience, and then every BEGIN is of that kind. So:
 //
 //   - calls that close their stream go first, since they cannot hold anything;
-//   - for a while after a timeout the others go newest first, as the likeliest to have a client.
+//   - for a while after a timeout the others go newest first, as the likeliest to have a client;
+//   - one that has waited through a timeout gets less time for its second call (Options.suspicion).
 type writers struct {
 	closing      queue[*job]
 	lasting      queue[*job]
+	lastTimeout  time.Duration // of a transaction
 	suspectUntil time.Duration
 }
 

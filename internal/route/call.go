@@ -86,7 +86,9 @@ type call struct {
 }
 
 // repeatable reports whether the call can be sent again without knowing how it fared.
-func (c *call) repeatable() bool { return !c.errand && (c.ReadOnly || c.Key != "") }
+func (c *call) repeatable() bool {
+	return !c.errand && (c.ReadOnly || c.Key != "" || c.OnlyCommits())
+}
 
 func (r *Router) admit(c *call, now time.Duration) bool {
 	c.arrived = now
@@ -340,8 +342,8 @@ func (r *Router) refuse(c *call, why string) {
 }
 
 // finish is the only way out. Whatever a later attempt says of itself, even an error from SQLite,
-// says nothing of an unanswered one, which may still be on its way. Only a result stored under
-// the key speaks for all attempts.
+// says nothing of an unanswered one, which may still be on its way. Only a recorded result
+// speaks for all attempts.
 func (r *Router) finish(c *call, reply database.Reply) {
 	if c.doubt && !reply.Recorded && reply.Status != database.Unknown {
 		reply = unanswered

@@ -1,9 +1,9 @@
 // Package route takes a call at any node to the leader of its database, and brings back the reply.
 //
 // It owns one promise: a call takes effect at most once, and NotApplied is proof. So a call is run
-// again only if every earlier attempt was provably not applied, or if it is read-only or has an
-// idempotency key. Once an attempt has gone unanswered, the call ends either in the result stored
-// under its key, or in Unknown. settle, in call.go, is the whole rule.
+// again only if every earlier attempt was provably not applied, or if it is read-only, has an
+// idempotency key or only commits an interactive transaction. Once an attempt has gone unanswered,
+// the call ends either in a recorded result or in Unknown. settle, in call.go, is the whole rule.
 //
 // Routes and leaders are hints. A wrong one costs a hop, because only a leader runs anything.
 //

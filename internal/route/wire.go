@@ -133,7 +133,7 @@ func (d *decoder) call() (m callMessage) {
 	c.Bound = flags&flagBound != 0
 	c.Key, m.onward = d.text(), d.text()
 	c.Body = d.rest
-	d.require(c.Kind <= database.Cursor && flags&^(flagReadOnly|flagSystem|flagBound) == 0)
+	d.require(c.Kind <= database.Socket && flags&^(flagReadOnly|flagSystem|flagBound) == 0)
 	return m
 }
 

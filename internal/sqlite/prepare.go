@@ -74,7 +74,7 @@ func (s *Script) More() bool { return len(s.rest) > 1 }
 // Verb classifies the next statement.
 func (s *Script) Verb() Verb { return VerbOf(s.rest) }
 
-// Skip passes over the next statement, which must be a Rollback.
+// Skip passes over the next statement, which must be a Commit or a Rollback.
 func (s *Script) Skip() {
 	_, rest := classify(s.rest)
 	s.rest = skipEmpty(rest)

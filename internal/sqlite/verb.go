@@ -12,7 +12,10 @@ const (
 	Change             // INSERT, UPDATE or DELETE
 	BeginWrite         // BEGIN IMMEDIATE or EXCLUSIVE
 	BeginReadOnly      // libSQL's BEGIN [TRANSACTION] READONLY
+	Commit             // or END
 	Rollback           // of the whole transaction
+	MayEnd             // RELEASE, or a COMMIT or ROLLBACK that names something
+	Savepoint          // makes one
 	vacuum             // without INTO
 	define             // CREATE, DROP or ALTER
 	setting            // a PRAGMA that sets a flag of the Session; only the authorizer can tell
@@ -25,7 +28,7 @@ func VerbOf(sql []byte) Verb {
 	return verb
 }
 
-// classify also returns what follows a BeginReadOnly or a Rollback.
+// classify also returns what follows a BeginReadOnly, a Commit or a Rollback.
 func classify(sql []byte) (Verb, []byte) {
 	w := words(skipEmpty(sql))
 	switch {
@@ -47,6 +50,17 @@ func classify(sql []byte) (Verb, []byte) {
 		if w.ended() {
 			return Rollback, w
 		}
+		return MayEnd, nil
+	case w.take("COMMIT") || w.take("END"):
+		w.take("TRANSACTION")
+		if w.ended() {
+			return Commit, w
+		}
+		return MayEnd, nil
+	case w.take("RELEASE"):
+		return MayEnd, nil
+	case w.take("SAVEPOINT"):
+		return Savepoint, nil
 	case w.take("CREATE") || w.take("DROP") || w.take("ALTER"):
 		return define, nil
 	case w.take("VACUUM"):

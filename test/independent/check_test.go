@@ -126,6 +126,10 @@ func unexpected(c call) string {
 		allowed[0] = "IDEMPOTENCY_MISMATCH" // in place of success
 	case "claim":
 		allowed = append(allowed, "SQLITE_CONSTRAINT", "SQLITE_CONSTRAINT_UNIQUE")
+	case "verdict":
+		if c.Verdict == "committed" {
+			return ""
+		}
 	case "create":
 		allowed = append(allowed, "ALREADY_EXISTS")
 	case "delete", "swap", "look":
@@ -178,6 +182,9 @@ func checkLedger(name string, calls []call, rows []row) []string {
 		}
 		if c.Saw != nil {
 			k.read(c)
+		}
+		if c.Verdict != "" && (c.Verdict == "committed") != (k.writes[c.About] != nil) {
+			k.fail("verdict", "%s said that write %d was %s", describe(c), c.About, c.Verdict)
 		}
 		if c.Claim != 0 && strings.HasPrefix(c.Code, "SQLITE_CONSTRAINT") {
 			k.conflict(c)

@@ -49,6 +49,10 @@ var forgeries = []struct {
 		c := e.last("batch")
 		c.Outcome, c.Code = refused, "NOT_APPLIED"
 	}},
+	{"committed transaction said to be lost", "verdict", func(e *evidence) {
+		e.calls = append(e.calls, call{DB: e.calls[0].DB, Kind: "verdict", Outcome: ok,
+			About: e.last("batch").Write, Verdict: "lost"})
+	}},
 	{"straggler committed", "refused", func(e *evidence) { e.last("statement").Never = true }},
 	{"keyed write applied twice", "twice", func(e *evidence) {
 		e.addRow(e.last("keyed").Write, 0)

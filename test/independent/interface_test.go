@@ -56,8 +56,10 @@ func (cl *client) checkSQL(t *testing.T) {
 		{"", "CREATE TABLE parent (id INTEGER PRIMARY KEY)", "", ""},
 		{"", "CREATE TABLE child (parent REFERENCES parent)", "", ""},
 		{"k", "INSERT INTO child VALUES (1)", "SQLITE_CONSTRAINT", ""},
-		{"k", "INSERT INTO parent VALUES (1)", "", ""}, // the failed call recorded no key
-		{"k", "INSERT INTO child VALUES (1)", "IDEMPOTENCY_MISMATCH", ""},
+		{"k", "INSERT INTO parent VALUES (1)", "IDEMPOTENCY_MISMATCH", ""},
+		{"l", "INSERT INTO parent VALUES (1)", "", ""},
+		{"k", "INSERT INTO child VALUES (1)", "SQLITE_CONSTRAINT", ""}, // an error is final too
+		{"l", "INSERT INTO child VALUES (1)", "IDEMPOTENCY_MISMATCH", ""},
 		{"", "INSERT INTO child VALUES (1) RETURNING zeroblob(34000000)", "RESPONSE_TOO_LARGE", ""},
 		{"", "SELECT count(*) FROM child", "", "0"},
 		{"", "CREATE VIRTUAL TABLE words USING fts5 (body)", "", ""},

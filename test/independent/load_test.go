@@ -378,12 +378,32 @@ func (l *load) interactive(db *ledger) {
 	spent := s.baton
 	s.do(c, execute("COMMIT"), closeStream)
 	l.wrote(c, written)
+	if c.Outcome == unknown || c.Code != "UNSENT" && rand.IntN(4) == 0 {
+		s.askAgain(c.Write, spent)
+	}
 	if c.Outcome != ok || rand.IntN(4) == 0 {
 		s.baton = spent
 		if c.Outcome != unknown { // or it might join the transaction ahead of a late COMMIT
 			s.straggle()
 		}
 	}
+}
+
+// askAgain repeats a transaction's COMMIT, or tries to take it back. Any answer but an unknown
+// outcome is a verdict on the transaction, and not only on this call.
+func (s *stream) askAgain(write int64, baton string) {
+	sql := []string{"COMMIT", "END", "ROLLBACK"}[rand.IntN(3)]
+	c := &call{Kind: "verdict", About: write}
+	s.baton = baton
+	s.do(c, execute(sql), closeStream)
+	switch {
+	case sql == "ROLLBACK" && c.Code == "TRANSACTION_COMMITTED",
+		sql != "ROLLBACK" && c.Outcome == ok:
+		c.Verdict = "committed"
+	case c.Code == "NOT_APPLIED", c.Outcome == ok:
+		c.Verdict = "lost"
+	}
+	s.rec.add(c)
 }
 
 func (l *load) snapshot(db *ledger) {

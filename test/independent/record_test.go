@@ -34,6 +34,8 @@ type call struct {
 	Saw     *head  `json:",omitempty"` // what a read returned
 	Put     string `json:",omitempty"` // the mark that a create or swap stores
 	Got     string `json:",omitempty"` // the mark that a swap or look returned
+	About   int64  `json:",omitempty"` // the write of a transaction that was asked about again
+	Verdict string `json:",omitempty"` // and whether it was said to be "committed" or "lost"
 
 	Sent, Received string `json:",omitempty"` // in the file only
 }

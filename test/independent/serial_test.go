@@ -191,7 +191,7 @@ func (w *crowd) play(e *entry, number int, a author) {
 		fmt.Sscanf(ticket, "%d", &e.ticket)
 		e.committed = !reads && steps[last].sql != "ROLLBACK" && got[last] == "[] []"
 	}
-	if e.committed && key != "" && a.IntN(3) == 0 {
+	if !reads && key != "" && a.IntN(3) == 0 { // whether it committed, failed or rolled back
 		c := &call{DB: w.db, Kind: "crowd"}
 		again := w.send(c, "POST", "/db/"+w.db+"/v3/pipeline", w.cluster.admin, key, body)
 		if (&twin{client: w.client}).note(c, again); c.Outcome == ok && !bytes.Equal(again, reply) {

@@ -151,7 +151,6 @@ func (cl *client) runTwins(id int, few repertoire, pause time.Duration, more fun
 // must still be alike.
 func (w *twin) play(script []request, apart bool) (sure bool) {
 	w.scripts++
-	before := w.commits()
 	want, err := runStock(w.path, script)
 	if err != nil {
 		w.cluster.t.Error(err)
@@ -164,8 +163,6 @@ func (w *twin) play(script []request, apart bool) (sure bool) {
 	} else if !apart && w.IntN(2) == 0 {
 		key = fmt.Sprint(w.prefix, w.scripts)
 	}
-	// A call that committed nothing has no key, so a lost copy of it may yet run, and then commit.
-	repeatable := key != "" && w.commits() != before
 
 	var baton string
 	var got []string
@@ -176,7 +173,7 @@ func (w *twin) play(script []request, apart bool) (sure bool) {
 		if overSocket {
 			c, reply = w.stream(body)
 		} else {
-			c, reply = w.insist(key, body, len(calls) == 1, repeatable)
+			c, reply = w.insist(key, body, len(calls) == 1)
 		}
 		if c.Outcome != ok {
 			if baton != "" {
@@ -195,22 +192,13 @@ func (w *twin) play(script []request, apart bool) (sure bool) {
 	return true
 }
 
-// commits is the stock file's change counter.
-func (w *twin) commits() (counter [4]byte) {
-	if f, err := os.Open(w.path); err == nil {
-		f.ReadAt(counter[:], 24)
-		f.Close()
-	}
-	return counter
-}
-
 // insist sends a call again for as long as the documents say that this is safe.
-func (w *twin) insist(key string, body []byte, whole, repeatable bool) (c *call, reply []byte) {
+func (w *twin) insist(key string, body []byte, whole bool) (c *call, reply []byte) {
 	for range 100 {
 		c = &call{DB: twinsDB, Kind: "twin"}
 		reply = w.send(c, "POST", "/db/"+twinsDB+"/v3/pipeline", w.cluster.admin, key, body)
 		w.note(c, reply)
-		if c.Outcome == ok || !whole || c.Outcome == unknown && !repeatable {
+		if c.Outcome == ok || !whole || c.Outcome == unknown && key == "" {
 			break
 		}
 		time.Sleep(200 * time.Millisecond)

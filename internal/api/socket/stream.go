@@ -2,7 +2,6 @@ package socket
 
 import (
 	"bytes"
-	"regexp"
 	"slices"
 	"strconv"
 	"sync"
@@ -39,15 +38,6 @@ func (j *job) size() int {
 	return size
 }
 
-var endOfTransaction = regexp.MustCompile(`(?i)\b(commit|end|rollback|release)\b`)
-
-// mayEndTransaction guesses. What follows the end of a read-only transaction needs a call of its
-// own, or the leader refuses it, since the transaction's snapshot is too old for it.
-func (j *job) mayEndTransaction() bool {
-	ends := endOfTransaction.Match
-	return ends(j.Request) || slices.ContainsFunc(j.stored, ends)
-}
-
 // stream runs its requests in order, with at most one call in flight.
 type stream struct {
 	conn   *conn
@@ -78,7 +68,7 @@ func (s *stream) enqueue(j *job) {
 func (s *stream) run() {
 	for jobs := s.next(); jobs != nil; jobs = s.next() {
 		if jobs[0].needsLeader() {
-			s.call(jobs)
+			jobs = s.call(jobs)
 		} else {
 			s.local(jobs[0])
 		}
@@ -101,7 +91,7 @@ func (s *stream) next() []*job {
 	for size := first.size(); first.needsLeader() && n < len(s.queue); n++ {
 		j := s.queue[n]
 		if size += j.size(); size > gate.Small || j.Type != hrana.MsgOnStream ||
-			j.grant != first.grant || s.inTransaction && s.queue[n-1].mayEndTransaction() {
+			j.grant != first.grant {
 			break
 		}
 	}
@@ -127,9 +117,15 @@ func (s *stream) local(j *job) {
 	s.conn.send(answer.Message(j.RequestID), holds...)
 }
 
-// call runs the jobs as one pipeline call and answers them.
-func (s *stream) call(jobs []*job) {
+// call runs the jobs as one pipeline call, and returns those that it has answered. The ones that
+// the leader deferred go back to the front of the queue.
+func (s *stream) call(jobs []*job) []*job {
 	answers, hold := s.ask(jobs)
+	if n := slices.IndexFunc(answers, deferred); n > 0 {
+		s.mu.Lock()
+		s.queue, jobs = slices.Concat(jobs[n:], s.queue), jobs[:n]
+		s.mu.Unlock()
+	}
 	for i, j := range jobs {
 		var last gate.Hold // all answers point into one reply, which lives as long as the last
 		if i == len(jobs)-1 {
@@ -140,6 +136,15 @@ func (s *stream) call(jobs []*job) {
 		}
 		s.conn.send(answers[i].Message(j.RequestID), last, j.room)
 	}
+	return jobs
+}
+
+func deferred(raw hrana.RawAnswer) bool {
+	if raw.Error == nil {
+		return false
+	}
+	a, err := raw.Parse()
+	return err == nil && a.Err != nil && a.Err.Code == database.CodeDeferred
 }
 
 // ask returns an answer for each job.
@@ -211,7 +216,7 @@ func (s *stream) beginBody() []byte {
 
 func (s *stream) do(body []byte) gate.Response {
 	return s.conn.server.gate.Do(&gate.Exchange{
-		Grant: s.grant, Kind: database.PipelineV3, Body: body,
+		Grant: s.grant, Kind: database.Socket, Body: body,
 	})
 }
 

@@ -17,22 +17,19 @@ func TestWhichRequestsShareACall(t *testing.T) {
 	}
 	read, commit := request("SELECT"), request("commit")
 	large := request(strings.Repeat("x", gate.Small))
-	storedCommit, renewed := request("7"), request("SELECT")
-	storedCommit.stored, renewed.grant = [][]byte{[]byte("COMMIT")}, gate.Grant{Database: "acme"}
+	renewed := request("SELECT")
+	renewed.grant = gate.Grant{Database: "acme"}
 	fetch := &job{Message: hrana.Message{Type: hrana.MsgFetchCursor}}
 	for name, c := range map[string]struct {
-		inTransaction bool
-		queue         []*job
-		want          []int
+		queue []*job
+		want  []int
 	}{
-		"small ones":             {false, []*job{read, commit, read}, []int{3}},
-		"after a transaction":    {true, []*job{read, commit, read}, []int{2, 1}},
-		"ended by stored SQL":    {true, []*job{storedCommit, read}, []int{1, 1}},
-		"a large one":            {false, []*job{read, large, read}, []int{1, 1, 1}},
-		"under another token":    {false, []*job{read, renewed}, []int{1, 1}},
-		"one that is not a call": {false, []*job{read, fetch, read}, []int{1, 1, 1}},
+		"small ones":             {[]*job{read, commit, read}, []int{3}},
+		"a large one":            {[]*job{read, large, read}, []int{1, 1, 1}},
+		"under another token":    {[]*job{read, renewed}, []int{1, 1}},
+		"one that is not a call": {[]*job{read, fetch, read}, []int{1, 1, 1}},
 	} {
-		s := &stream{queue: c.queue, inTransaction: c.inTransaction}
+		s := &stream{queue: c.queue}
 		var calls []int
 		for jobs := s.next(); jobs != nil; jobs = s.next() {
 			calls = append(calls, len(jobs))

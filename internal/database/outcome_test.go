@@ -1,0 +1,272 @@
+package database
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	countKeys = "SELECT count(*) FROM libsql_flotilla_keys"
+	longRead  = counted + "SELECT count(*) FROM (SELECT i FROM n LIMIT 300000)"
+)
+
+// Each call changes nothing at first, and would once t is empty and u exists.
+func TestAKeysFirstResultIsFinal(t *testing.T) {
+	const onError = `{"type":"batch","batch":{"steps":[{"stmt":{"sql":"SELECT * FROM gone"}},` +
+		`{"condition":{"type":"error","step":0},"stmt":{"sql":"INSERT INTO t VALUES (1)"}}]}}`
+	for name, c := range map[string]struct {
+		want     string
+		requests []string
+	}{
+		"a constraint":           {"SQLITE_CONSTRAINT", []string{"INSERT INTO t VALUES (1)"}},
+		"a missing table":        {"SQLITE_ERROR", []string{"INSERT INTO u VALUES (1)"}},
+		"a script":               {"SQLITE_ERROR", []string{sequence("INSERT INTO u VALUES (1)")}},
+		"a failed read":          {"SQLITE_ERROR", []string{"SELECT * FROM u"}},
+		"an error on a snapshot": {"300000 SQLITE_ERROR", []string{longRead, "DELETE FROM u"}},
+		"nothing to do":          {"ok", []string{"DROP TABLE IF EXISTS u"}},
+		"a step not taken":       {"ok", []string{onError}},
+		"a failure of the whole": {"SQLITE_FULL", []string{
+			"INSERT INTO u0 VALUES (1) RETURNING randomblob(2000000)"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := withTable(t, Options{})
+			h.expect("ok ok", "CREATE TABLE gone(a)", "CREATE TABLE u0(a)")
+			h.set(func() { h.settings.MaxSize = 1 << 20 })
+			call := append(c.requests, closeStream)
+			h.keyed("k").expect(c.want+" ok", call...)
+
+			h.set(func() { h.settings.MaxSize = 0 })
+			h.expect("ok", sequence("DELETE FROM t; DROP TABLE gone; CREATE TABLE u AS SELECT 7 a"))
+			h.depose(nil, false)
+			h.keyed("k").expect(c.want+" ok", call...)
+			h.expect("ok 7 ok", all, "SELECT a FROM u", "SELECT a FROM u0")
+		})
+	}
+}
+
+func TestOnlyASuccessfulReadRecordsNoKey(t *testing.T) {
+	h := withTable(t, Options{})
+	k := h.keyed("k")
+	k.expect("1 ok", all, closeStream)
+	k.expect("300000 ok", longRead, closeStream)
+	k.expect("ok ok", `{"type":"batch","batch":{"steps":[{"stmt":{"sql":"BEGIN READONLY"}},`+
+		`{"stmt":{"sql":"COMMIT"}},`+
+		`{"condition":{"type":"error","step":1},"stmt":{"sql":"ROLLBACK"}}]}}`, closeStream)
+	k.expect("bad_request", "DELETE FROM t")
+	k.call.ReadOnly = true
+	k.expect("SQLITE_READONLY ok", "DELETE FROM t", closeStream)
+	k.call.ReadOnly = false
+	k.expect("ok ok", "DELETE FROM t", closeStream)
+	h.expect("1", countKeys)
+}
+
+func TestAnErrorThatCannotBeRecordedIsNotGiven(t *testing.T) {
+	h := withTable(t, Options{})
+	h.set(func() { h.writeErr = multiraft.ErrDiskFull })
+	h.keyed("k").expect("not_applied", "INSERT INTO u VALUES (1)", closeStream)
+	h.keyed("k").expect("not_applied", longRead, "INSERT INTO u VALUES (1)", closeStream)
+	h.keyed("k").expect("1 ok", all, closeStream)
+
+	// Errors fill no more of a full database than leaves room for a call that changes something.
+	h.set(func() { h.writeErr, h.settings.MaxSize = nil, 1 })
+	for n := 0; ; n++ {
+		k := h.keyed(fmt.Sprint(n))
+		got := k.read(k.send("DELETE FROM "+strings.Repeat("u", maxMessage), closeStream))
+		if got == "not_applied" {
+			break
+		} else if !strings.HasPrefix(got, "SQLITE_") || n > keySlack/maxMessage {
+			t.Fatalf("call %d got %s", n, got)
+		}
+	}
+	h.keyed("k").expect(strings.Repeat("x", 5000)+" ok",
+		"DELETE FROM t RETURNING printf('%.5000c', 'x')", closeStream)
+}
+
+func TestAKeyedErrorWaitsForAnOpenTransaction(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a, k := h.client(), h.keyed("k")
+	a.expect("ok ok", "BEGIN", "CREATE TABLE u(a)")
+	failed := k.send("SELECT * FROM u", closeStream)
+	h.awaitWriters(1)
+	a.expect("ok", "COMMIT")
+	k.check(failed, "SQLITE_ERROR ok")
+	k.expect("SQLITE_ERROR ok", "SELECT * FROM u", closeStream)
+}
+
+func TestARepeatDoesNotShareAnOpenTransactionsMemory(t *testing.T) {
+	h := withTable(t, Options{MaxMemory: 16 << 20, TransactionTimeout: time.Hour})
+	post := []string{"INSERT INTO t VALUES (2)", "SELECT printf('%.4000000c', 'x')", closeStream}
+	first := <-h.keyed("k").send(post...)
+	a := h.client()
+	a.expect("ok ok ok", "CREATE TABLE bulk(b)", "BEGIN", counted+
+		"INSERT INTO bulk SELECT zeroblob(100000) FROM n LIMIT 130")
+	if repeat := <-h.keyed("k").send(post...); string(repeat.Body) != string(first.Body) {
+		t.Errorf("the repeat got %.200s", repeat.Body)
+	}
+	a.expect("ok 130", "COMMIT", "SELECT count(*) FROM bulk")
+}
+
+func TestARepeatThatCannotReadItsRecordLearnsNothing(t *testing.T) {
+	h := withTable(t, Options{})
+	k, system := h.keyed("k"), &client{h: h, call: Call{System: true}}
+	k.expect("ok ok", "DELETE FROM t", closeStream)
+	system.expect("ok", "UPDATE libsql_flotilla_keys SET record = x'00'")
+	k.expect("OUTCOME_UNKNOWN ok", "DELETE FROM t", closeStream)
+}
+
+// begin opens a transaction that adds 2 to t.
+func (h *fakeHost) begin() *client {
+	a := h.client()
+	a.expect("ok ok", "BEGIN", "INSERT INTO t VALUES (2)")
+	return a
+}
+
+// again is the stream as it would be if the answer to its next call were lost.
+func (c *client) again() *client { return &client{h: c.h, call: c.call, baton: c.baton} }
+
+func TestACommittedTransactionIsNeverSaidToBeLost(t *testing.T) {
+	for name, commit := range map[string][]string{
+		"alone":             {"COMMIT"},
+		"closing":           {"END", closeStream},
+		"in a script":       {sequence("SELECT 1; COMMIT; SELECT 2")},
+		"before another":    {"COMMIT", "BEGIN", "INSERT INTO t VALUES (9)"},
+		"before a snapshot": {"COMMIT", "BEGIN READONLY"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := withTable(t, Options{TransactionTimeout: time.Hour})
+			a := h.begin()
+			<-a.send(commit...)
+			ask := func() {
+				a.again().expect("ok ok", "COMMIT", closeStream)
+				a.again().expect("TRANSACTION_COMMITTED 1,2", "ROLLBACK", all)
+				a.again().expect("ok 1,2", sequence("COMMIT; SELECT 1"), all)
+				b := a.again()
+				b.expect("TRANSACTION_COMMITTED", all)
+				b.expect("ok 1,2", "COMMIT", all)
+			}
+			ask()
+			h.depose(nil, false)
+			ask()
+			h.depose(nil, false)
+			other := h.client()
+			other.expect("ok ok", "BEGIN", "DELETE FROM t")
+			ask()
+			other.expect("ok", "ROLLBACK")
+		})
+	}
+}
+
+func TestTheCallThatCommittedAndClosedGetsItsResultAgain(t *testing.T) {
+	h := withTable(t, Options{})
+	a := h.begin()
+	first := <-a.send(insertRandom, "COMMIT", insertRandom, closeStream)
+	h.depose(nil, false)
+	repeat := <-a.send(insertRandom, "COMMIT", insertRandom, closeStream)
+	if string(repeat.Body) != string(first.Body) || !repeat.Recorded {
+		t.Errorf("first %s\nrepeat %s", first.Body, repeat.Body)
+	}
+	h.expect("4", "SELECT count(*) FROM t")
+}
+
+func TestACommitWithAnUnknownOutcomeIsSettledByTheNextLeader(t *testing.T) {
+	for applied, want := range map[bool]string{true: "ok 1,2", false: "NOT_APPLIED NOT_APPLIED"} {
+		h := withTable(t, Options{})
+		a := h.begin()
+		h.set(func() { h.paused = true })
+		reply := a.send("COMMIT")
+		h.awaitCommits(1)
+		h.depose(multiraft.ErrUnknown, applied)
+		a.check(reply, "unknown")
+		a.again().expect(want, "COMMIT", all)
+		h.keyed("takes the next row").expect("ok ok", "UPDATE t SET a = a", closeStream)
+		a.expect(want, "COMMIT", all)
+	}
+}
+
+func TestATransactionThatWasSaidToBeLostNeverCommits(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a := h.begin()
+	old := a.again()
+	a.expect("ok", "INSERT INTO t VALUES (3)")
+	old.expect("ok", "ROLLBACK")
+	a.expect("NOT_APPLIED", "COMMIT")
+	h.expect("1", all)
+}
+
+func TestACommitsRowSkipsASummaryAndThenExpires(t *testing.T) {
+	h := newFake(t, Options{KeyLifetime: time.Hour})
+	h.install(1, foreignFile(t, fmt.Sprintf("CREATE TABLE t(a); %s; "+
+		"INSERT INTO %s VALUES (%d, 1, 0, x'01')", createKeys, keyTableName, spanMask-1)))
+	a := h.begin()
+	a.again().expect("ok", "COMMIT")
+	a.again().expect("ok", "COMMIT")
+
+	h.age(2 * time.Hour)
+	h.keyed("k").expect("ok ok", "UPDATE t SET a = a", closeStream)
+	for _, sql := range []string{"COMMIT", "ROLLBACK", "COMMIT", all} {
+		a.expect("OUTCOME_UNKNOWN", sql)
+	}
+	a.expect("ok", closeStream)
+}
+
+func TestRecordingACommitLeavesTheStreamAsItWas(t *testing.T) {
+	h := withTable(t, Options{})
+	h.begin().expect("ok 2,1,1 SQLITE_AUTH", "COMMIT",
+		"SELECT last_insert_rowid(), changes(), total_changes()", "DELETE FROM "+keyTableName)
+}
+
+// refused is what a node answers that cannot reach the leader.
+func (c *client) refused(want string, requests ...string) {
+	c.h.tb.Helper()
+	reply := make(chan Reply, 1)
+	reply <- Reply{Body: Failure(Call{Body: body(c.baton, requests...)}, hrana.CodeNotApplied, "")}
+	c.check(reply, want)
+}
+
+func TestARefusalDoesNotSayHowATransactionEnded(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	reads := h.client()
+	reads.expect("ok", "BEGIN READONLY")
+	reads.refused("NOT_APPLIED", "COMMIT")
+	h.client().refused("NOT_APPLIED NOT_APPLIED", "BEGIN", "COMMIT")
+
+	a := h.begin()
+	a.expect("ok", `{"type":"store_sql","sql_id":1,"sql":"COMMIT"}`)
+	a.again().refused("NOT_APPLIED", all)
+	for _, end := range []string{
+		"COMMIT", "/**/end", "ROLLBACK", "RELEASE s", sequence("SELECT 1; COMMIT"),
+		`{"type":"execute","stmt":{"sql_id":1}}`,
+		`{"type":"batch","batch":{"steps":[{"stmt":{"sql":"COMMIT"}}]}}`,
+	} {
+		b := a.again()
+		b.refused("OUTCOME_UNKNOWN", end)
+		b.refused("OUTCOME_UNKNOWN", all)
+	}
+	a.again().expect("ok", "COMMIT")
+	a.expect("TRANSACTION_COMMITTED", all)
+	a.refused("OUTCOME_UNKNOWN", all)
+	a.expect("ok", "COMMIT")
+	a.refused("NOT_APPLIED", all)
+}
+
+func TestOnlyALoneCommitCanBeRepeatedBlindly(t *testing.T) {
+	a := withTable(t, Options{}).begin()
+	for want, calls := range map[bool][][]byte{
+		true: {body(a.baton, "COMMIT"), body(a.baton, "END", closeStream)},
+		false: {
+			body("", "COMMIT"), body(a.baton, "ROLLBACK"), body(a.baton, sequence("COMMIT")),
+			body(a.baton, "COMMIT", "DELETE FROM t"), body("forged", "COMMIT"),
+		},
+	} {
+		for _, b := range calls {
+			if c := (Call{Body: b}); c.OnlyCommits() != want {
+				t.Errorf("%s: not %v", b, want)
+			}
+		}
+	}
+}
