@@ -57,11 +57,19 @@ func (t transient) Unwrap() error { return t.error }
 
 const patience = 2 * time.Minute // with transient errors
 
+// retry repeats an idempotent attempt. A failure says so if an earlier attempt may have been applied.
 func retry(ctx context.Context, attempt func() error) error {
+	var unanswered error
 	for start, pause := time.Now(), 10*time.Millisecond; ; pause = min(2*pause, time.Second) {
 		err := attempt()
 		if _, again := errors.AsType[transient](err); !again || time.Since(start) > patience {
+			if err != nil && unanswered != nil {
+				err = fmt.Errorf("%w; an earlier attempt's outcome is unknown: %v", err, unanswered)
+			}
 			return err
+		}
+		if !hasStatus(err, http.StatusServiceUnavailable) {
+			unanswered = err
 		}
 		select {
 		case <-ctx.Done():
