@@ -35,10 +35,11 @@ export class Ledger {
   async open(accounts) {
     const { url, token = "" } = this.#cluster;
     const create = { method: "PUT", headers: { authorization: `Bearer ${token}` } };
-    const response = await retry(() =>
-      send(new Request(`${url}/v1/databases/${this.#firm}`, create)),
+    await retry(() =>
+      send(new Request(`${url}/v1/databases/${this.#firm}`, create)).catch((error) => {
+        if (error.status !== 409) throw error; // it exists, perhaps by an earlier attempt
+      }),
     );
-    if (!response.ok && response.status !== 409) throw new Error((await response.json()).message);
     const sql = "INSERT OR IGNORE INTO accounts (name) VALUES (?)";
     const inserts = accounts.map((name) => ({ sql, args: [name] }));
     await batchOnce(this.#database, [...schema, ...inserts], "write");
@@ -46,7 +47,8 @@ export class Ledger {
 
   // post records an entry and returns its id. lines maps accounts to cents, which add up to zero.
   // It is one batch and not an interactive transaction, so that it can be repeated as a whole.
-  async post(memo, lines) {
+  // After OutcomeUnknown, post the same entry with the error's key.
+  async post(memo, lines, key) {
     const amounts = Object.entries(lines).map(([account, cents]) => [account, BigInt(cents)]);
     if (amounts.reduce((sum, [, cents]) => sum + cents, 0n) !== 0n) {
       throw new Error("the lines of an entry must add up to zero");
@@ -56,7 +58,7 @@ export class Ledger {
       { sql: "INSERT INTO entries (memo) VALUES (?) RETURNING id", args: [memo] },
       ...amounts.map((args) => ({ sql: line, args })),
     ];
-    const [entry] = await batchOnce(this.#database, statements, "write");
+    const [entry] = await batchOnce(this.#database, statements, "write", key);
     return entry.rows[0].id;
   }
 

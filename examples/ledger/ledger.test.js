@@ -1,14 +1,18 @@
 // Needs a cluster at FLOTILLA_URL. `make test` starts one.
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
+import { execFile, execFileSync } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { test } from "node:test";
+import { promisify } from "node:util";
 import { Ledger } from "./ledger.js";
+import { OutcomeUnknown, Refused, batchOnce } from "./retry.js";
 
 const cluster = { url: process.env.FLOTILLA_URL, token: process.env.FLOTILLA_TOKEN };
 
-async function open() {
-  const ledger = new Ledger(cluster, `firm-${randomUUID()}`);
+async function open(firm = `firm-${randomUUID()}`) {
+  const ledger = new Ledger(cluster, firm);
   await ledger.open(["bank", "sales"]);
   return ledger;
 }
@@ -36,6 +40,76 @@ test("each entry is posted once, though requests and answers are lost", async (t
   const sales = Array.from({ length: 50 }, () => ledger.post("sale", { bank: 1, sales: -1 }));
   assert.equal(Math.max(...(await Promise.all(sales))), 50);
   assert.deepEqual(await ledger.balances(), { bank: 50, sales: -50 });
+});
+
+// script has the next calls of fetch end as told: "lost" after they have run, or else in a
+// response that the cluster never saw.
+function script(t, ...fates) {
+  const realFetch = fetch;
+  const mock = t.mock.method(globalThis, "fetch", async (...args) => {
+    const fate = fates.shift();
+    if (fates.length === 0) mock.mock.restore();
+    if (fate !== "lost") return fate;
+    await realFetch(...args);
+    throw new TypeError("the answer was lost");
+  });
+}
+
+const sale = { bank: 1, sales: -1 };
+const status = (status) => new Response("no", { status });
+
+test("a refusal of a retry does not say that the entry failed", async (t) => {
+  const ledger = await open();
+  script(t, status(401));
+  await assert.rejects(ledger.post("sale", sale), Refused);
+
+  script(t, "lost", status(429), status(502), status(200));
+  assert.equal(await ledger.post("sale", sale), 1);
+
+  script(t, "lost", status(401));
+  const error = await ledger.post("sale", sale).catch((error) => error);
+  assert.ok(error instanceof OutcomeUnknown, error);
+  assert.equal(await ledger.post("sale", sale, error.key), 2);
+
+  script(t, "lost");
+  await assert.rejects(ledger.post("typo", { bank: 5, sails: -5 }), /FOREIGN KEY/);
+  assert.deepEqual(await ledger.balances(), { bank: 2, sales: -2 });
+});
+
+test("a WebSocket URL does not lose the key", async () => {
+  const firm = `firm-${randomUUID()}`;
+  await open(firm);
+  const url = `${cluster.url.replace("http", "ws")}/db/${firm}/`;
+  const insert = ["INSERT INTO entries (memo) VALUES ('once') RETURNING id"];
+  for (let i = 0; i < 2; i++) {
+    const [{ rows }] = await batchOnce({ url, authToken: cluster.token }, insert, "write", "key");
+    assert.equal(rows[0].id, 1);
+  }
+});
+
+test("the command says how to find out an unknown outcome", async (t) => {
+  const firm = `firm-${randomUUID()}`;
+  const ledger = await open(firm);
+  let calls = 0;
+  const proxy = createServer(async (request, response) => {
+    if (calls++ > 0) return response.writeHead(401).end();
+    const { authorization, "idempotency-key": key } = request.headers;
+    const headers = { authorization, "idempotency-key": key };
+    const body = Buffer.concat(await request.toArray());
+    await fetch(cluster.url + request.url, { method: "POST", headers, body });
+    response.destroy();
+  }).listen(0, "127.0.0.1");
+  t.after(() => proxy.close());
+  await once(proxy, "listening");
+  const command = ["cli.js", "post", firm, "sales", "bank", "1", "memo"];
+  const post = (url, ...key) =>
+    promisify(execFile)(process.execPath, [...command, ...key], {
+      env: { ...process.env, FLOTILLA_URL: url },
+    });
+  const failure = await post(`http://127.0.0.1:${proxy.address().port}`).catch((error) => error);
+  assert.equal(failure.code, 3);
+  assert.equal((await post(cluster.url, failure.stderr.match(/KEY (.*)/)[1])).stdout, "entry 1\n");
+  assert.deepEqual(await ledger.balances(), sale);
 });
 
 test("the commands of the README", () => {

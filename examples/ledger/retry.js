@@ -1,59 +1,87 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { createClient } from "@libsql/client";
+import { createClient } from "@libsql/client/http"; // only HTTP can carry a key
 
 // Well within the ten minutes for which Flotilla remembers a key.
 const PATIENCE_MS = 60_000;
 const ATTEMPT_MS = 10_000;
 
-// A failure to get an answer. The request may have been applied.
-class NoAnswer extends Error {}
+// The request may have been applied, or may yet be. Any other error means that it was not.
+export class OutcomeUnknown extends Error {
+  code = "OUTCOME_UNKNOWN";
+}
 
-// retry calls attempt until it gets a definite answer. The attempt must be safe to repeat.
+// An HTTP error below 500. This attempt did not run, which says nothing of the others.
+export class Refused extends Error {
+  constructor(status, body) {
+    super(`HTTP ${status}: ${body}`);
+    this.status = status;
+  }
+}
+
+// Flotilla records these errors under the key, so they are the answer to every attempt.
+const isFinal = (error) => /^(SQLITE_|SQL_|ARGS_INVALID|RESPONSE_TOO_LARGE)/.test(error.code);
+const isTransient = (error) =>
+  ["NOT_APPLIED", "OUTCOME_UNKNOWN"].includes(error.code) || [408, 429].includes(error.status);
+
+// retry calls attempt until it gets an answer. The attempt must be safe to repeat.
 export async function retry(attempt) {
   const deadline = Date.now() + PATIENCE_MS;
+  let inDoubt = false; // an attempt may have been applied, and no refusal can take that back
   for (let pause = 20; ; pause = Math.min(2 * pause, 2000)) {
     try {
       return await attempt();
     } catch (error) {
-      if (!isTransient(error)) throw error;
-      // Even after NOT_APPLIED, an earlier attempt may have gone through.
-      if (Date.now() > deadline) throw new Error("the outcome is unknown", { cause: error });
+      if (isFinal(error)) throw error;
+      inDoubt ||= error.code === "OUTCOME_UNKNOWN";
+      if (!isTransient(error) || Date.now() > deadline) throw inDoubt ? unknown(error) : error;
     }
     await sleep(pause * (0.5 + Math.random())); // so that clients do not return all at once
   }
 }
 
-const isTransient = (error) =>
-  error instanceof NoAnswer || ["NOT_APPLIED", "OUTCOME_UNKNOWN"].includes(error.code);
+const unknown = (cause) =>
+  new OutcomeUnknown(`the outcome is unknown; the last attempt got: ${cause.message}`, { cause });
 
-// send is fetch with a timeout, and with one kind of error for all ways of getting no answer.
+// send is fetch with a timeout. It returns a success, or throws Refused or OutcomeUnknown.
 export async function send(request) {
+  let response, body;
   try {
-    const response = await fetch(request, { signal: AbortSignal.timeout(ATTEMPT_MS) });
-    const body = await response.arrayBuffer();
-    if (response.status >= 500) throw new Error(`HTTP ${response.status}`); // perhaps a proxy's
-    return new Response(body, response);
+    const signal = AbortSignal.timeout(ATTEMPT_MS);
+    response = await fetch(request, { signal, redirect: "manual" });
+    body = await response.text();
   } catch (cause) {
-    throw new NoAnswer(`no answer from ${request.url}`, { cause });
+    throw new OutcomeUnknown(`no answer from ${request.url}`, { cause });
   }
+  if (response.status >= 500) throw new OutcomeUnknown(`HTTP ${response.status}`); // or a proxy's
+  if (!response.ok) throw new Refused(response.status, body);
+  return new Response(body, response);
 }
 
 // batchOnce runs statements as one transaction, exactly once however often it has to be sent.
-// Every attempt has the same body and the same Idempotency-Key, so that a repeat of one that went
-// through gets the first result back.
-export function batchOnce(config, statements, mode) {
-  const key = randomUUID();
-  const withKey = (request) => {
-    request.headers.set("Idempotency-Key", key);
-    return send(request);
-  };
-  return retry(async () => {
-    const db = createClient({ ...config, fetch: withKey }); // cheap: it opens no connection
+// Every attempt has the same body and the same Idempotency-Key, so that a repeat gets the first
+// result back. After OutcomeUnknown, call it again with the error's key to find out.
+export async function batchOnce(config, statements, mode, key = randomUUID()) {
+  const url = config.url.replace(/^ws/i, "http"); // Flotilla serves both at one address
+  const attempt = async () => {
+    let answered = false;
+    const withKey = async (request) => {
+      request.headers.set("Idempotency-Key", key);
+      const response = await send(request);
+      answered = true;
+      return response;
+    };
+    const db = createClient({ ...config, url, fetch: withKey }); // cheap: it opens no connection
     try {
       return await db.batch(statements, mode);
+    } catch (error) {
+      // Such as an answer that cannot be read, which may well have told of success.
+      throw answered && !isFinal(error) && !isTransient(error) ? unknown(error) : error;
     } finally {
       db.close();
     }
+  };
+  return retry(attempt).catch((error) => {
+    throw Object.assign(error, { key });
   });
 }

@@ -56,15 +56,36 @@ func (c cluster) token(database string, readOnly bool) string {
 	return c.NewToken("--db", database, fmt.Sprintf("--read-only=%v", readOnly))
 }
 
-func (c cluster) killLeader(database string) {
+func (c cluster) leader(database string) (leader *harness.Node) {
 	c.Eventually("a leader of "+database, func() error {
 		d, err := c.Nodes[0].Describe(database)
 		if err != nil || d.Leader == "" {
 			return fmt.Errorf("%+v, %v", d, err)
 		}
-		c.Node(d.Leader).Kill()
+		leader = c.Node(d.Leader)
 		return nil
 	})
+	return leader
+}
+
+func (c cluster) killLeader(database string) { c.leader(database).Kill() }
+
+// pauseFollowers leaves the database's leader alone in the cluster.
+func (c cluster) pauseFollowers(database string) {
+	leader := c.leader(database)
+	for _, n := range c.Nodes {
+		if n != leader {
+			n.Pause()
+		}
+	}
+}
+
+func (c cluster) resumePaused() {
+	for _, n := range c.Nodes {
+		if n.Paused() {
+			n.Resume()
+		}
+	}
 }
 
 func (c cluster) restartKilled() {

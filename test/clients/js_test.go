@@ -60,6 +60,17 @@ func runScript(t *testing.T, c cluster, file string) {
 		c.killLeader(r.PathValue("name"))
 		return ""
 	})
+	offer("POST /pause-followers/{name}", func(r *http.Request) string {
+		c.pauseFollowers(r.PathValue("name"))
+		return ""
+	})
+	offer("POST /resume", func(*http.Request) string {
+		c.resumePaused()
+		return ""
+	})
+	offer("POST /leader/{name}", func(r *http.Request) string {
+		return c.leader(r.PathValue("name")).HTTP
+	})
 	offer("POST /restart", func(*http.Request) string {
 		c.restartKilled()
 		return ""

@@ -24,6 +24,9 @@ export async function createDatabase(scheme = "http") {
 export const token = (name, { readOnly = false } = {}) =>
   call("POST", `${control}/token/${name}?read-only=${readOnly}`);
 export const killLeader = (name) => call("POST", `${control}/kill-leader/${name}`);
+export const leaderAddress = (name) => call("POST", `${control}/leader/${name}`);
+export const pauseFollowers = (name) => call("POST", `${control}/pause-followers/${name}`);
+export const resumePaused = () => call("POST", `${control}/resume`);
 export const restartKilled = () => call("POST", `${control}/restart`);
 
 // mentions reports whether an error or one of its causes has a code in its message.
