@@ -197,7 +197,7 @@ func (x *executor) end() *transaction {
 		x.conn.Rollback()
 	}
 	x.stream.session, x.stream.step = x.conn.Leave(), step{}
-	if x.conn.Autocommit() {
+	if x.halt != nil || x.conn.Autocommit() {
 		return nil
 	}
 	next := step{txn: rand.Uint64() | 1}
