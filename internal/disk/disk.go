@@ -19,6 +19,9 @@ var ErrSync = errors.New("sync failed")
 // node that changed builds. Whoever sees this error must stop, and change nothing.
 var ErrUnknownFormat = errors.New("written in a format that this build of Flotilla does not know")
 
+// LostAndFound is the directory that a file system keeps for itself at the top of a volume.
+const LostAndFound = "lost+found"
+
 // Mode says how a file is opened. Files are always open for reading and writing.
 type Mode uint8
 

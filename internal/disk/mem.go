@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -129,7 +130,8 @@ func (m *Mem) do(op Op, name string, call func() error) (err error) {
 			defer m.mu.Lock()
 			err = fault(op, name)
 		}()
-		if op == OpSync || op == OpSyncDir {
+		// A directory is opened to be synced, and a lack of descriptors stops it before the sync.
+		if op == OpSync || op == OpSyncDir && !errors.Is(err, syscall.EMFILE) {
 			err = syncError(err)
 		}
 	}

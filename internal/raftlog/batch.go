@@ -11,13 +11,16 @@ import (
 // A batch starts on a block boundary, so that writing it never touches a synced sector, and runs
 // on across segments as far as it needs:
 //
-//	| position 8 | length 8 | hash of records 8 | hash of these three 8 | records | zeros |
+//	| position 8 | length 8 | hash of records 8 | of their outline 8 | of these four 8 | records | 0s |
 //
 // The position tells it from what a recycled file held before. The header's hash is seeded with
 // the log's random id, so that no tenant can plant a header in its data. And since a batch is
 // written only after the one before was synced, any header proves that all before it was durable.
+//
+// The outline is the records without their entries' data, which has checksums of its own. While it
+// is intact, rot costs only the entries that it hit.
 const (
-	headerSize = 32
+	headerSize = 40
 	blockSize  = disk.Alignment
 
 	// maxKeptBuffer bounds the two buffers that batches take turns with. A larger one is dropped.
@@ -29,22 +32,34 @@ var le = binary.LittleEndian
 func roundUp(n int64) int64 { return (n + blockSize - 1) &^ (blockSize - 1) }
 
 type header struct {
-	pos, length int64 // length includes the header, not the padding
-	hash        uint64
+	pos, length   int64 // length includes the header, not the padding
+	hash, outline uint64
 }
 
 func (h header) put(b []byte, id uint64) {
 	le.PutUint64(b, uint64(h.pos))
 	le.PutUint64(b[8:], uint64(h.length))
 	le.PutUint64(b[16:], h.hash)
-	le.PutUint64(b[24:], xxh3.HashSeed(b[:24], id))
+	le.PutUint64(b[24:], h.outline)
+	le.PutUint64(b[32:], xxh3.HashSeed(b[:32], id))
 }
 
 // parseHeader reports whether b starts with a header that this log wrote at pos.
 func parseHeader(b []byte, pos int64, id uint64) (header, bool) {
-	h := header{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:])}
+	h := header{int64(le.Uint64(b)), int64(le.Uint64(b[8:])), le.Uint64(b[16:]), le.Uint64(b[24:])}
 	return h, h.pos == pos && h.length >= headerSize &&
-		le.Uint64(b[24:]) == xxh3.HashSeed(b[:24], id)
+		le.Uint64(b[32:]) == xxh3.HashSeed(b[:32], id)
+}
+
+// hashOutline adds b to a hash, without the data of the entries in it. b begins at start.
+func hashOutline(hash *xxh3.Hasher, b []byte, start int64, entries []entryRef) *xxh3.Hasher {
+	var from int64
+	for _, e := range entries {
+		_, _ = hash.Write(b[from : e.pos+crcSize-start]) // cannot fail
+		from = e.end() - start
+	}
+	_, _ = hash.Write(b[from:])
+	return hash
 }
 
 // Batch is a set of changes on its way to the disk.
@@ -52,7 +67,7 @@ type Batch struct {
 	segments *segments
 	pos      int64
 	data     []byte // without the padding, for which it has the capacity
-	entries  int
+	entries  []entryRef
 	valuable bool
 	trim     int64 // once the batch is durable, the log before this position is not needed
 }
@@ -65,7 +80,7 @@ func (l *Log) Seal() *Batch {
 	assert(l.writing == nil, "a batch is still being written")
 	b := &Batch{l.segments, l.openAt, l.open, l.openEntries, l.valuable, l.spans[0].start}
 	l.writing = b
-	l.open, l.spare, l.openEntries, l.valuable = l.spare, nil, 0, false
+	l.open, l.openEntries, l.spare, l.valuable = l.spare.data, l.spare.entries, Batch{}, false
 	l.startBatch(b.pos + int64(b.Size()))
 	return b
 }
@@ -74,14 +89,16 @@ func (l *Log) Seal() *Batch {
 func (b *Batch) Size() int { return int(roundUp(int64(len(b.data)))) }
 
 // Entries returns the number of Raft entries in the batch.
-func (b *Batch) Entries() int { return b.entries }
+func (b *Batch) Entries() int { return len(b.entries) }
 
-// Write makes the batch durable. If it needs a new segment and the disk is full, it returns
-// syscall.ENOSPC without disk.ErrSync and may be called again. Any other error ends the log.
+// Write makes the batch durable. disk.ErrSync ends the log. After any other error, such as a full
+// disk when it needs a new segment, it may be called again.
 func (b *Batch) Write() error {
 	padded := b.data[:b.Size()]
 	clear(padded[len(b.data):])
-	header{b.pos, int64(len(b.data)), xxh3.Hash(b.data[headerSize:])}.put(padded, b.segments.id)
+	records := b.data[headerSize:]
+	outline := hashOutline(xxh3.New(), records, b.pos+headerSize, b.entries).Sum64()
+	header{b.pos, int64(len(b.data)), xxh3.Hash(records), outline}.put(padded, b.segments.id)
 	return b.segments.write(padded, b.pos)
 }
 
@@ -91,7 +108,7 @@ func (l *Log) Done(b *Batch) {
 	l.writing, l.synced, l.exposed = nil, b.pos+int64(b.Size()), b.valuable
 	l.trimmed, l.idleCalls = b.trim, 0
 	if cap(b.data) <= maxKeptBuffer {
-		l.spare = b.data[:0]
+		l.spare = Batch{data: b.data[:0], entries: b.entries[:0]}
 	}
 }
 

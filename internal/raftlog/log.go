@@ -7,8 +7,12 @@
 // The one exception is damage to the very last batch, which looks like a torn write; a log that
 // closes or falls idle appends an empty batch so that nothing of value is last.
 //
+// Entries at or below a stream's base are kept only to spare a follower the file, so damage to them
+// costs no more than those entries. An I/O error is never damage, and neither is intact data that
+// this build cannot read, which is [disk.ErrUnknownFormat].
+//
 // The package starts no goroutine and reads no clock. Its methods belong to one goroutine and do
-// no I/O, except for Open, Shrink and Close. I/O is handed out as values ([Batch], [Chore],
+// no I/O, except for Open, Inspect, Shrink and Close. I/O is handed out as values ([Batch], [Chore],
 // [Read], [Spill]), which may run on any goroutine, at the same time as each other.
 package raftlog
 
@@ -57,12 +61,13 @@ type Log struct {
 
 	open        []byte // room for the header, then records; empty if there are no records
 	openAt      int64  // where the open batch will be written
-	openEntries int
-	spare       []byte // the previous batch's buffer
+	openEntries []entryRef
+	spare       Batch // the previous batch's buffers
 	writing     *Batch
 	synced      int64 // the end of the last batch that is Done
 	exposed     bool  // that batch holds something of value
 	valuable    bool  // so does the open one
+	survived    error // the damage that Open found and could do without
 
 	reclaimer
 }
@@ -98,7 +103,7 @@ func (l *Log) Shrink(inTurn func(work func() error) error) error {
 	}
 	files := l.segments
 	for files.first.Load()+files.size <= l.trimmed {
-		if err := inTurn(func() error { return files.freeOldest(0) }); err != nil {
+		if err := inTurn(func() error { return files.freeOldest(l.trimmed, 0) }); err != nil {
 			return err
 		}
 	}
@@ -116,6 +121,10 @@ func (l *Log) flush() error {
 	l.Done(b)
 	return nil
 }
+
+// Survived describes the damage that Open found in what nothing needs, or is nil. The disk that did
+// this deserves a look.
+func (l *Log) Survived() error { return l.survived }
 
 // Streams returns all streams, sorted by group.
 func (l *Log) Streams() []*Stream {

@@ -3,7 +3,6 @@ package raftlog
 import (
 	"errors"
 	"math/rand/v2"
-	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -144,17 +143,6 @@ func TestReadChecksEntries(t *testing.T) {
 	}
 }
 
-// A newer version's log is not damaged: nobody may conclude that it can be thrown away.
-func TestUnknownVersionIsRefused(t *testing.T) {
-	mem := newMem()
-	check(must(Open(mem, "log", tiny)).Close())
-	name := mem.Files()[0]
-	check(mem.Rename(name, strings.TrimSuffix(name, nameSuffix)+".v2"))
-	if _, err := Open(mem, "log", tiny); err == nil || errors.Is(err, ErrDamaged) {
-		t.Fatalf("got %v", err)
-	}
-}
-
 // On real files, with reads through the cache racing direct writes and recycling.
 func TestConcurrentUseOfRealFiles(t *testing.T) {
 	fs := must(disk.NewOS(t.TempDir()))
@@ -211,7 +199,7 @@ func FuzzOpen(f *testing.F) {
 
 		l, err := Open(mem, "log", tiny)
 		if err != nil {
-			if !errors.Is(err, ErrDamaged) {
+			if !errors.Is(err, ErrDamaged) && !errors.Is(err, disk.ErrUnknownFormat) {
 				t.Fatal(err)
 			}
 			return

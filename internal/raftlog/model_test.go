@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"testing"
 
@@ -107,6 +108,7 @@ type trial struct {
 	rng     *rand.Rand
 	mem     *disk.Mem
 	options Options
+	keep    int64
 	log     *Log
 
 	now, sealed, durable model
@@ -244,7 +246,7 @@ func (tr *trial) write() {
 }
 
 func (tr *trial) maintain() {
-	if c := tr.log.Maintain(0); c != nil {
+	if c := tr.log.Maintain(tr.keep); c != nil {
 		tr.chore = c
 	} else if tr.chore != nil {
 		check(tr.chore.Run())
@@ -348,7 +350,7 @@ func damageClosedLogs(t *testing.T, step func(*trial), damage func(*trial, *disk
 }
 
 func (tr *trial) damage(mem *disk.Mem) string {
-	files := mem.Files()
+	files := slices.DeleteFunc(mem.Files(), func(name string) bool { return isSpill(path.Base(name)) })
 	i, size := tr.rng.IntN(len(files)), tr.options.SegmentSize
 	block := tr.rng.Int64N(size/blockSize) * blockSize
 	remove := func(files []string) {

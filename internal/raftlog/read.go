@@ -32,7 +32,7 @@ type source interface {
 }
 
 // Read prepares to read the entries in [lo, hi): as many as fit in maxBytes, but at least one. It
-// stops where a spill ends, and before entries whose batch is not Done. It returns nil if lo is one
+// stops where a spill begins or ends, and before entries whose batch is not Done. It returns nil if lo is one
 // of those, or is not readable.
 func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 	if hi = min(hi, s.Last()+1); lo < s.first || lo >= hi {
@@ -42,6 +42,8 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 	refs, size := s.entries[lo-s.first:hi-s.first], 0
 	if f := s.spill; f.has(lo) {
 		r.spill, refs = f, f.entries[lo-f.first:min(hi, f.last+1)-f.first]
+	} else if f != nil && lo < f.first && f.first < hi {
+		refs = refs[:f.first-lo] // the segments' copy of what follows is not needed, and may have rotted
 	}
 	for i, e := range refs {
 		if size += int(e.size); r.spill == nil && e.pos >= s.log.synced ||
@@ -58,7 +60,8 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 	return r
 }
 
-// Run returns the entries, which the caller may keep. One that fails its checksum is ErrDamaged.
+// Run returns the entries, which the caller may keep. One that fails its checksum, or whose file
+// is cut short, is ErrDamaged; see [Stream.Forget]. After any other error, a new Read may succeed.
 func (r *Read) Run() ([]Entry, error) {
 	defer r.finished.Store(true)
 	var files source = &reader{segments: r.segments}
@@ -93,7 +96,7 @@ func (r *Read) appendRun(entries []Entry, files source, refs []entryRef) ([]Entr
 	for _, e := range refs {
 		index := r.first + uint64(len(entries))
 		data := slices.Clip(buf[e.pos-start+crcSize : e.end()-start])
-		if le.Uint32(buf[e.pos-start:]) != entryCRC(data, e.pos) {
+		if !e.intact(buf, start) {
 			return nil, fmt.Errorf("%w: entry %d of group %d, at %d",
 				ErrDamaged, index, r.group, e.pos)
 		}

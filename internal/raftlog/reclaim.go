@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"syscall"
@@ -17,11 +18,17 @@ import (
 //
 // The log's own order does the work: a base that lets entries go is always durable no later than
 // the trim that relies on it.
+//
+// The first two steps do not wait until the space is wanted. So the trim record tells Open which
+// spans are kept only for followers that lag, and damage to those is no reason to give the log up.
 const (
 	// The log keeps reserveSegments ready beyond its end. They are what it lives on while the disk
 	// is full. Freed segments beyond maxSpareSegments are deleted. Both yield to Options.MaxSize.
 	reserveSegments  = 4
 	maxSpareSegments = 8
+
+	// Until space is wanted, the log grows by this many times what moves forward between two moves.
+	growthPerMove = 32
 
 	maxVisits = 1024 // streams per Maintain, which bounds its time and the bytes it appends
 
@@ -32,7 +39,8 @@ const (
 
 type reclaimer struct {
 	spans     []span // never empty; the last one includes the open batch
-	trimmed   int64  // the latest durable trim
+	vacated   int    // no stream needs anything in spans[:vacated]
+	trimmed   int64  // the files before it may be freed, by a trim that is durable
 	permanent int64  // bounds the size of all records that move forward for ever
 	reads     []*Read
 
@@ -42,6 +50,7 @@ type reclaimer struct {
 
 	chore     *Chore
 	starved   bool // the disk had no space for the reserve
+	failing   bool // the last chore failed for another reason
 	retryIn   int
 	idleCalls int
 }
@@ -49,7 +58,8 @@ type reclaimer struct {
 // A span is the batches that start in one segment. It is freed whole.
 type span struct {
 	start   int64     // of its first batch
-	streams []*Stream // those with entries or a base record here that are not yet dealt with
+	streams []*Stream // those with entries or a base record here
+	left    int       // streams[:left] are known to need none of it
 }
 
 // startBatch makes pos the place of the next batch.
@@ -92,38 +102,73 @@ func (l *Log) Starved() bool { return l.starved }
 
 func (l *Log) trim(keep int64, visits int) {
 	// Below this size, moving records forward would fill segments as fast as it freed them.
-	keep = max(keep, 2*(l.permanent+l.segments.size))
-	start := l.spans[0].start
+	least := 2 * (l.permanent + l.segments.size)
+	keep = max(keep, least)
+	mayNeed := min(keep, max(least, growthPerMove*l.permanent))
+	start, needed := l.spans[0].start, l.neededFrom()
 	// Nothing here needs a trailer, which could itself call for the next trim. If these records
 	// rot after the files were freed, Open misses the files.
 	defer func(valuable bool) { l.valuable = valuable }(l.valuable)
-	for l.Size() > keep && len(l.spans) > 1 && l.vacateOldest(&visits) {
-		l.spans = l.spans[1:]
+	for progress := true; progress; {
+		if l.Size() > keep && l.vacated > 0 {
+			progress = l.dropOldest(&visits)
+		} else {
+			progress = l.end()-l.neededFrom() > mayNeed && l.vacateNext(&visits)
+		}
 	}
-	if l.spans[0].start != start {
-		l.moveMeta(l.spans[0].start)
-		l.appendRecord(recordTrim, 0, uint64(l.spans[0].start))
+	if l.spans[0].start != start || l.neededFrom() != needed {
+		l.moveMeta(l.neededFrom())
+		l.appendTrim()
 	}
 }
 
-// vacateOldest reports whether no stream needs the oldest span any more. A stream that still does
-// stays last in the list, so that asking again is cheap.
-func (l *Log) vacateOldest(visits *int) bool {
-	oldest, end := &l.spans[0], l.spans[1].start
-	for ; len(oldest.streams) > 0; *visits-- {
-		s := oldest.streams[len(oldest.streams)-1]
-		if *visits == 0 || s.oldestNeeded() < end {
+func (l *Log) neededFrom() int64 { return l.spans[l.vacated].start }
+
+func (l *Log) appendTrim() { l.appendRecord(recordTrim, 0, uint64(l.neededFrom())) }
+
+// vacateNext takes step 1 for the oldest span that is needed, and reports whether it is finished.
+// It goes on where it stopped, so that asking again is cheap.
+func (l *Log) vacateNext(visits *int) bool {
+	if l.vacated+1 == len(l.spans) {
+		return false
+	}
+	oldest, end := &l.spans[l.vacated], l.spans[l.vacated+1].start
+	for ; oldest.left < len(oldest.streams); oldest.left++ {
+		s := oldest.streams[oldest.left]
+		if *visits--; *visits < 0 || s.oldestNeeded() < end {
 			return false
 		}
-		s.dropBefore(end)
 		if !s.removed && s.basePos < end {
 			s.setBase(s.base)
 			l.appendBase(recordBase, s)
 		}
-		oldest.streams = oldest.streams[:len(oldest.streams)-1]
 	}
-	oldest.streams = nil
+	l.vacated++
 	return true
+}
+
+// dropOldest has the streams forget their entries in the oldest span, which must be vacated, and
+// reports whether it is finished.
+func (l *Log) dropOldest(visits *int) bool {
+	oldest := &l.spans[0]
+	for n := len(oldest.streams); n > 0; n-- {
+		if *visits--; *visits < 0 {
+			return false
+		}
+		oldest.streams[n-1].dropBefore(l.spans[1].start)
+		oldest.streams = oldest.streams[:n-1]
+	}
+	oldest.streams, l.spans, l.vacated = nil, l.spans[1:], l.vacated-1
+	return true
+}
+
+// needAll takes the first two steps back for what is not yet freed, since a base has moved back.
+func (l *Log) needAll() {
+	for i := range l.spans[:l.vacated+1] {
+		l.spans[i].left = 0
+	}
+	l.vacated = 0
+	l.appendTrim()
 }
 
 func (l *Log) moveMeta(before int64) {
@@ -145,7 +190,7 @@ type Chore struct {
 	free     int64        // segments that end at or before this position are not needed
 	tail     int64        // the start of the segment after the one being filled
 	spills   []*spillFile // still to be deleted
-	full     bool
+	err      error
 }
 
 func (l *Log) nextChore() *Chore {
@@ -163,6 +208,9 @@ func (l *Log) nextChore() *Chore {
 	l.retryIn = max(l.retryIn-1, 0)
 	short := files.end.Load() < files.within(tail+reserveSegments*files.size)
 	l.starved = l.starved && short
+	if l.failing && l.retryIn > 0 {
+		return nil
+	}
 	spills := l.takeDeletable()
 	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills) == 0 {
 		return nil
@@ -171,24 +219,27 @@ func (l *Log) nextChore() *Chore {
 	return l.chore
 }
 
-// Run does the chore. A full disk is no error here; see [Log.Starved].
+// Run does the chore. A full disk is no error here; see [Log.Starved]. After any error but
+// disk.ErrSync, what was left undone comes up again in a later chore.
 func (c *Chore) Run() error {
 	files := c.segments
+	var deleting, freeing error
 	// This needs no sync: Open deletes whatever comes back.
 	c.spills = slices.DeleteFunc(c.spills, func(f *spillFile) bool {
-		return files.fs.RemoveAll(files.spillPath(f.id)) == nil
+		err := f.remove(files)
+		deleting = cmp.Or(deleting, err)
+		return err == nil
 	})
-	var err error
-	for err == nil && files.first.Load()+files.size <= c.free {
-		err = files.freeOldest(c.tail + maxSpareSegments*files.size)
+	for freeing == nil && files.first.Load()+files.size <= c.free {
+		freeing = files.freeOldest(c.free, c.tail+maxSpareSegments*files.size)
 	}
-	if err == nil {
-		err = files.extend(files.within(c.tail + reserveSegments*files.size))
+	if c.err = freeing; freeing == nil {
+		c.err = files.extend(files.within(c.tail + reserveSegments*files.size))
 	}
-	if c.full = isFull(err); c.full {
+	if c.err = cmp.Or(c.err, deleting); isFull(c.err) {
 		return nil
 	}
-	return err
+	return c.err
 }
 
 func isFull(err error) bool {
@@ -198,9 +249,10 @@ func isFull(err error) bool {
 // Finish tells the log that c's Run returned.
 func (l *Log) Finish(c *Chore) {
 	assert(l.chore == c, "not the chore that is out")
-	l.chore, l.starved = nil, c.full
+	l.chore, l.starved = nil, isFull(c.err)
+	l.failing = c.err != nil && !l.starved
 	l.staleSpills = append(l.staleSpills, c.spills...)
-	if c.full {
+	if c.err != nil {
 		l.retryIn = callsBetweenRetries
 	}
 }

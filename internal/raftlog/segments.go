@@ -1,14 +1,15 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path"
+	"regexp"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -19,7 +20,7 @@ import (
 // the format's version. The file holds only log bytes, so recycling it is just a rename.
 const (
 	nameFormat = "%016x-%x-%016x" + nameSuffix
-	nameSuffix = ".v1"
+	nameSuffix = ".v2"
 	tempName   = "segment.tmp"
 )
 
@@ -36,57 +37,78 @@ type segments struct {
 	naming     sync.Mutex // held, over I/O, to change first or end
 	first, end atomic.Int64
 
+	// freeing is how far the first segment has got on its way out. It is guarded by naming.
+	freeing freeing
+	// lost is where the last file ends that Open found missing or short. None before it is recycled.
+	lost int64
+
 	writer cursor // belongs to the batch being written
 }
 
-// findSegments lists the files in dir, or starts a log there.
-func findSegments(fs disk.FS, dir string, size int64) (*segments, error) {
-	if err := fs.MkdirAll(dir); err != nil {
-		return nil, err
+// freeing is a change of name that is made, and not yet synced.
+type freeing uint8
+
+const (
+	notFreeing freeing = iota
+	deleted
+	recycled
+)
+
+// findSegments lists the files in dir, and changes nothing. There may be none, or gaps between them.
+func findSegments(fs disk.FS, dir string, size int64) (s *segments, names []string, err error) {
+	if names, err = fs.List(dir); err != nil {
+		return nil, nil, err
 	}
-	// A killed process may have left names that the next power loss would take back.
-	if err := disk.SyncDirs(fs, dir); err != nil {
-		return nil, err
-	}
-	names, err := fs.List(dir)
-	if err != nil {
-		return nil, err
-	}
-	s := &segments{fs: fs, dir: dir, id: rand.Uint64(), size: size}
+	s = &segments{fs: fs, dir: dir, id: rand.Uint64(), size: size}
+	var strange string
+	var damage error
 	for _, name := range names {
-		if err := s.adopt(name); err != nil {
-			return nil, err
+		switch {
+		case IsSegment(name):
+			damage = cmp.Or(damage, s.adopt(name))
+		case anyVersion.MatchString(name):
+			return nil, nil, fmt.Errorf("%s is %w", path.Join(dir, name), disk.ErrUnknownFormat)
+		case !Makes(name) && name != disk.LostAndFound:
+			strange = name
 		}
 	}
-	if s.end.Load() > 0 {
-		return s, nil
+	switch {
+	case s.end.Load() > 0:
+	case strange != "":
+		return nil, nil, fmt.Errorf("%s is %w", path.Join(dir, strange), disk.ErrUnknownFormat)
+	case slices.ContainsFunc(names, isSpill):
+		damage = fmt.Errorf("%w: all segments are missing", ErrDamaged)
 	}
-	if slices.ContainsFunc(names, isSpill) {
-		return nil, fmt.Errorf("%w: all segments are missing", ErrDamaged)
-	}
-	return s, s.extend(1)
+	return s, names, damage
 }
 
-// adopt appends a file that was found, if it is a segment.
+var anyVersion = regexp.MustCompile(`\.v[0-9]+$`)
+
+func parseName(name string) (start, size int64, id uint64, ok bool) {
+	_, err := fmt.Sscanf(name, nameFormat, &start, &size, &id)
+	return start, size, id, err == nil && name == fmt.Sprintf(nameFormat, start, size, id) &&
+		start >= 0 && size > 0 && size%blockSize == 0 && start%size == 0
+}
+
+// IsSegment reports whether a file has the name of a segment in this build's format.
+func IsSegment(name string) bool {
+	_, _, _, ok := parseName(name)
+	return ok
+}
+
+// Makes reports whether a log makes files of that name.
+func Makes(name string) bool { return IsSegment(name) || isSpill(name) || name == tempName }
+
+// adopt appends a segment that was found.
 func (s *segments) adopt(name string) error {
-	if ext := path.Ext(name); !strings.HasPrefix(ext, ".v") {
-		return nil
-	} else if ext != nameSuffix {
-		return fmt.Errorf("log segment %s has a format that this version does not know", name)
-	}
+	start, size, id, _ := parseName(name)
 	if s.end.Load() == 0 {
-		var first int64
-		_, err := fmt.Sscanf(name, nameFormat, &first, &s.size, &s.id)
-		if err != nil || first < 0 || s.size <= 0 || s.size%blockSize != 0 || first%s.size != 0 {
-			return fmt.Errorf("%w: %s is not a segment's name", ErrDamaged, name)
-		}
-		s.first.Store(first)
-		s.end.Store(first)
+		s.size, s.id = size, id
+		s.first.Store(start)
+	} else if size != s.size || id != s.id {
+		return fmt.Errorf("%w: %s is from another log", ErrDamaged, name)
 	}
-	if want := s.path(s.end.Load()); path.Base(want) != name {
-		return fmt.Errorf("%w: %s is missing", ErrDamaged, want)
-	}
-	s.end.Add(s.size)
+	s.end.Store(start + size)
 	return nil
 }
 
@@ -115,9 +137,10 @@ func (s *segments) extend(end int64) error {
 func (s *segments) create(end int64) error {
 	s.naming.Lock()
 	defer s.naming.Unlock()
-	if s.end.Load() >= end {
-		return nil
+	if err := s.finishFreeing(); err != nil || s.end.Load() >= end {
+		return err
 	}
+	// If this fails after its rename, the empty file is replaced by whichever comes next.
 	allocate := func(f disk.File) error { return f.Allocate(s.size) }
 	err := disk.Publish(s.fs, s.path(s.end.Load()), path.Join(s.dir, tempName), allocate)
 	if err == nil {
@@ -127,27 +150,43 @@ func (s *segments) create(end int64) error {
 }
 
 // freeOldest makes the first segment the last, or deletes it if the segments already reach enough.
-func (s *segments) freeOldest(enough int64) (err error) {
+// It does nothing unless that segment ends by before. After an error it may be called again.
+func (s *segments) freeOldest(before, enough int64) error {
 	s.naming.Lock()
 	defer s.naming.Unlock()
 	first, end := s.first.Load(), s.end.Load()
-	oldest, recycle := s.path(first), end < enough && end-first < s.maxSize
-	if recycle {
-		err = s.fs.Rename(oldest, s.path(s.end.Load()))
-	} else {
-		err = s.fs.RemoveAll(oldest)
+	if s.freeing != notFreeing || first+s.size > before {
+		return s.finishFreeing()
 	}
-	if err != nil {
+	if end < enough && end-first < s.maxSize && first >= s.lost {
+		switch err := s.fs.Rename(s.path(first), s.path(end)); {
+		case err == nil:
+			s.freeing = recycled
+			return s.finishFreeing()
+		case !errors.Is(err, fs.ErrNotExist): // a file that is gone must not hold up the others
+			return err
+		}
+	}
+	if err := s.fs.RemoveAll(s.path(first)); err != nil {
 		return err
+	}
+	s.freeing = deleted
+	return s.finishFreeing()
+}
+
+// finishFreeing must succeed before any other name changes.
+func (s *segments) finishFreeing() error {
+	if s.freeing == notFreeing {
+		return nil
 	}
 	// Or a power loss could give the old name back to a file that holds new batches.
 	if err := s.fs.SyncDir(s.dir); err != nil {
 		return err
 	}
-	s.first.Add(s.size)
-	if recycle {
+	if s.first.Add(s.size); s.freeing == recycled {
 		s.end.Add(s.size)
 	}
+	s.freeing = notFreeing
 	return nil
 }
 
@@ -188,21 +227,12 @@ func (c *cursor) seek(s *segments, pos int64, mode disk.Mode) (disk.File, error)
 	if err := c.close(); err != nil {
 		return nil, err
 	}
-	f, err := openPart(s.fs, s.path(pos), mode)
+	f, err := s.fs.Open(s.path(pos), mode)
 	if err != nil {
 		return nil, err
 	}
 	c.file, c.start = f, s.startOf(pos)
 	return f, nil
-}
-
-// openPart opens a file that the log cannot do without.
-func openPart(in disk.FS, name string, mode disk.Mode) (disk.File, error) {
-	f, err := in.Open(name, mode)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
-	}
-	return f, err
 }
 
 func (c *cursor) close() error {

@@ -3,7 +3,6 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -24,13 +23,15 @@ import (
 // Open deletes the files that no stream names, which a crash in step 1 or 3 leaves behind.
 const (
 	spillPrefix = "spill-"
+	spillTemp   = ".tmp"
 	// spillChunk is how much of a spill is in memory at a time while it is written.
 	spillChunk = 1 << 20
 )
 
 // A spillFile holds consecutive entries of one stream, encoded as in a record.
 type spillFile struct {
-	id, hash uint64
+	id            uint64
+	hash, outline uint64 // as those of a batch
 	// first is the index of entries[0], whose positions are offsets in the file. Those after last
 	// have been replaced since.
 	first, last uint64
@@ -47,6 +48,17 @@ func (s *segments) spillPath(id uint64) string {
 }
 
 func isSpill(name string) bool { return strings.HasPrefix(name, spillPrefix) }
+
+// remove also deletes what a failed Run may have left.
+func (f *spillFile) remove(files *segments) error {
+	name := files.spillPath(f.id)
+	if f.namedUntil == nowhere {
+		if err := files.fs.RemoveAll(name + spillTemp); err != nil {
+			return err
+		}
+	}
+	return files.fs.RemoveAll(name)
+}
 
 // Spill is the copying of a stream's entries out of the shared segments.
 type Spill struct {
@@ -84,7 +96,7 @@ func (sp *Spill) Run() error {
 	files := sp.reads[0].segments
 	name := files.spillPath(sp.file.id)
 	// Synced before any record names it, or a power loss could take the only copy of the entries.
-	err := disk.Publish(files.fs, name, name+".tmp", sp.fill)
+	err := disk.Publish(files.fs, name, name+spillTemp, sp.fill)
 	for _, r := range sp.reads {
 		r.finished.Store(true)
 	}
@@ -93,7 +105,7 @@ func (sp *Spill) Run() error {
 }
 
 func (sp *Spill) fill(to disk.File) error {
-	file, hash := sp.file, xxh3.New()
+	file, hash, outline := sp.file, xxh3.New(), xxh3.New()
 	var b []byte
 	for _, r := range sp.reads {
 		entries, err := r.Run()
@@ -105,9 +117,10 @@ func (sp *Spill) fill(to disk.File) error {
 			return err
 		}
 		_, _ = hash.Write(b) // cannot fail
+		hashOutline(outline, b, file.size, file.entries[len(file.entries)-len(entries):])
 		file.size += int64(len(b))
 	}
-	file.hash = hash.Sum64()
+	file.hash, file.outline = hash.Sum64(), outline.Sum64()
 	return nil
 }
 
@@ -175,26 +188,39 @@ func (l *Log) takeDeletable() (files []*spillFile) {
 }
 
 // loadSpill puts the entries of the file that replay found named in front of those that it found.
-func (s *Stream) loadSpill() error {
+// It returns the index of the last that has rotted there, or zero.
+func (s *Stream) loadSpill(present []string) (rotten uint64, err error) {
 	file, spent := s.spill, s.spillSpent()
 	if s.spill = nil; file == nil || spent {
-		return nil
+		return 0, nil
 	}
 	name := s.log.segments.spillPath(file.id)
-	b, err := disk.ReadFile(s.log.segments.fs, name)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if !slices.Contains(present, path.Base(name)) {
+		return 0, fmt.Errorf("%w: %s is missing", ErrDamaged, name)
 	}
-	file.size = int64(len(b))
-	for d := (&decoder{rest: b, end: file.size}); len(d.rest) > 0; {
+	b, err := disk.ReadFile(s.log.segments.fs, name)
+	if err != nil {
+		return 0, err
+	}
+	d := newDecoder(b, 0)
+	for file.size = d.end; len(d.rest) > 0; {
 		file.entries = append(file.entries, d.entry())
+	}
+	whole := xxh3.Hash(b) == file.hash
+	if !whole && (d.bad || hashOutline(xxh3.New(), b, 0, file.entries).Sum64() != file.outline) {
+		return 0, fmt.Errorf("%w: %s is not as it was written", ErrDamaged, name)
 	}
 	if len(s.entries) == 0 {
 		s.first = file.last + 1
 	}
-	if xxh3.Hash(b) != file.hash || file.last-file.first >= uint64(len(file.entries)) ||
+	if d.bad || file.last-file.first >= uint64(len(file.entries)) ||
 		s.first > file.last+1 || s.Last() < file.last {
-		return fmt.Errorf("%w: %s is not as it was written", ErrDamaged, name)
+		return 0, fmt.Errorf("%s is %w", name, disk.ErrUnknownFormat)
+	}
+	for i := file.first; i <= file.last && !whole; i++ {
+		if !file.entries[i-file.first].intact(b, 0) {
+			rotten = i
+		}
 	}
 	if s.first > file.first {
 		freed := slices.Clone(file.entries[:s.first-file.first])
@@ -204,11 +230,11 @@ func (s *Stream) loadSpill() error {
 		s.first, s.entries = file.first, append(freed, s.entries...)
 	}
 	s.setSpill(file)
-	return nil
+	return rotten, nil
 }
 
 // sweepSpills deletes the files that no stream names. The log must be durable as it was read.
-func (l *Log) sweepSpills() error {
+func (l *Log) sweepSpills(names []string) (err error) {
 	files, named := l.segments, map[string]bool{}
 	for _, s := range l.streams {
 		if s.spill != nil {
@@ -216,7 +242,6 @@ func (l *Log) sweepSpills() error {
 			l.lastSpill = max(l.lastSpill, s.spill.id)
 		}
 	}
-	names, err := files.fs.List(files.dir)
 	for _, name := range names {
 		if full := path.Join(files.dir, name); isSpill(name) && !named[full] {
 			err = errors.Join(err, files.fs.RemoveAll(full))
@@ -236,7 +261,7 @@ func (r *spillReader) prefetch(from, to int64) {}
 
 func (r *spillReader) readAt(buf []byte, pos int64) (err error) {
 	if r.file == nil {
-		if r.file, err = openPart(r.fs, r.name, disk.Existing); err != nil {
+		if r.file, err = r.fs.Open(r.name, disk.Existing); err != nil {
 			return err
 		}
 	}

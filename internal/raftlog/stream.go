@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"bytes"
-	"fmt"
 	"sort"
 )
 
@@ -146,11 +145,23 @@ func (s *Stream) SetBase(b Base) {
 	term, ok := s.Term(b.Index)
 	assert(ok, "base outside the stream")
 	assert(term == b.Term, "base's term is not its entry's")
+	if b.Index < s.base.Index {
+		s.log.needAll()
+	}
 	s.setBase(Base{b.Index, b.Term, bytes.Clone(b.Data)})
 	if s.spillSpent() {
 		s.setSpill(nil)
 	}
 	s.log.appendBase(recordBase, s)
+}
+
+// Forget drops the entries up to an index, or up to the base if that is lower, so that First moves
+// past them. It is the remedy for a Read of such entries that ended in ErrDamaged. It writes
+// nothing: the next Open finds the damage for itself.
+func (s *Stream) Forget(upTo uint64) {
+	if upTo = min(upTo, s.base.Index); upTo >= s.first {
+		s.drop(int(upTo + 1 - s.first))
+	}
 }
 
 // Reset records a base and drops all entries.
@@ -166,7 +177,7 @@ func (s *Stream) Reset(b Base) {
 func (s *Stream) Remove() {
 	s.assertLive()
 	s.setSpill(nil)
-	s.forget()
+	s.unlink()
 	s.log.appendRecord(recordRemove, 0, s.group)
 }
 
@@ -189,7 +200,7 @@ func (s *Stream) setBase(b Base) {
 
 func (s *Stream) clear() { s.first, s.termBefore, s.entries = s.base.Index+1, s.base.Term, nil }
 
-func (s *Stream) forget() {
+func (s *Stream) unlink() {
 	s.log.permanent -= s.footprint()
 	s.basePos, s.removed = nowhere, true
 	s.clear()
@@ -214,23 +225,19 @@ func (s *Stream) dropBefore(pos int64) {
 	}))
 }
 
-// settle joins the entries that replay found to the base it found.
-func (s *Stream) settle() error {
-	if err := s.loadSpill(); err != nil {
-		return err
-	}
+// settle joins the entries that replay found to the base it found, and reports whether they fit.
+func (s *Stream) settle() bool {
 	switch {
 	case s.basePos == nowhere:
-		return fmt.Errorf("%w: group %d has no base", ErrDamaged, s.group)
+		return false
 	case len(s.entries) == 0:
 		s.clear()
 	case s.base.Index < s.first-1 || s.base.Index > s.Last():
-		return fmt.Errorf("%w: group %d has entries %d to %d and its base at %d",
-			ErrDamaged, s.group, s.first, s.Last(), s.base.Index)
+		return false
 	case s.base.Index == s.first-1:
 		s.termBefore = s.base.Term
 	default:
 		s.drop(1) // the term before it may have been freed
 	}
-	return nil
+	return true
 }

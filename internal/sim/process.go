@@ -135,7 +135,7 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 		n.w.tracef("%s disk: %s %s", n.name, op, path)
 	}
 	switch {
-	case op == disk.OpRename && strings.HasSuffix(path, ".v1"):
+	case op == disk.OpRename && strings.HasSuffix(path, ".v2"):
 		n.w.marks["log segment recycled"]++
 	case op == disk.OpSync && strings.HasSuffix(path, ".db"):
 		n.w.marks["checkpoint"]++

@@ -62,7 +62,7 @@ func (tr *trial) allRepaired() {
 func (tr *trial) rotLog() {
 	n := tr.victim()
 	n.Kill()
-	tr.flipBits(n, 3, func(name string) bool { return strings.HasSuffix(name, ".v1") })
+	tr.flipBits(n, 3, func(name string) bool { return strings.HasSuffix(name, ".v2") })
 	tr.restart(n)
 	tr.WaitReady()
 	tr.allWritable()
