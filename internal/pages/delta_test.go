@@ -72,7 +72,7 @@ func TestPlansSortByBlockAndThenByLogOrder(t *testing.T) {
 	}
 }
 
-// FuzzDelta checks that any bytes either lead to the version they name or are called damage.
+// FuzzDelta checks that any bytes either lead to the version they name or are refused.
 func FuzzDelta(f *testing.F) {
 	file := randomBlocks(3)
 	h := install(f, NewPool(disk.NewMem(newRand()), Options{}), "d", file).Head()
@@ -86,11 +86,11 @@ func FuzzDelta(f *testing.F) {
 		}
 		s := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file)
 		s.Commit(1, delta)
-		if _, err := readAll(s.Pin()); err != nil {
+		if _, err := readAll(s.Pin()); err != nil && !errors.Is(err, disk.ErrUnknownFormat) {
 			wantError(t, err, ErrDamaged)
 		}
 		_, v, err := s.Flush(1)
-		if errors.Is(err, ErrDamaged) {
+		if errors.Is(err, ErrDamaged) || errors.Is(err, disk.ErrUnknownFormat) {
 			return
 		}
 		must(t, err)

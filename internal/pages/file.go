@@ -31,10 +31,10 @@ func (f *file) close() { _ = f.Close() }
 // maxReadAhead bounds what one read fetches on the guess that a scan is under way.
 const maxReadAhead = 1 << 20
 
-// read fills p like readPadded, and calls beforeWaiting if it has to go to the disk.
+// read fills a block like readPadded, and calls beforeWaiting if it has to go to the disk.
 func (f *file) read(p []byte, off int64, beforeWaiting func()) error {
 	if f.ReadCached(p, off) {
-		return nil
+		return f.store.note(off/blockSize, 1, nil)
 	}
 	// A scan of one table skips the pages of the others, and those that are in memory.
 	length, last := int64(len(p)), f.scanned.Load()
@@ -47,7 +47,11 @@ func (f *file) read(p []byte, off int64, beforeWaiting func()) error {
 	if beforeWaiting != nil {
 		beforeWaiting()
 	}
-	return readPadded(f, p, off)
+	return f.readBlocks(p, off/blockSize)
+}
+
+func (f *file) readBlocks(p []byte, no int64) error {
+	return f.store.note(no, blocksIn(int64(len(p))), readPadded(f, p, no*blockSize))
 }
 
 // readPadded fills p, with zeros where the file has ended.
@@ -73,6 +77,11 @@ func (s *Store) acquire() (*file, error) {
 	if f := s.pool.use(s); f != nil {
 		return f, nil
 	}
+	f, err := s.open()
+	return f, s.note(opened, 1, err)
+}
+
+func (s *Store) open() (*file, error) {
 	// With no open file, no Flush is under way: the version stands still.
 	s.mu.Lock()
 	v, blurred := s.flushed, s.blurred
@@ -147,4 +156,4 @@ func (s *Store) verify(no int64, block *[blockSize]byte, hash uint64) error {
 	return nil
 }
 
-func dataPath(dir, name string) string { return path.Join(dir, name+".db") }
+func dataPath(dir, name string) string { return path.Join(dir, name+dataSuffix) }

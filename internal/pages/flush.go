@@ -20,7 +20,7 @@ type flush struct {
 var flushes = sync.Pool{New: func() any { return new(flush) }}
 
 // Flush patches the file with all commits up to an index, and returns where the file then stands.
-// Each block is written once however many deltas changed it. After a full disk it can be called
+// Each block is written once however many deltas changed it. After an I/O error it can be called
 // again: like a crash, a failed Flush leaves a blur that the same deltas repair.
 func (s *Store) Flush(upTo uint64) (index uint64, v Version, err error) {
 	upTo = max(upTo, s.attempted)
@@ -219,7 +219,7 @@ const fetchAhead = 32
 // blocks too, and the disk can fetch them side by side.
 func (f *flush) read(p []byte, no int64) error {
 	if f.file.ReadCached(p, no*blockSize) {
-		return nil
+		return f.store.note(no, int64(len(p))/blockSize, nil)
 	}
 	if no >= f.fetched {
 		keys := f.from(no)
@@ -230,7 +230,7 @@ func (f *flush) read(p []byte, no int64) error {
 			f.fetched = c.block() + 1
 		}
 	}
-	return readPadded(f.file, p, no*blockSize)
+	return f.file.readBlocks(p, no)
 }
 
 func (f *flush) block(i int) *[blockSize]byte { return (*[blockSize]byte)(f.buffer[i*blockSize:]) }
@@ -266,7 +266,7 @@ func (f *flush) preserve(no int64) error {
 	}
 	old := s.pool.frames.get()
 	defer s.pool.frames.release(old)
-	if err := readPadded(f.file, old.data[:], no*blockSize); err != nil {
+	if err := f.file.readBlocks(old.data[:], no); err != nil {
 		return err
 	}
 	s.mu.Lock()

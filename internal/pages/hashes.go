@@ -1,20 +1,28 @@
 package pages
 
 import (
+	"bytes"
 	"errors"
+	"hash/crc32"
 	"io/fs"
+	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// The sidecar is a header and then the hash of each block, 8 bytes each. It needs no checksum of
-// its own, since the hashes must add up to the version. It is written only by Sync: after a crash,
-// the deltas that repair the file repair it too.
+// The sidecar is a header and then the hash of each block, 8 bytes each. The hashes need no
+// checksum, since they must add up to the version. It is written only by Sync: after a crash, the
+// deltas that repair the file repair it too.
 const (
 	sidecarName   = "hashes"
-	sidecarHeader = "flhash\x00\x01" // the last byte is the format
+	sidecarFormat = "flh\x02"
 	sheetSlots    = blockSize / 8
 )
+
+// sidecarHeader is four bytes that name a format and their checksum, which tells a new one from rot.
+func sidecarHeader(format []byte) []byte {
+	return le.AppendUint32(slices.Clip(format), crc32.ChecksumIEEE(format))
+}
 
 // hashes is a sidecar in memory.
 type hashes struct {
@@ -81,8 +89,10 @@ func readHashes(fsys disk.FS, path string, n int64) (*hashes, error) {
 	if err := readPadded(f, buf, 0); err != nil {
 		return nil, err
 	}
-	if string(buf[:8]) != sidecarHeader {
-		return nil, damaged("%s has an unknown format", path)
+	if !bytes.Equal(buf[:8], sidecarHeader(buf[:4])) {
+		return nil, damaged("the header of %s fails its checksum", path)
+	} else if string(buf[:4]) != sidecarFormat {
+		return nil, unknown("%s", path)
 	}
 	for i := range h.of {
 		h.of[i] = le.Uint64(buf[8+8*i:])
@@ -106,7 +116,7 @@ func (h *hashes) write(fsys disk.FS, path string) error {
 		}
 		buf = buf[:0]
 		if sheet == 0 {
-			buf = append(buf, sidecarHeader...)
+			buf = append(buf, sidecarHeader([]byte(sidecarFormat))...)
 		}
 		for _, hash := range h.of[max(first, 1)-1 : min(first+sheetSlots, slots)-1] {
 			buf = le.AppendUint64(buf, hash)

@@ -20,6 +20,8 @@ import (
 	"fmt"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 const (
@@ -34,8 +36,9 @@ const (
 )
 
 var (
-	// ErrDamaged means that a file is unreadable or fails its hashes, or that a delta is
-	// malformed or was made from another version. The replica must be rebuilt.
+	// ErrDamaged means that a file is unreadable or fails its hashes, or that a delta was made from
+	// another version. The replica must be rebuilt. Deltas come with a checksum, so one that cannot
+	// be parsed is disk.ErrUnknownFormat instead.
 	ErrDamaged = errors.New("replica is damaged")
 	// ErrClosed means that the store, or the head behind a view, was closed.
 	ErrClosed = errors.New("replica is closed")
@@ -71,6 +74,10 @@ func hashBlock(no int64, data *[blockSize]byte) uint64 {
 	h += uint64(no) * 0x9e3779b97f4a7c15
 	h = (h ^ h>>32) * 0xd6e8feb86659fd93
 	return h ^ h>>32
+}
+
+func unknown(what string, args ...any) error {
+	return fmt.Errorf("%s is %w", fmt.Sprintf(what, args...), disk.ErrUnknownFormat)
 }
 
 func damaged(format string, args ...any) error {

@@ -73,7 +73,7 @@ func (p *plan) add(c commit) error {
 		return err
 	}
 	if v.Size-p.to.Size > maxDelta {
-		return damaged("delta grows the file from %d to %d bytes", p.to.Size, v.Size)
+		return unknown("a delta that grows the file from %d to %d bytes", p.to.Size, v.Size)
 	}
 	end := blocksIn(v.Size)
 	if v.Size < p.to.Size {
@@ -88,7 +88,7 @@ func (p *plan) add(c commit) error {
 			return err
 		}
 		if no += skipped; no >= end {
-			return damaged("delta changes block %d of %d", no, end)
+			return unknown("a delta that changes block %d of %d", no, end)
 		}
 		p.keys = append(p.keys, key(no)<<32|key(len(p.patches)))
 		p.patches = append(p.patches, patch)

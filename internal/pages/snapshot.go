@@ -45,7 +45,9 @@ func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	v := &Snapshot{store: s, base: s.flushed, commits: s.keepPending()}
-	v.version, v.err = lastVersion(v.base, v.commits)
+	if v.version, v.err = lastVersion(v.base, v.commits); s.report(v.err) != nil {
+		v.version.Size = blockSize // or a reader would take it for empty, and never see the error
+	}
 	if s.blurred {
 		v.err = errBlurred
 	}

@@ -2,6 +2,7 @@ package pages
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path"
 	"slices"
@@ -12,7 +13,8 @@ import (
 
 const (
 	stagedName       = "staged"
-	quarantineSuffix = ".damaged"
+	dataSuffix       = ".db"
+	quarantineSuffix = dataSuffix + ".damaged"
 )
 
 // A Stage lays down a whole file in a directory of its own, under a name that nothing opens.
@@ -145,7 +147,12 @@ func (p *Pool) createEmpty(dir, name string) (disk.File, error) {
 }
 
 // Quarantine renames the database in dir, so that nobody mistakes it for a replica.
-func (p *Pool) Quarantine(dir string) error {
+func (p *Pool) Quarantine(dir string) error { return p.resuffix(dir, dataSuffix, quarantineSuffix) }
+
+// Unquarantine undoes Quarantine. Both may be repeated, and do nothing if there is no such file.
+func (p *Pool) Unquarantine(dir string) error { return p.resuffix(dir, quarantineSuffix, dataSuffix) }
+
+func (p *Pool) resuffix(dir, from, to string) error {
 	names, err := p.fs.List(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
@@ -153,10 +160,18 @@ func (p *Pool) Quarantine(dir string) error {
 		return err
 	}
 	for _, name := range names {
-		if file := path.Join(dir, name); strings.HasSuffix(name, ".db") {
-			if err := p.fs.Rename(file, file+quarantineSuffix); err != nil {
+		stem, ok := strings.CutSuffix(name, from)
+		if !ok {
+			continue
+		}
+		target := path.Join(dir, stem+to)
+		if slices.Contains(names, stem+to) { // nothing is ever replaced
+			if err := p.fs.Rename(target, fmt.Sprint(target, ".", len(names))); err != nil {
 				return err
 			}
+		}
+		if err := p.fs.Rename(path.Join(dir, name), target); err != nil {
+			return err
 		}
 	}
 	// Survives a power loss that would bring the old name back.

@@ -12,8 +12,8 @@ import (
 
 // A Store is one replica's file, and the committed deltas that have not reached it yet.
 //
-// Flush, Settle and Sync do I/O and must be called one at a time. All other methods are quick and
-// may be called from anywhere at any time.
+// Flush, Settle and Sync do I/O and must be called one at a time. All other methods may be called
+// from anywhere at any time, and but for Retry are quick.
 type Store struct {
 	pool      *Pool
 	dir, name string
@@ -22,6 +22,7 @@ type Store struct {
 	heldBlocks   atomic.Int64 // by the open head
 	closed       atomic.Bool
 	damaged      atomic.Bool
+	failure      atomic.Pointer[failure]
 
 	mu        sync.Mutex // never held over I/O; taken after Head.mu
 	index     uint64     // the file is at this index,
@@ -131,12 +132,65 @@ func (s *Store) Footprint() int64 { return s.Pending() + s.heldBlocks.Load()*blo
 // Damaged reports whether any call on the store or its views has failed with ErrDamaged.
 func (s *Store) Damaged() bool { return s.damaged.Load() }
 
-// report passes an error on, and remembers damage.
+// report passes an error on, and remembers damage and what was not understood.
 func (s *Store) report(err error) error {
-	if err != nil && errors.Is(err, ErrDamaged) {
+	switch {
+	case err == nil:
+	case errors.Is(err, ErrDamaged):
 		s.damaged.Store(true)
+	case errors.Is(err, disk.ErrUnknownFormat):
+		s.failure.Store(&failure{err, never})
 	}
 	return err
+}
+
+// A failure is an error that says nothing about the data, and what must work for it to be over.
+type failure struct {
+	err   error
+	until int64 // a read of the block with this number, or one of these:
+}
+
+const (
+	opened = -1 - iota
+	never
+)
+
+// Failed returns the last I/O error in opening or reading the file for the store or its views,
+// unless the same has since worked. It also returns disk.ErrUnknownFormat, which never passes.
+func (s *Store) Failed() error {
+	if f := s.failure.Load(); f != nil {
+		return f.err
+	}
+	return nil
+}
+
+// note keeps Failed current. It takes the outcome of opening the file, or of reading some blocks.
+func (s *Store) note(first, count int64, err error) error {
+	switch last := s.failure.Load(); {
+	case last != nil && last.until == never, errors.Is(err, ErrDamaged):
+	case err != nil:
+		s.failure.CompareAndSwap(last, &failure{err, first})
+	case last != nil && first <= last.until && last.until < first+count:
+		s.failure.CompareAndSwap(last, nil)
+	}
+	return err
+}
+
+// Retry repeats what Failed is about, and returns what Failed then does. It waits for the disk.
+func (s *Store) Retry() error {
+	last := s.failure.Load()
+	if last == nil || last.until == never {
+		return s.Failed()
+	}
+	f, err := s.acquire()
+	if err != nil {
+		return s.report(err)
+	}
+	defer s.pool.done(f)
+	if last.until != opened {
+		return f.readBlocks(make([]byte, blockSize), last.until)
+	}
+	return s.Failed()
 }
 
 // Settle ends the blur: every entry that might have reached the file has been flushed again.

@@ -80,6 +80,12 @@ func TestRecoveryFinishesAnInstall(t *testing.T) {
 		if names, _ := mem.List("a/b"); !slices.Equal(names, []string{"hashes", "t.db.damaged"}) {
 			t.Fatalf("quarantine left %v", names)
 		}
+		must(t, errors.Join(pool.Unquarantine("a/b"), pool.Unquarantine("a/b")))
+		mem.PowerLoss()
+		got, err = readAll(NewPool(mem, Options{}).Store("a/b", "t", 8, v, false).Pin())
+		if err != nil || !bytes.Equal(got, file) {
+			t.Fatalf("%d bytes came out of quarantine as %d: %v", size, len(got), err)
+		}
 	}
 }
 
@@ -138,6 +144,44 @@ func TestRotIsCaughtByEveryReader(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestUnknownFormatIsNotDamage(t *testing.T) {
+	file := randomBlocks(3)
+	h := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file).Head()
+	write(t, h, blockSize, []byte("changed"))
+	known := h.Seal()
+	for name, c := range map[string]struct {
+		delta   []byte
+		sidecar string
+	}{
+		"a new delta":     {append([]byte{deltaFormat + 1}, known[1:]...), sidecarFormat},
+		"a longer delta":  {append(slices.Clone(known), 1, 2, 3), sidecarFormat},
+		"new page hashes": {known, "flh\x7f"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mem := disk.NewMem(newRand())
+			s := install(t, NewPool(mem, Options{}), "d", file)
+			sidecar, err := mem.Open("d/hashes", disk.Existing)
+			must(t, err)
+			_, err = sidecar.WriteAt(sidecarHeader([]byte(c.sidecar)), 0)
+			must(t, err)
+			mem.SetFault(func(op disk.Op, path string) error {
+				if op != disk.OpOpen && op != disk.OpRead {
+					t.Errorf("%s %s", op, path)
+				}
+				return nil
+			})
+			s.Commit(1, c.delta)
+			_, err = readAll(s.Pin())
+			wantError(t, err, disk.ErrUnknownFormat)
+			_, _, err = s.Flush(1)
+			wantError(t, err, disk.ErrUnknownFormat)
+			if wantError(t, s.Retry(), disk.ErrUnknownFormat); s.Damaged() {
+				t.Fatal("it counts as damage")
+			}
+		})
 	}
 }
 
@@ -355,7 +399,7 @@ func TestWriteBackBoundsWhatTheDiskHasQueued(t *testing.T) {
 
 func TestOnlyAScanReadsAhead(t *testing.T) {
 	watched, waits := new(watchedFile), 0
-	f := &file{File: watched}
+	f := &file{File: watched, store: new(Store)}
 	read := func(blocks ...int64) {
 		for _, no := range blocks {
 			must(t, f.read(make([]byte, blockSize), no*blockSize, func() { waits++ }))

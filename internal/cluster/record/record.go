@@ -31,7 +31,8 @@ func (r *recordJSON) sum() uint32 {
 }
 
 // Read reads a data directory's record, and refuses the directory of another node. It
-// returns nil if there is none, or a damaged one: the node then asks its peers.
+// returns nil if there is none, or a damaged one: the node then asks its peers. One that is intact
+// and not understood is disk.ErrUnknownFormat.
 func Read(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, error) {
 	b, err := disk.ReadFile(fsys, File)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -51,7 +52,7 @@ func Read(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, erro
 	}
 	t, err := topology.Decode(r.Topology)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", File, err)
+		return nil, fmt.Errorf("%s is intact, but %w: %w", File, disk.ErrUnknownFormat, err)
 	}
 	return t, nil
 }

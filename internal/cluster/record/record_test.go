@@ -1,6 +1,8 @@
 package record
 
 import (
+	"encoding/json"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
@@ -51,6 +53,19 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 			string(r.Encode()) != string(sound.Encode()) {
 			t.Fatalf("bit %d: %v, %v", bit, r, err)
 		}
+	}
+}
+
+func TestUnknownFormatIsNotDamage(t *testing.T) {
+	fs, _ := recorded(t)
+	r := recordJSON{Node: "n1", Topology: []byte(`{"format":999}`)}
+	r.Checksum = r.sum()
+	b, _ := json.Marshal(r)
+	if err := disk.WriteFile(fs, File, b); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Read(fs, "n1", quiet); !errors.Is(err, disk.ErrUnknownFormat) {
+		t.Fatal(err)
 	}
 }
 

@@ -5,14 +5,16 @@ package codec
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
-// Why a Decoder fails.
+// Why a Decoder fails. What it reads has passed a checksum, so ErrVersion is never damage.
 var (
 	ErrMalformed = errors.New("malformed record")
-	ErrVersion   = errors.New("unknown format version")
+	ErrVersion   = fmt.Errorf("a record is %w", disk.ErrUnknownFormat)
 )
 
 // AppendUints appends each value as a varint.
