@@ -83,6 +83,27 @@ func TestFlagsOverrideTheEnvironment(t *testing.T) {
 	}
 }
 
+func TestNoValueIsLostOnItsWayOut(t *testing.T) {
+	null, empty := hrana.Value{}, hrana.Value{Type: hrana.Text}
+	control := hrana.Value{Type: hrana.Text, Bytes: []byte("\u009b")}
+	for _, c := range []struct {
+		format, columns string
+		row             []hrana.Value
+		want            string
+	}{
+		{"csv", "a", []hrana.Value{null}, "a\n\"\"\n"},
+		{"csv", "a b", []hrana.Value{null, empty}, "a,b\n,\"\"\n"},
+		{"json", "a a", []hrana.Value{null, control}, `{"a":null,"a:1":"\u009b"}` + "\n"},
+	} {
+		var out strings.Builder
+		rows := rowFormats[c.format](&out, strings.Fields(c.columns))
+		rows.write(c.row)
+		if err := rows.flush(); err != nil || out.String() != c.want {
+			t.Errorf("%s: got %q, want %q: %v", c.format, out.String(), c.want, err)
+		}
+	}
+}
+
 func TestRowFormats(t *testing.T) {
 	row := []hrana.Value{
 		{}, {Type: hrana.Integer, Int: math.MaxInt64}, {Type: hrana.Float, Float: 2},

@@ -21,10 +21,28 @@ func isTerminal(stream any) bool {
 }
 
 func printJSON(w io.Writer, value any) error {
-	encoder := json.NewEncoder(w)
+	var text strings.Builder
+	encoder := json.NewEncoder(&text)
 	encoder.SetIndent("", "  ")
 	encoder.SetEscapeHTML(false)
-	return encoder.Encode(value)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, escapeControls(text.String()))
+	return err
+}
+
+// escapeControls escapes the control characters that JSON allows, and that a terminal would obey.
+func escapeControls(encoded string) string {
+	var b strings.Builder
+	for _, c := range encoded {
+		if c > '~' && unicode.IsControl(c) {
+			fmt.Fprintf(&b, `\u%04x`, c)
+		} else {
+			b.WriteRune(c)
+		}
+	}
+	return b.String()
 }
 
 func formatBytes(n int64) string { return humanize.IBytes(uint64(max(n, 0))) }

@@ -1,7 +1,7 @@
 package main
 
 import (
-	"encoding/csv"
+	"bufio"
 	"fmt"
 	"io"
 	"math"
@@ -83,39 +83,40 @@ func (t tableRows) write(row []hrana.Value) {
 	t.add(cells...)
 }
 
-// csvRows leaves errors to flush: a csv.Writer keeps the first.
+// csvRows prints NULL as nothing and empty text as "", like sqlite3 and unlike encoding/csv. But a
+// row is never an empty line, which readers pass over.
 type csvRows struct {
-	w        *csv.Writer
-	terminal bool // a file or a pipe gets the exact text
+	w        *bufio.Writer // it keeps the first error for flush
+	terminal bool          // a file or a pipe gets the exact text
 }
 
 func newCSVRows(w io.Writer, columns []string) rowWriter {
-	c := csvRows{csv.NewWriter(w), isTerminal(w)}
-	c.writeCells(slices.Clone(columns))
+	c := csvRows{bufio.NewWriter(w), isTerminal(w)}
+	header := make([]hrana.Value, len(columns))
+	for i, name := range columns {
+		header[i] = hrana.Value{Type: hrana.Text, Bytes: []byte(name)}
+	}
+	c.write(header)
 	return c
 }
 
 func (c csvRows) write(row []hrana.Value) {
 	cells := make([]string, len(row))
 	for i, v := range row {
-		cells[i] = formatValue(v, "")
-	}
-	c.writeCells(cells)
-}
-
-func (c csvRows) writeCells(cells []string) {
-	if c.terminal {
-		for i, cell := range cells {
-			cells[i] = printable(cell)
+		cell := formatValue(v, "")
+		if c.terminal {
+			cell = printable(cell)
 		}
+		empty := cell == "" && (v.Type == hrana.Text || len(row) == 1)
+		if empty || strings.ContainsAny(cell, ",\"\r\n") || strings.TrimSpace(cell) != cell {
+			cell = `"` + strings.ReplaceAll(cell, `"`, `""`) + `"`
+		}
+		cells[i] = cell
 	}
-	c.w.Write(cells)
+	c.w.WriteString(strings.Join(cells, ",") + "\n")
 }
 
-func (c csvRows) flush() error {
-	c.w.Flush()
-	return c.w.Error()
-}
+func (c csvRows) flush() error { return c.w.Flush() }
 
 // jsonRows prints an object to a line, with its keys in the order of the columns.
 type jsonRows struct {
@@ -125,7 +126,14 @@ type jsonRows struct {
 }
 
 func newJSONRows(w io.Writer, columns []string) rowWriter {
-	return &jsonRows{w: w, columns: columns}
+	// A reader keeps one value of a repeated key, so repeats are numbered, as in a SQLite view.
+	keys := slices.Clone(columns)
+	for i, name := range columns {
+		for n := 1; slices.Contains(keys[:i], keys[i]); n++ {
+			keys[i] = fmt.Sprintf("%s:%d", name, n)
+		}
+	}
+	return &jsonRows{w: w, columns: keys}
 }
 
 func (j *jsonRows) write(row []hrana.Value) {
@@ -142,7 +150,7 @@ func (j *jsonRows) write(row []hrana.Value) {
 		}
 	}
 	if j.err == nil {
-		_, j.err = j.w.Write(append(line, "}\n"...))
+		_, j.err = io.WriteString(j.w, escapeControls(string(line))+"}\n")
 	}
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -10,15 +9,17 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/peterh/liner"
 
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 const shellHelp = `End a statement with a semicolon. A transaction left idle is rolled back.
-.tables                list tables and views
+.tables [PATTERN]      list tables and views
 .schema [TABLE]        show CREATE statements
 .mode table|csv|json   choose how rows are printed
 .quit                  leave; so does Ctrl-D
@@ -30,60 +31,45 @@ const userObjects = `FROM sqlite_schema
 
 var errQuit = errors.New("quit")
 
-// A shell runs lines of SQL and dot commands on one stream.
+// A shell runs SQL and dot commands on one stream.
 type shell struct {
 	*remote
-	name        string
-	stream      *client.Stream
-	format      rowFormat
-	interactive bool
-	unfinished  string // the lines of a statement that has not ended yet
+	name   string
+	stream *client.Stream
+	format rowFormat
 }
 
-// runScript runs all of a script, up to its first error.
-func (s *shell) runScript(ctx context.Context, script io.Reader) error {
-	lines := bufio.NewReader(script)
-	for more := true; more; {
-		line, err := lines.ReadString('\n')
-		if more = err == nil; !more && err != io.EOF {
-			return err
-		}
-		if err := s.feed(ctx, strings.TrimSuffix(line, "\n")); err == errQuit {
-			break
-		} else if err != nil {
-			return err
-		}
-	}
-	// The last statement needs no semicolon.
-	if s.unfinished != "" {
-		if err := s.execute(ctx, s.unfinished); err != nil {
-			return err
-		}
-	}
-	if s.stream.InTransaction() {
-		return errors.New("the input ended inside a transaction, which was rolled back")
-	}
-	return nil
+// A session is a shell at a terminal.
+type session struct {
+	*shell
+	typed strings.Builder // lines that do not yet end with a whole statement
+	// After a BEGIN has failed, what was pasted behind it must not commit statement by statement.
+	beginFailed bool
 }
 
 // interact reads from the terminal until the user leaves.
-func (s *shell) interact(ctx context.Context) error {
-	if _, err := s.stream.Execute(ctx, "SELECT 1"); err != nil {
+func (s *session) interact(ctx context.Context) error {
+	if _, err := s.Read(ctx, s.name, "SELECT 1"); err != nil {
 		return err
 	}
-	s.interactive = true
 	fmt.Fprintf(s.out, "Connected to %s. Type .help for help.\n", s.URL(s.name))
 	editor := liner.NewLiner()
 	defer editor.Close()
 	editor.SetCtrlCAborts(true)
 	editor.SetMultiLineMode(true)
+	editor.SetWordCompleter(insertTab)
 	defer keepHistory(editor)()
+	defer func() {
+		if s.stream.InTransaction() {
+			fmt.Fprintln(s.errs, "What the open transaction has not committed is rolled back.")
+		}
+	}()
 
 	for ctx.Err() == nil {
 		line, err := editor.Prompt(s.prompt())
 		switch {
 		case err == liner.ErrPromptAborted:
-			s.unfinished = ""
+			s.typed.Reset()
 			continue
 		case err == io.EOF:
 			fmt.Fprintln(s.out)
@@ -96,10 +82,16 @@ func (s *shell) interact(ctx context.Context) error {
 		if err := s.feed(ctx, line); err == errQuit {
 			return nil
 		} else if err != nil {
-			fmt.Fprintln(s.errs, printable(err.Error()))
+			fmt.Fprintln(s.errs, printableLines(err.Error()))
 		}
 	}
 	return ctx.Err()
+}
+
+// insertTab completes any word with a tab, which the editor would otherwise drop.
+func insertTab(line string, at int) (head string, completions []string, tail string) {
+	runes := []rune(line)
+	return string(runes[:at]), []string{"\t"}, string(runes[at:])
 }
 
 // keepHistory loads the history and returns the function that saves it. The shell works as well
@@ -122,86 +114,124 @@ func keepHistory(editor *liner.State) (save func()) {
 	}
 }
 
-func (s *shell) prompt() string {
+func (s *session) prompt() string {
 	switch {
-	case s.unfinished != "":
+	case s.typed.Len() > 0:
 		return fmt.Sprintf("%*s> ", len(s.name), "...")
-	case s.stream.InTransaction():
+	case s.stream.InTransaction() || s.beginFailed:
 		return s.name + "*> "
 	default:
 		return s.name + "> "
 	}
 }
 
-// feed takes one line, and runs whatever it completes.
-func (s *shell) feed(ctx context.Context, line string) error {
-	if s.unfinished == "" && strings.HasPrefix(line, ".") {
-		return s.dotCommand(ctx, line)
+// feed takes one line. Once the lines end with a whole statement it runs them, up to an error.
+func (s *session) feed(ctx context.Context, line string) error {
+	continued := s.typed.Len() > 0
+	if !continued && strings.HasPrefix(line, ".") {
+		command, err := parseDotCommand(line)
+		if err != nil {
+			return err
+		}
+		return command(ctx, s.shell)
 	}
-	var statements []string
-	statements, s.unfinished = sqlite.Split(s.unfinished + line + "\n")
+	s.typed.WriteString(line + "\n")
+	if continued && !strings.Contains(line, ";") && !strings.Contains(line, "*/") {
+		return nil // it can end nothing, and a long paste is not scanned again for each line
+	}
+	statements, rest := sqlite.Split(s.typed.String())
+	if rest != "" {
+		return nil
+	}
+	s.typed.Reset()
 	for _, statement := range statements {
 		if err := s.execute(ctx, statement); err != nil {
-			s.unfinished = ""
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *shell) execute(ctx context.Context, sql string) error {
+func (s *session) execute(ctx context.Context, sql string) error {
+	begins := !s.stream.InTransaction() && startsWith(sql, "BEGIN", "SAVEPOINT")
+	switch {
+	case s.beginFailed && sqlite.VerbOf([]byte(sql)) == sqlite.Rollback:
+		s.beginFailed = false
+		return nil
+	case s.beginFailed && !startsWith(sql, "BEGIN"):
+		return errors.New("not run, since the transaction did not begin; type ROLLBACK; to go on")
+	case strings.ContainsRune(sql, utf8.RuneError):
+		// The editor has put this in place of whatever was not UTF-8.
+		s.beginFailed = begins
+		return errors.New("not run, since the terminal sent text that is not UTF-8; " +
+			"if you mean U+FFFD, write char(65533)")
+	}
 	began := time.Now()
 	result, err := s.stream.Execute(ctx, sql)
+	s.beginFailed = begins && err != nil
+	if client.Uncertain(err) && s.stream.InTransaction() && startsWith(sql, "COMMIT", "END") {
+		return fmt.Errorf("%w\ntype COMMIT; again to find out", err)
+	}
 	if err != nil {
 		return err
 	}
 	took := time.Since(began).Round(100 * time.Microsecond)
 	summary := "ok"
 	if len(result.Cols) > 0 {
-		rows := s.format(s.out, columnNames(result))
-		for _, row := range result.Rows {
-			rows.write(row)
-		}
-		if err := rows.flush(); err != nil {
-			return err
-		}
 		summary = plural(len(result.Rows), "row")
 	} else if result.AffectedRows > 0 {
 		summary = plural(int(result.AffectedRows), "row") + " changed"
 	}
-	if s.interactive {
-		fmt.Fprintf(s.out, "(%s, %s)\n", summary, took)
-	}
-	return nil
+	err = s.print(result)
+	fmt.Fprintf(s.out, "(%s, %s)\n", summary, took)
+	return err
 }
 
-func (s *shell) dotCommand(ctx context.Context, line string) error {
+func (s *shell) print(result hrana.Result) error {
+	if len(result.Cols) == 0 {
+		return nil
+	}
+	rows := s.format(s.out, columnNames(result))
+	for _, row := range result.Rows {
+		rows.write(row)
+	}
+	return rows.flush()
+}
+
+type dotCommand func(context.Context, *shell) error
+
+// parseDotCommand returns errQuit for the command that leaves.
+func parseDotCommand(line string) (dotCommand, error) {
+	list := func(query string) dotCommand {
+		return func(ctx context.Context, s *shell) error { return s.printLines(ctx, query) }
+	}
 	command, argument, _ := strings.Cut(strings.TrimRight(line, "; \r"), " ")
 	argument = strings.TrimSpace(argument)
+	like := ""
+	if argument != "" {
+		like = " AND tbl_name LIKE '" + strings.ReplaceAll(argument, "'", "''") + "'"
+	}
 	switch command {
 	case ".quit", ".exit":
-		return errQuit
+		return nil, errQuit
 	case ".help":
-		_, err := io.WriteString(s.out, shellHelp)
-		return err
+		return func(_ context.Context, s *shell) error {
+			_, err := io.WriteString(s.out, shellHelp)
+			return err
+		}, nil
 	case ".tables":
-		return s.printLines(ctx,
-			"SELECT name "+userObjects+" AND type IN ('table', 'view') ORDER BY name")
+		return list("SELECT name " + userObjects + like +
+			" AND type IN ('table', 'view') ORDER BY name"), nil
 	case ".schema":
-		query := "SELECT sql || ';' " + userObjects + " AND sql NOT NULL"
-		if argument != "" {
-			query += " AND tbl_name LIKE '" + strings.ReplaceAll(argument, "'", "''") + "'"
-		}
-		return s.printLines(ctx, query)
+		return list("SELECT sql || ';' " + userObjects + like + " AND sql NOT NULL"), nil
 	case ".mode":
 		format, ok := rowFormats[argument]
 		if !ok {
-			return errors.New(".mode takes table, csv or json")
+			return nil, errors.New(".mode takes table, csv or json")
 		}
-		s.format = format
-		return nil
+		return func(_ context.Context, s *shell) error { s.format = format; return nil }, nil
 	default:
-		return fmt.Errorf("%s is not a command; see .help", command)
+		return nil, fmt.Errorf("%s is not a command; see .help", command)
 	}
 }
 

@@ -4,13 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -24,8 +25,8 @@ func newSQLCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sql (NAME [SQL] | --all SQL)",
 		Short: "Run SQL on one database, or a read on all of them",
-		Long: `Runs the SQL that is given, or piped in, and stops at the first error.
-With neither, it is a shell; type .help there.
+		Long: `Runs the SQL that is given, or piped in, once it has read all of it. It stops at the first
+error, and says what was committed. With no SQL, it is a shell; type .help there.
 
 With --all, it runs one read on every database and prints the rows after their database's name.
 Databases that fail are named on standard error, and the exit code is then 3.`,
@@ -53,12 +54,17 @@ Databases that fail are named on standard error, and the exit code is then 3.`,
 		defer s.close(ctx)
 		switch {
 		case len(args) == 2:
-			return s.runScript(ctx, strings.NewReader(args[1]))
+			return s.runScript(ctx, []byte(args[1]))
 		case isTerminal(cmd.InOrStdin()) && isTerminal(os.Stdout):
-			return s.interact(ctx)
-		default:
-			return s.runScript(ctx, cmd.InOrStdin())
+			return (&session{shell: s}).interact(ctx)
+		case isTerminal(cmd.InOrStdin()):
+			fmt.Fprintln(r.errs, "Type a script, and then Ctrl-D to run it.")
 		}
+		script, err := io.ReadAll(cmd.InOrStdin())
+		if err != nil {
+			return err
+		}
+		return s.runScript(ctx, script)
 	})
 	flags := cmd.Flags()
 	flags.BoolVar(&all, "all", false, "run one read on every database")
@@ -72,10 +78,12 @@ Databases that fail are named on standard error, and the exit code is then 3.`,
 // readAll prints the rows of one read on every database, as they arrive.
 func (r *remote) readAll(ctx context.Context, sql string, format rowFormat, parallel int) error {
 	// The node refuses a write in any disguise. This spares the user 6,000 such refusals.
-	reads := []string{"SELECT", "WITH", "VALUES", "PRAGMA", "EXPLAIN"}
 	statements, _ := sqlite.Split(sql + "\n;")
-	if len(statements) != 1 || !slices.Contains(reads, sqlite.Outline(statements[0], 1)[0]) {
+	if len(statements) != 1 || !startsWith(sql, "SELECT", "WITH", "VALUES", "PRAGMA", "EXPLAIN") {
 		return usageErrorf("--all runs one read; to change every database, use 'flotilla migrate'")
+	}
+	if err := client.CheckSQL(sql); err != nil {
+		return err
 	}
 	names, err := r.allDatabases(ctx)
 	if err != nil {

@@ -31,6 +31,16 @@ func Split(script string) (statements []string, rest string) {
 	}
 }
 
+// Cut finds a script's first statement: where it starts, after any comments and empty statements,
+// and where its semicolon ends. If there is no such semicolon, end is 0.
+func Cut(script []byte) (start, end int) {
+	start = len(script) - len(skipEmpty(script))
+	if n := statementLength(script[start:]); n > 0 {
+		end = start + n
+	}
+	return start, end
+}
+
 // statementLength returns the length of the first statement, or 0 if it has no end.
 func statementLength(sql []byte) int {
 	for w := words(sql); len(w) > 0; {

@@ -126,7 +126,7 @@ b');
 .mode json
 		SELECT * FROM log`, 0, line("sql firm000"), "log t", `{"text":"a;\nb"}`)
 	o.pipe("BEGIN; DELETE FROM t; SELEC; COMMIT;", 1, line("sql firm000"), "syntax error")
-	o.pipe("BEGIN; DELETE FROM t;", 1, line("sql firm000"), "rolled back")
+	o.pipe("BEGIN; DELETE FROM t;", 1, line("sql firm000"), "Rolled back")
 
 	o.want(3, line("sql --all", "WITH x AS (SELECT 1) DELETE FROM t"), "3 of 3 databases failed")
 	got := o.want(0, line("sql --all --format csv", "SELECT n FROM t"))

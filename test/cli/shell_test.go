@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// A terminal has a shell running in it.
+type terminal struct {
+	t      *testing.T
+	master *os.File
+}
+
+func openShell(t *testing.T, url, database string) terminal {
+	fd, err := unix.Open("/dev/ptmx", unix.O_RDWR|unix.O_NOCTTY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	must(t, err)
+	must(t, unix.IoctlSetPointerInt(fd, unix.TIOCSPTLCK, 0))
+	must(t, unix.IoctlSetWinsize(fd, unix.TIOCSWINSZ, &unix.Winsize{Row: 40, Col: 200}))
+	number, err := unix.IoctlGetInt(fd, unix.TIOCGPTN)
+	must(t, err)
+	slave, err := os.OpenFile(fmt.Sprint("/dev/pts/", number), os.O_RDWR|unix.O_NOCTTY, 0)
+	must(t, err)
+	defer slave.Close()
+
+	cmd := harness.Command(t, "sql", database, "--url", url)
+	cmd.Env = append(cmd.Env, "TERM=xterm", "HOME="+t.TempDir())
+	cmd.Stdin, cmd.Stdout, cmd.Stderr = slave, slave, slave
+	must(t, cmd.Start())
+	term := terminal{t, os.NewFile(uintptr(fd), "terminal")}
+	t.Cleanup(func() { cmd.Process.Kill(); cmd.Wait(); term.master.Close() })
+	term.paste("", database+"> ")
+	return term
+}
+
+// paste types text, and waits until the shell has printed a reply.
+func (term terminal) paste(text, reply string) {
+	term.t.Helper()
+	must(term.t, term.master.SetDeadline(time.Now().Add(harness.Patience)))
+	_, err := io.WriteString(term.master, text)
+	var seen strings.Builder
+	for err == nil && !strings.Contains(seen.String(), reply) {
+		_, err = io.CopyN(&seen, term.master, 1)
+	}
+	if err != nil {
+		term.t.Fatalf("no %q after %q: %v\n%q", reply, text, err, seen.String())
+	}
+}
+
+func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
+	n := harness.Start(t, harness.Options{}).Nodes[0]
+	o, proxy := operator{t, n}, newLossyProxy(t, n)
+	o.want(0, line("db create d"))
+	o.want(0, line("sql d", "CREATE TABLE t (v)"))
+	wantRows := func(want string) {
+		t.Helper()
+		rows, err := n.Exec("d", "SELECT ifnull(group_concat(v), '') FROM t", "DELETE FROM t")
+		must(t, err)
+		if got := fmt.Sprint(rows[0][0][0]); got != want {
+			t.Fatalf("the table holds %q, want %q", got, want)
+		}
+	}
+	insert := func(v string) string { return "INSERT INTO t VALUES (" + v + ");\n" }
+
+	o.pipe(insert("1")+insert("'M\xfcller'"), 1, line("sql d"), "line 2", "nothing was run")
+	wantRows("")
+
+	script := insert("1") + "BEGIN;\n" + insert("2") + "COMMIT;\n" + insert("3")
+	for _, c := range []struct {
+		lose       int
+		says, rows string
+	}{
+		{1, "Perhaps committed, perhaps not: 1 statement, on line 1. Not run: 4", "1"},
+		{4, "Done: 1 statement, on line 1. Perhaps committed, perhaps not: 3 statements", "1,2"},
+		{3, "Rolled back: 2 statements, on lines 2 to 3. Not run: 2 statements", "1"},
+	} {
+		proxy.loseAnswer(c.lose)
+		o.pipe(script, 4, line("sql d --url", proxy.URL), c.says)
+		wantRows(c.rows)
+	}
+
+	term := openShell(t, proxy.URL, "d")
+	term.paste("INSERT INTO t VALUES ('rent\tMay'), (100 -\t-5\r);\r", "2 rows changed")
+	wantRows("rent\tMay,105")
+	term.paste(insert("'M\xfcller'"), "not UTF-8")
+	proxy.loseAnswer(1)
+	term.paste("BEGIN TRANSACTION READONLY;\r"+insert("1"), "did not begin")
+	term.paste("ROLLBACK;\r"+insert("2"), "1 row changed")
+	wantRows("2")
+}
