@@ -32,6 +32,9 @@ async function open() {
   $("#database").hidden = !name;
   $("#nothing-open").hidden = !!name;
   $("#writes").checked = false;
+  stream?.close();
+  stream = new Stream(name);
+  showTransaction();
   for (const part of ["#database-note", "#replicas", "#query-note", "#result"]) {
     $(part).replaceChildren();
   }
@@ -49,21 +52,67 @@ function replicaChip({ node, role, applied, damaged }) {
     `${node} ${role}${damaged ? ", damaged" : ""}`);
 }
 
-addEventListener("hashchange", open);
-open();
+// Statements whose whole purpose is to change how later ones run.
+const SETS_SESSION =
+  /^[\s;]*(begin|commit|end|rollback|savepoint|release|pragma\b.*foreign_keys\s*[=(])/is;
+const COMMENTS_AND_QUOTES = /--.*|\/\*[^]*?\*\/|["'`[\]]/g;
 
-// execute runs one statement on a stream of its own. Unless it may write, it is never committed.
-async function execute(name, sql, writes) {
-  const steps = writes ? [{ stmt: { sql } }] : [
-    { stmt: { sql: "BEGIN TRANSACTION READONLY" } },
-    { stmt: { sql }, condition: { type: "ok", step: 0 } },
-  ];
-  const body = { requests: [{ type: "batch", batch: { steps } }, { type: "close" }] };
-  const [answer] = (await call(`db/${name}/v3/pipeline`, { body, timeout: 60_000 })).results;
-  const error = answer.error ?? answer.response.result.step_errors.find(Boolean);
-  if (error) throw new Error(error.message);
-  return answer.response.result.step_results.at(-1);
+// A Stream is the SQL session of the open database. It lasts from one run to the next, as the
+// shell's does, so that a transaction or a PRAGMA holds for the statements after it.
+class Stream {
+  baton = null;
+  inTransaction = false;
+
+  constructor(name) {
+    this.path = `db/${name}/v3/pipeline`;
+  }
+
+  // execute runs one statement. Unless it may write, it is never committed.
+  async execute(sql, writes) {
+    if (!sql.isWellFormed() || sql.includes("\0")) {
+      throw new Error("Not run: the SQL holds a NUL or half of a character.");
+    }
+    if (!writes && SETS_SESSION.test(sql.replace(COMMENTS_AND_QUOTES, " "))) {
+      throw new Error("Not run: this has no effect unless writes are allowed.");
+    }
+    const steps = writes ? [{ stmt: { sql } }] : [
+      { stmt: { sql: "BEGIN TRANSACTION READONLY" } },
+      { stmt: { sql }, condition: { type: "ok", step: 0 } },
+    ];
+    const batch = { type: "batch", batch: { steps } };
+    const body = writes ? { baton: this.baton, requests: [batch, { type: "get_autocommit" }] }
+      : { requests: [batch, { type: "close" }] };
+    const reply = await call(this.path, { body, timeout: 60_000 }).catch((error) => {
+      if (!writes || error.refused) throw error;
+      throw new Error(`OUTCOME_UNKNOWN: the statement may have taken effect (${error.message})`);
+    });
+    const [answer, state] = reply.results;
+    if (writes) {
+      this.baton = reply.baton;
+      if (state.response) this.inTransaction = !state.response.is_autocommit;
+    }
+    const error = answer.error ?? answer.response.result.step_errors.find(Boolean);
+    if (error) throw new Error(error.message);
+    return answer.response.result.step_results.at(-1);
+  }
+
+  // close rolls an open transaction back at once. Failing that, the node does it in a few seconds.
+  close() {
+    if (!this.inTransaction) return;
+    call(this.path, { body: { baton: this.baton, requests: [{ type: "close" }] } }).catch(() => {});
+  }
 }
+
+let stream;
+
+function showTransaction() {
+  $("#transaction").hidden = !stream.inTransaction;
+  $("#writes").disabled = stream.inTransaction;
+}
+
+addEventListener("hashchange", open);
+addEventListener("beforeunload", (event) => stream.inTransaction && event.preventDefault());
+open();
 
 function valueCell({ type, value, base64 }) {
   if (type === "null") return el("td", { className: "quiet" }, "NULL");
@@ -83,17 +132,19 @@ function showResult({ cols, rows, affected_row_count: changed }, milliseconds) {
 
 $("#query").onsubmit = async (event) => {
   event.preventDefault();
-  const name = opened();
+  const used = stream;
   const began = performance.now();
   $("#run").disabled = true;
   try {
-    const result = await execute(name, $("#sql").value, $("#writes").checked);
-    if (name === opened()) showResult(result, performance.now() - began);
+    const result = await used.execute($("#sql").value, $("#writes").checked);
+    if (used === stream) showResult(result, performance.now() - began);
   } catch (error) {
     $("#query-note").className = "bad";
     $("#query-note").textContent = error.message;
     $("#result").replaceChildren();
   }
+  if (used !== stream) used.close();
+  showTransaction();
   $("#run").disabled = false;
 };
 

@@ -25,19 +25,22 @@ export function bytes(n) {
   return `${scaled.toFixed(digits)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-// call sends a GET, or with a body a POST. It throws an Error with the node's message.
+// call sends a GET, or with a body a POST. It throws an Error with the node's message, which is
+// marked refused if the request is known to have changed nothing.
 export async function call(path, { body, timeout = 10_000 } = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
+    redirect: "error",
     signal: AbortSignal.timeout(timeout),
   });
   const reply = await response.json();
   if (response.ok) return reply;
   if (response.status === 401 || response.status === 403) askForToken(token ? reply.message : "");
-  throw new Error(reply.message);
+  const refused = response.status < 500 || reply.code === "NOT_APPLIED";
+  throw Object.assign(new Error(reply.message), { refused });
 }
 
 export const signedOut = () => !$("#sign-in").hidden;
