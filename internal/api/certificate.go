@@ -1,6 +1,8 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -17,36 +19,33 @@ type certificate struct {
 
 	mu      sync.Mutex
 	pair    *tls.Certificate
-	tried   [2]fileStamp // of the files when last read, with success or not
+	loaded  [2][]byte // what the files held when pair was made
+	failure string    // the last that was logged, since a success
 	checked time.Time
 }
-
-type fileStamp struct{ modified, size int64 }
 
 const certificateCheckInterval = time.Second
 
 func loadCertificate(certFile, keyFile string, log *slog.Logger) (*certificate, error) {
 	c := &certificate{certFile: certFile, keyFile: keyFile, log: log}
-	c.tried = c.stamps()
-	return c, c.load()
+	_, err := c.load()
+	return c, err
 }
 
-func (c *certificate) load() error {
-	pair, err := tls.LoadX509KeyPair(c.certFile, c.keyFile)
-	if err != nil {
-		return fmt.Errorf("loading the TLS certificate: %w", err)
+// load reads the files each time. Their sizes and times would not show that a key has become
+// readable, or that a passing error has passed.
+func (c *certificate) load() (changed bool, _ error) {
+	cert, certErr := os.ReadFile(c.certFile)
+	key, keyErr := os.ReadFile(c.keyFile)
+	if c.pair != nil && bytes.Equal(cert, c.loaded[0]) && bytes.Equal(key, c.loaded[1]) {
+		return false, nil
 	}
-	c.pair = &pair
-	return nil
-}
-
-func (c *certificate) stamps() (stamps [2]fileStamp) {
-	for i, path := range []string{c.certFile, c.keyFile} {
-		if info, err := os.Stat(path); err == nil {
-			stamps[i] = fileStamp{info.ModTime().UnixNano(), info.Size()}
-		}
+	pair, err := tls.X509KeyPair(cert, key)
+	if err = cmp.Or(certErr, keyErr, err); err != nil {
+		return false, fmt.Errorf("loading the TLS certificate: %w", err)
 	}
-	return stamps
+	c.pair, c.loaded = &pair, [2][]byte{cert, key}
+	return true, nil
 }
 
 func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -56,13 +55,13 @@ func (c *certificate) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		return c.pair, nil
 	}
 	c.checked = time.Now()
-	if stamps := c.stamps(); stamps != c.tried {
-		c.tried = stamps
-		if err := c.load(); err != nil {
-			c.log.Warn("keeping the previous TLS certificate", "error", err)
-		} else {
-			c.log.Info("loaded a new TLS certificate", "file", c.certFile)
-		}
+	switch changed, err := c.load(); {
+	case changed:
+		c.failure = ""
+		c.log.Info("loaded a new TLS certificate", "file", c.certFile)
+	case err != nil && err.Error() != c.failure:
+		c.failure = err.Error()
+		c.log.Warn("keeping the previous TLS certificate", "error", err)
 	}
 	return c.pair, nil
 }

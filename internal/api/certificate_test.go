@@ -55,4 +55,17 @@ func TestCertificateFollowsItsFiles(t *testing.T) {
 	expect(1)
 	writePair(t, certFile, keyFile, 3)
 	expect(3)
+
+	// A key that is unusable for a moment, and then mended with no change of its size or time.
+	writePair(t, certFile, keyFile, 4)
+	key, err := os.ReadFile(keyFile)
+	check(t, err)
+	rewrite := func(contents []byte) {
+		check(t, os.WriteFile(keyFile, contents, 0o600))
+		check(t, os.Chtimes(keyFile, time.Time{}, time.Unix(4, 0)))
+	}
+	rewrite(make([]byte, len(key)))
+	expect(3)
+	rewrite(key)
+	expect(4)
 }
