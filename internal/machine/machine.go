@@ -75,7 +75,10 @@ func readLimits(root fs.FS, cpus float64) (float64, int64) {
 			dir := path.Join("sys/fs/cgroup", controllers, group) + "/"
 			lowerCPUs(word(dir+"cpu.max", 0), word(dir+"cpu.max", 1))
 			lowerCPUs(word(dir+"cpu.cfs_quota_us", 0), word(dir+"cpu.cfs_period_us", 0))
-			memory = min(memory, word(dir+"memory.max", 0), word(dir+"memory.limit_in_bytes", 0))
+			// Above memory.high the kernel does not kill, but stalls the process until it shrinks.
+			for _, limit := range []string{"memory.max", "memory.high", "memory.limit_in_bytes"} {
+				memory = min(memory, word(dir+limit, 0))
+			}
 			if group == "/" {
 				break
 			}

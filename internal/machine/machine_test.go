@@ -22,6 +22,9 @@ func TestTheTightestLimitsCount(t *testing.T) {
 			tree + "a/b/cpu.max": "150000 100000\n", tree + "a/b/memory.max": "3000\n",
 			tree + "a/cpu.max": "200000 100000\n", tree + "a/memory.max": "2000\n",
 		}, 1.5, 2000},
+		"systemd's MemoryHigh": {map[string]string{
+			groups: "0::/a\n", tree + "a/memory.max": "max\n", tree + "a/memory.high": "2000\n",
+		}, 8, 2000},
 		"version 1, seen from inside": {map[string]string{
 			groups:                                 "4:memory:/box\n3:cpu,cpuacct:/box\n",
 			tree + "cpu,cpuacct/cpu.cfs_quota_us":  "100000\n",
