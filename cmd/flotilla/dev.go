@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -78,6 +79,9 @@ func startNodes(ctx context.Context, o local.Options, w io.Writer) (*local.Clust
 		return nil, usageErrorf("--nodes must be at least 1")
 	}
 	nodes, err := local.Start(ctx, o)
+	if errors.Is(err, syscall.EADDRINUSE) && o.Port != 0 {
+		return nil, fmt.Errorf("%w; stop what listens there, or choose another --port", err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -177,6 +177,12 @@ func (c *Cluster) newNode() (*Node, error) {
 	if c.o.Port != 0 {
 		n.httpPort = c.o.Port + i
 	}
+	// Whatever else listens there would answer /readyz, and then be given this cluster's load.
+	for _, port := range []int{n.httpPort, n.peerPort} {
+		if err := checkFree(port); err != nil {
+			return nil, fmt.Errorf("%s cannot have its port: %w", n.Name, err)
+		}
+	}
 	if i < len(c.o.CPUs) {
 		n.cpus = c.o.CPUs[i : i+1]
 	}

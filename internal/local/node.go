@@ -77,12 +77,19 @@ var (
 func freePort() (port int) {
 	for range 1000 {
 		port = int(10_000 + (firstPort+portsTried.Add(1))%20_000)
-		if l, err := net.Listen("tcp", loopback(port)); err == nil {
-			l.Close()
+		if checkFree(port) == nil {
 			break
 		}
 	}
-	return port // if none was free, the node will say why it cannot listen
+	return port // if none was free, the caller's check says why
+}
+
+func checkFree(port int) error {
+	l, err := net.Listen("tcp", loopback(port))
+	if err != nil {
+		return err
+	}
+	return l.Close()
 }
 
 func (n *Node) command() *exec.Cmd {
@@ -157,7 +164,7 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 	for deadline := time.After(2 * time.Minute); ; {
 		if resp, err := client.Get(n.URL + "/readyz"); err == nil {
 			resp.Body.Close()
-			if resp.StatusCode == http.StatusOK {
+			if resp.StatusCode == http.StatusOK && n.listens() {
 				return nil
 			}
 		}
@@ -171,6 +178,13 @@ func (n *Node) AwaitReady(ctx context.Context) error {
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
+}
+
+// listens reports whether it is this node that has its HTTP port, which another process may have
+// taken since it was found free. A node opens its peer port only after that one.
+func (n *Node) listens() bool {
+	conn, err := net.DialTimeout("tcp", n.peer(), time.Second)
+	return err == nil && conn.Close() == nil && n.running()
 }
 
 func (n *Node) running() bool {

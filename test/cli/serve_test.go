@@ -1,10 +1,15 @@
 package cli
 
 import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -22,5 +27,20 @@ func TestNewDataDirectoryIsSyncedIntoItsParent(t *testing.T) {
 		if !strings.Contains(string(trace), "<"+parent+">") {
 			t.Errorf("%s was not synced:\n%s", parent, trace)
 		}
+	}
+}
+
+func TestDevLeavesAnotherClusterAlone(t *testing.T) {
+	other := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/readyz" {
+			t.Errorf("the other cluster got %s %s", r.Method, r.URL)
+		}
+	}))
+	defer other.Close()
+	_, port, _ := net.SplitHostPort(other.Listener.Addr().String())
+	dev := harness.Command(t, "dev", "--nodes=1", "--port", port)
+	defer time.AfterFunc(harness.Patience, func() { dev.Process.Signal(os.Interrupt) }).Stop()
+	if out, err := dev.CombinedOutput(); err == nil || !strings.Contains(string(out), "--port") {
+		t.Errorf("%v: %s", err, out)
 	}
 }
