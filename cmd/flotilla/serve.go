@@ -83,6 +83,8 @@ func nodeExit(err error) error {
 	switch {
 	case errors.Is(err, disk.ErrSync):
 		return exitError{exitSyncFailed, err}
+	case errors.Is(err, disk.ErrUnknownFormat):
+		return exitError{exitUnknownFormat, err}
 	}
 	return err
 }

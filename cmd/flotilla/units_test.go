@@ -43,7 +43,9 @@ func TestSystemdLeavesDownANodeThatNeedsAnOperator(t *testing.T) {
 	_, setting, _ := strings.Cut(string(unit), "\nRestartPreventExitStatus=")
 	setting, _, _ = strings.Cut(setting, "\n")
 	final := strings.Fields(setting)
-	for cause, want := range map[error]bool{disk.ErrSync: true, os.ErrPermission: false} {
+	for cause, want := range map[error]bool{
+		disk.ErrSync: true, disk.ErrUnknownFormat: true, os.ErrPermission: false,
+	} {
 		code := exitCode(nodeExit(fmt.Errorf("log: %w", cause)))
 		if slices.Contains(final, fmt.Sprint(code)) != want {
 			t.Errorf("%v exits %d, and the unit has %v", cause, code, final)
