@@ -29,6 +29,7 @@ const (
 const (
 	noForeignKeys = 1 << iota
 	deferForeignKeys
+	choseForeignKeys
 	knownFlags = 1<<iota - 1
 )
 
@@ -84,6 +85,9 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 	if s.session.NoForeignKeys {
 		flags |= noForeignKeys
 	}
+	if s.session.ChoseForeignKeys {
+		flags |= choseForeignKeys
+	}
 	if s.session.DeferForeignKeys {
 		flags |= deferForeignKeys
 	}
@@ -137,6 +141,7 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges = next(), next(), next()
 	flags := next()
 	s.session.NoForeignKeys = flags&noForeignKeys != 0
+	s.session.ChoseForeignKeys = flags&choseForeignKeys != 0
 	s.session.DeferForeignKeys = flags&deferForeignKeys != 0
 	s.step = step{txn: uint64(next()), number: uint64(next()), commitRow: next()}
 	s.ended = ending(next())

@@ -1,12 +1,14 @@
 package database
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,9 +20,8 @@ type ImportError struct{ Reason string }
 
 func (e *ImportError) Error() string { return "not a usable SQLite database: " + e.Reason }
 
-// Checking a file runs the expressions in its schema, so it gets limits like any tenant's SQL.
+// The limits of checking a file.
 const (
-	importMemory      = 256 << 20
 	importBaseTime    = 20 * time.Second
 	importTimePerByte = time.Second / (1 << 20)
 )
@@ -28,8 +29,9 @@ const (
 // maxImportedKeys bounds the index that the leader will keep in memory.
 const maxImportedKeys = 5_000_000
 
-// CheckImport checks a file from outside, and makes it fit to be a replica. It returns an
-// *ImportError if the fault is the file's. It does not sync the file.
+// CheckImport checks a file from outside, and makes it fit to be a replica. It takes whatever SQL
+// can have made of a database here. It returns an *ImportError if the fault is the file's. It does
+// not sync the file.
 func CheckImport(path string) error {
 	f, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -37,7 +39,7 @@ func CheckImport(path string) error {
 	}
 	defer f.Close()
 	info, err := f.Stat()
-	if err != nil || info.Size() == 0 {
+	if err != nil {
 		return err
 	}
 	if err := checkHeader(f, info.Size()); err != nil {
@@ -48,14 +50,33 @@ func CheckImport(path string) error {
 		thread := lockThread()
 		defer thread.release()
 		thread.lowerIfBusy(writerNiceness)
-		outcome <- checkContent(io.NewSectionReader(f, 0, info.Size()), filepath.Dir(path))
+		outcome <- checkContent(&importFile{f, info.Size()}, filepath.Dir(path))
 	}()
 	err = <-outcome
-	if e, ok := err.(*sqlite.Error); ok {
+	// A busy node can run out of time or memory on a good file.
+	if e, ok := err.(*sqlite.Error); ok && e != sqlite.ErrTimeLimit && e.Code != sqlite.CodeNoMemory {
 		_, message := describeError(e)
 		return &ImportError{message}
 	}
 	return err
+}
+
+// An importFile is a sqlite.File.
+type importFile struct {
+	*os.File
+	size int64
+}
+
+func (f *importFile) Size() int64 { return f.size }
+
+func (f *importFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.size = max(f.size, offset+int64(len(p)))
+	return f.File.WriteAt(p, offset)
+}
+
+func (f *importFile) Truncate(size int64) error {
+	f.size = size
+	return f.File.Truncate(size)
 }
 
 // checkHeader also turns a file in WAL mode into one with a rollback journal. SQLite would send
@@ -76,6 +97,8 @@ func checkHeader(f *os.File, size int64) error {
 	}
 	versions := header[versionsOffset : versionsOffset+2]
 	switch {
+	case size == 0:
+		return &ImportError{"it is empty"}
 	case string(header[:len(magic)]) != magic:
 		return &ImportError{"it does not start like one"}
 	case pageSize < 512 || size%pageSize != 0:
@@ -87,60 +110,71 @@ func checkHeader(f *os.File, size int64) error {
 	return err
 }
 
-func checkContent(source sqlite.Source, tempDir string) error {
-	conn, err := sqlite.Open(source,
-		sqlite.Options{MemoryLimit: importMemory, CacheSize: 8 << 20, TempDir: tempDir})
+func checkContent(file sqlite.File, tempDir string) error {
+	o := sqlite.Options{MemoryLimit: defaultMaxMemory, CacheSize: 8 << 20, TempDir: tempDir}
+	limit := importBaseTime + time.Duration(file.Size())*importTimePerByte
+	if err := sqlite.Verify(file, o, limit); err != nil {
+		return err
+	}
+	conn, err := sqlite.Open(file, o)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	conn.SetAccess(sqlite.ReadOnly)
-	conn.StartClock(importBaseTime + time.Duration(source.Size())*importTimePerByte)
-
-	problem, hasKeys := "", false
-	err = conn.Query("SELECT type, name, tbl_name, sql FROM sqlite_schema", nil,
-		func(row *sqlite.Stmt) {
-			text := func(i int) string { return string(row.Column(i).Bytes) }
-			hasKeys = hasKeys || strings.EqualFold(text(1), keyTableName)
-			if !permitted(text(0), text(1), text(2), text(3)) {
-				problem = fmt.Sprintf("%.80q uses a reserved name", text(1))
-			}
-		})
-	if err == nil && problem == "" && hasKeys {
-		// It is the range of ids that counts, since one summary stands for many.
-		err = conn.Query("SELECT min(id), max(id) FROM "+keyTableName, nil, func(row *sqlite.Stmt) {
-			first, last := row.Column(0).Int, row.Column(1).Int
-			if first < 0 || last > math.MaxInt64/2 || last-first >= maxImportedKeys {
-				problem = "it has too many idempotency keys; empty " + keyTableName
-			}
-		})
+	conn.SetAccess(sqlite.System)
+	conn.StartClock(limit)
+	if err = conn.RenameFormerTables(); err == nil {
+		err = checkReserved(conn)
 	}
-	if err == nil && problem == "" {
-		err = conn.Query("PRAGMA integrity_check(1)", nil, func(row *sqlite.Stmt) {
-			if verdict := string(row.Column(0).Bytes); verdict != "ok" {
-				problem = fmt.Sprintf("it is damaged: %.200s", verdict)
-			}
-		})
-	}
-	switch {
-	case conn.Fault() != nil:
-		return conn.Fault()
-	case problem != "":
-		return &ImportError{problem}
-	}
-	return err
+	return cmp.Or(conn.Fault(), err)
 }
 
-// permitted keeps Flotilla's own tables in a file that it exported, and refuses whatever would
+// checkReserved keeps Flotilla's own tables in a file that it exported, and refuses whatever would
 // meddle with them.
-func permitted(kind, name, table, sql string) bool {
-	switch {
-	case strings.EqualFold(name, keyTableName):
-		return sql == createKeys
-	case strings.EqualFold(table, keyTableName):
-		return false
-	case sqlite.IsReserved(name) || sqlite.IsReserved(table):
-		return kind == "index" || kind == "table" && strings.HasPrefix(sql, "CREATE TABLE")
+func checkReserved(conn *sqlite.Conn) error {
+	objects, err := conn.Objects()
+	if err != nil {
+		return err
 	}
-	return !strings.EqualFold(kind, "table") || !sqlite.MentionsReserved([]byte(sql))
+	hasKeys := false
+	for _, o := range objects {
+		hasKeys = hasKeys || strings.EqualFold(o.Name, keyTableName)
+		if !permitted(o) {
+			return &ImportError{fmt.Sprintf("%.80q uses a reserved name", o.Name)}
+		}
+	}
+	if !hasKeys {
+		return nil
+	}
+	return trimKeys(conn)
+}
+
+func permitted(o sqlite.Object) bool {
+	switch {
+	case strings.EqualFold(o.Name, keyTableName):
+		return o.SQL == createKeys
+	case strings.EqualFold(o.Table, keyTableName):
+		return false
+	case sqlite.IsReserved(o.Name) || sqlite.IsReserved(o.Table):
+		return o.Type == "index" || o.Type == "table" && strings.HasPrefix(o.SQL, "CREATE TABLE")
+	}
+	return !slices.ContainsFunc(o.Parents(), sqlite.IsReserved)
+}
+
+// trimKeys deletes all but the newest keys. It is the range of ids that counts, since one summary
+// stands for many.
+func trimKeys(conn *sqlite.Conn) error {
+	var first, last int64
+	err := conn.Query("SELECT min(id), max(id) FROM "+keyTableName, nil, func(row *sqlite.Stmt) {
+		first, last = row.Column(0).Int, row.Column(1).Int
+	})
+	switch {
+	case err != nil:
+		return err
+	case first < 0 || last > math.MaxInt64/2:
+		return &ImportError{"its idempotency keys are not Flotilla's; empty " + keyTableName}
+	case last-first < maxImportedKeys:
+		return nil
+	}
+	return conn.Query(deleteKeys, []sqlite.Value{sqlite.Int(last - maxImportedKeys)}, nil)
 }

@@ -1,6 +1,7 @@
 package database
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -135,4 +137,118 @@ func TestForgedKeyIDsCostNoMemory(t *testing.T) {
 	if runtime.ReadMemStats(&after); after.TotalAlloc-before.TotalAlloc > 32<<20 {
 		t.Fatalf("a file of %d bytes took %d", len(file), after.TotalAlloc-before.TotalAlloc)
 	}
+}
+
+// export returns the file of group 1.
+func (h *fakeHost) export() []byte {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	head := h.groups[1].tenure.head
+	file := make([]byte, head.Size())
+	if _, err := head.ReadAt(file, 0); err != nil {
+		h.tb.Fatal(err)
+	}
+	return file
+}
+
+func TestWhateverSQLMadeCanBeImported(t *testing.T) {
+	for name, sql := range map[string]string{
+		"a check that no longer holds": `CREATE TABLE u(a CHECK (a = changes()));
+			INSERT INTO u VALUES (changes())`,
+		"a check that now fails to run": `CREATE TABLE u(a CHECK (json(iif(changes(), 1, a))));
+			INSERT INTO u VALUES ('{')`,
+		"an FTS4 index that is behind": "CREATE VIRTUAL TABLE s USING fts4(content=t, a)",
+		"an FTS5 index that is behind": "CREATE VIRTUAL TABLE s USING fts5(a, c=t)",
+		"an FTS5 index told a lie": `CREATE VIRTUAL TABLE s USING fts5(a, content='');
+			INSERT INTO s VALUES ('x'), ('y'); INSERT INTO s(s, rowid, a) VALUES ('delete', 1, 'z')`,
+		"an index whose content is gone": `CREATE TABLE u(a);
+			CREATE VIRTUAL TABLE s USING fts4(content=u); DROP TABLE u`,
+		"a vocabulary of nothing": "CREATE VIRTUAL TABLE s USING fts5vocab(gone, row)",
+		"a view of nothing":       "CREATE VIEW v AS SELECT * FROM gone",
+		"a column that fails on old rows": `CREATE TABLE u(a); INSERT INTO u VALUES ('{');
+			CREATE INDEX i ON u(a); ALTER TABLE u ADD b TEXT AS (json(a))`,
+		"generated columns": `CREATE TABLE u(a INT, b BLOB NOT NULL AS (zeroblob(a)) UNIQUE,
+			"c,(" TEXT GENERATED ALWAYS AS (a || ')') STORED) STRICT; INSERT INTO u VALUES (1)`,
+		"an index on large values": `CREATE TABLE u(a); INSERT INTO u VALUES (zeroblob(1e5));
+			CREATE INDEX i ON u(length(hex(a)))`,
+		"orphans": `PRAGMA foreign_keys = OFF; CREATE TABLE u(a REFERENCES t(a));
+			INSERT INTO u VALUES (7)`,
+		"a reserved word in a column": `CREATE VIEW v AS SELECT 1 AS _flotilla;
+			CREATE TABLE u AS SELECT * FROM v; CREATE VIRTUAL TABLE s USING fts4(_flotilla)`,
+		"tables named like PRAGMAs": `CREATE TABLE pragma_table_xinfo(a);
+			CREATE TABLE pragma_foreign_key_list(a); CREATE TABLE "1"(a UNIQUE, b AS (a))`,
+	} {
+		h := withTable(t, Options{})
+		h.keyed("k").expect("ok ok", sequence("UPDATE t SET a = 1;"+sql), closeStream)
+		if _, err := imported(t, h.export()); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestDamageIsRefusedWhateverTheSchema(t *testing.T) {
+	const rows = "INSERT INTO u(a) VALUES ('needle'), ('other');"
+	for _, sql := range []string{
+		"CREATE TABLE u(a UNIQUE);",
+		"CREATE TABLE u(a UNIQUE CHECK (a > '')); CREATE VIRTUAL TABLE s USING fts4(content=u);",
+		"CREATE TABLE u(a UNIQUE); CREATE TABLE w(a, b AS (a));",
+		"CREATE TABLE u(a UNIQUE, b AS (a));",
+		"CREATE TABLE u(a); CREATE INDEX i ON u(upper(a));",
+		"CREATE TABLE u(a); CREATE INDEX i ON u(a) WHERE a > '';",
+		"CREATE VIRTUAL TABLE u USING fts4(a, content, tokenize=porter);",
+	} {
+		good := foreignFile(t, "PRAGMA page_size = 512;"+sql+rows)
+		if _, err := imported(t, good); err != nil {
+			t.Fatalf("%s %v", sql, err)
+		}
+		bad := [][]byte{bytes.Replace(good, []byte("needle"), []byte("noodle"), 1)}
+		for size := 0; size < len(good); size += 256 {
+			bad = append(bad, good[:size])
+			// Without the header's count of pages, too.
+			bad = append(bad, slices.Concat(good[:28], make([]byte, 4), good[32:])[:size])
+		}
+		for i, file := range bad {
+			if _, err := imported(t, file); err == nil {
+				t.Errorf("%s: damage %d was accepted", sql, i)
+			}
+		}
+	}
+}
+
+// SQLite cannot be stopped inside a function, and this one would take hours.
+func TestAnImportRunsNoEndlessExpression(t *testing.T) {
+	const slow = "instr(hex(zeroblob(a)), hex(zeroblob(a / 2)) || 1)"
+	for _, sql := range []string{
+		"CREATE TABLE u(a); CREATE INDEX i ON u(abs(a));",
+		"CREATE TABLE u(a, b INT AS (abs(a)));",
+		"CREATE TABLE u(a CHECK (abs(a)));",
+	} {
+		_, _ = imported(t, foreignFile(t, sql+`INSERT INTO u VALUES (8000000);
+			PRAGMA writable_schema = on;
+			UPDATE sqlite_schema SET sql = replace(sql, 'abs(a)', '`+slow+"')"))
+	}
+}
+
+func TestAnOlderExportKeepsItsKeysAndMigrations(t *testing.T) {
+	file, err := imported(t, foreignFile(t, strings.Replace(createKeys, "libsql", "", 1)+`;
+		CREATE TABLE _flotilla_migrations(name TEXT PRIMARY KEY) WITHOUT ROWID;
+		INSERT INTO _flotilla_migrations VALUES ('001')`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := newFake(t, Options{})
+	h.install(1, file)
+	h.expect("001 0 ok", "SELECT * FROM libsql_flotilla_migrations",
+		"SELECT count(*) FROM "+keyTableName, "PRAGMA integrity_check")
+}
+
+func TestOfTooManyKeysTheNewestAreImported(t *testing.T) {
+	file, err := imported(t, foreignFile(t, fmt.Sprintf("%s; INSERT INTO %s(id) VALUES (1), (2), (%d)",
+		createKeys, keyTableName, maxImportedKeys+1)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := newFake(t, Options{})
+	h.install(1, file)
+	h.expect("2", "SELECT min(id) FROM "+keyTableName)
 }

@@ -52,11 +52,13 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
+const defaultMaxMemory = 512 << 20
+
 func (o Options) withDefaults() Options {
 	o.KeyLifetime = cmp.Or(o.KeyLifetime, 10*time.Minute)
 	o.MaxSize = cmp.Or(o.MaxSize, 4<<30)
 	o.MaxResultSize = cmp.Or(o.MaxResultSize, 32<<20)
-	o.MaxMemory = cmp.Or(o.MaxMemory, 512<<20)
+	o.MaxMemory = cmp.Or(o.MaxMemory, defaultMaxMemory)
 	o.MaxCallTime = cmp.Or(o.MaxCallTime, 30*time.Second)
 	o.TransactionTimeout = cmp.Or(o.TransactionTimeout, 5*time.Second)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 3*time.Second)

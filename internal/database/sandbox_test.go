@@ -118,7 +118,7 @@ func TestAGreedyStatementFailsAlone(t *testing.T) {
 
 // Each of these ended the process under SQLite 3.40, whose FTS5 a plain build may have.
 func TestEndlessNestingFailsAlone(t *testing.T) {
-	h := withTable(t, Options{MaxMemory: 128 << 20})
+	h := withTable(t, Options{MaxMemory: 256 << 20})
 	h.expect("ok ok", "CREATE VIRTUAL TABLE d USING fts5(a)", "INSERT INTO d VALUES ('a')")
 	views := []string{"BEGIN; CREATE VIEW v0 AS SELECT 1 AS a"}
 	for i := range 100 {

@@ -119,13 +119,16 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 	if err != nil {
 		return err
 	}
-	more, err := s.Start(args)
+	var more bool
+	if err = x.memorize(s); err == nil {
+		more, err = s.Start(args)
+	}
 	clear(args)
+	if err == nil {
+		err = x.memorize(s) // it may have been compiled again
+	}
 	if err != nil {
 		return err
-	}
-	if s.Memo == nil {
-		s.Memo = hrana.AppendCols(nil, columns(s))
 	}
 	x.out.BeginStmt(s.Memo)
 	width := 0
@@ -173,12 +176,27 @@ func (x *executor) row(s *sqlite.Stmt, width int) bool {
 	return x.out.Len() <= x.m.options.MaxResultSize
 }
 
-func columns(s *sqlite.Stmt) []hrana.Col {
-	cols := make([]hrana.Col, s.ColumnCount())
+// memorize makes the statement's Memo the description of its columns.
+func (x *executor) memorize(s *sqlite.Stmt) error {
+	if s.Memo != nil {
+		return nil
+	}
+	cols, err := x.columns(s)
+	if err == nil {
+		s.Memo = hrana.AppendCols(nil, cols)
+	}
+	return err
+}
+
+func (x *executor) columns(s *sqlite.Stmt) ([]hrana.Col, error) {
+	cols, size := make([]hrana.Col, s.ColumnCount()), 0
 	for i := range cols {
 		cols[i].Name, cols[i].DeclType = s.ColumnName(i)
+		if size += len(cols[i].Name) + len(cols[i].DeclType); size > x.m.options.MaxResultSize {
+			return nil, errResultTooLarge
+		}
 	}
-	return cols
+	return cols, nil
 }
 
 func argument(v *hrana.Value) sqlite.Value {
@@ -240,7 +258,11 @@ func (x *executor) describe(stmt *hrana.Stmt) error {
 		return x.settle(sqlite.Other, inTxn, err)
 	}
 	defer s.Release()
-	d := hrana.Description{Cols: columns(s), IsExplain: s.IsExplain(), IsReadOnly: s.ReadOnly()}
+	cols, err := x.columns(s)
+	if err != nil {
+		return err
+	}
+	d := hrana.Description{Cols: cols, IsExplain: s.IsExplain(), IsReadOnly: s.ReadOnly()}
 	for i := range s.Params() {
 		d.Params = append(d.Params, s.ParamName(i))
 	}

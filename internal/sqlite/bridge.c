@@ -41,7 +41,8 @@ int fl_init(void) {
 static int on_progress(void *arg) {
 	fl_conn *c = arg;
 	// SQLite asks once more after it has committed, and would report the commit as interrupted.
-	if (c->wrote) return 0;
+	// But a statement can also commit on its way, through another that it runs.
+	if (c->wrote && !sqlite3_stmt_busy(c->running)) return 0;
 	if (c->stopped) return 1;
 	int64_t now = fl_now();
 	if (c->ticks++ == 0) c->started = now;
@@ -50,20 +51,23 @@ static int on_progress(void *arg) {
 		c->stopped = FL_INTERRUPTED;
 	} else if (c->time_limit && elapsed > c->time_limit) {
 		c->stopped = FL_DEADLINE;
-	} else if (c->impatient && (c->ticks > PATIENCE_TICKS || elapsed > PATIENCE_NANOS)) {
+	} else if (c->impatient && !c->wrote && (c->ticks > PATIENCE_TICKS || elapsed > PATIENCE_NANOS)) {
 		c->stopped = FL_IMPATIENT;
 	}
 	return c->stopped;
 }
 
 // on_commit refuses the writes that hide in a statement which claims to be read-only, and those of
-// a statement that went on after it was stopped.
+// a statement that went on after it was stopped or its transaction had ended.
 static int on_commit(void *arg) {
 	fl_conn *c = arg;
-	if (c->read_only || c->stopped) return 1;
-	c->commits++;
-	return 0;
+	if (!c->stopped && c->read_only) c->stopped = FL_READ_ONLY;
+	if (!c->stopped && c->rolled_back) c->stopped = FL_ROLLED_BACK;
+	if (!c->stopped) c->commits++;
+	return c->stopped;
 }
+
+static void on_rollback(void *arg) { ((fl_conn *)arg)->rolled_back = 1; }
 
 static int on_authorize(
 	void *arg, int action, const char *a, const char *b, const char *schema, const char *trigger
@@ -89,6 +93,7 @@ static int confine(fl_conn *c) {
 	sqlite3_limit(db, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 5000);
 	sqlite3_progress_handler(db, TICK, on_progress, c);
 	sqlite3_commit_hook(db, on_commit, c);
+	sqlite3_rollback_hook(db, on_rollback, c);
 
 	int rc = sqlite3_set_authorizer(db, on_authorize, c);
 	if (!rc) rc = sqlite3_db_config(db, SQLITE_DBCONFIG_DEFENSIVE, 1, NULL);
@@ -151,19 +156,34 @@ int fl_write_through(fl_conn *c, int on) {
 	return rc;
 }
 
-// fl_foreign_keys sets the flag unless on is negative, and returns it.
-int fl_foreign_keys(fl_conn *c, int on) {
-	sqlite3_db_config(c->db, SQLITE_DBCONFIG_ENABLE_FKEY, on, &on);
+// fl_option sets a flag of sqlite3_db_config unless on is negative, and returns it.
+int fl_option(fl_conn *c, int option, int on) {
+	sqlite3_db_config(c->db, option, on, &on);
 	return on;
+}
+
+fl_metadata fl_column_metadata(fl_conn *c, const char *table, const char *column) {
+	fl_enter(c);
+	fl_metadata m;
+	m.rc = sqlite3_table_column_metadata(
+		c->db, "main", table, column, 0, &m.collation, 0, 0, &m.autoincrement);
+	fl_current = 0;
+	return m;
+}
+
+// begin forgets the last statement.
+static void begin(fl_conn *c, sqlite3_stmt *s) {
+	c->running = s;
+	c->wrote = c->rolled_back = c->stopped = 0;
 }
 
 fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made) {
 	fl_enter(c);
-	c->wrote = c->stopped = 0;
-	fl_prepared p;
+	begin(c, 0);
+	fl_prepared p = {0};
 	const char *tail = sql;
 	c->noting = made;
-	p.rc = sqlite3_prepare_v2(c->db, sql, size, &p.stmt, &tail);
+	p.rc = on_progress(c) ? SQLITE_INTERRUPT : sqlite3_prepare_v2(c->db, sql, size, &p.stmt, &tail);
 	c->noting = 0;
 	p.used = tail - sql;
 	c->autocommit = sqlite3_get_autocommit(c->db);
@@ -174,6 +194,7 @@ fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made
 
 void fl_finalize(fl_conn *c, sqlite3_stmt *s) {
 	fl_enter(c);
+	if (c->running == s) c->running = 0;
 	sqlite3_finalize(s);
 	fl_current = 0;
 }
@@ -266,7 +287,7 @@ static int step(fl_conn *c, sqlite3_stmt *s) {
 // statement.
 int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count) {
 	fl_enter(c);
-	c->wrote = c->stopped = 0;
+	begin(c, s);
 	fl_load_counters(c);
 	int rc = on_progress(c) ? SQLITE_INTERRUPT : bind(s, args, count);
 	if (rc) {

@@ -16,8 +16,8 @@ typedef struct {
 	const void *bytes;
 } fl_value;
 
-// Why the progress handler stopped a statement.
-enum { FL_RUNNING, FL_DEADLINE, FL_IMPATIENT, FL_INTERRUPTED };
+// Why the progress handler or the commit hook stopped a statement.
+enum { FL_RUNNING, FL_DEADLINE, FL_IMPATIENT, FL_INTERRUPTED, FL_READ_ONLY, FL_ROLLED_BACK };
 
 // The allocations that some work has made and not freed, or the first so many.
 #define FL_MAX_NOTED 64
@@ -43,6 +43,7 @@ typedef struct {
 	int64_t memory_used;
 	int64_t memory_limit;
 	int64_t memory_borrowed; // from the process-wide budget
+	int64_t stack_limit;
 	int64_t started;
 	int64_t time_limit;
 	int64_t ticks; // calls of the progress handler; the first sets started
@@ -52,7 +53,9 @@ typedef struct {
 
 	// The statement that is running, or ran last.
 	uint64_t commits; // write transactions so far, even those that changed nothing
-	int wrote;        // it has written to the main file
+	sqlite3_stmt *running;
+	int wrote;       // it has written to the main file
+	int rolled_back; // the whole transaction, on purpose or not
 	int stopped;
 	int recompiled; // how often SQLite has compiled it again
 	int autocommit;
@@ -82,7 +85,15 @@ int fl_open(fl_conn *c, fl_footprint *made);
 int fl_write_through(fl_conn *c, int on);
 void fl_close(fl_conn *c);
 void fl_drop_pages(fl_conn *c);
-int fl_foreign_keys(fl_conn *c, int on);
+int fl_option(fl_conn *c, int option, int on);
+
+typedef struct {
+	int rc;
+	int autoincrement;
+	const char *collation;
+} fl_metadata;
+
+fl_metadata fl_column_metadata(fl_conn *c, const char *table, const char *column);
 
 typedef struct {
 	int rc;

@@ -11,10 +11,12 @@ import (
 	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
-// A connection keeps this many statements of up to this length. One more evicts one at random.
+// A connection keeps this many statements, of up to this length and this size when compiled, which
+// views and triggers can make far larger. One more evicts one at random.
 const (
 	maxCachedStatements = 64
 	maxCachedSQL        = 8 << 10
+	maxCachedMemory     = 512 << 10
 )
 
 // A statementCache is searched from end to end, which for so few is quicker than a cold map.

@@ -37,6 +37,7 @@ func init() { runtime.LockOSThread() }
 type Options struct {
 	// MemoryLimit bounds all that SQLite allocates, changed pages included. Beyond it, or when
 	// it holds more than is left of the 1 GiB that all share, statements fail with SQLITE_NOMEM.
+	// The schema may take an eighth of it, so that connections with a quarter can still read.
 	MemoryLimit int64
 	// CacheSize is how many bytes of unchanged pages are kept.
 	CacheSize int
@@ -57,6 +58,7 @@ type Conn struct {
 	access      Access
 	guard       guard
 	foreignKeys bool
+	chosen      bool // the session has set foreign_keys
 	flagsSet    bool // since Leave
 	deferring   bool // defer_foreign_keys may be on
 	statements  statementCache
@@ -68,6 +70,21 @@ type Conn struct {
 // Open opens the database in source, which is read-only unless it is a File. Nobody else may
 // change it while the connection is open.
 func Open(source Source, o Options) (*Conn, error) {
+	c, err := connect(source, o, maxStack)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.configure(o); err != nil {
+		return nil, c.closeFor(err)
+	}
+	return c, nil
+}
+
+// maxStack is how deep SQLite may recurse, in bytes: see stack.c.
+const maxStack = 1 << 20
+
+// connect returns a connection that has read nothing yet.
+func connect(source Source, o Options, stack int64) (*Conn, error) {
 	if err := initialize(); err != nil {
 		return nil, err
 	}
@@ -80,21 +97,22 @@ func Open(source Source, o Options) (*Conn, error) {
 	c.main.file, _ = source.(File)
 	c.c.self = C.uintptr_t(cgo.NewHandle(c))
 	c.c.file = C.uintptr_t(cgo.NewHandle(&c.main))
-	c.c.memory_limit = C.int64_t(o.MemoryLimit)
-	if err := c.configure(o); err != nil {
-		err = cmp.Or(c.fault, err)
-		c.Close()
-		return nil, err
+	c.c.memory_limit, c.c.stack_limit = C.int64_t(o.MemoryLimit), C.int64_t(stack)
+	var made C.fl_footprint
+	if rc := C.fl_open(c.c, &made); rc != C.SQLITE_OK {
+		return nil, c.closeFor(c.error(rc))
 	}
+	c.footprint = spansOf(&made)
 	return c, nil
 }
 
+// closeFor closes the connection, and returns its Fault or else err.
+func (c *Conn) closeFor(err error) error {
+	c.Close()
+	return cmp.Or(c.fault, err)
+}
+
 func (c *Conn) configure(o Options) error {
-	var made C.fl_footprint
-	if rc := C.fl_open(c.c, &made); rc != C.SQLITE_OK {
-		return c.error(rc)
-	}
-	c.footprint = spansOf(&made)
 	// Without spilling, changed pages stay in the cache until COMMIT.
 	return c.configureWith(fmt.Sprintf(`
 		PRAGMA locking_mode = EXCLUSIVE;
@@ -165,12 +183,16 @@ func (c *Conn) Rollback() {
 	if c.Autocommit() {
 		return
 	}
+	defer c.pauseClock()()
+	err := c.Query("ROLLBACK", nil, nil)
+	c.fault = cmp.Or(c.fault, err)
+}
+
+// pauseClock lifts the limits on time until the function that it returns is called.
+func (c *Conn) pauseClock() (resume func()) {
 	limit, impatient := c.c.time_limit, c.c.impatient
 	c.c.time_limit, c.c.impatient = 0, 0
-	if err := c.Query("ROLLBACK", nil, nil); err != nil && c.fault == nil {
-		c.fault = err
-	}
-	c.c.time_limit, c.c.impatient = limit, impatient
+	return func() { c.c.time_limit, c.c.impatient = limit, impatient }
 }
 
 // Access is what statements may write.
@@ -218,6 +240,8 @@ type Session struct {
 	Changes         int64
 	TotalChanges    int64
 	NoForeignKeys   bool
+	// ChoseForeignKeys says that NoForeignKeys was asked for, whichever it is.
+	ChoseForeignKeys bool
 	// DeferForeignKeys is for the next transaction. Once that has begun, the connection keeps it.
 	DeferForeignKeys bool
 }
@@ -228,24 +252,31 @@ func (c *Conn) Enter(s Session) {
 	c.c.changes = C.int64_t(s.Changes)
 	c.c.total_changes = C.int64_t(s.TotalChanges)
 	if c.foreignKeys == s.NoForeignKeys {
-		c.foreignKeys = C.fl_foreign_keys(c.c, cBool(!s.NoForeignKeys)) != 0
+		c.foreignKeys = !s.NoForeignKeys
+		c.setOption(enforceForeignKeys, c.foreignKeys)
 	}
+	c.chosen = s.ChoseForeignKeys
 	if s.DeferForeignKeys {
 		c.fault = cmp.Or(c.fault, c.configureWith("PRAGMA defer_foreign_keys = ON"))
 		c.deferring = true
 	}
 }
 
-// Leave returns the session as it now stands.
+// Leave returns the session as it now stands. If that has committed a schema which another
+// connection might fail to load, it is a Fault.
 func (c *Conn) Leave() Session {
+	if c.guard.redefines {
+		c.reviewSchema()
+	}
 	if c.flagsSet {
-		c.foreignKeys = C.fl_foreign_keys(c.c, -1) != 0
+		c.foreignKeys = c.option(enforceForeignKeys)
 	}
 	s := Session{
-		LastInsertRowID: c.LastInsertRowID(),
-		Changes:         c.Changes(),
-		TotalChanges:    int64(c.c.total_changes),
-		NoForeignKeys:   !c.foreignKeys,
+		LastInsertRowID:  c.LastInsertRowID(),
+		Changes:          c.Changes(),
+		TotalChanges:     int64(c.c.total_changes),
+		NoForeignKeys:    !c.foreignKeys,
+		ChoseForeignKeys: c.chosen,
 	}
 	// This flag lasts until the next transaction ends, which could be another session's.
 	if c.deferring && c.Autocommit() {
@@ -257,6 +288,12 @@ func (c *Conn) Leave() Session {
 			err = c.configureWith("PRAGMA defer_foreign_keys = OFF")
 		}
 		c.fault, c.deferring = cmp.Or(c.fault, err), false
+	}
+	// FTS5 keeps a table's settings in memory, and does not forget them all after a rollback.
+	if c.guard.configures && c.Autocommit() {
+		c.StartClock(0)
+		err := c.reloadSchema()
+		c.fault, c.guard.configures = cmp.Or(c.fault, err), false
 	}
 	c.flagsSet = false
 	return s
@@ -276,12 +313,7 @@ func (c *Conn) Query(sql string, args []Value, row func(*Stmt)) error {
 	}
 	defer s.Release()
 	more, err := s.Start(args)
-	for ; more; more, err = s.Next() {
-		if row != nil {
-			row(s)
-		}
-	}
-	return err
+	return s.drain(more, err, row)
 }
 
 func cBool(b bool) C.int {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -236,4 +237,42 @@ func FuzzSandbox(f *testing.F) {
 			t.Errorf("got %d", n)
 		}
 	})
+}
+
+// A statement that runs out of memory may end its transaction. Virtual tables run statements of
+// their own, and not all of their failures reach the statement that used the table.
+func TestATransactionNeverEndsUnnoticed(t *testing.T) {
+	file := new(memFile)
+	open(t, file, "CREATE TABLE t(a)", "CREATE VIRTUAL TABLE four USING fts4(a)",
+		counted+"INSERT INTO four SELECT 'x y' || i FROM n LIMIT 2000",
+		"CREATE VIRTUAL TABLE three USING fts3(a)",
+		"INSERT INTO three VALUES ('x')", "INSERT INTO three VALUES ('x')")
+	for _, sql := range []string{
+		"PRAGMA integrity_check(four)", "INSERT INTO three(three) VALUES ('merge=10,2')",
+		"INSERT INTO t SELECT * FROM pragma_integrity_check('four')", "PRAGMA table_list",
+	} {
+		for spare, enough := int64(0), false; !enough; spare += 256 {
+			c, err := Open(file, Options{MemoryLimit: 64 << 20, CacheSize: 1 << 20})
+			if err != nil {
+				t.Fatal(err)
+			}
+			run(t, c, "BEGIN", "INSERT INTO t VALUES (1)")
+			if spare%512 == 0 { // then only pages are left to allocate
+				run(t, c, sql)
+				c.DropPages()
+			}
+			leaveMemory(c, spare)
+			err = c.Query(sql, nil, nil)
+			if err == nil && c.Autocommit() || c.Commits() > 0 {
+				t.Errorf("%s, with %d bytes to spare, ended the transaction: %v", sql, spare, err)
+			}
+			enough = err == nil && spare > 100<<10
+			c.Close()
+		}
+	}
+}
+
+// leaveMemory brings a connection so close to its limit. Tests cannot name a type of C's.
+func leaveMemory(c *Conn, spare int64) {
+	reflect.ValueOf(&c.c.memory_used).Elem().SetInt(int64(c.c.memory_limit) - spare)
 }

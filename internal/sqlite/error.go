@@ -18,6 +18,13 @@ const (
 	CodeNoMemory  = "SQLITE_NOMEM"
 )
 
+// Other codes of the package's own errors.
+const (
+	codeError      = "SQLITE_ERROR"
+	codeConstraint = "SQLITE_CONSTRAINT"
+	codeCorrupt    = "SQLITE_CORRUPT"
+)
+
 // Errors that are returned as they are, and can be compared.
 var (
 	ErrTimeLimit   = &Error{CodeInterrupt, "the call ran past its time limit; do less at once"}
@@ -28,6 +35,11 @@ var (
 	ErrNoStatement    = &Error{"SQL_NO_STATEMENT", "the SQL text holds no statement"}
 	ErrManyStatements = &Error{"SQL_MANY_STATEMENTS", "the SQL text holds more than one statement"}
 )
+
+// errRolledBack is for a statement that SQLite lets succeed although its transaction is gone. A
+// virtual table runs statements of its own, and does not report every failure of theirs.
+var errRolledBack = &Error{CodeNoMemory,
+	"the statement ran out of memory or space, and its transaction was rolled back"}
 
 var codeNames = [...]string{
 	"OK", "ERROR", "INTERNAL", "PERM", "ABORT", "BUSY", "LOCKED", "NOMEM", "READONLY", "INTERRUPT",
@@ -56,14 +68,16 @@ func (c *Conn) explain(rc C.int) *Error {
 		return ErrImpatient
 	case c.c.stopped == C.FL_INTERRUPTED:
 		return ErrInterrupted
+	case c.c.stopped == C.FL_READ_ONLY:
+		return ErrReadOnly
+	case c.c.stopped == C.FL_ROLLED_BACK:
+		return errRolledBack
 	case refusal != "":
 		return refused(refusal)
 	case rc == C.SQLITE_NOMEM:
 		return &Error{CodeNoMemory, "the statement needs more memory, or nests deeper, than it may"}
 	case rc == C.SQLITE_FULL:
 		return &Error{CodeFull, "the database, or its temporary space, is at its size limit"}
-	case C.sqlite3_extended_errcode(c.c.db) == C.SQLITE_CONSTRAINT_COMMITHOOK:
-		return ErrReadOnly
 	}
 	name := "ERROR"
 	if int(rc&0xff) < len(codeNames) {

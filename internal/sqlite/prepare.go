@@ -18,10 +18,10 @@ func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
 	if cached != nil && (!cached.system || c.access == System) {
 		return cached, nil
 	}
+	before := c.c.memory_used
 	s, err := c.compileOnly(sql)
-	// Many a PRAGMA is answered when it is compiled, and must be compiled each time.
-	if err == nil && cached == nil && !c.guard.pragma && s.verb != define &&
-		len(sql) <= maxCachedSQL {
+	if err == nil && cached == nil && !c.guard.volatile && s.verb != define &&
+		len(sql) <= maxCachedSQL && c.c.memory_used-before <= maxCachedMemory {
 		c.keep(sql, s)
 	}
 	return s, err
@@ -96,27 +96,21 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	case define:
 		// SQLite finds out that a statement is stale when it opens the file, which some never do.
 		c.forgetStatements()
+		if a, rest := parseAlteration(sql); a != nil {
+			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike
+			if err == nil {
+				s.verb, s.alteration = define, a
+			}
+			return s, rest, err
+		}
 	}
-	c.guard.sighting = sighting{}
-	var made C.fl_footprint
-	p := C.fl_prepare(c.c, (*C.char)(unsafe.Pointer(&sql[0])), C.int(len(sql)), &made)
-	switch {
-	case p.rc != C.SQLITE_OK:
-		return nil, nil, c.error(p.rc)
-	case p.stmt == nil:
-		return nil, nil, ErrNoStatement
-	case verb != BeginReadOnly:
-		sql, rest = sql[:p.used], sql[p.used:]
+	s, used, err := c.prepare(sql)
+	if err != nil {
+		return nil, nil, err
+	} else if verb != BeginReadOnly {
+		sql, rest = sql[:used], sql[used:]
 	}
-	s := &Stmt{
-		conn:      c,
-		s:         p.stmt,
-		footprint: spansOf(&made),
-		verb:      verb,
-		system:    c.access == System,
-		readOnly:  C.sqlite3_stmt_readonly(p.stmt) != 0,
-		params:    int(C.sqlite3_bind_parameter_count(p.stmt)),
-	}
+	s.verb, s.dropped = verb, c.guard.dropped
 	// The authorizer is not told a table's new name, nor what a foreign key refers to.
 	if c.guard.defines && !s.system && MentionsReserved(sql) {
 		s.Release()
@@ -131,4 +125,31 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		}
 	}
 	return s, rest, nil
+}
+
+// prepare has SQLite compile the first statement of sql, and returns how much of sql that was.
+func (c *Conn) prepare(sql []byte) (*Stmt, int, error) {
+	c.guard.sighting, c.guard.compiling = sighting{}, true
+	var made C.fl_footprint
+	p := C.fl_prepare(c.c, (*C.char)(unsafe.Pointer(&sql[0])), C.int(len(sql)), &made)
+	c.guard.compiling = false
+	switch {
+	case p.rc != C.SQLITE_OK:
+		return nil, 0, c.error(p.rc)
+	case c.c.rolled_back != 0:
+		C.fl_finalize(c.c, p.stmt)
+		return nil, 0, errRolledBack
+	case p.stmt == nil:
+		return nil, 0, ErrNoStatement
+	}
+	first := words(sql)
+	return &Stmt{
+		conn:      c,
+		s:         p.stmt,
+		footprint: spansOf(&made),
+		system:    c.access == System,
+		readOnly:  C.sqlite3_stmt_readonly(p.stmt) != 0,
+		rollsBack: first.take("ROLLBACK"),
+		params:    int(C.sqlite3_bind_parameter_count(p.stmt)),
+	}, int(p.used), nil
 }

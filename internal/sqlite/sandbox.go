@@ -51,15 +51,24 @@ type guard struct {
 	off       bool // the package is configuring the connection
 	vacuuming bool
 	setting   bool // see Conn.set
+	compiling bool // and not running
 	sighting
+
+	// These wait for Conn.Leave.
+	redefines   bool   // what a new connection loads may have grown,
+	redefinedAt uint64 // first when there had been so many commits
+	configures  bool   // a virtual table may have changed its settings
 }
 
 // A sighting is what the authorizer saw of a statement.
 type sighting struct {
-	pragma  bool
-	ignored bool // it is a setting
-	defines bool // a table is created or altered
-	refusal string
+	// It must be compiled each time: many a PRAGMA is answered then, and the guard must see
+	// whatever redefines the schema.
+	volatile bool
+	dropped  string // a table
+	ignored  bool   // it is a setting
+	defines  bool   // a table is created or altered
+	refusal  string
 }
 
 func refused(reason string) *Error { return &Error{"SQLITE_AUTH", "not authorized: " + reason} }
@@ -75,10 +84,37 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 	}
 	refusal := c.authorize(action, a, b, C.GoString(schema), inTrigger != 0)
 	if refusal == "" {
+		c.observe(action, C.GoString(a))
 		return C.SQLITE_OK
 	}
 	c.guard.refusal = refusal
 	return C.SQLITE_DENY
+}
+
+// observe notes what a permitted action on the named object means for later.
+func (c *Conn) observe(action C.int, name string) {
+	switch action {
+	case C.SQLITE_DROP_TABLE:
+		c.guard.dropped = name
+	case C.SQLITE_CREATE_TABLE, C.SQLITE_CREATE_VTABLE, C.SQLITE_CREATE_INDEX, C.SQLITE_CREATE_VIEW,
+		C.SQLITE_CREATE_TRIGGER, C.SQLITE_ALTER_TABLE:
+		if !IsReserved(name) {
+			c.redefine()
+		}
+	case C.SQLITE_INSERT, C.SQLITE_UPDATE:
+		if hasPrefixFold(name, "sqlite_stat") { // loaded with the schema
+			c.redefine()
+		} else if !c.guard.compiling && strings.HasSuffix(name, "_config") {
+			c.guard.configures = true
+		}
+	}
+}
+
+func (c *Conn) redefine() {
+	if !c.guard.redefines {
+		c.guard.redefines, c.guard.redefinedAt = true, c.Commits()
+	}
+	c.guard.volatile = true
 }
 
 // admitSetting is given each PRAGMA that has an argument, and reports whether to compile it.
@@ -86,10 +122,11 @@ func (c *Conn) admitSetting(name string) bool {
 	switch {
 	case name != "foreign_keys" && name != "defer_foreign_keys":
 	case !c.guard.setting:
-		c.guard.pragma, c.guard.ignored = true, true
+		c.guard.volatile, c.guard.ignored = true, true
 		return false
 	default:
 		c.flagsSet, c.deferring = true, c.deferring || name == "defer_foreign_keys"
+		c.chosen = c.chosen || name == "foreign_keys" && c.Autocommit() // or else it is ignored
 	}
 	return true
 }
@@ -105,7 +142,7 @@ func (c *Conn) authorize(action C.int, arg1, arg2 *C.char, schema string, inTrig
 		}
 		return "ATTACH and VACUUM INTO are not supported; export the database instead"
 	case C.SQLITE_PRAGMA:
-		c.guard.pragma, a = true, strings.ToLower(a)
+		c.guard.volatile, a = true, strings.ToLower(a)
 		inHeader := a == "user_version" || a == "application_id"
 		if inHeader && arg2 != nil && strings.EqualFold(schema, "temp") {
 			return noTemp

@@ -71,8 +71,10 @@ func Outline(statement string, n int) (tokens []string) {
 func (w *words) next() []byte {
 	sql, n := *w, 1
 	if quote := strings.IndexByte("'\"`[", sql[0]); quote >= 0 {
-		_, after, _ := bytes.Cut(sql[1:], []byte{"'\"`]"[quote]})
-		n = len(sql) - len(after)
+		for n = 0; n == 0 || n < len(sql) && sql[n] == sql[0] && sql[0] != '['; { // doubled
+			_, after, _ := bytes.Cut(sql[n+1:], []byte{"'\"`]"[quote]})
+			n = len(sql) - len(after)
+		}
 	}
 	for isWordByte(sql[0]) && n < len(sql) && isWordByte(sql[n]) {
 		n++

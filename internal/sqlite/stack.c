@@ -12,7 +12,6 @@
 #include "bridge.h"
 
 #define STACK_SIZE (256 << 20)
-#define DEEP (1 << 20)
 
 static __thread char *entered_at;
 
@@ -21,7 +20,9 @@ void fl_enter(fl_conn *c) {
 	entered_at = __builtin_frame_address(0);
 }
 
-int fl_too_deep(void) { return entered_at - (char *)__builtin_frame_address(0) > DEEP; }
+int fl_too_deep(void) {
+	return entered_at - (char *)__builtin_frame_address(0) > fl_current->stack_limit;
+}
 
 #ifdef __GLIBC__
 // This runs before Go starts any thread.

@@ -42,12 +42,15 @@ type Stmt struct {
 
 	conn       *Conn
 	s          *C.sqlite3_stmt
-	sql        string          // if it is cached or a setting
+	sql        string // if it is cached or a setting
+	dropped    string // the table, of a DROP TABLE
+	alteration *alteration
 	footprint  []prefetch.Span // of s
 	verb       Verb
 	params     int
 	recompiled C.int
 	readOnly   bool
+	rollsBack  bool // on purpose
 	system     bool
 	cached     bool
 	running    bool // it has a current row
@@ -99,6 +102,12 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 			return more, err
 		}
 		return false, c.set(s.sql)
+	case define:
+		if s.alteration != nil {
+			return false, c.alterColumn(s.alteration)
+		} else if s.dropped != "" {
+			return false, c.dropTable(s)
+		}
 	}
 	return s.start(args)
 }
@@ -141,11 +150,35 @@ func (s *Stmt) Next() (bool, error) {
 
 func (s *Stmt) stepped(rc C.int) (bool, error) {
 	s.running = rc == C.SQLITE_ROW
-	if s.running || rc == C.SQLITE_DONE {
-		return s.running, nil
+	switch {
+	case !s.running && rc != C.SQLITE_DONE:
+		return false, s.conn.error(rc)
+	case s.conn.c.rolled_back != 0 && !s.rollsBack:
+		s.abort()
+		return false, errRolledBack
 	}
-	return false, s.conn.error(rc)
+	return s.running, nil
 }
+
+// drain goes on from a first step to the end, and calls row, unless it is nil, for each row.
+func (s *Stmt) drain(more bool, err error, row func(*Stmt)) error {
+	for ; more; more, err = s.Next() {
+		if row != nil {
+			row(s)
+		}
+	}
+	return err
+}
+
+func (s *Stmt) abort() {
+	if s.running {
+		C.fl_abort(s.conn.c, s.s)
+		s.running = false
+	}
+}
+
+// text returns a value of the current row that is text.
+func (s *Stmt) text(i int) string { return string(s.Column(i).Bytes) }
 
 // Column returns a value of the current row. Its bytes are valid until the next step.
 func (s *Stmt) Column(i int) Value {
@@ -165,19 +198,13 @@ func (s *Stmt) Column(i int) Value {
 func (s *Stmt) Exec() error {
 	defer s.Release()
 	more, err := s.Start(nil)
-	for more {
-		more, err = s.Next()
-	}
-	return err
+	return s.drain(more, err, nil)
 }
 
 // Release ends the caller's use of the statement. A write that has rows left is rolled back, and
 // its whole transaction with it.
 func (s *Stmt) Release() {
-	if s.running {
-		C.fl_abort(s.conn.c, s.s)
-		s.running = false
-	}
+	s.abort()
 	if !s.cached {
 		C.fl_finalize(s.conn.c, s.s)
 	}

@@ -1,0 +1,177 @@
+package sqlite
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+)
+
+// ask runs a script, and returns its rows as SQL would write them, up to the code of any error.
+func ask(c *Conn, sql string) string {
+	var out []string
+	for script := NewScript([]byte(sql)); script.More(); {
+		s, err := c.PrepareNext(&script)
+		if err == nil {
+			more, first := s.Start(nil)
+			err = s.drain(more, first, func(row *Stmt) {
+				for i := range row.ColumnCount() {
+					v := row.Column(i)
+					out = append(out, [...]string{
+						Null: "NULL", Integer: fmt.Sprint(v.Int), Float: fmt.Sprintf("%.1f", v.Float),
+						Text: "'" + string(v.Bytes) + "'", Blob: fmt.Sprintf("x'%x'", v.Bytes),
+					}[v.Type])
+				}
+			})
+			s.Release()
+		}
+		if err != nil {
+			out = append(out, err.(*Error).Code)
+			break
+		}
+	}
+	return strings.Join(out, " ")
+}
+
+func expect(t *testing.T, c *Conn, sql, want string) {
+	t.Helper()
+	if got := ask(c, sql); got != want {
+		t.Errorf("%s\n\tgot %q, want %q", sql, got, want)
+	}
+}
+
+const (
+	alterA    = "ALTER TABLE t ALTER COLUMN a TO "
+	integrity = "PRAGMA integrity_check"
+)
+
+func TestAlterColumn(t *testing.T) {
+	for _, c := range []struct{ table, then, want string }{
+		{"t(a); INSERT INTO t VALUES (1)",
+			alterA + "a NOT NULL DEFAULT 2; INSERT INTO t DEFAULT VALUES; SELECT * FROM t;" +
+				"INSERT INTO t VALUES (NULL)", "1 2 SQLITE_CONSTRAINT"},
+		{"t(a NOT NULL CHECK (a < 5))", alterA + "a; INSERT INTO t VALUES (NULL), (9)", ""},
+		{`"t ""1"([b,] DEFAULT ',)' /* ( */, 'a''' DECIMAL(8, 2) -- ,` + "\n, UNIQUE ([b,]))",
+			`alter table main.'T "1' alter "A'" to "a'" TEXT -- all` + "\n;" +
+				"SELECT sql FROM sqlite_schema LIMIT 1",
+			`'CREATE TABLE "t ""1"([b,] DEFAULT ',)' /* ( */, "a'" TEXT -- ,` + "\n, UNIQUE ([b,]))'"},
+
+		// Rows that are older than the column keep their value.
+		{"t(b); INSERT INTO t VALUES (0); ALTER TABLE t ADD a DEFAULT 1; CREATE INDEX i ON t(a)",
+			alterA + "a DEFAULT 2; SELECT a FROM t NOT INDEXED", "1"},
+		// Values are converted as they would be on their way into the new column.
+		{"t(a TEXT UNIQUE); INSERT INTO t VALUES ('10'), ('9'), ('x')",
+			alterA + "a INT UNIQUE; SELECT a FROM t ORDER BY a", "9 10 'x'"},
+		{"t(a REAL, b AS (typeof(a)) STORED); INSERT INTO t VALUES (1); CREATE INDEX i ON t(a || '')",
+			alterA + "a TEXT; SELECT * FROM t", "'1.0' 'text'"},
+		{"t(a TEXT PRIMARY KEY, b UNIQUE) WITHOUT ROWID; INSERT INTO t VALUES ('10', 1)",
+			alterA + "a TEXT PRIMARY KEY DEFAULT 'x';" + alterA + "a INT PRIMARY KEY", "SQLITE_ERROR"},
+		{"t(a); INSERT INTO t VALUES ('B'), ('a'); CREATE INDEX i ON t(a)",
+			alterA + "a COLLATE NOCASE; SELECT a FROM t ORDER BY a", "'a' 'B'"},
+
+		// Nothing else happens to any row, and the session does not notice.
+		{`t(id INTEGER PRIMARY KEY AUTOINCREMENT, a INT UNIQUE CHECK (a > 0));
+			CREATE TABLE u(a REFERENCES t(a) ON UPDATE SET NULL ON DELETE CASCADE);
+			CREATE TRIGGER g AFTER UPDATE ON t BEGIN DELETE FROM u; END;
+			INSERT INTO t VALUES (7, 1); INSERT INTO u VALUES (1), (1)`,
+			alterA + "a TEXT UNIQUE; SELECT *, changes(), total_changes() FROM t, u LIMIT 1;" +
+				"UPDATE t SET id = 8; SELECT count(*) FROM u; PRAGMA foreign_keys", "7 '1' 1 2 3 0 1"},
+		{"t(a); CREATE TABLE p(id INTEGER PRIMARY KEY)",
+			alterA + "a REFERENCES p(id); INSERT INTO t VALUES (1)", "SQLITE_CONSTRAINT"},
+		{"t(a)", "BEGIN;" + alterA + "a NOT NULL; ROLLBACK; INSERT INTO t VALUES (NULL)", ""},
+		{"t(a); CREATE VIRTUAL TABLE d USING fts5(b)", "BEGIN; INSERT INTO d VALUES ('x');" +
+			alterA + "a INT; INSERT INTO d VALUES ('x'); COMMIT; SELECT count(*) FROM d('x')", "2"},
+		{"t(a); INSERT INTO t VALUES (1)", "ALTER TABLE t ALTER COLUMN a SET NOT NULL", ""},
+	} {
+		file := new(memFile)
+		conn := open(t, file)
+		expect(t, conn, "CREATE TABLE "+c.table, "")
+		expect(t, conn, c.then, c.want)
+		expect(t, open(t, file), integrity, "'ok'")
+	}
+}
+
+func TestARefusedAlterColumnChangesNothing(t *testing.T) {
+	c := open(t, new(memFile))
+	expect(t, c, `CREATE TABLE t(id INTEGER PRIMARY KEY AUTOINCREMENT, a, g AS (a),
+			u TEXT UNIQUE ON CONFLICT REPLACE);
+		INSERT INTO t(a, u) VALUES (NULL, '1'), (9, '01');
+		CREATE TABLE s(a TEXT) STRICT; INSERT INTO s VALUES ('x');
+		CREATE VIEW v AS SELECT 1 AS a; CREATE VIRTUAL TABLE d USING fts4(a)`, "")
+	const state = "SELECT * FROM t; SELECT sql FROM sqlite_schema; PRAGMA table_xinfo(t);" +
+		"PRAGMA foreign_keys; PRAGMA ignore_check_constraints"
+	before := ask(c, state)
+	for want, statements := range map[string][]string{
+		"SQLITE_CONSTRAINT": {
+			"t ALTER a TO a NOT NULL DEFAULT 1", "t ALTER a TO a TEXT CHECK (t.a < '5')",
+			"t ALTER a TO a REFERENCES t", "t ALTER u TO u INT UNIQUE ON CONFLICT REPLACE",
+			"s ALTER a TO a INT",
+		},
+		"SQLITE_ERROR": {
+			"t ALTER a TO b", "t ALTER b TO b", "x ALTER a TO a", "v ALTER a TO a", "d ALTER a TO a",
+			"d_content ALTER c0a TO c0a", "sqlite_sequence ALTER seq TO seq INT",
+			"t ALTER a TO a UNIQUE", "t ALTER u TO u TEXT", "t ALTER u TO u COLLATE NOCASE UNIQUE",
+			"t ALTER id TO id INTEGER", "t ALTER id TO id INTEGER PRIMARY KEY",
+			"t ALTER a TO a AS (1)", "t ALTER g TO g", "t ALTER a TO a, b", "t ALTER a TO",
+			"t ALTER a TO a) --", "t ALTER a TO a CHECK (", "t ALTER a TO a DEFAULT '",
+			"t ALTER u TO CHECK (1)", "t ALTER a TO a CHECK (nothing_known(a))",
+			"t ALTER a TO a CHECK ((SELECT 1))", "t ALTER a TO a COLLATE unknown",
+		},
+		"SQLITE_AUTH": {
+			"libsql_flotilla_keys ALTER at TO at", "t ALTER a TO a REFERENCES libsql_flotilla_keys",
+		},
+	} {
+		for _, sql := range statements {
+			expect(t, c, "ALTER TABLE "+sql, want)
+			expect(t, c, state, before)
+			expect(t, c, "BEGIN; INSERT INTO s VALUES ('y'); ALTER TABLE "+sql, want)
+			expect(t, c, state, before)
+			expect(t, c, "SELECT count(*) FROM s; ROLLBACK", "2")
+		}
+	}
+	expect(t, c, "UPDATE sqlite_schema SET sql = ''", "SQLITE_ERROR")
+	c.SetAccess(ReadOnly)
+	expect(t, c, alterA+"a INT", "SQLITE_READONLY")
+}
+
+// A column that is altered must end up as if its values had been copied to a new table.
+func TestAlterColumnAgreesWithACopy(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	pick := func(from ...string) string { return from[rng.IntN(len(from))] }
+	definition := func() string {
+		return "a " + pick("", "INT", "TEXT", "REAL", "NUMERIC", "BLOB") +
+			pick("", " COLLATE NOCASE") + pick("", " DEFAULT 1", " DEFAULT '2.0'")
+	}
+	for range 150 {
+		c, first, second := open(t, new(memFile)), definition(), definition()
+		expect(t, c, "CREATE TABLE t(id PRIMARY KEY)"+pick("", " WITHOUT ROWID")+`;
+			INSERT INTO t VALUES (0); ALTER TABLE t ADD `+first+`;
+			INSERT INTO t VALUES (1, 1), (2, 2.0), (3, '03'), (4, 'a'), (5, 'B'), (6, x'31'), (7, 1.5);
+			CREATE INDEX i ON t(`+pick("a)", "typeof(a))", "id) WHERE a > 1", "id) WHERE a = 'b'")+`;
+			CREATE TABLE copy(id, `+second+"); INSERT INTO copy SELECT * FROM t", "")
+		expect(t, c, alterA+second+";"+integrity+"; SELECT * FROM t ORDER BY a, id",
+			ask(c, integrity+"; SELECT * FROM copy ORDER BY a, id"))
+	}
+}
+
+func TestDropTableCascadesOnlyIfTheSessionAskedForForeignKeys(t *testing.T) {
+	const drop, left = "DROP TABLE p", "SELECT count(p) FROM c"
+	for _, action := range []string{"CASCADE", "SET NULL"} {
+		for _, c := range []struct{ sql, want, left string }{
+			{drop, "SQLITE_CONSTRAINT", "1"},
+			{"BEGIN; PRAGMA foreign_keys = OFF;" + drop, "SQLITE_CONSTRAINT", "1"},
+			{"PRAGMA foreign_keys = OFF;" + drop, "", "1"},
+			{"PRAGMA foreign_keys = ON;" + drop, "", "0"},
+			{"DELETE FROM c;" + drop, "", "0"},
+			{"EXPLAIN QUERY PLAN DROP TABLE c", "", "1"},
+			{"CREATE TABLE __new_p(id);" + drop + "; PRAGMA foreign_keys", "1", "1"},
+		} {
+			conn := open(t, new(memFile))
+			expect(t, conn, `CREATE TABLE p(id INTEGER PRIMARY KEY, up REFERENCES p ON DELETE CASCADE);
+				CREATE TABLE c(p REFERENCES "P" ON DELETE `+action+`);
+				INSERT INTO p VALUES (1, 1); INSERT INTO c VALUES (1)`, "")
+			expect(t, conn, c.sql, c.want)
+			expect(t, conn, left, c.left)
+		}
+	}
+}

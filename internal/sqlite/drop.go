@@ -1,0 +1,67 @@
+package sqlite
+
+import (
+	"fmt"
+	"slices"
+)
+
+// With foreign keys on, DROP TABLE first deletes the table's rows, and that cascades. So the usual
+// way to rebuild a table turns them off first. But a client that opens a stream for each statement
+// turns them off on a stream that it then closes. See journal/changing-tables.md.
+
+// rebuildPrefix starts the name of the copy that drizzle-kit renames once it has dropped a table.
+const rebuildPrefix = "__new_"
+
+// dropTable runs a DROP TABLE. Only in a session that has itself turned foreign keys on does that
+// change the rows of other tables.
+func (c *Conn) dropTable(s *Stmt) error {
+	if !c.chosen {
+		rebuilt, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, rebuildPrefix+s.dropped)
+		if rebuilt {
+			defer c.setOption(enforceForeignKeys, false)()
+		} else if err == nil {
+			err = c.checkDependents(s.dropped)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	more, err := s.start(nil)
+	return s.drain(more, err, nil)
+}
+
+// checkDependents fails if deleting a table's rows would delete or change another's.
+func (c *Conn) checkDependents(table string) error {
+	isTable := func(name string) bool { return sameName(name, table) }
+	objects, err := c.Objects()
+	if err != nil {
+		return err
+	}
+	if filled, err := c.exists("SELECT 1 FROM main." + quoted(table)); !filled {
+		return err
+	}
+	for _, child := range objects {
+		if isTable(child.Name) || !slices.ContainsFunc(child.Parents(), isTable) {
+			continue
+		}
+		keys, err := c.foreignKeysOf(child.Name)
+		if err != nil {
+			return err
+		}
+		for _, k := range keys {
+			if !isTable(k.parent) || k.onDelete == "NO ACTION" || k.onDelete == "RESTRICT" {
+				continue
+			}
+			found, err := c.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE %s NOT NULL",
+				quoted(child.Name), quoted(k.column)))
+			if found {
+				return &Error{codeConstraint, fmt.Sprintf("dropping %s would %s the rows of %s that "+
+					"refer to it. On the same stream, before any BEGIN, send PRAGMA foreign_keys = OFF "+
+					"to keep them as they are, or ON to go ahead", table, k.onDelete, child.Name)}
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

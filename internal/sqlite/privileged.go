@@ -1,0 +1,134 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+)
+
+// The package runs SQL of its own on the way to a tenant's statement. These are the means.
+
+// An option is a flag of sqlite3_db_config. Changing one makes SQLite compile statements again.
+type option C.int
+
+const (
+	enforceForeignKeys option = C.SQLITE_DBCONFIG_ENABLE_FKEY
+	fireTriggers       option = C.SQLITE_DBCONFIG_ENABLE_TRIGGER
+	defensive          option = C.SQLITE_DBCONFIG_DEFENSIVE
+	writableSchema     option = C.SQLITE_DBCONFIG_WRITABLE_SCHEMA
+)
+
+func (c *Conn) option(o option) bool { return C.fl_option(c.c, C.int(o), -1) != 0 }
+
+// setOption returns the function that sets it back.
+func (c *Conn) setOption(o option, on bool) (restore func()) {
+	was := c.option(o)
+	C.fl_option(c.c, C.int(o), cBool(on))
+	return func() { C.fl_option(c.c, C.int(o), cBool(was)) }
+}
+
+// privileged runs one statement outside the sandbox, on the session's clock. The statement is not
+// cached, where a tenant could find it, and leaves the session's counters as they were.
+func (c *Conn) privileged(sql string, row func(*Stmt), args ...string) error {
+	was, rowid, changes, total := c.guard.off, c.c.last_rowid, c.c.changes, c.c.total_changes
+	defer func() {
+		c.guard.off, c.c.last_rowid, c.c.changes, c.c.total_changes = was, rowid, changes, total
+	}()
+	c.guard.off = true
+	s, _, err := c.prepare([]byte(sql))
+	if err != nil {
+		return err
+	}
+	defer s.Release()
+	values := make([]Value, len(args))
+	for i, arg := range args {
+		values[i] = Value{Type: Text, Bytes: []byte(arg)}
+	}
+	more, err := s.start(values)
+	return s.drain(more, err, row)
+}
+
+// runAll runs privileged statements until one fails.
+func (c *Conn) runAll(statements ...string) error {
+	for _, sql := range statements {
+		if err := c.privileged(sql, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// exists reports whether a privileged query has a row.
+func (c *Conn) exists(query string, args ...string) (found bool, err error) {
+	err = c.privileged(query+" LIMIT 1", func(*Stmt) { found = true }, args...)
+	return found, err
+}
+
+// number returns the result of a privileged query.
+func (c *Conn) number(query string) (n int64, err error) {
+	err = c.privileged(query, func(row *Stmt) { n = row.Column(0).Int })
+	return n, err
+}
+
+// atomically makes what work does one statement: it takes effect wholly or not at all.
+func (c *Conn) atomically(work func() error) error {
+	alone := c.Autocommit()
+	if err := c.runAll("SAVEPOINT atomically"); err != nil {
+		return err
+	}
+	err := work()
+	if err == nil {
+		err = c.runAll("RELEASE atomically")
+	}
+	if err != nil && !c.Autocommit() {
+		defer c.pauseClock()()
+		if alone || c.runAll("ROLLBACK TO atomically", "RELEASE atomically") != nil {
+			c.Rollback()
+		}
+	}
+	return err
+}
+
+// editSchema changes sqlite_schema in the way that SQLite documents for what ALTER TABLE cannot do.
+// It needs an open transaction.
+func (c *Conn) editSchema(edit func() error) error {
+	version, err := c.number("PRAGMA schema_version")
+	if err != nil {
+		return err
+	}
+	defer c.setOption(defensive, false)()
+	protect := c.setOption(writableSchema, true)
+	err = edit()
+	if protect(); err != nil {
+		return err
+	}
+	if err := c.reloadSchema(); err != nil {
+		return err
+	}
+	// Coming last, this also has SQLite reload the schema after a rollback.
+	return c.runAll(fmt.Sprintf("PRAGMA schema_version = %d", int32(version+1)))
+}
+
+// reloadSchema also makes virtual tables connect anew.
+func (c *Conn) reloadSchema() error {
+	c.forgetStatements()
+	return c.runAll("PRAGMA writable_schema = RESET")
+}
+
+// withoutChecks runs work with CHECK constraints ignored.
+func (c *Conn) withoutChecks(work func() error) error {
+	err := c.runAll("PRAGMA ignore_check_constraints = ON")
+	if err == nil {
+		err = work()
+	}
+	defer c.pauseClock()()
+	stuck := c.runAll("PRAGMA ignore_check_constraints = OFF")
+	c.fault = cmp.Or(c.fault, stuck)
+	return cmp.Or(err, stuck)
+}
+
+// quoted makes a name safe to put in SQL.
+func quoted(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }

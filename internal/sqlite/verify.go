@@ -1,0 +1,206 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+)
+
+// PRAGMA integrity_check does not tell damage from what ordinary SQL leaves behind: a CHECK that
+// held when its row was written, a generated column that fails on older rows, a full-text index
+// that is behind its content. It also runs the file's expressions, and cannot be stopped inside
+// one. So the check that a file must pass runs none of them. See journal/imports.md.
+
+// Indexes on expressions are then compared with their tables, as far as that can be done within
+// these limits, under which no call of a function takes long.
+const (
+	maxVerifiedValue   = 32 << 10
+	maxVerifiedProgram = 10_000 // instructions
+)
+
+// Verify checks a database for damage, and that a connection with these options could have
+// committed its schema. It changes nothing.
+func Verify(source Source, o Options, limit time.Duration) error {
+	// Half as much again, so that what was just within its budget elsewhere passes here.
+	b := budgetFor(o.MemoryLimit, limit)
+	b.bytes, b.stack = b.bytes*3/2, b.stack*3/2
+	if err := loadSchema(source, b); err != nil {
+		return err
+	}
+	c, err := Open(io.NewSectionReader(source, 0, source.Size()), o)
+	if err != nil {
+		return err
+	}
+	c.StartClock(limit)
+	v := verifier{Conn: c, harmless: map[string]bool{}}
+	return c.closeFor(v.verify())
+}
+
+type verifier struct {
+	*Conn
+	// The ordinary tables, by whether checking their indexes runs expressions.
+	plain, computed []string
+	selfContained   []string        // virtual tables that index nothing but their own rows
+	harmless        map[string]bool // complaints that simplify causes
+}
+
+func (v *verifier) verify() error {
+	err := v.runAll("BEGIN") // which is never committed
+	if err == nil {
+		err = v.simplify()
+	}
+	if err == nil { // compiling finds unknown functions and collations
+		err = v.runAll("EXPLAIN PRAGMA integrity_check", "PRAGMA ignore_check_constraints = ON")
+	}
+	if err == nil {
+		err = v.checkStructure()
+	}
+	if err != nil {
+		return err
+	}
+	v.Rollback()
+	return v.checkDerived()
+}
+
+// checkDerived reports only damage. A failure here shows none, be it of an expression or for a limit.
+func (v *verifier) checkDerived() error {
+	for _, table := range v.selfContained {
+		damage, _ := v.check("integrity_check", quoted(table), func(complaint string) bool {
+			return strings.HasPrefix(complaint, "unable to validate")
+		})
+		if damage != nil {
+			return damage
+		}
+	}
+	_ = v.runAll(touchSchema) // whose text may be longer than a value
+	C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_LENGTH, maxVerifiedValue)
+	C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_VDBE_OP, maxVerifiedProgram)
+	for _, table := range v.computed {
+		// Stored values have been checked, so these are about generated ones.
+		damage, _ := v.check("integrity_check", quoted(table), func(complaint string) bool {
+			return strings.Contains(complaint, " value in ") || strings.Contains(complaint, "imprecise")
+		})
+		if damage != nil {
+			return damage
+		}
+	}
+	return nil
+}
+
+// simplify sorts the tables, hides the virtual ones, and makes every virtual column NULL. The
+// tables that hold a virtual table's data stay.
+func (v *verifier) simplify() error {
+	objects, err := v.Objects()
+	if err != nil {
+		return err
+	}
+	edits := map[string]string{} // from a table's name to its definition, if it keeps one
+	for _, o := range objects {
+		switch {
+		case o.virtual:
+			if edits[o.Name] = ""; isSelfContained(o.SQL) {
+				v.selfContained = append(v.selfContained, o.Name)
+			}
+		case o.Type == "table":
+			sql, err := v.sortTable(o)
+			if err != nil {
+				return err
+			} else if sql != o.SQL {
+				edits[o.Name] = sql
+			}
+		}
+	}
+	if len(edits) == 0 {
+		return nil
+	}
+	return v.editSchema(func() (err error) {
+		const where = " WHERE lower(type) = 'table' AND name = ?1"
+		for name, sql := range edits {
+			if sql == "" {
+				err = cmp.Or(err, v.privileged("DELETE FROM sqlite_schema"+where, nil, name))
+			} else {
+				err = cmp.Or(err, v.privileged("UPDATE sqlite_schema SET sql = ?2"+where, nil, name, sql))
+			}
+		}
+		return err
+	})
+}
+
+// sortTable enters a table as plain or computed, and returns its simplified definition.
+func (v *verifier) sortTable(table Object) (string, error) {
+	columns, err := v.columns(table.Name)
+	if err != nil {
+		return "", err
+	}
+	sql, definitions := table.SQL, items(table.SQL)
+	for i, c := range slices.Backward(columns) {
+		if c.kind != virtualColumn || i >= len(definitions) {
+			continue
+		}
+		definition := definitions[i].of(sql)
+		for _, expression := range slices.Backward(clauses(definition, "AS")) {
+			definition = expression.replace(definition, "(NULL)")
+		}
+		sql = definitions[i].replace(sql, definition)
+		v.harmless["NULL value in "+table.Name+"."+c.name] = true
+	}
+	indexes, err := v.indexes(table.Name)
+	if sql != table.SQL || slices.ContainsFunc(indexes, index.isComputed) {
+		v.computed = append(v.computed, table.Name)
+	} else {
+		v.plain = append(v.plain, table.Name)
+	}
+	return sql, err
+}
+
+func (x index) isComputed() bool {
+	return x.partial ||
+		slices.ContainsFunc(x.keys, func(k indexKey) bool { return k.column == ofExpression })
+}
+
+// isSelfContained goes by a virtual table's options. Those that it does not know may name another
+// table as its content, or none.
+func isSelfContained(sql string) bool {
+	known := []string{"tokenize", "prefix", "notindexed", "order", "detail", "columnsize"}
+	for _, argument := range items(sql) {
+		option, _, found := strings.Cut(argument.of(sql), "=")
+		if found && !slices.Contains(known, strings.ToLower(strings.TrimSpace(option))) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkStructure checks every page and row, and the indexes of the plain tables.
+func (v *verifier) checkStructure() error {
+	harmless := func(complaint string) bool { return v.harmless[complaint] }
+	const noEnd = "2147483647" // to the number of complaints
+	if len(v.computed) == 0 {
+		return cmp.Or(v.check("integrity_check", "1", harmless))
+	}
+	err := cmp.Or(v.check("quick_check", noEnd, harmless))
+	for i := 0; err == nil && i < len(v.plain); i++ {
+		err = cmp.Or(v.check("integrity_check", quoted(v.plain[i]), harmless))
+	}
+	return err
+}
+
+// check runs a PRAGMA until it finds damage, or fails for another reason.
+func (v *verifier) check(pragma, argument string, harmless func(string) bool) (damage, err error) {
+	err = v.privileged(fmt.Sprintf("PRAGMA %s(%s)", pragma, argument), func(row *Stmt) {
+		if complaint := row.text(0); damage == nil && complaint != "ok" && !harmless(complaint) {
+			damage = &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.200s", complaint)}
+			v.Interrupt()
+		}
+	})
+	if e, ok := err.(*Error); ok && e.Code == codeCorrupt {
+		damage = cmp.Or(damage, err)
+	}
+	return damage, err
+}
