@@ -7,92 +7,153 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
 const migrateHelp = `Applies the numbered .sql files in DIR to every database, in order.
 A database gets each file exactly once, in one transaction. Run it again as you add files.
+Exit code 0 means that every database has every file; 3, that some do not, and it says why.
 
 A new file is first tried on a few databases, and the job pauses if one of them fails. Then edit
 the file and run the command again, or mend the database and add --retry, or add --resume to go
-on without it. Later failures are listed and do not stop the rest; the exit code is then 3.
+on without it. Later failures are listed and do not stop the rest.
 
 The job runs in the cluster, so it outlives this command. Databases that are created or imported
-later are migrated as they arrive. Without DIR, the command lists the cluster's migrations.`
+later are migrated as they arrive. Without DIR, the command lists the cluster's migrations.
+docs/migrations.md shows how to undo a bad one.`
 
-type migrateOptions struct {
-	dryRun, retry, resume, detach bool
-	skip                          []string
+// A migrator is one run of the migrate command.
+type migrator struct {
+	*remote
+	dryRun, retry, resume, detach    bool
+	skip                             []string
+	withdraw, hold, release, applied string
+	stallTimeout                     time.Duration
+
+	files []migrate.Migration
+	done  []string // what this run has changed so far
 }
 
 func newMigrateCommand() *cobra.Command {
-	var o migrateOptions
 	cmd := &cobra.Command{
 		Use:   "migrate [DIR]",
 		Short: "Change the schema of every database",
 		Long:  migrateHelp,
 		Example: `  flotilla migrate migrations/ --dry-run    # 001_tables.sql, 002_memo.sql, ...
   flotilla migrate migrations/
-  flotilla migrate --retry`,
+  flotilla migrate --retry
+  flotilla migrate --withdraw 002_memo`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	r := newRemote(cmd)
-	cmd.RunE = r.run(func(ctx context.Context, args []string) (err error) {
-		var files []migrate.Migration
-		switch {
-		case len(args) == 1:
-			if files, err = readMigrations(args[0]); err != nil {
-				return err
-			}
-		case o.dryRun:
-			return usageErrorf("--dry-run needs a directory")
-		case !o.retry && !o.resume && len(o.skip) == 0:
-			return r.reportMigrations(ctx)
-		}
-		if o.dryRun {
-			return r.rehearse(ctx, files)
-		}
-		return r.migrate(ctx, files, o)
-	})
+	m := &migrator{remote: newRemote(cmd)}
+	cmd.RunE = m.remote.run(m.run)
 	flags := cmd.Flags()
-	flags.BoolVar(&o.dryRun, "dry-run", false, "run the files on every database, and roll back")
-	flags.BoolVar(&o.retry, "retry", false, "try again on the databases that failed")
-	flags.BoolVar(&o.resume, "resume", false, "let a paused migration go on to the other databases")
-	flags.StringSliceVar(&o.skip, "skip", nil,
+	flags.BoolVar(&m.dryRun, "dry-run", false, "run the files on every database, and roll back")
+	flags.BoolVar(&m.retry, "retry", false, "try again on the databases that failed")
+	flags.BoolVar(&m.resume, "resume", false, "let a paused migration go on to the other databases")
+	flags.StringSliceVar(&m.skip, "skip", nil,
 		"count as applied the migration that this `database` failed, then retry")
-	flags.BoolVar(&o.detach, "detach", false, "start the job and do not wait for it")
-	cmd.MarkFlagsMutuallyExclusive("dry-run", "retry")
-	cmd.MarkFlagsMutuallyExclusive("dry-run", "resume")
-	cmd.MarkFlagsMutuallyExclusive("dry-run", "skip")
+	flags.BoolVar(&m.detach, "detach", false, "start the job and do not wait for it")
+	flags.DurationVar(&m.stallTimeout, "stall-timeout", 5*time.Minute,
+		"stop waiting when the job has reached no database for this long; 0 waits for ever")
+	flags.StringVar(&m.withdraw, "withdraw", "",
+		"give this `migration` to no further database, new and imported ones included")
+	flags.StringVar(&m.hold, "hold", "",
+		"give no migration to this `database`, which need not exist yet")
+	flags.StringVar(&m.release, "release", "", "end the hold on this `database`, which catches up")
+	flags.StringVar(&m.applied, "applied", "", "list the migrations that this `database` has had")
+	for _, other := range []string{"retry", "resume", "skip", "detach"} {
+		cmd.MarkFlagsMutuallyExclusive("dry-run", "withdraw", "hold", "release", "applied", other)
+	}
+	// An empty value, as from an unset variable, must not turn the command into a mere listing.
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		for _, name := range []string{"withdraw", "hold", "release", "applied"} {
+			if f := flags.Lookup(name); f.Changed && (f.Value.String() == "" || flags.NArg() > 0) {
+				return usageErrorf("--%s takes a name, and no directory", name)
+			}
+		}
+		return nil
+	}
 	return cmd
 }
 
-var fileNumber = regexp.MustCompile(`^0*([0-9]+)`)
+func (m *migrator) run(ctx context.Context, args []string) (err error) {
+	if len(args) == 1 {
+		if m.files, err = readMigrations(args[0]); err != nil {
+			return err
+		}
+	}
+	switch {
+	case m.withdraw != "":
+		return m.runWithdraw(ctx)
+	case m.hold != "":
+		return m.runHold(ctx)
+	case m.release != "":
+		return m.runRelease(ctx)
+	case m.applied != "":
+		return m.runApplied(ctx)
+	case m.dryRun && len(m.files) == 0:
+		return usageErrorf("--dry-run needs a directory")
+	}
+	l, err := m.MigrationListing(ctx)
+	if err != nil {
+		return err
+	}
+	if len(m.files) == 0 && !m.retry && !m.resume && len(m.skip) == 0 {
+		return m.reportAll(ctx, l)
+	}
+	plan, err := l.Plan(m.files)
+	if err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if m.dryRun {
+		return m.rehearse(ctx, l.Held)
+	}
+	if err := m.start(ctx, plan); err != nil {
+		if len(m.done) > 0 {
+			err = fmt.Errorf("%w\nBefore that, this run %s", err, strings.Join(m.done, ", "))
+		}
+		return err
+	}
+	now, err := m.await(ctx)
+	if err != nil {
+		return fmt.Errorf("%w\nThe job goes on in the cluster; 'flotilla migrate' shows it", err)
+	}
+	m.noteStrays(l, now)
+	return m.reportAll(ctx, now)
+}
 
-// readMigrations returns the .sql files of dir in the order of their numbers.
+// readMigrations returns the .sql files of dir in the order of their numbers. It refuses a
+// directory with SQL that it would pass over, or that is not meant to be run.
 func readMigrations(dir string) ([]migrate.Migration, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
 	var files []migrate.Migration
-	numbers := map[string]string{} // by name, without leading zeros
 	for _, entry := range entries {
-		name, ok := strings.CutSuffix(entry.Name(), ".sql")
-		if !ok {
+		path := filepath.Join(dir, entry.Name())
+		name, isSQL := strings.CutSuffix(entry.Name(), ".sql")
+		numbered := migrate.Number(name) != ""
+		switch {
+		case !isSQL && (strings.EqualFold(filepath.Ext(name), ".sql") || numbered && entry.IsDir()):
+			return nil, fmt.Errorf("%s would be left out; a migration is a file such as "+
+				"001_tables.sql", path)
+		case !isSQL:
 			continue
-		}
-		match := fileNumber.FindStringSubmatch(name)
-		if match == nil {
+		case !numbered:
 			return nil, fmt.Errorf("%s needs a number, as in 001_tables.sql", entry.Name())
+		case strings.HasSuffix(name, ".down"):
+			return nil, fmt.Errorf("%s would be run like any other file; move it away", path)
 		}
-		sql, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		sql, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
@@ -100,156 +161,262 @@ func readMigrations(dir string) ([]migrate.Migration, error) {
 		if err := file.Check(); err != nil {
 			return nil, err
 		}
-		files, numbers[name] = append(files, file), match[1]
+		files = append(files, file)
 	}
 	if len(files) == 0 {
 		return nil, fmt.Errorf("%s holds no .sql files", dir)
 	}
-	slices.SortFunc(files, func(a, b migrate.Migration) int {
-		x, y := numbers[a.Name], numbers[b.Name]
-		return cmp.Or(len(x)-len(y), strings.Compare(x, y))
-	})
+	slices.SortFunc(files, func(a, b migrate.Migration) int { return migrate.Compare(a.Name, b.Name) })
 	for i := 1; i < len(files); i++ {
-		if a, b := files[i-1].Name, files[i].Name; numbers[a] == numbers[b] {
+		if a, b := files[i-1].Name, files[i].Name; migrate.Compare(a, b) == 0 {
 			return nil, fmt.Errorf("%s.sql and %s.sql have the same number", a, b)
 		}
 	}
 	return files, nil
 }
 
-func (r *remote) migrate(ctx context.Context, files []migrate.Migration, o migrateOptions) error {
-	after := ""
-	for _, file := range files {
-		if err := r.Migrate(ctx, migrate.Submission{Migration: file, After: after}); err != nil {
-			return err
-		}
-		after = file.Name
-	}
-	if err := r.unblock(ctx, o); err != nil {
+func (m *migrator) runWithdraw(ctx context.Context) error {
+	name := strings.TrimSuffix(filepath.Base(m.withdraw), ".sql")
+	if err := m.WithdrawMigration(ctx, name); err != nil {
 		return err
 	}
-	if !o.detach {
-		if err := r.awaitMigrations(ctx); err != nil {
-			return err
-		}
-	}
-	return r.reportMigrations(ctx)
+	return m.report(named{name}, "Withdrew %s. No further database gets it; those that have it "+
+		"are unchanged. Later migrations go on without it.", name)
 }
 
-// unblock carries out --skip, --resume and --retry.
-func (r *remote) unblock(ctx context.Context, o migrateOptions) error {
-	all, failures, err := r.migrationState(ctx)
+func (m *migrator) runHold(ctx context.Context) error {
+	if err := m.HoldMigrations(ctx, m.hold); err != nil {
+		return err
+	}
+	return m.report(named{m.hold},
+		"%s gets no migration until 'flotilla migrate --release %[1]s'.", m.hold)
+}
+
+func (m *migrator) runRelease(ctx context.Context) error {
+	if err := m.ReleaseMigrations(ctx, m.release); err != nil {
+		return err
+	}
+	l, err := m.await(ctx)
+	if err != nil {
+		return fmt.Errorf("%s is released, but may not have caught up: %w", m.release, err)
+	}
+	return m.reportAll(ctx, l)
+}
+
+func (m *migrator) runApplied(ctx context.Context) error {
+	names, err := m.AppliedMigrations(ctx, m.applied)
+	if err != nil || len(names) == 0 && !m.json {
+		return err
+	}
+	return m.report(map[string]any{"applied": names}, "%s", strings.Join(names, "\n"))
+}
+
+// start submits the plan, and carries out --skip, --resume and --retry.
+func (m *migrator) start(ctx context.Context, plan []migrate.Submission) error {
+	for _, s := range plan {
+		if err := m.Migrate(ctx, s); client.Uncertain(err) {
+			return fmt.Errorf("%s may have been submitted, but no later file was: %w", s.Name, err)
+		} else if err != nil {
+			return fmt.Errorf("%s was not submitted, nor any later file: %w", s.Name, err)
+		}
+		m.done = append(m.done, "submitted "+s.Name)
+	}
+	if !m.retry && !m.resume && len(m.skip) == 0 {
+		return nil
+	}
+	l, err := m.MigrationListing(ctx)
 	if err != nil {
 		return err
 	}
-	for _, database := range o.skip {
-		i := slices.IndexFunc(failures, func(f migrate.Failure) bool {
-			return f.Database == database
-		})
-		if i < 0 {
-			return fmt.Errorf("%s has not failed a migration", database)
-		}
-		if err := r.SkipMigration(ctx, failures[i].Migration, database); err != nil {
+	if err := m.skipFailed(ctx, l); err != nil {
+		return err
+	}
+	all := l.Migrations
+	if i := slices.IndexFunc(all, isPaused); m.resume && i >= 0 {
+		if err := m.ResumeMigration(ctx, all[i].Name); err != nil {
 			return err
 		}
+		m.done = append(m.done, "resumed "+all[i].Name)
 	}
-	if i := slices.IndexFunc(all, isPaused); o.resume && i >= 0 {
-		if err := r.ResumeMigration(ctx, all[i].Name); err != nil {
-			return err
-		}
-	}
-	if (o.retry || len(o.skip) > 0) && len(all) > 0 {
-		return r.RetryMigration(ctx, all[len(all)-1].Name)
+	if (m.retry || len(m.skip) > 0) && len(all) > 0 {
+		return m.RetryMigration(ctx, all[len(all)-1].Name)
 	}
 	return nil
 }
 
-func isPaused(m migrate.Status) bool { return m.State == migrate.StatePaused }
-
-// migrationState returns every migration, and every database that has refused one.
-func (r *remote) migrationState(ctx context.Context) ([]migrate.Status, []migrate.Failure, error) {
-	all, err := r.Migrations(ctx)
-	if err != nil || len(all) == 0 {
-		return all, []migrate.Failure{}, err
-	}
-	failures, err := r.MigrationFailures(ctx, all[len(all)-1].Name)
-	return all, failures, err
-}
-
-func (r *remote) awaitMigrations(ctx context.Context) error {
-	bar := newProgress(r.errs)
-	err := poll(ctx, func() (bool, error) {
-		all, err := r.Migrations(ctx)
-		for _, m := range all {
-			if m.State == migrate.StateRunning {
-				bar.show(m.Name, m.Done+m.Failed, m.Total)
-				return false, nil
-			}
-		}
-		return true, err
-	})
-	bar.clear()
+func (m *migrator) skipFailed(ctx context.Context, l migrate.Listing) error {
+	failures, err := m.failures(ctx, l)
 	if err != nil {
-		fmt.Fprintln(r.errs, "The job goes on in the cluster; 'flotilla migrate' shows it.")
+		return err
 	}
-	return err
+	for _, database := range m.skip {
+		i := slices.IndexFunc(failures, func(f migrate.Failure) bool {
+			return f.Database == database
+		})
+		if i < 0 {
+			return fmt.Errorf("%s has not failed a migration; to keep one from it, see --hold and "+
+				"--withdraw", database)
+		}
+		if err := m.SkipMigration(ctx, failures[i].Migration, database); err != nil {
+			return err
+		}
+		m.done = append(m.done, fmt.Sprintf("skipped %s on %s", failures[i].Migration, database))
+	}
+	return nil
 }
 
-// warnIfUnmigrated tells of new databases that refused a migration. They exist all the same, so
-// neither that nor failing to find out is an error.
+func isPaused(s migrate.Status) bool  { return s.State == migrate.StatePaused }
+func isRunning(s migrate.Status) bool { return s.State == migrate.StateRunning }
+
+// failures returns every database that has refused one of the migrations.
+func (r *remote) failures(ctx context.Context, l migrate.Listing) ([]migrate.Failure, error) {
+	if len(l.Migrations) == 0 {
+		return []migrate.Failure{}, nil
+	}
+	return r.MigrationFailures(ctx, l.Migrations[len(l.Migrations)-1].Name)
+}
+
+// await returns the listing once no migration is running, or the job has stalled.
+func (m *migrator) await(ctx context.Context) (l migrate.Listing, err error) {
+	bar := newProgress(m.errs)
+	defer bar.clear()
+	var last migrate.Status
+	movedAt := time.Now()
+	err = poll(ctx, func() (_ bool, err error) {
+		l, err = m.MigrationListing(ctx)
+		i := slices.IndexFunc(l.Migrations, isRunning)
+		if err != nil || i < 0 || m.detach {
+			return true, err
+		}
+		s := l.Migrations[i]
+		bar.show(s.Name, s.Total-s.Remaining(), s.Total)
+		// Databases that are created meanwhile are done at once, which is no sign of life.
+		if s.Name != last.Name || s.Remaining() < last.Remaining() {
+			last, movedAt = s, time.Now()
+		}
+		return m.stallTimeout > 0 && time.Since(movedAt) > m.stallTimeout, nil
+	})
+	return l, err
+}
+
+// noteStrays tells of migrations that have no file, given the listings before and after the job.
+func (m *migrator) noteStrays(before, after migrate.Listing) {
+	if len(m.files) == 0 {
+		return
+	}
+	for _, s := range before.Migrations {
+		switch {
+		case slices.ContainsFunc(m.files, func(f migrate.Migration) bool { return f.Name == s.Name }):
+		case after.Lists(s.Name):
+			fmt.Fprintf(m.errs, "Note: %s has no file here, but is still in force; "+
+				"--withdraw ends that.\n", s.Name)
+		default:
+			fmt.Fprintf(m.errs, "Note: %s has no file here, and is no longer in force.\n", s.Name)
+		}
+	}
+}
+
+// warnIfUnmigrated tells of new databases that refused a migration, or are held. They exist all the
+// same, so neither that nor failing to find out is an error.
 func (r *remote) warnIfUnmigrated(ctx context.Context, databases ...string) {
-	_, failures, _ := r.migrationState(ctx)
+	l, _ := r.MigrationListing(ctx)
+	failures, _ := r.failures(ctx, l)
 	for _, f := range failures {
 		if slices.Contains(databases, f.Database) {
 			fmt.Fprintf(r.errs, "Warning: %s failed migration %s: %s\n",
 				f.Database, f.Migration, printable(f.Message))
 		}
 	}
+	for _, name := range l.Held {
+		if slices.Contains(databases, name) {
+			fmt.Fprintf(r.errs, "Note: %s is held, and gets no migration.\n", name)
+		}
+	}
 }
 
-// reportMigrations prints where each migration stands and why any database refused one.
-func (r *remote) reportMigrations(ctx context.Context) error {
-	all, failures, err := r.migrationState(ctx)
+// reportAll prints where each migration stands and why any database lacks one.
+func (m *migrator) reportAll(ctx context.Context, l migrate.Listing) error {
+	failures, err := m.failures(ctx, l)
 	if err != nil {
 		return err
 	}
-	t := newTable(r.out, "MIGRATION", "STATE", "DONE", "FAILED", "TOTAL")
-	for _, m := range all {
-		t.add(m.Name, m.State, formatCount(m.Done), formatCount(m.Failed), formatCount(m.Total))
+	if m.json {
+		err = printJSON(m.out, struct {
+			migrate.Listing
+			Failures []migrate.Failure `json:"failures"`
+		}{l, failures})
+	} else {
+		err = m.printTables(l, failures)
 	}
-	if r.json {
-		err = printJSON(r.out, map[string]any{"migrations": all, "failures": failures})
-	} else if err = t.flush(); err == nil && len(failures) > 0 {
-		fmt.Fprintln(r.out)
-		t = newTable(r.out, "DATABASE", "FAILED AT", "ERROR")
-		for _, f := range failures {
-			t.add(f.Database, f.Migration, f.Message)
-		}
-		err = t.flush()
+	if shortfall := m.shortfall(l); err == nil && shortfall != nil {
+		return exitError{exitPartial, shortfall}
 	}
-	return cmp.Or(err, migrationVerdict(all, len(failures)))
+	return err
 }
 
-func migrationVerdict(all []migrate.Status, failures int) error {
-	var err error
+func (m *migrator) printTables(l migrate.Listing, failures []migrate.Failure) error {
+	t := newTable(m.out, "MIGRATION", "STATE", "DONE", "FAILED", "TOTAL")
+	for _, s := range l.Migrations {
+		t.add(s.Name, s.State, formatCount(s.Done), formatCount(s.Failed), formatCount(s.Total))
+	}
+	for _, name := range l.Withdrawn {
+		t.add(name, migrate.StateWithdrawn, "-", "-", "-")
+	}
+	err := t.flush()
+	if len(l.Held) > 0 {
+		fmt.Fprintf(m.out, "\nHeld: %s\n", strings.Join(l.Held, ", "))
+	}
+	if m.detach && slices.ContainsFunc(l.Migrations, isRunning) {
+		fmt.Fprintln(m.out, "\nThe job is started but not finished; 'flotilla migrate' shows it.")
+	}
+	if err != nil || len(failures) == 0 {
+		return err
+	}
+	fmt.Fprintln(m.out)
+	t = newTable(m.out, "DATABASE", "FAILED AT", "ERROR")
+	for _, f := range failures {
+		t.add(f.Database, f.Migration, f.Message)
+	}
+	return t.flush()
+}
+
+// shortfall returns why not every database has every migration and every file.
+func (m *migrator) shortfall(l migrate.Listing) error {
+	var errs []error
+	say := func(format string, args ...any) { errs = append(errs, fmt.Errorf(format, args...)) }
+	for _, file := range m.files {
+		if !l.Has(file) {
+			say("%s was withdrawn or replaced meanwhile", file.Name)
+		}
+	}
+	all := l.Migrations
+	if len(all) == 0 {
+		return errors.Join(errs...)
+	}
+	if i := slices.IndexFunc(all, isRunning); i >= 0 && !m.detach {
+		say("%s has yet to reach %s; the job goes on, and waits for any that are unavailable",
+			all[i].Name, plural(all[i].Remaining(), "database"))
+	}
+	latest := all[len(all)-1] // its counts include those that are stuck earlier
 	switch i := slices.IndexFunc(all, isPaused); {
 	case i >= 0 && all[i].Done == 0:
-		err = fmt.Errorf("%s failed its trial, changed nothing and is paused; "+
+		say("%s failed its trial, changed nothing and is paused; "+
 			"correct the file and run this again", all[i].Name)
 	case i >= 0:
-		err = fmt.Errorf("%s failed its trial and is paused; "+
-			"mend those databases and add --retry, or add --resume to go on", all[i].Name)
-	case failures > 0:
-		err = fmt.Errorf("%s failed; after mending, run 'flotilla migrate --retry'",
-			plural(failures, "database"))
-	default:
-		return nil
+		say("%s failed its trial and is paused; mend those databases and add --retry, "+
+			"or add --resume to go on, or see --withdraw", all[i].Name)
+	case latest.Failed > 0:
+		say("%s failed; after mending, run 'flotilla migrate --retry'",
+			plural(latest.Failed, "database"))
 	}
-	return exitError{exitPartial, err}
+	if latest.Held > 0 {
+		say("a hold keeps migrations from %s; --release ends it", plural(latest.Held, "database"))
+	}
+	return errors.Join(errs...)
 }
 
-func (r *remote) rehearse(ctx context.Context, files []migrate.Migration) error {
-	names, err := r.allDatabases(ctx)
+func (m *migrator) rehearse(ctx context.Context, held []string) error {
+	names, err := m.allDatabases(ctx)
 	if err != nil {
 		return err
 	}
@@ -257,16 +424,27 @@ func (r *remote) rehearse(ctx context.Context, files []migrate.Migration) error 
 		WouldChange int `json:"would_change"`
 		UpToDate    int `json:"up_to_date"`
 		WouldFail   int `json:"would_fail"`
+		Untried     int `json:"untried"` // in whole or in part
 	}
-	s.WouldFail, err = fleetJob[migrate.Outcome]{
+	var untried error
+	failed, err := fleetJob[migrate.Outcome]{
 		label: "Rehearsing", parallel: 8,
 		work: func(ctx context.Context, name string) (migrate.Outcome, error) {
-			return r.Rehearse(ctx, migrate.Rehearsal{Database: name, Migrations: files})
+			return m.Rehearse(ctx, migrate.Rehearsal{Database: name, Migrations: m.files})
 		},
-		collect: func(_ string, outcome migrate.Outcome) error {
+		collect: func(name string, outcome migrate.Outcome) error {
 			switch {
+			case slices.Contains(held, name) && len(outcome.Pending) > 0 && outcome.Error == "":
+				return errors.New("it is held, so it would get nothing")
 			case outcome.Error != "":
+				s.WouldFail++
 				return errors.New(outcome.Error)
+			case len(outcome.Untried) > 0:
+				if s.Untried++; untried == nil {
+					untried = exitError{exitPartial, fmt.Errorf("%s needs another "+
+						"setting of foreign keys than the files before it, so it can be tried only "+
+						"once those are applied", outcome.Untried[0])}
+				}
 			case len(outcome.Pending) > 0:
 				s.WouldChange++
 			default:
@@ -274,11 +452,13 @@ func (r *remote) rehearse(ctx context.Context, files []migrate.Migration) error 
 			}
 			return nil
 		},
-	}.run(ctx, r, names)
+	}.run(ctx, m.remote, names)
 	if err != nil {
 		return err
 	}
-	err = r.report(s, "Dry run, all rolled back: %s would change, %s would fail, %s up to date.",
-		plural(s.WouldChange, "database"), formatCount(s.WouldFail), formatCount(s.UpToDate))
-	return cmp.Or(err, someFailed(s.WouldFail, len(names)))
+	s.Untried += failed - s.WouldFail
+	err = m.report(s, "Dry run, all rolled back: %s would change, %s would fail, %s up to date.%s",
+		plural(s.WouldChange, "database"), formatCount(s.WouldFail), formatCount(s.UpToDate),
+		sentence(s.Untried, "Not all files were tried on %s"))
+	return cmp.Or(err, errors.Join(someFailed(failed, len(names)), untried))
 }

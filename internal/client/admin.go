@@ -175,11 +175,38 @@ func (c *Client) Migrate(ctx context.Context, s migrate.Submission) error {
 	})
 }
 
-// Migrations returns the progress of every migration, oldest first.
+// Migrations returns the progress of every migration that is not withdrawn, oldest first.
 func (c *Client) Migrations(ctx context.Context) ([]migrate.Status, error) {
-	var reply struct{ Migrations []migrate.Status }
-	err := c.call(ctx, http.MethodGet, "/v1/migrations", nil, &reply)
-	return reply.Migrations, err
+	l, err := c.MigrationListing(ctx)
+	return l.Migrations, err
+}
+
+// MigrationListing is Migrations with the withdrawn ones, and the databases that are held.
+func (c *Client) MigrationListing(ctx context.Context) (l migrate.Listing, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/migrations", nil, &l)
+	return l, err
+}
+
+// AppliedMigrations returns the names of the migrations that a database has had.
+func (c *Client) AppliedMigrations(ctx context.Context, database string) ([]string, error) {
+	var reply struct{ Applied []string }
+	err := c.call(ctx, http.MethodGet, databasePath(database)+"/migrations", nil, &reply)
+	return reply.Applied, err
+}
+
+// WithdrawMigration keeps a migration from every database that has not had it.
+func (c *Client) WithdrawMigration(ctx context.Context, name string) error {
+	return c.call(ctx, http.MethodDelete, migrationPath(name), nil, nil)
+}
+
+// HoldMigrations keeps all migrations from the database of a name, which need not exist yet.
+func (c *Client) HoldMigrations(ctx context.Context, database string) error {
+	return c.call(ctx, http.MethodPut, databasePath(database)+"/hold", nil, nil)
+}
+
+// ReleaseMigrations undoes HoldMigrations.
+func (c *Client) ReleaseMigrations(ctx context.Context, database string) error {
+	return c.call(ctx, http.MethodDelete, databasePath(database)+"/hold", nil, nil)
 }
 
 // MigrationFailures lists the databases that refused a migration or one before it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -82,31 +83,39 @@ func (m *Migrator) ledger(ctx context.Context, db directory.Entry) (map[string]s
 	return ledger, nil
 }
 
-// transaction returns the steps that apply scripts, all but the COMMIT.
-func transaction(scripts ...script) []hrana.Statement {
-	var steps []hrana.Statement
-	noForeignKeys := slices.ContainsFunc(scripts, func(s script) bool { return s.noForeignKeys })
-	if noForeignKeys {
-		steps = append(steps, hrana.SQL("PRAGMA foreign_keys = OFF"))
-	}
-	steps = append(steps, hrana.SQL("BEGIN IMMEDIATE"), hrana.SQL(createLedger))
+// transaction returns the steps, all but the COMMIT, that apply as many of scripts as can share a
+// setting of foreign keys. That is at least one.
+func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
+	setting := eitherWay
+	steps = []hrana.Statement{hrana.SQL("BEGIN IMMEDIATE"), hrana.SQL(createLedger)}
 	for _, s := range scripts {
+		together, possible := setting.and(s.foreignKeys)
+		if !possible {
+			break
+		}
+		if setting, covered = together, covered+1; covered > 1 {
+			steps = append(steps, hrana.SQL("PRAGMA defer_foreign_keys = OFF")) // as a commit would
+		}
 		steps = append(steps, hrana.SQL(writeLedger, s.name, s.checksum))
 		for _, statement := range s.statements {
 			steps = append(steps, hrana.SQL(statement))
 		}
+		if s.foreignKeys == keysOff {
+			steps = append(steps, hrana.SQL(checkForeignKeys))
+		}
 	}
-	if noForeignKeys {
-		steps = append(steps, hrana.SQL(checkForeignKeys))
+	if setting == keysOff {
+		steps = slices.Insert(steps, 0, hrana.SQL("PRAGMA foreign_keys = OFF"))
 	}
-	return steps
+	return steps, covered
 }
 
 // apply makes sure that a database has had s, given a ledger read from it earlier.
 func (m *Migrator) apply(ctx context.Context, db directory.Entry, s script,
 	ledger map[string]string) error {
 	if ledger[s.name] == "" {
-		_, failure := m.exec(ctx, db, append(transaction(s), hrana.SQL("COMMIT"))...)
+		steps, _ := transaction(s)
+		_, failure := m.exec(ctx, db, append(steps, hrana.SQL("COMMIT"))...)
 		if _, refused := failure.(refusal); !refused {
 			return failure
 		}
@@ -131,6 +140,9 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	var schema directory.Schema
 	ledger, err := m.ledger(ctx, db)
 	for _, next := range h {
+		if err == nil && ledger[next.name] == "" {
+			err = m.permit(ctx, db.Name, next)
+		}
 		if err == nil {
 			err = m.apply(ctx, db, next.script, ledger)
 		}
@@ -145,6 +157,36 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	return schema, nil
 }
 
+// permit returns errStopped unless a database is still to get a migration.
+func (m *Migrator) permit(ctx context.Context, database string, r record) error {
+	c, err := m.shared.recent(ctx)
+	if err == nil && (c.holds(database) || c.indexOfID(r.id) < 0) {
+		return errStopped
+	}
+	return err
+}
+
+// Applied returns the names of the migrations that a database has had, withdrawn ones included. It
+// takes the write lock, and so waits for one that is running.
+func (m *Migrator) Applied(ctx context.Context, database string) ([]string, error) {
+	db, err := m.find(ctx, database)
+	if err != nil {
+		return nil, err
+	}
+	results, err := m.cluster.Exec(ctx, db, hrana.SQL("BEGIN IMMEDIATE"), hrana.SQL(readLedger))
+	names := []string{}
+	if lacksTable(err) {
+		return names, nil
+	} else if err != nil {
+		return nil, systemsql.Harmless(err)
+	}
+	for _, row := range results[1].Rows {
+		names = append(names, row[0].Text())
+	}
+	slices.SortStableFunc(names, Compare)
+	return names, nil
+}
+
 // A Rehearsal asks what migrations would do to one database.
 type Rehearsal struct {
 	Database   string      `json:"database"`
@@ -155,6 +197,9 @@ type Rehearsal struct {
 type Outcome struct {
 	Pending []string `json:"pending"`         // the migrations that the database lacks
 	Error   string   `json:"error,omitempty"` // why it would refuse them
+	// Untried are the last of Pending, from the first that needs foreign keys set otherwise than
+	// those before it. One transaction cannot hold both.
+	Untried []string `json:"untried,omitempty"`
 }
 
 // Rehearse runs the migrations that a database lacks in one transaction, and rolls that back.
@@ -178,7 +223,9 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 		}
 	}
 	if err == nil && len(pending) > 0 {
-		_, err = m.exec(ctx, db, append(transaction(pending...), hrana.SQL("ROLLBACK"))...)
+		steps, covered := transaction(pending...)
+		outcome.Untried = outcome.Pending[covered:]
+		_, err = m.exec(ctx, db, append(steps, hrana.SQL("ROLLBACK"))...)
 	}
 	if r, refused := err.(refusal); refused {
 		outcome.Error, err = string(r), nil

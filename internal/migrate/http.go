@@ -1,9 +1,16 @@
 package migrate
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"regexp"
+	"slices"
+	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 )
@@ -17,11 +24,15 @@ type Route = func(*http.Request) (status int, body any, err error)
 // Routes returns the HTTP API of migrations, by http.ServeMux pattern.
 func (m *Migrator) Routes() map[string]Route {
 	return map[string]Route{
-		"GET /v1/migrations":                 m.serveList,
-		"POST /v1/migrations":                m.serveSubmit,
-		"POST /v1/migrations/rehearse":       m.serveRehearse,
-		"GET /v1/migrations/{name}":          m.serveStatus,
-		"GET /v1/migrations/{name}/failures": m.serveFailures,
+		"GET /v1/migrations":                      m.serveList,
+		"POST /v1/migrations":                     m.serveSubmit,
+		"POST /v1/migrations/rehearse":            m.serveRehearse,
+		"GET /v1/migrations/{name}":               m.serveStatus,
+		"GET /v1/migrations/{name}/failures":      m.serveFailures,
+		"DELETE /v1/migrations/{name}":            m.serveWithdraw,
+		"PUT /v1/databases/{database}/hold":       onDatabase(m.Hold),
+		"DELETE /v1/databases/{database}/hold":    onDatabase(m.Release),
+		"GET /v1/databases/{database}/migrations": m.serveApplied,
 		"POST /v1/migrations/{name}/retry": m.thenStatus(func(r *http.Request) error {
 			return m.Retry(r.Context(), r.PathValue("name"))
 		}),
@@ -34,20 +45,58 @@ func (m *Migrator) Routes() map[string]Route {
 	}
 }
 
+// escapes matches each escape in JSON. Only half of a surrogate pair comes out six bytes long.
+var escapes = regexp.MustCompile(`(?i)\\(ud[89ab]..\\ud[c-f]..|ud[89a-f]..|.)`)
+
+// decode refuses whatever encoding/json would change or drop without a word.
 func decode(r *http.Request, into any) error {
-	if err := json.NewDecoder(r.Body).Decode(into); err != nil {
+	body, err := io.ReadAll(r.Body)
+	if err == nil && (!utf8.Valid(body) || slices.ContainsFunc(escapes.FindAll(body, -1),
+		func(escape []byte) bool { return len(escape) == len(`\ud800`) })) {
+		err = errors.New("it is not UTF-8 text")
+	}
+	if err == nil {
+		decoder := json.NewDecoder(bytes.NewReader(body))
+		decoder.DisallowUnknownFields()
+		if err = decoder.Decode(into); err == nil && !json.Valid(body) {
+			err = errors.New("more follows its first value")
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)
 	}
 	return nil
 }
 
+func onDatabase(change func(ctx context.Context, database string) error) Route {
+	return func(r *http.Request) (int, any, error) {
+		name := r.PathValue("database")
+		return http.StatusOK, map[string]string{"name": name}, change(r.Context(), name)
+	}
+}
+
 func (m *Migrator) serveList(r *http.Request) (int, any, error) {
-	h, err := m.history(r.Context())
+	c, err := m.catalog(r.Context())
 	if err != nil {
 		return 0, nil, err
 	}
-	statuses, err := m.statuses(r.Context(), h)
-	return http.StatusOK, map[string]any{"migrations": statuses}, err
+	statuses, err := m.statuses(r.Context(), c.history, c.held)
+	return http.StatusOK, Listing{statuses, c.withdrawn, c.held}, err
+}
+
+func (m *Migrator) serveWithdraw(r *http.Request) (int, any, error) {
+	name := r.PathValue("name")
+	return http.StatusOK, withdrawnStatus(name), m.Withdraw(r.Context(), name)
+}
+
+func (m *Migrator) serveApplied(r *http.Request) (int, any, error) {
+	names, err := m.Applied(r.Context(), r.PathValue("database"))
+	return http.StatusOK, map[string]any{"applied": names}, err
+}
+
+// withdrawnStatus has no counts: only each database knows whether it had the migration.
+func withdrawnStatus(name string) any {
+	return map[string]string{"name": name, "state": StateWithdrawn}
 }
 
 func (m *Migrator) serveSubmit(r *http.Request) (int, any, error) {
@@ -71,11 +120,19 @@ func (m *Migrator) serveRehearse(r *http.Request) (int, any, error) {
 }
 
 func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {
-	h, err := m.historyTo(r.Context(), r.PathValue("name"))
+	name := r.PathValue("name")
+	c, err := m.catalog(r.Context())
 	if err != nil {
 		return 0, nil, err
 	}
-	statuses, err := m.statuses(r.Context(), h)
+	if slices.Contains(c.withdrawn, name) {
+		return http.StatusOK, withdrawnStatus(name), nil
+	}
+	h, err := c.upTo(name)
+	if err != nil {
+		return 0, nil, err
+	}
+	statuses, err := m.statuses(r.Context(), h, c.held)
 	return http.StatusOK, statuses[len(h)-1], err
 }
 

@@ -9,6 +9,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -70,7 +71,7 @@ type Migrator struct {
 func New(c Cluster, log *slog.Logger) *Migrator {
 	m := &Migrator{cluster: c, log: log, catchUps: semaphore.NewWeighted(2 * visitsAtOnce)}
 	m.known.Store(new(history))
-	m.shared.read = m.history
+	m.shared.read = m.catalog
 	m.shared.gap = func() time.Duration { return time.Duration(c.Size()) * rootShare }
 	return m
 }
@@ -112,12 +113,15 @@ func (m *Migrator) coordinating() bool {
 // runTrials releases the migrations that pass their trial, and returns all that are released.
 func (m *Migrator) runTrials(ctx context.Context) (history, error) {
 	for {
-		h, err := within(ctx, m.history)
-		next := len(h.released())
-		if err != nil || next == len(h) || h[next].stage == paused {
-			return h[:next], err
+		c, err := within(ctx, m.catalog)
+		if err != nil {
+			return nil, err
 		}
-		verdict, err := m.trial(ctx, h[:next+1])
+		h, next := c.history, len(c.released())
+		if next == len(h) || h[next].stage == paused {
+			return h[:next], nil
+		}
+		verdict, err := m.trial(ctx, h[:next+1], c.held)
 		if err == nil && verdict != onTrial {
 			_, err = within(ctx, func(ctx context.Context) (any, error) {
 				return nil, m.restage(ctx, h[next].id, onTrial, verdict)
@@ -131,16 +135,18 @@ func (m *Migrator) runTrials(ctx context.Context) (history, error) {
 }
 
 // trial tries the last migration of h on a few databases, and returns the stage it has earned.
-func (m *Migrator) trial(ctx context.Context, h history) (stage, error) {
+func (m *Migrator) trial(ctx context.Context, h history, held []string) (stage, error) {
 	for after, more := "", true; ; {
-		census, err := within(ctx, m.cluster.Directory().Census)
+		statuses, err := within(ctx, func(ctx context.Context) ([]Status, error) {
+			return m.statuses(ctx, h, held)
+		})
 		if err != nil {
 			return onTrial, err
 		}
-		switch s := h.statuses(census)[len(h)-1]; {
+		switch s := statuses[len(h)-1]; {
 		case s.refusedBy > 0:
 			return paused, nil
-		case s.Done >= canaries || s.Done+s.Failed == s.Total || s.Done > 0 && !more:
+		case s.Done >= canaries || s.Remaining() == 0 || s.Done > 0 && !more:
 			return released, nil
 		case !more:
 			return onTrial, nil // no database is available
@@ -160,6 +166,8 @@ func (m *Migrator) sweep(ctx context.Context, h history) (err error) {
 	return err
 }
 
+var errStopped = errors.New("a migration was withdrawn or replaced, or the database is held")
+
 // visitPage visits the next few databases that are behind h.
 func (m *Migrator) visitPage(ctx context.Context, h history, after string, limit int) (
 	last string, more bool, err error) {
@@ -171,7 +179,18 @@ func (m *Migrator) visitPage(ctx context.Context, h history, after string, limit
 		return "", false, err
 	}
 	last = page[len(page)-1].Name
-	m.visitAll(ctx, h, page)
+	// The catalog is read after the page. So a database that was imported after a withdrawal or a
+	// hold is never judged by what was true before.
+	c, err := m.shared.get(ctx)
+	if err != nil {
+		return "", false, err
+	}
+	if slices.ContainsFunc(h, func(r record) bool { return c.indexOfID(r.id) < 0 }) {
+		return "", false, errStopped
+	}
+	m.visitAll(ctx, h, slices.DeleteFunc(page, func(e directory.Entry) bool {
+		return c.holds(e.Name) && e.Schema.Migrated != 0 // a visit would only wake it
+	}))
 	return last, more, ctx.Err()
 }
 
@@ -210,8 +229,8 @@ func within[T any](ctx context.Context, step func(context.Context) (T, error)) (
 // CatchUp gives a database that was just created or imported every released migration, so that
 // its first user finds the current schema. If it cannot, the next sweep does.
 func (m *Migrator) CatchUp(ctx context.Context, database string) {
-	h, err := m.shared.get(ctx)
-	if h = h.released(); err != nil || len(h) == 0 || m.catchUps.Acquire(ctx, 1) != nil {
+	c, err := m.shared.get(ctx)
+	if err != nil || len(c.released()) == 0 || m.catchUps.Acquire(ctx, 1) != nil {
 		return
 	}
 	defer m.catchUps.Release(1)
@@ -219,7 +238,7 @@ func (m *Migrator) CatchUp(ctx context.Context, database string) {
 		return m.find(ctx, database)
 	})
 	if err == nil {
-		m.visitAll(ctx, h, []directory.Entry{entry})
+		m.visitAll(ctx, c.released(), []directory.Entry{entry})
 	}
 }
 

@@ -4,7 +4,9 @@ package migrate
 
 import (
 	"errors"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -19,16 +21,17 @@ func TestCheckRefusesWhatCouldEscapeTheTransaction(t *testing.T) {
 		"SAVEPOINT s; DELETE FROM a; ROLLBACK TO s; RELEASE s":     true,
 		"INSERT INTO a VALUES ('; COMMIT;'); CREATE TABLE ends(x)": true,
 
-		"":                          false,
-		"-- nothing yet":            false,
-		"BEGIN; DROP TABLE a; END":  false,
-		"DROP TABLE a;/**/commit":   false,
-		"DROP TABLE a;\uFEFFCOMMIT": false,
-		"DROP TABLE a; rollback":    false,
-		"DROP TABLE a; VACUUM":      false,
-		"DROP TABLE a; /* open":     false,
-		"SELECT 'open":              false,
-		"DROP TABLE a;\x00COMMIT":   false,
+		"INSERT INTO a VALUES ('Caf\xe9')": false,
+		"":                                 false,
+		"-- nothing yet":                   false,
+		"BEGIN; DROP TABLE a; END":         false,
+		"DROP TABLE a;/**/commit":          false,
+		"DROP TABLE a;\uFEFFCOMMIT":        false,
+		"DROP TABLE a; rollback":           false,
+		"DROP TABLE a; VACUUM":             false,
+		"DROP TABLE a; /* open":            false,
+		"SELECT 'open":                     false,
+		"DROP TABLE a;\x00COMMIT":          false,
 	} {
 		err := Migration{"m", sql}.Check()
 		if valid && err != nil || !valid && !errors.Is(err, cluster.ErrInvalid) {
@@ -53,18 +56,109 @@ func TestCheckRefusesWhatCouldChangeAReservedTable(t *testing.T) {
 	}
 }
 
-func TestForeignKeysAreTurnedOffAheadOfTheTransaction(t *testing.T) {
-	for sql, off := range map[string]bool{
-		"PRAGMA foreign_keys=OFF; DROP TABLE a; PRAGMA foreign_keys=ON;": true,
-		"pragma main.foreign_keys('no'); DROP TABLE a":                   true,
-		"PRAGMA foreign_keys = 1; DROP TABLE a":                          false,
+func TestForeignKeysMeanWhatTheyDoInSQLite(t *testing.T) {
+	const off, on, refused = "PRAGMA foreign_keys = OFF", "BEGIN IMMEDIATE", ""
+	const stop, start = "PRAGMA foreign_keys=OFF;", "PRAGMA foreign_keys=ON;"
+	for sql, want := range map[string]string{
+		stop + "DROP TABLE a;" + start:                                          off,
+		"CREATE TABLE b(n);" + stop + "DROP TABLE a;" + start + "DROP INDEX i;": off,
+		stop + "DROP TABLE a;" + start + "ALTER TABLE b ADD c REFERENCES d":     off,
+		"SAVEPOINT s; RELEASE s;" + stop + "DROP TABLE a":                       off,
+		`pragma main."foreign_keys"('no'); DROP TABLE a`:                        off,
+
+		"PRAGMA foreign_keys = 1; DROP TABLE a":                    on,
+		stop + "CREATE TABLE b(n);" + start + "UPDATE a SET n = 1": on,
+		"DELETE FROM a;" + stop:                                    on,
+
+		stop + "DROP TABLE a;" + start + "DELETE FROM b":                              refused,
+		"WITH w AS (SELECT 1) DELETE FROM b;" + stop + "DROP TABLE a":                 refused,
+		stop + "DROP TABLE a;" + start + "ALTER TABLE b ADD c DEFAULT 1 REFERENCES d": refused,
+		"SAVEPOINT s;" + stop + "DROP TABLE a; RELEASE s":                             refused,
+		"PRAGMA foreign_keys = 2; DROP TABLE a":                                       refused,
+		"PRAGMA temp.foreign_keys = OFF; DROP TABLE a":                                refused,
+		"EXPLAIN PRAGMA foreign_keys = OFF; DROP TABLE a":                             refused,
+		"PRAGMA foreign_keys = OFF DROP TABLE a; SELECT 1":                            refused,
 	} {
-		s, err := Migration{"m", sql}.parse()
-		if err != nil {
-			t.Fatal(err)
+		got := refused
+		if s, err := (Migration{"m", sql}).parse(); err == nil {
+			steps, _ := transaction(s)
+			got = steps[0].SQL
 		}
-		if first := transaction(s)[0].SQL; (first == "PRAGMA foreign_keys = OFF") != off {
-			t.Errorf("%q begins with %q", sql, first)
+		if got != want {
+			t.Errorf("%q begins with %q, want %q", sql, got, want)
+		}
+	}
+}
+
+func TestARehearsalStopsWhereForeignKeysWouldDiffer(t *testing.T) {
+	on, off, either := script{foreignKeys: keysOn}, script{foreignKeys: keysOff}, script{}
+	if _, covered := transaction(either, off, either, off, on, either); covered != 4 {
+		t.Errorf("it covers %d", covered)
+	}
+}
+
+func TestStatementsAreKeptByteForByte(t *testing.T) {
+	want := []string{"INSERT INTO a VALUES ('é\r\n\t');", "CREATE INDEX i ON a (n) -- the end"}
+	s, err := Migration{"m", strings.Join(want, "\r\n")}.parse()
+	if err != nil || !slices.Equal(s.statements, want) {
+		t.Errorf("%q, %v", s.statements, err)
+	}
+}
+
+func TestABodyThatJSONWouldAlterIsRefused(t *testing.T) {
+	for body, valid := range map[string]bool{
+		`{"sql":"\ud83d\uDE00 \\ud800 \ufffd é"}`: true,
+
+		"{\"sql\":\"Caf\xe9\"}":   false,
+		`{"sql":"\ud83d"}`:        false,
+		`{"sql":"\\\ude00"}`:      false,
+		`{"sql":"a","group":"b"}`: false,
+		`{"sql":"a"}{"sql":"b"}`:  false,
+	} {
+		r := httptest.NewRequest("POST", "/", strings.NewReader(body))
+		if err := decode(r, new(Submission)); (err == nil) != valid {
+			t.Errorf("%s: %v", body, err)
+		}
+	}
+}
+
+func TestFilesRunInTheirOrderOrNotAtAll(t *testing.T) {
+	file := func(name string) Migration {
+		bare, _ := strings.CutSuffix(name, "*") // a star marks an edited file
+		return Migration{bare, name}
+	}
+	for _, c := range []struct{ cluster, files, want string }{
+		{"", "1 2", "1 2"},
+		{"1 2", "1 2 10", "10"},
+		{"1 2", "3", "3"},
+		{"1 2 3", "1 2", ""},
+		{"1 2! 3", "1 2* 3", "2 3"}, // an exclamation mark: it has stalled
+		{"1 2", "0 1 2", "higher number"},
+		{"1 2", "0", "higher number"},
+		{"1 3", "1 2 3", "higher number"},
+		{"1 2", "1 3", "no file"},
+		{"1 2", "1 2* 3", "other SQL"},
+		{"2 1", "1 2", "other way round"},
+		{"1", "1 9", "withdrawn"},
+	} {
+		l := Listing{Withdrawn: []string{"9"}}
+		for name := range strings.FieldsSeq(c.cluster) {
+			name, stalled := strings.CutSuffix(name, "!")
+			l.Migrations = append(l.Migrations,
+				Status{Name: name, Checksum: file(name).checksum(), Replaceable: stalled})
+		}
+		var files []Migration
+		for name := range strings.FieldsSeq(c.files) {
+			files = append(files, file(name))
+		}
+		plan, err := l.Plan(files)
+		var names []string
+		for _, s := range plan {
+			names = append(names, s.Name)
+		}
+		if got := strings.Join(names, " "); err == nil && got != c.want ||
+			err != nil && (len(c.want) < 5 || !strings.Contains(err.Error(), c.want)) {
+			t.Errorf("%+v: %q, %v", c, got, err)
 		}
 	}
 }
@@ -84,17 +178,18 @@ func threeMigrations(a, b, c stage) history {
 }
 
 func TestStatuses(t *testing.T) {
-	got := threeMigrations(released, paused, onTrial).statuses(map[directory.Schema]int{
+	got := threeMigrations(released, paused, onTrial).statuses(map[directory.Class]int{
 		{Refused: 1}:              1,
-		{Migrated: 1}:             10,
+		{Migrated: 1}:             8,
+		{Migrated: 1, Held: true}: 2,
 		{Migrated: 1, Refused: 2}: 5, // counts for nothing
 		{Migrated: 1, Refused: 3}: 2,
 		{Migrated: 3}:             3,
 	})
 	want := []Status{
 		{Name: "a", State: StateDone, Done: 20, Failed: 1, Total: 21, refusedBy: 1},
-		{Name: "b", State: StatePaused, Done: 3, Failed: 3, Total: 21, refusedBy: 2},
-		{Name: "c", State: StatePaused, Failed: 3, Total: 21, WaitsFor: "b"},
+		{Name: "b", State: StatePaused, Done: 3, Failed: 3, Held: 2, Total: 21, refusedBy: 2},
+		{Name: "c", State: StatePaused, Failed: 3, Held: 2, Total: 21, WaitsFor: "b"},
 	}
 	if !slices.Equal(got, want) {
 		t.Errorf("got  %+v\nwant %+v", got, want)
@@ -103,8 +198,8 @@ func TestStatuses(t *testing.T) {
 
 func TestOnlyAMigrationThatChangedNothingIsReplaced(t *testing.T) {
 	h := threeMigrations(released, paused, onTrial)
-	untouched := h.statuses(map[directory.Schema]int{{Migrated: 1, Refused: 3}: 5})
-	touched := h.statuses(map[directory.Schema]int{{Migrated: 1, Refused: 3}: 4, {Migrated: 3}: 1})
+	untouched := h.statuses(map[directory.Class]int{{Migrated: 1, Refused: 3}: 5})
+	touched := h.statuses(map[directory.Class]int{{Migrated: 1, Refused: 3}: 4, {Migrated: 3}: 1})
 	for _, c := range []struct {
 		name, after string
 		statuses    []Status

@@ -2,9 +2,13 @@ package migrate
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"math"
 	"regexp"
+	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -19,8 +23,11 @@ var (
 	// These match sqlite.Outline.
 	controlsTransaction = regexp.MustCompile(`^(BEGIN|COMMIT|END|ROLLBACK|VACUUM)\b`)
 	rollsBackTo         = regexp.MustCompile(`^ROLLBACK (TRANSACTION )?TO `)
-	setsForeignKeys     = regexp.MustCompile(`^PRAGMA (MAIN \. )?FOREIGN_KEYS [=(] (\S+)`)
-	meansOn             = regexp.MustCompile(`^(ON|YES|TRUE|1)$`)
+	setsForeignKeys     = regexp.MustCompile(`^(EXPLAIN .*)?PRAGMA (.* \. )?FOREIGN_KEYS [=(]`)
+	plainSetting        = regexp.MustCompile(
+		`^PRAGMA (?:MAIN \. )?FOREIGN_KEYS (?:= (\w+)|\( (\w+) \))(?: ;)?$`)
+	changesNoRow = regexp.MustCompile(`^(CREATE|ALTER|DROP (INDEX|VIEW|TRIGGER)|SELECT|PRAGMA|` +
+		`ANALYZE|REINDEX|SAVEPOINT|RELEASE|ROLLBACK)\b`)
 )
 
 // A Migration is a named change to every database.
@@ -29,57 +36,150 @@ type Migration struct {
 	SQL  string `json:"sql"`
 }
 
-// Check reports, as cluster.ErrInvalid, why m could never be applied safely.
+// Check reports, as cluster.ErrInvalid, why m could never be applied as it is written.
 func (m Migration) Check() error {
 	_, err := m.parse()
 	return err
 }
 
+func (m Migration) checksum() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(m.SQL))) }
+
+// enforcement is how foreign keys must be set for some statements to do what they say. SQLite
+// ignores that setting inside a transaction, so it is made once, ahead of all of them.
+type enforcement int
+
+const (
+	eitherWay enforcement = iota
+	keysOn
+	keysOff
+)
+
+// and returns what statements that need e and other need together, if that is possible.
+func (e enforcement) and(other enforcement) (_ enforcement, possible bool) {
+	return max(e, other), e == eitherWay || other == eitherWay || e == other
+}
+
 // A script is a Migration that is ready to run.
 type script struct {
-	name       string
-	checksum   string
-	statements []string
-	// noForeignKeys is set if the SQL turns them off, as the usual way to rebuild a table does.
-	// SQLite ignores that inside a transaction, and DROP TABLE would then cascade.
-	noForeignKeys bool
+	name        string
+	checksum    string
+	statements  []string // as they were written, less those that set foreign_keys
+	foreignKeys enforcement
 }
 
 func (m Migration) parse() (script, error) {
-	invalid := func(why string) (script, error) {
-		return script{}, fmt.Errorf("%w migration %q: %s", cluster.ErrInvalid, m.Name, why)
+	p := parser{script: script{name: m.Name, checksum: m.checksum()}, setting: keysOn}
+	if err := p.parse(m); err != nil {
+		return script{}, fmt.Errorf("%w migration %q: %v", cluster.ErrInvalid, m.Name, err)
 	}
+	return p.script, nil
+}
+
+// A parser follows a file as SQLite would run it, one statement after another.
+type parser struct {
+	script
+	setting    enforcement // what the file has set so far
+	savepoints []string    // that are open, outermost first
+}
+
+func (p *parser) parse(m Migration) error {
 	switch {
 	case !validName.MatchString(m.Name):
-		return invalid("a name is up to 128 letters, digits, '_', '.' and '-'")
+		return errors.New("a name is up to 128 letters, digits, '_', '.' and '-'")
 	case len(m.SQL) > maxSQL:
-		return invalid(fmt.Sprintf("it is longer than %d bytes", maxSQL))
-	case strings.ContainsRune(m.SQL, 0):
-		return invalid("it holds a NUL byte")
+		return fmt.Errorf("it is longer than %d bytes", maxSQL)
 	}
-	statements, rest := sqlite.Split(m.SQL + "\n;")
-	if rest != "" {
-		return invalid("it ends inside a quote, a comment or a trigger")
+	for i, line := range strings.Split(m.SQL, "\n") {
+		if !utf8.ValidString(line) || strings.ContainsRune(line, 0) {
+			return fmt.Errorf("line %d is not UTF-8 text; convert the file, as with iconv", i+1)
+		}
 	}
-	s := script{name: m.Name, checksum: fmt.Sprintf("%x", sha256.Sum256([]byte(m.SQL)))}
+	statements, rest := sqlite.Split(m.SQL)
+	if last, open := sqlite.Split(rest + "\n;"); open != "" {
+		return errors.New("it ends inside a quote, a comment or a trigger")
+	} else if len(last) > 0 {
+		statements = append(statements, rest) // the last needs no semicolon
+	}
 	for _, statement := range statements {
-		outline := strings.Join(sqlite.Outline(statement, 6), " ")
-		if verb := controlsTransaction.FindString(outline); verb != "" &&
-			!rollsBackTo.MatchString(outline) {
-			return invalid("it already runs in a transaction, so it cannot hold " + verb)
+		if err := p.add(statement); err != nil {
+			return err
 		}
-		// It runs in the same call as the ledger's statements, and so with their rights.
-		if sqlite.MentionsReserved([]byte(statement)) {
-			return invalid("it cannot use a name that starts with libsql_flotilla or _flotilla")
-		}
-		if setting := setsForeignKeys.FindStringSubmatch(outline); setting != nil {
-			s.noForeignKeys = s.noForeignKeys || !meansOn.MatchString(setting[2])
-			continue
-		}
-		s.statements = append(s.statements, statement)
 	}
-	if len(s.statements) == 0 {
-		return invalid("it holds no statement")
+	if len(p.statements) == 0 {
+		return errors.New("it holds no statement")
 	}
-	return s, nil
+	return nil
+}
+
+func (p *parser) add(statement string) error {
+	words := sqlite.Outline(statement, 12)
+	outline := strings.Join(words, " ")
+	if verb := controlsTransaction.FindString(outline); verb != "" &&
+		!rollsBackTo.MatchString(outline) {
+		return errors.New("it already runs in a transaction, so it cannot hold " + verb)
+	}
+	// It runs in the same call as the ledger's statements, and so with their rights.
+	if sqlite.MentionsReserved([]byte(statement)) {
+		return errors.New("it cannot use a name that starts with libsql_flotilla or _flotilla")
+	}
+	if setsForeignKeys.MatchString(outline) {
+		return p.setForeignKeys(outline)
+	}
+	p.followSavepoints(words)
+	if !changesNoRow.MatchString(outline) || addsReferenceWithDefault(statement, words) {
+		var possible bool
+		if p.foreignKeys, possible = p.foreignKeys.and(p.setting); !possible {
+			return fmt.Errorf("it changes rows both with foreign keys on and with them off, which "+
+				"one transaction cannot; start a new file ahead of %.60q", statement)
+		}
+	}
+	p.statements = append(p.statements, statement)
+	return nil
+}
+
+func (p *parser) setForeignKeys(outline string) error {
+	if len(p.savepoints) > 0 {
+		return errors.New("SQLite would ignore its PRAGMA foreign_keys, which is inside a savepoint")
+	}
+	var value string
+	if match := plainSetting.FindStringSubmatch(outline); match != nil {
+		value = match[1] + match[2]
+	}
+	switch value {
+	case "ON", "YES", "TRUE", "1":
+		p.setting = keysOn
+	case "OFF", "NO", "FALSE", "0":
+		p.setting = keysOff
+	default:
+		return errors.New("set foreign keys with PRAGMA foreign_keys = ON or OFF, and nothing more")
+	}
+	return nil
+}
+
+func (p *parser) followSavepoints(words []string) {
+	words = slices.DeleteFunc(slices.Clone(words), func(word string) bool { return word == ";" })
+	if len(words) < 2 {
+		return
+	}
+	name := words[len(words)-1]
+	if words[0] == "SAVEPOINT" {
+		p.savepoints = append(p.savepoints, name)
+		return
+	}
+	for i, open := range slices.Backward(p.savepoints) {
+		if words[0] == "RELEASE" && open == name {
+			p.savepoints = p.savepoints[:i]
+			return
+		}
+	}
+}
+
+// addsReferenceWithDefault reports a new column that SQLite allows only with foreign keys off.
+func addsReferenceWithDefault(statement string, words []string) bool {
+	if words[0] != "ALTER" {
+		return false
+	}
+	words = sqlite.Outline(statement, math.MaxInt)
+	i := slices.Index(words, "DEFAULT")
+	return slices.Contains(words, "REFERENCES") && i >= 0 && i+1 < len(words) && words[i+1] != "NULL"
 }

@@ -3,40 +3,53 @@ package migrate
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // rootShare is the least mean time between reads at the root's leader, when every node creates.
 const rootShare = 3 * time.Millisecond
 
-// A sharedRead lets callers share reads of the history. Every creation in the cluster needs one,
+// A sharedRead lets callers share reads of the catalog. Every creation in the cluster needs one,
 // and all of them go to the root's leader: each node has at most one in flight, and begins them
 // further apart the more nodes there are. So the root's load does not grow with the cluster.
 //
 // A caller gets only a read that began after it asked, so its result is still linearizable.
 type sharedRead struct {
-	read func(context.Context) (history, error)
+	read func(context.Context) (*catalog, error)
 	gap  func() time.Duration // the least from the start of one read to that of the next
 
 	mu      sync.Mutex
 	running bool
 	next    *reading // has not begun; nil if nobody waits for one
+
+	latest atomic.Pointer[reading] // that succeeded
 }
 
 type reading struct {
 	done    chan struct{} // closed once the fields below are set
-	history history
+	began   time.Time
+	catalog *catalog
 	err     error
 }
 
-func (s *sharedRead) get(ctx context.Context) (history, error) {
+func (s *sharedRead) get(ctx context.Context) (*catalog, error) {
 	r := s.join()
 	select {
 	case <-r.done:
-		return r.history, r.err
+		return r.catalog, r.err
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// recent is get for a caller that can do with a reading up to staleLimit old. It never returns an
+// older one than get has.
+func (s *sharedRead) recent(ctx context.Context) (*catalog, error) {
+	if r := s.latest.Load(); r != nil && time.Since(r.began) < staleLimit {
+		return r.catalog, nil
+	}
+	return s.get(ctx)
 }
 
 // join returns the next reading to begin.
@@ -56,8 +69,12 @@ func (s *sharedRead) join() *reading {
 func (s *sharedRead) run() {
 	for r := s.take(); r != nil; r = s.take() {
 		rested := time.After(s.gap())
+		r.began = time.Now()
 		// The result serves several callers, so no one caller's leaving may cut it short.
-		r.history, r.err = within(context.Background(), s.read)
+		r.catalog, r.err = within(context.Background(), s.read)
+		if r.err == nil {
+			s.latest.Store(r)
+		}
 		close(r.done)
 		<-rested
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 func TestCallersShareOnlyAReadThatHasNotBegun(t *testing.T) {
-	began, answers := make(chan struct{}), make(chan history)
-	s := &sharedRead{read: func(context.Context) (history, error) {
+	began, answers := make(chan struct{}), make(chan *catalog)
+	s := &sharedRead{read: func(context.Context) (*catalog, error) {
 		began <- struct{}{}
 		return <-answers, nil
 	}, gap: func() time.Duration { return 0 }}
@@ -19,20 +19,20 @@ func TestCallersShareOnlyAReadThatHasNotBegun(t *testing.T) {
 	if second == first || third != second {
 		t.Fatal("callers that came during a read must all wait for the one after it")
 	}
-	answers <- nil
+	answers <- new(catalog)
 	<-began
-	answers <- history{{id: 1}}
+	answers <- &catalog{history: history{{id: 1}}}
 	<-first.done
 	<-second.done
-	if len(first.history) != 0 || len(second.history) != 1 {
-		t.Errorf("they got %v and %v", first.history, second.history)
+	if len(first.catalog.history) != 0 || len(second.catalog.history) != 1 {
+		t.Errorf("they got %v and %v", first.catalog.history, second.catalog.history)
 	}
 }
 
 func TestANodeSpacesItsReadsOfTheRoot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &sharedRead{
-			read: func(context.Context) (history, error) { return nil, nil },
+			read: func(context.Context) (*catalog, error) { return nil, nil },
 			gap:  func() time.Duration { return time.Second },
 		}
 		began := time.Now()

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"strconv"
 	"strings"
@@ -38,17 +39,25 @@ func (d *Directory) ForgetRefusals(ctx context.Context, migrations []int64) erro
 	return err
 }
 
-// Census counts the Live databases by their Schema, without its Refusal.
-func (d *Directory) Census(ctx context.Context) (map[Schema]int, error) {
-	shards, err := d.onEach(ctx, hrana.SQL(`SELECT migrated, refused, count(*) FROM databases
-		WHERE state = 2 AND `+owned+` GROUP BY 1, 2`))
+// A Class is what a Census tells databases apart by.
+type Class struct {
+	Migrated, Refused int64 // as in Schema
+	Held              bool
+}
+
+// Census counts the Live databases by Class, given the names that are held.
+func (d *Directory) Census(ctx context.Context, held []string) (map[Class]int, error) {
+	names, _ := json.Marshal(held)
+	shards, err := d.onEach(ctx, hrana.SQL(`
+		SELECT migrated, refused, name IN (SELECT value FROM json_each(?)), count(*) FROM databases
+		WHERE state = 2 AND `+owned+` GROUP BY 1, 2, 3`, string(names)))
 	if err != nil {
 		return nil, systemsql.Harmless(err)
 	}
-	census := map[Schema]int{}
+	census := map[Class]int{}
 	for _, results := range shards {
 		for _, row := range results[0].Rows {
-			census[Schema{Migrated: row[0].Int, Refused: row[1].Int}] += int(row[2].Int)
+			census[Class{row[0].Int, row[1].Int, row[2].Int == 1}] += int(row[3].Int)
 		}
 	}
 	return census, nil

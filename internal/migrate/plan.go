@@ -1,0 +1,96 @@
+package migrate
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// A Listing is the state of all migrations.
+type Listing struct {
+	Migrations []Status `json:"migrations"` // in order, less the withdrawn
+	Withdrawn  []string `json:"withdrawn"`
+	Held       []string `json:"held"` // the names of databases that get no migration
+}
+
+func (l Listing) index(name string) int {
+	return slices.IndexFunc(l.Migrations, func(s Status) bool { return s.Name == name })
+}
+
+// Lists reports whether a migration of this name is in force.
+func (l Listing) Lists(name string) bool { return l.index(name) >= 0 }
+
+// Has reports whether the cluster has a migration with just this SQL.
+func (l Listing) Has(m Migration) bool {
+	i := l.index(m.Name)
+	return i >= 0 && l.Migrations[i].Checksum == m.checksum()
+}
+
+var leadingNumber = regexp.MustCompile(`^0*([0-9]+)`)
+
+// Number returns the number that a migration's name starts with, without leading zeros, or "".
+func Number(name string) string {
+	if match := leadingNumber.FindStringSubmatch(name); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+// Compare orders migrations' names by their numbers. A name without one comes first.
+func Compare(a, b string) int {
+	x, y := Number(a), Number(b)
+	return cmp.Or(len(x)-len(y), strings.Compare(x, y))
+}
+
+// Plan returns the submissions after which every database gets files in their order, or why none
+// can achieve that. The cluster may have earlier and later migrations than files.
+func (l Listing) Plan(files []Migration) ([]Submission, error) {
+	for _, file := range files {
+		if slices.Contains(l.Withdrawn, file.Name) {
+			return nil, errWithdrawn(file.Name)
+		}
+	}
+	after := ""
+	for len(files) > 0 && l.Has(files[0]) {
+		if l.index(files[0].Name) < l.index(after) {
+			return nil, fmt.Errorf("%s sorts before %s, but the cluster has them the other way round",
+				after, files[0].Name)
+		}
+		after, files = files[0].Name, files[1:]
+	}
+	if len(files) == 0 {
+		return nil, nil
+	}
+	l.Migrations = l.Migrations[:keptBy(l.Migrations, after)]
+	if err := l.checkAppend(files, after); err != nil {
+		return nil, err
+	}
+	plan := make([]Submission, len(files))
+	for i, file := range files {
+		plan[i], after = Submission{file, after}, file.Name
+	}
+	return plan, nil
+}
+
+// checkAppend reports why files, which sort just behind after, cannot go to the end of l.
+func (l Listing) checkAppend(files []Migration, after string) error {
+	if len(l.Migrations) == 0 {
+		return nil
+	}
+	first, latest := files[0].Name, l.Migrations[len(l.Migrations)-1].Name
+	known := func(m Migration) bool { return l.Lists(m.Name) }
+	switch {
+	case known(files[0]):
+		return fmt.Errorf("the cluster has %s with other SQL; put the change in a new file, or "+
+			"see --withdraw", first)
+	case Compare(first, latest) <= 0 || slices.ContainsFunc(files, known):
+		return fmt.Errorf("%s is new, but does not sort after %s, which the cluster has already; "+
+			"give it a higher number", first, latest)
+	case after != "" && after != latest:
+		return fmt.Errorf("%s would follow %s, for which there is no file; add that, or see "+
+			"--withdraw", first, latest)
+	}
+	return nil
+}
