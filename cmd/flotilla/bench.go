@@ -216,7 +216,7 @@ func newMergeCommand() *cobra.Command {
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&out, "out", "", "write the result to `PREFIX`.json, .txt and .svg")
+	cmd.Flags().StringVar(&out, "out", "", "write the result over `PREFIX`.json, .txt and .svg")
 	return cmd
 }
 

@@ -50,7 +50,7 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.IntVar(&c.Databases, "databases", c.Databases, "number of databases")
 	f.IntVar(&c.Busy, "busy", c.Busy, "how many of the databases get the load")
 	f.Float64Var(&c.Scale, "scale", c.Scale, "size of the busy databases; 1 is 5 to 200 MB")
-	f.StringVar(&c.Out, "out", c.Out, "write the report to `PREFIX`.json, .txt and .svg")
+	f.StringVar(&c.Out, "out", c.Out, "write the report over `PREFIX`.json, .txt and .svg")
 	f.StringVar(&c.Label, "label", c.Label, "name of the system or build in reports")
 	f.IntVar(&c.Parts, "parts", c.Parts, "number of generators that share the databases and rate")
 	f.IntVar(&c.Part, "part", c.Part, "which of those generators this is, from 0")

@@ -74,6 +74,10 @@ func New(o Options) (d *Driver, err error) {
 		TLSClientConfig: o.TLS, MaxIdleConns: 2048, MaxIdleConnsPerHost: 64,
 		WriteBufferSize: 64 << 10, DisableCompression: true,
 	}}}
+	// A redirected PUT or DELETE would become a GET, and seem to succeed.
+	d.client.CheckRedirect = func(*http.Request, []*http.Request) error {
+		return http.ErrUseLastResponse
+	}
 	d.nodes.Store(new([]*endpoint))
 	for _, u := range o.URLs {
 		if err := d.Add(u); err != nil {
