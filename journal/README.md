@@ -27,6 +27,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [decoding-calls.md](decoding-calls.md): recognising a call's shape instead of parsing it.
 - [forwarding.md](forwarding.md): telling a slow call from a lost one.
 - [websocket.md](websocket.md): why a socket ends at the node that accepted it.
+- [exports.md](exports.md): a manifest, and what an import may call a success.
+- [commands.md](commands.md): timeouts, lost answers, and SQL that arrives as it was given.
 
 **The cluster**
 

@@ -91,9 +91,8 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 	case err != nil:
 		return copySummary{}, fmt.Errorf("the database exists, and comparing it failed: %w", err)
 	case !same:
-		return copySummary{}, errors.New("the database exists and differs from the file; it was " +
-			"left as it is. If it was imported earlier and has been written to or migrated " +
-			"since, add --skip-existing")
+		return copySummary{}, errors.New("the database exists and differs from the file, and " +
+			"an import replaces none; to keep it as it is, add --skip-existing")
 	}
 	return copySummary{Present: 1}, nil
 }

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -188,6 +189,8 @@ func TestSingleFiles(t *testing.T) {
 		t.Errorf("the export of an empty database: %s", got)
 	}
 	o.want(0, line("db import a", file), "Imported a")
+	wantDurable(t, o.node, "db", "export", "a", filepath.Join(t.TempDir(), "a.db"))
+	wantDurable(t, o.node, "db", "export", "--all", "--parallel=1", t.TempDir())
 	o.want(0, line("sql a", "CREATE TABLE t (n)"))
 	o.want(1, line("db export a", file), "--overwrite")
 	o.want(0, line("db export a --overwrite", file))
@@ -200,4 +203,26 @@ func TestSingleFiles(t *testing.T) {
 	o.want(1, line("db import c", filepath.Join(dir, "failed.db")), "is empty")
 	write(t, dir, "d.sqlite", "")
 	o.want(1, line("db import", dir), "d.sqlite would be left out")
+}
+
+// wantDurable requires an export to sync each file before it names it, and the names before it
+// marks a set as complete or reports success.
+func wantDurable(t *testing.T, n *harness.Node, args ...string) {
+	t.Helper()
+	log := filepath.Join(t.TempDir(), "trace")
+	must(t, exec.Command("strace", slices.Concat(
+		line("--follow-forks --decode-fds=path --trace=fsync,linkat,write --output", log),
+		[]string{harness.Binary(t)}, args, line("--url", n.URL))...).Run())
+	trace, err := os.ReadFile(log)
+	must(t, err)
+	events := regexp.MustCompile(`fsync\(.*(partial|jsonl)>|(fsync)\(|(linkat)\(|(complete|Exported)`)
+	var order string
+	for _, match := range events.FindAllStringSubmatch(string(trace), -1) {
+		order += strings.Join(match[1:], "") + " "
+	}
+	const one = `partial linkat fsync `
+	const set = `partial fsync (partial jsonl linkat )+fsync complete jsonl `
+	if !regexp.MustCompile(`^(` + one + `|` + set + `)Exported $`).MatchString(order) {
+		t.Errorf("flotilla %q: the order was %s", args, order)
+	}
 }

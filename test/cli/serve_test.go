@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -43,4 +44,14 @@ func TestDevLeavesAnotherClusterAlone(t *testing.T) {
 	if out, err := dev.CombinedOutput(); err == nil || !strings.Contains(string(out), "--port") {
 		t.Errorf("%v: %s", err, out)
 	}
+}
+
+func TestAnUnknownFormatHasItsOwnExitCode(t *testing.T) {
+	n := harness.Start(t, harness.Options{Nodes: 1}).Nodes[0]
+	n.Stop()
+	logDir := filepath.Join(n.Dir, "log")
+	must(t, errors.Join(os.RemoveAll(logDir), os.Mkdir(logDir, 0o700)))
+	write(t, logDir, "of-a-later-build", "entries")
+	operator{t, n}.want(65, line("serve --name n1 --insecure --http 127.0.0.1:0 "+
+		"--peer 127.0.0.1:0 --join 127.0.0.1:1 --data", n.Dir), "does not know")
 }
