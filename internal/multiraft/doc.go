@@ -8,17 +8,21 @@
 // goroutine, so that a whole cluster can run from one seed. Package host gives it a goroutine, a
 // clock and a network.
 //
-// What stands alone is in a package below this one: wire for frames, roster for a group's
-// configuration, entries for the log in memory, witness for a node's identity, health for its disk,
-// datadir for its files, digest for comparing replicas, and the small codec and rate.
+// This package has the groups: it steps Raft, commits proposals and leads. All else belongs to a
+// part below it, which owns its state and knows neither the engine nor a group:
+//
+//	peers     who is alive, who may be listened to, and what waits to be sent
+//	wal       the shared log: its batches, its budget, and when it is freed
+//	files     each replica's file, the work on it, and when it is thrown away
+//	catchup   both ends of bringing a replica level
+//	election  who campaigns, and when
+//
+// node.go joins them.
 //
 // The package guarantees:
 //
 //   - A delta is proposed only in the term, and on top of the state, in which it was made
 //     (tenure.go), and takes effect wholly or not at all (package entries).
-//   - [ErrNotApplied] is proof (commit.go).
-//   - A file holds only entries that the local log durably knows to be committed, and the log is
-//     freed only behind a synced file (files.go).
-//   - A node that forgot anything it had synced never speaks for its old replicas (identity.go).
+//   - [ErrNotApplied] is proof (proposals.go).
 //   - No clock decides correctness. Time only chooses when to try something.
 package multiraft

@@ -2,38 +2,26 @@ package multiraft
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime/debug"
-	"sync/atomic"
-	"syscall"
+	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
-	"github.com/flotilla-db/flotilla/internal/multiraft/health"
-	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
-	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
 // Env is the world around an [Engine]. "The loop" is whatever calls the engine's methods, one at
 // a time.
 type Env interface {
+	loop.Env
 	// Send passes a frame, the concatenation of parts, to a node. It must copy them. Frames may be
 	// lost, repeated, delayed and reordered.
 	Send(node string, parts ...[]byte)
-	// Go runs work, which may block on the disk, away from the loop, and then done on the loop.
-	Go(work, done func())
-	// Post runs f on the loop, after the current call into the engine and in the order of posting.
-	// It is the only method that is also called from outside the loop.
-	Post(f func())
 }
 
 // These are part of the engine's interface.
@@ -41,6 +29,15 @@ type (
 	Config   = roster.Config
 	Member   = roster.Member
 	Settings = roster.Settings
+	// PeerState guides routing and elections, never safety.
+	PeerState = peers.State
+)
+
+// The states of a peer.
+const (
+	PeerUnknown = peers.Unknown
+	PeerUp      = peers.Up
+	PeerDown    = peers.Down
 )
 
 // Options configure an [Engine].
@@ -72,149 +69,128 @@ type Events struct {
 // Engine runs all the replicas of one node. Its driver calls Advance, then any other methods, then
 // Round; and again no later than Deadline. It is not safe for concurrent use.
 type Engine struct {
-	name   string
-	env    Env
-	fs     disk.FS
-	limits Limits
-	rand   *rand.Rand
-	logger *slog.Logger
-	events []Events
-
-	dir   *datadir.Dir
-	log   *raftlog.Log
-	pool  *pages.Pool
-	pacer pages.Pacer
-	self  identity
-
-	// now never goes back. wall may jump, and is only ever recorded.
-	now      time.Duration
-	wall     time.Time
+	*node
+	pacer    pages.Pacer
 	nextTick time.Duration
-
-	groups map[uint64]*group
-	// Every group is in all. touched ones may have output; awake ones are ticked; dirty ones have
-	// entries beyond their checkpoint or an open file; a request waits for a hurried one's file.
-	// A quiet group is only in all.
-	all, touched, awake, dirty, hurried groupSet
-	// backlog queues sleeping groups with something to do that can wait. Each is in it once.
-	backlog []reminder
 	// founding holds the groups whose first file is being staged.
 	founding map[uint64]bool
-
-	peers      peerTable
-	writer     logWriter
-	health     health.Disk
-	files      fileScheduler
-	recoveries recoveryQueue
-	supplies   []*supply
-	digests    *digest.Queue
-	counters   counters
-	replays    rate.Pace
-
-	// queuedBytes is the size of all deltas that wait to be proposed or committed.
-	queuedBytes int64
-	// overloaded and full are the engine's word to Tenure.Admit, which runs off the loop.
-	overloaded, full atomic.Bool
-
-	scratch []byte
-	// spent are the entries that followers' tails have dropped in this round. They are applied, so
-	// Raft holds them only in messages that it has yet to hand over, and then the group is touched,
-	// or frozen and never to use that RawNode again. The log and the frames hold copies.
-	spent []*pb.Entry
-
-	// leaving is set once the node gives its leaderships away, closed once it serves nothing more.
-	leaving bool
-	closed  func()
-	// drained is set once it has then finished all its work.
-	drained bool
-	// err is why the engine has stopped. From then on it sends nothing.
-	err error
+	// shutDown is called once a node that is shutting down has finished all its work, and drained
+	// says that it has.
+	shutDown func()
+	drained  bool
 }
 
 // Subscribe adds a listener.
 func (e *Engine) Subscribe(events Events) { e.events = append(e.events, events) }
 
 // Err returns why the engine has stopped, or nil. Its driver must then drop it.
-func (e *Engine) Err() error { return e.err }
+func (e *Engine) Err() error { return e.loop.Err() }
+
+// Incarnation returns the node's identity. It does not change while the engine runs.
+func (e *Engine) Incarnation() uint64 { return e.peers.Incarnation() }
+
+// Peer returns a node's state. It may be called off the loop.
+func (e *Engine) Peer(node string) PeerState {
+	if node == e.name {
+		return PeerUp
+	}
+	return e.peers.State(node)
+}
+
+// PeersUp returns the watched nodes that are up, in no order. It may be called off the loop.
+func (e *Engine) PeersUp() []string { return e.peers.Up() }
+
+// Watch names the nodes to exchange pings with, besides those that share a group with this one.
+func (e *Engine) Watch(nodes []string) {
+	e.peers.Watch(slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return n == e.name }))
+}
+
+// LinkBroke is [peers.Table.LinkBroke].
+func (e *Engine) LinkBroke(node string) { e.peers.LinkBroke(node) }
+
+// NoteCPU tells the engine what share of the node's CPU was in use lately.
+func (e *Engine) NoteCPU(share float64) { e.load.NoteCPU(share) }
+
+// Busy reports whether so many groups are being written that it pays to space the rounds out.
+func (e *Engine) Busy() bool { return e.load.Busy() }
+
+// Patience says how far the work on files may give way to clients: from one, down to zero when
+// somebody waits for that work or a bound is near.
+func (e *Engine) Patience() float64 { return e.files.Patience() }
 
 // Advance tells the engine the time: now since it was opened, and wall by the calendar.
 func (e *Engine) Advance(now time.Duration, wall time.Time) {
-	if late := now - max(e.now, e.peers.nextPing); late > pingEvery {
-		e.peers.excuse(late)
-		e.writer.sealedAt += late // nor is a pause the fault of the disk
-	}
-	e.now, e.wall = now, wall
+	e.wal.Excuse(e.peers.Excuse(now))
+	e.loop.Advance(now, wall)
 }
 
 // Deadline returns the time by which Round must be called again.
 func (e *Engine) Deadline() time.Duration {
 	switch {
-	case len(e.touched.groups) > 0:
-		return e.now
-	case len(e.awake.groups)+len(e.dirty.groups)+len(e.backlog)+len(e.supplies) > 0,
-		len(e.recoveries.byGroup) > 0, !e.writer.idle(), e.self.unsaved:
+	case e.queue.touched.Len() > 0:
+		return e.loop.Now()
+	case !e.queue.idle(), len(e.files.Dirty()) > 0, !e.sender.Idle(), !e.receiver.Idle(),
+		!e.wal.Idle(), e.peers.Unsaved():
 		return e.nextTick
 	}
-	return max(e.nextTick, e.peers.nextPing)
+	return max(e.nextTick, e.peers.NextPing())
 }
-
-// Busy reports whether so many groups are being written that it pays to space the rounds out.
-func (e *Engine) Busy() bool { return e.counters.busy() }
 
 // Round acts on everything that has happened since the last one. It starts at most one log write
 // and sends at most one frame to each peer.
 func (e *Engine) Round() {
-	if e.err != nil {
+	if e.Err() != nil {
 		return
 	}
-	e.counters.rounds++
-	ticked := e.now >= e.nextTick
+	e.loop.BeginRound()
+	ticked := e.loop.Now() >= e.nextTick
 	if ticked {
-		e.nextTick = e.now + tick
+		e.nextTick = e.loop.Now() + loop.Tick
 		e.tick()
 	}
-	for len(e.touched.groups) > 0 {
-		e.touched.each(e.process)
+	for e.queue.touched.Len() > 0 {
+		e.queue.touched.Each((*group).process)
 	}
-	e.freeSpent()
-	e.writer.incoming = 0
-	e.scheduleFiles(ticked)
-	e.scheduleRecoveries()
-	e.writeLog(ticked)
-	e.watchLogRoom()
-	e.overloaded.Store(e.log.Buffered() > maxUnsynced || e.logShort() ||
-		e.files.pending > 3*e.limits.Pending || e.queuedBytes > maxQueuedBytes)
-	if e.err == nil {
-		e.sendFrames()
+	e.wal.Stepped()
+	if !e.peers.Retiring() && e.files.Run(ticked) {
+		e.drained = true
+		e.loop.Stop(ErrStopped)
+		e.shutDown()
+	}
+	if e.serving() {
+		e.receiver.Run()
+	}
+	e.wal.Write(ticked)
+	e.wal.WatchRoom(e.files.CanFreeLog)
+	e.overloaded.Store(e.wal.Overloaded() || e.files.Overloaded() || e.queuedBytes > maxQueuedBytes)
+	if e.Err() == nil {
+		e.peers.Flush(e.wal.Flags()|wire.FlagStarting.If(!e.serving())|
+			wire.FlagLeaving.If(e.leaving)|wire.FlagBusy.If(e.Busy()), e.load.Usage())
 	}
 }
 
 func (e *Engine) tick() {
-	e.counters.tick(e.now)
-	e.tickPeers()
+	e.load.Tick()
+	e.peers.Tick()
 	if e.serving() {
-		e.drainBacklog()
+		e.queue.drainBacklog(e.loop.Now(), e.load.CellBusy())
 	}
-	e.awake.each(e.tickGroup)
-	e.expireSupplies()
-	e.digests.Expire(e.now)
-	e.watchSpace()
+	e.queue.awake.Each((*group).tick)
+	e.sender.Tick()
+	e.files.Tick()
 }
-
-// serving reports whether the node takes part in its groups.
-func (e *Engine) serving() bool { return e.self.admitted && e.closed == nil && e.err == nil }
 
 // Receive takes a frame from another node.
 func (e *Engine) Receive(node string, frame *wire.Frame) {
-	if node == e.name || e.err != nil {
+	if node == e.name || e.Err() != nil {
 		return
 	}
-	p := e.peer(node)
-	if !e.hear(p, frame.Header) {
+	p := e.peers.Get(node)
+	if !e.peers.Hear(p, frame.Header) {
 		return
 	}
 	// A replica that was absent when an overtaken frame left may have become a voter since.
-	overtaken := frame.Header.Sender.Position < p.witnessed.Position
+	overtaken := p.Overtook(frame.Header)
 	for _, it := range frame.Items {
 		if _, isAbsent := it.Body.(wire.Absent); e.serving() && !(isAbsent && overtaken) {
 			e.receiveItem(p, it)
@@ -222,131 +198,79 @@ func (e *Engine) Receive(node string, frame *wire.Frame) {
 	}
 }
 
-func (e *Engine) receiveItem(p *peer, it wire.Item) {
+func (e *Engine) receiveItem(p *peers.Peer, it wire.Item) {
 	g := e.groups[it.Group]
 	if g != nil {
-		defer e.contain(g)
+		defer g.contain()
 	}
 	// These also concern replicas that do not exist yet.
 	switch body := it.Body.(type) {
 	case wire.Offer:
-		e.receiveOffer(p, it, body)
+		e.receiveOffer(g, p, it, body)
 		return
 	case wire.FilePiece:
-		e.receiveFilePiece(it, body)
+		e.receiver.FilePiece(it.Group, body)
 		return
 	case wire.Decline:
-		e.receiveDecline(it, body)
+		e.receiver.Decline(it.Group, body)
 		return
+	case wire.Removed:
+		if g != nil && g.replica == it.To {
+			g.destroy(func() {})
+		}
 	}
-	if _, ok := it.Body.(wire.Removed); ok && g != nil && g.replica == it.To {
-		e.destroy(g, nil)
+	switch {
+	case g == nil || g.replica != it.To || g.ended():
+		if _, ok := it.Body.(wire.Absent); !ok && !e.founding[it.Group] {
+			p.Send(it.Reply(wire.Absent{}))
+		}
+	case g.state == running:
+		g.receive(p, it)
+	}
+}
+
+func (e *Engine) receiveOffer(g *group, p *peers.Peer, it wire.Item, o wire.Offer) {
+	if g != nil && g.replica < it.To {
+		// A node has one member of a group at a time, so the old one has been removed.
+		g.destroy(func() {})
 		g = nil
 	}
-	if g == nil || g.replica != it.To || g.broken {
-		if _, ok := it.Body.(wire.Absent); !ok && !e.founding[it.Group] {
-			e.reply(p, it, wire.Absent{})
-		}
-		return
-	}
-	if g.frozen {
-		return
-	}
-	switch body := it.Body.(type) {
-	case wire.RaftMessage:
-		e.receiveRaft(g, p, body.Message)
-	case wire.Absent:
-		e.receiveAbsent(g, it.From)
-	case wire.Probe:
-		e.forgetLeader(g, it.From)
-		if !e.evict(g, p, it.From) {
-			e.reassure(g, it.From)
-		}
-	case wire.Stranded:
-		e.forgetLeader(g, it.From)
-	case wire.Committed:
-		e.receiveCommitted(g, it.From, body)
-	case wire.Led:
-		e.receiveLed(g, body)
-	case wire.Bridge:
-		e.receiveBridge(g, it.From, body)
-	case wire.Pull:
-		e.receivePull(g, p, it, body)
-	case wire.LogPiece:
-		e.receiveLogPiece(g, p, body)
-	}
-}
-
-// contain, deferred, keeps a bug that hits one group from taking the others down. The replica
-// then answers as if it were absent, so that its group replaces it.
-func (e *Engine) contain(g *group) {
-	cause := recover()
-	if cause == nil {
-		return
-	}
-	err := fmt.Errorf("%v\n%s", cause, debug.Stack())
-	e.logger.Error("a replica is out of service", "database", g.config.Name, "error", err)
-	g.broken = true
-	e.halt(g, &NotLeaderError{})
-	for _, m := range g.members {
-		e.send(g, m.Replica, wire.Absent{})
-	}
-	for _, events := range e.events {
-		if events.Broken != nil {
-			events.Broken(g.id, err)
-		}
-	}
-}
-
-// background runs work off the loop, then done with its error. A failed sync stops the engine.
-func (e *Engine) background(work func() error, done func(error)) {
-	var err error
-	e.env.Go(func() { err = work() }, func() {
-		if errors.Is(err, disk.ErrSync) {
-			e.stop(err)
-		}
-		if e.err == nil {
-			done(err)
-		}
-	})
-}
-
-func (e *Engine) stop(err error) {
-	if e.err == nil {
-		e.err = err
+	if !e.founding[it.Group] &&
+		(g == nil || g.replica == it.To && g.state == running && o.Term >= g.log.Hard().Term) {
+		e.receiver.Offer(p, it, o)
 	}
 }
 
 // Shutdown stops serving, writes all committed entries into their files and then calls done.
 func (e *Engine) Shutdown(done func()) {
-	e.closed = done
-	if e.err != nil {
+	e.shutDown = done
+	if e.loop.Drain(); e.Err() != nil {
 		return
 	}
-	e.awake.each(func(g *group) { e.resign(g, &NotLeaderError{}) })
-	e.dirty.each(func(g *group) {
-		e.resign(g, &NotLeaderError{})
-		g.file.retryAt = 0 // a job that failed gets its last chance
-	})
-	e.endRecoveries()
-	e.files.changed = true
+	resign := func(g *group) { g.resign(&NotLeaderError{}) }
+	e.queue.awake.Each(resign)
+	for _, f := range slices.Backward(slices.Clone(e.files.Dirty())) {
+		if g := e.groups[f.Group()]; g != nil {
+			resign(g)
+		}
+	}
+	e.receiver.CancelAll()
+	e.files.Drain()
 }
 
 // Close answers every caller that still waits, and closes the files. No work that the engine has
 // started may still be running.
 func (e *Engine) Close() error {
-	e.stop(ErrStopped)
-	e.all.each(func(g *group) {
-		e.halt(g, &NotLeaderError{})
-		e.closeStore(g.file)
+	e.loop.Stop(ErrStopped)
+	e.all.Each(func(g *group) {
+		g.halt(stopped, &NotLeaderError{})
+		g.file.Close()
 	})
 	// After a clean stop the log is of use only to a peer that is away. The rest would just make
 	// the next start slow.
 	var err error
-	if e.drained && !e.anyAway() {
-		if err = e.log.Shrink(e.pacer.Occupy); errors.Is(err, syscall.ENOSPC) {
-			err = nil
-		}
+	if e.drained && !e.peers.AnyAway() {
+		err = e.wal.Shrink(e.pacer.Occupy)
 	}
-	return errors.Join(err, e.log.Close())
+	return errors.Join(err, e.wal.Close())
 }

@@ -32,8 +32,6 @@ var (
 	ErrRetired = errors.New("the node's identity is retired")
 )
 
-var errUnreadable = errors.New("a page failed its hash or could not be read")
-
 // NotLeaderError refuses a request that only the group's leader can serve. Nothing ran.
 type NotLeaderError struct {
 	// Leader is the node to ask instead, or empty if none is known.

@@ -1,16 +1,13 @@
 package multiraft
 
-import (
-	"cmp"
-	"time"
-)
+import "cmp"
 
 // Limits bound an engine's disk and memory. A zero field takes its default. Small values make
 // rare paths common, which is what a simulation wants.
 type Limits struct {
 	// Log bounds the log's files. Writes are refused before they would pass it, and checkpoints and
 	// reclamation are paced to stay well below. The default is an eighth of the disk, and at most
-	// 4 GiB. An open engine keeps here what is left for entries: the log's capacity.
+	// 4 GiB.
 	Log int64
 	// Segment is the size of one log file.
 	Segment int64
@@ -40,12 +37,3 @@ func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Reserve = cmp.Or(l.Reserve, min(diskSize/16, 1<<30))
 	return l
 }
-
-const (
-	// tick is how often awake groups and dirty files are looked at.
-	tick = 50 * time.Millisecond
-
-	// maxUnsynced bounds the log's open batch. Beyond it a leader refuses writes and a follower
-	// drops appends, which the leader sends again.
-	maxUnsynced = 64 << 20
-)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
@@ -21,15 +22,33 @@ func (g *group) wants(node string) bool { return slices.Contains(g.config.Want, 
 
 func (g *group) surplus() bool { return g.config.Voters() > len(g.config.Want) }
 
-// lost reports whether a voter is known to be gone for good.
-func (m *member) lost() bool {
-	return m.peer != nil && (m.peer.witnessed.Incarnation > m.Incarnation || m.absent && !m.Learner)
+// settled reports whether the group has the members that it wants, and none is lost.
+func (g *group) settled() bool { return g.config.Placed() && !g.members.any((*member).lost) }
+
+// setConfig adopts a configuration, and watches the nodes that it mentions.
+func (g *group) setConfig(c Config) {
+	next := make(members, len(c.Members))
+	for i, m := range c.Members {
+		next[i].Member = m
+		if m.Node != g.n.name {
+			next[i].peer = g.n.peers.Get(m.Node)
+		}
+		if known := g.members.find(m.Replica); known != nil {
+			next[i].followerState = known.followerState
+		}
+	}
+	g.n.mention(&g.config, -1)
+	g.n.mention(&c, +1)
+	g.config, g.members = c, next
+	g.n.tally.changed()
 }
 
-// settled reports whether the group has the members that it wants, and none is lost.
-func (g *group) settled() bool {
-	return g.config.Placed() &&
-		!slices.ContainsFunc(g.members, func(m member) bool { return m.lost() })
+func (n *node) mention(c *Config, count int) {
+	for _, node := range slices.Concat(c.Want, c.Nodes()) {
+		if node != n.name {
+			n.peers.Mention(node, count)
+		}
+	}
 }
 
 // reconcile takes the next step from the members that a group has to those that it wants, and
@@ -40,15 +59,16 @@ func (g *group) settled() bool {
 // The demotion is what lets the old replica go. Until the others know that it has committed they
 // count on that vote, and if only the leader knew, its failure would leave them without a quorum.
 // The removal's entry carries that news, so a majority has it on disk once the removal commits.
-func (e *Engine) reconcile(g *group) bool {
-	if g.config.Deleted || !g.hasQuorum((*member).reachable) || g.settled() {
+func (l *leader) reconcile() bool {
+	g := l.g
+	if g.config.Deleted || !g.members.quorum((*member).reachable) || g.settled() {
 		return false
 	}
-	if !g.established() || g.applied < g.lead.lastConfig || g.lead.transferring {
+	if !l.established() || g.log.Applied() < l.lastConfig || l.transferring() {
 		return true
 	}
 	next := g.config.Clone()
-	kind, replica := e.nextChange(g, &next)
+	kind, replica := l.nextChange(&next)
 	if replica == 0 {
 		return false
 	}
@@ -56,12 +76,13 @@ func (e *Engine) reconcile(g *group) bool {
 		next.Members = slices.DeleteFunc(next.Members,
 			func(m Member) bool { return m.Replica == replica })
 	}
-	e.proposeConfig(g, next, kind, replica, func(error) {})
+	l.proposeConfig(next, kind, replica, func(error) {})
 	return true
 }
 
 // nextChange picks a change and, unless it is a removal, makes it in next.
-func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) {
+func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
+	g := l.g
 	var level, spare *member
 	for i := range g.members {
 		if m := &g.members[i]; m.lost() || m.Learner && !g.wants(m.Node) {
@@ -69,9 +90,9 @@ func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) 
 		}
 	}
 	working := map[uint64]bool{g.replica: true}
-	g.eachFollower(func(m *member, progress tracker.Progress) {
-		working[m.Replica] = m.reachable() && !m.absent && !m.damaged && progress.Match > 0 &&
-			progress.Match+1 >= g.firstInMemory()
+	l.eachFollower(func(m *member, progress tracker.Progress) {
+		working[m.Replica] = m.present() && !m.damaged && progress.Match > 0 &&
+			progress.Match+1 >= g.log.FirstInMemory()
 		if m.Learner && working[m.Replica] {
 			level = m
 		}
@@ -82,7 +103,7 @@ func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) 
 	if spare != nil && g.surplus() {
 		staying := 0
 		for _, m := range g.members {
-			staying += int(bit(!m.Learner && m.Replica != spare.Replica && working[m.Replica]))
+			staying += bit(!m.Learner && m.Replica != spare.Replica && working[m.Replica])
 		}
 		if staying > (g.config.Voters()-1)/2 {
 			next.Member(spare.Replica).Learner = true
@@ -94,11 +115,11 @@ func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) 
 		return pb.ConfChangeAddNode, level.Replica
 	}
 	for _, node := range g.config.Want {
-		if p := e.peers.byName[node]; p != nil && p.view.healthy && next.MemberAt(node) == nil {
+		if p := g.n.peers.Find(node); p != nil && p.View().Healthy && next.MemberAt(node) == nil {
 			replica := next.NextReplica
 			next.NextReplica++
 			learner := Member{
-				Replica: replica, Node: node, Incarnation: p.witnessed.Incarnation, Learner: true,
+				Replica: replica, Node: node, Incarnation: p.Incarnation(), Learner: true,
 			}
 			next.Members = append(next.Members, learner)
 			return pb.ConfChangeAddLearnerNode, replica
@@ -109,10 +130,8 @@ func (e *Engine) nextChange(g *group, next *Config) (pb.ConfChangeType, uint64) 
 
 // proposeConfig proposes next, which is the current configuration changed as kind says. The entry
 // carries all of it, with the Index of its predecessor.
-func (e *Engine) proposeConfig(
-	g *group, next Config, kind pb.ConfChangeType, replica uint64, done func(error),
-) {
-	err := g.raft.ProposeConfChange(&pb.ConfChangeV2{
+func (l *leader) proposeConfig(next Config, kind pb.ConfChangeType, replica uint64, done func(error)) {
+	err := l.g.raft.ProposeConfChange(&pb.ConfChangeV2{
 		Changes: []*pb.ConfChangeSingle{{Type: &kind, NodeId: &replica}},
 		Context: next.Append(nil),
 	})
@@ -120,11 +139,11 @@ func (e *Engine) proposeConfig(
 		done(&NotLeaderError{})
 		return
 	}
-	e.awaitEntry(g, done)
-	g.lead.lastConfig = g.lead.last
+	l.g.proposals.addProposed(done)
+	l.lastConfig = l.last
 }
 
-func (e *Engine) applyConfig(g *group, entry *pb.Entry) {
+func (g *group) applyConfig(entry *pb.Entry) {
 	var change pb.ConfChangeV2
 	err := proto.Unmarshal(entry.Data, &change)
 	d := codec.NewDecoder(change.Context)
@@ -143,128 +162,80 @@ func (e *Engine) applyConfig(g *group, entry *pb.Entry) {
 			}
 		}
 	}
-	e.setConfig(g, next)
+	g.setConfig(next)
 	g.raft.ApplyConfChange(&change)
-	e.saveBase(g, g.log.Base().Index)
-	e.wake(g)
+	g.file.SaveRecord()
+	g.wake()
 	if next.Deleted {
-		e.doubt(g)
+		g.doubt()
 	}
 	if g.lead == nil {
 		return
 	}
 	g.lead.prodded = true
-	if g.lead.confirmed < g.lead.asked {
-		e.checkQuorum(g) // Raft would go on waiting for the answer of a voter that has been removed
+	if g.lead.checks.pending() {
+		// Raft would go on waiting for the answer of a voter that has been removed.
+		g.lead.checks.ask(g.raft, g.now())
 	}
 	if next.Deleted {
-		e.endTenure(g)
+		g.lead.endTenure()
 	} else if g.lead.tenure != nil {
 		g.lead.tenure.settings.Store(new(next.Settings))
-		e.updateAdmission(g)
+		g.lead.updateAdmission()
 	}
-	for _, events := range e.events {
+	for _, events := range g.n.events {
 		if events.Config != nil {
-			events.Config(e.status(g))
+			events.Config(g.status())
 		}
 	}
 }
 
 // evict tells a replica that it has been removed, if it has, and reports whether it did. That
 // waits until the configuration is durable, or a power loss could leave us needing its vote.
-func (e *Engine) evict(g *group, p *peer, replica uint64) bool {
-	if !g.config.Removed(replica) || g.durableCommit < g.config.Index {
+func (g *group) evict(p *peers.Peer, replica uint64) bool {
+	if !g.config.Removed(replica) || g.log.DurableCommit() < g.config.Index {
 		return false
 	}
-	p.send(wire.Item{Group: g.id, From: g.replica, To: replica, Body: wire.Removed{}})
+	p.Send(wire.Item{Group: g.id, From: g.replica, To: replica, Body: wire.Removed{}})
 	return true
 }
 
 // notifyEvicted is called once the remaining replicas know the configuration, so that they no
 // longer count on the removed ones. It reports whether any has yet to confirm.
-func (e *Engine) notifyEvicted(g *group) (waiting bool) {
-	for _, m := range g.lead.evicted {
+func (l *leader) notifyEvicted() (waiting bool) {
+	for _, m := range l.evicted {
 		if m.reachable() {
-			e.evict(g, m.peer, m.Replica)
+			l.g.evict(m.peer, m.Replica)
 			waiting = true
 		}
 	}
 	return waiting
 }
 
-func (lead *leadership) forgetEvicted(replica uint64) {
-	lead.evicted = slices.DeleteFunc(lead.evicted,
-		func(m member) bool { return m.Replica == replica })
+func (l *leader) forgetEvicted(replica uint64) {
+	l.evicted = slices.DeleteFunc(l.evicted, func(m member) bool { return m.Replica == replica })
 }
 
 // amend commits a change to anything but the members. done is called once it is applied here.
-func (e *Engine) amend(id uint64, change func(*Config), done func(error)) {
-	e.await(id, needConfig, 0, func(g *group, err error) {
-		if err != nil {
+func (l *leader) amend(change func(*Config), done func(error)) {
+	g := l.g
+	if g.config.Deleted {
+		done(ErrDeleted)
+		return
+	}
+	next := g.config.Clone()
+	change(&next)
+	index := l.last + 1
+	l.proposeConfig(next, pb.ConfChangeUpdateNode, 0, func(err error) {
+		if err != nil || g.lead == nil {
 			done(err)
 			return
 		}
-		if g.config.Deleted {
-			done(ErrDeleted)
-			return
-		}
-		next := g.config.Clone()
-		change(&next)
-		index := g.lead.last + 1
-		e.proposeConfig(g, next, pb.ConfChangeUpdateNode, 0, func(err error) {
-			if err != nil || g.lead == nil {
-				done(err)
-				return
+		g.requests.await(needLead, index, func(err error) {
+			if err != nil && g.lead != nil {
+				g.lead.endTenure() // it must not go on under the old settings
 			}
-			e.await(id, needLead, index, func(g *group, err error) {
-				if g := e.groups[id]; err != nil && g != nil && g.lead != nil {
-					e.endTenure(g) // it must not go on under the old settings
-				}
-				done(nil)
-			})
+			done(nil)
 		})
-	})
-}
-
-// Place commits where a group's replicas should be. Its leaders then move them there.
-func (e *Engine) Place(group uint64, nodes []string, done func(error)) {
-	want := slices.Compact(slices.Sorted(slices.Values(nodes)))
-	if len(want) == 0 {
-		done(fmt.Errorf("%w: a group needs a node", ErrNotApplied))
-		return
-	}
-	e.amend(group, func(c *Config) { c.Want = want }, done)
-}
-
-// Configure commits a change to a group's settings.
-func (e *Engine) Configure(group uint64, change func(*Settings), done func(error)) {
-	e.amend(group, func(c *Config) { change(&c.Settings) }, done)
-}
-
-// Tombstone commits that a group is deleted. No replica grants a tenure after that.
-func (e *Engine) Tombstone(group uint64, done func(error)) {
-	e.amend(group, func(c *Config) { c.Deleted = true }, func(err error) {
-		if err == ErrDeleted {
-			err = nil
-		}
-		done(err)
-	})
-}
-
-// Confirm returns a group's configuration, linearizably.
-func (e *Engine) Confirm(id uint64, done func(Config, error)) {
-	e.awaitCurrent(id, needLead, func(g *group, err error) {
-		if err != nil {
-			done(Config{}, err)
-			return
-		}
-		config := g.config
-		if g.durableCommit >= config.Index {
-			done(config, nil)
-			return
-		}
-		// The caller may destroy a replica on the strength of it: see evict.
-		e.saveState(g)
-		e.whenSynced(func() { done(config, nil) })
 	})
 }

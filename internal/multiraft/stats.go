@@ -1,12 +1,6 @@
 package multiraft
 
-import (
-	"time"
-
-	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
-	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
-	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
-)
+import "time"
 
 // Status is one replica's own view of its group. Asking for it wakes nothing.
 type Status struct {
@@ -63,75 +57,38 @@ type Stats struct {
 	Busy bool
 }
 
-type counters struct {
-	rounds, logSyncs, logEntries, recoveredBytes uint64
-	elections, handovers                         uint64
-	logSyncTime                                  time.Duration
-	recovery                                     rate.Meter
-
-	// writers counts the groups with a client's entry in the current window, which ends at
-	// windowEnd; lastWriters is the count of the one before.
-	writers, lastWriters int
-	windowEnd            time.Duration
-
-	// calls counts those that this node has run in the current window.
-	calls uint64
-	usage wire.Usage
-
-	// changes counts events that may have changed census, which is current as of censusAt.
-	changes, censusAt uint64
-	census            Stats
+// tally has the counts that no part keeps.
+type tally struct {
+	elections, handovers uint64
+	// census has those that take a look at every group. It is nil once something may have changed.
+	census *Stats
 }
 
-const writerWindow = 4 * tick
-
-// note counts a client's entry.
-func (c *counters) note(g *group, now time.Duration) {
-	if g.wroteAt < c.windowEnd-writerWindow {
-		c.writers++
-	}
-	g.wroteAt, g.activeAt = now, now
-}
-
-func (c *counters) tick(now time.Duration) {
-	if now >= c.windowEnd {
-		elapsed := now - c.windowEnd + writerWindow
-		c.usage.Calls, c.calls = c.calls*uint64(time.Second)/uint64(elapsed), 0
-		c.lastWriters, c.writers, c.windowEnd = c.writers, 0, now+writerWindow
-	}
-}
-
-func (c *counters) recovered(now time.Duration, bytes int) {
-	c.recoveredBytes += uint64(bytes)
-	c.recovery.Add(now, float64(bytes))
-}
-
-// busy reports whether so many groups are being written that batching them pays.
-func (c *counters) busy() bool { return c.lastWriters >= 16 }
+func (t *tally) changed() { t.census = nil }
 
 // Status returns this node's view of a group, if it has a replica.
 func (e *Engine) Status(id uint64) (Status, bool) {
 	if g := e.groups[id]; g != nil {
-		return e.status(g), true
+		return g.status(), true
 	}
 	return Status{}, false
 }
 
 // Groups returns the status of every replica.
 func (e *Engine) Groups() []Status {
-	statuses := make([]Status, len(e.all.groups))
-	for i, g := range e.all.groups {
-		statuses[i] = e.status(g)
+	statuses := make([]Status, e.all.Len())
+	for i, g := range e.all.Members() {
+		statuses[i] = g.status()
 	}
 	return statuses
 }
 
-func (e *Engine) status(g *group) Status {
+func (g *group) status() Status {
 	s := Status{
 		Group: g.id, Replica: g.replica, Config: g.config,
-		Leading: g.lead != nil, Term: g.hard.Term, Applied: g.applied,
-		Size: g.file.flushedVersion.Size, Damaged: g.file.damaged || g.broken,
-		Unpublished: g.file.unpublished,
+		Leading: g.lead != nil, Term: g.log.Hard().Term, Applied: g.log.Applied(),
+		Size: g.file.Size(), Damaged: g.file.Damaged() || g.ended(),
+		Unpublished: g.file.Unpublished(),
 	}
 	for i := range g.members {
 		if m := &g.members[i]; m.lost() {
@@ -139,63 +96,65 @@ func (e *Engine) status(g *group) Status {
 		}
 	}
 	if g.lead != nil {
-		s.Leader, s.Load = e.name, g.lead.load.Value(e.now)
-	} else if p := e.leaderOf(g); p != nil {
-		s.Leader = p.name
+		s.Leader, s.Load = g.n.name, g.lead.load.Value(g.now())
+	} else if p := g.follower.believed(); p != nil {
+		s.Leader = p.Name()
 	}
 	return s
 }
 
 // Stats sums the node up. It looks at quiet groups only if something has changed since last time.
 func (e *Engine) Stats() Stats {
-	c := &e.counters
-	if c.changes != c.censusAt {
-		c.census, c.censusAt = e.census(), c.changes
+	if e.tally.census == nil {
+		e.tally.census = new(census(e.all.Members()))
 	}
-	s := c.census
-	s.Replicas, s.Awake, s.Backlog = len(e.all.groups), len(e.awake.groups), len(e.backlog)
-	s.LogBytes, s.PendingBytes, s.DiskFree = e.log.Size(), e.files.pending, e.files.free
-	s.LogDiskBytes, s.LogLimit = e.log.DiskSize(), e.log.MaxSize()
-	s.SpilledBytes = e.log.SpilledSize()
-	s.DiskFull, s.DiskSlow, s.Busy = e.full.Load(), e.slow(), e.cellBusy()
-	s.LogSyncs, s.LogEntries = c.logSyncs, c.logEntries
-	s.Elections, s.Handovers = c.elections, c.handovers
-	s.Rounds, s.LogSyncTime = c.rounds, c.logSyncTime
-	for _, g := range e.dirty.groups {
-		s.Replaying += int(bit(!g.file.damaged && g.file.fed < g.applied))
+	s := *e.tally.census
+	s.Replicas, s.Awake, s.Backlog = e.all.Len(), e.queue.awake.Len(), len(e.queue.backlog)
+	s.Elections, s.Handovers, s.Rounds = e.tally.elections, e.tally.handovers, e.loop.Rounds()
+	s.Busy = e.load.CellBusy()
+	e.eachDirty(func(g *group) {
 		if g.lead != nil {
-			s.Load += g.lead.load.Value(e.now)
+			s.Load += g.lead.load.Value(g.now())
 		}
-	}
-	s.Recovering, s.RecoveredBytes = len(e.recoveries.byGroup), c.recoveredBytes
-	for _, r := range e.recoveries.byGroup {
-		s.RecoveryBytes += r.left
-	}
-	if speed := c.recovery.Value(e.now); speed >= 1 {
-		seconds := min(float64(s.RecoveryBytes)/speed, 1e6)
-		s.RecoveryLeft = time.Duration(seconds * float64(time.Second))
-	}
+	})
+
+	sizes, written := e.wal.Sizes(), e.wal.Totals()
+	s.LogBytes, s.LogDiskBytes, s.LogLimit = sizes.Used, sizes.Disk, sizes.Limit
+	s.SpilledBytes = sizes.Spilled
+	s.LogSyncs, s.LogEntries, s.LogSyncTime = written.Syncs, written.Entries, written.Time
+
+	s.PendingBytes, s.Replaying = e.files.Pending(), e.files.Replaying()
+	s.DiskFree, s.DiskFull, s.DiskSlow = e.space.Free(), e.space.Full(), e.wal.Slow()
+
+	recovery := e.receiver.Progress()
+	s.Recovering, s.RecoveryBytes = recovery.Replicas, recovery.Lacking
+	s.RecoveredBytes, s.RecoveryLeft = recovery.Pulled, recovery.Left
 	return s
 }
 
-func (e *Engine) census() (s Stats) {
-	for _, g := range e.all.groups {
-		s.Damaged += int(bit(g.file.damaged || g.broken))
-		s.Unavailable += int(bit(!g.hasQuorum((*member).reachable)))
+func census(groups []*group) (s Stats) {
+	for _, g := range groups {
+		s.Damaged += bit(g.file.Damaged() || g.ended())
+		s.Unavailable += bit(!g.members.quorum((*member).reachable))
 		if g.lead == nil {
-			s.Leaderless += int(bit(e.leaderOf(g) == nil))
+			s.Leaderless += bit(g.follower.believed() == nil)
 			continue
 		}
 		s.Leaders++
 		working := 0
 		for i := range g.members {
 			m := &g.members[i]
-			working += int(bit(!m.Learner && m.healthy() && !m.absent && !m.damaged))
+			working += bit(!m.Learner && m.healthy() && !m.absent && !m.damaged)
 		}
-		s.AtRisk += int(bit(working < len(g.config.Want)))
+		s.AtRisk += bit(working < len(g.config.Want))
 	}
 	return s
 }
 
 // bit counts a truth value.
-func bit(set bool) uint64 { return codec.Bit(set) }
+func bit(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}

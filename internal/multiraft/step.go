@@ -2,223 +2,303 @@ package multiraft
 
 import (
 	"fmt"
+	"io"
+	"log"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
+// loadRaft makes sure that the group has a RawNode. A new one starts from the log, as a follower
+// that knows no leader. It is dropped again once the group has come to rest.
+//
+// Raft's own timers are not used. Followers are never ticked: package election decides who
+// campaigns when. A leader is ticked only to make it send a heartbeat.
+func (g *group) loadRaft() *raft.RawNode {
+	if g.raft != nil {
+		return g.raft
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        g.replica,
+		Storage:                   wal.Storage{Stream: g.log, Config: &g.config},
+		Applied:                   g.log.Applied(),
+		AsyncStorageWrites:        true,
+		HeartbeatTick:             1,
+		ElectionTick:              transferTicks,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             1 << 20,
+		MaxCommittedSizePerReady:  math.MaxUint64,
+		MaxInflightMsgs:           1024,
+		MaxInflightBytes:          8 << 20,
+		Logger:                    quietRaft,
+	})
+	if err != nil {
+		panic(err)
+	}
+	g.raft = node
+	g.file.KeepAwake()
+	return node
+}
+
+// unloadRaft drops a follower's RawNode if the log has all that it knows, and reports whether it
+// could. To Raft that is a restart. The node's two dozen objects would be most of what a quiet
+// group costs, since the garbage collector visits each of them every few seconds.
+func (g *group) unloadRaft() bool {
+	if q := &g.n.queue; !q.touched.Has(g) && !q.awake.Has(g) && g.log.Saved() {
+		g.raft = nil
+	}
+	return g.raft == nil
+}
+
+// quietRaft drops Raft's running commentary, unformatted, and keeps its panics.
+var quietRaft = raftLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}}
+
+type raftLogger struct{ raft.Logger }
+
+func (raftLogger) Infof(string, ...any)           {}
+func (raftLogger) Warningf(string, ...any)        {}
+func (raftLogger) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (raftLogger) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+
 // receiveRaft passes a peer's message to Raft, unless the engine knows better.
-func (e *Engine) receiveRaft(g *group, p *peer, m *pb.Message) {
-	from := m.GetFrom()
-	sender := g.member(from)
+func (g *group) receiveRaft(p *peers.Peer, m *pb.Message) {
+	from, f := m.GetFrom(), &g.follower
+	sender := g.members.find(from)
 	if sender == nil {
-		if !raft.IsResponseMsg(m.GetType()) && e.evict(g, p, from) {
+		if !raft.IsResponseMsg(m.GetType()) && g.evict(p, from) {
 			return
 		}
 		g.outsider.replica, g.outsider.peer = from, p
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
-		e.follow(g, p, m)
-		if len(m.Entries) > 0 && e.congested(g) && !g.opensTerm(m) {
-			e.health.Jam(e.now)
+		f.follow(p, m)
+		if len(m.Entries) > 0 && !g.hasRoomFor(m) {
+			g.n.wal.Jam()
 			return
 		}
-		e.writer.incoming += entries.DataBytes(m.Entries)
+		g.n.wal.Expect(entries.DataBytes(m.Entries))
 	case pb.MsgHeartbeat:
-		if m.GetTerm() >= g.hard.Term && m.GetCommit() > g.log.Last() {
+		if m.GetTerm() >= g.log.Hard().Term && m.GetCommit() > g.log.Last() {
 			// A leader's heartbeat commits only what this replica has acknowledged.
-			e.retire(0, fmt.Errorf("%s holds its acknowledgement of a missing entry", p.name))
+			g.n.retire(0, fmt.Errorf("%s holds its acknowledgement of a missing entry", p.Name()))
 			return
 		}
-		e.follow(g, p, m)
+		f.follow(p, m)
 	case pb.MsgTimeoutNow:
-		g.offeredTerm = m.GetTerm() + 1
+		f.offeredTerm = m.GetTerm() + 1
 	case pb.MsgPreVote:
-		if !e.considerPreVote(g, m) {
+		if !f.considerPreVote(m) {
 			return
 		}
 	case pb.MsgPreVoteResp:
-		if g.election.yielded && !m.GetReject() {
+		if f.election.Yielded() && !m.GetReject() {
 			return
 		}
 	case pb.MsgVoteResp:
 		if m.GetReject() {
-			g.ballotEnds = 0
+			f.election.VoteLost()
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if g.lead != nil && sender != nil && m.GetTerm() == g.hard.Term {
-			e.hearFollower(g, sender, m)
+		if g.lead != nil && sender != nil && m.GetTerm() == g.log.Hard().Term {
+			g.lead.hear(sender, m)
 		}
 	}
-	e.step(g, m)
+	g.step(m)
 }
 
-// congested reports whether the log has no room for more of g's entries. A unit that has begun is
-// let through once all before it is checkpointed, because no more can be freed until it ends.
-func (e *Engine) congested(g *group) bool {
-	holdsLog := g.file.unit.InUnit() && g.file.lastDelta <= g.log.Base().Index
-	return e.log.Buffered() > maxUnsynced || e.log.Full(e.writer.incoming) && !holdsLog
-}
-
-// opensTerm reports whether an append is from a leader that has yet to commit in its term. It is
-// let through a full log, which may be full of entries that only this can commit.
-func (g *group) opensTerm(m *pb.Message) bool {
-	term, ok := g.log.Term(m.GetCommit())
+// hasRoomFor reports whether the log can take an append. One from a leader that has yet to commit in
+// its term is let through a full log, which may be full of entries that only this can commit.
+func (g *group) hasRoomFor(m *pb.Message) bool {
+	if !g.n.wal.Congested(g.file.AwaitsUnit()) {
+		return true
+	}
+	term, ok := g.log.StoredTerm(m.GetCommit())
 	return ok && term < m.GetTerm()
 }
 
-func (e *Engine) step(g *group, m *pb.Message) {
-	_ = e.loadRaft(g).Step(m) // fails only for a response from a replica that has been removed
-	e.touched.add(g)
+func (g *group) step(m *pb.Message) {
+	_ = g.loadRaft().Step(m) // fails only for a response from a replica that has been removed
+	g.touch()
 }
 
-// process carries out all that Raft has to say about one group.
-func (e *Engine) process(g *group) {
-	defer e.contain(g)
-	for {
-		e.touched.remove(g)
-		if g.frozen {
+// process carries out all that Raft has to say about the group.
+func (g *group) process() {
+	defer g.contain()
+	for touched := &g.n.queue.touched; ; {
+		touched.Remove(g)
+		if g.state != running {
 			return
 		}
-		e.submitProposals(g)
-		if e.loadRaft(g).HasReady() {
-			e.handleReady(g, g.raft.Ready())
+		g.proposals.submit()
+		if g.loadRaft().HasReady() {
+			g.handleReady(g.raft.Ready())
 		}
-		e.settleProposals(g)
-		e.serveRequests(g)
-		if !e.touched.has(g) {
+		g.proposals.settle()
+		if g.lead == nil && g.n.queue.awake.Has(g) {
+			g.follower.seekLeader()
+		}
+		g.requests.serve()
+		if !touched.Has(g) {
 			return
 		}
 	}
 }
 
-func (e *Engine) handleReady(g *group, ready raft.Ready) {
-	before := g.hard
-	if hard := ready.HardState; !raft.IsEmptyHardState(hard) {
-		g.hard = raftlog.State{Term: hard.GetTerm(), Vote: hard.GetVote(), Commit: hard.GetCommit()}
+func (g *group) handleReady(ready raft.Ready) {
+	before := g.log.Hard()
+	hard := before
+	if state := ready.HardState; !raft.IsEmptyHardState(state) {
+		hard = raftlog.State{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
+		g.log.SetHard(hard)
 	}
-	if len(ready.Entries) > 0 || g.hard.Term != before.Term || g.hard.Vote != before.Vote {
-		e.saveEntries(g, ready.Entries)
+	voted := hard.Term != before.Term || hard.Vote != before.Vote
+	if len(ready.Entries) > 0 || voted {
+		g.save(ready.Entries)
 	}
-	if (g.hard.Term != before.Term || g.hard.Vote != before.Vote) && g.follows.term < g.hard.Term {
-		g.ballotEnds = e.now + 2*ballotTime // until it is on disk
+	if voted && g.follower.leader.term < hard.Term {
+		g.follower.election.Voted(g.now())
 	}
 	// The role changes first: no other leader's delta may reach the file while a tenure is open.
-	if ready.SoftState != nil || g.hard.Term != before.Term {
-		e.roleChanged(g)
+	if ready.SoftState != nil || hard.Term != before.Term {
+		g.roleChanged()
 	}
 	if g.lead != nil && len(ready.ReadStates) > 0 {
-		g.lead.confirm(ready.ReadStates, e.now)
+		g.lead.checks.confirm(ready.ReadStates, g.now())
 	}
 	for _, m := range ready.Messages {
 		switch m.GetType() {
 		case pb.MsgStorageAppend:
-			e.whenSaved(g, m.Responses...)
+			g.whenSaved(m.Responses...)
 		case pb.MsgStorageApply:
-			e.apply(g, m.Entries)
-			if !g.frozen {
-				e.step(g, m.Responses[0])
+			g.apply(m.Entries)
+			if g.state == running {
+				g.step(m.Responses[0])
 			}
 		case pb.MsgVote:
 			// Raft would send this before the term is on disk. The replica could then win, lose
 			// power, and win the same term again with another log.
-			e.whenSaved(g, m)
+			g.whenSaved(m)
 		case pb.MsgApp:
-			if g.lead == nil || e.worthSending(g, m, before.Commit) {
-				e.send(g, m.GetTo(), wire.RaftMessage{Message: m})
+			if g.lead == nil || g.lead.worthSending(m, before.Commit) {
+				g.send(m.GetTo(), wire.RaftMessage{Message: m})
 			}
 		case pb.MsgReadIndex, pb.MsgTransferLeader:
 			// Raft stepped down earlier in the round, and would forward these to the new leader.
 		case pb.MsgHeartbeatResp:
-			m.Commit, m.Reject = new(g.hard.Commit), new(g.file.damaged)
+			m.Commit, m.Reject = new(g.log.Commit()), new(g.file.Damaged())
 			fallthrough
 		default:
-			e.send(g, m.GetTo(), wire.RaftMessage{Message: m})
+			g.send(m.GetTo(), wire.RaftMessage{Message: m})
 		}
 	}
 	if g.lead != nil {
-		e.afterReady(g, before.Commit)
+		g.lead.prodded = false
+		if g.log.Commit() > before.Commit {
+			g.proposals.progressed()
+		}
+	}
+}
+
+func (g *group) save(added []*pb.Entry) {
+	previous := g.log.WroteAt()
+	if g.log.Save(added, g.lead != nil) {
+		g.n.load.NoteWrite(previous)
+		g.activeAt = g.now()
+	}
+	if len(added) > 0 {
+		g.file.Watch()
+	}
+}
+
+// roleChanged follows Raft into a new term or role.
+func (g *group) roleChanged() {
+	leading := g.raft.BasicStatus().RaftState == raft.StateLeader
+	if g.lead != nil && (!leading || g.lead.term != g.log.Hard().Term) {
+		g.stopLeading()
+	}
+	if leading && g.lead == nil {
+		g.startLeading()
+	}
+	if !leading && g.follower.believed() == nil {
+		g.follower.election.TermChanged(g.now())
+		g.wake()
+	}
+	g.n.tally.changed()
+}
+
+// whenSaved delivers messages, in order, once the group's votes and entries so far are durable.
+func (g *group) whenSaved(messages ...*pb.Message) {
+	for _, m := range messages {
+		if g.log.Saved() {
+			g.deliver(m)
+		} else {
+			g.log.Hold(g.raft, m)
+		}
 	}
 }
 
 // deliver passes on a message that had to wait for the log.
-func (e *Engine) deliver(g *group, m *pb.Message) {
-	if m.GetType() == pb.MsgVoteResp && !m.GetReject() && g.ballotEnds != 0 {
-		g.ballotEnds = e.now + ballotTime
+func (g *group) deliver(m *pb.Message) {
+	if m.GetType() == pb.MsgVoteResp && !m.GetReject() {
+		g.follower.election.VoteSent(g.now())
 	}
 	if m.GetTo() != g.replica {
-		e.send(g, m.GetTo(), wire.RaftMessage{Message: m})
+		g.send(m.GetTo(), wire.RaftMessage{Message: m})
 		return
 	}
-	e.step(g, m)
+	g.step(m)
 	// A follower's sync is witnessed through its acknowledgement. A leader's counts just as much,
 	// and on a quiet node no frame would tell of it until the next ping.
-	if g.lead != nil && !e.Busy() {
+	if g.lead != nil && !g.n.load.Busy() {
 		for i := range g.members {
 			if p := g.members[i].peer; p != nil {
-				p.pingNow = true
+				p.Ping()
 			}
 		}
 	}
 }
 
 // apply takes entries that are committed and in the local log.
-func (e *Engine) apply(g *group, entries []*pb.Entry) {
+func (g *group) apply(entries []*pb.Entry) {
 	for _, entry := range entries {
-		g.applied = entry.GetIndex()
-		// A file that has fallen behind gets the entry from the log, when its turn comes.
-		if g.file.fed+1 == g.applied && e.mayFeed(g) {
-			e.feed(g, entry)
-		}
+		g.log.SetApplied(entry.GetIndex())
+		g.file.Apply(entry)
 		if entry.GetType() != pb.EntryNormal {
-			e.applyConfig(g, entry)
+			g.applyConfig(entry)
 		}
-		if g.frozen {
+		if g.state != running {
 			return
 		}
 	}
-	e.trimTail(g, e.tailToKeep(g))
-	e.dirty.add(g)
-}
-
-// tailToKeep returns how many applied entries are worth their memory. A follower needs some only
-// if it should come to lead, and then the other is seldom more than a few behind.
-func (e *Engine) tailToKeep(g *group) int {
-	if g.lead != nil {
-		return e.limits.Tail
+	// A follower needs applied entries only if it should come to lead, and then the other is
+	// seldom more than a few behind.
+	keep := g.n.limits.Tail
+	if g.lead == nil {
+		keep = (keep + 7) / 8
 	}
-	return (e.limits.Tail + 7) / 8
+	g.trimTail(keep)
+	g.file.Watch()
 }
 
 // trimTail keeps an unfinished unit, whose memory is in use anyway, for followers that lack it.
-func (e *Engine) trimTail(g *group, count int) {
-	if g.file.damaged && e.keepsTailForCopy(g) {
+func (g *group) trimTail(count int) {
+	if g.file.Damaged() && g.n.receiver.KeepsTail(g.id, g.log.TailBytes()) {
 		return
 	}
-	index := g.applied
-	if g.file.fed == g.applied {
-		index = g.file.whole
-	}
-	if lead := g.lead; lead != nil && e.now < lead.keepUntil &&
-		g.tail.Bytes() < keptChunks*e.limits.Chunk/max(1, len(e.supplies)) {
-		index = min(index, lead.keepAfter)
+	index := g.file.Whole()
+	if g.lead != nil {
+		index = g.n.sender.Retain(&g.lead.retention, index, g.log.TailBytes())
 	}
 	// A leader's entries are Raft's own copies. Nothing would ask for that much memory again.
-	if dropped := g.tail.Trim(index, count); g.lead == nil {
-		e.spent = append(e.spent, dropped...)
-	}
-}
-
-// freeSpent must be called only while no group is touched.
-func (e *Engine) freeSpent() {
-	for _, entry := range e.spent {
-		entries.Free(entry)
-	}
-	clear(e.spent)
-	e.spent = e.spent[:0]
+	g.log.Trim(index, count, g.lead == nil)
 }

@@ -19,7 +19,6 @@ const (
 // earlier delta, and ends with the term at the latest. So a delta made on its head is valid exactly
 // where it is proposed. Its methods may be called off the loop.
 type Tenure struct {
-	engine *Engine
 	group  *group
 	head   *pages.Head
 	onLost func()
@@ -31,26 +30,15 @@ type Tenure struct {
 	settings                     atomic.Pointer[Settings]
 }
 
-// Lead asks for a tenure, ending any that the group has. lost is called if the engine ends it.
-func (e *Engine) Lead(id uint64, lost func(), done func(*Tenure, error)) {
-	if g := e.groups[id]; g != nil {
-		e.publishFile(g, func() {}) // the quorum may depend on a copy of the file
-		if g.lead != nil {
-			e.endTenure(g)
-		}
-	}
-	e.await(id, needHead, 0, func(g *group, err error) {
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		e.endTenure(g)
-		t := &Tenure{engine: e, group: g, head: e.store(g).Head(), onLost: lost}
-		t.settings.Store(new(g.config.Settings))
-		g.lead.tenure, g.activeAt = t, e.now
-		e.updateAdmission(g)
-		done(t, nil)
-	})
+// startTenure ends any earlier one.
+func (l *leader) startTenure(lost func()) *Tenure {
+	g := l.g
+	l.endTenure()
+	t := &Tenure{group: g, head: g.file.Head(), onLost: lost}
+	t.settings.Store(new(g.config.Settings))
+	l.tenure, g.activeAt = t, g.now()
+	l.updateAdmission()
+	return t
 }
 
 // Head is the file as it will be once all that was passed to Commit has committed.
@@ -69,9 +57,9 @@ func (t *Tenure) Admit(write bool) error {
 		return &NotLeaderError{}
 	case t.noQuorum.Load():
 		return ErrNoQuorum
-	case write && (t.noRoom.Load() || t.engine.full.Load()):
+	case write && (t.noRoom.Load() || t.group.n.space.Full()):
 		return ErrDiskFull
-	case t.backlogged.Load() || write && t.engine.overloaded.Load():
+	case t.backlogged.Load() || write && t.group.n.overloaded.Load():
 		return ErrOverloaded
 	}
 	return nil
@@ -85,17 +73,17 @@ func (t *Tenure) Admit(write bool) error {
 // With a nil delta it only confirms reads: done gets nil once all earlier deltas have committed
 // and a majority has acknowledged this leader after the call, and otherwise ErrNotApplied.
 func (t *Tenure) Commit(delta []byte, done func(error)) {
-	e, g := t.engine, t.group
-	e.env.Post(func() {
+	g := t.group
+	g.n.loop.Post(func() {
 		if g.lead == nil || g.lead.tenure != t {
 			done(ErrNotApplied)
 			return
 		}
-		g.activeAt = e.now
+		g.activeAt = g.now()
 		calls := max(1, t.calls.Swap(0))
-		g.lead.load.Add(e.now, float64(calls))
-		e.counters.calls += uint64(calls)
-		e.propose(g, delta, done)
+		g.lead.load.Add(g.now(), float64(calls))
+		g.n.load.NoteCalls(uint64(calls))
+		g.proposals.add(delta, done)
 	})
 }
 
@@ -107,20 +95,20 @@ func (t *Tenure) Hold(held bool) { t.held.Store(held) }
 
 // Release ends the tenure, so that the group's file can close. Commits already made still finish.
 func (t *Tenure) Release() {
-	t.engine.env.Post(func() {
+	t.group.n.loop.Post(func() {
 		if g := t.group; g.lead != nil && g.lead.tenure == t {
 			t.onLost = nil
-			t.engine.endTenure(g)
+			g.lead.endTenure()
 		}
 	})
 }
 
-func (e *Engine) endTenure(g *group) {
-	t := g.lead.tenure
+func (l *leader) endTenure() {
+	t := l.tenure
 	if t == nil {
 		return
 	}
-	g.lead.tenure = nil
+	l.tenure = nil
 	t.lost.Store(true)
 	t.head.Close()
 	if t.onLost != nil {
@@ -128,18 +116,18 @@ func (e *Engine) endTenure(g *group) {
 	}
 }
 
-func (e *Engine) updateAdmission(g *group) {
-	t := g.lead.tenure
+func (l *leader) updateAdmission() {
+	g, t := l.g, l.tenure
 	if t == nil {
 		return
 	}
 	// What is committed but not yet on the local disk is still in memory, and counts too.
-	queued := g.log.Bytes(g.applied+1, g.hard.Commit+1)
-	piece := int64(e.limits.Piece)
-	for _, p := range g.proposals {
+	queued := g.log.Bytes(g.log.Applied()+1, g.log.Commit()+1)
+	piece := int64(g.n.limits.Piece)
+	for _, p := range g.proposals.waiting {
 		queued += min(p.size, uncommittedPieces*piece)
 	}
-	t.backlogged.Store(queued > queuedPieces*piece || len(g.proposals) > maxProposals)
-	t.noQuorum.Store(!g.hasQuorum((*member).reachable))
-	t.noRoom.Store(!g.hasQuorum((*member).roomy))
+	t.backlogged.Store(queued > queuedPieces*piece || len(g.proposals.waiting) > maxProposals)
+	t.noQuorum.Store(!g.members.quorum((*member).reachable))
+	t.noRoom.Store(!g.members.quorum((*member).roomy))
 }

@@ -30,46 +30,46 @@ var plants = []plant{
 		{"raftlog/segments.go", "err := f.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{name: "log freed before the file's sync", caught: "files: .* not by a fault", edits: []edit{
-		{"multiraft/files.go", "err = store.Sync()", "err = nil"},
+		{"multiraft/files/file.go", "err = store.Sync()", "err = nil"},
 	}},
 	{name: "reply before commit", caught: "durability", edits: []edit{
-		{"multiraft/commit.go", "case leading && p.index <= g.hard.Commit:", "case leading:"},
+		{"multiraft/proposals.go", "case leading && p.index <= commit:", "case leading:"},
 	}},
 	{
 		name: "read without quorum", caught: lie, scenario: "DeposedLeaderShowsNothing",
-		edits: []edit{{"multiraft/commit.go", "p.check > g.lead.confirmed", "false"}},
+		edits: []edit{{"multiraft/proposals.go", "p.check > l.checks.confirmed", "false"}},
 	},
 	{name: "wiped node votes", caught: lie, scenario: "WipedNodeDoesNotVote", edits: []edit{
-		{"multiraft/peers.go", "return p.witnessed.Incarnation == m.Incarnation", "return true"},
-		{"multiraft/membership.go", "m.peer.witnessed.Incarnation > m.Incarnation", "false"},
-		{"multiraft/engine.go", "if g == nil || g.replica != it.To || g.broken {", `
+		{"multiraft/members.go", "return m.peer.Incarnation() == m.Incarnation", "return true"},
+		{"multiraft/engine.go", "case g == nil || g.replica != it.To || g.ended():", `
+			case g == nil || g.replica != it.To || g.ended():
 			if m, ok := it.Body.(wire.RaftMessage); ok && g == nil {
 				if m.GetType().String() == "MsgPreVote" || m.GetType().String() == "MsgVote" ||
 					m.GetType().String() == "MsgApp" {
 					answer := wire.NewMessage(m.GetType()+1, it.To, it.From, m.GetTerm())
 					*answer.Index = m.GetIndex() + uint64(len(m.Entries))
-					e.reply(p, it, wire.RaftMessage{Message: answer})
+					p.Send(it.Reply(wire.RaftMessage{Message: answer}))
 				}
 				return
-			}
-			if g == nil || g.replica != it.To || g.broken {`},
+			}`},
+		{"multiraft/members.go", "m.peer.Incarnation() > m.Incarnation", "false"},
 	}},
 	{
 		name: "rolled-back node votes", caught: lie, scenario: "RolledBackNodeDoesNotVote",
-		edits: []edit{{"multiraft/identity.go", "if !e.self.Knows(h.Remembered) {", "if false {"}},
+		edits: []edit{{"multiraft/peers/identity.go", "if !t.self.Knows(h.Remembered) {", "if false {"}},
 	},
 	{
 		name: "vote request before its term is durable", caught: "not on b's disk",
 		scenario: "VoteRequestWaitsForItsTerm",
-		edits:    []edit{{"multiraft/step.go", "e.whenSaved(g, m)\n", "e.deliver(g, m)\n"}},
+		edits:    []edit{{"multiraft/step.go", "g.whenSaved(m)\n", "g.deliver(m)\n"}},
 	},
 	{name: "refusal without proof", caught: "refusal", edits: []edit{
-		{"multiraft/commit.go", "case p.check != 0 && !leading:", "case !leading:"},
+		{"multiraft/proposals.go", "case p.check != 0 && !leading:", "case !leading:"},
 	}},
 	{name: "file ahead of the durable commit index", caught: "files", edits: []edit{
-		{"multiraft/writer.go",
-			"open.commits = append(open.commits, savedCommit{g, g.hard.Commit})",
-			"g.durableCommit = 1 << 62"},
+		{"multiraft/wal/stream.go",
+			"s.w.open.commits = append(s.w.open.commits, savedCommit{s, s.hard.Commit})",
+			"s.durableCommit = 1 << 62"},
 	}},
 	{name: "entry freed before its file has it", caught: "files|bug", edits: []edit{
 		{"pages/store.go", "c.delta = slices.Clone(c.delta)", ""},
@@ -106,7 +106,7 @@ func (p plant) overlay(t *testing.T) string {
 	for _, e := range p.edits {
 		original, err := filepath.Abs(filepath.Join("..", e.file))
 		check(err)
-		source, err := os.ReadFile(original)
+		source, err := os.ReadFile(cmp.Or(replace[original], original))
 		check(err)
 		if strings.Count(string(source), e.old) != 1 {
 			t.Fatalf("%s has changed, so this bug must be planted anew: %q", e.file, e.old)

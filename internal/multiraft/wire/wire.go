@@ -64,6 +64,11 @@ type Item struct {
 	Body            Body
 }
 
+// Reply returns an item that answers this one.
+func (it Item) Reply(body Body) Item {
+	return Item{Group: it.Group, From: it.To, To: it.From, Body: body}
+}
+
 // Body is one of the messages below.
 type Body interface {
 	// append encodes the body, starting with its kind.

@@ -1,0 +1,401 @@
+// Package catchup owns both ends of a recovery, by which a replica that its leader cannot bring
+// level from memory gets entries from the leader's disk, or a copy of its file.
+//
+// The leader only offers. The replica's node decides when, because it alone knows how many others
+// are waiting. It pulls a piece at a time, so nothing piles up anywhere:
+//
+//	offer → queue → pull → piece of the log → ... → level
+//	                    ↘ piece of the file → ... → install → pull the log
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+	"github.com/flotilla-db/flotilla/internal/multiraft/load"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+const (
+	// OfferEvery is how often a leader repeats its offer.
+	OfferEvery = time.Second
+	// pullWait is how long a pull may go unanswered. The recovery is then dropped, and offered
+	// again.
+	pullWait = 3 * time.Second
+
+	// slots is how many recoveries run at once. Groups without a quorum may double it.
+	slots = 16
+	// While clients are busy, one peer serves at most peerSlots of them, and busySlots of busy
+	// groups. Those are best done one after another, since they fall behind while they wait.
+	peerSlots, busySlots = 4, 2
+	// While clients are busy, a node pulls about peerRate chunks a second from one peer, and
+	// pullRate from all together: 12 and 48 MiB/s by default. A node that was away gains on its
+	// leaders only by what it pulls beyond what they write.
+	peerRate, pullRate = 24, 96
+
+	// maxTransfers bounds the files that a node sends at once. More pulls are declined.
+	maxTransfers = 64
+	// transferWait is how long a file stays pinned for a receiver that has stopped pulling.
+	transferWait = 10 * time.Second
+	// fileCost is what sending a file counts for besides its bytes: it takes several syncs.
+	fileCost = 512 << 10
+	// keptChunks is the memory that all of a node's transfers share for the entries that follow
+	// their files. Beyond it those are left to the log.
+	keptChunks = 64
+)
+
+// Options configure a [Receiver] or a [Sender].
+type Options struct {
+	Loop  *loop.Loop
+	Peers *peers.Table
+	Log   *wal.Writer
+	Files *files.Scheduler
+	Space *files.Space
+	Load  *load.Meter
+	// Chunk is the most that one pull brings, and Segment the size of one file of the log.
+	Chunk   int
+	Segment int64
+}
+
+// Replicas are those of the node that receives.
+type Replicas interface {
+	// Follower returns a group's replica, or nil if the node has none.
+	Follower(group uint64) Follower
+	// Install makes a complete copy a replica's file. It reports whether it could, and if so calls
+	// done later.
+	Install(group, replica uint64, of wire.FileCopy, c *files.Copy, done func()) bool
+}
+
+// Follower is a replica that may be behind.
+type Follower interface {
+	Log() *wal.Stream
+	File() *files.File
+	// Append passes a leader's append on to Raft, and reports whether there is room for more.
+	Append(from *peers.Peer, m *pb.Message) bool
+}
+
+// phase is how far a recovery has come.
+type phase uint8
+
+const (
+	queued   phase = iota
+	due            // the next pull can go out
+	pulling        // its answer is awaited, until deadline
+	storing        // the disk is
+	finished       // whether or not it succeeded
+)
+
+type recovery struct {
+	group, replica uint64
+	// The leader that last offered it.
+	leader   uint64
+	peer     *peers.Peer
+	term     uint64
+	priority wire.Priority
+	left     int64
+
+	phase phase
+	// id is set once it runs. An answer with another id is stale.
+	id       uint64
+	deadline time.Duration
+	// after is the last entry pulled.
+	after uint64
+
+	// While a file arrives: its description, its place, and how much of it is there.
+	file   *wire.FileCopy
+	copy   *files.Copy
+	offset int64
+}
+
+// source is a peer as the sender of recoveries. Each is drawn on at its own pace, so that the
+// cost of a node's return is spread evenly, whichever offers came first.
+type source struct {
+	// waiting may still list a recovery that has since started, moved up or changed its peer.
+	waiting [wire.PriorityQuiet + 1][]*recovery
+	pace    rate.Pace
+}
+
+// Receiver runs the recoveries of one node's replicas.
+type Receiver struct {
+	o        Options
+	replicas Replicas
+
+	// byGroup holds every recovery, waiting or running; so there is at most one per group.
+	byGroup map[uint64]*recovery
+	running []*recovery
+	// sources is parallel to the table of peers. Those of turn are looked at first.
+	sources []*source
+	turn    int
+
+	pace   rate.Pace
+	pulled uint64
+	speed  rate.Meter
+}
+
+// NewReceiver returns one that has been offered nothing.
+func NewReceiver(o Options, replicas Replicas) *Receiver {
+	return &Receiver{o: o, replicas: replicas, byGroup: map[uint64]*recovery{}}
+}
+
+// Progress sums up a node's recoveries.
+type Progress struct {
+	// Replicas counts those that are being brought level or wait to be, and Lacking their bytes.
+	Replicas int
+	Lacking  int64
+	// Pulled is all that has come since the start.
+	Pulled uint64
+	// Left estimates the time that they will take at the recent rate.
+	Left time.Duration
+}
+
+// Progress returns it as it is now.
+func (rc *Receiver) Progress() Progress {
+	p := Progress{Replicas: len(rc.byGroup), Pulled: rc.pulled}
+	for _, r := range rc.byGroup {
+		p.Lacking += r.left
+	}
+	if speed := rc.speed.Value(rc.o.Loop.Now()); speed >= 1 {
+		p.Left = time.Duration(min(float64(p.Lacking)/speed, 1e6) * float64(time.Second))
+	}
+	return p
+}
+
+// Idle reports whether no recovery runs or waits.
+func (rc *Receiver) Idle() bool { return len(rc.byGroup) == 0 }
+
+// Has reports whether one of a group does.
+func (rc *Receiver) Has(group uint64) bool { return rc.byGroup[group] != nil }
+
+// KeepsTail reports whether a replica that waits for a file should hold on to a tail of this size:
+// the entries that arrive meanwhile. Other groups may turn the log over in less time than the file
+// takes. Beyond a bound, which the log must have room for, they are left to the log.
+func (rc *Receiver) KeepsTail(group uint64, bytes int) bool {
+	r, most := rc.byGroup[group], min(keptChunks*rc.o.Chunk, int(rc.o.Segment))
+	return r != nil && r.phase != queued && bytes < most/len(rc.running)
+}
+
+// Cancel ends a group's recovery, if it has one.
+func (rc *Receiver) Cancel(group uint64) {
+	if r := rc.byGroup[group]; r != nil {
+		rc.end(r)
+	}
+}
+
+// CancelAll ends them all.
+func (rc *Receiver) CancelAll() {
+	for _, r := range slices.Clone(rc.running) {
+		rc.end(r)
+	}
+	clear(rc.byGroup)
+	rc.sources = nil
+}
+
+func (rc *Receiver) source(p *peers.Peer) *source {
+	for len(rc.sources) <= p.Index() {
+		rc.sources = append(rc.sources, &source{})
+	}
+	return rc.sources[p.Index()]
+}
+
+// Offer queues a recovery.
+func (rc *Receiver) Offer(p *peers.Peer, it wire.Item, o wire.Offer) {
+	r := rc.byGroup[it.Group]
+	if r == nil {
+		r = &recovery{group: it.Group, priority: o.Priority}
+		rc.byGroup[it.Group] = r
+	} else if r.phase != queued {
+		return
+	}
+	if r.peer != p || o.Priority < r.priority {
+		r.priority = o.Priority
+		waiting := &rc.source(p).waiting[r.priority]
+		*waiting = append(*waiting, r)
+	}
+	r.replica, r.leader, r.peer, r.term, r.left = it.To, it.From, p, o.Term, o.Bytes
+}
+
+// Run sends the round's pulls.
+func (rc *Receiver) Run() {
+	if rc.Idle() {
+		return
+	}
+	o, base := &rc.o, pullRate
+	if o.Log.NearlyFull() {
+		base /= 16
+	}
+	o.Load.Earn(&rc.pace, float64(base*o.Chunk), o.Load.Usage())
+	for _, p := range o.Peers.All() {
+		o.Load.Earn(&rc.source(p).pace, float64(peerRate*o.Chunk), p.Usage())
+	}
+	for _, r := range slices.Clone(rc.running) {
+		switch {
+		case r.phase == due && rc.mayPull(r.peer, r.priority):
+			rc.pull(r)
+		case r.phase == pulling && (o.Loop.Now() > r.deadline || !r.peer.View().Reachable):
+			rc.end(r)
+		}
+	}
+	for rc.start(wire.PriorityEndangered) {
+	}
+	// One slot is kept for quiet groups, so that busy ones cannot starve them.
+	quiet := func(r *recovery) bool { return r.priority == wire.PriorityQuiet }
+	if !slices.ContainsFunc(rc.running, quiet) {
+		rc.start(wire.PriorityQuiet)
+	}
+	for rc.start(wire.PriorityBusy) {
+	}
+	busyOnesWait := func(s *source) bool { return len(s.waiting[wire.PriorityBusy]) > 0 }
+	for !slices.ContainsFunc(rc.sources, busyOnesWait) && rc.start(wire.PriorityQuiet) {
+	}
+}
+
+func (rc *Receiver) mayPull(p *peers.Peer, class wire.Priority) bool {
+	paid := rc.pace.HasCredit() && rc.source(p).pace.HasCredit()
+	return (paid || class == wire.PriorityEndangered) && rc.o.Log.RoomToCatchUp()
+}
+
+// hasSlot reports whether another recovery of a class may start from a peer.
+func (rc *Receiver) hasSlot(p *peers.Peer, class wire.Priority) bool {
+	if class == wire.PriorityEndangered {
+		return len(rc.running) < 2*slots
+	}
+	all, busy := 0, 0
+	for _, r := range rc.running {
+		if r.peer == p {
+			if all++; r.priority == wire.PriorityBusy {
+				busy++
+			}
+		}
+	}
+	return len(rc.running) < slots && !rc.o.Space.Full() && rc.mayPull(p, class) &&
+		(!rc.o.Load.CellBusy() || all < peerSlots && (class == wire.PriorityQuiet || busy < busySlots))
+}
+
+// start starts a recovery of a class, taking the peers in turn, and reports whether it could.
+func (rc *Receiver) start(class wire.Priority) bool {
+	all := rc.o.Peers.All()
+	for i := range all {
+		at := (rc.turn + i) % len(all)
+		p := all[at]
+		for waiting := &rc.source(p).waiting[class]; len(*waiting) > 0 && rc.hasSlot(p, class); {
+			r := (*waiting)[0]
+			if *waiting = (*waiting)[1:]; r.phase != queued || r.peer != p {
+				continue
+			}
+			r.id, rc.turn = rc.o.Loop.Rand.Uint64()|1, at+1
+			rc.running = append(rc.running, r)
+			rc.pull(r)
+			return true
+		}
+	}
+	return false
+}
+
+func (rc *Receiver) pull(r *recovery) {
+	f := rc.replicas.Follower(r.group)
+	request := wire.Pull{ID: r.id, NeedFile: true, Blank: f == nil, Offset: r.offset}
+	if f != nil && r.file == nil {
+		// Committed entries are the only ones that are sure to match the leader's.
+		request.After, request.NeedFile = max(r.after, f.Log().Commit()), f.File().Damaged()
+	}
+	if f != nil && f.File().Damaged() {
+		rc.o.Log.NoteLag() // the copy is of use only with the entries that arrive meanwhile
+	}
+	r.phase, r.deadline = pulling, rc.o.Loop.Now()+pullWait
+	r.peer.Send(wire.Item{Group: r.group, From: r.replica, To: r.leader, Body: request})
+}
+
+func (rc *Receiver) charge(r *recovery, bytes int) {
+	rc.pace.Pay(bytes)
+	rc.source(r.peer).pace.Pay(bytes)
+	rc.pulled += uint64(bytes)
+	rc.speed.Add(rc.o.Loop.Now(), float64(bytes))
+}
+
+// answered returns the recovery that waits for this answer, or nil.
+func (rc *Receiver) answered(group, id uint64) *recovery {
+	if r := rc.byGroup[group]; r != nil && r.id == id && r.phase == pulling {
+		return r
+	}
+	return nil
+}
+
+// Decline takes a sender's refusal.
+func (rc *Receiver) Decline(group uint64, d wire.Decline) {
+	if r := rc.answered(group, d.ID); r != nil {
+		rc.end(r)
+	}
+}
+
+// LogPiece takes entries for a replica that the node has.
+func (rc *Receiver) LogPiece(group uint64, p *peers.Peer, piece wire.LogPiece) {
+	r, m := rc.answered(group, piece.ID), piece.Message.Message
+	if r == nil || r.file != nil {
+		return
+	}
+	room := rc.replicas.Follower(group).Append(p, m)
+	rc.charge(r, entries.DataBytes(m.Entries))
+	r.after, r.left, r.phase = m.GetIndex()+uint64(len(m.Entries)), piece.Left, due
+	if piece.Left == 0 || m.GetTerm() != r.term || !room {
+		rc.end(r)
+	}
+}
+
+// FilePiece takes a part of a file.
+func (rc *Receiver) FilePiece(group uint64, piece wire.FilePiece) {
+	r := rc.answered(group, piece.ID)
+	if r == nil || piece.Offset != r.offset || r.file != nil && r.file.Index != piece.Copy.Index {
+		return
+	}
+	if r.file == nil {
+		r.file, r.copy = &piece.Copy, rc.o.Files.NewCopy(r.group, r.replica)
+		rc.pace.Pay(rc.o.Chunk) // however small it is, it takes syncs
+	}
+	rc.charge(r, len(piece.Data))
+	r.offset += int64(len(piece.Data))
+	r.left, r.phase = r.file.Version.Size-r.offset, storing
+	last := r.left <= 0
+	r.copy.Write(piece.Data, last, func(err error) {
+		switch {
+		case r.phase == finished || err != nil || last && !rc.install(r):
+			rc.end(r)
+		case !last:
+			r.phase = due
+		}
+	})
+}
+
+// install hands a complete copy over, and goes on to the entries that follow it.
+func (rc *Receiver) install(r *recovery) bool {
+	installing := r.copy.Version() == r.file.Version &&
+		rc.replicas.Install(r.group, r.replica, *r.file, r.copy, func() {
+			if r.phase != finished {
+				r.file, r.offset, r.after, r.phase = nil, 0, 0, due
+			}
+		})
+	if installing {
+		r.copy = nil
+	}
+	return installing
+}
+
+// end frees a recovery's slot, whether it succeeded or not. If the replica is not level yet, its
+// leader will offer again.
+func (rc *Receiver) end(r *recovery) {
+	if r.phase != finished {
+		r.phase = finished
+		delete(rc.byGroup, r.group)
+		rc.running = slices.DeleteFunc(rc.running, func(other *recovery) bool { return other == r })
+	}
+	if r.copy != nil {
+		r.copy.Abort()
+	}
+}

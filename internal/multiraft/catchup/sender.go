@@ -1,0 +1,228 @@
+package catchup
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// Leader is a replica that is asked for what another lacks. It may have stopped leading.
+type Leader interface {
+	Log() *wal.Stream
+	File() *files.File
+	Config() *roster.Config
+	// Retention returns that of the term in which it leads, or nil if it does not.
+	Retention() *Retention
+	// AwaitFile calls done once the file can be pinned. With confirmed, that is also once a quorum
+	// has acknowledged the leader after the call.
+	AwaitFile(confirmed bool, done func(error))
+	// Sent reports that a follower has been sent entries.
+	Sent(replica uint64)
+	// Doubt reports that a file cannot be sent before the group is known to exist.
+	Doubt()
+	// LogDamaged reports that the log has lost entries that were asked for.
+	LogDamaged(why error)
+}
+
+// Retention keeps the entries that follow a file in a leader's memory while the file is sent. The
+// log may turn over in less time than that takes.
+type Retention struct {
+	after uint64
+	until time.Duration
+}
+
+// transfer is a file that is being sent.
+type transfer struct {
+	id       uint64
+	from     Leader
+	file     wire.FileCopy
+	snapshot *pages.Snapshot
+	pulledAt time.Duration
+}
+
+// Sender answers the pulls of other nodes.
+type Sender struct {
+	o         Options
+	transfers []*transfer
+}
+
+// NewSender returns one that is sending nothing.
+func NewSender(o Options) *Sender { return &Sender{o: o} }
+
+// Idle reports whether no file is being sent.
+func (s *Sender) Idle() bool { return len(s.transfers) == 0 }
+
+// Retain lowers the index up to which a leader would drop its tail, to keep what a transfer needs.
+func (s *Sender) Retain(r *Retention, index uint64, tailBytes int) uint64 {
+	if s.o.Loop.Now() < r.until && tailBytes < keptChunks*s.o.Chunk/max(1, len(s.transfers)) {
+		return min(index, r.after)
+	}
+	return index
+}
+
+// Cost returns the bytes that a replica with the entries up to after would be sent.
+func (s *Sender) Cost(l Leader, after uint64, needsFile bool) int64 {
+	if !needsFile && s.logIsCheaper(l, after) {
+		return l.Log().Bytes(after+1, l.Log().Last()+1)
+	}
+	return l.File().Size()
+}
+
+// logIsCheaper reports whether a replica that has the entries up to after should be sent the rest,
+// rather than the file. A file stands only for whole units: what follows them has to be sent anyway,
+// and may be all that is lacking.
+func (s *Sender) logIsCheaper(l Leader, after uint64) bool {
+	log, file := l.Log(), l.File()
+	if after+1 < log.First() || after > log.Last() {
+		return false
+	}
+	inFile, cost := file.Whole(), file.Size()+min(fileCost, s.o.Log.Capacity()/16)
+	return file.Damaged() || inFile <= after || log.Bytes(after+1, inFile+1) <= cost
+}
+
+// Pull answers a pull.
+func (s *Sender) Pull(l Leader, p *peers.Peer, it wire.Item, request wire.Pull) {
+	s.o.Log.NoteLag()
+	answer := func(b wire.Body) { p.Send(it.Reply(b)) }
+	at := slices.IndexFunc(s.transfers,
+		func(t *transfer) bool { return t.id == request.ID && t.from == l })
+	switch {
+	case at >= 0 && request.NeedFile:
+		s.sendFile(s.transfers[at], request.Offset, answer)
+	case l.Retention() == nil || l.Config().Member(it.From) == nil || request.Offset != 0:
+		answer(wire.Decline{ID: request.ID})
+	case !request.NeedFile && s.logIsCheaper(l, request.After):
+		s.sendLog(l, it, request, answer)
+	default:
+		s.startTransfer(l, it.From, request, answer)
+	}
+}
+
+// sendLog answers with an ordinary append, as Raft would if it had the entries in memory.
+func (s *Sender) sendLog(l Leader, it wire.Item, request wire.Pull, answer func(wire.Body)) {
+	log, retention, next := l.Log(), l.Retention(), request.After+1
+	afterTerm, _ := log.Term(request.After)
+	send := func(entries []*pb.Entry) {
+		m := wire.NewMessage(pb.MsgApp, it.To, it.From, log.Hard().Term)
+		*m.Index, *m.LogTerm, *m.Commit = request.After, afterTerm, log.Commit()
+		m.Entries = entries
+		piece := wire.LogPiece{ID: request.ID, Message: wire.RaftMessage{Message: m}}
+		if rest := next + uint64(len(entries)); rest <= log.Last() {
+			piece.Left = 1 + log.Bytes(rest, log.Last()+1)
+		}
+		answer(piece)
+		if now := s.o.Loop.Now(); now < retention.until {
+			retention.until = now + pullWait
+		}
+		l.Sent(it.From)
+	}
+	if next >= log.FirstInMemory() {
+		send(log.Slice(next, log.Last()+1, uint64(s.o.Chunk)))
+		return
+	}
+	read := log.Read(next, log.Last()+1, s.o.Chunk)
+	if read == nil {
+		answer(wire.Decline{ID: request.ID})
+		return
+	}
+	var stored []raftlog.Entry
+	s.o.Loop.Go(func() (err error) {
+		stored, err = read.Run()
+		return err
+	}, func(err error) {
+		switch {
+		case errors.Is(err, raftlog.ErrDamaged):
+			l.LogDamaged(err)
+		case err != nil || l.Retention() != retention:
+			answer(wire.Decline{ID: request.ID})
+		default:
+			send(entries.FromLog(stored))
+		}
+	})
+}
+
+// startTransfer pins the file.
+func (s *Sender) startTransfer(l Leader, to uint64, request wire.Pull, answer func(wire.Body)) {
+	file := l.File()
+	if file.Unpublished() {
+		l.Doubt() // a copy would get the name, so find out first
+	}
+	if file.Unpublished() || file.Damaged() || len(s.transfers) >= maxTransfers {
+		answer(wire.Decline{ID: request.ID})
+		return
+	}
+	// A deposed leader must not bring back to life, with nothing in its memory, a replica that has
+	// since voted and been removed. Any other may be the very one that the quorum depends on.
+	l.AwaitFile(request.Blank, func(err error) {
+		if err != nil || l.Config().Member(to) == nil || len(s.transfers) >= maxTransfers {
+			answer(wire.Decline{ID: request.ID})
+			return
+		}
+		snapshot, index := file.Pin()
+		term, _ := l.Log().StoredTerm(index)
+		t := &transfer{id: request.ID, from: l, snapshot: snapshot, file: wire.FileCopy{
+			Index: index, Term: term, Version: snapshot.Version(), Config: *l.Config(),
+		}}
+		s.transfers = append(s.transfers, t)
+		s.sendFile(t, 0, answer)
+	})
+}
+
+func (s *Sender) sendFile(t *transfer, offset int64, answer func(wire.Body)) {
+	size, now := t.file.Version.Size, s.o.Loop.Now()
+	if offset < 0 || offset > size {
+		return
+	}
+	t.pulledAt = now
+	if retention := t.from.Retention(); retention != nil {
+		if now >= retention.until {
+			retention.after = t.file.Index
+		}
+		retention.until = now + pullWait
+	}
+	data := make([]byte, min(size-offset, int64(s.o.Chunk)))
+	s.o.Loop.Go(func() error {
+		if n, err := t.snapshot.ReadAt(data, offset); n < len(data) {
+			return err
+		}
+		return nil
+	}, func(err error) {
+		if err != nil {
+			answer(wire.Decline{ID: t.id})
+		} else {
+			answer(wire.FilePiece{ID: t.id, Copy: t.file, Offset: offset, Data: data})
+		}
+		if err != nil || offset+int64(len(data)) == size {
+			s.end(func(other *transfer) bool { return other == t })
+		}
+	})
+}
+
+// Tick ends the transfers that nobody pulls any more.
+func (s *Sender) Tick() {
+	s.end(func(t *transfer) bool { return s.o.Loop.Since(t.pulledAt) > transferWait })
+}
+
+// Cancel ends those from one replica.
+func (s *Sender) Cancel(l Leader) { s.end(func(t *transfer) bool { return t.from == l }) }
+
+func (s *Sender) end(ends func(*transfer) bool) {
+	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
+		if !ends(t) {
+			return false
+		}
+		t.snapshot.Close()
+		return true
+	})
+}

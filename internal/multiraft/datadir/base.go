@@ -1,0 +1,45 @@
+package datadir
+
+import (
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// Base is what the log keeps about a replica besides its entries and its vote. It is the Data of
+// the stream's raftlog.Base, whose Index is where the file stands.
+type Base struct {
+	Replica uint64
+	// Generation names the copy of the file that the entries after the base apply to.
+	Generation uint32
+	// A Damaged file has failed its hashes. An Unpublished one is still under its temporary name.
+	Damaged, Unpublished bool
+	Version              pages.Version
+	// Config may be from an entry after the base.
+	Config roster.Config
+}
+
+const baseFormat = 1
+
+const (
+	baseDamaged = 1 << iota
+	baseUnpublished
+)
+
+// Encode returns the record.
+func (b Base) Encode() []byte {
+	flags := baseDamaged*codec.Bit(b.Damaged) | baseUnpublished*codec.Bit(b.Unpublished)
+	record := codec.AppendUints(nil, baseFormat, b.Replica, uint64(b.Generation), flags)
+	return b.Config.Append(codec.AppendVersion(record, b.Version))
+}
+
+// DecodeBase reads what Encode wrote.
+func DecodeBase(record []byte) (Base, error) {
+	d := codec.NewDecoder(record)
+	d.ExpectFormat(baseFormat)
+	b := Base{Replica: d.Uint(), Generation: uint32(d.Uint())}
+	flags := d.Uint()
+	b.Damaged, b.Unpublished = flags&baseDamaged != 0, flags&baseUnpublished != 0
+	b.Version, b.Config = d.Version(), roster.Decode(&d)
+	return b, d.Err()
+}

@@ -1,0 +1,428 @@
+// Package files owns the replicas' files: how committed entries reach them (file.go), how one comes
+// into being and when it is thrown away (lifecycle.go), and which is worked on next (scheduler.go).
+//
+//	applied ─feed→ in memory ─flush→ in the file ─checkpoint→ durable, and free to leave the log
+//
+// Each step is as lazy as memory and the log allow, since a page that changes a hundred times in
+// between is written once. A file holds only entries that the local log durably knows to be
+// committed, and a stream's base moves only behind a synced file.
+package files
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// Owner is the replica that a [File] belongs to.
+type Owner interface {
+	Config() *roster.Config
+	Role() Role
+	// ActiveAt returns when a client last used it.
+	ActiveAt() time.Duration
+	// Awaited reports whether a request waits for work on the file.
+	Awaited() bool
+	// InUse reports whether it leads, and may need the file at any moment.
+	InUse() bool
+	// Sleep is called once its idle file is closed, and reports whether nothing is left to do.
+	Sleep() bool
+
+	// Replayed and Progressed report that the file has got further, at once or by a job.
+	Replayed()
+	Progressed()
+	// Damaged reports that the file is about to go out of use.
+	Damaged()
+	// Doubt reports that the file waits for something that may never come.
+	Doubt()
+	// Contain is deferred by whatever works for the replica, and recovers from a panic.
+	Contain()
+}
+
+// Role is what a replica is doing, as far as its file is concerned.
+type Role uint8
+
+const (
+	Follower Role = iota
+	Leader
+	Suspended // for now, or because the node is stopping
+	Ended     // by a bug, or by its removal
+)
+
+// state is the condition of one generation of a file.
+type state uint8
+
+const (
+	// sound files are fed and read.
+	sound state = iota
+	// blurred ones hold parts of entries up to blurredTo, after a crash. They are fed, but not read
+	// until replay has passed those.
+	blurred
+	// damaged ones are neither. The replica goes on voting and keeping its log.
+	damaged
+	// obsolete ones have been replaced or removed, and only wait to be deleted.
+	obsolete
+)
+
+// successors lists the states that may follow each.
+var successors = [...][]state{
+	sound:    {damaged, obsolete},
+	blurred:  {sound, damaged, obsolete},
+	damaged:  {damaged, obsolete},
+	obsolete: {},
+}
+
+// job is what runs on a file, off the loop. There is at most one at a time.
+type job uint8
+
+const (
+	noJob job = iota
+	replayJob
+	flushJob
+	checkpointJob
+)
+
+// File is a replica's file, through all the copies that replace it.
+type File struct {
+	s              *Scheduler
+	owner          Owner
+	log            *wal.Stream
+	group, replica uint64
+
+	dirtySlot, hurriedSlot loop.Slot
+	// generation is nil until the first is installed.
+	*generation
+}
+
+// generation is one copy of a file, in a directory of its own.
+//
+//	log.Base() <= flushed <= whole <= fed <= log.Applied()
+type generation struct {
+	id    uint32
+	state state
+	// blurredTo is the last entry that may have reached a blurred file in part.
+	blurredTo uint64
+	// An unpublished file is still under its temporary name, and has no store.
+	unpublished bool
+	// store is nil only while the file is exactly as it was checkpointed.
+	store *pages.Store
+	// version is that of the checkpoint.
+	version pages.Version
+
+	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
+	fed, whole uint64
+	unit       entries.Assembler
+	// lastDelta is the last entry that changed the file, and changedAt is when it was fed.
+	lastDelta uint64
+	changedAt time.Duration
+	// flushed is where the file stands; flushAsked is how far the last flush was allowed to go.
+	flushed, flushAsked uint64
+	flushedVersion      pages.Version
+	// pending is the bytes between flushed and fed.
+	pending int64
+	// footprint adds what the leader's head holds for them, as of the last feed or flush.
+	footprint int64
+	// unsynced is the bytes fed since the last checkpoint began.
+	unsynced int64
+
+	job job
+	// afterwards is called when the job ends, in place of whatever waits for it.
+	afterwards func()
+	retryAt    time.Duration
+}
+
+func newGeneration(id uint32, index uint64, version pages.Version) *generation {
+	return &generation{
+		id: id, version: version, flushedVersion: version,
+		fed: index, whole: index, flushed: index, flushAsked: index,
+	}
+}
+
+func (g *generation) become(next state) {
+	if !slices.Contains(successors[g.state], next) {
+		panic(fmt.Sprintf("a file cannot go from state %d to %d", g.state, next))
+	}
+	g.state = next
+}
+
+// Group returns the id of the file's group.
+func (f *File) Group() uint64 { return f.group }
+
+// Damaged reports whether the file must be replaced before the replica can serve.
+func (f *File) Damaged() bool { return f.state == damaged }
+
+// Unpublished reports whether the file is still under its temporary name.
+func (f *File) Unpublished() bool { return f.unpublished }
+
+// Size returns the file's size, which may trail the latest writes by a few seconds.
+func (f *File) Size() int64 { return f.flushedVersion.Size }
+
+// Readable reports whether the file can be read as of an entry, or a later one.
+func (f *File) Readable(index uint64) bool { return f.state == sound && f.fed >= index }
+
+// Whole returns the last applied entry that is not known to be inside an unfinished unit.
+func (f *File) Whole() uint64 {
+	if f.fed == f.log.Applied() {
+		return f.whole
+	}
+	return f.log.Applied()
+}
+
+// AwaitsUnit reports whether all is checkpointed but a unit that has begun.
+func (f *File) AwaitsUnit() bool { return f.unit.InUnit() && f.lastDelta <= f.log.Base() }
+
+// Failing reports whether a job on the file has failed within that time.
+func (f *File) Failing(within time.Duration) bool { return f.s.loop.Now() < f.retryAt+within }
+
+// Head opens the file for a leader's writes. It must be readable.
+func (f *File) Head() *pages.Head { return f.open().Head() }
+
+// Pin returns a snapshot of a readable file, and the entry at which it stands.
+func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin(), f.whole }
+
+// Digest calls done with the hash of the file at a recent mark.
+func (f *File) Digest(index uint64, done func(digest.Sum, error)) {
+	ahead := f.fed < index && f.state != damaged
+	f.s.digests.Await(f.s.loop.Now(), digest.Mark{Group: f.group, Index: index}, ahead, done)
+}
+
+// Watch has the scheduler look at the file until it has nothing more to do.
+func (f *File) Watch() { f.s.dirty.Add(f) }
+
+// KeepAwake does the same, and starts the time for which the replica must be idle over.
+func (f *File) KeepAwake() {
+	f.changedAt = f.s.loop.Now()
+	f.Watch()
+}
+
+// Hurry puts the file first, for as long as its owner says that it is awaited.
+func (f *File) Hurry() {
+	f.Watch()
+	f.s.hurried.Add(f)
+	f.s.changed = true
+}
+
+// Apply offers the file the entry that has just been applied. One that has fallen behind gets it
+// from the log, when its turn comes.
+func (f *File) Apply(entry *pb.Entry) {
+	if f.fed+1 == entry.GetIndex() && f.mayFeed() {
+		f.feed(entry)
+	}
+}
+
+// String describes the file for people who debug.
+func (f *File) String() string {
+	return fmt.Sprintf("state %d, watched %v, fed %d, whole %d, delta %d, flushed %d, blurred to %d",
+		f.state, f.s.dirty.Has(f), f.fed, f.whole, f.lastDelta, f.flushed, f.blurredTo)
+}
+
+func (f *File) dir(g *generation) string { return datadir.Replica(f.group, f.replica, g.id) }
+
+func (f *File) running() bool { return f.owner.Role() <= Leader }
+
+// open returns the file's store. It stays open until the replica has been idle and checkpointed.
+func (f *File) open() *pages.Store {
+	if f.store == nil {
+		f.Publish(func() {})
+		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name, f.log.Base(),
+			f.version, f.state == blurred)
+		f.KeepAwake()
+	}
+	return f.store
+}
+
+// Close closes the store, if there is one.
+func (f *File) Close() {
+	if f.generation != nil && f.store != nil {
+		f.store.Close()
+		f.store = nil
+		f.measure()
+	}
+}
+
+// measure updates the books of the memory that the file takes.
+func (f *File) measure() {
+	var pending, footprint int64
+	if f.store != nil {
+		pending, footprint = f.store.Pending(), f.store.Footprint()
+	}
+	f.s.memory.change(pending-f.pending, f.footprint, footprint)
+	f.pending, f.footprint = pending, footprint
+}
+
+// mayFeed reports whether there is memory for more of the file's deltas.
+func (f *File) mayFeed() bool {
+	return f.state != damaged && (f.s.memory.hasRoom() || f.owner.Role() == Leader)
+}
+
+// feed takes in the entry after fed.
+func (f *File) feed(entry *pb.Entry) {
+	index := entry.GetIndex()
+	delta, isMark, err := f.unit.Add(entry)
+	if err != nil {
+		panic(fmt.Sprintf("entry %d: %v", index, err))
+	}
+	if len(delta.First) > 0 {
+		f.open().Commit(index, delta.First, delta.Rest...)
+		f.lastDelta, f.changedAt = index, f.s.loop.Now()
+		f.unsynced += max(0, f.store.Pending()-f.pending)
+		f.measure()
+	}
+	f.fed = index
+	if !f.unit.InUnit() {
+		f.whole = index
+	}
+	if f.lastDelta <= f.flushed && f.job == noJob {
+		f.flushed = f.whole
+	}
+	if f.store == nil && f.replayedBlur() {
+		f.become(sound) // none of those entries touched the file
+	}
+	if isMark && f.state == sound && !f.s.loop.Draining() {
+		f.s.digests.Reach(f.s.loop.Now(), digest.Mark{Group: f.group, Index: index},
+			func() digest.File { return f.open().Pin() })
+	}
+}
+
+// replayedBlur reports whether one more flush would make a blurred file sound.
+func (f *File) replayedBlur() bool { return f.state == blurred && f.fed >= f.blurredTo }
+
+// run runs a job on the file. done is called only if it succeeded and the file is still in use.
+func (f *File) run(kind job, work func() error, done func()) {
+	s, g := f.s, f.generation
+	g.job = kind
+	s.jobs[kind]++
+	s.loop.Go(work, func(err error) {
+		defer f.owner.Contain()
+		s.jobs[kind]--
+		g.job, s.changed = noJob, true
+		switch {
+		case g.afterwards != nil:
+			g.afterwards()
+		case errors.Is(err, raftlog.ErrDamaged):
+			s.node.LogDamaged(err)
+		case g.state >= damaged || f.owner.Role() == Ended:
+		case errors.Is(err, pages.ErrDamaged):
+			f.damage(err)
+		case err != nil:
+			f.retryLater(err)
+		default:
+			done()
+		}
+		f.owner.Progressed()
+	})
+}
+
+func (f *File) retryLater(err error) {
+	f.retryAt = f.s.loop.Now() + retryAfter
+	f.s.complain(err)
+}
+
+// replay feeds the next entries that the file has missed: all since its checkpoint after a
+// restart, or those for which there was no memory.
+func (f *File) replay() {
+	s := f.s
+	feed := func(missed []*pb.Entry) {
+		s.replayPace.Pay(entries.DataBytes(missed))
+		for _, entry := range missed {
+			if entry.GetIndex() == f.fed+1 {
+				f.feed(entry)
+			}
+		}
+	}
+	next, end, batch := f.fed+1, f.log.Applied()+1, replayChunks*s.limits.Chunk
+	if next >= f.log.FirstInMemory() {
+		feed(f.log.Slice(next, end, uint64(batch)))
+		s.changed = true
+		f.owner.Replayed()
+		return
+	}
+	read := f.log.Read(next, end, batch)
+	if read == nil {
+		s.awaitLog() // they are being written again
+		return
+	}
+	var stored []raftlog.Entry
+	f.run(replayJob, func() (err error) {
+		stored, err = read.Run()
+		return err
+	}, func() {
+		feed(entries.FromLog(stored))
+		s.replays = append(s.replays, candidate{file: f}) // there may be more
+	})
+}
+
+// mayFlush reports whether a flush would get anywhere. If it is the commit index that is not
+// durable yet, it sees to that: after a crash, replay must know of all that reached the file.
+func (f *File) mayFlush() bool {
+	if f.lastDelta <= f.flushed {
+		return f.store != nil && f.replayedBlur()
+	}
+	if f.log.DurableCommit() < f.lastDelta {
+		f.s.awaitLog()
+		f.log.SaveCommit(f.lastDelta)
+	}
+	return min(f.log.DurableCommit(), f.whole) > f.flushAsked
+}
+
+// flush writes fed deltas into the file. A checkpoint goes on to sync the file, and to move the
+// stream's base up to it.
+func (f *File) flush(kind job) {
+	store, upTo := f.store, min(f.log.DurableCommit(), f.whole)
+	complete, lastDelta, boundary := upTo >= f.lastDelta, f.lastDelta, f.whole
+	settle := f.replayedBlur() && complete
+	var index uint64
+	var version pages.Version
+	f.run(kind, func() (err error) {
+		if index, version, err = store.Flush(upTo); err != nil {
+			return err
+		}
+		if settle {
+			err = store.Settle()
+		}
+		if kind == checkpointJob && err == nil {
+			// The log is about to drop these entries, so a power loss must not take them back.
+			err = store.Sync()
+		}
+		return err
+	}, func() {
+		if complete {
+			index = boundary
+			if f.lastDelta == lastDelta {
+				index = f.whole
+			}
+		}
+		f.flushed, f.flushAsked, f.flushedVersion = max(f.flushed, index), upTo, version
+		f.measure()
+		if settle {
+			f.become(sound)
+		}
+		if kind == checkpointJob {
+			f.version = version
+			f.saveBase(f.flushed)
+		}
+	})
+}
+
+func (f *File) record() []byte {
+	return datadir.Base{
+		Replica: f.replica, Generation: f.id, Version: f.version, Config: *f.owner.Config(),
+		Damaged: f.state == damaged, Unpublished: f.unpublished,
+	}.Encode()
+}
+
+func (f *File) saveBase(index uint64) { f.log.SaveBase(index, f.record()) }
+
+// SaveRecord puts the replica's base record in the log again, with its current configuration.
+func (f *File) SaveRecord() { f.saveBase(f.log.Base()) }

@@ -1,0 +1,219 @@
+package multiraft
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
+	"github.com/flotilla-db/flotilla/internal/multiraft/election"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+// follower is a replica's belief in a leader. It tells package election what the replica sees, and
+// does what that decides.
+type follower struct {
+	g *group
+	// leader is the last one heard from.
+	leader   claim
+	election election.State
+	// offeredTerm is the term for which a leader last asked this replica to succeed it.
+	offeredTerm uint64
+}
+
+// claim is a replica that has acted as leader, and the boot of its node when it did.
+type claim struct {
+	replica, term uint64
+	peer          *peers.Peer
+	boot          uint64
+}
+
+// believed returns the other node that this replica takes to be leading, or nil.
+func (f *follower) believed() *peers.Peer {
+	if p := f.leader.peer; p != nil && f.leader.term >= f.g.log.Hard().Term && f.g.lead == nil &&
+		p.View().Healthy && p.View().Boot == f.leader.boot {
+		return p
+	}
+	return nil
+}
+
+// follow notes a message that only a leader sends.
+func (f *follower) follow(p *peers.Peer, m *pb.Message) {
+	if m.GetTerm() < max(f.leader.term, f.g.log.Hard().Term) {
+		return
+	}
+	if c := (claim{m.GetFrom(), m.GetTerm(), p, p.View().Boot}); c != f.leader {
+		f.leader = c
+		f.g.n.tally.changed()
+	}
+	f.election.Settled()
+}
+
+// forget notes that a replica does not lead.
+func (f *follower) forget(replica uint64) {
+	if f.leader.replica == replica && f.leader.peer != nil {
+		f.leader.peer = nil
+		f.g.n.tally.changed()
+		f.g.attend()
+	}
+}
+
+// seekLeader campaigns when it is this replica's turn. It reports whether to stay awake for more.
+func (f *follower) seekLeader() bool {
+	g, view := f.g, f.view()
+	if view.Reach == election.Outdated && !f.election.Reassured() {
+		g.doubt()
+	}
+	action := f.election.Step(g.now(), view, g.n.loop.Rand.Int64N)
+	if action >= election.Probe && (!view.Voter || f.election.Losing()) {
+		f.announceCommit()
+	}
+	switch action {
+	case election.GiveUp:
+		g.remind(election.RetryAfter)
+	case election.Probe:
+		g.broadcast(wire.Probe{})
+	case election.Campaign:
+		_ = g.loadRaft().Campaign() // cannot fail
+		g.touch()
+	}
+	return action >= election.Wait
+}
+
+func (f *follower) view() election.View {
+	if f.believed() != nil {
+		return election.View{Led: true}
+	}
+	g := f.g
+	self, vote := g.members.find(g.replica), g.log.Hard().Vote
+	candidate, waited := g.members.find(vote), len(g.requests.waiting) > 0
+	v := election.View{
+		Voter:       self != nil && !self.Learner,
+		Leaving:     g.n.leaving,
+		Unfit:       g.n.wal.Stalled() || !g.n.serving(),
+		Wanted:      waited || g.active(),
+		Alone:       waited && !g.active() && g.log.Last() > 1 && !g.file.Damaged(),
+		CandidateUp: candidate != nil && candidate.healthy(),
+	}
+	switch {
+	case g.members.quorum((*member).reachable):
+		v.Reach = election.Quorum
+	case g.members.any(func(m *member) bool { return !m.reachable() && m.peer.View().Reachable }):
+		v.Reach = election.Outdated
+	}
+	rivals := make([]uint64, 0, 4)
+	for i := range g.members {
+		if m := &g.members[i]; m.peer != nil && !m.Learner && m.healthy() {
+			rivals = append(rivals, m.Replica)
+		}
+	}
+	if !f.election.Fresh() {
+		vote = 0 // after a tie, each voted for itself
+	}
+	v.Rank = election.Rank(g.id, g.replica, rivals, vote, !g.file.Damaged())
+	return v
+}
+
+// considerPreVote reports whether Raft should answer a pre-vote.
+func (f *follower) considerPreVote(m *pb.Message) bool {
+	g, from := f.g, m.GetFrom()
+	f.forget(from)
+	if p := f.believed(); p != nil {
+		g.n.peers.Suspect(p)
+	}
+	incumbent := election.Leader{
+		Self:     g.lead != nil && g.members.quorum((*member).present) && !g.lead.stalledAlone(),
+		Believed: f.believed() != nil, Term: f.leader.term,
+	}
+	if incumbent.Stands(m.GetTerm()) {
+		f.reassure(from)
+		return false
+	}
+	f.leader.peer = nil
+	last := g.log.Last()
+	lastTerm, _ := g.log.StoredTerm(last)
+	if lastTerm > m.GetLogTerm() || lastTerm == m.GetLogTerm() && last > m.GetIndex() {
+		f.election.OutranksRival(g.now())
+	} else {
+		f.election.MakeWay(g.now(), g.replica, from)
+	}
+	g.wake()
+	return true
+}
+
+// reassure tells a replica that looks for a leader that there is one.
+func (f *follower) reassure(replica uint64) {
+	if g := f.g; g.lead != nil {
+		if m := g.members.find(replica); m != nil {
+			m.commit = 0
+		}
+		g.lead.heartbeat()
+		g.wake()
+	} else if f.believed() != nil {
+		g.send(replica, wire.Led{Leader: f.leader.replica})
+		// Its node is healthy, but the leader itself may have been removed.
+		g.send(f.leader.replica, wire.Probe{})
+	}
+}
+
+// receiveLed sends waiting requests on to a leader that this node cannot reach but others can.
+func (f *follower) receiveLed(body wire.Led) {
+	g := f.g
+	if m := g.members.find(body.Leader); m != nil && m.peer != nil && g.lead == nil {
+		g.requests.fail(&NotLeaderError{Leader: m.Node})
+		f.election.OthersLed(g.now(), g.active())
+	}
+}
+
+// announceCommit is for a replica that cannot win. It may alone know that a voter has been demoted
+// or removed, while those who could win still count on it.
+func (f *follower) announceCommit() {
+	hard := f.g.log.Hard()
+	term, _ := f.g.log.StoredTerm(hard.Commit)
+	f.g.broadcast(wire.Committed{Term: hard.Term, Index: hard.Commit, IndexTerm: term})
+}
+
+// receiveCommitted learns of a commit from a replica that does not lead.
+//
+// Raft is told by a heartbeat, which is sound because the logs match up to the index, and because
+// it lifts this replica out of any term whose leader may lack that entry.
+func (f *follower) receiveCommitted(from uint64, news wire.Committed) {
+	g := f.g
+	term, ok := g.log.StoredTerm(news.Index)
+	current := !g.n.queue.touched.Has(g) // or Raft may have replaced the entry this round
+	if ok && term == news.IndexTerm && news.Index > g.log.Commit() && current && g.lead == nil {
+		m := wire.NewMessage(pb.MsgHeartbeat, from, g.replica, max(news.Term, g.log.Hard().Term))
+		*m.Commit = news.Index
+		g.step(m)
+	}
+}
+
+// reportDamage asks for heartbeats, whose answers tell the leader, until the file is replaced.
+func (f *follower) reportDamage() {
+	g := f.g
+	if !g.file.Damaged() {
+		return
+	}
+	if f.believed() != nil && !g.n.receiver.Has(g.id) {
+		g.send(f.leader.replica, wire.Probe{})
+	}
+	g.remind(catchup.OfferEvery)
+}
+
+func (f *follower) peerChanged(p *peers.Peer, was peers.View) {
+	g := f.g
+	if f.believed() != nil {
+		return
+	}
+	if p.View().Reachable != was.Reachable {
+		f.election.VoteLost()
+	}
+	if g.log.Last() == 1 && !g.settled() {
+		f.election.StartOver() // a founder is lost, so there is no point in a new group's grace
+	}
+	if !g.active() && len(g.requests.waiting) == 0 {
+		g.attend()
+		return
+	}
+	f.election.StartOver()
+	g.rouse() // so that it campaigns in this very round
+}

@@ -1,0 +1,187 @@
+package multiraft
+
+import (
+	"io"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+	"github.com/flotilla-db/flotilla/internal/multiraft/load"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// Found makes this node's replica of a new group, with the content of file, or empty if that is
+// nil. It must be called at most once per node and group: a second call could bring back a voter
+// that has forgotten its votes. With campaign, the replica stands for election at once.
+// The file does not have the database's name until [Engine.Publish].
+func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done func(error)) {
+	self := c.MemberAt(e.name)
+	switch {
+	case e.loop.Draining() || e.peers.Retiring():
+		done(ErrStopped)
+		return
+	case self == nil || self.Incarnation != e.Incarnation():
+		done(ErrIncarnation)
+		return
+	case e.groups[id] != nil || e.founding[id] || e.receiver.Has(id):
+		done(ErrExists)
+		return
+	case e.space.Full():
+		done(ErrDiskFull)
+		return
+	}
+	first := wire.FileCopy{Index: 1, Term: 1, Config: roster.Founding(c)}
+	staged := e.files.NewCopy(id, self.Replica)
+	e.founding[id] = true
+	staged.Fill(file, func(err error) {
+		if err == nil && e.stopping() {
+			err = ErrStopped
+		}
+		delete(e.founding, id)
+		if err != nil {
+			staged.Discard()
+			done(err)
+			return
+		}
+		g := e.newGroup(id, self.Replica)
+		g.install(first, staged, true, func(err error) {
+			g.follower.election.Founded(g.now(), campaign && err == nil)
+			if campaign && err == nil {
+				g.activeAt = g.now() - load.ActiveFor + time.Second
+				g.rouse()
+			}
+			done(err)
+		})
+	})
+}
+
+// Publish gives a founding replica's file its name. The caller must know that the creation of the
+// group has succeeded. Any use of the group shows that too, and has the same effect.
+func (e *Engine) Publish(id uint64, done func(error)) {
+	if g := e.groups[id]; g != nil {
+		g.file.Publish(func() { done(nil) })
+	} else {
+		done(ErrNoGroup)
+	}
+}
+
+// newGroup returns a replica that is of no use until a file is installed.
+func (n *node) newGroup(id, self uint64) *group {
+	g := n.addGroup(id, self)
+	g.log = n.wal.NewStream(id, replica{g})
+	g.file = n.files.NewFile(id, self, g.log, replica{g})
+	return g
+}
+
+// installCopy installs the file that a recovery has staged, and reports whether it could.
+func (e *Engine) installCopy(id, replica uint64, of wire.FileCopy, c *files.Copy, done func()) bool {
+	g, self := e.groups[id], of.Config.Member(replica)
+	switch {
+	case !e.serving() || self == nil || self.Incarnation != e.Incarnation():
+		return false
+	case g == nil:
+		// Only a learner may start from nothing.
+		if !self.Learner || e.founding[id] {
+			return false
+		}
+		g = e.newGroup(id, replica)
+	case g.replica != replica || g.state != running || g.lead != nil:
+		return false
+	case of.Index <= g.log.Applied() && (!g.file.Damaged() || of.Index+1 < g.log.First()):
+		return false // it is of no use, or the entries that follow it are gone
+	}
+	g.install(of, c, false, func(error) { done() })
+	return true
+}
+
+// install suspends the replica while a copy becomes its file.
+func (g *group) install(of wire.FileCopy, c *files.Copy, unpublished bool, done func(error)) {
+	g.halt(restarting, &NotLeaderError{})
+	if g.members == nil || of.Config.Index > g.config.Index {
+		g.setConfig(of.Config)
+	}
+	g.file.Install(c, of.Index, of.Term, unpublished, func() { g.restart(done) })
+}
+
+// restart runs a suspended replica from its log, as if the node had restarted.
+func (g *group) restart(done func(error)) {
+	if g.n.peers.Retiring() || !g.become(running) {
+		done(ErrNoGroup)
+		return
+	}
+	defer g.contain()
+	g.raft = nil
+	if g.log.Last() > g.log.Base() {
+		g.file.Watch()
+	}
+	if g.config.Index > 0 || g.log.Last() > 1 {
+		g.rouse()
+	}
+	g.n.tally.changed()
+	done(nil)
+}
+
+// AnyReplica tells Destroy that the whole group is gone.
+const AnyReplica = 0
+
+// Destroy removes a replica, if this node has it. The caller must know that its group is gone for
+// good, or has committed a configuration without it. While the caller was finding that out, the
+// node may have been given a new replica of the same group, which is left alone.
+func (e *Engine) Destroy(id, replica uint64, done func(error)) {
+	if g := e.groups[id]; g != nil && (replica == g.replica || replica == AnyReplica) {
+		g.destroy(func() { done(nil) })
+	} else {
+		done(nil)
+	}
+}
+
+func (g *group) destroy(done func()) {
+	n, why := g.n, error(ErrNoGroup)
+	if g.config.Deleted {
+		why = ErrDeleted
+	}
+	delete(n.groups, g.id)
+	g.halt(removed, why)
+	n.all.Remove(g)
+	n.mention(&g.config, -1)
+	n.tally.changed()
+	n.receiver.Cancel(g.id)
+	n.sender.Cancel(replica{g})
+	g.file.Destroy(done)
+}
+
+// Rescue makes this replica its group's only voter, with whatever its log holds. Writes that only
+// the others had are lost. It is for an operator who knows that they will never return.
+func (e *Engine) Rescue(id uint64, done func(error)) {
+	// The lost majority may have got further than this replica knows, in terms and in ids.
+	const leap = 1 << 20
+	g := e.groups[id]
+	switch {
+	case g == nil || g.ended():
+		done(ErrNoGroup)
+		return
+	case g.file.Damaged() || g.state != running:
+		done(ErrDamaged)
+		return
+	}
+	g.halt(restarting, &NotLeaderError{})
+	next := g.config.Clone()
+	next.Members = []Member{{Replica: g.replica, Node: e.name, Incarnation: e.Incarnation()}}
+	next.Index, next.NextReplica = g.log.Last()+1, next.NextReplica+leap
+	if !g.wants(e.name) {
+		next.Want = append(next.Want[min(1, len(next.Want)):], e.name)
+	}
+	g.setConfig(next)
+	g.log.SetHard(raftlog.State{Term: g.log.Hard().Term + leap, Commit: g.log.Commit()})
+	g.file.SaveRecord()
+	e.wal.WhenSynced(func() {
+		g.restart(func(err error) {
+			if err != nil {
+				done(err)
+				return
+			}
+			g.requests.await(needLead, 0, done)
+		})
+	})
+}

@@ -1,0 +1,101 @@
+// Package loop owns what all parts of the engine share: the time, the source of chance, and the way
+// to run disk work beside them. It also knows whether the engine still runs.
+//
+// "The loop" is whatever calls the engine's methods, one at a time. No part starts a goroutine or
+// reads a clock, so that a whole cluster can run from one seed.
+package loop
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// Tick is how often the parts look at whatever has work left.
+const Tick = 50 * time.Millisecond
+
+// Env runs things for a [Loop].
+type Env interface {
+	// Go runs work, which may block on the disk, away from the loop, and then done on the loop.
+	Go(work, done func())
+	// Post runs f on the loop, after the current call into the engine and in the order of posting.
+	// It is the only method that is also called from outside the loop.
+	Post(f func())
+}
+
+// Loop is not safe for concurrent use, except for Post.
+type Loop struct {
+	Rand   *rand.Rand
+	Logger *slog.Logger
+
+	env Env
+	// now never goes back. wall may jump, and is only ever recorded.
+	now    time.Duration
+	wall   time.Time
+	rounds uint64
+
+	draining bool
+	err      error
+}
+
+// New returns a loop whose clock starts at zero, and at wall.
+func New(env Env, rand *rand.Rand, logger *slog.Logger, wall time.Time) *Loop {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	return &Loop{Rand: rand, Logger: logger, env: env, wall: wall}
+}
+
+// Now returns the time since the engine was opened.
+func (l *Loop) Now() time.Duration { return l.now }
+
+// Since returns how long ago Now was at.
+func (l *Loop) Since(at time.Duration) time.Duration { return l.now - at }
+
+// Wall returns the time by the calendar. Nothing may depend on it being right.
+func (l *Loop) Wall() time.Time { return l.wall }
+
+// Advance sets both clocks.
+func (l *Loop) Advance(now time.Duration, wall time.Time) { l.now, l.wall = now, wall }
+
+// BeginRound counts a round.
+func (l *Loop) BeginRound() { l.rounds++ }
+
+// Rounds returns how many have begun.
+func (l *Loop) Rounds() uint64 { return l.rounds }
+
+// Post is [Env.Post].
+func (l *Loop) Post(f func()) { l.env.Post(f) }
+
+// Go runs work off the loop, and then done with its error, unless the engine has stopped by then.
+// A failed sync stops it.
+func (l *Loop) Go(work func() error, done func(error)) {
+	var err error
+	l.env.Go(func() { err = work() }, func() {
+		if errors.Is(err, disk.ErrSync) {
+			l.Stop(err)
+		}
+		if l.err == nil {
+			done(err)
+		}
+	})
+}
+
+// Drain tells the parts to finish what they owe to the disk, and to start nothing else.
+func (l *Loop) Drain() { l.draining = true }
+
+// Draining reports whether Drain has been called.
+func (l *Loop) Draining() bool { return l.draining }
+
+// Stop ends the engine. Only the first reason is kept.
+func (l *Loop) Stop(why error) {
+	if l.err == nil {
+		l.err = why
+	}
+}
+
+// Err returns why the engine has stopped, or nil. A stopped engine sends and writes nothing.
+func (l *Loop) Err() error { return l.err }

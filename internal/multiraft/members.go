@@ -1,0 +1,92 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+// member is one replica of a group, as another sees it.
+type member struct {
+	Member
+	// peer is nil for this node.
+	peer *peers.Peer
+	followerState
+}
+
+// followerState is what a leader knows of a follower beyond Raft's Progress.
+type followerState struct {
+	// commit is the commit index that it is known to have.
+	commit uint64
+	// answeredAt is when it last acknowledged entries, or owed nothing.
+	answeredAt time.Duration
+	offeredAt  time.Duration
+	// sentFrom is the first entry of the last append, unless it has answered one since.
+	sentFrom uint64
+	// absent is set if its node has no such replica, damaged if its file is.
+	absent, damaged bool
+}
+
+// held reports whether another node is still the one that was given the replica.
+func (m *member) held() bool { return m.peer.Incarnation() == m.Incarnation }
+
+// lost reports whether a voter is known to be gone.
+func (m *member) lost() bool {
+	return m.peer != nil && (m.peer.Incarnation() > m.Incarnation || m.absent && !m.Learner)
+}
+
+func (m *member) reachable() bool { return m.peer == nil || m.peer.View().Reachable && m.held() }
+
+// present reports whether the replica, and not just its node, can answer its leader.
+func (m *member) present() bool { return m.reachable() && !m.absent }
+
+func (m *member) healthy() bool { return m.reachable() && (m.peer == nil || m.peer.View().Healthy) }
+
+func (m *member) logging() bool { return m.healthy() && (m.peer == nil || !m.peer.View().Jammed) }
+
+func (m *member) roomy() bool { return m.reachable() && (m.peer == nil || !m.peer.View().Full) }
+
+// soundDisk reports whether another node's disk is neither full nor slow.
+func (m *member) soundDisk() bool { return m.roomy() && !m.peer.Says(wire.FlagSlow|wire.FlagJammed) }
+
+type members []member
+
+func (ms members) find(replica uint64) *member {
+	for i := range ms {
+		if ms[i].Replica == replica {
+			return &ms[i]
+		}
+	}
+	return nil
+}
+
+// any reports whether some member is as described.
+func (ms members) any(is func(*member) bool) bool {
+	for i := range ms {
+		if is(&ms[i]) {
+			return true
+		}
+	}
+	return false
+}
+
+// quorum reports whether a majority of the voters are.
+func (ms members) quorum(is func(*member) bool) bool {
+	voters, count := 0, 0
+	for i := range ms {
+		if m := &ms[i]; !m.Learner {
+			if voters++; is(m) {
+				count++
+			}
+		}
+	}
+	return count > voters/2
+}
+
+// spare reports whether a follower cannot log entries just now, and the group can commit without
+// it. What it was sent would pile up in its memory, or be dropped and sent again and again. It
+// catches up when its node says that it can.
+func (ms members) spare(m *member) bool {
+	return !m.logging() && ms.quorum(func(m *member) bool { return m.logging() && !m.absent })
+}

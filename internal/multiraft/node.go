@@ -1,0 +1,239 @@
+package multiraft
+
+import (
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+	"github.com/flotilla-db/flotilla/internal/multiraft/load"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+// node holds the parts that all groups share. This file also has the small types through which
+// those parts reach back: each is all that its part can do to the engine or to a group.
+type node struct {
+	name   string
+	limits Limits
+
+	loop     *loop.Loop
+	load     *load.Meter
+	peers    *peers.Table
+	wal      *wal.Writer
+	dir      *datadir.Dir
+	space    files.Space
+	files    *files.Scheduler
+	receiver *catchup.Receiver
+	sender   *catchup.Sender
+
+	groups map[uint64]*group
+	// all has the same groups, in a repeatable order.
+	all    loop.Set[*group]
+	queue  runQueue
+	events []Events
+	tally  tally
+
+	// queuedBytes is the size of all deltas that wait to be proposed or committed.
+	queuedBytes int64
+	// overloaded is the engine's word to Tenure.Admit, which runs off the loop.
+	overloaded atomic.Bool
+	// leaving is set once the node gives its leaderships away.
+	leaving bool
+	scratch []byte
+}
+
+// stopping reports whether the node will serve nothing more.
+func (n *node) stopping() bool {
+	return n.loop.Draining() || n.loop.Err() != nil || n.peers.Retiring()
+}
+
+// serving reports whether the node takes part in its groups.
+func (n *node) serving() bool { return n.peers.Admitted() && !n.stopping() }
+
+// retire gives the node's identity up. Its next one will be above floor.
+func (n *node) retire(floor uint64, why error) {
+	if n.peers.Retiring() {
+		return
+	}
+	n.loop.Logger.Warn("this node has lost data that it had synced; it will rejoin as a new one",
+		"why", why)
+	n.peers.Retire()
+	n.all.Each(func(g *group) { g.halt(stopped, &NotLeaderError{}) })
+	floor = max(floor, n.peers.Incarnation())
+	n.loop.Go(func() error { return n.dir.MarkRetired(floor) }, func(err error) {
+		if err == nil {
+			err = ErrRetired
+		}
+		n.loop.Stop(err)
+	})
+}
+
+// eachDirty visits the groups whose file is in use, which includes all that take writes.
+func (n *node) eachDirty(visit func(*group)) {
+	for _, f := range n.files.Dirty() {
+		if g := n.groups[f.Group()]; g != nil {
+			visit(g)
+		}
+	}
+}
+
+// peersNode implements [peers.Node].
+type peersNode struct {
+	*node
+	env Env
+}
+
+func (n peersNode) Send(node string, parts ...[]byte) { n.env.Send(node, parts...) }
+func (n peersNode) DiskShaky() bool                   { return n.wal.Shaky() }
+func (n peersNode) Retire(floor uint64, why error)    { n.retire(floor, why) }
+
+// PeerSlowed starts a sync, which shows whether this disk does any better.
+func (n peersNode) PeerSlowed() { n.wal.SyncSoon() }
+
+func (n peersNode) Activity() peers.Activity {
+	switch {
+	case n.load.Busy():
+		return peers.Busy
+	case n.serving() && n.queue.idle() && len(n.files.Dirty()) == 0:
+		return peers.Resting
+	}
+	return peers.Working
+}
+
+func (n peersNode) ViewChanged(p *peers.Peer, was peers.View) {
+	n.tally.changed()
+	n.all.Each(func(g *group) { g.peerChanged(p, was) })
+}
+
+func (n peersNode) StateChanged(node string, up bool) {
+	for _, events := range n.events {
+		if events.Peer != nil {
+			events.Peer(node, up)
+		}
+	}
+}
+
+// filesNode implements [files.Node].
+type filesNode struct{ *node }
+
+func (n filesNode) LogDamaged(why error) { n.retire(0, why) }
+
+func (n filesNode) SpaceChanged() {
+	n.peers.PingSoon()
+	n.eachDirty(func(g *group) {
+		if g.lead != nil {
+			g.attend()
+		}
+	})
+}
+
+// replica shows a group to the parts. It implements [wal.Owner], [files.Owner], [catchup.Follower]
+// and [catchup.Leader].
+type replica struct{ g *group }
+
+func (r replica) Log() *wal.Stream        { return r.g.log }
+func (r replica) File() *files.File       { return r.g.file }
+func (r replica) Config() *roster.Config  { return &r.g.config }
+func (r replica) ActiveAt() time.Duration { return r.g.activeAt }
+func (r replica) Awaited() bool           { return r.g.requests.wantFile() }
+func (r replica) Replayed()               { r.g.touch() }
+func (r replica) Doubt()                  { r.g.doubt() }
+func (r replica) LogDamaged(why error)    { r.g.n.retire(0, why) }
+func (r replica) Contain()                { r.g.fail(recover()) }
+
+func (r replica) Release(from *raft.RawNode, m *pb.Message) {
+	defer r.Contain()
+	// A message of a RawNode that has been dropped since is void.
+	if g := r.g; g.state == running && g.raft == from {
+		g.deliver(m)
+	}
+}
+
+func (r replica) Role() files.Role {
+	switch g := r.g; {
+	case g.lead != nil:
+		return files.Leader
+	case g.state == running:
+		return files.Follower
+	case g.ended():
+		return files.Ended
+	}
+	return files.Suspended
+}
+
+func (r replica) InUse() bool {
+	g := r.g
+	return g.lead != nil && (g.lead.tenure != nil || g.n.queue.awake.Has(g))
+}
+
+func (r replica) Sleep() bool {
+	g := r.g
+	g.trimTail(0)
+	last := g.log.Last()
+	return g.log.FirstInMemory() > last && last == g.log.Base() && (g.lead != nil || g.unloadRaft())
+}
+
+func (r replica) Progressed() {
+	if len(r.g.requests.waiting) > 0 {
+		r.g.touch()
+	}
+}
+
+func (r replica) Damaged() {
+	g := r.g
+	if g.lead != nil {
+		g.lead.endTenure()
+	}
+	g.n.tally.changed()
+	g.follower.leader.peer = nil // asking for the leader brings a heartbeat, and the answer tells it
+	g.wake()
+}
+
+func (r replica) Append(from *peers.Peer, m *pb.Message) bool {
+	r.g.receiveRaft(from, m)
+	return r.g.hasRoomFor(m)
+}
+
+func (r replica) Retention() *catchup.Retention {
+	if r.g.lead == nil {
+		return nil
+	}
+	return &r.g.lead.retention
+}
+
+func (r replica) AwaitFile(confirmed bool, done func(error)) {
+	if confirmed {
+		r.g.requests.awaitCurrent(needFile, done)
+	} else {
+		r.g.requests.await(needCopy, 0, done)
+	}
+}
+
+func (r replica) Sent(to uint64) {
+	if m := r.g.members.find(to); m != nil {
+		m.absent, m.damaged, m.offeredAt = false, false, r.g.now()
+	}
+	r.g.wake()
+}
+
+// replicas implements [catchup.Replicas].
+type replicas struct{ e *Engine }
+
+func (r replicas) Follower(group uint64) catchup.Follower {
+	if g := r.e.groups[group]; g != nil {
+		return replica{g}
+	}
+	return nil
+}
+
+func (r replicas) Install(group, id uint64, of wire.FileCopy, c *files.Copy, done func()) bool {
+	return r.e.installCopy(group, id, of, c, done)
+}

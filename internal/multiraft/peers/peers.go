@@ -1,0 +1,346 @@
+// Package peers owns what a node knows of other nodes, and they of it: who is alive (peers.go),
+// who may be listened to (identity.go), and what waits to be sent to each (outbox.go).
+//
+// Nodes watch nodes, so that no group needs a heartbeat. Liveness only guides routing and
+// elections. Identity decides safety: a node that has forgotten something never speaks for its old
+// replicas.
+package peers
+
+import (
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+const (
+	pingEvery = 150 * time.Millisecond
+	// silentAfter allows for a ping and two TCP retransmissions.
+	silentAfter = 750 * time.Millisecond
+	// A busy node pings at every tick, and what waits for it piles up quickly.
+	busySilentAfter = silentAfter - pingEvery
+	// An idle node's pings are most of what it costs, so it leaves restPause more between them,
+	// and says so.
+	restPause = 250 * time.Millisecond
+	// lateFrames is how long frames may trail the news that their link broke.
+	lateFrames = 100 * time.Millisecond
+	// admissionWait is how long a starting node waits for peers that do not answer.
+	admissionWait = 1500 * time.Millisecond
+)
+
+// State is what a node thinks of another.
+type State uint8
+
+const (
+	// Unknown is a node that is not watched, or has not been for long enough to tell.
+	Unknown State = iota
+	Up
+	// Down is silent, deaf to this node, still starting, or stuck on its disk.
+	Down
+)
+
+// Activity is how much a node has to do. It decides how often the node pings.
+type Activity uint8
+
+const (
+	Resting Activity = iota
+	Working
+	Busy
+)
+
+// Node is the node that a [Table] belongs to.
+type Node interface {
+	// Send passes a frame, the concatenation of parts, to another node. It must copy them.
+	Send(node string, parts ...[]byte)
+	Activity() Activity
+	// DiskShaky reports whether this node is in no position to judge the disks of others.
+	DiskShaky() bool
+	// PeerSlowed reports that a peer has begun to say that its disk is slow.
+	PeerSlowed()
+	// ViewChanged reports news of a peer that shares a group with this node.
+	ViewChanged(p *Peer, was View)
+	// StateChanged reports that a watched peer went up or down.
+	StateChanged(node string, up bool)
+	// Retire reports that a peer remembers something that this node has forgotten.
+	Retire(floor uint64, why error)
+}
+
+// View is the verdict on a peer that the groups act on.
+type View struct {
+	// Boot changes when the peer restarts.
+	Boot uint64
+	// Reachable peers are sent messages. Healthy ones are also fit to lead.
+	Reachable, Healthy bool
+	// Full is said of its disk, and Jammed of its log.
+	Full, Jammed bool
+}
+
+// Peer is another node.
+type Peer struct {
+	name  string
+	index int
+	evidence
+	outbox
+
+	// groups counts the mentions of it in local configurations; mate is set by Watch.
+	groups int
+	mate   bool
+	// watchedSince is when it was last not watched, and askedAt when it last asked for pings.
+	watchedSince, askedAt time.Duration
+
+	// heard says that a frame came at heardAt, with these two, and the link has not broken since.
+	heard   bool
+	heardAt time.Duration
+	flags   wire.Flags
+	usage   wire.Usage
+	// mutedUntil keeps the last frames of a dead process from bringing it back to life.
+	mutedUntil time.Duration
+	// syncedAt is when its log was last seen to move.
+	syncedAt time.Duration
+
+	view      View
+	viewSince time.Duration
+	state     State
+}
+
+// Name returns the node's name, which outlasts its incarnations.
+func (p *Peer) Name() string { return p.name }
+
+// Index returns the peer's place in [Table.All], which never changes.
+func (p *Peer) Index() int { return p.index }
+
+// View returns the verdict that the groups have last been told.
+func (p *Peer) View() View { return p.view }
+
+// ViewSince returns when the peer last came into reach or went out of it.
+func (p *Peer) ViewSince() time.Duration { return p.viewSince }
+
+// Says reports whether the peer's last frame had any of these flags.
+func (p *Peer) Says(flags wire.Flags) bool { return p.flags&flags != 0 }
+
+// Usage returns how hard the peer last said that it was working.
+func (p *Peer) Usage() wire.Usage { return p.usage }
+
+// SyncedAt returns when the peer was last seen to have synced its log.
+func (p *Peer) SyncedAt() time.Duration { return p.syncedAt }
+
+func (p *Peer) watched() bool { return p.groups > 0 || p.mate }
+
+func (p *Peer) patience() time.Duration {
+	switch {
+	case p.Says(wire.FlagBusy):
+		return busySilentAfter
+	case p.Says(wire.FlagResting):
+		return silentAfter + restPause
+	}
+	return silentAfter
+}
+
+// Table holds a node's peers. Only State and Up may be called off the loop.
+type Table struct {
+	loop *loop.Loop
+	node Node
+	self identity
+
+	byName   map[string]*Peer
+	list     []*Peer
+	nextPing time.Duration
+	// states is replaced, never changed, so that it can be read off the loop.
+	states atomic.Pointer[map[string]State]
+
+	header []byte
+}
+
+// NewTable returns a table that knows nobody, and has no identity until [Table.Boot].
+func NewTable(l *loop.Loop, node Node) *Table {
+	t := &Table{loop: l, node: node, byName: map[string]*Peer{}}
+	t.states.Store(&map[string]State{})
+	return t
+}
+
+// Get returns a peer, which it adds if need be.
+func (t *Table) Get(node string) *Peer {
+	p := t.byName[node]
+	if p == nil {
+		p = &Peer{name: node, index: len(t.list), watchedSince: t.loop.Now(), askedAt: -time.Hour}
+		p.Ping()
+		t.byName[node], t.list = p, append(t.list, p)
+	}
+	return p
+}
+
+// Find returns a peer, or nil.
+func (t *Table) Find(node string) *Peer { return t.byName[node] }
+
+// All returns every peer, oldest first. The caller must not change the slice.
+func (t *Table) All() []*Peer { return t.list }
+
+// State returns what this node thinks of another.
+func (t *Table) State(node string) State { return (*t.states.Load())[node] }
+
+// Up returns the watched nodes that are up, in no order.
+func (t *Table) Up() (nodes []string) {
+	for node, state := range *t.states.Load() {
+		if state == Up {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// AnyBusy reports whether some peer says that it is busy.
+func (t *Table) AnyBusy() bool {
+	return slices.ContainsFunc(t.list, func(p *Peer) bool { return p.heard && p.Says(wire.FlagBusy) })
+}
+
+// AnyAway reports whether some peer that shares a group is missing entries just now.
+func (t *Table) AnyAway() bool {
+	return slices.ContainsFunc(t.list, func(p *Peer) bool { return p.groups > 0 && !p.view.Healthy })
+}
+
+// Mention counts a configuration that names a node, or with -1 takes that back. A node is watched
+// for as long as any does.
+func (t *Table) Mention(node string, count int) { t.Get(node).groups += count }
+
+// Watch names the nodes to exchange pings with, besides those that are mentioned.
+func (t *Table) Watch(nodes []string) {
+	for _, node := range nodes {
+		t.Get(node)
+	}
+	for _, p := range t.list {
+		p.mate = slices.Contains(nodes, p.name)
+	}
+}
+
+// NextPing returns when the peers are next due to hear from this node.
+func (t *Table) NextPing() time.Duration { return t.nextPing }
+
+// PingSoon has the next tick tell the peers of a change in this node.
+func (t *Table) PingSoon() { t.nextPing = t.loop.Now() }
+
+// Excuse is called before the clock is set to now. If this node has been paused, it keeps that
+// from counting as the silence of all others, and returns for how long.
+func (t *Table) Excuse(now time.Duration) (pause time.Duration) {
+	if pause = now - max(t.loop.Now(), t.nextPing); pause <= pingEvery {
+		return 0
+	}
+	for _, p := range t.list {
+		p.heardAt += pause
+	}
+	return pause
+}
+
+// LinkBroke reports that frames to or from a node may have been lost. This is how the death of a
+// process is noticed long before its silence would be.
+func (t *Table) LinkBroke(node string) {
+	if p := t.byName[node]; p != nil {
+		p.heard, p.mutedUntil = false, t.loop.Now()+lateFrames
+		t.judge(p)
+	}
+}
+
+// Hear takes a frame's header and reports whether its items count.
+func (t *Table) Hear(p *Peer, h wire.Header) bool {
+	now := t.loop.Now()
+	if h.Flags&wire.FlagWatching != 0 {
+		p.askedAt = now
+	}
+	before := p.witnessed
+	trusted := t.witness(p, h)
+	if p.witnessed != before {
+		p.syncedAt = now
+	}
+	t.admit()
+	if !trusted {
+		return false
+	}
+	if restarted := p.view.Boot != h.Sender.Boot; now >= p.mutedUntil || restarted {
+		if !p.heard || restarted {
+			p.Ping()
+		}
+		if h.Flags&^p.flags&wire.FlagSlow != 0 {
+			t.node.PeerSlowed()
+		}
+		p.heard, p.heardAt, p.flags, p.usage = true, now, h.Flags, h.Usage
+		t.judge(p)
+	}
+	return h.Flags&wire.FlagStarting == 0
+}
+
+// Tick notices silence, and queues the pings that are due.
+func (t *Table) Tick() {
+	t.admit()
+	now := t.loop.Now()
+	ping := now >= t.nextPing
+	if ping {
+		t.nextPing = now + pingPause[t.node.Activity()]
+	}
+	for _, p := range t.list {
+		if !p.watched() {
+			p.watchedSince = now
+		}
+		patience := p.patience()
+		p.heard = p.heard && now-p.heardAt < patience
+		if ping && (p.watched() || now-p.askedAt < patience) {
+			p.Ping()
+		}
+		t.judge(p)
+	}
+}
+
+var pingPause = [...]time.Duration{
+	Resting: pingEvery + restPause,
+	Working: pingEvery,
+	Busy:    loop.Tick,
+}
+
+// Suspect takes another node's word that a peer is silent, if this one was about to say the same.
+// Otherwise the first to notice would be turned down, and have to campaign again.
+func (t *Table) Suspect(p *Peer) {
+	if t.loop.Since(p.heardAt) >= p.patience()-loop.Tick {
+		p.heard = false
+		t.judge(p)
+	}
+}
+
+// judge forms a view of the peer, and has the node act on a change.
+func (t *Table) judge(p *Peer) {
+	was := p.view
+	view := View{Boot: p.witnessed.Boot, Full: p.Says(wire.FlagFull), Jammed: p.Says(wire.FlagJammed)}
+	view.Reachable = p.heard && p.Says(wire.FlagHearsYou) && !p.Says(wire.FlagStarting)
+	view.Healthy = view.Reachable && (!p.Says(wire.FlagStalled) || t.node.DiskShaky())
+	if p.view = view; view.Reachable != was.Reachable {
+		p.viewSince = t.loop.Now()
+	}
+	if view != was && p.groups > 0 {
+		t.node.ViewChanged(p, was)
+	}
+
+	state := Unknown
+	switch {
+	case !p.watched():
+	case view.Healthy:
+		state = Up
+	case p.state != Unknown || t.loop.Since(p.watchedSince) > silentAfter:
+		state = Down
+	}
+	if state != p.state {
+		t.publish(p, state)
+	}
+}
+
+func (t *Table) publish(p *Peer, state State) {
+	if state == Down || p.state == Down && state == Up {
+		t.loop.Logger.Info("a peer's state changed", "peer", p.name, "up", state == Up)
+	}
+	p.state = state
+	states := maps.Clone(*t.states.Load())
+	states[p.name] = state
+	t.states.Store(&states)
+	if state != Unknown {
+		t.node.StateChanged(p.name, state == Up)
+	}
+}

@@ -1,0 +1,236 @@
+package multiraft
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+)
+
+const (
+	// outcomeWait is how long a proposal waits while its group commits nothing.
+	outcomeWait = 5 * time.Second
+	// uncommittedPieces is how far a group's log may run ahead of its commit index. The rest of a
+	// large unit waits, so that other groups' entries get through between its pieces.
+	uncommittedPieces = 4
+)
+
+// proposals are a replica's callers who wait for an outcome, oldest first. They outlast the term in
+// which they were made.
+type proposals struct {
+	g       *group
+	waiting []*proposal
+	// unproposed counts those at the end that Raft does not wholly have. Only a leader has any.
+	unproposed int
+}
+
+// proposal is a caller's wait for an entry to commit, or for a quorum check.
+type proposal struct {
+	// rest is the part of the delta that Raft does not have yet, and pieces counts the others.
+	rest   []byte
+	pieces uint64
+	size   int64
+	// index and term name the entry that decides the outcome. index is zero until it is proposed.
+	index, term uint64
+	// check is set on a proposal without an entry: the quorum check that must succeed as well.
+	check uint64
+	since time.Duration
+	done  func(error)
+}
+
+// add queues a delta, or a quorum check if it is empty. The replica must lead.
+func (ps *proposals) add(delta []byte, done func(error)) {
+	g := ps.g
+	ps.waiting = append(ps.waiting, &proposal{
+		rest: delta, size: int64(len(delta)), term: g.lead.term, since: g.now(), done: done,
+	})
+	ps.unproposed++
+	g.n.queuedBytes += int64(len(delta))
+	g.rouse()
+}
+
+// addProposed waits for the entry that the leader has just proposed outside any unit.
+func (ps *proposals) addProposed(done func(error)) {
+	l := ps.g.lead
+	l.last++
+	l.lastNews = l.last
+	p := &proposal{index: l.last, term: l.term, since: ps.g.now(), done: done}
+	ps.waiting = slices.Insert(ps.waiting, len(ps.waiting)-ps.unproposed, p)
+	ps.g.rouse()
+}
+
+// submit hands queued proposals to Raft, in order. All reads of a round share one check.
+func (ps *proposals) submit() {
+	g, l := ps.g, ps.g.lead
+	if ps.unproposed == 0 || l.transferring() {
+		return
+	}
+	piece := g.n.limits.Piece
+	room := uncommittedPieces*int64(piece) - g.log.Bytes(g.log.Commit()+1, g.log.Last()+1)
+	check := false
+	for ps.unproposed > 0 {
+		p := ps.waiting[len(ps.waiting)-ps.unproposed]
+		if p.size == 0 {
+			p.index, p.check, check = l.lastUnit, l.checks.asked+1, true
+			ps.unproposed--
+			continue
+		}
+		n := min(len(p.rest), piece)
+		kind := entries.More
+		if n == len(p.rest) {
+			kind = entries.Last
+		}
+		if room <= 0 || !l.proposePiece(kind, p.pieces, p.rest[:n]) {
+			break
+		}
+		l.last++
+		l.lastUnit = l.last
+		p.rest, p.pieces, room = p.rest[n:], p.pieces+1, room-int64(n)
+		if kind == entries.Last {
+			p.rest, p.index = nil, l.last
+			ps.unproposed--
+		}
+	}
+	if check {
+		l.checks.ask(g.raft, g.now())
+	}
+}
+
+// proposePiece fails only if Raft has stopped leading, which its next Ready will show.
+func (l *leader) proposePiece(kind entries.Kind, number uint64, data []byte) bool {
+	n := l.g.n
+	n.scratch = entries.AppendPiece(n.scratch[:0], kind, number, n.loop.Wall(), data)
+	return l.g.raft.Propose(n.scratch) == nil // Raft copies it
+}
+
+// progressed reports that the leader has committed something.
+func (ps *proposals) progressed() {
+	if len(ps.waiting) > 0 {
+		ps.waiting[0].since = ps.g.now()
+	}
+	if ps.unproposed > 0 {
+		ps.g.touch()
+	}
+}
+
+// settle answers, in order, the proposals whose outcome is known. It goes by the commit index and
+// not by what is applied, so that a leader's own slow disk delays nobody.
+func (ps *proposals) settle() {
+	for len(ps.waiting) > 0 {
+		known, err := ps.outcome(ps.waiting[0])
+		if !known {
+			return
+		}
+		ps.finishOldest(err)
+	}
+}
+
+func (ps *proposals) outcome(p *proposal) (known bool, err error) {
+	l, commit := ps.g.lead, ps.g.log.Commit()
+	leading := l != nil && l.term == p.term
+	switch {
+	case p.check != 0 && !leading:
+		return true, ErrNotApplied
+	case p.index == 0, p.check != 0 && p.check > l.checks.confirmed:
+		return false, nil
+	}
+	// Only a committed entry proves anything. Until then another leader may yet commit ours, even
+	// if it is gone from this log.
+	term, ok := ps.g.log.StoredTerm(min(p.index, commit))
+	switch {
+	case leading && p.index <= commit:
+		return true, nil
+	case !ok:
+		return true, ErrUnknown
+	case term > p.term:
+		return true, ErrNotApplied
+	case p.index > commit:
+		return false, nil
+	case term < p.term:
+		return true, ErrNotApplied
+	}
+	return true, nil
+}
+
+func (ps *proposals) finishOldest(err error) {
+	p := ps.waiting[0]
+	ps.waiting[0] = nil
+	if ps.waiting = ps.waiting[1:]; len(ps.waiting) > 0 {
+		ps.waiting[0].since = ps.g.now()
+	} else {
+		ps.waiting = nil
+	}
+	ps.g.n.queuedBytes -= p.size
+	p.done(err)
+}
+
+// dropUnproposed gives up the proposals that Raft does not wholly have. A unit without its last
+// piece never takes effect. They are answered in their turn, like checks that have failed.
+func (ps *proposals) dropUnproposed() {
+	for _, p := range ps.waiting[len(ps.waiting)-ps.unproposed:] {
+		p.rest, p.term, p.check = nil, 0, 1
+	}
+	ps.unproposed = 0
+	ps.g.touch()
+}
+
+// abandon answers all proposals now. None may be left unproposed.
+func (ps *proposals) abandon() {
+	for n := len(ps.waiting); n > 0; n-- {
+		known, err := ps.outcome(ps.waiting[0])
+		if !known {
+			err = ErrUnknown
+			if ps.waiting[0].check != 0 {
+				err = ErrNotApplied
+			}
+		}
+		ps.finishOldest(err)
+	}
+}
+
+// expire stops waiting for a group that commits nothing.
+func (ps *proposals) expire() {
+	if len(ps.waiting) == 0 || ps.g.now()-ps.waiting[0].since < outcomeWait {
+		return
+	}
+	if l := ps.g.lead; l != nil {
+		// The head is ahead of what will be proposed, so nothing more may be made from it.
+		l.endTenure()
+		torn := ps.unproposed > 0 && ps.waiting[len(ps.waiting)-ps.unproposed].pieces > 0
+		ps.dropUnproposed()
+		// An empty unit takes the place of the torn one, which would hold checkpoints back.
+		if torn && l.proposePiece(entries.Last, 0, nil) {
+			l.last++
+			l.lastUnit = l.last
+		}
+	}
+	ps.abandon()
+}
+
+// quorumChecks numbers a leader's rounds of ReadIndex: those that were started, and that succeeded.
+// The success of one stands for all earlier ones too.
+type quorumChecks struct {
+	asked, confirmed uint64
+	// confirmedAt is when one last succeeded, or the first of those that are pending was started.
+	confirmedAt time.Duration
+}
+
+func (c *quorumChecks) pending() bool { return c.confirmed < c.asked }
+
+func (c *quorumChecks) ask(node *raft.RawNode, now time.Duration) {
+	if !c.pending() {
+		c.confirmedAt = now
+	}
+	c.asked++
+	node.ReadIndex(binary.LittleEndian.AppendUint64(nil, c.asked))
+}
+
+func (c *quorumChecks) confirm(states []raft.ReadState, now time.Duration) {
+	for _, state := range states {
+		c.confirmed = max(c.confirmed, binary.LittleEndian.Uint64(state.RequestCtx))
+	}
+	c.confirmedAt = now
+}

@@ -1,0 +1,212 @@
+package multiraft
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+const (
+	// transferTicks is how many heartbeats Raft waits for a transfer of leadership.
+	transferTicks = 20
+	// transferPatience is how long a transfer waits for a transaction to end.
+	transferPatience = 2 * time.Second
+
+	// bridgeEvery is how long a voter must be out of reach before the leader asks who still reaches
+	// it, and asks again.
+	bridgeEvery = 500 * time.Millisecond
+	// bridgeLoad is the calls a second that make a group worth handing over for that.
+	bridgeLoad = 1
+	// steadyLink is how long the other link must have worked. A node that returns reaches its peers
+	// one by one, which is no cut.
+	steadyLink = 3 * time.Second
+)
+
+// transfer is a leader's attempt to hand leadership over.
+type transfer struct {
+	phase transferPhase
+	// successor is the replica that it is to go to, since then.
+	successor uint64
+	since     time.Duration
+	// bridgeAt is when the followers may next be asked to take over for a cut link.
+	bridgeAt time.Duration
+}
+
+type transferPhase uint8
+
+const (
+	noTransfer transferPhase = iota
+	intended                 // it waits for the leader's work to end
+	begun                    // Raft is at it, and takes no proposals
+)
+
+func (l *leader) transferring() bool { return l.transfer.phase == begun }
+
+// Transfer asks a group that this node leads to hand leadership to another, if that is quick.
+func (e *Engine) Transfer(group uint64, node string) {
+	if g := e.groups[group]; g != nil && g.lead != nil && e.serving() {
+		defer g.contain()
+		if m := g.config.MemberAt(node); m != nil && g.members.find(m.Replica).roomy() {
+			g.lead.startTransfer(m.Replica)
+			g.lead.tickTransfer()
+		}
+	}
+}
+
+// Leave gives every leadership away, and takes no new one.
+func (e *Engine) Leave() {
+	e.leaving = true
+	e.peers.PingSoon()
+}
+
+// HandOver starts to transfer the next few groups that a leaving node still leads. It is to be
+// called every tick or so, and reports whether any is left that another node could take.
+//
+// Each transfer costs the others an election, and a busy one a cold start too. So under load they
+// are spread over a few seconds.
+func (e *Engine) HandOver() (left bool) {
+	const atOnce = 256
+	awake := e.queue.awake.Len()
+	busy, quiet := math.MaxInt, atOnce-awake
+	if e.load.CellBusy() {
+		busy, quiet = 1+awake/256, 8+e.all.Len()/512
+	}
+	for _, g := range e.all.Members() {
+		l := g.lead
+		if l == nil {
+			continue
+		}
+		quota := &quiet
+		if g.active() {
+			quota = &busy
+		}
+		if left && *quota <= 0 {
+			continue
+		}
+		successor := l.bestSuccessor()
+		left = left || successor != 0
+		if successor != 0 && l.transfer.phase == noTransfer && *quota > 0 {
+			*quota--
+			l.startTransfer(successor)
+			l.tickTransfer()
+		}
+	}
+	return left
+}
+
+func (l *leader) startTransfer(successor uint64) {
+	if t := &l.transfer; t.phase == noTransfer && successor != 0 {
+		t.phase, t.successor, t.since = intended, successor, l.g.now()
+		l.g.wake()
+	}
+}
+
+// fitToLead reports whether a follower could take over at once.
+func (l *leader) fitToLead(m *member, progress tracker.Progress) bool {
+	return !m.Learner && m.healthy() && !m.peer.Says(wire.FlagLeaving) && !m.absent &&
+		!m.damaged && progress.Match+1 >= l.g.log.FirstInMemory()
+}
+
+// bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
+// stay, then those with a sound disk, and under load then those that run fewer calls.
+func (l *leader) bestSuccessor() (best uint64) {
+	g := l.g
+	bestScore, busy := 0, g.n.load.CellBusy()
+	l.eachFollower(func(m *member, progress tracker.Progress) {
+		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(2*bit(g.wants(m.Node))+bit(m.soundDisk()))
+		if busy {
+			// Not by CPU: a node with more calls gathers them for longer, and looks little busier.
+			score += 3 * int(30_000-min(m.peer.Usage().Calls, 30_000))
+		}
+		if l.fitToLead(m, progress) && score > bestScore {
+			best, bestScore = m.Replica, score
+		}
+	})
+	return best
+}
+
+// considerTransfer starts one if this replica is a poor leader.
+func (l *leader) considerTransfer() {
+	g, n := l.g, l.g.n
+	if l.transfer.phase == noTransfer && (g.file.Damaged() || !g.wants(n.name) && g.surplus()) {
+		l.startTransfer(l.bestSuccessor())
+	}
+	// A leader with a full or slow disk holds up writes that the others could take.
+	if l.transfer.phase == noTransfer && (n.space.Full() || n.wal.Failing() && g.active()) {
+		m := g.members.find(l.bestSuccessor())
+		better := m != nil && m.soundDisk() &&
+			n.wal.OutdoneBy(m.peer.Says(wire.FlagCrowded), m.peer.SyncedAt())
+		// One that is about to be demoted would hand the group straight back.
+		if better && (g.wants(m.Node) || !g.surplus()) {
+			l.startTransfer(m.Replica)
+		}
+	}
+}
+
+// tickTransfer moves a transfer of leadership along, and reports whether one is under way.
+func (l *leader) tickTransfer() bool {
+	g, t := l.g, &l.transfer
+	if t.phase == begun && g.raft.BasicStatus().LeadTransferee == 0 {
+		t.phase = noTransfer // Raft has given up
+		g.touch()
+	}
+	if l.considerTransfer(); t.phase != intended {
+		return t.phase == begun
+	}
+	fit := false
+	l.eachFollower(func(m *member, progress tracker.Progress) {
+		fit = fit || m.Replica == t.successor && l.fitToLead(m, progress)
+	})
+	patient, proposing := g.now()-t.since < transferPatience, g.proposals.unproposed > 0
+	switch {
+	case !fit || proposing && !patient:
+		t.phase = noTransfer
+		return false
+	case proposing || patient && l.tenure != nil && l.tenure.held.Load():
+		return true
+	}
+	l.endTenure()
+	t.phase = begun
+	g.raft.TransferLeader(t.successor)
+	g.touch()
+	return true
+}
+
+// seekBridge is for a cut link between a leader and one follower. The group then goes on with no
+// replica to spare, and the follower's node has to relay its calls. A busy group is better led by
+// the replica that still reaches both. The leader cannot tell a cut link from a dead node, so it asks.
+func (l *leader) seekBridge() {
+	g := l.g
+	if g.now() < l.transfer.bridgeAt || l.load.Value(g.now()) < bridgeLoad {
+		return
+	}
+	l.transfer.bridgeAt = g.now() + bridgeEvery
+	for i := range g.members {
+		if lost := &g.members[i]; l.cutOffFrom(lost) {
+			g.broadcast(wire.Bridge{To: lost.Replica})
+		}
+	}
+}
+
+func (l *leader) cutOffFrom(m *member) bool {
+	return m.peer != nil && !m.Learner && !m.peer.View().Reachable &&
+		l.g.now()-m.peer.ViewSince() >= bridgeEvery
+}
+
+func (g *group) receiveBridge(from uint64, b wire.Bridge) {
+	sender, lost := g.members.find(from), g.members.find(b.To)
+	switch {
+	case sender == nil || sender.peer == nil || lost == nil || lost.peer == nil:
+	case g.lead != nil:
+		if g.lead.cutOffFrom(lost) && sender.soundDisk() && g.wants(sender.Node) {
+			g.lead.startTransfer(from)
+		}
+	case from == g.follower.leader.replica && g.now()-lost.peer.ViewSince() >= steadyLink &&
+		!g.members.any(func(m *member) bool { return !m.healthy() }):
+		// Reaching every member, it will have no cause to pass the leadership on in turn.
+		g.send(from, b)
+	}
+}

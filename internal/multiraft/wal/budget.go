@@ -1,0 +1,190 @@
+package wal
+
+import "time"
+
+// The log is freed from its old end, as far as no stream needs it. A stream needs the entries above
+// its base, which a checkpoint of its file moves. Its age is how far the log has grown since the
+// oldest of those. These are shares of the log's capacity.
+const (
+	// Busy files are checkpointed in turn, each at least once per cycleShare.
+	cycleShare = 0.6
+	// The work on files may give way to clients: wholly below patientBelow, and not at all above
+	// impatientAbove.
+	patientBelow, impatientAbove = 0.4, 0.85
+	// With crowdedAt of its log waiting for checkpoints, a node takes over from no other that is in
+	// the same trouble. At shortAt it refuses writes. The rest is for what its leaders send, since
+	// dropping that would only add recoveries to the disks' work.
+	crowdedAt, shortAt = 3.0 / 4, 15.0 / 16
+)
+
+const (
+	// maxUnsynced bounds the open batch. Beyond it a leader refuses writes and a follower drops
+	// appends, which the leader sends again.
+	maxUnsynced = 64 << 20
+	// spillAfter is how long a stream must go without a new entry before the rest is not waited for.
+	spillAfter = time.Second
+	// What was kept for a follower is given back lagMemory after it is level, over shrinkTime.
+	lagMemory, shrinkTime = 5 * time.Second, 30 * time.Second
+)
+
+type budget struct {
+	capacity int64
+	// owed is the age of the oldest entry that was last seen waiting for a checkpoint.
+	owed int64
+	// incoming is the entries that Raft has been handed in this round, and the log not yet.
+	incoming int
+	// lagSeenAt is when a follower was last known to need old entries, and kept how much of the log
+	// was last kept for it.
+	lagSeenAt time.Duration
+	kept      int64
+}
+
+// Capacity returns how many bytes of entries the log may hold.
+func (w *Writer) Capacity() int64 { return w.budget.capacity }
+
+// Old reports whether the stream should let go of what it holds, if that costs no I/O.
+func (s *Stream) Old() bool { return s.Age() > s.w.budget.capacity/4 }
+
+// HalfOld reports whether the stream holds half of the log.
+func (s *Stream) HalfOld() bool { return s.Age() >= s.w.budget.capacity/2 }
+
+// HoldsBack reports whether the log will fill unless the stream is soon replayed and checkpointed.
+func (s *Stream) HoldsBack() bool { return s.Age() > s.w.budget.capacity*5/8 }
+
+// Overdue reports whether a checkpoint of a stream of this age may not wait for its turn.
+func (w *Writer) Overdue(age int64) bool { return age > w.budget.capacity*3/4 }
+
+// Stuck reports whether a stream that has nothing to checkpoint holds too much of the log. A unit
+// that is still arriving may take what it needs for itself: copying it would be in vain.
+func (s *Stream) Stuck() bool {
+	excess := s.Age() - s.w.budget.capacity/4
+	return excess > 0 && (s.w.loop.Since(s.wroteAt) > spillAfter ||
+		excess > s.Bytes(s.Base()+1, s.Last()+1))
+}
+
+// Spill copies the stream's entries to a file of their own, so that the log can be freed without
+// them. It reports whether there were any, and if so calls done later.
+func (s *Stream) Spill(done func(error)) bool {
+	spill := s.stored.Spill()
+	if spill == nil {
+		return false
+	}
+	s.w.loop.Go(spill.Run, func(err error) {
+		s.w.log.FinishSpill(spill)
+		done(err)
+	})
+	return true
+}
+
+// Cycles returns how many rounds of checkpoints it takes to keep up with so many bytes of log.
+func (w *Writer) Cycles(bytes int64) float64 {
+	return float64(bytes) / (cycleShare * float64(w.budget.capacity))
+}
+
+// SetOwed records the age of the oldest entry that waits for a checkpoint.
+func (w *Writer) SetOwed(age int64) { w.budget.owed = age }
+
+func (w *Writer) owedShare() float64 { return float64(w.budget.owed) / float64(w.budget.capacity) }
+
+// Patience says how far checkpoints may give way to clients, from one down to zero. It goes by the
+// part of the log that the files need, since the rest is kept only in case a follower should.
+func (w *Writer) Patience() float64 {
+	return min(max((impatientAbove-w.owedShare())/(impatientAbove-patientBelow), 0), 1)
+}
+
+// Starved reports whether the disk is so full that no checkpoint can wait.
+func (w *Writer) Starved() bool { return w.space.Full() || w.log.Starved() }
+
+func (w *Writer) short() bool { return w.log.Full(0) || w.owedShare() > shortAt }
+
+// Overloaded reports whether a leader must refuse new writes.
+func (w *Writer) Overloaded() bool { return w.log.Buffered() > maxUnsynced || w.short() }
+
+// Congested reports whether a follower must drop new entries. With finishing, they would end a unit
+// behind which no more can be freed, and so are let into a full log.
+func (w *Writer) Congested(finishing bool) bool {
+	return w.log.Buffered() > maxUnsynced || w.log.Full(w.budget.incoming) && !finishing
+}
+
+// Expect counts entries that Raft has been handed, and will pass on later in this round.
+func (w *Writer) Expect(bytes int) { w.budget.incoming += bytes }
+
+// Jam asks the leaders to send no entries for a while.
+func (w *Writer) Jam() { w.health.Jam(w.loop.Now()) }
+
+// WatchRoom ends a round. canFree reports whether some checkpoint could free entries.
+func (w *Writer) WatchRoom(canFree func() bool) {
+	if !w.short() {
+		w.health.NoteRoom(w.loop.Now())
+	}
+	switch {
+	case !w.log.Full(0):
+	case canFree():
+		w.Jam()
+	default:
+		// Being left alone would not help. What remains can be freed only once a leader has sent
+		// the rest of a unit, or the news of a commit.
+		w.health.Unjam()
+	}
+}
+
+// RoomToCatchUp reports whether the open batch can take entries that nobody waits for.
+func (w *Writer) RoomToCatchUp() bool { return w.log.Buffered() < maxUnsynced/4 }
+
+// NearlyFull reports whether what is left of the log should go to replicas that are level. Once it
+// is full they fall behind too, and all that is pulled is dropped.
+func (w *Writer) NearlyFull() bool { return w.log.Size() > w.budget.capacity*15/16 }
+
+// NoteLag reports that some replica needs old entries.
+func (w *Writer) NoteLag() { w.budget.lagSeenAt = w.loop.Now() }
+
+// toKeep returns how much log is worth its space although the files no longer need it. While
+// a follower is away or behind, that is as much as fits: entries are cheaper to send than files.
+// Afterwards it is given back gradually, since a disk that discards a gigabyte at once stalls.
+func (w *Writer) toKeep() int64 {
+	b := &w.budget
+	if w.peers.AnyAway() {
+		w.NoteLag()
+	}
+	most, since := b.capacity*7/8, w.loop.Since(b.lagSeenAt)-lagMemory
+	switch {
+	case w.space.Full():
+		return 0
+	case since < 0:
+		b.kept = min(w.log.Size(), most)
+		return most
+	}
+	given := float64(b.capacity) * min(float64(since)/float64(shrinkTime), 1)
+	return max(b.capacity/8, b.kept-int64(given))
+}
+
+// reclaim lets the log free and prepare segments.
+func (w *Writer) reclaim() {
+	if w.reclaiming || w.loop.Draining() {
+		return
+	}
+	chore := w.log.Maintain(w.toKeep())
+	if chore == nil {
+		return
+	}
+	w.reclaiming = true
+	w.loop.Go(chore.Run, func(error) {
+		// Apart from a sync, a chore may fail without harm. It comes up again.
+		w.reclaiming = false
+		w.log.Finish(chore)
+	})
+}
+
+// Sizes describes the log on disk, in bytes.
+type Sizes struct {
+	// Used is the part that is in use, Disk all segments, and Limit the bound on those.
+	Used, Disk, Limit int64
+	// Spilled is what streams that are stuck keep beside those.
+	Spilled int64
+}
+
+// Sizes returns them as they are now.
+func (w *Writer) Sizes() Sizes {
+	l := w.log
+	return Sizes{Used: l.Size(), Disk: l.DiskSize(), Limit: l.MaxSize(), Spilled: l.SpilledSize()}
+}

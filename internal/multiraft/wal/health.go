@@ -1,0 +1,55 @@
+package wal
+
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/health"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+// A node judges its own disk by the log's syncs, and tells its peers in every frame. Each verdict
+// matters only by comparison: disks that share a controller or a storage network hiccup together,
+// and then moving leaders helps nobody. So a node whose disk is shaky takes no leadership from
+// another, and deposes none. Package health defines the verdicts.
+
+// wait returns how long the disk is known to have spent on the batch that is being written.
+// A loop that is short of CPU hears late of any sync, but within a few rounds.
+func (w *Writer) wait() time.Duration {
+	const roundsToHear = 3
+	if !w.Idle() && w.loop.Rounds()-w.sealedIn >= roundsToHear {
+		return w.loop.Since(w.sealedAt)
+	}
+	return 0
+}
+
+// Excuse keeps a pause of the process from counting against the disk.
+func (w *Writer) Excuse(pause time.Duration) { w.sealedAt += pause }
+
+// Shaky is [health.Disk.Shaky].
+func (w *Writer) Shaky() bool { return w.health.Shaky(w.loop.Now(), w.wait()) }
+
+// Slow is [health.Disk.Slow].
+func (w *Writer) Slow() bool { return w.health.Slow(w.loop.Now(), w.wait()) }
+
+// Failing is [health.Disk.Failing].
+func (w *Writer) Failing() bool { return w.health.Failing(w.loop.Now(), w.wait(), w.short()) }
+
+// Stalled is [health.Disk.Stalled].
+func (w *Writer) Stalled() bool { return w.health.Stalled(w.loop.Now(), w.wait()) }
+
+// OutdoneBy reports whether a peer with a sound disk would do better than this node. crowded and
+// syncedAt describe the peer. While this disk hangs, only a sync is proof: a disk with nothing to
+// write cannot know that it would hang too.
+func (w *Writer) OutdoneBy(crowded bool, syncedAt time.Duration) bool {
+	return !(w.short() && crowded) &&
+		(w.wait() <= health.HungSync || syncedAt > w.sealedAt+health.ShakySync)
+}
+
+// Flags returns what the peers are told.
+func (w *Writer) Flags() wire.Flags {
+	return wire.FlagStalled.If(w.Stalled()) |
+		wire.FlagSlow.If(w.Slow() || w.Shaky()) |
+		wire.FlagJammed.If(w.health.Jammed(w.loop.Now())) |
+		wire.FlagCrowded.If(w.owedShare() > crowdedAt) |
+		wire.FlagFull.If(w.space.Full())
+}
