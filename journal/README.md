@@ -19,6 +19,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [sqlite-binding.md](sqlite-binding.md): getting SQLite into the binary, and the traps in its sandbox.
 - [fast-lane.md](fast-lane.md): one worker for short calls, and how long ones leave it.
 - [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
+- [one-outcome.md](one-outcome.md): recording errors and commits, so that no retry is misled.
 - [migrations.md](migrations.md): reaching every database once, and missing none.
 
 **Clients**

@@ -35,6 +35,6 @@ lengthens it. Counting only time within tenures was rejected: a database that wa
 seconds a day would keep its keys for half a year. Keys are deleted by later keyed calls, 256 at a
 time, so an idle database does no work and keeps its last few.
 
-**Edges.** A call that changed no byte records no key. A database at its size limit still takes the
+**Edges.** A call that changed no byte recorded no key, which [was wrong](one-outcome.md). A database at its size limit still takes the
 key's row, or a keyed `DELETE` could not make room. A key on a call that does not open and close its
 own stream is a bad request: ignoring it would be unsafe, since the router runs keyed calls again.
