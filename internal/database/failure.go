@@ -22,7 +22,7 @@ var (
 			"long, its leader changed, one of its calls failed, or this baton was used before. " +
 			"Send ROLLBACK or close the stream, and start over"}
 	errCommitted = &sqlite.Error{Code: "TRANSACTION_COMMITTED",
-		Message: "this statement was not run, because an earlier call has committed the stream's " +
+		Message: "this statement was not run, because an earlier call committed the stream's " +
 			"transaction. Do not start it over; send COMMIT or close the stream"}
 	errDeferred          = &sqlite.Error{Code: CodeDeferred, Message: "send this request in the next call"}
 	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",

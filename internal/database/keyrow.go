@@ -11,8 +11,8 @@ import "encoding/binary"
 // without one, as the newest is, is read row by row.
 //
 // The commit of an interactive transaction is such a row too, with a hash of zero. It needs no
-// index: nobody else writes while the transaction is open, so its baton can say from the start which
-// row it will get. That row then holds its id, or proves that it never committed, or has expired.
+// index: nobody else writes while the transaction is open, so its baton can say from the start
+// which row it will get. That row then holds its id, proves that it never committed, or is expired.
 //
 // "at" is milliseconds on the table's own clock, which only ever advances by time that some
 // process measured with a monotonic clock. It may run slow, which lengthens a key's life.

@@ -69,9 +69,10 @@ func (o Options) withDefaults() Options {
 func (o *Options) maxWait() time.Duration     { return 3 * o.TransactionTimeout }
 func (o *Options) abandonment() time.Duration { return 6 * o.TransactionTimeout }
 
-// suspicion is how much of its wait for the lock counts as a new transaction's idle time, if another
-// timed out meanwhile. The longer it waited, the likelier that its client has given up too. If each
-// of those got the full timeout, so would the clients behind them, and the queue would never drain.
+// suspicion is how much of its wait for the lock counts as a new transaction's idle time, if
+// another timed out meanwhile. The longer it waited, the likelier that its client has given up. If
+// each of those got the full timeout, the clients behind them would give up too, and the queue
+// would never drain.
 func (o *Options) suspicion(waited time.Duration) time.Duration {
 	return min(2*waited, o.TransactionTimeout*9/10)
 }

@@ -2,6 +2,7 @@ package route
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -115,6 +116,27 @@ func TestUnansweredCall(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestALoneCommitIsRepeatedAtTheNextLeader(t *testing.T) {
+	// A version, an empty session, a transaction that may write, and a signature.
+	baton := append([]byte{2, 0, 0, 0, 0, 2, 0, 2, 0}, make([]byte, 16)...)
+	for sql, want := range map[string]database.Status{
+		"COMMIT": database.OK, "DELETE FROM t": database.Unknown,
+	} {
+		simulate(t, func(w *world) {
+			o := w.strand(database.Call{Body: fmt.Appendf(nil,
+				`{"baton":%q,"requests":[{"type":"execute","stmt":{"sql":%q}}]}`,
+				base64.RawURLEncoding.EncodeToString(baton), sql)})
+			w.change(func() {
+				w.nodes["b"].script = func(database.Call) database.Reply {
+					return database.Reply{Recorded: true}
+				}
+			})
+			w.isolate("a", refusing)
+			o.is(want)
+		})
 	}
 }
 

@@ -57,7 +57,7 @@ func (t transient) Unwrap() error { return t.error }
 
 const patience = 2 * time.Minute // with transient errors
 
-// retry repeats an idempotent attempt. A failure says so if an earlier attempt may have been applied.
+// retry repeats an idempotent attempt. A failure says so if an earlier one may have been applied.
 func retry(ctx context.Context, attempt func() error) error {
 	var unanswered error
 	for start, pause := time.Now(), 10*time.Millisecond; ; pause = min(2*pause, time.Second) {

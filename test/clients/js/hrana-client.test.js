@@ -23,6 +23,16 @@ test("requests sent without waiting run in order", async (t) => {
   assert.equal((await client.openStream().queryValue("SELECT last_insert_rowid()")).value, 0);
 });
 
+test("requests that pile up do not suffer for it", async (t) => {
+  const { stream } = await open(t);
+  const large = "SELECT printf('%.20000000c', 'x')";
+  await stream.run("CREATE TABLE t (x)");
+  await stream.run("BEGIN TRANSACTION READONLY");
+  const sent = ["SELECT 1", "\nCOMMIT", "INSERT INTO t VALUES (1)", large, large];
+  await Promise.all(sent.map((sql) => stream.query(sql)));
+  assert.equal((await stream.queryValue("SELECT count(*) FROM t")).value, 1);
+});
+
 test("a cursor gives rows, errors and skipped steps", async (t) => {
   const { stream } = await open(t);
   const batch = stream.batch(true);
