@@ -16,6 +16,8 @@ needs=(
 	ip:iproute2
 	nft:nftables
 	strace:strace
+	prometheus:prometheus
+	promtool:prometheus
 	taskset:util-linux
 	node:nodejs
 	npm:npm

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
 )
 
 func newDBCommand() *cobra.Command {
@@ -48,12 +49,16 @@ func dbCreate(r *remote) *cobra.Command {
 }
 
 func dbList(r *remote) *cobra.Command {
-	return &cobra.Command{
+	var state string
+	cmd := &cobra.Command{
 		Use:     "list",
 		Short:   "List the databases, without waking them",
-		Example: "  flotilla db list",
+		Example: "  flotilla db list\n  flotilla db list --state unavailable",
 		Args:    cobra.NoArgs,
 		RunE: r.run(func(ctx context.Context, _ []string) error {
+			if state != "" {
+				return r.listTroubled(ctx, health.State(state))
+			}
 			databases, err := r.List(ctx)
 			if err != nil {
 				return err
@@ -68,6 +73,8 @@ func dbList(r *remote) *cobra.Command {
 			return t.flush()
 		}),
 	}
+	cmd.Flags().StringVar(&state, "state", "", "list only those in a `state`: unavailable or at_risk")
+	return cmd
 }
 
 func dbDescribe(r *remote) *cobra.Command {
@@ -112,10 +119,15 @@ func dbVerify(r *remote) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := r.printVerification(v); err != nil || v.Identical {
+			switch err := r.printVerification(v); {
+			case err != nil:
 				return err
+			case !v.Identical:
+				return errors.New("the replicas were not all found identical")
+			case len(v.Damaged) > 0:
+				return exitError{exitPartial, errors.New("damage was found and repaired")}
 			}
-			return errors.New("the replicas were not all found identical")
+			return nil
 		}),
 	}
 }
@@ -128,10 +140,16 @@ func (r *remote) printVerification(v cluster.Verification) error {
 	for _, replica := range v.Replicas {
 		t.add(replica.Node, replica.Index, replica.SHA256+replica.Error)
 	}
-	if err := t.flush(); err != nil || !v.Identical {
-		return err
+	err := t.flush()
+	switch damaged := strings.Join(v.Damaged, " and "); {
+	case damaged != "" && v.Identical:
+		fmt.Fprintf(r.out, "\nThe file on %s was DAMAGED, and has been rebuilt from the others. "+
+			"Check the disk.\n", damaged)
+	case damaged != "":
+		fmt.Fprintf(r.out, "\nThe file on %s is DAMAGED. Check the disk.\n", damaged)
+	case v.Identical:
+		fmt.Fprintln(r.out, "\nThe replicas are identical.")
 	}
-	_, err := fmt.Fprintln(r.out, "\nThe replicas are identical.")
 	return err
 }
 

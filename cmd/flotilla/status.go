@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
@@ -18,8 +19,11 @@ func newStatusCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster at a glance",
-		Long: `Shows what the web console shows, and wakes no database.
-Exits with 3 if a node is down or a database is at risk.`,
+		Long: `Shows what the web console shows, and wakes no tenant's database.
+
+The cluster is healthy if every database in the directory is accounted for and could take a write,
+also with any one more node stopped. Otherwise this says why not and what to do, and exits with 3.
+Warnings do not change the exit code.`,
 		Example: "  flotilla status\n  watch flotilla status",
 		Args:    cobra.NoArgs,
 	}
@@ -41,7 +45,7 @@ Exits with 3 if a node is down or a database is at risk.`,
 		} else {
 			err = s.print(r.out)
 		}
-		if err == nil && len(s.troubles()) > 0 {
+		if err == nil && s.State != health.Healthy {
 			err = exitError{exitPartial, errors.New("the cluster needs attention")}
 		}
 		return err
@@ -54,34 +58,40 @@ type status struct {
 	Migrations []migrate.Status `json:"migrations"`
 }
 
-// troubles lists what an operator should know of, worst first.
-func (s status) troubles() (troubles []string) {
-	note := func(n int, noun, what string) {
-		if n > 0 {
-			troubles = append(troubles, plural(n, noun)+" "+what)
-		}
+// headline is the verdict in one line.
+func (s status) headline() string {
+	var summaries []string
+	for _, problem := range s.Problems {
+		summaries = append(summaries, problem.Summary)
 	}
-	down := 0
-	for _, n := range s.Nodes {
-		if n.State == cluster.NodeDown {
-			down++
-		}
+	switch s.State {
+	case health.Healthy:
+		return "Healthy: nothing is at risk."
+	case health.AtRisk:
+		return "AT RISK: " + strings.Join(summaries, ", ") + "."
 	}
-	note(s.Unavailable, "database", "without a majority")
-	note(down, "node", "down")
-	note(s.AtRisk, "database", "short of a replica")
-	note(s.Damaged, "replica", "damaged")
-	return troubles
+	return "UNAVAILABLE: " + strings.Join(summaries, ", ") + "."
+}
+
+func printFindings(w io.Writer, label string, findings []health.Finding) {
+	for _, f := range findings {
+		fmt.Fprintf(w, "\n%s: %s\n", label, f.Summary)
+		for _, detail := range f.Details {
+			fmt.Fprintf(w, "  - %s\n", printableLines(detail))
+		}
+		if more := f.Count - len(f.Details); more > 0 && len(f.Details) > 0 {
+			fmt.Fprintf(w, "  - and %s more\n", formatCount(more))
+		}
+		fmt.Fprintf(w, "  %s\n", f.Advice)
+	}
 }
 
 func (s status) print(w io.Writer) error {
-	verdict := "Healthy: nothing is at risk."
-	if troubles := s.troubles(); len(troubles) > 0 {
-		verdict = "AT RISK: " + strings.Join(troubles, ", ") + "."
-	}
-	fmt.Fprintf(w, "%s\n%s on %s, %s requests/s, p99 %.1f ms.\n", verdict,
+	fmt.Fprintf(w, "%s\n%s on %s, %s requests/s, p99 %.1f ms.\n", s.headline(),
 		plural(s.Databases, "database"), plural(len(s.Nodes), "node"), formatCount(s.Rate), s.P99)
 	s.printWork(w)
+	printFindings(w, "Problem", s.Problems)
+	printFindings(w, "Warning", s.Warnings)
 
 	fmt.Fprintln(w)
 	t := newTable(w, "NODE", "STATE", "REPLICAS", "LEADERS", "AWAKE", "CALLS/S", "CPU",
@@ -125,4 +135,29 @@ func (s status) printWork(w io.Writer) {
 				formatCount(m.Done), formatCount(m.Total), formatCount(m.Failed))
 		}
 	}
+}
+
+// listTroubled names the databases behind the counts of status.
+func (r *remote) listTroubled(ctx context.Context, state health.State) error {
+	if state != health.Unavailable && state != health.AtRisk {
+		return usageErrorf("--state is %s or %s", health.Unavailable, health.AtRisk)
+	}
+	list, err := r.Troubled(ctx, state)
+	if err != nil {
+		return err
+	}
+	if r.json {
+		err = printJSON(r.out, list)
+	} else {
+		t := newTable(r.out, "NAME", "CONDITION", "NODES")
+		for _, d := range list.Databases {
+			t.add(d.Name, d.Condition, strings.Join(d.Nodes, ","))
+		}
+		err = t.flush()
+	}
+	if err == nil && list.Incomplete {
+		err = exitError{exitPartial, errors.New("part of the directory cannot be read, " +
+			"so databases with no replica in reach are missing from this list")}
+	}
+	return err
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/gate"
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
 )
 
 // Cluster is what the API needs of a *cluster.Cluster.
@@ -20,6 +21,8 @@ type Cluster interface {
 	Create(ctx context.Context, name string, file io.Reader) error
 	Delete(ctx context.Context, name string) error
 	List(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
+	Troubled(ctx context.Context, state health.State, after string, limit int) (
+		cluster.DatabasePage, error)
 	Describe(ctx context.Context, name string) (cluster.Database, error)
 	Export(ctx context.Context, name string) (io.ReadCloser, int64, error)
 	Verify(ctx context.Context, name string) (cluster.Verification, error)
@@ -117,7 +120,17 @@ func (a admin) list(r *http.Request) (int, any, error) {
 		}
 		limit = min(n, maxPage)
 	}
-	page, err := a.cluster.List(r.Context(), params.Get("after"), limit)
+	var page cluster.DatabasePage
+	var err error
+	switch state := health.State(params.Get("state")); state {
+	case "":
+		page, err = a.cluster.List(r.Context(), params.Get("after"), limit)
+	case health.AtRisk, health.Unavailable:
+		page, err = a.cluster.Troubled(r.Context(), state, params.Get("after"), limit)
+	default:
+		err = fmt.Errorf("%w: state must be %s or %s", cluster.ErrInvalid,
+			health.Unavailable, health.AtRisk)
+	}
 	if page.Databases == nil {
 		page.Databases = []cluster.DatabaseEntry{}
 	}

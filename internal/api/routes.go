@@ -56,7 +56,7 @@ func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
 	case s.draining.Load():
 		fail(w, r, gate.NotApplied.Because("this node is shutting down; use another"))
 	case s.o.Ready != nil && !s.o.Ready():
-		fail(w, r, gate.NotApplied.Because("this node cannot reach its cluster yet; use another"))
+		fail(w, r, gate.NotApplied.Because("this node does not reach half of its cell; use another"))
 	default:
 		respond(w, http.StatusOK, []byte(`{"status":"ready"}`))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
@@ -94,6 +95,25 @@ func (c *Client) List(ctx context.Context) ([]cluster.DatabaseEntry, error) {
 		if after = page.Next; after == "" {
 			return all, nil
 		}
+	}
+}
+
+// Troubled returns the databases that are in a state other than healthy, in order of name.
+func (c *Client) Troubled(ctx context.Context, state health.State) (cluster.DatabasePage, error) {
+	const most = 10_000 // that a page may have; each costs the cluster a look at all databases
+	all := cluster.DatabasePage{Databases: []cluster.DatabaseEntry{}}
+	for after := ""; ; {
+		var page cluster.DatabasePage
+		path := fmt.Sprintf("/v1/databases?state=%s&after=%s&limit=%d", state,
+			url.QueryEscape(after), most)
+		if err := c.call(ctx, http.MethodGet, path, nil, &page); err != nil {
+			return all, err
+		}
+		all.Databases = append(all.Databases, page.Databases...)
+		if all.Incomplete = all.Incomplete || page.Incomplete; page.Next == "" {
+			return all, nil
+		}
+		after = page.Next
 	}
 }
 

@@ -28,6 +28,7 @@ const (
 	callReport   rpc.Method[inquiry, *report]         = "report"
 	callCell     rpc.Method[inquiry, []*report]       = "cell"
 	callChoose   rpc.Method[order, [][]site]          = "choose"
+	callReserve  rpc.Method[claim, []uint64]          = "reserve"
 	callStranded rpc.Method[string, int]              = "stranded"
 	callCreating rpc.Method[uint64, bool]             = "creating"
 	callFound    rpc.Method[founding, none]           = "found"
@@ -80,6 +81,7 @@ func (c *Cluster) serve() {
 	callReport.Handle(p, c.answerInquiry)
 	callCell.Handle(p, c.reportCell)
 	callChoose.Handle(p, c.choose)
+	callReserve.Handle(p, c.space.reserve)
 	callStranded.Handle(p, c.countStranded)
 	callCreating.Handle(p, c.creator.creating)
 	callFound.HandleFile(p, c.foundReplica)

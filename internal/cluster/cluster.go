@@ -22,11 +22,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/account"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/traffic"
+	"github.com/flotilla-db/flotilla/internal/cluster/upkeep"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host"
@@ -84,6 +87,9 @@ type Cluster struct {
 	hints       hints
 	traffic     traffic.Meter
 	handicap    handicap
+	space       space
+	upkeep      *upkeep.Tracker
+	accountant  *account.Accountant
 	cutoffs     cutoffChecks
 
 	exports  slots
@@ -108,6 +114,8 @@ func New(o Options) *Cluster {
 		Client: o.Transport.Client(), Mux: o.Transport.Mux(), Sentinels: sentinels, Down: c.down,
 	}
 	c.directory = directory.New(shards{c})
+	c.accountant, c.upkeep = account.New(c.directory, c.askAll), upkeep.NewTracker(c.log)
+	c.space.host, c.space.fs = o.Host, o.FS
 	c.membership.init()
 	c.creator.init()
 	c.survey.init()
@@ -156,19 +164,20 @@ func (c *Cluster) Run(ctx context.Context) error {
 }
 
 // Ready reports whether the node can serve or forward requests: it is a member, is not stopping,
-// and hears from its cell. For a moment after it starts it waits to hear from all of the cell.
+// and reaches another node and at least half of those in its cell that hold replicas. For a moment
+// after it starts it waits to hear from all of the cell.
 func (c *Cluster) Ready() bool {
 	joined := c.joined.Load()
 	if joined == nil || c.stopping.Load() {
 		return false
 	}
-	mates, up := c.view().mates, 0
-	for _, mate := range mates {
-		if c.host.Peer(mate) == multiraft.PeerUp {
-			up++
-		}
+	mates := c.view().mates
+	up := func(node string) bool { return c.host.Peer(node) == multiraft.PeerUp }
+	if !slices.ContainsFunc(mates, func(mate string) bool { return !up(mate) }) {
+		return true
 	}
-	return up == len(mates) || up > 0 && time.Since(*joined) > time.Second
+	return time.Since(*joined) > time.Second && slices.ContainsFunc(mates, up) &&
+		health.Ready(append([]string{c.self.Name}, mates...), *c.keeper.holders.Load(), up)
 }
 
 // Served reports whether the node has been a working member since it started.

@@ -89,19 +89,34 @@ func (c *Cluster) askReplicas(ctx context.Context, r route.Route) (
 }
 
 // Verify has every replica hash its real bytes at one log index. Replicas are identical only if all
-// of them answered.
+// of them answered. Damage that this finds is repaired meanwhile, and reported all the same.
 func (c *Cluster) Verify(ctx context.Context, name string) (v Verification, err error) {
 	r, err := c.locateAny(ctx, name)
 	if err != nil {
 		return v, err
 	}
+	// Hashing shows only the damage that it is the first to meet, so the replicas are asked too.
+	var damaged []string
+	noteDamage := func() {
+		words, _ := c.askReplicas(ctx, r)
+		for node, w := range words {
+			if w.Damaged {
+				damaged = append(damaged, node)
+			}
+		}
+	}
+	noteDamage()
 	// A replica may miss the mark because it is just arriving or leaving.
 	for attempt, again := 1, true; again && attempt <= 3; attempt++ {
 		sleep(ctx, time.Duration(attempt-1)*500*time.Millisecond)
 		if v, again, err = c.compare(ctx, r); err != nil {
 			return v, c.deleted(ctx, name, r, err)
 		}
+		if damaged = append(damaged, v.Damaged...); again {
+			noteDamage()
+		}
 	}
+	v.Damaged = slices.Compact(slices.Sorted(slices.Values(damaged)))
 	return v, nil
 }
 
@@ -117,16 +132,20 @@ func (c *Cluster) compare(ctx context.Context, r route.Route) (
 	}
 	nodes := config.Nodes()
 	v.Replicas = make([]ReplicaDigest, len(nodes))
+	damaged := make([]bool, len(nodes))
 	each(nodes, len(nodes), func(i int, node string) {
 		v.Replicas[i] = ReplicaDigest{Node: node, Index: index}
 		if sum, err := callDigest.Call(ctx, c.peers, node, mark{r.Group, index}); err != nil {
-			v.Replicas[i].Error = err.Error()
+			v.Replicas[i].Error, damaged[i] = err.Error(), errors.Is(err, multiraft.ErrDamaged)
 		} else {
 			v.Replicas[i].SHA256 = hex.EncodeToString(sum[:])
 		}
 	})
 	v.Identical = true
-	for _, d := range v.Replicas {
+	for i, d := range v.Replicas {
+		if damaged[i] {
+			v.Damaged = append(v.Damaged, d.Node)
+		}
 		v.Identical = v.Identical && d.Error == "" && d.SHA256 == v.Replicas[0].SHA256
 		again = again || d.Error != "" && !c.down(d.Node)
 	}

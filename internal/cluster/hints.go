@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -61,7 +62,11 @@ func (c *Cluster) writeHints(ctx context.Context) {
 				c.hints.put(e)
 			}
 		}
-		if len(written) < len(entries) {
+		var err error
+		if left := len(entries) - len(written); left > 0 {
+			err = fmt.Errorf("it did not take the news of %d", left)
+		}
+		if c.upkeep.Note("telling the directory where databases have moved", err); err != nil {
 			sleep(ctx, time.Second)
 		}
 	}

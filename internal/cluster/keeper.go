@@ -1,12 +1,15 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -58,6 +61,8 @@ type keeper struct {
 	rand *rand.Rand
 	// events counts the peers that came or went and the configurations that changed.
 	events atomic.Uint64
+	// holders are the nodes that hold replicas, as far as this one can tell; none if it cannot.
+	holders atomic.Pointer[[]string]
 
 	settled   string               // the situation in which the last look found nothing to do
 	downSince map[string]time.Time // of cell mates, and of others that hold our groups' replicas
@@ -75,10 +80,13 @@ type keeper struct {
 	partner   int // the cell to compare with next; 0 to draw one
 	visitedAt time.Time
 	visitedIn uint64 // the version of the topology then
+
+	renewedAt time.Time // when the room for the replicas under way was last claimed
 }
 
 func (k *keeper) init() {
 	k.wake, k.rand, k.downSince = newBell(), newRand(), map[string]time.Time{}
+	k.holders.Store(new([]string))
 }
 
 // rouse asks for a round at once.
@@ -137,6 +145,8 @@ type round struct {
 	groups   []*placement.Group // those that this node minds
 	// budget is what remains of the allowance for moves.
 	allowance, budget placement.Budget
+	// failure is the first thing that went wrong with a move.
+	failure error
 }
 
 // runRound reports whether there is work in progress.
@@ -166,9 +176,12 @@ func (c *Cluster) runRound(ctx context.Context) bool {
 	}
 	c.keeper.changedAt = r.now
 	r.look()
+	c.keeper.holders.Store(new(r.holders()))
 	working := r.act(ctx)
-	c.survey.census.Store(c.takeCensus(r.statuses, false))
-	if c.keeper.settled = situation; working {
+	c.survey.census.Store(c.takeCensus(r.statuses))
+	c.upkeep.Note("moving replicas", r.failure)
+	// Room can appear with no change in the situation, so after a failure every round looks.
+	if c.keeper.settled = situation; working || r.failure != nil {
 		c.keeper.settled = ""
 	}
 	return working
@@ -276,7 +289,7 @@ func (r *round) visit(ctx context.Context) {
 		k.partner = others[r.Rand.IntN(len(others))]
 	}
 	k.visitedAt, k.visitedIn = r.now, r.view.Version
-	theirs := cellOf(r.view, k.partner, r.reportsOf(ctx, k.partner, false))
+	theirs := cellOf(r.view, k.partner, r.reportsOf(ctx, k.partner, nil))
 	if (r.calm || exporting) && r.Exceeds(theirs) {
 		r.partner = theirs
 		return
@@ -334,10 +347,40 @@ func (r *round) look() {
 	}
 }
 
+// holders returns the nodes that hold replicas. One that is out of reach counts for as long as any
+// database in reach names it, or else until it has been given up for dead.
+func (r *round) holders() []string {
+	named := map[string]bool{}
+	for node, report := range r.reports {
+		named[node] = named[node] || report.Stats.Replicas > 0
+		for wanted := range report.Census.Wanted {
+			named[wanted] = true
+		}
+	}
+	for i := range r.statuses {
+		for _, m := range r.statuses[i].Config.Members {
+			named[m.Node] = true
+		}
+	}
+	for _, system := range r.view.systems {
+		for _, node := range system.Nodes {
+			named[node] = true
+		}
+	}
+	before := *r.keeper.holders.Load()
+	return placement.Names(slices.DeleteFunc(slices.Clone(r.Cell), func(n *placement.Node) bool {
+		return !named[n.Name] && (n.Up || n.Leaving || !slices.Contains(before, n.Name))
+	}))
+}
+
 // act starts the most urgent kind of work that there is, and reports whether any is in progress.
 func (r *round) act(ctx context.Context) bool {
 	moves := r.Repair(r.groups, &r.budget)
 	urgent := len(moves)
+	if r.NoRoom > 0 {
+		r.failure = fmt.Errorf("no node has room for %d of them", r.NoRoom)
+	}
+	r.renewRoom(ctx)
 	moves = append(moves, r.rehome(ctx)...)
 	uneven := false
 	if len(moves) == 0 && r.calm {
@@ -420,7 +463,8 @@ func (r *round) sendTo(ctx context.Context, cell int, groups []*placement.Group)
 	if len(groups) == 0 {
 		return nil
 	}
-	choices, _ := r.chooseIn(ctx, cell, order{len(groups), groups[0].Home != 0})
+	choices, err := r.chooseIn(ctx, cell, order{len(groups), groups[0].Home != 0})
+	r.failure = cmp.Or(r.failure, err)
 	for i, sites := range choices {
 		m := placement.Move{Group: groups[i]}
 		for _, s := range sites {
@@ -435,21 +479,85 @@ func (r *round) sendTo(ctx context.Context, cell int, groups []*placement.Group)
 	return moves
 }
 
-// move hints the destinations to the directory, so that it can always find the groups, and then
-// has the engine move there. The first urgent moves are repairs, and go ahead without a hint.
+// move reserves room at the destinations, hints them to the directory, so that it can always find
+// the groups, and then has the engine move there. The first urgent moves are repairs, and go ahead
+// without a hint.
 func (r *round) move(ctx context.Context, moves []placement.Move, urgent int) {
-	hints := make([]directory.Entry, len(moves))
+	errs := r.claimRoom(ctx, moves, false)
+	var hints []directory.Entry
 	for i, m := range moves {
-		hints[i] = hintOf(r.byID[m.Group.ID])
-		hints[i].Nodes = union(hints[i].Nodes, placement.Names(m.Want))
+		if errs[i] == nil {
+			hint := hintOf(r.byID[m.Group.ID])
+			hint.Nodes = union(hint.Nodes, placement.Names(m.Want))
+			hints = append(hints, hint)
+		}
 	}
 	hinted := r.hint(ctx, hints)
 	ctx, cancel := context.WithTimeout(ctx, patience/2)
 	defer cancel()
 	each(moves, maxMoves, func(i int, m placement.Move) {
 		want := placement.Names(m.Want)
-		if (i < urgent || hinted[m.Group.ID]) && r.host.Place(ctx, m.Group.ID, want) == nil {
+		if errs[i] == nil && i >= urgent && !hinted[m.Group.ID] {
+			errs[i] = errors.New("the directory does not answer")
+		}
+		if errs[i] == nil {
+			errs[i] = r.host.Place(ctx, m.Group.ID, want)
+		}
+		if errs[i] == nil {
 			r.byID[m.Group.ID].Config.Want = want // for the census
 		}
 	})
+	// Among many moves one may always meet a handover. Only a round that gets nowhere has failed.
+	if !slices.Contains(errs, nil) {
+		r.failure = cmp.Or(r.failure, cmp.Or(errs...))
+	}
+}
+
+// claimRoom asks the destinations of moves for room, and returns why each move has none, or nil.
+func (r *round) claimRoom(ctx context.Context, moves []placement.Move, renewal bool) []error {
+	claims := map[string]map[uint64]int64{}
+	for _, m := range moves {
+		for _, n := range m.Group.Arriving(m.Want) {
+			if !renewal && slices.Contains(m.Group.Want, n) {
+				continue // it has its room already
+			}
+			if claims[n.Name] == nil {
+				claims[n.Name] = map[uint64]int64{}
+			}
+			claims[n.Name][m.Group.ID] = placement.Footprint(m.Group.Size)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	errs := make([]error, len(moves))
+	each(slices.Collect(maps.Keys(claims)), len(claims), func(_ int, node string) {
+		refused, err := callReserve.Call(ctx, r.peers, node, claim{claims[node], renewal})
+		mu.Lock()
+		defer mu.Unlock()
+		for i, m := range moves {
+			if slices.Contains(refused, m.Group.ID) {
+				errs[i] = fmt.Errorf("%s has no room", node)
+			} else if _, claimed := claims[node][m.Group.ID]; claimed && err != nil {
+				errs[i] = fmt.Errorf("asking %s for room: %w", node, err)
+			}
+		}
+	})
+	return errs
+}
+
+// renewRoom keeps up the reservations of the replicas that are on their way, whoever made them.
+// A renewal that fails is made good by the next.
+func (r *round) renewRoom(ctx context.Context) {
+	if r.now.Sub(r.keeper.renewedAt) < placement.ReservationLasts/6 {
+		return
+	}
+	var moves []placement.Move
+	for _, g := range r.groups {
+		if g.Progressing() {
+			moves = append(moves, placement.Move{Group: g, Want: g.Want})
+			r.keeper.renewedAt = r.now
+		}
+	}
+	r.claimRoom(ctx, moves, true)
 }

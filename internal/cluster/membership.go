@@ -140,13 +140,18 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 			continue
 		}
 		c.catchUp(ctx)
-		if c.joined.Load() != nil && !c.listed(c.view().Topology, c.self) && !c.announce(ctx) {
+		var unlisted error
+		if c.joined.Load() != nil && !c.listed(c.view().Topology, c.self) {
+			unlisted = c.announce(ctx)
+		}
+		if c.upkeep.Note("announcing this node's addresses", unlisted); unlisted != nil {
 			pause = time.Second
 		}
 		v := c.view()
 		if v.Version > recorded {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
-			switch err := record.Write(c.o.FS, c.self.Name, v.Topology); {
+			err := record.Write(c.o.FS, c.self.Name, v.Topology)
+			switch c.upkeep.Note("saving the list of nodes", err); {
 			case errors.Is(err, disk.ErrSync):
 				return err
 			case err != nil:
@@ -215,16 +220,16 @@ func (c *Cluster) listed(t *topology.Topology, n topology.Node) bool {
 
 // announce has a member list this node's new addresses. The node cannot do so itself, since the
 // root's answer would go to the old one.
-func (c *Cluster) announce(ctx context.Context) bool {
+func (c *Cluster) announce(ctx context.Context) error {
 	members := c.view().Members()
 	if c.view().removed() {
-		return true
+		return nil
 	}
 	t, err := c.join(ctx, members[rand.N(len(members))].Name)
 	if err == nil {
 		c.adopt(t)
 	}
-	return err == nil
+	return err
 }
 
 // readRoot brings the view up to the root's version, and returns that. The view may be ahead of a

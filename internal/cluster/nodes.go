@@ -51,7 +51,7 @@ func (c *Cluster) answersAt(ctx context.Context, address string, n topology.Node
 
 // Nodes returns every member, by name.
 func (c *Cluster) Nodes(ctx context.Context) ([]Node, error) {
-	v, reports, err := c.reportAll(ctx, false)
+	v, reports, err := c.reportAll(ctx, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func (c *Cluster) inspect(ctx context.Context, name string) ([]Node, Node, error
 
 // Drain starts to move a node's replicas away. [Cluster.Nodes] shows the progress.
 func (c *Cluster) Drain(ctx context.Context, name string) error {
-	nodes, _, err := c.inspect(ctx, name)
+	nodes, node, err := c.inspect(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -113,6 +113,9 @@ func (c *Cluster) Drain(ctx context.Context, name string) error {
 	if need := c.view().Replicas; len(others) < need {
 		return fmt.Errorf("%w: every database needs %d nodes, and only %d others are up; "+
 			"add or start a node first", ErrRefused, need, len(others))
+	}
+	if err := c.checkRoomWithout(ctx, node); err != nil {
+		return err
 	}
 	return c.retire(ctx, name, topology.Draining)
 }
@@ -131,6 +134,9 @@ func (c *Cluster) Remove(ctx context.Context, name string) error {
 			ErrRefused, name, node.Replicas)
 	case NodeDown:
 		if err := c.checkDispensable(ctx, nodes, node); err != nil {
+			return err
+		}
+		if err := c.checkRoomWithout(ctx, node); err != nil {
 			return err
 		}
 	}
@@ -200,6 +206,6 @@ func (c *Cluster) retire(ctx context.Context, name string, state topology.State)
 	// Once removed it has no cell mates left to hear the news from.
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	c.inquire(ctx, name, false)
+	c.inquire(ctx, name, nil)
 	return nil
 }

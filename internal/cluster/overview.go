@@ -3,21 +3,19 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/account"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // busiest is how many of the busiest databases an [Overview] names.
 const busiest = 10
-
-// census counts the tenants that one node minds, so the censuses of a cell add up.
-type census struct {
-	Databases, AtRisk, Unavailable, Moving int
-	// Wanted counts the replicas that those databases want on each node.
-	Wanted  map[string]int
-	Busiest []BusyDatabase `json:",omitempty"`
-}
 
 // minds reports whether this node is the one to look after a group: its leader, or while it has no
 // live one, its first live voter.
@@ -38,33 +36,41 @@ func (c *Cluster) holds(s *multiraft.Status, node string) bool {
 	return !c.down(node) && !slices.Contains(s.Lost, node)
 }
 
-func (c *Cluster) takeCensus(groups []multiraft.Status, detail bool) *census {
-	count, need := &census{Wanted: map[string]int{}}, c.view().Replicas
+// detail is the part of a report that costs a scan of the node's groups.
+type detail struct {
+	*account.Answer
+	// These are of the tenants that the node minds, and come with a tally.
+	Shares  []placement.Share `json:",omitempty"`
+	Busiest []BusyDatabase    `json:",omitempty"`
+}
+
+var askTally = &account.Question{Tally: true}
+
+func (c *Cluster) detail(v *view, q account.Question) *detail {
+	groups := c.host.Groups()
+	local := account.Local{Name: c.self.Name, Topology: v.Topology, Replicas: groups, Down: c.down}
+	d, shares := &detail{Answer: local.Answer(q)}, map[string]placement.Share{}
+	if !q.Tally {
+		return d
+	}
 	for i := range groups {
 		s := &groups[i]
 		if s.Config.Deleted || isSystem(s.Config.Name) || !c.minds(s) {
 			continue
 		}
-		count.Databases++
-		for _, node := range s.Config.Want {
-			count.Wanted[node]++
+		// Members, not Want: a replica takes no room until it has arrived.
+		nodes := slices.Sorted(slices.Values(s.Config.Nodes()))
+		key := strings.Join(nodes, " ")
+		shares[key] = placement.Share{
+			Nodes: nodes, Bytes: shares[key].Bytes + placement.Footprint(s.Size),
 		}
-		switch voters, up := c.voters(s); {
-		case 2*up <= len(voters):
-			count.Unavailable++
-		case up < need:
-			count.AtRisk++
-		}
-		if !s.Config.Placed() {
-			count.Moving++
-		}
-		if detail && s.Leading && s.Load >= 0.05 {
-			count.Busiest = append(count.Busiest,
+		if s.Leading && s.Load >= 0.05 {
+			d.Busiest = append(d.Busiest,
 				BusyDatabase{Name: s.Config.Name, Leader: c.self.Name, Rate: s.Load, Size: s.Size})
 		}
 	}
-	count.Busiest = keepBusiest(count.Busiest)
-	return count
+	d.Shares, d.Busiest = slices.Collect(maps.Values(shares)), keepBusiest(d.Busiest)
+	return d
 }
 
 func keepBusiest(all []BusyDatabase) []BusyDatabase {
@@ -72,36 +78,87 @@ func keepBusiest(all []BusyDatabase) []BusyDatabase {
 	return all[:min(len(all), busiest)]
 }
 
-// Overview gathers every node's figures. It wakes no database, not even the directory.
+// askAll puts the accountant's question to every node.
+func (c *Cluster) askAll(ctx context.Context, q account.Question) account.Answers {
+	_, reports, _ := c.reportAll(ctx, &q) // its callers see for themselves that ctx has ended
+	return answersIn(reports)
+}
+
+func answersIn(reports map[string]*report) account.Answers {
+	answers := account.Answers{}
+	for node, r := range reports {
+		if r.Detail != nil {
+			answers[node] = r.Detail.Answer
+		}
+	}
+	return answers
+}
+
+// Overview gathers every node's figures, and judges the cluster. It wakes no tenant's database.
 func (c *Cluster) Overview(ctx context.Context) (Overview, error) {
-	v, reports, err := c.reportAll(ctx, true)
+	v, reports, err := c.reportAll(ctx, askTally)
 	if err != nil {
 		return Overview{}, err
 	}
+	result := c.accountant.Count(ctx, v.Topology, answersIn(reports))
+	counts := result.Counts
 	o := Overview{
 		Cluster: v.Cluster, Cells: len(v.Cells()), Shards: len(v.Shards), Busiest: []BusyDatabase{},
+		Databases: counts.In(health.Healthy, health.AtRisk, health.Unavailable),
+		AtRisk:    counts.In(health.AtRisk), Unavailable: counts.In(health.Unavailable),
+		Moving: counts.Moving,
 	}
+	facts := health.Facts{Databases: counts, Systems: result.Systems}
+	short := shortfalls(v, reports, v.Cells()...)
 	for _, n := range v.Members() {
-		r := reports[n.Name]
-		node := NodeOverview{Node: describeNode(n, r)}
-		if r != nil {
+		node, fact := NodeOverview{Node: describeNode(n, reports[n.Name])}, health.Node{Down: true}
+		if r := reports[n.Name]; r != nil {
 			node.fill(r)
 			o.add(node.Activity)
-			o.Busiest = append(o.Busiest, r.Census.Busiest...)
+			if fact = r.facts(reports); r.Detail != nil {
+				o.Busiest = append(o.Busiest, r.Detail.Busiest...)
+			}
 		}
-		o.Nodes = append(o.Nodes, node)
+		fact.Name, fact.Shortfall = n.Name, short[n.Name]
+		o.Nodes, facts.Nodes = append(o.Nodes, node), append(facts.Nodes, fact)
 	}
-	o.Busiest = keepBusiest(o.Busiest)
-	return o, nil
+	o.Verdict, o.Busiest = health.Assess(&facts), keepBusiest(o.Busiest)
+	return o, systemsql.Harmless(ctx.Err())
+}
+
+// Troubled is List for the databases that are in a state other than healthy.
+func (c *Cluster) Troubled(ctx context.Context, state health.State, after string, limit int) (
+	DatabasePage, error) {
+	v, reports, err := c.reportAll(ctx, askTally)
+	if err != nil {
+		return DatabasePage{}, err
+	}
+	result := c.accountant.Name(ctx, v.Topology, answersIn(reports))
+	page := DatabasePage{Incomplete: !result.Complete()}
+	for _, d := range result.Judged {
+		if d.Condition.State() != state || d.Name <= after {
+			continue
+		}
+		if len(page.Databases) == limit {
+			page.Next = page.Databases[limit-1].Name
+			break
+		}
+		page.Databases = append(page.Databases,
+			DatabaseEntry{Name: d.Name, Nodes: d.Nodes, ID: d.Group, Condition: d.Condition})
+	}
+	return page, systemsql.Harmless(ctx.Err())
+}
+
+// facts describes the node to package health, given all nodes' reports.
+func (r *report) facts(all map[string]*report) health.Node {
+	return health.Node{
+		Stopping: r.Stopping, Deaf: r.deaf(all), DiskFull: r.Stats.DiskFull,
+		Failures: r.Failures, Damaged: r.Stats.Damaged,
+	}
 }
 
 func (n *NodeOverview) fill(r *report) {
 	n.Activity = Activity{
-		Databases: r.Census.Databases,
-		// The engine also knows of replicas that are missing or damaged on nodes that are up.
-		AtRisk: max(r.Census.AtRisk,
-			min(r.Stats.AtRisk, r.Census.Databases-r.Census.Unavailable)),
-		Unavailable: r.Census.Unavailable, Moving: r.Census.Moving,
 		Rate: r.Rates.Requests, P99: r.Rates.P99, Damaged: r.Stats.Damaged,
 		Recovering: r.Stats.Recovering, RecoveryBytes: r.Stats.RecoveryBytes,
 		RecoverySeconds: r.Stats.RecoveryLeft.Seconds(),
@@ -112,12 +169,8 @@ func (n *NodeOverview) fill(r *report) {
 }
 
 func (a *Activity) add(b Activity) {
-	a.Databases += b.Databases
 	a.Rate += b.Rate
 	a.P99 = max(a.P99, b.P99)
-	a.AtRisk += b.AtRisk
-	a.Unavailable += b.Unavailable
-	a.Moving += b.Moving
 	a.Damaged += b.Damaged
 	a.Recovering += b.Recovering
 	a.RecoveryBytes += b.RecoveryBytes

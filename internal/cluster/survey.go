@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/account"
 	"github.com/flotilla-db/flotilla/internal/cluster/placement"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
@@ -28,8 +29,8 @@ const (
 type inquiry struct {
 	From    string
 	Version uint64
-	// Detail asks for a fresh census, for an operator. It costs a scan of the node's groups.
-	Detail bool
+	// Detail, if set, is an operator's question. It costs a scan of the node's groups.
+	Detail *account.Question `json:",omitempty"`
 }
 
 // report is what a node says of itself. Counts are of tenants' databases.
@@ -49,6 +50,40 @@ type report struct {
 	Free, Total       int64
 	Census            *census
 	Rates             traffic.Rates
+	Failures          []string `json:",omitempty"` // of the cluster's upkeep at this node
+	Detail            *detail  `json:",omitempty"`
+}
+
+// deaf returns the nodes that this one does not hear, although they have reported.
+func (r *report) deaf(all map[string]*report) []string {
+	return slices.DeleteFunc(slices.Clone(r.Down), func(mate string) bool {
+		return all[mate] == nil
+	})
+}
+
+// census counts the tenants that one node minds, so the censuses of a cell add up.
+type census struct {
+	Databases, Unavailable int
+	// Wanted counts the replicas that those databases want on each node.
+	Wanted map[string]int
+}
+
+func (c *Cluster) takeCensus(groups []multiraft.Status) *census {
+	count := &census{Wanted: map[string]int{}}
+	for i := range groups {
+		s := &groups[i]
+		if s.Config.Deleted || isSystem(s.Config.Name) || !c.minds(s) {
+			continue
+		}
+		count.Databases++
+		for _, node := range s.Config.Want {
+			count.Wanted[node]++
+		}
+		if voters, up := c.voters(s); 2*up <= len(voters) {
+			count.Unavailable++
+		}
+	}
+	return count
 }
 
 // survey holds the latest reports of the node's cell, its own included.
@@ -76,10 +111,11 @@ func (c *Cluster) answerInquiry(_ context.Context, q inquiry) (*report, error) {
 	return c.report(q.Detail), nil
 }
 
-func (c *Cluster) report(detail bool) *report {
+func (c *Cluster) report(detail *account.Question) *report {
 	r := &report{
 		Node: c.self.Name, Incarnation: c.host.Incarnation(), Stopping: c.stopping.Load(),
 		Stats: c.host.Stats(), Census: c.survey.census.Load(), Rates: c.traffic.Rates(),
+		Failures: c.upkeep.Failures(),
 	}
 	r.Replicas, r.Leaders = r.Stats.Replicas, r.Stats.Leaders
 	r.Free, r.Total, _ = c.o.FS.Space() // on failure, a node with no room
@@ -103,8 +139,8 @@ func (c *Cluster) report(detail bool) *report {
 			}
 		}
 	}
-	if detail {
-		r.Census = c.takeCensus(c.host.Groups(), true)
+	if detail != nil {
+		r.Detail = c.detail(v, *detail)
 	}
 	return r
 }
@@ -119,7 +155,7 @@ func (c *Cluster) systemReplicas(v *view) (groups []uint64) {
 	return groups
 }
 
-func (c *Cluster) inquire(ctx context.Context, node string, detail bool) *report {
+func (c *Cluster) inquire(ctx context.Context, node string, detail *account.Question) *report {
 	if node == c.self.Name {
 		return c.report(detail)
 	}
@@ -134,7 +170,7 @@ func (c *Cluster) inquire(ctx context.Context, node string, detail bool) *report
 }
 
 // inquireCell returns the reports of this node and of the cell mates that answer.
-func (c *Cluster) inquireCell(ctx context.Context, detail bool) []*report {
+func (c *Cluster) inquireCell(ctx context.Context, detail *account.Question) []*report {
 	nodes := append([]string{c.self.Name}, c.view().mates...)
 	reports := make([]*report, len(nodes))
 	each(nodes, len(nodes), func(i int, node string) {
@@ -157,7 +193,7 @@ func (c *Cluster) refreshSurvey(ctx context.Context, maxAge time.Duration) map[s
 	}
 	began, reports := time.Now(), map[string]*report{}
 	// The answers serve other callers too, so this one's leaving must not cut them short.
-	for _, r := range c.inquireCell(context.WithoutCancel(ctx), false) {
+	for _, r := range c.inquireCell(context.WithoutCancel(ctx), nil) {
 		reports[r.Node] = r
 	}
 	v := c.view()
@@ -190,11 +226,8 @@ func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
 			n.Replicas += float64(r.Census.Wanted[n.Name])
 		}
 		if r := reports[n.Name]; r != nil {
-			cutOff := slices.ContainsFunc(r.Down, func(mate string) bool {
-				return reports[mate] != nil
-			})
-			n.Up, n.Shy = true, r.Stopping || cutOff || r.Stats.DiskSlow
-			n.Disk, n.Free = placement.GradeDisk(r.Free, r.Total), r.Free
+			n.Up, n.Shy = true, r.Stopping || len(r.deaf(reports)) > 0 || r.Stats.DiskSlow
+			n.Disk, n.Room = placement.GradeDisk(r.Free, r.Total), roomOf(&r.Stats, r.Free, r.Total)
 			if r.Stats.DiskFull {
 				n.Disk = placement.DiskFull
 			}
@@ -286,8 +319,8 @@ func (c *Cluster) reportCell(ctx context.Context, q inquiry) ([]*report, error) 
 		return nil, err
 	}
 	c.offered(q.From, q.Version)
-	if q.Detail {
-		return c.inquireCell(ctx, true), nil
+	if q.Detail != nil {
+		return c.inquireCell(ctx, q.Detail), nil
 	}
 	var reports []*report
 	for _, r := range c.refreshSurvey(ctx, 0) {
@@ -297,7 +330,8 @@ func (c *Cluster) reportCell(ctx context.Context, q inquiry) ([]*report, error) 
 }
 
 // reportsOf returns the reports of any cell; none if no node of it answers.
-func (c *Cluster) reportsOf(ctx context.Context, cell int, detail bool) map[string]*report {
+func (c *Cluster) reportsOf(ctx context.Context, cell int,
+	detail *account.Question) map[string]*report {
 	v := c.view()
 	q := inquiry{c.self.Name, v.Version, detail}
 	var list []*report
@@ -315,7 +349,8 @@ func (c *Cluster) reportsOf(ctx context.Context, cell int, detail bool) map[stri
 }
 
 // reportAll asks one node of every cell for that cell's reports.
-func (c *Cluster) reportAll(ctx context.Context, detail bool) (*view, map[string]*report, error) {
+func (c *Cluster) reportAll(ctx context.Context, detail *account.Question) (
+	*view, map[string]*report, error) {
 	if err := c.member(); err != nil {
 		return nil, nil, err
 	}

@@ -14,13 +14,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// Operators call the system databases _root and _shard-0, _shard-1 and so on, in order of hash.
-const (
-	rootName    = "_root"
-	shardPrefix = "_shard-"
-)
+const rootName, shardPrefix = topology.RootName, topology.ShardPrefix
 
-func isSystem(name string) bool { return strings.HasPrefix(name, "_") }
+func isSystem(name string) bool { return topology.IsSystem(name) }
 
 // A shard's group is named for the version of the topology that it was made to succeed. If a later
 // version does not list it, none ever will. The id keeps the names of a node's files distinct.
@@ -63,15 +59,16 @@ const splitsAtOnce = 32
 
 // growDirectory splits shards as the cluster grows, on the node that leads the root.
 func (c *Cluster) growDirectory(ctx context.Context) {
+	const job = "splitting the directory"
 	var pause time.Duration
 	for c.membership.changed.wait(ctx, pause) && sleep(ctx, time.Second) {
 		v := c.view()
 		wide := v.Outgrown()
 		if pause = 0; len(wide) == 0 && len(v.splitting()) == 0 {
 			pause = forever
-			continue
 		}
-		if _, ok := c.Coordinator(); !ok {
+		if _, ok := c.Coordinator(); !ok || pause == forever {
+			c.upkeep.Note(job, nil)
 			continue
 		}
 		err := c.finishSplits(ctx)
@@ -81,8 +78,10 @@ func (c *Cluster) growDirectory(ctx context.Context) {
 				err = c.finishSplits(ctx)
 			}
 		}
-		if err != nil && ctx.Err() == nil && !errors.Is(err, errOvertaken) {
-			c.log.Warn("cannot split the directory yet", "error", err)
+		if ctx.Err() != nil || errors.Is(err, errOvertaken) {
+			continue
+		}
+		if c.upkeep.Note(job, err); err != nil {
 			sleep(ctx, patience/2)
 		}
 	}

@@ -1,9 +1,14 @@
 package cluster
 
+import "github.com/flotilla-db/flotilla/internal/cluster/health"
+
 // DatabasePage is one page of the directory, in order of name. Next is empty on the last.
 type DatabasePage struct {
 	Databases []DatabaseEntry `json:"databases"`
 	Next      string          `json:"next"`
+	// Incomplete says, of a list by state, that part of the directory could not be read. Databases
+	// with no replica in reach may then be missing.
+	Incomplete bool `json:"incomplete,omitempty"`
 }
 
 // DatabaseEntry is what the directory knows without waking the database.
@@ -12,6 +17,8 @@ type DatabaseEntry struct {
 	Nodes []string `json:"nodes"`
 	// ID tells a database from an earlier one of the same name.
 	ID uint64 `json:"id,string"`
+	// Condition is set in a list by state.
+	Condition health.Condition `json:"condition,omitempty"`
 }
 
 // Database is the state of one database, by its replicas' own word.
@@ -42,8 +49,10 @@ type Replica struct {
 
 // Verification compares the bytes of a database's replicas at one log index.
 type Verification struct {
-	Identical bool            `json:"identical"`
-	Replicas  []ReplicaDigest `json:"replicas"`
+	Identical bool `json:"identical"`
+	// Damaged names the nodes whose file failed its checksums, even if it has been rebuilt since.
+	Damaged  []string        `json:"damaged,omitempty"`
+	Replicas []ReplicaDigest `json:"replicas"`
 }
 
 // ReplicaDigest is one replica's hash, or the reason why it has none.
@@ -81,6 +90,14 @@ type Overview struct {
 	Cluster string `json:"cluster"`
 	Cells   int    `json:"cells"`
 	Shards  int    `json:"shards"`
+	health.Verdict
+
+	// These count tenants' databases, each once.
+	Databases   int `json:"databases"`
+	AtRisk      int `json:"at_risk"`     // those that one more failure could stop
+	Unavailable int `json:"unavailable"` // those that take no writes
+	Moving      int `json:"moving"`      // those whose replicas are changing nodes
+
 	Activity
 	Nodes   []NodeOverview `json:"nodes"`
 	Busiest []BusyDatabase `json:"busiest"`
@@ -100,16 +117,11 @@ type NodeOverview struct {
 	DiskFree       int64   `json:"disk_free"`
 }
 
-// Activity holds the figures that both a node and the cluster have. Each database is counted at
-// one node only.
+// Activity holds the figures that both a node and the cluster have.
 type Activity struct {
-	Databases   int     `json:"databases"`
-	Rate        float64 `json:"rate"`        // SQL requests a second from clients
-	P99         float64 `json:"p99_ms"`      // of those requests, over the last few seconds
-	AtRisk      int     `json:"at_risk"`     // databases that have a majority but miss a replica
-	Unavailable int     `json:"unavailable"` // databases that have no majority
-	Moving      int     `json:"moving"`      // databases whose replicas are changing nodes
-	Damaged     int     `json:"damaged"`     // replicas that failed their checksums
+	Rate    float64 `json:"rate"`    // SQL requests a second from clients
+	P99     float64 `json:"p99_ms"`  // of those requests, over the last few seconds
+	Damaged int     `json:"damaged"` // replicas that failed their checksums
 
 	Recovering      int     `json:"recovering"` // replicas that are catching up or wait to
 	RecoveryBytes   int64   `json:"recovery_bytes"`

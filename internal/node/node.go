@@ -180,6 +180,7 @@ func (n *node) openEngine() (err error) {
 		Host: n.host, Router: n.router, Transport: n.transport, Logger: n.Logger,
 		Overloads: n.databases.Overloads,
 	})
+	n.registry.MustRegister(n.cluster.Metrics())
 	n.router.SetDirectory(n.cluster)
 	n.host.Start(n.databases.RunRound)
 	n.closers = append(n.closers, func() error {

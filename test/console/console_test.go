@@ -131,6 +131,7 @@ func TestConsole(t *testing.T) {
 	c.Node("n3").Kill()
 	p.sees("#verdict", "n3 down · 3 databases short of a replica")
 	p.sees("#node-n3", "down")
+	p.sees("#findings", "flotilla db list --state at_risk")
 	c.Node("n2").Kill()
 	p.sees("#verdict", "3 databases without a majority")
 	c.Node("n2").Start()

@@ -22,7 +22,8 @@ type Node struct {
 	// Shy means that it should not be handed leadership: it is stopping, slow or partly cut off.
 	Shy  bool
 	Disk Disk
-	Free int64 // bytes
+	// Room is how many bytes of replicas it may still be given.
+	Room int64
 
 	// The figures are known only for the nodes of one's own cell.
 	Replicas, Leaders float64
@@ -41,15 +42,17 @@ const (
 
 // GradeDisk grades free space.
 func GradeDisk(free, total int64) Disk {
-	const plenty = 8 << 30 // on a large disk a percentage says little
 	switch {
-	case free < min(total/20, plenty/2):
+	case free < fullBelow(total):
 		return DiskFull
-	case free < min(total/10, plenty):
+	case free < 2*fullBelow(total):
 		return DiskLow
 	}
 	return DiskRoomy
 }
+
+// fullBelow has a cap because on a large disk a percentage says little.
+func fullBelow(total int64) int64 { return min(total/20, 4<<30) }
 
 func (n *Node) usable() bool { return n.Up && !n.Leaving }
 

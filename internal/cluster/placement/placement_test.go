@@ -36,7 +36,7 @@ func newWorld(t *testing.T, seed uint64, nodes, databases int) *world {
 func (w *world) join(count, cell int, zone string) {
 	for range count {
 		w.nodes = append(w.nodes,
-			Node{Name: fmt.Sprint(len(w.nodes)), Cell: cell, Zone: zone, Up: true, Free: 1 << 40})
+			Node{Name: fmt.Sprint(len(w.nodes)), Cell: cell, Zone: zone, Up: true, Room: 1 << 40})
 	}
 }
 

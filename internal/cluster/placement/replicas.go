@@ -13,6 +13,8 @@ type View struct {
 	// Replicas is how many a tenant should have.
 	Replicas int
 	Rand     *rand.Rand
+	// NoRoom counts the replicas that Repair left unplaced only for lack of disk space.
+	NoRoom int
 }
 
 // Group is a database that Self leads, or would if it had a leader.
@@ -31,6 +33,21 @@ type Group struct {
 // Progressing reports whether g is moving, and not just waiting for nodes that are down.
 func (g *Group) Progressing() bool {
 	return g.Moving && up(g.Want) == len(g.Want) && 2*up(g.Voters) > len(g.Voters)
+}
+
+// Arriving returns those of some nodes that would need room for a replica of g. System databases
+// are small and every tenant depends on them, so they go wherever the disk is not full.
+func (g *Group) Arriving(nodes []*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !g.needsRoom(n) })
+}
+
+func (g *Group) needsRoom(n *Node) bool { return g.Home == 0 && !slices.Contains(g.Voters, n) }
+
+func (g *Group) hasRoom(n *Node) bool {
+	if g.needsRoom(n) {
+		return n.Room >= Footprint(g.Size)
+	}
+	return n.Disk != DiskFull || slices.Contains(g.Voters, n)
 }
 
 // Move asks for a group's replicas to be on Want.
@@ -62,6 +79,11 @@ func (v *View) Repair(groups []*Group, budget *Budget) []Move {
 		}
 		if want := v.mend(g); want != nil {
 			v.count(g.Want, want, 1)
+			for _, n := range g.Arriving(want) {
+				if !slices.Contains(g.Want, n) {
+					n.Room -= Footprint(g.Size)
+				}
+			}
 			moves = append(moves, Move{g, want})
 			if !g.Progressing() { // else it has been paid for
 				budget.Spend(g)
@@ -130,10 +152,11 @@ func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
 		return want[:copies]
 	}
 	for len(want) < copies {
-		to := best(v.Cell, want, func(n *Node) bool {
-			return n.usable() && (n.Free > g.Size || slices.Contains(g.Voters, n))
-		})
+		to := best(v.Cell, want, func(n *Node) bool { return n.usable() && g.hasRoom(n) })
 		if to == nil {
+			if best(v.Cell, want, (*Node).usable) != nil {
+				v.NoRoom++
+			}
 			break
 		}
 		want = append(want, to)
@@ -171,7 +194,7 @@ func (v *View) home(g *Group) int {
 
 // fits reports whether n may take a replica of g that could also stay where it is.
 func (v *View) fits(g *Group, n *Node) bool {
-	return n.usable() && n.Disk == DiskRoomy && n.Free > 2*g.Size
+	return n.usable() && n.Disk == DiskRoomy && n.Room > 2*g.Size
 }
 
 func (v *View) count(from, to []*Node, weight float64) {

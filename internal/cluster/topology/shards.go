@@ -3,6 +3,8 @@ package topology
 import (
 	"slices"
 	"sort"
+	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -15,6 +17,18 @@ const (
 	// nodesPerShard is how the directory grows: 256 shards at 1,000 nodes.
 	nodesPerShard = 4
 )
+
+// Operators call the system databases _root and _shard-0, _shard-1 and so on, in order of hash.
+const (
+	RootName    = "_root"
+	ShardPrefix = "_shard-"
+)
+
+// ShardName returns what operators call the shard at an index.
+func ShardName(i int) string { return ShardPrefix + strconv.Itoa(i) }
+
+// IsSystem reports whether a name is that of one of Flotilla's own databases.
+func IsSystem(name string) bool { return strings.HasPrefix(name, "_") }
 
 // Shard is the part of the directory that holds the names whose Hash is in [From, To).
 type Shard struct {

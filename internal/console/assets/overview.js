@@ -13,6 +13,7 @@ let overview; // the last one
 let migrations = [];
 let recoveryPeak = 0; // the most replicas that the current recovery has had to do
 let allNodes = false;
+let findingsShown;
 
 // every calls refresh, one call at a time, while someone is looking. An answer that takes
 // long costs the nodes much, so it is asked for less often.
@@ -27,7 +28,7 @@ async function every(interval, refresh) {
 
 every(1000, async () => {
   try {
-    overview = await call("v1/status", { timeout: 5000 });
+    overview = await call("v1/status", { timeout: 15000 });
   } catch (error) {
     if (!signedOut()) showSilence(error);
     return;
@@ -65,22 +66,32 @@ function showSilence(error) {
   setVerdict("bad", "Lost contact with this node", [reason, advice, ...others], true);
 }
 
+// The verdict is the server's, so the page cannot disagree with `flotilla status`.
 function showVerdict() {
-  const down = overview.nodes.filter((node) => node.state === "down");
-  const { unavailable, at_risk: atRisk, damaged } = overview;
-  const troubles = [
-    unavailable > 0 && `${plural(unavailable, "database")} without a majority`,
-    down.length > 0 && `${down.length === 1 ? down[0].name : plural(down.length, "node")} down`,
-    atRisk > 0 && `${plural(atRisk, "database")} short of a replica, still serving`,
-    damaged > 0 && `${plural(damaged, "replica")} damaged`,
-  ].filter(Boolean);
-  if (troubles.length === 0) {
-    setVerdict("good", "Nothing at risk", ["Every database has all its replicas."]);
-  } else if (unavailable > 0) {
-    setVerdict("bad", "Unavailable", [troubles.join(" · ")]);
+  const { state, problems, warnings } = overview;
+  const brief = (p) =>
+    p.kind === "node_down" && p.count === 1 ? `${p.details[0]} down` : p.summary;
+  const summary = [problems.map(brief).join(" · ")];
+  if (state === "healthy") {
+    setVerdict("good", "Nothing at risk", ["Every database is accounted for and takes writes."]);
+  } else if (state === "at_risk") {
+    setVerdict("warn", "At risk", summary);
   } else {
-    setVerdict("warn", "At risk", [troubles.join(" · ")]);
+    setVerdict("bad", "Unavailable", summary);
   }
+  showFindings([...problems, ...warnings]);
+}
+
+function showFindings(findings) {
+  const shown = JSON.stringify(findings);
+  if (shown === findingsShown) return; // or a command could not be selected and copied
+  findingsShown = shown;
+  const withCode = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
+  $("#findings").hidden = findings.length === 0;
+  $("#findings").replaceChildren(...findings.map((f) => el("li", {},
+    el("strong", { className: f.state === "unavailable" ? "bad" : "warn" }, f.summary),
+    f.details ? ` (${f.details.join("; ")}). ` : ". ",
+    el("span", { className: "quiet" }, ...withCode(f.advice)))));
 }
 
 function showFigures() {

@@ -1,0 +1,91 @@
+package account
+
+import (
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// Question asks a node about its replicas.
+type Question struct {
+	// Tally asks for the tenants' to be summed up, and for the system databases' in full.
+	Tally bool `json:",omitempty"`
+	// Spans asks for the tenants' whose names hash into one of them.
+	Spans []Span `json:",omitempty"`
+	// Groups asks for those of some groups, in full.
+	Groups []uint64 `json:",omitempty"`
+}
+
+// Span is the hashes in [From, To).
+type Span struct{ From, To uint64 }
+
+func (s Span) has(hash uint64) bool { return s.From <= hash && hash < s.To }
+
+// Answer is one node's.
+type Answer struct {
+	// Tallies is keyed by where each shard of the directory begins.
+	Tallies  map[uint64]*health.Tally `json:",omitempty"`
+	Replicas []health.Replica         `json:",omitempty"`
+}
+
+// Local is a node as it answers.
+type Local struct {
+	Name     string
+	Topology *topology.Topology
+	Replicas []multiraft.Status
+	Down     func(node string) bool
+}
+
+// Answer says what the node knows. It wakes nothing.
+func (l Local) Answer(q Question) *Answer {
+	a, asked := &Answer{Tallies: map[uint64]*health.Tally{}}, map[uint64]bool{}
+	for _, group := range q.Groups {
+		asked[group] = true
+	}
+	for i := range l.Replicas {
+		s := &l.Replicas[i]
+		hash, tenant := topology.Hash(s.Config.Name), !topology.IsSystem(s.Config.Name)
+		switch {
+		case asked[s.Group] || q.Tally && !tenant:
+			a.Replicas = append(a.Replicas, l.describe(s, true))
+		case !tenant || s.Unpublished && len(q.Spans) > 0:
+			// It may never have been created. If the directory lists it, it is asked for by id.
+		case slices.ContainsFunc(q.Spans, func(span Span) bool { return span.has(hash) }):
+			follows := !s.Leading && s.Leader != "" && !l.Down(s.Leader)
+			a.Replicas = append(a.Replicas, l.describe(s, !follows))
+		case q.Tally && !s.Config.Deleted:
+			from := l.Topology.ShardFor(s.Config.Name).From
+			if a.Tallies[from] == nil {
+				a.Tallies[from] = new(health.Tally)
+			}
+			r, self := l.describe(s, s.Leading), s.Config.Member(s.Replica)
+			a.Tallies[from].Note(&r, self != nil && !self.Learner, l.Topology.Replicas)
+		}
+	}
+	return a
+}
+
+func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {
+	r := health.Replica{
+		Group: s.Group, Name: s.Config.Name, Term: s.Term, Applied: s.Applied, Leading: s.Leading,
+		Damaged: s.Damaged, Deleted: s.Config.Deleted, Moving: !s.Config.Placed(),
+	}
+	for _, m := range s.Config.Members {
+		if withVoters && !m.Learner {
+			r.Voters = append(r.Voters, health.Voter{Node: m.Node, Fault: l.fault(s, m.Node)})
+		}
+	}
+	return r
+}
+
+func (l Local) fault(s *multiraft.Status, node string) health.Fault {
+	switch {
+	case l.Down(node) || slices.Contains(s.Lost, node):
+		return health.Absent
+	case node == l.Name && s.Damaged:
+		return health.Damaged
+	}
+	return health.Sound
+}

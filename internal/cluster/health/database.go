@@ -1,0 +1,153 @@
+// Package health judges a cluster: each database from what its replicas say, the whole from those
+// and the nodes, and whether a node should be given requests. It is pure.
+//
+// A cluster is [Healthy] only if every database in the directory is accounted for and could take a
+// write, also with any one more node stopped. What cannot be found out counts against it.
+package health
+
+import (
+	"cmp"
+	"slices"
+)
+
+// State is the verdict on a database or a cluster.
+type State string
+
+// The states, from best to worst.
+const (
+	Healthy     State = "healthy"
+	AtRisk      State = "at_risk"     // it takes writes, but one more failure could stop it
+	Unavailable State = "unavailable" // it takes no writes, or cannot be shown to
+)
+
+// Level is 0 for Healthy, 1 for AtRisk and 2 for Unavailable.
+func (s State) Level() int { return slices.Index([]State{Healthy, AtRisk, Unavailable}, s) }
+
+// Condition is the reason for a database's State.
+type Condition string
+
+// The conditions of a database.
+const (
+	Fine Condition = "fine"
+
+	Lost       Condition = "lost"        // its nodes answer, and none has a replica
+	NoMajority Condition = "no_majority" // too many of its replicas are down or gone
+	AllDamaged Condition = "all_damaged" // no replica in reach has a file that could serve
+	NoRoom     Condition = "no_room"     // its majority needs a full disk or a stuck log
+	CatchingUp Condition = "catching_up" // its majority needs a replica that is behind
+
+	Short      Condition = "short"       // a replica is down or gone
+	OneDamaged Condition = "damaged"     // a replica's file is damaged or cannot be used
+	OneCramped Condition = "low_on_room" // a replica has a full disk or a stuck log
+	OneBehind  Condition = "behind"      // a replica has yet to catch up
+	Leaderless Condition = "no_leader"   // it can elect one, but until then nobody knows who is level
+)
+
+// State returns the verdict that the condition stands for.
+func (c Condition) State() State {
+	switch c {
+	case Fine:
+		return Healthy
+	case Lost, NoMajority, AllDamaged, NoRoom, CatchingUp:
+		return Unavailable
+	}
+	return AtRisk
+}
+
+// Fault is what keeps a voter from doing its part.
+type Fault uint8
+
+// The faults of a voter.
+const (
+	Sound   Fault = iota
+	Absent        // its node is down, or no longer has the replica
+	Cramped       // its node's disk is full, or its log is stuck
+	Behind        // it must catch up before it can acknowledge a write
+	Damaged       // it acknowledges writes, but cannot lead
+	faults
+)
+
+// Voter is a voting member of a group, as another replica sees it.
+type Voter struct {
+	Node  string
+	Fault Fault `json:",omitempty"`
+}
+
+// Replica is what a node says of its replica of a database.
+type Replica struct {
+	Node          string `json:"-"` // set by whoever asked
+	Group         uint64
+	Name          string
+	Term, Applied uint64
+	Leading       bool `json:",omitempty"`
+	Damaged       bool `json:",omitempty"`
+	Deleted       bool `json:",omitempty"`
+	Moving        bool `json:",omitempty"`
+	// Voters may be left out by a follower whose leader is up. Only a leader knows who is Behind.
+	Voters []Voter `json:",omitempty"`
+}
+
+// Believed returns the condition of a database by one replica's word alone. It should have copies
+// voters, which is fewer than three only in a cluster for trials.
+func (r *Replica) Believed(copies int) Condition {
+	var count [faults]int
+	for _, v := range r.Voters {
+		count[v.Fault]++
+	}
+	majority, sound := len(r.Voters)/2+1, count[Sound]
+	acknowledging := sound + count[Damaged]
+	switch {
+	case len(r.Voters) == 0:
+		return Leaderless
+	case len(r.Voters)-count[Absent] < majority:
+		return NoMajority
+	case acknowledging+count[Behind] < majority:
+		return NoRoom
+	case sound == 0 && count[Damaged] > 0:
+		return AllDamaged
+	case acknowledging < majority:
+		return CatchingUp
+	case count[Absent] > 0 || len(r.Voters) < copies:
+		return Short
+	case count[Damaged] > 0:
+		return OneDamaged
+	case count[Cramped] > 0:
+		return OneCramped
+	case count[Behind] > 0:
+		return OneBehind
+	case !r.Leading:
+		return Leaderless
+	}
+	return Fine
+}
+
+// Judge returns the condition of a database from all of its replicas that answered, of which there
+// is at least one, and the replica that knows most. A sleeping leader does not hear that a follower
+// has lost its replica or found it damaged, so each voter has to speak for itself too.
+func Judge(replicas []Replica, copies int) (Condition, Replica) {
+	best := slices.MaxFunc(replicas, func(a, b Replica) int {
+		return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.rank(), b.rank()),
+			cmp.Compare(a.Applied, b.Applied))
+	})
+	best.Voters = slices.Clone(best.Voters)
+	for i := range best.Voters {
+		v := &best.Voters[i]
+		own := slices.IndexFunc(replicas, func(r Replica) bool { return r.Node == v.Node })
+		if own < 0 {
+			v.Fault = Absent
+		} else if replicas[own].Damaged && v.Fault == Sound {
+			v.Fault = Damaged
+		}
+	}
+	return best.Believed(copies), best
+}
+
+func (r *Replica) rank() int {
+	switch {
+	case r.Leading:
+		return 2
+	case len(r.Voters) > 0:
+		return 1
+	}
+	return 0
+}
