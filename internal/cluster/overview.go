@@ -38,7 +38,7 @@ func (c *Cluster) holds(s *multiraft.Status, node string) bool {
 
 // detail is the part of a report that costs a scan of the node's groups.
 type detail struct {
-	*account.Answer
+	account.Answer
 	// These are of the tenants that the node minds, and come with a tally.
 	Shares  []placement.Share `json:",omitempty"`
 	Busiest []BusyDatabase    `json:",omitempty"`
@@ -49,7 +49,7 @@ var askTally = &account.Question{Tally: true}
 func (c *Cluster) detail(v *view, q account.Question) *detail {
 	groups := c.host.Groups()
 	local := account.Local{Name: c.self.Name, Topology: v.Topology, Replicas: groups, Down: c.down}
-	d, shares := &detail{Answer: local.Answer(q)}, map[string]placement.Share{}
+	d, shares := &detail{Answer: *local.Answer(q)}, map[string]placement.Share{}
 	if !q.Tally {
 		return d
 	}
@@ -88,7 +88,7 @@ func answersIn(reports map[string]*report) account.Answers {
 	answers := account.Answers{}
 	for node, r := range reports {
 		if r.Detail != nil {
-			answers[node] = r.Detail.Answer
+			answers[node] = &r.Detail.Answer
 		}
 	}
 	return answers
