@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,6 +11,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
 )
 
 // Config is a node's command line. Zero means the default.
@@ -76,6 +79,29 @@ func (c *Config) Validate() error {
 		return errors.New("other nodes need an address for this one: set --advertise-peer")
 	}
 	return nil
+}
+
+// preflight tries all that the flags name, so that a start that is bound to fail does so before it
+// touches the data directory. It returns the secret, unless the node is insecure.
+func (c *Config) preflight() (secret *auth.Secret, err error) {
+	if !c.Insecure {
+		if secret, err = auth.LoadSecret(c.SecretFile); err != nil {
+			return nil, err
+		}
+	}
+	if c.TLSCert != "" {
+		if _, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey); err != nil {
+			return nil, fmt.Errorf("loading the TLS certificate: %w", err)
+		}
+	}
+	for _, port := range []struct{ flag, address string }{{"--http", c.HTTP}, {"--peer", c.Peer}} {
+		l, err := net.Listen("tcp", port.address)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", port.flag, err)
+		}
+		defer l.Close()
+	}
+	return secret, nil
 }
 
 func (c *Config) founders() (map[string]string, error) {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -21,7 +20,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
-	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/console"
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -52,13 +50,17 @@ func Run(ctx context.Context, c Config) error {
 	if runtime.GOMAXPROCS(0) < 2 {
 		runtime.GOMAXPROCS(2)
 	}
+	secret, err := c.preflight()
+	if err != nil {
+		return err
+	}
 	lock, err := disk.Lock(c.Data) // which makes it if need be, durably
 	if err != nil {
 		return err
 	}
 	defer lock.Close()
 	for {
-		err := (&node{Config: c}).run(ctx)
+		err := (&node{Config: c, secret: secret}).run(ctx)
 		if !errors.Is(err, multiraft.ErrRetired) {
 			return err
 		}
@@ -105,11 +107,6 @@ func (n *node) run(ctx context.Context) (err error) {
 
 // openDirectory refuses what it must before anything in the directory is changed.
 func (n *node) openDirectory() (err error) {
-	if !n.Insecure {
-		if n.secret, err = auth.LoadSecret(n.SecretFile); err != nil {
-			return err
-		}
-	}
 	if n.fs, err = disk.NewOS(n.Data); err != nil {
 		return err
 	}
@@ -121,13 +118,13 @@ func (n *node) openDirectory() (err error) {
 	}
 	counted := disk.Count(n.fs)
 	n.fs, n.registry = counted, newRegistry(counted)
-	if n.record, err = record.Read(n.fs, n.Name, n.Logger); err != nil {
+	if n.record, err = inspect(n.fs, n.Name, n.Logger); err != nil {
 		return err
 	}
-	return cmp.Or(os.RemoveAll(n.tempDir()), os.Mkdir(n.tempDir(), 0o700))
+	return emptyTempDir(n.fs)
 }
 
-func (n *node) tempDir() string { return filepath.Join(n.Data, "tmp") }
+func (n *node) tempDir() string { return filepath.Join(n.Data, tempDir) }
 
 func (n *node) listen() (err error) {
 	if n.listener, err = net.Listen("tcp", n.HTTP); err != nil {

@@ -59,15 +59,16 @@ func findSegments(fs disk.FS, dir string, size int64) (s *segments, names []stri
 	if names, err = fs.List(dir); err != nil {
 		return nil, nil, err
 	}
+	if err := checkVersions(dir, names); err != nil {
+		return nil, nil, err
+	}
 	s = &segments{fs: fs, dir: dir, id: rand.Uint64(), size: size}
 	var strange string
 	var damage error
 	for _, name := range names {
 		switch {
-		case IsSegment(name):
+		case isSegment(name):
 			damage = cmp.Or(damage, s.adopt(name))
-		case anyVersion.MatchString(name):
-			return nil, nil, fmt.Errorf("%s is %w", path.Join(dir, name), disk.ErrUnknownFormat)
 		case !Makes(name) && name != disk.LostAndFound:
 			strange = name
 		}
@@ -84,20 +85,36 @@ func findSegments(fs disk.FS, dir string, size int64) (s *segments, names []stri
 
 var anyVersion = regexp.MustCompile(`\.v[0-9]+$`)
 
+func checkVersions(dir string, names []string) error {
+	for _, name := range names {
+		if anyVersion.MatchString(name) && !isSegment(name) {
+			return fmt.Errorf("%s is %w", path.Join(dir, name), disk.ErrUnknownFormat)
+		}
+	}
+	return nil
+}
+
+// CheckFormat returns disk.ErrUnknownFormat if the names in dir show that another build has had it.
+// It leaves all other errors for Open to find.
+func CheckFormat(fs disk.FS, dir string) error {
+	names, _ := fs.List(dir)
+	return checkVersions(dir, names)
+}
+
 func parseName(name string) (start, size int64, id uint64, ok bool) {
 	_, err := fmt.Sscanf(name, nameFormat, &start, &size, &id)
 	return start, size, id, err == nil && name == fmt.Sprintf(nameFormat, start, size, id) &&
 		start >= 0 && size > 0 && size%blockSize == 0 && start%size == 0
 }
 
-// IsSegment reports whether a file has the name of a segment in this build's format.
-func IsSegment(name string) bool {
+// isSegment reports whether a file has the name of a segment in this build's format.
+func isSegment(name string) bool {
 	_, _, _, ok := parseName(name)
 	return ok
 }
 
 // Makes reports whether a log makes files of that name.
-func Makes(name string) bool { return IsSegment(name) || isSpill(name) || name == tempName }
+func Makes(name string) bool { return isSegment(name) || isSpill(name) || name == tempName }
 
 // adopt appends a segment that was found.
 func (s *segments) adopt(name string) error {

@@ -19,11 +19,11 @@ import (
 func TestNewDataDirectoryIsSyncedIntoItsParent(t *testing.T) {
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	must(t, err)
-	// For want of its secret, the node stops as soon as it has the directory.
-	trace, _ := exec.Command("strace", "--follow-forks", "--decode-fds=path", "--trace=fsync",
+	// The node cannot lock the directory, and so stops as soon as it has made it.
+	trace, _ := exec.Command("strace", "--follow-forks", "--decode-fds=path", "--trace=fsync,flock",
+		"--inject=flock:error=ENOLCK",
 		harness.Binary(t), "serve", "--name=n1", "--data", filepath.Join(root, "new", "data"),
-		"--secret-file", filepath.Join(root, "missing"),
-		"--http=127.0.0.1:0", "--peer=127.0.0.1:0", "--join=127.0.0.1:1").CombinedOutput()
+		"--insecure", "--http=127.0.0.1:0", "--peer=127.0.0.1:0", "--join=127.0.0.1:1").CombinedOutput()
 	for _, parent := range []string{root, filepath.Join(root, "new")} {
 		if !strings.Contains(string(trace), "<"+parent+">") {
 			t.Errorf("%s was not synced:\n%s", parent, trace)
