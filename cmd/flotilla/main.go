@@ -65,6 +65,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 		newServeCommand(),
 		newDevCommand(),
 		newBenchCommand(),
+		newSalvageCommand(),
 
 		// Talking to a cluster.
 		newDBCommand(),

@@ -50,7 +50,7 @@ func (c *Client) Export(ctx context.Context, name string, w io.Writer) error {
 	})
 	if err == nil && !out.used {
 		// A database that was never written has no bytes, and so would look like a failed export.
-		_, err = w.Write(emptyDatabase())
+		_, err = w.Write(EmptyDatabase())
 	}
 	return err
 }
@@ -65,8 +65,8 @@ func (u *usedWriter) Write(p []byte) (int, error) {
 	return u.w.Write(p)
 }
 
-// emptyDatabase returns a SQLite file with no tables (https://sqlite.org/fileformat2.html).
-func emptyDatabase() []byte {
+// EmptyDatabase returns a SQLite file with no tables (https://sqlite.org/fileformat2.html).
+func EmptyDatabase() []byte {
 	page := make([]byte, 4096)
 	// The page size, the format's versions, no reserved space, and the fixed payload fractions.
 	copy(page, "SQLite format 3\x00"+"\x10\x00"+"\x01\x01"+"\x00"+"\x40\x20\x20")

@@ -47,18 +47,26 @@ func makeRoot(dir string) error {
 	return syncDir(filepath.Dir(dir))
 }
 
+// ErrLocked means that another process has claimed a directory.
+var ErrLocked = errors.New("another process is using it")
+
 // Lock claims root for this process, until the result is closed or the process ends.
 func Lock(root string) (io.Closer, error) {
 	if err := makeRoot(root); err != nil {
 		return nil, err
 	}
+	return lockDir(root, unix.LOCK_EX)
+}
+
+// lockDir locks the directory itself, so that nothing has to be written in it.
+func lockDir(root string, how int) (io.Closer, error) {
 	dir, err := os.Open(root)
 	if err != nil {
 		return nil, err
 	}
-	err = unix.Flock(int(dir.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+	err = unix.Flock(int(dir.Fd()), how|unix.LOCK_NB)
 	if errors.Is(err, unix.EWOULDBLOCK) {
-		err = errors.New("another process is using it")
+		err = ErrLocked
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("lock %s: %w", root, err), dir.Close())

@@ -52,6 +52,17 @@ type commit struct {
 	rest [][]byte
 }
 
+func newCommit(index uint64, delta []byte, rest [][]byte) commit {
+	// Whoever reads the header finds it in one piece.
+	for len(delta) < maxHeader && len(rest) > 0 {
+		delta, rest = slices.Concat(delta, rest[0]), rest[1:]
+	}
+	if len(delta) == 0 {
+		delta = nil
+	}
+	return commit{index, delta, rest}
+}
+
 func (c commit) size() int64 {
 	size := len(c.delta)
 	for _, piece := range c.rest {
@@ -101,14 +112,7 @@ func (p *Pool) Store(dir, name string, index uint64, v Version, blurred bool) *S
 // MaxCopied bytes, and may keep any other. A nil delta only advances the index. The queue is the
 // caller's to bound, by Pending.
 func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
-	c := commit{index, delta, rest}
-	// Whoever reads the header finds it in one piece.
-	for len(c.delta) < maxHeader && len(c.rest) > 0 {
-		c.delta, c.rest = slices.Concat(c.delta, c.rest[0]), c.rest[1:]
-	}
-	if len(c.delta) == 0 {
-		c.delta = nil
-	}
+	c := newCommit(index, delta, rest)
 	s.mu.Lock()
 	switch {
 	case c.delta == nil || len(c.rest) > 0 || len(c.delta) > MaxCopied:

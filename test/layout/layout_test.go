@@ -32,6 +32,7 @@ var layers = []string{
 	"route",
 	"database",
 	"sim",
+	"salvage",
 	"host",
 	"multiraft",
 	"hrana",

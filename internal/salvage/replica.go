@@ -1,0 +1,253 @@
+package salvage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// salvage makes the copies of one replica. Its errors are those of the output.
+func (s *salvager) salvage(r replica) ([]Copy, error) {
+	blank := Copy{SetAside: r.setAside, Source: r.dir, Checksum: Unchecked, Integrity: Unchecked}
+	blank.fault(r.doubt)
+	files, err := pages.Find(s.from, r.dir)
+	if !errors.Is(err, fs.ErrNotExist) {
+		blank.fault(err)
+	}
+	if r.stream == nil {
+		if len(files) == 0 && len(blank.Problems) > 1 {
+			return []Copy{s.asFound(blank, pages.Found{})}, nil
+		}
+		return s.copyAsFound(blank, files)
+	}
+	blank.Name, blank.Group = fileName(r.base.Config.Name), r.stream.Group()
+	blank.LastIndex = r.stream.Last()
+	blank.LastTerm, _ = r.stream.Term(blank.LastIndex)
+	copies, err := s.rebuild(r, blank, files)
+	if err != nil || len(files) == 0 {
+		return copies, err
+	}
+	// A log that ends early can make a file worse than it was.
+	if copies[0].Checksum == Failed && copies[0].Index > r.stream.Base().Index {
+		blank.fault(errors.New("this is the file without its log, which did not fit it"))
+	} else {
+		blank.fault(errUnnamed)
+		files = files[1:]
+	}
+	more, err := s.copyAsFound(blank, files)
+	return append(copies, more...), err
+}
+
+// fileName keeps a name from leading out of its folder.
+func fileName(name string) string { return strings.ReplaceAll(name, "/", "-") }
+
+func (s *salvager) asFound(c Copy, file pages.Found) Copy {
+	c.Kind, c.Name = AsFound, cmp.Or(c.Name, file.Name, path.Base(c.Source))
+	c.Problems = slices.Clone(c.Problems)
+	return c
+}
+
+func (s *salvager) copyAsFound(blank Copy, files []pages.Found) (copies []Copy, _ error) {
+	for _, file := range files {
+		c := s.asFound(blank, file)
+		f, err := s.begin(&c, s.from, file.Path)
+		if err != nil {
+			return nil, err
+		}
+		found, err := pages.Measure(f)
+		if synced, err := pages.Synced(s.from, c.Source, found); err == nil {
+			c.Checksum = verdict(synced)
+		}
+		if err := errors.Join(err, s.end(&c, f, found.Size), f.Close()); err != nil {
+			return nil, err
+		}
+		copies = append(copies, c)
+	}
+	return copies, nil
+}
+
+func verdict(passed bool) Verdict {
+	if passed {
+		return Passed
+	}
+	return Failed
+}
+
+// begin gives c a file, which is a copy of another unless that has no name.
+func (s *salvager) begin(c *Copy, from disk.FS, name string) (disk.File, error) {
+	f, err := s.out.create(c)
+	if err != nil || name == "" {
+		return f, err
+	}
+	if err := copyFile(f, from, name); errors.Is(err, errUnreadable) {
+		c.fault(err)
+	} else if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+// end checks c's file, and makes it durable.
+func (s *salvager) end(c *Copy, f disk.File, size int64) error {
+	if c.Size = size; size == 0 && c.Checksum != Passed {
+		c.temp = "" // an empty database would pass for a salvaged one
+		return nil
+	}
+	if size == 0 {
+		if _, err := f.WriteAt(s.Empty, 0); err != nil {
+			return err
+		}
+	}
+	if s.Check != nil {
+		err := s.Check(c.temp)
+		c.Integrity = verdict(err == nil)
+		c.fault(err)
+	}
+	// The operator may wipe the node next, and a power loss must not then take the only copy.
+	return f.Sync()
+}
+
+// rebuild returns the committed state of a replica, and then the unconfirmed one if that differs.
+func (s *salvager) rebuild(r replica, blank Copy, files []pages.Found) (copies []Copy, _ error) {
+	switch blank.Kind = Committed; {
+	case r.base.Config.Deleted:
+		blank.Kind = Deleted
+	case r.base.Damaged:
+		blank.Kind = Quarantined
+		blank.fault(errors.New("the node had found this file damaged"))
+	case r.base.Unpublished:
+		blank.Kind = Unpublished
+	}
+	source := ""
+	if len(files) > 0 {
+		source = files[0].Path
+	}
+	base := r.stream.Base().Index
+	commit := max(base, r.stream.State().Commit)
+	first := replay{salvager: s, replica: r, fed: base, whole: base}
+	c, second := blank, first
+	if err := first.build(&c, source, commit); err != nil {
+		return nil, err
+	}
+	copies = append(copies, c)
+	if c.Kind == Deleted || c.Kind == Quarantined || first.fed < commit {
+		return copies, nil
+	}
+	// Reading on tells whether a second copy is worth its space.
+	delta, err := first.next(r.stream.Last())
+	if c = blank; delta.First != nil {
+		c.Kind = Unconfirmed
+		err := second.build(&c, source, r.stream.Last())
+		return append(copies, c), err
+	} else if err != nil {
+		c.Kind = Unconfirmed
+		c.Problems = append(slices.Clone(c.Problems), err.Error())
+		copies = append(copies, c)
+	}
+	return copies, nil
+}
+
+// readBytes bounds one read of the log.
+const readBytes = 4 << 20
+
+// A replay turns a stream's entries into deltas.
+type replay struct {
+	*salvager
+	replica
+	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
+	fed, whole uint64
+	unit       entries.Assembler
+	ahead      []raftlog.Entry // those after fed that have been read
+}
+
+// build makes c the state at an index, or as near to it as the log allows.
+func (r *replay) build(c *Copy, source string, upTo uint64) error {
+	c.Problems = slices.Clone(c.Problems)
+	f, err := r.begin(c, r.from, source)
+	if err != nil {
+		return err
+	}
+	defer f.Close() // it is synced by then
+	want, err := r.patch(c, pages.NewPatcher(f, r.base.Version), upTo)
+	if errors.Is(err, disk.ErrUnknownFormat) {
+		c.fault(err)
+	} else if err != nil {
+		return err
+	}
+	found, err := pages.Measure(f)
+	if err != nil {
+		return err
+	}
+	c.Index, c.Checksum = r.whole, verdict(found == want)
+	c.Term, _ = r.stream.Term(r.whole)
+	switch {
+	case found == want:
+	case source == "":
+		c.fault(errors.New("its file is missing, and only the pages in the log are here"))
+	default:
+		c.fault(errors.New("it fails its checksum, so some pages are wrong"))
+	}
+	return r.end(c, f, found.Size)
+}
+
+func (r *replay) patch(c *Copy, p *pages.Patcher, upTo uint64) (pages.Version, error) {
+	for {
+		before := r.whole
+		delta, err := r.next(upTo)
+		if c.fault(err); delta.First == nil {
+			return p.Flush()
+		}
+		if err := p.Add(delta.First, delta.Rest...); errors.Is(err, disk.ErrUnknownFormat) {
+			c.fault(fmt.Errorf("it lacks entries %d to %d: %w", before+1, upTo, err))
+			r.fed, r.whole = before, before
+			return p.Flush()
+		} else if err != nil {
+			return pages.Version{}, err
+		}
+	}
+}
+
+// next returns the next delta that is whole by an index. It is empty if there is none.
+func (r *replay) next(upTo uint64) (entries.Unit, error) {
+	for r.fed < upTo {
+		if len(r.ahead) == 0 {
+			var err error
+			if r.ahead, err = r.read(readBytes); err != nil {
+				r.ahead, err = r.read(0) // the bad one may come later
+			}
+			if err != nil {
+				return entries.Unit{}, fmt.Errorf("it lacks entries %d to %d: %w", r.fed+1, upTo, err)
+			}
+		}
+		delta, _, err := r.unit.Add(entries.FromLog(r.ahead[:1])[0])
+		if err != nil {
+			return entries.Unit{}, fmt.Errorf("it lacks entries %d to %d: %w", r.fed+1, upTo, err)
+		}
+		if r.fed, r.ahead = r.fed+1, r.ahead[1:]; !r.unit.InUnit() {
+			r.whole = r.fed
+		}
+		if len(delta.First) > 0 {
+			return delta, nil
+		}
+	}
+	return entries.Unit{}, nil
+}
+
+func (r *replay) read(maxBytes int) ([]raftlog.Entry, error) {
+	r.logs.Lock()
+	read := r.stream.Read(r.fed+1, r.stream.Last()+1, maxBytes)
+	r.logs.Unlock()
+	if read == nil {
+		return nil, errors.New("they are not in the log")
+	}
+	return read.Run()
+}

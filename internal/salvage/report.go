@@ -1,0 +1,113 @@
+package salvage
+
+import (
+	"path"
+	"slices"
+	"strings"
+)
+
+// ReportName is the file in which a salvage describes its output, as JSON. It is written last.
+const ReportName = "report.json"
+
+// A Report says what a salvage found.
+type Report struct {
+	Copies []Copy `json:"copies"`
+	// Problems concern a whole log or directory. Replicas may be missing from Copies because of them.
+	Problems []string `json:"problems,omitempty"`
+}
+
+// Complete reports whether everything was salvaged, and is sound.
+func (r *Report) Complete() bool {
+	return len(r.Problems) == 0 && !slices.ContainsFunc(r.Copies, func(c Copy) bool { return !c.Sound() })
+}
+
+// A Copy is one state of one replica.
+type Copy struct {
+	// Path is its file in the output. It is empty if none could be made.
+	Path string `json:"path"`
+	Name string `json:"name"`
+	Kind Kind   `json:"kind"`
+	// SetAside is the folder of the node's that held it, unless it was in service.
+	SetAside string `json:"set_aside,omitempty"`
+	// Source is the replica's directory on the node.
+	Source string `json:"source"`
+	// Group tells a database from an earlier one with its name.
+	Group uint64 `json:"group,string"`
+	// Index is the last entry that it holds, and Term is that entry's. Both are zero if no log says.
+	Index uint64 `json:"index"`
+	Term  uint64 `json:"term"`
+	// LastIndex and LastTerm are those of the last entry in the replica's log. By them Raft tells
+	// which of two replicas knows more.
+	LastIndex uint64 `json:"last_index"`
+	LastTerm  uint64 `json:"last_term"`
+	// Size is the database's, in bytes. An empty one has none, whatever its file has.
+	Size int64 `json:"size"`
+	// Checksum says whether the file is what the log, or else the page hashes, say it should be.
+	Checksum  Verdict `json:"checksum"`
+	Integrity Verdict `json:"integrity"`
+	// Problems are the reasons not to trust it.
+	Problems []string `json:"problems,omitempty"`
+
+	temp string // its file until it has a Path
+}
+
+// Sound reports whether the copy is exactly the database as of its Index.
+func (c *Copy) Sound() bool { return len(c.Problems) == 0 }
+
+func (c *Copy) fault(err error) {
+	if err != nil {
+		c.Problems = append(c.Problems, err.Error())
+	}
+}
+
+// A Verdict is the outcome of a check.
+type Verdict string
+
+const (
+	Unchecked Verdict = "unchecked"
+	Passed    Verdict = "ok"
+	Failed    Verdict = "failed"
+)
+
+// A Kind says which state of a replica a copy is. All but Committed are names of folders.
+type Kind string
+
+const (
+	// Committed has all that the replica's log knows to be committed.
+	Committed Kind = "committed"
+	// Unconfirmed also has the whole writes that follow in the log. A replica learns of a commit
+	// after the client does, so these may have been acknowledged. They may also have failed.
+	Unconfirmed Kind = "unconfirmed"
+	// Deleted is a database whose deletion was committed.
+	Deleted Kind = "deleted"
+	// Unpublished is the first file of a database whose creation was not known to have succeeded,
+	// where another has its name.
+	Unpublished Kind = "unpublished"
+	// Quarantined is a replica that the node had found damaged.
+	Quarantined Kind = "quarantined"
+	// AsFound is a file as it lay on the disk, without anything from a log.
+	AsFound Kind = "as-found"
+)
+
+const (
+	systemFolder     = "system"     // Flotilla's own databases, which cannot be imported
+	unverifiedFolder = "unverified" // those with problems, unless their kind says as much
+	suffix           = ".db"
+)
+
+func (c *Copy) isSystem() bool { return strings.HasPrefix(c.Name, "_") }
+
+// folder leaves the top of the output to what can be imported without a second thought.
+func (c *Copy) folder() string {
+	folder := c.SetAside
+	if c.isSystem() {
+		folder = path.Join(folder, systemFolder)
+	}
+	if !c.Sound() && c.Kind != Quarantined && c.Kind != AsFound {
+		folder = path.Join(folder, unverifiedFolder)
+	}
+	if c.Kind != Committed {
+		folder = path.Join(folder, string(c.Kind))
+	}
+	return folder
+}

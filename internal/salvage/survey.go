@@ -1,0 +1,111 @@
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// The parts of a data directory, besides datadir.Log. Each folder in setAsideDir has the same.
+const replicaDir, setAsideDir = "db", "set-aside"
+
+// A replica is what there is to salvage of one: a directory, a stream, or both.
+type replica struct {
+	setAside string
+	dir      string
+	stream   *raftlog.Stream // nil if no log names the directory
+	base     datadir.Base
+	// doubt is why its log is not to be trusted, or why it has none.
+	doubt error
+}
+
+var errUnnamed = errors.New("no log names this file, so it may lack writes or hold parts of some")
+
+// A survey finds the replicas in a data directory.
+type survey struct {
+	fs       disk.FS
+	replicas []replica
+	problems []string
+}
+
+func surveyOf(from disk.FS) (*survey, error) {
+	s := &survey{fs: from}
+	top, err := from.List(".")
+	if err != nil {
+		return nil, err
+	}
+	if !slices.ContainsFunc(top, func(name string) bool {
+		return name == datadir.Log || name == replicaDir || name == setAsideDir
+	}) {
+		return nil, errors.New("it is not a node's data directory, or its volume is not mounted")
+	}
+	roots := []string{""}
+	for _, name := range s.list(setAsideDir) {
+		roots = append(roots, path.Join(setAsideDir, name))
+	}
+	// A crash may have come between the setting aside of a log and that of its files. No two
+	// directories are made with one name, so each stream looks for its own everywhere.
+	rootOf := map[string]string{}
+	for _, root := range slices.Backward(roots) {
+		for _, name := range s.list(path.Join(root, replicaDir)) {
+			rootOf[path.Join(root, replicaDir, name)] = root
+		}
+	}
+	unnamed := maps.Clone(rootOf)
+	for _, root := range roots {
+		for _, r := range s.readLog(root) {
+			for _, in := range append([]string{root}, roots...) {
+				if _, ok := rootOf[path.Join(in, r.dir)]; ok {
+					r.dir = path.Join(in, r.dir)
+					break
+				}
+			}
+			delete(unnamed, r.dir)
+			s.replicas = append(s.replicas, r)
+		}
+	}
+	for _, dir := range slices.Sorted(maps.Keys(unnamed)) {
+		s.replicas = append(s.replicas, replica{setAside: unnamed[dir], dir: dir, doubt: errUnnamed})
+	}
+	return s, nil
+}
+
+func (s *survey) list(dir string) []string {
+	names, err := s.fs.List(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		s.problems = append(s.problems, err.Error())
+	}
+	return names
+}
+
+func (s *survey) readLog(root string) (replicas []replica) {
+	dir := path.Join(root, datadir.Log)
+	streams, err := raftlog.Inspect(s.fs, dir)
+	if root != "" && errors.Is(err, fs.ErrNotExist) {
+		return nil // its files will say that they have none
+	}
+	var doubt error
+	if err != nil {
+		s.problems = append(s.problems, fmt.Sprintf("%s: %v", dir, err))
+		doubt = errors.New("the log is damaged, so this may lack writes or hold some that failed")
+	}
+	for _, stream := range streams {
+		base, err := datadir.DecodeBase(stream.Base().Data)
+		if err != nil {
+			s.problems = append(s.problems, fmt.Sprintf("%s: group %d: %v", dir, stream.Group(), err))
+			continue
+		}
+		replicas = append(replicas, replica{
+			setAside: root, dir: datadir.Replica(stream.Group(), base.Replica, base.Generation),
+			stream: stream, base: base, doubt: doubt,
+		})
+	}
+	return replicas
+}
