@@ -148,7 +148,18 @@ func (m *Mem) do(op Op, name string, call func() error) (err error) {
 func (m *Mem) PowerLoss() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	survives, lost := m.luck(), slotSet{}
+	m.losePower(m.luck)
+}
+
+// Synced returns a copy that holds only what was synced: what any power loss would leave.
+func (m *Mem) Synced() *Mem {
+	c := m.Clone()
+	c.losePower(func() func() bool { return func() bool { return false } })
+	return c
+}
+
+func (m *Mem) losePower(luck func() func() bool) {
+	survives, lost := luck(), slotSet{}
 	for _, c := range m.unsynced {
 		if lost.touches(c) || !survives() {
 			lost.add(c)
@@ -158,7 +169,7 @@ func (m *Mem) PowerLoss() {
 	}
 	m.unsynced, m.used, m.handles = nil, 0, 0
 	m.boot++
-	m.reboot(m.root)
+	m.reboot(m.root, luck)
 }
 
 // luck returns a coin. Losing all and losing nothing are the likeliest outcomes on real disks, and
@@ -168,18 +179,18 @@ func (m *Mem) luck() func() bool {
 	return func() bool { return m.rng.Float64() < odds }
 }
 
-func (m *Mem) reboot(n *inode) {
+func (m *Mem) reboot(n *inode, luck func() func() bool) {
 	n.unlinked = false
 	if n.names == nil {
 		if len(n.unsynced) > 0 {
-			n.tear(m.luck())
+			n.tear(luck())
 		}
 		m.used += n.now.size
 		return
 	}
 	n.names = maps.Clone(n.durableNames)
 	for _, name := range slices.Sorted(maps.Keys(n.names)) {
-		m.reboot(n.names[name])
+		m.reboot(n.names[name], luck)
 	}
 }
 

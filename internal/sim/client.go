@@ -196,7 +196,11 @@ func (s *session) run(c call) error {
 		w.delicate(s.p.node, "delicate: write in flight")
 	}
 	w.tracef("%s runs %s: %v, writing: %v", s.p.node.name, db.name, v, c.write)
+	asked := s.p.inquire(db)
 	s.commit(t, delta, func(err error) {
+		if err == nil && !c.write && !s.p.heardQuorum(asked) {
+			w.failf("quorum: %s answered a read of %s on its own word", s.p.node.name, db.name)
+		}
 		if err == nil && revoked < began.revoked {
 			w.failf("linearizability: %s ran a call under old settings", db.name)
 		}

@@ -21,22 +21,33 @@ type network struct {
 type link struct {
 	// A cut link loses frames. A clogged one holds them back, as TCP would, until it is mended.
 	cut, clogged bool
-	held         [][]byte
+	held         []packet
 	// busyUntil is when the last frame arrives. Only a delayed one does not wait its turn.
 	busyUntil time.Duration
 	bytes     int // sent so far
+	// latest is when the latest frame that has arrived was sent, and echo the highest packet.echo.
+	latest, echo time.Duration
 	// watch, if set, is shown each frame that arrives.
 	watch func(frame string)
 	// drops, if set, picks frames to lose as they arrive.
 	drops func(frame string) bool
 }
 
+// A packet is a frame on its way.
+type packet struct {
+	data   []byte
+	sentAt time.Duration
+	// echo is when the receiver sent the latest frame that the sender had had from it.
+	echo time.Duration
+}
+
 func (w *world) link(from, to *node) *link { return &w.links[from.index][to.index] }
 
 func (w *world) send(from, to *node, parts [][]byte) {
-	frame := slices.Concat(parts...)
-	w.absorb(xxh3.Hash(frame))
-	w.link(from, to).bytes += len(frame)
+	frame := packet{slices.Concat(parts...), w.now, w.link(to, from).latest}
+	w.absorb(xxh3.Hash(frame.data))
+	w.link(from, to).bytes += len(frame.data)
+	from.process.checkSent(to, frame.data)
 	exposed := from != w.sheltered && to != w.sheltered
 	switch l := w.link(from, to); {
 	case l.cut:
@@ -56,20 +67,20 @@ func (w *world) send(from, to *node, parts [][]byte) {
 	}
 }
 
-func (w *world) transmit(from, to *node, frame []byte) {
+func (w *world) transmit(from, to *node, frame packet) {
 	l := w.link(from, to)
 	l.busyUntil = max(l.busyUntil, w.now+w.around(w.latency))
 	w.deliver(from, to, frame, l.busyUntil-w.now)
 }
 
 // deliver hands a frame to whatever process runs on the node by then, even a later one.
-func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
+func (w *world) deliver(from, to *node, sent packet, delay time.Duration) {
 	var told *testimony
 	if from == w.sheltered {
 		told = w.testimony()
 	}
 	w.after(delay, func() {
-		frame, err := wire.Decode(encoded)
+		frame, err := wire.Decode(sent.data)
 		if err != nil {
 			w.failf("wire: %s sent a frame that does not decode: %v", from.name, err)
 			return
@@ -84,6 +95,9 @@ func (w *world) deliver(from, to *node, encoded []byte, delay time.Duration) {
 			if w.trace != nil {
 				w.tracef("%s>%s %v", from.name, to.name, frame)
 			}
+			l := w.link(from, to)
+			l.latest, l.echo = max(l.latest, sent.sentAt), max(l.echo, sent.echo)
+			p.noteReceived(frame)
 			p.engine.Receive(from.name, frame)
 			if told != nil && told.at >= w.witnessed.at {
 				w.witnessed = told

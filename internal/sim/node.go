@@ -98,7 +98,10 @@ func (n *node) boot() {
 		return
 	}
 	w.tracef("%s boots", n.name)
-	p := &process{node: n, disk: n.disk, bootedAt: w.now, sessions: map[*database]*session{}}
+	p := &process{
+		node: n, disk: n.disk, bootedAt: w.now,
+		sessions: map[*database]*session{}, blankPulls: map[uint64]inquiry{},
+	}
 	if !n.full {
 		n.disk.SetCapacity(diskSize)
 	}

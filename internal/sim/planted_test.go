@@ -25,6 +25,20 @@ type edit struct{ file, old, new string }
 
 const lie = "durability|linearizability|refusal|order|atomicity"
 
+var (
+	readJoins = []edit{{
+		"multiraft/proposals.go", "p.index, p.check, check = l.lastUnit, l.checks.asked+1, true", `
+		p.index, p.check = l.lastUnit, l.checks.asked
+		if l.checks.confirmed == l.checks.asked {
+			p.check, check = l.checks.asked+1, true
+		}`,
+	}}
+	voteUnsaved = []edit{{
+		"multiraft/step.go", " || hard.Vote != before.Vote", "",
+	}}
+	blankSupplied = []edit{{"multiraft/catchup/sender.go", "(request.Blank,", "(false,"}}
+)
+
 var plants = []plant{
 	{name: "skipped log sync", caught: "durability|lost nothing|no good reason", edits: []edit{
 		{"raftlog/segments.go", "err := f.Sync(); err != nil", "err := error(nil); err != nil"},
@@ -63,6 +77,21 @@ var plants = []plant{
 		scenario: "VoteRequestWaitsForItsTerm",
 		edits:    []edit{{"multiraft/step.go", "g.whenSaved(m)\n", "g.deliver(m)\n"}},
 	},
+	{name: "read joins an earlier quorum check", caught: "quorum: .* answered", edits: readJoins},
+	{
+		name: "read joins an earlier quorum check, and is stale", caught: lie,
+		scenario: "LateAnswersConfirmNoLaterRead", edits: readJoins,
+	},
+	{name: "vote saved only with a term", caught: "vote .* not on its disk", edits: voteUnsaved},
+	{
+		name: "vote saved only with a term, and forgotten", caught: "forgotten its vote",
+		scenario: "VoteInAKnownTermIsSaved", edits: voteUnsaved,
+	},
+	{name: "blank replica supplied unconfirmed", caught: "quorum: .* supplies", edits: blankSupplied},
+	{
+		name: "blank replica supplied unconfirmed, and comes back", caught: "removed replica came back",
+		scenario: "DeposedLeaderRevivesNoReplica", edits: blankSupplied,
+	},
 	{name: "refusal without proof", caught: "refusal", edits: []edit{
 		{"multiraft/proposals.go", "case p.check != 0 && !leading:", "case !leading:"},
 	}},
@@ -85,6 +114,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 			t.Parallel()
 			out, err := exec.Command("go", "test", "-overlay", p.overlay(t), "-vet=off", "-count=1",
 				"-run", "^Test"+cmp.Or(p.scenario, "Hunt")+"$", "-hunt", p.caught, "-seeds=3000",
+				"-outcomes",
 			).CombinedOutput()
 			complaint := regexp.MustCompile(`seed \d+: .*(` + p.caught + `).*`).Find(out)
 			if err == nil || complaint == nil {

@@ -37,6 +37,11 @@ type process struct {
 	// unanswered holds the calls into the engine whose callback is still to come.
 	unanswered []*question
 
+	// blankPulls are the recoveries that it was asked to supply to a node without a replica.
+	blankPulls map[uint64]inquiry
+	// acks counts the acknowledgements of entries that it has sent.
+	acks int
+
 	// working is the job whose code is on top of the stack, if any.
 	working *job
 

@@ -13,8 +13,9 @@ import (
 )
 
 var (
-	takes     = flag.Uint64("takes", 10, "with how many seeds each scenario is performed")
-	traceTake = flag.Int64("take", -1, "the one seed with which to perform and trace scenarios")
+	takes        = flag.Uint64("takes", 10, "with how many seeds each scenario is performed")
+	traceTake    = flag.Int64("take", -1, "the one seed with which to perform and trace scenarios")
+	outcomesOnly = flag.Bool("outcomes", false, "judge scenarios only by what comes of them")
 )
 
 // A scene is a cluster in which nothing goes wrong unless a script says so. It begins with one
@@ -45,7 +46,7 @@ func performSeed(t *testing.T, seed uint64, script func(*scene)) {
 		trace = os.Stdout
 	}
 	s := &scene{world: newWorld(rand.New(rand.NewPCG(seed, 0)), settings{
-		nodes: 4, replicas: 3, fileSize: 20 << 10, writeSize: 100,
+		nodes: 4, replicas: 3, fileSize: 20 << 10, writeSize: 100, outcomesOnly: *outcomesOnly,
 		latency: time.Millisecond, diskLatency: time.Millisecond, roundDelay: 50 * time.Microsecond,
 		limits: multiraft.Limits{
 			Log: 256 << 10, Segment: 16 << 10, Piece: 512,

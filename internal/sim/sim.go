@@ -65,6 +65,8 @@ type settings struct {
 	strangers bool
 	// reckless runs destroy more than a group can survive. It may then stop, but never lie.
 	reckless bool
+	// outcomesOnly leaves out the checks of protocol.go, so that a bug can go on to do its harm.
+	outcomesOnly bool
 	// favoured are faults and chores that come often, whatever else is drawn.
 	favoured []string
 	// climax, if set, ends the storm just after such a delicate moment, with the node there sick.
