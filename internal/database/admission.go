@@ -14,13 +14,13 @@ const (
 	maxNodeBytes   = 256 << 20
 	fairShareBytes = 256 << 10
 
-	// The lane is overloaded once no turn has begun within promptLag for burstTime. A shorter
+	// The node is overloaded once no turn has begun within promptLag for burstTime. A shorter
 	// hitch, such as a collection or a busy disk, is better waited out than refused.
 	promptLag = 20 * time.Millisecond
 	burstTime = 400 * time.Millisecond
-	// So is the start of many tenures, after a failover or on a cold node. Each that starts before
-	// the lane is overloaded puts that off until tenureTime later.
-	tenureTime = 600 * time.Millisecond
+	// So is beginning to lead many databases, after a failover or on a cold node. Each one before
+	// the node is overloaded puts that off until warmUpTime later.
+	warmUpTime = 600 * time.Millisecond
 	// Then a database that has calls waiting may not add one that would wait longer than
 	// shedDelay. Those that send most are refused first, and a quiet one never.
 	shedDelay    = 80 * time.Millisecond
@@ -64,12 +64,12 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 
 func (m *Manager) overloaded(now time.Duration) bool {
 	lateFor := now - m.caughtUp
-	return lateFor > burstTime && now >= m.settlingUntil || lateFor > burstTime+tenureTime
+	return lateFor > burstTime && now >= m.settlingUntil || lateFor > burstTime+warmUpTime
 }
 
-func (m *Manager) noteTenure(now time.Duration) {
+func (m *Manager) noteLeadership(now time.Duration) {
 	if now-m.caughtUp <= burstTime {
-		m.settlingUntil = now + tenureTime
+		m.settlingUntil = now + warmUpTime
 	}
 }
 

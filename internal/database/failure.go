@@ -24,6 +24,7 @@ var (
 	errCommitted = &sqlite.Error{Code: "TRANSACTION_COMMITTED",
 		Message: "this statement was not run, because an earlier call committed the stream's " +
 			"transaction. Do not start it over; send COMMIT or close the stream"}
+
 	errDeferred          = &sqlite.Error{Code: CodeDeferred, Message: "send this request in the next call"}
 	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
 		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream"}

@@ -37,12 +37,12 @@ type fakeHost struct {
 }
 
 type fakeGroup struct {
-	store  *pages.Store
-	index  uint64
-	tenure *fakeTenure
+	store      *pages.Store
+	index      uint64
+	leadership *fakeLeadership
 }
 
-type fakeTenure struct {
+type fakeLeadership struct {
 	h      *fakeHost
 	group  *fakeGroup
 	head   *pages.Head
@@ -52,9 +52,9 @@ type fakeTenure struct {
 }
 
 type fakeCommit struct {
-	tenure *fakeTenure
-	delta  []byte
-	done   func(error)
+	leadership *fakeLeadership
+	delta      []byte
+	done       func(error)
 }
 
 func newFake(tb testing.TB, o Options) *fakeHost {
@@ -133,7 +133,7 @@ func (h *fakeHost) round() {
 }
 
 func (h *fakeHost) apply(c fakeCommit) {
-	if g := c.tenure.group; c.delta != nil {
+	if g := c.leadership.group; c.delta != nil {
 		g.index++
 		h.deltaBytes += len(c.delta)
 		if g.store.Commit(g.index, bytes.Clone(c.delta)); !h.lazy {
@@ -148,7 +148,7 @@ func (h *fakeHost) flush(g *fakeGroup) {
 	}
 }
 
-func (h *fakeHost) Lead(group uint64, lost func(), done func(tenure, error)) {
+func (h *fakeHost) Lead(group uint64, lost func(), done func(leadership, error)) {
 	h.mu.Lock()
 	if err := h.leadErr; err != nil {
 		h.mu.Unlock()
@@ -160,20 +160,20 @@ func (h *fakeHost) Lead(group uint64, lost func(), done func(tenure, error)) {
 		g = &fakeGroup{store: h.pool.Store(fmt.Sprint(group), "db", 0, pages.Version{}, false)}
 		h.groups[group] = g
 	}
-	if g.tenure != nil && !g.tenure.lost {
-		h.tb.Error("two tenures at once")
+	if g.leadership != nil && !g.leadership.lost {
+		h.tb.Error("two leaderships at once")
 	}
 	h.flush(g)
-	t := &fakeTenure{h: h, group: g, head: g.store.Head(), onLost: lost}
-	g.tenure = t
+	t := &fakeLeadership{h: h, group: g, head: g.store.Head(), onLost: lost}
+	g.leadership = t
 	h.mu.Unlock()
 	done(t, nil)
 }
 
-// depose ends the tenure of group 1, and its waiting commits with err. They take effect if apply.
+// depose ends group 1's leadership, and its waiting commits with err. They take effect if apply.
 func (h *fakeHost) depose(err error, apply bool) {
 	h.mu.Lock()
-	t, commits := h.groups[1].tenure, h.commits
+	t, commits := h.groups[1].leadership, h.commits
 	t.lost, h.commits, h.paused = true, nil, false
 	t.head.Close()
 	for _, c := range commits {
@@ -188,25 +188,25 @@ func (h *fakeHost) depose(err error, apply bool) {
 	}
 }
 
-func (t *fakeTenure) Head() *pages.Head { return t.head }
-func (t *fakeTenure) Count(int)         {}
+func (t *fakeLeadership) Head() *pages.Head { return t.head }
+func (t *fakeLeadership) Count(int)         {}
 
-func (t *fakeTenure) Hold(held bool) { t.h.set(func() { t.held = held }) }
-func (t *fakeTenure) Release()       { t.h.set(func() { t.lost = true; t.head.Close() }) }
+func (t *fakeLeadership) Hold(held bool) { t.h.set(func() { t.held = held }) }
+func (t *fakeLeadership) Release()       { t.h.set(func() { t.lost = true; t.head.Close() }) }
 
-func (t *fakeTenure) Settings() multiraft.Settings {
+func (t *fakeLeadership) Settings() multiraft.Settings {
 	t.h.mu.Lock()
 	defer t.h.mu.Unlock()
 	return t.h.settings
 }
 
-func (t *fakeTenure) Lost() bool {
+func (t *fakeLeadership) Lost() bool {
 	t.h.mu.Lock()
 	defer t.h.mu.Unlock()
 	return t.lost
 }
 
-func (t *fakeTenure) Admit(write bool) error {
+func (t *fakeLeadership) Admit(write bool) error {
 	t.h.mu.Lock()
 	defer t.h.mu.Unlock()
 	if t.lost {
@@ -217,7 +217,7 @@ func (t *fakeTenure) Admit(write bool) error {
 	return nil
 }
 
-func (t *fakeTenure) Commit(delta []byte, done func(error)) {
+func (t *fakeLeadership) Commit(delta []byte, done func(error)) {
 	var lost bool
 	t.h.set(func() {
 		if lost = t.lost; !lost {

@@ -10,12 +10,12 @@ import (
 
 // engine is what a Manager needs of host.Host.
 type engine interface {
-	Lead(group uint64, lost func(), done func(tenure, error))
+	Lead(group uint64, lost func(), done func(leadership, error))
 	Kick()
 }
 
-// tenure is what it needs of multiraft.Tenure.
-type tenure interface {
+// leadership is what it needs of multiraft.Tenure.
+type leadership interface {
 	Head() *pages.Head
 	Settings() multiraft.Settings
 	Lost() bool
@@ -28,7 +28,7 @@ type tenure interface {
 
 type raftHost struct{ *host.Host }
 
-func (h raftHost) Lead(group uint64, lost func(), done func(tenure, error)) {
+func (h raftHost) Lead(group uint64, lost func(), done func(leadership, error)) {
 	h.Host.Lead(group, lost, func(t *multiraft.Tenure, err error) { done(t, err) })
 }
 

@@ -143,7 +143,7 @@ func TestForgedKeyIDsCostNoMemory(t *testing.T) {
 func (h *fakeHost) export() []byte {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	head := h.groups[1].tenure.head
+	head := h.groups[1].leadership.head
 	file := make([]byte, head.Size())
 	if _, err := head.ReadAt(file, 0); err != nil {
 		h.tb.Fatal(err)

@@ -41,7 +41,7 @@ func TestARepeatReturnsTheFirstResult(t *testing.T) {
 	h.expect("2", "SELECT count(*) FROM t")
 }
 
-// age lets time pass, and moves to a new tenure.
+// age lets time pass, and moves to a new leader.
 func (h *fakeHost) age(elapsed time.Duration) {
 	h.depose(nil, false)
 	h.await("the tenant is gone", func() bool {
@@ -56,7 +56,7 @@ func (h *fakeHost) age(elapsed time.Duration) {
 func TestKeysExpireByMeasuredTimeOnly(t *testing.T) {
 	h := withTable(t, Options{KeyLifetime: time.Hour})
 	n := 0
-	// post lets time pass, moves to a new tenure, and posts.
+	// post lets time pass, moves to a new leader, and posts.
 	post := func(elapsed time.Duration, restart bool, keysLeft string) {
 		t.Helper()
 		if h.age(elapsed); restart {

@@ -1,7 +1,7 @@
 // Package database runs tenants' SQL on the databases that this node leads. It owns their queues,
 // connections, transactions, idempotency keys and limits.
 //
-//	Submit ─▶ a database's queue ─▶ its turn in the lane ─▶ one delta ─▶ Commit ─▶ replies
+//	Submit ─▶ a database's queue ─▶ its turn on a worker ─▶ one delta ─▶ Commit ─▶ replies
 //	                                       └─▶ long reads: a snapshot and a thread of their own
 //
 // It guarantees:
@@ -45,7 +45,7 @@ type Options struct {
 	// TransactionTimeout is how long a transaction may sit idle while a writer waits for it
 	// (5 s). Otherwise it gets six times as long. Writers wait for three times as long.
 	TransactionTimeout time.Duration
-	// IdleTimeout is how long an unused database keeps its connection and tenure (3 s).
+	// IdleTimeout is how long an unused database keeps its connection and leadership (3 s).
 	IdleTimeout time.Duration
 
 	Logger     *slog.Logger
@@ -66,14 +66,14 @@ func (o Options) withDefaults() Options {
 	return o
 }
 
-func (o *Options) maxWait() time.Duration     { return 3 * o.TransactionTimeout }
-func (o *Options) abandonment() time.Duration { return 6 * o.TransactionTimeout }
+func (o *Options) maxWait() time.Duration { return 3 * o.TransactionTimeout }
+func (o *Options) maxIdle() time.Duration { return 6 * o.TransactionTimeout }
 
-// suspicion is how much of its wait for the lock counts as a new transaction's idle time, if
+// idlePenalty is how much of its wait for the lock counts as a new transaction's idle time, if
 // another timed out meanwhile. The longer it waited, the likelier that its client has given up. If
 // each of those got the full timeout, the clients behind them would give up too, and the queue
 // would never drain.
-func (o *Options) suspicion(waited time.Duration) time.Duration {
+func (o *Options) idlePenalty(waited time.Duration) time.Duration {
 	return min(2*waited, o.TransactionTimeout*9/10)
 }
 
@@ -100,11 +100,11 @@ type Manager struct {
 	tenants  map[uint64]*tenant
 	ready    queue[*tenant] // waiting for a turn, each at most once
 	caughtUp time.Duration  // when a turn last began promptly
-	// settlingUntil is when the work of the latest new tenures should be done.
+	// settlingUntil is when the work of the latest new leaderships should be done.
 	settlingUntil time.Duration
 	overloads     uint64
-	gather        gatherer
-	lane          lane
+	coalescer     coalescer
+	scheduler     scheduler
 	executors     map[*executor]struct{}
 	sweeping      bool // a sweep is scheduled
 	closed        bool
@@ -121,16 +121,16 @@ func newManager(h engine, o Options) *Manager {
 		boot:        rand.Uint32(),
 		readerSlots: make(chan struct{}, maxRunningReaders),
 		roundTimer:  time.NewTimer(roundWait),
-		lane:        lane{rested: make(chan struct{}, 1)},
+		scheduler:   scheduler{idle: make(chan struct{}, 1)},
 		tenants:     map[uint64]*tenant{},
 		executors:   map[*executor]struct{}{},
 	}
 	m.roundTimer.Stop()
-	m.gather.alarm = time.AfterFunc(roundWait, h.Kick)
+	m.coalescer.alarm = time.AfterFunc(roundWait, h.Kick)
 	m.metrics = newMetrics(m, o.Registerer)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.passLane()
+	m.handOff()
 	return m
 }
 
@@ -180,7 +180,7 @@ func (m *Manager) sweep() {
 }
 
 // Close interrupts what is running, answers what is queued with NotLeader, and releases every
-// tenure. Replies that wait for a commit are still answered when the host ends it.
+// leadership. Replies that wait for a commit are still answered when the host ends it.
 func (m *Manager) Close() {
 	m.mu.Lock()
 	if !m.closed {
@@ -191,7 +191,7 @@ func (m *Manager) Close() {
 		for _, t := range m.tenants {
 			m.schedule(t, m.now())
 		}
-		m.lane.close()
+		m.scheduler.close()
 	}
 	m.mu.Unlock()
 

@@ -71,8 +71,8 @@ func TestOnlyTheFlooderIsRefused(t *testing.T) {
 
 func TestALaggingNodeShedsThoseWhoAlreadyWait(t *testing.T) {
 	h := withTable(t, Options{})
-	h.await("the lane is idle", func() bool {
-		h.frozen = !h.m.lane.busy
+	h.await("the active worker is idle", func() bool {
+		h.frozen = !h.m.scheduler.busy
 		return h.frozen
 	})
 	a, b := h.client(), &client{h: h, call: Call{Group: 2}}
@@ -100,7 +100,7 @@ func TestLongWorkHoldsUpNobodyElse(t *testing.T) {
 	report, writer := h.client(), &client{h: h, call: Call{Group: 2}}
 	reading := report.send(endless)
 	writing := writer.send("CREATE TABLE t(a)", "CREATE TABLE u AS "+endless)
-	h.await("both have left the lane", func() bool { return len(h.m.executors) == 3 })
+	h.await("both are detached", func() bool { return len(h.m.executors) == 3 })
 	h.expect("ok 1,2", "INSERT INTO t VALUES (2)", all)
 	h.m.Close()
 	report.check(reading, "not_leader")
@@ -121,7 +121,7 @@ func TestIdleDatabasesLeaveNothing(t *testing.T) {
 	h.client().send("BEGIN READONLY")
 	h.client().send("BEGIN", "DELETE FROM t")
 	h.await("all is released", func() bool {
-		return len(h.m.tenants) == 0 && !h.m.sweeping && h.groups[1].tenure.lost &&
+		return len(h.m.tenants) == 0 && !h.m.sweeping && h.groups[1].leadership.lost &&
 			h.m.readers.Load() == 0 && h.m.callBytes.Load() == 0
 	})
 }
@@ -147,13 +147,13 @@ func TestNoRoomForTemporaryFilesRefusesTheWholeCall(t *testing.T) {
 	h.expect("1", all)
 }
 
-func TestNewTenuresPutSheddingOffButNotForEver(t *testing.T) {
+func TestNewLeadershipsPutSheddingOffButNotForEver(t *testing.T) {
 	var m Manager
 	now := time.Duration(0)
 	for ; !m.overloaded(now) && now < time.Minute; now += time.Millisecond {
-		m.noteTenure(now)
+		m.noteLeadership(now)
 	}
-	if now != burstTime+tenureTime {
+	if now != burstTime+warmUpTime {
 		t.Fatalf("shedding began after %v", now)
 	}
 }

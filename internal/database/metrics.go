@@ -22,7 +22,7 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, value)
 	}
 	ms := &metrics{
-		demotions: counter("flotilla_sql_demotions_total", "Long turns that left the lane."),
+		demotions: counter("flotilla_sql_demotions_total", "Long turns that were detached."),
 		diskWaits: counter("flotilla_sql_disk_waits_total",
 			"Pages that a turn needed and the page cache lacked."),
 		replays: counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),

@@ -88,7 +88,7 @@ func (j *job) failure(e *sqlite.Error) []byte {
 
 // recordAlone records and answers a keyed call that has changed nothing. No transaction is open.
 func (t *tenant) recordAlone(j *job, result []byte) {
-	if err := t.tenure.Admit(true); err != nil {
+	if err := t.leadership.Admit(true); err != nil {
 		t.answer(j, refusal(err))
 		return
 	}

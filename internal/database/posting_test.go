@@ -123,8 +123,8 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 			for _, c := range calls {
 				h.m.Submit(c, done)
 			}
-			h.await("the calls need not gather", func() bool {
-				h.frozen, h.m.gather.usage, h.m.gather.interval = false, 0, 0
+			h.await("the calls need not coalesce", func() bool {
+				h.frozen, h.m.coalescer.usage, h.m.coalescer.interval = false, 0, 0
 				return true
 			})
 			h.Kick()

@@ -16,7 +16,7 @@ const (
 	maxTenantRunningReaders = 4
 )
 
-// A reader runs a call, or a read-only transaction, on a snapshot and outside the lane. It starts
+// A reader runs a call, or a read-only transaction, on a snapshot and its own thread. It starts
 // only after the turn that pinned the snapshot has committed, so its replies need no holding.
 type reader struct {
 	t        *tenant
@@ -112,7 +112,7 @@ func (r *reader) serve(x *executor, j *job) {
 }
 
 // runInSlot waits for its turn among the readers, and then runs the call on a thread that can be
-// lowered. That thread does nothing else, since replying takes locks that the lane needs.
+// lowered. That thread does nothing else, since replying takes locks that turns need.
 func (r *reader) runInSlot(x *executor, j *job) (response []byte, err error) {
 	timeout := time.After(r.t.m.options.maxWait())
 	for _, slots := range []chan struct{}{r.t.readerSlots, r.t.m.readerSlots} {
@@ -187,7 +187,7 @@ func (t *tenant) unpark(s step) *reader {
 // unparkAbandoned takes the readers that should be closed. The caller holds Manager.mu.
 func (t *tenant) unparkAbandoned(now time.Duration) (abandoned []*reader) {
 	for id, r := range t.parked {
-		if t.m.closed || t.tenure == nil || now-r.txn.idleFrom > t.m.options.abandonment() {
+		if t.m.closed || t.leadership == nil || now-r.txn.idleFrom > t.m.options.maxIdle() {
 			delete(t.parked, id)
 			abandoned = append(abandoned, r)
 		}

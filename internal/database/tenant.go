@@ -32,11 +32,11 @@ type job struct {
 type tenantState uint8
 
 const (
-	resting   tenantState = iota
-	gathering             // in gatherer.tenants
-	ready                 // in Manager.ready
-	running               // in a turn
-	rerun                 // in a turn, and due another
+	resting    tenantState = iota
+	coalescing             // in coalescer.tenants
+	ready                  // in Manager.ready
+	running                // in a turn
+	rerun                  // in a turn, and due another
 )
 
 // A tenant is a database that is in use.
@@ -52,7 +52,7 @@ type tenant struct {
 	state         tenantState
 	readyAt       time.Duration
 	usedAt        time.Duration
-	gatherFrom    time.Duration // when the first of the calls that gather arrived
+	coalesceFrom  time.Duration // when the first of the calls that coalesce arrived
 	overlapUntil  time.Duration
 	inbox         []*job             // for the next turn
 	grant         *grant             // for the next turn
@@ -62,14 +62,14 @@ type tenant struct {
 	readerSlots   chan struct{}      // made with the first reader
 
 	// The rest belongs to the worker whose turn it is.
-	queue    queue[*job]
-	waiting  writers // behind txn; they go first once it ends
-	held     []*job  // run in this turn
-	asking   bool    // for a tenure
-	tenure   tenure
-	head     *pages.Head // nil with tenure
-	broken   bool        // head has failed
-	settings multiraft.Settings
+	queue      queue[*job]
+	waiting    writers // behind txn; they go first once it ends
+	held       []*job  // run in this turn
+	asking     bool    // for a leadership
+	leadership leadership
+	head       *pages.Head // nil with leadership
+	broken     bool        // head has failed
+	settings   multiraft.Settings
 
 	// conn is the only writer of head, and caches it. So these three go whenever head is undone.
 	conn *sqlite.Conn
@@ -79,14 +79,14 @@ type tenant struct {
 
 // A grant is the host's answer to Lead.
 type grant struct {
-	tenure tenure
-	err    error
+	leadership leadership
+	err        error
 }
 
 // schedule sees to it that t gets a turn that begins after now. The caller holds mu.
 func (m *Manager) schedule(t *tenant, now time.Duration) {
 	switch t.state {
-	case resting, gathering:
+	case resting, coalescing:
 		if m.ready.len() == 0 {
 			m.caughtUp = now
 		}
@@ -125,18 +125,18 @@ func (t *tenant) idle(now time.Duration) bool {
 // takeTurn is called with Manager.mu held, and releases it while the turn runs.
 func (t *tenant) takeTurn(x *executor) {
 	m, now := t.m, t.m.now()
-	m.gather.turns++
+	m.coalescer.turns++
 	if t.state = running; now-t.readyAt < promptLag {
 		m.caughtUp = now
 	} else {
-		m.gather.lateTurns++
+		m.coalescer.lateTurns++
 	}
 	t.queue.push(t.inbox...)
 	clear(t.inbox)
 	t.inbox = t.inbox[:0]
 	granted, closed, idle := t.grant, m.closed, t.idle(now)
 	if t.grant = nil; granted != nil && granted.err == nil {
-		m.noteTenure(now)
+		m.noteLeadership(now)
 	}
 	abandoned := t.unparkAbandoned(now)
 	m.mu.Unlock()
@@ -147,25 +147,25 @@ func (t *tenant) takeTurn(x *executor) {
 	if granted != nil {
 		t.accept(granted)
 	}
-	if t.tenure != nil && (closed || idle || t.broken || t.tenure.Lost()) {
-		t.resign()
+	if t.leadership != nil && (closed || idle || t.broken || t.leadership.Lost()) {
+		t.releaseLeadership()
 	}
 	switch {
 	case closed:
 		t.refuseAll(Reply{Status: NotLeader})
-	case t.tenure != nil:
+	case t.leadership != nil:
 		t.runTurn(x, now)
 	case !t.asking && t.queue.len()+t.waiting.len() > 0:
 		t.ask()
 	}
 
 	m.mu.Lock()
-	m.gather.inTurns += m.now() - now
-	again := t.state == rerun || t.tenure != nil && (t.broken || t.hasRunnable())
+	m.coalescer.inTurns += m.now() - now
+	again := t.state == rerun || t.leadership != nil && (t.broken || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	if again {
 		m.schedule(t, m.now())
-	} else if t.tenure == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
+	} else if t.leadership == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
 		delete(m.tenants, t.group)
 	}
 }
@@ -173,7 +173,7 @@ func (t *tenant) takeTurn(x *executor) {
 func (t *tenant) ask() {
 	t.asking = true
 	lost := func() { t.notify(func() {}) }
-	t.m.host.Lead(t.group, lost, func(granted tenure, err error) {
+	t.m.host.Lead(t.group, lost, func(granted leadership, err error) {
 		if !t.notify(func() { t.grant = &grant{granted, err} }) && err == nil {
 			granted.Release()
 		}
@@ -186,14 +186,14 @@ func (t *tenant) accept(g *grant) {
 		t.refuseAll(refusal(g.err))
 		return
 	}
-	t.tenure, t.head, t.broken = g.tenure, g.tenure.Head(), false
+	t.leadership, t.head, t.broken = g.leadership, g.leadership.Head(), false
 }
 
-// resign ends the tenure, and with it all that was made from its head.
-func (t *tenant) resign() {
+// releaseLeadership ends the leadership, and with it all that was made from its head.
+func (t *tenant) releaseLeadership() {
 	t.disconnect()
-	t.tenure.Release()
-	t.tenure, t.head = nil, nil
+	t.leadership.Release()
+	t.leadership, t.head = nil, nil
 }
 
 func (t *tenant) refuseAll(r Reply) {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Long work runs at a low priority, so that the kernel preempts it for the lane. A long write
+// Long work runs at a low priority, so that the kernel preempts it for short work. A long write
 // holds up its database and keeps a tenth of a busy processor; a long read holds up nobody.
 const (
 	writerNiceness = 10
@@ -21,9 +21,9 @@ const (
 type thread struct {
 	id int
 
-	mu        sync.Mutex
-	lowered   bool
-	reprieves int // each voids the checks that were started before it
+	mu            sync.Mutex
+	lowered       bool
+	cancellations int // each voids the checks that were started before it
 }
 
 func lockThread() *thread {
@@ -35,13 +35,13 @@ func lockThread() *thread {
 func (t *thread) lowerIfBusy(niceness int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	start, reprieves := threadTime(t.id), t.reprieves
+	start, cancellations := threadTime(t.id), t.cancellations
 	var check func()
 	check = func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		switch {
-		case t.reprieves != reprieves:
+		case t.cancellations != cancellations:
 		case threadTime(t.id)-start < graceTime:
 			time.AfterFunc(graceTime, check)
 		default:
@@ -52,18 +52,18 @@ func (t *thread) lowerIfBusy(niceness int) {
 	time.AfterFunc(graceTime, check)
 }
 
-// reprieve calls lowerIfBusy off, and reports whether that was in time.
-func (t *thread) reprieve() bool {
+// cancelLowering calls lowerIfBusy off, and reports whether that was in time.
+func (t *thread) cancelLowering() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.reprieves++
+	t.cancellations++
 	return !t.lowered
 }
 
 // release is the last thing that the goroutine does. Only a privileged process can raise a
 // priority again, so a lowered thread stays locked, and the runtime ends it with the goroutine.
 func (t *thread) release() {
-	if t.reprieve() {
+	if t.cancelLowering() {
 		runtime.UnlockOSThread()
 	}
 }

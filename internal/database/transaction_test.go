@@ -37,11 +37,11 @@ func TestWritersQueueBehindATransactionAndReadsDoNot(t *testing.T) {
 	h.awaitWriters(2)
 	h.expect("1", all)
 	a.expect("1,2", all)
-	h.await("the transaction holds the tenure", func() bool { return h.groups[1].tenure.held })
+	h.await("the leadership is held", func() bool { return h.groups[1].leadership.held })
 	a.expect("ok", "COMMIT")
 	b.check(plain, "ok")
 	c.check(disguised, "1,2,3 ok")
-	h.await("the tenure is let go", func() bool { return !h.groups[1].tenure.held })
+	h.await("the leadership is let go", func() bool { return !h.groups[1].leadership.held })
 }
 
 func TestATransactionThatWaitedThroughATimeoutGetsLessTimeToShowLife(t *testing.T) {

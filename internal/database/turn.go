@@ -11,7 +11,7 @@ import (
 
 // runTurn runs queued calls back to back, and commits all that they wrote as one delta.
 func (t *tenant) runTurn(x *executor, start time.Duration) {
-	t.settings = t.tenure.Settings()
+	t.settings = t.leadership.Settings()
 	t.head.BeforeWaiting(x.beforeWaiting)
 	// Unless this database had the last turn too, nothing of it is in the processor's cache.
 	cold := x.lastGroup != t.group
@@ -90,9 +90,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		return
 	}
 
-	writeRefusal := t.tenure.Admit(true)
+	writeRefusal := t.leadership.Admit(true)
 	if writeRefusal != nil {
-		if err := t.tenure.Admit(false); err != nil {
+		if err := t.leadership.Admit(false); err != nil {
 			t.answer(j, refusal(err))
 			return
 		}
@@ -130,8 +130,8 @@ func (t *tenant) commit() {
 			j.reader.snapshot = t.head.Pin()
 		}
 	}
-	t.tenure.Count(len(held))
-	t.tenure.Commit(delta, func(err error) {
+	t.leadership.Count(len(held))
+	t.leadership.Commit(delta, func(err error) {
 		buffers.Free(delta)
 		for _, j := range held {
 			t.release(j, err)

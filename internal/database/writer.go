@@ -53,7 +53,7 @@ func (t *tenant) disconnect() {
 
 func (t *tenant) setTransaction(txn *transaction) {
 	if (txn == nil) != (t.txn == nil) {
-		t.tenure.Hold(txn != nil)
+		t.leadership.Hold(txn != nil)
 	}
 	t.txn = txn
 }
@@ -121,7 +121,7 @@ func (t *tenant) keepOpen(txn *transaction, j *job, savepoints bool) {
 			t.commit()
 		}
 	} else if began && j.arrived < t.waiting.lastTimeout {
-		txn.idleFrom -= t.m.options.suspicion(txn.idleFrom - j.arrived)
+		txn.idleFrom -= t.m.options.idlePenalty(txn.idleFrom - j.arrived)
 	}
 	t.setTransaction(txn)
 }
@@ -173,9 +173,9 @@ func (t *tenant) expireTransaction(now time.Duration) {
 		t.answer(t.waiting.pop(), notApplied(waitedTooLong))
 	}
 	idle := now - t.txn.idleFrom
-	if idle > o.abandonment() || idle > o.TransactionTimeout && t.waiting.len() > 0 {
+	if idle > o.maxIdle() || idle > o.TransactionTimeout && t.waiting.len() > 0 {
 		t.m.metrics.timeouts.Inc()
-		t.waiting.lastTimeout, t.waiting.suspectUntil = now, now+o.TransactionTimeout/2
+		t.waiting.lastTimeout, t.waiting.lifoUntil = now, now+o.TransactionTimeout/2
 		t.disconnect()
 	}
 }

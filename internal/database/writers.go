@@ -10,12 +10,12 @@ import "time"
 //
 //   - calls that close their stream go first, since they cannot hold anything;
 //   - for a while after a timeout the others go newest first, as the likeliest to have a client;
-//   - one that has waited through a timeout gets less time for its second call (Options.suspicion).
+//   - one that has waited through a timeout gets less time for its second call (idlePenalty).
 type writers struct {
-	closing      queue[*job]
-	lasting      queue[*job]
-	lastTimeout  time.Duration // of a transaction
-	suspectUntil time.Duration
+	closing     queue[*job]
+	lasting     queue[*job]
+	lastTimeout time.Duration // of a transaction
+	lifoUntil   time.Duration
 }
 
 func (w *writers) len() int { return w.closing.len() + w.lasting.len() }
@@ -33,7 +33,7 @@ func (w *writers) next(now time.Duration) *job {
 	switch {
 	case w.closing.len() > 0:
 		return w.closing.pop()
-	case now < w.suspectUntil:
+	case now < w.lifoUntil:
 		return w.lasting.popNewest()
 	}
 	return w.lasting.pop()

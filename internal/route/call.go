@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
-// The pause between laps doubles from minPause to maxPause, a small part of an election.
+// The pause between passes doubles from minPause to maxPause, a small part of an election.
 const (
 	minPause = 5 * time.Millisecond
 	maxPause = 80 * time.Millisecond
@@ -17,14 +17,14 @@ const (
 	doubtRouteAfter = time.Second
 )
 
-// A search is what the calls to one group share while it seems to have no leader. They start laps
+// A search is what the calls to one group share while it seems to have no leader. They start passes
 // one at a time and the rest wait, or a silent node's calls would swamp the others with questions.
 type search struct {
-	began, failed time.Duration // when its first and its latest lap came to nothing
-	nextLap       time.Duration
+	began, failed time.Duration // when its first and its latest pass came to nothing
+	nextPass      time.Duration
 }
 
-// running is false again if no lap fails for a while: the last one has then been taken by a leader
+// running is false again if no pass fails for a while: the last one has then been taken by a leader
 // that is slow to answer it, or by a replica that is being elected.
 func (s *search) running(now time.Duration) bool { return now-s.failed < 2*maxPause }
 
@@ -35,19 +35,19 @@ func (s *search) fail(now time.Duration) {
 	s.failed = now
 }
 
-// mayLap reports whether a call may start a lap now, and if so makes the others wait.
-func (s *search) mayLap(now time.Duration) bool {
+// mayStartPass reports whether a call may start a pass now, and if so makes the others wait.
+func (s *search) mayStartPass(now time.Duration) bool {
 	if !s.running(now) {
 		return true
 	}
-	if now < s.nextLap {
+	if now < s.nextPass {
 		return false
 	}
-	s.nextLap = now + min(max(now-s.began, minPause), maxPause)
+	s.nextPass = now + min(max(now-s.began, minPause), maxPause)
 	return true
 }
 
-// A call looks for its leader in laps: it asks the supposed leader, follows hints, asks the other
+// A call looks for its leader in passes: it asks the supposed leader, follows hints, asks the other
 // replicas, pauses, and starts again. It has at most one attempt outstanding, and is in exactly
 // one of these places: a contact's pending, the local Databases, Router.paused, a lookup's
 // waiters, or the list that unlock works off.
@@ -61,16 +61,16 @@ type call struct {
 
 	// doubt is set once an attempt may have been applied, or may yet be. It is never cleared.
 	doubt bool
-	// errand marks another node's call, which we pass on once and whose outcome we do not judge.
-	errand bool
+	// relayed marks another node's call, which we pass on once and whose outcome we do not judge.
+	relayed bool
 
 	// The latest attempt.
 	target string // the node asked to run it
 	relay  string // the node it went through, if any
 	sent   time.Duration
 
-	// This lap.
-	laps      int
+	// This pass.
+	passes    int
 	asked     []string // nodes that did not run it
 	absent    int      // how many of those have no replica
 	refusal   string   // why one of them thinks that waiting will not help
@@ -87,7 +87,7 @@ type call struct {
 
 // repeatable reports whether the call can be sent again without knowing how it fared.
 func (c *call) repeatable() bool {
-	return !c.errand && (c.ReadOnly || c.Key != "" || c.OnlyCommits())
+	return !c.relayed && (c.ReadOnly || c.Key != "" || c.OnlyCommits())
 }
 
 func (r *Router) admit(c *call, now time.Duration) bool {
@@ -107,15 +107,15 @@ func (r *Router) advance(c *call, now time.Duration) {
 	if r.expire(c, now) || !r.resolve(c) {
 		return
 	}
-	if s := &c.place.search; len(c.asked) == 0 && !s.mayLap(now) {
+	if s := &c.place.search; len(c.asked) == 0 && !s.mayStartPass(now) {
 		c.why = noLeader
-		r.pause(c, now, s.nextLap-now)
+		r.pause(c, now, s.nextPass-now)
 		return
 	}
 	for {
 		node, ok := c.candidate()
 		if !ok {
-			r.endLap(c, now)
+			r.endPass(c, now)
 			return
 		}
 		c.target, c.relay, c.sent = node, "", now
@@ -163,7 +163,7 @@ func (r *Router) sendAround(c *call, p *contact, now time.Duration) bool {
 	return false
 }
 
-// candidate returns the next node to ask in this lap. Every node tries the replicas in the same
+// candidate returns the next node to ask in this pass. Every node tries the replicas in the same
 // order, so that calls to a leaderless group start one election and not three.
 func (c *call) candidate() (node string, ok bool) {
 	if leader := c.place.leader; leader != "" && !slices.Contains(c.asked, leader) {
@@ -177,7 +177,7 @@ func (c *call) candidate() (node string, ok bool) {
 	return "", false
 }
 
-func (r *Router) endLap(c *call, now time.Duration) {
+func (r *Router) endPass(c *call, now time.Duration) {
 	if c.name == "" && c.absent == len(c.asked) {
 		r.finish(c, database.Reply{Status: database.NoGroup})
 		return
@@ -238,8 +238,8 @@ func (r *Router) found(p *place, leader string) {
 func (r *Router) backOff(c *call, now time.Duration, why string) {
 	c.asked, c.absent, c.why = c.asked[:0], 0, why
 	c.unreached, c.detours, c.through = nil, 0, nil
-	r.pause(c, now, min(minPause<<min(c.laps, 8), maxPause))
-	c.laps++
+	r.pause(c, now, min(minPause<<min(c.passes, 8), maxPause))
+	c.passes++
 }
 
 func (r *Router) pause(c *call, now, d time.Duration) {
@@ -250,7 +250,7 @@ func (r *Router) pause(c *call, now, d time.Duration) {
 
 // settle takes the outcome of an attempt. An attempt that went unanswered is settled as Unknown.
 func (r *Router) settle(c *call, reply database.Reply) {
-	if c.errand {
+	if c.relayed {
 		r.finish(c, reply)
 		return
 	}

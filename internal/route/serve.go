@@ -49,7 +49,7 @@ func (r *Router) serve(from string, m callMessage) {
 	}
 	closed := r.draining || r.closed
 	if !closed && m.onward != "" {
-		r.passOn(&call{Call: m.call, errand: true, target: m.onward, done: done})
+		r.passOn(&call{Call: m.call, relayed: true, target: m.onward, done: done})
 	}
 	r.unlock()
 

@@ -11,26 +11,26 @@ import (
 // three logs. So while the CPU is short, a busy database's first call waits a moment for
 // others. That spends latency where it buys capacity, and none on a node that has CPU to spare.
 const (
-	// That wait grows from nothing to maxGather as the share of the CPU
-	// that is in use grows from gatherFrom to gatherFully. Gathering lowers that share in turn.
-	maxGather               = 50 * time.Millisecond
-	gatherFrom, gatherFully = 0.6, 0.88
+	// That wait grows from nothing to maxCoalesce as the share of the CPU that is in use grows
+	// from coalesceFrom to coalesceFully. Coalescing lowers that share in turn.
+	maxCoalesce                 = 50 * time.Millisecond
+	coalesceFrom, coalesceFully = 0.6, 0.88
 	// fullTurn calls need not wait for more.
 	fullTurn = 12
-	// Only a database whose calls have overlapped within overlapMemory gathers them. A client that
-	// waits for each reply would gain nothing.
+	// Only a database whose calls have overlapped within overlapMemory coalesces them. A client
+	// that waits for each reply would gain nothing.
 	overlapMemory = 2 * time.Second
 
 	usageWindow = 100 * time.Millisecond
 )
 
-// gatherer is guarded by Manager.mu.
-type gatherer struct {
+// coalescer is guarded by Manager.mu.
+type coalescer struct {
 	tenants  []*tenant // some may have had their turn for another reason
 	interval time.Duration
 	alarm    *time.Timer // asks for a round while there are tenants
 
-	// usage is the recent share of the CPU, or of the lane's time if that is higher.
+	// usage is the recent share of the CPU, or of the active worker's time if that is higher.
 	usage            float64
 	measuredAt       time.Duration
 	cpu              machine.Meter
@@ -43,33 +43,33 @@ func (m *Manager) enqueue(t *tenant, now time.Duration) {
 	if t.calls.Load() > 1 {
 		t.overlapUntil = now + overlapMemory
 	}
-	worthwhile := m.gather.interval > 0 && now < t.overlapUntil &&
+	worthwhile := m.coalescer.interval > 0 && now < t.overlapUntil &&
 		len(t.inbox) < fullTurn && !t.inTransaction
 	switch {
 	case worthwhile && t.state == resting:
-		t.state, t.gatherFrom = gathering, now
-		m.gather.tenants = append(m.gather.tenants, t)
-	case !worthwhile || t.state != gathering:
+		t.state, t.coalesceFrom = coalescing, now
+		m.coalescer.tenants = append(m.coalescer.tenants, t)
+	case !worthwhile || t.state != coalescing:
 		m.schedule(t, now)
 	}
 }
 
-// endGathering schedules the tenants that have waited long enough. The caller holds mu.
-func (m *Manager) endGathering(now time.Duration) {
-	g := &m.gather
+// endCoalescing schedules the tenants that have waited long enough. The caller holds mu.
+func (m *Manager) endCoalescing(now time.Duration) {
+	g := &m.coalescer
 	g.measure(now)
 	g.tenants = slices.DeleteFunc(g.tenants, func(t *tenant) bool {
-		if t.state == gathering && now >= t.gatherFrom+g.interval {
+		if t.state == coalescing && now >= t.coalesceFrom+g.interval {
 			m.schedule(t, now)
 		}
-		return t.state != gathering
+		return t.state != coalescing
 	})
 	if len(g.tenants) > 0 {
 		g.alarm.Reset(roundWait)
 	}
 }
 
-func (g *gatherer) measure(now time.Duration) {
+func (g *coalescer) measure(now time.Duration) {
 	elapsed := now - g.measuredAt
 	if elapsed < usageWindow {
 		return
@@ -80,6 +80,6 @@ func (g *gatherer) measure(now time.Duration) {
 	g.turns, g.lateTurns = 0, 0
 	g.usage += (min(1, busy) - g.usage) / 4
 	g.measuredAt, g.inTurns = now, 0
-	shortage := (g.usage - gatherFrom) / (gatherFully - gatherFrom)
-	g.interval = time.Duration(min(max(shortage, 0), 1) * float64(maxGather))
+	shortage := (g.usage - coalesceFrom) / (coalesceFully - coalesceFrom)
+	g.interval = time.Duration(min(max(shortage, 0), 1) * float64(maxCoalesce))
 }

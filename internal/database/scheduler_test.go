@@ -36,14 +36,14 @@ func (f stickyFile) ReadAt(p []byte, off int64) (int, error) {
 }
 
 func (h *fakeHost) freeze() {
-	h.await("the lane is idle", func() bool {
-		h.frozen = !h.m.lane.busy && h.m.ready.len() == 0
+	h.await("the active worker is idle", func() bool {
+		h.frozen = !h.m.scheduler.busy && h.m.ready.len() == 0
 		return h.frozen
 	})
 }
 
-// There are no rounds here, so nothing but the turn itself can give the lane away.
-func TestATurnThatWaitsForTheDiskLeavesTheLane(t *testing.T) {
+// There are no rounds here, so nothing but the turn itself can detach it.
+func TestATurnThatWaitsForTheDiskIsDetached(t *testing.T) {
 	fs := &stickyFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
 	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
 	slow, quick := h.client(), &client{h: h, call: Call{Group: 2}}
@@ -55,18 +55,18 @@ func TestATurnThatWaitsForTheDiskLeavesTheLane(t *testing.T) {
 		fs.Lock()
 		waiting, passing := slow.send("SELECT max(i) FROM t"), quick.send("SELECT 2")
 		h.m.mu.Lock()
-		h.m.lane.rouse()
+		h.m.scheduler.wake()
 		h.m.mu.Unlock()
 		h.awaitCommits(1)
 		fs.Unlock()
 		h.set(func() { h.frozen = false })
 		quick.check(passing, "2")
 		slow.check(waiting, "2000")
-		h.await("every turn is back", func() bool { return h.m.lane.aside == 0 })
+		h.await("every turn is back", func() bool { return h.m.scheduler.detached == 0 })
 	}
 }
 
-func TestCallsGatherFromTheFirstUntilATurnIsFull(t *testing.T) {
+func TestCallsCoalesceFromTheFirstUntilATurnIsFull(t *testing.T) {
 	h := withTable(t, Options{IdleTimeout: time.Hour})
 	h.freeze()
 	stateAfter := func(calls int, change func(*tenant)) (state tenantState) {
@@ -75,7 +75,7 @@ func TestCallsGatherFromTheFirstUntilATurnIsFull(t *testing.T) {
 		}
 		h.await("it can be seen", func() bool {
 			change(h.m.tenants[1])
-			h.m.endGathering(h.m.now())
+			h.m.endCoalescing(h.m.now())
 			state = h.m.tenants[1].state
 			return true
 		})
@@ -83,15 +83,15 @@ func TestCallsGatherFromTheFirstUntilATurnIsFull(t *testing.T) {
 	}
 	short := func(t *tenant) {
 		t.overlapUntil = time.Hour
-		h.m.gather.interval, h.m.gather.measuredAt = time.Minute, time.Hour
+		h.m.coalescer.interval, h.m.coalescer.measuredAt = time.Minute, time.Hour
 	}
 	for _, waited := range []bool{false, true} {
-		if stateAfter(0, short); stateAfter(fullTurn-1, short) != gathering {
-			t.Fatal("the calls did not gather")
+		if stateAfter(0, short); stateAfter(fullTurn-1, short) != coalescing {
+			t.Fatal("the calls did not coalesce")
 		}
-		if waited && stateAfter(0, func(t *tenant) { t.gatherFrom -= time.Minute }) != ready ||
+		if waited && stateAfter(0, func(t *tenant) { t.coalesceFrom -= time.Minute }) != ready ||
 			!waited && stateAfter(1, short) != ready {
-			t.Fatal("the calls go on gathering")
+			t.Fatal("the calls go on coalescing")
 		}
 		h.set(func() { h.frozen = false })
 		h.await("they are answered", func() bool { return h.m.tenants[1].unused() })
