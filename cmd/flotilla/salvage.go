@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/client"
-	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/salvage"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 func newSalvageCommand() *cobra.Command {
@@ -99,14 +101,29 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 	}
 	report, err := salvage.Run(ctx, inputs[0].FS, out, salvage.Options{
 		Empty:    client.EmptyDatabase(),
-		Check:    func(path string) error { return database.CheckImport(filepath.Join(to, path)) },
-		Workers:  2 * runtime.GOMAXPROCS(0), // each spends part of its time in a sync
+		Check:    func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
+		Workers:  min(2*runtime.GOMAXPROCS(0), 16), // each spends part of its time in a sync
 		Progress: func(done, total int) { bar.show("Salvaging", done, total) },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("salvaging %s: %w", from[0], err)
 	}
 	return report, nil
+}
+
+// checkIntegrity runs the check that an import will, with no need to hurry.
+func checkIntegrity(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	o := sqlite.Options{MemoryLimit: 512 << 20, CacheSize: 8 << 20, TempDir: filepath.Dir(path)}
+	return sqlite.Verify(io.NewSectionReader(f, 0, info.Size()), o, time.Hour)
 }
 
 // inside reports whether path, which need not exist, is dir or lies below it, also through a link.

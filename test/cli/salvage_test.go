@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// fingerprint covers the names, times and contents of a tree.
+func fingerprint(t *testing.T, root string) string {
+	hash := sha256.New()
+	must(t, filepath.Walk(root, func(path string, info fs.FileInfo, err error) error {
+		if err == nil {
+			content, _ := os.ReadFile(path)
+			fmt.Fprintf(hash, "%s %v %s", path, info.ModTime(), content)
+		}
+		return err
+	}))
+	return string(hash.Sum(nil))
+}
+
+// All nodes are killed under load, and one machine is never seen again.
+func TestSalvageAsDocumented(t *testing.T) {
+	const firms = 8
+	old, dir := harness.Start(t, harness.Options{}), t.TempDir()
+	o := operator{t, old.Nodes[0]}
+	createFirms(t, o.node, firms)
+	o.want(0, line("db create empty"))
+	o.want(0, line("sql", firm(0), "CREATE TABLE large AS SELECT randomblob(5000000) AS b"))
+	o.want(1, line("salvage", o.node.Dir, filepath.Join(dir, "early")), "stop the node first")
+
+	var acknowledged [firms]atomic.Int64
+	var writers sync.WaitGroup
+	for i := range firms {
+		writers.Go(func() {
+			for n := int64(1); o.node.Running(); n++ {
+				if _, err := o.node.Exec(firm(i), fmt.Sprint("INSERT INTO t VALUES (", -n, ")")); err == nil {
+					acknowledged[i].Store(n)
+				}
+			}
+		})
+	}
+	old.Eventually("all have been written to", func() error {
+		for i := range firms {
+			if acknowledged[i].Load() < 20 {
+				return fmt.Errorf("%s has not", firm(i))
+			}
+		}
+		return nil
+	})
+	harness.Kill(old.Nodes...)
+	writers.Wait()
+
+	fresh := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
+	steps := procedure(t, "operations.md", "Salvage")
+	var script []string
+	for _, n := range old.Nodes[1:] {
+		script = append(script, strings.NewReplacer("/var/lib/flotilla", n.Dir, "n1", n.Name).Replace(steps[0]))
+	}
+	survivor := old.Nodes[1].Dir
+	before := fingerprint(t, survivor)
+	for _, step := range append(script, steps[1:]...) {
+		if out, ok := follow(t, dir, fresh.node.URL, step); !ok {
+			t.Fatalf("%s%s", step, out)
+		}
+	}
+	for i := range firms {
+		sql := fmt.Sprint("SELECT 'has', count(*) FROM t WHERE n = ", -acknowledged[i].Load())
+		fresh.want(0, line("sql", firm(i), sql), "has 1")
+	}
+	fresh.want(0, line("sql", firm(0), "SELECT length(b) FROM large"), "5000000")
+	fresh.want(0, line("sql empty", "CREATE TABLE t (n)"))
+
+	// One node's output opens in stock SQLite, and imports as it is.
+	one := filepath.Join(dir, "salvaged", old.Nodes[1].Name)
+	for _, name := range []string{"empty.db", "firm001.db", "system/_root.db"} {
+		if got := stock(t, filepath.Join(one, name), "PRAGMA integrity_check"); got != "ok" {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+	fresh.want(0, line("db delete --yes", firm(1)))
+	fresh.want(0, line("db import --skip-existing", one), "Imported 1 database")
+
+	o.want(1, line("salvage", survivor, one), "name a new or empty one")
+	o.want(2, line("salvage", survivor, filepath.Join(survivor, "out")), "lies inside")
+	o.want(1, line("salvage", t.TempDir(), filepath.Join(dir, "none")), "not a node's data directory")
+	if fingerprint(t, survivor) != before {
+		t.Error("the data directory has changed")
+	}
+	must(t, os.RemoveAll(filepath.Join(survivor, "log")))
+	o.want(3, line("salvage", survivor, filepath.Join(dir, "without")), "no log names this file")
+}
