@@ -113,8 +113,9 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 	if closeErr := set.Close(err == nil); closeErr != nil {
 		return errors.Join(err, closeErr)
 	}
+	began := set.Began().Format(time.RFC3339)
 	text := fmt.Sprintf("Exported %s (%s).", plural(s.Copied, "database"), formatBytes(s.Bytes)) +
-		sentence(s.Present, "Kept %s from the run that began at "+set.Began().Format(time.RFC3339)) +
+		sentence(s.Present, "Kept %s from the run that began at "+began) +
 		sentence(s.Skipped, "Left out %s deleted meanwhile")
 	if err != nil {
 		err = fmt.Errorf("%w\n%s is not complete: it lacks %s; run this again to resume",

@@ -118,7 +118,8 @@ func stopped(steps []scriptStep, settled, failed int, err error) error {
 func account(steps []scriptStep, settled, ran int, fate string) string {
 	var b strings.Builder
 	part := func(what string, steps []scriptStep) {
-		steps = slices.DeleteFunc(slices.Clone(steps), func(s scriptStep) bool { return s.sql == "" })
+		isDot := func(s scriptStep) bool { return s.dot != nil }
+		steps = slices.DeleteFunc(slices.Clone(steps), isDot)
 		if len(steps) == 0 {
 			return
 		}

@@ -25,8 +25,8 @@ func newSQLCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sql (NAME [SQL] | --all SQL)",
 		Short: "Run SQL on one database, or a read on all of them",
-		Long: `Runs the SQL that is given, or piped in, once it has read all of it. It stops at the first
-error, and says what was committed. With no SQL, it is a shell; type .help there.
+		Long: `Runs the SQL that is given, or piped in, once it has read all of it. It stops at
+the first error, and says what was committed. With no SQL, it is a shell; type .help there.
 
 With --all, it runs one read on every database and prints the rows after their database's name.
 Databases that fail are named on standard error, and the exit code is then 3.`,

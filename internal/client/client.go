@@ -178,7 +178,7 @@ func (c *Client) noAnswer(ctx context.Context, err error) error {
 func (c *Client) refusal(response *http.Response) *Error {
 	e := &Error{Status: response.StatusCode}
 	if to, err := response.Location(); err == nil && e.Status < http.StatusBadRequest {
-		e.Message = fmt.Sprintf("%s redirects to %s://%s; if that is the cluster, use it as the URL",
+		e.Message = fmt.Sprintf("%s redirects to %s://%s; if that is the cluster, use that URL",
 			c.base, to.Scheme, to.Host)
 		return e
 	}

@@ -79,7 +79,8 @@ func TestARedirectIsNotFollowed(t *testing.T) {
 			http.Redirect(w, r, "/elsewhere", http.StatusFound)
 		}
 	})
-	if err := c.Delete(t.Context(), "a"); err == nil || !strings.Contains(err.Error(), "redirects") {
+	err := c.Delete(t.Context(), "a")
+	if err == nil || !strings.Contains(err.Error(), "redirects") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -88,9 +89,9 @@ func TestAChangeThatMayHaveBeenMadeSaysSo(t *testing.T) {
 	const timeout = 500 * time.Millisecond
 	var calls atomic.Int32
 	for name, node := range map[string]http.HandlerFunc{
-		"a broken connection": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
-		"a proxy's 503":       func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(503) },
-		"a proxy's page":      func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") },
+		"a hangup":   func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"a bare 503": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(503) },
+		"a web page": func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") },
 		"silence": func(_ http.ResponseWriter, r *http.Request) {
 			io.Copy(io.Discard, r.Body)
 			<-r.Context().Done()
@@ -104,7 +105,8 @@ func TestAChangeThatMayHaveBeenMadeSaysSo(t *testing.T) {
 		},
 	} {
 		err := serve(t, timeout, node).Migrate(t.Context(), migrate.Submission{})
-		if !Uncertain(err) || !Unavailable(err) || strings.Count(err.Error(), "OUTCOME_UNKNOWN") != 1 {
+		if !Uncertain(err) || !Unavailable(err) ||
+			strings.Count(err.Error(), "OUTCOME_UNKNOWN") != 1 {
 			t.Errorf("%s: %v", name, err)
 		}
 	}

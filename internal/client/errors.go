@@ -26,7 +26,10 @@ type noAnswerError struct {
 	cause error
 }
 
-func (e noAnswerError) Error() string { return fmt.Sprintf("no answer from %s: %v", e.node, e.cause) }
+func (e noAnswerError) Error() string {
+	return fmt.Sprintf("no answer from %s: %v", e.node, e.cause)
+}
+
 func (e noAnswerError) Unwrap() error { return e.cause }
 
 // uncertainError reports a change that was sent, and neither confirmed nor refused.
@@ -61,7 +64,7 @@ func HasStatus(err error, status int) bool {
 	return ok && e.Status == status
 }
 
-// NotFound reports whether err is a node's proof that there is no such thing, and not a proxy's 404.
+// NotFound reports whether err is a node's proof that there is no such thing, not a proxy's 404.
 func NotFound(err error) bool { return code(err) == "NOT_FOUND" }
 
 // Exists reports whether err is a node's proof that a name is taken.

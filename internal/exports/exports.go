@@ -3,7 +3,7 @@
 //
 // A file gets its name only when it is whole and durable, and takes no other file's name unasked.
 // A directory of exports has a manifest, which exists before its first file does and is marked
-// complete after its last. So a set that was cut short, or has changed since, cannot pass for whole.
+// complete after its last. So a set that was cut short, or has changed since, cannot pass as whole.
 package exports
 
 import (

@@ -123,7 +123,8 @@ func TestASetResumesAfterACrash(t *testing.T) {
 		wantFile(t, in(name+Suffix), want)
 	}
 	must(t, set.Close(true))
-	if left, _ := filepath.Glob(in("*.partial")); !slices.Equal(left, []string{in("notes.partial")}) {
+	left, _ := filepath.Glob(in("*.partial"))
+	if !slices.Equal(left, []string{in("notes.partial")}) {
 		t.Errorf("left %v", left)
 	}
 

@@ -51,7 +51,7 @@ func (s *Set) open() (err error) {
 	case s.earlier == nil:
 		s.earlier = &Manifest{Began: time.Now().UTC().Truncate(time.Second)}
 	case s.earlier.Complete:
-		return fmt.Errorf("%s holds a complete export, begun at %s; a new one needs a new directory",
+		return fmt.Errorf("%s holds a complete export from %s; a new one needs a new directory",
 			s.dir, s.earlier.Began.Format(time.RFC3339))
 	}
 	if err := s.tidy(); err != nil {

@@ -143,7 +143,7 @@ func TestRestoringAClusterAsDocumented(t *testing.T) {
 		proxy.loseAnswer(lose)
 		out, ok := follow(t, dir, proxy.URL, procedure(t, "operations.md", heading)[0])
 		if ok != wantOK || !strings.Contains(out, text) {
-			t.Fatalf("%s: success is %v, and the output should have %q:\n%s", heading, ok, text, out)
+			t.Fatalf("%s: success is %v; want %q in:\n%s", heading, ok, text, out)
 		}
 	}
 
@@ -215,7 +215,8 @@ func wantDurable(t *testing.T, n *harness.Node, args ...string) {
 		[]string{harness.Binary(t)}, args, line("--url", n.URL))...).Run())
 	trace, err := os.ReadFile(log)
 	must(t, err)
-	events := regexp.MustCompile(`fsync\(.*(partial|jsonl)>|(fsync)\(|(linkat)\(|(complete|Exported)`)
+	events := regexp.MustCompile(
+		`fsync\(.*(partial|jsonl)>|(fsync)\(|(linkat)\(|(complete|Exported)`)
 	var order string
 	for _, match := range events.FindAllStringSubmatch(string(trace), -1) {
 		order += strings.Join(match[1:], "") + " "

@@ -112,7 +112,8 @@ func TestConsole(t *testing.T) {
 	run := func(sql, note string) {
 		t.Helper()
 		p.fill("#sql", sql)
-		p.do(chromedp.Evaluate[chromedp.Void](`document.querySelector("#query-note").innerText = ""`))
+		const forget = `document.querySelector("#query-note").innerText = ""`
+		p.do(chromedp.Evaluate[chromedp.Void](forget))
 		p.click("#run")
 		p.sees("#query-note", note)
 	}
