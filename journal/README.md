@@ -6,6 +6,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 **Replication and storage**
 
 - [shared-log.md](shared-log.md): one log for all groups, and telling a torn tail from damage.
+- [damage.md](damage.md): what counts as damage, and what the log can lose and go on.
+- [salvage.md](salvage.md): plain files from whatever is left.
 - [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
 - [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
 - [elections.md](elections.md): finding a dead leader without ticking its followers.

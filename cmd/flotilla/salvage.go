@@ -24,8 +24,9 @@ func newSalvageCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "salvage (DATA_DIR | --choose SALVAGED_DIR...) OUT_DIR",
 		Short: "Turn a stopped node's data directory into plain SQLite files",
-		Long: `Writes OUT_DIR/NAME.db for every replica in a stopped node's directory, with all that its log
-knows to be committed. It needs no cluster, and only reads DATA_DIR. OUT_DIR must be new or empty.
+		Long: `Writes OUT_DIR/NAME.db for every replica in a stopped node's directory, with all
+that its log knows to be committed. It needs no cluster, and only reads DATA_DIR. OUT_DIR must be
+new or empty.
 
 All other copies go in folders:
 
@@ -142,8 +143,9 @@ func inside(path, dir string) bool {
 }
 
 func printSalvage(cmd *cobra.Command, r *salvage.Report, dir string) error {
-	t := newTable(cmd.OutOrStdout(), "FILE", "TERM", "INDEX", "SIZE", "CHECKSUM", "INTEGRITY", "PROBLEMS")
-	files, unsound, unconfirmed := 0, 0, 0
+	t := newTable(cmd.OutOrStdout(),
+		"FILE", "TERM", "INDEX", "SIZE", "CHECKSUM", "INTEGRITY", "PROBLEMS")
+	files, unconfirmed, unsound := 0, 0, map[string]bool{}
 	for _, c := range r.Copies {
 		file, term, index := "(none of "+c.Name+")", "?", "?"
 		if c.Path != "" {
@@ -153,16 +155,19 @@ func printSalvage(cmd *cobra.Command, r *salvage.Report, dir string) error {
 			term, index = fmt.Sprint(c.Term), fmt.Sprint(c.Index)
 		}
 		if !c.Sound() {
-			unsound++
+			unsound[c.Name] = true
 		}
 		if filepath.Dir(c.Path) == string(salvage.Unconfirmed) {
 			unconfirmed++
 		}
-		t.add(file, term, index, formatBytes(c.Size), c.Checksum, c.Integrity, strings.Join(c.Problems, "; "))
+		t.add(file, term, index, formatBytes(c.Size), c.Checksum, c.Integrity,
+			strings.Join(c.Problems, "; "))
 	}
-	text := fmt.Sprintf("\nWrote %s and %s to %s.", plural(files, "file"), salvage.ReportName, dir) +
-		sentence(unconfirmed, "In unconfirmed/ is a later state of %s, with writes that may have been acknowledged") +
-		sentence(unsound, "There are problems with copies of %s")
+	text := fmt.Sprintf("\nWrote %s and %s to %s.",
+		plural(files, "file"), salvage.ReportName, dir) +
+		sentence(unconfirmed, "In unconfirmed/ is a later state of %s, "+
+			"with writes that may have been acknowledged") +
+		sentence(len(unsound), "There are problems with copies of %s")
 	for _, problem := range r.Problems {
 		text += "\n" + printable(problem)
 	}

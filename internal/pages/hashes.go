@@ -19,7 +19,7 @@ const (
 	sheetSlots    = blockSize / 8
 )
 
-// sidecarHeader is four bytes that name a format and their checksum, which tells a new one from rot.
+// sidecarHeader is four bytes that name a format and their checksum, to tell a new one from rot.
 func sidecarHeader(format []byte) []byte {
 	return le.AppendUint32(slices.Clip(format), crc32.ChecksumIEEE(format))
 }

@@ -150,7 +150,9 @@ func (p *Pool) createEmpty(dir, name string) (disk.File, error) {
 func (p *Pool) Quarantine(dir string) error { return p.resuffix(dir, dataSuffix, quarantineSuffix) }
 
 // Unquarantine undoes Quarantine. Both may be repeated, and do nothing if there is no such file.
-func (p *Pool) Unquarantine(dir string) error { return p.resuffix(dir, quarantineSuffix, dataSuffix) }
+func (p *Pool) Unquarantine(dir string) error {
+	return p.resuffix(dir, quarantineSuffix, dataSuffix)
+}
 
 func (p *Pool) resuffix(dir, from, to string) error {
 	names, err := p.fs.List(dir)

@@ -11,7 +11,7 @@ import (
 // A batch starts on a block boundary, so that writing it never touches a synced sector, and runs
 // on across segments as far as it needs:
 //
-//	| position 8 | length 8 | hash of records 8 | of their outline 8 | of these four 8 | records | 0s |
+//	| position 8 | length 8 | hashes of: records 8, outline 8, these four 8 | records | zeros |
 //
 // The position tells it from what a recycled file held before. The header's hash is seeded with
 // the log's random id, so that no tenant can plant a header in its data. And since a batch is

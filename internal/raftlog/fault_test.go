@@ -60,7 +60,8 @@ func TestUpkeepOutlivesAFailureAtEveryCall(t *testing.T) {
 			}
 			crashed := mem.Clone()
 			crashed.PowerLoss()
-			if l, err := Open(crashed, "log", tiny); err != nil || l.Streams()[1].Last() != busy.Last() {
+			l, err := Open(crashed, "log", tiny)
+			if err != nil || l.Streams()[1].Last() != busy.Last() {
 				t.Fatalf("a power loss after %s failed: %v", *hit, err)
 			}
 		}
@@ -104,7 +105,8 @@ func TestIOErrorAtOpenIsNotDamage(t *testing.T) {
 				t.Fatalf("%s failed with %v: %v", *hit, errno, err)
 			}
 			mem.SetFault(nil)
-			if got := must(must(Open(mem, "log", tiny)).Streams()[0].Read(1, 11, 1<<20).Run()); len(got) != 10 {
+			s := must(Open(mem, "log", tiny)).Streams()[0]
+			if got := must(s.Read(1, 11, 1<<20).Run()); len(got) != 10 {
 				t.Fatalf("%s failed with %v, and %d entries are left", *hit, errno, len(got))
 			}
 		}

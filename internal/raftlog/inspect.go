@@ -11,7 +11,7 @@ import (
 // Inspect reads the log in dir and changes nothing. The streams are only to be read. An entry that
 // has rotted is left for the Read to find.
 //
-// With ErrDamaged, it also returns what it could piece together, skipping what the disk cannot read.
+// With ErrDamaged, it also returns what it could piece together, skipping what cannot be read.
 // Such a stream may be out of date, may end early, and may hold entries that were later replaced.
 func Inspect(fs disk.FS, dir string) ([]*Stream, error) {
 	files, names, err := findSegments(fs, dir, DefaultSegmentSize)
@@ -78,6 +78,7 @@ func (s *Stream) prepend(before run) {
 	case len(s.entries) == 0 || end < s.first && s.first > s.base.Index+1:
 		s.first, s.entries = before.first, before.entries
 	case before.first < s.first && s.first <= end:
-		s.first, s.entries = before.first, slices.Concat(before.entries[:s.first-before.first], s.entries)
+		s.entries = slices.Concat(before.entries[:s.first-before.first], s.entries)
+		s.first = before.first
 	}
 }

@@ -12,8 +12,8 @@
 // this build cannot read, which is [disk.ErrUnknownFormat].
 //
 // The package starts no goroutine and reads no clock. Its methods belong to one goroutine and do
-// no I/O, except for Open, Inspect, Shrink and Close. I/O is handed out as values ([Batch], [Chore],
-// [Read], [Spill]), which may run on any goroutine, at the same time as each other.
+// no I/O, except for Open, Inspect, Shrink and Close. I/O is handed out as values ([Batch],
+// [Chore], [Read], [Spill]), which may run on any goroutine, at the same time as each other.
 package raftlog
 
 import (

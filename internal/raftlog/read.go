@@ -32,8 +32,8 @@ type source interface {
 }
 
 // Read prepares to read the entries in [lo, hi): as many as fit in maxBytes, but at least one. It
-// stops where a spill begins or ends, and before entries whose batch is not Done. It returns nil if lo is one
-// of those, or is not readable.
+// stops where a spill begins or ends, and before entries whose batch is not Done. It returns nil if
+// lo is one of those, or is not readable.
 func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 	if hi = min(hi, s.Last()+1); lo < s.first || lo >= hi {
 		return nil
@@ -43,7 +43,7 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 	if f := s.spill; f.has(lo) {
 		r.spill, refs = f, f.entries[lo-f.first:min(hi, f.last+1)-f.first]
 	} else if f != nil && lo < f.first && f.first < hi {
-		refs = refs[:f.first-lo] // the segments' copy of what follows is not needed, and may have rotted
+		refs = refs[:f.first-lo] // the segments' copy of what follows may have rotted
 	}
 	for i, e := range refs {
 		if size += int(e.size); r.spill == nil && e.pos >= s.log.synced ||

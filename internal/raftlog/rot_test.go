@@ -48,7 +48,8 @@ func cutSegmentOf(mem *disk.Mem, s *Stream, index uint64) {
 }
 
 var harms = map[string]func(*disk.Mem, *Stream, uint64){
-	"rot": rot, "a wiped block": wipeBlockOf, "a lost file": loseSegmentOf, "a cut file": cutSegmentOf,
+	"rot": rot, "a wiped block": wipeBlockOf,
+	"a lost file": loseSegmentOf, "a cut file": cutSegmentOf,
 }
 
 func TestOpenSurvivesDamageToWhatNothingNeeds(t *testing.T) {

@@ -39,7 +39,8 @@ type segments struct {
 
 	// freeing is how far the first segment has got on its way out. It is guarded by naming.
 	freeing freeing
-	// lost is where the last file ends that Open found missing or short. None before it is recycled.
+	// lost is where the last file ends that Open found missing or short. Up to there, none
+	// is recycled.
 	lost int64
 
 	writer cursor // belongs to the batch being written
@@ -54,7 +55,7 @@ const (
 	recycled
 )
 
-// findSegments lists the files in dir, and changes nothing. There may be none, or gaps between them.
+// findSegments lists the files in dir, and changes nothing. There may be none, or gaps.
 func findSegments(fs disk.FS, dir string, size int64) (s *segments, names []string, err error) {
 	if names, err = fs.List(dir); err != nil {
 		return nil, nil, err

@@ -25,8 +25,9 @@ type candidate struct {
 }
 
 // Choose copies the newest sound state of each database from several salvages into to, which must
-// be empty. Newest is by Raft's rule for elections, so that state has every committed write that any
-// of the sound ones has. In the report, a copy's Source is the file that it was taken from.
+// be empty. Newest is by Raft's rule for elections, so that state has every committed write that
+// any of the sound ones has. If it may lack some, it goes in a folder that says so. In the report,
+// a copy's Source is the file that it was taken from.
 func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	report := new(Report)
 	byName, deleted := map[string][]candidate{}, map[uint64]bool{}
@@ -52,7 +53,7 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		return nil, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		live := slices.DeleteFunc(byName[name], func(c candidate) bool { return deleted[c.Group] })
+		live := only(byName[name], func(c candidate) bool { return !deleted[c.Group] })
 		if len(live) == 0 {
 			continue
 		}
@@ -72,39 +73,51 @@ func newer(a, b candidate) int {
 		cmp.Compare(a.Index, b.Index))
 }
 
+func only(all []candidate, keep func(candidate) bool) []candidate {
+	return slices.DeleteFunc(slices.Clone(all), func(c candidate) bool { return !keep(c) })
+}
+
 // choose returns a candidate with no Path if the choice is an operator's to make.
 func choose(all []candidate) candidate {
-	sound := slices.DeleteFunc(slices.Clone(all), func(c candidate) bool { return !c.Sound() })
-	// What was set aside may be all that is left of a database, or an earlier one with its name.
-	live := slices.DeleteFunc(slices.Clone(sound), func(c candidate) bool { return c.SetAside != "" })
-	undecided := func(why string, among []candidate) candidate {
-		c := Copy{Name: all[0].Name, Kind: Committed, Checksum: Unchecked, Integrity: Unchecked}
-		for _, other := range among {
-			if other.Path != "" {
-				why += " " + other.file()
-			}
+	usable, order := only(all, func(c candidate) bool { return c.Sound() }), newer
+	if len(usable) == 0 {
+		// These are each a state that the database once had, or was about to.
+		usable = only(all, func(c candidate) bool {
+			return c.Index > 0 && c.Checksum == Passed && c.Integrity != Failed &&
+				c.Kind != Quarantined
+		})
+		order = func(a, b candidate) int {
+			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 		}
-		c.fault(errors.New(why))
-		return candidate{Copy: c}
 	}
-	if len(sound) == 0 {
-		return undecided("no copy is sound; there are these:", all)
-	} else if len(live) == 0 {
-		live = sound
+	if len(usable) == 0 {
+		return undecided("no copy could be verified; there are these:", all)
 	}
-	group := live[0].Group
-	if slices.ContainsFunc(live, func(c candidate) bool { return c.Group != group }) {
+	// What was set aside may be all that is left of a database, or an earlier one with its name.
+	live := only(usable, func(c candidate) bool { return c.SetAside == "" })
+	if len(live) == 0 {
+		live = usable
+	}
+	same := func(c candidate) bool { return c.Group == live[0].Group }
+	if len(only(live, same)) < len(live) {
 		return undecided("more than one database has had this name:", live)
 	}
-	best := slices.MaxFunc(slices.DeleteFunc(sound,
-		func(c candidate) bool { return c.Group != group }), newer)
-	for _, c := range all {
-		if !c.Sound() && c.Group == group && c.Index != best.Index && newer(c, best) > 0 {
+	best := slices.MaxFunc(only(usable, same), order)
+	for _, c := range only(all, same) {
+		if best.Sound() && !c.Sound() && newer(c, best) > 0 {
 			best.fault(fmt.Errorf("%s has a later log, but its copy is not sound", c.input.Name))
-			break
 		}
 	}
 	return best
+}
+
+func undecided(why string, among []candidate) candidate {
+	c := Copy{Name: among[0].Name, Kind: Committed, Checksum: Unchecked, Integrity: Unchecked}
+	for _, other := range only(among, func(c candidate) bool { return c.Path != "" }) {
+		why += " " + other.file()
+	}
+	c.fault(errors.New(why))
+	return candidate{Copy: c}
 }
 
 // take copies the candidate's file, if it has one.
@@ -120,6 +133,8 @@ func (c *candidate) take(out *output) error {
 	if err := copyFile(f, c.input.FS, c.Path); err != nil {
 		return fmt.Errorf("%s: %w", c.file(), err)
 	}
-	c.Source, c.Path = c.file(), c.Name+suffix
+	if c.Source, c.Path = c.file(), fileName(c.Name)+suffix; !c.Sound() {
+		c.Path = path.Join(unverifiedFolder, c.Path)
+	}
 	return f.Sync() // as for Run's copies
 }

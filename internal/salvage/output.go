@@ -27,8 +27,10 @@ func newOutput(fs disk.FS) (*output, error) {
 	if err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(names, func(name string) bool { return name != disk.LostAndFound }); i >= 0 {
-		return nil, fmt.Errorf("the output directory holds %s; name a new or empty one", names[i])
+	for _, name := range names {
+		if name != disk.LostAndFound {
+			return nil, fmt.Errorf("the output directory holds %s; name a new or empty one", name)
+		}
 	}
 	return &output{fs: fs}, fs.MkdirAll(workDir)
 }

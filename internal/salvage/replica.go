@@ -144,16 +144,14 @@ func (s *salvager) rebuild(r replica, blank Copy, files []pages.Found) (copies [
 	}
 	// Reading on tells whether a second copy is worth its space.
 	delta, err := first.next(r.stream.Last())
-	if c = blank; delta.First != nil {
-		c.Kind = Unconfirmed
-		err := second.build(&c, source, r.stream.Last())
-		return append(copies, c), err
-	} else if err != nil {
-		c.Kind = Unconfirmed
-		c.Problems = append(slices.Clone(c.Problems), err.Error())
-		copies = append(copies, c)
+	if delta.First == nil && err == nil {
+		return copies, nil
 	}
-	return copies, nil
+	copies[0].LastIndex, copies[0].LastTerm = c.Index, c.Term
+	c = blank
+	c.Kind = Unconfirmed
+	err = second.build(&c, source, r.stream.Last())
+	return append(copies, c), err
 }
 
 // readBytes bounds one read of the log.
@@ -207,13 +205,17 @@ func (r *replay) patch(c *Copy, p *pages.Patcher, upTo uint64) (pages.Version, e
 			return p.Flush()
 		}
 		if err := p.Add(delta.First, delta.Rest...); errors.Is(err, disk.ErrUnknownFormat) {
-			c.fault(fmt.Errorf("it lacks entries %d to %d: %w", before+1, upTo, err))
+			c.fault(lacks(before+1, upTo, err))
 			r.fed, r.whole = before, before
 			return p.Flush()
 		} else if err != nil {
 			return pages.Version{}, err
 		}
 	}
+}
+
+func lacks(first, last uint64, why error) error {
+	return fmt.Errorf("it lacks entries %d to %d: %w", first, last, why)
 }
 
 // next returns the next delta that is whole by an index. It is empty if there is none.
@@ -225,12 +227,12 @@ func (r *replay) next(upTo uint64) (entries.Unit, error) {
 				r.ahead, err = r.read(0) // the bad one may come later
 			}
 			if err != nil {
-				return entries.Unit{}, fmt.Errorf("it lacks entries %d to %d: %w", r.fed+1, upTo, err)
+				return entries.Unit{}, lacks(r.fed+1, upTo, err)
 			}
 		}
 		delta, _, err := r.unit.Add(entries.FromLog(r.ahead[:1])[0])
 		if err != nil {
-			return entries.Unit{}, fmt.Errorf("it lacks entries %d to %d: %w", r.fed+1, upTo, err)
+			return entries.Unit{}, lacks(r.fed+1, upTo, err)
 		}
 		if r.fed, r.ahead = r.fed+1, r.ahead[1:]; !r.unit.InUnit() {
 			r.whole = r.fed

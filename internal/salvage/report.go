@@ -12,13 +12,14 @@ const ReportName = "report.json"
 // A Report says what a salvage found.
 type Report struct {
 	Copies []Copy `json:"copies"`
-	// Problems concern a whole log or directory. Replicas may be missing from Copies because of them.
+	// Problems concern a whole log or directory. Copies may lack replicas because of them.
 	Problems []string `json:"problems,omitempty"`
 }
 
 // Complete reports whether everything was salvaged, and is sound.
 func (r *Report) Complete() bool {
-	return len(r.Problems) == 0 && !slices.ContainsFunc(r.Copies, func(c Copy) bool { return !c.Sound() })
+	return len(r.Problems) == 0 &&
+		!slices.ContainsFunc(r.Copies, func(c Copy) bool { return !c.Sound() })
 }
 
 // A Copy is one state of one replica.
@@ -33,11 +34,11 @@ type Copy struct {
 	Source string `json:"source"`
 	// Group tells a database from an earlier one with its name.
 	Group uint64 `json:"group,string"`
-	// Index is the last entry that it holds, and Term is that entry's. Both are zero if no log says.
+	// Index and Term are those of the last entry that it holds, or zero if no log says.
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
-	// LastIndex and LastTerm are those of the last entry in the replica's log. By them Raft tells
-	// which of two replicas knows more.
+	// LastIndex and LastTerm are those of the last entry in the replica's log, by which Raft tells
+	// who knows more. Where a second copy stands for the rest of the log, they are Index and Term.
 	LastIndex uint64 `json:"last_index"`
 	LastTerm  uint64 `json:"last_term"`
 	// Size is the database's, in bytes. An empty one has none, whatever its file has.

@@ -416,6 +416,23 @@ func TestOutputIsWholeOrPlainlyNot(t *testing.T) {
 	}
 }
 
+// The longer log is of no use beyond its rotten entry.
+func TestChooseGoesByWhatACopyHolds(t *testing.T) {
+	a, b := newNode(1), newNode(1)
+	longer, whole := a.create(1, "acme", 100), b.create(1, "acme", 100)
+	whole.write()
+	rotten := longer.deltas[longer.write()][100:132]
+	longer.write()
+	a.flipIn(rotten)
+	chooseFrom(t, a, b).want(false, map[string][]byte{"unverified/acme.db": whole.content})
+}
+
+func chooseFrom(t *testing.T, a, b *node) result {
+	out := newMem(0)
+	inputs := []Input{{"a", run(t, a.mem, nil).out}, {"b", run(t, b.mem, nil).out}}
+	return result{must(Choose(context.Background(), inputs, out)), t, out}
+}
+
 func TestChooseGoesByTermAndThenByIndex(t *testing.T) {
 	a, b := newNode(1), newNode(2)
 	want := map[string][]byte{"only.db": b.create(1, "only", 100).content}
@@ -443,17 +460,24 @@ func TestChooseGoesByTermAndThenByIndex(t *testing.T) {
 	b.create(4, "again", 100).write()
 	want["again.db"] = a.create(5, "again", 100).content
 
-	choose := func() result {
-		out := newMem(0)
-		inputs := []Input{{"a", run(t, a.mem, nil).out}, {"b", run(t, b.mem, nil).out}}
-		return result{must(Choose(context.Background(), inputs, out)), t, out}
-	}
-	choose().want(true, want)
+	chooseFrom(t, a, b).want(true, want)
 
 	a.create(6, "unsure", 100)
 	b.create(7, "unsure", 100)
-	r := choose()
+	r := chooseFrom(t, a, b)
 	if r.want(false, want); !strings.Contains(fmt.Sprint(r.Copies), "a/unsure.db b/unsure.db") {
 		t.Fatalf("got %+v", r.Copies)
 	}
+
+	// One cause has damaged both logs.
+	for _, n := range []*node{a, b} {
+		n.log.SetMeta("key", []byte("some node-wide record"))
+		check(n.log.Close())
+		n.flipIn([]byte("some node-wide record"))
+	}
+	unverified := map[string][]byte{}
+	for name, content := range want {
+		unverified["unverified/"+name] = content
+	}
+	chooseFrom(t, a, b).want(false, unverified)
 }

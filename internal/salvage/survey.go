@@ -72,7 +72,8 @@ func surveyOf(from disk.FS) (*survey, error) {
 		}
 	}
 	for _, dir := range slices.Sorted(maps.Keys(unnamed)) {
-		s.replicas = append(s.replicas, replica{setAside: unnamed[dir], dir: dir, doubt: errUnnamed})
+		r := replica{setAside: unnamed[dir], dir: dir, doubt: errUnnamed}
+		s.replicas = append(s.replicas, r)
 	}
 	return s, nil
 }
@@ -99,7 +100,8 @@ func (s *survey) readLog(root string) (replicas []replica) {
 	for _, stream := range streams {
 		base, err := datadir.DecodeBase(stream.Base().Data)
 		if err != nil {
-			s.problems = append(s.problems, fmt.Sprintf("%s: group %d: %v", dir, stream.Group(), err))
+			s.problems = append(s.problems,
+				fmt.Sprintf("%s: group %d: %v", dir, stream.Group(), err))
 			continue
 		}
 		replicas = append(replicas, replica{

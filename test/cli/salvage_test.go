@@ -42,7 +42,8 @@ func TestSalvageAsDocumented(t *testing.T) {
 	for i := range firms {
 		writers.Go(func() {
 			for n := int64(1); o.node.Running(); n++ {
-				if _, err := o.node.Exec(firm(i), fmt.Sprint("INSERT INTO t VALUES (", -n, ")")); err == nil {
+				sql := fmt.Sprint("INSERT INTO t VALUES (", -n, ")")
+				if _, err := o.node.Exec(firm(i), sql); err == nil {
 					acknowledged[i].Store(n)
 				}
 			}
@@ -63,7 +64,8 @@ func TestSalvageAsDocumented(t *testing.T) {
 	steps := procedure(t, "operations.md", "Salvage")
 	var script []string
 	for _, n := range old.Nodes[1:] {
-		script = append(script, strings.NewReplacer("/var/lib/flotilla", n.Dir, "n1", n.Name).Replace(steps[0]))
+		here := strings.NewReplacer("/var/lib/flotilla", n.Dir, "n1", n.Name)
+		script = append(script, here.Replace(steps[0]))
 	}
 	survivor := old.Nodes[1].Dir
 	before := fingerprint(t, survivor)
