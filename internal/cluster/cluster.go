@@ -208,6 +208,9 @@ func (c *Cluster) Coordinator() (rootIndex uint64, ok bool) {
 	return s.Applied, ok && c.minds(&s)
 }
 
+// NoteUpkeep is [upkeep.Tracker.Note], for background work that runs on top of the cluster.
+func (c *Cluster) NoteUpkeep(job string, err error) { c.upkeep.Note(job, err) }
+
 // Size returns how many nodes the cluster has, once this one is a member.
 func (c *Cluster) Size() int { return len(c.view().Nodes) }
 

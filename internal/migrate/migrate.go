@@ -55,6 +55,8 @@ type Cluster interface {
 	// Coordinator reports whether this node is, most likely, the one that runs the job. If so,
 	// rootIndex changes whenever the root database does.
 	Coordinator() (rootIndex uint64, ok bool)
+	// NoteUpkeep records how an attempt at a background job ended.
+	NoteUpkeep(job string, err error)
 }
 
 // A Migrator is one node's part in migrations. It is safe for concurrent use.
@@ -78,6 +80,7 @@ func New(c Cluster, log *slog.Logger) *Migrator {
 
 // Run does the job whenever this node is the coordinator, until ctx ends.
 func (m *Migrator) Run(ctx context.Context) {
+	const job = "running migrations"
 	var sweptTo int64
 	var sweptAt time.Time
 	var emptyAt uint64 // an index of the root at which there were no migrations
@@ -89,6 +92,7 @@ func (m *Migrator) Run(ctx context.Context) {
 		}
 		rootIndex, ok := m.cluster.Coordinator()
 		if !ok || rootIndex == emptyAt {
+			m.cluster.NoteUpkeep(job, nil)
 			continue // reading the root would keep it awake
 		}
 		h, err := m.runTrials(ctx)
@@ -98,10 +102,10 @@ func (m *Migrator) Run(ctx context.Context) {
 		if len(h) > 0 && (h.lastID() != sweptTo || time.Since(sweptAt) > sweepInterval) {
 			err = m.sweep(ctx, h)
 			sweptTo, sweptAt = h.lastID(), time.Now()
+		} else if len(h) > 0 && err == nil {
+			continue // the last sweep's outcome stands
 		}
-		if err != nil {
-			m.log.Debug("migrations wait for the cluster", "error", err)
-		}
+		m.cluster.NoteUpkeep(job, err)
 	}
 }
 
