@@ -13,7 +13,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/salvage"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -101,7 +100,7 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 		return salvage.Choose(ctx, inputs, out)
 	}
 	report, err := salvage.Run(ctx, inputs[0].FS, out, salvage.Options{
-		Empty:    client.EmptyDatabase(),
+		Empty:    sqlite.EmptyDatabase(),
 		Check:    func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
 		Workers:  min(2*runtime.GOMAXPROCS(0), 16), // each spends part of its time in a sync
 		Progress: func(done, total int) { bar.show("Salvaging", done, total) },

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/gate"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // Cluster is what the API needs of a *cluster.Cluster.
@@ -80,6 +82,8 @@ func command(do func(ctx context.Context, name string) error, wildcard string) E
 	}
 }
 
+const sqliteType = "application/vnd.sqlite3"
+
 func (a admin) create(w http.ResponseWriter, r *http.Request) {
 	name := r.PathValue("database")
 	body := bufio.NewReader(&transfer{w: w, body: r.Body})
@@ -92,6 +96,9 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 			file = nil
 		}
 	}
+	if file == nil && r.Header.Get("Content-Type") == sqliteType {
+		file = body // an import, of a file that is empty
+	}
 	finish(w, r, http.StatusCreated, named{name}, a.cluster.Create(r.Context(), name, file))
 }
 
@@ -103,7 +110,11 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer file.Close()
-	w.Header().Set("Content-Type", "application/vnd.sqlite3")
+	if size == 0 { // it was never written, and would look like an export that failed
+		page := sqlite.EmptyDatabase()
+		file, size = io.NopCloser(bytes.NewReader(page)), int64(len(page))
+	}
+	w.Header().Set("Content-Type", sqliteType)
 	w.Header().Set("Content-Disposition", `attachment; filename="`+name+`.db"`)
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	if _, err := io.Copy(&transfer{w: w}, file); err != nil {

@@ -185,6 +185,9 @@ func TestImportAndExport(t *testing.T) {
 		f.expect(f.do("PUT /v1/databases/"+name, c.body), 201, name)
 		f.expect(f.do("GET /v1/databases/"+name+"/export", nil), 200, c.want)
 	}
+	// An empty body that claims to be a file is one, for the import to refuse.
+	f.expect(f.do("PUT /v1/databases/e", nil, "Content-Type", sqliteType), 201, "e")
+	f.expect(f.do("GET /v1/databases/e/export", nil), 200, "SQLite format 3")
 	f.expect(f.do("PUT /v1/databases/a", text(file)), 409, "ALREADY_EXISTS")
 	f.expect(f.do("GET /v1/databases/z/export", nil), 404, "NOT_FOUND")
 }

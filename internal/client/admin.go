@@ -41,38 +41,12 @@ func (c *Client) Import(ctx context.Context, name string, file io.ReaderAt, size
 
 // Export writes a snapshot of a database to w. After an error, w may hold part of one.
 func (c *Client) Export(ctx context.Context, name string, w io.Writer) error {
-	out := &usedWriter{w: w}
-	err := retry(ctx, true, func() error {
+	return retry(ctx, true, func() error {
 		return c.send(ctx, exchange{
 			method: http.MethodGet, path: databasePath(name) + "/export", lengthy: true,
-			out: out, mediaType: "application/vnd.sqlite3",
+			out: w, mediaType: "application/vnd.sqlite3",
 		})
 	})
-	if err == nil && !out.used {
-		// A database that was never written has no bytes, and so would look like a failed export.
-		_, err = w.Write(EmptyDatabase())
-	}
-	return err
-}
-
-type usedWriter struct {
-	w    io.Writer
-	used bool
-}
-
-func (u *usedWriter) Write(p []byte) (int, error) {
-	u.used = true
-	return u.w.Write(p)
-}
-
-// EmptyDatabase returns a SQLite file with no tables (https://sqlite.org/fileformat2.html).
-func EmptyDatabase() []byte {
-	page := make([]byte, 4096)
-	// The page size, the format's versions, no reserved space, and the fixed payload fractions.
-	copy(page, "SQLite format 3\x00"+"\x10\x00"+"\x01\x01"+"\x00"+"\x40\x20\x20")
-	page[31] = 1                                           // the number of pages
-	copy(page[100:], "\x0d"+"\x00\x00\x00\x00"+"\x10\x00") // the schema: a leaf with no cells
-	return page
 }
 
 // Page lists up to limit databases whose names sort after the given one.

@@ -162,15 +162,12 @@ func (cr *creation) receive(file io.Reader) (err error) {
 	if cr.file, err = os.CreateTemp(cr.o.TempDir, "import-"); err != nil {
 		return systemsql.Harmless(err)
 	}
-	size, err := io.Copy(cr.file, file)
+	_, err = io.Copy(cr.file, file)
 	if _, local := errors.AsType[*os.PathError](err); local {
 		return systemsql.Harmless(err)
 	}
 	if err != nil {
 		return fmt.Errorf("%w upload: %w", ErrInvalid, err)
-	}
-	if size == 0 {
-		return nil
 	}
 	err = database.CheckImport(cr.file.Name())
 	if _, bad := errors.AsType[*database.ImportError](err); bad {

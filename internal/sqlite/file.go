@@ -155,3 +155,13 @@ func (t *tempFile) Truncate(size int64) error {
 	}
 	return t.File.Truncate(size)
 }
+
+// EmptyDatabase returns a SQLite file with no tables (https://sqlite.org/fileformat2.html).
+func EmptyDatabase() []byte {
+	page := make([]byte, 4096)
+	// The page size, the format's versions, no reserved space, and the fixed payload fractions.
+	copy(page, "SQLite format 3\x00"+"\x10\x00"+"\x01\x01"+"\x00"+"\x40\x20\x20")
+	page[31] = 1                                           // the number of pages
+	copy(page[100:], "\x0d"+"\x00\x00\x00\x00"+"\x10\x00") // the schema: a leaf with no cells
+	return page
+}
