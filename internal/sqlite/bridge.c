@@ -34,7 +34,6 @@ int fl_init(void) {
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0); // a thread's spares are warmer
 	if (!rc) rc = fl_install_allocator();
 	if (!rc) rc = sqlite3_initialize();
-	if (!rc) rc = fl_locate_counters();
 	return rc ? rc : fl_install_vfs();
 }
 
@@ -115,6 +114,7 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	c->db = db; // from now on the VFS opens no file by name
 	c->autocommit = 1;
 	if (!rc) rc = fl_extend(db);
+	if (!rc) rc = fl_install_counters(c);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;
@@ -268,7 +268,7 @@ static void finish(fl_conn *c, sqlite3_stmt *s) {
 	}
 	sqlite3_reset(s);
 	sqlite3_clear_bindings(s);
-	fl_save_counters(c);
+	fl_save_counters(c, s);
 	c->autocommit = sqlite3_get_autocommit(c->db);
 	if (c->memory_borrowed) fl_repay(c);
 }

@@ -57,6 +57,9 @@ typedef struct {
 	int wrote;       // it has written to the main file
 	int rolled_back; // the whole transaction, on purpose or not
 	int stopped;
+	int counting; // it is an INSERT, UPDATE or DELETE
+	int64_t changes_before; // SQLite's own counters when it began
+	int64_t total_before;
 	int recompiled; // how often SQLite has compiled it again
 	int autocommit;
 	fl_value *row;
@@ -76,9 +79,9 @@ int fl_install_vfs(void);
 int fl_has_fts5(void);
 int fl_extend(sqlite3 *db);
 void fl_repay(fl_conn *c);
-int fl_locate_counters(void);
+int fl_install_counters(fl_conn *c);
 void fl_load_counters(fl_conn *c);
-void fl_save_counters(fl_conn *c);
+void fl_save_counters(fl_conn *c, sqlite3_stmt *s);
 
 int fl_init(void);
 int fl_open(fl_conn *c, fl_footprint *made);

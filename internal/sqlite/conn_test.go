@@ -191,6 +191,33 @@ func TestChangesInATrigger(t *testing.T) {
 	}
 }
 
+func TestCountersBelongToTheSession(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a)", "CREATE TABLE log(n)", "CREATE TABLE u(a)",
+		"CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE child(p REFERENCES p)",
+		`CREATE TRIGGER g AFTER INSERT ON t BEGIN
+			INSERT INTO log VALUES (changes()); INSERT INTO log VALUES (changes()); END`)
+	const counters = "; SELECT changes(), total_changes()"
+	for sql, want := range map[string]string{
+		"SELECT 1":                 "1 5000 7000",
+		"INSERT INTO u VALUES (1)": "1 7001", // as the connection had it already
+		"INSERT INTO u VALUES (changes()), (changes()) RETURNING a": "5000 5000 2 7002",
+		"INSERT INTO t VALUES (1), (2); SELECT * FROM log":          "5000 1 5000 1 2 7006",
+		"DELETE FROM t; BEGIN; INSERT INTO child VALUES (9)":        "SQLITE_CONSTRAINT",
+		"BEGIN; INSERT INTO child VALUES (9)":                       "1 7001",
+		"SELECT count(*) FROM temp.sqlite_schema":                   "0 5000 7000",
+	} {
+		c.Enter(Session{})
+		run(t, c, "DELETE FROM log", "INSERT INTO u VALUES (0)")
+		c.Enter(Session{Changes: 5000, TotalChanges: 7000, DeferForeignKeys: true})
+		expect(t, c, sql+counters, want)
+		c.Rollback()
+		c.Leave()
+	}
+	run(t, c, "DELETE FROM child")
+	c.Enter(Session{Changes: 5, TotalChanges: 5})
+	expect(t, c, "DROP TABLE p"+counters, "0 5")
+}
+
 func TestVerbOf(t *testing.T) {
 	for sql, want := range map[string]Verb{
 		"insert into t values (1)":            Change,

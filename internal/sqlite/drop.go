@@ -26,6 +26,11 @@ func (c *Conn) dropTable(s *Stmt) error {
 			return err
 		}
 	}
+	if c.ownChanges() == 0 { // deleting no rows would leave no sign
+		if err := c.adoptChanges(); err != nil {
+			return err
+		}
+	}
 	more, err := s.start(nil)
 	return s.drain(more, err, nil)
 }

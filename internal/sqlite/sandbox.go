@@ -48,10 +48,11 @@ func endsInWord(sql []byte) bool {
 // A guard is the state of a connection's authorizer. SQLite consults that whenever it compiles a
 // statement: the tenant's, or one of its own for VACUUM or a virtual table.
 type guard struct {
-	off       bool // the package is configuring the connection
-	vacuuming bool
-	setting   bool // see Conn.set
-	compiling bool // and not running
+	off           bool // the package is configuring the connection
+	vacuuming     bool
+	setting       bool // see Conn.set
+	compiling     bool // and not running
+	triggersCount bool // some trigger, or view, calls changes()
 	sighting
 
 	// These wait for Conn.Leave.
@@ -84,16 +85,21 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 	}
 	refusal := c.authorize(action, a, b, C.GoString(schema), inTrigger != 0)
 	if refusal == "" {
-		c.observe(action, C.GoString(a))
+		c.observe(action, a, b, inTrigger != 0)
 		return C.SQLITE_OK
 	}
 	c.guard.refusal = refusal
 	return C.SQLITE_DENY
 }
 
-// observe notes what a permitted action on the named object means for later.
-func (c *Conn) observe(action C.int, name string) {
+// observe notes what a permitted action means for later.
+func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
+	name := C.GoString(arg1)
 	switch action {
+	case C.SQLITE_FUNCTION:
+		if inTrigger && strings.EqualFold(C.GoString(arg2), "changes") {
+			c.guard.triggersCount = true
+		}
 	case C.SQLITE_DROP_TABLE:
 		c.guard.dropped = name
 	case C.SQLITE_CREATE_TABLE, C.SQLITE_CREATE_VTABLE, C.SQLITE_CREATE_INDEX, C.SQLITE_CREATE_VIEW,

@@ -94,6 +94,12 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		return false, ErrReadOnly
 	}
 	switch s.verb {
+	case Change:
+		if c.guard.triggersCount {
+			if err := c.adoptChanges(); err != nil {
+				return false, err
+			}
+		}
 	case vacuum:
 		return c.vacuum(func() (bool, error) { return s.start(args) })
 	case setting:
@@ -118,7 +124,7 @@ func (s *Stmt) start(args []Value) (bool, error) {
 	if cap(packed) <= maxKeptArgs {
 		c.args = packed
 	}
-	c.guard.refusal = ""
+	c.guard.refusal, c.c.counting = "", cBool(s.verb == Change)
 	rc := C.fl_start(c.c, s.s, (*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
 	if s.recompiled != c.c.recompiled {
 		s.recompiled, s.Memo = c.c.recompiled, nil
