@@ -256,7 +256,7 @@ func TestEveryCrashIsSalvaged(t *testing.T) {
 func TestEachKindOfReplicaHasItsPlace(t *testing.T) {
 	n := newNode(1)
 	staged := n.stage(1, "staged", 5000)
-	n.stage(2, "empty", 0)
+	empty := n.stage(2, "empty", 0)
 	root := n.create(3, "_root", 100)
 	gone := n.create(4, "acme", 100)
 	gone.base.Config.Deleted = true
@@ -274,14 +274,21 @@ func TestEachKindOfReplicaHasItsPlace(t *testing.T) {
 	// An identity is set aside in steps, and a crash may follow any.
 	check(n.pool.Quarantine(acme.dir))
 	check(n.mem.MkdirAll("set-aside/1"))
+	check(n.mem.Rename("db", "set-aside/1/db"))
+	run(t, n.mem, nil).want(true, want)
 	check(n.mem.Rename("log", "set-aside/1/log"))
 	aside := map[string][]byte{}
 	for name, content := range want {
 		aside["set-aside/1/"+name] = content
 	}
+	run(t, n.mem, nil).want(false, aside)
+
+	// From then on, a copy without a directory is one that was purged.
+	check(n.mem.MkdirAll(path.Join("set-aside/1", empty.dir)))
 	check(must(raftlog.Open(n.mem, datadir.Log, raftlog.Options{SegmentSize: 4096})).Close())
 	run(t, n.mem, nil).want(true, aside)
-	check(n.mem.Rename("db", "set-aside/1/db"))
+	check(n.mem.RemoveAll(path.Join("set-aside/1", staged.dir)))
+	delete(aside, "set-aside/1/staged.db")
 	run(t, n.mem, nil).want(true, aside)
 }
 

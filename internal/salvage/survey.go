@@ -50,23 +50,30 @@ func surveyOf(from disk.FS) (*survey, error) {
 	for _, name := range s.list(setAsideDir) {
 		roots = append(roots, path.Join(setAsideDir, name))
 	}
-	// A crash may have come between the setting aside of a log and that of its files. No two
-	// directories are made with one name, so each stream looks for its own everywhere.
 	rootOf := map[string]string{}
-	for _, root := range slices.Backward(roots) {
+	for _, root := range roots {
 		for _, name := range s.list(path.Join(root, replicaDir)) {
 			rootOf[path.Join(root, replicaDir, name)] = root
 		}
 	}
 	unnamed := maps.Clone(rootOf)
 	for _, root := range roots {
+		// Files are set aside before their log, so the node's own log looks for them everywhere. No
+		// two directories are made with one name.
+		places := []string{root}
+		if root == "" {
+			places = roots
+		}
 		for _, r := range s.readLog(root) {
-			for _, in := range append([]string{root}, roots...) {
-				if _, ok := rootOf[path.Join(in, r.dir)]; ok {
-					r.dir = path.Join(in, r.dir)
-					break
-				}
+			at := slices.IndexFunc(places, func(in string) bool {
+				_, ok := rootOf[path.Join(in, r.dir)]
+				return ok
+			})
+			// Each copy that is set aside has a directory before the node starts a new log.
+			if at < 0 && root != "" && slices.Contains(top, datadir.Log) {
+				continue // it was purged, or taken back
 			}
+			r.dir = path.Join(places[max(at, 0)], r.dir)
 			delete(unnamed, r.dir)
 			s.replicas = append(s.replicas, r)
 		}
