@@ -158,7 +158,10 @@ func systemDatabases(t *testing.T, n *harness.Node) []string {
 
 // Of five nodes all have the directory, which so outlives the two that the database loses.
 func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
-	c := harness.Start(t, harness.Options{Nodes: 5, Secure: true})
+	// Slow syncs lengthen the moment between the rescue and the return of the revocation.
+	c := harness.Start(t, harness.Options{
+		Nodes: 5, Secure: true, Flags: []string{"--slow-sync", "30ms"},
+	})
 	create(t, c, "victim")
 	var holders []*harness.Node
 	for _, r := range must(c.Nodes[0].Describe("victim")).Replicas {
