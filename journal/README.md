@@ -23,12 +23,15 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
 - [one-outcome.md](one-outcome.md): recording errors and commits, so that no retry is misled.
 - [migrations.md](migrations.md): reaching every database once, and missing none.
+- [undoing-migrations.md](undoing-migrations.md): withdrawing and holding, and what one transaction cannot honour.
 
 **Clients**
 
 - [front-door.md](front-door.md): why the commonest request bypasses `net/http`.
 - [decoding-calls.md](decoding-calls.md): recognising a call's shape instead of parsing it.
 - [forwarding.md](forwarding.md): telling a slow call from a lost one.
+- [tokens.md](tokens.md): binding a token to one database, through restores, rescues and wrong clocks.
+- [browsers.md](browsers.md): keeping web pages out of an insecure cluster, and other clients in.
 - [websocket.md](websocket.md): why a socket ends at the node that accepted it.
 - [exports.md](exports.md): a manifest, and what an import may call a success.
 - [commands.md](commands.md): timeouts, lost answers, and SQL that arrives as it was given.
