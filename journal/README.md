@@ -19,6 +19,10 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 **SQL**
 
 - [sqlite-binding.md](sqlite-binding.md): getting SQLite into the binary, and the traps in its sandbox.
+- [counters.md](counters.md): `changes()` for each stream, through SQLite's public interface.
+- [changing-tables.md](changing-tables.md): `ALTER COLUMN`, and the rows that drizzle-kit lost.
+- [schema-limits.md](schema-limits.md): no statement may leave a database that cannot be opened.
+- [imports.md](imports.md): telling damage from what ordinary SQL leaves behind.
 - [fast-lane.md](fast-lane.md): one worker for short calls, and how long ones leave it.
 - [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
 - [one-outcome.md](one-outcome.md): recording errors and commits, so that no retry is misled.

@@ -86,3 +86,9 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | Two survivors whose pre-votes crossed split the vote | The same | `sim.TestPreVotesThatCrossSplitNoVote` |
 | A replica that missed its group's deletion kept an unfinished unit, and never asked, unless its log was quite full | The same | `sim.TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists`, with `-take 13` |
 | The follower of two stalled nodes campaigned as fast as it was answered | A log of campaigns, with `--slow-sync 60ms` | `sim.TestFollowerOfTwoStalledNodesDoesNotSpin` |
+| **Rows were lost:** `drizzle-kit push` turned foreign keys off on a stream of its own, and its `DROP TABLE` then emptied child tables | Pushing as a new user would | `sqlite.TestDropTableCascadesOnlyIfTheSessionAskedForForeignKeys`, `drizzle-kit.test.js` |
+| A schema could be committed that was too deep or large to load. The database then answered nothing, or no long read | Review | `database.TestNoAcceptedSchemaKeepsADatabaseFromOpening` |
+| A `SELECT` that had committed on its way, through `pragma_optimize`, had no time limit | Review | `database.TestAStatementThatHasCommittedCanStillBeStopped` |
+| **A wrong answer:** short of memory, FTS3 could roll a transaction back and report success, so that the rest of it committed statement by statement | Running statements at every amount of free memory | `sqlite.TestATransactionNeverEndsUnnoticed` |
+| **A wrong answer:** an FTS5 `rank` that was rolled back stayed in force for every stream | Review | `database.TestARolledBackRankReachesNoOtherStream` |
+| Import refused some of Flotilla's own exports as damaged | Review | `database.TestWhateverSQLMadeCanBeImported` |

@@ -37,15 +37,12 @@ held for these cases; it is not a proof.
 ## Traps in the sandbox
 
 - The progress handler runs once more *after* a statement has committed, and would report a commit
-  as interrupted. It says nothing once the statement has written to the file.
+  as interrupted. It says nothing once the statement has written to the file and halted.
 - Resetting `INSERT ... RETURNING` early commits it, so an oversized result interrupts it instead.
 - Flag PRAGMAs act when compiled, even by `describe` or `EXPLAIN`, and expire other statements only
   when run. The authorizer now has SQLite ignore them, and running one compiles it again in earnest.
   The flags are read back or reset when a stream leaves the connection.
-- `changes()` and `total_changes()` have no setter. Functions of the same names stood in at first, and
-  guessed from the total whether a trigger had changed the count. That is wrong after a statement that
-  changes no row, and after the trigger ends. Setting the count by running a statement would take a
-  write of that many rows. So the two words are written in place, at offsets found by experiment at start.
+- `changes()` and `total_changes()` have no setter: see [counters.md](counters.md).
 - A statement is checked against the schema only if it opens the file, which `EXPLAIN` does not. So
   `CREATE`, `DROP` and `ALTER` empty the cache, and are not kept in it.
 - A cached statement is not authorized again. Those compiled for Flotilla itself are marked.

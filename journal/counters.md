@@ -1,0 +1,32 @@
+# `changes()` for each stream
+
+`changes()` and `total_changes()` are functions of our own over SQLite's public counters.
+Where a trigger could tell the difference, the connection's count is really set, by changing that many rows.
+Nothing is written into SQLite's private memory any more.
+
+**Problem.** Streams take turns on one connection, and each must see its own counters. SQLite has a setter
+only for `last_insert_rowid()`. We wrote the other two into its private struct, at offsets found by
+experiment at start. It was exact, and no maintainer of SQLite would accept it.
+
+| Option | Outcome |
+|---|---|
+| Write into the struct | Exact and free, but rests on a layout that nobody promised |
+| Functions alone | The first attempt. Wrong in a trigger: a step that changes as many rows as the connection's last statement did leaves no sign, and nothing says when a trigger ends |
+| Follow triggers with `sqlite3_trace_v2` | Not built. By the source, it reports that a trigger and each step begin, but not that a trigger ends |
+| Set the count before every call | Not built. It takes a write of that many rows, also on a reader |
+| A connection for each stream | Not built. An idle stream costs nothing today, and survives a failover |
+| **Functions, and set the count only where they could be wrong** | Chosen |
+
+`total_changes()` is a sum, so a difference is exact. `changes()` is the session's unless SQLite's has moved since
+the statement began. That can be wrong only inside a trigger, and the authorizer says when a trigger calls it.
+Only then, and only if the two counts differ, a temporary table has one row replaced that many times. Once a
+stream has written, they are equal until another does.
+
+**Cost.** `BenchmarkPosting/round=40`, nine alternating runs each on a busy machine, in µs of CPU a posting:
+median 59.8 before (58.0 to 65.9) and 60.9 after (58.7 to 69.6). The difference is inside the spread, but has the same
+sign in six of nine pairs, so up to 1 µs may be real.
+
+**A wrong guess.** I thought that only triggers could tell. Of 500 random histories compared with stock SQLite, one
+differed: `DROP TABLE` can run a hidden `DELETE`, which sets the count to zero, and on a connection whose count was
+zero already that left no sign. So a drop sets the count first too. A virtual table's own statement that changes no
+row could hide in the same way. No history showed that, and SQLite documents only the three verbs as setting it.
