@@ -54,7 +54,8 @@ func CheckImport(path string) error {
 	}()
 	err = <-outcome
 	// A busy node can run out of time or memory on a good file.
-	if e, ok := err.(*sqlite.Error); ok && e != sqlite.ErrTimeLimit && e.Code != sqlite.CodeNoMemory {
+	e, ok := err.(*sqlite.Error)
+	if ok && e != sqlite.ErrTimeLimit && e.Code != sqlite.CodeNoMemory {
 		_, message := describeError(e)
 		return &ImportError{message}
 	}

@@ -160,7 +160,8 @@ func TestWhateverSQLMadeCanBeImported(t *testing.T) {
 		"an FTS4 index that is behind": "CREATE VIRTUAL TABLE s USING fts4(content=t, a)",
 		"an FTS5 index that is behind": "CREATE VIRTUAL TABLE s USING fts5(a, c=t)",
 		"an FTS5 index told a lie": `CREATE VIRTUAL TABLE s USING fts5(a, content='');
-			INSERT INTO s VALUES ('x'), ('y'); INSERT INTO s(s, rowid, a) VALUES ('delete', 1, 'z')`,
+			INSERT INTO s VALUES ('x'), ('y');
+			INSERT INTO s(s, rowid, a) VALUES ('delete', 1, 'z')`,
 		"an index whose content is gone": `CREATE TABLE u(a);
 			CREATE VIRTUAL TABLE s USING fts4(content=u); DROP TABLE u`,
 		"a vocabulary of nothing": "CREATE VIRTUAL TABLE s USING fts5vocab(gone, row)",
@@ -243,7 +244,8 @@ func TestAnOlderExportKeepsItsKeysAndMigrations(t *testing.T) {
 }
 
 func TestOfTooManyKeysTheNewestAreImported(t *testing.T) {
-	file, err := imported(t, foreignFile(t, fmt.Sprintf("%s; INSERT INTO %s(id) VALUES (1), (2), (%d)",
+	file, err := imported(t, foreignFile(t, fmt.Sprintf(
+		"%s; INSERT INTO %s(id) VALUES (1), (2), (%d)",
 		createKeys, keyTableName, maxImportedKeys+1)))
 	if err != nil {
 		t.Fatal(err)

@@ -151,7 +151,8 @@ func (a *alteration) checkShapes(was, will tableShape) error {
 		return a.errorf(codeError, "the definition must keep the name; use RENAME COLUMN")
 	case was.column.kind != ordinaryColumn || will.column.kind != ordinaryColumn:
 		return a.errorf(codeError, "a generated column can only be dropped and added")
-	case was.column.keyPosition > 0 && affinity(was.column.declType) != affinity(will.column.declType):
+	case was.column.keyPosition > 0 &&
+		affinity(was.column.declType) != affinity(will.column.declType):
 		return a.errorf(codeError, "to change the type of a PRIMARY KEY, rebuild the table")
 	case was.column.keyPosition != will.column.keyPosition ||
 		was.autoincrement != will.autoincrement || !reflect.DeepEqual(was.indexes, will.indexes):
@@ -211,7 +212,7 @@ func (c *Conn) checkRows(a *alteration, will column) error {
 	for _, breach := range breaches {
 		found, err := c.exists("SELECT 1 FROM main." + quoted(a.table) + " WHERE " + breach)
 		if found {
-			return a.errorf(codeConstraint, "there are rows for which %s; update them first", breach)
+			return a.errorf(codeConstraint, "update the rows for which %s", breach)
 		} else if err != nil {
 			return err
 		}
@@ -227,10 +228,11 @@ func (c *Conn) checkRows(a *alteration, will column) error {
 	orphans := false
 	err = c.privileged("PRAGMA main.foreign_key_check("+quoted(a.table)+")", func(row *Stmt) {
 		id := row.Column(3).Int
-		orphans = orphans || slices.ContainsFunc(keys, func(k foreignKey) bool { return k.id == id })
+		orphans = orphans ||
+			slices.ContainsFunc(keys, func(k foreignKey) bool { return k.id == id })
 	})
 	if orphans {
-		return a.errorf(codeConstraint, "there are rows that break its foreign key; update them first")
+		return a.errorf(codeConstraint, "update the rows that break its foreign key")
 	}
 	return err
 }

@@ -18,8 +18,9 @@ func ask(c *Conn, sql string) string {
 				for i := range row.ColumnCount() {
 					v := row.Column(i)
 					out = append(out, [...]string{
-						Null: "NULL", Integer: fmt.Sprint(v.Int), Float: fmt.Sprintf("%.1f", v.Float),
-						Text: "'" + string(v.Bytes) + "'", Blob: fmt.Sprintf("x'%x'", v.Bytes),
+						Null: "NULL", Integer: fmt.Sprint(v.Int),
+						Float: fmt.Sprintf("%.1f", v.Float),
+						Text:  "'" + string(v.Bytes) + "'", Blob: fmt.Sprintf("x'%x'", v.Bytes),
 					}[v.Type])
 				}
 			})
@@ -54,7 +55,8 @@ func TestAlterColumn(t *testing.T) {
 		{`"t ""1"([b,] DEFAULT ',)' /* ( */, 'a''' DECIMAL(8, 2) -- ,` + "\n, UNIQUE ([b,]))",
 			`alter table main.'T "1' alter "A'" to "a'" TEXT -- all` + "\n;" +
 				"SELECT sql FROM sqlite_schema LIMIT 1",
-			`'CREATE TABLE "t ""1"([b,] DEFAULT ',)' /* ( */, "a'" TEXT -- ,` + "\n, UNIQUE ([b,]))'"},
+			`'CREATE TABLE "t ""1"([b,] DEFAULT ',)' /* ( */, "a'" TEXT -- ,` +
+				"\n, UNIQUE ([b,]))'"},
 
 		// Rows that are older than the column keep their value.
 		{"t(b); INSERT INTO t VALUES (0); ALTER TABLE t ADD a DEFAULT 1; CREATE INDEX i ON t(a)",
@@ -62,10 +64,12 @@ func TestAlterColumn(t *testing.T) {
 		// Values are converted as they would be on their way into the new column.
 		{"t(a TEXT UNIQUE); INSERT INTO t VALUES ('10'), ('9'), ('x')",
 			alterA + "a INT UNIQUE; SELECT a FROM t ORDER BY a", "9 10 'x'"},
-		{"t(a REAL, b AS (typeof(a)) STORED); INSERT INTO t VALUES (1); CREATE INDEX i ON t(a || '')",
+		{"t(a REAL, b AS (typeof(a)) STORED); INSERT INTO t VALUES (1);" +
+			"CREATE INDEX i ON t(a || '')",
 			alterA + "a TEXT; SELECT * FROM t", "'1.0' 'text'"},
 		{"t(a TEXT PRIMARY KEY, b UNIQUE) WITHOUT ROWID; INSERT INTO t VALUES ('10', 1)",
-			alterA + "a TEXT PRIMARY KEY DEFAULT 'x';" + alterA + "a INT PRIMARY KEY", "SQLITE_ERROR"},
+			alterA + "a TEXT PRIMARY KEY DEFAULT 'x';" + alterA + "a INT PRIMARY KEY",
+			"SQLITE_ERROR"},
 		{"t(a); INSERT INTO t VALUES ('B'), ('a'); CREATE INDEX i ON t(a)",
 			alterA + "a COLLATE NOCASE; SELECT a FROM t ORDER BY a", "'a' 'B'"},
 
@@ -75,7 +79,8 @@ func TestAlterColumn(t *testing.T) {
 			CREATE TRIGGER g AFTER UPDATE ON t BEGIN DELETE FROM u; END;
 			INSERT INTO t VALUES (7, 1); INSERT INTO u VALUES (1), (1)`,
 			alterA + "a TEXT UNIQUE; SELECT *, changes(), total_changes() FROM t, u LIMIT 1;" +
-				"UPDATE t SET id = 8; SELECT count(*) FROM u; PRAGMA foreign_keys", "7 '1' 1 2 3 0 1"},
+				"UPDATE t SET id = 8; SELECT count(*) FROM u; PRAGMA foreign_keys",
+			"7 '1' 1 2 3 0 1"},
 		{"t(a); CREATE TABLE p(id INTEGER PRIMARY KEY)",
 			alterA + "a REFERENCES p(id); INSERT INTO t VALUES (1)", "SQLITE_CONSTRAINT"},
 		{"t(a)", "BEGIN;" + alterA + "a NOT NULL; ROLLBACK; INSERT INTO t VALUES (NULL)", ""},
@@ -108,7 +113,8 @@ func TestARefusedAlterColumnChangesNothing(t *testing.T) {
 			"s ALTER a TO a INT",
 		},
 		"SQLITE_ERROR": {
-			"t ALTER a TO b", "t ALTER b TO b", "x ALTER a TO a", "v ALTER a TO a", "d ALTER a TO a",
+			"t ALTER a TO b", "t ALTER b TO b", "x ALTER a TO a", "v ALTER a TO a",
+			"d ALTER a TO a",
 			"d_content ALTER c0a TO c0a", "sqlite_sequence ALTER seq TO seq INT",
 			"t ALTER a TO a UNIQUE", "t ALTER u TO u TEXT", "t ALTER u TO u COLLATE NOCASE UNIQUE",
 			"t ALTER id TO id INTEGER", "t ALTER id TO id INTEGER PRIMARY KEY",
@@ -144,10 +150,12 @@ func TestAlterColumnAgreesWithACopy(t *testing.T) {
 	}
 	for range 150 {
 		c, first, second := open(t, new(memFile)), definition(), definition()
+		index := pick("(a)", "(typeof(a))", "(id) WHERE a > 1", "(id) WHERE a = 'b'")
 		expect(t, c, "CREATE TABLE t(id PRIMARY KEY)"+pick("", " WITHOUT ROWID")+`;
 			INSERT INTO t VALUES (0); ALTER TABLE t ADD `+first+`;
-			INSERT INTO t VALUES (1, 1), (2, 2.0), (3, '03'), (4, 'a'), (5, 'B'), (6, x'31'), (7, 1.5);
-			CREATE INDEX i ON t(`+pick("a)", "typeof(a))", "id) WHERE a > 1", "id) WHERE a = 'b'")+`;
+			INSERT INTO t VALUES (1, 1), (2, 2.0), (3, '03'), (4, 'a'), (5, 'B'),
+				(6, x'31'), (7, 1.5);
+			CREATE INDEX i ON t`+index+`;
 			CREATE TABLE copy(id, `+second+"); INSERT INTO copy SELECT * FROM t", "")
 		expect(t, c, alterA+second+";"+integrity+"; SELECT * FROM t ORDER BY a, id",
 			ask(c, integrity+"; SELECT * FROM copy ORDER BY a, id"))
@@ -167,7 +175,8 @@ func TestDropTableCascadesOnlyIfTheSessionAskedForForeignKeys(t *testing.T) {
 			{"CREATE TABLE __new_p(id);" + drop + "; PRAGMA foreign_keys", "1", "1"},
 		} {
 			conn := open(t, new(memFile))
-			expect(t, conn, `CREATE TABLE p(id INTEGER PRIMARY KEY, up REFERENCES p ON DELETE CASCADE);
+			expect(t, conn, `
+				CREATE TABLE p(id INTEGER PRIMARY KEY, up REFERENCES p ON DELETE CASCADE);
 				CREATE TABLE c(p REFERENCES "P" ON DELETE `+action+`);
 				INSERT INTO p VALUES (1, 1); INSERT INTO c VALUES (1)`, "")
 			expect(t, conn, c.sql, c.want)

@@ -50,8 +50,8 @@ static int on_progress(void *arg) {
 		c->stopped = FL_INTERRUPTED;
 	} else if (c->time_limit && elapsed > c->time_limit) {
 		c->stopped = FL_DEADLINE;
-	} else if (c->impatient && !c->wrote && (c->ticks > PATIENCE_TICKS || elapsed > PATIENCE_NANOS)) {
-		c->stopped = FL_IMPATIENT;
+	} else if (c->impatient && !c->wrote) {
+		if (c->ticks > PATIENCE_TICKS || elapsed > PATIENCE_NANOS) c->stopped = FL_IMPATIENT;
 	}
 	return c->stopped;
 }

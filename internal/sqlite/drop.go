@@ -35,6 +35,9 @@ func (c *Conn) dropTable(s *Stmt) error {
 	return s.drain(more, err, nil)
 }
 
+const wouldCascade = "dropping %s would %s the rows of %s that refer to it. On the same stream, " +
+	"before any BEGIN, send PRAGMA foreign_keys = OFF to keep them as they are, or ON to go ahead"
+
 // checkDependents fails if deleting a table's rows would delete or change another's.
 func (c *Conn) checkDependents(table string) error {
 	isTable := func(name string) bool { return sameName(name, table) }
@@ -60,9 +63,8 @@ func (c *Conn) checkDependents(table string) error {
 			found, err := c.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE %s NOT NULL",
 				quoted(child.Name), quoted(k.column)))
 			if found {
-				return &Error{codeConstraint, fmt.Sprintf("dropping %s would %s the rows of %s that "+
-					"refer to it. On the same stream, before any BEGIN, send PRAGMA foreign_keys = OFF "+
-					"to keep them as they are, or ON to go ahead", table, k.onDelete, child.Name)}
+				return &Error{codeConstraint,
+					fmt.Sprintf(wouldCascade, table, k.onDelete, child.Name)}
 			} else if err != nil {
 				return err
 			}

@@ -5,7 +5,6 @@ package sqlite
 import "C"
 
 import (
-	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -20,7 +19,8 @@ type Object struct {
 
 // Objects lists the schema.
 func (c *Conn) Objects() (objects []Object, err error) {
-	err = c.privileged("SELECT lower(type), name, tbl_name, sql FROM sqlite_schema", func(row *Stmt) {
+	const query = "SELECT lower(type), name, tbl_name, sql FROM sqlite_schema"
+	err = c.privileged(query, func(row *Stmt) {
 		o := Object{Type: row.text(0), Name: row.text(1), Table: row.text(2), SQL: row.text(3)}
 		w := words(o.SQL)
 		o.virtual = w.take("CREATE") && w.take("VIRTUAL")
@@ -137,7 +137,8 @@ func (c *Conn) columns(table string) (columns []column, err error) {
 	err = c.privileged("PRAGMA main.table_xinfo("+quoted(table)+")", func(row *Stmt) {
 		columns = append(columns, column{
 			name: row.text(1), declType: row.text(2), notNull: row.Column(3).Int != 0,
-			initial: row.text(4), keyPosition: row.Column(5).Int, kind: columnKind(row.Column(6).Int),
+			initial: row.text(4), keyPosition: row.Column(5).Int,
+			kind: columnKind(row.Column(6).Int),
 		})
 	})
 	return columns, err
@@ -163,15 +164,21 @@ func (c *Conn) indexes(table string) (indexes []index, err error) {
 		indexes = append(indexes, index{name: row.text(1), partial: row.Column(4).Int != 0})
 	})
 	for i := range indexes {
-		x := &indexes[i]
-		err = cmp.Or(err, c.privileged("PRAGMA main.index_xinfo("+quoted(x.name)+")", func(row *Stmt) {
-			if isKey := row.Column(5).Int != 0; isKey {
-				x.keys = append(x.keys,
-					indexKey{row.Column(1).Int, row.Column(3).Int != 0, strings.ToUpper(row.text(4))})
-			}
-		}))
+		if err == nil {
+			indexes[i].keys, err = c.indexKeys(indexes[i].name)
+		}
 	}
 	return indexes, err
+}
+
+func (c *Conn) indexKeys(index string) (keys []indexKey, err error) {
+	err = c.privileged("PRAGMA main.index_xinfo("+quoted(index)+")", func(row *Stmt) {
+		if isKey := row.Column(5).Int != 0; isKey {
+			keys = append(keys,
+				indexKey{row.Column(1).Int, row.Column(3).Int != 0, strings.ToUpper(row.text(4))})
+		}
+	})
+	return keys, err
 }
 
 // A foreignKey is a row of PRAGMA foreign_key_list: one column of a key.
@@ -188,8 +195,8 @@ func (c *Conn) foreignKeysOf(table string) (keys []foreignKey, err error) {
 }
 
 // columnMetadata returns what no PRAGMA tells of a column.
-func (c *Conn) columnMetadata(table, column string) (collation string, autoincrement bool, _ error) {
-	names := []*C.char{C.CString(table), C.CString(column)}
+func (c *Conn) columnMetadata(table, name string) (collation string, autoincrement bool, _ error) {
+	names := []*C.char{C.CString(table), C.CString(name)}
 	defer C.free(unsafe.Pointer(names[0]))
 	defer C.free(unsafe.Pointer(names[1]))
 	m := C.fl_column_metadata(c.c, names[0], names[1])

@@ -68,7 +68,7 @@ func (v *verifier) verify() error {
 	return v.checkDerived()
 }
 
-// checkDerived reports only damage. A failure here shows none, be it of an expression or for a limit.
+// checkDerived reports only damage, which an expression that fails or meets a limit does not show.
 func (v *verifier) checkDerived() error {
 	for _, table := range v.selfContained {
 		damage, _ := v.check("integrity_check", quoted(table), func(complaint string) bool {
@@ -84,7 +84,8 @@ func (v *verifier) checkDerived() error {
 	for _, table := range v.computed {
 		// Stored values have been checked, so these are about generated ones.
 		damage, _ := v.check("integrity_check", quoted(table), func(complaint string) bool {
-			return strings.Contains(complaint, " value in ") || strings.Contains(complaint, "imprecise")
+			return strings.Contains(complaint, " value in ") ||
+				strings.Contains(complaint, "imprecise")
 		})
 		if damage != nil {
 			return damage
@@ -120,12 +121,16 @@ func (v *verifier) simplify() error {
 		return nil
 	}
 	return v.editSchema(func() (err error) {
-		const where = " WHERE lower(type) = 'table' AND name = ?1"
+		const (
+			where  = " WHERE lower(type) = 'table' AND name = ?1"
+			remove = "DELETE FROM sqlite_schema" + where
+			update = "UPDATE sqlite_schema SET sql = ?2" + where
+		)
 		for name, sql := range edits {
 			if sql == "" {
-				err = cmp.Or(err, v.privileged("DELETE FROM sqlite_schema"+where, nil, name))
+				err = cmp.Or(err, v.privileged(remove, nil, name))
 			} else {
-				err = cmp.Or(err, v.privileged("UPDATE sqlite_schema SET sql = ?2"+where, nil, name, sql))
+				err = cmp.Or(err, v.privileged(update, nil, name, sql))
 			}
 		}
 		return err
