@@ -69,3 +69,36 @@ test("a PRAGMA that went on another stream costs no rows", async () => {
     db.close();
   }
 });
+
+test("postings survive a column that keeps changing, and the death of their leader", async (t) => {
+  const { name, ...connection } = await cluster.createDatabase();
+  const db = createClient(connection);
+  await db.batch([...cluster.schema, "CREATE INDEX by_amount ON lines(amount)"], "write");
+  let altered = 0;
+  let stop = false;
+  const altering = (async () => {
+    while (!stop) {
+      const definition = ["TEXT DEFAULT 1", "REAL NOT NULL", "INTEGER"][altered % 3];
+      await db.migrate([`ALTER TABLE lines ALTER COLUMN amount TO amount ${definition}`]).then(
+        () => altered++,
+        (error) => assert.doesNotMatch(error.message, /SQLITE_/),
+      );
+    }
+  })();
+  const line = (ref, amount) => `INSERT INTO lines(ref, amount) VALUES ('${ref}', ${amount})`;
+  const query = async (sql) => (await db.execute(sql)).rows;
+  try {
+    await cluster.postAcrossFailover(t, name, {
+      post: (ref) =>
+        db.batch([`INSERT INTO entries(ref) VALUES ('${ref}')`, line(ref, 5), line(ref, -5)], "write"),
+      query,
+    });
+  } finally {
+    stop = true;
+    await altering;
+  }
+  t.diagnostic(`${altered} alterations`);
+  assert.ok(altered > 0);
+  assert.deepEqual(await query("SELECT id FROM lines WHERE abs(amount) != 5"), []);
+  assert.equal((await query("PRAGMA integrity_check"))[0].integrity_check, "ok");
+});
