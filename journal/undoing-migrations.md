@@ -18,7 +18,7 @@ protects a restored database: the job reads the list after it has listed the dat
 it once runs the migration. A hold on the name is made first, survives any interruption, and needs nothing of the import.
 
 **The procedure** is one loop that asks each database whether it has the migration, so running it again is all that resuming takes. Its
-test loses the answer to each request of each step in turn. A first draft deleted the affected databases and then imported the whole
+test loses the answer to each request of each step in turn. A first draft, never run, deleted the affected databases and then imported the whole
 export, which would have brought back firms that had left since.
 
 **Foreign keys.** SQLite ignores `PRAGMA foreign_keys` in a transaction, so we moved any `OFF` to the front. Cascades then stayed off after

@@ -166,7 +166,9 @@ func readMigrations(dir string) ([]migrate.Migration, error) {
 	if len(files) == 0 {
 		return nil, fmt.Errorf("%s holds no .sql files", dir)
 	}
-	slices.SortFunc(files, func(a, b migrate.Migration) int { return migrate.Compare(a.Name, b.Name) })
+	slices.SortFunc(files, func(a, b migrate.Migration) int {
+		return migrate.Compare(a.Name, b.Name)
+	})
 	for i := 1; i < len(files); i++ {
 		if a, b := files[i-1].Name, files[i].Name; migrate.Compare(a, b) == 0 {
 			return nil, fmt.Errorf("%s.sql and %s.sql have the same number", a, b)
@@ -305,8 +307,9 @@ func (m *migrator) noteStrays(before, after migrate.Listing) {
 		return
 	}
 	for _, s := range before.Migrations {
+		same := func(f migrate.Migration) bool { return f.Name == s.Name }
 		switch {
-		case slices.ContainsFunc(m.files, func(f migrate.Migration) bool { return f.Name == s.Name }):
+		case slices.ContainsFunc(m.files, same):
 		case after.Lists(s.Name):
 			fmt.Fprintf(m.errs, "Note: %s has no file here, but is still in force; "+
 				"--withdraw ends that.\n", s.Name)
@@ -442,8 +445,8 @@ func (m *migrator) rehearse(ctx context.Context, held []string) error {
 			case len(outcome.Untried) > 0:
 				if s.Untried++; untried == nil {
 					untried = exitError{exitPartial, fmt.Errorf("%s needs another "+
-						"setting of foreign keys than the files before it, so it can be tried only "+
-						"once those are applied", outcome.Untried[0])}
+						"setting of foreign keys than the files before it, so it can be tried "+
+						"only once those are applied", outcome.Untried[0])}
 				}
 			case len(outcome.Pending) > 0:
 				s.WouldChange++

@@ -77,8 +77,8 @@ func dbToken(r *remote) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token NAME",
 		Short: "Have the cluster make a token for a database",
-		Long: `Makes a token that is bound to the database as it is now. Whatever any clock says, it opens
-no later database of that name, and 'flotilla db revoke' ends it.`,
+		Long: `Makes a token that is bound to the database as it is now. Whatever any clock says,
+it opens no later database of that name, and 'flotilla db revoke' ends it.`,
 		Example: "  flotilla db token acme --ttl 30d",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {

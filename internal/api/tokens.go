@@ -40,7 +40,9 @@ func (s *Server) issueToken(r *http.Request) (int, any, error) {
 		return 0, nil, fmt.Errorf(`%w body: %v; send {"ttl": "24h", "read_only": false}`,
 			cluster.ErrInvalid, err)
 	}
-	claims := auth.Claims{ID: rand.Text(), Database: r.PathValue("database"), ReadOnly: wish.ReadOnly}
+	claims := auth.Claims{
+		ID: rand.Text(), Database: r.PathValue("database"), ReadOnly: wish.ReadOnly,
+	}
 	if claims.Epoch, err = s.o.Cluster.TokenEpoch(r.Context(), claims.Database); err != nil {
 		return 0, nil, err
 	}

@@ -213,7 +213,7 @@ func (c *Cluster) checkCutoffs(ctx context.Context) {
 			return err
 		})
 		if errs != nil && c.Served() && ctx.Err() == nil {
-			c.log.Warn("rescued databases take no tokens until the directory answers", "error", errs)
+			c.log.Warn("rescued databases take no tokens without the directory", "error", errs)
 		}
 		if errs != nil {
 			sleep(ctx, time.Second)

@@ -139,7 +139,7 @@ func (p *parser) add(statement string) error {
 
 func (p *parser) setForeignKeys(outline string) error {
 	if len(p.savepoints) > 0 {
-		return errors.New("SQLite would ignore its PRAGMA foreign_keys, which is inside a savepoint")
+		return errors.New("SQLite would ignore its PRAGMA foreign_keys inside a savepoint")
 	}
 	var value string
 	if match := plainSetting.FindStringSubmatch(outline); match != nil {
@@ -181,5 +181,6 @@ func addsReferenceWithDefault(statement string, words []string) bool {
 	}
 	words = sqlite.Outline(statement, math.MaxInt)
 	i := slices.Index(words, "DEFAULT")
-	return slices.Contains(words, "REFERENCES") && i >= 0 && i+1 < len(words) && words[i+1] != "NULL"
+	return slices.Contains(words, "REFERENCES") &&
+		i >= 0 && i+1 < len(words) && words[i+1] != "NULL"
 }

@@ -55,7 +55,8 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 	after := ""
 	for len(files) > 0 && l.Has(files[0]) {
 		if l.index(files[0].Name) < l.index(after) {
-			return nil, fmt.Errorf("%s sorts before %s, but the cluster has them the other way round",
+			return nil, fmt.Errorf(
+				"%s sorts before %s, but the cluster has them the other way round",
 				after, files[0].Name)
 		}
 		after, files = files[0].Name, files[1:]

@@ -56,7 +56,8 @@ const badMigration = "UPDATE entries SET memo = 'spoilt'"
 func TestUndoingABadMigrationAsDocumented(t *testing.T) {
 	t.Parallel() // it mostly waits
 	b := openBooks(t, harness.Start(t, harness.Options{}))
-	proxy, steps := newLossyProxy(t, b.node), procedure(t, "migrations.md", "Undoing a bad migration")
+	proxy := newLossyProxy(t, b.node)
+	steps := procedure(t, "migrations.md", "Undoing a bad migration")
 	for _, name := range []string{"acme", "closed", "spared"} {
 		b.want(0, line("db create", name))
 	}
@@ -93,7 +94,8 @@ func TestUndoingABadMigrationAsDocumented(t *testing.T) {
 		b.want(1, line("db describe closed"), "not found")
 		b.want(0, line("migrate", b.migrations), bad+" withdrawn")
 		replaced := filepath.Join(b.dir, "replaced")
-		if got := stock(t, filepath.Join(replaced, "acme.db"), "SELECT * FROM entries"); got != "spoilt" {
+		got := stock(t, filepath.Join(replaced, "acme.db"), "SELECT * FROM entries")
+		if got != "spoilt" {
 			t.Fatalf("with answer %d lost, what was replaced is saved as %q", round, got)
 		}
 		if !lost { // a repeat after the applications are back takes nothing from them
@@ -229,6 +231,7 @@ func TestMigrateDoesWhatTheFilesSayOrSaysWhyNot(t *testing.T) {
 	c.Eventually("the directory answers", func() error {
 		return b.node.Admin(http.MethodGet, "/v1/migrations", nil, nil)
 	})
-	b.want(3, line("migrate --stall-timeout 1s", b.migrations), "004_on has yet to reach 1 database")
+	b.want(3, line("migrate --stall-timeout 1s", b.migrations),
+		"004_on has yet to reach 1 database")
 	b.want(3, line("migrate"), "004_on running 0 0 1")
 }

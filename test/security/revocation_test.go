@@ -68,7 +68,8 @@ func TestATokenOpensOnlyTheDatabaseThatItWasMadeFor(t *testing.T) {
 		writer := issue(t, n, "thief")
 		must(as(n, writer).Exec("thief", "DELETE FROM t"))
 		admin(t, n, "DELETE /v1/databases/thief", nil, nil)
-		if err := n.Admin("POST", "/v1/databases/thief/tokens", nil, nil); harness.Status(err) != 404 {
+		err := n.Admin("POST", "/v1/databases/thief/tokens", nil, nil)
+		if harness.Status(err) != 404 {
 			t.Errorf("a token for no database: %v", err)
 		}
 		create(t, c, "thief")
