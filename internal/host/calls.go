@@ -126,6 +126,29 @@ func (h *Host) Destroy(ctx context.Context, group, replica uint64) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Destroy(group, replica, done) })
 }
 
+// SetAside is [multiraft.Engine.SetAside].
+func (h *Host) SetAside(ctx context.Context, group, replica uint64, reason string) error {
+	return h.do(ctx, func(done func(error)) { h.engine.SetAside(group, replica, reason, done) })
+}
+
+// SetAsideCopies is [multiraft.Engine.SetAsideCopies].
+func (h *Host) SetAsideCopies() []multiraft.SetAsideCopy { return look(h, h.engine.SetAsideCopies) }
+
+// Purge is [multiraft.Engine.Purge].
+func (h *Host) Purge(ctx context.Context, id string) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Purge(id, done) })
+}
+
+// Disown is [multiraft.Engine.Disown].
+func (h *Host) Disown(ctx context.Context, node string, incarnation uint64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Disown(node, incarnation, done) })
+}
+
+// Incarnations is [multiraft.Engine.Incarnations].
+func (h *Host) Incarnations(node string) []uint64 {
+	return look(h, func() []uint64 { return h.engine.Incarnations(node) })
+}
+
 // Rescue is [multiraft.Engine.Rescue].
 func (h *Host) Rescue(ctx context.Context, group uint64) error {
 	return h.do(ctx, func(done func(error)) { h.engine.Rescue(group, done) })

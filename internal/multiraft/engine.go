@@ -2,12 +2,14 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
@@ -26,9 +28,10 @@ type Env interface {
 
 // These are part of the engine's interface.
 type (
-	Config   = roster.Config
-	Member   = roster.Member
-	Settings = roster.Settings
+	Config       = roster.Config
+	Member       = roster.Member
+	Settings     = roster.Settings
+	SetAsideCopy = datadir.Copy
 	// PeerState guides routing and elections, never safety.
 	PeerState = peers.State
 )
@@ -105,6 +108,34 @@ func (e *Engine) Watch(nodes []string) {
 	e.peers.Watch(slices.DeleteFunc(slices.Clone(nodes), func(n string) bool { return n == e.name }))
 }
 
+// Incarnations returns the identities that a node is known to have had, the latest first.
+func (e *Engine) Incarnations(node string) []uint64 {
+	if node == e.name {
+		return []uint64{e.Incarnation()}
+	} else if p := e.peers.Find(node); p != nil {
+		return p.Incarnations()
+	}
+	return nil
+}
+
+// Disown records that an operator has named one identity of a node as lost. This node never listens
+// to it again, and has it retire if it shows up. done is called once that is durable.
+func (e *Engine) Disown(node string, incarnation uint64, done func(error)) {
+	switch {
+	case e.stopping():
+		done(ErrStopped)
+	case node != e.name:
+		e.peers.Disown(node, incarnation)
+		e.tally.changed()
+		e.wal.WhenSynced(func() { done(nil) })
+	case incarnation == e.Incarnation():
+		e.retire(errors.New("an operator has named it as lost"))
+		done(ErrRetired)
+	default:
+		done(nil)
+	}
+}
+
 // LinkBroke is [peers.Table.LinkBroke].
 func (e *Engine) LinkBroke(node string) { e.peers.LinkBroke(node) }
 
@@ -137,7 +168,7 @@ func (e *Engine) Deadline() time.Duration {
 }
 
 // Round acts on everything that has happened since the last one. It starts at most one log write
-// and sends at most one frame to each peer.
+// and sends each peer one frame, or more if that would be too large.
 func (e *Engine) Round() {
 	if e.Err() != nil {
 		return
@@ -180,6 +211,12 @@ func (e *Engine) tick() {
 	e.files.Tick()
 }
 
+// Unreadable reports a frame that could not be decoded. Its sender is refused, and so looks down:
+// stopping for it would let one node of another build take all the others with it.
+func (e *Engine) Unreadable(node string, err error) {
+	e.loop.Fail("reading a peer's frame", fmt.Errorf("from %s: %w", node, err))
+}
+
 // Receive takes a frame from another node.
 func (e *Engine) Receive(node string, frame *wire.Frame) {
 	if node == e.name || e.Err() != nil {
@@ -215,8 +252,10 @@ func (e *Engine) receiveItem(p *peers.Peer, it wire.Item) {
 		e.receiver.Decline(it.Group, body)
 		return
 	case wire.Removed:
-		if g != nil && g.replica == it.To {
+		if g != nil && g.replica == it.To && body.Replaced {
 			g.destroy(func() {})
+		} else if g != nil && g.replica == it.To {
+			g.setAside("its group has gone on without it, and has not shown that it has been replaced", nil)
 		}
 	}
 	switch {
@@ -231,9 +270,8 @@ func (e *Engine) receiveItem(p *peers.Peer, it wire.Item) {
 
 func (e *Engine) receiveOffer(g *group, p *peers.Peer, it wire.Item, o wire.Offer) {
 	if g != nil && g.replica < it.To {
-		// A node has one member of a group at a time, so the old one has been removed.
-		g.destroy(func() {})
-		g = nil
+		// An incarnation has one member of a group at a time, so the old one has been removed.
+		g.setAside("its group is building another replica on this node", nil)
 	}
 	if !e.founding[it.Group] &&
 		(g == nil || g.replica == it.To && g.state == running && o.Term >= g.log.Hard().Term) {
@@ -249,11 +287,7 @@ func (e *Engine) Shutdown(done func()) {
 	}
 	resign := func(g *group) { g.resign(&NotLeaderError{}) }
 	e.queue.awake.Each(resign)
-	for _, f := range slices.Backward(slices.Clone(e.files.Dirty())) {
-		if g := e.groups[f.Group()]; g != nil {
-			resign(g)
-		}
-	}
+	e.eachDirty(resign)
 	e.receiver.CancelAll()
 	e.files.Drain()
 }

@@ -1,6 +1,10 @@
 package multiraft
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+)
 
 // Refusals. After any of these, nothing was changed.
 var (
@@ -12,6 +16,7 @@ var (
 	ErrDamaged     = errors.New("the replica's file is damaged and is being rebuilt")
 	ErrIncarnation = errors.New("the node has taken a new identity")
 	ErrExists      = errors.New("this node already has a replica of the database")
+	ErrNoCopy      = files.ErrNoCopy
 	ErrNoDigest    = errors.New("the replica could not hash its file at that index")
 )
 

@@ -91,13 +91,13 @@ func (f *follower) view() election.View {
 		Leaving:     g.n.leaving,
 		Unfit:       g.n.wal.Stalled() || !g.n.serving(),
 		Wanted:      waited || g.active(),
-		Alone:       waited && !g.active() && g.log.Last() > 1 && !g.file.Damaged(),
+		Alone:       waited && !g.active() && g.log.Last() > 1 && !g.file.Unusable(),
 		CandidateUp: candidate != nil && candidate.healthy(),
 	}
 	switch {
 	case g.members.quorum((*member).reachable):
 		v.Reach = election.Quorum
-	case g.members.any(func(m *member) bool { return !m.reachable() && m.peer.View().Reachable }):
+	case g.members.any(func(m *member) bool { return m.peer != nil && m.peer.Displaced(m.Incarnation) }):
 		v.Reach = election.Outdated
 	}
 	rivals := make([]uint64, 0, 4)
@@ -109,7 +109,7 @@ func (f *follower) view() election.View {
 	if !f.election.Fresh() {
 		vote = 0 // after a tie, each voted for itself
 	}
-	v.Rank = election.Rank(g.id, g.replica, rivals, vote, !g.file.Damaged())
+	v.Rank = election.Rank(g.id, g.replica, rivals, vote, !g.file.Unusable())
 	return v
 }
 
@@ -190,7 +190,7 @@ func (f *follower) receiveCommitted(from uint64, news wire.Committed) {
 // reportDamage asks for heartbeats, whose answers tell the leader, until the file is replaced.
 func (f *follower) reportDamage() {
 	g := f.g
-	if !g.file.Damaged() {
+	if !g.file.Unusable() {
 		return
 	}
 	if f.believed() != nil && !g.n.receiver.Has(g.id) {

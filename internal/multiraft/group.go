@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
@@ -30,16 +32,19 @@ const (
 	stopped
 	// broken hit a bug. It answers as if it were absent, so that its group replaces it.
 	broken
+	// departing is being set aside.
+	departing
 	// removed is gone from the node.
 	removed
 )
 
 // successors lists the states that may follow each. Any other change is ignored.
 var successors = [...][]state{
-	running:    {restarting, stopped, broken, removed},
-	restarting: {running, stopped, broken, removed},
-	stopped:    {broken, removed},
-	broken:     {running, removed}, // by a restart that was under way
+	running:    {restarting, stopped, broken, departing, removed},
+	restarting: {running, stopped, broken, departing, removed},
+	stopped:    {broken},
+	broken:     {departing, removed},
+	departing:  {removed},
 	removed:    {},
 }
 
@@ -125,9 +130,18 @@ func (g *group) fail(cause any) {
 	if cause == nil {
 		return
 	}
+	if err, ok := cause.(error); ok && errors.Is(err, disk.ErrUnknownFormat) {
+		// Not a bug, and every other replica of this build would meet it too.
+		g.n.loop.Stop(fmt.Errorf("database %s: %w", g.config.Name, err))
+		g.halt(stopped, &NotLeaderError{})
+		return
+	}
 	err := fmt.Errorf("%v\n%s", cause, debug.Stack())
 	g.n.loop.Logger.Error("a replica is out of service", "database", g.config.Name, "error", err)
 	g.halt(broken, &NotLeaderError{})
+	g.n.tally.changed()
+	g.n.receiver.Cancel(g.id)
+	g.file.Abandon()
 	g.broadcast(wire.Absent{})
 	for _, events := range g.n.events {
 		if events.Broken != nil {
@@ -249,6 +263,7 @@ func (g *group) tick() {
 
 // peerChanged lets the group react to a new view of a peer.
 func (g *group) peerChanged(p *peers.Peer, was peers.View) {
+	defer g.contain()
 	mentioned := g.follower.leader.peer == p || g.wants(p.Name()) ||
 		slices.ContainsFunc(g.members, func(m member) bool { return m.peer == p })
 	switch {

@@ -119,8 +119,10 @@ func (l *leader) worthSending(m *pb.Message, lastCommit uint64) bool {
 	// after each read. The bare question does as well: if they arrived, they only wait for a sync.
 	if first := m.GetIndex() + 1; to.sentFrom == first {
 		m.Entries = nil
-	} else {
+	} else if to.peer.HasRoom() {
 		to.sentFrom = first
+	} else {
+		return false
 	}
 	return true
 }

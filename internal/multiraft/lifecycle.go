@@ -2,10 +2,12 @@ package multiraft
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -18,7 +20,7 @@ import (
 func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done func(error)) {
 	self := c.MemberAt(e.name)
 	switch {
-	case e.loop.Draining() || e.peers.Retiring():
+	case e.stopping():
 		done(ErrStopped)
 		return
 	case self == nil || self.Incarnation != e.Incarnation():
@@ -88,7 +90,7 @@ func (e *Engine) installCopy(id, replica uint64, of wire.FileCopy, c *files.Copy
 		g = e.newGroup(id, replica)
 	case g.replica != replica || g.state != running || g.lead != nil:
 		return false
-	case of.Index <= g.log.Applied() && (!g.file.Damaged() || of.Index+1 < g.log.First()):
+	case of.Index <= g.log.Applied() && (!g.file.Unusable() || of.Index+1 < g.log.First()):
 		return false // it is of no use, or the entries that follow it are gone
 	}
 	g.install(of, c, false, func(error) { done() })
@@ -97,6 +99,7 @@ func (e *Engine) installCopy(id, replica uint64, of wire.FileCopy, c *files.Copy
 
 // install suspends the replica while a copy becomes its file.
 func (g *group) install(of wire.FileCopy, c *files.Copy, unpublished bool, done func(error)) {
+	defer g.contain()
 	g.halt(restarting, &NotLeaderError{})
 	if g.members == nil || of.Config.Index > g.config.Index {
 		g.setConfig(of.Config)
@@ -106,7 +109,7 @@ func (g *group) install(of wire.FileCopy, c *files.Copy, unpublished bool, done 
 
 // restart runs a suspended replica from its log, as if the node had restarted.
 func (g *group) restart(done func(error)) {
-	if g.n.peers.Retiring() || !g.become(running) {
+	if !g.become(running) {
 		done(ErrNoGroup)
 		return
 	}
@@ -119,56 +122,119 @@ func (g *group) restart(done func(error)) {
 		g.rouse()
 	}
 	g.n.tally.changed()
+	g.n.files.PurgeReplaced(g.id, &g.config)
 	done(nil)
 }
 
-// AnyReplica tells Destroy that the whole group is gone.
+// AnyReplica tells Destroy and SetAside that the whole group is meant.
 const AnyReplica = 0
 
-// Destroy removes a replica, if this node has it. The caller must know that its group is gone for
-// good, or has committed a configuration without it. While the caller was finding that out, the
-// node may have been given a new replica of the same group, which is left alone.
+// Destroy deletes a replica, if this node has it. The caller must have proof: its group has committed
+// its own deletion or [Config.Replaced], or was never in use. While the caller was finding that out,
+// the node may have been given a new replica of the same group, which is left alone.
 func (e *Engine) Destroy(id, replica uint64, done func(error)) {
-	if g := e.groups[id]; g != nil && (replica == g.replica || replica == AnyReplica) {
-		g.destroy(func() { done(nil) })
-	} else {
+	switch g := e.groups[id]; {
+	case g == nil || replica != g.replica && replica != AnyReplica:
 		done(nil)
+	case !g.destroy(func() { done(nil) }):
+		done(ErrNotApplied)
 	}
 }
 
-func (g *group) destroy(done func()) {
-	n, why := g.n, error(ErrNoGroup)
+// SetAside takes a replica out of service for good, as Destroy does, but needs no proof: its file and
+// its entries are kept, until somebody purges them.
+func (e *Engine) SetAside(id, replica uint64, reason string, done func(error)) {
+	switch g := e.groups[id]; {
+	case g == nil || replica != g.replica && replica != AnyReplica:
+		done(nil)
+	case !g.setAside(reason, func() { done(nil) }):
+		done(ErrNotApplied)
+	}
+}
+
+// SetAsideCopies returns what has been set aside on this node, oldest first.
+func (e *Engine) SetAsideCopies() []SetAsideCopy { return slices.Clone(e.files.Copies()) }
+
+// Purge deletes one of those. It is for an operator, or for a caller with the proof that Destroy needs.
+func (e *Engine) Purge(id string, done func(error)) { e.files.Purge(id, done) }
+
+// destroy reports whether it could begin, and if so calls done later. So does setAside.
+func (g *group) destroy(done func()) bool {
+	if g.state == departing || !g.leave(removed) {
+		return false
+	}
+	g.forget()
+	g.file.Destroy(done)
+	return true
+}
+
+func (g *group) setAside(reason string, done func()) bool {
+	if !g.leave(departing) {
+		return false
+	}
+	if done == nil {
+		done = func() {}
+	}
+	g.file.SetAside(reason, g.forget, done)
+	return true
+}
+
+// leave ends the replica's part in its group, unless its state rules that out.
+func (g *group) leave(next state) bool {
+	if !g.become(next) {
+		return false
+	}
+	why := error(ErrNoGroup)
 	if g.config.Deleted {
 		why = ErrDeleted
 	}
-	delete(n.groups, g.id)
-	g.halt(removed, why)
-	n.all.Remove(g)
-	n.mention(&g.config, -1)
-	n.tally.changed()
-	n.receiver.Cancel(g.id)
-	n.sender.Cancel(replica{g})
-	g.file.Destroy(done)
+	g.halt(next, why)
+	g.n.tally.changed()
+	g.n.receiver.Cancel(g.id)
+	g.n.sender.Cancel(replica{g})
+	return true
+}
+
+// forget takes the replica off the node's books.
+func (g *group) forget() {
+	g.become(removed)
+	delete(g.n.groups, g.id)
+	g.n.all.Remove(g)
+	g.n.mention(&g.config, -1)
+	g.n.tally.changed()
 }
 
 // Rescue makes this replica its group's only voter, with whatever its log holds. Writes that only
-// the others had are lost. It is for an operator who knows that they will never return.
+// the others had are not in the group any more. Those of the others that are out of reach are
+// disowned; the rest set their replicas aside when they hear of it.
 func (e *Engine) Rescue(id uint64, done func(error)) {
-	// The lost majority may have got further than this replica knows, in terms and in ids.
+	// The lost majority may have got further than this replica knows, in terms and in ids. Another
+	// survivor may be rescued too, and must not give out the same ids.
 	const leap = 1 << 20
 	g := e.groups[id]
 	switch {
+	case !e.serving():
+		done(ErrStopped)
+		return
 	case g == nil || g.ended():
 		done(ErrNoGroup)
 		return
-	case g.file.Damaged() || g.state != running:
+	case g.file.Unusable() || g.state != running:
 		done(ErrDamaged)
 		return
 	}
+	defer g.contain()
 	g.halt(restarting, &NotLeaderError{})
+	for _, m := range g.members {
+		if !m.Learner && !m.reachable() && m.peer != peers.Former {
+			e.peers.Disown(m.Node, m.Incarnation)
+		}
+	}
 	next := g.config.Clone()
 	next.Members = []Member{{Replica: g.replica, Node: e.name, Incarnation: e.Incarnation()}}
-	next.Index, next.NextReplica = g.log.Last()+1, next.NextReplica+leap
+	next.Index = g.log.Last() + 1
+	next.NextReplica += leap * (1 + e.loop.Rand.Uint64N(leap))
+	next.Rescue = roster.Rescue{Below: next.NextReplica, Survivor: g.replica}
 	if !g.wants(e.name) {
 		next.Want = append(next.Want[min(1, len(next.Want)):], e.name)
 	}

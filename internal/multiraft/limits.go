@@ -20,6 +20,8 @@ type Limits struct {
 	Piece int
 	// Chunk is the most that one pull of a recovery brings.
 	Chunk int
+	// Frame bounds the items of one frame. One item may be larger, by up to a Piece or a Chunk.
+	Frame int
 	// Tail is how many applied entries an active group keeps in memory for a slow follower. One
 	// that is further behind has to recover.
 	Tail int
@@ -33,6 +35,7 @@ func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Pending = cmp.Or(l.Pending, min(l.Memory/12, 256<<20), 256<<20)
 	l.Piece = cmp.Or(l.Piece, 256<<10)
 	l.Chunk = cmp.Or(l.Chunk, 512<<10)
+	l.Frame = cmp.Or(l.Frame, 4<<20)
 	l.Tail = cmp.Or(l.Tail, 64)
 	l.Reserve = cmp.Or(l.Reserve, min(diskSize/16, 1<<30))
 	return l

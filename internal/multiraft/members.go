@@ -31,10 +31,13 @@ type followerState struct {
 // held reports whether another node is still the one that was given the replica.
 func (m *member) held() bool { return m.peer.Incarnation() == m.Incarnation }
 
-// lost reports whether a voter is known to be gone.
-func (m *member) lost() bool {
-	return m.peer != nil && (m.peer.Incarnation() > m.Incarnation || m.absent && !m.Learner)
+// gone reports whether a member will never take part again.
+func (m *member) gone() bool {
+	return m.peer != nil && (m.absent && !m.Learner || m.peer.Disowned(m.Incarnation))
 }
+
+// lost reports whether it is gone, or its node runs on another disk.
+func (m *member) lost() bool { return m.gone() || m.peer != nil && m.peer.Displaced(m.Incarnation) }
 
 func (m *member) reachable() bool { return m.peer == nil || m.peer.View().Reachable && m.held() }
 

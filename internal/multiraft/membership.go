@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 
@@ -9,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
@@ -32,6 +32,8 @@ func (g *group) setConfig(c Config) {
 		next[i].Member = m
 		if m.Node != g.n.name {
 			next[i].peer = g.n.peers.Get(m.Node)
+		} else if m.Incarnation != g.n.peers.Incarnation() {
+			next[i].peer = peers.Former
 		}
 		if known := g.members.find(m.Replica); known != nil {
 			next[i].followerState = known.followerState
@@ -44,17 +46,23 @@ func (g *group) setConfig(c Config) {
 }
 
 func (n *node) mention(c *Config, count int) {
-	for _, node := range slices.Concat(c.Want, c.Nodes()) {
+	for _, node := range c.Want {
 		if node != n.name {
-			n.peers.Mention(node, count)
+			n.peers.Mention(node, 0, count)
+		}
+	}
+	for _, m := range c.Members {
+		if m.Node != n.name {
+			n.peers.Mention(m.Node, m.Incarnation, count)
 		}
 	}
 }
 
 // reconcile takes the next step from the members that a group has to those that it wants, and
 // reports whether it should be asked again soon. A move adds a learner, promotes it once it is
-// level, demotes the old voter, and only then removes it. A lost member is no use to anyone, and
-// goes first.
+// level, demotes the old voter, and only then removes it. A member that is gone for good is no use
+// to anyone, and goes first. A voter whose node runs on another disk stays until its replacement is
+// level, because its own disk may yet come back.
 //
 // The demotion is what lets the old replica go. Until the others know that it has committed they
 // count on that vote, and if only the leader knew, its failure would leave them without a quorum.
@@ -85,7 +93,7 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 	g := l.g
 	var level, spare *member
 	for i := range g.members {
-		if m := &g.members[i]; m.lost() || m.Learner && !g.wants(m.Node) {
+		if m := &g.members[i]; m.gone() || m.Learner && (m.lost() || !g.wants(m.Node)) {
 			return pb.ConfChangeRemoveNode, m.Replica
 		}
 	}
@@ -100,6 +108,12 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 			spare = m
 		}
 	})
+	for i := range g.members {
+		if m := &g.members[i]; m.lost() && (level != nil && level.Node == m.Node ||
+			!g.wants(m.Node) && (level != nil || g.surplus())) {
+			return pb.ConfChangeRemoveNode, m.Replica
+		}
+	}
 	if spare != nil && g.surplus() {
 		staying := 0
 		for _, m := range g.members {
@@ -115,7 +129,8 @@ func (l *leader) nextChange(next *Config) (pb.ConfChangeType, uint64) {
 		return pb.ConfChangeAddNode, level.Replica
 	}
 	for _, node := range g.config.Want {
-		if p := g.n.peers.Find(node); p != nil && p.View().Healthy && next.MemberAt(node) == nil {
+		p := g.n.peers.Find(node)
+		if p != nil && p.View().Healthy && !g.members.any(func(m *member) bool { return m.peer == p && m.held() }) {
 			replica := next.NextReplica
 			next.NextReplica++
 			learner := Member{
@@ -148,8 +163,9 @@ func (g *group) applyConfig(entry *pb.Entry) {
 	err := proto.Unmarshal(entry.Data, &change)
 	d := codec.NewDecoder(change.Context)
 	next := roster.Decode(&d)
-	if err := cmp.Or(err, d.Err()); err != nil {
-		panic(fmt.Sprintf("configuration in entry %d: %v", entry.GetIndex(), err))
+	if err != nil || d.Err() != nil || entry.GetType() != pb.EntryConfChangeV2 {
+		// The log and the link have vouched for these bytes.
+		panic(fmt.Errorf("the configuration in entry %d is %w", entry.GetIndex(), disk.ErrUnknownFormat))
 	}
 	if next.Index != g.config.Index {
 		return // a copied file or a rescue has brought a later configuration
@@ -165,6 +181,7 @@ func (g *group) applyConfig(entry *pb.Entry) {
 	g.setConfig(next)
 	g.raft.ApplyConfChange(&change)
 	g.file.SaveRecord()
+	g.n.files.PurgeReplaced(g.id, &g.config)
 	g.wake()
 	if next.Deleted {
 		g.doubt()
@@ -196,7 +213,8 @@ func (g *group) evict(p *peers.Peer, replica uint64) bool {
 	if !g.config.Removed(replica) || g.log.DurableCommit() < g.config.Index {
 		return false
 	}
-	p.Send(wire.Item{Group: g.id, From: g.replica, To: replica, Body: wire.Removed{}})
+	news := wire.Removed{Replaced: g.config.Replaced(replica)}
+	p.Send(wire.Item{Group: g.id, From: g.replica, To: replica, Body: news})
 	return true
 }
 

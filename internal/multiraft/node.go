@@ -58,17 +58,16 @@ func (n *node) stopping() bool {
 // serving reports whether the node takes part in its groups.
 func (n *node) serving() bool { return n.peers.Admitted() && !n.stopping() }
 
-// retire gives the node's identity up. Its next one will be above floor.
-func (n *node) retire(floor uint64, why error) {
+// retire gives the node's identity up.
+func (n *node) retire(why error) {
 	if n.peers.Retiring() {
 		return
 	}
-	n.loop.Logger.Warn("this node has lost data that it had synced; it will rejoin as a new one",
-		"why", why)
+	n.loop.Logger.Warn("this node has lost data that it had synced, or was named as lost; "+
+		"it will set its replicas aside and rejoin as a new one", "why", why)
 	n.peers.Retire()
 	n.all.Each(func(g *group) { g.halt(stopped, &NotLeaderError{}) })
-	floor = max(floor, n.peers.Incarnation())
-	n.loop.Go(func() error { return n.dir.MarkRetired(floor) }, func(err error) {
+	n.loop.Go(func() error { return n.dir.MarkRetired(why.Error()) }, func(err error) {
 		if err == nil {
 			err = ErrRetired
 		}
@@ -93,7 +92,7 @@ type peersNode struct {
 
 func (n peersNode) Send(node string, parts ...[]byte) { n.env.Send(node, parts...) }
 func (n peersNode) DiskShaky() bool                   { return n.wal.Shaky() }
-func (n peersNode) Retire(floor uint64, why error)    { n.retire(floor, why) }
+func (n peersNode) Retire(why error)                  { n.retire(why) }
 
 // PeerSlowed starts a sync, which shows whether this disk does any better.
 func (n peersNode) PeerSlowed() { n.wal.SyncSoon() }
@@ -124,7 +123,7 @@ func (n peersNode) StateChanged(node string, up bool) {
 // filesNode implements [files.Node].
 type filesNode struct{ *node }
 
-func (n filesNode) LogDamaged(why error) { n.retire(0, why) }
+func (n filesNode) LogDamaged(why error) { n.retire(why) }
 
 func (n filesNode) SpaceChanged() {
 	n.peers.PingSoon()
@@ -144,9 +143,8 @@ func (r replica) File() *files.File       { return r.g.file }
 func (r replica) Config() *roster.Config  { return &r.g.config }
 func (r replica) ActiveAt() time.Duration { return r.g.activeAt }
 func (r replica) Awaited() bool           { return r.g.requests.wantFile() }
-func (r replica) Replayed()               { r.g.touch() }
+func (r replica) Replacing() bool         { return r.g.n.receiver.Has(r.g.id) }
 func (r replica) Doubt()                  { r.g.doubt() }
-func (r replica) LogDamaged(why error)    { r.g.n.retire(0, why) }
 func (r replica) Contain()                { r.g.fail(recover()) }
 
 func (r replica) Release(from *raft.RawNode, m *pb.Message) {
@@ -187,14 +185,20 @@ func (r replica) Progressed() {
 	}
 }
 
-func (r replica) Damaged() {
-	g := r.g
-	if g.lead != nil {
-		g.lead.endTenure()
+func (r replica) Usable() { r.fileChanged() }
+
+// fileChanged asks for the leader. That brings a heartbeat, and the answer tells it.
+func (r replica) fileChanged() {
+	r.g.n.tally.changed()
+	r.g.follower.leader.peer = nil
+	r.g.wake()
+}
+
+func (r replica) Unusable() {
+	if l := r.g.lead; l != nil {
+		l.endTenure()
 	}
-	g.n.tally.changed()
-	g.follower.leader.peer = nil // asking for the leader brings a heartbeat, and the answer tells it
-	g.wake()
+	r.fileChanged()
 }
 
 func (r replica) Append(from *peers.Peer, m *pb.Message) bool {

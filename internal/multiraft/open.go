@@ -22,7 +22,7 @@ func OpenEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	e, err := openEngine(o, env, wall)
 	if errors.Is(err, raftlog.ErrDamaged) {
 		e.loop.Logger.Warn("the log is damaged; this node will rejoin as a new one", "why", err)
-		if err = e.dir.MarkRetired(e.Incarnation()); err == nil {
+		if err = e.dir.MarkRetired("the node's log was damaged: " + err.Error()); err == nil {
 			e, err = openEngine(o, env, wall)
 		}
 	}
@@ -33,24 +33,24 @@ func OpenEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 }
 
 func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
+	free, total, err := o.FS.Space()
+	if err != nil {
+		return nil, err
+	}
+	pool := pages.NewPool(o.FS, pages.Options{Pacer: o.Pacer})
 	n := &node{
-		name: o.Name, loop: loop.New(env, o.Rand, o.Logger, wall), dir: datadir.New(o.FS),
+		name: o.Name, limits: o.Limits.withDefaults(total),
+		loop: loop.New(env, o.Rand, o.Logger, wall), dir: datadir.New(o.FS, pool),
 		groups: map[uint64]*group{}, queue: newRunQueue(),
 		all: loop.NewSet(func(g *group) *loop.Slot { return &g.slots.all }),
 	}
-	n.peers = peers.NewTable(n.loop, peersNode{n, env})
+	n.peers = peers.NewTable(n.loop, peersNode{n, env}, n.limits.Frame)
 	n.load = load.NewMeter(n.loop, n.peers)
 	e := &Engine{
 		node: n, pacer: cmp.Or[pages.Pacer](o.Pacer, pages.FlatOut{}), founding: map[uint64]bool{},
 	}
 
-	free, total, err := o.FS.Space()
-	if err != nil {
-		return e, err
-	}
-	n.limits = o.Limits.withDefaults(total)
-	floor, err := n.dir.FinishRetiring()
-	if err != nil {
+	if err := n.dir.FinishRetiring(wall); err != nil {
 		return e, fmt.Errorf("setting the retired identity aside: %w", err)
 	}
 	log, err := raftlog.Open(o.FS, datadir.Log,
@@ -58,8 +58,10 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	if err != nil {
 		return e, fmt.Errorf("opening the log: %w", err)
 	}
+	if err := log.Survived(); err != nil {
+		n.loop.Logger.Warn("a part of the log that nothing needs has rotted; check the disk", "why", err)
+	}
 
-	pool := pages.NewPool(o.FS, pages.Options{Pacer: o.Pacer})
 	n.wal = wal.NewWriter(n.loop, log, n.peers, &n.space)
 	n.files = files.NewScheduler(files.Options{
 		Loop: n.loop, Node: filesNode{n}, Log: n.wal, Load: n.load, Space: &n.space,
@@ -73,21 +75,14 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	}
 	n.receiver, n.sender = catchup.NewReceiver(recovery, replicas{e}), catchup.NewSender(recovery)
 
-	if peers.Blank(log) {
-		// Files without a log are of no known version.
-		err = n.dir.SetReplicasAside(pool.Quarantine)
-	}
-	if err == nil {
-		err = e.recover(log, floor)
-	}
-	if err != nil {
+	if err := e.recover(log); err != nil {
 		return e, errors.Join(err, log.Close())
 	}
 	return e, nil
 }
 
-func (e *Engine) recover(log *raftlog.Log, floor uint64) error {
-	if err := e.peers.Boot(log, floor); err != nil {
+func (e *Engine) recover(log *raftlog.Log) error {
+	if err := e.peers.Boot(log); err != nil {
 		return err
 	}
 	var loaded []*files.File
@@ -98,15 +93,16 @@ func (e *Engine) recover(log *raftlog.Log, floor uint64) error {
 		}
 		loaded = append(loaded, g.file)
 	}
-	if err := e.files.Sweep(loaded); err != nil {
+	if err := e.files.Reconcile(loaded, log.MetaKeys()); err != nil {
 		return err
 	}
-	// The boot is synced before any peer hears of it, or a crash would look like a rollback.
-	batch := log.Seal()
-	if err := batch.Write(); err != nil {
-		return err
+	// A new identity is synced before any peer hears of it, or a crash would cost another.
+	if batch := log.Seal(); batch != nil {
+		if err := batch.Write(); err != nil {
+			return err
+		}
+		log.Done(batch)
 	}
-	log.Done(batch)
 
 	// Those that this node led come first, so that leaders end up spread as they were.
 	for _, led := range []bool{true, false} {

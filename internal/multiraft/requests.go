@@ -159,7 +159,7 @@ func (rs *requests) expire() {
 			err = ErrNoQuorum
 		case g.lead == nil || !g.lead.established() || g.lead.transferring():
 			err = &NotLeaderError{}
-		case g.file.Damaged():
+		case g.file.Unusable():
 			err = ErrDamaged
 		case g.n.space.Full() && g.file.Failing(leaderWait):
 			err = ErrDiskFull // the file cannot be brought up to date

@@ -38,6 +38,12 @@ type Stats struct {
 	// Replaying counts files that are behind their log, and Backlog groups waiting to be woken.
 	Replaying, Backlog int
 
+	// SetAside counts the copies that are, and SetAsideBytes their size.
+	SetAside      int
+	SetAsideBytes int64
+	// Failures describes the upkeep that is failing now, a line for each kind.
+	Failures []string
+
 	// LogBytes is the part of the log that is in use, LogDiskBytes all its segments, and LogLimit the
 	// bound on those.
 	LogBytes, LogDiskBytes, LogLimit int64
@@ -87,7 +93,7 @@ func (g *group) status() Status {
 	s := Status{
 		Group: g.id, Replica: g.replica, Config: g.config,
 		Leading: g.lead != nil, Term: g.log.Hard().Term, Applied: g.log.Applied(),
-		Size: g.file.Size(), Damaged: g.file.Damaged() || g.ended(),
+		Size: g.file.Size(), Damaged: g.file.Unusable() || g.ended(),
 		Unpublished: g.file.Unpublished(),
 	}
 	for i := range g.members {
@@ -126,6 +132,11 @@ func (e *Engine) Stats() Stats {
 	s.PendingBytes, s.Replaying = e.files.Pending(), e.files.Replaying()
 	s.DiskFree, s.DiskFull, s.DiskSlow = e.space.Free(), e.space.Full(), e.wal.Slow()
 
+	s.SetAside, s.Failures = len(e.files.Copies()), e.loop.Failures()
+	for _, c := range e.files.Copies() {
+		s.SetAsideBytes += c.Size
+	}
+
 	recovery := e.receiver.Progress()
 	s.Recovering, s.RecoveryBytes = recovery.Replicas, recovery.Lacking
 	s.RecoveredBytes, s.RecoveryLeft = recovery.Pulled, recovery.Left
@@ -134,7 +145,7 @@ func (e *Engine) Stats() Stats {
 
 func census(groups []*group) (s Stats) {
 	for _, g := range groups {
-		s.Damaged += bit(g.file.Damaged() || g.ended())
+		s.Damaged += bit(g.file.Unusable() || g.ended())
 		s.Unavailable += bit(!g.members.quorum((*member).reachable))
 		if g.lead == nil {
 			s.Leaderless += bit(g.follower.believed() == nil)

@@ -35,7 +35,7 @@ func (g *group) loadRaft() *raft.RawNode {
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             uint64(g.n.limits.Frame / 4),
 		MaxCommittedSizePerReady:  math.MaxUint64,
 		MaxInflightMsgs:           1024,
 		MaxInflightBytes:          8 << 20,
@@ -90,7 +90,7 @@ func (g *group) receiveRaft(p *peers.Peer, m *pb.Message) {
 	case pb.MsgHeartbeat:
 		if m.GetTerm() >= g.log.Hard().Term && m.GetCommit() > g.log.Last() {
 			// A leader's heartbeat commits only what this replica has acknowledged.
-			g.n.retire(0, fmt.Errorf("%s holds its acknowledgement of a missing entry", p.Name()))
+			g.n.retire(fmt.Errorf("%s holds its acknowledgement of a missing entry", p.Name()))
 			return
 		}
 		f.follow(p, m)
@@ -195,7 +195,7 @@ func (g *group) handleReady(ready raft.Ready) {
 		case pb.MsgReadIndex, pb.MsgTransferLeader:
 			// Raft stepped down earlier in the round, and would forward these to the new leader.
 		case pb.MsgHeartbeatResp:
-			m.Commit, m.Reject = new(g.log.Commit()), new(g.file.Damaged())
+			m.Commit, m.Reject = new(g.log.Commit()), new(g.file.Unusable())
 			fallthrough
 		default:
 			g.send(m.GetTo(), wire.RaftMessage{Message: m})
@@ -292,7 +292,7 @@ func (g *group) apply(entries []*pb.Entry) {
 
 // trimTail keeps an unfinished unit, whose memory is in use anyway, for followers that lack it.
 func (g *group) trimTail(count int) {
-	if g.file.Damaged() && g.n.receiver.KeepsTail(g.id, g.log.TailBytes()) {
+	if g.file.Unusable() && g.n.receiver.KeepsTail(g.id, g.log.TailBytes()) {
 		return
 	}
 	index := g.file.Whole()

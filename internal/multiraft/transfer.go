@@ -131,7 +131,7 @@ func (l *leader) bestSuccessor() (best uint64) {
 // considerTransfer starts one if this replica is a poor leader.
 func (l *leader) considerTransfer() {
 	g, n := l.g, l.g.n
-	if l.transfer.phase == noTransfer && (g.file.Damaged() || !g.wants(n.name) && g.surplus()) {
+	if l.transfer.phase == noTransfer && (g.file.Unusable() || !g.wants(n.name) && g.surplus()) {
 		l.startTransfer(l.bestSuccessor())
 	}
 	// A leader with a full or slow disk holds up writes that the others could take.

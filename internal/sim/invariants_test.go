@@ -230,7 +230,7 @@ func TestLateWitnessStillObjects(t *testing.T) {
 		}
 		s.mend(s.b, s.nodes...)
 		s.staysUnavailable(s.b, s.c)
-		s.check(s.b.incarnation > incarnation, "b kept its identity")
+		s.check(s.b.incarnation != incarnation, "b kept its identity")
 	})
 }
 

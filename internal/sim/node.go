@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -33,10 +34,11 @@ type node struct {
 	// backup is a copy of the disk from some time ago.
 	backup *disk.Mem
 
-	// incarnation is the highest that the node has had. While forgetful, it has lost something of
+	// incarnation is the newest of the incarnations that the node has had. While forgetful, it has lost something of
 	// that one's, and only then may it take a new one.
-	incarnation uint64
-	forgetful   bool
+	incarnation  uint64
+	incarnations []uint64
+	forgetful    bool
 	// logRotted is set once a bit has flipped in its log, and so perhaps in its backup.
 	logRotted bool
 }
@@ -143,7 +145,8 @@ func (n *node) checkIdentity(incarnation uint64) {
 	if incarnation != n.incarnation && !n.forgetful {
 		n.w.failf("identity: %s took a new identity although it had lost nothing", n.name)
 	}
-	if incarnation > n.incarnation {
+	if !slices.Contains(n.incarnations, incarnation) {
+		n.incarnations = append(n.incarnations, incarnation)
 		if n.incarnation != 0 {
 			n.w.mark("new identity")
 		}

@@ -66,11 +66,11 @@ var plants = []plant{
 				}
 				return
 			}`},
-		{"multiraft/members.go", "m.peer.Incarnation() > m.Incarnation", "false"},
+		{"multiraft/peers/identity.go", "p.view.Reachable && p.Incarnation() != incarnation", "false"},
 	}},
 	{
 		name: "rolled-back node votes", caught: lie, scenario: "RolledBackNodeDoesNotVote",
-		edits: []edit{{"multiraft/peers/identity.go", "if !t.self.Knows(h.Remembered) {", "if false {"}},
+		edits: []edit{{"multiraft/peers/identity.go", "case !t.self.Knows(h.Remembered):", "case false:"}},
 	},
 	{
 		name: "vote request before its term is durable", caught: "not on b's disk",

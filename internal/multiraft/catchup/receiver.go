@@ -304,9 +304,9 @@ func (rc *Receiver) pull(r *recovery) {
 	request := wire.Pull{ID: r.id, NeedFile: true, Blank: f == nil, Offset: r.offset}
 	if f != nil && r.file == nil {
 		// Committed entries are the only ones that are sure to match the leader's.
-		request.After, request.NeedFile = max(r.after, f.Log().Commit()), f.File().Damaged()
+		request.After, request.NeedFile = max(r.after, f.Log().Commit()), f.File().Unusable()
 	}
-	if f != nil && f.File().Damaged() {
+	if f != nil && f.File().Unusable() {
 		rc.o.Log.NoteLag() // the copy is of use only with the entries that arrive meanwhile
 	}
 	r.phase, r.deadline = pulling, rc.o.Loop.Now()+pullWait
@@ -365,7 +365,10 @@ func (rc *Receiver) FilePiece(group uint64, piece wire.FilePiece) {
 	last := r.left <= 0
 	r.copy.Write(piece.Data, last, func(err error) {
 		switch {
-		case r.phase == finished || err != nil || last && !rc.install(r):
+		case err != nil:
+			rc.o.Loop.Fail("receiving a database's file", err)
+			rc.end(r)
+		case r.phase == finished || last && !rc.install(r):
 			rc.end(r)
 		case !last:
 			r.phase = due
@@ -396,6 +399,7 @@ func (rc *Receiver) end(r *recovery) {
 		rc.running = slices.DeleteFunc(rc.running, func(other *recovery) bool { return other == r })
 	}
 	if r.copy != nil {
-		r.copy.Abort()
+		r.copy.Discard()
+		r.copy = nil
 	}
 }

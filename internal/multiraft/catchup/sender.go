@@ -1,7 +1,6 @@
 package catchup
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -31,8 +30,6 @@ type Leader interface {
 	Sent(replica uint64)
 	// Doubt reports that a file cannot be sent before the group is known to exist.
 	Doubt()
-	// LogDamaged reports that the log has lost entries that were asked for.
-	LogDamaged(why error)
 }
 
 // Retention keeps the entries that follow a file in a leader's memory while the file is sent. The
@@ -88,7 +85,7 @@ func (s *Sender) logIsCheaper(l Leader, after uint64) bool {
 		return false
 	}
 	inFile, cost := file.Whole(), file.Size()+min(fileCost, s.o.Log.Capacity()/16)
-	return file.Damaged() || inFile <= after || log.Bytes(after+1, inFile+1) <= cost
+	return file.Unusable() || inFile <= after || log.Bytes(after+1, inFile+1) <= cost
 }
 
 // Pull answers a pull.
@@ -141,12 +138,15 @@ func (s *Sender) sendLog(l Leader, it wire.Item, request wire.Pull, answer func(
 		stored, err = read.Run()
 		return err
 	}, func(err error) {
-		switch {
-		case errors.Is(err, raftlog.ErrDamaged):
-			l.LogDamaged(err)
-		case err != nil || l.Retention() != retention:
+		if err != nil {
+			// Those that are kept only for followers are no loss: the file goes in their place. The
+			// others become such entries with the next checkpoint.
+			s.o.Loop.Fail("reading the log for a follower", err)
+			log.Forget(log.Base())
+		}
+		if err != nil || l.Retention() != retention {
 			answer(wire.Decline{ID: request.ID})
-		default:
+		} else {
 			send(entries.FromLog(stored))
 		}
 	})
@@ -158,7 +158,7 @@ func (s *Sender) startTransfer(l Leader, to uint64, request wire.Pull, answer fu
 	if file.Unpublished() {
 		l.Doubt() // a copy would get the name, so find out first
 	}
-	if file.Unpublished() || file.Damaged() || len(s.transfers) >= maxTransfers {
+	if file.Unpublished() || file.Unusable() || len(s.transfers) >= maxTransfers {
 		answer(wire.Decline{ID: request.ID})
 		return
 	}

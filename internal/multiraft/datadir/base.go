@@ -24,6 +24,7 @@ const baseFormat = 1
 const (
 	baseDamaged = 1 << iota
 	baseUnpublished
+	baseUnknown
 )
 
 // Encode returns the record.
@@ -41,5 +42,8 @@ func DecodeBase(record []byte) (Base, error) {
 	flags := d.Uint()
 	b.Damaged, b.Unpublished = flags&baseDamaged != 0, flags&baseUnpublished != 0
 	b.Version, b.Config = d.Version(), roster.Decode(&d)
-	return b, d.Err()
+	if d.Err() != nil || len(d.Rest()) > 0 || flags >= baseUnknown {
+		return Base{}, codec.ErrVersion // the log has vouched for these bytes
+	}
+	return b, nil
 }

@@ -1,7 +1,12 @@
-// Package datadir owns the engine's part of the data directory: what is where, and how the files of
-// a retired identity are set aside.
+// Package datadir owns the engine's part of the data directory: what is where, and how a copy that
+// is of no use to the node is set aside.
 //
-// Such a file is kept until its replacement has arrived, and no crash brings it back into use.
+//	log/                           the shared log
+//	db/GROUP-REPLICA-GENERATION/   a replica's file and its hashes
+//	retiring                       says that those two belong to an identity that was given up
+//	set-aside/N/                   a data directory in small: log/, db/, and a reason
+//
+// Nothing here deletes a database's file unless it is told which. All functions do I/O.
 package datadir
 
 import (
@@ -9,149 +14,157 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 const (
-	// Log is the directory of the shared log.
-	Log = "log"
-	// replicaDir has a directory for each replica, named GROUP-REPLICA-GENERATION.
-	replicaDir = "db"
-	// retiredDir keeps a retired identity's files, each until its replacement has arrived.
-	retiredDir = "retired"
-	// retiredMarker says that the log and the files belong to a retired identity.
+	// Log is the directory of the shared log, and Replicas that of the replicas' directories.
+	Log, Replicas = "log", "db"
+	// retiredMarker holds the reason for which the identity was given up.
 	retiredMarker = "retiring"
+
+	replicaFormat = "%016x-%d-%08x"
 )
 
 // Replica returns the directory of one generation of a replica's file.
 func Replica(group, replica uint64, generation uint32) string {
-	return path.Join(replicaDir, fmt.Sprintf("%016x-%d-%08x", group, replica, generation))
+	return path.Join(Replicas, fmt.Sprintf(replicaFormat, group, replica, generation))
 }
 
-// Dir is a data directory.
+// Dir is a data directory. It has no state, so its methods may run at the same time.
 type Dir struct {
-	fs disk.FS
-	// retired names the groups of which a retired identity has left a file.
-	retired map[string]bool
+	fs   disk.FS
+	pool *pages.Pool
 }
 
 // New returns the data directory at the root of fs.
-func New(fs disk.FS) *Dir { return &Dir{fs: fs} }
+func New(fs disk.FS, pool *pages.Pool) *Dir { return &Dir{fs: fs, pool: pool} }
 
-// Sweep removes the replicas' directories that are not named, which a crash has left of a transfer
-// or a removal. It returns those that remain, and takes note of what retired identities have left.
-func (d *Dir) Sweep(named map[string]bool) (present map[string]bool, err error) {
-	dirs, err := d.list(replicaDir)
+// Claim is what the log says of a directory in db/.
+type Claim uint8
+
+const (
+	// Unclaimed directories are unknown to it.
+	Unclaimed Claim = iota
+	// Current ones hold a replica's file, which in a Quarantined one is damaged.
+	Current
+	Quarantined
+	// Obsolete ones were given up, and the node stopped before they were gone.
+	Obsolete
+)
+
+// Reconcile makes db/ agree with the log, and returns the directories that are then in it.
+//
+// One that the log does not know is set aside if it holds a database: the log may be the wrong one,
+// or an old one. For the same reason, one that the log wants is taken back.
+func (d *Dir) Reconcile(claims map[string]Claim, now time.Time) (present map[string]bool, err error) {
+	names, err := d.list(Replicas)
 	if err != nil {
 		return nil, err
 	}
 	present = map[string]bool{}
-	for _, dir := range dirs {
-		if dir = path.Join(replicaDir, dir); named[dir] {
+	var strays []string
+	for _, name := range names {
+		dir := path.Join(Replicas, name)
+		if _, _, ours := parseReplica(name); !ours {
+			continue
+		}
+		switch claims[dir] {
+		case Current, Quarantined:
 			present[dir] = true
-		} else if err := d.fs.RemoveAll(dir); err != nil {
+		case Obsolete:
+			err = d.Remove(dir)
+		case Unclaimed:
+			var files []string
+			if files, err = d.list(dir); databaseIn(files) != "" {
+				strays = append(strays, dir)
+			} else if err == nil {
+				err = d.fs.RemoveAll(dir) // a transfer that a crash cut short
+			}
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	retired, err := d.list(retiredDir)
-	d.retired = map[string]bool{}
-	for _, name := range retired {
-		if name != Log {
-			d.retired[name] = true
-		}
+	if err := d.takeBack(claims, present); err != nil || len(strays) == 0 {
+		return present, err
+	}
+	set, err := d.nextSet()
+	if err == nil {
+		err = d.begin(set, "the node's log does not know it", now)
+	}
+	if err == nil {
+		err = d.moveInto(set, strays)
 	}
 	return present, err
 }
 
-// Replaced notes that a group has a new file, and returns the directory that is of no more use, if
-// there is one. With the last file, all that was retired goes.
-func (d *Dir) Replaced(group uint64) (obsolete string, ok bool) {
-	name := fmt.Sprintf("%016x", group)
-	if !d.retired[name] {
-		return "", false
+// Remove deletes a replica's directory. The sync keeps a power loss from bringing it back after the
+// log has forgotten it, when it would be set aside.
+func (d *Dir) Remove(dir string) error {
+	if err := d.fs.RemoveAll(dir); err != nil {
+		return err
 	}
-	if delete(d.retired, name); len(d.retired) == 0 {
-		return retiredDir, true
+	if names, err := d.list("."); !slices.Contains(names, Replicas) {
+		return err
 	}
-	return path.Join(retiredDir, name), true
+	return d.fs.SyncDir(Replicas)
 }
 
 // MarkRetired gives the identity up. The mark is synced so that a restart while the witness is
 // away cannot revive it.
-func (d *Dir) MarkRetired(floor uint64) error {
-	return disk.WriteFile(d.fs, retiredMarker, codec.AppendUints(nil, floor))
+func (d *Dir) MarkRetired(reason string) error {
+	return disk.WriteFile(d.fs, retiredMarker, []byte(reason))
 }
 
-// FinishRetiring moves a retired identity's log and files out of the way. It can be repeated after
-// a crash at any point, because the marker goes last. floor is what MarkRetired was given.
-func (d *Dir) FinishRetiring() (floor uint64, err error) {
+// FinishRetiring sets a retired identity's log and files aside. It can be repeated after a crash at
+// any point, because the marker goes last, and then goes on in the same set.
+func (d *Dir) FinishRetiring(now time.Time) error {
 	marker, err := disk.ReadFile(d.fs, retiredMarker)
 	if errors.Is(err, fs.ErrNotExist) {
-		return 0, nil
+		return nil
 	} else if err != nil {
-		return 0, err
+		return err
 	}
-	if err := d.makeRetiredDir(); err != nil {
-		return 0, err
+	var set int
+	reason, number, begun := strings.Cut(string(marker), "\x00")
+	if begun {
+		_, err = fmt.Sscan(number, &set)
+	} else if set, err = d.nextSet(); err == nil {
+		err = d.MarkRetired(fmt.Sprint(reason, "\x00", set))
 	}
-	if err := d.setAside(Log, Log); err != nil {
-		return 0, err
+	if err == nil {
+		err = d.retireInto(set, reason, now)
 	}
-	if err := d.syncDirs(retiredDir, "."); err != nil {
-		return 0, err
+	if err == nil {
+		err = d.fs.RemoveAll(retiredMarker)
 	}
-	if err := d.fs.RemoveAll(retiredMarker); err != nil {
-		return 0, err
+	if err != nil {
+		return err
 	}
 	// If the marker came back after a crash, it would retire the next identity too.
-	stored := codec.NewDecoder(marker)
-	return stored.Uint(), d.fs.SyncDir(".")
-}
-
-// SetReplicasAside keeps all replicas' files as those of a retired identity. quarantine makes sure
-// that nobody takes one for current.
-func (d *Dir) SetReplicasAside(quarantine func(dir string) error) error {
-	dirs, err := d.list(replicaDir)
-	if err != nil || len(dirs) == 0 {
-		return err
-	}
-	if err := d.makeRetiredDir(); err != nil {
-		return err
-	}
-	for _, dir := range dirs {
-		from := path.Join(replicaDir, dir)
-		if err := quarantine(from); err != nil {
-			return err
-		}
-		group, _, _ := strings.Cut(dir, "-")
-		if err := d.setAside(from, group); err != nil {
-			return err
-		}
-	}
-	// Back in their old place after a crash, they would be taken for strays and removed.
-	return d.syncDirs(retiredDir, replicaDir)
-}
-
-// makeRetiredDir syncs, or a power loss could keep a rename and lose the directory that it led to.
-func (d *Dir) makeRetiredDir() error {
-	if err := d.fs.MkdirAll(retiredDir); err != nil {
-		return err
-	}
 	return d.fs.SyncDir(".")
 }
 
-func (d *Dir) setAside(from, name string) error {
-	if entries, err := d.list(from); err != nil || len(entries) == 0 {
-		return errors.Join(err, d.fs.RemoveAll(from))
+func parseReplica(name string) (group, replica uint64, ok bool) {
+	var generation uint32
+	_, err := fmt.Sscanf(name, replicaFormat, &group, &replica, &generation)
+	return group, replica, err == nil
+}
+
+// databaseIn returns the name of the database to which a replica's files belong, if any shows it.
+func databaseIn(files []string) string {
+	for _, file := range files {
+		if name, suffix, _ := strings.Cut(file, "."); strings.HasPrefix(suffix, "db") {
+			return name
+		}
 	}
-	to := path.Join(retiredDir, name)
-	if err := d.fs.RemoveAll(to); err != nil {
-		return err
-	}
-	return d.fs.Rename(from, to)
+	return ""
 }
 
 func (d *Dir) syncDirs(dirs ...string) error {

@@ -5,9 +5,19 @@ import (
 	"math/rand/v2"
 	"path"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+var (
+	now        = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	dirA, dirB = Replica(1, 1, 0), Replica(2, 1, 0)
 )
 
 func check(t *testing.T, err error) {
@@ -17,78 +27,160 @@ func check(t *testing.T, err error) {
 	}
 }
 
-// populated returns a disk with a log and the replicas of groups 1 and 2, all synced.
+func open(mem *disk.Mem) *Dir { return New(mem, pages.NewPool(mem, pages.Options{})) }
+
+func openLog(t *testing.T, mem *disk.Mem) *raftlog.Log {
+	log, err := raftlog.Open(mem, Log, raftlog.Options{SegmentSize: 16 << 10})
+	check(t, err)
+	return log
+}
+
+// populate gives a disk three databases with an entry each, all synced. c is in the log alone.
+func populate(t *testing.T, mem *disk.Mem) {
+	log := openLog(t, mem)
+	for i, name := range []string{"a", "b", "c"} {
+		group, base := uint64(i+1), Base{Replica: 1, Config: roster.Config{Name: name}}
+		s := log.Create(group, raftlog.Base{Index: 1, Term: 1, Data: base.Encode()}, raftlog.State{})
+		s.Append([]raftlog.Entry{{Index: 2, Term: 1, Data: []byte(name)}})
+		if dir := Replica(group, 1, 0); name != "c" {
+			check(t, mem.MkdirAll(dir))
+			check(t, disk.WriteFile(mem, path.Join(dir, name+".db"), []byte(name)))
+			check(t, disk.SyncDirs(mem, dir))
+		}
+	}
+	check(t, log.Close())
+}
+
 func populated(t *testing.T, seed uint64) *disk.Mem {
 	mem := disk.NewMem(rand.New(rand.NewPCG(seed, 0)))
-	for _, dir := range []string{Log, Replica(1, 1, 0), Replica(2, 1, 0)} {
-		check(t, mem.MkdirAll(dir))
-		check(t, disk.WriteFile(mem, path.Join(dir, "file"), []byte(dir)))
-	}
-	check(t, New(mem).syncDirs(replicaDir, "."))
+	populate(t, mem)
 	return mem
 }
 
-// start does what an engine does on a disk whose identity is retired.
-func start(d *Dir) error {
-	if _, err := d.FinishRetiring(); err != nil {
-		return err
+// interrupt cuts the power after each number of calls in turn, until work finishes before that.
+func interrupt(t *testing.T, prepare, work func(*disk.Mem) error, judge func(*disk.Mem)) {
+	for calls, finished := 0, false; !finished; calls++ {
+		for seed := range uint64(8) {
+			mem, left := populated(t, seed), calls
+			check(t, prepare(mem))
+			mem.SetFault(func(disk.Op, string) error {
+				if left--; left < 0 {
+					return errors.New("no power")
+				}
+				return nil
+			})
+			finished = work(mem) == nil && left >= 0
+			mem.SetFault(nil)
+			mem.PowerLoss()
+			judge(mem)
+		}
 	}
-	return d.SetReplicasAside(func(string) error { return nil })
+}
+
+func namesAside(t *testing.T, mem *disk.Mem) (names []string) {
+	copies, err := open(mem).Copies()
+	check(t, err)
+	for _, c := range copies {
+		names = append(names, c.Name)
+	}
+	return names
+}
+
+// expectEntries checks that a set has a log with the entries of so many databases.
+func expectEntries(t *testing.T, mem *disk.Mem, set, count int) {
+	t.Helper()
+	streams, err := raftlog.Inspect(mem, path.Join(setDir(set), Log))
+	if err != nil || len(streams) != count || streams[0].Last() != 2 {
+		t.Fatalf("%d streams, %v", len(streams), err)
+	}
 }
 
 func TestRetiringSurvivesPowerLossAtAnyStep(t *testing.T) {
-	want := []string{
-		"retired/0000000000000001/file", "retired/0000000000000002/file", "retired/log/file",
-	}
-	for seed := range uint64(1000) {
-		mem := populated(t, seed)
-		check(t, New(mem).MarkRetired(7))
-		steps := seed % 40
-		mem.SetFault(func(disk.Op, string) error {
-			if steps == 0 {
-				return errors.New("no power")
-			}
-			steps--
-			return nil
-		})
-		if err := start(New(mem)); err != nil && seed%40 == 39 {
-			t.Fatal("the last steps are not tried")
-		}
-		mem.SetFault(nil)
+	finish := func(mem *disk.Mem) error { return open(mem).FinishRetiring(now) }
+	mark := func(mem *disk.Mem) error { return open(mem).MarkRetired("why") }
+	interrupt(t, mark, finish, func(mem *disk.Mem) {
+		check(t, finish(mem))
 		mem.PowerLoss()
-		check(t, start(New(mem)))
-		if mem.PowerLoss(); !slices.Equal(mem.Files(), want) {
-			t.Fatalf("seed %d: %v", seed, mem.Files())
+		live := func(name string) bool {
+			return !strings.HasPrefix(name, SetAside) || strings.HasSuffix(name, ".db")
 		}
+		if !slices.Equal(namesAside(t, mem), []string{"a", "b", "c"}) ||
+			slices.ContainsFunc(mem.Files(), live) {
+			t.Fatal(mem.Files())
+		}
+		expectEntries(t, mem, 1, 3)
+	})
+}
+
+func TestASecondRetirementKeepsTheFirst(t *testing.T) {
+	mem := populated(t, 0)
+	for range 2 {
+		check(t, open(mem).MarkRetired("why"))
+		check(t, open(mem).FinishRetiring(now))
+		populate(t, mem)
+	}
+	expectEntries(t, mem, 1, 3)
+	expectEntries(t, mem, 2, 3)
+
+	copies, err := open(mem).Copies()
+	check(t, err)
+	if c := copies[0]; len(copies) != 6 || c.Reason != "why" || !c.Since.Equal(now) || c.Size == 0 {
+		t.Fatalf("%+v", copies)
+	}
+	for _, c := range copies[1:] {
+		check(t, open(mem).Purge(c))
+	}
+	expectEntries(t, mem, 1, 3)
+	if sets, _ := open(mem).sets(); !slices.Equal(sets, []int{1}) {
+		t.Errorf("the sets are %v", sets)
 	}
 }
 
-func TestRetiredFilesGoAsTheyAreReplaced(t *testing.T) {
-	d := New(populated(t, 0))
-	check(t, d.MarkRetired(7))
-	if floor, err := d.FinishRetiring(); floor != 7 || err != nil {
-		t.Fatalf("floor %d, %v", floor, err)
+func TestAReplicaIsSetAsideOrStaysWhenThePowerFails(t *testing.T) {
+	var extract *raftlog.Extract
+	prepare := func(mem *disk.Mem) error {
+		extract = openLog(t, mem).Streams()[0].Extract()
+		return nil
 	}
-	check(t, start(d))
-	_, err := d.Sweep(nil)
-	check(t, err)
-	var got []string
-	for _, group := range []uint64{3, 1, 1, 2} {
-		if dir, ok := d.Replaced(group); ok {
-			got = append(got, dir)
+	var kept bool
+	keep := func(mem *disk.Mem) error {
+		_, err := open(mem).Keep(extract, "why", now)
+		kept = err == nil
+		return err
+	}
+	interrupt(t, prepare, keep, func(mem *disk.Mem) {
+		if kept {
+			expectEntries(t, mem, 1, 1)
 		}
+		// The node's log has not let go of it yet.
+		present, err := open(mem).Reconcile(map[string]Claim{dirA: Current, dirB: Current}, now)
+		check(t, err)
+		if files, _ := mem.List(dirA); !present[dirA] || databaseIn(files) != "a" {
+			t.Fatal(mem.Files())
+		}
+	})
+}
+
+func TestFilesOutliveAStartWithoutTheirLog(t *testing.T) {
+	mem := populated(t, 0)
+	_, err := open(mem).Reconcile(nil, now)
+	if check(t, err); !slices.Equal(namesAside(t, mem), []string{"a", "b"}) {
+		t.Fatal(mem.Files())
 	}
-	if !slices.Equal(got, []string{"retired/0000000000000001", "retired"}) {
-		t.Errorf("obsolete: %v", got)
+	present, err := open(mem).Reconcile(map[string]Claim{dirA: Current, dirB: Current}, now)
+	check(t, err)
+	if data, _ := disk.ReadFile(mem, dirA+"/a.db"); len(present) != 2 || string(data) != "a" {
+		t.Fatal(mem.Files())
 	}
 }
 
-func TestSweepKeepsWhatIsNamed(t *testing.T) {
-	mem, kept := populated(t, 0), Replica(1, 1, 0)
-	present, err := New(mem).Sweep(map[string]bool{kept: true, Replica(2, 1, 1): true})
+func TestOnlyWhatIsObsoleteOrStagedIsDeleted(t *testing.T) {
+	mem, staged := populated(t, 0), Replica(4, 1, 0)
+	check(t, mem.MkdirAll(staged))
+	check(t, disk.WriteFile(mem, staged+"/staged", nil))
+	_, err := open(mem).Reconcile(map[string]Claim{dirA: Current, dirB: Obsolete}, now)
 	check(t, err)
-	if len(present) != 1 || !present[kept] ||
-		!slices.Equal(mem.Files(), []string{kept + "/file", "log/file"}) {
-		t.Errorf("present %v, files %v", present, mem.Files())
+	if dirs, _ := mem.List(Replicas); len(dirs) != 1 || len(namesAside(t, mem)) > 0 {
+		t.Fatal(mem.Files())
 	}
 }

@@ -9,7 +9,6 @@
 package files
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -39,11 +38,14 @@ type Owner interface {
 	// Sleep is called once its idle file is closed, and reports whether nothing is left to do.
 	Sleep() bool
 
-	// Replayed and Progressed report that the file has got further, at once or by a job.
-	Replayed()
+	// Replacing reports whether another copy of the file is on its way.
+	Replacing() bool
+
+	// Progressed reports that the file has got further.
 	Progressed()
-	// Damaged reports that the file is about to go out of use.
-	Damaged()
+	// Unusable reports that the file is about to go out of use, and Usable that it is back.
+	Unusable()
+	Usable()
 	// Doubt reports that the file waits for something that may never come.
 	Doubt()
 	// Contain is deferred by whatever works for the replica, and recovers from a panic.
@@ -69,17 +71,25 @@ const (
 	// blurred ones hold parts of entries up to blurredTo, after a crash. They are fed, but not read
 	// until replay has passed those.
 	blurred
-	// damaged ones are neither. The replica goes on voting and keeping its log.
+	// probing ones are blurred too, and have been faulty. They count as that until they are sound.
+	probing
+	// faulty ones cannot be read or written: their disk gives errors, or they are not there. That says
+	// nothing about their bytes, so it is not recorded, and they are tried again.
+	faulty
+	// damaged ones have failed their hashes, or have given up the entries that would bring them level.
+	// With either kind the replica goes on voting and keeping its log, and asks for another copy.
 	damaged
-	// obsolete ones have been replaced or removed, and only wait to be deleted.
+	// obsolete ones have been replaced, destroyed or set aside.
 	obsolete
 )
 
 // successors lists the states that may follow each.
 var successors = [...][]state{
-	sound:    {damaged, obsolete},
-	blurred:  {sound, damaged, obsolete},
-	damaged:  {damaged, obsolete},
+	sound:    {faulty, damaged, obsolete},
+	blurred:  {sound, faulty, damaged, obsolete},
+	probing:  {sound, faulty, damaged, obsolete},
+	faulty:   {probing, damaged, obsolete},
+	damaged:  {obsolete},
 	obsolete: {},
 }
 
@@ -89,6 +99,7 @@ type job uint8
 const (
 	noJob job = iota
 	replayJob
+	retryJob
 	flushJob
 	checkpointJob
 )
@@ -137,16 +148,39 @@ type generation struct {
 	unsynced int64
 
 	job job
-	// afterwards is called when the job ends, in place of whatever waits for it.
+	// users counts the job and any renames. afterwards is called once there are none.
+	users      int
 	afterwards func()
-	retryAt    time.Duration
+	// failures counts the jobs in a row that have failed. The next waits until retryAt.
+	failures int
+	retryAt  time.Duration
+	loss     loss
+}
+
+// release ends one use of the generation's directory.
+func (g *generation) release() {
+	if g.users--; g.users == 0 && g.afterwards != nil {
+		g.whenUnused(g.afterwards)
+	}
+}
+
+func (g *generation) whenUnused(f func()) {
+	if g.afterwards = f; g.users == 0 {
+		g.afterwards = nil
+		f()
+	}
+}
+
+// rewind forgets all that has come since the checkpoint, which is at index.
+func (g *generation) rewind(index uint64) {
+	g.fed, g.whole, g.flushed, g.flushAsked, g.lastDelta = index, index, index, index, 0
+	g.unit, g.flushedVersion = entries.Assembler{}, g.version
 }
 
 func newGeneration(id uint32, index uint64, version pages.Version) *generation {
-	return &generation{
-		id: id, version: version, flushedVersion: version,
-		fed: index, whole: index, flushed: index, flushAsked: index,
-	}
+	g := &generation{id: id, version: version}
+	g.rewind(index)
+	return g
 }
 
 func (g *generation) become(next state) {
@@ -159,8 +193,11 @@ func (g *generation) become(next state) {
 // Group returns the id of the file's group.
 func (f *File) Group() uint64 { return f.group }
 
-// Damaged reports whether the file must be replaced before the replica can serve.
-func (f *File) Damaged() bool { return f.state == damaged }
+// Unusable reports whether the file is faulty or damaged, so that the replica wants another.
+func (f *File) Unusable() bool { return probing <= f.state && f.state <= damaged }
+
+// fedOn reports whether entries are going into the file.
+func (f *File) fedOn() bool { return f.state <= probing }
 
 // Unpublished reports whether the file is still under its temporary name.
 func (f *File) Unpublished() bool { return f.unpublished }
@@ -193,7 +230,7 @@ func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin(), f.whole 
 
 // Digest calls done with the hash of the file at a recent mark.
 func (f *File) Digest(index uint64, done func(digest.Sum, error)) {
-	ahead := f.fed < index && f.state != damaged
+	ahead := f.fed < index && !f.Unusable()
 	f.s.digests.Await(f.s.loop.Now(), digest.Mark{Group: f.group, Index: index}, ahead, done)
 }
 
@@ -216,6 +253,9 @@ func (f *File) Hurry() {
 // Apply offers the file the entry that has just been applied. One that has fallen behind gets it
 // from the log, when its turn comes.
 func (f *File) Apply(entry *pb.Entry) {
+	if f.Unusable() {
+		f.loss.note(entry)
+	}
 	if f.fed+1 == entry.GetIndex() && f.mayFeed() {
 		f.feed(entry)
 	}
@@ -236,7 +276,7 @@ func (f *File) open() *pages.Store {
 	if f.store == nil {
 		f.Publish(func() {})
 		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name, f.log.Base(),
-			f.version, f.state == blurred)
+			f.version, f.state != sound)
 		f.KeepAwake()
 	}
 	return f.store
@@ -248,6 +288,14 @@ func (f *File) Close() {
 		f.store.Close()
 		f.store = nil
 		f.measure()
+	}
+}
+
+// Abandon is for a replica that has hit a bug. Its file is left as it is, and its entries are kept.
+func (f *File) Abandon() {
+	if f.generation != nil && f.state != obsolete {
+		f.Close()
+		f.Watch()
 	}
 }
 
@@ -263,7 +311,7 @@ func (f *File) measure() {
 
 // mayFeed reports whether there is memory for more of the file's deltas.
 func (f *File) mayFeed() bool {
-	return f.state != damaged && (f.s.memory.hasRoom() || f.owner.Role() == Leader)
+	return f.fedOn() && (f.s.memory.hasRoom() || f.owner.Role() == Leader)
 }
 
 // feed takes in the entry after fed.
@@ -271,7 +319,7 @@ func (f *File) feed(entry *pb.Entry) {
 	index := entry.GetIndex()
 	delta, isMark, err := f.unit.Add(entry)
 	if err != nil {
-		panic(fmt.Sprintf("entry %d: %v", index, err))
+		panic(fmt.Errorf("entry %d: %w", index, err))
 	}
 	if len(delta.First) > 0 {
 		f.open().Commit(index, delta.First, delta.Rest...)
@@ -296,27 +344,25 @@ func (f *File) feed(entry *pb.Entry) {
 }
 
 // replayedBlur reports whether one more flush would make a blurred file sound.
-func (f *File) replayedBlur() bool { return f.state == blurred && f.fed >= f.blurredTo }
+func (f *File) replayedBlur() bool {
+	return (f.state == blurred || f.state == probing) && f.fed >= f.blurredTo
+}
 
 // run runs a job on the file. done is called only if it succeeded and the file is still in use.
 func (f *File) run(kind job, work func() error, done func()) {
 	s, g := f.s, f.generation
 	g.job = kind
+	g.users++
 	s.jobs[kind]++
 	s.loop.Go(work, func(err error) {
 		defer f.owner.Contain()
 		s.jobs[kind]--
 		g.job, s.changed = noJob, true
+		g.release()
 		switch {
-		case g.afterwards != nil:
-			g.afterwards()
-		case errors.Is(err, raftlog.ErrDamaged):
-			s.node.LogDamaged(err)
 		case g.state >= damaged || f.owner.Role() == Ended:
-		case errors.Is(err, pages.ErrDamaged):
-			f.damage(err)
 		case err != nil:
-			f.retryLater(err)
+			f.failed(err)
 		default:
 			done()
 		}
@@ -324,14 +370,10 @@ func (f *File) run(kind job, work func() error, done func()) {
 	})
 }
 
-func (f *File) retryLater(err error) {
-	f.retryAt = f.s.loop.Now() + retryAfter
-	f.s.complain(err)
-}
-
 // replay feeds the next entries that the file has missed: all since its checkpoint after a
 // restart, or those for which there was no memory.
 func (f *File) replay() {
+	defer f.owner.Contain()
 	s := f.s
 	feed := func(missed []*pb.Entry) {
 		s.replayPace.Pay(entries.DataBytes(missed))
@@ -345,7 +387,7 @@ func (f *File) replay() {
 	if next >= f.log.FirstInMemory() {
 		feed(f.log.Slice(next, end, uint64(batch)))
 		s.changed = true
-		f.owner.Replayed()
+		f.owner.Progressed()
 		return
 	}
 	read := f.log.Read(next, end, batch)
@@ -404,9 +446,10 @@ func (f *File) flush(kind job) {
 			}
 		}
 		f.flushed, f.flushAsked, f.flushedVersion = max(f.flushed, index), upTo, version
+		f.failures = 0
 		f.measure()
 		if settle {
-			f.become(sound)
+			f.settled()
 		}
 		if kind == checkpointJob {
 			f.version = version

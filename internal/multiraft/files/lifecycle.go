@@ -3,9 +3,9 @@ package files
 import (
 	"io"
 	"io/fs"
+	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -18,6 +18,19 @@ import (
 //  3. It is renamed. Whoever opens it after a crash finishes this.
 //
 // A new group's first file skips step 3 until it is published, since its creation may yet fail.
+//
+// A file is thrown away in only these cases, each with proof that it is not the last good copy:
+//
+//   - [File.Install] has replaced it by the leader's copy, which is at least as new.
+//   - [File.Destroy]: its group has committed its own deletion, or has replaced this replica.
+//   - [Scheduler.PurgeReplaced] has the same proof for a copy that was set aside.
+//   - [Scheduler.Purge] is an operator's order, or has such proof from the caller.
+//   - [Copy.Discard]: it never became a replica's.
+//
+// In every other case it is kept, in place (faults.go) or set aside (aside.go).
+
+// metaObsolete begins the key of a directory that the log has given up, until that is gone.
+const metaObsolete = "obsolete/"
 
 // NewFile returns the file of a new replica. It is of no use until [File.Install].
 func (s *Scheduler) NewFile(group, replica uint64, log *wal.Stream, owner Owner) *File {
@@ -31,7 +44,7 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	f.generation = newGeneration(base.Generation, log.Base(), base.Version)
 	f.unpublished = base.Unpublished
 	if base.Damaged {
-		f.state = damaged
+		f.state, f.loss.at = damaged, log.Last()
 	} else if log.Commit() > log.Base() {
 		f.state, f.blurredTo = blurred, log.Commit()
 	}
@@ -41,20 +54,39 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	return f
 }
 
-// Sweep removes the directories that none of the loaded files has, and notices those that are gone.
-// It does its own I/O.
-func (s *Scheduler) Sweep(loaded []*File) error {
-	named := map[string]bool{}
-	for _, f := range loaded {
-		named[f.dir(f.generation)] = true
+// Reconcile makes the directories agree with the files that were loaded and with the keys of the
+// log's node-wide records. It does its own I/O.
+func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
+	claims := map[string]datadir.Claim{}
+	for _, key := range keys {
+		if dir, ok := strings.CutPrefix(key, metaObsolete); ok {
+			claims[dir] = datadir.Obsolete
+			s.log.SetMeta(key, nil)
+		}
 	}
-	present, err := s.dir.Sweep(named)
+	for _, f := range loaded {
+		if claims[f.dir(f.generation)] = datadir.Current; f.state == damaged {
+			claims[f.dir(f.generation)] = datadir.Quarantined
+		}
+	}
+	present, err := s.dir.Reconcile(claims, s.loop.Wall())
 	if err != nil {
 		return err
 	}
+	copies, err := s.dir.Copies()
+	if err != nil {
+		return err
+	}
+	if s.aside.add(copies...); len(copies) > 0 {
+		s.loop.Logger.Warn("this node has copies of databases that are set aside",
+			"copies", len(copies), "latest", copies[len(copies)-1].Reason)
+	}
 	for _, f := range loaded {
-		if !present[f.dir(f.generation)] && f.version.Size > 0 {
-			f.damage(fs.ErrNotExist)
+		s.PurgeReplaced(f.group, f.owner.Config())
+		if f.state == damaged {
+			f.quarantine(f.generation)
+		} else if !present[f.dir(f.generation)] && f.version.Size > 0 {
+			f.fault(fs.ErrNotExist)
 		}
 	}
 	return nil
@@ -67,7 +99,8 @@ type Copy struct {
 	generation uint32
 	stage      *pages.Stage
 	version    pages.Version
-	writing    bool
+	// writing is set during a Write, and unwanted once the copy has been discarded.
+	writing, unwanted bool
 }
 
 // NewCopy returns an empty copy for a replica.
@@ -99,9 +132,6 @@ func (c *Copy) Fill(content io.Reader, done func(error)) {
 	}, done)
 }
 
-// Discard removes a copy that was filled.
-func (c *Copy) Discard() { c.s.removeDir(c.dir) }
-
 // Write appends to the copy, and completes it if that was the last. One may run at a time.
 func (c *Copy) Write(data []byte, last bool, done func(error)) {
 	c.writing = true
@@ -116,18 +146,25 @@ func (c *Copy) Write(data []byte, last bool, done func(error)) {
 		}
 		return err
 	}, func(err error) {
-		c.writing = false
+		if c.writing = false; c.unwanted {
+			c.Discard()
+		}
 		done(err)
 	})
 }
 
-// Abort removes a copy that was written. During a Write it does nothing, and must be called again.
-func (c *Copy) Abort() {
-	if !c.writing && c.stage != nil {
-		stage := c.stage
-		c.stage = nil
-		c.s.housekeep(func() error { stage.Abort(); return nil }, func() {})
+// Discard removes a copy that will not be installed. That needs no success: the next start removes
+// what is only staged.
+func (c *Copy) Discard() {
+	if c.unwanted = true; c.writing {
+		return
 	}
+	c.s.housekeep(func() error {
+		if c.stage != nil {
+			c.stage.Abort()
+		}
+		return c.s.fs.RemoveAll(c.dir)
+	}, func(error) {})
 }
 
 // Install takes steps 2 and 3 for a complete copy of the group's file as of a committed entry. The
@@ -137,32 +174,27 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	old, g := f.generation, newGeneration(c.generation, index, c.version)
 	if old != nil {
 		old.become(obsolete)
+		f.discard(old)
 	}
 	f.generation, g.unpublished = g, unpublished
 	f.log.Restore(raftlog.Base{Index: index, Term: term, Data: f.record()})
 	f.s.log.WhenSynced(func() {
-		if old != nil {
-			f.discard(old)
-		}
-		if unpublished {
+		if unpublished || g.state == obsolete {
 			done()
-			return
+		} else {
+			f.rename(g, done)
 		}
-		f.rename(g, func() {
-			if retired, ok := f.s.dir.Replaced(f.group); ok {
-				f.s.removeDir(retired)
-			}
-			done()
-		})
 	})
 }
 
 // rename takes step 3. If that fails, the first use of the file tries again.
 func (f *File) rename(g *generation, done func()) {
 	dir, name, version := f.dir(g), f.owner.Config().Name, g.version
-	f.s.housekeep(func() error { return f.s.pool.Install(dir, name, version) }, func() {
-		if g.state == obsolete {
-			f.s.log.WhenSynced(func() { f.discard(g) }) // its removal may have come too early
+	g.users++
+	f.s.housekeep(func() error { return f.s.pool.Install(dir, name, version) }, func(err error) {
+		defer f.owner.Contain()
+		if g.release(); err != nil {
+			f.s.loop.Fail("naming a database's file", err)
 		}
 		done()
 	})
@@ -183,21 +215,6 @@ func (f *File) Publish(done func()) {
 	})
 }
 
-// damage takes the file out of use. It is kept until the leader's copy has replaced it.
-func (f *File) damage(why error) {
-	s, dir := f.s, f.dir(f.generation)
-	s.loop.Logger.Warn("a database file is damaged and will be rebuilt",
-		"database", f.owner.Config().Name, "why", why)
-	f.owner.Damaged()
-	f.become(damaged)
-	f.unit = entries.Assembler{}
-	f.Close()
-	f.SaveRecord()
-	s.log.WhenSynced(func() {
-		s.loop.Go(func() error { return s.pool.Quarantine(dir) }, func(error) {})
-	})
-}
-
 // Destroy removes the file and its stream. The replica must have ended. done is called once no
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
@@ -205,33 +222,39 @@ func (f *File) Destroy(done func()) {
 	f.become(obsolete)
 	f.s.dirty.Remove(f)
 	f.log.Remove()
-	f.s.log.WhenSynced(func() {
-		f.discard(f.generation)
-		done()
-	})
+	f.discard(f.generation)
+	f.s.log.WhenSynced(done)
 }
 
-// discard removes a generation that the log has durably stopped naming.
+// discard deletes a generation, once the open batch has durably stopped naming it. That batch also
+// says that this is meant, so that a restart finishes the job and does not set the file aside.
 func (f *File) discard(g *generation) {
-	dir := f.dir(g)
-	remove := func() { f.s.removeDir(dir) }
-	if g.job != noJob {
-		g.afterwards = remove
-	} else {
-		remove()
-	}
+	s, dir := f.s, f.dir(g)
+	s.log.SetMeta(metaObsolete+dir, []byte{1})
+	s.log.WhenSynced(func() { g.whenUnused(func() { s.remove(dir) }) })
 }
 
-// removeDir needs no sync and no success: the next start removes what the log does not name.
-func (s *Scheduler) removeDir(dir string) {
-	s.housekeep(func() error { return s.fs.RemoveAll(dir) }, func() {})
+func (s *Scheduler) remove(dir string) {
+	s.housekeep(func() error { return s.dir.Remove(dir) }, func(err error) {
+		if err != nil {
+			s.retry("deleting a database's file", err, func() { s.remove(dir) })
+		} else {
+			s.log.SetMeta(metaObsolete+dir, nil)
+		}
+	})
 }
 
 // housekeep runs work on names, which a clean stop waits for.
-func (s *Scheduler) housekeep(work func() error, done func()) {
+func (s *Scheduler) housekeep(work func() error, done func(error)) {
 	s.housekeeping++
-	s.loop.Go(work, func(error) {
+	s.loop.Go(work, func(err error) {
 		s.housekeeping--
-		done()
+		done(err)
 	})
+}
+
+// retry reports housekeeping that has failed, and calls again in a while.
+func (s *Scheduler) retry(what string, err error, again func()) {
+	s.loop.Fail(what, err)
+	s.retries = append(s.retries, again)
 }

@@ -24,8 +24,6 @@ const (
 	// flushAfter is how long a file may be idle before it is brought up to date, and closeAfter
 	// how long before it may be checkpointed and closed.
 	flushAfter, closeAfter = 2 * time.Second, 4 * time.Second
-	// retryAfter is how long a file is left alone after a job on it has failed.
-	retryAfter = time.Second
 
 	// Busy files are checkpointed in turn, at an even pace, each once per cycle. A long cycle lets
 	// many changes to a page share one write; a short one makes a restart quick. A cycle is over
@@ -41,7 +39,7 @@ const (
 	surveyRate = 512
 )
 
-var errUnreadable = errors.New("a page failed its hash or could not be read")
+var errUnreadable = errors.New("a page failed its hash")
 
 // Limits bound the files' use of the machine, in bytes.
 type Limits struct {
@@ -87,6 +85,7 @@ type Scheduler struct {
 	digests *digest.Queue
 	limits  Limits
 	memory  memory
+	aside   aside
 
 	// dirty files have entries beyond their checkpoint, or are open. A request waits for a hurried
 	// one. A quiet file is in neither set.
@@ -94,6 +93,9 @@ type Scheduler struct {
 	// jobs counts those that run, by kind.
 	jobs         [checkpointJob + 1]int
 	housekeeping int
+	// retries is the housekeeping that has failed, and is tried again at retryAt.
+	retries []func()
+	retryAt time.Duration
 	// changed asks for another look at the queues, and so does the sync that awaitedSync numbers.
 	changed     bool
 	awaitedSync uint64
@@ -102,9 +104,9 @@ type Scheduler struct {
 	replays, flushes, checkpoints, closes queue
 	// stuck lists the files that it found holding the log back to no purpose. One at a time is
 	// spilling.
-	stuck    []*File
-	spilling bool
-	surveyAt time.Duration
+	stuck             []*File
+	spilling          bool
+	spillAt, surveyAt time.Duration
 
 	// These many checkpoints of busy and of idle files may start now. They were last topped up at
 	// creditAt, when so much had been logged.
@@ -113,8 +115,6 @@ type Scheduler struct {
 	logged                   int64
 	meanShare                float64 // of the busy files
 	replayPace               rate.Pace
-
-	complainAt time.Duration
 }
 
 // queue has the most pressing candidate last.
@@ -131,6 +131,7 @@ func NewScheduler(o Options) *Scheduler {
 		loop: o.Loop, node: o.Node, log: o.Log, load: o.Load, space: o.Space,
 		fs: o.FS, dir: o.Dir, pool: o.Pool, limits: o.Limits,
 		digests: digest.NewQueue(o.Loop.Go),
+		aside:   aside{groups: map[uint64]int{}},
 		memory:  memory{limit: o.Limits.Pending},
 		dirty:   loop.NewSet(func(f *File) *loop.Slot { return &f.dirtySlot }),
 		hurried: loop.NewSet(func(f *File) *loop.Slot { return &f.hurriedSlot }),
@@ -150,7 +151,7 @@ func (s *Scheduler) Overloaded() bool { return s.memory.exhausted() }
 // Replaying counts the files that are behind their log.
 func (s *Scheduler) Replaying() (n int) {
 	for _, f := range s.Dirty() {
-		if f.state != damaged && f.behind() {
+		if f.fedOn() && f.behind() {
 			n++
 		}
 	}
@@ -175,6 +176,13 @@ func (s *Scheduler) Patience() float64 {
 func (s *Scheduler) Tick() {
 	s.digests.Expire(s.loop.Now())
 	s.watchSpace()
+	if now := s.loop.Now(); now >= s.retryAt && !s.loop.Draining() {
+		retries := s.retries
+		s.retries, s.retryAt = nil, now+retryAfter
+		for _, again := range retries {
+			again()
+		}
+	}
 }
 
 // Drain gives every job that has failed a last chance, before the node stops.
@@ -188,7 +196,7 @@ func (s *Scheduler) Drain() {
 // Run starts the round's jobs. While the loop drains, it reports whether the last has ended.
 func (s *Scheduler) Run(ticked bool) (drained bool) {
 	synced := s.awaitedSync != 0 && s.log.Totals().Syncs >= s.awaitedSync
-	if !ticked && !s.changed && !synced {
+	if !ticked && !s.changed && !synced || s.loop.Err() != nil {
 		return false
 	}
 	s.changed, s.awaitedSync = false, 0
@@ -208,7 +216,7 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 func (s *Scheduler) awaitLog() { s.awaitedSync = s.log.Totals().Syncs + 1 }
 
 func (s *Scheduler) working() int {
-	return s.jobs[replayJob] + s.jobs[flushJob] + s.jobs[checkpointJob]
+	return s.jobs[replayJob] + s.jobs[retryJob] + s.jobs[flushJob] + s.jobs[checkpointJob]
 }
 
 func (s *Scheduler) candidates() int {
@@ -265,26 +273,53 @@ func (s *Scheduler) survey() {
 // of its oldest entry that a checkpoint would free.
 func (s *Scheduler) inspect(f *File) (owed int64) {
 	defer f.owner.Contain()
-	if f.owner.Role() == Ended {
-		s.dirty.Remove(f)
-		return 0
-	}
-	if f.store != nil && f.store.Damaged() && f.running() {
-		f.damage(errUnreadable)
+	if f.store != nil && f.running() {
+		s.checkStore(f)
 	}
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
-	if f.owesCheckpoint() {
-		owed = age
-	}
-	if f.job != noJob || !f.running() || s.loop.Now() < f.retryAt {
-		return owed
-	}
-	if f.state == damaged || f.state == sound && !f.changedSinceBase() && !f.behind() {
-		if idle || f.log.Old() || s.rushing() {
+	pressing := f.log.Urgency() >= wal.Old || s.rushing()
+	switch {
+	case f.owner.Role() == Ended && age == 0:
+		s.dirty.Remove(f)
+	case !f.running():
+	case f.Unusable() && pressing && f.loss.superseded > f.log.Base():
+		f.letGo()
+	case f.state == faulty:
+		if f.job == noJob && s.loop.Now() >= f.retryAt && s.working() < urgentJobs &&
+			!f.unpublished && !f.owner.Replacing() && !s.loop.Draining() {
+			f.probe()
+		}
+	case f.state == damaged, f.state == sound && !f.changedSinceBase() && !f.behind():
+		if f.job == noJob && (idle || pressing) {
 			s.rest(f, idle)
 		}
-		return owed
+	case f.workable():
+		s.enqueue(f, age, idle)
 	}
+	// A checkpoint that is failing is not waited for.
+	if f.owesCheckpoint() && f.failures == 0 {
+		return age
+	}
+	if f.log.MustSpill() {
+		s.stuck = append(s.stuck, f)
+	}
+	return 0
+}
+
+// checkStore acts on what the readers of a file have met.
+func (s *Scheduler) checkStore(f *File) {
+	store := f.store
+	switch err := store.Failed(); {
+	case errors.Is(err, disk.ErrUnknownFormat):
+		s.loop.Stop(err)
+	case store.Damaged():
+		f.damage(errUnreadable)
+	case err != nil && f.state == sound && f.workable() && !s.loop.Draining():
+		f.run(retryJob, store.Retry, func() { f.failures = 0 })
+	}
+}
+
+func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if f.wantsReplay() {
 		s.replays = append(s.replays, candidate{f, s.replayRank(f)})
 	}
@@ -292,30 +327,19 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 		s.flushes = append(s.flushes, candidate{f, f.footprint})
 	}
 	switch {
-	case f.state == blurred || !f.changedSinceBase():
+	case f.state != sound || !f.changedSinceBase():
 	case s.rushing() && !f.mayCheckpoint():
 	case idle:
 		s.closes = append(s.closes, candidate{f, age})
 	default:
 		s.checkpoints = append(s.checkpoints, candidate{f, age})
 	}
-	return owed
 }
 
 // rest moves the base of a file that needs nothing from the log, and closes it if it is idle.
 func (s *Scheduler) rest(f *File, idle bool) {
-	index := f.whole
-	if f.state == damaged {
-		if !idle && !f.log.HalfOld() && !s.rushing() {
-			return
-		}
-		index = f.log.Applied()
-	}
-	if index > f.log.Base() {
-		f.saveBase(index)
-	}
-	if f.log.Stuck() {
-		s.stuck = append(s.stuck, f)
+	if f.state == sound && f.whole > f.log.Base() {
+		f.saveBase(f.whole)
 	}
 	if idle && f.unit.InUnit() {
 		f.owner.Doubt() // if the group is gone, the rest of the unit will never come
@@ -370,7 +394,7 @@ func (s *Scheduler) next(q *queue, limit int, wants func(*File) bool) *File {
 
 // startCheckpoint leaves room for the flushes that free memory, since checkpoints wait for the disk.
 func (s *Scheduler) startCheckpoint(q *queue, limit int, credit *float64, cost func(*File) float64) bool {
-	overdue := len(*q) > 0 && s.log.Overdue((*q)[len(*q)-1].score)
+	overdue := len(*q) > 0 && (*q)[len(*q)-1].file.log.Urgency() == wal.Overdue
 	if s.jobs[checkpointJob] >= limit-1 || *credit < 1 && !overdue && !s.rushing() {
 		return false
 	}
@@ -405,43 +429,35 @@ func (s *Scheduler) closeCost(*File) float64 {
 // somebody does wait for, but not so long that the log fills.
 func (s *Scheduler) mayReplay(f *File) bool {
 	s.load.Earn(&s.replayPace, replayRate*float64(s.limits.Chunk), s.load.Usage())
-	return s.rushing() || f.log.HoldsBack() ||
+	return s.rushing() || f.log.Urgency() >= wal.Due ||
 		s.replayPace.HasCredit() && (s.hurried.Len() == 0 || s.working() == 0)
 }
 
 // replayRank orders replays: first to free the log, then those that clients may want, then by age.
 func (s *Scheduler) replayRank(f *File) int64 {
-	if f.log.HoldsBack() || s.loop.Since(f.owner.ActiveAt()) < load.ActiveFor {
+	if f.log.Urgency() >= wal.Due || s.loop.Since(f.owner.ActiveAt()) < load.ActiveFor {
 		return f.log.Age() + s.log.Capacity()
 	}
 	return f.log.Age()
 }
 
-// spillNext gives the log back to the other groups. For want of a quorum, a group's last entries
-// may stay uncommitted, or an unfinished unit, for days. No checkpoint can free them and they may
-// not be dropped, since they may yet take effect.
+// spillNext gives the log back to the other groups. A replica's entries may stay for days, for want
+// of a quorum or of a working file, and may not be dropped: they may be the last copy.
 func (s *Scheduler) spillNext() {
-	for len(s.stuck) > 0 && !s.spilling && !s.loop.Draining() {
+	for len(s.stuck) > 0 && !s.spilling && s.loop.Now() >= s.spillAt && !s.loop.Draining() {
 		f := s.stuck[0]
-		if s.stuck = s.stuck[1:]; !f.running() || !f.log.Stuck() {
+		if s.stuck = s.stuck[1:]; !s.dirty.Has(f) || !f.log.MustSpill() {
 			continue
 		}
 		s.spilling = f.log.Spill(func(err error) {
 			s.spilling, s.changed = false, true
-			if errors.Is(err, raftlog.ErrDamaged) {
+			if errors.Is(err, raftlog.ErrDamaged) && f.state != obsolete {
 				s.node.LogDamaged(err)
 			} else if err != nil {
-				f.retryLater(err)
+				s.loop.Fail("moving a stuck database's entries out of the log", err)
+				s.spillAt = s.loop.Now() + retryAfter
 			}
 		})
-	}
-}
-
-// complain logs a failed job, but not thousands of them.
-func (s *Scheduler) complain(err error) {
-	if now := s.loop.Now(); now >= s.complainAt {
-		s.complainAt = now + time.Minute
-		s.loop.Logger.Warn("work on a database file failed and will be tried again", "error", err)
 	}
 }
 
@@ -456,11 +472,11 @@ func (f *File) idleFor() time.Duration {
 }
 
 func (f *File) workable() bool {
-	return f.job == noJob && f.state != damaged && f.running() && f.s.loop.Now() >= f.retryAt
+	return f.job == noJob && f.fedOn() && f.running() && f.s.loop.Now() >= f.retryAt
 }
 
 func (f *File) owesCheckpoint() bool {
-	return f.state != damaged && f.running() && (f.changedSinceBase() || f.behind())
+	return f.fedOn() && f.running() && (f.changedSinceBase() || f.behind())
 }
 
 func (f *File) wantsReplay() bool {

@@ -39,7 +39,9 @@ func (s *Scheduler) watchSpace() {
 		return err
 	}, func(err error) {
 		space.checking = false
-		if err == nil {
+		if err != nil {
+			s.loop.Fail("measuring the disk's free space", err)
+		} else {
 			s.SetFreeSpace(free)
 		}
 	})

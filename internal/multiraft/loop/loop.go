@@ -7,8 +7,10 @@ package loop
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime/debug"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -37,6 +39,7 @@ type Loop struct {
 	wall   time.Time
 	rounds uint64
 
+	failures []failure
 	draining bool
 	err      error
 }
@@ -70,12 +73,22 @@ func (l *Loop) Rounds() uint64 { return l.rounds }
 // Post is [Env.Post].
 func (l *Loop) Post(f func()) { l.env.Post(f) }
 
+// ErrPanic marks the error of work that panicked.
+var ErrPanic = errors.New("panic")
+
 // Go runs work off the loop, and then done with its error, unless the engine has stopped by then.
-// A failed sync stops it.
+// A failed sync stops it, and so does anything on disk that this build cannot read.
 func (l *Loop) Go(work func() error, done func(error)) {
 	var err error
-	l.env.Go(func() { err = work() }, func() {
-		if errors.Is(err, disk.ErrSync) {
+	l.env.Go(func() {
+		defer func() {
+			if cause := recover(); cause != nil {
+				err = fmt.Errorf("%w: %v\n%s", ErrPanic, cause, debug.Stack())
+			}
+		}()
+		err = work()
+	}, func() {
+		if errors.Is(err, disk.ErrSync) || errors.Is(err, disk.ErrUnknownFormat) {
 			l.Stop(err)
 		}
 		if l.err == nil {

@@ -2,10 +2,11 @@ package peers
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
@@ -38,59 +39,89 @@ type identity struct {
 	witness.History
 	// sealed is the standing of the batch that is being written.
 	sealed witness.Standing
+	boot   uint64
 	store  Store
 	phase  phase
 	// soleVoter says that the node could answer for some group without meeting any witness.
 	soleVoter bool
-	// unsaved says that something witnessed has not been written to the log yet.
+	// unsaved says that some peer's record is.
 	unsaved bool
 }
 
 // evidence is what this node and one peer remember of each other.
 type evidence struct {
-	// witnessed is its last standing that this node has seen, and saved the last one in the log.
-	witnessed, saved witness.Standing
-	// vouched is its memory of this node, found true. answered says that it has been asked.
+	record witness.Record
+	// unsaved says that the log has an older record.
+	unsaved bool
+	// replicas counts the members that local configurations give each of its incarnations.
+	replicas map[uint64]int
+
+	// boot is the one that is listened to, or zero. Another takes its place by echoing nonce, which
+	// then changes, so that no late frame can bring an earlier boot back.
+	boot, nonce uint64
+	// challenged is the last boot that was asked to, and challengeAt when it may be asked again.
+	challenged  uint64
+	challengeAt time.Duration
+
+	// vouched is its memory of this node, found true, and echo its nonce for this node. answered says
+	// that it has had its chance to object.
 	vouched  witness.Standing
+	echo     uint64
 	answered bool
-	// challenged is the last of its boots that was asked at once to vouch for witnessed.
-	challenged uint64
 }
 
 // Incarnation returns the identity under which the peer was last heard, or zero.
-func (p *Peer) Incarnation() uint64 { return p.witnessed.Incarnation }
+func (p *Peer) Incarnation() uint64 { return p.record.Current().Incarnation }
+
+// Incarnations returns all that it is known to have had, the latest first.
+func (p *Peer) Incarnations() []uint64 {
+	all := p.record.Incarnations()
+	for _, incarnation := range slices.Sorted(maps.Keys(p.replicas)) {
+		if !slices.Contains(all, incarnation) {
+			all = append(all, incarnation)
+		}
+	}
+	return all
+}
+
+// Disowned reports whether an operator has named one of them as lost.
+func (p *Peer) Disowned(incarnation uint64) bool { return p.record.Disowns(incarnation) }
+
+// Displaced reports whether another incarnation runs in the place of this one, which may yet return.
+func (p *Peer) Displaced(incarnation uint64) bool {
+	return p == Former || p.view.Reachable && p.Incarnation() != incarnation
+}
+
+// Former stands for the other incarnations of this very node. It is never in reach.
+var Former = &Peer{}
 
 // Overtook reports whether a later frame from the peer came before the one with this header.
-func (p *Peer) Overtook(h wire.Header) bool { return h.Sender.Position < p.witnessed.Position }
+func (p *Peer) Overtook(h wire.Header) bool { return h.Sender.Position < p.record.Current().Position }
 
-// Blank reports whether a store has never held an identity.
-func Blank(s Store) bool { return s.Meta(metaStanding) == nil }
-
-// Boot begins a new boot in the store's open batch. A blank node takes an incarnation above floor.
-func (t *Table) Boot(store Store, floor uint64) error {
+// Boot reads the node's identity from its log. A new log is given one, in the open batch, which
+// must be durable before anything is sent.
+func (t *Table) Boot(store Store) (err error) {
 	self := &t.self
-	self.store = store
-	if Blank(store) {
-		// The clock is only a first guess: a witness of a later incarnation will object.
-		clock := uint64(max(t.loop.Wall().UnixMilli(), 0)) << 10
-		self.Incarnation = max(floor+1, clock) + t.loop.Rand.Uint64N(1<<10)
-	} else if err := self.Resume(store.Meta(metaStanding), store.Meta(metaHistory)); err != nil {
+	self.store, self.boot = store, t.draw()
+	if standing := store.Meta(metaStanding); standing == nil {
+		self.Incarnation = t.draw()
+		store.SetMeta(metaHistory, self.EncodeEarlier())
+		store.SetMeta(metaStanding, self.Standing.Append(nil))
+	} else if self.History, err = witness.DecodeHistory(standing, store.Meta(metaHistory)); err != nil {
 		return fmt.Errorf("reading the node's identity: %w", err)
 	}
-	self.Boot = t.loop.Rand.Uint64()
-	store.SetMeta(metaHistory, self.EncodeEarlier())
-	store.SetMeta(metaStanding, self.Standing.Append(nil))
-
 	for _, key := range store.MetaKeys() {
 		if node, ok := strings.CutPrefix(key, metaWitness); ok {
-			d := codec.NewDecoder(store.Meta(key))
-			p := t.Get(node)
-			p.witnessed = witness.DecodeStanding(&d)
-			p.saved = p.witnessed
+			if t.Get(node).record, err = witness.DecodeRecord(store.Meta(key)); err != nil {
+				return fmt.Errorf("reading what the node remembers of %s: %w", node, err)
+			}
 		}
 	}
 	return nil
 }
+
+// draw returns a random number that is not zero.
+func (t *Table) draw() uint64 { return t.loop.Rand.Uint64()>>1 | 1 }
 
 // Standing returns where this node's log stands on disk.
 func (t *Table) Standing() witness.Standing { return t.self.Standing }
@@ -111,52 +142,111 @@ func (t *Table) Retire() { t.self.phase = retiring }
 // Retiring reports whether Retire has been called.
 func (t *Table) Retiring() bool { return t.self.phase == retiring }
 
+// Disown records that an operator has named a peer's incarnation as lost. It is never listened to
+// again, and is told to retire. That is durable with the next batch.
+func (t *Table) Disown(node string, incarnation uint64) {
+	p := t.Get(node)
+	p.record.Disown(incarnation)
+	p.unsaved, t.self.unsaved = true, true
+	if p.Incarnation() == incarnation {
+		p.heard = false
+		t.judge(p)
+	}
+}
+
 // Unsaved reports whether something witnessed waits for a write of the log.
 func (t *Table) Unsaved() bool { return t.self.unsaved }
 
 // BeforeSeal adds the identity's records to the batch that is about to be written.
 //
 // A batch of nothing but witnessed standings does not move this node's own, or two idle nodes
-// would keep each other writing for ever.
+// would keep each other writing for ever. Nor does any before the node is admitted: it has promised
+// nothing yet, and an old copy of a disk must leave no trace that would tell against the real one.
 func (t *Table) BeforeSeal(aboutGroups bool) {
 	self := &t.self
-	if self.sealed = self.Standing; aboutGroups {
-		self.sealed.Position++
+	if self.sealed = self.Standing; aboutGroups && self.phase == admitted {
+		var first bool
+		if self.sealed, first = self.Next(self.boot); first {
+			self.store.SetMeta(metaHistory, self.EncodeEarlier())
+		}
 		self.store.SetMeta(metaStanding, self.sealed.Append(nil))
 	}
 	for _, p := range t.list {
-		if p.witnessed != p.saved {
-			self.store.SetMeta(metaWitness+p.name, p.witnessed.Append(nil))
-			p.saved = p.witnessed
+		if p.unsaved {
+			self.store.SetMeta(metaWitness+p.name, p.record.Encode())
+			p.unsaved = false
 		}
 	}
 	self.unsaved = false
 }
 
 // AfterSync is called once that batch is durable.
-func (t *Table) AfterSync() { t.self.Position = t.self.sealed.Position }
+func (t *Table) AfterSync() { t.self.Standing = t.self.sealed }
 
-// witness takes note of a frame's header. It reports whether the sender may be listened to.
+// witness takes note of a frame's header. It reports whether the frame is from a boot that may be
+// listened to, and is meant for this incarnation.
 func (t *Table) witness(p *Peer, h wire.Header) bool {
-	if !t.self.Knows(h.Remembered) {
-		t.node.Retire(h.Remembered.Incarnation, fmt.Errorf("%s has seen it further on", p.name))
+	if p.Disowned(h.Sender.Incarnation) {
+		t.challenge(p, h) // its own objections count for nothing
 		return false
 	}
-	if h.Remembered.Boot != t.self.Boot && h.Remembered != p.vouched {
+	addressed := h.Remembered.Incarnation == t.self.Incarnation
+	if addressed && !t.answer(p, h) {
+		return false
+	}
+	if h.Boot != p.boot {
+		if h.Echo != p.nonce || h.Vouched != p.record.Of(h.Sender.Incarnation) {
+			t.challenge(p, h)
+			return false
+		}
+		p.boot, p.nonce, p.heard, p.mutedUntil = h.Boot, t.draw(), false, 0
+	}
+	if p.record.Note(h.Sender, func(incarnation uint64) bool { return p.replicas[incarnation] > 0 }) {
+		p.unsaved, t.self.unsaved, p.syncedAt = true, true, t.loop.Now()
+	}
+	if !addressed {
+		t.judge(p)
+	}
+	return addressed
+}
+
+// answer checks what a peer remembers of this node, and reports whether the node may go on.
+func (t *Table) answer(p *Peer, h wire.Header) bool {
+	switch {
+	case h.Flags&wire.FlagDisowned != 0:
+		t.node.Retire(fmt.Errorf("%s says that an operator has named it as lost", p.name))
+		return false
+	case !t.self.Knows(h.Remembered):
+		t.node.Retire(fmt.Errorf("%s has seen it further on", p.name))
+		return false
+	case h.Nonce != p.echo, h.Remembered.Boot != t.self.boot && h.Remembered != p.vouched:
 		p.Ping() // the peer waits for this before it listens
 	}
-	p.vouched, p.answered = h.Remembered, true
-
-	var believed bool
-	if p.witnessed, believed = p.witnessed.Update(h.Sender, h.Vouched); !believed {
-		if p.challenged != h.Sender.Boot {
-			p.Ping()
-		}
-		p.challenged = h.Sender.Boot
-		return false
-	}
-	t.self.unsaved = t.self.unsaved || p.witnessed != p.saved
+	p.vouched, p.echo, p.answered = h.Remembered, h.Nonce, true
 	return true
+}
+
+// challenge tells a boot that is not listened to what is remembered of it.
+func (t *Table) challenge(p *Peer, h wire.Header) {
+	if p.challenged == h.Boot && t.loop.Now() < p.challengeAt {
+		return
+	}
+	p.challenged, p.challengeAt = h.Boot, t.loop.Now()+pingEvery
+	if h.Sender.Incarnation == p.Incarnation() {
+		p.Ping()
+	} else {
+		p.stranger = h.Sender.Incarnation
+	}
+}
+
+// header returns that of a frame for one of a peer's incarnations.
+func (t *Table) header(p *Peer, to uint64, flags wire.Flags, usage wire.Usage) wire.Header {
+	flags |= wire.FlagHearsYou.If(p.heard && to == p.Incarnation()) |
+		wire.FlagWatching.If(p.watched()) | wire.FlagDisowned.If(p.Disowned(to))
+	return wire.Header{
+		Flags: flags, Usage: usage, Boot: t.self.boot, Sender: t.self.Standing,
+		Remembered: p.record.Of(to), Nonce: p.nonce, Vouched: p.vouched, Echo: p.echo,
+	}
 }
 
 // admit lets the node speak for its replicas, once all who share one have answered or timed out.

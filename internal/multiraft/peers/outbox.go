@@ -2,25 +2,51 @@ package peers
 
 import "github.com/flotilla-db/flotilla/internal/multiraft/wire"
 
-// keptBuffer is the largest outbox whose memory is kept for the next round.
-const keptBuffer = 4 << 20
+// framesPerTick is a peer's budget, in frames of the largest size. It keeps what the groups have
+// saved up during a pause from flooding the link's queue, which would drop their small messages too.
+const framesPerTick = 8
 
 // outbox holds this round's items for one peer.
 type outbox struct {
-	items []byte
-	// ping sends a frame even if there are none.
+	// maxFrame bounds the items of one frame, unless a single item is larger.
+	maxFrame int
+	items    []byte
+	// cuts are the offsets in items at which a new frame begins.
+	cuts []int
+	// sent is the bytes that have left since the last tick.
+	sent int
+
+	// ping sends a frame even if there are no items.
 	ping bool
+	// stranger, if set, is another of the peer's incarnations, which gets an empty frame of its own.
+	stranger uint64
 }
 
 // Send queues an item. One for a peer out of reach is dropped.
 func (p *Peer) Send(it wire.Item) {
-	if p.view.Reachable {
-		p.items = it.Append(p.items)
+	if !p.view.Reachable {
+		return
+	}
+	frame, start := 0, len(p.items)
+	if n := len(p.cuts); n > 0 {
+		frame = p.cuts[n-1]
+	}
+	if p.items = it.Append(p.items); len(p.items)-frame > p.maxFrame && start > frame {
+		p.cuts = append(p.cuts, start)
 	}
 }
 
+// HasRoom reports whether the peer's budget allows for more entries in this tick. A leader that
+// finds none leaves them out, and Raft sends them again. Nothing else need ask: other messages are
+// small, and the pieces of a recovery are each asked for.
+func (p *Peer) HasRoom() bool { return p.sent+len(p.items) < framesPerTick*p.maxFrame }
+
 // Ping has this round send the peer a frame, even an empty one.
-func (p *Peer) Ping() { p.ping = true }
+func (p *Peer) Ping() {
+	if p != Former {
+		p.ping = true
+	}
+}
 
 // Flush sends each peer what has been queued for it. The flags and usage describe this node.
 func (t *Table) Flush(flags wire.Flags, usage wire.Usage) {
@@ -29,17 +55,24 @@ func (t *Table) Flush(flags wire.Flags, usage wire.Usage) {
 	}
 	flags |= wire.FlagResting.If(t.nextPing-t.loop.Now() > pingEvery)
 	for _, p := range t.list {
+		if p.stranger != 0 {
+			t.scratch = t.header(p, p.stranger, flags, usage).Append(t.scratch[:0])
+			t.node.Send(p.name, t.scratch)
+			p.stranger = 0
+		}
 		if len(p.items) == 0 && !p.ping {
 			continue
 		}
-		h := wire.Header{
-			Flags:  flags | wire.FlagHearsYou.If(p.heard) | wire.FlagWatching.If(p.watched()),
-			Sender: t.self.Standing, Remembered: p.witnessed, Vouched: p.vouched, Usage: usage,
+		t.scratch = t.header(p, p.Incarnation(), flags, usage).Append(t.scratch[:0])
+		start := 0
+		for _, cut := range p.cuts {
+			t.node.Send(p.name, t.scratch, p.items[start:cut])
+			start = cut
 		}
-		t.header = h.Append(t.header[:0])
-		t.node.Send(p.name, t.header, p.items)
-		p.items, p.ping = p.items[:0], false
-		if cap(p.items) > keptBuffer {
+		t.node.Send(p.name, t.scratch, p.items[start:])
+		p.sent += len(p.items)
+		p.items, p.cuts, p.ping = p.items[:0], p.cuts[:0], false
+		if cap(p.items) > p.maxFrame {
 			p.items = nil
 		}
 	}

@@ -64,8 +64,8 @@ type Node interface {
 	ViewChanged(p *Peer, was View)
 	// StateChanged reports that a watched peer went up or down.
 	StateChanged(node string, up bool)
-	// Retire reports that a peer remembers something that this node has forgotten.
-	Retire(floor uint64, why error)
+	// Retire reports that a peer objects to this node's identity.
+	Retire(why error)
 }
 
 // View is the verdict on a peer that the groups act on.
@@ -151,12 +151,14 @@ type Table struct {
 	// states is replaced, never changed, so that it can be read off the loop.
 	states atomic.Pointer[map[string]State]
 
-	header []byte
+	maxFrame int
+	scratch  []byte
 }
 
-// NewTable returns a table that knows nobody, and has no identity until [Table.Boot].
-func NewTable(l *loop.Loop, node Node) *Table {
-	t := &Table{loop: l, node: node, byName: map[string]*Peer{}}
+// NewTable returns a table that knows nobody, and has no identity until [Table.Boot]. A frame
+// has at most maxFrame bytes of items, unless it has only one.
+func NewTable(l *loop.Loop, node Node, maxFrame int) *Table {
+	t := &Table{loop: l, node: node, maxFrame: maxFrame, byName: map[string]*Peer{}}
 	t.states.Store(&map[string]State{})
 	return t
 }
@@ -166,6 +168,7 @@ func (t *Table) Get(node string) *Peer {
 	p := t.byName[node]
 	if p == nil {
 		p = &Peer{name: node, index: len(t.list), watchedSince: t.loop.Now(), askedAt: -time.Hour}
+		p.maxFrame, p.nonce, p.replicas = t.maxFrame, t.draw(), map[uint64]int{}
 		p.Ping()
 		t.byName[node], t.list = p, append(t.list, p)
 	}
@@ -202,8 +205,14 @@ func (t *Table) AnyAway() bool {
 }
 
 // Mention counts a configuration that names a node, or with -1 takes that back. A node is watched
-// for as long as any does.
-func (t *Table) Mention(node string, count int) { t.Get(node).groups += count }
+// for as long as any does. If it is named as a member, incarnation is not zero.
+func (t *Table) Mention(node string, incarnation uint64, count int) {
+	p := t.Get(node)
+	p.groups += count
+	if p.replicas[incarnation] += count; incarnation == 0 || p.replicas[incarnation] == 0 {
+		delete(p.replicas, incarnation)
+	}
+}
 
 // Watch names the nodes to exchange pings with, besides those that are mentioned.
 func (t *Table) Watch(nodes []string) {
@@ -248,17 +257,13 @@ func (t *Table) Hear(p *Peer, h wire.Header) bool {
 	if h.Flags&wire.FlagWatching != 0 {
 		p.askedAt = now
 	}
-	before := p.witnessed
 	trusted := t.witness(p, h)
-	if p.witnessed != before {
-		p.syncedAt = now
-	}
 	t.admit()
 	if !trusted {
 		return false
 	}
-	if restarted := p.view.Boot != h.Sender.Boot; now >= p.mutedUntil || restarted {
-		if !p.heard || restarted {
+	if now >= p.mutedUntil {
+		if !p.heard {
 			p.Ping()
 		}
 		if h.Flags&^p.flags&wire.FlagSlow != 0 {
@@ -282,6 +287,7 @@ func (t *Table) Tick() {
 		if !p.watched() {
 			p.watchedSince = now
 		}
+		p.sent = 0
 		patience := p.patience()
 		p.heard = p.heard && now-p.heardAt < patience
 		if ping && (p.watched() || now-p.askedAt < patience) {
@@ -309,7 +315,7 @@ func (t *Table) Suspect(p *Peer) {
 // judge forms a view of the peer, and has the node act on a change.
 func (t *Table) judge(p *Peer) {
 	was := p.view
-	view := View{Boot: p.witnessed.Boot, Full: p.Says(wire.FlagFull), Jammed: p.Says(wire.FlagJammed)}
+	view := View{Boot: p.boot, Full: p.Says(wire.FlagFull), Jammed: p.Says(wire.FlagJammed)}
 	view.Reachable = p.heard && p.Says(wire.FlagHearsYou) && !p.Says(wire.FlagStarting)
 	view.Healthy = view.Reachable && (!p.Says(wire.FlagStalled) || t.node.DiskShaky())
 	if p.view = view; view.Reachable != was.Reachable {

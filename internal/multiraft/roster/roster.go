@@ -15,8 +15,8 @@ type Member struct {
 	// Replica is the member's Raft id. It is never used again in its group.
 	Replica uint64
 	Node    string
-	// Incarnation is the identity that Node had when it was given the replica. Once the node has
-	// a later one, the replica is lost for good.
+	// Incarnation is the identity that Node had when it was given the replica. While the node has
+	// another, the replica is out of reach.
 	Incarnation uint64
 	Learner     bool
 }
@@ -33,7 +33,8 @@ type Settings struct {
 // never changed; changes work on a clone.
 type Config struct {
 	Name string
-	// Members holds at most one replica per node.
+	// Members holds one replica per node, in the order of their ids. A node has a second only while a
+	// learner is built to replace the voter of another of its incarnations.
 	Members []Member
 	// Want lists the nodes that should have a replica. Whoever leads moves Members towards it.
 	Want     []string
@@ -45,9 +46,18 @@ type Config struct {
 	// NextReplica is above every replica id given out so far. So an id below it that is not in
 	// Members has been removed.
 	NextReplica uint64
+	// Rescue is the group's latest, or zero.
+	Rescue Rescue
 }
 
-const format = 1
+// Rescue is the moment at which an operator made one replica the whole group.
+type Rescue struct {
+	// Every replica with an id below Below, apart from Survivor, is from before. The group may lack
+	// writes that those had, so nothing that it commits is proof against them.
+	Below, Survivor uint64
+}
+
+const format = 2
 
 // Founding returns the first Config of a group that is to have the members of c.
 func Founding(c Config) Config {
@@ -73,13 +83,13 @@ func (c *Config) Member(replica uint64) *Member {
 	return c.find(func(m *Member) bool { return m.Replica == replica })
 }
 
-// MemberAt returns the member on a node, or nil.
+// MemberAt returns the newest member on a node, or nil.
 func (c *Config) MemberAt(node string) *Member {
 	return c.find(func(m *Member) bool { return m.Node == node })
 }
 
 func (c *Config) find(is func(*Member) bool) *Member {
-	for i := range c.Members {
+	for i := range slices.Backward(c.Members) {
 		if is(&c.Members[i]) {
 			return &c.Members[i]
 		}
@@ -90,7 +100,9 @@ func (c *Config) find(is func(*Member) bool) *Member {
 // Nodes returns where the members are.
 func (c *Config) Nodes() (nodes []string) {
 	for _, m := range c.Members {
-		nodes = append(nodes, m.Node)
+		if !slices.Contains(nodes, m.Node) {
+			nodes = append(nodes, m.Node)
+		}
 	}
 	return nodes
 }
@@ -98,6 +110,18 @@ func (c *Config) Nodes() (nodes []string) {
 // Removed reports whether a replica was once a member and is no longer.
 func (c *Config) Removed(replica uint64) bool {
 	return replica < c.NextReplica && c.Member(replica) == nil
+}
+
+// Replaced reports whether a committed Config is proof that a replica is no longer needed: the group
+// itself has removed it, and has all the voters that it wants.
+func (c *Config) Replaced(replica uint64) bool {
+	return c.Removed(replica) && c.Descends(replica) && c.Voters() >= len(c.Want)
+}
+
+// Descends reports whether the group has all that was ever committed with a replica's help. It has,
+// unless a rescue left that replica behind.
+func (c *Config) Descends(replica uint64) bool {
+	return replica < c.NextReplica && (replica >= c.Rescue.Below || replica == c.Rescue.Survivor)
 }
 
 // Voters counts the members that are not learners.
@@ -134,7 +158,7 @@ func (c *Config) ConfState() *pb.ConfState {
 // Append encodes the Config.
 func (c *Config) Append(b []byte) []byte {
 	b = codec.AppendUints(b, format, c.Index, c.NextReplica, codec.Bit(c.Deleted),
-		uint64(c.Settings.MaxSize), uint64(c.Settings.NotBefore))
+		uint64(c.Settings.MaxSize), uint64(c.Settings.NotBefore), c.Rescue.Below, c.Rescue.Survivor)
 	b = codec.AppendBytes(b, c.Name)
 	b = codec.AppendUints(b, uint64(len(c.Members)))
 	for _, m := range c.Members {
@@ -153,6 +177,7 @@ func Decode(d *codec.Decoder) Config {
 	d.ExpectFormat(format)
 	c := Config{Index: d.Uint(), NextReplica: d.Uint(), Deleted: d.Bool()}
 	c.Settings = Settings{MaxSize: d.Int(), NotBefore: d.Int()}
+	c.Rescue = Rescue{Below: d.Uint(), Survivor: d.Uint()}
 	c.Name = d.Text()
 	for range d.Count() {
 		m := Member{Replica: d.Uint(), Incarnation: d.Uint(), Learner: d.Bool(), Node: d.Text()}

@@ -2,19 +2,41 @@ package wal
 
 import "time"
 
-// The log is freed from its old end, as far as no stream needs it. A stream needs the entries above
-// its base, which a checkpoint of its file moves. Its age is how far the log has grown since the
-// oldest of those. These are shares of the log's capacity.
+// The log is freed from its old end, as far as no stream needs it and no follower may (toKeep). A
+// stream needs the entries above its base. Its age is how far the log has grown since the oldest of
+// those. There is one rule:
+//
+//	A stream that is too old is checkpointed, which moves its base. If it cannot be, it is spilled.
+//
+// These are the marks, as shares of the log's capacity.
 const (
-	// Busy files are checkpointed in turn, each at least once per cycleShare.
-	cycleShare = 0.6
-	// The work on files may give way to clients: wholly below patientBelow, and not at all above
-	// impatientAbove.
+	// oldAt: a base that can move without I/O moves, and a stream that cannot be checkpointed spills.
+	oldAt = 1.0 / 4
+	// dueAt: busy files are checkpointed in turn, at a pace that reaches each by this age. One that
+	// must be replayed first no longer waits for anything.
+	dueAt = 0.6
+	// overdueAt: a checkpoint does not wait for its turn, and the node takes no leadership from
+	// another that is in the same trouble.
+	overdueAt = 3.0 / 4
+	// shortAt: the node refuses writes, and pulls little for recoveries. The rest is for what its
+	// leaders send, since dropping that would only add recoveries to the disks' work.
+	shortAt = 15.0 / 16
+
+	// Checkpoints give way to clients wholly below patientBelow, and not at all above impatientAbove.
 	patientBelow, impatientAbove = 0.4, 0.85
-	// With crowdedAt of its log waiting for checkpoints, a node takes over from no other that is in
-	// the same trouble. At shortAt it refuses writes. The rest is for what its leaders send, since
-	// dropping that would only add recoveries to the disks' work.
-	crowdedAt, shortAt = 3.0 / 4, 15.0 / 16
+	// What no stream needs is kept up to keptForLag while a follower is away or behind, and otherwise
+	// up to keptAlways.
+	keptAlways, keptForLag = 1.0 / 8, 7.0 / 8
+)
+
+// Urgency is the last of the marks that a stream's age has passed.
+type Urgency uint8
+
+const (
+	Young Urgency = iota
+	Old
+	Due
+	Overdue
 )
 
 const (
@@ -42,22 +64,25 @@ type budget struct {
 // Capacity returns how many bytes of entries the log may hold.
 func (w *Writer) Capacity() int64 { return w.budget.capacity }
 
-// Old reports whether the stream should let go of what it holds, if that costs no I/O.
-func (s *Stream) Old() bool { return s.Age() > s.w.budget.capacity/4 }
+func (b *budget) share(of float64) int64 { return int64(of * float64(b.capacity)) }
 
-// HalfOld reports whether the stream holds half of the log.
-func (s *Stream) HalfOld() bool { return s.Age() >= s.w.budget.capacity/2 }
+// Urgency returns how badly the log needs the stream to let go.
+func (s *Stream) Urgency() Urgency {
+	switch b, age := &s.w.budget, s.Age(); {
+	case age > b.share(overdueAt):
+		return Overdue
+	case age > b.share(dueAt):
+		return Due
+	case age > b.share(oldAt):
+		return Old
+	}
+	return Young
+}
 
-// HoldsBack reports whether the log will fill unless the stream is soon replayed and checkpointed.
-func (s *Stream) HoldsBack() bool { return s.Age() > s.w.budget.capacity*5/8 }
-
-// Overdue reports whether a checkpoint of a stream of this age may not wait for its turn.
-func (w *Writer) Overdue(age int64) bool { return age > w.budget.capacity*3/4 }
-
-// Stuck reports whether a stream that has nothing to checkpoint holds too much of the log. A unit
-// that is still arriving may take what it needs for itself: copying it would be in vain.
-func (s *Stream) Stuck() bool {
-	excess := s.Age() - s.w.budget.capacity/4
+// MustSpill reports whether a stream that cannot be checkpointed is too old. One that is still being
+// written may take what it needs for itself: copying it would be in vain.
+func (s *Stream) MustSpill() bool {
+	excess := s.Age() - s.w.budget.share(oldAt)
 	return excess > 0 && (s.w.loop.Since(s.wroteAt) > spillAfter ||
 		excess > s.Bytes(s.Base()+1, s.Last()+1))
 }
@@ -78,7 +103,7 @@ func (s *Stream) Spill(done func(error)) bool {
 
 // Cycles returns how many rounds of checkpoints it takes to keep up with so many bytes of log.
 func (w *Writer) Cycles(bytes int64) float64 {
-	return float64(bytes) / (cycleShare * float64(w.budget.capacity))
+	return float64(bytes) / float64(w.budget.share(dueAt))
 }
 
 // SetOwed records the age of the oldest entry that waits for a checkpoint.
@@ -133,7 +158,7 @@ func (w *Writer) RoomToCatchUp() bool { return w.log.Buffered() < maxUnsynced/4 
 
 // NearlyFull reports whether what is left of the log should go to replicas that are level. Once it
 // is full they fall behind too, and all that is pulled is dropped.
-func (w *Writer) NearlyFull() bool { return w.log.Size() > w.budget.capacity*15/16 }
+func (w *Writer) NearlyFull() bool { return w.log.Size() > w.budget.share(shortAt) }
 
 // NoteLag reports that some replica needs old entries.
 func (w *Writer) NoteLag() { w.budget.lagSeenAt = w.loop.Now() }
@@ -146,7 +171,7 @@ func (w *Writer) toKeep() int64 {
 	if w.peers.AnyAway() {
 		w.NoteLag()
 	}
-	most, since := b.capacity*7/8, w.loop.Since(b.lagSeenAt)-lagMemory
+	most, since := b.share(keptForLag), w.loop.Since(b.lagSeenAt)-lagMemory
 	switch {
 	case w.space.Full():
 		return 0
@@ -155,7 +180,7 @@ func (w *Writer) toKeep() int64 {
 		return most
 	}
 	given := float64(b.capacity) * min(float64(since)/float64(shrinkTime), 1)
-	return max(b.capacity/8, b.kept-int64(given))
+	return max(b.share(keptAlways), b.kept-int64(given))
 }
 
 // reclaim lets the log free and prepare segments.
@@ -168,10 +193,11 @@ func (w *Writer) reclaim() {
 		return
 	}
 	w.reclaiming = true
-	w.loop.Go(chore.Run, func(error) {
-		// Apart from a sync, a chore may fail without harm. It comes up again.
+	w.loop.Go(chore.Run, func(err error) {
 		w.reclaiming = false
-		w.log.Finish(chore)
+		if w.log.Finish(chore); err != nil {
+			w.loop.Fail("reclaiming the log", err) // the chore comes up again
+		}
 	})
 }
 

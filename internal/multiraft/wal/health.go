@@ -50,6 +50,6 @@ func (w *Writer) Flags() wire.Flags {
 	return wire.FlagStalled.If(w.Stalled()) |
 		wire.FlagSlow.If(w.Slow() || w.Shaky()) |
 		wire.FlagJammed.If(w.health.Jammed(w.loop.Now())) |
-		wire.FlagCrowded.If(w.owedShare() > crowdedAt) |
+		wire.FlagCrowded.If(w.owedShare() > overdueAt) |
 		wire.FlagFull.If(w.space.Full())
 }

@@ -128,6 +128,12 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *raftlog.Read {
 	return s.stored.Read(lo, hi, maxBytes)
 }
 
+// Forget is [raftlog.Stream.Forget].
+func (s *Stream) Forget(upTo uint64) { s.stored.Forget(upTo) }
+
+// Extract is [raftlog.Stream.Extract].
+func (s *Stream) Extract() *raftlog.Extract { return s.stored.Extract() }
+
 // WroteAt returns when the stream last got a client's entry.
 func (s *Stream) WroteAt() time.Duration { return s.wroteAt }
 

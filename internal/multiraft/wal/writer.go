@@ -158,6 +158,7 @@ func (w *Writer) writeBatch(batch *raftlog.Batch) {
 		switch {
 		case errors.Is(err, syscall.ENOSPC) && !w.loop.Draining():
 			// Nothing is lost by waiting: the node looks stalled, and its groups go on without it.
+			w.loop.Fail("writing the log", err)
 			w.retry = func() { w.writeBatch(batch) }
 		case err != nil:
 			w.loop.Stop(fmt.Errorf("writing the log: %w", err))
@@ -192,6 +193,9 @@ func (w *Writer) release() {
 	clear(done.messages)
 	*done = waiters{commits: done.commits[:0], messages: done.messages[:0]}
 }
+
+// SetMeta stores a small node-wide record in the open batch, or with nil deletes it.
+func (w *Writer) SetMeta(key string, value []byte) { w.log.SetMeta(key, value) }
 
 // Shrink frees all that the files no longer need, so that the next start is quick. It does its own
 // I/O, each deletion through inTurn. Nothing may be under way.

@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
-const format = 1
+const format = 2
 
 const (
 	kindRaft = iota + 1
@@ -28,12 +28,15 @@ const (
 )
 
 func (Absent) append(b []byte) []byte    { return codec.AppendUints(b, kindAbsent) }
-func (Removed) append(b []byte) []byte   { return codec.AppendUints(b, kindRemoved) }
 func (Probe) append(b []byte) []byte     { return codec.AppendUints(b, kindProbe) }
 func (Stranded) append(b []byte) []byte  { return codec.AppendUints(b, kindStranded) }
 func (l Led) append(b []byte) []byte     { return codec.AppendUints(b, kindLed, l.Leader) }
 func (r Bridge) append(b []byte) []byte  { return codec.AppendUints(b, kindBridge, r.To) }
 func (d Decline) append(b []byte) []byte { return codec.AppendUints(b, kindDecline, d.ID) }
+
+func (r Removed) append(b []byte) []byte {
+	return codec.AppendUints(b, kindRemoved, codec.Bit(r.Replaced))
+}
 
 func (f Committed) append(b []byte) []byte {
 	return codec.AppendUints(b, kindCommitted, f.Term, f.Index, f.IndexTerm)
@@ -76,9 +79,9 @@ func (it Item) Append(b []byte) []byte {
 
 // Append encodes a header, with which a frame begins.
 func (h Header) Append(b []byte) []byte {
-	b = codec.AppendUints(b, format, uint64(h.Flags))
-	b = h.Vouched.Append(h.Remembered.Append(h.Sender.Append(b)))
-	return codec.AppendUints(b, h.Usage.CPU, h.Usage.Calls)
+	b = codec.AppendUints(b, format, uint64(h.Flags), h.Usage.CPU, h.Usage.Calls, h.Boot)
+	b = codec.AppendUints(h.Remembered.Append(h.Sender.Append(b)), h.Nonce)
+	return codec.AppendUints(h.Vouched.Append(b), h.Echo)
 }
 
 // Decode decodes what an engine sent. The frame does not alias b.
@@ -86,9 +89,10 @@ func Decode(b []byte) (*Frame, error) {
 	d := codec.NewDecoder(b)
 	d.ExpectFormat(format)
 	f := &Frame{Header: Header{
-		Flags(d.Uint()),
-		witness.DecodeStanding(&d), witness.DecodeStanding(&d), witness.DecodeStanding(&d),
-		Usage{d.Uint(), d.Uint()},
+		Flags: Flags(d.Uint()), Usage: Usage{d.Uint(), d.Uint()},
+		Boot: d.Uint(), Sender: witness.DecodeStanding(&d),
+		Remembered: witness.DecodeStanding(&d), Nonce: d.Uint(),
+		Vouched: witness.DecodeStanding(&d), Echo: d.Uint(),
 	}}
 	for len(d.Rest()) > 0 {
 		it := Item{Group: d.Uint(), From: d.Uint(), To: d.Uint()}
@@ -108,7 +112,7 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 	case kindAbsent:
 		return Absent{}
 	case kindRemoved:
-		return Removed{}
+		return Removed{d.Bool()}
 	case kindProbe:
 		return Probe{}
 	case kindStranded:
@@ -136,7 +140,7 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 	case kindDecline:
 		return Decline{d.Uint()}
 	}
-	d.Fail(codec.ErrMalformed)
+	d.Fail(codec.ErrVersion)
 	return nil
 }
 

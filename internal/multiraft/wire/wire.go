@@ -23,13 +23,18 @@ type Frame struct {
 // Header is what the two nodes know of each other.
 type Header struct {
 	Flags Flags
+	Usage Usage
+	// Boot is drawn at random each time the sender starts.
+	Boot uint64
 	// Sender is where the sender's log stands on disk.
 	Sender witness.Standing
-	// Remembered is the last standing of the receiver that the sender has witnessed.
+	// Remembered is the last standing that the sender has witnessed of the incarnation for which the
+	// frame is meant. Nonce is what a new boot must echo to be listened to.
 	Remembered witness.Standing
-	// Vouched is the receiver's memory of the sender, which the sender has found in its history.
+	Nonce      uint64
+	// Vouched and Echo give those two back, once the sender has found the standing in its history.
 	Vouched witness.Standing
-	Usage   Usage
+	Echo    uint64
 }
 
 // Usage is how hard a node has been working in the last moments.
@@ -53,6 +58,7 @@ const (
 	FlagResting                    // its next ping is further off than usual
 	FlagJammed                     // its log has no room for entries
 	FlagCrowded                    // its checkpoints are falling behind
+	FlagDisowned                   // an operator has named the receiver as lost
 )
 
 // If returns f if set is true, and otherwise no flags.
@@ -81,8 +87,9 @@ type (
 	RaftMessage struct{ *pb.Message }
 	// Absent answers for a replica that the node does not have.
 	Absent struct{}
-	// Removed tells a replica that a committed configuration no longer has it.
-	Removed struct{}
+	// Removed tells a replica that a committed configuration no longer has it. Replaced is
+	// [roster.Config.Replaced].
+	Removed struct{ Replaced bool }
 	// Probe asks for a sign of the leader, on behalf of a replica that cannot campaign.
 	Probe struct{}
 	// Led turns a pre-vote down because the sender still hears the leader.

@@ -1,0 +1,146 @@
+package files
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// Whatever ails one file may be ailing all three of its group. So a file that goes out of use loses
+// nothing: it stays where it is, and keeps the entries since its checkpoint, for a later try or for
+// salvage. It gives those up only if the log needs the room and a sound file has gone further.
+
+const (
+	// retryAfter is how long a file is left alone after a job on it has failed. After faultyAfter
+	// such jobs in a row it is faulty, and the wait doubles with each further one, up to maxRetryAfter.
+	retryAfter, maxRetryAfter = time.Second, 8 * time.Second
+	faultyAfter               = 3
+)
+
+// loss is how far the group has gone since a file went out of use.
+type loss struct {
+	// at was the replica's last entry then, and ownTerm the term in which it led, if it did.
+	at, ownTerm uint64
+	// superseded is the last entry since then that another replica has made from its own file.
+	superseded uint64
+}
+
+func (l *loss) note(entry *pb.Entry) {
+	if entry.GetIndex() > l.at && entry.GetTerm() != l.ownTerm &&
+		entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 {
+		l.superseded = entry.GetIndex()
+	}
+}
+
+// failed takes the error of a job.
+func (f *File) failed(err error) {
+	switch {
+	case errors.Is(err, loop.ErrPanic):
+		panic(err) // for the owner to contain
+	case errors.Is(err, raftlog.ErrDamaged):
+		f.s.node.LogDamaged(err)
+		return
+	case errors.Is(err, pages.ErrDamaged):
+		f.damage(err)
+		return
+	}
+	f.s.loop.Fail("work on a database's file", err)
+	f.retryAt = f.s.loop.Now() + retryAfter
+	// Another copy would not fit on a full disk either.
+	if errors.Is(err, syscall.ENOSPC) {
+		return
+	}
+	if f.failures++; f.failures >= faultyAfter {
+		f.fault(err)
+	}
+}
+
+// fault takes the file out of use for a while. No job may be running.
+func (f *File) fault(why error) {
+	if !f.Unusable() {
+		f.s.loop.Logger.Warn("a database file cannot be used; it will be tried again, or replaced",
+			"database", f.owner.Config().Name, "why", why)
+	}
+	f.withdraw(faulty)
+	f.failures = max(f.failures, faultyAfter)
+	f.retryAt = f.s.loop.Now() + min(retryAfter<<min(f.failures-faultyAfter, 8), maxRetryAfter)
+}
+
+// damage takes the file out of use until the leader's copy has replaced it.
+func (f *File) damage(why error) {
+	f.s.loop.Logger.Warn("a database file is damaged and will be rebuilt",
+		"database", f.owner.Config().Name, "why", why)
+	f.condemn()
+}
+
+func (f *File) condemn() {
+	f.withdraw(damaged)
+	f.SaveRecord()
+	g := f.generation
+	f.s.log.WhenSynced(func() { f.quarantine(g) })
+}
+
+func (f *File) withdraw(next state) {
+	if !f.Unusable() {
+		f.loss = loss{at: f.log.Last()}
+		if f.owner.Role() == Leader {
+			f.loss.ownTerm = f.log.Hard().Term
+		}
+		f.owner.Unusable()
+	}
+	f.become(next)
+	f.Close()
+	f.rewind(f.log.Base())
+	f.Watch()
+}
+
+// quarantine renames a damaged file, so that nobody takes it for a replica.
+func (f *File) quarantine(g *generation) {
+	if g.state != damaged {
+		return
+	}
+	dir := f.dir(g)
+	g.users++
+	f.s.housekeep(func() error { return f.s.pool.Quarantine(dir) }, func(err error) {
+		if g.release(); err != nil {
+			f.s.retry("renaming a damaged file", err, func() { f.quarantine(g) })
+		}
+	})
+}
+
+// probe tries a faulty file again, as a restart would.
+func (f *File) probe() {
+	dir := f.dir(f.generation)
+	// A crash may have come as it was being set aside.
+	f.run(retryJob, func() error { return f.s.pool.Unquarantine(dir) }, func() {
+		f.become(probing)
+		f.blurredTo = f.log.Applied()
+		f.open()
+	})
+}
+
+// settled ends a blur.
+func (f *File) settled() {
+	was := f.state
+	if f.become(sound); was == probing {
+		f.s.loop.Logger.Info("a database file can be used again", "database", f.owner.Config().Name)
+		f.owner.Usable()
+	}
+}
+
+// letGo moves the base of an unusable file past the entries that a sound one is known to have had.
+// The last replica of a group to fail sees no such entry, and so keeps all of its own.
+func (f *File) letGo() {
+	if index := f.loss.superseded; index > f.log.Base() {
+		if f.state != damaged {
+			f.condemn()
+		}
+		f.saveBase(index)
+	}
+}
