@@ -58,7 +58,7 @@ func (f *file) readBlocks(p []byte, no int64) error {
 func readPadded(f disk.File, p []byte, off int64) error {
 	n, err := f.ReadAt(p, off)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return damaged("%w", err)
+		return err
 	}
 	clear(p[n:])
 	return nil
@@ -119,9 +119,6 @@ func (s *Store) openData(v Version) (disk.File, error) {
 	err = fsys.Rename(path.Join(s.dir, stagedName), name)
 	if err == nil || errors.Is(err, fs.ErrNotExist) {
 		f, err = fsys.Open(name, disk.Scattered)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, damaged("%w", err)
 	}
 	return f, err
 }

@@ -2,9 +2,7 @@ package pages
 
 import (
 	"bytes"
-	"errors"
 	"hash/crc32"
-	"io/fs"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -79,9 +77,7 @@ func readHashes(fsys disk.FS, path string, n int64) (*hashes, error) {
 		return h, nil
 	}
 	f, err := fsys.Open(path, disk.Existing)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, damaged("%w", err)
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	defer f.Close()

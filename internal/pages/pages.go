@@ -36,9 +36,10 @@ const (
 )
 
 var (
-	// ErrDamaged means that a file is unreadable or fails its hashes, or that a delta was made from
-	// another version. The replica must be rebuilt. Deltas come with a checksum, so one that cannot
-	// be parsed is disk.ErrUnknownFormat instead.
+	// ErrDamaged means that a file fails its hashes or has the wrong size, or that a delta was made
+	// from another version. The replica must be rebuilt. An I/O error, even for a missing file, says
+	// nothing about the data and is returned as it is. Deltas come with a checksum, so one that
+	// cannot be parsed is disk.ErrUnknownFormat.
 	ErrDamaged = errors.New("replica is damaged")
 	// ErrClosed means that the store, or the head behind a view, was closed.
 	ErrClosed = errors.New("replica is closed")

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -122,12 +124,11 @@ func TestRotIsCaughtByEveryReader(t *testing.T) {
 		return err
 	}
 	rots := map[string]func(disk.FS, disk.File, disk.File) error{
-		"block":      func(_ disk.FS, db, _ disk.File) error { return scribble(db, blockSize+100) },
-		"size":       func(_ disk.FS, db, _ disk.File) error { return db.Truncate(2 * blockSize) },
-		"format":     func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 6) },
-		"hash":       func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8) },
-		"no file":    func(fs disk.FS, _, _ disk.File) error { return fs.RemoveAll("d/t.db") },
-		"no sidecar": func(fs disk.FS, _, _ disk.File) error { return fs.RemoveAll("d/hashes") },
+		"block":     func(_ disk.FS, db, _ disk.File) error { return scribble(db, blockSize+100) },
+		"size":      func(_ disk.FS, db, _ disk.File) error { return db.Truncate(2 * blockSize) },
+		"format":    func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 6) },
+		"hash":      func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8) },
+		"no hashes": func(_ disk.FS, _, sidecar disk.File) error { return sidecar.Truncate(0) },
 	}
 	for reader, read := range readers {
 		for name, rot := range rots {
@@ -143,6 +144,74 @@ func TestRotIsCaughtByEveryReader(t *testing.T) {
 					t.Fatal("the store forgot the damage")
 				}
 			})
+		}
+	}
+}
+
+// Each call that a reader makes fails in turn, in each way. Once the trouble is over, the same store
+// must give the right answer.
+func TestIOErrorIsNotDamage(t *testing.T) {
+	file := randomBlocks(3)
+	h := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file).Head()
+	write(t, h, blockSize, []byte("changed"))
+	delta, changed := h.Seal(), slices.Clone(file)
+	copy(changed[blockSize:], "changed")
+
+	for name, read := range map[string]func(*Store) ([]byte, error){
+		"head": func(s *Store) ([]byte, error) {
+			h := s.Head()
+			defer h.Close()
+			return io.ReadAll(io.NewSectionReader(h, 0, h.Size()))
+		},
+		"snapshot": func(s *Store) ([]byte, error) { return readAll(s.Pin()) },
+		"flush": func(s *Store) ([]byte, error) {
+			if _, _, err := s.Flush(1); err != nil {
+				return nil, err
+			}
+			return readAll(s.Pin())
+		},
+	} {
+		for _, errno := range []error{syscall.EIO, syscall.EMFILE, syscall.EACCES, syscall.ENOENT} {
+			for calls := 0; ; calls++ {
+				mem, left := disk.NewMem(newRand()), calls
+				s := install(t, NewPool(mem, Options{}), "d", file)
+				s.Commit(1, delta)
+				mem.SetFault(func(op disk.Op, _ string) error {
+					if left--; left < 0 && op != disk.OpWrite {
+						return errno
+					}
+					return nil
+				})
+				_, err := read(s)
+				if err == nil {
+					break
+				}
+				if !errors.Is(err, errno) || s.Damaged() || !errors.Is(s.Failed(), errno) || s.Retry() == nil {
+					t.Fatalf("%s, with %v after %d calls: %v, and then %v", name, errno, calls, err, s.Failed())
+				}
+				if mem.SetFault(nil); calls%2 == 0 {
+					must(t, s.Retry())
+				}
+				if got, err := read(s); err != nil || !bytes.Equal(got, changed) || s.Failed() != nil {
+					t.Fatalf("%s, once %v is over: %v, %v", name, errno, err, s.Failed())
+				}
+			}
+		}
+	}
+}
+
+func TestAFileThatComesBackIsUsed(t *testing.T) {
+	for _, name := range []string{"d/t.db", "d/hashes", "d"} {
+		mem, file := disk.NewMem(newRand()), randomBlocks(3)
+		s := install(t, NewPool(mem, Options{}), "d", file)
+		must(t, mem.Rename(name, "away"))
+		_, err := readAll(s.Pin())
+		if wantError(t, err, fs.ErrNotExist); s.Damaged() || s.Failed() == nil {
+			t.Fatalf("without %s: damaged is %v, and failed %v", name, s.Damaged(), s.Failed())
+		}
+		must(t, mem.Rename("away", name))
+		if got, err := readAll(s.Pin()); err != nil || !bytes.Equal(got, file) || s.Failed() != nil {
+			t.Fatalf("with %s again: %v, %v", name, err, s.Failed())
 		}
 	}
 }

@@ -219,6 +219,7 @@ func (s *session) excuses(err error) bool {
 	})
 	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
 		errors.Is(err, pages.ErrDamaged) && rot ||
+		errors.Is(err, syscall.ENOENT) && s.db.rotten[s.p.node.index] || // its file was removed
 		errors.Is(err, pages.ErrClosed) && (rot || callFailed)
 }
 
