@@ -17,18 +17,19 @@ import (
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
-const tempDir, setAsideDir = "tmp", "set-aside"
+const tempDir = "tmp"
 
 var (
 	// ownFiles are the files that a node makes at the top of its data directory. A name that is
 	// missing here keeps it from starting again.
-	ownFiles = []string{record.File, record.File + ".tmp", "retiring", "retiring.tmp"}
+	ownFiles = []string{
+		record.File, record.File + ".tmp", datadir.Retiring, datadir.Retiring + ".tmp",
+	}
 	// ownDirs are the directories, each with a test for the names in it.
 	ownDirs = map[string]func(name string) bool{
-		datadir.Log: raftlog.Makes,
-		"db":        regexp.MustCompile(`^[0-9a-f]{16}-[0-9]+-[0-9a-f]{8}$`).MatchString,
-		setAsideDir: regexp.MustCompile(`^[0-9]+$`).MatchString,
-		"retired":   regexp.MustCompile(`^([0-9a-f]{16}|log)$`).MatchString,
+		datadir.Log:      raftlog.Makes,
+		datadir.Replicas: datadir.IsReplica,
+		datadir.SetAside: regexp.MustCompile(`^[0-9]+$`).MatchString,
 	}
 )
 
@@ -68,7 +69,7 @@ func inspect(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, e
 			case child == disk.LostAndFound:
 			case own != nil && own(child):
 				used = true
-			case name == tempDir || name == setAsideDir:
+			case name == tempDir || name == datadir.SetAside:
 				common = append(common, path.Join(name, child))
 			default:
 				return nil, notOurs(path.Join(name, child))

@@ -42,12 +42,12 @@ func (x *Extract) WriteTo(fs disk.FS, dir string) (err error) {
 	s := l.Create(x.Group, x.Base, State{})
 	for _, r := range x.reads {
 		entries, err := r.Run()
-		if errors.Is(err, ErrDamaged) {
-			break
+		if s.Append(entries); errors.Is(err, ErrDamaged) {
+			s.SetState(x.state) // its commit index shows what is missing
+			return l.flush()
 		} else if err != nil {
 			return err
 		}
-		s.Append(entries)
 		if err := l.flush(); err != nil {
 			return err
 		}

@@ -62,6 +62,7 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 
 // Run returns the entries, which the caller may keep. One that fails its checksum, or whose file
 // is cut short, is ErrDamaged; see [Stream.Forget]. After any other error, a new Read may succeed.
+// With an error come the entries before it.
 func (r *Read) Run() ([]Entry, error) {
 	defer r.finished.Store(true)
 	var files source = &reader{segments: r.segments}
@@ -80,7 +81,7 @@ func (r *Read) Run() ([]Entry, error) {
 		for _, refs := range runs {
 			var err error
 			if entries, err = r.appendRun(entries, files, refs); err != nil {
-				return nil, err
+				return entries, err
 			}
 		}
 	}
@@ -91,13 +92,13 @@ func (r *Read) appendRun(entries []Entry, files source, refs []entryRef) ([]Entr
 	start := refs[0].pos
 	buf := make([]byte, refs[len(refs)-1].end()-start)
 	if err := files.readAt(buf, start); err != nil {
-		return nil, err
+		return entries, err
 	}
 	for _, e := range refs {
 		index := r.first + uint64(len(entries))
 		data := slices.Clip(buf[e.pos-start+crcSize : e.end()-start])
 		if !e.intact(buf, start) {
-			return nil, fmt.Errorf("%w: entry %d of group %d, at %d",
+			return entries, fmt.Errorf("%w: entry %d of group %d, at %d",
 				ErrDamaged, index, r.group, e.pos)
 		}
 		if len(data) == 0 {

@@ -189,3 +189,16 @@ func TestInspectReadsWhatItCanAndChangesNothing(t *testing.T) {
 		}
 	}
 }
+
+// Whoever reads the extract must get all that was intact, and see that something is missing.
+func TestExtractEndsAtRotAndDoesNotHideIt(t *testing.T) {
+	mem, _, s := keptForAFollower()
+	s.SetState(State{Term: 1, Commit: 100})
+	rot(mem, s, 96)
+	x := s.Extract()
+	defer x.Close()
+	check(x.WriteTo(mem, "aside"))
+	if got := must(Inspect(mem, "aside"))[0]; got.Last() != 95 || got.State().Commit != 100 {
+		t.Fatalf("it ends at %d, and knows of commits up to %d", got.Last(), got.State().Commit)
+	}
+}

@@ -223,10 +223,7 @@ func (r *replay) next(upTo uint64) (entries.Unit, error) {
 	for r.fed < upTo {
 		if len(r.ahead) == 0 {
 			var err error
-			if r.ahead, err = r.read(readBytes); err != nil {
-				r.ahead, err = r.read(0) // the bad one may come later
-			}
-			if err != nil {
+			if r.ahead, err = r.read(); len(r.ahead) == 0 {
 				return entries.Unit{}, lacks(r.fed+1, upTo, err)
 			}
 		}
@@ -244,9 +241,9 @@ func (r *replay) next(upTo uint64) (entries.Unit, error) {
 	return entries.Unit{}, nil
 }
 
-func (r *replay) read(maxBytes int) ([]raftlog.Entry, error) {
+func (r *replay) read() ([]raftlog.Entry, error) {
 	r.logs.Lock()
-	read := r.stream.Read(r.fed+1, r.stream.Last()+1, maxBytes)
+	read := r.stream.Read(r.fed+1, r.stream.Last()+1, readBytes)
 	r.logs.Unlock()
 	if read == nil {
 		return nil, errors.New("they are not in the log")

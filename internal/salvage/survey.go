@@ -13,9 +13,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
-// The parts of a data directory, besides datadir.Log. Each folder in setAsideDir has the same.
-const replicaDir, setAsideDir = "db", "set-aside"
-
 // A replica is what there is to salvage of one: a directory, a stream, or both.
 type replica struct {
 	setAside string
@@ -42,18 +39,18 @@ func surveyOf(from disk.FS) (*survey, error) {
 		return nil, err
 	}
 	if !slices.ContainsFunc(top, func(name string) bool {
-		return name == datadir.Log || name == replicaDir || name == setAsideDir
+		return name == datadir.Log || name == datadir.Replicas || name == datadir.SetAside
 	}) {
 		return nil, errors.New("it is not a node's data directory, or its volume is not mounted")
 	}
 	roots := []string{""}
-	for _, name := range s.list(setAsideDir) {
-		roots = append(roots, path.Join(setAsideDir, name))
+	for _, name := range s.list(datadir.SetAside) {
+		roots = append(roots, path.Join(datadir.SetAside, name))
 	}
 	rootOf := map[string]string{}
 	for _, root := range roots {
-		for _, name := range s.list(path.Join(root, replicaDir)) {
-			rootOf[path.Join(root, replicaDir, name)] = root
+		for _, name := range s.list(path.Join(root, datadir.Replicas)) {
+			rootOf[path.Join(root, datadir.Replicas, name)] = root
 		}
 	}
 	unnamed := maps.Clone(rootOf)

@@ -25,8 +25,8 @@ import (
 const (
 	// Log is the directory of the shared log, and Replicas that of the replicas' directories.
 	Log, Replicas = "log", "db"
-	// retiredMarker holds the reason for which the identity was given up.
-	retiredMarker = "retiring"
+	// Retiring holds the reason for which the identity was given up.
+	Retiring = "retiring"
 
 	replicaFormat = "%016x-%d-%08x"
 )
@@ -34,6 +34,12 @@ const (
 // Replica returns the directory of one generation of a replica's file.
 func Replica(group, replica uint64, generation uint32) string {
 	return path.Join(Replicas, fmt.Sprintf(replicaFormat, group, replica, generation))
+}
+
+// IsReplica reports whether a name in Replicas is one that Replica gives.
+func IsReplica(name string) bool {
+	_, _, ok := parseReplica(name)
+	return ok
 }
 
 // Dir is a data directory. It has no state, so its methods may run at the same time.
@@ -119,13 +125,13 @@ func (d *Dir) Remove(dir string) error {
 // MarkRetired gives the identity up. The mark is synced so that a restart while the witness is
 // away cannot revive it.
 func (d *Dir) MarkRetired(reason string) error {
-	return disk.WriteFile(d.fs, retiredMarker, []byte(reason))
+	return disk.WriteFile(d.fs, Retiring, []byte(reason))
 }
 
 // FinishRetiring sets a retired identity's log and files aside. It can be repeated after a crash at
 // any point, because the marker goes last, and then goes on in the same set.
 func (d *Dir) FinishRetiring(now time.Time) error {
-	marker, err := disk.ReadFile(d.fs, retiredMarker)
+	marker, err := disk.ReadFile(d.fs, Retiring)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -142,7 +148,7 @@ func (d *Dir) FinishRetiring(now time.Time) error {
 		err = d.retireInto(set, reason, now)
 	}
 	if err == nil {
-		err = d.fs.RemoveAll(retiredMarker)
+		err = d.fs.RemoveAll(Retiring)
 	}
 	if err != nil {
 		return err
@@ -154,7 +160,7 @@ func (d *Dir) FinishRetiring(now time.Time) error {
 func parseReplica(name string) (group, replica uint64, ok bool) {
 	var generation uint32
 	_, err := fmt.Sscanf(name, replicaFormat, &group, &replica, &generation)
-	return group, replica, err == nil
+	return group, replica, err == nil && name == path.Base(Replica(group, replica, generation))
 }
 
 // databaseIn returns the name of the database to which a replica's files belong, if any shows it.
