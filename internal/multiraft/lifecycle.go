@@ -62,7 +62,14 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 // group has succeeded. Any use of the group shows that too, and has the same effect.
 func (e *Engine) Publish(id uint64, done func(error)) {
 	if g := e.groups[id]; g != nil {
-		g.file.Publish(func() { done(nil) })
+		g.file.Publish(func() {
+			if g.file.Unpublished() {
+				done(ErrNotApplied)
+				return
+			}
+			// Or after a power loss the replica would testify that its group was never usable.
+			e.wal.WhenSynced(func() { done(nil) })
+		})
 	} else {
 		done(ErrNoGroup)
 	}
@@ -234,7 +241,9 @@ func (e *Engine) Rescue(id uint64, done func(error)) {
 	next.Members = []Member{{Replica: g.replica, Node: e.name, Incarnation: e.Incarnation()}}
 	next.Index = g.log.Last() + 1
 	next.NextReplica += leap * (1 + e.loop.Rand.Uint64N(leap))
-	next.Rescue = roster.Rescue{Below: next.NextReplica, Survivor: g.replica}
+	next.Rescue = roster.Rescue{
+		Below: next.NextReplica, Survivor: g.replica, Count: next.Rescue.Count + 1,
+	}
 	if !g.wants(e.name) {
 		next.Want = append(next.Want[min(1, len(next.Want)):], e.name)
 	}

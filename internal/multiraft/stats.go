@@ -10,6 +10,8 @@ type Status struct {
 	Leader        string
 	Leading       bool
 	Term, Applied uint64
+	// LastTerm and LastIndex are those of the last entry in its log.
+	LastTerm, LastIndex uint64
 	// Size is that of the file, which may trail the latest writes by a few seconds.
 	Size    int64
 	Damaged bool
@@ -96,6 +98,8 @@ func (g *group) status() Status {
 		Size: g.file.Size(), Damaged: g.file.Unusable() || g.ended(),
 		Unpublished: g.file.Unpublished(),
 	}
+	s.LastIndex = g.log.Last()
+	s.LastTerm, _ = g.log.StoredTerm(s.LastIndex)
 	for i := range g.members {
 		if m := &g.members[i]; m.lost() {
 			s.Lost = append(s.Lost, m.Node)

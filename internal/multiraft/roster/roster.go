@@ -55,9 +55,11 @@ type Rescue struct {
 	// Every replica with an id below Below, apart from Survivor, is from before. The group may lack
 	// writes that those had, so nothing that it commits is proof against them.
 	Below, Survivor uint64
+	// Count says how many rescues the group has had, this one included.
+	Count uint64
 }
 
-const format = 2
+const format = 3
 
 // Founding returns the first Config of a group that is to have the members of c.
 func Founding(c Config) Config {
@@ -158,7 +160,8 @@ func (c *Config) ConfState() *pb.ConfState {
 // Append encodes the Config.
 func (c *Config) Append(b []byte) []byte {
 	b = codec.AppendUints(b, format, c.Index, c.NextReplica, codec.Bit(c.Deleted),
-		uint64(c.Settings.MaxSize), uint64(c.Settings.NotBefore), c.Rescue.Below, c.Rescue.Survivor)
+		uint64(c.Settings.MaxSize), uint64(c.Settings.NotBefore),
+		c.Rescue.Below, c.Rescue.Survivor, c.Rescue.Count)
 	b = codec.AppendBytes(b, c.Name)
 	b = codec.AppendUints(b, uint64(len(c.Members)))
 	for _, m := range c.Members {
@@ -177,7 +180,7 @@ func Decode(d *codec.Decoder) Config {
 	d.ExpectFormat(format)
 	c := Config{Index: d.Uint(), NextReplica: d.Uint(), Deleted: d.Bool()}
 	c.Settings = Settings{MaxSize: d.Int(), NotBefore: d.Int()}
-	c.Rescue = Rescue{Below: d.Uint(), Survivor: d.Uint()}
+	c.Rescue = Rescue{Below: d.Uint(), Survivor: d.Uint(), Count: d.Uint()}
 	c.Name = d.Text()
 	for range d.Count() {
 		m := Member{Replica: d.Uint(), Incarnation: d.Uint(), Learner: d.Bool(), Node: d.Text()}
