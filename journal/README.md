@@ -44,6 +44,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 
 - [founding.md](founding.md): one command line that founds, restarts and rejoins.
 - [directory.md](directory.md): names, and creates and deletes that survive a crash.
+- [proof.md](proof.md): what may be destroyed, rescued or removed, and on whose word.
 - [balancing.md](balancing.md): repair and balance without a planner.
 - [cells.md](cells.md): how nodes are grouped, and what broke at each size.
 - [administrative-crowds.md](administrative-crowds.md): why administrative calls take turns.

@@ -214,30 +214,3 @@ func dbLimit(r *remote) *cobra.Command {
 		}),
 	}
 }
-
-func dbRescue(r *remote) *cobra.Command {
-	var node string
-	var acceptLoss bool
-	cmd := &cobra.Command{
-		Use:   "rescue NAME --node NODE --accept-data-loss",
-		Short: "Rebuild a database that has lost its majority for good",
-		Long: `Makes one surviving replica the truth, and rebuilds the others from it.
-Acknowledged writes that had not reached that replica are lost. If the other machines
-can be brought back, do that instead.`,
-		Example: "  flotilla db rescue acme --node n3 --accept-data-loss",
-		Args:    cobra.ExactArgs(1),
-		RunE: r.run(func(ctx context.Context, args []string) error {
-			if !acceptLoss {
-				return usageErrorf("a rescue may lose acknowledged writes; add --accept-data-loss")
-			}
-			if err := r.Rescue(ctx, args[0], node); err != nil {
-				return err
-			}
-			return r.report(named{args[0]}, "Rescued %s from its replica on %s.", args[0], node)
-		}),
-	}
-	cmd.Flags().StringVar(&node, "node", "", "`name` of the node whose replica survives")
-	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "agree to lose the latest writes")
-	cobra.CheckErr(cmd.MarkFlagRequired("node"))
-	return cmd
-}

@@ -46,6 +46,8 @@ func TestExitCodes(t *testing.T) {
 		"db nonsense":                         exitUsage,
 		"db create":                           exitUsage,
 		"db limit a lots":                     exitUsage,
+		"db rescue --accept-data-loss":        exitUsage,
+		"set-aside purge --yes":               exitUsage,
 		"db rescue a --node n1":               exitUsage,
 		"sql --all DELETE":                    exitUsage,
 		"token --admin":                       exitUsage,

@@ -61,12 +61,16 @@ so it goes on if this command is interrupted.`,
 }
 
 func nodeRemove(r *remote) *cobra.Command {
-	return &cobra.Command{
+	var lost []string
+	cmd := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Take a node out of the cluster",
 		Long: `Drains a node if it is running, and then makes the cluster forget it.
-The replicas of a dead node are rebuilt elsewhere; 'flotilla status' shows that.`,
-		Example:           "  flotilla node remove n6",
+The replicas of a dead node are rebuilt elsewhere; 'flotilla status' shows that.
+
+It is refused unless every database on the node has a majority without it. If the
+machines that some lack are gone for good, name them all with --lost.`,
+		Example:           "  flotilla node remove n6\n  flotilla node remove n6 --lost n6,n7",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: r.complete(r.nodeNames),
 		RunE: r.run(func(ctx context.Context, args []string) error {
@@ -74,17 +78,23 @@ The replicas of a dead node are rebuilt elsewhere; 'flotilla status' shows that.
 			if err != nil {
 				return err
 			}
-			if n.State == cluster.NodeUp || n.State == cluster.NodeDraining {
+			running := n.State == cluster.NodeUp || n.State == cluster.NodeDraining
+			if running && slices.Contains(lost, n.Name) {
+				return fmt.Errorf("%s is running, so it is not lost; leave it out of --lost", n.Name)
+			}
+			if running {
 				if err := r.drain(ctx, n.Name); err != nil {
 					return err
 				}
 			}
-			if err := r.Remove(ctx, n.Name); err != nil {
+			if err := r.Remove(ctx, n.Name, lost); err != nil {
 				return err
 			}
 			return r.report(named{n.Name}, "Removed %s.", n.Name)
 		}),
 	}
+	lostFlag(cmd, &lost)
+	return cmd
 }
 
 func (r *remote) node(ctx context.Context, name string) (cluster.Node, error) {

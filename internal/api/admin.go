@@ -31,11 +31,15 @@ type Cluster interface {
 	Revoke(ctx context.Context, name string) error
 	TokenEpoch(ctx context.Context, name string) (int64, error)
 	SetMaxSize(ctx context.Context, name string, size int64) error
-	Rescue(ctx context.Context, name, node string) error
+
+	Rescue(ctx context.Context, name, node string, lost []string) (string, error)
+	RescueAll(ctx context.Context, after string, lost []string) (cluster.RescuePage, error)
+	SetAside(ctx context.Context) (cluster.SetAsideCopies, error)
+	Purge(ctx context.Context, node, id string) error
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
 	Drain(ctx context.Context, node string) error
-	Remove(ctx context.Context, node string) error
+	Remove(ctx context.Context, node string, lost []string) error
 	Overview(ctx context.Context) (cluster.Overview, error)
 }
 
@@ -56,9 +60,13 @@ func (a admin) endpoints() map[string]Endpoint {
 		"POST /v1/databases/{name}/verify": query(a.cluster.Verify),
 		"POST /v1/databases/{name}/rescue": a.rescue,
 
+		"POST /v1/rescue":                  a.rescueAll,
+		"GET /v1/set-aside":                a.setAside,
+		"DELETE /v1/set-aside/{node}/{id}": a.purge,
+
 		"GET /v1/nodes":               a.nodes,
 		"POST /v1/nodes/{node}/drain": command(a.cluster.Drain, "node"),
-		"DELETE /v1/nodes/{node}":     command(a.cluster.Remove, "node"),
+		"DELETE /v1/nodes/{node}":     a.remove,
 		"GET /v1/status":              a.status,
 	}
 }
@@ -159,18 +167,6 @@ func (a admin) configure(r *http.Request) (int, any, error) {
 	}
 	name := r.PathValue("database")
 	return http.StatusOK, named{name}, a.cluster.SetMaxSize(r.Context(), name, *change.MaxSize)
-}
-
-func (a admin) rescue(r *http.Request) (int, any, error) {
-	var survivor struct {
-		Node string `json:"node"`
-	}
-	if err := json.NewDecoder(r.Body).Decode(&survivor); err != nil || survivor.Node == "" {
-		return 0, nil, fmt.Errorf(`%w: send {"node": NAME}, the node whose replica is to be kept`,
-			cluster.ErrInvalid)
-	}
-	name := r.PathValue("name")
-	return http.StatusOK, named{name}, a.cluster.Rescue(r.Context(), name, survivor.Node)
 }
 
 func (a admin) nodes(r *http.Request) (int, any, error) {

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -133,10 +134,33 @@ func (c *Client) SetMaxSize(ctx context.Context, name string, size int64) error 
 	return c.call(ctx, http.MethodPatch, databasePath(name), body, nil)
 }
 
-// Rescue rebuilds a database that has lost its majority from the replica on node.
-func (c *Client) Rescue(ctx context.Context, name, node string) error {
-	body := map[string]string{"node": node}
-	return c.call(ctx, http.MethodPost, databasePath(name)+"/rescue", body, nil)
+// Rescue rebuilds a database that has lost its majority from the replica on node, or from the best
+// if that is empty. Lost names the nodes that are gone for good.
+func (c *Client) Rescue(ctx context.Context, name, node string, lost []string) (
+	o cluster.RescueOutcome, err error) {
+	x := exchange{method: http.MethodPost, path: databasePath(name) + "/rescue", lengthy: true}
+	err = c.callAs(ctx, x, map[string]any{"node": node, "lost": lost}, &o)
+	return o, err
+}
+
+// RescueAll rescues the databases that need it on the page that follows after.
+func (c *Client) RescueAll(ctx context.Context, after string, lost []string) (
+	page cluster.RescuePage, err error) {
+	x := exchange{method: http.MethodPost, path: "/v1/rescue", lengthy: true}
+	err = c.callAs(ctx, x, map[string]any{"after": after, "lost": lost}, &page)
+	return page, err
+}
+
+// SetAside lists the copies that nodes have set aside.
+func (c *Client) SetAside(ctx context.Context) (list cluster.SetAsideCopies, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/set-aside", nil, &list)
+	return list, err
+}
+
+// Purge deletes a copy that a node has set aside.
+func (c *Client) Purge(ctx context.Context, node, id string) error {
+	path := "/v1/set-aside/" + url.PathEscape(node) + "/" + url.PathEscape(id)
+	return c.call(ctx, http.MethodDelete, path, nil, nil)
 }
 
 // Nodes lists the cluster's members.
@@ -151,9 +175,11 @@ func (c *Client) Drain(ctx context.Context, node string) error {
 	return c.call(ctx, http.MethodPost, nodePath(node)+"/drain", nil, nil)
 }
 
-// Remove makes the cluster forget a drained or dead node.
-func (c *Client) Remove(ctx context.Context, node string) error {
-	return c.call(ctx, http.MethodDelete, nodePath(node), nil, nil)
+// Remove makes the cluster forget a drained or dead node. Lost names the nodes that are gone for
+// good.
+func (c *Client) Remove(ctx context.Context, node string, lost []string) error {
+	path := nodePath(node) + "?lost=" + url.QueryEscape(strings.Join(lost, ","))
+	return c.callAs(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, nil)
 }
 
 // Overview returns the whole cluster at a glance.

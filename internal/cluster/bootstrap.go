@@ -93,11 +93,12 @@ func (c *Cluster) seeds() []string {
 	return slices.DeleteFunc(seeds, func(address string) bool { return address == c.self.Peer })
 }
 
-// greet returns the greetings of the seeds that answer in time, in random order.
-func (c *Cluster) greet(ctx context.Context, timeout time.Duration) ([]greeting, error) {
+// greet returns the greetings of the nodes that answer in time, in random order.
+func (c *Cluster) greet(ctx context.Context, seeds []string, timeout time.Duration) (
+	[]greeting, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	seeds, ours := c.seeds(), c.greeting()
+	ours := c.greeting()
 	answers := make([]greeting, len(seeds))
 	err := parallel(seeds, 32, func(i int, address string) (err error) {
 		answers[i], err = callGreet.Call(ctx, c.peers, address, ours)
@@ -124,6 +125,9 @@ func (c *Cluster) bootstrap(ctx context.Context) error {
 	if v.removed() {
 		return ErrRemoved
 	}
+	if _, err := c.honourLosses(ctx, v.Disowned); err != nil {
+		return err
+	}
 	if v.Replicas < 3 {
 		c.log.Warn("this cluster is for trials only: it cannot survive the loss of a node",
 			"replicas", v.Replicas)
@@ -135,8 +139,14 @@ func (c *Cluster) bootstrap(ctx context.Context) error {
 
 // resume checks a node's record against the seeds that happen to be up. It needs none of them.
 func (c *Cluster) resume(ctx context.Context) error {
-	answers, _ := c.greet(ctx, time.Second)
-	ours, foreign := c.view(), 0
+	ours, foreign, seeds := c.view(), 0, c.seeds()
+	// If its whole cell was given up, seeds and all, only another cell can tell it so.
+	others := slices.DeleteFunc(ours.Members(), func(n topology.Node) bool {
+		return n.Cell == ours.self.Cell || slices.Contains(seeds, n.Peer)
+	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	asked := slices.Concat(seeds, topology.Names(others[:min(len(others), 3)]))
+	answers, _ := c.greet(ctx, asked, time.Second)
 	for _, g := range answers {
 		if g.Cluster != "" && g.Cluster != ours.Cluster {
 			foreign++
@@ -147,7 +157,7 @@ func (c *Cluster) resume(ctx context.Context) error {
 		}
 	}
 	// One stray among the seeds must not keep the rightful members from starting.
-	if 2*foreign > len(c.seeds()) {
+	if 2*foreign > len(seeds) {
 		return fmt.Errorf("the data directory belongs to cluster %s, but the nodes on the command "+
 			"line belong to another", ours.Cluster)
 	}
@@ -179,7 +189,7 @@ func (c *Cluster) tryToEnter(ctx context.Context) error {
 	canvassed := m.canvassed
 	m.mu.Unlock()
 
-	answers, silence := c.greet(ctx, 2*time.Second)
+	answers, silence := c.greet(ctx, c.seeds(), 2*time.Second)
 	var t *topology.Topology
 	var err error
 	switch member, inviter := mostCommonCluster(answers), c.invitations.latest(); {
@@ -296,7 +306,7 @@ func (c *Cluster) awaitTables(ctx context.Context) error {
 				c.log.Warn("waiting for a majority of the founders", "reason", err)
 			}
 		} else {
-			answers, _ := c.greet(ctx, time.Second)
+			answers, _ := c.greet(ctx, c.seeds(), time.Second)
 			for _, g := range answers {
 				c.heard(g)
 			}

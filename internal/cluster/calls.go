@@ -29,23 +29,28 @@ const (
 	callCell     rpc.Method[inquiry, []*report]       = "cell"
 	callChoose   rpc.Method[order, [][]site]          = "choose"
 	callReserve  rpc.Method[claim, []uint64]          = "reserve"
-	callStranded rpc.Method[string, int]              = "stranded"
 	callCreating rpc.Method[uint64, bool]             = "creating"
 	callFound    rpc.Method[founding, none]           = "found"
 	callPublish  rpc.Method[uint64, none]             = "publish"
-	callDestroy  rpc.Method[uint64, none]             = "destroy"
+	callAbandon  rpc.Method[uint64, none]             = "abandon"
+	callBury     rpc.Method[burial, none]             = "bury"
 	callDoubt    rpc.Method[[]uint64, none]           = "doubt"
-	callRescue   rpc.Method[uint64, none]             = "rescue"
 	callDigest   rpc.Method[mark, [32]byte]           = "digest"
 	callStatus   rpc.Method[uint64, multiraft.Status] = "status"
 	callClock    rpc.Method[none, int64]              = "clock"
 
+	callHoldings rpc.Method[selection, holdings]            = "holdings"
+	callDisown   rpc.Method[[]topology.Identity, none]      = "disown"
+	callRescue   rpc.Method[takeover, none]                 = "rescue"
+	callSetAside rpc.Method[none, []multiraft.SetAsideCopy] = "set-aside"
+	callPurge    rpc.Method[string, *string]                = "purge"
+
 	// These must reach the group's leader.
-	callConfirm   rpc.Method[uint64, multiraft.Config] = "confirm"
-	callTombstone rpc.Method[uint64, none]             = "tombstone"
-	callConfigure rpc.Method[setting, none]            = "configure"
-	callMark      rpc.Method[uint64, uint64]           = "mark"
-	callExport    rpc.Download[uint64]                 = "export"
+	callConfirm   rpc.Method[uint64, multiraft.Config]  = "confirm"
+	callTombstone rpc.Method[uint64, *multiraft.Config] = "tombstone"
+	callConfigure rpc.Method[setting, none]             = "configure"
+	callMark      rpc.Method[uint64, uint64]            = "mark"
+	callExport    rpc.Download[uint64]                  = "export"
 )
 
 var sentinels = []error{
@@ -82,21 +87,31 @@ func (c *Cluster) serve() {
 	callCell.Handle(p, c.reportCell)
 	callChoose.Handle(p, c.choose)
 	callReserve.Handle(p, c.space.reserve)
-	callStranded.Handle(p, c.countStranded)
 	callCreating.Handle(p, c.creator.creating)
 	callFound.HandleFile(p, c.foundReplica)
 	callPublish.Handle(p, onGroup(h.Publish))
-	callDestroy.Handle(p, func(ctx context.Context, group uint64) (none, error) {
-		return none{}, h.Destroy(ctx, group, multiraft.AnyReplica)
-	})
+	callAbandon.Handle(p, onGroup(c.abandonHere))
+	callBury.Handle(p, c.buryHere)
 	callDoubt.Handle(p, func(_ context.Context, groups []uint64) (none, error) {
 		for _, group := range groups {
 			c.janitor.doubt(group)
 		}
 		return none{}, nil
 	})
-	callRescue.Handle(p, func(ctx context.Context, group uint64) (none, error) {
-		return none{}, c.rescueReplica(ctx, group, func() error { return h.Rescue(ctx, group) })
+	callHoldings.Handle(p, func(_ context.Context, q selection) (holdings, error) {
+		a, err := holdingsOf(h, q)
+		if v := c.view(); v != nil {
+			a.Version = v.Version
+		}
+		return a, err
+	})
+	callDisown.Handle(p, c.honourLosses)
+	callRescue.Handle(p, c.rescueHere)
+	callSetAside.Handle(p, func(context.Context, none) ([]multiraft.SetAsideCopy, error) {
+		return h.SetAsideCopies(), h.Err()
+	})
+	callPurge.Handle(p, func(ctx context.Context, id string) (*string, error) {
+		return purge(ctx, h, id)
 	})
 	callClock.Handle(p, func(context.Context, none) (int64, error) {
 		return time.Now().UnixMicro(), nil
@@ -112,7 +127,15 @@ func (c *Cluster) serve() {
 		return s, nil
 	})
 	callConfirm.Handle(p, h.Confirm)
-	callTombstone.Handle(p, onGroup(h.Tombstone))
+	callTombstone.Handle(p, func(ctx context.Context, group uint64) (*multiraft.Config, error) {
+		if err := h.Tombstone(ctx, group); err != nil {
+			return nil, err
+		}
+		if s, ok := h.Status(group); ok && s.Config.Deleted {
+			return &s.Config, nil
+		}
+		return nil, multiraft.ErrDeleted // another call has buried it already
+	})
 	callConfigure.Handle(p, func(ctx context.Context, s setting) (none, error) {
 		return none{}, h.Configure(ctx, s.Group, func(settings *multiraft.Settings) {
 			settings.NotBefore = max(settings.NotBefore, s.NotBefore)

@@ -6,8 +6,7 @@
 // caches the first on disk and routes from a cache of the second. No node is in charge: each one
 // looks after the databases that it leads, by rules that all share (package placement).
 //
-// A replica is destroyed only on proof: a linearizable read of the directory, or of its group's
-// own configuration, that leaves it out.
+// A replica is destroyed only on its own group's word, and otherwise set aside (package proof).
 package cluster
 
 import (
@@ -153,6 +152,7 @@ func (c *Cluster) Run(ctx context.Context) error {
 		wg.Go(func() { c.inviteMates(ctx) })
 		wg.Go(func() { c.keep(ctx) })
 		wg.Go(func() { c.tidy(ctx) })
+		wg.Go(func() { (&review{Cluster: c}).run(ctx) })
 		wg.Go(func() { c.writeHints(ctx) })
 		wg.Go(func() { c.growDirectory(ctx) })
 	}

@@ -98,7 +98,7 @@ func (c *Cluster) create(ctx context.Context, name string, file io.Reader) error
 	defer cancel()
 	if err != nil {
 		// This call will never publish, so its replicas are garbage whatever the directory says.
-		c.tell(ending, callDestroy, cr.entry.Group, siteNames(cr.sites))
+		tell(ending, c, callAbandon, cr.entry.Group, siteNames(cr.sites))
 		c.directory.Abandon(ending, name, cr.entry.Group)
 		return err
 	}
@@ -209,7 +209,7 @@ func (cr *creation) foundOnce(ctx context.Context) error {
 func (cr *creation) restart(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	cr.tell(ctx, callDestroy, cr.entry.Group, siteNames(cr.sites))
+	tell(ctx, cr.Cluster, callAbandon, cr.entry.Group, siteNames(cr.sites))
 	cr.sites = nil
 	cr.refreshSurvey(ctx, 50*time.Millisecond) // a node has died, or has a new incarnation
 	group := cr.newGroup()
@@ -235,8 +235,13 @@ func (cr *creation) publish(ctx context.Context) error {
 		return fmt.Errorf("%w: the name was released while %q was being created", ErrUnknown, name)
 	}
 	cr.o.Router.Learn(name, r, r.Nodes[0])
-	cr.tell(ctx, callPublish, r.Group, r.Nodes)
-	return nil
+	// Janitors destroy a group that the directory has forgotten if a majority was never told.
+	return systemsql.Retry(ctx, func() error {
+		if told := tell(ctx, cr.Cluster, callPublish, r.Group, r.Nodes); 2*told <= len(r.Nodes) {
+			return fmt.Errorf("%w: %q is listed, but its nodes do not answer", ErrUnknown, name)
+		}
+		return nil
+	})
 }
 
 // site is a node chosen for a new replica.
@@ -310,20 +315,34 @@ func (c *Cluster) foundReplica(ctx context.Context, f founding, file io.Reader) 
 	if err == nil && ctx.Err() != nil {
 		// The creator has given the group up, and its word to destroy may have come too early.
 		err = ctx.Err()
-		_ = c.host.Destroy(context.WithoutCancel(ctx), f.Group, multiraft.AnyReplica)
+		_ = c.abandonHere(context.WithoutCancel(ctx), f.Group)
 	}
 	return none{}, err
 }
 
-// tell informs nodes that a group is published, or gone for good. One that does not hear finds out
-// through its janitor.
-func (c *Cluster) tell(ctx context.Context, news rpc.Method[uint64, none], group uint64,
-	nodes []string) {
+// abandonHere destroys a founding replica on the word of its creator, who has given the group up
+// without having tried to publish it.
+func (c *Cluster) abandonHere(ctx context.Context, group uint64) error {
+	if s, ok := c.host.Status(group); ok && s.Unpublished {
+		return c.host.Destroy(ctx, group, s.Replica)
+	}
+	return nil
+}
+
+// tell informs nodes that a group is published, or gone for good, and returns how many have heard.
+// The others find out through their janitors.
+func tell[Q any](ctx context.Context, c *Cluster, m rpc.Method[Q, none], news Q,
+	nodes []string) int {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
+	var heard atomic.Int64
 	each(nodes, len(nodes), func(_ int, node string) {
-		if !c.down(node) {
-			news.Call(ctx, c.peers, node, group)
+		if c.down(node) {
+			return
+		}
+		if _, err := m.Call(ctx, c.peers, node, news); err == nil || errors.Is(err, multiraft.ErrNoGroup) {
+			heard.Add(1)
 		}
 	})
+	return int(heard.Load())
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	crand "crypto/rand"
 	"errors"
@@ -10,8 +11,8 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -82,10 +83,11 @@ func (c *Cluster) Delete(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	_, _, err = atLeader(ctx, c, r, callTombstone, r.Group)
+	tombstone, _, err := atLeader(ctx, c, r, callTombstone, r.Group)
 	if errors.Is(err, ErrNotApplied) && c.vanished(ctx, r) {
 		// Another deletion has destroyed the replicas, or they have moved, or all their disks are
 		// lost. In the last case there is no group left to fence, and the name must not be stuck.
+		// Without a tombstone, a replica that turns up after all is set aside.
 		now, gone := c.locate(ctx, name)
 		if gone != nil {
 			return gone
@@ -98,7 +100,7 @@ func (c *Cluster) Delete(ctx context.Context, name string) error {
 		return err
 	}
 	mark := crand.Text()
-	e, err := c.bury(context.WithoutCancel(ctx), name, r, mark)
+	e, err := c.bury(context.WithoutCancel(ctx), name, r, tombstone, mark)
 	switch {
 	case err != nil:
 		return fmt.Errorf("%w: %q is deleted, but its name is not free yet: %v", ErrUnknown, name,
@@ -109,29 +111,50 @@ func (c *Cluster) Delete(ctx context.Context, name string) error {
 	return nil
 }
 
-// vanished reports whether each node of a route is removed, or says that it has no replica.
+// vanished reports whether each node of a route says that it has no replica, or is given up.
 func (c *Cluster) vanished(ctx context.Context, r route.Route) bool {
 	words, _ := c.askReplicas(ctx, r)
 	for node, w := range words {
-		n := c.view().Node(node)
-		if !errors.Is(w.err, multiraft.ErrNoGroup) && (n == nil || n.State != topology.Removed) {
+		if w.err == nil || !errors.Is(w.err, multiraft.ErrNoGroup) && !c.view().GivenUp(node) {
 			return false
 		}
 	}
 	return true
 }
 
-// bury frees the name of a group that has committed its tombstone, and destroys its replicas.
-func (c *Cluster) bury(ctx context.Context, name string, r route.Route, mark string) (
-	directory.Entry, error) {
+// burial tells a node of a group's tombstone, which the directory has recorded.
+type burial struct {
+	Group     uint64
+	Tombstone multiraft.Config
+}
+
+// bury frees the name of a group that is deleted. With its tombstone, it also destroys its replicas.
+func (c *Cluster) bury(ctx context.Context, name string, r route.Route,
+	tombstone *multiraft.Config, mark string) (directory.Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	e, err := c.directory.Free(ctx, name, r.Group, time.Now().UnixMicro(), mark)
-	if err == nil {
-		c.o.Router.Forget(name)
-		c.tell(ctx, callDestroy, r.Group, r.Nodes)
+	e, err := c.directory.Free(ctx, name, r.Group, tombstone, time.Now().UnixMicro(), mark)
+	if err != nil {
+		return e, err
 	}
-	return e, err
+	c.o.Router.Forget(name)
+	if tombstone != nil {
+		tell(ctx, c, callBury, burial{r.Group, *tombstone}, union(r.Nodes, tombstone.Nodes()))
+	}
+	return e, nil
+}
+
+// buryHere serves a burial.
+func (c *Cluster) buryHere(ctx context.Context, b burial) (none, error) {
+	s, ok := c.host.Status(b.Group)
+	if !ok {
+		return none{}, nil
+	}
+	if proof.ByTombstone(&b.Tombstone, &s.Config, s.Replica) != proof.Destroy {
+		c.janitor.doubt(b.Group)
+		return none{}, nil
+	}
+	return none{}, c.host.Destroy(ctx, b.Group, s.Replica)
 }
 
 // deleted turns a group's tombstone into ErrNotFound, which only the directory can prove.
@@ -139,10 +162,18 @@ func (c *Cluster) deleted(ctx context.Context, name string, r route.Route, err e
 	if !errors.Is(err, multiraft.ErrDeleted) {
 		return err
 	}
-	if _, err := c.bury(ctx, name, r, ""); err != nil {
-		return systemsql.Harmless(err)
+	inv := newInventory(c.view(), selection{Groups: []uint64{r.Group}})
+	inv.follow(ctx, c, r.Nodes)
+	if standing := inv.Standing(r.Group, nil); standing.Tombstone() != nil {
+		if _, err := c.bury(ctx, name, r, standing.Tombstone(), ""); err != nil {
+			return systemsql.Harmless(err)
+		}
+		return notFound(name)
 	}
-	return notFound(name)
+	if now, err := c.locate(ctx, name); err != nil || now.Group != r.Group {
+		return cmp.Or(err, notFound(name)) // its deleter has just finished
+	}
+	return fmt.Errorf("%w: %q is being deleted", ErrNotApplied, name)
 }
 
 // confirm returns a group's configuration and leader, linearizably.
@@ -192,43 +223,4 @@ func (c *Cluster) configure(ctx context.Context, name string, s setting) error {
 	s.Group = r.Group
 	_, _, err = atLeader(ctx, c, r, callConfigure, s)
 	return c.deleted(ctx, name, r, err)
-}
-
-// Rescue makes one node's replica the whole of a database whose majority is lost for good. Writes
-// that had not reached that replica are lost. The name may be that of a system database.
-func (c *Cluster) Rescue(ctx context.Context, name, node string) error {
-	r, err := c.locateAny(ctx, name)
-	if err != nil {
-		return err
-	}
-	if c.view().Node(node) == nil {
-		return fmt.Errorf("node %q %w", node, ErrNotFound)
-	}
-	asking, cancel := context.WithTimeout(ctx, patience/2)
-	defer cancel()
-	if _, err := callStatus.Call(asking, c.peers, node, r.Group); err != nil {
-		return fmt.Errorf("%w: %s cannot offer a replica of %q: %v", ErrRefused, node, name, err)
-	}
-	switch _, leader, err := c.confirm(asking, r); {
-	case err == nil:
-		return fmt.Errorf("%w: %q has a majority, led by %s, and needs no rescue",
-			ErrRefused, name, leader)
-	case errors.Is(err, multiraft.ErrDeleted):
-		return c.deleted(ctx, name, r, err)
-	}
-	ctx, cancel = context.WithTimeout(ctx, patience)
-	defer cancel()
-	if _, err := callRescue.Call(ctx, c.peers, node, r.Group); err != nil {
-		return fmt.Errorf("%w: %v", ErrUnknown, err)
-	}
-	c.log.Warn("rescued a database from one replica", "database", name, "peer", node)
-	if !isSystem(name) {
-		return nil
-	}
-	err = c.amend(ctx, func(t *topology.Topology) error { t.Rescues++; return nil })
-	if err != nil {
-		return fmt.Errorf("%w: %s is rescued, but the root did not answer; rescue %s too: %v",
-			ErrUnknown, name, rootName, err)
-	}
-	return nil
 }

@@ -23,5 +23,6 @@ var (
 )
 
 // ErrRemoved ends [Cluster.Run] on a node that an operator has removed.
-var ErrRemoved = errors.New("this node was removed from the cluster; " +
-	"to add it again, empty its data directory and start it with --join")
+var ErrRemoved = errors.New("this node was removed from the cluster. Its data directory may hold " +
+	"writes that no other node has, so keep it until you are sure; 'flotilla salvage' reads it. " +
+	"To add the machine again, start it with --join and a new --data directory")

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -25,7 +26,8 @@ func (h *hints) init() { h.pending, h.wake = map[uint64]directory.Entry{}, newBe
 
 func hintOf(s *multiraft.Status) directory.Entry {
 	return directory.Entry{
-		Name: s.Config.Name, Group: s.Group, Nodes: nodesOf(&s.Config), NodesAt: s.Config.Index,
+		Name: s.Config.Name, Group: s.Group, Nodes: nodesOf(&s.Config),
+		NodesAt: proof.Rank(&s.Config),
 	}
 }
 

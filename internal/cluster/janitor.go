@@ -2,15 +2,12 @@ package cluster
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/route"
 )
 
 const (
@@ -37,6 +34,10 @@ type janitor struct {
 	sweep time.Time        // when the next is due; zero if none is
 	swept time.Time
 	wake  bell
+	// setAside wakes the review of the copies that this node has set aside.
+	setAside bell
+	// troubles holds why the last check of a group did not settle it, if that is worth a word.
+	troubles map[uint64]error
 }
 
 type chore struct {
@@ -45,7 +46,8 @@ type chore struct {
 }
 
 func (j *janitor) init() {
-	j.due, j.wake = map[uint64]chore{}, newBell()
+	j.due, j.wake, j.setAside = map[uint64]chore{}, newBell(), newBell()
+	j.troubles = map[uint64]error{}
 	j.sweepSoon()
 }
 
@@ -109,6 +111,25 @@ func (j *janitor) take(now time.Time) (chores map[uint64]chore, sweep, more bool
 	return chores, sweep, len(j.due) > 0 || !j.sweep.IsZero()
 }
 
+// note takes the outcome of some checks, and returns one of the troubles that remain, or nil. A
+// chore with no replica among them was for one that has gone.
+func (j *janitor) note(chores map[uint64]chore, checked []multiraft.Status, troubles []error) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for group := range chores {
+		delete(j.troubles, group)
+	}
+	for i, s := range checked {
+		if delete(j.troubles, s.Group); troubles[i] != nil {
+			j.troubles[s.Group] = troubles[i]
+		}
+	}
+	for _, err := range j.troubles {
+		return err
+	}
+	return nil
+}
+
 func (c *Cluster) tidy(ctx context.Context) {
 	for c.janitor.wake.wait(ctx, forever) && sleep(ctx, 500*time.Millisecond) {
 		chores, sweep, more := c.janitor.take(time.Now())
@@ -123,6 +144,7 @@ func (c *Cluster) tidy(ctx context.Context) {
 			return !due && !sweep
 		})
 		if sweep {
+			c.janitor.setAside.ring() // the engine sets copies aside too
 			c.reclaimReservations(ctx)
 		}
 		if sweep && c.host.Stats().Busy {
@@ -159,113 +181,4 @@ func (c *Cluster) reclaimReservations(ctx context.Context) {
 	defer cancel()
 	reserved, _ := c.directory.Reservations(ctx)
 	each(reserved, 8, func(_ int, e directory.Entry) { c.reclaim(ctx, e) })
-}
-
-// audit checks replicas. Their statuses were taken before the directory is read, so the directory
-// knows of each: a name is reserved before its first replica is made.
-func (c *Cluster) audit(ctx context.Context, replicas []multiraft.Status, chores map[uint64]chore) {
-	var names []string
-	for _, s := range replicas {
-		if !isSystem(s.Config.Name) {
-			names = append(names, s.Config.Name)
-		}
-	}
-	reading, cancel := context.WithTimeout(ctx, 3*patience)
-	entries := c.directory.GetMany(reading, names)
-	cancel()
-
-	var dropped atomic.Int64
-	each(replicas, 16, func(_ int, s multiraft.Status) {
-		ctx, cancel := context.WithTimeout(ctx, patience/2)
-		defer cancel()
-		verdict, doubted := undecided, chores[s.Group].doubted
-		if isSystem(s.Config.Name) {
-			verdict = c.judgeSystem(ctx, &s, doubted)
-		} else if e, ok := entries[s.Config.Name]; ok {
-			verdict = c.judgeTenant(ctx, &s, e, doubted)
-		}
-		if verdict == garbage && c.host.Destroy(ctx, s.Group, s.Replica) == nil {
-			dropped.Add(1)
-		} else if verdict != wanted {
-			c.janitor.schedule(s.Group, probation, doubted)
-		}
-	})
-	if n := dropped.Load(); n > 0 {
-		c.log.Debug("dropped replicas that were deleted or have moved", "replicas", n)
-	}
-}
-
-type verdict int
-
-const (
-	undecided verdict = iota // ask again later
-	wanted
-	garbage
-)
-
-func (c *Cluster) judgeTenant(ctx context.Context, s *multiraft.Status, e directory.Entry,
-	doubted bool) verdict {
-	switch {
-	case e.Group == 0 && !s.Config.Deleted:
-		c.directory.Restore(ctx, hintOf(s))
-		return undecided
-	case e.Group != s.Group || e.State == directory.Gone:
-		return garbage
-	case e.State == directory.Creating:
-		if c.reclaim(ctx, e) {
-			c.janitor.schedule(s.Group, 0, doubted) // gone now, unless it was published first
-		}
-		return undecided
-	}
-	verdict, err := c.judgeMember(ctx, s, e, doubted)
-	if errors.Is(err, multiraft.ErrDeleted) {
-		r := route.Route{Group: e.Group, Nodes: e.Nodes}
-		if _, err := c.bury(ctx, e.Name, r, ""); err == nil {
-			return garbage
-		}
-	}
-	return verdict
-}
-
-func (c *Cluster) judgeSystem(ctx context.Context, s *multiraft.Status, doubted bool) verdict {
-	v := c.view()
-	system, ok := v.systems[s.Group]
-	switch {
-	case !ok && v.stillborn(s.Config.Name):
-		return garbage
-	case !ok:
-		return undecided
-	}
-	verdict, _ := c.judgeMember(ctx, s,
-		directory.Entry{Nodes: system.Nodes, NodesAt: system.Index}, doubted)
-	return verdict
-}
-
-// judgeMember decides whether a group that exists still wants this node's replica.
-func (c *Cluster) judgeMember(ctx context.Context, s *multiraft.Status, hint directory.Entry,
-	doubted bool) (verdict, error) {
-	if s.Config.Deleted {
-		return undecided, multiraft.ErrDeleted
-	}
-	if s.Unpublished && c.host.Publish(ctx, s.Group) != nil {
-		return undecided, nil
-	}
-	nodes := nodesOf(&s.Config)
-	if s.Config.Index > hint.NodesAt && !sameSet(nodes, hint.Nodes) {
-		c.hints.add(*s)
-	}
-	// Being in the hint is not enough: it may be from the middle of a move that took us away.
-	if !doubted && sameSet(nodes, hint.Nodes) && slices.Contains(s.Config.Want, c.self.Name) {
-		return wanted, nil
-	}
-	config, _, err := c.confirm(ctx, route.Route{Group: s.Group, Nodes: union(hint.Nodes, nodes)})
-	switch {
-	case err != nil:
-		return undecided, err
-	case slices.Contains(config.Want, c.self.Name):
-		return wanted, nil
-	case slices.Contains(config.Nodes(), c.self.Name):
-		return undecided, nil
-	}
-	return garbage, nil
 }

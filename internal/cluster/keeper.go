@@ -220,7 +220,8 @@ func (r *round) assess() {
 	r.shed = r.now.Sub(k.fairUntil) > loadLasts
 }
 
-// checkDead marks a node as leaving once nobody in the cell has heard from it for DeadAfter.
+// checkDead marks a node as leaving once nobody in the cell has heard from it for DeadAfter,
+// or at once if an operator has named it as lost.
 func (r *round) checkDead(n *placement.Node) {
 	k := &r.keeper
 	heard := !r.down(n.Name)
@@ -233,7 +234,7 @@ func (r *round) checkDead(n *placement.Node) {
 		delete(k.downSince, n.Name)
 	case !known:
 		k.downSince[n.Name] = r.now
-	case r.now.Sub(since) >= r.o.DeadAfter:
+	case r.now.Sub(since) >= r.o.DeadAfter || r.view.GivenUp(n.Name):
 		n.Leaving = true
 	}
 }

@@ -130,6 +130,7 @@ func (c *Cluster) install(t *topology.Topology) {
 func (c *Cluster) followTopology(ctx context.Context) error {
 	m := &c.membership
 	var recorded uint64
+	var honoured []topology.Identity
 	if c.o.Record != nil {
 		recorded = c.o.Record.Version
 		m.doubt()
@@ -163,6 +164,17 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 		if v.removed() {
 			return ErrRemoved
 		}
+		if !slices.Equal(honoured, v.Disowned) {
+			_, err := c.honourLosses(ctx, v.Disowned)
+			if c.upkeep.Note("disowning the nodes that were named as lost", err); err != nil {
+				pause = time.Second
+				continue
+			}
+			honoured = v.Disowned
+		}
+		if v.self.Lost && c.Served() && c.amend(ctx, c.selfFound) != nil {
+			pause = time.Second
+		}
 		if m.unsure.Swap(false) && !c.refresh(ctx) {
 			m.unsure.Store(true)
 			pause = time.Second
@@ -171,6 +183,31 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 		sleep(ctx, time.Duration(len(v.Nodes))*time.Millisecond)
 	}
 	return ctx.Err()
+}
+
+// honourLosses disowns at this node what the topology says was given up. If that includes its own
+// identity, the engine retires, and this returns only when the node stops.
+func (c *Cluster) honourLosses(ctx context.Context, ids []topology.Identity) (none, error) {
+	for _, id := range ids {
+		err := c.host.Disown(ctx, id.Node, id.Incarnation)
+		if id == (topology.Identity{Node: c.self.Name, Incarnation: c.host.Incarnation()}) {
+			<-ctx.Done()
+			return none{}, ctx.Err()
+		}
+		if err != nil {
+			return none{}, err
+		}
+	}
+	return none{}, nil
+}
+
+// selfFound edits the topology for a node that was named as lost, and is back under an identity
+// that nobody has given up.
+func (c *Cluster) selfFound(t *topology.Topology) error {
+	if !t.Disowns(topology.Identity{Node: c.self.Name, Incarnation: c.host.Incarnation()}) {
+		t.Node(c.self.Name).Lost = false
+	}
+	return nil
 }
 
 func (c *Cluster) catchUp(ctx context.Context) {

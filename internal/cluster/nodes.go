@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
@@ -120,9 +119,11 @@ func (c *Cluster) Drain(ctx context.Context, name string) error {
 	return c.retire(ctx, name, topology.Draining)
 }
 
-// Remove forgets a node that is drained or dead. A dead node's replicas are rebuilt at once.
-func (c *Cluster) Remove(ctx context.Context, name string) error {
-	nodes, node, err := c.inspect(ctx, name)
+// Remove forgets a node that is drained or dead. A dead node's replicas are rebuilt at once. It is
+// refused if the node may be some database's only way back to a majority, unless the operator names
+// it and that database's other silent nodes as lost.
+func (c *Cluster) Remove(ctx context.Context, name string, lost []string) error {
+	_, node, err := c.inspect(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -133,49 +134,18 @@ func (c *Cluster) Remove(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: %s is still draining, with %d replicas left",
 			ErrRefused, name, node.Replicas)
 	case NodeDown:
-		if err := c.checkDispensable(ctx, nodes, node); err != nil {
-			return err
-		}
 		if err := c.checkRoomWithout(ctx, node); err != nil {
 			return err
 		}
 	}
-	return c.retire(ctx, name, topology.Removed)
-}
-
-// checkDispensable refuses to give up on a dead node whose return is some database's only way back
-// to a majority.
-func (c *Cluster) checkDispensable(ctx context.Context, nodes []Node, dead Node) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	var stranded atomic.Int64
-	err := parallel(nodes, 16, func(_ int, n Node) error {
-		if n.Cell != dead.Cell || n.State == NodeDown {
-			return nil
-		}
-		count, err := callStranded.Call(ctx, c.peers, n.Name, dead.Name)
-		stranded.Add(int64(count))
-		return err
-	})
+	r, err := beginRescue(ctx, c, lost)
 	if err != nil {
-		return systemsql.Harmless(err)
+		return err
 	}
-	if n := stranded.Load(); n > 0 {
-		return fmt.Errorf("%w: %d databases have no majority without %s; start the other nodes "+
-			"that are down, or rescue those databases", ErrRefused, n, dead.Name)
+	if err := r.release(ctx, name); err != nil {
+		return err
 	}
-	return nil
-}
-
-// countStranded counts the groups minded here that have a voter on a dead node, and no majority.
-func (c *Cluster) countStranded(_ context.Context, dead string) (count int, _ error) {
-	for _, s := range c.host.Groups() {
-		voters, up := c.voters(&s)
-		if c.minds(&s) && slices.Contains(voters, dead) && 2*up <= len(voters) {
-			count++
-		}
-	}
-	return count, nil
+	return c.retire(ctx, name, topology.Removed)
 }
 
 // voters returns the nodes of a group's voters, and how many of them are up.

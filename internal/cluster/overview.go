@@ -154,6 +154,7 @@ func (r *report) facts(all map[string]*report) health.Node {
 	return health.Node{
 		Stopping: r.Stopping, Deaf: r.deaf(all), DiskFull: r.Stats.DiskFull,
 		Failures: r.Failures, Damaged: r.Stats.Damaged,
+		SetAside: r.Stats.SetAside, SetAsideBytes: r.Stats.SetAsideBytes,
 	}
 }
 

@@ -237,7 +237,11 @@ func (f *fleet) awaitNoStrays() {
 				return fmt.Errorf("%s has %d files too many", name, extra)
 			}
 		}
-		return nil
+		copies, err := f.setAside()
+		if len(copies) > 0 {
+			return fmt.Errorf("copies are set aside: %+v", copies)
+		}
+		return err
 	})
 }
 

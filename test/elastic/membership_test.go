@@ -138,6 +138,11 @@ func TestChangesThatWouldLoseAQuorumAreRefused(t *testing.T) {
 	f.checkListed()
 	f.expect(f.remove(dead[0]), http.StatusConflict, "no majority without")
 	f.expect(f.drain(f.Others(dead...)[0]), http.StatusConflict, "only 2 others are up")
+
+	// Naming one of the two as lost is not enough.
+	via := f.Nodes[4]
+	f.must(f.command(via, "node remove n1 --lost n1", 1, "--lost n1,n2"))
+	f.must(f.command(via, "node remove n1 --lost n1,n2", 0))
 }
 
 func TestReplicasSpreadOverZones(t *testing.T) {

@@ -167,6 +167,7 @@ func TestAdministrationNeedsAnAdminToken(t *testing.T) {
 		"DELETE /v1/databases/victim", "PATCH /v1/databases/victim",
 		"GET /v1/databases/victim/export", "POST /v1/databases/victim/verify",
 		"POST /v1/databases/victim/revoke", "POST /v1/databases/victim/rescue",
+		"POST /v1/rescue", "GET /v1/set-aside", "DELETE /v1/set-aside/" + node + "/1",
 		"GET /v1/nodes", "POST /v1/nodes/" + node + "/drain", "DELETE /v1/nodes/" + node,
 		"POST /v1/migrations", "GET /v1/migrations/m", "GET /v1/status",
 		"GET /metrics", "HEAD /metrics", "GET /debug/pprof/", "GET /debug/pprof/heap",

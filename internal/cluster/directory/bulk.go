@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -43,6 +44,12 @@ func (d *Directory) onEach(ctx context.Context, stmts ...hrana.Statement) (
 // List returns the first limit Live entries whose names follow after, and whether there are more.
 func (d *Directory) List(ctx context.Context, after string, limit int) ([]Entry, bool, error) {
 	return d.listWhere(ctx, "true", after, limit)
+}
+
+// On is List for the databases that are hinted to be on a node.
+func (d *Directory) On(ctx context.Context, node, after string, limit int) ([]Entry, bool, error) {
+	word := fmt.Sprintf("CAST(x'%x' AS TEXT)", " "+node+" ")
+	return d.listWhere(ctx, "instr(' ' || nodes || ' ', "+word+")", after, limit)
 }
 
 // listWhere is List for the entries that meet an SQL condition.

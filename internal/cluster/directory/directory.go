@@ -6,8 +6,8 @@
 // repeated, and is until it is answered or its context ends.
 //
 // A name's row goes round Creating, Live, Gone. The row is written before any replica is made, and
-// group ids are never reused, so a replica whose row is Gone or names another group is garbage for
-// good.
+// group ids are never reused. But a shard may have been rescued from a replica that lagged, so a row
+// never proves that a replica is garbage. A [Deletion] does.
 package directory
 
 import (
@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 )
 
 // schema is that of every shard. span holds one row, the end of the hashes that the shard answers
@@ -35,13 +36,15 @@ var schema = []hrana.Statement{
 		not_before INTEGER NOT NULL DEFAULT 0,
 		migrated   INTEGER NOT NULL DEFAULT 0,
 		refused    INTEGER NOT NULL DEFAULT 0,
-		refusal    TEXT NOT NULL DEFAULT ''
+		refusal    TEXT NOT NULL DEFAULT '',
+		rescues    INTEGER NOT NULL DEFAULT 0
 	) WITHOUT ROWID`),
 	hrana.SQL(`CREATE INDEX IF NOT EXISTS creating ON databases (name) WHERE state = 1`),
+	hrana.SQL(deletionsSchema),
 }
 
-// owned is the condition under which a shard answers for a row. Every statement on the table of
-// databases needs it: other rows have moved to an heir.
+// owned is the condition under which a shard answers for a row. Every statement on a table of
+// rows needs it: other rows have moved to an heir.
 const owned = `hash < (SELECT below FROM span)`
 
 // State is where a name is in its life.
@@ -60,7 +63,7 @@ type Entry struct {
 	Group uint64
 	State State
 	Nodes []string
-	// NodesAt is the index of the configuration that Nodes is from. An older hint never replaces a
+	// NodesAt is the rank of the configuration that Nodes is from. An older hint never replaces a
 	// newer.
 	NodesAt uint64
 	// Owner is the node that is creating the database, or marks the call that deleted it.
@@ -69,9 +72,12 @@ type Entry struct {
 	// when the name passes to another database.
 	NotBefore int64
 	Schema    Schema
+	// Rescues is the topology's count when the name was reserved.
+	Rescues int
 }
 
-const columns = `name, id, state, nodes, nodes_at, owner, not_before, migrated, refused, refusal`
+const columns = `name, id, state, nodes, nodes_at, owner, not_before, migrated, refused, refusal,
+	rescues`
 
 func entries(r hrana.Result) []Entry {
 	es := make([]Entry, len(r.Rows))
@@ -80,7 +86,7 @@ func entries(r hrana.Result) []Entry {
 			Name: row[0].Text(), Group: uint64(row[1].Int), State: State(row[2].Int),
 			Nodes: strings.Fields(row[3].Text()), NodesAt: uint64(row[4].Int),
 			Owner: row[5].Text(), NotBefore: row[6].Int,
-			Schema: Schema{row[7].Int, row[8].Int, row[9].Text()},
+			Schema: Schema{row[7].Int, row[8].Int, row[9].Text()}, Rescues: int(row[10].Int),
 		}
 	}
 	return es
@@ -164,14 +170,14 @@ func (d *Directory) Get(ctx context.Context, name string) (Entry, error) {
 func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owner string) (
 	Entry, error) {
 	return d.change(ctx, name, hrana.SQL(`
-		INSERT INTO databases (name, hash, id, state, nodes, owner, not_before)
-		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 1, '', ?4,
+		INSERT INTO databases (name, hash, id, state, nodes, owner, rescues, not_before)
+		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 1, '', ?4, ?5,
 			coalesce((SELECT not_before FROM databases WHERE name = ?1), 0))
 		WHERE `+owned+` AND NOT EXISTS
 			(SELECT 1 FROM databases WHERE name = ?1 AND (state != 0 OR id = ?3))
 		ON CONFLICT DO UPDATE SET id = ?3, state = 1, nodes = '', nodes_at = 0, owner = ?4,
-			migrated = 0, refused = 0, refusal = ''`,
-		name, topology.Hash(name), group, owner))
+			migrated = 0, refused = 0, refusal = '', rescues = ?5`,
+		name, topology.Hash(name), group, owner, d.cluster.Topology().Rescues))
 }
 
 // Restart passes a reservation from a group whose creation failed to another.
@@ -213,20 +219,25 @@ func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Ent
 		WHERE name = ? AND id = ? AND state = 1 AND `+owned, name, group))
 }
 
-// Restore lists a database whose name has no row. Rows are never deleted, so its shard must have
-// been rescued from a replica that lagged.
-func (d *Directory) Restore(ctx context.Context, e Entry) (Entry, error) {
+// Relist makes a group Live that a rescued shard has forgotten, unless the name's row is no longer
+// old, or the group turns out to be deleted.
+func (d *Directory) Relist(ctx context.Context, e, old Entry) (Entry, error) {
 	return d.change(ctx, e.Name, hrana.SQL(`
-		INSERT OR IGNORE INTO databases (name, hash, id, state, nodes, owner)
-		SELECT * FROM (SELECT ?, ? AS hash, ?, 2, ?, '') WHERE `+owned,
-		e.Name, topology.Hash(e.Name), e.Group, strings.Join(e.Nodes, " ")))
+		INSERT INTO databases (name, hash, id, state, nodes, nodes_at, owner, not_before)
+		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 2, ?4, ?5, '', ?6)
+		WHERE `+owned+` AND NOT EXISTS (SELECT 1 FROM deletions WHERE id = ?3)
+		ON CONFLICT DO UPDATE SET id = ?3, state = 2, nodes = ?4, nodes_at = ?5, owner = '',
+			not_before = max(not_before, ?6), migrated = 0, refused = 0, refusal = '', rescues = 0
+		WHERE id = ?7 AND state = ?8`,
+		e.Name, topology.Hash(e.Name), e.Group, strings.Join(e.Nodes, " "), e.NodesAt, e.NotBefore,
+		old.Group, int(old.State)))
 }
 
-// Free releases the name of a group that has committed its tombstone. The first caller with a
-// mark leaves it in Owner, so that of several deletions exactly one succeeds.
-func (d *Directory) Free(ctx context.Context, name string, group uint64, notBefore int64,
-	mark string) (Entry, error) {
-	return d.change(ctx, name, hrana.SQL(`UPDATE databases
+// Free releases the name of a group, and records its [Deletion]. The first caller with a mark leaves
+// it in Owner, so that of several deletions exactly one succeeds.
+func (d *Directory) Free(ctx context.Context, name string, group uint64, tombstone *roster.Config,
+	notBefore int64, mark string) (Entry, error) {
+	return d.change(ctx, name, recordDeletion(name, group, tombstone), hrana.SQL(`UPDATE databases
 		SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?)
 		WHERE name = ? AND id = ? AND owner = '' AND `+owned, mark, notBefore, name, group))
 }

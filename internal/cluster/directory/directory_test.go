@@ -16,6 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -107,18 +108,75 @@ func TestLifeOfAName(t *testing.T) {
 
 	n.create("x", 4)
 	expect("a late abandonment", must(n.Abandon(ctx, "x", 4)), 4, Live)
-	expect("freed by a janitor", must(n.Free(ctx, "x", 4, 100, "")), 4, Gone)
-	must(n.Free(ctx, "x", 4, 90, "first"))
-	if e := must(n.Free(ctx, "x", 4, 110, "second")); e.Owner != "first" {
+	expect("freed by a janitor", must(n.Free(ctx, "x", 4, nil, 100, "")), 4, Gone)
+	must(n.Free(ctx, "x", 4, nil, 90, "first"))
+	if e := must(n.Free(ctx, "x", 4, nil, 110, "second")); e.Owner != "first" {
 		t.Errorf("two deletions both succeeded: %+v", e)
 	}
 	e := expect("used again", must(n.Reserve(ctx, "x", 5, "n")), 5, Creating)
 	if e.NotBefore != 100 {
 		t.Errorf("old tokens would open the new database: %+v", e)
 	}
-	expect("a late deletion", must(n.Free(ctx, "x", 4, 0, "third")), 5, Creating)
-	expect("not restored over a row", must(n.Restore(ctx, Entry{Name: "x", Group: 9})), 5, Creating)
-	expect("restored", must(n.Restore(ctx, Entry{Name: "y", Group: 9})), 9, Live)
+	expect("a late deletion", must(n.Free(ctx, "x", 4, nil, 0, "third")), 5, Creating)
+}
+
+func (n *node) deletion(name string, group uint64) Deletion {
+	d, ok := n.Deletions(n.t.Context(), []Entry{{Name: name, Group: group}})[group]
+	if !ok {
+		n.t.Fatal("the shard did not answer")
+	}
+	return d
+}
+
+func TestDeletionsOutliveTheName(t *testing.T) {
+	n, ctx := start(t), t.Context()
+	for group := range uint64(3) {
+		n.create("x", group+1)
+		must(n.Free(ctx, "x", group+1, nil, 0, ""))
+	}
+	must(n.Free(ctx, "x", 1, &roster.Config{Deleted: true, Index: 9}, 0, ""))
+	must(n.Free(ctx, "x", 1, nil, 0, ""))
+	if d := n.deletion("x", 1); !d.Deleted || d.Tombstone == nil || d.Tombstone.Index != 9 {
+		t.Errorf("with a tombstone: %+v", d)
+	}
+	if d := n.deletion("x", 2); !d.Deleted || d.Tombstone != nil {
+		t.Errorf("without one: %+v", d)
+	}
+	must(n.Reserve(ctx, "x", 4, "n"))
+	if must(n.Abandon(ctx, "x", 4)); n.deletion("x", 4).Deleted {
+		t.Error("an abandoned reservation counts as a deletion")
+	}
+}
+
+func TestRelist(t *testing.T) {
+	n, ctx := start(t), t.Context()
+	relist := func(what string, group uint64, old Entry, want uint64) Entry {
+		t.Helper()
+		e := must(n.Relist(ctx, Entry{Name: "x", Group: group}, old))
+		if e.Group != want {
+			t.Fatalf("%s: %+v", what, e)
+		}
+		return e
+	}
+	first := relist("a forgotten name", 1, Entry{}, 1)
+	relist("a row that has changed", 2, Entry{}, 1)
+	if e := relist("a later database", 2, first, 2); e.State != Live {
+		t.Fatalf("%+v", e)
+	}
+	freed := must(n.Free(ctx, "x", 2, nil, 0, ""))
+	if e := relist("a deleted database", 2, freed, 2); e.State != Gone {
+		t.Fatalf("%+v", e)
+	}
+}
+
+func TestOn(t *testing.T) {
+	n := start(t)
+	n.create("x", 1)
+	for node, want := range map[string]int{"a": 1, "b": 1, "ab": 0, "'": 0} {
+		if found, _, err := n.On(t.Context(), node, "", 10); err != nil || len(found) != want {
+			t.Errorf("on %s: %v, %v", node, found, err)
+		}
+	}
 }
 
 func TestOldHintsLose(t *testing.T) {
@@ -184,6 +242,7 @@ func TestSplit(t *testing.T) {
 		return topology.Hash(name) >= parent.Middle() && topology.Hash(name) < parent.To
 	})]
 	group := must(n.Get(ctx, moved)).Group
+	must(n.Free(ctx, moved, 999, &roster.Config{Deleted: true}, 0, "")) // an earlier one of that name
 	must(0, n.Bequeath(ctx, parent))
 
 	// A node that has not heard of the split can neither read nor write what has moved.
@@ -193,7 +252,7 @@ func TestSplit(t *testing.T) {
 		t.Fatalf("the parent answered for a name that has moved: %v", err)
 	}
 	n.outdated = func() { n.top.Inherit(heir) }
-	if e := must(n.Free(ctx, moved, group, 1, "mark")); e.State != Gone {
+	if e := must(n.Free(ctx, moved, group, nil, 1, "mark")); e.State != Gone {
 		t.Fatalf("%+v", e)
 	}
 
@@ -203,6 +262,9 @@ func TestSplit(t *testing.T) {
 	for range 2 {
 		if got := n.list(50); !slices.Equal(got, names) {
 			t.Fatalf("after the split: %v", got)
+		}
+		if n.deletion(moved, 999).Tombstone == nil {
+			t.Fatal("the split lost a tombstone")
 		}
 		must(0, n.Prune(ctx, parent))
 	}

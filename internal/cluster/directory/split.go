@@ -22,27 +22,36 @@ func (d *Directory) Bequeath(ctx context.Context, s topology.Shard) error {
 	if _, err := d.write(ctx, s.System, shrink); err != nil {
 		return err
 	}
-	for after := ""; ; {
-		results, err := d.write(ctx, s.System, hrana.SQL(`SELECT * FROM databases
-			WHERE name > ? AND hash >= ? AND hash < ? ORDER BY name LIMIT ?`,
+	if err := d.copyTable(ctx, s, "databases", "name", ""); err != nil {
+		return err
+	}
+	if err := d.copyTable(ctx, s, "deletions", "id", 0); err != nil {
+		return err
+	}
+	_, err := d.write(ctx, *s.Heir, openSpan(s.To))
+	return err
+}
+
+// copyTable copies the upper half of a table whose first column is its key, from after a value.
+func (d *Directory) copyTable(ctx context.Context, s topology.Shard, table, key string,
+	after any) error {
+	for {
+		results, err := d.write(ctx, s.System, hrana.SQL(`SELECT * FROM `+table+`
+			WHERE `+key+` > ? AND hash >= ? AND hash < ? ORDER BY 1 LIMIT ?`,
 			after, s.Middle(), s.To, batch))
-		if err != nil {
+		if err != nil || len(results[0].Rows) == 0 {
 			return err
 		}
-		rows := results[0].Rows
-		if len(rows) == 0 {
-			_, err := d.write(ctx, *s.Heir, openSpan(s.To))
+		stmts := inserts(table, results[0].Rows)
+		if _, err := d.write(ctx, *s.Heir, stmts...); err != nil {
 			return err
 		}
-		if _, err := d.write(ctx, *s.Heir, inserts(rows)...); err != nil {
-			return err
-		}
-		after = rows[len(rows)-1][0].Text()
+		after = stmts[len(stmts)-1].Args[0]
 	}
 }
 
-func inserts(rows [][]hrana.Value) []hrana.Statement {
-	sql := `INSERT OR IGNORE INTO databases SELECT ?` + strings.Repeat(", ?", len(rows[0])-1) +
+func inserts(table string, rows [][]hrana.Value) []hrana.Statement {
+	sql := `INSERT OR IGNORE INTO ` + table + ` SELECT ?` + strings.Repeat(", ?", len(rows[0])-1) +
 		` WHERE NOT EXISTS (SELECT 1 FROM span)`
 	stmts := make([]hrana.Statement, len(rows))
 	for i, row := range rows {
@@ -53,6 +62,8 @@ func inserts(rows [][]hrana.Value) []hrana.Statement {
 				args[j] = v.Int
 			case hrana.Text:
 				args[j] = v.Text()
+			case hrana.Blob:
+				args[j] = v.Bytes
 			}
 		}
 		stmts[i] = hrana.SQL(sql, args...)
@@ -63,6 +74,8 @@ func inserts(rows [][]hrana.Value) []hrana.Statement {
 // Prune drops the rows that s bequeathed, once the topology names its heir. Skipping it wastes
 // space and nothing else.
 func (d *Directory) Prune(ctx context.Context, s topology.Shard) error {
-	_, err := d.write(ctx, s.System, hrana.SQL(`DELETE FROM databases WHERE hash >= ?`, s.Middle()))
+	_, err := d.write(ctx, s.System,
+		hrana.SQL(`DELETE FROM databases WHERE hash >= ?`, s.Middle()),
+		hrana.SQL(`DELETE FROM deletions WHERE hash >= ?`, s.Middle()))
 	return err
 }

@@ -145,7 +145,8 @@ var checks = []check{
 			return when(n.Shortfall > 0, n.Name+": "+size(n.Shortfall)+" too much")
 		})},
 	{"set_aside", Healthy, "node", "with copies set aside",
-		"They may hold writes that no replica has. `flotilla salvage` reads them.",
+		"They may hold writes that no replica has. `flotilla set-aside list` names them, and " +
+			"`flotilla salvage` reads them.",
 		nodes(func(n *Node) string {
 			return when(n.SetAside > 0,
 				fmt.Sprintf("%s: %d, of %s in all", n.Name, n.SetAside, size(n.SetAsideBytes)))

@@ -57,7 +57,7 @@ func (t *Topology) Retire(name string, state State) error {
 	}
 	n.State = state
 	if state == Removed {
-		n.Cell = 0
+		n.Cell, n.Lost = 0, false
 	}
 	t.regroup()
 	return nil

@@ -94,6 +94,17 @@ func (t *Topology) SetHeir(group uint64, heir System) {
 	t.spreadSystems()
 }
 
+// ReplaceShard gives the names of the shard with that group id to another database. A split of it
+// is given up. It may be called again.
+func (t *Topology) ReplaceShard(group uint64, by System) {
+	for i, s := range t.Shards {
+		if s.Group == group {
+			by.Cell = s.Cell
+			t.Shards[i].System, t.Shards[i].Heir = by, nil
+		}
+	}
+}
+
 // Inherit ends a split: the heir with that group id becomes a shard. It may be called again.
 func (t *Topology) Inherit(heir uint64) {
 	for i, s := range t.Shards {

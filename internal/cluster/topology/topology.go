@@ -26,8 +26,11 @@ type Topology struct {
 	Nodes    []Node  `json:"nodes"`  // sorted by name
 	Root     System  `json:"root"`   // the database that holds this document
 	Shards   []Shard `json:"shards"` // in order; their spans cover every hash once
-	// Rescues counts the rescues of system databases, after which nodes check their replicas.
+	// Rescues counts the rescues of system databases, after which nodes check their replicas. That
+	// of a shard is counted before it happens.
 	Rescues int `json:"rescues,omitempty"`
+	// Disowned are the identities that operators have gone on without. They never vote again.
+	Disowned []Identity `json:"disowned,omitempty"`
 }
 
 // State is what an operator has decided about a node. Whether it is alive is not recorded.
@@ -49,13 +52,15 @@ type Node struct {
 	Zone  string `json:"zone,omitempty"`
 	Cell  int    `json:"cell"` // from 1; 0 once removed
 	State State  `json:"state,omitempty"`
+	// Lost is set when an operator names the node as lost. Only the node itself can clear it.
+	Lost bool `json:"lost,omitempty"`
 }
 
 // System locates one of Flotilla's own databases.
 type System struct {
 	Group uint64   `json:"group"`
 	Nodes []string `json:"nodes"` // a hint: the group's own configuration is the truth
-	Index uint64   `json:"index"` // that of the configuration that Nodes is from
+	Index uint64   `json:"index"` // the rank of the configuration that Nodes is from
 	Cell  int      `json:"cell"`  // where it should live
 }
 

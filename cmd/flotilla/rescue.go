@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+func lostFlag(cmd *cobra.Command, lost *[]string) {
+	cmd.Flags().StringSliceVar(lost, "lost", nil,
+		"`names` of silent nodes that are gone for good; if one returns, it sets its data aside")
+}
+
+func dbRescue(r *remote) *cobra.Command {
+	var node string
+	var lost []string
+	var all, acceptLoss bool
+	cmd := &cobra.Command{
+		Use:   "rescue (NAME | --all) --accept-data-loss",
+		Short: "Rebuild databases that have lost their majority for good",
+		Long: `Makes the best surviving replica the truth, and rebuilds the others from it.
+Acknowledged writes that had not reached that replica are lost. If the other machines
+can be brought back with their disks, do that instead.
+
+Each missing replica's node must either answer that it has none, or be named with --lost.
+--all takes Flotilla's own databases first, and then every other that has no majority.
+It exits 0 only if none is left, and goes on from where it was if it is run again.`,
+		Example: "  flotilla db rescue --all --lost n1,n2 --accept-data-loss\n" +
+			"  flotilla db rescue acme --node n3 --accept-data-loss",
+		Args: cobra.MaximumNArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			switch {
+			case all == (len(args) == 1):
+				return usageErrorf("name one database, or say --all")
+			case all && node != "":
+				return usageErrorf("--all chooses each database's best replica; leave --node out")
+			case !acceptLoss:
+				return usageErrorf("a rescue may lose acknowledged writes; add --accept-data-loss")
+			case all:
+				return r.rescueAll(ctx, lost)
+			}
+			o, err := r.Rescue(ctx, args[0], node, lost)
+			if err != nil {
+				return err
+			}
+			return r.report(o, "Rescued %s from its replica on %s.", o.Name, o.Node)
+		}),
+	}
+	cmd.Flags().BoolVar(&all, "all", false, "rescue every database that has no majority")
+	cmd.Flags().StringVar(&node, "node", "", "`name` of the node whose replica to keep (default: the best)")
+	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "agree to lose the latest writes")
+	lostFlag(cmd, &lost)
+	return cmd
+}
+
+// rescueReport is what came of rescuing everything.
+type rescueReport struct {
+	Checked int                     `json:"checked"`
+	Rescued []cluster.RescueOutcome `json:"rescued"`
+	Failed  []cluster.RescueOutcome `json:"failed"`
+}
+
+func (r *remote) rescueAll(ctx context.Context, lost []string) error {
+	report := rescueReport{Rescued: []cluster.RescueOutcome{}, Failed: []cluster.RescueOutcome{}}
+	bar := newProgress(r.errs)
+	total, pages := 0, 0
+	var stopped error
+	for after := ""; pages == 0 || after != ""; pages++ {
+		page, err := r.RescueAll(ctx, after, lost)
+		if err != nil && pages == 0 {
+			return err
+		}
+		if stopped = err; err != nil {
+			break
+		}
+		bar.clear()
+		for _, o := range page.Databases {
+			if o.Error == "" {
+				report.Rescued = append(report.Rescued, o)
+				continue
+			}
+			report.Failed = append(report.Failed, o)
+			fmt.Fprintf(r.errs, "%s: %s\n", o.Name, printable(o.Error))
+		}
+		if after = page.Next; pages == 0 && after == "" {
+			stopped = errors.New("no other database can be rescued before Flotilla's own")
+		} else if pages == 0 {
+			names, _ := r.allDatabases(ctx) // only for the progress bar
+			total = len(names)
+		}
+		report.Checked += page.Checked
+		bar.show("Rescuing", report.Checked, max(total, report.Checked))
+	}
+	bar.clear()
+
+	own := 0
+	for _, o := range report.Rescued {
+		if strings.HasPrefix(o.Name, "_") {
+			own++
+		}
+	}
+	err := r.report(report, "Rescued %s of %s, and %s of Flotilla's own, in %s.",
+		formatCount(len(report.Rescued)-own), plural(report.Checked, "database"), formatCount(own),
+		bar.elapsed())
+	if len(report.Failed) > 0 {
+		err = exitError{exitPartial, fmt.Errorf("%s could not be rescued. What no running node "+
+			"can offer, 'flotilla salvage' may read from a stopped node's directory",
+			plural(len(report.Failed), "database"))}
+	}
+	if stopped != nil {
+		return errors.Join(err, fmt.Errorf("the rescue is not finished, so run it again: %w", stopped))
+	}
+	return err
+}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+// decodeExactly refuses unknown fields. In these requests a misspelt one would change the meaning.
+func decodeExactly(r *http.Request, v any, form string) error {
+	d := json.NewDecoder(r.Body)
+	d.DisallowUnknownFields()
+	if d.Decode(v) != nil {
+		return fmt.Errorf("%w: send %s; each field may be left out", cluster.ErrInvalid, form)
+	}
+	return nil
+}
+
+func (a admin) rescue(r *http.Request) (int, any, error) {
+	var q struct {
+		Node string
+		Lost []string
+	}
+	if err := decodeExactly(r, &q, `{"node": NAME, "lost": [NAME, ...]}`); err != nil {
+		return 0, nil, err
+	}
+	name := r.PathValue("name")
+	node, err := a.cluster.Rescue(r.Context(), name, q.Node, q.Lost)
+	return http.StatusOK, cluster.RescueOutcome{Name: name, Node: node}, err
+}
+
+func (a admin) rescueAll(r *http.Request) (int, any, error) {
+	var q struct {
+		After string
+		Lost  []string
+	}
+	if err := decodeExactly(r, &q, `{"after": NEXT, "lost": [NAME, ...]}`); err != nil {
+		return 0, nil, err
+	}
+	page, err := a.cluster.RescueAll(r.Context(), q.After, q.Lost)
+	return http.StatusOK, page, err
+}
+
+func (a admin) remove(r *http.Request) (int, any, error) {
+	name := r.PathValue("node")
+	lost := strings.FieldsFunc(r.URL.Query().Get("lost"), func(c rune) bool { return c == ',' })
+	return http.StatusOK, named{name}, a.cluster.Remove(r.Context(), name, lost)
+}
+
+func (a admin) setAside(r *http.Request) (int, any, error) {
+	copies, err := a.cluster.SetAside(r.Context())
+	return http.StatusOK, copies, err
+}
+
+func (a admin) purge(r *http.Request) (int, any, error) {
+	node, id := r.PathValue("node"), r.PathValue("id")
+	return http.StatusOK, map[string]string{"node": node, "id": id}, a.cluster.Purge(r.Context(), node, id)
+}

@@ -1,0 +1,68 @@
+package directory
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+)
+
+// A rescue can take a name's row back in time, so that it names a group long deleted, or none. It
+// can also lose rows of deletions, but not make one up. So those are what a replica that was away
+// during its database's deletion goes by. They are kept for good, at some hundred bytes each.
+const deletionsSchema = `CREATE TABLE IF NOT EXISTS deletions (
+	id INTEGER PRIMARY KEY, hash INTEGER NOT NULL, tombstone BLOB)`
+
+// Deletion is what the directory knows of a group's end.
+type Deletion struct {
+	// Deleted says that the group's name has been freed.
+	Deleted bool
+	// Tombstone is the configuration by which the group itself committed that. It is nil if the
+	// group had no replica left to do so.
+	Tombstone *roster.Config
+}
+
+func recordDeletion(name string, group uint64, tombstone *roster.Config) hrana.Statement {
+	var encoded any
+	if tombstone != nil {
+		encoded = tombstone.Append(nil)
+	}
+	return hrana.SQL(`INSERT INTO deletions SELECT * FROM (SELECT ?1, ?2 AS hash, ?3) WHERE `+owned+`
+		ON CONFLICT DO UPDATE SET tombstone = coalesce(tombstone, ?3)`,
+		group, topology.Hash(name), encoded)
+}
+
+// Deletions looks up the Group of each entry in the shard of its Name. It tries each shard once,
+// and leaves out the groups of those that did not answer, and tombstones that it cannot read.
+func (d *Directory) Deletions(ctx context.Context, groups []Entry) map[uint64]Deletion {
+	found := make(map[uint64]Deletion, len(groups))
+	inBatches(ctx, d, groups, func(e Entry) string { return e.Name },
+		func(groups []Entry) []hrana.Statement {
+			ids := make([]uint64, len(groups))
+			for i, e := range groups {
+				ids[i] = e.Group
+			}
+			list, _ := json.Marshal(ids)
+			return []hrana.Statement{hrana.SQL(`SELECT id, tombstone FROM deletions
+				WHERE id IN (SELECT value FROM json_each(?))`, string(list))}
+		},
+		func(groups []Entry, results []hrana.Result) {
+			for _, e := range groups {
+				found[e.Group] = Deletion{}
+			}
+			for _, row := range results[0].Rows {
+				group, deletion := uint64(row[0].Int), Deletion{Deleted: true}
+				encoded := codec.NewDecoder(row[1].Bytes)
+				if row[1].Type == hrana.Blob {
+					deletion.Tombstone = new(roster.Decode(&encoded))
+				}
+				if found[group] = deletion; encoded.Err() != nil {
+					delete(found, group)
+				}
+			}
+		})
+	return found
+}

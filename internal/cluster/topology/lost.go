@@ -1,0 +1,44 @@
+package topology
+
+import "slices"
+
+// Identity is one life of a node: its name, and the incarnation that its disk had.
+type Identity struct {
+	Node        string `json:"node"`
+	Incarnation uint64 `json:"incarnation"`
+}
+
+// leap is more versions than the nodes that were given up can have made without the rest.
+const leap = 1 << 20
+
+// GiveUp records that an operator goes on without some identities, and has named some nodes as
+// lost. It may be called again.
+func (t *Topology) GiveUp(identities []Identity, nodes []string) {
+	for _, name := range nodes {
+		if n := t.Node(name); n != nil && n.State != Removed {
+			n.Lost = true
+		}
+	}
+	before := len(t.Disowned)
+	for _, id := range identities {
+		if !t.Disowns(id) {
+			t.Disowned = append(slices.Clip(t.Disowned), id)
+		}
+	}
+	if len(t.Disowned) > before {
+		t.Outrun()
+	}
+}
+
+// Outrun puts the document ahead of any version that a root which has been replaced may have made.
+// Nodes adopt the highest, and that one would not know of the rescue.
+func (t *Topology) Outrun() { t.Version += leap }
+
+// Disowns reports whether an identity has been given up.
+func (t *Topology) Disowns(id Identity) bool { return slices.Contains(t.Disowned, id) }
+
+// GivenUp reports whether a node has been removed, or named as lost and not heard from since.
+func (t *Topology) GivenUp(name string) bool {
+	n := t.Node(name)
+	return n != nil && (n.Lost || n.State == Removed)
+}
