@@ -1,16 +1,32 @@
-# Prometheus rules for a scrape job named flotilla. docs/operations.md says what each one means.
+# Prometheus rules for one cluster, scraped as a job named flotilla. docs/operations.md says what
+# each one means, and alerts_test.yml beside this file tests them.
+#
+# flotilla_status_* is the verdict of `flotilla status` at each of up to five nodes. One that is cut
+# off sees only trouble, so the rules on problems go by the node that sees the least.
 groups:
   - name: flotilla
     rules:
-      - alert: FlotillaDatabasesUnavailable
-        expr: sum(flotilla_unavailable_groups) > 0
+      - alert: FlotillaClusterDown
+        expr: absent(up{job="flotilla"} == 1)
         for: 30s
-        labels: {severity: page}
-        annotations: {summary: "{{ $value }} replicas cannot reach a majority"}
+        labels: {severity: critical}
+        annotations: {summary: "No node answers"}
+
+      - alert: FlotillaDatabasesUnavailable
+        expr: min(flotilla_status_level) == 2
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "Some databases take no writes; flotilla status says why"}
+
+      - alert: FlotillaStatusUnknown
+        expr: absent(flotilla_status_level) and on () max(up{job="flotilla"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "Nodes answer, but none of those that hold the root database"}
 
       - alert: FlotillaDiskFull
         expr: flotilla_disk_full == 1
-        labels: {severity: page}
+        labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses writes for lack of space"}
 
       - alert: FlotillaRequestsFailing
@@ -18,41 +34,63 @@ groups:
           sum(rate(flotilla_requests_total{outcome=~"not_applied|unknown"}[2m]))
             > 0.01 * sum(rate(flotilla_requests_total[2m]))
         for: 3m
-        labels: {severity: page}
+        labels: {severity: critical}
         annotations: {summary: "Over 1% of SQL requests are refused or end unknown"}
 
       - alert: FlotillaNodeDown
         expr: up{job="flotilla"} == 0
         for: 2m
-        labels: {severity: warn}
+        labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer"}
 
       - alert: FlotillaDatabasesAtRisk
-        expr: sum(flotilla_at_risk_groups) > 0
+        expr: min(flotilla_status_level) > 0
         for: 20m
-        labels: {severity: warn}
-        annotations: {summary: "{{ $value }} databases have long been short of a replica"}
+        labels: {severity: warning}
+        annotations: {summary: "The cluster has not been healthy for 20 minutes; flotilla status says why"}
+
+      - alert: FlotillaUpkeepFailing
+        expr: max(flotilla_status_findings{kind=~"upkeep_failing|log_stuck"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Background work keeps failing on {{ $value }} of the nodes"}
 
       - alert: FlotillaReplicasDamaged
-        expr: max_over_time(flotilla_damaged_replicas[15m]) > 0
-        labels: {severity: warn}
+        # increase() misses what a node finds between its start and its first scrape.
+        expr: |
+          increase(flotilla_damage_found_total[1h]) > 0
+            or flotilla_damage_found_total > 0 and time() - process_start_time_seconds < 3600
+            or flotilla_damaged_replicas > 0
+        labels: {severity: warning}
         annotations: {summary: "Files on {{ $labels.instance }} failed their checksums"}
+
+      - alert: FlotillaNoRoomForRepair
+        expr: min(flotilla_status_findings{kind="no_room_for_repair"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "If a node dies, its replicas may not fit on the others"}
+
+      - alert: FlotillaCopiesSetAside
+        expr: max(flotilla_status_findings{kind="set_aside"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "Copies that were set aside wait for an operator"}
 
       - alert: FlotillaSlow
         expr: |
           histogram_quantile(0.99,
             sum by (le) (rate(flotilla_request_duration_seconds_bucket[5m]))) > 0.15
         for: 10m
-        labels: {severity: warn}
+        labels: {severity: warning}
         annotations: {summary: "The 99th percentile of latency is {{ $value }} s"}
 
       - alert: FlotillaDiskFilling
         expr: predict_linear(flotilla_disk_free_bytes[3h], 24 * 3600) < 2^30
         for: 1h
-        labels: {severity: warn}
+        labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} will run out of space within a day"}
 
       - alert: FlotillaNodeRestarting
         expr: changes(process_start_time_seconds{job="flotilla"}[30m]) > 2
-        labels: {severity: warn}
+        labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} keeps restarting"}

@@ -134,6 +134,30 @@ func TestADatabaseWithNoReplicaLeft(t *testing.T) {
 	c.must(c.try(via, "db list --state at_risk --json", 0, `"databases": []`))
 }
 
+func TestHealthyOnlyOnceARestartedNodeIsLevel(t *testing.T) {
+	c := start(t, harness.Options{Flags: []string{"--slow-sync", "10ms"}}, 40)
+	via, away := c.Nodes[0], c.Nodes[1]
+	away.Stop()
+	c.fill(via, 1<<20)
+	c.says(via, "status", 3, "AT RISK: 1 node down, 40 databases short of a replica")
+	var page struct {
+		Databases []struct{ Name, Condition string }
+		Next      string
+	}
+	c.must(via.Admin(http.MethodGet, "/v1/databases?state=at_risk&after=firm09&limit=5", nil, &page))
+	if len(page.Databases) != 5 || page.Databases[0].Condition != "short" || page.Next != "firm14" {
+		t.Errorf("a page of those at risk is %+v", page)
+	}
+
+	away.Start()
+	c.says(via, "status", 0, "Healthy")
+	var status struct{ Recovering int }
+	c.must(via.Admin(http.MethodGet, "/v1/status", nil, &status))
+	if status.Recovering > 0 {
+		t.Errorf("it was healthy with %d replicas still to catch up", status.Recovering)
+	}
+}
+
 func TestAMinorityIsNotReady(t *testing.T) {
 	c := start(t, harness.Options{Nodes: 5, Proxy: true}, 10)
 	ready := func(n *harness.Node) error { return n.Admin(http.MethodGet, "/readyz", nil, nil) }
