@@ -46,9 +46,12 @@ type detail struct {
 
 var askTally = &account.Question{Tally: true}
 
-func (c *Cluster) detail(v *view, q account.Question) *detail {
+func (c *Cluster) detail(v *view, stats *multiraft.Stats, q account.Question) *detail {
 	groups := c.host.Groups()
-	local := account.Local{Name: c.self.Name, Topology: v.Topology, Replicas: groups, Down: c.down}
+	local := account.Local{
+		Name: c.self.Name, Topology: v.Topology, Replicas: groups, Down: c.down,
+		Cramped: stats.DiskFull || stats.LogStuck,
+	}
 	d, shares := &detail{Answer: *local.Answer(q)}, map[string]placement.Share{}
 	if !q.Tally {
 		return d
@@ -152,9 +155,11 @@ func (c *Cluster) Troubled(ctx context.Context, state health.State, after string
 // facts describes the node to package health, given all nodes' reports.
 func (r *report) facts(all map[string]*report) health.Node {
 	return health.Node{
-		Stopping: r.Stopping, Deaf: r.deaf(all), DiskFull: r.Stats.DiskFull,
-		Failures: r.Failures, Damaged: r.Stats.Damaged,
+		Stopping: r.Stopping, Deaf: r.deaf(all),
+		DiskFull: r.Stats.DiskFull, LogStuck: r.Stats.LogStuck,
+		Damaged: r.Stats.Damaged, DamageFound: int(r.Stats.DamageFound),
 		SetAside: r.Stats.SetAside, SetAsideBytes: r.Stats.SetAsideBytes,
+		Failures: slices.Concat(r.Stats.Failures, r.Failures),
 	}
 }
 

@@ -20,7 +20,7 @@ import (
 // limit, and what is pending to reach its files.
 func roomOf(s *multiraft.Stats, free, total int64) int64 {
 	owed := s.PendingBytes + max(0, s.LogLimit-s.LogDiskBytes)
-	return placement.Room(free, total, owed, min(total/16, 1<<30))
+	return placement.Room(free, total, owed, s.Reserve)
 }
 
 // claim asks a node for room for replicas.

@@ -140,7 +140,7 @@ func (c *Cluster) report(detail *account.Question) *report {
 		}
 	}
 	if detail != nil {
-		r.Detail = c.detail(v, *detail)
+		r.Detail = c.detail(v, &r.Stats, *detail)
 	}
 	return r
 }

@@ -1,6 +1,10 @@
 package multiraft
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // Status is one replica's own view of its group. Asking for it wakes nothing.
 type Status struct {
@@ -19,6 +23,8 @@ type Status struct {
 	Unpublished bool
 	// Lost names the nodes that are members in Config, but known not to have their replica.
 	Lost []string
+	// Behind names, at the leader, the followers that must catch up before they are of use.
+	Behind []string
 	// Load is the recent calls per second, at the leader.
 	Load float64
 }
@@ -51,6 +57,13 @@ type Stats struct {
 	LogBytes, LogDiskBytes, LogLimit int64
 	// SpilledBytes is what groups that are stuck keep beside those.
 	SpilledBytes int64
+
+	// LogStuck says that the log has lacked room for a while, so that writes are refused.
+	LogStuck bool
+	// Reserve is the DiskFree below which they are refused too.
+	Reserve int64
+	// DamageFound counts the files that were found damaged since the start.
+	DamageFound uint64
 
 	PendingBytes, DiskFree       int64
 	DiskFull, DiskSlow           bool
@@ -107,10 +120,29 @@ func (g *group) status() Status {
 	}
 	if g.lead != nil {
 		s.Leader, s.Load = g.n.name, g.lead.load.Value(g.now())
+		g.lead.eachFollower(func(m *member, progress tracker.Progress) {
+			if g.behind(m, progress) {
+				s.Behind = append(s.Behind, m.Node)
+			}
+		})
 	} else if p := g.follower.believed(); p != nil {
 		s.Leader = p.Name()
 	}
 	return s
+}
+
+// behind reports whether a follower lacks more than what is on its way to it in the ordinary course.
+// A new leader knows of no follower that it is level, and takes that on trust for a moment.
+func (g *group) behind(m *member, progress tracker.Progress) bool {
+	const trustedFor = time.Second
+	first, next := g.log.FirstInMemory(), progress.Match+1
+	switch {
+	case !m.reachable() || progress.Next < first:
+		return true
+	case next > g.log.Commit() || g.now()-m.answeredAt < trustedFor:
+		return false
+	}
+	return next < first || g.log.Bytes(next, g.log.Commit()+1) > int64(g.n.limits.Piece)
 }
 
 // Stats sums the node up. It looks at quiet groups only if something has changed since last time.
@@ -130,7 +162,8 @@ func (e *Engine) Stats() Stats {
 
 	sizes, written := e.wal.Sizes(), e.wal.Totals()
 	s.LogBytes, s.LogDiskBytes, s.LogLimit = sizes.Used, sizes.Disk, sizes.Limit
-	s.SpilledBytes = sizes.Spilled
+	s.SpilledBytes, s.LogStuck = sizes.Spilled, e.wal.Stuck()
+	s.Reserve, s.DamageFound = e.limits.Reserve, e.files.DamageFound()
 	s.LogSyncs, s.LogEntries, s.LogSyncTime = written.Syncs, written.Entries, written.Time
 
 	s.PendingBytes, s.Replaying = e.files.Pending(), e.files.Replaying()

@@ -160,9 +160,11 @@ func TestWhatNoLeaderKnowsIsFound(t *testing.T) {
 	w.drop("db2", "n3")
 	w.drop("db3", "n2", "n3")
 	w.replicas["n2"]["db4"].Damaged = true
+	w.replicas["n1"]["db5"].Behind = []string{"n2"}
 	w.found("stray", 1, []string{"n4"}) // which must not make up for the lost one
 	w.want(counts{
-		health.Fine: 96, health.Lost: 1, health.Short: 1, health.NoMajority: 1, health.OneDamaged: 1,
+		health.Fine: 95, health.Lost: 1, health.Short: 1, health.NoMajority: 1,
+		health.OneDamaged: 1, health.OneBehind: 1,
 	})
 }
 

@@ -36,6 +36,8 @@ type Local struct {
 	Topology *topology.Topology
 	Replicas []multiraft.Status
 	Down     func(node string) bool
+	// Cramped says that its disk is full or its log stuck.
+	Cramped bool
 }
 
 // Answer says what the node knows. It wakes nothing.
@@ -70,7 +72,7 @@ func (l Local) Answer(q Question) *Answer {
 func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {
 	r := health.Replica{
 		Group: s.Group, Name: s.Config.Name, Term: s.Term, Applied: s.Applied, Leading: s.Leading,
-		Damaged: s.Damaged, Deleted: s.Config.Deleted, Moving: !s.Config.Placed(),
+		Fault: l.fault(s, l.Name), Deleted: s.Config.Deleted, Moving: !s.Config.Placed(),
 	}
 	for _, m := range s.Config.Members {
 		if withVoters && !m.Learner {
@@ -84,6 +86,10 @@ func (l Local) fault(s *multiraft.Status, node string) health.Fault {
 	switch {
 	case l.Down(node) || slices.Contains(s.Lost, node):
 		return health.Absent
+	case node == l.Name && l.Cramped:
+		return health.Cramped
+	case slices.Contains(s.Behind, node):
+		return health.Behind
 	case node == l.Name && s.Damaged:
 		return health.Damaged
 	}

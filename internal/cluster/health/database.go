@@ -57,13 +57,13 @@ func (c Condition) State() State {
 // Fault is what keeps a voter from doing its part.
 type Fault uint8
 
-// The faults of a voter.
+// The faults of a voter, from mild to grave.
 const (
 	Sound   Fault = iota
-	Absent        // its node is down, or no longer has the replica
-	Cramped       // its node's disk is full, or its log is stuck
-	Behind        // it must catch up before it can acknowledge a write
 	Damaged       // it acknowledges writes, but cannot lead
+	Behind        // it must catch up before it can acknowledge a write
+	Cramped       // its node's disk is full, or its log is stuck
+	Absent        // its node is down, or no longer has the replica
 	faults
 )
 
@@ -80,9 +80,10 @@ type Replica struct {
 	Name          string
 	Term, Applied uint64
 	Leading       bool `json:",omitempty"`
-	Damaged       bool `json:",omitempty"`
 	Deleted       bool `json:",omitempty"`
 	Moving        bool `json:",omitempty"`
+	// Fault is its own, as far as it knows.
+	Fault Fault `json:",omitempty"`
 	// Voters may be left out by a follower whose leader is up. Only a leader knows who is Behind.
 	Voters []Voter `json:",omitempty"`
 }
@@ -135,8 +136,8 @@ func Judge(replicas []Replica, copies int) (Condition, Replica) {
 		own := slices.IndexFunc(replicas, func(r Replica) bool { return r.Node == v.Node })
 		if own < 0 {
 			v.Fault = Absent
-		} else if replicas[own].Damaged && v.Fault == Sound {
-			v.Fault = Damaged
+		} else {
+			v.Fault = max(v.Fault, replicas[own].Fault)
 		}
 	}
 	return best.Believed(copies), best

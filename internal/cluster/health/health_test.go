@@ -71,12 +71,14 @@ func TestFineSurvivesAnyOneMoreNode(t *testing.T) {
 
 func TestEachVoterSpeaksForItself(t *testing.T) {
 	asleep, damaged, later := leader(Sound, Sound, Sound), follower("n3"), follower("n3")
-	damaged.Damaged, later.Term = true, 3
+	full := follower("n3")
+	damaged.Fault, full.Fault, later.Term = Damaged, Cramped, 3
 	for want, replicas := range map[Condition][]Replica{
 		Fine:       {follower("n2"), asleep, follower("n3")},
 		Short:      {asleep, follower("n2")},
 		NoMajority: {asleep},
 		OneDamaged: {asleep, follower("n2"), damaged},
+		OneCramped: {asleep, follower("n2"), full},
 		Leaderless: {asleep, follower("n2"), later},
 	} {
 		if got, _ := Judge(replicas, 3); got != want {

@@ -58,14 +58,14 @@ type Tally struct {
 	// Led are the databases whose leader was counted, and Counts what those leaders believe.
 	Led    Checksum
 	Counts Counts
-	// Unconfirmed are the voters that leaders count on, less those that have spoken for themselves.
+	// Unconfirmed are the voters that leaders count on, less those that say that they are sound.
 	Unconfirmed Checksum
 }
 
 // Note counts a replica. voting says that it takes itself for a voter.
 func (t *Tally) Note(r *Replica, voting bool, copies int) {
 	id := Checksum{1, int64(r.Group & IDMask)}
-	if voting && !r.Damaged {
+	if voting && r.Fault == Sound {
 		t.Unconfirmed.add(id, -1)
 	}
 	if !r.Leading {

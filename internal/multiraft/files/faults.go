@@ -76,6 +76,7 @@ func (f *File) fault(why error) {
 func (f *File) damage(why error) {
 	f.s.loop.Logger.Warn("a database file is damaged and will be rebuilt",
 		"database", f.owner.Config().Name, "why", why)
+	f.s.damageFound++
 	f.condemn()
 }
 

@@ -87,6 +87,8 @@ type Scheduler struct {
 	memory  memory
 	aside   aside
 
+	damageFound uint64
+
 	// dirty files have entries beyond their checkpoint, or are open. A request waits for a hurried
 	// one. A quiet file is in neither set.
 	dirty, hurried loop.Set[*File]
@@ -147,6 +149,9 @@ func (s *Scheduler) Pending() int64 { return s.memory.pending }
 
 // Overloaded reports whether there are so many that leaders must refuse writes.
 func (s *Scheduler) Overloaded() bool { return s.memory.exhausted() }
+
+// DamageFound counts the files that were found damaged since the start.
+func (s *Scheduler) DamageFound() uint64 { return s.damageFound }
 
 // Replaying counts the files that are behind their log.
 func (s *Scheduler) Replaying() (n int) {

@@ -77,8 +77,12 @@ func (d *Disk) Slow(now, wait time.Duration) bool { return wait > HungSync || no
 
 // Failing reports whether it should give away those of its busy groups.
 func (d *Disk) Failing(now, wait time.Duration, logFull bool) bool {
-	return wait > HungSync || d.slowSyncs > 0 && d.Slow(now, wait) ||
-		logFull && now-d.roomAt > fullTooLong
+	return wait > HungSync || d.slowSyncs > 0 && d.Slow(now, wait) || d.Stuck(now, logFull)
+}
+
+// Stuck reports whether its log has been full for longer than checkpoints should take.
+func (d *Disk) Stuck(now time.Duration, logFull bool) bool {
+	return logFull && now-d.roomAt > fullTooLong
 }
 
 // Stalled reports whether its followers should elect other leaders.

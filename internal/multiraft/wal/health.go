@@ -34,6 +34,9 @@ func (w *Writer) Slow() bool { return w.health.Slow(w.loop.Now(), w.wait()) }
 // Failing is [health.Disk.Failing].
 func (w *Writer) Failing() bool { return w.health.Failing(w.loop.Now(), w.wait(), w.short()) }
 
+// Stuck is [health.Disk.Stuck].
+func (w *Writer) Stuck() bool { return w.health.Stuck(w.loop.Now(), w.short()) }
+
 // Stalled is [health.Disk.Stalled].
 func (w *Writer) Stalled() bool { return w.health.Stalled(w.loop.Now(), w.wait()) }
 
