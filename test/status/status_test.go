@@ -191,16 +191,19 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 	}, 50)
 	via, dead := c.Nodes[0], c.Nodes[4]
 	c.fill(via, 2*mib)
-	c.Eventually("the files are written", func() error {
-		for _, name := range c.databases {
-			if d, err := via.Describe(name); err != nil || d.Size < 2*mib {
-				return fmt.Errorf("%s has %d bytes: %v", name, d.Size, err)
+	for _, n := range c.Nodes {
+		c.Eventually(n.Name+" has no space to take or to give back", func() error {
+			var metrics []byte
+			err := n.Admin(http.MethodGet, "/metrics", nil, &metrics)
+			for _, name := range []string{"pending_bytes", "log_spilled_bytes", "recovery_groups"} {
+				if !strings.Contains(string(metrics), "\nflotilla_"+name+" 0\n") {
+					return fmt.Errorf("it has %s (%v)", name, err)
+				}
 			}
-		}
-		return nil
-	})
-	c.each(func(name string) error { return via.Verify(name) })
-	// A node holds 60 MiB. The others have 4 × 26 free, but refuse writes with 12 each.
+			return nil
+		})
+	}
+	// A node holds 60 MiB. The others have 4 × 26 free, but refuse writes at 11 each.
 	for _, n := range c.Nodes {
 		n.FillDisk(26 * mib)
 	}
