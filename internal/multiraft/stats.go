@@ -3,6 +3,7 @@ package multiraft
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
 
@@ -141,6 +142,8 @@ func (g *group) behind(m *member, progress tracker.Progress) bool {
 		return true
 	case next > g.log.Commit() || g.now()-m.answeredAt < trustedFor:
 		return false
+	case g.raft.BasicStatus().RaftState != raft.StateLeader:
+		return false // Raft has stepped down in this round, and forgotten what it knew
 	}
 	return next < first || g.log.Bytes(next, g.log.Commit()+1) > int64(g.n.limits.Piece)
 }
