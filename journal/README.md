@@ -43,6 +43,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 **The cluster**
 
 - [founding.md](founding.md): one command line that founds, restarts and rejoins.
+- [status.md](status.md): accounting for every database without waking one, and room for repair.
 - [directory.md](directory.md): names, and creates and deletes that survive a crash.
 - [proof.md](proof.md): what may be destroyed, rescued or removed, and on whose word.
 - [balancing.md](balancing.md): repair and balance without a planner.
