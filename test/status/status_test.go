@@ -179,9 +179,6 @@ func TestAMinorityIsNotReady(t *testing.T) {
 	c.Heal()
 	c.WaitReady()
 	c.says(minority[0], "status", 0, "Healthy")
-
-	c.Isolate(c.Nodes[4])
-	c.says(c.Nodes[0], "status", 3, "AT RISK: 1 node down")
 }
 
 func TestRepairLeavesRoomForWrites(t *testing.T) {
@@ -228,4 +225,12 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 	c.says(via, "status", 3, "AT RISK: 1 node down.")
 	c.must(c.try(via, "node remove n5", 0))
 	c.says(via, "status", 0, "Healthy")
+
+	c.Eventually("status shows full disks", func() error {
+		for _, n := range c.Others(dead) {
+			n.FillDisk(0) // again, since a node gives back what its log can spare
+		}
+		return c.try(via, "status", 3, "UNAVAILABLE: 50 databases refusing writes for lack of room",
+			"4 disks full")
+	})
 }

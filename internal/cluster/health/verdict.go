@@ -105,7 +105,7 @@ var checks = []check{
 		})},
 
 	{"node_down", AtRisk, "node", "down",
-		"Start it. If it is gone for good, `flotilla node remove` rebuilds its replicas at once.",
+		"Start each. For one that is gone for good, `flotilla node remove` begins repair at once.",
 		nodes(func(n *Node) string { return when(n.Down, n.Name) })},
 	databases(Short, "short of a replica", "Stop no node until they are repaired, "+
 		"which takes their own node or a spare one with room."),
@@ -225,7 +225,12 @@ func when(applies bool, line string) string {
 	return ""
 }
 
-func (c Condition) words() string { return strings.ReplaceAll(string(c), "_", " ") }
+func (c Condition) words() string {
+	if c == Short {
+		return "short of a replica"
+	}
+	return strings.ReplaceAll(string(c), "_", " ")
+}
 
 func size(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
 

@@ -64,7 +64,7 @@ func TestShortfall(t *testing.T) {
 func TestReservations(t *testing.T) {
 	var r Reservations
 	now := time.Now()
-	if !r.Reserve(now, 1, 6, 10) || !r.Reserve(now, 1, 6, 10) || r.Reserve(now, 2, 6, 10) {
+	if !r.Reserve(now, 1, 5, 10) || !r.Reserve(now, 1, 6, 10) || r.Reserve(now, 2, 6, 10) {
 		t.Fatal("room is promised twice, or not at all")
 	}
 	if r.Release(1); !r.Reserve(now, 2, 6, 10) || !r.Reserve(now, 3, 4, 10) {
