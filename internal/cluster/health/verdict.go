@@ -109,7 +109,7 @@ var checks = []check{
 		nodes(func(n *Node) string { return when(n.Down, n.Name) })},
 	databases(Short, "short of a replica", "Stop no node until they are repaired, "+
 		"which takes their own node or a spare one with room."),
-	databases(OneDamaged, "with a damaged replica", "They are being rebuilt. "+wait),
+	databases(OneDamaged, "with a damaged or unreadable replica", "They are being rebuilt. "+wait),
 	databases(OneCramped, "with a replica that has no room", makeRoom),
 	databases(OneBehind, "with a replica that is behind", wait),
 	databases(Leaderless, "without a leader", wait),
@@ -129,7 +129,7 @@ var checks = []check{
 	{"log_stuck", AtRisk, "node", "with a full log",
 		"Its files are not keeping up with its log. Check its disk, and read its log messages.",
 		nodes(func(n *Node) string { return when(n.LogStuck, n.Name) })},
-	{"files_damaged", AtRisk, "node", "with damaged files", "Check its disk.",
+	{"files_damaged", AtRisk, "node", "with damaged or unreadable files", "Check its disk.",
 		nodes(func(n *Node) string {
 			return when(n.Damaged > 0, n.Name+": "+plural(n.Damaged, "replica"))
 		})},
