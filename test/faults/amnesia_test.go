@@ -1,6 +1,9 @@
 package faults
 
 import (
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -84,4 +87,63 @@ func TestForgetfulNodeDoesNotVote(t *testing.T) {
 			tr.finish()
 		})
 	}
+}
+
+// Two nodes alone have the latest writes, and start once without their volumes. Nothing may be
+// given up for that: when the volumes are back, so are the writes, with no operator.
+func TestVolumesComeBack(t *testing.T) {
+	tr := start(t, harness.Options{Nodes: 3})
+	stale, unmounted := tr.Nodes[0], tr.Nodes[1:]
+	stale.Kill()
+	tr.allWritable(unmounted...)
+	harness.Kill(unmounted...)
+	var volumes []string
+	for _, n := range unmounted {
+		volumes = append(volumes, n.Copy())
+		n.Wipe()
+	}
+	tr.restart(tr.Nodes...)
+	for _, n := range unmounted {
+		tr.Eventually(n.Name+" has joined with nothing", func() error {
+			_, err := os.Stat(filepath.Join(n.Dir, "cluster.json"))
+			return err
+		})
+	}
+	tr.interrogate(stale, func() { time.Sleep(2 * time.Second) })
+
+	harness.Kill(unmounted...)
+	for i, n := range unmounted {
+		n.Restore(volumes[i])
+	}
+	tr.restart(unmounted...)
+	tr.allWritable()
+	tr.allWhole()
+	tr.finish()
+}
+
+// One node runs on an empty directory until some of its replicas have been replaced and others have
+// not. Then its own volume is back, and must be enough to stand in for another node.
+func TestAVolumeComesBackHalfWayThroughARebuild(t *testing.T) {
+	tr := start(t, harness.Options{Nodes: 3})
+	n := tr.victim()
+	n.Kill()
+	volume := n.Copy()
+	n.Wipe()
+	tr.restart(n)
+	tr.Eventually("some replicas are rebuilt", func() error {
+		if got := len(n.Replicas()); got < len(tr.ledgers)/4 {
+			return fmt.Errorf("%d are", got)
+		}
+		return nil
+	})
+	n.Kill()
+	n.Restore(volume)
+	tr.restart(n)
+	tr.allWhole()
+	other := tr.pick(tr.Others(n))
+	other.Kill()
+	tr.allWritable()
+	tr.restart(other)
+	tr.allWhole()
+	tr.finish()
 }
