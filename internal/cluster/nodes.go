@@ -134,8 +134,9 @@ func (c *Cluster) Remove(ctx context.Context, name string, lost []string) error 
 		return fmt.Errorf("%w: %s is still draining, with %d replicas left",
 			ErrRefused, name, node.Replicas)
 	case NodeDown:
-		if err := c.checkRoomWithout(ctx, node); err != nil {
-			return err
+		// Repair takes no more room than there is, so a node that is named as lost may go anyway.
+		if err := c.checkRoomWithout(ctx, node); err != nil && !slices.Contains(lost, name) {
+			return fmt.Errorf("%w, or name it as lost", err)
 		}
 	}
 	r, err := beginRescue(ctx, c, lost)

@@ -210,6 +210,7 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 	dead.Kill()
 	c.says(via, "status", 3, "short of a replica", "moving replicas: no node has room")
 	c.must(c.try(via, "node remove n5", 1, "the other nodes lack"))
+	c.must(c.try(via, "node remove n5 --lost n5", 0))
 	c.write(via, "REPLACE INTO t (rowid, x) VALUES (2, 0)")
 	logged := false
 	for _, n := range c.Others(dead) {
@@ -222,8 +223,6 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 	if !logged {
 		t.Error("no node logged that repair is stuck")
 	}
-	c.says(via, "status", 3, "AT RISK: 1 node down.")
-	c.must(c.try(via, "node remove n5", 0))
 	c.says(via, "status", 0, "Healthy")
 
 	c.Eventually("status shows full disks", func() error {
