@@ -10,7 +10,7 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -18,7 +18,7 @@ import (
 
 // Cluster is what the API needs of a *cluster.Cluster.
 type Cluster interface {
-	gate.Cluster
+	admission.Cluster
 
 	Create(ctx context.Context, name string, file io.Reader) error
 	Delete(ctx context.Context, name string) error

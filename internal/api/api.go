@@ -1,5 +1,5 @@
 // Package api owns a node's client port: SQL over HTTP and WebSocket, administration, health and
-// metrics. Package gate holds what is common to all SQL calls, package door the connections and
+// metrics. Package admission holds what is common to all SQL calls, package fastpath the connections and
 // the plainest of those calls, and package socket the WebSocket.
 //
 // Every error is JSON with a code, and no request is ever redirected. Connections are bounded in
@@ -24,15 +24,15 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/flotilla-db/flotilla/internal/api/door"
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/api/fastpath"
 	"github.com/flotilla-db/flotilla/internal/api/socket"
 	"github.com/flotilla-db/flotilla/internal/auth"
 )
 
 // Options configures a Server. Router and Cluster are required; zero means the default elsewhere.
 type Options struct {
-	Router  gate.Router
+	Router  admission.Router
 	Cluster Cluster
 	Secret  *auth.Secret // nil on an insecure cluster
 	Ready   func() bool  // whether the node can serve or forward; nil means always
@@ -48,7 +48,7 @@ type Options struct {
 	CertFile, KeyFile string
 
 	MaxBody        int64 // of a SQL call
-	Budget         int64 // see gate.Options
+	Budget         int64 // see admission.Options
 	MaxConnections int   // further ones wait in the kernel's backlog
 	// DrainDelay is how long Shutdown goes on serving while /readyz fails, so that load balancers
 	// turn away before connections close.
@@ -72,18 +72,18 @@ const (
 
 // Server serves one client port.
 type Server struct {
-	o        Options
-	gate     *gate.Gate
-	sockets  *socket.Server
-	mux      *http.ServeMux // all but /db/
-	http     *http.Server
-	tls      *tls.Config // nil without a certificate
-	browsers *browserPolicy
-	draining atomic.Bool
+	o          Options
+	controller *admission.Controller
+	sockets    *socket.Server
+	mux        *http.ServeMux // all but /db/
+	http       *http.Server
+	tls        *tls.Config // nil without a certificate
+	browsers   *browserPolicy
+	draining   atomic.Bool
 
-	mu      sync.Mutex
-	door    *door.Door // nil until Serve
-	stopped bool
+	mu       sync.Mutex
+	fastPath *fastpath.Listener // nil until Serve
+	stopped  bool
 }
 
 // New makes a Server. It fails only on a certificate that cannot be loaded.
@@ -105,18 +105,18 @@ func New(o Options) (*Server, error) {
 	if o.Secret != nil {
 		verifier = auth.NewVerifier(o.Secret)
 	}
-	s.gate = gate.New(gate.Options{
+	s.controller = admission.New(admission.Options{
 		Router: o.Router, Cluster: o.Cluster, Verifier: verifier,
 		MaxBody: o.MaxBody, Budget: o.Budget, Registerer: o.Registerer,
 	})
-	s.sockets = socket.NewServer(s.gate, o.Registerer)
+	s.sockets = socket.NewServer(s.controller, o.Registerer)
 	s.mux = s.routes()
 	s.http = &http.Server{
 		Handler:           s,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
-		ReadTimeout:       gate.TransferTime(0), // handlers extend these two for large bodies
-		WriteTimeout:      gate.TransferTime(0),
+		ReadTimeout:       admission.TransferTime(0), // handlers extend these two for large bodies
+		WriteTimeout:      admission.TransferTime(0),
 		IdleTimeout:       idleTimeout,
 		ConnContext:       countCalls,
 		// Anyone can cause what it complains of, so that is not worth a line by default.
@@ -128,11 +128,11 @@ func New(o Options) (*Server, error) {
 // Serve answers connections from l until Shutdown, and then returns nil.
 func (s *Server) Serve(l net.Listener) error {
 	addr, ok := l.Addr().(*net.TCPAddr)
-	if ok && !addr.IP.IsLoopback() && s.gate.Secure() && s.tls == nil {
+	if ok && !addr.IP.IsLoopback() && s.controller.Secure() && s.tls == nil {
 		s.o.Logger.Warn("tokens and data cross the network unencrypted: set --tls-cert and "+
 			"--tls-key, or end TLS at a proxy on this machine", "address", addr.String())
 	}
-	d, err := s.openDoor(l)
+	d, err := s.openFastPath(l)
 	if err != nil {
 		l.Close()
 	} else {
@@ -144,24 +144,24 @@ func (s *Server) Serve(l net.Listener) error {
 	return err
 }
 
-func (s *Server) openDoor(l net.Listener) (_ *door.Door, err error) {
+func (s *Server) openFastPath(l net.Listener) (_ *fastpath.Listener, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.stopped {
 		return nil, http.ErrServerClosed
 	}
-	s.door, err = door.Open(l, door.Options{
-		Gate: s.gate, TLS: s.tls, Logger: s.o.Logger, Draining: &s.draining,
+	s.fastPath, err = fastpath.Open(l, fastpath.Options{
+		Controller: s.controller, TLS: s.tls, Logger: s.o.Logger, Draining: &s.draining,
 		MaxConnections: cmp.Or(s.o.MaxConnections, connectionLimit()),
 		HeaderTimeout:  headerTimeout,
 		IdleTimeout:    idleTimeout,
 	})
-	return s.door, err
+	return s.fastPath, err
 }
 
-func (s *Server) closeDoor(ctx context.Context) error {
+func (s *Server) closeFastPath(ctx context.Context) error {
 	s.mu.Lock()
-	d := s.door
+	d := s.fastPath
 	s.stopped = true
 	s.mu.Unlock()
 	if d == nil {
@@ -194,7 +194,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	if err != nil {
 		_ = s.http.Close()
 	}
-	return cmp.Or(err, s.closeDoor(ctx), <-sockets)
+	return cmp.Or(err, s.closeFastPath(ctx), <-sockets)
 }
 
 // ServeHTTP answers one request.
@@ -204,7 +204,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// A client that is told closes the connection itself, between two requests.
 		w.Header().Set("Connection", "close")
 	}
-	if !s.gate.Secure() {
+	if !s.controller.Secure() {
 		if p := s.browsers.check(r); p != nil {
 			fail(w, r, p)
 			return

@@ -82,7 +82,7 @@ func TestOutcomesOfACall(t *testing.T) {
 	f.expect(f.do("POST /db/acme/v2/pipeline", nil, "Idempotency-Key", long), 400, "255 bytes")
 }
 
-func TestConnectionFindsItsWayBackToTheDoor(t *testing.T) {
+func TestConnectionFindsItsWayBackToTheFastPath(t *testing.T) {
 	f := start(t, Options{})
 	f.client.Transport = &http.Transport{MaxConnsPerHost: 1}
 	f.expect(f.do("GET /db/acme/v3", nil), 200, "")

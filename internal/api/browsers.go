@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 )
 
 // browserPolicy keeps the web pages that an operator visits away from an insecure cluster.
@@ -24,13 +24,13 @@ func newBrowserPolicy(hosts []string) *browserPolicy {
 	return p
 }
 
-func (p *browserPolicy) check(r *http.Request) *gate.Problem {
+func (p *browserPolicy) check(r *http.Request) *admission.Problem {
 	if p.origins.Check(r) != nil {
-		return gate.Forbidden.Because("an insecure cluster refuses pages of other origins")
+		return admission.Forbidden.Because("an insecure cluster refuses pages of other origins")
 	}
 	// A page can have its own name resolve to this node, and is then of the same origin.
 	if host := hostName(r.Host); mayBeBrowser(r) && !p.trusts(host) {
-		return gate.Forbidden.Because("an insecure cluster answers browsers only under names that "+
+		return admission.Forbidden.Because("an insecure cluster answers browsers only under names that "+
 			"it knows; if %.100q is yours, start the nodes with --allow-host", host)
 	}
 	return nil

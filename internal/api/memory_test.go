@@ -12,7 +12,7 @@ import (
 	"github.com/coder/websocket"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
@@ -72,14 +72,14 @@ func TestSocketsShareABudgetForStoredSQL(t *testing.T) {
 
 func TestQueuedRequestsWaitForTheBudget(t *testing.T) {
 	r := prometheus.NewRegistry()
-	const share = 10 * gate.Small
+	const share = 10 * admission.Small
 	s := dialStreams(t, Options{Budget: 3 * share, Registerer: r})
 	first := s.execute(1, "WAIT")
 	<-s.waiting
 	for range 100 {
 		s.execute(1, "x")
 	}
-	awaitGauge(t, r, heldBySockets, func(n int) bool { return n > share-2*gate.Small })
+	awaitGauge(t, r, heldBySockets, func(n int) bool { return n > share-2*admission.Small })
 	modest := s.another()
 	modest.await(modest.execute(1, "y"), `"y#0"`)
 	if held := gauge(t, r, heldBySockets); held > share {

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 )
 
 // Exactly this: with a charset added, @libsql/client hides an error's code.
@@ -17,21 +17,21 @@ func respond(w http.ResponseWriter, status int, body []byte) {
 	h := w.Header()
 	h["Content-Type"] = contentTypeJSON
 	h["Content-Length"] = []string{strconv.Itoa(len(body))}
-	deadline := time.Now().Add(gate.TransferTime(int64(len(body))))
+	deadline := time.Now().Add(admission.TransferTime(int64(len(body))))
 	_ = http.NewResponseController(w).SetWriteDeadline(deadline)
 	w.WriteHeader(status)
 	_, _ = w.Write(body)
 }
 
 // fail sends an error.
-func fail(w http.ResponseWriter, r *http.Request, p *gate.Problem) {
+func fail(w http.ResponseWriter, r *http.Request, p *admission.Problem) {
 	switch p.Status {
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")
 	}
-	if 0 <= r.ContentLength && r.ContentLength <= gate.Small {
+	if 0 <= r.ContentLength && r.ContentLength <= admission.Small {
 		respond(w, p.Status, p.JSON())
 		return
 	}
@@ -49,7 +49,7 @@ func fail(w http.ResponseWriter, r *http.Request, p *gate.Problem) {
 
 func failMethod(w http.ResponseWriter, r *http.Request, allowed string) {
 	w.Header().Set("Allow", allowed)
-	fail(w, r, gate.MethodNotAllowed.Because("use %s here", allowed))
+	fail(w, r, admission.MethodNotAllowed.Because("use %s here", allowed))
 }
 
 // transfer carries a file of any size, for as long as the client keeps it moving.
@@ -74,5 +74,5 @@ func (t *transfer) Write(p []byte) (int, error) {
 }
 
 func (t *transfer) extend(set func(time.Time) error) {
-	_ = set(time.Now().Add(gate.TransferTime(0)))
+	_ = set(time.Now().Add(admission.TransferTime(0)))
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 )
 
@@ -35,11 +35,11 @@ func (s *Server) routes() *http.ServeMux {
 	guard := func(pattern string, h http.HandlerFunc) { mux.Handle(pattern, s.adminOnly(h)) }
 	a := admin{s.o.Cluster}
 	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
-	guard("GET /v1/databases/{database}/export", turnstile(a.export))
-	guard("POST /v1/databases/{database}/tokens", turnstile(serveJSON(s.issueToken)))
+	guard("GET /v1/databases/{database}/export", throttle(a.export))
+	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))
 	for _, endpoints := range []map[string]Endpoint{a.endpoints(), s.o.Routes} {
 		for pattern, endpoint := range endpoints {
-			guard(pattern, turnstile(serveJSON(endpoint)))
+			guard(pattern, throttle(serveJSON(endpoint)))
 		}
 	}
 	if s.o.Gatherer != nil {
@@ -54,9 +54,9 @@ func (s *Server) routes() *http.ServeMux {
 func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case s.draining.Load():
-		fail(w, r, gate.NotApplied.Because("this node is shutting down; use another"))
+		fail(w, r, admission.NotApplied.Because("this node is shutting down; use another"))
 	case s.o.Ready != nil && !s.o.Ready():
-		fail(w, r, gate.NotApplied.Because("this node does not reach half of its cell; use another"))
+		fail(w, r, admission.NotApplied.Because("this node does not reach half of its cell; use another"))
 	default:
 		respond(w, http.StatusOK, []byte(`{"status":"ready"}`))
 	}
@@ -77,7 +77,7 @@ func (s *Server) serveUnknown(w http.ResponseWriter, r *http.Request) {
 	case isHranaPath(r.URL.Path[1:]):
 		fail(w, r, lostName())
 	default:
-		fail(w, r, gate.NotFound.Because("no such path; SQL is under /db/NAME/ and "+
+		fail(w, r, admission.NotFound.Because("no such path; SQL is under /db/NAME/ and "+
 			"administration under /v1/"))
 	}
 }
@@ -85,9 +85,9 @@ func (s *Server) serveUnknown(w http.ResponseWriter, r *http.Request) {
 // adminOnly checks the token, and the name in a pattern's {database}.
 func (s *Server) adminOnly(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		p := s.gate.AuthorizeAdmin(gate.Bearer(r.Header.Get("Authorization")))
+		p := s.controller.AuthorizeAdmin(admission.Bearer(r.Header.Get("Authorization")))
 		if name := r.PathValue("database"); p == nil && name != "" {
-			p = gate.CheckName(name)
+			p = admission.CheckName(name)
 		}
 		if p != nil {
 			fail(w, r, p)
@@ -124,31 +124,31 @@ func finish(w http.ResponseWriter, r *http.Request, status int, body any, err er
 }
 
 // problemOf claims that nothing happened only for an error that says so.
-func problemOf(err error) *gate.Problem {
+func problemOf(err error) *admission.Problem {
 	if tooLarge, ok := errors.AsType[*http.MaxBytesError](err); ok {
-		return gate.TooLarge.Because("the body can have at most %d bytes", tooLarge.Limit)
+		return admission.TooLarge.Because("the body can have at most %d bytes", tooLarge.Limit)
 	}
 	text := outcomeLabels.Replace(err.Error())
 	switch {
 	case errors.Is(err, cluster.ErrUnknown):
 	case errors.Is(err, cluster.ErrNotApplied):
-		return gate.NotApplied.Because("%s; retry shortly", text)
+		return admission.NotApplied.Because("%s; retry shortly", text)
 	case errors.Is(err, cluster.ErrNotFound):
-		return gate.NotFound.Because("%s; check the name", text)
+		return admission.NotFound.Because("%s; check the name", text)
 	case errors.Is(err, cluster.ErrExists):
-		return gate.Exists.Because("%s; choose another name, or delete it first", text)
+		return admission.Exists.Because("%s; choose another name, or delete it first", text)
 	case errors.Is(err, cluster.ErrInvalid):
-		return gate.BadRequest.Because("%s", text)
+		return admission.BadRequest.Because("%s", text)
 	case errors.Is(err, cluster.ErrRefused):
-		return gate.Refused.Because("%s", text)
+		return admission.Refused.Because("%s", text)
 	}
-	return gate.OutcomeUnknown.Because("%s; check whether it took effect before repeating it", text)
+	return admission.OutcomeUnknown.Because("%s; check whether it took effect before repeating it", text)
 }
 
 // outcomeLabels removes what the layers below have said of the outcome. The problem's code says it
 // once, and an inner "not applied" may be about one step of a call that did take effect.
 var outcomeLabels = strings.NewReplacer(
 	cluster.ErrRefused.Error()+": ", "",
-	cluster.ErrNotApplied.Error()+": ", "", gate.NotApplied.Code+": ", "",
-	cluster.ErrUnknown.Error()+": ", "", gate.OutcomeUnknown.Code+": ", "",
+	cluster.ErrNotApplied.Error()+": ", "", admission.NotApplied.Code+": ", "",
+	cluster.ErrUnknown.Error()+": ", "", admission.OutcomeUnknown.Code+": ", "",
 )

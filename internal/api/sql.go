@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
@@ -16,7 +16,7 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 	name, endpoint, _ := strings.Cut(path, "/")
 	// Some clients add "/v3/pipeline" to a URL that ends in a slash already.
 	endpoint = strings.TrimLeft(endpoint, "/")
-	if s.gate.Secure() && r.Header["Origin"] != nil && allowOrigin(w, r) {
+	if s.controller.Secure() && r.Header["Origin"] != nil && allowOrigin(w, r) {
 		return
 	}
 	switch {
@@ -35,7 +35,7 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 	case isHranaPath(path):
 		fail(w, r, lostName())
 	default:
-		fail(w, r, gate.NotFound.Because("a database answers POST v2/pipeline, v3/pipeline and "+
+		fail(w, r, admission.NotFound.Because("a database answers POST v2/pipeline, v3/pipeline and "+
 			"v3/cursor in JSON, and WebSocket with hrana2 or hrana3"))
 	}
 }
@@ -47,25 +47,25 @@ func (s *Server) serveCall(
 		failMethod(w, r, http.MethodPost)
 		return
 	}
-	grant, p := s.gate.Authorize(name, gate.Bearer(r.Header.Get("Authorization")))
+	grant, p := s.controller.Authorize(name, admission.Bearer(r.Header.Get("Authorization")))
 	if p != nil {
 		fail(w, r, p)
 		return
 	}
-	if size := uint64(r.ContentLength); size > gate.Small { // or unknown
-		allowed := gate.TransferTime(int64(min(size, uint64(s.gate.MaxBody()))))
+	if size := uint64(r.ContentLength); size > admission.Small { // or unknown
+		allowed := admission.TransferTime(int64(min(size, uint64(s.controller.MaxBody()))))
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(allowed))
 	}
-	body, hold, p := s.gate.ReadBody(grant, r.Body, r.ContentLength)
+	body, hold, p := s.controller.ReadBody(grant, r.Body, r.ContentLength)
 	if p != nil {
 		fail(w, r, p)
 		return
 	}
-	response := s.gate.Do(&gate.Exchange{
+	response := s.controller.Do(&admission.Exchange{
 		Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body,
 	})
 	hold.Release()
-	if kind != database.Cursor && belongsAtDoor(r) {
+	if kind != database.Cursor && belongsOnFastPath(r) {
 		w.Header().Set("Connection", "close")
 	}
 	defer response.Hold.Release()
@@ -80,7 +80,7 @@ func (s *Server) serveCall(
 }
 
 // callsBeforeReconnect is how many small calls a connection may make here, at three times their
-// cost in package door, which a connection leaves for good with its first unusual request. A
+// cost in package fastpath, which a connection leaves for good with its first unusual request. A
 // proxy's pool would otherwise end up here whole.
 const callsBeforeReconnect = 200
 
@@ -90,10 +90,10 @@ func countCalls(ctx context.Context, _ net.Conn) context.Context {
 	return context.WithValue(ctx, callCounter{}, new(int))
 }
 
-// belongsAtDoor counts a call, and reports whether its client had better connect anew.
-func belongsAtDoor(r *http.Request) bool {
+// belongsOnFastPath counts a call, and reports whether its client had better connect anew.
+func belongsOnFastPath(r *http.Request) bool {
 	calls, ok := r.Context().Value(callCounter{}).(*int)
-	if !ok || r.ContentLength < 0 || r.ContentLength > gate.Small || r.Header["Origin"] != nil {
+	if !ok || r.ContentLength < 0 || r.ContentLength > admission.Small || r.Header["Origin"] != nil {
 		return false
 	}
 	*calls++
@@ -105,7 +105,7 @@ func belongsAtDoor(r *http.Request) bool {
 func serveVersion(w http.ResponseWriter, r *http.Request, name string) {
 	if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		failMethod(w, r, http.MethodGet)
-	} else if p := gate.CheckName(name); p != nil {
+	} else if p := admission.CheckName(name); p != nil {
 		fail(w, r, p)
 	} else {
 		respond(w, http.StatusOK, []byte("{}"))
@@ -142,7 +142,7 @@ func isHranaPath(path string) bool {
 
 // lostName explains a request with no database in its path. Given /db/NAME, JavaScript clients
 // resolve their endpoint against it as a relative URL, which replaces the name.
-func lostName() *gate.Problem {
-	return gate.NotFound.Because("the path names no database; the URL must end in a slash, " +
+func lostName() *admission.Problem {
+	return admission.NotFound.Because("the path names no database; the URL must end in a slash, " +
 		"as in http://HOST:PORT/db/NAME/")
 }

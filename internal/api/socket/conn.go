@@ -11,7 +11,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -32,7 +32,7 @@ type conn struct {
 	server   *Server
 	ws       *websocket.Conn
 	database string
-	account  *gate.Account
+	account  *admission.Account
 
 	slots chan struct{} // one for each request in flight
 	out   chan outgoing // never full, since each message has a slot
@@ -44,12 +44,12 @@ type conn struct {
 
 type outgoing struct {
 	message []byte
-	holds   []gate.Hold // released once the message is written
+	holds   []admission.Hold // released once the message is written
 }
 
 func newConn(s *Server, ws *websocket.Conn, database string) *conn {
 	return &conn{
-		server: s, ws: ws, database: database, account: s.gate.NewAccount(),
+		server: s, ws: ws, database: database, account: s.controller.NewAccount(),
 		slots: make(chan struct{}, maxInFlight),
 		out:   make(chan outgoing, maxInFlight),
 	}
@@ -98,7 +98,7 @@ func (c *conn) serve() {
 func (c *conn) read(session *session) error {
 	var decoder hrana.Pipeline
 	// Until it has shown a token, a client gets little time and memory.
-	c.ws.SetReadLimit(gate.Small)
+	c.ws.SetReadLimit(admission.Small)
 	deadline := time.AfterFunc(helloTimeout, func() { _ = c.ws.CloseNow() })
 	defer deadline.Stop()
 	for {
@@ -111,7 +111,7 @@ func (c *conn) read(session *session) error {
 		}
 		c.slots <- struct{}{}
 		if session.greeted {
-			deadline.Reset(gate.TransferTime(c.server.gate.MaxBody()))
+			deadline.Reset(admission.TransferTime(c.server.controller.MaxBody()))
 		}
 		frame, hold, err := c.readFrame(session.grant, r)
 		if err != nil {
@@ -126,39 +126,39 @@ func (c *conn) read(session *session) error {
 		if err := session.handle(message, len(frame), hold); err != nil {
 			return err
 		}
-		c.ws.SetReadLimit(-1) // the gate has the limit
+		c.ws.SetReadLimit(-1) // the controller has the limit
 	}
 }
 
 // readFrame ends the socket on a message that it cannot hold, whose request id is then unknown.
-func (c *conn) readFrame(grant gate.Grant, r io.Reader) ([]byte, gate.Hold, error) {
-	frame, hold, p := c.server.gate.ReadBody(grant, r, -1)
+func (c *conn) readFrame(grant admission.Grant, r io.Reader) ([]byte, admission.Hold, error) {
+	frame, hold, p := c.server.controller.ReadBody(grant, r, -1)
 	return frame, hold, ending(p)
 }
 
 // reserve finds room for a request that has a slot. The socket is not read meanwhile, and is ended
 // only if none of its own requests is left to make room.
-func (c *conn) reserve(grant gate.Grant, size int) (gate.Hold, error) {
+func (c *conn) reserve(grant admission.Grant, size int) (admission.Hold, error) {
 	for {
 		alone := len(c.slots) == 1
 		hold, p := c.account.Take(grant, int64(size))
-		if p == nil || p.Code != gate.NotApplied.Code || alone {
+		if p == nil || p.Code != admission.NotApplied.Code || alone {
 			return hold, ending(p)
 		}
 	}
 }
 
 // ending returns the error with which a Problem, if there is one, ends the socket.
-func ending(p *gate.Problem) error {
+func ending(p *admission.Problem) error {
 	switch {
 	case p == nil:
 		return nil
-	case p.Code == gate.TooLarge.Code:
+	case p.Code == admission.TooLarge.Code:
 		return &violation{websocket.StatusMessageTooBig, p.Message}
-	case p.Code == gate.NotApplied.Code:
+	case p.Code == admission.NotApplied.Code:
 		// Without the code, which would not be true of requests that the client sent earlier.
 		return &violation{websocket.StatusTryAgainLater, "this node has no room for the request"}
-	case p.Code == gate.BadRequest.Code:
+	case p.Code == admission.BadRequest.Code:
 		return errors.New(p.Message)
 	default:
 		return &violation{websocket.StatusPolicyViolation, p.Message}
@@ -166,13 +166,13 @@ func ending(p *gate.Problem) error {
 }
 
 // send queues the answer to a message that has a slot. It never blocks.
-func (c *conn) send(message []byte, holds ...gate.Hold) { c.out <- outgoing{message, holds} }
+func (c *conn) send(message []byte, holds ...admission.Hold) { c.out <- outgoing{message, holds} }
 
 func (c *conn) write() {
 	deadline := time.AfterFunc(time.Hour, func() { _ = c.ws.CloseNow() })
 	deadline.Stop()
 	for m := range c.out {
-		deadline.Reset(gate.TransferTime(int64(len(m.message))))
+		deadline.Reset(admission.TransferTime(int64(len(m.message))))
 		if c.ws.Write(context.Background(), websocket.MessageText, m.message) != nil {
 			c.broken.Store(true)
 			_ = c.ws.CloseNow()

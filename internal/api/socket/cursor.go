@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"strconv"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -16,12 +16,12 @@ type cursor struct {
 
 	// These belong to the stream's goroutine.
 	entries []byte // not yet fetched, one to a line
-	holds   []gate.Hold
+	holds   []admission.Hold
 }
 
 // fill takes the answer to the cursor's batch, and returns the answer to open_cursor. A failure
 // of the whole batch is an entry too, since clients look for it there.
-func (c *cursor) fill(raw hrana.RawAnswer, holds ...gate.Hold) hrana.RawAnswer {
+func (c *cursor) fill(raw hrana.RawAnswer, holds ...admission.Hold) hrana.RawAnswer {
 	batch, err := raw.Parse()
 	if err != nil || len(batch.StepErrors) != len(batch.StepResults) {
 		batch.Err = &hrana.Error{
@@ -66,7 +66,7 @@ func writeBatch(w *hrana.Writer, batch hrana.Answer) {
 // fetch returns at most maxCount entries, and stops early once they are no longer small.
 func (c *cursor) fetch(maxCount uint32) hrana.RawAnswer {
 	b := []byte(`{"type":"fetch_cursor","entries":[`)
-	for n := uint32(0); n < maxCount && len(c.entries) > 0 && len(b) < gate.Small; n++ {
+	for n := uint32(0); n < maxCount && len(c.entries) > 0 && len(b) < admission.Small; n++ {
 		if n > 0 {
 			b = append(b, ',')
 		}
@@ -79,7 +79,7 @@ func (c *cursor) fetch(maxCount uint32) hrana.RawAnswer {
 }
 
 // close returns what the cursor held, which must outlast the answers to its fetches.
-func (c *cursor) close() []gate.Hold {
+func (c *cursor) close() []admission.Hold {
 	c.entries = nil
 	return c.holds
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 )
 
 // hrana1 is left out on purpose. Its one remaining user is the Go client, under which
@@ -26,8 +26,8 @@ var subprotocols = []string{"hrana3", "hrana2"}
 
 // Server accepts sockets, and drains them at the end.
 type Server struct {
-	gate *gate.Gate
-	open prometheus.Gauge
+	controller *admission.Controller
+	open       prometheus.Gauge
 
 	draining, aborted context.Context
 	drain, abort      context.CancelFunc
@@ -37,8 +37,8 @@ type Server struct {
 }
 
 // NewServer makes a Server whose calls pass through g.
-func NewServer(g *gate.Gate, r prometheus.Registerer) *Server {
-	s := &Server{gate: g}
+func NewServer(g *admission.Controller, r prometheus.Registerer) *Server {
+	s := &Server{controller: g}
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.aborted, s.abort = context.WithCancel(context.Background())
 	s.open = promauto.With(r).NewGauge(prometheus.GaugeOpts{
@@ -49,21 +49,21 @@ func NewServer(g *gate.Gate, r prometheus.Registerer) *Server {
 
 // Serve upgrades the request and serves the database on it until the socket closes. If it
 // returns a Problem, it has written nothing.
-func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string) *gate.Problem {
-	if p := gate.CheckName(database); p != nil {
+func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string) *admission.Problem {
+	if p := admission.CheckName(database); p != nil {
 		return p
 	}
 	if !offersSubprotocol(r) {
-		return gate.BadRequest.Because("offer the WebSocket subprotocol hrana3 or hrana2; " +
+		return admission.BadRequest.Because("offer the WebSocket subprotocol hrana3 or hrana2; " +
 			"a client that has only hrana1 should use an http:// or https:// URL")
 	}
 	if !s.admit() {
-		return gate.NotApplied.Because("this node is shutting down; connect to another")
+		return admission.NotApplied.Because("this node is shutting down; connect to another")
 	}
 	defer s.conns.Done()
 	// The origin matters only where no token is asked for.
 	options := websocket.AcceptOptions{
-		Subprotocols: subprotocols, InsecureSkipVerify: s.gate.Secure(),
+		Subprotocols: subprotocols, InsecureSkipVerify: s.controller.Secure(),
 	}
 	ws, err := websocket.Accept(w, r, &options)
 	if err != nil {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/coder/websocket"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -29,7 +29,7 @@ type session struct {
 	conn    *conn
 	greeted bool
 	token   string
-	grant   gate.Grant // as of the hello
+	grant   admission.Grant // as of the hello
 
 	streams map[int32]*stream
 	cursors map[int32]*cursor // at most one for each stream
@@ -40,7 +40,7 @@ type session struct {
 
 type storedSQL struct {
 	request []byte // a store_sql, which precedes every request that uses the text
-	room    gate.Hold
+	room    admission.Hold
 }
 
 func newSession(c *conn) *session {
@@ -58,13 +58,13 @@ func failure(code, format string, args ...any) hrana.RawAnswer {
 	return hrana.RawAnswer{Error: hrana.AppendError(nil, code, fmt.Sprintf(format, args...))}
 }
 
-func refusal(p *gate.Problem) hrana.RawAnswer { return failure(p.Code, "%s", p.Message) }
+func refusal(p *admission.Problem) hrana.RawAnswer { return failure(p.Code, "%s", p.Message) }
 
 // queued is the answer of a handler that has left the answering to a stream.
 var queued = hrana.RawAnswer{}
 
 // handle answers a message or queues it on its stream. hold covers the message's frame.
-func (s *session) handle(m hrana.Message, frameSize int, hold gate.Hold) error {
+func (s *session) handle(m hrana.Message, frameSize int, hold admission.Hold) error {
 	j := &job{Message: m, hold: hold}
 	if m.Type == hrana.MsgHello {
 		defer j.hold.Release()
@@ -90,12 +90,12 @@ func (s *session) handle(m hrana.Message, frameSize int, hold gate.Hold) error {
 }
 
 // cost is the most that a request can make the socket hold, apart from a large frame or reply,
-// which the gate counts by itself.
+// which the controller counts by itself.
 func (s *session) cost(m hrana.Message, frameSize int) int {
 	const longestEscape = len(`\ufffd`)
-	size := entrySize + min(frameSize, gate.Small) + longestEscape*min(len(m.SQL), maxStoredBytes)
+	size := entrySize + min(frameSize, admission.Small) + longestEscape*min(len(m.SQL), maxStoredBytes)
 	if m.Request != nil || m.Type == hrana.MsgFetchCursor {
-		size += gate.Small // its answer
+		size += admission.Small // its answer
 	}
 	for _, id := range m.SQLIDs {
 		if text := s.stored[id]; text != nil {
@@ -106,7 +106,7 @@ func (s *session) cost(m hrana.Message, frameSize int) int {
 }
 
 func (s *session) hello(token string) error {
-	grant, p := s.conn.server.gate.Authorize(s.conn.database, token)
+	grant, p := s.conn.server.controller.Authorize(s.conn.database, token)
 	if p != nil {
 		message := hrana.AppendError([]byte(`{"type":"hello_error","error":`), p.Code, p.Message)
 		s.conn.send(append(message, '}'))
@@ -188,8 +188,8 @@ func (s *session) onStream(j *job) hrana.RawAnswer {
 		return failure("CURSOR_OPEN", "close the cursor of stream %d first", j.StreamID)
 	}
 	// Again for each request, since the token may have expired since the hello.
-	var p *gate.Problem
-	if j.grant, p = s.conn.server.gate.Authorize(s.conn.database, s.token); p != nil {
+	var p *admission.Problem
+	if j.grant, p = s.conn.server.controller.Authorize(s.conn.database, s.token); p != nil {
 		return refusal(p)
 	}
 	// The leader gives the error for an id that is not stored, at the step that uses it.

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -14,9 +14,9 @@ import (
 // job is a request that waits its turn on a stream.
 type job struct {
 	hrana.Message
-	hold   gate.Hold // covers a large frame
-	room   gate.Hold // covers the rest of its cost, until its answer is written
-	grant  gate.Grant
+	hold   admission.Hold // covers a large frame
+	room   admission.Hold // covers the rest of its cost, until its answer is written
+	grant  admission.Grant
 	stored [][]byte // a store_sql request for each of SQLIDs
 	cursor *cursor  // that the request opens, reads or closes
 }
@@ -24,8 +24,8 @@ type job struct {
 func (j *job) needsLeader() bool { return j.Request != nil }
 
 // keep takes the job's room for something of that size that outlives it.
-func (j *job) keep(size int) (room gate.Hold) {
-	room, j.room = j.room, gate.Hold{}
+func (j *job) keep(size int) (room admission.Hold) {
+	room, j.room = j.room, admission.Hold{}
 	room.Shrink(int64(size))
 	return room
 }
@@ -42,17 +42,17 @@ func (j *job) size() int {
 type stream struct {
 	conn   *conn
 	cursor *cursor // the open one, as the session sees it
-	room   gate.Hold
+	room   admission.Hold
 
 	mu      sync.Mutex
 	queue   []*job // bounded by the socket's slots
 	running bool   // a goroutine is in run; true whenever queue is not empty
 
 	// These belong to that goroutine.
-	baton         []byte     // nil before the first call
-	grant         gate.Grant // of the last call
-	inTransaction bool       // false only if the leader holds nothing for the baton
-	lost          bool       // the leader has closed the stream
+	baton         []byte          // nil before the first call
+	grant         admission.Grant // of the last call
+	inTransaction bool            // false only if the leader holds nothing for the baton
+	lost          bool            // the leader has closed the stream
 }
 
 func (s *stream) enqueue(j *job) {
@@ -90,7 +90,7 @@ func (s *stream) next() []*job {
 	first, n := s.queue[0], 1
 	for size := first.size(); first.needsLeader() && n < len(s.queue); n++ {
 		j := s.queue[n]
-		if size += j.size(); size > gate.Small || j.Type != hrana.MsgOnStream ||
+		if size += j.size(); size > admission.Small || j.Type != hrana.MsgOnStream ||
 			j.grant != first.grant {
 			break
 		}
@@ -106,7 +106,7 @@ func (s *stream) local(j *job) {
 		s.conn.send(j.cursor.fetch(j.MaxCount).Message(j.RequestID), j.room)
 		return
 	}
-	answer, holds := ok("close_cursor"), []gate.Hold{j.room}
+	answer, holds := ok("close_cursor"), []admission.Hold{j.room}
 	if j.cursor != nil {
 		holds = append(holds, j.cursor.close()...)
 	}
@@ -127,12 +127,12 @@ func (s *stream) call(jobs []*job) []*job {
 		s.mu.Unlock()
 	}
 	for i, j := range jobs {
-		var last gate.Hold // all answers point into one reply, which lives as long as the last
+		var last admission.Hold // all answers point into one reply, which lives as long as the last
 		if i == len(jobs)-1 {
 			last = hold
 		}
 		if j.Type == hrana.MsgOpenCursor {
-			answers[i], last = j.cursor.fill(answers[i], last, j.keep(gate.Small)), gate.Hold{}
+			answers[i], last = j.cursor.fill(answers[i], last, j.keep(admission.Small)), admission.Hold{}
 		}
 		s.conn.send(answers[i].Message(j.RequestID), last, j.room)
 	}
@@ -148,9 +148,9 @@ func deferred(raw hrana.RawAnswer) bool {
 }
 
 // ask returns an answer for each job.
-func (s *stream) ask(jobs []*job) ([]hrana.RawAnswer, gate.Hold) {
-	all := func(a hrana.RawAnswer) ([]hrana.RawAnswer, gate.Hold) {
-		return slices.Repeat([]hrana.RawAnswer{a}, len(jobs)), gate.Hold{}
+func (s *stream) ask(jobs []*job) ([]hrana.RawAnswer, admission.Hold) {
+	all := func(a hrana.RawAnswer) ([]hrana.RawAnswer, admission.Hold) {
+		return slices.Repeat([]hrana.RawAnswer{a}, len(jobs)), admission.Hold{}
 	}
 	switch {
 	case s.lost:
@@ -214,8 +214,8 @@ func (s *stream) beginBody() []byte {
 	return append(body, `"requests":[`...)
 }
 
-func (s *stream) do(body []byte) gate.Response {
-	return s.conn.server.gate.Do(&gate.Exchange{
+func (s *stream) do(body []byte) admission.Response {
+	return s.conn.server.controller.Do(&admission.Exchange{
 		Grant: s.grant, Kind: database.Socket, Body: body,
 	})
 }

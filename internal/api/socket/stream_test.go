@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -16,9 +16,9 @@ func TestWhichRequestsShareACall(t *testing.T) {
 		return &job{Message: hrana.Message{Type: hrana.MsgOnStream, Request: []byte(sql)}}
 	}
 	read, commit := request("SELECT"), request("commit")
-	large := request(strings.Repeat("x", gate.Small))
+	large := request(strings.Repeat("x", admission.Small))
 	renewed := request("SELECT")
-	renewed.grant = gate.Grant{Database: "acme"}
+	renewed.grant = admission.Grant{Database: "acme"}
 	fetch := &job{Message: hrana.Message{Type: hrana.MsgFetchCursor}}
 	for name, c := range map[string]struct {
 		queue []*job

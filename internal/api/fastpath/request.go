@@ -1,18 +1,18 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"bytes"
 	"errors"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
 const (
 	maxHead    = 4 << 10
-	maxRequest = maxHead + gate.Small
+	maxRequest = maxHead + admission.Small
 )
 
 // What parse makes of bytes that are not a whole request of ours.

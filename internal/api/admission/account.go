@@ -1,4 +1,4 @@
-package gate
+package admission
 
 import "time"
 
@@ -10,12 +10,12 @@ const allowance = 4 * Small
 // waiting and keeps things between them. What passes its allowance comes from a budget that all
 // sockets share.
 type Account struct {
-	gate *Gate
-	own  budget
+	controller *Controller
+	own        budget
 }
 
 // NewAccount opens an Account. It needs no closing once its Holds are released.
-func (g *Gate) NewAccount() *Account { return &Account{g, newBudget(allowance, allowance)} }
+func (g *Controller) NewAccount() *Account { return &Account{g, newBudget(allowance, allowance)} }
 
 // Take waits a few seconds for room, and then gives NotApplied.
 func (a *Account) Take(grant Grant, size int64) (Hold, *Problem) {
@@ -25,12 +25,12 @@ func (a *Account) Take(grant Grant, size int64) (Hold, *Problem) {
 		if ownFreed == nil {
 			return Hold{&a.own, grant.Database, size}, nil
 		}
-		if p := a.gate.confirm(grant); p != nil {
+		if p := a.controller.confirm(grant); p != nil {
 			return Hold{}, p
 		}
-		sharedFreed := a.gate.sockets.try(grant.Database, size)
+		sharedFreed := a.controller.sockets.try(grant.Database, size)
 		if sharedFreed == nil {
-			return Hold{&a.gate.sockets, grant.Database, size}, nil
+			return Hold{&a.controller.sockets, grant.Database, size}, nil
 		}
 		if timeout == nil {
 			timeout = time.After(patience)

@@ -1,6 +1,6 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"context"
@@ -10,7 +10,7 @@ import (
 	"net"
 )
 
-func (d *Door) handshake(raw net.Conn) {
+func (d *Listener) handshake(raw net.Conn) {
 	ctx, cancel := context.WithTimeout(d.closing, d.o.HeaderTimeout)
 	defer cancel()
 	polite := &politeConn{Conn: raw, turns: d.crypto}

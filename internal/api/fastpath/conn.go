@@ -1,6 +1,6 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"errors"
@@ -10,7 +10,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
@@ -30,10 +30,10 @@ var errDone = errors.New("the last response is written")
 type state uint8
 
 const (
-	entering state = iota // posted by the Door
+	entering state = iota // posted by the Listener
 	idle
 	reading  // part of a request has come
-	calling  // the gate has it, and will post it
+	calling  // the controller has it, and will post it
 	writing  // until the kernel has taken the whole response
 	yielding // posted by itself, between two chunks
 	gone
@@ -50,12 +50,12 @@ type conn struct {
 	in       []byte    // read and not yet served; at most maxRequest
 	last     bool      // close after this response
 
-	problem  *gate.Problem // why the gate refused the request; if nil, exchange was submitted
-	exchange gate.Exchange
+	problem  *admission.Problem // why the controller refused the request; if nil, exchange was submitted
+	exchange admission.Exchange
 	done     func(database.Reply)
 	reply    database.Reply // written by done, before it posts
 	unsent   []byte         // of the response's body
-	hold     gate.Hold
+	hold     admission.Hold
 }
 
 // resume goes on with a connection that was posted.
@@ -67,14 +67,14 @@ func (c *conn) resume(l *loop) error {
 			l.post(c)
 		}
 		l.conns[int32(c.socket.fd)] = c
-		c.state, c.entered, c.deadline = idle, l.now, l.now.Add(l.door.o.HeaderTimeout)
+		c.state, c.entered, c.deadline = idle, l.now, l.now.Add(l.fastPath.o.HeaderTimeout)
 		if err := l.poller.add(c.socket.fd); err != nil {
 			return err
 		}
 	case calling:
-		response := gate.Response{Problem: c.problem}
+		response := admission.Response{Problem: c.problem}
 		if c.problem == nil {
-			response = l.door.o.Gate.Answer(&c.exchange, c.reply)
+			response = l.fastPath.o.Controller.Answer(&c.exchange, c.reply)
 		}
 		if err := c.respond(l, response); err != nil {
 			return err
@@ -83,7 +83,7 @@ func (c *conn) resume(l *loop) error {
 		if len(c.unsent) == 0 {
 			buffers.Free(c.reply.Body)
 		}
-		c.exchange, c.reply = gate.Exchange{}, database.Reply{}
+		c.exchange, c.reply = admission.Exchange{}, database.Reply{}
 	case yielding:
 		c.state = writing
 	}
@@ -117,7 +117,7 @@ func (c *conn) read(l *loop) error {
 	if c.state == idle {
 		c.state, c.entered, c.began = reading, time.Time{}, l.now
 	}
-	r, verdict := parse(l.in[:n], min(gate.Small, l.door.o.Gate.MaxBody()))
+	r, verdict := parse(l.in[:n], min(admission.Small, l.fastPath.o.Controller.MaxBody()))
 	switch verdict {
 	case nil:
 		// A client that closed its half after a whole request still gets the response.
@@ -125,9 +125,9 @@ func (c *conn) read(l *loop) error {
 		c.call(l, r)
 		return nil
 	case errShortHead:
-		c.deadline = c.began.Add(l.door.o.HeaderTimeout)
+		c.deadline = c.began.Add(l.fastPath.o.HeaderTimeout)
 	case errShortBody:
-		c.deadline = c.began.Add(gate.TransferTime(0))
+		c.deadline = c.began.Add(admission.TransferTime(0))
 	default:
 		if len(c.socket.backlog) > 0 {
 			return errDone // only a client that provokes TLS and never reads gets here
@@ -139,31 +139,31 @@ func (c *conn) read(l *loop) error {
 }
 
 func (c *conn) call(l *loop, r request) {
-	g := l.door.o.Gate
+	g := l.fastPath.o.Controller
 	c.state, c.last = calling, r.close
 	l.calls++
 	authorization := unsafe.String(unsafe.SliceData(r.authorization), len(r.authorization))
-	grant, problem := g.Authorize(string(r.database), gate.Bearer(authorization)) // keeps no token
+	grant, problem := g.Authorize(string(r.database), admission.Bearer(authorization)) // keeps no token
 	if c.problem = problem; problem != nil {
 		l.post(c)
 		return
 	}
-	c.exchange = gate.Exchange{
+	c.exchange = admission.Exchange{
 		Grant: grant, Kind: r.kind, Key: string(r.key), Body: buffers.Clone(r.body),
 	}
 	g.Submit(&c.exchange, c.done)
 }
 
 // respond writes the head of the response, together with as much of the body as a turn allows.
-func (c *conn) respond(l *loop, r gate.Response) error {
+func (c *conn) respond(l *loop, r admission.Response) error {
 	l.calls--
 	status, body := http.StatusOK, r.Body
 	if r.Problem != nil {
 		status, body = r.Problem.Status, r.Problem.JSON()
 	}
-	c.last = c.last || l.door.o.Draining.Load()
+	c.last = c.last || l.fastPath.o.Draining.Load()
 	c.state, c.hold = writing, r.Hold
-	c.deadline = l.now.Add(gate.TransferTime(int64(len(body))))
+	c.deadline = l.now.Add(admission.TransferTime(int64(len(body))))
 
 	b := strconv.AppendInt(append(l.out[:0], "HTTP/1.1 "...), int64(status), 10)
 	b = append(append(b, ' '), http.StatusText(status)...)
@@ -202,6 +202,6 @@ func (c *conn) write(l *loop) error {
 		return errDone
 	}
 	c.hold.Release()
-	c.state, c.unsent, c.deadline = idle, nil, l.now.Add(l.door.o.IdleTimeout)
+	c.state, c.unsent, c.deadline = idle, nil, l.now.Add(l.fastPath.o.IdleTimeout)
 	return nil
 }

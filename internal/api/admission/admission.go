@@ -1,10 +1,10 @@
-// Package gate owns what happens to a client's SQL call at the node that accepts it, whatever
+// Package admission owns what happens to a client's SQL call at the node that accepts it, whatever
 // carried it there: checking its token and size, handing it to the router, and turning the reply
 // into a status and a body. It knows no HTTP server.
 //
 // It guarantees that an HTTP error means that nothing ran, and that the memory held by large
 // bodies and replies, and by sockets, is bounded for the node and for each database.
-package gate
+package admission
 
 import (
 	"cmp"
@@ -23,13 +23,13 @@ type Router interface {
 	Submit(name string, c database.Call, done func(database.Reply))
 }
 
-// Cluster is what the gate needs of a *cluster.Cluster.
+// Cluster is what the controller needs of a *cluster.Cluster.
 type Cluster interface {
 	HTTPAddress(node string) string
 	Observe(latency time.Duration)
 }
 
-// Options configures a Gate.
+// Options configures a Controller.
 type Options struct {
 	Router     Router
 	Cluster    Cluster
@@ -47,8 +47,8 @@ const (
 	maxKeyLength = 255
 )
 
-// Gate is safe for concurrent use.
-type Gate struct {
+// Controller is safe for concurrent use.
+type Controller struct {
 	router   Router
 	cluster  Cluster
 	verifier *auth.Verifier
@@ -60,10 +60,10 @@ type Gate struct {
 	confirmed confirmations
 }
 
-// New makes a Gate.
-func New(o Options) *Gate {
+// New makes a Controller.
+func New(o Options) *Controller {
 	limit := cmp.Or(o.Budget, DefaultBudget)
-	g := &Gate{
+	g := &Controller{
 		router:   o.Router,
 		cluster:  o.Cluster,
 		verifier: o.Verifier,
@@ -75,7 +75,7 @@ func New(o Options) *Gate {
 	return g
 }
 
-// Exchange is one call on its way through the gate.
+// Exchange is one call on its way through the controller.
 type Exchange struct {
 	Grant Grant
 	Kind  database.Kind
@@ -95,7 +95,7 @@ type Response struct {
 
 // Submit starts the call and does not block. done is called once, on any goroutine, and must not
 // block either: it should pass the reply to the goroutine that will call Answer.
-func (g *Gate) Submit(x *Exchange, done func(database.Reply)) {
+func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 	x.start = time.Now()
 	if len(x.Key) > maxKeyLength {
 		done(database.Reply{
@@ -120,7 +120,7 @@ func (x *Exchange) call() database.Call {
 }
 
 // Answer turns the reply to a submitted call into its response.
-func (g *Gate) Answer(x *Exchange, reply database.Reply) Response {
+func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 	var r Response
 	if reply.Leader != "" {
 		r.Leader = g.cluster.HTTPAddress(reply.Leader)
@@ -162,7 +162,7 @@ func (g *Gate) Answer(x *Exchange, reply database.Reply) Response {
 }
 
 // Do submits the call and waits for its response. The router bounds the wait.
-func (g *Gate) Do(x *Exchange) Response {
+func (g *Controller) Do(x *Exchange) Response {
 	w := waiters.Get().(*waiter)
 	g.Submit(x, w.done)
 	reply := <-w.reply

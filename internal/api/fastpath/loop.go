@@ -1,6 +1,6 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"net/http"
@@ -36,10 +36,10 @@ const (
 // A loop serves every connection that has not been passed on. Its goroutine owns all its fields
 // but the last few, and all connections that are not waiting for their call.
 type loop struct {
-	door   *Door
-	poller *poller
-	conns  map[int32]*conn // by descriptor
-	calls  int             // in flight
+	fastPath *Listener
+	poller   *poller
+	conns    map[int32]*conn // by descriptor
+	calls    int             // in flight
 
 	now   time.Time // as of this turn
 	swept time.Time
@@ -56,13 +56,13 @@ type loop struct {
 	ended chan struct{}
 }
 
-func startLoop(d *Door) (l *loop, err error) {
+func startLoop(d *Listener) (l *loop, err error) {
 	l = &loop{
-		door:  d,
-		conns: map[int32]*conn{},
-		in:    make([]byte, maxRequest),
-		wake:  make(chan struct{}, 1),
-		ended: make(chan struct{}),
+		fastPath: d,
+		conns:    map[int32]*conn{},
+		in:       make([]byte, maxRequest),
+		wake:     make(chan struct{}, 1),
+		ended:    make(chan struct{}),
 	}
 	if l.poller, err = newPoller(l.ring); err != nil {
 		return nil, err
@@ -156,7 +156,7 @@ func (l *loop) turn() (worked, behind bool) {
 func (l *loop) attend(c *conn, step func(*conn, *loop) error) {
 	defer func() {
 		if v := recover(); v != nil {
-			l.door.o.Logger.Error("a request panicked", "panic", v, "stack", string(debug.Stack()))
+			l.fastPath.o.Logger.Error("a request panicked", "panic", v, "stack", string(debug.Stack()))
 			l.drop(c)
 		}
 	}()
@@ -171,13 +171,13 @@ func (l *loop) attend(c *conn, step func(*conn, *loop) error) {
 
 func (l *loop) sweep(p phase) {
 	l.swept = l.now
-	crowded := 10*len(l.door.slots) >= 9*cap(l.door.slots)
+	crowded := 10*len(l.fastPath.slots) >= 9*cap(l.fastPath.slots)
 	for _, c := range l.conns {
 		late := c.state != calling && c.state != yielding && l.now.After(c.deadline)
 		// A client that has only just connected is about to send.
 		resting := c.state == idle && l.now.Sub(c.entered) >= sweepEvery/2
 		surplus := crowded && c.state == idle && c.entered.IsZero() &&
-			c.deadline.Sub(l.now) <= l.door.o.IdleTimeout-crowdedIdle
+			c.deadline.Sub(l.now) <= l.fastPath.o.IdleTimeout-crowdedIdle
 		if late || surplus || p == aborting || p == finishing && resting {
 			l.drop(c)
 		}
@@ -197,14 +197,14 @@ func (l *loop) forget(c *conn) {
 func (l *loop) drop(c *conn) {
 	l.forget(c)
 	unix.Close(c.socket.fd)
-	l.door.release()
+	l.fastPath.release()
 }
 
 func (l *loop) pass(c *conn) {
 	l.forget(c)
 	if c.socket.attach() != nil {
-		l.door.release()
+		l.fastPath.release()
 		return
 	}
-	l.door.pass(c)
+	l.fastPath.pass(c)
 }

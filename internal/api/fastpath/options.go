@@ -1,13 +1,13 @@
-// Package door owns the client port's connections, and serves the one request that is nearly all
+// Package fastpath owns the client port's connections, and serves the one request that is nearly all
 // of a busy node's traffic: a small, plainly written POST to a database's pipeline.
 //
 // One goroutine serves all such requests, with one read and one write each, and under load it
 // works in turns instead of waking for every packet. journal/front-door.md has the measurements.
 //
 // It is not an HTTP server. It never rejects or reinterprets a request: at the first byte that it
-// does not fully understand, the connection passes to net/http, with that request unread. A Door
+// does not fully understand, the connection passes to net/http, with that request unread. A Listener
 // is the net.Listener from which net/http gets those connections.
-package door
+package fastpath
 
 import (
 	"crypto/tls"
@@ -15,14 +15,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 )
 
-// Options configure a Door. Only TLS may be left out.
+// Options configure a Listener. Only TLS may be left out.
 type Options struct {
-	Gate   *gate.Gate
-	TLS    *tls.Config
-	Logger *slog.Logger
+	Controller *admission.Controller
+	TLS        *tls.Config
+	Logger     *slog.Logger
 	// Draining, once true, makes every response ask its client to close the connection.
 	Draining *atomic.Bool
 

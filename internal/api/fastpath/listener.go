@@ -1,6 +1,6 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"cmp"
@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// A Door serves one listener.
-type Door struct {
+// A Listener serves one listener.
+type Listener struct {
 	o        Options
 	listener net.Listener
 	loop     *loop
@@ -28,8 +28,8 @@ type Door struct {
 }
 
 // Open starts to serve l.
-func Open(l net.Listener, o Options) (*Door, error) {
-	d := &Door{
+func Open(l net.Listener, o Options) (*Listener, error) {
+	d := &Listener{
 		o:        o,
 		listener: l,
 		slots:    make(chan struct{}, o.MaxConnections),
@@ -47,7 +47,7 @@ func Open(l net.Listener, o Options) (*Door, error) {
 }
 
 // Accept returns the next connection that needs a full HTTP server. TLS is already taken care of.
-func (d *Door) Accept() (net.Conn, error) {
+func (d *Listener) Accept() (net.Conn, error) {
 	select {
 	case conn := <-d.passed:
 		return conn, nil
@@ -59,10 +59,10 @@ func (d *Door) Accept() (net.Conn, error) {
 }
 
 // Addr returns the listener's address.
-func (d *Door) Addr() net.Addr { return d.listener.Addr() }
+func (d *Listener) Addr() net.Addr { return d.listener.Addr() }
 
-// Close stops accepting connections. Those that the Door serves itself go on until Shutdown.
-func (d *Door) Close() error {
+// Close stops accepting connections. Those that the Listener serves itself go on until Shutdown.
+func (d *Listener) Close() error {
 	d.close()
 	if err := d.listener.Close(); !errors.Is(err, net.ErrClosed) {
 		return err
@@ -70,9 +70,9 @@ func (d *Door) Close() error {
 	return nil
 }
 
-// Shutdown closes the Door and its idle connections, and waits until the requests that it has
+// Shutdown closes the Listener and its idle connections, and waits until the requests that it has
 // begun to read are answered. When ctx ends it drops the rest and returns ctx's error.
-func (d *Door) Shutdown(ctx context.Context) error {
+func (d *Listener) Shutdown(ctx context.Context) error {
 	err := d.Close()
 	d.feeders.Wait()
 	d.loop.stop(finishing)
@@ -93,7 +93,7 @@ func (d *Door) Shutdown(ctx context.Context) error {
 	}
 }
 
-func (d *Door) accept() {
+func (d *Listener) accept() {
 	for {
 		select {
 		case d.slots <- struct{}{}:
@@ -117,9 +117,9 @@ func (d *Door) accept() {
 	}
 }
 
-func (d *Door) release() { <-d.slots }
+func (d *Listener) release() { <-d.slots }
 
-func (d *Door) enter(c *conn) {
+func (d *Listener) enter(c *conn) {
 	if c.socket.detach() != nil {
 		d.pass(c)
 		return
@@ -127,11 +127,11 @@ func (d *Door) enter(c *conn) {
 	d.loop.post(c)
 }
 
-func (d *Door) pass(c *conn) {
+func (d *Listener) pass(c *conn) {
 	d.passed <- &passedConn{Conn: c.stream, unread: c.in, release: sync.OnceFunc(d.release)}
 }
 
-// A passedConn gives net/http the bytes that the Door had read before it gave up.
+// A passedConn gives net/http the bytes that the Listener had read before it gave up.
 type passedConn struct {
 	net.Conn
 	unread  []byte

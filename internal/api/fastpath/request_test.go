@@ -1,6 +1,6 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"bufio"
@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 )
 
 const plain = "POST /db/acme/v2/pipeline HTTP/1.1\r\nHost: x:80\r\nAuthorization: Bearer t\r\n" +
@@ -36,17 +36,17 @@ var oddities = [][2]string{
 
 func TestOnlyPlainRequestsAreTaken(t *testing.T) {
 	for n := range len(plain) {
-		_, err := parse([]byte(plain[:n]), gate.Small)
+		_, err := parse([]byte(plain[:n]), admission.Small)
 		if err != errShortHead && err != errShortBody {
 			t.Errorf("%q: %v", plain[:n], err)
 		}
 	}
-	if r, err := parse([]byte(plain+"next"), gate.Small); err != nil || r.size != len(plain) {
+	if r, err := parse([]byte(plain+"next"), admission.Small); err != nil || r.size != len(plain) {
 		t.Errorf("%+v, %v", r, err)
 	}
 	for _, o := range oddities {
 		odd := strings.Replace(plain, o[0], o[1], 1)
-		if _, err := parse([]byte(odd), gate.Small); err != errForeign {
+		if _, err := parse([]byte(odd), admission.Small); err != errForeign {
 			t.Errorf("%.200q: %v", odd, err)
 		}
 	}
@@ -59,7 +59,7 @@ func FuzzParseAgreesWithNetHTTP(f *testing.F) {
 		f.Add([]byte(strings.Replace(plain, o[0], o[1], 1)))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		ours, err := parse(b, gate.Small)
+		ours, err := parse(b, admission.Small)
 		if err != nil {
 			if err != errForeign && len(b) >= maxRequest {
 				t.Fatal("it waits for more than the buffer holds")

@@ -1,6 +1,6 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"bufio"
@@ -23,7 +23,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/api/gate"
+	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
@@ -33,9 +33,9 @@ var large = bytes.Repeat([]byte("0123456789abcde"), 1<<20)
 // in capitals.
 type fixture struct {
 	*testing.T
-	door   *Door
-	secure bool
-	held   chan func()
+	fastPath *Listener
+	secure   bool
+	held     chan func()
 }
 
 func (*fixture) HTTPAddress(node string) string { return node + ":80" }
@@ -65,17 +65,17 @@ func bothWays(t *testing.T, o Options, test func(*fixture)) {
 			t.Parallel()
 			o := o
 			f := &fixture{T: t, secure: config != nil, held: make(chan func(), 1)}
-			o.Gate, o.TLS = gate.New(gate.Options{Router: f, Cluster: f}), config
+			o.Controller, o.TLS = admission.New(admission.Options{Router: f, Cluster: f}), config
 			o.Logger, o.Draining = slog.New(slog.DiscardHandler), new(atomic.Bool)
 			o.MaxConnections = cmp.Or(o.MaxConnections, 1000)
 			o.HeaderTimeout = cmp.Or(o.HeaderTimeout, time.Hour)
 			o.IdleTimeout = cmp.Or(o.IdleTimeout, time.Hour)
-			f.door = must(Open(must(net.Listen("tcp", "127.0.0.1:0")), o))
-			go http.Serve(f.door, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			f.fastPath = must(Open(must(net.Listen("tcp", "127.0.0.1:0")), o))
+			go http.Serve(f.fastPath, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 				body, _ := io.ReadAll(r.Body)
 				w.Write(bytes.ToUpper(body))
 			}))
-			t.Cleanup(func() { f.door.Shutdown(t.Context()) }) // which has ended: no waiting
+			t.Cleanup(func() { f.fastPath.Shutdown(t.Context()) }) // which has ended: no waiting
 			test(f)
 		})
 	}
@@ -95,7 +95,7 @@ type client struct {
 }
 
 func (f *fixture) dial() client {
-	conn := must(net.Dial("tcp", f.door.Addr().String()))
+	conn := must(net.Dial("tcp", f.fastPath.Addr().String()))
 	f.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(time.Minute))
 	c := client{Conn: conn, t: f.T}
@@ -249,8 +249,8 @@ func TestIdleConnectionsMakeRoomForNewOnes(t *testing.T) {
 
 func TestStalledHandshakesKeepNobodyFromTheirTurn(t *testing.T) {
 	bothWays(t, Options{}, func(f *fixture) {
-		for range 2 * cap(f.door.crypto) {
-			conn := must(net.Dial("tcp", f.door.Addr().String()))
+		for range 2 * cap(f.fastPath.crypto) {
+			conn := must(net.Dial("tcp", f.fastPath.Addr().String()))
 			defer conn.Close()
 			io.WriteString(conn, "\x16\x03\x01")
 		}
@@ -267,10 +267,10 @@ func TestShutdown(t *testing.T) {
 		stuck := f.dial().send(post("held", "y"))
 		defer (<-f.held)()
 
-		f.door.o.Draining.Store(true)
+		f.fastPath.o.Draining.Store(true)
 		ctx, cancel := context.WithCancel(f.Context())
 		stopped := make(chan error)
-		go func() { stopped <- f.door.Shutdown(ctx) }()
+		go func() { stopped <- f.fastPath.Shutdown(ctx) }()
 		rested.expectClosed()
 		if answer(); !accepted.expect(200, "x").Close {
 			f.Error("the client was not told to close")

@@ -1,4 +1,4 @@
-package gate
+package admission
 
 import (
 	"sync"
@@ -36,7 +36,7 @@ func (c *confirmations) add(grant Grant) {
 // confirm asks the leader about a grant, with an empty call, before the grant takes from a budget.
 // Otherwise a revoked token could fill its database's share with calls that it never finishes
 // sending. A leader that cannot answer counts as consent, since the call itself is checked again.
-func (g *Gate) confirm(grant Grant) *Problem {
+func (g *Controller) confirm(grant Grant) *Problem {
 	switch {
 	case grant.issuedAt == 0:
 		return nil

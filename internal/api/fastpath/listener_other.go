@@ -1,6 +1,6 @@
 //go:build !linux
 
-package door
+package fastpath
 
 import (
 	"context"
@@ -10,20 +10,20 @@ import (
 	"golang.org/x/net/netutil"
 )
 
-// A Door, where there is no epoll, passes every connection on.
-type Door struct{ net.Listener }
+// A Listener, where there is no epoll, passes every connection on.
+type Listener struct{ net.Listener }
 
 // Open limits l's connections and puts TLS on them.
-func Open(l net.Listener, o Options) (*Door, error) {
+func Open(l net.Listener, o Options) (*Listener, error) {
 	l = netutil.LimitListener(l, o.MaxConnections)
 	if o.TLS != nil {
 		l = tls.NewListener(l, o.TLS)
 	}
-	return &Door{l}, nil
+	return &Listener{l}, nil
 }
 
 // Shutdown closes the listener, if net/http has not done so.
-func (d *Door) Shutdown(context.Context) error {
+func (d *Listener) Shutdown(context.Context) error {
 	d.Close()
 	return nil
 }

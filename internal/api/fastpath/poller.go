@@ -1,6 +1,6 @@
 //go:build linux
 
-package door
+package fastpath
 
 import (
 	"errors"
@@ -11,16 +11,16 @@ import (
 )
 
 // A poller says which sockets have news. Asking it never blocks, and news wakes nobody, unless
-// the bell is armed:
+// the notifier is armed:
 //
-//	sockets --edge--> set --one shot--> bell --> the runtime's poller --> ring()
+//	sockets --edge--> set --one shot--> notifier --> the runtime's poller --> ring()
 //
 // So a busy loop collects news when it suits, and an idle one sleeps like any goroutine.
 type poller struct {
-	set    int
-	bellFD int
-	bell   *os.File
-	events [256]unix.EpollEvent
+	set        int
+	notifierFD int
+	notifier   *os.File
+	events     [256]unix.EpollEvent
 }
 
 func newPoller(ring func()) (_ *poller, err error) {
@@ -28,13 +28,13 @@ func newPoller(ring func()) (_ *poller, err error) {
 	if p.set, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	if p.bellFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	if p.notifierFD, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		unix.Close(p.set)
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	failed := unix.SetNonblock(p.bellFD, true) // which makes NewFile hand it to the runtime
-	p.bell = os.NewFile(uintptr(p.bellFD), "bell")
-	raw, err := p.bell.SyscallConn()
+	failed := unix.SetNonblock(p.notifierFD, true) // which makes NewFile hand it to the runtime
+	p.notifier = os.NewFile(uintptr(p.notifierFD), "notifier")
+	raw, err := p.notifier.SyscallConn()
 	if err = errors.Join(err, failed, p.control(unix.EPOLL_CTL_ADD)); err != nil {
 		p.close()
 		return nil, err
@@ -51,7 +51,7 @@ func newPoller(ring func()) (_ *poller, err error) {
 
 func (p *poller) control(op int) error {
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT}
-	return unix.EpollCtl(p.bellFD, op, p.set, &event)
+	return unix.EpollCtl(p.notifierFD, op, p.set, &event)
 }
 
 // arm asks for one ring as soon as there is news, which may be now.
@@ -74,7 +74,7 @@ func (p *poller) remove(fd int) { unix.EpollCtl(p.set, unix.EPOLL_CTL_DEL, fd, n
 func (p *poller) news() []unix.EpollEvent { return p.events[:poll(p.set, p.events[:])] }
 
 func (p *poller) close() {
-	p.bell.Close()
+	p.notifier.Close()
 	unix.Close(p.set)
 }
 

@@ -1,4 +1,4 @@
-package gate
+package admission
 
 import (
 	"strings"
@@ -48,11 +48,11 @@ func CheckName(name string) *Problem {
 		"%.70q is not a database name: names match [a-z0-9][a-z0-9_-]{0,62}", name)
 }
 
-// Secure reports whether the gate asks for tokens.
-func (g *Gate) Secure() bool { return g.verifier != nil }
+// Secure reports whether the controller asks for tokens.
+func (g *Controller) Secure() bool { return g.verifier != nil }
 
 // Authorize checks a token for SQL on a database. It reveals nothing about which databases exist.
-func (g *Gate) Authorize(name, token string) (Grant, *Problem) {
+func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 	if p := CheckName(name); p != nil {
 		return Grant{}, p
 	}
@@ -78,7 +78,7 @@ func (g *Gate) Authorize(name, token string) (Grant, *Problem) {
 }
 
 // AuthorizeAdmin checks a token for administration.
-func (g *Gate) AuthorizeAdmin(token string) *Problem {
+func (g *Controller) AuthorizeAdmin(token string) *Problem {
 	claims, p := g.verify(token)
 	if p == nil && (!claims.Admin || claims.ReadOnly) {
 		return Forbidden.Because("this needs an admin token, from `flotilla token --admin`")
@@ -86,7 +86,7 @@ func (g *Gate) AuthorizeAdmin(token string) *Problem {
 	return p
 }
 
-func (g *Gate) verify(token string) (auth.Claims, *Problem) {
+func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 	if !g.Secure() {
 		return auth.Claims{Admin: true}, nil
 	}

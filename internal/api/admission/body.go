@@ -1,4 +1,4 @@
-package gate
+package admission
 
 import (
 	"bytes"
@@ -10,11 +10,11 @@ import (
 const patience = 5 * time.Second
 
 // MaxBody returns the largest body, or WebSocket message, that a client may send.
-func (g *Gate) MaxBody() int64 { return g.maxBody }
+func (g *Controller) MaxBody() int64 { return g.maxBody }
 
 // ReadBody reads a body for a database within the limit and the budget. size is its length, or
 // negative if that is unknown. Release the Hold once the call is answered.
-func (g *Gate) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hold, *Problem) {
+func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hold, *Problem) {
 	if size < 0 {
 		return g.readUnsized(grant, r)
 	}
@@ -35,7 +35,7 @@ func (g *Gate) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hold, *Pr
 
 // readUnsized reserves the most that the body could need as soon as it proves not to be small.
 // Reserving bit by bit could leave many readers each waiting for the others' share.
-func (g *Gate) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Problem) {
+func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Problem) {
 	body, err := io.ReadAll(io.LimitReader(r, min(Small, g.maxBody)+1))
 	var hold Hold
 	if err == nil && len(body) > Small {
@@ -58,7 +58,7 @@ func (g *Gate) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Problem) {
 	return body, hold, nil
 }
 
-func (g *Gate) reserve(grant Grant, size int64) (Hold, *Problem) {
+func (g *Controller) reserve(grant Grant, size int64) (Hold, *Problem) {
 	if size <= Small {
 		return Hold{}, nil
 	}
@@ -72,7 +72,7 @@ func (g *Gate) reserve(grant Grant, size int64) (Hold, *Problem) {
 	return hold, nil
 }
 
-func (g *Gate) tooLarge() *Problem {
+func (g *Controller) tooLarge() *Problem {
 	return TooLarge.Because("a request can have at most %d bytes; split it, or import a file",
 		g.maxBody)
 }

@@ -15,9 +15,9 @@ const (
 	turnLength = 100 * time.Millisecond
 )
 
-// turnstile makes the calls of one endpoint take turns, in order of arrival. None is refused: each
+// throttle makes the calls of one endpoint take turns, in order of arrival. None is refused: each
 // waits for as long as its client does, so MaxConnections bounds the queue.
-func turnstile(serve http.HandlerFunc) http.HandlerFunc {
+func throttle(serve http.HandlerFunc) http.HandlerFunc {
 	turns := make(chan struct{}, turnsAtOnce)
 	endTurn := func() { <-turns }
 	return func(w http.ResponseWriter, r *http.Request) {
