@@ -92,3 +92,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | **A wrong answer:** short of memory, FTS3 could roll a transaction back and report success, so that the rest of it committed statement by statement | Running statements at every amount of free memory | `sqlite.TestATransactionNeverEndsUnnoticed` |
 | **A wrong answer:** an FTS5 `rank` that was rolled back stayed in force for every stream | Review | `database.TestARolledBackRankReachesNoOtherStream` |
 | Import refused some of Flotilla's own exports as damaged | Review | `database.TestWhateverSQLMadeCanBeImported` |
+| **Data was lost:** a rescue at a cut-off node succeeded beside a live majority, whose replicas were then deleted | Review | `elastic.TestARescueBesideALiveMajority` |
+| **Data was lost:** rescuing a shard of the directory had janitors delete healthy databases | Review | `elastic.TestARescuedShardHasForgottenAndMisremembers` |
+| `node remove` passed with a whole cell down, and the machines then asked to be emptied | Review | `elastic.TestAWholeCellIsDown` |
+| A founder with a new disk waited for founders that had left | Review | `elastic.TestBlankFoundersAreFoundByLaterMembers` |

@@ -16,7 +16,7 @@ that died. Its file had the database's name from birth, so a creation that faile
 once its node knows that the name is published: from the creator, from any use, or from the directory, which it also
 asks as it stops. That is one more call to each replica. Deleting needs no record of intent: the tombstone is one, and any replica that sees it frees
 the name. Rows are never deleted. They keep old tokens revoked, and they let a replica tell "deleted"
-from "a rescued shard has forgotten me", in which case it lists itself again.
+from "a rescued shard has forgotten me", in which case it lists itself again. That was not enough: see [proof.md](proof.md).
 
 Five nodes sharing three CPUs, tmpfs, empty databases: 6,000 in 3.2 s and 100,000 in 60 s, with replicas
 from 59,996 to 60,004 a node. (Shards then had three replicas.) Every node places from the same stale

@@ -48,6 +48,13 @@ if the listed one can never have a majority again, and was listed before the res
 Waiting for an election to fail took 5 s a database, and proved nothing. A rescue now asks every node once what it holds, for
 1,000 names at a time, and wakes nothing that has a majority. Only a majority that includes damaged replicas is still put to the test.
 
+With 6,000 databases of 20 KB, and all processes sharing four CPUs and one disk (one run each):
+
+| Loss | Rescued | `--all` took |
+|---|---|---|
+| Two disks of three, their nodes restarted empty | 6,000, and the 5 system databases | 6.8 s; all had three replicas 4 s later |
+| Three nodes of five, named as lost | 3,441, and the 5. Another 679 had no replica left | 1.5 s |
+
 The missing identities are disowned before any replica takes over: at once at the nodes that answer, and through the
 topology for those that are away and for the lost nodes themselves. A cell that was lost whole hears no objection from its mates,
 so a starting node also greets three nodes of other cells.

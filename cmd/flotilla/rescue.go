@@ -52,7 +52,8 @@ It exits 0 only if none is left, and goes on from where it was if it is run agai
 		}),
 	}
 	cmd.Flags().BoolVar(&all, "all", false, "rescue every database that has no majority")
-	cmd.Flags().StringVar(&node, "node", "", "`name` of the node whose replica to keep (default: the best)")
+	cmd.Flags().StringVar(&node, "node", "",
+		"`name` of the node whose replica to keep (default: the best)")
 	cmd.Flags().BoolVar(&acceptLoss, "accept-data-loss", false, "agree to lose the latest writes")
 	lostFlag(cmd, &lost)
 	return cmd
@@ -113,7 +114,7 @@ func (r *remote) rescueAll(ctx context.Context, lost []string) error {
 			plural(len(report.Failed), "database"))}
 	}
 	if stopped != nil {
-		return errors.Join(err, fmt.Errorf("the rescue is not finished, so run it again: %w", stopped))
+		return errors.Join(err, fmt.Errorf("the rescue is unfinished; run it again: %w", stopped))
 	}
 	return err
 }

@@ -79,7 +79,8 @@ func setAsideList(r *remote) *cobra.Command {
 			}
 			t := newTable(r.out, "NAME", "NODE", "ID", "SIZE", "SINCE", "REASON")
 			for _, c := range list.Copies {
-				t.add(c.Name, c.Node, c.ID, formatBytes(c.Size), c.Since.Format(time.RFC3339), c.Reason)
+				t.add(c.Name, c.Node, c.ID, formatBytes(c.Size),
+					c.Since.Format(time.RFC3339), c.Reason)
 			}
 			return errors.Join(t.flush(), incomplete(list))
 		}),
@@ -94,8 +95,9 @@ func setAsidePurge(r *remote) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "purge (NAME... | --all)",
 		Short: "Delete set-aside copies for good",
-		Long: `Deletes the set-aside copies of some databases, or of all. They may hold writes that exist
-nowhere else, so look at them with 'flotilla salvage' first. No replica in service is touched.`,
+		Long: `Deletes the set-aside copies of some databases, or of all. They may hold
+writes that exist nowhere else, so look at them with 'flotilla salvage' first.
+No replica in service is touched.`,
 		Example: "  flotilla set-aside purge acme --yes\n  flotilla set-aside purge --all --node n2",
 		RunE: r.run(func(ctx context.Context, names []string) error {
 			if all == (len(names) > 0) {

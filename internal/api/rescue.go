@@ -57,5 +57,6 @@ func (a admin) setAside(r *http.Request) (int, any, error) {
 
 func (a admin) purge(r *http.Request) (int, any, error) {
 	node, id := r.PathValue("node"), r.PathValue("id")
-	return http.StatusOK, map[string]string{"node": node, "id": id}, a.cluster.Purge(r.Context(), node, id)
+	err := a.cluster.Purge(r.Context(), node, id)
+	return http.StatusOK, map[string]string{"node": node, "id": id}, err
 }

@@ -71,7 +71,8 @@ func (c *Cluster) audit(ctx context.Context, replicas []multiraft.Status, chores
 	if n := destroyed.Load(); n > 0 {
 		c.log.Debug("dropped replicas that were deleted, replaced or never finished", "replicas", n)
 	}
-	c.upkeep.Note("checking replicas against the directory", c.janitor.note(chores, replicas, troubles))
+	c.upkeep.Note("checking replicas against the directory",
+		c.janitor.note(chores, replicas, troubles))
 }
 
 var errUnlisted = errors.New("the directory has forgotten it, and cannot list it again until its " +

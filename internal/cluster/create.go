@@ -340,7 +340,8 @@ func tell[Q any](ctx context.Context, c *Cluster, m rpc.Method[Q, none], news Q,
 		if c.down(node) {
 			return
 		}
-		if _, err := m.Call(ctx, c.peers, node, news); err == nil || errors.Is(err, multiraft.ErrNoGroup) {
+		_, err := m.Call(ctx, c.peers, node, news)
+		if err == nil || errors.Is(err, multiraft.ErrNoGroup) {
 			heard.Add(1)
 		}
 	})

@@ -165,10 +165,8 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 			return ErrRemoved
 		}
 		if !slices.Equal(honoured, v.Disowned) {
-			_, err := c.honourLosses(ctx, v.Disowned)
-			if c.upkeep.Note("disowning the nodes that were named as lost", err); err != nil {
-				pause = time.Second
-				continue
+			if _, err := c.honourLosses(ctx, v.Disowned); err != nil {
+				return err
 			}
 			honoured = v.Disowned
 		}
@@ -185,17 +183,14 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// honourLosses disowns at this node what the topology says was given up. If that includes its own
-// identity, the engine retires, and this returns only when the node stops.
+// honourLosses disowns at this node what has been given up. That fails only if the engine is
+// stopping, as it does if its own identity is among them. The engine's reason decides whether the
+// node starts again, so this then waits for the end, and gives none of its own.
 func (c *Cluster) honourLosses(ctx context.Context, ids []topology.Identity) (none, error) {
 	for _, id := range ids {
-		err := c.host.Disown(ctx, id.Node, id.Incarnation)
-		if id == (topology.Identity{Node: c.self.Name, Incarnation: c.host.Incarnation()}) {
+		if c.host.Disown(ctx, id.Node, id.Incarnation) != nil {
 			<-ctx.Done()
 			return none{}, ctx.Err()
-		}
-		if err != nil {
-			return none{}, err
 		}
 	}
 	return none{}, nil

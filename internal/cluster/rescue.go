@@ -164,7 +164,8 @@ func takeRoll(ctx context.Context, c *Cluster, lost []string) (*inventory, error
 		switch hearer := roll.Hearer(node); hearer {
 		case "":
 		case node:
-			return nil, fmt.Errorf("%w: %s answers, so it is not lost; leave it out", ErrRefused, node)
+			return nil, fmt.Errorf("%w: %s answers, so it is not lost; leave it out",
+				ErrRefused, node)
 		default:
 			return nil, fmt.Errorf("%w: %s still hears %s, so it is not lost; mend the network, "+
 				"or stop it", ErrRefused, hearer, node)
@@ -519,7 +520,8 @@ func (c *Cluster) rescueHere(ctx context.Context, q takeover) (none, error) {
 
 func (r *rescue) shard(group uint64) *topology.Shard {
 	shards := r.view().Shards
-	if i := slices.IndexFunc(shards, func(s topology.Shard) bool { return s.Group == group }); i >= 0 {
+	i := slices.IndexFunc(shards, func(s topology.Shard) bool { return s.Group == group })
+	if i >= 0 {
 		return &shards[i]
 	}
 	return nil
@@ -544,7 +546,8 @@ func (r *rescue) replaceShard(ctx context.Context, old uint64) error {
 		}
 		system = topology.System{Group: newGroup(), Nodes: siteNames(choices[0])}
 		config := multiraft.Config{Name: shardName(v.Version, system.Group)}
-		if err := r.foundGroup(ctx, founding{system.Group, config, true}, choices[0], nil); err != nil {
+		f := founding{system.Group, config, true}
+		if err := r.foundGroup(ctx, f, choices[0], nil); err != nil {
 			return err
 		}
 		err = r.amend(ctx, func(t *topology.Topology) error {

@@ -127,7 +127,9 @@ func TestARescueBesideALiveMajority(t *testing.T) {
 	f.audit()
 	f.awaitSetAside(name, majority...)
 	f.awaitSetAside(f.databases[1], majority...)
-	f.Eventually("status shows them", func() error { return f.command(alone, "status", 0, "set aside") })
+	f.Eventually("status shows them", func() error {
+		return f.command(alone, "status", 0, "set aside")
+	})
 
 	// Not even a deletion is proof against them. Only an operator is.
 	f.must(f.any().Delete(name))
@@ -200,7 +202,8 @@ func TestTheDocumentedRescue(t *testing.T) {
 	}
 	for _, n := range lost {
 		n.Wait()
-		if log := n.Log(); !strings.Contains(log, "was removed") || strings.Contains(log, "empty its") {
+		log := n.Log()
+		if !strings.Contains(log, "was removed") || strings.Contains(log, "empty its") {
 			t.Errorf("%s said %s", n, log)
 		}
 	}
