@@ -27,9 +27,8 @@ after one. The error names the command that needs no clock.
 A token from the cluster must *equal* the cut-off. With "not before", one made under a clock far ahead would open a database of that
 name in another cluster.
 
-**The moment after a rescue.** The engine rescues first and changes settings second, and serves calls in between. So the node suspends
-that replica's tokens until the second step has committed. Our first test passed with the suspension taken out, because the
-moment is one sync long. With syncs padded to 30 ms it fails, as it should. A node that starts suspends each replica that is its
-group's only voter in the same way. Tried once with a build that exits between the two steps: eight clients with a revoked token
-got 6,174 answers of 401 and none of success, and the later token worked. If the engine took the settings as part of the rescue, the
-suspension could go.
+**The moment after a rescue.** At first the engine rescued and then changed settings, and served calls in between. So the node
+suspended that replica's tokens until the second step had committed, and again after a restart. Our first test passed with the
+suspension taken out, because the moment is one sync long. With syncs padded to 30 ms it failed, as it should. A gap remained if
+the node crashed between the steps and leadership then moved. Now the cut-off is part of the one record that makes the rescue, and the
+suspension is gone.

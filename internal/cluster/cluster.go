@@ -89,7 +89,6 @@ type Cluster struct {
 	space       space
 	upkeep      *upkeep.Tracker
 	accountant  *account.Accountant
-	cutoffs     cutoffChecks
 
 	exports  slots
 	joined   atomic.Pointer[time.Time] // when the node had a working cluster; nil before
@@ -121,7 +120,6 @@ func New(o Options) *Cluster {
 	c.keeper.init()
 	c.janitor.init()
 	c.hints.init()
-	c.cutoffs.init(o.Router)
 	if o.Record != nil {
 		c.install(o.Record)
 	}
@@ -143,7 +141,6 @@ func (c *Cluster) Run(ctx context.Context) error {
 	defer wg.Wait()
 	defer stop(nil)
 	wg.Go(func() { stop(c.followTopology(ctx)) })
-	wg.Go(func() { c.checkCutoffs(ctx) })
 	if err := c.bootstrap(ctx); err != nil {
 		stop(err)
 	} else {

@@ -511,7 +511,7 @@ func (c *Cluster) rescueHere(ctx context.Context, q takeover) (none, error) {
 			}
 		}
 	}
-	err := c.rescueReplica(ctx, q.Group, func() error { return c.host.Rescue(ctx, q.Group) })
+	err := c.rescueReplica(ctx, q.Group)
 	if s, ok := c.host.Status(q.Group); ok && err == nil {
 		c.hints.add(s)
 	}

@@ -3,14 +3,11 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
@@ -21,8 +18,8 @@ import (
 //  2. It strictly rises with each creation and revocation, whatever the clocks say.
 //  3. The directory has it before the group does. So the directory's is never the lower, unless the
 //     directory was itself rescued.
-//  4. A rescued replica may have missed a revocation. It takes no token until it has caught up with
-//     the directory. If that was ever rescued too, all tokens are revoked.
+//  4. A rescued replica may have missed a revocation. It takes the directory's cut-off in the same
+//     step as it is rescued. If that was ever rescued too, all tokens are revoked.
 
 const (
 	// clockPatience bounds the wait for another node's time.
@@ -103,43 +100,12 @@ func (c *Cluster) raiseCutoff(ctx context.Context, r route.Route, cutoff int64) 
 	return err
 }
 
-// cutoffChecks are the replicas that take no token until they have the directory's cut-off.
-type cutoffChecks struct {
-	started func() // ends the suspension of all replicas with which a node starts
-	wake    bell
-
-	mu      sync.Mutex
-	pending map[uint64]func() // for each group, what ends its suspension
-}
-
-func (k *cutoffChecks) init(r *route.Router) {
-	k.started = r.SuspendTokens(route.EveryGroup)
-	k.wake, k.pending = newBell(), map[uint64]func(){}
-}
-
-func (k *cutoffChecks) add(group uint64, resume func()) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if earlier := k.pending[group]; earlier != nil {
-		earlier()
-	}
-	k.pending[group] = resume
-	k.wake.ring()
-}
-
-func (k *cutoffChecks) take() (pending map[uint64]func()) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	pending, k.pending = k.pending, map[uint64]func(){}
-	return pending
-}
-
-// rescueReplica runs rescue, which makes this node's replica the whole of its group, so that no
-// revoked token works at any moment afterwards.
-func (c *Cluster) rescueReplica(ctx context.Context, group uint64, rescue func() error) error {
+// rescueReplica makes this node's replica the whole of its group, so that no revoked token works at
+// any moment afterwards.
+func (c *Cluster) rescueReplica(ctx context.Context, group uint64) error {
 	s, ok := c.host.Status(group)
 	if !ok || isSystem(s.Config.Name) {
-		return rescue()
+		return c.host.Rescue(ctx, group, 0)
 	}
 	var cutoff int64
 	if c.directoryMayHaveForgotten(ctx) {
@@ -152,17 +118,11 @@ func (c *Cluster) rescueReplica(ctx context.Context, group uint64, rescue func()
 		c.log.Warn("revoking the tokens of a database that is being rescued, since the directory "+
 			"cannot tell which were revoked", "database", s.Config.Name)
 	}
-	if _, err := c.directory.Rescuing(ctx, s.Config.Name, group, cutoff); err != nil {
+	e, err := c.directory.Rescuing(ctx, s.Config.Name, group, cutoff)
+	if err != nil {
 		return systemsql.Harmless(err)
 	}
-	resume := c.o.Router.SuspendTokens(group)
-	err := rescue()
-	if err == nil && c.checkCutoff(ctx, group) == nil {
-		resume()
-	} else {
-		c.cutoffs.add(group, resume) // a rescue that reports an error may still have happened
-	}
-	return err
+	return c.host.Rescue(ctx, group, max(cutoff, e.NotBefore))
 }
 
 func (c *Cluster) directoryMayHaveForgotten(ctx context.Context) bool {
@@ -173,61 +133,4 @@ func (c *Cluster) directoryMayHaveForgotten(ctx context.Context) bool {
 	defer cancel()
 	_, err := c.readRoot(ctx)
 	return err != nil || c.view().Rescues > 0
-}
-
-// checkCutoff raises the cut-off of a group that has a replica here to the directory's.
-func (c *Cluster) checkCutoff(ctx context.Context, group uint64) error {
-	s, ok := c.host.Status(group)
-	if !ok || s.Config.Deleted {
-		return nil
-	}
-	if err := c.member(); err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	e, err := c.directory.Get(ctx, s.Config.Name)
-	if err != nil || e.NotBefore <= s.Config.Settings.NotBefore {
-		return err
-	}
-	return c.raiseCutoff(ctx, route.Route{Group: group, Nodes: nodesOf(&s.Config)}, e.NotBefore)
-}
-
-// checkCutoffs finishes the checks that a rescue could not, or that the node did not live to make.
-func (c *Cluster) checkCutoffs(ctx context.Context) {
-	for _, s := range c.host.Groups() {
-		if !isSystem(s.Config.Name) && justRescued(&s.Config) {
-			c.cutoffs.add(s.Group, c.o.Router.SuspendTokens(s.Group))
-		}
-	}
-	c.cutoffs.started()
-	for c.cutoffs.wake.wait(ctx, forever) {
-		pending := c.cutoffs.take()
-		errs := parallel(slices.Collect(maps.Keys(pending)), 16, func(_ int, group uint64) error {
-			err := c.checkCutoff(ctx, group)
-			if err == nil {
-				pending[group]()
-			} else {
-				c.cutoffs.add(group, pending[group])
-			}
-			return err
-		})
-		if errs != nil && c.Served() && ctx.Err() == nil {
-			c.log.Warn("rescued databases take no tokens without the directory", "error", errs)
-		}
-		if errs != nil {
-			sleep(ctx, time.Second)
-		}
-	}
-}
-
-// justRescued reports whether a group has one voter and wants more, as only a rescue leaves it.
-func justRescued(config *multiraft.Config) bool {
-	voters := 0
-	for _, m := range config.Members {
-		if !m.Learner {
-			voters++
-		}
-	}
-	return voters == 1 && len(config.Want) > 1
 }

@@ -150,8 +150,8 @@ func (h *Host) Incarnations(node string) []uint64 {
 }
 
 // Rescue is [multiraft.Engine.Rescue].
-func (h *Host) Rescue(ctx context.Context, group uint64) error {
-	return h.do(ctx, func(done func(error)) { h.engine.Rescue(group, done) })
+func (h *Host) Rescue(ctx context.Context, group uint64, notBefore int64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Rescue(group, notBefore, done) })
 }
 
 // Confirm is [multiraft.Engine.Confirm].

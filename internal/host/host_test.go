@@ -234,6 +234,6 @@ func TestRescueAfterLosingTheMajority(t *testing.T) {
 		n.fs = nil
 		c.start(n)
 	}
-	check(t, c.nodes[2].host.Rescue(t.Context(), group))
+	check(t, c.nodes[2].host.Rescue(t.Context(), group, 0))
 	c.expect([]byte("kept"), c.nodes...)
 }

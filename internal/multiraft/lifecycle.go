@@ -213,8 +213,9 @@ func (g *group) forget() {
 
 // Rescue makes this replica its group's only voter, with whatever its log holds. Writes that only
 // the others had are not in the group any more. Those of the others that are out of reach are
-// disowned; the rest set their replicas aside when they hear of it.
-func (e *Engine) Rescue(id uint64, done func(error)) {
+// disowned; the rest set their replicas aside when they hear of it. [Settings.NotBefore] is raised
+// to notBefore in the same step, since the replica may have missed a revocation.
+func (e *Engine) Rescue(id uint64, notBefore int64, done func(error)) {
 	// The lost majority may have got further than this replica knows, in terms and in ids. Another
 	// survivor may be rescued too, and must not give out the same ids.
 	const leap = 1 << 20
@@ -239,7 +240,7 @@ func (e *Engine) Rescue(id uint64, done func(error)) {
 	}
 	next := g.config.Clone()
 	next.Members = []Member{{Replica: g.replica, Node: e.name, Incarnation: e.Incarnation()}}
-	next.Index = g.log.Last() + 1
+	next.Index, next.Settings.NotBefore = g.log.Last()+1, max(next.Settings.NotBefore, notBefore)
 	next.NextReplica += leap * (1 + e.loop.Rand.Uint64N(leap))
 	next.Rescue = roster.Rescue{
 		Below: next.NextReplica, Survivor: g.replica, Count: next.Rescue.Count + 1,

@@ -90,7 +90,7 @@ type Options struct {
 type Router struct {
 	name      string
 	host      Host
-	databases suspender
+	databases Databases
 	transport Transport
 	log       *slog.Logger
 	complaint sync.Once
@@ -129,7 +129,7 @@ func New(o Options) *Router {
 	r := &Router{
 		name:      o.Name,
 		host:      o.Host,
-		databases: suspender{Databases: o.Databases, groups: map[uint64]int{}},
+		databases: o.Databases,
 		transport: o.Transport,
 		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		epoch:     time.Now().Add(-time.Hour), // so that the zero time is long ago

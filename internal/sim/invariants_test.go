@@ -319,7 +319,7 @@ func TestRescueAfterTheMajorityIsLost(t *testing.T) {
 		s.a.boot()
 		s.staysUnavailable(s.a, s.c)
 		s.expect(s.operate(s.c, func(e *multiraft.Engine, done func(error)) {
-			e.Rescue(s.db.id, done)
+			e.Rescue(s.db.id, 0, done)
 		}), nil)
 		s.c.crash(true)
 	})
