@@ -71,6 +71,9 @@ func inspect(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, e
 				used = true
 			case name == tempDir || name == datadir.SetAside:
 				common = append(common, path.Join(name, child))
+			case name == datadir.Log && slices.Contains(names, record.File):
+				return nil, fmt.Errorf("%w. Or else it was %w",
+					notOurs(path.Join(name, child)), disk.ErrUnknownFormat)
 			default:
 				return nil, notOurs(path.Join(name, child))
 			}

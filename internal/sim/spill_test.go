@@ -85,3 +85,28 @@ func TestUnitLargerThanTheLogCommitsWithoutASpill(t *testing.T) {
 		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})), nil)
 	})
 }
+
+// Every node runs out of file descriptors at once, just as its log needs the next segment.
+func TestNoNodeStopsForWantOfDescriptors(t *testing.T) {
+	perform(t, func(s *scene) {
+		refused := 0
+		for _, n := range s.nodes {
+			n.trap = func(op disk.Op, path string) error {
+				if op == disk.OpOpen && strings.HasPrefix(path, "log/") {
+					refused++
+					return syscall.EMFILE
+				}
+				return nil
+			}
+		}
+		for range 100 {
+			s.request(s.db, call{write: true, size: 2000})
+			s.run(20 * time.Millisecond)
+		}
+		s.check(refused > 0, "no log needed a file")
+		for _, n := range s.nodes {
+			n.trap = nil
+		}
+		s.awaitWrite(s.db)
+	})
+}

@@ -50,7 +50,7 @@ type Writer struct {
 	sealedAt       time.Duration
 	sealedIn       uint64 // the round
 	open, writing  waiters
-	// retry writes the sealed batch again, after a full disk.
+	// retry writes the sealed batch again, after an error that may pass.
 	retry func()
 	// reclaiming is set while a chore frees and prepares segments.
 	reclaiming bool
@@ -156,7 +156,7 @@ func (w *Writer) Write(ticked bool) {
 func (w *Writer) writeBatch(batch *raftlog.Batch) {
 	w.loop.Go(batch.Write, func(err error) {
 		switch {
-		case errors.Is(err, syscall.ENOSPC) && !w.loop.Draining():
+		case passing(err) && !w.loop.Draining():
 			// Nothing is lost by waiting: the node looks stalled, and its groups go on without it.
 			w.loop.Fail("writing the log", err)
 			w.retry = func() { w.writeBatch(batch) }
@@ -174,6 +174,12 @@ func (w *Writer) writeBatch(batch *raftlog.Batch) {
 			w.reclaim()
 		}
 	})
+}
+
+// passing reports whether a write failed for want of something that the machine may have again soon.
+// Every node may be short of it at once, so that is no reason to stop.
+func passing(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 // release lets go of all that waited for the batch that has just been synced.
