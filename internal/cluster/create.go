@@ -162,8 +162,8 @@ func (cr *creation) receive(file io.Reader) (err error) {
 	if cr.file, err = os.CreateTemp(cr.o.TempDir, "import-"); err != nil {
 		return systemsql.Harmless(err)
 	}
-	_, err = io.Copy(cr.file, file)
-	if _, local := errors.AsType[*os.PathError](err); local {
+	_, err = io.Copy(&spool{to: cr.file, space: &cr.space}, file)
+	if _, local := errors.AsType[*os.PathError](err); local || errors.Is(err, multiraft.ErrDiskFull) {
 		return systemsql.Harmless(err)
 	}
 	if err != nil {
@@ -263,6 +263,7 @@ type founding struct {
 	Group    uint64
 	Config   multiraft.Config
 	Campaign bool
+	Size     int64 // of its file
 }
 
 // foundGroup founds a group on the sites. The first is to lead, and so is asked last.
@@ -279,6 +280,7 @@ func (c *Cluster) foundGroup(ctx context.Context, f founding, sites []site, file
 		}
 		size = info.Size()
 	}
+	f.Size = size
 	// Nodes of other cells are not watched, so a silent one is noticed only by this limit.
 	const slowest = 256 << 10 // bytes a second, queueing included
 	ctx, cancel := context.WithTimeout(ctx, 6*patience+time.Duration(size/slowest)*time.Second)
@@ -302,12 +304,21 @@ func (c *Cluster) foundGroup(ctx context.Context, f founding, sites []site, file
 	return found(f.Config.Members[0], f)
 }
 
+// sizedReader lets the engine refuse a file before it has taken any space.
+type sizedReader struct {
+	io.Reader
+	size int64
+}
+
+func (r sizedReader) Size() int64 { return r.size }
+
 func (c *Cluster) foundReplica(ctx context.Context, f founding, file io.Reader) (none, error) {
 	if file != nil {
 		if err := c.creator.arrivals.take(ctx); err != nil {
 			return none{}, err
 		}
 		defer c.creator.arrivals.free()
+		file = sizedReader{file, f.Size}
 	}
 	// If the creator dies, nobody else knows of this replica.
 	defer c.janitor.checkLater(f.Group)

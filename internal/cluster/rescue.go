@@ -546,7 +546,7 @@ func (r *rescue) replaceShard(ctx context.Context, old uint64) error {
 		}
 		system = topology.System{Group: newGroup(), Nodes: siteNames(choices[0])}
 		config := multiraft.Config{Name: shardName(v.Version, system.Group)}
-		f := founding{system.Group, config, true}
+		f := founding{Group: system.Group, Config: config, Campaign: true}
 		if err := r.foundGroup(ctx, f, choices[0], nil); err != nil {
 			return err
 		}

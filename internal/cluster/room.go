@@ -2,7 +2,9 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -17,9 +19,9 @@ import (
 )
 
 // roomOf returns how many bytes of replicas a node may be given. Its log has yet to grow to its
-// limit, and what is pending to reach its files.
+// limit, and its files to the sizes that they have been promised.
 func roomOf(s *multiraft.Stats, free, total int64) int64 {
-	owed := s.PendingBytes + max(0, s.LogLimit-s.LogDiskBytes)
+	owed := s.DiskPromised + max(0, s.LogLimit-s.LogDiskBytes)
 	return placement.Room(free, total, owed, s.Reserve)
 }
 
@@ -70,6 +72,30 @@ func (s *space) reserve(_ context.Context, c claim) (refused []uint64, _ error) 
 		s.promised.Release(arrived.Group)
 	}
 	return try(refused)
+}
+
+// spool writes an upload, whose size is not known beforehand, as far as the disk has room for it.
+type spool struct {
+	to    io.Writer
+	space *space
+	// credit is what may be written before the next look at the disk.
+	credit int64
+}
+
+func (s *spool) Write(p []byte) (int, error) {
+	// Other uploads and writes take from the same room meanwhile.
+	const share, most = 8, 16 << 20
+	if s.credit < int64(len(p)) {
+		stats := s.space.host.Stats()
+		free, _, err := s.space.fs.Space()
+		room := free - stats.DiskPromised - stats.Reserve
+		if err != nil || room < int64(len(p)) {
+			return 0, errors.Join(multiraft.ErrDiskFull, err)
+		}
+		s.credit = min(room/share, most)
+	}
+	s.credit -= int64(len(p))
+	return s.to.Write(p)
 }
 
 // shortfalls returns, for the nodes of some cells, how many bytes of each one's replicas would not

@@ -111,7 +111,8 @@ func (c *Cluster) beginSplits(ctx context.Context, v *view, shards []topology.Sh
 		}
 		heir.Nodes = siteNames(choices[0])
 		config := multiraft.Config{Name: shardName(v.Version, group)}
-		return c.foundGroup(ctx, founding{group, config, true}, choices[0], nil)
+		f := founding{Group: group, Config: config, Campaign: true}
+		return c.foundGroup(ctx, f, choices[0], nil)
 	})
 	if err != nil {
 		return err

@@ -31,6 +31,7 @@ type fakeHost struct {
 	frozen     bool // rounds wait
 	leadErr    error
 	writeErr   error // from Admit(true)
+	inPlace    bool  // writeErr is not for writes in place
 	settings   multiraft.Settings
 	lazy       bool // files are not patched after each commit
 	deltaBytes int
@@ -215,6 +216,13 @@ func (t *fakeLeadership) Admit(write bool) error {
 		return t.h.writeErr
 	}
 	return nil
+}
+
+func (t *fakeLeadership) AdmitInPlace() error {
+	t.h.mu.Lock()
+	inPlace := t.h.inPlace
+	t.h.mu.Unlock()
+	return t.Admit(!inPlace)
 }
 
 func (t *fakeLeadership) Commit(delta []byte, done func(error)) {

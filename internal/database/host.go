@@ -20,6 +20,7 @@ type leadership interface {
 	Settings() multiraft.Settings
 	Lost() bool
 	Admit(write bool) error
+	AdmitInPlace() error
 	Commit(delta []byte, done func(error))
 	Count(calls int)
 	Hold(bool)
@@ -51,7 +52,7 @@ func refusal(err error) Reply {
 	case errors.Is(err, multiraft.ErrOverloaded):
 		return notApplied(nodeOverloaded)
 	case errors.Is(err, multiraft.ErrDiskFull):
-		return notApplied("the disk is full; retry once space has been freed")
+		return notApplied(diskFull)
 	}
 	return notApplied(err.Error())
 }
@@ -59,6 +60,7 @@ func refusal(err error) Reply {
 func notApplied(message string) Reply { return Reply{Status: NotApplied, Message: message} }
 
 const (
+	diskFull           = "the disks have no room for this write; retry once space has been freed"
 	noTempSpace        = "the disk has no room for temporary files; retry once space has been freed"
 	nodeOverloaded     = "the node is overloaded; retry after a pause"
 	databaseOverloaded = "the database has too many calls waiting; retry after a pause"

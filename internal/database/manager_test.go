@@ -30,6 +30,20 @@ func TestAFullDiskRefusesOnlyWrites(t *testing.T) {
 	h.expect("1", all)
 }
 
+func TestAFullDiskTakesWritesInPlace(t *testing.T) {
+	const grow = "INSERT INTO t VALUES (zeroblob(50000))"
+	h := withTable(t, Options{})
+	h.expect("ok", grow)
+	open := h.client()
+	open.expect("ok ok", "BEGIN", "INSERT INTO t VALUES (zeroblob(60000))")
+	h.set(func() { h.writeErr, h.inPlace = multiraft.ErrDiskFull, true })
+	open.expect("not_applied", "COMMIT")
+	h.expect("not_applied", "DELETE FROM t WHERE a = 1", "INSERT INTO t VALUES (zeroblob(60000))")
+	h.expect("2", "SELECT count(*) FROM t")
+	h.expect("ok ok", "DELETE FROM t WHERE a <> 1", grow) // into the pages that it has freed
+	h.expect("ok", "DROP TABLE t")
+}
+
 func TestRevokedTokens(t *testing.T) {
 	h := withTable(t, Options{})
 	h.set(func() { h.settings.NotBefore = 100 })

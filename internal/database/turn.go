@@ -90,7 +90,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		return
 	}
 
-	writeRefusal := t.leadership.Admit(true)
+	writeRefusal := t.leadership.AdmitInPlace()
 	if writeRefusal != nil {
 		if err := t.leadership.Admit(false); err != nil {
 			t.answer(j, refusal(err))
@@ -151,6 +151,8 @@ func (t *tenant) release(j *job, err error) {
 	switch {
 	case err == nil:
 		t.answer(j, Reply{Status: OK, Body: j.response, Recorded: j.recorded})
+	case j.wrote && errors.Is(err, multiraft.ErrDiskFull):
+		t.answer(j, notApplied(diskFull))
 	case j.wrote && !errors.Is(err, multiraft.ErrNotApplied):
 		t.answer(j, Reply{Status: Unknown, Message: "the leader could not learn whether the " +
 			"write was committed; repeat it with its idempotency key, or repeat its COMMIT"})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -61,7 +62,7 @@ func (t *tenant) setTransaction(txn *transaction) {
 // write runs a call on the tenant's connection. Unless writeRefusal is nil, it may only read.
 func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	t.head.Mark()
-	before := t.head.Unsealed()
+	before, size := t.head.Unsealed(), t.head.Size()
 	if err := t.connect(); err != nil {
 		t.fail(j, err)
 		return
@@ -90,6 +91,10 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		j.recorded = err == nil
 	}
 	wrote := t.head.Unsealed() != before
+	// The engine would refuse it too, but with the rest of the turn.
+	if err == nil && t.head.Size() > size && t.leadership.Admit(true) == multiraft.ErrDiskFull {
+		err, writeRefusal = errNeedsWriter, multiraft.ErrDiskFull
+	}
 	if err == nil {
 		j.wrote = wrote
 		t.hold(j, response)

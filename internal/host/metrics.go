@@ -66,6 +66,8 @@ var metrics = []metric{
 		func(s *stats) int64 { return s.PendingBytes }),
 	gauge("disk_free_bytes", "Free space for the data directory.",
 		func(s *stats) int64 { return s.DiskFree }),
+	gauge("disk_promised_bytes", "The part of it that accepted writes and copies have yet to take.",
+		func(s *stats) int64 { return s.DiskPromised }),
 	flag("disk_full", "One while writes are refused for lack of space.",
 		func(s *stats) bool { return s.DiskFull }),
 	flag("disk_slow", "One while it is given no leaderships because its syncs are slow.",

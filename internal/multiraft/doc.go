@@ -14,6 +14,7 @@
 //	peers     who is alive, who may be listened to, and what waits to be sent
 //	wal       the shared log: its batches, its budget, and when it is freed
 //	files     each replica's file, the work on it, and when it is thrown away
+//	space     what the disk has been promised, and who may have the rest
 //	catchup   both ends of bringing a replica level
 //	election  who campaigns, and when
 //

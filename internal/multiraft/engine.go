@@ -183,6 +183,9 @@ func (e *Engine) Round() {
 		e.queue.touched.Each((*group).process)
 	}
 	e.wal.Stepped()
+	if e.space.Review() {
+		e.spaceChanged()
+	}
 	if !e.peers.Retiring() && e.files.Run(ticked) {
 		e.drained = true
 		e.loop.Stop(ErrStopped)
@@ -195,8 +198,10 @@ func (e *Engine) Round() {
 	e.wal.WatchRoom(e.files.CanFreeLog)
 	e.overloaded.Store(e.wal.Overloaded() || e.files.Overloaded() || e.queuedBytes > maxQueuedBytes)
 	if e.Err() == nil {
+		usage := e.load.Usage()
+		usage.Credit = e.space.Credit()
 		e.peers.Flush(e.wal.Flags()|wire.FlagStarting.If(!e.serving())|
-			wire.FlagLeaving.If(e.leaving)|wire.FlagBusy.If(e.Busy()), e.load.Usage())
+			wire.FlagLeaving.If(e.leaving)|wire.FlagBusy.If(e.Busy()), usage)
 	}
 }
 

@@ -209,6 +209,10 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 		g.follower.receiveLed(body)
 	case wire.Bridge:
 		g.receiveBridge(it.From, body)
+	case wire.RoomRequest:
+		g.receiveRoomRequest(it.From, body)
+	case wire.RoomReply:
+		g.receiveRoomReply(it.From, body)
 	case wire.Pull:
 		g.n.sender.Pull(replica{g}, p, it, body)
 	case wire.LogPiece:

@@ -38,6 +38,7 @@ type leader struct {
 	tenure    *Tenure
 	checks    quorumChecks
 	transfer  transfer
+	room      roomRequest
 	retention catchup.Retention
 
 	// prodded lets empty appends out in the next Ready, because a follower's log is in doubt.
@@ -112,7 +113,8 @@ func (l *leader) worthSending(m *pb.Message, lastCommit uint64) bool {
 	}
 	// A nearly full disk is spared for as long as the group can do without it, and so is a stuck
 	// log, once it has heard who leads.
-	if !to.roomy() && members.quorum((*member).roomy) || members.spare(to) && l.established() {
+	if !to.roomy() && members.quorum((*member).roomy) && !l.g.config.System() ||
+		members.spare(to) && l.established() {
 		return false
 	}
 	// Until a follower has answered, Raft repeats all its entries after each heartbeat, and so
@@ -221,7 +223,7 @@ func (l *leader) offer(m *member, progress tracker.Progress) bool {
 	}
 	m.offeredAt = g.now()
 	o := wire.Offer{
-		Term: l.term, Priority: wire.PriorityQuiet,
+		Term: l.term, Priority: wire.PriorityQuiet, System: g.config.System(),
 		Bytes: g.n.sender.Cost(replica{g}, progress.Next-1, m.absent || m.damaged),
 	}
 	level := map[uint64]bool{g.replica: true}

@@ -9,6 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -16,9 +17,17 @@ import (
 // Found makes this node's replica of a new group, with the content of file, or empty if that is
 // nil. It must be called at most once per node and group: a second call could bring back a voter
 // that has forgotten its votes. With campaign, the replica stands for election at once.
+// If file has a Size method, the disk is first checked for that much room.
 // The file does not have the database's name until [Engine.Publish].
 func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done func(error)) {
-	self := c.MemberAt(e.name)
+	self, use := c.MemberAt(e.name), space.Copy
+	if c.System() {
+		use = space.System
+	}
+	var size int64
+	if sized, ok := file.(interface{ Size() int64 }); ok {
+		size = sized.Size()
+	}
 	switch {
 	case e.stopping():
 		done(ErrStopped)
@@ -29,12 +38,12 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 	case e.groups[id] != nil || e.founding[id] || e.receiver.Has(id):
 		done(ErrExists)
 		return
-	case e.space.Full():
+	case !e.space.Fits(use, max(1, space.Footprint(size))):
 		done(ErrDiskFull)
 		return
 	}
 	first := wire.FileCopy{Index: 1, Term: 1, Config: roster.Founding(c)}
-	staged := e.files.NewCopy(id, self.Replica)
+	staged := e.files.NewCopy(id, self.Replica, size)
 	e.founding[id] = true
 	staged.Fill(file, func(err error) {
 		if err == nil && e.stopping() {

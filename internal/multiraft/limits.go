@@ -25,7 +25,7 @@ type Limits struct {
 	// Tail is how many applied entries an active group keeps in memory for a slow follower. One
 	// that is further behind has to recover.
 	Tail int
-	// Reserve is the free disk space below which writes are refused.
+	// Reserve is the disk space that tenants' databases may not grow into. Package space says who may.
 	Reserve int64
 }
 

@@ -26,6 +26,8 @@ type followerState struct {
 	sentFrom uint64
 	// absent is set if its node has no such replica, damaged if its file is.
 	absent, damaged bool
+	// room is its answer to the last request for some.
+	room verdict
 }
 
 // held reports whether another node is still the one that was given the replica.

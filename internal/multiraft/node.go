@@ -9,11 +9,13 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
@@ -29,7 +31,7 @@ type node struct {
 	peers    *peers.Table
 	wal      *wal.Writer
 	dir      *datadir.Dir
-	space    files.Space
+	space    *space.Ledger
 	files    *files.Scheduler
 	receiver *catchup.Receiver
 	sender   *catchup.Sender
@@ -43,6 +45,8 @@ type node struct {
 
 	// queuedBytes is the size of all deltas that wait to be proposed or committed.
 	queuedBytes int64
+	// onCredit is the disk space that those need which were proposed without asking.
+	onCredit int64
 	// overloaded is the engine's word to Tenure.Admit, which runs off the loop.
 	overloaded atomic.Bool
 	// leaving is set once the node gives its leaderships away.
@@ -82,6 +86,16 @@ func (n *node) eachDirty(visit func(*group)) {
 			visit(g)
 		}
 	}
+}
+
+// spaceChanged acts on a disk that has become full, or has room again.
+func (n *node) spaceChanged() {
+	n.peers.PingSoon()
+	n.eachDirty(func(g *group) {
+		if g.lead != nil {
+			g.attend()
+		}
+	})
 }
 
 // peersNode implements [peers.Node].
@@ -124,15 +138,6 @@ func (n peersNode) StateChanged(node string, up bool) {
 type filesNode struct{ *node }
 
 func (n filesNode) LogDamaged(why error) { n.retire(why) }
-
-func (n filesNode) SpaceChanged() {
-	n.peers.PingSoon()
-	n.eachDirty(func(g *group) {
-		if g.lead != nil {
-			g.attend()
-		}
-	})
-}
 
 // replica shows a group to the parts. It implements [wal.Owner], [files.Owner], [catchup.Follower]
 // and [catchup.Leader].
@@ -203,7 +208,8 @@ func (r replica) Unusable() {
 
 func (r replica) Append(from *peers.Peer, m *pb.Message) bool {
 	r.g.receiveRaft(from, m)
-	return r.g.hasRoomFor(m)
+	size, _ := entries.LargestFile(m.Entries)
+	return r.g.hasRoomFor(m) && r.g.file.Growth(size) == 0
 }
 
 func (r replica) Retention() *catchup.Retention {

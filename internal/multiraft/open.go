@@ -12,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -33,7 +34,7 @@ func OpenEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 }
 
 func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
-	free, total, err := o.FS.Space()
+	_, total, err := o.FS.Space()
 	if err != nil {
 		return nil, err
 	}
@@ -62,15 +63,17 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 		n.loop.Logger.Warn("a part of the log that nothing needs has rotted; check the disk", "why", err)
 	}
 
-	n.wal = wal.NewWriter(n.loop, log, n.peers, &n.space)
+	if n.space, err = space.Open(n.loop, o.FS, log, n.limits.Reserve); err != nil {
+		return e, errors.Join(err, log.Close())
+	}
+	n.wal = wal.NewWriter(n.loop, log, n.peers, n.space)
 	n.files = files.NewScheduler(files.Options{
-		Loop: n.loop, Node: filesNode{n}, Log: n.wal, Load: n.load, Space: &n.space,
+		Loop: n.loop, Node: filesNode{n}, Log: n.wal, Load: n.load, Space: n.space,
 		FS: o.FS, Dir: n.dir, Pool: pool,
-		Limits: files.Limits{Pending: n.limits.Pending, Reserve: n.limits.Reserve, Chunk: n.limits.Chunk},
+		Limits: files.Limits{Pending: n.limits.Pending, Chunk: n.limits.Chunk},
 	})
-	n.files.SetFreeSpace(free)
 	recovery := catchup.Options{
-		Loop: n.loop, Peers: n.peers, Log: n.wal, Files: n.files, Space: &n.space, Load: n.load,
+		Loop: n.loop, Peers: n.peers, Log: n.wal, Files: n.files, Space: n.space, Load: n.load,
 		Chunk: n.limits.Chunk, Segment: n.limits.Segment,
 	}
 	n.receiver, n.sender = catchup.NewReceiver(recovery, replicas{e}), catchup.NewSender(recovery)
@@ -96,6 +99,7 @@ func (e *Engine) recover(log *raftlog.Log) error {
 	if err := e.files.Reconcile(loaded, log.MetaKeys()); err != nil {
 		return err
 	}
+	e.space.Review()
 	// A new identity is synced before any peer hears of it, or a crash would cost another.
 	if batch := log.Seal(); batch != nil {
 		if err := batch.Write(); err != nil {

@@ -33,6 +33,9 @@ type proposal struct {
 	rest   []byte
 	pieces uint64
 	size   int64
+	// room says whether the disks have some for it, and credit is its part of the node's onCredit.
+	room   verdict
+	credit int64
 	// index and term name the entry that decides the outcome. index is zero until it is proposed.
 	index, term uint64
 	// check is set on a proposal without an entry: the quorum check that must succeed as well.
@@ -77,6 +80,16 @@ func (ps *proposals) submit() {
 			p.index, p.check, check = l.lastUnit, l.checks.asked+1, true
 			ps.unproposed--
 			continue
+		}
+		if p.room == undecided && room > 0 {
+			p.room = l.findRoom(p)
+		}
+		if p.room == denied {
+			l.endTenure() // its head has the delta, and all later ones were made on top of it
+			ps.dropUnproposed()
+		}
+		if p.room != granted {
+			break
 		}
 		n := min(len(p.rest), piece)
 		kind := entries.More
@@ -132,6 +145,8 @@ func (ps *proposals) outcome(p *proposal) (known bool, err error) {
 	l, commit := ps.g.lead, ps.g.log.Commit()
 	leading := l != nil && l.term == p.term
 	switch {
+	case p.room == denied:
+		return true, errNoRoom
 	case p.check != 0 && !leading:
 		return true, ErrNotApplied
 	case p.index == 0, p.check != 0 && p.check > l.checks.confirmed:
@@ -164,6 +179,7 @@ func (ps *proposals) finishOldest(err error) {
 		ps.waiting = nil
 	}
 	ps.g.n.queuedBytes -= p.size
+	ps.g.n.onCredit -= p.credit
 	p.done(err)
 }
 

@@ -61,8 +61,9 @@ type Stats struct {
 
 	// LogStuck says that the log has lacked room for a while, so that writes are refused.
 	LogStuck bool
-	// Reserve is the DiskFree below which they are refused too.
-	Reserve int64
+	// DiskPromised is the part of DiskFree that accepted writes and copies have yet to take. Tenants'
+	// databases stop growing when Reserve is left of the rest.
+	DiskPromised, Reserve int64
 	// DamageFound counts the files that were found damaged since the start.
 	DamageFound uint64
 
@@ -170,6 +171,7 @@ func (e *Engine) Stats() Stats {
 	s.LogSyncs, s.LogEntries, s.LogSyncTime = written.Syncs, written.Entries, written.Time
 
 	s.PendingBytes, s.Replaying = e.files.Pending(), e.files.Replaying()
+	s.DiskPromised = e.space.Promised()
 	s.DiskFree, s.DiskFull, s.DiskSlow = e.space.Free(), e.space.Full(), e.wal.Slow()
 
 	s.SetAside, s.Failures = len(e.files.Copies()), e.loop.Failures()

@@ -86,6 +86,9 @@ func (g *group) receiveRaft(p *peers.Peer, m *pb.Message) {
 			g.n.wal.Jam()
 			return
 		}
+		if !g.acceptGrowth(m) {
+			return
+		}
 		g.n.wal.Expect(entries.DataBytes(m.Entries))
 	case pb.MsgHeartbeat:
 		if m.GetTerm() >= g.log.Hard().Term && m.GetCommit() > g.log.Last() {
@@ -216,7 +219,7 @@ func (g *group) save(added []*pb.Entry) {
 		g.activeAt = g.now()
 	}
 	if len(added) > 0 {
-		g.file.Watch()
+		g.file.Logged(added)
 	}
 }
 

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sync/atomic"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -22,6 +23,7 @@ type Tenure struct {
 	group  *group
 	head   *pages.Head
 	onLost func()
+	system bool
 
 	lost, held atomic.Bool
 	calls      atomic.Int64
@@ -34,7 +36,7 @@ type Tenure struct {
 func (l *leader) startTenure(lost func()) *Tenure {
 	g := l.g
 	l.endTenure()
-	t := &Tenure{group: g, head: g.file.Head(), onLost: lost}
+	t := &Tenure{group: g, head: g.file.Head(), onLost: lost, system: g.config.System()}
 	t.settings.Store(new(g.config.Settings))
 	l.tenure, g.activeAt = t, g.now()
 	l.updateAdmission()
@@ -57,7 +59,7 @@ func (t *Tenure) Admit(write bool) error {
 		return &NotLeaderError{}
 	case t.noQuorum.Load():
 		return ErrNoQuorum
-	case write && (t.noRoom.Load() || t.group.n.space.Full()):
+	case write && !t.system && (t.noRoom.Load() || t.group.n.space.Full()):
 		return ErrDiskFull
 	case t.backlogged.Load() || write && t.group.n.overloaded.Load():
 		return ErrOverloaded
@@ -65,10 +67,24 @@ func (t *Tenure) Admit(write bool) error {
 	return nil
 }
 
+// AdmitInPlace is Admit for a write that will be undone if it makes the file any larger. A full disk
+// takes those for as long as its log is safe, since they are how a tenant makes room.
+func (t *Tenure) AdmitInPlace() error {
+	err := t.Admit(true)
+	if n := t.group.n; err == ErrDiskFull && n.space.Level() != space.Exhausted {
+		if n.overloaded.Load() {
+			return ErrOverloaded
+		}
+		return t.Admit(false)
+	}
+	return err
+}
+
 // Commit proposes a delta. Every one sealed on the head must be passed here, in order. done is
 // called on the loop, in the same order: with nil once the delta is durable on a majority, which
 // also shows that all that was read before this call was current; else with ErrNotApplied or
-// ErrUnknown. By then the engine has finished with the delta's memory.
+// ErrUnknown. By then the engine has finished with the delta's memory. If the disks have no room for
+// it, the error is both ErrNotApplied and ErrDiskFull, and the tenure ends.
 //
 // With a nil delta it only confirms reads: done gets nil once all earlier deltas have committed
 // and a majority has acknowledged this leader after the call, and otherwise ErrNotApplied.

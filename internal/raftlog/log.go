@@ -192,6 +192,9 @@ func (l *Log) Full(n int) bool {
 // DiskSize returns the size of the files.
 func (l *Log) DiskSize() int64 { return l.segments.end.Load() - l.segments.first.Load() }
 
+// Unallocated returns how far the log reaches beyond them, until its batches have been written.
+func (l *Log) Unallocated() int64 { return max(0, l.end()-l.segments.end.Load()) }
+
 func (l *Log) end() int64 { return l.openAt + int64(len(l.open)) }
 
 func assert(ok bool, complaint string) {

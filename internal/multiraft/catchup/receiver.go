@@ -20,6 +20,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
@@ -58,7 +59,7 @@ type Options struct {
 	Peers *peers.Table
 	Log   *wal.Writer
 	Files *files.Scheduler
-	Space *files.Space
+	Space *space.Ledger
 	Load  *load.Meter
 	// Chunk is the most that one pull brings, and Segment the size of one file of the log.
 	Chunk   int
@@ -101,6 +102,7 @@ type recovery struct {
 	term     uint64
 	priority wire.Priority
 	left     int64
+	system   bool
 
 	phase phase
 	// id is set once it runs. An answer with another id is stale.
@@ -220,6 +222,7 @@ func (rc *Receiver) Offer(p *peers.Peer, it wire.Item, o wire.Offer) {
 		*waiting = append(*waiting, r)
 	}
 	r.replica, r.leader, r.peer, r.term, r.left = it.To, it.From, p, o.Term, o.Bytes
+	r.system = o.System
 }
 
 // Run sends the round's pulls.
@@ -275,7 +278,7 @@ func (rc *Receiver) hasSlot(p *peers.Peer, class wire.Priority) bool {
 			}
 		}
 	}
-	return len(rc.running) < slots && !rc.o.Space.Full() && rc.mayPull(p, class) &&
+	return len(rc.running) < slots && rc.mayPull(p, class) &&
 		(!rc.o.Load.CellBusy() || all < peerSlots && (class == wire.PriorityQuiet || busy < busySlots))
 }
 
@@ -290,12 +293,33 @@ func (rc *Receiver) start(class wire.Priority) bool {
 			if *waiting = (*waiting)[1:]; r.phase != queued || r.peer != p {
 				continue
 			}
+			// Entries that a majority waits for are judged one by one, as any others.
+			if class != wire.PriorityEndangered && !rc.fits(r, r.left) {
+				continue
+			}
 			r.id, rc.turn = rc.o.Loop.Rand.Uint64()|1, at+1
 			rc.running = append(rc.running, r)
 			rc.pull(r)
 			return true
 		}
 	}
+	return false
+}
+
+// fits reports whether the disk has room for so many bytes of a recovery, and ends it if not. One
+// that stops every database's writes would do more harm than good, unless its own can answer nothing.
+func (rc *Receiver) fits(r *recovery, bytes int64) bool {
+	use := space.Copy
+	if r.system {
+		use = space.System
+	} else if r.priority == wire.PriorityEndangered {
+		use = space.Needed
+	}
+	if bytes = space.Footprint(bytes); rc.o.Space.Fits(use, bytes) {
+		return true
+	}
+	rc.o.Loop.Fail("finding room for a recovery", space.Lack("a replica", bytes, rc.o.Space.Room(use)))
+	rc.end(r)
 	return false
 }
 
@@ -341,6 +365,11 @@ func (rc *Receiver) LogPiece(group uint64, p *peers.Peer, piece wire.LogPiece) {
 	if r == nil || r.file != nil {
 		return
 	}
+	// Entries can make a file far larger than they are.
+	if size, ok := entries.LargestFile(m.Entries); ok && r.priority != wire.PriorityEndangered &&
+		!rc.fits(r, rc.replicas.Follower(group).File().Growth(size)) {
+		return
+	}
 	room := rc.replicas.Follower(group).Append(p, m)
 	rc.charge(r, entries.DataBytes(m.Entries))
 	r.after, r.left, r.phase = m.GetIndex()+uint64(len(m.Entries)), piece.Left, due
@@ -356,7 +385,12 @@ func (rc *Receiver) FilePiece(group uint64, piece wire.FilePiece) {
 		return
 	}
 	if r.file == nil {
-		r.file, r.copy = &piece.Copy, rc.o.Files.NewCopy(r.group, r.replica)
+		// Others have started since the offer was judged, and the file may have grown.
+		size := piece.Copy.Version.Size
+		if !rc.fits(r, size) {
+			return
+		}
+		r.file, r.copy = &piece.Copy, rc.o.Files.NewCopy(r.group, r.replica, size)
 		rc.pace.Pay(rc.o.Chunk) // however small it is, it takes syncs
 	}
 	rc.charge(r, len(piece.Data))

@@ -65,6 +65,20 @@ func DataBytes(entries []*pb.Entry) (n int) {
 	return n
 }
 
+// LargestFile returns the largest size that a delta which begins in the entries gives its file.
+func LargestFile(entries []*pb.Entry) (size int64, found bool) {
+	for _, entry := range entries {
+		if entry.GetType() != pb.EntryNormal || len(entry.Data) == 0 {
+			continue
+		}
+		if p, err := decodePiece(entry.Data); err == nil && p.number == 0 && len(p.data) > 0 {
+			after, ok := pages.SizeAfter(p.data)
+			size, found = max(size, after), found || ok
+		}
+	}
+	return size, found
+}
+
 // FromLog converts what was read from the log.
 func FromLog(entries []raftlog.Entry) []*pb.Entry {
 	converted := make([]*pb.Entry, len(entries))

@@ -58,6 +58,7 @@ func (f *File) SetAside(reason string, removed, done func()) {
 	s, g := f.s, f.generation
 	f.Close()
 	f.become(obsolete)
+	f.settle()
 	f.Watch() // until then, it must not hold the log
 	var attempt func()
 	attempt = func() {

@@ -122,6 +122,7 @@ func (f *File) probe() {
 	f.run(retryJob, func() error { return f.s.pool.Unquarantine(dir) }, func() {
 		f.become(probing)
 		f.blurredTo = f.log.Applied()
+		f.promiseTail()
 		f.open()
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -112,6 +113,7 @@ type File struct {
 	group, replica uint64
 
 	dirtySlot, hurriedSlot loop.Slot
+	account                space.Account
 	// generation is nil until the first is installed.
 	*generation
 }
@@ -295,6 +297,7 @@ func (f *File) Close() {
 func (f *File) Abandon() {
 	if f.generation != nil && f.state != obsolete {
 		f.Close()
+		f.settle()
 		f.Watch()
 	}
 }
@@ -377,6 +380,9 @@ func (f *File) replay() {
 	s := f.s
 	feed := func(missed []*pb.Entry) {
 		s.replayPace.Pay(entries.DataBytes(missed))
+		if size, ok := entries.LargestFile(missed); ok {
+			f.Promise(size)
+		}
 		for _, entry := range missed {
 			if entry.GetIndex() == f.fed+1 {
 				f.feed(entry)
@@ -448,6 +454,7 @@ func (f *File) flush(kind job) {
 		f.flushed, f.flushAsked, f.flushedVersion = max(f.flushed, index), upTo, version
 		f.failures = 0
 		f.measure()
+		f.settle()
 		if settle {
 			f.settled()
 		}

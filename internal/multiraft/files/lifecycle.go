@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -48,9 +49,11 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	} else if log.Commit() > log.Base() {
 		f.state, f.blurredTo = blurred, log.Commit()
 	}
+	f.settle()
 	if log.Last() > log.Base() {
 		f.Watch()
 	}
+	f.promiseTail()
 	return f
 }
 
@@ -99,14 +102,18 @@ type Copy struct {
 	generation uint32
 	stage      *pages.Stage
 	version    pages.Version
+	claim      *space.Claim
 	// writing is set during a Write, and unwanted once the copy has been discarded.
 	writing, unwanted bool
 }
 
-// NewCopy returns an empty copy for a replica.
-func (s *Scheduler) NewCopy(group, replica uint64) *Copy {
+// NewCopy returns an empty copy for a replica, and promises it the space for a file of that size.
+func (s *Scheduler) NewCopy(group, replica uint64, size int64) *Copy {
 	generation := s.loop.Rand.Uint32()
-	return &Copy{s: s, dir: datadir.Replica(group, replica, generation), generation: generation}
+	return &Copy{
+		s: s, dir: datadir.Replica(group, replica, generation), generation: generation,
+		claim: s.space.Claim(space.Footprint(size)),
+	}
 }
 
 // Version returns the version of a copy that is complete.
@@ -122,7 +129,7 @@ func (c *Copy) Fill(content io.Reader, done func(error)) {
 		if err != nil {
 			return err
 		}
-		if _, err = io.CopyBuffer(stage, content, make([]byte, 256<<10)); err == nil {
+		if _, err = io.CopyBuffer(io.MultiWriter(stage, c.claim), content, make([]byte, 256<<10)); err == nil {
 			c.version, err = stage.Finish()
 		}
 		if err != nil {
@@ -141,7 +148,7 @@ func (c *Copy) Write(data []byte, last bool, done func(error)) {
 				return err
 			}
 		}
-		if _, err = c.stage.Write(data); err == nil && last {
+		if _, err = io.MultiWriter(c.stage, c.claim).Write(data); err == nil && last {
 			c.version, err = c.stage.Finish()
 		}
 		return err
@@ -159,6 +166,7 @@ func (c *Copy) Discard() {
 	if c.unwanted = true; c.writing {
 		return
 	}
+	c.claim.Release()
 	c.s.housekeep(func() error {
 		if c.stage != nil {
 			c.stage.Abort()
@@ -178,6 +186,10 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	}
 	f.generation, g.unpublished = g, unpublished
 	f.log.Restore(raftlog.Base{Index: index, Term: term, Data: f.record()})
+	c.claim.Release()
+	f.s.space.Close(&f.account) // it was the old file's
+	f.settle()
+	f.promiseTail()
 	f.s.log.WhenSynced(func() {
 		if unpublished || g.state == obsolete {
 			done()
@@ -220,6 +232,7 @@ func (f *File) Publish(done func()) {
 func (f *File) Destroy(done func()) {
 	f.Close()
 	f.become(obsolete)
+	f.settle()
 	f.s.dirty.Remove(f)
 	f.log.Remove()
 	f.discard(f.generation)

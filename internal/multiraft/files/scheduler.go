@@ -12,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -45,8 +46,6 @@ var errUnreadable = errors.New("a page failed its hash")
 type Limits struct {
 	// Pending is the memory for committed deltas that are not yet in their files.
 	Pending int64
-	// Reserve is the free disk space below which writes are refused.
-	Reserve int64
 	// Chunk is the unit in which replay is paced.
 	Chunk int
 }
@@ -55,8 +54,6 @@ type Limits struct {
 type Node interface {
 	// LogDamaged reports that the log has lost entries that a file needs.
 	LogDamaged(why error)
-	// SpaceChanged reports that the disk has become full, or has room again.
-	SpaceChanged()
 }
 
 // Options configure a [Scheduler].
@@ -65,7 +62,7 @@ type Options struct {
 	Node   Node
 	Log    *wal.Writer
 	Load   *load.Meter
-	Space  *Space
+	Space  *space.Ledger
 	FS     disk.FS
 	Dir    *datadir.Dir
 	Pool   *pages.Pool
@@ -78,7 +75,7 @@ type Scheduler struct {
 	node    Node
 	log     *wal.Writer
 	load    *load.Meter
-	space   *Space
+	space   *space.Ledger
 	fs      disk.FS
 	dir     *datadir.Dir
 	pool    *pages.Pool
@@ -180,7 +177,9 @@ func (s *Scheduler) Patience() float64 {
 // Tick does what is due by the clock alone.
 func (s *Scheduler) Tick() {
 	s.digests.Expire(s.loop.Now())
-	s.watchSpace()
+	if s.space.Tick(s.dirty.Len() > 0); s.space.Inheriting() && s.Replaying() == 0 {
+		s.space.Replayed()
+	}
 	if now := s.loop.Now(); now >= s.retryAt && !s.loop.Draining() {
 		retries := s.retries
 		s.retries, s.retryAt = nil, now+retryAfter
@@ -281,6 +280,7 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 	if f.store != nil && f.running() {
 		s.checkStore(f)
 	}
+	f.settle()
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
 	pressing := f.log.Urgency() >= wal.Old || s.rushing()
 	switch {
@@ -454,7 +454,10 @@ func (s *Scheduler) spillNext() {
 		if s.stuck = s.stuck[1:]; !s.dirty.Has(f) || !f.log.MustSpill() {
 			continue
 		}
+		// It is not refused for want of room, since the log can then give back at least as much.
+		claim := s.space.Claim(f.log.Bytes(f.log.Base()+1, f.log.Last()+1))
 		s.spilling = f.log.Spill(func(err error) {
+			claim.Finish()
 			s.spilling, s.changed = false, true
 			if errors.Is(err, raftlog.ErrDamaged) && f.state != obsolete {
 				s.node.LogDamaged(err)
@@ -463,6 +466,9 @@ func (s *Scheduler) spillNext() {
 				s.spillAt = s.loop.Now() + retryAfter
 			}
 		})
+		if !s.spilling {
+			claim.Release()
+		}
 	}
 }
 

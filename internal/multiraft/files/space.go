@@ -1,59 +1,56 @@
 package files
 
 import (
-	"sync/atomic"
-	"time"
+	"math"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 )
 
-// The disk's free space is looked at this often, by an idle node and by one with files to write.
-const idleSpaceCheck, busySpaceCheck = time.Second, 4 * loop.Tick
+// A file keeps its account with package space: it is promised room as entries enter the log, or are
+// replayed after a restart, and settles as they are flushed.
 
-// Space is what is known of the disk's free space. Full may be called off the loop.
-type Space struct {
-	free     int64
-	full     atomic.Bool
-	checkAt  time.Duration
-	checking bool
+// Growth returns the space that the file lacks a promise of, to reach a size.
+func (f *File) Growth(size int64) int64 { return f.account.Growth(size) }
+
+// Promise books a size that the file's next entries give it.
+func (f *File) Promise(size int64) {
+	f.s.space.Promise(&f.account, size, f.log.Last())
+	f.Watch()
 }
 
-// Free returns the free bytes, as last seen.
-func (s *Space) Free() int64 { return s.free }
-
-// Full reports whether they are fewer than the reserve.
-func (s *Space) Full() bool { return s.full.Load() }
-
-func (s *Scheduler) watchSpace() {
-	space, now := s.space, s.loop.Now()
-	if space.checking || now < space.checkAt || s.loop.Draining() {
-		return
+// Logged books entries that have just been added to the replica's log.
+func (f *File) Logged(added []*pb.Entry) {
+	if size, ok := entries.LargestFile(added); ok {
+		f.s.space.Promise(&f.account, size, f.log.Last())
 	}
-	space.checking, space.checkAt = true, now+idleSpaceCheck
-	if s.dirty.Len() > 0 {
-		space.checkAt = now + busySpaceCheck
-	}
-	var free int64
-	s.loop.Go(func() (err error) {
-		free, _, err = s.fs.Space()
-		return err
-	}, func(err error) {
-		space.checking = false
-		if err != nil {
-			s.loop.Fail("measuring the disk's free space", err)
-		} else {
-			s.SetFreeSpace(free)
-		}
-	})
+	f.s.space.Logged(&f.account, int64(entries.DataBytes(added)))
+	f.Watch()
 }
 
-// SetFreeSpace records a measurement.
-func (s *Scheduler) SetFreeSpace(free int64) {
-	s.space.free = free
-	// What is pending has been promised its place.
-	full := free-s.memory.pending < s.limits.Reserve
-	if s.space.full.Swap(full) != full {
-		s.loop.Logger.Warn("free disk space crossed the reserve", "free", free, "refusing_writes", full)
-		s.node.SpaceChanged()
+// Hold is [space.Ledger.Hold].
+func (f *File) Hold(use space.Use, size, logBytes int64) bool {
+	f.KeepAwake() // for longer than the hold lasts
+	return f.s.space.Hold(&f.account, use, size, logBytes)
+}
+
+// CancelHold undoes it.
+func (f *File) CancelHold() { f.s.space.Cancel(&f.account) }
+
+// settle brings the account up to date. A file that is out of use does not grow: its entries are
+// booked again when they are replayed, onto it or onto a copy.
+func (f *File) settle() {
+	if !f.fedOn() || f.owner.Role() == Ended {
+		f.s.space.Close(&f.account)
+	}
+	f.s.space.Settle(&f.account, f.flushedVersion.Size, f.flushed, f.log.Last())
+}
+
+// promiseTail books the entries in memory that follow a file which has just been loaded or installed.
+func (f *File) promiseTail() {
+	if first := max(f.log.FirstInMemory(), f.flushed+1); first <= f.log.Last() {
+		f.Logged(f.log.Slice(first, f.log.Last()+1, math.MaxUint64))
 	}
 }

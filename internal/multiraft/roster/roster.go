@@ -4,6 +4,7 @@ package roster
 
 import (
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -71,6 +72,9 @@ func Founding(c Config) Config {
 	}
 	return c
 }
+
+// System reports whether the group is one of the cluster's own, whose names no tenant can have.
+func (c *Config) System() bool { return strings.HasPrefix(c.Name, "_") }
 
 // Clone returns a Config that may be changed.
 func (c *Config) Clone() Config {

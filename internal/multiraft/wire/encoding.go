@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
-const format = 2
+const format = 3
 
 const (
 	kindRaft = iota + 1
@@ -25,6 +25,8 @@ const (
 	kindStranded
 	kindCommitted
 	kindBridge
+	kindRoomRequest
+	kindRoomReply
 )
 
 func (Absent) append(b []byte) []byte    { return codec.AppendUints(b, kindAbsent) }
@@ -43,7 +45,17 @@ func (f Committed) append(b []byte) []byte {
 }
 
 func (o Offer) append(b []byte) []byte {
-	return codec.AppendUints(b, kindOffer, o.Term, uint64(o.Priority), uint64(o.Bytes))
+	return codec.AppendUints(b, kindOffer, o.Term, uint64(o.Priority), uint64(o.Bytes),
+		codec.Bit(o.System))
+}
+
+func (r RoomRequest) append(b []byte) []byte {
+	return codec.AppendUints(b, kindRoomRequest, r.ID, uint64(r.Size), uint64(r.Bytes),
+		codec.Bit(r.Grows))
+}
+
+func (r RoomReply) append(b []byte) []byte {
+	return codec.AppendUints(b, kindRoomReply, r.ID, codec.Bit(r.Granted))
 }
 
 func (p Pull) append(b []byte) []byte {
@@ -79,7 +91,8 @@ func (it Item) Append(b []byte) []byte {
 
 // Append encodes a header, with which a frame begins.
 func (h Header) Append(b []byte) []byte {
-	b = codec.AppendUints(b, format, uint64(h.Flags), h.Usage.CPU, h.Usage.Calls, h.Boot)
+	b = codec.AppendUints(b, format, uint64(h.Flags), h.Usage.CPU, h.Usage.Calls,
+		uint64(h.Usage.Credit), h.Boot)
 	b = codec.AppendUints(h.Remembered.Append(h.Sender.Append(b)), h.Nonce)
 	return codec.AppendUints(h.Vouched.Append(b), h.Echo)
 }
@@ -89,7 +102,7 @@ func Decode(b []byte) (*Frame, error) {
 	d := codec.NewDecoder(b)
 	d.ExpectFormat(format)
 	f := &Frame{Header: Header{
-		Flags: Flags(d.Uint()), Usage: Usage{d.Uint(), d.Uint()},
+		Flags: Flags(d.Uint()), Usage: Usage{d.Uint(), d.Uint(), d.Int()},
 		Boot: d.Uint(), Sender: witness.DecodeStanding(&d),
 		Remembered: witness.DecodeStanding(&d), Nonce: d.Uint(),
 		Vouched: witness.DecodeStanding(&d), Echo: d.Uint(),
@@ -124,7 +137,11 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 	case kindLed:
 		return Led{d.Uint()}
 	case kindOffer:
-		return Offer{d.Uint(), Priority(min(d.Uint(), uint64(PriorityQuiet))), d.Int()}
+		return Offer{d.Uint(), Priority(min(d.Uint(), uint64(PriorityQuiet))), d.Int(), d.Bool()}
+	case kindRoomRequest:
+		return RoomRequest{d.Uint(), d.Int(), d.Int(), d.Bool()}
+	case kindRoomReply:
+		return RoomReply{d.Uint(), d.Bool()}
 	case kindPull:
 		return Pull{d.Uint(), d.Uint(), d.Bool(), d.Bool(), d.Int()}
 	case kindLogPiece:

@@ -37,10 +37,12 @@ type Header struct {
 	Echo    uint64
 }
 
-// Usage is how hard a node has been working in the last moments.
+// Usage is how hard a node has been working in the last moments, and what more it can take.
 type Usage struct {
 	CPU   uint64 // percent
 	Calls uint64 // a second, in the groups that it leads
+	// Credit is how many bytes a peer may have on their way to its disk without a [RoomRequest].
+	Credit int64
 }
 
 // Flags describe the sender.
@@ -101,11 +103,27 @@ type (
 	// Bridge asks a follower whether it reaches a voter that the leader does not. An echo says yes.
 	Bridge struct{ To uint64 }
 
+	// RoomRequest asks a follower to hold the space for a delta of so many Bytes, which leaves its
+	// file at Size. One without an ID withdraws the last.
+	RoomRequest struct {
+		ID          uint64
+		Size, Bytes int64
+		// Grows says that the leader's file is smaller.
+		Grows bool
+	}
+	// RoomReply answers it.
+	RoomReply struct {
+		ID      uint64
+		Granted bool
+	}
+
 	// Offer tells a replica that the leader cannot bring it level from memory.
 	Offer struct {
 		Term     uint64
 		Priority Priority
 		Bytes    int64
+		// System is [roster.Config.System].
+		System bool
 	}
 	// Pull asks for the next piece of a recovery: entries after an index, or the file at offset.
 	Pull struct {

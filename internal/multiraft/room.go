@@ -1,0 +1,154 @@
+package multiraft
+
+import (
+	"fmt"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/space"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// A delta is proposed only if its leader and a majority have room for it. It could not be taken back
+// afterwards, and until it commits its group can be neither read nor deleted.
+//
+// Every frame tells a peer its credit: how much it may have on its way without asking. That covers
+// ordinary writes. For more, the leader asks first, and each follower that agrees holds the space.
+
+// errNoRoom is the outcome of a delta that was refused.
+var errNoRoom = fmt.Errorf("%w: %w", ErrNotApplied, ErrDiskFull)
+
+// verdict is an answer to whether a delta fits.
+type verdict uint8
+
+const (
+	undecided verdict = iota
+	granted
+	denied
+)
+
+// roomRequest is a leader's question to its followers about its next delta. The zero value is none.
+type roomRequest struct {
+	of      *proposal
+	id      uint64
+	askedAt time.Duration
+}
+
+// use returns what a write of the group's counts as.
+func (g *group) use(grows bool) space.Use {
+	switch {
+	case g.config.System():
+		return space.System
+	case grows:
+		return space.Growth
+	}
+	return space.InPlace
+}
+
+// findRoom decides about a delta that is next to be proposed. It is called until it has.
+func (l *leader) findRoom(p *proposal) verdict {
+	g := l.g
+	size, _ := pages.SizeAfter(p.rest)
+	if l.room.of == p {
+		return l.awaitRoom(p, size)
+	}
+	growth := g.file.Growth(size)
+	use, logBytes := g.use(growth > 0), p.size
+	if use == space.System {
+		logBytes = 0 // the log keeps enough ready for these, even on a disk without a free block
+	}
+	need := growth + logBytes
+	if !g.n.space.Fits(use, need) {
+		return denied
+	}
+	// Without a majority in reach nothing commits, and what was last heard has to do.
+	cutOff := !g.members.quorum((*member).reachable)
+	onCredit := need == 0 || g.members.quorum(func(m *member) bool {
+		return m.peer == nil || (cutOff || m.present()) && g.n.onCredit+need <= m.peer.Usage().Credit &&
+			(use != space.Growth || !m.peer.View().Full)
+	})
+	if onCredit && p.size <= int64(g.n.limits.Piece) {
+		g.file.Promise(size)
+	} else {
+		g.file.Hold(use, size, logBytes) // its pieces reach the log over several rounds
+	}
+	if onCredit {
+		p.credit = need
+		g.n.onCredit += need
+		return granted
+	}
+	l.room = roomRequest{of: p, id: g.n.loop.Rand.Uint64() | 1, askedAt: -time.Hour}
+	for i := range g.members {
+		g.members[i].room = undecided
+	}
+	return l.awaitRoom(p, size)
+}
+
+// awaitRoom asks the followers until a majority has granted the space, or no longer can.
+func (l *leader) awaitRoom(p *proposal, size int64) verdict {
+	g, r := l.g, &l.room
+	cutOff := !g.members.quorum((*member).present)
+	possible := g.members.quorum(func(m *member) bool {
+		return m.room != denied && (cutOff || m.present())
+	})
+	logBytes := p.size
+	if g.config.System() {
+		logBytes = 0
+	}
+	switch {
+	case g.members.quorum(func(m *member) bool { return m.peer == nil || m.room == granted }):
+		*r = roomRequest{}
+		return granted
+	case possible && g.now()-r.askedAt < resendAfter:
+		return undecided
+	}
+	// Each repeat keeps the holds from running out.
+	g.file.CancelHold()
+	grows := g.file.Growth(size) > 0
+	if !possible || !g.file.Hold(g.use(grows), size, logBytes) {
+		*r = roomRequest{}
+		g.broadcast(wire.RoomRequest{})
+		return denied
+	}
+	r.askedAt = g.now()
+	g.broadcast(wire.RoomRequest{ID: r.id, Size: size, Bytes: logBytes, Grows: grows})
+	return undecided
+}
+
+func (g *group) receiveRoomRequest(from uint64, r wire.RoomRequest) {
+	switch {
+	case g.lead != nil:
+	case r.ID == 0:
+		g.file.CancelHold()
+	default:
+		g.send(from, wire.RoomReply{ID: r.ID, Granted: g.file.Hold(g.use(r.Grows), r.Size, r.Bytes)})
+	}
+}
+
+func (g *group) receiveRoomReply(from uint64, r wire.RoomReply) {
+	if m := g.members.find(from); m != nil && g.lead != nil && g.lead.room.id == r.ID {
+		if m.room = denied; r.Granted {
+			m.room = granted
+		}
+		g.touch()
+	}
+}
+
+// acceptGrowth reports whether a follower has room for what an append does to its file, and if so
+// books it. The leader has seen to a majority, but this replica may not be one of those.
+func (g *group) acceptGrowth(m *pb.Message) bool {
+	size, _ := entries.LargestFile(m.Entries)
+	growth, use := g.file.Growth(size), max(g.use(true), space.Needed)
+	if growth == 0 {
+		return true
+	}
+	if !g.n.space.Fits(use, growth) && !g.n.space.Overdraw(growth) {
+		g.n.loop.Fail("keeping up with a database", space.Lack(g.config.Name, growth, g.n.space.Room(use)))
+		return false
+	}
+	g.file.Promise(size)
+	return true
+}

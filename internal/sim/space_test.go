@@ -1,0 +1,124 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// leave gives the nodes' disks so much beyond the reserve, and waits until they know.
+func (s *scene) leave(room int64, nodes ...*node) {
+	s.awaitSilence()
+	for _, n := range nodes {
+		n.fill(s.limits.Reserve + room)
+	}
+	s.run(2 * time.Second)
+}
+
+func (s *scene) grow(n *node, db *database, size int) *error {
+	return s.begin(n, db, call{write: true, size: size})
+}
+
+func (s *scene) expectNoRoom(err error) {
+	s.expect(err, multiraft.ErrDiskFull)
+	s.expect(err, multiraft.ErrNotApplied)
+}
+
+func TestWriteThatDoesNotFitIsNotProposed(t *testing.T) {
+	for _, cramped := range []func(*scene) []*node{
+		func(s *scene) []*node { return []*node{s.a} },
+		func(s *scene) []*node { return []*node{s.b, s.c} },
+	} {
+		perform(t, func(s *scene) {
+			s.leave(40<<10, cramped(s)...)
+			applied := s.status(s.a).Applied
+			s.expectNoRoom(s.finish(s.grow(s.a, s.db, 150<<10)))
+			s.expect(s.read(s.a), nil)
+			s.check(s.status(s.a).Applied == applied, "the write was proposed")
+			s.expect(s.finish(s.grow(s.a, s.db, 100)), nil)
+		})
+	}
+}
+
+func TestFollowerWithoutRoomDoesNotAcknowledge(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.leave(20<<10, s.c)
+		applied := s.status(s.c).Applied
+		s.expect(s.finish(s.grow(s.a, s.db, 150<<10)), nil)
+		s.run(3 * time.Second)
+		stats := s.c.process.engine.Stats()
+		s.check(s.status(s.c).Applied == applied, "c took what it has no room for")
+		s.check(!stats.DiskFull, "c has filled its disk")
+		s.check(len(stats.Failures) > 0, "c does not say why it is behind")
+	})
+}
+
+// Each write would fit alone, and each leader knows only of its own.
+func TestLeadersDoNotPromiseTheSameSpace(t *testing.T) {
+	perform(t, func(s *scene) {
+		leaders := []*node{s.a, s.b, s.c}
+		dbs := []*database{s.db, s.create(s.a, s.c, s.b), s.create(s.a, s.b, s.c)}
+		s.leave(260<<10, leaders...)
+		var answers []*error
+		for i, db := range dbs {
+			answers = append(answers, s.grow(leaders[i], db, 120<<10))
+		}
+		taken := 0
+		for i, answer := range answers {
+			if err := s.finish(answer); err == nil {
+				taken++
+			} else {
+				s.expectNoRoom(err)
+			}
+			s.expect(s.finish(s.begin(leaders[i], dbs[i], call{})), nil)
+		}
+		s.check(taken < 3, "more was acknowledged than fits")
+	})
+}
+
+func TestPromisedSpaceIsKnownAfterARestart(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.expect(s.finish(s.grow(s.a, s.db, 100<<10)), nil)
+		s.run(100 * time.Millisecond)
+		owed := 100<<10 - s.status(s.b).Size
+		s.restart(s.b)
+		s.check(s.b.process.engine.Stats().DiskPromised >= owed-s.limits.Reserve/8, "b has forgotten")
+		s.until("b to settle its books", func() bool {
+			return s.b.process.engine.Stats().DiskPromised == 0
+		})
+	})
+}
+
+func TestRecoveryDoesNotFillTheDisk(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.finish(s.grow(s.a, s.db, 100<<10)), nil)
+		s.leave(80<<10, s.d)
+		s.move(s.a, s.a, s.b, s.d)
+		s.run(5 * time.Second)
+		stats := s.d.process.engine.Stats()
+		s.check(stats.RecoveredBytes == 0 && !stats.DiskFull, "d began a copy that does not fit")
+		s.check(slices.ContainsFunc(stats.Failures, func(line string) bool {
+			return strings.Contains(line, "room for a recovery")
+		}), "d does not say so")
+		s.d.makeRoom()
+		s.awaitPlacement(s.db)
+	})
+}
+
+func TestNewDatabaseThatDoesNotFitIsRefused(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.leave(80<<10, s.d)
+		config := multiraft.Config{Name: "large", Members: []multiraft.Member{
+			{Replica: 1, Node: s.d.name, Incarnation: s.d.incarnation},
+		}}
+		err := s.operate(s.d, func(e *multiraft.Engine, done func(error)) {
+			e.Found(99, config, strings.NewReader(strings.Repeat("x", 100<<10)), false, done)
+		})
+		s.check(errors.Is(err, multiraft.ErrDiskFull), "d took a file that does not fit")
+	})
+}

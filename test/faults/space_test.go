@@ -1,0 +1,89 @@
+package faults
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// Tenants fill the disks themselves, with writes that are small in the log and large in the file.
+func TestTenantsFillTheDisks(t *testing.T) {
+	const tenants = 6
+	c := harness.Start(t, harness.Options{Nodes: 3, DiskSize: 160 << 20})
+	via, name := c.Nodes[0], func(i int) string { return fmt.Sprint("tenant-", i) }
+	run := func(i int, sql string) func() error {
+		return func() error {
+			_, err := via.Exec(name(i), sql)
+			return err
+		}
+	}
+	insert := func(bytes int) string { return fmt.Sprintf("INSERT INTO t VALUES (zeroblob(%d))", bytes) }
+	noRoom := func(err error) bool { return harness.Refused(err) && strings.Contains(err.Error(), "disk") }
+	for i := range tenants {
+		c.Eventually("a database is created", func() error { return via.Create(name(i), nil) })
+		c.Eventually("it has a table", run(i, "CREATE TABLE IF NOT EXISTS t (x)"))
+	}
+
+	// All at once, each goes on with smaller and smaller rows until even those are refused.
+	var least, most [tenants]int64
+	fill := func() {
+		var writers sync.WaitGroup
+		for i := range tenants {
+			writers.Go(func() {
+				for size, tries := 9<<20, 0; size > 16<<10 && tries < 500; tries++ {
+					switch err := run(i, insert(size))(); {
+					case err == nil:
+						least[i], most[i] = least[i]+1, most[i]+1
+					case noRoom(err):
+						size /= 2
+					case harness.Unknown(err):
+						most[i]++
+					}
+				}
+			})
+		}
+		writers.Wait()
+	}
+	c.Eventually("every disk is full", func() error {
+		fill()
+		for _, n := range c.Nodes {
+			if !strings.Contains(n.Log(), "refusing_writes=true") {
+				return fmt.Errorf("%s has room", n)
+			}
+		}
+		return nil
+	})
+	harness.Kill(c.Nodes...)
+	for _, n := range c.Nodes {
+		if strings.Contains(n.Log(), "no space left") {
+			t.Errorf("%s accepted more than it had room for", n)
+		}
+		n.Start()
+	}
+	c.WaitReady()
+	for i := range tenants {
+		c.Eventually("all that was acknowledged is read", func() error {
+			rows, err := via.Exec(name(i), "SELECT count(*) FROM t")
+			if err == nil {
+				if n := rows[0][0][0].(int64); n < least[i] || n > most[i] {
+					t.Errorf("%s has %d rows, want %d to %d", name(i), n, least[i], most[i])
+				}
+			}
+			return err
+		})
+	}
+
+	fill()
+	if err := via.Create("import", make([]byte, 32<<20)); !noRoom(err) {
+		t.Errorf("an import onto full disks got %v", err)
+	}
+	c.Eventually("a tenant can delete rows", run(0, "DELETE FROM t"))
+	c.Join().WaitReady()
+	for i := 1; i < tenants-1; i++ {
+		c.Eventually("a database is deleted", func() error { return via.Delete(name(i)) })
+	}
+	c.Eventually("writes resume", run(tenants-1, insert(1<<20)))
+}
