@@ -220,6 +220,7 @@ func (e *Engine) tick() {
 // stopping for it would let one node of another build take all the others with it.
 func (e *Engine) Unreadable(node string, err error) {
 	e.loop.Fail("reading a peer's frame", fmt.Errorf("from %s: %w", node, err))
+	e.peers.Refuse(node)
 }
 
 // Receive takes a frame from another node.
@@ -266,7 +267,7 @@ func (e *Engine) receiveItem(p *peers.Peer, it wire.Item) {
 	switch {
 	case g == nil || g.replica != it.To || g.ended():
 		if _, ok := it.Body.(wire.Absent); !ok && !e.founding[it.Group] {
-			p.Send(it.Reply(wire.Absent{}))
+			p.Send(it.Reply(wire.Absent{Ended: g != nil && g.replica == it.To}))
 		}
 	case g.state == running:
 		g.receive(p, it)
@@ -277,6 +278,9 @@ func (e *Engine) receiveOffer(g *group, p *peers.Peer, it wire.Item, o wire.Offe
 	if g != nil && g.replica < it.To {
 		// An incarnation has one member of a group at a time, so the old one has been removed.
 		g.setAside("its group is building another replica on this node", nil)
+	}
+	if g != nil && g.replica == it.To && g.ended() {
+		p.Send(it.Reply(wire.Absent{Ended: true}))
 	}
 	if !e.founding[it.Group] &&
 		(g == nil || g.replica == it.To && g.state == running && o.Term >= g.log.Hard().Term) {

@@ -142,7 +142,7 @@ func (g *group) fail(cause any) {
 	g.n.tally.changed()
 	g.n.receiver.Cancel(g.id)
 	g.file.Abandon()
-	g.broadcast(wire.Absent{})
+	g.broadcast(wire.Absent{Ended: true})
 	for _, events := range g.n.events {
 		if events.Broken != nil {
 			events.Broken(g.id, err)
@@ -195,7 +195,7 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 	case wire.RaftMessage:
 		g.receiveRaft(p, body.Message)
 	case wire.Absent:
-		g.receiveAbsent(it.From)
+		g.receiveAbsent(it.From, body.Ended)
 	case wire.Probe:
 		g.follower.forget(it.From)
 		if !g.evict(p, it.From) {
@@ -220,7 +220,7 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 	}
 }
 
-func (g *group) receiveAbsent(replica uint64) {
+func (g *group) receiveAbsent(replica uint64, ended bool) {
 	g.follower.forget(replica)
 	if g.lead != nil {
 		g.lead.forgetEvicted(replica)
@@ -232,8 +232,8 @@ func (g *group) receiveAbsent(replica uint64) {
 	if !m.Learner {
 		g.doubt()
 	}
-	if g.lead != nil && !m.absent {
-		m.absent = true
+	if g.lead != nil && (!m.absent || ended != m.ended) {
+		m.absent, m.ended, m.check = true, ended, 0
 		g.lead.tick()
 		g.wake()
 	}

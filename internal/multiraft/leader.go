@@ -160,6 +160,9 @@ func (l *leader) peerChanged(p *peers.Peer, was peers.View) {
 			return
 		}
 		m.offeredAt = 0
+		if was.Boot != p.View().Boot {
+			m.absent = false // a restart brings back a replica that a bug took out of service
+		}
 		if was.Reachable && !p.View().Reachable {
 			g.raft.ReportUnreachable(m.Replica)
 		}

@@ -28,6 +28,10 @@ type followerState struct {
 	absent, damaged bool
 	// room is its answer to the last request for some.
 	room verdict
+	// ended is [wire.Absent.Ended]. Without it, an absent learner is just waiting for its file.
+	ended bool
+	// check is the quorum check that was asked after it was found absent, or zero.
+	check uint64
 }
 
 // held reports whether another node is still the one that was given the replica.
@@ -35,7 +39,7 @@ func (m *member) held() bool { return m.peer.Incarnation() == m.Incarnation }
 
 // gone reports whether a member will never take part again.
 func (m *member) gone() bool {
-	return m.peer != nil && (m.absent && !m.Learner || m.peer.Disowned(m.Incarnation))
+	return m.peer != nil && (m.absent && (m.ended || !m.Learner) || m.peer.Disowned(m.Incarnation))
 }
 
 // lost reports whether it is gone, or its node runs on another disk.

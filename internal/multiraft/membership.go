@@ -69,7 +69,7 @@ func (n *node) mention(c *Config, count int) {
 // The removal's entry carries that news, so a majority has it on disk once the removal commits.
 func (l *leader) reconcile() bool {
 	g := l.g
-	if g.config.Deleted || !g.members.quorum((*member).reachable) || g.settled() {
+	if g.config.Deleted || !g.members.quorum((*member).present) || g.settled() {
 		return false
 	}
 	if !l.established() || g.log.Applied() < l.lastConfig || l.transferring() {
@@ -81,11 +81,29 @@ func (l *leader) reconcile() bool {
 		return false
 	}
 	if kind == pb.ConfChangeRemoveNode {
+		if m := g.members.find(replica); m.absent && !m.Learner && !l.hasQuorumWithout(m) {
+			return true
+		}
 		next.Members = slices.DeleteFunc(next.Members,
 			func(m Member) bool { return m.Replica == replica })
 	}
 	l.proposeConfig(next, kind, replica, func(error) {})
 	return true
+}
+
+// hasQuorumWithout reports whether a majority has answered since a voter was found absent, and asks
+// if not. Should another voter have just been lost, a restart may bring this one back in time to
+// commit its own removal, and leave the group without a majority for good.
+func (l *leader) hasQuorumWithout(m *member) bool {
+	switch {
+	case m.check == 0:
+		l.checks.ask(l.g.raft, l.g.now())
+		m.check = l.checks.asked
+		l.g.touch()
+	case m.check > l.checks.confirmed:
+		l.heartbeat()
+	}
+	return m.check <= l.checks.confirmed
 }
 
 // nextChange picks a change and, unless it is a removal, makes it in next.

@@ -85,6 +85,11 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 }
 
 func (e *Engine) recover(log *raftlog.Log) error {
+	if peers.Blank(log) {
+		if err := e.dir.SetAllAside("the node's log was missing", e.loop.Wall()); err != nil {
+			return fmt.Errorf("setting aside files that have no log: %w", err)
+		}
+	}
 	if err := e.peers.Boot(log); err != nil {
 		return err
 	}

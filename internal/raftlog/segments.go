@@ -10,6 +10,8 @@ import (
 	"path"
 	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -103,8 +105,15 @@ func CheckFormat(fs disk.FS, dir string) error {
 }
 
 func parseName(name string) (start, size int64, id uint64, ok bool) {
-	_, err := fmt.Sscanf(name, nameFormat, &start, &size, &id)
-	return start, size, id, err == nil && name == fmt.Sprintf(nameFormat, start, size, id) &&
+	fields := strings.Split(strings.TrimSuffix(name, nameSuffix), "-")
+	if len(fields) != 3 {
+		return 0, 0, 0, false
+	}
+	// A field that does not parse does not print as it was.
+	start, _ = strconv.ParseInt(fields[0], 16, 64)
+	size, _ = strconv.ParseInt(fields[1], 16, 64)
+	id, _ = strconv.ParseUint(fields[2], 16, 64)
+	return start, size, id, name == fmt.Sprintf(nameFormat, start, size, id) &&
 		start >= 0 && size > 0 && size%blockSize == 0 && start%size == 0
 }
 

@@ -38,6 +38,9 @@ type Copy struct {
 	dir string // as it was in the data directory
 }
 
+// WasAt reports whether the copy came from a directory in db/.
+func (c Copy) WasAt(dir string) bool { return c.dir == dir }
+
 func setDir(set int) string { return path.Join(SetAside, strconv.Itoa(set)) }
 
 func (d *Dir) sets() (sets []int, err error) {
@@ -127,15 +130,9 @@ func (d *Dir) retireInto(set int, reason string, now time.Time) error {
 	if err := d.begin(set, reason, now); err != nil {
 		return err
 	}
-	names, err := d.list(Replicas)
+	dirs, err := d.replicas()
 	if err != nil {
 		return err
-	}
-	var dirs []string
-	for _, name := range names {
-		if _, _, ours := parseReplica(name); ours {
-			dirs = append(dirs, path.Join(Replicas, name))
-		}
 	}
 	if err := d.makeReplicas(); err != nil {
 		return err
@@ -144,7 +141,8 @@ func (d *Dir) retireInto(set int, reason string, now time.Time) error {
 		return err
 	}
 	log := path.Join(setDir(set), Log)
-	if names, err = d.list(Log); len(names) > 0 {
+	names, err := d.list(Log)
+	if len(names) > 0 {
 		err = d.fs.Rename(Log, log)
 	}
 	if err != nil {

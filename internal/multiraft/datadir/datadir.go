@@ -64,50 +64,77 @@ const (
 	Obsolete
 )
 
-// Reconcile makes db/ agree with the log, and returns the directories that are then in it.
-//
-// One that the log does not know is set aside if it holds a database: the log may be the wrong one,
-// or an old one. For the same reason, one that the log wants is taken back.
-func (d *Dir) Reconcile(claims map[string]Claim, now time.Time) (present map[string]bool, err error) {
-	names, err := d.list(Replicas)
+// Reconcile returns the directories in db/ that the log wants, having taken back any that were set
+// aside: the log that knew nothing of them may have been the wrong one. The others are for Tidy.
+func (d *Dir) Reconcile(claims map[string]Claim) (present map[string]bool, others []string, err error) {
+	dirs, err := d.replicas()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	present = map[string]bool{}
-	var strays []string
-	for _, name := range names {
-		dir := path.Join(Replicas, name)
-		if _, _, ours := parseReplica(name); !ours {
-			continue
-		}
-		switch claims[dir] {
-		case Current, Quarantined:
+	for _, dir := range dirs {
+		if claim := claims[dir]; claim == Current || claim == Quarantined {
 			present[dir] = true
-		case Obsolete:
-			err = d.Remove(dir)
-		case Unclaimed:
-			var files []string
-			if files, err = d.list(dir); databaseIn(files) != "" {
-				strays = append(strays, dir)
-			} else if err == nil {
-				err = d.fs.RemoveAll(dir) // a transfer that a crash cut short
-			}
-		}
-		if err != nil {
-			return nil, err
+		} else {
+			others = append(others, dir)
 		}
 	}
-	if err := d.takeBack(claims, present); err != nil || len(strays) == 0 {
-		return present, err
+	return present, others, d.takeBack(claims, present)
+}
+
+// Tidy takes directories out of db/ that the log does not want. One that it does not know is set
+// aside if it holds a database, since the log may be an old one. After a failure it can be repeated.
+func (d *Dir) Tidy(dirs []string, claims map[string]Claim, now time.Time) error {
+	var strays []string
+	var failed error
+	for _, dir := range dirs {
+		files, err := d.list(dir)
+		switch {
+		case claims[dir] == Obsolete:
+			err = d.Remove(dir)
+		case databaseIn(files) != "":
+			strays = append(strays, dir)
+		case err == nil:
+			err = d.fs.RemoveAll(dir) // a transfer that a crash cut short
+		}
+		failed = errors.Join(failed, err)
+	}
+	return errors.Join(failed, d.setAside(strays, "the node's log does not know it", now))
+}
+
+// SetAllAside empties db/ for a new log. Even a file under its temporary name is kept: without the
+// old log, a transfer cannot be told from the only copy of a database that was just imported.
+func (d *Dir) SetAllAside(reason string, now time.Time) error {
+	dirs, err := d.replicas()
+	if err != nil {
+		return err
+	}
+	return d.setAside(dirs, reason, now)
+}
+
+func (d *Dir) setAside(dirs []string, reason string, now time.Time) error {
+	if len(dirs) == 0 {
+		return nil
 	}
 	set, err := d.nextSet()
 	if err == nil {
-		err = d.begin(set, "the node's log does not know it", now)
+		err = d.begin(set, reason, now)
 	}
 	if err == nil {
-		err = d.moveInto(set, strays)
+		err = d.moveInto(set, dirs)
 	}
-	return present, err
+	return err
+}
+
+// replicas returns the directories in db/ that are Flotilla's.
+func (d *Dir) replicas() (dirs []string, err error) {
+	names, err := d.list(Replicas)
+	for _, name := range names {
+		if _, _, ours := parseReplica(name); ours {
+			dirs = append(dirs, path.Join(Replicas, name))
+		}
+	}
+	return dirs, err
 }
 
 // Remove deletes a replica's directory. The sync keeps a power loss from bringing it back after the

@@ -153,7 +153,7 @@ func TestAReplicaIsSetAsideOrStaysWhenThePowerFails(t *testing.T) {
 			expectEntries(t, mem, 1, 1)
 		}
 		// The node's log has not let go of it yet.
-		present, err := open(mem).Reconcile(map[string]Claim{dirA: Current, dirB: Current}, now)
+		present, err := reconcile(open(mem), map[string]Claim{dirA: Current, dirB: Current})
 		check(t, err)
 		if files, _ := mem.List(dirA); !present[dirA] || databaseIn(files) != "a" {
 			t.Fatal(mem.Files())
@@ -163,11 +163,11 @@ func TestAReplicaIsSetAsideOrStaysWhenThePowerFails(t *testing.T) {
 
 func TestFilesOutliveAStartWithoutTheirLog(t *testing.T) {
 	mem := populated(t, 0)
-	_, err := open(mem).Reconcile(nil, now)
+	_, err := reconcile(open(mem), nil)
 	if check(t, err); !slices.Equal(namesAside(t, mem), []string{"a", "b"}) {
 		t.Fatal(mem.Files())
 	}
-	present, err := open(mem).Reconcile(map[string]Claim{dirA: Current, dirB: Current}, now)
+	present, err := reconcile(open(mem), map[string]Claim{dirA: Current, dirB: Current})
 	check(t, err)
 	if data, _ := disk.ReadFile(mem, dirA+"/a.db"); len(present) != 2 || string(data) != "a" {
 		t.Fatal(mem.Files())
@@ -178,9 +178,17 @@ func TestOnlyWhatIsObsoleteOrStagedIsDeleted(t *testing.T) {
 	mem, staged := populated(t, 0), Replica(4, 1, 0)
 	check(t, mem.MkdirAll(staged))
 	check(t, disk.WriteFile(mem, staged+"/staged", nil))
-	_, err := open(mem).Reconcile(map[string]Claim{dirA: Current, dirB: Obsolete}, now)
+	_, err := reconcile(open(mem), map[string]Claim{dirA: Current, dirB: Obsolete})
 	check(t, err)
 	if dirs, _ := mem.List(Replicas); len(dirs) != 1 || len(namesAside(t, mem)) > 0 {
 		t.Fatal(mem.Files())
 	}
+}
+
+func reconcile(d *Dir, claims map[string]Claim) (map[string]bool, error) {
+	present, others, err := d.Reconcile(claims)
+	if err != nil {
+		return nil, err
+	}
+	return present, d.Tidy(others, claims, now)
 }

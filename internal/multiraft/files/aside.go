@@ -27,6 +27,10 @@ func (a *aside) add(copies ...datadir.Copy) {
 	}
 }
 
+func (a *aside) find(id string) int {
+	return slices.IndexFunc(a.copies, func(c datadir.Copy) bool { return c.ID == id })
+}
+
 func (a *aside) remove(at int) {
 	group := a.copies[at].Group
 	if a.groups[group]--; a.groups[group] == 0 {
@@ -90,13 +94,10 @@ func (f *File) SetAside(reason string, removed, done func()) {
 
 // Purge deletes a copy that is set aside.
 func (s *Scheduler) Purge(id string, done func(error)) {
-	find := func() int {
-		return slices.IndexFunc(s.aside.copies, func(c datadir.Copy) bool { return c.ID == id })
-	}
 	// Not before the log has let go of it, or a restart would miss its file.
 	s.log.WhenSynced(func() {
 		s.aside.inTurn(func() {
-			at := find()
+			at := s.aside.find(id)
 			if at < 0 {
 				done(ErrNoCopy)
 				s.aside.next()
@@ -106,7 +107,7 @@ func (s *Scheduler) Purge(id string, done func(error)) {
 			s.housekeep(func() error { return s.dir.Purge(c) }, func(err error) {
 				defer s.aside.next()
 				if err == nil {
-					s.aside.remove(find())
+					s.aside.remove(s.aside.find(id))
 				}
 				done(err)
 			})

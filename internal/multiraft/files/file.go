@@ -89,7 +89,7 @@ var successors = [...][]state{
 	sound:    {faulty, damaged, obsolete},
 	blurred:  {sound, faulty, damaged, obsolete},
 	probing:  {sound, faulty, damaged, obsolete},
-	faulty:   {probing, damaged, obsolete},
+	faulty:   {faulty, probing, damaged, obsolete},
 	damaged:  {obsolete},
 	obsolete: {},
 }

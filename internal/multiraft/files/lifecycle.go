@@ -1,10 +1,14 @@
 package files
 
 import (
+	"errors"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
@@ -64,7 +68,6 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 	for _, key := range keys {
 		if dir, ok := strings.CutPrefix(key, metaObsolete); ok {
 			claims[dir] = datadir.Obsolete
-			s.log.SetMeta(key, nil)
 		}
 	}
 	for _, f := range loaded {
@@ -72,10 +75,15 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 			claims[f.dir(f.generation)] = datadir.Quarantined
 		}
 	}
-	present, err := s.dir.Reconcile(claims, s.loop.Wall())
+	present, others, err := s.dir.Reconcile(claims)
 	if err != nil {
 		return err
 	}
+	// Trouble with a directory that no replica uses is no reason to keep all the others from starting.
+	if err = s.dir.Tidy(others, claims, s.loop.Wall()); errors.Is(err, disk.ErrSync) {
+		return err
+	}
+	s.tidied(others, claims, err)
 	copies, err := s.dir.Copies()
 	if err != nil {
 		return err
@@ -93,6 +101,38 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 		}
 	}
 	return nil
+}
+
+// tidied takes the outcome of [datadir.Dir.Tidy], and repeats that until it has worked.
+func (s *Scheduler) tidied(dirs []string, claims map[string]datadir.Claim, err error) {
+	if err == nil {
+		for _, dir := range slices.Sorted(maps.Keys(claims)) {
+			if claims[dir] == datadir.Obsolete {
+				s.log.SetMeta(metaObsolete+dir, nil)
+			}
+		}
+		return
+	}
+	tidy := func() {
+		var copies []datadir.Copy
+		now := s.loop.Wall()
+		s.housekeep(func() (err error) {
+			failed := s.dir.Tidy(dirs, claims, now)
+			copies, err = s.dir.Copies()
+			return errors.Join(failed, err)
+		}, func(err error) {
+			defer s.aside.next()
+			for _, c := range copies {
+				if s.aside.find(c.ID) < 0 && slices.ContainsFunc(dirs, c.WasAt) {
+					s.loop.Logger.Warn("a file that the log does not know has been set aside",
+						"database", c.Name, "copy", c.ID)
+					s.aside.add(c)
+				}
+			}
+			s.tidied(dirs, claims, err)
+		})
+	}
+	s.retry("clearing away files that are not in use", err, func() { s.aside.inTurn(tidy) })
 }
 
 // Copy is a file in step 1.

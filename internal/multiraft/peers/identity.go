@@ -98,6 +98,9 @@ var Former = &Peer{}
 // Overtook reports whether a later frame from the peer came before the one with this header.
 func (p *Peer) Overtook(h wire.Header) bool { return h.Sender.Position < p.record.Current().Position }
 
+// Blank reports whether a log is new, and has no identity yet.
+func Blank(store Store) bool { return store.Meta(metaStanding) == nil }
+
 // Boot reads the node's identity from its log. A new log is given one, in the open batch, which
 // must be durable before anything is sent.
 func (t *Table) Boot(store Store) (err error) {

@@ -8,6 +8,7 @@ package peers
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -246,7 +247,16 @@ func (t *Table) Excuse(now time.Duration) (pause time.Duration) {
 // process is noticed long before its silence would be.
 func (t *Table) LinkBroke(node string) {
 	if p := t.byName[node]; p != nil {
-		p.heard, p.mutedUntil = false, t.loop.Now()+lateFrames
+		p.heard, p.mutedUntil = false, max(p.mutedUntil, t.loop.Now()+lateFrames)
+		t.judge(p)
+	}
+}
+
+// Refuse stops listening to a node until it or this one restarts, so that each takes the other for
+// down. If only some of its frames were dropped, the rest would keep up a leader that cannot lead.
+func (t *Table) Refuse(node string) {
+	if p := t.byName[node]; p != nil {
+		p.heard, p.mutedUntil = false, math.MaxInt64
 		t.judge(p)
 	}
 }

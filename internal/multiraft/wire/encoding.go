@@ -29,12 +29,15 @@ const (
 	kindRoomReply
 )
 
-func (Absent) append(b []byte) []byte    { return codec.AppendUints(b, kindAbsent) }
 func (Probe) append(b []byte) []byte     { return codec.AppendUints(b, kindProbe) }
 func (Stranded) append(b []byte) []byte  { return codec.AppendUints(b, kindStranded) }
 func (l Led) append(b []byte) []byte     { return codec.AppendUints(b, kindLed, l.Leader) }
 func (r Bridge) append(b []byte) []byte  { return codec.AppendUints(b, kindBridge, r.To) }
 func (d Decline) append(b []byte) []byte { return codec.AppendUints(b, kindDecline, d.ID) }
+
+func (a Absent) append(b []byte) []byte {
+	return codec.AppendUints(b, kindAbsent, codec.Bit(a.Ended))
+}
 
 func (r Removed) append(b []byte) []byte {
 	return codec.AppendUints(b, kindRemoved, codec.Bit(r.Replaced))
@@ -123,7 +126,7 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 	case kindRaft:
 		return decodeRaft(d, it)
 	case kindAbsent:
-		return Absent{}
+		return Absent{d.Bool()}
 	case kindRemoved:
 		return Removed{d.Bool()}
 	case kindProbe:

@@ -87,8 +87,9 @@ type (
 	// RaftMessage is Raft's own. The engine adds two things to a heartbeat's response: Commit is
 	// the follower's commit index, and Reject says that its file is damaged.
 	RaftMessage struct{ *pb.Message }
-	// Absent answers for a replica that the node does not have.
-	Absent struct{}
+	// Absent answers for a replica that the node does not have. Ended says that it had, and cannot
+	// be given that replica again.
+	Absent struct{ Ended bool }
 	// Removed tells a replica that a committed configuration no longer has it. Replaced is
 	// [roster.Config.Replaced].
 	Removed struct{ Replaced bool }
