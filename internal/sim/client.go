@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -174,12 +174,14 @@ func (s *session) run(c call) error {
 		return err
 	}
 	s.served++
-	began, revoked := db.moment(), t.Settings().NotBefore
+	asked := s.p.inquire(db)
+	began, revoked := db.historyOf(asked.config).moment(), t.Settings().NotBefore
 	from := w.rng.Int64N(int64(w.fileSize))
 	v, err := db.identify(t.Head(), from, from+pick[int64](w.rng, 100, 100, 1<<30))
 	var delta []byte
 	if err == nil && c.write {
 		v, err = s.change(v, c.size)
+		v.history = began.history
 		delta = t.Head().Seal()
 	}
 	if err != nil {
@@ -196,7 +198,6 @@ func (s *session) run(c call) error {
 		w.delicate(s.p.node, "delicate: write in flight")
 	}
 	w.tracef("%s runs %s: %v, writing: %v", s.p.node.name, db.name, v, c.write)
-	asked := s.p.inquire(db)
 	s.commit(t, delta, func(err error) {
 		if err == nil && !c.write && !s.p.heardQuorum(asked) {
 			w.failf("quorum: %s answered a read of %s on its own word", s.p.node.name, db.name)
@@ -205,7 +206,9 @@ func (s *session) run(c call) error {
 			w.failf("linearizability: %s ran a call under old settings", db.name)
 		}
 		s.judge(c, v, began, err)
-		s.finish(c, err)
+		if s.finish(c, err); err == nil {
+			s.p.panicInCallback(db)
+		}
 	})
 	return nil
 }
@@ -214,13 +217,15 @@ func (s *session) run(c call) error {
 // opens reports only that it is closed.
 func (s *session) excuses(err error) bool {
 	rot := s.p.node.mayFindDamage(s.db)
-	callFailed := slices.ContainsFunc(s.p.failedPaths, func(path string) bool {
-		return strings.HasPrefix(path, s.db.dir())
-	})
-	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
-		errors.Is(err, pages.ErrDamaged) && rot ||
+	outdated := s.p.node.lacks == newDelta
+	callFailed := slices.Contains(s.p.faulty, s.db) || s.p.hasPanicked(s.db)
+	if errors.Is(err, pages.ErrDamaged) {
+		return rot
+	}
+	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) || callFailed ||
 		errors.Is(err, syscall.ENOENT) && s.db.rotten[s.p.node.index] || // its file was removed
-		errors.Is(err, pages.ErrClosed) && (rot || callFailed)
+		errors.Is(err, pages.ErrClosed) && (rot || outdated) ||
+		errors.Is(err, disk.ErrUnknownFormat) && outdated
 }
 
 // commit sometimes dawdles, like a thread that has lost its processor with a delta in its hands.
@@ -254,7 +259,7 @@ func (s *session) judge(c call, v *version, began moment, err error) {
 	w.tracef("%s answers %s: %v: %v", s.p.node.name, db.name, v, err)
 	switch {
 	case err == nil:
-		db.observe(v, began)
+		began.history.observe(v, began)
 		if c.write && w.crashOnAck {
 			w.blackoutNow()
 		}
@@ -262,7 +267,7 @@ func (s *session) judge(c call, v *version, began moment, err error) {
 	case errors.Is(err, multiraft.ErrUnknown):
 		v.unknown = true
 	default:
-		db.refuse(v)
+		began.history.refuse(v)
 	}
 }
 

@@ -36,18 +36,12 @@ var faults = []action{
 			w.repair(func() { w.mend(n, w.nodes...) })
 		})
 	})},
-	{"stalled disk", onNode(func(w *world, n *node) {
-		n.stalled = true
-		w.repair(func() { n.stalled = false })
-	})},
+	{"stalled disk", onNode((*world).stallDisk)},
 	{"slow disk", onNode(func(w *world, n *node) {
 		n.slow = true
 		w.repair(func() { n.slow = false })
 	})},
-	{"full disk", onNode(func(w *world, n *node) {
-		n.fill(pick[int64](w.rng, 0, 10<<10, 100<<10))
-		w.repair(n.makeRoom)
-	})},
+	{"full disk", onNode((*world).fillDisk)},
 	{"clock jump", onNode(func(w *world, n *node) {
 		n.skew = w.around(48*time.Hour) - 48*time.Hour
 	})},
@@ -78,8 +72,8 @@ var faults = []action{
 	{"connection reset", onNode(func(w *world, n *node) { w.resetLink(w.anyNode(), n) })},
 	{"bad network", func(w *world) bool {
 		odds := func() int { return pick(w.rng, 0, 30, 4) }
-		w.lose, w.repeat, w.delay = odds(), odds(), odds()
-		w.after(w.around(5*time.Second), func() { w.lose, w.repeat, w.delay = 0, 0, 0 })
+		w.drop, w.repeat, w.delay = odds(), odds(), odds()
+		w.after(w.around(5*time.Second), func() { w.drop, w.repeat, w.delay = 0, 0, 0 })
 		return true
 	}},
 	{"wipe", (*world).wipe},
@@ -87,6 +81,50 @@ var faults = []action{
 	{"flipped bit in a log", (*world).rotLog},
 	{"flipped bit in a file", (*world).rotFile},
 	{"lost file", (*world).loseFile},
+	{"lost log", (*world).loseLog},
+	{"old disk", (*world).startOnOldDisk},
+	{"rescue", (*world).rescueAll},
+	{"empty disk", onSome((*world).startEmpty)},
+	{"crash loop", onSome((*world).crashLoop)},
+	{"lasting error", onSome((*world).lastingError)},
+	{"panic in jobs", onSome((*world).panicInJobs)},
+	{"panic on the loop", onSome((*world).panicOnLoop)},
+	{"older build", onSome((*world).olderBuild)},
+	{"older build that cannot start", onSome((*world).refusedStart)},
+	{"shared trouble with disks", onSome((*world).diskTrouble)},
+}
+
+// onSome draws a cause, and has it strike one node, several or all.
+func onSome(draw func(*world) (strike func(*node))) func(*world) bool {
+	return func(w *world) bool {
+		if w.sheltered != nil {
+			return false
+		}
+		strike, nodes := draw(w), []*node{w.victim()}
+		if w.oneIn(2) {
+			nodes = w.someNodes(pick(w.rng, 2, 3, len(w.nodes)))
+			w.mark("one cause on several nodes")
+		}
+		for _, n := range nodes {
+			w.tracef("fate picks %s", n.name)
+			strike(n)
+		}
+		return true
+	}
+}
+
+func (w *world) diskTrouble() func(*node) {
+	return pick(w.rng, w.stallDisk, w.fillDisk, w.failSync, w.ambush)
+}
+
+func (w *world) stallDisk(n *node) {
+	n.stalled = true
+	w.repair(func() { n.stalled = false })
+}
+
+func (w *world) fillDisk(n *node) {
+	n.fill(pick[int64](w.rng, 0, 10<<10, 100<<10))
+	w.repair(n.makeRoom)
 }
 
 func onNode(do func(*world, *node)) func(*world) bool {
@@ -188,7 +226,8 @@ func (w *world) failCall(n *node) {
 			return nil
 		}
 		w.mark("disk call failed")
-		n.trap, n.process.failedPaths = nil, append(n.process.failedPaths, path)
+		n.trap = nil
+		n.process.noteFailed(path, syscall.ENOMEM)
 		return syscall.ENOMEM
 	}
 }
@@ -225,7 +264,7 @@ func (n *node) makeRoom() {
 
 // afflict may add a fault that nothing repairs until all is healed.
 func (w *world) afflict(n *node) {
-	switch w.rng.IntN(8) {
+	switch w.rng.IntN(10) {
 	case 0, 1:
 		n.crash(w.oneIn(2))
 	case 2:
@@ -238,6 +277,10 @@ func (w *world) afflict(n *node) {
 		w.cut(n, w.anyNode())
 	case 6:
 		n.fill(pick[int64](w.rng, 0, 10<<10))
+	case 7:
+		n.failure = w.drawFailure(pick(w.rng, "", "log", "db"))
+	case 8:
+		n.changeBuild(pick(w.rng, novelties...))
 	}
 }
 
@@ -246,8 +289,11 @@ func (w *world) heal(nodes ...*node) {
 	w.crashOnAck = false
 	for _, n := range nodes {
 		n.trap, n.stalled, n.slow = nil, false, false
+		n.failure, n.panicsIn, n.startsLeft = nil, nil, 0
 		n.makeRoom()
-		if p := n.process; p != nil && (p.stopping || p.wreck != nil || p.syncFailed) {
+		n.changeBuild(nothingNew)
+		if p := n.process; p != nil &&
+			(p.stopping || p.wreck != nil || p.syncFailed || p.needsRestart()) {
 			n.crash(p.syncFailed)
 		}
 		n.resume()
@@ -258,7 +304,7 @@ func (w *world) heal(nodes ...*node) {
 // healAllBut ends every fault, except those of one node, which may be nil.
 func (w *world) healAllBut(sick *node) {
 	w.era++
-	w.lose, w.repeat, w.delay = 0, 0, 0
+	w.drop, w.repeat, w.delay = 0, 0, 0
 	well := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == sick })
 	w.heal(well...)
 	for _, n := range well {

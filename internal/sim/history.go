@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // Every write stamps the file with a number of its own, and was made on top of a file that bore
@@ -21,8 +23,48 @@ type version struct {
 	stamp, depth int
 	parent       *version
 	content      []byte
-	// committed is set once a client has been shown this version or a later one.
-	committed, refused, unknown bool
+	// history is the one in which it was made.
+	history          *history
+	refused, unknown bool
+}
+
+// extends reports whether v has all the writes of other.
+func (v *version) extends(other *version) bool {
+	for v.depth > other.depth {
+		v = v.parent
+	}
+	return v == other
+}
+
+// history is one path through the tree. A database has only one, until a rescue starts another:
+// that may leave acknowledged writes behind, and the replicas that it dropped may go on for a while.
+type history struct {
+	db *database
+	// committed has each version that a client has been shown, and all before it. tip is the last.
+	committed map[*version]bool
+	tip       *version
+	// If faults have destroyed every copy of lost, which was the tip then, only left is still owed to
+	// the clients. That may be nil.
+	lost, left *version
+	// revoked is the latest setting of NotBefore that was acknowledged.
+	revoked int64
+	leaders map[uint64]*process // by term
+	// config is the latest that any replica has applied.
+	config multiraft.Config
+}
+
+func (db *database) newHistory(tip *version) *history {
+	h := &history{db: db, tip: tip, committed: map[*version]bool{}, leaders: map[uint64]*process{}}
+	for v := tip; v != nil; v = v.parent {
+		h.committed[v] = true
+	}
+	return h
+}
+
+func (h *history) noteConfig(c multiraft.Config) {
+	if h.config.Members == nil || c.Index > h.config.Index {
+		h.config = c
+	}
 }
 
 // database is one group, as the directory and the checker know it.
@@ -32,15 +74,15 @@ type database struct {
 	name string
 
 	versions []*version // by stamp
-	// tip is the latest committed version.
-	tip *version
-	// revoked is the latest setting of NotBefore that was acknowledged.
-	revoked int64
+	// history is the one that counts. If that is a rescue's, former is the one before.
+	*history
+	former *history
+	// rescuer is the replica that went from the one to the other.
+	rescuer uint64
 
 	// A database is founded once, may then be asked to die, and is gone when that was acknowledged
 	// or its founding failed.
 	founded, dying, gone bool
-	leaders              map[uint64]*process // by term
 	// lastLeader is where clients try first.
 	lastLeader *node
 
@@ -48,6 +90,14 @@ type database struct {
 	rotten [maxNodes]bool
 	// hurt is set if it has lost a replica, and doomed if that may have been one too many.
 	hurt, doomed bool
+	// unsoundCopies is set if it was doomed with rot on some disks. Those may go on acknowledging writes
+	// that no file can be made of.
+	unsoundCopies bool
+	// unsettledAt is the number of versions at the time that a replica last came back. Its removal
+	// may be waiting in some log until a later version has committed.
+	unsettledAt int
+	// needsRestart is set if more of its replicas have panicked than it can replace.
+	needsRestart bool
 	// revived is set if its sole voter may have forgotten a deletion that had no witness.
 	revived bool
 }
@@ -102,43 +152,45 @@ func (db *database) identify(f file, from, to int64) (*version, error) {
 
 // moment is what was known when a call began.
 type moment struct {
+	history *history
 	tip     *version
 	revoked int64
 	gone    bool
 }
 
-func (db *database) moment() moment { return moment{db.tip, db.revoked, db.gone} }
+func (h *history) moment() moment { return moment{h, h.tip, h.revoked, h.db.gone} }
 
 // observe checks an answer that showed v to a client.
-func (db *database) observe(v *version, began moment) {
-	w := db.w
+func (h *history) observe(v *version, began moment) {
+	db, w := h.db, h.db.w
 	switch {
 	case began.gone && db.founded && !db.revived:
 		w.failf("linearizability: %s answered after its deletion", db.name)
-	case v.committed && began.tip.committed && v.depth < began.tip.depth:
+	case h.committed[v] && h.committed[began.tip] && v.depth < began.tip.depth:
 		w.failf("linearizability: %s showed %v after %v", db.name, v, began.tip)
 	}
-	if v.committed {
+	if h.committed[v] {
 		return
 	}
 	fork := v
-	for ; !fork.committed; fork = fork.parent {
-		if fork.committed = true; fork.refused {
+	for ; !h.committed[fork]; fork = fork.parent {
+		// A rescued replica cannot know that the others had overwritten an entry of its log.
+		if h.committed[fork] = true; fork.refused && fork.history == h {
 			w.failf("refusal: %s applied %v, which it had refused", db.name, fork)
 		} else if fork.unknown {
 			w.mark("unknown write had applied")
 		}
 	}
-	if fork != db.tip {
-		w.failf("durability: %s showed %v, which lacks the acknowledged %v", db.name, v, db.tip)
+	if fork != h.tip {
+		w.failf("durability: %s showed %v, which lacks the acknowledged %v", db.name, v, h.tip)
 	}
-	db.tip = v
+	h.tip = v
 }
 
 // refuse checks an answer that v was not applied.
-func (db *database) refuse(v *version) {
-	if v.refused = true; v.committed {
-		db.w.failf("refusal: %s refused %v, which it had applied", db.name, v)
+func (h *history) refuse(v *version) {
+	if v.refused = true; h.committed[v] {
+		h.db.w.failf("refusal: %s refused %v, which it had applied", h.db.name, v)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
 
 // Faults that destroy data are bounded by what is promised. A group that loses a majority may
@@ -17,7 +19,8 @@ import (
 // latestConfig returns the newest configuration that any running replica has applied.
 func (w *world) latestConfig(db *database) (latest multiraft.Config) {
 	for _, n := range w.nodes {
-		if s, ok := n.status(db); ok && (latest.Members == nil || s.Config.Index > latest.Index) {
+		if s, ok := n.status(db); ok && db.historyOf(s.Config) == db.history &&
+			(latest.Members == nil || s.Config.Index > latest.Index) {
 			latest = s.Config
 		}
 	}
@@ -33,7 +36,8 @@ func (w *world) survives(db *database, n *node) bool {
 		switch {
 		case m.Learner:
 			continue
-		case !ok || s.Replica != m.Replica || s.Config.Index != config.Index:
+		case !ok || s.Replica != m.Replica || s.Config.Index != config.Index,
+			at != n && at.process.panicked[db] == m.Replica:
 			return false
 		}
 		voters++
@@ -43,23 +47,39 @@ func (w *world) survives(db *database, n *node) bool {
 			return false
 		}
 	}
-	return db.founded && min(voters, w.replicas) >= 3
+	return db.founded && min(voters, w.replicas) >= 3 && db.tip.stamp >= db.unsettledAt
+}
+
+// unsettle notes that a replica has come back which its group may have been about to remove.
+func (w *world) unsettle(databases ...*database) {
+	for _, db := range databases {
+		db.unsettledAt = len(db.versions)
+	}
+}
+
+// riskOf returns whether losing what n has of a database might doom it.
+func (w *world) riskOf(n *node) func(*database) bool {
+	return func(db *database) bool { return !db.gone && !db.doomed && !w.survives(db, n) }
 }
 
 // mayLose reports whether the run allows n to lose its part of these databases, and records it.
 func (w *world) mayLose(n *node, databases ...*database) bool {
-	atRisk := func(db *database) bool { return !db.gone && !db.doomed && !w.survives(db, n) }
-	if !w.reckless && slices.ContainsFunc(databases, atRisk) {
+	if w.rescued || !w.reckless && slices.ContainsFunc(databases, w.riskOf(n)) {
 		return false
 	}
+	w.audit() // what is missing already is not this fault's doing
+	w.lose(n, databases...)
+	return true
+}
+
+func (w *world) lose(n *node, databases ...*database) {
 	for _, db := range databases {
-		if db.hurt = true; atRisk(db) {
+		if db.hurt = true; w.riskOf(n)(db) {
 			db.doomed = true
 			w.mark("group may have lost its majority")
 		}
 	}
 	w.tracef("%s loses data", n.name)
-	return true
 }
 
 // mayFindDamage allows for a log that has lost its last batch to rot, and so is behind its files.
@@ -77,24 +97,44 @@ func (w *world) wipe() bool {
 	return true
 }
 
+// loseLog leaves a node its files, which are then of no known version.
+func (w *world) loseLog() bool {
+	n := w.victim()
+	if w.sheltered != nil || !w.mayLose(n, w.databases...) {
+		return false
+	}
+	w.outage(n, false)
+	n.removeLog()
+	return true
+}
+
+func (n *node) removeLog() {
+	n.forgetful = true
+	if err := errors.Join(n.disk.RemoveAll(datadir.Log), n.disk.SyncDir(".")); err != nil {
+		n.w.failf("bug: removing a log: %v", err)
+	}
+	n.w.reckonLosses()
+}
+
 func (n *node) replaceDisk(mem *disk.Mem) {
 	n.crash(true)
 	n.disk, n.forgetful, n.full = mem, true, false
+	n.served = nil
+	n.w.reckonLosses()
 }
 
 // shelter runs a fault that only witnesses can detect. That is promised only if they can be
 // reached, so for a while before and after, they are up and their links to n work.
 func (w *world) shelter(n *node, fault func()) bool {
-	if w.sheltered != nil || w.strangers && w.replicas == 1 { // then nobody watches n at all
+	unwatched := w.strangers && w.replicas == 1
+	if w.sheltered != nil || unwatched || w.anyUnmounted() || w.rescued {
 		return false
 	}
 	w.sheltered, w.witnessed = n, w.testimony()
 	w.heal(w.nodes...)
 	w.mend(n, w.nodes...)
 	w.after(time.Second, func() {
-		if w.mayLose(n, w.databases...) {
-			fault()
-		}
+		fault()
 		w.after(2*time.Second, func() { w.sheltered = nil })
 	})
 	return true
@@ -103,11 +143,9 @@ func (w *world) shelter(n *node, fault func()) bool {
 // rollBack restores a copy of the disk that is anything from a moment to a run old.
 func (w *world) rollBack() bool {
 	n := w.victim()
-	if n.backup == nil || w.oneIn(3) {
-		w.after(w.around(500*time.Millisecond), func() { n.backup = n.disk.Clone() })
-	}
+	n.planBackup()
 	return w.shelter(n, func() {
-		if n.backup != nil {
+		if n.backup != nil && w.mayLose(n, w.databases...) {
 			w.mark("disk rolled back")
 			w.excuseUnwitnessed(n)
 			n.replaceDisk(n.backup.Clone())
@@ -117,12 +155,22 @@ func (w *world) rollBack() bool {
 	})
 }
 
+func (n *node) planBackup() {
+	if w := n.w; n.backup == nil || w.oneIn(3) {
+		w.after(w.around(500*time.Millisecond), func() { n.backup = n.disk.Clone() })
+	}
+}
+
 // rotLog needs witnesses too, for it may hit the last batch.
 func (w *world) rotLog() bool {
 	n := w.victim()
 	return w.shelter(n, func() {
+		if !w.mayLose(n, w.databases...) {
+			return
+		}
 		if n.flipBit("log/") {
 			n.forgetful, n.logRotted = true, true
+			w.reckonLosses()
 		}
 		if w.oneIn(2) {
 			w.excuseUnwitnessed(n)
@@ -138,6 +186,7 @@ func (w *world) rotFile() bool {
 		return false
 	}
 	db.rotten[n.index] = true
+	w.reckonLosses()
 	return n.flipBit(db.dir())
 }
 
@@ -148,6 +197,7 @@ func (w *world) loseFile() bool {
 		return false
 	}
 	db.rotten[n.index] = true
+	w.reckonLosses()
 	w.outage(n, false)
 	if files := n.files(db.dir()); len(files) > 0 {
 		name := pick(w.rng, files...)

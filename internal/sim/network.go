@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
@@ -14,7 +15,7 @@ const maxNodes = 8
 type network struct {
 	links [maxNodes][maxNodes]link
 	// Each is the odds, one in so many, of what happens to a frame. Zero is never.
-	lose, repeat, delay int
+	drop, repeat, delay int
 }
 
 // link is one direction between two nodes.
@@ -24,6 +25,7 @@ type link struct {
 	held         []packet
 	// busyUntil is when the last frame arrives. Only a delayed one does not wait its turn.
 	busyUntil time.Duration
+	unsent    []departure
 	bytes     int // sent so far
 	// latest is when the latest frame that has arrived was sent, and echo the highest packet.echo.
 	latest, echo time.Duration
@@ -31,6 +33,12 @@ type link struct {
 	watch func(frame string)
 	// drops, if set, picks frames to lose as they arrive.
 	drops func(frame string) bool
+}
+
+// A departure is when a frame leaves a link's queue.
+type departure struct {
+	at   time.Duration
+	size int
 }
 
 // A packet is a frame on its way.
@@ -50,10 +58,14 @@ func (w *world) send(from, to *node, parts [][]byte) {
 	from.process.checkSent(to, frame.data)
 	exposed := from != w.sheltered && to != w.sheltered
 	switch l := w.link(from, to); {
+	case len(frame.data) > w.largestFrame:
+		w.failf("bounds: %s sent a frame of %d bytes", from.name, len(frame.data))
 	case l.cut:
+	case l.queued(w.now)+len(frame.data) > w.linkQueue:
+		w.marks["frame refused by a full queue"]++
 	case l.clogged:
 		l.held = append(l.held, frame)
-	case exposed && w.oneIn(w.lose):
+	case exposed && w.oneIn(w.drop):
 		w.marks["frame lost"]++
 	case exposed && w.oneIn(w.delay):
 		w.marks["frame overtaken"]++
@@ -70,7 +82,22 @@ func (w *world) send(from, to *node, parts [][]byte) {
 func (w *world) transmit(from, to *node, frame packet) {
 	l := w.link(from, to)
 	l.busyUntil = max(l.busyUntil, w.now+w.around(w.latency))
+	l.unsent = append(l.unsent, departure{l.busyUntil, len(frame.data)})
 	w.deliver(from, to, frame, l.busyUntil-w.now)
+}
+
+// queued returns the bytes that are held back or on their way.
+func (l *link) queued(now time.Duration) (bytes int) {
+	for len(l.unsent) > 0 && l.unsent[0].at <= now {
+		l.unsent = l.unsent[1:]
+	}
+	for _, d := range l.unsent {
+		bytes += d.size
+	}
+	for _, frame := range l.held {
+		bytes += len(frame.data)
+	}
+	return bytes
 }
 
 // deliver hands a frame to whatever process runs on the node by then, even a later one.
@@ -97,6 +124,14 @@ func (w *world) deliver(from, to *node, sent packet, delay time.Duration) {
 			}
 			l := w.link(from, to)
 			l.latest, l.echo = max(l.latest, sent.sentAt), max(l.echo, sent.echo)
+			if w.mixedBuilds {
+				if frame, err = to.lacks.decode(sent.data); err != nil {
+					w.marks["frame not understood"]++
+					p.engine.Unreadable(from.name, err)
+					return
+				}
+			}
+			p.provokePanic(frame)
 			p.noteReceived(frame)
 			p.engine.Receive(from.name, frame)
 			if told != nil && told.at >= w.witnessed.at {
@@ -104,6 +139,15 @@ func (w *world) deliver(from, to *node, sent packet, delay time.Duration) {
 			}
 		})
 	})
+}
+
+// raftMessageIn returns the message that an item carries, or nil.
+func raftMessageIn(it wire.Item) *pb.Message {
+	if piece, ok := it.Body.(wire.LogPiece); ok {
+		return piece.Message.Message
+	}
+	m, _ := it.Body.(wire.RaftMessage)
+	return m.Message
 }
 
 // cut loses everything between a and each of the others, both ways.

@@ -23,7 +23,6 @@ type node struct {
 	w       *world
 	name    string
 	index   int
-	disk    *disk.Mem
 	process *process // nil while it is down
 	running *process // the same, but set already while it starts
 	skew    time.Duration
@@ -34,19 +33,25 @@ type node struct {
 	// backup is a copy of the disk from some time ago.
 	backup *disk.Mem
 
-	// incarnation is the newest of the incarnations that the node has had. While forgetful, it has lost something of
-	// that one's, and only then may it take a new one.
-	incarnation  uint64
-	incarnations []uint64
-	forgetful    bool
-	// logRotted is set once a bit has flipped in its log, and so perhaps in its backup.
-	logRotted bool
+	// volume is the disk that it finds when it starts. If that is not its own, real is.
+	volume
+	real *unmounted
+	// identities are all the incarnations that it has had.
+	identities []uint64
+
+	failure *failure
+	// panicsIn is the group, if any, whose next write meets a bug on the loop.
+	panicsIn *database
+	// startsLeft counts down a crash loop.
+	startsLeft int
+	// lacks is what its build does not understand.
+	lacks novelty
 }
 
 func (w *world) addNode(name string) {
-	n := &node{w: w, name: name, index: len(w.nodes), forgetful: true}
+	n := &node{w: w, name: name, index: len(w.nodes)}
 	w.nodes = append(w.nodes, n)
-	n.disk = disk.NewMem(w.rng)
+	n.disk, n.forgetful = disk.NewMem(w.rng), true
 	w.after(0, n.boot)
 }
 
@@ -91,6 +96,8 @@ func (n *node) status(db *database) (multiraft.Status, bool) {
 	return n.process.engine.Status(db.id)
 }
 
+func (n *node) stats() multiraft.Stats { return n.process.engine.Stats() }
+
 func (n *node) wall() time.Time { return epoch.Add(n.w.now + n.skew) }
 
 // boot starts a process, unless one runs.
@@ -100,20 +107,23 @@ func (n *node) boot() {
 		return
 	}
 	w.tracef("%s boots", n.name)
+	if w.mixedBuilds {
+		n.disk = w.translateLog(n.disk, n.lacks)
+	}
 	p := &process{
 		node: n, disk: n.disk, bootedAt: w.now,
 		sessions: map[*database]*session{}, blankPulls: map[uint64]inquiry{},
+		troubles: troubles{panicked: map[*database]uint64{}},
 	}
 	if !n.full {
 		n.disk.SetCapacity(diskSize)
 	}
 	n.running, p.afterRot = p, n.logRotted
 	n.disk.SetFault(p.intercept)
-	engine, err := multiraft.OpenEngine(multiraft.Options{
-		Name: n.name, FS: n.disk, Limits: w.limits, Logger: slog.New(logWatcher{n}),
-		Rand: rand.New(rand.NewPCG(w.rng.Uint64(), 0)),
-	}, p, n.wall())
-	if p.wreck != nil || errors.Is(err, disk.ErrSync) || n.full && errors.Is(err, syscall.ENOSPC) {
+	engine, err := n.open(p)
+	if p.wreck != nil || errors.Is(err, disk.ErrSync) || n.full && errors.Is(err, syscall.ENOSPC) ||
+		p.mayStopFor(err) || p.cannotSetAside(err) ||
+		n.lacks != nothingNew && errors.Is(err, disk.ErrUnknownFormat) {
 		w.mark("start cut short")
 		n.bury(p, true)
 		n.bootSoon()
@@ -132,10 +142,20 @@ func (n *node) boot() {
 		Doubt:  func(group uint64) { w.resolveDoubt(n, w.databases[group-1]) },
 		Config: w.noteConfig,
 		Broken: func(group uint64, err error) {
-			w.failf("bug: group %d on %s: %v", group, n.name, err)
+			if !p.hasPanicked(w.databases[group-1]) {
+				w.failf("bug: group %d on %s: %v", group, n.name, err)
+			}
+			w.mark("panic contained")
 		},
 	})
 	p.wakeIn(0)
+}
+
+func (n *node) open(p *process) (*multiraft.Engine, error) {
+	return multiraft.OpenEngine(multiraft.Options{
+		Name: n.name, FS: p.disk, Limits: n.w.limits, Logger: slog.New(logWatcher{n}),
+		Rand: rand.New(rand.NewPCG(n.w.rng.Uint64(), 0)),
+	}, p, n.wall())
 }
 
 func (n *node) bootSoon() { n.w.after(n.w.around(100*time.Millisecond), n.boot) }
@@ -145,12 +165,11 @@ func (n *node) checkIdentity(incarnation uint64) {
 	if incarnation != n.incarnation && !n.forgetful {
 		n.w.failf("identity: %s took a new identity although it had lost nothing", n.name)
 	}
-	if !slices.Contains(n.incarnations, incarnation) {
-		n.incarnations = append(n.incarnations, incarnation)
-		if n.incarnation != 0 {
+	if n.incarnation = incarnation; !slices.Contains(n.identities, incarnation) {
+		if len(n.identities) > 0 {
 			n.w.mark("new identity")
 		}
-		n.incarnation, n.forgetful = incarnation, false
+		n.identities, n.forgetful = append(n.identities, incarnation), false
 	}
 }
 
@@ -224,6 +243,9 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 		attrs[attr.Key] = attr.Value.String()
 	}
 	w.tracef("%s logs: %s %v", l.n.name, r.Message, attrs)
+	if r.Level >= slog.LevelWarn {
+		l.n.running.warned = true
+	}
 	switch {
 	case strings.Contains(r.Message, "database file is damaged"):
 		w.mark("damaged file noticed")
@@ -234,6 +256,8 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 		}
 	case strings.Contains(r.Message, "log is damaged"):
 		w.mark("damaged log noticed")
+	case strings.Contains(r.Message, "has been set aside"):
+		w.mark("replica set aside")
 	case strings.Contains(r.Message, "has lost data"):
 		w.mark("identity retired")
 	}

@@ -20,7 +20,7 @@ var chores = []action{
 		return len(w.databases) < w.groups+3 && w.found(w.someNodes(w.replicas)) != nil
 	}},
 	{"delete", onDatabase(func(w *world, db *database) {
-		if db.id > 1 { // one always remains
+		if db.id > 1 && !w.rescued { // one always remains
 			w.tombstone(db)
 		}
 	})},
@@ -31,6 +31,10 @@ var chores = []action{
 			n.call(func(p *process) { p.engine.Transfer(db.id, to.name) })
 		}
 	})},
+	{"audit", func(w *world) bool {
+		w.audit()
+		return true
+	}},
 	{"configure", onDatabase((*world).revoke)},
 	{"export", onDatabase((*world).export)},
 	{"verify", onDatabase(func(w *world, db *database) { w.verify(db, func(*node, checksum) {}) })},
@@ -70,13 +74,12 @@ func (w *world) atLeader(
 // found creates a database, empty or imported. The last of the nodes is to lead it.
 func (w *world) found(nodes []*node) *database {
 	id := uint64(len(w.databases) + 1)
-	db := &database{w: w, id: id, name: fmt.Sprint("db", id), leaders: map[uint64]*process{}}
+	db := &database{w: w, id: id, name: fmt.Sprint("db", id)}
 	var content []byte
 	if w.oneIn(2) {
 		content = w.noise(stampSize + w.rng.IntN(w.fileSize))
 	}
-	db.tip = db.derive(nil, content)
-	db.tip.committed = true
+	db.history = db.newHistory(db.derive(nil, content))
 	w.databases = append(w.databases, db)
 
 	config := multiraft.Config{Name: db.name}
@@ -147,20 +150,21 @@ func (w *world) tombstone(db *database) {
 }
 
 func (w *world) revoke(db *database) {
-	at := int64(w.now)
+	at, h := int64(w.now), db.history
 	w.atLeader(db, "configure", func(e *multiraft.Engine, done func(error)) {
+		h = db.historyAt(e)
 		e.Configure(db.id, func(s *multiraft.Settings) { s.NotBefore = max(s.NotBefore, at) }, done)
 	}, func(err error) {
 		if err == nil {
-			db.revoked = max(db.revoked, at)
+			h.revoked = max(h.revoked, at)
 		}
 	})
 }
 
 // export reads a pinned version some time later, when the file has moved on.
 func (w *world) export(db *database) {
-	began := db.moment()
 	w.atLeader(db, "export", func(e *multiraft.Engine, done func(error)) {
+		began := db.historyAt(e).moment()
 		e.Export(db.id, func(snapshot *pages.Snapshot, err error) {
 			if done(err); err != nil {
 				return
@@ -171,7 +175,7 @@ func (w *world) export(db *database) {
 					return
 				}
 				if v, err := db.identify(snapshot, 0, snapshot.Size()); err == nil {
-					db.observe(v, began)
+					began.history.observe(v, began)
 					w.mark("export checked")
 				}
 			})
@@ -189,10 +193,11 @@ type checksum = [sha256.Size]byte
 func (w *world) verify(db *database, each func(*node, checksum)) {
 	var index uint64
 	var first *checksum
+	var h *history
 	digest := func(p *process) {
 		answered := p.ask("Digest")
 		p.engine.Digest(db.id, index, func(sum checksum, err error) {
-			if !answered() || err != nil {
+			if !answered() || err != nil || db.historyAt(p.engine) != h {
 				return
 			}
 			if first == nil {
@@ -204,6 +209,7 @@ func (w *world) verify(db *database, each func(*node, checksum)) {
 		})
 	}
 	w.atLeader(db, "mark", func(e *multiraft.Engine, done func(error)) {
+		h = db.historyAt(e)
 		e.Mark(db.id, func(marked uint64, err error) {
 			index = marked
 			done(err)
@@ -217,7 +223,8 @@ func (w *world) verify(db *database, each func(*node, checksum)) {
 	})
 }
 
-// resolveDoubt destroys a replica if its group is gone, or has provably gone on without it.
+// resolveDoubt does as the directory's janitor: it destroys a replica if there is proof against it,
+// and sets it aside if its group has merely gone on without it.
 func (w *world) resolveDoubt(n *node, db *database) {
 	status, ok := n.status(db)
 	if !ok {
@@ -227,6 +234,9 @@ func (w *world) resolveDoubt(n *node, db *database) {
 	destroy := func(p *process) {
 		w.mark("replica destroyed")
 		p.engine.Destroy(db.id, replica, func(error) {})
+	}
+	setAside := func(p *process) {
+		p.engine.SetAside(db.id, replica, "the directory says so", func(error) {})
 	}
 	if db.gone {
 		n.call(destroy)
@@ -243,12 +253,17 @@ func (w *world) resolveDoubt(n *node, db *database) {
 			done(err)
 		})
 	}, func(err error) {
-		isReplica := func(m multiraft.Member) bool { return m.Replica == replica }
+		later := func(act func(*process)) {
+			w.after(w.around(500*time.Millisecond), func() { n.call(act) })
+		}
 		switch {
 		case errors.Is(err, multiraft.ErrDeleted) || err == nil && config.Deleted:
 			db.gone = true
-		case err == nil && !slices.ContainsFunc(config.Members, isReplica):
-			w.after(w.around(500*time.Millisecond), func() { n.call(destroy) })
+		case err != nil || db.historyOf(config) != db.history: // the directory knows of a rescue
+		case config.Replaced(replica):
+			later(destroy)
+		case config.Removed(replica):
+			later(setAside)
 		}
 	})
 }

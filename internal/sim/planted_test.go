@@ -113,8 +113,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()
 			out, err := exec.Command("go", "test", "-overlay", p.overlay(t), "-vet=off", "-count=1",
-				"-run", "^Test"+cmp.Or(p.scenario, "Hunt")+"$", "-hunt", p.caught, "-seeds=3000",
-				"-outcomes",
+				"-run", "^Test"+cmp.Or(p.scenario, "Hunt")+"$", "-hunt", p.caught, "-outcomes",
 			).CombinedOutput()
 			complaint := regexp.MustCompile(`seed \d+: .*(` + p.caught + `).*`).Find(out)
 			if err == nil || complaint == nil {

@@ -44,12 +44,14 @@ type process struct {
 
 	// working is the job whose code is on top of the stack, if any.
 	working *job
+	// inJob is set while that code itself runs, and not the world that goes on beside it.
+	// inRound is set while the engine is in Round.
+	inJob, inRound bool
+	troubles
 
 	stopping, syncFailed bool
 	// afterRot says that it started from a log that may have rotted.
 	afterRot bool
-	// failedPaths are those of the disk calls that were made to fail.
-	failedPaths []string
 	// wreck is the disk as it was when the process was struck dead in the middle of some work.
 	// That work runs on, against a disk that no longer matters.
 	wreck *disk.Mem
@@ -104,11 +106,11 @@ func (p *process) runJob(j *job) {
 	}
 	p.jobs = slices.DeleteFunc(p.jobs, func(other *job) bool { return other == j })
 	outer := p.working
-	p.working = j
+	p.working, p.inJob = j, true
 	full := n.full
 	j.work()
 	full = full || n.full
-	p.working = outer
+	p.working, p.inJob = outer, false
 	if p.wreck != nil {
 		return
 	}
@@ -131,7 +133,10 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 	// The log holds a lock while it makes a temporary file.
 	if p.working != nil && (op == disk.OpWrite || op == disk.OpSync) &&
 		!strings.HasSuffix(path, ".tmp") {
+		inJob := p.inJob
+		p.inJob = false
 		n.w.overlap()
+		p.inJob = inJob
 	}
 	if p.wreck != nil {
 		return nil
@@ -153,8 +158,14 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 		op == disk.OpRename && strings.HasSuffix(path, "/staged") {
 		n.w.checkPublished(path)
 	}
+	if op == disk.OpRemove {
+		p.checkRemoval(path)
+	}
 	if n.trap != nil {
 		err = n.trap(op, path)
+	}
+	if err == nil {
+		err = p.fail(n.failure, op, path)
 	}
 	if err != nil && (op == disk.OpSync || op == disk.OpSyncDir) {
 		if p.syncFailed = true; p.working != nil {
@@ -197,13 +208,17 @@ func (p *process) round() {
 	for _, s := range p.takeReady() {
 		s.serve()
 	}
-	if w.oneIn(4) { // SQL runs beside the loop, so what it commits may miss the round
-		e.Round()
-	} else {
+	if !w.oneIn(4) { // SQL runs beside the loop, so what it commits may miss the round
 		p.drain()
-		e.Round()
 	}
-	p.watchElections()
+	p.inRound = true
+	e.Round()
+	p.inRound = false
+	for _, db := range w.databases {
+		if s, ok := e.Status(db.id); ok && p.alive() {
+			p.watch(db, s)
+		}
+	}
 	if len(p.unanswered) > 0 && w.now-p.unanswered[0].since > answerWait {
 		w.failf("progress: %s never answered %s", n.name, p.unanswered[0].what)
 	}
@@ -214,20 +229,22 @@ func (p *process) round() {
 	p.wakeIn(e.Deadline() - (w.now - p.bootedAt))
 }
 
-// watchElections checks that no term has two leaders, not even one node in two of its lives.
-func (p *process) watchElections() {
-	w := p.node.w
-	for _, db := range w.databases {
-		s, _ := p.engine.Status(db.id)
-		if !s.Leading || db.leaders[s.Term] == p || !p.alive() {
-			continue
-		}
-		if db.leaders[s.Term] != nil {
-			w.failf("order: term %d of %s has a second leader, %s", s.Term, db.name, p.node.name)
-		}
-		db.leaders[s.Term] = p
-		w.delicate(p.node, "delicate: election won")
+// watch sees each replica after each round. No term may have two leaders, not even one node in two
+// of its lives.
+func (p *process) watch(db *database, s multiraft.Status) {
+	n, w, h := p.node, p.node.w, db.historyOf(s.Config)
+	if n.real != nil && n.incarnation != n.real.incarnation {
+		n.real.replicas = include(n.real.replicas, db)
 	}
+	h.noteConfig(s.Config)
+	if !s.Leading || h.leaders[s.Term] == p {
+		return
+	}
+	if h.leaders[s.Term] != nil {
+		w.failf("order: term %d of %s has a second leader, %s", s.Term, db.name, n.name)
+	}
+	h.leaders[s.Term] = p
+	w.delicate(n, "delicate: election won")
 }
 
 func (p *process) drain() {
@@ -262,6 +279,10 @@ func (p *process) exit() {
 	case errors.Is(why, multiraft.ErrStopped) && err == nil:
 		w.mark("stopped cleanly")
 	case p.stoppedWhileFull && errors.Is(why, syscall.ENOSPC):
+	case p.mayStopFor(why), errors.Is(why, multiraft.ErrStopped) && p.mayStopFor(err):
+		w.mark("stopped by a lasting error")
+	case n.lacks != nothingNew && errors.Is(why, disk.ErrUnknownFormat):
+		w.mark("stopped by an unknown format")
 	default:
 		w.failf("identity: %s stopped for no good reason: %v", n.name, errors.Join(why, err))
 	}

@@ -61,9 +61,14 @@ func (p *process) checkSent(to *node, encoded []byte) {
 		w.failf("wire: %s sent a frame that does not decode: %v", n.name, err)
 		return
 	}
+	if real := n.real; real != nil && frame.Header.Sender.Incarnation == real.incarnation &&
+		frame.Header.Flags&wire.FlagStarting == 0 {
+		real.superseded = true
+	}
 	for _, it := range frame.Items {
 		switch body := it.Body.(type) {
 		case wire.RaftMessage:
+			n.served = include(n.served, replicaID{it.Group, it.From})
 			p.checkDurable(it, body.Message)
 		case wire.FilePiece:
 			// A deposed leader could bring back a replica that has since voted and been removed.
@@ -110,7 +115,9 @@ func (p *process) checkDurable(it wire.Item, m *pb.Message) {
 
 // syncedStream returns what any power loss would leave of a database in the node's log, or nil.
 func (n *node) syncedStream(db *database) *raftlog.Stream {
-	log, err := raftlog.Open(n.disk.Synced(), datadir.Log, raftlog.Options{})
+	synced := n.disk.Synced()
+	synced.SetCapacity(diskSize)
+	log, err := raftlog.Open(synced, datadir.Log, raftlog.Options{})
 	if err != nil {
 		n.w.failf("durability: a power loss would leave %s with no log: %v", n.name, err)
 		return nil

@@ -118,9 +118,7 @@ func TestFollowerOfARemovedLeaderVotes(t *testing.T) {
 		s.db.hurt = true
 		s.cut(s.a, s.b)
 		s.run(2 * time.Second)
-		s.expect(s.operate(s.a, func(e *multiraft.Engine, done func(error)) {
-			e.Destroy(s.db.id, multiraft.AnyReplica, done)
-		}), nil)
+		s.destroy(s.a)
 		s.writeAtOneOf(s.b, s.c)
 		s.mend(s.a, s.b)
 	})
@@ -361,9 +359,7 @@ func TestFollowerStopsVouchingForARemovedLeader(t *testing.T) {
 		s.run(2 * time.Second)
 		s.link(s.c, s.d).cut = true // or its answer to a last heartbeat would bring it the news
 		s.run(20 * time.Millisecond)
-		s.expect(s.operate(s.d, func(e *multiraft.Engine, done func(error)) {
-			e.Destroy(s.db.id, multiraft.AnyReplica, done)
-		}), nil)
+		s.destroy(s.d)
 		s.run(20 * time.Millisecond)
 		s.link(s.d, s.c).drops = nil
 		s.mend(s.c, s.b, s.d)

@@ -53,6 +53,7 @@ func performSeed(t *testing.T, seed uint64, script func(*scene)) {
 			Chunk: 8 << 10, Tail: 4, Reserve: 64 << 10,
 		},
 	}, trace)}
+	s.boundLinks(4 << 20)
 	result := s.play(func() {
 		s.start()
 		s.a, s.b, s.c, s.d = s.nodes[0], s.nodes[1], s.nodes[2], s.nodes[3]
@@ -132,6 +133,14 @@ func (s *scene) operate(n *node, start func(*multiraft.Engine, func(error))) err
 	answer := errUnanswered
 	n.call(func(p *process) { start(p.engine, func(err error) { answer = err }) })
 	return s.finish(&answer)
+}
+
+// destroy has a node drop its replica, although there is no proof against it.
+func (s *scene) destroy(n *node) {
+	n.served = nil
+	s.expect(s.operate(n, func(e *multiraft.Engine, done func(error)) {
+		e.Destroy(s.db.id, multiraft.AnyReplica, done)
+	}), nil)
 }
 
 func (s *scene) move(leader *node, to ...*node) {

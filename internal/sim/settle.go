@@ -18,6 +18,8 @@ const patience = 60 * time.Second
 // settle heals the cluster and checks that it comes to rest with nothing lost.
 func (w *world) settle() {
 	w.runUntil(patience, func() bool { return w.sheltered == nil })
+	w.audit()
+	w.remountAll()
 	if w.stricken != nil {
 		w.progressWithout(w.stricken)
 	} else if w.oneIn(2) {
@@ -30,6 +32,9 @@ func (w *world) settle() {
 	w.eventually("a move is neither begun nor refused", func() bool {
 		return !slices.ContainsFunc(w.moves, (*trip).pending)
 	})
+	if w.oneIn(2) {
+		w.rescueDoomed()
+	}
 	if w.oneIn(2) { // repair must not depend on clients
 		w.eachLiving(w.awaitPlacement)
 	}
@@ -40,9 +45,19 @@ func (w *world) settle() {
 		}
 	}
 	w.eachLiving(w.awaitWrite)
+	if w.limits.Log <= 512<<10 && w.oneIn(4) { // a longer log takes too long to turn over
+		w.progressBeside(w.victim(), w.anyDatabase())
+	}
 	w.eachLiving(w.awaitAgreement)
+	for _, n := range w.nodes { // a panic may have left a file open
+		if n.process != nil && len(n.process.panicked) > 0 {
+			n.crash(false)
+			n.boot()
+		}
+	}
 	w.awaitSilence()
 	w.inspectFiles()
+	w.audit()
 }
 
 func (db *database) living() bool { return db.founded && !db.dying && !db.gone && !db.doomed }

@@ -53,6 +53,9 @@ type settings struct {
 	limits                  multiraft.Limits
 	// fileSize bounds a database, and writeSize most writes.
 	fileSize, writeSize int
+	// largestFrame is the most that a link carries at once, and linkQueue the most that may be on its
+	// way. What is beyond either is dropped.
+	largestFrame, linkQueue int
 	// These are means.
 	latency, diskLatency, roundDelay time.Duration
 	callEvery, choreEvery            time.Duration
@@ -65,7 +68,8 @@ type settings struct {
 	strangers bool
 	// reckless runs destroy more than a group can survive. It may then stop, but never lie.
 	reckless bool
-	// outcomesOnly leaves out the checks of protocol.go, so that a bug can go on to do its harm.
+	// outcomesOnly leaves out the checks on what nodes say and remove, so that a bug can go on to
+	// do its harm.
 	outcomesOnly bool
 	// favoured are faults and chores that come often, whatever else is drawn.
 	favoured []string
@@ -100,7 +104,14 @@ func drawSettings(rng *rand.Rand) settings {
 		s.reckless = rng.IntN(2) == 0
 	}
 	s.drawTheme(rng)
+	s.boundLinks(pick(rng, 2, 2, 16) * max(s.limits.Piece, s.limits.Chunk, 2*kib))
 	return s
+}
+
+// boundLinks leaves less to spare than the real transport does.
+func (s *settings) boundLinks(frame int) {
+	s.limits.Frame = frame
+	s.largestFrame, s.linkQueue = 4*frame, 5*frame
 }
 
 // drawTheme bends some runs towards states that are otherwise rare. A hang shows only if the storm
@@ -131,6 +142,12 @@ func (s *settings) drawTheme(rng *rand.Rand) {
 			"bad network", "wipe", "lost file", "stalled disk", "full disk")}
 		s.climax = pick(rng, "delicate: group has a spare voter", "delicate: group has its members",
 			"delicate: group has demoted a voter", "delicate: election won", "")
+	case draw < 110: // an operator gives up on nodes that are not lost
+		s.favoured, s.storm = []string{"rescue"}, 10*time.Second
+	case draw < 130: // trouble that destroys nothing, on several nodes at once
+		s.favoured = []string{pick(rng, "empty disk", "empty disk", "old disk", "lasting error",
+			"lasting error", "panic in jobs", "panic on the loop", "older build")}
+		s.storm, s.faultEvery = pick(rng, 2*time.Second, 5*time.Second), 700*ms
 	}
 }
 
@@ -203,7 +220,7 @@ func (w *world) delicate(n *node, what string) {
 // endStormAt ends the storm in a moment, in which only some hear from n, and then leaves n sick.
 func (w *world) endStormAt(n *node) {
 	w.stricken, w.calmAt = n, min(w.calmAt, w.now+w.aroundMillis(5, 50, 300))
-	w.lose = pick(w.rng, 0, 2)
+	w.drop = pick(w.rng, 0, 2)
 	for _, peer := range w.someNodes(w.rng.IntN(len(w.nodes))) {
 		w.after(w.around(2*w.latency)-w.latency, func() {
 			if w.now < w.calmAt && w.sheltered == nil {

@@ -17,14 +17,16 @@ import (
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 500, "how many seeds TestSeeds runs")
+	seeds  = flag.Uint64("seeds", enoughSeeds, "how many seeds TestSeeds runs")
 	first  = flag.Uint64("first", 1, "the first seed")
 	hunt   = flag.String("hunt", "", "the failure that TestHunt looks for")
 	replay = flag.Uint64("replay", 0, "the seed that TestTrace prints")
 )
 
-// maxFailures ends a run of seeds early.
-const maxFailures = 20
+// enoughSeeds reach every rare event, and catch every planted bug that seeds are to catch.
+const enoughSeeds = 2000
+
+var maxFailures = flag.Int("failures", 20, "how many failures end a run of seeds early")
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800) // the live heap is a few megabytes
@@ -74,7 +76,7 @@ func (sum *tally) add(t *testing.T, seed uint64, r Result) (goOn bool) {
 		t.Errorf("seed %d: %v\n\treplay: go test ./internal/sim -v -run Trace -replay %d",
 			seed, r.Err, seed)
 	}
-	return sum.failures < maxFailures
+	return sum.failures < *maxFailures
 }
 
 func (sum *tally) String() string {
@@ -99,6 +101,12 @@ var rareEvents = []string{
 	"progress with a node left sick", "cluster fell silent", "file compared",
 	"world ran inside a disk call", "disk call failed", "sole voter may forget",
 	"delicate: group has demoted a voter", "dead node replaced", "entries spilled",
+	"promise compared with the disk", "one cause on several nodes", "real disk came back",
+	"started on an old disk", "over a thousand starts", "call met a lasting error",
+	"stopped by a lasting error", "a job panicked", "panic contained", "frame not understood",
+	"frame refused by a full queue", "stopped by an unknown format", "group rescued",
+	"start refused for an unknown format", "replica set aside", "copy purged with proof",
+	"progress beside a replica in trouble", "faults destroyed every copy of a write",
 }
 
 func TestSeeds(t *testing.T) {
@@ -106,7 +114,7 @@ func TestSeeds(t *testing.T) {
 		t.Skip("a simulation has one goroutine")
 	}
 	sum := runSeeds(t, *first, func(seed uint64) bool { return seed < *first+*seeds })
-	if sum.runs < 500 {
+	if sum.runs < enoughSeeds {
 		return
 	}
 	required := slices.Clone(rareEvents)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 func failSpills(op disk.Op, name string) error {
@@ -16,8 +15,6 @@ func failSpills(op disk.Op, name string) error {
 	}
 	return nil
 }
-
-func (n *node) stats() multiraft.Stats { return n.process.engine.Stats() }
 
 // The database loses its majority for good, when b has more of one write than its log can hold.
 func TestUnitLargerThanTheLogDoesNotBlockOtherGroups(t *testing.T) {

@@ -45,7 +45,7 @@ func (w *world) excuseUnwitnessed(n *node) {
 		}
 		for ; db.tip.depth > seen.tip.depth; db.tip = db.tip.parent {
 			w.mark("unwitnessed write excused")
-			db.tip.committed = false
+			delete(db.committed, db.tip)
 		}
 		db.revoked = seen.revoked
 		db.revived = db.revived || db.gone && !seen.gone

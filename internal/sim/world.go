@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // maxEvents ends a run in which something spins. The busiest honest run needs a tenth of it.
@@ -41,6 +43,10 @@ type world struct {
 	moves []*trip
 	// era counts the times that everything was healed. Repairs from before then are void.
 	era int
+	// strayDisks still exist, but no node will start on them again.
+	strayDisks []*disk.Mem
+	// mixedBuilds is set once a node has run an older build, and rescued once a rescue was asked for.
+	mixedBuilds, rescued bool
 	// crashOnAck cuts all power at the moment that the next write is acknowledged.
 	crashOnAck bool
 

@@ -1,0 +1,268 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/salvage"
+)
+
+// Whatever becomes of a group, each write that it has acknowledged must be on some disk in a form
+// that salvage can read. Only two things end that: the database's deletion, and faults that have
+// themselves destroyed every copy.
+
+type replicaID struct{ group, replica uint64 }
+
+// A find is a version of a database that salvage has made of one copy.
+type find struct {
+	replicaID
+	version *version
+}
+
+// disks returns every disk that exists.
+func (w *world) disks() []*disk.Mem {
+	disks := slices.Clone(w.strayDisks)
+	for _, n := range w.nodes {
+		if disks = append(disks, n.current()); n.real != nil {
+			disks = append(disks, n.real.disk)
+		}
+	}
+	return disks
+}
+
+// current returns the node's disk, as it was left if its process has been struck dead.
+func (n *node) current() *disk.Mem {
+	if n.process != nil && n.process.wreck != nil {
+		return n.process.wreck
+	}
+	return n.disk
+}
+
+// versionOf returns the version that has exactly this content, or nil.
+func (db *database) versionOf(content []byte) *version {
+	var stamp [stampSize]byte
+	copy(stamp[:], content)
+	i := binary.LittleEndian.Uint64(stamp[:])
+	if i < uint64(len(db.versions)) && bytes.Equal(db.versions[i].content, content) {
+		return db.versions[i]
+	}
+	return nil
+}
+
+func (db *database) histories() []*history {
+	if db.former != nil {
+		return []*history{db.former, db.history}
+	}
+	return []*history{db.history}
+}
+
+// owed returns the version that must be salvageable, or nil.
+func (h *history) owed() *version {
+	db := h.db
+	switch {
+	case !db.founded || db.dying || db.gone:
+		return nil
+	case h.lost == h.tip, h.lost != nil && db.unsoundCopies:
+		return h.left
+	}
+	return h.tip
+}
+
+// audit cuts the power of a copy of each disk, and salvages until it has found all that is owed.
+func (w *world) audit() {
+	var due []*history
+	for _, db := range w.databases {
+		for _, h := range db.histories() {
+			if v := h.owed(); v != nil && len(v.content) > 0 {
+				due = append(due, h)
+			}
+		}
+	}
+	for _, mem := range w.disks() {
+		if len(due) == 0 {
+			break
+		}
+		mem = mem.Clone()
+		mem.PowerLoss()
+		for _, f := range w.salvage(mem) {
+			due = slices.DeleteFunc(due, func(h *history) bool {
+				return h.db.id == f.group && f.version.extends(h.owed())
+			})
+		}
+	}
+	for _, h := range due {
+		w.failf("salvage: no disk has the acknowledged %v of %s", h.owed(), h.db.name)
+	}
+	w.mark("disks audited")
+}
+
+// reckonLosses follows a fault that has destroyed something. A group that can survive it owes as
+// much as before. Another owes what is left on the sound disks, of replicas that it has not replaced.
+func (w *world) reckonLosses() {
+	for _, db := range w.databases {
+		owed, left := db.owed(), (*version)(nil)
+		if !db.doomed || owed == nil {
+			continue
+		}
+		sound := slices.Clone(w.strayDisks)
+		for _, n := range w.nodes {
+			if db.rotten[n.index] || n.logRotted {
+				db.unsoundCopies = true
+			} else if sound = append(sound, n.current()); n.real != nil {
+				sound = append(sound, n.real.disk)
+			}
+		}
+		for _, mem := range sound {
+			// A power loss may yet keep all or nothing of what is not synced.
+			least, most := db.bestOf(w.salvage(mem.Synced()), owed), db.bestOf(w.salvage(mem.Clone()), owed)
+			if least == nil || most == nil {
+				continue
+			}
+			if v := commonPart(least, most); left == nil || v.depth > left.depth {
+				left = v
+			}
+		}
+		if db.lost, db.left = db.tip, left; left != owed {
+			w.mark("faults destroyed every copy of a write")
+		}
+	}
+}
+
+// bestOf returns as much of a version as any find has, or nil.
+func (db *database) bestOf(finds []find, wanted *version) (best *version) {
+	for _, f := range finds {
+		if f.group != db.id || db.mayDestroy(f.replica) {
+			continue
+		}
+		if v := commonPart(f.version, wanted); best == nil || v.depth > best.depth {
+			best = v
+		}
+	}
+	return best
+}
+
+// commonPart returns the latest version that both extend.
+func commonPart(a, b *version) *version {
+	for a != b {
+		if a.depth < b.depth {
+			a, b = b, a
+		}
+		a = a.parent
+	}
+	return a
+}
+
+// keptOf returns the acknowledged writes that the node's replica has. A rescue must keep those.
+func (n *node) keptOf(db *database) *version {
+	s, _ := n.status(db)
+	kept := db.versions[0]
+	for _, f := range n.w.salvage(n.disk.Synced()) {
+		if f.replicaID == (replicaID{db.id, s.Replica}) {
+			kept = commonPart(f.version, db.tip)
+		}
+	}
+	return kept
+}
+
+// mayDestroy reports whether there is proof against a replica: the group to which it belongs has
+// committed its removal or its own deletion, or was never created.
+func (db *database) mayDestroy(replica uint64) bool {
+	h := db.history
+	if db.former != nil && replica < rescuedIDs && replica != db.rescuer {
+		h = db.former
+	}
+	return db.gone && !db.founded || h.config.Deleted || h.config.Removed(replica)
+}
+
+var replicaDir = regexp.MustCompile(`(?:^|/)db/([0-9a-f]{16}-\d+)-`)
+
+// ownerOfFile returns the replica that a file belongs to, in service or set aside.
+func ownerOfFile(name string) (id replicaID, ok bool) {
+	if m := replicaDir.FindStringSubmatch(name); m != nil {
+		_, err := fmt.Sscanf(m[1], "%x-%d", &id.group, &id.replica)
+		return id, err == nil
+	}
+	return id, false
+}
+
+// holds reports whether a replica is in service, or is about to be. It may be so without a file.
+func (n *node) holds(id replicaID) bool {
+	db := n.w.databases[id.group-1]
+	if n.process != nil {
+		s, _ := n.status(db)
+		return s.Replica == id.replica
+	}
+	stream := n.syncedStream(db)
+	if stream == nil {
+		return false
+	}
+	base, _ := datadir.DecodeBase(stream.Base().Data)
+	return base.Replica == id.replica
+}
+
+// checkRemoval lets the last files of a replica go only with proof.
+func (p *process) checkRemoval(path string) {
+	n, w := p.node, p.node.w
+	if w.outcomesOnly || strings.HasPrefix(path, "log/") {
+		return
+	}
+	var going, staying []replicaID
+	for _, name := range p.disk.Files() {
+		id, ok := ownerOfFile(name)
+		switch {
+		case !ok:
+		case name == path || strings.HasPrefix(name, path+"/"):
+			going = include(going, id)
+		default:
+			staying = include(staying, id)
+		}
+	}
+	for _, id := range going {
+		db := w.databases[id.group-1]
+		switch {
+		case slices.Contains(staying, id) || !slices.Contains(n.served, id) || n.holds(id):
+		case !db.mayDestroy(id.replica):
+			w.failf("proof: %s removes %s, the last of replica %d of %s",
+				n.name, path, id.replica, db.name)
+		case strings.HasPrefix(path, "set-aside"):
+			w.mark("copy purged with proof")
+		}
+	}
+}
+
+// salvage returns the copies on a disk that pass their checksums. Each that salvage calls sound must
+// be what some write made.
+func (w *world) salvage(mem *disk.Mem) (finds []find) {
+	if len(mem.Files()) == 0 {
+		return nil
+	}
+	if w.mixedBuilds {
+		mem = w.translateLog(mem, nothingNew)
+	}
+	out := disk.NewMem(w.rng)
+	report, err := salvage.Run(context.Background(), mem, out, salvage.Options{})
+	if err != nil {
+		w.tracef("salvage fails: %v", err)
+		return nil
+	}
+	for _, c := range report.Copies {
+		id, ok := ownerOfFile(c.Source)
+		if !ok || c.Path == "" || c.Checksum != salvage.Passed {
+			continue
+		}
+		content, _ := disk.ReadFile(out, c.Path)
+		if v := w.databases[id.group-1].versionOf(content); v != nil {
+			finds = append(finds, find{id, v})
+		} else if c.Sound() {
+			w.failf("salvage: %s, made of %s, has bytes that no write made", c.Path, c.Source)
+		}
+	}
+	return finds
+}
