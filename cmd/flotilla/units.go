@@ -2,37 +2,16 @@ package main
 
 import (
 	"fmt"
-	"math"
-	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"github.com/flotilla-db/flotilla/internal/units"
 )
 
-// byteSize is a flag's value such as 256MiB or 2GB. A bare number is bytes.
-type byteSize int64
-
-func (s *byteSize) Type() string { return "size" }
-
-func (s *byteSize) String() string {
-	if *s == 0 {
-		return "0"
-	}
-	return formatBytes(int64(*s))
-}
-
-func (s *byteSize) Set(text string) error {
-	n, err := humanize.ParseBytes(text)
-	// ParseBytes drops commas, and would take a European's 1,5GB for 15.
-	if err != nil || n > math.MaxInt64 || strings.Contains(text, ",") {
-		return fmt.Errorf("%q is not a size such as 500MiB", text)
-	}
-	*s = byteSize(n)
-	return nil
-}
+type byteSize = units.Bytes
 
 // acceptDays lets every duration flag of cmd and its subcommands take days, weeks and years.
 func acceptDays(cmd *cobra.Command) {

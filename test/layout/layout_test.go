@@ -45,6 +45,7 @@ var layers = []string{
 	"machine",
 	"buffers",
 	"prefetch",
+	"units",
 }
 
 // forbidden lists imports that would point down and still be wrong.
