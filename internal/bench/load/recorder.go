@@ -20,7 +20,7 @@ type Recorder struct {
 	excluded string    // a node,
 	returned time.Time // until then, unless that is zero
 	firms    map[*ledger.Firm]stall
-	longest  time.Duration // of all stalls that have ended
+	longest  time.Duration // of all stalls so far
 }
 
 // A stall is a time during which a firm has postings to make and gets none acknowledged.
@@ -41,8 +41,9 @@ func (r *Recorder) watchStall(c *Call, ok bool, now time.Time) {
 	if !s.failing.IsZero() && s.failing.Before(since) {
 		since = s.failing
 	}
+	// A failure counts too, or a firm that is refused to the end would never have waited.
+	r.longest = max(r.longest, min(now.Sub(since), now.Sub(s.acknowledged)))
 	if s.failing = since; ok {
-		r.longest = max(r.longest, min(now.Sub(since), now.Sub(s.acknowledged)))
 		s = stall{acknowledged: now}
 	}
 	r.firms[c.Firm] = s

@@ -2,6 +2,7 @@ package load
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
@@ -21,4 +22,19 @@ func TestCallsToAFailedNodeAreLeftOutByWhenTheyWereDue(t *testing.T) {
 	if away.Excluded != 1 || away.Unknown != 1 || back.Excluded != 0 || back.Unknown != 1 {
 		t.Fatalf("while away %+v, once back %+v", away, back)
 	}
+}
+
+func TestAFirmThatIsRefusedToTheEndHasWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &Recorder{start: time.Now(), firms: map[*ledger.Firm]stall{}}
+		for _, o := range []ledger.Outcome{ledger.OK, ledger.Refused, ledger.Refused, ledger.Refused} {
+			c := &Call{Due: time.Now()}
+			r.offered(c)
+			r.ended(c, o)
+			time.Sleep(time.Second)
+		}
+		if got := r.LongestStall(); got != 2*time.Second {
+			t.Fatal(got)
+		}
+	})
 }
