@@ -37,6 +37,7 @@ type monthEnd struct {
 
 	nodes      local.Options
 	cpus       local.CPUs
+	hardware   local.HardwareFlags
 	slowSync   time.Duration
 	serveFlags string
 	keep, stay bool
@@ -54,10 +55,11 @@ load on the rest. With --urls it uses nodes that are already running. The phases
 
 ` + bench.PhaseHelp(),
 		Example: `  flotilla bench month-end --rate 15000,20000 --out results/today
+  flotilla bench month-end --reference --phases begin,steady/10m,power
   flotilla bench month-end --scale 0.1 --phases search/20s,overload,kill@15000`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := m.config.Check(m.driver.URLs == nil); err != nil {
+			if err := m.settle(cmd.Flags()); err != nil {
 				return usageErrorf("%w", err)
 			}
 			if m.driver.URLs != nil {
@@ -67,10 +69,31 @@ load on the rest. With --urls it uses nodes that are already running. The phases
 		},
 	}
 	m.flags(cmd.Flags())
-	for _, flag := range []string{"secure", "slow-sync", "memory", "serve-flags", "binary"} {
+	for _, flag := range []string{"secure", "slow-sync", "serve-flags", "binary"} {
 		cmd.MarkFlagsMutuallyExclusive("urls", flag)
 	}
 	return cmd
+}
+
+// settle works out what the flags mean together, and reports a run that can never work.
+func (m *monthEnd) settle(f *pflag.FlagSet) (err error) {
+	if err := m.config.ApplyShape(f); err != nil {
+		return err
+	}
+	if m.nodes.Hardware, err = m.hardware.Hardware(m.config.NodeBytes(m.nodes.Nodes)); err != nil {
+		return err
+	}
+	switch h := m.nodes.Hardware; {
+	case m.driver.URLs != nil && h != local.Hardware{}:
+		return errors.New("nodes given by --urls have their own memory and disks")
+	case m.driver.URLs != nil:
+		return m.config.Check(bench.Elsewhere)
+	case h.OwnDisk() && m.keep:
+		return errors.New("--keep cannot keep the nodes' own disks, which are in memory")
+	case h.OwnDisk():
+		return m.config.Check(bench.Disks)
+	}
+	return m.config.Check(bench.Processes)
 }
 
 func (m *monthEnd) flags(f *pflag.FlagSet) {
@@ -86,7 +109,7 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 	f.BoolVar(&m.stay, "stay", false, "leave the nodes running after the report, until interrupted")
 	f.BoolVar(&m.nodes.Secure, "secure", false, "use a secret, a token per database, and HTTPS")
 	f.DurationVar(&m.slowSync, "slow-sync", 0, "serialise each node's syncs and pad them to this")
-	f.Var((*byteSize)(&m.nodes.Memory), "memory", "limit each node's memory, page cache included")
+	m.hardware.Bind(f)
 	f.Uint64Var(&m.nodes.OpenFiles, "open-files", 0, "limit each node's open files")
 	f.StringVar(&m.serveFlags, "serve-flags", "", "more flags for each node, separated by spaces")
 
@@ -136,6 +159,9 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	if m.config.Grows() {
 		count++
 	}
+	if err := o.Hardware.CheckRoom(count); err != nil {
+		return err
+	}
 	if o.CPUs, system.Spare, err = bench.DivideCPUs(count, m.cpus); err != nil {
 		return err
 	}
@@ -146,7 +172,7 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	if system.Local, err = startNodes(ctx, o, w); err != nil {
 		return err
 	}
-	defer system.Local.Close()
+	defer system.Local.Close() // in case of a panic
 	m.driver.URLs, m.driver.Secret, m.driver.TLS = system.Local.URLs(), system.Local.Secret,
 		system.Local.TLS
 	result, err := m.run(ctx, system, w)
@@ -156,11 +182,13 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	if m.keep {
 		return errors.Join(err, system.Local.Each((*local.Node).Stop))
 	}
-	system.Local.Close()
+	if closeErr := system.Local.Close(); closeErr != nil {
+		return errors.Join(err, closeErr)
+	}
 	switch {
 	case err == nil || errors.Is(err, context.Canceled):
 		return errors.Join(err, os.RemoveAll(o.Dir))
-	case result != nil && result.Audit.Failed > 0:
+	case result != nil && result.Audit.Failed > 0 && !o.Hardware.OwnDisk():
 		return fmt.Errorf("%w\nThe nodes' data and logs are in %s", err, o.Dir)
 	}
 	err = errors.Join(err, system.Local.Each((*local.Node).Wipe))

@@ -20,6 +20,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
 	"github.com/flotilla-db/flotilla/internal/bench/load"
 	"github.com/flotilla-db/flotilla/internal/bench/report"
+	"github.com/flotilla-db/flotilla/internal/local"
 )
 
 // A System is what is measured. Scenarios beyond plain load need it to be a *Flotilla.
@@ -33,6 +34,8 @@ type System interface {
 	// URLs names the nodes, and Usage reads the totals of one.
 	URLs() []string
 	Usage(ctx context.Context, url string) (report.Usage, error)
+	// Machines returns what the nodes run on.
+	Machines() *local.Machines
 	// Query returns the one text value of a statement. Verify fails if a firm's replicas differ.
 	Query(ctx context.Context, firm, sql string) (string, error)
 	Verify(ctx context.Context, firm *ledger.Firm) error
@@ -115,7 +118,7 @@ func (r *run) play(ctx context.Context, steps []step) error {
 				s.rate = int(best.Rate)
 			}
 		}
-		if i == 0 && !s.quiet && r.WarmUp >= time.Second {
+		if i == 0 && !s.quiet && s.before == nil && r.WarmUp >= time.Second {
 			r.phase(ctx, step{scenario{rate: s.rate, length: r.WarmUp}, "warm-up"})
 		}
 		switch s.name {
@@ -127,7 +130,7 @@ func (r *run) play(ctx context.Context, steps []step) error {
 			r.phase(ctx, s)
 		}
 	}
-	return errors.Join(context.Cause(ctx), r.system.Relax())
+	return errors.Join(context.Cause(ctx), r.system.Relax(), r.system.Machines().Lift())
 }
 
 // search brackets the highest rate that holds, and then halves the bracket until it is 5% wide.

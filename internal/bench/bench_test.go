@@ -2,15 +2,21 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/spf13/pflag"
+
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
 	"github.com/flotilla-db/flotilla/internal/bench/load"
 	"github.com/flotilla-db/flotilla/internal/bench/report"
+	"github.com/flotilla-db/flotilla/internal/local"
 )
 
 // limited answers every call at once while the rate is within its capacity, and else refuses all.
@@ -32,8 +38,9 @@ func (l *limited) Send(c *load.Call) {
 	}
 }
 
-func (*limited) Relax() error   { return nil }
-func (*limited) URLs() []string { return nil }
+func (*limited) Relax() error              { return nil }
+func (*limited) Machines() *local.Machines { return new(local.Machines) }
+func (*limited) URLs() []string            { return nil }
 
 const length = 5 // seconds
 
@@ -102,8 +109,43 @@ func TestImpossibleRunsAreRefused(t *testing.T) {
 	} {
 		c := Default("fake")
 		c.Phases, c.Parts = []string{phase}, 2
-		if err := c.Check(false); (err == nil) != possible {
+		if err := c.Check(Elsewhere); (err == nil) != possible {
 			t.Errorf("%s, from two generators on others' nodes: %v", phase, err)
 		}
+	}
+}
+
+func TestShapes(t *testing.T) {
+	for line, want := range map[string]string{
+		"":                        "400 busy of 20 MB at [15000] [steady]",
+		"--shape wide":            "6000 busy of 2 MB at [15000] [steady]",
+		"--shape ordinary-day":    "6000 busy of 2 MB at [300 1000] [steady]",
+		"--shape cold":            "400 busy of 20 MB at [15000] [cold]",
+		"--shape large":           "400 busy of 41 MB at [15000] [steady]",
+		"--shape large --scale 2": "400 busy of 82 MB at [15000] [steady]",
+
+		"--rate 7 --shape ordinary-day --databases 600": "600 busy of 2 MB at [7] [steady]",
+	} {
+		c, f := Default("fake"), pflag.NewFlagSet("", pflag.ContinueOnError)
+		c.Flags(f)
+		if err := errors.Join(f.Parse(strings.Fields(line)), c.ApplyShape(f)); err != nil {
+			t.Fatal(line, err)
+		}
+		mean := 0.0
+		for _, firm := range c.Firms(0, 1)[:c.Busy] {
+			mean += float64(firm.Size()) / 1e6 / float64(c.Busy)
+		}
+		got := fmt.Sprintf("%d busy of %.0f MB at %v %v", c.Busy, mean, c.Rates, c.Phases)
+		if got != want || mean < 2 {
+			t.Errorf("%q: %s, or %v MB", line, got, mean)
+		}
+	}
+}
+
+func TestPowerNeedsDisks(t *testing.T) {
+	c := Default("fake")
+	c.Phases = []string{"power"}
+	if c.Check(Processes) == nil || c.Check(Disks) != nil {
+		t.Error(c.Check(Processes), c.Check(Disks))
 	}
 }

@@ -18,6 +18,7 @@ import (
 // A Config says what to run, whatever the system under test.
 type Config struct {
 	ledger.Shape
+	Preset   string // the name of a shape, for ApplyShape
 	Label    string
 	Rates    []int
 	Duration time.Duration
@@ -47,6 +48,7 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Duration, "duration", c.Duration, "length of a steady phase")
 	f.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "length of the load before the first phase")
 	f.StringSliceVar(&c.Phases, "phases", c.Phases, "what to run, each as NAME[@RATE][/DURATION]")
+	f.StringVar(&c.Preset, "shape", "", "vary the month end: wide, ordinary-day, large or cold")
 	f.IntVar(&c.Databases, "databases", c.Databases, "number of databases")
 	f.IntVar(&c.Busy, "busy", c.Busy, "how many of the databases get the load")
 	f.Float64Var(&c.Scale, "scale", c.Scale, "size of the busy databases; 1 is 5 to 200 MB")
@@ -59,18 +61,66 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.Int64Var(&c.StartAt, "start-at", 0, "Unix time at which all the generators begin")
 }
 
+// ApplyShape varies the configuration as --shape says, once the flags have been parsed. Sizes are
+// multiplied by --scale, and rates and phases that the flags gave stay.
+func (c *Config) ApplyShape(f *pflag.FlagSet) error {
+	switch c.Preset {
+	case "":
+	case "ordinary-day":
+		if !f.Changed("rate") {
+			c.Rates = []int{300, 1000}
+		}
+		fallthrough
+	case "wide":
+		if f.Changed("busy") {
+			return fmt.Errorf("in shape %s every database is busy, so --busy is not allowed", c.Preset)
+		}
+		c.Busy, c.Scale = c.Databases, c.Scale/10
+	case "large":
+		c.Scale *= 2
+	case "cold":
+		if !f.Changed("phases") {
+			c.Phases = []string{"cold"}
+		}
+	default:
+		return fmt.Errorf("there is no shape %q", c.Preset)
+	}
+	return nil
+}
+
+// NodeBytes returns about how much data each of so many nodes starts with.
+func (c *Config) NodeBytes(nodes int) (bytes int64) {
+	const replicas = 3
+	for _, f := range c.Firms(0, 1) {
+		bytes += f.Size()
+	}
+	return bytes * replicas / int64(max(nodes, replicas))
+}
+
 // A step is one phase to run.
 type step struct {
 	scenario
 	name string
 }
 
-// Check reports a configuration that cannot run. Faults need nodes that the benchmark started.
-func (c *Config) Check(ownNodes bool) error {
+// Control is how much of the nodes the benchmark has in its hands. Each includes the one before.
+type Control int
+
+const (
+	Elsewhere Control = iota // it only sends them requests
+	Processes                // it started them
+	Disks                    // it gave each a disk of its own
+)
+
+// Check reports a configuration that cannot run with this much control.
+func (c *Config) Check(control Control) error {
 	steps, err := c.plan()
 	for _, s := range steps {
-		if s.fault && !ownNodes {
+		switch {
+		case s.needs > Elsewhere && control == Elsewhere:
 			return fmt.Errorf("phase %s needs nodes that the benchmark starts itself", s.name)
+		case s.needs > control:
+			return fmt.Errorf("phase %s needs nodes with disks of their own: --reference", s.name)
 		}
 		if (s.name == search || s.name == descend) && c.Parts > 1 {
 			return errors.New("several generators cannot search together; give them rates")

@@ -32,6 +32,12 @@ func wipe(s *stage) {
 	}})
 }
 
+func power(s *stage) {
+	s.suffer(outage{"loses power", "boots", true, func(n *local.Node) (func() error, error) {
+		return n.Boot, n.LosePower()
+	}})
+}
+
 func pause(s *stage) { s.suffer(outage{"paused", "resumed", true, (*local.Node).Pause}) }
 
 func isolate(s *stage) {
@@ -251,16 +257,52 @@ func rolling(s *stage) {
 }
 
 func killAll(s *stage) {
+	s.sufferAll("all killed", "all restarted", (*local.Node).Kill, (*local.Node).Start)
+}
+
+func powerAll(s *stage) {
+	s.sufferAll("all lose power", "all boot", (*local.Node).LosePower, (*local.Node).Boot)
+}
+
+func (s *stage) sufferAll(what, cure string, inflict, undo func(*local.Node) error) {
 	nodes := s.flotilla.Local
 	s.sleep(leadIn)
-	s.event("all killed")
-	s.check(nodes.Each((*local.Node).Kill))
+	s.event("%s", what)
+	s.check(nodes.Each(inflict))
 	s.sleep(time.Second)
-	began := s.event("all restarted")
-	s.check(nodes.Each((*local.Node).Start))
+	began := s.event("%s", cure)
+	s.check(nodes.Each(undo))
 	s.took("a write was acknowledged after", s.probe(s.busy[len(s.busy)-1:], "", began))
 	s.took("every busy database had taken one after", s.probe(s.busy, "", began))
 	s.sleep(time.Until(began.Add(s.length + leadOut)))
+}
+
+// fallCold lets the databases fall asleep, and then empties the page caches.
+func fallCold(s *stage) {
+	s.progress.status("Waiting for the cluster to go quiet")
+	s.sleep(min(fallAsleep, s.length))
+	s.check(s.system.Machines().EmptyCaches())
+}
+
+// restartAll stops the nodes at full speed, since only their start is measured. Those with disks
+// of their own also lose their page caches, as in a reboot.
+func restartAll(s *stage) {
+	f, machines := s.flotilla, s.system.Machines()
+	s.progress.status("Restarting every node")
+	s.check(errors.Join(f.Relax(), machines.Lift(), f.Local.Each((*local.Node).Stop)))
+	s.check(errors.Join(machines.EmptyCaches(), machines.Limit()))
+	began := time.Now()
+	if s.check(f.Local.Each((*local.Node).Start)) {
+		s.check(f.Local.Each(func(n *local.Node) error { return n.AwaitReady(s.ctx) }))
+	}
+	s.took("all were ready after", time.Since(began))
+	s.sleep(2 * driver.Probe) // for the generator to notice
+}
+
+// arrive makes an event of the load's start, so that the report says from when p99 holds.
+func arrive(s *stage) {
+	s.eventAt(s.start, "the load arrives")
+	s.hold()
 }
 
 func grow(s *stage) {

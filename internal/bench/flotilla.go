@@ -29,6 +29,14 @@ type Flotilla struct {
 // Conditions implements System.
 func (f *Flotilla) Conditions() []string { return f.Notes }
 
+// Machines implements System. Of nodes that somebody else runs, there are none.
+func (f *Flotilla) Machines() *local.Machines {
+	if f.Local == nil {
+		return new(local.Machines)
+	}
+	return f.Local.Machines
+}
+
 func (f *Flotilla) lend(cpus local.CPUs) error {
 	if f.Local == nil {
 		return nil

@@ -14,14 +14,15 @@ import (
 type scenario struct {
 	about  string
 	script func(*stage)  // runs under the load, which ends with it; nil: only the load, for length
+	before func(*stage)  // runs before the load, in place of a warm-up
 	rate   int           // 0: the first of Config.Rates
 	length time.Duration // of the load, the fault or the nuisance; 0: Config.Duration
+	needs  Control
 
 	atBest bool // the rate is the highest that has held so far, if one has
 	quiet  bool // there is no load, and the cluster is given time to fall asleep
 	alone  bool // all the load goes to the largest firm
 	giveUp bool // it ends as soon as it cannot hold
-	fault  bool // it acts on the nodes' processes
 	hog    bool // it needs a large database outside the load
 }
 
@@ -36,7 +37,11 @@ const (
 )
 
 func fault(about string, script func(*stage)) scenario {
-	return scenario{about: about, script: script, length: brief, fault: true}
+	return scenario{about: about, script: script, length: brief, needs: Processes}
+}
+
+func powerFault(about string, script func(*stage)) scenario {
+	return scenario{about: about, script: script, length: brief, needs: Disks}
 }
 
 func neighbour(about string, script func(*stage)) scenario {
@@ -63,10 +68,16 @@ var scenarios = map[string]scenario{
 	"rolling":    fault("SIGTERM and restart each node in turn", rolling),
 	"kill-all":   fault("kill every node, and start them again", killAll),
 	"grow":       fault("add a node, wait until it has its share, drain and remove it", grow),
+	"power":      powerFault("cut a node's power, and boot it after the duration", power),
+	"power-all":  powerFault("cut every node's power, and boot them again", powerAll),
+	"begin": {about: "the full rate meets sleeping databases and empty page caches",
+		before: fallCold, script: arrive, needs: Disks},
+	"cold": {about: "the full rate arrives just after every node has restarted",
+		before: restartAll, script: arrive, needs: Processes},
 	"outage": {about: "wait while you fail the first node of --urls, and bring it back",
 		script: watchOutage, length: brief},
 	"rebuild": {about: "wipe a node of a quiet cluster, and time its rebuilding",
-		script: rebuild, length: brief, quiet: true, fault: true},
+		script: rebuild, length: brief, quiet: true, needs: Processes},
 
 	"flood":    neighbour("one firm offers twice the load of all the others", flood),
 	"reports":  neighbour("one firm runs ten-second reports while it posts", reports),

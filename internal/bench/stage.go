@@ -36,7 +36,7 @@ const (
 func (r *run) phase(ctx context.Context, st step) *report.Phase {
 	s := &stage{run: r, step: st}
 	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate)}
-	s.result.Nodes = map[string]report.Usage{}
+	s.result.Nodes, s.result.Limits = map[string]report.Usage{}, r.system.Machines().Disk
 	if ctx.Err() != nil {
 		return s.result
 	}
@@ -61,6 +61,10 @@ func (s *stage) perform() {
 	if s.alone {
 		firms, shares = firms[:1], []float64{1}
 	}
+	s.check(s.system.Machines().Limit())
+	if s.before != nil {
+		s.before(s)
+	}
 	s.check(s.system.Prepare(s.ctx, firms, s.result.Rate/float64(s.Parts)))
 	if s.step.quiet && !s.rested && s.next.IsZero() {
 		s.progress.status("Waiting for the cluster to go quiet")
@@ -70,6 +74,8 @@ func (s *stage) perform() {
 	s.sleep(time.Until(s.next.Add(-time.Second)))
 	meter := &meter{stage: s, last: map[string]report.Usage{}}
 	meter.read()
+	_, err := s.system.Machines().Usage() // what came before is no part of the phase
+	s.check(err)
 	if s.start = time.Now(); s.next.After(s.start) {
 		s.start = s.next
 	}
@@ -183,9 +189,11 @@ func (m *meter) start() (stop func(seconds int)) {
 			select {
 			case <-time.After(time.Until(m.stage.start.Add(time.Duration(second+1) * time.Second))):
 			case seconds := <-stopped:
+				m.readMachines(seconds - 1)
 				m.stream.Consumed(seconds-1, m.read())
 				return
 			}
+			m.readMachines(second)
 			if !m.step.quiet {
 				m.stream.Consumed(second, m.read())
 			}
@@ -195,6 +203,14 @@ func (m *meter) start() (stop func(seconds int)) {
 	return func(seconds int) {
 		stopped <- seconds
 		<-done
+	}
+}
+
+func (m *meter) readMachines(second int) {
+	all, err := m.system.Machines().Usage()
+	m.check(err)
+	for name, u := range all {
+		m.result.Used(name, second, u)
 	}
 }
 

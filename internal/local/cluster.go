@@ -1,6 +1,7 @@
 // Package local owns a cluster of `flotilla serve` processes on this machine: it starts them on
-// loopback, confines them to CPUs and memory, does to them what can be done from outside, and
-// leaves none running. It knows a node only by its command line, its signals and /readyz.
+// loopback, gives them CPUs, memory and disks, does to them what can be done from outside, and
+// leaves none running. It knows a node only by its command line, its signals, /readyz and where
+// its log is.
 package local
 
 import (
@@ -11,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 )
@@ -24,7 +24,7 @@ type Options struct {
 	Port      int         // node i serves HTTP on Port+i; 0: any free port
 	CPUs      []int       // node i runs on CPUs[i] alone, if there is one
 	Secure    bool        // a secret, tokens and HTTPS
-	Memory    int64       // bytes for each node, page cache included; 0: no limit
+	Hardware  Hardware    // of each node
 	OpenFiles uint64      // for each node; 0: as for this process
 	Delayable bool        // allows Node.DelaySyncs
 	Args      []string    // more flags for serve
@@ -37,14 +37,9 @@ func (o Options) Conditions() []string {
 	if len(o.CPUs) < o.Nodes {
 		notes[0] = fmt.Sprintf("%d nodes, not pinned", o.Nodes)
 	}
-	if InMemory(filepath.Dir(o.Dir)) {
-		notes = append(notes, "data in memory, so syncs are free")
-	}
+	notes = append(notes, o.Hardware.Conditions(filepath.Dir(o.Dir))...)
 	if o.Secure {
 		notes = append(notes, "TLS and tokens")
-	}
-	if o.Memory != 0 {
-		notes = append(notes, fmt.Sprintf("%d MiB of memory each", o.Memory>>20))
 	}
 	if o.OpenFiles != 0 {
 		notes = append(notes, fmt.Sprintf("%d open files each", o.OpenFiles))
@@ -57,9 +52,10 @@ func (o Options) Conditions() []string {
 
 // A Cluster is running nodes. Its methods, and those of one Node, must not run concurrently.
 type Cluster struct {
-	Nodes  []*Node
-	Secret *auth.Secret // nil unless secure
-	TLS    *tls.Config  // for clients; nil unless secure
+	Nodes    []*Node
+	Machines *Machines
+	Secret   *auth.Secret // nil unless secure
+	TLS      *tls.Config  // for clients; nil unless secure
 
 	o Options
 }
@@ -67,9 +63,9 @@ type Cluster struct {
 // Start starts the nodes and waits until all are ready.
 func Start(ctx context.Context, o Options) (*Cluster, error) {
 	c := &Cluster{o: o}
+	c.Machines = &Machines{Hardware: o.Hardware, Dir: o.Dir, Log: dataOnOwnDisk + "/log/*"}
 	if err := c.start(ctx); err != nil {
-		c.Close()
-		return nil, err
+		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
@@ -122,8 +118,7 @@ func (c *Cluster) Join(ctx context.Context) (*Node, error) {
 func (c *Cluster) Leave() error {
 	n := c.Nodes[len(c.Nodes)-1]
 	c.Nodes = c.Nodes[:len(c.Nodes)-1]
-	n.close()
-	return n.Wipe()
+	return errors.Join(n.Kill(), c.Machines.Remove(n.machine), n.Wipe())
 }
 
 // URLs returns where the nodes serve HTTP.
@@ -135,15 +130,7 @@ func (c *Cluster) URLs() (urls []string) {
 }
 
 // Each calls do for all nodes at once.
-func (c *Cluster) Each(do func(*Node) error) error {
-	errs := make([]error, len(c.Nodes))
-	var wg sync.WaitGroup
-	for i, n := range c.Nodes {
-		wg.Go(func() { errs[i] = do(n) })
-	}
-	wg.Wait()
-	return errors.Join(errs...)
-}
+func (c *Cluster) Each(do func(*Node) error) error { return each(c.Nodes, do) }
 
 // Lend lets every pinned node run on these CPUs too, for work that is not measured.
 // Lend(nil) takes them back.
@@ -156,11 +143,10 @@ func (c *Cluster) Lend(cpus []int) error {
 	})
 }
 
-// Close kills whichever nodes still run. Their data stays.
-func (c *Cluster) Close() {
-	for _, n := range c.Nodes {
-		n.close()
-	}
+// Close kills whichever nodes still run. Their data stays, unless they have disks of their own.
+func (c *Cluster) Close() error {
+	_ = c.Each((*Node).Kill) // it fails only if the process had already ended
+	return c.Machines.Close()
 }
 
 // SecretFile returns the path of a secure cluster's secret.
@@ -168,7 +154,7 @@ func (c *Cluster) SecretFile() string { return c.path("secret") }
 
 func (c *Cluster) path(name string) string { return filepath.Join(c.o.Dir, name) }
 
-func (c *Cluster) newNode() (*Node, error) {
+func (c *Cluster) newNode() (_ *Node, err error) {
 	i := len(c.Nodes)
 	n := &Node{Name: fmt.Sprintf("n%d", i+1), cluster: c}
 	if err := n.choosePorts(); err != nil {
@@ -189,6 +175,9 @@ func (c *Cluster) newNode() (*Node, error) {
 	n.URL = "http://" + loopback(n.httpPort)
 	if c.o.Secure {
 		n.URL = "https://" + loopback(n.httpPort)
+	}
+	if n.machine, err = c.Machines.Add(n.Name); err != nil {
+		return nil, err
 	}
 	c.Nodes = append(c.Nodes, n)
 	return n, nil

@@ -1,13 +1,12 @@
 package local
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -57,9 +56,11 @@ func Pin(pid int, cpus []int) error {
 	}
 }
 
-// StartOn starts a command that sees only these CPUs from its first instruction, so that it
-// sizes itself as on a machine that small. No CPUs means no confinement.
-func StartOn(cmd *exec.Cmd, cpus []int) error {
+// spawn starts a command that sees only these CPUs, if any are given, and ends with this process.
+func spawn(cmd *exec.Cmd, cpus []int) error {
+	// Its own process group keeps Ctrl-C for us, who stop the nodes in good order.
+	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, new(syscall.SysProcAttr))
+	cmd.SysProcAttr.Setpgid, cmd.SysProcAttr.Pdeathsig = true, syscall.SIGKILL
 	if len(cpus) == 0 {
 		return cmd.Start()
 	}
@@ -72,39 +73,29 @@ func StartOn(cmd *exec.Cmd, cpus []int) error {
 	return errors.Join(cmd.Start(), unix.SchedSetaffinity(0, own))
 }
 
-func (n *Node) spawn(cmd *exec.Cmd) error {
-	// Its own process group keeps Ctrl-C for us, who stop the nodes in good order.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	if os.Geteuid() == 0 {
-		cmd.SysProcAttr.Credential = &syscall.Credential{Gid: n.gid(), NoSetGroups: true}
-	}
-	return StartOn(cmd, n.cpus)
-}
-
-// gid tells the node's sockets from its peers', which have the same address.
-func (n *Node) gid() uint32 { return uint32(n.peerPort) }
-
-func (n *Node) limitMemory(bytes int64) error {
-	size := fmt.Sprint(bytes)
-	return n.control("memory", setting{"memory.limit_in_bytes", size}, setting{"memory.max", size})
-}
-
 // Throttle lets the node's disk take so many writes a second, until lift is called.
 func (n *Node) Throttle(iops int) (lift func() error, err error) {
 	device, err := diskOf(n.Dir())
 	if err != nil {
 		return nil, err
 	}
+	m := n.machine
+	if m.throttled, err = newCgroup("blkio", m.group); err != nil {
+		return nil, err
+	}
+	if err := m.throttled.add(n.Pid()); err != nil {
+		return nil, err
+	}
 	set := func(v1, v2 any) error {
-		return n.control("blkio",
+		return m.throttled.set(
 			setting{"blkio.throttle.write_iops_device", fmt.Sprintf("%s %v", device, v1)},
 			setting{"io.max", fmt.Sprintf("%s wiops=%v", device, v2)})
 	}
 	return func() error { return set(0, "max") }, set(iops, iops)
 }
 
-// InMemory reports whether a directory is on tmpfs.
-func InMemory(dir string) bool {
+// inMemory reports whether a directory is on tmpfs.
+func inMemory(dir string) bool {
 	var st unix.Statfs_t
 	return unix.Statfs(dir, &st) == nil && st.Type == unix.TMPFS_MAGIC
 }
@@ -126,35 +117,14 @@ func diskOf(path string) (string, error) {
 	return strings.TrimSpace(string(device)), nil
 }
 
-type setting struct{ file, value string }
-
-// control moves the node into a control group of its own and applies the setting for the
-// machine's cgroup version. The group lies beneath ours, so our own limits still bind it.
-func (n *Node) control(controller string, v1, v2 setting) error {
-	own, err := os.ReadFile("/proc/self/cgroup")
-	if err != nil {
-		return err
+// availableMemory returns how many bytes can be taken without swapping.
+func availableMemory() (bytes int64, err error) {
+	info, err := os.ReadFile("/proc/meminfo")
+	if err == nil {
+		_, rest, _ := strings.Cut(string(info), "MemAvailable:")
+		_, err = fmt.Sscan(rest, &bytes)
 	}
-	parent, s := "", v2
-	for line := range strings.Lines(string(own)) {
-		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
-		if fields[1] == controller {
-			parent, s = filepath.Join(controller, fields[2]), v1
-		} else if fields[1] == "" && parent == "" {
-			parent = fields[2]
-		}
-	}
-	dir := filepath.Join("/sys/fs/cgroup", parent, fmt.Sprintf("flotilla-%d", n.peerPort))
-	if !slices.Contains(n.cgroups, dir) {
-		n.cgroups = append(n.cgroups, dir)
-	}
-	err = errors.Join(os.MkdirAll(dir, 0o755),
-		os.WriteFile(filepath.Join(dir, s.file), []byte(s.value), 0),
-		os.WriteFile(filepath.Join(dir, "cgroup.procs"), fmt.Append(nil, n.Pid()), 0))
-	if err != nil {
-		return fmt.Errorf("this needs the right to make %s control groups: %w", controller, err)
-	}
-	return nil
+	return bytes << 10, err
 }
 
 // Cut drops, until heal is called, every packet that n sends to the peer port of one of the

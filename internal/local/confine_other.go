@@ -3,6 +3,7 @@
 package local
 
 import (
+	"cmp"
 	"errors"
 	"os/exec"
 	"syscall"
@@ -11,20 +12,17 @@ import (
 var errNotLinux = errors.New("confining processes and cutting links need Linux")
 
 func AllowedCPUs() CPUs                            { return nil }
-func (n *Node) limitMemory(int64) error            { return errNotLinux }
-func InMemory(string) bool                         { return false }
+func availableMemory() (int64, error)              { return 0, errNotLinux }
+func inMemory(string) bool                         { return false }
 func Pin(int, []int) error                         { return errNotLinux }
 func (n *Node) Throttle(int) (func() error, error) { return nil, errNotLinux }
 func (n *Node) Cut(...*Node) (func() error, error) { return nil, errNotLinux }
 
-func StartOn(cmd *exec.Cmd, cpus []int) error {
+func spawn(cmd *exec.Cmd, cpus []int) error {
 	if len(cpus) > 0 {
 		return errNotLinux
 	}
+	cmd.SysProcAttr = cmp.Or(cmd.SysProcAttr, new(syscall.SysProcAttr))
+	cmd.SysProcAttr.Setpgid = true
 	return cmd.Start()
-}
-
-func (n *Node) spawn(cmd *exec.Cmd) error {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	return StartOn(cmd, n.cpus)
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -25,7 +26,7 @@ type Node struct {
 	membership         string // --init or --join
 	cpus               []int  // one, or nil
 	process            *process
-	cgroups            []string // made for it, to be removed
+	machine            *Machine
 }
 
 type process struct {
@@ -40,10 +41,24 @@ func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 func (n *Node) peer() string { return loopback(n.peerPort) }
 
 // Dir returns the node's data directory.
-func (n *Node) Dir() string { return n.cluster.path(n.Name) }
+func (n *Node) Dir() string {
+	if n.machine.disk != nil {
+		return filepath.Join(n.machine.Dir(), dataOnOwnDisk)
+	}
+	return n.machine.Dir()
+}
+
+// dataOnOwnDisk is not the disk's root, so that it can be deleted.
+const dataOnOwnDisk = "data"
+
+// file returns the path of a file about the node, which outlives its data and its disk.
+func (n *Node) file(extension string) string { return n.cluster.path(n.Name + extension) }
+
+// gid tells the node's sockets from its peers', which have the same address.
+func (n *Node) gid() uint32 { return uint32(n.peerPort) }
 
 // Log returns the path of the file that takes the node's output.
-func (n *Node) Log() string { return n.Dir() + ".log" }
+func (n *Node) Log() string { return n.file(".log") }
 
 // Pid returns the id of the node's latest process.
 func (n *Node) Pid() int { return n.process.cmd.Process.Pid }
@@ -58,7 +73,7 @@ func (n *Node) String() string {
 
 // choosePorts picks ports once for the life of the directory, since peers remember them.
 func (n *Node) choosePorts() error {
-	path := n.Dir() + ".ports"
+	path := n.file(".ports")
 	if text, err := os.ReadFile(path); err == nil {
 		_, err = fmt.Sscan(string(text), &n.httpPort, &n.peerPort)
 		return err
@@ -121,7 +136,12 @@ func (n *Node) Start() error {
 	defer log.Close()
 	p := &process{cmd: n.command(), exited: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
-	if err := n.spawn(p.cmd); err != nil {
+	if os.Geteuid() == 0 {
+		p.cmd.SysProcAttr = &syscall.SysProcAttr{
+			Credential: &syscall.Credential{Gid: n.gid(), NoSetGroups: true},
+		}
+	}
+	if err := n.machine.Start(p.cmd, n.cpus); err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
 	n.process = p
@@ -135,10 +155,7 @@ func (n *Node) Start() error {
 		}
 		close(p.exited)
 	}()
-	if c.o.Memory == 0 {
-		return nil
-	}
-	return n.limitMemory(c.o.Memory)
+	return nil
 }
 
 // lastWords returns the start of a panic in the node's log, or else its last lines.
@@ -225,6 +242,25 @@ func (n *Node) Kill() error {
 	return err
 }
 
+// LosePower ends a running node that has a disk of its own, and drops all that had not reached
+// the disk. Kill alone would leave that in the page cache. Boot brings it back.
+func (n *Node) LosePower() error {
+	n.process.doomed.Store(true)
+	// The signal comes first, so that the node cannot act on an error from its disk. It does not
+	// end a sync that is under way, which the loss of power then tears.
+	err := errors.Join(n.process.cmd.Process.Kill(), n.machine.disk.PowerOff())
+	<-n.process.exited
+	return err
+}
+
+// Boot starts a node that lost its power, with an empty page cache.
+func (n *Node) Boot() error {
+	if err := n.machine.disk.PowerOn(); err != nil {
+		return fmt.Errorf("booting %s: %w", n.Name, err)
+	}
+	return n.Start()
+}
+
 // Pause freezes the process, with its sockets open, until resume is called.
 func (n *Node) Pause() (resume func() error, err error) {
 	p := n.process.cmd.Process
@@ -237,14 +273,7 @@ func (n *Node) DelaySyncs() (lift func() error, err error) {
 	return func() error { return os.Remove(marker) }, os.WriteFile(marker, nil, 0o644)
 }
 
-func (n *Node) slowMarker() string { return n.Dir() + ".slow" }
+func (n *Node) slowMarker() string { return n.file(".slow") }
 
 // Wipe deletes the data of a node that is not running.
 func (n *Node) Wipe() error { return os.RemoveAll(n.Dir()) }
-
-func (n *Node) close() {
-	_ = n.Kill() // it fails only if the process had already ended
-	for _, dir := range n.cgroups {
-		_ = os.Remove(dir) // an empty group that stays behind does no harm
-	}
-}

@@ -7,16 +7,19 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/pflag"
 
 	"github.com/flotilla-db/flotilla/internal/bench"
+	"github.com/flotilla-db/flotilla/internal/local"
 )
 
 func main() {
@@ -31,6 +34,8 @@ func main() {
 func run(ctx context.Context) (err error) {
 	config, p := bench.Default("PostgreSQL"), new(postgres)
 	config.Flags(pflag.CommandLine)
+	var choice local.HardwareFlags
+	choice.Bind(pflag.CommandLine)
 	parent := pflag.String("dir", ".", "directory in which the servers' own is made")
 	pflag.Var(&p.cpus, "node-cpus", "the five nodes' CPUs, such as 0-4")
 	pflag.StringVar(&p.bin, "bin", "/usr/lib/postgresql/15/bin", "where PostgreSQL's programs are")
@@ -38,7 +43,14 @@ func run(ctx context.Context) (err error) {
 	pflag.IntVar(&p.connections, "connections", 40, "connections to each primary")
 	pflag.StringArrayVar(&p.settings, "set", nil, "one more line of postgresql.conf")
 	pflag.Parse()
-	if err := config.Check(false); err != nil {
+	if err := cmp.Or(config.ApplyShape(pflag.CommandLine), config.Check(bench.Elsewhere)); err != nil {
+		return err
+	}
+	hardware, err := choice.Hardware(diskNeeded(config.NodeBytes(nodes)))
+	if err != nil {
+		return err
+	}
+	if err := hardware.CheckRoom(nodes); err != nil {
 		return err
 	}
 	if p.cpus, p.spare, err = bench.DivideCPUs(nodes, p.cpus); err != nil {
@@ -47,11 +59,14 @@ func run(ctx context.Context) (err error) {
 	if len(p.cpus) != nodes {
 		return errors.New("this needs five CPUs for the nodes, and more for the generator")
 	}
+	if *parent, err = filepath.Abs(*parent); err != nil {
+		return err
+	}
 	if p.dir, err = os.MkdirTemp(*parent, "postgres-bench"); err != nil {
 		return err
 	}
-	defer os.RemoveAll(p.dir)
-	defer p.close()
+	p.machines = &local.Machines{Hardware: hardware, Dir: p.dir, Log: "*/pg_wal/*"}
+	defer func() { err = errors.Join(err, p.close(), os.RemoveAll(p.dir)) }()
 	_, err = bench.Run(ctx, config, p, os.Stdout)
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -35,9 +37,10 @@ type postgres struct {
 	settings    []string
 	cpus, spare local.CPUs
 
-	shards []*shard
-	homes  map[string]*home // by firm
-	lanes  []*lane
+	machines *local.Machines
+	shards   []*shard
+	homes    map[string]*home // by firm
+	lanes    []*lane
 }
 
 // A shard has its primary on one node, and its standbys on the next two.
@@ -78,11 +81,24 @@ func newHome(name string, sh *shard) *home {
 }
 
 func (p *postgres) Create(ctx context.Context, firms []*ledger.Firm, created func()) error {
+	var machines [nodes]*local.Machine
+	for node := range nodes {
+		m, err := p.machines.Add(fmt.Sprint("n", node+1))
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(os.MkdirAll(m.Dir(), 0o755), give(p.dir), give(m.Dir())); err != nil {
+			return err
+		}
+		machines[node] = m
+	}
 	for i := range nodes {
 		sh := new(shard)
 		for r := range sh.servers {
-			sh.servers[r] = &server{postgres: p, data: fmt.Sprintf("shard%d-%d", i, r),
-				port: p.port + 3*i + r, node: (i + r) % nodes}
+			node := (i + r) % nodes
+			sh.servers[r] = &server{postgres: p, port: p.port + 3*i + r, node: node,
+				machine: machines[node],
+				data:    filepath.Join(machines[node].Dir(), fmt.Sprintf("shard%d-%d", i, r))}
 		}
 		sh.replayed = sync.OnceValue(func() error { return sh.awaitReplay(ctx) })
 		p.shards = append(p.shards, sh)
@@ -235,14 +251,14 @@ func (p *postgres) Usage(_ context.Context, node string) (u report.Usage, _ erro
 func (p *postgres) Conditions() []string {
 	notes := []string{"5 shards with quorum standbys on 5 CPUs", "routed by the client",
 		"standbys not compared"}
-	if local.InMemory(p.dir) {
-		notes = append(notes, "data in memory, so syncs are free")
-	}
-	return append(notes, p.settings...)
+	return slices.Concat(notes, p.machines.Conditions(p.dir), p.tuning())
 }
 
-func (p *postgres) close() {
+func (p *postgres) Machines() *local.Machines { return p.machines }
+
+func (p *postgres) close() error {
 	for _, s := range p.servers() {
 		_ = s.stop(syscall.SIGQUIT) // its data is about to be deleted
 	}
+	return p.machines.Close()
 }

@@ -55,7 +55,7 @@ func (sh *shard) create(ctx context.Context, firms []*ledger.Firm, created func(
 		return err
 	}
 	// Standbys can follow only from a checkpoint that was made with WAL for them.
-	settings := serving + strings.Join(p.settings, "\n") + "\n"
+	settings := serving + strings.Join(p.tuning(), "\n") + "\n"
 	if err := cmp.Or(p.stop(syscall.SIGINT), p.start(settings, p.allCPUs())); err != nil {
 		return err
 	}
@@ -70,8 +70,8 @@ func (sh *shard) create(ctx context.Context, firms []*ledger.Firm, created func(
 	var g errgroup.Group
 	for _, standby := range sh.servers[1:] {
 		g.Go(func() error {
-			return cmp.Or(p.exec("cp", "-a", p.data, standby.data),
-				p.exec("touch", standby.data+"/standby.signal"))
+			return cmp.Or(standby.exec("cp", "-a", p.data, standby.data),
+				standby.exec("touch", standby.data+"/standby.signal"))
 		})
 	}
 	if err := g.Wait(); err != nil {

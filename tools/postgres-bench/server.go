@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"os/user"
@@ -11,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -63,39 +66,79 @@ max_parallel_workers_per_gather = 0
 `
 )
 
+// diskNeeded returns the data with which a node starts, given Flotilla's: its rows take twice as
+// much, and each of its three servers has a gigabyte of spare WAL.
+func diskNeeded(rows int64) int64 { return 2*rows + 3<<30 }
+
+// tuning returns the settings that fit the three servers of a node into its memory and disk, and
+// then those of the command line.
+func (p *postgres) tuning() (lines []string) {
+	if memory := p.machines.Memory; memory != 0 {
+		lines = append(lines, fmt.Sprintf("shared_buffers = %dMB", memory/6>>20), "wal_buffers = 16MB")
+	}
+	if p.machines.OwnDisk() {
+		lines = append(lines, fmt.Sprintf("max_wal_size = %dMB", p.machines.DiskSize/9>>20))
+	}
+	return append(lines, p.settings...)
+}
+
 // A server is one PostgreSQL instance: a shard's primary, or one of its standbys.
 type server struct {
 	*postgres
-	data string
-	port int
-	node int // whose CPU it runs on
-	cmd  *exec.Cmd
+	data    string // its directory, on its machine
+	port    int
+	node    int // whose CPU it runs on
+	machine *local.Machine
+	cmd     *exec.Cmd
 }
 
-// command returns a command that runs as the user postgres, if we are root: it refuses root.
-func (s *server) command(program string, args ...string) (*exec.Cmd, error) {
-	cmd := exec.Command(program, args...)
-	cmd.Dir, cmd.SysProcAttr = s.dir, &syscall.SysProcAttr{Setpgid: true}
+// owner returns the user postgres if we are root, as whom it refuses to run, and otherwise nil.
+var owner = sync.OnceValues(func() (*syscall.Credential, error) {
 	if os.Geteuid() != 0 {
-		return cmd, nil
+		return nil, nil
 	}
-	owner, err := user.Lookup("postgres")
+	u, err := user.Lookup("postgres")
 	if err != nil {
 		return nil, err
 	}
-	uid, _ := strconv.Atoi(owner.Uid)
-	gid, _ := strconv.Atoi(owner.Gid)
-	cmd.SysProcAttr.Credential = &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}
-	return cmd, os.Chown(s.dir, uid, gid)
+	uid, _ := strconv.Atoi(u.Uid)
+	gid, _ := strconv.Atoi(u.Gid)
+	return &syscall.Credential{Uid: uint32(uid), Gid: uint32(gid)}, nil
+})
+
+// give makes a directory the owner's.
+func give(dir string) error {
+	o, err := owner()
+	if o == nil {
+		return err
+	}
+	return os.Chown(dir, int(o.Uid), int(o.Gid))
+}
+
+// launch starts a program on the server's machine, whose memory so pays for the files it writes.
+func (s *server) launch(cpus []int, out io.Writer, program string, args ...string,
+) (*exec.Cmd, error) {
+	o, err := owner()
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(program, args...)
+	cmd.Dir, cmd.SysProcAttr = s.dir, &syscall.SysProcAttr{Credential: o}
+	cmd.Stdout, cmd.Stderr = out, out
+	if err := s.machine.Start(cmd, cpus); err != nil {
+		return nil, err
+	}
+	return cmd, nil
 }
 
 func (s *server) exec(program string, args ...string) error {
-	cmd, err := s.command(program, args...)
+	var out bytes.Buffer
+	cmd, err := s.launch(s.allCPUs(), &out, program, args...)
 	if err != nil {
 		return err
 	}
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", program, err, out)
+	if err := cmd.Wait(); err != nil {
+		return fmt.Errorf("%s: %w: %s", program, err, &out)
 	}
 	return nil
 }
@@ -105,7 +148,7 @@ func (s *server) initialize() error {
 		"--no-locale", "-E", "UTF8", "--no-sync")
 }
 
-func (s *server) file(name string) string { return filepath.Join(s.dir, s.data, name) }
+func (s *server) file(name string) string { return filepath.Join(s.data, name) }
 
 func (s *server) start(settings string, cpus []int) error {
 	log, err := os.Create(s.file("log"))
@@ -113,19 +156,12 @@ func (s *server) start(settings string, cpus []int) error {
 		return err
 	}
 	defer log.Close()
-	cmd, err := s.command(filepath.Join(s.bin, "postgres"), "-D", s.data, "-p", fmt.Sprint(s.port))
-	if err != nil {
-		return err
-	}
-	cmd.Stdout, cmd.Stderr = log, log
 	if err := os.WriteFile(s.file("postgresql.conf"), []byte(common+settings), 0o644); err != nil {
 		return err
 	}
-	if err := local.StartOn(cmd, cpus); err != nil {
-		return err
-	}
-	s.cmd = cmd
-	return nil
+	s.cmd, err = s.launch(cpus, log, filepath.Join(s.bin, "postgres"),
+		"-D", s.data, "-p", fmt.Sprint(s.port))
+	return err
 }
 
 // stop ends the server: cleanly with SIGINT, at once with SIGQUIT.

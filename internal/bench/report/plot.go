@@ -9,7 +9,7 @@ import (
 	"slices"
 )
 
-// Timeline returns an SVG plot of rate, latency and memory in these phases, second by second.
+// Timeline returns an SVG plot of rate, latency, memory and disks in these phases, by the second.
 func (r *Report) Timeline(phases ...*Phase) []byte {
 	rate := panel{label: "writes/s", height: 170,
 		series: []series{{name: "acknowledged"}, {name: "not acknowledged"}, {name: "offered"}}}
@@ -33,7 +33,7 @@ func (r *Report) Timeline(phases ...*Phase) []byte {
 			c.span++
 		}
 	}
-	return c.draw(rate, latency, memory)
+	return c.draw(append([]panel{rate, latency, memory}, machinePanels(phases)...)...)
 }
 
 // Curve returns an SVG plot of p99 against the offered rate. Reports with one label make one
@@ -112,7 +112,9 @@ var colours = []string{"#1f6feb", "#d1492e", "#8c959f", "#1a7f37", "#8250df", "#
 func (c *chart) draw(panels ...panel) []byte {
 	c.span = max(c.span, 1)
 	c.text(left, 24, `font-size="16" font-weight="600"`, c.title)
-	c.text(left, 42, `font-size="10" fill="#57606a"`, c.subtitle)
+	// Text that is too long for the chart is set smaller.
+	size := min(10, 1.8*(right-left)/float64(len(c.subtitle)))
+	c.text(left, 42, fmt.Sprintf(`font-size="%.1f" fill="#57606a"`, size), c.subtitle)
 	top := 50.0
 	if len(c.marks) > 0 {
 		top += 40

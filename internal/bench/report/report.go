@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/local"
+	"github.com/flotilla-db/flotilla/internal/local/volume"
 )
 
 const version = 1
@@ -68,6 +70,9 @@ type Phase struct {
 	Figures []Figure         `json:"figures,omitempty"`
 	Nodes   map[string]Usage `json:"nodes"`
 	Seconds []Second         `json:"seconds"`
+	// For nodes with disks of their own: the disks' limits, and by name each second's usage.
+	Limits   volume.Limits            `json:"disk_limits,omitzero"`
+	Machines map[string][]local.Usage `json:"machines,omitempty"`
 }
 
 // An Event is something done at the start of a second. Its figures, which Summarize fills in,
@@ -101,6 +106,7 @@ type Summary struct {
 	ReadP99      Millis  `json:"read_p99_ms"`
 	WorstWindow  Millis  `json:"worst_window_p99_ms"`
 	RefusalP99   Millis  `json:"refusal_p99_ms"`
+	RefusalMax   Millis  `json:"refusal_max_ms"`
 	LatenessP99  Millis  `json:"generator_lateness_p99_ms"`
 	Refused      int64   `json:"refused"`
 	Unknown      int64   `json:"unknown"`
@@ -113,6 +119,8 @@ type Summary struct {
 	NodeSyncs      float64 `json:"busiest_node_syncs_per_s"`
 	EntriesPerSync float64 `json:"entries_per_sync"`
 	Usage          Usage   `json:"usage"`
+
+	Machines []Machine `json:"machines,omitempty"`
 }
 
 // Summarize computes the phase's derived figures from its series.
@@ -123,13 +131,15 @@ func (p *Phase) Summarize() {
 		Offered: ratio(float64(w.Offered), n), Acknowledged: ratio(float64(t.Completed), n),
 		P50: w.Quantile(0.5), P99: w.Quantile(0.99), P999: w.Quantile(0.999),
 		ReadP99:    r.Quantile(0.99),
-		RefusalP99: t.Refusals.Quantile(0.99), LatenessP99: t.Lateness.Quantile(0.99),
-		Refused: w.Refused + r.Refused, Unknown: w.Unknown + r.Unknown,
+		RefusalP99: t.Refusals.Quantile(0.99), RefusalMax: t.Refusals.Quantile(1),
+		LatenessP99: t.Lateness.Quantile(0.99),
+		Refused:     w.Refused + r.Refused, Unknown: w.Unknown + r.Unknown,
 		Dropped: w.Dropped + r.Dropped, Excluded: w.Excluded + r.Excluded,
 		CPUPerWrite:    ratio(t.Usage.CPU*1e6, float64(t.Completed)),
 		DiskPerWrite:   ratio(t.Usage.DiskBytes, float64(t.Completed)),
 		EntriesPerSync: ratio(t.Usage.Entries, t.Usage.LogSyncs),
 		Usage:          t.Usage,
+		Machines:       p.machines(),
 	}
 	for _, u := range p.Nodes {
 		s.NodeCPU = max(s.NodeCPU, ratio(100*u.CPU, n))

@@ -6,6 +6,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/local"
+	"github.com/flotilla-db/flotilla/internal/local/volume"
 )
 
 // second has 1,000 writes, of which so many are refused and the rest take 10 ms.
@@ -80,5 +83,27 @@ func TestMergeThroughFiles(t *testing.T) {
 	}
 	if r, _ = Merge([]*Report{load(0, 0)}); !strings.Contains(r.Headline(), "NO FIGURE") {
 		t.Error("with a generator missing:", r.Headline())
+	}
+}
+
+func TestReadsAndWritesAreOneShareOfADisksLimit(t *testing.T) {
+	p := phase(Steady, 2, nil)
+	p.Limits = volume.Limits{Operations: 1000, Bytes: 100 << 20}
+	for second := range 3 { // the third is after the load
+		p.Used("n1", second, local.Usage{Seconds: 1, Dirty: int64(second+1) * 1e6, Counts: volume.Counts{
+			Reads: 100, Writes: 300, LogOperations: 50, ReadMillis: 70,
+			ReadBytes: 10 << 20, WrittenBytes: 20 << 20, LogBytes: 5 << 20,
+		}})
+	}
+	p.Summarize()
+	r := &Report{Phases: []*Phase{p}}
+	const want = "steady 1,000 n1 100 300 40 5 10.0 20.0 30 5 0.7 0.0 0 2"
+	if table := r.Table(); !strings.Contains(strings.Join(strings.Fields(table), " "), want) {
+		t.Error(table)
+	}
+	svg := r.Timeline(p)
+	if err := xml.Unmarshal(svg, new(struct{})); err != nil ||
+		!strings.Contains(string(svg), "busiest disk") {
+		t.Error("the plot lacks the disk:", err)
 	}
 }

@@ -12,12 +12,12 @@ func (r *Report) Table() string {
 	var b strings.Builder
 	w := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(w, "phase\ts\toffered/s\tacked/s\tp50 ms\tp99\tp99.9\tworst 10 s\tread p99\t"+
-		"refused\tunknown\tdropped\tlate p99\tp99 held\t")
+		"longest wait\trefused\tunknown\tdropped\tlate p99\tp99 held\t")
 	for _, p := range r.Phases {
 		s := p.Summary
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%v\t%v\t%v\t%v\t%v\t%d\t%d\t%d\t%v\t%s\t\n",
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%v\t%v\t%v\t%v\t%v\t%v\t%d\t%d\t%d\t%v\t%s\t\n",
 			p.Name, len(p.Seconds), Count(s.Offered), Count(s.Acknowledged), s.P50, s.P99, s.P999,
-			s.WorstWindow, s.ReadP99, s.Refused, s.Unknown, s.Dropped, s.LatenessP99,
+			s.WorstWindow, s.ReadP99, p.Stall, s.Refused, s.Unknown, s.Dropped, s.LatenessP99,
 			map[bool]string{true: "yes", false: "NO"}[s.Held])
 	}
 	fmt.Fprintln(w, "\nphase\trate\tCPU µs/write\tdisk B/write\tentries/sync\telections\t"+
@@ -28,6 +28,7 @@ func (r *Report) Table() string {
 			p.Name, Count(p.Rate), s.CPUPerWrite, s.DiskPerWrite, s.EntriesPerSync, u.Elections,
 			u.Handovers, s.NodeCPU, s.NodeSyncs, u.Memory/1e6, u.LogBytes/1e6, u.OpenFiles)
 	}
+	r.machineTable(w)
 	w.Flush()
 	for _, p := range r.Phases {
 		if details := p.Details(); details != "" {
@@ -63,7 +64,8 @@ func (p *Phase) Details() string {
 		fmt.Fprintf(&b, "  longest that one firm had no posting acknowledged: %v ms\n", p.Stall)
 	}
 	if s := p.Summary; s.Refused > 0 {
-		fmt.Fprintf(&b, "  time to a refusal, p99: %v ms\n", s.RefusalP99)
+		fmt.Fprintf(&b, "  time to a refusal: p99 %v ms, longest %v ms\n",
+			s.RefusalP99, s.RefusalMax)
 	}
 	if n := p.Summary.Excluded; n > 0 {
 		fmt.Fprintf(&b, "  requests sent to the failed node, not counted: %d\n", n)
@@ -113,8 +115,12 @@ func (r *Report) has(name string) bool {
 }
 
 func (r *Report) setting() string {
-	shape := fmt.Sprintf("%s databases, %s busy, size scale %g, quiet ones shrunk, %s MB of rows",
-		Count(r.Shape.Databases), Count(r.Shape.Busy), r.Shape.Scale, Count(r.SeedBytes/1e6))
+	shape := fmt.Sprintf("%s databases, %s busy, size scale %g",
+		Count(r.Shape.Databases), Count(r.Shape.Busy), r.Shape.Scale)
+	if r.Shape.Busy < r.Shape.Databases {
+		shape += ", quiet ones shrunk"
+	}
+	shape += fmt.Sprintf(", %s MB of rows", Count(r.SeedBytes/1e6))
 	if r.Parts > 1 {
 		shape += fmt.Sprintf("; ONLY part %d of %d", r.Part, r.Parts)
 	}
