@@ -132,6 +132,9 @@ showed two faults that need only slow syncs or slow frames, which a shared disk 
   and two syncs and two round trips had to fit in that. A vote is now given 500 ms from when it is on disk. The first version
   waited that long even if the link had broken meanwhile, and two scenarios caught it.
 - **Pre-votes that crossed were both granted**, and the vote was split. Now the replica with the higher id gives its own up.
+  At first it did so only in its first two tries. A model of the election (`election.TestThreeReplicasElectALeader`) showed that on a slow network the
+  two then split vote after vote: at 300 ms each way the slowest of 800 elections took 22 s, and at 150 ms 9 s. Yielding in three tries of four made
+  that 3.6 s and 1.8 s. Always yielding made it 3.6 s and 1.3 s, but would let a rival that cannot win hold the group up.
 
 On those three nodes with `--slow-sync 60ms`, at 3,000 writes/s, one kill each:
 

@@ -5,9 +5,10 @@
 // Instead a follower believes in its leader for as long as the leader's node is healthy and has not
 // restarted. An election starts in only two ways:
 //
-//   - [State.Step] returns [Campaign], to a voter that believes in no leader, reaches a quorum, and
-//     whose node is admitted, is staying and has a working disk. The survivors of a leader take
-//     turns, in an order that they all work out alike ([Rank]), so the first usually wins unopposed.
+//   - [State.Step] returns [Campaign], to a voter that believes in no leader, reaches a quorum or
+//     has an [Outdated] configuration, and whose node is admitted, is staying and has a working
+//     disk. The survivors of a leader take turns, in an order that they all work out alike
+//     ([Rank]), so the first usually wins unopposed.
 //   - A leader hands over, and Raft tells its successor to campaign at once.
 //
 // A campaign begins with a pre-vote, which those who still believe in a leader turn down
@@ -24,6 +25,8 @@ const (
 	// gap is the least time between two campaigns of one replica, whatever starts its search over.
 	// The heartbeat of a stalled leader does, and comes in answer to each.
 	gap = 10 * time.Millisecond
+	// insistEvery is how many tries it takes for one that does not yield to a rival's.
+	insistEvery = 4
 	// ballotTime allows for the other side's sync and a round trip, on nodes that are short of both
 	// CPU and disk. A refusal or a broken link ends the wait, so it is seldom in vain.
 	ballotTime = 500 * time.Millisecond
@@ -201,11 +204,11 @@ func (s *State) OutranksRival(now time.Duration) {
 }
 
 // MakeWay puts the replica's campaign off for a rival's. Two whose pre-votes cross would each be
-// granted the other's and then split the vote, so one of them gives its own up. It does that only
-// in its first tries, since the rival may be unable to win.
+// granted the other's and then split the vote, so one of them gives its own up. Now and then
+// it insists, since the rival may be unable to win.
 func (s *State) MakeWay(now time.Duration, self, rival uint64) {
 	el := s.search
-	yields := rival < self && el.tries <= 2
+	yields := rival < self && el.tries%insistEvery != insistEvery-1
 	if el.tries == 0 || yields && el.mode != yielded {
 		s.search = search{due: max(el.due, now+2*step), tries: max(el.tries, 1)}
 		if yields {
