@@ -202,6 +202,9 @@ func (t *Table) witness(p *Peer, h wire.Header) bool {
 			t.challenge(p, h)
 			return false
 		}
+		if h.Sender.Incarnation != p.Incarnation() {
+			p.empty() // it would answer for replicas that it never had
+		}
 		p.boot, p.nonce, p.heard, p.mutedUntil = h.Boot, t.draw(), false, 0
 	}
 	if p.record.Note(h.Sender, func(incarnation uint64) bool { return p.replicas[incarnation] > 0 }) {

@@ -71,9 +71,13 @@ func (t *Table) Flush(flags wire.Flags, usage wire.Usage) {
 		}
 		t.node.Send(p.name, t.scratch, p.items[start:])
 		p.sent += len(p.items)
-		p.items, p.cuts, p.ping = p.items[:0], p.cuts[:0], false
-		if cap(p.items) > p.maxFrame {
-			p.items = nil
-		}
+		p.ping = false
+		p.empty()
+	}
+}
+
+func (o *outbox) empty() {
+	if o.items, o.cuts = o.items[:0], o.cuts[:0]; cap(o.items) > o.maxFrame {
+		o.items = nil
 	}
 }

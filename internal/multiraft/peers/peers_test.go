@@ -1,0 +1,243 @@
+package peers
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+const maxFrame = 1000
+
+// store is a node's disk. A clone is a backup.
+type store map[string][]byte
+
+func (s store) Meta(key string) []byte           { return s[key] }
+func (s store) MetaKeys() []string               { return slices.Sorted(maps.Keys(s)) }
+func (s store) SetMeta(key string, value []byte) { s[key] = value }
+
+// pair is two nodes, a and b, that share a group.
+type pair struct {
+	t    *testing.T
+	loop *looptest.Loop
+	a, b *node
+	// carry takes each frame that is sent. By default it delivers it.
+	carry func(frame)
+}
+
+type frame struct {
+	from *node
+	*wire.Frame
+	size int
+}
+
+// node is one boot of a node.
+type node struct {
+	*Table
+	pair  *pair
+	name  string
+	disk  store
+	other *Peer
+
+	flags         wire.Flags
+	activity      Activity
+	shaky, paused bool
+	outgoing      []frame
+	received      []wire.Item
+}
+
+func (n *node) Activity() Activity        { return n.activity }
+func (n *node) DiskShaky() bool           { return n.shaky }
+func (n *node) PeerSlowed()               {}
+func (n *node) ViewChanged(*Peer, View)   {}
+func (n *node) StateChanged(string, bool) {}
+func (n *node) Retire(error)              { n.Table.Retire() }
+
+func (n *node) Send(_ string, parts ...[]byte) {
+	decoded, err := wire.Decode(slices.Concat(parts...))
+	if err != nil {
+		n.pair.t.Fatal(err)
+	}
+	n.outgoing = append(n.outgoing, frame{n, decoded, len(slices.Concat(parts[1:]...))})
+}
+
+// promise syncs something that the node must not forget.
+func (n *node) promise() {
+	n.BeforeSeal(true)
+	n.AfterSync()
+}
+
+func (n *node) flush() {
+	n.Flush(n.flags|wire.FlagStarting.If(!n.Admitted()), wire.Usage{})
+	outgoing := n.outgoing
+	n.outgoing = nil
+	for _, f := range outgoing {
+		n.pair.carry(f)
+	}
+}
+
+// newPair returns two nodes that are up, and have each seen the other promise something.
+func newPair(t *testing.T) *pair {
+	p := &pair{t: t, loop: looptest.New(1)}
+	p.carry = p.deliver
+	p.a, p.b = p.boot("a", store{}), p.boot("b", store{})
+	p.work()
+	p.wantUp()
+	return p
+}
+
+func (p *pair) boot(name string, disk store) *node {
+	n := &node{pair: p, name: name, disk: disk, activity: Working}
+	n.Table = NewTable(p.loop.Loop, n, maxFrame)
+	if err := n.Boot(disk); err != nil {
+		p.t.Fatal(err)
+	}
+	other := map[string]string{"a": "b", "b": "a"}[name]
+	n.other = n.Get(other)
+	n.Mention(other, n.other.Incarnation(), 1)
+	return n
+}
+
+func (p *pair) deliver(f frame) {
+	to := map[string]*node{"a": p.b, "b": p.a}[f.from.name]
+	if !to.paused && to.Hear(to.other, f.Header) {
+		to.received = append(to.received, f.Items...)
+	}
+}
+
+// loseFrom loses the frames of one node, and returns where it keeps them.
+func (p *pair) loseFrom(name string) *[]frame {
+	var lost []frame
+	p.carry = func(f frame) {
+		if f.from.name == name {
+			lost = append(lost, f)
+		} else {
+			p.deliver(f)
+		}
+	}
+	return &lost
+}
+
+func (p *pair) run(d time.Duration) {
+	for ; d > 0; d -= loop.Tick {
+		p.loop.Pass(loop.Tick)
+		for _, n := range []*node{p.a, p.b} {
+			if !n.paused {
+				n.Tick()
+				n.BeforeSeal(false)
+				n.AfterSync()
+				n.flush()
+			}
+		}
+	}
+}
+
+// work lets the nodes meet, promise something and hear of that.
+func (p *pair) work() {
+	p.run(time.Second)
+	p.a.promise()
+	p.b.promise()
+	p.run(time.Second)
+}
+
+func (p *pair) wantUp() {
+	p.t.Helper()
+	for _, n := range []*node{p.a, p.b} {
+		if !n.Admitted() || n.State(n.other.name) != Up {
+			p.t.Fatalf("%s is in phase %d, and sees %+v", n.name, n.self.phase, n.other.view)
+		}
+	}
+}
+
+// wantB checks what a thinks of b.
+func (p *pair) wantB(state State, when string) {
+	p.t.Helper()
+	if got := p.a.State("b"); got != state {
+		p.t.Fatalf("%s: state %d, want %d", when, got, state)
+	}
+}
+
+func TestSilenceIsNoticedAsSoonAsPingsAllow(t *testing.T) {
+	for activity, flags := range []wire.Flags{Resting: 0, Working: 0, Busy: wire.FlagBusy} {
+		p := newPair(t)
+		p.b.activity, p.b.flags = Activity(activity), flags
+		for range 100 {
+			p.run(loop.Tick)
+			p.wantUp()
+		}
+		p.b.paused = true
+		patience := []time.Duration{silentAfter + restPause, silentAfter, busySilentAfter}[activity]
+		p.run(patience - p.loop.Since(p.a.other.heardAt) - loop.Tick)
+		p.wantB(Up, "just before its time is up")
+		p.run(loop.Tick)
+		p.wantB(Down, "silent")
+		p.b.paused = false
+		p.run(time.Second)
+		p.wantUp()
+	}
+}
+
+func TestPeerThatCannotHearIsDown(t *testing.T) {
+	p := newPair(t)
+	p.loseFrom("a")
+	p.run(silentAfter + 2*pingEvery)
+	p.wantB(Down, "deaf")
+}
+
+func TestLastFramesOfADeadProcessDoNotReviveIt(t *testing.T) {
+	p := newPair(t)
+	late := p.loseFrom("b")
+	p.run(pingEvery)
+	p.a.LinkBroke("b")
+	p.wantB(Down, "its link broke")
+	p.deliver((*late)[0])
+	p.wantB(Down, "after a late frame")
+}
+
+func TestOwnPauseIsNotTheSilenceOfOthers(t *testing.T) {
+	p := newPair(t)
+	p.a.Excuse(p.loop.Now() + time.Minute)
+	p.loop.Pass(time.Minute)
+	p.a.Tick()
+	p.wantB(Up, "after a pause")
+}
+
+func TestStalledDiskIsJudgedOnlyFromASoundOne(t *testing.T) {
+	p := newPair(t)
+	p.b.flags = wire.FlagStalled
+	p.run(pingEvery)
+	p.wantB(Down, "stalled")
+	if !p.a.other.View().Reachable || !p.a.AnyAway() {
+		t.Error("a stalled peer is away, but is still sent messages")
+	}
+	p.a.shaky = true
+	p.run(loop.Tick)
+	p.wantB(Up, "both in trouble")
+}
+
+func TestSuspicionOnlyHastensAVerdict(t *testing.T) {
+	p := newPair(t)
+	p.a.Suspect(p.a.other)
+	p.wantB(Up, "just heard")
+	p.b.paused = true
+	p.run(silentAfter - p.loop.Since(p.a.other.heardAt) - loop.Tick)
+	p.a.Suspect(p.a.other)
+	p.wantB(Down, "nearly silent")
+}
+
+func TestUnwatchedPeerHasNoStateButGetsThePingsThatItWants(t *testing.T) {
+	p := newPair(t)
+	p.a.Mention("b", 0, -1)
+	p.run(5 * time.Second)
+	p.wantB(Unknown, "not watched")
+	if p.b.State("a") != Up {
+		t.Error("b watches a, and does not see it")
+	}
+	p.a.Watch([]string{"b"})
+	p.run(loop.Tick)
+	p.wantUp()
+}
