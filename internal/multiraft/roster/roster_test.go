@@ -44,8 +44,44 @@ func TestMove(t *testing.T) {
 func TestRoundTrip(t *testing.T) {
 	c := founded()
 	c.Index, c.Deleted, c.Settings, c.Members[0].Learner = 3, true, Settings{1 << 30, 99}, true
+	c.Rescue = Rescue{Below: 4, Survivor: 1}
 	d := codec.NewDecoder(c.Append(nil))
 	if got := Decode(&d); d.Err() != nil || !reflect.DeepEqual(got, c) {
 		t.Errorf("got %+v, %v; want %+v", got, d.Err(), c)
+	}
+}
+
+func TestWhatAConfigProves(t *testing.T) {
+	voters := []Member{{Replica: 2}, {Replica: 11}}
+	learning := []Member{{Replica: 2}, {Replica: 11, Learner: true}}
+	rescue := Rescue{Below: 10, Survivor: 3}
+	for _, c := range []struct {
+		about                       string
+		members                     []Member
+		rescue                      Rescue
+		replica                     uint64
+		removed, descends, replaced bool
+	}{
+		{"a member", voters, Rescue{}, 2, false, true, false},
+		{"one that a later configuration adds", voters, Rescue{}, 12, false, false, false},
+		{"one whose successor votes", voters, Rescue{}, 1, true, true, true},
+		{"one whose successor still learns", learning, Rescue{}, 1, true, true, false},
+		{"one that a rescue dropped", voters, rescue, 9, true, false, false},
+		{"the survivor, moved since", voters, rescue, 3, true, true, true},
+		{"one added after the rescue, and moved since", voters, rescue, 10, true, true, true},
+	} {
+		config := Config{Members: c.members, Want: []string{"a", "b"}, NextReplica: 12, Rescue: c.rescue}
+		got := [...]bool{config.Removed(c.replica), config.Descends(c.replica), config.Replaced(c.replica)}
+		if got != [...]bool{c.removed, c.descends, c.replaced} {
+			t.Errorf("%s: removed, descends, replaced = %v", c.about, got)
+		}
+	}
+}
+
+func TestTwoMembersOnOneNode(t *testing.T) {
+	c := founded()
+	c.Members = append(c.Members, Member{5, "b", 9, true})
+	if c.MemberAt("b").Replica != 5 || len(c.Nodes()) != 2 || c.Placed() {
+		t.Errorf("newest %+v, nodes %v, placed %v", c.MemberAt("b"), c.Nodes(), c.Placed())
 	}
 }
