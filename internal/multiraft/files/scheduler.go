@@ -282,12 +282,12 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 	}
 	f.settle()
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
-	pressing := f.log.Urgency() >= wal.Old || s.rushing()
+	inTheWay := f.log.Urgency() >= wal.Old || s.log.Starved()
 	switch {
 	case f.owner.Role() == Ended && age == 0:
 		s.dirty.Remove(f)
 	case !f.running():
-	case f.Unusable() && pressing && f.loss.superseded > f.log.Base():
+	case f.Unusable() && inTheWay && f.job == noJob && f.loss.superseded > f.log.Base():
 		f.letGo()
 	case f.state == faulty:
 		if f.job == noJob && s.loop.Now() >= f.retryAt && s.working() < urgentJobs &&
@@ -295,7 +295,7 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 			f.probe()
 		}
 	case f.state == damaged, f.state == sound && !f.changedSinceBase() && !f.behind():
-		if f.job == noJob && (idle || pressing) {
+		if f.job == noJob && (idle || inTheWay || s.loop.Draining()) {
 			s.rest(f, idle)
 		}
 	case f.workable():

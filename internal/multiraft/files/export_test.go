@@ -1,0 +1,17 @@
+package files
+
+// State names the file's state.
+func (f *File) State() string {
+	return [...]string{"sound", "blurred", "probing", "faulty", "damaged", "obsolete"}[f.state]
+}
+
+// Transitions names the states that the table lets follow each.
+func Transitions() (all [][2]string) {
+	name := func(s state) string { return (&File{generation: &generation{state: s}}).State() }
+	for from, next := range successors {
+		for _, to := range next {
+			all = append(all, [2]string{name(state(from)), name(to)})
+		}
+	}
+	return all
+}

@@ -1,0 +1,160 @@
+package files_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+)
+
+func TestFaultyFileComesBackWithAllThatCameMeanwhile(t *testing.T) {
+	for _, cause := range []error{syscall.EIO, syscall.EMFILE, syscall.EACCES} {
+		for _, restart := range []bool{false, true} {
+			s := newScene(t)
+			s.write()
+			s.Fail(group1, cause)
+			s.await("faulty")
+			s.write()
+			if s.Run(time.Minute); len(s.Loop.Failures()) != 1 {
+				t.Errorf("%v is shown as %q", cause, s.Loop.Failures())
+			}
+			if s.Fail(group1, nil); restart {
+				s.restart(s.Disk.Synced())
+			}
+			s.wantLevel()
+			s.awaitCheckpoint()
+		}
+	}
+}
+
+// The fault may come at any call of a checkpoint, and leave any part of it done.
+func TestFaultAtEveryCallLosesNothing(t *testing.T) {
+	for first, hit := 0, true; hit; first++ {
+		s, calls := newScene(t), 0
+		s.r.Commit(s.h.Write(6 * block))
+		s.Disk.SetFault(func(op disk.Op, path string) error {
+			if strings.HasPrefix(path, group1) && op != disk.OpSync && op != disk.OpSyncDir {
+				if calls++; calls > first {
+					return syscall.EIO
+				}
+			}
+			return nil
+		})
+		s.Run(20 * time.Second)
+		hit = calls > first
+		s.Fail(group1, nil)
+		s.write()
+		s.awaitCheckpoint()
+		s.restart(s.Disk.Synced())
+		s.wantLevel()
+	}
+}
+
+func TestFullDiskIsNoFaultOfTheFile(t *testing.T) {
+	s := newScene(t)
+	s.write()
+	s.Fail(group1, syscall.ENOSPC)
+	if s.Run(time.Minute); s.r.OutOfUse {
+		t.Error(s.r.File())
+	}
+}
+
+func TestMissingFileIsUsedAgainWhenItReturns(t *testing.T) {
+	s := newScene(t)
+	s.write()
+	s.shutDown()
+	s.Check(s.Disk.Rename(datadir.Replicas, "elsewhere"))
+	s.restart(s.Disk)
+	if s.Run(time.Minute); !s.r.OutOfUse || len(s.paths(group1, "")) > 0 {
+		t.Fatalf("%v; it has made %v", s.r.File(), s.paths(group1, ""))
+	}
+	s.Check(s.Disk.Rename("elsewhere", datadir.Replicas))
+	s.wantLevel()
+}
+
+func TestDamagedFileIsKeptUnderAnotherNameUntilItIsReplaced(t *testing.T) {
+	s := newScene(t)
+	s.reach("damaged")
+	s.Round()
+	s.restart(s.Disk.Synced())
+	if s.Run(time.Minute); s.r.File().State() != "damaged" || len(s.paths(group1, ".db.damaged")) != 1 {
+		t.Fatalf("%v in %v", s.r.File(), s.paths(group1, ""))
+	}
+	s.Install(s.r, s.h)
+	if s.wantLevel(); len(s.paths(group1, ".db.damaged")) != 0 {
+		t.Error(s.paths(group1, ""))
+	}
+}
+
+// An unusable file's entries may be the last copy. They go only if the log needs their room, and a
+// replica with a sound file has written since. Otherwise they are spilled.
+func TestWhenAnUnusableFileLetsGo(t *testing.T) {
+	elect := func(s *scene) { s.r.Commit(s.h.Elect()) }
+	for _, c := range []struct {
+		about      string
+		role       files.Role
+		next, then func(*scene)
+		letsGo     bool
+	}{
+		{"nothing is written", files.Follower, func(*scene) {}, (*scene).fill, false},
+		{"only a leader is elected", files.Follower, elect, (*scene).fill, false},
+		{"its own write commits", files.Leader, (*scene).write, (*scene).fill, false},
+		{"the log has room", files.Follower, (*scene).write, func(s *scene) { s.Run(time.Minute) }, false},
+		{"the node stops", files.Follower, (*scene).write, (*scene).shutDown, false},
+		{"its leader writes", files.Follower, (*scene).write, (*scene).fill, true},
+		{"its successor writes", files.Leader, func(s *scene) { elect(s); s.write() }, (*scene).fill, true},
+	} {
+		for _, state := range []string{"faulty", "damaged"} {
+			t.Run(state+" and "+c.about, func(t *testing.T) {
+				s := newScene(t)
+				s.r.Acts = c.role
+				s.reach(state)
+				c.next(s)
+				c.then(s)
+				s.restart(s.Disk.Synced())
+				s.Round()
+				log := s.r.Log()
+				switch {
+				case (log.Base() > 1) != c.letsGo || log.Last() != s.h.Last:
+					t.Errorf("it has the entries from %d to %d", log.Base()+1, log.Last())
+				case c.letsGo && (s.r.File().State() != "damaged" || len(s.paths(group1, ".db.damaged")) != 1):
+					t.Errorf("a file that can never be level must be kept as damaged: %v", s.r.File())
+				case !c.letsGo && state == "faulty":
+					s.wantLevel()
+				}
+			})
+		}
+	}
+}
+
+func TestPanicInAJobEndsOneReplicaAndKeepsItsEntries(t *testing.T) {
+	s := newScene(t)
+	s.write()
+	s.Disk.SetFault(func(op disk.Op, path string) error {
+		if op == disk.OpWrite && strings.HasPrefix(path, group1) {
+			panic("a bug")
+		}
+		return nil
+	})
+	s.Until("it has panicked", func() bool { return s.r.Bug != nil })
+	s.fill()
+	s.restart(s.Disk.Synced())
+	s.wantLevel()
+}
+
+func TestRottenEntryIsTheLogsDamageAndNotTheFiles(t *testing.T) {
+	s := newScene(t)
+	s.reach("blurred")
+	for _, segment := range s.paths(datadir.Log, "") {
+		f, err := s.Disk.Open(segment, disk.Existing)
+		s.Check(err)
+		s.Check(f.Truncate(0))
+	}
+	if s.Round(); s.LogDamage == nil || s.r.OutOfUse {
+		t.Errorf("the log: %v; the file: %v", s.LogDamage, s.r.File())
+	}
+}
