@@ -412,14 +412,16 @@ func (rc *Receiver) FilePiece(group uint64, piece wire.FilePiece) {
 
 // install hands a complete copy over, and goes on to the entries that follow it.
 func (rc *Receiver) install(r *recovery) bool {
-	installing := r.copy.Version() == r.file.Version &&
-		rc.replicas.Install(r.group, r.replica, *r.file, r.copy, func() {
+	c := r.copy
+	r.copy = nil // a recovery that ends meanwhile must not discard what has become a replica's file
+	installing := c.Version() == r.file.Version &&
+		rc.replicas.Install(r.group, r.replica, *r.file, c, func() {
 			if r.phase != finished {
 				r.file, r.offset, r.after, r.phase = nil, 0, 0, due
 			}
 		})
-	if installing {
-		r.copy = nil
+	if !installing {
+		r.copy = c
 	}
 	return installing
 }
