@@ -245,6 +245,9 @@ func (e *Engine) receiveItem(p *peers.Peer, it wire.Item) {
 	g := e.groups[it.Group]
 	if g != nil {
 		defer g.contain()
+		if g.config.LeftBehind(it.From) && endsReplica(it) {
+			return // its sender knows nothing of what has been written since the rescue
+		}
 	}
 	// These also concern replicas that do not exist yet.
 	switch body := it.Body.(type) {
@@ -272,6 +275,15 @@ func (e *Engine) receiveItem(p *peers.Peer, it wire.Item) {
 	case g.state == running:
 		g.receive(p, it)
 	}
+}
+
+// endsReplica reports whether an item can take a replica out of service.
+func endsReplica(it wire.Item) bool {
+	switch it.Body.(type) {
+	case wire.Offer, wire.Removed:
+		return true
+	}
+	return false
 }
 
 func (e *Engine) receiveOffer(g *group, p *peers.Peer, it wire.Item, o wire.Offer) {

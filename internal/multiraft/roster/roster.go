@@ -127,7 +127,13 @@ func (c *Config) Replaced(replica uint64) bool {
 // Descends reports whether the group has all that was ever committed with a replica's help. It has,
 // unless a rescue left that replica behind.
 func (c *Config) Descends(replica uint64) bool {
-	return replica < c.NextReplica && (replica >= c.Rescue.Below || replica == c.Rescue.Survivor)
+	return replica < c.NextReplica && !c.LeftBehind(replica)
+}
+
+// LeftBehind reports whether a replica belongs to the group as it was before its latest rescue. That
+// includes any that the dropped voters have added since, if they have gone on by themselves.
+func (c *Config) LeftBehind(replica uint64) bool {
+	return replica < c.Rescue.Below && replica != c.Rescue.Survivor
 }
 
 // Voters counts the members that are not learners.
