@@ -46,7 +46,7 @@ func newEnd(t *testing.T) (*end, Options) {
 	e.table.Watch([]string{"other"})
 	e.peer = e.table.Get("other")
 	return e, Options{
-		Loop: e.Loop.Loop, Peers: e.table, Log: e.Log, Files: e.Files, Space: &e.Space, Load: e.Load,
+		Loop: e.Loop.Loop, Peers: e.table, Log: e.Log, Files: e.Files, Space: e.Space, Load: e.Load,
 		Chunk: chunk, Segment: filestest.Segment,
 	}
 }

@@ -90,6 +90,10 @@ func TestSetSurvivesChangesDuringAVisit(t *testing.T) {
 			if m.visits != 1 || set.Has(m) == left || slices.Contains(set.Members(), m) == left {
 				t.Fatalf("removing %05b: %+v, left %v", removed, *m, left)
 			}
+			set.Remove(m)
+		}
+		if set.Len() != 1 || set.Members()[0] != &late {
+			t.Fatalf("removing %05b and then the rest leaves %v", removed, set.Members())
 		}
 	}
 }

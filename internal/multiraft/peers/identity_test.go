@@ -138,17 +138,57 @@ func TestObjectionOfADisownedNodeCountsForNothing(t *testing.T) {
 	p.work()
 	p.a = p.boot("a", backup)
 	p.a.Disown("b", p.b.Incarnation())
-	p.run(time.Second)
-	p.wantRetired()
+	p.loseFrom("a")
+	if p.run(time.Second); p.a.Retiring() {
+		t.Error("it has been listened to")
+	}
+}
+
+func TestOldCopyCannotVouchWithALateFrame(t *testing.T) {
+	p := newPair(t)
+	late := p.loseFrom("a")
+	p.run(pingEvery)
+	p.carry = p.deliver
+	backup := maps.Clone(p.b.disk)
+	p.work()
+	p.restart(backup)
+	p.loseFrom("a")
+	p.deliver((*late)[0])
+	if p.work(); p.a.other.View().Boot == p.b.self.boot {
+		t.Error("it is listened to")
+	}
+}
+
+func TestSoleVoterWaitsEvenForPeersThatShareNoGroup(t *testing.T) {
+	for _, sole := range []bool{false, true} {
+		n := (&pair{t: t, loop: looptest.New(1)}).boot("a", store{})
+		if n.Mention("b", 0, -1); sole {
+			n.AwaitAll()
+		}
+		if n.Tick(); n.Admitted() == sole {
+			t.Errorf("sole %v: admitted %v", sole, n.Admitted())
+		}
+	}
+}
+
+func TestItemsOfAStartingNodeDoNotCount(t *testing.T) {
+	p := newPair(t)
+	p.a.flags = wire.FlagStarting
+	p.a.other.Send(item(1, 0))
+	if p.run(loop.Tick); len(p.b.received) > 0 {
+		t.Error(p.b.received)
+	}
 }
 
 func TestItemsReachOnlyTheIncarnationThatTheyWereMeantFor(t *testing.T) {
 	for _, left := range []bool{true, false} {
 		p := newPair(t)
+		late := p.loseFrom("a")
 		if p.restart(store{}); left {
 			p.a.other.Send(wire.Item{Group: 1, Body: wire.Probe{}})
 		}
 		p.a.flush()
+		p.carry = p.deliver
 		p.b.flush()
 		p.a.flush()
 		if !left {
@@ -157,6 +197,9 @@ func TestItemsReachOnlyTheIncarnationThatTheyWereMeantFor(t *testing.T) {
 		}
 		p.b.flush()
 		p.work()
+		for _, f := range *late {
+			p.deliver(f)
+		}
 		// It would answer that the replica is absent, and so have a voter removed.
 		if p.wantUp(); len(p.b.received) > 0 {
 			t.Errorf("left in time %v: the new incarnation got %v", left, p.b.received)
