@@ -96,7 +96,6 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | **Data was lost:** rescuing a shard of the directory had janitors delete healthy databases | Review | `elastic.TestARescuedShardHasForgottenAndMisremembers` |
 | `node remove` passed with a whole cell down, and the machines then asked to be emptied | Review | `elastic.TestAWholeCellIsDown` |
 | A founder with a new disk waited for founders that had left | Review | `elastic.TestBlankFoundersAreFoundByLaterMembers` |
-| A faulty file whose first retry failed too broke its replica, and was never tried again | Testing the parts alone | `files.TestFaultyFileComesBackWithAllThatCameMeanwhile` |
 | A clean stop made a faulty file give up its entries, although the log had room | Review | `files.TestWhenAnUnusableFileLetsGo` |
 | **Writes were lost:** the group that a rescue had left behind could have the survivor destroyed, through a member that it had added since | Review | `multiraft.TestGroupThatARescueLeftBehindCannotEndTheSurvivor` |
 | Messages for a node's old disk could reach its new one, whose answer would have a voter removed | Review | `peers.TestItemsReachOnlyTheIncarnationThatTheyWereMeantFor` |

@@ -89,7 +89,7 @@ func TestGroupThatARescueLeftBehindCannotEndTheSurvivor(t *testing.T) {
 		survivor := c.nodes["c"]
 		c.cut["c"] = true
 		c.run(2 * time.Second)
-		c.check(c.await(func(done func(error)) { survivor.Rescue(1, done) }))
+		c.check(c.await(func(done func(error)) { survivor.Rescue(1, 0, done) }))
 		rescued := c.replica("c")
 		c.place("a", "d")
 		c.run(10 * time.Second)
