@@ -66,5 +66,6 @@ Reading the code for this turned up three more ways to lose a database, none of 
   lost nodes for good. Hints are now ordered by rescues first.
 - A shard with no replica left kept its names out of reach for ever, however healthy their databases. It now starts empty.
 
-Not solved: two operators who rescue one database from different survivors in the same instant both succeed.
-Without `--node` they choose the same one.
+At first, two operators who rescued one database from different survivors in the same instant both succeeded. Having each
+set the other's copy aside would exclude that, but could leave no copy in service. Instead both ask the first node, by name, that has a
+copy, and it remembers the choice for two minutes. It forgets if it restarts between the two questions.

@@ -29,7 +29,10 @@ can be brought back with their disks, do that instead.
 
 Each missing replica's node must either answer that it has none, or be named with --lost.
 --all takes Flotilla's own databases first, and then every other that has no majority.
-It exits 0 only if none is left, and goes on from where it was if it is run again.`,
+It exits 0 only if none is left, and goes on from where it was if it is run again.
+
+If Flotilla's own databases have ever been rescued, they may have forgotten a revocation.
+Every database that is rescued after that loses all its tokens, and needs new ones.`,
 		Example: "  flotilla db rescue --all --lost n1,n2 --accept-data-loss\n" +
 			"  flotilla db rescue acme --node n3 --accept-data-loss",
 		Args: cobra.MaximumNArgs(1),
@@ -108,6 +111,9 @@ func (r *remote) rescueAll(ctx context.Context, lost []string) error {
 	err := r.report(report, "Rescued %s of %s, and %s of Flotilla's own, in %s.",
 		formatCount(len(report.Rescued)-own), plural(report.Checked, "database"), formatCount(own),
 		bar.elapsed())
+	if own > 0 && len(report.Rescued) > own {
+		fmt.Fprintln(r.errs, "The tokens of the rescued databases are revoked. Make new ones.")
+	}
 	if len(report.Failed) > 0 {
 		err = exitError{exitPartial, fmt.Errorf("%s could not be rescued. What no running node "+
 			"can offer, 'flotilla salvage' may read from a stopped node's directory",

@@ -41,6 +41,7 @@ const (
 
 	callHoldings rpc.Method[selection, holdings]            = "holdings"
 	callDisown   rpc.Method[[]topology.Identity, none]      = "disown"
+	callAgree    rpc.Method[choice, string]                 = "agree"
 	callRescue   rpc.Method[takeover, none]                 = "rescue"
 	callSetAside rpc.Method[none, []multiraft.SetAsideCopy] = "set-aside"
 	callPurge    rpc.Method[string, *string]                = "purge"
@@ -106,6 +107,9 @@ func (c *Cluster) serve() {
 		return a, err
 	})
 	callDisown.Handle(p, c.honourLosses)
+	callAgree.Handle(p, func(_ context.Context, q choice) (string, error) {
+		return c.arbiter.Choose(time.Now(), q.Group, q.Survivor), nil
+	})
 	callRescue.Handle(p, c.rescueHere)
 	callSetAside.Handle(p, func(context.Context, none) ([]multiraft.SetAsideCopy, error) {
 		return h.SetAsideCopies(), h.Err()

@@ -24,6 +24,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/account"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -84,6 +85,7 @@ type Cluster struct {
 	keeper      keeper
 	janitor     janitor
 	hints       hints
+	arbiter     proof.Arbiter
 	traffic     traffic.Meter
 	handicap    handicap
 	space       space

@@ -458,11 +458,35 @@ func (r *rescue) survivor(ctx context.Context, p *target) (node string, _ error)
 	}
 	for _, c := range p.Copies {
 		if r.from == "" || r.from == c.Node {
-			return c.Node, nil
+			return r.agree(ctx, p, c.Node)
 		}
 	}
 	return "", fmt.Errorf("%w: %s has no sound replica of %q; the best is on %s",
 		ErrRefused, r.from, p.name, p.Copies[0].Node)
+}
+
+// choice proposes the node to rescue a group from.
+type choice struct {
+	Group    uint64
+	Survivor string
+}
+
+// agree returns node, unless another rescue that runs at the same time has chosen differently.
+func (r *rescue) agree(ctx context.Context, p *target, node string) (string, error) {
+	arbiter := p.ArbiterNode()
+	if arbiter == "" {
+		return node, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	switch chosen, err := callAgree.Call(ctx, r.peers, arbiter, choice{p.Group, node}); {
+	case err != nil:
+		return "", systemsql.Harmless(err)
+	case chosen != node:
+		return "", fmt.Errorf("%w: another rescue has just chosen the replica of %q on %s; "+
+			"let it finish, or wait two minutes", ErrRefused, p.name, chosen)
+	}
+	return node, nil
 }
 
 // disown has the nodes that answered stop listening to some identities.

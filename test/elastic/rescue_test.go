@@ -371,3 +371,24 @@ func TestDeletionsAndMovesFreeTheSpaceOfANodeThatWasAway(t *testing.T) {
 		t.Errorf("copies were set aside for a while:\n%s", log)
 	}
 }
+
+// The root has five replicas, so two of them outlive the loss of three nodes.
+func TestTwoRescuesAtOnceChooseOneSurvivor(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 5}, 1)
+	f.awaitEven(5)
+	lost, survivors := f.Nodes[:3], f.Nodes[3:]
+	harness.Kill(lost...)
+	outcomes := make(chan error)
+	for _, n := range survivors {
+		f.awaitDown(n, lost...)
+	}
+	for _, n := range survivors {
+		go func() { outcomes <- rescue(n, "_root", n, lost...) }()
+	}
+	first, second := <-outcomes, <-outcomes
+	if refusal := errors.Join(first, second); (first == nil) == (second == nil) ||
+		!strings.Contains(refusal.Error(), "REFUSED") {
+		t.Fatalf("one must succeed and the other be refused: %v; %v", first, second)
+	}
+}
