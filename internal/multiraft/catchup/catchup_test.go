@@ -301,6 +301,21 @@ func TestLostAndRepeatedMessages(t *testing.T) {
 	}
 }
 
+func TestLateAnswersAreIgnored(t *testing.T) {
+	k := newLink(t)
+	k.found(1, 3*chunk, false)
+	answers := []wire.Item{{Group: 1, Body: wire.Decline{ID: 2}}} // to an earlier recovery
+	k.carry = func(it wire.Item) []wire.Item {
+		if _, ok := it.Body.(wire.Pull); ok {
+			return []wire.Item{it}
+		}
+		answers = append(answers, it)
+		return answers
+	}
+	k.recover()
+	k.wantLevel()
+}
+
 func TestFailedTransferLeavesNoTrace(t *testing.T) {
 	for about, trouble := range map[string]func(*link, wire.FilePiece){
 		"a piece is corrupted":  func(_ *link, piece wire.FilePiece) { piece.Data[0]++ },

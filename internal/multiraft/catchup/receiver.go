@@ -418,6 +418,7 @@ func (rc *Receiver) install(r *recovery) bool {
 		rc.replicas.Install(r.group, r.replica, *r.file, c, func() {
 			if r.phase != finished {
 				r.file, r.offset, r.after, r.phase = nil, 0, 0, due
+				r.id += 2 // or a late piece of this file would pass for the start of another
 			}
 		})
 	if !installing {
