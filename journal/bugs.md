@@ -97,6 +97,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | `node remove` passed with a whole cell down, and the machines then asked to be emptied | Review | `elastic.TestAWholeCellIsDown` |
 | A founder with a new disk waited for founders that had left | Review | `elastic.TestBlankFoundersAreFoundByLaterMembers` |
 | A clean stop made a faulty file give up its entries, although the log had room | Review | `files.TestWhenAnUnusableFileLetsGo` |
+| A leader that lost its last entry in a crash took it for proof that another's file was sound, and could give up the last copy of its entries | Review | `files.TestEarlierEntryThatCommitsLateSupersedesNothing` |
 | **Writes were lost:** the group that a rescue had left behind could have the survivor destroyed, through a member that it had added since | Review | `multiraft.TestGroupThatARescueLeftBehindCannotEndTheSurvivor` |
 | Messages for a node's old disk could reach its new one, whose answer would have a voter removed | Review | `peers.TestItemsReachOnlyTheIncarnationThatTheyWereMeantFor` |
 | A recovery that was cancelled during an install deleted the replica's new file | Review | `catchup.TestCancellingSparesACopyThatIsBeingInstalled` |

@@ -25,14 +25,14 @@ const (
 
 // loss is how far the group has gone since a file went out of use.
 type loss struct {
-	// at was the replica's last entry then, and ownTerm the term in which it led, if it did.
+	// at was the replica's last entry then, and ownTerm the last term in which it may have led.
 	at, ownTerm uint64
 	// superseded is the last entry since then that another replica has made from its own file.
 	superseded uint64
 }
 
 func (l *loss) note(entry *pb.Entry) {
-	if entry.GetIndex() > l.at && entry.GetTerm() != l.ownTerm &&
+	if entry.GetIndex() > l.at && entry.GetTerm() > l.ownTerm &&
 		entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 {
 		l.superseded = entry.GetIndex()
 	}
@@ -89,7 +89,7 @@ func (f *File) condemn() {
 
 func (f *File) withdraw(next state) {
 	if !f.Unusable() {
-		f.loss = loss{at: f.log.Last()}
+		f.loss = loss{at: f.log.Last(), ownTerm: f.loss.ownTerm}
 		if f.owner.Role() == Leader {
 			f.loss.ownTerm = f.log.Hard().Term
 		}

@@ -6,9 +6,12 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
 func TestFaultyFileComesBackWithAllThatCameMeanwhile(t *testing.T) {
@@ -51,6 +54,21 @@ func TestFaultAtEveryCallLosesNothing(t *testing.T) {
 		s.awaitCheckpoint()
 		s.restart(s.Disk.Synced())
 		s.wantLevel()
+	}
+}
+
+func TestWhatAReaderMeetsIsActedOn(t *testing.T) {
+	for _, state := range []string{"faulty", "damaged"} {
+		s := newScene(t)
+		if state == "faulty" {
+			s.Fail(group1, syscall.EIO)
+		} else {
+			s.rot()
+		}
+		if _, err := s.r.Read(); err == nil {
+			t.Fatalf("a %s file is read", state)
+		}
+		s.await(state)
 	}
 }
 
@@ -128,6 +146,30 @@ func TestWhenAnUnusableFileLetsGo(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// An entry that was made before the file failed says nothing about any file since.
+func TestEarlierEntryThatCommitsLateSupersedesNothing(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		s := newScene(t)
+		s.write()
+		late := s.h.Write(100)
+		if log := s.r.Log(); lost {
+			// It led, and a crash took its own entry after the others had been sent it.
+			log.SetHard(raftlog.State{Term: 1, Vote: 1, Commit: log.Commit()})
+			log.SaveState()
+		} else {
+			log.Save([]*pb.Entry{late}, false)
+		}
+		s.Round()
+		s.restart(s.Disk.Synced())
+		s.Fail(group1, syscall.EIO)
+		s.await("faulty")
+		s.r.Commit(late)
+		s.fill()
+		s.Fail(group1, nil)
+		s.wantLevel()
 	}
 }
 

@@ -188,6 +188,8 @@ func TestIdleFileIsCheckpointedAndThenCostsNothing(t *testing.T) {
 
 func TestFileNeverRunsAheadOfTheLog(t *testing.T) {
 	s := newScene(t)
+	s.write()
+	s.Round()
 	before := s.h.Content()
 	s.Fail(datadir.Log, syscall.ENOSPC)
 	s.write()
@@ -240,6 +242,20 @@ func TestFollowerLeavesInTheLogWhatMemoryCannotHold(t *testing.T) {
 		t.Errorf("%d bytes are pending", s.Files.Pending())
 	}
 	s.wantLevel()
+}
+
+func TestAwaitedFileDoesNotWaitForATick(t *testing.T) {
+	s := newScene(t)
+	s.reach("blurred")
+	s.r.Wanted = true
+	s.r.File().Hurry()
+	for range 3 {
+		s.Files.Run(false)
+		s.Loop.Env.Settle()
+	}
+	if !s.r.File().Readable(s.h.Last) {
+		t.Error(s.r.File())
+	}
 }
 
 func TestCleanStopLeavesNothingToReplay(t *testing.T) {

@@ -48,6 +48,9 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	f := s.NewFile(group, base.Replica, log, owner)
 	f.generation = newGeneration(base.Generation, log.Base(), base.Version)
 	f.unpublished = base.Unpublished
+	if hard := log.Hard(); hard.Vote == f.replica {
+		f.loss.ownTerm = hard.Term // a leader's last entries may have reached only the others
+	}
 	if base.Damaged {
 		f.state, f.loss.at = damaged, log.Last()
 	} else if log.Commit() > log.Base() {

@@ -149,6 +149,7 @@ type Replica struct {
 	// These are its answers to the file.
 	Acts          files.Role
 	BeingReplaced bool
+	Wanted        bool
 	// OutOfUse is what the file has told it last, and Bug the panic that it has contained.
 	OutOfUse bool
 	Bug      any
@@ -219,7 +220,7 @@ func (r *Replica) File() *files.File                  { return r.file }
 func (r *Replica) Config() *roster.Config             { return &r.Roster }
 func (r *Replica) Role() files.Role                   { return r.Acts }
 func (r *Replica) ActiveAt() time.Duration            { return -time.Hour }
-func (r *Replica) Awaited() bool                      { return false }
+func (r *Replica) Awaited() bool                      { return r.Wanted }
 func (r *Replica) InUse() bool                        { return false }
 func (r *Replica) Sleep() bool                        { return r.log.Last() == r.log.Base() }
 func (r *Replica) Replacing() bool                    { return r.BeingReplaced }
