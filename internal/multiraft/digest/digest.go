@@ -26,7 +26,11 @@ const (
 var ErrMissed = errors.New("the file was not hashed at that mark")
 
 // Mark is a log entry at which every replica hashes its file.
-type Mark struct{ Group, Index uint64 }
+type Mark struct {
+	Group, Index uint64
+	// Rescue tells the group's histories apart, since a rescue has it use the same indexes again.
+	Rescue uint64
+}
 
 // Sum is the SHA-256 of a file.
 type Sum = [sha256.Size]byte

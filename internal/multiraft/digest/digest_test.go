@@ -33,14 +33,14 @@ func newRig() *rig {
 }
 
 func (r *rig) reach(index uint64) {
-	r.Reach(0, Mark{1, index}, func() File {
+	r.Reach(0, Mark{Group: 1, Index: index}, func() File {
 		r.open++
 		return file{strings.NewReader(fmt.Sprint(index)), &r.open}
 	})
 }
 
 func (r *rig) await(index uint64, ahead bool) {
-	r.Await(0, Mark{1, index}, ahead, func(sum Sum, err error) {
+	r.Await(0, Mark{Group: 1, Index: index}, ahead, func(sum Sum, err error) {
 		if err == nil && sum != sha256.Sum256(fmt.Append(nil, index)) {
 			err = errors.New("wrong sum")
 		}

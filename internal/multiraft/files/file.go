@@ -233,7 +233,11 @@ func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin(), f.whole 
 // Digest calls done with the hash of the file at a recent mark.
 func (f *File) Digest(index uint64, done func(digest.Sum, error)) {
 	ahead := f.fed < index && !f.Unusable()
-	f.s.digests.Await(f.s.loop.Now(), digest.Mark{Group: f.group, Index: index}, ahead, done)
+	f.s.digests.Await(f.s.loop.Now(), f.mark(index), ahead, done)
+}
+
+func (f *File) mark(index uint64) digest.Mark {
+	return digest.Mark{Group: f.group, Index: index, Rescue: f.owner.Config().Rescue.Below}
 }
 
 // Watch has the scheduler look at the file until it has nothing more to do.
@@ -341,7 +345,7 @@ func (f *File) feed(entry *pb.Entry) {
 		f.become(sound) // none of those entries touched the file
 	}
 	if isMark && f.state == sound && !f.s.loop.Draining() {
-		f.s.digests.Reach(f.s.loop.Now(), digest.Mark{Group: f.group, Index: index},
+		f.s.digests.Reach(f.s.loop.Now(), f.mark(index),
 			func() digest.File { return f.open().Pin() })
 	}
 }
