@@ -96,9 +96,9 @@ func (v novelty) decode(encoded []byte) (*wire.Frame, error) {
 	return frame, nil
 }
 
-// translateLog returns the disk as a build that lacks v would find it.
-func (w *world) translateLog(mem *disk.Mem, v novelty) *disk.Mem {
-	return w.editLog(mem, func(log *raftlog.Log) (changed bool) {
+// translateLog returns the disk with one log as a build that lacks v would find it.
+func (w *world) translateLog(mem *disk.Mem, dir string, v novelty) *disk.Mem {
+	return w.editLog(mem, dir, func(log *raftlog.Log) (changed bool) {
 		for _, s := range log.Streams() {
 			var stored []raftlog.Entry
 			for next := s.Base().Index + 1; next <= s.Last(); next = stored[len(stored)-1].Index + 1 {
@@ -121,10 +121,10 @@ func (w *world) translateLog(mem *disk.Mem, v novelty) *disk.Mem {
 
 // editLog returns a copy of the disk with its log edited, or the disk itself if it has no sound log
 // or edit has changed nothing.
-func (w *world) editLog(mem *disk.Mem, edit func(*raftlog.Log) (changed bool)) *disk.Mem {
+func (w *world) editLog(mem *disk.Mem, dir string, edit func(*raftlog.Log) (changed bool)) *disk.Mem {
 	edited := mem.Clone()
 	edited.SetCapacity(diskSize)
-	log, err := raftlog.Open(edited, datadir.Log, raftlog.Options{SegmentSize: w.limits.Segment})
+	log, err := raftlog.Open(edited, dir, raftlog.Options{SegmentSize: w.limits.Segment})
 	if err != nil || len(log.Streams()) == 0 || !edit(log) {
 		return mem
 	}
@@ -200,7 +200,7 @@ func contents(mem *disk.Mem) map[string]uint64 {
 }
 
 func (w *world) forgeBase(mem *disk.Mem) *disk.Mem {
-	return w.editLog(mem, func(log *raftlog.Log) bool {
+	return w.editLog(mem, datadir.Log, func(log *raftlog.Log) bool {
 		s := pick(w.rng, log.Streams()...)
 		base := s.Base()
 		base.Data = append([]byte{base.Data[0] | novelBit}, base.Data[1:]...)
@@ -210,7 +210,7 @@ func (w *world) forgeBase(mem *disk.Mem) *disk.Mem {
 }
 
 func (w *world) forgeSegments(mem *disk.Mem) *disk.Mem {
-	forged := w.editLog(mem, func(*raftlog.Log) bool { return true })
+	forged := w.editLog(mem, datadir.Log, func(*raftlog.Log) bool { return true })
 	for _, name := range forged.Files() {
 		if forged != mem && isSegment(name) {
 			_ = forged.Rename(name, name+"0") // a copy has no faults
@@ -226,7 +226,7 @@ func isSegment(name string) bool {
 // forgeRecord logs a batch of one record, and then changes the record's kind and mends the hashes.
 func (w *world) forgeRecord(mem *disk.Mem) *disk.Mem {
 	const key, headerSize = "a record of a later build", 40
-	forged := w.editLog(mem, func(log *raftlog.Log) bool {
+	forged := w.editLog(mem, datadir.Log, func(log *raftlog.Log) bool {
 		log.SetMeta(key, []byte{1})
 		return true
 	})

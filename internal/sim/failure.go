@@ -220,7 +220,7 @@ func (w *world) progressBeside(n *node, db *database) {
 	}
 	w.tracef("%s has trouble with %s: %v", n.name, db.name, n.failure)
 	// Each write takes a block of the log at least.
-	for i := int64(0); i < 2*w.limits.Log/disk.Alignment && other.founded && w.err == nil; i++ {
+	for i := int64(0); i < 2*w.limits.Log/disk.Alignment && other.living() && w.err == nil; i++ {
 		if i%32 == 0 {
 			w.awaitWrite(db)
 		}

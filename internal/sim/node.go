@@ -12,6 +12,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
 
 const diskSize = 1 << 30
@@ -108,7 +109,7 @@ func (n *node) boot() {
 	}
 	w.tracef("%s boots", n.name)
 	if w.mixedBuilds {
-		n.disk = w.translateLog(n.disk, n.lacks)
+		n.disk = w.translateLog(n.disk, datadir.Log, n.lacks)
 	}
 	p := &process{
 		node: n, disk: n.disk, bootedAt: w.now,
@@ -205,6 +206,9 @@ func (n *node) bury(p *process, powerLoss bool) {
 		p.wreck = p.disk.Clone()
 	}
 	n.disk, n.process = p.wreck, nil
+	for db := range p.panicked {
+		w.unsettle(db)
+	}
 	if powerLoss {
 		n.disk.PowerLoss()
 		return

@@ -87,6 +87,9 @@ func (w *world) found(nodes []*node) *database {
 		member := multiraft.Member{Replica: uint64(i + 1), Node: n.name, Incarnation: n.incarnation}
 		config.Members = append(config.Members, member)
 		db.doomed = db.doomed || n.forgetful
+		if n.forgetful && n.logRotted {
+			db.lost, db.unsoundCopies = db.tip, true
+		}
 	}
 	w.foundRest(db, config, nodes)
 	w.after(5*time.Second, func() { db.gone = db.gone || !db.founded })
@@ -254,12 +257,19 @@ func (w *world) resolveDoubt(n *node, db *database) {
 		})
 	}, func(err error) {
 		later := func(act func(*process)) {
-			w.after(w.around(500*time.Millisecond), func() { n.call(act) })
+			w.after(w.around(500*time.Millisecond), func() {
+				n.call(func(p *process) {
+					// What a group has said before a rescue is no proof against the survivor.
+					if db.historyOf(config) == db.history {
+						act(p)
+					}
+				})
+			})
 		}
 		switch {
 		case errors.Is(err, multiraft.ErrDeleted) || err == nil && config.Deleted:
 			db.gone = true
-		case err != nil || db.historyOf(config) != db.history: // the directory knows of a rescue
+		case err != nil:
 		case config.Replaced(replica):
 			later(destroy)
 		case config.Removed(replica):

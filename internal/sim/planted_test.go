@@ -103,6 +103,46 @@ var plants = []plant{
 	{name: "entry freed before its file has it", caught: "files|bug", edits: []edit{
 		{"pages/store.go", "c.delta = slices.Clone(c.delta)", ""},
 	}},
+	{
+		name: "removed replica deleted without proof", caught: "salvage: no disk|copy is not shown",
+		scenario: "RescueWithTheOthersInReach",
+		edits:    []edit{{"multiraft/engine.go", " && body.Replaced {", " && (body.Replaced || true) {"}},
+	},
+	{name: "copy purged without proof", caught: "proof: .* removes set-aside/", edits: []edit{
+		{"multiraft/files/aside.go", " && c.Replaced(kept.Replica)", ""},
+	}},
+	{
+		name: "a rescued group's word taken for proof", caught: "salvage: no disk",
+		scenario: "RescueBesideALiveMajority",
+		edits:    []edit{{"multiraft/roster/roster.go", " && c.Descends(replica)", ""}},
+	},
+	{name: "files set aside without their log", caught: "salvage: no disk", edits: []edit{
+		{"multiraft/datadir/aside.go", "d.fs.Rename(Log, log)", "d.fs.RemoveAll(Log)"},
+	}},
+	{
+		name: "faulty file gives up entries that no other has applied", caught: "salvage: no disk",
+		scenario: "EveryReplicasFileFailsForAWhile", edits: []edit{
+			{"multiraft/files/scheduler.go", "f.loss.superseded > f.log.Base()", "f.log.Age() > 0"},
+			{"multiraft/files/faults.go", "index := f.loss.superseded;", "index := f.log.Applied();"},
+		},
+	},
+	{
+		name: "broken replica holds the log", caught: "db2 takes no write",
+		scenario: "ReplicaInTroubleDoesNotHoldTheLog",
+		edits:    []edit{{"multiraft/files/scheduler.go", "== Ended && age == 0:", "== Ended:"}},
+	},
+	{name: "upkeep fails in silence", caught: "silence", edits: []edit{
+		{"multiraft/loop/failures.go", "l.Logger.Warn(", "l.Logger.Debug("},
+	}},
+	{
+		name: "frame without a bound", caught: "bounds", scenario: "CatchingUpFitsTheLinks",
+		edits: []edit{{"multiraft/peers/outbox.go", " && start > frame {", " && false {"}},
+	},
+	{
+		name: "crash loop retires a node", caught: "identity",
+		scenario: "ManyWorkingLivesWithAWitnessAway",
+		edits:    []edit{{"multiraft/witness/witness.go", "s.Position <= h.pruned", "s.Position == 0"}},
+	},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

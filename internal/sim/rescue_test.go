@@ -52,3 +52,40 @@ func TestLostNodesReturnTogether(t *testing.T) {
 		s.check(s.db.former.tip.stamp < s.db.tip.stamp, "the lost nodes have voted as before")
 	})
 }
+
+// Nobody is disowned, so a and b keep their identities. They set only this replica aside.
+func TestRescueWithTheOthersInReach(t *testing.T) {
+	perform(t, func(s *scene) {
+		defer s.keepIdentities(s.a, s.b)()
+		s.link(s.a, s.c).drops = containing("MsgApp", "Offer")
+		s.expect(s.write(s.a), nil)
+		s.db.hurt, s.db.doomed = true, true
+		s.c.rescue(s.db)
+		s.until("the rescue", func() bool { return !s.db.doomed })
+		s.link(s.a, s.c).drops = nil
+		s.awaitPlacement(s.db)
+		s.audit()
+		s.check(s.a.stats().SetAside == 1 && s.b.stats().SetAside == 1, "a copy is not shown")
+	})
+}
+
+// a and b remember their hashes at indexes that the rescued group then uses again.
+func TestHashesFromBeforeARescueAreNotCompared(t *testing.T) {
+	perform(t, func(s *scene) {
+		verify := func() {
+			for range 20 {
+				s.verify(s.db, func(*node, checksum) {})
+				s.run(30 * time.Millisecond)
+			}
+		}
+		s.link(s.a, s.c).drops = containing("MsgApp", "Offer")
+		s.expect(s.write(s.a), nil)
+		verify()
+		s.db.hurt, s.db.doomed = true, true
+		s.c.rescue(s.db)
+		s.until("the rescue", func() bool { return !s.db.doomed })
+		s.link(s.a, s.c).drops = nil
+		s.awaitPlacement(s.db)
+		verify()
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -108,6 +109,9 @@ func (w *world) audit() {
 func (w *world) reckonLosses() {
 	for _, db := range w.databases {
 		owed, left := db.owed(), (*version)(nil)
+		if db.doomed && !db.founded { // a founder that has answered may have lost its file since
+			db.lost = db.tip
+		}
 		if !db.doomed || owed == nil {
 			continue
 		}
@@ -208,9 +212,9 @@ func (n *node) holds(id replicaID) bool {
 }
 
 // checkRemoval lets the last files of a replica go only with proof.
-func (p *process) checkRemoval(path string) {
+func (p *process) checkRemoval(target string) {
 	n, w := p.node, p.node.w
-	if w.outcomesOnly || strings.HasPrefix(path, "log/") {
+	if w.outcomesOnly || strings.HasPrefix(target, "log/") {
 		return
 	}
 	var going, staying []replicaID
@@ -218,7 +222,7 @@ func (p *process) checkRemoval(path string) {
 		id, ok := ownerOfFile(name)
 		switch {
 		case !ok:
-		case name == path || strings.HasPrefix(name, path+"/"):
+		case name == target || strings.HasPrefix(name, target+"/"):
 			going = include(going, id)
 		default:
 			staying = include(staying, id)
@@ -230,8 +234,8 @@ func (p *process) checkRemoval(path string) {
 		case slices.Contains(staying, id) || !slices.Contains(n.served, id) || n.holds(id):
 		case !db.mayDestroy(id.replica):
 			w.failf("proof: %s removes %s, the last of replica %d of %s",
-				n.name, path, id.replica, db.name)
-		case strings.HasPrefix(path, "set-aside"):
+				n.name, target, id.replica, db.name)
+		case strings.HasPrefix(target, "set-aside"):
 			w.mark("copy purged with proof")
 		}
 	}
@@ -244,7 +248,11 @@ func (w *world) salvage(mem *disk.Mem) (finds []find) {
 		return nil
 	}
 	if w.mixedBuilds {
-		mem = w.translateLog(mem, nothingNew)
+		sets, _ := mem.List(datadir.SetAside)
+		for _, set := range sets {
+			mem = w.translateLog(mem, path.Join(datadir.SetAside, set, datadir.Log), nothingNew)
+		}
+		mem = w.translateLog(mem, datadir.Log, nothingNew)
 	}
 	out := disk.NewMem(w.rng)
 	report, err := salvage.Run(context.Background(), mem, out, salvage.Options{})

@@ -130,6 +130,9 @@ func TestManyWorkingLivesWithAWitnessAway(t *testing.T) {
 		for i := 0; i < manyStarts && s.err == nil; i++ {
 			s.restart(s.b, s.c)
 			s.awaitWrite(s.db)
+			s.until("both to log it", func() bool {
+				return s.b.stats().LogEntries > 0 && s.c.stats().LogEntries > 0
+			})
 		}
 		s.d.boot()
 	})
