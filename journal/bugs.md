@@ -102,3 +102,11 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | Messages for a node's old disk could reach its new one, whose answer would have a voter removed | Review | `peers.TestItemsReachOnlyTheIncarnationThatTheyWereMeantFor` |
 | A recovery that was cancelled during an install deleted the replica's new file | Review | `catchup.TestCancellingSparesACopyThatIsBeingInstalled` |
 | On a slow network, two survivors split vote after vote | A model of the election | `election.TestThreeReplicasElectALeader` |
+| A file that failed again while it was faulty made the engine panic, and its replica stayed out of service | simulator: lasting errors, 41 of 1,500 seeds | `sim.TestEveryReplicasFileFailsForAWhile` |
+| **Lost data:** a node that started without its log deleted a database that had just been imported, taking it for an unfinished transfer | simulator: the checks of salvage and proof | `sim.TestFirstFileSurvivesTheLossOfEveryLog` |
+| A leader went on taking two broken followers for absent after their nodes had restarted, so the group took no write | simulator: panics | `sim.TestEveryReplicaPanicsOnTheLoop` |
+| A leader proposed to remove a broken voter while another voter's disk was gone. After a restart the first helped to commit its own removal, and the group had no majority for good | simulator: panics, and disks that come back | `sim.TestBrokenVoterIsNotRemovedJustAsAnotherIsLost` |
+| A learner that had panicked was offered its file for ever, and never replaced | simulator: panics | `sim.TestBrokenLearnerIsReplaced` |
+| A leader on an older build dropped the frames that it could not read but heard the pings, so its followers kept it and the group took no write | simulator: mixed builds | `sim.TestLeaderThatCannotReadItsPeersIsReplaced` |
+| One stray directory in `db/` that could not be listed or moved kept the whole node from starting | simulator: lasting errors | `sim.TestNodeStartsBesideAFileThatItCannotClearAway` |
+| After a rescue, `db verify` could compare a hash that a node remembered from the former history at the same index, and report a difference | simulator: rescue | `sim.TestHashesFromBeforeARescueAreNotCompared` |

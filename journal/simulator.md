@@ -1,10 +1,14 @@
 # The simulator
 
+The engine is tested as a whole cluster in one goroutine, from a seed, against faults that it was not designed around.
+Every answer is checked against one history, every vote against the disk, and every acknowledged write against salvage.
+Planted bugs show that each check can tell.
+
 **Problem.** The engine's worst bugs need three or four unlucky things at once, and a test on real processes can
 neither aim at them nor repeat them. `internal/sim` runs the production engine, log and page store as a whole
 cluster in one goroutine, from a seed.
 
-    go test ./internal/sim                                  # 500 seeds, scenarios, planted bugs: 24 s on 2 cores
+    go test ./internal/sim                                  # 2,000 seeds, scenarios, planted bugs
     go test ./internal/sim -run 'Seeds$' -v -timeout 0 -seeds 100000
     go test ./internal/sim -v -run Trace -replay 1234       # every frame and disk call, then each node's state
     go test ./internal/sim -run FullDisks -takes 500        # a scenario with more seeds; -take 377 traces one
@@ -131,11 +135,53 @@ In the last six only the set-up changed, and no check. A second reader read the 
 
 ## How sharp it is
 
-`planted_test.go` builds nine bugs in with `go test -overlay` and requires each to be caught. Once, 22 more
+`planted_test.go` builds bugs in with `go test -overlay` and requires each to be caught. Once, 22 more
 one-line changes were tried against 1,500 seeds each: 14 were caught. Of the other eight, one is caught by a scenario, and one
-(a delta from an ended tenure) after clients learned to dawdle. Six were not pursued. Some of those only remove a second
-line of defence, but at least these are real gaps: a vote not saved when the term does not change with it, and a deposed leader
-that sends a file to a blank replica.
+(a delta from an ended tenure) after clients learned to dawdle. Six were not pursued then. Some of those only remove a second
+line of defence. The real gaps are closed below.
+
+## Faults that the design did not assume
+
+All those seeds missed every way to lose data that was later found on real processes. The faults shared the design's
+assumptions: a wiped disk never came back, only `db/` failed and only once, all nodes ran one build, and a group that lost
+its majority was excused. The new faults were written from the invariants, before the engine was mended. Half of the
+time one strikes several nodes or all, with the same parameters.
+
+| Fault | What is expected | Scenario that failed on the old engine |
+|---|---|---|
+| A start on an empty or an old disk, then the real one | The old identity goes on. Only replicas that were put on the stand-in count as lost | `TwoNodesStartWithoutTheirDisks`, `TwoNodesStartOnOldDisks`, `DiskComesBackAfterItsReplicaWasReplaced` |
+| Crash loops of up to 1,100 starts | No new identity | `ManyFailedStartsCountForNothing`, `ManyShortLives…`, `ManyWorkingLives…` |
+| Lasting EIO, EMFILE, EACCES or ENOENT, under any path | No damage, no new identity, and a warning. Trouble with one replica stops no process | `EveryReplicasFileFailsForAWhile`, `LogIsReclaimedAgainAfterAnError` |
+| Panics on the loop and in jobs | The log turns over and the other groups go on | `ReplicaInTroubleDoesNotHoldTheLog` |
+| Links with a largest frame and a bounded queue | No frame is too large | `CatchingUpFitsTheLinks` |
+| An older build | It stops, and the right one goes on | `OlderBuildRefusesToStart`, `OlderBuildStopsAtAnEntry`, `OlderFollowerStops` |
+| Rescue, also beside a live majority | Each history is linear, and both stay salvageable | `RescueBesideALiveMajority`, `LostNodesReturnTogether` |
+
+Of the first 1,000 seeds, the old engine failed 392. Its first mended version failed 79 of 1,500, a few of them for the
+checkers' own mistakes. `bugs.md` lists what the simulator found from then on.
+
+- **An older build is played by translation.** A second binary would not fit in one goroutine, and hooks in the engine
+  would test the hooks. So a bit is set in a format or a kind, under a good checksum, in what the older node finds in its
+  log and its frames, and cleared for everyone else. A node that cannot read a frame does not stop: it refuses that peer.
+- **A rescue forks the history.** The tree of versions already allowed it: a database then has two paths, and an answer is
+  checked against the one of the replica that gave it. The new path must begin with all that the survivor had.
+- **What is owed is measured, not argued.** Now and then the checker cuts the power of a copy of each disk and runs salvage on
+  it. If a fault may have cost a group its majority, salvage runs just before it and just after, and only the difference is excused.
+- **Removals are checked as they happen**, against the configurations that the checker has seen. It does not ask the engine's `Replaced`.
+- **Check the first step, not the harm.** Three planted bugs had passed 8,500 seeds, since each needs several more faults
+  to reach a client. Now a vote is compared with the synced disk as it leaves, and a read or a blank replica's file with the frames that
+  have been to a majority and back. Seeds 2, 40 and 6 caught the read, the vote and the file.
+
+A seed now costs about twice what it did: 80 a second on four cores, against 170.
+
+Wrong guesses in these checkers:
+
+- A write was required to have a quorum of its own leader's. A deposed leader rightly acknowledges one that its successor commits.
+- After two followers had panicked, only the second was restarted. Either may be needed.
+- A file that had lost its log was taken for salvageable because its synced part was. The unsynced part blurs it.
+- A janitor acted on proof from before a rescue. Whoever destroys a replica must have the proof from that replica's own history.
+- A lost file can leave an obsolete generation as a replica's last directory, which is rightly removed.
+- A second loss was allowed while a restarted replica's removal still waited in a log.
 
 ## Wrong guesses in the checkers
 
@@ -187,5 +233,7 @@ documented way to replay a seed ran nothing, because `go test` takes `-trace` fo
 
 - Rollbacks and rot in the log happen only while witnesses can be reached, so never to a sole voter that no node watches.
   What a sole voter did after its last frame arrived has no witness, and is excused (`witness.go`).
-- A group that may have lost its majority must stay truthful, but need not make progress.
-- SQL, idempotency keys, routing, the directory, `Host` and data races are outside it. `Rescue` has only a scenario.
+- A group whose disks may have been destroyed must stay truthful, but need not make progress unless it is rescued.
+- A database is rescued at most once, and nothing is destroyed after a rescue. Old disks on several nodes at once have only a scenario.
+- A node that takes a new identity may fail to start for as long as one of its old files cannot be moved.
+- SQL, idempotency keys, routing, the directory, an operator's purge, `Host` and data races are outside it.

@@ -218,13 +218,14 @@ func (s *session) run(c call) error {
 func (s *session) excuses(err error) bool {
 	rot := s.p.node.mayFindDamage(s.db)
 	outdated := s.p.node.lacks == newDelta
-	callFailed := slices.Contains(s.p.faulty, s.db) || s.p.hasPanicked(s.db)
+	callFailed := s.p.faulty[s.db] != nil || s.p.hasPanicked(s.db)
 	if errors.Is(err, pages.ErrDamaged) {
 		return rot
 	}
-	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) || callFailed ||
+	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
+		isAny(err, s.p.faulty[s.db]) ||
 		errors.Is(err, syscall.ENOENT) && s.db.rotten[s.p.node.index] || // its file was removed
-		errors.Is(err, pages.ErrClosed) && (rot || outdated) ||
+		errors.Is(err, pages.ErrClosed) && (rot || outdated || callFailed) ||
 		errors.Is(err, disk.ErrUnknownFormat) && outdated
 }
 

@@ -82,8 +82,8 @@ func (n *node) failFor(f *failure) {
 
 // troubles is what has been made to fail in one process.
 type troubles struct {
-	// faulty are the databases on whose files a call has failed.
-	faulty []*database
+	// faulty has the errors of calls on each database's files.
+	faulty map[*database][]error
 	// panicked has the last replica of each database that has met a panic.
 	panicked map[*database]uint64
 	// shared are the errors of calls on what all replicas need.
@@ -121,7 +121,7 @@ func (p *process) fail(f *failure, op disk.Op, path string) error {
 
 func (p *process) noteFailed(path string, err error) {
 	if db := p.node.w.ownerOf(path); db != nil {
-		p.faulty = include(p.faulty, db)
+		p.faulty[db] = include(p.faulty[db], err)
 	} else {
 		p.shared = include(p.shared, err)
 	}
@@ -146,7 +146,11 @@ func (w *world) ownerOf(path string) *database {
 
 // mayStopFor reports whether err is one that was put in the way of the whole node.
 func (t *troubles) mayStopFor(err error) bool {
-	return slices.ContainsFunc(t.shared, func(cause error) bool { return errors.Is(err, cause) })
+	return isAny(err, t.shared)
+}
+
+func isAny(err error, causes []error) bool {
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // cannotSetAside reports whether a start has failed because a node that takes a new identity must

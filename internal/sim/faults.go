@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// faults each see to their own repair, some time later. Those that destroy data are in loss.go.
+// faults each see to their own repair, some time later. Only those in loss.go destroy data.
 var faults = []action{
 	{"kill", onNode(func(w *world, n *node) { w.outage(n, false) })},
 	{"power loss", onNode(func(w *world, n *node) { w.outage(n, true) })},

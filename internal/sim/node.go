@@ -114,7 +114,7 @@ func (n *node) boot() {
 	p := &process{
 		node: n, disk: n.disk, bootedAt: w.now,
 		sessions: map[*database]*session{}, blankPulls: map[uint64]inquiry{},
-		troubles: troubles{panicked: map[*database]uint64{}},
+		troubles: troubles{faulty: map[*database][]error{}, panicked: map[*database]uint64{}},
 	}
 	if !n.full {
 		n.disk.SetCapacity(diskSize)

@@ -8,7 +8,8 @@
 //  2. The faults are healed, and every group must make progress, converge and fall silent.
 //  3. The nodes stop, and their files must hold exactly what was acknowledged (settle.go).
 //
-// Throughout, every answer is checked against the one history that it must belong to (history.go).
+// Throughout, every answer is checked against the one history that it must belong to (history.go),
+// every vote against the disk (protocol.go), and the disks against what was acknowledged (salvage.go).
 //
 // It does not model SQL, routing or the real directory, and it cannot see a data race.
 package sim
