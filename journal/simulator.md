@@ -181,6 +181,7 @@ Wrong guesses in these checkers:
 - A file that had lost its log was taken for salvageable because its synced part was. The unsynced part blurs it.
 - A janitor acted on proof from before a rescue. Whoever destroys a replica must have the proof from that replica's own history.
 - A lost file can leave an obsolete generation as a replica's last directory, which is rightly removed.
+- A group with one replica moved onto a log that had rotted unseen, and rightly let the sound copy go. What is left is then measured again.
 - A second loss was allowed while a restarted replica's removal still waited in a log.
 
 ## Wrong guesses in the checkers

@@ -44,8 +44,9 @@ type history struct {
 	committed map[*version]bool
 	tip       *version
 	// If faults have destroyed every copy of lost, which was the tip then, only left is still owed to
-	// the clients. That may be nil.
-	lost, left *version
+	// the clients. That may be nothing.
+	lost *version
+	left find
 	// revoked is the latest setting of NotBefore that was acknowledged.
 	revoked int64
 	leaders map[uint64]*process // by term

@@ -71,7 +71,7 @@ func (h *history) owed() *version {
 	case !db.founded || db.dying || db.gone:
 		return nil
 	case h.lost == h.tip, h.lost != nil && db.unsoundCopies:
-		return h.left
+		return h.left.version
 	}
 	return h.tip
 }
@@ -80,6 +80,10 @@ func (h *history) owed() *version {
 func (w *world) audit() {
 	var due []*history
 	for _, db := range w.databases {
+		// A group cannot know that the replica with which it replaces a sound one has rotted.
+		if db.unsoundCopies && db.left.version != nil && db.mayDestroy(db.left.replica) {
+			db.reckonLoss()
+		}
 		for _, h := range db.histories() {
 			if v := h.owed(); v != nil && len(v.content) > 0 {
 				due = append(due, h)
@@ -105,48 +109,60 @@ func (w *world) audit() {
 }
 
 // reckonLosses follows a fault that has destroyed something. A group that can survive it owes as
-// much as before. Another owes what is left on the sound disks, of replicas that it has not replaced.
+// much as before.
 func (w *world) reckonLosses() {
 	for _, db := range w.databases {
-		owed, left := db.owed(), (*version)(nil)
-		if db.doomed && !db.founded { // a founder that has answered may have lost its file since
-			db.lost = db.tip
-		}
-		if !db.doomed || owed == nil {
-			continue
-		}
-		sound := slices.Clone(w.strayDisks)
-		for _, n := range w.nodes {
-			if db.rotten[n.index] || n.logRotted {
-				db.unsoundCopies = true
-			} else if sound = append(sound, n.current()); n.real != nil {
-				sound = append(sound, n.real.disk)
-			}
-		}
-		for _, mem := range sound {
-			// A power loss may yet keep all or nothing of what is not synced.
-			least, most := db.bestOf(w.salvage(mem.Synced()), owed), db.bestOf(w.salvage(mem.Clone()), owed)
-			if least == nil || most == nil {
-				continue
-			}
-			if v := commonPart(least, most); left == nil || v.depth > left.depth {
-				left = v
-			}
-		}
-		if db.lost, db.left = db.tip, left; left != owed {
-			w.mark("faults destroyed every copy of a write")
+		if db.doomed {
+			db.reckonLoss()
 		}
 	}
 }
 
-// bestOf returns as much of a version as any find has, or nil.
-func (db *database) bestOf(finds []find, wanted *version) (best *version) {
+// reckonLoss has a group owe what is left on the sound disks, of replicas that it has not replaced.
+func (db *database) reckonLoss() {
+	w, owed := db.w, db.owed()
+	if !db.founded { // a founder that has answered may have lost its file since
+		db.lost = db.tip
+	}
+	if owed == nil {
+		return
+	}
+	sound := slices.Clone(w.strayDisks)
+	for _, n := range w.nodes {
+		if db.rotten[n.index] || n.logRotted {
+			db.unsoundCopies = true
+		} else if sound = append(sound, n.current()); n.real != nil {
+			sound = append(sound, n.real.disk)
+		}
+	}
+	db.lost, db.left = db.tip, find{}
+	for _, mem := range sound {
+		// A power loss may yet keep all or nothing of what is not synced.
+		least, most := db.bestOf(w.salvage(mem.Synced()), owed), db.bestOf(w.salvage(mem.Clone()), owed)
+		if least.version == nil || most.version == nil {
+			continue
+		}
+		if least.version = commonPart(least.version, most.version); least.beats(db.left) {
+			db.left = least
+		}
+	}
+	if db.left.version != owed {
+		w.mark("faults destroyed every copy of a write")
+	}
+}
+
+func (f find) beats(other find) bool {
+	return other.version == nil || f.version.depth > other.version.depth
+}
+
+// bestOf returns as much of a version as any find has, if there is one.
+func (db *database) bestOf(finds []find, wanted *version) (best find) {
 	for _, f := range finds {
 		if f.group != db.id || db.mayDestroy(f.replica) {
 			continue
 		}
-		if v := commonPart(f.version, wanted); best == nil || v.depth > best.depth {
-			best = v
+		if f.version = commonPart(f.version, wanted); f.beats(best) {
+			best = f
 		}
 	}
 	return best
