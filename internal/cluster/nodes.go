@@ -15,6 +15,7 @@ import (
 
 // admit lists a node that asks to join, and returns the topology. A member that lost its disk is
 // listed already, and needs no commit: it must be able to return while the root has no majority.
+// The transport has turned it away if another node of its name is running.
 func (c *Cluster) admit(ctx context.Context, n topology.Node) (json.RawMessage, error) {
 	v := c.view()
 	if v == nil {
@@ -24,9 +25,6 @@ func (c *Cluster) admit(ctx context.Context, n topology.Node) (json.RawMessage, 
 	member := old != nil && old.State != topology.Removed
 	if member && c.listed(v.Topology, n) {
 		return v.encoded, nil
-	}
-	if member && old.Peer != n.Peer && c.answersAt(ctx, old.Peer, n) {
-		return nil, fmt.Errorf("%w: a node named %s is running at %s", ErrRefused, n.Name, old.Peer)
 	}
 	err := c.amend(ctx, func(t *topology.Topology) error {
 		if err := t.Join(n); err != nil {

@@ -219,6 +219,7 @@ func (n *node) serve(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 	case err = <-ended:
+	case err = <-n.transport.Displaced():
 	case <-n.host.Done():
 		err = n.host.Err()
 	}

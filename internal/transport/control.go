@@ -106,12 +106,31 @@ func (c *control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusMisdirectedRequest)
 		return
 	}
+	if r.URL.Path == processPath {
+		w.Header().Set(headerProcess, c.t.process)
+		return
+	}
+	if address := c.t.namesake(r.Context(), helloIn(r.Header)); address != "" {
+		w.Header().Set(headerNamesake, address)
+		w.WriteHeader(http.StatusConflict)
+		return
+	}
 	c.mux.ServeHTTP(w, r)
 }
 
 func (c *control) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(headerPeer, "1")
+	c.t.hello().setHeaders(r.Header)
+	resp, err := c.send(r)
+	if err == nil && resp.Header.Get(headerNamesake) != "" {
+		resp.Body.Close()
+		return nil, c.t.displace(resp.Header.Get(headerNamesake))
+	}
+	return resp, err
+}
+
+func (c *control) send(r *http.Request) (*http.Response, error) {
 	if r.URL.Port() != "" {
 		return c.pool.RoundTrip(r)
 	}

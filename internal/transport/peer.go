@@ -30,10 +30,11 @@ type peer struct {
 
 	mu      sync.Mutex
 	addr    string
-	pinned  bool // addr came from SetAddress
-	running bool // holds whenever anything is queued
-	down    bool // the last link or dial failed; nothing is queued, and running holds
-	wanted  bool // Send was called since run last looked
+	process string // the last that was heard under this name
+	pinned  bool   // addr came from SetAddress
+	running bool   // holds whenever anything is queued
+	down    bool   // the last link or dial failed; nothing is queued, and running holds
+	wanted  bool   // Send was called since run last looked
 	hurry   context.CancelFunc
 	queue   [channelCount][]byte // messages that the sender has not taken yet
 	unsent  [channelCount]int    // those, and what it took but has not written
@@ -148,7 +149,8 @@ func (p *peer) greet(ctx context.Context, conn net.Conn) error {
 	ctx, cancel := context.WithTimeout(ctx, p.t.limits.handshake)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
-	ours := hello{Cluster: p.t.clusterID(), From: p.t.name, To: p.name, Address: p.t.advertise}
+	ours := p.t.hello()
+	ours.To = p.name
 	var theirs hello
 	err := writeHello(conn, ours)
 	if err == nil {
@@ -158,6 +160,8 @@ func (p *peer) greet(ctx context.Context, conn net.Conn) error {
 	case !keep():
 		return ctx.Err()
 	case err != nil:
+	case theirs.Namesake != "":
+		err = p.t.displace(theirs.Namesake)
 	case theirs.Refusal != "":
 		err = refusal(theirs.Refusal)
 	case theirs.Cluster != ours.Cluster || theirs.From != ours.To:

@@ -102,6 +102,10 @@ func (t *Transport) welcome(conn net.Conn) (*receiver, error) {
 	if err != nil {
 		return nil, err
 	}
+	if address := t.namesake(t.stopped, theirs); address != "" {
+		return nil, errors.Join(refusal("it has a namesake"),
+			writeHello(conn, hello{Namesake: address}))
+	}
 	if err := writeHello(conn, hello{Cluster: theirs.Cluster, From: t.name}); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,7 @@ package transport
 
 import (
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -81,6 +82,8 @@ var defaultLimits = limits{
 // A Transport is one node's end of all its links. It is safe for concurrent use.
 type Transport struct {
 	name, advertise string
+	process         string // drawn at random, to tell this one from a namesake
+	displaced       chan error
 	tls             *tls.Config
 	log             *slog.Logger
 	limits          limits
@@ -120,6 +123,8 @@ func listen(o Options, l limits) (*Transport, error) {
 	t := &Transport{
 		name:      o.Name,
 		advertise: o.Advertise,
+		process:   rand.Text(),
+		displaced: make(chan error, 1),
 		tls:       o.TLS,
 		log:       o.Logger,
 		limits:    l,

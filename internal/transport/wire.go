@@ -57,7 +57,10 @@ type hello struct {
 	From    string `json:"from,omitempty"`
 	To      string `json:"to,omitempty"`
 	Address string `json:"address,omitempty"`
+	Process string `json:"process,omitempty"`
 	Refusal string `json:"refusal,omitempty"` // in an answer: why the link is not accepted
+	// Namesake, in an answer, is where another process runs under the dialler's name.
+	Namesake string `json:"namesake,omitempty"`
 }
 
 func writeHello(w io.Writer, h hello) error {
