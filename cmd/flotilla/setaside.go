@@ -91,13 +91,16 @@ func setAsideList(r *remote) *cobra.Command {
 
 func setAsidePurge(r *remote) *cobra.Command {
 	var filter copyFilter
-	var all, yes bool
+	var all, yes, last bool
 	cmd := &cobra.Command{
 		Use:   "purge (NAME... | --all)",
 		Short: "Delete set-aside copies for good",
 		Long: `Deletes the set-aside copies of some databases, or of all. They may hold
 writes that exist nowhere else, so look at them with 'flotilla salvage' first.
-No replica in service is touched.`,
+No replica in service is touched.
+
+A copy whose database is neither in service nor deleted may be its last. It is kept, and the
+command exits 3, unless you add --last-copies.`,
 		Example: "  flotilla set-aside purge acme --yes\n  flotilla set-aside purge --all --node n2",
 		RunE: r.run(func(ctx context.Context, names []string) error {
 			if all == (len(names) > 0) {
@@ -117,22 +120,35 @@ No replica in service is touched.`,
 					return err
 				}
 			}
-			var freed int64
-			for i, c := range list.Copies {
-				err := r.Purge(ctx, c.Node, c.ID)
-				if err != nil && !client.HasStatus(err, http.StatusNotFound) {
-					return fmt.Errorf("purged %d of %d, and then %s on %s: %w",
-						i, len(list.Copies), c.Name, c.Node, err)
-				}
-				freed += c.Size
-			}
-			return errors.Join(incomplete(list), r.report(map[string]any{"purged": list.Copies},
-				"Purged %s, %s in all.", plural(len(list.Copies), "set-aside replica"),
-				formatBytes(freed)))
+			return errors.Join(incomplete(list), r.purge(ctx, list.Copies, last))
 		}),
 	}
 	filter.bind(cmd)
 	cmd.Flags().BoolVar(&all, "all", false, "purge the copies of every database")
+	cmd.Flags().BoolVar(&last, "last-copies", false, "also those that may be a database's last")
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
 	return cmd
+}
+
+// purge goes on past the copies that are refused, so that the others' space is freed.
+func (r *remote) purge(ctx context.Context, copies []cluster.SetAsideCopy, last bool) error {
+	purged, freed := []cluster.SetAsideCopy{}, int64(0)
+	for _, c := range copies {
+		switch err := r.Purge(ctx, c.Node, c.ID, last); {
+		case client.HasStatus(err, http.StatusConflict):
+			fmt.Fprintf(r.errs, "%s on %s: %s\n", printable(c.Name), c.Node, printable(err.Error()))
+		case err != nil && !client.HasStatus(err, http.StatusNotFound):
+			return fmt.Errorf("purged %d of %d, and then %s on %s: %w",
+				len(purged), len(copies), c.Name, c.Node, err)
+		default:
+			purged, freed = append(purged, c), freed+c.Size
+		}
+	}
+	err := r.report(map[string]any{"purged": purged}, "Purged %s, %s in all.",
+		plural(len(purged), "set-aside replica"), formatBytes(freed))
+	if kept := len(copies) - len(purged); kept > 0 {
+		return exitError{exitPartial, fmt.Errorf("kept %s. Save them with 'flotilla salvage'; "+
+			"then delete their databases, or add --last-copies", plural(kept, "set-aside replica"))}
+	}
+	return err
 }

@@ -35,7 +35,7 @@ type Cluster interface {
 	Rescue(ctx context.Context, name, node string, lost []string) (string, error)
 	RescueAll(ctx context.Context, after string, lost []string) (cluster.RescuePage, error)
 	SetAside(ctx context.Context) (cluster.SetAsideCopies, error)
-	Purge(ctx context.Context, node, id string) error
+	Purge(ctx context.Context, node, id string, last bool) error
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
 	Drain(ctx context.Context, node string) error

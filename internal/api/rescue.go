@@ -57,6 +57,6 @@ func (a admin) setAside(r *http.Request) (int, any, error) {
 
 func (a admin) purge(r *http.Request) (int, any, error) {
 	node, id := r.PathValue("node"), r.PathValue("id")
-	err := a.cluster.Purge(r.Context(), node, id)
+	err := a.cluster.Purge(r.Context(), node, id, r.URL.Query().Get("last") == "true")
 	return http.StatusOK, map[string]string{"node": node, "id": id}, err
 }

@@ -157,9 +157,12 @@ func (c *Client) SetAside(ctx context.Context) (list cluster.SetAsideCopies, err
 	return list, err
 }
 
-// Purge deletes a copy that a node has set aside.
-func (c *Client) Purge(ctx context.Context, node, id string) error {
+// Purge deletes a copy that a node has set aside. Last allows that to be its database's last.
+func (c *Client) Purge(ctx context.Context, node, id string, last bool) error {
 	path := "/v1/set-aside/" + url.PathEscape(node) + "/" + url.PathEscape(id)
+	if last {
+		path += "?last=true"
+	}
 	return c.call(ctx, http.MethodDelete, path, nil, nil)
 }
 

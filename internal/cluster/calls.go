@@ -34,6 +34,7 @@ const (
 	callPublish  rpc.Method[uint64, none]             = "publish"
 	callAbandon  rpc.Method[uint64, none]             = "abandon"
 	callBury     rpc.Method[burial, none]             = "bury"
+	callForget   rpc.Method[string, none]             = "forget"
 	callDoubt    rpc.Method[[]uint64, none]           = "doubt"
 	callDigest   rpc.Method[mark, [32]byte]           = "digest"
 	callStatus   rpc.Method[uint64, multiraft.Status] = "status"
@@ -44,7 +45,7 @@ const (
 	callAgree    rpc.Method[choice, string]                 = "agree"
 	callRescue   rpc.Method[takeover, none]                 = "rescue"
 	callSetAside rpc.Method[none, []multiraft.SetAsideCopy] = "set-aside"
-	callPurge    rpc.Method[string, *string]                = "purge"
+	callPurge    rpc.Method[purging, *string]               = "purge"
 
 	// These must reach the group's leader.
 	callConfirm   rpc.Method[uint64, multiraft.Config]  = "confirm"
@@ -93,6 +94,10 @@ func (c *Cluster) serve() {
 	callPublish.Handle(p, onGroup(h.Publish))
 	callAbandon.Handle(p, onGroup(c.abandonHere))
 	callBury.Handle(p, c.buryHere)
+	callForget.Handle(p, func(_ context.Context, name string) (none, error) {
+		c.o.Router.Forget(name)
+		return none{}, nil
+	})
 	callDoubt.Handle(p, func(_ context.Context, groups []uint64) (none, error) {
 		for _, group := range groups {
 			c.janitor.doubt(group)
@@ -114,9 +119,7 @@ func (c *Cluster) serve() {
 	callSetAside.Handle(p, func(context.Context, none) ([]multiraft.SetAsideCopy, error) {
 		return h.SetAsideCopies(), h.Err()
 	})
-	callPurge.Handle(p, func(ctx context.Context, id string) (*string, error) {
-		return purge(ctx, h, id)
-	})
+	callPurge.Handle(p, c.purgeHere)
 	callClock.Handle(p, func(context.Context, none) (int64, error) {
 		return time.Now().UnixMicro(), nil
 	})

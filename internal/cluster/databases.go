@@ -13,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -93,12 +94,46 @@ func (c *Cluster) Delete(ctx context.Context, name string) error {
 			return gone
 		}
 		if now.Group == r.Group && sameSet(now.Nodes, r.Nodes) {
-			err = nil
+			return c.deleteVanished(ctx, name, r)
 		}
 	}
 	if err != nil && !errors.Is(err, multiraft.ErrDeleted) {
 		return err
 	}
+	return c.finishDeletion(ctx, name, r, tombstone)
+}
+
+// deleteVanished frees a name whose group has no replica in reach. Those may return and serve until
+// their janitors set them aside. No tombstone tells callers that the name has passed on, so no node
+// may be left with a route to them.
+func (c *Cluster) deleteVanished(ctx context.Context, name string, r route.Route) error {
+	if err := c.forgetEverywhere(ctx, name); err != nil {
+		return fmt.Errorf("%w: %q has no replica to record its deletion, so every node must hear "+
+			"of it; start or remove those that are down: %v", ErrRefused, name, err)
+	}
+	deleting := c.finishDeletion(ctx, name, r, nil)
+	// Until the name was free, any node could look it up again.
+	if err := c.forgetEverywhere(context.WithoutCancel(ctx), name); err != nil && deleting == nil {
+		return fmt.Errorf("%w: %q is deleted, but a node has not heard so; restart it before the "+
+			"name is used again: %v", ErrUnknown, name, err)
+	}
+	return deleting
+}
+
+// forgetEverywhere has every node that is not given up drop its route to a name.
+func (c *Cluster) forgetEverywhere(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	v := c.view()
+	nodes := slices.DeleteFunc(topology.Names(v.Members()), v.GivenUp)
+	return parallel(nodes, 64, func(_ int, node string) error {
+		_, err := callForget.Call(ctx, c.peers, node, name)
+		return err
+	})
+}
+
+func (c *Cluster) finishDeletion(ctx context.Context, name string, r route.Route,
+	tombstone *multiraft.Config) error {
 	mark := crand.Text()
 	e, err := c.bury(context.WithoutCancel(ctx), name, r, tombstone, mark)
 	switch {

@@ -38,14 +38,6 @@ func (c *Cluster) admit(ctx context.Context, n topology.Node) (json.RawMessage, 
 	return c.view().encoded, err
 }
 
-// answersAt reports whether another node with n's name is alive at an address.
-func (c *Cluster) answersAt(ctx context.Context, address string, n topology.Node) bool {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	g, err := callGreet.Call(ctx, c.peers, address, c.greeting())
-	return err == nil && g.Node.Name == n.Name && g.Node.Peer != n.Peer
-}
-
 // Nodes returns every member, by name.
 func (c *Cluster) Nodes(ctx context.Context) ([]Node, error) {
 	v, reports, err := c.reportAll(ctx, nil)
@@ -131,6 +123,13 @@ func (c *Cluster) Remove(ctx context.Context, name string, lost []string) error 
 	case NodeDraining:
 		return fmt.Errorf("%w: %s is still draining, with %d replicas left",
 			ErrRefused, name, node.Replicas)
+	case NodeDrained:
+		// Nothing would show them afterwards, and the machine would pass for empty.
+		if r := c.inquire(ctx, name, nil); r != nil && r.Stats.SetAside > 0 {
+			return fmt.Errorf("%w: %s has %d copies set aside, which may hold writes that exist "+
+				"nowhere else; see 'flotilla set-aside list --node %[2]s', and purge them first",
+				ErrRefused, name, r.Stats.SetAside)
+		}
 	case NodeDown:
 		// Repair takes no more room than there is, so a node that is named as lost may go anyway.
 		if err := c.checkRoomWithout(ctx, node); err != nil && !slices.Contains(lost, name) {

@@ -13,7 +13,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
-	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
@@ -66,8 +65,10 @@ func (c *Cluster) SetAside(ctx context.Context) (SetAsideCopies, error) {
 	return list, nil
 }
 
-// Purge deletes a copy that a node has set aside. It is for operators, and asks for no proof.
-func (c *Cluster) Purge(ctx context.Context, node, id string) error {
+// Purge deletes a copy that a node has set aside. It is for operators, and asks for no proof
+// that the copy's writes are elsewhere. But one that may be its database's last is refused, unless
+// last is set.
+func (c *Cluster) Purge(ctx context.Context, node, id string, last bool) error {
 	if err := c.member(); err != nil {
 		return err
 	}
@@ -76,7 +77,9 @@ func (c *Cluster) Purge(ctx context.Context, node, id string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	switch name, err := callPurge.Call(ctx, c.peers, node, id); {
+	switch name, err := callPurge.Call(ctx, c.peers, node, purging{id, last}); {
+	case errors.Is(err, ErrRefused) || errors.Is(err, ErrNotApplied):
+		return err
 	case refusal(err):
 		return systemsql.Harmless(err)
 	case err != nil:
@@ -89,16 +92,62 @@ func (c *Cluster) Purge(ctx context.Context, node, id string) error {
 	}
 }
 
-// purge returns the name of the copy's database, or nil if there is no such copy.
-func purge(ctx context.Context, h *host.Host, id string) (name *string, _ error) {
-	for _, a := range h.SetAsideCopies() {
-		if a.ID == id {
-			if err := h.Purge(ctx, id); !errors.Is(err, multiraft.ErrNoCopy) {
-				return &a.Name, err
+// purging asks a node to delete a copy.
+type purging struct {
+	ID   string
+	Last bool
+}
+
+// purgeHere returns the name of the copy's database, or nil if there is no such copy.
+func (c *Cluster) purgeHere(ctx context.Context, q purging) (name *string, _ error) {
+	for _, a := range c.host.SetAsideCopies() {
+		if a.ID != q.ID {
+			continue
+		}
+		if !q.Last {
+			if err := c.checkNotLast(ctx, a); err != nil {
+				return nil, err
 			}
 		}
+		if err := c.host.Purge(ctx, q.ID); !errors.Is(err, multiraft.ErrNoCopy) {
+			return &a.Name, err
+		}
 	}
-	return nil, h.Err()
+	return nil, c.host.Err()
+}
+
+// checkNotLast refuses unless a copy's database is in service, or was deleted. Whatever set this
+// copy aside may have done the same to all the others.
+func (c *Cluster) checkNotLast(ctx context.Context, a multiraft.SetAsideCopy) error {
+	if err := c.member(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	var nodes []string
+	if system, ok := c.view().systems[a.Group]; ok {
+		nodes = system.Nodes
+	} else if isSystem(a.Name) {
+		return nil // a part of the directory that has been replaced
+	} else if ValidName(a.Name) {
+		e, err := c.directory.Get(ctx, a.Name)
+		if err != nil {
+			return err
+		}
+		own := []directory.Entry{{Name: a.Name, Group: a.Group}}
+		if e.Group == a.Group && e.State == directory.Live {
+			nodes = e.Nodes
+		} else if c.directory.Deletions(ctx, own)[a.Group].Deleted {
+			return nil
+		}
+	}
+	inv := newInventory(c.view(), selection{Groups: []uint64{a.Group}})
+	inv.follow(ctx, c, nodes)
+	if standing := inv.Standing(a.Group, nodes); !standing.Serviceable() {
+		return fmt.Errorf("%w: its database is neither in service nor deleted, so this may be the "+
+			"last copy", ErrRefused)
+	}
+	return nil
 }
 
 // review purges the set-aside copies that their groups turn out to have replaced or deleted.

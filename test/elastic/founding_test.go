@@ -213,8 +213,15 @@ func serve(t *testing.T, name, dir string, flags ...string) error {
 		return l.Addr().String()
 	}
 	args := []string{"serve", "--name", name, "--data", dir, "--http", free(), "--peer", free()}
-	out, err := harness.Command(t, append(args, flags...)...).CombinedOutput()
-	return fmt.Errorf("%s: %w", out, err)
+	var out strings.Builder
+	cmd := harness.Command(t, append(args, flags...)...)
+	cmd.Stdout, cmd.Stderr = &out, &out
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	defer time.AfterFunc(harness.Patience/8, func() { cmd.Process.Kill() }).Stop()
+	err := cmd.Wait()
+	return fmt.Errorf("%s: %w", out.String(), err)
 }
 
 func TestRefusalsToStart(t *testing.T) {

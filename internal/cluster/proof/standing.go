@@ -152,6 +152,9 @@ func (s *Standing) majority(voters int) bool { return 2*voters > s.voters }
 // HasMajority reports whether a majority of the voters' replicas are on nodes that answer.
 func (s *Standing) HasMajority() bool { return s.majority(s.present) }
 
+// Serviceable reports whether the group has a majority, and a sound replica among them.
+func (s *Standing) Serviceable() bool { return s.HasMajority() && s.sound > 0 }
+
 // Published reports whether any copy knows that the group's creation succeeded.
 func (s *Standing) Published() bool { return s.published }
 
@@ -211,6 +214,5 @@ func (s *Standing) ProspectWithoutMajority() Prospect {
 
 // Needs reports whether a node's return may be the group's only way back to a majority.
 func (s *Standing) Needs(node string) bool {
-	return slices.Contains(s.nodes, node) && s.Prospect() != Unneeded &&
-		!(s.HasMajority() && s.sound > 0)
+	return slices.Contains(s.nodes, node) && s.Prospect() != Unneeded && !s.Serviceable()
 }

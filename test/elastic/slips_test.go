@@ -1,0 +1,169 @@
+package elastic
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// Machines are cloned, and their settings copied, while the nodes that they belong to are running.
+func TestASecondNodeOfTheSameName(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Secure: true}, 10)
+	f.audit()
+	common := []string{"--secret-file", f.SecretFile, "--join", f.Nodes[2].Peer}
+	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	for slip, second := range map[string]func(*harness.Node) (dir string, flags []string){
+		"a copy of the disk": func(n *harness.Node) (string, []string) { return n.Copy(), nil },
+		"a copy of the settings": func(n *harness.Node) (string, []string) {
+			return t.TempDir(), []string{"--advertise-peer", n.Peer, "--advertise-http", n.HTTP}
+		},
+	} {
+		said := make(chan error)
+		for _, n := range f.Nodes[:2] {
+			dir, flags := second(n)
+			go func() { said <- serve(t, n.Name, dir, slices.Concat(common, flags)...) }()
+		}
+		for range 2 {
+			if err := <-said; !contains(err, "is running at") || !contains(err, "exit status 1") {
+				t.Errorf("%s: got %.2000v", slip, err)
+			}
+		}
+	}
+	stop()
+	f.audit()
+	f.awaitNoStrays()
+}
+
+// The node's own record has it where it is, and only its peers know better.
+func TestAReplacedMachineStartsAgain(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{}, 5)
+	n := f.Join()
+	f.awaitEven(4)
+	n.Stop()
+	dir, old := n.Copy(), []string{"--peer", n.Peer, "--http", n.HTTP}
+	n.Relocate()
+	n.Start()
+	n.WaitReady()
+	err := serve(t, n.Name, dir, append(old, "--insecure", "--join", f.Nodes[0].Peer)...)
+	if !contains(err, "n4 is running at "+n.Peer) || !contains(err, "exit status 1") {
+		t.Errorf("got %.2000v", err)
+	}
+	f.audit()
+}
+
+// strandable returns a database, and its nodes, whose loss leaves its part of the directory working.
+func (f *fleet) strandable() (string, []*harness.Node) {
+	homes := f.homes()
+	for _, name := range f.databases {
+		d, err := f.any().Describe(topology.ShardName(int(topology.Hash(name) >> 30)))
+		f.must(err)
+		left := 0
+		for _, r := range d.Replicas {
+			if !slices.Contains(homes[name], f.Node(r.Node)) {
+				left++
+			}
+		}
+		if 2*left > len(d.Replicas) {
+			return name, homes[name]
+		}
+	}
+	f.t.Fatal("every database shares its nodes with a majority of its shard")
+	return "", nil
+}
+
+// Its three nodes start without their volumes, so no replica hears of the deletion.
+func TestADatabaseReturnsAfterItsNameHasPassedOn(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 7}, 30)
+	f.awaitEven(7)
+	name, home := f.strandable()
+	admin, idle := f.Others(home...)[0], f.Others(home...)[1]
+	f.insert(idle, name) // so it knows the way, and has no reason to ask again
+
+	harness.Stop(home...)
+	var volumes []string
+	for _, n := range home {
+		volumes = append(volumes, n.Copy())
+		n.Wipe()
+		n.Start()
+	}
+	f.WaitReady()
+	f.Eventually("it is deleted", func() error {
+		if err := admin.Delete(name); harness.Status(err) != http.StatusNotFound {
+			return err
+		}
+		return nil
+	})
+	harness.Kill(home...)
+	f.awaitDown(admin, home...)
+	f.Eventually("the name is used again", func() error { return admin.Create(name, nil) })
+	for i, n := range home {
+		n.Restore(volumes[i])
+		n.Start()
+	}
+	f.WaitReady()
+	f.Eventually("the name is served", func() error {
+		rows, err := idle.Exec(name, "SELECT name FROM sqlite_schema")
+		if err == nil && len(rows[0]) > 0 {
+			t.Fatalf("the new database is empty, and the old one answered: %v", rows[0])
+		}
+		return err
+	})
+	f.awaitSetAside(name, home...)
+}
+
+// Every replica of a database is set aside, and the operator tidies up.
+func TestTheLastCopiesAreNotPurgedOrRemovedByTheWay(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 5}, 20)
+	f.awaitEven(5)
+	name, homes := f.databases[0], f.homes()
+	lost := homes[name]
+	via := f.Others(lost...)[0]
+	harness.Kill(lost...)
+	f.awaitDown(via, lost...)
+	f.must(f.command(via,
+		"db rescue --all --accept-data-loss --lost "+strings.Join(names(lost), ","), 3))
+	for _, n := range lost {
+		n.Start()
+	}
+	f.awaitSetAside(name, lost...)
+	f.Eventually("the others are repaired", func() error {
+		if s, err := f.status(); err != nil || s.AtRisk+s.Moving > 0 {
+			return errors.Join(err, fmt.Errorf("%+v", s))
+		}
+		return nil
+	})
+
+	f.must(f.command(via, "set-aside purge --all --yes", 3, name+" on ", "--last-copies"))
+	f.awaitSetAside(name, lost...)
+	copies, err := f.setAside()
+	f.must(err)
+	for _, c := range copies {
+		if home := homes[c.Name]; !within(home, lost) && strings.Contains(c.Reason, "as lost") {
+			t.Errorf("%+v is in service, and was not purged", c)
+		}
+	}
+	f.must(f.command(via, "set-aside purge --yes --last-copies --node "+lost[1].Name+" "+name, 0))
+
+	// Once a node is removed, nothing shows what it has set aside.
+	for gone, home := range homes {
+		if within(home, lost) {
+			f.must(via.Delete(gone))
+		}
+	}
+	leaver := lost[0]
+	leaver.ExpectExit()
+	f.must(f.command(via, "node remove "+leaver.Name, 1, "set aside"))
+	f.must(f.command(via, "set-aside purge --all --yes", 0))
+	f.must(f.command(via, "node remove "+leaver.Name, 0))
+}
