@@ -182,6 +182,8 @@ Wrong guesses in these checkers:
 - A janitor acted on proof from before a rescue. Whoever destroys a replica must have the proof from that replica's own history.
 - A lost file can leave an obsolete generation as a replica's last directory, which is rightly removed.
 - A group with one replica moved onto a log that had rotted unseen, and rightly let the sound copy go. What is left is then measured again.
+- A deletion was acknowledged in the round in which its leader died, so the checker had not seen its configuration.
+- A group dropped a broken replica while another's log had rotted unseen. That is two replicas lost, and needs a rescue.
 - A second loss was allowed while a restarted replica's removal still waited in a log.
 
 ## Wrong guesses in the checkers

@@ -167,6 +167,11 @@ func (p *process) notePanic(db *database) {
 	if last, before := p.panicked[db]; !before || last != s.Replica {
 		db.needsRestart = db.needsRestart || !p.node.w.survives(db, p.node)
 		p.panicked[db], db.hurt = s.Replica, true
+		// The group may drop it on the word of a voter whose log has rotted unseen. That is two lost.
+		db.doomed = db.doomed || slices.ContainsFunc(p.node.w.nodes, func(other *node) bool {
+			_, held := other.status(db)
+			return other != p.node && held && other.forgetful && other.logRotted
+		})
 	}
 }
 

@@ -192,13 +192,13 @@ func (n *node) keptOf(db *database) *version {
 }
 
 // mayDestroy reports whether there is proof against a replica: the group to which it belongs has
-// committed its removal or its own deletion, or was never created.
+// committed its removal or its own deletion, or was never created. Nothing deletes a rescued one.
 func (db *database) mayDestroy(replica uint64) bool {
 	h := db.history
 	if db.former != nil && replica < rescuedIDs && replica != db.rescuer {
 		h = db.former
 	}
-	return db.gone && !db.founded || h.config.Deleted || h.config.Removed(replica)
+	return db.gone || h.config.Deleted || h.config.Removed(replica)
 }
 
 var replicaDir = regexp.MustCompile(`(?:^|/)db/([0-9a-f]{16}-\d+)-`)
