@@ -201,7 +201,7 @@ func (r *review) purgeProven(ctx context.Context, copies []multiraft.SetAsideCop
 		if config == nil {
 			config = r.committed(ctx, a.Group, entries[a.Name])
 		}
-		if config == nil || !proof.Supersedes(config, a.Replica) {
+		if config == nil || !a.KnownTo(config) || !proof.Supersedes(config, a.Replica) {
 			return nil
 		}
 		if err := r.host.Purge(ctx, a.ID); !errors.Is(err, multiraft.ErrNoCopy) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -21,6 +22,8 @@ const (
 	Reason = "reason"
 	// nameSuffix is that of an empty file that names a copy whose data is staged, or all in the log.
 	nameSuffix = ".db-name"
+	// survivorMark is an empty file in the copy of a replica that a rescue made its whole group.
+	survivorMark = "survivor"
 )
 
 // Copy is a replica that has been set aside.
@@ -33,6 +36,8 @@ type Copy struct {
 	// Size includes its share of its set's log.
 	Size  int64
 	Since time.Time
+	// Survivor says that a rescue went on from it, as far as its log tells.
+	Survivor bool
 
 	set int
 	dir string // as it was in the data directory
@@ -40,6 +45,12 @@ type Copy struct {
 
 // WasAt reports whether the copy came from a directory in db/.
 func (c Copy) WasAt(dir string) bool { return c.dir == dir }
+
+// KnownTo reports whether a configuration is of the group that the copy was last a part of. Those
+// whom a rescue left behind may have gone on too, and know nothing of the survivor's later writes.
+func (c *Copy) KnownTo(config *roster.Config) bool {
+	return !c.Survivor || config.Rescue.Survivor == c.Replica
+}
 
 func setDir(set int) string { return path.Join(SetAside, strconv.Itoa(set)) }
 
@@ -164,18 +175,27 @@ func (d *Dir) retireInto(set int, reason string, now time.Time) error {
 	return nil
 }
 
-// name sees to it that a copy has a directory, and a file in it that shows its database's name.
+// name sees to it that a copy has a directory, and files in it that show what only its log knows.
 func (d *Dir) name(set int, group uint64, base Base) error {
 	dir := path.Join(setDir(set), Replica(group, base.Replica, base.Generation))
 	files, err := d.list(dir)
-	if err != nil || databaseIn(files) != "" {
+	var marks []string
+	if databaseIn(files) == "" {
+		marks = append(marks, base.Config.Name+nameSuffix)
+	}
+	if base.Config.Rescue.Survivor == base.Replica {
+		marks = append(marks, survivorMark)
+	}
+	if err != nil || len(marks) == 0 {
 		return err
 	}
 	if err := d.fs.MkdirAll(dir); err != nil {
 		return err
 	}
-	if err := disk.WriteFile(d.fs, path.Join(dir, base.Config.Name+nameSuffix), nil); err != nil {
-		return err
+	for _, mark := range marks {
+		if err := disk.WriteFile(d.fs, path.Join(dir, mark), nil); err != nil {
+			return err
+		}
 	}
 	// A set that a power loss left without copies would be removed, log and all.
 	return d.fs.SyncDir(path.Dir(dir))
@@ -258,6 +278,7 @@ func (d *Dir) copiesIn(set int) (copies []Copy, err error) {
 		c.Group, c.Replica, _ = parseReplica(name)
 		files, size := d.measure(path.Join(setDir(set), c.dir))
 		c.Name, c.Size = databaseIn(files), size+logSize/int64(len(names))
+		c.Survivor = slices.Contains(files, survivorMark)
 		copies = append(copies, c)
 	}
 	return copies, nil

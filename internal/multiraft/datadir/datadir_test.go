@@ -192,3 +192,16 @@ func reconcile(d *Dir, claims map[string]Claim) (map[string]bool, error) {
 	}
 	return present, d.Tidy(others, claims, now)
 }
+
+func TestThoseLeftBehindKnowNothingOfASurvivorsCopy(t *testing.T) {
+	mem := populated(t, 0)
+	log, rescued := openLog(t, mem), roster.Config{Name: "a", Rescue: roster.Rescue{Below: 99, Survivor: 1}}
+	log.Streams()[0].SetBase(raftlog.Base{Index: 1, Term: 1, Data: Base{Replica: 1, Config: rescued}.Encode()})
+	check(t, errors.Join(log.Close(), open(mem).MarkRetired("why"), open(mem).FinishRetiring(now)))
+	copies, err := open(mem).Copies()
+	check(t, err)
+	if a, b := copies[0], copies[1]; a.KnownTo(&roster.Config{}) || !a.KnownTo(&rescued) ||
+		!b.KnownTo(&roster.Config{}) {
+		t.Errorf("%+v", copies)
+	}
+}

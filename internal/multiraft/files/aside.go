@@ -121,7 +121,7 @@ func (s *Scheduler) PurgeReplaced(group uint64, c *roster.Config) {
 		return
 	}
 	for _, kept := range s.aside.copies {
-		if kept.Group == group && c.Replaced(kept.Replica) {
+		if kept.Group == group && kept.KnownTo(c) && c.Replaced(kept.Replica) {
 			s.purgeOrRetry(kept.ID)
 		}
 	}

@@ -151,13 +151,15 @@ func TestWhenAnUnusableFileLetsGo(t *testing.T) {
 
 // An entry that was made before the file failed says nothing about any file since.
 func TestEarlierEntryThatCommitsLateSupersedesNothing(t *testing.T) {
-	for _, lost := range []bool{false, true} {
+	// In the last two it led, and a crash took its own entry after the others had been sent it. Then
+	// it may have voted for another, and crashed again.
+	for _, hard := range []raftlog.State{{}, {Term: 1, Vote: 1}, {Term: 2, Vote: 2}} {
 		s := newScene(t)
 		s.write()
 		late := s.h.Write(100)
-		if log := s.r.Log(); lost {
-			// It led, and a crash took its own entry after the others had been sent it.
-			log.SetHard(raftlog.State{Term: 1, Vote: 1, Commit: log.Commit()})
+		if log := s.r.Log(); hard.Term > 0 {
+			hard.Commit = log.Commit()
+			log.SetHard(hard)
 			log.SaveState()
 		} else {
 			log.Save([]*pb.Entry{late}, false)

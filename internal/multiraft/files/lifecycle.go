@@ -48,8 +48,9 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	f := s.NewFile(group, base.Replica, log, owner)
 	f.generation = newGeneration(base.Generation, log.Base(), base.Version)
 	f.unpublished = base.Unpublished
-	if hard := log.Hard(); hard.Vote == f.replica {
-		f.loss.ownTerm = hard.Term // a leader's last entries may have reached only the others
+	// A leader's last entries may have reached only the others, and it may have led in any earlier term.
+	if f.loss.ownTerm = log.Hard().Term; log.Hard().Vote != f.replica {
+		f.loss.ownTerm--
 	}
 	if base.Damaged {
 		f.state, f.loss.at = damaged, log.Last()

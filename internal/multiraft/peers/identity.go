@@ -184,7 +184,10 @@ func (t *Table) BeforeSeal(aboutGroups bool) {
 }
 
 // AfterSync is called once that batch is durable.
-func (t *Table) AfterSync() { t.self.Standing = t.self.sealed }
+func (t *Table) AfterSync() {
+	// Not the whole standing: its incarnation is read off the loop.
+	t.self.Boot, t.self.Position = t.self.sealed.Boot, t.self.sealed.Position
+}
 
 // witness takes note of a frame's header. It reports whether the frame is from a boot that may be
 // listened to, and is meant for this incarnation.
