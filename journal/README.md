@@ -46,6 +46,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 
 - [founding.md](founding.md): one command line that founds, restarts and rejoins.
 - [status.md](status.md): accounting for every database without waking one, and room for repair.
+- [disk-space.md](disk-space.md): counting what a disk has been promised, and who may use the reserve.
 - [directory.md](directory.md): names, and creates and deletes that survive a crash.
 - [proof.md](proof.md): what may be destroyed, rescued or removed, and on whose word.
 - [balancing.md](balancing.md): repair and balance without a planner.

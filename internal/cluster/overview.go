@@ -50,7 +50,8 @@ func (c *Cluster) detail(v *view, stats *multiraft.Stats, q account.Question) *d
 	groups := c.host.Groups()
 	local := account.Local{
 		Name: c.self.Name, Topology: v.Topology, Replicas: groups, Down: c.down,
-		Cramped: stats.DiskFull || stats.LogStuck,
+		Cramped:       stats.DiskFull || stats.LogStuck,
+		SystemCramped: stats.DiskFree <= stats.DiskPromised || stats.LogStuck,
 	}
 	d, shares := &detail{Answer: *local.Answer(q)}, map[string]placement.Share{}
 	if !q.Tally {

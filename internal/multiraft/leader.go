@@ -113,8 +113,7 @@ func (l *leader) worthSending(m *pb.Message, lastCommit uint64) bool {
 	}
 	// A nearly full disk is spared for as long as the group can do without it, and so is a stuck
 	// log, once it has heard who leads.
-	if !to.roomy() && members.quorum((*member).roomy) && !l.g.config.System() ||
-		members.spare(to) && l.established() {
+	if !to.roomy() && l.sparesDisk(to, m) || members.spare(to) && l.established() {
 		return false
 	}
 	// Until a follower has answered, Raft repeats all its entries after each heartbeat, and so

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
@@ -135,6 +136,27 @@ func (g *group) receiveRoomReply(from uint64, r wire.RoomReply) {
 		}
 		g.touch()
 	}
+}
+
+// sparesDisk reports whether an append is kept from a follower whose disk is full. Even if others are
+// full too, catching up would only use up the reserve, unless the majority depends on it.
+func (l *leader) sparesDisk(to *member, m *pb.Message) bool {
+	g := l.g
+	switch {
+	case !to.reachable():
+		return true
+	case g.config.System():
+		return false
+	case g.members.quorum((*member).roomy):
+		return true
+	}
+	level := map[uint64]bool{g.replica: true}
+	l.eachFollower(func(other *member, progress tracker.Progress) {
+		level[other.Replica] = other != to && other.logging() && !other.absent &&
+			progress.Match >= g.log.Commit()
+	})
+	return m.GetIndex() < g.log.Commit() &&
+		g.members.quorum(func(m *member) bool { return level[m.Replica] })
 }
 
 // acceptGrowth reports whether a follower has room for what an append does to its file, and if so

@@ -112,14 +112,18 @@ func (f *flush) run(commits []commit) error {
 		return err
 	}
 	f.store.unsynced = true
+	f.store.reached.Store(min(from.Size, f.to.Size))
 	// Should this fail part way, the file must not be checked against the sidecar on reopening.
 	f.file.hashes.touch(0)
 	if err := f.cut(blocksIn(from.Size)); err != nil {
 		return err
 	}
 	var span [writeBlocks]change
-	n := 0
+	n, holes := 0, blocksIn(f.to.Size)-f.floor
 	for c := range f.changes {
+		if c.block() >= f.floor {
+			holes--
+		}
 		if n == writeBlocks || n > 0 && c.block() != span[n-1].block()+1 {
 			if err := f.patch(span[:n]); err != nil {
 				return err
@@ -130,6 +134,12 @@ func (f *flush) run(commits []commit) error {
 	}
 	if n > 0 {
 		if err := f.patch(span[:n]); err != nil {
+			return err
+		}
+	}
+	// A hole would look like free space, and a later write that does not grow the file would need it.
+	if holes > 0 {
+		if err := f.file.Allocate(f.to.Size); err != nil {
 			return err
 		}
 	}
@@ -208,7 +218,10 @@ func (f *flush) patch(span []change) error {
 		}
 	}
 	off := first * blockSize
-	_, err := f.file.WriteAt(f.buffer[:min(int64(len(span))*blockSize, f.to.Size-off)], off)
+	n, err := f.file.WriteAt(f.buffer[:min(int64(len(span))*blockSize, f.to.Size-off)], off)
+	if off >= f.store.flushed.Size {
+		f.store.reached.Add(int64(n))
+	}
 	return err
 }
 

@@ -19,6 +19,7 @@ type Store struct {
 	dir, name string
 
 	pendingBytes atomic.Int64
+	reached      atomic.Int64 // see Reached
 	heldBlocks   atomic.Int64 // by the open head
 	closed       atomic.Bool
 	damaged      atomic.Bool
@@ -128,6 +129,9 @@ func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 
 // Pending returns the bytes of deltas that are committed and not flushed.
 func (s *Store) Pending() int64 { return s.pendingBytes.Load() }
+
+// Reached returns how large a Flush, finished or not, has made the file, or zero if none has begun.
+func (s *Store) Reached() int64 { return s.reached.Load() }
 
 // Footprint returns the memory that a Flush would free: the pending deltas, and the blocks that the
 // head holds until the file has them. It is the caller's to bound.

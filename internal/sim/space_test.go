@@ -74,7 +74,11 @@ func TestLeadersDoNotPromiseTheSameSpace(t *testing.T) {
 			} else {
 				s.expectNoRoom(err)
 			}
-			s.expect(s.finish(s.begin(leaders[i], dbs[i], call{})), nil)
+			// A leader that the write has filled hands over.
+			read := errUnanswered
+			s.insist(dbs[i].name+" cannot be read", func() {
+				read = s.finish(s.begin(pick(s.rng, leaders...), dbs[i], call{}))
+			}, func() bool { return read == nil })
 		}
 		s.check(taken < 3, "more was acknowledged than fits")
 	})
@@ -107,6 +111,34 @@ func TestRecoveryDoesNotFillTheDisk(t *testing.T) {
 		}), "d does not say so")
 		s.d.makeRoom()
 		s.awaitPlacement(s.db)
+	})
+}
+
+func TestFullFollowerCatchesUpOnlyIfItIsNeeded(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.limits.Piece, s.limits.Tail = 64<<10, 64 // so that what c lacks stays in memory
+		s.fileSize = 15 << 10                      // and is no more than it may overdraw
+		s.restart(s.nodes...)
+		s.makeLeader(s.a)
+		keepFull := func(nodes ...*node) {
+			for range 3000 { // again and again, since a log gives its segments back
+				for _, n := range nodes {
+					n.fill(48 << 10)
+				}
+				s.run(time.Millisecond)
+			}
+		}
+		keepFull(s.c)
+		applied := s.status(s.c).Applied
+		s.expect(s.finish(s.grow(s.a, s.db, 15<<10)), nil)
+		keepFull(s.b, s.c)
+		s.check(s.status(s.c).Applied == applied, "c has used its reserve for nothing")
+		s.b.crash(false)
+		s.insist("c does not stand in", func() {
+			s.operate(pick(s.rng, s.a, s.c), func(e *multiraft.Engine, done func(error)) {
+				e.Configure(s.db.id, func(c *multiraft.Settings) { c.MaxSize++ }, done)
+			})
+		}, func() bool { return s.status(s.c).Applied > applied })
 	})
 }
 

@@ -36,8 +36,9 @@ type Local struct {
 	Topology *topology.Topology
 	Replicas []multiraft.Status
 	Down     func(node string) bool
-	// Cramped says that its disk is full or its log stuck.
-	Cramped bool
+	// Cramped says that its tenants' databases have no room, and SystemCramped that the cluster's own
+	// have none either, although they may use the reserve.
+	Cramped, SystemCramped bool
 }
 
 // Answer says what the node knows. It wakes nothing.
@@ -83,10 +84,14 @@ func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {
 }
 
 func (l Local) fault(s *multiraft.Status, node string) health.Fault {
+	cramped := l.Cramped
+	if s.Config.System() {
+		cramped = l.SystemCramped
+	}
 	switch {
 	case l.Down(node) || slices.Contains(s.Lost, node):
 		return health.Absent
-	case node == l.Name && l.Cramped:
+	case node == l.Name && cramped:
 		return health.Cramped
 	case slices.Contains(s.Behind, node):
 		return health.Behind

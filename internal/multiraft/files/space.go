@@ -45,7 +45,11 @@ func (f *File) settle() {
 	if !f.fedOn() || f.owner.Role() == Ended {
 		f.s.space.Close(&f.account)
 	}
-	f.s.space.Settle(&f.account, f.flushedVersion.Size, f.flushed, f.log.Last())
+	size := f.flushedVersion.Size
+	if f.store != nil {
+		size = max(size, f.store.Reached()) // or a long flush would count twice while it runs
+	}
+	f.s.space.Settle(&f.account, size, f.flushed, f.log.Last())
 }
 
 // promiseTail books the entries in memory that follow a file which has just been loaded or installed.
