@@ -271,6 +271,8 @@ func (g *group) peerChanged(p *peers.Peer, was peers.View) {
 	mentioned := g.follower.leader.peer == p || g.wants(p.Name()) ||
 		slices.ContainsFunc(g.members, func(m member) bool { return m.peer == p })
 	switch {
+	case g.state == broken && mentioned && p.View().Reachable:
+		g.broadcast(wire.Absent{}) // a follower that missed this would go on waiting for its leader
 	case g.state != running || !mentioned:
 	case g.lead != nil:
 		g.lead.peerChanged(p, was)

@@ -442,3 +442,20 @@ func TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists(t *testing.T) {
 		s.until("b to drop it", func() bool { return s.voters(s.b) == 0 })
 	})
 }
+
+// b and c never hear that their leader is out of service, and its node is soon healthy again.
+func TestLeaderThatBreaksWhileCutOffIsReplaced(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.write(s.a), nil)
+		s.cut(s.a, s.nodes...)
+		s.cut(s.b, s.c)
+		s.a.failure = &failure{needMedium, s.db.dir(), errPanic}
+		s.until("a's panic", func() bool { return s.status(s.a).Damaged })
+		s.a.failure = nil
+		s.run(20 * time.Second)
+		s.mend(s.a, s.nodes...)
+		s.run(5 * time.Second)
+		s.mend(s.b, s.c)
+		s.writeAtOneOf(s.b, s.c)
+	})
+}
