@@ -63,6 +63,9 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 		n.loop.Logger.Warn("a part of the log that nothing needs has rotted; check the disk", "why", err)
 	}
 
+	if err := claimLog(log, o.Name); err != nil {
+		return e, err // it has no file open yet, and closing it would write to it
+	}
 	if n.space, err = space.Open(n.loop, o.FS, log, n.limits.Reserve); err != nil {
 		return e, errors.Join(err, log.Close())
 	}
@@ -82,6 +85,20 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 		return e, errors.Join(err, log.Close())
 	}
 	return e, nil
+}
+
+// claimLog writes the node's name in a new log, and refuses another node's. With that one's identity
+// and replicas, two nodes would speak for each of them.
+func claimLog(log *raftlog.Log, name string) error {
+	const key = "node"
+	switch owner := log.Meta(key); {
+	case owner == nil:
+		log.SetMeta(key, []byte(name))
+	case string(owner) != name:
+		return fmt.Errorf("%s/ belongs to the node %s, and this is %s; nothing was changed. "+
+			"Put this node's own back, or start it on an empty directory", datadir.Log, owner, name)
+	}
+	return nil
 }
 
 func (e *Engine) recover(log *raftlog.Log) error {

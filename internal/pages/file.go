@@ -3,6 +3,7 @@ package pages
 import (
 	"container/list"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"path"
@@ -84,7 +85,7 @@ func (s *Store) acquire() (*file, error) {
 func (s *Store) open() (*file, error) {
 	// With no open file, no Flush is under way: the version stands still.
 	s.mu.Lock()
-	v, blurred := s.flushed, s.blurred
+	index, v, blurred := s.index, s.flushed, s.blurred
 	s.mu.Unlock()
 	data, err := s.openData(v)
 	if err != nil {
@@ -92,7 +93,7 @@ func (s *Store) open() (*file, error) {
 	}
 	f := &file{File: data, store: s, hashes: s.hashes}
 	if f.hashes == nil {
-		if f.hashes, err = s.openHashes(v); err == nil && !blurred {
+		if f.hashes, err = s.openHashes(index, v); err == nil && !blurred {
 			err = f.check(v)
 		}
 		if err != nil {
@@ -123,8 +124,19 @@ func (s *Store) openData(v Version) (disk.File, error) {
 	return f, err
 }
 
-func (s *Store) openHashes(v Version) (*hashes, error) {
-	return readHashes(s.pool.fs, path.Join(s.dir, sidecarName), blocksIn(v.Size))
+// openHashes refuses a file from another time than its log, before a replay could write into it.
+// The file may be one checkpoint further than the log says, since it is synced first.
+func (s *Store) openHashes(index uint64, v Version) (*hashes, error) {
+	h, err := readHashes(s.pool.fs, path.Join(s.dir, sidecarName), blocksIn(v.Size))
+	switch {
+	case err != nil:
+		return nil, err
+	case h.found.index > max(index, s.committed):
+		return nil, fmt.Errorf("%w: %s has entry %d", ErrAhead, s.dir, h.found.index)
+	case h.found.index <= index && h.found.version != v:
+		return nil, fmt.Errorf("%w: %s is at version %x, not %x", ErrStale, s.dir, h.found.version, v)
+	}
+	return h, nil
 }
 
 // check compares the file's size and hashes with a version. It reads no block.

@@ -41,6 +41,10 @@ var (
 	// nothing about the data and is returned as it is. Deltas come with a checksum, so one that
 	// cannot be parsed is disk.ErrUnknownFormat.
 	ErrDamaged = errors.New("replica is damaged")
+	// ErrAhead and ErrStale mean that a file and its log are from different times. Neither is damaged,
+	// and the one that fits may yet be put back, so the file is left as it is.
+	ErrAhead = errors.New("a file is newer than the log")
+	ErrStale = errors.New("a file is older than the log says")
 	// ErrClosed means that the store, or the head behind a view, was closed.
 	ErrClosed = errors.New("replica is closed")
 	// ErrTooOld means that the file has changed too much since a snapshot was pinned.

@@ -43,6 +43,11 @@ func (p *Pool) Stage(dir string) (*Stage, error) {
 	return &Stage{pool: p, dir: dir, file: f, buffer: make([]byte, 0, writeBlocks*blockSize)}, nil
 }
 
+// OnlyStaged reports whether a directory with these files holds nothing but what a Stage makes.
+func OnlyStaged(files []string) bool {
+	return !slices.ContainsFunc(files, func(name string) bool { return name != stagedName && name != sidecarName })
+}
+
 func (p *Pool) unstage(dir string) error { return p.fs.RemoveAll(path.Join(dir, stagedName)) }
 
 // Write appends to the copy. After an error, only Abort is of use.
@@ -94,7 +99,7 @@ func (s *Stage) Finish() (Version, error) {
 	if err := s.pool.sync(s.file, s.written.all); err != nil {
 		return Version{}, err
 	}
-	if err := s.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName)); err != nil {
+	if err := s.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName), checkpoint{0, s.version}); err != nil {
 		return Version{}, err
 	}
 	if err := disk.SyncDirs(s.pool.fs, s.dir); err != nil {

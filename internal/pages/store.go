@@ -2,6 +2,7 @@ package pages
 
 import (
 	"errors"
+	"math"
 	"path"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 type Store struct {
 	pool      *Pool
 	dir, name string
+	committed uint64 // see Expect
 
 	pendingBytes atomic.Int64
 	reached      atomic.Int64 // see Reached
@@ -104,10 +106,14 @@ func (s *Store) keepPending() []commit {
 func (p *Pool) Store(dir, name string, index uint64, v Version, blurred bool) *Store {
 	unsure := blurred || v.Size == 0
 	return &Store{
-		pool: p, dir: dir, name: name,
+		pool: p, dir: dir, name: name, committed: math.MaxUint64,
 		index: index, flushed: v, blurred: blurred, unsynced: unsure, unnamed: unsure,
 	}
 }
+
+// Expect names the last entry that the log knows to be committed. A file that has been synced beyond
+// it is [ErrAhead]. It must be called before any other method.
+func (s *Store) Expect(committed uint64) { s.committed = committed }
 
 // Commit queues a committed delta for Flush. It copies one that comes in one piece of at most
 // MaxCopied bytes, and may keep any other. A nil delta only advances the index. The queue is the
@@ -232,7 +238,8 @@ func (s *Store) Sync() error {
 		return err
 	}
 	if !f.hashes.clean() {
-		if err := f.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName)); err != nil {
+		at := checkpoint{s.index, s.flushed}
+		if err := f.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName), at); err != nil {
 			return err
 		}
 	}

@@ -124,11 +124,12 @@ func TestRotIsCaughtByEveryReader(t *testing.T) {
 		return err
 	}
 	rots := map[string]func(disk.FS, disk.File, disk.File) error{
-		"block":     func(_ disk.FS, db, _ disk.File) error { return scribble(db, blockSize+100) },
-		"size":      func(_ disk.FS, db, _ disk.File) error { return db.Truncate(2 * blockSize) },
-		"format":    func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 6) },
-		"hash":      func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8) },
-		"no hashes": func(_ disk.FS, _, sidecar disk.File) error { return sidecar.Truncate(0) },
+		"block":      func(_ disk.FS, db, _ disk.File) error { return scribble(db, blockSize+100) },
+		"size":       func(_ disk.FS, db, _ disk.File) error { return db.Truncate(2 * blockSize) },
+		"format":     func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 6) },
+		"checkpoint": func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8) },
+		"hash":       func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8*firstSlot) },
+		"no hashes":  func(_ disk.FS, _, sidecar disk.File) error { return sidecar.Truncate(0) },
 	}
 	for reader, read := range readers {
 		for name, rot := range rots {

@@ -8,6 +8,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
+// ErrUnread comes with ErrDamaged from [Inspect] if the cause is an I/O error, which may pass.
+var ErrUnread = errors.New("it could not be read")
+
 // Inspect reads the log in dir and changes nothing. The streams are only to be read. An entry that
 // has rotted is left for the Read to find.
 //
@@ -27,7 +30,7 @@ func Inspect(fs disk.FS, dir string) ([]*Stream, error) {
 	} else if errors.Is(err, disk.ErrUnknownFormat) {
 		return nil, err
 	} else if !errors.Is(err, ErrDamaged) {
-		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+		err = fmt.Errorf("%w, or %w: %w", ErrDamaged, ErrUnread, err)
 	}
 	return pieceTogether(files, names), err
 }

@@ -28,6 +28,10 @@ import (
 // ErrDamaged means that the disk no longer holds something that was synced to it.
 var ErrDamaged = errors.New("raft log is damaged")
 
+// ErrMixed means that a directory holds files of two logs. That is no damage: either may be whole,
+// and only whoever put them there knows which is wanted.
+var ErrMixed = errors.New("the files of two logs are in one directory")
+
 // DefaultSegmentSize is small enough to free space in fine steps, and large enough that the
 // renames for recycling are rare.
 const DefaultSegmentSize = 16 << 20

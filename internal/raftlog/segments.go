@@ -133,7 +133,8 @@ func (s *segments) adopt(name string) error {
 		s.size, s.id = size, id
 		s.first.Store(start)
 	} else if size != s.size || id != s.id {
-		return fmt.Errorf("%w: %s is from another log", ErrDamaged, name)
+		return fmt.Errorf("%w, %s; nothing was changed. Move away either those with %016x in their names "+
+			"or those with %016x", ErrMixed, s.dir, s.id, id)
 	}
 	s.end.Store(start + size)
 	return nil

@@ -99,15 +99,59 @@ func (d *Dir) moveInto(set int, dirs []string) error {
 	return d.syncDirs(path.Join(setDir(set), Replicas), Replicas)
 }
 
-// takeBack returns to db/ the copies that the log wants and does not find there.
-func (d *Dir) takeBack(claims map[string]Claim, present map[string]bool) error {
-	copies, err := d.Copies()
-	if err != nil {
-		return err
+// A setLog is what can be made of a set's log.
+type setLog struct {
+	streams []setStream
+	damaged bool
+}
+
+type setStream struct {
+	group uint64
+	base  Base
+	dir   string
+	end   End
+}
+
+// readLog fails if a later try, or another build, might make more of a set's log. There may be none.
+func (d *Dir) readLog(dir string) (log setLog, _ error) {
+	streams, err := raftlog.Inspect(d.fs, dir)
+	log.damaged = errors.Is(err, raftlog.ErrDamaged)
+	if errors.Is(err, raftlog.ErrUnread) || err != nil && !log.damaged && !errors.Is(err, fs.ErrNotExist) {
+		return log, err
 	}
+	for _, s := range streams {
+		base, err := DecodeBase(s.Base().Data)
+		if err != nil {
+			return log, err
+		}
+		term, _ := s.Term(s.Last())
+		log.streams = append(log.streams,
+			setStream{s.Group(), base, Replica(s.Group(), base.Replica, base.Generation), End{term, s.Last()}})
+	}
+	return log, nil
+}
+
+// takeBack returns to db/ the copies that the log wants and does not find there. One whose own log
+// goes further than ends says stays with that: the node's log is then from a backup.
+func (d *Dir) takeBack(copies []Copy, claims map[string]Claim, ends map[string]End, present map[string]bool) error {
+	set, theirs := 0, map[string]End{}
 	for _, c := range slices.Backward(copies) {
 		claim, from := claims[c.dir], path.Join(setDir(c.set), c.dir)
 		if present[c.dir] || claim != Current && claim != Quarantined {
+			continue
+		}
+		if ends != nil && c.set != set {
+			log, err := d.readLog(path.Join(setDir(c.set), Log))
+			if err != nil {
+				return err
+			}
+			set = c.set
+			clear(theirs)
+			for _, s := range log.streams {
+				theirs[s.dir] = s.end
+			}
+		}
+		if ends[c.dir].before(theirs[c.dir]) {
 			continue
 		}
 		if err := d.makeReplicas(); err != nil {
@@ -127,6 +171,35 @@ func (d *Dir) takeBack(claims map[string]Claim, present map[string]bool) error {
 		}
 	}
 	return nil
+}
+
+// reviewEmptySets removes each set without copies whose log has nothing that the node's own lacks.
+// Any other has lost its files to a hand or a crash, and its entries become copies again.
+func (d *Dir) reviewEmptySets(ends map[string]End) error {
+	sets, err := d.sets()
+	for _, set := range sets {
+		if !d.isEmpty(set) {
+			continue
+		}
+		log, err := d.readLog(path.Join(setDir(set), Log))
+		switch {
+		case err != nil: // it stays for the next start, and is no reason to fail this one
+			continue
+		case slices.ContainsFunc(log.streams, func(s setStream) bool { return log.damaged || ends[s.dir].before(s.end) }):
+			err = d.nameAll(set, log)
+		default:
+			err = d.fs.RemoveAll(setDir(set))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return err
+}
+
+func (d *Dir) isEmpty(set int) bool {
+	names, err := d.list(path.Join(setDir(set), Replicas))
+	return err == nil && len(names) == 0
 }
 
 func (d *Dir) makeReplicas() error {
@@ -163,13 +236,19 @@ func (d *Dir) retireInto(set int, reason string, now time.Time) error {
 	if err := d.syncDirs(setDir(set), "."); err != nil {
 		return err
 	}
-	// A young database may be in the log alone. What cannot be read of that is for salvage to report.
-	streams, _ := raftlog.Inspect(d.fs, log)
-	for _, s := range streams {
-		if base, err := DecodeBase(s.Base().Data); err == nil {
-			if err := d.name(set, s.Group(), base); err != nil {
-				return err
-			}
+	read, err := d.readLog(log)
+	if err != nil {
+		return err
+	}
+	return d.nameAll(set, read)
+}
+
+// nameAll gives each stream of a set's log a copy. A young database may be in the log alone, which
+// goes with the set's last copy.
+func (d *Dir) nameAll(set int, log setLog) error {
+	for _, s := range log.streams {
+		if err := d.name(set, s.group, s.base); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -197,7 +276,7 @@ func (d *Dir) name(set int, group uint64, base Base) error {
 			return err
 		}
 	}
-	// A set that a power loss left without copies would be removed, log and all.
+	// After a power loss, a stream without a copy would pass for one that was purged.
 	return d.fs.SyncDir(path.Dir(dir))
 }
 
@@ -212,7 +291,7 @@ func (d *Dir) Keep(s *raftlog.Extract, reason string, now time.Time) (Copy, erro
 	}
 	dir, present := Replica(s.Group, base.Replica, base.Generation), map[string]bool{}
 	if _, err = d.fs.List(dir); errors.Is(err, fs.ErrNotExist) {
-		err = d.takeBack(map[string]Claim{dir: Quarantined}, present) // from an attempt that failed
+		err = d.undoKeep(dir, present)
 	} else {
 		present[dir] = true
 	}
@@ -235,6 +314,9 @@ func (d *Dir) Keep(s *raftlog.Extract, reason string, now time.Time) (Copy, erro
 	if err == nil {
 		err = d.name(set, s.Group, base)
 	}
+	if err != nil && d.isEmpty(set) {
+		err = errors.Join(err, d.fs.RemoveAll(setDir(set)))
+	}
 	if err != nil {
 		return Copy{}, err
 	}
@@ -245,14 +327,25 @@ func (d *Dir) Keep(s *raftlog.Extract, reason string, now time.Time) (Copy, erro
 	return copies[0], nil
 }
 
-// Copies returns all that are set aside, oldest first. It removes the sets that have none left.
+// undoKeep takes a replica's directory back from the set that a failed Keep has left it in, if any.
+func (d *Dir) undoKeep(dir string, present map[string]bool) error {
+	copies, err := d.Copies()
+	if err == nil {
+		err = d.takeBack(copies, map[string]Claim{dir: Quarantined}, nil, present)
+	}
+	for _, c := range copies {
+		if err == nil && c.dir == dir && d.isEmpty(c.set) {
+			err = d.fs.RemoveAll(setDir(c.set))
+		}
+	}
+	return err
+}
+
+// Copies returns all that are set aside, oldest first.
 func (d *Dir) Copies() (all []Copy, err error) {
 	sets, err := d.sets()
 	for _, set := range sets {
 		copies, err := d.copiesIn(set)
-		if err == nil && len(copies) == 0 {
-			err = d.fs.RemoveAll(setDir(set))
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -300,10 +393,15 @@ func (d *Dir) measure(dir string) (files []string, total int64) {
 // Purge deletes a copy, and with the last of a set its log. It needs no sync: what a power loss
 // brings back is purged again.
 func (d *Dir) Purge(c Copy) error {
-	if err := d.fs.RemoveAll(path.Join(setDir(c.set), c.dir)); err != nil {
+	names, err := d.list(path.Join(setDir(c.set), Replicas))
+	if err != nil {
 		return err
 	}
-	if rest, err := d.list(path.Join(setDir(c.set), Replicas)); err != nil || len(rest) > 0 {
+	if slices.ContainsFunc(names, func(name string) bool { return name != path.Base(c.dir) }) {
+		return d.fs.RemoveAll(path.Join(setDir(c.set), c.dir))
+	}
+	// The log first: left alone by a crash, it would make copies again.
+	if err := d.fs.RemoveAll(path.Join(setDir(c.set), Log)); err != nil {
 		return err
 	}
 	return d.fs.RemoveAll(setDir(c.set))

@@ -64,9 +64,20 @@ const (
 	Obsolete
 )
 
+// End is the last entry that a log has for a replica.
+type End struct{ Term, Index uint64 }
+
+// before goes by Raft's rule for which log knows more.
+func (e End) before(other End) bool {
+	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
+}
+
 // Reconcile returns the directories in db/ that the log wants, having taken back any that were set
 // aside: the log that knew nothing of them may have been the wrong one. The others are for Tidy.
-func (d *Dir) Reconcile(claims map[string]Claim) (present map[string]bool, others []string, err error) {
+// ends says how far the log goes for each that it wants.
+func (d *Dir) Reconcile(claims map[string]Claim, ends map[string]End) (
+	present map[string]bool, others []string, err error,
+) {
 	dirs, err := d.replicas()
 	if err != nil {
 		return nil, nil, err
@@ -79,11 +90,18 @@ func (d *Dir) Reconcile(claims map[string]Claim) (present map[string]bool, other
 			others = append(others, dir)
 		}
 	}
-	return present, others, d.takeBack(claims, present)
+	copies, err := d.Copies()
+	if err == nil {
+		err = d.takeBack(copies, claims, ends, present)
+	}
+	if err == nil {
+		err = d.reviewEmptySets(ends)
+	}
+	return present, others, err
 }
 
 // Tidy takes directories out of db/ that the log does not want. One that it does not know is set
-// aside if it holds a database, since the log may be an old one. After a failure it can be repeated.
+// aside if it holds more than a staged copy, since the log may be an old one. After a failure it can be repeated.
 func (d *Dir) Tidy(dirs []string, claims map[string]Claim, now time.Time) error {
 	var strays []string
 	var failed error
@@ -92,7 +110,7 @@ func (d *Dir) Tidy(dirs []string, claims map[string]Claim, now time.Time) error 
 		switch {
 		case claims[dir] == Obsolete:
 			err = d.Remove(dir)
-		case databaseIn(files) != "":
+		case !pages.OnlyStaged(files):
 			strays = append(strays, dir)
 		case err == nil:
 			err = d.fs.RemoveAll(dir) // a transfer that a crash cut short

@@ -186,7 +186,11 @@ func TestOnlyWhatIsObsoleteOrStagedIsDeleted(t *testing.T) {
 }
 
 func reconcile(d *Dir, claims map[string]Claim) (map[string]bool, error) {
-	present, others, err := d.Reconcile(claims)
+	ends := map[string]End{}
+	for dir := range claims {
+		ends[dir] = End{Term: 1, Index: 2} // as populate leaves them
+	}
+	present, others, err := d.Reconcile(claims, ends)
 	if err != nil {
 		return nil, err
 	}

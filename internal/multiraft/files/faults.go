@@ -43,11 +43,18 @@ func (f *File) failed(err error) {
 	switch {
 	case errors.Is(err, loop.ErrPanic):
 		panic(err) // for the owner to contain
-	case errors.Is(err, raftlog.ErrDamaged):
+	case errors.Is(err, raftlog.ErrDamaged), errors.Is(err, pages.ErrAhead):
 		f.s.node.LogDamaged(err)
 		return
 	case errors.Is(err, pages.ErrDamaged):
 		f.damage(err)
+		return
+	case errors.Is(err, pages.ErrStale) && !f.Unusable():
+		// Not recorded as damage, which would outlast the return of the right file.
+		f.s.loop.Logger.Warn("a database file is damaged, or has been replaced by an older copy",
+			"database", f.owner.Config().Name, "why", err)
+		f.s.damageFound++
+		f.fault(err)
 		return
 	}
 	f.s.loop.Fail("work on a database's file", err)

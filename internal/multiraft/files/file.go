@@ -74,8 +74,9 @@ const (
 	blurred
 	// probing ones are blurred too, and have been faulty. They count as that until they are sound.
 	probing
-	// faulty ones cannot be read or written: their disk gives errors, or they are not there. That says
-	// nothing about their bytes, so it is not recorded, and they are tried again.
+	// faulty ones cannot be read or written: their disk gives errors, they are not there, or an older
+	// copy is in their place. That says nothing about their own bytes, so it is not recorded, and
+	// they are tried again.
 	faulty
 	// damaged ones have failed their hashes, or have given up the entries that would bring them level.
 	// With either kind the replica goes on voting and keeping its log, and asks for another copy.
@@ -283,6 +284,7 @@ func (f *File) open() *pages.Store {
 		f.Publish(func() {})
 		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name, f.log.Base(),
 			f.version, f.state != sound)
+		f.store.Expect(f.log.Commit())
 		f.KeepAwake()
 	}
 	return f.store

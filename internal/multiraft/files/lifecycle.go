@@ -68,18 +68,20 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 // Reconcile makes the directories agree with the files that were loaded and with the keys of the
 // log's node-wide records. It does its own I/O.
 func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
-	claims := map[string]datadir.Claim{}
+	claims, ends := map[string]datadir.Claim{}, map[string]datadir.End{}
 	for _, key := range keys {
 		if dir, ok := strings.CutPrefix(key, metaObsolete); ok {
 			claims[dir] = datadir.Obsolete
 		}
 	}
 	for _, f := range loaded {
+		term, _ := f.log.StoredTerm(f.log.Last())
+		ends[f.dir(f.generation)] = datadir.End{Term: term, Index: f.log.Last()}
 		if claims[f.dir(f.generation)] = datadir.Current; f.state == damaged {
 			claims[f.dir(f.generation)] = datadir.Quarantined
 		}
 	}
-	present, others, err := s.dir.Reconcile(claims)
+	present, others, err := s.dir.Reconcile(claims, ends)
 	if err != nil {
 		return err
 	}

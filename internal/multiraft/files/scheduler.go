@@ -52,7 +52,7 @@ type Limits struct {
 
 // Node is the node that a [Scheduler] works for.
 type Node interface {
-	// LogDamaged reports that the log has lost entries that a file needs.
+	// LogDamaged reports that the log has lost entries that a file needs, or already holds.
 	LogDamaged(why error)
 }
 
