@@ -56,6 +56,16 @@ func Synced(fsys disk.FS, dir string, v Version) (bool, error) {
 	return err == nil && h.sumFrom(0) == v.Sum, err
 }
 
+// SyncedIndex returns the entry at which the file in a store's directory was last synced, or zero if
+// nothing there says.
+func SyncedIndex(fsys disk.FS, dir string) uint64 {
+	h, err := readHashes(fsys, path.Join(dir, sidecarName), 0)
+	if err != nil {
+		return 0
+	}
+	return h.found.index
+}
+
 // A Patcher applies deltas to a copy of a replica's file, which may be blurred or damaged. Unlike a
 // store it checks nothing on the way, so that damage costs only the blocks that it hit.
 type Patcher struct {

@@ -104,7 +104,10 @@ func choose(all []candidate) candidate {
 	}
 	best := slices.MaxFunc(only(usable, same), order)
 	for _, c := range only(all, same) {
-		if best.Sound() && !c.Sound() && newer(c, best) > 0 {
+		switch {
+		case c.Kind == AsFound && c.Index > best.Index:
+			best.fault(fmt.Errorf("%s has later writes, but no log that fits it", c.file()))
+		case best.Sound() && !c.Sound() && newer(c, best) > 0:
 			best.fault(fmt.Errorf("%s has a later log, but its copy is not sound", c.input.Name))
 		}
 	}

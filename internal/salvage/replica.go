@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -32,12 +33,16 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 	blank.Name, blank.Group = fileName(r.base.Config.Name), r.stream.Group()
 	blank.LastIndex = r.stream.Last()
 	blank.LastTerm, _ = r.stream.Term(blank.LastIndex)
+	ahead := pages.SyncedIndex(s.from, r.dir) > max(r.stream.Base().Index, r.stream.State().Commit)
+	if ahead {
+		blank.fault(errors.New("its file is newer than its log"))
+	}
 	copies, err := s.rebuild(r, blank, files)
 	if err != nil || len(files) == 0 {
 		return copies, err
 	}
 	// A log that ends early can make a file worse than it was.
-	if copies[0].Checksum == Failed && copies[0].Index > r.stream.Base().Index {
+	if ahead || copies[0].Checksum == Failed && copies[0].Index > r.stream.Base().Index {
 		blank.fault(errors.New("this is the file without its log, which did not fit it"))
 	} else {
 		blank.fault(errUnnamed)
@@ -52,6 +57,7 @@ func fileName(name string) string { return strings.ReplaceAll(name, "/", "-") }
 
 func (s *salvager) asFound(c Copy, file pages.Found) Copy {
 	c.Kind, c.Name = AsFound, cmp.Or(c.Name, file.Name, path.Base(c.Source))
+	c.Group, c.Index = datadir.GroupOf(path.Base(c.Source)), pages.SyncedIndex(s.from, c.Source)
 	c.Problems = slices.Clone(c.Problems)
 	return c
 }

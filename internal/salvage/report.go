@@ -34,7 +34,8 @@ type Copy struct {
 	Source string `json:"source"`
 	// Group tells a database from an earlier one with its name.
 	Group uint64 `json:"group,string"`
-	// Index and Term are those of the last entry that it holds, or zero if no log says.
+	// Index and Term are those of the last entry that it holds. A file without a log has no Term,
+	// and the Index of its last checkpoint.
 	Index uint64 `json:"index"`
 	Term  uint64 `json:"term"`
 	// LastIndex and LastTerm are those of the last entry in the replica's log, by which Raft tells

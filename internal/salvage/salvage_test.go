@@ -488,3 +488,49 @@ func TestChooseGoesByTermAndThenByIndex(t *testing.T) {
 	}
 	chooseFrom(t, a, b).want(false, unverified)
 }
+
+// An operator has moved a retired node's files back to db/, and left their log where it was.
+func TestALogThatIsSetAsideFindsItsFilesElsewhere(t *testing.T) {
+	n := newNode(1)
+	d := n.create(1, "acme", 30000)
+	d.commit(d.write())
+	check(n.log.Close())
+	check(n.mem.MkdirAll("set-aside/1"))
+	check(n.mem.Rename(datadir.Log, "set-aside/1/log"))
+	check(must(raftlog.Open(n.mem, datadir.Log, raftlog.Options{SegmentSize: 32 << 10})).Close())
+	run(t, n.mem, nil).want(true, map[string][]byte{"set-aside/1/acme.db": d.content})
+}
+
+// outrunLog returns a node whose file has a write that its log lacks.
+func outrunLog() (*node, *db) {
+	n := newNode(1)
+	d := n.create(1, "acme", 30000)
+	old := n.mem.Clone()
+	d.commit(d.write())
+	d.checkpoint()
+	check(n.mem.RemoveAll(datadir.Log))
+	check(n.mem.MkdirAll(datadir.Log))
+	for _, name := range must(old.List(datadir.Log)) {
+		name = path.Join(datadir.Log, name)
+		check(disk.WriteFile(n.mem, name, must(disk.ReadFile(old, name))))
+	}
+	return n, d
+}
+
+func TestAFileThatIsNewerThanItsLogIsKeptAsItIs(t *testing.T) {
+	n, d := outrunLog()
+	run(t, n.mem, nil).want(false, map[string][]byte{"unverified/acme.db": nil, "as-found/acme.db": d.content})
+}
+
+// The only sound copy is on a node that was behind.
+func TestChooseWarnsOfANewerFileWithoutALog(t *testing.T) {
+	a, _ := outrunLog()
+	check(a.mem.RemoveAll(datadir.Log))
+	b := newNode(1)
+	behind := b.create(1, "acme", 30000)
+	r := chooseFrom(t, a, b)
+	r.want(false, map[string][]byte{"unverified/acme.db": behind.content})
+	if !strings.Contains(fmt.Sprint(r.Copies), "a/as-found/acme.db") {
+		t.Fatalf("got %+v", r.Copies)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -47,30 +48,26 @@ func surveyOf(from disk.FS) (*survey, error) {
 	for _, name := range s.list(datadir.SetAside) {
 		roots = append(roots, path.Join(datadir.SetAside, name))
 	}
-	rootOf := map[string]string{}
+	// No two directories are made with one name, so one that is in two places has been moved or copied.
+	unnamed, places := map[string]string{}, map[string][]string{}
 	for _, root := range roots {
 		for _, name := range s.list(path.Join(root, datadir.Replicas)) {
-			rootOf[path.Join(root, datadir.Replicas, name)] = root
+			dir := path.Join(datadir.Replicas, name)
+			unnamed[path.Join(root, dir)], places[dir] = root, append(places[dir], root)
 		}
 	}
-	unnamed := maps.Clone(rootOf)
 	for _, root := range roots {
-		// Files are set aside before their log, so the node's own log looks for them everywhere. No
-		// two directories are made with one name.
-		places := []string{root}
-		if root == "" {
-			places = roots
-		}
 		for _, r := range s.readLog(root) {
-			at := slices.IndexFunc(places, func(in string) bool {
-				_, ok := rootOf[path.Join(in, r.dir)]
-				return ok
+			// Files are set aside before their log, and an operator may move them back without it.
+			found := slices.DeleteFunc(slices.Clone(places[r.dir]), func(in string) bool {
+				_, free := unnamed[path.Join(in, r.dir)]
+				return in != root && !free
 			})
 			// Each copy that is set aside has a directory before the node starts a new log.
-			if at < 0 && root != "" && slices.Contains(top, datadir.Log) {
+			if len(found) == 0 && root != "" && slices.Contains(top, datadir.Log) {
 				continue // it was purged, or taken back
 			}
-			r.dir = path.Join(places[max(at, 0)], r.dir)
+			r.dir = s.locate(r.dir, root, found)
 			delete(unnamed, r.dir)
 			s.replicas = append(s.replicas, r)
 		}
@@ -80,6 +77,19 @@ func surveyOf(from disk.FS) (*survey, error) {
 		s.replicas = append(s.replicas, r)
 	}
 	return s, nil
+}
+
+// locate returns where a replica's file is: beside its log, or else in the first of some other roots.
+func (s *survey) locate(dir, own string, roots []string) string {
+	if slices.ContainsFunc(roots, func(root string) bool { return root != own }) {
+		for _, root := range append([]string{own}, roots...) {
+			files, err := pages.Find(s.fs, path.Join(root, dir))
+			if len(files) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return path.Join(root, dir)
+			}
+		}
+	}
+	return path.Join(own, dir)
 }
 
 func (s *survey) list(dir string) []string {

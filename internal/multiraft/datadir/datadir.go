@@ -42,6 +42,12 @@ func IsReplica(name string) bool {
 	return ok
 }
 
+// GroupOf returns the group of such a name, or zero.
+func GroupOf(name string) uint64 {
+	group, _, _ := parseReplica(name)
+	return group
+}
+
 // Dir is a data directory. It has no state, so its methods may run at the same time.
 type Dir struct {
 	fs   disk.FS
