@@ -50,8 +50,12 @@ def summary(phase):
         "us": s["cpu_us_per_write"], "kB": s["disk_bytes_per_write"] / 1e3,
         "cpu": s["busiest_node_cpu_percent"], "sy": s["busiest_node_syncs_per_s"],
         "MB": usage["memory_bytes"] / 1e6, "log": usage["log_bytes"] / 1e6,
-        "fd": usage["open_files"], "refms": s["refusal_p99_ms"],
+        "fd": usage["open_files"], "refms": s["refusal_p99_ms"], "wait": phase["longest_stall_ms"],
     }
+    for machine in s.get("machines", []):
+        worst = {"ops%": machine["operations_percent"], "bytes%": machine["bytes_percent"],
+                 "dirtyMB": machine["peak_dirty_bytes"] / 1e6}
+        fields.update((name, max(value, fields.get(name, 0))) for name, value in worst.items())
     return " ".join([
         f"{phase['name']}@{phase['rate']:.0f}/{len(phase['seconds'])}s",
         "held" if s["held"] else "NO", latency,

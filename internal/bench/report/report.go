@@ -145,6 +145,12 @@ func (p *Phase) Summarize() {
 		s.NodeCPU = max(s.NodeCPU, ratio(100*u.CPU, n))
 		s.NodeSyncs = max(s.NodeSyncs, ratio(u.Syncs, n))
 	}
+	if s.Machines != nil { // the disks know better than the processes
+		s.DiskPerWrite = 0
+		for _, m := range s.Machines {
+			s.DiskPerWrite += ratio(m.WrittenBytes, s.Acknowledged)
+		}
+	}
 	s.WorstWindow, _ = windows(p.Seconds, window)
 	s.Held = s.WorstWindow < Limit || p.Name == Steady && t.worst() < Limit
 	s.Held = s.Held && p.Error == ""

@@ -24,7 +24,8 @@ type Volume struct {
 	server   *rpc.Client
 	overhead time.Duration // what the kernel and FUSE add to each operation
 
-	mounting                sync.Mutex // keeps countLog's open files from an unmount
+	mounting                sync.Mutex // guards log, and keeps countLog's open files from an unmount
+	log                     extents    // where its files lay when countLog last looked
 	counting                sync.WaitGroup
 	closed                  chan struct{}
 	logOperations, logBytes atomic.Int64
@@ -42,7 +43,7 @@ func New(o Options) (*Volume, error) {
 	if err := v.prepare(); err != nil {
 		return nil, errors.Join(fmt.Errorf("making a modelled disk: %w", err), v.Close())
 	}
-	v.counting.Go(v.countLog)
+	v.counting.Go(v.watchLog)
 	return v, nil
 }
 
@@ -126,13 +127,14 @@ func (v *Volume) Limit(l Limits) error {
 	return v.server.Call("volume.Limit", l, nil)
 }
 
-// Sync writes all that the kernel holds for the file system.
+// Sync writes all that the kernel holds for the file system, and brings Counts up to date.
 func (v *Volume) Sync() error {
 	dir, err := os.Open(v.o.Dir)
 	if err != nil {
 		return err
 	}
 	defer dir.Close()
+	defer v.countLog()
 	return unix.Syncfs(int(dir.Fd()))
 }
 
@@ -162,7 +164,8 @@ func (v *Volume) PowerOn() error {
 		v.server.Call("volume.Power", true, nil), os.Mkdir(v.o.Dir, 0o755), v.mount())
 }
 
-// Counts returns the volume's totals. All but the log's are the kernel's, not the model's own.
+// Counts returns the volume's totals. The log's are up to a tenth of a second behind. The others
+// are the kernel's, not the model's own.
 func (v *Volume) Counts() (Counts, error) {
 	c := Counts{LogOperations: v.logOperations.Load(), LogBytes: v.logBytes.Load()}
 	stat, err := os.ReadFile("/sys/block/" + v.device + "/stat")
@@ -177,32 +180,34 @@ func (v *Volume) Counts() (Counts, error) {
 	return c, err
 }
 
-// countLog finds the operations that went to the log's files. It looks where those lie after the
-// operations, since a new block has no place before it is written, and remembers where they lay
-// before, for a file that has been deleted.
-func (v *Volume) countLog() {
-	var before extents
-	for tick := time.Tick(200 * time.Millisecond); v.o.Log != ""; {
+func (v *Volume) watchLog() {
+	for tick := time.Tick(100 * time.Millisecond); ; v.countLog() {
 		select {
 		case <-v.closed:
 			return
 		case <-tick:
 		}
-		var touched []Extent
-		if v.server.Call("volume.Touched", struct{}{}, &touched) != nil || len(touched) == 0 {
-			continue
-		}
-		v.mounting.Lock()
-		after := extentsOf(filepath.Join(v.o.Dir, v.o.Log))
-		v.mounting.Unlock()
-		for _, e := range touched {
-			if after.contain(e.Start) || before.contain(e.Start) {
-				v.logOperations.Add(1)
-				v.logBytes.Add(e.Length)
-			}
-		}
-		before = after
 	}
+}
+
+// countLog finds the operations that went to the log's files. It looks where those lie after the
+// operations, since a new block has no place before it is written, and remembers where they lay
+// before, for a file that has been deleted. It can wait for the disk, so Counts does not call it.
+func (v *Volume) countLog() {
+	v.mounting.Lock()
+	defer v.mounting.Unlock()
+	var touched []Extent
+	if v.server.Call("volume.Touched", struct{}{}, &touched) != nil || len(touched) == 0 {
+		return // a server that has gone is reported by Close
+	}
+	now := extentsOf(filepath.Join(v.o.Dir, v.o.Log))
+	for _, e := range touched {
+		if now.contain(e.Start) || v.log.contain(e.Start) {
+			v.logOperations.Add(1)
+			v.logBytes.Add(e.Length)
+		}
+	}
+	v.log = now
 }
 
 // Close unmounts the volume, and frees its memory and its device. Its files are lost.

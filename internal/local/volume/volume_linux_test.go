@@ -98,12 +98,9 @@ func TestTheLogIsCountedApart(t *testing.T) {
 	check(t, err)
 	appendSynced(t, filepath.Join(v.o.Dir, "other"), others)
 	appendSynced(t, filepath.Join(v.o.Dir, "log1"), logged)
-	var c Counts
-	for start := time.Now(); c.LogOperations < logged && time.Since(start) < time.Minute; {
-		time.Sleep(10 * time.Millisecond)
-		c, err = v.Counts()
-		check(t, err)
-	}
+	check(t, v.Sync())
+	c, err := v.Counts()
+	check(t, err)
 	c = c.Plus(-1, before)
 	if c.LogOperations != logged || c.LogBytes != logged*4096 ||
 		c.Writes < logged+others || c.WrittenBytes < (logged+others)*4096 {
