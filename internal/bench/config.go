@@ -73,7 +73,7 @@ func (c *Config) ApplyShape(f *pflag.FlagSet) error {
 		fallthrough
 	case "wide":
 		if f.Changed("busy") {
-			return fmt.Errorf("in shape %s every database is busy, so --busy is not allowed", c.Preset)
+			return fmt.Errorf("in shape %s all databases are busy; leave out --busy", c.Preset)
 		}
 		c.Busy, c.Scale = c.Databases, c.Scale/10
 	case "large":

@@ -33,7 +33,7 @@ func newCgroup(controller, name string) (*cgroup, error) {
 	}
 	g := &cgroup{filepath.Join("/sys/fs/cgroup", parent, name), version}
 	if err := os.MkdirAll(g.dir, 0o755); err != nil {
-		return nil, fmt.Errorf("this needs the right to make %s control groups: %w", controller, err)
+		return nil, fmt.Errorf("this needs the right to make %s cgroups: %w", controller, err)
 	}
 	return g, nil
 }

@@ -48,7 +48,8 @@ func (h Hardware) Conditions(dir string) (notes []string) {
 	limit(h.Disk.ReadLatency > 0, "%v a read", h.Disk.ReadLatency)
 	limit(h.Disk.WriteLatency > 0, "%v a write", h.Disk.WriteLatency)
 	if h.OwnDisk() {
-		notes = append(notes, "modelled disks of "+cmp.Or(strings.Join(limits, ", "), "any speed"))
+		limit(true, "%v", units.Bytes(h.DiskSize))
+		notes = append(notes, "modelled disks of "+strings.Join(limits, ", "))
 	} else if inMemory(dir) {
 		notes = append(notes, "data in memory, so syncs are free")
 	}
@@ -74,7 +75,7 @@ func (c *HardwareFlags) Bind(f *pflag.FlagSet) {
 	f.DurationVar(&h.Disk.ReadLatency, "disk-read-latency", 0, "and takes so long for a read")
 	f.DurationVar(&h.Disk.WriteLatency, "disk-write-latency", 0, "and so long for a write")
 	f.Var((*units.Bytes)(&h.DiskSize), "disk-size",
-		"and holds so much, in this machine's memory (default: the node's rows and 7GiB)")
+		"and holds so much, in this machine's memory (default: the node's rows and 10GiB)")
 }
 
 // Hardware returns the choice, for nodes that each start with so many bytes of data.
@@ -94,7 +95,8 @@ func (c *HardwareFlags) Hardware(data int64) (Hardware, error) {
 		}
 	}
 	if h.Disk != (volume.Limits{}) {
-		const room = 7 << 30 // for a log, and for the rows that twenty minutes add
+		// For a log, the space that a node keeps free, and the rows that twenty minutes add.
+		const room = 10 << 30
 		h.DiskSize = cmp.Or(h.DiskSize, (data+room)>>20<<20)
 	}
 	return h, nil

@@ -14,7 +14,7 @@ import (
 
 func TestFlagsChangeTheReferenceNode(t *testing.T) {
 	slow, sized := Reference, Reference
-	slow.Memory, slow.DiskSize, sized.DiskSize = 5<<30, 8<<30, 1<<30
+	slow.Memory, slow.DiskSize, sized.DiskSize = 5<<30, 11<<30, 1<<30
 	slow.Disk.Operations, slow.Disk.ReadLatency = 500, 2500*time.Microsecond
 	for line, want := range map[string]Hardware{
 		"--memory 1GiB":                {Memory: 1 << 30},
@@ -42,7 +42,7 @@ func TestTooLittleMemoryIsSaidBeforehand(t *testing.T) {
 
 func TestAMachineHasItsOwnPageCache(t *testing.T) {
 	harness.NeedRoot(t)
-	const small, large = 4 << 20, 96 << 20
+	const small, large = 1 << 20, 96 << 20
 	ms := &Machines{Hardware: Hardware{Memory: 64 << 20, DiskSize: 256 << 20}, Dir: t.TempDir()}
 	m, err := ms.Add("a")
 	if err != nil {
@@ -63,11 +63,13 @@ func TestAMachineHasItsOwnPageCache(t *testing.T) {
 		}
 		return all["a"]
 	}
-	if u := run("head -c 96M /dev/zero >large; cat large >/dev/null"); u.ReadBytes < large/4 ||
-		u.Dirty == 0 {
-		t.Errorf("a file larger than the memory: %+v", u)
+	// The kernel's figures can be two seconds old.
+	u, start := run("head -c 1M /dev/zero >small"), time.Now()
+	for ; u.Dirty == 0; u = run("sleep 0.1; head -c 1M /dev/zero >small") {
+		if time.Since(start) > time.Minute {
+			t.Fatal("no page was ever dirty")
+		}
 	}
-	run("sync -f .; head -c 4M /dev/zero >small")
 	if u := run("cat small >/dev/null"); u.ReadBytes >= small {
 		t.Errorf("a file just written: %+v", u)
 	}
@@ -76,5 +78,8 @@ func TestAMachineHasItsOwnPageCache(t *testing.T) {
 	}
 	if u := run("cat small >/dev/null"); u.ReadBytes < small {
 		t.Errorf("after the cache was emptied: %+v", u)
+	}
+	if u := run("head -c 96M /dev/zero >large; cat large >/dev/null"); u.ReadBytes < large/4 {
+		t.Errorf("a file larger than the memory: %+v", u)
 	}
 }

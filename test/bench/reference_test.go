@@ -51,7 +51,7 @@ func TestAnEndedRunLeavesNothingMounted(t *testing.T) {
 	t.Parallel()
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		dir := t.TempDir()
-		cmd := harness.Command(t, append(strings.Fields(reference), "--dir", dir, "--seeds", dir)...)
+		cmd := harness.Command(t, strings.Fields(reference+"--dir "+dir+" --seeds "+dir)...)
 		// The disks' servers inherit this, so Wait returns only once they too have ended.
 		var complaints strings.Builder
 		cmd.Stderr, cmd.WaitDelay = &complaints, 2*time.Minute

@@ -43,10 +43,11 @@ func run(ctx context.Context) (err error) {
 	pflag.IntVar(&p.connections, "connections", 40, "connections to each primary")
 	pflag.StringArrayVar(&p.settings, "set", nil, "one more line of postgresql.conf")
 	pflag.Parse()
-	if err := cmp.Or(config.ApplyShape(pflag.CommandLine), config.Check(bench.Elsewhere)); err != nil {
+	err = cmp.Or(config.ApplyShape(pflag.CommandLine), config.Check(bench.Elsewhere))
+	if err != nil {
 		return err
 	}
-	hardware, err := choice.Hardware(diskNeeded(config.NodeBytes(nodes)))
+	hardware, err := choice.Hardware(2 * config.NodeBytes(nodes)) // its rows are twice as large
 	if err != nil {
 		return err
 	}

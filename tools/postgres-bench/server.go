@@ -66,15 +66,11 @@ max_parallel_workers_per_gather = 0
 `
 )
 
-// diskNeeded returns the data with which a node starts, given Flotilla's: its rows take twice as
-// much, and each of its three servers has a gigabyte of spare WAL.
-func diskNeeded(rows int64) int64 { return 2*rows + 3<<30 }
-
 // tuning returns the settings that fit the three servers of a node into its memory and disk, and
 // then those of the command line.
 func (p *postgres) tuning() (lines []string) {
 	if memory := p.machines.Memory; memory != 0 {
-		lines = append(lines, fmt.Sprintf("shared_buffers = %dMB", memory/6>>20), "wal_buffers = 16MB")
+		lines = []string{fmt.Sprintf("shared_buffers = %dMB", memory/6>>20), "wal_buffers = 16MB"}
 	}
 	if p.machines.OwnDisk() {
 		lines = append(lines, fmt.Sprintf("max_wal_size = %dMB", p.machines.DiskSize/9>>20))

@@ -27,7 +27,8 @@ func TestCallsToAFailedNodeAreLeftOutByWhenTheyWereDue(t *testing.T) {
 func TestAFirmThatIsRefusedToTheEndHasWaited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := &Recorder{start: time.Now(), firms: map[*ledger.Firm]stall{}}
-		for _, o := range []ledger.Outcome{ledger.OK, ledger.Refused, ledger.Refused, ledger.Refused} {
+		const no = ledger.Refused
+		for _, o := range []ledger.Outcome{ledger.OK, no, no, no} {
 			c := &Call{Due: time.Now()}
 			r.offered(c)
 			r.ended(c, o)

@@ -73,15 +73,15 @@ func (p *Phase) machines() (all []Machine) {
 const mib = 1 << 20
 
 func (r *Report) machineTable(w io.Writer) {
+	const row = "%s%s\t%s\t%s\t%s\t%s\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%.0f\t%v\t%v\t%s\t%s\t\n"
 	heading := "\nphase\trate\tnode\treads/s\twrites/s\t% of limit\tlog's\tread MiB/s\twritten\t" +
 		"% of limit\tlog's\tms a read\ta write\tpeak memory MB\tdirty MB\t\n"
 	for _, p := range r.Phases {
 		for _, m := range p.Summary.Machines {
-			fmt.Fprintf(w, "%s%s\t%s\t%s\t%s\t%s\t%.0f\t%.0f\t%.1f\t%.1f\t%.0f\t%.0f\t%v\t%v\t%s\t%s\t\n",
-				heading, p.Name, Count(p.Rate), m.Name,
+			fmt.Fprintf(w, row, heading, p.Name, Count(p.Rate), m.Name,
 				Count(m.Reads), Count(m.Writes), m.OperationsShare, m.LogOperations,
 				m.ReadBytes/mib, m.WrittenBytes/mib, m.BytesShare, m.LogBytes,
-				m.ReadTime, m.WriteTime, Count(float64(m.Resident)/1e6), Count(float64(m.Dirty)/1e6))
+				m.ReadTime, m.WriteTime, Count(m.Resident/1e6), Count(m.Dirty/1e6))
 			heading = ""
 		}
 	}
@@ -109,7 +109,8 @@ func machinePanels(phases []*Phase) []panel {
 				u := seconds[second]
 				rate := func(n int64) float64 { return ratio(float64(n), u.Seconds) }
 				if all := rate(u.Reads + u.Writes); all >= o[0] {
-					o = []float64{all, rate(u.Reads), float64(p.Limits.Operations), rate(u.LogOperations)}
+					o = []float64{all, rate(u.Reads), float64(p.Limits.Operations),
+						rate(u.LogOperations)}
 				}
 				if all := rate(u.ReadBytes+u.WrittenBytes) / mib; all >= b[0] {
 					b = []float64{all, rate(u.ReadBytes) / mib, float64(p.Limits.Bytes) / mib,

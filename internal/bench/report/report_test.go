@@ -89,11 +89,13 @@ func TestMergeThroughFiles(t *testing.T) {
 func TestReadsAndWritesAreOneShareOfADisksLimit(t *testing.T) {
 	p := phase(Steady, 2, nil)
 	p.Limits = volume.Limits{Operations: 1000, Bytes: 100 << 20}
+	u := local.Usage{Seconds: 1, Counts: volume.Counts{
+		Reads: 100, Writes: 300, LogOperations: 50, ReadMillis: 70,
+		ReadBytes: 10 << 20, WrittenBytes: 20 << 20, LogBytes: 5 << 20,
+	}}
 	for second := range 3 { // the third is after the load
-		p.Used("n1", second, local.Usage{Seconds: 1, Dirty: int64(second+1) * 1e6, Counts: volume.Counts{
-			Reads: 100, Writes: 300, LogOperations: 50, ReadMillis: 70,
-			ReadBytes: 10 << 20, WrittenBytes: 20 << 20, LogBytes: 5 << 20,
-		}})
+		u.Dirty += 1e6
+		p.Used("n1", second, u)
 	}
 	p.Summarize()
 	r := &Report{Phases: []*Phase{p}}

@@ -74,7 +74,8 @@ type schedule struct {
 }
 
 // admit returns when an operation that arrives now starts, and how long it then takes.
-func (s *schedule) admit(now time.Time, size int, write bool) (start time.Time, took time.Duration) {
+func (s *schedule) admit(now time.Time, size int, write bool,
+) (start time.Time, took time.Duration) {
 	start = now
 	spend := func(spent *time.Time, amount, perSecond float64) {
 		if perSecond == 0 {

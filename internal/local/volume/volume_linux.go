@@ -24,11 +24,12 @@ type Volume struct {
 	server   *rpc.Client
 	overhead time.Duration // what the kernel and FUSE add to each operation
 
-	mounting                sync.Mutex // guards log, and keeps countLog's open files from an unmount
-	log                     extents    // where its files lay when countLog last looked
+	mounting sync.Mutex // guards log, and keeps countLog's open files from an unmount
+	log      extents    // where its files lay when countLog last looked
+
+	logOperations, logBytes atomic.Int64
 	counting                sync.WaitGroup
 	closed                  chan struct{}
-	logOperations, logBytes atomic.Int64
 }
 
 // New makes a volume. Memory is taken as its blocks are first written.
