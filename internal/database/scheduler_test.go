@@ -36,8 +36,8 @@ func (f stickyFile) ReadAt(p []byte, off int64) (int, error) {
 }
 
 func (h *fakeHost) freeze() {
-	h.await("the active worker is idle", func() bool {
-		h.frozen = !h.m.scheduler.busy && h.m.ready.len() == 0
+	h.await("every worker is idle", func() bool {
+		h.frozen = !h.m.scheduler.busy && h.m.ready.len() == 0 && h.m.scheduler.detached == 0
 		return h.frozen
 	})
 }
@@ -52,6 +52,8 @@ func TestATurnThatWaitsForTheDiskIsDetached(t *testing.T) {
 
 	for range 3 { // the later ones find a worker on standby
 		h.freeze()
+		// On a busy machine a call could be left coalescing, which only a round ends.
+		h.set(func() { h.m.coalescer.interval, h.m.coalescer.measuredAt = 0, time.Hour })
 		fs.Lock()
 		waiting, passing := slow.send("SELECT max(i) FROM t"), quick.send("SELECT 2")
 		h.m.mu.Lock()
