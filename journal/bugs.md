@@ -106,6 +106,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | **Lost data:** a node that started without its log deleted a database that had just been imported, taking it for an unfinished transfer | simulator: the checks of salvage and proof | `sim.TestFirstFileSurvivesTheLossOfEveryLog` |
 | A leader went on taking two broken followers for absent after their nodes had restarted, so the group took no write | simulator: panics | `sim.TestEveryReplicaPanicsOnTheLoop` |
 | A leader proposed to remove a broken voter while another voter's disk was gone. After a restart the first helped to commit its own removal, and the group had no majority for good | simulator: panics, and disks that come back | `sim.TestBrokenVoterIsNotRemovedJustAsAnotherIsLost` |
+| If the one message that told of a leader's panic was lost, its followers believed in it for ever | simulator: one of 45,000 fresh seeds | `sim.TestFollowersOfABrokenLeaderAreToldAgain` |
 | A learner that had panicked was offered its file for ever, and never replaced | simulator: panics | `sim.TestBrokenLearnerIsReplaced` |
 | A leader on an older build dropped the frames that it could not read but heard the pings, so its followers kept it and the group took no write | simulator: mixed builds | `sim.TestLeaderThatCannotReadItsPeersIsReplaced` |
 | One stray directory in `db/` that could not be listed or moved kept the whole node from starting | simulator: lasting errors | `sim.TestNodeStartsBesideAFileThatItCannotClearAway` |

@@ -212,6 +212,7 @@ func (e *Engine) tick() {
 		e.queue.drainBacklog(e.loop.Now(), e.load.CellBusy())
 	}
 	e.queue.awake.Each((*group).tick)
+	e.announceBroken()
 	e.sender.Tick()
 	e.files.Tick()
 }

@@ -143,6 +143,7 @@ func (g *group) fail(cause any) {
 	g.n.receiver.Cancel(g.id)
 	g.file.Abandon()
 	g.broadcast(wire.Absent{Ended: true})
+	g.n.broken = append(g.n.broken, g)
 	for _, events := range g.n.events {
 		if events.Broken != nil {
 			events.Broken(g.id, err)

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +44,10 @@ type node struct {
 	events []Events
 	tally  tally
 
+	// broken are the groups that have hit a bug, and announceAt is when they next say so.
+	broken     []*group
+	announceAt time.Duration
+
 	// queuedBytes is the size of all deltas that wait to be proposed or committed.
 	queuedBytes int64
 	// onCredit is the disk space that those need which were proposed without asking.
@@ -77,6 +82,20 @@ func (n *node) retire(why error) {
 		}
 		n.loop.Stop(err)
 	})
+}
+
+// announceBroken repeats the news of each broken replica. Followers that missed it would believe in
+// it for as long as its node is healthy.
+func (n *node) announceBroken() {
+	const every = time.Second
+	if n.loop.Now() < n.announceAt {
+		return
+	}
+	n.announceAt = n.loop.Now() + every
+	n.broken = slices.DeleteFunc(n.broken, func(g *group) bool { return g.state != broken })
+	for _, g := range n.broken {
+		g.broadcast(wire.Absent{Ended: true})
+	}
 }
 
 // eachDirty visits the groups whose file is in use, which includes all that take writes.

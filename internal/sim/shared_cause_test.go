@@ -390,3 +390,16 @@ func TestBrokenLearnerIsReplaced(t *testing.T) {
 		s.awaitPlacement(s.db)
 	})
 }
+
+// b and c do not hear of the panic, and a's node stays healthy.
+func TestFollowersOfABrokenLeaderAreToldAgain(t *testing.T) {
+	perform(t, func(s *scene) {
+		toB, toC := s.link(s.a, s.b), s.link(s.a, s.c)
+		toB.drops, toC.drops = containing("Absent"), containing("Absent")
+		s.a.panicsIn = s.db
+		s.expect(s.write(s.a), nil)
+		s.run(100 * time.Millisecond)
+		toB.drops, toC.drops = nil, nil
+		s.writeAtOneOf(s.b, s.c)
+	})
+}
