@@ -39,8 +39,9 @@ unit:
 	go test -timeout 20m $$(go list ./... | grep -v /test/)
 	go test $(BUNDLED) ./internal/sqlite ./internal/database
 
+# A simulation has one goroutine, and would take a quarter of an hour to show no race.
 race:
-	go test -timeout 30m -race ./cmd/... ./internal/...
+	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v /sim$$)
 
 # Never cached: these depend on a binary and on packages that `go test` cannot see.
 cluster:

@@ -146,9 +146,6 @@ var plants = []plant{
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if raceDetector {
-		t.Skip("the builds with bugs are made without the race detector")
-	}
 	for _, p := range plants {
 		t.Run(p.name, func(t *testing.T) {
 			t.Parallel()

@@ -110,9 +110,6 @@ var rareEvents = []string{
 }
 
 func TestSeeds(t *testing.T) {
-	if raceDetector {
-		t.Skip("a simulation has one goroutine")
-	}
 	sum := runSeeds(t, *first, func(seed uint64) bool { return seed < *first+*seeds })
 	if sum.runs < enoughSeeds {
 		return
