@@ -92,8 +92,10 @@ func TestAFileIsPromisedItsLargestSizeToCome(t *testing.T) {
 func TestHoldsShareTheRoomAndRunOut(t *testing.T) {
 	r := newRig(t, 100*mib)
 	var a, b Account
-	if !r.Hold(&a, Growth, 40*mib, 10*mib) || !r.Hold(&a, Growth, 40*mib, 10*mib) {
-		t.Fatal("a write that fits was refused")
+	for range 2 { // a request may be repeated
+		if !r.Hold(&a, Growth, 40*mib, 10*mib) {
+			t.Fatal("a write that fits was refused")
+		}
 	}
 	if r.Hold(&b, Growth, 40*mib, 0) {
 		t.Fatal("the same space was promised twice")
