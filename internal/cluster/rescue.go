@@ -22,7 +22,7 @@ import (
 // A rescue makes one replica the whole of a group that has lost its majority. It takes three steps:
 //
 //  1. It asks every node what it holds. It goes on only if each node that may have a voter has
-//     answered, or is named as lost and heard by nobody.
+//     answered, or is named as lost and heard by nobody. For a system database, every node must.
 //  2. It disowns the missing members' identities at every node that answers, and in the topology
 //     for the rest. From then on those members cannot be a second majority.
 //  3. The survivor becomes the only voter, and repair makes new replicas from it.
@@ -438,6 +438,14 @@ func (r *rescue) survivor(ctx context.Context, p *target) (node string, _ error)
 		prospect = proof.Unneeded
 		if _, _, err := r.confirm(ctx, p.Route); errors.Is(err, ErrNotApplied) && ctx.Err() == nil {
 			prospect = p.ProspectWithoutMajority()
+		}
+	}
+	if prospect != proof.Unneeded && isSystem(p.name) {
+		// The survivor may not know where databases have moved, so their majorities may be on any
+		// node. Later rescues trust what it says.
+		silent := r.roll.Silent(topology.Names(r.view().Members()))
+		if p.Silent = union(silent, p.Silent); len(p.Silent) > 0 {
+			prospect = proof.Unproven
 		}
 	}
 	switch {

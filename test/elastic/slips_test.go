@@ -167,3 +167,36 @@ func TestTheLastCopiesAreNotPurgedOrRemovedByTheWay(t *testing.T) {
 	f.must(f.command(via, "set-aside purge --all --yes", 0))
 	f.must(f.command(via, "node remove "+leaver.Name, 0))
 }
+
+// The only survivor was away while databases moved, so its directory does not show that two nodes
+// which are merely down have their majority.
+func TestAStaleDirectoryHidesAMajority(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 5, Flags: []string{"--dead-after", "2s"}}, 10)
+	lost, stale, down := f.Nodes[:4], f.Nodes[4], []*harness.Node{f.Join(), f.Join()}
+	f.Eventually("it knows of both", func() error { return f.command(stale, "status", 0, "n7") })
+	stale.Kill()
+	for _, n := range lost[:3] {
+		f.Eventually(n.Name+" drains", func() error { return f.drain(n) })
+	}
+	for _, n := range lost[:3] {
+		f.awaitState(n, "drained")
+	}
+	f.Eventually("all have moved", func() error {
+		return forEach(f.databases, down[0].Healthy)
+	})
+	for _, name := range f.databases {
+		f.insert(down[0], name)
+	}
+	harness.Kill(f.Others(stale)...)
+	stale.Start()
+	f.awaitDown(stale, f.Others(stale)...)
+	line := "db rescue --all --accept-data-loss --lost n1,n2,n3,n4"
+	f.must(f.command(stale, line, 3, "_root: ", "--lost n6,n7", "Rescued 0 of 0"))
+
+	for _, n := range down {
+		n.Start()
+	}
+	f.Eventually("none lacks a majority", func() error { return f.command(stale, line, 0) })
+	f.audit()
+}

@@ -53,6 +53,13 @@ func (inv *Inventory) Hearer(node string) (hearer string) {
 	return hearer
 }
 
+// Silent returns those of some nodes that neither answer nor are lost.
+func (inv *Inventory) Silent(nodes []string) []string {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node string) bool {
+		return inv.Nodes[node].Presence != Silent
+	})
+}
+
 // Standing is what an Inventory shows of one group.
 type Standing struct {
 	// Config is the newest that any copy has; nil if there is no copy.
