@@ -231,5 +231,5 @@ func (a *audit) judgeMember(ctx context.Context, s *multiraft.Status, hint direc
 	if err != nil {
 		return proof.Wait, ""
 	}
-	return proof.ByConfig(&config, a.self.Name, s.Replica), asideDropped
+	return proof.ByConfig(&config, &s.Config, a.self.Name, s.Replica), asideDropped
 }

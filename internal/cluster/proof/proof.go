@@ -30,9 +30,11 @@ func (v Verdict) String() string {
 	return [...]string{"wait", "keep", "relist", "set aside", "destroy"}[v]
 }
 
-// ByConfig judges a node's replica by a configuration that its group has committed.
-func ByConfig(c *multiraft.Config, node string, replica uint64) Verdict {
+// ByConfig judges a node's replica by a configuration that its group has committed, given its own.
+func ByConfig(c, own *multiraft.Config, node string, replica uint64) Verdict {
 	switch {
+	case rescues(c) < rescues(own):
+		return Wait // it is the word of a majority that was given up for lost
 	case slices.Contains(c.Want, node):
 		return Keep // if the group has dropped this replica, it will offer the node another
 	case c.Replaced(replica):

@@ -62,9 +62,15 @@ func TestByConfig(t *testing.T) {
 		"dropped by a rescue":            {rescued(abc), SetAside},
 		"dropped, and the group went on": {moved(rescued(abc), "z"), SetAside},
 	} {
-		if got := ByConfig(&c.config, "a", 1); got != c.want {
+		if got := ByConfig(&c.config, &abc, "a", 1); got != c.want {
 			t.Errorf("%s: %v, want %v", name, got, c.want)
 		}
+	}
+	// The majority was named as lost, and went on to replace the survivor.
+	own := abc.Clone()
+	own.Rescue.Survivor, own.Rescue.Count = 1, 1
+	if got := ByConfig(new(moved(abc, "d")), &own, "a", 1); got != Wait {
+		t.Errorf("replaced by the lost majority: %v, want %v", got, Wait)
 	}
 }
 
