@@ -15,6 +15,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [recovery.md](recovery.md): why a replica that is behind catches up outside Raft.
 - [returning.md](returning.md): pacing a node's return, restart and rebuilding under load.
 - [identity.md](identity.md): noticing a disk that went back in time.
+- [namesakes.md](namesakes.md): two processes with one node's name.
 - [self-repair.md](self-repair.md): why repair gives nothing up without proof, and how a real disk comes back.
 - [engine-parts.md](engine-parts.md): splitting the engine into parts that own their state.
 

@@ -111,3 +111,8 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A leader on an older build dropped the frames that it could not read but heard the pings, so its followers kept it and the group took no write | simulator: mixed builds | `sim.TestLeaderThatCannotReadItsPeersIsReplaced` |
 | One stray directory in `db/` that could not be listed or moved kept the whole node from starting | simulator: lasting errors | `sim.TestNodeStartsBesideAFileThatItCannotClearAway` |
 | After a rescue, `db verify` could compare a hash that a node remembered from the former history at the same index, and report a difference | simulator: rescue | `sim.TestHashesFromBeforeARescueAreNotCompared` |
+| A second process with a running node's name took its links and its address. Two minutes after it was killed, peers still could not call the real node | Review | `elastic.TestASecondNodeOfTheSameName`, `TestAReplacedMachineStartsAgain` |
+| A database was deleted while its nodes ran without their volumes, and its name used again. When they returned, a node with a cached route served the old one | Review | `elastic.TestADatabaseReturnsAfterItsNameHasPassedOn` |
+| `set-aside purge --all` deleted the only copies of databases that were still listed, and `node remove` took a node's set-aside copies out of sight | Review | `elastic.TestTheLastCopiesAreNotPurgedOrRemovedByTheWay` |
+| A rescue from a stale directory overruled 24 of 40 databases' majorities, on nodes that were only down and that nobody had named as lost | Review | `elastic.TestAStaleDirectoryHidesAMajority` |
+| A majority that was named as lost could have the survivor destroyed, by committing its replacement | Review; not seen on real processes | `proof.TestByConfig` |
