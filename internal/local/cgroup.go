@@ -32,10 +32,26 @@ func newCgroup(controller, name string) (*cgroup, error) {
 		}
 	}
 	g := &cgroup{filepath.Join("/sys/fs/cgroup", parent, name), version}
+	removeAbandoned(filepath.Dir(g.dir))
 	if err := os.MkdirAll(g.dir, 0o755); err != nil {
 		return nil, fmt.Errorf("this needs the right to make %s cgroups: %w", controller, err)
 	}
 	return g, nil
+}
+
+// cgroupName is given the id of the process that makes the group, and a serial number.
+const cgroupName = "flotilla-%d-%d"
+
+// removeAbandoned removes the groups that a killed run left. The kernel refuses any that is in use.
+func removeAbandoned(parent string) {
+	groups, _ := os.ReadDir(parent)
+	for _, group := range groups {
+		var pid, serial int
+		_, err := fmt.Sscanf(group.Name(), cgroupName, &pid, &serial)
+		if err == nil && syscall.Kill(pid, 0) == syscall.ESRCH {
+			_ = os.Remove(filepath.Join(parent, group.Name()))
+		}
+	}
 }
 
 type setting struct {

@@ -50,7 +50,7 @@ func (h Hardware) CheckRoom(count int) error {
 // Add makes one more machine.
 func (ms *Machines) Add(name string) (*Machine, error) {
 	m := &Machine{name: name, dir: filepath.Join(ms.Dir, name), closed: make(chan struct{})}
-	m.group = fmt.Sprintf("flotilla-%d-%d", os.Getpid(), machinesMade.Add(1))
+	m.group = fmt.Sprintf(cgroupName, os.Getpid(), machinesMade.Add(1))
 	err := m.equip(ms.Hardware, ms.Log)
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
