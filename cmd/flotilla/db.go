@@ -162,12 +162,16 @@ func dbDelete(r *remote) *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
 			name := args[0]
+			db, err := r.Identify(ctx, name)
+			if err != nil {
+				return err
+			}
 			if !yes {
 				if err := r.confirm(ctx, "This destroys all data in "+name+".", name); err != nil {
 					return err
 				}
 			}
-			if err := r.Delete(ctx, name); err != nil {
+			if err := r.Delete(ctx, db); err != nil {
 				return err
 			}
 			return r.report(named{name}, "Deleted %s.", name)
@@ -184,7 +188,11 @@ func dbRevoke(r *remote) *cobra.Command {
 		Example: "  flotilla db revoke acme",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
-			if err := r.Revoke(ctx, args[0]); err != nil {
+			db, err := r.Identify(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if err := r.Revoke(ctx, db); err != nil {
 				return err
 			}
 			return r.report(named{args[0]}, "Revoked the tokens of %s.", args[0])
@@ -203,7 +211,11 @@ func dbLimit(r *remote) *cobra.Command {
 			if err := size.Set(args[1]); err != nil {
 				return usageErrorf("%w", err)
 			}
-			if err := r.SetMaxSize(ctx, args[0], int64(size)); err != nil {
+			db, err := r.Identify(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if err := r.SetMaxSize(ctx, db, int64(size)); err != nil {
 				return err
 			}
 			limit := formatBytes(int64(size))

@@ -51,12 +51,12 @@ resumes it. After that, a new export needs a new directory.`,
 	return cmd
 }
 
-func (r *remote) snapshot(ctx context.Context, name string) exports.Snapshot {
-	return func(w io.Writer) error { return r.Export(ctx, name, w) }
+func (r *remote) snapshot(ctx context.Context, db cluster.Ref) exports.Snapshot {
+	return func(w io.Writer) error { return r.Export(ctx, db, w) }
 }
 
 func (r *remote) exportFile(ctx context.Context, name, path string, overwrite bool) error {
-	size, err := exports.Write(path, overwrite, r.snapshot(ctx, name))
+	size, err := exports.Write(path, overwrite, r.snapshot(ctx, cluster.Ref{Name: name}))
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%w; name another file, or add --overwrite", err)
 	}
@@ -71,7 +71,7 @@ func (r *remote) exportToOutput(ctx context.Context, name string) error {
 	if isTerminal(r.out) {
 		return usageErrorf("a SQLite file is not for a terminal; redirect the output")
 	}
-	if err := r.Export(ctx, name, r.out); err != nil {
+	if err := r.Export(ctx, cluster.Ref{Name: name}, r.out); err != nil {
 		return fmt.Errorf("%w\nwhat was written is not a whole export", err)
 	}
 	// Output that was redirected to a file survives a power loss like any other export.
@@ -99,9 +99,12 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 	if err != nil {
 		return err
 	}
+	// The files are worth having even while the root database, which has the holds, is down.
+	holdsErr := r.exportHolds(ctx, set)
 	s, err := r.copyAll(ctx, "Exporting", names, parallel,
 		func(ctx context.Context, name string) (copySummary, error) {
-			switch size, kept, err := set.Add(name, ids[name], r.snapshot(ctx, name)); {
+			db := cluster.Ref{Name: name, ID: ids[name]}
+			switch size, kept, err := set.Add(name, db.ID, r.snapshot(ctx, db)); {
 			case client.NotFound(err):
 				return copySummary{Skipped: 1}, nil
 			case kept:
@@ -110,7 +113,7 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 				return copySummary{Copied: 1, Bytes: size}, err
 			}
 		})
-	if closeErr := set.Close(err == nil); closeErr != nil {
+	if closeErr := set.Close(err == nil && holdsErr == nil); closeErr != nil {
 		return errors.Join(err, closeErr)
 	}
 	began := set.Began().Format(time.RFC3339)
@@ -120,6 +123,17 @@ func (r *remote) exportAll(ctx context.Context, dir string, parallel int) error 
 	if err != nil {
 		err = fmt.Errorf("%w\n%s is not complete: it lacks %s; run this again to resume",
 			err, dir, plural(s.Failed, "database"))
+	} else if holdsErr != nil {
+		err = fmt.Errorf("%w\n%s is not complete: it lacks the list of databases that are held "+
+			"from migrations; run this again to resume", holdsErr, dir)
 	}
 	return errors.Join(r.report(s, "%s", text), err)
+}
+
+func (r *remote) exportHolds(ctx context.Context, set *exports.Set) error {
+	l, err := r.MigrationListing(ctx)
+	if err != nil {
+		return err
+	}
+	return set.RecordHolds(l.Held)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/exports"
 )
 
@@ -29,7 +30,7 @@ func dbImport(r *remote) *cobra.Command {
 		Short: "Create databases from plain SQLite files",
 		Long: `Creates a database from a SQLite file that no program has open. Given a directory, it
 creates a database NAME from each NAME.db in it. Files from 'db export --all' are checked against
-their manifest.
+their manifest, and a database that was held from migrations is held again.
 
 An import never changes a database that exists. One that holds just what its file holds counts as
 done, so the same command resumes an interrupted import. One that holds anything else is a failure.
@@ -74,11 +75,25 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 
 func (im *importer) create(ctx context.Context, name string, source *exports.Source,
 ) (copySummary, error) {
+	if source.Held(name) {
+		if err := im.restoreHold(ctx, name); err != nil {
+			return copySummary{}, fmt.Errorf("it was not imported, since its hold comes first: %w", err)
+		}
+	}
 	err := im.Import(ctx, name, source, source.Size())
 	if client.Exists(err) {
 		return im.compare(ctx, name, source)
 	}
 	return copySummary{Copied: 1, Bytes: source.Size()}, err
+}
+
+// restoreHold keeps from a database the migrations that were kept from it when it was exported.
+// One that exists is not the import's to change.
+func (im *importer) restoreHold(ctx context.Context, name string) error {
+	if _, err := im.Describe(ctx, name); !client.NotFound(err) {
+		return err
+	}
+	return im.HoldMigrations(ctx, name)
 }
 
 // compare settles the import of a database that exists, perhaps from an earlier run.
@@ -87,7 +102,7 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 	if im.skipExisting {
 		return copySummary{Skipped: 1}, nil
 	}
-	switch same, err := source.Matches(im.snapshot(ctx, name)); {
+	switch same, err := source.Matches(im.snapshot(ctx, cluster.Ref{Name: name})); {
 	case err != nil:
 		return copySummary{}, fmt.Errorf("the database exists, and comparing it failed: %w", err)
 	case !same:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
@@ -21,16 +22,16 @@ type Cluster interface {
 	admission.Cluster
 
 	Create(ctx context.Context, name string, file io.Reader) error
-	Delete(ctx context.Context, name string) error
+	Delete(ctx context.Context, db cluster.Ref) error
 	List(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
 	Troubled(ctx context.Context, state health.State, after string, limit int) (
 		cluster.DatabasePage, error)
 	Describe(ctx context.Context, name string) (cluster.Database, error)
-	Export(ctx context.Context, name string) (io.ReadCloser, int64, error)
+	Export(ctx context.Context, db cluster.Ref) (io.ReadCloser, int64, error)
 	Verify(ctx context.Context, name string) (cluster.Verification, error)
-	Revoke(ctx context.Context, name string) error
+	Revoke(ctx context.Context, db cluster.Ref) error
 	TokenEpoch(ctx context.Context, name string) (int64, error)
-	SetMaxSize(ctx context.Context, name string, size int64) error
+	SetMaxSize(ctx context.Context, db cluster.Ref, size int64) error
 
 	Rescue(ctx context.Context, name, node string, lost []string) (string, error)
 	RescueAll(ctx context.Context, after string, lost []string) (cluster.RescuePage, error)
@@ -51,8 +52,8 @@ type admin struct{ cluster Cluster }
 func (a admin) endpoints() map[string]Endpoint {
 	return map[string]Endpoint{
 		"GET /v1/databases":                    a.list,
-		"DELETE /v1/databases/{database}":      command(a.cluster.Delete, "database"),
-		"POST /v1/databases/{database}/revoke": command(a.cluster.Revoke, "database"),
+		"DELETE /v1/databases/{database}":      command(a.cluster.Delete),
+		"POST /v1/databases/{database}/revoke": command(a.cluster.Revoke),
 		"PATCH /v1/databases/{database}":       a.configure,
 
 		// These also take the names of Flotilla's own databases, which may need rescue too.
@@ -65,7 +66,7 @@ func (a admin) endpoints() map[string]Endpoint {
 		"DELETE /v1/set-aside/{node}/{id}": a.purge,
 
 		"GET /v1/nodes":               a.nodes,
-		"POST /v1/nodes/{node}/drain": command(a.cluster.Drain, "node"),
+		"POST /v1/nodes/{node}/drain": a.drain,
 		"DELETE /v1/nodes/{node}":     a.remove,
 		"GET /v1/status":              a.status,
 	}
@@ -83,11 +84,29 @@ func query[T any](ask func(ctx context.Context, database string) (T, error)) End
 	}
 }
 
-func command(do func(ctx context.Context, name string) error, wildcard string) Endpoint {
+func command(do func(context.Context, cluster.Ref) error) Endpoint {
 	return func(r *http.Request) (int, any, error) {
-		name := r.PathValue(wildcard)
-		return http.StatusOK, named{name}, do(r.Context(), name)
+		db, err := refOf(r)
+		if err != nil {
+			return 0, nil, err
+		}
+		return http.StatusOK, named{db.Name}, do(r.Context(), db)
 	}
+}
+
+// refOf returns the database that a request is for. An empty id, as from an unset variable, must
+// not pass for none.
+func refOf(r *http.Request) (cluster.Ref, error) {
+	db := cluster.Ref{Name: r.PathValue("database")}
+	params, err := url.ParseQuery(r.URL.RawQuery)
+	if err == nil && !params.Has("id") {
+		return db, nil
+	}
+	if db.ID, err = strconv.ParseUint(params.Get("id"), 10, 64); err != nil || db.ID == 0 {
+		return db, fmt.Errorf(`%w id: send the "id" that GET /v1/databases/%s gives`,
+			cluster.ErrInvalid, db.Name)
+	}
+	return db, nil
 }
 
 const sqliteType = "application/vnd.sqlite3"
@@ -111,8 +130,12 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 }
 
 func (a admin) export(w http.ResponseWriter, r *http.Request) {
-	name := r.PathValue("database")
-	file, size, err := a.cluster.Export(r.Context(), name)
+	db, err := refOf(r)
+	if err != nil {
+		fail(w, r, problemOf(err))
+		return
+	}
+	file, size, err := a.cluster.Export(r.Context(), db)
 	if err != nil {
 		fail(w, r, problemOf(err))
 		return
@@ -123,8 +146,10 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 		file, size = io.NopCloser(bytes.NewReader(page)), int64(len(page))
 	}
 	w.Header().Set("Content-Type", sqliteType)
-	w.Header().Set("Content-Disposition", `attachment; filename="`+name+`.db"`)
+	w.Header().Set("Content-Disposition", `attachment; filename="`+db.Name+`.db"`)
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
+	// A proxy may drop the length and end its answer by closing, which a cut looks just like.
+	w.Header().Set("Flotilla-Size", strconv.FormatInt(size, 10))
 	if _, err := io.Copy(&transfer{w: w}, file); err != nil {
 		panic(http.ErrAbortHandler) // so that the client cannot take a part for the whole
 	}
@@ -165,8 +190,14 @@ func (a admin) configure(r *http.Request) (int, any, error) {
 		return 0, nil, fmt.Errorf(`%w: send {"max_size": BYTES}, or 0 for the default`,
 			cluster.ErrInvalid)
 	}
-	name := r.PathValue("database")
-	return http.StatusOK, named{name}, a.cluster.SetMaxSize(r.Context(), name, *change.MaxSize)
+	return command(func(ctx context.Context, db cluster.Ref) error {
+		return a.cluster.SetMaxSize(ctx, db, *change.MaxSize)
+	})(r)
+}
+
+func (a admin) drain(r *http.Request) (int, any, error) {
+	name := r.PathValue("node")
+	return http.StatusOK, named{name}, a.cluster.Drain(r.Context(), name)
 }
 
 func (a admin) nodes(r *http.Request) (int, any, error) {

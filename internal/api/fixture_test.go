@@ -40,7 +40,7 @@ func (*fakeCluster) Observe(time.Duration)          {}
 
 func (*fakeCluster) TokenEpoch(context.Context, string) (int64, error) { return 77, nil }
 
-func (c *fakeCluster) Delete(context.Context, string) error { return c.err }
+func (c *fakeCluster) Delete(context.Context, cluster.Ref) error { return c.err }
 
 func (c *fakeCluster) Create(_ context.Context, name string, file io.Reader) error {
 	if _, exists := c.files.LoadOrStore(name, "empty"); exists {
@@ -54,8 +54,8 @@ func (c *fakeCluster) Create(_ context.Context, name string, file io.Reader) err
 	return err
 }
 
-func (c *fakeCluster) Export(_ context.Context, name string) (io.ReadCloser, int64, error) {
-	content, ok := c.files.Load(name)
+func (c *fakeCluster) Export(_ context.Context, db cluster.Ref) (io.ReadCloser, int64, error) {
+	content, ok := c.files.Load(db.Name)
 	if !ok {
 		return nil, 0, cluster.ErrNotFound
 	}

@@ -20,6 +20,14 @@ func databasePath(name string) string  { return "/v1/databases/" + url.PathEscap
 func nodePath(name string) string      { return "/v1/nodes/" + url.PathEscape(name) }
 func migrationPath(name string) string { return "/v1/migrations/" + url.PathEscape(name) }
 
+// refPath returns a path under a database's, which no later database of that name answers to.
+func refPath(db cluster.Ref, rest string) string {
+	if db.ID == 0 {
+		return databasePath(db.Name) + rest
+	}
+	return fmt.Sprintf("%s%s?id=%d", databasePath(db.Name), rest, db.ID)
+}
+
 // inspection returns a POST that changes nothing, and takes as long as its database is large.
 func inspection(path string) exchange {
 	return exchange{method: http.MethodPost, path: path, readOnly: true, lengthy: true}
@@ -41,11 +49,11 @@ func (c *Client) Import(ctx context.Context, name string, file io.ReaderAt, size
 }
 
 // Export writes a snapshot of a database to w. After an error, w may hold part of one.
-func (c *Client) Export(ctx context.Context, name string, w io.Writer) error {
+func (c *Client) Export(ctx context.Context, db cluster.Ref, w io.Writer) error {
 	return retry(ctx, true, func() error {
 		return c.send(ctx, exchange{
-			method: http.MethodGet, path: databasePath(name) + "/export", lengthy: true,
-			out: w, mediaType: "application/vnd.sqlite3",
+			method: http.MethodGet, path: refPath(db, "/export"), lengthy: true,
+			out: w, mediaType: "application/vnd.sqlite3", sized: true,
 		})
 	})
 }
@@ -98,6 +106,12 @@ func (c *Client) Describe(ctx context.Context, name string) (d cluster.Database,
 	return d, err
 }
 
+// Identify returns a reference to the database that has a name now, and to no later one.
+func (c *Client) Identify(ctx context.Context, name string) (cluster.Ref, error) {
+	d, err := c.Describe(ctx, name)
+	return cluster.Ref{Name: name, ID: d.ID}, err
+}
+
 // Verify has a database's replicas compare their bytes.
 func (c *Client) Verify(ctx context.Context, name string) (v cluster.Verification, err error) {
 	err = c.callAs(ctx, inspection(databasePath(name)+"/verify"), nil, &v)
@@ -105,13 +119,13 @@ func (c *Client) Verify(ctx context.Context, name string) (v cluster.Verificatio
 }
 
 // Delete destroys a database.
-func (c *Client) Delete(ctx context.Context, name string) error {
-	return c.call(ctx, http.MethodDelete, databasePath(name), nil, nil)
+func (c *Client) Delete(ctx context.Context, db cluster.Ref) error {
+	return c.call(ctx, http.MethodDelete, refPath(db, ""), nil, nil)
 }
 
 // Revoke ends every token issued so far for a database.
-func (c *Client) Revoke(ctx context.Context, name string) error {
-	return c.call(ctx, http.MethodPost, databasePath(name)+"/revoke", nil, nil)
+func (c *Client) Revoke(ctx context.Context, db cluster.Ref) error {
+	return c.call(ctx, http.MethodPost, refPath(db, "/revoke"), nil, nil)
 }
 
 // IssuedToken is a token that the cluster has made.
@@ -129,9 +143,9 @@ func (c *Client) IssueToken(ctx context.Context, name string, ttl time.Duration,
 }
 
 // SetMaxSize limits a database's size. Zero restores the default.
-func (c *Client) SetMaxSize(ctx context.Context, name string, size int64) error {
+func (c *Client) SetMaxSize(ctx context.Context, db cluster.Ref, size int64) error {
 	body := map[string]int64{"max_size": size}
-	return c.call(ctx, http.MethodPatch, databasePath(name), body, nil)
+	return c.call(ctx, http.MethodPatch, refPath(db, ""), body, nil)
 }
 
 // Rescue rebuilds a database that has lost its majority from the replica on node, or from the best
@@ -227,9 +241,16 @@ func (c *Client) HoldMigrations(ctx context.Context, database string) error {
 	return c.call(ctx, http.MethodPut, databasePath(database)+"/hold", nil, nil)
 }
 
-// ReleaseMigrations undoes HoldMigrations.
+// ReleaseMigrations undoes HoldMigrations. However late its request arrives, it ends no later hold.
 func (c *Client) ReleaseMigrations(ctx context.Context, database string) error {
-	return c.call(ctx, http.MethodDelete, databasePath(database)+"/hold", nil, nil)
+	path := databasePath(database) + "/hold"
+	var hold struct{ ID string }
+	if err := c.call(ctx, http.MethodGet, path, nil, &hold); NotFound(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return c.call(ctx, http.MethodDelete, path+"?id="+url.QueryEscape(hold.ID), nil, nil)
 }
 
 // MigrationFailures lists the databases that refused a migration or one before it.

@@ -19,6 +19,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -110,6 +111,7 @@ type exchange struct {
 	size         int64 // of body
 	out          io.Writer
 	mediaType    string // of a successful answer; empty means JSON
+	sized        bool   // nothing in that answer but its size shows that it is whole
 
 	readOnly bool // whatever its method, it changes nothing
 	lengthy  bool // the node may work on it for longer than the timeout
@@ -158,10 +160,26 @@ func (c *Client) roundTrip(ctx context.Context, x exchange, watch *watchdog) err
 		return fmt.Errorf("%s does not answer like a Flotilla node: it sent %q", c.base, got)
 	}
 	out := &watchedWriter{w: x.out, watch: watch}
-	if _, err := io.Copy(out, response.Body); err != nil && out.err == nil {
+	size, err := io.Copy(out, response.Body)
+	if err == nil && x.sized {
+		err = checkSize(response, size)
+	}
+	if err != nil && out.err == nil {
 		return c.noAnswer(ctx, err)
 	}
 	return out.err
+}
+
+// checkSize does not trust Content-Length, which a proxy may drop, or set to what it has received.
+func checkSize(response *http.Response, got int64) error {
+	switch want := response.Header.Get("Flotilla-Size"); want {
+	case strconv.FormatInt(got, 10):
+		return nil
+	case "":
+		return errors.New("a proxy has dropped Flotilla-Size, which shows that a file is whole")
+	default:
+		return fmt.Errorf("the file was cut short, at %d of %s bytes", got, want)
+	}
 }
 
 func (c *Client) noAnswer(ctx context.Context, err error) error {

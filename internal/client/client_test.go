@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
@@ -46,7 +47,7 @@ func TestNotAppliedIsRetriedWithTheWholeBody(t *testing.T) {
 
 func TestUnknownOutcomeIsRetriedOnlyForReads(t *testing.T) {
 	c, calls := failOnce(t, http.StatusGatewayTimeout, "OUTCOME_UNKNOWN", "")
-	if err := c.Delete(t.Context(), "a"); !Unavailable(err) || calls.Load() != 1 {
+	if err := c.Delete(t.Context(), cluster.Ref{Name: "a"}); !Unavailable(err) || calls.Load() != 1 {
 		t.Errorf("delete: %d calls, %v", calls.Load(), err)
 	}
 	c, calls = failOnce(t, http.StatusGatewayTimeout, "OUTCOME_UNKNOWN", "")
@@ -79,7 +80,7 @@ func TestARedirectIsNotFollowed(t *testing.T) {
 			http.Redirect(w, r, "/elsewhere", http.StatusFound)
 		}
 	})
-	err := c.Delete(t.Context(), "a")
+	err := c.Delete(t.Context(), cluster.Ref{Name: "a"})
 	if err == nil || !strings.Contains(err.Error(), "redirects") {
 		t.Errorf("got %v", err)
 	}
@@ -116,11 +117,11 @@ func TestAChangeThatMayHaveBeenMadeSaysSo(t *testing.T) {
 		interrupt()
 		<-r.Context().Done()
 	})
-	if err := c.Delete(ctx, "a"); !Uncertain(err) || !errors.Is(err, context.Canceled) {
+	if err := c.Delete(ctx, cluster.Ref{Name: "a"}); !Uncertain(err) || !errors.Is(err, context.Canceled) {
 		t.Errorf("an interrupt: %v", err)
 	}
 	c, _ = New("127.0.0.1:1", Options{})
-	if err := c.Delete(t.Context(), "a"); Uncertain(err) || !Unavailable(err) {
+	if err := c.Delete(t.Context(), cluster.Ref{Name: "a"}); Uncertain(err) || !Unavailable(err) {
 		t.Errorf("no connection: %v", err)
 	}
 }

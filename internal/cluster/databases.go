@@ -48,6 +48,23 @@ func (c *Cluster) locate(ctx context.Context, name string) (route.Route, error) 
 	return route.Route{Group: e.Group, Nodes: e.Nodes}, nil
 }
 
+// A Ref names a database. A request may wait in a paused node until its name has passed to another
+// database, so one that changes something should give the ID too.
+type Ref struct {
+	Name string
+	ID   uint64 // zero means whichever database has the name
+}
+
+// resolve is locate for a Ref. What is then done to the route's group cannot reach a later database.
+func (c *Cluster) resolve(ctx context.Context, db Ref) (route.Route, error) {
+	r, err := c.locate(ctx, db.Name)
+	if err == nil && db.ID != 0 && db.ID != r.Group {
+		return route.Route{}, fmt.Errorf("%w: %q is now another database than the one with id %d",
+			ErrRefused, db.Name, db.ID)
+	}
+	return r, err
+}
+
 // Lookup implements [route.Directory].
 func (c *Cluster) Lookup(ctx context.Context, name string) (route.Route, error) {
 	r, err := c.locate(ctx, name)
@@ -79,8 +96,9 @@ func (c *Cluster) List(ctx context.Context, after string, limit int) (DatabasePa
 // Delete deletes a database. Its group commits a tombstone before the directory frees the name, so
 // no write can land on the old database once a new one may exist. If this node dies in between, the
 // janitor of any replica frees the name.
-func (c *Cluster) Delete(ctx context.Context, name string) error {
-	r, err := c.locate(ctx, name)
+func (c *Cluster) Delete(ctx context.Context, db Ref) error {
+	name := db.Name
+	r, err := c.resolve(ctx, db)
 	if err != nil {
 		return err
 	}
@@ -224,8 +242,8 @@ func (c *Cluster) confirm(ctx context.Context, r route.Route) (multiraft.Config,
 }
 
 // Export returns a linearizable snapshot of a database as a SQLite file, and its size.
-func (c *Cluster) Export(ctx context.Context, name string) (io.ReadCloser, int64, error) {
-	r, err := c.locate(ctx, name)
+func (c *Cluster) Export(ctx context.Context, db Ref) (io.ReadCloser, int64, error) {
+	r, err := c.resolve(ctx, db)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -233,7 +251,7 @@ func (c *Cluster) Export(ctx context.Context, name string) (io.ReadCloser, int64
 		// The export may queue for long, so look for the leader with a call that does not.
 		_, leader, err := c.confirm(ctx, r)
 		if err != nil {
-			return nil, 0, c.deleted(ctx, name, r, err)
+			return nil, 0, c.deleted(ctx, db.Name, r, err)
 		}
 		file, size, err := callExport.Call(ctx, c.peers, leader, r.Group)
 		if err == nil || attempt == 5 {
@@ -243,19 +261,14 @@ func (c *Cluster) Export(ctx context.Context, name string) (io.ReadCloser, int64
 }
 
 // SetMaxSize limits a database's size in bytes; 0 restores the default.
-func (c *Cluster) SetMaxSize(ctx context.Context, name string, size int64) error {
+func (c *Cluster) SetMaxSize(ctx context.Context, db Ref, size int64) error {
 	if size < 0 {
 		return fmt.Errorf("%w size: it cannot be negative", ErrInvalid)
 	}
-	return c.configure(ctx, name, setting{MaxSize: &size})
-}
-
-func (c *Cluster) configure(ctx context.Context, name string, s setting) error {
-	r, err := c.locate(ctx, name)
+	r, err := c.resolve(ctx, db)
 	if err != nil {
 		return err
 	}
-	s.Group = r.Group
-	_, _, err = atLeader(ctx, c, r, callConfigure, s)
-	return c.deleted(ctx, name, r, err)
+	_, _, err = atLeader(ctx, c, r, callConfigure, setting{Group: r.Group, MaxSize: &size})
+	return c.deleted(ctx, db.Name, r, err)
 }

@@ -29,7 +29,7 @@ func (c *Cluster) Describe(ctx context.Context, name string) (Database, error) {
 	if best.Config.Deleted {
 		return Database{}, c.deleted(ctx, name, r, multiraft.ErrDeleted)
 	}
-	d := Database{Name: name, Size: best.Size, MaxSize: best.Config.Settings.MaxSize}
+	d := Database{Name: name, ID: r.Group, Size: best.Size, MaxSize: best.Config.Settings.MaxSize}
 	nodes := best.Config.Nodes()
 	voters, _ := c.voters(&best)
 	if len(nodes) == 0 {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
@@ -24,6 +25,8 @@ import (
 const (
 	// clockPatience bounds the wait for another node's time.
 	clockPatience = time.Second
+	// writePatience outlasts a write that uses all of its time, but not a client's timeout.
+	writePatience = 45 * time.Second
 	// maxSkew is how far a node's clock may be from another's without a warning.
 	maxSkew = time.Second
 	// lostRevocations is more than a rescue can have lost. While the clocks are behind a cut-off,
@@ -56,43 +59,60 @@ func (c *Cluster) nextCutoff(ctx context.Context, old int64, nodes []string) int
 }
 
 // cutoff returns a database's route and cut-off, linearizably.
-func (c *Cluster) cutoff(ctx context.Context, name string) (route.Route, int64, error) {
-	r, err := c.locate(ctx, name)
+func (c *Cluster) cutoff(ctx context.Context, db Ref) (route.Route, int64, error) {
+	r, err := c.resolve(ctx, db)
 	if err != nil {
 		return r, 0, err
 	}
 	config, _, err := c.confirm(ctx, r)
-	return r, config.Settings.NotBefore, c.deleted(ctx, name, r, err)
+	return r, config.Settings.NotBefore, c.deleted(ctx, db.Name, r, err)
 }
 
 // TokenEpoch returns what binds a token to a database as it is now. No other database has the same,
 // and nor has this one once its tokens are revoked.
 func (c *Cluster) TokenEpoch(ctx context.Context, name string) (int64, error) {
-	_, cutoff, err := c.cutoff(ctx, name)
+	_, cutoff, err := c.cutoff(ctx, Ref{Name: name})
 	return cutoff, err
 }
 
-// Revoke makes every token issued so far for a database useless.
-func (c *Cluster) Revoke(ctx context.Context, name string) error {
-	r, old, err := c.cutoff(ctx, name)
+// Revoke makes every token issued so far for a database useless. Once it has returned nil, no
+// write with such a token commits any more.
+func (c *Cluster) Revoke(ctx context.Context, db Ref) error {
+	name := db.Name
+	r, old, err := c.cutoff(ctx, db)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	raising, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
-	e, err := c.directory.Revoke(ctx, name, r.Group, c.nextCutoff(ctx, old, r.Nodes))
+	e, err := c.directory.Revoke(raising, name, r.Group, c.nextCutoff(raising, old, r.Nodes))
 	if err != nil {
 		return err
 	}
 	if e.Group != r.Group || e.State != directory.Live {
 		return notFound(name)
 	}
-	if err := c.raiseCutoff(ctx, r, e.NotBefore); err != nil {
+	if err := c.raiseCutoff(raising, r, e.NotBefore); err != nil {
 		// It is not NOT_APPLIED, since a rescue would take it from the directory.
 		return fmt.Errorf("%w: the tokens of %q may still work; revoke them again: %v",
 			ErrUnknown, name, err)
 	}
+	if err := c.awaitWrites(ctx, e); err != nil {
+		return fmt.Errorf("%w: the tokens of %q are revoked, but a write that had begun may yet "+
+			"commit; revoke them again: %v", ErrUnknown, name, err)
+	}
 	return nil
+}
+
+// awaitWrites waits until every write that a database has begun is committed or lost. The leader
+// checks a token only as a call begins, but it answers a read only after all earlier writes.
+func (c *Cluster) awaitWrites(ctx context.Context, db directory.Entry) error {
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	return systemsql.Retry(ctx, func() error {
+		_, err := c.Exec(ctx, db, hrana.SQL("SELECT 1"))
+		return err
+	})
 }
 
 func (c *Cluster) raiseCutoff(ctx context.Context, r route.Route, cutoff int64) error {

@@ -24,6 +24,7 @@ type DatabaseEntry struct {
 // Database is the state of one database, by its replicas' own word.
 type Database struct {
 	Name     string    `json:"name"`
+	ID       uint64    `json:"id,string"` // see Ref
 	Leader   string    `json:"leader"`
 	Size     int64     `json:"size"`
 	MaxSize  int64     `json:"max_size,omitempty"`

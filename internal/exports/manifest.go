@@ -19,12 +19,15 @@ const ManifestName = "MANIFEST.jsonl"
 
 const format = 1
 
-// The manifest is a JSON object to a line, so that it can grow with the export: a header, an entry
-// for each file, and at last a trailer.
+// The manifest is a JSON object to a line, so that it can grow with the export: a header, the
+// holds, an entry for each file, and at last a trailer. A resumed export gives the holds again.
 type (
 	header struct {
 		Format int       `json:"format"`
 		Began  time.Time `json:"began"`
+	}
+	holds struct {
+		Held []string `json:"held"`
 	}
 	entry struct {
 		Name string `json:"name"`
@@ -43,6 +46,7 @@ type Manifest struct {
 	Complete bool // every database of the cluster was exported
 
 	entries map[string]entry
+	holds
 }
 
 // ReadManifest returns a directory's manifest, or nil if it has none.
@@ -73,6 +77,7 @@ func parseManifest(text []byte) (*Manifest, error) {
 	m := &Manifest{Began: h.Began, entries: map[string]entry{}}
 	for {
 		var line struct {
+			holds
 			entry
 			trailer
 		}
@@ -83,6 +88,8 @@ func parseManifest(text []byte) (*Manifest, error) {
 			return nil, fmt.Errorf("it is damaged: %w", err)
 		case line.Complete && line.Databases == len(m.entries):
 			m.Complete = true
+		case line.Held != nil && !m.Complete:
+			m.holds = line.holds
 		case line.Name != "" && !m.Complete:
 			m.entries[line.Name] = line.entry
 		default:
@@ -100,10 +107,13 @@ func (m *Manifest) Lists(name string) bool {
 	return ok
 }
 
-// encode writes the header and the entries.
+// encode writes all but the trailer.
 func (m *Manifest) encode(w io.Writer) error {
 	lines := json.NewEncoder(w)
 	errs := []error{lines.Encode(header{format, m.Began})}
+	if m.Held != nil {
+		errs = append(errs, lines.Encode(m.holds))
+	}
 	for _, name := range m.Names() {
 		errs = append(errs, lines.Encode(m.entries[name]))
 	}

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -102,6 +103,18 @@ func (s *Set) tidy() error {
 // Began returns when the first run began.
 func (s *Set) Began() time.Time { return s.earlier.Began }
 
+// RecordHolds notes which databases get no migrations. One whose file is kept from an earlier run
+// keeps the hold that it had then.
+func (s *Set) RecordHolds(names []string) error {
+	held := append([]string{}, names...)
+	for _, name := range s.earlier.Held {
+		if s.earlier.Lists(name) && !slices.Contains(held, name) {
+			held = append(held, name)
+		}
+	}
+	return s.append(holds{held})
+}
+
 // Add exports a database, or checks and keeps the file that an earlier run made of it.
 func (s *Set) Add(name string, id uint64, snapshot Snapshot) (size int64, kept bool, _ error) {
 	path := filepath.Join(s.dir, name+Suffix)
@@ -139,7 +152,9 @@ func (s *Set) append(line any) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.err == nil {
-		s.entries++
+		if _, ok := line.(entry); ok {
+			s.entries++
+		}
 		s.err = errors.Join(json.NewEncoder(s.manifest).Encode(line), s.manifest.Sync())
 	}
 	return s.err

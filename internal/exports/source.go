@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -15,6 +16,7 @@ type Source struct {
 	file   *os.File
 	paths  []string // as given, and with its links followed
 	opened os.FileInfo
+	heldAs string // its database's name, if the manifest says that this was held
 }
 
 // Open opens a file for import. If the manifest lists it, it must be as it was exported. The
@@ -46,9 +48,15 @@ func Open(path string, m *Manifest) (*Source, error) {
 			s.Close()
 			return nil, err
 		}
+		if slices.Contains(m.Held, name) {
+			s.heldAs = name
+		}
 	}
 	return s, nil
 }
+
+// Held reports whether the file is of a database with this name, from which migrations were held.
+func (s *Source) Held(name string) bool { return name != "" && s.heldAs == name }
 
 // OpenAlone is Open with the manifest that lies beside the file, if any does.
 func OpenAlone(path string) (*Source, error) {

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -19,7 +20,7 @@ var createCatalog = []hrana.Statement{
 		id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT NOT NULL UNIQUE, stage TEXT NOT NULL,
 		sql TEXT NOT NULL
 	)`),
-	hrana.SQL(`CREATE TABLE IF NOT EXISTS holds (name TEXT PRIMARY KEY) WITHOUT ROWID`),
+	hrana.SQL(`CREATE TABLE IF NOT EXISTS holds (name TEXT PRIMARY KEY, id TEXT) WITHOUT ROWID`),
 }
 
 const (
@@ -175,7 +176,8 @@ func (m *Migrator) Withdraw(ctx context.Context, name string) error {
 // Hold keeps all migrations from the database of a name, and from any that is given the name later.
 func (m *Migrator) Hold(ctx context.Context, database string) error {
 	held, err := m.change(ctx, hrana.SQL(`REPLACE INTO holds
-		SELECT ?1 WHERE (SELECT count(*) FROM holds WHERE name != ?1) < ?2`, database, maxHolds))
+		SELECT ?1, ?3 WHERE (SELECT count(*) FROM holds WHERE name != ?1) < ?2`,
+		database, maxHolds, rand.Text()))
 	if err != nil {
 		return err
 	}
@@ -187,9 +189,26 @@ func (m *Migrator) Hold(ctx context.Context, database string) error {
 	return nil
 }
 
-// Release undoes Hold. It may be repeated.
-func (m *Migrator) Release(ctx context.Context, database string) error {
-	_, err := m.change(ctx, hrana.SQL(`DELETE FROM holds WHERE name = ?`, database))
+// HoldID returns what tells the hold on a name from any earlier or later one.
+func (m *Migrator) HoldID(ctx context.Context, database string) (string, error) {
+	results, err := m.cluster.Root(ctx, hrana.SQL(`SELECT id FROM holds WHERE name = ?`, database))
+	switch {
+	case lacksTable(err) || err == nil && len(results[0].Rows) == 0:
+		return "", fmt.Errorf("a hold on %q %w", database, cluster.ErrNotFound)
+	case err != nil:
+		return "", systemsql.Harmless(err)
+	}
+	return results[0].Rows[0][0].Text(), nil
+}
+
+// Release ends the hold with this id, or any if that is empty. It may be repeated.
+func (m *Migrator) Release(ctx context.Context, database, id string) error {
+	results, err := m.cluster.Root(ctx, append(slices.Clone(createCatalog),
+		hrana.SQL(`DELETE FROM holds WHERE name = ? AND ? IN ('', id)`, database, id),
+		hrana.SQL(`SELECT 1 FROM holds WHERE name = ?`, database))...)
+	if err == nil && len(results[len(results)-1].Rows) > 0 {
+		return fmt.Errorf("%w: %q has been held again since", cluster.ErrRefused, database)
+	}
 	return err
 }
 

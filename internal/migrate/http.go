@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -30,8 +29,9 @@ func (m *Migrator) Routes() map[string]Route {
 		"GET /v1/migrations/{name}":               m.serveStatus,
 		"GET /v1/migrations/{name}/failures":      m.serveFailures,
 		"DELETE /v1/migrations/{name}":            m.serveWithdraw,
-		"PUT /v1/databases/{database}/hold":       onDatabase(m.Hold),
-		"DELETE /v1/databases/{database}/hold":    onDatabase(m.Release),
+		"PUT /v1/databases/{database}/hold":       m.serveHold,
+		"GET /v1/databases/{database}/hold":       m.serveHoldID,
+		"DELETE /v1/databases/{database}/hold":    m.serveRelease,
 		"GET /v1/databases/{database}/migrations": m.serveApplied,
 		"POST /v1/migrations/{name}/retry": m.thenStatus(func(r *http.Request) error {
 			return m.Retry(r.Context(), r.PathValue("name"))
@@ -68,11 +68,24 @@ func decode(r *http.Request, into any) error {
 	return nil
 }
 
-func onDatabase(change func(ctx context.Context, database string) error) Route {
-	return func(r *http.Request) (int, any, error) {
-		name := r.PathValue("database")
-		return http.StatusOK, map[string]string{"name": name}, change(r.Context(), name)
+func (m *Migrator) serveHold(r *http.Request) (int, any, error) {
+	name := r.PathValue("database")
+	return http.StatusOK, map[string]string{"name": name}, m.Hold(r.Context(), name)
+}
+
+func (m *Migrator) serveHoldID(r *http.Request) (int, any, error) {
+	name := r.PathValue("database")
+	id, err := m.HoldID(r.Context(), name)
+	return http.StatusOK, map[string]string{"name": name, "id": id}, err
+}
+
+func (m *Migrator) serveRelease(r *http.Request) (int, any, error) {
+	name, params := r.PathValue("database"), r.URL.Query()
+	id := params.Get("id")
+	if id == "" && params.Has("id") {
+		return 0, nil, fmt.Errorf("%w id: it is empty", cluster.ErrInvalid)
 	}
+	return http.StatusOK, map[string]string{"name": name}, m.Release(r.Context(), name, id)
 }
 
 func (m *Migrator) serveList(r *http.Request) (int, any, error) {

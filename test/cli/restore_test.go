@@ -222,7 +222,7 @@ func wantDurable(t *testing.T, n *harness.Node, args ...string) {
 		order += strings.Join(match[1:], "") + " "
 	}
 	const one = `partial linkat fsync `
-	const set = `partial fsync (partial jsonl linkat )+fsync complete jsonl `
+	const set = `partial fsync jsonl (partial jsonl linkat )+fsync complete jsonl `
 	if !regexp.MustCompile(`^(` + one + `|` + set + `)Exported $`).MatchString(order) {
 		t.Errorf("flotilla %q: the order was %s", args, order)
 	}

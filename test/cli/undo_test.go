@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -94,7 +95,7 @@ func TestUndoingABadMigrationAsDocumented(t *testing.T) {
 		b.want(1, line("db describe closed"), "not found")
 		b.want(0, line("migrate", b.migrations), bad+" withdrawn")
 		replaced := filepath.Join(b.dir, "replaced")
-		got := stock(t, filepath.Join(replaced, "acme.db"), "SELECT * FROM entries")
+		got := stock(t, filepath.Join(replaced, bad, "acme.db"), "SELECT * FROM entries")
 		if got != "spoilt" {
 			t.Fatalf("with answer %d lost, what was replaced is saved as %q", round, got)
 		}
@@ -104,7 +105,6 @@ func TestUndoingABadMigrationAsDocumented(t *testing.T) {
 				t.Fatal(out)
 			}
 		}
-		must(t, os.RemoveAll(replaced))
 	}
 
 	b.migrate(1, "002_drafts", badMigration, "nothing was changed", "was withdrawn")
@@ -115,6 +115,38 @@ func TestUndoingABadMigrationAsDocumented(t *testing.T) {
 	b.wantMemos(map[string]string{
 		"acme": "old,new,later", "spared": "old,new,later", "fresh": "old,later",
 	})
+}
+
+func TestASecondUndoLosesNothingAndSaysWhatItLeft(t *testing.T) {
+	t.Parallel() // it mostly waits
+	b := openBooks(t, harness.Start(t, harness.Options{}))
+	steps := procedure(t, "migrations.md", "Undoing a bad migration")
+	b.want(0, line("db create acme"))
+	b.want(0, line("db export --all", filepath.Join(b.dir, "backup/2027-01-31")))
+	undo := func(bad string) (out string, ok bool) {
+		b.migrate(0, bad, badMigration)
+		for i, step := range steps {
+			if i == 2 { // an application was not stopped
+				b.want(0, line("sql acme", "INSERT INTO entries VALUES ('"+bad+"')"))
+			}
+			out, ok = follow(t, b.dir, b.node.URL, strings.ReplaceAll(step, "002_drafts", bad))
+		}
+		b.wantMemos(map[string]string{"acme": "old"})
+		saved, _ := filepath.Glob(filepath.Join(b.dir, "replaced/*.db"))
+		if !slices.ContainsFunc(saved, func(path string) bool {
+			return strings.Contains(stock(t, path, "SELECT * FROM entries"), bad)
+		}) {
+			t.Errorf("the last write before %s was undone is in none of %q", bad, saved)
+		}
+		return out, ok
+	}
+	if out, ok := undo("002_drafts"); !ok {
+		t.Fatal(out)
+	}
+	b.want(0, line("db create newer"))
+	if out, ok := undo("003_more"); ok || !strings.Contains(out, "003_more: newer") {
+		t.Errorf("a database keeps the migration, but success is %v:\n%s", ok, out)
+	}
 }
 
 func TestHoldingADatabaseAsDocumented(t *testing.T) {
@@ -137,8 +169,18 @@ func TestHoldingADatabaseAsDocumented(t *testing.T) {
 	if got := b.want(0, line("migrate --applied acme-before")); got != "001_tables\n" {
 		t.Errorf("it has had %q", got)
 	}
+	backup := t.TempDir()
+	b.want(0, line("db export --all", backup))
 	b.want(0, line("migrate --release acme-before"), "003_later done 2 0 2")
 	b.wantMemos(map[string]string{"acme-before": "spoilt,later"})
+
+	// The hold comes back with the database, but not upon one that exists.
+	file := filepath.Join(backup, "acme-before.db")
+	b.want(0, line("db import --skip-existing acme-before", file))
+	b.want(0, line("migrate"))
+	b.want(0, line("db delete acme-before --yes"))
+	b.want(0, line("db import", backup), "acme-before is held")
+	b.wantMemos(map[string]string{"acme-before": "old"})
 }
 
 // All the databases are in one page of the job, which so has to stop in the middle of it.
