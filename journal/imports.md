@@ -24,7 +24,12 @@ expressions gets `quick_check`, and then each table by itself. Those with expres
 **What it gives up.** A table with expressions that passes those limits has its indexes checked for their structure and
 length only. A `CHECK` no longer catches a flipped bit in a value; the manifest's checksum does.
 
-**Still refused:** an index that really disagrees with its table, however that came about. `REINDEX` in the
+**An index can disagree with its table through SQL alone.** With no column `paid`, SQLite reads `status = "paid"` as a comparison with a
+string. After `ADD COLUMN paid` it means the column, and the index is not rebuilt. `TRUE` and `OID` can be captured likewise. Refusing the
+`ALTER` would depart from SQLite, and rebuilding on import would make the database differ from its file, and can fail on a unique index.
+So an index with such a word is checked for its structure and length only, and is imported as it is.
+
+**Still refused:** any other index that disagrees with its table. `REINDEX` in the
 `sqlite3` program mends that.
 
 Running out of time or memory is no longer blamed on the file, since a busy node can do that to a good one. Of too

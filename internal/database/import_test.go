@@ -172,6 +172,15 @@ func TestWhateverSQLMadeCanBeImported(t *testing.T) {
 			"c,(" TEXT GENERATED ALWAYS AS (a || ')') STORED) STRICT; INSERT INTO u VALUES (1)`,
 		"an index on large values": `CREATE TABLE u(a); INSERT INTO u VALUES (zeroblob(1e5));
 			CREATE INDEX i ON u(length(hex(a)))`,
+		"an index whose string became a column": `CREATE TABLE u(a); CREATE INDEX i ON u(a = "paid");
+			INSERT INTO u VALUES ('paid'); ALTER TABLE u ADD paid DEFAULT 0`,
+		"a partial index whose string became a column": `CREATE TABLE u(a);
+			CREATE INDEX i ON u(a) WHERE a = "paid"; INSERT INTO u VALUES ('paid'), (0), (0);
+			ALTER TABLE u ADD paid DEFAULT 0; ALTER TABLE u RENAME paid TO settled`,
+		"a generated column whose string became a column": `CREATE TABLE u(a, b AS ("paid") UNIQUE);
+			INSERT INTO u VALUES (1); ALTER TABLE u ADD paid`,
+		"an index whose TRUE became a column": `CREATE TABLE u(a); CREATE INDEX i ON u(a = true);
+			INSERT INTO u VALUES (1); ALTER TABLE u ADD "true"`,
 		"orphans": `PRAGMA foreign_keys = OFF; CREATE TABLE u(a REFERENCES t(a));
 			INSERT INTO u VALUES (7)`,
 		"a reserved word in a column": `CREATE VIEW v AS SELECT 1 AS _flotilla;

@@ -41,6 +41,20 @@ func TestARepeatReturnsTheFirstResult(t *testing.T) {
 	h.expect("2", "SELECT count(*) FROM t")
 }
 
+func TestAChangeThatFindsNothingToDoRecordsItsKey(t *testing.T) {
+	h := withTable(t, Options{})
+	for _, sql := range []string{
+		"DROP TRIGGER IF EXISTS z", "DROP VIEW IF EXISTS z", "DROP INDEX IF EXISTS z",
+		"DROP TABLE IF EXISTS z", "CREATE TABLE IF NOT EXISTS t(a)", "REINDEX nocase", "ANALYZE",
+	} {
+		for key, request := range map[string]string{sql: sql, "script " + sql: sequence(sql)} {
+			if r := <-h.keyed(key).send(request, closeStream); !r.Recorded {
+				t.Errorf("%s recorded no key: %s", key, r.Body)
+			}
+		}
+	}
+}
+
 // age lets time pass, and moves to a new leader.
 func (h *fakeHost) age(elapsed time.Duration) {
 	h.depose(nil, false)

@@ -148,7 +148,7 @@ func (c *Conn) prepare(sql []byte) (*Stmt, int, error) {
 		s:         p.stmt,
 		footprint: spansOf(&made),
 		system:    c.access == System,
-		readOnly:  C.sqlite3_stmt_readonly(p.stmt) != 0,
+		readOnly:  C.sqlite3_stmt_readonly(p.stmt) != 0 && !mayFindWork(sql),
 		rollsBack: first.take("ROLLBACK"),
 		params:    int(C.sqlite3_bind_parameter_count(p.stmt)),
 	}, int(p.used), nil

@@ -48,6 +48,7 @@ type verifier struct {
 	plain, computed []string
 	selfContained   []string        // virtual tables that index nothing but their own rows
 	harmless        map[string]bool // complaints that simplify causes
+	ambiguous       []string        // indexes whose expressions may have meant something else for older rows
 }
 
 func (v *verifier) verify() error {
@@ -85,7 +86,10 @@ func (v *verifier) checkDerived() error {
 		// Stored values have been checked, so these are about generated ones.
 		damage, _ := v.check("integrity_check", quoted(table), func(complaint string) bool {
 			return strings.Contains(complaint, " value in ") ||
-				strings.Contains(complaint, "imprecise")
+				strings.Contains(complaint, "imprecise") ||
+				slices.ContainsFunc(v.ambiguous, func(index string) bool {
+					return strings.HasSuffix(complaint, " index "+index)
+				})
 		})
 		if damage != nil {
 			return damage
@@ -109,7 +113,7 @@ func (v *verifier) simplify() error {
 				v.selfContained = append(v.selfContained, o.Name)
 			}
 		case o.Type == "table":
-			sql, err := v.sortTable(o)
+			sql, err := v.sortTable(o, objects)
 			if err != nil {
 				return err
 			} else if sql != o.SQL {
@@ -138,30 +142,55 @@ func (v *verifier) simplify() error {
 }
 
 // sortTable enters a table as plain or computed, and returns its simplified definition.
-func (v *verifier) sortTable(table Object) (string, error) {
+func (v *verifier) sortTable(table Object, schema []Object) (string, error) {
 	columns, err := v.columns(table.Name)
 	if err != nil {
 		return "", err
 	}
 	sql, definitions := table.SQL, items(table.SQL)
+	ambiguousColumn := false
 	for i, c := range slices.Backward(columns) {
 		if c.kind != virtualColumn || i >= len(definitions) {
 			continue
 		}
 		definition := definitions[i].of(sql)
 		for _, expression := range slices.Backward(clauses(definition, "AS")) {
+			ambiguousColumn = ambiguousColumn || isAmbiguous(expression.of(definition), columns)
 			definition = expression.replace(definition, "(NULL)")
 		}
 		sql = definitions[i].replace(sql, definition)
 		v.harmless["NULL value in "+table.Name+"."+c.name] = true
 	}
 	indexes, err := v.indexes(table.Name)
+	for _, x := range indexes {
+		i := slices.IndexFunc(schema, func(o Object) bool { return o.Type == "index" && o.Name == x.name })
+		if ambiguousColumn || x.isComputed() && i >= 0 && isAmbiguous(schema[i].SQL, columns) {
+			v.ambiguous = append(v.ambiguous, x.name)
+		}
+	}
 	if sql != table.SQL || slices.ContainsFunc(indexes, index.isComputed) {
 		v.computed = append(v.computed, table.Name)
 	} else {
 		v.plain = append(v.plain, table.Name)
 	}
 	return sql, err
+}
+
+// isAmbiguous reports whether SQL has a word whose meaning ALTER TABLE can have changed. SQLite reads
+// "paid" as a string, TRUE as a number and OID as the row's id only while no column has that name.
+// It rebuilds no index when one gets it, or loses it. The first column was never added.
+func isAmbiguous(sql string, columns []column) bool {
+	added := columns[min(1, len(columns)):]
+	for w := words(sql); len(w) > 0; {
+		inQuotes := w[0] == '"'
+		name := w.name()
+		is := func(other string) bool { return sameName(name, other) }
+		if slices.ContainsFunc([]string{"true", "false", "rowid", "oid", "_rowid_"}, is) ||
+			inQuotes && slices.ContainsFunc(added, func(c column) bool { return is(c.name) }) {
+			return true
+		}
+	}
+	return false
 }
 
 func (x index) isComputed() bool {
