@@ -104,8 +104,11 @@ func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 			steps = append(steps, hrana.SQL(checkForeignKeys))
 		}
 	}
-	if setting == keysOff {
+	switch setting {
+	case keysOff:
 		steps = slices.Insert(steps, 0, hrana.SQL("PRAGMA foreign_keys = OFF"))
+	case keysOnByChoice:
+		steps = slices.Insert(steps, 0, hrana.SQL("PRAGMA foreign_keys = ON"))
 	}
 	return steps, covered
 }

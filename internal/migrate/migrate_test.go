@@ -57,16 +57,18 @@ func TestCheckRefusesWhatCouldChangeAReservedTable(t *testing.T) {
 }
 
 func TestForeignKeysMeanWhatTheyDoInSQLite(t *testing.T) {
+	const chosen = "PRAGMA foreign_keys = ON"
 	const off, on, refused = "PRAGMA foreign_keys = OFF", "BEGIN IMMEDIATE", ""
 	const stop, start = "PRAGMA foreign_keys=OFF;", "PRAGMA foreign_keys=ON;"
 	for sql, want := range map[string]string{
+		"DELETE FROM b;" + start + "DROP TABLE a":                               chosen,
 		stop + "DROP TABLE a;" + start:                                          off,
 		"CREATE TABLE b(n);" + stop + "DROP TABLE a;" + start + "DROP INDEX i;": off,
 		stop + "DROP TABLE a;" + start + "ALTER TABLE b ADD c REFERENCES d":     off,
 		"SAVEPOINT s; RELEASE s;" + stop + "DROP TABLE a":                       off,
 		`pragma main."foreign_keys"('no'); DROP TABLE a`:                        off,
 
-		"PRAGMA foreign_keys = 1; DROP TABLE a":                    on,
+		"PRAGMA foreign_keys = 1; DROP TABLE a":                    chosen,
 		stop + "CREATE TABLE b(n);" + start + "UPDATE a SET n = 1": on,
 		"DELETE FROM a;" + stop:                                    on,
 

@@ -51,12 +51,16 @@ type enforcement int
 const (
 	eitherWay enforcement = iota
 	keysOn
+	// keysOnByChoice is keysOn for a DROP TABLE after the file's own PRAGMA. Only then does a node
+	// let the drop cascade.
+	keysOnByChoice
 	keysOff
 )
 
 // and returns what statements that need e and other need together, if that is possible.
 func (e enforcement) and(other enforcement) (_ enforcement, possible bool) {
-	return max(e, other), e == eitherWay || other == eitherWay || e == other
+	return max(e, other), e == eitherWay || other == eitherWay ||
+		(e == keysOff) == (other == keysOff)
 }
 
 // A script is a Migration that is ready to run.
@@ -127,8 +131,11 @@ func (p *parser) add(statement string) error {
 	}
 	p.followSavepoints(words)
 	if !changesNoRow.MatchString(outline) || addsReferenceWithDefault(statement, words) {
-		var possible bool
-		if p.foreignKeys, possible = p.foreignKeys.and(p.setting); !possible {
+		needed, possible := p.setting, false
+		if needed == keysOnByChoice && words[0] != "DROP" {
+			needed = keysOn
+		}
+		if p.foreignKeys, possible = p.foreignKeys.and(needed); !possible {
 			return fmt.Errorf("it changes rows both with foreign keys on and with them off, which "+
 				"one transaction cannot; start a new file ahead of %.60q", statement)
 		}
@@ -147,7 +154,7 @@ func (p *parser) setForeignKeys(outline string) error {
 	}
 	switch value {
 	case "ON", "YES", "TRUE", "1":
-		p.setting = keysOn
+		p.setting = keysOnByChoice
 	case "OFF", "NO", "FALSE", "0":
 		p.setting = keysOff
 	default:
