@@ -2,17 +2,19 @@ import { Ledger } from "./ledger.js";
 import { OutcomeUnknown } from "./retry.js";
 
 const usage = `usage: node cli.js open FIRM ACCOUNT...
-       node cli.js post FIRM FROM TO CENTS [MEMO [KEY]]
+       node cli.js post FIRM FROM TO CENTS [MEMO] [--key=KEY]
        node cli.js balances FIRM
 FLOTILLA_URL names the cluster, and FLOTILLA_TOKEN holds a token if it needs one.`;
 
 const { FLOTILLA_URL: url, FLOTILLA_TOKEN: token } = process.env;
-const [command, firm, ...args] = process.argv.slice(2);
+const words = process.argv.slice(2);
+const key = words.find((word) => /^--key=./.test(word))?.slice("--key=".length);
+const [command, firm, ...args] = words.filter((word) => word !== `--key=${key}`);
 const ledger = new Ledger({ url, token }, firm);
 
 const commands = {
   open: (...accounts) => ledger.open(accounts),
-  async post(from, to, cents, memo = "", key = undefined) {
+  async post(from, to, cents, memo = "") {
     console.log(`entry ${await ledger.post(memo, { [from]: -cents, [to]: +cents }, key)}`);
   },
   async balances() {
@@ -22,14 +24,17 @@ const commands = {
   },
 };
 
-if (!url || !firm || !Object.hasOwn(commands, command) || args.length < commands[command].length) {
+// A key that was dropped, or taken for the memo, would post the entry a second time.
+const stray = args.some((arg) => arg.startsWith("--")) || (command === "post" && args.length > 4);
+const known = Object.hasOwn(commands, command);
+if (!url || !firm || !known || stray || args.length < commands[command].length) {
   console.error(usage);
   process.exit(2);
 }
 await commands[command](...args).catch((error) => {
   console.error(error.message);
   if (command === "post" && error instanceof OutcomeUnknown) {
-    console.error(`To find out, repeat the command within ten minutes, with the KEY ${error.key}`);
+    console.error(`To find out, repeat the command within ten minutes, with --key=${error.key}`);
     process.exit(3);
   }
   process.exit(1);

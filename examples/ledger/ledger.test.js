@@ -101,14 +101,16 @@ test("the command says how to find out an unknown outcome", async (t) => {
   }).listen(0, "127.0.0.1");
   t.after(() => proxy.close());
   await once(proxy, "listening");
-  const command = ["cli.js", "post", firm, "sales", "bank", "1", "memo"];
+  const command = ["cli.js", "post", firm, "sales", "bank", "1"];
   const post = (url, ...key) =>
     promisify(execFile)(process.execPath, [...command, ...key], {
       env: { ...process.env, FLOTILLA_URL: url },
     });
   const failure = await post(`http://127.0.0.1:${proxy.address().port}`).catch((error) => error);
   assert.equal(failure.code, 3);
-  assert.equal((await post(cluster.url, failure.stderr.match(/KEY (.*)/)[1])).stdout, "entry 1\n");
+  const advice = failure.stderr.trim().split(" ").at(-1);
+  await assert.rejects(post(`http://127.0.0.1:${proxy.address().port}`, advice), { code: 3 });
+  assert.equal((await post(cluster.url, advice)).stdout, "entry 1\n");
   assert.deepEqual(await ledger.balances(), sale);
 });
 

@@ -25,9 +25,9 @@ const isTransient = (error) =>
   ["NOT_APPLIED", "OUTCOME_UNKNOWN"].includes(error.code) || [408, 429].includes(error.status);
 
 // retry calls attempt until it gets an answer. The attempt must be safe to repeat.
-export async function retry(attempt) {
+// inDoubt says that an attempt may have been applied already. No refusal can take that back.
+export async function retry(attempt, inDoubt = false) {
   const deadline = Date.now() + PATIENCE_MS;
-  let inDoubt = false; // an attempt may have been applied, and no refusal can take that back
   for (let pause = 20; ; pause = Math.min(2 * pause, 2000)) {
     try {
       return await attempt();
@@ -61,7 +61,9 @@ export async function send(request) {
 // batchOnce runs statements as one transaction, exactly once however often it has to be sent.
 // Every attempt has the same body and the same Idempotency-Key, so that a repeat gets the first
 // result back. After OutcomeUnknown, call it again with the error's key to find out.
-export async function batchOnce(config, statements, mode, key = randomUUID()) {
+// A key that is passed in may have been sent before, so a refusal then ends in OutcomeUnknown too.
+export async function batchOnce(config, statements, mode, earlierKey = undefined) {
+  const key = earlierKey ?? randomUUID();
   const url = config.url.replace(/^ws/i, "http"); // Flotilla serves both at one address
   const attempt = async () => {
     let answered = false;
@@ -81,7 +83,7 @@ export async function batchOnce(config, statements, mode, key = randomUUID()) {
       db.close();
     }
   };
-  return retry(attempt).catch((error) => {
+  return retry(attempt, earlierKey !== undefined).catch((error) => {
     throw Object.assign(error, { key });
   });
 }
