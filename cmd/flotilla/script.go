@@ -9,14 +9,16 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // A scriptStep is one statement or dot command of a script.
 type scriptStep struct {
-	line int // where it starts
-	sql  string
-	dot  dotCommand // if there is no SQL
+	line   int // where it starts
+	sql    string
+	dot    dotCommand // if there is no SQL
+	undone bool       // it ran, and then the script rolled it back
 }
 
 // parseScript cuts a script into steps, and refuses it if any of them could not be sent as it is.
@@ -68,17 +70,19 @@ func (s *shell) runScript(ctx context.Context, script []byte) error {
 		return err
 	}
 	settled := 0 // steps before the open transaction, or all so far if there is none
+	var open []savepoint
 	for i, step := range steps {
 		var printErr error
 		if step.sql == "" {
 			printErr = step.dot(ctx, s)
 		} else if result, err := s.stream.Execute(ctx, step.sql); err != nil {
-			return stopped(steps, settled, i, err)
+			return stopped(steps, settled, i, s.noteKeptRows(ctx, step.sql, err))
 		} else {
+			open = followRollbacks(steps[:i+1], settled, open)
 			printErr = s.print(result)
 		}
 		if !s.stream.InTransaction() {
-			settled = i + 1
+			settled, open = i+1, nil
 		}
 		if printErr != nil {
 			return fmt.Errorf("line %d: %w%s", step.line, printErr,
@@ -90,6 +94,60 @@ func (s *shell) runScript(ctx context.Context, script []byte) error {
 			account(steps, settled, len(steps), rolledBack))
 	}
 	return nil
+}
+
+// A savepoint is one that a script has open.
+type savepoint struct {
+	name string
+	step int
+}
+
+// followRollbacks marks what the last of the steps has rolled back, if anything, and returns the
+// savepoints that it leaves open. Its transaction began at the step with index began.
+func followRollbacks(steps []scriptStep, began int, open []savepoint) []savepoint {
+	last := len(steps) - 1
+	words := slices.DeleteFunc(sqlite.Outline(steps[last].sql, 6),
+		func(word string) bool { return word == ";" })
+	if len(words) == 0 {
+		return open
+	}
+	name := words[len(words)-1]
+	named := len(open) - 1
+	for named >= 0 && open[named].name != name {
+		named--
+	}
+	switch {
+	case words[0] == "SAVEPOINT":
+		return append(open, savepoint{name, last})
+	case words[0] == "RELEASE" && named >= 0:
+		return open[:named]
+	case words[0] != "ROLLBACK":
+		return open
+	case slices.Contains(words, "TO") && named >= 0:
+		began, open = open[named].step+1, open[:named+1]
+	}
+	for i := began; i <= last; i++ {
+		steps[i].undone = true
+	}
+	return open
+}
+
+// noteKeptRows adds to a statement's error that it was not undone, as under SQLite's OR FAIL. A
+// table or a trigger can ask for that too, so the statement's text does not tell.
+func (s *shell) noteKeptRows(ctx context.Context, sql string, err error) error {
+	e, ok := errors.AsType[*hrana.Error](err)
+	if !ok || !strings.HasPrefix(e.Code, "SQLITE_CONSTRAINT") || s.stream.InTransaction() ||
+		!startsWith(sql, "INSERT", "REPLACE", "UPDATE", "DELETE", "WITH") {
+		return err
+	}
+	switch result, lost := s.stream.Execute(ctx, "SELECT changes()"); {
+	case lost != nil || len(result.Rows) == 0:
+		return fmt.Errorf("%w\nunder OR FAIL, the rows that it changed before that are committed", err)
+	case result.Rows[0][0].Int > 0:
+		return fmt.Errorf("%w\nit was not undone: its change of %s before that is committed", err,
+			plural(int(result.Rows[0][0].Int), "row"))
+	}
+	return err
 }
 
 const (
@@ -130,8 +188,21 @@ func account(steps []scriptStep, settled, ran int, fate string) string {
 		}
 		fmt.Fprintf(&b, "\n%s: %s, on %s.", what, plural(len(steps), "statement"), lines)
 	}
-	part("Done", steps[:settled])
-	part(fate, steps[settled:ran])
+	parts := func(what string, steps []scriptStep) {
+		for len(steps) > 0 {
+			n, label := 1, what
+			for n < len(steps) && steps[n].undone == steps[0].undone {
+				n++
+			}
+			if steps[0].undone {
+				label = rolledBack
+			}
+			part(label, steps[:n])
+			steps = steps[n:]
+		}
+	}
+	parts("Done", steps[:settled])
+	parts(fate, steps[settled:ran])
 	part("Not run", steps[ran:])
 	return b.String()
 }

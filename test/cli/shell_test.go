@@ -86,6 +86,17 @@ func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
 		wantRows(c.rows)
 	}
 
+	o.pipe("BEGIN;\n"+insert("1")+"ROLLBACK;\nbad;", 1, line("sql d"),
+		"Rolled back: 3 statements, on lines 1 to 3. Failed: 1")
+	o.pipe("SAVEPOINT a;\n"+insert("1")+"SAVEPOINT a;\n"+insert("2")+"ROLLBACK TO a;\nCOMMIT;\nbad;",
+		1, line("sql d"), "lines 1 to 3. Rolled back: 2 statements, on lines 4 to 5. Done: 1")
+	wantRows("1")
+	const twice = " INTO t (rowid, v) VALUES (7, 1), (8, 2), (7, 3);"
+	o.pipe("INSERT OR FAIL"+twice, 1, line("sql d"), "2 rows before that is committed")
+	wantRows("1,2")
+	o.pipe(insert("1")+"INSERT"+twice, 1, line("sql d"), "t.rowid Done: 1")
+	wantRows("1")
+
 	term := openShell(t, proxy.URL, "d")
 	term.paste("INSERT INTO t VALUES ('rent\tMay'), (100 -\t-5\r);\r", "2 rows changed")
 	wantRows("rent\tMay,105")
