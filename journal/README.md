@@ -30,6 +30,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
 - [one-outcome.md](one-outcome.md): recording errors and commits, so that no retry is misled.
 - [migrations.md](migrations.md): reaching every database once, and missing none.
+- [late-requests.md](late-requests.md): a deletion that outlives its database, and a write that outlives its token.
 - [undoing-migrations.md](undoing-migrations.md): withdrawing and holding, and what one transaction cannot honour.
 
 **Clients**

@@ -19,7 +19,8 @@ it once runs the migration. A hold on the name is made first, survives any inter
 
 **The procedure** is one loop that asks each database whether it has the migration, so running it again is all that resuming takes. Its
 test loses the answer to each request of each step in turn. A first draft, never run, deleted the affected databases and then imported the whole
-export, which would have brought back firms that had left since.
+export, which would have brought back firms that had left since. The second saved to a fixed directory, so a later undo took the earlier one's files
+for its own and deleted writes that were in none. Now each database is saved just before it is deleted, and the last check asks the cluster.
 
 **Foreign keys.** SQLite ignores `PRAGMA foreign_keys` in a transaction, so we moved any `OFF` to the front. Cascades then stayed off after
 the file's own `ON`, and renumbering two accounts left each with the other's amounts. `sqlite3_db_config` can switch them inside a
