@@ -297,7 +297,9 @@ func (e *Engine) receiveOffer(g *group, p *peers.Peer, it wire.Item, o wire.Offe
 	}
 	if !e.founding[it.Group] &&
 		(g == nil || g.replica == it.To && g.state == running && o.Term >= g.log.Hard().Term) {
-		e.receiver.Offer(p, it, o)
+		if e.receiver.Offer(p, it, o); g != nil {
+			g.file.KeptElsewhere(o.Kept)
+		}
 	}
 }
 

@@ -225,7 +225,7 @@ func (l *leader) offer(m *member, progress tracker.Progress) bool {
 	}
 	m.offeredAt = g.now()
 	o := wire.Offer{
-		Term: l.term, Priority: wire.PriorityQuiet, System: g.config.System(),
+		Term: l.term, Priority: wire.PriorityQuiet, System: g.config.System(), Kept: l.kept(),
 		Bytes: g.n.sender.Cost(replica{g}, progress.Next-1, m.absent || m.damaged),
 	}
 	level := map[uint64]bool{g.replica: true}
@@ -240,6 +240,33 @@ func (l *leader) offer(m *member, progress tracker.Progress) bool {
 	}
 	g.send(m.Replica, o)
 	return true
+}
+
+// kept returns the last entry that a majority with usable files has on disk, this replica among them.
+// Only then may another give it up: the write must still outlast the loss of any one disk.
+func (l *leader) kept() (kept uint64) {
+	g := l.g
+	if g.file.Unusable() {
+		return 0
+	}
+	// After a crash it would pull all that follows its commit index, whatever else it has.
+	own := min(g.log.Applied(), g.log.DurableCommit())
+	has := func(m *member) uint64 {
+		switch {
+		case m.peer == nil:
+			return own
+		case m.present() && !m.damaged:
+			return min(own, m.commit)
+		}
+		return 0
+	}
+	for i := range g.members {
+		index := has(&g.members[i])
+		if index > kept && g.members.quorum(func(m *member) bool { return has(m) >= index }) {
+			kept = index
+		}
+	}
+	return kept
 }
 
 // releaseFollowers reports whether the leader reaches some replicas but no quorum, and tells them

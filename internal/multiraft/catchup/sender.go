@@ -94,12 +94,15 @@ func (s *Sender) Pull(l Leader, p *peers.Peer, it wire.Item, request wire.Pull) 
 	answer := func(b wire.Body) { p.Send(it.Reply(b)) }
 	at := slices.IndexFunc(s.transfers,
 		func(t *transfer) bool { return t.id == request.ID && t.from == l })
+	// With no file to be had, a replica whose own is unusable still gets the entries. Its file may be
+	// the only one that they can bring level.
+	entriesWillDo := !request.Blank && l.File().Unusable() && request.After < l.Log().Last()
 	switch {
 	case at >= 0 && request.NeedFile:
 		s.sendFile(s.transfers[at], request.Offset, answer)
 	case l.Retention() == nil || l.Config().Member(it.From) == nil || request.Offset != 0:
 		answer(wire.Decline{ID: request.ID})
-	case !request.NeedFile && s.logIsCheaper(l, request.After):
+	case (!request.NeedFile || entriesWillDo) && s.logIsCheaper(l, request.After):
 		s.sendLog(l, it, request, answer)
 	default:
 		s.startTransfer(l, it.From, request, answer)

@@ -14,7 +14,8 @@ import (
 
 // Whatever ails one file may be ailing all three of its group. So a file that goes out of use loses
 // nothing: it stays where it is, and keeps the entries since its checkpoint, for a later try or for
-// salvage. It gives those up only if the log needs the room and a sound file has gone further.
+// salvage. It gives those up only if the log needs the room, a sound file has gone further, and
+// the leader says that a majority with usable files has them on disk.
 
 const (
 	// retryAfter is how long a file is left alone after a job on it has failed. After faultyAfter
@@ -27,14 +28,30 @@ const (
 type loss struct {
 	// at was the replica's last entry then, and ownTerm the last term in which it may have led.
 	at, ownTerm uint64
-	// superseded is the last entry since then that another replica has made from its own file.
+	// made is the last entry since then that another replica has made from its own file. That one may
+	// not have synced it, so kept is the last that a majority is known to have.
+	made, kept uint64
+	// superseded is the lower of the two, once that is beyond at.
 	superseded uint64
 }
 
 func (l *loss) note(entry *pb.Entry) {
 	if entry.GetIndex() > l.at && entry.GetTerm() > l.ownTerm &&
 		entry.GetType() == pb.EntryNormal && len(entry.Data) > 0 {
-		l.superseded = entry.GetIndex()
+		l.advance(entry.GetIndex(), l.kept)
+	}
+}
+
+func (l *loss) advance(made, kept uint64) {
+	if l.made, l.kept = made, kept; min(made, kept) > l.at {
+		l.superseded = min(made, kept)
+	}
+}
+
+// KeptElsewhere reports that a majority with usable files has all entries through index on disk.
+func (f *File) KeptElsewhere(index uint64) {
+	if f.Unusable() {
+		f.loss.advance(f.loss.made, max(f.loss.kept, index))
 	}
 }
 

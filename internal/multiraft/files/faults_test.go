@@ -132,6 +132,7 @@ func TestWhenAnUnusableFileLetsGo(t *testing.T) {
 				s.r.Acts = c.role
 				s.reach(state)
 				c.next(s)
+				s.r.File().KeptElsewhere(s.h.Last)
 				c.then(s)
 				s.restart(s.Disk.Synced())
 				s.Round()
@@ -169,6 +170,7 @@ func TestEarlierEntryThatCommitsLateSupersedesNothing(t *testing.T) {
 		s.Fail(group1, syscall.EIO)
 		s.await("faulty")
 		s.r.Commit(late)
+		s.r.File().KeptElsewhere(late.GetIndex())
 		s.fill()
 		s.Fail(group1, nil)
 		s.wantLevel()

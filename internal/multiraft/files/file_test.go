@@ -150,6 +150,7 @@ func TestEachTransition(t *testing.T) {
 				s.rot()
 				if s.write(); from == "faulty" {
 					s.r.BeingReplaced = true
+					s.r.File().KeptElsewhere(s.h.Last)
 					s.fill()
 				} else if from != "sound" {
 					// Replay cannot tell rot from a blur, but the hashes must add up in the end.

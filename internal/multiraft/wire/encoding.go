@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
-const format = 3
+const format = 4
 
 const (
 	kindRaft = iota + 1
@@ -49,7 +49,7 @@ func (f Committed) append(b []byte) []byte {
 
 func (o Offer) append(b []byte) []byte {
 	return codec.AppendUints(b, kindOffer, o.Term, uint64(o.Priority), uint64(o.Bytes),
-		codec.Bit(o.System))
+		codec.Bit(o.System), o.Kept)
 }
 
 func (r RoomRequest) append(b []byte) []byte {
@@ -140,7 +140,7 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 	case kindLed:
 		return Led{d.Uint()}
 	case kindOffer:
-		return Offer{d.Uint(), Priority(min(d.Uint(), uint64(PriorityQuiet))), d.Int(), d.Bool()}
+		return Offer{d.Uint(), Priority(min(d.Uint(), uint64(PriorityQuiet))), d.Int(), d.Bool(), d.Uint()}
 	case kindRoomRequest:
 		return RoomRequest{d.Uint(), d.Int(), d.Int(), d.Bool()}
 	case kindRoomReply:

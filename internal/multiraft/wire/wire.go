@@ -125,6 +125,8 @@ type (
 		Bytes    int64
 		// System is [roster.Config.System].
 		System bool
+		// Kept is an entry that a majority of replicas with usable files has on disk, or zero.
+		Kept uint64
 	}
 	// Pull asks for the next piece of a recovery: entries after an index, or the file at offset.
 	Pull struct {

@@ -27,7 +27,7 @@ func FuzzDecode(f *testing.F) {
 	config := roster.Founding(roster.Config{Name: "db", Members: []roster.Member{{Node: "a"}}})
 	header := Header{Flags: FlagBusy, Vouched: witness.Standing{Boot: 5}, Usage: Usage{50, 9, 7}}
 	for _, body := range []Body{
-		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9},
+		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9, Kept: 7},
 		Pull{ID: 1, After: 5, Blank: true}, LogPiece{ID: 1, Message: app},
 		Decline{1}, Committed{3, 2, 1}, Bridge{2}, RoomRequest{1, 2, 3, true}, RoomReply{1, true},
 		FilePiece{ID: 1, Copy: FileCopy{Index: 4, Config: config}, Data: []byte("page")},
