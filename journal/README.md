@@ -16,6 +16,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [returning.md](returning.md): pacing a node's return, restart and rebuilding under load.
 - [identity.md](identity.md): noticing a disk that went back in time.
 - [namesakes.md](namesakes.md): two processes with one node's name.
+- [half-a-directory.md](half-a-directory.md): a log and files from different times, and who may give entries up.
 - [self-repair.md](self-repair.md): why repair gives nothing up without proof, and how a real disk comes back.
 - [engine-parts.md](engine-parts.md): splitting the engine into parts that own their state.
 

@@ -116,3 +116,9 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | `set-aside purge --all` deleted the only copies of databases that were still listed, and `node remove` took a node's set-aside copies out of sight | Review | `elastic.TestTheLastCopiesAreNotPurgedOrRemovedByTheWay` |
 | A rescue from a stale directory overruled 24 of 40 databases' majorities, on nodes that were only down and that nobody had named as lost | Review | `elastic.TestAStaleDirectoryHidesAMajority` |
 | A majority that was named as lost could have the survivor destroyed, by committing its replacement | Review; not seen on real processes | `proof.TestByConfig` |
+| **Lost data:** a log from a backup was replayed over newer files | Review | `sim.TestAllNodesStartWithOldLogs` |
+| Files from a backup were recorded as damaged, so the real ones were never used again | Review | `sim.TestAllNodesStartWithOldFiles` |
+| **Lost data:** a log that was set aside was deleted once an older log, or a hand, had taken its files | Review | `datadir.TestAnOldLogDoesNotTakeFilesFromANewerOne`, `TestFilesMovedBackByHandLeaveTheirLog` |
+| A log that was put back beside a new one was taken for damage, and a node started on another node's log | Review | `sim.TestLogIsPutBackBesideANewOne`, `TestNodeStartsWithAnothersLog` |
+| **Lost data:** followers with unusable files gave up entries that their leader had not synced, or that only it had | Review | `sim.TestFollowersKeepWhatTheirLeaderHasNotSynced`, `TestTwoUnusableFilesDoNotBothLetGo` |
+| `salvage --choose` called a stale copy the newest, beside a newer file whose log was missing | Review | `salvage.TestChooseWarnsOfANewerFileWithoutALog` |

@@ -63,7 +63,8 @@ directory, and salvage needs one way to read.
 A damaged replica used to move its base forward, to free the log. If a bug or a bad controller damaged all three, the
 log dropped the only record of their last writes. Keeping all entries has no bound while the group goes on. The rule
 that has both: let go only of entries up to one that *another* replica made after the failure. Whichever replica fails
-last sees no such entry, and keeps everything since its checkpoint.
+last sees no such entry, and keeps everything since its checkpoint. That proved not to be enough:
+[half-a-directory.md](half-a-directory.md) has the rest of the rule.
 
 A frame that cannot be decoded does not stop the process, though unknown content on disk does. Otherwise the first node
 of a rolling upgrade could stop all the others.

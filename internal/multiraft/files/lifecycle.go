@@ -26,11 +26,15 @@ import (
 //
 // A file is thrown away in only these cases, each with proof that it is not the last good copy:
 //
-//   - [File.Install] has replaced it by the leader's copy, which is at least as new.
-//   - [File.Destroy]: its group has committed its own deletion, or has replaced this replica.
+//   - [File.Install] has replaced it by the leader's copy, which with the entries that follow it is
+//     at least as new.
+//   - [File.Destroy]: its group has committed its own deletion, has replaced this replica
+//     (roster.Config.Replaced), or was never in use. The caller has that proof; nothing here checks it.
 //   - [Scheduler.PurgeReplaced] has the same proof for a copy that was set aside.
 //   - [Scheduler.Purge] is an operator's order, or has such proof from the caller.
 //   - [Copy.Discard]: it never became a replica's.
+//   - [Scheduler.Reconcile], at a start, finishes what a crash has cut short of those: it deletes what
+//     the log has given up, and a copy in step 1 that the log does not name.
 //
 // In every other case it is kept, in place (faults.go) or set aside (aside.go).
 

@@ -2,11 +2,18 @@ package wal
 
 import "time"
 
-// The log is freed from its old end, as far as no stream needs it and no follower may (toKeep). A
-// stream needs the entries above its base. Its age is how far the log has grown since the oldest of
-// those. There is one rule:
+// A stream is one replica's part of the log. It needs the entries above its base, up to which the
+// replica's file is durable. Its age is how far the log has grown since the oldest of those.
 //
-//	A stream that is too old is checkpointed, which moves its base. If it cannot be, it is spilled.
+// The log is freed from its old end, after every sync and on every tick (reclaim), as far as no
+// stream needs it. Some more is kept in case a follower lags (toKeep), but not at a clean stop with
+// no peer away ([Writer.Shrink]). One rule keeps the streams young:
+//
+//	A stream that is too old is checkpointed: its file is synced, and its base moves up to that.
+//	If it cannot be, its entries are spilled to a file of their own.
+//
+// A base moves without a checkpoint only if the entries did not change the file, if a copy replaces
+// the file, or if the file is unusable and a majority with usable ones has those entries.
 //
 // These are the marks, as shares of the log's capacity.
 const (
