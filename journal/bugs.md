@@ -110,6 +110,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A learner that had panicked was offered its file for ever, and never replaced | simulator: panics | `sim.TestBrokenLearnerIsReplaced` |
 | A leader on an older build dropped the frames that it could not read but heard the pings, so its followers kept it and the group took no write | simulator: mixed builds | `sim.TestLeaderThatCannotReadItsPeersIsReplaced` |
 | One stray directory in `db/` that could not be listed or moved kept the whole node from starting | simulator: lasting errors | `sim.TestNodeStartsBesideAFileThatItCannotClearAway` |
+| So did an error in naming a file that had been taken back from `set-aside/` | simulator: one of 75,000 fresh seeds | `sim.TestNodeStartsBesideAFileThatItCannotNameAgain` |
 | After a rescue, `db verify` could compare a hash that a node remembered from the former history at the same index, and report a difference | simulator: rescue | `sim.TestHashesFromBeforeARescueAreNotCompared` |
 | A second process with a running node's name took its links and its address. Two minutes after it was killed, peers still could not call the real node | Review | `elastic.TestASecondNodeOfTheSameName`, `TestAReplacedMachineStartsAgain` |
 | A database was deleted while its nodes ran without their volumes, and its name used again. When they returned, a node with a cached route served the old one | Review | `elastic.TestADatabaseReturnsAfterItsNameHasPassedOn` |

@@ -403,3 +403,19 @@ func TestFollowersOfABrokenLeaderAreToldAgain(t *testing.T) {
 		s.writeAtOneOf(s.b, s.c)
 	})
 }
+
+// d dies between setting its replica aside and logging that, and then cannot list the directory.
+func TestNodeStartsBesideAFileThatItCannotNameAgain(t *testing.T) {
+	perform(t, func(s *scene) {
+		db := s.create(s.a, s.b, s.d)
+		s.awaitSilence()
+		s.d.call(func(p *process) { p.engine.SetAside(db.id, multiraft.AnyReplica, "", func(error) {}) })
+		s.until("the move", func() bool { return len(s.d.files(db.dir())) == 0 })
+		s.d.stalled = true
+		s.d.crash(false)
+		db.hurt, s.d.stalled = true, false
+		s.d.failure = &failure{needDescriptor, db.dir(), syscall.EMFILE}
+		s.d.boot()
+		s.run(3 * time.Second)
+	})
+}

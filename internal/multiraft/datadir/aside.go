@@ -165,8 +165,10 @@ func (d *Dir) takeBack(copies []Copy, claims map[string]Claim, ends map[string]E
 			return err
 		}
 		if present[c.dir] = true; claim == Current {
-			if err := d.pool.Unquarantine(c.dir); err != nil {
+			if err := d.pool.Unquarantine(c.dir); errors.Is(err, disk.ErrSync) {
 				return err
+			} else if err != nil {
+				defer delete(present, c.dir) // so it is faulty, which is reported and tried again
 			}
 		}
 	}
