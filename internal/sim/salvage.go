@@ -281,6 +281,11 @@ func (w *world) salvage(mem *disk.Mem) (finds []find) {
 		if !ok || c.Path == "" || c.Checksum != salvage.Passed {
 			continue
 		}
+		// Beside a log that does not name it, a staged file is a founding or a transfer cut short.
+		if c.Kind == salvage.AsFound && c.SetAside == "" && slices.ContainsFunc(mem.Files(), isSegment) &&
+			slices.Contains(mem.Files(), c.Source+"/staged") {
+			continue
+		}
 		content, _ := disk.ReadFile(out, c.Path)
 		if v := w.databases[id.group-1].versionOf(content); v != nil {
 			finds = append(finds, find{id, v})
