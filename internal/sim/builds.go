@@ -101,7 +101,7 @@ func (w *world) translateLog(mem *disk.Mem, dir string, v novelty) *disk.Mem {
 	return w.editLog(mem, dir, func(log *raftlog.Log) (changed bool) {
 		for _, s := range log.Streams() {
 			var stored []raftlog.Entry
-			for next := s.Base().Index + 1; next <= s.Last(); next = stored[len(stored)-1].Index + 1 {
+			for next := s.First(); next <= s.Last(); next = stored[len(stored)-1].Index + 1 {
 				more, err := s.Read(next, s.Last()+1, math.MaxInt32).Run()
 				if stored = append(stored, more...); err != nil {
 					return false
@@ -113,7 +113,15 @@ func (w *world) translateLog(mem *disk.Mem, dir string, v novelty) *disk.Mem {
 					first, changed = min(first, i), true
 				}
 			}
+			if first == len(stored) {
+				continue
+			}
+			// Entries below the base count too: a copy of the file may move it back.
+			base, before := s.Base(), min(s.Base().Index, stored[first].Index-1)
+			term, _ := s.Term(before)
+			s.SetBase(raftlog.Base{Index: before, Term: term, Data: base.Data})
 			s.Append(stored[first:])
+			s.SetBase(base)
 		}
 		return changed
 	})
