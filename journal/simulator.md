@@ -174,6 +174,9 @@ checkers' own mistakes. `bugs.md` lists what the simulator found from then on.
 
 A seed now costs about twice what it did: 80 a second on four cores, against 170.
 
+Seeds 1,000,000 to 1,099,999 ran while the last fixes went in, each 5,000 on the latest code. Seven failed: two for bugs of the
+engine, and five for mistakes of the simulator. No run of that length has been made on the code after those fixes.
+
 Wrong guesses in these checkers:
 
 - A write was required to have a quorum of its own leader's. A deposed leader rightly acknowledges one that its successor commits.
@@ -184,6 +187,8 @@ Wrong guesses in these checkers:
 - A group with one replica moved onto a log that had rotted unseen, and rightly let the sound copy go. What is left is then measured again.
 - A deletion was acknowledged in the round in which its leader died, so the checker had not seen its configuration.
 - A group dropped a broken replica while another's log had rotted unseen. That is two replicas lost, and needs a rescue.
+- A staged file beside a log that does not name it was counted as a copy. It is a founding that was cut short.
+- Entries below a base were not translated for a new build, although a copy of the file can move the base back.
 - A second loss was allowed while a restarted replica's removal still waited in a log.
 
 ## Wrong guesses in the checkers
