@@ -117,7 +117,8 @@ func TestAChangeThatMayHaveBeenMadeSaysSo(t *testing.T) {
 		interrupt()
 		<-r.Context().Done()
 	})
-	if err := c.Delete(ctx, cluster.Ref{Name: "a"}); !Uncertain(err) || !errors.Is(err, context.Canceled) {
+	if err := c.Delete(ctx, cluster.Ref{Name: "a"}); !Uncertain(err) ||
+		!errors.Is(err, context.Canceled) {
 		t.Errorf("an interrupt: %v", err)
 	}
 	c, _ = New("127.0.0.1:1", Options{})

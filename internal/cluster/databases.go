@@ -55,7 +55,7 @@ type Ref struct {
 	ID   uint64 // zero means whichever database has the name
 }
 
-// resolve is locate for a Ref. What is then done to the route's group cannot reach a later database.
+// resolve is locate for a Ref. What is then done to its group cannot reach a later database.
 func (c *Cluster) resolve(ctx context.Context, db Ref) (route.Route, error) {
 	r, err := c.locate(ctx, db.Name)
 	if err == nil && db.ID != 0 && db.ID != r.Group {

@@ -71,8 +71,8 @@ func classify(sql []byte) (Verb, []byte) {
 	return Other, nil
 }
 
-// mayFindWork reports a statement that SQLite calls read-only if it finds nothing to do just then, as
-// DROP TRIGGER IF EXISTS may. Another run of it could write.
+// mayFindWork reports a statement that SQLite calls read-only if it finds nothing to do just
+// then, as DROP TRIGGER IF EXISTS may. Another run of it could write.
 func mayFindWork(sql []byte) bool {
 	w := words(sql)
 	return w.take("DROP") || w.take("CREATE") || w.take("ALTER") || w.take("REINDEX") ||

@@ -48,7 +48,7 @@ type verifier struct {
 	plain, computed []string
 	selfContained   []string        // virtual tables that index nothing but their own rows
 	harmless        map[string]bool // complaints that simplify causes
-	ambiguous       []string        // indexes whose expressions may have meant something else for older rows
+	ambiguous       []string        // indexes that may have meant something else for older rows
 }
 
 func (v *verifier) verify() error {
@@ -163,7 +163,9 @@ func (v *verifier) sortTable(table Object, schema []Object) (string, error) {
 	}
 	indexes, err := v.indexes(table.Name)
 	for _, x := range indexes {
-		i := slices.IndexFunc(schema, func(o Object) bool { return o.Type == "index" && o.Name == x.name })
+		i := slices.IndexFunc(schema, func(o Object) bool {
+			return o.Name == x.name && o.Type == "index"
+		})
 		if ambiguousColumn || x.isComputed() && i >= 0 && isAmbiguous(schema[i].SQL, columns) {
 			v.ambiguous = append(v.ambiguous, x.name)
 		}
@@ -176,9 +178,9 @@ func (v *verifier) sortTable(table Object, schema []Object) (string, error) {
 	return sql, err
 }
 
-// isAmbiguous reports whether SQL has a word whose meaning ALTER TABLE can have changed. SQLite reads
-// "paid" as a string, TRUE as a number and OID as the row's id only while no column has that name.
-// It rebuilds no index when one gets it, or loses it. The first column was never added.
+// isAmbiguous reports whether SQL has a word whose meaning ALTER TABLE can have changed. SQLite
+// reads "paid" as a string, TRUE as a number and OID as the row's id only while no column has that
+// name. It rebuilds no index when one gets it, or loses it. The first column was never added.
 func isAmbiguous(sql string, columns []column) bool {
 	added := columns[min(1, len(columns)):]
 	for w := words(sql); len(w) > 0; {

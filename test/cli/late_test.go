@@ -99,7 +99,7 @@ func slowWrite(o operator) {
 
 func cutExport(o operator) {
 	o.want(0, line("db create cut"))
-	cutting := proxyTo(o.t, o.node, func(forward http.Handler, w http.ResponseWriter, r *http.Request) {
+	proxy := proxyTo(o.t, o.node, func(forward http.Handler, w http.ResponseWriter, r *http.Request) {
 		if !strings.HasSuffix(r.URL.Path, "/cut/export") {
 			forward.ServeHTTP(w, r)
 			return
@@ -110,5 +110,5 @@ func cutExport(o operator) {
 		w.Header().Del("Content-Length")
 		fmt.Fprint(w, answer.Body.String()[:answer.Body.Len()/2])
 	})
-	o.want(3, line("db export --all", o.t.TempDir(), "--url", cutting), "cut short", "not complete")
+	o.want(3, line("db export --all", o.t.TempDir(), "--url", proxy), "cut short", "not complete")
 }
