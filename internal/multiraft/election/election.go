@@ -5,11 +5,14 @@
 // Instead a follower believes in its leader for as long as the leader's node is healthy and has not
 // restarted. An election starts in only two ways:
 //
-//   - [State.Step] returns [Campaign], to a voter that believes in no leader, reaches a quorum or
-//     has an [Outdated] configuration, and whose node is admitted, is staying and has a working
-//     disk. The survivors of a leader take turns, in an order that they all work out alike
-//     ([Rank]), so the first usually wins unopposed.
-//   - A leader hands over, and Raft tells its successor to campaign at once.
+//   - [State.Step] returns [Campaign], to a voter that believes in no leader, and reaches a quorum or
+//     has an [Outdated] configuration. Its node must have a working disk, must not be giving its
+//     leaderships away, and must be admitted: since it started, its peers have had their chance to
+//     say that it has forgotten something. The survivors of a leader take turns, in an order that
+//     they all work out alike ([Rank]), so the first usually wins unopposed. A new group's first
+//     leader, and the survivor of a rescue, come this way too.
+//   - A leader hands over, and Raft tells its successor to campaign at once. That passes this package
+//     by: the leader picks a voter that is nearly level, on a healthy node, with a usable file.
 //
 // A campaign begins with a pre-vote, which those who still believe in a leader turn down
 // ([Leader.Stands]). Nothing here bears on safety: that is Raft's.
