@@ -123,3 +123,4 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A log that was put back beside a new one was taken for damage, and a node started on another node's log | Review | `sim.TestLogIsPutBackBesideANewOne`, `TestNodeStartsWithAnothersLog` |
 | **Lost data:** followers with unusable files gave up entries that their leader had not synced, or that only it had | Review | `sim.TestFollowersKeepWhatTheirLeaderHasNotSynced`, `TestTwoUnusableFilesDoNotBothLetGo` |
 | `salvage --choose` called a stale copy the newest, beside a newer file whose log was missing | Review | `salvage.TestChooseWarnsOfANewerFileWithoutALog` |
+| Just after a rescue of the directory, a database that it had forgotten could be created again, empty, while the real one was in use | Review | `elastic.TestAForgottenNameIsNotGivenAway` |

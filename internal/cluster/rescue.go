@@ -408,13 +408,18 @@ func (r *rescue) run(ctx context.Context, targets []target) []RescueOutcome {
 
 // record commits to the topology what a rescue gives up.
 func (r *rescue) record(ctx context.Context, missing []topology.Identity, system bool) error {
-	return r.amend(ctx, func(t *topology.Topology) error {
+	err := r.amend(ctx, func(t *topology.Topology) error {
 		if t.GiveUp(missing, r.lost); system {
-			t.Rescues++
+			t.Rescues, t.RescuedAt = t.Rescues+1, time.Now().Unix()
 			t.Outrun()
 		}
 		return nil
 	})
+	if err == nil && system {
+		// Nodes should doubt a shard by the time it answers again. Asking offers them the version.
+		each(r.roll.answering(), 64, func(_ int, node string) { r.inquire(ctx, node, nil) })
+	}
+	return err
 }
 
 func distinct(identities []topology.Identity) []topology.Identity {

@@ -200,3 +200,31 @@ func TestAStaleDirectoryHidesAMajority(t *testing.T) {
 	f.Eventually("none lacks a majority", func() error { return f.command(stale, line, 0) })
 	f.audit()
 }
+
+// An application that makes sure of its databases by creating them meets a rescued directory.
+func TestAForgottenNameIsNotGivenAway(t *testing.T) {
+	t.Parallel()
+	f, safe, doomed, shards := twoCells(t)
+	via, survivor, lost := safe[0], doomed[0], doomed[1:]
+	survivor.Kill()
+	f.awaitDown(via, survivor)
+	f.create(40)
+	for _, name := range f.databases {
+		f.insert(via, name)
+	}
+	f.keepOnly(safe)
+
+	harness.Kill(lost...)
+	survivor.Start()
+	f.awaitDown(via, lost...)
+	for _, name := range shards {
+		f.Eventually(name+" is rescued", func() error { return rescue(via, name, survivor, lost...) })
+	}
+	f.must(forEach(f.databases, func(name string) error {
+		if via.Create(name, nil) == nil {
+			return fmt.Errorf("%s exists, and was created again", name)
+		}
+		return nil
+	}))
+	f.audit()
+}
