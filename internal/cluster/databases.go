@@ -103,7 +103,8 @@ func (c *Cluster) Delete(ctx context.Context, db Ref) error {
 		return err
 	}
 	tombstone, _, err := atLeader(ctx, c, r, callTombstone, r.Group)
-	if errors.Is(err, ErrNotApplied) && c.vanished(ctx, r) {
+	// The time limit may fall within an attempt, which makes the outcome unknown.
+	if (errors.Is(err, ErrNotApplied) || errors.Is(err, ErrUnknown)) && c.vanished(ctx, r) {
 		// Another deletion has destroyed the replicas, or they have moved, or all their disks are
 		// lost. In the last case there is no group left to fence, and the name must not be stuck.
 		// Without a tombstone, a replica that turns up after all is set aside.
