@@ -87,7 +87,7 @@ type Cluster struct {
 	hints       hints
 	arbiter     proof.Arbiter
 	traffic     traffic.Meter
-	handicap    handicap
+	penalty     penalty
 	space       space
 	upkeep      *upkeep.Tracker
 	accountant  *account.Accountant

@@ -34,7 +34,7 @@ const (
 type creator struct {
 	creates, imports, arrivals slots
 
-	turn   atomic.Uint64 // on the rota of cells
+	turn   atomic.Uint64 // on the round robin of cells
 	groups sync.Map      // the ids of the groups that this node is creating now
 
 	created func(ctx context.Context, name string) // may be nil
@@ -223,7 +223,7 @@ func (cr *creation) found(ctx context.Context) error {
 }
 
 func (cr *creation) foundOnce(ctx context.Context) error {
-	cell := cr.view().rota.Cell(cr.creator.turn.Add(1) - 1)
+	cell := cr.view().order.Cell(cr.creator.turn.Add(1) - 1)
 	choices, err := cr.chooseIn(ctx, cell, order{Databases: 1})
 	if err != nil {
 		return err

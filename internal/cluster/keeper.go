@@ -167,7 +167,7 @@ func (c *Cluster) runRound(ctx context.Context) bool {
 		c.janitor.sweepSoon()
 	}
 	r.assess()
-	r.updateHandicap()
+	r.updatePenalty()
 	r.visit(ctx)
 
 	situation := r.situation()
@@ -328,7 +328,7 @@ func (r *round) look() {
 		}
 		g := &placement.Group{
 			ID: s.Group, Moving: !s.Config.Placed(), Leading: s.Leading, Size: s.Size,
-			Load: s.Load * (1 + r.reports[r.Self.Name].Handicap),
+			Load: s.Load * (1 + r.reports[r.Self.Name].Penalty),
 		}
 		if system != nil {
 			g.Home = system.Cell

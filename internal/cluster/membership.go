@@ -25,7 +25,7 @@ type view struct {
 	since   time.Time
 	self    topology.Node
 	mates   []string // the other members of self's cell
-	rota    topology.Rota
+	order   topology.RoundRobin
 	http    map[string]string
 	systems map[uint64]*topology.System
 }
@@ -90,7 +90,7 @@ func (c *Cluster) adopt(t *topology.Topology) {
 func (c *Cluster) install(t *topology.Topology) {
 	old := c.view()
 	v := &view{
-		Topology: t, encoded: t.Encode(), since: time.Now(), rota: t.Rota(c.self.Name),
+		Topology: t, encoded: t.Encode(), since: time.Now(), order: t.RoundRobin(c.self.Name),
 		self:    topology.Node{State: topology.Removed},
 		http:    map[string]string{},
 		systems: map[uint64]*topology.System{},

@@ -42,7 +42,7 @@ type report struct {
 	Stopping    bool
 	Warming     bool
 	Refusing    bool    // it turns calls away for want of CPU
-	Handicap    float64 // its load counts for this much more
+	Penalty     float64 // its load counts for this much more
 
 	Replicas, Leaders int
 	Systems           int // replicas of system databases
@@ -119,7 +119,7 @@ func (c *Cluster) report(detail *account.Question) *report {
 	}
 	r.Replicas, r.Leaders = r.Stats.Replicas, r.Stats.Leaders
 	r.Free, r.Total, _ = c.o.FS.Space() // on failure, a node with no room
-	r.Handicap, r.Refusing = c.handicap.read()
+	r.Penalty, r.Refusing = c.penalty.read()
 	joined := c.joined.Load()
 	r.Warming = joined == nil || time.Since(*joined) < warmUp
 	v := c.view()
@@ -231,7 +231,7 @@ func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
 			if r.Stats.DiskFull {
 				n.Disk = placement.DiskFull
 			}
-			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load*(1+r.Handicap)
+			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load*(1+r.Penalty)
 		}
 		nodes = append(nodes, n)
 	}

@@ -133,7 +133,7 @@ func (c *Cluster) finishSplits(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 6*patience)
 	defer cancel()
 	return parallel(c.view().splitting(), splitsAtOnce, func(_ int, s topology.Shard) error {
-		if err := c.directory.Bequeath(ctx, s); err != nil {
+		if err := c.directory.CopyToHeir(ctx, s); err != nil {
 			return err
 		}
 		err := c.amend(ctx, func(t *topology.Topology) error {

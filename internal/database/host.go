@@ -14,7 +14,7 @@ type engine interface {
 	Kick()
 }
 
-// leadership is what it needs of multiraft.Tenure.
+// leadership is what it needs of multiraft.Proposer.
 type leadership interface {
 	Head() *pages.Head
 	Settings() multiraft.Settings
@@ -30,7 +30,7 @@ type leadership interface {
 type raftHost struct{ *host.Host }
 
 func (h raftHost) Lead(group uint64, lost func(), done func(leadership, error)) {
-	h.Host.Lead(group, lost, func(t *multiraft.Tenure, err error) { done(t, err) })
+	h.Host.Lead(group, lost, func(t *multiraft.Proposer, err error) { done(t, err) })
 }
 
 // refusal answers a call that the host would not let run.

@@ -77,7 +77,7 @@ func (h *Host) Subscribe(events multiraft.Events) { h.post(func() { h.engine.Sub
 func (h *Host) Watch(nodes []string) { h.post(func() { h.engine.Watch(nodes) }) }
 
 // Lead is [multiraft.Engine.Lead]. It does not wait.
-func (h *Host) Lead(group uint64, lost func(), done func(*multiraft.Tenure, error)) {
+func (h *Host) Lead(group uint64, lost func(), done func(*multiraft.Proposer, error)) {
 	h.post(func() { h.engine.Lead(group, lost, done) })
 }
 

@@ -114,18 +114,18 @@ func (c *cluster) write(data []byte, offset int64) {
 	c.t.Helper()
 	c.retry("write", func(n *node) error {
 		done := make(chan error, 1)
-		n.host.Lead(group, nil, func(tenure *multiraft.Tenure, err error) {
+		n.host.Lead(group, nil, func(proposer *multiraft.Proposer, err error) {
 			if err != nil {
 				done <- err
 				return
 			}
 			go func() {
-				defer tenure.Release()
-				if _, err := tenure.Head().WriteAt(data, offset); err != nil {
+				defer proposer.Release()
+				if _, err := proposer.Head().WriteAt(data, offset); err != nil {
 					done <- err
 					return
 				}
-				tenure.Commit(tenure.Head().Seal(), func(err error) { done <- err })
+				proposer.Commit(proposer.Head().Seal(), func(err error) { done <- err })
 			}()
 		})
 		return <-done

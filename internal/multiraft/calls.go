@@ -47,15 +47,15 @@ func call[T any](e *Engine, id uint64, need need, current bool, done func(T, err
 	}
 }
 
-// Lead asks for a tenure, ending any that the group has. lost is called if the engine ends it.
-func (e *Engine) Lead(id uint64, lost func(), done func(*Tenure, error)) {
+// Lead asks for a proposer, ending any that the group has. lost is called if the engine ends it.
+func (e *Engine) Lead(id uint64, lost func(), done func(*Proposer, error)) {
 	if g := e.groups[id]; g != nil {
 		g.file.Publish(func() {}) // the quorum may depend on a copy of the file
 		if g.lead != nil {
-			g.lead.endTenure()
+			g.lead.endProposer()
 		}
 	}
-	call(e, id, needHead, false, done, func(g *group) { done(g.lead.startTenure(lost), nil) })
+	call(e, id, needHead, false, done, func(g *group) { done(g.lead.startProposer(lost), nil) })
 }
 
 // Export pins a group's file, linearizably. The caller must close the snapshot.
@@ -124,7 +124,7 @@ func (e *Engine) Configure(group uint64, change func(*Settings), done func(error
 	e.amend(group, func(c *Config) { change(&c.Settings) }, done)
 }
 
-// Tombstone commits that a group is deleted. No replica grants a tenure after that.
+// Tombstone commits that a group is deleted. No replica grants a proposer after that.
 func (e *Engine) Tombstone(group uint64, done func(error)) {
 	e.amend(group, func(c *Config) { c.Deleted = true }, func(err error) {
 		if err == ErrDeleted {

@@ -23,7 +23,7 @@
 // The package guarantees:
 //
 //   - A delta is proposed only in the term, and on top of the state, in which it was made
-//     (tenure.go), and takes effect wholly or not at all (package entries).
+//     (proposer.go), and takes effect wholly or not at all (package entries).
 //   - [ErrNotApplied] is proof (proposals.go).
 //   - No clock decides correctness. Time only chooses when to try something.
 package multiraft

@@ -11,8 +11,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -28,9 +28,9 @@ type Env interface {
 
 // These are part of the engine's interface.
 type (
-	Config       = roster.Config
-	Member       = roster.Member
-	Settings     = roster.Settings
+	Config       = membership.Config
+	Member       = membership.Member
+	Settings     = membership.Settings
 	SetAsideCopy = datadir.Copy
 	// PeerState guides routing and elections, never safety.
 	PeerState = peers.State

@@ -35,7 +35,7 @@ type leader struct {
 	// lastConfig is the last change of configuration. One at a time may be unapplied.
 	lastConfig uint64
 
-	tenure    *Tenure
+	proposer  *Proposer
 	checks    quorumChecks
 	transfer  transfer
 	room      roomRequest
@@ -67,7 +67,7 @@ func (g *group) startLeading() {
 
 func (g *group) stopLeading() {
 	if g.lead != nil {
-		g.lead.endTenure()
+		g.lead.endProposer()
 		g.proposals.dropUnproposed()
 		g.lead = nil
 		g.n.tally.changed()

@@ -7,8 +7,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -42,7 +42,7 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 		done(ErrDiskFull)
 		return
 	}
-	first := wire.FileCopy{Index: 1, Term: 1, Config: roster.Founding(c)}
+	first := wire.FileCopy{Index: 1, Term: 1, Config: membership.Founding(c)}
 	staged := e.files.NewCopy(id, self.Replica, size)
 	e.founding[id] = true
 	staged.Fill(file, func(err error) {
@@ -251,7 +251,7 @@ func (e *Engine) Rescue(id uint64, notBefore int64, done func(error)) {
 	next.Members = []Member{{Replica: g.replica, Node: e.name, Incarnation: e.Incarnation()}}
 	next.Index, next.Settings.NotBefore = g.log.Last()+1, max(next.Settings.NotBefore, notBefore)
 	next.NextReplica += leap * (1 + e.loop.Rand.Uint64N(leap))
-	next.Rescue = roster.Rescue{
+	next.Rescue = membership.Rescue{
 		Below: next.NextReplica, Survivor: g.replica, Count: next.Rescue.Count + 1,
 	}
 	if !g.wants(e.name) {

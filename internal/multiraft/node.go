@@ -14,8 +14,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
@@ -52,7 +52,7 @@ type node struct {
 	queuedBytes int64
 	// onCredit is the disk space that those need which were proposed without asking.
 	onCredit int64
-	// overloaded is the engine's word to Tenure.Admit, which runs off the loop.
+	// overloaded is the engine's word to Proposer.Admit, which runs off the loop.
 	overloaded atomic.Bool
 	// leaving is set once the node gives its leaderships away.
 	leaving bool
@@ -162,14 +162,14 @@ func (n filesNode) LogDamaged(why error) { n.retire(why) }
 // and [catchup.Leader].
 type replica struct{ g *group }
 
-func (r replica) Log() *wal.Stream        { return r.g.log }
-func (r replica) File() *files.File       { return r.g.file }
-func (r replica) Config() *roster.Config  { return &r.g.config }
-func (r replica) ActiveAt() time.Duration { return r.g.activeAt }
-func (r replica) Awaited() bool           { return r.g.requests.wantFile() }
-func (r replica) Replacing() bool         { return r.g.n.receiver.Has(r.g.id) }
-func (r replica) Doubt()                  { r.g.doubt() }
-func (r replica) Contain()                { r.g.fail(recover()) }
+func (r replica) Log() *wal.Stream           { return r.g.log }
+func (r replica) File() *files.File          { return r.g.file }
+func (r replica) Config() *membership.Config { return &r.g.config }
+func (r replica) ActiveAt() time.Duration    { return r.g.activeAt }
+func (r replica) Awaited() bool              { return r.g.requests.wantFile() }
+func (r replica) Replacing() bool            { return r.g.n.receiver.Has(r.g.id) }
+func (r replica) Doubt()                     { r.g.doubt() }
+func (r replica) Contain()                   { r.g.fail(recover()) }
 
 func (r replica) Release(from *raft.RawNode, m *pb.Message) {
 	defer r.Contain()
@@ -193,7 +193,7 @@ func (r replica) Role() files.Role {
 
 func (r replica) InUse() bool {
 	g := r.g
-	return g.lead != nil && (g.lead.tenure != nil || g.n.queue.awake.Has(g))
+	return g.lead != nil && (g.lead.proposer != nil || g.n.queue.awake.Has(g))
 }
 
 func (r replica) Sleep() bool {
@@ -220,7 +220,7 @@ func (r replica) fileChanged() {
 
 func (r replica) Unusable() {
 	if l := r.g.lead; l != nil {
-		l.endTenure()
+		l.endProposer()
 	}
 	r.fileChanged()
 }

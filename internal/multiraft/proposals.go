@@ -85,7 +85,7 @@ func (ps *proposals) submit() {
 			p.room = l.findRoom(p)
 		}
 		if p.room == denied {
-			l.endTenure() // its head has the delta, and all later ones were made on top of it
+			l.endProposer() // its head has the delta, and all later ones were made on top of it
 			ps.dropUnproposed()
 		}
 		if p.room != granted {
@@ -214,7 +214,7 @@ func (ps *proposals) expire() {
 	}
 	if l := ps.g.lead; l != nil {
 		// The head is ahead of what will be proposed, so nothing more may be made from it.
-		l.endTenure()
+		l.endProposer()
 		torn := ps.unproposed > 0 && ps.waiting[len(ps.waiting)-ps.unproposed].pieces > 0
 		ps.dropUnproposed()
 		// An empty unit takes the place of the torn one, which would hold checkpoints back.

@@ -171,7 +171,7 @@ func (g *group) handleReady(ready raft.Ready) {
 	if voted && g.follower.leader.term < hard.Term {
 		g.follower.election.Voted(g.now())
 	}
-	// The role changes first: no other leader's delta may reach the file while a tenure is open.
+	// The role changes first: no other leader's delta may reach the file while a proposer is open.
 	if ready.SoftState != nil || hard.Term != before.Term {
 		g.roleChanged()
 	}

@@ -165,10 +165,10 @@ func (l *leader) tickTransfer() bool {
 	case !fit || proposing && !patient:
 		t.phase = noTransfer
 		return false
-	case proposing || patient && l.tenure != nil && l.tenure.held.Load():
+	case proposing || patient && l.proposer != nil && l.proposer.held.Load():
 		return true
 	}
-	l.endTenure()
+	l.endProposer()
 	t.phase = begun
 	g.raft.TransferLeader(t.successor)
 	g.touch()

@@ -145,7 +145,7 @@ func (m *model) seal() {
 	buffers.Free(delta)
 }
 
-// reopenHead starts a new tenure without waiting for a flush.
+// reopenHead starts a new term without waiting for a flush.
 func (m *model) reopenHead() {
 	m.closePins()
 	m.head.Close()

@@ -12,9 +12,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// TestTenuresOverlapFlushes does at once, on real files, what TestModel does in turn: heads come
+// TestTermsOverlapFlushes does at once, on real files, what TestModel does in turn: heads come
 // and go over pending deltas while those are flushed, synced and read through snapshots.
-func TestTenuresOverlapFlushes(t *testing.T) {
+func TestTermsOverlapFlushes(t *testing.T) {
 	for seed := range uint64(2) {
 		fs, err := disk.NewOS(t.TempDir())
 		must(t, err)
@@ -50,7 +50,7 @@ func (s *stress) run() {
 	s.flushes = make(chan uint64, 1)
 	s.others.Go(s.flush)
 	for range 100 {
-		s.tenure()
+		s.term()
 	}
 	s.flushes <- s.index
 	close(s.flushes)
@@ -74,8 +74,8 @@ func (s *stress) flush() {
 	}
 }
 
-// tenure commits some deltas of a new head, and leaves a last one sealed and lost.
-func (s *stress) tenure() {
+// term commits some deltas of a new head, and leaves a last one sealed and lost.
+func (s *stress) term() {
 	h, now := s.store.Head(), slices.Clone(s.committed)
 	defer h.Close()
 	for left := s.rng.IntN(12); ; left-- {
@@ -130,7 +130,7 @@ func (s *stress) commit(delta, image []byte) {
 	s.committed = slices.Clone(image)
 }
 
-// audit reads a snapshot twice: first while the tenure waits, if asked to, then while it goes on.
+// audit reads a snapshot twice: first while the term waits, if asked to, then while it goes on.
 func (s *stress) audit(v *Snapshot, want []byte, first bool) {
 	if first {
 		s.compare(v, want)

@@ -21,13 +21,13 @@ type call struct {
 	done func(error)
 }
 
-// session stands in for the SQL layer: it runs one process's calls to one database on a tenure.
+// session stands in for the SQL layer: it runs one process's calls to one database on a proposer.
 type session struct {
-	p      *process
-	db     *database
-	queue  []call
-	tenure *multiraft.Tenure
-	// waiting is set while it asks for a tenure, or dawdles.
+	p        *process
+	db       *database
+	queue    []call
+	proposer *multiraft.Proposer
+	// waiting is set while it asks for a proposer, or dawdles.
 	waiting bool
 	served  int
 }
@@ -119,7 +119,7 @@ func (s *session) schedule() {
 
 func (s *session) serve() {
 	for len(s.queue) > 0 && !s.waiting && s.p.alive() {
-		if s.tenure == nil || s.tenure.Lost() {
+		if s.proposer == nil || s.proposer.Lost() {
 			s.lead()
 			return
 		}
@@ -138,12 +138,12 @@ func (s *session) serve() {
 }
 
 func (s *session) lead() {
-	s.waiting, s.tenure = true, nil
+	s.waiting, s.proposer = true, nil
 	answered := s.p.ask("Lead")
-	lost := func() { s.db.w.mark("tenure lost") }
+	lost := func() { s.db.w.mark("proposer lost") }
 	s.p.Post(func() {
-		s.p.engine.Lead(s.db.id, lost, func(t *multiraft.Tenure, err error) {
-			if s.waiting, s.tenure = false, t; !answered() {
+		s.p.engine.Lead(s.db.id, lost, func(t *multiraft.Proposer, err error) {
+			if s.waiting, s.proposer = false, t; !answered() {
 				return
 			}
 			if err == nil {
@@ -161,15 +161,15 @@ func (s *session) lead() {
 }
 
 func (s *session) release() {
-	if s.tenure != nil {
-		s.tenure.Release()
-		s.tenure = nil
+	if s.proposer != nil {
+		s.proposer.Release()
+		s.proposer = nil
 	}
 }
 
 // run starts a call, or returns why it did not.
 func (s *session) run(c call) error {
-	w, db, t := s.db.w, s.db, s.tenure
+	w, db, t := s.db.w, s.db, s.proposer
 	if err := t.Admit(c.write); err != nil {
 		return err
 	}
@@ -230,7 +230,7 @@ func (s *session) excuses(err error) bool {
 }
 
 // commit sometimes dawdles, like a thread that has lost its processor with a delta in its hands.
-func (s *session) commit(t *multiraft.Tenure, delta []byte, done func(error)) {
+func (s *session) commit(t *multiraft.Proposer, delta []byte, done func(error)) {
 	commit := func() {
 		answered := s.p.ask("Commit")
 		lent := slices.Clone(delta)
@@ -274,7 +274,7 @@ func (s *session) judge(c call, v *version, began moment, err error) {
 
 // change makes a random write on the head, and returns the version that the head then shows.
 func (s *session) change(parent *version, size int) (*version, error) {
-	w, head := s.db.w, s.tenure.Head()
+	w, head := s.db.w, s.proposer.Head()
 	content := bytes.Clone(parent.content)
 	resize := func(size int) {
 		kept := min(size, len(content))

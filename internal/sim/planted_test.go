@@ -114,7 +114,7 @@ var plants = []plant{
 	{
 		name: "a rescued group's word taken for proof", caught: "salvage: no disk",
 		scenario: "RescueBesideALiveMajority",
-		edits:    []edit{{"multiraft/roster/roster.go", " && c.Descends(replica)", ""}},
+		edits:    []edit{{"multiraft/membership/membership.go", " && c.Descends(replica)", ""}},
 	},
 	{name: "files set aside without their log", caught: "salvage: no disk", edits: []edit{
 		{"multiraft/datadir/aside.go", "d.fs.Rename(Log, log)", "d.fs.RemoveAll(Log)"},

@@ -178,7 +178,7 @@ func TestDeposedLeaderForwardsNothing(t *testing.T) {
 		s.mendOneWay(s.a, s.c)
 		s.run(300 * time.Millisecond)
 		s.begin(s.a, s.db, call{})
-		s.run(20 * time.Millisecond) // for a tenure
+		s.run(20 * time.Millisecond) // for a proposer
 		s.a.paused = true
 		s.begin(s.a, s.db, call{})
 		s.mend(s.a, s.nodes...)
@@ -288,7 +288,7 @@ func TestRemovedReplicaTellsOfTheCommit(t *testing.T) {
 		s.move(s.a, s.a, s.b)
 		s.awaitPlacement(s.db)
 		s.run(time.Second)
-		s.expect(s.read(s.a), nil) // for a tenure
+		s.expect(s.read(s.a), nil) // for a proposer
 		s.move(s.a, s.a)
 		s.b.stalled = true
 		s.run(200 * time.Millisecond) // a logs b's demotion

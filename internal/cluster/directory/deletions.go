@@ -7,7 +7,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // A rescue can take a name's row back in time, so that it names a group long deleted, or none. It
@@ -22,10 +22,10 @@ type Deletion struct {
 	Deleted bool
 	// Tombstone is the configuration by which the group itself committed that. It is nil if the
 	// group had no replica left to do so.
-	Tombstone *roster.Config
+	Tombstone *membership.Config
 }
 
-func recordDeletion(name string, group uint64, tombstone *roster.Config) hrana.Statement {
+func recordDeletion(name string, group uint64, tombstone *membership.Config) hrana.Statement {
 	var encoded any
 	if tombstone != nil {
 		encoded = tombstone.Append(nil)
@@ -57,7 +57,7 @@ func (d *Directory) Deletions(ctx context.Context, groups []Entry) map[uint64]De
 				group, deletion := uint64(row[0].Int), Deletion{Deleted: true}
 				encoded := codec.NewDecoder(row[1].Bytes)
 				if row[1].Type == hrana.Blob {
-					deletion.Tombstone = new(roster.Decode(&encoded))
+					deletion.Tombstone = new(membership.Decode(&encoded))
 				}
 				if found[group] = deletion; encoded.Err() != nil {
 					delete(found, group)

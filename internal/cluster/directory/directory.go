@@ -18,7 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/hrana"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // schema is that of every shard. span holds one row, the end of the hashes that the shard answers
@@ -235,7 +235,7 @@ func (d *Directory) Relist(ctx context.Context, e, old Entry) (Entry, error) {
 
 // Free releases the name of a group, and records its [Deletion]. The first caller with a mark leaves
 // it in Owner, so that of several deletions exactly one succeeds.
-func (d *Directory) Free(ctx context.Context, name string, group uint64, tombstone *roster.Config,
+func (d *Directory) Free(ctx context.Context, name string, group uint64, tombstone *membership.Config,
 	notBefore int64, mark string) (Entry, error) {
 	return d.change(ctx, name, recordDeletion(name, group, tombstone), hrana.SQL(`UPDATE databases
 		SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?)

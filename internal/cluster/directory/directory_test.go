@@ -16,7 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -134,7 +134,7 @@ func TestDeletionsOutliveTheName(t *testing.T) {
 		n.create("x", group+1)
 		must(n.Free(ctx, "x", group+1, nil, 0, ""))
 	}
-	must(n.Free(ctx, "x", 1, &roster.Config{Deleted: true, Index: 9}, 0, ""))
+	must(n.Free(ctx, "x", 1, &membership.Config{Deleted: true, Index: 9}, 0, ""))
 	must(n.Free(ctx, "x", 1, nil, 0, ""))
 	if d := n.deletion("x", 1); !d.Deleted || d.Tombstone == nil || d.Tombstone.Index != 9 {
 		t.Errorf("with a tombstone: %+v", d)
@@ -242,8 +242,8 @@ func TestSplit(t *testing.T) {
 		return topology.Hash(name) >= parent.Middle() && topology.Hash(name) < parent.To
 	})]
 	group := must(n.Get(ctx, moved)).Group
-	must(n.Free(ctx, moved, 999, &roster.Config{Deleted: true}, 0, "")) // an earlier one of that name
-	must(0, n.Bequeath(ctx, parent))
+	must(n.Free(ctx, moved, 999, &membership.Config{Deleted: true}, 0, "")) // an earlier one of that name
+	must(0, n.CopyToHeir(ctx, parent))
 
 	// A node that has not heard of the split can neither read nor write what has moved.
 	stale, cancel := context.WithCancel(ctx)
@@ -257,7 +257,7 @@ func TestSplit(t *testing.T) {
 	}
 
 	// Nor can a second node that was finishing the same split bring the row back.
-	must(0, n.Bequeath(ctx, parent))
+	must(0, n.CopyToHeir(ctx, parent))
 	names = slices.DeleteFunc(names, func(name string) bool { return name == moved })
 	for range 2 {
 		if got := n.list(50); !slices.Equal(got, names) {

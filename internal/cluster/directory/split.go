@@ -8,13 +8,13 @@ import (
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
-// Bequeath moves the upper half of a shard to its heir. From its start until the topology names
+// CopyToHeir moves the upper half of a shard to its heir. From its start until the topology names
 // the heir, nobody answers for those names: lookups wait, and cached routes keep working.
 //
 // It may be run again after a crash, or by two nodes at once. The parent stops writing before the
 // copy starts, so all copies are alike; and the heir takes none once it has a span, so a straggler
 // cannot bring back a row that has changed since.
-func (d *Directory) Bequeath(ctx context.Context, s topology.Shard) error {
+func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if _, err := d.write(ctx, *s.Heir, schema...); err != nil {
 		return err
 	}
@@ -71,7 +71,7 @@ func inserts(table string, rows [][]hrana.Value) []hrana.Statement {
 	return stmts
 }
 
-// Prune drops the rows that s bequeathed, once the topology names its heir. Skipping it wastes
+// Prune drops the rows that s copied to its heir, once the topology names its heir. Skipping it wastes
 // space and nothing else.
 func (d *Directory) Prune(ctx context.Context, s topology.Shard) error {
 	_, err := d.write(ctx, s.System,

@@ -7,7 +7,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // config has voters 1, 2, 3 and so on, one on each of nodes, each with incarnation 7.
@@ -32,7 +32,7 @@ func moved(c multiraft.Config, node string) multiraft.Config {
 func rescued(c multiraft.Config) multiraft.Config {
 	c = c.Clone()
 	c.NextReplica += 1 << 30
-	c.Rescue = roster.Rescue{Below: c.NextReplica, Survivor: 3, Count: c.Rescue.Count + 1}
+	c.Rescue = membership.Rescue{Below: c.NextReplica, Survivor: 3, Count: c.Rescue.Count + 1}
 	for _, node := range []string{"x", "y"} {
 		c = moved(c, node)
 		c.Members[0], c.Members[1] = c.Members[1], c.Members[0]

@@ -8,8 +8,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -20,7 +20,7 @@ import (
 type Leader interface {
 	Log() *wal.Stream
 	File() *files.File
-	Config() *roster.Config
+	Config() *membership.Config
 	// Retention returns that of the term in which it leads, or nil if it does not.
 	Retention() *Retention
 	// AwaitFile calls done once the file can be pinned. With confirmed, that is also once a quorum

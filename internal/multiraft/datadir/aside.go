@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -48,7 +48,7 @@ func (c Copy) WasAt(dir string) bool { return c.dir == dir }
 
 // KnownTo reports whether a configuration is of the group that the copy was last a part of. Those
 // whom a rescue left behind may have gone on too, and know nothing of the survivor's later writes.
-func (c *Copy) KnownTo(config *roster.Config) bool {
+func (c *Copy) KnownTo(config *membership.Config) bool {
 	return !c.Survivor || config.Rescue.Survivor == c.Replica
 }
 

@@ -2,7 +2,7 @@ package datadir
 
 import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -16,7 +16,7 @@ type Base struct {
 	Damaged, Unpublished bool
 	Version              pages.Version
 	// Config may be from an entry after the base.
-	Config roster.Config
+	Config membership.Config
 }
 
 const baseFormat = 1
@@ -41,7 +41,7 @@ func DecodeBase(record []byte) (Base, error) {
 	b := Base{Replica: d.Uint(), Generation: uint32(d.Uint())}
 	flags := d.Uint()
 	b.Damaged, b.Unpublished = flags&baseDamaged != 0, flags&baseUnpublished != 0
-	b.Version, b.Config = d.Version(), roster.Decode(&d)
+	b.Version, b.Config = d.Version(), membership.Decode(&d)
 	if d.Err() != nil || len(d.Rest()) > 0 || flags >= baseUnknown {
 		return Base{}, codec.ErrVersion // the log has vouched for these bytes
 	}

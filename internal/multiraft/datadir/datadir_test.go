@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -39,7 +39,7 @@ func openLog(t *testing.T, mem *disk.Mem) *raftlog.Log {
 func populate(t *testing.T, mem *disk.Mem) {
 	log := openLog(t, mem)
 	for i, name := range []string{"a", "b", "c"} {
-		group, base := uint64(i+1), Base{Replica: 1, Config: roster.Config{Name: name}}
+		group, base := uint64(i+1), Base{Replica: 1, Config: membership.Config{Name: name}}
 		s := log.Create(group, raftlog.Base{Index: 1, Term: 1, Data: base.Encode()}, raftlog.State{})
 		s.Append([]raftlog.Entry{{Index: 2, Term: 1, Data: []byte(name)}})
 		if dir := Replica(group, 1, 0); name != "c" {
@@ -199,13 +199,13 @@ func reconcile(d *Dir, claims map[string]Claim) (map[string]bool, error) {
 
 func TestThoseLeftBehindKnowNothingOfASurvivorsCopy(t *testing.T) {
 	mem := populated(t, 0)
-	log, rescued := openLog(t, mem), roster.Config{Name: "a", Rescue: roster.Rescue{Below: 99, Survivor: 1}}
+	log, rescued := openLog(t, mem), membership.Config{Name: "a", Rescue: membership.Rescue{Below: 99, Survivor: 1}}
 	log.Streams()[0].SetBase(raftlog.Base{Index: 1, Term: 1, Data: Base{Replica: 1, Config: rescued}.Encode()})
 	check(t, errors.Join(log.Close(), open(mem).MarkRetired("why"), open(mem).FinishRetiring(now)))
 	copies, err := open(mem).Copies()
 	check(t, err)
-	if a, b := copies[0], copies[1]; a.KnownTo(&roster.Config{}) || !a.KnownTo(&rescued) ||
-		!b.KnownTo(&roster.Config{}) {
+	if a, b := copies[0], copies[1]; a.KnownTo(&membership.Config{}) || !a.KnownTo(&rescued) ||
+		!b.KnownTo(&membership.Config{}) {
 		t.Errorf("%+v", copies)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
 // ErrNoCopy means that no copy of that id is set aside.
@@ -116,7 +116,7 @@ func (s *Scheduler) Purge(id string, done func(error)) {
 }
 
 // PurgeReplaced deletes the copies of a group that a committed configuration shows to be replaced.
-func (s *Scheduler) PurgeReplaced(group uint64, c *roster.Config) {
+func (s *Scheduler) PurgeReplaced(group uint64, c *membership.Config) {
 	if s.aside.groups[group] == 0 {
 		return
 	}

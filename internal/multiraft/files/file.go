@@ -19,7 +19,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -28,7 +28,7 @@ import (
 
 // Owner is the replica that a [File] belongs to.
 type Owner interface {
-	Config() *roster.Config
+	Config() *membership.Config
 	Role() Role
 	// ActiveAt returns when a client last used it.
 	ActiveAt() time.Duration

@@ -29,7 +29,7 @@ import (
 //   - [File.Install] has replaced it by the leader's copy, which with the entries that follow it is
 //     at least as new.
 //   - [File.Destroy]: its group has committed its own deletion, has replaced this replica
-//     (roster.Config.Replaced), or was never in use. The caller has that proof; nothing here checks it.
+//     (membership.Config.Replaced), or was never in use. The caller has that proof; nothing here checks it.
 //   - [Scheduler.PurgeReplaced] has the same proof for a copy that was set aside.
 //   - [Scheduler.Purge] is an operator's order, or has such proof from the caller.
 //   - [Copy.Discard]: it never became a replica's.

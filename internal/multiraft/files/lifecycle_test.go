@@ -12,7 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -131,24 +131,24 @@ func TestReplicaThatCannotBeSetAsideDoesNotHoldTheLog(t *testing.T) {
 }
 
 func TestCopyIsPurgedOnlyWithProof(t *testing.T) {
-	voter, learner := []roster.Member{{Replica: 5}}, []roster.Member{{Replica: 5, Learner: true}}
+	voter, learner := []membership.Member{{Replica: 5}}, []membership.Member{{Replica: 5, Learner: true}}
 	for _, c := range []struct {
 		about   string
 		group   uint64
-		members []roster.Member
-		rescue  roster.Rescue
+		members []membership.Member
+		rescue  membership.Rescue
 		purged  bool
 	}{
-		{"another group's word", 2, voter, roster.Rescue{}, false},
-		{"still a member", 1, []roster.Member{{Replica: 1}}, roster.Rescue{}, false},
-		{"its successor still learns", 1, learner, roster.Rescue{}, false},
-		{"dropped by a rescue", 1, voter, roster.Rescue{Below: 6, Survivor: 5}, false},
-		{"replaced", 1, voter, roster.Rescue{}, true},
+		{"another group's word", 2, voter, membership.Rescue{}, false},
+		{"still a member", 1, []membership.Member{{Replica: 1}}, membership.Rescue{}, false},
+		{"its successor still learns", 1, learner, membership.Rescue{}, false},
+		{"dropped by a rescue", 1, voter, membership.Rescue{Below: 6, Survivor: 5}, false},
+		{"replaced", 1, voter, membership.Rescue{}, true},
 	} {
 		s := newScene(t)
 		s.finish(s.setAside, new(bool))
 		s.Files.PurgeReplaced(c.group,
-			&roster.Config{Members: c.members, Want: []string{"a"}, NextReplica: 6, Rescue: c.rescue})
+			&membership.Config{Members: c.members, Want: []string{"a"}, NextReplica: 6, Rescue: c.rescue})
 		s.Run(time.Second)
 		if (len(s.Files.Copies()) == 0) != c.purged || (len(s.paths(datadir.SetAside, "")) == 0) != c.purged {
 			t.Errorf("%s: %+v in %v", c.about, s.Files.Copies(), s.Disk.Files())

@@ -9,7 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
@@ -254,7 +254,7 @@ func (s *Stream) Trim(index uint64, count int, recycle bool) {
 // follower level.
 type Storage struct {
 	Stream *Stream
-	Config *roster.Config
+	Config *membership.Config
 }
 
 // InitialState implements [raft.Storage], as do the methods below.

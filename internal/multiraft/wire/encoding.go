@@ -5,7 +5,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
@@ -154,7 +154,7 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 		return p
 	case kindFilePiece:
 		p := FilePiece{ID: d.Uint(), Offset: d.Int()}
-		p.Copy = FileCopy{d.Uint(), d.Uint(), d.Version(), roster.Decode(d)}
+		p.Copy = FileCopy{d.Uint(), d.Uint(), d.Version(), membership.Decode(d)}
 		p.Data = d.Bytes()
 		return p
 	case kindDecline:

@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -91,7 +91,7 @@ type (
 	// be given that replica again.
 	Absent struct{ Ended bool }
 	// Removed tells a replica that a committed configuration no longer has it. Replaced is
-	// [roster.Config.Replaced].
+	// [membership.Config.Replaced].
 	Removed struct{ Replaced bool }
 	// Probe asks for a sign of the leader, on behalf of a replica that cannot campaign.
 	Probe struct{}
@@ -123,7 +123,7 @@ type (
 		Term     uint64
 		Priority Priority
 		Bytes    int64
-		// System is [roster.Config.System].
+		// System is [membership.Config.System].
 		System bool
 		// Kept is an entry that a majority of replicas with usable files has on disk, or zero.
 		Kept uint64
@@ -167,5 +167,5 @@ const (
 type FileCopy struct {
 	Index, Term uint64
 	Version     pages.Version
-	Config      roster.Config
+	Config      membership.Config
 }

@@ -8,7 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
@@ -24,7 +24,7 @@ func (f *Frame) encode() []byte {
 func FuzzDecode(f *testing.F) {
 	app := RaftMessage{NewMessage(pb.MsgApp, 1, 2, 3)}
 	app.Entries = []*pb.Entry{entries.New(1, 3, pb.EntryNormal, []byte("delta"))}
-	config := roster.Founding(roster.Config{Name: "db", Members: []roster.Member{{Node: "a"}}})
+	config := membership.Founding(membership.Config{Name: "db", Members: []membership.Member{{Node: "a"}}})
 	header := Header{Flags: FlagBusy, Vouched: witness.Standing{Boot: 5}, Usage: Usage{50, 9, 7}}
 	for _, body := range []Body{
 		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9, Kept: 7},

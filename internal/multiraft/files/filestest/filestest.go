@@ -19,7 +19,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -145,7 +145,7 @@ func (n *Node) Fail(prefix string, err error) {
 
 // Replica owns a file.
 type Replica struct {
-	Roster roster.Config
+	Roster membership.Config
 	// These are its answers to the file.
 	Acts          files.Role
 	BeingReplaced bool
@@ -160,7 +160,7 @@ type Replica struct {
 
 // Add returns a replica that has no file yet.
 func (n *Node) Add(group, replica uint64) *Replica {
-	r := &Replica{Roster: roster.Config{Name: "books", Members: []roster.Member{{Replica: 1}, {Replica: 2}}}}
+	r := &Replica{Roster: membership.Config{Name: "books", Members: []membership.Member{{Replica: 1}, {Replica: 2}}}}
 	r.log = n.Log.NewStream(group, r)
 	r.file = n.Files.NewFile(group, replica, r.log, r)
 	n.Replicas[group] = r
@@ -217,7 +217,7 @@ func (n *Node) WantContent(r *Replica, want []byte) {
 // and [wal.Owner].
 func (r *Replica) Log() *wal.Stream                   { return r.log }
 func (r *Replica) File() *files.File                  { return r.file }
-func (r *Replica) Config() *roster.Config             { return &r.Roster }
+func (r *Replica) Config() *membership.Config         { return &r.Roster }
 func (r *Replica) Role() files.Role                   { return r.Acts }
 func (r *Replica) ActiveAt() time.Duration            { return -time.Hour }
 func (r *Replica) Awaited() bool                      { return r.Wanted }

@@ -16,10 +16,10 @@ const (
 	maxQueuedBytes = 512 << 20
 )
 
-// Tenure is the right to change a group's file. It is granted only once the store holds every
+// A Proposer has the right to change a group's file. There is one only once the store holds every
 // earlier delta, and ends with the term at the latest. So a delta made on its head is valid exactly
 // where it is proposed. Its methods may be called off the loop.
-type Tenure struct {
+type Proposer struct {
 	group  *group
 	head   *pages.Head
 	onLost func()
@@ -32,28 +32,28 @@ type Tenure struct {
 	settings                     atomic.Pointer[Settings]
 }
 
-// startTenure ends any earlier one.
-func (l *leader) startTenure(lost func()) *Tenure {
+// startProposer ends any earlier one.
+func (l *leader) startProposer(lost func()) *Proposer {
 	g := l.g
-	l.endTenure()
-	t := &Tenure{group: g, head: g.file.Head(), onLost: lost, system: g.config.System()}
+	l.endProposer()
+	t := &Proposer{group: g, head: g.file.Head(), onLost: lost, system: g.config.System()}
 	t.settings.Store(new(g.config.Settings))
-	l.tenure, g.activeAt = t, g.now()
+	l.proposer, g.activeAt = t, g.now()
 	l.updateAdmission()
 	return t
 }
 
 // Head is the file as it will be once all that was passed to Commit has committed.
-func (t *Tenure) Head() *pages.Head { return t.head }
+func (t *Proposer) Head() *pages.Head { return t.head }
 
 // Settings returns the group's current settings.
-func (t *Tenure) Settings() Settings { return *t.settings.Load() }
+func (t *Proposer) Settings() Settings { return *t.settings.Load() }
 
-// Lost reports whether the tenure has ended.
-func (t *Tenure) Lost() bool { return t.lost.Load() }
+// Lost reports whether the proposer has ended.
+func (t *Proposer) Lost() bool { return t.lost.Load() }
 
 // Admit says whether work should be started, so that it can be refused before it has any effect.
-func (t *Tenure) Admit(write bool) error {
+func (t *Proposer) Admit(write bool) error {
 	switch {
 	case t.lost.Load():
 		return &NotLeaderError{}
@@ -69,7 +69,7 @@ func (t *Tenure) Admit(write bool) error {
 
 // AdmitInPlace is Admit for a write that will be undone if it makes the file any larger. A full disk
 // takes those for as long as its log is safe, since they are how a tenant makes room.
-func (t *Tenure) AdmitInPlace() error {
+func (t *Proposer) AdmitInPlace() error {
 	err := t.Admit(true)
 	if n := t.group.n; err == ErrDiskFull && n.space.Level() != space.Exhausted {
 		if n.overloaded.Load() {
@@ -84,14 +84,14 @@ func (t *Tenure) AdmitInPlace() error {
 // called on the loop, in the same order: with nil once the delta is durable on a majority, which
 // also shows that all that was read before this call was current; else with ErrNotApplied or
 // ErrUnknown. By then the engine has finished with the delta's memory. If the disks have no room for
-// it, the error is both ErrNotApplied and ErrDiskFull, and the tenure ends.
+// it, the error is both ErrNotApplied and ErrDiskFull, and the proposer ends.
 //
 // With a nil delta it only confirms reads: done gets nil once all earlier deltas have committed
 // and a majority has acknowledged this leader after the call, and otherwise ErrNotApplied.
-func (t *Tenure) Commit(delta []byte, done func(error)) {
+func (t *Proposer) Commit(delta []byte, done func(error)) {
 	g := t.group
 	g.n.loop.Post(func() {
-		if g.lead == nil || g.lead.tenure != t {
+		if g.lead == nil || g.lead.proposer != t {
 			done(ErrNotApplied)
 			return
 		}
@@ -104,27 +104,27 @@ func (t *Tenure) Commit(delta []byte, done func(error)) {
 }
 
 // Count says how many calls the next Commit stands for. Leaders are balanced by them.
-func (t *Tenure) Count(calls int) { t.calls.Add(int64(calls)) }
+func (t *Proposer) Count(calls int) { t.calls.Add(int64(calls)) }
 
 // Hold asks voluntary changes of leader to wait a little, because a transaction is open.
-func (t *Tenure) Hold(held bool) { t.held.Store(held) }
+func (t *Proposer) Hold(held bool) { t.held.Store(held) }
 
-// Release ends the tenure, so that the group's file can close. Commits already made still finish.
-func (t *Tenure) Release() {
+// Release ends the proposer, so that the group's file can close. Commits already made still finish.
+func (t *Proposer) Release() {
 	t.group.n.loop.Post(func() {
-		if g := t.group; g.lead != nil && g.lead.tenure == t {
+		if g := t.group; g.lead != nil && g.lead.proposer == t {
 			t.onLost = nil
-			g.lead.endTenure()
+			g.lead.endProposer()
 		}
 	})
 }
 
-func (l *leader) endTenure() {
-	t := l.tenure
+func (l *leader) endProposer() {
+	t := l.proposer
 	if t == nil {
 		return
 	}
-	l.tenure = nil
+	l.proposer = nil
 	t.lost.Store(true)
 	t.head.Close()
 	if t.onLost != nil {
@@ -133,7 +133,7 @@ func (l *leader) endTenure() {
 }
 
 func (l *leader) updateAdmission() {
-	g, t := l.g, l.tenure
+	g, t := l.g, l.proposer
 	if t == nil {
 		return
 	}

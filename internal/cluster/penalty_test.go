@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-func TestHandicapGrowsOnlyWhileAMateCouldHelp(t *testing.T) {
-	var h handicap
+func TestPenaltyGrowsOnlyWhileAMateCouldHelp(t *testing.T) {
+	var h penalty
 	now, refused := time.Unix(1e9, 0), uint64(0)
 	after := func(seconds int, refusals uint64, relief bool) float64 {
 		for range seconds {
@@ -28,7 +28,7 @@ func TestHandicapGrowsOnlyWhileAMateCouldHelp(t *testing.T) {
 	if extra := after(60, 0, true); extra < 0.3 {
 		t.Errorf("a minute of relief left %v, so the load would come back", extra)
 	}
-	if extra := after(600, 500, true); extra != maxHandicap-1 {
+	if extra := after(600, 500, true); extra != maxPenalty-1 {
 		t.Errorf("it grew to %v", extra)
 	}
 	if extra := after(3600, 0, true); extra > 0.01 {

@@ -1,6 +1,6 @@
-// Package roster owns a group's configuration: its members, where they should be, and its
+// Package membership owns a group's configuration: its members, where they should be, and its
 // settings. A replica id is given out once, so any Config can tell who has been removed.
-package roster
+package membership
 
 import (
 	"slices"

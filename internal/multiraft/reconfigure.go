@@ -10,8 +10,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
-	"github.com/flotilla-db/flotilla/internal/multiraft/roster"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
@@ -180,7 +180,7 @@ func (g *group) applyConfig(entry *pb.Entry) {
 	var change pb.ConfChangeV2
 	err := proto.Unmarshal(entry.Data, &change)
 	d := codec.NewDecoder(change.Context)
-	next := roster.Decode(&d)
+	next := membership.Decode(&d)
 	if err != nil || d.Err() != nil || entry.GetType() != pb.EntryConfChangeV2 {
 		// The log and the link have vouched for these bytes.
 		panic(fmt.Errorf("the configuration in entry %d is %w", entry.GetIndex(), disk.ErrUnknownFormat))
@@ -213,9 +213,9 @@ func (g *group) applyConfig(entry *pb.Entry) {
 		g.lead.checks.ask(g.raft, g.now())
 	}
 	if next.Deleted {
-		g.lead.endTenure()
-	} else if g.lead.tenure != nil {
-		g.lead.tenure.settings.Store(new(next.Settings))
+		g.lead.endProposer()
+	} else if g.lead.proposer != nil {
+		g.lead.proposer.settings.Store(new(next.Settings))
 		g.lead.updateAdmission()
 	}
 	for _, events := range g.n.events {
@@ -269,7 +269,7 @@ func (l *leader) amend(change func(*Config), done func(error)) {
 		}
 		g.requests.await(needLead, index, func(err error) {
 			if err != nil && g.lead != nil {
-				g.lead.endTenure() // it must not go on under the old settings
+				g.lead.endProposer() // it must not go on under the old settings
 			}
 			done(nil)
 		})

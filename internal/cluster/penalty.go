@@ -12,15 +12,15 @@ import (
 const (
 	// A node is refusing when it turns away more than this share of its calls.
 	refusingShare = 0.01
-	// handicapGrowth is slow beside loadLasts and loadSettles, during which it goes on growing.
-	handicapGrowth = 0.07 // a second
-	maxHandicap    = 3
-	// handicapFades is slow because the relief hides its own cause. It decays by 1/e in this time.
-	handicapFades = 10 * time.Minute
+	// penaltyGrowth is slow beside loadLasts and loadSettles, during which it goes on growing.
+	penaltyGrowth = 0.07 // a second
+	maxPenalty    = 3
+	// penaltyFades is slow because the relief hides its own cause. It decays by 1/e in this time.
+	penaltyFades = 10 * time.Minute
 )
 
-// handicap is how much more a call costs this node than it should. The zero value is none.
-type handicap struct {
+// penalty is how much more a call costs this node than it should. The zero value is none.
+type penalty struct {
 	mu       sync.Mutex
 	extra    float64
 	refusing bool
@@ -28,7 +28,7 @@ type handicap struct {
 	refused  uint64 // the total at that time
 }
 
-func (h *handicap) read() (extra float64, refusing bool) {
+func (h *penalty) read() (extra float64, refusing bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.extra, h.refusing
@@ -36,26 +36,26 @@ func (h *handicap) read() (extra float64, refusing bool) {
 
 // update takes the total of refused calls, the calls a second that the node accepts, and whether
 // a mate could take some of them.
-func (h *handicap) update(now time.Time, refused uint64, load float64, relief bool) {
+func (h *penalty) update(now time.Time, refused uint64, load float64, relief bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	elapsed := now.Sub(h.at)
 	h.refusing = float64(refused-h.refused) > refusingShare*load*elapsed.Seconds()
 	h.at, h.refused = now, refused
 	if h.refusing && relief {
-		growth := 1 + handicapGrowth*min(elapsed, idleRound).Seconds()
-		h.extra = min((1+h.extra)*growth, maxHandicap) - 1
+		growth := 1 + penaltyGrowth*min(elapsed, idleRound).Seconds()
+		h.extra = min((1+h.extra)*growth, maxPenalty) - 1
 	} else {
-		h.extra *= math.Exp(-elapsed.Seconds() / handicapFades.Seconds())
+		h.extra *= math.Exp(-elapsed.Seconds() / penaltyFades.Seconds())
 	}
 }
 
-func (r *round) updateHandicap() {
+func (r *round) updatePenalty() {
 	relief := false
 	for _, n := range r.Cell {
 		if report := r.reports[n.Name]; report != nil && n != r.Self && !n.Shy {
 			relief = relief || !report.Refusing
 		}
 	}
-	r.handicap.update(r.now, r.o.Overloads(), r.reports[r.Self.Name].Stats.Load, relief)
+	r.penalty.update(r.now, r.o.Overloads(), r.reports[r.Self.Name].Stats.Load, relief)
 }
