@@ -50,7 +50,7 @@ func (c *Cluster) audit(ctx context.Context, replicas []multiraft.Status, chores
 		verdict, reason := judge(ctx, &s, doubted)
 		switch verdict {
 		case proof.Destroy:
-			if err = c.host.Destroy(ctx, s.Group, s.Replica); err == nil {
+			if err = c.host.Destroy(ctx, s.Group, s.Replica, s.Config.Rescue.Count); err == nil {
 				destroyed.Add(1)
 			}
 		case proof.SetAside:

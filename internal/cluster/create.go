@@ -366,7 +366,7 @@ func (c *Cluster) foundReplica(ctx context.Context, f founding, file io.Reader) 
 // without having tried to publish it.
 func (c *Cluster) abandonHere(ctx context.Context, group uint64) error {
 	if s, ok := c.host.Status(group); ok && s.Unpublished {
-		return c.host.Destroy(ctx, group, s.Replica)
+		return c.host.Destroy(ctx, group, s.Replica, s.Config.Rescue.Count)
 	}
 	return nil
 }

@@ -208,7 +208,7 @@ func (c *Cluster) buryHere(ctx context.Context, b burial) (none, error) {
 		c.janitor.doubt(b.Group)
 		return none{}, nil
 	}
-	return none{}, c.host.Destroy(ctx, b.Group, s.Replica)
+	return none{}, c.host.Destroy(ctx, b.Group, s.Replica, s.Config.Rescue.Count)
 }
 
 // deleted turns a group's tombstone into ErrNotFound, which only the directory can prove.

@@ -549,6 +549,9 @@ func (c *Cluster) rescueHere(ctx context.Context, q takeover) (none, error) {
 		}
 	}
 	err := c.rescueReplica(ctx, q.Group)
+	for errors.Is(err, multiraft.ErrStarting) && sleep(ctx, 100*time.Millisecond) {
+		err = c.rescueReplica(ctx, q.Group)
+	}
 	if s, ok := c.host.Status(q.Group); ok && err == nil {
 		c.hints.add(s)
 	}

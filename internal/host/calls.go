@@ -122,8 +122,8 @@ func (h *Host) Tombstone(ctx context.Context, group uint64) error {
 }
 
 // Destroy is [multiraft.Engine.Destroy].
-func (h *Host) Destroy(ctx context.Context, group, replica uint64) error {
-	return h.do(ctx, func(done func(error)) { h.engine.Destroy(group, replica, done) })
+func (h *Host) Destroy(ctx context.Context, group, replica, rescues uint64) error {
+	return h.do(ctx, func(done func(error)) { h.engine.Destroy(group, replica, rescues, done) })
 }
 
 // SetAside is [multiraft.Engine.SetAside].

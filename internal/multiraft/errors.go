@@ -16,6 +16,7 @@ var (
 	ErrDamaged     = errors.New("the replica's file is damaged and is being rebuilt")
 	ErrIncarnation = errors.New("the node has taken a new identity")
 	ErrExists      = errors.New("this node already has a replica of the database")
+	ErrStarting    = errors.New("the node is still asking its peers what they remember of it")
 	ErrNoCopy      = files.ErrNoCopy
 	ErrNoDigest    = errors.New("the replica could not hash its file at that index")
 )

@@ -44,7 +44,7 @@ func TestWhatEachStateAllows(t *testing.T) {
 			n.Confirm(1, func(_ Config, err error) { request = err })
 			leave := cell.await(func(done func(error)) {
 				if destroy {
-					n.Destroy(1, AnyReplica, done)
+					n.Destroy(1, AnyReplica, 0, done)
 				} else {
 					n.SetAside(1, AnyReplica, "a reason", done)
 				}
@@ -62,7 +62,7 @@ func TestWhatEachStateAllows(t *testing.T) {
 
 func TestOrderAboutAnotherReplicaIsIgnored(t *testing.T) {
 	c := newCell(t)
-	c.check(c.await(func(done func(error)) { c.nodes["a"].Destroy(1, 2, done) }))
+	c.check(c.await(func(done func(error)) { c.nodes["a"].Destroy(1, 2, 0, done) }))
 	c.check(c.await(func(done func(error)) { c.nodes["a"].SetAside(1, 2, "", done) }))
 	if g := c.replica("a"); g == nil || g.state != running {
 		t.Error("it has been obeyed")
@@ -105,6 +105,18 @@ func TestGroupThatARescueLeftBehindCannotEndTheSurvivor(t *testing.T) {
 			t.Errorf("wanted on %v: all that was written since the rescue is gone; copies %v",
 				want, survivor.SetAsideCopies())
 		}
+	}
+}
+
+func TestProofFromBeforeARescueDestroysNothing(t *testing.T) {
+	c := newCell(t)
+	survivor, before := c.nodes["c"], c.replica("c").config.Rescue.Count
+	c.cut["c"] = true
+	c.run(2 * time.Second)
+	c.check(c.await(func(done func(error)) { survivor.Rescue(1, 0, done) }))
+	err := c.await(func(done func(error)) { survivor.Destroy(1, AnyReplica, before, done) })
+	if _, kept := survivor.Status(1); err == nil || !kept {
+		t.Errorf("kept %v, %v", kept, err)
 	}
 }
 

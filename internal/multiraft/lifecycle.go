@@ -147,12 +147,13 @@ const AnyReplica = 0
 
 // Destroy deletes a replica, if this node has it. The caller must have proof: its group has committed
 // its own deletion or [Config.Replaced], or was never in use. While the caller was finding that out,
-// the node may have been given a new replica of the same group, which is left alone.
-func (e *Engine) Destroy(id, replica uint64, done func(error)) {
+// the node may have been given a new replica of the same group, which is left alone. So is one that has
+// been rescued since: rescues is the count that its configuration had when the proof was judged.
+func (e *Engine) Destroy(id, replica, rescues uint64, done func(error)) {
 	switch g := e.groups[id]; {
 	case g == nil || replica != g.replica && replica != AnyReplica:
 		done(nil)
-	case !g.destroy(func() { done(nil) }):
+	case g.config.Rescue.Count != rescues || !g.destroy(func() { done(nil) }):
 		done(ErrNotApplied)
 	}
 }
@@ -230,8 +231,11 @@ func (e *Engine) Rescue(id uint64, notBefore int64, done func(error)) {
 	const leap = 1 << 20
 	g := e.groups[id]
 	switch {
-	case !e.serving():
+	case e.stopping():
 		done(ErrStopped)
+		return
+	case !e.serving():
+		done(ErrStarting)
 		return
 	case g == nil || g.ended():
 		done(ErrNoGroup)

@@ -236,7 +236,7 @@ func (w *world) resolveDoubt(n *node, db *database) {
 	replica := status.Replica
 	destroy := func(p *process) {
 		w.mark("replica destroyed")
-		p.engine.Destroy(db.id, replica, func(error) {})
+		p.engine.Destroy(db.id, replica, status.Config.Rescue.Count, func(error) {})
 	}
 	setAside := func(p *process) {
 		p.engine.SetAside(db.id, replica, "the directory says so", func(error) {})

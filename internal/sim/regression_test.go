@@ -415,7 +415,7 @@ func TestLateDestroySparesTheNewReplica(t *testing.T) {
 			s.awaitPlacement(s.db)
 		}
 		s.expect(s.operate(s.c, func(e *multiraft.Engine, done func(error)) {
-			e.Destroy(s.db.id, old, done)
+			e.Destroy(s.db.id, old, 0, done)
 		}), nil)
 		s.check(s.placed(s.db), "the new replica was destroyed")
 	})

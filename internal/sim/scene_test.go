@@ -139,7 +139,7 @@ func (s *scene) operate(n *node, start func(*multiraft.Engine, func(error))) err
 func (s *scene) destroy(n *node) {
 	n.served = nil
 	s.expect(s.operate(n, func(e *multiraft.Engine, done func(error)) {
-		e.Destroy(s.db.id, multiraft.AnyReplica, done)
+		e.Destroy(s.db.id, multiraft.AnyReplica, 0, done)
 	}), nil)
 }
 
