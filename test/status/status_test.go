@@ -179,15 +179,18 @@ func TestAMinorityIsNotReady(t *testing.T) {
 	c.Heal()
 	c.WaitReady()
 	c.says(minority[0], "status", 0, "Healthy")
+
+	c.Isolate(c.Nodes[4])
+	c.says(c.Nodes[0], "status", 3, "AT RISK: 1 node down")
 }
 
-func TestRepairLeavesRoomForWrites(t *testing.T) {
+// crampedCluster has five nodes, of which no four have room for the replicas of the fifth.
+func crampedCluster(t *testing.T) *cluster {
 	const mib = 1 << 20
 	c := start(t, harness.Options{
 		Nodes: 5, DiskSize: 192 * mib, Flags: []string{"--dead-after", "2s"},
 	}, 50)
-	via, dead := c.Nodes[0], c.Nodes[4]
-	c.fill(via, 2*mib)
+	c.fill(c.Nodes[0], 2*mib)
 	for _, n := range c.Nodes {
 		c.Eventually(n.Name+" has no space to take or to give back", func() error {
 			var metrics []byte
@@ -204,13 +207,18 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 	for _, n := range c.Nodes {
 		n.FillDisk(26 * mib)
 	}
+	return c
+}
+
+func TestRepairLeavesRoomForWrites(t *testing.T) {
+	c := crampedCluster(t)
+	via, dead := c.Nodes[0], c.Nodes[4]
 	c.says(via, "status", 0, "Healthy", "5 nodes whose replicas would not fit on the others")
 	c.must(c.try(via, "node remove n5", 1, "the other nodes lack"))
 
 	dead.Kill()
 	c.says(via, "status", 3, "short of a replica", "moving replicas: no node has room")
 	c.must(c.try(via, "node remove n5", 1, "the other nodes lack"))
-	c.must(c.try(via, "node remove n5 --lost n5", 0))
 	c.write(via, "REPLACE INTO t (rowid, x) VALUES (2, 0)")
 	logged := false
 	for _, n := range c.Others(dead) {
@@ -223,6 +231,8 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 	if !logged {
 		t.Error("no node logged that repair is stuck")
 	}
+	c.says(via, "status", 3, "AT RISK: 1 node down.")
+	c.must(c.try(via, "node remove n5", 0))
 	c.says(via, "status", 0, "Healthy")
 
 	c.Eventually("status shows full disks", func() error {
@@ -232,4 +242,22 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 		return c.try(via, "status", 3, "UNAVAILABLE: 50 databases refusing writes for lack of room",
 			"4 disks full")
 	})
+}
+
+// An operator who names a node as lost need not wait for room.
+func TestALostNodeIsRemovedEvenIfItsReplicasDoNotFit(t *testing.T) {
+	c := crampedCluster(t)
+	via, dead := c.Nodes[0], c.Nodes[4]
+	dead.Kill()
+	c.says(via, "status", 3, "short of a replica", "moving replicas: no node has room")
+	c.must(c.try(via, "node remove n5", 1, "the other nodes lack"))
+	c.must(c.try(via, "node remove n5 --lost n5", 0))
+	c.write(via, "REPLACE INTO t (rowid, x) VALUES (2, 0)")
+	for _, n := range c.Others(dead) {
+		if strings.Contains(n.Log(), "refusing_writes=true") {
+			t.Errorf("repair filled the disk of %s", n)
+		}
+		n.FreeDisk()
+	}
+	c.says(via, "status", 0, "Healthy")
 }
