@@ -87,8 +87,9 @@ type database struct {
 	// lastLeader is where clients try first.
 	lastLeader *node
 
-	// rotten are the nodes on which its file has had a bit flipped.
-	rotten [maxNodes]bool
+	// rotten are the nodes on which one of its files has had a bit flipped, or has been removed.
+	// fileLost are the latter.
+	rotten, fileLost [maxNodes]bool
 	// hurt is set if it has lost a replica, and doomed if that may have been one too many.
 	hurt, doomed bool
 	// unsoundCopies is set if it was doomed with rot on some disks. Those may go on acknowledging writes

@@ -197,7 +197,7 @@ func (w *world) loseFile() bool {
 	if w.sheltered != nil || len(n.files(db.dir())) == 0 || !w.mayLose(n, db) {
 		return false
 	}
-	db.rotten[n.index] = true
+	db.rotten[n.index], db.fileLost[n.index] = true, true
 	w.reckonLosses()
 	w.outage(n, false)
 	if files := n.files(db.dir()); len(files) > 0 {

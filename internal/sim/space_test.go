@@ -74,10 +74,13 @@ func TestLeadersDoNotPromiseTheSameSpace(t *testing.T) {
 			} else {
 				s.expectNoRoom(err)
 			}
-			// A leader that the write has filled hands over.
-			read := errUnanswered
+			// A leader that the write has filled hands over. No read may fail for another reason.
+			read, via := errUnanswered, leaders[i]
 			s.insist(dbs[i].name+" cannot be read", func() {
-				read = s.finish(s.begin(pick(s.rng, leaders...), dbs[i], call{}))
+				read, via = s.finish(s.begin(via, dbs[i], call{})), pick(s.rng, leaders...)
+				if !errors.As(read, new(*multiraft.NotLeaderError)) {
+					s.expect(read, nil)
+				}
 			}, func() bool { return read == nil })
 		}
 		s.check(taken < 3, "more was acknowledged than fits")
