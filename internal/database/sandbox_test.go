@@ -118,7 +118,13 @@ func TestAGreedyStatementFailsAlone(t *testing.T) {
 
 // Each of these ended the process under SQLite 3.40, whose FTS5 a plain build may have.
 func TestEndlessNestingFailsAlone(t *testing.T) {
-	h := withTable(t, Options{MaxMemory: 256 << 20})
+	// A schema must load in half of the memory, and these views need more than 64 MiB.
+	nestEndlessly(t, 128<<20, "SQLITE_TOOBIG SQLITE_TOOBIG")
+	nestEndlessly(t, 256<<20, "ok ok")
+}
+
+func nestEndlessly(t *testing.T, memory int64, creation string) {
+	h := withTable(t, Options{MaxMemory: memory})
 	h.expect("ok ok", "CREATE VIRTUAL TABLE d USING fts5(a)", "INSERT INTO d VALUES ('a')")
 	views := []string{"BEGIN; CREATE VIEW v0 AS SELECT 1 AS a"}
 	for i := range 100 {
@@ -128,7 +134,7 @@ func TestEndlessNestingFailsAlone(t *testing.T) {
 		}
 		views = append(views, view+" SELECT a FROM c300")
 	}
-	h.expect("ok ok", sequence(strings.Join(views, ";")), "COMMIT")
+	h.expect(creation, sequence(strings.Join(views, ";")), "COMMIT")
 	for _, sql := range []string{
 		"SELECT * FROM v100",
 		"SELECT json_set('{}', '$' || replace(hex(zeroblob(1000000)), '00', '.a'), 1)",

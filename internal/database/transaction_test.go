@@ -252,5 +252,7 @@ func TestRequestsOfASocketDoNotSufferForSharingACall(t *testing.T) {
 	}
 	s.expect("ok", "BEGIN READONLY")
 	s.expect("ok DEFERRED", "\nCOMMIT", "DELETE FROM t")
+	s.expect("ok ok", `{"type":"store_sql","sql_id":1,"sql":"COMMIT"}`, "BEGIN READONLY")
+	s.expect("ok DEFERRED", `{"type":"execute","stmt":{"sql_id":1}}`, "DELETE FROM t")
 	s.expect("ok", "DELETE FROM t")
 }

@@ -194,12 +194,15 @@ func FuzzOpen(f *testing.F) {
 		l.reserve(len(records))
 		l.open = append(l.open, records...)
 		check(l.flush())
+		// Only the records have a good hash, so the tail alone never makes an unknown format.
+		_, withoutTail := Open(mem.Clone(), "log", tiny)
 		file := must(mem.Open(l.segments.path(l.openAt), disk.Existing))
 		must(file.WriteAt(tail, l.openAt%tiny.SegmentSize))
 
 		l, err := Open(mem, "log", tiny)
 		if err != nil {
-			if !errors.Is(err, ErrDamaged) && !errors.Is(err, disk.ErrUnknownFormat) {
+			unknown := errors.Is(err, disk.ErrUnknownFormat) && errors.Is(withoutTail, disk.ErrUnknownFormat)
+			if !errors.Is(err, ErrDamaged) && !unknown {
 				t.Fatal(err)
 			}
 			return

@@ -60,7 +60,7 @@ func populated(t *testing.T, seed uint64) *disk.Mem {
 // interrupt cuts the power after each number of calls in turn, until work finishes before that.
 func interrupt(t *testing.T, prepare, work func(*disk.Mem) error, judge func(*disk.Mem)) {
 	for calls, finished := 0, false; !finished; calls++ {
-		for seed := range uint64(8) {
+		for seed := range uint64(25) {
 			mem, left := populated(t, seed), calls
 			check(t, prepare(mem))
 			mem.SetFault(func(disk.Op, string) error {
