@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
@@ -161,7 +163,7 @@ func (e *Engine) Deadline() time.Duration {
 	case e.queue.touched.Len() > 0:
 		return e.loop.Now()
 	case !e.queue.idle(), len(e.files.Dirty()) > 0, !e.sender.Idle(), !e.receiver.Idle(),
-		!e.wal.Idle(), e.peers.Unsaved():
+		!e.wal.Idle(), e.peers.Unsaved(), e.files.Checking():
 		return e.nextTick
 	}
 	return max(e.nextTick, e.peers.NextPing())
@@ -271,7 +273,8 @@ func (e *Engine) receiveItem(p *peers.Peer, it wire.Item) {
 	switch {
 	case g == nil || g.replica != it.To || g.ended():
 		if _, ok := it.Body.(wire.Absent); !ok && !e.founding[it.Group] {
-			p.Send(it.Reply(wire.Absent{Ended: g != nil && g.replica == it.To}))
+			ended := g != nil && g.replica == it.To
+			p.Send(it.Reply(wire.Absent{Ended: ended, ToCandidate: !ended && asksForVote(it)}))
 		}
 	case g.state == running:
 		g.receive(p, it)
@@ -285,6 +288,11 @@ func endsReplica(it wire.Item) bool {
 		return true
 	}
 	return false
+}
+
+func asksForVote(it wire.Item) bool {
+	m, ok := it.Body.(wire.RaftMessage)
+	return ok && (m.GetType() == pb.MsgPreVote || m.GetType() == pb.MsgVote)
 }
 
 func (e *Engine) receiveOffer(g *group, p *peers.Peer, it wire.Item, o wire.Offer) {

@@ -196,7 +196,7 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 	case wire.RaftMessage:
 		g.receiveRaft(p, body.Message)
 	case wire.Absent:
-		g.receiveAbsent(it.From, body.Ended)
+		g.receiveAbsent(it.From, body)
 	case wire.Probe:
 		g.follower.forget(it.From)
 		if !g.evict(p, it.From) {
@@ -221,7 +221,7 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 	}
 }
 
-func (g *group) receiveAbsent(replica uint64, ended bool) {
+func (g *group) receiveAbsent(replica uint64, answer wire.Absent) {
 	g.follower.forget(replica)
 	if g.lead != nil {
 		g.lead.forgetEvicted(replica)
@@ -233,8 +233,10 @@ func (g *group) receiveAbsent(replica uint64, ended bool) {
 	if !m.Learner {
 		g.doubt()
 	}
-	if g.lead != nil && (!m.absent || ended != m.ended) {
-		m.absent, m.ended, m.check = true, ended, 0
+	// A founder that had not been made yet when it was asked for its vote may be a sound voter by now.
+	// If it is not, it will say so again in answer to the leader.
+	if g.lead != nil && !answer.ToCandidate && (!m.absent || answer.Ended != m.ended) {
+		m.absent, m.ended, m.check = true, answer.Ended, 0
 		g.lead.tick()
 		g.wake()
 	}

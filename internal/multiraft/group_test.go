@@ -120,6 +120,16 @@ func TestProofFromBeforeARescueDestroysNothing(t *testing.T) {
 	}
 }
 
+func TestALateAnswerToItsCampaignCostsALeaderNoVoter(t *testing.T) {
+	c := newCell(t)
+	leader, founder := c.replica("a"), c.replica("c")
+	leader.receiveAbsent(founder.replica, wire.Absent{ToCandidate: true})
+	c.run(5 * time.Second)
+	if c.replica("c") != founder || leader.config.Member(founder.replica) == nil {
+		t.Error(describeMembers(leader.config))
+	}
+}
+
 func TestFailingProposalsAreAnsweredInOrder(t *testing.T) {
 	c := newCell(t)
 	g := c.replica("a")

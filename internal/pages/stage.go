@@ -139,6 +139,25 @@ func (p *Pool) Install(dir, name string, v Version) error {
 	return p.fs.SyncDir(dir)
 }
 
+// Check reports whether the file in dir, named or still staged, and its hashes can be opened.
+func (p *Pool) Check(dir, name string) error {
+	open := func(file string) error {
+		f, err := p.fs.Open(file, disk.Existing)
+		if err != nil {
+			return err
+		}
+		return f.Close()
+	}
+	err := open(dataPath(dir, name))
+	if errors.Is(err, fs.ErrNotExist) && open(path.Join(dir, stagedName)) == nil {
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	return open(path.Join(dir, sidecarName))
+}
+
 // createEmpty opens dir/name.db, which it makes if need be.
 func (p *Pool) createEmpty(dir, name string) (disk.File, error) {
 	if err := p.fs.MkdirAll(dir); err != nil {

@@ -352,7 +352,7 @@ func TestCancellingSparesACopyThatIsBeingInstalled(t *testing.T) {
 func TestWhoIsDeclined(t *testing.T) {
 	for about, change := range map[string]func(*leader){
 		"anyone, by a replica that does not lead": func(l *leader) { l.retention = nil },
-		"a replica that is no member":             func(l *leader) { l.Roster.Members = l.Roster.Members[1:] },
+		"a replica that is no member":             func(l *leader) { l.Membership.Members = l.Membership.Members[1:] },
 		"a blank one, without a quorum's word":    func(l *leader) { l.unconfirmed = true },
 	} {
 		t.Run(about, func(t *testing.T) {

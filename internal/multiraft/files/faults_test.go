@@ -204,3 +204,15 @@ func TestRottenEntryIsTheLogsDamageAndNotTheFiles(t *testing.T) {
 		t.Errorf("the log: %v; the file: %v", s.LogDamage, s.r.File())
 	}
 }
+
+func TestAQuietFileThatIsGoneIsNoticedAfterAStart(t *testing.T) {
+	for _, suffix := range []string{".db", "hashes"} {
+		s := newScene(t)
+		s.write()
+		s.awaitCheckpoint()
+		s.shutDown()
+		s.Check(s.Disk.RemoveAll(s.paths(group1, suffix)[0]))
+		s.restart(s.Disk.Clone())
+		s.await("faulty")
+	}
+}

@@ -108,6 +108,8 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 			f.quarantine(f.generation)
 		} else if !present[f.dir(f.generation)] && f.version.Size > 0 {
 			f.fault(fs.ErrNotExist)
+		} else if f.version.Size > 0 {
+			s.unchecked = append(s.unchecked, f)
 		}
 	}
 	return nil

@@ -92,6 +92,9 @@ type Scheduler struct {
 	// jobs counts those that run, by kind.
 	jobs         [checkpointJob + 1]int
 	housekeeping int
+	// unchecked files have not been opened since the start, and checking says that some are now.
+	unchecked []*File
+	checking  bool
 	// retries is the housekeeping that has failed, and is tried again at retryAt.
 	retries []func()
 	retryAt time.Duration
@@ -177,6 +180,7 @@ func (s *Scheduler) Patience() float64 {
 // Tick does what is due by the clock alone.
 func (s *Scheduler) Tick() {
 	s.digests.Expire(s.loop.Now())
+	s.checkNext()
 	if s.space.Tick(s.dirty.Len() > 0); s.space.Inheriting() && s.Replaying() == 0 {
 		s.space.Replayed()
 	}

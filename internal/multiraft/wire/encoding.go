@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
-const format = 4
+const format = 5
 
 const (
 	kindRaft = iota + 1
@@ -36,7 +36,7 @@ func (r Bridge) append(b []byte) []byte  { return codec.AppendUints(b, kindBridg
 func (d Decline) append(b []byte) []byte { return codec.AppendUints(b, kindDecline, d.ID) }
 
 func (a Absent) append(b []byte) []byte {
-	return codec.AppendUints(b, kindAbsent, codec.Bit(a.Ended))
+	return codec.AppendUints(b, kindAbsent, codec.Bit(a.Ended), codec.Bit(a.ToCandidate))
 }
 
 func (r Removed) append(b []byte) []byte {
@@ -126,7 +126,7 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 	case kindRaft:
 		return decodeRaft(d, it)
 	case kindAbsent:
-		return Absent{d.Bool()}
+		return Absent{d.Bool(), d.Bool()}
 	case kindRemoved:
 		return Removed{d.Bool()}
 	case kindProbe:

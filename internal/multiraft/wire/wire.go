@@ -88,8 +88,8 @@ type (
 	// the follower's commit index, and Reject says that its file is damaged.
 	RaftMessage struct{ *pb.Message }
 	// Absent answers for a replica that the node does not have. Ended says that it had, and cannot
-	// be given that replica again.
-	Absent struct{ Ended bool }
+	// be given that replica again. ToCandidate says that it answers a request for a vote.
+	Absent struct{ Ended, ToCandidate bool }
 	// Removed tells a replica that a committed configuration no longer has it. Replaced is
 	// [membership.Config.Replaced].
 	Removed struct{ Replaced bool }

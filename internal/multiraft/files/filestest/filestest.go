@@ -86,7 +86,7 @@ func Open(t testing.TB, mem *disk.Mem) *Node {
 	for _, stream := range log.Streams() {
 		base, err := datadir.DecodeBase(stream.Base().Data)
 		n.Check(err)
-		r := &Replica{Roster: base.Config}
+		r := &Replica{Membership: base.Config}
 		r.log, err = n.Log.LoadStream(stream, r, 0)
 		n.Check(err)
 		r.file = n.Files.LoadFile(stream.Group(), base, r.log, r)
@@ -145,7 +145,7 @@ func (n *Node) Fail(prefix string, err error) {
 
 // Replica owns a file.
 type Replica struct {
-	Roster membership.Config
+	Membership membership.Config
 	// These are its answers to the file.
 	Acts          files.Role
 	BeingReplaced bool
@@ -160,7 +160,7 @@ type Replica struct {
 
 // Add returns a replica that has no file yet.
 func (n *Node) Add(group, replica uint64) *Replica {
-	r := &Replica{Roster: membership.Config{Name: "books", Members: []membership.Member{{Replica: 1}, {Replica: 2}}}}
+	r := &Replica{Membership: membership.Config{Name: "books", Members: []membership.Member{{Replica: 1}, {Replica: 2}}}}
 	r.log = n.Log.NewStream(group, r)
 	r.file = n.Files.NewFile(group, replica, r.log, r)
 	n.Replicas[group] = r
@@ -217,7 +217,7 @@ func (n *Node) WantContent(r *Replica, want []byte) {
 // and [wal.Owner].
 func (r *Replica) Log() *wal.Stream                   { return r.log }
 func (r *Replica) File() *files.File                  { return r.file }
-func (r *Replica) Config() *membership.Config         { return &r.Roster }
+func (r *Replica) Config() *membership.Config         { return &r.Membership }
 func (r *Replica) Role() files.Role                   { return r.Acts }
 func (r *Replica) ActiveAt() time.Duration            { return -time.Hour }
 func (r *Replica) Awaited() bool                      { return r.Wanted }
