@@ -19,6 +19,10 @@ var ErrSync = errors.New("sync failed")
 // node that changed builds. Whoever sees this error must stop, and change nothing.
 var ErrUnknownFormat = errors.New("written in a format that this build of Flotilla does not know")
 
+// ErrReplaced means that another directory has taken the place of the root, as when a volume is
+// mounted late. Going on would mix the files of two disks, so whoever sees this must stop.
+var ErrReplaced = errors.New("the directory was removed, or another was mounted over it; start again")
+
 // LostAndFound is the directory that a file system keeps for itself at the top of a volume.
 const LostAndFound = "lost+found"
 

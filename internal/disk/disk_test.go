@@ -171,3 +171,31 @@ func TestSyncsAreSlowOnlyWhileTheMarkerExists(t *testing.T) {
 		}
 	})
 }
+
+func TestNothingIsWrittenToADirectoryThatTookTheRootsPlace(t *testing.T) {
+	root := filepath.Join(t.TempDir(), "data")
+	fs := must(NewOS(root))
+	check(os.Rename(root, root+".covered"))
+	check(os.Mkdir(root, 0o700))
+	_, _, spaceErr := fs.Space()
+	for _, err := range []error{WriteFile(fs, "file", nil), fs.MkdirAll("dir"), fs.RemoveAll("."), spaceErr} {
+		if !errors.Is(err, ErrReplaced) {
+			t.Error(err)
+		}
+	}
+	if names := must(os.ReadDir(root)); len(names) > 0 {
+		t.Error(names)
+	}
+}
+
+func TestSyncOfARemovedFileFails(t *testing.T) {
+	fs := must(NewOS(t.TempDir()))
+	f := must(fs.Open("file", Create))
+	defer f.Close()
+	check(fs.Rename("file", "renamed"))
+	check(f.Sync())
+	check(fs.RemoveAll("renamed"))
+	if err := f.Sync(); !errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrSync) {
+		t.Error(err)
+	}
+}

@@ -19,7 +19,11 @@ const (
 	filePerm = 0o600
 )
 
-type osFS struct{ root string }
+type osFS struct {
+	root string
+	// opened is the directory that root led to at first. Paths are followed only while it still does.
+	opened os.FileInfo
+}
 
 // NewOS returns the tree of real files under root, which it creates durably if need be.
 func NewOS(root string) (FS, error) {
@@ -30,7 +34,8 @@ func NewOS(root string) (FS, error) {
 	if err := makeRoot(root); err != nil {
 		return nil, err
 	}
-	return osFS{root}, nil
+	opened, err := os.Stat(root)
+	return osFS{root, opened}, err
 }
 
 // makeRoot syncs each parent it adds to, or a power loss could take the whole tree with it.
@@ -76,6 +81,15 @@ func lockDir(root string, how int) (io.Closer, error) {
 
 func (o osFS) path(path string) string { return filepath.Join(o.root, path) }
 
+// guarded calls do, unless the root is no longer the directory that was opened.
+func (o osFS) guarded(do func() error) error {
+	now, err := os.Stat(o.root)
+	if errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(now, o.opened) {
+		return fmt.Errorf("%s: %w", o.root, ErrReplaced)
+	}
+	return do()
+}
+
 func (o osFS) Open(path string, mode Mode) (File, error) {
 	flags := os.O_RDWR
 	if mode&Create != 0 {
@@ -84,7 +98,11 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 	if mode&Direct != 0 {
 		flags |= directFlag
 	}
-	f, err := os.OpenFile(o.path(path), flags, filePerm)
+	var f *os.File
+	err := o.guarded(func() (err error) {
+		f, err = os.OpenFile(o.path(path), flags, filePerm)
+		return err
+	})
 	if mode&Direct != 0 && errors.Is(err, syscall.EINVAL) {
 		return o.Open(path, mode&^Direct) // this file system has no direct I/O
 	}
@@ -98,14 +116,25 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 	return file, nil
 }
 
-func (o osFS) Rename(from, to string) error { return os.Rename(o.path(from), o.path(to)) }
-func (o osFS) RemoveAll(path string) error  { return os.RemoveAll(o.path(path)) }
-func (o osFS) MkdirAll(path string) error   { return os.MkdirAll(o.path(path), dirPerm) }
-func (o osFS) SyncDir(dir string) error     { return syncDir(o.path(dir)) }
+func (o osFS) Rename(from, to string) error {
+	return o.guarded(func() error { return os.Rename(o.path(from), o.path(to)) })
+}
+
+func (o osFS) RemoveAll(path string) error {
+	return o.guarded(func() error { return os.RemoveAll(o.path(path)) })
+}
+
+func (o osFS) MkdirAll(path string) error {
+	return o.guarded(func() error { return os.MkdirAll(o.path(path), dirPerm) })
+}
+
+func (o osFS) SyncDir(dir string) error {
+	return o.guarded(func() error { return syncDir(o.path(dir)) })
+}
 
 func (o osFS) List(dir string) ([]string, error) {
-	f, err := os.Open(o.path(dir))
-	if err != nil {
+	var f *os.File
+	if err := o.guarded(func() (err error) { f, err = os.Open(o.path(dir)); return err }); err != nil {
 		return nil, err
 	}
 	defer f.Close()
@@ -116,7 +145,7 @@ func (o osFS) List(dir string) ([]string, error) {
 
 func (o osFS) Space() (free, total int64, err error) {
 	var st unix.Statfs_t
-	if err := unix.Statfs(o.root, &st); err != nil {
+	if err := o.guarded(func() error { return unix.Statfs(o.root, &st) }); err != nil {
 		return 0, 0, &os.PathError{Op: "statfs", Path: o.root, Err: err}
 	}
 	block := uint64(st.Bsize)
@@ -155,7 +184,22 @@ func (f *osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-func (f *osFile) Sync() error { return syncError(f.syncData()) }
+// Sync fails for a file that somebody has removed, since nothing in it would survive its closing.
+func (f *osFile) Sync() error {
+	if err := f.syncData(); err != nil {
+		return syncError(err)
+	}
+	var st unix.Stat_t
+	if unix.Fstat(int(f.fd), &st) != nil || st.Nlink > 0 {
+		return nil
+	}
+	// Some network file systems count no links at all.
+	var named unix.Stat_t
+	if unix.Stat(f.Name(), &named) == nil && named.Ino == st.Ino {
+		return nil
+	}
+	return &os.PathError{Op: "sync", Path: f.Name(), Err: os.ErrNotExist}
+}
 
 // readBlind is ReadCached where all that can be done is to hope.
 func (f *osFile) readBlind(p []byte, off int64) bool {

@@ -12,11 +12,15 @@ import (
 // have no right to. It fails if a process holds [Lock], and keeps any from taking it until the
 // result is closed.
 func OpenReadOnly(root string) (FS, io.Closer, error) {
+	opened, err := os.Stat(root)
+	if err != nil {
+		return nil, nil, err
+	}
 	lock, err := lockDir(root, unix.LOCK_SH)
 	if err != nil {
 		return nil, nil, err
 	}
-	return readOnlyFS{osFS{root}}, lock, nil
+	return readOnlyFS{osFS{root, opened}}, lock, nil
 }
 
 type readOnlyFS struct{ osFS }

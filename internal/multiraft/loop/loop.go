@@ -77,7 +77,7 @@ func (l *Loop) Post(f func()) { l.env.Post(f) }
 var ErrPanic = errors.New("panic")
 
 // Go runs work off the loop, and then done with its error, unless the engine has stopped by then.
-// A failed sync stops it, and so does anything on disk that this build cannot read.
+// A failed sync stops it, and so do a disk that was swapped and anything on it that this build cannot read.
 func (l *Loop) Go(work func() error, done func(error)) {
 	var err error
 	l.env.Go(func() {
@@ -88,7 +88,8 @@ func (l *Loop) Go(work func() error, done func(error)) {
 		}()
 		err = work()
 	}, func() {
-		if errors.Is(err, disk.ErrSync) || errors.Is(err, disk.ErrUnknownFormat) {
+		if errors.Is(err, disk.ErrSync) || errors.Is(err, disk.ErrUnknownFormat) ||
+			errors.Is(err, disk.ErrReplaced) {
 			l.Stop(err)
 		}
 		if l.err == nil {
