@@ -34,6 +34,23 @@ and retention. They are now four marks in `wal/budget.go`. The 1/2 went with the
 entries, and 5/8 became 0.6. The rule is the same for every stream: too old, so checkpoint; cannot, so spill. Before,
 only a stream with nothing to checkpoint could spill, which is how one file that could not be opened stopped a node.
 
+**What it cost.** f167726 against the split engine with all the fixes that followed it, alternately on a machine that ran nothing
+else, at quarter size and with data in memory. CPU per write in µs, then p99 in ms, for each run:
+
+| Load | f167726 | After |
+|---|---|---|
+| 15,000/s, at 45646b3 | 219, 180, 177; p99 76, 45, 43 | 204, 212, 194; p99 72, 232, 57 |
+| 30,000/s, at 45646b3 | 151, 123, 133; p99 1,155, 79, 113 | 133, 139, 138; p99 112, 143, 128 |
+| 20,000/s, at f9edb26 | 188, 162, 167, 177, 174; p99 107, 61, 132, 75, 74 | 169, 164, 165, 171, 174; p99 79, 69, 69, 81, 87 |
+
+The first two rows looked like a loss of 4 to 13%, and one new run refused 0.45% at 15,000/s. But each build ran its own load
+generator there, and the old one's runs differ by more among themselves. A profile showed the rounds unchanged. The last row has
+one generator for both, and shows no difference: medians of 174 and 169 µs.
+
+**A stranger's reading.** A reviewer who had seen only docs/architecture.md said, from one package each, who may start an
+election, when the log is freed and when a file is thrown away. The answers were right but incomplete. "Admitted", "stream" and
+"checkpoint" were not defined, and the comments left out clean stops and the deletions at a start. Those are mended.
+
 **What it does not do.** The core is still about 3,000 lines, and `group` is its largest type. The constants are gathered
 by part, but few come from the machine yet: the rates of replay and recovery are multiples of a chunk, and belong in a
 budget for the disk.

@@ -68,3 +68,16 @@ last sees no such entry, and keeps everything since its checkpoint. That proved 
 
 A frame that cannot be decoded does not stop the process, though unknown content on disk does. Otherwise the first node
 of a rolling upgrade could stop all the others.
+
+## What an outside check then found
+
+It had the documents and the binary, and recorded its own load. It found no lost write and no wrong answer, but:
+
+- *Nothing looked at a quiet file.* With one database's file removed on all three stopped nodes, status said "Healthy" until a
+  client came. Each file is now opened once after a start.
+- *A file removed under a running node* went on taking writes and syncs. A sync now fails if the file has no name. Our first version
+  changed little: each flush that worked reset the count of failures, so the file never became faulty. Only a checkpoint resets it now.
+- *A volume mounted late* got the next segment of the wrong log, and the node refused to start on the mixture. Holding the directory
+  open would have kept the node on the covered one, taking replicas that vanish at its next start. So it stops instead.
+- *Databases created while two nodes ran without their volumes* lose their majority when both volumes return at once. That is the
+  loss of two disks, and nothing on the real volumes knows of them. It is documented, not prevented.

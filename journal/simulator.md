@@ -245,3 +245,17 @@ documented way to replay a seed ran nothing, because `go test` takes `-trace` fo
 - A database is rescued at most once, and nothing is destroyed after a rescue. Old disks on several nodes at once have only a scenario.
 - A node that takes a new identity may fail to start for as long as one of its old files cannot be moved.
 - SQL, idempotency keys, routing, the directory, an operator's purge, `Host` and data races are outside it.
+
+## Seeds 2,000,000 to 2,099,999, at f9edb26
+
+741 simulated hours, and three failures. None lost an acknowledged write.
+
+- **2096692** was the engine's. A founder was asked for its vote before it had been made, and its "no such replica" reached the
+  candidate after that had won. The leader removed a sound voter, and then failed itself. An answer to a candidate no longer counts.
+- **2053921** wiped a learner whose promotion was in flight, and 50 ms later the leader: two of four voters. The simulator judges
+  what a group can survive by applied configurations, and so demanded progress. That judgement has not been changed.
+- **2054915** rotted the log's last batch, which named a new group's first file, and the next start deleted that file as a transfer
+  cut short. The database had not been published, and its other two founders had it. The check of proof objects all the same, and
+  has not been changed. Setting every complete staged file aside would leave work for an operator after ordinary crashes.
+
+A change to the engine gives every seed other luck, so these numbers reproduce only at that commit.

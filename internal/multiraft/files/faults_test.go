@@ -216,3 +216,23 @@ func TestAQuietFileThatIsGoneIsNoticedAfterAStart(t *testing.T) {
 		s.await("faulty")
 	}
 }
+
+func TestFlushesThatWorkDoNotHideCheckpointsThatFail(t *testing.T) {
+	s := newScene(t)
+	s.Busy = true
+	s.write()
+	s.Disk.SetFault(func(op disk.Op, path string) error {
+		if op == disk.OpWrite && strings.HasSuffix(path, "hashes") {
+			return syscall.EIO
+		}
+		return nil
+	})
+	s.Until("a checkpoint has failed", func() bool { return len(s.Loop.Failures()) > 0 })
+	for range 3 {
+		s.write()
+		s.Run(3 * time.Second) // long enough for a flush, and too short to count as idle
+	}
+	if !s.r.File().Unusable() {
+		t.Error(s.r.File())
+	}
+}

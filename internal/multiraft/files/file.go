@@ -436,6 +436,9 @@ func (f *File) flush(kind job) {
 	store, upTo := f.store, min(f.log.DurableCommit(), f.whole)
 	complete, lastDelta, boundary := upTo >= f.lastDelta, f.lastDelta, f.whole
 	settle := f.replayedBlur() && complete
+	if f.state == sound && f.failures > 0 || f.state == probing && settle {
+		kind = checkpointJob // only that shows that the trouble is over
+	}
 	var index uint64
 	var version pages.Version
 	f.run(kind, func() (err error) {

@@ -499,7 +499,7 @@ func (f *File) wantsReplay() bool {
 }
 
 func (f *File) wantsFlush() bool {
-	return (f.replayedBlur() || f.pressed() || f.idleFor() > flushAfter) && f.mayFlush()
+	return (f.replayedBlur() || f.failures > 0 || f.pressed() || f.idleFor() > flushAfter) && f.mayFlush()
 }
 
 // mayCheckpoint reports whether a checkpoint would move the base.
