@@ -198,7 +198,7 @@ func (e *Engine) Round() {
 	}
 	e.wal.Write(ticked)
 	e.wal.WatchRoom(e.files.CanFreeLog)
-	e.overloaded.Store(e.wal.Overloaded() || e.files.Overloaded() || e.queuedBytes > maxQueuedBytes)
+	e.overloaded.Store(e.wal.Overloaded() || e.files.Overloaded() || e.queuedBytes > e.limits.Queued)
 	if e.Err() == nil {
 		usage := e.load.Usage()
 		usage.Credit = e.space.Credit()

@@ -16,6 +16,8 @@ type Limits struct {
 	// Pending is the memory for committed deltas that are not yet in their files. Beyond it the
 	// largest are flushed; far beyond it they are left in the log and writes are refused.
 	Pending int64
+	// Queued is the memory for all groups' deltas that are not committed yet. Beyond it writes are refused.
+	Queued int64
 	// Piece is the most of a delta that one log entry carries.
 	Piece int
 	// Chunk is the most that one pull of a recovery brings.
@@ -33,6 +35,7 @@ func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 4<<30))
 	l.Segment = cmp.Or(l.Segment, min(max(l.Log/32, 256<<10), 64<<20))
 	l.Pending = cmp.Or(l.Pending, min(l.Memory/12, 256<<20), 256<<20)
+	l.Queued = cmp.Or(l.Queued, min(l.Memory/6, 512<<20), 512<<20)
 	l.Piece = cmp.Or(l.Piece, 256<<10)
 	l.Chunk = cmp.Or(l.Chunk, 512<<10)
 	l.Frame = cmp.Or(l.Frame, 4<<20)

@@ -12,8 +12,6 @@ const (
 	// uncommittedPieces, so that one large transaction does not turn away the small ones behind it.
 	queuedPieces = 128
 	maxProposals = 4096
-	// maxQueuedBytes bounds the uncommitted deltas of all groups together.
-	maxQueuedBytes = 512 << 20
 )
 
 // A Proposer has the right to change a group's file. There is one only once the store holds every
