@@ -191,7 +191,8 @@ func (m *migrator) runHold(ctx context.Context) error {
 		return err
 	}
 	return m.report(named{m.hold},
-		"%s gets no migration until 'flotilla migrate --release %[1]s'.", m.hold)
+		"%s gets no migration until 'flotilla migrate --release %[1]s', "+
+			"apart from one that is already on its way to it.", m.hold)
 }
 
 func (m *migrator) runRelease(ctx context.Context) error {
