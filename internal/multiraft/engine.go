@@ -324,6 +324,15 @@ func (e *Engine) Shutdown(done func()) {
 	e.files.Drain()
 }
 
+// Unfinished returns an error if a shutdown has left files that it could not bring up to date.
+func (e *Engine) Unfinished() error {
+	if n := e.files.Unwritable(); n > 0 && e.drained {
+		return fmt.Errorf("%d of the databases' files are missing or could not be written; "+
+			"the node's log has their latest writes, and the warnings above say why", n)
+	}
+	return nil
+}
+
 // Close answers every caller that still waits, and closes the files. No work that the engine has
 // started may still be running.
 func (e *Engine) Close() error {

@@ -236,3 +236,14 @@ func TestFlushesThatWorkDoNotHideCheckpointsThatFail(t *testing.T) {
 		t.Error(s.r.File())
 	}
 }
+
+func TestAStopCountsTheFilesThatItCouldNotWrite(t *testing.T) {
+	for want, err := range []error{nil, syscall.ENOENT} {
+		s := newScene(t)
+		s.write()
+		s.Fail(group1, err)
+		if s.shutDown(); s.Files.Unwritable() != want {
+			t.Errorf("with %v: %v", err, s.r.File())
+		}
+	}
+}

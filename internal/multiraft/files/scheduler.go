@@ -163,6 +163,16 @@ func (s *Scheduler) Replaying() (n int) {
 	return n
 }
 
+// Unwritable counts the files that lack committed entries because their disk gives errors.
+func (s *Scheduler) Unwritable() (n int) {
+	for _, f := range s.Dirty() {
+		if f.state < damaged && f.failures > 0 {
+			n++
+		}
+	}
+	return n
+}
+
 // CanFreeLog reports whether the node can free some entries by its own work.
 func (s *Scheduler) CanFreeLog() bool {
 	return slices.ContainsFunc(s.Dirty(), (*File).owesCheckpoint)
