@@ -160,7 +160,9 @@ func (l *leader) peerChanged(p *peers.Peer, was peers.View) {
 		}
 		m.offeredAt = 0
 		if was.Boot != p.View().Boot {
-			m.absent = false // a restart brings back a replica that a bug took out of service
+			// A restart brings back a replica that a bug took out of service. It also forgets who
+			// leads, and a commit index that came without an entry.
+			m.absent, m.commit = false, 0
 		}
 		if was.Reachable && !p.View().Reachable {
 			g.raft.ReportUnreachable(m.Replica)

@@ -37,6 +37,7 @@ func (w *world) settle() {
 	}
 	if w.oneIn(2) { // repair must not depend on clients
 		w.eachLiving(w.awaitPlacement)
+		w.eachLiving(w.awaitLevel)
 	}
 	for _, db := range w.databases {
 		if db.dying && !db.doomed {
@@ -143,6 +144,18 @@ func (w *world) placed(db *database) bool {
 
 func (w *world) awaitPlacement(db *database) {
 	w.eventually(db.name+" is not repaired or moved", func() bool { return w.placed(db) })
+}
+
+// awaitLevel waits until every replica has applied the same entries, which takes no call.
+func (w *world) awaitLevel(db *database) {
+	w.eventually("a replica of "+db.name+" stays behind", func() bool {
+		var applied []uint64
+		for _, m := range w.latestConfig(db).Members {
+			s, _ := w.node(m.Node).status(db)
+			applied = include(applied, s.Applied)
+		}
+		return len(applied) == 1
+	})
 }
 
 // awaitAgreement waits until every replica's hash is that of the last acknowledged write. Hashing
