@@ -297,8 +297,7 @@ func TestFollowerWhoseLogIsFullOfOneUnitGetsTheRest(t *testing.T) {
 		s.restart(s.a, s.c)
 		s.limits.Log /= 8
 		s.writeAtOneOf(s.a, s.c, s.b)
-		s.makeLeader(s.a)
-		s.run(10 * time.Second) // b has no checkpoint left to make
+		s.restUnder(s.a)
 		s.b.trap = failSpills
 		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})), nil)
 		applied := s.status(s.a).Applied

@@ -35,6 +35,8 @@ func (w *world) survives(db *database, n *node) bool {
 		at := w.node(m.Node)
 		s, ok := at.status(db)
 		switch {
+		case m.Learner && at != n && at.incarnation != m.Incarnation:
+			return false // it may be promoted all the same, and is then one lost voter of four
 		case m.Learner:
 			continue
 		case !ok || s.Replica != m.Replica || s.Config.Index != config.Index,

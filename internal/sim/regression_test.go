@@ -428,8 +428,7 @@ func TestReplicaThatHoldsAFullLogAsksWhetherItsGroupExists(t *testing.T) {
 		s.restart(s.a, s.c)
 		s.limits.Log /= 8
 		s.writeAtOneOf(s.a, s.c, s.b)
-		s.makeLeader(s.a)
-		s.run(10 * time.Second) // b has no checkpoint left to make
+		s.restUnder(s.a)
 		written := s.begin(s.a, s.db, call{write: true, size: 4 * int(s.limits.Log)})
 		s.until("b's log to fill", func() bool {
 			return s.b.process.engine.Stats().LogBytes > s.limits.Log

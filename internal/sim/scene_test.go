@@ -162,6 +162,19 @@ func (s *scene) makeLeader(n *node) {
 	}, func() bool { return s.status(n).Leading })
 }
 
+// restUnder makes n the leader of a group that has come to rest, with no checkpoint left to make.
+// Just after a restart, one that leads may already have been voted out without knowing it: the news
+// that its old links broke can reach a peer after its first frames.
+func (s *scene) restUnder(n *node) {
+	for range 2 {
+		s.makeLeader(n)
+		if s.run(10 * time.Second); s.status(n).Leading {
+			return
+		}
+	}
+	s.failf("scenario: %s does not stay the leader of a quiet group", n.name)
+}
+
 func (s *scene) status(n *node) multiraft.Status {
 	status, _ := n.status(s.db)
 	return status

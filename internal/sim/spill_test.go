@@ -53,11 +53,7 @@ func TestPowerLossAnywhereInASpill(t *testing.T) {
 		}
 		s.limits.Log /= 8
 		s.writeAtOneOf(s.a, s.b, s.c)
-		s.makeLeader(s.a)
-		if s.run(10 * time.Second); !s.status(s.a).Leading { // late news of its restart deposed it
-			s.makeLeader(s.a)
-			s.run(10 * time.Second)
-		}
+		s.restUnder(s.a)
 		before := s.status(s.c).Applied
 		written := s.begin(s.a, s.db, call{write: true, size: 2 * int(s.limits.Log)})
 		s.until("its beginning", func() bool { return s.status(s.c).Applied > before })
