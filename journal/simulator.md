@@ -243,7 +243,6 @@ documented way to replay a seed ran nothing, because `go test` takes `-trace` fo
   What a sole voter did after its last frame arrived has no witness, and is excused (`witness.go`).
 - A group whose disks may have been destroyed must stay truthful, but need not make progress unless it is rescued.
 - A database is rescued at most once, and nothing is destroyed after a rescue. Old disks on several nodes at once have only a scenario.
-- A node that takes a new identity may fail to start for as long as one of its old files cannot be moved.
 - SQL, idempotency keys, routing, the directory, an operator's purge, `Host` and data races are outside it.
 
 ## Seeds 2,000,000 to 2,099,999, at f9edb26

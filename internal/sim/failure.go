@@ -153,16 +153,6 @@ func isAny(err error, causes []error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-// cannotSetAside reports whether a start has failed because a node that takes a new identity must
-// first get all the files of the old one out of the way. No other step of a start may fail for
-// one replica's sake.
-func (p *process) cannotSetAside(err error) bool {
-	f := p.node.failure
-	return p.node.forgetful && f != nil && errors.Is(err, f.err) &&
-		(strings.HasPrefix(err.Error(), "setting the retired identity aside") ||
-			strings.HasPrefix(err.Error(), "setting aside files that have no log"))
-}
-
 // notePanic allows for the replica's being out of service until a restart. A group that can
 // replace it has to.
 func (p *process) notePanic(db *database) {

@@ -123,7 +123,7 @@ func (n *node) boot() {
 	n.disk.SetFault(p.intercept)
 	engine, err := n.open(p)
 	if p.wreck != nil || errors.Is(err, disk.ErrSync) || n.full && errors.Is(err, syscall.ENOSPC) ||
-		p.mayStopFor(err) || p.cannotSetAside(err) ||
+		p.mayStopFor(err) ||
 		n.lacks != nothingNew && errors.Is(err, disk.ErrUnknownFormat) {
 		w.mark("start cut short")
 		n.bury(p, true)

@@ -73,8 +73,16 @@ func (d *Dir) nextSet() (int, error) {
 // begin makes a set. It syncs, or a power loss could keep a rename and lose the directory that it
 // led to.
 func (d *Dir) begin(set int, reason string, now time.Time) error {
+	if err := d.fs.MkdirAll(path.Join(setDir(set), Replicas)); err != nil {
+		return err
+	}
+	return d.describe(set, reason, now)
+}
+
+// describe is begin for a set that gets its db/ by a rename.
+func (d *Dir) describe(set int, reason string, now time.Time) error {
 	dir := setDir(set)
-	if err := d.fs.MkdirAll(path.Join(dir, Replicas)); err != nil {
+	if err := d.fs.MkdirAll(dir); err != nil {
 		return err
 	}
 	text := fmt.Sprintf("%s\n%s\n", now.UTC().Format(time.RFC3339), reason)
@@ -97,6 +105,36 @@ func (d *Dir) moveInto(set int, dirs []string) error {
 	}
 	// The new names first: a power loss between the two must not leave neither.
 	return d.syncDirs(path.Join(setDir(set), Replicas), Replicas)
+}
+
+// moveAllInto makes a set of all the replicas' directories. It renames db/ itself, so that one which
+// cannot be read or moved goes with the rest, and only fails to be quarantined. It can be repeated.
+func (d *Dir) moveAllInto(set int, reason string, now time.Time) error {
+	dirs, err := d.replicas()
+	if err != nil {
+		return err
+	}
+	if len(dirs) == 0 {
+		return d.begin(set, reason, now)
+	}
+	if err := d.describe(set, reason, now); err != nil {
+		return err
+	}
+	for _, dir := range dirs {
+		if err := d.pool.Quarantine(dir); errors.Is(err, disk.ErrSync) {
+			return err
+		}
+	}
+	// A young replica's directory has never been synced. If a power loss took it from the set, its
+	// entries would pass for those of a copy that was purged.
+	if err := d.fs.SyncDir(Replicas); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(Replicas, path.Join(setDir(set), Replicas)); err != nil {
+		return err
+	}
+	// The new name first: a power loss between the two must not leave neither.
+	return d.syncDirs(setDir(set), ".")
 }
 
 // A setLog is what can be made of a set's log.
@@ -213,17 +251,7 @@ func (d *Dir) makeReplicas() error {
 
 // retireInto moves the log and all replicas into a set.
 func (d *Dir) retireInto(set int, reason string, now time.Time) error {
-	if err := d.begin(set, reason, now); err != nil {
-		return err
-	}
-	dirs, err := d.replicas()
-	if err != nil {
-		return err
-	}
-	if err := d.makeReplicas(); err != nil {
-		return err
-	}
-	if err := d.moveInto(set, dirs); err != nil {
+	if err := d.moveAllInto(set, reason, now); err != nil {
 		return err
 	}
 	log := path.Join(setDir(set), Log)
@@ -260,6 +288,9 @@ func (d *Dir) nameAll(set int, log setLog) error {
 func (d *Dir) name(set int, group uint64, base Base) error {
 	dir := path.Join(setDir(set), Replica(group, base.Replica, base.Generation))
 	files, err := d.list(dir)
+	if err != nil && base.Config.Rescue.Survivor != base.Replica && d.hasCopy(set, dir) {
+		return nil // it is a copy without a name, and nothing is decided by that
+	}
 	var marks []string
 	if databaseIn(files) == "" {
 		marks = append(marks, base.Config.Name+nameSuffix)
@@ -280,6 +311,11 @@ func (d *Dir) name(set int, group uint64, base Base) error {
 	}
 	// After a power loss, a stream without a copy would pass for one that was purged.
 	return d.fs.SyncDir(path.Dir(dir))
+}
+
+func (d *Dir) hasCopy(set int, dir string) bool {
+	names, _ := d.list(path.Join(setDir(set), Replicas))
+	return slices.Contains(names, path.Base(dir))
 }
 
 // Keep sets one replica aside with its entries, and returns the copy. Its stream may be removed from

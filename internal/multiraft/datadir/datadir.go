@@ -130,10 +130,14 @@ func (d *Dir) Tidy(dirs []string, claims map[string]Claim, now time.Time) error 
 // old log, a transfer cannot be told from the only copy of a database that was just imported.
 func (d *Dir) SetAllAside(reason string, now time.Time) error {
 	dirs, err := d.replicas()
+	if err != nil || len(dirs) == 0 {
+		return err
+	}
+	set, err := d.nextSet()
 	if err != nil {
 		return err
 	}
-	return d.setAside(dirs, reason, now)
+	return d.moveAllInto(set, reason, now)
 }
 
 func (d *Dir) setAside(dirs []string, reason string, now time.Time) error {

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"errors"
+	"io/fs"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -110,6 +111,25 @@ func TestRetiringSurvivesPowerLossAtAnyStep(t *testing.T) {
 		}
 		expectEntries(t, mem, 1, 3)
 	})
+}
+
+func TestRetiringTakesAlongADirectoryThatCannotBeTouched(t *testing.T) {
+	mem := populated(t, 0)
+	mem.SetFault(func(_ disk.Op, name string) error {
+		if strings.Contains(name, dirA) {
+			return fs.ErrPermission
+		}
+		return nil
+	})
+	check(t, open(mem).MarkRetired("why"))
+	check(t, open(mem).FinishRetiring(now))
+	_, err := reconcile(open(mem), nil)
+	check(t, err)
+	mem.SetFault(nil)
+	if !slices.Equal(namesAside(t, mem), []string{"a", "b", "c"}) {
+		t.Fatal(mem.Files())
+	}
+	expectEntries(t, mem, 1, 3)
 }
 
 func TestASecondRetirementKeepsTheFirst(t *testing.T) {
