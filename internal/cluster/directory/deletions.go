@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"encoding/json"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -12,9 +13,18 @@ import (
 
 // A rescue can take a name's row back in time, so that it names a group long deleted, or none. It
 // can also lose rows of deletions, but not make one up. So those are what a replica that was away
-// during its database's deletion goes by. They are kept for good, at some hundred bytes each.
+// during its database's deletion goes by. number says in which order they came.
 const deletionsSchema = `CREATE TABLE IF NOT EXISTS deletions (
-	id INTEGER PRIMARY KEY, hash INTEGER NOT NULL, tombstone BLOB)`
+	id INTEGER PRIMARY KEY, hash INTEGER NOT NULL, tombstone BLOB, number INTEGER NOT NULL)`
+
+const (
+	lastDeletion = `(SELECT coalesce(max(number), 0) FROM deletions)`
+	lastFreed    = `(SELECT coalesce(max(freed), 0) FROM databases WHERE state = 0)`
+)
+
+// rememberedEnds is how many deletions a shard keeps, and how many rows of free names. The oldest
+// make way. A replica that was away for that long finds no proof, and is set aside.
+const rememberedEnds = 100_000
 
 // Deletion is what the directory knows of a group's end.
 type Deletion struct {
@@ -30,9 +40,26 @@ func recordDeletion(name string, group uint64, tombstone *membership.Config) hra
 	if tombstone != nil {
 		encoded = tombstone.Append(nil)
 	}
-	return hrana.SQL(`INSERT INTO deletions SELECT * FROM (SELECT ?1, ?2 AS hash, ?3) WHERE `+owned+`
+	return hrana.SQL(`INSERT INTO deletions
+		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, `+lastDeletion+` + 1) WHERE `+owned+`
 		ON CONFLICT DO UPDATE SET tombstone = coalesce(tombstone, ?3)`,
 		group, topology.Hash(name), encoded)
+}
+
+// end is change for writes that free a name. It also drops the rows that have become too many.
+//
+// The shard keeps their highest cut-off for all new names, so that no old token comes to work again.
+// A cut-off that a wrong clock has put in the future would harm those, so its row waits.
+func (d *Directory) end(ctx context.Context, name string, writes ...hrana.Statement) (Entry, error) {
+	const surplus = ` FROM databases WHERE state = 0 AND freed <= ` + lastFreed + ` - ?1
+		AND not_before < ?2 AND ` + owned
+	now := time.Now().UnixMicro()
+	return d.change(ctx, name, append(writes,
+		hrana.SQL(`UPDATE span SET not_before = max(not_before,
+			(SELECT coalesce(max(not_before), 0)`+surplus+`))`, d.remembered, now),
+		hrana.SQL(`DELETE`+surplus, d.remembered, now),
+		hrana.SQL(`DELETE FROM deletions WHERE number <= `+lastDeletion+` - ? AND `+owned, d.remembered),
+	)...)
 }
 
 // Deletions looks up the Group of each entry in the shard of its Name. It tries each shard once,

@@ -22,9 +22,11 @@ import (
 )
 
 // schema is that of every shard. span holds one row, the end of the hashes that the shard answers
-// for. It only ever shrinks, and it fences off nodes whose topology predates a split.
+// for. It only ever shrinks, and it fences off nodes whose topology predates a split. Its
+// not_before is the highest of the rows that were dropped. freed numbers the rows that are Gone.
 var schema = []hrana.Statement{
-	hrana.SQL(`CREATE TABLE IF NOT EXISTS span (one PRIMARY KEY CHECK (one = 1), below INTEGER)`),
+	hrana.SQL(`CREATE TABLE IF NOT EXISTS span (
+		one PRIMARY KEY CHECK (one = 1), below INTEGER, not_before INTEGER NOT NULL)`),
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS databases (
 		name       TEXT PRIMARY KEY,
 		hash       INTEGER NOT NULL,
@@ -37,10 +39,13 @@ var schema = []hrana.Statement{
 		migrated   INTEGER NOT NULL DEFAULT 0,
 		refused    INTEGER NOT NULL DEFAULT 0,
 		refusal    TEXT NOT NULL DEFAULT '',
-		rescues    INTEGER NOT NULL DEFAULT 0
+		rescues    INTEGER NOT NULL DEFAULT 0,
+		freed      INTEGER NOT NULL DEFAULT 0
 	) WITHOUT ROWID`),
 	hrana.SQL(`CREATE INDEX IF NOT EXISTS creating ON databases (name) WHERE state = 1`),
+	hrana.SQL(`CREATE INDEX IF NOT EXISTS gone ON databases (freed) WHERE state = 0`),
 	hrana.SQL(deletionsSchema),
+	hrana.SQL(`CREATE INDEX IF NOT EXISTS in_order ON deletions (number)`),
 }
 
 // owned is the condition under which a shard answers for a row. Every statement on a table of
@@ -103,19 +108,23 @@ type Cluster interface {
 }
 
 // Directory is a client of all shards. It keeps no state.
-type Directory struct{ cluster Cluster }
+type Directory struct {
+	cluster Cluster
+	// remembered is rememberedEnds, except in tests.
+	remembered int
+}
 
 // New returns a directory client.
-func New(c Cluster) *Directory { return &Directory{c} }
+func New(c Cluster) *Directory { return &Directory{c, rememberedEnds} }
 
 // Init makes a founding shard ready for use. It may be repeated.
 func (d *Directory) Init(ctx context.Context, s topology.Shard) error {
-	_, err := d.write(ctx, s.System, append(schema[:len(schema):len(schema)], openSpan(s.To))...)
+	_, err := d.write(ctx, s.System, append(schema[:len(schema):len(schema)], openSpan(s.To, 0))...)
 	return err
 }
 
-func openSpan(below uint64) hrana.Statement {
-	return hrana.SQL(`INSERT OR IGNORE INTO span VALUES (1, ?)`, below)
+func openSpan(below uint64, notBefore int64) hrana.Statement {
+	return hrana.SQL(`INSERT OR IGNORE INTO span VALUES (1, ?, ?)`, below, notBefore)
 }
 
 var errMoved = fmt.Errorf("%w: that part of the directory is moving", systemsql.ErrNotApplied)
@@ -159,7 +168,7 @@ func (d *Directory) change(ctx context.Context, name string, writes ...hrana.Sta
 	return Entry{Name: name}, nil
 }
 
-// Get returns a name's row. A name that was never used is Gone, with Group 0.
+// Get returns a name's row. A name that was never used, or not for long, is Gone with Group 0.
 func (d *Directory) Get(ctx context.Context, name string) (Entry, error) {
 	e, err := d.change(ctx, name)
 	return e, systemsql.Harmless(err)
@@ -172,7 +181,7 @@ func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owne
 	return d.change(ctx, name, hrana.SQL(`
 		INSERT INTO databases (name, hash, id, state, nodes, owner, rescues, not_before)
 		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 1, '', ?4, ?5,
-			coalesce((SELECT not_before FROM databases WHERE name = ?1), 0))
+			coalesce((SELECT not_before FROM databases WHERE name = ?1), (SELECT not_before FROM span)))
 		WHERE `+owned+` AND NOT EXISTS
 			(SELECT 1 FROM databases WHERE name = ?1 AND (state != 0 OR id = ?3))
 		ON CONFLICT DO UPDATE SET id = ?3, state = 1, nodes = '', nodes_at = 0, owner = ?4,
@@ -215,7 +224,7 @@ func (d *Directory) Rescuing(ctx context.Context, name string, group uint64, not
 // Abandon frees a name that is still reserved for the group. Anyone may, at any time: the creator
 // finds out when it publishes.
 func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Entry, error) {
-	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET state = 0, owner = ''
+	return d.end(ctx, name, hrana.SQL(`UPDATE databases SET state = 0, owner = '', freed = `+lastFreed+` + 1
 		WHERE name = ? AND id = ? AND state = 1 AND `+owned, name, group))
 }
 
@@ -237,8 +246,8 @@ func (d *Directory) Relist(ctx context.Context, e, old Entry) (Entry, error) {
 // it in Owner, so that of several deletions exactly one succeeds.
 func (d *Directory) Free(ctx context.Context, name string, group uint64, tombstone *membership.Config,
 	notBefore int64, mark string) (Entry, error) {
-	return d.change(ctx, name, recordDeletion(name, group, tombstone), hrana.SQL(`UPDATE databases
-		SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?)
+	return d.end(ctx, name, recordDeletion(name, group, tombstone), hrana.SQL(`UPDATE databases
+		SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?), freed = `+lastFreed+` + 1
 		WHERE name = ? AND id = ? AND owner = '' AND `+owned, mark, notBefore, name, group))
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/transport"
@@ -145,6 +146,47 @@ func TestDeletionsOutliveTheName(t *testing.T) {
 	must(n.Reserve(ctx, "x", 4, "n"))
 	if must(n.Abandon(ctx, "x", 4)); n.deletion("x", 4).Deleted {
 		t.Error("an abandoned reservation counts as a deletion")
+	}
+}
+
+func TestEndsAreRememberedWithinABound(t *testing.T) {
+	n, ctx := start(t), t.Context()
+	n.remembered = 5
+	shard := n.top.Shards[0]
+	var names []string
+	for i := 0; len(names) < 31; i++ { // all in the half that a split moves
+		name := fmt.Sprint("db", i)
+		if hash := topology.Hash(name); shard.Middle() <= hash && hash < shard.To {
+			names = append(names, name)
+		}
+	}
+	n.create(names[30], 99)
+	for i, name := range names[:30] {
+		if group := uint64(i + 1); i%3 == 1 {
+			must(n.Reserve(ctx, name, group, "n"))
+			must(n.Abandon(ctx, name, group))
+		} else {
+			n.create(name, group)
+			must(n.Free(ctx, name, group, &membership.Config{Deleted: true}, int64(100-i), "mark"))
+		}
+	}
+	for table, want := range map[string]int64{"deletions": 5, "databases": 6} {
+		count := must(n.write(ctx, shard.System, hrana.SQL(`SELECT count(*) FROM `+table)))
+		if got := count[0].Rows[0][0].Int; got != want {
+			t.Errorf("%s has %d rows", table, got)
+		}
+	}
+	if n.deletion(names[0], 1).Deleted || n.deletion(names[29], 30).Tombstone == nil ||
+		must(n.Get(ctx, names[30])).State != Live {
+		t.Error("the wrong rows were dropped")
+	}
+
+	heir := n.found()
+	n.top.SetHeir(shard.Group, topology.System{Group: heir})
+	must(0, n.CopyToHeir(ctx, n.top.Shards[0]))
+	n.top.Inherit(heir)
+	if e := must(n.Reserve(ctx, names[0], 77, "n")); e.NotBefore < 100 {
+		t.Errorf("old tokens would open the new database: %+v", e)
 	}
 }
 

@@ -19,7 +19,8 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 		return err
 	}
 	shrink := hrana.SQL(`UPDATE span SET below = min(below, ?)`, s.Middle())
-	if _, err := d.write(ctx, s.System, shrink); err != nil {
+	span, err := d.write(ctx, s.System, shrink, hrana.SQL(`SELECT not_before FROM span`))
+	if err != nil {
 		return err
 	}
 	if err := d.copyTable(ctx, s, "databases", "name", ""); err != nil {
@@ -28,7 +29,7 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if err := d.copyTable(ctx, s, "deletions", "id", 0); err != nil {
 		return err
 	}
-	_, err := d.write(ctx, *s.Heir, openSpan(s.To))
+	_, err = d.write(ctx, *s.Heir, openSpan(s.To, span[1].Rows[0][0].Int))
 	return err
 }
 

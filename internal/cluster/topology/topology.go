@@ -14,7 +14,8 @@ import (
 	"slices"
 )
 
-const format = 1
+// format also stands for the tables of the directory, which have no number of their own.
+const format = 2
 
 // Topology is one version of the document.
 type Topology struct {

@@ -124,7 +124,7 @@ func TestATrialClusterTakesNoNodes(t *testing.T) {
 }
 
 func TestUnknownFormatIsRefused(t *testing.T) {
-	later := strings.Replace(string(founded(3).Encode()), `"format":1`, `"format":2`, 1)
+	later := strings.Replace(string(founded(3).Encode()), `"format":`, `"format":99`, 1)
 	if _, err := Decode([]byte(later)); !errors.Is(err, ErrFormat) {
 		t.Fatal(err)
 	}
