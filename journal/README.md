@@ -18,6 +18,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [namesakes.md](namesakes.md): two processes with one node's name.
 - [half-a-directory.md](half-a-directory.md): a log and files from different times, and who may give entries up.
 - [self-repair.md](self-repair.md): why repair gives nothing up without proof, and how a real disk comes back.
+- [stuck-groups.md](stuck-groups.md): a follower without room, files that stay unusable, and records that only grew.
 - [engine-parts.md](engine-parts.md): splitting the engine into parts that own their state.
 
 **SQL**

@@ -24,7 +24,7 @@ This is the common case that the directory's rows were trusted for, and it must 
 | Trust the rows until a shard is first rescued | After one rescue, every later deletion leaves copies to purge by hand. And the mark has to be in place before the rescued shard first answers |
 | Keep a tombstoned replica until every member has seen it | A dead node holds up the space on the live ones |
 | Keep the last tombstone in the name's row | A name can be deleted and used again several times while a node is away |
-| **A row for each deletion, with the group's tombstone** | Chosen. A rescue can lose such a row but cannot invent one. It costs a small row for good |
+| **A row for each deletion, with the group's tombstone** | Chosen. A rescue can lose such a row but cannot invent one. It costs a small row, since [bounded](stuck-groups.md) |
 
 The row holds the whole configuration, because a tombstone is no proof against a replica that a rescue had dropped
 before. Nor is one that the *lost* majority committed proof against the survivor, though it lists the survivor as a member.

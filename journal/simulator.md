@@ -252,7 +252,7 @@ documented way to replay a seed ran nothing, because `go test` takes `-trace` fo
 - **2096692** was the engine's. A founder was asked for its vote before it had been made, and its "no such replica" reached the
   candidate after that had won. The leader removed a sound voter, and then failed itself. An answer to a candidate no longer counts.
 - **2053921** wiped a learner whose promotion was in flight, and 50 ms later the leader: two of four voters. The simulator judges
-  what a group can survive by applied configurations, and so demanded progress. That judgement has not been changed.
+  what a group can survive by applied configurations, and so demanded progress. It now counts a learner whose disk is gone as a lost disk.
 - **2054915** rotted the log's last batch, which named a new group's first file, and the next start deleted that file as a transfer
   cut short. The database had not been published, and its other two founders had it. The check of proof objects all the same, and
   has not been changed. Setting every complete staged file aside would leave work for an operator after ordinary crashes.

@@ -14,6 +14,8 @@ var (
 	ErrOverloaded  = errors.New("the node is overloaded")
 	ErrDiskFull    = errors.New("the disk is nearly full")
 	ErrDamaged     = errors.New("the replica's file is damaged and is being rebuilt")
+	ErrTooFewFiles = errors.New("most of the database's replicas cannot use their files; " +
+		"writes resume once one is repaired")
 	ErrIncarnation = errors.New("the node has taken a new identity")
 	ErrExists      = errors.New("this node already has a replica of the database")
 	ErrStarting    = errors.New("the node is still asking its peers what they remember of it")

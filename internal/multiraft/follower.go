@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"errors"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
@@ -193,11 +195,20 @@ func (f *follower) reportDamage() {
 	if !g.file.Unusable() {
 		return
 	}
+	if g.overspilled() {
+		g.n.loop.Fail("keeping the entries of unusable files", errSpillsFull)
+	}
 	if f.believed() != nil && !g.n.receiver.Has(g.id) {
 		g.send(f.leader.replica, wire.Probe{})
 	}
 	g.remind(catchup.OfferEvery)
 }
+
+var errSpillsFull = errors.New("they take as much space as the log; " +
+	"a database that depends on them refuses writes until one of its files is repaired")
+
+// overspilled reports whether the replica should be given no more entries that only it can keep.
+func (g *group) overspilled() bool { return g.file.Unusable() && g.n.wal.SpillsFull() }
 
 func (f *follower) peerChanged(p *peers.Peer, was peers.View) {
 	g := f.g

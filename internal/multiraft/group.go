@@ -214,6 +214,10 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 		g.receiveRoomRequest(it.From, body)
 	case wire.RoomReply:
 		g.receiveRoomReply(it.From, body)
+	case wire.NoRoom:
+		g.receiveNoRoom(it.From, body)
+	case wire.Skip:
+		g.receiveSkip(it.From, body)
 	case wire.Pull:
 		g.n.sender.Pull(replica{g}, p, it, body)
 	case wire.LogPiece:

@@ -39,6 +39,7 @@ type leader struct {
 	checks    quorumChecks
 	transfer  transfer
 	room      roomRequest
+	stall     stall
 	retention catchup.Retention
 
 	// prodded lets empty appends out in the next Ready, because a follower's log is in doubt.
@@ -137,9 +138,11 @@ func (l *leader) hear(from *member, m *pb.Message) {
 			return
 		}
 	} else {
-		if from.commit, from.damaged = m.GetCommit(), m.GetReject(); from.damaged {
+		if from.damaged || m.GetReject() {
 			l.g.wake()
 		}
+		from.commit, from.damaged = m.GetCommit(), m.GetReject()
+		from.overspilled = m.GetRejectHint() != 0
 		// A response to a quorum check is no sign of trouble.
 		if len(m.Context) > 0 && l.g.now()-from.answeredAt < resendAfter {
 			return
@@ -269,6 +272,20 @@ func (l *leader) kept() (kept uint64) {
 		}
 	}
 	return kept
+}
+
+// overspills reports whether more entries would pile up at a follower that has no more room for them.
+// It can let them go only while a majority with usable files keeps up.
+func (l *leader) overspills() bool {
+	g := l.g
+	if !g.members.any(func(m *member) bool { return m.present() && m.damaged && m.overspilled }) {
+		return false
+	}
+	usable := map[uint64]bool{g.replica: true}
+	l.eachFollower(func(m *member, progress tracker.Progress) {
+		usable[m.Replica] = m.present() && !m.damaged && !g.behind(m, progress)
+	})
+	return !g.members.quorum(func(m *member) bool { return usable[m.Replica] })
 }
 
 // releaseFollowers reports whether the leader reaches some replicas but no quorum, and tells them

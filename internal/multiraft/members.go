@@ -26,6 +26,10 @@ type followerState struct {
 	sentFrom uint64
 	// absent is set if its node has no such replica, damaged if its file is.
 	absent, damaged bool
+	// overspilled is [group.overspilled], and counts only while it is damaged.
+	overspilled bool
+	// noRoomAt is when it last said that it has no room for what it lacks, or zero.
+	noRoomAt time.Duration
 	// room is its answer to the last request for some.
 	room verdict
 	// ended is [wire.Absent.Ended]. Without it, an absent learner is just waiting for its file.

@@ -26,8 +26,8 @@ type Proposer struct {
 	lost, held atomic.Bool
 	calls      atomic.Int64
 	// The engine keeps these current for Admit.
-	noQuorum, noRoom, backlogged atomic.Bool
-	settings                     atomic.Pointer[Settings]
+	noQuorum, noRoom, fewFiles, backlogged atomic.Bool
+	settings                               atomic.Pointer[Settings]
 }
 
 // startProposer ends any earlier one.
@@ -57,6 +57,8 @@ func (t *Proposer) Admit(write bool) error {
 		return &NotLeaderError{}
 	case t.noQuorum.Load():
 		return ErrNoQuorum
+	case write && !t.system && t.fewFiles.Load():
+		return ErrTooFewFiles
 	case write && !t.system && (t.noRoom.Load() || t.group.n.space.Full()):
 		return ErrDiskFull
 	case t.backlogged.Load() || write && t.group.n.overloaded.Load():
@@ -143,5 +145,6 @@ func (l *leader) updateAdmission() {
 	}
 	t.backlogged.Store(queued > queuedPieces*piece || len(g.proposals.waiting) > maxProposals)
 	t.noQuorum.Store(!g.members.quorum((*member).reachable))
+	t.fewFiles.Store(l.overspills())
 	t.noRoom.Store(!g.members.quorum((*member).roomy))
 }

@@ -164,11 +164,12 @@ func (l *leader) sparesDisk(to *member, m *pb.Message) bool {
 func (g *group) acceptGrowth(m *pb.Message) bool {
 	size, _ := entries.LargestFile(m.Entries)
 	growth, use := g.file.Growth(size), max(g.use(true), space.Needed)
-	if growth == 0 {
+	if growth == 0 || g.file.Damaged() { // that one never grows
 		return true
 	}
 	if !g.n.space.Fits(use, growth) && !g.n.space.Overdraw(growth) {
 		g.n.loop.Fail("keeping up with a database", space.Lack(g.config.Name, growth, g.n.space.Room(use)))
+		g.send(m.GetFrom(), wire.NoRoom{Last: g.log.Last()})
 		return false
 	}
 	g.file.Promise(size)

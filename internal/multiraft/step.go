@@ -98,6 +98,9 @@ func (g *group) receiveRaft(p *peers.Peer, m *pb.Message) {
 		}
 		f.follow(p, m)
 	case pb.MsgTimeoutNow:
+		if g.file.Unusable() {
+			return // it would only hand over in its turn, perhaps to another such
+		}
 		f.offeredTerm = m.GetTerm() + 1
 	case pb.MsgPreVote:
 		if !f.considerPreVote(m) {
@@ -199,6 +202,7 @@ func (g *group) handleReady(ready raft.Ready) {
 			// Raft stepped down earlier in the round, and would forward these to the new leader.
 		case pb.MsgHeartbeatResp:
 			m.Commit, m.Reject = new(g.log.Commit()), new(g.file.Unusable())
+			m.RejectHint = new(uint64(bit(g.overspilled())))
 			fallthrough
 		default:
 			g.send(m.GetTo(), wire.RaftMessage{Message: m})

@@ -149,6 +149,9 @@ func (l *leader) considerTransfer() {
 // tickTransfer moves a transfer of leadership along, and reports whether one is under way.
 func (l *leader) tickTransfer() bool {
 	g, t := l.g, &l.transfer
+	if m := g.members.find(t.successor); t.phase == begun && m != nil && m.damaged {
+		g.raft.TransferLeader(g.replica) // which ends the wait for one that will not campaign
+	}
 	if t.phase == begun && g.raft.BasicStatus().LeadTransferee == 0 {
 		t.phase = noTransfer // Raft has given up
 		g.touch()

@@ -170,3 +170,27 @@ func (f *File) letGo() {
 		f.saveBase(index)
 	}
 }
+
+// Dispensable reports whether the replica could do without the entries that it has applied: they are
+// all in its synced file, which stays, or a majority with usable files has them.
+func (f *File) Dispensable() bool {
+	if f.Unusable() {
+		return f.job == noJob && f.loss.kept >= f.log.Last()
+	}
+	return f.job == noJob && f.state == sound && !f.unpublished && !f.changedSinceBase() && !f.behind()
+}
+
+// Forgo takes a dispensable file out of use, like a damaged one, so that it needs no more room. If the
+// log lacks the committed entry that is named, it starts again after that. The replica must be
+// suspended until the log has been synced.
+func (f *File) Forgo(index, term uint64) {
+	if f.state != damaged {
+		f.condemn()
+	}
+	if have, _ := f.log.Term(index); index > f.log.Commit() && have != term {
+		f.log.Restore(raftlog.Base{Index: index, Term: term, Data: f.record()})
+		f.rewind(index)
+		f.loss = loss{at: index, ownTerm: f.loss.ownTerm}
+	}
+	f.settle()
+}

@@ -199,6 +199,9 @@ func (f *File) Group() uint64 { return f.group }
 // Unusable reports whether the file is faulty or damaged, so that the replica wants another.
 func (f *File) Unusable() bool { return probing <= f.state && f.state <= damaged }
 
+// Damaged reports whether only another copy can take its place.
+func (f *File) Damaged() bool { return f.state == damaged }
+
 // fedOn reports whether entries are going into the file.
 func (f *File) fedOn() bool { return f.state <= probing }
 

@@ -108,6 +108,10 @@ func (s *Stream) Spill(done func(error)) bool {
 	return true
 }
 
+// SpillsFull reports whether the spills are as large as the log itself may be. Nothing is dropped for
+// that: the groups that would add to them refuse writes.
+func (w *Writer) SpillsFull() bool { return w.log.SpilledSize() >= w.budget.capacity }
+
 // Cycles returns how many rounds of checkpoints it takes to keep up with so many bytes of log.
 func (w *Writer) Cycles(bytes int64) float64 {
 	return float64(bytes) / float64(w.budget.share(dueAt))

@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
-const format = 5
+const format = 6
 
 const (
 	kindRaft = iota + 1
@@ -27,6 +27,8 @@ const (
 	kindBridge
 	kindRoomRequest
 	kindRoomReply
+	kindNoRoom
+	kindSkip
 )
 
 func (Probe) append(b []byte) []byte     { return codec.AppendUints(b, kindProbe) }
@@ -34,6 +36,11 @@ func (Stranded) append(b []byte) []byte  { return codec.AppendUints(b, kindStran
 func (l Led) append(b []byte) []byte     { return codec.AppendUints(b, kindLed, l.Leader) }
 func (r Bridge) append(b []byte) []byte  { return codec.AppendUints(b, kindBridge, r.To) }
 func (d Decline) append(b []byte) []byte { return codec.AppendUints(b, kindDecline, d.ID) }
+func (n NoRoom) append(b []byte) []byte  { return codec.AppendUints(b, kindNoRoom, n.Last) }
+
+func (s Skip) append(b []byte) []byte {
+	return s.Config.Append(codec.AppendUints(b, kindSkip, s.Term, s.Last, s.Index, s.IndexTerm))
+}
 
 func (a Absent) append(b []byte) []byte {
 	return codec.AppendUints(b, kindAbsent, codec.Bit(a.Ended), codec.Bit(a.ToCandidate))
@@ -145,6 +152,10 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 		return RoomRequest{d.Uint(), d.Int(), d.Int(), d.Bool()}
 	case kindRoomReply:
 		return RoomReply{d.Uint(), d.Bool()}
+	case kindNoRoom:
+		return NoRoom{d.Uint()}
+	case kindSkip:
+		return Skip{d.Uint(), d.Uint(), d.Uint(), d.Uint(), membership.Decode(d)}
 	case kindPull:
 		return Pull{d.Uint(), d.Uint(), d.Bool(), d.Bool(), d.Int()}
 	case kindLogPiece:

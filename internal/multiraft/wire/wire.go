@@ -84,8 +84,9 @@ type Body interface {
 }
 
 type (
-	// RaftMessage is Raft's own. The engine adds two things to a heartbeat's response: Commit is
-	// the follower's commit index, and Reject says that its file is damaged.
+	// RaftMessage is Raft's own. The engine adds three things to a heartbeat's response: Commit is
+	// the follower's commit index, Reject says that its file is damaged, and a RejectHint of one that
+	// its node has no more room for the entries of such files.
 	RaftMessage struct{ *pb.Message }
 	// Absent answers for a replica that the node does not have. Ended says that it had, and cannot
 	// be given that replica again. ToCandidate says that it answers a request for a vote.
@@ -116,6 +117,16 @@ type (
 	RoomReply struct {
 		ID      uint64
 		Granted bool
+	}
+
+	// NoRoom tells a leader that a follower's disk cannot take what follows its Last entry.
+	NoRoom struct{ Last uint64 }
+	// Skip answers it, if the group cannot go on otherwise: the follower is to give up its file, and
+	// log only what follows a committed entry. Last is that of the NoRoom.
+	Skip struct {
+		Term, Last       uint64
+		Index, IndexTerm uint64
+		Config           membership.Config
 	}
 
 	// Offer tells a replica that the leader cannot bring it level from memory.

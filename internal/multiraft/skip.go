@@ -1,0 +1,91 @@
+package multiraft
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+// A group may come to depend on a follower whose disk has no room for what it has missed. It could then
+// commit nothing, and so be neither read, nor deleted, nor moved to another disk.
+//
+// As a last resort that follower skips what it has missed, and goes on as any replica with a damaged
+// file does: it votes and logs, and asks for a copy. Its old file stays until it has one. The entries
+// that it skips were committed without it, so a majority of the others has had them.
+
+// skipAfter is how long the group waits for room, or for another follower. Skipping has a price: the
+// follower will need room for a whole copy, and not just for what it has missed.
+const skipAfter = 10 * time.Second
+
+// stall is a commit index that has not moved since a follower that is needed had no room.
+type stall struct {
+	commit uint64
+	since  time.Duration
+	// skipper is the one follower that has been told to skip.
+	skipper uint64
+}
+
+func (g *group) receiveNoRoom(from uint64, news wire.NoRoom) {
+	l, m, now := g.lead, g.members.find(from), g.now()
+	if l == nil || m == nil || m.Learner {
+		return
+	}
+	m.noRoomAt = now
+	helps := func(other *member) bool {
+		return other.present() && (other.noRoomAt == 0 || now-other.noRoomAt > 3*catchup.OfferEvery)
+	}
+	if g.log.Commit() == l.last || g.members.quorum(helps) || !g.members.quorum((*member).present) {
+		l.stall = stall{}
+		return
+	}
+	if l.stall.commit != g.log.Commit() {
+		l.stall = stall{commit: g.log.Commit(), since: now}
+	}
+	// If the same ails every follower, the group must not be left with one file.
+	lastFiles := g.file.Unusable() || l.stall.skipper != 0 && l.stall.skipper != from ||
+		!m.damaged && g.members.any(func(other *member) bool { return other.present() && other.damaged })
+	if now-l.stall.since < skipAfter || lastFiles || len(g.requests.waiting)+len(g.proposals.waiting) == 0 {
+		return
+	}
+	l.stall.skipper = from
+	term, _ := g.log.StoredTerm(g.log.Applied())
+	g.send(from, wire.Skip{
+		Term: l.term, Last: news.Last, Index: g.log.Applied(), IndexTerm: term, Config: g.config,
+	})
+}
+
+func (g *group) receiveSkip(from uint64, s wire.Skip) {
+	// One that comes late may find the replica level again.
+	current := s.Term == g.log.Hard().Term && s.Last == g.log.Last() && !g.n.queue.touched.Has(g)
+	if !current || g.lead != nil || s.Config.Member(g.replica) == nil {
+		return
+	}
+	// Raft's answer to this tells the leader where to go on.
+	m := wire.NewMessage(pb.MsgApp, from, g.replica, s.Term)
+	*m.Index, *m.LogTerm, *m.Commit = s.Index, s.IndexTerm, s.Index
+	if term, _ := g.log.Term(s.Index); g.file.Damaged() && term == s.IndexTerm {
+		g.step(m) // the last answer was lost
+		return
+	}
+	if !g.file.Dispensable() {
+		return
+	}
+	g.n.loop.Logger.Warn("a database depends on this node, which has no room for it; "+
+		"its file is out of use until there is room for a new copy", "database", g.config.Name)
+	g.halt(restarting, &NotLeaderError{})
+	g.n.receiver.Cancel(g.id)
+	if s.Config.Index > g.config.Index {
+		g.setConfig(s.Config)
+	}
+	g.file.Forgo(s.Index, s.IndexTerm)
+	g.n.wal.WhenSynced(func() {
+		g.restart(func(err error) {
+			if err == nil {
+				g.step(m)
+			}
+		})
+	})
+}
