@@ -87,3 +87,38 @@ func TestTenantsFillTheDisks(t *testing.T) {
 	}
 	c.Eventually("writes resume", run(tenants-1, insert(1<<20)))
 }
+
+// The third node has no room for a write. Then the database has only that node for its majority.
+func TestFollowerWithoutRoomKeepsADatabaseReadable(t *testing.T) {
+	c := harness.Start(t, harness.Options{Nodes: 3, DiskSize: 160 << 20})
+	a, b, full := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	run := func(sql string) func() error {
+		return func() error {
+			_, err := a.Exec("books", sql)
+			return err
+		}
+	}
+	c.Eventually("a database is created", func() error { return a.Create("books", nil) })
+	c.Eventually("it has a table", run("CREATE TABLE IF NOT EXISTS t (id INTEGER PRIMARY KEY, x)"))
+	full.FillDisk(8 << 20)
+	c.Eventually("the disk is full", func() error {
+		if !strings.Contains(full.Log(), "refusing_writes=true") {
+			return fmt.Errorf("%s has room", full)
+		}
+		return nil
+	})
+	c.Eventually("the others take a write", run("INSERT OR IGNORE INTO t VALUES (1, zeroblob(30000000))"))
+	harness.Kill(a, b)
+	a.Start()
+	c.Eventually("it is read", func() error {
+		rows, err := a.Exec("books", "SELECT count(*) FROM t")
+		if err == nil && rows[0][0][0].(int64) != 1 {
+			t.Errorf("it has %v rows", rows[0][0][0])
+		}
+		return err
+	})
+	if !strings.Contains(full.Log(), "a database depends on this node") {
+		t.Errorf("%s has not said that it has given up its file", full)
+	}
+	c.Eventually("it is deleted", func() error { return a.Delete("books") })
+}
