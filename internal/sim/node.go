@@ -258,6 +258,8 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 			w.failf("files: %s on %s is damaged, and not by a fault: %s",
 				db.name, l.n.name, attrs["why"])
 		}
+	case strings.Contains(r.Message, "has no room for it"):
+		w.mark("follower skipped entries")
 	case strings.Contains(r.Message, "log is damaged"):
 		w.mark("damaged log noticed")
 	case strings.Contains(r.Message, "has been set aside"):
