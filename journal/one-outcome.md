@@ -76,3 +76,9 @@ A WebSocket's requests are sent to the leader together if they have piled up. Th
 limit on a result, and whatever followed the end of a snapshot was refused. A regular expression
 guessed where to cut, and missed a `COMMIT` after a newline, which JSON writes as `\nCOMMIT`. Now the
 leader cuts: it defers the rest once a snapshot has ended, or after 64 KiB or 100 ms.
+
+**A commit of nothing.** A transaction that only read recorded no commit, which keeps such reads off the disks. But its call could go on to write,
+and a repeated `COMMIT` then said to start over. Now the record is written before the next statement of that call, if there is one.
+
+**A failure that commits.** Under `OR FAIL` the shell asked `changes()`, which misses what triggers wrote; `total_changes()` counts what was rolled
+back. Only the leader knows. We first added a sentence to the message, and the comparison with stock SQLite rightly failed. It is a field of the error.

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/client"
-	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -76,7 +75,7 @@ func (s *shell) runScript(ctx context.Context, script []byte) error {
 		if step.sql == "" {
 			printErr = step.dot(ctx, s)
 		} else if result, err := s.stream.Execute(ctx, step.sql); err != nil {
-			return stopped(steps, settled, i, s.noteKeptRows(ctx, step.sql, err))
+			return stopped(steps, settled, i, err)
 		} else {
 			open = followRollbacks(steps[:i+1], settled, open)
 			printErr = s.print(result)
@@ -132,24 +131,6 @@ func followRollbacks(steps []scriptStep, began int, open []savepoint) []savepoin
 	return open
 }
 
-// noteKeptRows adds to a statement's error that it was not undone, as under SQLite's OR FAIL. A
-// table or a trigger can ask for that too, so the statement's text does not tell.
-func (s *shell) noteKeptRows(ctx context.Context, sql string, err error) error {
-	e, ok := errors.AsType[*hrana.Error](err)
-	if !ok || !strings.HasPrefix(e.Code, "SQLITE_CONSTRAINT") || s.stream.InTransaction() ||
-		!startsWith(sql, "INSERT", "REPLACE", "UPDATE", "DELETE", "WITH") {
-		return err
-	}
-	switch result, lost := s.stream.Execute(ctx, "SELECT changes()"); {
-	case lost != nil || len(result.Rows) == 0:
-		return fmt.Errorf("%w\nunder OR FAIL, the rows that it changed before that are committed", err)
-	case result.Rows[0][0].Int > 0:
-		return fmt.Errorf("%w\nit was not undone: its change of %s before that is committed", err,
-			plural(int(result.Rows[0][0].Int), "row"))
-	}
-	return err
-}
-
 const (
 	rolledBack = "Rolled back"
 	inDoubt    = "Perhaps committed, perhaps not"
@@ -166,7 +147,7 @@ func stopped(steps []scriptStep, settled, failed int, err error) error {
 	case mayCommit && client.Uncertain(err):
 		fate = inDoubt
 	case settled == failed:
-		fate = "Failed" // which under OR FAIL does not mean undone
+		fate = "Failed" // its error says if it was not undone
 	}
 	return fmt.Errorf("line %d: %w%s", steps[failed].line, err,
 		account(steps, settled, failed+1, fate))

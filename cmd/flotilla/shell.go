@@ -173,7 +173,7 @@ func (s *session) execute(ctx context.Context, sql string) error {
 		return fmt.Errorf("%w\ntype COMMIT; again to find out", err)
 	}
 	if err != nil {
-		return s.noteKeptRows(ctx, sql, err)
+		return err
 	}
 	took := time.Since(began).Round(100 * time.Microsecond)
 	summary := "ok"

@@ -64,6 +64,7 @@ type executor struct {
 	started     time.Duration // if it has a transaction, or is of Kind Socket
 	ranSQL      bool
 	commits     uint64 // of conn, when the call began
+	emptyCommit step   // of txn, once it has committed with nothing written; zero when recorded
 
 	// Also set by run, for its caller.
 	onlyRead         bool // all of it succeeded, and no run of it could have written
@@ -166,7 +167,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.conn, x.conditions = conn, c
 	x.readOnlyTxn = c.txn != nil && c.txn.readOnly
 	x.outdated, x.closed, x.halt = false, false, nil
-	x.ranSQL, x.commits = false, conn.Commits()
+	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
 	x.onlyRead, x.savepoints, x.commitUnrecorded = true, false, false
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
@@ -204,7 +205,7 @@ func (x *executor) end() *transaction {
 	if x.txn != nil {
 		next = x.txn.step
 		next.number++
-	} else if !x.readOnly() {
+	} else if !x.readOnly() && !x.call.System { // Flotilla never repeats its own COMMIT
 		if next.commitRow, x.halt = x.keys.nextRow(); x.halt != nil {
 			x.conn.Rollback()
 			return nil
@@ -215,20 +216,40 @@ func (x *executor) end() *transaction {
 }
 
 // endTransaction follows the statement that ended the transaction which the call came to continue.
-func (x *executor) endTransaction(err error) {
+func (x *executor) endTransaction(verb sqlite.Verb, err error) {
 	s := x.txn.step
 	x.txn, x.outdated = nil, x.pinned
 	switch {
-	case err != nil || x.halt != nil || x.conn.Commits() == x.commits:
-	case x.pipeline.Closes():
-		x.commitUnrecorded = true
-	default: // now, since the call may go on to leave another transaction open
-		session := x.conn.Leave()
-		x.halt = x.keys.recordCommit(s, nil, nil)
-		x.conn.Enter(session)
-		x.conn.StartClock(max(1, x.m.options.MaxCallTime-(x.m.now()-x.started)))
-		x.setAccess()
+	case err != nil || x.halt != nil || s.commitRow == 0:
+	case x.conn.Commits() != x.commits:
+		x.recordCommit(s)
+	case verb != sqlite.Rollback:
+		x.emptyCommit = s
 	}
+}
+
+// recordEmptyCommit comes before each statement. A transaction that only read needs no record,
+// unless its call goes on: a client that is told to start over would repeat the rest too.
+func (x *executor) recordEmptyCommit() error {
+	if s := x.emptyCommit; s.commitRow != 0 {
+		x.emptyCommit = step{}
+		x.recordCommit(s)
+		return x.halt
+	}
+	return nil
+}
+
+// recordCommit leaves the record to the caller if it can hold the call's response. Otherwise it
+// cannot wait, since the call may go on to leave another transaction open.
+func (x *executor) recordCommit(s step) {
+	if x.commitUnrecorded = x.pipeline.Closes(); x.commitUnrecorded {
+		return
+	}
+	session := x.conn.Leave()
+	x.halt = x.keys.recordCommit(s, nil, nil)
+	x.conn.Enter(session)
+	x.conn.StartClock(max(1, x.m.options.MaxCallTime-(x.m.now()-x.started)))
+	x.setAccess()
 }
 
 // readOnly reports whether the caller has no right to write at this point.
@@ -264,7 +285,9 @@ func (x *executor) defers(r *hrana.Request) bool {
 
 func (x *executor) fail(err error) {
 	x.onlyRead = false
-	x.out.Fail(describeError(err))
+	if x.out.Fail(describeError(err)); x.conn.NotUndone(err) {
+		x.out.NotUndone()
+	}
 }
 
 func (x *executor) request(r *hrana.Request) {
@@ -332,7 +355,9 @@ func (x *executor) batch(steps []hrana.Step) {
 func (x *executor) step(stmt *hrana.Stmt) hrana.Outcome {
 	if err := x.statement(stmt); err != nil {
 		x.onlyRead = false
-		x.out.FailStmt(describeError(err))
+		if x.out.FailStmt(describeError(err)); x.conn.NotUndone(err) {
+			x.out.NotUndone()
+		}
 		return hrana.Failed
 	}
 	return hrana.Succeeded

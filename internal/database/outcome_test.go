@@ -1,6 +1,7 @@
 package database
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
@@ -266,6 +267,81 @@ func TestOnlyALoneCommitCanBeRepeatedBlindly(t *testing.T) {
 		for _, b := range calls {
 			if c := (Call{Body: b}); c.OnlyCommits() != want {
 				t.Errorf("%s: not %v", b, want)
+			}
+		}
+	}
+}
+
+func TestWhatFollowsAnEmptyCommitIsNeverSaidToBeLost(t *testing.T) {
+	const insert = "INSERT INTO t VALUES (2)"
+	for name, call := range map[string][]string{
+		"going on":       {"COMMIT", insert},
+		"closing":        {"COMMIT", insert, closeStream},
+		"in a script":    {sequence("COMMIT; " + insert)},
+		"in the next":    {"END", "BEGIN", insert, "COMMIT"},
+		"before another": {"COMMIT", insert, "BEGIN", "DELETE FROM t"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := withTable(t, Options{TransactionTimeout: time.Hour})
+			a := h.client()
+			a.expect("ok 1", "BEGIN", all)
+			<-a.send(call...)
+			h.depose(nil, false)
+			a.again().expect("ok 1,2", "COMMIT", all)
+			a.again().expect("TRANSACTION_COMMITTED", "ROLLBACK")
+		})
+	}
+}
+
+func TestATransactionThatOnlyReadRecordsNothing(t *testing.T) {
+	h := withTable(t, Options{})
+	for _, end := range [][]string{{all, "COMMIT"}, {"COMMIT", closeStream}, {"ROLLBACK", all}} {
+		a := h.client()
+		a.expect("ok", "BEGIN")
+		<-a.send(end...)
+	}
+	h.expect("SQLITE_ERROR", countKeys)
+}
+
+func TestAnErrorSaysIfItsStatementCommittedAnything(t *testing.T) {
+	const mark = `"not_undone":true`
+	h := withTable(t, Options{})
+	h.expect("ok", sequence(`CREATE VIEW v AS SELECT 1 AS a;
+		CREATE TRIGGER g INSTEAD OF INSERT ON v BEGIN
+			INSERT INTO t SELECT new.a WHERE new.a > 0;
+			SELECT RAISE(ABORT, 'no') WHERE new.a = 9;
+			SELECT RAISE(FAIL, 'no');
+		END`))
+	for sql, kept := range map[string]bool{
+		"INSERT INTO v VALUES (2)":              true,
+		"INSERT OR FAIL INTO t VALUES (3), (1)": true,
+		"INSERT INTO v VALUES (0)":              false,
+		"INSERT INTO v VALUES (9)":              false,
+		"INSERT OR FAIL INTO t VALUES (1), (9)": false,
+		"INSERT INTO t VALUES (9), (1)":         false,
+	} {
+		reply := <-h.client().send(sql, closeStream)
+		if strings.Contains(string(reply.Body), mark) != kept {
+			t.Errorf("%s: %s", sql, reply.Body)
+		}
+	}
+	h.expect("1,2,3", all)
+
+	const steps = `{"steps":[{"stmt":{"sql":"INSERT INTO v VALUES (abs(random()))"}},` +
+		`{"stmt":{"sql":"INSERT INTO v VALUES (9)"}}]}`
+	for kind, bodies := range map[Kind][][]byte{
+		Cursor: {[]byte(`{"batch":` + steps + `}`)},
+		PipelineV3: {
+			body("", `{"type":"batch","batch":`+steps+`}`),
+			body("", sequence("INSERT INTO v VALUES (4)"), "INSERT INTO v VALUES (4)"),
+		},
+	} {
+		for _, b := range bodies {
+			got := string((<-h.submit(Call{Kind: kind, Body: b})).Body)
+			for line := range strings.Lines(got) {
+				if !json.Valid([]byte(line)) || strings.Count(got, mark) != 1 {
+					t.Errorf("%s got %s", b, got)
+				}
 			}
 		}
 	}

@@ -22,7 +22,7 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 		}
 		return err
 	}
-	if err := x.mayAnswer(); err != nil {
+	if err := cmp.Or(x.mayAnswer(), x.recordEmptyCommit()); err != nil {
 		return err
 	}
 	inTxn := !x.conn.Autocommit()
@@ -60,6 +60,9 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		}
 		if x.outdated {
 			return errOutdated
+		}
+		if err := x.recordEmptyCommit(); err != nil {
+			return err
 		}
 		verb, inTxn := script.Verb(), !x.conn.Autocommit()
 		var s *sqlite.Stmt
@@ -101,7 +104,7 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 		x.stream.ended = failed
 	}
 	if ended && x.txn != nil {
-		x.endTransaction(err)
+		x.endTransaction(verb, err)
 	}
 	x.savepoints = verb == sqlite.Savepoint || x.savepoints && !ended
 	if began := verb == sqlite.BeginReadOnly && err == nil; began || ended && x.readOnlyTxn {

@@ -19,7 +19,7 @@ const (
 type step struct {
 	txn       uint64 // random; zero outside a transaction
 	number    uint64
-	commitRow int64 // of the key table, where its commit goes; zero if it cannot write
+	commitRow int64 // of the key table, where its commit goes; zero if it needs no record
 }
 
 // An ending is what became of a transaction that the client believes open. Until the client

@@ -18,8 +18,24 @@ func SQL(sql string, args ...any) Statement { return Statement{sql, args} }
 
 // Steps builds a call that opens a stream, runs the statements in order until one fails, and
 // closes the stream. Each commits by itself. ParseSteps reads the response.
-func Steps(stmts ...Statement) []byte {
-	b := []byte(`{"requests":[{"type":"batch","batch":{"steps":[`)
+func Steps(stmts ...Statement) []byte { return LastSteps("", stmts...) }
+
+// FirstSteps is Steps for a call that leaves its stream open.
+func FirstSteps(stmts ...Statement) []byte {
+	return append(appendBatch([]byte(`{"requests":[`), stmts), "]}"...)
+}
+
+// LastSteps is Steps on the stream of a baton, unless that is empty.
+func LastSteps(baton string, stmts ...Statement) []byte {
+	b := []byte("{")
+	if baton != "" {
+		b = append(AppendString(append(b, `"baton":`...), baton), ',')
+	}
+	return append(appendBatch(append(b, `"requests":[`...), stmts), `,{"type":"close"}]}`...)
+}
+
+func appendBatch(b []byte, stmts []Statement) []byte {
+	b = append(b, `{"type":"batch","batch":{"steps":[`...)
 	for i, stmt := range stmts {
 		b = append(separate(b), '{')
 		if i > 0 {
@@ -31,7 +47,7 @@ func Steps(stmts ...Statement) []byte {
 		}
 		b = append(b, "]}}"...)
 	}
-	return append(b, `]}},{"type":"close"}]}`...)
+	return append(b, "]}}"...)
 }
 
 func valueOf(arg any) Value {
@@ -234,8 +250,20 @@ func (p *responseParser) error() *Error {
 	if p.s.null() {
 		return nil
 	}
-	code, message := p.pair("code", "message")
-	return &Error{code, message}
+	e := new(Error)
+	for key := range p.s.fields {
+		switch string(key) {
+		case "code":
+			e.Code = string(p.s.string())
+		case "message":
+			e.Message = string(p.s.string())
+		case "not_undone":
+			e.NotUndone = p.s.bool()
+		default:
+			p.s.skip()
+		}
+	}
+	return e
 }
 
 // pair reads two string fields of an object.

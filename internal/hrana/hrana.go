@@ -102,6 +102,14 @@ const (
 type Error struct {
 	Code    string `json:"code"`
 	Message string `json:"message"` // starts with Code
+	// NotUndone says that the statement committed changes before it failed, as under OR FAIL. It is
+	// Flotilla's addition, which leaves the message as SQLite gives it.
+	NotUndone bool `json:"not_undone,omitempty"`
 }
 
-func (e *Error) Error() string { return e.Message }
+func (e *Error) Error() string {
+	if e.NotUndone {
+		return e.Message + "; it was not undone: what it changed before that is committed"
+	}
+	return e.Message
+}

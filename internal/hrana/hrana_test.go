@@ -163,10 +163,10 @@ func TestWritePipeline(t *testing.T) {
 	}
 	rows := [][]Value{{{Type: Integer}}, {{Type: Integer, Int: 1}}}
 	want := Response{Baton: "b", Answers: []Answer{
-		{Err: &Error{"A", "A: first"}},
+		{Err: &Error{Code: "A", Message: "A: first"}},
 		{
 			StepResults: []*Result{{[]Col{{Name: "n"}}, rows, 1, 7}, nil, nil},
-			StepErrors:  []*Error{nil, {"SQLITE_FULL", "SQLITE_FULL: no room"}, nil},
+			StepErrors:  []*Error{nil, {Code: "SQLITE_FULL", Message: "SQLITE_FULL: no room"}, nil},
 		},
 		{IsAutocommit: true},
 		{Result: &Result{}},

@@ -205,6 +205,20 @@ func (w *Writer) FailStmt(code, message string) {
 	w.nextStep(code, message)
 }
 
+// NotUndone sets [Error.NotUndone] in the error that Fail or FailStmt has just written.
+func (w *Writer) NotUndone() {
+	const field = `,"not_undone":true`
+	switch {
+	case w.cursor:
+		w.buf = append(w.buf[:len(w.buf)-len("}}\n")], field+"}}\n"...)
+		w.stmtStart = len(w.buf)
+	case w.open == Batch:
+		w.stepErrors = append(w.stepErrors[:len(w.stepErrors)-len("}")], field+"}"...)
+	default:
+		w.buf = append(w.buf[:len(w.buf)-len("}}")], field+"}}"...)
+	}
+}
+
 // SkipStmt passes over a step whose condition did not hold.
 func (w *Writer) SkipStmt() {
 	if !w.cursor {

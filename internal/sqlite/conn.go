@@ -54,6 +54,7 @@ type Conn struct {
 	tempDir   string
 	tempBytes int64
 	fault     error
+	notUndone error // of the last statement that failed and committed
 
 	access      Access
 	guard       guard

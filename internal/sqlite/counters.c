@@ -22,9 +22,20 @@ static void sql_total_changes(sqlite3_context *ctx, int argc, sqlite3_value **ar
 	sqlite3_result_int64(ctx, total_changes(sqlite3_user_data(ctx)));
 }
 
+// A migration's dry run asks this, since it must not try a COMMIT.
+static void sql_deferred_violations(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
+	int any = 0, unused;
+	sqlite3_db_status(sqlite3_context_db_handle(ctx), SQLITE_DBSTATUS_DEFERRED_FKS, &any, &unused, 0);
+	sqlite3_result_int(ctx, any);
+}
+
 int fl_install_counters(fl_conn *c) {
 	int flags = SQLITE_UTF8 | SQLITE_INNOCUOUS;
 	int rc = sqlite3_create_function(c->db, "changes", 0, flags, c, sql_changes, 0, 0);
+	if (rc) return rc;
+	// No schema may use it, or stock SQLite could not read the file.
+	rc = sqlite3_create_function(c->db, "libsql_flotilla_deferred_violations", 0,
+		SQLITE_UTF8 | SQLITE_DIRECTONLY, 0, sql_deferred_violations, 0, 0);
 	if (rc) return rc;
 	return sqlite3_create_function(c->db, "total_changes", 0, flags, c, sql_total_changes, 0, 0);
 }

@@ -52,11 +52,18 @@ var codeNames = [...]string{
 func (c *Conn) error(rc C.int) error {
 	err := c.explain(rc)
 	// Only OR FAIL commits and then reports an error on purpose.
-	if c.c.wrote != 0 && rc != C.SQLITE_CONSTRAINT && c.fault == nil {
+	if c.c.wrote != 0 && rc == C.SQLITE_CONSTRAINT {
+		c.notUndone = err
+	} else if c.c.wrote != 0 && c.fault == nil {
 		c.fault = err
 	}
 	return err
 }
+
+// NotUndone reports whether the statement that has just failed with err committed changes all the
+// same. SQL cannot tell: changes() leaves out what triggers wrote, and total_changes() counts what
+// was rolled back.
+func (c *Conn) NotUndone(err error) bool { return err != nil && err == c.notUndone }
 
 func (c *Conn) explain(rc C.int) *Error {
 	refusal := c.guard.refusal

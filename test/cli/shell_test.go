@@ -92,8 +92,12 @@ func TestTheShellRunsWhatItWasGivenAndSaysWhatItDid(t *testing.T) {
 		1, line("sql d"), "lines 1 to 3. Rolled back: 2 statements, on lines 4 to 5. Done: 1")
 	wantRows("1")
 	const twice = " INTO t (rowid, v) VALUES (7, 1), (8, 2), (7, 3);"
-	o.pipe("INSERT OR FAIL"+twice, 1, line("sql d"), "2 rows before that is committed")
+	o.pipe("INSERT OR FAIL"+twice, 1, line("sql d"), "before that is committed")
 	wantRows("1,2")
+	o.pipe(`CREATE VIEW w AS SELECT 1 AS v; CREATE TRIGGER g INSTEAD OF INSERT ON w BEGIN
+		INSERT INTO t VALUES (5); SELECT RAISE(FAIL, 'no'); END; INSERT INTO w VALUES (1);`,
+		1, line("sql d"), "before that is committed")
+	wantRows("5")
 	o.pipe(insert("1")+"INSERT"+twice, 1, line("sql d"), "t.rowid Done: 1")
 	wantRows("1")
 

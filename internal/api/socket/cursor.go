@@ -45,7 +45,9 @@ func writeBatch(w *hrana.Writer, batch hrana.Answer) {
 	for step, result := range batch.StepResults {
 		switch err := batch.StepErrors[step]; {
 		case err != nil:
-			w.FailStmt(err.Code, err.Message)
+			if w.FailStmt(err.Code, err.Message); err.NotUndone {
+				w.NotUndone()
+			}
 		case result == nil:
 			w.SkipStmt()
 		default:

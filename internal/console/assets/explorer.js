@@ -92,6 +92,9 @@ class Stream {
       if (state.response) this.inTransaction = !state.response.is_autocommit;
     }
     const error = answer.error ?? answer.response.result.step_errors.find(Boolean);
+    if (error?.not_undone) {
+      throw new Error(`${error.message}; it was not undone: what it changed before that is committed`);
+    }
     if (error) throw new Error(error.message);
     return answer.response.result.step_results.at(-1);
   }
