@@ -124,3 +124,8 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | **Lost data:** followers with unusable files gave up entries that their leader had not synced, or that only it had | Review | `sim.TestFollowersKeepWhatTheirLeaderHasNotSynced`, `TestTwoUnusableFilesDoNotBothLetGo` |
 | `salvage --choose` called a stale copy the newest, beside a newer file whose log was missing | Review | `salvage.TestChooseWarnsOfANewerFileWithoutALog` |
 | Just after a rescue of the directory, a database that it had forgotten could be created again, empty, while the real one was in use | Review | `elastic.TestAForgottenNameIsNotGivenAway` |
+| **Lost data:** a held migration ran on salvaged files, or after its hold or withdrawal if it was queued | An outside check | `cli.TestSalvageAsDocumented`, `TestLateMigrationsAndTheirCommands` |
+| A late import, hold, rescue, skip, resume or revocation acted on what had come since | The same, and review | `cli.TestLateRequestsSlowWritesAndCutAnswers`, `TestLateMigrationsAndTheirCommands` |
+| After a call that committed an empty transaction and then wrote, a repeated `COMMIT` said to start over | An outside check | `database.TestWhatFollowsAnEmptyCommitIsNeverSaidToBeLost` |
+| Rows that a trigger wrote before `RAISE(FAIL)` were committed without a word | The same | `database.TestAnErrorSaysIfItsStatementCommittedAnything` |
+| A dry run passed a migration that a deferred foreign key would fail | Review | `cli.TestRebuildingATableDoesNotCascade` |

@@ -1,7 +1,7 @@
 # Undoing a migration, and running one as written
 
 A migration can be withdrawn for good, and a database's name can be held back from all of them.
-The job checks both before each migration that it runs, against a reading at most 250 ms old.
+The job checks both once it has the database's write lock, against a reading at most 250 ms old.
 A file that one transaction cannot honour is refused before anything is submitted.
 
 **The problem.** After a migration that deleted the wrong rows, importing the good export ran it again and exited 0: one row of three
@@ -16,6 +16,20 @@ protects a restored database: the job reads the list after it has listed the dat
 
 **Holding.** A flag on import was the other way to keep a migration from one copy. It has to be repeated on every retry, and forgetting
 it once runs the migration. A hold on the name is made first, survives any interruption, and needs nothing of the import.
+
+**A migration that is on its way.** The check first came before the call, and the call could wait behind a transaction. In four runs of four, a
+migration ran seconds after its database's hold had been confirmed. A withdrawal had the same gap.
+
+| Option | Outcome |
+|---|---|
+| Have the hold wait in the same queue | The migration runs first, and one that is delayed in the network still comes after |
+| A counter in the database, which the hold raises and the migration tests | Sound, but the hold waits behind the migration too, and changes a file that an import compares byte for byte |
+| **Take the write lock in one call, check, and send the SQL in a second** | Chosen. A hold then takes the lock once, to wait for a migration that had passed its check |
+
+The price is a round trip for each migration, during which that database's writers wait. If the job's node dies just then, they wait for the
+idle transaction's 5 s, in at most 16 databases. Such a commit records no id, since the table of migrations is its record.
+
+**Salvage** reads the holds from the newest copy of the root. Without a sound one it cannot know them, so the import refuses until it is told to go on.
 
 **The procedure** is one loop that asks each database whether it has the migration, so running it again is all that resuming takes. Its
 test loses the answer to each request of each step in turn. A first draft, never run, deleted the affected databases and then imported the whole

@@ -182,8 +182,8 @@ func (m *migrator) runWithdraw(ctx context.Context) error {
 	if err := m.WithdrawMigration(ctx, name); err != nil {
 		return err
 	}
-	return m.report(named{name}, "Withdrew %s. No further database gets it; those that have it "+
-		"are unchanged. Later migrations go on without it.", name)
+	return m.report(named{name}, "Withdrew %s. No further database starts it; those that have "+
+		"it, or are running it, keep it. Later migrations go on without it.", name)
 }
 
 func (m *migrator) runHold(ctx context.Context) error {
@@ -191,8 +191,7 @@ func (m *migrator) runHold(ctx context.Context) error {
 		return err
 	}
 	return m.report(named{m.hold},
-		"%s gets no migration until 'flotilla migrate --release %[1]s', "+
-			"apart from one that is already on its way to it.", m.hold)
+		"%s gets no migration until 'flotilla migrate --release %[1]s'.", m.hold)
 }
 
 func (m *migrator) runRelease(ctx context.Context) error {
@@ -236,13 +235,13 @@ func (m *migrator) start(ctx context.Context, plan []migrate.Submission) error {
 	}
 	all := l.Migrations
 	if i := slices.IndexFunc(all, isPaused); m.resume && i >= 0 {
-		if err := m.ResumeMigration(ctx, all[i].Name); err != nil {
+		if err := m.ResumeMigration(ctx, all[i]); err != nil {
 			return err
 		}
 		m.done = append(m.done, "resumed "+all[i].Name)
 	}
 	if (m.retry || len(m.skip) > 0) && len(all) > 0 {
-		return m.RetryMigration(ctx, all[len(all)-1].Name)
+		return m.RetryMigration(ctx, all[len(all)-1])
 	}
 	return nil
 }
@@ -260,7 +259,11 @@ func (m *migrator) skipFailed(ctx context.Context, l migrate.Listing) error {
 			return fmt.Errorf("%s has not failed a migration; to keep one from it, see --hold and "+
 				"--withdraw", database)
 		}
-		if err := m.SkipMigration(ctx, failures[i].Migration, database); err != nil {
+		db, err := m.Identify(ctx, database)
+		if err != nil {
+			return err
+		}
+		if err := m.SkipMigration(ctx, l.Status(failures[i].Migration), db); err != nil {
 			return err
 		}
 		m.done = append(m.done, fmt.Sprintf("skipped %s on %s", failures[i].Migration, database))

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"strconv"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
@@ -21,7 +20,8 @@ import (
 type Cluster interface {
 	admission.Cluster
 
-	Create(ctx context.Context, name string, file io.Reader) error
+	Identify(ctx context.Context, name string) (cluster.Ref, error)
+	Create(ctx context.Context, db cluster.Ref, file io.Reader) error
 	Delete(ctx context.Context, db cluster.Ref) error
 	List(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
 	Troubled(ctx context.Context, state health.State, after string, limit int) (
@@ -33,7 +33,7 @@ type Cluster interface {
 	TokenEpoch(ctx context.Context, name string) (int64, error)
 	SetMaxSize(ctx context.Context, db cluster.Ref, size int64) error
 
-	Rescue(ctx context.Context, name, node string, lost []string) (string, error)
+	Rescue(ctx context.Context, db cluster.Ref, node string, lost []string) (string, error)
 	RescueAll(ctx context.Context, after string, lost []string) (cluster.RescuePage, error)
 	SetAside(ctx context.Context) (cluster.SetAsideCopies, error)
 	Purge(ctx context.Context, node, id string, last bool) error
@@ -52,6 +52,7 @@ type admin struct{ cluster Cluster }
 func (a admin) endpoints() map[string]Endpoint {
 	return map[string]Endpoint{
 		"GET /v1/databases":                    a.list,
+		"GET /v1/databases/{name}/id":          query(a.cluster.Identify),
 		"DELETE /v1/databases/{database}":      command(a.cluster.Delete),
 		"POST /v1/databases/{database}/revoke": command(a.cluster.Revoke),
 		"PATCH /v1/databases/{database}":       a.configure,
@@ -94,25 +95,19 @@ func command(do func(context.Context, cluster.Ref) error) Endpoint {
 	}
 }
 
-// refOf returns the database that a request is for. An empty id, as from an unset variable, must
-// not pass for none.
+// refOf returns the database that a request is for.
 func refOf(r *http.Request) (cluster.Ref, error) {
-	db := cluster.Ref{Name: r.PathValue("database")}
-	params, err := url.ParseQuery(r.URL.RawQuery)
-	if err == nil && !params.Has("id") {
-		return db, nil
-	}
-	if db.ID, err = strconv.ParseUint(params.Get("id"), 10, 64); err != nil || db.ID == 0 {
-		return db, fmt.Errorf(`%w id: send the "id" that GET /v1/databases/%s gives`,
-			cluster.ErrInvalid, db.Name)
-	}
-	return db, nil
+	return cluster.ParseRef(r.PathValue("database"), r.URL.RawQuery)
 }
 
 const sqliteType = "application/vnd.sqlite3"
 
 func (a admin) create(w http.ResponseWriter, r *http.Request) {
-	name := r.PathValue("database")
+	db, err := refOf(r)
+	if err != nil {
+		fail(w, r, problemOf(err))
+		return
+	}
 	body := bufio.NewReader(&transfer{w: w, body: r.Body})
 	var file io.Reader = body
 	switch {
@@ -126,7 +121,7 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 	if file == nil && r.Header.Get("Content-Type") == sqliteType {
 		file = body // an import, of a file that is empty
 	}
-	finish(w, r, http.StatusCreated, named{name}, a.cluster.Create(r.Context(), name, file))
+	finish(w, r, http.StatusCreated, named{db.Name}, a.cluster.Create(r.Context(), db, file))
 }
 
 func (a admin) export(w http.ResponseWriter, r *http.Request) {

@@ -42,15 +42,15 @@ func (*fakeCluster) TokenEpoch(context.Context, string) (int64, error) { return 
 
 func (c *fakeCluster) Delete(context.Context, cluster.Ref) error { return c.err }
 
-func (c *fakeCluster) Create(_ context.Context, name string, file io.Reader) error {
-	if _, exists := c.files.LoadOrStore(name, "empty"); exists {
+func (c *fakeCluster) Create(_ context.Context, db cluster.Ref, file io.Reader) error {
+	if _, exists := c.files.LoadOrStore(db.Name, "empty"); exists {
 		return cluster.ErrExists
 	}
 	if file == nil {
 		return nil
 	}
 	content, err := io.ReadAll(file)
-	c.files.Store(name, string(content))
+	c.files.Store(db.Name, string(content))
 	return err
 }
 

@@ -27,9 +27,12 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 	if err := decodeExactly(r, &q, `{"node": NAME, "lost": [NAME, ...]}`); err != nil {
 		return 0, nil, err
 	}
-	name := r.PathValue("name")
-	node, err := a.cluster.Rescue(r.Context(), name, q.Node, q.Lost)
-	return http.StatusOK, cluster.RescueOutcome{Name: name, Node: node}, err
+	db, err := cluster.ParseRef(r.PathValue("name"), r.URL.RawQuery)
+	if err != nil {
+		return 0, nil, err
+	}
+	node, err := a.cluster.Rescue(r.Context(), db, q.Node, q.Lost)
+	return http.StatusOK, cluster.RescueOutcome{Name: db.Name, Node: node}, err
 }
 
 func (a admin) rescueAll(r *http.Request) (int, any, error) {

@@ -33,17 +33,46 @@ func inspection(path string) exchange {
 	return exchange{method: http.MethodPost, path: path, readOnly: true, lengthy: true}
 }
 
+// A version is what a node says of a name or its hold, for a change to quote.
+type version struct{ ID, Cutoff string }
+
+func (v version) query() string { return "?id=" + url.QueryEscape(v.ID) }
+
+// conditionally reads a version, and makes a change on the condition that this is still current. So
+// however late the request arrives, it undoes nothing that was done meanwhile. An earlier request
+// that arrives late can outdate the version too, and then the change is made again.
+func (c *Client) conditionally(ctx context.Context, path string, change func(version) error,
+) (err error) {
+	var last version
+	for range attempts {
+		var current version
+		if err := c.call(ctx, http.MethodGet, path, nil, &current); err != nil {
+			return err
+		}
+		if err != nil && current == last {
+			break
+		}
+		if last, err = current, change(current); code(err) != "REFUSED" {
+			break
+		}
+	}
+	return err
+}
+
 // Create makes an empty database.
 func (c *Client) Create(ctx context.Context, name string) error {
-	return c.call(ctx, http.MethodPut, databasePath(name), nil, nil)
+	return c.Import(ctx, name, nil, 0)
 }
 
 // Import makes a database from a SQLite file.
 func (c *Client) Import(ctx context.Context, name string, file io.ReaderAt, size int64) error {
-	return retry(ctx, false, func() error {
-		return c.send(ctx, exchange{
-			method: http.MethodPut, path: databasePath(name), lengthy: true,
-			body: io.NewSectionReader(file, 0, size), size: size, out: io.Discard,
+	path := databasePath(name)
+	return c.conditionally(ctx, path+"/id", func(v version) error {
+		return retry(ctx, false, func() error {
+			return c.send(ctx, exchange{
+				method: http.MethodPut, path: path + v.query(), lengthy: size > 0,
+				body: io.NewSectionReader(file, 0, size), size: size, out: io.Discard,
+			})
 		})
 	})
 }
@@ -125,7 +154,13 @@ func (c *Client) Delete(ctx context.Context, db cluster.Ref) error {
 
 // Revoke ends every token issued so far for a database.
 func (c *Client) Revoke(ctx context.Context, db cluster.Ref) error {
-	return c.call(ctx, http.MethodPost, refPath(db, "/revoke"), nil, nil)
+	return c.conditionally(ctx, databasePath(db.Name)+"/id", func(v version) error {
+		if db.ID != 0 {
+			v.ID = fmt.Sprint(db.ID)
+		}
+		path := databasePath(db.Name) + "/revoke" + v.query() + "&cutoff=" + url.QueryEscape(v.Cutoff)
+		return c.call(ctx, http.MethodPost, path, nil, nil)
+	})
 }
 
 // IssuedToken is a token that the cluster has made.
@@ -152,7 +187,16 @@ func (c *Client) SetMaxSize(ctx context.Context, db cluster.Ref, size int64) err
 // if that is empty. Lost names the nodes that are gone for good.
 func (c *Client) Rescue(ctx context.Context, name, node string, lost []string) (
 	o cluster.RescueOutcome, err error) {
-	x := exchange{method: http.MethodPost, path: databasePath(name) + "/rescue", lengthy: true}
+	db := cluster.Ref{Name: name}
+	if cluster.ValidName(name) { // the names of Flotilla's own never pass on
+		if err := c.call(ctx, http.MethodGet, databasePath(name)+"/id", nil, &db); Unavailable(err) {
+			return o, fmt.Errorf("%w; if Flotilla's own databases have no majority, rescue them "+
+				"first, as 'flotilla db rescue --all' does", err)
+		} else if err != nil {
+			return o, err
+		}
+	}
+	x := exchange{method: http.MethodPost, path: refPath(db, "/rescue"), lengthy: true}
 	err = c.callAs(ctx, x, map[string]any{"node": node, "lost": lost}, &o)
 	return o, err
 }
@@ -238,19 +282,19 @@ func (c *Client) WithdrawMigration(ctx context.Context, name string) error {
 
 // HoldMigrations keeps all migrations from the database of a name, which need not exist yet.
 func (c *Client) HoldMigrations(ctx context.Context, database string) error {
-	return c.call(ctx, http.MethodPut, databasePath(database)+"/hold", nil, nil)
+	return c.changeHold(ctx, http.MethodPut, database)
 }
 
-// ReleaseMigrations undoes HoldMigrations. However late its request arrives, it ends no later hold.
+// ReleaseMigrations undoes HoldMigrations, also one whose request has yet to arrive.
 func (c *Client) ReleaseMigrations(ctx context.Context, database string) error {
+	return c.changeHold(ctx, http.MethodDelete, database)
+}
+
+func (c *Client) changeHold(ctx context.Context, method, database string) error {
 	path := databasePath(database) + "/hold"
-	var hold struct{ ID string }
-	if err := c.call(ctx, http.MethodGet, path, nil, &hold); NotFound(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return c.call(ctx, http.MethodDelete, path+"?id="+url.QueryEscape(hold.ID), nil, nil)
+	return c.conditionally(ctx, path, func(v version) error {
+		return c.call(ctx, method, path+v.query(), nil, nil)
+	})
 }
 
 // MigrationFailures lists the databases that refused a migration or one before it.
@@ -269,19 +313,24 @@ func (c *Client) MigrationFailures(ctx context.Context, name string) ([]migrate.
 	}
 }
 
+// actionPath returns a path under a migration's, which no correction of that one answers to.
+func actionPath(s migrate.Status, action string) string {
+	return migrationPath(s.Name) + action + "?checksum=" + url.QueryEscape(s.Checksum)
+}
+
 // RetryMigration tries a migration again on the databases that MigrationFailures lists.
-func (c *Client) RetryMigration(ctx context.Context, name string) error {
-	return c.call(ctx, http.MethodPost, migrationPath(name)+"/retry", nil, nil)
+func (c *Client) RetryMigration(ctx context.Context, s migrate.Status) error {
+	return c.call(ctx, http.MethodPost, actionPath(s, "/retry"), nil, nil)
 }
 
 // ResumeMigration lets a paused migration go on to the rest of the fleet.
-func (c *Client) ResumeMigration(ctx context.Context, name string) error {
-	return c.call(ctx, http.MethodPost, migrationPath(name)+"/resume", nil, nil)
+func (c *Client) ResumeMigration(ctx context.Context, s migrate.Status) error {
+	return c.call(ctx, http.MethodPost, actionPath(s, "/resume"), nil, nil)
 }
 
 // SkipMigration counts a migration as applied to a database that refused it.
-func (c *Client) SkipMigration(ctx context.Context, name, database string) error {
-	path := migrationPath(name) + "/skip/" + url.PathEscape(database)
+func (c *Client) SkipMigration(ctx context.Context, s migrate.Status, db cluster.Ref) error {
+	path := fmt.Sprint(actionPath(s, "/skip/"+url.PathEscape(db.Name)), "&id=", db.ID)
 	return c.call(ctx, http.MethodPost, path, nil, nil)
 }
 

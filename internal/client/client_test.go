@@ -20,6 +20,10 @@ import (
 func failOnce(t *testing.T, status int, code, wantBody string) (*Client, *atomic.Int32) {
 	calls := new(atomic.Int32)
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasSuffix(r.URL.Path, "/id") {
+			answer(w, http.StatusOK, "")
+			return
+		}
 		if body, _ := io.ReadAll(r.Body); string(body) != wantBody {
 			t.Errorf("got body %q", body)
 		}
@@ -158,7 +162,10 @@ type unreadable struct{}
 func (unreadable) ReadAt([]byte, int64) (int, error) { return 0, io.ErrNoProgress }
 
 func TestAnUnreadableFileIsNotTheNodesFault(t *testing.T) {
-	c := serve(t, 0, func(_ http.ResponseWriter, r *http.Request) { io.Copy(io.Discard, r.Body) })
+	c := serve(t, 0, func(w http.ResponseWriter, r *http.Request) {
+		io.Copy(io.Discard, r.Body)
+		answer(w, http.StatusOK, "")
+	})
 	err := c.Import(t.Context(), "a", unreadable{}, 4096)
 	if !errors.Is(err, io.ErrNoProgress) || Unavailable(err) {
 		t.Errorf("got %v", err)

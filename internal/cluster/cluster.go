@@ -233,14 +233,27 @@ func (c *Cluster) Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.R
 // tables. It goes by the entry's group, since the name may pass to another database between calls.
 func (c *Cluster) Exec(ctx context.Context, e directory.Entry, stmts ...hrana.Statement) (
 	[]hrana.Result, error) {
-	db := systemsql.DB(func(call database.Call, done func(database.Reply)) {
+	results, err := c.tenant(e).Steps(ctx, stmts...)
+	return results, notFoundIfGone(e, err)
+}
+
+// ExecIf is Exec for a transaction that goes on only if check allows it once it has begun.
+func (c *Cluster) ExecIf(ctx context.Context, e directory.Entry, begin []hrana.Statement,
+	check func() error, rest []hrana.Statement) error {
+	return notFoundIfGone(e, c.tenant(e).StepsIf(ctx, begin, check, rest))
+}
+
+func (c *Cluster) tenant(e directory.Entry) systemsql.DB {
+	return func(call database.Call, done func(database.Reply)) {
 		c.o.Router.SubmitTo(route.Route{Group: e.Group, Nodes: e.Nodes}, call, done)
-	})
-	results, err := db.Steps(ctx, stmts...)
-	if errors.Is(err, systemsql.ErrNoDatabase) {
-		return nil, notFound(e.Name)
 	}
-	return results, err
+}
+
+func notFoundIfGone(e directory.Entry, err error) error {
+	if errors.Is(err, systemsql.ErrNoDatabase) {
+		return notFound(e.Name)
+	}
+	return err
 }
 
 // open returns a way to run SQL on a system database.

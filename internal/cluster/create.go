@@ -62,19 +62,19 @@ type creation struct {
 
 // Create makes a database: an empty one, or a copy of the SQLite file. When it returns nil the
 // database is durable and usable at every node.
-func (c *Cluster) Create(ctx context.Context, name string, file io.Reader) error {
-	if err := c.checkName(name); err != nil {
+func (c *Cluster) Create(ctx context.Context, db Ref, file io.Reader) error {
+	if err := c.checkName(db.Name); err != nil {
 		return err
 	}
-	err := c.create(ctx, name, file)
+	err := c.create(ctx, db, file)
 	// This mostly waits, so it holds no place in the queue.
 	if err == nil && c.creator.created != nil {
-		c.creator.created(ctx, name)
+		c.creator.created(ctx, db.Name)
 	}
 	return err
 }
 
-func (c *Cluster) create(ctx context.Context, name string, file io.Reader) error {
+func (c *Cluster) create(ctx context.Context, db Ref, file io.Reader) error {
 	queue := c.creator.creates
 	if file != nil {
 		queue = c.creator.imports
@@ -86,10 +86,13 @@ func (c *Cluster) create(ctx context.Context, name string, file io.Reader) error
 
 	cr := &creation{Cluster: c}
 	defer cr.close()
-	if err := cr.reserve(ctx, name); err != nil {
+	if err := cr.reserve(ctx, db.Name); err != nil {
 		return err
 	}
-	err := cr.checkNotForgotten(ctx)
+	err := db.Check(cr.entry.ID()) // the reservation keeps that from changing
+	if err == nil {
+		err = cr.checkNotForgotten(ctx)
+	}
 	if err == nil {
 		err = cr.receive(file)
 	}
@@ -104,7 +107,7 @@ func (c *Cluster) create(ctx context.Context, name string, file io.Reader) error
 	if err != nil {
 		// This call will never publish, so its replicas are garbage whatever the directory says.
 		tell(ending, c, callAbandon, cr.entry.Group, siteNames(cr.sites))
-		c.directory.Abandon(ending, name, cr.entry.Group)
+		c.directory.Abandon(ending, db.Name, cr.entry.Group)
 		return err
 	}
 	return cr.publish(ending)

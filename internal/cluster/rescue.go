@@ -62,9 +62,9 @@ type RescuePage struct {
 // Rescue makes one replica the whole of a database whose majority is lost for good, and returns its
 // node: the given one, or if that is empty, the one with the latest writes. Writes that had not
 // reached it are lost. The name may be that of a system database.
-func (c *Cluster) Rescue(ctx context.Context, name, node string, lost []string) (string, error) {
-	if !isSystem(name) {
-		if err := c.checkName(name); err != nil {
+func (c *Cluster) Rescue(ctx context.Context, db Ref, node string, lost []string) (string, error) {
+	if !isSystem(db.Name) {
+		if err := c.checkName(db.Name); err != nil {
 			return "", err
 		}
 	}
@@ -75,7 +75,7 @@ func (c *Cluster) Rescue(ctx context.Context, name, node string, lost []string) 
 	if r.from = node; node != "" && c.view().Node(node) == nil {
 		return "", fmt.Errorf("node %q %w", node, ErrNotFound)
 	}
-	p, err := r.find(ctx, name)
+	p, err := r.find(ctx, db)
 	if err != nil {
 		return "", err
 	}
@@ -214,14 +214,14 @@ func (r *rescue) requireSystems(groups ...uint64) error {
 	return nil
 }
 
-func (r *rescue) find(ctx context.Context, name string) (target, error) {
-	v := r.view()
+func (r *rescue) find(ctx context.Context, db Ref) (target, error) {
+	v, name := r.view(), db.Name
 	if isSystem(name) {
 		to, err := r.locateAny(ctx, name)
 		if err == nil && name != rootName {
 			err = r.requireSystems(v.Root.Group)
 		}
-		return r.roll.target(name, to.Group, to.Nodes), err
+		return r.roll.target(name, to.Group, to.Nodes), cmp.Or(err, db.Check(to.Group))
 	}
 	if err := r.requireSystems(v.Root.Group, v.ShardFor(name).Group); err != nil {
 		return target{}, err
@@ -229,7 +229,7 @@ func (r *rescue) find(ctx context.Context, name string) (target, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	e, err := r.directory.Get(ctx, name)
-	if err != nil {
+	if err = cmp.Or(err, db.Check(e.ID())); err != nil {
 		return target{}, err
 	}
 	found, err := r.examine(ctx, name, name, []directory.Entry{e})

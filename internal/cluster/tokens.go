@@ -85,12 +85,17 @@ func (c *Cluster) Revoke(ctx context.Context, db Ref) error {
 	}
 	raising, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
-	e, err := c.directory.Revoke(raising, name, r.Group, c.nextCutoff(raising, old, r.Nodes))
+	next := c.nextCutoff(raising, max(old, db.Cutoff), r.Nodes)
+	e, err := c.directory.Revoke(raising, name, r.Group, db.Cutoff, next)
 	if err != nil {
 		return err
 	}
 	if e.Group != r.Group || e.State != directory.Live {
 		return notFound(name)
+	}
+	if db.Cutoff != 0 && e.NotBefore != next {
+		return fmt.Errorf("%w: the tokens of %q have been revoked since its cutoff was %d",
+			ErrRefused, name, db.Cutoff)
 	}
 	if err := c.raiseCutoff(raising, r, e.NotBefore); err != nil {
 		// It is not NOT_APPLIED, since a rescue would take it from the directory.

@@ -20,11 +20,15 @@ const (
 	name TEXT PRIMARY KEY, checksum TEXT NOT NULL, applied_at TEXT NOT NULL
 ) WITHOUT ROWID`
 	writeLedger = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now'))`
+	takeLock    = `BEGIN IMMEDIATE`
 	readLedger  = `SELECT name, checksum FROM libsql_flotilla_migrations`
 
 	// checkForeignKeys turns any violation into an error, which is what stops a list of steps.
 	checkForeignKeys = `UPDATE libsql_flotilla_migrations SET checksum = NULL
 		WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check)`
+	// checkDeferred does the same for what only a COMMIT would find.
+	checkDeferred = `UPDATE libsql_flotilla_migrations SET checksum = NULL
+		WHERE libsql_flotilla_deferred_violations()`
 	foreignKeysBroken = "libsql_flotilla_migrations.checksum"
 )
 
@@ -52,14 +56,18 @@ func (m *Migrator) find(ctx context.Context, name string) (directory.Entry, erro
 func (m *Migrator) exec(ctx context.Context, db directory.Entry, stmts ...hrana.Statement) (
 	[]hrana.Result, error) {
 	results, err := m.cluster.Exec(ctx, db, stmts...)
+	return results, asRefusal(err)
+}
+
+func asRefusal(err error) error {
 	e, ok := errors.AsType[*hrana.Error](err)
 	switch {
 	case !ok:
-		return results, err
+		return err
 	case strings.HasSuffix(e.Message, foreignKeysBroken):
-		return nil, refusal("rows violate foreign keys after it; see PRAGMA foreign_key_check")
+		return refusal("rows violate foreign keys after it; see PRAGMA foreign_key_check")
 	default:
-		return nil, refusal(strings.ToValidUTF8(e.Message[:min(len(e.Message), maxRefusal)], ""))
+		return refusal(strings.ToValidUTF8(e.Message[:min(len(e.Message), maxRefusal)], ""))
 	}
 }
 
@@ -87,7 +95,7 @@ func (m *Migrator) ledger(ctx context.Context, db directory.Entry) (map[string]s
 // setting of foreign keys. That is at least one.
 func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 	setting := eitherWay
-	steps = []hrana.Statement{hrana.SQL("BEGIN IMMEDIATE"), hrana.SQL(createLedger)}
+	steps = []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(createLedger)}
 	for _, s := range scripts {
 		together, possible := setting.and(s.foreignKeys)
 		if !possible {
@@ -113,12 +121,15 @@ func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 	return steps, covered
 }
 
-// apply makes sure that a database has had s, given a ledger read from it earlier.
+// apply makes sure that a database has had s, given a ledger read from it earlier. A call may
+// wait on its way for any time, so allowed is asked only once it has the database's write lock.
 func (m *Migrator) apply(ctx context.Context, db directory.Entry, s script,
-	ledger map[string]string) error {
+	ledger map[string]string, allowed func() error) error {
 	if ledger[s.name] == "" {
 		steps, _ := transaction(s)
-		_, failure := m.exec(ctx, db, append(steps, hrana.SQL("COMMIT"))...)
+		n := 1 + slices.IndexFunc(steps, func(s hrana.Statement) bool { return s.SQL == takeLock })
+		failure := asRefusal(
+			m.cluster.ExecIf(ctx, db, steps[:n], allowed, append(steps[n:], hrana.SQL("COMMIT"))))
 		if _, refused := failure.(refusal); !refused {
 			return failure
 		}
@@ -144,10 +155,14 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	ledger, err := m.ledger(ctx, db)
 	for _, next := range h {
 		if err == nil && ledger[next.name] == "" {
-			err = m.permit(ctx, db.Name, next)
+			err = m.permit(ctx, db.Name, next, m.shared.get)
 		}
 		if err == nil {
-			err = m.apply(ctx, db, next.script, ledger)
+			err = m.apply(ctx, db, next.script, ledger, func() error {
+				ctx, cancel := context.WithTimeout(ctx, lockedPatience)
+				defer cancel()
+				return m.permit(ctx, db.Name, next, m.catalog) // a shared read may not be due yet
+			})
 		}
 		if r, refused := err.(refusal); refused {
 			schema.Refused, schema.Refusal = next.id, string(r)
@@ -160,13 +175,20 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	return schema, nil
 }
 
-// permit returns errStopped unless a database is still to get a migration.
-func (m *Migrator) permit(ctx context.Context, database string, r record) error {
-	c, err := m.shared.recent(ctx)
-	if err == nil && (c.holds(database) || c.indexOfID(r.id) < 0) {
+// permit returns errStopped unless a database is still to get a migration. It calls read if there
+// is no recent reading.
+func (m *Migrator) permit(ctx context.Context, database string, r record,
+	read func(context.Context) (*catalog, error)) (err error) {
+	c := m.shared.recent()
+	if c == nil {
+		if c, err = read(ctx); err != nil {
+			return err
+		}
+	}
+	if c.holds(database) || c.indexOfID(r.id) < 0 {
 		return errStopped
 	}
-	return err
+	return nil
 }
 
 // Applied returns the names of the migrations that a database has had, withdrawn ones included. It
@@ -176,7 +198,7 @@ func (m *Migrator) Applied(ctx context.Context, database string) ([]string, erro
 	if err != nil {
 		return nil, err
 	}
-	results, err := m.cluster.Exec(ctx, db, hrana.SQL("BEGIN IMMEDIATE"), hrana.SQL(readLedger))
+	results, err := m.cluster.Exec(ctx, db, hrana.SQL(takeLock), hrana.SQL(readLedger))
 	names := []string{}
 	if lacksTable(err) {
 		return names, nil
@@ -220,6 +242,7 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 		case invalid != nil:
 			return outcome, invalid
 		case ledger[s.name] == "":
+			s.statements = append(s.statements, checkDeferred)
 			pending, outcome.Pending = append(pending, s), append(outcome.Pending, s.name)
 		case ledger[s.name] != s.checksum:
 			err = errOtherSQL

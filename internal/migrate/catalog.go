@@ -2,7 +2,6 @@ package migrate
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -20,7 +19,11 @@ var createCatalog = []hrana.Statement{
 		id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT NOT NULL UNIQUE, stage TEXT NOT NULL,
 		sql TEXT NOT NULL
 	)`),
-	hrana.SQL(`CREATE TABLE IF NOT EXISTS holds (name TEXT PRIMARY KEY, id TEXT) WITHOUT ROWID`),
+	hrana.SQL(`CREATE TABLE IF NOT EXISTS holds (name TEXT PRIMARY KEY) WITHOUT ROWID`),
+	// A name's version is random, and new with each hold and each release. It outlasts the hold.
+	hrana.SQL(`CREATE TABLE IF NOT EXISTS hold_versions (
+		name TEXT PRIMARY KEY, version TEXT NOT NULL
+	) WITHOUT ROWID`),
 }
 
 const (
@@ -67,7 +70,7 @@ func (m *Migrator) catalog(ctx context.Context) (*catalog, error) {
 		hrana.SQL(`SELECT id, stage, name,
 			iif(stage = ? OR id IN (SELECT value FROM json_each(?)), NULL, sql)
 			FROM migrations ORDER BY id`, string(withdrawn), string(ids)),
-		hrana.SQL(`SELECT name FROM holds ORDER BY name`))
+		hrana.SQL(listHolds))
 	c := &catalog{withdrawn: []string{}, held: []string{}}
 	if lacksTable(err) {
 		return c, nil
@@ -171,45 +174,6 @@ func (m *Migrator) Withdraw(ctx context.Context, name string) error {
 	m.log.Warn("withdrew a migration", "migration", name)
 	outlastReadings()
 	return nil
-}
-
-// Hold keeps all migrations from the database of a name, and from any that is given the name later.
-func (m *Migrator) Hold(ctx context.Context, database string) error {
-	held, err := m.change(ctx, hrana.SQL(`REPLACE INTO holds
-		SELECT ?1, ?3 WHERE (SELECT count(*) FROM holds WHERE name != ?1) < ?2`,
-		database, maxHolds, rand.Text()))
-	if err != nil {
-		return err
-	}
-	if !held {
-		return fmt.Errorf("%w: %d databases are held already; release some, or withdraw the "+
-			"migration", cluster.ErrRefused, maxHolds)
-	}
-	outlastReadings()
-	return nil
-}
-
-// HoldID returns what tells the hold on a name from any earlier or later one.
-func (m *Migrator) HoldID(ctx context.Context, database string) (string, error) {
-	results, err := m.cluster.Root(ctx, hrana.SQL(`SELECT id FROM holds WHERE name = ?`, database))
-	switch {
-	case lacksTable(err) || err == nil && len(results[0].Rows) == 0:
-		return "", fmt.Errorf("a hold on %q %w", database, cluster.ErrNotFound)
-	case err != nil:
-		return "", systemsql.Harmless(err)
-	}
-	return results[0].Rows[0][0].Text(), nil
-}
-
-// Release ends the hold with this id, or any if that is empty. It may be repeated.
-func (m *Migrator) Release(ctx context.Context, database, id string) error {
-	results, err := m.cluster.Root(ctx, append(slices.Clone(createCatalog),
-		hrana.SQL(`DELETE FROM holds WHERE name = ? AND ? IN ('', id)`, database, id),
-		hrana.SQL(`SELECT 1 FROM holds WHERE name = ?`, database))...)
-	if err == nil && len(results[len(results)-1].Rows) > 0 {
-		return fmt.Errorf("%w: %q has been held again since", cluster.ErrRefused, database)
-	}
-	return err
 }
 
 // outlastReadings waits until no node acts on the catalog as it was before a change. That matters

@@ -2,11 +2,13 @@ package migrate
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"regexp"
 	"slices"
 	"unicode/utf8"
@@ -29,20 +31,26 @@ func (m *Migrator) Routes() map[string]Route {
 		"GET /v1/migrations/{name}":               m.serveStatus,
 		"GET /v1/migrations/{name}/failures":      m.serveFailures,
 		"DELETE /v1/migrations/{name}":            m.serveWithdraw,
-		"PUT /v1/databases/{database}/hold":       m.serveHold,
-		"GET /v1/databases/{database}/hold":       m.serveHoldID,
-		"DELETE /v1/databases/{database}/hold":    m.serveRelease,
+		"PUT /v1/databases/{database}/hold":       serveHoldChange(m.Hold),
+		"GET /v1/databases/{database}/hold":       m.serveHoldState,
+		"DELETE /v1/databases/{database}/hold":    serveHoldChange(m.Release),
 		"GET /v1/databases/{database}/migrations": m.serveApplied,
-		"POST /v1/migrations/{name}/retry": m.thenStatus(func(r *http.Request) error {
-			return m.Retry(r.Context(), r.PathValue("name"))
+		"POST /v1/migrations/{name}/retry": m.thenStatus(func(r *http.Request, h history) error {
+			return m.retry(r.Context(), h)
 		}),
-		"POST /v1/migrations/{name}/resume": m.thenStatus(func(r *http.Request) error {
-			return m.Resume(r.Context(), r.PathValue("name"))
+		"POST /v1/migrations/{name}/resume": m.thenStatus(func(r *http.Request, h history) error {
+			return m.resume(r.Context(), h)
 		}),
-		"POST /v1/migrations/{name}/skip/{database}": m.thenStatus(func(r *http.Request) error {
-			return m.Skip(r.Context(), r.PathValue("name"), r.PathValue("database"))
-		}),
+		"POST /v1/migrations/{name}/skip/{database}": m.thenStatus(m.serveSkip),
 	}
+}
+
+func (m *Migrator) serveSkip(r *http.Request, h history) error {
+	db, err := cluster.ParseRef(r.PathValue("database"), r.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	return m.skip(r.Context(), h, db)
 }
 
 // escapes matches each escape in JSON. Only half of a surrogate pair comes out six bytes long.
@@ -68,24 +76,30 @@ func decode(r *http.Request, into any) error {
 	return nil
 }
 
-func (m *Migrator) serveHold(r *http.Request) (int, any, error) {
-	name := r.PathValue("database")
-	return http.StatusOK, map[string]string{"name": name}, m.Hold(r.Context(), name)
-}
-
-func (m *Migrator) serveHoldID(r *http.Request) (int, any, error) {
-	name := r.PathValue("database")
-	id, err := m.HoldID(r.Context(), name)
-	return http.StatusOK, map[string]string{"name": name, "id": id}, err
-}
-
-func (m *Migrator) serveRelease(r *http.Request) (int, any, error) {
-	name, params := r.PathValue("database"), r.URL.Query()
-	id := params.Get("id")
-	if id == "" && params.Has("id") {
-		return 0, nil, fmt.Errorf("%w id: it is empty", cluster.ErrInvalid)
+// condition returns a parameter that a request may leave out. An empty one, as from an unset
+// variable, must not pass for none.
+func condition(r *http.Request, key string) (string, error) {
+	params, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil || params.Has(key) && params.Get(key) == "" {
+		return "", fmt.Errorf("%w %s: it is empty or malformed", cluster.ErrInvalid, key)
 	}
-	return http.StatusOK, map[string]string{"name": name}, m.Release(r.Context(), name, id)
+	return params.Get(key), nil
+}
+
+func serveHoldChange(change func(ctx context.Context, database, id string) error) Route {
+	return func(r *http.Request) (int, any, error) {
+		name := r.PathValue("database")
+		id, err := condition(r, "id")
+		if err != nil {
+			return 0, nil, err
+		}
+		return http.StatusOK, map[string]string{"name": name}, change(r.Context(), name, id)
+	}
+}
+
+func (m *Migrator) serveHoldState(r *http.Request) (int, any, error) {
+	state, err := m.HoldState(r.Context(), r.PathValue("database"))
+	return http.StatusOK, state, err
 }
 
 func (m *Migrator) serveList(r *http.Request) (int, any, error) {
@@ -149,10 +163,29 @@ func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {
 	return http.StatusOK, statuses[len(h)-1], err
 }
 
+// historyFor returns the history that ends in a request's migration. A correction takes the name of
+// the migration that it replaces, so a request may give the checksum too.
+func (m *Migrator) historyFor(r *http.Request) (history, error) {
+	name := r.PathValue("name")
+	checksum, err := condition(r, "checksum")
+	if err != nil {
+		return nil, err
+	}
+	h, err := m.historyTo(r.Context(), name)
+	if err == nil && checksum != "" && checksum != h[len(h)-1].checksum {
+		return nil, fmt.Errorf("%w: migration %q has been replaced", cluster.ErrRefused, name)
+	}
+	return h, err
+}
+
 // thenStatus answers a change with the migration's Status after it.
-func (m *Migrator) thenStatus(change func(*http.Request) error) Route {
+func (m *Migrator) thenStatus(change func(*http.Request, history) error) Route {
 	return func(r *http.Request) (int, any, error) {
-		if err := change(r); err != nil {
+		h, err := m.historyFor(r)
+		if err == nil {
+			err = change(r, h)
+		}
+		if err != nil {
 			return 0, nil, err
 		}
 		status, body, err := m.serveStatus(r)

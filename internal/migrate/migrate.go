@@ -8,6 +8,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,10 @@ const (
 	// patience bounds one step of the job, and visitPatience the migrating of one database.
 	patience      = 5 * time.Second
 	visitPatience = 2 * time.Minute
+	// lockedPatience bounds how long a database's writers wait for a reading of the catalog.
+	lockedPatience = 500 * time.Millisecond
+	// holdPatience outlasts a migration that uses all of its time, but not a client's timeout.
+	holdPatience = 45 * time.Second
 )
 
 // Cluster is what migrations need of the node that they run on.
@@ -49,6 +54,9 @@ type Cluster interface {
 	Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error)
 	// Exec runs statements on a tenant until one fails, and rolls back what they leave open.
 	Exec(ctx context.Context, db directory.Entry, stmts ...hrana.Statement) ([]hrana.Result, error)
+	// ExecIf is Exec for a transaction that goes on only if check allows it once it has begun.
+	ExecIf(ctx context.Context, db directory.Entry, begin []hrana.Statement, check func() error,
+		rest []hrana.Statement) error
 	Directory() *directory.Directory
 	// Size returns how many nodes the cluster has.
 	Size() int
@@ -246,12 +254,8 @@ func (m *Migrator) CatchUp(ctx context.Context, database string) {
 	}
 }
 
-// Retry has the databases that refused a migration, or one before it, tried again.
-func (m *Migrator) Retry(ctx context.Context, name string) error {
-	h, err := m.historyTo(ctx, name)
-	if err != nil {
-		return err
-	}
+// retry has the databases that refused a migration of h tried again.
+func (m *Migrator) retry(ctx context.Context, h history) error {
 	if err := m.cluster.Directory().ForgetRefusals(ctx, h.ids()); err != nil {
 		return err
 	}
@@ -261,31 +265,24 @@ func (m *Migrator) Retry(ctx context.Context, name string) error {
 	return nil
 }
 
-// Resume releases a migration although it failed its trial.
-func (m *Migrator) Resume(ctx context.Context, name string) error {
-	h, err := m.historyTo(ctx, name)
-	if err != nil {
-		return err
-	}
+// resume releases the last migration of h although it failed its trial.
+func (m *Migrator) resume(ctx context.Context, h history) error {
 	return m.restage(ctx, h.lastID(), paused, released)
 }
 
-// Skip records in a database that it has had the migration that it refused, without running it.
-// That is for one whose schema was brought up to date by other means.
-func (m *Migrator) Skip(ctx context.Context, name, database string) error {
-	h, err := m.historyTo(ctx, name)
-	if err != nil {
+// skip records in a database that it has had the last migration of h, which it refused, without
+// running it. That is for one whose schema was brought up to date by other means.
+func (m *Migrator) skip(ctx context.Context, h history, db cluster.Ref) error {
+	last := h[len(h)-1]
+	entry, err := m.cluster.Directory().Get(ctx, db.Name)
+	if err = cmp.Or(err, db.Check(entry.ID())); err != nil {
 		return err
 	}
-	entry, err := m.cluster.Directory().Get(ctx, database)
-	if err != nil {
-		return err
+	if entry.State != directory.Live || entry.Schema.Refused != last.id {
+		return fmt.Errorf("%w: %q has not failed at %q", cluster.ErrRefused, db.Name, last.name)
 	}
-	if entry.State != directory.Live || entry.Schema.Refused != h.lastID() {
-		return fmt.Errorf("%w: %q has not failed at %q", cluster.ErrRefused, database, name)
-	}
-	empty := script{name: name, checksum: h[len(h)-1].checksum}
-	if err := m.apply(ctx, entry, empty, nil); err != nil {
+	empty := script{name: last.name, checksum: last.checksum}
+	if err := m.apply(ctx, entry, empty, nil, func() error { return nil }); err != nil {
 		if _, refused := err.(refusal); refused {
 			return fmt.Errorf("%w: %w", cluster.ErrRefused, err)
 		}

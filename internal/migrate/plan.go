@@ -22,6 +22,14 @@ func (l Listing) index(name string) int {
 // Lists reports whether a migration of this name is in force.
 func (l Listing) Lists(name string) bool { return l.index(name) >= 0 }
 
+// Status returns that of a migration. One that it does not list has only its name.
+func (l Listing) Status(name string) Status {
+	if i := l.index(name); i >= 0 {
+		return l.Migrations[i]
+	}
+	return Status{Name: name}
+}
+
 // Has reports whether the cluster has a migration with just this SQL.
 func (l Listing) Has(m Migration) bool {
 	i := l.index(m.Name)

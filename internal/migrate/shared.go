@@ -43,13 +43,12 @@ func (s *sharedRead) get(ctx context.Context) (*catalog, error) {
 	}
 }
 
-// recent is get for a caller that can do with a reading up to staleLimit old. It never returns an
-// older one than get has.
-func (s *sharedRead) recent(ctx context.Context) (*catalog, error) {
+// recent returns a reading up to staleLimit old, or nil. It never returns an older one than get has.
+func (s *sharedRead) recent() *catalog {
 	if r := s.latest.Load(); r != nil && time.Since(r.began) < staleLimit {
-		return r.catalog, nil
+		return r.catalog
 	}
-	return s.get(ctx)
+	return nil
 }
 
 // join returns the next reading to begin.

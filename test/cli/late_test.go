@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -32,19 +34,22 @@ func TestLateRequestsSlowWritesAndCutAnswers(t *testing.T) {
 	t.Parallel() // it mostly waits
 	o := operator{t, harness.Start(t, harness.Options{Secure: true}).Nodes[0]}
 	for name, test := range map[string]func(operator){
-		"a late change spares a new database": lateChanges,
-		"no write outlasts a revocation":      slowWrite,
-		"an export that is cut is not whole":  cutExport,
+		"a late change spares a new database":   lateChanges,
+		"a late creation brings nothing back":   lateCreations,
+		"a late hold or release undoes nothing": lateHolds,
+		"a late revocation spares new tokens":   lateRevocation,
+		"no write outlasts a revocation":        slowWrite,
+		"an export that is cut is not whole":    cutExport,
 	} {
 		t.Run(name, func(t *testing.T) { test(operator{t, o.node}) })
 	}
 }
 
-func lateChanges(o operator) {
-	commands := []string{
-		"db limit acme 1MiB", "db revoke acme", "migrate --release acme", "db delete acme --yes",
-	}
-	late := make(chan func() int, len(commands))
+// delay runs a command whose first change is kept on its way. The function that it returns delivers
+// that, and requires it to be refused for a reason.
+func (o operator) delay(command string) (deliver func(reason string)) {
+	o.t.Helper()
+	late := make(chan func(http.ResponseWriter), 1)
 	paused := proxyTo(o.t, o.node, func(forward http.Handler, w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodGet {
 			forward.ServeHTTP(w, r)
@@ -53,30 +58,121 @@ func lateChanges(o operator) {
 		body, _ := io.ReadAll(r.Body)
 		kept := r.Clone(o.t.Context())
 		kept.Body = io.NopCloser(bytes.NewReader(body))
-		late <- func() int {
-			answer := httptest.NewRecorder()
-			forward.ServeHTTP(answer, kept)
-			return answer.Code
-		}
+		late <- func(w http.ResponseWriter) { forward.ServeHTTP(w, kept) }
 		panic(http.ErrAbortHandler)
 	})
+	o.want(4, line(command, "--url", paused), "OUTCOME_UNKNOWN")
+	return func(reason string) {
+		o.t.Helper()
+		answer := httptest.NewRecorder()
+		(<-late)(answer)
+		if answer.Code != http.StatusConflict || !strings.Contains(answer.Body.String(), reason) {
+			o.t.Errorf("a late %q got %d %s", command, answer.Code, answer.Body)
+		}
+	}
+}
+
+const nameHasPassedOn = "created or deleted since"
+
+func lateChanges(o operator) {
 	o.want(0, line("db create acme"))
 	o.want(0, line("migrate --hold acme"))
-	for _, command := range commands {
-		o.want(4, line(command, "--url", paused), "OUTCOME_UNKNOWN")
+	var late []func(string)
+	for _, command := range []string{
+		"db limit acme 1MiB", "db revoke acme", "migrate --release acme", "migrate --hold acme",
+		"db rescue acme --accept-data-loss", "db delete acme --yes",
+	} {
+		late = append(late, o.delay(command))
 	}
 	must(o.t, o.node.Delete("acme"))
 	o.want(0, line("db create acme"))
-	o.want(0, line("migrate --hold acme"))
-	for _, command := range commands {
-		if status := (<-late)(); status != http.StatusConflict {
-			o.t.Errorf("a late %q got %d", command, status)
-		}
+	for _, deliver := range late {
+		deliver(nameHasPassedOn)
 	}
 	if o.node.Admin(http.MethodDelete, "/v1/databases/acme?id=", nil, nil) == nil {
 		o.t.Error("an empty id passed for none")
 	}
 	o.want(0, line("db describe acme"))
+}
+
+func lateCreations(o operator) {
+	file := o.t.TempDir() + "/copy.db"
+	stock(o.t, file, "CREATE TABLE t (n)")
+	for _, command := range []string{"db import copy " + file, "db create copy"} {
+		deliver := o.delay(command)
+		o.want(0, line(command))
+		o.want(0, line("db delete copy --yes"))
+		deliver(nameHasPassedOn)
+		o.want(1, line("db describe copy"), "not found")
+	}
+}
+
+func lateRevocation(o operator) {
+	o.want(0, line("db create locked"))
+	deliver := o.delay("db revoke locked")
+	o.want(0, line("db revoke locked"))
+	var issued struct{ Token string }
+	must(o.t, o.node.Admin(http.MethodPost, "/v1/databases/locked/tokens", nil, &issued))
+	deliver("revoked since")
+	o.want(0, line("sql locked --token", issued.Token, "SELECT 1"))
+}
+
+func lateHolds(o operator) {
+	deliver := o.delay("migrate --hold kept")
+	o.want(0, line("migrate --release kept"))
+	deliver("released")
+
+	o.want(0, line("migrate --hold kept"))
+	deliver = o.delay("migrate --release kept")
+	o.want(0, line("migrate --hold kept"))
+	deliver("held")
+	o.want(0, line("migrate"), "kept")
+}
+
+func TestLateMigrationsAndTheirCommands(t *testing.T) {
+	t.Parallel() // it mostly waits
+	b := openBooks(t, harness.Start(t, harness.Options{}))
+	b.want(0, line("db create acme"))
+
+	// The transaction is rolled back for being idle, once the migration has waited behind it.
+	queue := func(name string) {
+		_, err := (&harness.Stream{Database: "acme"}).Run(b.node.Client, "BEGIN IMMEDIATE")
+		must(t, err)
+		write(t, b.migrations, name+".sql", badMigration)
+		b.want(0, line("migrate --detach", b.migrations))
+		time.Sleep(time.Second) // any order is allowed; this one has the job reach the database
+	}
+	staysAsItIs := func() {
+		t.Helper()
+		before := b.memos("acme")
+		b.want(0, line("sql acme", "UPDATE entries SET memo = memo")) // it waits its turn
+		b.wantMemos(map[string]string{"acme": before})
+		b.want(0, line("sql acme", "UPDATE entries SET memo = 'old'"))
+	}
+	withdraw := func(name string) {
+		b.want(0, line("migrate --withdraw", name))
+		must(t, os.Remove(filepath.Join(b.migrations, name+".sql")))
+	}
+	queue("002_held")
+	b.want(0, line("migrate --hold acme"))
+	staysAsItIs()
+	withdraw("002_held")
+	b.want(0, line("migrate --release acme"))
+	queue("003_withdrawn")
+	withdraw("003_withdrawn")
+	staysAsItIs()
+
+	b.migrate(3, "004_wrong", "DELETE FROM missing", "paused")
+	resume, skip := b.delay("migrate --resume"), b.delay("migrate --skip acme")
+	b.migrate(3, "004_wrong", "DELETE FROM absent", "paused")
+	resume("replaced")
+	skip("replaced")
+
+	b.want(3, line("migrate --resume"))
+	skip = b.delay("migrate --skip acme")
+	b.want(0, line("db delete acme --yes"))
+	b.want(0, line("db create acme"), "failed migration")
+	skip(nameHasPassedOn)
 }
 
 func slowWrite(o operator) {

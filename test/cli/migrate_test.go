@@ -76,6 +76,16 @@ func TestRebuildingATableDoesNotCascade(t *testing.T) {
 	o.want(0, line("migrate", dir))
 	wantEverywhere(o, "SELECT name FROM child JOIN parent USING (id)", 1, "x")
 	o.want(1, line("sql a", "INSERT INTO child VALUES (2)"), "FOREIGN KEY")
+
+	// A dry run never commits, but must see what a commit would refuse, at the end of each file.
+	const orphan = "PRAGMA defer_foreign_keys = ON; INSERT INTO child VALUES (2);"
+	const adopt = "INSERT INTO parent VALUES (2, 'y');"
+	write(t, dir, "2.sql", orphan)
+	write(t, dir, "3.sql", adopt)
+	o.want(3, line("migrate --dry-run", dir), "violate foreign keys", "1 would fail")
+	write(t, dir, "2.sql", orphan+adopt)
+	write(t, dir, "3.sql", "SELECT 1")
+	o.want(0, line("migrate --dry-run", dir), "1 database would change")
 }
 
 func TestLateDatabasesAreMigratedOnArrival(t *testing.T) {

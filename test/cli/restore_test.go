@@ -43,6 +43,7 @@ func follow(t *testing.T, dir, url, step string) (output string, ok bool) {
 type lossyProxy struct {
 	URL       string
 	countdown atomic.Int32
+	onlyPuts  atomic.Bool // count no other request
 }
 
 func newLossyProxy(t *testing.T, n *harness.Node) *lossyProxy {
@@ -51,7 +52,7 @@ func newLossyProxy(t *testing.T, n *harness.Node) *lossyProxy {
 	p, forward := new(lossyProxy), httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(
 		func(w http.ResponseWriter, r *http.Request) {
-			if p.countdown.Add(-1) == 0 {
+			if (r.Method == http.MethodPut || !p.onlyPuts.Load()) && p.countdown.Add(-1) == 0 {
 				forward.ServeHTTP(httptest.NewRecorder(), r)
 				panic(http.ErrAbortHandler)
 			}
@@ -140,6 +141,7 @@ func TestRestoringAClusterAsDocumented(t *testing.T) {
 	run := func(o operator, heading string, lose int, wantOK bool, text string) {
 		t.Helper()
 		proxy := newLossyProxy(t, o.node)
+		proxy.onlyPuts.Store(o == fresh) // an import's reads come in no fixed order with them
 		proxy.loseAnswer(lose)
 		out, ok := follow(t, dir, proxy.URL, procedure(t, "operations.md", heading)[0])
 		if ok != wantOK || !strings.Contains(out, text) {
@@ -152,7 +154,7 @@ func TestRestoringAClusterAsDocumented(t *testing.T) {
 	run(old, "Exports", 0, true, "Kept 19 databases")
 	run(old, "Exports", 0, false, "needs a new directory")
 
-	run(fresh, "Restoring a cluster", 5, false, "1 database, which may have been imported")
+	run(fresh, "Restoring a cluster", 4, false, "1 database, which may have been imported")
 	run(fresh, "Restoring a cluster", 0, true, "Found 20 databases already imported")
 	// The files know which migrations they have had.
 	fresh.want(0, line("migrate"), "1_noise done 20 0 20")

@@ -157,7 +157,7 @@ func TestHoldingADatabaseAsDocumented(t *testing.T) {
 	b.migrate(0, "002_drafts", badMigration)
 	step := procedure(t, "migrations.md", "Keeping migrations from one database")[0]
 	proxy := newLossyProxy(t, b.node)
-	for _, nth := range []int{1, 2, 0} {
+	for _, nth := range []int{1, 2, 3, 4, 0} {
 		proxy.loseAnswer(nth)
 		if out, ok := follow(t, b.dir, proxy.URL, step); !ok && nth == 0 {
 			t.Fatal(out)

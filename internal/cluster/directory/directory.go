@@ -81,6 +81,15 @@ type Entry struct {
 	Rescues int
 }
 
+// ID identifies what has the name: a database, or else the vacancy that the last one has left. It is
+// never zero, and never returns once a database has been published or deleted.
+func (e Entry) ID() uint64 {
+	if e.State == Live {
+		return e.Group
+	}
+	return uint64(e.NotBefore) + 1 // each publication raises it, and no failed creation does
+}
+
 const columns = `name, id, state, nodes, nodes_at, owner, not_before, migrated, refused, refusal,
 	rescues`
 
@@ -205,11 +214,12 @@ func (d *Directory) Publish(ctx context.Context, name string, group uint64, node
 		strings.Join(nodes, " "), notBefore, name, group))
 }
 
-// Revoke raises the NotBefore of a Live group.
-func (d *Directory) Revoke(ctx context.Context, name string, group uint64, notBefore int64) (
+// Revoke raises the NotBefore of a Live group, provided that it is still old or that old is zero.
+func (d *Directory) Revoke(ctx context.Context, name string, group uint64, old, notBefore int64) (
 	Entry, error) {
 	return d.change(ctx, name, hrana.SQL(`UPDATE databases SET not_before = max(not_before, ?)
-		WHERE name = ? AND id = ? AND state = 2 AND `+owned, notBefore, name, group))
+		WHERE name = ? AND id = ? AND state = 2 AND ? IN (0, not_before) AND `+owned,
+		notBefore, name, group, old))
 }
 
 // Rescuing is Revoke for a group that is about to lose its latest commits. Those may include

@@ -30,18 +30,45 @@ type DB func(c database.Call, done func(database.Reply))
 // Steps runs the statements in order on a stream of their own, until one fails. It returns the
 // results of those before it and SQLite's *hrana.Error. A transaction left open is rolled back.
 func (db DB) Steps(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
+	results, _, err := db.call(ctx, hrana.Steps(stmts...), !slices.ContainsFunc(stmts, mayWrite))
+	return results, err
+}
+
+// StepsIf is Steps in two calls. The statements of begin end by opening a transaction, which is
+// rolled back unless check then returns nil. No other write comes between that check and the rest.
+func (db DB) StepsIf(ctx context.Context, begin []hrana.Statement, check func() error,
+	rest []hrana.Statement) error {
+	_, baton, err := db.call(ctx, hrana.FirstSteps(begin...), false)
+	if err != nil {
+		return err
+	}
+	if err := check(); err != nil {
+		// Should this fail, the transaction ends by being idle.
+		_, _, _ = db.call(ctx, hrana.LastSteps(baton), false)
+		return err
+	}
+	_, _, err = db.call(ctx, hrana.LastSteps(baton, rest...), false)
+	return err
+}
+
+func (db DB) call(ctx context.Context, body []byte, readOnly bool) (
+	_ []hrana.Result, baton string, _ error) {
 	if err := ctx.Err(); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotApplied, err)
+		return nil, "", fmt.Errorf("%w: %w", ErrNotApplied, err)
 	}
 	replies := make(chan database.Reply, 1)
-	call := database.Call{Kind: database.PipelineV2, Body: hrana.Steps(stmts...), System: true}
-	call.ReadOnly = !slices.ContainsFunc(stmts, mayWrite)
-	db(call, func(r database.Reply) { replies <- r })
+	db(database.Call{Kind: database.PipelineV2, Body: body, System: true, ReadOnly: readOnly},
+		func(r database.Reply) { replies <- r })
 	select {
 	case r := <-replies:
-		return parse(r)
+		response, err := parse(r)
+		if err != nil {
+			return nil, "", err
+		}
+		results, err := resultsOf(response.Answers[0])
+		return results, response.Baton, err
 	case <-ctx.Done():
-		return nil, fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
+		return nil, "", fmt.Errorf("%w: %w", ErrUnknown, ctx.Err())
 	}
 }
 
@@ -60,21 +87,24 @@ func (db DB) Transaction(ctx context.Context, stmts ...hrana.Statement) ([]hrana
 	return results[1 : len(results)-1], nil
 }
 
-func parse(r database.Reply) ([]hrana.Result, error) {
+func parse(r database.Reply) (none hrana.Response, _ error) {
 	switch r.Status {
 	case database.OK:
 	case database.NoGroup, database.Deleted:
-		return nil, ErrNoDatabase
+		return none, ErrNoDatabase
 	case database.Unknown:
-		return nil, fmt.Errorf("%w: %s", ErrUnknown, r.Message)
+		return none, fmt.Errorf("%w: %s", ErrUnknown, r.Message)
 	default:
-		return nil, fmt.Errorf("%w: %s", ErrNotApplied, r.Message)
+		return none, fmt.Errorf("%w: %s", ErrNotApplied, r.Message)
 	}
 	response, err := hrana.ParseResponse(r.Body)
 	if err != nil || len(response.Answers) == 0 {
-		return nil, fmt.Errorf("%w: unreadable response: %v", ErrUnknown, err)
+		return none, fmt.Errorf("%w: unreadable response: %v", ErrUnknown, err)
 	}
-	batch := response.Answers[0]
+	return response, nil
+}
+
+func resultsOf(batch hrana.Answer) ([]hrana.Result, error) {
 	if batch.Err != nil {
 		return nil, outcome(batch.Err)
 	}

@@ -1,0 +1,130 @@
+package migrate
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A HoldState says whether a name is held.
+type HoldState struct {
+	Name string `json:"name"`
+	Held bool   `json:"held"`
+	// ID is new after each hold or release of the name, and each creation or deletion under it.
+	ID string `json:"id"`
+}
+
+const (
+	listHolds   = `SELECT name FROM holds ORDER BY name`
+	holdVersion = `coalesce((SELECT version FROM hold_versions WHERE name = ?1), '0')`
+	readHold    = `SELECT ` + holdVersion + `, ?1 IN (SELECT name FROM holds)`
+)
+
+// HoldState returns the state of a name, which need not be held or exist.
+func (m *Migrator) HoldState(ctx context.Context, database string) (HoldState, error) {
+	state, version := HoldState{Name: database}, "0"
+	results, err := m.cluster.Root(ctx, hrana.SQL(readHold, database))
+	if err == nil {
+		version, state.Held = results[0].Rows[0][0].Text(), results[0].Rows[0][1].Int == 1
+	} else if !lacksTable(err) {
+		return state, systemsql.Harmless(err)
+	}
+	db, err := m.cluster.Directory().Get(ctx, database)
+	state.ID = fmt.Sprint(db.ID(), "-", version)
+	return state, err
+}
+
+// Hold keeps all migrations from the database of a name, and from any that is given the name later.
+// Once it has returned nil, none is running there. An id, if given, must be that of its HoldState.
+func (m *Migrator) Hold(ctx context.Context, database, id string) error {
+	held, err := m.changeHold(ctx, database, id, fmt.Sprintf(`INSERT OR IGNORE INTO holds (name)
+		SELECT ?1 WHERE ?2 = %s AND (SELECT count(*) FROM holds) < %d`, holdVersion, maxHolds))
+	if err != nil {
+		return err
+	}
+	if !held {
+		return fmt.Errorf("%w: %d databases are held already; release some, or withdraw the "+
+			"migration", cluster.ErrRefused, maxHolds)
+	}
+	outlastReadings()
+	if err := m.awaitMigration(ctx, database); err != nil {
+		return fmt.Errorf("%w: %q is held, but a migration that had begun there may yet finish; "+
+			"hold it again: %v", cluster.ErrUnknown, database, err)
+	}
+	return nil
+}
+
+// Release ends a hold, if there is one. An id, if given, must be that of the name's HoldState.
+func (m *Migrator) Release(ctx context.Context, database, id string) error {
+	_, err := m.changeHold(ctx, database, id,
+		`DELETE FROM holds WHERE name = ?1 AND ?2 = `+holdVersion)
+	return err
+}
+
+// changeHold gives a name a new version unless id is out of date. It runs sql, with the name and
+// that version, in the same transaction, and returns whether the name is then held.
+func (m *Migrator) changeHold(ctx context.Context, database, id, sql string) (held bool, _ error) {
+	stale := fmt.Errorf("%w: %q has been held, released, created or deleted since its hold had "+
+		"id %q", cluster.ErrRefused, database, id)
+	owner, old, _ := strings.Cut(id, "-")
+	if id != "" {
+		if db, err := m.cluster.Directory().Get(ctx, database); err != nil {
+			return false, err
+		} else if owner != fmt.Sprint(db.ID()) || old == "" {
+			return false, stale
+		}
+	}
+	version := rand.Text()
+	results, err := m.cluster.Root(ctx, append(slices.Clone(createCatalog),
+		hrana.SQL(`REPLACE INTO hold_versions SELECT ?1, ?2 WHERE ?3 IN ('', `+holdVersion+`)`,
+			database, version, old),
+		hrana.SQL(sql, database, version),
+		hrana.SQL(readHold, database))...)
+	if err != nil {
+		return false, err
+	}
+	row := results[len(results)-1].Rows[0]
+	if row[0].Text() != version {
+		return false, stale
+	}
+	return row[1].Int == 1, nil
+}
+
+// awaitMigration waits for a migration that has a database's write lock. Any that gets the lock
+// later reads the catalog first.
+func (m *Migrator) awaitMigration(ctx context.Context, database string) error {
+	ctx, cancel := context.WithTimeout(ctx, holdPatience)
+	defer cancel()
+	err := systemsql.Retry(ctx, func() error {
+		_, err := m.Applied(ctx, database)
+		return err
+	})
+	if errors.Is(err, cluster.ErrNotFound) {
+		return nil
+	}
+	return err
+}
+
+// ReadHolds returns the names that are held in a copy of the root database.
+func ReadHolds(root sqlite.Source, o sqlite.Options) (names []string, _ error) {
+	conn, err := sqlite.Open(root, o)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	err = conn.Query(listHolds, nil, func(row *sqlite.Stmt) {
+		names = append(names, string(row.Column(0).Bytes))
+	})
+	if lacksTable(err) {
+		return nil, nil
+	}
+	return names, err
+}
