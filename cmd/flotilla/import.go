@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/exports"
+	"github.com/flotilla-db/flotilla/internal/salvage"
 )
 
 // An importer is one run of db import.
@@ -21,6 +22,8 @@ type importer struct {
 	*remote
 	parallel                 int
 	skipExisting, incomplete bool
+
+	salvaged *salvage.Report // nil unless a salvage wrote the files
 }
 
 func dbImport(r *remote) *cobra.Command {
@@ -30,7 +33,8 @@ func dbImport(r *remote) *cobra.Command {
 		Short: "Create databases from plain SQLite files",
 		Long: `Creates a database from a SQLite file that no program has open. Given a directory, it
 creates a database NAME from each NAME.db in it. Files from 'db export --all' are checked against
-their manifest, and a database that was held from migrations is held again.
+their manifest. A database that was held from migrations when it was exported or salvaged is held
+again.
 
 An import never changes a database that exists. One that holds just what its file holds counts as
 done, so the same command resumes an interrupted import. One that holds anything else is a failure.
@@ -49,7 +53,7 @@ docs/operations.md shows how to put an export in place of a live database.`,
 	flags.BoolVar(&im.skipExisting, "skip-existing", false,
 		"pass over databases that exist, whatever they hold")
 	flags.BoolVar(&im.incomplete, "incomplete", false,
-		"import what there is of an export that was not finished")
+		"import an export that was not finished, or a salvage whose holds are not known")
 	return cmd
 }
 
@@ -59,6 +63,9 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 		return err
 	}
 	defer source.Close()
+	if err := im.findSalvage(source.Dir()); err != nil {
+		return err
+	}
 	s, err := im.create(ctx, name, source)
 	if err != nil {
 		return err
@@ -73,9 +80,18 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 	return im.report(s, "Imported %s (%s). Its URL is %s", name, formatBytes(s.Bytes), im.URL(name))
 }
 
+// findSalvage refuses salvaged files that might get a migration which was kept from them.
+func (im *importer) findSalvage(dir string) (err error) {
+	im.salvaged, err = salvage.ReportOn(dir)
+	if im.salvaged != nil && im.salvaged.Holds == nil && !im.incomplete {
+		return errors.New("nothing was imported. " + holdsUnknown + " Then add --incomplete")
+	}
+	return err
+}
+
 func (im *importer) create(ctx context.Context, name string, source *exports.Source,
 ) (copySummary, error) {
-	if source.Held(name) {
+	if source.Held(name) || im.salvaged.Held(name) {
 		if err := im.restoreHold(ctx, name); err != nil {
 			return copySummary{}, fmt.Errorf("it was not imported, since its hold comes first: %w", err)
 		}
@@ -115,6 +131,9 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 func (im *importer) importAll(ctx context.Context, dir string) error {
 	names, manifest, err := im.survey(dir)
 	if err != nil {
+		return err
+	}
+	if err := im.findSalvage(dir); err != nil {
 		return err
 	}
 	existing, err := im.allDatabases(ctx)

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/salvage"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -41,6 +42,8 @@ All other copies go in folders:
 With --choose, it takes the output of several nodes, and copies the newest sound state of each
 database to OUT_DIR, unconfirmed writes included.
 
+The report says which databases were held from migrations, and 'db import' holds them again.
+
 It exits 0 only if everything was salvaged and is sound, and otherwise 3.`,
 		Example: `  flotilla salvage /var/lib/flotilla salvaged/n1
   flotilla salvage --choose salvaged/* newest`,
@@ -60,8 +63,12 @@ It exits 0 only if everything was salvaged and is sound, and otherwise 3.`,
 			} else {
 				err = printSalvage(cmd, report, to)
 			}
-			if err == nil && !report.Complete() {
+			switch {
+			case err != nil:
+			case !report.Complete():
 				err = exitError{exitPartial, errors.New("not everything could be salvaged")}
+			case choose && report.Holds == nil: // one node may well have no part in the root
+				err = exitError{exitPartial, errors.New("the holds could not be salvaged")}
 			}
 			return err
 		},
@@ -102,6 +109,7 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 	report, err := salvage.Run(ctx, inputs[0].FS, out, salvage.Options{
 		Empty:    sqlite.EmptyDatabase(),
 		Check:    func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
+		Holds:    func(path string) ([]string, error) { return readHolds(filepath.Join(to, path)) },
 		Workers:  min(2*runtime.GOMAXPROCS(0), 16), // each spends part of its time in a sync
 		Progress: func(done, total int) { bar.show("Salvaging", done, total) },
 	})
@@ -113,6 +121,20 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 
 // checkIntegrity runs the check that an import will, with no need to hurry.
 func checkIntegrity(path string) error {
+	return withFile(path, func(source sqlite.Source, o sqlite.Options) error {
+		return sqlite.Verify(source, o, time.Hour)
+	})
+}
+
+func readHolds(root string) (names []string, err error) {
+	err = withFile(root, func(source sqlite.Source, o sqlite.Options) (err error) {
+		names, err = migrate.ReadHolds(source, o)
+		return err
+	})
+	return names, err
+}
+
+func withFile(path string, read func(sqlite.Source, sqlite.Options) error) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err
@@ -123,8 +145,11 @@ func checkIntegrity(path string) error {
 		return err
 	}
 	o := sqlite.Options{MemoryLimit: 512 << 20, CacheSize: 8 << 20, TempDir: filepath.Dir(path)}
-	return sqlite.Verify(io.NewSectionReader(f, 0, info.Size()), o, time.Hour)
+	return read(io.NewSectionReader(f, 0, info.Size()), o)
 }
+
+const holdsUnknown = "The salvage found no sound copy of _root, so it cannot say which databases " +
+	"were held. Hold those with 'flotilla migrate --hold' before they meet a migration."
 
 // inside reports whether path, which need not exist, is dir or lies below it, also through a link.
 func inside(path, dir string) bool {
@@ -167,6 +192,11 @@ func printSalvage(cmd *cobra.Command, r *salvage.Report, dir string) error {
 		sentence(unconfirmed, "In unconfirmed/ is a later state of %s, "+
 			"with writes that may have been acknowledged") +
 		sentence(len(unsound), "There are problems with copies of %s")
+	if r.Holds == nil {
+		text += "\n" + holdsUnknown
+	} else if len(*r.Holds) > 0 {
+		text += "\nHeld: " + printable(strings.Join(*r.Holds, ", "))
+	}
 	for _, problem := range r.Problems {
 		text += "\n" + printable(problem)
 	}

@@ -58,6 +58,9 @@ func Open(path string, m *Manifest) (*Source, error) {
 // Held reports whether the file is of a database with this name, from which migrations were held.
 func (s *Source) Held(name string) bool { return name != "" && s.heldAs == name }
 
+// Dir returns the directory in which the file really lies.
+func (s *Source) Dir() string { return filepath.Dir(s.paths[1]) }
+
 // OpenAlone is Open with the manifest that lies beside the file, if any does.
 func OpenAlone(path string) (*Source, error) {
 	target, err := filepath.EvalSymlinks(path)

@@ -31,6 +31,7 @@ type candidate struct {
 func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	report := new(Report)
 	byName, deleted := map[string][]candidate{}, map[uint64]bool{}
+	var roots []candidate
 	for _, input := range inputs {
 		var r Report
 		text, err := disk.ReadFile(input.FS, ReportName)
@@ -40,6 +41,7 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		for _, problem := range r.Problems {
 			report.Problems = append(report.Problems, input.Name+": "+problem)
 		}
+		roots = append(roots, r.roots(input)...)
 		for _, c := range r.Copies {
 			if c.Kind == Deleted {
 				deleted[c.Group] = true
@@ -48,6 +50,7 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 			}
 		}
 	}
+	report.Holds = chooseHolds(roots)
 	out, err := newOutput(to)
 	if err != nil {
 		return nil, err

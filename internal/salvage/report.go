@@ -14,6 +14,8 @@ type Report struct {
 	Copies []Copy `json:"copies"`
 	// Problems concern a whole log or directory. Copies may lack replicas because of them.
 	Problems []string `json:"problems,omitempty"`
+	// Holds are those of the newest state of the root database. They are nil if that is not known.
+	Holds *Holds `json:"holds"`
 }
 
 // Complete reports whether everything was salvaged, and is sound.
@@ -49,6 +51,9 @@ type Copy struct {
 	Integrity Verdict `json:"integrity"`
 	// Problems are the reasons not to trust it.
 	Problems []string `json:"problems,omitempty"`
+
+	// Holds are those in a copy of the root database, if they could be read.
+	Holds *Holds `json:"holds,omitempty"`
 
 	temp string // its file until it has a Path
 }

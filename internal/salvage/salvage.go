@@ -25,6 +25,8 @@ type Options struct {
 	Empty []byte
 	// Check judges the contents of a file, given its path in the output.
 	Check func(path string) error
+	// Holds reads them from a copy of the root database, given its path in the output.
+	Holds func(path string) ([]string, error)
 	// Workers is how many replicas are worked on at once. With zero, no goroutine is started.
 	Workers int
 	// Progress is called after each replica, one call at a time.
@@ -47,7 +49,9 @@ func Run(ctx context.Context, from, to disk.FS, o Options) (*Report, error) {
 	if err != nil {
 		return nil, errors.Join(err, to.RemoveAll(workDir))
 	}
+	s.readHolds(copies)
 	report := &Report{Copies: name(copies), Problems: found.problems}
+	report.Holds = chooseHolds(report.roots(Input{}))
 	return report, out.finish(report)
 }
 

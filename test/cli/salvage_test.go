@@ -35,6 +35,7 @@ func TestSalvageAsDocumented(t *testing.T) {
 	createFirms(t, o.node, firms)
 	o.want(0, line("db create empty"))
 	o.want(0, line("sql", firm(0), "CREATE TABLE large AS SELECT randomblob(5000000) AS b"))
+	o.want(0, line("migrate --hold", firm(1)))
 	o.want(1, line("salvage", o.node.Dir, filepath.Join(dir, "early")), "stop the node first")
 
 	var acknowledged [firms]atomic.Int64
@@ -80,6 +81,9 @@ func TestSalvageAsDocumented(t *testing.T) {
 	}
 	fresh.want(0, line("sql", firm(0), "SELECT length(b) FROM large"), "5000000")
 	fresh.want(0, line("sql empty", "CREATE TABLE t (n)"))
+	migrations := t.TempDir()
+	write(t, migrations, "1_bad.sql", "DELETE FROM t")
+	fresh.want(3, line("migrate", migrations), "1_bad done 8 0 9", "Held: "+firm(1))
 
 	// One node's output opens in stock SQLite, and imports as it is.
 	one := filepath.Join(dir, "salvaged", old.Nodes[1].Name)
@@ -89,7 +93,8 @@ func TestSalvageAsDocumented(t *testing.T) {
 		}
 	}
 	fresh.want(0, line("db delete --yes", firm(1)))
-	fresh.want(0, line("db import --skip-existing", one), "Imported 1 database")
+	fresh.want(0, line("migrate --release", firm(1)))
+	fresh.want(0, line("db import --skip-existing", one), "Imported 1 database", firm(1)+" is held")
 
 	o.want(1, line("salvage", survivor, one), "name a new or empty one")
 	o.want(2, line("salvage", survivor, filepath.Join(survivor, "out")), "lies inside")
@@ -98,5 +103,10 @@ func TestSalvageAsDocumented(t *testing.T) {
 		t.Error("the data directory has changed")
 	}
 	must(t, os.RemoveAll(filepath.Join(survivor, "log")))
-	o.want(3, line("salvage", survivor, filepath.Join(dir, "without")), "no log names this file")
+	o.want(3, line("salvage", survivor, filepath.Join(dir, "without")), "no log names this file",
+		"cannot say which databases were held")
+	found := filepath.Join(dir, "without", "found.db")
+	must(t, os.Rename(filepath.Join(one, "empty.db"), found))
+	fresh.want(1, line("db import found", found), "nothing was imported", "add --incomplete")
+	fresh.want(0, line("db import --incomplete", filepath.Dir(found)), "Imported 1 database")
 }

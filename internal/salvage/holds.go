@@ -1,0 +1,87 @@
+package salvage
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+)
+
+// rootName is that of the database in which a cluster keeps its holds.
+const rootName = "_root"
+
+// Holds are the names of the databases that were to get no migration. A database's own file does
+// not say so, and importing it without its hold would run what was kept from it.
+type Holds []string
+
+// readHolds notes the holds in each copy of the root database.
+func (s *salvager) readHolds(copies []Copy) {
+	for i := range copies {
+		if c := &copies[i]; c.Name == rootName && c.temp != "" && s.Holds != nil {
+			names, err := s.Holds(c.temp)
+			if c.fault(err); err == nil {
+				held := append(Holds{}, names...)
+				c.Holds = &held
+			}
+		}
+	}
+}
+
+// chooseHolds returns those of the newest state of the root database, or nil if it is in doubt.
+func chooseHolds(roots []candidate) *Holds {
+	if len(roots) == 0 {
+		return nil
+	}
+	if best := choose(roots); best.Sound() {
+		return best.Holds
+	}
+	return nil
+}
+
+func (r *Report) roots(input Input) (roots []candidate) {
+	for _, c := range r.Copies {
+		if c.Name == rootName {
+			roots = append(roots, candidate{c, input})
+		}
+	}
+	return roots
+}
+
+// Held reports whether a database is known to have been held. The report may be nil.
+func (r *Report) Held(name string) bool {
+	return r != nil && r.Holds != nil && slices.Contains(*r.Holds, name)
+}
+
+// ReportOn returns the report of the salvage that wrote dir, as its output or as a folder in that.
+// It returns nil if none did.
+func ReportOn(dir string) (*Report, error) {
+	top, err := filepath.Abs(dir)
+	if err == nil {
+		top, err = filepath.EvalSymlinks(top)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for folder := "."; ; top, folder = filepath.Dir(top), path.Join(filepath.Base(top), folder) {
+		var r Report
+		file := filepath.Join(top, ReportName)
+		text, err := os.ReadFile(file)
+		if err == nil {
+			err = json.Unmarshal(text, &r)
+		}
+		lies := func(c Copy) bool { return folder == "." || path.Dir(c.Path) == folder }
+		switch {
+		case err == nil && slices.ContainsFunc(r.Copies, lies):
+			return &r, nil
+		case err != nil && folder == "." && !errors.Is(err, fs.ErrNotExist):
+			return nil, fmt.Errorf("%s should say which databases were held: %w; to do without, "+
+				"move it away", file, err)
+		case top == filepath.Dir(top):
+			return nil, nil
+		}
+	}
+}
