@@ -158,8 +158,8 @@ func (c *Client) Revoke(ctx context.Context, db cluster.Ref) error {
 		if db.ID != 0 {
 			v.ID = fmt.Sprint(db.ID)
 		}
-		path := databasePath(db.Name) + "/revoke" + v.query() + "&cutoff=" + url.QueryEscape(v.Cutoff)
-		return c.call(ctx, http.MethodPost, path, nil, nil)
+		query := v.query() + "&cutoff=" + url.QueryEscape(v.Cutoff)
+		return c.call(ctx, http.MethodPost, databasePath(db.Name)+"/revoke"+query, nil, nil)
 	})
 }
 

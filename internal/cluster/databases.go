@@ -56,7 +56,7 @@ type Ref struct {
 	Name string `json:"name"`
 	// ID is that of a database, or of the name while it is free. Zero means whatever has the name.
 	ID uint64 `json:"id,string"`
-	// Cutoff changes with each revocation. Unless it is zero, a revocation requires it to be current.
+	// Cutoff changes with each revocation. Unless it is zero, Revoke requires it to be current.
 	Cutoff int64 `json:"cutoff,string"`
 }
 

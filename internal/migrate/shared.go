@@ -43,7 +43,7 @@ func (s *sharedRead) get(ctx context.Context) (*catalog, error) {
 	}
 }
 
-// recent returns a reading up to staleLimit old, or nil. It never returns an older one than get has.
+// recent returns a reading up to staleLimit old, or nil. It is never older than one from get.
 func (s *sharedRead) recent() *catalog {
 	if r := s.latest.Load(); r != nil && time.Since(r.began) < staleLimit {
 		return r.catalog

@@ -81,8 +81,8 @@ type Entry struct {
 	Rescues int
 }
 
-// ID identifies what has the name: a database, or else the vacancy that the last one has left. It is
-// never zero, and never returns once a database has been published or deleted.
+// ID identifies what has the name: a database, or else the vacancy that the last one has left. It
+// is never zero, and never returns once a database has been published or deleted.
 func (e Entry) ID() uint64 {
 	if e.State == Live {
 		return e.Group
