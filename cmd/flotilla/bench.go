@@ -30,7 +30,6 @@ func newBenchCommand() *cobra.Command {
 // monthEnd is the command line of a benchmark run.
 type monthEnd struct {
 	config bench.Config
-	seeds  string
 
 	driver             driver.Options
 	secretFile, caFile string
@@ -69,7 +68,7 @@ load on the rest. With --urls it uses nodes that are already running. The phases
 		},
 	}
 	m.flags(cmd.Flags())
-	for _, flag := range []string{"secure", "slow-sync", "serve-flags", "binary"} {
+	for _, flag := range []string{"secure", "zones", "slow-sync", "serve-flags", "binary"} {
 		cmd.MarkFlagsMutuallyExclusive("urls", flag)
 	}
 	return cmd
@@ -86,6 +85,8 @@ func (m *monthEnd) settle(f *pflag.FlagSet) (err error) {
 	switch h := m.nodes.Hardware; {
 	case m.driver.URLs != nil && h != local.Hardware{}:
 		return errors.New("nodes given by --urls have their own memory and disks")
+	case m.driver.URLs != nil && m.nodes.Zones > 0:
+		return errors.New("nodes given by --urls have their own zones and security")
 	case m.driver.URLs != nil:
 		return m.config.Check(bench.Elsewhere)
 	case h.OwnDisk() && m.keep:
@@ -99,7 +100,6 @@ func (m *monthEnd) settle(f *pflag.FlagSet) (err error) {
 func (m *monthEnd) flags(f *pflag.FlagSet) {
 	f.SortFlags = false
 	m.config.Flags(f)
-	f.StringVar(&m.seeds, "seeds", seedCache(), "directory that keeps seed files between runs")
 
 	f.IntVar(&m.nodes.Nodes, "nodes", 5, "number of nodes to start")
 	f.Var(&m.cpus, "node-cpus", "the nodes' CPUs, such as 0-4")
@@ -108,6 +108,7 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 	f.BoolVar(&m.keep, "keep", false, "keep the nodes' data, and use what an earlier run kept")
 	f.BoolVar(&m.stay, "stay", false, "leave the nodes running after the report, until interrupted")
 	f.BoolVar(&m.nodes.Secure, "secure", false, "use a secret, a token per database, and HTTPS")
+	f.IntVar(&m.nodes.Zones, "zones", 0, "deal the nodes out to so many zones")
 	f.DurationVar(&m.slowSync, "slow-sync", 0, "serialise each node's syncs and pad them to this")
 	m.hardware.Bind(f)
 	f.Uint64Var(&m.nodes.OpenFiles, "open-files", 0, "limit each node's open files")
@@ -122,14 +123,6 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 		"send a request to: any node, any in its database's cell, or the leader")
 	f.IntVar(&m.driver.Connections, "connections", 3000, "most connections to one node")
 	f.DurationVar(&m.driver.Probe, "probe", driver.Probe, "how often to poll each node's /readyz")
-}
-
-func seedCache() string {
-	dir, err := os.UserCacheDir()
-	if err != nil {
-		dir = os.TempDir()
-	}
-	return filepath.Join(dir, "flotilla", "seeds")
 }
 
 func (m *monthEnd) runRemote(ctx context.Context, w io.Writer) (err error) {
@@ -201,7 +194,7 @@ func (m *monthEnd) run(ctx context.Context, system *bench.Flotilla, w io.Writer,
 		return nil, err
 	}
 	defer system.Close()
-	if system.Seeds = m.seeds; m.driver.Routing != driver.AnyNode {
+	if system.Seeds = m.config.Seeds; m.driver.Routing != driver.AnyNode {
 		system.Notes = append(system.Notes, "routed by "+m.driver.Routing)
 	}
 	return bench.Run(ctx, m.config, system, w)
@@ -249,17 +242,26 @@ func newMergeCommand() *cobra.Command {
 }
 
 func newCurveCommand() *cobra.Command {
-	return &cobra.Command{
+	var active bool
+	cmd := &cobra.Command{
 		Use:     "curve REPORT.json...",
 		Short:   "Plot latency against rate, a line for each label, as SVG",
 		Example: "  flotilla bench curve flotilla-*.json postgres-*.json > latency.svg",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			reports, err := loadReports(paths)
-			if err == nil {
-				_, err = cmd.OutOrStdout().Write(report.Curve(reports))
+			if err != nil {
+				return err
 			}
+			plot := report.Curve
+			if active {
+				plot = report.Capacity
+			}
+			_, err = cmd.OutOrStdout().Write(plot(reports))
 			return err
 		},
 	}
+	cmd.Flags().BoolVar(&active, "active", false,
+		"plot the highest rate against the number of active databases instead")
+	return cmd
 }

@@ -108,7 +108,7 @@ func runDemo(ctx context.Context, nodes *local.Cluster, notes []string, w io.Wri
 	c.Rates, c.Duration, c.WarmUp = []int{1250 * cores}, 15*time.Second, 3*time.Second
 	fmt.Fprintf(w, "\nMonth end: %d firms have a database each, and %d of them are posting.\n",
 		c.Databases, c.Busy)
-	system := &bench.Flotilla{Driver: d, Local: nodes, Seeds: seedCache(), Notes: notes}
+	system := &bench.Flotilla{Driver: d, Local: nodes, Seeds: c.Seeds, Notes: notes}
 	_, err = bench.Run(ctx, c, system, w)
 	return err
 }

@@ -119,7 +119,7 @@ func (r *run) play(ctx context.Context, steps []step) error {
 			}
 		}
 		if i == 0 && !s.quiet && s.before == nil && r.WarmUp >= time.Second {
-			r.phase(ctx, step{scenario{rate: s.rate, length: r.WarmUp}, "warm-up"})
+			r.phase(ctx, step{scenario{rate: s.rate, length: r.WarmUp}, "warm-up", s.mix})
 		}
 		switch s.name {
 		case search:
@@ -181,12 +181,12 @@ func (r *run) holds(ctx context.Context, s step) bool {
 func (r *run) audit(ctx context.Context, audited func()) error {
 	const enoughFailures = 20
 	var mu sync.Mutex
-	audit := &r.report.Audit
+	audit, stock := &r.report.Audit, ledger.NewStock(r.Seeds)
 	check := func(ctx context.Context, f *ledger.Firm) error {
 		defer audited()
 		checked, err := f.Audit(func(sql string) (string, error) {
 			return r.system.Query(ctx, f.Name, sql)
-		})
+		}, stock)
 		if err == nil {
 			err = r.system.Verify(ctx, f)
 		}

@@ -1,9 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,6 +33,14 @@ type Config struct {
 	Meter    string // the one node whose usage it reads; empty: its share of them
 	StartAt  int64  // Unix time of the first phase; 0: as soon as possible
 	Out      string // where the report goes, without an extension; empty: nowhere
+	Seeds    string // the directory that keeps seed files between runs
+
+	// What the phases offer, as in report.Mix. Steady phases and searches run with each choice
+	// from the lists, and other phases with the first.
+	Load                          string
+	Active, Transactions, Reports []int
+	Pages                         int
+	Deferred                      bool
 }
 
 // Default returns the month end as docs/benchmark.md defines it.
@@ -37,8 +48,16 @@ func Default(label string) Config {
 	return Config{
 		Shape: ledger.Shape{Databases: 6000, Busy: 400, Scale: 1},
 		Label: label, Rates: []int{15_000}, Duration: time.Minute, WarmUp: 5 * time.Second,
-		Phases: []string{report.Steady}, Parts: 1,
+		Phases: []string{report.Steady}, Parts: 1, Load: report.Batches, Seeds: seedCache(),
 	}
+}
+
+func seedCache() string {
+	dir, err := os.UserCacheDir()
+	if err != nil {
+		dir = os.TempDir()
+	}
+	return filepath.Join(dir, "flotilla", "seeds")
 }
 
 // Flags binds the configuration to a command line.
@@ -48,11 +67,21 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.DurationVar(&c.Duration, "duration", c.Duration, "length of a steady phase")
 	f.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "length of the load before the first phase")
 	f.StringSliceVar(&c.Phases, "phases", c.Phases, "what to run, each as NAME[@RATE][/DURATION]")
-	f.StringVar(&c.Preset, "shape", "", "vary the month end: wide, ordinary-day, large or cold")
+	f.StringVar(&c.Preset, "shape", "", "vary the month end: wide, ordinary-day, large, cold, "+
+		"interactive, one-interactive, reports, pages, reads or zoned")
+	f.StringVar(&c.Load, "load", c.Load,
+		"what --rate counts: batches, transactions of eight calls each, or reads")
+	f.IntSliceVar(&c.Transactions, "transactions", nil,
+		"transactions per second in the busiest database, beside the others' load")
+	f.IntVar(&c.Pages, "pages", 0, "pages of ten reads per second, beside the load")
+	f.IntSliceVar(&c.Reports, "reports", nil, "reports per second, beside the load")
+	f.BoolVar(&c.Deferred, "deferred", false, "run each report inside BEGIN DEFERRED")
+	f.IntSliceVar(&c.Active, "active", nil, "give all the load to so many of the busy databases")
 	f.IntVar(&c.Databases, "databases", c.Databases, "number of databases")
 	f.IntVar(&c.Busy, "busy", c.Busy, "how many of the databases get the load")
 	f.Float64Var(&c.Scale, "scale", c.Scale, "size of the busy databases; 1 is 5 to 200 MB")
 	f.StringVar(&c.Out, "out", c.Out, "write the report over `PREFIX`.json, .txt and .svg")
+	f.StringVar(&c.Seeds, "seeds", c.Seeds, "directory that keeps seed files between runs")
 	f.StringVar(&c.Label, "label", c.Label, "name of the system or build in reports")
 	f.IntVar(&c.Parts, "parts", c.Parts, "number of generators that share the databases and rate")
 	f.IntVar(&c.Part, "part", c.Part, "which of those generators this is, from 0")
@@ -61,29 +90,45 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.Int64Var(&c.StartAt, "start-at", 0, "Unix time at which all the generators begin")
 }
 
+// A shape is a variant of the month end.
+type shape struct {
+	flags string  // that it is short for, each as NAME=VALUE
+	wide  bool    // all databases are busy
+	size  float64 // multiplies --scale; 0: 1
+}
+
+var shapes = map[string]shape{
+	"":                {},
+	"wide":            {wide: true, size: 0.1},
+	"ordinary-day":    {wide: true, size: 0.1, flags: "rate=300,1000"},
+	"large":           {size: 2},
+	"cold":            {flags: "phases=cold"},
+	"interactive":     {flags: "load=transactions rate=5000"},
+	"one-interactive": {flags: "transactions=100,200 rate=5000"},
+	"reports":         {flags: "reports=20,40,120 rate=10000"},
+	"pages":           {flags: "pages=50 rate=200,10000"},
+	"reads":           {wide: true, size: 0.1, flags: "load=reads rate=50000 phases=search"},
+	"zoned":           {flags: "zones=3 secure=true"},
+}
+
 // ApplyShape varies the configuration as --shape says, once the flags have been parsed. Sizes are
-// multiplied by --scale, and rates and phases that the flags gave stay.
+// multiplied by --scale, and what other flags gave stays.
 func (c *Config) ApplyShape(f *pflag.FlagSet) error {
-	switch c.Preset {
-	case "":
-	case "ordinary-day":
-		if !f.Changed("rate") {
-			c.Rates = []int{300, 1000}
+	s, ok := shapes[c.Preset]
+	if !ok {
+		return fmt.Errorf("there is no shape %q", c.Preset)
+	}
+	for setting := range strings.FieldsSeq(s.flags) {
+		name, value, _ := strings.Cut(setting, "=")
+		if !f.Changed(name) && f.Set(name, value) != nil {
+			return fmt.Errorf("shape %s does not apply here: there is no --%s", c.Preset, name)
 		}
-		fallthrough
-	case "wide":
+	}
+	if c.Scale *= cmp.Or(s.size, 1); s.wide {
 		if f.Changed("busy") {
 			return fmt.Errorf("in shape %s all databases are busy; leave out --busy", c.Preset)
 		}
-		c.Busy, c.Scale = c.Databases, c.Scale/10
-	case "large":
-		c.Scale *= 2
-	case "cold":
-		if !f.Changed("phases") {
-			c.Phases = []string{"cold"}
-		}
-	default:
-		return fmt.Errorf("there is no shape %q", c.Preset)
+		c.Busy = c.Databases
 	}
 	return nil
 }
@@ -101,6 +146,7 @@ func (c *Config) NodeBytes(nodes int) (bytes int64) {
 type step struct {
 	scenario
 	name string
+	mix  report.Mix
 }
 
 // Control is how much of the nodes the benchmark has in its hands. Each includes the one before.
@@ -150,6 +196,13 @@ func (c *Config) plan() (steps []step, err error) {
 		return nil, errors.New("--own must list numbers from 0 to --busy minus 1")
 	case len(c.Rates) == 0 || slices.Min(c.Rates) <= 0:
 		return nil, errors.New("--rate must be positive")
+	case slices.Min(slices.Concat(c.Transactions, c.Reports, []int{c.Pages})) < 0:
+		return nil, errors.New("--transactions, --reports and --pages cannot be negative")
+	case slices.ContainsFunc(c.Active, func(n int) bool { return n < 1 || n > c.Busy }):
+		return nil, errors.New("--active must be from 1 to --busy")
+	}
+	if _, ok := loadKinds[c.Load]; !ok {
+		return nil, errors.New("--load must be batches, transactions or reads")
 	}
 	for _, text := range c.Phases {
 		more, err := c.parsePhase(text)
@@ -169,7 +222,7 @@ func (c *Config) parsePhase(text string) (steps []step, err error) {
 		names = []string{name}
 	}
 	for _, name := range names {
-		s := step{scenarios[name], name}
+		s := step{scenario: scenarios[name], name: name}
 		if s.about == "" {
 			return nil, errors.New("no such phase")
 		}
@@ -184,12 +237,19 @@ func (c *Config) parsePhase(text string) (steps []step, err error) {
 		if err != nil || s.length < time.Second || s.rate < 0 {
 			return nil, errors.New("it needs a rate, and a duration of at least 1s")
 		}
-		if name != report.Steady || hasRate {
-			steps = append(steps, s)
-			continue
+		rates, mixes := []int{s.rate}, c.mixes()
+		if name == report.Steady && !hasRate {
+			rates = c.Rates
 		}
-		for _, s.rate = range c.Rates {
-			steps = append(steps, s)
+		if s.quiet {
+			mixes = []report.Mix{{}}
+		} else if name != report.Steady && name != search && name != descend {
+			mixes = mixes[:1]
+		}
+		for _, s.mix = range mixes {
+			for _, s.rate = range rates {
+				steps = append(steps, s)
+			}
 		}
 	}
 	return steps, nil

@@ -18,7 +18,7 @@ import (
 func (s *stage) nuisance(what string, rate float64, do, tidy func()) {
 	s.sleep(leadIn)
 	began := s.event("%s", what)
-	own := load.Offer(s.system, s.firms[:1], []float64{1}, rate, began)
+	own := load.Offer(s.system, began, load.OneFirm(load.Batch, s.firms[0], rate))
 	rounds, spent := 0, time.Duration(0)
 	for time.Since(began) < s.length && s.ctx.Err() == nil {
 		start := time.Now()

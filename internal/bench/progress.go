@@ -69,16 +69,17 @@ func (p *progress) count(what string, total int, work func(did func()) error) er
 }
 
 func (p *progress) running(phase *report.Phase, second int, s report.Second) {
+	counted := s.Counted(phase.Mix)
 	p.status("%s %s/s, %3d s: %s acknowledged/s, p50 %v ms, p99 %v ms, %.0f µs CPU per write",
 		phase.Name, report.Count(phase.Rate), second+1, report.Count(s.Completed),
-		s.Writes.Quantile(0.5), s.Writes.Quantile(0.99),
+		counted.Quantile(0.5), counted.Quantile(0.99),
 		s.Usage.CPU*1e6/max(1, float64(s.Completed)))
 }
 
 func (p *progress) finished(phase *report.Phase) {
 	s := phase.Summary
-	p.printf("%s %s/s for %d s: %s acknowledged/s, p50 %v ms, p99 %v ms, %.0f µs CPU per write\n",
-		phase.Name, report.Count(phase.Rate), len(phase.Seconds), report.Count(s.Acknowledged),
-		s.P50, s.P99, s.CPUPerWrite)
+	p.printf("%s %s/s for %d s%v: %s acknowledged/s, p50 %v ms, p99 %v ms, "+
+		"%.0f µs CPU per write\n", phase.Name, report.Count(phase.Rate), len(phase.Seconds),
+		phase.Mix, report.Count(s.Acknowledged), s.P50, s.P99, s.CPUPerWrite)
 	p.printf("%s", phase.Details())
 }

@@ -95,6 +95,7 @@ var scenarios = map[string]scenario{
 	"idle":        quiet("no requests: what sleeping databases cost", nil),
 	"single":      quiet("one client posts to one database", single),
 	"first-write": quiet("one client posts once to each of many sleeping databases", firstWrite),
+	"one-report":  quiet("one client runs each report on the largest firm", oneReport),
 	"keys":        quiet("the bytes that an idempotency key adds to a database", keys),
 
 	"alone": {about: "all the load on one database, 5,000/s unless given", rate: 5000, alone: true},
@@ -136,7 +137,7 @@ func overload(factor float64) func(*stage) {
 	}
 }
 
-// latencies times postings that one client makes one after another.
+// latencies times calls that one client makes one after another.
 type latencies struct{ report.Tally }
 
 func (l *latencies) post(s *stage, c load.Call) {

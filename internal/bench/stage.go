@@ -35,7 +35,7 @@ const (
 
 func (r *run) phase(ctx context.Context, st step) *report.Phase {
 	s := &stage{run: r, step: st}
-	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate)}
+	s.result = &report.Phase{Name: st.name, Rate: float64(st.rate), Mix: st.mix}
 	s.result.Nodes, s.result.Limits = map[string]report.Usage{}, r.system.Machines().Disk
 	if ctx.Err() != nil {
 		return s.result
@@ -54,18 +54,12 @@ func (r *run) phase(ctx context.Context, st step) *report.Phase {
 }
 
 func (s *stage) perform() {
-	firms, shares := s.busy, []float64(nil)
-	for _, f := range firms {
-		shares = append(shares, f.Weight)
-	}
-	if s.alone {
-		firms, shares = firms[:1], []float64{1}
-	}
+	main, beside := s.flows()
 	s.check(s.system.Machines().Limit())
 	if s.before != nil {
 		s.before(s)
 	}
-	s.check(s.system.Prepare(s.ctx, firms, s.result.Rate/float64(s.Parts)))
+	s.check(s.system.Prepare(s.ctx, main.Firms, s.result.Rate/float64(s.Parts)))
 	if s.step.quiet && !s.rested && s.next.IsZero() {
 		s.progress.status("Waiting for the cluster to go quiet")
 		s.sleep(min(fallAsleep, s.length))
@@ -79,7 +73,7 @@ func (s *stage) perform() {
 	if s.start = time.Now(); s.next.After(s.start) {
 		s.start = s.next
 	}
-	s.stream = load.Offer(s.system, firms, shares, s.result.Rate, s.start)
+	s.stream = load.Offer(s.system, s.start, main, beside...)
 	stop := meter.start()
 	if s.script != nil {
 		s.script(s)

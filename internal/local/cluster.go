@@ -24,6 +24,7 @@ type Options struct {
 	Port      int         // node i serves HTTP on Port+i; 0: any free port
 	CPUs      []int       // node i runs on CPUs[i] alone, if there is one
 	Secure    bool        // a secret, tokens and HTTPS
+	Zones     int         // the nodes are dealt out to so many; 0: they have none
 	Hardware  Hardware    // of each node
 	OpenFiles uint64      // for each node; 0: as for this process
 	Delayable bool        // allows Node.DelaySyncs
@@ -38,6 +39,9 @@ func (o Options) Conditions() []string {
 		notes[0] = fmt.Sprintf("%d nodes, not pinned", o.Nodes)
 	}
 	notes = append(notes, o.Hardware.Conditions(filepath.Dir(o.Dir))...)
+	if o.Zones > 0 {
+		notes = append(notes, fmt.Sprintf("%d zones", o.Zones))
+	}
 	if o.Secure {
 		notes = append(notes, "TLS and tokens")
 	}
@@ -168,6 +172,9 @@ func (c *Cluster) newNode() (_ *Node, err error) {
 		if err := checkFree(port); err != nil {
 			return nil, fmt.Errorf("%s cannot have its port: %w", n.Name, err)
 		}
+	}
+	if c.o.Zones > 0 {
+		n.zone = fmt.Sprintf("zone%d", 1+i%c.o.Zones)
 	}
 	if i < len(c.o.CPUs) {
 		n.cpus = c.o.CPUs[i : i+1]

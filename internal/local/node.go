@@ -23,6 +23,7 @@ type Node struct {
 
 	cluster            *Cluster
 	httpPort, peerPort int
+	zone               string // empty: none
 	membership         string // --init or --join
 	cpus               []int  // one, or nil
 	process            *process
@@ -116,6 +117,9 @@ func (n *Node) command() *exec.Cmd {
 			"--tls-cert", c.path(certFile), "--tls-key", c.path(keyFile))
 	} else {
 		args = append(args, "--insecure")
+	}
+	if n.zone != "" {
+		args = append(args, "--zone", n.zone)
 	}
 	if c.o.Delayable {
 		args = append(args, "--slow-while", n.slowMarker())

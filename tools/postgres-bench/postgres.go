@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,7 +47,7 @@ type postgres struct {
 // A shard has its primary on one node, and its standbys on the next two.
 type shard struct {
 	servers  [3]*server
-	pool     *pgxpool.Pool // for the audit
+	pool     *pgxpool.Pool // for reports and the audit
 	load     float64
 	replayed func() error // waits, once, until the standbys have replayed all of the run
 }
@@ -65,6 +66,7 @@ type home struct {
 	shard                *shard
 	lane                 *lane
 	insert, update, read string
+	entry, line          string // the insert as three statements, for a transaction
 }
 
 func newHome(name string, sh *shard) *home {
@@ -75,6 +77,8 @@ func newHome(name string, sh *shard) *home {
 			  INSERT INTO @entries(ref, posted_at, memo) VALUES ($1, $2, $3) RETURNING id)
 			INSERT INTO @lines(entry_id, account_id, amount)
 			VALUES ((SELECT id FROM e), $4, $5), ((SELECT id FROM e), $6, $7)`),
+		entry:  in(`INSERT INTO @entries(ref, posted_at, memo) VALUES ($1, $2, $3) RETURNING id`),
+		line:   in(`INSERT INTO @lines(entry_id, account_id, amount) VALUES ($1, $2, $3)`),
 		update: in(`UPDATE @accounts SET balance = balance + $1 WHERE id = $2`),
 		read:   in(`SELECT balance FROM @accounts WHERE id = $1`),
 	}
@@ -150,6 +154,10 @@ func lighterShard(a, b *shard) int { return cmp.Compare(a.load, b.load) }
 func lighterLane(a, b *lane) int   { return cmp.Compare(a.load, b.load) }
 
 func (p *postgres) Send(c *load.Call) {
+	if c.Kind.Reports() {
+		go p.report(c)
+		return
+	}
 	select {
 	case p.homes[c.Firm.Name].lane.calls <- c:
 	default:
@@ -171,12 +179,15 @@ func (p *postgres) serve(l *lane) {
 	}
 }
 
-// run makes one round trip. A batch is one implicit transaction.
+// run makes one round trip, or a transaction's eight. A batch is one implicit transaction.
 func (h *home) run(conn *pgx.Conn, c *load.Call) (balance int64, err error) {
 	ctx := context.Background()
-	if c.IsRead() {
+	switch c.Kind {
+	case load.Read:
 		err = conn.QueryRow(ctx, h.read, c.Account).Scan(&balance)
 		return balance, err
+	case load.Transaction:
+		return 0, pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return h.transact(ctx, tx, c) })
 	}
 	var batch pgx.Batch
 	p := c.Posting
@@ -187,9 +198,73 @@ func (h *home) run(conn *pgx.Conn, c *load.Call) (balance int64, err error) {
 	return 0, conn.SendBatch(ctx, &batch).Close()
 }
 
+func (h *home) transact(ctx context.Context, tx pgx.Tx, c *load.Call) error {
+	var balance, entry int64
+	if err := tx.QueryRow(ctx, h.read, c.Account).Scan(&balance); err != nil {
+		return err
+	}
+	c.Saw(balance)
+	p := c.Posting
+	err := tx.QueryRow(ctx, h.entry,
+		string(p.AppendRef(nil)), c.Due.UnixMilli(), string(p.AppendMemo(nil))).Scan(&entry)
+	exec := func(sql string, args ...any) {
+		if err == nil {
+			_, err = tx.Exec(ctx, sql, args...)
+		}
+	}
+	exec(h.line, entry, p.Debit, p.Amount)
+	exec(h.line, entry, p.Credit, -p.Amount)
+	exec(h.update, p.Amount, p.Debit)
+	exec(h.update, -p.Amount, p.Credit)
+	return err
+}
+
+// report runs a report on a pooled connection, so that it holds up no posting's. One that finds
+// none free in time is refused, as it would be by a pooler.
+func (p *postgres) report(c *load.Call) {
+	waiting, cancel := context.WithTimeout(context.Background(), queueTimeout)
+	defer cancel()
+	conn, err := p.homes[c.Firm.Name].shard.pool.Acquire(waiting)
+	if err != nil {
+		c.End(ledger.Refused, 0)
+		return
+	}
+	defer conn.Release()
+	ctx := context.Background()
+	run := func(pgx.Tx) error {
+		sql, args := c.Report.SQL()
+		rows, _ := conn.Query(ctx, inSchema(c.Firm.Name, sql), args...) // the rows carry the error
+		var row [3]int64
+		_, err := pgx.ForEachRow(rows, []any{&row[0], &row[1], &row[2]}, func() error {
+			c.Answer.AddRow(row)
+			return nil
+		})
+		return err
+	}
+	if c.Kind == load.DeferredReport {
+		err = pgx.BeginFunc(ctx, conn, run)
+	} else {
+		err = run(nil)
+	}
+	switch {
+	case err == nil:
+		c.End(ledger.OK, 0)
+	case conn.Conn().IsClosed():
+		c.End(ledger.Unknown, 0)
+	default:
+		c.Fail(err)
+	}
+}
+
+var tables = regexp.MustCompile(`(FROM|JOIN) (accounts|entries|lines)\b`)
+
+// inSchema makes a statement name a firm's tables.
+func inSchema(firm, sql string) string {
+	return tables.ReplaceAllString(sql, "$1 "+strconv.Quote(firm)+".$2")
+}
+
 func (p *postgres) Query(ctx context.Context, firm, sql string) (string, error) {
-	from := "FROM " + strconv.Quote(firm) + "."
-	sql = strings.NewReplacer("group_concat", "string_agg", "FROM ", from).Replace(sql)
+	sql = inSchema(firm, strings.ReplaceAll(sql, "group_concat", "string_agg"))
 	var value *string
 	if err := p.homes[firm].shard.pool.QueryRow(ctx, sql).Scan(&value); err != nil || value == nil {
 		return "", err

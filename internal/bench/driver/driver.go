@@ -203,7 +203,7 @@ func (d *Driver) Send(c *load.Call) { d.send(request{Call: c, route: d.route(c.F
 func (d *Driver) send(r request) {
 	const attempts = 4 // at finding a node that takes connections
 	if r.bounces >= attempts {
-		r.End(ledger.Dropped, 0)
+		d.giveUp(r, ledger.Dropped)
 		return
 	}
 	e, nodes := r.route.leader.Load(), r.route.cell

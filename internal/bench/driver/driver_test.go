@@ -104,7 +104,7 @@ func TestLoadGoesAroundADeadNode(t *testing.T) {
 		}
 		fmt.Fprint(w, batchReply("{}", "null"))
 	})
-	s := load.Offer(d, []*ledger.Firm{ledger.NewFirm("a", 0)}, []float64{1}, 500, time.Now())
+	s := load.Offer(d, time.Now(), load.OneFirm(load.Batch, ledger.NewFirm("a", 0), 500))
 	total := report.Total(s.Seconds(s.Stop()))
 	w, r := total.Writes, total.Reads
 	if w.OK != w.Offered || w.OK != writes.Load() || r.OK != r.Offered ||
@@ -126,10 +126,10 @@ func TestVerifyComparesTheHashesItself(t *testing.T) {
 }
 
 func FuzzInterpret(f *testing.F) {
-	f.Add(batchReply("{}", "null"), int64(0))
-	f.Add(readReply, int64(1))
-	f.Fuzz(func(t *testing.T, body string, account int64) {
-		o, _, err := interpret(&load.Call{Account: account}, http.StatusOK, []byte(body))
+	f.Add(batchReply("{}", "null"), uint8(load.Batch))
+	f.Add(readReply, uint8(load.Read))
+	f.Fuzz(func(t *testing.T, body string, kind uint8) {
+		o, _, err := interpret(&load.Call{Kind: load.Kind(kind)}, http.StatusOK, []byte(body))
 		if (err != nil) != (o == ledger.Wrong) {
 			t.Fatalf("outcome %d with error %v", o, err)
 		}

@@ -20,16 +20,19 @@ import (
 )
 
 const (
-	callTimeout  = 10 * time.Second // then the outcome is unknown
-	dialTimeout  = time.Second
-	queueTimeout = time.Second // a call that has no connection by then is dropped
-	queueLimit   = 50_000      // and so is one that finds so many others waiting
+	callTimeout   = 10 * time.Second // then the outcome is unknown
+	reportTimeout = time.Minute
+	dialTimeout   = time.Second
+	queueTimeout  = time.Second // a call that has no connection by then is dropped
+	queueLimit    = 50_000      // and so is one that finds so many others waiting
 )
 
-// A request is a call on its way to a connection.
+// A request is a call, or one of its several requests, on its way to a connection.
 type request struct {
 	*load.Call
 	route   *route
+	at      position
+	baton   string    // of the stream that it continues
 	bounces int       // how often it was turned away from a node before being sent
 	last    *endpoint // the last such node
 }
@@ -49,6 +52,9 @@ type endpoint struct {
 	open  int       // connections, with those being dialled
 	idle  []*conn   // a stack, so that few connections do most of the work; empty if queue is not
 	queue []request // waiting for a connection
+	// Requests that continue a stream wait apart and go first, as if each transaction had kept its
+	// connection: the others may be waiting for the lock that it holds.
+	continuing []request
 }
 
 // A conn has a goroutine that is always reading, so it notices at once when the node closes it.
@@ -115,8 +121,8 @@ func (d *Driver) Ready(ctx context.Context, url string, timeout time.Duration) b
 // bounce gives the calls that wait here to other nodes.
 func (e *endpoint) bounce() {
 	e.mu.Lock()
-	waiting := e.queue
-	e.queue = nil
+	waiting := append(e.continuing, e.queue...)
+	e.continuing, e.queue = nil, nil
 	e.mu.Unlock()
 	for _, r := range waiting {
 		r.bounces, r.last = r.bounces+1, e
@@ -134,19 +140,23 @@ func (e *endpoint) send(r request) {
 		e.write(c, r)
 		return
 	}
-	if len(e.queue) >= queueLimit {
+	switch {
+	case r.baton != "":
+		e.continuing = append(e.continuing, r)
+	case len(e.queue) < queueLimit:
+		e.queue = append(e.queue, r)
+	default:
 		e.mu.Unlock()
-		r.End(ledger.Dropped, 0)
+		e.driver.giveUp(r, ledger.Dropped)
 		return
 	}
-	e.queue = append(e.queue, r)
 	e.grow()
 	e.mu.Unlock()
 }
 
 // grow opens a connection if calls wait and the pool has room. The caller holds e.mu.
 func (e *endpoint) grow() {
-	if len(e.queue) > 0 && e.open < e.driver.o.Connections {
+	if len(e.queue)+len(e.continuing) > 0 && e.open < e.driver.o.Connections {
 		e.open++
 		go e.dial()
 	}
@@ -185,8 +195,12 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 func (e *endpoint) write(c *conn, r request) {
 	b := buffers.Get().(*[]byte)
 	defer buffers.Put(b)
-	*b = appendRequest((*b)[:0], r.route.head, e.address, r.Call)
-	_ = c.SetDeadline(time.Now().Add(callTimeout)) // if it fails, so does the write
+	*b = appendRequest((*b)[:0], e.address, r)
+	timeout := callTimeout
+	if r.Kind.Reports() {
+		timeout = reportTimeout
+	}
+	_ = c.SetDeadline(time.Now().Add(timeout)) // if it fails, so does the write
 	if _, err := c.Write(*b); err != nil {
 		c.Close() // serve then ends the call
 	}
@@ -205,7 +219,11 @@ func (e *endpoint) serve(c *conn) {
 		if e.driver.o.Routing == Leader {
 			r.route.leader.Store(e.driver.find(string(resp.Header.Peek("Flotilla-Leader"))))
 		}
-		e.finish(r.Call, resp.StatusCode(), resp.Body())
+		if r.Kind == load.Batch || r.Kind == load.Read {
+			e.finish(r.Call, resp.StatusCode(), resp.Body())
+		} else {
+			e.driver.proceed(r, resp.StatusCode(), resp.Body())
+		}
 		if resp.ConnectionClose() || c.SetDeadline(time.Time{}) != nil {
 			return
 		}
@@ -215,7 +233,7 @@ func (e *endpoint) serve(c *conn) {
 // finish ends a call with its response. Parsing would be a third of the generator's work, but
 // acknowledgements differ only in their numbers, so most need only be compared with the last.
 func (e *endpoint) finish(c *load.Call, status int, body []byte) {
-	posting := !c.IsRead() && status == http.StatusOK
+	posting := c.Kind == load.Batch && status == http.StatusOK
 	if known := e.acknowledgement.Load(); posting && known != nil && sameButNumbers(*known, body) {
 		c.End(ledger.OK, 0)
 		return
@@ -243,21 +261,25 @@ func (e *endpoint) take(c *conn) (r request) {
 func (e *endpoint) release(c *conn) bool {
 	for {
 		e.mu.Lock()
-		if len(e.queue) == 0 {
+		queue := &e.continuing
+		if len(*queue) == 0 {
+			queue = &e.queue
+		}
+		if len(*queue) == 0 {
 			e.idle = append(e.idle, c)
 			e.mu.Unlock()
 			return e.ctx.Err() == nil
 		}
-		r := e.queue[0]
-		e.queue[0], e.queue = request{}, e.queue[1:]
-		if time.Since(r.Due) < queueTimeout {
+		r := (*queue)[0]
+		(*queue)[0], *queue = request{}, (*queue)[1:]
+		if r.baton != "" || time.Since(r.Due) < queueTimeout {
 			c.request = r
 			e.mu.Unlock()
 			e.write(c, r)
 			return true
 		}
 		e.mu.Unlock()
-		r.End(ledger.Dropped, 0)
+		e.driver.giveUp(r, ledger.Dropped)
 	}
 }
 
@@ -271,6 +293,6 @@ func (e *endpoint) discard(c *conn) {
 	e.mu.Unlock()
 	c.Close()
 	if r := e.take(c); r.Call != nil {
-		r.End(ledger.Unknown, 0)
+		e.driver.giveUp(r, ledger.Unknown)
 	}
 }

@@ -48,10 +48,19 @@ func step(after, sqlID int, args ...string) string {
 		after, sqlID, strings.Join(args, ","))
 }
 
-func appendBody(b []byte, c *load.Call) []byte {
-	if c.IsRead() {
-		return append(strconv.AppendInt(append(b, readBody[0]...), c.Account, 10), readBody[1]...)
+func appendBody(b []byte, r request) []byte {
+	switch {
+	case r.Kind == load.Batch:
+		return appendBatchBody(b, r.Call)
+	case r.Kind == load.Read:
+		return append(strconv.AppendInt(append(b, readBody[0]...), r.Account, 10), readBody[1]...)
+	case r.Kind.Reports() && r.at == opening:
+		return appendReportBody(b, r.Call)
 	}
+	return appendStreamBody(b, r)
+}
+
+func appendBatchBody(b []byte, c *load.Call) []byte {
 	p := c.Posting
 	b = p.AppendRef(append(b, postingBody[0]...))
 	b = strconv.AppendInt(append(b, postingBody[1]...), c.Due.UnixMilli(), 10)
@@ -73,41 +82,49 @@ func requestHead(database, token string) []byte {
 	return []byte(head)
 }
 
-func appendRequest(b, head []byte, host string, c *load.Call) []byte {
+func appendRequest(b []byte, host string, r request) []byte {
 	var scratch [2048]byte
-	body := appendBody(scratch[:0], c)
-	b = append(append(append(b, head...), "host: "...), host...)
-	if c.Keyed {
-		b = c.Posting.AppendRef(append(b, "\r\nidempotency-key: "...))
+	body := appendBody(scratch[:0], r)
+	b = append(append(append(b, r.route.head...), "host: "...), host...)
+	if r.Keyed {
+		b = r.Posting.AppendRef(append(b, "\r\nidempotency-key: "...))
 	}
 	b = strconv.AppendInt(append(b, "\r\ncontent-length: "...), int64(len(body)), 10)
 	return append(append(b, "\r\n\r\n"...), body...)
 }
 
-// interpret reads a call's outcome from its response. An error means a wrong answer.
-func interpret(c *load.Call, status int, body []byte) (_ ledger.Outcome, balance int64, _ error) {
+// parse reads any response. It is OK if it holds no error. An error means a wrong answer.
+func parse(status int, body []byte) (resp hrana.Response, _ ledger.Outcome, err error) {
 	switch status {
 	case http.StatusOK:
 	case http.StatusServiceUnavailable:
-		return ledger.Refused, 0, nil
+		return resp, ledger.Refused, nil
 	case http.StatusGatewayTimeout:
-		return ledger.Unknown, 0, nil
+		return resp, ledger.Unknown, nil
 	default:
-		return ledger.Wrong, 0, fmt.Errorf("HTTP %d: %s", status, body)
+		return resp, ledger.Wrong, fmt.Errorf("HTTP %d: %s", status, body)
 	}
-	resp, err := hrana.ParseResponse(body)
-	if err == nil {
+	if resp, err = hrana.ParseResponse(body); err == nil {
 		err = firstError(resp)
 	}
-	a := resp.Answers
 	switch {
 	case hasCode(err, "NOT_APPLIED"):
-		return ledger.Refused, 0, nil
+		return resp, ledger.Refused, nil
 	case hasCode(err, "OUTCOME_UNKNOWN"):
-		return ledger.Unknown, 0, nil
+		return resp, ledger.Unknown, nil
 	case err != nil:
-		return ledger.Wrong, 0, err
-	case c.IsRead():
+		return resp, ledger.Wrong, err
+	}
+	return resp, ledger.OK, nil
+}
+
+// interpret reads the outcome of a batch or a read. An error means a wrong answer.
+func interpret(c *load.Call, status int, body []byte) (_ ledger.Outcome, balance int64, _ error) {
+	resp, o, err := parse(status, body)
+	switch a := resp.Answers; {
+	case o != ledger.OK:
+		return o, 0, err
+	case c.Kind == load.Read:
 		if v, ok := onlyValue(resp); ok && v.Type == hrana.Integer {
 			return ledger.OK, v.Int, nil
 		}

@@ -16,6 +16,7 @@ type Checked struct {
 	Unknown        int64 `json:"unknown"`         // each is there wholly or not at all
 	UnknownApplied int64 `json:"unknown_applied"` // those of Unknown that are there
 	Reads          int64 `json:"reads"`
+	Reports        int64 `json:"reports"`
 }
 
 // Add adds other to c.
@@ -25,12 +26,14 @@ func (c *Checked) Add(other Checked) {
 	c.Unknown += other.Unknown
 	c.UnknownApplied += other.UnknownApplied
 	c.Reads += other.Reads
+	c.Reports += other.Reports
 }
 
 // Audit holds the firm's database to the firm's history, and returns the first discrepancy.
 // Entry ids give the order in which the database applied the postings. The audit replays them
 // in that order, and requires it to be a linearization of every posting and read of the run.
-func (f *Firm) Audit(query Query) (Checked, error) {
+// Stock is used only if the firm ran reports.
+func (f *Firm) Audit(query Query, stock *Stock) (Checked, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.wrong != nil {
@@ -41,6 +44,10 @@ func (f *Firm) Audit(query Query) (Checked, error) {
 		return Checked{}, err
 	}
 	r := replay{firm: f, balances: Opening(f.Seeded), stored: make([]bool, len(f.postings))}
+	r.lastEntry, r.saw = int64(f.Seeded), make(map[uint32]int64, len(f.inside))
+	for _, read := range f.inside {
+		r.saw[read.seq] = read.balance
+	}
 	for _, e := range books.entries {
 		if err := r.apply(e); err != nil {
 			return Checked{}, fmt.Errorf("entry %d (%s) %w", e.id, e.ref, err)
@@ -56,24 +63,30 @@ func (f *Firm) Audit(query Query) (Checked, error) {
 	if err != nil {
 		return Checked{}, err
 	}
-	return checked, r.checkReads()
+	if err := r.checkReads(); err != nil {
+		return Checked{}, err
+	}
+	return checked, r.checkReports(books.entries, stock)
 }
 
 // A replay is the state of a firm's books after some of its stored entries.
 type replay struct {
-	firm     *Firm
-	balances Balances
-	stored   []bool // by sequence number
-	lastSent uint32 // when the latest of our postings so far was sent; 0 before the first
-	changes  [Accounts + 1][]change
-	scratch  []byte
+	firm      *Firm
+	balances  Balances
+	stored    []bool // by sequence number
+	lastSent  uint32 // when the latest of our postings so far was sent; 0 before the first
+	changes   [Accounts + 1][]change
+	lastEntry int64
+	entries   []change         // of lastEntry
+	saw       map[uint32]int64 // by sequence number, what a posting read in its transaction
+	scratch   []byte
 }
 
-// A change is one posting's effect on one account.
+// A change is one posting's effect on one value, such as an account's balance.
 type change struct {
 	before   int64
 	sent     uint32 // the latest send among this posting and all before it: never decreases
-	answered uint32 // checkReads lowers it to the earliest answer of this and all later changes
+	answered uint32 // closeHistory lowers it to the earliest answer of this and all later changes
 }
 
 func (r *replay) apply(e entry) error {
@@ -86,6 +99,7 @@ func (r *replay) apply(e entry) error {
 	for _, l := range e.lines {
 		r.balances[l.account] += l.amount
 	}
+	r.lastEntry = e.id
 	return nil
 }
 
@@ -108,8 +122,13 @@ func (r *replay) match(e entry) error {
 	case r.firm.postings[seq].answered < r.lastSent:
 		return fmt.Errorf("is out of order: it follows a posting sent after it was acknowledged")
 	}
+	if saw, read := r.saw[seq]; read && saw != r.balances[p.Debit] {
+		return fmt.Errorf("was not isolated: its transaction read %d, and wrote when the account "+
+			"held %d", saw, r.balances[p.Debit])
+	}
 	a := r.firm.postings[seq]
 	r.stored[seq], r.lastSent = true, max(r.lastSent, a.sent)
+	r.entries = append(r.entries, change{r.lastEntry, r.lastSent, a.answered})
 	for _, l := range e.lines {
 		c := change{r.balances[l.account], r.lastSent, a.answered}
 		r.changes[l.account] = append(r.changes[l.account], c)
@@ -118,7 +137,7 @@ func (r *replay) match(e entry) error {
 }
 
 func (r *replay) checkOutcomes() (Checked, error) {
-	c := Checked{Reads: int64(len(r.firm.reads))}
+	c := Checked{Reads: int64(len(r.firm.reads)), Reports: int64(len(r.firm.reports))}
 	ref := func(seq int) []byte { return newPosting(r.firm.key, uint32(seq)).AppendRef(nil) }
 	for seq, a := range r.firm.postings {
 		switch stored := r.stored[seq]; {
@@ -140,30 +159,40 @@ func (r *replay) checkOutcomes() (Checked, error) {
 	return c, nil
 }
 
-// checkReads requires each read to have returned its account's balance after some prefix of the
-// changes: one with all that was acknowledged before the read was sent, and nothing that was
-// sent after the read was answered.
+// closeHistory readies a value's changes for between, given what it was in the end.
+func closeHistory(changes []change, final int64) []change {
+	for i := len(changes) - 2; i >= 0; i-- {
+		changes[i].answered = min(changes[i].answered, changes[i+1].answered)
+	}
+	return append(changes, change{final, never, never})
+}
+
+// between returns the changes before which a read may have taken place: after all that was
+// acknowledged before the read was sent, and nothing that was sent after the read was answered.
+func between(history []change, sent, answered uint32) []change {
+	lo := sort.Search(len(history), func(i int) bool { return history[i].answered > sent })
+	hi := sort.Search(len(history), func(i int) bool { return history[i].sent > answered })
+	return history[lo : hi+1]
+}
+
+// checkReads requires each read to have returned a balance that its account had meanwhile.
 func (r *replay) checkReads() error {
 	for id, changes := range r.changes {
-		for i := len(changes) - 2; i >= 0; i-- {
-			changes[i].answered = min(changes[i].answered, changes[i+1].answered)
-		}
-		r.changes[id] = append(changes, change{r.balances[id], never, never})
+		r.changes[id] = closeHistory(changes, r.balances[id])
 	}
 	for _, read := range r.firm.reads {
-		cs := r.changes[read.account]
-		lo := sort.Search(len(cs), func(i int) bool { return cs[i].answered > read.sent })
-		hi := sort.Search(len(cs), func(i int) bool { return cs[i].sent > read.answered })
+		history := r.changes[read.account]
+		during := between(history, read.sent, read.answered)
 		seen := func(c change) bool { return c.before == read.balance }
-		if slices.ContainsFunc(cs[lo:hi+1], seen) {
+		if slices.ContainsFunc(during, seen) {
 			continue
 		}
 		kind := "wrong"
-		if slices.ContainsFunc(cs[:lo], seen) {
+		if i := slices.IndexFunc(history, seen); i >= 0 && history[i].answered <= read.sent {
 			kind = "stale"
 		}
 		return fmt.Errorf("%s read: account %d returned %d when it held %d",
-			kind, read.account, read.balance, cs[lo].before)
+			kind, read.account, read.balance, during[0].before)
 	}
 	return nil
 }

@@ -14,7 +14,8 @@ import (
 type server struct {
 	*testing.T
 	*Firm
-	conn *sqlite.Conn
+	conn  *sqlite.Conn
+	stock *Stock
 }
 
 func newServer(t *testing.T) *server {
@@ -24,7 +25,7 @@ func newServer(t *testing.T) *server {
 		t.Fatal(err)
 	}
 	t.Cleanup(conn.Close)
-	return &server{t, f, conn}
+	return &server{t, f, conn, NewStock(t.TempDir())}
 }
 
 func (s *server) exec(sql string, args ...sqlite.Value) (result sqlite.Value) {
@@ -79,7 +80,8 @@ func (s *server) work(rounds int) {
 }
 
 func (s *server) audit() (Checked, error) {
-	return s.Audit(func(sql string) (string, error) { return string(s.exec(sql).Bytes), nil })
+	query := func(sql string) (string, error) { return string(s.exec(sql).Bytes), nil }
+	return s.Audit(query, s.stock)
 }
 
 func TestAuditPassesAnHonestServer(t *testing.T) {
@@ -87,7 +89,7 @@ func TestAuditPassesAnHonestServer(t *testing.T) {
 	s := newServer(t)
 	s.work(n)
 	got, err := s.audit()
-	if want := (Checked{3 * n, n, 2 * n, n, 2 * n}); err != nil || got != want {
+	if want := (Checked{3 * n, n, 2 * n, n, 2 * n, 0}); err != nil || got != want {
 		t.Fatalf("checked %+v, want %+v: %v", got, want, err)
 	}
 	s.Firm = NewFirm("firm", quietSize)

@@ -28,10 +28,12 @@ type Firm struct {
 	key    uint64
 
 	mu       sync.Mutex
-	clock    uint32    // ticks at every send and answer, so it orders them as real time does
-	postings []attempt // by sequence number
-	reads    []reading // only those that were answered
-	wrong    error     // the first wrong answer
+	clock    uint32      // ticks at every send and answer, so it orders them as real time does
+	postings []attempt   // by sequence number
+	reads    []reading   // only those that were answered
+	inside   []inside    // the reads that postings made
+	reports  []reporting // only those that were answered
+	wrong    error       // the first wrong answer
 }
 
 type attempt struct {
@@ -44,6 +46,12 @@ const never = math.MaxUint32
 type reading struct {
 	sent, answered   uint32
 	account, balance int64
+}
+
+// inside is the balance of its debit account that a posting read before it wrote.
+type inside struct {
+	seq     uint32
+	balance int64
 }
 
 // NewFirm returns a quiet firm whose database starts with about size bytes of postings.
@@ -86,6 +94,14 @@ func (f *Firm) EndRead(sent uint32, account, balance int64) {
 	defer f.mu.Unlock()
 	f.clock++
 	f.reads = append(f.reads, reading{sent, f.clock, account, balance})
+}
+
+// EndReadIn records the balance of its debit account that a posting read in its transaction.
+func (f *Firm) EndReadIn(p Posting, sent uint32, balance int64) {
+	f.EndRead(sent, p.Debit, balance)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.inside = append(f.inside, inside{p.Seq, balance})
 }
 
 // Complain records a wrong answer, which fails the audit.

@@ -12,15 +12,23 @@ import (
 // A Recorder files each call under the second in which it was due.
 type Recorder struct {
 	start    time.Time
+	main     Kind // what the rate counts
 	inFlight sync.WaitGroup
 
 	mu       sync.Mutex
 	seconds  []report.Second
-	misses   int64     // writes that failed or took longer than the limit
+	misses   int64     // calls of the main kind that failed or took longer than the limit
 	excluded string    // a node,
 	returned time.Time // until then, unless that is zero
 	firms    map[*ledger.Firm]stall
-	longest  time.Duration // of all stalls so far
+	longest  time.Duration        // of all stalls so far
+	reports  map[*ledger.Firm]int // under way
+}
+
+func newRecorder(start time.Time, main Kind) *Recorder {
+	return &Recorder{
+		start: start, main: main, firms: map[*ledger.Firm]stall{}, reports: map[*ledger.Firm]int{},
+	}
 }
 
 // A stall is a time during which a firm has postings to make and gets none acknowledged.
@@ -65,7 +73,7 @@ func (r *Recorder) Readmit(from time.Time) {
 	r.returned = from
 }
 
-// Misses returns how many writes so far failed or took longer than the limit.
+// Misses returns how many calls of the main kind so far failed or took longer than the limit.
 func (r *Recorder) Misses() int64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,8 +115,15 @@ func (r *Recorder) at(t time.Time) *report.Second {
 }
 
 func tally(s *report.Second, c *Call) *report.Tally {
-	if c.IsRead() {
+	switch {
+	case c.Kind == Read:
 		return &s.Reads
+	case c.Kind == Page:
+		return &s.Beside.Pages
+	case c.Kind.Reports():
+		return &s.Beside.Reports
+	case c.beside:
+		return &s.Beside.Transactions
 	}
 	return &s.Writes
 }
@@ -121,6 +136,11 @@ func (r *Recorder) offered(c *Call) {
 	s := r.at(c.Due)
 	s.Lateness.Record(late)
 	tally(s, c).Offered++
+	if c.Kind.Reports() {
+		r.reports[c.Firm]++
+	} else if c.reporting = c.Kind.Posts() && r.reports[c.Firm] > 0; c.reporting {
+		s.Beside.Reporting.Offered++
+	}
 }
 
 func (r *Recorder) ended(c *Call, o ledger.Outcome) {
@@ -128,8 +148,10 @@ func (r *Recorder) ended(c *Call, o ledger.Outcome) {
 	took := time.Since(c.Due)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !c.IsRead() {
-		r.watchStall(c, o == ledger.OK, c.Due.Add(took))
+	if c.Kind == r.main && !c.beside {
+		if c.Kind.Posts() {
+			r.watchStall(c, o == ledger.OK, c.Due.Add(took))
+		}
 		if o == ledger.OK {
 			r.at(c.Due.Add(took)).Completed++
 		}
@@ -138,16 +160,30 @@ func (r *Recorder) ended(c *Call, o ledger.Outcome) {
 		}
 	}
 	s := r.at(c.Due)
-	switch t := tally(s, c); {
-	case r.excluded != "" && c.Node == r.excluded &&
-		(r.returned.IsZero() || c.Due.Before(r.returned)):
+	refusals := &s.Refusals
+	if c.Kind.Reports() {
+		r.reports[c.Firm]--
+		refusals = &s.Beside.ReportRefusals
+	}
+	excluded := r.excluded != "" && c.Node == r.excluded &&
+		(r.returned.IsZero() || c.Due.Before(r.returned))
+	if o == ledger.Refused && !excluded {
+		refusals.Record(took)
+	}
+	if count(tally(s, c), o, took, excluded); c.reporting {
+		count(&s.Beside.Reporting, o, took, excluded)
+	}
+}
+
+func count(t *report.Tally, o ledger.Outcome, took time.Duration, excluded bool) {
+	switch {
+	case excluded:
 		t.Excluded++
 	case o == ledger.OK:
 		t.OK++
 		t.Latency.Record(took)
 	case o == ledger.Refused:
 		t.Refused++
-		s.Refusals.Record(took)
 	case o == ledger.Dropped:
 		t.Dropped++
 	default:

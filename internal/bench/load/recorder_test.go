@@ -10,7 +10,7 @@ import (
 
 func TestCallsToAFailedNodeAreLeftOutByWhenTheyWereDue(t *testing.T) {
 	start := time.Now()
-	r := &Recorder{start: start, firms: map[*ledger.Firm]stall{}}
+	r := newRecorder(start, Batch)
 	r.Exclude("a")
 	r.Readmit(start.Add(time.Second))
 	for second, node := range []string{"a", "a", "b"} {
@@ -26,7 +26,7 @@ func TestCallsToAFailedNodeAreLeftOutByWhenTheyWereDue(t *testing.T) {
 
 func TestAFirmThatIsRefusedToTheEndHasWaited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := &Recorder{start: time.Now(), firms: map[*ledger.Firm]stall{}}
+		r := newRecorder(time.Now(), Batch)
 		const no = ledger.Refused
 		for _, o := range []ledger.Outcome{ledger.OK, no, no, no} {
 			c := &Call{Due: time.Now()}

@@ -14,40 +14,49 @@ import (
 
 const writesPerRead = 10
 
+// A Flow is calls of one kind on some firms. Firm i gets Rate × Shares[i] of them a second.
+type Flow struct {
+	Kind   Kind
+	Firms  []*ledger.Firm
+	Shares []float64
+	Rate   float64
+	Timed  Timer // for reports
+}
+
+// OneFirm returns a flow that all goes to one firm.
+func OneFirm(kind Kind, firm *ledger.Firm, rate float64) Flow {
+	return Flow{Kind: kind, Firms: []*ledger.Firm{firm}, Shares: []float64{1}, Rate: rate}
+}
+
 // A Stream is an open-loop load on some firms, with the record of how it was answered.
 type Stream struct {
 	*Recorder
-	target     Target
-	firms      []*ledger.Firm
-	cumulative []float64 // running sum of the firms' shares of the rate
+	target Target
 
-	rate   atomic.Uint64 // bits of a float64: writes per second at a total share of 1
+	rate   atomic.Uint64 // bits of a float64: the main flow's
 	end    atomic.Int64  // nothing is due at or after this offset from the start
 	pacers sync.WaitGroup
 }
 
-// Offer starts a stream at start. Firm i gets rate × shares[i] writes a second, half of them
-// with idempotency keys, and a tenth as many reads.
-func Offer(t Target, firms []*ledger.Firm, shares []float64, rate float64, start time.Time,
-) *Stream {
-	s := &Stream{target: t, firms: firms}
-	s.Recorder = &Recorder{start: start, firms: map[*ledger.Firm]stall{}}
-	total := 0.0
-	for _, share := range shares {
-		total += share
-		s.cumulative = append(s.cumulative, total)
-	}
-	s.SetRate(rate)
+// Offer starts a stream at start. If the main flow is of postings, it comes with a tenth as many
+// reads. The flows beside it are tallied apart. Half of all batches carry idempotency keys.
+func Offer(t Target, start time.Time, main Flow, beside ...Flow) *Stream {
+	s := &Stream{target: t, Recorder: newRecorder(start, main.Kind)}
+	s.SetRate(main.Rate)
 	s.end.Store(math.MaxInt64)
 	// Pacers write to sockets themselves. Their Poisson processes add up to a Poisson process.
 	pacers := (runtime.GOMAXPROCS(0) + 1) / 2
+	rate := func() float64 { return math.Float64frombits(s.rate.Load()) / float64(pacers) }
 	for range pacers {
-		s.pacers.Go(func() { s.pace(total, float64(pacers)) })
+		s.pacers.Go(func() { s.pace(main, rate, false) })
+	}
+	for _, f := range beside {
+		s.pacers.Go(func() { s.pace(f, func() float64 { return f.Rate }, true) })
 	}
 	return s
 }
 
-// SetRate changes the rate from now on.
+// SetRate changes the main flow's rate from now on.
 func (s *Stream) SetRate(rate float64) { s.rate.Store(math.Float64bits(rate)) }
 
 // Stop ends the load at the next whole second, and waits for every call to end.
@@ -60,13 +69,20 @@ func (s *Stream) Stop() int {
 	return seconds
 }
 
-func (s *Stream) pace(total, pacers float64) {
+func (s *Stream) pace(f Flow, rate func() float64, beside bool) {
 	// Arrivals have no memory, so a long wait may be cut short and drawn anew at the new rate.
 	const patience = 100 * time.Millisecond
-	done := s.ended
+	done, total, cumulative := s.ended, 0.0, []float64(nil)
+	for _, share := range f.Shares {
+		total += share
+		cumulative = append(cumulative, total)
+	}
+	reads := 0.0 // for each of the flow's own calls
+	if f.Kind.Posts() && !beside {
+		reads = 1.0 / writesPerRead
+	}
 	for offset := time.Duration(0); ; {
-		writes := math.Float64frombits(s.rate.Load()) * total / pacers
-		wait := rand.ExpFloat64() / (writes + writes/writesPerRead)
+		wait := rand.ExpFloat64() / (rate() * total * (1 + reads))
 		offset += time.Duration(min(wait, patience.Seconds()) * float64(time.Second))
 		due := s.start.Add(offset)
 		time.Sleep(time.Until(due))
@@ -76,12 +92,18 @@ func (s *Stream) pace(total, pacers float64) {
 		if wait >= patience.Seconds() {
 			continue
 		}
-		firm := s.firms[sort.SearchFloat64s(s.cumulative, rand.Float64()*total)]
-		c := &Call{Firm: firm, Due: due, done: done}
-		if rand.IntN(writesPerRead+1) == 0 {
-			c.Account = ledger.RandomAccount()
-		} else {
+		firm := f.Firms[sort.SearchFloat64s(cumulative, rand.Float64()*total)]
+		c := &Call{Kind: f.Kind, Firm: firm, Due: due, beside: beside, done: done}
+		if rand.Float64()*(1+reads) < reads {
+			c.Kind = Read
+		}
+		switch c.Kind {
+		case Batch:
 			c.Keyed = rand.IntN(2) == 0
+		case Read:
+			c.Account = ledger.RandomAccount()
+		case Report, DeferredReport:
+			c.Report, c.Timed = ledger.RandomReport(), f.Timed
 		}
 		s.offered(c)
 		c.start(s.target)

@@ -19,12 +19,13 @@ func (r *Report) Timeline(phases ...*Phase) []byte {
 		series: []series{{name: "memory"}, {name: "log"}}}
 	c := chart{title: r.Label + ": month end", subtitle: r.setting(), axis: "seconds"}
 	for _, p := range phases {
+		rate.label = p.Mix.unit() + "/s"
 		c.marks = append(c.marks, mark{c.span, fmt.Sprintf("%s %s/s", p.Name, Count(p.Rate))})
 		for _, e := range p.Events {
 			c.marks = append(c.marks, mark{c.span + float64(e.Second), e.What})
 		}
 		for _, s := range p.Seconds {
-			x, w := c.span+0.5, s.Writes
+			x, w := c.span+0.5, s.Counted(p.Mix)
 			rate.add(x, float64(s.Completed), float64(w.Offered-w.OK), float64(w.Offered))
 			latency.add(x, float64(s.P50), float64(s.P99))
 			if s.Usage.Memory > 0 {
@@ -43,11 +44,7 @@ func Curve(reports []*Report) []byte {
 		axis: "offered writes/s"}
 	latency := panel{label: "p99, ms", height: 380, latency: true}
 	for _, r := range reports {
-		i := slices.IndexFunc(latency.series, func(s series) bool { return s.name == r.Label })
-		if i < 0 {
-			i, latency.series = len(latency.series), append(latency.series, series{name: r.Label})
-		}
-		s := &latency.series[i]
+		s := latency.named(r.Label)
 		for _, p := range r.Phases {
 			if p.Name == Steady && r.Passed() {
 				s.dots = append(s.dots, point{p.Rate, float64(p.Summary.P99)})
@@ -57,6 +54,42 @@ func Curve(reports []*Report) []byte {
 		s.line = medians(s.dots)
 	}
 	return c.draw(latency)
+}
+
+// Capacity returns an SVG plot of the highest rate that held against the number of active
+// databases. Reports with one label make one line, as in Curve.
+func Capacity(reports []*Report) []byte {
+	c := chart{title: "Highest rate against active databases", subtitle: reports[0].setting(),
+		axis: "active databases"}
+	rate := panel{label: "per second", height: 380}
+	for _, r := range reports {
+		highest := map[int]float64{}
+		for _, p := range r.Phases {
+			if active := cmp.Or(p.Mix.Active, r.Shape.Busy); p.Name == Steady && r.Passed() {
+				held := 0.0 // so that a number at which nothing held is plotted too
+				if p.Summary.Held {
+					held = p.Rate
+				}
+				highest[active] = max(highest[active], held)
+			}
+		}
+		s := rate.named(r.Label)
+		for active, held := range highest {
+			s.dots = append(s.dots, point{float64(active), held})
+			c.span = max(c.span, 1.05*float64(active))
+		}
+		s.line = medians(s.dots)
+	}
+	return c.draw(rate)
+}
+
+// named returns the panel's series of that name, which it adds if need be.
+func (p *panel) named(name string) *series {
+	i := slices.IndexFunc(p.series, func(s series) bool { return s.name == name })
+	if i < 0 {
+		i, p.series = len(p.series), append(p.series, series{name: name})
+	}
+	return &p.series[i]
 }
 
 func medians(dots []point) (line []point) {

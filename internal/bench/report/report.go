@@ -62,12 +62,14 @@ const Steady = "steady"
 // A Phase is one stretch of load, with whatever was done to the cluster meanwhile.
 type Phase struct {
 	Name    string           `json:"name"`
-	Rate    float64          `json:"rate"` // writes per second, from all generators
+	Rate    float64          `json:"rate"` // per second, from all generators
+	Mix     Mix              `json:"mix,omitzero"`
 	Summary Summary          `json:"summary"`
 	Stall   Millis           `json:"longest_stall_ms"` // of any firm's acknowledgements
 	Error   string           `json:"error,omitempty"`  // why the scenario did not go as written
 	Events  []Event          `json:"events,omitempty"`
 	Figures []Figure         `json:"figures,omitempty"`
+	Lengths Lengths          `json:"reports,omitzero"`
 	Nodes   map[string]Usage `json:"nodes"`
 	Seconds []Second         `json:"seconds"`
 	// For nodes with disks of their own: the disks' limits, and by name each second's usage.
@@ -120,16 +122,17 @@ type Summary struct {
 	EntriesPerSync float64 `json:"entries_per_sync"`
 	Usage          Usage   `json:"usage"`
 
+	Beside   []Row     `json:"beside,omitempty"`
 	Machines []Machine `json:"machines,omitempty"`
 }
 
 // Summarize computes the phase's derived figures from its series.
 func (p *Phase) Summarize() {
 	t, n := Total(p.Seconds), float64(len(p.Seconds))
-	w, r := t.Writes, t.Reads
+	w, r, counted := t.Writes, t.Reads, t.Counted(p.Mix)
 	s := Summary{
-		Offered: ratio(float64(w.Offered), n), Acknowledged: ratio(float64(t.Completed), n),
-		P50: w.Quantile(0.5), P99: w.Quantile(0.99), P999: w.Quantile(0.999),
+		Offered: ratio(float64(counted.Offered), n), Acknowledged: ratio(float64(t.Completed), n),
+		P50: counted.Quantile(0.5), P99: counted.Quantile(0.99), P999: counted.Quantile(0.999),
 		ReadP99:    r.Quantile(0.99),
 		RefusalP99: t.Refusals.Quantile(0.99), RefusalMax: t.Refusals.Quantile(1),
 		LatenessP99: t.Lateness.Quantile(0.99),
@@ -139,6 +142,7 @@ func (p *Phase) Summarize() {
 		DiskPerWrite:   ratio(t.Usage.DiskBytes, float64(t.Completed)),
 		EntriesPerSync: ratio(t.Usage.Entries, t.Usage.LogSyncs),
 		Usage:          t.Usage,
+		Beside:         t.Beside.rows(n),
 		Machines:       p.machines(),
 	}
 	for _, u := range p.Nodes {
@@ -157,7 +161,8 @@ func (p *Phase) Summarize() {
 	p.Summary = s
 	for i := range p.Seconds {
 		second := &p.Seconds[i]
-		second.P50, second.P99 = second.Writes.Quantile(0.5), second.Writes.Quantile(0.99)
+		counted := second.Counted(p.Mix)
+		second.P50, second.P99 = counted.Quantile(0.5), counted.Quantile(0.99)
 	}
 	end := len(p.Seconds)
 	for i := range slices.Backward(p.Events) {
@@ -231,7 +236,7 @@ func Merge(reports []*Report) (*Report, error) {
 }
 
 func (r *Report) merge(other *Report) error {
-	alike := func(a, b *Phase) bool { return a.Name == b.Name && a.Rate == b.Rate }
+	alike := func(a, b *Phase) bool { return a.Name == b.Name && a.Rate == b.Rate && a.Mix == b.Mix }
 	if r.Shape != other.Shape || !slices.EqualFunc(r.Phases, other.Phases, alike) {
 		return errors.New("the reports are of different runs")
 	}
@@ -259,6 +264,7 @@ func (p *Phase) merge(other *Phase) {
 	}
 	p.Stall, p.Error = max(p.Stall, other.Stall), cmp.Or(p.Error, other.Error)
 	maps.Copy(p.Nodes, other.Nodes)
+	p.Lengths.merge(&other.Lengths)
 	for _, f := range other.Figures {
 		i := slices.IndexFunc(p.Figures, func(g Figure) bool { return g.Name == f.Name })
 		if i < 0 {

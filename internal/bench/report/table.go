@@ -31,8 +31,9 @@ func (r *Report) Table() string {
 	r.machineTable(w)
 	w.Flush()
 	for _, p := range r.Phases {
-		if details := p.Details(); details != "" {
-			fmt.Fprintf(&b, "\n%s at %s/s:\n%s", p.Name, Count(p.Rate), details)
+		if details := p.Details(); details != "" || p.Mix.String() != "" {
+			fmt.Fprintf(&b, "\n%s at %s/s%v: p50 %v ms, p99 %v ms\n%s",
+				p.Name, Count(p.Rate), p.Mix, p.Summary.P50, p.Summary.P99, details)
 		}
 	}
 	fmt.Fprintf(&b, "\n%s\n%s\n", r.auditText(), r.Headline())
@@ -57,6 +58,10 @@ func (p *Phase) Details() string {
 		value := strings.TrimSuffix(fmt.Sprintf("%.1f", f.Value), ".0")
 		fmt.Fprintln(&b, " ", f.Name+":", strings.TrimSpace(value+" "+f.Unit))
 	}
+	for _, row := range p.Summary.Beside {
+		row.write(&b)
+	}
+	p.Lengths.write(&b)
 	if p.Error != "" {
 		fmt.Fprintln(&b, "  FAILED:", p.Error)
 	}
@@ -82,10 +87,14 @@ func (r *Report) auditText() string {
 	case !r.Passed():
 		return "The audit did not finish."
 	}
+	reads := Count(a.Reads) + " reads"
+	if a.Reports > 0 {
+		reads += " and " + Count(a.Reports) + " reports"
+	}
 	return fmt.Sprintf("Audit passed: %s acknowledged postings are there once, %s refused ones "+
-		"are not, %s of %s unknown ones are;\n%s reads were right; %s databases balance, "+
+		"are not, %s of %s unknown ones are;\n%s were right; %s databases balance, "+
 		"and their replicas agree.", Count(a.Acknowledged), Count(a.Refused),
-		Count(a.UnknownApplied), Count(a.Unknown), Count(a.Reads), Count(a.Databases))
+		Count(a.UnknownApplied), Count(a.Unknown), reads, Count(a.Databases))
 }
 
 // Headline returns the figure in one line, with everything that must be said beside it.
@@ -95,10 +104,11 @@ func (r *Report) Headline() string {
 	case !r.Passed():
 		figure = "NO FIGURE, the audit did not pass"
 	case best != nil:
-		s := best.Summary
-		figure = fmt.Sprintf("%s writes/s held for %d s, p50 %v ms, p99 %v ms, "+
-			"%.0f µs CPU per write, audit passed",
-			Count(best.Rate), len(best.Seconds), s.P50, s.P99, s.CPUPerWrite)
+		s, unit, rest := best.Summary, best.Mix.unit(), best.Mix
+		rest.Load = ""
+		figure = fmt.Sprintf("%s %s/s held for %d s%v, p50 %v ms, p99 %v ms, "+
+			"%.0f µs CPU per %s, audit passed", Count(best.Rate), unit, len(best.Seconds), rest,
+			s.P50, s.P99, s.CPUPerWrite, strings.TrimSuffix(unit, "s"))
 	case !r.has(Steady):
 		figure = "audit passed"
 	}

@@ -171,7 +171,8 @@ func (u *Usage) addCounters(other Usage, sign float64) {
 type Second struct {
 	Writes    Tally     `json:"writes"`
 	Reads     Tally     `json:"reads"`
-	Completed int64     `json:"completed"`         // writes acknowledged during this second
+	Beside    Beside    `json:"beside,omitzero"`
+	Completed int64     `json:"completed"`         // of what the rate counts, in this second
 	Refusals  Histogram `json:"refusals,omitzero"` // how long a refusal took
 	Lateness  Histogram `json:"lateness,omitzero"` // how long after its time a request set out
 	Usage     Usage     `json:"usage"`
@@ -183,6 +184,7 @@ type Second struct {
 func (s *Second) Add(other Second) {
 	s.Writes.Add(other.Writes)
 	s.Reads.Add(other.Reads)
+	s.Beside.Add(other.Beside)
 	s.Completed += other.Completed
 	s.Refusals.Add(other.Refusals)
 	s.Lateness.Add(other.Lateness)
@@ -195,6 +197,14 @@ func Total(seconds []Second) (total Second) {
 		total.Add(s)
 	}
 	return total
+}
+
+// Counted returns the requests that a phase's rate counts.
+func (s Second) Counted(m Mix) Tally {
+	if m.Load == Reads {
+		return s.Reads
+	}
+	return s.Writes
 }
 
 // worst returns the p99 of writes or of reads, whichever is higher.
