@@ -23,6 +23,8 @@ member that had them. The price is that the replica then needs room for a whole 
 caller, and the leader lets one follower do it, not two.
 
 The first version forgot that the answer to a skip can be lost. The follower then ignored the repeat, having nothing more to give up.
+Answering the repeat still failed one run in 200: the skip had ended inside a unit, so the leader's file was small enough to fit, and too old to
+install, and no repeat came. Now the leader sees from a heartbeat's answer that the follower is further than Raft thinks, and asks.
 
 ## Spills
 

@@ -217,7 +217,7 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 	case wire.NoRoom:
 		g.receiveNoRoom(it.From, body)
 	case wire.Skip:
-		g.receiveSkip(it.From, body)
+		g.receiveSkip(body)
 	case wire.Pull:
 		g.n.sender.Pull(replica{g}, p, it, body)
 	case wire.LogPiece:

@@ -229,6 +229,13 @@ func (l *leader) offer(m *member, progress tracker.Progress) bool {
 		return false
 	}
 	m.offeredAt = g.now()
+	if term, ok := g.log.Term(m.commit); ok && m.commit >= progress.Next {
+		// It has skipped entries. Raft sends nothing to one that seems so far behind, and learns
+		// better only from the answer to an append.
+		probe := wire.NewMessage(pb.MsgApp, g.replica, m.Replica, l.term)
+		*probe.Index, *probe.LogTerm, *probe.Commit = m.commit, term, m.commit
+		g.send(m.Replica, wire.RaftMessage{Message: probe})
+	}
 	o := wire.Offer{
 		Term: l.term, Priority: wire.PriorityQuiet, System: g.config.System(), Kept: l.kept(),
 		Bytes: g.n.sender.Cost(replica{g}, progress.Next-1, m.absent || m.damaged),

@@ -3,8 +3,6 @@ package multiraft
 import (
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
@@ -57,20 +55,10 @@ func (g *group) receiveNoRoom(from uint64, news wire.NoRoom) {
 	})
 }
 
-func (g *group) receiveSkip(from uint64, s wire.Skip) {
+func (g *group) receiveSkip(s wire.Skip) {
 	// One that comes late may find the replica level again.
 	current := s.Term == g.log.Hard().Term && s.Last == g.log.Last() && !g.n.queue.touched.Has(g)
-	if !current || g.lead != nil || s.Config.Member(g.replica) == nil {
-		return
-	}
-	// Raft's answer to this tells the leader where to go on.
-	m := wire.NewMessage(pb.MsgApp, from, g.replica, s.Term)
-	*m.Index, *m.LogTerm, *m.Commit = s.Index, s.IndexTerm, s.Index
-	if term, _ := g.log.Term(s.Index); g.file.Damaged() && term == s.IndexTerm {
-		g.step(m) // the last answer was lost
-		return
-	}
-	if !g.file.Dispensable() {
+	if !current || g.lead != nil || s.Config.Member(g.replica) == nil || !g.file.Dispensable() {
 		return
 	}
 	g.n.loop.Logger.Warn("a database depends on this node, which has no room for it; "+
@@ -81,11 +69,5 @@ func (g *group) receiveSkip(from uint64, s wire.Skip) {
 		g.setConfig(s.Config)
 	}
 	g.file.Forgo(s.Index, s.IndexTerm)
-	g.n.wal.WhenSynced(func() {
-		g.restart(func(err error) {
-			if err == nil {
-				g.step(m)
-			}
-		})
-	})
+	g.n.wal.WhenSynced(func() { g.restart(func(error) {}) })
 }
