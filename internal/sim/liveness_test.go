@@ -165,6 +165,19 @@ func TestLeadershipRestsWhileNoFileIsUsable(t *testing.T) {
 	})
 }
 
+// An entry that needs no file puts all three in the way of their logs, after each has become unusable.
+func TestUnusableFilesKeepTheirEntriesUnderPressure(t *testing.T) {
+	perform(t, func(s *scene) {
+		other := s.create(s.c, s.b, s.a)
+		s.ruinFiles(s.a, s.b, s.c)
+		applied := s.status(s.a).Applied
+		s.insist("nothing commits", func() { s.revoke(s.db) }, func() bool { return s.status(s.a).Applied > applied })
+		s.run(time.Second)
+		s.turnLogOver(other)
+		s.audit()
+	})
+}
+
 func TestSpillsOfUnusableFilesAreBounded(t *testing.T) {
 	perform(t, func(s *scene) {
 		other := s.create(s.c, s.b, s.a)

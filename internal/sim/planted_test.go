@@ -121,7 +121,7 @@ var plants = []plant{
 	}},
 	{
 		name: "faulty file gives up entries that no other has applied", caught: "salvage: no disk",
-		scenario: "EveryReplicasFileFailsForAWhile", edits: []edit{
+		scenario: "UnusableFilesKeepTheirEntriesUnderPressure", edits: []edit{
 			{"multiraft/files/scheduler.go", "f.loss.superseded > f.log.Base()", "f.log.Age() > 0"},
 			{"multiraft/files/faults.go", "index := f.loss.superseded;", "index := f.log.Applied();"},
 		},
