@@ -77,6 +77,7 @@ type Engine struct {
 	*node
 	pacer    pages.Pacer
 	nextTick time.Duration
+	witness  localWitness
 	// founding holds the groups whose first file is being staged.
 	founding map[uint64]bool
 	// shutDown is called once a node that is shutting down has finished all its work, and drained
@@ -163,7 +164,7 @@ func (e *Engine) Deadline() time.Duration {
 	case e.queue.touched.Len() > 0:
 		return e.loop.Now()
 	case !e.queue.idle(), len(e.files.Dirty()) > 0, !e.sender.Idle(), !e.receiver.Idle(),
-		!e.wal.Idle(), e.peers.Unsaved(), e.files.Checking():
+		!e.wal.Idle(), e.peers.Unsaved(), e.files.Checking(), e.witness.lags(e.peers.Standing()):
 		return e.nextTick
 	}
 	return max(e.nextTick, e.peers.NextPing())
@@ -188,7 +189,8 @@ func (e *Engine) Round() {
 	if e.space.Review() {
 		e.spaceChanged()
 	}
-	if !e.peers.Retiring() && e.files.Run(ticked) {
+	// Until the node is admitted its log may be an old one, which must not be let loose on the files.
+	if e.peers.Admitted() && e.files.Run(ticked) {
 		e.drained = true
 		e.loop.Stop(ErrStopped)
 		e.shutDown()
@@ -217,6 +219,7 @@ func (e *Engine) tick() {
 	e.announceBroken()
 	e.sender.Tick()
 	e.files.Tick()
+	e.witness.tick(e.peers.Standing())
 }
 
 // Unreadable reports a frame that could not be decoded. Its sender is refused, and so looks down:
@@ -341,6 +344,9 @@ func (e *Engine) Close() error {
 		g.halt(stopped, &NotLeaderError{})
 		g.file.Close()
 	})
+	if e.drained {
+		e.witness.close(e.peers.Standing())
+	}
 	// After a clean stop the log is of use only to a peer that is away. The rest would just make
 	// the next start slow.
 	var err error

@@ -21,9 +21,16 @@ import (
 // OpenEngine recovers a node from its disk. The engine's clock starts at zero, and at wall.
 func OpenEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	e, err := openEngine(o, env, wall)
-	if errors.Is(err, raftlog.ErrDamaged) {
-		e.loop.Logger.Warn("the log is damaged; this node will rejoin as a new one", "why", err)
-		if err = e.dir.MarkRetired("the node's log was damaged: " + err.Error()); err == nil {
+	var trouble string
+	switch {
+	case errors.Is(err, raftlog.ErrDamaged):
+		trouble = "damaged"
+	case errors.Is(err, errOldLog):
+		trouble = "rolled back"
+	}
+	if trouble != "" {
+		e.loop.Logger.Warn("the log is "+trouble+"; this node will rejoin as a new one", "why", err)
+		if err = e.dir.MarkRetired(fmt.Sprintf("the node's log was %s: %v", trouble, err)); err == nil {
 			e, err = openEngine(o, env, wall)
 		}
 	}
@@ -49,6 +56,7 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	n.load = load.NewMeter(n.loop, n.peers)
 	e := &Engine{
 		node: n, pacer: cmp.Or[pages.Pacer](o.Pacer, pages.FlatOut{}), founding: map[uint64]bool{},
+		witness: localWitness{loop: n.loop, dir: n.dir},
 	}
 
 	if err := n.dir.FinishRetiring(wall); err != nil {
@@ -108,6 +116,9 @@ func (e *Engine) recover(log *raftlog.Log) error {
 		}
 	}
 	if err := e.peers.Boot(log); err != nil {
+		return err
+	}
+	if err := e.witness.check(e.Incarnation(), e.peers.Knows); err != nil {
 		return err
 	}
 	var loaded []*files.File

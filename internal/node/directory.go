@@ -23,7 +23,7 @@ var (
 	// ownFiles are the files that a node makes at the top of its data directory. A name that is
 	// missing here keeps it from starting again.
 	ownFiles = []string{
-		record.File, record.File + ".tmp", datadir.Retiring, datadir.Retiring + ".tmp",
+		record.File, record.File + ".tmp", datadir.Retiring, datadir.Retiring + ".tmp", datadir.Standing,
 	}
 	// ownDirs are the directories, each with a test for the names in it.
 	ownDirs = map[string]func(name string) bool{

@@ -58,7 +58,7 @@ func (s *scene) backUpAndGoOn() (replicas []*node) {
 }
 
 // startWith starts nodes with one directory from their backups, and later with their own again.
-func (s *scene) startWith(dir string, nodes []*node) {
+func (s *scene) startWith(dir string, nodes []*node, meanwhile ...func()) {
 	own, volumes := map[*node]*disk.Mem{}, map[*node]volume{}
 	for _, n := range nodes {
 		own[n] = s.exchange(n, dir, n.backup)
@@ -68,6 +68,9 @@ func (s *scene) startWith(dir string, nodes []*node) {
 	leaders := s.db.leaders
 	s.db.leaders = map[uint64]*process{} // with no witness left, terms are used again
 	s.heal(nodes...)
+	for _, do := range meanwhile {
+		do()
+	}
 	s.run(5 * time.Second)
 	for _, n := range nodes {
 		n.crash(false)
@@ -122,5 +125,54 @@ func TestNodeStartsWithAnothersLog(t *testing.T) {
 		own := s.exchange(s.d, datadir.Log, s.a.disk)
 		s.refuses(s.d)
 		s.exchange(s.d, datadir.Log, own)
+	})
+}
+
+// No file has had a checkpoint since the backup, so none shows that its log is old, and no witness
+// is left. The three would agree on a database that lacks the last write.
+func TestAllNodesStartWithLogsThatAreOneWriteOld(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.strangers = true
+		s.restart(s.nodes...)
+		s.d.crash(false)
+		s.writeAtOneOf(s.a, s.b, s.c)
+		s.run(500 * time.Millisecond)
+		replicas := []*node{s.a, s.b, s.c}
+		for _, n := range replicas {
+			n.backup = n.disk.Clone()
+		}
+		s.writeAtOneOf(replicas...)
+		s.run(500 * time.Millisecond)
+		s.startWith(datadir.Log, replicas, func() { s.staysUnavailable(replicas...) })
+	})
+}
+
+// Only b's peers know that its log is old, and their word takes a second to arrive. That log has
+// entries to replay, and knows nothing of a database that was imported since.
+func TestNoFileIsTouchedUntilTheWitnessesHaveAnswered(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.write(s.a), nil)
+		s.run(time.Second)
+		s.expect(s.write(s.a), nil)
+		s.b.backup = s.b.disk.Clone()
+		var db *database
+		for db == nil || db.tip.content == nil {
+			db = s.found([]*node{s.a, s.c, s.b})
+			s.until("the founding", func() bool { return db.founded })
+		}
+		s.run(100 * time.Millisecond)
+		s.mayLose(s.b, s.databases...)
+		s.exchange(s.b, datadir.Log, s.b.backup)
+		s.expect(s.b.disk.RemoveAll(datadir.Standing), nil)
+		s.b.forgetful = true
+		before := databaseFiles(s.b)
+		s.cut(s.b, s.nodes...)
+		s.run(100 * time.Millisecond) // until the frames on their way are gone
+		s.b.boot()
+		s.run(time.Second)
+		if after := databaseFiles(s.b); !maps.Equal(before, after) {
+			s.failf("scenario: b had the files %v, and has %v", before, after)
+		}
+		s.mend(s.b, s.nodes...)
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
 
 // In these scenarios no disk is lost, so nothing may be: not a write, a replica or an identity.
@@ -297,7 +298,9 @@ func TestOlderBuildStopsAtAnEntry(t *testing.T) {
 
 func databaseFiles(n *node) map[string]uint64 {
 	files := contents(n.disk)
-	maps.DeleteFunc(files, func(name string, _ uint64) bool { return strings.HasPrefix(name, "log/") })
+	maps.DeleteFunc(files, func(name string, _ uint64) bool {
+		return strings.HasPrefix(name, "log/") || name == datadir.Standing // which follows the log
+	})
 	return files
 }
 

@@ -3,6 +3,7 @@
 //
 //	log/                           the shared log
 //	db/GROUP-REPLICA-GENERATION/   a replica's file and its hashes
+//	standing                       how far the log had got, so that an older one is noticed
 //	retiring                       says that those two belong to an identity that was given up
 //	set-aside/N/                   a data directory in small: log/, db/, and a reason
 //
@@ -27,6 +28,8 @@ const (
 	Log, Replicas = "log", "db"
 	// Retiring holds the reason for which the identity was given up.
 	Retiring = "retiring"
+	// Standing says how far the log had got a moment ago.
+	Standing = "standing"
 
 	replicaFormat = "%016x-%d-%08x"
 )

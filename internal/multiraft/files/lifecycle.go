@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
@@ -33,7 +32,7 @@ import (
 //   - [Scheduler.PurgeReplaced] has the same proof for a copy that was set aside.
 //   - [Scheduler.Purge] is an operator's order, or has such proof from the caller.
 //   - [Copy.Discard]: it never became a replica's.
-//   - [Scheduler.Reconcile], at a start, finishes what a crash has cut short of those: it deletes what
+//   - [Scheduler.Reconcile], after a start, finishes what a crash has cut short of those: it deletes what
 //     the log has given up, and a copy in step 1 that the log does not name.
 //
 // In every other case it is kept, in place (faults.go) or set aside (aside.go).
@@ -70,7 +69,8 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 }
 
 // Reconcile makes the directories agree with the files that were loaded and with the keys of the
-// log's node-wide records. It does its own I/O.
+// log's node-wide records. It does its own I/O. Directories that the log does not want are left to
+// the first [Scheduler.Run], since the log may yet turn out to be an old one.
 func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 	claims, ends := map[string]datadir.Claim{}, map[string]datadir.End{}
 	for _, key := range keys {
@@ -89,11 +89,7 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 	if err != nil {
 		return err
 	}
-	// Trouble with a directory that no replica uses is no reason to keep all the others from starting.
-	if err = s.dir.Tidy(others, claims, s.loop.Wall()); errors.Is(err, disk.ErrSync) {
-		return err
-	}
-	s.tidied(others, claims, err)
+	s.atFirstRun = func() { s.tidy(others, claims) }
 	copies, err := s.dir.Copies()
 	if err != nil {
 		return err
@@ -115,17 +111,20 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 	return nil
 }
 
-// tidied takes the outcome of [datadir.Dir.Tidy], and repeats that until it has worked.
-func (s *Scheduler) tidied(dirs []string, claims map[string]datadir.Claim, err error) {
-	if err == nil {
+// tidy repeats [datadir.Dir.Tidy] until it has worked.
+func (s *Scheduler) tidy(dirs []string, claims map[string]datadir.Claim) {
+	forgetObsolete := func() {
 		for _, dir := range slices.Sorted(maps.Keys(claims)) {
 			if claims[dir] == datadir.Obsolete {
 				s.log.SetMeta(metaObsolete+dir, nil)
 			}
 		}
+	}
+	if len(dirs) == 0 {
+		forgetObsolete()
 		return
 	}
-	tidy := func() {
+	s.aside.inTurn(func() {
 		var copies []datadir.Copy
 		now := s.loop.Wall()
 		s.housekeep(func() (err error) {
@@ -141,10 +140,13 @@ func (s *Scheduler) tidied(dirs []string, claims map[string]datadir.Claim, err e
 					s.aside.add(c)
 				}
 			}
-			s.tidied(dirs, claims, err)
+			if err != nil {
+				s.retry("clearing away files that are not in use", err, func() { s.tidy(dirs, claims) })
+			} else {
+				forgetObsolete()
+			}
 		})
-	}
-	s.retry("clearing away files that are not in use", err, func() { s.aside.inTurn(tidy) })
+	})
 }
 
 // Copy is a file in step 1.

@@ -92,6 +92,8 @@ type Scheduler struct {
 	// jobs counts those that run, by kind.
 	jobs         [checkpointJob + 1]int
 	housekeeping int
+	// atFirstRun is what Reconcile has left to do.
+	atFirstRun func()
 	// unchecked files have not been opened since the start, and checking says that some are now.
 	unchecked []*File
 	checking  bool
@@ -212,7 +214,12 @@ func (s *Scheduler) Drain() {
 }
 
 // Run starts the round's jobs. While the loop drains, it reports whether the last has ended.
+// Nothing else writes into a file, so the caller holds it back for as long as it doubts the log.
 func (s *Scheduler) Run(ticked bool) (drained bool) {
+	if first := s.atFirstRun; first != nil {
+		s.atFirstRun = nil
+		first()
+	}
 	synced := s.awaitedSync != 0 && s.log.Totals().Syncs >= s.awaitedSync
 	if !ticked && !s.changed && !synced || s.loop.Err() != nil {
 		return false

@@ -129,6 +129,9 @@ func (t *Table) draw() uint64 { return t.loop.Rand.Uint64()>>1 | 1 }
 // Standing returns where this node's log stands on disk.
 func (t *Table) Standing() witness.Standing { return t.self.Standing }
 
+// Knows reports whether this node's log has all that it had at a standing.
+func (t *Table) Knows(s witness.Standing) bool { return t.self.Knows(s) }
+
 // Incarnation returns this node's identity. It does not change after Boot.
 func (t *Table) Incarnation() uint64 { return t.self.Incarnation }
 

@@ -93,6 +93,8 @@ func Open(t testing.TB, mem *disk.Mem) *Node {
 		n.Replicas[stream.Group()], loaded = r, append(loaded, r.file)
 	}
 	n.Check(n.Files.Reconcile(loaded, log.MetaKeys()))
+	n.Files.Run(false) // as when the node has been admitted
+	n.Loop.Env.Settle()
 	return n
 }
 

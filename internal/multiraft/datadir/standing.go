@@ -1,0 +1,41 @@
+package datadir
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io/fs"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// The file Standing is a checksum, a length and a record. It is overwritten in place and never
+// synced: one that a power loss has left old, torn or missing accuses no log.
+const standingHeader = 8
+
+// ReadStanding returns the record that WriteStanding was last given, an earlier one, or nil.
+func (d *Dir) ReadStanding() ([]byte, error) {
+	b, err := disk.ReadFile(d.fs, Standing)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil || len(b) < standingHeader {
+		return nil, err
+	}
+	sum, end := binary.LittleEndian.Uint32(b), standingHeader+int(binary.LittleEndian.Uint32(b[4:]))
+	if end > len(b) || crc32.ChecksumIEEE(b[4:end]) != sum {
+		return nil, nil
+	}
+	return b[standingHeader:end], nil
+}
+
+// WriteStanding replaces the record. One call may run at a time.
+func (d *Dir) WriteStanding(record []byte) error {
+	b := append(binary.LittleEndian.AppendUint32(make([]byte, 4), uint32(len(record))), record...)
+	binary.LittleEndian.PutUint32(b, crc32.ChecksumIEEE(b[4:]))
+	f, err := d.fs.Open(Standing, disk.Create)
+	if err != nil {
+		return err
+	}
+	_, err = f.WriteAt(b, 0)
+	return errors.Join(err, f.Close())
+}
