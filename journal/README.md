@@ -17,6 +17,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [identity.md](identity.md): noticing a disk that went back in time.
 - [namesakes.md](namesakes.md): two processes with one node's name.
 - [half-a-directory.md](half-a-directory.md): a log and files from different times, and who may give entries up.
+- [whose-disk.md](whose-disk.md): old logs, second foundings, volumes that are not mounted, and names that a rescue forgot.
 - [self-repair.md](self-repair.md): why repair gives nothing up without proof, and how a real disk comes back.
 - [stuck-groups.md](stuck-groups.md): a follower without room, files that stay unusable, and records that only grew.
 - [engine-parts.md](engine-parts.md): splitting the engine into parts that own their state.

@@ -30,7 +30,7 @@ base is faulty rather than damaged, since damage is recorded and would outlast t
 silent, and the simulator no longer caught a planted bug that skips the file's sync. It is now logged and counted as damage is.
 
 Not covered: a log that is less than one checkpoint old passes. Replaying all of it leaves a blur that the real log
-repairs, but a replay that is cut short may not.
+repairs, but a replay that is cut short may not. [A later change](whose-disk.md#an-old-log) catches such a log at the start.
 
 ## Giving entries up
 

@@ -255,6 +255,6 @@ documented way to replay a seed ran nothing, because `go test` takes `-trace` fo
   what a group can survive by applied configurations, and so demanded progress. It now counts a learner whose disk is gone as a lost disk.
 - **2054915** rotted the log's last batch, which named a new group's first file, and the next start deleted that file as a transfer
   cut short. The database had not been published, and its other two founders had it. The check of proof objects all the same, and
-  has not been changed. Setting every complete staged file aside would leave work for an operator after ordinary crashes.
+  has not been changed. A node now [deletes nothing until its witnesses have answered](whose-disk.md#an-old-log).
 
 A change to the engine gives every seed other luck, so these numbers reproduce only at that commit.

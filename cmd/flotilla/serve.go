@@ -58,6 +58,8 @@ dropped data; and 65, the data directory or a peer has a format that this build 
 	f.StringSliceVar(&c.Join, "join", nil, "the peer `host:port` of one or more members")
 	f.StringVar(&c.SecretFile, "secret-file", "", "the `file` that holds the cluster's secret")
 	f.BoolVar(&c.Insecure, "insecure", false, "run without tokens and without TLS between nodes")
+	f.StringVar(&c.ReplacesSecret, "replaces-secret", "",
+		"to change the secret, the `fingerprint` of the old one, which a start without this names")
 	f.StringSliceVar(&c.AllowHosts, "allow-host", nil,
 		"with --insecure, a further `name` under which browsers may reach this node")
 	f.StringVar(&c.TLSCert, "tls-cert", "", "a certificate `file` for the client port")

@@ -16,6 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
 
 // A cluster is founded in three steps, and a crash may fall anywhere:
@@ -34,8 +35,8 @@ type greeting struct {
 	Founders    map[string]string
 	Cluster     string // empty while it has none
 	Version     uint64
-	// Tenants means that it has no record but does hold databases, and so is not blank.
-	Tenants bool
+	// Used means that it has no record, but has databases or a cluster's log, and so is not blank.
+	Used bool
 	// Uninvited means that it has listened for a while, and no cluster has asked for it.
 	Uninvited bool
 
@@ -47,7 +48,7 @@ func (c *Cluster) greeting() greeting {
 	if v := c.view(); v != nil {
 		g.Cluster, g.Version = v.Cluster, v.Version
 	} else {
-		g.Tenants = slices.ContainsFunc(c.host.Groups(), func(s multiraft.Status) bool {
+		g.Used = c.host.Cluster() != "" || slices.ContainsFunc(c.host.Groups(), func(s multiraft.Status) bool {
 			return !isSystem(s.Config.Name)
 		})
 		g.Uninvited = c.invitations.none()
@@ -67,11 +68,18 @@ func (c *Cluster) greeted(_ context.Context, from greeting) (greeting, error) {
 	return ours, nil
 }
 
-// heard takes note of where a fellow member says that it is now, and of what it knows.
+// heard takes note of where a fellow member says that it is now, and of what it knows; or else that
+// it has another cluster.
 func (c *Cluster) heard(g greeting) {
-	if v := c.view(); v != nil && v.Cluster == g.Cluster {
+	v := c.view()
+	if v == nil || g.Cluster == "" {
+		return
+	}
+	if v.Cluster == g.Cluster {
 		c.o.Transport.SetAddress(g.Node.Name, g.Node.Peer)
 		c.offered(g.Node.Name, g.Version)
+	} else if n := v.Node(g.Node.Name); n != nil && n.Peer == g.Node.Peer {
+		c.rivals.note(n.Name, g.Cluster)
 	}
 }
 
@@ -159,7 +167,7 @@ func (c *Cluster) resume(ctx context.Context) error {
 	// One stray among the seeds must not keep the rightful members from starting.
 	if 2*foreign > len(seeds) {
 		return fmt.Errorf("the data directory belongs to cluster %s, but the nodes on the command "+
-			"line belong to another", ours.Cluster)
+			"line belong to another. %s", ours.Cluster, whichCluster)
 	}
 	return nil
 }
@@ -193,6 +201,8 @@ func (c *Cluster) tryToEnter(ctx context.Context) error {
 	var t *topology.Topology
 	var err error
 	switch member, inviter := mostCommonCluster(answers), c.invitations.latest(); {
+	case member != nil && c.checkLog(member.Cluster) != nil:
+		return c.checkLog(member.Cluster)
 	case member != nil:
 		t, err = c.join(ctx, member.address)
 	case inviter != "":
@@ -204,6 +214,9 @@ func (c *Cluster) tryToEnter(ctx context.Context) error {
 	default:
 		t, err = c.found(ctx, append(answers, c.greeting()))
 	}
+	if err == nil {
+		err = c.checkLog(t.Cluster)
+	}
 	if err != nil {
 		return err
 	}
@@ -214,10 +227,20 @@ func (c *Cluster) tryToEnter(ctx context.Context) error {
 		// We have since told a blank first founder that we are blank too, and it may act on that.
 		return errors.New("the first founder started over")
 	}
-	if err := record.Write(c.o.FS, c.self.Name, t); err != nil {
+	if err := c.save(t); err != nil {
 		return fmt.Errorf("%w: writing %s: %w", ErrRefused, record.File, err)
 	}
+	c.host.Claim(t.Cluster)
 	c.install(t)
+	return nil
+}
+
+// checkLog keeps a node that has lost its record from taking one cluster's replicas into another.
+func (c *Cluster) checkLog(cluster string) error {
+	if own := c.host.Cluster(); own != "" && own != cluster {
+		return fmt.Errorf("%w: %s/ belongs to cluster %s, but the other nodes to %s. %s",
+			ErrRefused, datadir.Log, own, cluster, whichCluster)
+	}
 	return nil
 }
 
@@ -252,9 +275,9 @@ func (c *Cluster) found(ctx context.Context, founders []greeting) (*topology.Top
 		switch name := g.Node.Name; {
 		case !maps.Equal(g.Founders, c.o.Founders):
 			return nil, fmt.Errorf("%s was started with another --init list", name)
-		case g.Tenants:
+		case g.Used:
 			return nil,
-				fmt.Errorf("%s is not blank: it holds databases but no %s", name, record.File)
+				fmt.Errorf("%s is not blank: it has been in a cluster, but has no %s", name, record.File)
 		case !g.Uninvited && len(founders) >= 3: // a cluster for trials has only its founders
 			return nil, fmt.Errorf("%s may be a member of a cluster already", name)
 		}

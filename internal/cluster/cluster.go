@@ -60,6 +60,7 @@ type Options struct {
 
 	FS        disk.FS            // the data directory
 	Record    *topology.Topology // as package record read it
+	Secret    string             // its fingerprint, for the record
 	TempDir   string             // for imports
 	Host      *host.Host
 	Router    *route.Router
@@ -80,6 +81,7 @@ type Cluster struct {
 
 	membership  membership
 	invitations invitations
+	rivals      rivals
 	creator     creator
 	survey      survey
 	keeper      keeper
@@ -148,7 +150,8 @@ func (c *Cluster) Run(ctx context.Context) error {
 	} else {
 		c.joined.Store(new(time.Now()))
 		c.membership.wake.ring() // its addresses may have changed
-		wg.Go(func() { c.inviteMates(ctx) })
+		wg.Go(func() { stop(c.inviteMates(ctx)) })
+		wg.Go(func() { c.finishRelisting(ctx) })
 		wg.Go(func() { c.keep(ctx) })
 		wg.Go(func() { c.tidy(ctx) })
 		wg.Go(func() { (&review{Cluster: c}).run(ctx) })

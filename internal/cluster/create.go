@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
-	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
@@ -91,7 +89,7 @@ func (c *Cluster) create(ctx context.Context, db Ref, file io.Reader) error {
 	}
 	err := db.Check(cr.entry.ID()) // the reservation keeps that from changing
 	if err == nil {
-		err = cr.checkNotForgotten(ctx)
+		err = c.checkNotForgotten(ctx, db.Name)
 	}
 	if err == nil {
 		err = cr.receive(file)
@@ -149,32 +147,6 @@ func (cr *creation) reserve(ctx context.Context, name string) error {
 				name)
 		}
 	}
-}
-
-// relistingLasts is ten times what janitors need to list again all that a rescued shard forgot.
-const relistingLasts = 10 * time.Minute
-
-// checkNotForgotten asks every node whether the name is really free, if the directory has just been
-// rescued. A new database would otherwise take the place of one that is in use.
-func (cr *creation) checkNotForgotten(ctx context.Context) error {
-	v, name := cr.view(), cr.entry.Name
-	if time.Since(time.Unix(v.RescuedAt, 0)) > relistingLasts {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	inv := newInventory(v, selection{First: name, Last: name})
-	inv.follow(ctx, cr.Cluster, slices.DeleteFunc(topology.Names(v.Members()), v.GivenUp))
-	for group, copies := range inv.Copies {
-		standing, own := inv.Standing(group, nil), []directory.Entry{{Name: name, Group: group}}
-		if standing.Published() && standing.Tombstone() == nil &&
-			!cr.directory.Deletions(ctx, own)[group].Deleted {
-			cr.sowDoubt(ctx, map[string][]uint64{copies[0].Node: {group}})
-			return fmt.Errorf("%w: the rescued directory has forgotten a database named %q, which "+
-				"%s still has; try again shortly", ErrNotApplied, name, copies[0].Node)
-		}
-	}
-	return systemsql.Harmless(ctx.Err())
 }
 
 // reclaim abandons a reservation unless its owner says that it is still at work.

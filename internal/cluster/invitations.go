@@ -2,6 +2,8 @@ package cluster
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -50,23 +52,30 @@ func (in *invitations) none() bool {
 }
 
 // inviteMates runs for as long as the node is a member, and costs nothing while all mates are up.
-func (c *Cluster) inviteMates(ctx context.Context) {
+// It ends early if most of them have gone over to another cluster.
+func (c *Cluster) inviteMates(ctx context.Context) error {
 	due := map[string]time.Time{}
 	for pause := time.Duration(0); c.membership.mateDown.wait(ctx, pause); {
-		var down []string
-		pause = forever
-		for _, mate := range c.view().mates {
-			if c.down(mate) {
-				if pause = inviteEvery; time.Now().After(due[mate]) {
-					down = append(down, mate)
-				}
-			}
+		v := c.view()
+		down := slices.DeleteFunc(slices.Clone(v.mates), func(mate string) bool { return !c.down(mate) })
+		outnumbered, err := c.rivals.judge(down, len(v.mates)+1)
+		if outnumbered {
+			return fmt.Errorf("most of this node's cell has left cluster %s: %w", v.Cluster, err)
 		}
+		c.upkeep.Note("reaching the other nodes", err)
+		if pause = forever; len(down) > 0 {
+			pause = inviteEvery
+		}
+		down = slices.DeleteFunc(down, func(mate string) bool { return time.Now().Before(due[mate]) })
 		seldom := make([]bool, len(down))
 		each(down, len(down), func(i int, mate string) {
 			ctx, cancel := context.WithTimeout(ctx, inviteWait/2)
 			defer cancel()
-			g, _ := callInvite.Call(ctx, c.peers, mate, c.greeting())
+			g, err := callInvite.Call(ctx, c.peers, mate, c.greeting())
+			if err != nil && ctx.Err() == nil {
+				// A node of another cluster takes no call by name.
+				g, _ = callGreet.Call(ctx, c.peers, v.Node(mate).Peer, c.greeting())
+			}
 			c.heard(g)
 			seldom[i] = g.Cluster != "" || ctx.Err() != nil
 		})
@@ -76,4 +85,5 @@ func (c *Cluster) inviteMates(ctx context.Context) {
 			}
 		}
 	}
+	return ctx.Err()
 }

@@ -45,15 +45,16 @@ type membership struct {
 	suspected atomic.Bool            // the view has led to a wrong place
 	// unsure is set until the root has been read since this node started or a peer died. A version
 	// spreads from the node that committed it, and that one may have died before it told anyone.
-	unsure   atomic.Bool
-	wake     bell
-	changed  bell // for growDirectory
-	mateDown bell // for inviteMates
-	amending slots
+	unsure    atomic.Bool
+	wake      bell
+	changed   bell // for growDirectory
+	mateDown  bell // for inviteMates
+	relisting bell // for finishRelisting
+	amending  slots
 }
 
 func (m *membership) init() {
-	m.wake, m.changed, m.mateDown = newBell(), newBell(), newBell()
+	m.wake, m.changed, m.mateDown, m.relisting = newBell(), newBell(), newBell(), newBell()
 	m.amending = make(slots, 1)
 }
 
@@ -123,6 +124,7 @@ func (c *Cluster) install(t *topology.Topology) {
 	c.membership.wake.ring()
 	c.membership.changed.ring()
 	c.membership.mateDown.ring()
+	c.membership.relisting.ring()
 	c.keeper.wake.ring()
 }
 
@@ -151,7 +153,7 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 		v := c.view()
 		if v.Version > recorded {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
-			err := record.Write(c.o.FS, c.self.Name, v.Topology)
+			err := c.save(v.Topology)
 			switch c.upkeep.Note("saving the list of nodes", err); {
 			case errors.Is(err, disk.ErrSync):
 				return err
@@ -181,6 +183,10 @@ func (c *Cluster) followTopology(ctx context.Context) error {
 		sleep(ctx, time.Duration(len(v.Nodes))*time.Millisecond)
 	}
 	return ctx.Err()
+}
+
+func (c *Cluster) save(t *topology.Topology) error {
+	return record.Write(c.o.FS, record.Record{Node: c.self.Name, Secret: c.o.Secret, Topology: t})
 }
 
 // honourLosses disowns at this node what has been given up. That fails only if the engine is

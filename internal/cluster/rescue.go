@@ -410,8 +410,7 @@ func (r *rescue) run(ctx context.Context, targets []target) []RescueOutcome {
 func (r *rescue) record(ctx context.Context, missing []topology.Identity, system bool) error {
 	err := r.amend(ctx, func(t *topology.Topology) error {
 		if t.GiveUp(missing, r.lost); system {
-			t.Rescues, t.RescuedAt = t.Rescues+1, time.Now().Unix()
-			t.Outrun()
+			t.CountRescue()
 		}
 		return nil
 	})

@@ -61,6 +61,16 @@ func (r *report) deaf(all map[string]*report) []string {
 	})
 }
 
+// displaces reports whether any node counts on another disk of this one than it runs on.
+func (r *report) displaces(all map[string]*report) bool {
+	for _, other := range all {
+		if slices.ContainsFunc(other.Stats.Named[r.Node], func(i uint64) bool { return i != r.Incarnation }) {
+			return true
+		}
+	}
+	return false
+}
+
 // census counts the tenants that one node minds, so the censuses of a cell add up.
 type census struct {
 	Databases, Unavailable int
@@ -231,6 +241,7 @@ func cellOf(v *view, cell int, reports map[string]*report) []*placement.Node {
 			if r.Stats.DiskFull {
 				n.Disk = placement.DiskFull
 			}
+			n.Provisional = r.displaces(reports)
 			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load*(1+r.Penalty)
 		}
 		nodes = append(nodes, n)
@@ -267,8 +278,12 @@ func (c *Cluster) choose(ctx context.Context, o order) ([][]site, error) {
 		}
 		// Two would not do for a start: a group of two that loses either disk has no majority.
 		if up := len(choices[i]); up < need {
-			return nil, fmt.Errorf("%w: a new database needs %d nodes, and only %d can take one",
-				ErrNotApplied, need, up)
+			var why string
+			if slices.ContainsFunc(s.room, func(n *placement.Node) bool { return n.Provisional }) {
+				why = "; of nodes on new disks whose old ones some database still needs, only one counts"
+			}
+			return nil, fmt.Errorf("%w: a new database needs %d nodes, and only %d can take one%s",
+				ErrNotApplied, need, up, why)
 		}
 	}
 	return choices, nil

@@ -64,6 +64,12 @@ func look[T any](h *Host, read func() T) T {
 // Incarnation is [multiraft.Engine.Incarnation].
 func (h *Host) Incarnation() uint64 { return h.engine.Incarnation() }
 
+// Cluster is [multiraft.Engine.Cluster].
+func (h *Host) Cluster() string { return h.engine.Cluster() }
+
+// Claim is [multiraft.Engine.Claim].
+func (h *Host) Claim(cluster string) { h.post(func() { h.engine.Claim(cluster) }) }
+
 // Peer is [multiraft.Engine.Peer]. It takes no lock.
 func (h *Host) Peer(node string) multiraft.PeerState { return h.engine.Peer(node) }
 

@@ -48,9 +48,11 @@ const (
 // Options configure an [Engine].
 type Options struct {
 	// Name is the node's name, which outlasts its incarnations.
-	Name   string
-	FS     disk.FS
-	Limits Limits
+	Name string
+	// Cluster is the one that the node belongs to, if it knows. Another's log is refused.
+	Cluster string
+	FS      disk.FS
+	Limits  Limits
 	// Rand is the engine's only source of chance. No two boots may share its seed.
 	Rand   *rand.Rand
 	Logger *slog.Logger
@@ -78,6 +80,8 @@ type Engine struct {
 	pacer    pages.Pacer
 	nextTick time.Duration
 	witness  localWitness
+	// cluster is the one whose name the log had when it was opened.
+	cluster string
 	// founding holds the groups whose first file is being staged.
 	founding map[uint64]bool
 	// shutDown is called once a node that is shutting down has finished all its work, and drained
@@ -94,6 +98,17 @@ func (e *Engine) Err() error { return e.loop.Err() }
 
 // Incarnation returns the node's identity. It does not change while the engine runs.
 func (e *Engine) Incarnation() uint64 { return e.peers.Incarnation() }
+
+// Cluster returns the one to which the log belonged when it was opened, or "". It may be called off
+// the loop.
+func (e *Engine) Cluster() string { return e.cluster }
+
+// Claim gives a log that has no cluster to one. That is durable before anything that is logged later.
+func (e *Engine) Claim(cluster string) {
+	if !e.stopping() {
+		e.wal.SetMeta(metaCluster, []byte(cluster))
+	}
+}
 
 // Peer returns a node's state. It may be called off the loop.
 func (e *Engine) Peer(node string) PeerState {

@@ -71,9 +71,10 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 		n.loop.Logger.Warn("a part of the log that nothing needs has rotted; check the disk", "why", err)
 	}
 
-	if err := claimLog(log, o.Name); err != nil {
+	if err := claimLog(log, o); err != nil {
 		return e, err // it has no file open yet, and closing it would write to it
 	}
+	e.cluster = string(log.Meta(metaCluster))
 	if n.space, err = space.Open(n.loop, o.FS, log, n.limits.Reserve); err != nil {
 		return e, errors.Join(err, log.Close())
 	}
@@ -95,16 +96,22 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	return e, nil
 }
 
-// claimLog writes the node's name in a new log, and refuses another node's. With that one's identity
-// and replicas, two nodes would speak for each of them.
-func claimLog(log *raftlog.Log, name string) error {
-	const key = "node"
-	switch owner := log.Meta(key); {
-	case owner == nil:
-		log.SetMeta(key, []byte(name))
-	case string(owner) != name:
-		return fmt.Errorf("%s/ belongs to the node %s, and this is %s; nothing was changed. "+
-			"Put this node's own back, or start it on an empty directory", datadir.Log, owner, name)
+// The keys under which a log says whose it is.
+const metaNode, metaCluster = "node", "cluster"
+
+// claimLog writes the node's name and cluster in a log that has none, and refuses another's. With
+// another node's, two would speak for each replica. With another cluster's, this one would serve
+// that one's databases.
+func claimLog(log *raftlog.Log, o Options) error {
+	for _, claim := range []struct{ key, own string }{{metaNode, o.Name}, {metaCluster, o.Cluster}} {
+		switch owner := log.Meta(claim.key); {
+		case claim.own == "":
+		case owner == nil:
+			log.SetMeta(claim.key, []byte(claim.own))
+		case string(owner) != claim.own:
+			return fmt.Errorf("%s/ belongs to %s %s, and this is %s; nothing was changed. Put this "+
+				"node's own back, or start it on an empty directory", datadir.Log, claim.key, owner, claim.own)
+		}
 	}
 	return nil
 }

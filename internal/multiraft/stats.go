@@ -52,6 +52,8 @@ type Stats struct {
 	SetAsideBytes int64
 	// Failures describes the upkeep that is failing now, a line for each kind.
 	Failures []string
+	// Named has the incarnations of other nodes that its replicas have as members, but for lost ones.
+	Named map[string][]uint64
 
 	// LogBytes is the part of the log that is in use, LogDiskBytes all its segments, and LogLimit the
 	// bound on those.
@@ -157,7 +159,7 @@ func (e *Engine) Stats() Stats {
 	s := *e.tally.census
 	s.Replicas, s.Awake, s.Backlog = e.all.Len(), e.queue.awake.Len(), len(e.queue.backlog)
 	s.Elections, s.Handovers, s.Rounds = e.tally.elections, e.tally.handovers, e.loop.Rounds()
-	s.Busy = e.load.CellBusy()
+	s.Busy, s.Named = e.load.CellBusy(), e.peers.Named()
 	e.eachDirty(func(g *group) {
 		if g.lead != nil {
 			s.Load += g.lead.load.Value(g.now())

@@ -29,6 +29,7 @@ type Config struct {
 
 	SecretFile      string
 	Insecure        bool
+	ReplacesSecret  string   // the fingerprint of a secret that the data directory is to give up
 	AllowHosts      []string // further names of this node, for browsers, if it is insecure
 	TLSCert, TLSKey string
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -11,7 +12,6 @@ import (
 	"syscall"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
-	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -36,13 +36,13 @@ var (
 // inspect returns a data directory's record, if it has one. It changes nothing, and refuses a
 // directory of another node or format, or with files that no node made: they may be somebody's only
 // copy, and a node moves and deletes what it takes for its own.
-func inspect(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, error) {
+func inspect(fsys disk.FS, node string, log *slog.Logger) (none record.Record, _ error) {
 	if err := raftlog.CheckFormat(fsys, datadir.Log); err != nil {
-		return nil, err
+		return none, err
 	}
 	names, err := fsys.List(".")
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	// Some names are common, or are not checked. They are a node's only beside some that must be.
 	var common []string
@@ -56,13 +56,13 @@ func inspect(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, e
 			common = append(common, name)
 			continue
 		case own == nil && name != tempDir:
-			return nil, notOurs(name)
+			return none, notOurs(name)
 		}
 		inside, err := fsys.List(name)
 		if errors.Is(err, syscall.ENOTDIR) {
-			return nil, notOurs(name)
+			return none, notOurs(name)
 		} else if err != nil {
-			return nil, err
+			return none, err
 		}
 		for _, child := range inside {
 			switch {
@@ -72,21 +72,47 @@ func inspect(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, e
 			case name == tempDir || name == datadir.SetAside:
 				common = append(common, path.Join(name, child))
 			case name == datadir.Log && slices.Contains(names, record.File):
-				return nil, fmt.Errorf("%w. Or else it was %w",
+				return none, fmt.Errorf("%w. Or else it was %w",
 					notOurs(path.Join(name, child)), disk.ErrUnknownFormat)
 			default:
-				return nil, notOurs(path.Join(name, child))
+				return none, notOurs(path.Join(name, child))
 			}
 		}
 	}
 	if !used {
 		log = slog.New(slog.DiscardHandler) // a record that fails its checksum is not a record
 	}
-	t, err := record.Read(fsys, node, log)
-	if err == nil && t == nil && !used && len(common) > 0 {
-		return nil, notOurs(common[0])
+	r, err := record.Read(fsys, node, log)
+	if err == nil && r.Topology == nil && !used && len(common) > 0 {
+		return none, notOurs(common[0])
 	}
-	return t, err
+	return r, err
+}
+
+// noSecret stands for the fingerprint of an insecure cluster, where an operator has to name it.
+const noSecret = "none"
+
+// checkSecret refuses a member's directory to a node with another secret than it last had, or with
+// none. That node would serve the databases to whoever holds the other secret, or to anyone. The
+// operator who means it names the old one, so that the flag does no harm if it is left in place.
+func checkSecret(fsys disk.FS, r record.Record, fingerprint, replaces string, log *slog.Logger) error {
+	if r.Topology == nil || r.Secret == fingerprint {
+		return nil
+	}
+	old := cmp.Or(r.Secret, noSecret)
+	if replaces != old {
+		had := "another secret"
+		if fingerprint == "" {
+			had = "a secret, and --insecure would open its databases to anyone"
+		} else if r.Secret == "" {
+			had = "no secret"
+		}
+		return fmt.Errorf("the data directory belongs to a cluster with %s; nothing was changed. "+
+			"To change the secret of all nodes, start each with --replaces-secret %s", had, old)
+	}
+	log.Warn("changing the data directory's secret", "from", old, "to", cmp.Or(fingerprint, noSecret))
+	r.Secret = fingerprint
+	return record.Write(fsys, r)
 }
 
 func notOurs(name string) error {

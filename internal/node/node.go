@@ -5,6 +5,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,7 +21,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
-	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/console"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -77,7 +78,7 @@ type node struct {
 	secret   *auth.Secret // nil if insecure
 	registry *prometheus.Registry
 	fs       disk.FS
-	record   *topology.Topology // as the data directory has it; nil if it has none
+	record   record.Record // as the data directory had it
 
 	listener  net.Listener
 	transport *transport.Transport
@@ -121,7 +122,18 @@ func (n *node) openDirectory() (err error) {
 	if n.record, err = inspect(n.fs, n.Name, n.Logger); err != nil {
 		return err
 	}
+	if err := checkSecret(n.fs, n.record, n.fingerprint(), n.ReplacesSecret, n.Logger); err != nil {
+		return err
+	}
 	return emptyTempDir(n.fs)
+}
+
+// fingerprint tells secrets apart, and gives nothing of them away. It is empty if there is none.
+func (n *node) fingerprint() string {
+	if n.secret == nil {
+		return ""
+	}
+	return hex.EncodeToString(n.secret.Key("fingerprint")[:8])
 }
 
 func (n *node) tempDir() string { return filepath.Join(n.Data, tempDir) }
@@ -147,7 +159,7 @@ func (n *node) listen() (err error) {
 
 func (n *node) openEngine() (err error) {
 	n.host, err = host.Open(host.Options{
-		Name: n.Name, FS: n.fs, Transport: n.transport, LogLimit: n.LogLimit,
+		Name: n.Name, Cluster: n.record.Cluster(), FS: n.fs, Transport: n.transport, LogLimit: n.LogLimit,
 		Logger: n.Logger, Registerer: n.registry,
 	})
 	if err != nil {
@@ -173,7 +185,7 @@ func (n *node) openEngine() (err error) {
 		Name: n.Name, Zone: n.Zone,
 		HTTP:     n.httpAddress(n.listener.Addr().String(), n.transport.Advertised()),
 		Founders: founders, Seeds: n.Join, DeadAfter: n.DeadAfter,
-		FS: n.fs, Record: n.record, TempDir: n.tempDir(),
+		FS: n.fs, Record: n.record.Topology, Secret: n.fingerprint(), TempDir: n.tempDir(),
 		Host: n.host, Router: n.router, Transport: n.transport, Logger: n.Logger,
 		Overloads: n.databases.Overloads,
 	})

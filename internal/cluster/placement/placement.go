@@ -20,7 +20,11 @@ type Node struct {
 	// Leaving means that it must lose its replicas: it is draining, removed, or long dead.
 	Leaving bool
 	// Shy means that it should not be handed leadership: it is stopping, slow or partly cut off.
-	Shy  bool
+	Shy bool
+	// Provisional means that some database still counts on another disk of this node. The present one
+	// may be a directory under the mount point, and then goes away when that disk returns.
+	Provisional bool
+
 	Disk Disk
 	// Room is how many bytes of replicas it may still be given.
 	Room int64
@@ -56,6 +60,18 @@ func fullBelow(total int64) int64 { return min(total/20, 4<<30) }
 
 func (n *Node) usable() bool { return n.Up && !n.Leaving }
 
+// endangers reports whether joining a database's other nodes would give it more provisional ones
+// than its copies can do without, and more than one.
+func (n *Node) endangers(others []*Node, copies int) bool {
+	provisional := 1
+	for _, other := range others {
+		if other.Provisional {
+			provisional++
+		}
+	}
+	return n.Provisional && provisional > max(1, (copies-1)/2)
+}
+
 // SystemReplicas is how many replicas a system database has in a cell that has as many nodes. A
 // tenant that loses its majority stops alone; a shard takes with it every name that is not cached.
 const SystemReplicas = 5
@@ -75,12 +91,12 @@ func Copies(cell []*Node, replicas int) int {
 }
 
 // Choose picks n nodes of a cell for a new database, its leader first, and adds it to their
-// figures. It picks fewer if too few are up.
+// figures. It picks fewer if too few are up, and never a majority that may go away together.
 func Choose(cell []*Node, n int, rng *rand.Rand) []*Node {
 	cell = shuffled(cell, rng)
 	var chosen []*Node
 	for len(chosen) < n {
-		next := best(cell, chosen, (*Node).usable)
+		next := best(cell, chosen, func(c *Node) bool { return c.usable() && !c.endangers(chosen, n) })
 		if next == nil {
 			break
 		}

@@ -317,3 +317,29 @@ func TestANewNodeTakesItsShareOfTheLoad(t *testing.T) {
 	w.settle()
 	w.checkEven("calls", func(n *Node) float64 { return n.Load }, 0.25)
 }
+
+func TestNoDatabaseIsPutOnTwoProvisionalNodes(t *testing.T) {
+	w := newWorld(t, 1, 5, 0)
+	cell := w.figures()
+	cell[0].Provisional, cell[1].Provisional = true, true
+	for _, n := range cell[2:] {
+		n.Replicas = 1000 // so that everything is drawn to the other two
+	}
+	both := func(nodes []*Node) bool { return slices.Contains(nodes, cell[0]) && slices.Contains(nodes, cell[1]) }
+	if chosen := Choose(cell, 3, w.rand); len(chosen) != 3 || both(chosen) {
+		t.Errorf("a new one goes to %v", Names(chosen))
+	}
+	if chosen := Choose(cell[:3], 3, w.rand); both(chosen) {
+		t.Errorf("for want of others, a new one goes to %v", Names(chosen))
+	}
+	v := View{Self: cell[2], Cell: cell, Replicas: 3, Rand: w.rand}
+	nodes := []*Node{cell[0], cell[2], cell[3]}
+	groups := []*Group{{Want: nodes, Voters: nodes}}
+	moves, _ := v.Spread(groups, &Budget{Moves: 1, Bytes: 1})
+	cell[3].Leaving = true
+	for _, m := range append(moves, v.Repair(groups, &Budget{Moves: 1, Bytes: 1})...) {
+		if both(m.Want) {
+			t.Errorf("an old one moves to %v", Names(m.Want))
+		}
+	}
+}

@@ -126,7 +126,8 @@ func (v *View) mend(g *Group) []*Node {
 		}
 		to := best(v.Cell, g.Want, func(n *Node) bool {
 			gain := inZone(rest, from.Zone) - inZone(rest, n.Zone)
-			return v.fits(g, n) && (gain > 0 || gain == 0 && from.Disk == DiskFull)
+			return v.fits(g, n) && !n.endangers(rest, len(g.Want)) &&
+				(gain > 0 || gain == 0 && from.Disk == DiskFull)
 		})
 		if to != nil {
 			return append(rest, to)
@@ -152,7 +153,11 @@ func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
 		return want[:copies]
 	}
 	for len(want) < copies {
-		to := best(v.Cell, want, func(n *Node) bool { return n.usable() && g.hasRoom(n) })
+		fit := func(n *Node) bool { return n.usable() && g.hasRoom(n) }
+		to := best(v.Cell, want, func(n *Node) bool { return fit(n) && !n.endangers(want, copies) })
+		if to == nil {
+			to = best(v.Cell, want, fit) // a replica that may go away is better than none
+		}
 		if to == nil {
 			if best(v.Cell, want, (*Node).usable) != nil {
 				v.NoRoom++
@@ -252,7 +257,7 @@ func (v *View) steepest(g *Group) (from, to *Node) {
 	for _, f := range g.Want {
 		rest := without(g.Want, f)
 		for _, t := range v.Cell {
-			if !v.fits(g, t) || slices.Contains(g.Want, t) ||
+			if !v.fits(g, t) || slices.Contains(g.Want, t) || t.endangers(rest, len(g.Want)) ||
 				inZone(rest, t.Zone) > inZone(rest, f.Zone) {
 				continue
 			}

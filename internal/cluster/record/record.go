@@ -18,49 +18,67 @@ import (
 // File is its name in the data directory.
 const File = "cluster.json"
 
+// Record is what the file says.
+type Record struct {
+	Node string
+	// Secret is the fingerprint of the cluster's secret, or empty if it is insecure.
+	Secret string
+	// Topology is nil if the node has no cluster, as far as it knows.
+	Topology *topology.Topology
+}
+
+// Cluster returns the cluster's id, or "".
+func (r Record) Cluster() string {
+	if r.Topology == nil {
+		return ""
+	}
+	return r.Topology.Cluster
+}
+
 // recordJSON is the file. Its format is that of the topology, which the checksum covers, so that
 // an unknown one can be told from rot.
 type recordJSON struct {
 	Node     string          `json:"node"`
-	Checksum uint32          `json:"checksum"` // of Node and Topology
+	Secret   string          `json:"secret_fingerprint,omitempty"`
+	Checksum uint32          `json:"checksum"` // of all the rest
 	Topology json.RawMessage `json:"topology"`
 }
 
 func (r *recordJSON) sum() uint32 {
-	return crc32.Update(crc32.ChecksumIEEE([]byte(r.Node)), crc32.IEEETable, r.Topology)
+	return crc32.Update(crc32.ChecksumIEEE([]byte(r.Node+r.Secret)), crc32.IEEETable, r.Topology)
 }
 
 // Read reads a data directory's record, and refuses the directory of another node. It
-// returns nil if there is none, or a damaged one: the node then asks its peers. One that is intact
-// and not understood is disk.ErrUnknownFormat.
-func Read(fsys disk.FS, node string, log *slog.Logger) (*topology.Topology, error) {
+// returns an empty one if there is none, or a damaged one: the node then asks its peers. One that is
+// intact and not understood is disk.ErrUnknownFormat.
+func Read(fsys disk.FS, node string, log *slog.Logger) (Record, error) {
 	b, err := disk.ReadFile(fsys, File)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return Record{}, nil
 	}
 	if err != nil {
-		return nil, err
+		return Record{}, err
 	}
 	var r recordJSON
 	err = json.Unmarshal(b, &r)
 	switch {
 	case err != nil || r.Checksum != r.sum() || r.Node == "":
 		log.Warn("the record of the cluster is damaged; asking peers", "file", File)
-		return nil, nil
+		return Record{}, nil
 	case r.Node != node:
-		return nil, fmt.Errorf("the data directory belongs to node %q, not %q", r.Node, node)
+		return Record{}, fmt.Errorf("the data directory belongs to node %q, not %q", r.Node, node)
 	}
 	t, err := topology.Decode(r.Topology)
 	if err != nil {
-		return nil, fmt.Errorf("%s is intact, but %w: %w", File, disk.ErrUnknownFormat, err)
+		return Record{}, fmt.Errorf("%s is intact, but %w: %w", File, disk.ErrUnknownFormat, err)
 	}
-	return t, nil
+	return Record{r.Node, r.Secret, t}, nil
 }
 
 // Write is durable when it returns. For the first founder that is the moment of founding:
 // without the sync, a power loss would leave it blank and free to found again.
-func Write(fsys disk.FS, node string, t *topology.Topology) error {
-	r := recordJSON{Node: node, Topology: t.Encode()}
+func Write(fsys disk.FS, record Record) error {
+	r := recordJSON{Node: record.Node, Secret: record.Secret, Topology: record.Topology.Encode()}
 	r.Checksum = r.sum()
 	b, err := json.Marshal(r)
 	if err != nil {

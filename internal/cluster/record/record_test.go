@@ -18,7 +18,7 @@ func recorded(t testing.TB) (*disk.Mem, []byte) {
 	fs := disk.NewMem(rand.New(rand.NewPCG(1, 1)))
 	top := topology.New("cluster", []topology.Node{{Name: "n1", Zone: "<east & west>"}})
 	top.Lay(rand.Uint64)
-	if err := Write(fs, "n1", top); err != nil {
+	if err := Write(fs, Record{"n1", "f00d", top}); err != nil {
 		t.Fatal(err)
 	}
 	fs.PowerLoss()
@@ -31,7 +31,7 @@ func recorded(t testing.TB) (*disk.Mem, []byte) {
 
 func TestRecordBelongsToOneNode(t *testing.T) {
 	fs, _ := recorded(t)
-	if r, err := Read(fs, "n1", quiet); r == nil || r.Cluster != "cluster" {
+	if r, err := Read(fs, "n1", quiet); r.Cluster() != "cluster" || r.Secret != "f00d" {
 		t.Fatal(r, err)
 	}
 	if _, err := Read(fs, "n2", quiet); err == nil || !strings.Contains(err.Error(), "n1") {
@@ -49,8 +49,8 @@ func TestAnyFlippedBitIsNoticed(t *testing.T) {
 			t.Fatal(err)
 		}
 		r, err := Read(rotten, "n1", quiet)
-		if err != nil || r != nil &&
-			string(r.Encode()) != string(sound.Encode()) {
+		if err != nil || r.Topology != nil &&
+			(r.Secret != sound.Secret || string(r.Topology.Encode()) != string(sound.Topology.Encode())) {
 			t.Fatalf("bit %d: %v, %v", bit, r, err)
 		}
 	}

@@ -30,6 +30,18 @@ func (t *Topology) GiveUp(identities []Identity, nodes []string) {
 	}
 }
 
+// CountRescue records the rescue of system databases, which any node's databases may be missing from.
+func (t *Topology) CountRescue() {
+	t.Rescues++
+	t.Relisting = slices.DeleteFunc(Names(t.Members()), t.GivenUp)
+	t.Outrun()
+}
+
+// Relisted records that the directory lists all of a node's databases.
+func (t *Topology) Relisted(node string) {
+	t.Relisting = slices.DeleteFunc(slices.Clone(t.Relisting), func(name string) bool { return name == node })
+}
+
 // Outrun puts the document ahead of any version that a root which has been replaced may have made.
 // Nodes adopt the highest, and that one would not know of the rescue.
 func (t *Topology) Outrun() { t.Version += leap }

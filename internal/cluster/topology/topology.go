@@ -30,8 +30,8 @@ type Topology struct {
 	// Rescues counts the rescues of system databases, after which nodes check their replicas. That
 	// of a shard is counted before it happens.
 	Rescues int `json:"rescues,omitempty"`
-	// RescuedAt is when the latest was, in Unix seconds.
-	RescuedAt int64 `json:"rescued_at,omitempty"`
+	// Relisting are the nodes that may hold databases which the directory has forgotten since.
+	Relisting []string `json:"relisting,omitempty"`
 	// Disowned are the identities that operators have gone on without. They never vote again.
 	Disowned []Identity `json:"disowned,omitempty"`
 }

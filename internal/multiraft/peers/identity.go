@@ -84,7 +84,20 @@ func (p *Peer) Incarnations() []uint64 {
 	return all
 }
 
-// Disowned reports whether an operator has named one of them as lost.
+// Named returns, by peer, the incarnations that local configurations count on.
+func (t *Table) Named() map[string][]uint64 {
+	named := map[string][]uint64{}
+	for _, p := range t.list {
+		for _, incarnation := range slices.Sorted(maps.Keys(p.replicas)) {
+			if !p.Disowned(incarnation) {
+				named[p.name] = append(named[p.name], incarnation)
+			}
+		}
+	}
+	return named
+}
+
+// Disowned reports whether an operator has named one of a peer's incarnations as lost.
 func (p *Peer) Disowned(incarnation uint64) bool { return p.record.Disowns(incarnation) }
 
 // Displaced reports whether another incarnation runs in the place of this one, which may yet return.
