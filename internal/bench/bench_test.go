@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -139,6 +141,77 @@ func TestShapes(t *testing.T) {
 		if got != want || mean < 2 {
 			t.Errorf("%q: %s, or %v MB", line, got, mean)
 		}
+	}
+}
+
+// counting answers every call at once, and counts them by kind and firm.
+type counting struct {
+	limited
+	mu    sync.Mutex
+	calls map[load.Kind]map[string]int
+}
+
+func (s *counting) Send(c *load.Call) {
+	s.mu.Lock()
+	if s.calls[c.Kind] == nil {
+		s.calls[c.Kind] = map[string]int{}
+	}
+	s.calls[c.Kind][c.Firm.Name]++
+	s.mu.Unlock()
+	c.End(ledger.OK, 0)
+}
+
+func TestShapesOfferWhatTheySay(t *testing.T) {
+	type offer struct{ perSecond, firms int }
+	for line, want := range map[string]map[load.Kind]offer{
+		"--shape interactive": {load.Transaction: {2000, 8}, load.Read: {200, 8}},
+		"--shape one-interactive --transactions 300": {
+			load.Batch: {2000, 7}, load.Read: {200, 7}, load.Transaction: {300, 1}},
+		"--shape reports --reports 300 --deferred": {
+			load.Batch: {2000, 8}, load.Read: {200, 8}, load.DeferredReport: {300, 8}},
+		"--shape pages --pages 300":     {load.Batch: {2000, 8}, load.Read: {3200, 8}},
+		"--shape reads --phases steady": {load.Read: {2000, 20}},
+		"--shape wide --active 5":       {load.Batch: {2000, 5}, load.Read: {200, 5}},
+	} {
+		c, f := Default("fake"), pflag.NewFlagSet("", pflag.ContinueOnError)
+		c.Databases, c.Busy, c.Duration, c.WarmUp = 20, 8, length*time.Second, 0
+		c.Flags(f)
+		err := errors.Join(f.Parse(strings.Fields(line+" --rate 2000")), c.ApplyShape(f))
+		steps, planErr := c.plan()
+		if err != nil || planErr != nil {
+			t.Fatal(line, err, planErr)
+		}
+		system := &counting{calls: map[load.Kind]map[string]int{}}
+		r := &run{Config: c, system: system, progress: newProgress(io.Discard),
+			report: new(report.Report), busy: c.Firms(0, 1)[:c.Busy]}
+		synctest.Test(t, func(t *testing.T) { err = r.play(t.Context(), steps) })
+		near := func(got float64, want int) bool { return math.Abs(got/float64(want)-1) < 0.2 }
+		if s := r.report.Phases[0].Summary; err != nil || !near(s.Acknowledged, 2000) ||
+			len(system.calls) != len(want) {
+			t.Errorf("%s: %v acknowledged a second, of %v: %v", line, s.Acknowledged, system.calls, err)
+		}
+		for kind, want := range want {
+			total := 0.0
+			for _, n := range system.calls[kind] {
+				total += float64(n)
+			}
+			if !near(total/length, want.perSecond) || len(system.calls[kind]) != want.firms {
+				t.Errorf("%s: of kind %d it sent %v", line, kind, system.calls[kind])
+			}
+		}
+	}
+}
+
+func TestSteadyPhasesRunWithEachChoice(t *testing.T) {
+	c := Default("fake")
+	c.Rates, c.Reports, c.Phases = []int{1, 2}, []int{20, 40}, []string{"steady", "kill", "idle"}
+	steps, err := c.plan()
+	got := ""
+	for _, s := range steps {
+		got += fmt.Sprintf("%s@%d+%d ", s.name, s.rate, s.mix.Reports)
+	}
+	if got != "steady@1+20 steady@2+20 steady@1+40 steady@2+40 kill@0+20 idle@0+0 " || err != nil {
+		t.Fatal(got, err)
 	}
 }
 

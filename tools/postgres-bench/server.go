@@ -56,6 +56,7 @@ min_wal_size = 1GB
 max_wal_size = 16GB
 checkpoint_timeout = 30min
 autovacuum_naptime = 30min
+max_parallel_workers_per_gather = 0
 track_activities = off
 update_process_title = off
 commit_delay = 2000

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -16,6 +17,7 @@ type server struct {
 	*Firm
 	conn  *sqlite.Conn
 	stock *Stock
+	timed int // reports
 }
 
 func newServer(t *testing.T) *server {
@@ -25,7 +27,7 @@ func newServer(t *testing.T) *server {
 		t.Fatal(err)
 	}
 	t.Cleanup(conn.Close)
-	return &server{t, f, conn, NewStock(t.TempDir())}
+	return &server{t, f, conn, NewStock(t.TempDir()), 0}
 }
 
 func (s *server) exec(sql string, args ...sqlite.Value) (result sqlite.Value) {
@@ -58,6 +60,38 @@ func (s *server) post(applied bool, o Outcome) Posting {
 }
 
 func (s *server) balance(account int64) int64 { return s.exec(ReadBalance, integer(account)).Int }
+
+// answer runs a report on the books as they are.
+func (s *server) answer(r Report) (rows [][3]int64) {
+	sql, args := r.SQL()
+	var values []sqlite.Value
+	for _, arg := range args {
+		values = append(values, integer(arg.(int64)))
+	}
+	err := s.conn.Query(sql, values, func(row *sqlite.Stmt) {
+		rows = append(rows, [3]int64{row.Column(0).Int, row.Column(1).Int, row.Column(2).Int})
+	})
+	if err != nil {
+		s.Fatal(sql, err)
+	}
+	return rows
+}
+
+func (s *server) reported(sent uint32, r Report, rows [][3]int64) {
+	var a Answer
+	for _, row := range rows {
+		a.AddRow(row)
+	}
+	s.EndReport(sent, r, a, func(time.Duration) { s.timed++ })
+}
+
+// transact makes a posting as a transaction.
+func (s *server) transact() {
+	p, sent := s.BeginPosting(), s.BeginRead()
+	s.EndReadIn(p, sent, s.balance(p.Debit))
+	s.apply(p)
+	s.EndPosting(p, OK)
+}
 
 // work is a stretch of honest history with every outcome, and reads that overlap postings.
 func (s *server) work(rounds int) {
@@ -100,6 +134,64 @@ func TestAuditPassesAnHonestServer(t *testing.T) {
 	}
 }
 
+func TestAuditPassesHonestTransactionsAndReports(t *testing.T) {
+	s := newServer(t)
+	for range 2 { // the second run finds the first one's entries
+		for kind := range ReportKinds {
+			// A report may show the books as they were at any moment while it ran.
+			r, sent := Report{kind, 1}, s.BeginRead()
+			first := s.answer(r)
+			s.work(5)
+			middle := s.answer(r)
+			s.transact()
+			for _, rows := range [][][3]int64{s.answer(r), first, middle} {
+				s.reported(sent, r, rows)
+			}
+		}
+		unused := Report{AccountLedger, Accounts + 1}
+		s.reported(s.BeginRead(), unused, s.answer(unused))
+		const want = 3*int(ReportKinds) + 1
+		if got, err := s.audit(); err != nil || got.Reports != int64(want) || s.timed != want {
+			t.Fatalf("checked %+v, and timed %d: %v", got, s.timed, err)
+		}
+		s.Firm, s.timed = NewFirm("firm", quietSize), 0
+		s.Reused = true
+	}
+}
+
+func TestAuditCatchesEveryWrongReport(t *testing.T) {
+	// Each lie is given the rows from before and after some postings that the report overlapped.
+	for name, lie := range map[string]func(old, fresh [][3]int64) [][3]int64{
+		"old rows as of a new entry": func(old, fresh [][3]int64) [][3]int64 {
+			return append(fresh[:1], old[1:]...)
+		},
+		"new rows as of an old entry": func(old, fresh [][3]int64) [][3]int64 {
+			return append(old[:1], fresh[1:]...)
+		},
+		"one column from each state": func(old, fresh [][3]int64) [][3]int64 {
+			for i := 1; i < len(old); i++ {
+				fresh[len(fresh)-i][2] = old[len(old)-i][2]
+			}
+			return fresh
+		},
+		"off by one":    func(_, r [][3]int64) [][3]int64 { r[len(r)-1][1]++; return r },
+		"a row missing": func(_, r [][3]int64) [][3]int64 { return r[:len(r)-1] },
+		"rows swapped":  func(_, r [][3]int64) [][3]int64 { r[1], r[2] = r[2], r[1]; return r },
+	} {
+		for kind := range ReportKinds {
+			s := newServer(t)
+			s.key = 1
+			r, sent := Report{kind, 1}, s.BeginRead()
+			old := s.answer(r)
+			s.work(20)
+			s.reported(sent, r, lie(old, s.answer(r)))
+			if _, err := s.audit(); err == nil || !strings.Contains(err.Error(), "wrong report") {
+				t.Errorf("%v, %s: the audit said: %v", kind, name, err)
+			}
+		}
+	}
+}
+
 // lies maps the audit's complaint to a server's misdeed.
 var lies = map[string]func(*server){
 	"is lost":              func(s *server) { s.post(false, OK) },
@@ -129,6 +221,36 @@ var lies = map[string]func(*server){
 	"wrong read": func(s *server) { // of a posting that never committed
 		p := s.post(false, Unknown)
 		s.EndRead(s.BeginRead(), p.Debit, s.balance(p.Debit)+p.Amount)
+	},
+	"stale report": func(s *server) {
+		rows := s.answer(Report{})
+		s.post(true, OK)
+		s.reported(s.BeginRead(), Report{}, rows)
+	},
+	"early report": func(s *server) { // of a posting not yet sent
+		sent := s.BeginRead()
+		s.apply(newPosting(s.key, uint32(len(s.postings))))
+		s.reported(sent, Report{}, s.answer(Report{}))
+		s.post(false, OK)
+	},
+	"was not isolated": func(s *server) { // although its read, taken alone, is right
+		p, sent := s.BeginPosting(), s.BeginRead()
+		s.EndReadIn(p, sent, s.balance(p.Debit))
+		for before := s.balance(p.Debit); s.balance(p.Debit) == before; {
+			s.post(true, OK)
+		}
+		s.apply(p)
+		s.EndPosting(p, OK)
+	},
+	"stale read: account": func(s *server) { // in a transaction that then failed
+		old := s.BeginPosting()
+		before := s.balance(old.Debit)
+		s.apply(old)
+		s.EndPosting(old, OK)
+		p := s.BeginPosting()
+		p.Debit = old.Debit
+		s.EndReadIn(p, s.BeginRead(), before)
+		s.EndPosting(p, Refused)
 	},
 	"read: account": func(s *server) { // of a posting not yet sent
 		p := newPosting(s.key, uint32(len(s.postings)))

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/bench/ledger"
 	"github.com/flotilla-db/flotilla/internal/local"
 	"github.com/flotilla-db/flotilla/internal/local/volume"
 )
@@ -83,6 +84,49 @@ func TestMergeThroughFiles(t *testing.T) {
 	}
 	if r, _ = Merge([]*Report{load(0, 0)}); !strings.Contains(r.Headline(), "NO FIGURE") {
 		t.Error("with a generator missing:", r.Headline())
+	}
+}
+
+func TestWhatRanBesideTheLoadSurvivesAMerge(t *testing.T) {
+	part := func(i int, stock time.Duration) *Report {
+		p := phase(Steady, 1, nil)
+		p.Mix, p.Seconds[0].Beside.Reports = Mix{Reports: 20}, second(100).Writes
+		p.Seconds[0].Beside.ReportRefusals.Record(700 * time.Millisecond)
+		p.Lengths.Record(ledger.AgedDebtors, 2*stock, stock)
+		prefix := filepath.Join(t.TempDir(), "report")
+		saveErr := (&Report{Part: i, Parts: 2, Phases: []*Phase{p}}).Save(prefix)
+		r, err := Load(prefix + ".json")
+		if err != nil {
+			t.Fatal(saveErr, err)
+		}
+		return r
+	}
+	r, err := Merge([]*Report{part(0, 49*time.Millisecond), part(1, time.Second)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range []string{
+		"reports: 2,000 offered, 1800.0/s served, p50 10.0 ms, p99 inf ms (10.0 of those served)",
+		"200 refused", "time to a refusal: p99 70", "under 50 ms in stock SQLite: 1, p50 98",
+		"over 500 ms in stock SQLite: 1,", "aged debtors: 2,", "2.00 times stock's",
+	} {
+		if table := r.Table(); !strings.Contains(table, want) {
+			t.Fatalf("no %q in\n%s", want, table)
+		}
+	}
+}
+
+func TestCapacityPlotsTheHighestRateThatHeld(t *testing.T) {
+	r := &Report{Audit: Audit{Complete: true}}
+	for _, run := range [][3]int64{{400, 500, 0}, {400, 1000, 0}, {400, 9000, 99}, {6000, 500, 99}} {
+		p := phase(Steady, 1, map[int]int64{0: run[2]})
+		p.Mix.Active, p.Rate = int(run[0]), float64(run[1])
+		r.Phases = append(r.Phases, p)
+	}
+	svg := string(Capacity([]*Report{r}))
+	if strings.Count(svg, "<circle") != 2 || !strings.Contains(svg, `cx="125.2" cy="90.0"`) ||
+		!strings.Contains(svg, `cx="898.6" cy="470.0"`) || !strings.Contains(svg, ">1,000<") {
+		t.Error(svg)
 	}
 }
 
