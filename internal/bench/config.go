@@ -93,21 +93,21 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 // A shape is a variant of the month end.
 type shape struct {
 	flags string  // that it is short for, each as NAME=VALUE
-	wide  bool    // all databases are busy
+	wide  bool    // all databases are busy, at a tenth of the size
 	size  float64 // multiplies --scale; 0: 1
 }
 
 var shapes = map[string]shape{
 	"":                {},
-	"wide":            {wide: true, size: 0.1},
-	"ordinary-day":    {wide: true, size: 0.1, flags: "rate=300,1000"},
+	"wide":            {wide: true},
+	"ordinary-day":    {wide: true, flags: "rate=300,1000"},
 	"large":           {size: 2},
 	"cold":            {flags: "phases=cold"},
 	"interactive":     {flags: "load=transactions rate=5000"},
 	"one-interactive": {flags: "transactions=100,200 rate=5000"},
 	"reports":         {flags: "reports=20,40,120 rate=10000"},
 	"pages":           {flags: "pages=50 rate=200,10000"},
-	"reads":           {wide: true, size: 0.1, flags: "load=reads rate=50000 phases=search"},
+	"reads":           {wide: true, flags: "load=reads rate=50000 phases=search"},
 	"zoned":           {flags: "zones=3 secure=true"},
 }
 
@@ -128,7 +128,7 @@ func (c *Config) ApplyShape(f *pflag.FlagSet) error {
 		if f.Changed("busy") {
 			return fmt.Errorf("in shape %s all databases are busy; leave out --busy", c.Preset)
 		}
-		c.Busy = c.Databases
+		c.Busy, c.Scale = c.Databases, c.Scale/10
 	}
 	return nil
 }

@@ -1,6 +1,6 @@
 package sqlite
 
-// SQLite itself is compiled by github.com/mattn/go-sqlite3, none of whose Go code is used. That
+// SQLite itself is compiled by github.com/mattn/go-sqlite3, whose Go code no node uses. That
 // module has FTS5 and the mathematical functions only under build tags, which `make build` sets.
 // So that a plain `go build` has them too, fts5.go and extensions.c stand in for them.
 // journal/sqlite-binding.md says what else was tried.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	_ "github.com/mattn/go-sqlite3" // SQLite with its own files and defaults
@@ -15,7 +16,7 @@ import (
 )
 
 // Stock says what reports must return. It rebuilds a firm's books in stock SQLite, on a copy of
-// the seed file, with none of the server's code. It is safe for concurrent use.
+// the seed file, with none of the server's code but its allocator. It is safe for concurrent use.
 type Stock struct {
 	seeds string
 	slots chan struct{} // one for each open copy: more than there are CPUs would only take space
@@ -33,7 +34,20 @@ type stockBooks struct {
 	db    *sql.DB
 }
 
+// configure lets package sqlite, which makes the seeds, configure the library that the two share.
+// That is impossible once anything else has used it.
+var configure = sync.OnceValue(func() error {
+	conn, _, err := seedDatabase(0)
+	if err == nil {
+		conn.Close()
+	}
+	return err
+})
+
 func (s *Stock) open(seeded int) (_ *stockBooks, err error) {
+	if err := configure(); err != nil {
+		return nil, err
+	}
 	s.slots <- struct{}{}
 	b := &stockBooks{stock: s}
 	if b.path, err = s.copySeed(seeded); err == nil {

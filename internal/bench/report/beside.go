@@ -94,7 +94,7 @@ func (b Beside) rows(seconds float64) (rows []Row) {
 		if t.Offered > 0 {
 			rows = append(rows, Row{
 				name, t.Offered, ratio(float64(t.OK), seconds),
-				t.Quantile(0.5), t.Quantile(0.99), t.Latency.Quantile(0.99),
+				t.Quantile(0.5), t.Quantile(0.99), served(t.OK, t.Latency).Quantile(0.99),
 				t.Refused, t.Unknown, t.Dropped, refusals.Quantile(0.99), refusals.Quantile(1),
 			})
 		}
@@ -105,6 +105,9 @@ func (b Beside) rows(seconds float64) (rows []Row) {
 	add("postings during a report of their firm", b.Reporting, Histogram{})
 	return rows
 }
+
+// served returns a tally of n successes, so that their quantiles are rounded as all others are.
+func served(n int64, latency Histogram) Tally { return Tally{Offered: n, OK: n, Latency: latency} }
 
 func (r Row) write(w io.Writer) {
 	fmt.Fprintf(w, "  %s: %s offered, %.1f/s served, p50 %v ms, p99 %v ms",
@@ -179,9 +182,9 @@ func (l *Lengths) write(w io.Writer) {
 }
 
 func (c Comparison) write(w io.Writer, name string) {
-	if n := Millis(c.Count); n > 0 {
+	if n, t := Millis(c.Count), served(c.Count, c.Latency); n > 0 {
 		fmt.Fprintf(w, "  %s: %s, p50 %v ms, p99 %v ms, mean %v ms: %.2f times stock's %v\n",
-			name, Count(c.Count), c.Latency.Quantile(0.5), c.Latency.Quantile(0.99),
+			name, Count(c.Count), t.Quantile(0.5), t.Quantile(0.99),
 			c.Took/n, ratio(float64(c.Took), float64(c.Stock)), c.Stock/n)
 	}
 }
