@@ -26,6 +26,9 @@ databases "unverified", although each passed its checksum; with the same cause o
 **Interruption.** An export has a manifest. A salvage has none, because one node holds only some of the databases and "complete" would be a
 lie. Instead no file gets its name until all are made.
 
+**What is missing.** A database that was on none of the salvaged nodes used to leave no trace, and `--choose` exited 0. Each report now has the names
+in that node's copies of the directory, and the choice reports those that it found no file for. A stale copy can name one that was deleted.
+
 **Measured.** One node of that run, with 3,600 databases in 371 MB and 369 MB of log, from a read-only mount, in the page cache, on three CPUs: 3.9 s and 113 MiB
 of memory, SQLite's checks included. Choosing among three such outputs took 2.5 s. Nothing larger than memory has been tried.
 

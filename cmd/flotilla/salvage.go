@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/salvage"
@@ -109,7 +110,8 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 	report, err := salvage.Run(ctx, inputs[0].FS, out, salvage.Options{
 		Empty:    sqlite.EmptyDatabase(),
 		Check:    func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
-		Holds:    func(path string) ([]string, error) { return readHolds(filepath.Join(to, path)) },
+		Holds:    reader(to, migrate.ReadHolds),
+		Listed:   reader(to, directory.ReadLive),
 		Workers:  min(2*runtime.GOMAXPROCS(0), 16), // each spends part of its time in a sync
 		Progress: func(done, total int) { bar.show("Salvaging", done, total) },
 	})
@@ -126,12 +128,20 @@ func checkIntegrity(path string) error {
 	})
 }
 
-func readHolds(root string) (names []string, err error) {
-	err = withFile(root, func(source sqlite.Source, o sqlite.Options) (err error) {
-		names, err = migrate.ReadHolds(source, o)
-		return err
-	})
-	return names, err
+// reader returns a function that runs read on a file in dir.
+func reader[T any](dir string, read func(*sqlite.Conn) (T, error)) func(string) (T, error) {
+	return func(path string) (found T, err error) {
+		err = withFile(filepath.Join(dir, path), func(file sqlite.Source, o sqlite.Options) error {
+			conn, err := sqlite.Open(file, o)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			found, err = read(conn)
+			return err
+		})
+		return found, err
+	}
 }
 
 func withFile(path string, read func(sqlite.Source, sqlite.Options) error) error {

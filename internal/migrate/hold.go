@@ -114,13 +114,8 @@ func (m *Migrator) awaitMigration(ctx context.Context, database string) error {
 }
 
 // ReadHolds returns the names that are held in a copy of the root database.
-func ReadHolds(root sqlite.Source, o sqlite.Options) (names []string, _ error) {
-	conn, err := sqlite.Open(root, o)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	err = conn.Query(listHolds, nil, func(row *sqlite.Stmt) {
+func ReadHolds(root *sqlite.Conn) (names []string, _ error) {
+	err := root.Query(listHolds, nil, func(row *sqlite.Stmt) {
 		names = append(names, string(row.Column(0).Bytes))
 	})
 	if lacksTable(err) {

@@ -32,6 +32,7 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	report := new(Report)
 	byName, deleted := map[string][]candidate{}, map[uint64]bool{}
 	var roots []candidate
+	shards := map[uint64][]candidate{}
 	for _, input := range inputs {
 		var r Report
 		text, err := disk.ReadFile(input.FS, ReportName)
@@ -45,6 +46,8 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		for _, c := range r.Copies {
 			if c.Kind == Deleted {
 				deleted[c.Group] = true
+			} else if c.isSystem() && c.Name != rootName {
+				shards[c.Group] = append(shards[c.Group], candidate{c, input})
 			} else if !c.isSystem() && c.Kind != Unpublished {
 				byName[c.Name] = append(byName[c.Name], candidate{c, input})
 			}
@@ -65,6 +68,16 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 			return nil, errors.Join(err, to.RemoveAll(workDir))
 		}
 		report.Copies = append(report.Copies, best.Copy)
+	}
+	listed := listedBy(shards)
+	for _, name := range slices.Sorted(maps.Keys(listed)) {
+		group := listed[name]
+		alive := func(c candidate) bool { return !deleted[c.Group] }
+		if !deleted[group] && !slices.ContainsFunc(byName[name], alive) {
+			missing := undecided("the directory lists it, but none of these nodes has it",
+				[]candidate{{Copy: Copy{Name: name}}})
+			report.Copies = append(report.Copies, missing.Copy)
+		}
 	}
 	return report, out.finish(report)
 }

@@ -54,6 +54,8 @@ type Copy struct {
 
 	// Holds are those in a copy of the root database, if they could be read.
 	Holds *Holds `json:"holds,omitempty"`
+	// Listed has the group of each database that a part of the directory lists.
+	Listed map[string]uint64 `json:"listed,omitempty"`
 
 	temp string // its file until it has a Path
 }

@@ -27,6 +27,8 @@ type Options struct {
 	Check func(path string) error
 	// Holds reads them from a copy of the root database, given its path in the output.
 	Holds func(path string) ([]string, error)
+	// Listed does the same for a part of the directory.
+	Listed func(path string) (map[string]uint64, error)
 	// Workers is how many replicas are worked on at once. With zero, no goroutine is started.
 	Workers int
 	// Progress is called after each replica, one call at a time.
@@ -49,7 +51,7 @@ func Run(ctx context.Context, from, to disk.FS, o Options) (*Report, error) {
 	if err != nil {
 		return nil, errors.Join(err, to.RemoveAll(workDir))
 	}
-	s.readHolds(copies)
+	s.readSystem(copies)
 	report := &Report{Copies: name(copies), Problems: found.problems}
 	report.Holds = chooseHolds(report.roots(Input{}))
 	return report, out.finish(report)

@@ -2,15 +2,19 @@ package cli
 
 import (
 	"crypto/sha256"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/salvage"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
@@ -95,6 +99,18 @@ func TestSalvageAsDocumented(t *testing.T) {
 	fresh.want(0, line("db delete --yes", firm(1)))
 	fresh.want(0, line("migrate --release", firm(1)))
 	fresh.want(0, line("db import --skip-existing", one), "Imported 1 database", firm(1)+" is held")
+
+	// A database that none of the salvaged nodes had is known only to the directory.
+	var report salvage.Report
+	text, err := os.ReadFile(filepath.Join(one, salvage.ReportName))
+	must(t, errors.Join(err, json.Unmarshal(text, &report)))
+	report.Copies = slices.DeleteFunc(report.Copies,
+		func(c salvage.Copy) bool { return c.Name == firm(3) })
+	text, err = json.Marshal(report)
+	must(t, err)
+	write(t, one, salvage.ReportName, string(text))
+	o.want(3, line("salvage --choose", one, filepath.Join(dir, "lacking")),
+		"(none of "+firm(3)+")", "the directory lists it")
 
 	o.want(1, line("salvage", survivor, one), "name a new or empty one")
 	o.want(2, line("salvage", survivor, filepath.Join(survivor, "out")), "lies inside")

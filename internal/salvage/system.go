@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -18,17 +19,33 @@ const rootName = "_root"
 // not say so, and importing it without its hold would run what was kept from it.
 type Holds []string
 
-// readHolds notes the holds in each copy of the root database.
-func (s *salvager) readHolds(copies []Copy) {
+// readSystem notes what each copy of Flotilla's own databases says of the others.
+func (s *salvager) readSystem(copies []Copy) {
 	for i := range copies {
-		if c := &copies[i]; c.Name == rootName && c.temp != "" && s.Holds != nil {
+		switch c := &copies[i]; {
+		case c.temp == "" || !c.isSystem():
+		case c.Name == rootName && s.Holds != nil:
 			names, err := s.Holds(c.temp)
 			if c.fault(err); err == nil {
 				held := append(Holds{}, names...)
 				c.Holds = &held
 			}
+		case c.Name != rootName && s.Listed != nil:
+			var err error
+			c.Listed, err = s.Listed(c.temp)
+			c.fault(err)
 		}
 	}
+}
+
+// listedBy returns the databases in the newest state of each part of the directory, given the
+// copies of each.
+func listedBy(shards map[uint64][]candidate) map[string]uint64 {
+	listed := map[string]uint64{}
+	for _, group := range slices.Sorted(maps.Keys(shards)) {
+		maps.Copy(listed, choose(shards[group]).Listed)
+	}
+	return listed
 }
 
 // chooseHolds returns those of the newest state of the root database, or nil if it is in doubt.
