@@ -70,6 +70,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [cold-memory.md](cold-memory.md): prefetching, and one copy of each page.
 - [timer-slack.md](timer-slack.md): the Go runtime's monitor thread on one CPU.
 - [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
+- [benchmark-shapes.md](benchmark-shapes.md): checking transactions and reports under load.
 - [reference-nodes.md](reference-nodes.md): a cloud's disk and a small machine's memory, on one large machine.
 
 **Testing**

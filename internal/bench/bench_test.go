@@ -188,7 +188,7 @@ func TestShapesOfferWhatTheySay(t *testing.T) {
 		near := func(got float64, want int) bool { return math.Abs(got/float64(want)-1) < 0.2 }
 		if s := r.report.Phases[0].Summary; err != nil || !near(s.Acknowledged, 2000) ||
 			len(system.calls) != len(want) {
-			t.Errorf("%s: %v acknowledged a second, of %v: %v", line, s.Acknowledged, system.calls, err)
+			t.Errorf("%s: %v a second, of %v: %v", line, s.Acknowledged, system.calls, err)
 		}
 		for kind, want := range want {
 			total := 0.0

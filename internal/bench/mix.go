@@ -92,7 +92,8 @@ func oneReport(s *stage) {
 	var l latencies
 	for i := range rounds * ledger.ReportKinds {
 		c := load.Call{Kind: s.reportKind(), Firm: s.busy[0], Timed: s.result.Lengths.Record}
-		if c.Report = (ledger.Report{Kind: i % ledger.ReportKinds, Account: 1}); s.ctx.Err() == nil {
+		c.Report = ledger.Report{Kind: i % ledger.ReportKinds, Account: 1}
+		if s.ctx.Err() == nil {
 			l.post(s, c)
 		}
 	}

@@ -236,7 +236,9 @@ func Merge(reports []*Report) (*Report, error) {
 }
 
 func (r *Report) merge(other *Report) error {
-	alike := func(a, b *Phase) bool { return a.Name == b.Name && a.Rate == b.Rate && a.Mix == b.Mix }
+	alike := func(a, b *Phase) bool {
+		return a.Name == b.Name && a.Rate == b.Rate && a.Mix == b.Mix
+	}
 	if r.Shape != other.Shape || !slices.EqualFunc(r.Phases, other.Phases, alike) {
 		return errors.New("the reports are of different runs")
 	}

@@ -118,7 +118,9 @@ func TestWhatRanBesideTheLoadSurvivesAMerge(t *testing.T) {
 
 func TestCapacityPlotsTheHighestRateThatHeld(t *testing.T) {
 	r := &Report{Audit: Audit{Complete: true}}
-	for _, run := range [][3]int64{{400, 500, 0}, {400, 1000, 0}, {400, 9000, 99}, {6000, 500, 99}} {
+	for _, run := range [][3]int64{ // active databases, rate, refusals
+		{400, 500, 0}, {400, 1000, 0}, {400, 9000, 99}, {6000, 500, 99},
+	} {
 		p := phase(Steady, 1, map[int]int64{0: run[2]})
 		p.Mix.Active, p.Rate = int(run[0]), float64(run[1])
 		r.Phases = append(r.Phases, p)
