@@ -46,12 +46,13 @@ for the shard.
 ## Three smaller ones
 
 - **A follower stayed one entry behind.** A commit index that comes with a heartbeat is not saved, and its leader did not allow for a
-  restart. Usually the follower's pre-vote brought a heartbeat; if only the other follower answered it, it went to sleep. It showed once in a
-  test of real processes, and in 10 of 10 runs of a schedule built for it. Random runs had missed it because they all end with a write.
+  restart. Usually the follower's pre-vote brought a heartbeat; if only the other follower answered it, it went to sleep. A test of real
+  processes once ended that way; a schedule built for it did in 10 of 10 runs. Random runs now look for it, but 2,000 of them did not find it.
 - **Leadership went round replicas with unusable files.** A new leader hands over before a heartbeat has told it whose file works. It
   stopped by chance after a few turns, so a test that only watched a settled group passed. Such a replica now does not accept.
 - **One directory that could not be moved kept a retiring node from starting.** Leaving it behind would part it from its log. Renaming `db/`
-  needs nothing of what is in it.
+  needs nothing of what is in it. Two things were missed at first. A young replica's directory had never been synced, so a power loss took it
+  out of the set, which an old scenario caught. And a file that could not be quarantined kept its name for good, which fresh seeds caught about once in 11,000.
 
 Two scenarios that failed with one seed in 300 were wrong themselves. After a restart, the news of a broken link reached a peer
 later than the new process's frames, and caused one more election. The scripts took a leader that was already voted out for settled.

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -108,7 +109,7 @@ func (d *Dir) moveInto(set int, dirs []string) error {
 }
 
 // moveAllInto makes a set of all the replicas' directories. It renames db/ itself, so that one which
-// cannot be read or moved goes with the rest, and only fails to be quarantined. It can be repeated.
+// cannot be read or moved goes with the rest, and is quarantined later by Tidy. It can be repeated.
 func (d *Dir) moveAllInto(set int, reason string, now time.Time) error {
 	dirs, err := d.replicas()
 	if err != nil {
@@ -135,6 +136,27 @@ func (d *Dir) moveAllInto(set int, reason string, now time.Time) error {
 	}
 	// The new name first: a power loss between the two must not leave neither.
 	return d.syncDirs(setDir(set), ".")
+}
+
+// quarantineCopies renames each file that was set aside under its database's name.
+func (d *Dir) quarantineCopies() error {
+	sets, failed := d.sets()
+	for _, set := range sets {
+		parent := path.Join(setDir(set), Replicas)
+		copies, err := d.list(parent)
+		failed = cmp.Or(failed, err)
+		for _, name := range copies {
+			files, err := d.list(path.Join(parent, name))
+			if slices.Contains(files, databaseIn(files)+".db") {
+				err = d.pool.Quarantine(path.Join(parent, name))
+			}
+			if errors.Is(err, disk.ErrSync) {
+				return err
+			}
+			failed = cmp.Or(failed, err)
+		}
+	}
+	return failed
 }
 
 // A setLog is what can be made of a set's log.

@@ -110,7 +110,8 @@ func (d *Dir) Reconcile(claims map[string]Claim, ends map[string]End) (
 }
 
 // Tidy takes directories out of db/ that the log does not want. One that it does not know is set
-// aside if it holds more than a staged copy, since the log may be an old one. After a failure it can be repeated.
+// aside if it holds more than a staged copy, since the log may be an old one. It also finishes
+// quarantining what is set aside. After a failure it can be repeated.
 func (d *Dir) Tidy(dirs []string, claims map[string]Claim, now time.Time) error {
 	var strays []string
 	var failed error
@@ -126,7 +127,7 @@ func (d *Dir) Tidy(dirs []string, claims map[string]Claim, now time.Time) error 
 		}
 		failed = errors.Join(failed, err)
 	}
-	return errors.Join(failed, d.setAside(strays, "the node's log does not know it", now))
+	return errors.Join(failed, d.setAside(strays, "the node's log does not know it", now), d.quarantineCopies())
 }
 
 // SetAllAside empties db/ for a new log. Even a file under its temporary name is kept: without the

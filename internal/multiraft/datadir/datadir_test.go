@@ -123,10 +123,14 @@ func TestRetiringTakesAlongADirectoryThatCannotBeTouched(t *testing.T) {
 	})
 	check(t, open(mem).MarkRetired("why"))
 	check(t, open(mem).FinishRetiring(now))
-	_, err := reconcile(open(mem), nil)
-	check(t, err)
+	_, others, err := open(mem).Reconcile(nil, nil)
+	if check(t, err); open(mem).Tidy(others, nil, now) == nil {
+		t.Error("nothing reports the file that still looks current")
+	}
 	mem.SetFault(nil)
-	if !slices.Equal(namesAside(t, mem), []string{"a", "b", "c"}) {
+	check(t, open(mem).Tidy(others, nil, now))
+	current := func(name string) bool { return strings.HasSuffix(name, ".db") }
+	if !slices.Equal(namesAside(t, mem), []string{"a", "b", "c"}) || slices.ContainsFunc(mem.Files(), current) {
 		t.Fatal(mem.Files())
 	}
 	expectEntries(t, mem, 1, 3)
