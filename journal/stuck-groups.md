@@ -52,7 +52,7 @@ for the shard.
   stopped by chance after a few turns, so a test that only watched a settled group passed. Such a replica now does not accept.
 - **One directory that could not be moved kept a retiring node from starting.** Leaving it behind would part it from its log. Renaming `db/`
   needs nothing of what is in it. Two things were missed at first. A young replica's directory had never been synced, so a power loss took it
-  out of the set, which an old scenario caught. And a file that could not be quarantined kept its name for good, which fresh seeds caught about once in 11,000.
+  out of the set, which an old scenario caught. And a file that could not be quarantined kept its name for good, which 8 of 100,000 fresh seeds caught (7,300,000 on, at 2c5ade7).
 
 Two scenarios that failed with one seed in 300 were wrong themselves. After a restart, the news of a broken link reached a peer
 later than the new process's frames, and caused one more election. The scripts took a leader that was already voted out for settled.
