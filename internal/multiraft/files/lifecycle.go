@@ -120,7 +120,7 @@ func (s *Scheduler) tidy(dirs []string, claims map[string]datadir.Claim) {
 			}
 		}
 	}
-	if len(dirs) == 0 {
+	if len(dirs)+len(s.Copies()) == 0 { // a copy may have yet to be quarantined
 		forgetObsolete()
 		return
 	}
