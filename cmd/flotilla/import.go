@@ -53,7 +53,7 @@ docs/operations.md shows how to put an export in place of a live database.`,
 	flags.BoolVar(&im.skipExisting, "skip-existing", false,
 		"pass over databases that exist, whatever they hold")
 	flags.BoolVar(&im.incomplete, "incomplete", false,
-		"import an export that was not finished, or a salvage whose holds are not known")
+		"import an export that was not finished, or a salvage that lacks databases or holds")
 	return cmd
 }
 
@@ -129,12 +129,17 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 }
 
 func (im *importer) importAll(ctx context.Context, dir string) error {
+	if err := im.findSalvage(dir); err != nil {
+		return err
+	}
 	names, manifest, err := im.survey(dir)
 	if err != nil {
 		return err
 	}
-	if err := im.findSalvage(dir); err != nil {
-		return err
+	lacking := im.lacking(dir, names)
+	if lacking != "" && !im.incomplete {
+		return fmt.Errorf("nothing was imported. %s See %s for why, or add --incomplete to import "+
+			"what there is", lacking, salvage.ReportName)
 	}
 	existing, err := im.allDatabases(ctx)
 	if err != nil {
@@ -168,12 +173,31 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 		sentence(s.Unknown, "Got no answer for %s, which may have been imported") +
 		sentence(s.Failed, "This run did not import %s")
 	switch {
+	case lacking != "":
+		text += " " + lacking
 	case manifest == nil:
 		text += " There is no manifest to tell whether files are missing."
 	case !manifest.Complete:
 		text += " The export was not finished, so it may lack others."
 	}
 	return errors.Join(im.report(s, "%s", text), err)
+}
+
+// lacking returns a sentence on the databases that belong at the top of a salvage and are not
+// among names, or nothing.
+func (im *importer) lacking(dir string, names []string) string {
+	if _, err := os.Stat(filepath.Join(dir, salvage.ReportName)); err != nil || im.salvaged == nil {
+		return "" // nor is one of its folders meant to be whole
+	}
+	missing := slices.DeleteFunc(im.salvaged.Names(), func(name string) bool {
+		_, found := slices.BinarySearch(names, name)
+		return found
+	})
+	if len(missing) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The salvage lacks %s, such as %s.",
+		plural(len(missing), "database"), printable(missing[0]))
 }
 
 // survey returns the databases that a directory holds or should hold, and its manifest if any.

@@ -27,7 +27,7 @@ func newSalvageCommand() *cobra.Command {
 		Short: "Turn a stopped node's data directory into plain SQLite files",
 		Long: `Writes OUT_DIR/NAME.db for every replica in a stopped node's directory, with all
 that its log knows to be committed. It needs no cluster, and only reads DATA_DIR. OUT_DIR must be
-new or empty.
+new or empty. If it is interrupted, the same command starts over.
 
 All other copies go in folders:
 
@@ -41,7 +41,8 @@ All other copies go in folders:
   as-found/      files as they lay on the disk, where no log fits them
 
 With --choose, it takes the output of several nodes, and copies the newest sound state of each
-database to OUT_DIR, unconfirmed writes included.
+database to OUT_DIR, unconfirmed writes included. It leaves out those that any of the nodes knew
+to be deleted.
 
 The report says which databases were held from migrations, and 'db import' holds them again.
 
@@ -111,7 +112,8 @@ func runSalvage(ctx context.Context, from []string, to string, choose bool, bar 
 		Empty:    sqlite.EmptyDatabase(),
 		Check:    func(path string) error { return checkIntegrity(filepath.Join(to, path)) },
 		Holds:    reader(to, migrate.ReadHolds),
-		Listed:   reader(to, directory.ReadLive),
+		Shards:   reader(to, directory.ReadShards),
+		Listing:  reader(to, readListing),
 		Workers:  min(2*runtime.GOMAXPROCS(0), 16), // each spends part of its time in a sync
 		Progress: func(done, total int) { bar.show("Salvaging", done, total) },
 	})
@@ -126,6 +128,11 @@ func checkIntegrity(path string) error {
 	return withFile(path, func(source sqlite.Source, o sqlite.Options) error {
 		return sqlite.Verify(source, o, time.Hour)
 	})
+}
+
+func readListing(shard *sqlite.Conn) (salvage.Listing, error) {
+	l, err := directory.ReadListing(shard)
+	return salvage.Listing(l), err
 }
 
 // reader returns a function that runs read on a file in dir.
@@ -202,6 +209,10 @@ func printSalvage(cmd *cobra.Command, r *salvage.Report, dir string) error {
 		sentence(unconfirmed, "In unconfirmed/ is a later state of %s, "+
 			"with writes that may have been acknowledged") +
 		sentence(len(unsound), "There are problems with copies of %s")
+	if len(r.Deleted) > 0 {
+		text += "\nLeft out the deleted databases that had these names: " +
+			printable(strings.Join(r.Deleted, ", "))
+	}
 	if r.Holds == nil {
 		text += "\n" + holdsUnknown
 	} else if len(*r.Holds) > 0 {

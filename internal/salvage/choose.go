@@ -3,7 +3,6 @@ package salvage
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -24,19 +23,18 @@ type candidate struct {
 	input Input
 }
 
-// Choose copies the newest sound state of each database from several salvages into to, which must
-// be empty. Newest is by Raft's rule for elections, so that state has every committed write that
+// Choose copies the newest sound state of each database from several salvages into to, which is as
+// for Run. Newest is by Raft's rule for elections, so that state has every committed write that
 // any of the sound ones has. If it may lack some, it goes in a folder that says so. In the report,
 // a copy's Source is the file that it was taken from.
 func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	report := new(Report)
-	byName, deleted := map[string][]candidate{}, map[uint64]bool{}
+	byName, shards := map[string][]candidate{}, map[uint64][]candidate{}
 	var roots []candidate
-	shards := map[uint64][]candidate{}
+	var tombstones []uint64
 	for _, input := range inputs {
-		var r Report
-		text, err := disk.ReadFile(input.FS, ReportName)
-		if err = cmp.Or(err, json.Unmarshal(text, &r)); err != nil {
+		r, err := readReport(input.FS, ReportName)
+		if err != nil {
 			return nil, fmt.Errorf("%s is not a finished salvage: %w", input.Name, err)
 		}
 		for _, problem := range r.Problems {
@@ -45,39 +43,39 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		roots = append(roots, r.roots(input)...)
 		for _, c := range r.Copies {
 			if c.Kind == Deleted {
-				deleted[c.Group] = true
-			} else if c.isSystem() && c.Name != rootName {
+				tombstones = append(tombstones, c.Group)
+			}
+			if c.isShard() && c.Kind != Deleted {
 				shards[c.Group] = append(shards[c.Group], candidate{c, input})
-			} else if !c.isSystem() && c.Kind != Unpublished {
+			} else if !c.isSystem() {
 				byName[c.Name] = append(byName[c.Name], candidate{c, input})
 			}
 		}
 	}
-	report.Holds = chooseHolds(roots)
+	root := chooseRoot(roots)
+	known := readListings(shards, root.Shards)
+	report.Holds, report.Problems = root.Holds, append(report.Problems, known.problems...)
+	for _, group := range tombstones {
+		known.deleted[group] = true
+	}
 	out, err := newOutput(to)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		live := only(byName[name], func(c candidate) bool { return !deleted[c.Group] })
-		if len(live) == 0 {
+	names := slices.AppendSeq(slices.Collect(maps.Keys(byName)), maps.Keys(known.live))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		if slices.ContainsFunc(byName[name], func(c candidate) bool { return known.deleted[c.Group] }) {
+			report.Deleted = append(report.Deleted, name)
+		}
+		best, exists := known.settle(name, byName[name])
+		if !exists {
 			continue
 		}
-		best := choose(live)
 		if err := cmp.Or(context.Cause(ctx), best.take(out)); err != nil {
 			return nil, errors.Join(err, to.RemoveAll(workDir))
 		}
 		report.Copies = append(report.Copies, best.Copy)
-	}
-	listed := listedBy(shards)
-	for _, name := range slices.Sorted(maps.Keys(listed)) {
-		group := listed[name]
-		alive := func(c candidate) bool { return !deleted[c.Group] }
-		if !deleted[group] && !slices.ContainsFunc(byName[name], alive) {
-			missing := undecided("the directory lists it, but none of these nodes has it",
-				[]candidate{{Copy: Copy{Name: name}}})
-			report.Copies = append(report.Copies, missing.Copy)
-		}
 	}
 	return report, out.finish(report)
 }
@@ -97,11 +95,7 @@ func only(all []candidate, keep func(candidate) bool) []candidate {
 func choose(all []candidate) candidate {
 	usable, order := only(all, func(c candidate) bool { return c.Sound() }), newer
 	if len(usable) == 0 {
-		// These are each a state that the database once had, or was about to.
-		usable = only(all, func(c candidate) bool {
-			return c.Index > 0 && c.Checksum == Passed && c.Integrity != Failed &&
-				c.Kind != Quarantined
-		})
+		usable = only(all, func(c candidate) bool { return c.intact() })
 		order = func(a, b candidate) int {
 			return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))
 		}
@@ -151,6 +145,12 @@ func (c *candidate) take(out *output) error {
 	defer f.Close() // it is synced by then
 	if err := copyFile(f, c.input.FS, c.Path); err != nil {
 		return fmt.Errorf("%s: %w", c.file(), err)
+	}
+	// The salvage may have been cut short on its way to this machine.
+	if size, err := f.Size(); err != nil {
+		return err
+	} else if size < c.Size {
+		return fmt.Errorf("%s has %d of its %d bytes; copy it here again", c.file(), size, c.Size)
 	}
 	if c.Source, c.Path = c.file(), fileName(c.Name)+suffix; !c.Sound() {
 		c.Path = path.Join(unverifiedFolder, c.Path)

@@ -1,10 +1,12 @@
 package salvage
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
 	"slices"
 	"sync/atomic"
@@ -12,9 +14,13 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// workDir holds the files until all are made, so that an interrupted run leaves none that an
-// import would take for the whole.
-const workDir = "unfinished"
+// workDir holds the files until all are made. Then their report is written there as the plan, the
+// files get their paths, and the report gets its own. So an output is finished exactly if it has a
+// report, and every file of an unfinished one is in workDir or in the plan.
+const (
+	workDir  = "unfinished-salvage"
+	planName = workDir + "/" + ReportName
+)
 
 // An output is a directory that was empty.
 type output struct {
@@ -22,17 +28,70 @@ type output struct {
 	files atomic.Int64
 }
 
+// newOutput removes what an interrupted run has left, and refuses a directory that holds more.
 func newOutput(fs disk.FS) (*output, error) {
 	names, err := fs.List(".")
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names {
-		if name != disk.LostAndFound {
-			return nil, fmt.Errorf("the output directory holds %s; name a new or empty one", name)
+	if slices.Contains(names, ReportName) {
+		return nil, errors.New("the output directory holds a finished salvage; name a new or empty one")
+	}
+	names = slices.DeleteFunc(names,
+		func(name string) bool { return name == disk.LostAndFound || name == workDir })
+	planned, err := plannedPaths(fs)
+	if err == nil {
+		err = checkPlanned(fs, ".", names, planned)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range append(names, workDir) {
+		// A power loss must not leave files without the plan that lists them.
+		if err := cmp.Or(fs.RemoveAll(name), fs.SyncDir(".")); err != nil {
+			return nil, err
 		}
 	}
 	return &output{fs: fs}, fs.MkdirAll(workDir)
+}
+
+func readReport(fs disk.FS, name string) (r Report, _ error) {
+	text, err := disk.ReadFile(fs, name)
+	err = cmp.Or(err, json.Unmarshal(text, &r))
+	return r, err
+}
+
+// plannedPaths returns the paths that an interrupted run may have made, and whether each is a folder.
+func plannedPaths(fs disk.FS) (map[string]bool, error) {
+	plan, err := readReport(fs, planName)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	isFolder := map[string]bool{}
+	for _, c := range plan.Copies {
+		for p := c.Path; p != path.Dir(p); p = path.Dir(p) {
+			isFolder[p] = p != c.Path
+		}
+	}
+	return isFolder, err
+}
+
+// checkPlanned fails if anything that is not planned lies at or below some names in dir.
+func checkPlanned(fs disk.FS, dir string, names []string, planned map[string]bool) error {
+	for _, name := range names {
+		name = path.Join(dir, name)
+		isFolder, ok := planned[name]
+		if !ok {
+			return fmt.Errorf("the output directory holds %s; name a new or empty one", name)
+		}
+		if isFolder {
+			inside, err := fs.List(name)
+			if err = cmp.Or(err, checkPlanned(fs, name, inside, planned)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // create gives c a new, empty file.
@@ -85,6 +144,15 @@ func readBlocks(f io.ReaderAt, buf []byte, at int64) (last error) {
 
 // finish gives the files their paths, and writes the report.
 func (o *output) finish(r *Report) error {
+	text, err := json.MarshalIndent(r, "", "  ")
+	if err != nil {
+		return err
+	}
+	// After a power loss, files without the plan would pass for a whole set.
+	err = cmp.Or(disk.WriteFile(o.fs, planName, append(text, '\n')), o.fs.SyncDir("."))
+	if err != nil {
+		return err
+	}
 	var dirs []string
 	for _, c := range r.Copies {
 		if c.Path == "" {
@@ -105,12 +173,13 @@ func (o *output) finish(r *Report) error {
 			return err
 		}
 	}
-	if err := o.fs.RemoveAll(workDir); err != nil {
+	if err := o.fs.Rename(planName, ReportName); err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(r, "", "  ")
-	if err != nil {
+	// A power loss must not take both the plan and the report.
+	if err := o.fs.SyncDir("."); err != nil {
 		return err
 	}
-	return disk.WriteFile(o.fs, ReportName, append(text, '\n'))
+	// Nor bring back the files' first names, which would look like work to be done.
+	return cmp.Or(o.fs.RemoveAll(workDir), o.fs.SyncDir("."))
 }

@@ -16,12 +16,27 @@ type Report struct {
 	Problems []string `json:"problems,omitempty"`
 	// Holds are those of the newest state of the root database. They are nil if that is not known.
 	Holds *Holds `json:"holds"`
+	// Deleted are the names of which a choice has left out a copy, since its database was deleted.
+	Deleted []string `json:"deleted,omitempty"`
 }
 
 // Complete reports whether everything was salvaged, and is sound.
 func (r *Report) Complete() bool {
 	return len(r.Problems) == 0 &&
 		!slices.ContainsFunc(r.Copies, func(c Copy) bool { return !c.Sound() })
+}
+
+// Names returns the databases that belong at the top of the output, whether or not they got there.
+func (r *Report) Names() (names []string) {
+	for _, c := range r.Copies {
+		dir := path.Dir(c.Path)
+		inService := c.SetAside == "" && (c.Kind == Committed || c.Kind == Quarantined)
+		if !c.isSystem() && (inService || c.Path != "" && (dir == "." || dir == unverifiedFolder)) {
+			names = append(names, c.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 // A Copy is one state of one replica.
@@ -54,14 +69,21 @@ type Copy struct {
 
 	// Holds are those in a copy of the root database, if they could be read.
 	Holds *Holds `json:"holds,omitempty"`
-	// Listed has the group of each database that a part of the directory lists.
-	Listed map[string]uint64 `json:"listed,omitempty"`
+	// Shards are the groups of the directory's parts, in a copy of the root database.
+	Shards []uint64 `json:"shards,omitempty"`
+	// Listing is what a part of the directory says.
+	Listing Listing `json:"listing,omitzero"`
 
 	temp string // its file until it has a Path
 }
 
 // Sound reports whether the copy is exactly the database as of its Index.
 func (c *Copy) Sound() bool { return len(c.Problems) == 0 }
+
+// intact reports whether the copy is a state that its database once had, or was about to.
+func (c *Copy) intact() bool {
+	return c.Index > 0 && c.Checksum == Passed && c.Integrity != Failed && c.Kind != Quarantined
+}
 
 func (c *Copy) fault(err error) {
 	if err != nil {
@@ -105,6 +127,8 @@ const (
 )
 
 func (c *Copy) isSystem() bool { return strings.HasPrefix(c.Name, "_") }
+
+func (c *Copy) isShard() bool { return c.isSystem() && c.Name != rootName }
 
 // folder leaves the top of the output to what can be imported without a second thought.
 func (c *Copy) folder() string {

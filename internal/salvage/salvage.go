@@ -27,16 +27,19 @@ type Options struct {
 	Check func(path string) error
 	// Holds reads them from a copy of the root database, given its path in the output.
 	Holds func(path string) ([]string, error)
-	// Listed does the same for a part of the directory.
-	Listed func(path string) (map[string]uint64, error)
+	// Shards does the same for the groups of the directory's parts.
+	Shards func(path string) ([]uint64, error)
+	// Listing reads a copy of one of those.
+	Listing func(path string) (Listing, error)
 	// Workers is how many replicas are worked on at once. With zero, no goroutine is started.
 	Workers int
 	// Progress is called after each replica, one call at a time.
 	Progress func(done, total int)
 }
 
-// Run salvages the data directory at the root of from into to, which must be empty. What is wrong
-// with the data is in the report. An error means that there is no output to speak of.
+// Run salvages the data directory at the root of from into to, which must be empty but for what an
+// interrupted run has left. What is wrong with the data is in the report.
+// An error means that there is no output to speak of.
 func Run(ctx context.Context, from, to disk.FS, o Options) (*Report, error) {
 	found, err := surveyOf(from)
 	if err != nil {
@@ -52,8 +55,9 @@ func Run(ctx context.Context, from, to disk.FS, o Options) (*Report, error) {
 		return nil, errors.Join(err, to.RemoveAll(workDir))
 	}
 	s.readSystem(copies)
+	markDeleted(copies)
 	report := &Report{Copies: name(copies), Problems: found.problems}
-	report.Holds = chooseHolds(report.roots(Input{}))
+	report.Holds = chooseRoot(report.roots(Input{})).Holds
 	return report, out.finish(report)
 }
 

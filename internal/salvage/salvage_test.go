@@ -534,3 +534,65 @@ func TestChooseWarnsOfANewerFileWithoutALog(t *testing.T) {
 		t.Fatalf("got %+v", r.Copies)
 	}
 }
+
+// The machine stops at each call in turn, with or without a power loss.
+func TestAnInterruptedRunCanBeRepeated(t *testing.T) {
+	ctx, n := context.Background(), newNode(1)
+	for group := range uint64(3) {
+		n.create(group, fmt.Sprint("db", group), 10_000).write()
+	}
+	inputs := []Input{{"a", run(t, n.mem, nil).out}}
+	for name, do := range map[string]func(disk.FS) (*Report, error){
+		"salvage": func(out disk.FS) (*Report, error) { return Run(ctx, n.mem, out, Options{}) },
+		"choose":  func(out disk.FS) (*Report, error) { return Choose(ctx, inputs, out) },
+	} {
+		whole := newMem(0)
+		must(do(whole))
+		for step, left := 0, -1; left < 0; step++ {
+			out := newMem(uint64(step))
+			left = step / 2
+			out.SetFault(func(disk.Op, string) error {
+				if left--; left < 0 {
+					return syscall.EIO
+				}
+				return nil
+			})
+			do(out)
+			if out.SetFault(nil); step%2 == 1 {
+				out.PowerLoss()
+			}
+			files := func() []string {
+				return slices.DeleteFunc(out.Files(),
+					func(name string) bool { return path.Dir(name) == workDir })
+			}
+			if !slices.Contains(files(), ReportName) {
+				if len(files()) > 0 && !slices.Contains(must(out.List(".")), workDir) {
+					t.Fatalf("%s, step %d: nothing marks %q as unfinished", name, step, files())
+				}
+				foreign := out.Clone()
+				check(foreign.MkdirAll("unconfirmed"))
+				check(disk.WriteFile(foreign, "unconfirmed/mine.db", nil))
+				before := foreign.Files()
+				if _, err := do(foreign); err == nil || !slices.Equal(before, foreign.Files()) {
+					t.Fatalf("%s, step %d: it ran beside a file of the operator's", name, step)
+				}
+				if _, err := do(out); err != nil {
+					t.Fatalf("%s, step %d: %v", name, step, err)
+				}
+			}
+			if !slices.Equal(files(), whole.Files()) {
+				t.Fatalf("%s, step %d: got %q", name, step, files())
+			}
+		}
+	}
+}
+
+func TestChooseRefusesAFileThatWasCutShort(t *testing.T) {
+	n := newNode(1)
+	d := n.create(1, "acme", 10_000)
+	in := run(t, n.mem, nil).out
+	check(disk.WriteFile(in, "acme.db", d.content[:4096]))
+	if _, err := Choose(context.Background(), []Input{{"a", in}}, newMem(0)); err == nil {
+		t.Error("it passed for whole")
+	}
+}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -29,34 +28,25 @@ func (s *salvager) readSystem(copies []Copy) {
 			if c.fault(err); err == nil {
 				held := append(Holds{}, names...)
 				c.Holds = &held
+				c.Shards, err = s.Shards(c.temp)
+				c.fault(err)
 			}
-		case c.Name != rootName && s.Listed != nil:
+		case c.isShard() && s.Listing != nil:
 			var err error
-			c.Listed, err = s.Listed(c.temp)
+			c.Listing, err = s.Listing(c.temp)
 			c.fault(err)
 		}
 	}
 }
 
-// listedBy returns the databases in the newest state of each part of the directory, given the
-// copies of each.
-func listedBy(shards map[uint64][]candidate) map[string]uint64 {
-	listed := map[string]uint64{}
-	for _, group := range slices.Sorted(maps.Keys(shards)) {
-		maps.Copy(listed, choose(shards[group]).Listed)
+// chooseRoot returns the newest state of the root database, or zero if it is in doubt.
+func chooseRoot(roots []candidate) Copy {
+	if len(roots) > 0 {
+		if best := choose(roots); best.Sound() {
+			return best.Copy
+		}
 	}
-	return listed
-}
-
-// chooseHolds returns those of the newest state of the root database, or nil if it is in doubt.
-func chooseHolds(roots []candidate) *Holds {
-	if len(roots) == 0 {
-		return nil
-	}
-	if best := choose(roots); best.Sound() {
-		return best.Holds
-	}
-	return nil
+	return Copy{}
 }
 
 func (r *Report) roots(input Input) (roots []candidate) {
@@ -74,7 +64,7 @@ func (r *Report) Held(name string) bool {
 }
 
 // ReportOn returns the report of the salvage that wrote dir, as its output or as a folder in that.
-// It returns nil if none did.
+// It returns nil if none did, and an error if that salvage was interrupted.
 func ReportOn(dir string) (*Report, error) {
 	top, err := filepath.Abs(dir)
 	if err == nil {
@@ -90,8 +80,12 @@ func ReportOn(dir string) (*Report, error) {
 		if err == nil {
 			err = json.Unmarshal(text, &r)
 		}
+		_, notBegun := os.Lstat(filepath.Join(top, workDir))
 		lies := func(c Copy) bool { return folder == "." || path.Dir(c.Path) == folder }
 		switch {
+		case notBegun == nil && errors.Is(err, fs.ErrNotExist):
+			return nil, fmt.Errorf("the salvage to %s was not finished, so it may lack databases "+
+				"and does not say which were held; run it again", top)
 		case err == nil && slices.ContainsFunc(r.Copies, lies):
 			return &r, nil
 		case err != nil && folder == "." && !errors.Is(err, fs.ErrNotExist):

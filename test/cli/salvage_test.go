@@ -31,6 +31,67 @@ func fingerprint(t *testing.T, root string) string {
 	return string(hash.Sum(nil))
 }
 
+// forget makes a salvage look as if its node had held no replica of some databases.
+func forget(t *testing.T, dir string, chosen func(name string) bool) {
+	var report salvage.Report
+	text, err := os.ReadFile(filepath.Join(dir, salvage.ReportName))
+	must(t, errors.Join(err, json.Unmarshal(text, &report)))
+	report.Copies = slices.DeleteFunc(report.Copies, func(c salvage.Copy) bool { return chosen(c.Name) })
+	text, err = json.Marshal(report)
+	must(t, err)
+	write(t, dir, salvage.ReportName, string(text))
+}
+
+// One salvage is from before some databases were deleted, and the others have only Flotilla's own.
+func TestSalvageBringsNoDeletedDatabaseBack(t *testing.T) {
+	t.Parallel()
+	c, dir := harness.Start(t, harness.Options{}), t.TempDir()
+	in := func(name string) string { return filepath.Join(dir, name) }
+	o, away := operator{t, c.Nodes[0]}, c.Nodes[2]
+	for _, name := range []string{"gone", "reused", "kept"} {
+		o.want(0, line("db create", name))
+		o.want(0, line("sql", name, "CREATE TABLE t (n)"))
+		o.want(0, line("db verify", name))
+	}
+	harness.Kill(away)
+	o.want(0, line("salvage", away.Dir, in("away")), "gone.db", "reused.db")
+	away.Start() // a creation needs three nodes
+	c.Eventually("it is healthy again", func() error {
+		return harness.Command(t, "status", "--url", o.node.URL).Run()
+	})
+	o.want(0, line("db delete gone --yes"))
+	o.want(0, line("db delete reused --yes"))
+	o.want(0, line("db create reused"))
+	harness.Kill(c.Nodes...)
+	for _, n := range c.Nodes[:2] {
+		o.want(0, line("salvage", n.Dir, in(n.Name)))
+		forget(t, in(n.Name), func(name string) bool { return name[0] != '_' })
+	}
+
+	o.want(3, line("salvage --choose", in("away"), in("n1"), in("n2"), in("newest")),
+		"(none of reused)", "had these names: gone, reused")
+	if files, _ := filepath.Glob(in("newest/*.db")); !slices.Equal(files, []string{in("newest/kept.db")}) {
+		t.Errorf("got %q", files)
+	}
+	o.want(1, line("db import", in("newest")), "lacks 1 database, such as reused")
+
+	forget(t, in("away"), func(name string) bool { return name[0] == '_' && name != "_root" })
+	o.want(3, line("salvage --choose", in("away"), in("blind")), "deleted ones may have come back")
+}
+
+func TestAnUnfinishedSalvageIsNotImported(t *testing.T) {
+	dir := t.TempDir()
+	file := filepath.Join(dir, "acme.db")
+	stock(t, file, "CREATE TABLE t (n)")
+	must(t, os.Mkdir(filepath.Join(dir, "unfinished-salvage"), 0o700))
+	for _, what := range [][]string{{dir}, {dir, "--incomplete"}, {"acme", file}} {
+		args := append([]string{"db", "import", "--url", "127.0.0.1:1"}, what...)
+		if out, _ := harness.Command(t, args...).CombinedOutput(); !strings.Contains(string(out), "not finished") {
+			t.Errorf("%q: %s", what, out)
+		}
+	}
+}
+
 // All nodes are killed under load, and one machine is never seen again.
 func TestSalvageAsDocumented(t *testing.T) {
 	const firms = 8
@@ -101,14 +162,7 @@ func TestSalvageAsDocumented(t *testing.T) {
 	fresh.want(0, line("db import --skip-existing", one), "Imported 1 database", firm(1)+" is held")
 
 	// A database that none of the salvaged nodes had is known only to the directory.
-	var report salvage.Report
-	text, err := os.ReadFile(filepath.Join(one, salvage.ReportName))
-	must(t, errors.Join(err, json.Unmarshal(text, &report)))
-	report.Copies = slices.DeleteFunc(report.Copies,
-		func(c salvage.Copy) bool { return c.Name == firm(3) })
-	text, err = json.Marshal(report)
-	must(t, err)
-	write(t, one, salvage.ReportName, string(text))
+	forget(t, one, func(name string) bool { return name == firm(3) })
 	o.want(3, line("salvage --choose", one, filepath.Join(dir, "lacking")),
 		"(none of "+firm(3)+")", "the directory lists it")
 

@@ -1,18 +1,58 @@
 package directory
 
 import (
+	"errors"
+	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// ReadLive returns the group of each Live name that a copy of a shard answers for.
-func ReadLive(shard *sqlite.Conn) (map[string]uint64, error) {
-	live := map[string]uint64{}
-	err := shard.Query(`SELECT name, id FROM databases WHERE state = 2 AND `+owned, nil,
-		func(row *sqlite.Stmt) { live[string(row.Column(0).Bytes)] = uint64(row.Column(1).Int) })
-	if err != nil && strings.Contains(err.Error(), "no such table") {
-		return nil, nil // it was founded, and never put to use
+// A Listing is what a copy of a shard says of the names that it answers for.
+type Listing struct {
+	// Live has the group of each Live name.
+	Live map[string]uint64
+	// Deleted are the groups that have a [Deletion].
+	Deleted []uint64
+	// Abandoned are groups that lost their name without one, as when a creation fails.
+	Abandoned []uint64
+}
+
+// ReadListing reads a copy of a shard.
+func ReadListing(shard *sqlite.Conn) (Listing, error) {
+	l := Listing{Live: map[string]uint64{}}
+	collect := func(groups *[]uint64) func(*sqlite.Stmt) {
+		return func(row *sqlite.Stmt) { *groups = append(*groups, uint64(row.Column(0).Int)) }
 	}
-	return live, err
+	err := shard.Query(`SELECT name, id FROM databases WHERE state = 2 AND `+owned, nil,
+		func(row *sqlite.Stmt) { l.Live[string(row.Column(0).Bytes)] = uint64(row.Column(1).Int) })
+	if err != nil && strings.Contains(err.Error(), "no such table") {
+		return l, nil // it was founded, and never put to use
+	}
+	err = errors.Join(err,
+		shard.Query(`SELECT id FROM deletions`, nil, collect(&l.Deleted)),
+		shard.Query(`SELECT id FROM databases WHERE state = 0 AND id NOT IN (SELECT id FROM deletions)
+			AND `+owned, nil, collect(&l.Abandoned)))
+	return l, err
+}
+
+// ReadShards returns the groups of the shards that a copy of the root database names.
+func ReadShards(root *sqlite.Conn) (groups []uint64, _ error) {
+	var document []byte
+	err := root.Query(`SELECT document FROM topology`, nil,
+		func(row *sqlite.Stmt) { document = slices.Clone(row.Column(0).Bytes) })
+	if err != nil && strings.Contains(err.Error(), "no such table") {
+		return nil, nil // the founding never got that far
+	} else if err != nil {
+		return nil, err
+	}
+	t, err := topology.Decode(document)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range t.Shards {
+		groups = append(groups, s.Group)
+	}
+	return groups, nil
 }
