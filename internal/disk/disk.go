@@ -81,6 +81,8 @@ type File interface {
 	ReadCached(p []byte, off int64) bool
 	// Prefetch starts reading a range into memory.
 	Prefetch(off, length int64)
+	// Evict gives up the memory that holds the file up to an offset, as far as the disk has the same.
+	Evict(end int64)
 	// WriteBack hands a range's changes to the disk, which leaves less for Sync to do. It fails
 	// as Sync does.
 	WriteBack(off, length int64) error

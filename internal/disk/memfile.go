@@ -230,4 +230,5 @@ func (f *memFile) Close() error {
 
 func (f *memFile) ReadCached([]byte, int64) bool     { return false }
 func (f *memFile) Prefetch(off, length int64)        {}
+func (f *memFile) Evict(end int64)                   {}
 func (f *memFile) WriteBack(off, length int64) error { return nil }

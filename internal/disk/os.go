@@ -100,7 +100,7 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 	}
 	var f *os.File
 	err := o.guarded(func() (err error) {
-		f, err = os.OpenFile(o.path(path), flags, filePerm)
+		f, err = openFile(o.path(path), flags)
 		return err
 	})
 	if mode&Direct != 0 && errors.Is(err, syscall.EINVAL) {
@@ -117,7 +117,7 @@ func (o osFS) Open(path string, mode Mode) (File, error) {
 }
 
 func (o osFS) Rename(from, to string) error {
-	return o.guarded(func() error { return os.Rename(o.path(from), o.path(to)) })
+	return o.guarded(func() error { return renameFile(o.path(from), o.path(to)) })
 }
 
 func (o osFS) RemoveAll(path string) error {
@@ -158,7 +158,7 @@ func syncDir(dir string) error {
 		return err
 	}
 	defer f.Close()
-	return syncError(f.Sync())
+	return syncError((&osFile{File: f}).syncAll())
 }
 
 func syncError(err error) error {
@@ -203,7 +203,7 @@ func (f *osFile) Sync() error {
 
 // readBlind is ReadCached where all that can be done is to hope.
 func (f *osFile) readBlind(p []byte, off int64) bool {
-	n, _ := f.ReadAt(p, off)
+	n, _ := f.File.ReadAt(p, off)
 	return n == len(p)
 }
 

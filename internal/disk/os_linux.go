@@ -13,6 +13,51 @@ const directFlag = unix.O_DIRECT
 
 func (f *osFile) syncData() error { return f.call("fdatasync", fdatasync) }
 
+func (f *osFile) syncAll() error { return f.call("fsync", fsync) }
+
+func openFile(name string, flags int) (*os.File, error) {
+	for {
+		fd, err := open(name, flags|unix.O_CLOEXEC, filePerm)
+		if err == nil {
+			return os.NewFile(uintptr(fd), name), nil
+		} else if err != unix.EINTR {
+			return nil, &os.PathError{Op: "open", Path: name, Err: err}
+		}
+	}
+}
+
+func renameFile(from, to string) error {
+	// Unlike the system call, os.Rename refuses to replace an empty directory.
+	if info, err := os.Lstat(to); err == nil && info.IsDir() {
+		return os.Rename(from, to)
+	}
+	for {
+		if err := rename(from, to); err == nil {
+			return nil
+		} else if err != unix.EINTR {
+			return &os.LinkError{Op: "rename", Old: from, New: to, Err: err}
+		}
+	}
+}
+
+// ReadAt expects to wait for the disk. ReadCached is for reads that may not have to.
+func (f *osFile) ReadAt(p []byte, off int64) (n int, err error) {
+	err = f.call("read", func(fd int) error {
+		for n < len(p) {
+			read, err := pread(fd, p[n:], off+int64(n))
+			if err != nil || read == 0 {
+				return err
+			}
+			n += read
+		}
+		return nil
+	})
+	if err == nil && n < len(p) {
+		err = io.EOF
+	}
+	return n, err
+}
+
 func (f *osFile) WriteAt(p []byte, off int64) (n int, err error) {
 	if !f.direct {
 		return f.File.WriteAt(p, off)
@@ -59,18 +104,20 @@ func (f *osFile) ReadCached(p []byte, off int64) bool {
 }
 
 func (f *osFile) Prefetch(off, length int64) { f.advise(off, length, unix.FADV_WILLNEED) }
-func (f *osFile) adviseScattered()           { f.advise(0, 0, unix.FADV_RANDOM) }
+func (f *osFile) Evict(end int64)            { f.advise(0, max(end, 1), unix.FADV_DONTNEED) }
+
+func (f *osFile) adviseScattered() { _ = unix.Fadvise(int(f.fd), 0, 0, unix.FADV_RANDOM) }
 
 // advise may fail: that costs only time.
 func (f *osFile) advise(off, length int64, advice int) {
-	_ = f.call("fadvise", func(fd int) error { return unix.Fadvise(fd, off, length, advice) })
+	_ = f.call("fadvise", func(fd int) error { return fadvise(fd, off, length, advice) })
 }
 
 func (f *osFile) Allocate(size int64) error {
 	if size == 0 {
 		return nil
 	}
-	err := f.call("fallocate", func(fd int) error { return unix.Fallocate(fd, 0, 0, size) })
+	err := f.call("fallocate", func(fd int) error { return fallocate(fd, 0, 0, size) })
 	if errors.Is(err, unix.EOPNOTSUPP) {
 		return f.fill(size)
 	}

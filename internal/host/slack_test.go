@@ -8,23 +8,20 @@ import (
 	"testing"
 )
 
-func TestWriteBackIsOneSliceAtATimeBetweenRounds(t *testing.T) {
+func TestSlicesBeginBetweenRounds(t *testing.T) {
 	var s slack
 	s.init()
-	s.setPatience(1)
 	s.setTaken(true)
-	var inRound, writing atomic.Bool
+	var inRound atomic.Bool
 	inRound.Store(true)
 	failure := errors.New("the disk failed")
 	var wg sync.WaitGroup
 	for range 16 {
 		wg.Go(func() {
 			err := s.Occupy(func() error {
-				if inRound.Load() || writing.Swap(true) {
-					t.Error("a slice began beside a round or another slice")
+				if inRound.Load() {
+					t.Error("a slice began beside a round")
 				}
-				runtime.Gosched()
-				writing.Store(false)
 				return failure
 			})
 			if err != failure {

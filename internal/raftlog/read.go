@@ -9,8 +9,6 @@ import (
 const (
 	// maxReadGap is how much foreign data between two entries is cheaper to read than to skip.
 	maxReadGap = 2048
-	// readsAtOnce bounds what one Read puts in the disk's queue, ahead of the next batch.
-	readsAtOnce = 32
 )
 
 // Read fetches entries from the disk. Until Run returns, their files are kept, so every
@@ -26,7 +24,6 @@ type Read struct {
 
 // A source is where a Read finds its entries.
 type source interface {
-	prefetch(from, to int64)
 	readAt(buf []byte, pos int64) error
 	close() error
 }
@@ -72,17 +69,10 @@ func (r *Read) Run() ([]Entry, error) {
 	defer files.close()
 
 	entries := make([]Entry, 0, len(r.entries))
-	for runs := range slices.Chunk(slices.Collect(r.runs), readsAtOnce) {
-		// The log is written past the cache, so most of these come from the disk. Asked for
-		// together, they cost one wait instead of one each.
-		for _, refs := range runs {
-			files.prefetch(refs[0].pos, refs[len(refs)-1].end())
-		}
-		for _, refs := range runs {
-			var err error
-			if entries, err = r.appendRun(entries, files, refs); err != nil {
-				return entries, err
-			}
+	for refs := range r.runs {
+		var err error
+		if entries, err = r.appendRun(entries, files, refs); err != nil {
+			return entries, err
 		}
 	}
 	return entries, nil

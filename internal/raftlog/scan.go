@@ -32,7 +32,10 @@ type scanner struct {
 func (s *scanner) lookAhead() {
 	for s.asked = max(s.asked, s.at); s.asked < min(s.at+scanAhead, s.end); {
 		to := min(s.asked+scanWindow, s.segments.startOf(s.asked)+s.segments.size)
-		s.ahead.prefetch(s.asked, to)
+		// Errors are left for the read to find.
+		if f, err := s.ahead.seek(s.segments, s.asked, disk.Scattered); err == nil {
+			f.Prefetch(s.asked%s.segments.size, to-s.asked)
+		}
 		s.asked = to
 	}
 }

@@ -279,12 +279,8 @@ type reader struct {
 	cursor
 }
 
-// prefetch covers as much of [from, to) as is in one file. Errors are left for the read to find.
-func (r *reader) prefetch(from, to int64) {
-	if f, err := r.seek(r.segments, from, disk.Scattered); err == nil {
-		f.Prefetch(from%r.segments.size, to-from)
-	}
-}
+// readAround is what a read that misses the cache brings in: one operation's worth.
+const readAround = 256 << 10
 
 func (r *reader) readAt(buf []byte, pos int64) error {
 	size := r.segments.size
@@ -294,8 +290,13 @@ func (r *reader) readAt(buf []byte, pos int64) error {
 			return err
 		}
 		part := buf[:min(int64(len(buf)), size-pos%size)]
-		if err := readPart(f, part, pos%size); err != nil {
-			return fmt.Errorf("%s: %w", r.segments.path(pos), err)
+		if off := pos % size; !f.ReadCached(part, off) {
+			start, end := off&^(readAround-1), (off+int64(len(part))+readAround-1)&^(readAround-1)
+			// A log that is being read in one place soon will be in the next.
+			f.Prefetch(start, min(end+readAround, size)-start)
+			if err := readPart(f, part, off); err != nil {
+				return fmt.Errorf("%s: %w", r.segments.path(pos), err)
+			}
 		}
 		buf, pos = buf[len(part):], pos+int64(len(part))
 	}

@@ -257,8 +257,6 @@ type spillReader struct {
 	cursor
 }
 
-func (r *spillReader) prefetch(from, to int64) {}
-
 func (r *spillReader) readAt(buf []byte, pos int64) (err error) {
 	if r.file == nil {
 		if r.file, err = r.fs.Open(r.name, disk.Existing); err != nil {

@@ -1,0 +1,127 @@
+package budget
+
+import (
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// These run on synctest's clock, so that no figure depends on the machine.
+
+// work keeps the background busy for a while, and returns the MiB a second that it wrote.
+func work(b *Budget, d time.Duration, took func() time.Duration) float64 {
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	slices, end := 0, time.Now().Add(d)
+	for range 5 {
+		wg.Go(func() {
+			for time.Now().Before(end) {
+				_ = b.Occupy(func() error {
+					b.Charge(1, largestOperation)
+					mu.Lock()
+					slices++
+					d := took()
+					mu.Unlock()
+					time.Sleep(d)
+					return nil
+				})
+			}
+		})
+	}
+	wg.Wait()
+	return float64(slices) / 4 / d.Seconds()
+}
+
+func always(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
+
+func patient() *Budget {
+	b := New()
+	b.SetPatience(1)
+	return b
+}
+
+func TestOnlyUrgentWorkPassesTheStartingPace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := patient()
+		if got := work(b, 5*time.Second, always(100*time.Microsecond)); got < 100 || got > 115 {
+			t.Errorf("patient work went at %.0f MiB/s", got)
+		}
+		if b.SetPatience(0); work(b, 5*time.Second, always(100*time.Microsecond)) < 1000 {
+			t.Errorf("urgent work on a fast disk reached only %.1f times that", b.Scale())
+		}
+		if b.SetPatience(1); b.Scale() != 1 {
+			t.Errorf("the pace stayed at %.1f", b.Scale())
+		}
+	})
+}
+
+func TestBackgroundTakesWhatOthersLeaveAndAlwaysSome(t *testing.T) {
+	for others, want := range map[int64][2]float64{60 << 20: {45, 55}, 500 << 20: {8, 25}} {
+		synctest.Test(t, func(t *testing.T) {
+			b := patient()
+			var wg sync.WaitGroup
+			wg.Go(func() {
+				for range 5000 {
+					b.Charge(0, others/1000)
+					time.Sleep(time.Millisecond)
+				}
+			})
+			if got := work(b, 5*time.Second, always(time.Microsecond)); got < want[0] || got > want[1] {
+				t.Errorf("beside %d MiB/s it went at %.0f", others>>20, got)
+			}
+			wg.Wait()
+		})
+	}
+}
+
+// The volume allows 2 MiB in each tenth of a second, and then stops until the next.
+func TestPaceFindsAVolumeThatStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, stalls := patient(), 0
+		var period time.Time
+		var used int
+		took := func() time.Duration {
+			if now := time.Now().Truncate(100 * time.Millisecond); now.After(period) {
+				period, used = now, 0
+			}
+			if used++; used > 8 {
+				period, used = period.Add(100*time.Millisecond), 1
+			}
+			wait := max(time.Until(period), 0)
+			if wait >= stallTime {
+				stalls++
+			}
+			return wait + time.Millisecond
+		}
+		work(b, 20*time.Second, took)
+		stalls = 0
+		if got := work(b, 60*time.Second, took); got < 12 || stalls > 150 {
+			t.Errorf("it went at %.0f MiB/s of 20, and stalled %d times in 600 periods", got, stalls)
+		}
+	})
+}
+
+func TestSliceKeepsItsErrorAndItsPlaceIsFreed(t *testing.T) {
+	b, failure := patient(), errors.New("the disk failed")
+	for range 2 * urgentSlices {
+		if err := b.Occupy(func() error { return failure }); err != failure {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestWritesThroughTheMeterAreCharged(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := patient()
+		if err := disk.WriteFile(b.Meter(disk.NewMem(nil)), "file", make([]byte, 3<<20)); err != nil {
+			t.Fatal(err)
+		}
+		if wait := b.begin(); wait < 15*time.Millisecond {
+			t.Errorf("after 3 MiB, a slice waits %v", wait)
+		}
+	})
+}
