@@ -25,7 +25,8 @@ is present. Later nodes take --join. The same command line always restarts a nod
 its data directory was emptied or restored from a copy.
 
 On SIGTERM the node hands its leaderships over, finishes the requests that it has accepted,
-writes out its databases and exits 0.
+makes each database a plain SQLite file and exits 0. On a slow disk that can take minutes, which
+--stop-timeout cuts short without losing anything.
 
 Two exit codes call for an operator, and not for a restart: 74, a sync failed, so the disk may have
 dropped data; and 65, the data directory or a peer has a format that this build does not know.`,
@@ -71,6 +72,8 @@ dropped data; and 65, the data directory or a peer has a format that this build 
 		"how long a node may be down before its replicas are rebuilt elsewhere")
 	f.DurationVar(&c.KeyLifetime, "key-lifetime", 10*time.Minute,
 		"how long an idempotency key is kept at least")
+	f.DurationVar(&c.StopTimeout, "stop-timeout", 0,
+		"after SIGTERM, exit by then even if some databases are not yet plain files (default no limit)")
 	f.Var((*byteSize)(&c.LogLimit), "log-limit",
 		"the largest `size` of the shared log (default an eighth of the disk, up to 4GiB)")
 	f.DurationVar(&c.SlowSync, "slow-sync", 0, "pad every sync to this, to measure a slower disk")

@@ -246,7 +246,7 @@ func rolling(s *stage) {
 	s.sleep(leadIn)
 	for _, n := range s.flotilla.Local.Nodes {
 		began := s.event("%s gets SIGTERM", n.Name)
-		s.check(n.Stop())
+		s.check(n.StopSlowly())
 		s.took(n.Name+" exited after", time.Since(began))
 		s.check(n.Start())
 		s.check(n.AwaitReady(s.ctx))
@@ -289,7 +289,7 @@ func fallCold(s *stage) {
 func restartAll(s *stage) {
 	f, machines := s.flotilla, s.system.Machines()
 	s.progress.status("Restarting every node")
-	s.check(errors.Join(f.Relax(), machines.Lift(), f.Local.Each((*local.Node).Stop)))
+	s.check(errors.Join(f.Relax(), machines.Lift(), f.Local.Each((*local.Node).StopSlowly)))
 	s.check(errors.Join(machines.EmptyCaches(), machines.Limit()))
 	began := time.Now()
 	if s.check(f.Local.Each((*local.Node).Start)) {
@@ -334,7 +334,7 @@ func grow(s *stage) {
 	f.Remove(n.URL)
 	s.sleep(time.Second) // for the calls that it still has
 	s.event("%s is removed", n.Name)
-	s.check(errors.Join(n.Stop(), f.Forget(s.ctx, n.Name), f.Local.Leave()))
+	s.check(errors.Join(n.StopSlowly(), f.Forget(s.ctx, n.Name), f.Local.Leave()))
 	s.awaitEven("replicas", began, patience, replicas)
 	s.sleep(leadOut)
 }

@@ -221,7 +221,12 @@ func (n *Node) running() bool {
 }
 
 // Stop sends SIGTERM, and fails unless the node exits cleanly within a minute.
-func (n *Node) Stop() error {
+func (n *Node) Stop() error { return n.stop(time.Minute) }
+
+// StopSlowly is Stop for a node that may have gigabytes to write to a slow disk.
+func (n *Node) StopSlowly() error { return n.stop(10 * time.Minute) }
+
+func (n *Node) stop(limit time.Duration) error {
 	if !n.running() {
 		return nil
 	}
@@ -230,7 +235,7 @@ func (n *Node) Stop() error {
 	select {
 	case <-n.process.exited:
 		return n.process.err
-	case <-time.After(time.Minute):
+	case <-time.After(limit):
 		return errors.Join(fmt.Errorf("%s ignored SIGTERM", n.Name), err, n.Kill())
 	}
 }

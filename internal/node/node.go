@@ -39,9 +39,12 @@ const (
 	handoverLimit = 10 * time.Second
 	// requestLimit is how long accepted requests have to finish.
 	requestLimit = 15 * time.Second
+	// exitTime is what a process needs to give its memory back.
+	exitTime = time.Second
 )
 
-// Run runs a node until ctx ends, and then stops it cleanly and returns nil.
+// Run runs a node until ctx ends, and then stops it cleanly and returns nil. If StopTimeout passes
+// first, the node is still at work, and the process must exit: that is as safe as any crash.
 func Run(ctx context.Context, c Config) error {
 	if err := c.Validate(); err != nil {
 		return err
@@ -59,7 +62,33 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	ended := make(chan error, 1)
+	go func() {
+		err := c.live(ctx, secret)
+		lock.Close()
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	var late <-chan time.Time
+	if c.StopTimeout > 0 {
+		late = time.After(c.StopTimeout - min(c.StopTimeout/10, exitTime))
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-late:
+		c.Logger.Warn("--stop-timeout is over, and some databases are not yet plain files; " +
+			"nothing is lost, and the next start or `flotilla salvage` finishes them")
+		return nil
+	}
+}
+
+// live runs the node's lives, one after another.
+func (c Config) live(ctx context.Context, secret *auth.Secret) error {
 	for {
 		err := (&node{Config: c, secret: secret}).run(ctx)
 		if !errors.Is(err, multiraft.ErrRetired) {
