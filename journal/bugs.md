@@ -26,7 +26,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | A delayed "I have no such replica" from a learner removed it after it had become a voter, leaving two | simulator | `sim.TestOvertakenFrameRemovesNoVoter` |
 | A file transfer that took longer than the leader's log lasts started again for ever | simulator | `sim.TestFileTransferOutlastsTheLog` |
 | A leader deposed earlier in the round forwarded a read to its successor, which dropped the whole frame as malformed | simulator | `sim.TestDeposedLeaderForwardsNothing` |
-| A clean stop left a file behind its log if a job on it had failed in the last second | simulator | `sim.TestCleanStopRetriesAFailedFlush` |
+| A clean stop left a file behind its log if a job on it had failed in the last second | simulator | `sim.TestCleanStopRetriesAFailedCheckpoint` |
 | A quiet leader's last sync had no witness until the next ping, so a rollback within 200 ms of a write went unnoticed | simulator | `sim.TestLeadersLastSyncIsWitnessed` |
 | A reader that finished an interrupted rename could be the only one to see a sync fail, and the node carried on | simulator | `pages.TestReaderNeverSyncs` |
 | A new group whose first leader was wiped before its election stayed unrepaired for a minute | simulator | `sim.TestGroupThatLosesItsFounderIsRepairedAtOnce` |

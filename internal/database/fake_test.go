@@ -144,7 +144,7 @@ func (h *fakeHost) apply(c fakeCommit) {
 }
 
 func (h *fakeHost) flush(g *fakeGroup) {
-	if _, _, err := g.store.Flush(g.index); err != nil {
+	if _, err := g.store.Checkpoint(g.index, pages.CacheAll); err != nil {
 		h.tb.Error(err)
 	}
 }
@@ -158,7 +158,7 @@ func (h *fakeHost) Lead(group uint64, lost func(), done func(leadership, error))
 	}
 	g := h.groups[group]
 	if g == nil {
-		g = &fakeGroup{store: h.pool.Store(fmt.Sprint(group), "db", 0, pages.Version{}, false)}
+		g = &fakeGroup{store: h.pool.Store(fmt.Sprint(group), "db", pages.Position{})}
 		h.groups[group] = g
 	}
 	if g.leadership != nil && !g.leadership.lost {
@@ -188,6 +188,8 @@ func (h *fakeHost) depose(err error, apply bool) {
 		c.done(err)
 	}
 }
+
+func (t *fakeLeadership) Ration() error { return nil }
 
 func (t *fakeLeadership) Head() *pages.Head { return t.head }
 func (t *fakeLeadership) Count(int)         {}

@@ -21,6 +21,7 @@ type leadership interface {
 	Lost() bool
 	Admit(write bool) error
 	AdmitInPlace() error
+	Ration() error
 	Commit(delta []byte, done func(error))
 	Count(calls int)
 	Hold(bool)

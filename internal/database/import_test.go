@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 // foreignFile makes a database with the sqlite3 shell, which has no sandbox.
@@ -54,7 +56,7 @@ func (h *fakeHost) install(group uint64, file []byte) {
 	if err := errors.Join(writeErr, err, h.pool.Install(dir, "db", version)); err != nil {
 		h.tb.Fatal(err)
 	}
-	store := h.pool.Store(dir, "db", 0, version, false)
+	store := h.pool.Store(dir, "db", pages.Position{Index: 0, Version: version})
 	h.set(func() { h.groups[group] = &fakeGroup{store: store} })
 }
 

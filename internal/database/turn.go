@@ -91,6 +91,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	}
 
 	writeRefusal := t.leadership.AdmitInPlace()
+	if writeRefusal == nil && t.txn == nil && x.seemsToWrite() {
+		writeRefusal = t.leadership.Ration()
+	}
 	if writeRefusal != nil {
 		if err := t.leadership.Admit(false); err != nil {
 			t.answer(j, refusal(err))

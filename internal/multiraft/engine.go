@@ -215,13 +215,21 @@ func (e *Engine) Round() {
 	}
 	e.wal.Write(ticked)
 	e.wal.WatchRoom(e.files.CanFreeLog)
-	e.overloaded.Store(e.wal.Overloaded() || e.files.Overloaded() || e.queuedBytes > e.limits.Queued)
+	e.ration.Set(e.loop.Now(), e.admits())
 	if e.Err() == nil {
 		usage := e.load.Usage()
 		usage.Credit = e.space.Credit()
 		e.peers.Flush(e.wal.Flags()|wire.FlagStarting.If(!e.serving())|
 			wire.FlagLeaving.If(e.leaving)|wire.FlagBusy.If(e.Busy()), usage)
 	}
+}
+
+// admits returns the share of writes that the node can take.
+func (e *Engine) admits() float64 {
+	if e.wal.Overloaded() || e.queuedBytes > e.limits.Queued {
+		return 0
+	}
+	return min(e.wal.Admits(), e.files.Admits())
 }
 
 func (e *Engine) tick() {

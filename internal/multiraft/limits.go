@@ -13,9 +13,11 @@ type Limits struct {
 	Segment int64
 	// Memory is what the whole node has, if that is known. It only sets defaults.
 	Memory int64
-	// Pending is the memory for committed deltas that are not yet in their files. Beyond it the
-	// largest are flushed; far beyond it they are left in the log and writes are refused.
+	// Pending is the memory for committed deltas that are in no checkpoint, and for the pages that
+	// leaders hold until then. Near it checkpoints come sooner, and beyond it writes are refused.
 	Pending int64
+	// Cache is how much of the files the kernel has memory for.
+	Cache int64
 	// Queued is the memory for all groups' deltas that are not committed yet. Beyond it writes are refused.
 	Queued int64
 	// Piece is the most of a delta that one log entry carries.
@@ -34,7 +36,10 @@ type Limits struct {
 func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 4<<30))
 	l.Segment = cmp.Or(l.Segment, min(max(l.Log/32, 256<<10), 64<<20))
-	l.Pending = cmp.Or(l.Pending, min(l.Memory/12, 256<<20), 256<<20)
+	// The rest of the process takes about this much.
+	spare := l.Memory - min(l.Memory*3/4, 512<<20)
+	l.Pending = cmp.Or(l.Pending, min(spare*3/8, 4<<30), 256<<20)
+	l.Cache = cmp.Or(l.Cache, spare*5/8)
 	l.Queued = cmp.Or(l.Queued, min(l.Memory/6, 512<<20), 512<<20)
 	l.Piece = cmp.Or(l.Piece, 256<<10)
 	l.Chunk = cmp.Or(l.Chunk, 512<<10)

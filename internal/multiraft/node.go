@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -52,8 +51,8 @@ type node struct {
 	queuedBytes int64
 	// onCredit is the disk space that those need which were proposed without asking.
 	onCredit int64
-	// overloaded is the engine's word to Proposer.Admit, which runs off the loop.
-	overloaded atomic.Bool
+	// ration is the engine's word to Proposer.Admit, which runs off the loop.
+	ration load.Ration
 	// leaving is set once the node gives its leaderships away.
 	leaving bool
 	scratch []byte

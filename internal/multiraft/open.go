@@ -82,7 +82,7 @@ func openEngine(o Options, env Env, wall time.Time) (*Engine, error) {
 	n.files = files.NewScheduler(files.Options{
 		Loop: n.loop, Node: filesNode{n}, Log: n.wal, Load: n.load, Space: n.space,
 		FS: o.FS, Dir: n.dir, Pool: pool,
-		Limits: files.Limits{Pending: n.limits.Pending, Chunk: n.limits.Chunk},
+		Limits: files.Limits{Pending: n.limits.Pending, Cache: n.limits.Cache, Chunk: n.limits.Chunk},
 	})
 	recovery := catchup.Options{
 		Loop: n.loop, Peers: n.peers, Log: n.wal, Files: n.files, Space: n.space, Load: n.load,
@@ -175,7 +175,7 @@ func (e *Engine) loadGroup(stream *raftlog.Stream) (*group, error) {
 		e.peers.AwaitAll()
 	}
 	if g.log.Applied() < g.log.Commit() {
-		g.touch() // even without a quorum, or the file would stay blurred and hold the log
+		g.touch() // even without a quorum, or the file would stay behind and hold the log
 	}
 	return g, nil
 }

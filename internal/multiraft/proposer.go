@@ -3,6 +3,7 @@ package multiraft
 import (
 	"sync/atomic"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -20,6 +21,7 @@ const (
 type Proposer struct {
 	group  *group
 	head   *pages.Head
+	share  load.Share
 	onLost func()
 	system bool
 
@@ -61,7 +63,7 @@ func (t *Proposer) Admit(write bool) error {
 		return ErrTooFewFiles
 	case write && !t.system && (t.noRoom.Load() || t.group.n.space.Full()):
 		return ErrDiskFull
-	case t.backlogged.Load() || write && t.group.n.overloaded.Load():
+	case t.backlogged.Load() || write && t.group.n.ration.None():
 		return ErrOverloaded
 	}
 	return nil
@@ -72,12 +74,21 @@ func (t *Proposer) Admit(write bool) error {
 func (t *Proposer) AdmitInPlace() error {
 	err := t.Admit(true)
 	if n := t.group.n; err == ErrDiskFull && n.space.Level() != space.Exhausted {
-		if n.overloaded.Load() {
+		if n.ration.None() {
 			return ErrOverloaded
 		}
 		return t.Admit(false)
 	}
 	return err
+}
+
+// Ration says whether it is the turn of a transaction that is about to begin, should it write. While
+// the disk is behind, only some are.
+func (t *Proposer) Ration() error {
+	if !t.system && !t.group.n.ration.Admit(&t.share) {
+		return ErrOverloaded
+	}
+	return nil
 }
 
 // Commit proposes a delta. Every one sealed on the head must be passed here, in order. done is

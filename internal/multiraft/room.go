@@ -49,6 +49,14 @@ func (g *group) use(grows bool) space.Use {
 	return space.InPlace
 }
 
+// passingBytes returns the space that a delta takes for a while: in the log, and in a hot file.
+func (g *group) passingBytes(p *proposal) int64 {
+	if g.config.System() {
+		return 0 // the log keeps enough ready for these, even on a disk without a free block
+	}
+	return p.size + pages.Rewrites(p.rest)
+}
+
 // findRoom decides about a delta that is next to be proposed. It is called until it has.
 func (l *leader) findRoom(p *proposal) verdict {
 	g := l.g
@@ -57,10 +65,7 @@ func (l *leader) findRoom(p *proposal) verdict {
 		return l.awaitRoom(p, size)
 	}
 	growth := g.file.Growth(size)
-	use, logBytes := g.use(growth > 0), p.size
-	if use == space.System {
-		logBytes = 0 // the log keeps enough ready for these, even on a disk without a free block
-	}
+	use, logBytes := g.use(growth > 0), g.passingBytes(p)
 	need := growth + logBytes
 	if !g.n.space.Fits(use, need) {
 		return denied
@@ -71,7 +76,7 @@ func (l *leader) findRoom(p *proposal) verdict {
 		return m.peer == nil || (cutOff || m.present()) && g.n.onCredit+need <= m.peer.Usage().Credit &&
 			(use != space.Growth || !m.peer.View().Full)
 	})
-	if onCredit && p.size <= int64(g.n.limits.Piece) {
+	if onCredit && max(p.size, logBytes) <= int64(g.n.limits.Piece) {
 		g.file.Promise(size)
 	} else {
 		g.file.Hold(use, size, logBytes) // its pieces reach the log over several rounds
@@ -95,10 +100,7 @@ func (l *leader) awaitRoom(p *proposal, size int64) verdict {
 	possible := g.members.quorum(func(m *member) bool {
 		return m.room != denied && (cutOff || m.present())
 	})
-	logBytes := p.size
-	if g.config.System() {
-		logBytes = 0
-	}
+	logBytes := g.passingBytes(p)
 	switch {
 	case g.members.quorum(func(m *member) bool { return m.peer == nil || m.room == granted }):
 		*r = roomRequest{}

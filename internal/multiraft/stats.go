@@ -17,7 +17,6 @@ type Status struct {
 	Term, Applied uint64
 	// LastTerm and LastIndex are those of the last entry in its log.
 	LastTerm, LastIndex uint64
-	// Size is that of the file, which may trail the latest writes by a few seconds.
 	Size    int64
 	Damaged bool
 	// Unpublished says that the replica does not know whether its group's creation succeeded.
@@ -68,6 +67,12 @@ type Stats struct {
 	DiskPromised, Reserve int64
 	// DamageFound counts the files that were found damaged since the start.
 	DamageFound uint64
+
+	// Unfolded counts the files that are not plain, and HotBytes what they have beside their name.db.
+	Unfolded int
+	HotBytes int64
+	// Admitted is the share of writes that the node takes, which is less than one if its disk is behind.
+	Admitted float64
 
 	PendingBytes, DiskFree       int64
 	DiskFull, DiskSlow           bool
@@ -172,6 +177,8 @@ func (e *Engine) Stats() Stats {
 	s.Reserve, s.DamageFound = e.limits.Reserve, e.files.DamageFound()
 	s.LogSyncs, s.LogEntries, s.LogSyncTime = written.Syncs, written.Entries, written.Time
 
+	s.Unfolded, s.HotBytes = e.files.Unfolded()
+	s.Admitted = e.admits()
 	s.PendingBytes, s.Replaying = e.files.Pending(), e.files.Replaying()
 	s.DiskPromised = e.space.Promised()
 	s.DiskFree, s.DiskFull, s.DiskSlow = e.space.Free(), e.space.Full(), e.wal.Slow()

@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -18,13 +19,41 @@ func FuzzRecordRoundTrip(f *testing.F) {
 		var from, to [blockSize]byte
 		copy(from[at%blockSize:], a)
 		copy(to[at%blockSize:], b)
-		record := appendRecord(nil, 1<<30, 42, &from, &to)
-		_, p, rest, err := parseRecord(record)
-		must(t, err)
-		if must(t, p.apply(&from)); from != to || len(rest) > 0 || len(record) > maxRecord {
-			t.Fatalf("a record of %d bytes did not make the block", len(record))
-		}
+		roundTrip(t, []*[blockSize]byte{&from}, []*[blockSize]byte{&to})
 	})
+}
+
+// roundTrip encodes the changes of some blocks, applies them, and returns their size.
+func roundTrip(t *testing.T, from, to []*[blockSize]byte) int {
+	t.Helper()
+	var e encoder
+	var old []oldBlock
+	for no := range from {
+		e.add(int64(no), 42, from[no], to[no])
+		old = append(old, oldBlock{int64(no), from[no]})
+	}
+	e.findMoves()
+	records, _ := e.appendRecords(nil, 0)
+	size := len(records)
+	for no := range from {
+		_, r, rest, err := parseRecord(records)
+		must(t, err)
+		block := *from[no]
+		if must(t, r.apply(&block, from[no], old)); block != *to[no] || len(r) > maxRecord-binary.MaxVarintLen32 {
+			t.Fatalf("a record of %d bytes did not make the block", len(r))
+		}
+		records = rest
+	}
+	return size
+}
+
+func TestShiftedPointersAreCopied(t *testing.T) {
+	from := (*[blockSize]byte)(randomBlocks(1))
+	to := *from
+	copy(to[102:], from[100:700])
+	if size := roundTrip(t, []*[blockSize]byte{from}, []*[blockSize]byte{&to}); size > 20 {
+		t.Errorf("it took %d bytes", size)
+	}
 }
 
 // Runs of changed, unchanged and zeroed bytes begin and end everywhere in a word and in a wordSet.
@@ -48,11 +77,9 @@ func TestRecordsOfRandomEdits(t *testing.T) {
 		if compareWords(&from, &to, &portable[0], &portable[1]); quick != portable {
 			t.Fatalf("compare found %x, and compareWords %x", quick, portable)
 		}
-		runs, alike := appendRuns(nil, &from, &to), from == to
-		must(t, patch{runs: runs}.apply(&from))
-		if from != to || alike && len(runs) > 0 || len(runs) > maxRecord-maxHeader {
-			t.Fatalf("%d bytes of runs did not make the block", len(runs))
-		}
+		other := from
+		copy(other[rng.IntN(blockSize):], to[rng.IntN(blockSize):])
+		roundTrip(t, []*[blockSize]byte{&from, &to}, []*[blockSize]byte{&to, &other})
 	}
 }
 
@@ -81,7 +108,7 @@ func FuzzDelta(f *testing.F) {
 	f.Add(h.Seal())
 	f.Add([]byte{deltaFormat + 1})
 	f.Fuzz(func(t *testing.T, delta []byte) {
-		if v, _, _ := parseHeader(delta); v.Size > 1<<20 && v.Size <= maxDelta+int64(len(file)) {
+		if size, _ := SizeAfter(delta); size > 1<<20 && size <= maxDelta+int64(len(file)) {
 			t.Skip("valid, but slow")
 		}
 		s := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file)
@@ -89,22 +116,22 @@ func FuzzDelta(f *testing.F) {
 		if _, err := readAll(s.Pin()); err != nil && !errors.Is(err, disk.ErrUnknownFormat) {
 			wantError(t, err, ErrDamaged)
 		}
-		_, v, err := s.Flush(1)
+		out, err := s.Checkpoint(1, CacheAll)
 		if errors.Is(err, ErrDamaged) || errors.Is(err, disk.ErrUnknownFormat) {
 			return
 		}
 		must(t, err)
-		if got, err := readAll(s.Pin()); err != nil || versionOf(got) != v {
-			t.Fatalf("the file is not at the version that Flush returned: %v", err)
+		if got, err := readAll(s.Pin()); err != nil || versionOf(got) != out.Version {
+			t.Fatalf("the file is not at the version that Checkpoint returned: %v", err)
 		}
 	})
 }
 
 // BenchmarkPosting imitates a small transaction: ten pages, of which eight are hot, each with a
-// new header, shifted cell pointers and a new cell. The leader flushes too, as followers do, every
-// 200 postings.
+// new header, shifted cell pointers and a new cell. The leader makes a checkpoint, as followers do,
+// every 2,000 postings.
 func BenchmarkPosting(b *testing.B) {
-	const blocks, batch = 5000, 200
+	const blocks, batch = 5000, 2000
 	fs, err := disk.NewOS(b.TempDir())
 	must(b, err)
 	pool, file, rng := NewPool(fs, Options{}), randomBlocks(blocks), newRand()
@@ -132,13 +159,13 @@ func BenchmarkPosting(b *testing.B) {
 		for i, s := range []*Store{leader, follower} {
 			if s.Commit(index, delta); index%batch == 0 {
 				phases[1+i].start()
-				_, _, err := s.Flush(index)
+				_, err := s.Checkpoint(index, CacheAll)
 				phases[1+i].stop()
 				must(b, err)
 			}
 		}
 	}
-	for i, name := range []string{"write+seal", "leader-flush", "follower-flush"} {
+	for i, name := range []string{"write+seal", "leader-checkpoint", "follower-checkpoint"} {
 		b.ReportMetric(float64(phases[i].total)/float64(index), name+"-ns/op")
 	}
 	b.ReportMetric(float64(bytes)/float64(index), "delta-B/op")

@@ -1,7 +1,6 @@
 package pages
 
 import (
-	"encoding/binary"
 	"math/bits"
 )
 
@@ -37,26 +36,28 @@ func isZero(w uint64) uint64 { return (w|-w)>>63 ^ 1 }
 
 func word(b *[blockSize]byte, i int) uint64 { return le.Uint64(b[8*i : 8*i+8]) }
 
-// appendRuns finds runs word by word, and trims their ends to the byte.
-func appendRuns(dst []byte, from, to *[blockSize]byte) []byte {
-	var same, zero, changed, endsZeros, endsBytes wordSet
-	compare(from, to, &same, &zero)
-	for k := range same {
-		changed[k], endsZeros[k], endsBytes[k] = ^same[k], ^zero[k], same[k]|zero[k]
-	}
-	difference := func(i int) uint64 { return word(from, i) ^ word(to, i) }
-	for i, done := changed.next(0), 0; i < blockWords; i = changed.next(i) {
-		start := 8*i + bits.TrailingZeros64(difference(i))/8
-		dst = binary.AppendUvarint(dst, uint64(start-done))
-		if word(to, i) == 0 {
-			i = endsZeros.next(i)
-			done = 8 * i
-			dst = binary.AppendUvarint(dst, uint64(done-start)<<1|1)
-		} else {
-			i = endsBytes.next(i)
-			done = 8*i - bits.LeadingZeros64(difference(i-1))/8
-			dst = append(binary.AppendUvarint(dst, uint64(done-start)<<1), to[start:done]...)
+// commonPrefix returns how many bytes two slices begin with alike.
+func commonPrefix(a, b []byte) (n int) {
+	for ; n+8 <= len(a) && n+8 <= len(b); n += 8 {
+		if x := le.Uint64(a[n:]) ^ le.Uint64(b[n:]); x != 0 {
+			return n + bits.TrailingZeros64(x)/8
 		}
 	}
-	return dst
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return n
+}
+
+// commonSuffix is the same from their ends.
+func commonSuffix(a, b []byte) (n int) {
+	for ; n+8 <= len(a) && n+8 <= len(b); n += 8 {
+		if x := le.Uint64(a[len(a)-n-8:]) ^ le.Uint64(b[len(b)-n-8:]); x != 0 {
+			return n + bits.LeadingZeros64(x)/8
+		}
+	}
+	for n < len(a) && n < len(b) && a[len(a)-n-1] == b[len(b)-n-1] {
+		n++
+	}
+	return n
 }

@@ -6,13 +6,12 @@ import (
 	"sync/atomic"
 )
 
-// A Head is the leader's writable view: the file, overlaid with blocks that are sealed but not
-// flushed, overlaid with blocks that are written but not sealed. It belongs to one goroutine at a
-// time, but any may close it.
+// A Head is the leader's writable view: the last committed version when it opened, overlaid with
+// blocks that are sealed but in no checkpoint, overlaid with blocks that are written but not sealed.
+// It belongs to one goroutine at a time, but any may close it.
 //
-// The head reads from the file only blocks that are not in its overlay, and Flush writes only
-// blocks that are, or that it has inherited. So neither waits for the other's I/O to get a
-// consistent block.
+// A block that is not in the overlay is the same in every checkpoint that has some of the head's
+// deltas, so it is read from whichever is the latest.
 type Head struct {
 	store  *Store
 	closed atomic.Bool
@@ -23,10 +22,12 @@ type Head struct {
 	overlay
 	extent
 	sealed Version // as of the last Seal
-	seals  uint64  // deltas that it has inherited or sealed,
-	landed uint64  // and how many of them the file has
+	seals  uint64  // the number that the store's count of deltas will give its last
 
-	inheritance *inheritance // nil once the file has it
+	// inherited is the deltas that were pending when it opened. They are replayed for each block
+	// that is read, so that a new leader need not wait for a checkpoint.
+	inherited queue
+	replay    *replay // of those, made on first use
 
 	mark      uint64 // numbers the spans that Undo can drop
 	marked    extent
@@ -45,26 +46,19 @@ type undo struct {
 	was   *frame
 }
 
-// Head opens the writable view of the last committed version. The store must not be blurred, and
-// the previous head must be closed; otherwise the new one is born closed. Every delta committed
+// Head opens the writable view of the last committed version. The previous
+// head must be closed; otherwise the new one is born closed. Every delta committed
 // while it is open must be its own, in the order of Seal.
 func (s *Store) Head() *Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	h := &Head{store: s, sealed: s.flushed, mark: 1}
+	h := &Head{store: s, sealed: s.version, seals: s.deltas, mark: 1}
 	h.init(s.pool)
-	if s.blurred || s.head != nil || s.closed.Load() {
+	if s.head != nil || s.closed.Load() {
 		h.closed.Store(true)
 		return h
 	}
-	if s.head, h.seals = h, countDeltas(s.pending); h.seals > 0 {
-		h.inheritance = &inheritance{base: s.flushed, commits: s.keepPending(), seals: h.seals}
-		var err error
-		if h.sealed, err = lastVersion(s.flushed, h.inheritance.commits); s.report(err) != nil {
-			s.head = nil
-			h.closed.Store(true)
-		}
-	}
+	s.head, h.inherited = h, s.pending.clone()
 	h.size, h.marked.size = h.sealed.Size, h.sealed.Size
 	return h
 }
@@ -95,7 +89,8 @@ func (h *Head) unlock() {
 // reap frees a closed head's memory. If someone holds the lock, their unlock will.
 func (h *Head) reap() {
 	if h.closed.Load() && h.mu.TryLock() {
-		h.inheritance = nil
+		h.forgetReplay()
+		h.inherited = queue{}
 		h.forgetUndo()
 		h.free()
 		h.mu.Unlock()
@@ -193,8 +188,8 @@ func (h *Head) Truncate(size int64) error {
 			return err
 		}
 	}
-	// The file keeps the dropped blocks until the next Flush. Cover them with zeros, in case the
-	// head grows over them again before that.
+	// The checkpoint still has the dropped blocks. Cover them with zeros, in case the head grows over
+	// them again before the next.
 	for no := blocksIn(size); no < blocksIn(h.size); no++ {
 		if err := h.erase(no); err != nil {
 			return err
@@ -265,15 +260,16 @@ func (h *Head) erase(no int64) error {
 	}
 	b := h.blocks.get(no)
 	if b == nil {
-		f, err := h.store.acquire()
+		c, err := h.open()
 		if err != nil {
 			return h.store.report(err)
 		}
-		from, err := h.sourceOf(no, f)
-		if h.pool.done(f); err != nil {
-			return h.store.report(err)
+		var hash uint64
+		if no < blocksIn(h.replay.to.Version.Size) {
+			hash = h.replay.hash(c, no)
 		}
-		b = h.add(no, unread, from.hash)
+		b = h.add(no, unread, hash)
+		h.pool.release(c)
 	}
 	h.replace(b, nil)
 	return nil
@@ -310,7 +306,7 @@ func (h *Head) load(no int64) (*block, error) {
 	f := h.pool.frames.get()
 	hash, err := h.fetch(no, f.data)
 	if h.closed.Load() {
-		err = ErrClosed // another leader's delta may have been flushed over the block meanwhile
+		err = ErrClosed // the checkpoint may have another leader's deltas
 	}
 	if err != nil {
 		h.pool.frames.release(f)
@@ -323,26 +319,64 @@ func (h *Head) load(no int64) (*block, error) {
 
 // fetch reads a block that is not in the overlay, and returns its hash.
 func (h *Head) fetch(no int64, data *[blockSize]byte) (uint64, error) {
-	file, err := h.store.acquire()
+	c, err := h.open()
 	if err != nil {
 		return 0, err
 	}
-	defer h.pool.done(file)
-	from, err := h.sourceOf(no, file)
-	if err != nil {
-		return 0, err
+	defer h.pool.release(c)
+	if no >= blocksIn(h.replay.to.Version.Size) {
+		clear(data[:]) // one of its own deltas has grown over it, and not written it
+		return 0, nil
 	}
-	if !from.inFile {
-		clear(data[:])
-	} else if err := file.read(data[:], no*blockSize, h.beforeWaiting); err != nil {
-		return 0, err
+	return h.replay.read(c, no, data, func(no int64, block *[blockSize]byte) error {
+		if from, off := c.locate(no); from != nil {
+			from.fetchRegion(off)
+		}
+		return c.read(no, block, h.wait)
+	})
+}
+
+// wait is the head's [onMiss].
+func (h *Head) wait(_ int64, from *source, off int64, read func() error) error {
+	from.noteMiss()
+	if from.readAhead(off); h.beforeWaiting != nil {
+		h.beforeWaiting()
 	}
-	if from.change != nil {
-		if err := from.plan.apply(from.change, data); err != nil {
-			return 0, err
+	return read()
+}
+
+// open holds the latest checkpoint, and has the replay start from it.
+func (h *Head) open() (*checkpoint, error) {
+	s := h.store
+	s.mu.Lock()
+	c, base := h.pool.hold(s), s.base
+	s.mu.Unlock()
+	err := c.open()
+	if err == nil && (h.replay == nil || h.replay.from != c.index) {
+		h.forgetReplay()
+		r := new(replay)
+		if err = r.start(c, base, h.inheritedAfter(base)); err == nil {
+			h.replay = r
 		}
 	}
-	return from.hash, h.store.verify(no, data, from.hash)
+	if err != nil {
+		h.pool.release(c)
+		return nil, err
+	}
+	return c, nil
+}
+
+// inheritedAfter returns the inherited deltas that follow a position of the store.
+func (h *Head) inheritedAfter(base Position) *queue {
+	h.inherited.drop(base.Index, 0)
+	return &h.inherited
+}
+
+func (h *Head) forgetReplay() {
+	if h.replay != nil {
+		h.replay.free()
+		h.replay = nil
+	}
 }
 
 func (b *block) image() *[blockSize]byte {

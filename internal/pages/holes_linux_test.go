@@ -15,14 +15,14 @@ func TestAFileTakesItsWholeSizeOnDisk(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	store := NewPool(fs, Options{}).Store("replica", "db", 0, Version{}, false)
+	store := NewPool(fs, Options{}).Store("replica", "db", Position{})
 	defer store.Close()
 	head := store.Head()
 	if _, err := head.WriteAt([]byte{1}, size-1); err != nil {
 		t.Fatal(err)
 	}
 	store.Commit(1, head.Seal())
-	if _, _, err := store.Flush(1); err != nil {
+	if _, err := store.Checkpoint(1, CacheAll); err != nil {
 		t.Fatal(err)
 	}
 	var stat syscall.Stat_t

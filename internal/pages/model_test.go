@@ -14,13 +14,22 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// TestModel runs a leader and a follower against plain byte slices, through writes, truncations,
-// rollbacks, snapshots, failed flushes, power losses and restarts.
-func TestModel(t *testing.T) {
-	for seed := range uint64(500) {
+// TestModel runs a leader and a follower against plain byte slices, through writes, moves,
+// truncations, rollbacks, snapshots, checkpoints and folds, any call of which may fail, and restarts.
+func TestModel(t *testing.T) { runModels(t, 500, false) }
+
+// TestPowerLossAtEveryStep also stops the process, and cuts the power, before each call that a
+// checkpoint or a fold makes. Rule 1 is that what is left opens, as one whole version. Rule 2 is that
+// all its blocks are right, and those of every snapshot too. Rule 3 is that the log then leads from
+// there to the last version. TestRotIsCaughtByEveryReader has rule 4.
+func TestPowerLossAtEveryStep(t *testing.T) { runModels(t, 40, true) }
+
+func runModels(t *testing.T, seeds uint64, everyStep bool) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)
+			m.everyStep = everyStep
 			for range 300 {
 				m.step()
 			}
@@ -30,8 +39,9 @@ func TestModel(t *testing.T) {
 }
 
 type model struct {
-	t   *testing.T
-	rng *rand.Rand
+	t         *testing.T
+	rng       *rand.Rand
+	everyStep bool
 
 	head        *Head
 	now, marked []byte
@@ -39,16 +49,15 @@ type model struct {
 	images      [][]byte
 	replicas    [2]*replica // the leader and a follower
 	pins        []pin
-	recovering  bool
 }
 
 type replica struct {
-	mem                        *disk.Mem
-	flaky                      *flakyFS
-	pool                       *Pool
-	store                      *Store
-	committed, flushed, synced uint64
-	syncedVersion, version     Version
+	mem   *disk.Mem
+	pool  *Pool
+	store *Store
+	// logged is what the log knows of the file, which may be as far as committed.
+	logged    Position
+	committed uint64
 }
 
 type pin struct {
@@ -60,9 +69,8 @@ func newModel(t *testing.T, seed uint64) *model {
 	m := &model{t: t, rng: rand.New(rand.NewPCG(seed, 1)), images: [][]byte{nil}}
 	for i := range m.replicas {
 		r := &replica{mem: disk.NewMem(m.rng)}
-		r.flaky = &flakyFS{FS: r.mem}
-		r.pool = NewPool(r.flaky, Options{MaxCacheBytes: 1, MaxOldImages: int(seed % 4)})
-		r.store = r.pool.Store("a/b", "t", 0, Version{}, false)
+		r.pool = NewPool(lateErrors{r.mem, m.rng}, Options{MaxCacheBytes: 1, MaxOldImages: int(seed%3) * 4})
+		r.store = r.pool.Store("a/b", "t", Position{})
 		m.replicas[i] = r
 	}
 	m.head = m.replicas[0].store.Head()
@@ -72,34 +80,39 @@ func newModel(t *testing.T, seed uint64) *model {
 func (m *model) step() {
 	r := m.replicas[m.rng.IntN(2)]
 	switch n := m.rng.IntN(100); {
-	case n < 30:
+	case n < 15:
 		m.write()
+	case n < 32:
+		m.move()
 	case n < 35:
 		size := m.offset()
 		must(m.t, m.head.Truncate(int64(size)))
 		m.now = resized(m.now, size)
-	case n < 39:
+	case n < 38:
 		m.head.Mark()
 		m.marked = slices.Clone(m.now)
-	case n < 42:
+	case n < 40:
 		m.head.Undo()
 		m.now = slices.Clone(m.marked)
 	case n < 56:
 		m.seal()
-	case n < 70:
+	case n < 68:
 		m.commit(r, m.between(r.committed, uint64(len(m.deltas))))
-	case n < 80:
-		m.flush(r, m.between(r.flushed, r.committed))
-	case n < 82:
-		m.sync(r)
+	case n < 78:
+		upTo := m.between(r.logged.Index, r.committed)
+		m.work(r, func() (Outcome, error) { return r.store.Checkpoint(upTo, CacheAll) })
+	case n < 81:
+		m.work(r, r.store.Fold)
 	case n < 84:
 		m.crash(r)
 	case n < 86:
 		m.reopenHead()
 	case n < 87:
-		r.store.pool.shut(r.store)
-	case n < 89:
+		r.pool.shut(r.store)
+	case n < 88:
 		m.pins = append(m.pins, pin{r.store.Pin(), m.images[r.committed]})
+	case n < 89:
+		m.pins = append(m.pins, pin{r.store.Pin().ForCopying(), m.images[r.committed]})
 	case n < 91:
 		m.pins = append(m.pins, pin{m.head.Pin(), slices.Clone(m.now)})
 	case n < 96 && len(m.pins) > 0:
@@ -131,8 +144,23 @@ func (m *model) write() {
 			fill(m.rng, run)
 		}
 	}
-	_, err := m.head.WriteAt(p, int64(off))
-	must(m.t, err)
+	write(m.t, m.head, int64(off), p)
+}
+
+// move shifts some bytes a little, or swaps them with others, as a B-tree does.
+func (m *model) move() {
+	length := min(m.rng.IntN(blockSize), len(m.now)/2)
+	a, b := m.rng.IntN(len(m.now)-length+1), m.rng.IntN(len(m.now)-length+1)
+	if m.rng.IntN(3) == 0 {
+		b = min(a+2, len(m.now)-length)
+	}
+	was := slices.Clone(m.now[b:][:length])
+	copy(m.now[b:], m.now[a:][:length])
+	if b != a+2 {
+		copy(m.now[a:], was)
+	}
+	write(m.t, m.head, int64(a), m.now[a:][:length])
+	write(m.t, m.head, int64(b), m.now[b:][:length])
 }
 
 func (m *model) seal() {
@@ -145,7 +173,7 @@ func (m *model) seal() {
 	buffers.Free(delta)
 }
 
-// reopenHead starts a new term without waiting for a flush.
+// reopenHead starts a new term without waiting for a checkpoint.
 func (m *model) reopenHead() {
 	m.closePins()
 	m.head.Close()
@@ -166,58 +194,96 @@ func (m *model) commit(r *replica, upTo uint64) {
 	}
 }
 
-// flush sometimes meets a full disk, and is then taken further than at first.
-func (m *model) flush(r *replica, upTo uint64) {
-	if m.rng.IntN(4) == 0 {
-		r.flaky.failAfter(m.rng.IntN(4))
+// work runs a checkpoint or a fold. Sometimes a call fails, and sometimes the log never hears of it.
+func (m *model) work(r *replica, work func() (Outcome, error)) {
+	left := -1
+	if m.rng.IntN(3) == 0 {
+		left = m.rng.IntN(20)
 	}
-	index, v, err := r.store.Flush(upTo)
-	r.flaky.heal()
-	if errors.Is(err, syscall.ENOSPC) {
-		if len(m.pins) > 0 {
-			m.checkPin(m.rng.IntN(len(m.pins)))
+	r.mem.SetFault(func(op disk.Op, _ string) error {
+		if m.everyStep && op != disk.OpRead {
+			m.checkCrashes(r)
 		}
-		r.store.pool.shut(r.store)
-		if r == m.replicas[0] && !m.recovering && m.rng.IntN(2) == 0 {
-			m.reopenHead()
-			m.checkRead(m.head, m.now)
+		if left--; left == -1 && op != disk.OpSync && op != disk.OpSyncDir {
+			return syscall.EIO
 		}
-		upTo = m.between(upTo, r.committed)
-		index, v, err = r.store.Flush(upTo)
+		return nil
+	})
+	out, err := work()
+	if r.mem.SetFault(nil); errors.Is(err, syscall.EIO) {
+		return
 	}
-	must(m.t, err)
-	if index != upTo || v != versionOf(m.images[index]) {
-		m.t.Fatalf("Flush(%d) = %d, %v", upTo, index, v)
+	if must(m.t, err); out.Version != versionOf(m.images[out.Index]) {
+		m.t.Fatalf("the store says that it is at %v", out)
 	}
-	r.flushed, r.version = index, v
+	if m.rng.IntN(4) > 0 {
+		r.logged = out.Position
+	}
+	if m.everyStep {
+		m.checkCrashes(r)
+	}
+	// Behind a checkpoint that the log did not know, the file is of a later version.
+	if at, _ := Checkpointed(r.mem, "a/b"); out.Plain && at.Index <= out.Index {
+		m.checkFile(r.mem.Synced(), m.images[out.Index])
+	}
 }
 
-func (m *model) sync(r *replica) {
-	must(m.t, r.store.Sync())
-	r.synced, r.syncedVersion = r.flushed, r.version
+// checkCrashes starts a replica from each kind of disk that a crash could leave now.
+func (m *model) checkCrashes(r *replica) {
+	torn := r.mem.Clone()
+	torn.PowerLoss()
+	for _, mem := range []*disk.Mem{r.mem.Clone(), r.mem.Synced(), torn} {
+		mem.SetFault(nil)
+		after := &replica{mem: mem, pool: NewPool(mem, Options{}), logged: r.logged}
+		m.restart(after, r.committed)
+		m.commit(after, r.committed)
+		m.checkRead(after.store.Pin(), m.images[r.committed])
+		m.checkSalvage(after)
+	}
 }
 
-// crash cuts the power, maybe again during replay, and recovers as the engine would.
+// checkSalvage reads a replica as it would be read offline.
+func (m *model) checkSalvage(r *replica) {
+	out, _ := disk.NewMem(nil).Open("out", disk.Create)
+	data, _ := disk.ReadFile(r.mem, "a/b/t.db")
+	_, err := out.WriteAt(data, 0)
+	must(m.t, errors.Join(err, FoldInto(out, r.mem, "a/b")))
+	at, _ := Checkpointed(r.mem, "a/b")
+	p := NewPatcher(out, at)
+	for index := at.Index + 1; index <= r.committed; index++ {
+		if delta := m.deltas[index-1]; delta != nil {
+			must(m.t, p.Add(index, delta))
+		}
+	}
+	want, err := p.Flush()
+	must(m.t, errors.Join(err, out.Truncate(want.Size)))
+	if got, _ := Measure(out); got != want || want != versionOf(m.images[r.committed]) {
+		m.t.Fatalf("salvage made %v, and expected %v", got, want)
+	}
+}
+
+func (m *model) restart(r *replica, committed uint64) {
+	r.store, r.committed = r.pool.Store("a/b", "t", r.logged), r.logged.Index
+	r.store.Expect(committed)
+}
+
+// crash kills the process or cuts the power, maybe again during replay, and recovers as the engine would.
 func (m *model) crash(r *replica) {
 	m.closePins()
-	m.recovering = true
-	defer func() { m.recovering = false }()
-	reached := r.flushed
+	committed := r.committed
 	for again := true; again; again = m.rng.IntN(3) == 0 {
-		r.store.Close()
-		r.mem.PowerLoss()
-		r.store = r.pool.Store("a/b", "t", r.synced, r.syncedVersion, r.synced < reached)
-		r.committed, r.flushed, r.version = r.synced, r.synced, r.syncedVersion
-		m.commit(r, m.between(r.synced, reached))
-		if m.flush(r, r.committed); m.rng.IntN(2) == 0 {
-			m.sync(r)
+		if r.store.Close(); m.rng.IntN(2) == 0 {
+			r.mem.PowerLoss()
 		}
+		m.restart(r, committed)
+		m.commit(r, m.between(r.committed, committed))
+		// The log has all that is committed, whatever the store has been fed.
+		fed := r.committed
+		r.committed = committed
+		m.work(r, func() (Outcome, error) { return r.store.Checkpoint(fed, CacheNothing) })
+		r.committed = fed
 	}
-	m.commit(r, uint64(len(m.deltas)))
-	m.flush(r, r.committed)
-	must(m.t, r.store.Settle())
-	m.checkFile(r)
-	if r == m.replicas[0] {
+	if m.commit(r, committed); r == m.replicas[0] {
 		m.reopenHead()
 	}
 }
@@ -241,6 +307,7 @@ func (m *model) checkPin(i int) {
 }
 
 func (m *model) checkRead(r io.ReaderAt, want []byte) {
+	m.t.Helper()
 	off := m.offset() * m.rng.IntN(2)
 	got := make([]byte, len(want)+1)
 	n, err := r.ReadAt(got, int64(off))
@@ -249,63 +316,57 @@ func (m *model) checkRead(r io.ReaderAt, want []byte) {
 	}
 }
 
-func (m *model) checkFile(r *replica) {
-	got, err := disk.ReadFile(r.mem, "a/b/t.db")
-	must(m.t, err)
-	if !bytes.Equal(got, m.images[r.flushed]) {
-		m.t.Fatalf("the file differs from the model at index %d", r.flushed)
+func (m *model) checkFile(mem *disk.Mem, want []byte) {
+	m.t.Helper()
+	if got, err := disk.ReadFile(mem, "a/b/t.db"); err != nil || !bytes.Equal(got, want) {
+		m.t.Fatalf("a file that is called plain differs from the model: %v", err)
 	}
 }
 
-// finish checks that a synced file survives as it is, and that no memory is left behind.
+// finish checks that a folded file survives as it is, and that no memory is left behind.
 func (m *model) finish() {
 	m.seal()
 	m.closePins()
 	for _, r := range m.replicas {
 		m.commit(r, uint64(len(m.deltas)))
-		m.flush(r, r.committed)
-		if r.pool.frames.inUse*blockSize != int(r.pool.cached.Load()+r.pool.saved.Load()) ||
-			r.store.Footprint() != 0 || r.store.Pending() != 0 {
-			m.t.Fatalf("%d frames in use after the last flush", r.pool.frames.inUse)
+		r.pool.fs = r.mem
+		_, err := r.store.Checkpoint(r.committed, CacheAll)
+		must(m.t, err)
+		if r.pool.frames.inUse*blockSize != int(r.pool.cached.Load()) || r.pool.replayed.Load() != 0 ||
+			r.store.Footprint() != 0 {
+			m.t.Fatalf("%d frames in use after the last checkpoint", r.pool.frames.inUse)
 		}
-		m.sync(r)
 		r.store.Close()
-		if n := r.pool.frames.inUse; n != 0 || r.pool.open.Len() != 0 {
-			m.t.Fatalf("%d frames and %d files leaked", n, r.pool.open.Len())
+		m.restart(r, r.committed)
+		m.commit(r, uint64(len(m.deltas)))
+		_, err = r.store.Checkpoint(r.committed, CacheAll)
+		out, foldErr := r.store.Fold()
+		must(m.t, errors.Join(err, foldErr))
+		r.store.Close()
+		if n := r.pool.frames.inUse; n != 0 || r.pool.open.Len() != 0 || r.mem.OpenFiles() != 0 || !out.Plain {
+			m.t.Fatalf("%d frames and %d files leaked, and it is at %v", n, r.mem.OpenFiles(), out)
+		}
+		if names, _ := r.mem.List("a/b"); slices.Contains(names, hotName) || slices.Contains(names, tempName) {
+			m.t.Fatalf("a fold left %v", names)
 		}
 		r.mem.PowerLoss()
-		m.checkFile(r)
-		m.checkRead(r.pool.Store("a/b", "t", r.synced, r.syncedVersion, false).Pin(), m.now)
+		m.checkFile(r.mem, m.now)
+		m.checkRead(r.pool.Store("a/b", "t", out.Position).Pin(), m.now)
 	}
 }
 
-// flakyFS runs out of space in the middle of a chosen write.
-type flakyFS struct {
+// lateErrors is a disk on which some renames work, and yet report an error.
+type lateErrors struct {
 	disk.FS
-	writes int // until the one that fails, counting it; 0 is never
+	rng *rand.Rand
 }
 
-func (fs *flakyFS) failAfter(writes int) { fs.writes = writes + 1 }
-func (fs *flakyFS) heal()                { fs.writes = 0 }
-
-func (fs *flakyFS) Open(path string, mode disk.Mode) (disk.File, error) {
-	f, err := fs.FS.Open(path, mode)
-	return flakyFile{f, fs}, err
-}
-
-type flakyFile struct {
-	disk.File
-	fs *flakyFS
-}
-
-func (f flakyFile) WriteAt(p []byte, off int64) (int, error) {
-	if f.fs.writes > 0 {
-		if f.fs.writes--; f.fs.writes == 0 {
-			n, _ := f.File.WriteAt(p[:len(p)/2], off)
-			return n, syscall.ENOSPC
-		}
+func (fs lateErrors) Rename(from, to string) error {
+	err := fs.FS.Rename(from, to)
+	if err == nil && fs.rng.IntN(8) == 0 {
+		return syscall.EIO
 	}
-	return f.File.WriteAt(p, off)
+	return err
 }
 
 func resized(b []byte, size int) []byte {

@@ -1,6 +1,10 @@
 package pages
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
 	"path"
 	"slices"
 	"strings"
@@ -48,51 +52,91 @@ func Measure(f disk.File) (v Version, err error) {
 	return v, nil
 }
 
-// Synced reports whether v is the version that the hashes in a store's directory describe, which is
-// that of its last Sync.
-func Synced(fsys disk.FS, dir string, v Version) (bool, error) {
-	// One more than there should be, in case the file was cut short.
-	h, err := readHashes(fsys, path.Join(dir, sidecarName), blocksIn(v.Size)+1)
-	return err == nil && h.sumFrom(0) == v.Sum, err
-}
-
-// SyncedIndex returns the entry at which the file in a store's directory was last synced, or zero if
-// nothing there says.
-func SyncedIndex(fsys disk.FS, dir string) uint64 {
-	h, err := readHashes(fsys, path.Join(dir, sidecarName), 0)
-	if err != nil {
-		return 0
+// findManifest returns the manifest in force in a store's directory, and the file that it begins.
+func findManifest(fsys disk.FS, dir string) (*manifest, disk.File, error) {
+	m, f, err := openManifest(fsys, path.Join(dir, hotName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return openManifest(fsys, path.Join(dir, hashesName))
 	}
-	return h.found.index
+	return m, f, err
 }
 
-// A Patcher applies deltas to a copy of a replica's file, which may be blurred or damaged. Unlike a
-// store it checks nothing on the way, so that damage costs only the blocks that it hit.
+// Checkpointed returns the last checkpoint in a store's directory, as its manifest gives it. The index
+// is zero for a copy that has not changed since it was staged.
+func Checkpointed(fsys disk.FS, dir string) (Position, error) {
+	m, f, err := findManifest(fsys, dir)
+	if err != nil {
+		return Position{}, err
+	}
+	closeFiles(f)
+	return Position{m.index, m.version}, nil
+}
+
+// ErrUnreadable marks the errors of FoldInto that are not those of its output.
+var ErrUnreadable = errors.New("its latest pages cannot be read")
+
+// FoldInto turns a copy of the database file in a store's directory into the last checkpoint. Without
+// a manifest it leaves the copy as it is. It checks nothing, so that damage costs only the blocks
+// that it hit.
+func FoldInto(copy disk.File, fsys disk.FS, dir string) error {
+	m, hot, err := findManifest(fsys, dir)
+	if names, listErr := fsys.List(dir); err != nil && !slices.Contains(names, hotName) &&
+		(listErr == nil || errors.Is(listErr, fs.ErrNotExist)) {
+		return nil
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	defer closeFiles(hot)
+	var block [blockSize]byte
+	var unreadable error
+	for slot, no := range m.hot {
+		if err := readPadded(hot, block[:], m.slotOffset(slot)); err != nil {
+			unreadable = fmt.Errorf("%w: %w", ErrUnreadable, err)
+		} else if _, err := copy.WriteAt(block[:], int64(no)*blockSize); err != nil {
+			return err
+		}
+	}
+	size, err := copy.Size()
+	if err == nil && size > m.version.Size {
+		err = copy.Truncate(m.version.Size)
+	}
+	return cmp.Or(err, unreadable)
+}
+
+// A Patcher applies deltas to a copy of a checkpoint, which may be damaged. Unlike a store it checks
+// nothing on the way, so that damage costs only the blocks that it hit, and those that copy from them.
 type Patcher struct {
-	file    disk.File
-	version Version // of the file
-	pending []commit
-	last    plan // of the last of them
-	bytes   int64
+	file   disk.File
+	size   int64 // of the version in the file
+	replay replay
+	last   plan // of the last delta
+	weight int64
 }
 
 // patchBytes is how many bytes of deltas a Patcher gathers, so as to write a busy block once.
 const patchBytes = 8 << 20
 
-// NewPatcher starts from a file that was synced at version v.
-func NewPatcher(f disk.File, v Version) *Patcher {
-	return &Patcher{file: f, version: v, last: plan{to: v}}
+// NewPatcher starts from a file that holds a checkpoint, and takes the deltas after that.
+func NewPatcher(f disk.File, at Position) *Patcher {
+	p := &Patcher{file: f, size: at.Version.Size}
+	p.replay.frames = new(frames)
+	p.replay.plan.reset(at)
+	return p
 }
 
 // Add takes the next delta, and keeps its memory. After disk.ErrUnknownFormat, Flush still applies
 // those before it.
-func (p *Patcher) Add(delta []byte, rest ...[]byte) error {
-	c := newCommit(0, delta, rest)
-	if err := p.last.build(p.last.to, []commit{c}); err != nil {
+func (p *Patcher) Add(index uint64, delta []byte, rest ...[]byte) error {
+	c := newCommit(index, delta, rest)
+	p.last.reset(p.replay.to)
+	if err := p.last.add(c); err != nil {
 		return err
 	}
-	p.pending, p.bytes = append(p.pending, c), p.bytes+c.size()
-	if p.bytes < patchBytes {
+	if err := p.replay.add(c); err != nil {
+		return err
+	}
+	if p.weight += c.weight(); p.weight < patchBytes {
 		return nil
 	}
 	_, err := p.Flush()
@@ -101,28 +145,29 @@ func (p *Patcher) Add(delta []byte, rest ...[]byte) error {
 
 // Flush applies what was added, and returns the version that the file should then have.
 func (p *Patcher) Flush() (Version, error) {
-	if len(p.pending) == 0 {
-		return p.version, nil
+	r := &p.replay
+	to := r.to
+	if p.weight == 0 {
+		return to.Version, nil
 	}
-	var plan plan
-	if err := plan.build(p.version, p.pending); err != nil {
-		return p.version, err
+	defer r.free()
+	if err := p.file.Truncate(p.size); err != nil {
+		return to.Version, err
 	}
-	if err := p.file.Truncate(plan.floor * blockSize); err != nil {
-		return p.version, err
-	}
+	r.sort()
+	// A block is overwritten only once it has had all its patches, and no other needs it after that.
+	load := func(no int64, block *[blockSize]byte) error { return readPadded(p.file, block[:], no*blockSize) }
 	var block [blockSize]byte
-	for c := range plan.changes {
-		if err := readPadded(p.file, block[:], c.block()*blockSize); err != nil {
-			return p.version, err
+	for no := range r.hashes {
+		if err := r.make(no, &block, load); err != nil {
+			return to.Version, err
 		}
-		if err := plan.apply(c, &block); err != nil {
-			return p.version, err
+		if _, err := p.file.WriteAt(block[:], no*blockSize); err != nil {
+			return to.Version, err
 		}
-		if _, err := p.file.WriteAt(block[:], c.block()*blockSize); err != nil {
-			return p.version, err
-		}
+		r.forget(no)
 	}
-	p.version, p.pending, p.bytes = plan.to, nil, 0
-	return p.version, p.file.Truncate(p.version.Size)
+	r.plan.reset(to)
+	p.size, p.weight = to.Version.Size, 0
+	return to.Version, p.file.Truncate(p.size)
 }

@@ -31,7 +31,7 @@ type block struct {
 	seal   uint64 // the last that changed it
 
 	dirty  bool   // written since the last Seal
-	held   bool   // the file does not have seal
+	held   bool   // no checkpoint has seal
 	usedIn uint32 // the last visit that used it
 
 	older, newer *block // in the cache; nil otherwise
@@ -165,7 +165,7 @@ func (b *block) unlink() {
 	b.older, b.newer = nil, nil
 }
 
-// releaseThrough lets go of the blocks that the file has once it has a seal.
+// releaseThrough lets go of the blocks that a checkpoint has once it has a seal.
 func (o *overlay) releaseThrough(seal uint64) {
 	held := o.held[:0]
 	for _, b := range o.held {

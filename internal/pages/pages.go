@@ -1,18 +1,27 @@
-// Package pages owns a replica's file: the deltas that change it, the hashes that guard it, and
-// the views of it that run ahead of the disk or stay behind it.
+// Package pages owns a replica's files: the deltas that change them, the hashes that guard them, and
+// the views of them that run ahead of the disk or stay behind it.
 //
-//	Head ──Seal──▶ delta ──(Raft)──▶ Store.Commit ──Flush──▶ name.db ──Sync──▶ checkpoint
+//	Head ──Seal──▶ delta ──(Raft)──▶ Store.Commit ──Checkpoint──▶ name.db + hot ──Fold──▶ name.db
 //
-// A file is a sequence of 4 KiB blocks, whatever SQLite's page size, and reads as zeros past its
-// end. The package guarantees:
+// A database is a sequence of 4 KiB blocks, whatever SQLite's page size, and reads as zeros past its
+// end. The blocks that keep changing are scattered over it, and in place each would cost the disk an
+// operation. So a checkpoint writes them side by side into a new hot file, which begins with a
+// manifest. Only blocks that are new, or have stopped changing, go to name.db. A fold puts the rest
+// there too, and leaves a plain SQLite file beside a manifest with no blocks, called hashes.
 //
-//  1. Deltas only overwrite and truncate. Replaying them from a checkpoint repairs any mixture of
-//     later versions that a crash left behind (a blur), so the file needs no journal.
-//  2. No block from the file reaches a reader, or goes back to the file, unless it matches its
-//     hash. The hashes in turn must add up to the [Version] that the log recorded.
-//  3. Nothing that the engine's loop calls does I/O on the data or waits for someone who does.
+// These rules survive a power loss at any point:
 //
-// There are no goroutines and no clock here, and the order of I/O never depends on a map.
+//  1. The directory always holds one whole checkpoint, and its manifest says which. A new one takes
+//     effect by one rename, after all that it names is synced.
+//  2. No byte of name.db is overwritten or cut off while a manifest reads it from there, if that
+//     manifest is in use by a reader or could be the one that a power loss leaves.
+//  3. A delta is applied once, to the version that it was made from. It may copy bytes, so a second
+//     time would not be harmless: those that the manifest already has are skipped.
+//  4. No block from a file reaches a reader, or goes back to a file, unless it matches its hash. The
+//     hashes in turn must add up to the [Version] that the log recorded.
+//
+// Nothing that the engine's loop calls does I/O on the data or waits for someone who does. There
+// are no goroutines and no clock here, and the order of I/O never depends on a map.
 package pages
 
 import (
@@ -30,9 +39,8 @@ const (
 	maxDelta = 256 << 20
 	// maxSize keeps block numbers within 32 bits.
 	maxSize = blockSize << 31
-	// writeBlocks bounds one write. The kernel caches a file in folios as large as the writes
-	// that made it, and every later 4 KiB write pays for its whole folio.
-	writeBlocks = 8
+	// spanBlocks bounds one read or write: cloud volumes count 256 KiB as one operation.
+	spanBlocks = 64
 )
 
 var (
@@ -47,7 +55,7 @@ var (
 	ErrStale = errors.New("a file is older than the log says")
 	// ErrClosed means that the store, or the head behind a view, was closed.
 	ErrClosed = errors.New("replica is closed")
-	// ErrTooOld means that the file has changed too much since a snapshot was pinned.
+	// ErrTooOld means that a snapshot would need more memory than is left for those.
 	ErrTooOld = errors.New("snapshot is too old")
 	// ErrTooLarge means that the writes since the last Seal would not fit in one delta.
 	ErrTooLarge = errors.New("transaction changes more than 256 MiB")

@@ -2,44 +2,98 @@ package pages
 
 import (
 	"slices"
-
-	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
 // A plan is a sequence of deltas regrouped by block, so that each block is visited once.
 type plan struct {
-	to Version
-	// Blocks below floor start from the file. The others start from zeros: the file never had
-	// them, or some delta cut them off, even if a later one grew the file again.
-	floor   int64
-	patches []patch
-	keys    []key // ascending
-	spare   []key // for sorting
+	to      Position
+	patches []patch // in log order
+	keys    []key   // ascending, once it is sorted
+	spare   []key   // for sorting
+	// highest is the most blocks that the database has had.
+	highest int64
+	// changed has the blocks with a patch, and exchanging those that are in some exchange.
+	changed, exchanging blockSet
+}
+
+// A patch is a record in its place.
+type patch struct {
+	record
+	no uint32
+	// partner is the position of the next patch in its exchange, which makes a ring, or else its own.
+	partner uint32
+	// fresh says that the block starts from zeros, since the version before did not have it.
+	fresh bool
 }
 
 // A key is a block number and a position in plan.patches, packed so that keys sort fast, and the
 // patches of a block stay in log order.
 type key uint64
 
-func (k key) block() int64 { return int64(k >> 32) }
+func (k key) block() int64     { return int64(k >> 32) }
+func (k key) position() uint32 { return uint32(k) }
 
-// build plans the way from a version through some commits. It reuses p's memory.
-func (p *plan) build(from Version, commits []commit) error {
-	p.to, p.floor, p.patches, p.keys = from, blocksIn(from.Size), p.patches[:0], p.keys[:0]
-	for i, c := range commits {
-		if i+1 < len(commits) { // they have waited for seconds
-			next := commits[i+1].delta
-			prefetch.Slice(next[:min(len(next), 16<<10)])
-		}
-		if c.delta == nil {
-			continue
-		}
-		if err := p.add(c); err != nil {
+// reset empties the plan, and keeps its memory.
+func (p *plan) reset(from Position) {
+	clear(p.patches)
+	p.to, p.highest, p.patches, p.keys = from, blocksIn(from.Version.Size), p.patches[:0], p.keys[:0]
+	p.changed.reset()
+	p.exchanging.reset()
+}
+
+// noRuns is the record of a block of zeros that stays so.
+var noRuns = make(record, recordHeader)
+
+// add takes the next delta.
+func (p *plan) add(c commit) error {
+	h, first, err := parseHeader(c.delta)
+	if err != nil {
+		return err
+	}
+	from := p.to.Version
+	if h.version.Size-from.Size > maxDelta {
+		return unknown("a delta that grows the file from %d to %d bytes", from.Size, h.version.Size)
+	}
+	had, end := blocksIn(from.Size), blocksIn(h.version.Size)
+	// What was cut off must not come back, even where the delta has nothing to put in its place.
+	for no := had; no < min(end, p.highest); no++ {
+		p.append(noRuns, no, true)
+	}
+	var rings [maxExchanging]uint32 // a position in each, plus one
+	exchanging := 0
+	records := pieces{first, c.rest}
+	for no := int64(0); records.more(); no++ {
+		skipped, r, err := records.next()
+		if err != nil {
 			return err
 		}
+		if no += skipped; no >= end {
+			return unknown("a delta that changes block %d of %d", no, end)
+		}
+		at := p.append(r, no, false)
+		number, ok := r.exchange()
+		if !ok {
+			continue
+		}
+		if exchanging++; number >= maxExchanging || exchanging > maxExchanging {
+			return unknown("a delta with too large an exchange")
+		}
+		if other := rings[number]; other != 0 {
+			p.patches[at].partner, p.patches[other-1].partner = p.patches[other-1].partner, at
+		}
+		rings[number] = at + 1
+		p.exchanging.add(no)
 	}
-	p.sort()
+	p.to, p.highest = Position{c.index, h.version}, max(p.highest, end)
 	return nil
+}
+
+func (p *plan) append(r record, no int64, fresh bool) uint32 {
+	at := uint32(len(p.patches))
+	p.keys = append(p.keys, key(no)<<32|key(at))
+	p.patches = append(p.patches, patch{r, uint32(no), at, fresh})
+	p.changed.add(no)
+	return at
 }
 
 // sort orders the keys by block. They were made in log order, so a stable radix sort need look at
@@ -67,83 +121,60 @@ func (p *plan) sort() {
 	}
 }
 
-func (p *plan) add(c commit) error {
-	v, first, err := parseHeader(c.delta)
-	if err != nil {
-		return err
+// keysOf returns the keys of one block.
+func (p *plan) keysOf(no int64) []key {
+	if !p.changed.has(no) {
+		return nil
 	}
-	if v.Size-p.to.Size > maxDelta {
-		return unknown("a delta that grows the file from %d to %d bytes", p.to.Size, v.Size)
-	}
-	end := blocksIn(v.Size)
-	if v.Size < p.to.Size {
-		p.floor = min(p.floor, end)
-		p.keys = slices.DeleteFunc(p.keys, func(k key) bool { return k.block() >= end })
-	}
-	p.to = v
-	records := pieces{first, c.rest}
-	for no := int64(0); records.more(); no++ {
-		skipped, patch, err := records.next()
-		if err != nil {
-			return err
-		}
-		if no += skipped; no >= end {
-			return unknown("a delta that changes block %d of %d", no, end)
-		}
-		p.keys = append(p.keys, key(no)<<32|key(len(p.patches)))
-		p.patches = append(p.patches, patch)
-	}
-	return nil
+	first, _ := slices.BinarySearch(p.keys, key(no)<<32)
+	n, _ := slices.BinarySearch(p.keys[first:], key(no+1)<<32)
+	return p.keys[first:][:n]
 }
 
-// A change is the keys of one block.
-type change []key
-
-func (c change) block() int64 { return c[0].block() }
-
-// firstChange splits off the keys of the first block.
-func firstChange(keys []key) (change, []key) {
-	n := 1
-	for n < len(keys) && keys[n].block() == keys[0].block() {
-		n++
-	}
-	return keys[:n], keys[n:]
-}
-
-// changes yields the change of each block in turn.
-func (p *plan) changes(yield func(change) bool) {
-	for keys := p.keys; len(keys) > 0; {
-		var c change
-		if c, keys = firstChange(keys); !yield(c) {
+// hashes yields each block that the plan changes and the last version has, and what it must hash to.
+func (p *plan) hashes(yield func(no int64, hash uint64) bool) {
+	end := blocksIn(p.to.Version.Size)
+	for i, k := range p.keys {
+		if i+1 < len(p.keys) && p.keys[i+1].block() == k.block() {
+			continue
+		}
+		if k.block() >= end || !yield(k.block(), p.patches[k.position()].hash()) {
 			return
 		}
 	}
 }
 
-// from returns the keys from a block on.
-func (p *plan) from(no int64) []key {
-	i, _ := slices.BinarySearch(p.keys, key(no)<<32)
-	return p.keys[i:]
+// follows reports whether the plan was made from a checkpoint's version.
+func (p *plan) follows(m *manifest) bool {
+	sum := m.version.Sum
+	for no := blocksIn(p.to.Version.Size); no < m.blocks(); no++ {
+		sum ^= m.hashes[no]
+	}
+	for no, hash := range p.hashes {
+		sum ^= m.hash(no) ^ hash
+	}
+	return sum == p.to.Version.Sum
 }
 
-// find returns a block's change, or nil.
-func (p *plan) find(no int64) change {
-	keys := p.from(no)
-	if len(keys) == 0 || keys[0].block() != no {
-		return nil
-	}
-	c, _ := firstChange(keys)
-	return c
+// A blockSet has a bit for each block.
+type blockSet struct {
+	words []uint64
+	len   int64
 }
 
-// hash returns what a block must hash to after its change.
-func (p *plan) hash(c change) uint64 { return p.patches[uint32(c[len(c)-1])].hash }
+func (s *blockSet) reset() { s.words, s.len = s.words[:0], 0 }
 
-func (p *plan) apply(c change, block *[blockSize]byte) error {
-	for _, k := range c {
-		if err := p.patches[uint32(k)].apply(block); err != nil {
-			return err
-		}
+func (s *blockSet) has(no int64) bool {
+	return no/64 < int64(len(s.words)) && s.words[no/64]&(1<<(no%64)) != 0
+}
+
+func (s *blockSet) add(no int64) {
+	if s.has(no) {
+		return
 	}
-	return nil
+	if missing := int(no/64) + 1 - len(s.words); missing > 0 {
+		s.words = append(s.words, make([]uint64, missing)...)
+	}
+	s.words[no/64] |= 1 << (no % 64)
+	s.len++
 }

@@ -3,6 +3,7 @@ package pages
 import (
 	"cmp"
 	"container/list"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -11,15 +12,16 @@ import (
 
 // Options bound what all the replicas of a node use together. Zero means the default.
 type Options struct {
-	// MaxOpenFiles bounds descriptors (1,024). The least recently used file is closed; one that
-	// is in the middle of a call never is.
-	MaxOpenFiles int
-	// MaxCacheBytes bounds the blocks that heads keep although the file has them too (128 MiB).
+	// MaxOpenStores bounds the stores whose files are open, at most two each (2,048). Those of the
+	// least recently used are closed, unless something holds them.
+	MaxOpenStores int
+	// MaxCacheBytes bounds the blocks that heads keep although a checkpoint has them too (128 MiB).
 	// Above it, a head gives up its own oldest block for each new one.
 	MaxCacheBytes int64
-	// MaxSavedBytes bounds the old blocks kept for snapshots (256 MiB). The snapshot that would
+	// MaxReplayBytes bounds the blocks that one checkpoint keeps in memory, and those that all
+	// snapshots do (128 MiB each). The checkpoint stops at an earlier delta. The snapshot that would
 	// exceed it fails with ErrTooOld.
-	MaxSavedBytes int64
+	MaxReplayBytes int64
 	// MaxOldImages bounds the blocks whose old image a head keeps for Seal although the file has it
 	// too (4,096). Those of the rest of a large transaction are read again.
 	MaxOldImages int
@@ -29,9 +31,9 @@ type Options struct {
 
 // A Pacer may hold up the work on files. It is called with no lock held.
 type Pacer interface {
-	// Yield is called every few microseconds of a flush.
+	// Yield is called every few microseconds of a checkpoint.
 	Yield()
-	// Occupy runs work that keeps the disk busy for a moment, such as one slice of a sync.
+	// Occupy runs work that keeps the disk busy for a moment, such as writing 256 KiB.
 	Occupy(work func() error) error
 }
 
@@ -46,21 +48,21 @@ func (FlatOut) Occupy(work func() error) error { return work() }
 
 // A Pool holds what a node's stores share: descriptors and memory. It is safe for concurrent use.
 type Pool struct {
-	fs      disk.FS
-	options Options
-	frames  frames
-	cached  atomic.Int64 // bytes in heads' caches
-	saved   atomic.Int64 // bytes saved for snapshots
+	fs       disk.FS
+	options  Options
+	frames   frames
+	cached   atomic.Int64 // bytes in heads' caches
+	replayed atomic.Int64 // bytes that snapshots' replays keep
 
 	mu   sync.Mutex // never held over I/O
-	open list.List  // of *file, the most recently used first
+	open list.List  // of each store's latest *checkpoint, the most recently used first
 }
 
 // NewPool returns a pool for stores in fs.
 func NewPool(fs disk.FS, o Options) *Pool {
-	o.MaxOpenFiles = cmp.Or(o.MaxOpenFiles, 1024)
+	o.MaxOpenStores = cmp.Or(o.MaxOpenStores, 2048)
 	o.MaxCacheBytes = cmp.Or(o.MaxCacheBytes, 128<<20)
-	o.MaxSavedBytes = cmp.Or(o.MaxSavedBytes, 256<<20)
+	o.MaxReplayBytes = cmp.Or(o.MaxReplayBytes, 128<<20)
 	o.MaxOldImages = cmp.Or(o.MaxOldImages, 4096)
 	if o.Pacer == nil {
 		o.Pacer = FlatOut{}
@@ -68,63 +70,80 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	return &Pool{fs: fs, options: o}
 }
 
-// use returns s's open file, or nil. The caller must call done.
-func (p *Pool) use(s *Store) *file {
+// hold returns a store's latest checkpoint, which may not be open yet. The caller must release it.
+func (p *Pool) hold(s *Store) *checkpoint {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	f := s.file
-	if f != nil {
-		f.users++
-		p.open.MoveToFront(f.element)
+	if s.latest == nil {
+		s.latest = &checkpoint{store: s}
+		s.latest.element = p.open.PushFront(s.latest)
 	}
-	return f
+	s.latest.holders++
+	p.open.MoveToFront(s.latest.element)
+	return s.latest
 }
 
-// admit records a file that was just opened and is in use, and closes another to make room.
-func (p *Pool) admit(f *file) {
+// release also closes what is of no more use, or has no more room.
+func (p *Pool) release(c *checkpoint) {
+	var unused []*checkpoint
 	p.mu.Lock()
-	f.store.file, f.users, f.element = f, 1, p.open.PushFront(f)
-	var victims []*file
-	for e := p.open.Back(); e != nil && p.open.Len() > p.options.MaxOpenFiles; {
-		old := e.Value.(*file)
-		if e = e.Prev(); old.users == 0 {
-			victims = append(victims, p.detach(old))
+	if c.holders--; c.holders == 0 && (c.element == nil || c.store.closed.Load()) {
+		unused = append(unused, p.detach(c))
+	}
+	for e := p.open.Back(); e != nil && p.open.Len() > p.options.MaxOpenStores; {
+		old := e.Value.(*checkpoint)
+		if e = e.Prev(); old.holders == 0 {
+			unused = append(unused, p.detach(old))
 		}
 	}
 	p.mu.Unlock()
-	for _, old := range victims {
-		old.close()
+	for _, c := range unused {
+		c.close()
 	}
 }
 
-func (p *Pool) done(f *file) {
-	p.mu.Lock()
-	f.users--
-	p.mu.Unlock()
-	if f.store.closed.Load() {
-		p.shut(f.store)
-	}
-}
-
-// shut closes s's file, unless someone is using it.
+// shut closes a store's files, unless something holds them.
 func (p *Pool) shut(s *Store) {
 	p.mu.Lock()
-	f := s.file
-	if f == nil || f.users > 0 {
+	c := s.latest
+	if c == nil || c.holders > 0 {
 		p.mu.Unlock()
 		return
 	}
-	p.detach(f)
+	p.detach(c)
 	p.mu.Unlock()
-	f.close()
+	c.close()
 }
 
-// detach takes an unused file from its store, and with it hashes that can be read again.
-func (p *Pool) detach(f *file) *file {
-	p.open.Remove(f.element)
-	f.store.file = nil
-	if f.hashes.clean() {
-		f.store.hashes = nil
+func (p *Pool) detach(c *checkpoint) *checkpoint {
+	if s := c.store; c.element != nil {
+		p.open.Remove(c.element)
+		s.latest, c.element = nil, nil
+	} else {
+		s.older = slices.DeleteFunc(s.older, func(other *checkpoint) bool { return other == c })
 	}
-	return f
+	return c
+}
+
+// succeed makes next the latest checkpoint of its store. The caller holds the last, and now holds both.
+func (p *Pool) succeed(next *checkpoint) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	s := next.store
+	last := s.latest
+	next.holders, next.element, last.element = 1, last.element, nil
+	next.element.Value = next
+	s.latest, s.older = next, append(s.older, last)
+}
+
+// inUse returns the manifests of the checkpoints that a store's readers may be using. The caller
+// holds the latest, open.
+func (p *Pool) inUse(s *Store) []*manifest {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	all := []*manifest{s.latest.manifest}
+	for _, c := range s.older {
+		all = append(all, c.manifest)
+	}
+	return all
 }

@@ -8,10 +8,20 @@ import (
 	"github.com/flotilla-db/flotilla/internal/buffers"
 )
 
-// Deltas are encoded in a recycled buffer, and copied once their size is known.
-var scratch = sync.Pool{New: func() any { return new([]byte) }}
+// Deltas are encoded in recycled memory, and copied once their size is known.
+type workspace struct {
+	encoder
+	delta []byte
+}
 
-const maxScratch = 1 << 20
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+const (
+	maxScratch = 1 << 20
+	// maxSearched bounds the blocks of a delta in which moved bytes are looked for. A larger one is bulk
+	// work, which takes no memory but its own to apply.
+	maxSearched = 1024
+)
 
 // Seal returns the delta of all writes since the last Seal, or nil if nothing changed or the head
 // is closed. Each block is compared and hashed once, however many transactions wrote it. The delta
@@ -23,13 +33,18 @@ func (h *Head) Seal() []byte {
 	}
 	h.seals++
 	slices.SortFunc(h.dirty, func(a, b *block) int { return cmp.Compare(a.no, b.no) })
+	var rewritten int64
+	kept := blocksIn(min(h.sealed.Size, h.size))
 	h.sealed.Size = h.size
 	for _, b := range h.dirty {
+		if b.no < kept {
+			rewritten++
+		}
 		hash := b.hashNow()
 		h.sealed.Sum ^= b.hash ^ hash
 		b.hash = hash
 	}
-	delta := h.encode()
+	delta := h.encode(header{h.sealed, rewritten})
 	for _, b := range h.dirty {
 		h.pool.frames.release(b.sealed)
 		if !b.held {
@@ -51,75 +66,81 @@ func (b *block) hashNow() uint64 {
 	return hashBlock(b.no, b.now.data)
 }
 
-func (h *Head) encode() []byte {
-	buffer := scratch.Get().(*[]byte)
-	defer scratch.Put(buffer)
-	room := (*buffer)[:0]
+func (h *Head) encode(head header) []byte {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	room := w.delta[:0]
 	if h.unsealed > 16*maxScratch {
 		// Growing would copy it all in one go, which no other goroutine can interrupt.
 		room = make([]byte, 0, h.unsealed)
 	}
-	var old *[blockSize]byte
-	delta, next := appendHeader(room, h.sealed), int64(0)
+	bulk := len(h.dirty) > min(maxSearched, h.pool.options.MaxOldImages) ||
+		slices.ContainsFunc(h.dirty, func(b *block) bool { return b.sealed == unread })
+	var reread *[blockSize]byte
+	delta, next := appendHeader(room, head), int64(0)
 	for _, b := range h.dirty {
 		if b.no >= blocksIn(h.size) {
 			break
 		}
-		from, to := b.sealed.bytes(), b.now.bytes()
+		old, now := b.sealed.bytes(), b.now.bytes()
 		if b.sealed == unread {
-			if old == nil {
-				old = new([blockSize]byte)
+			if reread == nil {
+				reread = new([blockSize]byte)
 			}
-			from = old
-			if _, err := h.fetch(b.no, old); err != nil {
-				oppose(old, to)
+			if old = reread; !h.readAgain(b.no, old) {
+				w.addWhole(b.no, b.hash, now)
+				old = nil
 			}
 		}
-		delta, next = appendRecord(delta, b.no-next, b.hash, from, to), b.no+1
+		if old != nil {
+			w.add(b.no, b.hash, old, now)
+		}
+		if bulk {
+			delta, next = w.appendRecords(delta, next)
+		}
 	}
+	w.findMoves()
+	delta, _ = w.appendRecords(delta, next)
 	if cap(delta) <= maxScratch {
-		*buffer = delta
+		w.delta = delta
 	} else if len(delta) > cap(delta)/8 {
 		return delta
 	}
 	return buffers.Clone(delta)
 }
 
-// oppose makes other differ from a block in every byte, so that a record overwrites them all.
-func oppose(other, block *[blockSize]byte) {
-	for i, c := range block {
-		other[i] = ^c
-	}
+func (h *Head) readAgain(no int64, block *[blockSize]byte) bool {
+	_, err := h.fetch(no, block)
+	return err == nil && !h.closed.Load()
 }
 
 // Pin returns a snapshot of what the head shows now, whether it is committed or not.
 func (h *Head) Pin() *Snapshot {
 	s := h.store
-	v := &Snapshot{store: s, head: h, version: Version{Size: h.size}}
 	defer h.unlock()
-	if !h.lock() {
+	open := h.lock()
+	s.mu.Lock()
+	v := s.newSnapshot(Version{Size: h.size})
+	s.mu.Unlock()
+	s.read.Store(true)
+	if v.head = h; !open {
 		return v
 	}
-	v.version.Sum, v.images = h.sealed.Sum, make(map[int64]image, len(h.held)+len(h.dirty))
+	v.version.Sum, v.pending = h.sealed.Sum, h.inheritedAfter(v.base).clone()
+	v.images = make([]image, 0, len(h.held)+len(h.dirty))
 	for _, b := range h.dirty {
 		v.version.Sum ^= b.hash ^ b.hashNow()
-		v.images[b.no] = image{frame: b.now.retain(), final: true}
+		v.images = append(v.images, image{b.no, b.now.retain()})
 	}
 	for _, b := range h.held {
 		if !b.dirty {
-			v.images[b.no] = image{frame: b.now.retain(), final: true}
+			v.images = append(v.images, image{b.no, b.now.retain()})
 		}
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	v.base, s.snapshots = s.flushed, append(s.snapshots, v)
-	if in := h.inheritance; in != nil {
-		v.base, v.commits = in.base, in.commits
 	}
 	return v
 }
 
-// copyOut spares Flush reading and patching a block, if the head has the very image it wants.
+// copyOut spares a checkpoint reading and patching a block, if the head has the very image it wants.
 func (h *Head) copyOut(no int64, hash uint64, dst *[blockSize]byte) bool {
 	defer h.unlock()
 	if !h.lock() {
@@ -133,23 +154,26 @@ func (h *Head) copyOut(no int64, hash uint64, dst *[blockSize]byte) bool {
 	return true
 }
 
-// flushed tells the head that n more of its deltas are in the file.
-func (h *Head) flushed(n uint64) {
+// checkpointed tells the head how many of the store's deltas are no longer pending.
+func (h *Head) checkpointed(landed uint64) {
 	defer h.unlock()
 	if h.lock() {
-		if h.landed += n; h.inheritance != nil && h.landed >= h.inheritance.seals {
-			h.inheritance = nil
-		}
-		h.releaseThrough(h.landed)
+		h.forgetReplay()
+		h.inheritedAfter(h.store.position())
+		h.releaseThrough(landed)
 		h.countHeld()
 	}
 }
 
 // countHeld keeps Store.Footprint current. A head that has been closed no longer counts.
 func (h *Head) countHeld() {
+	held := len(h.held)
+	if h.replay != nil {
+		held += h.replay.kept()
+	}
 	h.store.mu.Lock()
 	defer h.store.mu.Unlock()
 	if h.store.head == h {
-		h.store.heldBlocks.Store(int64(len(h.held)))
+		h.store.heldBlocks.Store(int64(held))
 	}
 }

@@ -1,57 +1,60 @@
 package pages
 
 import (
-	"errors"
+	"cmp"
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
-// A Snapshot is a fixed version of a file. It never holds back Flush, which instead saves the
-// blocks it is about to overwrite. It is safe for concurrent use, and must be closed.
-//
-// A block comes from images if it is there, else from the file. The deltas that were pending at
-// the pin are applied on top. They are idempotent, so it does not matter how far Flush has got
-// with them, even within a block.
+// A Snapshot is a fixed version of a database: a checkpoint, the deltas that were pending, and the
+// blocks that a head had changed since. It holds back no checkpoint, and a fold only of the blocks
+// that it still reads from name.db. It is safe for concurrent use, and must be closed.
 type Snapshot struct {
 	store   *Store
 	head    *Head // if it was pinned from one
 	version Version
-	base    Version  // of the file at the pin
-	commits []commit // pending at the pin, or those that the head has inherited
+	closed  atomic.Bool
 
-	planOnce sync.Once
-	plan     plan
-	planErr  error
-
-	// Guarded by store.mu.
-	images map[int64]image
-	saved  int64 // bytes of images that Flush saved
-	err    error
+	mu sync.Mutex // held over reads, so Close only ever tries it
+	// from is nil once all is freed.
+	from    *checkpoint
+	base    Position
+	pending queue
+	images  []image // sorted once there is a replay
+	replay  *replay
+	// kept is the replay's bytes as Pool.replayed has them.
+	kept int64
+	pace Pacer // set if it is for copying
+	err  error
 }
 
-// An image is a block that a snapshot cannot get from the file.
+// An image is a block that a head had changed.
 type image struct {
+	no    int64
 	frame *frame
-	final bool   // it came from the head, and has all deltas
-	saved bool   // it came from the file, unchecked,
-	hash  uint64 // and should have this hash
 }
 
-var errBlurred = errors.New("pages: the file is blurred")
-
-// Pin returns a snapshot of the last committed version. The store must not be blurred.
+// Pin returns a snapshot of the last committed version.
 func (s *Store) Pin() *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	v := &Snapshot{store: s, base: s.flushed, commits: s.keepPending()}
-	if v.version, v.err = lastVersion(v.base, v.commits); s.report(v.err) != nil {
-		v.version.Size = blockSize // or a reader would take it for empty, and never see the error
-	}
-	if s.blurred {
-		v.err = errBlurred
-	}
-	s.snapshots = append(s.snapshots, v)
+	v := s.newSnapshot(s.version)
+	v.pending = s.pending.clone()
+	return v
+}
+
+// newSnapshot needs s.mu.
+func (s *Store) newSnapshot(version Version) *Snapshot {
+	s.snapshots.Add(1)
+	return &Snapshot{store: s, version: version, from: s.pool.hold(s), base: s.base}
+}
+
+// ForCopying readies it to be read once, in order, by someone who is in no hurry: its reads from the
+// disk wait their turn, as a checkpoint's do. It must be called before the first.
+func (v *Snapshot) ForCopying() *Snapshot {
+	v.pace = v.store.pool.options.Pacer
 	return v
 }
 
@@ -63,11 +66,11 @@ func (v *Snapshot) Version() Version { return v.version }
 
 // ReadAt implements io.ReaderAt.
 func (v *Snapshot) ReadAt(p []byte, off int64) (n int, err error) {
-	v.store.mu.Lock()
-	err = v.failure()
-	v.store.mu.Unlock()
-	if err != nil {
-		return 0, v.store.report(err)
+	v.mu.Lock()
+	defer v.reap()
+	defer v.mu.Unlock()
+	if err := v.failure(); err != nil {
+		return 0, err
 	}
 	if off < 0 {
 		return 0, errNegative
@@ -87,6 +90,13 @@ func (v *Snapshot) ReadAt(p []byte, off int64) (n int, err error) {
 	return n, nil
 }
 
+func (v *Snapshot) failure() error {
+	if v.closed.Load() || v.store.closed.Load() || v.head != nil && v.head.closed.Load() {
+		return ErrClosed
+	}
+	return v.err
+}
+
 // readPart reads as much of p as lies in one block.
 func (v *Snapshot) readPart(p []byte, no int64, at int) (int, error) {
 	if at == 0 && len(p) >= blockSize {
@@ -101,109 +111,93 @@ func (v *Snapshot) readPart(p []byte, no int64, at int) (int, error) {
 	return copy(p, whole.data[at:]), nil
 }
 
-func (v *Snapshot) makePlan() error {
-	v.planOnce.Do(func() { v.planErr = v.plan.build(v.base, v.commits) })
-	return v.planErr
+func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
+	if err := v.prepare(); err != nil {
+		return err
+	}
+	if i, ok := slices.BinarySearchFunc(v.images, no, func(i image, no int64) int { return cmp.Compare(i.no, no) }); ok {
+		*block = *v.images[i].frame.bytes()
+		return nil
+	}
+	if no >= blocksIn(v.replay.to.Version.Size) {
+		clear(block[:]) // the head has grown over it, and not written it
+		return nil
+	}
+	_, err := v.replay.read(v.from, no, block, v.load)
+	if v.pace != nil {
+		v.replay.forget(no)
+	}
+	pool := v.store.pool
+	grown := int64(v.replay.kept())*blockSize - v.kept
+	if v.kept += grown; grown != 0 && pool.replayed.Add(grown) > pool.options.MaxReplayBytes && grown > 0 {
+		v.err = ErrTooOld
+		v.free()
+		return v.err
+	}
+	return err
 }
 
-func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
-	if err := v.makePlan(); err != nil {
+// prepare does what Pin has no time for.
+func (v *Snapshot) prepare() error {
+	if v.replay != nil {
+		return nil
+	}
+	if err := v.from.open(); err != nil {
 		return err
 	}
-	img, err := v.start(no, block)
-	if err != nil {
+	r := new(replay)
+	if err := r.start(v.from, v.base, &v.pending); err != nil {
 		return err
 	}
-	if c := v.plan.find(no); c != nil && !img.final {
-		if err := v.plan.apply(c, block); err != nil {
-			return err
-		}
-		return v.store.verify(no, block, v.plan.hash(c))
-	}
-	if img.saved {
-		return v.store.verify(no, block, img.hash)
-	}
+	slices.SortFunc(v.images, func(a, b image) int { return cmp.Compare(a.no, b.no) })
+	v.replay = r
 	return nil
 }
 
-// start fills block with what the deltas apply to, and says whether and how to check it.
-func (v *Snapshot) start(no int64, block *[blockSize]byte) (image, error) {
-	img, ok, err := v.copyImage(no, block)
-	if err == nil && !img.final && no >= v.plan.floor {
-		clear(block[:])
-		return image{}, nil
-	}
-	if ok || err != nil {
-		return img, err
-	}
-	f, err := v.store.acquire()
-	if err != nil {
-		return image{}, err
-	}
-	defer v.store.pool.done(f)
-	hash := f.hashOf(no)
-	readErr := f.read(block[:], no*blockSize, nil)
-	// Flush saves a block before it writes. If there is still no image, it did not interfere.
-	if img, ok, err := v.copyImage(no, block); ok || err != nil {
-		return img, err
-	}
-	return image{saved: true, hash: hash}, readErr
+func (v *Snapshot) load(no int64, block *[blockSize]byte) error {
+	return v.from.read(no, block, v.fetch)
 }
 
-func (v *Snapshot) copyImage(no int64, block *[blockSize]byte) (image, bool, error) {
-	v.store.mu.Lock()
-	defer v.store.mu.Unlock()
-	img, ok := v.images[no]
-	if ok {
-		*block = *img.frame.bytes()
+// fetch is the snapshot's [onMiss].
+func (v *Snapshot) fetch(_ int64, from *source, off int64, read func() error) error {
+	fetch := func() error {
+		from.readAhead(off)
+		return read()
 	}
-	return img, ok, v.failure()
+	if v.pace != nil {
+		return v.pace.Occupy(fetch)
+	}
+	return fetch()
 }
 
 // Close releases the snapshot. Later reads fail with ErrClosed.
 func (v *Snapshot) Close() {
-	s := v.store
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	v.fail(ErrClosed)
-	s.snapshots = slices.DeleteFunc(s.snapshots, func(other *Snapshot) bool { return other == v })
-}
-
-// The methods below need store.mu.
-
-func (v *Snapshot) failure() error {
-	if v.store.closed.Load() || v.head != nil && v.head.closed.Load() {
-		return ErrClosed
+	if !v.closed.Swap(true) {
+		v.store.snapshots.Add(-1)
+		v.reap()
 	}
-	return v.err
 }
 
-func (v *Snapshot) fail(err error) {
-	for _, img := range v.images {
-		v.store.pool.frames.release(img.frame)
+// reap frees a closed snapshot. If someone holds the lock, they will.
+func (v *Snapshot) reap() {
+	if v.closed.Load() && v.mu.TryLock() {
+		v.free()
+		v.mu.Unlock()
 	}
-	v.store.pool.saved.Add(-v.saved)
-	v.images, v.saved, v.err = nil, 0, err
 }
 
-// needs reports whether a block must be saved before a flush up to index changes it.
-func (v *Snapshot) needs(no int64, index uint64) bool {
-	if n := len(v.commits); n > 0 && index <= v.commits[n-1].index {
-		return false
-	}
-	_, has := v.images[no]
-	return !has && no < blocksIn(min(v.base.Size, v.version.Size)) && v.failure() == nil
-}
-
-func (v *Snapshot) save(no int64, old *frame, hash uint64) {
-	pool := v.store.pool
-	v.saved += blockSize
-	if pool.saved.Add(blockSize) > pool.options.MaxSavedBytes {
-		v.fail(ErrTooOld)
+func (v *Snapshot) free() {
+	if v.from == nil {
 		return
 	}
-	if v.images == nil {
-		v.images = make(map[int64]image)
+	pool := v.store.pool
+	for _, i := range v.images {
+		pool.frames.release(i.frame)
 	}
-	v.images[no] = image{frame: old.retain(), saved: true, hash: hash}
+	if v.replay != nil {
+		v.replay.free()
+	}
+	pool.replayed.Add(-v.kept)
+	pool.release(v.from)
+	v.from, v.pending, v.images, v.replay, v.kept = nil, queue{}, nil, nil, 0
 }

@@ -22,8 +22,7 @@ type Stage struct {
 	pool    *Pool
 	dir     string
 	file    disk.File
-	hashes  hashes
-	written blockSet
+	hashes  []uint64
 	version Version // of what is in the file
 	buffer  []byte  // the rest; less than one write
 }
@@ -40,12 +39,12 @@ func (p *Pool) Stage(dir string) (*Stage, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Stage{pool: p, dir: dir, file: f, buffer: make([]byte, 0, writeBlocks*blockSize)}, nil
+	return &Stage{pool: p, dir: dir, file: f}, nil
 }
 
 // OnlyStaged reports whether a directory with these files holds nothing but what a Stage makes.
 func OnlyStaged(files []string) bool {
-	return !slices.ContainsFunc(files, func(name string) bool { return name != stagedName && name != sidecarName })
+	return !slices.ContainsFunc(files, func(name string) bool { return name != stagedName && name != hashesName })
 }
 
 func (p *Pool) unstage(dir string) error { return p.fs.RemoveAll(path.Join(dir, stagedName)) }
@@ -53,9 +52,9 @@ func (p *Pool) unstage(dir string) error { return p.fs.RemoveAll(path.Join(dir, 
 // Write appends to the copy. After an error, only Abort is of use.
 func (s *Stage) Write(p []byte) (n int, err error) {
 	for n < len(p) {
-		take := min(len(p)-n, cap(s.buffer)-len(s.buffer))
+		take := min(len(p)-n, spanBlocks*blockSize-len(s.buffer))
 		s.buffer = append(s.buffer, p[n:n+take]...)
-		if n += take; len(s.buffer) == cap(s.buffer) {
+		if n += take; len(s.buffer) == spanBlocks*blockSize {
 			if err := s.drain(); err != nil {
 				return n, err
 			}
@@ -68,23 +67,15 @@ func (s *Stage) drain() error {
 	if len(s.buffer) == 0 {
 		return nil
 	}
-	first := s.version.Size / blockSize
-	// Linux caches a file in pieces as large as its writes, and counts all of a piece as dirty for
-	// one changed block. Larger ones would soon have it write the whole disk back, at its own pace.
-	for block := range slices.Chunk(s.buffer, blockSize) {
-		if _, err := s.file.WriteAt(block, s.version.Size); err != nil {
-			return err
-		}
-		s.version.Size += int64(len(block))
+	err := s.pool.options.Pacer.Occupy(func() error { return writeThrough(s.file, s.buffer, s.version.Size) })
+	if err != nil {
+		return err
 	}
-	s.hashes.resize(blocksIn(s.version.Size))
-	padded := s.buffer[:cap(s.buffer)]
-	clear(padded[len(s.buffer):])
-	for no := first; no < blocksIn(s.version.Size); no++ {
-		hash := hashBlock(no, (*[blockSize]byte)(padded[(no-first)*blockSize:]))
-		s.hashes.set(no, hash)
-		s.written.add(no)
-		s.version.Sum ^= hash
+	s.version.Size += int64(len(s.buffer))
+	padded := append(s.buffer, zeros[:-len(s.buffer)&(blockSize-1)]...)
+	for block := range slices.Chunk(padded, blockSize) {
+		hash := hashBlock(int64(len(s.hashes)), (*[blockSize]byte)(block))
+		s.hashes, s.version.Sum = append(s.hashes, hash), s.version.Sum^hash
 	}
 	s.buffer = s.buffer[:0]
 	return nil
@@ -96,10 +87,10 @@ func (s *Stage) Finish() (Version, error) {
 		return Version{}, err
 	}
 	// These syncs survive a power loss after the log has recorded that the copy is the replica.
-	if err := s.pool.sync(s.file, s.written.all); err != nil {
+	if err := s.file.Sync(); err != nil {
 		return Version{}, err
 	}
-	if err := s.hashes.write(s.pool.fs, path.Join(s.dir, sidecarName), checkpoint{0, s.version}); err != nil {
+	if err := s.writeHashes(); err != nil {
 		return Version{}, err
 	}
 	if err := disk.SyncDirs(s.pool.fs, s.dir); err != nil {
@@ -108,11 +99,26 @@ func (s *Stage) Finish() (Version, error) {
 	return s.version, s.file.Close()
 }
 
+func (s *Stage) writeHashes() error {
+	f, err := s.pool.fs.Open(path.Join(s.dir, hashesName), disk.Create)
+	if err != nil {
+		return err
+	}
+	defer closeFiles(f)
+	if err := f.Truncate(0); err != nil {
+		return err
+	}
+	if _, err := f.WriteAt((&manifest{version: s.version, hashes: s.hashes}).encode(), 0); err != nil {
+		return err
+	}
+	return f.Sync()
+}
+
 // Abort removes the copy, finished or not, as far as it can.
 func (s *Stage) Abort() {
 	_ = s.file.Close()
 	_ = s.pool.unstage(s.dir)
-	_ = s.pool.fs.RemoveAll(path.Join(s.dir, sidecarName))
+	_ = s.pool.fs.RemoveAll(path.Join(s.dir, hashesName))
 }
 
 // Install renames the finished copy in dir, of version v, to name.db. It does nothing if that is
@@ -139,7 +145,7 @@ func (p *Pool) Install(dir, name string, v Version) error {
 	return p.fs.SyncDir(dir)
 }
 
-// Check reports whether the file in dir, named or still staged, and its hashes can be opened.
+// Check reports whether the file in dir, named or still staged, and its manifest can be opened.
 func (p *Pool) Check(dir, name string) error {
 	open := func(file string) error {
 		f, err := p.fs.Open(file, disk.Existing)
@@ -155,7 +161,10 @@ func (p *Pool) Check(dir, name string) error {
 	if err != nil {
 		return err
 	}
-	return open(path.Join(dir, sidecarName))
+	if err = open(path.Join(dir, hotName)); errors.Is(err, fs.ErrNotExist) {
+		err = open(path.Join(dir, hashesName))
+	}
+	return err
 }
 
 // createEmpty opens dir/name.db, which it makes if need be.

@@ -38,7 +38,7 @@ func install(t testing.TB, p *Pool, dir string, file []byte) *Store {
 	t.Helper()
 	v := stage(t, p, dir, file)
 	must(t, p.Install(dir, "t", v))
-	return p.Store(dir, "t", 0, v, false)
+	return p.Store(dir, "t", Position{0, v})
 }
 
 func write(t testing.TB, h *Head, off int64, p []byte) {
@@ -47,9 +47,9 @@ func write(t testing.TB, h *Head, off int64, p []byte) {
 	must(t, err)
 }
 
-func flushDelta(s *Store, index uint64, delta []byte) error {
+func checkpointDelta(s *Store, index uint64, delta []byte) error {
 	s.Commit(index, delta)
-	_, _, err := s.Flush(index)
+	_, err := s.Checkpoint(index, CacheAll)
 	return err
 }
 
@@ -71,8 +71,8 @@ func TestRecoveryFinishesAnInstall(t *testing.T) {
 		}
 		mem.PowerLoss()
 		pool := NewPool(mem, Options{})
-		s := pool.Store("a/b", "t", 7, v, false)
-		must(t, flushDelta(s, 8, nil))
+		s := pool.Store("a/b", "t", Position{7, v})
+		must(t, checkpointDelta(s, 8, nil))
 		must(t, pool.Install("a/b", "t", v))
 		got, err := readAll(s.Pin())
 		if err != nil || !bytes.Equal(got, file) {
@@ -84,7 +84,7 @@ func TestRecoveryFinishesAnInstall(t *testing.T) {
 		}
 		must(t, errors.Join(pool.Unquarantine("a/b"), pool.Unquarantine("a/b")))
 		mem.PowerLoss()
-		got, err = readAll(NewPool(mem, Options{}).Store("a/b", "t", 8, v, false).Pin())
+		got, err = readAll(NewPool(mem, Options{}).Store("a/b", "t", Position{8, v}).Pin())
 		if err != nil || !bytes.Equal(got, file) {
 			t.Fatalf("%d bytes came out of quarantine as %d: %v", size, len(got), err)
 		}
@@ -101,7 +101,7 @@ func TestReaderNeverSyncs(t *testing.T) {
 		}
 		return nil
 	})
-	_, err := readAll(NewPool(mem, Options{}).Store("d", "t", 7, v, false).Pin())
+	_, err := readAll(NewPool(mem, Options{}).Store("d", "t", Position{7, v}).Pin())
 	must(t, err)
 }
 
@@ -116,8 +116,8 @@ func TestRotIsCaughtByEveryReader(t *testing.T) {
 			_, err := s.Head().ReadAt(make([]byte, 1), blockSize)
 			return err
 		},
-		"snapshot": func(s *Store) error { _, err := readAll(s.Pin()); return err },
-		"flush":    func(s *Store) error { return flushDelta(s, 1, delta) },
+		"snapshot":   func(s *Store) error { _, err := readAll(s.Pin()); return err },
+		"checkpoint": func(s *Store) error { return checkpointDelta(s, 1, delta) },
 	}
 	scribble := func(f disk.File, off int64) error {
 		_, err := f.WriteAt([]byte("?!"), off)
@@ -126,10 +126,10 @@ func TestRotIsCaughtByEveryReader(t *testing.T) {
 	rots := map[string]func(disk.FS, disk.File, disk.File) error{
 		"block":      func(_ disk.FS, db, _ disk.File) error { return scribble(db, blockSize+100) },
 		"size":       func(_ disk.FS, db, _ disk.File) error { return db.Truncate(2 * blockSize) },
-		"format":     func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 6) },
-		"checkpoint": func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8) },
-		"hash":       func(_ disk.FS, _, sidecar disk.File) error { return scribble(sidecar, 8*firstSlot) },
-		"no hashes":  func(_ disk.FS, _, sidecar disk.File) error { return sidecar.Truncate(0) },
+		"format":     func(_ disk.FS, _, manifest disk.File) error { return scribble(manifest, 6) },
+		"checkpoint": func(_ disk.FS, _, manifest disk.File) error { return scribble(manifest, 8) },
+		"hash":       func(_ disk.FS, _, manifest disk.File) error { return scribble(manifest, manifestHeader+8) },
+		"no hashes":  func(_ disk.FS, _, manifest disk.File) error { return manifest.Truncate(0) },
 	}
 	for reader, read := range readers {
 		for name, rot := range rots {
@@ -138,9 +138,9 @@ func TestRotIsCaughtByEveryReader(t *testing.T) {
 				s := install(t, NewPool(mem, Options{}), "d", file)
 				db, err := mem.Open("d/t.db", disk.Existing)
 				must(t, err)
-				sidecar, err := mem.Open("d/hashes", disk.Existing)
+				manifest, err := mem.Open("d/hashes", disk.Existing)
 				must(t, err)
-				must(t, rot(mem, db, sidecar))
+				must(t, rot(mem, db, manifest))
 				if wantError(t, read(s), ErrDamaged); !s.Damaged() {
 					t.Fatal("the store forgot the damage")
 				}
@@ -165,8 +165,8 @@ func TestIOErrorIsNotDamage(t *testing.T) {
 			return io.ReadAll(io.NewSectionReader(h, 0, h.Size()))
 		},
 		"snapshot": func(s *Store) ([]byte, error) { return readAll(s.Pin()) },
-		"flush": func(s *Store) ([]byte, error) {
-			if _, _, err := s.Flush(1); err != nil {
+		"checkpoint": func(s *Store) ([]byte, error) {
+			if _, err := s.Checkpoint(1, CacheAll); err != nil {
 				return nil, err
 			}
 			return readAll(s.Pin())
@@ -178,7 +178,7 @@ func TestIOErrorIsNotDamage(t *testing.T) {
 				s := install(t, NewPool(mem, Options{}), "d", file)
 				s.Commit(1, delta)
 				mem.SetFault(func(op disk.Op, _ string) error {
-					if left--; left < 0 && op != disk.OpWrite {
+					if left--; left < 0 && op != disk.OpSync && op != disk.OpSyncDir {
 						return errno
 					}
 					return nil
@@ -187,7 +187,9 @@ func TestIOErrorIsNotDamage(t *testing.T) {
 				if err == nil {
 					break
 				}
-				if !errors.Is(err, errno) || s.Damaged() || !errors.Is(s.Failed(), errno) || s.Retry() == nil {
+				// What a checkpoint meets as it writes is its caller's to remember.
+				remembered := errors.Is(s.Failed(), errno) && s.Retry() != nil
+				if !errors.Is(err, errno) || s.Damaged() || !remembered && name != "checkpoint" {
 					t.Fatalf("%s, with %v after %d calls: %v, and then %v", name, errno, calls, err, s.Failed())
 				}
 				if mem.SetFault(nil); calls%2 == 0 {
@@ -223,19 +225,19 @@ func TestUnknownFormatIsNotDamage(t *testing.T) {
 	write(t, h, blockSize, []byte("changed"))
 	known := h.Seal()
 	for name, c := range map[string]struct {
-		delta   []byte
-		sidecar string
+		delta    []byte
+		manifest string
 	}{
-		"a new delta":     {append([]byte{deltaFormat + 1}, known[1:]...), sidecarFormat},
-		"a longer delta":  {append(slices.Clone(known), 1, 2, 3), sidecarFormat},
+		"a new delta":     {append([]byte{deltaFormat + 1}, known[1:]...), manifestFormat},
+		"a longer delta":  {append(slices.Clone(known), 1, 2, 3), manifestFormat},
 		"new page hashes": {known, "flh\x7f"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			mem := disk.NewMem(newRand())
 			s := install(t, NewPool(mem, Options{}), "d", file)
-			sidecar, err := mem.Open("d/hashes", disk.Existing)
+			manifest, err := mem.Open("d/hashes", disk.Existing)
 			must(t, err)
-			_, err = sidecar.WriteAt(sidecarHeader([]byte(c.sidecar)), 0)
+			_, err = manifest.WriteAt(formatTag([]byte(c.manifest)), 0)
 			must(t, err)
 			mem.SetFault(func(op disk.Op, path string) error {
 				if op != disk.OpOpen && op != disk.OpRead {
@@ -246,7 +248,7 @@ func TestUnknownFormatIsNotDamage(t *testing.T) {
 			s.Commit(1, c.delta)
 			_, err = readAll(s.Pin())
 			wantError(t, err, disk.ErrUnknownFormat)
-			_, _, err = s.Flush(1)
+			_, err = s.Checkpoint(1, CacheAll)
 			wantError(t, err, disk.ErrUnknownFormat)
 			if wantError(t, s.Retry(), disk.ErrUnknownFormat); s.Damaged() {
 				t.Fatal("it counts as damage")
@@ -262,25 +264,164 @@ func TestDeltaFromAnotherVersionNeverReachesTheFile(t *testing.T) {
 	write(t, h, 0, []byte("skipped"))
 	h.Seal()
 	write(t, h, blockSize, []byte("sent"))
-	wantError(t, flushDelta(follower, 1, h.Seal()), ErrDamaged)
+	wantError(t, checkpointDelta(follower, 1, h.Seal()), ErrDamaged)
 	if got, _ := disk.ReadFile(mem, "follower/t.db"); !bytes.Equal(got, file) {
 		t.Fatal("the file changed")
 	}
 }
 
-func TestSnapshotExpiresRatherThanHoldBackFlush(t *testing.T) {
-	pool := NewPool(disk.NewMem(newRand()), Options{MaxSavedBytes: 2 * blockSize})
-	s := install(t, pool, "d", randomBlocks(3))
-	h, v := s.Head(), s.Pin()
-	for i, want := range []error{nil, nil, ErrTooOld} {
-		write(t, h, int64(i)*blockSize, []byte("new"))
-		must(t, flushDelta(s, uint64(i+1), h.Seal()))
-		_, err := readAll(v)
-		wantError(t, err, want)
+// swap commits a delta in which two blocks change places.
+func swap(t *testing.T, h *Head, file []byte, index uint64, a, b int64) {
+	t.Helper()
+	first, second := file[a*blockSize:][:blockSize], file[b*blockSize:][:blockSize]
+	was := slices.Clone(first)
+	copy(first, second)
+	copy(second, was)
+	write(t, h, a*blockSize, first)
+	write(t, h, b*blockSize, second)
+	delta := h.Seal()
+	if h.store.Commit(index, delta); len(delta) > 100 {
+		t.Fatalf("two blocks changed places in %d bytes", len(delta))
 	}
-	if pool.saved.Load() != 0 {
+}
+
+// leaves returns blocks that all look like a B-tree's leaves.
+func leaves(n int) []byte {
+	file := randomBlocks(n)
+	for block := range slices.Chunk(file, blockSize) {
+		block[0] = 10
+	}
+	return file
+}
+
+func TestReplayOfOneBlockReadsOnlyWhatItDependsOn(t *testing.T) {
+	mem, file := disk.NewMem(newRand()), leaves(100)
+	s := install(t, NewPool(mem, Options{}), "d", file)
+	h := s.Head()
+	for no := range int64(99) {
+		swap(t, h, file, uint64(no+1), no, no+1)
+	}
+	v, block := s.Pin(), make([]byte, blockSize)
+	if _, err := v.ReadAt(block, 2*blockSize); err != nil || v.replay.kept() != 4 {
+		t.Errorf("it read %d blocks: %v", v.replay.kept(), err)
+	}
+	if got, err := readAll(v); err != nil || !bytes.Equal(got, file) {
+		t.Errorf("the rest is wrong: %v", err)
+	}
+}
+
+func TestReplaysAreBounded(t *testing.T) {
+	pool, file := NewPool(disk.NewMem(newRand()), Options{MaxReplayBytes: 10 * blockSize}), leaves(100)
+	s := install(t, pool, "d", file)
+	h := s.Head()
+	for no := range int64(50) {
+		swap(t, h, file, uint64(no+1), 2*no, 2*no+1)
+	}
+	_, err := readAll(s.Pin())
+	if wantError(t, err, ErrTooOld); pool.replayed.Load() != 0 {
 		t.Fatal("an expired snapshot kept its blocks")
 	}
+	if got, err := readAll(s.Pin().ForCopying()); err != nil || !bytes.Equal(got, file) {
+		t.Errorf("a copy, which needs each block once, fails: %v", err)
+	}
+	out, err := s.Checkpoint(50, CacheAll)
+	if err != nil || !out.Partial || out.Index != 6 {
+		t.Errorf("a checkpoint went to %v: %v", out, err)
+	}
+}
+
+func TestCheckpointOnANearlyFullDiskTakesSmallSteps(t *testing.T) {
+	mem, file := disk.NewMem(newRand()), randomBlocks(100)
+	s := install(t, NewPool(mem, Options{}), "d", file)
+	h := s.Head()
+	for no := range int64(100) {
+		file[no*blockSize]++
+		write(t, h, no*blockSize, file[no*blockSize:][:1])
+		s.Commit(uint64(no+1), h.Seal())
+	}
+	mem.SetCapacity(mem.Used() + 20*blockSize)
+	for s.Pending() > 0 {
+		_, err := s.Checkpoint(100, CacheAll)
+		must(t, err)
+		_, err = s.Fold()
+		must(t, err)
+	}
+	if got, _ := disk.ReadFile(mem, "d/t.db"); !bytes.Equal(got, file) {
+		t.Error("the file is wrong")
+	}
+}
+
+func TestScatteredChangesAreWrittenSideBySideUntilTheyAreCold(t *testing.T) {
+	mem, writes := disk.NewMem(newRand()), map[string]int{}
+	s := install(t, NewPool(mem, Options{}), "d", randomBlocks(1000))
+	mem.SetFault(func(op disk.Op, path string) error {
+		if op == disk.OpWrite {
+			writes[path]++
+		}
+		return nil
+	})
+	h := s.Head()
+	for no := int64(0); no < 1000; no += 5 {
+		write(t, h, no*blockSize, []byte("changed"))
+	}
+	if must(t, checkpointDelta(s, 1, h.Seal())); len(writes) != 1 || writes["d/"+tempName] != 4 {
+		t.Fatalf("200 blocks took these writes: %v", writes)
+	}
+	for i := range uint64(coldAfter) {
+		if writes["d/t.db"] > 0 {
+			t.Fatalf("blocks went back after %d checkpoints", i)
+		}
+		write(t, h, 0, []byte{byte(i)})
+		must(t, checkpointDelta(s, 2+i, h.Seal()))
+	}
+	if hot := s.latest.manifest.hot; len(hot) != 1 {
+		t.Errorf("%d blocks are still hot", len(hot))
+	}
+}
+
+func TestFoldWaitsForASnapshotThatReadsWhatItWouldOverwrite(t *testing.T) {
+	file := randomBlocks(3)
+	s := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", file)
+	h, v := s.Head(), s.Pin()
+	write(t, h, 0, []byte("new"))
+	must(t, checkpointDelta(s, 1, h.Seal()))
+	out, err := s.Fold()
+	if got, readErr := readAll(v); err != nil || readErr != nil || out.Plain || !bytes.Equal(got, file) {
+		t.Fatalf("it folded to %v: %v, %v", out, err, readErr)
+	}
+	v.Close()
+	if out, err := s.Fold(); err != nil || !out.Plain {
+		t.Errorf("it folded to %v: %v", out, err)
+	}
+}
+
+func TestRotInAHotFileIsCaught(t *testing.T) {
+	for _, at := range []int64{20, manifestHeader + 1, manifestHeader + 20, blockSize + 100} {
+		mem := disk.NewMem(newRand())
+		s := install(t, NewPool(mem, Options{}), "d", randomBlocks(3))
+		h := s.Head()
+		write(t, h, blockSize, []byte("changed"))
+		must(t, checkpointDelta(s, 1, h.Seal()))
+		must(t, mem.FlipBit("d/hot", 8*at))
+		s.pool.shut(s)
+		h.Close()
+		_, err := readAll(s.Pin())
+		wantError(t, err, ErrDamaged)
+		_, err = s.Fold()
+		wantError(t, err, ErrDamaged)
+	}
+}
+
+func TestLostHotFileIsMissed(t *testing.T) {
+	mem := disk.NewMem(newRand())
+	s := install(t, NewPool(mem, Options{}), "d", randomBlocks(3))
+	h := s.Head()
+	write(t, h, blockSize, []byte("changed"))
+	must(t, checkpointDelta(s, 1, h.Seal()))
+	must(t, mem.RemoveAll("d/hot"))
+	s.pool.shut(s)
+	_, err := readAll(s.Pin())
+	wantError(t, err, ErrStale)
 }
 
 func TestClosingAHeadClosesItsSnapshotsOnly(t *testing.T) {
@@ -300,7 +441,7 @@ func TestClosingAHeadClosesItsSnapshotsOnly(t *testing.T) {
 }
 
 func TestOneDeltaIsBounded(t *testing.T) {
-	h := NewPool(disk.NewMem(newRand()), Options{}).Store("d", "t", 0, Version{}, false).Head()
+	h := NewPool(disk.NewMem(newRand()), Options{}).Store("d", "t", Position{}).Head()
 	_, err := h.WriteAt([]byte{1}, maxDelta)
 	wantError(t, err, ErrTooLarge)
 	block := randomBlocks(1)
@@ -329,15 +470,15 @@ func TestALargeTransactionKeepsOneImageOfEachBlock(t *testing.T) {
 }
 
 func TestOpenFilesAreBounded(t *testing.T) {
-	pool := NewPool(disk.NewMem(newRand()), Options{MaxOpenFiles: 2})
+	pool := NewPool(disk.NewMem(newRand()), Options{MaxOpenStores: 2})
 	var heads []*Head
 	for i := range 5 {
-		heads = append(heads, pool.Store(fmt.Sprint(i), "t", 0, Version{}, false).Head())
+		heads = append(heads, pool.Store(fmt.Sprint(i), "t", Position{}).Head())
 	}
 	for index := range uint64(3) {
 		for _, h := range heads {
 			write(t, h, h.Size(), randomBlocks(1))
-			must(t, flushDelta(h.store, index+1, h.Seal()))
+			must(t, checkpointDelta(h.store, index+1, h.Seal()))
 			if n := pool.open.Len(); n > 2 {
 				t.Fatalf("%d files are open", n)
 			}
@@ -346,7 +487,7 @@ func TestOpenFilesAreBounded(t *testing.T) {
 }
 
 // Every transaction moves an amount between two blocks, so every view must add up to zero, however
-// the writer, the flusher and the readers interleave.
+// the writer, the checkpoints and the readers interleave.
 func TestConcurrentViewsStayConsistent(t *testing.T) {
 	const blocks, transactions = 2 * minCached, 3000
 	pool := NewPool(disk.NewMem(newRand()), Options{MaxCacheBytes: 1})
@@ -371,7 +512,7 @@ func TestConcurrentViewsStayConsistent(t *testing.T) {
 	})
 	wg.Go(func() {
 		for !done.Load() {
-			if _, _, err := s.Flush(transactions); err != nil {
+			if _, err := s.Checkpoint(transactions, CacheAll); err != nil {
 				t.Error(err)
 				return
 			}
@@ -396,7 +537,7 @@ func TestConcurrentViewsStayConsistent(t *testing.T) {
 	wg.Wait()
 }
 
-func TestASnapshotOutlivesTheSpoolOfItsDeltas(t *testing.T) {
+func TestASnapshotOutlivesTheQueueOfItsDeltas(t *testing.T) {
 	rng, file := rand.New(rand.NewPCG(3, 4)), randomBlocks(40)
 	s := install(t, NewPool(disk.NewMem(rng), Options{}), "a", file)
 	h, index := s.Head(), uint64(0)
@@ -408,15 +549,12 @@ func TestASnapshotOutlivesTheSpoolOfItsDeltas(t *testing.T) {
 		}
 	}
 	rewrite()
-	if len(s.spool.chunks) == 0 {
-		t.Fatal("nothing was spooled")
-	}
 	pin, want := s.Pin(), slices.Clone(file)
 	for range 3 {
-		_, _, err := s.Flush(index)
+		_, err := s.Checkpoint(index, CacheAll)
 		must(t, err)
-		if len(s.spool.chunks) > 0 || s.Footprint() > 0 {
-			t.Fatal("the flush left memory behind")
+		if !s.pending.empty() || s.Footprint() > 0 {
+			t.Fatal("the checkpoint left memory behind")
 		}
 		rewrite()
 	}
@@ -426,7 +564,7 @@ func TestASnapshotOutlivesTheSpoolOfItsDeltas(t *testing.T) {
 	}
 }
 
-// A watchedFile records how it is used. Only its first block is in the page cache.
+// A watchedFile records how it is used.
 type watchedFile struct {
 	disk.File
 	calls []string
@@ -436,15 +574,7 @@ func (f *watchedFile) note(what string, off, length int64) {
 	f.calls = append(f.calls, fmt.Sprint(what, off/blockSize, "+", length/blockSize))
 }
 
-func (f *watchedFile) ReadAt(p []byte, _ int64) (int, error) { return len(p), nil }
-func (f *watchedFile) ReadCached(_ []byte, off int64) bool   { return off == 0 }
-func (f *watchedFile) Prefetch(off, length int64)            { f.note("fetch ", off, length) }
-func (f *watchedFile) Sync() error                           { f.note("sync ", 0, 0); return nil }
-
-func (f *watchedFile) WriteBack(off, length int64) error {
-	f.note("write ", off, length)
-	return nil
-}
+func (f *watchedFile) Prefetch(off, length int64) { f.note("fetch ", off, length) }
 
 func (f *watchedFile) want(t *testing.T, calls ...string) {
 	t.Helper()
@@ -454,33 +584,31 @@ func (f *watchedFile) want(t *testing.T, calls ...string) {
 	f.calls = nil
 }
 
-func TestWriteBackBoundsWhatTheDiskHasQueued(t *testing.T) {
-	var changed blockSet
-	for i := range int64(100) {
-		changed.add(10 * i)
-	}
-	for i := range int64(500) {
-		changed.add(5000 + i)
-	}
-	f := new(watchedFile)
-	must(t, NewPool(nil, Options{}).sync(f, changed.all))
-	f.want(t, "write 0+631", "write 640+4580", "write 5220+256", "sync 0+0")
-}
-
 func TestOnlyAScanReadsAhead(t *testing.T) {
-	watched, waits := new(watchedFile), 0
-	f := &file{File: watched, store: new(Store)}
-	read := func(blocks ...int64) {
+	watched := new(watchedFile)
+	f := source{watched, new(guesses)}
+	miss := func(blocks ...int64) {
 		for _, no := range blocks {
-			must(t, f.read(make([]byte, blockSize), no*blockSize, func() { waits++ }))
+			f.readAhead(no * blockSize)
 		}
 	}
-	read(900, 0, 70, 400)
-	if watched.want(t); waits != 3 {
-		t.Fatalf("announced %d waits, want 3", waits)
-	}
-	read(401, 406, 422, 9000)
+	miss(900, 70, 400)
+	watched.want(t)
+	miss(401, 406, 422, 9000)
 	watched.want(t, "fetch 401+4", "fetch 406+16", "fetch 422+64")
+}
+
+func TestABusyFileIsFetchedByRegionsOnce(t *testing.T) {
+	watched := new(watchedFile)
+	f := source{watched, new(guesses)}
+	for range busyMisses {
+		f.fetchRegion(0)
+		f.noteMiss()
+	}
+	watched.want(t)
+	f.fetchRegion(regionBytes + blockSize)
+	f.fetchRegion(regionBytes)
+	watched.want(t, "fetch 12+12")
 }
 
 func TestASmallDeltaIsTheCallersAgainAfterCommit(t *testing.T) {
@@ -494,7 +622,7 @@ func TestASmallDeltaIsTheCallersAgainAfterCommit(t *testing.T) {
 		clear(delta)
 	}
 	h.Close()
-	_, _, err := s.Flush(40)
+	_, err := s.Checkpoint(40, CacheAll)
 	must(t, err)
 	got, err := readAll(s.Pin())
 	if must(t, err); !bytes.Equal(got, file) {

@@ -12,18 +12,18 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// TestTermsOverlapFlushes does at once, on real files, what TestModel does in turn: heads come
-// and go over pending deltas while those are flushed, synced and read through snapshots.
-func TestTermsOverlapFlushes(t *testing.T) {
+// TestTermsOverlapCheckpoints does at once, on real files, what TestModel does in turn: heads come
+// and go over pending deltas while those are checkpointed, folded and read through snapshots.
+func TestTermsOverlapCheckpoints(t *testing.T) {
 	for seed := range uint64(2) {
 		fs, err := disk.NewOS(t.TempDir())
 		must(t, err)
-		pool := NewPool(fs, Options{MaxCacheBytes: 1, MaxOpenFiles: 1})
+		pool := NewPool(fs, Options{MaxCacheBytes: 1, MaxOpenStores: 1})
 		var stores sync.WaitGroup
 		// Two stores take each other's descriptor, frames and chunks.
 		for i, dir := range []string{"a", "b"} {
 			s := &stress{t: t, rng: rand.New(rand.NewPCG(seed, uint64(i)))}
-			s.store = pool.Store(dir, "t", 0, Version{}, false)
+			s.store = pool.Store(dir, "t", Position{})
 			stores.Go(s.run)
 		}
 		stores.Wait()
@@ -36,25 +36,28 @@ func TestTermsOverlapFlushes(t *testing.T) {
 const stressBlocks = 3 * minCached
 
 type stress struct {
-	t       *testing.T
-	rng     *rand.Rand
-	store   *Store
-	flushes chan uint64
-	others  sync.WaitGroup
+	t           *testing.T
+	rng         *rand.Rand
+	store       *Store
+	checkpoints chan uint64
+	others      sync.WaitGroup
 
 	index     uint64
 	committed []byte
 }
 
 func (s *stress) run() {
-	s.flushes = make(chan uint64, 1)
-	s.others.Go(s.flush)
+	s.checkpoints = make(chan uint64, 1)
+	s.others.Go(s.checkpoint)
 	for range 100 {
 		s.term()
 	}
-	s.flushes <- s.index
-	close(s.flushes)
+	s.checkpoints <- s.index
+	close(s.checkpoints)
 	s.others.Wait()
+	if _, err := s.store.Fold(); err != nil {
+		s.t.Error(err)
+	}
 	got, err := disk.ReadFile(s.store.pool.fs, dataPath(s.store.dir, "t"))
 	if err != nil || !bytes.Equal(got, s.committed) || s.store.Damaged() {
 		s.t.Errorf("the file differs from what was committed, or counts as damaged: %v", err)
@@ -62,11 +65,11 @@ func (s *stress) run() {
 	s.store.Close()
 }
 
-func (s *stress) flush() {
-	for upTo := range s.flushes {
-		_, _, err := s.store.Flush(upTo)
-		if err == nil && upTo%16 == 0 {
-			err = s.store.Sync()
+func (s *stress) checkpoint() {
+	for upTo := range s.checkpoints {
+		_, err := s.store.Checkpoint(upTo, CacheNothing)
+		if err == nil && upTo%4 == 0 {
+			_, err = s.store.Fold()
 		}
 		if err != nil {
 			s.t.Error(err)
@@ -81,7 +84,7 @@ func (s *stress) term() {
 	for left := s.rng.IntN(12); ; left-- {
 		if s.rng.IntN(4) == 0 {
 			select {
-			case s.flushes <- s.index - s.rng.Uint64N(min(s.index, 8)+1):
+			case s.checkpoints <- s.index - s.rng.Uint64N(min(s.index, 8)+1):
 			default:
 			}
 		}
@@ -109,6 +112,11 @@ func (s *stress) change(h *Head, now []byte) []byte {
 			now, err = resized(now, off), h.Truncate(int64(off))
 		} else {
 			p := fill(s.rng, make([]byte, 1+s.rng.IntN(blockSize)))
+			if from := s.rng.IntN(2*len(now) + 1); from < len(now) { // it moves from there
+				rest := now[from:min(len(now), from+len(p))]
+				copy(p, rest)
+				_, _ = h.WriteAt(fill(s.rng, rest), int64(from))
+			}
 			now = resized(now, max(len(now), off+len(p)))
 			copy(now[off:], p)
 			_, err = h.WriteAt(p, int64(off))

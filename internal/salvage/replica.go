@@ -33,7 +33,8 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 	blank.Name, blank.Group = fileName(r.base.Config.Name), r.stream.Group()
 	blank.LastIndex = r.stream.Last()
 	blank.LastTerm, _ = r.stream.Term(blank.LastIndex)
-	ahead := pages.SyncedIndex(s.from, r.dir) > max(r.stream.Base().Index, r.stream.State().Commit)
+	at, _ := pages.Checkpointed(s.from, r.dir)
+	ahead := at.Index > max(r.stream.Base().Index, r.stream.State().Commit)
 	if ahead {
 		blank.fault(errors.New("its file is newer than its log"))
 	}
@@ -57,7 +58,8 @@ func fileName(name string) string { return strings.ReplaceAll(name, "/", "-") }
 
 func (s *salvager) asFound(c Copy, file pages.Found) Copy {
 	c.Kind, c.Name = AsFound, cmp.Or(c.Name, file.Name, path.Base(c.Source))
-	c.Group, c.Index = datadir.GroupOf(path.Base(c.Source)), pages.SyncedIndex(s.from, c.Source)
+	at, _ := pages.Checkpointed(s.from, c.Source)
+	c.Group, c.Index = datadir.GroupOf(path.Base(c.Source)), at.Index
 	c.Problems = slices.Clone(c.Problems)
 	return c
 }
@@ -70,8 +72,8 @@ func (s *salvager) copyAsFound(blank Copy, files []pages.Found) (copies []Copy, 
 			return nil, err
 		}
 		found, err := pages.Measure(f)
-		if synced, err := pages.Synced(s.from, c.Source, found); err == nil {
-			c.Checksum = verdict(synced)
+		if at, err := pages.Checkpointed(s.from, c.Source); err == nil {
+			c.Checksum = verdict(found == at.Version)
 		}
 		if err := errors.Join(err, s.end(&c, f, found.Size), f.Close()); err != nil {
 			return nil, err
@@ -88,13 +90,18 @@ func verdict(passed bool) Verdict {
 	return Failed
 }
 
-// begin gives c a file, which is a copy of another unless that has no name.
+// begin gives c a file, which is the last checkpoint of another unless that has no name.
 func (s *salvager) begin(c *Copy, from disk.FS, name string) (disk.File, error) {
 	f, err := s.out.create(c)
 	if err != nil || name == "" {
 		return f, err
 	}
 	if err := copyFile(f, from, name); errors.Is(err, errUnreadable) {
+		c.fault(err)
+	} else if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	if err := pages.FoldInto(f, from, path.Dir(name)); errors.Is(err, pages.ErrUnreadable) {
 		c.fault(err)
 	} else if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -139,7 +146,12 @@ func (s *salvager) rebuild(r replica, blank Copy, files []pages.Found) (copies [
 	}
 	base := r.stream.Base().Index
 	commit := max(base, r.stream.State().Commit)
-	first := replay{salvager: s, replica: r, fed: base, whole: base}
+	start := pages.Position{Index: base, Version: r.base.Version}
+	// The file is synced before the log says so, and may be further.
+	if at, _ := pages.Checkpointed(s.from, r.dir); source != "" && base < at.Index && at.Index <= commit {
+		start = at
+	}
+	first := replay{salvager: s, replica: r, start: start, fed: start.Index, whole: start.Index}
 	c, second := blank, first
 	if err := first.build(&c, source, commit); err != nil {
 		return nil, err
@@ -167,6 +179,7 @@ const readBytes = 4 << 20
 type replay struct {
 	*salvager
 	replica
+	start pages.Position
 	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
 	fed, whole uint64
 	unit       entries.Assembler
@@ -181,7 +194,7 @@ func (r *replay) build(c *Copy, source string, upTo uint64) error {
 		return err
 	}
 	defer f.Close() // it is synced by then
-	want, err := r.patch(c, pages.NewPatcher(f, r.base.Version), upTo)
+	want, err := r.patch(c, pages.NewPatcher(f, r.start), upTo)
 	if errors.Is(err, disk.ErrUnknownFormat) {
 		c.fault(err)
 	} else if err != nil {
@@ -210,7 +223,7 @@ func (r *replay) patch(c *Copy, p *pages.Patcher, upTo uint64) (pages.Version, e
 		if c.fault(err); delta.First == nil {
 			return p.Flush()
 		}
-		if err := p.Add(delta.First, delta.Rest...); errors.Is(err, disk.ErrUnknownFormat) {
+		if err := p.Add(r.fed, delta.First, delta.Rest...); errors.Is(err, disk.ErrUnknownFormat) {
 			c.fault(lacks(before+1, upTo, err))
 			r.fed, r.whole = before, before
 			return p.Flush()

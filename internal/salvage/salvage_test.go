@@ -103,7 +103,7 @@ func (n *node) create(group uint64, name string, size int) *db {
 	check(n.pool.Install(d.dir, name, d.base.Version))
 	d.base.Unpublished = false
 	d.saveBase(1)
-	d.store = n.pool.Store(d.dir, name, 1, d.base.Version, false)
+	d.store = n.pool.Store(d.dir, name, pages.Position{Index: 1, Version: d.base.Version})
 	d.head = d.store.Head()
 	return d
 }
@@ -152,18 +152,17 @@ func (d *db) commit(index uint64) uint64 {
 	return index
 }
 
+// flush makes a checkpoint that the log does not know of.
 func (d *db) flush() (index uint64) {
-	index, version, err := d.store.Flush(d.stream.State().Commit)
-	check(err)
-	d.base.Version = version
-	return index
+	out := must(d.store.Checkpoint(d.stream.State().Commit, pages.CacheAll))
+	if d.rng.IntN(3) == 0 {
+		must(d.store.Fold())
+	}
+	d.base.Version = out.Version
+	return out.Index
 }
 
-func (d *db) checkpoint() {
-	index := d.flush()
-	check(d.store.Sync())
-	d.saveBase(index)
-}
+func (d *db) checkpoint() { d.saveBase(d.flush()) }
 
 func (d *db) file() string { return path.Join(d.dir, d.base.Config.Name+".db") }
 
@@ -207,7 +206,7 @@ func (r result) want(complete bool, files map[string][]byte) {
 	}
 }
 
-// Files are blurred by power losses, entries are spilled, and the commit index lies inside units.
+// Files are left ahead of their log by power losses, entries are spilled, and the commit index lies inside units.
 func TestEveryCrashIsSalvaged(t *testing.T) {
 	for seed := range uint64(25) {
 		n := newNode(seed)
@@ -355,7 +354,7 @@ func TestDamageIsLabelled(t *testing.T) {
 		"a rotten entry that had reached the file": func(s *scene) files {
 			s.flush()
 			s.flipIn(s.lastDelta[100:132])
-			return files{"other.db": s.other, "unverified/acme.db": nil, "as-found/acme.db": s.content}
+			return files{"other.db": s.other, "acme.db": s.content}
 		},
 		"a hole in the log": func(s *scene) files {
 			s.log.SetMeta("key", []byte("some node-wide record"))
@@ -390,7 +389,7 @@ func TestDamageIsLabelled(t *testing.T) {
 			s.commit(last)
 			want := harm(s)
 			check(n.log.Close())
-			run(t, n.mem, s.fault).want(false, want)
+			run(t, n.mem, s.fault).want(want["acme.db"] != nil, want)
 		})
 	}
 }

@@ -293,6 +293,16 @@ func (s *session) change(parent *version, size int) (*version, error) {
 		resize(w.rng.IntN(w.fileSize))
 		errs = append(errs, head.Truncate(int64(len(content))))
 	}
+	if size == 0 && parent.depth%3 == 0 && len(content) > 2*movedBytes {
+		// Bytes change places, as in a B-tree, so that the delta copies and must be applied only once.
+		a := int(parent.depth) * 1009 % (len(content)/2 - movedBytes + 1)
+		b := a + len(content)/2
+		first := bytes.Clone(content[a:][:movedBytes])
+		copy(content[a:], content[b:][:movedBytes])
+		copy(content[b:], first)
+		write(content[a:][:movedBytes], a)
+		write(first, b)
+	}
 	if size == 0 {
 		if size = 1 + w.rng.IntN(min(w.writeSize, w.fileSize)); w.oneIn(25) {
 			size = 1 + w.rng.IntN(w.fileSize)
@@ -310,6 +320,8 @@ func (s *session) change(parent *version, size int) (*version, error) {
 	}
 	return v, err
 }
+
+const movedBytes = 600
 
 func (w *world) noise(size int) []byte {
 	data, state := make([]byte, size), w.rng.Uint32()

@@ -180,8 +180,11 @@ func TestRottenLeaderIsRebuilt(t *testing.T) {
 		s.mayLose(s.a, s.db)
 		s.db.rotten[s.a.index] = true
 		for _, name := range s.a.files(s.db.dir()) {
+			// The first block is in the hot file, after a manifest of one block, and an old one in the other.
 			if strings.HasSuffix(name, ".db") {
 				s.expect(s.a.disk.FlipBit(name, 0), nil)
+			} else if strings.HasSuffix(name, "/hot") {
+				s.expect(s.a.disk.FlipBit(name, 8*4096), nil)
 			}
 		}
 		s.check(s.read(s.a) != nil, "a rotten page was served")

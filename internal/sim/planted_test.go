@@ -44,7 +44,19 @@ var plants = []plant{
 		{"raftlog/segments.go", "err := f.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{name: "log freed before the file's sync", caught: "files: .* not by a fault", edits: []edit{
-		{"multiraft/files/file.go", "err = store.Sync()", "err = nil"},
+		{"pages/write.go", "return f.Sync()", "return nil"},
+	}},
+	{name: "checkpoint ahead of the blocks in name.db", caught: "files: .* not by a fault|salvage", edits: []edit{
+		{"pages/write.go", "return data.Sync()", "return nil"},
+	}},
+	{name: "log freed before the checkpoint's name", caught: "files|salvage", edits: []edit{
+		{"pages/write.go", "err := fsys.SyncDir(s.dir); err != nil || len", "err := error(nil); err != nil || len"},
+	}},
+	{name: "blocks overwritten in place", caught: "files|salvage", edits: []edit{
+		{"pages/write.go", "if leaves && !slices.ContainsFunc(w.guards, needsOld) {", "if _ = needsOld; true {"},
+	}},
+	{name: "delta applied twice after a crash", caught: "files", edits: []edit{
+		{"pages/write.go", "case c.index > w.from.index:", "case true:"},
 	}},
 	{name: "reply before commit", caught: "durability", edits: []edit{
 		{"multiraft/proposals.go", "case leading && p.index <= commit:", "case leading:"},
@@ -95,13 +107,13 @@ var plants = []plant{
 	{name: "refusal without proof", caught: "refusal", edits: []edit{
 		{"multiraft/proposals.go", "case p.check != 0 && !leading:", "case !leading:"},
 	}},
-	{name: "file ahead of the durable commit index", caught: "files", edits: []edit{
+	{name: "file ahead of the durable commit index", caught: "identity: .* no good reason", edits: []edit{
 		{"multiraft/wal/stream.go",
 			"s.w.open.commits = append(s.w.open.commits, savedCommit{s, s.hard.Commit})",
 			"s.durableCommit = 1 << 62"},
 	}},
 	{name: "entry freed before its file has it", caught: "files|bug", edits: []edit{
-		{"pages/store.go", "c.delta = slices.Clone(c.delta)", ""},
+		{"pages/queue.go", "len(c.delta) > MaxCopied {", "len(c.delta) > 0 {"},
 	}},
 	{
 		name: "removed replica deleted without proof", caught: "salvage: no disk|copy is not shown",

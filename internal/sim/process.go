@@ -132,7 +132,7 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 	n := p.node
 	// The log holds a lock while it makes a temporary file.
 	if p.working != nil && (op == disk.OpWrite || op == disk.OpSync) &&
-		!strings.HasSuffix(path, ".tmp") {
+		(!strings.HasSuffix(path, ".tmp") || strings.HasPrefix(path, "db/")) {
 		inJob := p.inJob
 		p.inJob = false
 		n.w.overlap()
@@ -147,8 +147,10 @@ func (p *process) intercept(op disk.Op, path string) (err error) {
 	switch {
 	case op == disk.OpRename && strings.HasSuffix(path, ".v2"):
 		n.w.marks["log segment recycled"]++
-	case op == disk.OpSync && strings.HasSuffix(path, ".db"):
+	case op == disk.OpSync && strings.HasSuffix(path, "/checkpoint.tmp"):
 		n.w.marks["checkpoint"]++
+	case op == disk.OpRemove && strings.HasSuffix(path, "/hot"):
+		n.w.marks["fold"]++
 	case op == disk.OpRename && strings.HasPrefix(path, "log/spill-"):
 		n.w.marks["entries spilled"]++
 	case op == disk.OpRename && strings.HasPrefix(path, "db/"):

@@ -187,18 +187,18 @@ func TestDeposedLeaderForwardsNothing(t *testing.T) {
 	})
 }
 
-func TestCleanStopRetriesAFailedFlush(t *testing.T) {
+func TestCleanStopRetriesAFailedCheckpoint(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.expect(s.write(s.a), nil)
 		s.b.trap = func(op disk.Op, path string) error {
-			if op != disk.OpWrite || !strings.HasSuffix(path, ".db") {
+			if op != disk.OpWrite || !strings.HasPrefix(path, s.db.dir()) {
 				return nil
 			}
 			s.b.trap = nil
 			return syscall.ENOMEM
 		}
 		s.run(500 * time.Millisecond)
-		s.until("the flush", func() bool { return s.b.trap == nil })
+		s.until("the checkpoint", func() bool { return s.b.trap == nil })
 		s.run(50 * time.Millisecond)
 		s.b.stop()
 		s.until("the stop", func() bool { return s.b.process == nil })

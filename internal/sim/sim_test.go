@@ -93,7 +93,7 @@ var rareEvents = []string{
 	"write not applied", "write unknown", "unknown write had applied", "read not applied",
 	"write refused: disk full", "write refused: no quorum", "write refused: overloaded",
 	"write refused: deleted", "write in several pieces", "export checked", "replicas compared",
-	"frame lost", "frame repeated", "frame overtaken", "checkpoint", "log segment recycled",
+	"frame lost", "frame repeated", "frame overtaken", "checkpoint", "fold", "log segment recycled",
 	"crash at a disk call", "crash inside disk work", "start cut short", "stopped by a failed sync",
 	"power loss at an acknowledgement", "disk rolled back", "identity retired", "new identity",
 	"damaged log noticed", "damaged file noticed", "replica destroyed", "delicate: file renamed",

@@ -2,7 +2,7 @@
 // is of no use to the node is set aside.
 //
 //	log/                           the shared log
-//	db/GROUP-REPLICA-GENERATION/   a replica's file and its hashes
+//	db/GROUP-REPLICA-GENERATION/   a replica's file, its hashes and its hot file
 //	standing                       how far the log had got, so that an older one is noticed
 //	retiring                       says that those two belong to an identity that was given up
 //	set-aside/N/                   a data directory in small: log/, db/, and a reason

@@ -98,7 +98,7 @@ func (q *Queue) Reach(now time.Duration, m Mark, pin func() File) {
 	}
 }
 
-// Expire gives up on marks that a replica has not reached in time, or has passed blurred.
+// Expire gives up on marks that a replica has not reached in time, or has passed while recovering.
 func (q *Queue) Expire(now time.Duration) {
 	if now < q.expireAt {
 		return

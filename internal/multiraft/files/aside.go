@@ -61,6 +61,7 @@ func (s *Scheduler) Copies() []datadir.Copy { return s.aside.copies }
 func (f *File) SetAside(reason string, removed, done func()) {
 	s, g := f.s, f.generation
 	f.Close()
+	f.setUnfolded(0)
 	f.become(obsolete)
 	f.settle()
 	f.Watch() // until then, it must not hold the log

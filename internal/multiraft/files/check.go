@@ -53,10 +53,10 @@ func (s *Scheduler) checkNext() {
 	})
 }
 
-// wantsCheck reports whether the file has a name and content, and nothing else would meet its errors.
+// wantsCheck reports whether the file has a name and content, and no job is about to meet its errors.
 func (f *File) wantsCheck() bool {
-	return f.state <= blurred && f.running() && !f.unpublished && f.version.Size > 0 &&
-		f.store == nil && f.users == 0
+	return f.state <= recovering && f.running() && !f.unpublished && f.version.Size > 0 &&
+		f.users == 0
 }
 
 func (f *File) checked(err error) {

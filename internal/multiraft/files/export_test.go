@@ -2,7 +2,7 @@ package files
 
 // State names the file's state.
 func (f *File) State() string {
-	return [...]string{"sound", "blurred", "probing", "faulty", "damaged", "obsolete"}[f.state]
+	return [...]string{"sound", "recovering", "probing", "faulty", "damaged", "obsolete"}[f.state]
 }
 
 // Transitions names the states that the table lets follow each.

@@ -119,7 +119,9 @@ func (f *File) withdraw(next state) {
 		}
 		f.owner.Unusable()
 	}
-	f.become(next)
+	if f.become(next); next == damaged {
+		f.setUnfolded(0)
+	}
 	f.Close()
 	f.rewind(f.log.Base())
 	f.Watch()
@@ -145,19 +147,10 @@ func (f *File) probe() {
 	// A crash may have come as it was being set aside.
 	f.run(retryJob, func() error { return f.s.pool.Unquarantine(dir) }, func() {
 		f.become(probing)
-		f.blurredTo = f.log.Applied()
+		f.recoverTo = f.log.Applied()
 		f.promiseTail()
 		f.open()
 	})
-}
-
-// settled ends a blur.
-func (f *File) settled() {
-	was := f.state
-	if f.become(sound); was == probing {
-		f.s.loop.Logger.Info("a database file can be used again", "database", f.owner.Config().Name)
-		f.owner.Usable()
-	}
 }
 
 // letGo moves the base of an unusable file past the entries that a sound one is known to have had.

@@ -194,7 +194,7 @@ func TestPanicInAJobEndsOneReplicaAndKeepsItsEntries(t *testing.T) {
 
 func TestRottenEntryIsTheLogsDamageAndNotTheFiles(t *testing.T) {
 	s := newScene(t)
-	s.reach("blurred")
+	s.reach("recovering")
 	for _, segment := range s.paths(datadir.Log, "") {
 		f, err := s.Disk.Open(segment, disk.Existing)
 		s.Check(err)
@@ -217,12 +217,12 @@ func TestAQuietFileThatIsGoneIsNoticedAfterAStart(t *testing.T) {
 	}
 }
 
-func TestFlushesThatWorkDoNotHideCheckpointsThatFail(t *testing.T) {
+func TestReadsThatWorkDoNotHideCheckpointsThatFail(t *testing.T) {
 	s := newScene(t)
 	s.Busy = true
 	s.write()
 	s.Disk.SetFault(func(op disk.Op, path string) error {
-		if op == disk.OpWrite && strings.HasSuffix(path, "hashes") {
+		if op == disk.OpWrite && strings.HasPrefix(path, group1) {
 			return syscall.EIO
 		}
 		return nil
@@ -230,7 +230,7 @@ func TestFlushesThatWorkDoNotHideCheckpointsThatFail(t *testing.T) {
 	s.Until("a checkpoint has failed", func() bool { return len(s.Loop.Failures()) > 0 })
 	for range 3 {
 		s.write()
-		s.Run(3 * time.Second) // long enough for a flush, and too short to count as idle
+		s.Run(3 * time.Second) // too short to count as idle
 	}
 	if !s.r.File().Unusable() {
 		t.Error(s.r.File())

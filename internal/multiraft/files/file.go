@@ -1,11 +1,11 @@
 // Package files owns the replicas' files: how committed entries reach them (file.go), how one comes
 // into being and when it is thrown away (lifecycle.go), and which is worked on next (scheduler.go).
 //
-//	applied ─feed→ in memory ─flush→ in the file ─checkpoint→ durable, and free to leave the log
+//	applied ─feed→ in memory ─checkpoint→ durable, and free to leave the log ─fold→ a plain file
 //
-// Each step is as lazy as memory and the log allow, since a page that changes a hundred times in
-// between is written once. A file holds only entries that the local log durably knows to be
-// committed, and a stream's base moves only behind a synced file.
+// Each step is as lazy as memory, the log and the disk's space allow, since a page that changes a
+// hundred times in between is written once. A checkpoint holds only entries that the local log
+// durably knows to be committed, and a stream's base moves only behind a checkpoint.
 package files
 
 import (
@@ -69,10 +69,10 @@ type state uint8
 const (
 	// sound files are fed and read.
 	sound state = iota
-	// blurred ones hold parts of entries up to blurredTo, after a crash. They are fed, but not read
-	// until replay has passed those.
-	blurred
-	// probing ones are blurred too, and have been faulty. They count as that until they are sound.
+	// recovering ones may have a checkpoint as late as recoverTo, which the log's base does not show
+	// yet after a crash. They are fed, but not read until replay has got there.
+	recovering
+	// probing ones are recovering too, and have been faulty. They count as that until a checkpoint works.
 	probing
 	// faulty ones cannot be read or written: their disk gives errors, they are not there, or an older
 	// copy is in their place. That says nothing about their own bytes, so it is not recorded, and
@@ -87,12 +87,12 @@ const (
 
 // successors lists the states that may follow each.
 var successors = [...][]state{
-	sound:    {faulty, damaged, obsolete},
-	blurred:  {sound, faulty, damaged, obsolete},
-	probing:  {sound, faulty, damaged, obsolete},
-	faulty:   {faulty, probing, damaged, obsolete},
-	damaged:  {obsolete},
-	obsolete: {},
+	sound:      {faulty, damaged, obsolete},
+	recovering: {sound, faulty, damaged, obsolete},
+	probing:    {sound, faulty, damaged, obsolete},
+	faulty:     {faulty, probing, damaged, obsolete},
+	damaged:    {obsolete},
+	obsolete:   {},
 }
 
 // job is what runs on a file, off the loop. There is at most one at a time.
@@ -102,8 +102,8 @@ const (
 	noJob job = iota
 	replayJob
 	retryJob
-	flushJob
 	checkpointJob
+	foldJob
 )
 
 // File is a replica's file, through all the copies that replace it.
@@ -113,42 +113,42 @@ type File struct {
 	log            *wal.Stream
 	group, replica uint64
 
-	dirtySlot, hurriedSlot loop.Slot
-	account                space.Account
+	dirtySlot, hurriedSlot, unfoldedSlot loop.Slot
+	account                              space.Account
 	// generation is nil until the first is installed.
 	*generation
 }
 
 // generation is one copy of a file, in a directory of its own.
 //
-//	log.Base() <= flushed <= whole <= fed <= log.Applied()
+//	log.Base() <= whole <= fed <= log.Applied()
 type generation struct {
 	id    uint32
 	state state
-	// blurredTo is the last entry that may have reached a blurred file in part.
-	blurredTo uint64
+	// recoverTo is the last entry that a recovering file may have.
+	recoverTo uint64
 	// An unpublished file is still under its temporary name, and has no store.
 	unpublished bool
 	// store is nil only while the file is exactly as it was checkpointed.
 	store *pages.Store
-	// version is that of the checkpoint.
-	version pages.Version
+	// version is that of the checkpoint. unfolded is zero if that is a plain file, and else the bytes
+	// that it has beside that, or at least one.
+	version  pages.Version
+	unfolded int64
 
 	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
 	fed, whole uint64
 	unit       entries.Assembler
-	// lastDelta is the last entry that changed the file, and changedAt is when it was fed.
-	lastDelta uint64
-	changedAt time.Duration
-	// flushed is where the file stands; flushAsked is how far the last flush was allowed to go.
-	flushed, flushAsked uint64
-	flushedVersion      pages.Version
-	// pending is the bytes between flushed and fed.
-	pending int64
-	// footprint adds what the leader's head holds for them, as of the last feed or flush.
+	// lastDelta is the last entry that changed the file, and changedAt is when it was fed. usedAt is
+	// that, or a later time at which the file was wanted.
+	lastDelta         uint64
+	changedAt, usedAt time.Duration
+	// asked is how far the last checkpoint was allowed to go, if it got there.
+	asked uint64
+	// size is the database's with all that is fed, and pending the bytes of that since the checkpoint.
+	size, pending int64
+	// footprint adds what the leader's head holds for them, as of the last feed or checkpoint.
 	footprint int64
-	// unsynced is the bytes fed since the last checkpoint began.
-	unsynced int64
 
 	job job
 	// users counts the job and any renames. afterwards is called once there are none.
@@ -157,7 +157,9 @@ type generation struct {
 	// failures counts the jobs in a row that have failed. The next waits until retryAt.
 	failures int
 	retryAt  time.Duration
-	loss     loss
+	// foldAt is when a fold that a snapshot was in the way of may be tried again.
+	foldAt time.Duration
+	loss   loss
 }
 
 // release ends one use of the generation's directory.
@@ -176,8 +178,8 @@ func (g *generation) whenUnused(f func()) {
 
 // rewind forgets all that has come since the checkpoint, which is at index.
 func (g *generation) rewind(index uint64) {
-	g.fed, g.whole, g.flushed, g.flushAsked, g.lastDelta = index, index, index, index, 0
-	g.unit, g.flushedVersion = entries.Assembler{}, g.version
+	g.fed, g.whole, g.asked, g.lastDelta = index, index, index, 0
+	g.unit, g.size = entries.Assembler{}, g.version.Size
 }
 
 func newGeneration(id uint32, index uint64, version pages.Version) *generation {
@@ -208,8 +210,8 @@ func (f *File) fedOn() bool { return f.state <= probing }
 // Unpublished reports whether the file is still under its temporary name.
 func (f *File) Unpublished() bool { return f.unpublished }
 
-// Size returns the file's size, which may trail the latest writes by a few seconds.
-func (f *File) Size() int64 { return f.flushedVersion.Size }
+// Size returns the database's size, with the entries that the file has been fed.
+func (f *File) Size() int64 { return f.size }
 
 // Readable reports whether the file can be read as of an entry, or a later one.
 func (f *File) Readable(index uint64) bool { return f.state == sound && f.fed >= index }
@@ -231,8 +233,8 @@ func (f *File) Failing(within time.Duration) bool { return f.s.loop.Now() < f.re
 // Head opens the file for a leader's writes. It must be readable.
 func (f *File) Head() *pages.Head { return f.open().Head() }
 
-// Pin returns a snapshot of a readable file, and the entry at which it stands.
-func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin(), f.whole }
+// Pin returns a snapshot of a readable file, for copying, and the entry at which it stands.
+func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin().ForCopying(), f.whole }
 
 // Digest calls done with the hash of the file at a recent mark.
 func (f *File) Digest(index uint64, done func(digest.Sum, error)) {
@@ -249,7 +251,7 @@ func (f *File) Watch() { f.s.dirty.Add(f) }
 
 // KeepAwake does the same, and starts the time for which the replica must be idle over.
 func (f *File) KeepAwake() {
-	f.changedAt = f.s.loop.Now()
+	f.usedAt = f.s.loop.Now()
 	f.Watch()
 }
 
@@ -273,8 +275,8 @@ func (f *File) Apply(entry *pb.Entry) {
 
 // String describes the file for people who debug.
 func (f *File) String() string {
-	return fmt.Sprintf("state %d, watched %v, fed %d, whole %d, delta %d, flushed %d, blurred to %d",
-		f.state, f.s.dirty.Has(f), f.fed, f.whole, f.lastDelta, f.flushed, f.blurredTo)
+	return fmt.Sprintf("state %d, watched %v, fed %d, whole %d, delta %d, recover to %d, unfolded %d",
+		f.state, f.s.dirty.Has(f), f.fed, f.whole, f.lastDelta, f.recoverTo, f.unfolded)
 }
 
 func (f *File) dir(g *generation) string { return datadir.Replica(f.group, f.replica, g.id) }
@@ -285,8 +287,8 @@ func (f *File) running() bool { return f.owner.Role() <= Leader }
 func (f *File) open() *pages.Store {
 	if f.store == nil {
 		f.Publish(func() {})
-		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name, f.log.Base(),
-			f.version, f.state != sound)
+		f.store = f.s.pool.Store(f.dir(f.generation), f.owner.Config().Name,
+			pages.Position{Index: f.log.Base(), Version: f.version})
 		f.store.Expect(f.log.Commit())
 		f.KeepAwake()
 	}
@@ -315,7 +317,7 @@ func (f *File) Abandon() {
 func (f *File) measure() {
 	var pending, footprint int64
 	if f.store != nil {
-		pending, footprint = f.store.Pending(), f.store.Footprint()
+		pending, footprint, f.size = f.store.Pending(), f.store.Footprint(), f.store.Size()
 	}
 	f.s.memory.change(pending-f.pending, f.footprint, footprint)
 	f.pending, f.footprint = pending, footprint
@@ -335,30 +337,27 @@ func (f *File) feed(entry *pb.Entry) {
 	}
 	if len(delta.First) > 0 {
 		f.open().Commit(index, delta.First, delta.Rest...)
-		f.lastDelta, f.changedAt = index, f.s.loop.Now()
-		f.unsynced += max(0, f.store.Pending()-f.pending)
+		f.lastDelta, f.changedAt, f.usedAt = index, f.s.loop.Now(), f.s.loop.Now()
 		f.measure()
 	}
 	f.fed = index
 	if !f.unit.InUnit() {
 		f.whole = index
 	}
-	if f.lastDelta <= f.flushed && f.job == noJob {
-		f.flushed = f.whole
-	}
-	if f.store == nil && f.replayedBlur() {
+	if f.recovered() && f.store == nil {
 		f.become(sound) // none of those entries touched the file
 	}
 	if isMark && f.state == sound && !f.s.loop.Draining() {
 		f.s.digests.Reach(f.s.loop.Now(), f.mark(index),
-			func() digest.File { return f.open().Pin() })
+			func() digest.File { return f.open().Pin().ForCopying() })
 	}
 }
 
-// replayedBlur reports whether one more flush would make a blurred file sound.
-func (f *File) replayedBlur() bool {
-	return (f.state == blurred || f.state == probing) && f.fed >= f.blurredTo
-}
+// recovered reports whether a recovering file needs only to be opened.
+func (f *File) recovered() bool { return f.state == recovering && f.fed >= f.recoverTo }
+
+// probed reports whether one checkpoint would make a probing file sound.
+func (f *File) probed() bool { return f.state == probing && f.fed >= f.recoverTo }
 
 // run runs a job on the file. done is called only if it succeeded and the file is still in use.
 func (f *File) run(kind job, work func() error, done func()) {
@@ -383,10 +382,18 @@ func (f *File) run(kind job, work func() error, done func()) {
 }
 
 // replay feeds the next entries that the file has missed: all since its checkpoint after a
-// restart, or those for which there was no memory.
+// restart, or those for which there was no memory. It ends a recovery by seeing that the file is
+// there, and fits the log.
 func (f *File) replay() {
 	defer f.owner.Contain()
 	s := f.s
+	if f.recovered() {
+		f.run(retryJob, f.open().Retry, func() {
+			f.become(sound)
+			f.failures = 0
+		})
+		return
+	}
 	feed := func(missed []*pb.Entry) {
 		s.replayPace.Pay(entries.DataBytes(missed))
 		if size, ok := entries.LargestFile(missed); ok {
@@ -420,66 +427,85 @@ func (f *File) replay() {
 	})
 }
 
-// mayFlush reports whether a flush would get anywhere. If it is the commit index that is not
-// durable yet, it sees to that: after a crash, replay must know of all that reached the file.
-func (f *File) mayFlush() bool {
-	if f.lastDelta <= f.flushed {
-		return f.store != nil && f.replayedBlur()
+// mayCheckpoint reports whether a checkpoint would get anywhere. If it is the commit index that is
+// not durable yet, it sees to that: after a crash, the log must know of all that the file has.
+func (f *File) mayCheckpoint() bool {
+	if !f.changedSinceBase() {
+		return f.probed()
 	}
 	if f.log.DurableCommit() < f.lastDelta {
 		f.s.awaitLog()
 		f.log.SaveCommit(f.lastDelta)
 	}
-	return min(f.log.DurableCommit(), f.whole) > f.flushAsked
+	return min(f.log.DurableCommit(), f.whole) > f.asked
 }
 
-// flush writes fed deltas into the file. A checkpoint goes on to sync the file, and to move the
-// stream's base up to it.
-func (f *File) flush(kind job) {
-	store, upTo := f.store, min(f.log.DurableCommit(), f.whole)
-	complete, lastDelta, boundary := upTo >= f.lastDelta, f.lastDelta, f.whole
-	settle := f.replayedBlur() && complete
-	if f.state == sound && f.failures > 0 || f.state == probing && settle {
-		kind = checkpointJob // only that shows that the trouble is over
-	}
-	var index uint64
-	var version pages.Version
-	f.run(kind, func() (err error) {
-		if index, version, err = store.Flush(upTo); err != nil {
-			return err
-		}
-		if settle {
-			err = store.Settle()
-		}
-		if kind == checkpointJob && err == nil {
-			// The log is about to drop these entries, so a power loss must not take them back.
-			err = store.Sync()
-		}
+// checkpoint makes fed deltas durable in the file, and moves the stream's base up to them.
+func (f *File) checkpoint() {
+	store, caching := f.open(), f.s.caching(f)
+	upTo, lastDelta, boundary, probed := min(f.log.DurableCommit(), f.whole), f.lastDelta, f.whole, f.probed()
+	var out pages.Outcome
+	f.run(checkpointJob, func() (err error) {
+		out, err = store.Checkpoint(upTo, caching)
 		return err
 	}, func() {
-		if complete {
-			index = boundary
-			if f.lastDelta == lastDelta {
+		index := max(out.Index, f.log.Base())
+		if index >= lastDelta {
+			if index = boundary; f.lastDelta == lastDelta {
 				index = f.whole
 			}
 		}
-		f.flushed, f.flushAsked, f.flushedVersion = max(f.flushed, index), upTo, version
-		f.failures = 0
-		f.measure()
-		f.settle()
-		if settle {
-			f.settled()
+		if f.asked = index; !out.Partial {
+			f.asked = max(index, upTo)
 		}
-		if kind == checkpointJob {
-			f.version = version
-			f.saveBase(f.flushed)
+		f.wrote(index, out)
+		if probed {
+			f.become(sound)
+			f.s.loop.Logger.Info("a database file can be used again", "database", f.owner.Config().Name)
+			f.owner.Usable()
 		}
 	})
 }
 
+// fold makes the checkpoint a plain file.
+func (f *File) fold() {
+	if f.s.loop.Draining() {
+		f.Close() // no snapshot may stand in the way now
+	}
+	store := f.open()
+	var out pages.Outcome
+	f.run(foldJob, func() (err error) {
+		out, err = store.Fold()
+		return err
+	}, func() {
+		if f.wrote(f.log.Base(), out); !out.Plain {
+			f.foldAt = f.s.loop.Now() + retryAfter
+		}
+	})
+}
+
+// wrote takes the outcome of a checkpoint or a fold, after which the file is durable up to an index.
+func (f *File) wrote(index uint64, out pages.Outcome) {
+	f.version, f.failures = out.Version, 0
+	if f.setUnfolded(0); !out.Plain {
+		f.setUnfolded(max(out.Hot, 1))
+	}
+	f.saveBase(index)
+	f.measure()
+	f.settle()
+}
+
+func (f *File) setUnfolded(bytes int64) {
+	if f.s.hotBytes, f.unfolded = f.s.hotBytes+bytes-f.unfolded, bytes; bytes > 0 {
+		f.s.unfolded.Add(f)
+	} else {
+		f.s.unfolded.Remove(f)
+	}
+}
+
 func (f *File) record() []byte {
 	return datadir.Base{
-		Replica: f.replica, Generation: f.id, Version: f.version, Config: *f.owner.Config(),
+		Replica: f.replica, Generation: f.id, Version: f.version, Unfolded: f.unfolded, Config: *f.owner.Config(),
 		Damaged: f.state == damaged, Unpublished: f.unpublished,
 	}.Encode()
 }

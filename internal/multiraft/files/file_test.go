@@ -3,6 +3,7 @@ package files_test
 import (
 	"bytes"
 	"errors"
+	"path"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 const block = 4096
@@ -119,7 +121,7 @@ func (s *scene) crashes(work func(), reached func() uint64, check func(after *sc
 func (s *scene) reach(state string) {
 	s.T.Helper()
 	switch state {
-	case "blurred":
+	case "recovering":
 		s.write()
 		s.Round()
 		s.restart(s.Disk.Synced())
@@ -153,7 +155,7 @@ func TestEachTransition(t *testing.T) {
 					s.r.File().KeptElsewhere(s.h.Last)
 					s.fill()
 				} else if from != "sound" {
-					// Replay cannot tell rot from a blur, but the hashes must add up in the end.
+					// Replay reads no block, but the hashes must be in order.
 					s.Check(disk.WriteFile(s.Disk, s.paths(group1, "hashes")[0], make([]byte, block)))
 				}
 			case "obsolete":
@@ -176,11 +178,15 @@ func TestEachTransition(t *testing.T) {
 	}
 }
 
-func TestIdleFileIsCheckpointedAndThenCostsNothing(t *testing.T) {
+func TestIdleFileIsCheckpointedAndLaterFolded(t *testing.T) {
 	s := newScene(t)
 	s.write()
 	s.awaitCheckpoint()
-	s.Run(5 * time.Second)
+	if s.Run(10 * time.Minute); len(s.Files.Dirty()) > 0 || len(s.paths(group1, "hot")) != 1 {
+		t.Errorf("after a pause: %v", s.r.File())
+	}
+	s.restart(s.Disk.Synced())
+	s.Run(time.Hour)
 	content, err := disk.ReadFile(s.Disk.Synced(), s.paths(group1, ".db")[0])
 	if err != nil || !bytes.Equal(content, s.h.Content()) || len(s.Files.Dirty()) > 0 || s.Files.Pending() != 0 {
 		t.Errorf("%v; %v", err, s.r.File())
@@ -191,11 +197,11 @@ func TestFileNeverRunsAheadOfTheLog(t *testing.T) {
 	s := newScene(t)
 	s.write()
 	s.Round()
-	before := s.h.Content()
+	before := s.h.Last
 	s.Fail(datadir.Log, syscall.ENOSPC)
 	s.write()
 	s.Run(time.Minute)
-	if content, _ := disk.ReadFile(s.Disk, s.paths(group1, ".db")[0]); !bytes.Equal(content, before) {
+	if at, err := pages.Checkpointed(s.Disk, path.Dir(s.paths(group1, ".db")[0])); err != nil || at.Index != before {
 		t.Error("the file has an entry that a restart would not know")
 	}
 }
@@ -239,7 +245,7 @@ func TestFollowerLeavesInTheLogWhatMemoryCannotHold(t *testing.T) {
 	for range 3 * filestest.Pending / (16 * block) {
 		s.r.Commit(s.h.Write(16 * block))
 	}
-	if s.Files.Pending() > 2*filestest.Pending+17*block || s.Files.Replaying() != 1 {
+	if s.Files.Pending() > filestest.Pending+17*block || s.Files.Replaying() != 1 {
 		t.Errorf("%d bytes are pending", s.Files.Pending())
 	}
 	s.wantLevel()
@@ -247,7 +253,7 @@ func TestFollowerLeavesInTheLogWhatMemoryCannotHold(t *testing.T) {
 
 func TestAwaitedFileDoesNotWaitForATick(t *testing.T) {
 	s := newScene(t)
-	s.reach("blurred")
+	s.reach("recovering")
 	s.r.Wanted = true
 	s.r.File().Hurry()
 	for range 3 {
@@ -266,6 +272,31 @@ func TestCleanStopLeavesNothingToReplay(t *testing.T) {
 	if s.restart(s.Disk.Synced()); s.r.Log().Base() != s.h.Last || !s.r.File().Readable(s.h.Last) {
 		t.Error(s.r.File())
 	}
+	if content, _ := disk.ReadFile(s.Disk, s.paths(group1, ".db")[0]); !bytes.Equal(content, s.h.Content()) {
+		t.Error("the file is not plain")
+	}
+}
+
+func TestPowerLossDuringAStopLosesNothing(t *testing.T) {
+	s := newScene(t)
+	s.write()
+	s.Round()
+	s.crashes(s.shutDown, func() uint64 { return 0 }, func(after *scene, _ uint64) {
+		after.wantLevel()
+		after.shutDown()
+		if content, _ := disk.ReadFile(after.Disk, after.paths(group1, ".db")[0]); !bytes.Equal(content, s.h.Content()) {
+			t.Fatalf("the next stop left %v", after.Disk.Files())
+		}
+	})
+}
+
+func TestHotFilesGiveWayOnADiskThatFills(t *testing.T) {
+	s := newScene(t)
+	s.write()
+	s.awaitCheckpoint()
+	s.Disk.SetCapacity(s.Disk.Used() + block)
+	s.Until("it is folded", func() bool { return len(s.paths(group1, "hot")) == 0 })
+	s.wantLevel()
 }
 
 func TestFailedSyncStopsTheNodeWithTheBaseUnmoved(t *testing.T) {

@@ -51,6 +51,7 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	f := s.NewFile(group, base.Replica, log, owner)
 	f.generation = newGeneration(base.Generation, log.Base(), base.Version)
 	f.unpublished = base.Unpublished
+	f.setUnfolded(base.Unfolded)
 	// A leader's last entries may have reached only the others, and it may have led in any earlier term.
 	if f.loss.ownTerm = log.Hard().Term; log.Hard().Vote != f.replica {
 		f.loss.ownTerm--
@@ -58,7 +59,7 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	if base.Damaged {
 		f.state, f.loss.at = damaged, log.Last()
 	} else if log.Commit() > log.Base() {
-		f.state, f.blurredTo = blurred, log.Commit()
+		f.state, f.recoverTo = recovering, log.Commit()
 	}
 	f.settle()
 	if log.Last() > log.Base() {
@@ -235,6 +236,7 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	f.Close()
 	old, g := f.generation, newGeneration(c.generation, index, c.version)
 	if old != nil {
+		f.setUnfolded(0)
 		old.become(obsolete)
 		f.discard(old)
 	}
@@ -285,6 +287,7 @@ func (f *File) Publish(done func()) {
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
 	f.Close()
+	f.setUnfolded(0)
 	f.become(obsolete)
 	f.settle()
 	f.s.dirty.Remove(f)

@@ -1,38 +1,40 @@
 package files
 
-// flushShare is the share of the limit at which one file is flushed regardless.
-const flushShare = 32
+// fileShare is the share of the limit at which one file is checkpointed regardless.
+const fileShare = 8
 
-// memory keeps the books of committed deltas that are not yet in their files. As they grow:
+// memory keeps the books of committed deltas that are in no checkpoint, and of the pages that leaders
+// hold until then. As they grow:
 //
-//	5/8 of the limit   the largest are flushed
-//	5/4                flushes no longer give way to clients
-//	3/2                more of them run at once
-//	2                  followers leave further entries in the log
-//	3                  leaders refuse writes
+//	3/4 of the limit   files are checkpointed ahead of their turn
+//	7/8                that no longer gives way to clients
+//	1 to 5/4           leaders refuse a growing share of the writes
+//	1, in deltas       followers leave further entries in the log
 type memory struct {
 	limit int64
-	// pending and footprint sum those of the files. pressure counts each footprint only up to the
-	// size at which it is flushed regardless, or one large transaction would have them all flushed.
+	// pending and footprint sum those of the files. pressure counts each footprint only up to the size
+	// at which it is checkpointed regardless, or one large transaction would have them all checkpointed.
 	pending, footprint, pressure int64
 }
 
 // change books that a file has so many more bytes pending, and a new footprint.
 func (m *memory) change(pending, was, is int64) {
-	most := m.limit / flushShare
+	most := m.limit / fileShare
 	m.pending += pending
 	m.footprint += is - was
 	m.pressure += min(is, most) - min(was, most)
 }
 
-// pressed reports whether a file's deltas should leave memory. Room is kept for the pages of a
-// leader even while the node leads nothing, or it would owe a burst of flushes just as it began to.
-func (m *memory) pressed(footprint int64) bool {
-	return footprint > m.limit/flushShare || m.pressure > m.limit ||
-		min(m.pending, m.pressure) > m.limit*5/8
-}
+func (m *memory) tooLarge(footprint int64) bool { return footprint > m.limit/fileShare }
 
-func (m *memory) impatient() bool { return m.pressure >= m.limit*5/4 || m.footprint >= 3*m.limit }
-func (m *memory) urgent() bool    { return m.pressure > 3*m.limit/2 }
-func (m *memory) hasRoom() bool   { return m.pending < 2*m.limit }
-func (m *memory) exhausted() bool { return m.pending > 3*m.limit }
+// pressed reports whether some deltas should leave memory.
+func (m *memory) pressed() bool { return m.pressure > m.limit*3/4 || m.pending > m.limit*3/4 }
+
+func (m *memory) impatient() bool { return m.pressure >= m.limit*7/8 || m.footprint >= m.limit }
+func (m *memory) hasRoom() bool   { return m.pending < m.limit }
+
+// admits returns the share of writes that leaders may take.
+func (m *memory) admits() float64 {
+	load := float64(max(m.pressure, m.pending*5/8)) / float64(m.limit)
+	return min(max((1.25-load)/0.25, 0), 1)
+}

@@ -3,6 +3,7 @@ package files
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -22,16 +23,20 @@ const (
 	// Jobs on files run this many at a time: few in the background, so that they yield to clients,
 	// and more when a client waits for one or a bound is near.
 	backgroundJobs, urgentJobs = 3, 6
-	// flushAfter is how long a file may be idle before it is brought up to date, and closeAfter
-	// how long before it may be checkpointed and closed.
-	flushAfter, closeAfter = 2 * time.Second, 4 * time.Second
+	// closeAfter is how long a file must be idle before it may be checkpointed and closed.
+	closeAfter = 4 * time.Second
+	// foldAfter is how long it must be unchanged before it is folded, which costs an operation for each
+	// hot page. foldEvery is how often such files are looked for.
+	foldAfter, foldEvery = 30 * time.Minute, 10 * time.Second
 
-	// Busy files are checkpointed in turn, at an even pace, each once per cycle. A long cycle lets
-	// many changes to a page share one write; a short one makes a restart quick. A cycle is over
-	// after cycleTime, or sooner if the log says so.
-	cycleTime = 45 * time.Second
+	// Changed files are checkpointed in turn, at an even pace, each once per cycle. A long cycle lets
+	// many changes to a page share one write, so it lasts as long as the log allows. Few files cost the
+	// disk little: they have a cycle of minCycle, or as near to it as spareRate a second comes.
+	minCycle, spareRate = 45 * time.Second, 1.5
 	// closeRate bounds the idle files checkpointed per second while clients are writing.
-	closeRate = 25
+	closeRate = 2
+	// fixedCost is what the syncs and names of a checkpoint cost the disk, as so many bytes would.
+	fixedCost = 1 << 20
 
 	// A replay reads replayChunks times Limits.Chunk at once, and while clients are busy about
 	// replayRate times that a second: 56 MiB/s by default.
@@ -44,8 +49,11 @@ var errUnreadable = errors.New("a page failed its hash")
 
 // Limits bound the files' use of the machine, in bytes.
 type Limits struct {
-	// Pending is the memory for committed deltas that are not yet in their files.
+	// Pending is the memory for committed deltas that are in no checkpoint, and for the pages that
+	// leaders hold until then.
 	Pending int64
+	// Cache is how much of the files the page cache can hold.
+	Cache int64
 	// Chunk is the unit in which replay is paced.
 	Chunk int
 }
@@ -89,8 +97,13 @@ type Scheduler struct {
 	// dirty files have entries beyond their checkpoint, or are open. A request waits for a hurried
 	// one. A quiet file is in neither set.
 	dirty, hurried loop.Set[*File]
+	// unfolded files are not plain, quiet or not. They have hotBytes beside their name.db.
+	unfolded loop.Set[*File]
+	hotBytes int64
+	// dirtyBytes and dirtyHot are the sizes of the dirty files, and of their hot files.
+	dirtyBytes, dirtyHot int64
 	// jobs counts those that run, by kind.
-	jobs         [checkpointJob + 1]int
+	jobs         [foldJob + 1]int
 	housekeeping int
 	// atFirstRun is what Reconcile has left to do.
 	atFirstRun func()
@@ -105,19 +118,19 @@ type Scheduler struct {
 	awaitedSync uint64
 
 	// The last survey's findings. Each is checked again when its turn comes.
-	replays, flushes, checkpoints, closes queue
+	replays, reliefs, checkpoints, closes, folds queue
 	// stuck lists the files that it found holding the log back to no purpose. One at a time is
 	// spilling.
-	stuck             []*File
-	spilling          bool
-	spillAt, surveyAt time.Duration
+	stuck                     []*File
+	spilling                  bool
+	spillAt, surveyAt, foldAt time.Duration
 
-	// These many checkpoints of busy and of idle files may start now. They were last topped up at
+	// These many checkpoints of any and of idle files may start now. They were last topped up at
 	// creditAt, when so much had been logged.
 	cycleCredit, closeCredit float64
 	creditAt                 time.Duration
 	logged                   int64
-	meanShare                float64 // of the busy files
+	meanShare                float64 // of the changed files
 	replayPace               rate.Pace
 }
 
@@ -126,7 +139,11 @@ type queue []candidate
 
 type candidate struct {
 	file  *File
-	score int64
+	score float64
+}
+
+func (q queue) sort() {
+	slices.SortStableFunc(q, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
 }
 
 // NewScheduler returns a scheduler that has no files yet.
@@ -134,11 +151,12 @@ func NewScheduler(o Options) *Scheduler {
 	return &Scheduler{
 		loop: o.Loop, node: o.Node, log: o.Log, load: o.Load, space: o.Space,
 		fs: o.FS, dir: o.Dir, pool: o.Pool, limits: o.Limits,
-		digests: digest.NewQueue(o.Loop.Go),
-		aside:   aside{groups: map[uint64]int{}},
-		memory:  memory{limit: o.Limits.Pending},
-		dirty:   loop.NewSet(func(f *File) *loop.Slot { return &f.dirtySlot }),
-		hurried: loop.NewSet(func(f *File) *loop.Slot { return &f.hurriedSlot }),
+		digests:  digest.NewQueue(o.Loop.Go),
+		aside:    aside{groups: map[uint64]int{}},
+		memory:   memory{limit: o.Limits.Pending},
+		dirty:    loop.NewSet(func(f *File) *loop.Slot { return &f.dirtySlot }),
+		hurried:  loop.NewSet(func(f *File) *loop.Slot { return &f.hurriedSlot }),
+		unfolded: loop.NewSet(func(f *File) *loop.Slot { return &f.unfoldedSlot }),
 	}
 }
 
@@ -149,8 +167,11 @@ func (s *Scheduler) Dirty() []*File { return s.dirty.Members() }
 // Pending returns the bytes of committed deltas that are in memory.
 func (s *Scheduler) Pending() int64 { return s.memory.pending }
 
-// Overloaded reports whether there are so many that leaders must refuse writes.
-func (s *Scheduler) Overloaded() bool { return s.memory.exhausted() }
+// Admits returns the share of writes that leaders may take, so that checkpoints keep up.
+func (s *Scheduler) Admits() float64 { return s.memory.admits() }
+
+// Unfolded counts the files that are not plain, and the bytes that they have beside their name.db.
+func (s *Scheduler) Unfolded() (files int, bytes int64) { return s.unfolded.Len(), s.hotBytes }
 
 // DamageFound counts the files that were found damaged since the start.
 func (s *Scheduler) DamageFound() uint64 { return s.damageFound }
@@ -165,10 +186,10 @@ func (s *Scheduler) Replaying() (n int) {
 	return n
 }
 
-// Unwritable counts the files that lack committed entries because their disk gives errors.
+// Unwritable counts the files that lack committed entries, or are not plain, because their disk gives errors.
 func (s *Scheduler) Unwritable() (n int) {
 	for _, f := range s.Dirty() {
-		if f.state < damaged && f.failures > 0 {
+		if f.state < damaged && (f.failures > 0 || f.Failing(0) && (f.changedSinceBase() || f.unfolded > 0)) {
 			n++
 		}
 	}
@@ -208,7 +229,7 @@ func (s *Scheduler) Tick() {
 // Drain gives every job that has failed a last chance, before the node stops.
 func (s *Scheduler) Drain() {
 	for _, f := range s.Dirty() {
-		f.retryAt = 0
+		f.retryAt, f.foldAt = 0, 0
 	}
 	s.changed = true
 }
@@ -241,11 +262,11 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 func (s *Scheduler) awaitLog() { s.awaitedSync = s.log.Totals().Syncs + 1 }
 
 func (s *Scheduler) working() int {
-	return s.jobs[replayJob] + s.jobs[retryJob] + s.jobs[flushJob] + s.jobs[checkpointJob]
+	return s.jobs[replayJob] + s.jobs[retryJob] + s.jobs[checkpointJob] + s.jobs[foldJob]
 }
 
 func (s *Scheduler) candidates() int {
-	return len(s.replays) + len(s.flushes) + len(s.checkpoints) + len(s.closes)
+	return len(s.replays) + len(s.reliefs) + len(s.checkpoints) + len(s.closes) + len(s.folds)
 }
 
 // rushing reports whether no checkpoint can wait.
@@ -258,10 +279,10 @@ func (s *Scheduler) hurry(f *File) {
 	case !f.running() || !f.owner.Awaited():
 		s.hurried.Remove(f)
 	case !f.workable() || s.working() >= urgentJobs:
-	case f.behind() && (f.pending == 0 || !f.pressed()):
+	case f.recovered(), f.behind() && !f.tooLarge():
 		f.replay()
-	case f.mayFlush():
-		f.flush(flushJob)
+	case (f.behind() || f.probed()) && f.mayCheckpoint():
+		f.checkpoint()
 	}
 }
 
@@ -269,27 +290,28 @@ func (s *Scheduler) hurry(f *File) {
 func (s *Scheduler) survey() {
 	now := s.loop.Now()
 	s.surveyAt = now + loop.Tick*time.Duration(s.dirty.Len()/surveyRate)
-	queues := []*queue{&s.replays, &s.flushes, &s.checkpoints, &s.closes}
+	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.closes}
 	for _, q := range queues {
 		clear(*q)
 		*q = (*q)[:0]
 	}
-	s.stuck = nil
+	s.stuck, s.dirtyBytes, s.dirtyHot = nil, 0, 0
 	var owed int64
 	s.dirty.Each(func(f *File) { owed = max(owed, s.inspect(f)) })
 	s.log.SetOwed(owed)
+	s.surveyFolds()
 	for _, q := range queues {
-		slices.SortStableFunc(*q, func(a, b candidate) int { return cmp.Compare(a.score, b.score) })
+		q.sort()
 	}
 
 	elapsed, logged := now-s.creditAt, s.log.Totals().Bytes
-	cycles := max(float64(elapsed)/float64(cycleTime), s.log.Cycles(logged-s.logged))
+	changed := float64(len(s.checkpoints) + s.jobs[checkpointJob])
+	spare := min(changed*float64(elapsed)/float64(minCycle), elapsed.Seconds()*spareRate)
 	s.meanShare = 0
 	for _, c := range s.checkpoints {
 		s.meanShare += c.file.logShare() / float64(len(s.checkpoints))
 	}
-	busyFiles := float64(len(s.checkpoints) + s.jobs[checkpointJob])
-	s.cycleCredit = min(s.cycleCredit+cycles*busyFiles, max(2, busyFiles/4))
+	s.cycleCredit = min(s.cycleCredit+max(spare, changed*s.log.Cycles(logged-s.logged)), max(2, changed/16))
 	s.closeCredit = min(s.closeCredit+elapsed.Seconds()*closeRate, closeRate)
 	s.creditAt, s.logged = now, logged
 }
@@ -302,6 +324,7 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 		s.checkStore(f)
 	}
 	f.settle()
+	s.dirtyBytes, s.dirtyHot = s.dirtyBytes+f.size, s.dirtyHot+f.unfolded
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
 	inTheWay := f.log.Urgency() >= wal.Old || s.log.Starved()
 	switch {
@@ -347,19 +370,50 @@ func (s *Scheduler) checkStore(f *File) {
 
 func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if f.wantsReplay() {
-		s.replays = append(s.replays, candidate{f, s.replayRank(f)})
+		s.replays = append(s.replays, candidate{f, float64(s.replayRank(f))})
 	}
-	if f.wantsFlush() {
-		s.flushes = append(s.flushes, candidate{f, f.footprint})
+	if f.wantsRelief() {
+		s.reliefs = append(s.reliefs, candidate{f, f.reliefRank()})
 	}
+	if !f.changedSinceBase() || s.rushing() && !f.mayCheckpoint() {
+		return
+	}
+	if s.checkpoints = append(s.checkpoints, candidate{f, float64(age)}); idle {
+		s.closes = append(s.closes, candidate{f, float64(age)})
+	}
+}
+
+// crowded reports whether hot files take more than half of the room that tenants have left.
+func (s *Scheduler) crowded() bool { return s.hotBytes > s.space.Room(space.Growth) }
+
+// surveyFolds ranks the files that should be folded now: those that have been unchanged longest first.
+func (s *Scheduler) surveyFolds() {
+	now := s.loop.Now()
+	if now < s.foldAt && !s.crowded() && !s.loop.Draining() {
+		return
+	}
+	clear(s.folds)
+	s.folds, s.foldAt = s.folds[:0], now+foldEvery
+	for _, f := range s.unfolded.Members() {
+		if f.workable() && f.wantsFold() {
+			s.folds = append(s.folds, candidate{f, float64(now - f.changedAt)})
+		}
+	}
+	s.folds.sort()
+}
+
+// caching says how much of a file the page cache should keep. A leader's comes first, and the hot
+// files of followers next, since they may have to lead at any moment.
+func (s *Scheduler) caching(f *File) pages.Caching {
 	switch {
-	case f.state != sound || !f.changedSinceBase():
-	case s.rushing() && !f.mayCheckpoint():
-	case idle:
-		s.closes = append(s.closes, candidate{f, age})
-	default:
-		s.checkpoints = append(s.checkpoints, candidate{f, age})
+	case s.dirtyBytes+s.dirtyHot <= s.limits.Cache:
+		return pages.CacheAll
+	case f.owner.Role() == Leader:
+		return pages.CacheUsed
+	case s.dirtyHot <= s.limits.Cache:
+		return pages.CacheHot
 	}
+	return pages.CacheNothing
 }
 
 // rest moves the base of a file that needs nothing from the log, and closes it if it is idle.
@@ -380,23 +434,21 @@ func (s *Scheduler) rest(f *File, idle bool) {
 
 // startJobs works through the survey's findings, as far as the limits allow.
 func (s *Scheduler) startJobs() {
-	limit, flushLimit := backgroundJobs, 1
-	if s.Patience() == 0 {
-		flushLimit = urgentJobs
-	}
-	if s.rushing() || !s.load.CellBusy() || s.memory.urgent() {
+	limit := backgroundJobs
+	if s.rushing() || !s.load.CellBusy() || s.memory.impatient() {
 		limit = urgentJobs - 1
 	}
 	for started := true; started; {
-		started = s.startCheckpoint(&s.checkpoints, limit, &s.cycleCredit, s.checkpointCost)
-		started = s.startCheckpoint(&s.closes, limit, &s.closeCredit, s.closeCost) || started
-		// Flushes need only the CPU, and side by side they would crowd the rounds out of it.
-		if s.working()-s.jobs[checkpointJob] < flushLimit {
-			if f := s.next(&s.flushes, limit, (*File).wantsFlush); f != nil {
-				f.flush(flushJob)
+		started = s.startFold(limit)
+		// One place is left for replays, since checkpoints wait for the disk.
+		if s.jobs[checkpointJob] < limit-1 {
+			if f := s.next(&s.reliefs, limit, (*File).wantsRelief); f != nil {
+				f.checkpoint()
 				started = true
 			}
 		}
+		started = s.startCheckpoint(&s.checkpoints, limit, &s.cycleCredit, s.checkpointCost) || started
+		started = s.startCheckpoint(&s.closes, limit, &s.closeCredit, s.closeCost) || started
 		if n := len(s.replays); n == 0 || !s.mayReplay(s.replays[n-1].file) {
 			continue
 		}
@@ -418,7 +470,22 @@ func (s *Scheduler) next(q *queue, limit int, wants func(*File) bool) *File {
 	return nil
 }
 
-// startCheckpoint leaves room for the flushes that free memory, since checkpoints wait for the disk.
+// startFold goes first if the disk is short of room, and otherwise takes only what checkpoints leave.
+func (s *Scheduler) startFold(limit int) bool {
+	switch {
+	case s.crowded():
+	case s.loop.Draining() && len(s.checkpoints) == 0:
+	case s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.memory.impatient() || s.log.Patience() == 0:
+		return false
+	}
+	f := s.next(&s.folds, limit, (*File).wantsFold)
+	if f != nil {
+		f.fold()
+	}
+	return f != nil
+}
+
+// startCheckpoint starts the next in a queue, if it is its turn.
 func (s *Scheduler) startCheckpoint(q *queue, limit int, credit *float64, cost func(*File) float64) bool {
 	overdue := len(*q) > 0 && (*q)[len(*q)-1].file.log.Urgency() == wal.Overdue
 	if s.jobs[checkpointJob] >= limit-1 || *credit < 1 && !overdue && !s.rushing() {
@@ -431,8 +498,7 @@ func (s *Scheduler) startCheckpoint(q *queue, limit int, credit *float64, cost f
 	if *credit >= 1 {
 		*credit -= cost(f)
 	}
-	f.unsynced = 0
-	f.flush(checkpointJob)
+	f.checkpoint()
 	return true
 }
 
@@ -497,10 +563,10 @@ func (s *Scheduler) spillNext() {
 
 func (f *File) behind() bool           { return f.fed < f.log.Applied() }
 func (f *File) changedSinceBase() bool { return f.lastDelta > f.log.Base() }
-func (f *File) pressed() bool          { return f.s.memory.pressed(f.footprint) }
+func (f *File) tooLarge() bool         { return f.pending > 0 && f.s.memory.tooLarge(f.footprint) }
 
 func (f *File) idleFor() time.Duration {
-	return f.s.loop.Since(max(f.changedAt, f.owner.ActiveAt()))
+	return f.s.loop.Since(max(f.usedAt, f.owner.ActiveAt()))
 }
 
 func (f *File) workable() bool {
@@ -512,19 +578,36 @@ func (f *File) owesCheckpoint() bool {
 }
 
 func (f *File) wantsReplay() bool {
-	return f.behind() && f.mayFeed() && (f.pending == 0 || !f.pressed())
+	return f.recovered() || f.behind() && f.mayFeed() && !f.tooLarge()
 }
 
-func (f *File) wantsFlush() bool {
-	return (f.replayedBlur() || f.failures > 0 || f.pressed() || f.idleFor() > flushAfter) && f.mayFlush()
+// wantsRelief reports whether a checkpoint should not wait for its turn.
+func (f *File) wantsRelief() bool {
+	pressed := f.tooLarge() || f.pending > 0 && f.s.memory.pressed()
+	return (f.probed() || f.failures > 0 || pressed) && f.mayCheckpoint()
 }
 
-// mayCheckpoint reports whether a checkpoint would move the base.
-func (f *File) mayCheckpoint() bool {
-	return f.state == sound && f.changedSinceBase() && (f.flushed > f.log.Base() || f.mayFlush())
+// reliefRank orders those. With the least work for the disk in all, each file is checkpointed when
+// the memory that it has taken, times how long for, is the same multiple of its checkpoint's cost.
+func (f *File) reliefRank() float64 {
+	if f.probed() || f.failures > 0 || f.tooLarge() {
+		return math.Inf(1)
+	}
+	return float64(f.footprint) * float64(f.log.Age()) / float64(f.unfolded+fixedCost)
+}
+
+func (f *File) wantsFold() bool {
+	s := f.s
+	switch {
+	case f.unfolded == 0 || f.state != sound || s.loop.Now() < f.foldAt:
+		return false
+	case s.loop.Draining():
+		return !f.changedSinceBase() && !f.behind()
+	}
+	return s.crowded() || !f.changedSinceBase() && s.loop.Since(f.changedAt) > foldAfter
 }
 
 // logShare is the part of the log since the file's checkpoint that is its own.
 func (f *File) logShare() float64 {
-	return float64(f.unsynced) / float64(max(f.log.Age(), f.unsynced, 1))
+	return float64(f.pending) / float64(max(f.log.Age(), f.pending, 1))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A file keeps its account with package space: it is promised room as entries enter the log, or are
-// replayed after a restart, and settles as they are flushed.
+// replayed after a restart, and settles as they are checkpointed.
 
 // Growth returns the space that the file lacks a promise of, to reach a size.
 func (f *File) Growth(size int64) int64 { return f.account.Growth(size) }
@@ -45,16 +45,24 @@ func (f *File) settle() {
 	if !f.fedOn() || f.owner.Role() == Ended {
 		f.s.space.Close(&f.account)
 	}
-	size := f.flushedVersion.Size
+	size := f.version.Size
 	if f.store != nil {
-		size = max(size, f.store.Reached()) // or a long flush would count twice while it runs
+		size = max(size, f.store.Reached()) // or a long checkpoint would count twice while it runs
 	}
-	f.s.space.Settle(&f.account, size, f.flushed, f.log.Last())
+	f.s.space.Settle(&f.account, size, f.durable(), f.log.Last())
+}
+
+// durable returns the last entry that needs no more of the disk.
+func (f *File) durable() uint64 {
+	if f.changedSinceBase() {
+		return f.log.Base()
+	}
+	return f.whole
 }
 
 // promiseTail books the entries in memory that follow a file which has just been loaded or installed.
 func (f *File) promiseTail() {
-	if first := max(f.log.FirstInMemory(), f.flushed+1); first <= f.log.Last() {
+	if first := max(f.log.FirstInMemory(), f.durable()+1); first <= f.log.Last() {
 		f.Logged(f.log.Slice(first, f.log.Last()+1, math.MaxUint64))
 	}
 }

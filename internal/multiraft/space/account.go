@@ -77,10 +77,10 @@ func (b *Ledger) Logged(a *Account, bytes int64) {
 	b.rebook(a)
 }
 
-// Settle reports that the file has a size, with the entries up to flushed, and that its log ends at
+// Settle reports that the file has a size, with the entries up to durable, and that its log ends at
 // last. What was promised for any beyond that is void: another leader has replaced them.
-func (b *Ledger) Settle(a *Account, onDisk int64, flushed, last uint64) {
-	for a.peak != (size{}) && flushed >= min(a.peak.index, last) {
+func (b *Ledger) Settle(a *Account, onDisk int64, durable, last uint64) {
+	for a.peak != (size{}) && durable >= min(a.peak.index, last) {
 		a.peak, a.later = a.later, size{}
 	}
 	if b.loop.Now() >= a.hold.until {

@@ -15,8 +15,12 @@ import "time"
 // A base moves without a checkpoint only if the entries did not change the file, if a copy replaces
 // the file, or if the file is unusable and a majority with usable ones has those entries.
 //
-// These are the marks, as shares of the log's capacity.
+// A restart reads all of the log, so ages are measured against a span that is at most maxSpan, even if
+// the log's capacity is more. These are the marks, as shares of the span.
 const (
+	// maxSpan leaves the oldest stream an age that a cloud's default volume reads in seven seconds.
+	maxSpan = 1200 << 20
+
 	// oldAt: a base that can move without I/O moves, and a stream that cannot be checkpointed spills.
 	oldAt = 1.0 / 4
 	// dueAt: busy files are checkpointed in turn, at a pace that reaches each by this age. One that
@@ -25,12 +29,16 @@ const (
 	// overdueAt: a checkpoint does not wait for its turn, and the node takes no leadership from
 	// another that is in the same trouble.
 	overdueAt = 3.0 / 4
+	// Checkpoints give way to clients wholly below patientBelow, and not at all above impatientAbove.
+	patientBelow, impatientAbove = 0.4, 0.85
+
+	// These marks are shares of the capacity.
+
+	// From rationAt on, the node refuses a growing share of its writes.
+	rationAt = 13.0 / 16
 	// shortAt: the node refuses writes, and pulls little for recoveries. The rest is for what its
 	// leaders send, since dropping that would only add recoveries to the disks' work.
 	shortAt = 15.0 / 16
-
-	// Checkpoints give way to clients wholly below patientBelow, and not at all above impatientAbove.
-	patientBelow, impatientAbove = 0.4, 0.85
 	// What no stream needs is kept up to keptForLag while a follower is away or behind, and otherwise
 	// up to keptAlways.
 	keptAlways, keptForLag = 1.0 / 8, 7.0 / 8
@@ -73,14 +81,16 @@ func (w *Writer) Capacity() int64 { return w.budget.capacity }
 
 func (b *budget) share(of float64) int64 { return int64(of * float64(b.capacity)) }
 
+func (b *budget) age(mark float64) int64 { return int64(mark * float64(min(b.capacity, maxSpan))) }
+
 // Urgency returns how badly the log needs the stream to let go.
 func (s *Stream) Urgency() Urgency {
 	switch b, age := &s.w.budget, s.Age(); {
-	case age > b.share(overdueAt):
+	case age > b.age(overdueAt):
 		return Overdue
-	case age > b.share(dueAt):
+	case age > b.age(dueAt):
 		return Due
-	case age > b.share(oldAt):
+	case age > b.age(oldAt):
 		return Old
 	}
 	return Young
@@ -89,7 +99,7 @@ func (s *Stream) Urgency() Urgency {
 // MustSpill reports whether a stream that cannot be checkpointed is too old. One that is still being
 // written may take what it needs for itself: copying it would be in vain.
 func (s *Stream) MustSpill() bool {
-	excess := s.Age() - s.w.budget.share(oldAt)
+	excess := s.Age() - s.w.budget.age(oldAt)
 	return excess > 0 && (s.w.loop.Since(s.wroteAt) > spillAfter ||
 		excess > s.Bytes(s.Base()+1, s.Last()+1))
 }
@@ -114,7 +124,7 @@ func (w *Writer) SpillsFull() bool { return w.log.SpilledSize() >= w.budget.capa
 
 // Cycles returns how many rounds of checkpoints it takes to keep up with so many bytes of log.
 func (w *Writer) Cycles(bytes int64) float64 {
-	return float64(bytes) / float64(w.budget.share(dueAt))
+	return float64(bytes) / float64(w.budget.age(dueAt))
 }
 
 // SetOwed records the age of the oldest entry that waits for a checkpoint.
@@ -125,7 +135,8 @@ func (w *Writer) owedShare() float64 { return float64(w.budget.owed) / float64(w
 // Patience says how far checkpoints may give way to clients, from one down to zero. It goes by the
 // part of the log that the files need, since the rest is kept only in case a follower should.
 func (w *Writer) Patience() float64 {
-	return min(max((impatientAbove-w.owedShare())/(impatientAbove-patientBelow), 0), 1)
+	owed := float64(w.budget.owed) / float64(w.budget.age(1))
+	return min(max((impatientAbove-owed)/(impatientAbove-patientBelow), 0), 1)
 }
 
 // Starved reports whether the disk is so full that no checkpoint can wait.
@@ -135,6 +146,11 @@ func (w *Writer) short() bool { return w.log.Full(0) || w.owedShare() > shortAt 
 
 // Overloaded reports whether a leader must refuse new writes.
 func (w *Writer) Overloaded() bool { return w.log.Buffered() > maxUnsynced || w.short() }
+
+// Admits returns the share of writes that a leader may take otherwise, so that checkpoints keep up.
+func (w *Writer) Admits() float64 {
+	return min(max((shortAt-w.owedShare())/(shortAt-rationAt), 0), 1)
+}
 
 // Congested reports whether a follower must drop new entries. With finishing, they would end a unit
 // behind which no more can be freed, and so are let into a full log.

@@ -250,7 +250,7 @@ type History struct {
 // NewHistory returns one whose file has so many bytes at entry 1.
 func NewHistory(size int) *History {
 	pool := pages.NewPool(disk.NewMem(nil), pages.Options{})
-	h := &History{Term: 1, head: pool.Store("d", "d", 0, pages.Version{}, false).Head()}
+	h := &History{Term: 1, head: pool.Store("d", "d", pages.Position{}).Head()}
 	h.Write(size)
 	return h
 }

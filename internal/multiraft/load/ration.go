@@ -1,0 +1,47 @@
+package load
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// maxWait is how long a group goes without a write at most, while the node takes any.
+const maxWait = 250 * time.Millisecond
+
+// A Ration is the share of each group's writes that a node takes while its disk is behind. Taking
+// all or none would starve whoever happens to come at the wrong times. The zero value takes all.
+// It is safe for concurrent use.
+type Ration struct {
+	refused atomic.Uint64 // a float64
+	now     atomic.Int64
+}
+
+// A Share is one group's account with a Ration. It belongs to one goroutine at a time.
+type Share struct {
+	credit  float64
+	takenAt time.Duration
+}
+
+// Set says what share may be taken from now on.
+func (r *Ration) Set(now time.Duration, share float64) {
+	r.now.Store(int64(now))
+	r.refused.Store(math.Float64bits(1 - share))
+}
+
+// None reports whether no write at all may be taken.
+func (r *Ration) None() bool { return math.Float64frombits(r.refused.Load()) == 1 }
+
+// Admit reports whether a group's next write may be taken, and counts it.
+func (r *Ration) Admit(s *Share) bool {
+	share := 1 - math.Float64frombits(r.refused.Load())
+	if share == 0 || share == 1 {
+		return share == 1
+	}
+	now := time.Duration(r.now.Load())
+	if s.credit += share; s.credit < 1 && now-s.takenAt < maxWait {
+		return false
+	}
+	s.credit, s.takenAt = max(s.credit-1, 0), now
+	return true
+}

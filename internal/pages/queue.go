@@ -1,0 +1,107 @@
+package pages
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+)
+
+// A commit is a delta, and the index of the entry that completed it.
+type commit struct {
+	index uint64
+	delta []byte
+	// rest continues a delta that came in pieces. They are never joined.
+	rest [][]byte
+}
+
+func newCommit(index uint64, delta []byte, rest [][]byte) commit {
+	// Whoever reads the header finds it in one piece.
+	for len(delta) < maxHeader && len(rest) > 0 {
+		delta, rest = slices.Concat(delta, rest[0]), rest[1:]
+	}
+	return commit{index, delta, rest}
+}
+
+// weight is the memory that it takes, and for a large one the work that it makes for a checkpoint.
+func (c commit) weight() int64 {
+	size := len(c.delta)
+	for _, piece := range c.rest {
+		size += len(piece)
+	}
+	return max(int64(size), Rewrites(c.delta))
+}
+
+const (
+	minChunk, maxChunk = 512, 64 << 10
+	// MaxCopied is the largest delta that is worth a copy.
+	MaxCopied = maxChunk / 2
+)
+
+// A queue is commits in order. They wait for minutes, and as objects of their own would keep the
+// garbage collector busy, so small ones are packed into chunks. No byte changes once it is in, so a
+// clone of the queue stays as it was.
+type queue struct {
+	chunks []chunk
+	// Those up to dropped may still be in the first chunk.
+	dropped, last uint64
+	weight        int64
+}
+
+// A chunk is one large commit, or else many of: index(varint) length(varint) delta.
+type chunk struct {
+	packed []byte
+	large  *commit
+	last   uint64
+}
+
+func (q *queue) add(c commit) {
+	q.last, q.weight = c.index, q.weight+c.weight()
+	if len(c.rest) > 0 || len(c.delta) > MaxCopied {
+		q.chunks = append(q.chunks, chunk{large: &commit{c.index, c.delta, c.rest}, last: c.index})
+		return
+	}
+	need, n := 2*binary.MaxVarintLen64+len(c.delta), len(q.chunks)
+	if n == 0 || cap(q.chunks[n-1].packed)-len(q.chunks[n-1].packed) < need {
+		// A quiet store gets small chunks, since its last stays partly empty.
+		size := max(need, int(min(max(q.weight/4, minChunk), maxChunk)))
+		q.chunks, n = append(q.chunks, chunk{packed: slices.Grow([]byte(nil), size)}), n+1
+	}
+	k := &q.chunks[n-1]
+	k.packed = binary.AppendUvarint(binary.AppendUvarint(k.packed, c.index), uint64(len(c.delta)))
+	k.packed, k.last = append(k.packed, c.delta...), c.index
+}
+
+func (q *queue) empty() bool { return len(q.chunks) == 0 }
+
+func (q *queue) clone() queue {
+	clone := *q
+	clone.chunks = slices.Clone(q.chunks)
+	return clone
+}
+
+// through yields the commits up to an index.
+func (q *queue) through(index uint64) iter.Seq[commit] {
+	return func(yield func(commit) bool) {
+		for _, k := range q.chunks {
+			if k.large != nil && (k.last > index || !yield(*k.large)) {
+				return
+			}
+			for rest := k.packed; len(rest) > 0; {
+				at, n := binary.Uvarint(rest)
+				length, m := binary.Uvarint(rest[n:])
+				delta := rest[n+m:][:length:length]
+				if rest = rest[n+m+len(delta):]; at > index || at > q.dropped && !yield(commit{at, delta, nil}) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// drop forgets the commits up to an index, which weigh so much.
+func (q *queue) drop(index uint64, weight int64) {
+	q.chunks = slices.DeleteFunc(q.chunks, func(k chunk) bool { return k.last <= index })
+	if q.dropped, q.weight = index, q.weight-weight; q.empty() {
+		q.chunks = nil
+	}
+}
