@@ -17,8 +17,8 @@ type Status struct {
 	Term, Applied uint64
 	// LastTerm and LastIndex are those of the last entry in its log.
 	LastTerm, LastIndex uint64
-	Size    int64
-	Damaged bool
+	Size                int64
+	Damaged             bool
 	// Unpublished says that the replica does not know whether its group's creation succeeded.
 	Unpublished bool
 	// Lost names the nodes that are members in Config, but known not to have their replica.
