@@ -258,3 +258,9 @@ documented way to replay a seed ran nothing, because `go test` takes `-trace` fo
   has not been changed. A node now [deletes nothing until its witnesses have answered](whose-disk.md#an-old-log).
 
 A change to the engine gives every seed other luck, so these numbers reproduce only at that commit.
+
+## Seeds from 7,400,000, at 62e9741
+
+**7466933** is open. A node on an old copy of its disk founded a replica before its witnesses had answered, and retired. Its real disk then
+came back under the same identity, without that replica, and the group of two never had a majority. No write had been made.
+`Engine.Found` does not wait for the node to be admitted.
