@@ -10,6 +10,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 func pipelinePath(database string) string {
@@ -58,11 +59,54 @@ var errMalformed = errors.New("the node's answer does not match the request")
 // A Stream is one SQL session, in which a transaction may span calls. It is not safe for
 // concurrent use.
 type Stream struct {
-	client        *Client
-	path          string
-	baton         string
-	inTransaction bool
+	client      *Client
+	path        string
+	baton       string
+	transaction transaction
 }
+
+// transaction is what a Stream knows of its own. A node cannot tell that a statement never reached
+// it, and would commit the rest, so the Stream has to refuse that.
+type transaction int
+
+const (
+	noTransaction transaction = iota
+	open
+	// A broken transaction may lack one of its statements. It can only be rolled back.
+	broken
+	// A committing one may have committed. It can only be ended, which tells.
+	committing
+)
+
+// admit refuses a statement, given its first word, that could commit part of the transaction.
+func (t transaction) admit(verb string) error {
+	switch {
+	case verb == "ROLLBACK":
+	case t == broken:
+		return errors.New("not run, since a statement of this transaction may be missing; " +
+			"type ROLLBACK; to go on")
+	case t == committing && !commits(verb):
+		return errors.New("not run, since the transaction may have committed; " +
+			"type COMMIT; to find out")
+	}
+	return nil
+}
+
+// after returns the state in which a statement's error leaves a transaction that has not ended.
+func (t transaction) after(verb string, err error) transaction {
+	switch {
+	case commits(verb) && Uncertain(err):
+		return committing
+	case t == open && !commits(verb) && (Unavailable(err) || err != nil && !answered(err)):
+		return broken
+	}
+	return t
+}
+
+func commits(verb string) bool { return verb == "COMMIT" || verb == "END" }
+
+// answered reports whether err is the stream's own answer to a statement.
+func answered(err error) bool { return errors.As(err, new(*hrana.Error)) }
 
 // Stream returns a session on a database. It makes no request.
 func (c *Client) Stream(database string) *Stream {
@@ -70,11 +114,15 @@ func (c *Client) Stream(database string) *Stream {
 }
 
 // InTransaction reports whether the last statement left a transaction open.
-func (s *Stream) InTransaction() bool { return s.inTransaction }
+func (s *Stream) InTransaction() bool { return s.transaction != noTransaction }
 
 // Execute runs one statement. SQLite's own refusal is an *hrana.Error.
 func (s *Stream) Execute(ctx context.Context, sql string) (result hrana.Result, err error) {
 	if err := CheckSQL(sql); err != nil {
+		return result, err
+	}
+	before, verb := s.transaction, strings.Join(sqlite.Outline(sql, 1), "")
+	if err := before.admit(verb); err != nil {
 		return result, err
 	}
 	try := func() error {
@@ -83,8 +131,12 @@ func (s *Stream) Execute(ctx context.Context, sql string) (result hrana.Result, 
 		if err != nil {
 			return err
 		}
-		if answers[1].Err == nil {
-			s.inTransaction = !answers[1].IsAutocommit
+		switch {
+		case answers[1].Err != nil:
+		case answers[1].IsAutocommit:
+			s.transaction = noTransaction
+		case before == noTransaction:
+			s.transaction = open
 		}
 		if answers[0].Err != nil {
 			return answers[0].Err
@@ -95,11 +147,17 @@ func (s *Stream) Execute(ctx context.Context, sql string) (result hrana.Result, 
 		result = *answers[0].Result
 		return nil
 	}
-	if s.inTransaction {
-		// Here NOT_APPLIED may mean that the whole transaction is lost: only the user can redo it.
-		err = try()
-	} else {
+	if before == noTransaction {
 		err = retry(ctx, false, try)
+		return result, err
+	}
+	// Here NOT_APPLIED may mean that the whole transaction is lost: only the user can redo it.
+	err = try()
+	if before == committing && err != nil && !answered(err) && !Uncertain(err) {
+		err = uncertainError{err} // this attempt did not run, which says nothing of the earlier one
+	}
+	if s.InTransaction() {
+		s.transaction = before.after(verb, err)
 	}
 	return result, err
 }

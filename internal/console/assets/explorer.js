@@ -1,6 +1,7 @@
 // The half of the page that looks at one database, which the URL's fragment names.
 
 import { $, bytes, call, cell, databaseLink, el, emptyRow, plural } from "./shared.js";
+import { Stream } from "./stream.js";
 
 const MATCHES_SHOWN = 10;
 const ROWS_SHOWN = 200;
@@ -33,7 +34,7 @@ async function open() {
   $("#nothing-open").hidden = !!name;
   $("#writes").checked = false;
   stream?.close();
-  stream = new Stream(name);
+  stream = new Stream(name, call);
   showTransaction();
   for (const part of ["#database-note", "#replicas", "#query-note", "#result"]) {
     $(part).replaceChildren();
@@ -50,60 +51,6 @@ function replicaChip({ node, role, applied, damaged }) {
   const tone = damaged ? "bad" : { leader: "good", unreachable: "bad", learner: "warn" }[role];
   return el("li", { className: tone ?? "quiet", title: `Applied through entry ${applied}` },
     `${node} ${role}${damaged ? ", damaged" : ""}`);
-}
-
-// Statements whose whole purpose is to change how later ones run.
-const SETS_SESSION =
-  /^[\s;]*(begin|commit|end|rollback|savepoint|release|pragma\b.*foreign_keys\s*[=(])/is;
-const COMMENTS_AND_QUOTES = /--.*|\/\*[^]*?\*\/|["'`[\]]/g;
-
-// A Stream is the SQL session of the open database. It lasts from one run to the next, as the
-// shell's does, so that a transaction or a PRAGMA holds for the statements after it.
-class Stream {
-  baton = null;
-  inTransaction = false;
-
-  constructor(name) {
-    this.path = `db/${name}/v3/pipeline`;
-  }
-
-  // execute runs one statement. Unless it may write, it is never committed.
-  async execute(sql, writes) {
-    if (!sql.isWellFormed() || sql.includes("\0")) {
-      throw new Error("Not run: the SQL holds a NUL or half of a character.");
-    }
-    if (!writes && SETS_SESSION.test(sql.replace(COMMENTS_AND_QUOTES, " "))) {
-      throw new Error("Not run: this has no effect unless writes are allowed.");
-    }
-    const steps = writes ? [{ stmt: { sql } }] : [
-      { stmt: { sql: "BEGIN TRANSACTION READONLY" } },
-      { stmt: { sql }, condition: { type: "ok", step: 0 } },
-    ];
-    const batch = { type: "batch", batch: { steps } };
-    const body = writes ? { baton: this.baton, requests: [batch, { type: "get_autocommit" }] }
-      : { requests: [batch, { type: "close" }] };
-    const reply = await call(this.path, { body, timeout: 60_000 }).catch((error) => {
-      if (!writes || error.refused) throw error;
-      throw new Error(`OUTCOME_UNKNOWN: the statement may have taken effect (${error.message})`);
-    });
-    const [answer, state] = reply.results;
-    if (writes) {
-      this.baton = reply.baton;
-      if (state.response) this.inTransaction = !state.response.is_autocommit;
-    }
-    const error = answer.error ?? answer.response.result.step_errors.find(Boolean);
-    if (error?.not_undone) {
-      throw new Error(`${error.message}; it was not undone: what it changed before that is committed`);
-    }
-    if (error) throw new Error(error.message);
-    return answer.response.result.step_results.at(-1);
-  }
-
-  // close rolls an open transaction back at once. Failing that, the node does it in a few seconds.
-  close() {
-    if (!this.inTransaction) return;
-    call(this.path, { body: { baton: this.baton, requests: [{ type: "close" }] } }).catch(() => {});
-  }
 }
 
 let stream;
