@@ -129,3 +129,7 @@ Every bug that could lose data, give a wrong answer or hang, found after its cod
 | After a call that committed an empty transaction and then wrote, a repeated `COMMIT` said to start over | An outside check | `database.TestWhatFollowsAnEmptyCommitIsNeverSaidToBeLost` |
 | Rows that a trigger wrote before `RAISE(FAIL)` were committed without a word | The same | `database.TestAnErrorSaysIfItsStatementCommittedAnything` |
 | A dry run passed a migration that a deferred foreign key would fail | Review | `cli.TestRebuildingATableDoesNotCascade` |
+| `salvage --choose` brought back deleted databases, even under a name that had passed on | An outside check | `cli.TestSalvageBringsNoDeletedDatabaseBack` |
+| An interrupted salvage could not be repeated, and its part was imported as the whole, without holds | The same | `salvage.TestAnInterruptedRunCanBeRepeated`, `cli.TestAnUnfinishedSalvageIsNotImported` |
+| The shell and the console committed a transaction of which a statement had never arrived | The same | `cli.TestNoPartOfATransactionIsCommitted` |
+| A late rescue, removal, drain or size limit took effect at any later time | The same | `cli.TestLateRescuesRemovalsAndLimitsExpire` |

@@ -2,7 +2,7 @@
 
 A request that deletes or changes a database can carry that database's id, and the commands always send it.
 A revocation answers only after a read has gone through the database's leader behind every running write.
-Neither depends on a clock.
+Neither depends on a clock. Only where no id can say what has changed does a request get a deadline, from a node.
 
 **The problem.** A `DELETE` reached a node as it was paused. The operator repeated it elsewhere, restored the database and wrote to it. In four
 runs of five, the node then woke and deleted the new database. The name was all that the request said.
@@ -21,8 +21,18 @@ each publication and with no failure, so that is the vacancy's id. The same numb
 **A hold** belongs to a name, so it has a version of its own, which outlasts it. A release is sent even if nothing is held, because the new version
 is what stops a hold that is still on its way. A correction takes its migration's name, so a resume or a skip quotes the checksum.
 
-**Not done.** A size limit has no version, which would have to be part of the group's settings; comparing the old value fails once the limit is
-set back. A rescue of everything names no database.
+**Where no id will do.** A rescue or a removal rests on the operator's word that a silent node is gone for good. If the node returns and later
+restarts, a late request finds the same names, ids and topology, and gives up its writes. We first left these unconditional, along with drains and size
+limits; an outside check listed them, and a test then had a late request remove a node.
+
+| Option | Outcome |
+|---|---|
+| The topology's version as the condition | It does not change when a node goes down or returns, and it cannot be raised without the root's majority |
+| A version for a size limit | Would have to be part of the group's settings; comparing the old value fails once the limit is set back |
+| **A deadline that a node issues** | Chosen. The operator's clock plays no part, it needs no majority, and the command does the waiting |
+
+The price is up to 10 s before a command reports that it got no answer, and that clocks matter between the node that issues and the one that checks.
+A node that is paused after it has begun a request still finishes it.
 
 **Revocation.** The leader checks a token as a call begins. A slow write therefore committed after its token's revocation had answered, and
 after the export that a restore takes next. Checking again at the commit still leaves a gap between that check and the log, and ending the

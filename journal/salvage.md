@@ -24,7 +24,13 @@ databases "unverified", although each passed its checksum; with the same cause o
 3,600 times. Now the newest that passes goes in `unverified/`.
 
 **Interruption.** An export has a manifest. A salvage has none, because one node holds only some of the databases and "complete" would be a
-lie. Instead no file gets its name until all are made.
+lie. Instead no file gets its name until all are made. We took that for enough, but a kill among the renames left some files, which an import took
+for the whole, without their holds; and the command refused to run again. Now the report is written first, as a plan inside `unfinished-salvage/`, and
+renamed last. An import refuses a directory with that folder and no report. A second run deletes what the plan lists, and refuses if there is more.
+
+**Deletions.** The first choice believed only a replica's own tombstone. A replica that was away has none, so its database came back, and under a
+name that had passed to another customer, with exit 0. The salvaged directory had both facts. Now a deletion in the newest state of a shard leaves a copy
+out, and one that only some other state has makes it unverified. Where the directory lists another group, no file is chosen: either may be the stale one.
 
 **What is missing.** A database that was on none of the salvaged nodes used to leave no trace, and `--choose` exited 0. Each report now has the names
 in that node's copies of the directory, and the choice reports those that it found no file for. A stale copy can name one that was deleted.

@@ -69,6 +69,7 @@ func (a admin) endpoints() map[string]Endpoint {
 		"GET /v1/nodes":               a.nodes,
 		"POST /v1/nodes/{node}/drain": a.drain,
 		"DELETE /v1/nodes/{node}":     a.remove,
+		"GET /v1/deadline":            issueDeadline,
 		"GET /v1/status":              a.status,
 	}
 }
@@ -185,12 +186,18 @@ func (a admin) configure(r *http.Request) (int, any, error) {
 		return 0, nil, fmt.Errorf(`%w: send {"max_size": BYTES}, or 0 for the default`,
 			cluster.ErrInvalid)
 	}
+	if err := checkDeadline(r); err != nil {
+		return 0, nil, err
+	}
 	return command(func(ctx context.Context, db cluster.Ref) error {
 		return a.cluster.SetMaxSize(ctx, db, *change.MaxSize)
 	})(r)
 }
 
 func (a admin) drain(r *http.Request) (int, any, error) {
+	if err := checkDeadline(r); err != nil {
+		return 0, nil, err
+	}
 	name := r.PathValue("node")
 	return http.StatusOK, named{name}, a.cluster.Drain(r.Context(), name)
 }

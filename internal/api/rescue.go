@@ -31,6 +31,9 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 	if err != nil {
 		return 0, nil, err
 	}
+	if err := checkDeadline(r); err != nil {
+		return 0, nil, err
+	}
 	node, err := a.cluster.Rescue(r.Context(), db, q.Node, q.Lost)
 	return http.StatusOK, cluster.RescueOutcome{Name: db.Name, Node: node}, err
 }
@@ -43,11 +46,17 @@ func (a admin) rescueAll(r *http.Request) (int, any, error) {
 	if err := decodeExactly(r, &q, `{"after": NEXT, "lost": [NAME, ...]}`); err != nil {
 		return 0, nil, err
 	}
+	if err := checkDeadline(r); err != nil {
+		return 0, nil, err
+	}
 	page, err := a.cluster.RescueAll(r.Context(), q.After, q.Lost)
 	return http.StatusOK, page, err
 }
 
 func (a admin) remove(r *http.Request) (int, any, error) {
+	if err := checkDeadline(r); err != nil {
+		return 0, nil, err
+	}
 	name := r.PathValue("node")
 	lost := strings.FieldsFunc(r.URL.Query().Get("lost"), func(c rune) bool { return c == ',' })
 	return http.StatusOK, named{name}, a.cluster.Remove(r.Context(), name, lost)

@@ -59,6 +59,32 @@ func (c *Client) conditionally(ctx context.Context, path string, change func(ver
 	return err
 }
 
+// promptly makes a change that a node begins soon or never. If there is no answer, it returns only
+// once the deadline has passed, so that the request cannot overtake what the caller does next.
+func (c *Client) promptly(ctx context.Context, x exchange, in, out any) error {
+	var issued struct {
+		Deadline string
+		Seconds  float64
+	}
+	if err := c.call(ctx, http.MethodGet, "/v1/deadline", nil, &issued); err != nil {
+		return err
+	}
+	passed := time.After(time.Duration(issued.Seconds * float64(time.Second)))
+	separator := "?"
+	if strings.Contains(x.path, "?") {
+		separator = "&"
+	}
+	x.path += separator + "deadline=" + url.QueryEscape(issued.Deadline)
+	err := c.callAs(ctx, x, in, out)
+	if Uncertain(err) {
+		select {
+		case <-passed:
+		case <-ctx.Done():
+		}
+	}
+	return err
+}
+
 // Create makes an empty database.
 func (c *Client) Create(ctx context.Context, name string) error {
 	return c.Import(ctx, name, nil, 0)
@@ -180,7 +206,7 @@ func (c *Client) IssueToken(ctx context.Context, name string, ttl time.Duration,
 // SetMaxSize limits a database's size. Zero restores the default.
 func (c *Client) SetMaxSize(ctx context.Context, db cluster.Ref, size int64) error {
 	body := map[string]int64{"max_size": size}
-	return c.call(ctx, http.MethodPatch, refPath(db, ""), body, nil)
+	return c.promptly(ctx, exchange{method: http.MethodPatch, path: refPath(db, "")}, body, nil)
 }
 
 // Rescue rebuilds a database that has lost its majority from the replica on node, or from the best
@@ -197,7 +223,7 @@ func (c *Client) Rescue(ctx context.Context, name, node string, lost []string) (
 		}
 	}
 	x := exchange{method: http.MethodPost, path: refPath(db, "/rescue"), lengthy: true}
-	err = c.callAs(ctx, x, map[string]any{"node": node, "lost": lost}, &o)
+	err = c.promptly(ctx, x, map[string]any{"node": node, "lost": lost}, &o)
 	return o, err
 }
 
@@ -205,7 +231,7 @@ func (c *Client) Rescue(ctx context.Context, name, node string, lost []string) (
 func (c *Client) RescueAll(ctx context.Context, after string, lost []string) (
 	page cluster.RescuePage, err error) {
 	x := exchange{method: http.MethodPost, path: "/v1/rescue", lengthy: true}
-	err = c.callAs(ctx, x, map[string]any{"after": after, "lost": lost}, &page)
+	err = c.promptly(ctx, x, map[string]any{"after": after, "lost": lost}, &page)
 	return page, err
 }
 
@@ -233,14 +259,14 @@ func (c *Client) Nodes(ctx context.Context) ([]cluster.Node, error) {
 
 // Drain starts moving a node's replicas away.
 func (c *Client) Drain(ctx context.Context, node string) error {
-	return c.call(ctx, http.MethodPost, nodePath(node)+"/drain", nil, nil)
+	return c.promptly(ctx, exchange{method: http.MethodPost, path: nodePath(node) + "/drain"}, nil, nil)
 }
 
 // Remove makes the cluster forget a drained or dead node. Lost names the nodes that are gone for
 // good.
 func (c *Client) Remove(ctx context.Context, node string, lost []string) error {
 	path := nodePath(node) + "?lost=" + url.QueryEscape(strings.Join(lost, ","))
-	return c.callAs(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, nil)
+	return c.promptly(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, nil)
 }
 
 // Overview returns the whole cluster at a glance.

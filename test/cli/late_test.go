@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,11 +47,25 @@ func TestLateRequestsSlowWritesAndCutAnswers(t *testing.T) {
 }
 
 // delay runs a command whose first change is kept on its way. The function that it returns delivers
-// that, and requires it to be refused for a reason.
+// that, and requires it to be refused for a reason. That is never its deadline, which is far off.
 func (o operator) delay(command string) (deliver func(reason string)) {
+	o.t.Helper()
+	return o.delayWith(command, func(_ http.Handler, w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"deadline":"%d"}`, time.Now().Add(time.Hour).UnixMilli())
+	})
+}
+
+// delayWith is delay with a handler for the request that asks for a deadline.
+func (o operator) delayWith(command string,
+	deadline func(http.Handler, http.ResponseWriter, *http.Request)) (deliver func(reason string)) {
 	o.t.Helper()
 	late := make(chan func(http.ResponseWriter), 1)
 	paused := proxyTo(o.t, o.node, func(forward http.Handler, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/deadline" {
+			deadline(forward, w, r)
+			return
+		}
 		if r.Method == http.MethodGet {
 			forward.ServeHTTP(w, r)
 			return
@@ -69,6 +84,27 @@ func (o operator) delay(command string) (deliver func(reason string)) {
 		if answer.Code != http.StatusConflict || !strings.Contains(answer.Body.String(), reason) {
 			o.t.Errorf("a late %q got %d %s", command, answer.Code, answer.Body)
 		}
+	}
+}
+
+// These act on what they find when they arrive, so they must not outlive their command.
+func TestLateRescuesRemovalsAndLimitsExpire(t *testing.T) {
+	t.Parallel() // it mostly waits
+	c := harness.Start(t, harness.Options{})
+	o := operator{t, c.Nodes[0]}
+	o.want(0, line("db create acme"))
+	spare := c.Join()
+	spare.Kill()
+	var commands sync.WaitGroup
+	for _, command := range []string{
+		"db limit acme 1MiB", "db rescue acme --accept-data-loss", "db rescue --all --accept-data-loss",
+		"node drain n2", "node remove " + spare.Name,
+	} {
+		commands.Go(func() { o.delayWith(command, http.Handler.ServeHTTP)("after its deadline") })
+	}
+	commands.Wait()
+	if o.node.Admin(http.MethodPost, "/v1/rescue?deadline=", struct{}{}, nil) == nil {
+		t.Error("an empty deadline passed for none")
 	}
 }
 
