@@ -28,10 +28,13 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/fastpath"
 	"github.com/flotilla-db/flotilla/internal/api/socket"
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/host/pace"
 )
 
 // Options configures a Server. Router and Cluster are required; zero means the default elsewhere.
 type Options struct {
+	// Pace is the node's. Without one, each request is read as it comes.
+	Pace    *pace.Pace
 	Router  admission.Router
 	Cluster Cluster
 	Secret  *auth.Secret // nil on an insecure cluster
@@ -152,6 +155,7 @@ func (s *Server) openFastPath(l net.Listener) (_ *fastpath.Listener, err error) 
 	}
 	s.fastPath, err = fastpath.Open(l, fastpath.Options{
 		Controller: s.controller, TLS: s.tls, Logger: s.o.Logger, Draining: &s.draining,
+		Pace:           cmp.Or(s.o.Pace, new(pace.Pace)),
 		MaxConnections: cmp.Or(s.o.MaxConnections, connectionLimit()),
 		HeaderTimeout:  headerTimeout,
 		IdleTimeout:    idleTimeout,

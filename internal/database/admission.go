@@ -51,7 +51,7 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 	}
 	calls, size := t.calls.Load(), t.callBytes.Load()+int64(len(c.Body))
 	switch {
-	case t.inTransaction && calls < 2*maxCalls && size < 2*maxCallBytes && hasBaton(c.Body):
+	case t.inTransaction && calls < 2*maxCalls && size < 2*maxCallBytes && HasBaton(c.Body):
 		// The calls that wait for a transaction must not keep it from ending.
 	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
 		return nil, notApplied(databaseOverloaded)
@@ -91,8 +91,8 @@ func (t *tenant) expectedDelay(lag time.Duration) time.Duration {
 	return lag * time.Duration((queued+callsPerTurn-1)/callsPerTurn)
 }
 
-// hasBaton guesses without decoding.
-func hasBaton(body []byte) bool {
+// HasBaton guesses, without decoding it, whether a call continues a stream.
+func HasBaton(body []byte) bool {
 	_, rest, found := bytes.Cut(body, []byte(`"baton"`))
 	return found && bytes.HasPrefix(bytes.TrimLeft(rest, ": \t\r\n"), []byte(`"`))
 }

@@ -12,9 +12,10 @@ import (
 // others. That spends latency where it buys capacity, and none on a node that has CPU to spare.
 const (
 	// That wait grows from nothing to maxCoalesce as the share of the CPU that is in use grows
-	// from coalesceFrom to coalesceFully. Coalescing lowers that share in turn.
+	// from coalesceFrom to coalesceFully. Coalescing lowers that share in turn. Longer rounds
+	// buy the same for less latency, so package pace begins sooner.
 	maxCoalesce                 = 50 * time.Millisecond
-	coalesceFrom, coalesceFully = 0.6, 0.88
+	coalesceFrom, coalesceFully = 0.85, 0.96
 	// fullTurn calls need not wait for more.
 	fullTurn = 12
 	// Only a database whose calls have overlapped within overlapMemory coalesces them. A client

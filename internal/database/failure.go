@@ -124,7 +124,7 @@ const maxLoneCommit = 64 << 10
 // OnlyCommits reports whether the call's one statement is the COMMIT of an interactive transaction
 // that may have written. Like a call with a key, it can be repeated.
 func (c *Call) OnlyCommits() bool {
-	if len(c.Body) > maxLoneCommit || !hasBaton(c.Body) {
+	if len(c.Body) > maxLoneCommit || !HasBaton(c.Body) {
 		return false
 	}
 	p := pipelines.Get().(*hrana.Pipeline)

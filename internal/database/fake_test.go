@@ -103,6 +103,8 @@ func (h *fakeHost) Kick() {
 	}
 }
 
+func (h *fakeHost) Hurry() {}
+
 // set changes the host's behaviour.
 func (h *fakeHost) set(change func()) {
 	h.mu.Lock()

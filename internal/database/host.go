@@ -12,6 +12,7 @@ import (
 type engine interface {
 	Lead(group uint64, lost func(), done func(leadership, error))
 	Kick()
+	Hurry()
 }
 
 // leadership is what it needs of multiraft.Proposer.

@@ -155,6 +155,9 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 	t.inbox = append(t.inbox, &job{Call: c, done: done, arrived: now})
 	t.usedAt = now
 	m.enqueue(t, now)
+	if t.inTransaction && HasBaton(c.Body) {
+		m.host.Hurry()
+	}
 	m.mu.Unlock()
 	m.host.Kick()
 }

@@ -31,7 +31,7 @@ type scheduler struct {
 
 type worker struct {
 	wake   chan struct{} // it is active and has work, or the Manager is closed
-	thread *thread       // set before its first turn
+	thread *thread       // while it is in a turn
 	inTurn bool
 }
 
@@ -73,7 +73,7 @@ func (s *scheduler) close() {
 
 func (m *Manager) work(w *worker, x *executor) {
 	thread, s := lockThread(), &m.scheduler
-	defer thread.release()
+	defer func() { thread.release() }()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	defer delete(m.executors, x)
@@ -101,8 +101,12 @@ func (m *Manager) work(w *worker, x *executor) {
 			s.standby = append(s.standby, w)
 		}
 		m.mu.Unlock()
+		// Without a thread of its own it is woken on the round's, which spares the kernel two switches.
+		thread.release()
 		<-w.wake
+		thread = lockThread()
 		m.mu.Lock()
+		w.thread = thread
 	}
 }
 

@@ -100,6 +100,8 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 		x.conn.Rollback()
 	}
 	ended := wasInTxn && x.conn.Autocommit()
+	x.statements++
+	x.ranInside = wasInTxn && !ended
 	if ended && err != nil {
 		x.stream.ended = failed
 	}

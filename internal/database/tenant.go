@@ -27,6 +27,8 @@ type job struct {
 	wrote    bool
 	recorded bool // see Reply.Recorded
 	reader   *reader
+	// confirms is the transaction, if any, whose view of the database that commit shows to be current.
+	confirms uint64
 }
 
 type tenantState uint8
@@ -47,6 +49,8 @@ type tenant struct {
 	calls     counter // unanswered
 	callBytes counter
 	readers   counter // open ones, running or parked
+	// confirmed is the latest job.confirms that has succeeded.
+	confirmed atomic.Uint64
 
 	// Guarded by Manager.mu.
 	state         tenantState

@@ -170,9 +170,9 @@ func TestRepliesWaitForTheCommit(t *testing.T) {
 		h.set(func() { h.paused = true })
 		var replies []<-chan Reply
 		for i, sql := range []string{
-			"INSERT INTO t VALUES (2)", all, "INSERT INTO t VALUES (2)", "BEGIN READONLY", "BEGIN",
+			"INSERT INTO t VALUES (2)", all, "INSERT INTO t VALUES (2)", "BEGIN READONLY", "BEGIN; " + all,
 		} {
-			replies = append(replies, a.send(sql))
+			replies = append(replies, a.send(strings.Split(sql, "; ")...))
 			h.awaitCommits(i + 1)
 		}
 		h.depose(c.err, c.apply)
@@ -255,4 +255,66 @@ func TestRequestsOfASocketDoNotSufferForSharingACall(t *testing.T) {
 	s.expect("ok ok", `{"type":"store_sql","sql_id":1,"sql":"COMMIT"}`, "BEGIN READONLY")
 	s.expect("ok DEFERRED", `{"type":"execute","stmt":{"sql_id":1}}`, "DELETE FROM t")
 	s.expect("ok", "DELETE FROM t")
+}
+
+func TestOnlyATransactionsFirstStatementAndItsEndWaitForAMajority(t *testing.T) {
+	for _, opening := range [][][]string{
+		{{"BEGIN IMMEDIATE"}, {all}}, {{"BEGIN"}, {all}}, {{"BEGIN IMMEDIATE", all}},
+		{{"BEGIN"}, {`{"type":"describe","sql":"SELECT a FROM t"}`}, {all}},
+	} {
+		h := withTable(t, Options{TransactionTimeout: time.Hour})
+		c := h.client()
+		held := func(requests ...string) {
+			t.Helper()
+			reply := c.send(requests...)
+			if h.awaitCommits(1); len(reply) > 0 {
+				t.Errorf("%v: %v was answered before a majority had", opening, requests)
+			}
+			h.set(func() { h.paused = false })
+			c.read(reply)
+			h.set(func() { h.paused = true })
+		}
+		h.set(func() { h.paused = true })
+		for _, call := range opening {
+			if len(call) == 1 && strings.HasPrefix(call[0], "BEGIN") {
+				c.expect("ok", call...)
+			} else {
+				held(call...)
+			}
+		}
+		c.expect("ok", "INSERT INTO t VALUES (2)")
+		c.expect("SQLITE_CONSTRAINT 1,2", "INSERT INTO t VALUES (1)", all)
+		held("COMMIT", "BEGIN")
+		held(all) // of another transaction
+		held("ROLLBACK")
+	}
+}
+
+func TestADeposedLeaderShowsATransactionNothingUnconfirmedAndCommitsNothing(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a, b := h.client(), h.client()
+
+	// The first read would show a write that is then lost.
+	h.set(func() { h.paused = true })
+	lost := b.send("INSERT INTO t VALUES (2)")
+	h.awaitCommits(1)
+	a.expect("ok", "BEGIN IMMEDIATE")
+	first := a.send(all)
+	h.awaitCommits(2)
+	h.depose(multiraft.ErrNotApplied, false)
+	b.check(lost, "not_leader")
+	a.check(first, "not_leader")
+	a.expect("NOT_APPLIED", all)
+	a.expect("ok", "ROLLBACK")
+
+	// The leader does not know yet that it has been deposed.
+	a.expect("ok 1", "BEGIN IMMEDIATE", all)
+	h.set(func() { h.paused = true })
+	a.expect("ok 1,3", "INSERT INTO t VALUES (3)", all)
+	commit := a.send("COMMIT")
+	h.awaitCommits(1)
+	h.depose(multiraft.ErrNotApplied, false)
+	a.check(commit, "not_leader")
+	a.expect("NOT_APPLIED", "COMMIT")
+	h.expect("1", all)
 }

@@ -144,6 +144,9 @@ func (t *tenant) commit() {
 
 // release acts on the outcome of a job's turn. It runs on the host's loop.
 func (t *tenant) release(j *job, err error) {
+	if err == nil && j.confirms != 0 {
+		t.confirmed.Store(j.confirms)
+	}
 	switch {
 	case err == nil && j.response == nil:
 		j.reader.start(j)

@@ -175,9 +175,11 @@ func (e *Engine) Advance(now time.Duration, wall time.Time) {
 
 // Deadline returns the time by which Round must be called again.
 func (e *Engine) Deadline() time.Duration {
-	switch {
+	switch syncAt, held := e.wal.Due(); {
 	case e.queue.touched.Len() > 0:
 		return e.loop.Now()
+	case held:
+		return min(syncAt, e.nextTick)
 	case !e.queue.idle(), len(e.files.Dirty()) > 0, !e.sender.Idle(), !e.receiver.Idle(),
 		!e.wal.Idle(), e.peers.Unsaved(), e.files.Checking(), e.witness.lags(e.peers.Standing()):
 		return e.nextTick

@@ -235,7 +235,7 @@ func (n *node) openServices() (err error) {
 	o := api.Options{
 		Router: n.router, Cluster: n.cluster, Secret: n.secret, Ready: n.cluster.Ready,
 		Routes: n.migrator.Routes(), Console: console.Handler(), Hosts: n.hosts(),
-		CertFile: n.TLSCert, KeyFile: n.TLSKey,
+		Pace: n.host.Pace(), CertFile: n.TLSCert, KeyFile: n.TLSKey,
 		Logger: n.Logger, Registerer: n.registry, Gatherer: n.registry,
 	}
 	n.api, err = api.New(o)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
@@ -111,6 +112,9 @@ func (r *Router) forward(c *call, p *contact, now time.Duration) bool {
 		return false
 	}
 	r.metrics.forwarded.Inc()
+	if database.HasBaton(c.Body) {
+		r.host.Hurry() // it may hold its database's write lock
+	}
 	c.sent, p.pending[m.id], r.kick = now, c, true
 	p.unheard = cmp.Or(p.unheard, now)
 	r.sweepBy(now, now+inquireAfter)

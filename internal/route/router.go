@@ -56,7 +56,8 @@ type Directory interface {
 
 // Host is what a Router needs of a host.Host.
 type Host interface {
-	Kick()
+	FlushSoon()
+	Hurry()
 	Peer(node string) multiraft.PeerState
 	PeersUp() []string
 }
@@ -282,7 +283,7 @@ func (r *Router) unlock() {
 	if flush {
 		r.transport.Flush()
 	} else if kick {
-		r.host.Kick()
+		r.host.FlushSoon()
 	}
 	for next != nil {
 		c := next

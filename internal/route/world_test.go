@@ -160,8 +160,9 @@ func (w *world) Lookup(ctx context.Context, name string) (Route, error) {
 	return route, err
 }
 
-func (n *node) Kick()  {}
-func (n *node) Flush() {}
+func (n *node) FlushSoon() {}
+func (n *node) Hurry()     {}
+func (n *node) Flush()     {}
 
 func (n *node) Peer(name string) multiraft.PeerState {
 	n.w.mu.Lock()

@@ -141,7 +141,9 @@ func (c *conn) read(l *loop) error {
 func (c *conn) call(l *loop, r request) {
 	g := l.fastPath.o.Controller
 	c.state, c.last = calling, r.close
-	l.calls++
+	if database.HasBaton(r.body) {
+		l.continued = l.now
+	}
 	authorization := unsafe.String(unsafe.SliceData(r.authorization), len(r.authorization))
 	grant, problem := g.Authorize(string(r.database), admission.Bearer(authorization)) // keeps no token
 	if c.problem = problem; problem != nil {
@@ -156,7 +158,6 @@ func (c *conn) call(l *loop, r request) {
 
 // respond writes the head of the response, together with as much of the body as a turn allows.
 func (c *conn) respond(l *loop, r admission.Response) error {
-	l.calls--
 	status, body := http.StatusOK, r.Body
 	if r.Problem != nil {
 		status, body = r.Problem.Status, r.Problem.JSON()

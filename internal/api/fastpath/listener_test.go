@@ -25,6 +25,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/host/pace"
 )
 
 var large = bytes.Repeat([]byte("0123456789abcde"), 1<<20)
@@ -67,6 +68,7 @@ func bothWays(t *testing.T, o Options, test func(*fixture)) {
 			f := &fixture{T: t, secure: config != nil, held: make(chan func(), 1)}
 			o.Controller, o.TLS = admission.New(admission.Options{Router: f, Cluster: f}), config
 			o.Logger, o.Draining = slog.New(slog.DiscardHandler), new(atomic.Bool)
+			o.Pace = cmp.Or(o.Pace, new(pace.Pace))
 			o.MaxConnections = cmp.Or(o.MaxConnections, 1000)
 			o.HeaderTimeout = cmp.Or(o.HeaderTimeout, time.Hour)
 			o.IdleTimeout = cmp.Or(o.IdleTimeout, time.Hour)
@@ -145,9 +147,11 @@ func (c client) expectClosed() {
 }
 
 func TestRequestsCutAnywhereAndPipelinedAreAnsweredInOrder(t *testing.T) {
-	bothWays(t, Options{}, func(f *fixture) {
+	var busy pace.Pace // so that the loop rests between turns
+	busy.Note(1, time.Second)
+	bothWays(t, Options{Pace: &busy}, func(f *fixture) {
 		var clients sync.WaitGroup
-		for id := range 4 * busyAt {
+		for id := range 64 {
 			c := f.dial()
 			var bodies []string
 			var stream string

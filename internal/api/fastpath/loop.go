@@ -10,13 +10,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/flotilla-db/flotilla/internal/machine/timer"
 )
 
 const (
-	// With busyAt calls in flight the loop rests between turns, so that one waking serves many
-	// requests. Those calls wait for the engine's rounds anyway. With fewer, it adds no delay.
-	busyAt = 16
-	rest   = time.Millisecond
+	// While rounds are paced the loop rests between turns too, so that one waking serves many requests.
+	turnsPerRound = 4
+	// After a step of a transaction, more are expected for this long.
+	urgentFor = 20 * time.Millisecond
 
 	sweepEvery = time.Second // for connections past their deadline
 
@@ -39,14 +41,15 @@ type loop struct {
 	fastPath *Listener
 	poller   *poller
 	conns    map[int32]*conn // by descriptor
-	calls    int             // in flight
 
 	now   time.Time // as of this turn
 	swept time.Time
-	date  []byte // now, for the Date header
-	in    []byte // scratch for a request that arrives whole
-	out   []byte // scratch for a response
-	spare []*conn
+	// continued is when a call last came that may be a step of a transaction.
+	continued time.Time
+	date      []byte // now, for the Date header
+	in        []byte // scratch for a request that arrives whole
+	out       []byte // scratch for a response
+	spare     []*conn
 
 	mu     sync.Mutex
 	posted []*conn // new, or answered, or with more to write; each at most once
@@ -99,6 +102,9 @@ func (l *loop) run() {
 	defer l.poller.close()
 	sweep := time.NewTicker(sweepEvery)
 	defer sweep.Stop()
+	precise := timer.New()
+	defer precise.Close()
+	var restUntil time.Time
 	for {
 		phase := l.phase.Load() // first, so that the turn sees all that was posted before
 		worked, behind := l.turn()
@@ -106,12 +112,21 @@ func (l *loop) run() {
 		if due && !behind || phase == aborting { // unread news may be a request that came in time
 			l.sweep(phase)
 		}
+		rest := l.fastPath.o.Pace.Round(l.now.Sub(l.continued) < urgentFor) / turnsPerRound
 		switch {
 		case phase != serving && len(l.conns) == 0:
 			return
 		case behind:
-		case worked && l.calls >= busyAt:
-			time.Sleep(rest)
+		case worked && rest > 0:
+			// Replies come in batches, and are written at once. Requests are read along with them.
+			if now := time.Now(); !restUntil.After(now) {
+				restUntil = now.Add(rest)
+				precise.Set(restUntil)
+			}
+			select {
+			case <-l.wake:
+			case <-precise.C:
+			}
 		default:
 			l.poller.arm()
 			select {
@@ -185,9 +200,6 @@ func (l *loop) sweep(p phase) {
 }
 
 func (l *loop) forget(c *conn) {
-	if c.state == calling {
-		l.calls--
-	}
 	c.state = gone
 	c.hold.Release()
 	l.poller.remove(c.socket.fd)

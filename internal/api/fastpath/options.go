@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/host/pace"
 )
 
 // Options configure a Listener. Only TLS may be left out.
@@ -23,6 +24,8 @@ type Options struct {
 	Controller *admission.Controller
 	TLS        *tls.Config
 	Logger     *slog.Logger
+	// Pace says how long requests may be left to gather, so that one waking serves many.
+	Pace *pace.Pace
 	// Draining, once true, makes every response ask its client to close the connection.
 	Draining *atomic.Bool
 

@@ -313,3 +313,42 @@ func TestLogIsKeptForAFollowerAndGivenBackSlowly(t *testing.T) {
 	r.away, r.full = true, true
 	want("on a full disk", 0)
 }
+
+func TestSyncsKeepToTheirShareOfTheDiskButALoneOneDoesNotWait(t *testing.T) {
+	r := newRig(t)
+	s := r.stream(1)
+	write := func() {
+		s.SetHard(raftlog.State{Term: 1, Commit: 1})
+		add(s, 10)
+		r.Write(false)
+		r.clock.Env.Settle()
+		s.SaveBase(s.Last(), nil)
+	}
+	before := r.Totals().Syncs
+	for range 10_000 {
+		write()
+		r.clock.Pass(100 * time.Microsecond)
+	}
+	if syncs := r.Totals().Syncs - before; syncs < 350 || syncs > 352+syncBurst {
+		t.Errorf("%d syncs in a second", syncs)
+	}
+	write()
+	write()
+	at, held := r.Due()
+	if !held || s.Saved() {
+		t.Fatal("no batch is held back")
+	}
+	r.clock.Pass(at - r.clock.Now())
+	r.Write(false)
+	if r.clock.Env.Settle(); !s.Saved() {
+		t.Error("the batch was not written when it was due")
+	}
+	r.clock.Pass(time.Second)
+	for range syncBurst {
+		add(s, 10)
+		r.Write(false)
+		if r.clock.Env.Settle(); !s.Saved() {
+			t.Fatal("a write after a pause had to wait")
+		}
+	}
+}

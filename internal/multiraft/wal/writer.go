@@ -21,6 +21,14 @@ import (
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
+// A batch is two of the disk's operations, a write and a sync. A cloud's default volume does 3,000 a
+// second, and the files need most of them. So batches are syncGap apart on average. Allowance that
+// was not used is kept for syncBurst of them, so that a write after a pause does not wait.
+const (
+	syncGap   = time.Second / 350
+	syncBurst = 64
+)
+
 // Peers is what the log has to do with other nodes.
 type Peers interface {
 	// BeforeSeal may add to a batch that is about to be written, and AfterSync follows once that
@@ -50,6 +58,8 @@ type Writer struct {
 	sealedAt       time.Duration
 	sealedIn       uint64 // the round
 	open, writing  waiters
+	// allowedAt is when the next batch may be sealed.
+	allowedAt time.Duration
 	// retry writes the sealed batch again, after an error that may pass.
 	retry func()
 	// reclaiming is set while a chore frees and prepares segments.
@@ -109,6 +119,11 @@ func (w *Writer) Idle() bool { return w.sealed == w.synced }
 // Settled reports whether, besides, nobody waits for the next one and no chore is out.
 func (w *Writer) Settled() bool { return w.Idle() && !w.open.aboutGroups && !w.reclaiming }
 
+// Due returns when Write should be called, if somebody waits for a batch that only time holds back.
+func (w *Writer) Due() (at time.Duration, ok bool) {
+	return w.allowedAt, w.Idle() && w.open.aboutGroups && w.allowedAt > w.loop.Now()
+}
+
 // SyncSoon has this round write the open batch, however little is in it.
 func (w *Writer) SyncSoon() { w.open.aboutGroups = true }
 
@@ -128,7 +143,7 @@ func (w *Writer) Stepped() {
 }
 
 // Write starts the round's one write and sync, unless the last is still running. What nobody waits
-// for is written only on a tick.
+// for, or what comes too soon after the last, is written only on a tick.
 func (w *Writer) Write(ticked bool) {
 	if w.loop.Err() != nil {
 		return
@@ -140,7 +155,7 @@ func (w *Writer) Write(ticked bool) {
 			retry()
 		}
 	}
-	if !w.Idle() || !w.open.aboutGroups && !ticked {
+	if !w.Idle() || !ticked && (!w.open.aboutGroups || w.loop.Now() < w.allowedAt) {
 		return
 	}
 	w.peers.BeforeSeal(w.open.aboutGroups)
@@ -149,6 +164,7 @@ func (w *Writer) Write(ticked bool) {
 		return
 	}
 	w.sealed, w.sealedAt, w.sealedIn = w.sealed+1, w.loop.Now(), w.loop.Rounds()
+	w.allowedAt = max(w.allowedAt, w.sealedAt-syncBurst*syncGap) + syncGap
 	w.open, w.writing = w.writing, w.open
 	w.writeBatch(batch)
 }

@@ -1,0 +1,61 @@
+// Package pace owns the trade of latency for CPU.
+//
+// A round costs much the same for one call as for fifty. So a node with CPU to spare does everything
+// at once, and one that is short of it lets work gather between rounds. The wait grows with the share
+// of the CPU that is in use, and lowers that share in turn. journal/rounds.md has the measurements.
+package pace
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+)
+
+// Window is how often a Pace should be told the CPU's use.
+const Window = 50 * time.Millisecond
+
+const (
+	// Rounds grow from shortest to longest as the CPU's use grows from paceFrom to paceFully. A shorter
+	// wait costs as much to time as it saves.
+	shortest, longest   = 300 * time.Microsecond, 4 * time.Millisecond
+	paceFrom, paceFully = 0.74, 0.92
+	// memory is roughly how long a measurement counts. One collection should not slow the pace.
+	memory = 4 * Window
+	// An urgent round waits for one part in urgentShare of the time.
+	urgentShare = 8
+	// Rounds that do not wait at all use so many times the CPU of the longest.
+	unpacedCost = 1.4
+)
+
+// A Pace starts as that of an idle node. One goroutine may call Note and Needed, and any may call Round.
+type Pace struct {
+	usage float64
+	round atomic.Int64
+}
+
+// Note takes the share of the CPU that was in use in the time that has elapsed since the last call.
+func (p *Pace) Note(share float64, elapsed time.Duration) {
+	p.usage += (share - p.usage) * min(float64(elapsed)/float64(memory), 1)
+	var round float64
+	if p.usage > paceFrom {
+		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.shortage())
+	}
+	p.round.Store(int64(math.Round(round)))
+}
+
+func (p *Pace) shortage() float64 { return min(max((p.usage-paceFrom)/(paceFully-paceFrom), 0), 1) }
+
+// Round returns the least time from the start of one round to that of the next.
+//
+// A round is urgent if a transaction waits for it. Such a client holds its database's write lock
+// through many calls, so each wait is multiplied, and then shared by all who queue behind it.
+func (p *Pace) Round(urgent bool) time.Duration {
+	if urgent {
+		return time.Duration(p.round.Load() / urgentShare)
+	}
+	return time.Duration(p.round.Load())
+}
+
+// Needed estimates the share of the CPU that would be in use with the longest rounds. Work in the
+// background may count on the rest, since short rounds give it up as soon as it is wanted.
+func (p *Pace) Needed() float64 { return p.usage / (1 + (unpacedCost-1)*(1-p.shortage())) }

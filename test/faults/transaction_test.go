@@ -1,0 +1,57 @@
+package faults
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// The leader is frozen while the others replace it, and wakes cut off, so it has no way to know.
+func TestATransactionOnADeposedLeader(t *testing.T) {
+	c := harness.Start(t, harness.Options{Proxy: true})
+	const count = "SELECT count(*) FROM t"
+	for i, opening := range [][]string{{"BEGIN IMMEDIATE"}, {"BEGIN IMMEDIATE", count}} {
+		name := fmt.Sprint("books-", i)
+		_, old := createWithTable(c, name)
+		var s harness.Stream
+		c.Eventually("a transaction is open at the leader", func() error {
+			d, err := old.Describe(name)
+			if err != nil || d.Leader == "" {
+				return fmt.Errorf("no leader is known: %v", err)
+			}
+			old, s = c.Node(d.Leader), harness.Stream{Database: name}
+			_, err = s.Run(old.Client, opening...)
+			return err
+		})
+		old.Pause()
+		c.Isolate(old)
+		other := c.Others(old)[0]
+		c.Eventually("its successor takes a write", func() error {
+			_, err := other.Exec(name, "REPLACE INTO t (rowid, b) VALUES (1, 1), (2, 2), (3, 3)")
+			return err
+		})
+		old.Resume()
+
+		rows, err := s.Run(old.Client, "INSERT INTO t (rowid, b) VALUES (9, 9)", count)
+		t.Logf("after %q the deposed leader answered %v, %v", opening, rows, err)
+		if err == nil && len(opening) == 1 {
+			t.Errorf("a first statement was answered without a majority: %v", rows)
+		} else if err == nil && fmt.Sprint(rows[1]) != "[[1]]" {
+			t.Errorf("a later one saw %v, and not the first one's state and its own write", rows[1])
+		}
+		if _, err := s.Finish(old.Client, "COMMIT"); err == nil {
+			t.Error("the deposed leader committed")
+		}
+
+		c.Heal()
+		c.Eventually("the old leader reads again", func() error {
+			rows, err := old.Exec(name, "SELECT rowid FROM t")
+			if err == nil && fmt.Sprint(rows[0]) != "[[1] [2] [3]]" {
+				t.Fatalf("the table has %v", rows[0])
+			}
+			return err
+		})
+		c.Eventually("the replicas agree", func() error { return other.Verify(name) })
+	}
+}
