@@ -13,8 +13,8 @@ const (
 	turnTime  = time.Millisecond
 	turnBytes = 4 << 20
 	// With maxDetached turns detached, the next that needs the disk has the others wait too.
-	// As many workers stay on standby.
-	maxDetached = 16
+	// Of their workers, maxStandby stay for the next time.
+	maxDetached, maxStandby = 256, 16
 )
 
 // scheduler is guarded by Manager.mu.
@@ -95,7 +95,7 @@ func (m *Manager) work(w *worker, x *executor) {
 			if s.detached--; m.ready.len() > 0 {
 				s.wake() // the turn has left calls behind
 			}
-			if !thread.cancelLowering() || len(s.standby) >= maxDetached {
+			if !thread.cancelLowering() || len(s.standby) >= maxStandby {
 				return
 			}
 			s.standby = append(s.standby, w)

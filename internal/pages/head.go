@@ -329,19 +329,33 @@ func (h *Head) fetch(no int64, data *[blockSize]byte) (uint64, error) {
 		return 0, nil
 	}
 	return h.replay.read(c, no, data, func(no int64, block *[blockSize]byte) error {
-		if from, off := c.locate(no); from != nil {
-			from.fetchRegion(off)
+		from, off := c.locate(no)
+		if from == nil || !from.wantsRegion(off) {
+			return c.read(no, block, h.miss)
 		}
-		return c.read(no, block, h.wait)
+		return h.await(func() error {
+			from.fetchRegion(off)
+			return c.read(no, block, func(_ int64, _ *source, _ int64, read func() error) error { return read() })
+		})
 	})
 }
 
-// wait is the head's [onMiss].
-func (h *Head) wait(_ int64, from *source, off int64, read func() error) error {
+// miss is the head's [onMiss].
+func (h *Head) miss(_ int64, from *source, off int64, read func() error) error {
 	from.noteMiss()
-	if from.readAhead(off); h.beforeWaiting != nil {
+	return h.await(func() error {
+		from.readAhead(off)
+		return read()
+	})
+}
+
+// await makes a read that is likely to wait for the disk.
+func (h *Head) await(read func() error) error {
+	if h.beforeWaiting != nil {
 		h.beforeWaiting()
 	}
+	h.pool.reading <- struct{}{}
+	defer func() { <-h.pool.reading }()
 	return read()
 }
 

@@ -46,6 +46,10 @@ func (FlatOut) Yield() {}
 // Occupy implements Pacer.
 func (FlatOut) Occupy(work func() error) error { return work() }
 
+// maxReading heads keep a cloud volume busy even when its reads are slow. More would only stand in
+// its queue, ahead of the log.
+const maxReading = 12
+
 // A Pool holds what a node's stores share: descriptors and memory. It is safe for concurrent use.
 type Pool struct {
 	fs       disk.FS
@@ -53,6 +57,8 @@ type Pool struct {
 	frames   frames
 	cached   atomic.Int64 // bytes in heads' caches
 	replayed atomic.Int64 // bytes that snapshots' replays keep
+	// reading has a token for each head that waits for the disk.
+	reading chan struct{}
 
 	mu   sync.Mutex // never held over I/O
 	open list.List  // of each store's latest *checkpoint, the most recently used first
@@ -67,7 +73,7 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	if o.Pacer == nil {
 		o.Pacer = FlatOut{}
 	}
-	return &Pool{fs: fs, options: o}
+	return &Pool{fs: fs, options: o, reading: make(chan struct{}, maxReading)}
 }
 
 // hold returns a store's latest checkpoint, which may not be open yet. The caller must release it.

@@ -31,20 +31,19 @@ type guesses struct {
 	fetched blockSet
 }
 
-// fetchRegion comes before a head's read. Afterwards would be too late: asking the cache for a block
-// starts reading that alone, and the region would take three operations.
-func (f *source) fetchRegion(off int64) {
-	region := off / regionBytes
+// wantsRegion is asked before a head's read, and says yes once for each region. Afterwards would be too
+// late: asking the cache for a block starts reading that alone, and the region would take three operations.
+func (f *source) wantsRegion(off int64) bool {
 	f.mu.Lock()
-	fetch := f.misses >= busyMisses && !f.fetched.has(region)
-	if fetch {
-		f.fetched.add(region)
+	defer f.mu.Unlock()
+	if f.misses < busyMisses || f.fetched.has(off/regionBytes) {
+		return false
 	}
-	f.mu.Unlock()
-	if fetch {
-		f.Prefetch(region*regionBytes, regionBytes)
-	}
+	f.fetched.add(off / regionBytes)
+	return true
 }
+
+func (f *source) fetchRegion(off int64) { f.Prefetch(off-off%regionBytes, regionBytes) }
 
 // noteMiss counts one of a head's.
 func (f *source) noteMiss() {

@@ -601,13 +601,18 @@ func TestOnlyAScanReadsAhead(t *testing.T) {
 func TestABusyFileIsFetchedByRegionsOnce(t *testing.T) {
 	watched := new(watchedFile)
 	f := source{watched, new(guesses)}
+	read := func(off int64) {
+		if f.wantsRegion(off) {
+			f.fetchRegion(off)
+		}
+	}
 	for range busyMisses {
-		f.fetchRegion(0)
+		read(0)
 		f.noteMiss()
 	}
 	watched.want(t)
-	f.fetchRegion(regionBytes + blockSize)
-	f.fetchRegion(regionBytes)
+	read(regionBytes + blockSize)
+	read(regionBytes)
 	watched.want(t, "fetch 12+12")
 }
 
