@@ -261,6 +261,6 @@ A change to the engine gives every seed other luck, so these numbers reproduce o
 
 ## Seeds from 7,400,000, at 62e9741
 
-**7466933** is open. A node on an old copy of its disk founded a replica before its witnesses had answered, and retired. Its real disk then
+**7466933**: a node on an old copy of its disk founded a replica before its witnesses had answered, and retired. Its real disk then
 came back under the same identity, without that replica, and the group of two never had a majority. No write had been made.
-`Engine.Found` does not wait for the node to be admitted.
+`Engine.Found` did not wait for the node to be admitted, and now does (`TestNodeFoundsNothingUntilItIsAdmitted`).

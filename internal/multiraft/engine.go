@@ -84,6 +84,8 @@ type Engine struct {
 	cluster string
 	// founding holds the groups whose first file is being staged.
 	founding map[uint64]bool
+	// unadmitted holds the calls of Found that wait for the node to be admitted. Its callers bound them.
+	unadmitted []func()
 	// shutDown is called once a node that is shutting down has finished all its work, and drained
 	// says that it has.
 	shutDown func()
@@ -181,7 +183,7 @@ func (e *Engine) Deadline() time.Duration {
 	case held:
 		return min(syncAt, e.nextTick)
 	case !e.queue.idle(), len(e.files.Dirty()) > 0, !e.sender.Idle(), !e.receiver.Idle(),
-		!e.wal.Idle(), e.peers.Unsaved(), e.files.Checking(), e.witness.lags(e.peers.Standing()):
+		!e.wal.Idle(), e.peers.Unsaved(), e.files.Checking(), len(e.unadmitted) > 0, e.witness.lags(e.peers.Standing()):
 		return e.nextTick
 	}
 	return max(e.nextTick, e.peers.NextPing())
@@ -237,6 +239,7 @@ func (e *Engine) admits() float64 {
 func (e *Engine) tick() {
 	e.load.Tick()
 	e.peers.Tick()
+	e.resumeFoundings()
 	if e.serving() {
 		e.queue.drainBacklog(e.loop.Now(), e.load.CellBusy())
 	}
@@ -365,6 +368,7 @@ func (e *Engine) Unfinished() error {
 // started may still be running.
 func (e *Engine) Close() error {
 	e.loop.Stop(ErrStopped)
+	e.resumeFoundings()
 	e.all.Each(func(g *group) {
 		g.halt(stopped, &NotLeaderError{})
 		g.file.Close()

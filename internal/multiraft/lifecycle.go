@@ -32,6 +32,10 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 	case e.stopping():
 		done(ErrStopped)
 		return
+	case !e.serving():
+		// The disk may yet turn out to be an old one, and the real one would come back without this replica.
+		e.unadmitted = append(e.unadmitted, func() { e.Found(id, c, file, campaign, done) })
+		return
 	case self == nil || self.Incarnation != e.Incarnation():
 		done(ErrIncarnation)
 		return
@@ -65,6 +69,15 @@ func (e *Engine) Found(id uint64, c Config, file io.Reader, campaign bool, done 
 			done(err)
 		})
 	})
+}
+
+// resumeFoundings goes on with those that came before the node was admitted, or fails them.
+func (e *Engine) resumeFoundings() {
+	waiting := e.unadmitted
+	e.unadmitted = nil
+	for _, found := range waiting {
+		found()
+	}
 }
 
 // Publish gives a founding replica's file its name. The caller must know that the creation of the

@@ -176,3 +176,18 @@ func TestNoFileIsTouchedUntilTheWitnessesHaveAnswered(t *testing.T) {
 		s.mend(s.b, s.nodes...)
 	})
 }
+
+// Were b's disk an old one, the real one would come back under the same identity without the replica.
+func TestNodeFoundsNothingUntilItIsAdmitted(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.cut(s.b, s.nodes...)
+		s.run(100 * time.Millisecond) // until the frames on their way are gone
+		s.restart(s.b)
+		db := s.found([]*node{s.a, s.c, s.b})
+		s.run(time.Second)
+		_, has := s.b.status(db)
+		s.check(!has, "b has founded a replica before its witnesses could object")
+		s.mend(s.b, s.nodes...)
+		s.until("the founding", func() bool { return db.founded })
+	})
+}
