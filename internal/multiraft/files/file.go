@@ -143,6 +143,8 @@ type generation struct {
 	// that, or a later time at which the file was wanted.
 	lastDelta         uint64
 	changedAt, usedAt time.Duration
+	// checkpointedAt is when it last had nothing pending, or a checkpoint began.
+	checkpointedAt time.Duration
 	// asked is how far the last checkpoint was allowed to go, if it got there.
 	asked uint64
 	// size is the database's with all that is fed, and pending the bytes of that since the checkpoint.
@@ -336,6 +338,9 @@ func (f *File) feed(entry *pb.Entry) {
 		panic(fmt.Errorf("entry %d: %w", index, err))
 	}
 	if len(delta.First) > 0 {
+		if !f.changedSinceBase() {
+			f.checkpointedAt = f.s.loop.Now()
+		}
 		f.open().Commit(index, delta.First, delta.Rest...)
 		f.lastDelta, f.changedAt, f.usedAt = index, f.s.loop.Now(), f.s.loop.Now()
 		f.measure()
@@ -444,11 +449,13 @@ func (f *File) mayCheckpoint() bool {
 func (f *File) checkpoint() {
 	store, caching := f.open(), f.s.caching(f)
 	upTo, lastDelta, boundary, probed := min(f.log.DurableCommit(), f.whole), f.lastDelta, f.whole, f.probed()
+	f.checkpointedAt = f.s.loop.Now()
 	var out pages.Outcome
 	f.run(checkpointJob, func() (err error) {
 		out, err = store.Checkpoint(upTo, caching)
 		return err
 	}, func() {
+		f.s.noteCheckpoint(f.s.loop.Since(f.checkpointedAt))
 		index := max(out.Index, f.log.Base())
 		if index >= lastDelta {
 			if index = boundary; f.lastDelta == lastDelta {

@@ -29,12 +29,13 @@ const (
 	// hot page. foldEvery is how often such files are looked for.
 	foldAfter, foldEvery = 30 * time.Minute, 10 * time.Second
 
-	// Changed files are checkpointed in turn, at an even pace, each once per cycle. A long cycle lets
-	// many changes to a page share one write, so it lasts as long as the log allows. Few files cost the
-	// disk little: they have a cycle of minCycle, or as near to it as spareRate a second comes.
-	minCycle, spareRate = 45 * time.Second, 1.5
-	// closeRate bounds the idle files checkpointed per second while clients are writing.
-	closeRate = 2
+	// Changed files are checkpointed in turn, each as late as the log allows, since that lets many changes
+	// to a page share one write. If many come due together, they are begun early enough to need no more
+	// than hurry times the average pace.
+	hurry = 1.25
+	// A disk with time to spare also checkpoints idle files, and those that have waited for minCycle. While
+	// clients are writing, they go one at a time, at most one in spareGap, and take a spareShare of the time.
+	minCycle, spareGap, spareShare = 45 * time.Second, 250 * time.Millisecond, 4
 	// fixedCost is what the syncs and names of a checkpoint cost the disk, as so many bytes would.
 	fixedCost = 1 << 20
 
@@ -118,20 +119,19 @@ type Scheduler struct {
 	awaitedSync uint64
 
 	// The last survey's findings. Each is checked again when its turn comes.
-	replays, reliefs, checkpoints, closes, folds queue
+	replays, reliefs, checkpoints, spares, folds queue
 	// stuck lists the files that it found holding the log back to no purpose. One at a time is
 	// spilling.
 	stuck                     []*File
 	spilling                  bool
 	spillAt, surveyAt, foldAt time.Duration
 
-	// These many checkpoints of any and of idle files may start now. They were last topped up at
-	// creditAt, when so much had been logged.
-	cycleCredit, closeCredit float64
-	creditAt                 time.Duration
-	logged                   int64
-	meanShare                float64 // of the changed files
-	replayPace               rate.Pace
+	// overdraft is how far the log has grown beyond where the next checkpoint should have begun, and total
+	// is the cost of all those that are queued.
+	overdraft, total float64
+	// spareAt is when the next may begin that is not yet due.
+	spareAt    time.Duration
+	replayPace rate.Pace
 }
 
 // queue has the most pressing candidate last.
@@ -266,7 +266,7 @@ func (s *Scheduler) working() int {
 }
 
 func (s *Scheduler) candidates() int {
-	return len(s.replays) + len(s.reliefs) + len(s.checkpoints) + len(s.closes) + len(s.folds)
+	return len(s.replays) + len(s.reliefs) + len(s.checkpoints) + len(s.spares) + len(s.folds)
 }
 
 // rushing reports whether no checkpoint can wait.
@@ -290,7 +290,7 @@ func (s *Scheduler) hurry(f *File) {
 func (s *Scheduler) survey() {
 	now := s.loop.Now()
 	s.surveyAt = now + loop.Tick*time.Duration(s.dirty.Len()/surveyRate)
-	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.closes}
+	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares}
 	for _, q := range queues {
 		clear(*q)
 		*q = (*q)[:0]
@@ -303,17 +303,28 @@ func (s *Scheduler) survey() {
 	for _, q := range queues {
 		q.sort()
 	}
+	s.planCycle()
+}
 
-	elapsed, logged := now-s.creditAt, s.log.Totals().Bytes
-	changed := float64(len(s.checkpoints) + s.jobs[checkpointJob])
-	spare := min(changed*float64(elapsed)/float64(minCycle), elapsed.Seconds()*spareRate)
-	s.meanShare = 0
+// planCycle finds out whether the oldest file must begin now, for each to be done before it is due.
+func (s *Scheduler) planCycle() {
+	s.total = 0
 	for _, c := range s.checkpoints {
-		s.meanShare += c.file.logShare() / float64(len(s.checkpoints))
+		s.total += c.file.cost()
 	}
-	s.cycleCredit = min(s.cycleCredit+max(spare, changed*s.log.Cycles(logged-s.logged)), max(2, changed/16))
-	s.closeCredit = min(s.closeCredit+elapsed.Seconds()*closeRate, closeRate)
-	s.creditAt, s.logged = now, logged
+	var work float64
+	s.overdraft = math.Inf(-1)
+	for _, c := range slices.Backward(s.checkpoints) {
+		work += s.share(c.file)
+		s.overdraft = max(s.overdraft, c.score+work-float64(s.log.Cycle()))
+	}
+}
+
+// share is how far the log may grow while a file is checkpointed, at the highest pace. A few files
+// need not begin long before they are due.
+func (s *Scheduler) share(f *File) float64 {
+	const fewFiles = 16
+	return float64(s.log.Cycle()) / hurry * min(f.cost()/s.total, 1.0/fewFiles)
 }
 
 // inspect does for a dirty file what needs no I/O, and queues it for the rest. It returns the age
@@ -378,8 +389,9 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if !f.changedSinceBase() || s.rushing() && !f.mayCheckpoint() {
 		return
 	}
-	if s.checkpoints = append(s.checkpoints, candidate{f, float64(age)}); idle {
-		s.closes = append(s.closes, candidate{f, float64(age)})
+	if s.checkpoints = append(s.checkpoints, candidate{f, float64(age)}); idle ||
+		s.loop.Since(f.checkpointedAt) > minCycle {
+		s.spares = append(s.spares, candidate{f, float64(age)})
 	}
 }
 
@@ -447,8 +459,7 @@ func (s *Scheduler) startJobs() {
 				started = true
 			}
 		}
-		started = s.startCheckpoint(&s.checkpoints, limit, &s.cycleCredit, s.checkpointCost) || started
-		started = s.startCheckpoint(&s.closes, limit, &s.closeCredit, s.closeCost) || started
+		started = s.startDue(limit) || s.startSpare(limit) || started
 		if n := len(s.replays); n == 0 || !s.mayReplay(s.replays[n-1].file) {
 			continue
 		}
@@ -485,36 +496,35 @@ func (s *Scheduler) startFold(limit int) bool {
 	return f != nil
 }
 
-// startCheckpoint starts the next in a queue, if it is its turn.
-func (s *Scheduler) startCheckpoint(q *queue, limit int, credit *float64, cost func(*File) float64) bool {
-	overdue := len(*q) > 0 && (*q)[len(*q)-1].file.log.Urgency() == wal.Overdue
-	if s.jobs[checkpointJob] >= limit-1 || *credit < 1 && !overdue && !s.rushing() {
+// startDue starts the checkpoint of the oldest file, if the log needs that.
+func (s *Scheduler) startDue(limit int) bool {
+	if s.jobs[checkpointJob] >= limit-1 || s.overdraft < 0 && !s.rushing() {
 		return false
 	}
-	f := s.next(q, limit, (*File).mayCheckpoint)
-	if f == nil {
+	f := s.next(&s.checkpoints, limit, (*File).mayCheckpoint)
+	if f != nil {
+		s.overdraft -= s.share(f)
+		f.checkpoint()
+	}
+	return f != nil
+}
+
+// startSpare starts one that nothing needs yet.
+func (s *Scheduler) startSpare(limit int) bool {
+	if s.jobs[checkpointJob] >= limit-1 ||
+		s.load.Writing() && (s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.loop.Now() < s.spareAt) {
 		return false
 	}
-	if *credit >= 1 {
-		*credit -= cost(f)
+	f := s.next(&s.spares, limit, (*File).mayCheckpoint)
+	if f != nil {
+		f.checkpoint()
 	}
-	f.checkpoint()
-	return true
+	return f != nil
 }
 
-// checkpointCost weighs a checkpoint against the average one, so that the disk gets an even flow.
-func (s *Scheduler) checkpointCost(f *File) float64 {
-	if s.meanShare == 0 {
-		return 1
-	}
-	return min(max(f.logShare()/s.meanShare, 0.1), 16)
-}
-
-func (s *Scheduler) closeCost(*File) float64 {
-	if s.load.Writing() {
-		return 1
-	}
-	return 0
+// noteCheckpoint takes the time that one took.
+func (s *Scheduler) noteCheckpoint(took time.Duration) {
+	s.spareAt = max(s.spareAt, s.loop.Now()+max(spareGap, took*(spareShare-1)))
 }
 
 // mayReplay reports whether a replay that nobody waits for may start. It yields to those that
@@ -593,7 +603,7 @@ func (f *File) reliefRank() float64 {
 	if f.probed() || f.failures > 0 || f.tooLarge() {
 		return math.Inf(1)
 	}
-	return float64(f.footprint) * float64(f.log.Age()) / float64(f.unfolded+fixedCost)
+	return float64(f.footprint) * float64(f.log.Age()) / f.cost()
 }
 
 func (f *File) wantsFold() bool {
@@ -607,7 +617,5 @@ func (f *File) wantsFold() bool {
 	return s.crowded() || !f.changedSinceBase() && s.loop.Since(f.changedAt) > foldAfter
 }
 
-// logShare is the part of the log since the file's checkpoint that is its own.
-func (f *File) logShare() float64 {
-	return float64(f.pending) / float64(max(f.log.Age(), f.pending, 1))
-}
+// cost is about what a checkpoint would write, in bytes.
+func (f *File) cost() float64 { return float64(f.unfolded + fixedCost) }

@@ -26,8 +26,7 @@ const (
 	// dueAt: busy files are checkpointed in turn, at a pace that reaches each by this age. One that
 	// must be replayed first no longer waits for anything.
 	dueAt = 0.6
-	// overdueAt: a checkpoint does not wait for its turn, and the node takes no leadership from
-	// another that is in the same trouble.
+	// overdueAt: the node takes no leadership from another that is in the same trouble.
 	overdueAt = 3.0 / 4
 	// Checkpoints give way to clients wholly below patientBelow, and not at all above impatientAbove.
 	patientBelow, impatientAbove = 0.4, 0.85
@@ -122,10 +121,8 @@ func (s *Stream) Spill(done func(error)) bool {
 // that: the groups that would add to them refuse writes.
 func (w *Writer) SpillsFull() bool { return w.log.SpilledSize() >= w.budget.capacity }
 
-// Cycles returns how many rounds of checkpoints it takes to keep up with so many bytes of log.
-func (w *Writer) Cycles(bytes int64) float64 {
-	return float64(bytes) / float64(w.budget.age(dueAt))
-}
+// Cycle returns the age by which each stream should have been checkpointed.
+func (w *Writer) Cycle() int64 { return w.budget.age(dueAt) }
 
 // SetOwed records the age of the oldest entry that waits for a checkpoint.
 func (w *Writer) SetOwed(age int64) { w.budget.owed = age }
