@@ -56,6 +56,7 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 	case calls >= maxCalls || calls > 0 && size > maxCallBytes:
 		return nil, notApplied(databaseOverloaded)
 	case m.overloaded(now) && t.expectedDelay(lag) > shedDelay,
+		m.disk.refuses(t.diskCost, now, len(t.inbox)+t.backlog),
 		size > fairShareBytes && m.callBytes.Load() > maxNodeBytes:
 		return nil, m.shed()
 	}

@@ -47,6 +47,7 @@ type executor struct {
 	stopped atomic.Bool
 	// beforeWaiting is called, on the executor's thread, when a head must go to the disk.
 	beforeWaiting func()
+	diskWaits     int    // counts those
 	lastGroup     uint64 // whose turn it ran last
 
 	// Set by load.

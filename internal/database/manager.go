@@ -99,7 +99,8 @@ type Manager struct {
 	mu       sync.Mutex
 	tenants  map[uint64]*tenant
 	ready    queue[*tenant] // waiting for a turn, each at most once
-	caughtUp time.Duration  // when a turn last began promptly
+	disk     diskQueue
+	caughtUp time.Duration // when a turn last began promptly
 	// settlingUntil is when the work of the latest new leaderships should be done.
 	settlingUntil time.Duration
 	overloads     uint64

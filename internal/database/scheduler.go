@@ -45,7 +45,10 @@ func (m *Manager) handOff() {
 		return
 	}
 	w, x := &worker{wake: make(chan struct{}, 1)}, m.newExecutor()
-	s.active, x.beforeWaiting = w, func() { m.beforeDiskWait(w) }
+	s.active, x.beforeWaiting = w, func() {
+		x.diskWaits++
+		m.beforeDiskWait(w)
+	}
 	m.goroutines.Go(func() { m.work(w, x) })
 }
 

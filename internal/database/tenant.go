@@ -58,9 +58,10 @@ type tenant struct {
 	usedAt        time.Duration
 	coalesceFrom  time.Duration // when the first of the calls that coalesce arrived
 	overlapUntil  time.Duration
-	inbox         []*job             // for the next turn
-	grant         *grant             // for the next turn
-	backlog       int                // queue.len() as the last turn left it
+	inbox         []*job // for the next turn
+	grant         *grant // for the next turn
+	backlog       int    // queue.len() as the last turn left it
+	diskCost      diskCost
 	inTransaction bool               // txn != nil as the last turn left it
 	parked        map[uint64]*reader // read-only transactions between calls, by id
 	readerSlots   chan struct{}      // made with the first reader
@@ -143,6 +144,11 @@ func (t *tenant) takeTurn(x *executor) {
 		m.noteLeadership(now)
 	}
 	abandoned := t.unparkAbandoned(now)
+	maxWait := m.disk.maxWait(t.diskCost, now, m.options.maxWait())
+	queued, diskWaits, oldest := t.queue.len(), x.diskWaits, now
+	if queued > 0 {
+		oldest = t.queue.peek().arrived
+	}
 	m.mu.Unlock()
 
 	for _, r := range abandoned {
@@ -158,13 +164,18 @@ func (t *tenant) takeTurn(x *executor) {
 	case closed:
 		t.refuseAll(Reply{Status: NotLeader})
 	case t.leadership != nil:
-		t.runTurn(x, now)
+		t.runTurn(x, now, maxWait)
 	case !t.asking && t.queue.len()+t.waiting.len() > 0:
 		t.ask()
 	}
 
 	m.mu.Lock()
 	m.coalescer.inTurns += m.now() - now
+	var onDisk time.Duration
+	if x.diskWaits > diskWaits {
+		onDisk = m.now() - now
+	}
+	m.disk.noteTurn(&t.diskCost, now, queued-t.queue.len(), now-oldest, onDisk)
 	again := t.state == rerun || t.leadership != nil && (t.broken || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	if again {

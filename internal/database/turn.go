@@ -10,7 +10,7 @@ import (
 )
 
 // runTurn runs queued calls back to back, and commits all that they wrote as one delta.
-func (t *tenant) runTurn(x *executor, start time.Duration) {
+func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 	t.settings = t.leadership.Settings()
 	t.head.BeforeWaiting(x.beforeWaiting)
 	// Unless this database had the last turn too, nothing of it is in the processor's cache.
@@ -24,7 +24,7 @@ func (t *tenant) runTurn(x *executor, start time.Duration) {
 			break
 		}
 		j := t.next(now)
-		if now-j.arrived > t.m.options.maxWait() {
+		if now-j.arrived > maxWait {
 			t.answer(j, notApplied(waitedTooLong))
 			continue
 		}

@@ -46,3 +46,6 @@ func (s *slack) Occupy(work func() error) error {
 	s.Yield()
 	return s.disk.Occupy(work)
 }
+
+// Await runs a read that a client waits for.
+func (s *slack) Await(read func() error) error { return s.disk.Await(read) }

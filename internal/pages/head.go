@@ -354,9 +354,7 @@ func (h *Head) await(read func() error) error {
 	if h.beforeWaiting != nil {
 		h.beforeWaiting()
 	}
-	h.pool.reading <- struct{}{}
-	defer func() { <-h.pool.reading }()
-	return read()
+	return h.pool.options.Pacer.Await(read)
 }
 
 // open holds the latest checkpoint, and has the replay start from it.

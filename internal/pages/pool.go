@@ -35,6 +35,8 @@ type Pacer interface {
 	Yield()
 	// Occupy runs work that keeps the disk busy for a moment, such as writing 256 KiB.
 	Occupy(work func() error) error
+	// Await runs a read that a client waits for, as soon as the disk's queue has room.
+	Await(read func() error) error
 }
 
 // FlatOut is the Pacer that holds nothing up.
@@ -46,9 +48,8 @@ func (FlatOut) Yield() {}
 // Occupy implements Pacer.
 func (FlatOut) Occupy(work func() error) error { return work() }
 
-// maxReading heads keep a cloud volume busy even when its reads are slow. More would only stand in
-// its queue, ahead of the log.
-const maxReading = 12
+// Await implements Pacer.
+func (FlatOut) Await(read func() error) error { return read() }
 
 // A Pool holds what a node's stores share: descriptors and memory. It is safe for concurrent use.
 type Pool struct {
@@ -57,8 +58,6 @@ type Pool struct {
 	frames   frames
 	cached   atomic.Int64 // bytes in heads' caches
 	replayed atomic.Int64 // bytes that snapshots' replays keep
-	// reading has a token for each head that waits for the disk.
-	reading chan struct{}
 
 	mu   sync.Mutex // never held over I/O
 	open list.List  // of each store's latest *checkpoint, the most recently used first
@@ -73,7 +72,7 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	if o.Pacer == nil {
 		o.Pacer = FlatOut{}
 	}
-	return &Pool{fs: fs, options: o, reading: make(chan struct{}, maxReading)}
+	return &Pool{fs: fs, options: o}
 }
 
 // hold returns a store's latest checkpoint, which may not be open yet. The caller must release it.

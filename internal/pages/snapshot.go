@@ -167,7 +167,7 @@ func (v *Snapshot) fetch(_ int64, from *source, off int64, read func() error) er
 	if v.pace != nil {
 		return v.pace.Occupy(fetch)
 	}
-	return fetch()
+	return v.store.pool.options.Pacer.Await(fetch)
 }
 
 // Close releases the snapshot. Later reads fail with ErrClosed.

@@ -41,6 +41,8 @@ const (
 
 // A Budget is safe for concurrent use.
 type Budget struct {
+	reads reads
+
 	mu    sync.Mutex
 	freed sync.Cond
 

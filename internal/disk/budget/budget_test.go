@@ -125,3 +125,40 @@ func TestWritesThroughTheMeterAreCharged(t *testing.T) {
 		}
 	})
 }
+
+// The disk serves one read after another. Sixty clients want it, and each must get its turn.
+func TestReadsKeepTheDisksQueueShort(t *testing.T) {
+	for each, want := range map[time.Duration][2]int{300 * time.Microsecond: {16, 16}, 2500 * time.Microsecond: {3, 6}} {
+		synctest.Test(t, func(t *testing.T) {
+			b, start := New(), time.Now()
+			var mu sync.Mutex
+			var free time.Time
+			var queued, most int
+			read := func() error {
+				mu.Lock()
+				if queued++; time.Since(start) > time.Second {
+					most = max(most, queued)
+				}
+				free = time.Now().Add(max(time.Until(free), 0) + each)
+				wait := time.Until(free)
+				mu.Unlock()
+				time.Sleep(wait)
+				mu.Lock()
+				defer mu.Unlock()
+				queued--
+				return nil
+			}
+			var wg sync.WaitGroup
+			for range 60 {
+				wg.Go(func() {
+					for range 100 {
+						_ = b.Await(read)
+					}
+				})
+			}
+			if wg.Wait(); most < want[0] || most > want[1] {
+				t.Errorf("with %v for each read, %d were queued", each, most)
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package database
+
+import "time"
+
+// Calls queue behind a database whose pages are not in memory. When many databases wake at once that
+// is over in seconds, and is better waited out than refused. A disk that is too slow for its load
+// looks the same at first, and is known by a call that has waited for diskGrace. From then on, for as
+// long as calls are refused and diskMemory beyond, a database takes only what it can start within
+// diskDelay, and always one.
+const (
+	diskGrace  = 6 * time.Second
+	diskMemory = 30 * time.Second
+	diskDelay  = 300 * time.Millisecond
+)
+
+// diskQueue is the node's part of that. It is guarded by Manager.mu.
+type diskQueue struct{ behindUntil time.Duration }
+
+// diskCost is how long a database's calls have lately waited for the disk, each.
+type diskCost time.Duration
+
+func (q *diskQueue) behind(now time.Duration) bool { return now < q.behindUntil }
+
+// noteTurn takes a turn of some calls, the first of which had queued for so long. took is zero unless
+// it waited for the disk.
+func (q *diskQueue) noteTurn(cost *diskCost, now time.Duration, calls int, queued, took time.Duration) {
+	*cost += (diskCost(took)/diskCost(max(calls, 1)) - *cost) / 4
+	if took > 0 && queued > diskGrace {
+		q.behindUntil = now + diskMemory
+	}
+}
+
+// refuses reports whether a database that has so many calls queued may not add one.
+func (q *diskQueue) refuses(cost diskCost, now time.Duration, queued int) bool {
+	if !q.behind(now) || time.Duration(queued)*time.Duration(cost) <= diskDelay {
+		return false
+	}
+	q.behindUntil = now + diskMemory
+	return true
+}
+
+// maxWait shortens the time for which a database's calls may have queued, while that is the disk's doing.
+func (q *diskQueue) maxWait(cost diskCost, now, usual time.Duration) time.Duration {
+	if q.behind(now) && cost > diskCost(time.Millisecond) {
+		return min(usual, diskGrace/2)
+	}
+	return usual
+}
