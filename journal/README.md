@@ -30,6 +30,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [schema-limits.md](schema-limits.md): no statement may leave a database that cannot be opened.
 - [imports.md](imports.md): telling damage from what ordinary SQL leaves behind.
 - [fast-lane.md](fast-lane.md): one worker for short calls, and how long ones leave it.
+- [long-reads.md](long-reads.md): sharing what is left of the CPU among reports, and where they run.
 - [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
 - [one-outcome.md](one-outcome.md): recording errors and commits, so that no retry is misled.
 - [migrations.md](migrations.md): reaching every database once, and missing none.

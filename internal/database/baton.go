@@ -14,7 +14,7 @@ import (
 
 // A baton is a stream, in URL-safe base64:
 //
-//	version | varint... | (id, size, text)... | signature
+//	version | varint... | [size, home] | (id, size, text)... | signature
 //
 // The signature also covers the group's id, so that a baton opens no other database, nor a later
 // one of the same name. Any node may append a mark, which can only cost the holder a transaction.
@@ -30,6 +30,7 @@ const (
 	noForeignKeys = 1 << iota
 	deferForeignKeys
 	choseForeignKeys
+	hasHome
 	knownFlags = 1<<iota - 1
 )
 
@@ -91,12 +92,18 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 	if s.session.DeferForeignKeys {
 		flags |= deferForeignKeys
 	}
+	if s.home != "" {
+		flags |= hasHome
+	}
 	b := append(make([]byte, 0, 64+s.storedBytes), batonVersion)
 	for _, n := range [...]int64{
 		s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges, flags,
 		int64(s.step.txn), int64(s.step.number), s.step.commitRow, int64(s.ended),
 	} {
 		b = binary.AppendVarint(b, n)
+	}
+	if s.home != "" {
+		b = append(binary.AppendVarint(b, int64(len(s.home))), s.home...)
 	}
 	for _, sql := range s.stored {
 		b = binary.AppendVarint(binary.AppendVarint(b, int64(sql.id)), int64(len(sql.text)))
@@ -145,6 +152,13 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	s.session.DeferForeignKeys = flags&deferForeignKeys != 0
 	s.step = step{txn: uint64(next()), number: uint64(next()), commitRow: next()}
 	s.ended = ending(next())
+	if flags&hasHome != 0 {
+		size := next()
+		if size < 0 || size > int64(len(b)) {
+			return errBaton
+		}
+		s.home, b = string(b[:size]), b[size:]
+	}
 	for valid && len(b) > 0 {
 		id, size := next(), next()
 		if size < 0 || size > int64(len(b)) || s.store(int32(id), b[:size]) != nil {

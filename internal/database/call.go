@@ -36,7 +36,21 @@ type Call struct {
 	Bound bool
 	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
+	Stage  Stage
 }
+
+// Stage says what has become of a call so far. The values travel between nodes.
+type Stage uint8
+
+// The stages of a call.
+const (
+	// First is for the leader, which may answer Referred.
+	First Stage = iota
+	// Visiting is for a node that the call was referred to. It runs on a snapshot or not at all.
+	Visiting
+	// Last is for the leader again, which keeps the call.
+	Last
+)
 
 // revoked reports whether a database with this NotBefore refuses the caller's token.
 func (c *Call) revoked(notBefore int64) bool {
@@ -68,11 +82,13 @@ const (
 	BadRequest
 	// Unauthorized means that the caller's token has been revoked.
 	Unauthorized
+	// Referred asks to visit the node that Leader names, which has the call's transaction.
+	Referred
 )
 
 var statusNames = [...]string{
 	"ok", "not_leader", "no_group", "deleted", "not_applied", "unknown", "bad_request",
-	"unauthorized",
+	"unauthorized", "referred",
 }
 
 func (s Status) String() string {

@@ -75,7 +75,8 @@ func (g *coalescer) measure(now time.Duration) {
 	if elapsed < usageWindow {
 		return
 	}
-	busy := max(g.cpu.Share(elapsed), float64(g.inTurns)/float64(elapsed))
+	foreground, _ := g.cpu.Shares(elapsed) // long reads take only what is left
+	busy := max(foreground, float64(g.inTurns)/float64(elapsed))
 	// What other programs or a hypervisor take of the CPU shows only in turns that begin late.
 	busy = max(busy, float64(2*g.lateTurns)/float64(max(1, g.turns)))
 	g.turns, g.lateTurns = 0, 0

@@ -21,6 +21,7 @@ var (
 // conditions are what the place where a call runs allows it.
 type conditions struct {
 	txn       *transaction // open on the connection; the call is its next step
+	first     step         // for a movable transaction that the call leaves open on a snapshot
 	ended     ending       // of the baton's transaction, if that is not txn; by default, lost
 	keys      *keyTable    // nil on a snapshot
 	noWrites  bool         // a write ends the call with errNeedsWriter
@@ -60,6 +61,7 @@ type executor struct {
 	conn        *sqlite.Conn
 	readOnlyTxn bool          // the open transaction began with READONLY
 	outdated    bool          // the transaction that the snapshot was kept for has ended
+	mayReturn   bool          // that one was movable, so the writer could run the whole call instead
 	closed      bool          // the stream
 	halt        error         // why the call cannot go on
 	started     time.Duration // if it has a transaction, or is of Kind Socket
@@ -72,6 +74,7 @@ type executor struct {
 	savepoints       bool // the transaction that it began has some
 	statements       int  // that it ran or described
 	ranInside        bool // a statement of it ran inside the transaction that it leaves open
+	leftOpen         bool // it was diverted in a transaction that may write
 	commitUnrecorded bool // it committed txn and closed its stream, so its response is final
 
 	out      hrana.Writer
@@ -83,8 +86,15 @@ type executor struct {
 // newExecutor needs mu. The caller removes the executor from m.executors when it is done.
 func (m *Manager) newExecutor() *executor {
 	x := &executor{m: m, batons: batonCodec{key: m.options.BatonKey}}
+	x.stopped.Store(m.closed)
 	m.executors[x] = struct{}{}
 	return x
+}
+
+func (m *Manager) retire(x *executor) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.executors, x)
 }
 
 // interrupt ends this call and all later ones. Any goroutine may call it.
@@ -117,24 +127,40 @@ func (x *executor) reset() {
 	x.stream.reset()
 }
 
-// seemsToWrite spares most writers a futile attempt on a reader.
-func (x *executor) seemsToWrite() bool {
-	writes := func(s *hrana.Stmt) bool {
-		verb := sqlite.VerbOf(s.SQL)
-		return verb == sqlite.Change || verb == sqlite.BeginWrite
-	}
+// verbs yields the verbs of the call's statements, as far as a glance at it shows them.
+func (x *executor) verbs(yield func(sqlite.Verb) bool) {
 	for i := range x.pipeline.Requests {
 		r := &x.pipeline.Requests[i]
-		if writes(&r.Stmt) {
-			return true
+		if !yield(sqlite.VerbOf(r.Stmt.SQL)) {
+			return
 		}
 		for k := range r.Steps {
-			if writes(&r.Steps[k].Stmt) {
-				return true
+			if !yield(sqlite.VerbOf(r.Steps[k].Stmt.SQL)) {
+				return
 			}
 		}
 	}
+}
+
+// seemsToWrite spares most writers a futile attempt on a reader.
+func (x *executor) seemsToWrite() bool {
+	for verb := range x.verbs {
+		if verb == sqlite.Change || verb == sqlite.BeginWrite {
+			return true
+		}
+	}
 	return false
+}
+
+// seemsToBegin does the same for calls that leave a transaction open which may write.
+func (x *executor) seemsToBegin() (open bool) {
+	if x.call.ReadOnly || x.pipeline.Closes() {
+		return false
+	}
+	for verb := range x.verbs {
+		open = verb == sqlite.Begin || open && verb != sqlite.Commit
+	}
+	return open
 }
 
 // run runs the loaded call, and returns its response and the transaction that it leaves open.
@@ -169,7 +195,7 @@ func (x *executor) run(conn *sqlite.Conn, c conditions) ([]byte, *transaction, e
 func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.conn, x.conditions = conn, c
 	x.readOnlyTxn = c.txn != nil && c.txn.readOnly
-	x.outdated, x.closed, x.halt = false, false, nil
+	x.outdated, x.mayReturn, x.closed, x.halt = false, false, false, nil
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
 	x.onlyRead, x.savepoints, x.commitUnrecorded = true, false, false
 	x.statements, x.ranInside = 0, false
@@ -191,40 +217,66 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 
 // end decides what becomes of a transaction that is still open, and updates the stream.
 func (x *executor) end() *transaction {
+	x.leftOpen = x.halt == errNeedsReader && !x.conn.Autocommit() && !x.readOnly() && !x.call.System
+	movable := !x.readOnly() && !x.call.System && !x.savepoints && !x.conn.Defers() &&
+		(x.canDivert && !x.noWrites || x.pinned && (x.txn != nil || x.first.txn != 0))
 	if x.halt == nil && !x.conn.Autocommit() {
 		if x.readOnly() && x.canDivert {
 			x.halt = errNeedsReader // where it will hold up nobody
-		} else if !x.readOnly() && x.noWrites {
+		} else if !x.readOnly() && x.noWrites && !movable {
 			x.halt = errNeedsWriter
 		}
 	}
 	if x.halt != nil {
 		x.conn.Rollback()
 	}
-	x.stream.session, x.stream.step = x.conn.Leave(), step{}
+	x.stream.session, x.stream.step, x.stream.home = x.conn.Leave(), step{}, ""
 	if x.halt != nil || x.conn.Autocommit() {
 		return nil
 	}
 	next := step{txn: rand.Uint64() | 1}
-	if x.txn != nil {
+	switch {
+	case x.txn != nil:
 		next = x.txn.step
 		next.number++
-	} else if !x.readOnly() && !x.call.System { // Flotilla never repeats its own COMMIT
-		if next.commitRow, x.halt = x.keys.nextRow(); x.halt != nil {
+	case x.readOnly():
+	case x.pinned:
+		next = x.first
+	default:
+		if next, x.halt = x.firstStep(); x.halt != nil {
 			x.conn.Rollback()
 			return nil
 		}
 	}
-	x.stream.step = next
-	return &transaction{step: next, readOnly: x.readOnly(), idleFrom: x.m.now()}
+	if x.stream.step = next; x.pinned || x.readOnly() {
+		x.stream.home = x.m.options.Node
+	}
+	return &transaction{step: next, readOnly: x.readOnly(), movable: movable, idleFrom: x.m.now()}
+}
+
+// firstStep is that of a transaction which may write to the database as it is now.
+func (x *executor) firstStep() (s step, err error) {
+	if s.txn = rand.Uint64() | 1; !x.call.System { // Flotilla never repeats its own COMMIT
+		x.stay()
+		s.commitRow, err = x.keys.nextRow()
+	}
+	return s, err
+}
+
+// stay keeps the call where it is, however long it takes.
+func (x *executor) stay() {
+	x.canDivert = false
+	x.conn.SetImpatient(false)
 }
 
 // endTransaction follows the statement that ended the transaction which the call came to continue.
 func (x *executor) endTransaction(verb sqlite.Verb, err error) {
 	s := x.txn.step
-	x.txn, x.outdated = nil, x.pinned
+	x.outdated, x.mayReturn = x.pinned, x.pinned && x.txn.movable
+	x.txn = nil
+	x.stay()
 	switch {
-	case err != nil || x.halt != nil || s.commitRow == 0:
+	case err != nil || x.halt != nil || s.commitRow == 0 || x.pinned:
 	case x.conn.Commits() != x.commits:
 		x.recordCommit(s)
 	case verb != sqlite.Rollback:

@@ -180,7 +180,7 @@ func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 
 func TestABatonWithAFlagOfALaterReleaseIsRefused(t *testing.T) {
 	var codec batonCodec
-	for flags, want := range map[byte]error{knownFlags: nil, knownFlags + 1: errBaton} {
+	for flags, want := range map[byte]error{knownFlags &^ hasHome: nil, knownFlags + 1: errBaton} {
 		b := []byte{batonVersion, 0, 0, 0, 2 * flags, 0, 0, 0, 0}
 		baton := batonEncoding.AppendEncode(nil, append(b, codec.sign(b, 1)...))
 		if err := codec.decode(new(stream), baton, 1); err != want {

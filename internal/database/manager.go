@@ -2,7 +2,7 @@
 // connections, transactions, idempotency keys and limits.
 //
 //	Submit ─▶ a database's queue ─▶ its turn on a worker ─▶ one delta ─▶ Commit ─▶ replies
-//	                                       └─▶ long reads: a snapshot and a thread of their own
+//	                                       └─▶ long reads: a snapshot, a thread, and what is left of the CPU
 //
 // It guarantees:
 //
@@ -22,11 +22,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/flotilla-db/flotilla/internal/database/timeshare"
 	"github.com/flotilla-db/flotilla/internal/host"
 )
 
 // Options configure a Manager. Zero means the default.
 type Options struct {
+	// Node is this node's name.
+	Node string
 	// BatonKey signs batons. It must be the same on every node.
 	BatonKey []byte
 	// KeyLifetime is how long idempotency keys last at least (10 minutes).
@@ -90,11 +93,11 @@ type Manager struct {
 	born    time.Time
 	boot    uint32 // tells this Manager's clock from any other's
 
-	readerSlots chan struct{}
-	roundTimer  *time.Timer // RunRound's
-	goroutines  sync.WaitGroup
-	callBytes   counter // bodies of unanswered calls
-	readers     counter // open ones
+	reads      *timeshare.Scheduler
+	roundTimer *time.Timer // RunRound's
+	goroutines sync.WaitGroup
+	callBytes  counter // bodies of unanswered calls
+	readers    counter // open ones
 
 	mu       sync.Mutex
 	tenants  map[uint64]*tenant
@@ -116,15 +119,15 @@ func NewManager(h *host.Host, o Options) *Manager { return newManager(raftHost{h
 
 func newManager(h engine, o Options) *Manager {
 	m := &Manager{
-		host:        h,
-		options:     o.withDefaults(),
-		born:        time.Now(),
-		boot:        rand.Uint32(),
-		readerSlots: make(chan struct{}, maxRunningReaders),
-		roundTimer:  time.NewTimer(roundWait),
-		scheduler:   scheduler{idle: make(chan struct{}, 1)},
-		tenants:     map[uint64]*tenant{},
-		executors:   map[*executor]struct{}{},
+		host:       h,
+		options:    o.withDefaults(),
+		born:       time.Now(),
+		boot:       rand.Uint32(),
+		reads:      timeshare.New(ReaderThreads(), placesPerCPU*ReaderThreads()),
+		roundTimer: time.NewTimer(roundWait),
+		scheduler:  scheduler{idle: make(chan struct{}, 1)},
+		tenants:    map[uint64]*tenant{},
+		executors:  map[*executor]struct{}{},
 	}
 	m.roundTimer.Stop()
 	m.coalescer.alarm = time.AfterFunc(roundWait, h.Kick)
@@ -153,8 +156,13 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 	t.calls.Add(1)
 	t.callBytes.Add(int64(len(c.Body)))
 	m.callBytes.Add(int64(len(c.Body)))
-	t.inbox = append(t.inbox, &job{Call: c, done: done, arrived: now})
-	t.usedAt = now
+	j := &job{Call: c, done: done, arrived: now}
+	if t.usedAt = now; c.Stage == Visiting {
+		m.goroutines.Go(func() { t.visit(j) })
+		m.mu.Unlock()
+		return
+	}
+	t.inbox = append(t.inbox, j)
 	m.enqueue(t, now)
 	if t.inTransaction && HasBaton(c.Body) {
 		m.host.Hurry()
@@ -169,7 +177,7 @@ func (m *Manager) sweep() {
 	now := m.now()
 	m.mu.Lock()
 	for _, t := range m.tenants {
-		if t.inTransaction || len(t.parked) > 0 || t.idle(now) {
+		if t.inTransaction || len(t.onSnapshots) > 0 || t.idle(now) {
 			m.schedule(t, now)
 		}
 	}

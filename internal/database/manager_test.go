@@ -126,7 +126,7 @@ func TestALongReadMayTurnOutToWrite(t *testing.T) {
 	h := withTable(t, Options{})
 	const long = counted + "SELECT count(*) FROM (SELECT i FROM n LIMIT 100000)"
 	h.expect("100000 1", long, all)
-	h.keyed("k").expect("100000 ok ok", long, "INSERT INTO t VALUES (2)", closeStream)
+	h.keyed("k").expect("100000 ok ok", long, counted+"INSERT INTO t VALUES (2)", closeStream)
 	h.expect("1,2", all)
 }
 

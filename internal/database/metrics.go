@@ -11,6 +11,8 @@ type metrics struct {
 	diskWaits prometheus.Counter
 	replays   prometheus.Counter
 	timeouts  prometheus.Counter
+
+	readTime, readsRefused prometheus.Counter
 }
 
 func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
@@ -28,6 +30,10 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 		replays: counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
 		timeouts: counter("flotilla_sql_transaction_timeouts_total",
 			"Transactions rolled back for sitting idle."),
+
+		readTime: counter("flotilla_sql_reader_cpu_seconds_total", "Processor time of reads on snapshots."),
+		readsRefused: counter("flotilla_sql_long_reads_refused_total",
+			"Long reads that could not have been served soon."),
 	}
 	calls := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "flotilla_sql_calls_total", Help: "Calls that reached this node's databases.",

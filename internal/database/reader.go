@@ -2,27 +2,46 @@ package database
 
 import (
 	"errors"
+	"math"
+	"sync/atomic"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/timeshare"
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// A database is refused another reader once it has as many open as the node has left. Readers
-// beyond the running bounds wait.
 const (
-	maxOpenReaders          = 512
-	maxRunningReaders       = 32
-	maxTenantRunningReaders = 4
+	// A database is refused another reader once it has as many open as the node has left.
+	maxOpenReaders = 512
+	// Each processor has so many places for reads that take over a second.
+	placesPerCPU = 16
+
+	readerCacheSize = 2 << 20
 )
 
-// A reader runs a call, or a read-only transaction, on a snapshot and its own thread. It starts
-// only after the turn that pinned the snapshot has committed, so its replies need no holding.
+// ReaderThreads is how many threads of low priority a Manager runs at once. Each holds one of the Go
+// runtime's processors even while the kernel keeps it waiting, so the process needs that many more.
+func ReaderThreads() int { return int(math.Ceil(machine.CPUs())) }
+
+// A reader runs a call, or a transaction that has not written, on a snapshot and its own thread. It
+// starts only after the turn that pinned the snapshot has committed, so its replies need no holding.
 type reader struct {
 	t        *tenant
 	snapshot *pages.Snapshot
 	conn     *sqlite.Conn
 	txn      *transaction
+
+	// These are for a transaction that may yet write: see deferred.go.
+	first      step       // its first, if the reader's call is to begin it
+	leadership leadership // under which it began
+	unlocked   atomic.Bool
+	barred     bool // from writing; it belongs to the tenant's worker
+
+	// Guarded by Manager.mu.
+	id     uint64 // of its transaction, once it is in tenant.onSnapshots
+	parked bool   // between two calls
 }
 
 // newReader returns nil if the database has had its share. The turn's commit gives it its snapshot.
@@ -35,22 +54,33 @@ func (t *tenant) newReader() *reader {
 	return &reader{t: t}
 }
 
-// divert gives a call a reader, which starts when the turn has committed.
-func (t *tenant) divert(j *job) {
+// divert gives a call a reader, which starts when the turn has committed. It reports whether it could.
+func (t *tenant) divert(j *job) bool {
 	if j.reader = t.newReader(); j.reader == nil {
 		t.answer(j, notApplied("too many long reads and read-only transactions are open; retry"))
-		return
+		return false
 	}
 	t.hold(j, nil)
+	return true
 }
 
 func (r *reader) close() {
+	t := r.t
+	r.disconnect()
+	r.snapshot.Close()
+	r.unlock()
+	t.m.mu.Lock()
+	delete(t.onSnapshots, r.id)
+	t.m.mu.Unlock()
+	t.m.readers.Add(-1)
+	t.readers.Add(-1)
+}
+
+func (r *reader) disconnect() {
 	if r.conn != nil {
 		r.conn.Close()
+		r.conn = nil
 	}
-	r.snapshot.Close()
-	r.t.m.readers.Add(-1)
-	r.t.readers.Add(-1)
 }
 
 // start does not block.
@@ -65,24 +95,24 @@ func (r *reader) start(j *job) {
 		return
 	}
 	defer m.mu.Unlock()
-	if t.readerSlots == nil {
-		t.readerSlots = make(chan struct{}, maxTenantRunningReaders)
-	}
 	x := m.newExecutor()
 	m.goroutines.Go(func() {
+		defer m.retire(x)
 		r.serve(x, j)
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		delete(m.executors, x)
 	})
 }
 
-var errNoSlot = errors.New("no slot for a reader")
-
 func (r *reader) serve(x *executor, j *job) {
 	t := r.t
-	response, err := r.runInSlot(x, j)
-	if err != nil || r.txn == nil || !t.park(r) {
+	if r.holdsLock() {
+		defer time.AfterFunc(lockWait, r.unlock).Stop()
+	}
+	response, txn, err := r.runInTurn(x, j)
+	if err == errNeedsWriter && r.txn != nil {
+		r.disconnect()
+		txn = r.txn // the call has yet to be run
+	}
+	if r.txn = txn; txn == nil || !t.park(r) {
 		r.close()
 	}
 	onlyRead := err == nil && x.onlyRead
@@ -95,13 +125,14 @@ func (r *reader) serve(x *executor, j *job) {
 	switch {
 	case err == nil:
 		t.answer(j, Reply{Status: OK, Body: response, Recorded: j.recorded})
-	case err == errNeedsWriter:
+	case err == errNeedsWriter && j.Stage != Visiting:
 		j.needsWriter, j.arrived = true, t.m.now()
 		if !t.notify(func() { t.inbox = append(t.inbox, j) }) {
 			t.answer(j, Reply{Status: NotLeader})
 		}
-	case err == errNoSlot:
-		t.answer(j, notApplied(waitedTooLong))
+	case err == timeshare.ErrBusy:
+		t.m.metrics.readsRefused.Inc()
+		t.answer(j, notApplied(err.Error()+"; retry after a pause"))
 	case errors.Is(err, sqlite.ErrTempFile):
 		t.answer(j, notApplied(noTempSpace))
 	case errors.Is(err, pages.ErrTooOld):
@@ -111,48 +142,53 @@ func (r *reader) serve(x *executor, j *job) {
 	}
 }
 
-// runInSlot waits for its turn among the readers, and then runs the call on a thread that can be
+// runInTurn waits for the call's turn among the reads, and then runs it on a thread that can be
 // lowered. That thread does nothing else, since replying takes locks that turns need.
-func (r *reader) runInSlot(x *executor, j *job) (response []byte, err error) {
-	timeout := time.After(r.t.m.options.maxWait())
-	for _, slots := range []chan struct{}{r.t.readerSlots, r.t.m.readerSlots} {
-		select {
-		case slots <- struct{}{}:
-			defer func() { <-slots }()
-		case <-timeout:
-			return nil, errNoSlot
-		}
+func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transaction, err error) {
+	if j.System { // clients' calls may be waiting for it
+		return r.run(x, j, nil)
 	}
-	done := make(chan struct{})
+	read, err := r.t.m.reads.Join(r.t.group)
+	if err != nil {
+		return nil, nil, err
+	}
+	done := make(chan time.Duration)
 	go func() {
-		thread := lockThread()
-		defer thread.release()
-		thread.lowerIfBusy(readerNiceness)
-		response, err = r.run(x, j)
-		close(done)
+		p := pacer{read: read, thread: lockThread(), metrics: r.t.m.metrics, onLong: r.unlock}
+		defer p.thread.release()
+		p.clock = threadTime(p.thread.id)
+		response, txn, err = r.run(x, j, &p)
+		done <- p.lap()
 	}()
-	<-done
-	return response, err
+	read.Leave(<-done)
+	return response, txn, err
 }
 
-func (r *reader) run(x *executor, j *job) (response []byte, err error) {
+func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, err error) {
 	o := &r.t.m.options
+	if r.snapshot.ForQuery(nil); p != nil {
+		r.snapshot.ForQuery(p.wait)
+	}
 	if r.conn == nil {
 		r.conn, err = sqlite.Open(r.snapshot,
-			sqlite.Options{MemoryLimit: o.MaxMemory / 4, CacheSize: 2 << 20, TempDir: o.TempDir})
-		if err == nil && r.txn != nil { // it began on the tenant's connection
+			sqlite.Options{MemoryLimit: o.MaxMemory / 4, CacheSize: readerCacheSize, TempDir: o.TempDir})
+		if err == nil && r.txn != nil { // it began on another connection
 			err = r.conn.Query("BEGIN", nil, nil)
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	if err := x.load(j); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	response, r.txn, err = x.run(r.conn,
-		conditions{txn: r.txn, ended: j.ended, noWrites: true, pinned: true})
-	return response, err
+	if p != nil {
+		r.conn.SetPace(p.pace)
+		defer r.conn.SetPace(nil)
+	}
+	first := r.first
+	r.first = step{}
+	return x.run(r.conn, conditions{txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
 }
 
 // park keeps a reader for the next call of its transaction.
@@ -162,33 +198,41 @@ func (t *tenant) park(r *reader) bool {
 	if t.m.closed {
 		return false
 	}
-	if t.parked == nil {
-		t.parked = map[uint64]*reader{}
-	}
-	t.parked[r.txn.step.txn] = r
+	t.enrol(r, r.txn.step.txn)
+	r.parked = true
 	return true
 }
 
-// unpark takes the reader that is waiting for this step, if any is.
-func (t *tenant) unpark(s step) *reader {
-	if s.txn == 0 {
-		return nil
+// enrol lets the calls of a transaction find its reader. The caller holds Manager.mu.
+func (t *tenant) enrol(r *reader, txn uint64) {
+	if t.onSnapshots == nil {
+		t.onSnapshots = map[uint64]*reader{}
+	}
+	delete(t.onSnapshots, r.id)
+	r.id, t.onSnapshots[txn] = txn, r
+}
+
+// unpark returns the reader that has a stream's transaction, if any has, and takes it if it is waiting
+// for this very call.
+func (t *tenant) unpark(s *stream) (r *reader, taken bool) {
+	if s.step.txn == 0 {
+		return nil, false
 	}
 	t.m.mu.Lock()
 	defer t.m.mu.Unlock()
-	r := t.parked[s.txn]
-	if r == nil || r.txn.step != s {
-		return nil
+	r = t.onSnapshots[s.step.txn]
+	if r == nil || !r.parked || r.txn.step != s.step || s.mark != unmarked && !r.txn.readOnly {
+		return r, false
 	}
-	delete(t.parked, s.txn)
-	return r
+	r.parked = false
+	return r, true
 }
 
 // unparkAbandoned takes the readers that should be closed. The caller holds Manager.mu.
 func (t *tenant) unparkAbandoned(now time.Duration) (abandoned []*reader) {
-	for id, r := range t.parked {
-		if t.m.closed || t.leadership == nil || now-r.txn.idleFrom > t.m.options.maxIdle() {
-			delete(t.parked, id)
+	for _, r := range t.onSnapshots {
+		if r.parked && (t.m.closed || now-r.txn.idleFrom > t.m.options.maxIdle()) {
+			r.parked = false
 			abandoned = append(abandoned, r)
 		}
 	}

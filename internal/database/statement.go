@@ -40,11 +40,19 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 func (x *executor) mayAnswer() error {
 	switch {
 	case x.outdated:
-		return errOutdated
+		return x.refuseOutdated()
 	case x.out.Len() > x.m.options.MaxResultSize:
 		return errResultTooLarge
 	}
 	return nil
+}
+
+// refuseOutdated is for a statement that follows the end of a snapshot's transaction.
+func (x *executor) refuseOutdated() error {
+	if x.mayReturn {
+		x.halt = errNeedsWriter
+	}
+	return errOutdated
 }
 
 // sequence runs the statements of a script until one fails, and ignores their rows.
@@ -59,7 +67,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 			continue
 		}
 		if x.outdated {
-			return errOutdated
+			return x.refuseOutdated()
 		}
 		if err := x.recordEmptyCommit(); err != nil {
 			return err
@@ -79,8 +87,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 func (x *executor) noteWrite(s *sqlite.Stmt) {
 	x.onlyRead = x.onlyRead && s.ReadOnly()
 	if x.canDivert && !s.ReadOnly() && !x.readOnly() {
-		x.canDivert = false
-		x.conn.SetImpatient(false)
+		x.stay()
 	}
 }
 
@@ -109,6 +116,9 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 		x.endTransaction(verb, err)
 	}
 	x.savepoints = verb == sqlite.Savepoint || x.savepoints && !ended
+	if verb == sqlite.Savepoint && x.txn != nil {
+		x.stay()
+	}
 	if began := verb == sqlite.BeginReadOnly && err == nil; began || ended && x.readOnlyTxn {
 		x.readOnlyTxn = began
 		x.setAccess()

@@ -37,6 +37,7 @@ const (
 type stream struct {
 	session     sqlite.Session
 	step        step
+	home        string // the node that has its transaction, if that is on a snapshot
 	mark        mark
 	ended       ending
 	stored      []storedSQL // the texts point into the call

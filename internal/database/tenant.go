@@ -63,8 +63,7 @@ type tenant struct {
 	backlog       int    // queue.len() as the last turn left it
 	diskCost      diskCost
 	inTransaction bool               // txn != nil as the last turn left it
-	parked        map[uint64]*reader // read-only transactions between calls, by id
-	readerSlots   chan struct{}      // made with the first reader
+	onSnapshots   map[uint64]*reader // the transactions that readers have, by id
 
 	// The rest belongs to the worker whose turn it is.
 	queue      queue[*job]

@@ -52,6 +52,14 @@ func (t *thread) lowerIfBusy(niceness int) {
 	time.AfterFunc(graceTime, check)
 }
 
+// lower lowers the thread's priority now.
+func (t *thread) lower(niceness int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lowered = true
+	setNiceness(t.id, niceness)
+}
+
 // cancelLowering calls lowerIfBusy off, and reports whether that was in time.
 func (t *thread) cancelLowering() bool {
 	t.mu.Lock()

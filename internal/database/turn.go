@@ -18,6 +18,7 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 	if x.lastGroup = t.group; cold {
 		t.prefetch()
 	}
+	t.dropStandIn()
 	t.expireTransaction(start)
 	for now := start; t.hasRunnable() && !t.broken; now = t.m.now() {
 		if now-start > turnTime || t.head.Unsealed() > turnBytes {
@@ -76,6 +77,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	}
 	s := x.stream.step
 	j.recorded = s.commitRow != 0 // it gets the transaction's next step, or its fate
+	if t.refer(x, j) || t.continueOnReader(x, j) {
+		return
+	}
 	if t.txn != nil && t.txn.step.txn == s.txn {
 		if t.txn.step == s && x.stream.mark == unmarked {
 			// A transaction was admitted when it began. Refusing it now would only prolong it.
@@ -84,10 +88,6 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		}
 		// The call will be told that its transaction is lost, so no other may commit it later.
 		t.disconnect()
-	}
-	if r := t.unpark(s); r != nil {
-		r.start(j)
-		return
 	}
 
 	writeRefusal := t.leadership.AdmitInPlace()
@@ -107,7 +107,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		t.recordAlone(j, j.unrecorded)
 	case t.txn == nil:
 		t.write(x, j, writeRefusal)
-	case j.needsWriter || x.seemsToWrite():
+	case j.needsWriter || x.seemsToWrite() || x.seemsToBegin():
 		t.waiting.push(j, x.pipeline.Closes())
 	default:
 		t.divert(j)
@@ -146,6 +146,9 @@ func (t *tenant) commit() {
 func (t *tenant) release(j *job, err error) {
 	if err == nil && j.confirms != 0 {
 		t.confirmed.Store(j.confirms)
+	}
+	if err == nil && j.reader != nil {
+		j.reader.snapshot.Detach()
 	}
 	switch {
 	case err == nil && j.response == nil:

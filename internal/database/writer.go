@@ -18,6 +18,9 @@ type transaction struct {
 	step     step // what the baton of its next call must say
 	readOnly bool
 	idleFrom time.Duration
+	// movable and standsFor are explained in deferred.go.
+	movable   bool
+	standsFor *reader
 }
 
 func (o *Options) forWriter() sqlite.Options {
@@ -68,12 +71,13 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		return
 	}
 	s, fresh := x.stream.step, x.stream.step.txn == 0 && x.stream.ended == notEnded
+	refused := writeRefusal != nil || j.ReadOnly // whatever it would write
 	response, txn, err := x.run(t.conn, conditions{
 		txn:       t.txn,
 		ended:     j.ended,
 		keys:      t.keys,
 		noWrites:  writeRefusal != nil,
-		canDivert: t.txn == nil && !j.needsWriter,
+		canDivert: (t.txn == nil || t.txn.movable) && !j.needsWriter && (refused || !x.seemsToWrite()),
 	})
 	switch {
 	case err != nil:
@@ -117,7 +121,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		t.undo()
 	}
 	if err == errNeedsReader {
-		t.divert(j)
+		t.moveToReader(x, j, writeRefusal == nil)
 	} else {
 		t.answer(j, refusal(writeRefusal))
 	}

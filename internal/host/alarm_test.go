@@ -9,7 +9,7 @@ import (
 
 func TestARoundIsDueByWhatIsStillWanted(t *testing.T) {
 	var p pace.Pace
-	p.Note(1, time.Second)
+	p.Note(1, 0, time.Second)
 	a := newAlarm(&p)
 	defer a.close()
 	began := time.Now()

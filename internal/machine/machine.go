@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -39,14 +40,23 @@ func CPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// A Meter measures the process's use of its processors. The zero value is ready.
-type Meter struct{ used time.Duration }
+var backgroundTime atomic.Int64
 
-// Share returns what share of [CPUs] was in use since the last call, which was elapsed ago.
-func (m *Meter) Share(elapsed time.Duration) float64 {
-	before := m.used
-	m.used = CPUTime()
-	return min(1, float64(m.used-before)/float64(elapsed)/CPUs())
+// NoteBackground counts processor time that was used by a thread of the lowest priority. Other work
+// could have had it, so it is no sign of a shortage.
+func NoteBackground(used time.Duration) { backgroundTime.Add(int64(used)) }
+
+// A Meter measures the process's use of its processors. The zero value is ready.
+type Meter struct{ used, background time.Duration }
+
+// Shares returns what shares of [CPUs] were in use since the last call, which was elapsed ago: by all
+// but the background, and by that.
+func (m *Meter) Shares(elapsed time.Duration) (foreground, background float64) {
+	before := *m
+	m.used, m.background = CPUTime(), time.Duration(backgroundTime.Load())
+	share := func(used time.Duration) float64 { return min(1, float64(used)/float64(elapsed)/CPUs()) }
+	all, background := share(m.used-before.used), share(m.background-before.background)
+	return max(0, all-background), background
 }
 
 // readLimits takes the tightest limits of the process's control groups and of all above them.

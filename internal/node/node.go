@@ -43,6 +43,9 @@ const (
 	exitTime = time.Second
 )
 
+// processors is how many goroutines the runtime would run at once.
+var processors = runtime.GOMAXPROCS(0)
+
 // Run runs a node until ctx ends, and then stops it cleanly and returns nil. If StopTimeout passes
 // first, the node is still at work, and the process must exit: that is as safe as any crash.
 func Run(ctx context.Context, c Config) error {
@@ -51,9 +54,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	// With a single thread, a sync or a call into SQLite holds up the network.
-	if runtime.GOMAXPROCS(0) < 2 {
-		runtime.GOMAXPROCS(2)
-	}
+	runtime.GOMAXPROCS(max(2, processors) + database.ReaderThreads())
 	secret, err := c.preflight()
 	if err != nil {
 		return err
@@ -202,7 +203,7 @@ func (n *node) openEngine() (err error) {
 		n.Logger.Warn("this build lacks full-text search; build with `make build`")
 	}
 	n.databases = database.NewManager(n.host, database.Options{
-		BatonKey: batonKey, KeyLifetime: n.KeyLifetime, TempDir: n.tempDir(),
+		Node: n.Name, BatonKey: batonKey, KeyLifetime: n.KeyLifetime, TempDir: n.tempDir(),
 		Logger: n.Logger, Registerer: n.registry,
 	})
 	n.router = route.New(route.Options{

@@ -25,9 +25,10 @@ type Snapshot struct {
 	images  []image // sorted once there is a replay
 	replay  *replay
 	// kept is the replay's bytes as Pool.replayed has them.
-	kept int64
-	pace Pacer // set if it is for copying
-	err  error
+	kept  int64
+	pace  Pacer  // set if it is for copying
+	query *query // set if it is for SQL
+	err   error
 }
 
 // An image is a block that a head had changed.
@@ -56,6 +57,14 @@ func (s *Store) newSnapshot(version Version) *Snapshot {
 func (v *Snapshot) ForCopying() *Snapshot {
 	v.pace = v.store.pool.options.Pacer
 	return v
+}
+
+// Detach lets a snapshot outlive its head, once all that it shows is known to be committed. It must be
+// called before the first read.
+func (v *Snapshot) Detach() {
+	if v.failure() == nil {
+		v.head = nil
+	}
 }
 
 // Size returns the size of the pinned version.
@@ -155,6 +164,9 @@ func (v *Snapshot) prepare() error {
 }
 
 func (v *Snapshot) load(no int64, block *[blockSize]byte) error {
+	if v.query != nil {
+		return v.query.read(v.from, no, block)
+	}
 	return v.from.read(no, block, v.fetch)
 }
 

@@ -69,6 +69,10 @@ type call struct {
 	relay  string // the node it went through, if any
 	sent   time.Duration
 
+	// While it is visiting: the leader that referred it, and the nodes that are left.
+	referrer string
+	visits   []string
+
 	// This pass.
 	passes    int
 	asked     []string // nodes that did not run it
@@ -87,7 +91,7 @@ type call struct {
 
 // repeatable reports whether the call can be sent again without knowing how it fared.
 func (c *call) repeatable() bool {
-	return !c.relayed && (c.ReadOnly || c.Key != "" || c.OnlyCommits())
+	return !c.relayed && (c.ReadOnly || c.Stage == database.Visiting || c.Key != "" || c.OnlyCommits())
 }
 
 func (r *Router) admit(c *call, now time.Duration) bool {
@@ -104,7 +108,7 @@ func (r *Router) admit(c *call, now time.Duration) bool {
 
 // advance makes the call's next attempt, or has it wait for one.
 func (r *Router) advance(c *call, now time.Duration) {
-	if r.expire(c, now) || !r.resolve(c) {
+	if r.expire(c, now) || !r.resolve(c) || c.Stage == database.Visiting && r.visit(c, now) {
 		return
 	}
 	if s := &c.place.search; len(c.asked) == 0 && !s.mayStartPass(now) {
@@ -254,7 +258,15 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		r.finish(c, reply)
 		return
 	}
+	if c.Stage == database.Visiting {
+		if !r.settleVisit(c, reply) {
+			r.advance(c, r.now())
+		}
+		return
+	}
 	switch reply.Status {
+	case database.Referred:
+		r.beginVisits(c, reply)
 	case database.NotLeader:
 		if took := r.now() - c.sent; took > longRun && c.excused == 0 {
 			c.excused = took

@@ -99,7 +99,9 @@ func (r *Router) resolve(c *call) bool {
 		r.finish(c, unanswered) // its key means nothing to a new database of the same name
 		return false
 	}
-	c.Group = c.place.group
+	if c.Group != c.place.group {
+		c.Group, c.Stage = c.place.group, database.First // nor does a referral
+	}
 	return true
 }
 

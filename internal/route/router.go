@@ -5,7 +5,8 @@
 // idempotency key or only commits an interactive transaction. Once an attempt has gone unanswered,
 // the call ends either in a recorded result or in Unknown. settle, in call.go, is the whole rule.
 //
-// Routes and leaders are hints. A wrong one costs a hop, because only a leader runs anything.
+// Routes and leaders are hints. A wrong one costs a hop, because only a leader runs anything,
+// or lets another node run it (visit.go).
 //
 // No call has a goroutine or a timer. Calls move when a message arrives or the one sweep runs.
 package route

@@ -9,10 +9,10 @@ import (
 
 // Messages on transport.Calls. Numbers are little-endian, and text is a uvarint length and bytes.
 //
-//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | flags | key | onward | body
+//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | body
 //	reply  | version | kind | id u64 | Status | flags | leader | message | body
 //	others | version | kind | stamp u64 | id u64 ...
-const wireVersion = 1
+const wireVersion = 2
 
 const (
 	kindCall     = iota + 1
@@ -54,7 +54,7 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	c := &m.call
 	b = le.AppendUint64(append(b, wireVersion, kindCall), m.id)
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.IssuedAt))
-	b = append(b, byte(c.Kind),
+	b = append(b, byte(c.Kind), byte(c.Stage),
 		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.Bound, flagBound))
 	return appendText(appendText(b, c.Key), m.onward)
 }
@@ -128,12 +128,14 @@ func (d *decoder) kind() byte {
 func (d *decoder) call() (m callMessage) {
 	c := &m.call
 	m.id, c.Group, c.IssuedAt, c.Kind = d.u64(), d.u64(), int64(d.u64()), database.Kind(d.u8())
+	c.Stage = database.Stage(d.u8())
 	flags := d.u8()
 	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
 	c.Bound = flags&flagBound != 0
 	c.Key, m.onward = d.text(), d.text()
 	c.Body = d.rest
-	d.require(c.Kind <= database.Socket && flags&^(flagReadOnly|flagSystem|flagBound) == 0)
+	d.require(c.Kind <= database.Socket && c.Stage <= database.Last &&
+		flags&^(flagReadOnly|flagSystem|flagBound) == 0)
 	return m
 }
 
@@ -143,7 +145,7 @@ func (d *decoder) reply() (m replyMessage) {
 	m.reply.Recorded = flags&flagRecorded != 0
 	m.reply.Leader, m.reply.Message = d.text(), d.text()
 	m.reply.Body = d.rest
-	d.require(m.reply.Status <= database.Unauthorized && flags&^flagRecorded == 0)
+	d.require(m.reply.Status <= database.Referred && flags&^flagRecorded == 0)
 	return m
 }
 

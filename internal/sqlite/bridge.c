@@ -8,11 +8,18 @@
 #include "_cgo_export.h"
 #include "bridge.h"
 
-// The progress handler runs every TICK instructions. An impatient connection gives up after a
-// few milliseconds' worth of them, or after PATIENCE_NANOS if they are slow ones.
+// The progress handler runs every TICK instructions.
 #define TICK 100
-#define PATIENCE_TICKS 1000
-#define PATIENCE_NANOS 50000000
+
+// An impatient connection gives up after PATIENCE_CPU of work, or PATIENCE_WALL of waiting for the
+// disk or the processor. Its thread's clock costs a system call, so is first read after METER_AFTER.
+#define METER_AFTER 100000
+#define PATIENCE_CPU 600000
+#define PATIENCE_WALL 20000000
+
+// A paced connection calls goPace every PACE_NANOS. It looks at the time every PACE_TICKS.
+#define PACE_NANOS 1000000
+#define PACE_TICKS 16
 
 #define MAX_LENGTH (64 << 20) // of a string, a blob, a row or a statement
 
@@ -20,9 +27,9 @@
 #define CLOCK_MONOTONIC_COARSE CLOCK_MONOTONIC
 #endif
 
-static int64_t fl_now(void) {
+static int64_t nanos(clockid_t clock) {
 	struct timespec t;
-	clock_gettime(CLOCK_MONOTONIC_COARSE, &t);
+	clock_gettime(clock, &t);
 	return t.tv_sec * (int64_t)1000000000 + t.tv_nsec;
 }
 
@@ -37,21 +44,52 @@ int fl_init(void) {
 	return rc ? rc : fl_install_vfs();
 }
 
+static int out_of_patience(fl_conn *c) {
+	if (!c->impatient || c->wrote || !c->running) return 0;
+	int64_t now = nanos(CLOCK_MONOTONIC);
+	if (!c->patient_since) c->patient_since = now;
+	int64_t elapsed = now - c->patient_since;
+	if (elapsed > METER_AFTER && !c->metered_from) c->metered_from = nanos(CLOCK_THREAD_CPUTIME_ID);
+	if (elapsed < METER_AFTER + PATIENCE_CPU) return 0;
+	return elapsed > PATIENCE_WALL || nanos(CLOCK_THREAD_CPUTIME_ID) - c->metered_from > PATIENCE_CPU;
+}
+
+// pace lets Go pause or stop the statement. Pauses can as much as double its time limit.
+static void pace(fl_conn *c) {
+	int64_t now = nanos(CLOCK_MONOTONIC);
+	if (now - c->paced_at < PACE_NANOS) return;
+	if (goPace(c->self)) c->stopped = FL_INTERRUPTED;
+	c->paced_at = nanos(CLOCK_MONOTONIC);
+	c->paused += c->paced_at - now;
+	if (c->paused > c->time_limit) c->paused = c->time_limit;
+}
+
+// fl_before_read stands in for the progress handler, which one instruction such as count(*) can keep
+// waiting for a whole table.
+void fl_before_read(fl_conn *c) {
+	if (c->stopped || !c->running) return;
+	if (c->paced) pace(c);
+	if (out_of_patience(c)) c->stopped = FL_IMPATIENT;
+	if (c->stopped) sqlite3_interrupt(c->db);
+}
+
 static int on_progress(void *arg) {
 	fl_conn *c = arg;
 	// SQLite asks once more after it has committed, and would report the commit as interrupted.
 	// But a statement can also commit on its way, through another that it runs.
 	if (c->wrote && !sqlite3_stmt_busy(c->running)) return 0;
 	if (c->stopped) return 1;
-	int64_t now = fl_now();
+	int64_t now = nanos(CLOCK_MONOTONIC_COARSE);
 	if (c->ticks++ == 0) c->started = now;
-	int64_t elapsed = now - c->started;
+	int64_t elapsed = now - c->started - c->paused;
 	if (__atomic_load_n(&c->interrupted, __ATOMIC_RELAXED)) {
 		c->stopped = FL_INTERRUPTED;
 	} else if (c->time_limit && elapsed > c->time_limit) {
 		c->stopped = FL_DEADLINE;
-	} else if (c->impatient && !c->wrote) {
-		if (c->ticks > PATIENCE_TICKS || elapsed > PATIENCE_NANOS) c->stopped = FL_IMPATIENT;
+	} else if (out_of_patience(c)) {
+		c->stopped = FL_IMPATIENT;
+	} else if (c->paced && c->ticks % PACE_TICKS == 0) {
+		pace(c);
 	}
 	return c->stopped;
 }

@@ -39,7 +39,7 @@ typedef struct {
 	int64_t changes;
 	int64_t total_changes;
 
-	// Limits. Times are nanoseconds of fl_now.
+	// Limits. Times are in nanoseconds.
 	int64_t memory_used;
 	int64_t memory_limit;
 	int64_t memory_borrowed; // from the process-wide budget
@@ -48,6 +48,11 @@ typedef struct {
 	int64_t time_limit;
 	int64_t ticks; // calls of the progress handler; the first sets started
 	int impatient;
+	int64_t patient_since;
+	int64_t metered_from; // by the thread's clock
+	int paced;
+	int64_t paced_at;
+	int64_t paused;
 	int read_only;
 	int interrupted; // the only field that other threads write
 
@@ -72,6 +77,7 @@ typedef struct {
 extern __thread fl_conn *fl_current;
 
 void fl_enter(fl_conn *c);
+void fl_before_read(fl_conn *c);
 int fl_too_deep(void);
 int fl_install_allocator(void);
 void fl_release_memory(void);

@@ -54,6 +54,7 @@ type Conn struct {
 	tempDir   string
 	tempBytes int64
 	fault     error
+	pace      func() error
 	notUndone error // of the last statement that failed and committed
 
 	access      Access
@@ -191,9 +192,9 @@ func (c *Conn) Rollback() {
 
 // pauseClock lifts the limits on time until the function that it returns is called.
 func (c *Conn) pauseClock() (resume func()) {
-	limit, impatient := c.c.time_limit, c.c.impatient
-	c.c.time_limit, c.c.impatient = 0, 0
-	return func() { c.c.time_limit, c.c.impatient = limit, impatient }
+	limit, impatient, paced := c.c.time_limit, c.c.impatient, c.c.paced
+	c.c.time_limit, c.c.impatient, c.c.paced = 0, 0, 0
+	return func() { c.c.time_limit, c.c.impatient, c.c.paced = limit, impatient, paced }
 }
 
 // Access is what statements may write.
@@ -216,11 +217,28 @@ func (c *Conn) SetAccess(a Access) {
 // they fail with ErrTimeLimit. It also makes the connection patient.
 func (c *Conn) StartClock(limit time.Duration) {
 	c.c.time_limit, c.c.ticks, c.c.impatient = C.int64_t(limit), 0, 0
+	c.c.patient_since, c.c.metered_from, c.c.paused = 0, 0, 0
 }
 
-// SetImpatient makes statements fail with ErrImpatient once they have done a few milliseconds of
-// work since StartClock.
+// SetImpatient makes statements fail with ErrImpatient once they have done most of a millisecond's
+// work since StartClock. The goroutine should be locked to its thread, whose clock measures that.
 func (c *Conn) SetImpatient(on bool) { c.c.impatient = cBool(on) }
+
+// SetPace has statements call pace about every millisecond, unless it is nil. It may block. Its error
+// stops the statement, and is a Fault.
+func (c *Conn) SetPace(pace func() error) { c.pace, c.c.paced = pace, cBool(pace != nil) }
+
+//export goPace
+func goPace(conn C.uintptr_t) C.int {
+	c := cgo.Handle(conn).Value().(*Conn)
+	err := c.pace()
+	c.fault = cmp.Or(c.fault, err)
+	return cBool(err != nil)
+}
+
+// Defers reports whether the open transaction may have had its foreign keys deferred, which a Session
+// does not carry to another connection.
+func (c *Conn) Defers() bool { return c.deferring }
 
 // LimitSize makes writes fail with SQLITE_FULL that would grow the database beyond size bytes.
 func (c *Conn) LimitSize(size int64) error {

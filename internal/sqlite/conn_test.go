@@ -223,7 +223,7 @@ func TestVerbOf(t *testing.T) {
 		"insert into t values (1)":            Change,
 		"; /* a */ -- b\n\uFEFFDelete FROM t": Change,
 		"inserted":                            Other,
-		"BEGIN":                               Other,
+		"BEGIN":                               Begin,
 		"begin immediate":                     BeginWrite,
 		"BEGIN TRANSACTION READONLY;":         BeginReadOnly,
 		"ROLLBACK TRANSACTION -- all":         Rollback,

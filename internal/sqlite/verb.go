@@ -10,6 +10,7 @@ type Verb uint8
 const (
 	Other         Verb = iota
 	Change             // INSERT, UPDATE or DELETE
+	Begin              // deferred
 	BeginWrite         // BEGIN IMMEDIATE or EXCLUSIVE
 	BeginReadOnly      // libSQL's BEGIN [TRANSACTION] READONLY
 	Commit             // or END
@@ -45,6 +46,7 @@ func classify(sql []byte) (Verb, []byte) {
 		if w.take("READONLY") && w.ended() {
 			return BeginReadOnly, w
 		}
+		return Begin, nil
 	case w.take("ROLLBACK"):
 		w.take("TRANSACTION")
 		if w.ended() {

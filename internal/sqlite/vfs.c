@@ -22,7 +22,9 @@ static int file_close(sqlite3_file *file) {
 }
 
 static int file_read(sqlite3_file *file, void *p, int size, sqlite3_int64 offset) {
-	return goRead(((go_file *)file)->handle, p, size, offset);
+	go_file *f = (go_file *)file;
+	fl_before_read(f->conn);
+	return goRead(f->handle, p, size, offset);
 }
 
 static int file_write(sqlite3_file *file, const void *p, int size, sqlite3_int64 offset) {

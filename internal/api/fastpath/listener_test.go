@@ -148,7 +148,7 @@ func (c client) expectClosed() {
 
 func TestRequestsCutAnywhereAndPipelinedAreAnsweredInOrder(t *testing.T) {
 	var busy pace.Pace // so that the loop rests between turns
-	busy.Note(1, time.Second)
+	busy.Note(1, 0, time.Second)
 	bothWays(t, Options{Pace: &busy}, func(f *fixture) {
 		var clients sync.WaitGroup
 		for id := range 64 {

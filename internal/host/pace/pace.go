@@ -29,13 +29,17 @@ const (
 
 // A Pace starts as that of an idle node. One goroutine may call Note and Needed, and any may call Round.
 type Pace struct {
-	usage float64
-	round atomic.Int64
+	usage      float64
+	foreground float64 // the part of it that is not long reads'
+	round      atomic.Int64
 }
 
-// Note takes the share of the CPU that was in use in the time that has elapsed since the last call.
-func (p *Pace) Note(share float64, elapsed time.Duration) {
-	p.usage += (share - p.usage) * min(float64(elapsed)/float64(memory), 1)
+// Note takes the shares of the CPU that were in use in the time that has elapsed since the last call.
+// The background lengthens rounds too, or it would get little of what short ones spend for latency.
+func (p *Pace) Note(foreground, background float64, elapsed time.Duration) {
+	weight := min(float64(elapsed)/float64(memory), 1)
+	p.usage += (foreground + background - p.usage) * weight
+	p.foreground += (foreground - p.foreground) * weight
 	var round float64
 	if p.usage > paceFrom {
 		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.shortage())
@@ -58,4 +62,4 @@ func (p *Pace) Round(urgent bool) time.Duration {
 
 // Needed estimates the share of the CPU that would be in use with the longest rounds. Work in the
 // background may count on the rest, since short rounds give it up as soon as it is wanted.
-func (p *Pace) Needed() float64 { return p.usage / (1 + (unpacedCost-1)*(1-p.shortage())) }
+func (p *Pace) Needed() float64 { return p.foreground / (1 + (unpacedCost-1)*(1-p.shortage())) }

@@ -7,7 +7,7 @@ import (
 
 func settled(share float64) *Pace {
 	p := new(Pace)
-	p.Note(share, time.Second)
+	p.Note(share, 0, time.Second)
 	return p
 }
 
@@ -30,7 +30,7 @@ func TestRoundsGrowWithTheShortageOfCPU(t *testing.T) {
 
 func TestOneBusyWindowDoesNotSlowThePace(t *testing.T) {
 	p := settled(0.5)
-	if p.Note(1, Window); p.Round(false) != 0 {
+	if p.Note(1, 0, Window); p.Round(false) != 0 {
 		t.Errorf("rounds are %v apart", p.Round(false))
 	}
 }
@@ -41,5 +41,12 @@ func TestCPUThatShortRoundsSpendCountsAsSpare(t *testing.T) {
 	}
 	if got := settled(0.95).Needed(); got != 0.95 {
 		t.Errorf("with the longest, %.2f of 0.95", got)
+	}
+}
+
+func TestTheBackgroundLengthensRoundsButIsNoShortage(t *testing.T) {
+	var p Pace
+	if p.Note(0.4, 0.6, time.Second); p.Round(false) != longest || p.Needed() != 0.4 {
+		t.Errorf("rounds of %v, and %v needed", p.Round(false), p.Needed())
 	}
 }

@@ -1,0 +1,46 @@
+package database
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database/timeshare"
+	"github.com/flotilla-db/flotilla/internal/machine"
+)
+
+// A pacer holds a reader's thread to what the scheduler allows it.
+type pacer struct {
+	read    *timeshare.Read
+	thread  *thread
+	metrics *metrics
+	onLong  func()
+	lowered bool
+	clock   time.Duration // the thread's, when it was last read
+}
+
+// lap returns the processor time used since the last lap.
+func (p *pacer) lap() time.Duration {
+	before := p.clock
+	p.clock = threadTime(p.thread.id)
+	used := p.clock - before
+	if p.metrics.readTime.Add(used.Seconds()); p.lowered {
+		machine.NoteBackground(used)
+	}
+	return used
+}
+
+func (p *pacer) pace() error {
+	used := p.lap()
+	if !p.lowered && !p.read.Quick(used) {
+		p.onLong()
+		p.lowered = true
+		p.thread.lower(readerNiceness)
+	}
+	return p.read.Yield(used)
+}
+
+// wait lets other reads run while this one waits for the disk.
+func (p *pacer) wait(work func() error) error {
+	p.read.StandAside()
+	return cmp.Or(work(), p.pace())
+}

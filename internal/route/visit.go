@@ -1,0 +1,50 @@
+package route
+
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// A leader may refer a read to other nodes. The call visits them in turn until one answers it, and
+// otherwise returns to the leader, which then keeps it. A visit cannot write, so it leaves no doubt.
+
+func (r *Router) beginVisits(c *call, reply database.Reply) {
+	r.found(c.place, c.target)
+	c.Stage, c.visits, c.referrer = database.Visiting, []string{reply.Leader}, c.target
+}
+
+// visit makes a visiting call's next attempt, or has it wait for one. It reports whether it did.
+func (r *Router) visit(c *call, now time.Duration) bool {
+	for ; len(c.visits) > 0; c.visits = c.visits[1:] {
+		c.target, c.relay, c.sent = c.visits[0], "", now
+		if c.target == r.name {
+			r.later(c)
+			return true
+		}
+		p := r.contact(c.target)
+		switch r.reach(c, p, now) {
+		case near:
+			if r.forward(c, p, now) {
+				return true
+			}
+		case hailed:
+			r.pause(c, now, maxPause) // cut short by its answer
+			return true
+		}
+	}
+	c.Stage, c.asked, c.absent = database.Last, c.asked[:0], 0
+	return false
+}
+
+// settleVisit reports whether a visit has ended the call.
+func (r *Router) settleVisit(c *call, reply database.Reply) bool {
+	if reply.Status == database.OK || reply.Status == database.NotApplied {
+		reply.Leader = c.referrer
+		r.finish(c, reply)
+		return true
+	}
+	c.excused += r.now() - c.sent
+	c.visits = c.visits[1:]
+	return false
+}
