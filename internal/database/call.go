@@ -1,5 +1,7 @@
 package database
 
+import "github.com/flotilla-db/flotilla/internal/multiraft"
+
 // Kind is the Hrana endpoint that a call came to. The values travel between nodes.
 type Kind uint8
 
@@ -37,6 +39,16 @@ type Call struct {
 	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
 	Stage  Stage
+	// Referral is for a Visiting call that is in no transaction.
+	Referral Referral
+}
+
+// A Referral lets any replica run a long read.
+type Referral struct {
+	// At was committed when a majority confirmed the leader, after the call had arrived.
+	At multiraft.Commit
+	// Backlog is how many reads the leader had. A replica that has as many turns the call away.
+	Backlog uint64
 }
 
 // Stage says what has become of a call so far. The values travel between nodes.
@@ -82,7 +94,8 @@ const (
 	BadRequest
 	// Unauthorized means that the caller's token has been revoked.
 	Unauthorized
-	// Referred asks to visit the node that Leader names, which has the call's transaction.
+	// Referred asks to visit the node that Leader names, which has the call's transaction, or if it
+	// names none then the other replicas, with the Referral.
 	Referred
 )
 
@@ -109,4 +122,5 @@ type Reply struct {
 	// effect any more. It is the result stored under the call's key, or comes from the leader that
 	// has the call's transaction or knows how it ended.
 	Recorded bool
+	Referral Referral
 }

@@ -22,6 +22,9 @@ const lockWait = 25 * time.Millisecond
 
 // moveToReader diverts a call that has turned out long, and the transaction that it was in, if any.
 func (t *tenant) moveToReader(x *executor, j *job, locks bool) {
+	if j.sharer = nil; x.shareable() {
+		j.sharer = t.leadership
+	}
 	txn, first := t.txn, step{}
 	if txn == nil && x.leftOpen && t.conn != nil && !x.pipeline.Closes() {
 		var err error

@@ -193,6 +193,18 @@ func (h *fakeHost) depose(err error, apply bool) {
 
 func (t *fakeLeadership) Ration() error { return nil }
 
+func (h *fakeHost) PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if g := h.groups[group]; g.index >= at.Index {
+		done(g.store.Pin(), nil)
+	} else {
+		done(nil, multiraft.ErrBehind)
+	}
+}
+
+func (t *fakeLeadership) Announce() multiraft.Commit { return multiraft.Commit{Index: t.group.index} }
+
 func (t *fakeLeadership) Head() *pages.Head { return t.head }
 func (t *fakeLeadership) Count(int)         {}
 

@@ -11,6 +11,7 @@ import (
 // engine is what a Manager needs of host.Host.
 type engine interface {
 	Lead(group uint64, lost func(), done func(leadership, error))
+	PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error))
 	Kick()
 	Hurry()
 }
@@ -25,6 +26,7 @@ type leadership interface {
 	Ration() error
 	Commit(delta []byte, done func(error))
 	Count(calls int)
+	Announce() multiraft.Commit
 	Hold(bool)
 	Release()
 }

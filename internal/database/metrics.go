@@ -12,7 +12,7 @@ type metrics struct {
 	replays   prometheus.Counter
 	timeouts  prometheus.Counter
 
-	readTime, readsRefused prometheus.Counter
+	readTime, readsRefused, visits prometheus.Counter
 }
 
 func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
@@ -32,6 +32,7 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 			"Transactions rolled back for sitting idle."),
 
 		readTime: counter("flotilla_sql_reader_cpu_seconds_total", "Processor time of reads on snapshots."),
+		visits:   counter("flotilla_sql_visits_total", "Reads that their leader referred to this node, and that it ran."),
 		readsRefused: counter("flotilla_sql_long_reads_refused_total",
 			"Long reads that could not have been served soon."),
 	}

@@ -29,6 +29,7 @@ type job struct {
 	reader   *reader
 	// confirms is the transaction, if any, whose view of the database that commit shows to be current.
 	confirms uint64
+	sharer   leadership // set if a follower may take the reader's place
 }
 
 type tenantState uint8

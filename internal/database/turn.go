@@ -152,7 +152,9 @@ func (t *tenant) release(j *job, err error) {
 	}
 	switch {
 	case err == nil && j.response == nil:
-		j.reader.start(j)
+		if !t.share(j) {
+			j.reader.start(j)
+		}
 		return
 	case j.reader != nil && (err != nil || !t.park(j.reader)):
 		j.reader.close()

@@ -1,7 +1,37 @@
 package database
 
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
 // A transaction on a snapshot needs no leader once it has begun, so it stays where it is when
 // leadership moves. Its baton names that node, and the new leader refers its calls there.
+//
+// A leader that has long reads already also refers a new one to its followers, once it is confirmed.
+// Any committed state from the leader's commit index on is as good an answer as the leader's own.
+
+// A follower learns of a commit after its leader. It looks catchUpTries times, catchUpPause apart.
+const catchUpTries, catchUpPause = 20, 4 * time.Millisecond
+
+// shareable reports whether any replica could run a long read to its end.
+func (x *executor) shareable() bool {
+	c := x.call
+	return c.Stage == First && c.Key == "" && !c.System && x.pipeline.Baton == nil && x.pipeline.Closes()
+}
+
+// share reports whether it has referred a call, whose turn has just committed, to the followers.
+func (t *tenant) share(j *job) bool {
+	backlog := t.m.reads.Len()
+	if j.sharer == nil || backlog == 0 {
+		return false
+	}
+	j.reader.close()
+	t.answer(j, Reply{Status: Referred, Referral: Referral{At: j.sharer.Announce(), Backlog: uint64(backlog)}})
+	return true
+}
 
 // refer reports whether it has sent a call to the node that has its transaction.
 func (t *tenant) refer(x *executor, j *job) bool {
@@ -19,11 +49,49 @@ func (t *tenant) visit(j *job) {
 	x := t.m.newExecutor()
 	t.m.mu.Unlock()
 	defer t.m.retire(x)
-	if x.load(j) == nil {
-		if r, taken := t.unpark(&x.stream); taken {
-			r.serve(x, j)
-			return
-		}
+	if r := t.readerFor(x, j); r != nil {
+		t.m.metrics.visits.Inc()
+		r.serve(x, j)
+	} else {
+		t.answer(j, Reply{Status: NotLeader})
 	}
-	t.answer(j, Reply{Status: NotLeader})
+}
+
+func (t *tenant) readerFor(x *executor, j *job) *reader {
+	if x.load(j) != nil {
+		return nil
+	}
+	if r, taken := t.unpark(&x.stream); taken {
+		return r
+	}
+	if uint64(t.m.reads.Len()) >= j.Referral.Backlog {
+		return nil
+	}
+	snapshot := t.pinAt(j.Referral.At)
+	if snapshot == nil {
+		return nil
+	}
+	r := t.newReader()
+	if r == nil {
+		snapshot.Close()
+		return nil
+	}
+	r.snapshot = snapshot
+	return r
+}
+
+// pinAt returns a snapshot of this node's replica that has a commit, or nil if it cannot soon.
+func (t *tenant) pinAt(at multiraft.Commit) (snapshot *pages.Snapshot) {
+	for range catchUpTries {
+		done := make(chan error, 1)
+		t.m.host.PinAt(t.group, at, func(s *pages.Snapshot, err error) {
+			snapshot = s
+			done <- err
+		})
+		if <-done != multiraft.ErrBehind {
+			break
+		}
+		time.Sleep(catchUpPause)
+	}
+	return snapshot
 }

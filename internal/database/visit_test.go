@@ -2,6 +2,7 @@ package database
 
 import (
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -39,4 +40,43 @@ func TestATransactionOnASnapshotIsVisitedWhereItBegan(t *testing.T) {
 	writing.expect("not_leader", insertTwo, "COMMIT")
 	writing.h, writing.call.Stage = next, Last
 	writing.expect("NOT_APPLIED NOT_APPLIED", insertTwo, "COMMIT")
+}
+
+func TestABusyLeaderRefersALongReadToAReplicaThatHasCaughtUp(t *testing.T) {
+	o := Options{MaxCallTime: time.Hour}
+	leader, follower := withTable(t, o), withTable(t, o)
+	leader.expect("300000 ok", longRead, closeStream) // an idle leader keeps it
+	leader.expect("ok", insertTwo)
+	leader.client().send(endless)
+	leader.await("it is busy", func() bool { return leader.m.reads.Len() == 1 })
+	report := []string{longRead, all, closeStream}
+	r := <-leader.client().send(report...)
+	if r.Status != Referred || r.Leader != "" {
+		t.Fatalf("the leader says %+v", r)
+	}
+
+	visitor := &client{h: follower, call: Call{Stage: Visiting, Referral: r.Referral}}
+	visitor.expect("not_leader", report...)
+	follower.expect("ok", insertTwo)
+	visitor.expect("300000 1,2 ok", report...)
+	visitor.expect("not_leader", longRead, insertThree, closeStream)
+	follower.client().send(endless)
+	follower.await("it is as busy", func() bool { return follower.m.reads.Len() == 1 })
+	visitor.expect("not_leader", report...)
+	follower.expect("1,2", all)
+
+	(&client{h: leader, call: Call{Stage: Last}}).expect("300000 1,2 ok", report...)
+	leader.keyed("k").expect("300000 1,2 ok", report...) // only the leader could record an error
+}
+
+func TestALeaderThatIsNotConfirmedRefersNothing(t *testing.T) {
+	h := withTable(t, Options{MaxCallTime: time.Hour})
+	h.client().send(endless)
+	h.await("it is busy", func() bool { return h.m.reads.Len() == 1 })
+	h.set(func() { h.paused = true })
+	a := h.client()
+	report := a.send(longRead, closeStream)
+	h.awaitCommits(1)
+	h.depose(multiraft.ErrNotApplied, false)
+	a.check(report, "not_leader")
 }

@@ -87,6 +87,11 @@ func (h *Host) Lead(group uint64, lost func(), done func(*multiraft.Proposer, er
 	h.post(func() { h.engine.Lead(group, lost, done) })
 }
 
+// PinAt is [multiraft.Engine.PinAt]. It does not wait.
+func (h *Host) PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error)) {
+	h.post(func() { done(h.engine.PinAt(group, at)) })
+}
+
 // Transfer is [multiraft.Engine.Transfer]. It does not wait.
 func (h *Host) Transfer(group uint64, node string) {
 	h.post(func() { h.engine.Transfer(group, node) })

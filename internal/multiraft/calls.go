@@ -66,6 +66,26 @@ func (e *Engine) Export(id uint64, done func(*pages.Snapshot, error)) {
 	})
 }
 
+// A Commit names a committed entry. A rescue begins another history, in which indexes may repeat.
+type Commit struct{ Index, Rescue uint64 }
+
+// PinAt pins a group's file at a commit or a later one, whatever the replica's role. The caller must
+// close the snapshot.
+func (e *Engine) PinAt(id uint64, at Commit) (*pages.Snapshot, error) {
+	g, err := e.find(id)
+	switch {
+	case err != nil:
+		return nil, err
+	case g.state != running || !e.serving() || g.file.Unusable():
+		return nil, ErrDamaged
+	case g.config.Deleted:
+		return nil, ErrDeleted
+	case g.config.Rescue.Below != at.Rescue || !g.file.Readable(at.Index):
+		return nil, ErrBehind
+	}
+	return g.file.PinForQuery(), nil
+}
+
 // Mark commits an entry at which every replica hashes its file, and returns its index.
 func (e *Engine) Mark(id uint64, done func(uint64, error)) {
 	call(e, id, needFile, false, done, func(g *group) {

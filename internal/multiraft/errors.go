@@ -19,6 +19,7 @@ var (
 	ErrIncarnation = errors.New("the node has taken a new identity")
 	ErrExists      = errors.New("this node already has a replica of the database")
 	ErrStarting    = errors.New("the node is still asking its peers what they remember of it")
+	ErrBehind      = errors.New("the replica has yet to apply that entry")
 	ErrNoCopy      = files.ErrNoCopy
 	ErrNoDigest    = errors.New("the replica could not hash its file at that index")
 )

@@ -114,6 +114,15 @@ func (t *Proposer) Commit(delta []byte, done func(error)) {
 	})
 }
 
+// Announce returns the last commit, and tells the followers of it. It is for Commit's done to call.
+func (t *Proposer) Announce() Commit {
+	g := t.group
+	if g.lead != nil {
+		g.lead.heartbeat()
+	}
+	return Commit{Index: g.log.Commit(), Rescue: g.config.Rescue.Below}
+}
+
 // Count says how many calls the next Commit stands for. Leaders are balanced by them.
 func (t *Proposer) Count(calls int) { t.calls.Add(int64(calls)) }
 

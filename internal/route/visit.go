@@ -1,6 +1,7 @@
 package route
 
 import (
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -11,7 +12,11 @@ import (
 
 func (r *Router) beginVisits(c *call, reply database.Reply) {
 	r.found(c.place, c.target)
-	c.Stage, c.visits, c.referrer = database.Visiting, []string{reply.Leader}, c.target
+	c.Stage, c.Referral, c.referrer = database.Visiting, reply.Referral, c.target
+	if c.visits = []string{reply.Leader}; reply.Leader == "" {
+		// Always in the same order, so that a database's pages are in as few caches as can be.
+		c.visits = slices.DeleteFunc(slices.Clone(c.place.nodes), func(node string) bool { return node == c.target })
+	}
 }
 
 // visit makes a visiting call's next attempt, or has it wait for one. It reports whether it did.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // answerAs has a node answer a call at each stage in its own way, and otherwise with its name.
@@ -45,4 +46,23 @@ func TestAReferredCallVisitsAndOtherwiseReturnsToTheLeader(t *testing.T) {
 			w.submit(at, "db", write).ranAt("a")
 		})
 	}
+}
+
+func TestACallThatIsReferredToFollowersTriesEachWithItsReferral(t *testing.T) {
+	simulate(t, func(w *world) {
+		referral := database.Referral{At: multiraft.Commit{Index: 7, Rescue: 3}, Backlog: 2}
+		w.answerAs("a", map[database.Stage]database.Reply{database.First: {Status: database.Referred, Referral: referral}})
+		w.answerAs("b", map[database.Stage]database.Reply{database.Visiting: {Status: database.NoGroup}})
+		w.change(func() {
+			w.nodes["c"].script = func(c database.Call) database.Reply {
+				if c.Stage != database.Visiting || c.Referral != referral {
+					t.Errorf("the follower got %+v", c)
+				}
+				return database.Reply{Body: []byte("c")}
+			}
+		})
+		w.submit("x", "db", write).ranAt("c")
+		w.isolate("c", refusing)
+		w.submit("x", "db", write).ranAt("a")
+	})
 }

@@ -9,9 +9,11 @@ import (
 
 // Messages on transport.Calls. Numbers are little-endian, and text is a uvarint length and bytes.
 //
-//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | body
-//	reply  | version | kind | id u64 | Status | flags | leader | message | body
+//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | [referral] | body
+//	reply  | version | kind | id u64 | Status | flags | leader | message | [referral] | body
 //	others | version | kind | stamp u64 | id u64 ...
+//
+// A Visiting call and a Referred reply have a referral: index u64 | rescue u64 | backlog u64.
 const wireVersion = 2
 
 const (
@@ -56,14 +58,24 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.IssuedAt))
 	b = append(b, byte(c.Kind), byte(c.Stage),
 		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.Bound, flagBound))
-	return appendText(appendText(b, c.Key), m.onward)
+	if b = appendText(appendText(b, c.Key), m.onward); c.Stage == database.Visiting {
+		b = appendReferral(b, c.Referral)
+	}
+	return b
 }
 
 // appendHeader appends all but the body.
 func (m *replyMessage) appendHeader(b []byte) []byte {
 	b = le.AppendUint64(append(b, wireVersion, kindReply), m.id)
 	b = append(b, byte(m.reply.Status), flag(m.reply.Recorded, flagRecorded))
-	return appendText(appendText(b, m.reply.Leader), m.reply.Message)
+	if b = appendText(appendText(b, m.reply.Leader), m.reply.Message); m.reply.Status == database.Referred {
+		b = appendReferral(b, m.reply.Referral)
+	}
+	return b
+}
+
+func appendReferral(b []byte, r database.Referral) []byte {
+	return le.AppendUint64(le.AppendUint64(le.AppendUint64(b, r.At.Index), r.At.Rescue), r.Backlog)
 }
 
 func (m *noteMessage) append(b []byte) []byte {
@@ -120,6 +132,11 @@ func (d *decoder) text() (s string) {
 	return s
 }
 
+func (d *decoder) referral() (r database.Referral) {
+	r.At.Index, r.At.Rescue, r.Backlog = d.u64(), d.u64(), d.u64()
+	return r
+}
+
 func (d *decoder) kind() byte {
 	d.require(d.u8() == wireVersion)
 	return d.u8()
@@ -133,6 +150,9 @@ func (d *decoder) call() (m callMessage) {
 	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
 	c.Bound = flags&flagBound != 0
 	c.Key, m.onward = d.text(), d.text()
+	if c.Stage == database.Visiting {
+		c.Referral = d.referral()
+	}
 	c.Body = d.rest
 	d.require(c.Kind <= database.Socket && c.Stage <= database.Last &&
 		flags&^(flagReadOnly|flagSystem|flagBound) == 0)
@@ -144,6 +164,9 @@ func (d *decoder) reply() (m replyMessage) {
 	flags := d.u8()
 	m.reply.Recorded = flags&flagRecorded != 0
 	m.reply.Leader, m.reply.Message = d.text(), d.text()
+	if m.reply.Status == database.Referred {
+		m.reply.Referral = d.referral()
+	}
 	m.reply.Body = d.rest
 	d.require(m.reply.Status <= database.Referred && flags&^flagRecorded == 0)
 	return m

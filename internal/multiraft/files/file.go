@@ -238,6 +238,12 @@ func (f *File) Head() *pages.Head { return f.open().Head() }
 // Pin returns a snapshot of a readable file, for copying, and the entry at which it stands.
 func (f *File) Pin() (*pages.Snapshot, uint64) { return f.open().Pin().ForCopying(), f.whole }
 
+// PinForQuery returns a snapshot of a readable file, to be read in any order.
+func (f *File) PinForQuery() *pages.Snapshot {
+	f.KeepAwake()
+	return f.open().Pin()
+}
+
 // Digest calls done with the hash of the file at a recent mark.
 func (f *File) Digest(index uint64, done func(digest.Sum, error)) {
 	ahead := f.fed < index && !f.Unusable()
