@@ -27,10 +27,6 @@ const (
 	callsPerTurn = 16 // roughly
 	// When databases wait this long for a turn, none may add any.
 	maxLag = time.Second
-
-	// Above idealTenants, opening a database closes an idle one.
-	idealTenants = 512
-	maxTenants   = 4096
 )
 
 // admit returns the tenant that will take the call, or else the refusal.
@@ -43,11 +39,14 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 		lag = now - m.ready.peek().readyAt
 	}
 	t := m.tenants[c.Group]
-	if lag > maxLag || t == nil && len(m.tenants) >= maxTenants {
+	if lag > maxLag || t == nil && !c.System && m.residence.full(len(m.tenants)) {
 		return nil, m.shed()
 	}
 	if t == nil {
 		t = m.open(c.Group, now)
+	}
+	if !c.System {
+		m.residence.usedAt = now
 	}
 	calls, size := t.calls.Load(), t.callBytes.Load()+int64(len(c.Body))
 	switch {
@@ -99,32 +98,13 @@ func HasBaton(body []byte) bool {
 }
 
 func (m *Manager) open(group uint64, now time.Duration) *tenant {
-	if len(m.tenants) >= idealTenants {
-		m.evict(now)
-	}
 	t := &tenant{m: m, group: group, usedAt: now}
 	m.tenants[group] = t
+	m.residence.book(t, minFootprint)
+	m.metrics.openings.Inc()
 	if !m.sweeping {
 		m.sweeping = true
 		time.AfterFunc(sweepInterval, m.sweep)
 	}
 	return t
-}
-
-// evict retires the longest unused of a few idle tenants, by making it seem older still.
-func (m *Manager) evict(now time.Duration) {
-	var oldest *tenant
-	samples := 16
-	for _, t := range m.tenants {
-		if t.state == resting && t.unused() && (oldest == nil || t.usedAt < oldest.usedAt) {
-			oldest = t
-		}
-		if samples--; samples == 0 {
-			break
-		}
-	}
-	if oldest != nil {
-		oldest.usedAt -= m.options.IdleTimeout
-		m.schedule(oldest, now)
-	}
 }

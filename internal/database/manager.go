@@ -24,6 +24,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/database/timeshare"
 	"github.com/flotilla-db/flotilla/internal/host"
+	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
 // Options configure a Manager. Zero means the default.
@@ -48,8 +49,10 @@ type Options struct {
 	// TransactionTimeout is how long a transaction may sit idle while a writer waits for it
 	// (5 s). Otherwise it gets six times as long. Writers wait for three times as long.
 	TransactionTimeout time.Duration
-	// IdleTimeout is how long an unused database keeps its connection and leadership (3 s).
+	// IdleTimeout is how long databases stay open once no client calls any of them (3 s).
 	IdleTimeout time.Duration
+	// OpenMemory bounds what open databases keep between their calls (a twelfth of the machine's).
+	OpenMemory int64
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -65,6 +68,7 @@ func (o Options) withDefaults() Options {
 	o.MaxCallTime = cmp.Or(o.MaxCallTime, 30*time.Second)
 	o.TransactionTimeout = cmp.Or(o.TransactionTimeout, 5*time.Second)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 3*time.Second)
+	o.OpenMemory = cmp.Or(o.OpenMemory, machine.Memory()/memoryShare)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return o
 }
@@ -107,6 +111,7 @@ type Manager struct {
 	// settlingUntil is when the work of the latest new leaderships should be done.
 	settlingUntil time.Duration
 	overloads     uint64
+	residence     residence
 	coalescer     coalescer
 	scheduler     scheduler
 	executors     map[*executor]struct{}
@@ -130,6 +135,7 @@ func newManager(h engine, o Options) *Manager {
 		executors:  map[*executor]struct{}{},
 	}
 	m.roundTimer.Stop()
+	m.residence.limit = m.options.OpenMemory
 	m.coalescer.alarm = time.AfterFunc(roundWait, h.Kick)
 	m.metrics = newMetrics(m, o.Registerer)
 	m.mu.Lock()
@@ -181,6 +187,7 @@ func (m *Manager) sweep() {
 			m.schedule(t, now)
 		}
 	}
+	m.evict(now)
 	if m.sweeping = len(m.tenants) > 0 && !m.closed; m.sweeping {
 		time.AfterFunc(sweepInterval, m.sweep)
 	}

@@ -140,12 +140,38 @@ func TestIdleDatabasesLeaveNothing(t *testing.T) {
 	})
 }
 
-func TestOpenDatabasesAreBounded(t *testing.T) {
-	h := newFake(t, Options{IdleTimeout: time.Hour})
-	for group := range uint64(idealTenants + 50) {
-		(&client{h: h, call: Call{Group: group + 1}}).expect("1", "SELECT 1")
+func TestOpenDatabasesAreBoundedByMemory(t *testing.T) {
+	const databases = 700
+	for memory, fit := range map[int64]bool{1 << 30: true, 4 << 20: false} {
+		h := newFake(t, Options{IdleTimeout: time.Hour, OpenMemory: memory})
+		for group := range uint64(databases) {
+			(&client{h: h, call: Call{Group: group + 1}}).expect("1", "SELECT 1")
+		}
+		h.await("those that fit are open, and no others", func() bool {
+			var used int64
+			for _, t := range h.m.tenants {
+				used += max(t.footprint, minFootprint)
+			}
+			return used == h.m.residence.used && used <= memory && (len(h.m.tenants) == databases) == fit
+		})
 	}
-	h.await("some are closed", func() bool { return len(h.m.tenants) <= idealTenants })
+}
+
+func TestAnUnusedDatabaseStaysOpenWhileOthersAreUsed(t *testing.T) {
+	h := withTable(t, Options{IdleTimeout: time.Hour})
+	h.atRest(func(tn *tenant) {
+		now := tn.usedAt + 2*time.Hour
+		if h.m.residence.usedAt = now; tn.idle(now) {
+			t.Error("it is closed on a node that is at work")
+		}
+		if !tn.idle(now + time.Hour) {
+			t.Error("it stays open on an idle node")
+		}
+		now += keptFor * time.Hour
+		if h.m.residence.usedAt = now; !tn.idle(now) {
+			t.Error("it stays open for ever")
+		}
+	})
 }
 
 func TestNoRoomForTemporaryFilesRefusesTheWholeCall(t *testing.T) {

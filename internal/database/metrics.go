@@ -9,6 +9,8 @@ type metrics struct {
 	calls     [len(statusNames)]prometheus.Counter
 	demotions prometheus.Counter
 	diskWaits prometheus.Counter
+	openings  prometheus.Counter
+	evictions prometheus.Counter
 	replays   prometheus.Counter
 	timeouts  prometheus.Counter
 
@@ -27,7 +29,9 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 		demotions: counter("flotilla_sql_demotions_total", "Long turns that were detached."),
 		diskWaits: counter("flotilla_sql_disk_waits_total",
 			"Pages that a turn needed and the page cache lacked."),
-		replays: counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
+		openings:  counter("flotilla_sql_openings_total", "Times that a database was opened for a call."),
+		evictions: counter("flotilla_sql_evictions_total", "Databases closed to make room for others."),
+		replays:   counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
 		timeouts: counter("flotilla_sql_transaction_timeouts_total",
 			"Transactions rolled back for sitting idle."),
 
@@ -48,6 +52,11 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		return float64(len(m.tenants))
+	})
+	gauge("flotilla_open_databases_bytes", "Memory that they keep between their calls.", func() float64 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		return float64(m.residence.used)
 	})
 	return ms
 }

@@ -59,6 +59,7 @@ type tenant struct {
 	usedAt        time.Duration
 	coalesceFrom  time.Duration // when the first of the calls that coalesce arrived
 	overlapUntil  time.Duration
+	footprint     int64  // see residence
 	inbox         []*job // for the next turn
 	grant         *grant // for the next turn
 	backlog       int    // queue.len() as the last turn left it
@@ -118,13 +119,9 @@ func (t *tenant) notify(change func()) bool {
 	return true
 }
 
-// unused and idle need Manager.mu.
+// unused needs Manager.mu.
 func (t *tenant) unused() bool {
 	return t.calls.Load() == 0 && t.readers.Load() == 0 && !t.inTransaction
-}
-
-func (t *tenant) idle(now time.Duration) bool {
-	return now-t.usedAt >= t.m.options.IdleTimeout && t.unused()
 }
 
 // takeTurn is called with Manager.mu held, and releases it while the turn runs.
@@ -178,11 +175,16 @@ func (t *tenant) takeTurn(x *executor) {
 	m.disk.noteTurn(&t.diskCost, now, queued-t.queue.len(), now-oldest, onDisk)
 	again := t.state == rerun || t.leadership != nil && (t.broken || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
+	if t.txn == nil && m.tenants[t.group] == t { // what a transaction takes has its own limit
+		m.residence.book(t, t.measure())
+	}
 	if again {
 		m.schedule(t, m.now())
 	} else if t.leadership == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
 		delete(m.tenants, t.group)
+		m.residence.book(t, 0)
 	}
+	m.evict(now)
 }
 
 func (t *tenant) ask() {

@@ -174,6 +174,9 @@ func (c *Conn) Fault() error { return c.fault }
 // ReleaseMemory gives the operating system what closed connections have freed.
 func ReleaseMemory() { C.fl_release_memory() }
 
+// Memory returns how many bytes SQLite has allocated for the connection.
+func (c *Conn) Memory() int64 { return int64(c.c.memory_used) }
+
 // Commits counts the write transactions that have committed, whether or not they changed a byte.
 func (c *Conn) Commits() uint64 { return uint64(c.c.commits) }
 
