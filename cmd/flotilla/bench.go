@@ -102,6 +102,7 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 	m.config.Flags(f)
 
 	f.IntVar(&m.nodes.Nodes, "nodes", 5, "number of nodes to start")
+	f.IntVar(&m.nodes.CPUsEach, "cpus-each", 1, "how many CPUs each node gets")
 	f.Var(&m.cpus, "node-cpus", "the nodes' CPUs, such as 0-4")
 	f.StringVar(&m.nodes.Binary, "binary", "", "flotilla program for the nodes (default: this one)")
 	f.StringVar(&m.nodes.Dir, "dir", ".", "directory in which the nodes' own is made")
@@ -155,7 +156,7 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	if err := o.Hardware.CheckRoom(count); err != nil {
 		return err
 	}
-	if o.CPUs, system.Spare, err = bench.DivideCPUs(count, m.cpus); err != nil {
+	if o.CPUs, system.Spare, err = bench.DivideCPUs(count*max(o.CPUsEach, 1), m.cpus); err != nil {
 		return err
 	}
 	if o.Dir = filepath.Join(o.Dir, "flotilla-bench"); !m.keep {

@@ -109,7 +109,7 @@ func (f *Flotilla) Verify(ctx context.Context, firm *ledger.Firm) error {
 	return f.Driver.Verify(ctx, firm.Name)
 }
 
-// DivideCPUs gives each of so many nodes one of this process's CPUs, unless the caller chose
+// DivideCPUs gives the nodes so many of this process's CPUs, unless the caller chose
 // theirs, and confines this process to the rest. If there are too few, it pins nothing.
 func DivideCPUs(count int, chosen local.CPUs) (nodes, generator local.CPUs, err error) {
 	allowed := local.AllowedCPUs()

@@ -29,9 +29,8 @@ const (
 type coalescer struct {
 	tenants  []*tenant // some may have had their turn for another reason
 	interval time.Duration
-	alarm    *time.Timer // asks for a round while there are tenants
 
-	// usage is the recent share of the CPU, or of the active worker's time if that is higher.
+	// usage is the recent share of the CPU, or of the workers' or the rounds' time if that is higher.
 	usage            float64
 	measuredAt       time.Duration
 	cpu              machine.Meter
@@ -58,7 +57,7 @@ func (m *Manager) enqueue(t *tenant, now time.Duration) {
 // endCoalescing schedules the tenants that have waited long enough. The caller holds mu.
 func (m *Manager) endCoalescing(now time.Duration) {
 	g := &m.coalescer
-	g.measure(now)
+	g.measure(now, m.options.Workers, m.host.LoopShare())
 	g.tenants = slices.DeleteFunc(g.tenants, func(t *tenant) bool {
 		if t.state == coalescing && now >= t.coalesceFrom+g.interval {
 			m.schedule(t, now)
@@ -66,17 +65,17 @@ func (m *Manager) endCoalescing(now time.Duration) {
 		return t.state != coalescing
 	})
 	if len(g.tenants) > 0 {
-		g.alarm.Reset(roundWait)
+		m.reminder.Reset(roundWait)
 	}
 }
 
-func (g *coalescer) measure(now time.Duration) {
+func (g *coalescer) measure(now time.Duration, workers int, loopShare float64) {
 	elapsed := now - g.measuredAt
 	if elapsed < usageWindow {
 		return
 	}
 	foreground, _ := g.cpu.Shares(elapsed) // long reads take only what is left
-	busy := max(foreground, float64(g.inTurns)/float64(elapsed))
+	busy := max(foreground, float64(g.inTurns)/float64(elapsed)/float64(workers), loopShare)
 	// What other programs or a hypervisor take of the CPU shows only in turns that begin late.
 	busy = max(busy, float64(2*g.lateTurns)/float64(max(1, g.turns)))
 	g.turns, g.lateTurns = 0, 0

@@ -72,6 +72,7 @@ func newFakeOn(tb testing.TB, fs disk.FS, o Options) *fakeHost {
 		groups: map[uint64]*fakeGroup{},
 	}
 	o.BatonKey, o.TempDir, o.Logger = []byte("key"), tb.TempDir(), slog.New(slog.DiscardHandler)
+	o.Workers = max(o.Workers, 1)
 	h.m = newManager(h, o)
 	stop := make(chan struct{})
 	var loop sync.WaitGroup
@@ -103,7 +104,8 @@ func (h *fakeHost) Kick() {
 	}
 }
 
-func (h *fakeHost) Hurry() {}
+func (h *fakeHost) Hurry()             {}
+func (h *fakeHost) LoopShare() float64 { return 0 }
 
 // set changes the host's behaviour.
 func (h *fakeHost) set(change func()) {

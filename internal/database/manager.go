@@ -38,6 +38,9 @@ type Options struct {
 	// TempDir takes the files of large sorts and of VACUUM (the system's). It must exist.
 	TempDir string
 
+	// Workers is how many databases may run short calls at once (two for every three CPUs).
+	Workers int
+
 	// MaxSize is the size limit of databases that have none of their own (4 GiB).
 	MaxSize int64
 	// MaxResultSize bounds a response; the statement that would exceed it fails (32 MiB).
@@ -62,6 +65,7 @@ const defaultMaxMemory = 512 << 20
 
 func (o Options) withDefaults() Options {
 	o.KeyLifetime = cmp.Or(o.KeyLifetime, 10*time.Minute)
+	o.Workers = cmp.Or(o.Workers, defaultWorkers())
 	o.MaxSize = cmp.Or(o.MaxSize, 4<<30)
 	o.MaxResultSize = cmp.Or(o.MaxResultSize, 32<<20)
 	o.MaxMemory = cmp.Or(o.MaxMemory, defaultMaxMemory)
@@ -99,6 +103,7 @@ type Manager struct {
 
 	reads      *timeshare.Scheduler
 	roundTimer *time.Timer // RunRound's
+	reminder   *time.Timer // asks for a round while calls coalesce, or workers run beside the rounds
 	goroutines sync.WaitGroup
 	callBytes  counter // bodies of unanswered calls
 	readers    counter // open ones
@@ -136,11 +141,8 @@ func newManager(h engine, o Options) *Manager {
 	}
 	m.roundTimer.Stop()
 	m.residence.limit = m.options.OpenMemory
-	m.coalescer.alarm = time.AfterFunc(roundWait, h.Kick)
+	m.reminder = time.AfterFunc(roundWait, h.Kick)
 	m.metrics = newMetrics(m, o.Registerer)
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.handOff()
 	return m
 }
 
@@ -210,7 +212,7 @@ func (m *Manager) Close() {
 		for _, t := range m.tenants {
 			m.schedule(t, m.now())
 		}
-		m.scheduler.close()
+		m.stopWorkers()
 	}
 	m.mu.Unlock()
 

@@ -86,7 +86,7 @@ func TestOnlyTheFlooderIsRefused(t *testing.T) {
 func TestALaggingNodeShedsThoseWhoAlreadyWait(t *testing.T) {
 	h := withTable(t, Options{})
 	h.await("the active worker is idle", func() bool {
-		h.frozen = !h.m.scheduler.busy
+		h.frozen = !h.m.scheduler.busy()
 		return h.frozen
 	})
 	a, b := h.client(), &client{h: h, call: Call{Group: 2}}
@@ -114,7 +114,9 @@ func TestLongWorkHoldsUpNobodyElse(t *testing.T) {
 	report, writer := h.client(), &client{h: h, call: Call{Group: 2}}
 	reading := report.send(endless)
 	writing := writer.send("CREATE TABLE t(a)", "CREATE TABLE u AS "+endless)
-	h.await("both are detached", func() bool { return len(h.m.executors) == 3 })
+	h.await("both are detached", func() bool {
+		return h.m.scheduler.detached == 1 && h.m.readers.Load() == 1 && len(h.commits) == 0
+	})
 	h.expect("ok 1,2", "INSERT INTO t VALUES (2)", all)
 	h.m.Close()
 	report.check(reading, "not_leader")

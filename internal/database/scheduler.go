@@ -1,13 +1,18 @@
 package database
 
-import "time"
+import (
+	"slices"
+	"time"
 
-// One worker, the active one, gives the ready databases a turn each, round robin. One thread that
-// runs everything back to back keeps the processor's caches warm, but must never be stuck. So a
-// turn that has to wait for the disk, or is still running after two rounds, is detached: it keeps
-// its thread, and another worker becomes the active one.
+	"github.com/flotilla-db/flotilla/internal/machine"
+)
+
+// Active workers give the ready databases a turn each, round robin. A node with one CPU has at most one:
+// a thread that runs everything back to back keeps the processor's caches warm. But they must never be
+// stuck. So a turn that has to wait for the disk, or is still running at two looks in a row, is detached:
+// it keeps its thread, and leaves its place to another worker.
 const (
-	// roundWait is the longest that a round waits for the worker.
+	// roundWait is the longest that a round waits for a lone worker, and the time between two looks.
 	roundWait = 4 * time.Millisecond
 	// A turn starts no further call after turnTime, or once it has changed turnBytes.
 	turnTime  = time.Millisecond
@@ -15,59 +20,77 @@ const (
 	// With maxDetached turns detached, the next that needs the disk has the others wait too.
 	// Of their workers, maxStandby stay for the next time.
 	maxDetached, maxStandby = 256, 16
+	// A worker is woken for each turnsPerWorker databases that are ready. Waking one costs about a turn.
+	turnsPerWorker = 3
 )
+
+// defaultWorkers leaves a third of the CPUs to the rounds, the network and the files.
+func defaultWorkers() int { return max(1, int(machine.CPUs()*2/3+0.5)) }
 
 // scheduler is guarded by Manager.mu.
 type scheduler struct {
-	active  *worker
-	busy    bool          // it has been given work, and has not run out
-	idle    chan struct{} // it has run out
-	turns   uint64        // begun so far
-	watched uint64        // the value of turns when a round last gave up waiting
-
-	detached int // turns that still run on a worker that is no longer active
-	standby  []*worker
+	active   []*worker     // awake, and at most Options.Workers
+	idle     chan struct{} // the last of them has run out of work
+	detached int           // turns that still run on a worker that is no longer active
+	standby  []*worker     // asleep, the warmest last
+	lookedAt time.Duration
 }
 
 type worker struct {
-	wake   chan struct{} // it is active and has work, or the Manager is closed
+	wake   chan struct{} // it is active, or the Manager is closed
 	thread *thread       // while it is in a turn
-	inTurn bool
+	turn   turnAge
 }
 
-// handOff makes another worker the active one, which looks for work. The caller holds mu.
-func (m *Manager) handOff() {
+type turnAge uint8
+
+const (
+	noTurn turnAge = iota
+	newTurn
+	seenTurn // at the last look
+)
+
+func (s *scheduler) busy() bool { return len(s.active) > 0 }
+
+// deactivate reports whether w was active.
+func (s *scheduler) deactivate(w *worker) bool {
+	i := slices.Index(s.active, w)
+	if i >= 0 {
+		s.active = slices.Delete(s.active, i, i+1)
+	}
+	return i >= 0
+}
+
+// wakeWorkers makes as many active as the ready databases call for. The caller holds mu.
+func (m *Manager) wakeWorkers() {
 	s := &m.scheduler
-	s.busy = true
-	if n := len(s.standby) - 1; n >= 0 {
-		s.active, s.standby = s.standby[n], s.standby[:n]
-		s.active.wake <- struct{}{}
-		return
+	wanted := (m.ready.len() + turnsPerWorker - 1) / turnsPerWorker
+	for _, w := range s.active {
+		if w.turn == noTurn {
+			wanted--
+		}
 	}
-	w, x := &worker{wake: make(chan struct{}, 1)}, m.newExecutor()
-	s.active, x.beforeWaiting = w, func() {
-		x.diskWaits++
-		m.beforeDiskWait(w)
+	for ; wanted > 0 && len(s.active) < m.options.Workers; wanted-- {
+		if n := len(s.standby) - 1; n >= 0 {
+			s.standby[n].wake <- struct{}{}
+			s.active, s.standby = append(s.active, s.standby[n]), s.standby[:n]
+			continue
+		}
+		w, x := &worker{wake: make(chan struct{}, 1)}, m.newExecutor()
+		s.active, x.beforeWaiting = append(s.active, w), func() {
+			x.diskWaits++
+			m.beforeDiskWait(w)
+		}
+		m.goroutines.Go(func() { m.work(w, x) })
 	}
-	m.goroutines.Go(func() { m.work(w, x) })
 }
 
-// wake makes the active worker look for work.
-func (s *scheduler) wake() {
-	if s.busy {
-		return
-	}
-	select {
-	case <-s.idle:
-	default:
-	}
-	s.busy = true
-	s.active.wake <- struct{}{}
-}
-
-// close has every worker finish what is ready, and end.
-func (s *scheduler) close() {
-	s.wake()
+// stopWorkers has them finish what is ready, and end. The caller holds mu, and has closed the Manager.
+func (m *Manager) stopWorkers() {
+	s := &m.scheduler
+	// Every active one may be in a statement that cannot be interrupted.
+	s.active = nil
+	m.wakeWorkers()
 	for _, w := range s.standby {
 		w.wake <- struct{}{}
 	}
@@ -75,49 +98,49 @@ func (s *scheduler) close() {
 }
 
 func (m *Manager) work(w *worker, x *executor) {
-	thread, s := lockThread(), &m.scheduler
-	defer func() { thread.release() }()
+	for m.workUntilIdle(w, x) {
+		<-w.wake
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	defer delete(m.executors, x)
-	w.thread = thread
-	for {
-		switch {
-		case m.ready.len() > 0 && (s.active == w || m.closed):
-			s.turns++
-			w.inTurn = true
-			m.ready.pop().takeTurn(x)
-			w.inTurn = false
-			continue
-		case m.closed:
-			return
-		case s.active == w:
-			s.busy = false
-			s.idle <- struct{}{}
-		default:
-			if s.detached--; m.ready.len() > 0 {
-				s.wake() // the turn has left calls behind
-			}
-			if !thread.cancelLowering() || len(s.standby) >= maxStandby {
-				return
-			}
-			s.standby = append(s.standby, w)
-		}
-		m.mu.Unlock()
-		// Without a thread of its own it is woken on the round's, which spares the kernel two switches.
-		thread.release()
-		<-w.wake
-		thread = lockThread()
-		m.mu.Lock()
-		w.thread = thread
-	}
+	delete(m.executors, x)
 }
 
-// detach replaces the active worker, which is in a turn. The caller holds mu.
-func (m *Manager) detach() {
+// workUntilIdle reports whether the worker has gone on standby, or else must end. It has a thread of its
+// own only meanwhile, so that it can be woken on the round's, which spares the kernel two switches.
+func (m *Manager) workUntilIdle(w *worker, x *executor) bool {
+	thread, s := lockThread(), &m.scheduler
+	defer thread.release()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	w.thread = thread
+	for m.ready.len() > 0 && (m.closed || slices.Contains(s.active, w)) {
+		w.turn = newTurn
+		m.ready.pop().takeTurn(x)
+		w.turn = noTurn
+	}
+	switch {
+	case m.closed:
+		return false
+	case !s.deactivate(w):
+		s.detached--
+		m.wakeWorkers() // the turn may have left calls behind
+	case !s.busy():
+		s.signalIdle()
+	}
+	if !thread.cancelLowering() || len(s.standby) >= maxStandby+m.options.Workers {
+		return false
+	}
+	s.standby = append(s.standby, w)
+	return true
+}
+
+// detach frees the place of an active worker, which is in a turn. The caller holds mu.
+func (m *Manager) detach(w *worker) {
+	m.scheduler.deactivate(w)
 	m.scheduler.detached++
-	m.scheduler.active.thread.lowerIfBusy(writerNiceness)
-	m.handOff()
+	w.thread.lowerIfBusy(writerNiceness)
+	m.wakeWorkers()
 }
 
 // beforeDiskWait is called by a worker that is about to wait for the disk.
@@ -126,42 +149,67 @@ func (m *Manager) beforeDiskWait(w *worker) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	s := &m.scheduler
-	if s.active == w && w.inTurn && m.ready.len() > 0 && s.detached < maxDetached && !m.closed {
-		m.detach()
+	if w.turn != noTurn && slices.Contains(s.active, w) && s.detached < maxDetached && !m.closed {
+		if m.detach(w); !s.busy() {
+			s.signalIdle() // the round need not wait for the disk either
+		}
 	}
 }
 
-// RunRound lets the worker run what is queued, and waits until it has or for a few milliseconds.
-// The host calls it at the start of each round, from one goroutine.
+func (s *scheduler) signalIdle() {
+	select {
+	case s.idle <- struct{}{}:
+	default:
+	}
+}
+
+// RunRound has the workers run what is queued. The host calls it at the start of each round, from one
+// goroutine. A lone worker shares its CPU with the round, which therefore waits for it, for a few
+// milliseconds at most. Several work beside the rounds, and what they commit leaves with a later one.
 func (m *Manager) RunRound() {
 	m.mu.Lock()
-	m.endCoalescing(m.now())
-	if m.closed || !m.scheduler.busy && m.ready.len() == 0 {
-		m.mu.Unlock()
-		return
+	s, now := &m.scheduler, m.now()
+	m.endCoalescing(now)
+	if !m.closed {
+		m.look(now)
+		m.wakeWorkers()
 	}
-	m.scheduler.wake()
+	busy := !m.closed && s.busy()
+	select {
+	case <-s.idle:
+	default:
+	}
 	m.mu.Unlock()
 
-	m.roundTimer.Reset(roundWait)
-	select {
-	case <-m.scheduler.idle:
-		m.roundTimer.Stop()
-	case <-m.roundTimer.C:
-		m.watch()
-		m.host.Kick() // so that the next round looks again
+	switch {
+	case !busy:
+	case m.options.Workers > 1:
+		m.reminder.Reset(roundWait) // so that a round looks again
+	default:
+		m.roundTimer.Reset(roundWait)
+		select {
+		case <-s.idle:
+			m.roundTimer.Stop()
+		case <-m.roundTimer.C:
+			m.host.Kick() // likewise
+		}
 	}
 }
 
-// watch detaches a worker that is in the same turn as it was a round ago.
-func (m *Manager) watch() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// look detaches the workers that are in the same turn as at the last look. The caller holds mu.
+func (m *Manager) look(now time.Duration) {
 	s := &m.scheduler
-	if m.closed || !s.active.inTurn || s.turns != s.watched {
-		s.watched = s.turns
+	if now-s.lookedAt < roundWait {
 		return
 	}
-	m.metrics.demotions.Inc()
-	m.detach()
+	s.lookedAt = now
+	for _, w := range slices.Clone(s.active) {
+		switch w.turn {
+		case newTurn:
+			w.turn = seenTurn
+		case seenTurn:
+			m.metrics.demotions.Inc()
+			m.detach(w)
+		}
+	}
 }

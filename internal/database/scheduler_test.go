@@ -1,6 +1,7 @@
 package database
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -37,7 +38,7 @@ func (f stickyFile) ReadAt(p []byte, off int64) (int, error) {
 
 func (h *fakeHost) freeze() {
 	h.await("every worker is idle", func() bool {
-		h.frozen = !h.m.scheduler.busy && h.m.ready.len() == 0 && h.m.scheduler.detached == 0
+		h.frozen = !h.m.scheduler.busy() && h.m.ready.len() == 0 && h.m.scheduler.detached == 0
 		return h.frozen
 	})
 }
@@ -57,7 +58,7 @@ func TestATurnThatWaitsForTheDiskIsDetached(t *testing.T) {
 		fs.Lock()
 		waiting, passing := slow.send("SELECT max(i) FROM t"), quick.send("SELECT 2")
 		h.m.mu.Lock()
-		h.m.scheduler.wake()
+		h.m.wakeWorkers()
 		h.m.mu.Unlock()
 		h.awaitCommits(1)
 		fs.Unlock()
@@ -99,4 +100,30 @@ func TestCallsCoalesceFromTheFirstUntilATurnIsFull(t *testing.T) {
 		h.await("they are answered", func() bool { return h.m.tenants[1].unused() })
 		h.freeze()
 	}
+}
+
+func TestSeveralWorkersKeepEachDatabaseInOrderAndPassLongTurns(t *testing.T) {
+	const workers, databases, calls = 4, 24, 50
+	h := newFake(t, Options{Workers: workers, IdleTimeout: time.Hour, MaxCallTime: time.Hour})
+	for group := range uint64(workers + 1) {
+		(&client{h: h, call: Call{Group: 100 + group}}).send("CREATE TABLE t AS " + endless)
+	}
+	var wg sync.WaitGroup
+	for group := range uint64(databases) {
+		wg.Go(func() {
+			c := &client{h: h, call: Call{Group: group + 1}}
+			c.expect("ok ok ok", "CREATE TABLE t(a)", "INSERT INTO t VALUES (0)", closeStream)
+			var replies []<-chan Reply
+			for range calls {
+				replies = append(replies, c.send("UPDATE t SET a = a + 1 RETURNING a", closeStream))
+			}
+			for i, reply := range replies {
+				c.check(reply, fmt.Sprint(i+1, " ok"))
+			}
+		})
+	}
+	wg.Wait()
+	h.await("only the endless turns run, and are detached", func() bool {
+		return !h.m.scheduler.busy() && h.m.scheduler.detached == workers+1
+	})
 }

@@ -167,10 +167,11 @@ func (t *tenant) takeTurn(x *executor) {
 	}
 
 	m.mu.Lock()
-	m.coalescer.inTurns += m.now() - now
 	var onDisk time.Duration
 	if x.diskWaits > diskWaits {
 		onDisk = m.now() - now
+	} else {
+		m.coalescer.inTurns += min(m.now()-now, 2*roundWait) // for the rest it was detached
 	}
 	m.disk.noteTurn(&t.diskCost, now, queued-t.queue.len(), now-oldest, onDisk)
 	again := t.state == rerun || t.leadership != nil && (t.broken || t.hasRunnable())

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -22,7 +23,8 @@ type Options struct {
 	Dir       string
 	Nodes     int
 	Port      int         // node i serves HTTP on Port+i; 0: any free port
-	CPUs      []int       // node i runs on CPUs[i] alone, if there is one
+	CPUs      []int       // each node in turn runs on CPUsEach of them, while there are any
+	CPUsEach  int         // 0: one
 	Secure    bool        // a secret, tokens and HTTPS
 	Zones     int         // the nodes are dealt out to so many; 0: they have none
 	Hardware  Hardware    // of each node
@@ -35,7 +37,10 @@ type Options struct {
 // Conditions returns what must be said beside a figure measured on such a cluster.
 func (o Options) Conditions() []string {
 	notes := []string{fmt.Sprintf("%d nodes on one CPU each", o.Nodes)}
-	if len(o.CPUs) < o.Nodes {
+	if o.CPUsEach > 1 {
+		notes[0] = fmt.Sprintf("%d nodes on %d CPUs each", o.Nodes, o.CPUsEach)
+	}
+	if len(o.CPUs) < o.Nodes*max(o.CPUsEach, 1) {
 		notes[0] = fmt.Sprintf("%d nodes, not pinned", o.Nodes)
 	}
 	notes = append(notes, o.Hardware.Conditions(filepath.Dir(o.Dir))...)
@@ -143,7 +148,7 @@ func (c *Cluster) Lend(cpus []int) error {
 		if n.cpus == nil || !n.running() {
 			return nil
 		}
-		return Pin(n.Pid(), append(n.cpus[:1:1], cpus...))
+		return Pin(n.Pid(), slices.Concat(n.cpus, cpus))
 	})
 }
 
@@ -176,8 +181,8 @@ func (c *Cluster) newNode() (_ *Node, err error) {
 	if c.o.Zones > 0 {
 		n.zone = fmt.Sprintf("zone%d", 1+i%c.o.Zones)
 	}
-	if i < len(c.o.CPUs) {
-		n.cpus = c.o.CPUs[i : i+1]
+	if each := max(c.o.CPUsEach, 1); (i+1)*each <= len(c.o.CPUs) {
+		n.cpus = c.o.CPUs[i*each:][:each]
 	}
 	n.URL = "http://" + loopback(n.httpPort)
 	if c.o.Secure {

@@ -25,7 +25,7 @@ type Node struct {
 	httpPort, peerPort int
 	zone               string // empty: none
 	membership         string // --init or --join
-	cpus               []int  // one, or nil
+	cpus               []int  // nil if it is not pinned
 	process            *process
 	machine            *Machine
 }
@@ -67,7 +67,7 @@ func (n *Node) Pid() int { return n.process.cmd.Process.Pid }
 func (n *Node) String() string {
 	s := fmt.Sprintf("%s  %s  pid %d", n.Name, n.URL, n.Pid())
 	if n.cpus != nil {
-		s += fmt.Sprintf("  cpu %d", n.cpus[0])
+		s += fmt.Sprintf("  cpu %s", CPUs(n.cpus))
 	}
 	return s
 }
