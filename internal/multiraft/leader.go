@@ -129,12 +129,24 @@ func (l *leader) worthSending(m *pb.Message, lastCommit uint64) bool {
 	return true
 }
 
+// lag returns how many applied entries the slowest follower is not known to have.
+func (l *leader) lag() uint64 {
+	applied := l.g.log.Applied()
+	slowest := applied
+	for i := range l.g.members {
+		if m := &l.g.members[i]; m.peer != nil {
+			slowest = min(slowest, m.matched)
+		}
+	}
+	return applied - slowest
+}
+
 // hear takes note of a follower's response.
 func (l *leader) hear(from *member, m *pb.Message) {
 	from.absent = false
 	if m.GetType() == pb.MsgAppResp {
 		if from.sentFrom = 0; !m.GetReject() {
-			from.answeredAt = l.g.now()
+			from.answeredAt, from.matched = l.g.now(), max(from.matched, m.GetIndex())
 			return
 		}
 	} else {

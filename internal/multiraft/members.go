@@ -19,6 +19,8 @@ type member struct {
 type followerState struct {
 	// commit is the commit index that it is known to have.
 	commit uint64
+	// matched is the last entry that it has acknowledged to this leader.
+	matched uint64
 	// answeredAt is when it last acknowledged entries, or owed nothing.
 	answeredAt time.Duration
 	offeredAt  time.Duration

@@ -288,10 +288,11 @@ func (g *group) apply(entries []*pb.Entry) {
 		}
 	}
 	// A follower needs applied entries only if it should come to lead, and then the other is
-	// seldom more than a few behind.
-	keep := g.n.limits.Tail
-	if g.lead == nil {
-		keep = (keep + 7) / 8
+	// seldom more than a few behind. A leader needs no more while both are level. Each entry that
+	// is kept is five objects for the garbage collector to visit, in thousands of groups.
+	keep := (g.n.limits.Tail + 7) / 8
+	if g.lead != nil {
+		keep = max(keep, int(min(g.lead.lag(), uint64(g.n.limits.Tail))))
 	}
 	g.trimTail(keep)
 	g.file.Watch()
