@@ -168,7 +168,9 @@ func (h *fakeHost) Lead(group uint64, lost func(), done func(leadership, error))
 	if g.leadership != nil && !g.leadership.lost {
 		h.tb.Error("two leaderships at once")
 	}
-	h.flush(g)
+	if !h.lazy {
+		h.flush(g)
+	}
 	t := &fakeLeadership{h: h, group: g, head: g.store.Head(), onLost: lost}
 	g.leadership = t
 	h.mu.Unlock()

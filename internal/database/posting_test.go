@@ -162,3 +162,26 @@ func BenchmarkInteractive(b *testing.B) {
 	b.ReportMetric((machine.CPUTime()-start).Seconds()*1e6/float64(b.N), "cpu-µs/op")
 	h.set(func() { b.ReportMetric(float64(h.deltaBytes)/float64(b.N), "delta-B/op") })
 }
+
+// BenchmarkOpening is the leader's share of a posting to a database that is open, and to one that has
+// to be opened and will be closed again.
+func BenchmarkOpening(b *testing.B) {
+	for name, memory := range map[string]int64{"open": 1 << 30, "closed": 8 * minFootprint} {
+		b.Run(name, func(b *testing.B) {
+			const groups = 200
+			h := newFake(b, Options{IdleTimeout: time.Hour, OpenMemory: memory})
+			file := foreignFile(b, strings.ReplaceAll(ledger, "00000", "000"))
+			for group := range uint64(groups) {
+				h.install(group+1, file)
+			}
+			h.set(func() { h.lazy = true })
+			rng, start := rand.New(rand.NewPCG(1, 2)), machine.CPUTime()
+			for b.Loop() {
+				if r := <-h.submit(posting(rng, groups)); r.Status != OK {
+					b.Fatal(r)
+				}
+			}
+			b.ReportMetric((machine.CPUTime()-start).Seconds()*1e6/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
