@@ -231,7 +231,7 @@ func (n *node) openEngine() (err error) {
 }
 
 func (n *node) openServices() (err error) {
-	n.migrator = migrate.New(n.cluster, n.Logger)
+	n.migrator = migrate.New(n.cluster.Fleet(), n.Logger)
 	n.cluster.OnCreate(n.migrator.CatchUp)
 	o := api.Options{
 		Router: n.router, Cluster: n.cluster, Secret: n.secret, Ready: n.cluster.Ready,

@@ -194,3 +194,6 @@ func (b *watchedBody) Close() error {
 	defer b.stop()
 	return b.ReadCloser.Close()
 }
+
+// None is the request or answer of a call that has nothing to say.
+type None struct{}

@@ -1,0 +1,407 @@
+// Package bootstrap gives a node its cluster: it founds one, joins one, or resumes with the one on
+// its disk. Afterwards it looks for cell mates that have come back without theirs.
+package bootstrap
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+)
+
+const (
+	callGreet  rpc.Method[greeting, greeting] = "greet"
+	callInvite rpc.Method[greeting, greeting] = "invite"
+)
+
+// Bootstrap is safe for concurrent use.
+type Bootstrap struct {
+	*env.Env
+	members   *members.Members
+	directory *directory.Directory
+	groups    *remote.Groups
+	founders  map[string]string // their peer addresses, by name
+	others    []string          // the peer addresses of members, for a node that is no founder
+
+	invitations invitations
+	rivals      rivals
+	mateDown    work.Bell
+
+	mu        sync.Mutex // orders greetings and the node's entry into a cluster
+	canvassed int        // how often a blank first founder has asked whether we are blank
+}
+
+// New takes what the command line says: the founders, or the peer addresses of some members.
+func New(m *members.Members, g *remote.Groups, founders map[string]string, seeds []string) *Bootstrap {
+	b := &Bootstrap{
+		Env: m.Env, members: m, directory: m.Directory(), groups: g,
+		founders: founders, others: seeds, mateDown: work.NewBell(),
+	}
+	m.Subscribe(members.Events{Changed: func(_, _ *members.View) { b.mateDown.Ring() }})
+	return b
+}
+
+// Serve answers other nodes from now on.
+func (b *Bootstrap) Serve() {
+	b.invitations.since = time.Now()
+	callGreet.Handle(b.Peers, b.greeted)
+	callInvite.Handle(b.Peers, func(ctx context.Context, from greeting) (greeting, error) {
+		b.invitations.note(from.Node.Peer)
+		return b.greeted(ctx, from)
+	})
+}
+
+// PeerDown says that there may be a mate to invite. It does not block.
+func (b *Bootstrap) PeerDown() { b.mateDown.Ring() }
+
+// A cluster is founded in three steps, and a crash may fall anywhere:
+//
+//  1. The first founder by name hears from every founder that it is blank and that no cluster has
+//     invited it, and makes the replicas of the root and the shards under fresh group ids. If it
+//     dies now it starts over, and the janitors later drop what it made.
+//  2. It writes its record: topology version 1. The cluster now exists, and every node that is
+//     blank, whether late, new or wiped, learns of it from any node that is not.
+//  3. Someone creates the system tables and publishes version 2. Nodes are ready from then on.
+
+// greeting is what nodes tell each other before either need be a member.
+type greeting struct {
+	Node        topology.Node
+	Incarnation uint64
+	Founders    map[string]string
+	Cluster     string // empty while it has none
+	Version     uint64
+	// Used means that it has no record, but has databases or a cluster's log, and so is not blank.
+	Used bool
+	// Uninvited means that it has listened for a while, and no cluster has asked for it.
+	Uninvited bool
+
+	address string // at which it answered
+}
+
+func (b *Bootstrap) greeting() greeting {
+	g := greeting{Node: b.Self, Incarnation: b.Host.Incarnation(), Founders: b.founders}
+	if v := b.members.View(); v != nil {
+		g.Cluster, g.Version = v.Cluster, v.Version
+	} else {
+		g.Used = b.Host.Cluster() != "" || slices.ContainsFunc(b.Host.Groups(),
+			func(s multiraft.Status) bool {
+				return !topology.IsSystem(s.Config.Name)
+			})
+		g.Uninvited = b.invitations.none()
+	}
+	return g
+}
+
+func (b *Bootstrap) greeted(_ context.Context, from greeting) (greeting, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ours := b.greeting()
+	if from.Cluster == "" && from.Node.Name == b.firstFounder() {
+		b.canvassed++
+	}
+	b.heard(from)
+	return ours, nil
+}
+
+// heard takes note of where a fellow member says that it is now, and of what it knows; or else that
+// it has another cluster.
+func (b *Bootstrap) heard(g greeting) {
+	v := b.members.View()
+	if v == nil || g.Cluster == "" {
+		return
+	}
+	if v.Cluster == g.Cluster {
+		b.Addresses.SetAddress(g.Node.Name, g.Node.Peer)
+		b.members.Offered(g.Node.Name, g.Version)
+	} else if n := v.Node(g.Node.Name); n != nil && n.Peer == g.Node.Peer {
+		b.rivals.note(n.Name, g.Cluster)
+	}
+}
+
+func (b *Bootstrap) firstFounder() string {
+	if len(b.founders) == 0 {
+		return ""
+	}
+	return slices.Min(slices.Collect(maps.Keys(b.founders)))
+}
+
+// seeds returns the addresses on the command line, but for this node's own.
+func (b *Bootstrap) seeds() []string {
+	seeds := slices.Clone(b.others)
+	for name, address := range b.founders {
+		if name != b.Self.Name {
+			seeds = append(seeds, address)
+		}
+	}
+	return slices.DeleteFunc(seeds, func(address string) bool { return address == b.Self.Peer })
+}
+
+// greet returns the greetings of the nodes that answer in time, in random order.
+func (b *Bootstrap) greet(ctx context.Context, seeds []string, timeout time.Duration) (
+	[]greeting, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	ours := b.greeting()
+	answers := make([]greeting, len(seeds))
+	err := work.Parallel(seeds, 32, func(i int, address string) (err error) {
+		answers[i], err = callGreet.Call(ctx, b.Peers, address, ours)
+		answers[i].address = address
+		return err
+	})
+	rand.Shuffle(len(answers), func(i, j int) { answers[i], answers[j] = answers[j], answers[i] })
+	return slices.DeleteFunc(answers, func(g greeting) bool { return g.Node.Name == "" }), err
+}
+
+// Run returns once the node is a member of a working cluster.
+func (b *Bootstrap) Run(ctx context.Context) error {
+	enter := b.resume
+	if b.members.View() == nil {
+		enter = b.enter
+	}
+	if err := enter(ctx); err != nil {
+		return err
+	}
+	if err := b.awaitTables(ctx); err != nil {
+		return err
+	}
+	v := b.members.View()
+	if v.Removed() {
+		return members.ErrRemoved
+	}
+	if _, err := b.members.HonourLosses(ctx, v.Disowned); err != nil {
+		return err
+	}
+	if v.Replicas < 3 {
+		b.Log.Warn("this cluster is for trials only: it cannot survive the loss of a node",
+			"replicas", v.Replicas)
+	}
+	b.Log.Info("member of the cluster", "cluster", v.Cluster, "cell", v.Self.Cell,
+		"nodes", len(v.Members()))
+	return nil
+}
+
+// resume checks a node's record against the seeds that happen to be up. It needs none of them.
+func (b *Bootstrap) resume(ctx context.Context) error {
+	ours, foreign, seeds := b.members.View(), 0, b.seeds()
+	// If its whole cell was given up, seeds and all, only another cell can tell it so.
+	others := slices.DeleteFunc(ours.Members(), func(n topology.Node) bool {
+		return n.Cell == ours.Self.Cell || slices.Contains(seeds, n.Peer)
+	})
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	asked := slices.Concat(seeds, topology.Names(others[:min(len(others), 3)]))
+	answers, _ := b.greet(ctx, asked, time.Second)
+	for _, g := range answers {
+		if g.Cluster != "" && g.Cluster != ours.Cluster {
+			foreign++
+		}
+		b.heard(g)
+		if g.Cluster == ours.Cluster && g.Version > b.members.View().Version {
+			b.members.Pull(ctx, g.Node.Name) // it may say that we were removed
+		}
+	}
+	// One stray among the seeds must not keep the rightful members from starting.
+	if 2*foreign > len(seeds) {
+		return fmt.Errorf("the data directory belongs to cluster %s, but the nodes on the command "+
+			"line belong to another. %s", ours.Cluster, whichCluster)
+	}
+	return nil
+}
+
+// enter gives a blank node a cluster: the one that its seeds have, or one that invites it, or else
+// a new one.
+func (b *Bootstrap) enter(ctx context.Context) error {
+	complaint := time.Now().Add(5 * time.Second)
+	for pause := 20 * time.Millisecond; ; pause = min(pause+pause/8, 500*time.Millisecond) {
+		err := b.tryToEnter(ctx)
+		if err == nil || errors.Is(err, outcome.ErrRefused) {
+			return err
+		}
+		if time.Now().After(complaint) {
+			b.Log.Warn("waiting to found or join the cluster", "reason", err)
+			complaint = time.Now().Add(time.Minute)
+		}
+		if !work.Sleep(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *Bootstrap) tryToEnter(ctx context.Context) error {
+	b.mu.Lock()
+	canvassed := b.canvassed
+	b.mu.Unlock()
+
+	answers, silence := b.greet(ctx, b.seeds(), 2*time.Second)
+	var t *topology.Topology
+	var err error
+	switch member, inviter := mostCommonCluster(answers), b.invitations.latest(); {
+	case member != nil && b.checkLog(member.Cluster) != nil:
+		return b.checkLog(member.Cluster)
+	case member != nil:
+		t, err = b.members.Join(ctx, member.address)
+	case inviter != "":
+		t, err = b.members.Join(ctx, inviter)
+	case silence != nil:
+		return silence
+	case b.Self.Name != b.firstFounder():
+		return errors.New("no node on the command line has a cluster yet")
+	default:
+		t, err = b.found(ctx, append(answers, b.greeting()))
+	}
+	if err == nil {
+		err = b.checkLog(t.Cluster)
+	}
+	if err != nil {
+		return err
+	}
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.canvassed != canvassed {
+		// We have since told a blank first founder that we are blank too, and it may act on that.
+		return errors.New("the first founder started over")
+	}
+	return b.members.Enter(t)
+}
+
+// checkLog keeps a node that has lost its record from taking one cluster's replicas into another.
+func (b *Bootstrap) checkLog(cluster string) error {
+	if own := b.Host.Cluster(); own != "" && own != cluster {
+		return fmt.Errorf("%w: %s/ belongs to cluster %s, but the other nodes to %s. %s",
+			outcome.ErrRefused, datadir.Log, own, cluster, whichCluster)
+	}
+	return nil
+}
+
+func mostCommonCluster(answers []greeting) (member *greeting) {
+	count := map[string]int{}
+	for i, g := range answers {
+		if g.Cluster == "" {
+			continue
+		}
+		if count[g.Cluster]++; member == nil || count[g.Cluster] > count[member.Cluster] {
+			member = &answers[i]
+		}
+	}
+	return member
+}
+
+// found makes the replicas of a new cluster's system databases, and returns its topology.
+func (b *Bootstrap) found(ctx context.Context, founders []greeting) (*topology.Topology, error) {
+	byName := map[string]greeting{}
+	for _, g := range founders {
+		switch name := g.Node.Name; {
+		case !maps.Equal(g.Founders, b.founders):
+			return nil, fmt.Errorf("%s was started with another --init list", name)
+		case g.Used:
+			return nil,
+				fmt.Errorf("%s is not blank: it has been in a cluster, but has no %s", name,
+					record.File)
+		case !g.Uninvited && len(founders) >= 3: // a cluster for trials has only its founders
+			return nil, fmt.Errorf("%s may be a member of a cluster already", name)
+		}
+		byName[g.Node.Name] = g
+	}
+	var nodes []topology.Node
+	for _, name := range slices.Sorted(maps.Keys(b.founders)) {
+		if _, ok := byName[name]; !ok {
+			return nil, fmt.Errorf("the node at %s is not %s", b.founders[name], name)
+		}
+		nodes = append(nodes, byName[name].Node)
+		b.Addresses.SetAddress(name, byName[name].Node.Peer)
+	}
+	b.Log.Info("founding a cluster", "founders", len(nodes))
+	t := topology.New(crand.Text(), nodes)
+	t.Lay(remote.NewID)
+
+	cells := map[int][]*placement.Node{}
+	for _, n := range t.Nodes {
+		cells[n.Cell] = append(cells[n.Cell], &placement.Node{Name: n.Name, Zone: n.Zone, Up: true})
+	}
+	rng := env.NewRand()
+	for _, s := range t.Systems() {
+		cell := cells[s.Cell]
+		s.Nodes = placement.Names(placement.Choose(cell, placement.Copies(cell, t.Replicas), rng))
+	}
+	return t, work.Parallel(t.Systems(), 16, func(_ int, s *topology.System) error {
+		sites := make([]remote.Site, len(s.Nodes))
+		for i, name := range s.Nodes {
+			sites[i] = remote.Site{Node: name, Incarnation: byName[name].Incarnation}
+		}
+		name := topology.ShardGroupName(0, s.Group)
+		if s == &t.Root {
+			name = topology.RootName
+		}
+		// Nodes take no Raft messages until they have a cluster, so the first use elects.
+		return b.groups.Found(ctx, remote.Founding{Group: s.Group,
+			Config: multiraft.Config{Name: name}},
+			sites, nil)
+	})
+}
+
+// awaitTables returns once the system tables exist. The first founder creates them; if it does not,
+// any node may, since every statement can be repeated.
+func (b *Bootstrap) awaitTables(ctx context.Context) error {
+	turn := time.Now().Add(3 * time.Second)
+	for v := b.members.View(); v.Version == 1; v = b.members.View() {
+		if b.Self.Name == b.firstFounder() || time.Now().After(turn) {
+			if err := b.createTables(ctx, v.Topology); err != nil && ctx.Err() == nil {
+				b.Log.Warn("waiting for a majority of the founders", "reason", err)
+			}
+		} else {
+			answers, _ := b.greet(ctx, b.seeds(), time.Second)
+			for _, g := range answers {
+				b.heard(g)
+			}
+		}
+		if !work.Sleep(ctx, 50*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func (b *Bootstrap) createTables(ctx context.Context, t *topology.Topology) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	err := work.Parallel(t.Shards, 16, func(_ int, s topology.Shard) error {
+		return b.directory.Init(ctx, s)
+	})
+	if err != nil {
+		return err
+	}
+	working := t.Clone()
+	working.Version++
+	return systemsql.Retry(ctx, func() error {
+		_, err := b.members.Open(t.Root).Transaction(ctx,
+			hrana.SQL(`CREATE TABLE IF NOT EXISTS topology (
+				one PRIMARY KEY CHECK (one = 1),
+				version INTEGER NOT NULL, document TEXT NOT NULL)`),
+			hrana.SQL(`INSERT OR IGNORE INTO topology VALUES (1, ?, ?)`,
+				working.Version, string(working.Encode())))
+		if err == nil {
+			b.members.Adopt(working)
+		}
+		return err
+	})
+}

@@ -1,0 +1,86 @@
+package janitor
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+)
+
+// burial tells a node of a group's tombstone, which the directory has recorded.
+type burial struct {
+	Group     uint64
+	Tombstone multiraft.Config
+}
+
+// Bury frees the name of a group that is deleted. With its tombstone, it also destroys its replicas.
+func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
+	tombstone *multiraft.Config, mark string) (directory.Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	e, err := j.directory.Free(ctx, name, r.Group, tombstone, time.Now().UnixMicro(), mark)
+	if err != nil {
+		return e, err
+	}
+	j.Router.Forget(name)
+	if tombstone != nil {
+		remote.Tell(ctx, j.groups, callBury, burial{r.Group, *tombstone},
+			topology.Union(r.Nodes, tombstone.Nodes()))
+	}
+	return e, nil
+}
+
+// buryHere serves a burial.
+func (j *Janitor) buryHere(ctx context.Context, b burial) (rpc.None, error) {
+	s, ok := j.Host.Status(b.Group)
+	if !ok {
+		return rpc.None{}, nil
+	}
+	if proof.ByTombstone(&b.Tombstone, &s.Config, s.Replica) != proof.Destroy {
+		j.Doubt(b.Group)
+		return rpc.None{}, nil
+	}
+	return rpc.None{}, j.Host.Destroy(ctx, b.Group, s.Replica, s.Config.Rescue.Count)
+}
+
+// Deleted turns a group's tombstone into ErrNotFound, which only the directory can prove.
+func (j *Janitor) Deleted(ctx context.Context, name string, r route.Route, err error) error {
+	if !errors.Is(err, multiraft.ErrDeleted) {
+		return err
+	}
+	inv := j.groups.Inventory(j.members.View(), remote.Selection{Groups: []uint64{r.Group}})
+	inv.Follow(ctx, r.Nodes)
+	if standing := inv.Standing(r.Group, nil); standing.Tombstone() != nil {
+		if _, err := j.Bury(ctx, name, r, standing.Tombstone(), ""); err != nil {
+			return systemsql.Harmless(err)
+		}
+		return outcome.NoDatabase(name)
+	}
+	if now, err := j.groups.Locate(ctx, name); err != nil || now.Group != r.Group {
+		return cmp.Or(err, outcome.NoDatabase(name)) // its deleter has just finished
+	}
+	return fmt.Errorf("%w: %q is being deleted", outcome.ErrNotApplied, name)
+}
+
+// Reclaim abandons a reservation unless its owner says that it is still at work.
+func (j *Janitor) Reclaim(ctx context.Context, e directory.Entry) bool {
+	asking, cancel := context.WithTimeout(ctx, env.Patience/2)
+	defer cancel()
+	if busy, _ := CallCreating.Call(asking, j.Peers, e.Owner, e.Group); busy {
+		return false
+	}
+	_, err := j.directory.Abandon(ctx, e.Name, e.Group)
+	return err == nil
+}

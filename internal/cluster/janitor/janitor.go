@@ -1,0 +1,165 @@
+// Package janitor compares a node's replicas with the directory, and finishes what crashes left half
+// done. Apart from a creator that gives up, it alone has replicas destroyed, and only on a verdict of
+// package proof.
+//
+// It works on events, never on a timer: a doubt of the engine's, a replica's birth, or a reason to
+// sweep them all, such as a restart.
+package janitor
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/hints"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	// CallCreating asks a node whether it is still creating a group.
+	CallCreating rpc.Method[uint64, bool] = "creating"
+
+	callBury rpc.Method[burial, rpc.None] = "bury"
+)
+
+// Janitor is safe for concurrent use.
+type Janitor struct {
+	*env.Env
+	members   *members.Members
+	directory *directory.Directory
+	groups    *remote.Groups
+	hints     *hints.Hints
+	review    func() // has the copies that are set aside looked at
+
+	chores    *schedule
+	wake      work.Bell
+	relisting work.Bell
+}
+
+// New returns a janitor that begins with a sweep. It calls review when copies may have been set aside.
+func New(m *members.Members, g *remote.Groups, h *hints.Hints, review func()) *Janitor {
+	j := &Janitor{
+		Env: m.Env, members: m, directory: m.Directory(), groups: g, hints: h, review: review,
+		chores: newSchedule(), wake: work.NewBell(), relisting: work.NewBell(),
+	}
+	j.SweepSoon()
+	m.Subscribe(members.Events{Changed: func(old, v *members.View) {
+		if old != nil && old.Rescues != v.Rescues {
+			j.SweepSoon()
+		}
+		j.relisting.Ring()
+	}})
+	return j
+}
+
+// Serve answers other nodes from now on.
+func (j *Janitor) Serve() {
+	callBury.Handle(j.Peers, j.buryHere)
+	hints.CallDoubt.Handle(j.Peers, func(_ context.Context, groups []uint64) (rpc.None, error) {
+		for _, group := range groups {
+			j.Doubt(group)
+		}
+		return rpc.None{}, nil
+	})
+}
+
+// Run does the chores as they fall due, until ctx ends.
+func (j *Janitor) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	wg.Go(func() { j.finishRelisting(ctx) })
+	j.tidy(ctx)
+	wg.Wait()
+}
+
+// SweepSoon has all replicas checked. It does not block.
+func (j *Janitor) SweepSoon() {
+	j.chores.sweepSoon(time.Now())
+	j.wake.Ring()
+}
+
+func (j *Janitor) schedule(group uint64, delay time.Duration, doubted bool) {
+	j.chores.add(time.Now(), group, delay, doubted)
+	j.wake.Ring()
+}
+
+const (
+	// probation is how long a new replica waits before it checks that it was published, and a check
+	// that could not be finished before it is tried again.
+	probation = 10 * time.Second
+	// sweepDelay lets the node's links settle, and one sweep serve for several peers' return.
+	sweepDelay = 3 * time.Second
+	// sweepGap keeps a flapping peer from costing more than a few milliseconds a second.
+	sweepGap = 20 * time.Second
+	// All of a cell sweep when one of it returns, which is when they have least to spare. So under
+	// load a sweep is spread over sweepTime.
+	sweepTime = 15 * time.Second
+	// settleTime is how long a node that is stopping waits for the directory.
+	settleTime = 2 * time.Second
+)
+
+// Doubt may run on the engine's loop. The delay lets a deletion in progress finish its own work.
+func (j *Janitor) Doubt(group uint64) { j.schedule(group, 500*time.Millisecond, true) }
+
+// CheckLater has a new replica checked once its creation should be over.
+func (j *Janitor) CheckLater(group uint64) { j.schedule(group, probation, false) }
+
+func (j *Janitor) tidy(ctx context.Context) {
+	for j.wake.Wait(ctx, work.Forever) && work.Sleep(ctx, 500*time.Millisecond) {
+		chores, sweep, more := j.chores.take(time.Now())
+		if more {
+			j.wake.Ring()
+		}
+		if !sweep && len(chores) == 0 {
+			continue
+		}
+		replicas := slices.DeleteFunc(j.Host.Groups(), func(s multiraft.Status) bool {
+			_, due := chores[s.Group]
+			return !due && !sweep
+		})
+		if sweep {
+			j.review() // the engine sets copies aside too
+			j.reclaimReservations(ctx)
+		}
+		if sweep && j.Host.Stats().Busy {
+			j.chores.spread(time.Now(), replicas)
+			j.wake.Ring()
+			replicas = slices.DeleteFunc(replicas, func(s multiraft.Status) bool {
+				_, due := chores[s.Group]
+				return !due
+			})
+		}
+		j.audit(ctx, replicas, chores)
+	}
+}
+
+// Settle is the janitor's last word before the node stops, about the replicas whose creation or
+// deletion it has not seen the end of. Those that it cannot settle stay as they are.
+func (j *Janitor) Settle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, settleTime)
+	defer cancel()
+	unsettled := slices.DeleteFunc(j.Host.Groups(), func(s multiraft.Status) bool {
+		return !s.Unpublished && !s.Config.Deleted
+	})
+	if len(unsettled) > 0 && j.members.Served() {
+		j.audit(ctx, unsettled, nil)
+	}
+}
+
+// reclaimReservations frees names whose creator died before it made any replica. They do no harm,
+// so one node is enough, and failure does not matter.
+func (j *Janitor) reclaimReservations(ctx context.Context) {
+	if _, ok := j.members.Coordinator(); !ok {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience/2)
+	defer cancel()
+	reserved, _ := j.directory.Reservations(ctx)
+	work.Each(reserved, 8, func(_ int, e directory.Entry) { j.Reclaim(ctx, e) })
+}

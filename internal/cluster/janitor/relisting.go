@@ -1,0 +1,93 @@
+package janitor
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// A rescued directory may have forgotten databases, which janitors then list again. Until a node has
+// found all of its own listed, the topology names it in Relisting, and no name is given out without
+// asking it. A new database would otherwise take the place of one that is in use.
+
+// finishRelisting takes this node off that list whenever it can.
+func (j *Janitor) finishRelisting(ctx context.Context) {
+	for pause := time.Duration(0); j.relisting.Wait(ctx, pause); {
+		v := j.members.View()
+		if pause = work.Forever; !slices.Contains(v.Relisting, j.Self.Name) {
+			continue
+		}
+		// The janitor goes first, and the nodes do not all turn to the root at once.
+		pause = probation / 2
+		if !work.Sleep(ctx, sweepDelay/3+rand.N(time.Duration(len(v.Nodes))*20*time.Millisecond)) ||
+			!j.allListed(ctx) {
+			continue
+		}
+		j.Upkeep.Note("reporting that this node's databases are listed",
+			j.members.Amend(ctx, func(t *topology.Topology) error {
+				if t.Rescues == v.Rescues {
+					t.Relisted(j.Self.Name)
+				}
+				return nil
+			}))
+	}
+}
+
+// allListed reports whether the directory knows every database that is in use on this node.
+func (j *Janitor) allListed(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	tenants := slices.DeleteFunc(j.Host.Groups(), func(s multiraft.Status) bool {
+		return topology.IsSystem(s.Config.Name) || s.Config.Deleted
+	})
+	names := make([]string, len(tenants))
+	for i, s := range tenants {
+		names[i] = s.Config.Name
+	}
+	entries := j.directory.GetMany(ctx, names)
+	// A host that has stopped shows no replicas, which must not pass for having none.
+	return j.Host.Err() == nil && !slices.ContainsFunc(tenants, func(s multiraft.Status) bool {
+		return entries[s.Config.Name].Group != s.Group
+	})
+}
+
+// CheckNotForgotten asks the nodes on that list whether a name is really free.
+func (j *Janitor) CheckNotForgotten(ctx context.Context, name string) error {
+	v := j.members.View()
+	nodes := slices.DeleteFunc(slices.Clone(v.Relisting), v.GivenUp)
+	if len(nodes) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	inv := j.groups.Inventory(v, remote.Selection{First: name, Last: name})
+	inv.Follow(ctx, nodes)
+	for group, copies := range inv.Copies {
+		standing, own := inv.Standing(group, nil), []directory.Entry{{Name: name, Group: group}}
+		if standing.Published() && standing.Tombstone() == nil &&
+			!j.directory.Deletions(ctx, own)[group].Deleted {
+			j.hints.SowDoubt(ctx, map[string][]uint64{copies[0].Node: {group}})
+			return fmt.Errorf("%w: the rescued directory has forgotten a database named %q, which "+
+				"%s still has; try again shortly", outcome.ErrNotApplied, name, copies[0].Node)
+		}
+	}
+	answering := inv.Answering()
+	for _, node := range nodes {
+		if !slices.Contains(answering, node) {
+			return fmt.Errorf("%w: %s does not answer, and may have a database named %q that the "+
+				"rescued directory has forgotten; start that node, or remove it", outcome.ErrNotApplied, node, name)
+		}
+	}
+	return systemsql.Harmless(ctx.Err())
+}

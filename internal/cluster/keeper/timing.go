@@ -1,0 +1,74 @@
+package keeper
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+)
+
+const (
+	// calmFor is how long a cell must have kept its nodes and its number of databases before it is
+	// balanced. Repairs do not wait.
+	calmFor = 2 * time.Second
+	// loadLasts is how long an uneven load must last to be mended. loadSettles is the further wait
+	// after that, until the new leaders' averages show what they were given.
+	loadLasts   = 3 * time.Second
+	loadSettles = 2 * time.Second
+)
+
+// timing decides what takes time to know. Each method is one step: it is handed the time and what a
+// round has seen, and does no I/O.
+type timing struct {
+	deadAfter time.Duration
+	downSince map[string]time.Time // of cell mates, and of others that hold our groups' replicas
+
+	shape     string // the cell's nodes and their states, since calmSince
+	databases int    // the cell's, at calmSince
+	calmSince time.Time
+	// fairUntil is the last time at which this node's share of the load counts as fair.
+	fairUntil time.Time
+}
+
+func newTiming(deadAfter time.Duration) timing {
+	return timing{deadAfter: deadAfter, downSince: map[string]time.Time{}}
+}
+
+// dead reports whether a node's replicas should be rebuilt elsewhere.
+func (t *timing) dead(now time.Time, node string, heard, givenUp bool) bool {
+	since, known := t.downSince[node]
+	switch {
+	case heard:
+		delete(t.downSince, node)
+	case !known:
+		t.downSince[node] = now
+	default:
+		return givenUp || now.Sub(since) >= t.deadAfter
+	}
+	return false
+}
+
+// calm reports whether the cell's figures can be balanced by.
+func (t *timing) calm(now time.Time, cell []*placement.Node, databases, leaderless int) bool {
+	var shape strings.Builder
+	for _, n := range cell {
+		fmt.Fprint(&shape, n.Name, n.Up, n.Leaving, ";")
+	}
+	// While many are being created or elect leaders, the nodes' counts do not add up.
+	churn := max(databases-t.databases, t.databases-databases, leaderless)
+	if shape.String() != t.shape || churn > databases/20 {
+		t.shape, t.databases, t.calmSince = shape.String(), databases, now
+	}
+	return now.Sub(t.calmSince) > calmFor
+}
+
+// shed reports whether the node has had more than its share of the load for long enough.
+func (t *timing) shed(now time.Time, overloaded bool) bool {
+	if !overloaded && now.After(t.fairUntil) {
+		t.fairUntil = now
+	}
+	return now.Sub(t.fairUntil) > loadLasts
+}
+
+func (t *timing) didShed(now time.Time) { t.fairUntil = now.Add(loadSettles) }

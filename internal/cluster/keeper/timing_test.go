@@ -1,0 +1,65 @@
+package keeper
+
+import (
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+)
+
+var epoch = time.Unix(1e9, 0)
+
+func at(seconds int) time.Time { return epoch.Add(time.Duration(seconds) * time.Second) }
+
+func TestANodeIsDeadOnlyAfterAnUnbrokenSilence(t *testing.T) {
+	timing := newTiming(time.Minute)
+	for _, step := range []struct {
+		second               int
+		heard, givenUp, dead bool
+	}{
+		{second: 0},
+		{second: 59},
+		{second: 60, heard: true},
+		{second: 61},
+		{second: 120},
+		{second: 121, dead: true},
+		{second: 122, heard: true, givenUp: true},
+		{second: 123, givenUp: true},
+		{second: 124, givenUp: true, dead: true},
+	} {
+		if timing.dead(at(step.second), "n", step.heard, step.givenUp) != step.dead {
+			t.Errorf("%+v", step)
+		}
+	}
+}
+
+func TestACellIsCalmOnlyWhileItsFiguresHold(t *testing.T) {
+	timing := newTiming(time.Minute)
+	for _, step := range []struct {
+		second, databases, leaderless int
+		down, calm                    bool
+	}{
+		{second: 0, databases: 100},
+		{second: 3, databases: 104, calm: true},
+		{second: 4, databases: 110},
+		{second: 7, databases: 110, calm: true},
+		{second: 8, databases: 110, leaderless: 20},
+		{second: 11, databases: 110, down: true},
+		{second: 14, databases: 110, down: true, calm: true},
+	} {
+		cell := []*placement.Node{{Name: "n", Up: !step.down}}
+		if timing.calm(at(step.second), cell, step.databases, step.leaderless) != step.calm {
+			t.Errorf("%+v", step)
+		}
+	}
+}
+
+func TestLoadIsShedOnceItHasLastedAndSettled(t *testing.T) {
+	timing := newTiming(time.Minute)
+	if timing.shed(at(0), false) || timing.shed(at(3), true) || !timing.shed(at(4), true) {
+		t.Fatal("it must last three seconds")
+	}
+	if timing.didShed(at(4)); timing.shed(at(9), true) || !timing.shed(at(10), true) {
+		t.Fatal("the next must wait for the last to show")
+	}
+}

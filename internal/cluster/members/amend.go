@@ -1,0 +1,99 @@
+package members
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// ReadRoot brings the view up to the root's version, and returns that. The view may be ahead of a
+// root that was rescued from a replica that lagged.
+func (m *Members) ReadRoot(ctx context.Context) (version uint64, err error) {
+	v := m.View()
+	results, err := m.Open(v.Root).Steps(ctx, hrana.SQL(
+		`SELECT version, CASE WHEN version > ? THEN document END FROM topology`, v.Version))
+	if err != nil {
+		return 0, systemsql.Harmless(err)
+	}
+	row := results[0].Rows[0]
+	if row[1].Type == hrana.Text {
+		t, err := topology.Decode(row[1].Bytes)
+		if err != nil {
+			return 0, err
+		}
+		m.Adopt(t)
+	}
+	return uint64(row[0].Int), nil
+}
+
+// An amendment edits the topology. It may run more than once, and must not edit if it fails.
+type amendment struct {
+	edit func(*topology.Topology) error
+	err  error
+	done bool // err and done belong to whoever holds the amending slot
+}
+
+// Amend commits an edit to the root. Edits that arrive while one is being committed share the next
+// commit, so a thousand nodes can join through one.
+func (m *Members) Amend(ctx context.Context, edit func(*topology.Topology) error) error {
+	a := &amendment{edit: edit}
+	m.mu.Lock()
+	m.pending = append(m.pending, a)
+	m.mu.Unlock()
+	m.amending <- struct{}{} // held for at most patience
+	defer m.amending.Free()
+	if a.done {
+		return a.err
+	}
+	m.mu.Lock()
+	batch := m.pending
+	m.pending = nil
+	m.mu.Unlock()
+
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	err := systemsql.Retry(ctx, func() error { return m.tryToAmend(ctx, batch) })
+	for _, a := range batch {
+		if a.done = true; err != nil {
+			a.err = err
+		}
+	}
+	return a.err
+}
+
+func (m *Members) tryToAmend(ctx context.Context, batch []*amendment) error {
+	version, err := m.ReadRoot(ctx)
+	if err != nil {
+		return err
+	}
+	base := m.View()
+	t := base.Clone()
+	for _, a := range batch {
+		a.err = a.edit(t)
+	}
+	if bytes.Equal(t.Encode(), base.encoded) {
+		return nil
+	}
+	t.Version++
+	results, err := m.Open(t.Root).Steps(ctx, hrana.SQL(
+		`UPDATE topology SET version = ?, document = ? WHERE version = ?`,
+		t.Version, string(t.Encode()), version))
+	if err != nil {
+		return err
+	}
+	if results[0].AffectedRows == 0 {
+		return fmt.Errorf("%w: other nodes keep changing the topology", outcome.ErrNotApplied)
+	}
+	m.Adopt(t)
+	return nil
+}
+
+// ErrOvertaken fails an edit that was prepared for one version only.
+var ErrOvertaken = errors.New("the topology changed meanwhile")

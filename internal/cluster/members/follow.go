@@ -1,0 +1,155 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// Offered notes the version that another node has.
+func (m *Members) Offered(node string, version uint64) {
+	if v := m.View(); v != nil && version > v.Version {
+		m.ahead.Store(&node)
+		m.wake.Ring()
+	}
+}
+
+// Adopt switches to t if it is newer.
+func (m *Members) Adopt(t *topology.Topology) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if v := m.View(); t.Cluster == v.Cluster && t.Version > v.Version {
+		m.install(t)
+	}
+}
+
+// Run fetches newer versions and records them, until the node is removed.
+func (m *Members) Run(ctx context.Context) error {
+	recorded := m.restored
+	var honoured []topology.Identity
+	for pause := work.Forever; m.wake.Wait(ctx, pause); {
+		pause = work.Forever
+		if m.View() == nil {
+			continue
+		}
+		m.catchUp(ctx)
+		var unlisted error
+		if m.Served() && !m.listed(m.View().Topology, m.Self) {
+			unlisted = m.announce(ctx)
+		}
+		if m.Upkeep.Note("announcing this node's addresses", unlisted); unlisted != nil {
+			pause = time.Second
+		}
+		v := m.View()
+		if v.Version > recorded {
+			// A full disk must not stop the node: an old record only makes a restart ask around.
+			err := m.save(v.Topology)
+			switch m.Upkeep.Note("saving the list of nodes", err); {
+			case errors.Is(err, disk.ErrSync):
+				return err
+			case err != nil:
+				pause = env.Patience
+			default:
+				recorded = v.Version
+			}
+		}
+		if v.Removed() {
+			return ErrRemoved
+		}
+		if !slices.Equal(honoured, v.Disowned) {
+			if _, err := m.HonourLosses(ctx, v.Disowned); err != nil {
+				return err
+			}
+			honoured = v.Disowned
+		}
+		if v.Self.Lost && m.Served() && m.Amend(ctx, m.selfFound) != nil {
+			pause = time.Second
+		}
+		if m.unsure.Swap(false) && !m.refresh(ctx) {
+			m.unsure.Store(true)
+			pause = time.Second
+		}
+		// While a large cluster forms, versions come by the hundred. Take only a few a second.
+		work.Sleep(ctx, time.Duration(len(v.Nodes))*time.Millisecond)
+	}
+	return ctx.Err()
+}
+
+func (m *Members) save(t *topology.Topology) error {
+	return record.Write(m.FS, record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t})
+}
+
+// HonourLosses disowns at this node what has been given up. That fails only if the engine is
+// stopping, as it does if its own identity is among them. The engine's reason decides whether the
+// node starts again, so this then waits for the end, and gives none of its own.
+func (m *Members) HonourLosses(ctx context.Context, ids []topology.Identity) (rpc.None, error) {
+	for _, id := range ids {
+		if m.Host.Disown(ctx, id.Node, id.Incarnation) != nil {
+			<-ctx.Done()
+			return rpc.None{}, ctx.Err()
+		}
+	}
+	return rpc.None{}, nil
+}
+
+// selfFound edits the topology for a node that was named as lost, and is back under an identity
+// that nobody has given up.
+func (m *Members) selfFound(t *topology.Topology) error {
+	if !t.Disowns(topology.Identity{Node: m.Self.Name, Incarnation: m.Host.Incarnation()}) {
+		t.Node(m.Self.Name).Lost = false
+	}
+	return nil
+}
+
+func (m *Members) catchUp(ctx context.Context) {
+	v := m.View()
+	suspected := m.suspected.Swap(false)
+	if suspected && m.ahead.Load() == nil {
+		// Give gossip time, in proportion to the number of nodes that might all turn to the root.
+		for _, s := range m.subscribers {
+			if s.Suspected != nil {
+				s.Suspected()
+			}
+		}
+		work.Sleep(ctx, 100*time.Millisecond+rand.N(time.Duration(len(v.Nodes))*3*time.Millisecond))
+	}
+	if node := m.ahead.Swap(nil); node != nil {
+		m.Pull(ctx, *node)
+	}
+	if suspected && m.View() == v && v.Version > 1 {
+		m.refresh(ctx) // whoever still suspects will ring again
+	}
+}
+
+// refresh reads the root if it answers promptly, and reports whether it did.
+func (m *Members) refresh(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := m.ReadRoot(ctx)
+	return err == nil
+}
+
+// Pull adopts another node's topology, if it answers and that is newer.
+func (m *Members) Pull(ctx context.Context, node string) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	encoded, err := callTopology.Call(ctx, m.Peers, node, rpc.None{})
+	if err != nil {
+		return // the next exchange offers it again
+	}
+	t, err := topology.Decode(encoded)
+	if err != nil {
+		m.Log.Error("cannot use a peer's topology", "peer", node, "error", err)
+		return
+	}
+	m.Adopt(t)
+}

@@ -1,0 +1,68 @@
+package members
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+)
+
+// listed reports whether t has n at its present addresses and zone.
+func (m *Members) listed(t *topology.Topology, n topology.Node) bool {
+	old := t.Node(n.Name)
+	return old != nil && old.Peer == n.Peer && old.HTTP == n.HTTP && old.Zone == n.Zone
+}
+
+// announce has a member list this node's new addresses. The node cannot do so itself, since the
+// root's answer would go to the old one.
+func (m *Members) announce(ctx context.Context) error {
+	members := m.View().Members()
+	if m.View().Removed() {
+		return nil
+	}
+	t, err := m.Join(ctx, members[rand.N(len(members))].Name)
+	if err == nil {
+		m.Adopt(t)
+	}
+	return err
+}
+
+// Join asks a member to list this node as it is now, and returns a topology that does.
+func (m *Members) Join(ctx context.Context, member string) (*topology.Topology, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*env.Patience)
+	defer cancel()
+	encoded, err := callJoin.Call(ctx, m.Peers, member, m.Self)
+	if err != nil {
+		return nil, fmt.Errorf("joining: %w", err)
+	}
+	return topology.Decode(encoded)
+}
+
+// admit lists a node that asks to join, and returns the topology. A member that lost its disk is
+// listed already, and needs no commit: it must be able to return while the root has no majority.
+// The transport has turned it away if another node of its name is running.
+func (m *Members) admit(ctx context.Context, n topology.Node) (json.RawMessage, error) {
+	v := m.View()
+	if v == nil {
+		return nil, m.Check()
+	}
+	old := v.Node(n.Name)
+	member := old != nil && old.State != topology.Removed
+	if member && m.listed(v.Topology, n) {
+		return v.encoded, nil
+	}
+	err := m.Amend(ctx, func(t *topology.Topology) error {
+		if err := t.Join(n); err != nil {
+			return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
+		}
+		return nil
+	})
+	if err == nil && !member {
+		m.Log.Info("a node joined", "peer", n.Name, "cell", m.View().Node(n.Name).Cell)
+	}
+	return m.View().encoded, err
+}

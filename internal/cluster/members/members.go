@@ -1,0 +1,211 @@
+// Package members owns a node's copy of the topology, and its own standing in the cluster.
+//
+// Nobody polls the root: versions travel with the reports that nodes exchange, and a node that is
+// behind pulls from the one that told it. Changes are committed at the root, by compare-and-swap.
+package members
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+)
+
+const (
+	callJoin     rpc.Method[topology.Node, json.RawMessage] = "join"
+	callTopology rpc.Method[rpc.None, json.RawMessage]      = "topology"
+)
+
+// ErrRemoved ends [Members.Run] on a node that an operator has removed.
+var ErrRemoved = errors.New("this node was removed from the cluster. Its data directory may hold " +
+	"writes that no other node has, so keep it until you are sure; 'flotilla salvage' reads it. " +
+	"To add the machine again, start it with --join and a new --data directory")
+
+// View is one version of the topology, with what this node often asks of it. It is immutable.
+type View struct {
+	*topology.Topology
+	Since   time.Time // when this node adopted it
+	Self    topology.Node
+	Mates   []string                    // the other members of Self's cell
+	ByGroup map[uint64]*topology.System // the system databases
+
+	encoded []byte
+	http    map[string]string // by node, for the path of every call
+}
+
+// Removed reports whether this node is no member.
+func (v *View) Removed() bool { return v.Self.State == topology.Removed }
+
+// Events tell other parts what they should look at again. Either may be nil, and neither may block.
+type Events struct {
+	// Changed follows each new view. Old is nil for the first.
+	Changed func(old, v *View)
+	// Suspected says that the view may be old, and that an exchange of reports would show it.
+	Suspected func()
+}
+
+// Members is safe for concurrent use.
+type Members struct {
+	*env.Env
+	secret      string // its fingerprint, for the record
+	directory   *directory.Directory
+	subscribers []Events
+
+	view     atomic.Pointer[View]      // nil while blank; its Version only rises
+	joined   atomic.Pointer[time.Time] // when the node had a working cluster; nil before
+	stopping atomic.Bool
+	restored uint64 // the version that the node started with; 0 if it was blank
+
+	mu      sync.Mutex // orders changes of view, and guards pending
+	pending []*amendment
+
+	ahead     atomic.Pointer[string] // a node that has a newer version
+	suspected atomic.Bool            // the view has led to a wrong place
+	// unsure is set until the root has been read since this node started or a peer died. A version
+	// spreads from the node that committed it, and that one may have died before it told anyone.
+	unsure   atomic.Bool
+	wake     work.Bell
+	amending work.Slots
+}
+
+// New returns the part of a node that is blank, given the fingerprint of its secret.
+func New(e *env.Env, secret string) *Members {
+	m := &Members{Env: e, secret: secret, wake: work.NewBell(), amending: make(work.Slots, 1)}
+	m.directory = directory.New(shards{m})
+	return m
+}
+
+// Subscribe must precede Restore and Run.
+func (m *Members) Subscribe(e Events) { m.subscribers = append(m.subscribers, e) }
+
+// Serve answers other nodes from now on.
+func (m *Members) Serve() {
+	callJoin.Handle(m.Peers, m.admit)
+	callTopology.Handle(m.Peers, func(context.Context, rpc.None) (json.RawMessage, error) {
+		if v := m.View(); v != nil {
+			return v.encoded, nil
+		}
+		return nil, m.Check()
+	})
+}
+
+// View is nil while the node is blank.
+func (m *Members) View() *View { return m.view.Load() }
+
+// HTTPAddress returns where clients reach a node, or "". It takes no lock.
+func (m *Members) HTTPAddress(node string) string {
+	if v := m.View(); v != nil {
+		return v.http[node]
+	}
+	return ""
+}
+
+// Restore starts the node from the topology in its record.
+func (m *Members) Restore(t *topology.Topology) {
+	m.restored = t.Version
+	m.install(t)
+	m.Doubt()
+}
+
+// Enter gives a blank node its first topology, durably.
+func (m *Members) Enter(t *topology.Topology) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.save(t); err != nil {
+		return fmt.Errorf("%w: writing %s: %w", outcome.ErrRefused, record.File, err)
+	}
+	m.Host.Claim(t.Cluster)
+	m.install(t)
+	return nil
+}
+
+// Begin marks the node as a member of a cluster that works.
+func (m *Members) Begin() {
+	m.joined.Store(new(time.Now()))
+	m.wake.Ring() // its addresses may have changed
+}
+
+// Served reports whether the node has been a working member since it started.
+func (m *Members) Served() bool { return m.joined.Load() != nil }
+
+// ServedFor reports whether it has been one for longer than d.
+func (m *Members) ServedFor(d time.Duration) bool {
+	joined := m.joined.Load()
+	return joined != nil && time.Since(*joined) > d
+}
+
+// Check fails until the node has a cluster. After it has succeeded once, View is never nil.
+func (m *Members) Check() error {
+	if !m.Served() {
+		return fmt.Errorf("%w: this node has not joined its cluster yet", outcome.ErrNotApplied)
+	}
+	return nil
+}
+
+// Leave asks other nodes to give this one no more replicas or leaders.
+func (m *Members) Leave() { m.stopping.Store(true) }
+
+// Stopping reports whether Leave has been called.
+func (m *Members) Stopping() bool { return m.stopping.Load() }
+
+// Doubt has the root read, in case a node has died with a version that it had told nobody of.
+func (m *Members) Doubt() {
+	m.unsure.Store(true)
+	m.wake.Ring()
+}
+
+// Suspect asks for a newer topology, from the root if no peer offers one soon.
+func (m *Members) Suspect() {
+	m.suspected.Store(true)
+	m.wake.Ring()
+}
+
+func (m *Members) install(t *topology.Topology) {
+	old := m.View()
+	v := &View{
+		Topology: t, encoded: t.Encode(), Since: time.Now(),
+		Self:    topology.Node{State: topology.Removed},
+		ByGroup: map[uint64]*topology.System{},
+		http:    make(map[string]string, len(t.Nodes)),
+	}
+	for _, n := range t.Nodes {
+		v.http[n.Name] = n.HTTP
+		if n.Name == m.Self.Name {
+			v.Self = n
+		}
+		// An address that has not changed must not undo one that the node itself told us since.
+		if old == nil || old.Node(n.Name) == nil || old.Node(n.Name).Peer != n.Peer {
+			m.Addresses.SetAddress(n.Name, n.Peer)
+		}
+	}
+	m.Addresses.SetAddress(m.Self.Name, m.Self.Peer)
+	for _, s := range t.Systems() {
+		v.ByGroup[s.Group] = s
+	}
+	v.Mates = slices.DeleteFunc(topology.Names(t.Cell(v.Self.Cell)), func(name string) bool {
+		return name == m.Self.Name
+	})
+	m.Addresses.SetCluster(t.Cluster)
+	if old == nil || !slices.Equal(old.Mates, v.Mates) {
+		m.Host.Watch(v.Mates)
+	}
+	m.view.Store(v)
+	m.wake.Ring()
+	for _, s := range m.subscribers {
+		if s.Changed != nil {
+			s.Changed(old, v)
+		}
+	}
+}

@@ -1,0 +1,181 @@
+package remote
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	// inventoryPage keeps an answer to a few megabytes.
+	inventoryPage = 4000
+	// inventoryWait is how long a node may take over a page before it counts as silent.
+	InventoryWait = 4 * time.Second
+)
+
+// Selection asks a node for the replicas that meet any of its conditions. Asking wakes none.
+type Selection struct {
+	Groups      []uint64
+	First, Last string // tenants whose names lie between these, inclusive
+	Member      string // groups that have a member on this node
+
+	Lost  []string // also tell which identities these nodes have had
+	After uint64   // the last group of the page before
+}
+
+// holdings is a node's answer to a selection.
+type holdings struct {
+	Incarnation uint64
+	Version     uint64 // of its topology
+	Hears       []string
+	Identities  []topology.Identity
+
+	Replicas []multiraft.Status // in order of group
+	More     bool
+	SetAside []uint64
+}
+
+func holdingsOf(h env.Host, q Selection) (a holdings, _ error) {
+	slices.Sort(q.Groups)
+	selected := func(group uint64, name string) bool {
+		_, found := slices.BinarySearch(q.Groups, group)
+		return found || q.First <= name && name <= q.Last && name != "" && !topology.IsSystem(name)
+	}
+	a.Incarnation, a.Hears = h.Incarnation(), h.PeersUp()
+	a.Replicas = slices.DeleteFunc(h.Groups(), func(s multiraft.Status) bool {
+		return s.Group <= q.After ||
+			!selected(s.Group, s.Config.Name) && s.Config.MemberAt(q.Member) == nil
+	})
+	slices.SortFunc(a.Replicas, func(a, b multiraft.Status) int {
+		return cmp.Compare(a.Group, b.Group)
+	})
+	if a.More = len(a.Replicas) > inventoryPage; a.More {
+		a.Replicas = a.Replicas[:inventoryPage]
+	}
+	for _, c := range h.SetAsideCopies() {
+		if selected(c.Group, c.Name) {
+			a.SetAside = append(a.SetAside, c.Group)
+		}
+	}
+	for _, node := range q.Lost {
+		for _, incarnation := range h.Incarnations(node) {
+			a.Identities = append(a.Identities,
+				topology.Identity{Node: node, Incarnation: incarnation})
+		}
+	}
+	// A host that has stopped shows no replicas, which must not pass for having none.
+	return a, h.Err()
+}
+
+// Inventory gathers what nodes hold of a selection.
+type Inventory struct {
+	proof.Inventory
+	Selection Selection
+	// Identities are those that the nodes in Selection.Lost are known to have had.
+	Identities []topology.Identity
+	// Ahead is a node whose topology is the newest, and Version that.
+	Ahead   string
+	Version uint64
+
+	groups *Groups
+	mu     sync.Mutex // while nodes are being asked
+}
+
+// Inventory returns one in which nobody has been asked yet.
+func (g *Groups) Inventory(v *members.View, q Selection) *Inventory {
+	inv := &Inventory{groups: g, Selection: q, Inventory: proof.Inventory{
+		Nodes:    map[string]proof.Node{},
+		Copies:   map[uint64][]proof.Copy{},
+		SetAside: map[uint64][]string{},
+	}}
+	for _, n := range v.Nodes {
+		if v.GivenUp(n.Name) || slices.Contains(q.Lost, n.Name) {
+			inv.Nodes[n.Name] = proof.Node{Presence: proof.Lost}
+		}
+	}
+	return inv
+}
+
+// Ask adds the answers of some nodes, each of which must be asked only once.
+func (inv *Inventory) Ask(ctx context.Context, nodes []string) {
+	g := inv.groups
+	work.Each(nodes, 64, func(_ int, node string) {
+		var all holdings
+		for q, more := inv.Selection, true; more; {
+			ctx, cancel := context.WithTimeout(ctx, InventoryWait)
+			page, err := callHoldings.Call(ctx, g.Peers, node, q)
+			if cancel(); err != nil || q.After != 0 && page.Incarnation != all.Incarnation {
+				return
+			}
+			page.Replicas = append(all.Replicas, page.Replicas...)
+			if all, more = page, page.More; more {
+				q.After = all.Replicas[len(all.Replicas)-1].Group
+			}
+		}
+		// An identity that was given up is about to retire, and what it holds no longer counts.
+		if !g.members.View().Disowns(topology.Identity{Node: node, Incarnation: all.Incarnation}) {
+			inv.add(node, all)
+		}
+	})
+}
+
+func (inv *Inventory) add(node string, h holdings) {
+	inv.mu.Lock()
+	defer inv.mu.Unlock()
+	inv.Nodes[node] = proof.Node{
+		Presence: proof.Answering, Incarnation: h.Incarnation, Hears: h.Hears,
+	}
+	for _, s := range h.Replicas {
+		inv.Copies[s.Group] = append(inv.Copies[s.Group], proof.Copy{Node: node, Status: s})
+	}
+	for _, group := range h.SetAside {
+		inv.SetAside[group] = topology.Union(inv.SetAside[group], []string{node})
+	}
+	inv.Identities = append(inv.Identities, h.Identities...)
+	if h.Version > inv.Version {
+		inv.Ahead, inv.Version = node, h.Version
+	}
+}
+
+// Follow asks some nodes, and then any others that their replicas name. It waits for none that is
+// known to be down.
+func (inv *Inventory) Follow(ctx context.Context, nodes []string) {
+	asked := map[string]bool{}
+	for {
+		next := map[string]bool{}
+		for _, copies := range inv.Copies {
+			for _, replica := range copies {
+				nodes = append(nodes, replica.Config.Nodes()...)
+			}
+		}
+		for _, node := range nodes {
+			if !asked[node] && !inv.groups.Down(node) {
+				asked[node], next[node] = true, true
+			}
+		}
+		if nodes = nil; len(next) == 0 {
+			return
+		}
+		inv.Ask(ctx, slices.Collect(maps.Keys(next)))
+	}
+}
+
+// Answering returns the nodes that have answered.
+func (inv *Inventory) Answering() (nodes []string) {
+	for name, n := range inv.Nodes {
+		if n.Presence == proof.Answering {
+			nodes = append(nodes, name)
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,127 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/status"
+	"github.com/flotilla-db/flotilla/internal/cluster/survey"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+)
+
+// inspect returns the members and the one of that name, from the root's latest topology.
+func (op *Operator) inspect(ctx context.Context, name string) ([]status.Node, status.Node, error) {
+	if err := op.members.Check(); err != nil {
+		return nil, status.Node{}, err
+	}
+	reading, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	err := systemsql.Retry(reading, func() error { _, err := op.members.ReadRoot(reading); return err })
+	if err != nil {
+		return nil, status.Node{}, err
+	}
+	nodes, err := op.status.Nodes(ctx)
+	if err != nil {
+		return nil, status.Node{}, err
+	}
+	i := slices.IndexFunc(nodes, func(n status.Node) bool { return n.Name == name })
+	if i < 0 {
+		return nil, status.Node{}, fmt.Errorf("node %q %w", name, outcome.ErrNotFound)
+	}
+	return nodes, nodes[i], nil
+}
+
+// Drain starts to move a node's replicas away. [status.Status.Nodes] shows the progress.
+func (op *Operator) Drain(ctx context.Context, name string) error {
+	nodes, node, err := op.inspect(ctx, name)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(nodes, func(n status.Node) bool {
+		return n.Name == name || n.State != status.NodeUp
+	})
+	if need := op.members.View().Replicas; len(others) < need {
+		return fmt.Errorf("%w: every database needs %d nodes, and only %d others are up; "+
+			"add or start a node first", outcome.ErrRefused, need, len(others))
+	}
+	if err := op.checkRoomWithout(ctx, node); err != nil {
+		return err
+	}
+	return op.retire(ctx, name, topology.Draining)
+}
+
+// Remove forgets a node that is drained or dead. A dead node's replicas are rebuilt at once. It is
+// refused if the node may be some database's only way back to a majority, unless the operator names
+// it and that database's other silent nodes as lost.
+func (op *Operator) Remove(ctx context.Context, name string, lost []string) error {
+	_, node, err := op.inspect(ctx, name)
+	if err != nil {
+		return err
+	}
+	switch node.State {
+	case status.NodeUp:
+		return fmt.Errorf("%w: %s is up; drain it first", outcome.ErrRefused, name)
+	case status.NodeDraining:
+		return fmt.Errorf("%w: %s is still draining, with %d replicas left",
+			outcome.ErrRefused, name, node.Replicas)
+	case status.NodeDrained:
+		// Nothing would show them afterwards, and the machine would pass for empty.
+		if r := op.survey.Inquire(ctx, name, nil); r != nil && r.Stats.SetAside > 0 {
+			return fmt.Errorf("%w: %s has %d copies set aside, which may hold writes that exist "+
+				"nowhere else; see 'flotilla set-aside list --node %[2]s', and purge them first",
+				outcome.ErrRefused, name, r.Stats.SetAside)
+		}
+	case status.NodeDown:
+		// Repair takes no more room than there is, so a node that is named as lost may go anyway.
+		if err := op.checkRoomWithout(ctx, node); err != nil && !slices.Contains(lost, name) {
+			return fmt.Errorf("%w, or name it as lost", err)
+		}
+	}
+	r, err := beginRescue(ctx, op, lost)
+	if err != nil {
+		return err
+	}
+	if err := r.release(ctx, name); err != nil {
+		return err
+	}
+	return op.retire(ctx, name, topology.Removed)
+}
+
+func (op *Operator) retire(ctx context.Context, name string, state topology.State) error {
+	err := op.members.Amend(ctx, func(t *topology.Topology) error {
+		// It was a member a moment ago, so if it is none now an earlier attempt has committed.
+		if err := t.Retire(name, state); err != nil && !errors.Is(err, topology.ErrNoNode) {
+			return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	op.Log.Info("a node is retiring", "peer", name, "state", state)
+	// Once removed it has no cell mates left to hear the news from.
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	op.survey.Inquire(ctx, name, nil)
+	return nil
+}
+
+// checkRoomWithout refuses to give up a node whose replicas would not fit on the others.
+func (op *Operator) checkRoomWithout(ctx context.Context, n status.Node) error {
+	short := survey.Shortfalls(op.members.View(), op.survey.ReportsOf(ctx, n.Cell, survey.AskTally),
+		n.Cell)[n.Name]
+	if short > 0 {
+		return fmt.Errorf("%w: the other nodes lack %s for the replicas of %s; add a node, "+
+			"grow their disks or delete databases first",
+			outcome.ErrRefused, humanize.IBytes(uint64(short)), n.Name)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package rescue
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+)
+
+// release proves that each database which may have a replica on a node has a majority without it,
+// or else that the operator has named the nodes that it lacks as lost. It gives those up.
+func (r *rescue) release(ctx context.Context, node string) error {
+	needy, err := r.needing(ctx, node)
+	if err != nil {
+		return err
+	}
+	missing := slices.Clone(r.roll.Identities)
+	var stranded []string
+	toName := topology.Union(r.lost, []string{node})
+	for _, t := range needy {
+		missing = append(missing, t.Missing...)
+		if len(t.Silent) > 0 || !slices.Contains(r.lost, node) && !r.members.View().GivenUp(node) {
+			stranded, toName = append(stranded, t.name), topology.Union(toName, t.Silent)
+		}
+	}
+	if len(stranded) > 0 {
+		slices.Sort(toName)
+		return fmt.Errorf("%w: %d databases, such as %q, have no majority without %s; start the "+
+			"nodes that are down, or rescue or delete those databases, or if the machines are "+
+			"gone for good, name them with --lost %s",
+			outcome.ErrRefused, len(stranded), slices.Min(stranded), node, strings.Join(toName, ","))
+	}
+	if len(r.lost) == 0 {
+		return nil
+	}
+	missing = slices.DeleteFunc(distinct(missing), func(id topology.Identity) bool {
+		return !slices.Contains(r.lost, id.Node)
+	})
+	err = r.members.Amend(ctx, func(t *topology.Topology) error {
+		if err := t.Clone().Retire(node, topology.Removed); err != nil {
+			return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
+		}
+		t.GiveUp(missing, r.lost)
+		return nil
+	})
+	if err == nil {
+		r.disown(ctx, missing) // whoever misses this learns it from the topology
+	}
+	return err
+}
+
+// needing returns the tenants for which a node's return may be the only way back to a majority.
+func (r *rescue) needing(ctx context.Context, node string) ([]target, error) {
+	// Only the directory knows of a database whose nodes are all silent.
+	if err := r.requireSystems(r.roll.Selection.Groups...); err != nil {
+		return nil, fmt.Errorf("%w; until then there is no telling which databases have no "+
+			"majority without %s", err, node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, 6*env.Patience)
+	defer cancel()
+	groups, err := r.groupsOn(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	q := remote.Selection{Lost: r.lost}
+	for group := range groups {
+		q.Groups = append(q.Groups, group)
+	}
+	inv := r.groups.Inventory(r.members.View(), q)
+	inv.Ask(ctx, r.roll.Answering())
+
+	var needy []target
+	var entries []directory.Entry
+	for group, e := range groups {
+		t := targetIn(inv, e.Name, group, e.Nodes)
+		// The rest are creations that have not finished.
+		if t.Needs(node) && (e.State == directory.Live || t.Published()) {
+			needy, entries = append(needy, t), append(entries, e)
+		}
+	}
+	deletions := r.directory.Deletions(ctx, entries)
+	return slices.DeleteFunc(needy, func(t target) bool { return deletions[t.Group].Deleted }),
+		systemsql.Harmless(ctx.Err())
+}
+
+// groupsOn returns the tenants that have a replica on a node, by the word of the directory or of
+// another replica. Each may lag.
+func (r *rescue) groupsOn(ctx context.Context, node string) (map[uint64]directory.Entry, error) {
+	groups := map[uint64]directory.Entry{}
+	inv := r.groups.Inventory(r.members.View(), remote.Selection{Member: node})
+	inv.Ask(ctx, r.roll.Answering())
+	for group, copies := range inv.Copies {
+		if s := &copies[0].Status; !topology.IsSystem(s.Config.Name) {
+			groups[group] = directory.Entry{Name: s.Config.Name, Group: group, Nodes: []string{node}}
+		}
+	}
+	for after, more := "", true; more; {
+		entries, again, err := r.directory.On(ctx, node, after, rescuePage)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			groups[e.Group], after = e, e.Name
+		}
+		more = again
+	}
+	return groups, nil
+}

@@ -1,0 +1,106 @@
+package status
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
+)
+
+const (
+	// A verdict is used again for verdictFresh, so that scrapes cannot make much work.
+	verdictFresh = 2 * time.Second
+	// A scrape waits verdictWait for a new one. Otherwise it gets the last, unless that is stale.
+	verdictWait, verdictStale = time.Second, 3 * time.Minute
+)
+
+var (
+	levelDesc = prometheus.NewDesc("flotilla_status_level",
+		"The verdict of flotilla status: 0 healthy, 1 at risk, 2 unavailable.", nil, nil)
+	findingsDesc = prometheus.NewDesc("flotilla_status_findings",
+		"How many databases or nodes each of its problems and warnings concerns.",
+		[]string{"kind"}, nil)
+	upkeepDesc = prometheus.NewDesc("flotilla_cluster_upkeep_failures",
+		"Kinds of work on the cluster that keep failing at this node.", nil, nil)
+)
+
+// statusCollector exports what `flotilla status` says, so that alerts cannot disagree with it.
+// Only the root's nodes do, so that the cost does not grow with the square of the cluster's size.
+type statusCollector struct {
+	status *Status
+
+	mu      sync.Mutex
+	verdict health.Verdict
+	at      time.Time     // when it was asked for
+	asking  chan struct{} // closed once the next is in; nil if none is being asked for
+}
+
+// Metrics returns the collector of the cluster's metrics.
+func (st *Status) Metrics() prometheus.Collector { return &statusCollector{status: st} }
+
+func (*statusCollector) Describe(out chan<- *prometheus.Desc) {
+	out <- levelDesc
+	out <- findingsDesc
+	out <- upkeepDesc
+}
+
+func (s *statusCollector) Collect(out chan<- prometheus.Metric) {
+	gauge := func(desc *prometheus.Desc, value int, labels ...string) {
+		out <- prometheus.MustNewConstMetric(desc, prometheus.GaugeValue, float64(value), labels...)
+	}
+	st := s.status
+	gauge(upkeepDesc, len(st.Upkeep.Failures()))
+	if !st.members.Served() || !slices.Contains(st.members.View().Root.Nodes, st.Self.Name) {
+		return
+	}
+	verdict, ok := s.latest()
+	if !ok {
+		return
+	}
+	gauge(levelDesc, verdict.State.Level())
+	counts := map[string]int{}
+	for _, f := range slices.Concat(verdict.Problems, verdict.Warnings) {
+		counts[f.Kind] = f.Count
+	}
+	for _, kind := range health.Kinds() {
+		gauge(findingsDesc, counts[kind], kind)
+	}
+}
+
+func (s *statusCollector) latest() (health.Verdict, bool) {
+	s.mu.Lock()
+	if s.asking == nil && time.Since(s.at) > verdictFresh {
+		s.asking = make(chan struct{})
+		go s.refresh()
+	}
+	asking := s.asking
+	s.mu.Unlock()
+	if asking != nil {
+		select {
+		case <-asking:
+		case <-time.After(verdictWait):
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.verdict, time.Since(s.at) < verdictStale
+}
+
+func (s *statusCollector) refresh() {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(context.Background(), 3*env.Patience)
+	defer cancel()
+	overview, err := s.status.Overview(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil { // else the metrics go stale and vanish, which is an alert of its own
+		s.verdict, s.at = overview.Verdict, began
+	}
+	close(s.asking)
+	s.asking = nil
+}

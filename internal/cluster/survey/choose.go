@@ -1,0 +1,73 @@
+package survey
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+)
+
+// Order asks a cell for room.
+type Order struct {
+	Databases int
+	System    bool
+}
+
+// Choose picks the nodes for new databases in this node's cell.
+func (sv *Survey) Choose(ctx context.Context, o Order) ([][]remote.Site, error) {
+	if err := sv.members.Check(); err != nil {
+		return nil, err
+	}
+	if sv.surveyOutdated() {
+		sv.Refresh(ctx, 0)
+	}
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	need := sv.members.View().Replicas
+	choices := make([][]remote.Site, min(max(o.Databases, 1), MaxOrder))
+	copies := need
+	if o.System {
+		copies = placement.Copies(sv.room, need)
+	}
+	for i := range choices {
+		for _, n := range placement.Choose(sv.room, copies, sv.rand) {
+			choices[i] = append(choices[i], remote.Site{Node: n.Name,
+				Incarnation: sv.reports[n.Name].Incarnation})
+		}
+		// Two would not do for a start: a group of two that loses either disk has no majority.
+		if up := len(choices[i]); up < need {
+			var why string
+			if slices.ContainsFunc(sv.room, func(n *placement.Node) bool { return n.Provisional }) {
+				why = "; of nodes on new disks whose old ones some database still needs, only one counts"
+			}
+			return nil, fmt.Errorf("%w: a new database needs %d nodes, and only %d can take one%s",
+				outcome.ErrNotApplied, need, up, why)
+		}
+	}
+	return choices, nil
+}
+
+// surveyOutdated reports whether the cell has changed since it was last asked.
+func (sv *Survey) surveyOutdated() bool {
+	v := sv.members.View()
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	return sv.at.Before(v.Since) || time.Since(sv.at) > 2*Interval ||
+		slices.ContainsFunc(v.Mates, func(mate string) bool {
+			return sv.Down(mate) != (sv.reports[mate] == nil)
+		})
+}
+
+// ChooseIn is Choose in any cell. New databases go elsewhere if that cell cannot take them.
+func (sv *Survey) ChooseIn(ctx context.Context, cell int, o Order) ([][]remote.Site, error) {
+	if v := sv.members.View(); cell != v.Self.Cell {
+		if choices, err := askCell(ctx, sv, cell, callChoose, o); err == nil {
+			return choices, nil
+		}
+	}
+	return sv.Choose(ctx, o)
+}

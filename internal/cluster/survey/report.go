@@ -1,0 +1,125 @@
+package survey
+
+import (
+	"context"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/account"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/traffic"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// Report is what a node says of itself. Counts are of tenants' databases.
+type Report struct {
+	Node        string
+	Incarnation uint64
+	Version     uint64   // of its topology
+	Down        []string // the cell mates that it does not hear
+	Stopping    bool
+	Warming     bool
+	Refusing    bool    // it turns calls away for want of CPU
+	Penalty     float64 // its load counts for this much more
+
+	Replicas, Leaders int
+	Systems           int // replicas of system databases
+	Stats             multiraft.Stats
+	Free, Total       int64
+	Census            *census
+	Rates             traffic.Rates
+	Failures          []string `json:",omitempty"` // of the cluster's upkeep at this node
+	Detail            *detail  `json:",omitempty"`
+}
+
+// Deaf returns the nodes that this one does not hear, although they have reported.
+func (r *Report) Deaf(all map[string]*Report) []string {
+	return slices.DeleteFunc(slices.Clone(r.Down), func(mate string) bool {
+		return all[mate] == nil
+	})
+}
+
+// displaces reports whether any node counts on another disk of this one than it runs on.
+func (r *Report) displaces(all map[string]*Report) bool {
+	for _, other := range all {
+		if slices.ContainsFunc(other.Stats.Named[r.Node],
+			func(i uint64) bool { return i != r.Incarnation }) {
+			return true
+		}
+	}
+	return false
+}
+
+// census counts the tenants that one node minds, so the censuses of a cell add up.
+type census struct {
+	Databases, Unavailable int
+	// Wanted counts the replicas that those databases want on each node.
+	Wanted map[string]int
+}
+
+// TakeCensus counts the node's groups for its reports from now on.
+func (sv *Survey) TakeCensus(groups []multiraft.Status) {
+	count := &census{Wanted: map[string]int{}}
+	for i := range groups {
+		s := &groups[i]
+		if s.Config.Deleted || topology.IsSystem(s.Config.Name) || !sv.Minds(s) {
+			continue
+		}
+		count.Databases++
+		for _, node := range s.Config.Want {
+			count.Wanted[node]++
+		}
+		if voters, up := sv.Voters(s); 2*up <= len(voters) {
+			count.Unavailable++
+		}
+	}
+	sv.census.Store(count)
+}
+
+func (sv *Survey) answerInquiry(_ context.Context, q inquiry) (*Report, error) {
+	sv.members.Offered(q.From, q.Version)
+	return sv.report(q.Detail), nil
+}
+
+func (sv *Survey) report(detail *account.Question) *Report {
+	r := &Report{
+		Node: sv.Self.Name, Incarnation: sv.Host.Incarnation(), Stopping: sv.members.Stopping(),
+		Stats: sv.Host.Stats(), Census: sv.census.Load(), Rates: sv.traffic.Rates(),
+		Failures: sv.Upkeep.Failures(),
+	}
+	r.Replicas, r.Leaders = r.Stats.Replicas, r.Stats.Leaders
+	r.Free, r.Total, _ = sv.FS.Space() // on failure, a node with no room
+	r.Penalty, r.Refusing = sv.penalty.read()
+	r.Warming = !sv.members.ServedFor(warmUp)
+	v := sv.members.View()
+	if v == nil {
+		return r
+	}
+	r.Version = v.Version
+	r.Down = slices.DeleteFunc(slices.Clone(v.Mates), func(mate string) bool {
+		return !sv.Down(mate)
+	})
+	for _, group := range sv.systemReplicas(v) {
+		if s, ok := sv.Host.Status(group); ok {
+			r.Systems++
+			r.Replicas = max(0, r.Replicas-1)
+			if s.Leading {
+				r.Leaders = max(0, r.Leaders-1)
+			}
+		}
+	}
+	if detail != nil {
+		r.Detail = sv.detail(v, &r.Stats, *detail)
+	}
+	return r
+}
+
+// systemReplicas returns the system groups that v places on this node.
+func (sv *Survey) systemReplicas(v *members.View) (groups []uint64) {
+	for group, s := range v.ByGroup {
+		if slices.Contains(s.Nodes, sv.Self.Name) {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}

@@ -1,0 +1,224 @@
+package tenants
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/survey"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+)
+
+// Beyond these bounds, work queues at the node.
+const (
+	maxCreates   = 32 // empty databases being created through it
+	maxImports   = 16 // files being uploaded to it, checked and sent on
+	foundingRuns = 4  // sets of nodes that one creation tries before it gives up
+)
+
+// A creation reserves the name, founds the replicas, and publishes the name. A crash between those
+// steps leaves a reservation that the next creation of that name, or the janitor of any replica,
+// abandons. No file has the name until its node knows that it is published.
+type creation struct {
+	*Tenants
+	entry directory.Entry // the reservation
+	sites []remote.Site   // where replicas of entry.Group may exist
+	file  *os.File        // nil for an empty database
+	ids   []uint64        // every group id that it drew
+}
+
+// Create makes a database: an empty one, or a copy of the SQLite file. When it returns nil the
+// database is durable and usable at every node.
+func (t *Tenants) Create(ctx context.Context, db Ref, file io.Reader) error {
+	if err := t.groups.CheckName(db.Name); err != nil {
+		return err
+	}
+	err := t.create(ctx, db, file)
+	// This mostly waits, so it holds no place in the queue.
+	if err == nil && t.created != nil {
+		t.created(ctx, db.Name)
+	}
+	return err
+}
+
+func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader) error {
+	queue := t.creates
+	if file != nil {
+		queue = t.imports
+	}
+	if err := queue.Take(ctx); err != nil {
+		return err
+	}
+	defer queue.Free()
+
+	cr := &creation{Tenants: t}
+	defer cr.close()
+	if err := cr.reserve(ctx, db.Name); err != nil {
+		return err
+	}
+	err := db.Check(cr.entry.ID()) // the reservation keeps that from changing
+	if err == nil {
+		err = t.janitor.CheckNotForgotten(ctx, db.Name)
+	}
+	if err == nil {
+		err = cr.receive(file)
+	}
+	if err == nil {
+		// From here on it does not matter whether the caller stays. Giving up on a node that is
+		// making its replica would leave that replica to appear after it was destroyed.
+		err = systemsql.Harmless(cr.found(context.WithoutCancel(ctx)))
+	}
+	// The caller may be gone, but the name must not be left reserved.
+	ending, cancel := context.WithTimeout(context.WithoutCancel(ctx), env.Patience)
+	defer cancel()
+	if err != nil {
+		// This call will never publish, so its replicas are garbage whatever the directory says.
+		remote.Tell(ending, t.groups, remote.CallAbandon, cr.entry.Group, remote.SiteNames(cr.sites))
+		t.directory.Abandon(ending, db.Name, cr.entry.Group)
+		return err
+	}
+	return cr.publish(ending)
+}
+
+func (cr *creation) newGroup() uint64 {
+	group := remote.NewID()
+	cr.ids = append(cr.ids, group)
+	cr.creating.Store(group, nil)
+	return group
+}
+
+func (cr *creation) close() {
+	for _, group := range cr.ids {
+		cr.creating.Delete(group)
+	}
+	if cr.file != nil {
+		cr.file.Close()
+		os.Remove(cr.file.Name())
+	}
+}
+
+func (cr *creation) reserve(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	group := cr.newGroup()
+	for {
+		e, err := cr.directory.Reserve(ctx, name, group, cr.Self.Name)
+		switch {
+		case err != nil:
+			return systemsql.Harmless(err)
+		case e.State == directory.Live:
+			return fmt.Errorf("database %q %w", name, outcome.ErrExists)
+		case e.State == directory.Creating && e.Group == group:
+			cr.entry = e
+			return nil
+		case e.State == directory.Gone || !cr.janitor.Reclaim(ctx, e):
+			return fmt.Errorf("%w: database %q is being created; try again shortly",
+				outcome.ErrNotApplied,
+				name)
+		}
+	}
+}
+
+// receive spools an import to a temporary file and checks it.
+func (cr *creation) receive(file io.Reader) (err error) {
+	if file == nil {
+		return nil
+	}
+	if cr.file, err = os.CreateTemp(cr.tempDir, "import-"); err != nil {
+		return systemsql.Harmless(err)
+	}
+	_, err = io.Copy(cr.space.Spool(cr.file), file)
+	if _, local := errors.AsType[*os.PathError](err); local || errors.Is(err, multiraft.ErrDiskFull) {
+		return systemsql.Harmless(err)
+	}
+	if err != nil {
+		return fmt.Errorf("%w upload: %w", outcome.ErrInvalid, err)
+	}
+	err = database.CheckImport(cr.file.Name())
+	if _, bad := errors.AsType[*database.ImportError](err); bad {
+		return fmt.Errorf("%w file: %w", outcome.ErrInvalid, err)
+	}
+	return systemsql.Harmless(err)
+}
+
+// found makes the replicas. A node is asked only once for a group, so after a failure it starts
+// over with another group.
+func (cr *creation) found(ctx context.Context) error {
+	for run := 1; ; run++ {
+		err := cr.foundOnce(ctx)
+		if err == nil || run == foundingRuns ||
+			!work.Sleep(ctx, time.Duration(run)*100*time.Millisecond) {
+			return err
+		}
+		if err := cr.restart(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (cr *creation) foundOnce(ctx context.Context) error {
+	cell := cr.members.View().RoundRobin(cr.Self.Name).Cell(cr.turn.Add(1) - 1)
+	choices, err := cr.survey.ChooseIn(ctx, cell, survey.Order{Databases: 1})
+	if err != nil {
+		return err
+	}
+	cr.sites = choices[0]
+	// No token that was made before now is for this database.
+	cr.entry.NotBefore = cr.groups.NextCutoff(ctx, cr.entry.NotBefore, remote.SiteNames(cr.sites))
+	f := remote.Founding{Group: cr.entry.Group, Campaign: true, Config: multiraft.Config{
+		Name: cr.entry.Name, Settings: multiraft.Settings{NotBefore: cr.entry.NotBefore},
+	}}
+	return cr.groups.Found(ctx, f, cr.sites, cr.file)
+}
+
+func (cr *creation) restart(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	remote.Tell(ctx, cr.groups, remote.CallAbandon, cr.entry.Group, remote.SiteNames(cr.sites))
+	cr.sites = nil
+	cr.survey.Refresh(ctx, 50*time.Millisecond) // a node has died, or has a new incarnation
+	group := cr.newGroup()
+	e, err := cr.directory.Restart(ctx, cr.entry.Name, cr.entry.Group, group)
+	if err != nil {
+		return err
+	}
+	if e.Group != group || e.State != directory.Creating {
+		return errors.New("another node took this one for dead")
+	}
+	cr.entry = e
+	return nil
+}
+
+func (cr *creation) publish(ctx context.Context) error {
+	name, r := cr.entry.Name, route.Route{Group: cr.entry.Group, Nodes: remote.SiteNames(cr.sites)}
+	e, err := cr.directory.Publish(ctx, name, r.Group, r.Nodes, cr.entry.NotBefore)
+	if err != nil {
+		return err
+	}
+	if e.Group != r.Group || e.State != directory.Live {
+		// Abandoned, or else published by an earlier attempt and deleted since.
+		return fmt.Errorf("%w: the name was released while %q was being created",
+			outcome.ErrUnknown, name)
+	}
+	cr.Router.Learn(name, r, r.Nodes[0])
+	// Janitors destroy a group that the directory has forgotten if a majority was never told.
+	return systemsql.Retry(ctx, func() error {
+		if told := remote.Tell(ctx, cr.groups, remote.CallPublish, r.Group,
+			r.Nodes); 2*told <= len(r.Nodes) {
+			return fmt.Errorf("%w: %q is listed, but its nodes do not answer", outcome.ErrUnknown,
+				name)
+		}
+		return nil
+	})
+}

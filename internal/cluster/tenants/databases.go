@@ -1,0 +1,144 @@
+package tenants
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+)
+
+// Lookup implements [route.Directory].
+func (t *Tenants) Lookup(ctx context.Context, name string) (route.Route, error) {
+	r, err := t.groups.Locate(ctx, name)
+	if errors.Is(err, outcome.ErrNotFound) || errors.Is(err, outcome.ErrInvalid) {
+		return r, route.ErrNotFound
+	}
+	return r, err
+}
+
+// List returns up to limit databases whose names follow after. It wakes none of them.
+func (t *Tenants) List(ctx context.Context, after string, limit int) (DatabasePage, error) {
+	page := DatabasePage{Databases: []DatabaseEntry{}}
+	if err := t.members.Check(); err != nil {
+		return page, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	entries, more, err := t.directory.List(ctx, after, limit)
+	for _, e := range entries {
+		page.Databases = append(page.Databases,
+			DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group})
+	}
+	if more {
+		page.Next = entries[len(entries)-1].Name
+	}
+	return page, err
+}
+
+// Delete deletes a database. Its group commits a tombstone before the directory frees the name, so
+// no write can land on the old database once a new one may exist. If this node dies in between, the
+// janitor of any replica frees the name.
+func (t *Tenants) Delete(ctx context.Context, db Ref) error {
+	name := db.Name
+	r, err := t.resolve(ctx, db)
+	if err != nil {
+		return err
+	}
+	tombstone, _, err := remote.AtLeader(ctx, t.groups, r, callTombstone, r.Group)
+	// The time limit may fall within an attempt, which makes the outcome unknown.
+	if (errors.Is(err, outcome.ErrNotApplied) || errors.Is(err, outcome.ErrUnknown)) &&
+		t.vanished(ctx, r) {
+		// Another deletion has destroyed the replicas, or they have moved, or all their disks are
+		// lost. In the last case there is no group left to fence, and the name must not be stuck.
+		// Without a tombstone, a replica that turns up after all is set aside.
+		now, gone := t.groups.Locate(ctx, name)
+		if gone != nil {
+			return gone
+		}
+		if now.Group == r.Group && topology.SameSet(now.Nodes, r.Nodes) {
+			return t.deleteVanished(ctx, name, r)
+		}
+	}
+	if err != nil && !errors.Is(err, multiraft.ErrDeleted) {
+		return err
+	}
+	return t.finishDeletion(ctx, name, r, tombstone)
+}
+
+// deleteVanished frees a name whose group has no replica in reach. Those may return and serve until
+// their janitors set them aside. No tombstone tells callers that the name has passed on, so no node
+// may be left with a route to them.
+func (t *Tenants) deleteVanished(ctx context.Context, name string, r route.Route) error {
+	if err := t.forgetEverywhere(ctx, name); err != nil {
+		return fmt.Errorf("%w: %q has no replica to record its deletion, so every node must hear "+
+			"of it; start or remove those that are down: %v", outcome.ErrRefused, name, err)
+	}
+	deleting := t.finishDeletion(ctx, name, r, nil)
+	// Until the name was free, any node could look it up again.
+	if err := t.forgetEverywhere(context.WithoutCancel(ctx), name); err != nil && deleting == nil {
+		return fmt.Errorf("%w: %q is deleted, but a node has not heard so; restart it before the "+
+			"name is used again: %v", outcome.ErrUnknown, name, err)
+	}
+	return deleting
+}
+
+// forgetEverywhere has every node that is not given up drop its route to a name.
+func (t *Tenants) forgetEverywhere(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	v := t.members.View()
+	nodes := slices.DeleteFunc(topology.Names(v.Members()), v.GivenUp)
+	return work.Parallel(nodes, 64, func(_ int, node string) error {
+		_, err := callForget.Call(ctx, t.Peers, node, name)
+		return err
+	})
+}
+
+func (t *Tenants) finishDeletion(ctx context.Context, name string, r route.Route,
+	tombstone *multiraft.Config) error {
+	mark := crand.Text()
+	e, err := t.janitor.Bury(context.WithoutCancel(ctx), name, r, tombstone, mark)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%w: %q is deleted, but its name is not free yet: %v", outcome.ErrUnknown,
+			name,
+			err)
+	case e.Group == r.Group && e.Owner != mark:
+		return outcome.NoDatabase(name) // another call deleted it first
+	}
+	return nil
+}
+
+// vanished reports whether each node of a route says that it has no replica, or is given up.
+func (t *Tenants) vanished(ctx context.Context, r route.Route) bool {
+	words, _ := t.groups.AskReplicas(ctx, r)
+	for node, w := range words {
+		if w.Err == nil || !errors.Is(w.Err, multiraft.ErrNoGroup) && !t.members.View().GivenUp(node) {
+			return false
+		}
+	}
+	return true
+}
+
+// SetMaxSize limits a database's size in bytes; 0 restores the default.
+func (t *Tenants) SetMaxSize(ctx context.Context, db Ref, size int64) error {
+	if size < 0 {
+		return fmt.Errorf("%w size: it cannot be negative", outcome.ErrInvalid)
+	}
+	r, err := t.resolve(ctx, db)
+	if err != nil {
+		return err
+	}
+	_, _, err = remote.AtLeader(ctx, t.groups, r, callConfigure,
+		setting{Group: r.Group, MaxSize: &size})
+	return t.janitor.Deleted(ctx, db.Name, r, err)
+}

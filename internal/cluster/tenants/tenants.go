@@ -1,0 +1,108 @@
+// Package tenants carries out what clients ask about their databases as wholes: it creates, lists,
+// describes, exports and deletes them, and revokes their tokens.
+package tenants
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/janitor"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/space"
+	"github.com/flotilla-db/flotilla/internal/cluster/survey"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	callForget rpc.Method[string, rpc.None] = "forget"
+	callDigest rpc.Method[mark, [32]byte]   = "digest"
+
+	// These must reach the group's leader.
+	callTombstone rpc.Method[uint64, *multiraft.Config] = "tombstone"
+	callConfigure rpc.Method[setting, rpc.None]         = "configure"
+	callMark      rpc.Method[uint64, uint64]            = "mark"
+	callExport    rpc.Download[uint64]                  = "export"
+)
+
+// Parts are the others that Tenants works through.
+type Parts struct {
+	Members *members.Members
+	Groups  *remote.Groups
+	Survey  *survey.Survey
+	Janitor *janitor.Janitor
+	Space   *space.Space
+}
+
+// Tenants is safe for concurrent use.
+type Tenants struct {
+	*env.Env
+	members   *members.Members
+	directory *directory.Directory
+	groups    *remote.Groups
+	survey    *survey.Survey
+	janitor   *janitor.Janitor
+	space     *space.Space
+	tempDir   string // for imports
+
+	creates, imports, exports work.Slots
+
+	turn     atomic.Uint64 // on the round robin of cells
+	creating sync.Map      // the ids of the groups that this node is creating now
+
+	created func(ctx context.Context, name string) // may be nil
+}
+
+// New returns a node's part, which keeps imports in tempDir while it checks them.
+func New(p Parts, tempDir string) *Tenants {
+	return &Tenants{
+		Env: p.Members.Env, members: p.Members, directory: p.Members.Directory(), groups: p.Groups,
+		survey: p.Survey, janitor: p.Janitor, space: p.Space, tempDir: tempDir,
+		creates: make(work.Slots, maxCreates), imports: make(work.Slots, maxImports),
+		exports: make(work.Slots, maxExports),
+	}
+}
+
+// OnCreate sets work to do on each database created through this node, once it is usable and before
+// [Tenants.Create] returns. Call it before any creation.
+func (t *Tenants) OnCreate(f func(ctx context.Context, name string)) { t.created = f }
+
+// Serve answers other nodes from now on.
+func (t *Tenants) Serve() {
+	p, h := t.Peers, t.Host
+	janitor.CallCreating.Handle(p, func(_ context.Context, group uint64) (bool, error) {
+		_, ok := t.creating.Load(group)
+		return ok, nil
+	})
+	callForget.Handle(p, func(_ context.Context, name string) (rpc.None, error) {
+		t.Router.Forget(name)
+		return rpc.None{}, nil
+	})
+	callDigest.Handle(p, func(ctx context.Context, m mark) ([32]byte, error) {
+		return h.Digest(ctx, m.Group, m.Index)
+	})
+	callTombstone.Handle(p, func(ctx context.Context, group uint64) (*multiraft.Config, error) {
+		if err := h.Tombstone(ctx, group); err != nil {
+			return nil, err
+		}
+		if s, ok := h.Status(group); ok && s.Config.Deleted {
+			return &s.Config, nil
+		}
+		return nil, multiraft.ErrDeleted // another call has buried it already
+	})
+	callConfigure.Handle(p, func(ctx context.Context, s setting) (rpc.None, error) {
+		return rpc.None{}, h.Configure(ctx, s.Group, func(settings *multiraft.Settings) {
+			settings.NotBefore = max(settings.NotBefore, s.NotBefore)
+			if s.MaxSize != nil {
+				settings.MaxSize = *s.MaxSize
+			}
+		})
+	})
+	callMark.Handle(p, h.Mark)
+	callExport.Handle(p, t.exportReplica)
+}

@@ -1,0 +1,105 @@
+package tenants
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/route"
+)
+
+// setting changes a group's settings. NotBefore only ever rises.
+type setting struct {
+	Group     uint64
+	MaxSize   *int64
+	NotBefore int64
+}
+
+// A database's tokens are judged by one number, its cut-off (NotBefore): the moment at which it was
+// created or last had its tokens revoked.
+//
+//  1. The group's settings hold it, and the leader checks every call against them.
+//  2. It strictly rises with each creation and revocation, whatever the clocks say.
+//  3. The directory has it before the group does. So the directory's is never the lower, unless the
+//     directory was itself rescued.
+//  4. A rescued replica may have missed a revocation. It takes the directory's cut-off in the same
+//     step as it is rescued. If that was ever rescued too, all tokens are revoked.
+
+const (
+	// writePatience outlasts a write that uses all of its time, but not a client's timeout.
+	writePatience = 45 * time.Second
+)
+
+// cutoff returns a database's route and cut-off, linearizably.
+func (t *Tenants) cutoff(ctx context.Context, db Ref) (route.Route, int64, error) {
+	r, err := t.resolve(ctx, db)
+	if err != nil {
+		return r, 0, err
+	}
+	config, _, err := t.groups.Confirm(ctx, r)
+	return r, config.Settings.NotBefore, t.janitor.Deleted(ctx, db.Name, r, err)
+}
+
+// TokenEpoch returns what binds a token to a database as it is now. No other database has the same,
+// and nor has this one once its tokens are revoked.
+func (t *Tenants) TokenEpoch(ctx context.Context, name string) (int64, error) {
+	_, cutoff, err := t.cutoff(ctx, Ref{Name: name})
+	return cutoff, err
+}
+
+// Revoke makes every token issued so far for a database useless. Once it has returned nil, no
+// write with such a token commits any more.
+func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
+	name := db.Name
+	r, old, err := t.cutoff(ctx, db)
+	if err != nil {
+		return err
+	}
+	raising, cancel := context.WithTimeout(ctx, 2*env.Patience)
+	defer cancel()
+	next := t.groups.NextCutoff(raising, max(old, db.Cutoff), r.Nodes)
+	e, err := t.directory.Revoke(raising, name, r.Group, db.Cutoff, next)
+	if err != nil {
+		return err
+	}
+	if e.Group != r.Group || e.State != directory.Live {
+		return outcome.NoDatabase(name)
+	}
+	if db.Cutoff != 0 && e.NotBefore != next {
+		return fmt.Errorf("%w: the tokens of %q have been revoked since its cutoff was %d",
+			outcome.ErrRefused, name, db.Cutoff)
+	}
+	if err := t.raiseCutoff(raising, r, e.NotBefore); err != nil {
+		// It is not NOT_APPLIED, since a rescue would take it from the directory.
+		return fmt.Errorf("%w: the tokens of %q may still work; revoke them again: %v",
+			outcome.ErrUnknown, name, err)
+	}
+	if err := t.awaitWrites(ctx, e); err != nil {
+		return fmt.Errorf("%w: the tokens of %q are revoked, but a write that had begun may yet "+
+			"commit; revoke them again: %v", outcome.ErrUnknown, name, err)
+	}
+	return nil
+}
+
+// awaitWrites waits until every write that a database has begun is committed or lost. The leader
+// checks a token only as a call begins, but it answers a read only after all earlier writes.
+func (t *Tenants) awaitWrites(ctx context.Context, db directory.Entry) error {
+	ctx, cancel := context.WithTimeout(ctx, writePatience)
+	defer cancel()
+	return systemsql.Retry(ctx, func() error {
+		_, err := t.groups.Exec(ctx, db, hrana.SQL("SELECT 1"))
+		return err
+	})
+}
+
+func (t *Tenants) raiseCutoff(ctx context.Context, r route.Route, cutoff int64) error {
+	_, _, err := remote.AtLeader(ctx, t.groups, r, callConfigure,
+		setting{Group: r.Group, NotBefore: cutoff})
+	return err
+}
