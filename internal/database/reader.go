@@ -18,6 +18,7 @@ const (
 	// Each processor has so many places for reads that take over a second.
 	placesPerCPU = 16
 
+	// A larger cache slows scans down. The snapshot keeps the pages that are read again.
 	readerCacheSize = 2 << 20
 )
 
@@ -146,18 +147,21 @@ func (r *reader) serve(x *executor, j *job) {
 // lowered. That thread does nothing else, since replying takes locks that turns need.
 func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transaction, err error) {
 	if j.System { // clients' calls may be waiting for it
+		defer r.snapshot.ForQuery(nil)()
 		return r.run(x, j, nil)
 	}
 	read, err := r.t.m.reads.Join(r.t.group)
 	if err != nil {
 		return nil, nil, err
 	}
+	p := &pacer{read: read, metrics: r.t.m.metrics, onLong: r.unlock}
+	defer r.snapshot.ForQuery(p.wait)()
 	done := make(chan time.Duration)
 	go func() {
-		p := pacer{read: read, thread: lockThread(), metrics: r.t.m.metrics, onLong: r.unlock}
+		p.thread = lockThread()
 		defer p.thread.release()
 		p.clock = threadTime(p.thread.id)
-		response, txn, err = r.run(x, j, &p)
+		response, txn, err = r.run(x, j, p)
 		done <- p.lap()
 	}()
 	read.Leave(<-done)
@@ -166,9 +170,6 @@ func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transacti
 
 func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, err error) {
 	o := &r.t.m.options
-	if r.snapshot.ForQuery(nil); p != nil {
-		r.snapshot.ForQuery(p.wait)
-	}
 	if r.conn == nil {
 		r.conn, err = sqlite.Open(r.snapshot,
 			sqlite.Options{MemoryLimit: o.MaxMemory / 4, CacheSize: readerCacheSize, TempDir: o.TempDir})

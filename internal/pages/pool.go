@@ -22,6 +22,9 @@ type Options struct {
 	// snapshots do (128 MiB each). The checkpoint stops at an earlier delta. The snapshot that would
 	// exceed it fails with ErrTooOld.
 	MaxReplayBytes int64
+	// MaxRereadBytes bounds the blocks that all queries keep because they have read them twice (64 MiB).
+	// Beyond it they read them again.
+	MaxRereadBytes int64
 	// MaxOldImages bounds the blocks whose old image a head keeps for Seal although the file has it
 	// too (4,096). Those of the rest of a large transaction are read again.
 	MaxOldImages int
@@ -53,11 +56,12 @@ func (FlatOut) Await(read func() error) error { return read() }
 
 // A Pool holds what a node's stores share: descriptors and memory. It is safe for concurrent use.
 type Pool struct {
-	fs       disk.FS
-	options  Options
-	frames   frames
-	cached   atomic.Int64 // bytes in heads' caches
-	replayed atomic.Int64 // bytes that snapshots' replays keep
+	fs         disk.FS
+	options    Options
+	frames     frames
+	cached     atomic.Int64 // bytes in heads' caches
+	replayed   atomic.Int64 // bytes that snapshots' replays keep
+	rereadRoom atomic.Int64
 
 	mu   sync.Mutex // never held over I/O
 	open list.List  // of each store's latest *checkpoint, the most recently used first
@@ -72,7 +76,9 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	if o.Pacer == nil {
 		o.Pacer = FlatOut{}
 	}
-	return &Pool{fs: fs, options: o}
+	p := &Pool{fs: fs, options: o}
+	p.rereadRoom.Store(cmp.Or(o.MaxRereadBytes, 64<<20))
+	return p
 }
 
 // hold returns a store's latest checkpoint, which may not be open yet. The caller must release it.

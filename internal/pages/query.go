@@ -18,9 +18,10 @@ const (
 type Waiter func(work func() error) error
 
 type query struct {
-	pacer  Pacer
-	waiter Waiter
-	misses int
+	pacer   Pacer
+	waiter  Waiter
+	misses  int
+	rereads rereads
 	// data and hot are for the two files of its checkpoint.
 	data, hot spans
 }
@@ -29,14 +30,18 @@ type query struct {
 // short for read-ahead.
 type spans struct{ entered, missed, fetched blockSet }
 
-// ForQuery readies it for SQL, whose waits for the disk go through waiter, unless that is nil. It may
-// be called again between reads.
-func (v *Snapshot) ForQuery(waiter Waiter) {
-	if v.query == nil {
-		v.query = &query{pacer: v.store.pool.options.Pacer}
+// ForQuery readies it for SQL, whose waits for the disk go through waiter, unless that is nil. The
+// function that it returns frees the memory that has been used for that. No read may run during either.
+func (v *Snapshot) ForQuery(waiter Waiter) (done func()) {
+	pool := v.store.pool
+	if waiter == nil {
+		waiter = FlatOut{}.Await
 	}
-	if v.query.waiter = waiter; waiter == nil {
-		v.query.waiter = FlatOut{}.Occupy
+	q := &query{pacer: pool.options.Pacer, waiter: waiter, rereads: rereads{left: &pool.rereadRoom}}
+	v.query = q
+	return func() {
+		q.rereads.drop()
+		v.query = nil
 	}
 }
 
@@ -54,7 +59,10 @@ func (q *query) read(c *checkpoint, no int64, block *[blockSize]byte) error {
 	}
 	return c.read(no, block, func(_ int64, _ *source, _ int64, read func() error) error {
 		return q.waiter(func() error {
-			if q.misses++; q.misses > freeMisses && !s.fetched.has(span) {
+			if q.misses++; q.misses <= freeMisses {
+				return q.pacer.Await(read)
+			}
+			if !s.fetched.has(span) {
 				if q.awaitBudget(); s.missed.has(span) {
 					s.fetch(from, span)
 				}
@@ -89,7 +97,7 @@ func (q *query) enter(f *source, s *spans, span int64, scratch *[blockSize]byte)
 }
 
 // awaitBudget leaves the read itself outside the budget's slice. A query's thread may be kept from
-// running for long, which the budget would take for a disk that stalls.
+// running for long, which the budget would take for a disk that stalls, and others would wait for.
 func (q *query) awaitBudget() { _ = q.pacer.Occupy(func() error { return nil }) }
 
 func (s *spans) fetch(f *source, span int64) {

@@ -78,7 +78,6 @@ func TestAQueryOfAColdFileSeldomWaits(t *testing.T) {
 				t.Fatal("a wrong block")
 			}
 		}
-		t.Log(name, fs.operations, fs.waits, fs.bytes)
 		if fs.operations > c.most[0] || fs.waits > c.most[1] || fs.bytes > c.most[2] {
 			t.Errorf("%s: %d operations, %d waits and %d bytes", name, fs.operations, fs.waits, fs.bytes)
 		}
@@ -113,5 +112,24 @@ func TestADetachedSnapshotOutlivesItsHead(t *testing.T) {
 	got, err := readAll(v)
 	if must(t, err); !bytes.Equal(got, file) {
 		t.Fatal("the snapshot has changed")
+	}
+}
+
+func TestAQueryKeepsWhatItReadsTwiceWithinItsShare(t *testing.T) {
+	const room, blocks = 4 * rereadChunk, 3 * rereadChunk / blockSize
+	file, waits := randomBlocks(blocks), 0
+	pool := NewPool(disk.NewMem(newRand()), Options{MaxRereadBytes: room}) // whose every read waits
+	v := install(t, pool, "a", file).Pin()
+	done := v.ForQuery(func(work func() error) error { waits++; return work() })
+	for pass, want := range []int{blocks, blocks, blocks / 3, blocks / 3} {
+		waits = 0
+		got := make([]byte, len(file))
+		_, err := v.ReadAt(got, 0)
+		if must(t, err); !bytes.Equal(got, file) || pass > 0 && waits != want {
+			t.Errorf("pass %d read %d blocks from the file, or a wrong one", pass, waits)
+		}
+	}
+	if done(); pool.rereadRoom.Load() != room {
+		t.Error("memory was not given back")
 	}
 }

@@ -132,9 +132,14 @@ func (v *Snapshot) readBlock(no int64, block *[blockSize]byte) error {
 		clear(block[:]) // the head has grown over it, and not written it
 		return nil
 	}
+	if v.query != nil && v.query.rereads.get(no, block) {
+		return nil
+	}
 	_, err := v.replay.read(v.from, no, block, v.load)
 	if v.pace != nil {
 		v.replay.forget(no)
+	} else if v.query != nil && err == nil {
+		v.query.rereads.note(no, block)
 	}
 	pool := v.store.pool
 	grown := int64(v.replay.kept())*blockSize - v.kept
