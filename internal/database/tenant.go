@@ -167,13 +167,12 @@ func (t *tenant) takeTurn(x *executor) {
 	}
 
 	m.mu.Lock()
-	var onDisk time.Duration
-	if x.diskWaits > diskWaits {
-		onDisk = m.now() - now
-	} else {
+	if x.diskWaits == diskWaits {
 		m.coalescer.inTurns += min(m.now()-now, 2*roundWait) // for the rest it was detached
 	}
-	m.disk.noteTurn(&t.diskCost, now, queued-t.queue.len(), now-oldest, onDisk)
+	m.disk.noteTurn(&t.diskCost, now, turnReport{
+		calls: queued - t.queue.len(), misses: x.diskWaits - diskWaits, queued: now - oldest, took: m.now() - now,
+	})
 	again := t.state == rerun || t.leadership != nil && (t.broken || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	if t.txn == nil && m.tenants[t.group] == t { // what a transaction takes has its own limit

@@ -45,6 +45,8 @@ type Stats struct {
 	RecoveryLeft time.Duration
 	// Replaying counts files that are behind their log, and Backlog groups waiting to be woken.
 	Replaying, Backlog int
+	// Cold counts the busy files whose hot pages have yet to be read, after a start.
+	Cold int
 
 	// SetAside counts the copies that are, and SetAsideBytes their size.
 	SetAside      int
@@ -178,7 +180,7 @@ func (e *Engine) Stats() Stats {
 	s.LogSyncs, s.LogEntries, s.LogSyncTime = written.Syncs, written.Entries, written.Time
 
 	s.Unfolded, s.HotBytes = e.files.Unfolded()
-	s.Admitted = e.admits()
+	s.Admitted, s.Cold = e.admits(), e.files.Cold()
 	s.PendingBytes, s.Replaying = e.files.Pending(), e.files.Replaying()
 	s.DiskPromised = e.space.Promised()
 	s.DiskFree, s.DiskFull, s.DiskSlow = e.space.Free(), e.space.Full(), e.wal.Slow()

@@ -17,7 +17,7 @@ type Position struct {
 
 // A Store is one replica's latest checkpoint, and the committed deltas that follow it.
 //
-// Checkpoint, Fold and Retry wait for the disk, and must be called one at a time. All other methods
+// Checkpoint, Fold, Warm and Retry wait for the disk, and must be called one at a time. All other methods
 // are quick, and may be called from anywhere at any time.
 type Store struct {
 	pool      *Pool
@@ -151,6 +151,23 @@ func (s *Store) Retry() error {
 		return s.failure.note(last.until, err)
 	}
 	return s.Failed()
+}
+
+// Warm brings the hot file into the page cache, at the pace of background work.
+func (s *Store) Warm() error {
+	c := s.pool.hold(s)
+	defer s.pool.release(c)
+	if err := c.open(); err != nil {
+		return s.report(err)
+	}
+	buffer := make([]byte, spanBlocks*blockSize)
+	for slot := 0; slot < len(c.manifest.hot) && !s.closed.Load(); slot += spanBlocks {
+		read := func() error { return readPadded(c.hot, buffer, c.slotOffset(slot)) }
+		if err := s.pool.options.Pacer.Occupy(read); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Pinned reports whether any snapshot is open.

@@ -35,6 +35,7 @@ const (
 	// These count calls to Maintain, since the log has no clock.
 	idleCallsBeforeTrailer = 5
 	callsBetweenRetries    = 10
+	callsBeforeEvicting    = 500
 )
 
 type reclaimer struct {
@@ -53,6 +54,8 @@ type reclaimer struct {
 	failing   bool // the last chore failed for another reason
 	retryIn   int
 	idleCalls int
+	// evictIn counts the calls until what was read leaves the page cache, and is zero if nothing was.
+	evictIn int
 }
 
 // A span is the batches that start in one segment. It is freed whole.
@@ -190,10 +193,14 @@ type Chore struct {
 	free     int64        // segments that end at or before this position are not needed
 	tail     int64        // the start of the segment after the one being filled
 	spills   []*spillFile // still to be deleted
+	evict    bool
 	err      error
 }
 
 func (l *Log) nextChore() *Chore {
+	if len(l.reads) > 0 {
+		l.evictIn = callsBeforeEvicting
+	}
 	l.reads = slices.DeleteFunc(l.reads, func(r *Read) bool { return r.finished.Load() })
 	if l.chore != nil {
 		return nil
@@ -212,10 +219,12 @@ func (l *Log) nextChore() *Chore {
 		return nil
 	}
 	spills := l.takeDeletable()
-	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills) == 0 {
+	evict := l.evictIn == 1
+	l.evictIn = max(l.evictIn-1, 0)
+	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills) == 0 && !evict {
 		return nil
 	}
-	l.chore = &Chore{segments: files, free: free, tail: tail, spills: spills}
+	l.chore = &Chore{segments: files, free: free, tail: tail, spills: spills, evict: evict}
 	return l.chore
 }
 
@@ -223,6 +232,9 @@ func (l *Log) nextChore() *Chore {
 // disk.ErrSync, what was left undone comes up again in a later chore.
 func (c *Chore) Run() error {
 	files := c.segments
+	if c.evict {
+		files.evict()
+	}
 	var deleting, freeing error
 	// This needs no sync: Open deletes whatever comes back.
 	c.spills = slices.DeleteFunc(c.spills, func(f *spillFile) bool {

@@ -242,6 +242,17 @@ func (s *segments) write(data []byte, pos int64) error {
 	return nil
 }
 
+// evict takes the files out of the page cache. They are read twice after a start, which makes the
+// kernel prefer them to the databases' pages, and then never again. Failing costs only memory.
+func (s *segments) evict() {
+	for pos := s.first.Load(); pos < s.end.Load(); pos += s.size {
+		if f, err := s.fs.Open(s.path(pos), disk.Existing); err == nil {
+			f.Evict(s.size)
+			_ = f.Close()
+		}
+	}
+}
+
 // A cursor keeps one segment open.
 type cursor struct {
 	file  disk.File

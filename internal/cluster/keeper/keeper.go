@@ -41,7 +41,7 @@ const (
 	maxMoveBytes = 64 << 20
 	// In a cell that commits more than busyLoad times a second, it is a quarter of that.
 	busyLoad = 500
-	// A node that has more than shyReplays files to replay is given none either.
+	// A node that has more than shyReplays files to replay or to read is given none either.
 	shyReplays = 16
 
 	// Each handover costs an election, and a busy database's a cold start too. So there is a pause
@@ -211,7 +211,8 @@ func (r *round) assess() {
 			// A node that is catching up would make a poor leader, and its figures are not yet
 			// true.
 			n.Shy = n.Shy || report.Warming || report.Stats.Recovering > maxMoves*len(r.Cell) ||
-				report.Stats.RecoveryBytes > shyBytes || report.Stats.Replaying > shyReplays
+				report.Stats.RecoveryBytes > shyBytes ||
+				report.Stats.Replaying+report.Stats.Cold > shyReplays
 			databases += report.Census.Databases
 			leaderless += max(0, report.Stats.Leaderless-report.Stats.Unavailable)
 		}

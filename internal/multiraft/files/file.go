@@ -102,6 +102,7 @@ const (
 	noJob job = iota
 	replayJob
 	retryJob
+	warmJob
 	checkpointJob
 	foldJob
 )
@@ -135,6 +136,8 @@ type generation struct {
 	// that it has beside that, or at least one.
 	version  pages.Version
 	unfolded int64
+	// cold says that its hot file has not been read or written since the node started.
+	cold bool
 
 	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
 	fed, whole uint64
@@ -480,6 +483,12 @@ func (f *File) checkpoint() {
 	})
 }
 
+// warm readies a follower's file for leading, which would otherwise begin with a miss for each page.
+func (f *File) warm() {
+	f.cold = false // even if it fails: that only costs time
+	f.run(warmJob, f.open().Warm, func() {})
+}
+
 // fold makes the checkpoint a plain file.
 func (f *File) fold() {
 	if f.s.loop.Draining() {
@@ -499,7 +508,7 @@ func (f *File) fold() {
 
 // wrote takes the outcome of a checkpoint or a fold, after which the file is durable up to an index.
 func (f *File) wrote(index uint64, out pages.Outcome) {
-	f.version, f.failures = out.Version, 0
+	f.version, f.failures, f.cold = out.Version, 0, false
 	if f.setUnfolded(0); !out.Plain {
 		f.setUnfolded(max(out.Hot, 1))
 	}

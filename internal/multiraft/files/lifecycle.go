@@ -52,6 +52,7 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	f.generation = newGeneration(base.Generation, log.Base(), base.Version)
 	f.unpublished = base.Unpublished
 	f.setUnfolded(base.Unfolded)
+	f.cold = base.Unfolded > minWarmed
 	// A leader's last entries may have reached only the others, and it may have led in any earlier term.
 	if f.loss.ownTerm = log.Hard().Term; log.Hard().Vote != f.replica {
 		f.loss.ownTerm--

@@ -6,10 +6,10 @@ const fileShare = 8
 // memory keeps the books of committed deltas that are in no checkpoint, and of the pages that leaders
 // hold until then. As they grow:
 //
-//	3/4 of the limit   files are checkpointed ahead of their turn
-//	7/8                that no longer gives way to clients
-//	1 to 5/4           leaders refuse a growing share of the writes
-//	1, in deltas       followers leave further entries in the log
+//	11/16 of the limit   files are checkpointed ahead of their turn
+//	13/16                that no longer gives way to clients
+//	7/8 to 1             leaders refuse a growing share of the writes
+//	1, in deltas         followers leave further entries in the log
 type memory struct {
 	limit int64
 	// pending and footprint sum those of the files. pressure counts each footprint only up to the size
@@ -28,13 +28,13 @@ func (m *memory) change(pending, was, is int64) {
 func (m *memory) tooLarge(footprint int64) bool { return footprint > m.limit/fileShare }
 
 // pressed reports whether some deltas should leave memory.
-func (m *memory) pressed() bool { return m.pressure > m.limit*3/4 || m.pending > m.limit*3/4 }
+func (m *memory) pressed() bool { return max(m.pressure, m.pending) > m.limit*11/16 }
 
-func (m *memory) impatient() bool { return m.pressure >= m.limit*7/8 || m.footprint >= m.limit }
+func (m *memory) impatient() bool { return m.pressure >= m.limit*13/16 || m.footprint >= m.limit }
 func (m *memory) hasRoom() bool   { return m.pending < m.limit }
 
 // admits returns the share of writes that leaders may take.
 func (m *memory) admits() float64 {
-	load := float64(max(m.pressure, m.pending*5/8)) / float64(m.limit)
-	return min(max((1.25-load)/0.25, 0), 1)
+	load := float64(max(m.pressure, m.pending/2)) / float64(m.limit)
+	return min(max(8*(1-load), 0), 1)
 }

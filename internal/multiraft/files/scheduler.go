@@ -38,6 +38,8 @@ const (
 	minCycle, spareGap, spareShare = 45 * time.Second, 250 * time.Millisecond, 4
 	// fixedCost is what the syncs and names of a checkpoint cost the disk, as so many bytes would.
 	fixedCost = 1 << 20
+	// A hot file of less than minWarmed is quick to read when it is needed.
+	minWarmed = 256 << 10
 
 	// A replay reads replayChunks times Limits.Chunk at once, and while clients are busy about
 	// replayRate times that a second: 56 MiB/s by default.
@@ -119,7 +121,7 @@ type Scheduler struct {
 	awaitedSync uint64
 
 	// The last survey's findings. Each is checked again when its turn comes.
-	replays, reliefs, checkpoints, spares, folds queue
+	replays, reliefs, checkpoints, spares, warms, folds queue
 	// stuck lists the files that it found holding the log back to no purpose. One at a time is
 	// spilling.
 	stuck                     []*File
@@ -180,6 +182,16 @@ func (s *Scheduler) DamageFound() uint64 { return s.damageFound }
 func (s *Scheduler) Replaying() (n int) {
 	for _, f := range s.Dirty() {
 		if f.fedOn() && f.behind() {
+			n++
+		}
+	}
+	return n
+}
+
+// Cold counts the busy files whose hot pages have yet to be read, after a start.
+func (s *Scheduler) Cold() (n int) {
+	for _, f := range s.Dirty() {
+		if f.wantsWarming() {
 			n++
 		}
 	}
@@ -262,7 +274,7 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 func (s *Scheduler) awaitLog() { s.awaitedSync = s.log.Totals().Syncs + 1 }
 
 func (s *Scheduler) working() int {
-	return s.jobs[replayJob] + s.jobs[retryJob] + s.jobs[checkpointJob] + s.jobs[foldJob]
+	return s.jobs[replayJob] + s.jobs[retryJob] + s.jobs[warmJob] + s.jobs[checkpointJob] + s.jobs[foldJob]
 }
 
 func (s *Scheduler) candidates() int {
@@ -290,7 +302,7 @@ func (s *Scheduler) hurry(f *File) {
 func (s *Scheduler) survey() {
 	now := s.loop.Now()
 	s.surveyAt = now + loop.Tick*time.Duration(s.dirty.Len()/surveyRate)
-	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares}
+	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.warms}
 	for _, q := range queues {
 		clear(*q)
 		*q = (*q)[:0]
@@ -383,6 +395,9 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if f.wantsReplay() {
 		s.replays = append(s.replays, candidate{f, float64(s.replayRank(f))})
 	}
+	if f.wantsWarming() {
+		s.warms = append(s.warms, candidate{f, float64(f.pending)})
+	}
 	if f.wantsRelief() {
 		s.reliefs = append(s.reliefs, candidate{f, f.reliefRank()})
 	}
@@ -459,7 +474,7 @@ func (s *Scheduler) startJobs() {
 				started = true
 			}
 		}
-		started = s.startDue(limit) || s.startSpare(limit) || started
+		started = s.startDue(limit) || s.startWarming(limit) || s.startSpare(limit) || started
 		if n := len(s.replays); n == 0 || !s.mayReplay(s.replays[n-1].file) {
 			continue
 		}
@@ -505,6 +520,18 @@ func (s *Scheduler) startDue(limit int) bool {
 	if f != nil {
 		s.overdraft -= s.share(f)
 		f.checkpoint()
+	}
+	return f != nil
+}
+
+// startWarming waits for the replays, which need the page cache for the log.
+func (s *Scheduler) startWarming(limit int) bool {
+	if len(s.replays)+s.jobs[replayJob] > 0 || s.jobs[warmJob] >= limit-1 {
+		return false
+	}
+	f := s.next(&s.warms, limit, (*File).wantsWarming)
+	if f != nil {
+		f.warm()
 	}
 	return f != nil
 }
@@ -604,6 +631,11 @@ func (f *File) reliefRank() float64 {
 		return math.Inf(1)
 	}
 	return float64(f.footprint) * float64(f.log.Age()) / f.cost()
+}
+
+func (f *File) wantsWarming() bool {
+	return f.cold && f.state == sound && f.changedSinceBase() && f.s.load.CellBusy() &&
+		!f.s.loop.Draining() && f.s.caching(f) >= pages.CacheHot
 }
 
 func (f *File) wantsFold() bool {

@@ -80,7 +80,7 @@ func Open(t testing.TB, mem *disk.Mem) *Node {
 	n.Log, n.Load = wal.NewWriter(n.Loop.Loop, log, around{n}, n.Space), load.NewMeter(n.Loop.Loop, around{n})
 	n.Files = files.NewScheduler(files.Options{
 		Loop: n.Loop.Loop, Node: around{n}, Log: n.Log, Load: n.Load, Space: n.Space,
-		FS: mem, Dir: datadir.New(mem, pool), Pool: pool, Limits: files.Limits{Pending: Pending, Chunk: Chunk},
+		FS: mem, Dir: datadir.New(mem, pool), Pool: pool, Limits: files.Limits{Pending: Pending, Cache: 4 * Pending, Chunk: Chunk},
 	})
 	var loaded []*files.File
 	for _, stream := range log.Streams() {
