@@ -10,6 +10,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [salvage.md](salvage.md): plain files from whatever is left.
 - [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
 - [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
+- [hot-file.md](hot-file.md): checkpoints that write the changing pages side by side, and deltas that copy.
+- [disk-budget.md](disk-budget.md): pacing a disk whose limits are unknown, cold starts and slow disks.
 - [elections.md](elections.md): finding a dead leader without ticking its followers.
 - [failover.md](failover.md): what a dead node, a cut link or a bad disk cost under load, and why.
 - [recovery.md](recovery.md): why a replica that is behind catches up outside Raft.
