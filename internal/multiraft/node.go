@@ -9,7 +9,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
@@ -226,8 +225,7 @@ func (r replica) Unusable() {
 
 func (r replica) Append(from *peers.Peer, m *pb.Message) bool {
 	r.g.receiveRaft(from, m)
-	size, _ := entries.LargestFile(m.Entries)
-	return r.g.hasRoomFor(m) && r.g.file.Growth(size) == 0
+	return r.g.hasRoomFor(m) && r.g.file.Lacks(m.Entries) == 0
 }
 
 func (r replica) Retention() *catchup.Retention {

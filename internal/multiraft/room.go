@@ -7,7 +7,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -164,8 +163,7 @@ func (l *leader) sparesDisk(to *member, m *pb.Message) bool {
 // acceptGrowth reports whether a follower has room for what an append does to its file, and if so
 // books it. The leader has seen to a majority, but this replica may not be one of those.
 func (g *group) acceptGrowth(m *pb.Message) bool {
-	size, _ := entries.LargestFile(m.Entries)
-	growth, use := g.file.Growth(size), max(g.use(true), space.Needed)
+	growth, use := g.file.Lacks(m.Entries), max(g.use(true), space.Needed)
 	if growth == 0 || g.file.Damaged() { // that one never grows
 		return true
 	}
@@ -174,6 +172,6 @@ func (g *group) acceptGrowth(m *pb.Message) bool {
 		g.send(m.GetFrom(), wire.NoRoom{Last: g.log.Last()})
 		return false
 	}
-	g.file.Promise(size)
+	g.file.PromiseFor(m.Entries)
 	return true
 }

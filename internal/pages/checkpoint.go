@@ -126,7 +126,7 @@ func (s *Store) fittingManifest(name string, at Position) (*manifest, disk.File,
 		err = damaged("the hashes in %s do not add up", name)
 	case m.index > max(at.Index, s.committed):
 		err = fmt.Errorf("%w: %s has entry %d", ErrAhead, s.dir, m.index)
-	case m.index <= at.Index && m.version != at.Version:
+	case m.stale(at):
 		err = fmt.Errorf("%w: %s is at version %x, not %x", ErrStale, s.dir, m.version, at.Version)
 	}
 	if err != nil {

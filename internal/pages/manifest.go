@@ -77,6 +77,11 @@ func (m *manifest) fileName() string {
 	return hashesName
 }
 
+// stale reports whether it is from before a position that the log has recorded as durable.
+func (m *manifest) stale(logged Position) bool {
+	return m.index <= logged.Index && m.version != logged.Version
+}
+
 func (m *manifest) addsUp() bool {
 	var sum uint64
 	for _, hash := range m.hashes {

@@ -223,7 +223,7 @@ func (m *model) work(r *replica, work func() (Outcome, error)) {
 		m.checkCrashes(r)
 	}
 	// Behind a checkpoint that the log did not know, the file is of a later version.
-	if at, _ := Checkpointed(r.mem, "a/b"); out.Plain && at.Index <= out.Index {
+	if at, _ := Checkpointed(r.mem, "a/b", r.logged); out.Plain && at.Index <= out.Index {
 		m.checkFile(r.mem.Synced(), m.images[out.Index])
 	}
 }
@@ -247,8 +247,8 @@ func (m *model) checkSalvage(r *replica) {
 	out, _ := disk.NewMem(nil).Open("out", disk.Create)
 	data, _ := disk.ReadFile(r.mem, "a/b/t.db")
 	_, err := out.WriteAt(data, 0)
-	must(m.t, errors.Join(err, FoldInto(out, r.mem, "a/b")))
-	at, _ := Checkpointed(r.mem, "a/b")
+	must(m.t, errors.Join(err, FoldInto(out, r.mem, "a/b", r.logged)))
+	at, _ := Checkpointed(r.mem, "a/b", r.logged)
 	p := NewPatcher(out, at)
 	for index := at.Index + 1; index <= r.committed; index++ {
 		if delta := m.deltas[index-1]; delta != nil {

@@ -52,19 +52,29 @@ func Measure(f disk.File) (v Version, err error) {
 	return v, nil
 }
 
-// findManifest returns the manifest in force in a store's directory, and the file that it begins.
-func findManifest(fsys disk.FS, dir string) (*manifest, disk.File, error) {
-	m, f, err := openManifest(fsys, path.Join(dir, hotName))
+// findManifest returns the manifest in force in a store's directory, and the file that it begins. Like a
+// store, it passes over a hot file that is older than the log says.
+func findManifest(fsys disk.FS, dir string, logged Position) (*manifest, disk.File, error) {
+	m, hot, err := openManifest(fsys, path.Join(dir, hotName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return openManifest(fsys, path.Join(dir, hashesName))
 	}
-	return m, f, err
+	if err != nil || !m.stale(logged) {
+		return m, hot, err
+	}
+	plain, hashes, err := openManifest(fsys, path.Join(dir, hashesName))
+	if err != nil || plain.stale(logged) {
+		closeFiles(hashes)
+		return m, hot, nil
+	}
+	closeFiles(hot)
+	return plain, hashes, nil
 }
 
 // Checkpointed returns the last checkpoint in a store's directory, as its manifest gives it. The index
-// is zero for a copy that has not changed since it was staged.
-func Checkpointed(fsys disk.FS, dir string) (Position, error) {
-	m, f, err := findManifest(fsys, dir)
+// is zero for a copy that has not changed since it was staged. logged is where the log has it, or else zero.
+func Checkpointed(fsys disk.FS, dir string, logged Position) (Position, error) {
+	m, f, err := findManifest(fsys, dir, logged)
 	if err != nil {
 		return Position{}, err
 	}
@@ -78,8 +88,8 @@ var ErrUnreadable = errors.New("its latest pages cannot be read")
 // FoldInto turns a copy of the database file in a store's directory into the last checkpoint. Without
 // a manifest it leaves the copy as it is. It checks nothing, so that damage costs only the blocks
 // that it hit.
-func FoldInto(copy disk.File, fsys disk.FS, dir string) error {
-	m, hot, err := findManifest(fsys, dir)
+func FoldInto(copy disk.File, fsys disk.FS, dir string, logged Position) error {
+	m, hot, err := findManifest(fsys, dir, logged)
 	if names, listErr := fsys.List(dir); err != nil && !slices.Contains(names, hotName) &&
 		(listErr == nil || errors.Is(listErr, fs.ErrNotExist)) {
 		return nil

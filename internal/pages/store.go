@@ -48,8 +48,8 @@ type Store struct {
 
 	// The rest belongs to Checkpoint and Fold.
 
-	// named is set once the names in the directory are known to be durable.
-	named bool
+	// named and sized say that the names in the directory, and the size of name.db, are known to be durable.
+	named, sized bool
 	// unsure lists manifests whose rename gave an error, and may have happened. Until another has
 	// replaced them, the checkpoint before them is held open.
 	unsure     []*manifest

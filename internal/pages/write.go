@@ -1,9 +1,11 @@
 package pages
 
 import (
+	"errors"
 	"path"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
@@ -56,6 +58,20 @@ var writers = sync.Pool{New: func() any { return new(writer) }}
 // them. It stops short if memory or the disk would not hold the work, but takes at least one. After
 // an error it can be called again.
 func (s *Store) Checkpoint(upTo uint64, caching Caching) (Outcome, error) {
+	out, err := s.checkpoint(upTo, caching)
+	if !errors.Is(err, syscall.ENOSPC) || errors.Is(err, disk.ErrSync) {
+		return out, err
+	}
+	// The hot file that it would have replaced may be all that is in the way.
+	if folded, foldErr := s.Fold(); errors.Is(foldErr, disk.ErrSync) {
+		return out, foldErr
+	} else if !folded.Plain {
+		return out, err
+	}
+	return s.checkpoint(upTo, caching)
+}
+
+func (s *Store) checkpoint(upTo uint64, caching Caching) (Outcome, error) {
 	return s.write(func(w *writer) error {
 		s.mu.Lock()
 		pending, reached := s.pending.clone(), s.base
@@ -249,7 +265,6 @@ func (w *writer) publish(caching Caching) (_ *checkpoint, err error) {
 		return nil, err
 	}
 	if err := w.rename(temp); err != nil {
-		w.doubt()
 		return nil, err
 	}
 	// What has just been added to name.db has pages that are about to be hot.
@@ -280,10 +295,21 @@ func (w *writer) settled() bool {
 }
 
 func (w *writer) rename(temp string) error {
-	s, fsys := w.store, w.store.pool.fs
-	if err := fsys.Rename(temp, path.Join(s.dir, w.next.fileName())); err != nil {
-		return err
+	err := w.store.pool.fs.Rename(temp, path.Join(w.store.dir, w.next.fileName()))
+	if errors.Is(err, syscall.ENOSPC) {
+		return err // it has not happened, and may be tried for hours
 	}
+	if err == nil {
+		err = w.secureRename()
+	}
+	if err != nil {
+		w.doubt()
+	}
+	return err
+}
+
+func (w *writer) secureRename() error {
+	s, fsys := w.store, w.store.pool.fs
 	// Survives a power loss after the log has dropped the deltas, or name.db has lost what the last
 	// checkpoint read from it.
 	if err := fsys.SyncDir(s.dir); err != nil || len(w.next.hot) > 0 {
@@ -344,14 +370,16 @@ func (w *writer) trim() (plain bool, _ error) {
 	}
 	size, err := data.Size()
 	if err == nil && size > needed {
-		if err = data.Truncate(needed); err == nil {
-			// Survives a power loss after the file was called plain.
-			err = data.Sync()
-		}
-		size = needed
+		size, s.sized, err = needed, false, data.Truncate(needed)
 	}
 	s.reached.Store(size)
-	return err == nil && size == w.from.version.Size && w.from.hot.File == nil && len(s.unsure) == 0, err
+	plain = size == w.from.version.Size && w.from.hot.File == nil && len(s.unsure) == 0
+	if err == nil && plain && !s.sized {
+		// Survives a power loss after the file was called plain. A process that was killed may have cut it.
+		err = data.Sync()
+		s.sized = err == nil
+	}
+	return plain && err == nil, err
 }
 
 // removeLeftovers removes what a crash has left of a checkpoint, and a hot file that is out of date.
@@ -405,7 +433,9 @@ func (w *writer) writeHome(data disk.File) error {
 		return nil
 	}
 	// Survives a power loss after the manifest that reads these blocks from here is in force.
-	return data.Sync()
+	err = data.Sync()
+	w.store.sized = err == nil
+	return err
 }
 
 func (w *writer) writeRuns(data disk.File, blocks []uint32, starts []int) error {

@@ -33,7 +33,7 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 	blank.Name, blank.Group = fileName(r.base.Config.Name), r.stream.Group()
 	blank.LastIndex = r.stream.Last()
 	blank.LastTerm, _ = r.stream.Term(blank.LastIndex)
-	at, _ := pages.Checkpointed(s.from, r.dir)
+	at, _ := pages.Checkpointed(s.from, r.dir, r.logged())
 	ahead := at.Index > max(r.stream.Base().Index, r.stream.State().Commit)
 	if ahead {
 		blank.fault(errors.New("its file is newer than its log"))
@@ -53,12 +53,17 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 	return append(copies, more...), err
 }
 
+// logged returns where the log has the replica's file.
+func (r replica) logged() pages.Position {
+	return pages.Position{Index: r.stream.Base().Index, Version: r.base.Version}
+}
+
 // fileName keeps a name from leading out of its folder.
 func fileName(name string) string { return strings.ReplaceAll(name, "/", "-") }
 
 func (s *salvager) asFound(c Copy, file pages.Found) Copy {
 	c.Kind, c.Name = AsFound, cmp.Or(c.Name, file.Name, path.Base(c.Source))
-	at, _ := pages.Checkpointed(s.from, c.Source)
+	at, _ := pages.Checkpointed(s.from, c.Source, pages.Position{})
 	c.Group, c.Index = datadir.GroupOf(path.Base(c.Source)), at.Index
 	c.Problems = slices.Clone(c.Problems)
 	return c
@@ -67,12 +72,12 @@ func (s *salvager) asFound(c Copy, file pages.Found) Copy {
 func (s *salvager) copyAsFound(blank Copy, files []pages.Found) (copies []Copy, _ error) {
 	for _, file := range files {
 		c := s.asFound(blank, file)
-		f, err := s.begin(&c, s.from, file.Path)
+		f, err := s.begin(&c, s.from, file.Path, pages.Position{})
 		if err != nil {
 			return nil, err
 		}
 		found, err := pages.Measure(f)
-		if at, err := pages.Checkpointed(s.from, c.Source); err == nil {
+		if at, err := pages.Checkpointed(s.from, c.Source, pages.Position{}); err == nil {
 			c.Checksum = verdict(found == at.Version)
 		}
 		if err := errors.Join(err, s.end(&c, f, found.Size), f.Close()); err != nil {
@@ -91,7 +96,7 @@ func verdict(passed bool) Verdict {
 }
 
 // begin gives c a file, which is the last checkpoint of another unless that has no name.
-func (s *salvager) begin(c *Copy, from disk.FS, name string) (disk.File, error) {
+func (s *salvager) begin(c *Copy, from disk.FS, name string, logged pages.Position) (disk.File, error) {
 	f, err := s.out.create(c)
 	if err != nil || name == "" {
 		return f, err
@@ -101,7 +106,7 @@ func (s *salvager) begin(c *Copy, from disk.FS, name string) (disk.File, error) 
 	} else if err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
-	if err := pages.FoldInto(f, from, path.Dir(name)); errors.Is(err, pages.ErrUnreadable) {
+	if err := pages.FoldInto(f, from, path.Dir(name), logged); errors.Is(err, pages.ErrUnreadable) {
 		c.fault(err)
 	} else if err != nil {
 		return nil, errors.Join(err, f.Close())
@@ -146,9 +151,9 @@ func (s *salvager) rebuild(r replica, blank Copy, files []pages.Found) (copies [
 	}
 	base := r.stream.Base().Index
 	commit := max(base, r.stream.State().Commit)
-	start := pages.Position{Index: base, Version: r.base.Version}
+	start := r.logged()
 	// The file is synced before the log says so, and may be further.
-	if at, _ := pages.Checkpointed(s.from, r.dir); source != "" && base < at.Index && at.Index <= commit {
+	if at, _ := pages.Checkpointed(s.from, r.dir, r.logged()); source != "" && base < at.Index && at.Index <= commit {
 		start = at
 	}
 	first := replay{salvager: s, replica: r, start: start, fed: start.Index, whole: start.Index}
@@ -189,7 +194,7 @@ type replay struct {
 // build makes c the state at an index, or as near to it as the log allows.
 func (r *replay) build(c *Copy, source string, upTo uint64) error {
 	c.Problems = slices.Clone(c.Problems)
-	f, err := r.begin(c, r.from, source)
+	f, err := r.begin(c, r.from, source, r.logged())
 	if err != nil {
 		return err
 	}

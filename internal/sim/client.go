@@ -285,6 +285,17 @@ func (s *session) change(parent *version, size int) (*version, error) {
 		_, err := head.WriteAt(data, int64(at))
 		errs = append(errs, err)
 	}
+	if size == everyBlock {
+		for at := 2048; at < len(content); at += 4096 {
+			content[at]++
+		}
+		v := s.db.derive(parent, content)
+		for at := 2048; at < len(content); at += 4096 {
+			write(content[at:at+1], at)
+		}
+		write(content[:stampSize], 0)
+		return v, errors.Join(errs...)
+	}
 	if w.oneIn(10) { // a transaction that rolls back
 		write(w.noise(w.writeSize), w.rng.IntN(w.fileSize))
 		head.Undo()
@@ -322,6 +333,9 @@ func (s *session) change(parent *version, size int) (*version, error) {
 }
 
 const movedBytes = 600
+
+// everyBlock is the size of a write that changes one byte of each, as an UPDATE of a column does.
+const everyBlock = -1
 
 func (w *world) noise(size int) []byte {
 	data, state := make([]byte, size), w.rng.Uint32()

@@ -47,7 +47,7 @@ var plants = []plant{
 		{"pages/write.go", "return f.Sync()", "return nil"},
 	}},
 	{name: "checkpoint ahead of the blocks in name.db", caught: "files: .* not by a fault|salvage", edits: []edit{
-		{"pages/write.go", "return data.Sync()", "return nil"},
+		{"pages/write.go", "err = data.Sync()\n\tw.store.sized", "w.store.sized"},
 	}},
 	{name: "log freed before the checkpoint's name", caught: "files|salvage", edits: []edit{
 		{"pages/write.go", "err := fsys.SyncDir(s.dir); err != nil || len", "err := error(nil); err != nil || len"},

@@ -369,8 +369,8 @@ func (rc *Receiver) LogPiece(group uint64, p *peers.Peer, piece wire.LogPiece) {
 		return
 	}
 	// Entries can make a file far larger than they are.
-	if size, ok := entries.LargestFile(m.Entries); ok && r.priority != wire.PriorityEndangered &&
-		!rc.fits(r, rc.replicas.Follower(group).File().Growth(size)) {
+	if _, ok := entries.DemandOf(m.Entries); ok && r.priority != wire.PriorityEndangered &&
+		!rc.fits(r, rc.replicas.Follower(group).File().Lacks(m.Entries)) {
 		return
 	}
 	room := rc.replicas.Follower(group).Append(p, m)

@@ -65,18 +65,22 @@ func DataBytes(entries []*pb.Entry) (n int) {
 	return n
 }
 
-// LargestFile returns the largest size that a delta which begins in the entries gives its file.
-func LargestFile(entries []*pb.Entry) (size int64, found bool) {
+// A Demand is what some deltas ask of the disk: the largest size that one gives its file, and the most
+// that one needs beside that, for the pages that it rewrites.
+type Demand struct{ Size, Rewrites int64 }
+
+// DemandOf returns that of the deltas which begin in the entries, if any does.
+func DemandOf(entries []*pb.Entry) (d Demand, found bool) {
 	for _, entry := range entries {
 		if entry.GetType() != pb.EntryNormal || len(entry.Data) == 0 {
 			continue
 		}
 		if p, err := decodePiece(entry.Data); err == nil && p.number == 0 && len(p.data) > 0 {
 			after, ok := pages.SizeAfter(p.data)
-			size, found = max(size, after), found || ok
+			d, found = Demand{max(d.Size, after), max(d.Rewrites, pages.Rewrites(p.data))}, found || ok
 		}
 	}
-	return size, found
+	return d, found
 }
 
 // FromLog converts what was read from the log.

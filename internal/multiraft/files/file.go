@@ -162,6 +162,8 @@ type generation struct {
 	// failures counts the jobs in a row that have failed. The next waits until retryAt.
 	failures int
 	retryAt  time.Duration
+	// crampedAt is when its jobs began to find the disk full, or zero.
+	crampedAt time.Duration
 	// foldAt is when a fold that a snapshot was in the way of may be tried again.
 	foldAt time.Duration
 	loss   loss
@@ -410,9 +412,7 @@ func (f *File) replay() {
 	}
 	feed := func(missed []*pb.Entry) {
 		s.replayPace.Pay(entries.DataBytes(missed))
-		if size, ok := entries.LargestFile(missed); ok {
-			f.Promise(size)
-		}
+		f.PromiseFor(missed)
 		for _, entry := range missed {
 			if entry.GetIndex() == f.fed+1 {
 				f.feed(entry)
@@ -464,6 +464,7 @@ func (f *File) checkpoint() {
 		out, err = store.Checkpoint(upTo, caching)
 		return err
 	}, func() {
+		f.crampedAt = 0
 		f.s.noteCheckpoint(f.s.loop.Since(f.checkpointedAt))
 		index := max(out.Index, f.log.Base())
 		if index >= lastDelta {

@@ -201,7 +201,7 @@ func TestFileNeverRunsAheadOfTheLog(t *testing.T) {
 	s.Fail(datadir.Log, syscall.ENOSPC)
 	s.write()
 	s.Run(time.Minute)
-	if at, err := pages.Checkpointed(s.Disk, path.Dir(s.paths(group1, ".db")[0])); err != nil || at.Index != before {
+	if at, err := pages.Checkpointed(s.Disk, path.Dir(s.paths(group1, ".db")[0]), pages.Position{}); err != nil || at.Index != before {
 		t.Error("the file has an entry that a restart would not know")
 	}
 }

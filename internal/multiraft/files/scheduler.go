@@ -131,9 +131,9 @@ type Scheduler struct {
 	// overdraft is how far the log has grown beyond where the next checkpoint should have begun, and total
 	// is the cost of all those that are queued.
 	overdraft, total float64
-	// spareAt is when the next may begin that is not yet due.
-	spareAt    time.Duration
-	replayPace rate.Pace
+	// checkpointedAt is when the last one worked, and spareAt when the next may begin that is not yet due.
+	checkpointedAt, spareAt time.Duration
+	replayPace              rate.Pace
 }
 
 // queue has the most pressing candidate last.
@@ -198,14 +198,14 @@ func (s *Scheduler) Cold() (n int) {
 	return n
 }
 
-// Unwritable counts the files that lack committed entries, or are not plain, because their disk gives errors.
+// Unwritable counts the files that a stop has left without committed entries, or not plain.
 func (s *Scheduler) Unwritable() (n int) {
 	for _, f := range s.Dirty() {
-		if f.state < damaged && (f.failures > 0 || f.Failing(0) && (f.changedSinceBase() || f.unfolded > 0)) {
+		if f.state < damaged && f.unfolded == 0 && (f.failures > 0 || f.changedSinceBase()) {
 			n++
 		}
 	}
-	return n
+	return n + s.unfolded.Len()
 }
 
 // CanFreeLog reports whether the node can free some entries by its own work.
@@ -240,8 +240,8 @@ func (s *Scheduler) Tick() {
 
 // Drain gives every job that has failed a last chance, before the node stops.
 func (s *Scheduler) Drain() {
-	for _, f := range s.Dirty() {
-		f.retryAt, f.foldAt = 0, 0
+	for _, f := range slices.Concat(s.Dirty(), s.unfolded.Members()) {
+		f.retryAt = 0
 	}
 	s.changed = true
 }
@@ -368,8 +368,9 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 	case f.workable():
 		s.enqueue(f, age, idle)
 	}
-	// A checkpoint that is failing is not waited for.
-	if f.owesCheckpoint() && f.failures == 0 {
+	// A checkpoint that is failing is not waited for. One that lacks room is, unless others have found
+	// some since: a spill would need room too, and a full log is what then stops the writes.
+	if f.owesCheckpoint() && f.failures == 0 && (f.crampedAt == 0 || s.checkpointedAt <= f.crampedAt) {
 		return age
 	}
 	if f.log.MustSpill() {
@@ -410,8 +411,10 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	}
 }
 
-// crowded reports whether hot files take more than half of the room that tenants have left.
-func (s *Scheduler) crowded() bool { return s.hotBytes > s.space.Room(space.Growth) }
+// crowded reports whether hot files take more than half of the room that tenants have left. Idle files
+// then give theirs back. Busy ones would have it all to write again, and wait until it is overcrowded.
+func (s *Scheduler) crowded() bool     { return s.hotBytes > s.space.Room(space.Growth) }
+func (s *Scheduler) overcrowded() bool { return s.hotBytes > 8*s.space.Room(space.Growth) }
 
 // surveyFolds ranks the files that should be folded now: those that have been unchanged longest first.
 func (s *Scheduler) surveyFolds() {
@@ -499,7 +502,7 @@ func (s *Scheduler) next(q *queue, limit int, wants func(*File) bool) *File {
 // startFold goes first if the disk is short of room, and otherwise takes only what checkpoints leave.
 func (s *Scheduler) startFold(limit int) bool {
 	switch {
-	case s.crowded():
+	case s.overcrowded():
 	case s.loop.Draining() && len(s.checkpoints) == 0:
 	case s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.memory.impatient() || s.log.Patience() == 0:
 		return false
@@ -551,6 +554,7 @@ func (s *Scheduler) startSpare(limit int) bool {
 
 // noteCheckpoint takes the time that one took.
 func (s *Scheduler) noteCheckpoint(took time.Duration) {
+	s.checkpointedAt = s.loop.Now()
 	s.spareAt = max(s.spareAt, s.loop.Now()+max(spareGap, took*(spareShare-1)))
 }
 
@@ -641,13 +645,24 @@ func (f *File) wantsWarming() bool {
 func (f *File) wantsFold() bool {
 	s := f.s
 	switch {
-	case f.unfolded == 0 || f.state != sound || s.loop.Now() < f.foldAt:
+	case f.unfolded == 0 || f.state != sound:
 		return false
 	case s.loop.Draining():
 		return !f.changedSinceBase() && !f.behind()
+	case s.loop.Now() < f.foldAt:
+		return false
 	}
-	return s.crowded() || !f.changedSinceBase() && s.loop.Since(f.changedAt) > foldAfter
+	unchanged := s.loop.Since(f.changedAt)
+	return s.overcrowded() ||
+		!f.changedSinceBase() && (unchanged > foldAfter || unchanged > closeAfter && s.crowded())
 }
 
-// cost is about what a checkpoint would write, in bytes.
-func (f *File) cost() float64 { return float64(f.unfolded + fixedCost) }
+// cost is about the bytes that a checkpoint would read and write. A leader has the changed pages in
+// memory. A follower reads them from its hot file, or until it has one from all over name.db.
+func (f *File) cost() float64 {
+	if f.owner.Role() == Leader {
+		return float64(fixedCost + max(f.unfolded, f.footprint-f.pending))
+	}
+	const hotShare, readPerPending = 4, 64
+	return float64(fixedCost + 2*f.unfolded + min(max(f.size-hotShare*f.unfolded, 0), readPerPending*f.pending))
+}

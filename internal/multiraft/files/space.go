@@ -21,11 +21,23 @@ func (f *File) Promise(size int64) {
 	f.Watch()
 }
 
+// Lacks returns the space that it lacks a promise of, to take some entries.
+func (f *File) Lacks(added []*pb.Entry) int64 {
+	d, _ := entries.DemandOf(added)
+	return f.account.Growth(d.Size) + f.account.Lacks(d.Rewrites)
+}
+
+// PromiseFor books that space.
+func (f *File) PromiseFor(added []*pb.Entry) {
+	if d, ok := entries.DemandOf(added); ok {
+		f.Promise(d.Size)
+		f.s.space.PromiseRewrites(&f.account, d.Rewrites, max(f.log.Last(), added[len(added)-1].GetIndex()))
+	}
+}
+
 // Logged books entries that have just been added to the replica's log.
 func (f *File) Logged(added []*pb.Entry) {
-	if size, ok := entries.LargestFile(added); ok {
-		f.s.space.Promise(&f.account, size, f.log.Last())
-	}
+	f.PromiseFor(added)
 	f.s.space.Logged(&f.account, int64(entries.DataBytes(added)))
 	f.Watch()
 }

@@ -12,7 +12,10 @@ type Account struct {
 	// peak is the largest size that an entry not yet in the file leads to, and later the largest of
 	// those after it. A file that has shrunk may grow again.
 	peak, later size
-	hold        hold
+	// rewrites is the most that one of those needs for a second copy of pages. A checkpoint that is short
+	// of room takes one at a time.
+	rewrites size
+	hold     hold
 }
 
 // size is one that the file has no later than an entry.
@@ -33,7 +36,7 @@ func (a *Account) target() int64 { return max(a.onDisk, a.peak.bytes, a.hold.siz
 func (a *Account) Growth(size int64) int64 { return Footprint(max(0, size-a.target())) }
 
 func (b *Ledger) rebook(a *Account) {
-	owed := Footprint(a.target()-a.onDisk) + a.hold.log
+	owed := Footprint(a.target()-a.onDisk) + a.rewrites.bytes + a.hold.log
 	b.owed, a.owed = b.owed+owed-a.owed, owed
 }
 
@@ -44,6 +47,19 @@ func (b *Ledger) Promise(a *Account, bytes int64, index uint64) {
 		return
 	}
 	a.peak, a.later = size{bytes, index}, size{}
+	b.rebook(a)
+}
+
+// Lacks returns the space that the file would need to rewrite so many bytes, beyond what it has.
+func (a *Account) Lacks(rewrites int64) int64 { return max(0, rewrites-a.rewrites.bytes-a.hold.log) }
+
+// PromiseRewrites books that space until the entry with that index is durable, whether it fits or not.
+func (b *Ledger) PromiseRewrites(a *Account, bytes int64, index uint64) {
+	if bytes == 0 {
+		return
+	}
+	a.hold.log -= min(a.hold.log, max(0, bytes-a.rewrites.bytes))
+	a.rewrites = size{max(bytes, a.rewrites.bytes), max(index, a.rewrites.index)}
 	b.rebook(a)
 }
 
@@ -83,13 +99,17 @@ func (b *Ledger) Settle(a *Account, onDisk int64, durable, last uint64) {
 	for a.peak != (size{}) && durable >= min(a.peak.index, last) {
 		a.peak, a.later = a.later, size{}
 	}
+	rewritten := a.rewrites.bytes
+	if durable >= min(a.rewrites.index, last) {
+		a.rewrites = size{}
+	}
 	if b.loop.Now() >= a.hold.until {
 		a.hold = hold{}
 	}
 	owed, grown := a.owed, Footprint(onDisk-a.onDisk)
 	a.onDisk = onDisk
 	b.rebook(a)
-	b.written += max(0, min(owed-a.owed, grown))
+	b.written += max(0, min(owed-a.owed, max(grown, 0)+rewritten-a.rewrites.bytes))
 }
 
 // Close gives up all that the account is owed.

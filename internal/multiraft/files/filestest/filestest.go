@@ -290,3 +290,15 @@ func (h *History) Elect() *pb.Entry {
 	h.Last, h.Term = h.Last+1, h.Term+1
 	return entries.New(h.Last, h.Term, pb.EntryNormal, nil)
 }
+
+// Scatter returns the next entry, which changes size bytes in every other of the first blocks.
+func (h *History) Scatter(blocks, size int) *pb.Entry {
+	data, rng := make([]byte, size), looptest.Rand(h.Last)
+	for no := 0; no < blocks; no += 2 {
+		for i := range data {
+			data[i] = byte(rng.Uint32())
+		}
+		_, _ = h.head.WriteAt(data, int64(no)*4096)
+	}
+	return h.Write(1)
+}
