@@ -136,15 +136,10 @@ func (e *encoder) slot(word uint64) *uint32 {
 // findMoves encodes the large edits again, where copying makes them shorter.
 func (e *encoder) findMoves() {
 	for i := range e.edits {
-		if d := &e.edits[i]; d.end-d.start > searchAbove && d.old != nil {
+		if d := &e.edits[i]; d.end-d.start > searchAbove && len(e.sources) < maxExchanging {
 			e.addSource(d)
-			e.searchSources()
-			e.sources = e.sources[:0]
 		}
 	}
-}
-
-func (e *encoder) searchSources() {
 	for own, d := range e.sources {
 		w := runWriter{out: e.runs}
 		used := e.search(&w, d) &^ (1 << own)
