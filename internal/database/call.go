@@ -47,7 +47,8 @@ type Call struct {
 type Referral struct {
 	// At was committed when a majority confirmed the leader, after the call had arrived.
 	At multiraft.Commit
-	// Backlog is how many reads the leader had. A replica that has as many turns the call away.
+	// Backlog is how many reads the leader had. A replica with half as many turns the call away: it
+	// would gain little, and must first replay the changes that its leader has at hand.
 	Backlog uint64
 }
 

@@ -64,7 +64,7 @@ func (t *tenant) readerFor(x *executor, j *job) *reader {
 	if r, taken := t.unpark(&x.stream); taken {
 		return r
 	}
-	if uint64(t.m.reads.Len()) >= j.Referral.Backlog {
+	if 2*uint64(t.m.reads.Len()) >= j.Referral.Backlog {
 		return nil
 	}
 	snapshot := t.pinAt(j.Referral.At)

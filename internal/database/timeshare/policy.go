@@ -33,6 +33,8 @@ const (
 	// end within endWithin, or if it has not ended by then. A late read is accepted or refused once
 	// and for all, so a refusal comes within a second and wastes little.
 	startWithin, endWithin = 400 * time.Millisecond, 700 * time.Millisecond
+	// A medium read that has waited until overdueAfter goes first, however much its tenant has had.
+	overdueAfter = 1200 * time.Millisecond
 	// None is accepted while an earlier one has taken slack plus maxSlowdown times its own work.
 	slack, maxSlowdown = 4 * time.Second, 12
 
@@ -66,6 +68,7 @@ type read struct {
 	// used is its processor time. It is in the middle of a turn while that is less than turnEnd.
 	used, turnEnd time.Duration
 	heardAt       time.Duration
+	overdue       bool
 	// wake is called when it stops waiting.
 	wake func()
 }
@@ -167,6 +170,7 @@ func (p *policy) review(now time.Duration) {
 		return r.verdict == accepted && r.state != aside && now-r.arrived > slack+maxSlowdown*r.used
 	})
 	for _, r := range p.reads {
+		r.overdue = now-r.arrived >= overdueAfter
 		if r.state == running && now-r.heardAt >= stuckAfter {
 			r.state = aside
 		}
@@ -236,6 +240,8 @@ func (r *read) precedes(older *read) bool {
 	switch {
 	case r.inTurn() != older.inTurn():
 		return r.inTurn()
+	case r.class() <= medium && older.overdue:
+		return false
 	case r.tenant != older.tenant:
 		return r.tenant.usage < older.tenant.usage
 	}

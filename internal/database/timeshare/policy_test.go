@@ -114,6 +114,22 @@ func TestAFloodFromOneTenantRefusesNoOther(t *testing.T) {
 	}
 }
 
+func TestAnAcceptedReadIsNotPassedForEverByOtherTenants(t *testing.T) {
+	n := newNode(1)
+	n.submit(1, time.Second)
+	n.pass(time.Second)
+	var again *report
+	for i := range uint64(100) {
+		if n.submit(2+i, 40*ms); i == 5 {
+			again = n.submit(1, 30*ms)
+		}
+		n.pass(35 * ms)
+	}
+	if !again.served() || again.took > overdueAfter+200*ms {
+		t.Errorf("served %v, after %v", again.served(), again.took)
+	}
+}
+
 func TestOverloadIsRefusedSoonAndWastesLittle(t *testing.T) {
 	served := func(rate float64) (count int) {
 		n, rng := newNode(0.4), rand.New(rand.NewPCG(1, 2))
