@@ -93,7 +93,7 @@ func (t *tenant) expectedDelay(lag time.Duration) time.Duration {
 
 // HasBaton guesses, without decoding it, whether a call continues a stream.
 func HasBaton(body []byte) bool {
-	_, rest, found := bytes.Cut(body, []byte(`"baton"`))
+	_, rest, found := bytes.Cut(body, []byte(`baton"`)) // a quote first would match all along the way
 	return found && bytes.HasPrefix(bytes.TrimLeft(rest, ": \t\r\n"), []byte(`"`))
 }
 

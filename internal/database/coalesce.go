@@ -19,7 +19,7 @@ const (
 	// fullTurn calls need not wait for more.
 	fullTurn = 12
 	// Only a database whose calls have overlapped within overlapMemory coalesces them. A client
-	// that waits for each reply would gain nothing.
+	// that waits for each reply would gain nothing. Nor would transactions, which cannot share a turn.
 	overlapMemory = 2 * time.Second
 
 	usageWindow = 100 * time.Millisecond
@@ -43,8 +43,11 @@ func (m *Manager) enqueue(t *tenant, now time.Duration) {
 	if t.calls.Load() > 1 {
 		t.overlapUntil = now + overlapMemory
 	}
-	worthwhile := m.coalescer.interval > 0 && now < t.overlapUntil &&
-		len(t.inbox) < fullTurn && !t.inTransaction
+	if t.inTransaction {
+		t.interactiveUntil = now + overlapMemory
+	}
+	worthwhile := m.coalescer.interval > 0 && now < t.overlapUntil && now >= t.interactiveUntil &&
+		len(t.inbox) < fullTurn
 	switch {
 	case worthwhile && t.state == resting:
 		t.state, t.coalesceFrom = coalescing, now

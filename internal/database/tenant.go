@@ -54,18 +54,18 @@ type tenant struct {
 	confirmed atomic.Uint64
 
 	// Guarded by Manager.mu.
-	state         tenantState
-	readyAt       time.Duration
-	usedAt        time.Duration
-	coalesceFrom  time.Duration // when the first of the calls that coalesce arrived
-	overlapUntil  time.Duration
-	footprint     int64  // see residence
-	inbox         []*job // for the next turn
-	grant         *grant // for the next turn
-	backlog       int    // queue.len() as the last turn left it
-	diskCost      diskCost
-	inTransaction bool               // txn != nil as the last turn left it
-	onSnapshots   map[uint64]*reader // the transactions that readers have, by id
+	state                          tenantState
+	readyAt                        time.Duration
+	usedAt                         time.Duration
+	coalesceFrom                   time.Duration // when the first of the calls that coalesce arrived
+	overlapUntil, interactiveUntil time.Duration
+	footprint                      int64  // see residence
+	inbox                          []*job // for the next turn
+	grant                          *grant // for the next turn
+	backlog                        int    // queue.len() as the last turn left it
+	diskCost                       diskCost
+	inTransaction                  bool               // txn != nil as the last turn left it
+	onSnapshots                    map[uint64]*reader // the transactions that readers have, by id
 
 	// The rest belongs to the worker whose turn it is.
 	queue      queue[*job]

@@ -33,8 +33,9 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 		x.reset()
 	}
 	t.commit()
-	// Its pages would be as cold by its next turn, and the head has them too.
-	if cold && t.conn != nil {
+	// Its pages would be as cold by its next turn, and the head has them too. A transaction
+	// will be back much sooner.
+	if cold && t.conn != nil && t.txn == nil {
 		t.conn.DropPages()
 	}
 }
