@@ -24,8 +24,8 @@ const (
 	turnsPerWorker = 3
 )
 
-// defaultWorkers leaves a third of the CPUs to the rounds, the network and the files.
-func defaultWorkers() int { return max(1, int(machine.CPUs()*2/3+0.5)) }
+// defaultWorkers leaves about a third of the CPUs to the rounds, the network and the files.
+func defaultWorkers() int { return max(1, int(machine.CPUs()*2/3+0.7)) }
 
 // scheduler is guarded by Manager.mu.
 type scheduler struct {
