@@ -51,11 +51,11 @@ a change anyway, which bounds the waste, and it would need a search for the last
 |---|---|---|---|---|---|
 | Between pages | 46,000 and 3,000 | 531 | 10.3, 8.2 | 8.8, 4.4 | 11.1, 5.9 |
 | | 300,000 and 12,000 | 514 | 7.2, 7.2 | 17.7, 16.2 | 20.0, 18.4 |
-| Within a page | 46,000 and 3,000 | 1,446 | 19.4, 29.2 | 6.8, 4.4 | 10.7, 6.0 |
-| | 300,000 and 12,000 | 1,261 | 17.0, 13.8 | 15.1, 14.6 | 18.3, 17.9 |
+| Within a page (b3a9138) | 46,000 and 3,000 | 1,443 | 7.5, 7.4 | 3.9, 4.3 | 5.0, 5.5 |
+| | 300,000 and 12,000 | 1,258 | 7.0, 7.0 | 14.2, 13.6 | 16.4, 15.8 |
 
-We expected the exchanges to be what a new leader pays for. They are not: it pays for sorting the pending patches, and for the few pages that every posting
-changes. (Sealing is slower within a page only because that variant shares the search, which finds bytes elsewhere and may not use them.)
+We expected the exchanges to be what a new leader pays for. They add about a fifth: most is sorting the pending patches, and the few pages that every posting
+changes.
 Searching edits from 128 bytes on instead of 256 saved 2% of the bytes for a third more time in the larger case.
 
 CLUSTER
@@ -73,8 +73,22 @@ already, unless reports are reading it. The next run failed over in 381 ms. (Tha
 - Under pressure for memory, taking the largest first would have the 200 MB databases rewrite their hot files every few seconds. The order is by memory × age ÷ cost, which is what minimises the sum of the costs. That is reasoned, not measured.
 - A fold owes the disk an operation for each hot page, whatever the design. It waits for half an hour without a change, for a stop, or for the disk to run short.
 
+## Other kinds of work
+
+Three nodes on four shared CPUs, in memory: 300 blobs of 100 KB, 80,000 indexed rows, five large deletes and a VACUUM. Seconds of CPU over all nodes, in three alternating runs.
+
+| | 4 KiB pages | 512 bytes | 64 KiB | `auto_vacuum` |
+|---|---|---|---|---|
+| f167726 | 2.3, 2.2, 2.4 | 3.3, 2.4, 3.3 | 2.5, 2.4, 2.2 | 2.4, 2.6, 3.0 |
+| 656c411 | 3.2, 3.2, 2.8 | 2.8, 2.8, 3.5 | 2.4, 2.6, 2.8 | 2.3, 2.3, 2.6 |
+
+The first column is a third worse. It also ran first, on a new process, and we did not find out which of the two is the reason.
+
 ## What the tests found
 
 - Salvage first preferred whichever manifest had the higher index. The model test showed a `hashes` from a rename that had reported an error, whose pages a later checkpoint had then overwritten. Salvage now follows the store's rule.
 - A file that had replayed its log counted as sound without having been opened, so one that was missing could be elected. It is now opened first.
+- A review by someone else found no lost write and no wrong read, but six failures, all about room and stopping. A checkpoint now needs room of its own, and we had promised that for only two seconds.
+  A checkpoint without room held the shared log. A hot file that did not fit twice was not folded while its replica was recovering. And a stop could exit 0 beside a hot file.
+- Hot files first gave way as soon as they took half of the room that was left. With 2 GB still free, that folded busy databases in the middle of month end and halved the rate. Only idle ones now go so early.
 - Four bugs are planted in the simulator: no sync of `NAME.db`, none of the directory, pages overwritten in place, and a delta applied twice. It catches each.

@@ -15,6 +15,9 @@ import (
 
 // A Node is one command line, which can be run again and again. Its Client talks to it.
 type Node struct {
+	// Flags are added to its command line at the next start.
+	Flags []string
+
 	Client
 	Name string
 	HTTP string // HOST:PORT
@@ -86,7 +89,7 @@ func (n *Node) Start() {
 	c.must(err)
 	defer log.Close()
 	fmt.Fprintf(log, "---- started at %s\n", time.Now().Format(time.StampMilli))
-	p := &process{cmd: Command(c.t, n.args...), done: make(chan struct{})}
+	p := &process{cmd: Command(c.t, append(n.args, n.Flags...)...), done: make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
 	closeProxy := func() {}
 	if c.options.Proxy {

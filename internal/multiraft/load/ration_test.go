@@ -1,0 +1,26 @@
+package load
+
+import (
+	"testing"
+	"time"
+)
+
+func TestEachGroupGetsItsShareAndASlowOneEverything(t *testing.T) {
+	for _, c := range []struct {
+		share float64
+		every time.Duration
+		want  int
+	}{{1, time.Millisecond, 1000}, {0.25, time.Millisecond, 250}, {0.01, time.Second, 1000}, {0, time.Second, 0}} {
+		var r Ration
+		var s Share
+		taken := 0
+		for i := range time.Duration(1000) {
+			if r.Set((i+1)*c.every, c.share); r.Admit(&s) {
+				taken++
+			}
+		}
+		if taken != c.want || r.None() != (c.share == 0) {
+			t.Errorf("at a share of %v, %d of 1,000 writes %v apart were taken", c.share, taken, c.every)
+		}
+	}
+}
