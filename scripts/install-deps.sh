@@ -16,6 +16,7 @@ needs=(
 	ip:iproute2
 	nft:nftables
 	strace:strace
+	haproxy:haproxy
 	prometheus:prometheus
 	promtool:prometheus
 	taskset:util-linux

@@ -59,22 +59,36 @@ func dbList(r *remote) *cobra.Command {
 			if state != "" {
 				return r.listTroubled(ctx, health.State(state))
 			}
-			databases, err := r.List(ctx)
-			if err != nil {
-				return err
-			}
-			if r.json {
-				return printJSON(r.out, map[string]any{"databases": databases})
-			}
-			t := newTable(r.out, "NAME", "NODES")
-			for _, d := range databases {
-				t.add(d.Name, strings.Join(d.Nodes, ","))
-			}
-			return t.flush()
+			return r.listAvailable(ctx)
 		}),
 	}
 	cmd.Flags().StringVar(&state, "state", "", "list only those in a `state`: unavailable or at_risk")
 	return cmd
+}
+
+func (r *remote) listAvailable(ctx context.Context) error {
+	list, err := r.ListAvailable(ctx)
+	if err != nil {
+		return err
+	}
+	if r.json {
+		answer := map[string]any{"databases": list.Databases}
+		if list.Incomplete {
+			answer["incomplete"], answer["missing_cells"] = true, list.MissingCells
+		}
+		err = printJSON(r.out, answer)
+	} else {
+		t := newTable(r.out, "NAME", "NODES")
+		for _, d := range list.Databases {
+			t.add(d.Name, strings.Join(d.Nodes, ","))
+		}
+		err = t.flush()
+	}
+	if err == nil && list.Incomplete {
+		err = exitError{exitPartial, fmt.Errorf("the directory does not answer in cells %v, so "+
+			"databases of those are missing from this list", list.MissingCells)}
+	}
+	return err
 }
 
 func dbDescribe(r *remote) *cobra.Command {

@@ -73,6 +73,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 		newMigrateCommand(),
 		newStatusCommand(),
 		newNodeCommand(),
+		newCellCommand(),
 		newSetAsideCommand(),
 		newSecretCommand(),
 		newTokenCommand(),

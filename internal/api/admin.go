@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strconv"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
@@ -21,9 +22,10 @@ type Cluster interface {
 	admission.Cluster
 
 	Identify(ctx context.Context, name string) (cluster.Ref, error)
-	Create(ctx context.Context, db cluster.Ref, file io.Reader) error
+	Create(ctx context.Context, db cluster.Ref, file io.Reader) (address string, err error)
 	Delete(ctx context.Context, db cluster.Ref) error
 	List(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
+	ListAvailable(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
 	Troubled(ctx context.Context, state health.State, after string, limit int) (
 		cluster.DatabasePage, error)
 	Describe(ctx context.Context, name string) (cluster.Database, error)
@@ -39,6 +41,7 @@ type Cluster interface {
 	Purge(ctx context.Context, node, id string, last bool) error
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
+	Cells() ([]cluster.Cell, error)
 	Drain(ctx context.Context, node string) error
 	Remove(ctx context.Context, node string, lost []string) error
 	Overview(ctx context.Context) (cluster.Overview, error)
@@ -47,7 +50,10 @@ type Cluster interface {
 const defaultPage, maxPage = 1000, 10_000
 
 // admin translates between HTTP and a Cluster, which makes all decisions.
-type admin struct{ cluster Cluster }
+type admin struct {
+	cluster Cluster
+	scheme  string // by which clients reach nodes
+}
 
 func (a admin) endpoints() map[string]Endpoint {
 	return map[string]Endpoint{
@@ -66,6 +72,7 @@ func (a admin) endpoints() map[string]Endpoint {
 		"GET /v1/set-aside":                a.setAside,
 		"DELETE /v1/set-aside/{node}/{id}": a.purge,
 
+		"GET /v1/cells":               a.cells,
 		"GET /v1/nodes":               a.nodes,
 		"POST /v1/nodes/{node}/drain": a.drain,
 		"DELETE /v1/nodes/{node}":     a.remove,
@@ -122,7 +129,9 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 	if file == nil && r.Header.Get("Content-Type") == sqliteType {
 		file = body // an import, of a file that is empty
 	}
-	finish(w, r, http.StatusCreated, named{db.Name}, a.cluster.Create(r.Context(), db, file))
+	address, err := a.cluster.Create(r.Context(), db, file)
+	best := url.URL{Scheme: a.scheme, Host: address, Path: "/db/" + db.Name + "/"}
+	finish(w, r, http.StatusCreated, map[string]string{"name": db.Name, "url": best.String()}, err)
 }
 
 func (a admin) export(w http.ResponseWriter, r *http.Request) {
@@ -164,7 +173,11 @@ func (a admin) list(r *http.Request) (int, any, error) {
 	var err error
 	switch state := health.State(params.Get("state")); state {
 	case "":
-		page, err = a.cluster.List(r.Context(), params.Get("after"), limit)
+		list := a.cluster.List
+		if params.Get("partial") == "true" {
+			list = a.cluster.ListAvailable
+		}
+		page, err = list(r.Context(), params.Get("after"), limit)
 	case health.AtRisk, health.Unavailable:
 		page, err = a.cluster.Troubled(r.Context(), state, params.Get("after"), limit)
 	default:
@@ -205,6 +218,11 @@ func (a admin) drain(r *http.Request) (int, any, error) {
 func (a admin) nodes(r *http.Request) (int, any, error) {
 	nodes, err := a.cluster.Nodes(r.Context())
 	return http.StatusOK, map[string]any{"nodes": nodes}, err
+}
+
+func (a admin) cells(*http.Request) (int, any, error) {
+	cells, err := a.cluster.Cells()
+	return http.StatusOK, map[string]any{"cells": cells}, err
 }
 
 func (a admin) status(r *http.Request) (int, any, error) {

@@ -42,16 +42,16 @@ func (*fakeCluster) TokenEpoch(context.Context, string) (int64, error) { return 
 
 func (c *fakeCluster) Delete(context.Context, cluster.Ref) error { return c.err }
 
-func (c *fakeCluster) Create(_ context.Context, db cluster.Ref, file io.Reader) error {
+func (c *fakeCluster) Create(_ context.Context, db cluster.Ref, file io.Reader) (string, error) {
 	if _, exists := c.files.LoadOrStore(db.Name, "empty"); exists {
-		return cluster.ErrExists
+		return "", cluster.ErrExists
 	}
 	if file == nil {
-		return nil
+		return "n1:4000", nil
 	}
 	content, err := io.ReadAll(file)
 	c.files.Store(db.Name, string(content))
-	return err
+	return "n1:4000", err
 }
 
 func (c *fakeCluster) Export(_ context.Context, db cluster.Ref) (io.ReadCloser, int64, error) {

@@ -33,7 +33,10 @@ func (s *Server) routes() *http.ServeMux {
 	}
 
 	guard := func(pattern string, h http.HandlerFunc) { mux.Handle(pattern, s.adminOnly(h)) }
-	a := admin{s.o.Cluster}
+	a := admin{cluster: s.o.Cluster, scheme: "http"}
+	if s.o.CertFile != "" {
+		a.scheme = "https"
+	}
 	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
 	guard("GET /v1/databases/{database}/export", throttle(a.export))
 	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -134,6 +135,33 @@ func (c *Client) List(ctx context.Context) ([]cluster.DatabaseEntry, error) {
 			return all, nil
 		}
 	}
+}
+
+// ListAvailable is List for the cells that answer, and says which do not.
+func (c *Client) ListAvailable(ctx context.Context) (cluster.DatabasePage, error) {
+	all := cluster.DatabasePage{Databases: []cluster.DatabaseEntry{}}
+	for after := ""; ; {
+		var page cluster.DatabasePage
+		path := fmt.Sprintf("/v1/databases?partial=true&after=%s&limit=%d", url.QueryEscape(after),
+			pageSize)
+		if err := c.call(ctx, http.MethodGet, path, nil, &page); err != nil {
+			return all, err
+		}
+		all.Databases = append(all.Databases, page.Databases...)
+		missing := append(all.MissingCells, page.MissingCells...)
+		all.MissingCells = slices.Compact(slices.Sorted(slices.Values(missing)))
+		if all.Incomplete = all.Incomplete || page.Incomplete; page.Next == "" {
+			return all, nil
+		}
+		after = page.Next
+	}
+}
+
+// Cells returns the cells, and the names that belong in each.
+func (c *Client) Cells(ctx context.Context) ([]cluster.Cell, error) {
+	var answer struct{ Cells []cluster.Cell }
+	err := c.call(ctx, http.MethodGet, "/v1/cells", nil, &answer)
+	return answer.Cells, err
 }
 
 // Troubled returns the databases that are in a state other than healthy, in order of name.

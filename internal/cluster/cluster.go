@@ -233,3 +233,18 @@ func (f Fleet) NoteUpkeep(job string, err error) { f.Members.Upkeep.Note(job, er
 
 // Size returns how many nodes the cluster has, once this one is a member.
 func (f Fleet) Size() int { return len(f.View().Nodes) }
+
+// Announce tells all cells that the released migrations have changed, by a number that stands for
+// them. A cluster of one cell has nobody to tell.
+func (f Fleet) Announce(ctx context.Context, migrations uint64) error {
+	if v := f.View(); v.Migrations == migrations || len(v.Shares) == 1 {
+		return nil
+	}
+	return f.Amend(ctx, func(t *topology.Topology) error {
+		t.Migrations = migrations
+		return nil
+	})
+}
+
+// Announced returns the last such number to have reached this node, which must be a member.
+func (f Fleet) Announced() uint64 { return f.View().Migrations }

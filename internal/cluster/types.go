@@ -20,6 +20,7 @@ type (
 	Verification  = tenants.Verification
 
 	Node         = status.Node
+	Cell         = status.Cell
 	Overview     = status.Overview
 	NodeOverview = status.NodeOverview
 

@@ -3,8 +3,9 @@
 // Each database gets each migration at most once, atomically and in order, because it records the
 // migration in the same transaction. No database is missed, because the job keeps no list of its
 // own: it asks the directory, over and over, which databases are behind, and a new one starts
-// behind. So the job has no state to lose. It runs on the cluster's coordinator, and it does no
-// harm if for a while two nodes think they are that.
+// behind. So the job has no state to lose. The cluster's coordinator tries a new
+// migration on a few databases, and then one node of each cell takes it through that cell. It does
+// no harm if for a while two nodes think they are either.
 package migrate
 
 import (
@@ -17,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
@@ -29,10 +31,10 @@ const (
 	// canaries is how many databases must take a migration before the rest get it.
 	canaries = 5
 
-	// The job is paced twice: by a rate, and by a window that slows it when the nodes are busy.
+	// Each cell's work is paced twice: by a rate, and by a window that slows it when the nodes are busy.
 	visitInterval = time.Second / 400
 	visitsAtOnce  = 16
-	// pageSize bounds the visits that are repeated if the coordinator dies.
+	// pageSize bounds the visits that are repeated if a steward dies.
 	pageSize = 500
 
 	tick = 500 * time.Millisecond
@@ -63,6 +65,11 @@ type Cluster interface {
 	// Coordinator reports whether this node is, most likely, the one that runs the job. If so,
 	// rootIndex changes whenever the root database does.
 	Coordinator() (rootIndex uint64, ok bool)
+	// Steward reports whether this node is, most likely, the one that works through a cell.
+	Steward() (cell int, ok bool)
+	// Announce spreads a number that stands for the released migrations, and Announced reads it.
+	Announce(ctx context.Context, migrations uint64) error
+	Announced() uint64
 	// NoteUpkeep records how an attempt at a background job ended.
 	NoteUpkeep(job string, err error)
 }
@@ -82,33 +89,32 @@ func New(c Cluster, log *slog.Logger) *Migrator {
 	m := &Migrator{cluster: c, log: log, catchUps: semaphore.NewWeighted(2 * visitsAtOnce)}
 	m.known.Store(new(history))
 	m.shared.read = m.catalog
-	m.shared.gap = func() time.Duration { return time.Duration(c.Size()) * rootShare }
+	m.shared.gap = func(took time.Duration) time.Duration { return gap(c.Size(), took) }
 	return m
 }
 
-// Run does the job whenever this node is the coordinator, until ctx ends.
+// Run does this node's part of the job, if it has one, until ctx ends.
 func (m *Migrator) Run(ctx context.Context) {
 	const job = "running migrations"
+	var source source
 	var sweptTo int64
 	var sweptAt time.Time
-	var emptyAt uint64 // an index of the root at which there were no migrations
 	for ticks := time.Tick(tick); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		rootIndex, ok := m.cluster.Coordinator()
-		if !ok || rootIndex == emptyAt {
+		cell, ok := m.cluster.Steward()
+		if !ok {
 			m.cluster.NoteUpkeep(job, nil)
-			continue // reading the root would keep it awake
+			continue
 		}
-		h, err := m.runTrials(ctx)
-		if err == nil && len(*m.known.Load()) == 0 {
-			emptyAt = rootIndex
-		}
+		h, err := source.released(ctx, m)
 		if len(h) > 0 && (h.lastID() != sweptTo || time.Since(sweptAt) > sweepInterval) {
-			err = m.sweep(ctx, h)
+			if err = m.sweep(ctx, cell, h); err != nil {
+				source.announced = 0 // it may be out of date
+			}
 			sweptTo, sweptAt = h.lastID(), time.Now()
 		} else if len(h) > 0 && err == nil {
 			continue // the last sweep's outcome stands
@@ -117,9 +123,49 @@ func (m *Migrator) Run(ctx context.Context) {
 	}
 }
 
-func (m *Migrator) coordinating() bool {
-	_, ok := m.cluster.Coordinator()
-	return ok
+// source is what a steward remembers so as not to read the root, which would keep it awake.
+type source struct {
+	emptyAt uint64 // at the coordinator, an index of the root at which there were no migrations
+
+	announced uint64  // elsewhere, the announcement that led to the last reading
+	history   history // what that had released
+}
+
+// released returns the migrations that all databases should have.
+func (s *source) released(ctx context.Context, m *Migrator) (history, error) {
+	if rootIndex, ok := m.cluster.Coordinator(); ok {
+		if rootIndex == s.emptyAt {
+			return nil, nil
+		}
+		h, err := m.runTrials(ctx)
+		if err == nil || len(h) > 0 {
+			err = cmp.Or(m.cluster.Announce(ctx, h.fingerprint()), err)
+		}
+		if err == nil && len(*m.known.Load()) == 0 {
+			s.emptyAt = rootIndex
+		}
+		return h, err
+	}
+	switch announced := m.cluster.Announced(); announced {
+	case 0:
+		return nil, nil
+	case s.announced:
+	default:
+		c, err := m.shared.get(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.announced, s.history = announced, c.released()
+	}
+	return s.history, nil
+}
+
+// fingerprint is zero only if h is empty.
+func (h history) fingerprint() uint64 {
+	if len(h) == 0 {
+		return 0
+	}
+	return xxh3.HashString(fmt.Sprint(h.ids())) | 1
 }
 
 // runTrials releases the migrations that pass their trial, and returns all that are released.
@@ -163,17 +209,21 @@ func (m *Migrator) trial(ctx context.Context, h history, held []string) (stage, 
 		case !more:
 			return onTrial, nil // no database is available
 		default:
-			if after, more, err = m.visitPage(ctx, h, after, canaries-s.Done); err != nil {
+			if after, more, err = m.visitPage(ctx, m.cluster.Directory(), h, after, canaries-s.Done); err != nil {
 				return onTrial, err
 			}
 		}
 	}
 }
 
-// sweep visits once each database that is behind h.
-func (m *Migrator) sweep(ctx context.Context, h history) (err error) {
-	for after, more := "", true; more && err == nil && m.coordinating(); {
-		after, more, err = m.visitPage(ctx, h, after, pageSize)
+// sweep visits once each database of a cell that is behind h, for as long as that is this node's task.
+func (m *Migrator) sweep(ctx context.Context, cell int, h history) (err error) {
+	names := m.cluster.Directory().InCell(cell)
+	for after, more := "", true; more && err == nil; {
+		if now, ok := m.cluster.Steward(); !ok || now != cell {
+			break
+		}
+		after, more, err = m.visitPage(ctx, names, h, after, pageSize)
 	}
 	return err
 }
@@ -181,10 +231,10 @@ func (m *Migrator) sweep(ctx context.Context, h history) (err error) {
 var errStopped = errors.New("a migration was withdrawn or replaced, or the database is held")
 
 // visitPage visits the next few databases that are behind h.
-func (m *Migrator) visitPage(ctx context.Context, h history, after string, limit int) (
-	last string, more bool, err error) {
+func (m *Migrator) visitPage(ctx context.Context, names *directory.Directory, h history,
+	after string, limit int) (last string, more bool, err error) {
 	page, err := within(ctx, func(ctx context.Context) (page []directory.Entry, err error) {
-		page, more, err = m.cluster.Directory().Behind(ctx, h.lastID(), h.ids(), after, limit)
+		page, more, err = names.Behind(ctx, h.lastID(), h.ids(), after, limit)
 		return page, err
 	})
 	if err != nil || len(page) == 0 {

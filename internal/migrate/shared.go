@@ -7,17 +7,27 @@ import (
 	"time"
 )
 
-// rootShare is the least mean time between reads at the root's leader, when every node creates.
-const rootShare = 3 * time.Millisecond
+const (
+	// rootShare is the mean time between reads at a busy root's leader, when every node creates.
+	rootShare = 3 * time.Millisecond
+	// restFactor times a read's own duration is enough rest while the root answers quickly.
+	restFactor = 8
+)
+
+// gap is the least time from the start of one read to that of the next, given how long it took.
+func gap(nodes int, took time.Duration) time.Duration {
+	return min(time.Duration(nodes)*rootShare, restFactor*took)
+}
 
 // A sharedRead lets callers share reads of the catalog. Every creation in the cluster needs one,
 // and all of them go to the root's leader: each node has at most one in flight, and begins them
-// further apart the more nodes there are. So the root's load does not grow with the cluster.
+// further apart as the root slows down. So a creation waits for the cluster's size only if the
+// whole cluster is creating.
 //
 // A caller gets only a read that began after it asked, so its result is still linearizable.
 type sharedRead struct {
 	read func(context.Context) (*catalog, error)
-	gap  func() time.Duration // the least from the start of one read to that of the next
+	gap  func(took time.Duration) time.Duration
 
 	mu      sync.Mutex
 	running bool
@@ -67,15 +77,15 @@ func (s *sharedRead) join() *reading {
 
 func (s *sharedRead) run() {
 	for r := s.take(); r != nil; r = s.take() {
-		rested := time.After(s.gap())
 		r.began = time.Now()
 		// The result serves several callers, so no one caller's leaving may cut it short.
 		r.catalog, r.err = within(context.Background(), s.read)
 		if r.err == nil {
 			s.latest.Store(r)
 		}
+		took := time.Since(r.began)
 		close(r.done)
-		<-rested
+		time.Sleep(s.gap(took) - took)
 	}
 }
 

@@ -12,7 +12,7 @@ func TestCallersShareOnlyAReadThatHasNotBegun(t *testing.T) {
 	s := &sharedRead{read: func(context.Context) (*catalog, error) {
 		began <- struct{}{}
 		return <-answers, nil
-	}, gap: func() time.Duration { return 0 }}
+	}, gap: func(time.Duration) time.Duration { return 0 }}
 	first := s.join()
 	<-began
 	second, third := s.join(), s.join()
@@ -33,7 +33,7 @@ func TestANodeSpacesItsReadsOfTheRoot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &sharedRead{
 			read: func(context.Context) (*catalog, error) { return nil, nil },
-			gap:  func() time.Duration { return time.Second },
+			gap:  func(time.Duration) time.Duration { return time.Second },
 		}
 		began := time.Now()
 		for i := range 3 {
@@ -44,4 +44,10 @@ func TestANodeSpacesItsReadsOfTheRoot(t *testing.T) {
 		}
 		time.Sleep(time.Second) // for the last gap
 	})
+}
+
+func TestOnlyASlowRootMakesALargeClusterWait(t *testing.T) {
+	if gap(1000, time.Millisecond) != gap(10, time.Millisecond) || gap(1000, time.Second) != 3*time.Second {
+		t.Fatal(gap(10, time.Millisecond), gap(1000, time.Millisecond), gap(1000, time.Second))
+	}
 }

@@ -183,6 +183,8 @@ func (f *fleet) awaitStatus(what string, check func(status) error) (s status) {
 	return s
 }
 
+func near(n int, mean float64) bool { return math.Abs(float64(n)-mean) <= max(3, mean/10) }
+
 // awaitEven waits until that many nodes are up, and hold every replica and leader evenly: within a
 // tenth, or three, of the mean.
 func (f *fleet) awaitEven(nodes int) status {
@@ -192,9 +194,6 @@ func (f *fleet) awaitEven(nodes int) status {
 			return m.State != "up"
 		})
 		leaders, total := float64(len(f.databases))/float64(nodes), 0
-		near := func(n int, mean float64) bool {
-			return math.Abs(float64(n)-mean) <= max(3, mean/10)
-		}
 		for _, m := range up {
 			if total += m.Replicas; !near(m.Replicas, 3*leaders) || !near(m.Leaders, leaders) {
 				return fmt.Errorf("%s is uneven", m.Name)

@@ -217,14 +217,8 @@ func TestCellsSplitAndMerge(t *testing.T) {
 		f.Join()
 	}
 	f.create(170) // while the directory splits
-	f.awaitStatus("cells and shards have split", func(s status) error {
-		if s.Cells != 3 || s.Shards != 8 {
-			return errors.New("not yet")
-		}
-		return nil
-	})
+	f.awaitCells(3)
 	f.checkListed()
-	f.awaitCells(f.awaitEven(17))
 
 	leavers := f.Nodes[9:]
 	for _, n := range leavers {
@@ -244,31 +238,4 @@ func TestCellsSplitAndMerge(t *testing.T) {
 	f.checkListed()
 	f.audit()
 	f.awaitNoStrays()
-}
-
-// awaitCells waits until every database lies inside one cell, and every cell holds a shard.
-func (f *fleet) awaitCells(s status) {
-	f.t.Helper()
-	cellOf := func(name string) (int, error) {
-		d, err := f.any().Describe(name)
-		for _, r := range d.Replicas {
-			if s.node(r.Node).Cell != s.node(d.Leader).Cell {
-				return 0, fmt.Errorf("%+v straddles cells", d)
-			}
-		}
-		return s.node(d.Leader).Cell, err
-	}
-	f.Eventually("databases lie inside cells", func() error {
-		cells := map[int]bool{}
-		for i := range s.Shards {
-			cell, err := cellOf(fmt.Sprintf("_shard-%d", i))
-			if cells[cell] = true; err != nil {
-				return err
-			}
-		}
-		if len(cells) != s.Cells {
-			return fmt.Errorf("only cells %v hold shards", cells)
-		}
-		return forEach(f.databases, func(name string) error { _, err := cellOf(name); return err })
-	})
 }

@@ -7,10 +7,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -19,6 +22,8 @@ const (
 	fanOut = 32
 	// batch bounds the names in one transaction, which holds up the shard's lookups.
 	batch = 500
+	// availableWithin outlasts an election.
+	availableWithin = 4 * time.Second
 )
 
 // onEach runs idempotent statements as one transaction on every shard, and returns each shard's
@@ -26,14 +31,16 @@ const (
 func (d *Directory) onEach(ctx context.Context, stmts ...hrana.Statement) (
 	results [][]hrana.Result, err error) {
 	err = systemsql.Retry(ctx, func() error {
-		t := d.cluster.Topology()
-		results = make([][]hrana.Result, len(t.Shards))
+		shards := d.shards()
+		results = make([][]hrana.Result, len(shards))
 		var g errgroup.Group
 		g.SetLimit(fanOut)
-		for i, s := range t.Shards {
+		for i, s := range shards {
 			g.Go(func() (err error) {
-				results[i], err = d.try(ctx, s, s.To-1, stmts)
-				return err
+				if results[i], err = d.try(ctx, s, s.To-1, stmts); err != nil {
+					return fmt.Errorf("the directory in cell %d: %w", s.Cell, err)
+				}
+				return nil
 			})
 		}
 		return g.Wait()
@@ -46,6 +53,30 @@ func (d *Directory) List(ctx context.Context, after string, limit int) ([]Entry,
 	return d.listWhere(ctx, "true", after, limit)
 }
 
+// ListAvailable is List for the shards that answer now. It also returns the others.
+func (d *Directory) ListAvailable(ctx context.Context, after string, limit int) (
+	_ []Entry, more bool, silent []topology.Shard, _ error) {
+	shards := d.shards()
+	failed := make([]bool, len(shards))
+	work.Each(shards, len(shards), func(i int, s topology.Shard) {
+		ctx, cancel := context.WithTimeout(ctx, availableWithin)
+		defer cancel()
+		_, err := d.read(ctx, s, hrana.SQL(`SELECT 1`))
+		failed[i] = err != nil
+	})
+	for i, s := range shards {
+		if failed[i] {
+			silent = append(silent, s)
+		}
+	}
+	entries, more, err := d.limited(func(s topology.Shard) bool {
+		return !slices.ContainsFunc(silent, func(other topology.Shard) bool {
+			return other.From <= s.From && s.From < other.To
+		})
+	}).List(ctx, after, limit)
+	return entries, more, silent, err
+}
+
 // On is List for the databases that are hinted to be on a node.
 func (d *Directory) On(ctx context.Context, node, after string, limit int) ([]Entry, bool, error) {
 	word := fmt.Sprintf("CAST(x'%x' AS TEXT)", " "+node+" ")
@@ -56,7 +87,7 @@ func (d *Directory) On(ctx context.Context, node, after string, limit int) ([]En
 func (d *Directory) listWhere(ctx context.Context, condition, after string, limit int) (
 	[]Entry, bool, error) {
 	// Names fall on shards at random, so a little over its share from each is nearly always enough.
-	each := min(limit+1, 2*limit/len(d.cluster.Topology().Shards)+16)
+	each := min(limit+1, 2*limit/max(len(d.shards()), 1)+16)
 	var page []Entry
 	for {
 		shards, err := d.onEach(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
@@ -82,7 +113,7 @@ func (d *Directory) listWhere(ctx context.Context, condition, after string, limi
 		if len(page) > limit || horizon == "" {
 			return page[:min(limit, len(page))], len(page) > limit, nil
 		}
-		after = horizon
+		after, each = horizon, min(limit+1, 2*each) // some shard is wider than the rest
 	}
 }
 

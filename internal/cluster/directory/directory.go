@@ -13,6 +13,7 @@ package directory
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
@@ -119,12 +120,33 @@ type Cluster interface {
 // Directory is a client of all shards. It keeps no state.
 type Directory struct {
 	cluster Cluster
+	// only, if set, limits the calls that go to every shard.
+	only func(topology.Shard) bool
 	// remembered is rememberedEnds, except in tests.
 	remembered int
 }
 
 // New returns a directory client.
-func New(c Cluster) *Directory { return &Directory{c, rememberedEnds} }
+func New(c Cluster) *Directory { return &Directory{cluster: c, remembered: rememberedEnds} }
+
+// InCell returns a client whose lists and counts cover only the names of one cell.
+func (d *Directory) InCell(cell int) *Directory {
+	return d.limited(func(s topology.Shard) bool { return s.Cell == cell })
+}
+
+func (d *Directory) limited(only func(topology.Shard) bool) *Directory {
+	limited := *d
+	limited.only = only
+	return &limited
+}
+
+func (d *Directory) shards() []topology.Shard {
+	all := d.cluster.Topology().Shards
+	if d.only == nil {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), func(s topology.Shard) bool { return !d.only(s) })
+}
 
 // Init makes a founding shard ready for use. It may be repeated.
 func (d *Directory) Init(ctx context.Context, s topology.Shard) error {

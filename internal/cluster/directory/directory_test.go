@@ -156,7 +156,7 @@ func TestEndsAreRememberedWithinABound(t *testing.T) {
 	var names []string
 	for i := 0; len(names) < 31; i++ { // all in the half that a split moves
 		name := fmt.Sprint("db", i)
-		if hash := topology.Hash(name); shard.Middle() <= hash && hash < shard.To {
+		if hash := topology.Hash(name); middle(shard) <= hash && hash < shard.To {
 			names = append(names, name)
 		}
 	}
@@ -182,7 +182,7 @@ func TestEndsAreRememberedWithinABound(t *testing.T) {
 	}
 
 	heir := n.found()
-	n.top.SetHeir(shard.Group, topology.System{Group: heir})
+	n.top.Hand(halve(shard), topology.System{Group: heir})
 	must(0, n.CopyToHeir(ctx, n.top.Shards[0]))
 	n.top.Inherit(heir)
 	if e := must(n.Reserve(ctx, names[0], 77, "n")); e.NotBefore < 100 {
@@ -278,10 +278,10 @@ func TestSplit(t *testing.T) {
 	n, ctx := start(t), t.Context()
 	names := n.fill()
 	heir := n.found()
-	n.top.SetHeir(n.top.Shards[0].Group, topology.System{Group: heir})
+	n.top.Hand(halve(n.top.Shards[0]), topology.System{Group: heir})
 	parent := n.top.Shards[0]
 	moved := names[slices.IndexFunc(names, func(name string) bool {
-		return topology.Hash(name) >= parent.Middle() && topology.Hash(name) < parent.To
+		return topology.Hash(name) >= parent.Cut && topology.Hash(name) < parent.To
 	})]
 	group := must(n.Get(ctx, moved)).Group
 	must(n.Free(ctx, moved, 999, &membership.Config{Deleted: true}, 0, "")) // an earlier one of that name
@@ -310,4 +310,10 @@ func TestSplit(t *testing.T) {
 		}
 		must(0, n.Prune(ctx, parent))
 	}
+}
+
+func middle(s topology.Shard) uint64 { return (s.From + s.To) / 2 }
+
+func halve(s topology.Shard) topology.Handover {
+	return topology.Handover{Shard: s, Cut: middle(s), Cell: s.Cell}
 }

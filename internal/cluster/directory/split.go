@@ -8,7 +8,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
-// CopyToHeir moves the upper half of a shard to its heir. From its start until the topology names
+// CopyToHeir moves the hashes of a shard from its Cut on to its heir. From its start until the topology names
 // the heir, nobody answers for those names: lookups wait, and cached routes keep working.
 //
 // It may be run again after a crash, or by two nodes at once. The parent stops writing before the
@@ -18,7 +18,7 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if _, err := d.write(ctx, *s.Heir, schema...); err != nil {
 		return err
 	}
-	shrink := hrana.SQL(`UPDATE span SET below = min(below, ?)`, s.Middle())
+	shrink := hrana.SQL(`UPDATE span SET below = min(below, ?)`, s.Cut)
 	span, err := d.write(ctx, s.System, shrink, hrana.SQL(`SELECT not_before FROM span`))
 	if err != nil {
 		return err
@@ -33,13 +33,13 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	return err
 }
 
-// copyTable copies the upper half of a table whose first column is its key, from after a value.
+// copyTable copies the heir's part of a table whose first column is its key, from after a value.
 func (d *Directory) copyTable(ctx context.Context, s topology.Shard, table, key string,
 	after any) error {
 	for {
 		results, err := d.write(ctx, s.System, hrana.SQL(`SELECT * FROM `+table+`
 			WHERE `+key+` > ? AND hash >= ? AND hash < ? ORDER BY 1 LIMIT ?`,
-			after, s.Middle(), s.To, batch))
+			after, s.Cut, s.To, batch))
 		if err != nil || len(results[0].Rows) == 0 {
 			return err
 		}
@@ -76,7 +76,7 @@ func inserts(table string, rows [][]hrana.Value) []hrana.Statement {
 // space and nothing else.
 func (d *Directory) Prune(ctx context.Context, s topology.Shard) error {
 	_, err := d.write(ctx, s.System,
-		hrana.SQL(`DELETE FROM databases WHERE hash >= ?`, s.Middle()),
-		hrana.SQL(`DELETE FROM deletions WHERE hash >= ?`, s.Middle()))
+		hrana.SQL(`DELETE FROM databases WHERE hash >= ?`, s.Cut),
+		hrana.SQL(`DELETE FROM deletions WHERE hash >= ?`, s.Cut))
 	return err
 }

@@ -153,13 +153,14 @@ func (j *Janitor) Settle(ctx context.Context) {
 }
 
 // reclaimReservations frees names whose creator died before it made any replica. They do no harm,
-// so one node is enough, and failure does not matter.
+// so one node of each cell is enough, and failure does not matter.
 func (j *Janitor) reclaimReservations(ctx context.Context) {
-	if _, ok := j.members.Coordinator(); !ok {
+	cell, ok := j.members.Steward()
+	if !ok {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience/2)
 	defer cancel()
-	reserved, _ := j.directory.Reservations(ctx)
+	reserved, _ := j.directory.InCell(cell).Reservations(ctx)
 	work.Each(reserved, 8, func(_ int, e directory.Entry) { j.Reclaim(ctx, e) })
 }

@@ -35,9 +35,6 @@ func (r *round) act(ctx context.Context) bool {
 			moves, uneven = r.Spread(r.groups, &r.budget)
 		}
 	}
-	if len(moves) == 0 && r.partner != nil {
-		moves = r.sendTo(ctx, r.partner[0].Cell, r.View.Export(r.groups, r.partner, &r.budget))
-	}
 	r.move(ctx, moves, urgent)
 
 	transfers, why := r.Strays(r.groups, maxTransfers), "cell"
@@ -94,25 +91,46 @@ func (r *round) outdated(ctx context.Context) bool {
 		func(was, is *survey.Report) bool { return was.Stopping == is.Stopping })
 }
 
-// rehome moves system databases to the cells that the topology gives them.
+// rehome moves groups that have no replica in their cell to nodes which that cell chooses.
 func (r *round) rehome(ctx context.Context) (moves []placement.Move) {
-	for _, g := range r.groups {
-		if r.calm && r.Misplaced(g) {
-			moves = append(moves, r.sendTo(ctx, g.Home, []*placement.Group{g})...)
-		}
+	maps.DeleteFunc(r.refusals, func(_ int, no refusal) bool { return r.now.After(no.until) })
+	welcome := slices.DeleteFunc(slices.Clone(r.groups), func(g *placement.Group) bool {
+		no, refused := r.refusals[g.Home]
+		r.failure = cmp.Or(r.failure, no.err)
+		return refused
+	})
+	type destination struct {
+		cell          int
+		system, stays bool
+	}
+	leaving := map[destination][]*placement.Group{}
+	for _, g := range r.Misplaced(welcome, &r.budget) {
+		to := destination{g.Home, g.System, g.Stays}
+		leaving[to] = append(leaving[to], g)
+	}
+	for to, groups := range leaving {
+		order := survey.Order{Databases: len(groups), System: to.system, Stays: to.stays}
+		moves = append(moves, r.sendTo(ctx, to.cell, order, groups)...)
 	}
 	return moves
 }
 
+type refusal struct {
+	err   error
+	until time.Time
+}
+
 // sendTo has another cell choose nodes for groups.
-func (r *round) sendTo(ctx context.Context, cell int, groups []*placement.Group) (
-	moves []placement.Move) {
-	if len(groups) == 0 {
+func (r *round) sendTo(ctx context.Context, cell int, order survey.Order,
+	groups []*placement.Group) (moves []placement.Move) {
+	if _, refused := r.refusals[cell]; refused {
 		return nil
 	}
-	choices, err := r.survey.ChooseIn(ctx, cell,
-		survey.Order{Databases: len(groups), System: groups[0].Home != 0})
-	r.failure = cmp.Or(r.failure, err)
+	choices, err := r.survey.ChooseIn(ctx, cell, order)
+	if err != nil {
+		err = fmt.Errorf("cell %d takes no databases: %w", cell, err)
+		r.failure, r.refusals[cell] = cmp.Or(r.failure, err), refusal{err, time.Now().Add(shunFor)}
+	}
 	for i, sites := range choices {
 		m := placement.Move{Group: groups[i]}
 		for _, s := range sites {

@@ -31,8 +31,10 @@ const (
 	// happens to it. Asking every idleRound was a fifth of an idle node's CPU.
 	dozeAfter = 15 * time.Second
 	dozeRound = 15 * time.Second
-	// visitEvery is how often a node compares its cell with another, picked at random.
-	visitEvery = 10 * time.Second
+	// gossipEvery is how often a node compares its topology with that of another cell.
+	gossipEvery = 10 * time.Second
+	// shunFor is how long a cell that took no databases is left alone. Asking it may take seconds.
+	shunFor = 10 * time.Second
 
 	// What one node has in flight, of the groups that it leads. The receivers pace the bytes.
 	maxMoves = survey.MaxOrder
@@ -73,9 +75,10 @@ type Keeper struct {
 	own              ownState
 	ranAt, changedAt time.Time
 
-	partner   int // the cell to compare with next; 0 to draw one
-	visitedAt time.Time
-	visitedIn uint64 // the version of the topology then
+	gossipedAt time.Time
+	gossipedIn uint64 // the version of the topology then
+	// refusals holds the cells that would take no databases, and why.
+	refusals map[int]refusal
 
 	renewedAt time.Time // when the room for the replicas under way was last claimed
 }
@@ -86,6 +89,7 @@ func New(m *members.Members, sv *survey.Survey, h *hints.Hints, sweep func(),
 	k := &Keeper{
 		Env: m.Env, members: m, survey: sv, hints: h, sweep: sweep,
 		wake: work.NewBell(), rand: env.NewRand(), timing: newTiming(deadAfter),
+		refusals: map[int]refusal{},
 	}
 	k.holders.Store(new([]string))
 	m.Subscribe(members.Events{
@@ -149,8 +153,6 @@ type round struct {
 	nodes   map[string]*placement.Node // the cell, and others as the groups name them
 
 	calm, shed bool
-	// partner is another cell that should get some of our databases; nil if none is known to.
-	partner []*placement.Node
 
 	statuses []multiraft.Status
 	byID     map[uint64]*multiraft.Status
@@ -180,10 +182,10 @@ func (k *Keeper) runRound(ctx context.Context) bool {
 	}
 	r.assess()
 	r.updatePenalty()
-	r.visit(ctx)
+	r.gossip(ctx)
 
 	situation := r.situation()
-	if situation == k.settled && !r.shed && r.partner == nil {
+	if situation == k.settled && !r.shed {
 		return false
 	}
 	k.changedAt = r.now
@@ -269,28 +271,18 @@ func (r *round) situation() string {
 	return b.String()
 }
 
-// visit asks another cell for its reports: now and then, to compare the two; at once when the
-// topology has changed, to pass that on; and every round while databases move there.
-func (r *round) visit(ctx context.Context) {
-	k := r.Keeper
-	others := slices.DeleteFunc(r.view.Cells(), func(cell int) bool { return cell == r.Self.Cell })
-	if len(others) == 0 ||
-		k.partner == 0 && r.view.Version == k.visitedIn && r.now.Sub(k.visitedAt) < visitEvery {
+// gossip exchanges versions of the topology with a node of another cell: now and then, and at once
+// when there is a new one to pass on.
+func (r *round) gossip(ctx context.Context) {
+	if r.view.Version == r.gossipedIn && r.now.Sub(r.gossipedAt) < gossipEvery {
 		return
 	}
-	// Our own exports disturb the calm, so only starting them needs it.
-	exporting := slices.Contains(others, k.partner)
-	if !exporting {
-		k.partner = others[r.Rand.IntN(len(others))]
-	}
-	k.visitedAt, k.visitedIn = r.now, r.view.Version
-	theirs := survey.CellOf(r.view, k.partner, r.survey.ReportsOf(ctx, k.partner, nil))
-	if (r.calm || exporting) && r.Exceeds(theirs) {
-		r.partner = theirs
-		return
-	}
-	if k.partner = 0; exporting || r.Exceeds(theirs) {
-		k.visitedAt = time.Time{} // there may be more to do
+	r.gossipedAt, r.gossipedIn = r.now, r.view.Version
+	others := slices.DeleteFunc(r.view.Members(), func(n topology.Node) bool {
+		return n.Cell == r.Self.Cell
+	})
+	if len(others) > 0 {
+		r.survey.Inquire(ctx, others[r.Rand.IntN(len(others))].Name, nil)
 	}
 }
 
@@ -325,7 +317,9 @@ func (r *round) look() {
 			Load: s.Load * (1 + r.reports[r.Self.Name].Penalty),
 		}
 		if system != nil {
-			g.Home = system.Cell
+			g.System, g.Home = true, system.Cell
+		} else {
+			g.Home, g.Stays = r.home(s.Config.Name), r.view.Stays(s.Config.Name)
 		}
 		for _, name := range s.Config.Want {
 			g.Want = append(g.Want, r.node(name))
@@ -340,6 +334,15 @@ func (r *round) look() {
 		}
 		r.groups, r.byID[s.Group] = append(r.groups, g), s
 	}
+}
+
+// home returns the cell to gather a tenant in. There is none while its cell is about to give names
+// away, as after a split: whatever went there now might have to leave again.
+func (r *round) home(name string) int {
+	if cell := r.view.CellFor(name); !r.view.Shares[cell].Crowded() {
+		return cell
+	}
+	return 0
 }
 
 // holders returns the nodes that hold replicas. One that is out of reach counts for as long as any

@@ -74,7 +74,9 @@ func (m *Members) Run(ctx context.Context) error {
 		if v.Self.Lost && m.Served() && m.Amend(ctx, m.selfFound) != nil {
 			pause = time.Second
 		}
-		if m.unsure.Swap(false) && !m.refresh(ctx) {
+		// Outside the root's cell one node asks for all, and its reports tell the others.
+		_, steward := m.Steward()
+		if (steward || v.Self.Cell == v.Root.Cell) && m.unsure.Swap(false) && !m.refresh(ctx) {
 			m.unsure.Store(true)
 			pause = time.Second
 		}

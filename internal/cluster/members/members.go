@@ -40,6 +40,7 @@ type View struct {
 	Self    topology.Node
 	Mates   []string                    // the other members of Self's cell
 	ByGroup map[uint64]*topology.System // the system databases
+	Shares  map[int]*topology.Share     // by cell
 
 	encoded []byte
 	http    map[string]string // by node, for the path of every call
@@ -47,6 +48,9 @@ type View struct {
 
 // Removed reports whether this node is no member.
 func (v *View) Removed() bool { return v.Self.State == topology.Removed }
+
+// Stays is [topology.Share.Stays] in the cell of a name.
+func (v *View) Stays(name string) bool { return v.Shares[v.CellFor(name)].Stays(name) }
 
 // Events tell other parts what they should look at again. Either may be nil, and neither may block.
 type Events struct {
@@ -178,6 +182,7 @@ func (m *Members) install(t *topology.Topology) {
 		Topology: t, encoded: t.Encode(), Since: time.Now(),
 		Self:    topology.Node{State: topology.Removed},
 		ByGroup: map[uint64]*topology.System{},
+		Shares:  t.Shares(),
 		http:    make(map[string]string, len(t.Nodes)),
 	}
 	for _, n := range t.Nodes {

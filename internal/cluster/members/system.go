@@ -23,6 +23,22 @@ func (m *Members) Coordinator() (rootIndex uint64, ok bool) {
 	return s.Applied, ok && m.Minds(&s)
 }
 
+// Steward reports whether this node should run its cell's one-of-a-kind jobs, and for which cell. In
+// the root's cell that is the coordinator, and in any other the first node by name that is up. For a
+// moment a cell may have none, or two.
+func (m *Members) Steward() (cell int, ok bool) {
+	if !m.Served() {
+		return 0, false
+	}
+	v := m.View()
+	if _, ok := m.Coordinator(); ok || v.Self.Cell == v.Root.Cell {
+		return v.Root.Cell, ok
+	}
+	return v.Self.Cell, !slices.ContainsFunc(v.Mates, func(mate string) bool {
+		return mate < m.Self.Name && !m.Down(mate)
+	})
+}
+
 // Root runs one transaction on the root database. SQLite's errors are *hrana.Error.
 func (m *Members) Root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
 	if err := m.Check(); err != nil {

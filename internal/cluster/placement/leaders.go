@@ -11,20 +11,16 @@ type Transfer struct {
 	To    *Node
 }
 
-// Strays returns up to limit transfers that hand groups to the cell that has most of their
-// replicas. Their new leader, who knows that cell's figures, then gathers the rest.
+// Strays returns up to limit transfers that hand groups to a replica in the cell that they belong
+// in. Their new leader, who knows that cell's figures, then gathers the rest.
 func (v *View) Strays(groups []*Group, limit int) []Transfer {
 	var transfers []Transfer
 	for _, g := range groups {
-		home := v.home(g)
-		if g.Moving || home == v.Self.Cell || len(transfers) == limit {
+		if !v.away(g) || len(transfers) == limit {
 			continue
 		}
-		for _, n := range shuffled(g.Voters, v.Rand) {
-			if n.Cell == home && n.usable() {
-				transfers = append(transfers, Transfer{g, n})
-				break
-			}
+		if n := g.voterAtHome(v.Rand); n != nil {
+			transfers = append(transfers, Transfer{g, n})
 		}
 	}
 	return transfers

@@ -24,6 +24,8 @@ type Node struct {
 	// Provisional means that some database still counts on another disk of this node. The present one
 	// may be a directory under the mount point, and then goes away when that disk returns.
 	Provisional bool
+	// Latecomer means that it is to leave with the upper half of the hashes when its cell splits.
+	Latecomer bool
 
 	Disk Disk
 	// Room is how many bytes of replicas it may still be given.
@@ -92,11 +94,14 @@ func Copies(cell []*Node, replicas int) int {
 
 // Choose picks n nodes of a cell for a new database, its leader first, and adds it to their
 // figures. It picks fewer if too few are up, and never a majority that may go away together.
-func Choose(cell []*Node, n int, rng *rand.Rand) []*Node {
+func Choose(cell []*Node, n int, rng *rand.Rand) []*Node { return ChooseFor(false, cell, n, rng) }
+
+// ChooseFor is Choose for a database that may be one that [Group.Stays].
+func ChooseFor(stays bool, cell []*Node, n int, rng *rand.Rand) []*Node {
 	cell = shuffled(cell, rng)
 	var chosen []*Node
 	for len(chosen) < n {
-		next := best(cell, chosen, func(c *Node) bool { return c.usable() && !c.endangers(chosen, n) })
+		next := best(cell, chosen, stays, func(c *Node) bool { return c.usable() && !c.endangers(chosen, n) })
 		if next == nil {
 			break
 		}
@@ -113,8 +118,9 @@ func Choose(cell []*Node, n int, rng *rand.Rand) []*Node {
 }
 
 // best returns the candidate that best joins a database's other nodes: one with room, then in a
-// new zone, then with the fewest replicas. It returns nil if none is allowed.
-func best(candidates, others []*Node, allowed func(*Node) bool) *Node {
+// new zone, then no latecomer if the database stays, then with the fewest replicas. It returns nil if
+// none is allowed.
+func best(candidates, others []*Node, stays bool, allowed func(*Node) bool) *Node {
 	var top *Node
 	for _, c := range candidates {
 		if !allowed(c) || slices.Contains(others, c) {
@@ -123,6 +129,7 @@ func best(candidates, others []*Node, allowed func(*Node) bool) *Node {
 		if top == nil || cmp.Or(
 			cmp.Compare(c.Disk, top.Disk),
 			cmp.Compare(inZone(others, c.Zone), inZone(others, top.Zone)),
+			before(!stays || !c.Latecomer, !stays || !top.Latecomer),
 			cmp.Compare(c.Replicas, top.Replicas)) < 0 {
 			top = c
 		}

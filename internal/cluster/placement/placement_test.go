@@ -21,6 +21,8 @@ type world struct {
 type database struct {
 	nodes []int // the leader first
 	load  float64
+	home  int
+	stays bool
 }
 
 func newWorld(t *testing.T, seed uint64, nodes, databases int) *world {
@@ -73,7 +75,7 @@ func (w *world) plan(self int) (moves []Move, transfers []Transfer) {
 	var groups []*Group
 	for id, d := range w.databases {
 		if d.nodes[0] == self {
-			g := &Group{ID: uint64(id), Leading: true, Load: d.load}
+			g := &Group{ID: uint64(id), Leading: true, Load: d.load, Home: d.home, Stays: d.stays}
 			for _, i := range d.nodes {
 				g.Want, g.Voters = append(g.Want, nodes[i]), append(g.Voters, nodes[i])
 			}
@@ -84,10 +86,8 @@ func (w *world) plan(self int) (moves []Move, transfers []Transfer) {
 	if moves = v.Repair(groups, budget); len(moves) == 0 {
 		moves, _ = v.Spread(groups, budget)
 	}
-	if other := inCell(nodes, nodes[w.rand.IntN(len(nodes))].Cell); len(moves) == 0 {
-		for _, g := range v.Export(groups, other, budget) {
-			moves = append(moves, Move{g, Choose(other, 3, w.rand)})
-		}
+	for _, g := range v.Misplaced(groups, budget) {
+		moves = append(moves, Move{g, Choose(inCell(nodes, g.Home), 3, w.rand)})
 	}
 	if transfers = v.Strays(groups, 512); len(transfers) == 0 && v.Overloaded() {
 		transfers = v.Shed(groups, 512)
@@ -280,13 +280,16 @@ func TestCellsGatherAndEvenOut(t *testing.T) {
 			w.nodes[i].Cell = 2
 		}
 		w.join(7, 3, "")
+		for i, d := range w.databases {
+			d.home = w.nodes[i%len(w.nodes)].Cell
+		}
 		w.settle()
 		w.checkCounts()
 		for _, d := range w.databases {
 			if slices.ContainsFunc(d.nodes, func(i int) bool {
-				return w.nodes[i].Cell != w.nodes[d.nodes[0]].Cell
+				return w.nodes[i].Cell != d.home
 			}) {
-				t.Fatalf("a database straddles cells: %v", d.nodes)
+				t.Fatalf("a database is not in its cell: %v", d.nodes)
 			}
 		}
 	}
@@ -296,7 +299,7 @@ func TestSystemDatabasesHaveFiveReplicasOrThree(t *testing.T) {
 	w := newWorld(t, 1, 5, 0)
 	cell := w.figures()
 	v := &View{Self: cell[0], Cell: cell, Replicas: 3, Rand: w.rand}
-	g := &Group{Home: 1, Want: cell[:3], Voters: cell[:3]}
+	g := &Group{System: true, Want: cell[:3], Voters: cell[:3]}
 	if g.Want = v.mend(g); len(g.Want) != 5 {
 		t.Fatalf("in a cell of five it wants %v", Names(g.Want))
 	}

@@ -26,8 +26,12 @@ type Group struct {
 	Leading bool
 	Size    int64
 	Load    float64
-	// Home is the cell that a system database must live in; 0 for a tenant's.
+	System  bool
+	// Home is the cell that it belongs in. It is 0 while that is about to change.
 	Home int
+	// Stays says that it is in the half of its cell that does not go with the latecomers when they
+	// split off. Keeping it off them now saves moving it back then.
+	Stays bool
 }
 
 // Progressing reports whether g is moving, and not just waiting for nodes that are down.
@@ -41,7 +45,7 @@ func (g *Group) Arriving(nodes []*Node) []*Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !g.needsRoom(n) })
 }
 
-func (g *Group) needsRoom(n *Node) bool { return g.Home == 0 && !slices.Contains(g.Voters, n) }
+func (g *Group) needsRoom(n *Node) bool { return !g.System && !slices.Contains(g.Voters, n) }
 
 func (g *Group) hasRoom(n *Node) bool {
 	if g.needsRoom(n) {
@@ -109,11 +113,14 @@ func (v *View) mend(g *Group) []*Node {
 	if len(g.Want) != v.copies(g) && !g.Moving || slices.ContainsFunc(g.Want, lost) {
 		return v.replace(g, lost)
 	}
-	if g.Moving || g.Home != 0 && g.Home != v.Self.Cell || v.home(g) != v.Self.Cell {
+	if g.Moving || g.Home != 0 && g.Home != v.Self.Cell {
 		return nil
 	}
 	stray := func(n *Node) bool { return n.Cell != v.Self.Cell }
 	if slices.ContainsFunc(g.Want, stray) {
+		if g.Home == 0 {
+			return nil
+		}
 		return v.replace(g, stray)
 	}
 	if up(g.Want) < len(g.Want) {
@@ -124,7 +131,7 @@ func (v *View) mend(g *Group) []*Node {
 		if from.Disk != DiskFull && inZone(rest, from.Zone) == 0 {
 			continue
 		}
-		to := best(v.Cell, g.Want, func(n *Node) bool {
+		to := best(v.Cell, g.Want, g.Stays, func(n *Node) bool {
 			gain := inZone(rest, from.Zone) - inZone(rest, n.Zone)
 			return v.fits(g, n) && !n.endangers(rest, len(g.Want)) &&
 				(gain > 0 || gain == 0 && from.Disk == DiskFull)
@@ -137,7 +144,7 @@ func (v *View) mend(g *Group) []*Node {
 }
 
 func (v *View) copies(g *Group) int {
-	if g.Home == 0 {
+	if !g.System {
 		return v.Replicas
 	}
 	return Copies(v.Cell, v.Replicas)
@@ -154,12 +161,12 @@ func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
 	}
 	for len(want) < copies {
 		fit := func(n *Node) bool { return n.usable() && g.hasRoom(n) }
-		to := best(v.Cell, want, func(n *Node) bool { return fit(n) && !n.endangers(want, copies) })
+		to := best(v.Cell, want, g.Stays, func(n *Node) bool { return fit(n) && !n.endangers(want, copies) })
 		if to == nil {
-			to = best(v.Cell, want, fit) // a replica that may go away is better than none
+			to = best(v.Cell, want, g.Stays, fit) // a replica that may go away is better than none
 		}
 		if to == nil {
-			if best(v.Cell, want, (*Node).usable) != nil {
+			if best(v.Cell, want, g.Stays, (*Node).usable) != nil {
 				v.NoRoom++
 			}
 			break
@@ -177,25 +184,18 @@ func (v *View) replace(g *Group, unwanted func(*Node) bool) []*Node {
 	return want
 }
 
-// home returns the cell that has most of a group's replicas, preferring Self's.
-func (v *View) home(g *Group) int {
-	home, most := v.Self.Cell, 0
-	for _, n := range g.Want {
-		count := 0
-		for _, m := range g.Want {
-			if m.Cell == n.Cell && !m.Leaving {
-				count++
-			}
-		}
-		if count > most || count == most && n.Cell == v.Self.Cell {
-			home, most = n.Cell, count
+// voterAtHome returns a voter of g in its home that could lead it, or nil.
+func (g *Group) voterAtHome(rng *rand.Rand) *Node {
+	for _, n := range shuffled(g.Voters, rng) {
+		if n.Cell == g.Home && n.usable() {
+			return n
 		}
 	}
-	if g.Home == v.Self.Cell {
-		return g.Home
-	}
-	return home
+	return nil
 }
+
+// away reports whether g is at rest, and belongs in another cell than Self's.
+func (v *View) away(g *Group) bool { return g.Home != 0 && g.Home != v.Self.Cell && !g.Moving }
 
 // fits reports whether n may take a replica of g that could also stay where it is.
 func (v *View) fits(g *Group, n *Node) bool {
@@ -269,66 +269,37 @@ func (v *View) steepest(g *Group) (from, to *Node) {
 	return from, to
 }
 
-// movable returns the tenants that are at rest and whole inside the cell, in random order. Busy
-// ones must move as readily as quiet ones: a node can only lead the load whose replicas it has.
+// movable returns the tenants that are at rest and whole inside the cell, in random order but
+// for those that latecomers should get, which come first. Busy ones must move as readily as quiet
+// ones: a node can only lead the load whose replicas it has.
 func (v *View) movable(groups []*Group) []*Group {
-	return slices.DeleteFunc(shuffled(groups, v.Rand), func(g *Group) bool {
-		return g.Moving || g.Home != 0 || slices.ContainsFunc(g.Want, func(n *Node) bool {
-			return !n.usable() || n.Cell != v.Self.Cell
-		})
+	groups = shuffled(groups, v.Rand)
+	if slices.ContainsFunc(v.Cell, func(n *Node) bool { return n.Latecomer }) {
+		slices.SortStableFunc(groups, func(a, b *Group) int { return before(!a.Stays, !b.Stays) })
+	}
+	return slices.DeleteFunc(groups, func(g *Group) bool {
+		return g.Moving || g.System || g.Home != 0 && g.Home != v.Self.Cell ||
+			slices.ContainsFunc(g.Want, func(n *Node) bool {
+				return !n.usable() || n.Cell != v.Self.Cell
+			})
 	})
 }
 
 func (g *Group) quiet() bool { return g.Load < 0.5 }
 
-// density returns a cell's replicas per usable node, the number of those, and how many have room.
-// A cell that waits for a node to return counts as having none.
-func density(cell []*Node) (perNode float64, nodes, roomy int) {
-	var total float64
-	for _, n := range cell {
-		total += n.Replicas
-		if n.usable() {
-			nodes++
-			if n.Disk == DiskRoomy {
-				roomy++
-			}
-		} else if !n.Leaving {
-			return 0, 0, 0
+// Misplaced returns, as far as the budget goes, the groups that have no replica in their home to
+// gather them there. They need nodes that only that cell can choose. System databases come first.
+func (v *View) Misplaced(groups []*Group, budget *Budget) (leaving []*Group) {
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool {
+		return !v.away(g) || 2*up(g.Voters) <= len(g.Voters) || g.voterAtHome(v.Rand) != nil
+	})
+	groups = shuffled(groups, v.Rand)
+	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.System, b.System) })
+	for _, g := range groups {
+		if budget.left() {
+			budget.Spend(g)
+			leaving = append(leaving, g)
 		}
-	}
-	return total / float64(max(nodes, 1)), nodes, roomy
-}
-
-// Exceeds reports whether Self's cell has enough more replicas per node than another to give it
-// some, and that one can take them.
-func (v *View) Exceeds(other []*Node) bool {
-	ours, _, _ := density(v.Cell)
-	theirs, _, roomy := density(other)
-	return roomy >= v.Replicas && ours-theirs > max(3, 0.05*ours)
-}
-
-// Export returns Self's share of the databases that should leave for another cell.
-func (v *View) Export(groups []*Group, other []*Node, budget *Budget) []*Group {
-	if !v.Exceeds(other) {
-		return nil
-	}
-	ours, n, _ := density(v.Cell)
-	theirs, m, _ := density(other)
-	// Half of what would level the two cells: others may be filling that cell too.
-	level := (ours - theirs) * float64(n*m) / float64(n+m) / float64(v.Replicas)
-	share := int(level/2/float64(n) + v.Rand.Float64())
-	var leaving []*Group
-	for _, g := range v.movable(groups) {
-		if len(leaving) == share || !budget.left() {
-			break
-		}
-		leaving = append(leaving, g)
-		budget.Spend(g)
 	}
 	return leaving
-}
-
-// Misplaced reports whether g is a system database that is at rest outside its home.
-func (v *View) Misplaced(g *Group) bool {
-	return g.Home != 0 && g.Home != v.Self.Cell && !g.Moving && v.home(g) != g.Home
 }

@@ -36,7 +36,7 @@ func TestRepairPlansNoMoreThanFits(t *testing.T) {
 	if moves := v.Repair(groups, &Budget{100, 100 * size}); len(moves) != 7 || v.NoRoom != 3 {
 		t.Errorf("%d moves, and no room for %d", len(moves), v.NoRoom)
 	}
-	system := &Group{Home: 1, Want: cell[:3], Voters: cell[:3], Size: size}
+	system := &Group{System: true, Want: cell[:3], Voters: cell[:3], Size: size}
 	if v.mend(system) == nil {
 		t.Error("a system database is left short of a replica")
 	}

@@ -128,7 +128,8 @@ func (r *rescue) replaceShard(ctx context.Context, old uint64) error {
 		if refused != nil {
 			return refused
 		}
-		system = topology.System{Group: remote.NewID(), Nodes: remote.SiteNames(choices[0])}
+		system = topology.System{Group: remote.NewID(), Nodes: remote.SiteNames(choices[0]),
+			Cell: v.Self.Cell}
 		config := multiraft.Config{Name: topology.ShardGroupName(v.Version, system.Group)}
 		f := remote.Founding{Group: system.Group, Config: config, Campaign: true}
 		if err := r.groups.Found(ctx, f, choices[0], nil); err != nil {

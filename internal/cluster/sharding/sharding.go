@@ -1,9 +1,13 @@
-// Package sharding splits the shards of the directory as the cluster grows.
+// Package sharding keeps each cell's share of the names in step with its share of the nodes. It
+// carries out the handovers that the topology asks for, and moves no database: the keepers do that
+// once a name has another cell.
 package sharding
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,6 +19,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
 )
 
 // Balancer works only on the node that leads the root.
@@ -36,17 +41,24 @@ func New(m *members.Members, g *remote.Groups, sv *survey.Survey) *Balancer {
 	return b
 }
 
-// splitsAtOnce bounds the part of the directory that a crash of the splitting node keeps waiting.
-const splitsAtOnce = 32
+const (
+	// splitsAtOnce bounds the part of the directory that a crash of the splitting node keeps waiting.
+	splitsAtOnce = 32
+	// lull is how long the nodes must have stayed the same. Planning after each of many joins would
+	// cut the hashes into needless pieces.
+	lull = time.Second
+)
 
-// Run splits shards as the cluster grows, on the node that leads the root.
+// Run does the work whenever this node leads the root, until ctx ends.
 func (b *Balancer) Run(ctx context.Context) {
-	const job = "splitting the directory"
-	var pause time.Duration
-	for b.wake.Wait(ctx, pause) && work.Sleep(ctx, time.Second) {
+	const job = "sharing the names among the cells"
+	for pause := time.Duration(0); b.wake.Wait(ctx, pause); {
+		before := b.members.View()
+		if !work.Sleep(ctx, lull) {
+			return
+		}
 		v := b.members.View()
-		wide := v.Outgrown()
-		if pause = 0; len(wide) == 0 && len(splitting(v)) == 0 {
+		if pause = 0; !slices.Contains(v.Root.Nodes, b.Self.Name) || !hasWork(v) {
 			pause = work.Forever
 		}
 		if _, ok := b.members.Coordinator(); !ok || pause == work.Forever {
@@ -54,11 +66,9 @@ func (b *Balancer) Run(ctx context.Context) {
 			continue
 		}
 		err := b.finishSplits(ctx)
-		// Any other change of the topology would undo the work, so wait for a lull.
-		if err == nil && v == b.members.View() && time.Since(v.Since) > time.Second {
-			if err = b.beginSplits(ctx, v, wide[:min(len(wide), splitsAtOnce)]); err == nil {
-				err = b.finishSplits(ctx)
-			}
+		if slices.Equal(before.Nodes, v.Nodes) {
+			// A split that is stuck must not hold up other cells.
+			err = errors.Join(err, b.handOver(ctx, b.members.View()))
 		}
 		if ctx.Err() != nil || errors.Is(err, members.ErrOvertaken) {
 			continue
@@ -69,43 +79,96 @@ func (b *Balancer) Run(ctx context.Context) {
 	}
 }
 
+// hasWork is asked at all of the root's nodes, since any may come to lead it without a new version.
+func hasWork(v *members.View) bool {
+	_, due := v.NextHandover(nil)
+	return due || len(splitting(v)) > 0
+}
+
 func splitting(v *members.View) []topology.Shard {
 	return slices.DeleteFunc(slices.Clone(v.Shards), func(s topology.Shard) bool {
 		return s.Heir == nil
 	})
 }
 
-// beginSplits founds an heir for each shard, and lists them in the version after v or not at all.
-func (b *Balancer) beginSplits(ctx context.Context, v *members.View, shards []topology.Shard) error {
-	next := v.Clone()
-	heirs := make([]uint64, len(shards))
-	for i, s := range shards {
-		heirs[i] = remote.NewID()
-		next.SetHeir(s.Group, topology.System{Group: heirs[i]})
+// A step is a handover, with its heir if it needs one.
+type step struct {
+	topology.Handover
+	heir  topology.System
+	sites []remote.Site // in the cell that takes it
+}
+
+// handOver takes the next few steps, and lists them in the version after v or not at all.
+func (b *Balancer) handOver(ctx context.Context, v *members.View) error {
+	steps, skipped := b.plan(ctx, v)
+	if len(steps) == 0 {
+		return skipped
 	}
-	err := work.Parallel(heirs, len(heirs), func(_ int, group uint64) error {
-		heir := next.System(group)
-		choices, err := b.survey.ChooseIn(ctx, heir.Cell, survey.Order{Databases: 1, System: true})
-		if err != nil {
-			return err
+	err := work.Parallel(steps, splitsAtOnce, func(_ int, s step) error {
+		if s.Whole() {
+			return nil
 		}
-		heir.Nodes = remote.SiteNames(choices[0])
-		config := multiraft.Config{Name: topology.ShardGroupName(v.Version, group)}
-		f := remote.Founding{Group: group, Config: config, Campaign: true}
-		return b.groups.Found(ctx, f, choices[0], nil)
+		config := multiraft.Config{Name: topology.ShardGroupName(v.Version, s.heir.Group)}
+		f := remote.Founding{Group: s.heir.Group, Config: config, Campaign: true}
+		return b.groups.Found(ctx, f, s.sites, nil)
 	})
 	if err != nil {
 		return err
 	}
-	return b.members.Amend(ctx, func(t *topology.Topology) error {
+	err = b.members.Amend(ctx, func(t *topology.Topology) error {
 		if t.Version != v.Version {
 			return members.ErrOvertaken
 		}
-		for i, s := range shards {
-			t.SetHeir(s.Group, *next.System(heirs[i]))
+		for _, s := range steps {
+			t.Hand(s.Handover, s.heir)
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	b.Log.Info("names are changing cells", "handovers", len(steps))
+	return cmp.Or(b.finishSplits(ctx), skipped)
+}
+
+// plan leaves out the cells that cannot do their part now, and returns why for one of them.
+func (b *Balancer) plan(ctx context.Context, v *members.View) (steps []step, skipped error) {
+	next := v.Clone()
+	var silent []int
+	for splits := 0; splits < splitsAtOnce && ctx.Err() == nil; {
+		h, ok := next.NextHandover(silent)
+		if !ok {
+			break
+		}
+		s, cell, err := b.prepare(ctx, h)
+		if err != nil {
+			silent, skipped = append(silent, cell), fmt.Errorf("cell %d: %w", cell, err)
+			continue
+		}
+		if !h.Whole() {
+			splits++
+		}
+		next.Hand(h, s.heir)
+		steps = append(steps, s)
+	}
+	return steps, skipped
+}
+
+// prepare checks that both cells can do their part, or else returns the one that cannot. A shard that
+// is split stops answering for its upper names until the heir has them, so both must work.
+func (b *Balancer) prepare(ctx context.Context, h topology.Handover) (_ step, cell int, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience/2)
+	defer cancel()
+	choices, err := b.survey.ChooseIn(ctx, h.Cell, survey.Order{Databases: 1, System: true})
+	if err != nil {
+		return step{}, h.Cell, err
+	}
+	s := step{Handover: h, sites: choices[0]}
+	if !h.Whole() {
+		s.heir = topology.System{Group: remote.NewID(), Nodes: remote.SiteNames(s.sites)}
+		_, _, err = b.groups.Confirm(ctx, route.Route{Group: h.Shard.Group, Nodes: h.Shard.Nodes})
+	}
+	return s, h.Shard.Cell, err
 }
 
 // finishSplits completes the splits that the topology lists, whoever began them.

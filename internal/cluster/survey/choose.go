@@ -15,6 +15,7 @@ import (
 type Order struct {
 	Databases int
 	System    bool
+	Stays     bool // as in placement.Group
 }
 
 // Choose picks the nodes for new databases in this node's cell.
@@ -34,7 +35,7 @@ func (sv *Survey) Choose(ctx context.Context, o Order) ([][]remote.Site, error) 
 		copies = placement.Copies(sv.room, need)
 	}
 	for i := range choices {
-		for _, n := range placement.Choose(sv.room, copies, sv.rand) {
+		for _, n := range placement.ChooseFor(o.Stays, sv.room, copies, sv.rand) {
 			choices[i] = append(choices[i], remote.Site{Node: n.Name,
 				Incarnation: sv.reports[n.Name].Incarnation})
 		}
@@ -62,12 +63,10 @@ func (sv *Survey) surveyOutdated() bool {
 		})
 }
 
-// ChooseIn is Choose in any cell. New databases go elsewhere if that cell cannot take them.
+// ChooseIn is Choose in any cell.
 func (sv *Survey) ChooseIn(ctx context.Context, cell int, o Order) ([][]remote.Site, error) {
-	if v := sv.members.View(); cell != v.Self.Cell {
-		if choices, err := askCell(ctx, sv, cell, callChoose, o); err == nil {
-			return choices, nil
-		}
+	if cell == sv.members.View().Self.Cell {
+		return sv.Choose(ctx, o)
 	}
-	return sv.Choose(ctx, o)
+	return askCell(ctx, sv, cell, callChoose, o)
 }

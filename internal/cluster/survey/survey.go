@@ -152,10 +152,11 @@ func (sv *Survey) Refresh(ctx context.Context, maxAge time.Duration) map[string]
 // so that neither a move in progress nor a wiped disk looks like an imbalance.
 func CellOf(v *members.View, cell int, reports map[string]*Report) []*placement.Node {
 	var nodes []*placement.Node
+	late := v.Latecomers(cell)
 	for _, member := range v.Cell(cell) {
 		n := &placement.Node{
 			Name: member.Name, Zone: member.Zone, Cell: cell,
-			Leaving: member.State != topology.Active,
+			Leaving: member.State != topology.Active, Latecomer: slices.Contains(late, member.Name),
 		}
 		for _, r := range reports {
 			n.Replicas += float64(r.Census.Wanted[n.Name])

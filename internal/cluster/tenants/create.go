@@ -39,37 +39,39 @@ type creation struct {
 }
 
 // Create makes a database: an empty one, or a copy of the SQLite file. When it returns nil the
-// database is durable and usable at every node.
-func (t *Tenants) Create(ctx context.Context, db Ref, file io.Reader) error {
+// database is durable and usable at every node. The address is the best for its clients: that of its
+// first leader, which is in its cell.
+func (t *Tenants) Create(ctx context.Context, db Ref, file io.Reader) (address string, _ error) {
 	if err := t.groups.CheckName(db.Name); err != nil {
-		return err
+		return "", err
 	}
-	err := t.create(ctx, db, file)
+	cr := &creation{Tenants: t}
+	if err := cr.run(ctx, db, file); err != nil {
+		return "", err
+	}
 	// This mostly waits, so it holds no place in the queue.
-	if err == nil && t.created != nil {
+	if t.created != nil {
 		t.created(ctx, db.Name)
 	}
-	return err
+	return t.members.HTTPAddress(cr.sites[0].Node), nil
 }
 
-func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader) error {
-	queue := t.creates
+func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
+	queue := cr.creates
 	if file != nil {
-		queue = t.imports
+		queue = cr.imports
 	}
 	if err := queue.Take(ctx); err != nil {
 		return err
 	}
 	defer queue.Free()
-
-	cr := &creation{Tenants: t}
 	defer cr.close()
 	if err := cr.reserve(ctx, db.Name); err != nil {
 		return err
 	}
 	err := db.Check(cr.entry.ID()) // the reservation keeps that from changing
 	if err == nil {
-		err = t.janitor.CheckNotForgotten(ctx, db.Name)
+		err = cr.janitor.CheckNotForgotten(ctx, db.Name)
 	}
 	if err == nil {
 		err = cr.receive(file)
@@ -84,8 +86,8 @@ func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader) error {
 	defer cancel()
 	if err != nil {
 		// This call will never publish, so its replicas are garbage whatever the directory says.
-		remote.Tell(ending, t.groups, remote.CallAbandon, cr.entry.Group, remote.SiteNames(cr.sites))
-		t.directory.Abandon(ending, db.Name, cr.entry.Group)
+		remote.Tell(ending, cr.groups, remote.CallAbandon, cr.entry.Group, remote.SiteNames(cr.sites))
+		cr.directory.Abandon(ending, db.Name, cr.entry.Group)
 		return err
 	}
 	return cr.publish(ending)
@@ -168,8 +170,13 @@ func (cr *creation) found(ctx context.Context) error {
 }
 
 func (cr *creation) foundOnce(ctx context.Context) error {
-	cell := cr.members.View().RoundRobin(cr.Self.Name).Cell(cr.turn.Add(1) - 1)
-	choices, err := cr.survey.ChooseIn(ctx, cell, survey.Order{Databases: 1})
+	v := cr.members.View()
+	cell, order := v.CellFor(cr.entry.Name), survey.Order{Databases: 1, Stays: v.Stays(cr.entry.Name)}
+	choices, err := cr.survey.ChooseIn(ctx, cell, order)
+	if err != nil && cell != v.Self.Cell {
+		// Its shard has answered, so the name can be used. The keeper will take the database home.
+		choices, err = cr.survey.Choose(ctx, order)
+	}
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
@@ -25,23 +26,44 @@ func (t *Tenants) Lookup(ctx context.Context, name string) (route.Route, error) 
 	return r, err
 }
 
-// List returns up to limit databases whose names follow after. It wakes none of them.
+// List returns up to limit databases whose names follow after. It wakes none of them. It fails unless
+// all of the directory answers.
 func (t *Tenants) List(ctx context.Context, after string, limit int) (DatabasePage, error) {
-	page := DatabasePage{Databases: []DatabaseEntry{}}
 	if err := t.members.Check(); err != nil {
-		return page, err
+		return DatabasePage{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	entries, more, err := t.directory.List(ctx, after, limit)
-	for _, e := range entries {
-		page.Databases = append(page.Databases,
-			DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group})
+	return pageOf(entries, more), err
+}
+
+// ListAvailable is List for the parts of the directory that answer, and says which do not.
+func (t *Tenants) ListAvailable(ctx context.Context, after string, limit int) (DatabasePage, error) {
+	if err := t.members.Check(); err != nil {
+		return DatabasePage{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	entries, more, silent, err := t.directory.ListAvailable(ctx, after, limit)
+	page := pageOf(entries, more)
+	for _, s := range silent {
+		page.Incomplete, page.MissingCells = true, append(page.MissingCells, s.Cell)
+	}
+	slices.Sort(page.MissingCells)
+	page.MissingCells = slices.Compact(page.MissingCells)
+	return page, err
+}
+
+func pageOf(entries []directory.Entry, more bool) DatabasePage {
+	page := DatabasePage{Databases: make([]DatabaseEntry, len(entries))}
+	for i, e := range entries {
+		page.Databases[i] = DatabaseEntry{Name: e.Name, Nodes: e.Nodes, ID: e.Group}
 	}
 	if more {
 		page.Next = entries[len(entries)-1].Name
 	}
-	return page, err
+	return page
 }
 
 // Delete deletes a database. Its group commits a tombstone before the directory frees the name, so

@@ -5,7 +5,6 @@ package tenants
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -52,8 +51,7 @@ type Tenants struct {
 
 	creates, imports, exports work.Slots
 
-	turn     atomic.Uint64 // on the round robin of cells
-	creating sync.Map      // the ids of the groups that this node is creating now
+	creating sync.Map // the ids of the groups that this node is creating now
 
 	created func(ctx context.Context, name string) // may be nil
 }

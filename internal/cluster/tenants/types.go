@@ -8,9 +8,10 @@ import (
 type DatabasePage struct {
 	Databases []DatabaseEntry `json:"databases"`
 	Next      string          `json:"next"`
-	// Incomplete says, of a list by state, that part of the directory could not be read. Databases
-	// with no replica in reach may then be missing.
-	Incomplete bool `json:"incomplete,omitempty"`
+	// Incomplete says that part of the directory could not be read. A list by state may then lack
+	// databases with no replica in reach, and a partial list lacks names of the MissingCells.
+	Incomplete   bool  `json:"incomplete,omitempty"`
+	MissingCells []int `json:"missing_cells,omitempty"`
 }
 
 // DatabaseEntry is what the directory knows without waking the database.

@@ -36,7 +36,10 @@ func (t *Topology) Join(n Node) error {
 }
 
 func (t *Topology) add(n Node) {
-	n.Cell, n.State = t.cellFor(n.Zone), Active
+	n.Cell, n.State, n.Joined = t.cellFor(n.Zone), Active, 0
+	for _, other := range t.Nodes {
+		n.Joined = max(n.Joined, other.Joined+1)
+	}
 	if i, ok := t.search(n.Name); ok {
 		t.Nodes[i] = n
 	} else {
@@ -99,8 +102,8 @@ func (t *Topology) cellFor(zone string) int {
 	})
 }
 
-// regroup restores the bounds on cell sizes after one node came or went. It moves only labels: each
-// database's leader then notices that its replicas straddle cells, and gathers them.
+// regroup restores the bounds on cell sizes after one node came or went. It moves only labels.
+// Handovers then make the cells' shares fair, and each database's leader gathers it in its cell.
 func (t *Topology) regroup() {
 	cells, size := t.sizes()
 	bySize := func(a, b int) int { return size[a] - size[b] }
@@ -118,16 +121,39 @@ func (t *Topology) regroup() {
 			}
 		}
 	}
-	t.spreadSystems()
+	t.adoptOrphans(largest)
 }
 
-// split deals a cell's nodes out alternately, so that both halves have its zones.
+// split makes the nodes that joined last a cell of their own. They hold the upper half of the cell's
+// databases already, so little has to move. But if either half would lack a zone that a database
+// needs, the nodes are dealt out alternately.
 func (t *Topology) split(cell, sibling int) {
-	for i, n := range t.byZone(cell) {
-		if i%2 == 1 {
+	nodes, late := t.byZone(cell), t.Latecomers(cell)
+	zones := func(keep func(*Node) bool) int {
+		seen := map[string]bool{}
+		for _, n := range nodes {
+			if keep(n) {
+				seen[n.Zone] = true
+			}
+		}
+		return min(len(seen), t.Replicas)
+	}
+	isLate := func(n *Node) bool { return slices.Contains(late, n.Name) }
+	all := zones(func(*Node) bool { return true })
+	byAge := zones(isLate) == all && zones(func(n *Node) bool { return !isLate(n) }) == all
+	for i, n := range nodes {
+		if byAge && isLate(n) || !byAge && i%2 == 1 {
 			n.Cell = sibling
 		}
 	}
+}
+
+// Latecomers returns a cell's active nodes but for the MinCell that joined first. They are the
+// beginning of the cell that will split from it.
+func (t *Topology) Latecomers(cell int) []string {
+	nodes := t.filter(func(n Node) bool { return n.State == Active && n.Cell == cell })
+	slices.SortFunc(nodes, func(a, b Node) int { return a.Joined - b.Joined })
+	return Names(nodes[min(len(nodes), MinCell):])
 }
 
 // byZone returns a cell's active nodes, those of its most common zone first.
@@ -146,19 +172,12 @@ func (t *Topology) byZone(cell int) []*Node {
 	return nodes
 }
 
-// spreadSystems gives every cell the same number of system databases, within one, and moves as few
-// as it can.
-func (t *Topology) spreadSystems() {
-	cells, count := t.Cells(), map[int]int{}
+// adoptOrphans gives the system databases of cells that have no members left to another.
+func (t *Topology) adoptOrphans(heir int) {
+	cells := t.Cells()
 	for _, s := range t.Systems() {
-		count[s.Cell]++
-	}
-	for _, s := range slices.Backward(t.Systems()) { // the root last: it should move least
-		emptiest := slices.MinFunc(cells, func(a, b int) int { return count[a] - count[b] })
-		if !slices.Contains(cells, s.Cell) || count[s.Cell] > count[emptiest]+1 {
-			count[s.Cell]--
-			count[emptiest]++
-			s.Cell = emptiest
+		if _, ok := slices.BinarySearch(cells, s.Cell); !ok {
+			s.Cell = heir
 		}
 	}
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // format also stands for the tables of the directory, which have no number of their own.
-const format = 2
+const format = 3
 
 // Topology is one version of the document.
 type Topology struct {
@@ -34,6 +34,8 @@ type Topology struct {
 	Relisting []string `json:"relisting,omitempty"`
 	// Disowned are the identities that operators have gone on without. They never vote again.
 	Disowned []Identity `json:"disowned,omitempty"`
+	// Migrations changes with the released migrations, so that no cell has to poll the root for them.
+	Migrations uint64 `json:"migrations,omitempty"`
 }
 
 // State is what an operator has decided about a node. Whether it is alive is not recorded.
@@ -55,6 +57,8 @@ type Node struct {
 	Zone  string `json:"zone,omitempty"`
 	Cell  int    `json:"cell"` // from 1; 0 once removed
 	State State  `json:"state,omitempty"`
+	// Joined is higher for a node that joined later.
+	Joined int `json:"joined"`
 	// Lost is set when an operator names the node as lost. Only the node itself can clear it.
 	Lost bool `json:"lost,omitempty"`
 }
@@ -64,7 +68,7 @@ type System struct {
 	Group uint64   `json:"group"`
 	Nodes []string `json:"nodes"` // a hint: the group's own configuration is the truth
 	Index uint64   `json:"index"` // the rank of the configuration that Nodes is from
-	Cell  int      `json:"cell"`  // where it should live
+	Cell  int      `json:"cell"`  // where it should live, and so should the databases that a shard lists
 }
 
 // New describes a cluster of founders, whose system databases are yet to be placed.
@@ -93,7 +97,7 @@ func Decode(b []byte) (*Topology, error) {
 	}
 	end := uint64(0)
 	for _, s := range t.Shards {
-		if s.From != end || s.To <= s.From {
+		if s.From != end || s.To <= s.From || s.Heir != nil && (s.Cut <= s.From || s.Cut >= s.To) {
 			return nil, errors.New("the topology's shards overlap or leave a gap")
 		}
 		end = s.To

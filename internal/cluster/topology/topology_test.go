@@ -21,21 +21,26 @@ func founded(founders int) *Topology {
 	return t
 }
 
-// splitAll does to the document what the cluster does as it grows.
-func splitAll(t *Topology) {
-	for wide := t.Outgrown(); len(wide) > 0; wide = t.Outgrown() {
+// splitAll does to the document what the cluster does as it changes, and returns the part of the
+// hashes that it handed over.
+func splitAll(t *Topology) (moved float64) {
+	for h, ok := t.NextHandover(nil); ok; h, ok = t.NextHandover(nil) {
 		heir := uint64(len(t.Systems()) + 1)
-		t.SetHeir(wide[0].Group, System{Group: heir})
+		t.Hand(h, System{Group: heir})
 		t.Inherit(heir)
 		t.Inherit(heir)
+		if moved += float64(h.Shard.To-h.Cut) / hashes; moved > 5 {
+			panic("the handovers never end")
+		}
 	}
+	return moved
 }
 
 func check(t *Topology) error {
 	cells, size := t.sizes()
-	systems := map[int]int{}
+	shares := t.Shares()
 	for _, s := range t.Systems() {
-		if systems[s.Cell]++; !slices.Contains(cells, s.Cell) {
+		if !slices.Contains(cells, s.Cell) {
 			return fmt.Errorf("group %d is in cell %d, which does not exist", s.Group, s.Cell)
 		}
 	}
@@ -43,9 +48,9 @@ func check(t *Topology) error {
 		if size[cell] > MaxCell || size[cell] < MinCell && len(cells) > 1 {
 			return fmt.Errorf("cells have sizes %v", size)
 		}
-		share := len(t.Systems()) / len(cells)
-		if systems[cell] < share || systems[cell] > share+1 {
-			return fmt.Errorf("cells have %v system databases", systems)
+		if s := shares[cell]; s.Crowded() || s.Has < 0.85*s.Fair {
+			return fmt.Errorf("cell %d has %.4f of the hashes, and should have %.4f", cell, s.Has,
+				s.Fair)
 		}
 	}
 	_, err := Decode(t.Encode())
@@ -92,7 +97,7 @@ func TestAThousandNodes(t *testing.T) {
 		}
 	}
 	splitAll(top)
-	if err := check(top); err != nil || len(top.Shards) != 256 {
+	if err := check(top); err != nil || len(top.Shards) > 3*len(top.Cells()) {
 		t.Fatalf("%d shards: %v", len(top.Shards), err)
 	}
 	for _, cell := range top.Cells() {
@@ -135,7 +140,70 @@ func FuzzDecode(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if top, err := Decode(b); err == nil {
 			top.ShardFor("any")
-			top.Clone().Outgrown()
+			top.Clone().NextHandover(nil)
 		}
 	})
+}
+
+func TestGrowingNodeByNodeMovesLittleAndMakesFewShards(t *testing.T) {
+	top, worst, total := founded(5), 0.0, 0.0
+	for nodes := 6; nodes <= 1000; nodes++ {
+		cells := len(top.Cells())
+		if err := top.Join(Node{Name: fmt.Sprint("n", nodes)}); err != nil {
+			t.Fatal(err)
+		}
+		// What a cell hands to the half that splits from it is on those nodes already.
+		if moved := splitAll(top) * float64(nodes); len(top.Cells()) == cells {
+			worst, total = max(worst, moved), total+moved
+		}
+		if err := check(top); err != nil {
+			t.Fatalf("at %d nodes: %v", nodes, err)
+		}
+	}
+	t.Logf("%d shards, %d bytes; a join handed over %.2f shares of a node, and %.2f at most",
+		len(top.Shards), len(top.Encode()), total/995, worst)
+	if worst > 2 || len(top.Shards) > 3*len(top.Nodes) {
+		t.Fail()
+	}
+}
+
+func TestFoundersNeedNoHandover(t *testing.T) {
+	for founders := 1; founders < 100; founders++ {
+		if top := founded(founders); splitAll(top) > 0 || len(top.Shards) < minShards {
+			t.Errorf("%d founders have %+v", founders, top.Shards)
+		}
+	}
+}
+
+func TestASilentCellIsLeftAloneAndALostOneEmptied(t *testing.T) {
+	top := founded(10)
+	for i := range 2 {
+		top.Join(Node{Name: fmt.Sprint("n", i), Zone: "a"})
+		top.Node(fmt.Sprint("n", i)).Cell = 1
+	}
+	if h, ok := top.NextHandover([]int{2}); ok {
+		t.Errorf("it was asked for %+v", h)
+	}
+	top.GiveUp(nil, Names(top.Cell(2))[:3])
+	for h, ok := top.NextHandover([]int{2}); ok; h, ok = top.NextHandover([]int{2}) {
+		if top.Hand(h, System{}); !h.Whole() {
+			t.Fatalf("a shard that may have no majority is to be split: %+v", h)
+		}
+	}
+	if has := top.Shares()[2].Has; has > 0 {
+		t.Errorf("it keeps %v of the hashes", has)
+	}
+}
+
+func TestACellSplitsByAgeIfItsZonesAllow(t *testing.T) {
+	for zones, byAge := range map[string]bool{"aaaaaaaaaa": true, "abcabcabca": true,
+		"abcabcccca": false} {
+		var nodes []Node
+		for i, zone := range zones {
+			nodes = append(nodes, Node{Name: fmt.Sprint(i), Zone: string(zone)})
+		}
+		if got := Names(New("test", nodes).Cell(2)); (strings.Join(got, "") == "56789") != byAge {
+			t.Errorf("with zones %s the new cell is %v", zones, got)
+		}
+	}
 }
