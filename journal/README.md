@@ -59,6 +59,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [proof.md](proof.md): what may be destroyed, rescued or removed, and on whose word.
 - [balancing.md](balancing.md): repair and balance without a planner.
 - [cells.md](cells.md): how nodes are grouped, and what broke at each size.
+- [cells-alone.md](cells-alone.md): a name's hash decides its cell, and how a cell splits without moving.
+- [cluster-parts.md](cluster-parts.md): the control plane as parts, and its simulation.
 - [administrative-crowds.md](administrative-crowds.md): why administrative calls take turns.
 
 **Speed**

@@ -1,5 +1,7 @@
 # Cells, and what broke at each size
 
+This is the first design. How databases are given to cells, and how a cell splits, has since [changed](cells-alone.md).
+
 A cell is a label on a node. Joins fill cells to seven, then grow one to ten, which splits into two of
 five with the zones dealt out evenly. A cell below five borrows a node or merges. Only labels change:
 a leader that finds its replicas in two cells hands over to the cell that has most of them, whose leader

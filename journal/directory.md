@@ -24,8 +24,8 @@ counts, so each corrects only its share of an imbalance, one fifth here.
 
 ## Shards split; they are not fixed
 
-A fixed 256 shards would make every page of a listing wake 256 groups on a cluster of five. There are
-4, doubling to stay at one per four nodes. To split, the parent first shrinks its span, which fences
+A fixed 256 shards would make every page of a listing wake 256 groups on a cluster of five. There were
+4, doubling to stay at one per four nodes; now they are cut [to balance the cells](cells-alone.md). To split, the parent first shrinks its span, which fences
 nodes with an old topology; then the rows are copied; then the topology names the heir. Those names
 cannot be looked up in between. Freezing only writes would avoid that, at the price of two more states,
 and cached routes are not affected either way.

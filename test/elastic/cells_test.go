@@ -201,3 +201,52 @@ func must[T any](v T, err error) T {
 	}
 	return v
 }
+
+// In a cell of nine, databases can outlive the shard that lists them.
+func TestAShardIsRescuedFromBehindItsOwnCellsDatabases(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 9}, 80)
+	d, err := f.any().Describe("_shard-0")
+	f.must(err)
+	var holders []*harness.Node
+	for _, r := range d.Replicas {
+		holders = append(holders, f.Node(r.Node))
+	}
+	via, survivor, lost := f.Others(holders...)[0], holders[0], holders[1:]
+	survivor.Kill()
+	f.awaitDown(via, survivor)
+	f.must(forEach(f.databases, via.Delete))
+	f.databases = nil
+	f.create(160) // 80 names are used again, and 80 for the first time
+	homes := f.homes()
+	f.databases = slices.DeleteFunc(f.databases, func(name string) bool {
+		kept := slices.DeleteFunc(homes[name], func(n *harness.Node) bool { return slices.Contains(lost, n) })
+		return topology.Hash(name) >= 1<<30 || len(kept) < 2
+	})
+	if len(f.databases) == 0 {
+		t.Fatal("no database is left to check")
+	}
+	for _, name := range f.databases {
+		f.insert(via, name)
+	}
+
+	harness.Kill(lost...)
+	survivor.Start()
+	f.awaitDown(via, lost...)
+	for _, name := range systems {
+		f.Eventually(name+" is rescued if need be", func() error {
+			err := via.Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost)}, nil)
+			if name != "_shard-0" && contains(err, "needs no rescue") {
+				return nil
+			}
+			return err
+		})
+	}
+	f.must(forEach(f.databases, func(name string) error {
+		if via.Create(name, nil) == nil {
+			return fmt.Errorf("%s exists, and was created again", name)
+		}
+		return nil
+	}))
+	f.audit()
+}

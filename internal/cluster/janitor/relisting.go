@@ -25,7 +25,8 @@ import (
 func (j *Janitor) finishRelisting(ctx context.Context) {
 	for pause := time.Duration(0); j.relisting.Wait(ctx, pause); {
 		v := j.members.View()
-		if pause = work.Forever; !slices.Contains(v.Relisting, j.Self.Name) {
+		// The next rescue would put every node back on the list.
+		if pause = work.Forever; !slices.Contains(v.Relisting, j.Self.Name) || v.AwaitsRescue() {
 			continue
 		}
 		// The janitor goes first, and the nodes do not all turn to the root at once.

@@ -220,6 +220,7 @@ func (r *round) assess() {
 		}
 	}
 	r.calm = r.timing.calm(r.now, r.Cell, databases, leaderless)
+	r.Choosy = r.timing.choosy(r.now, r.Cell)
 	r.shed = r.timing.shed(r.now, r.Overloaded())
 }
 

@@ -1,7 +1,9 @@
 package keeper
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,6 +18,8 @@ const (
 	// after that, until the new leaders' averages show what they were given.
 	loadLasts   = 3 * time.Second
 	loadSettles = 2 * time.Second
+	// choosyFor is how long latecomers may go without gaining a replica before any will do.
+	choosyFor = 4 * time.Second
 )
 
 // timing decides what takes time to know. Each method is one step: it is handed the time and what a
@@ -27,6 +31,9 @@ type timing struct {
 	shape     string // the cell's nodes and their states, since calmSince
 	databases int    // the cell's, at calmSince
 	calmSince time.Time
+	// late is the most replicas that the cell's latecomers have had in this shape, since lateSince.
+	late      float64
+	lateSince time.Time
 	// fairUntil is the last time at which this node's share of the load counts as fair.
 	fairUntil time.Time
 }
@@ -59,8 +66,41 @@ func (t *timing) calm(now time.Time, cell []*placement.Node, databases, leaderle
 	churn := max(databases-t.databases, t.databases-databases, leaderless)
 	if shape.String() != t.shape || churn > databases/20 {
 		t.shape, t.databases, t.calmSince = shape.String(), databases, now
+		t.late, t.lateSince = 0, now.Add(calmFor)
 	}
 	return now.Sub(t.calmSince) > calmFor
+}
+
+// choosy reports whether the cell's latecomers are still being filled with the databases that suit
+// them. Once that has stalled it stays false, until the calm ends.
+func (t *timing) choosy(now time.Time, cell []*placement.Node) bool {
+	if now.Sub(t.lateSince) > choosyFor {
+		return false
+	}
+	var late float64
+	for _, n := range cell {
+		if n.Latecomer {
+			late += n.Replicas
+		}
+	}
+	// The newest may be taking from the others, and then only the emptiest shows progress.
+	if late += emptiest(cell); late > t.late {
+		t.late, t.lateSince = late, later(now, t.lateSince)
+	}
+	return true
+}
+
+func emptiest(cell []*placement.Node) float64 {
+	return slices.MinFunc(cell, func(a, b *placement.Node) int {
+		return cmp.Compare(a.Replicas, b.Replicas)
+	}).Replicas
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }
 
 // shed reports whether the node has had more than its share of the load for long enough.

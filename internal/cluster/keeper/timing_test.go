@@ -63,3 +63,19 @@ func TestLoadIsShedOnceItHasLastedAndSettled(t *testing.T) {
 		t.Fatal("the next must wait for the last to show")
 	}
 }
+
+func TestLatecomersTakeAnyDatabaseOnceTheyStall(t *testing.T) {
+	timing, late := newTiming(time.Minute), &placement.Node{Name: "late", Latecomer: true}
+	cell := []*placement.Node{{Name: "old", Replicas: 100}, late}
+	for _, step := range []struct {
+		second   int
+		replicas float64
+		choosy   bool
+	}{{0, 0, true}, {5, 10, true}, {9, 20, true}, {13, 20, true}, {14, 20, false}, {15, 30, false}} {
+		late.Replicas = step.replicas
+		if timing.calm(at(step.second), cell, 100, 0); timing.choosy(at(step.second),
+			cell) != step.choosy {
+			t.Errorf("%+v", step)
+		}
+	}
+}

@@ -1,6 +1,8 @@
 package topology
 
-import "slices"
+import (
+	"slices"
+)
 
 // Identity is one life of a node: its name, and the incarnation that its disk had.
 type Identity struct {
@@ -39,7 +41,8 @@ func (t *Topology) CountRescue() {
 
 // Relisted records that the directory lists all of a node's databases.
 func (t *Topology) Relisted(node string) {
-	t.Relisting = slices.DeleteFunc(slices.Clone(t.Relisting), func(name string) bool { return name == node })
+	t.Relisting = slices.DeleteFunc(slices.Clone(t.Relisting),
+		func(name string) bool { return name == node })
 }
 
 // Outrun puts the document ahead of any version that a root which has been replaced may have made.
@@ -53,4 +56,11 @@ func (t *Topology) Disowns(id Identity) bool { return slices.Contains(t.Disowned
 func (t *Topology) GivenUp(name string) bool {
 	n := t.Node(name)
 	return n != nil && (n.Lost || n.State == Removed)
+}
+
+// AwaitsRescue reports whether some shard was last known to have its majority on nodes that are given up.
+func (t *Topology) AwaitsRescue() bool {
+	return slices.ContainsFunc(t.Shards, func(s Shard) bool {
+		return 2*len(slices.DeleteFunc(slices.Clone(s.Nodes), t.GivenUp)) <= len(s.Nodes)
+	})
 }

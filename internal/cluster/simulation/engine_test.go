@@ -1,0 +1,523 @@
+package simulation
+
+import (
+	"context"
+	"database/sql/driver"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// A group is one line of a Raft group's history: a rescue begins another. Entries commit at once on
+// the members that the leader reaches. Others keep what they had, and so does a removed replica, half
+// of the time, since the real engine may fail to tell it.
+type group struct {
+	w      *world
+	id     uint64
+	config multiraft.Config
+	log    [][]byte // the calls that wrote; nil for a change of configuration
+	leader *machine
+	term   uint64
+	due    bool // a step is
+	// used says that it holds something: it has been written to, or its creation has been confirmed.
+	used bool
+	sql  driver.Conn // of a system database; nil until it is needed
+}
+
+type replica struct {
+	group       *group
+	id          uint64
+	config      multiraft.Config
+	applied     int
+	term        uint64
+	unpublished bool
+}
+
+type asideCopy struct {
+	multiraft.SetAsideCopy
+	replica *replica
+}
+
+// holder returns the machine that has a member's replica, or nil.
+func (g *group) holder(m multiraft.Member) *machine {
+	at := g.w.byName[m.Node]
+	if r := at.replicas[g.id]; r != nil && r.id == m.Replica && r.group == g && !at.retired {
+		return at
+	}
+	return nil
+}
+
+// reachable returns the voters that a machine reaches.
+func (g *group) reachable(from *machine) (voters []*machine) {
+	for _, m := range g.config.Members {
+		if at := g.holder(m); at != nil && !m.Learner && connected(from, at) {
+			voters = append(voters, at)
+		}
+	}
+	return voters
+}
+
+func (g *group) canLead(m *machine) bool {
+	if m == nil || g.w.groups[g.id] != g {
+		return false
+	}
+	voters := g.reachable(m)
+	return 2*len(voters) > g.config.Voters() && slices.Contains(voters, m) &&
+		m.replicas[g.id].applied == len(g.log)
+}
+
+func (g *group) elect() {
+	if g.canLead(g.leader) {
+		return
+	}
+	g.leader = nil
+	for _, m := range g.config.Members {
+		if at := g.holder(m); g.canLead(at) {
+			g.leader, g.term = at, g.term+1
+			g.replicate()
+			return
+		}
+	}
+}
+
+func (g *group) replicate() {
+	for _, m := range g.config.Members {
+		if at := g.holder(m); at != nil && connected(g.leader, at) {
+			r := at.replicas[g.id]
+			if g.config.Deleted && !r.config.Deleted {
+				at.process.events.Doubt(g.id)
+			}
+			r.applied, r.term, r.config = len(g.log), g.term, g.config
+			r.unpublished = r.unpublished && len(g.log) == 0
+			at.process.share(r)
+		}
+	}
+}
+
+func (g *group) commit(entry []byte) {
+	g.log = append(g.log, entry)
+	g.replicate()
+}
+
+func (g *group) reconfigure(change func(*multiraft.Config)) {
+	g.config = g.config.Clone()
+	change(&g.config)
+	g.config.Index = uint64(len(g.log) + 1)
+	g.commit(nil)
+	g.leader.process.events.Config(g.leader.replicas[g.id].status(g.leader))
+	g.wake()
+}
+
+func (g *group) wake() {
+	if !g.due {
+		g.due = true
+		time.AfterFunc(time.Duration(5+g.w.rand.IntN(60))*time.Millisecond,
+			func() { g.w.locked(g.step) })
+	}
+}
+
+// step elects, and makes one change towards the nodes that are wanted.
+func (g *group) step() {
+	g.due = false
+	if g.elect(); g.leader == nil {
+		return
+	}
+	if g.replicate(); g.config.Deleted {
+		return
+	}
+	whole := true
+	for _, node := range g.config.Want {
+		at, m := g.w.byName[node], g.config.MemberAt(node)
+		switch held := m != nil && g.holder(*m) != nil; {
+		case held && !m.Learner:
+		case !connected(g.leader, at) || at.retired:
+			whole = whole && m != nil && !m.Learner
+		case held:
+			g.reconfigure(func(c *multiraft.Config) { c.MemberAt(node).Learner = false })
+			return
+		default:
+			g.addLearner(at)
+			return
+		}
+	}
+	for _, m := range g.config.Members {
+		surplus := !slices.Contains(g.config.Want, m.Node) ||
+			g.config.MemberAt(m.Node).Replica != m.Replica
+		if surplus && (whole || m.Learner) && g.remove(m) {
+			return
+		}
+	}
+}
+
+func (g *group) addLearner(at *machine) {
+	if old := at.replicas[g.id]; old != nil && old.group != g {
+		g.w.setAside(at, old, "it was left behind by a rescue")
+	}
+	if !g.config.System() {
+		g.w.copied++
+	}
+	at.replicas[g.id] = &replica{group: g, id: g.config.NextReplica}
+	g.reconfigure(func(c *multiraft.Config) {
+		c.Members = append(c.Members, multiraft.Member{
+			Replica: c.NextReplica, Node: at.name, Incarnation: at.incarnation, Learner: true,
+		})
+		c.NextReplica++
+	})
+}
+
+// remove reports false if the rest would have no majority.
+func (g *group) remove(m multiraft.Member) bool {
+	at := g.holder(m)
+	rest := slices.DeleteFunc(g.reachable(g.leader), func(other *machine) bool { return other == at })
+	if !m.Learner && 2*len(rest) <= g.config.Voters()-1 {
+		return false
+	}
+	if at == g.leader {
+		g.leader, g.term = rest[0], g.term+1
+	}
+	g.reconfigure(func(c *multiraft.Config) {
+		c.Members = slices.DeleteFunc(c.Members,
+			func(other multiraft.Member) bool { return other == m })
+	})
+	if at != nil && connected(g.leader, at) && g.config.Replaced(m.Replica) && g.w.rand.IntN(2) == 0 {
+		delete(at.replicas, g.id)
+	}
+	return true
+}
+
+func (r *replica) status(at *machine) multiraft.Status {
+	g := r.group
+	s := multiraft.Status{
+		Group: g.id, Replica: r.id, Config: r.config, Unpublished: r.unpublished, Size: 8192,
+		Term: r.term, LastTerm: r.term, Applied: uint64(r.applied), LastIndex: uint64(r.applied),
+	}
+	if g.leader != nil && g.leader.process != nil && r.term == g.term && g.leader.side == at.side {
+		s.Leader, s.Leading = g.leader.name, g.leader == at
+	}
+	for _, m := range r.config.Members {
+		if other := g.w.byName[m.Node]; connected(at, other) && other.incarnation != m.Incarnation &&
+			r.config.MemberAt(m.Node).Replica == m.Replica {
+			s.Lost = append(s.Lost, m.Node)
+		}
+	}
+	return s
+}
+
+// needless is the truth about invariant 13: the replica's own line has replaced or deleted it, and no
+// rescue goes on from it, or else the group never held anything.
+func (r *replica) needless() bool {
+	latest := r.group.w.groups[r.group.id]
+	c := &latest.config
+	if r.group != latest && !c.Descends(r.id) {
+		c = &r.group.config
+	}
+	return !latest.used || c.Deleted || c.Member(r.id) == nil && c.Descends(r.id) &&
+		c.Voters() >= len(c.Want)
+}
+
+func (w *world) setAside(at *machine, r *replica, reason string) {
+	w.note("%s sets replica %d of %s aside: %s", at.name, r.id, r.config.Name, reason)
+	delete(at.replicas, r.group.id)
+	var c multiraft.SetAsideCopy
+	c.ID, c.Group, c.Replica, c.Name = fmt.Sprint(w.rand.Uint64()), r.group.id, r.id, r.config.Name
+	c.Reason, c.Since = reason, time.Now()
+	at.aside = append(at.aside, asideCopy{c, r})
+}
+
+const retirement = "its identity was given up"
+
+// retire is what a node does on finding that its identity has been given up.
+func (w *world) retire(m *machine) {
+	for _, r := range m.replicas {
+		w.setAside(m, r, retirement)
+	}
+	m.retired, m.incarnation = false, w.rand.Uint64()
+}
+
+func (p *process) share(r *replica) {
+	for _, m := range r.config.Members {
+		p.shares[m.Node] = true
+	}
+}
+
+// The engine, as the cluster and the router see it.
+
+// do runs f on the engine after the time of a round, unless the process has died.
+func (p *process) do(f func() error) error {
+	time.Sleep(time.Millisecond)
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	if !p.alive() {
+		return multiraft.ErrStopped
+	}
+	return f()
+}
+
+// lead is do for what only a group's leader can.
+func (p *process) lead(id uint64, f func(*group) error) error {
+	return p.do(func() error {
+		r := p.replicas[id]
+		switch {
+		case r == nil:
+			return multiraft.ErrNoGroup
+		case r.config.Deleted:
+			return multiraft.ErrDeleted
+		}
+		g := r.group
+		switch g.elect(); {
+		case g.leader == nil || !connected(p.machine, g.leader):
+			return multiraft.ErrNoQuorum
+		case g.leader != p.machine:
+			return &multiraft.NotLeaderError{Leader: g.leader.name}
+		}
+		return f(g)
+	})
+}
+
+func read[T any](p *process, f func() T) T {
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	return f()
+}
+
+func (p *process) Hurry()                       {}
+func (p *process) FlushSoon()                   {}
+func (p *process) Subscribe(e multiraft.Events) { p.events = e }
+func (p *process) Claim(cluster string)         { p.w.locked(func() { p.cluster = cluster }) }
+func (p *process) Cluster() string              { return read(p, func() string { return p.cluster }) }
+func (p *process) Incarnation() uint64          { return read(p, func() uint64 { return p.incarnation }) }
+func (p *process) Watch(nodes []string)         { p.w.locked(func() { p.watched = nodes }) }
+
+func (p *process) Err() error {
+	if p.ctx.Err() != nil {
+		return multiraft.ErrStopped
+	}
+	return nil
+}
+
+func (p *process) Incarnations(node string) []uint64 {
+	return read(p, func() []uint64 { return []uint64{p.w.byName[node].incarnation} })
+}
+
+func (p *process) Disown(_ context.Context, node string, incarnation uint64) error {
+	return p.do(func() error {
+		if m := p.w.byName[node]; m.incarnation == incarnation {
+			if m.retired = true; m.process != nil {
+				p.w.t.Errorf("%s has given up %s, which is running", p.name, node)
+			}
+		}
+		return nil
+	})
+}
+
+func (p *process) Peer(node string) multiraft.PeerState {
+	return read(p, func() multiraft.PeerState { return p.peer(node) })
+}
+
+func (p *process) peer(node string) multiraft.PeerState {
+	other := p.w.byName[node]
+	switch {
+	case node == p.name:
+		return multiraft.PeerUp
+	case !p.shares[node] && !slices.Contains(p.watched, node):
+		return multiraft.PeerUnknown
+	case connected(p.machine, other) || time.Since(other.changed) < detection:
+		return multiraft.PeerUp
+	}
+	return multiraft.PeerDown
+}
+
+func (p *process) PeersUp() []string {
+	return read(p, func() []string {
+		return slices.DeleteFunc(slices.Clone(p.watched), func(node string) bool {
+			return p.peer(node) != multiraft.PeerUp
+		})
+	})
+}
+
+func (p *process) Stats() multiraft.Stats {
+	return read(p, func() multiraft.Stats {
+		s := multiraft.Stats{Replicas: len(p.replicas), SetAside: len(p.aside), DiskFree: 1 << 40}
+		for _, r := range p.replicas {
+			if r.group.leader == p.machine {
+				s.Leaders++
+			}
+		}
+		return s
+	})
+}
+
+func (p *process) Groups() []multiraft.Status {
+	return read(p, func() (all []multiraft.Status) {
+		for _, r := range p.replicas {
+			if p.alive() {
+				all = append(all, r.status(p.machine))
+			}
+		}
+		return all
+	})
+}
+
+func (p *process) Status(id uint64) (multiraft.Status, bool) {
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	if r := p.replicas[id]; r != nil && p.alive() {
+		return r.status(p.machine), true
+	}
+	return multiraft.Status{}, false
+}
+
+func (p *process) Found(_ context.Context, id uint64, c multiraft.Config, _ io.Reader,
+	campaign bool) error {
+	return p.do(func() error {
+		c, self := membership.Founding(c), c.MemberAt(p.name)
+		if self.Incarnation != p.incarnation {
+			return multiraft.ErrIncarnation
+		}
+		g := p.w.groups[id]
+		if g == nil {
+			g = &group{w: p.w, id: id, config: c}
+			p.w.groups[id] = g
+		}
+		p.replicas[id] = &replica{group: g, id: self.Replica, config: c, unpublished: true}
+		if p.share(p.replicas[id]); campaign {
+			g.elect()
+		}
+		return nil
+	})
+}
+
+func (p *process) Publish(_ context.Context, id uint64) error {
+	return p.do(func() error {
+		if p.replicas[id] == nil {
+			return multiraft.ErrNoGroup
+		}
+		p.replicas[id].unpublished = false
+		return nil
+	})
+}
+
+func (p *process) Confirm(_ context.Context, id uint64) (c multiraft.Config, err error) {
+	err = p.lead(id, func(g *group) error { c = g.config; return nil })
+	return c, err
+}
+
+func (p *process) change(id uint64, change func(*multiraft.Config)) error {
+	return p.lead(id, func(g *group) error { g.reconfigure(change); return nil })
+}
+
+func (p *process) Configure(_ context.Context, id uint64, change func(*multiraft.Settings)) error {
+	return p.change(id, func(c *multiraft.Config) { change(&c.Settings) })
+}
+
+func (p *process) Place(_ context.Context, id uint64, nodes []string) error {
+	return p.change(id, func(c *multiraft.Config) { c.Want = nodes })
+}
+
+func (p *process) Tombstone(_ context.Context, id uint64) error {
+	return p.change(id, func(c *multiraft.Config) { c.Deleted = true })
+}
+
+func (p *process) Transfer(id uint64, node string) {
+	p.w.mu.Lock()
+	defer p.w.mu.Unlock()
+	if r, to := p.replicas[id], p.w.byName[node]; r != nil && r.group.leader == p.machine &&
+		connected(p.machine, to) && r.group.canLead(to) {
+		r.group.leader, r.group.term = to, r.group.term+1
+		r.group.replicate()
+	}
+}
+
+func (p *process) Rescue(_ context.Context, id uint64, notBefore int64) error {
+	return p.do(func() error {
+		r := p.replicas[id]
+		if r == nil {
+			return multiraft.ErrNoGroup
+		}
+		old := p.w.groups[id]
+		if old.elect(); old.leader != nil && !old.config.Deleted {
+			p.w.t.Errorf("%s was rescued at %s beside a majority", r.config.Name, p.name)
+		}
+		p.w.note("%s is rescued at %s, from entry %d of %d", r.config.Name, p.name, r.applied,
+			len(old.log))
+		old.closeSQL()
+		old.leader = nil
+		g := &group{
+			w: p.w, id: id, config: r.config, log: slices.Clone(r.group.log[:r.applied]),
+			leader: p.machine, term: old.term + 1, used: old.used,
+		}
+		p.w.groups[id], r.group = g, g
+		g.reconfigure(func(c *multiraft.Config) {
+			c.Members = []multiraft.Member{{Replica: r.id, Node: p.name, Incarnation: p.incarnation}}
+			c.NextReplica += 1 << 16 // past any that the lost majority has given out
+			c.Want, c.Settings.NotBefore = []string{p.name}, max(c.Settings.NotBefore, notBefore)
+			c.Rescue = membership.Rescue{Below: c.NextReplica, Survivor: r.id,
+				Count: c.Rescue.Count + 1}
+		})
+		return nil
+	})
+}
+
+func (p *process) Destroy(_ context.Context, id, replica, rescues uint64) error {
+	return p.do(func() error {
+		if r := p.replicas[id]; r != nil && r.id == replica && r.config.Rescue.Count == rescues {
+			if !r.needless() {
+				p.w.t.Errorf("%s has destroyed replica %d of %+v", p.name, replica, r.group.config)
+			}
+			p.w.dropped++
+			delete(p.replicas, id)
+		}
+		return nil
+	})
+}
+
+func (p *process) SetAside(_ context.Context, id, replica uint64, reason string) error {
+	return p.do(func() error {
+		if r := p.replicas[id]; r != nil && r.id == replica {
+			p.w.setAside(p.machine, r, reason)
+		}
+		return nil
+	})
+}
+
+func (p *process) SetAsideCopies() []multiraft.SetAsideCopy {
+	return read(p, func() (copies []multiraft.SetAsideCopy) {
+		for _, a := range p.aside {
+			copies = append(copies, a.SetAsideCopy)
+		}
+		return copies
+	})
+}
+
+func (p *process) Purge(_ context.Context, id string) error {
+	return p.do(func() error {
+		i := slices.IndexFunc(p.aside, func(a asideCopy) bool { return a.ID == id })
+		if i < 0 {
+			return multiraft.ErrNoCopy
+		}
+		if r := p.aside[i].replica; !r.needless() {
+			p.w.t.Errorf("%s has purged replica %d of %+v", p.name, r.id,
+				p.w.groups[r.group.id].config)
+		}
+		p.aside = slices.Delete(p.aside, i, i+1)
+		return nil
+	})
+}
+
+// The model has no files.
+
+func (p *process) Mark(context.Context, uint64) (uint64, error) { return 0, errors.ErrUnsupported }
+
+func (p *process) Digest(context.Context, uint64, uint64) ([32]byte, error) {
+	return [32]byte{}, errors.ErrUnsupported
+}
+
+func (p *process) Export(context.Context, uint64) (*pages.Snapshot, error) {
+	return nil, errors.ErrUnsupported
+}

@@ -1,0 +1,230 @@
+package simulation
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 12, "how many seeds to run")
+)
+
+// A client creates, writes and deletes under one name, and remembers what it was promised.
+type client struct {
+	w    *world
+	name string
+
+	exists, gone bool   // for sure; neither after an unknown outcome
+	group        uint64 // of the database that exists
+	writes       int    // that were confirmed
+}
+
+func (c *client) run(stop *atomic.Bool, rng *rand.Rand) {
+	for c.gone = true; !stop.Load(); time.Sleep(time.Duration(rng.IntN(8000)) * time.Millisecond) {
+		switch p := c.w.any(); {
+		case !c.exists && !c.gone || c.exists && rng.IntN(6) == 0:
+			c.delete(p)
+		case c.gone:
+			c.create(p)
+		case rng.IntN(8) == 0:
+			// An application that makes sure of its database must never be given an empty one.
+			if _, err := p.node.Create(p.ctx, cluster.Ref{Name: c.name}, nil); err == nil &&
+				!c.lost() {
+				c.w.t.Errorf("%s exists, and was created again", c.name)
+			} else if err == nil || errors.Is(err, cluster.ErrUnknown) && c.lost() {
+				c.exists = false
+			}
+		default:
+			if p.write(c.name) == database.OK {
+				c.writes++
+			}
+		}
+	}
+}
+
+func (c *client) create(p *process) {
+	_, err := p.node.Create(p.ctx, cluster.Ref{Name: c.name}, nil)
+	if c.gone = errors.Is(err, cluster.ErrNotApplied); err != nil {
+		return
+	}
+	if r, err := p.node.Lookup(p.ctx, c.name); err == nil {
+		c.exists, c.group, c.writes = true, r.Group, 0
+		c.w.locked(func() { c.w.groups[r.Group].used = true })
+	}
+}
+
+func (c *client) delete(p *process) {
+	err := p.node.Delete(p.ctx, cluster.Ref{Name: c.name})
+	if !errors.Is(err, cluster.ErrNotApplied) {
+		c.exists, c.gone = false, err == nil || errors.Is(err, cluster.ErrNotFound) && !c.exists
+	}
+}
+
+// lost reports whether every replica of the database was on a disk that has been given up, or an
+// operator has chosen another database for its name.
+func (c *client) lost() (lost bool) {
+	c.w.locked(func() {
+		lost = c.w.disputed[c.name] || !slices.ContainsFunc(c.w.machines, func(m *machine) bool {
+			return !m.retired && (m.replicas[c.group] != nil ||
+				slices.ContainsFunc(m.aside, func(a asideCopy) bool {
+					return a.Group == c.group && a.Reason != retirement
+				}))
+		})
+	})
+	return lost
+}
+
+func (c *client) check() error {
+	if !c.exists || c.lost() {
+		return nil
+	}
+	p := c.w.any()
+	if r, err := p.node.Lookup(p.ctx, c.name); err != nil || r.Group != c.group {
+		return fmt.Errorf("%s was group %d, and is %+v: %v", c.name, c.group, r, err)
+	}
+	if status := p.write(c.name); status != database.OK {
+		return fmt.Errorf("a write to %s through %s: %v", c.name, p.name, status)
+	}
+	return read(p, func() error {
+		g := c.w.groups[c.group]
+		writes := slices.DeleteFunc(slices.Clone(g.log),
+			func(entry []byte) bool { return entry == nil })
+		if g.config.Rescue.Count == 0 && len(writes) <= c.writes {
+			return fmt.Errorf("%s has %d writes of %d", c.name, len(writes)-1, c.writes)
+		}
+		return nil
+	})
+}
+
+// The model fails a test whenever a replica is destroyed that its group has not replaced or deleted.
+func TestFaultsWhileTheClusterChanges(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			rng := rand.New(rand.NewPCG(seed, 1))
+			simulate(t, seed, 5+rng.IntN(7), func(w *world) {
+				finish := w.startClients(24, rng)
+				for range 5 {
+					time.Sleep(time.Duration(rng.IntN(8000)) * time.Millisecond)
+					w.fault(rng)
+				}
+				finish()
+			})
+		})
+	}
+}
+
+// startClients returns a function that stops them, and checks the cluster once it has come to rest.
+func (w *world) startClients(count int, rng *rand.Rand) (finish func()) {
+	var stop atomic.Bool
+	var wg sync.WaitGroup
+	w.t.Cleanup(func() { stop.Store(true); wg.Wait() })
+	clients := make([]*client, count)
+	for i := range clients {
+		clients[i] = &client{w: w, name: fmt.Sprint("db-", rng.Uint32())}
+		own := rand.New(rand.NewPCG(rng.Uint64(), 0))
+		wg.Go(func() { clients[i].run(&stop, own) })
+	}
+	return func() {
+		w.t.Helper()
+		stop.Store(true)
+		wg.Wait()
+		w.eventually("the cluster comes to rest", w.atRest)
+		for _, c := range clients {
+			w.eventually("what was confirmed holds", c.check)
+		}
+	}
+}
+
+// fault does harm for a while, and then ends it.
+func (w *world) fault(rng *rand.Rand) {
+	w.awaitReady(w.machines)
+	cells := w.topology().Cells()
+	cell := w.cell(cells[rng.IntN(len(cells))])
+	rng.Shuffle(len(cell), func(i, j int) { cell[i], cell[j] = cell[j], cell[i] })
+	some := cell[:1+rng.IntN(len(cell))]
+	pause := time.Duration(rng.ExpFloat64() * float64(deadAfter) / 2)
+	switch rng.IntN(6) {
+	case 0:
+		w.kill(some...)
+		time.Sleep(pause)
+		w.start(some...)
+	case 1:
+		w.cut(1, some...)
+		time.Sleep(pause)
+		w.cut(0, some...)
+	case 2: // the next fault meets the handovers and moves
+		w.add(1 + rng.IntN(5))
+	case 3:
+		w.eventually("the cluster comes to rest", w.atRest)
+		w.kill(cell[0])
+		w.locked(func() { w.note("%s loses its disk", cell[0].name); w.format(cell[0]) })
+		time.Sleep(pause / 8)
+		w.start(cell[0])
+		w.eventually("the node is rebuilt", w.atRest)
+	case 4:
+		w.eventually("the cluster comes to rest", w.atRest)
+		w.lose(cell[0], cell[1:min(len(cell), 3+rng.IntN(4))], pause/4)
+	case 5:
+		w.kill(w.machines...)
+		w.start(w.machines...)
+	}
+}
+
+// chooseListed does what a rescue tells an operator to when it cannot choose between two databases.
+func (w *world) chooseListed(p *process, name string, lost []string) {
+	w.locked(func() { w.disputed[name] = true })
+	for _, m := range w.machines {
+		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, m.name, lost); err == nil {
+			return
+		}
+	}
+}
+
+// lose has an operator give up some nodes, and rescue everything with the help of one that has been
+// away for a while. The lost ones then turn up after all.
+func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
+	w.kill(stale)
+	time.Sleep(away)
+	w.kill(lost...)
+	w.start(stale)
+	time.Sleep(time.Second)
+	var names []string
+	for _, m := range lost {
+		names = append(names, m.name)
+	}
+	w.eventually("everything is rescued", func() error {
+		p := w.any()
+		for after := ""; ; {
+			page, err := p.node.RescueAll(p.ctx, after, names)
+			if err != nil {
+				return err
+			}
+			for _, o := range page.Databases {
+				if strings.Contains(o.Error, "two databases have had the name") {
+					w.chooseListed(p, o.Name, names)
+				}
+				if o.Error != "" && !strings.Contains(o.Error, "no node has a sound replica") {
+					return fmt.Errorf("%s: %s", o.Name, o.Error)
+				}
+			}
+			if after = page.Next; after == "" {
+				return nil
+			}
+		}
+	})
+	time.Sleep(2 * away)
+	w.start(lost...)
+}
