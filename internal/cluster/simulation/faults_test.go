@@ -156,7 +156,7 @@ func (w *world) fault(rng *rand.Rand) {
 	rng.Shuffle(len(cell), func(i, j int) { cell[i], cell[j] = cell[j], cell[i] })
 	some := cell[:1+rng.IntN(len(cell))]
 	pause := time.Duration(rng.ExpFloat64() * float64(deadAfter) / 2)
-	switch rng.IntN(6) {
+	switch rng.IntN(7) {
 	case 0:
 		w.kill(some...)
 		time.Sleep(pause)
@@ -180,7 +180,39 @@ func (w *world) fault(rng *rand.Rand) {
 	case 5:
 		w.kill(w.machines...)
 		w.start(w.machines...)
+	case 6:
+		for _, m := range some[:min(len(some), 3)] {
+			if slices.Index(w.machines, m) >= w.founders { // new nodes join through those
+				w.remove(m, rng.IntN(2) == 0)
+			}
+		}
 	}
+}
+
+// remove takes a node out for good, after a drain or else after its death.
+func (w *world) remove(m *machine, drain bool) {
+	w.eventually("the cluster comes to rest", w.atRest)
+	via := w.running(w.machines[0])
+	if !drain {
+		w.kill(m)
+	} else {
+		w.eventually("it is draining", func() error { return via.node.Drain(via.ctx, m.name) })
+	}
+	w.eventually("it is removed", func() error {
+		copies, _ := via.node.SetAside(via.ctx)
+		if drain && slices.ContainsFunc(copies.Copies, func(c cluster.SetAsideCopy) bool {
+			return c.Node == m.name
+		}) {
+			w.kill(m) // rather than purge them
+		}
+		return via.node.Remove(via.ctx, m.name, nil)
+	})
+	w.kill(m)
+	w.locked(func() {
+		w.note("%s is removed", m.name)
+		w.machines = slices.DeleteFunc(slices.Clone(w.machines),
+			func(other *machine) bool { return other == m })
+	})
 }
 
 // chooseListed does what a rescue tells an operator to when it cannot choose between two databases.
@@ -216,6 +248,10 @@ func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
 				if strings.Contains(o.Error, "two databases have had the name") {
 					w.chooseListed(p, o.Name, names)
 				}
+				if strings.Contains(o.Error, "a new database needs 3 nodes") && w.seed == nil {
+					w.seed = stale
+					w.add(3) // an empty shard needs somewhere to start
+				}
 				if o.Error != "" && !strings.Contains(o.Error, "no node has a sound replica") {
 					return fmt.Errorf("%s: %s", o.Name, o.Error)
 				}
@@ -225,6 +261,7 @@ func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
 			}
 		}
 	})
+	w.seed = nil
 	time.Sleep(2 * away)
 	w.start(lost...)
 }

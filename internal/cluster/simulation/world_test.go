@@ -41,6 +41,7 @@ type world struct {
 	t        *testing.T
 	began    time.Time
 	founders int
+	seed     *machine // for new nodes to join through, if the founders may be lost
 
 	mu       sync.Mutex // guards all below, and every machine, process and group
 	rand     *rand.Rand
@@ -146,8 +147,8 @@ func (w *world) locked(f func()) {
 func (w *world) add(count int) []*machine {
 	first := len(w.machines)
 	w.locked(func() {
-		for i := range count {
-			name := fmt.Sprintf("n%04d", first+i)
+		for range count {
+			name := fmt.Sprintf("n%04d", len(w.byName)/2)
 			m := &machine{name: name, address: name + ":1", cost: cost{peers: map[string]bool{}}}
 			w.format(m)
 			w.machines, w.byName[name], w.byName[m.address] = append(w.machines, m), m, m
@@ -195,6 +196,9 @@ func (w *world) startOne(m *machine) {
 	for _, f := range w.machines[:w.founders] {
 		founders[f.name], o.Seeds = f.address, append(o.Seeds, f.address)
 	}
+	if w.seed != nil {
+		o.Seeds = append(o.Seeds, w.seed.address)
+	}
 	if founders[m.name] != "" {
 		o.Founders, o.Seeds = founders, nil
 	}
@@ -219,7 +223,8 @@ func (w *world) startOne(m *machine) {
 	go migrator.Run(p.ctx)
 	go func() {
 		defer close(p.ended)
-		if err := p.node.Run(p.ctx); err != nil && p.ctx.Err() == nil {
+		if err := p.node.Run(p.ctx); err != nil && p.ctx.Err() == nil &&
+			!errors.Is(err, cluster.ErrRemoved) {
 			w.t.Errorf("%s has stopped: %v", m.name, err)
 		}
 		p.router.Close()
