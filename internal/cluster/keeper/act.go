@@ -28,7 +28,7 @@ func (r *round) act(ctx context.Context) bool {
 		r.failure = fmt.Errorf("no node has room for %d of them", r.NoRoom)
 	}
 	r.renewRoom(ctx)
-	moves = append(moves, r.rehome(ctx)...)
+	moves = append(moves, r.rehome(ctx, moves)...)
 	uneven := false
 	if len(moves) == 0 && r.calm {
 		if uneven = r.censusLags(); !uneven {
@@ -92,12 +92,13 @@ func (r *round) outdated(ctx context.Context) bool {
 }
 
 // rehome moves groups that have no replica in their cell to nodes which that cell chooses.
-func (r *round) rehome(ctx context.Context) (moves []placement.Move) {
+func (r *round) rehome(ctx context.Context, repairs []placement.Move) (moves []placement.Move) {
 	maps.DeleteFunc(r.refusals, func(_ int, no refusal) bool { return r.now.After(no.until) })
 	welcome := slices.DeleteFunc(slices.Clone(r.groups), func(g *placement.Group) bool {
 		no, refused := r.refusals[g.Home]
 		r.failure = cmp.Or(r.failure, no.err)
-		return refused
+		return refused || slices.ContainsFunc(repairs,
+			func(m placement.Move) bool { return m.Group == g })
 	})
 	type destination struct {
 		cell          int

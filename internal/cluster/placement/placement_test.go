@@ -346,3 +346,16 @@ func TestNoDatabaseIsPutOnTwoProvisionalNodes(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsRescuedInALostCellGoesToItsNewOne(t *testing.T) {
+	cell := newWorld(t, 1, 5, 0).figures()
+	for _, n := range cell[1:] {
+		n.Up, n.Leaving = false, true
+	}
+	v := &View{Self: cell[0], Cell: cell, Replicas: 3, Rand: rand.New(rand.NewPCG(1, 0))}
+	groups := []*Group{{Home: 2, Want: cell[:3], Voters: cell[:1], Moving: true}}
+	budget := &Budget{Moves: 1, Bytes: 1}
+	if len(v.Repair(groups, budget)) > 0 || len(v.Misplaced(groups, budget)) != 1 {
+		t.Fatal("it is left with one replica")
+	}
+}

@@ -196,8 +196,9 @@ func (g *Group) voterAtHome(rng *rand.Rand) *Node {
 	return nil
 }
 
-// away reports whether g is at rest, and belongs in another cell than Self's.
-func (v *View) away(g *Group) bool { return g.Home != 0 && g.Home != v.Self.Cell && !g.Moving }
+// away reports whether g belongs in another cell than Self's, and is not on its way anywhere. One that
+// was rescued in a cell with too few nodes left goes on wanting the lost ones.
+func (v *View) away(g *Group) bool { return g.Home != 0 && g.Home != v.Self.Cell && !g.Progressing() }
 
 // fits reports whether n may take a replica of g that could also stay where it is.
 func (v *View) fits(g *Group, n *Node) bool {

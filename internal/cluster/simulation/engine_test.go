@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -456,7 +457,8 @@ func (p *process) Rescue(_ context.Context, id uint64, notBefore int64) error {
 		g.reconfigure(func(c *multiraft.Config) {
 			c.Members = []multiraft.Member{{Replica: r.id, Node: p.name, Incarnation: p.incarnation}}
 			c.NextReplica += 1 << 16 // past any that the lost majority has given out
-			c.Want, c.Settings.NotBefore = []string{p.name}, max(c.Settings.NotBefore, notBefore)
+			c.Want, c.Settings.NotBefore = topology.Union(c.Want,
+				[]string{p.name}), max(c.Settings.NotBefore, notBefore)
 			c.Rescue = membership.Rescue{Below: c.NextReplica, Survivor: r.id,
 				Count: c.Rescue.Count + 1}
 		})

@@ -198,6 +198,7 @@ func (w *world) remove(m *machine, drain bool) {
 	} else {
 		w.eventually("it is draining", func() error { return via.node.Drain(via.ctx, m.name) })
 	}
+	needed := false
 	w.eventually("it is removed", func() error {
 		copies, _ := via.node.SetAside(via.ctx)
 		if drain && slices.ContainsFunc(copies.Copies, func(c cluster.SetAsideCopy) bool {
@@ -205,9 +206,16 @@ func (w *world) remove(m *machine, drain bool) {
 		}) {
 			w.kill(m) // rather than purge them
 		}
-		return via.node.Remove(via.ctx, m.name, nil)
+		err := via.node.Remove(via.ctx, m.name, nil)
+		if needed = err != nil && strings.Contains(err.Error(), "no majority without"); needed {
+			return nil // an earlier loss has left a name without a database
+		}
+		return err
 	})
-	w.kill(m)
+	if w.kill(m); needed {
+		w.start(m)
+		return
+	}
 	w.locked(func() {
 		w.note("%s is removed", m.name)
 		w.machines = slices.DeleteFunc(slices.Clone(w.machines),
@@ -262,6 +270,21 @@ func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
 		}
 	})
 	w.seed = nil
+	if len(w.machines)-len(lost) >= 3 && away < deadAfter/8 {
+		w.eventually("what was rescued is copied without the lost nodes", w.replicated)
+	}
 	time.Sleep(2 * away)
 	w.start(lost...)
+}
+
+// replicated checks that each database which is served has three voters in reach.
+func (w *world) replicated() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, g := range w.groups {
+		if g.canLead(g.leader) && !g.config.Deleted && len(g.reachable(g.leader)) < 3 {
+			return fmt.Errorf("it is not: %+v", g.config)
+		}
+	}
+	return nil
 }

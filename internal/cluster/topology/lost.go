@@ -21,6 +21,7 @@ func (t *Topology) GiveUp(identities []Identity, nodes []string) {
 			n.Lost = true
 		}
 	}
+	t.rehouseRoot()
 	before := len(t.Disowned)
 	for _, id := range identities {
 		if !t.Disowns(id) {
@@ -29,6 +30,16 @@ func (t *Topology) GiveUp(identities []Identity, nodes []string) {
 	}
 	if len(t.Disowned) > before {
 		t.Outrun()
+	}
+}
+
+// rehouseRoot gives the root another cell if its own has too few nodes left to hold it.
+func (t *Topology) rehouseRoot() {
+	shares := t.Shares()
+	for _, cell := range t.Cells() {
+		if own := shares[t.Root.Cell]; own != nil && own.Fair == 0 && shares[cell].Fair > 0 {
+			t.Root.Cell = cell
+		}
 	}
 }
 

@@ -207,3 +207,14 @@ func TestACellSplitsByAgeIfItsZonesAllow(t *testing.T) {
 		}
 	}
 }
+
+func TestTheRootLeavesACellThatIsLost(t *testing.T) {
+	top := founded(10)
+	nodes := Names(top.Cell(1))
+	if top.GiveUp(nil, nodes[:2]); top.Root.Cell != 1 {
+		t.Error("it left three nodes that could hold it")
+	}
+	if top.GiveUp(nil, nodes[:3]); top.Root.Cell != 2 {
+		t.Error("it stays with two")
+	}
+}
