@@ -11,10 +11,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// A collection takes a busy node's one CPU for some 30 ms, and shows in p99. So the heap may grow
+// A collection takes a busy node's one CPU for some 60 ms, and shows in p99. So the heap may grow
 // well beyond what is live while that is affordable, and only a little when it is not.
 const (
-	maxAffordable        = 900 << 20 // and at most three tenths of the node's memory
+	maxRoom              = 640 << 20 // and the heap stays within three eighths of the node's memory
 	minGrowth, maxGrowth = 15, 150   // percent
 	// A node that has just got busy would collect several times a second. So a small heap may grow
 	// by busyRoom, if that is no more than busyGrowth percent.
@@ -30,8 +30,8 @@ const (
 
 // growthFor returns by what percentage the heap may grow before the next collection.
 func growthFor(live int64, idle bool) int {
-	affordableHeap := min(machine.Memory()/10*3, maxAffordable)
-	room := min(affordableHeap-live, live*maxGrowth/100)
+	affordableHeap := machine.Memory() / 8 * 3
+	room := min(affordableHeap-live, live*maxGrowth/100, maxRoom)
 	if !idle {
 		room = max(room, min(busyRoom, affordableHeap-live))
 	}
