@@ -15,6 +15,8 @@ import (
 type replay struct {
 	plan
 	frames *frames
+	// pacer is set if nobody waits for it. One block may depend on thousands of patches.
+	pacer Pacer
 	// from is the index of the checkpoint that it starts from.
 	from uint64
 	// begun has the blocks that are in some exchange, once they have been read.
@@ -127,6 +129,9 @@ func (r *replay) advance(p *progress, until uint32, load loader) error {
 		if len(p.keys) > 4 { // a block's patches are far apart, and have waited for minutes
 			prefetch.Value(&r.patches[p.keys[4].position()])
 			prefetch.Value(&r.patches[p.keys[2].position()].record[0])
+		}
+		if r.pacer != nil {
+			r.pacer.Yield()
 		}
 		at, block := p.keys[0].position(), p.image.data
 		patch := &r.patches[at]

@@ -159,7 +159,7 @@ func (v *Snapshot) prepare() error {
 	if err := v.from.open(); err != nil {
 		return err
 	}
-	r := new(replay)
+	r := &replay{pacer: v.pace}
 	if err := r.start(v.from, v.base, &v.pending); err != nil {
 		return err
 	}

@@ -125,6 +125,7 @@ func (s *Store) write(work func(*writer) error) (Outcome, error) {
 	}
 	if err == nil {
 		w.reset(w.from)
+		w.pacer = s.pool.options.Pacer
 		w.guards = append(s.pool.inUse(s), s.unsure...)
 		err = work(w)
 	}
