@@ -49,12 +49,13 @@ func NoteBackground(used time.Duration) { backgroundTime.Add(int64(used)) }
 // A Meter measures the process's use of its processors. The zero value is ready.
 type Meter struct{ used, background time.Duration }
 
-// Shares returns what shares of [CPUs] were in use since the last call, which was elapsed ago: by all
-// but the background, and by that.
+// Shares returns what shares of the processors that it could have had were in use since the last call,
+// which was elapsed ago: by all but the background, and by that.
 func (m *Meter) Shares(elapsed time.Duration) (foreground, background float64) {
 	before := *m
 	m.used, m.background = CPUTime(), time.Duration(backgroundTime.Load())
-	share := func(used time.Duration) float64 { return min(1, float64(used)/float64(elapsed)/CPUs()) }
+	cpus := available()
+	share := func(used time.Duration) float64 { return min(1, float64(used)/float64(elapsed)/cpus) }
 	all, background := share(m.used-before.used), share(m.background-before.background)
 	return max(0, all-background), background
 }

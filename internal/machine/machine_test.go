@@ -41,3 +41,13 @@ func TestTheTightestLimitsCount(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleTimeIsThatOfTheAllowedProcessors(t *testing.T) {
+	const stat = "cpu  0 0 0 900 90 0 0 0\ncpu0 5 0 5 100 10 0 1 7\ncpu1 5 0 5 800 80 0 1 7\nintr 1 2 3 4 5 6 7\n"
+	if idle, known := idleTime(stat, []int{0}); idle != 110*tick || !known {
+		t.Errorf("processor 0 was idle for %v", idle)
+	}
+	if _, known := idleTime(stat, []int{1, 2}); known {
+		t.Error("a processor that is not listed counts as busy")
+	}
+}
