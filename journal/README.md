@@ -66,6 +66,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 **Speed**
 
 - [speed.md](speed.md): where the whole system's time went, and what won it back.
+- [rounds.md](rounds.md): pacing by the spare CPU, quick transactions, several workers, and no single loop.
+- [open-databases.md](open-databases.md): thousands of active databases, bounded by memory.
 - [tail-latency.md](tail-latency.md): why p99 was missed with CPU to spare.
 - [collector.md](collector.md): recycling calls and entries, for fewer garbage collections.
 - [sharing-the-disk.md](sharing-the-disk.md): keeping checkpoints, the kernel and a restart out of the log's way.
