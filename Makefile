@@ -39,9 +39,10 @@ unit:
 	go test -timeout 20m $$(go list ./... | grep -v /test/)
 	go test $(BUNDLED) ./internal/sqlite ./internal/database
 
-# A simulation has one goroutine, and would take a quarter of an hour to show no race.
+# A simulation has one goroutine, and would take a quarter of an hour to show no race. That of
+# the control plane has many, but is too slow as well: give it -race by hand, with -run Faults.
 race:
-	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v /sim$$)
+	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v -e /sim$$ -e /simulation$$)
 
 # Never cached: these depend on a binary and on packages that `go test` cannot see.
 cluster:

@@ -30,6 +30,10 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	tombstone *multiraft.Config, mark string) (directory.Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
+	// The group may have been on other nodes since r was read, and freeing the name forgets them.
+	if hint, err := j.directory.Get(ctx, name); err == nil && hint.Group == r.Group {
+		r.Nodes = topology.Union(r.Nodes, hint.Nodes)
+	}
 	e, err := j.directory.Free(ctx, name, r.Group, tombstone, time.Now().UnixMicro(), mark)
 	if err != nil {
 		return e, err

@@ -422,6 +422,9 @@ func (p *process) Place(_ context.Context, id uint64, nodes []string) error {
 }
 
 func (p *process) Tombstone(_ context.Context, id uint64) error {
+	if gate := read(p, func() chan struct{} { return p.w.beforeTombstone }); gate != nil {
+		<-gate
+	}
 	return p.change(id, func(c *multiraft.Config) { c.Deleted = true })
 }
 

@@ -13,7 +13,9 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 var (
@@ -32,13 +34,13 @@ type client struct {
 }
 
 func (c *client) run(stop *atomic.Bool, rng *rand.Rand) {
-	for c.gone = true; !stop.Load(); time.Sleep(time.Duration(rng.IntN(8000)) * time.Millisecond) {
+	for c.gone = true; !stop.Load(); c.pause(rng) {
 		switch p := c.w.any(); {
 		case !c.exists && !c.gone || c.exists && rng.IntN(6) == 0:
 			c.delete(p)
 		case c.gone:
 			c.create(p)
-		case rng.IntN(8) == 0:
+		case rng.IntN(4) == 0:
 			// An application that makes sure of its database must never be given an empty one.
 			if _, err := p.node.Create(p.ctx, cluster.Ref{Name: c.name}, nil); err == nil &&
 				!c.lost() {
@@ -50,6 +52,14 @@ func (c *client) run(stop *atomic.Bool, rng *rand.Rand) {
 			if p.write(c.name) == database.OK {
 				c.writes++
 			}
+		}
+	}
+}
+
+func (c *client) pause(rng *rand.Rand) {
+	for left := rng.IntN(80); left > 0; left-- {
+		if time.Sleep(100 * time.Millisecond); c.w.hurry.Load() {
+			left -= 9
 		}
 	}
 }
@@ -141,7 +151,7 @@ func (w *world) startClients(count int, rng *rand.Rand) (finish func()) {
 		w.t.Helper()
 		stop.Store(true)
 		wg.Wait()
-		w.eventually("the cluster comes to rest", w.atRest)
+		w.rest()
 		for _, c := range clients {
 			w.eventually("what was confirmed holds", c.check)
 		}
@@ -156,7 +166,7 @@ func (w *world) fault(rng *rand.Rand) {
 	rng.Shuffle(len(cell), func(i, j int) { cell[i], cell[j] = cell[j], cell[i] })
 	some := cell[:1+rng.IntN(len(cell))]
 	pause := time.Duration(rng.ExpFloat64() * float64(deadAfter) / 2)
-	switch rng.IntN(7) {
+	switch rng.IntN(8) {
 	case 0:
 		w.kill(some...)
 		time.Sleep(pause)
@@ -168,19 +178,27 @@ func (w *world) fault(rng *rand.Rand) {
 	case 2: // the next fault meets the handovers and moves
 		w.add(1 + rng.IntN(5))
 	case 3:
-		w.eventually("the cluster comes to rest", w.atRest)
+		w.rest()
 		w.kill(cell[0])
 		w.locked(func() { w.note("%s loses its disk", cell[0].name); w.format(cell[0]) })
 		time.Sleep(pause / 8)
 		w.start(cell[0])
-		w.eventually("the node is rebuilt", w.atRest)
+		w.rest()
 	case 4:
-		w.eventually("the cluster comes to rest", w.atRest)
+		w.rest()
 		w.lose(cell[0], cell[1:min(len(cell), 3+rng.IntN(4))], pause/4)
-	case 5:
+	case 5: // a shard goes back in time, and in a large cell some of its databases do not
+		w.rest()
+		shards := w.topology().Shards
+		var holders []*machine
+		for _, node := range shards[rng.IntN(len(shards))].Nodes {
+			holders = append(holders, w.byName[node])
+		}
+		w.lose(holders[0], holders[1:], pause/4)
+	case 6:
 		w.kill(w.machines...)
 		w.start(w.machines...)
-	case 6:
+	case 7:
 		for _, m := range some[:min(len(some), 3)] {
 			if slices.Index(w.machines, m) >= w.founders { // new nodes join through those
 				w.remove(m, rng.IntN(2) == 0)
@@ -191,7 +209,7 @@ func (w *world) fault(rng *rand.Rand) {
 
 // remove takes a node out for good, after a drain or else after its death.
 func (w *world) remove(m *machine, drain bool) {
-	w.eventually("the cluster comes to rest", w.atRest)
+	w.rest()
 	via := w.running(w.machines[0])
 	if !drain {
 		w.kill(m)
@@ -236,6 +254,8 @@ func (w *world) chooseListed(p *process, name string, lost []string) {
 // lose has an operator give up some nodes, and rescue everything with the help of one that has been
 // away for a while. The lost ones then turn up after all.
 func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
+	w.hurry.Store(true)
+	defer w.hurry.Store(false)
 	w.kill(stale)
 	time.Sleep(away)
 	w.kill(lost...)
@@ -245,30 +265,7 @@ func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
 	for _, m := range lost {
 		names = append(names, m.name)
 	}
-	w.eventually("everything is rescued", func() error {
-		p := w.any()
-		for after := ""; ; {
-			page, err := p.node.RescueAll(p.ctx, after, names)
-			if err != nil {
-				return err
-			}
-			for _, o := range page.Databases {
-				if strings.Contains(o.Error, "two databases have had the name") {
-					w.chooseListed(p, o.Name, names)
-				}
-				if strings.Contains(o.Error, "a new database needs 3 nodes") && w.seed == nil {
-					w.seed = stale
-					w.add(3) // an empty shard needs somewhere to start
-				}
-				if o.Error != "" && !strings.Contains(o.Error, "no node has a sound replica") {
-					return fmt.Errorf("%s: %s", o.Name, o.Error)
-				}
-			}
-			if after = page.Next; after == "" {
-				return nil
-			}
-		}
-	})
+	w.eventually("everything is rescued", func() error { return w.rescueAll(names, stale) })
 	w.seed = nil
 	if len(w.machines)-len(lost) >= 3 && away < deadAfter/8 {
 		w.eventually("what was rescued is copied without the lost nodes", w.replicated)
@@ -287,4 +284,76 @@ func (w *world) replicated() error {
 		}
 	}
 	return nil
+}
+
+// rescueAll is 'flotilla db rescue --all', and what its errors tell an operator to do.
+func (w *world) rescueAll(lost []string, alive *machine) error {
+	p := w.any()
+	for after := ""; ; {
+		page, err := p.node.RescueAll(p.ctx, after, lost)
+		if err != nil {
+			return err
+		}
+		for _, o := range page.Databases {
+			if strings.Contains(o.Error, "two databases have had the name") {
+				w.chooseListed(p, o.Name, lost)
+			}
+			if strings.Contains(o.Error, "a new database needs 3 nodes") && w.seed == nil {
+				w.seed = alive
+				w.add(3) // an empty shard needs somewhere to start
+			}
+			if o.Error != "" && !strings.Contains(o.Error, "no node has a sound replica") {
+				return fmt.Errorf("%s: %s", o.Name, o.Error)
+			}
+		}
+		if after = page.Next; after == "" {
+			return nil
+		}
+		time.Sleep(2 * time.Second) // clients meet the rescued directory first
+	}
+}
+
+// rest waits for the cluster to come to rest. A rescued directory that has forgotten a deletion may
+// list that database again at any time, without a majority, and then it takes another rescue.
+func (w *world) rest() {
+	w.t.Helper()
+	began := time.Now()
+	w.eventually("the cluster comes to rest", func() error {
+		if time.Since(began) > 3*time.Minute && w.topology().Rescues > 0 {
+			began = time.Now()
+			w.rescueAll(nil, nil) // it is tried again
+		}
+		return w.atRest()
+	})
+}
+
+// The deleter knows where the group was before a move, and the tombstone where it is after the next.
+func TestADeletionReachesANodeThatTheGroupHasPassedThrough(t *testing.T) {
+	simulate(t, 1, 5, func(w *world) {
+		name := w.fill(1)[0]
+		w.settle()
+		via := w.any()
+		r, _ := via.node.Lookup(via.ctx, name)
+		passed := w.machines[slices.IndexFunc(w.machines, func(m *machine) bool {
+			return !slices.Contains(r.Nodes, m.name)
+		})]
+		g, gate := w.groups[r.Group], make(chan struct{})
+		w.locked(func() { w.beforeTombstone = gate })
+		deleted := make(chan error)
+		go func() { deleted <- via.node.Delete(via.ctx, cluster.Ref{Name: name}) }()
+		time.Sleep(100 * time.Millisecond)
+
+		hint := directory.Entry{Name: name, Group: g.id,
+			Nodes: append(slices.Clone(r.Nodes), passed.name)}
+		via.node.Fleet().Directory().Hint(via.ctx, []directory.Entry{hint})
+		w.locked(func() {
+			g.addLearner(passed)
+			g.reconfigure(func(c *multiraft.Config) { c.Members = c.Members[:3] })
+		})
+		close(gate)
+		if err := <-deleted; err != nil {
+			t.Fatal(err)
+		}
+		w.rest()
+	})
 }

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -41,7 +42,8 @@ type world struct {
 	t        *testing.T
 	began    time.Time
 	founders int
-	seed     *machine // for new nodes to join through, if the founders may be lost
+	hurry    atomic.Bool // clients call ten times as often
+	seed     *machine    // for new nodes to join through, if the founders may be lost
 
 	mu       sync.Mutex // guards all below, and every machine, process and group
 	rand     *rand.Rand
@@ -49,7 +51,9 @@ type world struct {
 	byName   map[string]*machine // and by address
 	groups   map[uint64]*group   // the latest line of each
 	history  []string
-	disputed map[string]bool // names for which an operator has had to choose a database
+	// beforeTombstone, if set, holds up deletions until it is closed.
+	beforeTombstone chan struct{}
+	disputed        map[string]bool // names for which an operator has had to choose a database
 	// dropped counts the replicas that the control plane destroyed, and copied those of tenants that
 	// were moved.
 	dropped, copied int

@@ -1,0 +1,61 @@
+# Cells that stand alone
+
+A shard of the directory covers a range of hashes and lives in one cell, and the databases that it lists live there too.
+Cells are balanced by handing a shard, or its upper part, to another cell; each database's leader then follows by itself.
+A cell splits by age, into halves that already hold their databases.
+
+**The problem.** Raft's traffic stayed in a cell, but names were hashed to shards without regard to it. With 20, 40 and 80 nodes, a
+restart left each mate with 24, 44 and 66 links, and one creation after another took 57, 111 and 218 ms. With one of two cells down, half of
+the other's databases could not be found. The tenth node's join moved 521 of 600 databases.
+
+## What a name maps to
+
+| Option | Why not |
+|---|---|
+| Fixed slots, a map of slots to cells, and one shard a cell | Moving a slot moves rows between two live shards. That is a second protocol beside splitting, and each rule about a shard that a rescue has taken back in time would need proving again |
+| Fixed slots, each a Raft group | Enough of them for 143 cells are thousands of groups to list in a cluster of five |
+| A map that each join updates, apart from the shards | A thousand nodes that join together would leave the pieces of a thousand plans |
+| **The shard is the unit, and is cut where the balance needs it** | Chosen. A whole shard moves by a label and ordinary membership changes. A part moves by the split that already existed, at any hash instead of the middle |
+
+No rule of [proof.md](proof.md) changed. A handover is a pure function of the topology, `NextHandover`, and waits for a second without joins.
+Grown node by node to 1,000, with a handover after each, a cluster has 1,307 shards. A join that splits no cell hands over 0.70 of a node's share on
+average, and 1.77 at most. Grown at once, 250 simulated nodes have 73 shards in 36 cells. Shards never merge; none is cut narrower than an eighth of a node's share.
+
+Shares are of hashes, not of counted databases. That needs no figures from anyone and works for an empty cluster, but a small cluster's cells
+now differ by chance, where they used to be levelled by count. A tenant that is too large for its cell has no remedy yet. A shard one hash wide, which
+the balancer leaves alone, would be one.
+
+## Splitting without moving
+
+Dealing ten nodes into two cells leaves half of all replicas in the wrong one. So a cell's nodes after the fifth are given the upper half of its
+hashes as they join, and leave together. In the simulation, with 1,200 databases, a join copied this many times the new node's share:
+
+| | 6th to 9th | 10th, which splits | 11th to 16th | 17th, which splits |
+|---|---|---|---|---|
+| Upper half first | 0.96 to 1.00 | 2.15 | 1.25 to 1.43 | 2.83 |
+| The same, with the boundary put where it will be at the split | 0.96 to 0.98 | 2.80 | 1.17 to 1.43 | 3.43 |
+| **Upper half only, until that stalls for 4 s** | 0.96 to 1.07 | 0.94 | 1.28 to 1.42 | 2.09 |
+
+My first guess was that the boundary drifts as a cell gains ranges. Counting showed 429 replicas of the lower half on the new nodes of a cell whose boundary
+never moved. The new nodes soon lead much of the upper half, so the old ones ran out of it and gave what they had. The 17th still misses the aim of 2:
+in a larger cluster the sixth and seventh node of a cell need more replicas than the upper half has to give them.
+
+## Migrations, and the root
+
+One node of each cell takes a released migration through that cell. It learns of one from a number in the topology, since polling would give the root's
+leader a link to every cell. A creation still reads the catalog at the root, because a new database must be judged by a reading from after its creation.
+But a node used to rest 3 ms for each node of the cluster between reads, even with the root idle. It now rests for eight times as long as the read took, if that is less.
+
+## What failed
+
+Naming most of a cell as lost hands its shards to other cells, but they did not move. A rescued group goes on wanting its lost nodes, and one that was
+"moving" was never sent home, so it kept one replica. A test on real processes showed it; the model of the engine had the rescued group forget those nodes.
+With the model corrected, the simulation showed that the root stayed behind in the same way.
+
+## What is not done
+
+- A node that takes calls for any database links to every node, up to the transport's 1,024. Sending them through one node of each cell, with the
+  router's relay, would make that the number of cells.
+- A new topology travels whole. Every move of a shard's replicas makes one.
+- The root's leader hears from every node that creates a database, and a founder from every node that starts.
+- A split whose heir loses all its replicas has no rescue.
