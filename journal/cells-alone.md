@@ -19,7 +19,7 @@ the other's databases could not be found. The tenth node's join moved 521 of 600
 
 No rule of [proof.md](proof.md) changed. A handover is a pure function of the topology, `NextHandover`, and waits for a second without joins.
 Grown node by node to 1,000, with a handover after each, a cluster has 1,307 shards. A join that splits no cell hands over 0.70 of a node's share on
-average, and 1.77 at most. Grown at once, 250 simulated nodes have 73 shards in 36 cells. Shards never merge; none is cut narrower than an eighth of a node's share.
+average, and 1.77 at most. Grown at once, 1,000 simulated nodes have 288 shards in 143 cells. Shards never merge; none is cut narrower than an eighth of a node's share.
 
 Shares are of hashes, not of counted databases. That needs no figures from anyone and works for an empty cluster, but a small cluster's cells
 now differ by chance, where they used to be levelled by count. A tenant that is too large for its cell has no remedy yet. A shard one hash wide, which

@@ -34,21 +34,24 @@ Two of the 40 in the last column also failed with no bug planted. A deleted data
 and the simulated operator did not yet run a second rescue.
 
 **What it found.** A deletion told the nodes that its caller had looked up and those in the tombstone. If the group had passed through other nodes
-meanwhile, their replicas stayed until the next sweep (`TestADeletionReachesANodeThatTheGroupHasPassedThrough`). Two more are in [cells-alone.md](cells-alone.md).
+meanwhile, their replicas stayed until the next sweep (`TestADeletionReachesANodeThatTheGroupHasPassedThrough`). And a rescue only offered the nodes
+the topology that tells them to doubt a shard. In one seed of 400 a node had yet to fetch it, and gave a forgotten name to a new database 33 ms after the shard
+answered again. The rescue now waits for them (`TestNoShardIsRescuedUntilEveryNodeDoubtsIt`). Two more are in [cells-alone.md](cells-alone.md).
 
 **What a node costs.** Over 30 s, with 20 databases a node, each created in its own cell. Raft's traffic is not counted. Links are the nodes that it
 exchanged anything with. These are means; around a restart, of that cell.
 
-| | Links, 50 nodes | 250 | Calls, 50 | 250 | KB, 50 | 250 |
+| | Links, 50 nodes | 1,000 | Calls, 50 | 1,000 | KB, 50 | 1,000 |
 |---|---|---|---|---|---|---|
-| Filling | 13 | 14 | 994 | 976 | 684 | 670 |
-| Idle | 10 | 10 | 27 | 28 | 27 | 28 |
-| Cold start | 23 | 25 | 198 | 188 | 215 | 211 |
-| A restart | 11 | 11 | 246 | 270 | 273 | 295 |
-| The root's cell lost | 9 | 10 | 27 | 28 | 28 | 28 |
-| A join | 22 | 14 | 377 | 153 | 437 | 358 |
+| Filling | 13 | 12 | 785 | 757 | 500 | 475 |
+| Idle | 10 | 10 | 26 | 26 | 28 | 28 |
+| Cold start | 22 | 26 | 193 | 188 | 222 | 218 |
+| A restart | 11 | 12 | 245 | 217 | 280 | 256 |
+| The root's cell lost | 9 | 10 | 27 | 28 | 29 | 30 |
+| A join | 21 | 12 | 295 | 125 | 358 | **706** |
 
-The mean hides the nodes that hear from all: the busiest had 249 links while filling and at the cold start, against 49.
+A join's bytes double, since each version of the topology travels whole. And the mean hides the nodes that hear from all: the busiest had 999 links
+while filling and at the cold start, against 49. It was one run, which took 31 minutes of CPU and 4.3 GB.
 
-    go test ./internal/cluster/simulation -run Costs -v -nodes 250
+    go test ./internal/cluster/simulation -run Costs -v -nodes 1000 -timeout 0
     go test ./internal/cluster/simulation -run Faults -seed 1 -seeds 1000 -timeout 0

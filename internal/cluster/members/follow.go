@@ -3,6 +3,7 @@ package members
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -154,4 +155,34 @@ func (m *Members) Pull(ctx context.Context, node string) {
 		return
 	}
 	m.Adopt(t)
+}
+
+// offer names a node that has a version of the topology.
+type offer struct {
+	Node    string
+	Version uint64
+}
+
+// Spread returns nil once some nodes have all adopted this one's version, or a later one.
+func (m *Members) Spread(ctx context.Context, nodes []string) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	ours := offer{m.Self.Name, m.View().Version}
+	return work.Parallel(nodes, 64, func(_ int, node string) error {
+		_, err := callFollow.Call(ctx, m.Peers, node, ours)
+		return err
+	})
+}
+
+func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
+	if m.View() == nil {
+		return rpc.None{}, m.Check()
+	}
+	if m.View().Version < o.Version {
+		m.Pull(ctx, o.Node)
+	}
+	if m.View().Version < o.Version {
+		return rpc.None{}, fmt.Errorf("%s cannot fetch the topology from %s", m.Self.Name, o.Node)
+	}
+	return rpc.None{}, nil
 }

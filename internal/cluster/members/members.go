@@ -26,6 +26,7 @@ import (
 const (
 	callJoin     rpc.Method[topology.Node, json.RawMessage] = "join"
 	callTopology rpc.Method[rpc.None, json.RawMessage]      = "topology"
+	callFollow   rpc.Method[offer, rpc.None]                = "follow"
 )
 
 // ErrRemoved ends [Members.Run] on a node that an operator has removed.
@@ -97,6 +98,7 @@ func (m *Members) Subscribe(e Events) { m.subscribers = append(m.subscribers, e)
 // Serve answers other nodes from now on.
 func (m *Members) Serve() {
 	callJoin.Handle(m.Peers, m.admit)
+	callFollow.Handle(m.Peers, m.follow)
 	callTopology.Handle(m.Peers, func(context.Context, rpc.None) (json.RawMessage, error) {
 		if v := m.View(); v != nil {
 			return v.encoded, nil

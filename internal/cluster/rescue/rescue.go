@@ -422,8 +422,8 @@ func (r *rescue) record(ctx context.Context, missing []topology.Identity, system
 		return nil
 	})
 	if err == nil && system {
-		// Nodes should doubt a shard by the time it answers again. Asking offers them the version.
-		work.Each(r.roll.Answering(), 64, func(_ int, node string) { r.survey.Inquire(ctx, node, nil) })
+		// A node must doubt a shard by the time it answers again, or it would give a forgotten name away.
+		err = r.members.Spread(ctx, r.roll.Answering())
 	}
 	return err
 }

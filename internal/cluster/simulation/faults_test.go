@@ -357,3 +357,20 @@ func TestADeletionReachesANodeThatTheGroupHasPassedThrough(t *testing.T) {
 		w.rest()
 	})
 }
+
+func TestNoShardIsRescuedUntilEveryNodeDoubtsIt(t *testing.T) {
+	simulate(t, 1, 5, func(w *world) {
+		via, other := w.running(w.machines[0]), w.running(w.machines[1])
+		lost := []string{"n0002", "n0003", "n0004"}
+		w.kill(w.machines[2:]...)
+		time.Sleep(time.Second)
+		for _, name := range []string{"_root", "_shard-0"} {
+			if _, err := via.node.Rescue(via.ctx, cluster.Ref{Name: name}, "", lost); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got, want := other.node.Fleet().View().Rescues, via.node.Fleet().View().Rescues; got != want {
+			t.Errorf("the shard answers again, and %s knows of %d rescues of %d", other.name, got, want)
+		}
+	})
+}
