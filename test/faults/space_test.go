@@ -2,6 +2,7 @@ package faults
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -47,12 +48,14 @@ func TestTenantsFillTheDisks(t *testing.T) {
 		}
 		writers.Wait()
 	}
-	c.Eventually("every disk is full", func() error {
+	// Once two disks are full, no write can commit. The third may be left just short of its reserve.
+	c.Eventually("the disks are full", func() error {
 		fill()
-		for _, n := range c.Nodes {
-			if !strings.Contains(n.Log(), "refusing_writes=true") {
-				return fmt.Errorf("%s has room", n)
-			}
+		roomy := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *harness.Node) bool {
+			return strings.Contains(n.Log(), "refusing_writes=true")
+		})
+		if len(roomy) > 1 {
+			return fmt.Errorf("%v have room", roomy)
 		}
 		return nil
 	})
