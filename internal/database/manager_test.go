@@ -129,7 +129,8 @@ func TestALongReadMayTurnOutToWrite(t *testing.T) {
 	const long = counted + "SELECT count(*) FROM (SELECT i FROM n LIMIT 100000)"
 	h.expect("100000 1", long, all)
 	h.keyed("k").expect("100000 ok ok", long, counted+"INSERT INTO t VALUES (2)", closeStream)
-	h.expect("1,2", all)
+	h.keyed("l").expect("100000 ok ok", long, "INSERT INTO t VALUES (3)", closeStream)
+	h.expect("1,2,3", all)
 }
 
 func TestIdleDatabasesLeaveNothing(t *testing.T) {

@@ -29,6 +29,7 @@ func TestAKeysFirstResultIsFinal(t *testing.T) {
 		"a script":               {"SQLITE_ERROR", []string{sequence("INSERT INTO u VALUES (1)")}},
 		"a failed read":          {"SQLITE_ERROR", []string{"SELECT * FROM u"}},
 		"an error on a snapshot": {"300000 SQLITE_ERROR", []string{longRead, counted + "DELETE FROM u"}},
+		"after a long read":      {"300000 SQLITE_ERROR", []string{longRead, "DELETE FROM u"}},
 		"nothing to do":          {"ok", []string{"DROP TABLE IF EXISTS u"}},
 		"a step not taken":       {"ok", []string{onError}},
 		"a failure of the whole": {"SQLITE_FULL", []string{
@@ -70,6 +71,7 @@ func TestAnErrorThatCannotBeRecordedIsNotGiven(t *testing.T) {
 	h := withTable(t, Options{})
 	h.set(func() { h.writeErr = multiraft.ErrDiskFull })
 	h.keyed("k").expect("not_applied", "INSERT INTO u VALUES (1)", closeStream)
+	h.keyed("k").expect("not_applied", longRead, "INSERT INTO u VALUES (1)", closeStream)
 	h.keyed("k").expect("not_applied", longRead, counted+"INSERT INTO u VALUES (1)", closeStream)
 	h.keyed("k").expect("1 ok", all, closeStream)
 

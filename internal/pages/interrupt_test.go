@@ -72,7 +72,8 @@ func (m *model) interrupt(r *replica) {
 	committed := r.committed
 	if r.store.Close(); crashed != nil {
 		r.mem = crashed
-		r.pool = NewPool(lateErrors{r.mem, m.rng}, r.pool.options)
+		r.flaky = &flakyFS{FS: r.mem, rng: m.rng}
+		r.pool = NewPool(r.flaky, r.pool.options)
 	}
 	m.restart(r, committed)
 	if m.commit(r, committed); r == m.replicas[0] {

@@ -53,6 +53,7 @@ type model struct {
 
 type replica struct {
 	mem   *disk.Mem
+	flaky *flakyFS
 	pool  *Pool
 	store *Store
 	// logged is what the log knows of the file, which may be as far as committed.
@@ -69,7 +70,8 @@ func newModel(t *testing.T, seed uint64) *model {
 	m := &model{t: t, rng: rand.New(rand.NewPCG(seed, 1)), images: [][]byte{nil}}
 	for i := range m.replicas {
 		r := &replica{mem: disk.NewMem(m.rng)}
-		r.pool = NewPool(lateErrors{r.mem, m.rng}, Options{MaxCacheBytes: 1, MaxOldImages: int(seed%3) * 4})
+		r.flaky = &flakyFS{FS: r.mem, rng: m.rng}
+		r.pool = NewPool(r.flaky, Options{MaxCacheBytes: 1, MaxOldImages: []int{0, 1, 2, 3, 4, 8}[seed%6]})
 		r.store = r.pool.Store("a/b", "t", Position{})
 		m.replicas[i] = r
 	}
@@ -100,7 +102,7 @@ func (m *model) step() {
 		m.commit(r, m.between(r.committed, uint64(len(m.deltas))))
 	case n < 78:
 		upTo := m.between(r.logged.Index, r.committed)
-		m.work(r, func() (Outcome, error) { return r.store.Checkpoint(upTo, CacheAll) })
+		m.checkpoint(r, upTo, CacheAll)
 	case n < 81:
 		m.work(r, r.store.Fold)
 	case n < 84:
@@ -194,11 +196,32 @@ func (m *model) commit(r *replica, upTo uint64) {
 	}
 }
 
-// work runs a checkpoint or a fold. Sometimes a call fails, and sometimes the log never hears of it.
+// checkpoint requires one that succeeds to have taken every delta up to an index.
+func (m *model) checkpoint(r *replica, upTo uint64, caching Caching) {
+	m.work(r, func() (Outcome, error) {
+		want := r.store.position().Index
+		for index := want + 1; index <= upTo; index++ {
+			if len(m.deltas[index-1]) > 0 {
+				want = index
+			}
+		}
+		out, err := r.store.Checkpoint(upTo, caching)
+		if err == nil && (out.Index != want || out.Partial) {
+			m.t.Fatalf("Checkpoint(%d) = %v, and should have reached %d", upTo, out, want)
+		}
+		return out, err
+	})
+}
+
+// work runs a checkpoint or a fold. Sometimes a call fails or a write is torn, and sometimes the log
+// never hears of it.
 func (m *model) work(r *replica, work func() (Outcome, error)) {
 	left := -1
 	if m.rng.IntN(3) == 0 {
 		left = m.rng.IntN(20)
+	}
+	if m.rng.IntN(4) == 0 {
+		r.flaky.writes = 1 + m.rng.IntN(4)
 	}
 	r.mem.SetFault(func(op disk.Op, _ string) error {
 		if m.everyStep && op != disk.OpRead {
@@ -210,7 +233,11 @@ func (m *model) work(r *replica, work func() (Outcome, error)) {
 		return nil
 	})
 	out, err := work()
-	if r.mem.SetFault(nil); errors.Is(err, syscall.EIO) {
+	r.flaky.writes = 0
+	if r.mem.SetFault(nil); errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
+		if len(m.pins) > 0 {
+			m.checkPin(m.rng.IntN(len(m.pins)))
+		}
 		return
 	}
 	if must(m.t, err); out.Version != versionOf(m.images[out.Index]) {
@@ -280,7 +307,7 @@ func (m *model) crash(r *replica) {
 		// The log has all that is committed, whatever the store has been fed.
 		fed := r.committed
 		r.committed = committed
-		m.work(r, func() (Outcome, error) { return r.store.Checkpoint(fed, CacheNothing) })
+		m.checkpoint(r, fed, CacheNothing)
 		r.committed = fed
 	}
 	if m.commit(r, committed); r == m.replicas[0] {
@@ -355,13 +382,38 @@ func (m *model) finish() {
 	}
 }
 
-// lateErrors is a disk on which some renames work, and yet report an error.
-type lateErrors struct {
+// On a flakyFS some renames work and yet report an error, and space runs out in the middle of a
+// chosen write.
+type flakyFS struct {
 	disk.FS
-	rng *rand.Rand
+	rng    *rand.Rand
+	writes int // until the one that fails, counting it; 0 is never
 }
 
-func (fs lateErrors) Rename(from, to string) error {
+func (fs *flakyFS) Open(path string, mode disk.Mode) (disk.File, error) {
+	f, err := fs.FS.Open(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return flakyFile{f, fs}, nil
+}
+
+type flakyFile struct {
+	disk.File
+	fs *flakyFS
+}
+
+func (f flakyFile) WriteAt(p []byte, off int64) (int, error) {
+	if f.fs.writes > 0 {
+		if f.fs.writes--; f.fs.writes == 0 {
+			n, _ := f.File.WriteAt(p[:len(p)/2], off)
+			return n, syscall.ENOSPC
+		}
+	}
+	return f.File.WriteAt(p, off)
+}
+
+func (fs *flakyFS) Rename(from, to string) error {
 	err := fs.FS.Rename(from, to)
 	if err == nil && fs.rng.IntN(8) == 0 {
 		return syscall.EIO

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -177,8 +178,11 @@ func TestIOErrorIsNotDamage(t *testing.T) {
 				mem, left := disk.NewMem(newRand()), calls
 				s := install(t, NewPool(mem, Options{}), "d", file)
 				s.Commit(1, delta)
+				// What a checkpoint meets as it writes is its caller's to remember, but not what it reads.
+				var mustRemember bool
 				mem.SetFault(func(op disk.Op, _ string) error {
 					if left--; left < 0 && op != disk.OpSync && op != disk.OpSyncDir {
+						mustRemember = mustRemember || name != "checkpoint" || calls == 0 || op == disk.OpRead
 						return errno
 					}
 					return nil
@@ -187,9 +191,8 @@ func TestIOErrorIsNotDamage(t *testing.T) {
 				if err == nil {
 					break
 				}
-				// What a checkpoint meets as it writes is its caller's to remember.
 				remembered := errors.Is(s.Failed(), errno) && s.Retry() != nil
-				if !errors.Is(err, errno) || s.Damaged() || !remembered && name != "checkpoint" {
+				if !errors.Is(err, errno) || s.Damaged() || mustRemember && !remembered {
 					t.Fatalf("%s, with %v after %d calls: %v, and then %v", name, errno, calls, err, s.Failed())
 				}
 				if mem.SetFault(nil); calls%2 == 0 {
@@ -549,6 +552,9 @@ func TestASnapshotOutlivesTheQueueOfItsDeltas(t *testing.T) {
 		}
 	}
 	rewrite()
+	if !slices.ContainsFunc(s.pending.chunks, func(k chunk) bool { return len(k.packed) > 0 }) {
+		t.Fatal("nothing was packed")
+	}
 	pin, want := s.Pin(), slices.Clone(file)
 	for range 3 {
 		_, err := s.Checkpoint(index, CacheAll)
@@ -582,6 +588,73 @@ func (f *watchedFile) want(t *testing.T, calls ...string) {
 		t.Fatalf("got %q, want %q", f.calls, calls)
 	}
 	f.calls = nil
+}
+
+// A queueWatcher is a disk and a Pacer, which checks that writes reach the disk slice by slice.
+type queueWatcher struct {
+	disk.FS
+	FlatOut
+	t                     *testing.T
+	inSlice               bool
+	writes, bytes, slices int
+	unsent                map[int64]disk.File // by offset
+}
+
+func (q *queueWatcher) Open(path string, mode disk.Mode) (disk.File, error) {
+	f, err := q.FS.Open(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return queuedFile{f, q}, nil
+}
+
+func (q *queueWatcher) Occupy(work func() error) error {
+	q.inSlice, q.writes, q.bytes, q.unsent = true, 0, 0, map[int64]disk.File{}
+	err := work()
+	if q.inSlice = false; q.writes > sliceOperations || q.bytes > 256<<10 || len(q.unsent) > 0 {
+		q.t.Errorf("a slice wrote %d bytes in %d calls, and left %d blocks for the sync", q.bytes, q.writes, len(q.unsent))
+	}
+	q.slices += min(q.writes, 1)
+	return err
+}
+
+type queuedFile struct {
+	disk.File
+	q *queueWatcher
+}
+
+func (f queuedFile) WriteAt(p []byte, off int64) (int, error) {
+	if !f.q.inSlice {
+		f.q.t.Fatal("a write outside any slice")
+	}
+	f.q.writes, f.q.bytes = f.q.writes+1, f.q.bytes+len(p)
+	for at := off; at < off+int64(len(p)); at += blockSize {
+		f.q.unsent[at] = f.File
+	}
+	return f.File.WriteAt(p, off)
+}
+
+func (f queuedFile) WriteBack(off, length int64) error {
+	maps.DeleteFunc(f.q.unsent, func(at int64, file disk.File) bool {
+		return file == f.File && off <= at && at < off+length
+	})
+	return nil
+}
+
+func TestWriteBackBoundsWhatTheDiskHasQueued(t *testing.T) {
+	mem, file := disk.NewMem(newRand()), randomBlocks(1000)
+	at := install(t, NewPool(mem, Options{}), "d", file).position()
+	q := &queueWatcher{FS: mem, t: t}
+	s := NewPool(q, Options{Pacer: q}).Store("d", "t", at)
+	h := s.Head()
+	for no := range int64(100) {
+		write(t, h, 10*no*blockSize, []byte("scattered"))
+	}
+	write(t, h, h.Size(), randomBlocks(500))
+	must(t, checkpointDelta(s, 1, h.Seal()))
+	if out, err := s.Fold(); err != nil || !out.Plain || q.slices < 100/sliceOperations+500/spanBlocks {
+		t.Errorf("it folded to %v in %d slices: %v", out, q.slices, err)
+	}
 }
 
 func TestOnlyAScanReadsAhead(t *testing.T) {

@@ -45,6 +45,15 @@ func (f *fleet) awaitCells(count int) {
 		if err != nil || len(cs) != count || s.Moving+s.AtRisk+s.Unavailable > 0 {
 			return fmt.Errorf("not at rest: %v", err)
 		}
+		replicas := 0
+		for _, m := range s.Nodes {
+			if replicas += m.Replicas; m.State != "up" {
+				return fmt.Errorf("%s is %s", m.Name, m.State)
+			}
+		}
+		if replicas != 3*len(f.databases) {
+			return fmt.Errorf("%d databases have %d replicas", len(f.databases), replicas)
+		}
 		held := map[int]float64{}
 		for _, name := range f.databases {
 			held[cs.of(name).Cell]++

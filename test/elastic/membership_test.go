@@ -213,11 +213,18 @@ func TestCellsSplitAndMerge(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 340)
 	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	before := f.awaitStatus("it answers", func(status) error { return nil }).Shards
 	for range 12 {
 		f.Join()
 	}
 	f.create(170) // while the directory splits
 	f.awaitCells(3)
+	f.awaitStatus("cells and shards have split", func(s status) error {
+		if len(s.Nodes) != 17 || s.Cells != 3 || s.Shards <= before {
+			return errors.New("not yet")
+		}
+		return nil
+	})
 	f.checkListed()
 
 	leavers := f.Nodes[9:]

@@ -3,6 +3,7 @@ package budget
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -103,6 +104,25 @@ func TestPaceFindsAVolumeThatStalls(t *testing.T) {
 			t.Errorf("it went at %.0f MiB/s of 20, and stalled %d times in 600 periods", got, stalls)
 		}
 	})
+}
+
+func TestOnlyAFewSlicesAreWithTheDiskAtOnce(t *testing.T) {
+	for patience, want := range map[float64]int32{1: 2, 0: 3} {
+		synctest.Test(t, func(t *testing.T) {
+			b, done := New(), make(chan struct{})
+			b.SetPatience(patience)
+			var begun atomic.Int32
+			var wg sync.WaitGroup
+			for range 16 {
+				wg.Go(func() { _ = b.Occupy(func() error { begun.Add(1); <-done; return nil }) })
+			}
+			if time.Sleep(time.Minute); begun.Load() != want {
+				t.Errorf("with patience %v, %d slices began", patience, begun.Load())
+			}
+			close(done)
+			wg.Wait()
+		})
+	}
 }
 
 func TestSliceKeepsItsErrorAndItsPlaceIsFreed(t *testing.T) {
