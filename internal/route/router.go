@@ -16,7 +16,9 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -200,6 +202,18 @@ func (r *Router) Forget(name string) {
 	r.mu.Lock()
 	defer r.unlock()
 	r.forget(name)
+}
+
+// ForgetWhere is Forget for every name that matches. match must not call the Router.
+func (r *Router) ForgetWhere(match func(name string) bool) {
+	r.mu.Lock()
+	defer r.unlock()
+	names := slices.AppendSeq(slices.Collect(maps.Keys(r.names.newer)), maps.Keys(r.names.older))
+	for _, name := range names {
+		if match(name) {
+			r.forget(name)
+		}
+	}
 }
 
 // Drain turns other nodes' calls away from now on, and waits until no call is in flight, from this

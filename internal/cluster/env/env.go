@@ -80,6 +80,7 @@ type Router interface {
 	SubmitTo(route.Route, database.Call, func(database.Reply))
 	Learn(name string, r route.Route, leader string)
 	Forget(name string)
+	ForgetWhere(match func(name string) bool)
 }
 
 // Addresses is where the control plane tells a *transport.Transport of its peers.

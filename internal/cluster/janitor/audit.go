@@ -160,7 +160,7 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 	case s.Config.Deleted && proof.Rank(standing.Config) > proof.Rank(&s.Config):
 		return proof.SetAside, asideDropped // the group was rescued from before the deletion
 	}
-	verdict := a.Relist(ctx, a.inventory, s.Group, e)
+	verdict := a.Relist(ctx, a.inventory, s.Group, e, false)
 	if verdict == proof.Relist {
 		a.schedule(s.Group, 0, true)
 	}
@@ -168,9 +168,9 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 }
 
 // Relist judges a group whose name has the row e, which does not list it. If the verdict is Relist,
-// that has been tried.
+// that has been tried. A caller that is rescuing will revoke the tokens of a group without a majority.
 func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint64,
-	e directory.Entry) proof.Verdict {
+	e directory.Entry, rescuing bool) proof.Verdict {
 	standing := inv.Standing(group, nil)
 	var rival *proof.Rival
 	if e.State == directory.Live && e.Group != group {
@@ -191,6 +191,17 @@ func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint6
 	}
 	claim := remote.HintOf(&multiraft.Status{Group: group, Config: *standing.Config})
 	claim.NotBefore = standing.Config.Settings.NotBefore
+	if e.Group != group && e.NotBefore > claim.NotBefore {
+		// The name has been a later database's, whose tokens this one would take for its own.
+		r := route.Route{Group: group, Nodes: claim.Nodes}
+		claim.NotBefore = j.groups.NextCutoff(ctx, e.NotBefore, r.Nodes)
+		raised := standing.HasMajority() && j.groups.RaiseCutoff(ctx, r, claim.NotBefore) == nil
+		if !raised && (standing.HasMajority() || !rescuing) {
+			return proof.Wait
+		}
+		j.Log.Warn("revoking the tokens of a database whose name has since been another's",
+			"database", e.Name)
+	}
 	if now, err := j.directory.Relist(ctx, claim, e); err == nil && now.Group == group {
 		j.Router.Forget(e.Name)
 		j.Log.Warn("listed a database again that a rescued directory had forgotten",

@@ -54,6 +54,9 @@ func New(m *members.Members, g *remote.Groups, h *hints.Hints, review func()) *J
 		if old != nil && old.Rescues != v.Rescues {
 			j.SweepSoon()
 		}
+		if old != nil {
+			j.forgetReplacedShards(old, v)
+		}
 		j.relisting.Ring()
 	}})
 	return j

@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
@@ -20,6 +21,15 @@ import (
 // A rescued directory may have forgotten databases, which janitors then list again. Until a node has
 // found all of its own listed, the topology names it in Relisting, and no name is given out without
 // asking it. A new database would otherwise take the place of one that is in use.
+
+// forgetReplacedShards drops the routes that came from shards which have since started empty. Their
+// names may pass to new databases with no tombstone in the old ones, whose nodes may yet return.
+func (j *Janitor) forgetReplacedShards(old, v *members.View) {
+	replaced := func(s topology.Shard) bool { return v.ByGroup[s.Group] == nil }
+	if slices.ContainsFunc(old.Shards, replaced) {
+		j.Router.ForgetWhere(func(name string) bool { return replaced(old.ShardFor(name)) })
+	}
+}
 
 // finishRelisting takes this node off that list whenever it can.
 func (j *Janitor) finishRelisting(ctx context.Context) {

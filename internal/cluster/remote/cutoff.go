@@ -7,6 +7,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
 )
 
 const (
@@ -38,4 +40,21 @@ func (g *Groups) NextCutoff(ctx context.Context, old int64, nodes []string) int6
 		}
 	})
 	return slices.Max(append(clocks, old+1, time.Now().UnixMicro()))
+}
+
+type cutoff struct {
+	Group     uint64
+	NotBefore int64
+}
+
+// RaiseCutoff has a group refuse the tokens issued before a moment. It never lowers the cut-off.
+func (g *Groups) RaiseCutoff(ctx context.Context, r route.Route, notBefore int64) error {
+	_, _, err := AtLeader(ctx, g, r, callCutoff, cutoff{r.Group, notBefore})
+	return err
+}
+
+func (g *Groups) raiseCutoffHere(ctx context.Context, c cutoff) (rpc.None, error) {
+	return rpc.None{}, g.Host.Configure(ctx, c.Group, func(s *multiraft.Settings) {
+		s.NotBefore = max(s.NotBefore, c.NotBefore)
+	})
 }

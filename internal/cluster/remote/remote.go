@@ -25,8 +25,11 @@ const (
 	callClock    rpc.Method[rpc.None, int64]          = "clock"
 )
 
-// callConfirm must reach the group's leader.
-const callConfirm rpc.Method[uint64, multiraft.Config] = "confirm"
+// These must reach the group's leader.
+const (
+	callConfirm rpc.Method[uint64, multiraft.Config] = "confirm"
+	callCutoff  rpc.Method[cutoff, rpc.None]         = "cutoff"
+)
 
 // maxArrivals bounds the imported files being written as this node's replicas; more queue.
 const maxArrivals = 16
@@ -55,6 +58,7 @@ func (g *Groups) Serve(born func(group uint64)) {
 	CallPublish.Handle(g.Peers, onGroup(g.Host.Publish))
 	CallAbandon.Handle(g.Peers, onGroup(g.abandonHere))
 	callConfirm.Handle(g.Peers, g.Host.Confirm)
+	callCutoff.Handle(g.Peers, g.raiseCutoffHere)
 	callStatus.Handle(g.Peers, func(_ context.Context, group uint64) (multiraft.Status, error) {
 		s, ok := g.Host.Status(group)
 		if !ok {

@@ -89,6 +89,11 @@ func (op *Operator) Remove(ctx context.Context, name string, lost []string) erro
 	if err != nil {
 		return err
 	}
+	// Its own replicas would count towards the majorities that must do without it.
+	if node.State == status.NodeDown && slices.Contains(r.roll.Answering(), name) {
+		return fmt.Errorf("%w: %s was down, but answers now; drain it or stop it first",
+			outcome.ErrRefused, name)
+	}
 	if err := r.release(ctx, name); err != nil {
 		return err
 	}

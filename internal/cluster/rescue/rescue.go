@@ -317,7 +317,7 @@ func (r *rescue) claim(ctx context.Context, inv *remote.Inventory, name string, 
 	}
 	e, err := r.directory.Get(ctx, name)
 	if err == nil && (e.Group != group || e.State != directory.Live) {
-		if r.janitor.Relist(ctx, inv, group, e) == proof.SetAside {
+		if r.janitor.Relist(ctx, inv, group, e, true) == proof.SetAside {
 			return target{}, nil
 		}
 		e, err = r.directory.Get(ctx, name)

@@ -303,7 +303,12 @@ func (p *process) Err() error {
 }
 
 func (p *process) Incarnations(node string) []uint64 {
-	return read(p, func() []uint64 { return []uint64{p.w.byName[node].incarnation} })
+	return read(p, func() []uint64 {
+		if p.w.strangers && !slices.Contains(p.watched, node) {
+			return nil
+		}
+		return []uint64{p.w.byName[node].incarnation}
+	})
 }
 
 func (p *process) Disown(_ context.Context, node string, incarnation uint64) error {

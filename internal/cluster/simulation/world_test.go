@@ -44,6 +44,8 @@ type world struct {
 	founders int
 	hurry    atomic.Bool // clients call ten times as often
 	seed     *machine    // for new nodes to join through, if the founders may be lost
+	// strangers has a node know no identities but those of its cell, as if cells had never shared a group.
+	strangers bool
 
 	mu       sync.Mutex // guards all below, and every machine, process and group
 	rand     *rand.Rand

@@ -151,6 +151,12 @@ func (t *Tenants) vanished(ctx context.Context, r route.Route) bool {
 	return true
 }
 
+// setting changes a group's size limit.
+type setting struct {
+	Group   uint64
+	MaxSize int64
+}
+
 // SetMaxSize limits a database's size in bytes; 0 restores the default.
 func (t *Tenants) SetMaxSize(ctx context.Context, db Ref, size int64) error {
 	if size < 0 {
@@ -161,6 +167,6 @@ func (t *Tenants) SetMaxSize(ctx context.Context, db Ref, size int64) error {
 		return err
 	}
 	_, _, err = remote.AtLeader(ctx, t.groups, r, callConfigure,
-		setting{Group: r.Group, MaxSize: &size})
+		setting{Group: r.Group, MaxSize: size})
 	return t.janitor.Deleted(ctx, db.Name, r, err)
 }

@@ -95,10 +95,7 @@ func (t *Tenants) Serve() {
 	})
 	callConfigure.Handle(p, func(ctx context.Context, s setting) (rpc.None, error) {
 		return rpc.None{}, h.Configure(ctx, s.Group, func(settings *multiraft.Settings) {
-			settings.NotBefore = max(settings.NotBefore, s.NotBefore)
-			if s.MaxSize != nil {
-				settings.MaxSize = *s.MaxSize
-			}
+			settings.MaxSize = s.MaxSize
 		})
 	})
 	callMark.Handle(p, h.Mark)

@@ -8,18 +8,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
-	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
-
-// setting changes a group's settings. NotBefore only ever rises.
-type setting struct {
-	Group     uint64
-	MaxSize   *int64
-	NotBefore int64
-}
 
 // A database's tokens are judged by one number, its cut-off (NotBefore): the moment at which it was
 // created or last had its tokens revoked.
@@ -30,6 +22,7 @@ type setting struct {
 //     directory was itself rescued.
 //  4. A rescued replica may have missed a revocation. It takes the directory's cut-off in the same
 //     step as it is rescued. If that was ever rescued too, all tokens are revoked.
+//  5. So are those of a database that is listed again after its name has been a later one's.
 
 const (
 	// writePatience outlasts a write that uses all of its time, but not a client's timeout.
@@ -75,7 +68,7 @@ func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
 		return fmt.Errorf("%w: the tokens of %q have been revoked since its cutoff was %d",
 			outcome.ErrRefused, name, db.Cutoff)
 	}
-	if err := t.raiseCutoff(raising, r, e.NotBefore); err != nil {
+	if err := t.groups.RaiseCutoff(raising, r, e.NotBefore); err != nil {
 		// It is not NOT_APPLIED, since a rescue would take it from the directory.
 		return fmt.Errorf("%w: the tokens of %q may still work; revoke them again: %v",
 			outcome.ErrUnknown, name, err)
@@ -96,10 +89,4 @@ func (t *Tenants) awaitWrites(ctx context.Context, db directory.Entry) error {
 		_, err := t.groups.Exec(ctx, db, hrana.SQL("SELECT 1"))
 		return err
 	})
-}
-
-func (t *Tenants) raiseCutoff(ctx context.Context, r route.Route, cutoff int64) error {
-	_, _, err := remote.AtLeader(ctx, t.groups, r, callConfigure,
-		setting{Group: r.Group, NotBefore: cutoff})
-	return err
 }
