@@ -235,11 +235,16 @@ func (a *audit) judgeMember(ctx context.Context, s *multiraft.Status, hint direc
 	if proof.Rank(&s.Config) > hint.NodesAt && !topology.SameSet(nodes, hint.Nodes) {
 		a.hints.Add(*s)
 	}
+	r := route.Route{Group: s.Group, Nodes: topology.Union(hint.Nodes, nodes)}
+	// A rescue or a revocation may have got no further than the directory.
+	if hint.NotBefore > s.Config.Settings.NotBefore &&
+		a.groups.RaiseCutoff(ctx, r, hint.NotBefore) != nil {
+		a.schedule(s.Group, probation, doubted)
+	}
 	// Being in the hint is not enough: it may be from the middle of a move that took us away.
 	if !doubted && topology.SameSet(nodes, hint.Nodes) && slices.Contains(s.Config.Want, a.Self.Name) {
 		return proof.Keep, ""
 	}
-	r := route.Route{Group: s.Group, Nodes: topology.Union(hint.Nodes, nodes)}
 	config, _, err := a.groups.Confirm(ctx, r)
 	if errors.Is(err, multiraft.ErrDeleted) {
 		a.Deleted(ctx, s.Config.Name, r, err) // which has this replica judged by the tombstone

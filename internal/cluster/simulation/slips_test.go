@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,6 +21,18 @@ func (p *process) create(name string) (group uint64) {
 		p.w.t.Fatal(err)
 	}
 	return r.Group
+}
+
+// createAndDelete returns a moment at which the database existed.
+func (p *process) createAndDelete(name string) (during int64) {
+	p.create(name)
+	time.Sleep(time.Second)
+	during = time.Now().UnixMicro()
+	time.Sleep(time.Second)
+	if err := p.node.Delete(p.ctx, cluster.Ref{Name: name}); err != nil {
+		p.w.t.Fatal(err)
+	}
+	return during
 }
 
 // A lostCell is the second of two, which an operator has given up whole. Its part of the directory has
@@ -67,13 +80,7 @@ func TestALaterTenantsTokenDoesNotOpenADatabaseThatReturns(t *testing.T) {
 		simulate(t, 1, 10, func(w *world) {
 			c := w.loseCell()
 			p := w.running(c.rest[0])
-			p.create(c.name)
-			time.Sleep(time.Second)
-			issued := time.Now().UnixMicro()
-			time.Sleep(time.Second)
-			if err := p.node.Delete(p.ctx, cluster.Ref{Name: c.name}); err != nil {
-				w.t.Fatal(err)
-			}
+			issued := p.createAndDelete(c.name)
 			for _, m := range c.machines {
 				w.start(m)
 				time.Sleep(gap)
@@ -87,6 +94,29 @@ func TestALaterTenantsTokenDoesNotOpenADatabaseThatReturns(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARescueThatIsRefusedLeavesNoLaterTokenWorking(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		c := w.loseCell()
+		p := w.running(c.rest[0])
+		issued := p.createAndDelete(c.name)
+		first := read(p, func() *machine { return w.byName[w.groups[c.group].config.Members[0].Node] })
+		w.start(first)
+		time.Sleep(time.Minute)
+		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: c.name}, p.name, nil); err == nil {
+			w.t.Fatal("it was rescued at a node that has no replica")
+		}
+		w.start(slices.DeleteFunc(c.machines, func(m *machine) bool { return m == first })...)
+		w.eventually("the second one's tokens are refused", func() error {
+			cutoff, err := p.node.TokenEpoch(p.ctx, c.name)
+			if err == nil && cutoff <= issued {
+				return fmt.Errorf("the cut-off is %d", cutoff)
+			}
+			return err
+		})
+	})
 }
 
 func TestNoOldRouteLeadsToADatabaseThatReturns(t *testing.T) {
