@@ -2,6 +2,7 @@ package database
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"log/slog"
@@ -30,6 +31,7 @@ type fakeHost struct {
 	paused     bool // commits wait
 	frozen     bool // rounds wait
 	leadErr    error
+	admitErr   error // from every Admit
 	writeErr   error // from Admit(true)
 	inPlace    bool  // writeErr is not for writes in place
 	settings   multiraft.Settings
@@ -233,9 +235,9 @@ func (t *fakeLeadership) Admit(write bool) error {
 	if t.lost {
 		return &multiraft.NotLeaderError{}
 	} else if write {
-		return t.h.writeErr
+		return cmp.Or(t.h.admitErr, t.h.writeErr)
 	}
-	return nil
+	return t.h.admitErr
 }
 
 func (t *fakeLeadership) AdmitInPlace() error {

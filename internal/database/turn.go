@@ -78,7 +78,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	}
 	s := x.stream.step
 	j.recorded = s.commitRow != 0 // it gets the transaction's next step, or its fate
-	if t.refer(x, j) || t.continueOnReader(x, j) {
+	if t.sendToMajority(x, j) || t.refer(x, j) || t.continueOnReader(x, j) {
 		return
 	}
 	if t.txn != nil && t.txn.step.txn == s.txn {

@@ -33,6 +33,16 @@ func (t *tenant) share(j *job) bool {
 	return true
 }
 
+// sendToMajority reports whether it has turned away a call for a transaction on a snapshot. No majority
+// confirms those, so a leader that is cut off would go on admitting a token that has been revoked since.
+func (t *tenant) sendToMajority(x *executor, j *job) bool {
+	if x.stream.home == "" || t.leadership.Admit(false) != multiraft.ErrNoQuorum {
+		return false
+	}
+	t.answer(j, refusal(multiraft.ErrNoQuorum))
+	return true
+}
+
 // refer reports whether it has sent a call to the node that has its transaction.
 func (t *tenant) refer(x *executor, j *job) bool {
 	home := x.stream.home

@@ -80,3 +80,20 @@ func TestALeaderThatIsNotConfirmedRefersNothing(t *testing.T) {
 	h.depose(multiraft.ErrNotApplied, false)
 	a.check(report, "not_leader")
 }
+
+// Nothing makes such a leader step down, and it would never hear of a revocation or a deletion.
+func TestALeaderWithoutAMajorityAdmitsNoCallToASnapshot(t *testing.T) {
+	h, other := withTable(t, Options{Node: "cut off"}), withTable(t, Options{Node: "other"})
+	readOnly, deferred, referred := h.client(), h.reporting(), other.reporting()
+	readOnly.expect("ok 1", "BEGIN READONLY", all)
+	referred.h = h
+	h.set(func() { h.admitErr = multiraft.ErrNoQuorum })
+	for _, c := range []*client{readOnly, deferred, referred} {
+		c.expect("not_leader", all)
+	}
+
+	readOnly.call.Stage = Visiting // the next leader has checked its token
+	readOnly.expect("1", all)
+	h.set(func() { h.admitErr = nil })
+	deferred.expect("ok ok", insertTwo, "COMMIT")
+}

@@ -55,3 +55,34 @@ func TestATransactionOnADeposedLeader(t *testing.T) {
 		c.Eventually("the replicas agree", func() error { return other.Verify(name) })
 	}
 }
+
+// A transaction on a snapshot asks no majority for anything, so only the leader's view of its peers stops it.
+func TestARevokedTokenStopsReadingAtALeaderThatIsCutOff(t *testing.T) {
+	c := harness.Start(t, harness.Options{Proxy: true, Secure: true})
+	const name, count = "books", "SELECT count(*) FROM t"
+	_, old := createWithTable(c, name)
+	token := c.NewToken("--db", name, "--read-only")
+	var s harness.Stream
+	var reader harness.Client
+	c.Eventually("a transaction is open at the leader", func() error {
+		d, err := old.Describe(name)
+		if err != nil || d.Leader == "" {
+			return fmt.Errorf("no leader is known: %v", err)
+		}
+		old, s = c.Node(d.Leader), harness.Stream{Database: name}
+		reader = harness.Client{URL: old.URL, Token: token}
+		_, err = s.Run(reader, "BEGIN", count)
+		return err
+	})
+	c.Isolate(old)
+	c.Eventually("the others revoke its token", func() error {
+		_, _ = s.Run(reader, count) // or it would end by sitting idle
+		return c.Others(old)[0].Admin("POST", "/v1/databases/"+name+"/revoke", nil, nil)
+	})
+	c.Eventually("the old leader stops answering it", func() error {
+		if rows, err := s.Run(reader, count); err == nil {
+			return fmt.Errorf("it read %v", rows)
+		}
+		return nil
+	})
+}
