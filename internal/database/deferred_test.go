@@ -126,3 +126,17 @@ func TestACallThatPlainlyWritesRunsItsLongReadOnce(t *testing.T) {
 	h.m.readers.Store(maxOpenReaders) // so none can be had
 	h.expect("ok 300000 ok ok", "BEGIN DEFERRED", longRead, insertTwo, "COMMIT")
 }
+
+func TestATransactionKeepsTheWritesOfAStatementThatClaimsToOnlyRead(t *testing.T) {
+	const analyze, analyzed = "PRAGMA optimize = 0x10002", "SELECT count(*) FROM sqlite_stat1"
+	for _, before := range [][]string{{"BEGIN"}, {"BEGIN", longRead}} {
+		h := withTable(t, Options{TransactionTimeout: time.Hour})
+		a := h.client()
+		a.read(a.send(before...))
+		a.expect("ok", analyze)
+		a.expect("1", analyzed)
+		a.expect("300000", longRead)
+		a.expect("ok", "COMMIT")
+		h.expect("1", analyzed)
+	}
+}

@@ -219,7 +219,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 func (x *executor) end() *transaction {
 	x.leftOpen = x.halt == errNeedsReader && !x.conn.Autocommit() && !x.readOnly() && !x.call.System
 	movable := !x.readOnly() && !x.call.System && !x.savepoints && !x.conn.Defers() &&
-		(x.canDivert && !x.noWrites || x.pinned && (x.txn != nil || x.first.txn != 0))
+		(x.canDivert && !x.noWrites || x.pinned && (x.txn != nil || x.first.txn != 0)) && !x.conn.Writing()
 	if x.halt == nil && !x.conn.Autocommit() {
 		if x.readOnly() && x.canDivert {
 			x.halt = errNeedsReader // where it will hold up nobody

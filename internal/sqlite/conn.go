@@ -239,6 +239,11 @@ func goPace(conn C.uintptr_t) C.int {
 	return cBool(err != nil)
 }
 
+// Writing reports whether the open transaction has begun to write, be it in a statement that claims not to.
+func (c *Conn) Writing() bool {
+	return !c.Autocommit() && C.sqlite3_txn_state(c.c.db, nil) == C.SQLITE_TXN_WRITE
+}
+
 // Defers reports whether the open transaction may have had its foreign keys deferred, which a Session
 // does not carry to another connection.
 func (c *Conn) Defers() bool { return c.deferring }
