@@ -76,6 +76,13 @@ func (c *client) create(p *process) {
 }
 
 func (c *client) delete(p *process) {
+	c.w.locked(func() {
+		for id, g := range c.w.groups {
+			if g.config.Name == c.name && !slices.Contains(c.w.condemned, id) {
+				c.w.condemned = append(c.w.condemned, id)
+			}
+		}
+	})
 	err := p.node.Delete(p.ctx, cluster.Ref{Name: c.name})
 	if !errors.Is(err, cluster.ErrNotApplied) {
 		c.exists, c.gone = false, err == nil || errors.Is(err, cluster.ErrNotFound) && !c.exists
@@ -319,12 +326,26 @@ func (w *world) rest() {
 	w.t.Helper()
 	began := time.Now()
 	w.eventually("the cluster comes to rest", func() error {
-		if time.Since(began) > 3*time.Minute && w.topology().Rescues > 0 {
+		if time.Since(began) > 3*time.Minute && w.topology().Rescues > 0 && w.deletedOneLacksMajority() {
 			began = time.Now()
 			w.rescueAll(nil, nil) // it is tried again
 		}
 		return w.atRest()
 	})
+}
+
+// deletedOneLacksMajority is the only excuse for needing that rescue.
+func (w *world) deletedOneLacksMajority() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, m := range w.machines {
+		for id, r := range m.replicas {
+			if slices.Contains(w.condemned, id) && 2*len(r.group.reachable(m)) <= len(r.group.config.Members) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // The deleter knows where the group was before a move, and the tombstone where it is after the next.

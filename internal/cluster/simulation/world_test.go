@@ -53,6 +53,8 @@ type world struct {
 	byName   map[string]*machine // and by address
 	groups   map[uint64]*group   // the latest line of each
 	history  []string
+	// condemned lists the groups whose names a client has tried to delete.
+	condemned []uint64
 	// beforeTombstone, if set, holds up deletions until it is closed.
 	beforeTombstone chan struct{}
 	disputed        map[string]bool // names for which an operator has had to choose a database
