@@ -26,9 +26,9 @@ const (
 	availableWithin = 4 * time.Second
 )
 
-// onEach runs idempotent statements as one transaction on every shard, and returns each shard's
-// results. Together the shards answered for every name exactly once.
-func (d *Directory) onEach(ctx context.Context, stmts ...hrana.Statement) (
+// onEach runs an idempotent statement on every shard, given the condition for its rows, and returns
+// each shard's results. Together the shards answered for every name exactly once.
+func (d *Directory) onEach(ctx context.Context, build func(own string) hrana.Statement) (
 	results [][]hrana.Result, err error) {
 	err = systemsql.Retry(ctx, func() error {
 		shards := d.shards()
@@ -37,6 +37,7 @@ func (d *Directory) onEach(ctx context.Context, stmts ...hrana.Statement) (
 		g.SetLimit(fanOut)
 		for i, s := range shards {
 			g.Go(func() (err error) {
+				stmts := []hrana.Statement{build(within(s))}
 				if results[i], err = d.try(ctx, s, s.To-1, stmts); err != nil {
 					return fmt.Errorf("the directory in cell %d: %w", s.Cell, err)
 				}
@@ -90,9 +91,11 @@ func (d *Directory) listWhere(ctx context.Context, condition, after string, limi
 	each := min(limit+1, 2*limit/max(len(d.shards()), 1)+16)
 	var page []Entry
 	for {
-		shards, err := d.onEach(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
-			WHERE name > ? AND state = 2 AND `+condition+` AND `+owned+`
-			ORDER BY name LIMIT ?`, after, each))
+		shards, err := d.onEach(ctx, func(own string) hrana.Statement {
+			return hrana.SQL(`SELECT `+columns+` FROM databases
+				WHERE name > ? AND state = 2 AND `+condition+` AND `+own+`
+				ORDER BY name LIMIT ?`, after, each)
+		})
 		if err != nil {
 			return nil, false, systemsql.Harmless(err)
 		}
@@ -119,8 +122,10 @@ func (d *Directory) listWhere(ctx context.Context, condition, after string, limi
 
 // Reservations returns the names that are being created, up to a batch from each shard.
 func (d *Directory) Reservations(ctx context.Context) ([]Entry, error) {
-	shards, err := d.onEach(ctx, hrana.SQL(`SELECT `+columns+` FROM databases
-		WHERE state = 1 AND `+owned+` LIMIT ?`, batch))
+	shards, err := d.onEach(ctx, func(own string) hrana.Statement {
+		return hrana.SQL(`SELECT `+columns+` FROM databases
+			WHERE state = 1 AND `+own+` LIMIT ?`, batch)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,10 @@ var schema = []hrana.Statement{
 // rows needs it: other rows have moved to an heir.
 const owned = `hash < (SELECT below FROM span)`
 
+// within stands for owned in a statement on all of a shard's rows. A shard that was rescued from
+// before a split has its heir's rows too, and its old span until Init has run.
+func within(s topology.Shard) string { return fmt.Sprint("hash < ", s.To) }
+
 // State is where a name is in its life.
 type State int
 
@@ -148,14 +152,19 @@ func (d *Directory) shards() []topology.Shard {
 	return slices.DeleteFunc(slices.Clone(all), func(s topology.Shard) bool { return !d.only(s) })
 }
 
-// Init makes a founding shard ready for use. It may be repeated.
+// Init makes a new or rescued shard ready for use. It may be repeated.
 func (d *Directory) Init(ctx context.Context, s topology.Shard) error {
-	_, err := d.write(ctx, s.System, append(schema[:len(schema):len(schema)], openSpan(s.To, 0))...)
+	_, err := d.write(ctx, s.System,
+		append(slices.Clip(schema), openSpan(s.To, 0), shrinkSpan(s.To))...)
 	return err
 }
 
 func openSpan(below uint64, notBefore int64) hrana.Statement {
 	return hrana.SQL(`INSERT OR IGNORE INTO span VALUES (1, ?, ?)`, below, notBefore)
+}
+
+func shrinkSpan(below uint64) hrana.Statement {
+	return hrana.SQL(`UPDATE span SET below = min(below, ?)`, below)
 }
 
 var errMoved = fmt.Errorf("%w: that part of the directory is moving", systemsql.ErrNotApplied)

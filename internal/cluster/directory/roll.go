@@ -13,7 +13,7 @@ import (
 func (d *Directory) Sum(ctx context.Context, s topology.Shard, mask int64) (count, sum int64,
 	err error) {
 	result, err := d.read(ctx, s, hrana.SQL(`SELECT count(*), coalesce(sum(id & ?), 0)
-		FROM databases WHERE state = 2 AND `+owned, mask))
+		FROM databases WHERE state = 2 AND `+within(s), mask))
 	if err != nil {
 		return 0, 0, err
 	}
@@ -24,7 +24,7 @@ func (d *Directory) Sum(ctx context.Context, s topology.Shard, mask int64) (coun
 func (d *Directory) Locations(ctx context.Context, s topology.Shard) (all []Entry, _ error) {
 	for after := ""; ; after = all[len(all)-1].Name {
 		result, err := d.read(ctx, s, hrana.SQL(`SELECT name, id, nodes FROM databases
-			WHERE name > ? AND state = 2 AND `+owned+` ORDER BY name LIMIT ?`, after, batch))
+			WHERE name > ? AND state = 2 AND `+within(s)+` ORDER BY name LIMIT ?`, after, batch))
 		if err != nil {
 			return nil, err
 		}

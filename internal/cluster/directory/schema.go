@@ -34,8 +34,10 @@ func (d *Directory) Refusing(ctx context.Context, migrations []int64, after stri
 
 // ForgetRefusals makes the databases that refused one of the migrations count as Behind again.
 func (d *Directory) ForgetRefusals(ctx context.Context, migrations []int64) error {
-	_, err := d.onEach(ctx, hrana.SQL(`UPDATE databases SET refused = 0, refusal = ''
-		WHERE refused IN (`+sqlList(migrations)+`) AND `+owned))
+	_, err := d.onEach(ctx, func(own string) hrana.Statement {
+		return hrana.SQL(`UPDATE databases SET refused = 0, refusal = ''
+			WHERE refused IN (` + sqlList(migrations) + `) AND ` + own)
+	})
 	return err
 }
 
@@ -48,9 +50,11 @@ type Class struct {
 // Census counts the Live databases by Class, given the names that are held.
 func (d *Directory) Census(ctx context.Context, held []string) (map[Class]int, error) {
 	names, _ := json.Marshal(held)
-	shards, err := d.onEach(ctx, hrana.SQL(`
-		SELECT migrated, refused, name IN (SELECT value FROM json_each(?)), count(*) FROM databases
-		WHERE state = 2 AND `+owned+` GROUP BY 1, 2, 3`, string(names)))
+	shards, err := d.onEach(ctx, func(own string) hrana.Statement {
+		return hrana.SQL(`
+			SELECT migrated, refused, name IN (SELECT value FROM json_each(?)), count(*) FROM databases
+			WHERE state = 2 AND `+own+` GROUP BY 1, 2, 3`, string(names))
+	})
 	if err != nil {
 		return nil, systemsql.Harmless(err)
 	}

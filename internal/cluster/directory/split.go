@@ -18,8 +18,7 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if _, err := d.write(ctx, *s.Heir, schema...); err != nil {
 		return err
 	}
-	shrink := hrana.SQL(`UPDATE span SET below = min(below, ?)`, s.Cut)
-	span, err := d.write(ctx, s.System, shrink, hrana.SQL(`SELECT not_before FROM span`))
+	span, err := d.write(ctx, s.System, shrinkSpan(s.Cut), hrana.SQL(`SELECT not_before FROM span`))
 	if err != nil {
 		return err
 	}

@@ -160,17 +160,20 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 	case s.Config.Deleted && proof.Rank(standing.Config) > proof.Rank(&s.Config):
 		return proof.SetAside, asideDropped // the group was rescued from before the deletion
 	}
-	verdict := a.Relist(ctx, a.inventory, s.Group, e, false)
-	if verdict == proof.Relist {
+	verdict := a.Relist(ctx, a.inventory, s.Group, e)
+	switch verdict {
+	case proof.Relist:
 		a.schedule(s.Group, 0, true)
+	case proof.RescueFirst:
+		verdict = proof.Wait
 	}
 	return verdict, asideUnlisted
 }
 
 // Relist judges a group whose name has the row e, which does not list it. If the verdict is Relist,
-// that has been tried. A caller that is rescuing will revoke the tokens of a group without a majority.
+// that has been tried. No name leads to a group before that refuses the tokens of later databases.
 func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint64,
-	e directory.Entry, rescuing bool) proof.Verdict {
+	e directory.Entry) proof.Verdict {
 	standing := inv.Standing(group, nil)
 	var rival *proof.Rival
 	if e.State == directory.Live && e.Group != group {
@@ -193,10 +196,12 @@ func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint6
 	claim.NotBefore = standing.Config.Settings.NotBefore
 	if e.Group != group && e.NotBefore > claim.NotBefore {
 		// The name has been a later database's, whose tokens this one would take for its own.
+		if !standing.HasMajority() {
+			return proof.RescueFirst
+		}
 		r := route.Route{Group: group, Nodes: claim.Nodes}
 		claim.NotBefore = j.groups.NextCutoff(ctx, e.NotBefore, r.Nodes)
-		raised := standing.HasMajority() && j.groups.RaiseCutoff(ctx, r, claim.NotBefore) == nil
-		if !raised && (standing.HasMajority() || !rescuing) {
+		if j.groups.RaiseCutoff(ctx, r, claim.NotBefore) != nil {
 			return proof.Wait
 		}
 		j.Log.Warn("revoking the tokens of a database whose name has since been another's",

@@ -22,12 +22,14 @@ const (
 	Keep
 	// Relist gives the replica's group its name back in the directory.
 	Relist
+	// RescueFirst is Relist for a group that must revoke its tokens before, and has no majority to.
+	RescueFirst
 	SetAside
 	Destroy
 )
 
 func (v Verdict) String() string {
-	return [...]string{"wait", "keep", "relist", "set aside", "destroy"}[v]
+	return [...]string{"wait", "keep", "relist", "rescue first", "set aside", "destroy"}[v]
 }
 
 // ByConfig judges a node's replica by a configuration that its group has committed, given its own.

@@ -74,7 +74,12 @@ func (op *Operator) Remove(ctx context.Context, name string, lost []string) erro
 			outcome.ErrRefused, name, node.Replicas)
 	case status.NodeDrained:
 		// Nothing would show them afterwards, and the machine would pass for empty.
-		if r := op.survey.Inquire(ctx, name, nil); r != nil && r.Stats.SetAside > 0 {
+		r := op.survey.Inquire(ctx, name, nil)
+		if r == nil {
+			return fmt.Errorf("%w: %s did not say whether it has copies set aside; try again",
+				outcome.ErrNotApplied, name)
+		}
+		if r.Stats.SetAside > 0 {
 			return fmt.Errorf("%w: %s has %d copies set aside, which may hold writes that exist "+
 				"nowhere else; see 'flotilla set-aside list --node %[2]s', and purge them first",
 				outcome.ErrRefused, name, r.Stats.SetAside)

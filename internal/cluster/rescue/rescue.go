@@ -141,6 +141,8 @@ type target struct {
 	proof.Standing
 	// doubt, if set, says why it is not sure that this group is the database of that name.
 	doubt error
+	// unlisted says that it gets its name back only once its rescue has revoked its tokens.
+	unlisted bool
 }
 
 func beginRescue(ctx context.Context, op *Operator, lost []string) (*rescue, error) {
@@ -298,6 +300,9 @@ func (r *rescue) examine(ctx context.Context, first, last string, entries []dire
 		return err
 	})
 	for _, t := range claims {
+		if byName[t.name].unlisted {
+			t.doubt = forgotten(t.name, nil)
+		}
 		if t.name != "" && byName[t.name].doubt == nil {
 			byName[t.name] = t
 		}
@@ -317,8 +322,13 @@ func (r *rescue) claim(ctx context.Context, inv *remote.Inventory, name string, 
 	}
 	e, err := r.directory.Get(ctx, name)
 	if err == nil && (e.Group != group || e.State != directory.Live) {
-		if r.janitor.Relist(ctx, inv, group, e, true) == proof.SetAside {
+		switch r.janitor.Relist(ctx, inv, group, e) {
+		case proof.SetAside:
 			return target{}, nil
+		case proof.RescueFirst:
+			t := targetIn(inv, name, group, nil)
+			t.unlisted = true
+			return t, nil
 		}
 		e, err = r.directory.Get(ctx, name)
 	}
@@ -333,6 +343,20 @@ func (r *rescue) claim(ctx context.Context, inv *remote.Inventory, name string, 
 		t.doubt = forgotten(name, topology.Union(standing.Silent, t.Silent))
 	}
 	return t, err
+}
+
+// relist gives a group that has just been rescued its name back.
+func (r *rescue) relist(ctx context.Context, p *target) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*env.Patience)
+	defer cancel()
+	inv := r.groups.Inventory(r.members.View(),
+		remote.Selection{First: p.name, Last: p.name, Lost: r.lost})
+	inv.Ask(ctx, r.roll.Answering())
+	t, err := r.claim(ctx, inv, p.name, p.Group)
+	if err == nil && (t.Group != p.Group || t.unlisted) {
+		return errors.New("it is rescued, but not listed")
+	}
+	return err
 }
 
 func forgotten(name string, silent []string) error {
@@ -402,6 +426,9 @@ func (r *rescue) run(ctx context.Context, targets []target) []Result {
 		if o.err = err; o.err == nil {
 			o.err = r.takeOver(ctx, &targets[i], o.Node)
 		}
+		if o.err == nil && targets[i].unlisted {
+			o.err = r.relist(ctx, &targets[i])
+		}
 		if o.err == nil && name == topology.RootName {
 			o.err = r.record(ctx, missing, true)
 		}
@@ -435,8 +462,8 @@ func distinct(identities []topology.Identity) []topology.Identity {
 	return slices.Compact(identities)
 }
 
-// survivor returns the node to rescue a group from, or why there is none. A shard that has none can
-// start empty, and then both are zero.
+// survivor returns the node to rescue a group from, or why there is none. A shard or heir that has none
+// can start empty, and then both are zero.
 func (r *rescue) survivor(ctx context.Context, p *target) (node string, _ error) {
 	if p.doubt != nil && (r.from == "" || p.Config == nil) {
 		return "", p.doubt
@@ -466,7 +493,8 @@ func (r *rescue) survivor(ctx context.Context, p *target) (node string, _ error)
 			outcome.ErrRefused, p.name, errUnneeded)
 	case prospect == proof.Unproven:
 		return "", unproven(p.name, p.Silent)
-	case prospect == proof.NoCopy && r.from == "" && r.shard(p.Group) != nil:
+	case prospect == proof.NoCopy && r.from == "" && topology.IsSystem(p.name) &&
+		p.name != topology.RootName:
 		return "", nil
 	case prospect == proof.NoCopy:
 		where := "on the lost disks"

@@ -74,6 +74,9 @@ func (r *rescue) takeOver(ctx context.Context, p *target, node string) error {
 		return err
 	}
 	r.Log.Warn("rescued a database from one replica", "database", p.name, "peer", node)
+	if s := r.shard(p.Group); s != nil {
+		return r.initShard(ctx, *s) // the survivor may have missed a split
+	}
 	return nil
 }
 
@@ -114,12 +117,14 @@ var errStartedEmpty = errors.New("no replica was left of this part of the direct
 	"not, but 'flotilla salvage' can read them from the lost disks")
 
 // replaceShard puts an empty shard in the place of one that has no replica left. Its names would
-// otherwise be out of reach for good, however healthy their databases.
+// otherwise be out of reach for good, however healthy their databases. An heir is replaced likewise,
+// and loses nothing: its parent keeps the rows until the split has ended.
 func (r *rescue) replaceShard(ctx context.Context, old uint64) error {
 	if err := r.replacing.Take(ctx); err != nil {
 		return err
 	}
 	defer r.replacing.Free()
+	heir := r.shard(old) == nil
 	var system topology.System
 	err := members.ErrOvertaken
 	for tries := 0; errors.Is(err, members.ErrOvertaken) && tries < 10; tries++ {
@@ -143,7 +148,7 @@ func (r *rescue) replaceShard(ctx context.Context, old uint64) error {
 			return nil
 		})
 	}
-	if err != nil {
+	if err != nil || heir {
 		return err
 	}
 	s := r.shard(system.Group)

@@ -181,6 +181,9 @@ func (b *Balancer) finishSplits(ctx context.Context) error {
 				return err
 			}
 			err := b.members.Amend(ctx, func(t *topology.Topology) error {
+				if t.System(s.Heir.Group) == nil {
+					return members.ErrOvertaken // a rescue has replaced it, and the next needs the rows
+				}
 				t.Inherit(s.Heir.Group)
 				return nil
 			})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
@@ -74,6 +75,14 @@ func (w *world) loseCell() (c lostCell) {
 	return c
 }
 
+// returnOne starts one of the database's nodes, and lets its janitor run.
+func (c lostCell) returnOne(p *process) *machine {
+	m := read(p, func() *machine { return p.w.byName[p.w.groups[c.group].config.Members[0].Node] })
+	p.w.start(m)
+	time.Sleep(time.Minute)
+	return m
+}
+
 func TestALaterTenantsTokenDoesNotOpenADatabaseThatReturns(t *testing.T) {
 	t.Parallel()
 	for _, gap := range []time.Duration{0, time.Minute} {
@@ -102,9 +111,7 @@ func TestARescueThatIsRefusedLeavesNoLaterTokenWorking(t *testing.T) {
 		c := w.loseCell()
 		p := w.running(c.rest[0])
 		issued := p.createAndDelete(c.name)
-		first := read(p, func() *machine { return w.byName[w.groups[c.group].config.Members[0].Node] })
-		w.start(first)
-		time.Sleep(time.Minute)
+		first := c.returnOne(p)
 		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: c.name}, p.name, nil); err == nil {
 			w.t.Fatal("it was rescued at a node that has no replica")
 		}
@@ -152,4 +159,151 @@ func TestANodeThatReturnsDuringItsRemovalStays(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARescueListsNoDatabaseThatTakesALaterToken(t *testing.T) {
+	t.Parallel()
+	for _, refused := range []bool{true, false} {
+		simulate(t, 1, 10, func(w *world) {
+			c := w.loseCell()
+			p := w.running(c.rest[0])
+			issued := p.createAndDelete(c.name)
+			first := c.returnOne(p)
+			from := first.name
+			if refused {
+				from = p.name // which has no replica
+			}
+			if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: c.name}, from, nil); (err != nil) != refused {
+				t.Fatalf("the rescue at %s: %v", from, err)
+			}
+			r, err := p.node.Lookup(p.ctx, c.name)
+			if !refused && r.Group != c.group {
+				t.Fatalf("it was rescued, and its name leads to %+v: %v", r, err)
+			}
+			// Its majority may return at any moment, and would serve whoever has a route.
+			cutoff := read(p, func() int64 { return w.groups[c.group].config.Settings.NotBefore })
+			if err == nil && cutoff <= issued {
+				t.Errorf("after a rescue at %s it is listed, and takes the second one's tokens", from)
+			}
+		})
+	}
+}
+
+func TestADrainedNodeThatMissesACallKeepsWhatItSetAside(t *testing.T) {
+	t.Parallel()
+	for missed := range 4 {
+		simulate(t, 1, 5, func(w *world) {
+			w.settle()
+			p := w.running(w.machines[0])
+			r, _ := p.node.Lookup(p.ctx, w.fill(1)[0])
+			leaver := w.byName[slices.Max(r.Nodes)]
+			var kept *replica
+			w.locked(func() { kept = leaver.replicas[r.Group] })
+			if err := p.node.Drain(p.ctx, leaver.name); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(3 * time.Minute)
+			calls := 0
+			w.locked(func() {
+				if len(leaver.replicas) > 0 {
+					t.Fatal("it is not drained")
+				}
+				w.setAside(leaver, kept, "a rescue went on without this replica")
+				w.loses = func(from, to *machine) bool {
+					if from != p.machine || to != leaver {
+						return false
+					}
+					calls++
+					return calls == missed+1
+				}
+			})
+			if p.node.Remove(p.ctx, leaver.name, nil) == nil {
+				t.Errorf("it missed call %d, and was removed with a copy set aside", missed)
+			}
+		})
+	}
+}
+
+// rescueAll runs 'flotilla db rescue --all' until it has covered every database, and then checks
+// that the directory lists just those names.
+func (p *process) rescueAll(lost, names []string) {
+	p.w.t.Helper()
+	p.w.eventually("everything is rescued", func() error {
+		for after := ""; ; {
+			page, err := p.node.RescueAll(p.ctx, after, lost)
+			for _, db := range page.Databases {
+				if db.Error != "" && topology.IsSystem(db.Name) { // a tenant may have no replica left
+					return fmt.Errorf("%+v", db)
+				}
+			}
+			if after = page.Next; err != nil || after == "" {
+				return err
+			}
+		}
+	})
+	entries, _, err := p.node.Fleet().Directory().List(p.ctx, "", 1000)
+	var listed []string
+	for _, e := range entries {
+		listed = append(listed, e.Name)
+	}
+	if slices.Sort(names); !slices.Equal(listed, names) {
+		p.w.t.Errorf("the directory lists %v, not %v: %v", listed, names, err)
+	}
+}
+
+// awaitSplit adds a cell, and returns a shard as soon as it has an heir.
+func (w *world) awaitSplit() topology.Shard {
+	w.add(6)
+	for range 120_000 {
+		for _, s := range w.topology().Shards {
+			if s.Heir != nil {
+				return s
+			}
+		}
+		time.Sleep(time.Millisecond)
+	}
+	w.t.Fatal("no shard is split")
+	return topology.Shard{}
+}
+
+// killNamed kills nodes, and returns a process that is left.
+func (w *world) killNamed(nodes []string) *process {
+	for _, name := range nodes {
+		w.kill(w.byName[name])
+	}
+	return w.any()
+}
+
+func TestAShardRescuedFromBeforeItsSplitListsOnlyItsOwn(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		names, before := w.fill(100), map[uint64]int{}
+		w.locked(func() {
+			for id, g := range w.groups {
+				before[id] = len(g.log)
+			}
+		})
+		s := w.awaitSplit()
+		w.settle()
+		nodes := w.topology().System(s.Group).Nodes
+		left, lost := nodes[:len(nodes)/2], nodes[len(nodes)/2:]
+		p := w.killNamed(lost)
+		w.locked(func() {
+			for _, node := range left { // as if they had lagged
+				w.byName[node].replicas[s.Group].applied = before[s.Group]
+			}
+		})
+		p.rescueAll(lost, names)
+	})
+}
+
+func TestASplitWhoseHeirIsLostStartsAgain(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		names := w.fill(100)
+		lost := w.awaitSplit().Heir.Nodes
+		w.killNamed(lost).rescueAll(lost, names)
+	})
 }

@@ -58,6 +58,8 @@ type world struct {
 	// beforeTombstone, if set, holds up deletions until it is closed.
 	beforeTombstone chan struct{}
 	disputed        map[string]bool // names for which an operator has had to choose a database
+	// loses, if set, says whether a control call fails to arrive.
+	loses func(from, to *machine) bool
 	// dropped counts the replicas that the control plane destroyed, and copied those of tenants that
 	// were moved.
 	dropped, copied int
@@ -376,7 +378,9 @@ func (p *process) RoundTrip(r *http.Request) (*http.Response, error) {
 		if to == nil {
 			to = w.byName[r.URL.Host].process
 		}
-		if reached = to != nil && to.alive() && p.alive() && p.side == to.side; reached {
+		reached = to != nil && to.alive() && p.alive() && p.side == to.side &&
+			(calls == 0 || w.loses == nil || !w.loses(p.machine, to.machine))
+		if reached {
 			charge(p.machine, to.machine, calls, bytes)
 		}
 	}

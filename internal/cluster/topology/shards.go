@@ -75,12 +75,14 @@ func (t *Topology) Lay(newGroup func() uint64) {
 	}
 }
 
-// ReplaceShard gives the names of the shard with that group id to another database. A split of it
-// is given up. It may be called again.
+// ReplaceShard puts another database in the place of the shard or heir with that group id. A split
+// of such a shard is given up. It may be called again.
 func (t *Topology) ReplaceShard(group uint64, by System) {
 	for i, s := range t.Shards {
 		if s.Group == group {
 			t.Shards[i] = Shard{System: by, From: s.From, To: s.To}
+		} else if s.Heir != nil && s.Heir.Group == group {
+			t.Shards[i].Heir = &by
 		}
 	}
 }
