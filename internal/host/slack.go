@@ -7,7 +7,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk/budget"
 )
 
-// slack is what the rounds leave of the CPU and of the disk. A sixth of a busy node's work is on
+// slack is what the rounds leave of the CPU and of the disk. A twentieth of a busy node's work is on
 // files, and most of its disk's, and nobody waits for it. Neither Go nor the disk has priorities,
 // so that work would take its turn with the rounds, and delay every client. It runs in the slack
 // instead, and a node that falls behind puts it off to catch up.
@@ -43,6 +43,8 @@ func (s *slack) Yield() {
 
 // Occupy runs work in its turn.
 func (s *slack) Occupy(work func() error) error {
+	// Waiting for a round with a place in the budget would look like a disk that stalls. So a slice that
+	// has had to queue may begin in one, and takes little of the CPU.
 	s.Yield()
 	return s.disk.Occupy(work)
 }
