@@ -12,7 +12,7 @@ import (
 // TestModelGoesOnFromCrashesInsideWork continues from a kill inside a checkpoint or a fold, with all
 // that was unsynced still at the mercy of a later power loss.
 func TestModelGoesOnFromCrashesInsideWork(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(400 / seedShare) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed+1000)

@@ -25,7 +25,7 @@ func TestModel(t *testing.T) { runModels(t, 500, false) }
 func TestPowerLossAtEveryStep(t *testing.T) { runModels(t, 40, true) }
 
 func runModels(t *testing.T, seeds uint64, everyStep bool) {
-	for seed := range seeds {
+	for seed := range seeds / seedShare {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			m := newModel(t, seed)

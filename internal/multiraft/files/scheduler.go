@@ -105,6 +105,8 @@ type Scheduler struct {
 	hotBytes int64
 	// dirtyBytes and dirtyHot are the sizes of the dirty files, and of their hot files.
 	dirtyBytes, dirtyHot int64
+	// maxCached is the size of the largest hot file that a follower keeps in the page cache.
+	maxCached int64
 	// jobs counts those that run, by kind.
 	jobs         [foldJob + 1]int
 	housekeeping int
@@ -312,6 +314,7 @@ func (s *Scheduler) survey() {
 	s.dirty.Each(func(f *File) { owed = max(owed, s.inspect(f)) })
 	s.log.SetOwed(owed)
 	s.surveyFolds()
+	s.shareCache()
 	for _, q := range queues {
 		q.sort()
 	}
@@ -432,6 +435,25 @@ func (s *Scheduler) surveyFolds() {
 	s.folds.sort()
 }
 
+// shareCache keeps as many of the followers' hot files in the page cache as fit, the small ones first.
+// If all were kept and did not fit, each would be pushed out just before its turn came again.
+func (s *Scheduler) shareCache() {
+	excess := s.dirtyHot - s.limits.Cache*7/8
+	if s.maxCached = math.MaxInt64; excess <= 0 {
+		return
+	}
+	var sizes []int64
+	for _, f := range s.Dirty() {
+		if f.unfolded > 0 && f.owner.Role() != Leader {
+			sizes = append(sizes, f.unfolded)
+		}
+	}
+	slices.Sort(sizes)
+	for i := len(sizes) - 1; i >= 0 && excess > 0; i-- {
+		excess, s.maxCached = excess-sizes[i], sizes[i]-1
+	}
+}
+
 // caching says how much of a file the page cache should keep. A leader's comes first, and the hot
 // files of followers next, since they may have to lead at any moment.
 func (s *Scheduler) caching(f *File) pages.Caching {
@@ -440,7 +462,7 @@ func (s *Scheduler) caching(f *File) pages.Caching {
 		return pages.CacheAll
 	case f.owner.Role() == Leader:
 		return pages.CacheUsed
-	case s.dirtyHot <= s.limits.Cache:
+	case f.unfolded <= s.maxCached:
 		return pages.CacheHot
 	}
 	return pages.CacheNothing
