@@ -60,7 +60,9 @@ func (s *session) interact(ctx context.Context) error {
 	editor.SetWordCompleter(insertTab)
 	defer keepHistory(editor)()
 	defer func() {
-		if s.stream.InTransaction() {
+		if s.stream.InDoubt() {
+			fmt.Fprintln(s.errs, "OUTCOME_UNKNOWN: the last transaction may have committed. Look before you repeat it.")
+		} else if s.stream.InTransaction() {
 			fmt.Fprintln(s.errs, "What the open transaction has not committed is rolled back.")
 		}
 	}()

@@ -87,7 +87,7 @@ func (t transaction) admit(verb string) error {
 			"type ROLLBACK; to go on")
 	case t == committing && !commits(verb):
 		return errors.New("not run, since the transaction may have committed; " +
-			"type COMMIT; to find out")
+			"type COMMIT; to find out, or ROLLBACK; to go on")
 	}
 	return nil
 }
@@ -115,6 +115,9 @@ func (c *Client) Stream(database string) *Stream {
 
 // InTransaction reports whether the last statement left a transaction open.
 func (s *Stream) InTransaction() bool { return s.transaction != noTransaction }
+
+// InDoubt reports whether that transaction may have committed.
+func (s *Stream) InDoubt() bool { return s.transaction == committing }
 
 // Execute runs one statement. SQLite's own refusal is an *hrana.Error.
 func (s *Stream) Execute(ctx context.Context, sql string) (result hrana.Result, err error) {
