@@ -4,7 +4,7 @@
 Clients' reads are let in as far as the disk's queue stays short, and a busy file is read 48 KiB at a time.
 When the disk is behind, each database has a share of its writes refused.
 
-All runs here are on reference nodes at full size, once each, beside other work on the machine.
+Unless it says otherwise, a run is on reference nodes at full size, once, beside other work on the machine.
 
 ## The pace
 
@@ -25,10 +25,11 @@ The full rate meets sleeping firms and an empty page cache.
 |---|---|---|---|
 | After a miss, fetch 32 KiB around it | 40 s | 209,799 | 14 KiB |
 | Fetch 48 KiB *before* asking the cache | 11 s | 24,438 | 43 KiB |
-COLD
+| And 256 databases may wait; checkpoints begin late (three runs) | 11, 10 and 10 s | none, but see below | 45 KiB |
 
 The first was meant to read 32 KiB at a time. But asking whether a page is cached (`RWF_NOWAIT`) starts reading it, so the rest came in two more operations.
 What was still refused came from the SQL thread: after 16 databases were waiting for the disk, the next held up all the others. Now 256 may wait, and what is bounded is the reads.
+The nodes then refuse nothing, but calls wait for up to 1.7 s, and the generator dropped 7,466, 7,153 and 8,017 for want of a connection (it has 3,000 to each node). A client would feel those as failures.
 
 ## A disk of 500 operations and 20 MiB a second
 
@@ -36,8 +37,23 @@ What was still refused came from the SQL thread: after 16 databases were waiting
 |---|---|---|---|---|
 | Calls queue for up to 15 s; 12 reads at once; early checkpoints | 2,157/s over 200 s | 262,421 | 2,450 | the whole run |
 | Refuse once a call has waited 6 s; reads limited by their latency; late checkpoints | 10,216/s over 240 s | 0 | 220 | 9.9 s |
-SLOW
+| Also refuse once reads are slow; 656c411, for 7 minutes after the import, on a slower machine | 6,289/s | 69,291 | 7,919 | 43 s |
 
 The second mean flatters it: the node was still filling its memory with deltas, and took 1.86 GB. Writes are now refused from seven eighths of the memory for deltas instead of from all of it.
 
+**The third shows that this is not solved.** It took nearly the full load for 90 s, by putting its checkpoints off, and then swung between 2,000 and 6,000/s, with 442 elections and 2.1 GB of memory.
+Nothing was lost. We have not found the cause. Our guess is a circle: urgent checkpoints slow the log, a node whose log is slow hands its leaderships over, and each hand-over makes a cold leader.
+The next things to try are to ration from the rate at which checkpoints finish, long before memory is full, and to hand nothing over when every disk is slow.
+
 Waiting out a cold start and refusing quickly on a slow disk are the same situation for the first seconds. What tells them apart is how long a read waits.
+
+## What is left is CPU
+
+On five separate machines with the reference limits, 656c411 used a third of the disk and missed the bar: p99 348 ms over ten minutes, and 234 over nine more, with 0.6% and 0.3% refused. A kill took 3.6 s to fail over.
+The cores were 84 to 95% busy, of which the node saw about ten points less, since the hypervisor and the kernel took the rest. It therefore spent CPU that was not spare on short rounds. It now counts that, but the run has not been repeated.
+25,000/s held for 100 s on our own machine (p99 71 ms), and failed over ten minutes on a slower one, at 97% CPU and 43% of the disk. Checkpoints take 5% of a node's CPU in a 25 s profile, and took 15% in one of 10 s on the slower machines.
+
+With the deltas in memory the live heap passed the collector's ceiling, and a node collected every 3.3 s, for about 60 ms each. We raised the ceiling by a quarter. That cost 150 MB, and p99 over twenty minutes went from 57 to 53 ms,
+which one run each cannot tell from noise.
+
+ABRUNS

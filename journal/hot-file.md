@@ -58,13 +58,22 @@ We expected the exchanges to be what a new leader pays for. They add about a fif
 changes.
 Searching edits from 128 bytes on instead of 256 saved 2% of the bytes for a third more time in the larger case.
 
-CLUSTER
+On reference nodes at full size, one run each, on different machines, so only the bytes and the log can be compared:
+
+| At 15,000/s for 120 s, then a kill | The log's share of the disk's bytes | All bytes, worst node | Failover | Ready after |
+|---|---|---|---|---|
+| Between pages (a tree between b5416fc and 656c411) | 4 to 5% | 36% | 555 ms | 8.0 s |
+| Within a page (b3a9138), on a slower machine | 10% | 47% | 733 ms | 9.8 s |
+
+We kept copying between pages: the log is less than half the size, and we found no gain in failover to set against that. The other is in commit b3a9138.
 
 ## What the page cache keeps
 
 The first full run failed over in 1,165 ms, though sleeping databases took only 459. The followers' hot files had been pushed out of the cache by the pages of
 `NAME.db` that leaders had read in the first minute and would never want again. A leader now lets go of `NAME.db` once three quarters of what changes is hot
 already, unless reports are reading it. The next run failed over in 381 ms. (That run also had the reads by regions, so the gain may not all be from this.)
+
+After twenty minutes the hot files came to more than the cache holds. Our rule then kept none of the followers', and a failover took 1,348 ms. Now the small ones are kept, as many as fit. RTHREE
 
 ## When
 
