@@ -134,7 +134,7 @@ func TestALongReadMayTurnOutToWrite(t *testing.T) {
 }
 
 func TestIdleDatabasesLeaveNothing(t *testing.T) {
-	h := withTable(t, Options{IdleTimeout: time.Millisecond, TransactionTimeout: time.Millisecond})
+	h := withTable(t, Options{IdleTimeout: time.Millisecond, TransactionTimeout: 200 * time.Millisecond})
 	h.client().send("BEGIN READONLY")
 	h.client().send("BEGIN", "DELETE FROM t")
 	h.await("all is released", func() bool {
