@@ -50,10 +50,36 @@ Waiting out a cold start and refusing quickly on a slow disk are the same situat
 ## What is left is CPU
 
 On five separate machines with the reference limits, 656c411 used a third of the disk and missed the bar: p99 348 ms over ten minutes, and 234 over nine more, with 0.6% and 0.3% refused. A kill took 3.6 s to fail over.
-The cores were 84 to 95% busy, of which the node saw about ten points less, since the hypervisor and the kernel took the rest. It therefore spent CPU that was not spare on short rounds. It now counts that, but the run has not been repeated.
+The cores were 84 to 95% busy, of which the node saw about ten points less, since the hypervisor and the kernel took the rest. It therefore spent CPU that was not spare on short rounds. It now counts that, but the full run has not been repeated.
 25,000/s held for 100 s on our own machine (p99 71 ms), and failed over ten minutes on a slower one, at 97% CPU and 43% of the disk. Checkpoints take 5% of a node's CPU in a 25 s profile, and took 15% in one of 10 s on the slower machines.
 
 With the deltas in memory the live heap passed the collector's ceiling, and a node collected every 3.3 s, for about 60 ms each. We raised the ceiling by a quarter. That cost 150 MB, and p99 over twenty minutes went from 57 to 53 ms,
 which one run each cannot tell from noise.
 
-ABRUNS
+Three runs of twenty minutes, each followed by an audit that passed:
+
+| Commit | p50 | p99 | Worst 10 s | Refused | µs a write | Beside it |
+|---|---|---|---|---|---|---|
+| 656c411 | 8.6 | 56.8 | 94 | 0 | 266 | Benchmarks and tests on the other cores; a 25 s profile of one node |
+| 10359a4 | 9.4 | 53.0 | 117 | 0 | 268 | The same, and the test suite |
+| 542bef0 | 36.6 | **151** | **293** | **3,378** | 296 | Two or three test suites, and a fault checker |
+
+The third also had the worst cold start: it held from 18 s, and refused 13,476. The machine was far busier, but that commit also has the new count of spare CPU and the new share of the cache. We cannot tell which it was. It must be run again on a quiet machine.
+
+Against f167726, alternately, three runs each, with 4e5390b, which also has the [quicker rounds](rounds.md):
+
+| | f167726 | 4e5390b |
+|---|---|---|
+| In memory at a quarter of the size: µs a write at 15,000/s | 211, 189, 192 | 274, 277, 280 |
+| The same at 25,000/s | 154, 145, 148 | 175, 177, 181 |
+| Highest rate, in steps of 8 s | 29,000, 42,000, 29,000 | 30,000 each time |
+| Failover, ms | 203, 250, 269 | 314, 266, 462 |
+| Rebuilding, s | 5.2, 4.2, 4.1 | 5.5, 5.3, 5.6 |
+| Level after a kill, s | 2.6, 2.5, 2.5 | 6.6, 5.5, 7.0 |
+| Five separate machines, uncapped, at a tenth of the size: p99 at 15,000/s | 96, 81, 77 | 79, 78, 123 |
+| Its µs a write | 187, 210, 201 | 245, 243, 239 |
+| p99 at 22,000/s | 125, 150, 121 | 109, 156, 117 |
+| Its µs a write | 147, 158, 152 | 184, 172, 172 |
+
+So the bar of no more than a tenth worse on a fast disk is missed. At low rates the rounds spend CPU on purpose, but near the top a write still costs 16 to 20% more, and we have not divided that between the store and the rounds.
+After each step of 42,000/s the new build also failed the next three, down to 31,500/s, acknowledging as few as 24,652. It seems slow to recover from an overload, and we do not know why.

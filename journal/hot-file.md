@@ -73,7 +73,7 @@ The first full run failed over in 1,165 ms, though sleeping databases took only 
 `NAME.db` that leaders had read in the first minute and would never want again. A leader now lets go of `NAME.db` once three quarters of what changes is hot
 already, unless reports are reading it. The next run failed over in 381 ms. (That run also had the reads by regions, so the gain may not all be from this.)
 
-After twenty minutes the hot files came to more than the cache holds. Our rule then kept none of the followers', and a failover took 1,348 ms. Now the small ones are kept, as many as fit. RTHREE
+After twenty minutes the hot files came to more than the cache holds. Our rule then kept none of the followers', and a failover took 1,348 ms. Now the small ones are kept, as many as fit. The one run of that (542bef0) failed over in 3,041 ms, with its cores 90% busy beside test suites, so the change is not shown to help.
 
 ## When
 
