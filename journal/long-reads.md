@@ -125,3 +125,6 @@ Read-ahead followed one forward scan, so a join or a backward scan made a read f
 
 Half of the operations ask whether a span is cached, which starts a read of one page. Without them a warm file would be charged to the
 disk's budget. The time on a real disk has not been measured.
+
+The variant without reads on followers has no commit of its own. It is 2168b66 with `backlog == 0` changed to `backlog >= 0` in
+`internal/database/visit.go`, so that no read is referred. The two have not been compared on reference nodes.
