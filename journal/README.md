@@ -104,7 +104,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
-- [A full disk ends reports and read-only transactions](bug-full-disk-ends-snapshots.md)
 - [An index on a STORED column that another SQLite computed can lose rows](bug-imported-stored-column-drifts.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
@@ -249,6 +248,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Replicas whose committed histories differed were not noticed](bug-forked-histories-go-unnoticed.md)
 - [A founding that was cut short never ended](bug-founding-waits-for-witnesses.md)
 - [A full-text table with `secure-delete` went on finding deleted rows](bug-fts5-secure-delete-keeps-rows.md)
+- [A full disk ends reports and read-only transactions](bug-full-disk-ends-snapshots.md)
 - [A full response refused its batch's `ROLLBACK`, and later writes were lost](bug-full-response-refuses-its-rollback.md)
 - [With the Go driver, the rest of a transaction committed by itself](bug-go-driver-commits-the-rest.md)
 - [A rescue that was held up gave up nodes that had returned](bug-held-up-rescue-gives-up-running-nodes.md)

@@ -1,6 +1,6 @@
 # A full disk ends reports and read-only transactions
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [snapshots that filled disks](bug-tenant4-snapshots-keep-hot-files.md).
 
@@ -10,10 +10,11 @@ transaction's next statement gets `NOT_APPLIED`, though the node's snapshots kee
 **Cause.** The snapshot reads a hot file that the checkpoint has replaced. Such files may take no more than is free beyond half of the
 disk's reserve, since the log and the next checkpoint need that space.
 
-**What was tried.** They may now keep 128 MiB wherever the disk has room. Allowing that on a full disk too would let one tenant's open
-transaction stop the writes of all others, which is worse. Left to try: read such a file into memory, within the snapshots' 128 MiB, and
-close it.
+**Fix.** A file that the disk has no room for is read into memory and closed, if it fits into the snapshots' 128 MiB (`pages/movable.go`,
+`pages/holdings.go`). To leave it on a full disk would let one tenant's open transaction stop the writes of all others. Snapshots are still
+ended if it does not fit, cannot be read, or is also read by an export or a repair, whose memory that account does not bound.
 
-**Test.** `pages.TestASnapshotOutlastsACheckpointOnAFullDisk`, which is expected to fail.
+**Test.** `pages.TestASnapshotOutlastsACheckpointOnAFullDisk` and `TestASnapshotIsEndedIfItsFileCanBeKeptNowhere`. In
+`TestSnapshotsOfTheGreediestDatabaseAreEnded`, the case of a short disk now leaves too little memory for the files.
 
-**Cost.** None known.
+**Cost.** A full disk gets such a file's room back only after the next tick and one reading of the file. Each read of a hot file takes a shared lock.

@@ -17,7 +17,7 @@ was being rewritten ended the oldest, with 25 MB kept and the disk empty. Now it
 
 **Test.** `pages.TestAFoldFreesHotFilesThatSnapshotsHold`, `pages.TestSnapshotsThatKeepLittleAreNotEnded` and `pages.TestSnapshotsOfTheGreediestDatabaseAreEnded`.
 
-**Cost.** On a disk with less than half of its reserve left, a read transaction that outlasts a checkpoint of its database
-[gets `NOT_APPLIED`](bug-full-disk-ends-snapshots.md).
+**Cost.** On a disk with less than half of its reserve left, the files of read transactions that outlast a checkpoint
+[must fit into memory](bug-full-disk-ends-snapshots.md).
 
 **Found by.** The search for bugs in 31ebb87.

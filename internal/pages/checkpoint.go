@@ -22,6 +22,8 @@ type checkpoint struct {
 	*manifest
 	data, hot source
 
+	place place
+
 	holders int           // guarded by Pool.mu
 	element *list.Element // in Pool.open, while it is its store's latest
 }
@@ -55,7 +57,7 @@ func (c *checkpoint) load() error {
 		closeFiles(data, hot)
 		return err
 	}
-	c.manifest, c.data, c.hot = m, source{data, new(guesses)}, source{hot, new(guesses)}
+	c.manifest, c.data, c.hot = m, source{data, new(guesses)}, source{asMovable(hot), new(guesses)}
 	return nil
 }
 

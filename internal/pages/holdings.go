@@ -9,7 +9,8 @@ import (
 
 // A tenant may keep its snapshots open, and each holds on to the past: images that the head has
 // replaced, deltas that a checkpoint has freed, hot files that have lost their name. All of that is
-// counted for the node. When it is too much, snapshots of the database that holds the most are ended.
+// counted for the node. Files that the disk has no room for move into memory, if that has. When it is
+// still too much, snapshots of the database that holds the most are ended.
 //
 // Snapshots for copying are not counted here, and no tenant can end them. Their callers bound how
 // many there are.
@@ -25,8 +26,9 @@ type holdings struct {
 	// little is how much disk the databases beyond maxReplaced may keep, if the disk has the room.
 	little int64
 
-	mu     sync.Mutex // taken after Store.mu, and never held over anything else
+	mu     sync.Mutex // taken after Store.mu, and held over nothing but Pool.mu
 	stores []*holding // those with snapshots
+	moves  bool       // some file may be leaving
 }
 
 // A holding is one store's part. All but images is guarded by holdings.mu.
@@ -36,9 +38,23 @@ type holding struct {
 	// snapshots are in the order of their making, and so of their checkpoints.
 	snapshots []*Snapshot
 	// own sums those of the snapshots. past is the memory of their replaced checkpoints, with the
-	// deltas that followed those, and disk the size of the hot files. size is the largest database.
+	// deltas that followed those, and disk the size of the hot files that are not counted in past.
+	// size is the largest database.
 	own, past, disk, size int64
 }
+
+// A place is where a checkpoint's hot file is kept. It is guarded by holdings.mu.
+type place int
+
+const (
+	onDisk   place = iota
+	copied         // on the disk for good, since a snapshot for copying would keep the memory uncounted
+	leaving        // counted as memory, until MoveReplaced has put it there
+	inMemory       // or on its way
+)
+
+// hotSize is that of the hot file of an open checkpoint.
+func (c *checkpoint) hotSize() int64 { return c.slotOffset(len(c.manifest.hot)) }
 
 // A share is one snapshot's part. It is guarded by holdings.mu.
 type share struct {
@@ -60,8 +76,12 @@ func (h *holding) recount() {
 		if c := v.share.from; c != last.from {
 			hot := len(c.manifest.hot)
 			h.past += manifestSize(int64(hot), c.blocks())
-			h.disk, h.size = h.disk+int64(hot)*blockSize, max(h.size, c.version.Size)
-			last = share{from: c}
+			if c.place >= leaving {
+				h.past += c.hotSize()
+			} else {
+				h.disk += int64(hot) * blockSize
+			}
+			h.size, last = max(h.size, c.version.Size), share{from: c}
 		}
 		// Snapshots of one checkpoint have the same deltas, as far as each goes.
 		h.past += max(0, v.share.deltas-last.deltas)
@@ -93,6 +113,16 @@ func (a *holdings) remove(v *Snapshot) {
 	if h.recount(); len(h.snapshots) == 0 {
 		a.stores = slices.DeleteFunc(a.stores, func(other *holding) bool { return other == h })
 	}
+}
+
+// exempt stops counting a snapshot that is for copying.
+func (a *holdings) exempt(v *Snapshot) {
+	a.mu.Lock()
+	if c := v.share.from; c != nil && c.place == onDisk {
+		c.place = copied
+	}
+	a.mu.Unlock()
+	a.remove(v)
 }
 
 // charge sets the memory that a snapshot has for itself.
@@ -137,9 +167,13 @@ func (a *holdings) surplus() *Snapshot {
 			}
 		}
 	}
-	switch {
-	case greedyDisk > a.little:
+	if greedyDisk > a.little {
 		return greedy.snapshots[0]
+	}
+	if disk > a.maxDisk.Load() {
+		memory, disk = a.leaveDisk(memory, disk)
+	}
+	switch {
 	case disk > a.maxDisk.Load():
 		return slices.MaxFunc(a.stores, func(x, y *holding) int { return cmp.Compare(x.disk, y.disk) }).snapshots[0]
 	case memory <= a.maxMemory:
@@ -152,8 +186,64 @@ func (a *holdings) surplus() *Snapshot {
 	return h.snapshots[0] // which holds the most of the past
 }
 
-// LimitReplaced sets how much of the disk snapshots may keep in hot files that have been replaced.
-func (p *Pool) LimitReplaced(bytes int64) {
-	p.holdings.maxDisk.Store(bytes)
-	p.holdings.enforce()
+// leaveDisk picks the files that are to move into memory, and returns the new totals. It needs a.mu.
+func (a *holdings) leaveDisk(memory, disk int64) (_, _ int64) {
+	for _, h := range a.stores {
+		for _, v := range h.snapshots {
+			c := v.share.from
+			if !v.share.replaced || c.place != onDisk || len(c.manifest.hot) == 0 ||
+				disk <= a.maxDisk.Load() || memory+c.hotSize() > a.maxMemory {
+				continue
+			}
+			c.place, a.moves = leaving, true
+			memory, disk = memory+c.hotSize(), disk-int64(len(c.manifest.hot))*blockSize
+			h.recount()
+		}
+	}
+	return memory, disk
+}
+
+// LimitReplaced sets how much of the disk snapshots may keep in hot files that have been replaced. It
+// reports whether some of those wait for MoveReplaced.
+func (p *Pool) LimitReplaced(bytes int64) (moves bool) {
+	a := &p.holdings
+	a.maxDisk.Store(bytes)
+	a.enforce()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.moves
+}
+
+// MoveReplaced reads the files that the disk has no room for into memory, and closes them. If one
+// cannot be read, its snapshots are ended.
+func (p *Pool) MoveReplaced() {
+	for c, snapshots := p.nextMove(); c != nil; c, snapshots = p.nextMove() {
+		if err := c.hot.File.(*movable).move(c.hotSize(), p.options.Pacer); err != nil {
+			for _, v := range snapshots {
+				v.expire()
+			}
+		}
+		p.release(c)
+	}
+}
+
+// nextMove returns a checkpoint that the caller must release, and those who read it.
+func (p *Pool) nextMove() (next *checkpoint, snapshots []*Snapshot) {
+	a := &p.holdings
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, h := range a.stores {
+		for _, v := range h.snapshots {
+			if c := v.share.from; c == next || next == nil && c.place == leaving {
+				next, snapshots = c, append(snapshots, v)
+			}
+		}
+	}
+	if a.moves = next != nil; a.moves {
+		next.place = inMemory
+		p.mu.Lock()
+		next.holders++
+		p.mu.Unlock()
+	}
+	return next, snapshots
 }

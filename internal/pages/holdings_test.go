@@ -1,13 +1,14 @@
 package pages
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"unsafe"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // rewriteAndPin changes a byte of every block, and returns a snapshot of that once it is in a
@@ -132,6 +133,7 @@ func TestSnapshotsOfTheGreediestDatabaseAreEnded(t *testing.T) {
 		pool := NewPool(disk.NewMem(newRand()), Options{})
 		if short == "disk" {
 			pool.LimitReplaced(120 * blockSize)
+			pool.holdings.maxMemory = 260 * blockSize // enough for their pages, but not for their files too
 		} else {
 			pool.holdings.maxMemory = 120 * blockSize
 		}
@@ -200,14 +202,61 @@ func TestANeighboursReplacedFilesEndNoSnapshots(t *testing.T) {
 	}
 }
 
-func TestASnapshotOutlastsACheckpointOnAFullDisk(t *testing.T) {
-	pool := NewPool(disk.NewMem(newRand()), Options{})
+// pinHot returns a snapshot that reads all of its 50 blocks from a hot file, and what it must show.
+func pinHot(t *testing.T, pool *Pool) (*Head, *Snapshot, []byte) {
 	h := install(t, pool, "d", randomBlocks(50)).Head()
 	rewriteAndPin(t, h, 1).Close()
+	v := h.store.Pin()
+	t.Cleanup(v.Close)
+	want, err := readAll(v)
+	must(t, err)
+	return h, v, want
+}
+
+func TestASnapshotOutlastsACheckpointOnAFullDisk(t *testing.T) {
+	pool := NewPool(disk.NewMem(newRand()), Options{})
+	h, v, want := pinHot(t, pool)
+	file := v.from.hot.File.(*movable).File
 	pool.LimitReplaced(0)
-	var broken error
-	if !stillOpen(t, rewriteAndPin(t, h, 2)) {
-		broken = errors.New("it was ended, though it keeps only 50 blocks")
+	rewriteAndPin(t, h, 2).Close()
+	read := func() {
+		if got, err := readAll(v); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("the snapshot has changed, or fails: %v", err)
+		}
 	}
-	knownbug.Expect(t, "full-disk-ends-snapshots", broken)
+	var readers sync.WaitGroup
+	readers.Go(read)
+	if pool.LimitReplaced(0) {
+		pool.MoveReplaced()
+	}
+	readers.Wait()
+	read()
+	if _, err := file.Size(); err == nil || pool.LimitReplaced(0) {
+		t.Error("the replaced file still takes room on the disk")
+	}
+	if h.store.holding.memory() < int64(len(want)) {
+		t.Error("its memory is not counted")
+	}
+}
+
+func TestASnapshotIsEndedIfItsFileCanBeKeptNowhere(t *testing.T) {
+	for _, why := range []string{"memory is short", "it is being copied", "it cannot be read"} {
+		pool := NewPool(disk.NewMem(newRand()), Options{})
+		h, v, _ := pinHot(t, pool)
+		if why == "it is being copied" {
+			defer h.store.Pin().ForCopying().Close()
+		}
+		rewriteAndPin(t, h, 2).Close()
+		switch why {
+		case "memory is short":
+			pool.holdings.maxMemory = 40 * blockSize
+		case "it cannot be read":
+			closeFiles(v.from.hot.File)
+		}
+		pool.LimitReplaced(0)
+		pool.MoveReplaced()
+		if stillOpen(t, v) {
+			t.Errorf("the snapshot keeps its file though %s", why)
+		}
+	}
 }

@@ -59,7 +59,7 @@ func (s *Store) pin(v *Snapshot) *Snapshot {
 // disk wait their turn, as a checkpoint's do. It must be called before the first.
 func (v *Snapshot) ForCopying() *Snapshot {
 	v.pace = v.store.pool.options.Pacer
-	v.store.pool.holdings.remove(v)
+	v.store.pool.holdings.exempt(v)
 	return v
 }
 

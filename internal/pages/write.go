@@ -282,8 +282,9 @@ func (w *writer) publish(caching Caching) (_ *checkpoint, err error) {
 		closeFiles(next.hot.File)
 		next.hot.File = nil
 	} else if caching < CacheHot {
-		next.hot.Evict(next.slotOffset(len(next.manifest.hot)))
+		next.hot.Evict(next.hotSize())
 	}
+	next.hot.File = asMovable(next.hot.File)
 	return next, nil
 }
 

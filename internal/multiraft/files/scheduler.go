@@ -124,6 +124,8 @@ type Scheduler struct {
 	// unchecked files have not been opened since the start, and checking says that some are now.
 	unchecked []*File
 	checking  bool
+	// moving says that old hot files are being read into memory.
+	moving bool
 	// retries is the housekeeping that has failed, and is tried again at retryAt.
 	retries []func()
 	retryAt time.Duration
@@ -250,11 +252,23 @@ func (s *Scheduler) Patience() float64 {
 	return s.log.Patience()
 }
 
+// limitReplaced takes back the room that the disk cannot spare for snapshots' old hot files.
+func (s *Scheduler) limitReplaced() {
+	if !s.pool.LimitReplaced(s.space.Room(space.Needed)) || s.moving || s.loop.Draining() {
+		return
+	}
+	s.moving = true
+	s.housekeep(func() error {
+		s.pool.MoveReplaced()
+		return nil
+	}, func(error) { s.moving = false })
+}
+
 // Tick does what is due by the clock alone.
 func (s *Scheduler) Tick() {
 	s.digests.Expire(s.loop.Now())
 	s.checkNext()
-	s.pool.LimitReplaced(s.space.Room(space.Needed))
+	s.limitReplaced()
 	if s.space.Tick(s.dirty.Len() > 0); s.space.Inheriting() && s.Replaying() == 0 {
 		s.space.Replayed()
 	}
