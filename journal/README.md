@@ -110,7 +110,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
 - [After a broken connection, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
-- [A removed machine that starts out of reach acts as a member for a moment](bug-removed-machine-is-a-member-for-a-moment.md)
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
 - [Disks that are far too slow can still bring elections and long waits](bug-slow-disks-still-bring-elections.md)
@@ -285,6 +284,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After a `ROLLBACK` in doubt, `RELEASE` denied a transaction that had committed](bug-release-forgets-a-commit-in-doubt.md)
 - [In Hrana 2, a transaction that `RELEASE` had committed was said to be rolled back](bug-released-transaction-is-denied.md)
 - [A remembered deletion revoked the tokens of the name's next database](bug-remembered-deletion-revokes-the-next-database.md)
+- [A removed machine that starts out of reach acts as a member for a moment](bug-removed-machine-is-a-member-for-a-moment.md)
 - [A removed machine overwrote the topology with its old one](bug-removed-machine-overwrites-the-topology.md)
 - [A removed machine took its name back from the node that had been given it](bug-removed-machine-takes-its-name-back.md)
 - [Repeats of a call that overtook together left snapshots open for ever](bug-repeats-that-overtake-leak-snapshots.md)

@@ -42,6 +42,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/upkeep"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
 // DefaultDeadAfter outlasts a reboot, so that one does not cost a copy of the node's data.
@@ -50,6 +51,7 @@ const DefaultDeadAfter = 10 * time.Minute
 // Transport is what a Cluster needs of a *transport.Transport.
 type Transport interface {
 	env.Addresses
+	SetRoster(transport.Roster)
 	Advertised() string
 	Client() *http.Client
 	Mux() *http.ServeMux
@@ -124,6 +126,7 @@ func New(o Options) *Cluster {
 		Sentinels: env.Sentinels, Down: e.Down,
 	}
 	m := members.New(e, o.Secret)
+	o.Transport.SetRoster(m)
 	c := &Cluster{env: e, members: m, groups: remote.New(m), space: space.New(e)}
 	c.bootstrap = bootstrap.New(m, c.groups, o.Founders, o.Seeds, o.NoVolume)
 	c.survey = survey.New(m, o.Overloads)

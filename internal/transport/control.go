@@ -16,6 +16,9 @@ const (
 	headerCluster = "Flotilla-Cluster"
 )
 
+// headerRefusal, in an answer, is why the roster has kept the request from being served.
+const headerRefusal = "Flotilla-Refusal"
+
 // headerPeer is on every request. No web page can send a header that starts with Sec-, so none can
 // use the peer port of an insecure cluster, under whatever name.
 const headerPeer = "Sec-Flotilla-Peer"
@@ -109,14 +112,22 @@ func (c *control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusMisdirectedRequest)
 		return
 	}
-	if r.URL.Path == processPath {
-		w.Header().Set(headerProcess, c.t.process)
+	caller := helloIn(r.Header)
+	c.t.hello(caller.From).setHeaders(w.Header())
+	switch err := c.t.meet(caller); {
+	case err != nil && c.t.exempts(r):
+	case err != nil:
+		w.Header().Set(headerRefusal, err.Error())
+		w.WriteHeader(http.StatusForbidden)
 		return
-	}
-	if address := c.t.namesake(r.Context(), helloIn(r.Header)); address != "" {
-		w.Header().Set(headerNamesake, address)
-		w.WriteHeader(http.StatusConflict)
+	case r.URL.Path == processPath:
 		return
+	default:
+		if address := c.t.namesake(r.Context(), caller); address != "" {
+			w.Header().Set(headerNamesake, address)
+			w.WriteHeader(http.StatusConflict)
+			return
+		}
 	}
 	c.mux.ServeHTTP(w, r)
 }
@@ -124,13 +135,22 @@ func (c *control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func (c *control) RoundTrip(r *http.Request) (*http.Response, error) {
 	r = r.Clone(r.Context())
 	r.Header.Set(headerPeer, "1")
-	c.t.hello().setHeaders(r.Header)
+	c.t.hello(r.URL.Host).setHeaders(r.Header)
 	resp, err := c.send(r)
-	if err == nil && resp.Header.Get(headerNamesake) != "" {
-		resp.Body.Close()
-		return nil, c.t.displace(resp.Header.Get(headerNamesake))
+	if err != nil {
+		return nil, err
 	}
-	return resp, err
+	err = c.t.meet(helloIn(resp.Header))
+	switch namesake, refused := resp.Header.Get(headerNamesake), resp.Header.Get(headerRefusal); {
+	case namesake != "":
+		err = c.t.displace(namesake)
+	case refused != "":
+		err = &net.OpError{Op: "dial", Err: refusal(refused)}
+	case err == nil || c.t.exempts(r):
+		return resp, nil
+	}
+	resp.Body.Close()
+	return nil, err
 }
 
 func (c *control) send(r *http.Request) (*http.Response, error) {

@@ -17,7 +17,7 @@ const (
 	// processPath is answered with the process's id, in headerProcess.
 	processPath = "/transport/process"
 
-	// These say who sends a request: its node, cluster, advertised address and process.
+	// These say who sends a request or an answer: its node, cluster, advertised address and process.
 	headerFrom        = "Flotilla-From"
 	headerFromCluster = "Flotilla-From-Cluster"
 	headerFromAddress = "Flotilla-From-Address"
@@ -43,9 +43,12 @@ func (t *Transport) displace(address string) error {
 	return err
 }
 
-// hello says who this process is.
-func (t *Transport) hello() hello {
-	return hello{Cluster: t.clusterID(), From: t.name, Address: t.advertise, Process: t.process}
+// hello tells a node who this process is.
+func (t *Transport) hello(to string) hello {
+	return hello{
+		Cluster: t.clusterID(), From: t.name, To: to, Address: t.advertise, Process: t.process,
+		Card: t.cardFor(to),
+	}
 }
 
 func (h hello) setHeaders(header http.Header) {
@@ -53,12 +56,13 @@ func (h hello) setHeaders(header http.Header) {
 	header.Set(headerFromCluster, h.Cluster)
 	header.Set(headerFromAddress, h.Address)
 	header.Set(headerProcess, h.Process)
+	h.Card.setHeader(header)
 }
 
 func helloIn(header http.Header) hello {
 	return hello{
 		From: header.Get(headerFrom), Cluster: header.Get(headerFromCluster),
-		Address: header.Get(headerFromAddress), Process: header.Get(headerProcess),
+		Address: header.Get(headerFromAddress), Process: header.Get(headerProcess), Card: cardIn(header),
 	}
 }
 
@@ -79,7 +83,9 @@ func (t *Transport) namesake(ctx context.Context, caller hello) string {
 	// The first to call from the expected address is not checked, which saves a connection for
 	// each pair of nodes. If it has a namesake, that one's call brings on the check.
 	if known != caller.Process && (known != "" || address != caller.Address) {
-		if there := t.processOf(ctx, caller.From); there != "" && there != caller.Process {
+		// This node may be the last to hear that the name has passed to the caller.
+		there := t.processOf(ctx, caller.From)
+		if there.Process != "" && there.Process != caller.Process && !caller.Card.succeeds(there.Card) {
 			t.log.Warn("turned away a second node of the same name", "peer", caller.From,
 				"address", address, "second", caller.Address)
 			return address
@@ -91,18 +97,18 @@ func (t *Transport) namesake(ctx context.Context, caller hello) string {
 	return ""
 }
 
-// processOf returns the id of the process that answers for a node, or "".
-func (t *Transport) processOf(ctx context.Context, node string) string {
+// processOf returns what the process that answers for a node says of itself, if one does.
+func (t *Transport) processOf(ctx context.Context, node string) hello {
 	ctx, cancel := context.WithTimeout(ctx, namesakeWait)
 	defer cancel()
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+node+processPath, nil)
 	if err != nil {
-		return ""
+		return hello{}
 	}
 	resp, err := t.control.RoundTrip(r)
 	if err != nil {
-		return ""
+		return hello{}
 	}
 	resp.Body.Close()
-	return resp.Header.Get(headerProcess)
+	return helloIn(resp.Header)
 }

@@ -109,10 +109,10 @@ func (p *peer) run() {
 		complaint  refusal
 	)
 	for {
-		conn, err := p.connect(backoff)
+		s, err := p.connect(backoff)
 		if err == nil {
 			opened := time.Now()
-			err = newSender(p, conn).run()
+			err = s.run()
 			if complaint = ""; time.Since(opened) > maxBackoff {
 				backoff = 0
 			}
@@ -134,7 +134,7 @@ func (p *peer) run() {
 }
 
 // connect waits, dials and greets. It returns context.Canceled if revive or Close cut it short.
-func (p *peer) connect(wait time.Duration) (net.Conn, error) {
+func (p *peer) connect(wait time.Duration) (*sender, error) {
 	ctx, cancel := context.WithCancel(p.t.stopped)
 	defer cancel()
 	p.mu.Lock()
@@ -150,8 +150,10 @@ func (p *peer) connect(wait time.Duration) (net.Conn, error) {
 		}
 	}
 	conn, err := p.t.dial(ctx, addr, linkKeepAlive)
+	var ours, theirs hello
 	if err == nil {
-		err = p.greet(ctx, conn)
+		ours = p.t.hello(p.name)
+		theirs, err = p.greet(ctx, conn, ours)
 	}
 	if err != nil {
 		return nil, cmp.Or(ctx.Err(), err)
@@ -159,24 +161,24 @@ func (p *peer) connect(wait time.Duration) (net.Conn, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.down = false
-	return forFrames(conn), nil
+	return newSender(p, forFrames(conn), ours, theirs), nil
 }
 
 // greet closes conn if it fails.
-func (p *peer) greet(ctx context.Context, conn net.Conn) error {
+func (p *peer) greet(ctx context.Context, conn net.Conn, ours hello) (theirs hello, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, p.t.limits.handshake)
 	defer cancel()
 	keep := context.AfterFunc(ctx, func() { conn.Close() })
-	ours := p.t.hello()
-	ours.To = p.name
-	var theirs hello
 	err := writeHello(conn, ours)
 	if err == nil {
 		theirs, err = readHello(conn)
 	}
+	if err == nil {
+		err = p.t.meet(theirs)
+	}
 	switch {
 	case !keep():
-		return ctx.Err()
+		return theirs, ctx.Err()
 	case err != nil:
 	case theirs.Namesake != "":
 		err = p.t.displace(theirs.Namesake)
@@ -185,10 +187,10 @@ func (p *peer) greet(ctx context.Context, conn net.Conn) error {
 	case theirs.Cluster != ours.Cluster || theirs.From != ours.To:
 		err = errMalformed
 	default:
-		return nil
+		return theirs, nil
 	}
 	conn.Close()
-	return err
+	return theirs, err
 }
 
 // fail drops the queue, and reports the break if this is the first failure since Send took

@@ -125,16 +125,22 @@ func (t *Transport) welcome(conn *sniffed) (*receiver, error) {
 	if err != nil {
 		return nil, err
 	}
+	ours := t.hello(theirs.From)
+	if err := t.meet(theirs); err != nil {
+		ours.Refusal = err.Error()
+		return nil, errors.Join(err, writeHello(conn, ours))
+	}
 	if address := t.namesake(t.stopped, theirs); address != "" {
 		return nil, errors.Join(refusal("it has a namesake"),
 			writeHello(conn, hello{Namesake: address}))
 	}
-	if err := writeHello(conn, hello{Cluster: theirs.Cluster, From: t.name}); err != nil {
+	if err := writeHello(conn, ours); err != nil {
 		return nil, err
 	}
 	r := &receiver{
 		t:      t,
 		from:   theirs.From,
+		theirs: theirs,
 		conn:   forFrames(conn.Conn),
 		frames: frameReader{from: forFrames(conn.Conn)},
 		done:   make(chan struct{}),
@@ -183,6 +189,7 @@ func reachable(advertised string, source net.Addr) string {
 type receiver struct {
 	t      *Transport
 	from   string
+	theirs hello // as the link was opened
 	conn   net.Conn
 	frames frameReader
 	frame  frame         // read, not yet delivered
@@ -219,6 +226,9 @@ func (r *receiver) deliver() (err error) {
 	var assemblers [channelCount]assembler
 	bulk := joiner{partial: map[uint64]partialMessage{}, limit: r.t.limits.queued}
 	for ; err == nil; r.frame, err = r.frames.next() {
+		if err := r.t.meet(r.theirs); err != nil {
+			return err
+		}
 		for ch, slice := range r.frame.slices {
 			handler := r.t.handlers[ch].Load()
 			handle := func(msg []byte) {

@@ -18,7 +18,8 @@ import (
 // dropped if none comes. A link not in use costs nothing.
 type sender struct {
 	*peer
-	conn net.Conn
+	conn         net.Conn
+	ours, theirs hello // as the link was opened
 
 	taken   [channelCount][]byte // swapped with the peer's queue
 	written [channelCount]int    // how much of taken has been put into frames
@@ -29,8 +30,8 @@ type sender struct {
 	ended   chan error  // why watch returned
 }
 
-func newSender(p *peer, conn net.Conn) *sender {
-	return &sender{peer: p, conn: conn, ended: make(chan error, 1)}
+func newSender(p *peer, conn net.Conn, ours, theirs hello) *sender {
+	return &sender{peer: p, conn: conn, ours: ours, theirs: theirs, ended: make(chan error, 1)}
 }
 
 // run returns nil if the link was closed in good order, with nothing lost.
@@ -46,6 +47,10 @@ func (s *sender) run() error {
 	idle := time.NewTicker(s.t.limits.idle)
 	defer idle.Stop()
 	for {
+		if s.t.cardFor(s.name).Yours != s.ours.Card.Yours {
+			// The peer must hear of that before what is queued, which waits for the next link.
+			return s.lastFrame(flagIdle)
+		}
 		if err := s.drain(); err != nil {
 			return err
 		}
@@ -100,6 +105,9 @@ func (s *sender) nextFrame() (f frame, size int, more bool) {
 }
 
 func (s *sender) write(f frame) error {
+	if err := s.t.meet(s.theirs); err != nil {
+		return err
+	}
 	now := time.Now()
 	s.used.Store(now.UnixNano())
 	deadline := now.Add(s.t.limits.silence)
@@ -134,12 +142,17 @@ func (s *sender) watch() {
 
 var errFarewell = errors.New("the peer closed the link")
 
-// hangUp waits for the other end to confirm that it has read everything, so that the next link's
-// messages cannot overtake this one's.
+// hangUp ends the link once all that is queued has been written.
 func (s *sender) hangUp(flag uint32) error {
 	if err := s.drain(); err != nil {
 		return err
 	}
+	return s.lastFrame(flag)
+}
+
+// lastFrame waits for the other end to confirm that it has read everything, so that the next link's
+// messages cannot overtake this one's.
+func (s *sender) lastFrame(flag uint32) error {
 	if err := s.write(frame{flags: flag}); err != nil {
 		return err
 	}

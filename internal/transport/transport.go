@@ -93,6 +93,7 @@ type Transport struct {
 	control         *control
 
 	cluster  atomic.Pointer[string]
+	roster   atomic.Pointer[Roster]
 	handlers [channelCount]atomic.Pointer[func(from string, msg []byte)]
 
 	leaving context.Context // cancelled when Close begins: deliver what is queued, then hang up

@@ -59,6 +59,7 @@ type hello struct {
 	To      string `json:"to,omitempty"`
 	Address string `json:"address,omitempty"`
 	Process string `json:"process,omitempty"`
+	Card    Card   `json:"card,omitzero"`
 	Refusal string `json:"refusal,omitempty"` // in an answer: why the link is not accepted
 	// Namesake, in an answer, is where another process runs under the dialler's name.
 	Namesake string `json:"namesake,omitempty"`

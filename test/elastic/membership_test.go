@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -111,6 +112,41 @@ func TestARemovedNodeHarmsNothing(t *testing.T) {
 	dead.Start()
 	f.awaitEven(4)
 	stop()
+	f.audit()
+}
+
+func TestARemovedNodeThatStartsOutOfReachDeletesNothing(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 4, Proxy: true}, 60)
+	f.awaitEven(4)
+	dead := f.Nodes[0]
+	dead.Kill()
+	f.awaitState(dead, "down")
+	f.must(f.remove(dead))
+	f.awaitEven(3)
+	files := func() []string {
+		files, err := filepath.Glob(filepath.Join(dead.Dir, "db", "*", "*.db"))
+		f.must(err)
+		return files
+	}
+	before, starts := files(), strings.Count(dead.Log(), "member of the cluster")
+
+	f.Isolate(dead)
+	dead.Start()
+	f.Eventually("it takes itself for a member", func() error {
+		if strings.Count(dead.Log(), "member of the cluster") == starts {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	dead.ExpectExit()
+	f.Heal()
+	if code := dead.Wait(); code == 0 || !strings.Contains(dead.Log(), "flotilla salvage' reads it") {
+		t.Errorf("it exited with %d and said %s", code, dead.Log())
+	}
+	if after := files(); len(before) == 0 || !slices.Equal(before, after) {
+		t.Errorf("it had %d files, and has %d", len(before), len(after))
+	}
 	f.audit()
 }
 

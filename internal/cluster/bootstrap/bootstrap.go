@@ -192,6 +192,9 @@ func (b *Bootstrap) Run(ctx context.Context) error {
 	if err := enter(ctx); err != nil {
 		return err
 	}
+	if err := b.members.AwaitVerdict(ctx); err != nil {
+		return err
+	}
 	if err := b.awaitTables(ctx); err != nil {
 		return err
 	}

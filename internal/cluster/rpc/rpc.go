@@ -48,6 +48,9 @@ type Peers struct {
 // Method names a call and fixes its types.
 type Method[Request, Answer any] string
 
+// Path returns where the method is served.
+func (m Method[Q, A]) Path() string { return prefix + string(m) }
+
 // Handle serves the method.
 func (m Method[Q, A]) Handle(p *Peers, serve func(context.Context, Q) (A, error)) {
 	m.HandleFile(p, func(ctx context.Context, q Q, _ io.Reader) (A, error) { return serve(ctx, q) })
@@ -55,7 +58,7 @@ func (m Method[Q, A]) Handle(p *Peers, serve func(context.Context, Q) (A, error)
 
 // HandleFile serves a method that may come with a file; file is nil if it did not.
 func (m Method[Q, A]) HandleFile(p *Peers, serve func(context.Context, Q, io.Reader) (A, error)) {
-	p.Mux.HandleFunc("POST "+prefix+string(m), func(w http.ResponseWriter, r *http.Request) {
+	p.Mux.HandleFunc("POST "+m.Path(), func(w http.ResponseWriter, r *http.Request) {
 		var q Q
 		var answer A
 		file, err := readRequest(w, r, &q)

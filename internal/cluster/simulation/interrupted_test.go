@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -137,5 +138,38 @@ func TestARemovedMachineDoesNotOverwriteTheTopology(t *testing.T) {
 		if after, _ := p.node.Fleet().ReadRoot(p.ctx); err == nil || after < before {
 			t.Errorf("the root has gone from version %d to %d: %v", before, after, err)
 		}
+	})
+}
+
+// Its name is another's, which is down, and the news of that is slow to reach it.
+func TestARemovedMachineIsSentNoReplica(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		m, old := w.replaceMachine()
+		w.settle()
+		w.placeOn(w.any().create("acme"), m.name, w.machines[0].name, w.machines[1].name)
+		w.kill(m)
+		<-m.last.ended
+		w.locked(func() {
+			w.format(m)
+			w.detains = func(path string) bool { return strings.HasSuffix(path, "/topology") }
+		})
+		must(t, disk.WriteFile(m.fs, record.File, old))
+		w.slowSQL.Store(new(func(body []byte) time.Duration {
+			if bytes.Contains(body, []byte("FROM topology")) {
+				return 20 * time.Second
+			}
+			return 0
+		}))
+		w.start(m)
+		time.Sleep(15 * time.Second)
+		w.locked(func() {
+			if w.detains = nil; len(m.replicas) > 0 {
+				t.Errorf("it has been sent %d", len(m.replicas))
+			}
+		})
+		w.slowSQL.Store(nil)
+		w.kill(m)
+		time.Sleep(time.Minute) // for the calls that were held up
 	})
 }

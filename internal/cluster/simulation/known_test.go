@@ -1,18 +1,14 @@
 package simulation
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
-	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/database"
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -138,39 +134,4 @@ func TestClocksThatWereAheadSpoilNoTokenAfterARevocation(t *testing.T) {
 			knownbug.Expect(w.t, "fast-clocks-push-revocations-ahead", broken)
 		})
 	}
-}
-
-// Its name is another's, which is down, and the news of that is slow to reach it.
-func TestARemovedMachineIsSentNoReplica(t *testing.T) {
-	t.Parallel()
-	simulate(t, 1, 3, func(w *world) {
-		m, old := w.replaceMachine()
-		w.settle()
-		w.placeOn(w.any().create("acme"), m.name, w.machines[0].name, w.machines[1].name)
-		w.kill(m)
-		<-m.last.ended
-		w.locked(func() {
-			w.format(m)
-			w.detains = func(path string) bool { return strings.HasSuffix(path, "/topology") }
-		})
-		must(t, disk.WriteFile(m.fs, record.File, old))
-		w.slowSQL.Store(new(func(body []byte) time.Duration {
-			if bytes.Contains(body, []byte("FROM topology")) {
-				return 20 * time.Second
-			}
-			return 0
-		}))
-		w.start(m)
-		time.Sleep(15 * time.Second)
-		var broken error
-		w.locked(func() {
-			if w.detains = nil; len(m.replicas) > 0 {
-				broken = fmt.Errorf("it has been sent %d", len(m.replicas))
-			}
-		})
-		w.slowSQL.Store(nil)
-		w.kill(m)
-		time.Sleep(time.Minute) // for the calls that were held up
-		knownbug.Expect(w.t, "removed-machine-is-a-member-for-a-moment", broken)
-	})
 }

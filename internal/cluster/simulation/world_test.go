@@ -113,6 +113,7 @@ type process struct {
 	node    *cluster.Cluster
 	router  *route.Router
 	mux     *http.ServeMux
+	roster  transport.Roster
 	inbox   chan message
 	receive func(from string, msg []byte)
 	broke   func(node string)
@@ -329,7 +330,19 @@ func (p *process) watches(node string) bool {
 	return slices.Contains(p.watched, node)
 }
 
-func connected(a, b *machine) bool { return a.process != nil && b.process != nil && a.side == b.side }
+func connected(a, b *machine) bool {
+	return a.process != nil && b.process != nil && a.side == b.side && a.process.meets(b.process)
+}
+
+// meets has two processes show each other their cards, and reports whether both go on.
+func (p *process) meets(other *process) bool {
+	ours, theirs := p.roster.CardFor(other.name), other.roster.CardFor(p.name)
+	if p.cluster != other.cluster {
+		ours, theirs = transport.Card{}, transport.Card{}
+	}
+	return cmp.Or(other.roster.Meet(p.name, p.address, ours),
+		p.roster.Meet(other.name, other.address, theirs)) == nil
+}
 
 func (p *process) alive() bool { return p.machine.process == p }
 
@@ -344,13 +357,14 @@ func charge(from, to *machine, calls, bytes int) {
 
 // The transport, as the cluster and the router see it.
 
-func (p *process) SetCluster(string)           {}
-func (p *process) SetAddress(_, _ string)      {}
-func (p *process) Advertised() string          { return p.address }
-func (p *process) Client() *http.Client        { return &http.Client{Transport: p} }
-func (p *process) Mux() *http.ServeMux         { return p.mux }
-func (p *process) Flush()                      {}
-func (p *process) OnBreak(f func(node string)) { p.broke = f }
+func (p *process) SetRoster(r transport.Roster) { p.roster = r }
+func (p *process) SetCluster(string)            {}
+func (p *process) SetAddress(_, _ string)       {}
+func (p *process) Advertised() string           { return p.address }
+func (p *process) Client() *http.Client         { return &http.Client{Transport: p} }
+func (p *process) Mux() *http.ServeMux          { return p.mux }
+func (p *process) Flush()                       {}
+func (p *process) OnBreak(f func(node string))  { p.broke = f }
 
 func (p *process) Handle(_ transport.Channel, f func(from string, msg []byte)) { p.receive = f }
 
@@ -420,6 +434,9 @@ func (p *process) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 		return nil, cmp.Or[error](r.Context().Err(),
 			&net.OpError{Op: "dial", Err: errors.New("no route")})
+	}
+	if !read(p, func() bool { return p.meets(to) }) && !p.roster.Exempts(r.URL.Path) {
+		return nil, &net.OpError{Op: "dial", Err: errors.New("refused")}
 	}
 	if w.detain(to, r) {
 		work.Sleep(r.Context(), 10*time.Second)

@@ -88,6 +88,7 @@ func (sv *Survey) report(detail *account.Question) *Report {
 		Failures: sv.Upkeep.Failures(),
 	}
 	r.Replicas, r.Leaders = r.Stats.Replicas, r.Stats.Leaders
+	sv.members.NoteEmpty(r.Stats.Replicas+r.Stats.SetAside == 0)
 	r.Free, r.Total, _ = sv.FS.Space() // on failure, a node with no room
 	r.Penalty, r.Refusing = sv.penalty.read()
 	r.Warming = !sv.members.ServedFor(warmUp)
