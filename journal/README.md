@@ -104,7 +104,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
-- [An index on a STORED column that another SQLite computed can lose rows](bug-imported-stored-column-drifts.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
@@ -254,6 +253,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [An import gave up on an index that was very slow to check](bug-import-gives-up-on-slow-expressions.md)
 - [An import did not notice damage under some indexes](bug-import-misses-damage-in-some-indexes.md)
 - [An import refused, or kept, index entries that another SQLite had computed otherwise](bug-import-of-another-sqlites-index.md)
+- [An index on a STORED column that another SQLite computed lost rows](bug-imported-stored-column-drifts.md)
 - [An UPDATE left the index on a STORED column behind](bug-index-on-a-stored-column-falls-behind.md)
 - [An index on json_array(a) missed rows that came from json()](bug-index-on-json-misses-rows.md)
 - [A rescue of the root that was cut short was never recorded](bug-interrupted-rescue-of-the-root.md)

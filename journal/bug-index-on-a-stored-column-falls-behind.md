@@ -13,7 +13,7 @@ expression names. By then the value has lost its subtype, or the word its meanin
 
 **Fix.** The check of indexes looks through stored columns as through virtual ones. `ALTER TABLE` fails if it would change the meaning of a word in a generated
 column of a table that has a stored one, and says how to put that word in single quotes. [Values that another SQLite computed](bug-imported-stored-column-drifts.md)
-are not mended.
+were dealt with later.
 
 At first that took an index, and a word in the stored column's own expression. A tester of the fix lost the row all the same, by making the index after
 the `ALTER TABLE`, and by putting the word in a virtual column that the stored one names.

@@ -30,7 +30,8 @@ rebuilds it, but a file may come from elsewhere. So an index with such a word th
 [rebuilt by the import](bug-import-misses-damage-in-some-indexes.md). The same goes for one that
 [another version of SQLite computed otherwise](bug-import-of-another-sqlites-index.md).
 
-**Still refused:** [an index that hands a column to `json_array()`](bug-index-on-json-misses-rows.md) or the like, and any other index that disagrees with its table. `REINDEX` in the
+**Still refused:** [a `STORED` column that this SQLite computes otherwise](bug-imported-stored-column-drifts.md),
+[an index that hands a column to `json_array()`](bug-index-on-json-misses-rows.md) or the like, and any other index that disagrees with its table. `REINDEX` in the
 `sqlite3` program mends that.
 
 Running out of time or memory is no longer blamed on the file, since a busy node can do that to a good one. Of too

@@ -53,10 +53,10 @@ func CheckImport(path string, checkTime time.Duration) error {
 		thread.lowerIfBusy(writerNiceness)
 		outcome <- checkContent(&importFile{f, info.Size()}, filepath.Dir(path), limit)
 	}()
-	if err = <-outcome; err == sqlite.ErrSlowIndex {
-		return &ImportError{fmt.Sprintf("%s within %v; drop that index in the file, or import through "+
+	if err = <-outcome; err == sqlite.ErrSlowCheck {
+		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
 			"a node that is less busy or has a higher --import-check-time",
-			sqlite.ErrSlowIndex.Message, limit.Round(time.Second))}
+			sqlite.ErrSlowCheck.Message, limit.Round(time.Second))}
 	}
 	// A busy node can run out of time or memory on a good file.
 	e, ok := err.(*sqlite.Error)

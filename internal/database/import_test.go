@@ -378,3 +378,39 @@ func TestAnIndexThatAnotherSQLiteComputedOtherwiseIsRebuilt(t *testing.T) {
 		t.Error("a damaged export was imported")
 	}
 }
+
+// The shell's version is unknown, so round is made to have computed what that of 3.40 does.
+func TestAStoredAmountThatWouldChangeIsNotImported(t *testing.T) {
+	const made = `CREATE TABLE u(a REAL, b, g AS (2.68 + 0) STORED); CREATE INDEX i ON u(g);
+		INSERT INTO u(a) VALUES (2.675); PRAGMA writable_schema = on;
+		UPDATE sqlite_schema SET sql = replace(sql, '2.68 + 0', 'round(a, 2)');`
+	if _, err := imported(t, foreignFile(t, made)); !strings.Contains(fmt.Sprint(err), "u.g holds 2.68") {
+		t.Errorf("the import said %v", err)
+	}
+	for rebuilt, want := range map[string]string{
+		"v(a REAL, b, g); INSERT INTO v SELECT a, b, g FROM u":                       "2.68",
+		"v(a REAL, b, g AS (round(a, 2)) VIRTUAL); INSERT INTO v SELECT a, b FROM u": "2.67",
+	} {
+		file, err := imported(t, foreignFile(t, made+"PRAGMA writable_schema = reset; CREATE TABLE "+
+			rebuilt+"; DROP TABLE u; ALTER TABLE v RENAME TO u; CREATE INDEX i ON u(g)"))
+		if err != nil {
+			t.Fatalf("%s: %v", rebuilt, err)
+		}
+		h := newFake(t, Options{})
+		h.install(1, file)
+		h.expect("ok 1 ok", "UPDATE u SET b = 1", "SELECT count(*) FROM u WHERE g = "+want, integrity)
+	}
+}
+
+func TestAStoredColumnThatIsSlowToCheckIsNotTakenUnseen(t *testing.T) {
+	file := foreignFile(t, `CREATE TABLE u(a, g AS (abs(a)) STORED); INSERT INTO u VALUES (8000000);
+		PRAGMA writable_schema = on; UPDATE sqlite_schema
+		SET sql = replace(sql, 'abs(a)', 'instr(hex(zeroblob(a)), hex(zeroblob(a / 2)) || 1)')`)
+	path := filepath.Join(t.TempDir(), "import.db")
+	if err := os.WriteFile(path, file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if CheckImport(path, time.Second) == nil {
+		t.Error("it was imported")
+	}
+}

@@ -374,12 +374,11 @@ func TestDropTableReachesNoOtherTableByADetour(t *testing.T) {
 // Any UPDATE computes a stored column anew, and json_array no longer knows what was JSON.
 func TestAlterColumnChangesNoUnrelatedStoredColumn(t *testing.T) {
 	c := open(t, new(memFile))
-	expect(t, c, `CREATE TABLE p(id PRIMARY KEY); INSERT INTO p VALUES ('[[1]]');
-		CREATE TABLE t(a, j, g AS (json_array(j)) STORED REFERENCES p);
+	expect(t, c, `CREATE TABLE t(a, j, g AS (json_array(j)) STORED);
 		INSERT INTO t VALUES (1, json('[1]'))`, "")
 	expect(t, c, alterA+"a DEFAULT 3", codeConstraint)
 	expect(t, c, "PRAGMA foreign_keys = OFF;"+alterA+"a TEXT", codeConstraint)
-	expect(t, c, "PRAGMA foreign_key_check; SELECT g FROM t", "'[[1]]'")
+	expect(t, c, "SELECT g FROM t", "'[[1]]'")
 	expect(t, c, "UPDATE t SET j = j;"+alterA+"a TEXT DEFAULT 3; SELECT a FROM t", "'1'")
 }
 

@@ -252,7 +252,7 @@ func TestVerifyKeepsItsTimeLimit(t *testing.T) {
 	o := Options{MemoryLimit: 64 << 20, CacheSize: 64 << 10, TempDir: t.TempDir()}
 	file := slowToCheck(t, 400)
 	err := soon(t, func() error { return Verify(file, o, 300*time.Millisecond) })
-	if err != ErrSlowIndex && err != ErrTimeLimit {
+	if err != ErrSlowCheck && err != ErrTimeLimit {
 		t.Fatal(err)
 	}
 }

@@ -3,6 +3,7 @@ package sqlite
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -11,8 +12,8 @@ import (
 // and its like nest such a text, and quote any other. SQLite computes a new row's index entries before
 // the row is stored, so an index on json_array(a) gets entries that no search finds. No index may
 // therefore hand such a function a column as it is, not even through a stored column, which any
-// UPDATE computes anew. Nor may a virtual column that is NOT NULL, since SQLite checks that only as
-// the row is written, and trusts it ever after.
+// UPDATE computes anew. Nor may a foreign key, nor a virtual column that is NOT NULL, since
+// SQLite checks those only as the row is written, and trusts them ever after.
 
 // seesSubtypes says of each such function whether it does in its first argument too.
 var seesSubtypes = map[string]bool{
@@ -35,29 +36,46 @@ var beginConstraints = []string{"CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOR
 // expression until that has been checked.
 type indexedTable map[string]string
 
-// checkSubtypes fails if one of these CREATE INDEXes, or a UNIQUE or NOT NULL constraint of their
-// table, could see the subtype of a column.
-func checkSubtypes(table string, indexes ...string) error {
-	generated, virtual := indexedTable{}, indexedTable{}
-	var unique, notNull []string
+func generatedColumns(table string) indexedTable {
+	generated := indexedTable{}
 	for _, item := range items(table) {
 		definition := item.of(table)
 		w := words(definition)
-		name, expression, stored := upper(w.name()), "", false
+		name, expression := upper(w.name()), ""
 		if as := clauses(definition, "AS"); len(as) > 0 {
-			expression, stored = as[0].of(definition), isStored(definition[as[0].to:])
+			expression = as[0].of(definition)
 		}
-		if generated[name] += expression; stored {
-			expression = ""
+		generated[name] += expression
+	}
+	return generated
+}
+
+// dependsOnSubtype reports whether a generated column could see the subtype of another.
+func (t indexedTable) dependsOnSubtype(column string) bool {
+	return maps.Clone(t).check(nil, []string{quoted(column)}) != nil
+}
+
+// checkSubtypes fails if one of these CREATE INDEXes, or a UNIQUE, FOREIGN KEY or NOT NULL constraint
+// of their table, could see the subtype of a column.
+func checkSubtypes(table string, indexes ...string) error {
+	generated, virtual := generatedColumns(table), indexedTable{}
+	var keys, notNull []string
+	for _, item := range items(table) {
+		definition := item.of(table)
+		w := words(definition)
+		name, expression := upper(w.name()), ""
+		if as := clauses(definition, "AS"); len(as) > 0 && !isStored(definition[as[0].to:]) {
+			expression = as[0].of(definition)
 		}
 		virtual[name] += expression
 		switch w := words(definition); {
 		case slices.ContainsFunc(beginConstraints, w.take):
 			if hasKeyword(definition, "UNIQUE") {
-				unique = append(unique, definition)
+				keys = append(keys, definition)
 			}
-		case hasKeyword(definition, "UNIQUE"):
-			unique = append(unique, quoted(name))
+			keys = append(keys, childColumns(definition)...)
+		case hasKeyword(definition, "UNIQUE") || hasKeyword(definition, "REFERENCES"):
+			keys = append(keys, quoted(name))
 		case saysNotNull(definition) && !isNeverNull(expression):
 			notNull = append(notNull, quoted(name))
 		}
@@ -70,7 +88,21 @@ func checkSubtypes(table string, indexes ...string) error {
 		}
 		expressions = append(expressions, string(w))
 	}
-	return cmp.Or(generated.check(expressions, unique), virtual.check(nil, notNull))
+	return cmp.Or(generated.check(expressions, keys), virtual.check(nil, notNull))
+}
+
+// childColumns returns the columns that the FOREIGN KEYs among these constraints bind.
+func childColumns(constraints string) (names []string) {
+	for w := words(constraints); len(w) > 0; {
+		if !w.take("FOREIGN") {
+			w.next()
+		} else if w.take("KEY") && w.takeByte('(') {
+			for more := true; more; more = w.takeByte(',') {
+				names = append(names, w.item(len(constraints)).of(constraints))
+			}
+		}
+	}
+	return names
 }
 
 // check looks at expressions, and at the columns that they or the constraints depend on.
@@ -80,8 +112,8 @@ func (t indexedTable) check(expressions, constraints []string) error {
 	}
 	for i := 0; i < len(expressions); i++ {
 		if function, column := t.exposed(expressions[i]); function != "" {
-			return refused(fmt.Sprintf("an index or NOT NULL that depends on %[1]s(%[2]s) would miss rows whose %[2]s "+
-				"came from a JSON function; pass it json(%[2]s), %[2]s || '' or %[2]s + 0",
+			return refused(fmt.Sprintf("an index, key or NOT NULL that depends on %[1]s(%[2]s) would miss rows "+
+				"whose %[2]s came from a JSON function; pass it json(%[2]s), %[2]s || '' or %[2]s + 0",
 				function, fmt.Sprintf("%.80s", column)))
 		}
 		expressions = t.takeExpressions(expressions, expressions[i])

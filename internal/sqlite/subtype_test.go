@@ -145,3 +145,20 @@ func TestEveryFunctionThatSeesOrKeepsASubtypeIsKnown(t *testing.T) {
 		}
 	}
 }
+
+// An UPDATE of b would change g, and not look for its parent.
+func TestNoForeignKeySeesThatAColumnCameFromJSON(t *testing.T) {
+	const refusal, g = "SQLITE_AUTH", "g AS (json_array(a)) STORED"
+	for sql, want := range map[string]string{
+		"CREATE TABLE t(a, b, " + g + " REFERENCES p)":                                  refusal,
+		"CREATE TABLE t(a, b, " + g + ", CHECK (1) FOREIGN KEY('g') REFERENCES p)":      refusal,
+		"CREATE TABLE t(a, b, " + g + "); ALTER TABLE t ADD h AS (g) REFERENCES p":      refusal,
+		"CREATE TABLE t(a, b, " + g + ", FOREIGN KEY(b) REFERENCES p(g))":               "",
+		"CREATE TABLE t(a, b, g AS (json_array(json(a))) STORED REFERENCES p NOT NULL)": "",
+	} {
+		c := open(t, new(memFile), "CREATE TABLE p(g PRIMARY KEY)", "INSERT INTO p VALUES ('[[1]]')")
+		expect(t, c, sql, want)
+		ask(c, "INSERT INTO t(a) VALUES (json('[1]')); UPDATE t SET b = NULL")
+		expect(t, c, "PRAGMA foreign_key_check", "")
+	}
+}

@@ -31,12 +31,14 @@ const (
 // maxComplaints is where the check of one table stops.
 const maxComplaints = 100
 
-// ErrSlowIndex is for a file with an index that could be neither checked nor rebuilt in time.
-var ErrSlowIndex = &Error{CodeInterrupt, "one of its indexes is too slow to check"}
+// ErrSlowCheck is for a file with an index that could be neither checked nor rebuilt in time, or a
+// stored column that could not be checked.
+var ErrSlowCheck = &Error{CodeInterrupt, "one of its indexes or STORED columns is too slow to check"}
 
 // Verify checks a database for damage, and that a connection with these options could have
-// committed its schema. If it is a File, the indexes that were not seen to agree with their table,
-// and may be at odds with it through no damage, are then rebuilt. Nothing else is changed.
+// committed its schema and its stored columns. If it is a File, the indexes that were not seen to
+// agree with their table, and may be at odds with it through no damage, are then rebuilt. Nothing
+// else is changed.
 func Verify(source Source, o Options, limit time.Duration) error {
 	// Half as much again, so that what was just within its budget elsewhere passes here.
 	b := budgetFor(o.MemoryLimit, limit)
@@ -49,7 +51,8 @@ func Verify(source Source, o Options, limit time.Duration) error {
 		return err
 	}
 	c.StartClock(limit)
-	v := verifier{Conn: c, harmless: map[uint64]bool{}, foreign: isForeign(source)}
+	v := verifier{Conn: c, harmless: map[uint64]bool{}, twinned: map[string]string{},
+		foreign: isForeign(source)}
 	err = c.closeFor(v.verify())
 	if file, writable := source.(File); err == nil && writable && len(v.doubtful) > 0 {
 		return reindex(file, o, limit, v.doubtful)
@@ -68,7 +71,7 @@ func reindex(file File, o Options, limit time.Duration, tables []string) error {
 		err = c.runAll("REINDEX main." + quoted(tables[i]))
 	}
 	if err = c.closeFor(err); err == ErrTimeLimit {
-		return ErrSlowIndex
+		return ErrSlowCheck
 	}
 	return err
 }
@@ -99,6 +102,9 @@ type verifier struct {
 	ambiguous       []string        // indexes that may have meant something else for older rows
 	foreign         bool            // see isForeign
 	doubtful        []string        // tables whose indexes were not seen to agree with them
+
+	twins   []twin
+	twinned map[string]string // from a table's name to its definition with those
 }
 
 func (v *verifier) verify() (err error) {
@@ -118,6 +124,9 @@ func (v *verifier) verify() (err error) {
 		return err
 	}
 	v.Rollback()
+	if err := v.checkStored(); err != nil {
+		return err
+	}
 	return v.checkDerived()
 }
 
@@ -130,7 +139,7 @@ func (v *verifier) checkDerived() error {
 		if damage != nil {
 			return damage
 		} else if err == ErrTimeLimit {
-			return ErrSlowIndex
+			return ErrSlowCheck
 		}
 	}
 	_ = v.runAll(touchSchema) // whose text may be longer than a value
@@ -205,6 +214,11 @@ func (v *verifier) simplify() error {
 			}
 		}
 	}
+	return v.redefineTables(edits)
+}
+
+// redefineTables gives tables these definitions, and hides those that get none.
+func (v *verifier) redefineTables(edits map[string]string) error {
 	if len(edits) == 0 {
 		return nil
 	}
@@ -228,6 +242,9 @@ func (v *verifier) simplify() error {
 // sortTable enters a table as plain or computed, and returns its simplified definition.
 func (v *verifier) sortTable(table Object, schema []Object) (string, error) {
 	columns, err := v.columns(table.Name)
+	if err == nil {
+		err = v.addTwins(table, columns)
+	}
 	if err != nil {
 		return "", err
 	}

@@ -1,0 +1,131 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"slices"
+)
+
+// Every UPDATE computes all of a row's stored columns anew. Unless it sets one of their sources, it
+// takes them for unchanged, and attends to none of their indexes and constraints. So a file is taken
+// only if its stored columns have the values that this SQLite computes, which another version's
+// may not: 3.40 rounds 2.675 up. No statement here can part them afterwards: see reindexStale.
+//
+// To compare them, each gets a twin: a virtual column of the same type and expression, in a
+// transaction that is never committed.
+
+// A twin has the names of a stored column and of its copy.
+type twin struct{ table, stored, virtual string }
+
+// checkStored fails if an UPDATE of another column would change a stored one.
+func (v *verifier) checkStored() error {
+	if len(v.twins) == 0 {
+		return nil
+	}
+	err := v.runAll("BEGIN")
+	if err == nil {
+		err = v.redefineTables(v.twinned)
+	}
+	for i := 0; err == nil && i < len(v.twins); i++ {
+		err = v.compareTwin(v.twins[i])
+	}
+	if err == ErrTimeLimit {
+		return ErrSlowCheck
+	} else if err == nil {
+		v.Rollback()
+	}
+	return err
+}
+
+// addTwins prepares checkStored for a table. A file that this version wrote last is believed where
+// its SQL can have left no way to compare: a column that sees a subtype, on which no index or key
+// can depend, and a table that has no room for more columns.
+func (v *verifier) addTwins(table Object, columns []column) error {
+	sql, definitions := table.SQL, items(table.SQL)
+	room := int(C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_COLUMN, -1)) - len(columns)
+	var generated indexedTable
+	var hash uint64 // for names that are no word of the definition
+	for i, c := range slices.Backward(columns) {
+		if c.kind != storedColumn || i >= len(definitions) {
+			continue
+		}
+		if generated == nil {
+			generated, hash = generatedColumns(table.SQL), maphash.String(complaintSeed, table.SQL)
+		}
+		if !v.foreign && (room == 0 || generated.dependsOnSubtype(c.name)) {
+			continue
+		}
+		t := twin{table.Name, c.name, fmt.Sprintf("%x %d", hash, i)}
+		if room--; room < 0 {
+			return t.refusal("is in too wide a table to be checked")
+		}
+		definition := definitions[i].of(sql)
+		for _, expression := range clauses(definition, "AS") {
+			sql = definitions[i].replace(sql, fmt.Sprintf("%s, %s %s AS (%s)",
+				definition, quoted(t.virtual), typeIn(definition), expression.of(definition)))
+		}
+		v.twins, v.twinned[table.Name] = append(v.twins, t), sql
+	}
+	return nil
+}
+
+// beginColumnConstraints end a column's type. SQLite itself takes GENERATED ALWAYS off its end.
+var beginColumnConstraints = []string{
+	"AS", "CONSTRAINT", "PRIMARY", "NOT", "NULL", "UNIQUE", "CHECK", "DEFAULT", "COLLATE",
+	"REFERENCES", "DEFERRABLE",
+}
+
+// typeIn returns the type in a column's definition as it is written. No PRAGMA tells "" from none.
+func typeIn(definition string) string {
+	w := words(definition)
+	w.next()
+	for all := w; ; w.next() {
+		if rest := w; len(w) == 0 || slices.ContainsFunc(beginColumnConstraints, rest.take) {
+			return string(all[:len(all)-len(w)])
+		}
+	}
+}
+
+func (v *verifier) compareTwin(t twin) error {
+	var refusal error
+	err := v.privileged(fmt.Sprintf("SELECT %s, %s FROM main.%s NOT INDEXED",
+		quoted(t.stored), quoted(t.virtual), quoted(t.table)), func(row *Stmt) {
+		has, gets := row.Column(0), row.Column(1)
+		if refusal == nil && (has.Type != gets.Type || has.Int != gets.Int || has.Float != gets.Float ||
+			!bytes.Equal(has.Bytes, gets.Bytes)) {
+			refusal = t.refusal(fmt.Sprintf("holds %s, which any UPDATE of its row would change to %s",
+				has.brief(), gets.brief()))
+			v.Interrupt()
+		}
+	})
+	if e, ok := err.(*Error); ok && e.Code == codeError {
+		err = t.refusal(fmt.Sprintf("cannot be computed (%.80s)", e.Message))
+	}
+	return cmp.Or(refusal, err)
+}
+
+func (t twin) refusal(why string) error {
+	return &Error{codeError, fmt.Sprintf("the STORED column %.60s.%.60s %s; rebuild that table in the file, "+
+		"with an ordinary column to keep its values, or a VIRTUAL one to take those of SQLite %s",
+		t.table, t.stored, why, C.SQLITE_VERSION)}
+}
+
+// brief is for messages.
+func (v Value) brief() string {
+	switch v.Type {
+	case Integer:
+		return fmt.Sprint(v.Int)
+	case Float:
+		return fmt.Sprintf("%#v (real)", v.Float)
+	case Text:
+		return fmt.Sprintf("%.30q", v.Bytes)
+	case Blob:
+		return fmt.Sprintf("x'%.15x'", v.Bytes)
+	}
+	return "NULL"
+}
