@@ -316,6 +316,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A stop exited 0 beside a file that had gone out of use](bug-stop-exits-0-beside-a-file-out-of-use.md)
 - [A stop exited 75 for a deleted database, or for an election that nobody held](bug-stop-waits-for-a-deleted-database.md)
 - [After an outage, a connection said `TRANSACTION_COMMITTED` of transactions that never ran](bug-stream-stays-in-an-ended-transaction.md)
+- [Text that is not UTF-8 was changed without a word](bug-text-that-is-not-utf8-is-changed.md)
 - [A time limit that a call had spent waiting was recorded under its key](bug-time-limit-of-a-busy-node-is-recorded.md)
 - [A surviving tombstone revoked the tokens of the name's next database](bug-tombstone-revokes-the-next-database.md)
 - [An open transaction keeps most of what a busy node lends](bug-transaction-keeps-a-busy-nodes-loans.md)

@@ -22,7 +22,7 @@ unless a row says otherwise.
 | With one node down and a second full, a database may be unreadable until either is mended | Two of its three replicas cannot take a write. It is refused, and loses nothing |
 | Salvage cannot join one disk's file with another's log | Every acknowledged write is promised from two sound copies, and a replica without a file is not one |
 | A lone `COMMIT` after a call that never arrived commits without that call's statements | It commits what the transaction has. [No node can know of the rest](bug-wrong2-lone-commit-after-a-lost-call.md), and `ROLLBACK` asks safely |
-| Text that is not UTF-8 is shown with U+FFFD | Hrana's JSON cannot carry it. The stored bytes are unchanged, and `CAST(x AS BLOB)` gives them. An error instead would make such rows unreadable to `SELECT *` |
+| A column's name that is not UTF-8 is shown with U+FFFD | Only an imported schema can have one. Its values are right, and [one that is not UTF-8 fails its statement](bug-text-that-is-not-utf8-is-changed.md). No request can spell that name, so an error would leave no plain way to read its table |
 | A socket stays open until its next check after its token is revoked | It runs no SQL meanwhile |
 | `PRAGMA integrity_check` can fail on a `CHECK`, or on a `STRICT` virtual column's type, that held only while a value came straight from `json()`, or on a `CHECK` with an unknown collation | Stock SQLite's fails on the same definitions. No stored value is lost and no index is wrong; reading that virtual column gives an error. Such databases were vacuumed, exported, imported and salvaged |
 | With foreign keys off, `ALTER COLUMN` can leave orphans | So can any statement, in SQLite too |

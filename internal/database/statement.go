@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -203,8 +204,10 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 		width = s.ColumnCount()
 	}
 	for ; more; more, err = s.Next() {
-		if stmt.WantRows && !x.row(s, width) {
-			return errResultTooLarge
+		if stmt.WantRows {
+			if err := x.row(s, width); err != nil {
+				return err
+			}
 		}
 		if err := x.coverResponse(); err != nil {
 			return err
@@ -232,19 +235,27 @@ var (
 	}
 )
 
-// row writes the current row, and reports whether it fitted.
-func (x *executor) row(s *sqlite.Stmt, width int) bool {
+// row writes the current row, unless it does not fit, or JSON cannot carry it unchanged.
+func (x *executor) row(s *sqlite.Stmt, width int) error {
 	x.out.BeginRow()
 	for i := range width {
 		v := s.Column(i)
 		room := x.m.options.MaxResultSize - x.out.Len()
 		if len(v.Bytes) > room || v.Type == sqlite.Text && hrana.Outgrows(v.Bytes, room) {
-			return false
+			return errResultTooLarge
+		}
+		if v.Type == sqlite.Text && !utf8.Valid(v.Bytes) {
+			name, _ := s.ColumnName(i)
+			return &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf(
+				"column %.80q of the result has text that is not UTF-8; read it with CAST(... AS BLOB)", name)}
 		}
 		x.out.Value(hrana.Value{Type: toHrana[v.Type], Int: v.Int, Float: v.Float, Bytes: v.Bytes})
 	}
 	x.out.EndRow()
-	return x.out.Len() <= x.m.options.MaxResultSize
+	if x.out.Len() > x.m.options.MaxResultSize {
+		return errResultTooLarge
+	}
+	return nil
 }
 
 // memorize makes the statement's Memo the description of its columns.

@@ -89,3 +89,13 @@ func TestStoredSQLIsOnTheClock(t *testing.T) {
 		}
 	}
 }
+
+func TestTextThatIsNotUTF8IsNotReturnedChanged(t *testing.T) {
+	const latin, refusal = "CAST(x'4dfc6c6c6572' AS TEXT)", "SQLITE_MISMATCH"
+	h := withTable(t, Options{})
+	h.expect(refusal+" 1", "INSERT INTO t VALUES ("+latin+") RETURNING a", all)
+	h.expect("ok ok "+refusal+" SQLITE_ABORT ok 1", "BEGIN", "INSERT INTO t VALUES (2)",
+		"UPDATE t SET a = 3 WHERE a = 2 RETURNING "+latin, "COMMIT", "ROLLBACK", all)
+	h.expect("ok ok "+refusal+" ok", "BEGIN", "INSERT INTO t VALUES ("+latin+")", all, "COMMIT")
+	h.expect(refusal+" 31,4DFC6C6C6572 \uFFFD", all, "SELECT hex(a) FROM t ORDER BY a", "SELECT char(65533)")
+}

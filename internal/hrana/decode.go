@@ -47,6 +47,10 @@ type Pipeline struct {
 
 // Decode reads the body of a pipeline call. Its errors quote no SQL and no argument.
 func (p *Pipeline) Decode(body []byte) error {
+	if !IsUnicode(body) {
+		p.reset(nil)
+		return ErrNotUnicode
+	}
 	if p.decodeKnown(body) {
 		return nil
 	}
@@ -83,7 +87,9 @@ func (p *Pipeline) decodeUnknown(body []byte) error {
 
 // DecodeCursor reads the body of a cursor call, as a pipeline of one Batch request.
 func (p *Pipeline) DecodeCursor(body []byte) error {
-	p.reset(body)
+	if p.reset(body); !IsUnicode(body) {
+		return ErrNotUnicode
+	}
 	for key := range p.s.fields {
 		switch string(key) {
 		case "baton":

@@ -265,3 +265,28 @@ func FuzzDecodeMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestARequestThatIsNotUnicodeIsRefused(t *testing.T) {
+	var p Pipeline
+	for _, c := range []struct {
+		text  string
+		valid bool
+	}{
+		{"a", true}, // whose shape the next ones have
+		{`\ud83d\uDE00 \\ud800 \ufffd \u0000 é\\`, true},
+		{"Caf\xe9", false}, {"\xed\xa0\x80", false}, {`\ud83d`, false}, {`\\\ude00`, false},
+		{`\ud83d\ud83d\ude00`, false}, {`\ud83d\n`, false}, {`\ude00\ud83d`, false},
+	} {
+		stmt := `"stmt":{"sql":"SELECT ?","args":[{"type":"text","value":"` + c.text + `"}]}`
+		_, onSocket := p.DecodeMessage([]byte(
+			`{"type":"request","request_id":1,"request":{"type":"execute","stream_id":1,` + stmt + `}}`))
+		for i, err := range []error{
+			onSocket, p.Decode([]byte(`{"requests":[{"type":"execute",` + stmt + `}]}`)),
+			p.DecodeCursor([]byte(`{"batch":{"steps":[{` + stmt + `}]}}`)),
+		} {
+			if (err == nil) != c.valid {
+				t.Errorf("%q, in form %d: %v", c.text, i, err)
+			}
+		}
+	}
+}

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"github.com/go-faster/jx"
 )
@@ -127,3 +130,36 @@ func unquote(token []byte) (text []byte, isString bool) {
 }
 
 func (s *scanner) skip() { s.check(s.json.Skip(), "a value") }
+
+// ErrNotUnicode is for JSON that a decoder would change without a word.
+var ErrNotUnicode = errors.New("it has text that is not UTF-8, or half of a surrogate pair")
+
+// IsUnicode reports whether JSON is UTF-8, and escapes surrogates only in pairs.
+func IsUnicode(json []byte) bool {
+	for rest := json; ; {
+		i := bytes.IndexByte(rest, '\\')
+		if i < 0 {
+			return utf8.Valid(json)
+		}
+		rest = rest[i:]
+		length := len(`\n`)
+		if first := escapedRune(rest); utf16.IsSurrogate(first) {
+			if utf16.DecodeRune(first, escapedRune(rest[runeEscape:])) == utf8.RuneError {
+				return false
+			}
+			length = 2 * runeEscape
+		}
+		rest = rest[min(length, len(rest)):]
+	}
+}
+
+const runeEscape = len(`\ud800`)
+
+// escapedRune returns zero unless text starts with such an escape.
+func escapedRune(text []byte) rune {
+	if len(text) < runeEscape || text[0] != '\\' || text[1] != 'u' {
+		return 0
+	}
+	r, _ := strconv.ParseUint(string(text[2:runeEscape]), 16, 16)
+	return rune(r)
+}

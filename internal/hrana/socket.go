@@ -74,6 +74,9 @@ func (p *Pipeline) DecodeMessage(frame []byte) (Message, error) {
 	if nestsDeeper(frame, maxMessageDepth) {
 		return m, fmt.Errorf("a message can nest at most %d deep", maxMessageDepth)
 	}
+	if !IsUnicode(frame) {
+		return m, ErrNotUnicode
+	}
 	p.reset(frame)
 	defer p.Release()
 	for key := range p.s.fields {

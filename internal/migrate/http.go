@@ -9,12 +9,11 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"regexp"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 const failuresPerPage = 1000
@@ -63,15 +62,11 @@ func (m *Migrator) serveSkip(r *http.Request, h history) error {
 	return m.skip(r.Context(), h, db)
 }
 
-// escapes matches each escape in JSON. Only half of a surrogate pair comes out six bytes long.
-var escapes = regexp.MustCompile(`(?i)\\(ud[89ab]..\\ud[c-f]..|ud[89a-f]..|.)`)
-
 // decode refuses whatever encoding/json would change or drop without a word.
 func decode(r *http.Request, into any) error {
 	body, err := io.ReadAll(r.Body)
-	if err == nil && (!utf8.Valid(body) || slices.ContainsFunc(escapes.FindAll(body, -1),
-		func(escape []byte) bool { return len(escape) == len(`\ud800`) })) {
-		err = errors.New("it is not UTF-8 text")
+	if err == nil && !hrana.IsUnicode(body) {
+		err = hrana.ErrNotUnicode
 	}
 	if err == nil {
 		decoder := json.NewDecoder(bytes.NewReader(body))
