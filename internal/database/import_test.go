@@ -414,3 +414,43 @@ func TestAStoredColumnThatIsSlowToCheckIsNotTakenUnseen(t *testing.T) {
 		t.Error("it was imported")
 	}
 }
+
+func TestAnIndexWhoseStringBecameAColumnIsRebuilt(t *testing.T) {
+	const rows = "; INSERT INTO u(id, a) VALUES (1, 'needle'), (2, 'other');"
+	const later = "INSERT INTO u(id, a, z) VALUES (3, 'third', 'z');"
+	for _, sql := range []string{
+		`u(id INTEGER PRIMARY KEY, a UNIQUE); CREATE INDEX i ON u("z")`,
+		`u(id PRIMARY KEY, a UNIQUE); CREATE UNIQUE INDEX i ON u(id, ("Z") COLLATE NOCASE DESC)`,
+		`u(id PRIMARY KEY, a UNIQUE) WITHOUT ROWID; CREATE INDEX i ON u("z")`,
+	} {
+		spoiled := foreignFile(t, "CREATE TABLE "+sql+rows+"ALTER TABLE u ADD z DEFAULT 3;"+later)
+		file, err := imported(t, spoiled)
+		if err != nil {
+			t.Errorf("%s: %v", sql, err)
+			continue
+		}
+		h := newFake(t, Options{})
+		h.install(1, file)
+		h.expect("1,2 ok", "SELECT id FROM u INDEXED BY i WHERE z = 3 ORDER BY id", integrity)
+		if _, err := imported(t, bytes.Replace(spoiled, []byte("needle"), []byte("noodle"), 1)); err == nil {
+			t.Errorf("%s: damage under another index was accepted", sql)
+		}
+	}
+
+	// A column in quotes is no excuse, even if a row has its name.
+	good := foreignFile(t, `CREATE TABLE u(id, a, z); CREATE INDEX i ON u("a", "z")`+rows+later)
+	if file, err := imported(t, good); err != nil || !bytes.Equal(file, good) {
+		t.Errorf("a sound file was changed, or refused: %v", err)
+	}
+	if _, err := imported(t, bytes.Replace(good, []byte("needle"), []byte("noodle"), 1)); err == nil {
+		t.Error("damage was accepted")
+	}
+}
+
+// The next row of the same length would replace this one's size, and the export would not import.
+func TestAUniqueIndexOnAFullTextTablesDataIsNotImported(t *testing.T) {
+	if _, err := imported(t, foreignFile(t, `CREATE VIRTUAL TABLE s USING fts5(a);
+		CREATE UNIQUE INDEX i ON s_docsize(sz); INSERT INTO s VALUES ('x')`)); err == nil {
+		t.Error("it was imported")
+	}
+}

@@ -178,6 +178,7 @@ func (c *Conn) columns(table string) (columns []column, err error) {
 type index struct {
 	name    string
 	partial bool
+	primary bool
 	keys    []indexKey
 }
 
@@ -191,7 +192,9 @@ const ofExpression = -2
 
 func (c *Conn) indexes(table string) (indexes []index, err error) {
 	err = c.privileged("PRAGMA main.index_list("+quoted(table)+")", func(row *Stmt) {
-		indexes = append(indexes, index{name: row.text(1), partial: row.Column(4).Int != 0})
+		indexes = append(indexes, index{
+			name: row.text(1), partial: row.Column(4).Int != 0, primary: row.text(3) == "pk",
+		})
 	})
 	for i := range indexes {
 		if err == nil {

@@ -205,6 +205,10 @@ func (v *verifier) simplify() error {
 			if edits[o.Name] = ""; isSelfContained(o.SQL) {
 				v.selfContained = append(v.selfContained, o.Name)
 			}
+		case o.Type == "index":
+			if err := v.checkShadowIndex(o); err != nil {
+				return err
+			}
 		case o.Type == "table":
 			sql, err := v.sortTable(o, objects)
 			if err != nil {
@@ -280,25 +284,41 @@ func (v *verifier) sortTable(table Object, schema []Object) (string, error) {
 		sql = definitions[i].replace(sql, definition)
 		excuseNull(c)
 	}
-	indexes, err := v.indexes(table.Name)
-	var creations []string
-	for _, x := range indexes {
-		i := slices.IndexFunc(schema, func(o Object) bool {
-			return o.Name == x.name && o.Type == "index"
-		})
-		if i >= 0 {
-			creations = append(creations, schema[i].SQL)
-		}
-		if ambiguousColumn || x.isComputed() && i >= 0 && v.isAmbiguous(schema[i].SQL, added) {
-			v.ambiguous = append(v.ambiguous, x.name)
-		}
-	}
-	if mayBeNull || slices.ContainsFunc(indexes, index.isComputed) {
+	computed, err := v.sortIndexes(table, schema, added, ambiguousColumn)
+	if mayBeNull || computed {
 		v.computed = append(v.computed, table.Name)
 	} else {
 		v.plain = append(v.plain, table.Name)
 	}
-	return sql, cmp.Or(err, checkSubtypes(table.SQL, creations...))
+	return sql, err
+}
+
+// sortIndexes enters a table's ambiguous indexes, and reports whether any has computed entries.
+func (v *verifier) sortIndexes(table Object, schema []Object, added []column, ambiguousColumn bool) (
+	computed bool, _ error) {
+	indexes, err := v.indexes(table.Name)
+	if err != nil {
+		return false, err
+	}
+	var created []Object
+	for _, x := range indexes {
+		sql := ""
+		if i := slices.IndexFunc(schema, func(o Object) bool {
+			return o.Name == x.name && o.Type == "index"
+		}); i >= 0 {
+			sql, created = schema[i].SQL, append(created, schema[i])
+		}
+		ambiguous := x.isComputed() && v.isAmbiguous(sql, added)
+		if !x.isComputed() {
+			if ambiguous, err = v.holdsFormerString(table.Name, sql, x, indexes, added); err != nil {
+				return false, err
+			}
+		}
+		if computed = computed || x.isComputed() || ambiguous; ambiguous || ambiguousColumn {
+			v.ambiguous = append(v.ambiguous, x.name)
+		}
+	}
+	return computed, nameSubtypes(table, created)
 }
 
 // isAmbiguous reports whether SQL has a word whose meaning ALTER TABLE can have changed. SQLite
@@ -357,7 +377,7 @@ func (v *verifier) checkStructure() error {
 func (v *verifier) check(pragma, argument string, harmless func(string) bool) (damage, err error) {
 	err = v.privileged(fmt.Sprintf("PRAGMA %s(%s)", pragma, argument), func(row *Stmt) {
 		if complaint := row.text(0); damage == nil && complaint != "ok" && !harmless(complaint) {
-			damage = &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.200s", complaint)}
+			damage = &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.200s%s", complaint, remedyFor(complaint))}
 			v.Interrupt()
 		}
 	})
