@@ -114,6 +114,7 @@ type process struct {
 	router  *route.Router
 	mux     *http.ServeMux
 	roster  transport.Roster
+	linksIn string // the cluster that its transport has been given
 	inbox   chan message
 	receive func(from string, msg []byte)
 	broke   func(node string)
@@ -337,7 +338,7 @@ func connected(a, b *machine) bool {
 // meets has two processes show each other their cards, and reports whether both go on.
 func (p *process) meets(other *process) bool {
 	ours, theirs := p.roster.CardFor(other.name), other.roster.CardFor(p.name)
-	if p.cluster != other.cluster {
+	if p.linksIn != other.linksIn {
 		ours, theirs = transport.Card{}, transport.Card{}
 	}
 	return cmp.Or(other.roster.Meet(p.name, p.address, ours),
@@ -358,7 +359,7 @@ func charge(from, to *machine, calls, bytes int) {
 // The transport, as the cluster and the router see it.
 
 func (p *process) SetRoster(r transport.Roster) { p.roster = r }
-func (p *process) SetCluster(string)            {}
+func (p *process) SetCluster(id string)         { p.w.locked(func() { p.linksIn = id }) }
 func (p *process) SetAddress(_, _ string)       {}
 func (p *process) Advertised() string           { return p.address }
 func (p *process) Client() *http.Client         { return &http.Client{Transport: p} }
