@@ -56,6 +56,20 @@ func TestChooseTakesEachPageFromACopyWhereItIsSound(t *testing.T) {
 	}
 }
 
+// A replica whose file is damaged still helps to commit writes, and learns last that it has.
+func TestTheLastWriteOfADamagedReplicaIsSalvaged(t *testing.T) {
+	d, away := newNode(1).create(1, "acme", 100_000), newNode(1).create(1, "acme", 100_000)
+	d.writePage(1)
+	committed := d.stream.Last()
+	d.writePage(2)
+	d.commit(committed)
+	check(d.mem.FlipBit(d.file(), 8*5*4096))
+	d.base.Damaged = true
+	d.saveBase(d.stream.Base().Index)
+	check(d.pool.Quarantine(d.dir))
+	chooseFrom(t, d.node, away.node).want(false, map[string][]byte{"unverified/acme.db": d.content})
+}
+
 // A replica whose file is damaged lets entries go that others have, so its log's base says more than
 // its file holds.
 func TestChooseMendsNoOldFileInPlaceOfALaterOne(t *testing.T) {

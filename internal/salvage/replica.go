@@ -163,7 +163,7 @@ func (s *salvager) rebuild(r replica, blank Copy, files []pages.Found) (copies [
 		return nil, err
 	}
 	copies = append(copies, c)
-	if c.Kind == Deleted || c.Kind == Quarantined || first.fed < commit {
+	if c.Kind == Deleted || first.fed < commit {
 		return copies, nil
 	}
 	// Reading on tells whether a second copy is worth its space.
