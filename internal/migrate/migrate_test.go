@@ -108,6 +108,20 @@ func TestALegacyRenameHasTheForeignKeysThatItsFileSet(t *testing.T) {
 	}
 }
 
+func TestAlterColumnHasForeignKeysOffIfItsFileSaysSo(t *testing.T) {
+	const stop, start = "PRAGMA foreign_keys=OFF;", "PRAGMA foreign_keys=ON;"
+	const alter = "ALTER TABLE main.a ALTER COLUMN n TO n INTEGER REFERENCES b;"
+	// The second is checked at its end, with the rest of its file.
+	for _, sql := range []string{stop + alter + start, alter + stop + "DROP TABLE c"} {
+		if s, err := (Migration{"m", sql}).parse(); err != nil || s.foreignKeys != keysOff {
+			t.Errorf("%q: foreign keys are not off: %v", sql, err)
+		}
+	}
+	if err := (Migration{"m", stop + alter + start + "DELETE FROM b"}).Check(); !errors.Is(err, cluster.ErrInvalid) {
+		t.Error(err)
+	}
+}
+
 func TestARehearsalStopsWhereForeignKeysWouldDiffer(t *testing.T) {
 	on, off, either := script{foreignKeys: keysOn}, script{foreignKeys: keysOff}, script{}
 	if _, covered := transaction(either, off, either, off, on, either); covered != 4 {

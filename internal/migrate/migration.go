@@ -26,6 +26,7 @@ var (
 	plainSetting        = regexp.MustCompile(
 		`^PRAGMA (?:MAIN \. )?FOREIGN_KEYS (?:= (\w+)|\( (\w+) \))(?: ;)?$`)
 	renamesTable = regexp.MustCompile(`^ALTER TABLE .* RENAME TO\b`)
+	altersColumn = regexp.MustCompile(`^ALTER TABLE .* ALTER .* TO\b`)
 	changesNoRow = regexp.MustCompile(`^(CREATE|ALTER|DROP (INDEX|VIEW|TRIGGER)|SELECT|PRAGMA|` +
 		`ANALYZE|REINDEX|SAVEPOINT|RELEASE|ROLLBACK)\b`)
 )
@@ -156,8 +157,10 @@ func (p *parser) add(statement string) error {
 	p.followSavepoints(action, savepoint)
 	p.legacy = p.legacy || slices.Contains(words, "PRAGMA") &&
 		strings.Contains(strings.ToLower(statement), "legacy_alter_table")
+	// ALTER COLUMN only checks foreign keys, so where they are on, the check at a file's end will do too.
 	if !changesNoRow.MatchString(outline) || addsReferenceWithDefault(statement, words) ||
-		p.legacy && renamesTable.MatchString(outline) {
+		p.legacy && renamesTable.MatchString(outline) ||
+		p.setting == keysOff && altersColumn.MatchString(outline) {
 		needed, possible := p.setting, false
 		if needed != keysOff && words[0] != "DROP" {
 			needed = keysOn
