@@ -422,6 +422,9 @@ func TestAlterTableLeavesATableThatCanBeVacuumed(t *testing.T) {
 		"ALTER TABLE t ADD d AS (d)":                                                   codeError,
 		"ALTER TABLE t ADD d AS (abs(a))":                                              "",
 
+		`ALTER TABLE t ADD g AS (iif(a, true, false)); ALTER TABLE t RENAME g TO "true"`: codeError,
+		`ALTER TABLE t ADD g AS (iif(a, true, false)); ALTER TABLE t RENAME g TO paid`:   "",
+
 		`ALTER TABLE t ADD g AS ("z") NOT NULL; ALTER TABLE t ADD z`:           codeError,
 		`ALTER TABLE t ADD g AS ("z") NOT NULL; ALTER TABLE t ADD z DEFAULT 1`: "",
 	} {

@@ -49,10 +49,10 @@ func (c *Conn) tableSQL(table string) (sql string, err error) {
 }
 
 // checkCreatable fails if CREATE TABLE, which VACUUM runs, took a table as it was and no longer does.
-// ADD COLUMN looks neither for unknown functions nor for a column that is computed from itself.
+// ALTER TABLE looks neither for unknown functions nor for a column that is computed from itself.
 func (c *Conn) checkCreatable(table, was string) error {
 	sql, err := c.tableSQL(table)
-	if len(items(sql)) <= len(items(was)) { // it has gained no column
+	if sql == "" { // the table itself was renamed
 		return err
 	}
 	create := func(sql string) error {
