@@ -225,12 +225,14 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After a `ROLLBACK` in doubt, the rest of the next transaction committed by itself](bug-abandoned-mark-frees-the-next-transaction.md)
 - [ADD COLUMN took a definition that VACUUM could not make again](bug-added-column-breaks-vacuum.md)
 - [An administrator's open transaction could go on reading a deleted database](bug-administrator-reads-a-deleted-database.md)
+- [A migration's ALTER COLUMN checked foreign keys that its file had turned off](bug-alter-column-ignores-foreign-keys-off.md)
 - [ALTER COLUMN left a contentless full-text index with the old words](bug-alter-column-leaves-a-contentless-index-behind.md)
 - [After a `ROLLBACK` in doubt, half of an atomic batch was committed](bug-batch-loses-its-begin.md)
 - [A brief refusal ends a socket's stream, with an unknown outcome](bug-brief-refusal-ends-a-stream.md)
 - [Many databases' large writes have another's small ones refused](bug-bulk-writes-crowd-out-small-ones.md)
 - [A node that had been confirmed waited again for a longer log](bug-confirmed-node-waits-again.md)
 - [Two seeds of the control plane's simulation failed through its model](bug-control-plane-model-false-alarms.md)
+- [After a crash of all nodes with clocks behind, a revoked token worked](bug-crash-forgets-the-time.md)
 - [In a cell of three, the two ends of a cut link created no database](bug-creation-across-a-cut-link.md)
 - [A node with a damaged replica could crash as it started](bug-damaged-replica-crashes-the-start.md)
 - [Large calls with many arguments kill a node](bug-decoded-calls-are-in-no-account.md)
@@ -287,6 +289,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A removed machine that starts out of reach acts as a member for a moment](bug-removed-machine-is-a-member-for-a-moment.md)
 - [A removed machine overwrote the topology with its old one](bug-removed-machine-overwrites-the-topology.md)
 - [A removed machine took its name back from the node that had been given it](bug-removed-machine-takes-its-name-back.md)
+- [RENAME COLUMN made a column that was computed from itself](bug-renamed-column-is-computed-from-itself.md)
 - [Repeats of a call that overtook together left snapshots open for ever](bug-repeats-that-overtake-leak-snapshots.md)
 - [Repeats of a keyed call with a large result kill a node](bug-repeats-wait-for-their-commit-in-no-account.md)
 - [A node could not restart on a disk with no free block](bug-restart-with-no-free-block.md)
@@ -295,6 +298,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Results that wait for a slow commit are in no account](bug-results-wait-for-their-commit-in-no-account.md)
 - [Two stock clients reported a refusal for a transaction that had committed](bug-rollback-masks-a-commit.md)
 - [Salvage left out the last write of a replica that had given up its file](bug-salvage-of-a-forgone-file.md)
+- [Salvage left out the last write of a replica whose file had rotted](bug-salvage-omits-a-damaged-replicas-last-write.md)
 - [Salvage took the first file of a failed creation for a database](bug-salvage-takes-a-failed-creation.md)
 - [Salvage took a half-received file for a database](bug-salvage-takes-a-half-received-file.md)
 - [A test of a shard's rescue depended on where databases were placed](bug-shard-rescue-test-depends-on-placement.md)

@@ -32,6 +32,8 @@ type Record struct {
 type Time struct {
 	Latest int64 `json:"latest"`
 	Served int64 `json:"served"`
+	// Running says that this was not written as the node stopped. It has no checksum.
+	Running bool `json:"running,omitempty"`
 }
 
 // Cluster returns the cluster's id, or "".
@@ -63,7 +65,7 @@ func (r *recordJSON) timeSum() uint32 {
 	if r.Time == (Time{}) {
 		return 0
 	}
-	return crc32.ChecksumIEEE(fmt.Append(nil, r.Time))
+	return crc32.ChecksumIEEE(fmt.Appendf(nil, "{%d %d}", r.Time.Latest, r.Time.Served))
 }
 
 // Read reads a data directory's record, and refuses the directory of another node. It

@@ -109,6 +109,22 @@ func (w *world) restartSome(crash bool, machines []*machine) {
 	w.awaitReady(machines)
 }
 
+// What a crash may have left unrecorded counts only beside a clock that is behind.
+func TestACrashPutsNoCutoffAheadOfRightClocks(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		db := cluster.Ref{Name: "acme"}
+		group := w.any().create(db.Name)
+		time.Sleep(time.Minute)
+		w.restart(true)
+		w.eventually("tokens are revoked", func() error { return w.any().node.Revoke(w.t.Context(), db) })
+		if ahead := w.any().cutoffOf(group) - time.Now().UnixMicro(); ahead > 0 {
+			t.Errorf("the cut-off is %d µs ahead", ahead)
+		}
+	})
+}
+
 func TestClocksThatAreSetBackLeaveNoOldTokenWorking(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]func(w *world, leader *process, issued int64){
@@ -122,6 +138,10 @@ func TestClocksThatAreSetBackLeaveNoOldTokenWorking(t *testing.T) {
 		"and the nodes crash after the token was used": func(w *world, leader *process, issued int64) {
 			leader.clock.Admit(issued)
 			time.Sleep(time.Millisecond)
+			setClocks(-time.Hour, w.machines...)
+			w.restart(true)
+		},
+		"and all nodes crash before it is used": func(w *world, _ *process, _ int64) {
 			setClocks(-time.Hour, w.machines...)
 			w.restart(true)
 		},
