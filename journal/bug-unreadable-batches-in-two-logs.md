@@ -7,6 +7,7 @@ in each of two nodes' logs. A database whose own entries were sound on all three
 
 **Cause.** A batch of the log that has lost a sector, or a bit outside its entries' data, no longer tells whose records it had. Any replica on
 the node may have voted or acknowledged there, so all of them are set aside. Two such nodes are two lost disks.
+Rot in the very last batch of a node that crashed counts as such damage too, even in an entry's data, since it looks like a torn write.
 
 **What was tried.** Damage that the log can place now costs one replica. For the rest, letting the other replicas go on would let one vote that
 has forgotten, so they do not. It would take another format, in which each batch lists the groups of the one before.

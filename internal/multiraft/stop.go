@@ -99,6 +99,10 @@ func (e *Engine) tickStop() {
 	if !e.closing || e.loop.Draining() {
 		return
 	}
+	if !e.peers.Admitted() && !e.stopping() && !e.peers.Waiting() {
+		e.stop.since = e.loop.Now() // it hears nothing until its start is over, which is soon
+		return
+	}
 	var telling, listening, peerLeaving bool
 	for _, g := range e.all.Members() {
 		if g.state != running || !e.serving() {
@@ -194,7 +198,9 @@ func (g *group) waitedInVain(leftAt time.Duration) bool {
 // helpedUnheard reports whether the replica has logged a tenant's write that has most likely been
 // acknowledged, and does not know the outcome. It would know if it had acknowledged one since it started.
 func (g *group) helpedUnheard() bool {
-	if g.config.System() || g.members.any(g.isMissing) {
+	// One replica alone may be missing because it has rotted, or has yet to be made.
+	gone := func(m *member) bool { return g.isMissing(m) || m.lost() }
+	if g.config.System() || g.members.any(g.isMissing) && g.members.quorum(gone) {
 		return false
 	}
 	for i := g.log.Commit() + 1; i <= min(g.atStop.last, g.log.Last()); i++ {
@@ -207,7 +213,6 @@ func (g *group) helpedUnheard() bool {
 
 // drain takes the node out of its groups, and has the files written.
 func (e *Engine) drain() {
-	serving := e.serving()
 	if e.loop.Drain(); e.Err() != nil {
 		return
 	}
@@ -217,7 +222,7 @@ func (e *Engine) drain() {
 			continue
 		}
 		inDoubt += bit(g.log.Commit() < min(g.atStop.last, g.log.Last()) || e.receiver.Has(g.id))
-		e.stop.behind += bit(serving && g.waitedInVain(e.stop.leftAt))
+		e.stop.behind += bit(g.waitedInVain(e.stop.leftAt))
 	}
 	if inDoubt > 0 {
 		e.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+

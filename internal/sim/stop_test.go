@@ -205,6 +205,42 @@ func TestStopOfALeaderThatReturnsAloneIsNotClean(t *testing.T) {
 	})
 }
 
+// a has forgotten a commit, and is told to stop while its start still waits for the dead one.
+func TestStopJustAfterAStartWaitsToHearOfTheLastCommit(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.create(s.b, s.d, s.a) // so that a waits for d
+		s.awaitSilence()
+		s.d.crash(false)
+		s.run(2 * time.Second)
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.run(100 * time.Millisecond) // so that its own log has it too
+		s.a.crash(false)
+		s.a.boot()
+		s.run(500 * time.Millisecond)
+		s.shutDown(s.a)
+		s.awaitStop(s.a)
+	})
+}
+
+// b says that it has no replica, which is no sign that the database is gone.
+func TestStopBesideARottedReplicaIsNotCleanWithoutTheLastWrite(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.fileSize = 4 << 10
+		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+		s.run(time.Second)
+		s.b.crash(false)
+		s.rotEntry(s.b, s.db)
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.a.crash(false)
+		s.bootAsBefore(s.b)
+		s.run(2 * time.Second)
+		s.b.call(func(p *process) { p.engine.ConfirmDisk() })
+		s.run(5 * time.Second)
+		s.expectUnfinished(s.c)
+		s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+	})
+}
+
 // c has logged a change of members, which its file can do without.
 func TestStopThatHasNotHeardOfAMoveIsClean(t *testing.T) {
 	perform(t, func(s *scene) {
