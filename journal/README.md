@@ -228,6 +228,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A migration's ALTER COLUMN checked foreign keys that its file had turned off](bug-alter-column-ignores-foreign-keys-off.md)
 - [ALTER COLUMN left a contentless full-text index with the old words](bug-alter-column-leaves-a-contentless-index-behind.md)
 - [After a `ROLLBACK` in doubt, half of an atomic batch was committed](bug-batch-loses-its-begin.md)
+- [A blank machine that joined under a removed node's name was taken for that node](bug-blank-machine-is-taken-for-the-removed-node.md)
 - [A brief refusal ends a socket's stream, with an unknown outcome](bug-brief-refusal-ends-a-stream.md)
 - [Many databases' large writes have another's small ones refused](bug-bulk-writes-crowd-out-small-ones.md)
 - [A node that had been confirmed waited again for a longer log](bug-confirmed-node-waits-again.md)

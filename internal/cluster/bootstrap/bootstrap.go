@@ -281,10 +281,7 @@ func (b *Bootstrap) tryToEnter(ctx context.Context) error {
 	case member != nil && b.checkLog(member.Cluster) != nil:
 		return b.checkLog(member.Cluster)
 	case member != nil:
-		t, err = b.members.Join(ctx, member.address)
-		if err == nil && t.Cluster != member.Cluster {
-			err = fmt.Errorf("%s has passed to another cluster", member.address)
-		}
+		t, err = b.join(ctx, *member, own)
 	case strange != nil:
 		return strange
 	case silence != nil:
@@ -308,6 +305,42 @@ func (b *Bootstrap) tryToEnter(ctx context.Context) error {
 		return errors.New("the first founder started over")
 	}
 	return b.members.Enter(t)
+}
+
+// join has a member list this node. If that takes no new version, the node is let in as one that has
+// lost its disk, perhaps by a member that cannot reach the root and has missed the name's removal.
+// So it asks the nodes that would know, and joins through one that is further on.
+func (b *Bootstrap) join(ctx context.Context, member greeting, others []greeting) (
+	*topology.Topology, error) {
+	t, err := b.joinThrough(ctx, member)
+	if err != nil || t.Version == 1 || t.Version > member.Version || t.Node(b.Self.Name) == nil {
+		return t, err
+	}
+	var informed []string
+	cell := t.Node(b.Self.Name).Cell
+	for _, n := range t.Members() {
+		if n.Name != b.Self.Name && (n.Cell == cell || slices.Contains(t.Root.Nodes, n.Name)) {
+			informed = append(informed, n.Peer)
+		}
+	}
+	answers, _ := b.greet(ctx, informed, time.Second)
+	for _, g := range slices.Concat(others, answers) {
+		if g.Cluster == member.Cluster && g.Version > member.Version {
+			member = g
+		}
+	}
+	if member.Version <= t.Version {
+		return t, nil
+	}
+	return b.joinThrough(ctx, member)
+}
+
+func (b *Bootstrap) joinThrough(ctx context.Context, member greeting) (*topology.Topology, error) {
+	t, err := b.members.Join(ctx, member.address)
+	if err == nil && t.Cluster != member.Cluster {
+		err = fmt.Errorf("%s has passed to another cluster", member.address)
+	}
+	return t, err
 }
 
 // ownClusters returns the answers of nodes whose cluster this one may join, and what is wrong with

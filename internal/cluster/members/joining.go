@@ -75,6 +75,10 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 	if v == nil {
 		return nil, m.Check()
 	}
+	if !q.Moved && v.Version > 1 && v.Node(n.Name) != nil {
+		m.refresh(ctx) // the name may have been removed, and a blank machine is then another node
+		v = m.View()
+	}
 	old := v.Node(n.Name)
 	member := old != nil && old.State != topology.Removed
 	if member && !q.Moved {

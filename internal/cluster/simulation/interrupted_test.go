@@ -83,9 +83,6 @@ func (w *world) replaceMachine() (m *machine, old []byte) {
 	must(w.t, err)
 	p := w.running(w.machines[0])
 	w.eventually("it is removed", func() error { return p.node.Remove(p.ctx, m.name, nil) })
-	// A member that has not heard of that would take the next for the same node with an empty disk.
-	fleet := p.node.Fleet()
-	must(w.t, fleet.Spread(p.ctx, topology.Names(fleet.View().Members())))
 	w.locked(func() { w.format(m) })
 	w.start(m)
 	w.awaitReady(w.machines)
@@ -172,4 +169,45 @@ func TestARemovedMachineIsSentNoReplica(t *testing.T) {
 		w.kill(m)
 		time.Sleep(time.Minute) // for the calls that were held up
 	})
+}
+
+// The one seed that it reaches has missed the removal.
+func TestABlankMachineIsNotTakenForTheRemovedNode(t *testing.T) {
+	t.Parallel()
+	for name, rootAnswers := range map[string]bool{"the root knows": true, "a cell mate knows": false} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 1, 3, func(w *world) {
+				added := w.add(3)
+				seed, mate, m := added[0], added[1], added[2]
+				w.settle()
+				w.kill(m)
+				time.Sleep(2 * deadAfter)
+				w.locked(func() {
+					w.seed = seed
+					w.loses = func(from, to *machine) bool {
+						if from == m || to == m {
+							return from != m || to != seed && (to != mate || rootAnswers)
+						}
+						return from == seed || to == seed
+					}
+				})
+				p, old := w.running(w.machines[0]), w.topology().Node(m.name).Joined
+				w.eventually("it is removed", func() error { return p.node.Remove(p.ctx, m.name, nil) })
+				must(t, p.node.Fleet().Spread(p.ctx, []string{mate.name}))
+				if !rootAnswers {
+					w.slowSQL.Store(new(func([]byte) time.Duration { return 3 * time.Second }))
+				}
+				w.locked(func() { w.format(m) })
+				w.start(m)
+				time.Sleep(20 * time.Second)
+				w.slowSQL.Store(nil)
+				w.locked(func() { w.loses = nil })
+				w.awaitReady(w.machines)
+				time.Sleep(time.Minute)
+				if n := w.topology().Node(m.name); n.State != topology.Active || n.Joined == old {
+					t.Errorf("it is listed as %+v", n)
+				}
+			})
+		})
+	}
 }
