@@ -21,3 +21,7 @@ cut off. Where one boot began would not be enough, since B may have restarted on
 **Cost.** The frames have a new format, and their header 11 bytes more. After a node's start, some frames also carry about 200 bytes for
 each node that their sender knows, and the log has a record of that size for each peer. With A set aside and B down, the database waits for a
 rescue, where it used to go on without the write.
+
+The histories of removed nodes are kept, since a node that served from an old disk may be removed before the witnesses of its two histories meet. Only disks that
+have sent frames to this very disk count, and at most 8 of a name besides those that hold replicas. Each takes up to 253 bytes of such a header, against a bound of 65 MiB
+on a message. To compare two lists took 0.4 ms with 100 disks, 17 ms with 1,000 and 1.8 s with 10,000, so at some 6,000 a node would look silent while it did.
