@@ -108,6 +108,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
 - [After a broken connection, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
+- [Text just below the smallest integer can leave an index on an expression behind](bug-number-below-all-integers-leaves-its-index.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
