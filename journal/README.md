@@ -253,6 +253,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A full disk ends reports and read-only transactions](bug-full-disk-ends-snapshots.md)
 - [A full response refused its batch's `ROLLBACK`, and later writes were lost](bug-full-response-refuses-its-rollback.md)
 - [With the Go driver, the rest of a transaction committed by itself](bug-go-driver-commits-the-rest.md)
+- [With the Go driver, the rest of a transaction committed by itself after a text with a `COMMIT`](bug-go-text-with-a-commit-frees-its-transaction.md)
 - [A rescue that was held up gave up nodes that had returned](bug-held-up-rescue-gives-up-running-nodes.md)
 - [An import gave up on an index that was very slow to check](bug-import-gives-up-on-slow-expressions.md)
 - [An import did not notice damage under some indexes](bug-import-misses-damage-in-some-indexes.md)
@@ -321,6 +322,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A follower whose peers had died exited 0 with files that lacked writes](bug-stop-beside-dead-peers-exits-0.md)
 - [A stop exited 0 beside a file that had gone out of use](bug-stop-exits-0-beside-a-file-out-of-use.md)
 - [A stop exited 75 for a deleted database, or for an election that nobody held](bug-stop-waits-for-a-deleted-database.md)
+- [After a `ROLLBACK` in doubt, stored SQL got `TRANSACTION_COMMITTED` for good](bug-stored-sql-stays-in-an-abandoned-transaction.md)
 - [After an outage, a connection said `TRANSACTION_COMMITTED` of transactions that never ran](bug-stream-stays-in-an-ended-transaction.md)
 - [Text that is not UTF-8 was changed without a word](bug-text-that-is-not-utf8-is-changed.md)
 - [A time limit that a call had spent waiting was recorded under its key](bug-time-limit-of-a-busy-node-is-recorded.md)

@@ -7,8 +7,8 @@ Status: fixed
 **Cause.** `libsql-client-go` sends several statements as a batch, and adds a `ROLLBACK` for the case that one fails. That ended the transaction, or
 acknowledged that it was lost, without the application's knowledge.
 
-**Fix.** In Hrana 2, a conditional `ROLLBACK` that ends a batch after a failure counts as unasked, if the transaction began before the batch and the
-batch has no `COMMIT`. Statements then fail until the next `ROLLBACK` (`database/executor.go`).
+**Fix.** In Hrana 2, a conditional `ROLLBACK` that ends a batch after a failure counts as unasked, if the transaction began before the batch
+([at first](bug-go-text-with-a-commit-frees-its-transaction.md) only if the batch had no `COMMIT`). Statements then fail until the next `ROLLBACK` (`database/executor.go`).
 
 **Test.** `clients.TestGoCommitsNoRestOfATransactionThatItsDriverRolledBack`, `database.TestABatchsOwnRollbackDoesNotFreeAnOuterTransaction`.
 

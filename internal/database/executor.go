@@ -487,22 +487,14 @@ func (x *executor) batch(steps []hrana.Step) {
 	x.out.End()
 }
 
-// rolledBackUnasked reports whether a batch has ended a transaction that it neither began nor meant to
-// commit, by a ROLLBACK for the case that a step fails. libsql-client-go adds that to any text of
+// rolledBackUnasked reports whether a batch's last step, which has ended a transaction that began before
+// the batch, is a ROLLBACK for the case that a step fails. libsql-client-go adds that to any text of
 // several statements, and in Hrana 2 the application cannot see that its transaction is over.
 func (x *executor) rolledBackUnasked(steps []hrana.Step, outcomes []hrana.Outcome) bool {
 	last := len(steps) - 1
-	if x.call.Kind != PipelineV2 || last < 1 || len(outcomes) != len(steps) ||
-		len(steps[last].Cond) == 0 || outcomes[last-1] == hrana.Succeeded {
-		return false
-	}
-	for i := range steps {
-		verb := x.stream.verb(&steps[i].Stmt)
-		if ends := verb == sqlite.Commit || verb == sqlite.Rollback; ends != (i == last) {
-			return false
-		}
-	}
-	return x.stream.verb(&steps[last].Stmt) == sqlite.Rollback
+	return x.call.Kind == PipelineV2 && last > 0 && len(outcomes) == len(steps) &&
+		len(steps[last].Cond) > 0 && outcomes[last-1] != hrana.Succeeded &&
+		x.stream.verb(&steps[last].Stmt) == sqlite.Rollback
 }
 
 func (x *executor) step(stmt *hrana.Stmt) hrana.Outcome {

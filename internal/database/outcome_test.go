@@ -502,6 +502,25 @@ func TestWhateverMayEndAnAbandonedTransactionLearnsThatItCommitted(t *testing.T)
 	}
 }
 
+func TestStoredSQLCountsAsItsTextAfterARollbackInDoubt(t *testing.T) {
+	const execute = `{"type":"execute","stmt":{"sql_id":1}}`
+	store := func(sql string) string { return `{"type":"store_sql","sql_id":1,"sql":` + quote(sql) + `}` }
+	for _, next := range []struct {
+		requests []string
+		want     string
+	}{
+		{[]string{execute}, "1,2"},
+		{[]string{`{"type":"close_sql","sql_id":1}`, store("ROLLBACK"), execute}, "ok ok " + errCommitted.Code},
+		{[]string{`{"type":"close_sql","sql_id":1}`, execute, "COMMIT"}, "ok SQL_NOT_FOUND ok"},
+	} {
+		c := withTable(t, Options{}).client()
+		c.expect("ok ok ok", store(all), "BEGIN", insertTwo)
+		<-c.send("COMMIT")
+		c.refuse("ROLLBACK", getAutocommit)
+		c.expect(next.want, next.requests...)
+	}
+}
+
 // Each call of a socket ends in a get_autocommit, which its client neither sent nor sees.
 func TestASocketDoesNotGoOnAfterARollbackInDoubt(t *testing.T) {
 	h := withTable(t, Options{})
@@ -536,9 +555,13 @@ func TestABatchsOwnRollbackDoesNotFreeAnOuterTransaction(t *testing.T) {
 	c.expect("ok", batch(all, all))
 	c.expect("NOT_APPLIED ok", insertTwo, "ROLLBACK")
 
-	// These are the application's own.
-	c.expect("ok ok 1", "BEGIN", batch(duplicate, "COMMIT"), all)
+	for _, first := range []string{duplicate, "BEGIN"} {
+		c.expect("ok ok SQLITE_ABORT ok", "BEGIN", batch(first, "COMMIT"), insertTwo, "ROLLBACK")
+	}
+
+	// These are the batch's own.
 	c.expect("ok 1", batch("BEGIN", duplicate), all)
+	c.expect("ok ok 1", "BEGIN", batch(all, "COMMIT"), all)
 
 	// And this one has committed, which a ROLLBACK that succeeds would deny.
 	c.expect("ok ok ok", "SAVEPOINT s", insertTwo, batch("RELEASE s", duplicate))

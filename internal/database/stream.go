@@ -67,7 +67,7 @@ func (s *stream) reset() {
 // movesOn forgets a transaction that the client has tried to roll back, unless the call asks about it.
 // Some clients keep their stream, and send no second ROLLBACK. None of what follows belongs to it.
 func (s *stream) movesOn(p *hrana.Pipeline) bool {
-	if s.mark < abandoned || s.mark == abandoned && beginsByEnding(p) {
+	if s.mark < abandoned || s.mark == abandoned && s.beginsByEnding(p) {
 		return false
 	}
 	s.step, s.ended, s.home, s.needsSnapshot, s.opening = step{}, notEnded, "", false, ""
@@ -76,20 +76,34 @@ func (s *stream) movesOn(p *hrana.Pipeline) bool {
 }
 
 // beginsByEnding reports whether a call's first statement, if it has any, makes sense only in a
-// transaction, which it may end.
-func beginsByEnding(p *hrana.Pipeline) bool {
+// transaction, which it may end. One whose text is missing may have been meant so.
+func (s *stream) beginsByEnding(p *hrana.Pipeline) bool {
+	ahead := *s
+	ahead.stored = slices.Clone(s.stored)
 	for i := range p.Requests {
 		r := &p.Requests[i]
 		stmt := &r.Stmt
 		if r.Type == hrana.Batch && len(r.Steps) > 0 {
 			stmt = &r.Steps[0].Stmt
 		} else if r.Type != hrana.Execute && r.Type != hrana.Sequence {
+			ahead.followStore(r)
 			continue
 		}
-		verb := sqlite.VerbOf(stmt.SQL)
-		return stmt.SQL == nil || verb == sqlite.Commit || verb == sqlite.Rollback || verb == sqlite.MayEnd
+		text, err := ahead.text(stmt)
+		verb := sqlite.VerbOf(text)
+		return err != nil || verb == sqlite.Commit || verb == sqlite.Rollback || verb == sqlite.MayEnd
 	}
 	return true
+}
+
+// followStore stores or forgets SQL, if the request would.
+func (s *stream) followStore(r *hrana.Request) {
+	switch r.Type {
+	case hrana.StoreSQL:
+		_ = s.store(r.Stmt.SQLID, r.Stmt.SQL)
+	case hrana.CloseSQL:
+		s.forget(r.Stmt.SQLID)
+	}
 }
 
 // recover is what a statement does in a transaction that has ended.
@@ -139,10 +153,8 @@ func (s *stream) verbs(p *hrana.Pipeline) iter.Seq[sqlite.Verb] {
 	return func(yield func(sqlite.Verb) bool) {
 		for i, more := 0, true; more && i < len(p.Requests); i++ {
 			switch r := &p.Requests[i]; r.Type {
-			case hrana.StoreSQL:
-				_ = s.store(r.Stmt.SQLID, r.Stmt.SQL)
-			case hrana.CloseSQL:
-				s.forget(r.Stmt.SQLID)
+			case hrana.StoreSQL, hrana.CloseSQL:
+				s.followStore(r)
 			case hrana.Sequence:
 				more = yield(sqlite.MayEnd)
 			case hrana.Execute:

@@ -135,16 +135,21 @@ func countLines(t *testing.T, db *sql.DB) map[string]int {
 // The driver sends several statements as a batch, with a ROLLBACK of its own in case one fails.
 func TestGoCommitsNoRestOfATransactionThatItsDriverRolledBack(t *testing.T) {
 	db := open(t, startCluster(t), "acme")
-	tx, err := db.Begin()
-	check(t, err)
-	_, err = tx.Exec("INSERT INTO lines VALUES ('a', 5)")
-	check(t, err)
-	if _, err := tx.Exec("SELECT 1; INSERT INTO lines VALUES (NULL, 0)"); err == nil {
-		t.Error("a null ref was taken")
-	}
-	_, inserted := tx.Exec("INSERT INTO lines VALUES ('a', -5)")
-	committed := tx.Commit()
-	if lines := countLines(t, db); len(lines) > 0 || inserted == nil || committed == nil {
-		t.Errorf("left %v, after %v and %v", lines, inserted, committed)
+	for _, text := range []string{
+		"SELECT 1; INSERT INTO lines VALUES (NULL, 0)",
+		"BEGIN; INSERT INTO lines VALUES ('b', 0); COMMIT",
+	} {
+		tx, err := db.Begin()
+		check(t, err)
+		_, err = tx.Exec("INSERT INTO lines VALUES ('a', 5)")
+		check(t, err)
+		if _, err := tx.Exec(text); err == nil {
+			t.Errorf("%s was taken", text)
+		}
+		_, inserted := tx.Exec("INSERT INTO lines VALUES ('a', -5)")
+		committed := tx.Commit()
+		if lines := countLines(t, db); len(lines) > 0 || inserted == nil || committed == nil {
+			t.Errorf("%s left %v, after %v and %v", text, lines, inserted, committed)
+		}
 	}
 }
