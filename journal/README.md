@@ -328,6 +328,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A time limit that a call had spent waiting was recorded under its key](bug-time-limit-of-a-busy-node-is-recorded.md)
 - [A surviving tombstone revoked the tokens of the name's next database](bug-tombstone-revokes-the-next-database.md)
 - [An open transaction keeps most of what a busy node lends](bug-transaction-keeps-a-busy-nodes-loans.md)
+- [Several open transactions kept most of what a busy node lends](bug-transactions-keep-a-busy-nodes-loans-together.md)
 - [With all disks full, a database could be neither read nor deleted, for good](bug-two-followers-without-room.md)
 - [Undoing a migration gave a database the export of an earlier one of its name](bug-undo-restores-a-namesake.md)
 - [Undoing a migration brought back a database that had been deleted meanwhile](bug-undo-revives-a-deleted-database.md)

@@ -14,4 +14,4 @@ counting only that time. In the same load that took 97 s, in which 20 reads were
 
 **Test.** `database.TestATransactionDoesNotKeepMostOfWhatABusyNodeLends`.
 
-**Cost.** On a busy node, a transaction of over 128 MiB that lasts over 30 s can get `NOT_APPLIED`. Several smaller ones, of different databases, can still take all the room together.
+**Cost.** On a busy node, a transaction of over 128 MiB that lasts over 30 s can get `NOT_APPLIED`. [Several smaller ones](bug-transactions-keep-a-busy-nodes-loans-together.md) could still take all the room together.

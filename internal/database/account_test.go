@@ -285,3 +285,24 @@ func TestATransactionDoesNotKeepMostOfWhatABusyNodeLends(t *testing.T) {
 	refusedForADay()
 	keeper.expect("NOT_APPLIED", "SELECT 1")
 }
+
+func TestTransactionsDoNotKeepTogetherMostOfWhatABusyNodeLends(t *testing.T) {
+	node := memory.NewAccount(256 << 20) // which lends 64 MiB
+	h := newFake(t, Options{
+		pool: &sqlite.Pool{Size: 1 << 30, Node: node}, TransactionTimeout: time.Hour, MaxCallTime: time.Hour,
+		IdleTimeout: time.Hour,
+	})
+	h.pool = pages.NewPool(disk.NewMem(nil), pages.Options{Node: node})
+	keeper, other := h.client(), h.clientOf(2)
+	refusedForADay := func() {
+		node.Borrow(0, 1<<30)
+		h.atRest(func(t *tenant) { t.lookedAt -= 24 * time.Hour })
+	}
+	other.expect("ok ok ok", "CREATE TABLE bulk(b)", "BEGIN", megabytes(18))
+	keeper.expect("ok ok ok", "CREATE TABLE bulk(b)", "BEGIN", megabytes(16))
+	refusedForADay()
+	keeper.expect("ok", megabytes(4)) // which makes it the larger
+	refusedForADay()
+	keeper.expect("NOT_APPLIED", "SELECT 1")
+	other.expect("ok", "COMMIT")
+}

@@ -75,7 +75,7 @@ func (a *Account) room() int64 {
 	return min(max(sizeParts*a.part-a.pending.Load()-a.rest.Load(), a.least), a.most)
 }
 
-// Crowds reports whether a loan of this size alone leaves too little for the largest results.
+// Crowds reports whether loans of this size alone leave too little for the largest results.
 func (a *Account) Crowds(bytes int64) bool { return a != nil && bytes > a.room()-a.least/2 }
 
 // Repay ends a loan, or a part of it.

@@ -42,6 +42,8 @@ type account struct {
 	parked    *claim
 	waiting   []*claim // the oldest first
 	writes    uint64   // counts those that were charged
+	// open has the claims of transactions that have paused, for as long as they have something reserved.
+	open map[*claim]struct{}
 }
 
 // A claim is one head's part. It is guarded by account.mu.
@@ -168,7 +170,9 @@ func (a *account) next() *claim {
 
 // change books bytes, which may be negative, to a part of a claim.
 func (a *account) change(c *claim, part *int64, bytes int64) {
-	*part, c.total = *part+bytes, c.total+bytes
+	if *part, c.total = *part+bytes, c.total+bytes; c.reserved == 0 {
+		delete(a.open, c)
+	}
 	if a.count(c, bytes); c.total == 0 && c == a.parked {
 		a.parked = nil
 	} else if c.total == 0 && c == a.overdrawn && !slices.Contains(a.waiting, c) {
@@ -279,7 +283,9 @@ func (h *Head) Pause() {
 	if a := &h.store.pool.account; h.reserves {
 		a.mu.Lock()
 		defer a.mu.Unlock()
-		h.claim.paused = true
+		if h.claim.paused = true; h.claim.reserved > 0 {
+			a.open[&h.claim] = struct{}{}
+		}
 		a.wakeNext(nil)
 	}
 }
@@ -304,7 +310,7 @@ func (h *Head) KeepsOthersOut() bool {
 }
 
 // Hoards reports whether the head's transaction is parked on more of the node's loans than all other
-// writes may have together, or has most of what a busy node still lends.
+// writes may have together, or if it and the smaller ones have most of what a busy node still lends.
 func (h *Head) Hoards() bool {
 	if !h.reserves {
 		return false
@@ -313,7 +319,21 @@ func (h *Head) Hoards() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	c := &h.claim
-	return a.parked == c && c.total > a.size || a.overdrawn != c && a.node.Crowds(c.blocks+c.reserved)
+	return a.parked == c && c.total > a.size || a.overdrawn != c && a.node.Crowds(a.withSmaller(c))
+}
+
+// withSmaller returns what a claim's transaction has borrowed, together with the open ones that have less.
+// Of two that have the same, the older counts as smaller.
+func (a *account) withSmaller(c *claim) int64 {
+	own := c.blocks + c.reserved
+	sum := own
+	for other := range a.open {
+		has := other.blocks + other.reserved
+		if other != a.overdrawn && (has < own || has == own && other.age < c.age) {
+			sum += has
+		}
+	}
+	return sum
 }
 
 // WaitWith has writes wait for memory. Without a sleeper they fail with ErrNoMemory at once.

@@ -87,6 +87,7 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	}
 	p := &Pool{fs: fs, options: o}
 	p.account.size, p.account.node = cmp.Or(o.MaxWriteBytes, 256<<20), o.Node
+	p.account.open = map[*claim]struct{}{}
 	p.account.free = int(min(p.account.size/freeShare, maxFree))
 	p.holdings.maxMemory, p.holdings.little = o.MaxReplayBytes, o.MaxReplayBytes
 	p.holdings.maxDisk.Store(math.MaxInt64)
