@@ -76,6 +76,9 @@ func (c *Call) revoked(notBefore int64) bool {
 	return c.IssuedAt != 0 && c.IssuedAt < notBefore
 }
 
+// newerThan reports whether the caller's token was made at a later NotBefore than this.
+func (c *Call) newerThan(notBefore int64) bool { return c.Bound && c.IssuedAt > notBefore }
+
 // Status is the outcome of a call. The values travel between nodes.
 type Status uint8
 

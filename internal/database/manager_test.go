@@ -209,3 +209,21 @@ func TestABoundTokenNeedsTheVeryCutoffThatItWasMadeAt(t *testing.T) {
 		(&client{h: h, call: Call{IssuedAt: epoch, Bound: true}}).expect(want, all)
 	}
 }
+
+// It may have missed a revocation, or its database's deletion and the creation of the name's next.
+func TestADeposedLeaderRefusesNoGoodTokenOrBaton(t *testing.T) {
+	baton := string(new(batonCodec).encode(new(stream), 2))
+	for want, c := range map[string]client{
+		"unauthorized": {call: Call{IssuedAt: 101, Bound: true}},
+		"bad_request":  {baton: baton},
+	} {
+		h := withTable(t, Options{})
+		h.set(func() { h.settings.NotBefore, h.paused = 100, true })
+		c.h = h
+		reply := c.send(all)
+		h.await("it is answered or waits", func() bool { return len(reply)+len(h.commits) > 0 })
+		h.depose(multiraft.ErrNotApplied, false)
+		c.again().check(reply, "not_leader")
+		c.expect(want, all)
+	}
+}

@@ -80,6 +80,9 @@ func (t *tenant) overtake() {
 		if t.refuseUnrecorded(j, now) {
 			return true
 		}
+		if j.newerThan(settings.NotBefore) {
+			return false // see dispatch
+		}
 		o, ok := t.overtakerFor(x, j)
 		if !ok {
 			return false

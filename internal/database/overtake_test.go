@@ -246,3 +246,15 @@ func TestReadsArePatientWithATurnWhileTheWholeNodeIsSlow(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadThatOvertakesAtADeposedLeaderKeepsItsNewToken(t *testing.T) {
+	h := withTable(t, overtaking)
+	h.client().send(endlessWrite...)
+	h.awaitStatement()
+	reply := (&client{h: h, call: Call{IssuedAt: 10, Bound: true}}).send(all)
+	h.client().soon("1", all) // which overtakes no sooner than that one could
+	h.client().soon("1", all)
+	if len(reply) > 0 {
+		t.Errorf("no majority has confirmed the answer %+v", <-reply)
+	}
+}

@@ -81,11 +81,19 @@ func (t *tenant) next(now time.Duration) *job {
 
 // dispatch decides where a call runs.
 func (t *tenant) dispatch(x *executor, j *job) {
+	// A leader that has been deposed would refuse a token from after a revocation that it has missed, and
+	// the tokens and batons of the name's next database.
+	if j.newerThan(t.settings.NotBefore) && t.confirmFirst(j) {
+		return
+	}
 	if r, bad := t.refuseToken(j, t.settings); bad {
 		t.answer(j, r)
 		return
 	}
 	if err := x.load(j); err != nil {
+		if err == errBaton && t.confirmFirst(j) {
+			return
+		}
 		reply, short := shortage(err)
 		if !short {
 			reply = Reply{Status: BadRequest, Message: err.Error()}
@@ -95,7 +103,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	}
 	s := x.stream.step
 	j.recorded = s.commitRow != 0 // it gets the transaction's next step, or its fate
-	if t.confirmFirst(x, j) || t.refer(&x.stream, j) || t.continueOnReader(x, j) {
+	// A transaction on a snapshot needs no majority, but only the present leader knows that the token has
+	// not been revoked, nor the database deleted.
+	if x.stream.home != "" && t.confirmFirst(j) || t.refer(&x.stream, j) || t.continueOnReader(x, j) {
 		return
 	}
 	if t.txn != nil && t.txn.step.txn == s.txn {
@@ -130,6 +140,20 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	default:
 		t.divert(j)
 	}
+}
+
+// confirmFirst reports whether a call must wait for a majority to confirm this leader, and come again.
+// Its transaction is not touched, and so outlives a failure of this.
+func (t *tenant) confirmFirst(j *job) bool {
+	switch {
+	case j.admitted:
+		return false
+	case t.leadership.Admit(false) == multiraft.ErrNoQuorum:
+		t.answer(j, refusal(multiraft.ErrNoQuorum))
+	default:
+		t.hold(j, nil)
+	}
+	return true
 }
 
 func (t *tenant) refuseToken(j *job, settings multiraft.Settings) (_ Reply, bad bool) {

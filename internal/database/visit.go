@@ -33,21 +33,6 @@ func (t *tenant) share(j *job) bool {
 	return true
 }
 
-// confirmFirst reports whether a call for a transaction on a snapshot must wait for a majority, and
-// come again. The snapshot needs none, but only the present leader knows that the token has not been
-// revoked, nor the database deleted. The transaction is not touched, so it outlives a failure of this.
-func (t *tenant) confirmFirst(x *executor, j *job) bool {
-	switch {
-	case x.stream.home == "" || j.admitted:
-		return false
-	case t.leadership.Admit(false) == multiraft.ErrNoQuorum:
-		t.answer(j, refusal(multiraft.ErrNoQuorum))
-	default:
-		t.hold(j, nil)
-	}
-	return true
-}
-
 // refer reports whether it has sent a call to the node that has its transaction.
 func (t *tenant) refer(s *stream, j *job) bool {
 	home := s.home
