@@ -63,7 +63,7 @@ func (m *Members) Run(ctx context.Context) error {
 		v := m.View()
 		if v.Version > recorded {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
-			err := m.save(v.Topology)
+			err := m.save(nil)
 			switch m.Upkeep.Note("saving the list of nodes", err); {
 			case errors.Is(err, disk.ErrSync):
 				return err
@@ -97,7 +97,17 @@ func (m *Members) Run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-func (m *Members) save(t *topology.Topology) error {
+// save records the view as it is by then, and a time unless that is nil.
+func (m *Members) save(now *record.Time) error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	if now != nil {
+		m.time = *now
+	}
+	return m.write(m.View().Topology)
+}
+
+func (m *Members) write(t *topology.Topology) error {
 	return record.Write(m.FS,
 		record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t, Time: m.time})
 }

@@ -47,8 +47,5 @@ func (m *Members) RestoreTime(t record.Time) {
 }
 
 func (m *Members) saveTime(running bool) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.time = record.Time{Latest: m.Clock.Latest(), Served: m.Clock.Served(), Running: running}
-	return m.save(m.View().Topology)
+	return m.save(&record.Time{Latest: m.Clock.Latest(), Served: m.Clock.Served(), Running: running})
 }

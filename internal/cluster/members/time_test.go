@@ -1,0 +1,59 @@
+package members
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/upkeep"
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// heldFS holds up each rename until release is closed.
+type heldFS struct {
+	disk.FS
+	renaming, release chan struct{}
+}
+
+func (h heldFS) Rename(from, to string) error {
+	h.renaming <- struct{}{}
+	<-h.release
+	return h.FS.Rename(from, to)
+}
+
+func TestTheTimeAndTheTopologyAreRecordedInTurn(t *testing.T) {
+	fs := heldFS{disk.NewMem(nil), make(chan struct{}, 2), make(chan struct{})}
+	log, self := slog.New(slog.DiscardHandler), topology.Node{Name: "n1"}
+	m := New(&env.Env{
+		Self: self, FS: fs, Clock: auth.NewClock(nil), Log: log, Upkeep: upkeep.NewTracker(log),
+	}, "")
+	top := topology.New("cluster", []topology.Node{self})
+	top.Lay(func() uint64 { return 1 })
+	// Run records this version, and ends.
+	m.view.Store(&View{Topology: top, Self: topology.Node{State: topology.Removed}})
+	m.wake.Ring()
+	ended := make(chan error)
+	go func() { ended <- m.Run(context.Background()) }()
+	<-fs.renaming
+
+	m.Clock.Admit(7)
+	go func() { ended <- m.saveTime(true) }()
+	select {
+	case <-fs.renaming:
+		t.Error("two writers share the temporary file")
+	case <-time.After(100 * time.Millisecond):
+	}
+	close(fs.release)
+	if err := errors.Join(<-ended, <-ended); err == nil || err.Error() != ErrRemoved.Error() {
+		t.Fatal(err)
+	}
+	if r, err := record.Read(fs, self.Name, log); r.Topology == nil || r.Time.Served != 7 {
+		t.Errorf("the record is %+v: %v", r, err)
+	}
+}
