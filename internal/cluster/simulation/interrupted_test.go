@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
@@ -210,4 +212,68 @@ func TestABlankMachineIsNotTakenForTheRemovedNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rescueFirstPage loses the rest of a shard's nodes, and gets no further than the directory.
+func (w *world) rescueFirstPage(stale *machine, lost []string) *process {
+	w.killNamed(lost)
+	w.start(stale)
+	time.Sleep(time.Second)
+	p := w.running(stale)
+	page, err := p.node.RescueAll(p.ctx, "", lost)
+	if err != nil || page.Next == "" {
+		w.t.Fatalf("%+v: %v", page, err)
+	}
+	return p
+}
+
+// It has long found its own databases listed, and never had a replica of this one.
+func TestARescueWaitsForANodeThatMayRememberADeletion(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 6, func(w *world) {
+		w.settle()
+		stale, witness, lost := w.survivors("acme")
+		p := w.running(witness)
+		w.placeOn(p.create("acme"), stale.name, lost[0], lost[1])
+		w.kill(stale)
+		time.Sleep(time.Second)
+		must(t, p.node.Delete(p.ctx, acme))
+		p = w.rescueFirstPage(stale, lost)
+		w.seed = stale
+		w.add(2) // so that the directory can do without the witness
+		time.Sleep(time.Minute)
+		w.kill(witness)
+		time.Sleep(10 * time.Second)
+		if _, err := p.node.Rescue(p.ctx, acme, "", lost); err == nil ||
+			!strings.Contains(err.Error(), "--lost "+witness.name) {
+			t.Errorf("while the witness is down: %v", err)
+		}
+		w.start(witness)
+		w.eventually("everything is rescued", func() error { return w.rescueAll(lost, stale) })
+		if status := p.write("acme"); status != database.NoGroup {
+			t.Errorf("a write to a deleted database got %v", status)
+		}
+	})
+}
+
+// Only that node would name the database, so nothing else on the page is left unrescued.
+func TestARescueOfEverythingFailsWhileANodeMayHaveAForgottenDatabase(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		p, silent := w.running(w.machines[0]), w.machines[1]
+		w.kill(silent)
+		time.Sleep(10 * time.Second)
+		_, err := p.node.RescueAll(p.ctx, "-", nil)
+		must(t, err)
+		must(t, p.node.Fleet().Amend(p.ctx, func(t *topology.Topology) error {
+			t.CountRescue()
+			return nil
+		}))
+		if page, err := p.node.RescueAll(p.ctx, "-", nil); !errors.Is(err, cluster.ErrRefused) {
+			t.Errorf("it reports %+v: %v", page, err)
+		}
+		_, err = p.node.RescueAll(p.ctx, "-", []string{silent.name})
+		must(t, err)
+	})
 }
