@@ -317,6 +317,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Small writes are rationed for what bulk work has done](bug-small-writes-are-rationed-for-bulk-work.md)
 - [A WebSocket denied a transaction that had committed](bug-socket-forgets-a-commit-in-doubt.md)
 - [Over a WebSocket, long SQL that is not ASCII failed with `SQL_NOT_FOUND`](bug-socket-store-too-small.md)
+- [A healthy cluster spilled acknowledged writes, and its log passed the limit](bug-sound-followers-spill.md)
 - [A stop that had left nothing out exited 75](bug-sound-stop-exits-75.md)
 - [A stalled split stopped migrations, hints and janitors for the names that were not moving](bug-stalled-split-stops-the-other-half.md)
 - [A follower whose peers had died exited 0 with files that lacked writes](bug-stop-beside-dead-peers-exits-0.md)

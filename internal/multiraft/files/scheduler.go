@@ -427,6 +427,9 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 		return age
 	}
 	if f.log.MustSpill() {
+		if f.state == sound && f.running() && !f.owesCheckpoint() && f.log.AwaitCommit() {
+			return age
+		}
 		s.stuck = append(s.stuck, f)
 	}
 	return 0

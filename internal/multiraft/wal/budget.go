@@ -49,6 +49,8 @@ const (
 	// shortAt: the node refuses writes, and pulls little for recoveries. The rest is for what its
 	// leaders send, since dropping that would only add recoveries to the disks' work.
 	shortAt = 15.0 / 16
+	// A write of more than hugeAbove is spilled rather than waited for.
+	hugeAbove = 1.0 / 8
 	// What no stream needs is kept up to keptForLag while a follower is away or behind, and otherwise
 	// up to keptAlways.
 	keptAlways, keptForLag = 1.0 / 8, 7.0 / 8
@@ -112,6 +114,17 @@ func (s *Stream) MustSpill() bool {
 	excess := s.Age() - s.w.budget.age(oldAt)
 	return excess > 0 && (s.w.loop.Since(s.wroteAt) > spillAfter ||
 		excess > s.Bytes(s.Base()+1, s.Last()+1))
+}
+
+// AwaitCommit reports whether a stream that must spill for want of a commit gets a moment more. A
+// follower hears of one late, and a small log can go round meanwhile. It waits at most spillAfter for
+// each base, and not at all for a huge write, so that neither holds up the writes of others.
+func (s *Stream) AwaitCommit() bool {
+	if s.awaited != s.Base()+1 {
+		s.awaited, s.awaitedFrom = s.Base()+1, s.wroteAt
+	}
+	return s.w.loop.Since(s.awaitedFrom) <= spillAfter &&
+		s.Bytes(s.Base()+1, s.Last()+1) <= s.w.budget.share(hugeAbove)
 }
 
 // Spill copies the stream's entries to a file of their own, so that the log can be freed without

@@ -43,6 +43,9 @@ type Stream struct {
 	held int
 	// wroteAt is when it last got a client's entry.
 	wroteAt time.Duration
+	// awaited is the entry whose commit the log last waited for, and awaitedFrom when that began.
+	awaited     uint64
+	awaitedFrom time.Duration
 }
 
 // NewStream returns the stream of a new replica. It is of no use until [Stream.Restore].

@@ -1,0 +1,20 @@
+# A healthy cluster spilled acknowledged writes, and its log passed the limit
+
+Status: fixed
+
+**Found by.** The outside check of the promises.
+
+**How it showed.** Three nodes with `--log-limit 16MiB` had no fault, and one client that wrote 200 KB or 900 KB to its databases in turn. `log/` reached
+19 MiB, all of the excess in spill files. With writes of 3 MB it reached 32 MiB, and up to 61 MiB in a later run. Nothing was lost.
+
+**Cause.** A follower hears of a commit with the next entry, or after 250 ms. If the log grew by a quarter meanwhile, the follower took that write for one that
+cannot be checkpointed, and spilled it so that the other writes could go on.
+
+**Fix.** The log waits up to a second for that commit, as it does for a checkpoint, and refuses writes if it fills meanwhile (`wal/budget.go`).
+
+A write of over an eighth of the limit is still spilled at once, as the writes of 3 MB were. That is the promise's exception for huge writes and spills. Waiting for those too
+kept the log at 18 MiB, but had small writes refused behind a large one, in 6 of 100 runs of `sim.TestALargeWriteHoldsUpNoSmallOnesWhileAFollowerIsOutrun`.
+
+**Test.** `sim.TestAFollowerDoesNotSpillAWriteThatIsAboutToCommit`.
+
+**Cost.** A log that goes round within a second has a few more writes refused.
