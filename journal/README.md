@@ -113,6 +113,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
 - [Disks that are far too slow can still bring elections and long waits](bug-slow-disks-still-bring-elections.md)
+- [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
 - [After an old disk has been believed, the last copy of a lost write can be overwritten](bug-some-forks-go-unnoticed.md)
 - [A token that is dated beyond any time that the cluster knows outlives a revocation](bug-token-dated-beyond-the-cluster.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](bug-unreadable-batches-in-two-logs.md)
@@ -239,6 +240,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A node with a damaged replica could crash as it started](bug-damaged-replica-crashes-the-start.md)
 - [Large calls with many arguments kill a node](bug-decoded-calls-are-in-no-account.md)
 - [Survivors forgot the deletions of their last second, and a rescue revived those databases](bug-deletion-forgotten-in-a-power-cut.md)
+- [A deposed leader called a good token revoked](bug-deposed-leader-refuses-a-good-token.md)
 - [DROP TABLE changed another table's rows in spite of its guard](bug-drop-table-reaches-others-by-a-detour.md)
 - [On a WebSocket, a transaction committed without a statement that had met an expired token](bug-expired-token-leaves-a-gap.md)
 - [Clearing up after a failed sync could hide it](bug-failed-sync-hidden-by-clean-up.md)
@@ -295,6 +297,8 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [RENAME COLUMN made a column that was computed from itself](bug-renamed-column-is-computed-from-itself.md)
 - [Repeats of a call that overtook together left snapshots open for ever](bug-repeats-that-overtake-leak-snapshots.md)
 - [Repeats of a keyed call with a large result kill a node](bug-repeats-wait-for-their-commit-in-no-account.md)
+- [A rescue of everything exited 0 beside a database without a majority](bug-rescue-of-all-misses-a-forgotten-database.md)
+- [A rescue revived deleted databases while the node that remembered their deletion was down](bug-rescue-skips-a-silent-witness.md)
 - [A node could not restart on a disk with no free block](bug-restart-with-no-free-block.md)
 - [A restarted leader exited 0 without a write that it had acknowledged](bug-restarted-leader-exits-0.md)
 - [The results of running calls could kill a node](bug-results-of-running-calls.md)
@@ -320,6 +324,8 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A healthy cluster spilled acknowledged writes, and its log passed the limit](bug-sound-followers-spill.md)
 - [A stop that had left nothing out exited 75](bug-sound-stop-exits-75.md)
 - [A stalled split stopped migrations, hints and janitors for the names that were not moving](bug-stalled-split-stops-the-other-half.md)
+- [A node that was stopped just after its start exited 0 without a write that it had acknowledged](bug-stop-before-admission-exits-0.md)
+- [Beside a rotted replica, a follower exited 0 without a write that it had helped to acknowledge](bug-stop-beside-a-rotted-replica-exits-0.md)
 - [A follower whose peers had died exited 0 with files that lacked writes](bug-stop-beside-dead-peers-exits-0.md)
 - [A stop exited 0 beside a file that had gone out of use](bug-stop-exits-0-beside-a-file-out-of-use.md)
 - [A stop exited 75 for a deleted database, or for an election that nobody held](bug-stop-waits-for-a-deleted-database.md)
@@ -331,6 +337,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [An open transaction keeps most of what a busy node lends](bug-transaction-keeps-a-busy-nodes-loans.md)
 - [Several open transactions kept most of what a busy node lends](bug-transactions-keep-a-busy-nodes-loans-together.md)
 - [With all disks full, a database could be neither read nor deleted, for good](bug-two-followers-without-room.md)
+- [Two writers shared the temporary file of `cluster.json`](bug-two-writers-of-the-record.md)
 - [Undoing a migration gave a database the export of an earlier one of its name](bug-undo-restores-a-namesake.md)
 - [Undoing a migration brought back a database that had been deleted meanwhile](bug-undo-revives-a-deleted-database.md)
 - [One tenant kills a node by not reading its refusals](bug-unread-refusals-kill-a-node.md)

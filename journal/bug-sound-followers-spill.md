@@ -12,8 +12,7 @@ cannot be checkpointed, and spilled it so that the other writes could go on.
 
 **Fix.** The log waits up to a second for that commit, as it does for a checkpoint, and refuses writes if it fills meanwhile (`wal/budget.go`).
 
-A write of over an eighth of the limit is still spilled at once, as the writes of 3 MB were. That is the promise's exception for huge writes and spills. Waiting for those too
-kept the log at 18 MiB, but had small writes refused behind a large one, in 6 of 100 runs of `sim.TestALargeWriteHoldsUpNoSmallOnesWhileAFollowerIsOutrun`.
+The writes of 200 KB then kept the limit. [Larger ones may not](bug-small-log-spills-without-a-fault.md).
 
 **Test.** `sim.TestAFollowerDoesNotSpillAWriteThatIsAboutToCommit`.
 
