@@ -22,8 +22,9 @@ Each bug's file has its own cost. This is their sum, as far as it has been measu
 | The busiest idle node's CPU, % | 1.1, 0.9, 0.9 | 1.4, 1.2, 1.3 |
 | Its syncs a second | 1, 0, 0 | 7, 7, 7 |
 
-Every audit passed. Under steady load the two cannot be told apart. Failover was slower in each pair of runs, and the cause was not looked for; the same
-measurement of 46962dc gave 291, 409 and 290 ms against 533, 350 and 544. An idle node now syncs, so that
+Every audit passed. Under steady load the two cannot be told apart. Failover was slower in each pair of runs, but the same
+measurement of 46962dc gave 291, 409 and 290 ms against 533, 350 and 544. Six kills of a later build, with three nodes at 3,000 writes/s on a shared
+machine, gave 208 to 401 ms against 154 to 376, and the code shows no cause. An idle node now syncs, so that
 [an old disk](bug-loss1-old-disk-votes-without-a-witness.md) looks old. Not measured here: later commits, reference nodes, full size, long runs, and
 interactive transactions, whose every call now [waits for a majority](bug-access3-revoked-token-reads-in-its-transaction.md).
 
