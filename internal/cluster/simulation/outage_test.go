@@ -250,6 +250,12 @@ func TestMostOfACellDoesNotFindADatabaseThatTheRestHasDeleted(t *testing.T) {
 		if survivor := w.byName[r.Nodes[2]]; !slices.Contains(left, survivor) {
 			left = append(left, survivor)
 		}
+		// Now and then the others are just the root's nodes, without which nothing can be rescued.
+		root := slices.DeleteFunc(slices.Clone(top.Root.Nodes),
+			func(node string) bool { return slices.Contains(r.Nodes[:2], node) })
+		if !slices.ContainsFunc(left, func(m *machine) bool { return slices.Contains(root, m.name) }) {
+			left = append(left, w.byName[root[0]])
+		}
 		lost := w.killAllBut(left)
 		time.Sleep(5 * time.Second)
 		p = w.running(left[0])
