@@ -30,10 +30,13 @@ func mended(best candidate, all []candidate) candidate {
 		if c.Flaws.Index < min(c.Index, sure) {
 			continue // it may be older than its log says, and another is known to have more
 		}
+		if c.Checksum != Passed {
+			c.Checksum, c.Integrity = Passed, Unchecked
+		}
 		// A replica whose file was out of use may have let later writes go, so it stays unverified.
-		c.others, c.Checksum, c.Integrity, c.Problems = all, Passed, Unchecked, nil
-		c.fault(fmt.Errorf("%d pages of %s were wrong, and have been taken from other copies. It passes "+
-			"its checksum now, but may lack the last writes", len(c.Flaws.Blocks), c.file()))
+		c.others, c.Problems = all, nil
+		c.fault(fmt.Errorf("%s was damaged, and %d pages have been taken from other copies. It passes "+
+			"its checksum now, but may lack the last writes", c.file(), len(c.Flaws.Blocks)))
 		return c
 	}
 	return best

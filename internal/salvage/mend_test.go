@@ -70,6 +70,21 @@ func TestTheLastWriteOfADamagedReplicaIsSalvaged(t *testing.T) {
 	chooseFrom(t, d.node, away.node).want(false, map[string][]byte{"unverified/acme.db": d.content})
 }
 
+func TestADamagedReplicaWhoseLogReplacesItsBadPageIsChosen(t *testing.T) {
+	for _, unconfirmed := range []uint64{0, 1, 2} {
+		d, away := newNode(1).create(1, "acme", 100_000), newNode(1).create(1, "acme", 100_000)
+		d.writePage(1)
+		d.writePage(5)
+		d.writePage(2)
+		d.commit(d.stream.Last() - unconfirmed)
+		check(d.mem.FlipBit(d.file(), 8*5*4096))
+		d.base.Damaged = true
+		d.saveBase(d.stream.Base().Index)
+		check(d.pool.Quarantine(d.dir))
+		chooseFrom(t, d.node, away.node).want(false, map[string][]byte{"unverified/acme.db": d.content})
+	}
+}
+
 // A replica whose file is damaged lets entries go that others have, so its log's base says more than
 // its file holds.
 func TestChooseMendsNoOldFileInPlaceOfALaterOne(t *testing.T) {

@@ -215,6 +215,9 @@ func (r *replay) build(c *Copy, source string, upTo uint64) error {
 	c.Index, c.Checksum = r.whole, verdict(found == want)
 	c.Term, _ = r.stream.Term(r.whole)
 	switch {
+	case found == want && r.base.Damaged && !r.base.Forgone && source != "":
+		// It is not sound, but the log has replaced its bad pages, so it is as good as one that is mended.
+		c.Flaws = &pages.Flaws{Size: want.Size, Sum: want.Sum, Index: r.surelyHas(want)}
 	case found == want:
 	case source == "":
 		c.fault(errors.New("its file is missing, and only the pages in the log are here"))

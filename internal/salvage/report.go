@@ -70,7 +70,8 @@ type Copy struct {
 	// Checksum says whether the file is what the log, or else the page hashes, say it should be.
 	Checksum  Verdict `json:"checksum"`
 	Integrity Verdict `json:"integrity"`
-	// Flaws are the pages that make it fail its checksum, if they are known.
+	// Flaws are the pages that make it fail its checksum, if they are known. Those of a file that was
+	// found damaged may be none.
 	Flaws *pages.Flaws `json:"flaws,omitempty"`
 	// Problems are the reasons not to trust it.
 	Problems []string `json:"problems,omitempty"`
