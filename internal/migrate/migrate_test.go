@@ -122,6 +122,16 @@ func TestAlterColumnHasForeignKeysOffIfItsFileSaysSo(t *testing.T) {
 	}
 }
 
+func TestARehearsalDoesNotTurnForeignKeysOffForAnAlterColumn(t *testing.T) {
+	alter := Migration{"a", "ALTER TABLE a ALTER COLUMN n TO n REFERENCES b"}.stored()
+	tidy := Migration{"b", "PRAGMA foreign_keys=OFF; DELETE FROM a"}.stored()
+	for _, scripts := range [][]script{{alter, tidy}, {tidy, alter}} {
+		if _, covered := transaction(scripts...); covered != 1 {
+			t.Errorf("a dry run from %s on has both in one transaction", scripts[0].name)
+		}
+	}
+}
+
 func TestARehearsalStopsWhereForeignKeysWouldDiffer(t *testing.T) {
 	on, off, either := script{foreignKeys: keysOn}, script{foreignKeys: keysOff}, script{}
 	if _, covered := transaction(either, off, either, off, on, either); covered != 4 {

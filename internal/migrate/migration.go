@@ -109,6 +109,7 @@ type parser struct {
 	// legacy says that it may have set legacy_alter_table. Whether the references to a table follow
 	// it to a new name then depends on foreign_keys.
 	legacy bool
+	alters bool // a column, which checks foreign keys where they are on
 }
 
 func (p *parser) parse(m Migration) error {
@@ -137,6 +138,9 @@ func (p *parser) parse(m Migration) error {
 	if len(p.statements) == 0 {
 		return errors.New("it holds no statement")
 	}
+	if p.alters && p.foreignKeys == eitherWay {
+		p.foreignKeys = keysOn // or a dry run might turn them off for a neighbour
+	}
 	return nil
 }
 
@@ -157,6 +161,7 @@ func (p *parser) add(statement string) error {
 	p.followSavepoints(action, savepoint)
 	p.legacy = p.legacy || slices.Contains(words, "PRAGMA") &&
 		strings.Contains(strings.ToLower(statement), "legacy_alter_table")
+	p.alters = p.alters || altersColumn.MatchString(outline)
 	// ALTER COLUMN only checks foreign keys, so where they are on, the check at a file's end will do too.
 	if !changesNoRow.MatchString(outline) || addsReferenceWithDefault(statement, words) ||
 		p.legacy && renamesTable.MatchString(outline) ||
