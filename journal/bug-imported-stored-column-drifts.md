@@ -15,7 +15,7 @@ and foreign keys. The file is sound when it is imported, so the import had nothi
 (`sqlite/stored.go`). So no later index or key can meet such a value. The error names the table, the column and both values, and says to rebuild the table
 with an ordinary column or a virtual one, which any version can do. To compute the values anew would have changed amounts unasked.
 
-This version's own SQL can leave a difference only in a column that sees whether a value came from `json()`. So that its exports import, such a column is not
+This version's own SQL can leave a difference only in a column that sees whether a value came from `json()`, or [is computed from JSONB](bug-jsonb-has-more-than-one-form.md). So that its exports import, such a column is not
 compared if the header says that this version wrote the file last. It could have no index, and now can have no foreign key either: an `UPDATE` of another
 column made its row an orphan. A table that has no room for a copy of each stored column, within SQLite's 2,000, is believed on the same terms.
 So is one that holds [the smallest integer](bug-number-below-all-integers-leaves-its-index.md), the one other exception that has been found.

@@ -72,8 +72,8 @@ func (v *verifier) mayHaveConvertedTwice(table string) (bool, error) {
 }
 
 // addTwins prepares checkStored for a table. A file that this version wrote last is believed where
-// its SQL can have left no way to compare: a column that sees a subtype, on which no index or key
-// can depend, and a table that has no room for more columns.
+// its SQL can have left no way to compare: a column that sees a subtype or the form of JSONB, on
+// which no index or key can depend, and a table that has no room for more columns.
 func (v *verifier) addTwins(table Object, columns []column) error {
 	sql, definitions := table.SQL, items(table.SQL)
 	room := int(C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_COLUMN, -1)) - len(columns)
@@ -86,7 +86,7 @@ func (v *verifier) addTwins(table Object, columns []column) error {
 		if generated == nil {
 			generated, hash = generatedColumns(table.SQL), maphash.String(complaintSeed, table.SQL)
 		}
-		if !v.foreign && (room == 0 || generated.dependsOnSubtype(c.name)) {
+		if !v.foreign && (room == 0 || generated.dependsOnSubtype(c.name) || generated.dependsOnForm(c.name)) {
 			continue
 		}
 		t := twin{table.Name, c.name, fmt.Sprintf("%x %d", hash, i)}

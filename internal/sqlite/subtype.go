@@ -56,7 +56,7 @@ func (t indexedTable) dependsOnSubtype(column string) bool {
 }
 
 // checkSubtypes fails if one of these CREATE INDEXes, or a UNIQUE, FOREIGN KEY or NOT NULL constraint
-// of their table, could see the subtype of a column.
+// of their table, could see the subtype of a column, or the form of JSONB: see jsonb.go.
 func checkSubtypes(table string, indexes ...string) error {
 	generated, virtual := generatedColumns(table), indexedTable{}
 	var keys, notNull []string
@@ -88,7 +88,8 @@ func checkSubtypes(table string, indexes ...string) error {
 		}
 		expressions = append(expressions, string(w))
 	}
-	return cmp.Or(generated.check(expressions, keys), virtual.check(nil, notNull))
+	return cmp.Or(generated.checkForms(slices.Concat(expressions, keys)),
+		generated.check(expressions, keys), virtual.check(nil, notNull))
 }
 
 // childColumns returns the columns that the FOREIGN KEYs among these constraints bind.

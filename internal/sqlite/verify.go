@@ -325,14 +325,14 @@ func (v *verifier) sortIndexes(table Object, schema []Object, added []column, am
 // reads "paid" as a string, TRUE as a number and OID as the row's id only while no column has that
 // name. Stock SQLite rebuilds no index when one gets it, or loses it.
 //
-// And another version of SQLite may have computed other entries.
+// And another version of SQLite may have computed other entries, as may jsonb_extract: see keepForms.
 func (v *verifier) isAmbiguous(sql string, added []column) bool {
 	for w := words(sql); len(w) > 0; {
 		inQuotes := w[0] == '"'
 		name := w.name()
 		is := func(other string) bool { return sameName(name, other) }
 		called := len(w) > 0 && w[0] == '(' || name == "|"
-		if slices.ContainsFunc(yieldingWords, is) ||
+		if slices.ContainsFunc(yieldingWords, is) || called && is("jsonb_extract") ||
 			v.foreign && called && slices.ContainsFunc(driftingWords, is) ||
 			inQuotes && slices.ContainsFunc(added, func(c column) bool { return is(c.name) }) {
 			return true
