@@ -235,10 +235,10 @@ func parseDotCommand(line string) (dotCommand, error) {
 			return err
 		}, nil
 	case ".tables":
-		return list("SELECT name " + userObjects + like +
+		return list("SELECT " + anyText("name") + userObjects + like +
 			" AND type IN ('table', 'view') ORDER BY name"), nil
 	case ".schema":
-		return list("SELECT sql || ';' " + userObjects + like + " AND sql NOT NULL"), nil
+		return list("SELECT " + anyText("sql || ';'") + userObjects + like + " AND sql NOT NULL"), nil
 	case ".mode":
 		format, ok := rowFormats[argument]
 		if !ok {
@@ -250,11 +250,16 @@ func parseDotCommand(line string) (dotCommand, error) {
 	}
 }
 
+// anyText selects a text even if it is not UTF-8. The bytes of a database in UTF-16 would be of no use.
+func anyText(expression string) string {
+	return fmt.Sprintf("iif(CAST('a' AS BLOB) = x'61', CAST(%[1]s AS BLOB), %[1]s) ", expression)
+}
+
 // printLines prints the first column of a query's rows, bare.
 func (s *shell) printLines(ctx context.Context, query string) error {
 	result, err := s.stream.Execute(ctx, query)
 	for _, row := range result.Rows {
-		for line := range strings.SplitSeq(row[0].Text(), "\n") {
+		for line := range strings.SplitSeq(strings.ToValidUTF8(row[0].Text(), "\uFFFD"), "\n") {
 			fmt.Fprintln(s.out, printable(strings.ReplaceAll(line, "\t", "    ")))
 		}
 	}

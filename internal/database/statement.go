@@ -244,7 +244,7 @@ func (x *executor) row(s *sqlite.Stmt, width int) error {
 		if len(v.Bytes) > room || v.Type == sqlite.Text && hrana.Outgrows(v.Bytes, room) {
 			return errResultTooLarge
 		}
-		if v.Type == sqlite.Text && !utf8.Valid(v.Bytes) {
+		if v.Type == sqlite.Text && !utf8.Valid(v.Bytes) && !s.IsExplain() { // which shows blobs as text
 			name, _ := s.ColumnName(i)
 			return &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf(
 				"column %.80q of the result has text that is not UTF-8; read it with CAST(... AS BLOB)", name)}

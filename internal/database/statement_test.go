@@ -99,3 +99,11 @@ func TestTextThatIsNotUTF8IsNotReturnedChanged(t *testing.T) {
 	h.expect("ok ok "+refusal+" ok", "BEGIN", "INSERT INTO t VALUES ("+latin+")", all, "COMMIT")
 	h.expect(refusal+" 31,4DFC6C6C6572 \uFFFD", all, "SELECT hex(a) FROM t ORDER BY a", "SELECT char(65533)")
 }
+
+// A program shows a blob as text, and is no query that could cast it.
+func TestAStatementWithABlobCanBeExplained(t *testing.T) {
+	c := withTable(t, Options{}).client()
+	if got := c.read(c.send("EXPLAIN SELECT x'ff'")); !strings.Contains(got, "Blob") {
+		t.Error(got)
+	}
+}

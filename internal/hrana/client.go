@@ -11,10 +11,12 @@ import (
 type Statement struct {
 	SQL  string
 	Args []any
+	// NoRows leaves its rows out of the response, so that none is too large, or cannot be carried.
+	NoRows bool
 }
 
 // SQL makes a Statement.
-func SQL(sql string, args ...any) Statement { return Statement{sql, args} }
+func SQL(sql string, args ...any) Statement { return Statement{SQL: sql, Args: args} }
 
 // Steps builds a call that opens a stream, runs the statements in order until one fails, and
 // closes the stream. Each commits by itself. ParseSteps reads the response.
@@ -41,7 +43,11 @@ func appendBatch(b []byte, stmts []Statement) []byte {
 		if i > 0 {
 			b = fmt.Appendf(b, `"condition":{"type":"ok","step":%d},`, i-1)
 		}
-		b = append(AppendString(append(b, `"stmt":{"sql":`...), stmt.SQL), `,"args":[`...)
+		b = AppendString(append(b, `"stmt":{"sql":`...), stmt.SQL)
+		if stmt.NoRows {
+			b = append(b, `,"want_rows":false`...)
+		}
+		b = append(b, `,"args":[`...)
 		for _, arg := range stmt.Args {
 			b = AppendValue(separate(b), valueOf(arg))
 		}

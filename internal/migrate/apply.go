@@ -110,7 +110,7 @@ func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 		}
 		steps = append(steps, hrana.SQL(writeLedger, s.name, s.checksum))
 		for _, statement := range s.statements {
-			steps = append(steps, hrana.SQL(statement))
+			steps = append(steps, hrana.Statement{SQL: statement, NoRows: true})
 		}
 		if s.hasPragma { // what a file has set ends with it, also in a dry run
 			for _, name := range sqlite.SwitchNames {

@@ -349,3 +349,12 @@ func TestARetryThatIsHalfDoneIsNotSaidToBeUnapplied(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAMigrationIsNotStoppedByRowsThatNobodyReads(t *testing.T) {
+	f := startFleet(t)
+	f.create("a", "CREATE TABLE t AS SELECT CAST(x'ff' AS TEXT) AS n")
+	must(0, f.submit("m", "UPDATE t SET n = n RETURNING *; SELECT * FROM t"))
+	if status := f.work(); status.Done != 1 {
+		t.Errorf("%+v", status)
+	}
+}

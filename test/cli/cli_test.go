@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -135,6 +136,22 @@ b');
 	}
 	o.want(3, line("sql --all --json", "SELECT count(*) AS n FROM log"),
 		`{"database":"firm000","n":1}`, "firm001: SQLITE_ERROR", "firm002: SQLITE_ERROR")
+}
+
+func TestTheShellShowsASchemaThatIsNotUTF8(t *testing.T) {
+	o := operator{t, harness.Start(t, harness.Options{}).Nodes[0]}
+	for name, sql := range map[string]string{
+		"latin": "CREATE TABLE B\xfccher(a DEFAULT '\xd6')",
+		"wide":  "PRAGMA encoding = 'UTF-16'; CREATE TABLE Bücher(a DEFAULT 'Ö')",
+	} {
+		file := filepath.Join(t.TempDir(), name+".db")
+		if output, err := exec.Command("sqlite3", file, sql).CombinedOutput(); err != nil {
+			t.Fatal(err, string(output))
+		}
+		o.want(0, line("db import", name, file))
+	}
+	o.pipe(".tables\n.schema\n", 0, line("sql latin"), "B\uFFFDcher CREATE TABLE B\uFFFDcher(a DEFAULT '\uFFFD');")
+	o.pipe(".tables\n.schema\n", 0, line("sql wide"), "Bücher CREATE TABLE Bücher(a DEFAULT 'Ö');")
 }
 
 func TestNodesAreDrainedAndRemoved(t *testing.T) {
