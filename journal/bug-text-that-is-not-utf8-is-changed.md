@@ -9,11 +9,11 @@ values could read the same, a search for what was read found nothing, and writin
 
 **Cause.** JSON carries only Unicode, and both the encoder and the decoder replaced the rest. libSQL's server fails a statement that returns such text.
 
-**Fix.** Such a value fails its statement with `SQLITE_MISMATCH`, which names the column and says to read it as a blob. A request that is not Unicode is malformed,
+**Fix.** Such a value fails its statement with `SQLITE_MISMATCH`, which names the column and says to read it as a blob. A request that is not UTF-8 is malformed,
 as that of a migration already was.
 
 **Test.** `database.TestTextThatIsNotUTF8IsNotReturnedChanged` and `hrana.TestARequestThatIsNotUnicodeIsRefused`.
 
 **Cost.** `SELECT *` fails on such a row until it is mended. A write that returns such a value is undone with its transaction, as for a result that is too large.
-An application that cuts a string inside a surrogate pair gets 400, or loses its socket. Each request and each text is read once more; that was not measured.
+An application that cuts a string inside a surrogate pair gets [an error for that statement](bug-half-a-pair-ends-a-transaction-unseen.md). Each request and each text is read once more; that was not measured.
 The names of columns, and error messages, still show U+FFFD.

@@ -37,6 +37,9 @@ var (
 	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
 		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream"}
 
+	errNotUnicode = &sqlite.Error{Code: "SQLITE_MISMATCH",
+		Message: "the SQL or an argument has half of a surrogate pair, as if a string was cut inside a character"}
+
 	errSQLNotFound = &sqlite.Error{Code: "SQL_NOT_FOUND",
 		Message: "no SQL is stored under this id"}
 	errSQLExists = &sqlite.Error{Code: "SQL_ID_IN_USE",

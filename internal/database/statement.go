@@ -295,6 +295,11 @@ func (x *executor) arguments(s *sqlite.Stmt, stmt hrana.Stmt) ([]sqlite.Value, e
 	if stmt.TooManyArgs {
 		return nil, invalidArgs("a statement can have at most %d arguments", hrana.MaxArgs)
 	}
+	cut := func(v hrana.Value) bool { return v.Type == hrana.Text && !utf8.Valid(v.Bytes) }
+	if slices.ContainsFunc(stmt.Args, cut) ||
+		slices.ContainsFunc(stmt.NamedArgs, func(a hrana.NamedArg) bool { return cut(a.Value) }) {
+		return nil, errNotUnicode
+	}
 	want, given := s.Params(), len(stmt.Args)
 	if given > want || given < want && len(stmt.NamedArgs) == 0 && !s.IsExplain() {
 		return nil, invalidArgs("the statement takes %d arguments, but got %d", want, given)

@@ -107,3 +107,18 @@ func TestAStatementWithABlobCanBeExplained(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestHalfASurrogatePairFailsOnlyItsStatement(t *testing.T) {
+	const insert, half = `{"type":"execute","stmt":{"sql":"INSERT INTO t VALUES `, `{"type":"text","value":"\ud83d"}`
+	h := withTable(t, Options{})
+	for _, request := range []string{
+		insert + `('\ud83d')"}}`, insert + `(?)","args":[` + half + `]}}`,
+		insert + `(:a)","named_args":[{"name":"a","value":` + half + `}]}}`,
+		`{"type":"sequence","sql":"DELETE FROM t; SELECT '\ude00'"}`,
+		`{"type":"store_sql","sql_id":1,"sql":"SELECT '\ud83d'"}`,
+	} {
+		for range 100 { // so that its shape is learned
+			h.expect("ok ok SQLITE_MISMATCH 1,2 ok", "BEGIN", insertTwo, request, all, "ROLLBACK")
+		}
+	}
+}

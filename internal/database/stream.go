@@ -3,6 +3,7 @@ package database
 import (
 	"iter"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -128,7 +129,9 @@ func (s *stream) find(id int32) int {
 }
 
 func (s *stream) text(stmt *hrana.Stmt) ([]byte, error) {
-	if stmt.SQL != nil {
+	if !utf8.Valid(stmt.SQL) {
+		return nil, errNotUnicode
+	} else if stmt.SQL != nil {
 		return stmt.SQL, nil
 	}
 	if i := s.find(stmt.SQLID); i >= 0 {
@@ -178,6 +181,8 @@ func (s *stream) store(id int32, text []byte) error {
 		return errSQLExists
 	case len(s.stored) >= maxStoredTexts || s.storedBytes+len(text) > limit:
 		return errSQLStoreFull
+	case !utf8.Valid(text):
+		return errNotUnicode
 	}
 	s.stored = append(s.stored, storedSQL{id, text, sqlite.VerbOf(text)})
 	s.storedBytes += len(text)

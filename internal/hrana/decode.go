@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"strconv"
+	"unicode/utf8"
 )
 
 const (
@@ -47,7 +48,7 @@ type Pipeline struct {
 
 // Decode reads the body of a pipeline call. Its errors quote no SQL and no argument.
 func (p *Pipeline) Decode(body []byte) error {
-	if !IsUnicode(body) {
+	if !utf8.Valid(body) {
 		p.reset(nil)
 		return ErrNotUnicode
 	}
@@ -87,7 +88,7 @@ func (p *Pipeline) decodeUnknown(body []byte) error {
 
 // DecodeCursor reads the body of a cursor call, as a pipeline of one Batch request.
 func (p *Pipeline) DecodeCursor(body []byte) error {
-	if p.reset(body); !IsUnicode(body) {
+	if p.reset(body); !utf8.Valid(body) {
 		return ErrNotUnicode
 	}
 	for key := range p.s.fields {

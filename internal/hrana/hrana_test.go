@@ -278,14 +278,27 @@ func TestARequestThatIsNotUnicodeIsRefused(t *testing.T) {
 		{`\ud83d\ud83d\ude00`, false}, {`\ud83d\n`, false}, {`\ude00\ud83d`, false},
 	} {
 		stmt := `"stmt":{"sql":"SELECT ?","args":[{"type":"text","value":"` + c.text + `"}]}`
-		_, onSocket := p.DecodeMessage([]byte(
-			`{"type":"request","request_id":1,"request":{"type":"execute","stream_id":1,` + stmt + `}}`))
-		for i, err := range []error{
-			onSocket, p.Decode([]byte(`{"requests":[{"type":"execute",` + stmt + `}]}`)),
-			p.DecodeCursor([]byte(`{"batch":{"steps":[{` + stmt + `}]}}`)),
+		// Half a pair is left for its statement to refuse, as a text that is not UTF-8.
+		runs := func(err error) bool {
+			if err != nil {
+				return false
+			}
+			r := &p.Requests[0]
+			if r.Type == Batch {
+				return utf8.Valid(r.Steps[0].Stmt.Args[0].Bytes)
+			}
+			return utf8.Valid(r.Stmt.Args[0].Bytes)
+		}
+		const frame = `{"type":"request","request_id":1,"request":{"type":`
+		m, onSocket := p.DecodeMessage([]byte(frame + `"execute","stream_id":1,` + stmt + `}}`))
+		_, stored := p.DecodeMessage([]byte(frame + `"store_sql","sql_id":1,"sql":"` + c.text + `"}}`))
+		for i, ran := range []bool{
+			stored == nil, onSocket == nil && runs(p.Decode([]byte(`{"requests":[`+string(m.Request)+`]}`))),
+			runs(p.Decode([]byte(`{"requests":[{"type":"execute",` + stmt + `}]}`))),
+			runs(p.DecodeCursor([]byte(`{"batch":{"steps":[{` + stmt + `}]}}`))),
 		} {
-			if (err == nil) != c.valid {
-				t.Errorf("%q, in form %d: %v", c.text, i, err)
+			if ran != c.valid {
+				t.Errorf("%q, in form %d: taken is %v", c.text, i, ran)
 			}
 		}
 	}

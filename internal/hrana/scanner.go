@@ -82,9 +82,12 @@ func (s *scanner) null() bool {
 
 // string aliases the input unless the string has escapes.
 func (s *scanner) string() []byte {
-	b, err := s.json.StrBytes()
-	s.check(err, "a string")
-	return b
+	text, isString := unquote(s.raw())
+	if !isString {
+		s.failf("malformed JSON: expected a string")
+		return nil
+	}
+	return text
 }
 
 func (s *scanner) int32() int32 {
@@ -115,13 +118,18 @@ func (s *scanner) raw() []byte {
 	return b
 }
 
-// unquote returns the content of a valid JSON string, and any other token as it is.
+// unquote returns the content of a valid JSON string, and any other token as it is. Half of a
+// surrogate pair gives a text that is not UTF-8, for its statement to refuse. Stock clients send
+// those, and one of them would leave its transaction unawares if the whole call were refused.
 func unquote(token []byte) (text []byte, isString bool) {
 	if len(token) == 0 || token[0] != '"' {
 		return token, false
 	}
 	if bytes.IndexByte(token, '\\') < 0 {
 		return token[1 : len(token)-1], true
+	}
+	if !IsUnicode(token) {
+		return []byte{0xff}, true
 	}
 	var d jx.Decoder
 	d.ResetBytes(token)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"unicode/utf8"
 )
 
 // MessageType says what a client's WebSocket message is: a hello, or a request of some type.
@@ -74,7 +75,7 @@ func (p *Pipeline) DecodeMessage(frame []byte) (Message, error) {
 	if nestsDeeper(frame, maxMessageDepth) {
 		return m, fmt.Errorf("a message can nest at most %d deep", maxMessageDepth)
 	}
-	if !IsUnicode(frame) {
+	if !utf8.Valid(frame) {
 		return m, ErrNotUnicode
 	}
 	p.reset(frame)
@@ -140,6 +141,7 @@ func (p *Pipeline) socketRequest(m *Message, request []byte) {
 		m.Type = MsgCloseStream
 	case "store_sql":
 		m.Type, complete = MsgStoreSQL, hasSQLID && m.SQL != nil
+		p.require(utf8.Valid(m.SQL), ErrNotUnicode.Error())
 	case "close_sql":
 		m.Type, complete = MsgCloseSQL, hasSQLID
 	case "fetch_cursor":

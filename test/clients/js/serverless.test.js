@@ -20,3 +20,21 @@ test("statements, cursors and transactions", async (t) => {
   for await (const row of select.iterate()) refs.push(row.ref);
   assert.deepEqual(refs, ["a", "b", "c"]);
 });
+
+// After an HTTP error this client forgets its stream, and what follows would commit by itself.
+test("half a surrogate pair fails its statement, and leaves the transaction open", async (t) => {
+  const { url, authToken } = await cluster.createDatabase();
+  const db = connect({ url, authToken });
+  t.after(() => db.close());
+  await db.exec(cluster.schema.join(";"));
+  const insert = await db.prepare("INSERT INTO entries (ref) VALUES (?)");
+  const all = db.transaction(async () => {
+    await insert.run(["a"]);
+    await assert.rejects(insert.run(["\ud83d"]), { code: "SQLITE_MISMATCH" });
+    await assert.rejects(db.exec("INSERT INTO entries (ref) VALUES ('\ud83d')"), /SQLITE_MISMATCH/);
+    await insert.run(["b"]);
+  });
+  await all();
+  const select = await db.prepare("SELECT ref FROM entries");
+  assert.deepEqual((await select.all()).map((row) => row.ref), ["a", "b"]);
+});
