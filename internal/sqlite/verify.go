@@ -110,6 +110,9 @@ type verifier struct {
 func (v *verifier) verify() (err error) {
 	defer Contain(&err)
 	err = v.runAll("BEGIN") // which is never committed
+	if err == nil {         // simplify deletes rows of it, and would hide their damage
+		err = cmp.Or(v.check("integrity_check", "sqlite_schema", func(string) bool { return false }))
+	}
 	if err == nil {
 		err = v.simplify()
 	}
@@ -141,6 +144,9 @@ func (v *verifier) checkDerived() error {
 		} else if err == ErrTimeLimit {
 			return ErrSlowCheck
 		}
+		if e, ok := err.(*Error); ok && e.Code == codeError && !lacksExtension(e.Message) {
+			return &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.60s does not open: %.200s", table, e.Message)}
+		}
 	}
 	_ = v.runAll(touchSchema) // whose text may be longer than a value
 	length := C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_LENGTH, maxVerifiedValue)
@@ -155,6 +161,13 @@ func (v *verifier) checkDerived() error {
 	large, damage = v.compare(large)
 	v.doubtful = append(v.doubtful, large...)
 	return damage
+}
+
+// lacksExtension reports whether an error may be for want of a module or a tokenizer that only the
+// file's own application has. The check of an FTS5 table does not say so.
+func lacksExtension(message string) bool {
+	return strings.Contains(message, "no such module") || strings.Contains(message, "tokenizer") ||
+		message == "SQL logic error"
 }
 
 // compare checks the indexes of tables until time is up. It returns the tables that met a limit on
