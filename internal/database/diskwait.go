@@ -50,9 +50,10 @@ func (q *diskQueue) refuses(cost diskCost, now time.Duration, queued int) bool {
 }
 
 // maxWait shortens the time for which a database's calls may have queued, while that is the disk's doing.
+// With the call that runs meanwhile, the refusal then comes within a second.
 func (q *diskQueue) maxWait(cost diskCost, now, usual time.Duration) time.Duration {
 	if q.behind(now) && cost > diskCost(time.Millisecond) {
-		return min(usual, 3*diskDelay)
+		return min(usual, 2*diskDelay)
 	}
 	return usual
 }

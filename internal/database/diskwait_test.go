@@ -40,3 +40,11 @@ func TestManySlowReadsEndTheGraceAndAFewDoNot(t *testing.T) {
 		t.Error("two hundred were not")
 	}
 }
+
+// A call's wait is looked at only between two others, and the one before it may wait for the disk too.
+func TestACallThatASlowDiskHoldsUpIsRefusedWithinASecond(t *testing.T) {
+	q := diskQueue{behindUntil: diskMemory}
+	if wait := q.maxWait(diskCost(diskDelay), 0, time.Minute); wait+diskDelay >= time.Second {
+		t.Errorf("it may queue for %v, and then for a call of %v", wait, diskDelay)
+	}
+}
