@@ -124,3 +124,15 @@ func TestASlowLeaderHandsOverOnlyToDisksWithTimeToSpare(t *testing.T) {
 		performSeed(t, seed, script)
 	}
 }
+
+// The survey's own test shows that the balancer spares a node by these figures.
+func TestTheBalancerIsToldOfADiskThatIsNoBetterOff(t *testing.T) {
+	perform(t, func(s *scene) {
+		post := s.twentyBusy()
+		s.a.slow, s.b.diskDelay, s.c.diskDelay = true, 50*time.Millisecond, 50*time.Millisecond
+		post(3 * time.Second)
+		s.check(s.a.stats().DiskSlow && s.b.stats().Strained,
+			"a disk with nothing to spare may be given a slow one's leaders")
+		s.a.slow, s.b.diskDelay, s.c.diskDelay = false, 0, 0
+	})
+}

@@ -39,6 +39,21 @@ func (r *Report) Deaf(all map[string]*Report) []string {
 	})
 }
 
+// swamped reports whether the node's disk is too slow for its load.
+func (r *Report) swamped() bool { return r.Stats.DiskSlow || r.Stats.Rationing }
+
+// noBetterOff reports whether the node's disk is swamped, or has nothing to spare for a mate's that is
+// or has lately been. Overload has lulls, in which moving leaders would bring it back all the worse.
+// Strain alone does not count, or a cell whose disks are always slow would never be levelled.
+func (r *Report) noBetterOff(cell map[string]*Report) bool {
+	for _, mate := range cell {
+		if mate != r && (mate.swamped() || mate.Stats.Lagged) && (r.Stats.Strained || r.Stats.Lagged) {
+			return true
+		}
+	}
+	return r.swamped()
+}
+
 // displaces reports whether any node counts on another disk of this one than it runs on.
 func (r *Report) displaces(all map[string]*Report) bool {
 	for _, other := range all {

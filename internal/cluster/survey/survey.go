@@ -165,7 +165,7 @@ func CellOf(v *members.View, cell int, reports map[string]*Report) []*placement.
 		}
 		if r := reports[n.Name]; r != nil {
 			n.Up = true
-			n.Shy = r.Stopping || len(r.Deaf(reports)) > 0 || r.Stats.DiskSlow || r.Stats.Rationing
+			n.Shy = r.Stopping || len(r.Deaf(reports)) > 0 || r.noBetterOff(reports)
 			n.Disk, n.Room = placement.GradeDisk(r.Free, r.Total), space.RoomOf(&r.Stats, r.Free,
 				r.Total)
 			if r.Stats.DiskFull {

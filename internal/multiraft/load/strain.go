@@ -36,6 +36,9 @@ func (s *Strain) Note(now time.Duration, behind bool) {
 	s.at = now
 }
 
+// Lingers reports whether the disk has been behind, and that has yet to wear off.
+func (s *Strain) Lingers() bool { return s.level > 0 }
+
 // Share returns the share to take, given the node's own and the least of its peers'.
 func (s *Strain) Share(own, peers float64) float64 {
 	if s.level < minStrain {

@@ -29,3 +29,21 @@ func TestOnlyANodeThatIsBehindItselfGoesByItsPeers(t *testing.T) {
 		}
 	}
 }
+
+func TestStrainOutlastsALullButAHitchIsSoonForgotten(t *testing.T) {
+	for _, c := range []struct{ behind, remembered, forgotten time.Duration }{
+		{time.Second, 5 * time.Second, 10 * time.Second},
+		{10 * time.Minute, 2 * time.Minute, 3 * time.Minute},
+	} {
+		var s Strain
+		for now := time.Duration(0); now <= c.behind; now += 50 * time.Millisecond {
+			s.Note(now, true)
+		}
+		if s.Note(c.behind+c.remembered, false); !s.Lingers() {
+			t.Errorf("%+v: forgotten too soon", c)
+		}
+		if s.Note(c.behind+c.forgotten, false); s.Lingers() {
+			t.Errorf("%+v: remembered for too long", c)
+		}
+	}
+}
