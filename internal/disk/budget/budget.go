@@ -56,6 +56,9 @@ type Budget struct {
 	waited    time.Duration
 	stalledAt time.Time
 	slices    int
+	// behind is set by SetBehind, and took is the mean time of the latest slices.
+	behind bool
+	took   time.Duration
 }
 
 // New returns the budget of a disk of which nothing is known.
@@ -72,6 +75,15 @@ func (b *Budget) SetPatience(patience float64) {
 	if b.patience = patience; patience > 0 {
 		b.scale = min(b.scale, 1)
 	}
+}
+
+// SetBehind says whether the disk has lately been too slow for its load. The pace is then at its lowest,
+// where one hiccup a second would keep it after the disk has recovered. So urgent work waits no longer
+// than a slice takes: as before on a disk that is still slow, and little on one that is not.
+func (b *Budget) SetBehind(behind bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.behind = behind
 }
 
 // Scale returns the pace, as a multiple of the one that it started with.
@@ -128,6 +140,9 @@ func (b *Budget) begin() time.Duration {
 		}
 		b.scale, b.waited = min(b.scale*faster, ceiling), 0
 	}
+	if b.behind && b.patience == 0 {
+		return min(wait, b.took)
+	}
 	return wait
 }
 
@@ -136,6 +151,7 @@ func (b *Budget) begin() time.Duration {
 func (b *Budget) judge(took time.Duration) (rest time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.took += (took - b.took) / 16
 	if now := time.Now(); took >= stallTime && now.Sub(b.stalledAt) >= holdTime {
 		b.scale, b.waited, b.stalledAt = max(b.scale*slower, minScale), 0, now
 	}

@@ -201,3 +201,25 @@ func TestUrgentWorkGetsAFairPartOfASlowDisk(t *testing.T) {
 		wg.Wait()
 	})
 }
+
+// Month end needs about 40 MiB a second. The hiccups may be the disk's, or those of a busy CPU.
+func TestUrgentWorkUsesADiskThatHasRecoveredButForHiccups(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b := New()
+		b.SetBehind(true)
+		if got := work(b, 10*time.Second, always(40*time.Millisecond)); got > 15 {
+			t.Errorf("it went at %.1f MiB/s, and left nothing of a slow disk to the log", got)
+		}
+		last := time.Now()
+		got := work(b, 10*time.Second, func() time.Duration {
+			if time.Since(last) < 700*time.Millisecond {
+				return 3 * time.Millisecond
+			}
+			last = time.Now()
+			return 40 * time.Millisecond
+		})
+		if got < 80 {
+			t.Errorf("it went at %.1f MiB/s on a disk that has recovered", got)
+		}
+	})
+}
