@@ -15,6 +15,8 @@ then reads the result as JSON, such as `json_quote(hex(jsonb(a)))`.
 take a change to SQLite, which is compiled from another module: a function that replaces a built-in one cannot call it. An import now rebuilds such an index, unless
 it is on a `STORED` column.
 
+Left to try: a replacement that runs the built-in function on a second connection, whose statement remembers nothing. Every call would cost a statement.
+
 **Remedy.** Index `json_extract()` or `->` instead. `REINDEX` mends the rows so far.
 
 **Test.** `sqlite.TestAnIndexOnAnExtractedObjectHasEveryRow`.

@@ -12,7 +12,8 @@ one.
 **What was tried.** Nothing, since no fix is possible. To those two nodes, this is the same as the third node having
 died, in which case they must go on. To the third, it is the same as the two having been destroyed, in which case the
 rescue must work. No message passes that could tell either side otherwise. A lease would not help, as the two would
-renew it for each other. Only the operator can know.
+renew it for each other. Only the operator can know. In a larger cell, nodes could stop when they do not hear most of it. That would help only while
+fewer than half are named as lost, and would stop databases that have their own majority, which must go on.
 
 **Test.** `sim.TestARescueKeepsWhatNodesNamedAsLostAcknowledge`.
 

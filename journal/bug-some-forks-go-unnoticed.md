@@ -22,6 +22,9 @@ that](bug-fork-unnoticed-without-the-old-disks-word.md). What is left:
 Setting aside whatever is overwritten while another voter has retired was rejected: one power loss beside one rotted log would then leave
 a database with a single replica.
 
+So a fix is possible, at a price, and neither of these has been built: the second round of syncs, or a copy of each replica whose entries are about to be
+overwritten by a group that went on without hearing from it. The replica could stay in service, but its copy would take disk space until an operator purged it.
+
 **Test.** `sim.TestEveryForkIsNoticedAndKept`, which is expected to fail, shows the first case.
 
 **Cost.** None known.

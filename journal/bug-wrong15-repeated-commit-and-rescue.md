@@ -18,6 +18,9 @@ entries that it does not know to be committed would lose the last acknowledged w
 leader that synced its commit index before each answer would add a second sync to every write, and would not help where the survivor
 is a follower. None of these three was built.
 
+Left to try, in a cell of more than three nodes: before it refuses the repeat, the new leader has the cell's other nodes record where its term began, as
+they [record deletions](bug-rescued-directory-forgets.md). A rescue would ask them, and drop the survivor's older entries from there on.
+
 **Test.** `sim.TestRepeatedCommitThatWasRefusedIsNotRescued`, which is expected to fail. The simulator has no SQL, so the test
 stands in for the repeat by seeing that the new leader's history lacks the write.
 

@@ -2,10 +2,11 @@ package database
 
 import (
 	"errors"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 const bulkWrite = "INSERT INTO bulk VALUES (randomblob(500000))"

@@ -24,10 +24,12 @@ func (s *scene) believeOldDisk(snapshot *disk.Mem, from *version) (abandoned *ve
 	return abandoned
 }
 
+func (s *scene) keeps(n *node, v *version) bool {
+	return slices.ContainsFunc(s.salvage(n.disk.Clone()), func(f find) bool { return f.version.extends(v) })
+}
+
 func (s *scene) checkKept(n *node, v *version) {
-	s.check(slices.ContainsFunc(s.salvage(n.disk.Clone()), func(f find) bool {
-		return f.version.extends(v)
-	}), fmt.Sprint(n.name, " has lost ", v))
+	s.check(s.keeps(n, v), fmt.Sprint(n.name, " has lost ", v))
 }
 
 func TestForkedHistoriesAreBothKept(t *testing.T) {

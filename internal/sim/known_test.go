@@ -89,8 +89,10 @@ func TestEveryForkIsNoticedAndKept(t *testing.T) {
 		abandoned := s.believeOldDisk(snapshot, from)
 		s.checkKept(s.a, abandoned)
 		s.a.boot()
-		if s.run(20 * time.Second); s.a.stats().Forked == 0 {
+		if s.run(20 * time.Second); s.a.stats().Forked == 0 && !s.keeps(s.a, abandoned) {
 			broken = errors.New("the last copy of a write is overwritten, with no warning")
+		} else {
+			s.checkKept(s.a, abandoned)
 		}
 	}
 	for seed := uint64(0); seed < *takes && broken == nil; seed++ {
@@ -112,5 +114,23 @@ func TestTheBalancerSparesADiskThatIsNoBetterOff(t *testing.T) {
 			return errors.New("a disk with nothing to spare may be given a slow one's leaders")
 		}
 		return nil
+	}))
+}
+
+// b is down, and its file is sound. But both a and c have restarted since they heard so.
+func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
+	knownbug.Expect(t, "full-follower-waits-for-an-absent-one", firstBreach(t, func(s *scene) error {
+		s.strandBehindAFullDisk(60 << 10)
+		s.run(2 * time.Second)
+		s.restart(s.c)
+		for end := s.now + time.Minute; s.now < end && s.err == nil; s.run(time.Second) {
+			if s.read(s.a) == nil {
+				return nil
+			}
+		}
+		s.check(s.a.stats().Wait == "" && s.c.stats().Wait == "", "a node waits for a witness instead")
+		s.c.makeRoom()
+		s.awaitRead(s.a)
+		return errors.New("a database with a majority cannot be read until its follower has room")
 	}))
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -134,7 +135,12 @@ func TestAReplicaIsRebuiltBehindAVerySlowLink(t *testing.T) {
 		s.restart(s.nodes...)
 		s.restUnder(s.a)
 		for range 4 {
-			s.expect(s.finish(s.grow(s.a, s.db, 50<<10)), nil)
+			err := s.finish(s.grow(s.a, s.db, 50<<10))
+			if errors.Is(err, multiraft.ErrOverloaded) { // two such writes can fill the log until a checkpoint
+				s.run(100 * time.Millisecond)
+				err = s.finish(s.grow(s.a, s.db, 50<<10))
+			}
+			s.expect(err, nil)
 		}
 		for _, n := range s.nodes {
 			s.link(n, s.d).rate = 12 << 10

@@ -66,7 +66,7 @@ func TestARescueAsksEveryNodeAboutDeletions(t *testing.T) {
 			}
 		}
 		if name == "" {
-			w.t.Skip("no database shares a node with both its shard and the root")
+			w.t.Fatal("no database shares a node with both its shard and the root")
 		}
 		w.kill(stale)
 		time.Sleep(5 * time.Second)
