@@ -12,7 +12,8 @@ disk's reserve, since the log and the next checkpoint need that space.
 
 **Fix.** A file that the disk has no room for is read into memory and closed, if it fits into the snapshots' 128 MiB (`pages/movable.go`,
 `pages/holdings.go`). To leave it on a full disk would let one tenant's open transaction stop the writes of all others. Snapshots are still
-ended if it does not fit, cannot be read, or is also read by an export or a repair, whose memory that account does not bound.
+ended if it does not fit or cannot be read. At first they also were [after an export](bug-export-ends-snapshots-on-a-full-disk.md), and
+[beside a larger neighbour](bug-neighbours-files-in-memory-end-snapshots.md).
 
 **Test.** `pages.TestASnapshotOutlastsACheckpointOnAFullDisk` and `TestASnapshotIsEndedIfItsFileCanBeKeptNowhere`. In
 `TestSnapshotsOfTheGreediestDatabaseAreEnded`, the case of a short disk now leaves too little memory for the files.

@@ -22,7 +22,8 @@ type checkpoint struct {
 	*manifest
 	data, hot source
 
-	place place
+	place   place
+	copiers int // the snapshots for copying that read it; guarded by holdings.mu
 
 	holders int           // guarded by Pool.mu
 	element *list.Element // in Pool.open, while it is its store's latest

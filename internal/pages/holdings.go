@@ -13,7 +13,7 @@ import (
 // still too much, snapshots of the database that holds the most are ended.
 //
 // Snapshots for copying are not counted here, and no tenant can end them. Their callers bound how
-// many there are.
+// many there are. While one keeps a hot file, that is not counted either: to end others would not free it.
 
 // maxReplaced bounds one database's replaced hot files, as a multiple of its size, once the databases
 // beyond that bound keep more than holdings.little between them.
@@ -48,7 +48,6 @@ type place int
 
 const (
 	onDisk   place = iota
-	copied         // on the disk for good, since a snapshot for copying would keep the memory uncounted
 	leaving        // counted as memory, until MoveReplaced has put it there
 	inMemory       // or on its way
 )
@@ -58,7 +57,8 @@ func (c *checkpoint) hotSize() int64 { return c.slotOffset(len(c.manifest.hot)) 
 
 // A share is one snapshot's part. It is guarded by holdings.mu.
 type share struct {
-	from *checkpoint // nil if it is not counted
+	from   *checkpoint // nil if it is not counted
+	copies *checkpoint // set instead, if it is for copying
 	// own is the memory that nothing else has, and deltas that of its queue.
 	own, deltas int64
 	replaced    bool
@@ -78,7 +78,7 @@ func (h *holding) recount() {
 			h.past += manifestSize(int64(hot), c.blocks())
 			if c.place >= leaving {
 				h.past += c.hotSize()
-			} else {
+			} else if c.copiers == 0 {
 				h.disk += int64(hot) * blockSize
 			}
 			h.size, last = max(h.size, c.version.Size), share{from: c}
@@ -104,25 +104,32 @@ func (a *holdings) add(v *Snapshot) {
 func (a *holdings) remove(v *Snapshot) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if v.share.from == nil {
+	if c := v.share.copies; c != nil {
+		c.copiers--
+	} else if v.share.from == nil {
 		return
 	}
-	h := &v.store.holding
-	v.share = share{}
-	h.snapshots = slices.DeleteFunc(h.snapshots, func(other *Snapshot) bool { return other == v })
-	if h.recount(); len(h.snapshots) == 0 {
-		a.stores = slices.DeleteFunc(a.stores, func(other *holding) bool { return other == h })
-	}
+	a.uncount(v, share{})
 }
 
 // exempt stops counting a snapshot that is for copying.
 func (a *holdings) exempt(v *Snapshot) {
 	a.mu.Lock()
-	if c := v.share.from; c != nil && c.place == onDisk {
-		c.place = copied
+	defer a.mu.Unlock()
+	if c := v.share.from; c != nil {
+		c.copiers++
+		a.uncount(v, share{copies: c})
 	}
-	a.mu.Unlock()
-	a.remove(v)
+}
+
+// uncount leaves a snapshot with that share. It needs a.mu.
+func (a *holdings) uncount(v *Snapshot, left share) {
+	h := &v.store.holding
+	v.share = left
+	h.snapshots = slices.DeleteFunc(h.snapshots, func(other *Snapshot) bool { return other == v })
+	if h.recount(); len(h.snapshots) == 0 {
+		a.stores = slices.DeleteFunc(a.stores, func(other *holding) bool { return other == h })
+	}
 }
 
 // charge sets the memory that a snapshot has for itself.
@@ -175,7 +182,9 @@ func (a *holdings) surplus() *Snapshot {
 	}
 	switch {
 	case disk > a.maxDisk.Load():
-		return slices.MaxFunc(a.stores, func(x, y *holding) int { return cmp.Compare(x.disk, y.disk) }).snapshots[0]
+		// Memory counts too, since the want of it keeps files on the disk.
+		both := func(x, y *holding) int { return cmp.Compare(x.disk+x.memory(), y.disk+y.memory()) }
+		return slices.MaxFunc(a.stores, both).snapshots[0]
 	case memory <= a.maxMemory:
 		return nil
 	}
@@ -191,7 +200,7 @@ func (a *holdings) leaveDisk(memory, disk int64) (_, _ int64) {
 	for _, h := range a.stores {
 		for _, v := range h.snapshots {
 			c := v.share.from
-			if !v.share.replaced || c.place != onDisk || len(c.manifest.hot) == 0 ||
+			if !v.share.replaced || c.place != onDisk || c.copiers > 0 || len(c.manifest.hot) == 0 ||
 				disk <= a.maxDisk.Load() || memory+c.hotSize() > a.maxMemory {
 				continue
 			}

@@ -240,12 +240,9 @@ func TestASnapshotOutlastsACheckpointOnAFullDisk(t *testing.T) {
 }
 
 func TestASnapshotIsEndedIfItsFileCanBeKeptNowhere(t *testing.T) {
-	for _, why := range []string{"memory is short", "it is being copied", "it cannot be read"} {
+	for _, why := range []string{"memory is short", "it cannot be read"} {
 		pool := NewPool(disk.NewMem(newRand()), Options{})
 		h, v, _ := pinHot(t, pool)
-		if why == "it is being copied" {
-			defer h.store.Pin().ForCopying().Close()
-		}
 		rewriteAndPin(t, h, 2).Close()
 		switch why {
 		case "memory is short":
@@ -258,5 +255,52 @@ func TestASnapshotIsEndedIfItsFileCanBeKeptNowhere(t *testing.T) {
 		if stillOpen(t, v) {
 			t.Errorf("the snapshot keeps its file though %s", why)
 		}
+	}
+}
+
+// To end the snapshot would free nothing while the copy lasts, and afterwards its file can move.
+func TestACopyEndsNoSnapshotOnAFullDisk(t *testing.T) {
+	for _, copyEnds := range []string{"before", "after"} {
+		pool := NewPool(disk.NewMem(newRand()), Options{})
+		h, v, want := pinHot(t, pool)
+		file, export := v.from.hot.File.(*movable).File, h.store.Pin().ForCopying()
+		if copyEnds == "before" {
+			export.Close()
+		}
+		rewriteAndPin(t, h, 2).Close()
+		if moves := pool.LimitReplaced(0); copyEnds == "after" && moves {
+			t.Error("the file moves, though the copy would keep its memory uncounted")
+		}
+		export.Close()
+		if pool.LimitReplaced(0) {
+			pool.MoveReplaced()
+		}
+		if got, err := readAll(v); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("with a copy that ends %s the disk fills, the snapshot has changed, or fails: %v", copyEnds, err)
+		}
+		if _, err := file.Size(); err == nil {
+			t.Errorf("with a copy that ends %s the disk fills, the replaced file still takes room", copyEnds)
+		}
+	}
+}
+
+func TestANeighboursFilesInMemoryEndNoSmallerSnapshot(t *testing.T) {
+	pool := NewPool(disk.NewMem(newRand()), Options{})
+	pool.LimitReplaced(0)
+	large, neighbours, _ := pinHot(t, pool)
+	rewriteAndPin(t, large, 2).Close()
+	pool.MoveReplaced()
+
+	small := install(t, pool, "s", randomBlocks(10)).Head()
+	rewriteAndPin(t, small, 1).Close()
+	modest := small.store.Pin()
+	defer modest.Close()
+	pool.holdings.maxMemory = large.store.holding.memory() + 5*blockSize
+	for no := range int64(10) {
+		write(t, small, no*blockSize, []byte{2})
+	}
+	must(t, checkpointDelta(small.store, 2, small.Seal()))
+	if !stillOpen(t, modest) || stillOpen(t, neighbours) {
+		t.Error("the snapshot that keeps the most must be ended, and not the other")
 	}
 }
