@@ -133,6 +133,10 @@ func (c *control) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (c *control) RoundTrip(r *http.Request) (*http.Response, error) {
+	// A node that has been told of its removal asks nothing of those who have not heard.
+	if err := c.t.meet(hello{}); err != nil && !c.t.exempts(r) {
+		return nil, unsent(r, err)
+	}
 	r = r.Clone(r.Context())
 	r.Header.Set(headerPeer, "1")
 	c.t.hello(r.URL.Host).setHeaders(r.Header)
@@ -153,6 +157,14 @@ func (c *control) RoundTrip(r *http.Request) (*http.Response, error) {
 	return nil, err
 }
 
+// unsent gives a request up, with an error which shows that it has reached nobody.
+func unsent(r *http.Request, why error) error {
+	if r.Body != nil {
+		r.Body.Close()
+	}
+	return &net.OpError{Op: "dial", Err: why}
+}
+
 func (c *control) send(r *http.Request) (*http.Response, error) {
 	if r.URL.Port() != "" {
 		r.Close = true // nothing checks whom it reaches, and a host name may soon lead elsewhere
@@ -161,10 +173,7 @@ func (c *control) send(r *http.Request) (*http.Response, error) {
 	node := r.URL.Host
 	addr := c.t.Address(node)
 	if addr == "" {
-		if r.Body != nil {
-			r.Body.Close()
-		}
-		return nil, &net.OpError{Op: "dial", Err: fmt.Errorf("no address for node %q", node)}
+		return nil, unsent(r, fmt.Errorf("no address for node %q", node))
 	}
 	r.URL.Host = addr
 	r.Header.Set(headerNode, node)

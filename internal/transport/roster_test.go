@@ -112,3 +112,12 @@ func TestANodeThatIsBehindDoesNotDisplaceASuccessor(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestANodeThatHasBeenToldMakesNoRequest(t *testing.T) {
+	gone, unaware := pair(t, Options{})
+	gone.show(Card{Version: 1}).told.Store(true)
+	unaware.Mux().HandleFunc("/", func(http.ResponseWriter, *http.Request) { t.Error("one was served") })
+	if gone.get("b", "/") == nil {
+		t.Error("an answer has passed")
+	}
+}

@@ -46,9 +46,13 @@ func (m *Members) Meet(node, address string, c transport.Card) error {
 		for at := m.dismissed.Load(); at < c.Version; at = m.dismissed.Load() {
 			m.dismissed.CompareAndSwap(at, c.Version)
 		}
-		m.Offered(address, c.Version) // its name may be new to this node
 	}
-	if replaced || (v.Removed() || v.Version < m.dismissed.Load()) && !m.drained.Load() {
+	dismissed := v.Version < m.dismissed.Load()
+	if dismissed {
+		// It hears no other offer, also of a rescue that overrules this. The peer's name may be new to it.
+		m.Offered(address, c.Version)
+	}
+	if replaced || (v.Removed() || dismissed) && !m.drained.Load() {
 		return fmt.Errorf("%s: %w", m.Self.Name, errDismissed)
 	}
 	if c.Mine.Listed && c.Version < v.Version {

@@ -57,3 +57,14 @@ func TestTheNewerTopologyIsBelieved(t *testing.T) {
 		t.Error("a rescue that has kept it does not overrule that")
 	}
 }
+
+// Those who knew of its removal were lost before it could fetch their topology.
+func TestASilentNodeFetchesTheTopologyOfARescue(t *testing.T) {
+	member := topology.Node{Joined: 1}
+	b := named("b").at(2, member)
+	b.Meet("a", "lost", named("a").at(3, topology.Node{Joined: 1, State: topology.Removed}).CardFor("b"))
+	b.Meet("a", "survivor", named("a").at(9, member).CardFor("b"))
+	if from := *b.ahead.Load(); from != "survivor" {
+		t.Errorf("it asks the %s node", from)
+	}
+}
