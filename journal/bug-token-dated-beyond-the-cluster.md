@@ -3,7 +3,7 @@
 Status: open
 
 **How it showed.** `flotilla token --db` runs on a machine whose clock is an hour ahead. The token is refused at first. The database's tokens are revoked, and an hour later it works.
-The same holds for a right date if all clocks are set back, and all of the cell's nodes were down when it was made. So it does if they crashed within 5 s of that, and their clocks are set back to within those seconds. For a token that was made while
+The same holds for a right date if all clocks are set back, and all of the cell's nodes were down when it was made. So it does if they crashed within 5 s of that, and their clocks are set back to within those seconds, or if their disks had no free block to record the time in. For a token that was made while
 its name had no database, it is enough that the nodes have restarted, or all but one. It also holds for a token
 from a fast clock that only a leader with the same clock has served, if that node is down at the revocation.
 

@@ -47,5 +47,8 @@ func (m *Members) RestoreTime(t record.Time) {
 }
 
 func (m *Members) saveTime(running bool) error {
-	return m.save(&record.Time{Latest: m.Clock.Latest(), Served: m.Clock.Served(), Running: running})
+	t := record.Time{Latest: m.Clock.Latest(), Served: m.Clock.Served()}
+	// A time that is well ahead of the clock stands still, and must not grow with each crash.
+	t.Running = running && t.Latest < m.Clock.Now()+unrecorded.Microseconds()
+	return m.save(&t)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -56,4 +57,28 @@ func TestTheTimeAndTheTopologyAreRecordedInTurn(t *testing.T) {
 	if r, err := record.Read(fs, self.Name, log); r.Topology == nil || r.Time.Served != 7 {
 		t.Errorf("the record is %+v: %v", r, err)
 	}
+}
+
+// The clock was once set back by a second, and the node then crashes as soon as it has started.
+func TestCrashesDoNotAddUpToALaterTime(t *testing.T) {
+	const wall = int64(1e15)
+	fs, log, self := disk.NewMem(nil), slog.New(slog.DiscardHandler), topology.Node{Name: "n1"}
+	top := topology.New("cluster", []topology.Node{self})
+	top.Lay(func() uint64 { return 1 })
+	synctest.Test(t, func(t *testing.T) {
+		saved := record.Time{Latest: wall + time.Second.Microseconds(), Running: true}
+		for range 100 {
+			m := New(&env.Env{Self: self, FS: fs, Clock: auth.NewClock(func() int64 { return wall })}, "")
+			m.view.Store(&View{Topology: top})
+			m.RestoreTime(saved)
+			err := m.saveTime(true)
+			r, readErr := record.Read(fs, self.Name, log)
+			if saved = r.Time; errors.Join(err, readErr) != nil {
+				t.Fatal(err, readErr)
+			}
+		}
+		if ahead := time.Duration(saved.Latest-wall) * time.Microsecond; ahead != time.Second+unrecorded {
+			t.Errorf("its time is %v ahead", ahead)
+		}
+	})
 }

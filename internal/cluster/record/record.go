@@ -32,7 +32,7 @@ type Record struct {
 type Time struct {
 	Latest int64 `json:"latest"`
 	Served int64 `json:"served"`
-	// Running says that this was not written as the node stopped. It has no checksum.
+	// Running says that Latest may have gone on since, as the node did. It has no checksum.
 	Running bool `json:"running,omitempty"`
 }
 
