@@ -277,3 +277,31 @@ func TestARescueOfEverythingFailsWhileANodeMayHaveAForgottenDatabase(t *testing.
 		must(t, err)
 	})
 }
+
+// It holds nothing, so it is drained at once, while its disk keeps it from following the topology.
+func TestADrainedNodeWithASlowDiskCanFinishItsRequests(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		m := w.add(1)[0]
+		w.settle()
+		p, leaver := w.running(w.machines[0]), w.running(m)
+		synced := make(chan struct{})
+		defer close(synced)
+		m.fs.(*disk.Mem).SetFault(func(op disk.Op, _ string) error {
+			if op == disk.OpSync {
+				<-synced
+			}
+			return nil
+		})
+		fleet := p.node.Fleet()
+		must(t, fleet.Amend(p.ctx, func(t *topology.Topology) error { t.Migrations++; return nil }))
+		must(t, fleet.Spread(p.ctx, []string{m.name}))
+		time.Sleep(100 * time.Millisecond)
+
+		must(t, p.node.Drain(p.ctx, m.name))
+		must(t, p.node.Remove(p.ctx, m.name, nil))
+		if !read(p, func() bool { return leaver.meets(p) }) {
+			t.Error("it has fallen silent")
+		}
+	})
+}
