@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,38 @@ func (f countedFile) Sync() error {
 	f.counts.syncs.Add(1)
 	return f.File.Sync()
 }
+
+// OnFailedSync has fs report each [ErrSync], also one that its caller goes on from.
+func OnFailedSync(fs FS, report func(error)) FS { return &alarmedFS{fs, report} }
+
+type alarmedFS struct {
+	FS
+	report func(error)
+}
+
+func (a *alarmedFS) check(err error) error {
+	if errors.Is(err, ErrSync) {
+		a.report(err)
+	}
+	return err
+}
+
+func (a *alarmedFS) Open(path string, mode Mode) (File, error) {
+	f, err := a.FS.Open(path, mode)
+	if err != nil {
+		return nil, err
+	}
+	return alarmedFile{f, a}, nil
+}
+
+func (a *alarmedFS) SyncDir(dir string) error { return a.check(a.FS.SyncDir(dir)) }
+
+type alarmedFile struct {
+	File
+	fs *alarmedFS
+}
+
+func (f alarmedFile) Sync() error { return f.fs.check(f.File.Sync()) }
 
 // SlowSync imitates a disk that does one sync at a time and takes at least d for each.
 func SlowSync(fs FS, d time.Duration) FS {

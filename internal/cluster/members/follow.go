@@ -2,7 +2,6 @@ package members
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
-	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // Offered notes the version that another node has.
@@ -64,12 +62,9 @@ func (m *Members) Run(ctx context.Context) error {
 		if v.Version > recorded {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
 			err := m.save(nil)
-			switch m.Upkeep.Note("saving the list of nodes", err); {
-			case errors.Is(err, disk.ErrSync):
-				return err
-			case err != nil:
+			if m.Upkeep.Note("saving the list of nodes", err); err != nil {
 				pause = env.Patience
-			default:
+			} else {
 				recorded = v.Version
 			}
 		}
