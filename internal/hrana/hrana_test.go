@@ -279,7 +279,11 @@ func TestARequestThatIsNotUnicodeIsRefused(t *testing.T) {
 	} {
 		stmt := `"stmt":{"sql":"SELECT ?","args":[{"type":"text","value":"` + c.text + `"}]}`
 		// Half a pair is left for its statement to refuse, as a text that is not UTF-8.
+		malformed := !utf8.ValidString(c.text)
 		runs := func(err error) bool {
+			if (err != nil) != malformed {
+				t.Errorf("%q: %v", c.text, err)
+			}
 			if err != nil {
 				return false
 			}
@@ -291,6 +295,9 @@ func TestARequestThatIsNotUnicodeIsRefused(t *testing.T) {
 		}
 		const frame = `{"type":"request","request_id":1,"request":{"type":`
 		m, onSocket := p.DecodeMessage([]byte(frame + `"execute","stream_id":1,` + stmt + `}}`))
+		if (onSocket != nil) != malformed {
+			t.Errorf("%q, on a socket: %v", c.text, onSocket)
+		}
 		_, stored := p.DecodeMessage([]byte(frame + `"store_sql","sql_id":1,"sql":"` + c.text + `"}}`))
 		for i, ran := range []bool{
 			stored == nil, onSocket == nil && runs(p.Decode([]byte(`{"requests":[`+string(m.Request)+`]}`))),
