@@ -16,4 +16,5 @@ A `STORED` column that is computed from JSONB is not compared if this version wr
 
 **Test.** `sqlite.TestNoIndexHoldsJSONBThatDependsOnHowItsTextWasMade`.
 
-**Cost.** Such an index is refused in a file too, and even on a column that holds only blobs, where it would be right.
+**Cost.** Such an index is refused in a file too, and even on a column that holds only blobs, where it would be right. So is one that only asks whether such a
+value `IS NULL`, or passes it through `CASE`.

@@ -41,6 +41,7 @@ func shownBy(sql string) (names []string) {
 		from     int // in names
 	}
 	var stack []call
+	isOperand := false // a string elsewhere may be taken for a name
 	for w, previous := words(sql), ""; len(w) > 0; {
 		first, from := w[0], len(names)
 		name := upper(w.name())
@@ -52,9 +53,11 @@ func shownBy(sql string) (names []string) {
 			if stack, from = stack[:len(stack)-1], c.from; strings.HasPrefix(c.function, "JSON") {
 				names = append(names[:from], c.function+"()")
 			}
+		case first == '\'' && isOperand:
 		case len(w) == 0 || w[0] != '(':
 			names = append(names, name)
 		}
+		isOperand = strings.IndexByte("=<>|", first) >= 0
 		if previous = name; bytes.HasPrefix(w, []byte("->")) {
 			names = names[:from]
 		}
