@@ -8,8 +8,8 @@ import (
 )
 
 // A tenant may keep its snapshots open, and each holds on to the past: images that the head has
-// replaced, deltas that a checkpoint has freed, hot files that have lost their name. All of that is
-// counted for the node. Files that the disk has no room for move into memory, if that has. When it is
+// replaced, deltas that a checkpoint has freed, files that have lost their name. All of that is
+// counted for the node. Hot files that the disk has no room for move into memory, if that has. When it is
 // still too much, snapshots of the database that holds the most are ended.
 //
 // Snapshots for copying are not counted here, and no tenant can end them. Their callers bound how
@@ -41,6 +41,8 @@ type holding struct {
 	// deltas that followed those, and disk the size of the hot files that are not counted in past.
 	// size is the largest database.
 	own, past, disk, size int64
+	// discarded says that name.db has lost its name too. disk then includes it.
+	discarded bool
 }
 
 // A place is where a checkpoint's hot file is kept. It is guarded by holdings.mu.
@@ -86,6 +88,9 @@ func (h *holding) recount() {
 		// Snapshots of one checkpoint have the same deltas, as far as each goes.
 		h.past += max(0, v.share.deltas-last.deltas)
 		last.deltas = max(last.deltas, v.share.deltas)
+	}
+	if h.discarded {
+		h.disk += h.size
 	}
 }
 
@@ -154,6 +159,20 @@ func (a *holdings) replace(h *holding) {
 	h.recount()
 }
 
+// discard lets those of a store's snapshots outlast it that have its files open.
+func (a *holdings) discard(h *holding) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, v := range h.snapshots {
+		if v.begun.Load() {
+			v.share.replaced = true
+			v.outlasts.Store(true)
+		}
+	}
+	h.discarded = true
+	h.recount()
+}
+
 // enforce ends snapshots until the rest fit. The caller must not hold Store.mu.
 func (a *holdings) enforce() {
 	for v := a.surplus(); v != nil; v = a.surplus() {
@@ -182,9 +201,7 @@ func (a *holdings) surplus() *Snapshot {
 	}
 	switch {
 	case disk > a.maxDisk.Load():
-		// Memory counts too, since the want of it keeps files on the disk.
-		both := func(x, y *holding) int { return cmp.Compare(x.disk+x.memory(), y.disk+y.memory()) }
-		return slices.MaxFunc(a.stores, both).snapshots[0]
+		return slices.MaxFunc(a.stores, inTheWayOfRoom).snapshots[0]
 	case memory <= a.maxMemory:
 		return nil
 	}
@@ -193,6 +210,18 @@ func (a *holdings) surplus() *Snapshot {
 		return h.snapshots[len(h.snapshots)-1] // there are too many, and the oldest must get to its end
 	}
 	return h.snapshots[0] // which holds the most of the past
+}
+
+// inTheWayOfRoom orders holdings on a full disk. Memory counts too, since the want of it keeps hot files
+// there. But none would make room for a name.db, so those go first.
+func inTheWayOfRoom(x, y *holding) int {
+	unmovable := func(h *holding) int64 {
+		if h.discarded {
+			return h.size
+		}
+		return 0
+	}
+	return cmp.Or(cmp.Compare(unmovable(x), unmovable(y)), cmp.Compare(x.disk+x.memory(), y.disk+y.memory()))
 }
 
 // leaveDisk picks the files that are to move into memory, and returns the new totals. It needs a.mu.
@@ -212,7 +241,7 @@ func (a *holdings) leaveDisk(memory, disk int64) (_, _ int64) {
 	return memory, disk
 }
 
-// LimitReplaced sets how much of the disk snapshots may keep in hot files that have been replaced. It
+// LimitReplaced sets how much of the disk snapshots may keep in files that have been replaced. It
 // reports whether some of those wait for MoveReplaced.
 func (p *Pool) LimitReplaced(bytes int64) (moves bool) {
 	a := &p.holdings

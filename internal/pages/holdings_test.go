@@ -304,3 +304,27 @@ func TestANeighboursFilesInMemoryEndNoSmallerSnapshot(t *testing.T) {
 		t.Error("the snapshot that keeps the most must be ended, and not the other")
 	}
 }
+
+func TestASnapshotOfADiscardedStoreIsCountedAndGivesWay(t *testing.T) {
+	pool := NewPool(disk.NewMem(newRand()), Options{})
+	large, neighbours, _ := pinHot(t, pool)
+	rewriteAndPin(t, large, 2).Close()
+	s := install(t, pool, "s", randomBlocks(10))
+	v, unread, export := s.Pin(), s.Pin(), s.Pin().ForCopying()
+	defer v.Close()
+	stillOpen(t, v)
+	stillOpen(t, export)
+	s.Discard()
+	s.Close()
+	for _, ended := range []*Snapshot{unread, export} {
+		_, err := readAll(ended)
+		wantError(t, err, ErrClosed)
+		ended.Close()
+	}
+	if pool.LimitReplaced(10 * blockSize); !stillOpen(t, v) || s.holding.disk != 10*blockSize {
+		t.Errorf("it was ended on a disk with room, or counts as %d bytes", s.holding.disk)
+	}
+	if pool.LimitReplaced(0); s.holding.disk != 0 || !stillOpen(t, neighbours) {
+		t.Error("on a full disk it must give its room back, and end no other")
+	}
+}

@@ -20,6 +20,8 @@ type Snapshot struct {
 	closed  atomic.Bool
 	expired atomic.Bool
 	share   share
+	// begun says that its checkpoint is open, and outlasts that it may be read although its store is closed.
+	begun, outlasts atomic.Bool
 
 	mu sync.Mutex // held over reads, so Close only ever tries it
 	// from is nil once all is freed.
@@ -104,7 +106,7 @@ func (v *Snapshot) ReadAt(p []byte, off int64) (n int, err error) {
 }
 
 func (v *Snapshot) failure() error {
-	if v.closed.Load() || v.store.closed.Load() || v.head != nil && v.head.closed.Load() {
+	if v.closed.Load() || v.store.closed.Load() && !v.outlasts.Load() || v.head != nil && v.head.closed.Load() {
 		return ErrClosed
 	}
 	if v.expired.Load() {
@@ -184,6 +186,7 @@ func (v *Snapshot) prepare() error {
 	}
 	slices.SortFunc(v.images, func(a, b image) int { return cmp.Compare(a.no, b.no) })
 	v.replay = r
+	v.begun.Store(true)
 	return v.charge()
 }
 

@@ -236,7 +236,7 @@ func (c *Copy) Discard() {
 // Install takes steps 2 and 3 for a complete copy of the group's file as of a committed entry. The
 // replica must be suspended until done is called.
 func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func()) {
-	f.Close()
+	f.closeForGood()
 	old, g := f.generation, newGeneration(c.generation, index, c.version)
 	if old != nil {
 		f.setUnfolded(0)
@@ -290,7 +290,7 @@ func (f *File) Publish(done func()) {
 // Destroy removes the file and its stream. The replica must have ended. done is called once no
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
-	f.Close()
+	f.closeForGood()
 	f.setUnfolded(0)
 	f.become(obsolete)
 	f.settle()
@@ -299,6 +299,14 @@ func (f *File) Destroy(done func()) {
 	f.log.Remove()
 	f.discard(f.generation)
 	f.s.log.WhenSynced(done)
+}
+
+// closeForGood is Close for a file that is about to be deleted. The queries that read it may go on.
+func (f *File) closeForGood() {
+	if f.generation != nil && f.store != nil {
+		f.store.Discard()
+	}
+	f.Close()
 }
 
 // discard deletes a generation, once the open batch has durably stopped naming it. That batch also

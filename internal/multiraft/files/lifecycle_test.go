@@ -1,6 +1,7 @@
 package files_test
 
 import (
+	"bytes"
 	"errors"
 	"path"
 	"strings"
@@ -192,4 +193,25 @@ func TestFileThatTheLogDoesNotKnowWaitsForTheRightLog(t *testing.T) {
 	s.Check(s.Disk.Rename("elsewhere", datadir.Log))
 	s.restart(s.Disk)
 	s.wantLevel()
+}
+
+func TestAQueryOutlastsItsFile(t *testing.T) {
+	for _, fate := range []string{"replaced by a copy", "destroyed"} {
+		s := newScene(t)
+		want, query := s.h.Content(), s.r.File().PinForQuery()
+		got := make([]byte, len(want))
+		_, err := query.ReadAt(got[:1], 0)
+		s.Check(err)
+		if s.h.Write(5 * block); fate == "destroyed" {
+			s.finish(s.r.File().Destroy, new(bool))
+		} else {
+			s.Install(s.r, s.h)
+			s.Run(time.Second)
+			s.wantLevel()
+		}
+		if _, err := query.ReadAt(got, 0); err != nil || !bytes.Equal(got, want) {
+			t.Errorf("once its file is %s, it shows other bytes, or fails: %v", fate, err)
+		}
+		query.Close()
+	}
 }
