@@ -4,7 +4,7 @@ Status: open
 
 **How it showed.** One node of three was dead. The other two were stopped one after the other, and started again. No database took a write until
 `flotilla node confirm` was given for the one that had stopped last. 31ebb87 went on by itself. A node that restarts after it was out of touch with all others for
-half a second waits in the same way.
+half a second waits in the same way. So does one of three that was stopped, as for maintenance, a second or two before another died.
 
 **Cause.** It is the price of [not believing an old disk](bug-loss1-old-disk-votes-without-a-witness.md). No running node saw the end of that node's log.
 

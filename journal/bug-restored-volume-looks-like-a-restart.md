@@ -20,7 +20,8 @@ left. In the last row nothing is left anywhere that knows of the writes.
 its standing while idle, knows a copy of its files from the original, and [compares logs](bug-loss3-witness-forgets-the-last-write.md).
 `--strict-start` closes the first two rows, and pays with the right column: after the loss of one machine or disk, a restart waits for an
 operator. As the default that would stop a cluster of three for one dead machine. When A returns, the two histories are
-[mostly noticed, and both kept](bug-forked-histories-go-unnoticed.md).
+[mostly noticed, and both kept](bug-forked-histories-go-unnoticed.md). B then retires and one more replica is set aside, so a database that
+had both, the cluster's own too, is down until it is rescued. With real processes, `db rescue --all` brought such a cluster back, without the lost write.
 
 **Test.** `sim.TestRestoredVolumeThatLooksLikeARestartIsNotBelieved`, which is expected to fail, and
 `sim.TestStrictNodeBelievesNoRestoredVolume`.
