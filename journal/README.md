@@ -104,6 +104,8 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
+- [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
+- [An index on `jsonb_extract()` of an object or an array can miss rows](bug-index-on-an-extracted-object.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
@@ -112,6 +114,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
+- [After a failed call, `@tursodatabase/serverless` runs the rest of a transaction outside it](bug-serverless-client-leaves-its-transaction.md)
 - [Disks that are far too slow can still bring elections and long waits](bug-slow-disks-still-bring-elections.md)
 - [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
 - [After an old disk has been believed, the last copy of a lost write can be overwritten](bug-some-forks-go-unnoticed.md)
@@ -229,21 +232,28 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [An administrator's open transaction could go on reading a deleted database](bug-administrator-reads-a-deleted-database.md)
 - [A migration's ALTER COLUMN checked foreign keys that its file had turned off](bug-alter-column-ignores-foreign-keys-off.md)
 - [ALTER COLUMN left a contentless full-text index with the old words](bug-alter-column-leaves-a-contentless-index-behind.md)
+- [One byte that is not UTF-8 stopped migrations, the shell's `.schema`, and `EXPLAIN`](bug-bad-text-stops-more-than-queries.md)
 - [After a `ROLLBACK` in doubt, half of an atomic batch was committed](bug-batch-loses-its-begin.md)
 - [A blank machine that joined under a removed node's name was taken for that node](bug-blank-machine-is-taken-for-the-removed-node.md)
 - [A brief refusal ends a socket's stream, with an unknown outcome](bug-brief-refusal-ends-a-stream.md)
 - [Many databases' large writes have another's small ones refused](bug-bulk-writes-crowd-out-small-ones.md)
+- [A busy node refuses a large call with an HTTP error, which a client leaves its transaction for](bug-busy-node-refuses-without-the-baton.md)
 - [A node that had been confirmed waited again for a longer log](bug-confirmed-node-waits-again.md)
 - [Two seeds of the control plane's simulation failed through its model](bug-control-plane-model-false-alarms.md)
 - [After a crash of all nodes with clocks behind, a revoked token worked](bug-crash-forgets-the-time.md)
+- [Each crash in a row put a node's time another 10 s ahead](bug-crashes-add-up-to-a-later-time.md)
 - [In a cell of three, the two ends of a cut link created no database](bug-creation-across-a-cut-link.md)
 - [A node with a damaged replica could crash as it started](bug-damaged-replica-crashes-the-start.md)
 - [Large calls with many arguments kill a node](bug-decoded-calls-are-in-no-account.md)
 - [Survivors forgot the deletions of their last second, and a rescue revived those databases](bug-deletion-forgotten-in-a-power-cut.md)
 - [A deposed leader called a good token revoked](bug-deposed-leader-refuses-a-good-token.md)
+- [A node that was drained at once lost its last requests](bug-drained-node-falls-silent.md)
 - [DROP TABLE changed another table's rows in spite of its guard](bug-drop-table-reaches-others-by-a-detour.md)
+- [A dry run passed an ALTER COLUMN that the real run refused](bug-dry-run-skips-alter-columns-check.md)
 - [On a WebSocket, a transaction committed without a statement that had met an expired token](bug-expired-token-leaves-a-gap.md)
+- [After an export, a full disk still ended reports and read-only transactions](bug-export-ends-snapshots-on-a-full-disk.md)
 - [Clearing up after a failed sync could hide it](bug-failed-sync-hidden-by-clean-up.md)
+- [A failed sync of the recorded time did not end the node](bug-failed-sync-of-the-time-is-ignored.md)
 - [After a rescue of the directory, a database that had a majority got 404](bug-false-404-after-a-rescue.md)
 - [After a shard had dropped rows of freed names, the first creation of a new name got 409](bug-false-409-for-a-new-name.md)
 - [A follower that had skipped into a large write was sent a file that it could not use, for ever](bug-follower-skips-into-a-unit.md)
@@ -256,14 +266,17 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A full response refused its batch's `ROLLBACK`, and later writes were lost](bug-full-response-refuses-its-rollback.md)
 - [With the Go driver, the rest of a transaction committed by itself](bug-go-driver-commits-the-rest.md)
 - [With the Go driver, the rest of a transaction committed by itself after a text with a `COMMIT`](bug-go-text-with-a-commit-frees-its-transaction.md)
+- [After half a surrogate pair, the rest of a transaction committed by itself](bug-half-a-pair-ends-a-transaction-unseen.md)
 - [A rescue that was held up gave up nodes that had returned](bug-held-up-rescue-gives-up-running-nodes.md)
 - [An import gave up on an index that was very slow to check](bug-import-gives-up-on-slow-expressions.md)
 - [An import did not notice damage under some indexes](bug-import-misses-damage-in-some-indexes.md)
 - [An import refused, or kept, index entries that another SQLite had computed otherwise](bug-import-of-another-sqlites-index.md)
+- [An import took a file whose virtual table was too damaged to open](bug-import-takes-a-virtual-table-that-does-not-open.md)
 - [An index on a STORED column that another SQLite computed lost rows](bug-imported-stored-column-drifts.md)
 - [An UPDATE left the index on a STORED column behind](bug-index-on-a-stored-column-falls-behind.md)
 - [An index on json_array(a) missed rows that came from json()](bug-index-on-json-misses-rows.md)
 - [A rescue of the root that was cut short was never recorded](bug-interrupted-rescue-of-the-root.md)
+- [An index on `jsonb(a)` missed rows, and a `STORED` one kept an export from importing](bug-jsonb-has-more-than-one-form.md)
 - [One tenant's large results can delay or drop another's large ones](bug-large-messages-share-a-queue.md)
 - [A rescue, a release, a withdrawal, a correction or a drain that came late undid a later change](bug-late-calls-undo-later-ones.md)
 - [A withdrawal that was late on its way from the client withdrew a correction](bug-late-withdrawal-hits-a-correction.md)
@@ -273,6 +286,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After a rescue of the root, a new migration could count as done without running](bug-migration-ids-follow-the-clock.md)
 - [The native client showed no code for a cursor that failed as a whole](bug-native-client-loses-the-code.md)
 - [A neighbour's read-only transactions ended those of a small database](bug-neighbours-files-end-small-snapshots.md)
+- [On a full disk, a neighbour's large snapshot ended a small one](bug-neighbours-files-in-memory-end-snapshots.md)
 - [A new database had no schema while the root's cell was down](bug-new-database-lacks-migrations.md)
 - [For a second after a change of leader, status could say "Healthy" too early](bug-new-leader-trusts-a-follower.md)
 - [A new voter could lack entries that another replica had given up](bug-new-voter-lacks-what-was-given-up.md)
@@ -306,12 +320,14 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Two stock clients reported a refusal for a transaction that had committed](bug-rollback-masks-a-commit.md)
 - [Salvage left out the last write of a replica that had given up its file](bug-salvage-of-a-forgone-file.md)
 - [Salvage left out the last write of a replica whose file had rotted](bug-salvage-omits-a-damaged-replicas-last-write.md)
+- [Salvage passed over a damaged replica whose log had replaced the bad page](bug-salvage-passes-over-a-healed-copy.md)
 - [Salvage took the first file of a failed creation for a database](bug-salvage-takes-a-failed-creation.md)
 - [Salvage took a half-received file for a database](bug-salvage-takes-a-half-received-file.md)
 - [A test of a shard's rescue depended on where databases were placed](bug-shard-rescue-test-depends-on-placement.md)
 - [Filling several shares of memory at once kills a node](bug-shares-of-memory-exceed-the-node.md)
 - [The shell committed a transaction without a statement that it had not sent](bug-shell-commits-without-a-withheld-statement.md)
 - [The shell and the console forgot that a transaction might have committed](bug-shell-forgets-a-commit-in-doubt.md)
+- [A node whose removal a rescue had undone stayed silent for ever](bug-silent-node-misses-a-rescue.md)
 - [The simulator excused faults that hid losses, and raised false alarms](bug-simulator-excuses-and-false-alarms.md)
 - [A follower gave up its file although an absent replica had none](bug-skip-leaves-one-file.md)
 - [A follower that gave up its file for room could leave only one that was of use](bug-skip-leaves-one-usable-file.md)
@@ -331,6 +347,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A stop exited 75 for a deleted database, or for an election that nobody held](bug-stop-waits-for-a-deleted-database.md)
 - [After a `ROLLBACK` in doubt, stored SQL got `TRANSACTION_COMMITTED` for good](bug-stored-sql-stays-in-an-abandoned-transaction.md)
 - [After an outage, a connection said `TRANSACTION_COMMITTED` of transactions that never ran](bug-stream-stays-in-an-ended-transaction.md)
+- [An index was refused for a string that spelt the name of a JSONB column](bug-string-is-taken-for-a-jsonb-column.md)
 - [Text that is not UTF-8 was changed without a word](bug-text-that-is-not-utf8-is-changed.md)
 - [A time limit that a call had spent waiting was recorded under its key](bug-time-limit-of-a-busy-node-is-recorded.md)
 - [A surviving tombstone revoked the tokens of the name's next database](bug-tombstone-revokes-the-next-database.md)

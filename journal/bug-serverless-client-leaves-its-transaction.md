@@ -14,6 +14,6 @@ fix it: the next write has no baton, and is the same call as a write outside any
 
 That argument does not cover the HTTP errors that a node gives itself. A tester of that fix saw the same end, with no fault, after a blob of 25 MiB (413), a batch of
 200,001 statements, `undefined` for SQL and an array of arguments with a hole (400). [The API](../docs/api.md) promises those statuses. The 503 of
-[a busy node](bug-busy-node-refuses-without-the-baton.md) could be avoided.
+[a busy node](bug-busy-node-refuses-without-the-baton.md) has been mended.
 
 **Test.** `clients.TestTheServerlessClientCommitsNoPartOfATransaction`.

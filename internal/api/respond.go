@@ -23,6 +23,9 @@ func respond(w http.ResponseWriter, status int, body []byte) {
 	_, _ = w.Write(body)
 }
 
+// linger is how long the body of a call that is refused is read.
+const linger = 5 * time.Second
+
 // fail sends an error.
 func fail(w http.ResponseWriter, r *http.Request, p *admission.Problem) {
 	switch p.Status {
@@ -37,7 +40,6 @@ func fail(w http.ResponseWriter, r *http.Request, p *admission.Problem) {
 	}
 	// Many clients read only after they have sent everything. Closing on their unread body would
 	// reset the connection, and they would never see the error.
-	const linger = 5 * time.Second
 	control := http.NewResponseController(w)
 	_ = control.EnableFullDuplex()
 	w.Header().Set("Connection", "close")

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -62,13 +64,17 @@ func (s *Server) serveCall(
 		trust(r, true) // the leader is asked about the token before such a body is read
 	}
 	body, hold, p := s.controller.ReadBody(grant, r.Body, r.ContentLength)
-	if trust(r, p == nil); p != nil {
-		fail(w, r, p)
-		return
+	x := &admission.Exchange{Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body}
+	var response admission.Response
+	switch trust(r, p == nil); {
+	case p == nil:
+		response = s.controller.Do(x)
+	case p.Code == admission.NotApplied.Code:
+		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))
+		response = s.controller.Refuse(x, io.MultiReader(bytes.NewReader(body), r.Body))
+	default:
+		response.Problem = p
 	}
-	response := s.controller.Do(&admission.Exchange{
-		Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body,
-	})
 	if !response.Brief {
 		hold.Release()
 	}

@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"io"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 // patience is how long a large body waits, unread, for room in the budget.
@@ -13,7 +16,8 @@ const patience = 5 * time.Second
 func (g *Controller) MaxBody() int64 { return g.maxBody }
 
 // ReadBody reads a body for a database within the limit and the budget. size is its length, or
-// negative if that is unknown. Release the Hold once the call is answered.
+// negative if that is unknown. Release the Hold once the call is answered. With a Problem, it returns
+// what it has taken from r before it found no room.
 func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hold, *Problem) {
 	if size < 0 {
 		return g.readUnsized(grant, r)
@@ -41,7 +45,7 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 	if err == nil && len(body) > Small {
 		var p *Problem
 		if hold, p = g.reserve(grant, g.maxBody); p != nil {
-			return nil, Hold{}, p
+			return body, Hold{}, p
 		}
 		whole := io.MultiReader(bytes.NewReader(body), r)
 		body, err = io.ReadAll(io.LimitReader(whole, g.maxBody+1))
@@ -72,14 +76,30 @@ func (g *Controller) reserve(grant Grant, size int64) (Hold, *Problem) {
 	return hold, nil
 }
 
+// Refuse answers a call for which ReadBody has found no room. One that continues a stream
+// is refused like any other, since clients may leave their transaction after an HTTP error, and
+// since an earlier attempt may have committed it.
+func (g *Controller) Refuse(x *Exchange, body io.Reader) Response {
+	outline, continues := hrana.Outline(io.LimitReader(body, g.maxBody), Small)
+	switch {
+	case !continues:
+		return Response{Problem: noRoom()}
+	case outline == nil:
+		return Response{Problem: OutcomeUnknown.Because(
+			"cannot tell now whether the transaction has committed; ask again: %s", crowded)}
+	}
+	x.Body, x.start = outline, time.Now()
+	return g.Answer(x, database.Reply{Status: database.NotApplied, Message: crowded})
+}
+
 func (g *Controller) tooLarge() *Problem {
 	return TooLarge.Because("a request can have at most %d bytes; split it, or import a file",
 		g.maxBody)
 }
 
-func noRoom() *Problem {
-	return NotApplied.Because("too many large requests are in flight at this node; retry shortly")
-}
+const crowded = "too many large requests are in flight at this node; retry shortly"
+
+func noRoom() *Problem { return NotApplied.Because(crowded) }
 
 func unreadable(err error) *Problem {
 	return BadRequest.Because("the body did not arrive in full (%v); send it again", err)
