@@ -34,7 +34,8 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	byName, shards := map[string][]candidate{}, map[uint64][]candidate{}
 	var roots, staged []candidate
 	nameOf := map[uint64]string{} // by group
-	var tombstones []uint64
+	var tombstones []candidate
+	rescues := map[uint64]uint64{} // the most that a copy of each group knows of
 	for _, input := range inputs {
 		r, err := readReport(input.FS, ReportName)
 		if err != nil {
@@ -45,8 +46,8 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		}
 		roots = append(roots, r.roots(input)...)
 		for _, c := range r.Copies {
-			if c.Kind == Deleted {
-				tombstones = append(tombstones, c.Group)
+			if rescues[c.Group] = max(rescues[c.Group], c.Rescues); c.Kind == Deleted {
+				tombstones = append(tombstones, candidate{Copy: c, input: input})
 			}
 			if c.Staged {
 				staged = append(staged, candidate{Copy: c, input: input})
@@ -67,8 +68,14 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	root := chooseRoot(roots)
 	known := readListings(shards, root.Shards)
 	report.Holds, report.Problems = root.Holds, append(report.Problems, known.problems...)
-	for _, group := range tombstones {
-		known.deleted[group] = true
+	for _, c := range tombstones {
+		// A majority that was given up for lost may have deleted what was rescued and is in use.
+		if c.Rescues < rescues[c.Group] {
+			known.doubts[c.Group] = fmt.Errorf("%s says that it was deleted, but it has been "+
+				"rescued since", c.input.Name)
+		} else {
+			known.deleted[c.Group] = true
+		}
 	}
 	out, err := newOutput(to)
 	if err != nil {

@@ -66,7 +66,8 @@ func (l listings) settle(name string, all []candidate) (candidate, bool) {
 	listed := slices.DeleteFunc(slices.Clone(l.live[name]),
 		func(group uint64) bool { return l.deleted[group] })
 	left := only(all, func(c candidate) bool {
-		return !l.deleted[c.Group] && (c.Kind != Unpublished || slices.Contains(listed, c.Group))
+		return !l.deleted[c.Group] && c.Kind != Deleted &&
+			(c.Kind != Unpublished || slices.Contains(listed, c.Group))
 	})
 	// A creation that failed leaves its first file on a node that died, and a retry takes the name.
 	created := slices.Clone(listed)

@@ -31,7 +31,7 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 		return s.copyAsFound(blank, files)
 	}
 	blank.Name, blank.Group = fileName(r.base.Config.Name), r.stream.Group()
-	blank.LastIndex = r.stream.Last()
+	blank.Rescues, blank.LastIndex = r.base.Config.Rescue.Count, r.stream.Last()
 	blank.LastTerm, _ = r.stream.Term(blank.LastIndex)
 	at, _ := pages.Checkpointed(s.from, r.dir, r.logged())
 	ahead := at.Index > max(r.stream.Base().Index, r.stream.State().Commit)

@@ -500,6 +500,20 @@ func TestChooseGoesByTermAndThenByIndex(t *testing.T) {
 	chooseFrom(t, a, b).want(false, unverified)
 }
 
+func TestADeletionThatARescueHasUndoneIsOnlyADoubt(t *testing.T) {
+	lost, survivor := newNode(1), newNode(1)
+	gone, rescued := lost.create(1, "acme", 100), survivor.create(1, "acme", 100)
+	gone.base.Config.Deleted, rescued.base.Config.Rescue.Count = true, 1
+	gone.saveBase(1)
+	rescued.saveBase(1)
+	rescued.commit(rescued.write())
+	chooseFrom(t, lost, survivor).want(false, map[string][]byte{"unverified/acme.db": rescued.content})
+
+	gone.base.Config.Rescue.Count = 1 // the deletion came after the rescue
+	gone.saveBase(1)
+	chooseFrom(t, lost, survivor).want(true, map[string][]byte{})
+}
+
 // An operator has moved a retired node's files back to db/, and left their log where it was.
 func TestALogThatIsSetAsideFindsItsFilesElsewhere(t *testing.T) {
 	n := newNode(1)
