@@ -3,9 +3,10 @@ package sqlite
 import (
 	"bytes"
 	"testing"
+	"time"
 )
 
-// A file may need a module or a tokenizer of its application's. Nothing else excuses a table that does not open.
+// A file may need a module or a tokenizer of its application's.
 func TestAVirtualTableThatDoesNotOpenIsDamage(t *testing.T) {
 	for _, c := range []struct {
 		using, then, now string
@@ -13,6 +14,8 @@ func TestAVirtualTableThatDoesNotOpenIsDamage(t *testing.T) {
 	}{
 		{"fts5(a, b)", "version", "versioo", true},
 		{"fts5(a, b)", "(k PRIMARY KEY, v)", "(k PRIMARY KEY, w)", true},
+		{"fts5(a, b, detail=none)", "none", "nine", true},
+		{"fts4(a, b)", "leaves_end_block", "leaves_end_clock", true},
 		{"rtree(id, a, b)", "parentnode", "parentnole", true},
 		{"rtree(id, a, b)", "rtree", "other", false},
 		{"fts4(a, b, tokenize=porter)", "porter", "custom", false},
@@ -35,5 +38,46 @@ func TestDamageInAVirtualTablesRowOfTheSchemaIsFound(t *testing.T) {
 	file.data[bytes.Index(file.data, []byte("tablevvCREATE"))-rowidAndHeader] ^= 2
 	if verified(file.data) == nil {
 		t.Error("two rows of the schema have one id, and the file is taken")
+	}
+}
+
+func TestAFullTextTableGetsNoNameUnderWhichItDoesNotOpen(t *testing.T) {
+	for module, reserved := range map[string]string{"fts3": "docid", "fts4": "docid", "fts5": "rank"} {
+		file := new(memFile)
+		c := open(t, file, "CREATE VIRTUAL TABLE v USING "+module+"(notes)", "INSERT INTO v VALUES ('x')")
+		for _, name := range []string{"notes", "NOTES", reserved} {
+			expect(t, c, "ALTER TABLE v RENAME TO "+name, codeError)
+			expect(t, c, "BEGIN; INSERT INTO v VALUES ('y'); ALTER TABLE v RENAME TO "+name, codeError)
+			expect(t, c, "INSERT INTO v VALUES ('y'); COMMIT", "")
+		}
+		expect(t, c, "ALTER TABLE v RENAME TO other", "")
+		expect(t, c, "SELECT count(*) FROM other WHERE other MATCH 'x OR y'", "7")
+		if err := verified(file.data); err != nil {
+			t.Errorf("%s: %v", module, err)
+		}
+
+		// What SQLite itself, or an earlier version, has let happen.
+		if err := verified(bytes.ReplaceAll(file.data, []byte("(notes)"), []byte("(other)"))); err != nil {
+			t.Errorf("%s with a column of its own name: %v", module, err)
+		}
+	}
+}
+
+func TestOnlyASoundFullTextIndexMayBeTooLargeToCheck(t *testing.T) {
+	file := new(memFile)
+	c := open(t, file, "CREATE VIRTUAL TABLE v USING fts5(a)", "INSERT INTO v VALUES ('x')")
+	sound := bytes.Clone(file.data)
+	c.setOption(defensive, false)
+	// The index's first level claims 2^28 segments.
+	run(t, c, "UPDATE v_data SET block = x'0000000001010100ffffff7f010101' WHERE id = 10")
+	if verified(sound) != nil || verified(file.data) == nil {
+		t.Errorf("sound: %v; damaged: %v", verified(sound), verified(file.data))
+	}
+
+	file = new(memFile)
+	open(t, file, "CREATE VIRTUAL TABLE v USING fts5(a)",
+		"INSERT INTO v VALUES (replace(hex(zeroblob(3000000)), '00', 'x '))")
+	if err := Verify(bytes.NewReader(file.data), Options{MemoryLimit: 5 << 20}, time.Minute); err != nil {
+		t.Errorf("sound and large: %v", err)
 	}
 }

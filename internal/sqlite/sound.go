@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 )
@@ -24,9 +25,17 @@ func (c *Conn) alterTable(s *Stmt) error {
 		if err != nil {
 			return err
 		}
+		var virtual int64 // its row of the schema, if it is a virtual table
+		err = c.privileged("SELECT rowid FROM sqlite_schema"+thatTable+" AND rootpage = 0",
+			func(row *Stmt) { virtual = row.Column(0).Int }, s.altered)
+		if err != nil {
+			return err
+		}
 		more, err := s.start(nil)
 		if err = s.drain(more, err, nil); err != nil {
 			return err
+		} else if virtual != 0 { // which can only be renamed
+			return c.checkRenamed(virtual)
 		}
 		if err := c.checkCreatable(s.altered, was); err != nil {
 			return err
@@ -55,15 +64,33 @@ func (c *Conn) checkCreatable(table, was string) error {
 	if sql == "" { // the table itself was renamed
 		return err
 	}
-	create := func(sql string) error {
-		scratch, err := c.createInScratch(sql)
-		if err == nil {
-			scratch.Close()
-		}
-		return err
-	}
-	if err = create(sql); err != nil && create(was) != nil {
+	if err = c.tryCreating(sql); err != nil && c.tryCreating(was) != nil {
 		return nil
+	}
+	return err
+}
+
+// tryCreating runs a definition in an empty database.
+func (c *Conn) tryCreating(sql string) error {
+	scratch, err := c.createInScratch(sql)
+	if err == nil {
+		scratch.Close()
+	}
+	return err
+}
+
+// checkRenamed fails if the virtual table in a row of the schema does not open, and so could be neither
+// read, renamed nor dropped. A full-text table has a hidden column of its own name, which must be free.
+func (c *Conn) checkRenamed(row int64) error {
+	var name string
+	err := c.privileged(fmt.Sprint("SELECT name FROM sqlite_schema WHERE rowid = ", row),
+		func(row *Stmt) { name = row.text(0) })
+	if err == nil {
+		_, err = c.columns(name)
+	}
+	if e, ok := err.(*Error); ok && e.Code == codeError {
+		return &Error{codeError, "the table would not open under that name, which may be that of " +
+			"one of its columns: " + e.Message}
 	}
 	return err
 }
