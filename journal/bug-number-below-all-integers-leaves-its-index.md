@@ -10,6 +10,7 @@ An index on that expression loses it at the first `UPDATE` of another column. `P
 **Cause.** It is SQLite's (`sqlite3VdbeIntegerAffinity`), and came with [the move to 3.55.0](bug-fts5-secure-delete-keeps-rows.md). A numeric column makes such text the real number -2^63, and makes that
 real number an integer. A row is converted once or twice as it is written, and again by each `UPDATE`, which takes the column for unchanged.
 It needs text that rounds to -2^63 and is not that integer, and an index or a stored column whose expression tells the two forms apart.
+An earlier SQLite kept the real number -2^63 as it was, even if it came as a number, so a row that one wrote is at the same risk.
 An index on the column itself is not affected.
 
 **What was mended.** [The check of stored columns](bug-imported-stored-column-drifts.md) refused any export in which such text had gone into one, even with no index.
