@@ -115,7 +115,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
 - [After a failed call, `@tursodatabase/serverless` runs the rest of a transaction outside it](bug-serverless-client-leaves-its-transaction.md)
-- [Disks that are far too slow can still bring elections and long waits](bug-slow-disks-still-bring-elections.md)
+- [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
 - [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
 - [After an old disk has been believed, the last copy of a lost write can be overwritten](bug-some-forks-go-unnoticed.md)
 - [A token that is dated beyond any time that the cluster knows outlives a revocation](bug-token-dated-beyond-the-cluster.md)

@@ -30,7 +30,7 @@ Between 7/8 and 15/16 of the memory for deltas, twice as many writes are refused
 
 That fix alone did not meet the bars below. It took three more: for [checkpoints that starved](bug-urgent-checkpoints-starve.md),
 [hand-overs to equal disks](bug-slow-leader-swamps-equal-disks.md) and [reads that all overtook](bug-overtakers-swamp-a-slow-node.md).
-With those, **the bars on waits and elections were met in two runs of three, and [missed in the third](bug-slow-disks-still-bring-elections.md).**
+With those, **the bars on waits and elections were met in two runs of three, and missed in the third.** [Later fixes and runs](bug-slow-disks-still-bring-elections.md) have a file of their own.
 
 These are five reference nodes at full size, with disks of 500 operations and 20 MiB a second that take 2.5 ms for a read and 3.5 for a write.
 They were offered 15,000 writes a second. The machine has 32 CPUs and was shared; the nodes had priority on their five. The disks' blocks lay

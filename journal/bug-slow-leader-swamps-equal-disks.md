@@ -11,8 +11,8 @@ Status: fixed
 row gave it all its busy databases at once. Each new leader starts cold, so the peers became slow in turn.
 
 **Fix.** A node also says that it is no better off while its checkpoints are behind, and for a minute after five syncs in a row have taken
-30 ms in a busy cell (`Engine.strained`). It still takes over from a disk that hangs, or is full. The balancer does not go by those syncs,
-or it would never level a cell whose disks always take that long.
+30 ms in a busy cell (`Engine.strained`). It still takes over from a disk that hangs, or is full. The balancer goes by those syncs
+[only while a peer is behind](bug-slow-disks-still-bring-elections.md), or it would never level a cell whose disks always take that long.
 
 **Test.** `sim.TestASlowLeaderHandsOverOnlyToDisksWithTimeToSpare`.
 

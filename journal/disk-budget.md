@@ -15,6 +15,8 @@ A node cannot see its volume's limits. We thought of three signals for the disk 
 - **How long each slice of background work takes.** Built. The background rests for as long as a slice took, which suits a disk that slows smoothly. A slice of over 30 ms cuts the pace, which
   suits one that stops until its next tenth of a second. In a model of such a volume the first version stalled in every period, since the pace grew back within 100 ms. It now grows slowly for 5 s after a stall.
 
+A node that has lately been behind [does not keep to that pace](bug-recovered-disk-keeps-its-lowest-pace.md) while its work is urgent.
+
 Every write is handed to the disk at once, so the kernel's dirty pages stayed at 1 to 3 MB.
 
 ## A cold start

@@ -103,20 +103,6 @@ func TestEveryForkIsNoticedAndKept(t *testing.T) {
 	knownbug.Expect(t, "some-forks-go-unnoticed", broken)
 }
 
-// The balancer spares a node by these two figures alone.
-func TestTheBalancerSparesADiskThatIsNoBetterOff(t *testing.T) {
-	knownbug.Expect(t, "slow-disks-still-bring-elections", firstBreach(t, func(s *scene) error {
-		post := s.twentyBusy()
-		s.a.slow, s.b.diskDelay, s.c.diskDelay = true, 50*time.Millisecond, 50*time.Millisecond
-		post(3 * time.Second)
-		b := s.b.stats()
-		if s.a.slow, s.b.diskDelay, s.c.diskDelay = false, 0, 0; !b.Rationing && !b.DiskSlow {
-			return errors.New("a disk with nothing to spare may be given a slow one's leaders")
-		}
-		return nil
-	}))
-}
-
 // b is down, and its file is sound. But both a and c have restarted since they heard so.
 func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
 	knownbug.Expect(t, "full-follower-waits-for-an-absent-one", firstBreach(t, func(s *scene) error {

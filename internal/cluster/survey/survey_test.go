@@ -1,15 +1,32 @@
 package survey
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/placement"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/load"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
-// The first node leads all the load, of which the balancer would give the second a part.
+// sheds reports whether the first of three nodes, which leads all the load, gives the second a part.
+func sheds(disks [3]multiraft.Stats) bool {
+	view, reports := &members.View{Topology: new(topology.Topology)}, map[string]*Report{}
+	for i, node := range []string{"a", "b", "c"} {
+		view.Nodes = append(view.Nodes, topology.Node{Name: node, Cell: 1, State: topology.Active})
+		reports[node] = &Report{Node: node, Stats: disks[i], Census: new(census)}
+	}
+	reports["a"].Stats.Load = 3000
+	cell := CellOf(view, 1, reports)
+	balancer := placement.View{Self: cell[0], Cell: cell}
+	busy := []*placement.Group{{Leading: true, Load: 100, Voters: cell[:2]}}
+	return len(balancer.Shed(busy, 1)) > 0
+}
+
 func TestAStrainedNodeIsGivenNoLeadersWhileAMateIsSwamped(t *testing.T) {
 	type stats = multiraft.Stats
 	sound, strained, lagged := stats{}, stats{Strained: true}, stats{Lagged: true}
@@ -29,17 +46,21 @@ func TestAStrainedNodeIsGivenNoLeadersWhileAMateIsSwamped(t *testing.T) {
 		"to a slow one":                             {[3]stats{sound, slow, sound}, false},
 		"among disks that are always slow":          {[3]stats{strained, strained, strained}, true},
 	} {
-		view, reports := &members.View{Topology: new(topology.Topology)}, map[string]*Report{}
-		for i, node := range []string{"a", "b", "c"} {
-			view.Nodes = append(view.Nodes, topology.Node{Name: node, Cell: 1, State: topology.Active})
-			reports[node] = &Report{Node: node, Stats: c.disks[i], Census: new(census)}
-		}
-		reports["a"].Stats.Load = 3000
-		cell := CellOf(view, 1, reports)
-		balancer := placement.View{Self: cell[0], Cell: cell}
-		busy := []*placement.Group{{Leading: true, Load: 100, Voters: cell[:2]}}
-		if moves := len(balancer.Shed(busy, 1)) > 0; moves != c.moves {
+		if moves := sheds(c.disks); moves != c.moves {
 			t.Errorf("%s: a leader moves: %v", name, moves)
 		}
 	}
+}
+
+// Overload leaves the leaders uneven, and at month end a node with too many is short of CPU.
+func TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered(t *testing.T) {
+	var strain load.Strain
+	for now := time.Duration(0); now < 11*time.Minute; now += time.Second {
+		strain.Note(now, now < 10*time.Minute)
+	}
+	var err error
+	if disk := (multiraft.Stats{Lagged: strain.Lingers()}); !sheds([3]multiraft.Stats{disk, disk, disk}) {
+		err = errors.New("the node with all the load keeps it")
+	}
+	knownbug.Expect(t, "slow-disks-still-bring-elections", err)
 }
