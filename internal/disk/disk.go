@@ -46,7 +46,7 @@ const (
 const Alignment = 4096
 
 // FS is a tree of files. Paths are slash-separated and relative to its root, which is ".".
-// It is safe for concurrent use. A full disk is reported as syscall.ENOSPC.
+// It is safe for concurrent use. A full disk or quota is reported as syscall.ENOSPC.
 type FS interface {
 	Open(path string, mode Mode) (File, error)
 	Rename(from, to string) error

@@ -87,7 +87,15 @@ func (o osFS) guarded(do func() error) error {
 	if errors.Is(err, os.ErrNotExist) || err == nil && !os.SameFile(now, o.opened) {
 		return fmt.Errorf("%s: %w", o.root, ErrReplaced)
 	}
-	return do()
+	return quotaAsFull(do())
+}
+
+// quotaAsFull makes a quota that is used up a full disk, which callers wait out.
+func quotaAsFull(err error) error {
+	if errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w (%w)", err, syscall.ENOSPC)
+	}
+	return err
 }
 
 func (o osFS) Open(path string, mode Mode) (File, error) {

@@ -77,7 +77,8 @@ func (f *osFile) WriteAt(p []byte, off int64) (n int, err error) {
 		}
 	}
 	if !f.direct {
-		return f.File.WriteAt(p, off)
+		n, err = f.File.WriteAt(p, off)
+		return n, quotaAsFull(err)
 	}
 	err = f.call("write", func(fd int) error {
 		for n < len(p) {
@@ -156,7 +157,7 @@ func (f *osFile) call(name string, call func(fd int) error) error {
 		}
 	})
 	if err == nil && result != nil {
-		return &os.PathError{Op: name, Path: f.Name(), Err: result}
+		return quotaAsFull(&os.PathError{Op: name, Path: f.Name(), Err: result})
 	}
 	return err
 }
