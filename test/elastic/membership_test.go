@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -148,6 +149,33 @@ func TestARemovedNodeThatStartsOutOfReachDeletesNothing(t *testing.T) {
 		t.Errorf("it had %d files, and has %d", len(before), len(after))
 	}
 	f.audit()
+}
+
+// It has lost its log, so all that it holds is set aside, and nobody could ask it before its removal.
+func TestARemovedNodeWarnsOfWhatItHasSetAside(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 4, Proxy: true}, 8)
+	f.awaitEven(4)
+	dead := f.Nodes[0]
+	dead.Kill()
+	f.awaitState(dead, "down")
+	f.must(f.remove(dead))
+	f.must(os.RemoveAll(filepath.Join(dead.Dir, "log")))
+	starts := strings.Count(dead.Log(), "member of the cluster")
+
+	f.Isolate(dead)
+	dead.Start()
+	f.Eventually("it takes itself for a member", func() error {
+		if strings.Count(dead.Log(), "member of the cluster") == starts {
+			return errors.New("not yet")
+		}
+		return nil
+	})
+	dead.ExpectExit()
+	f.Heal()
+	if code := dead.Wait(); code != 1 || !strings.Contains(dead.Log(), "flotilla salvage' reads it") {
+		t.Errorf("it exited with %d and said %s", code, dead.Log())
+	}
 }
 
 func TestChangesThatWouldLoseAQuorumAreRefused(t *testing.T) {
