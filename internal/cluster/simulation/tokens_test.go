@@ -253,6 +253,28 @@ func TestATokenFromAFastClockIsRevoked(t *testing.T) {
 	})
 }
 
+// The nodes crash before they have recorded that their clocks were put right.
+func TestATokenFromJustAfterAStepOfTheClocksIsRevoked(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		group := w.any().create("acme")
+		w.settle()
+		setClocks(time.Hour, w.machines...)
+		issued := time.Now().Add(time.Hour).UnixMicro()
+		setClocks(0, w.machines...)
+		w.restart(true)
+		p := w.any()
+		w.eventually("its tokens are revoked", func() error {
+			return p.node.Revoke(p.ctx, cluster.Ref{Name: "acme"})
+		})
+		var broken error
+		if p.cutoffOf(group) <= issued {
+			broken = errors.New("the token works once the clocks are right again")
+		}
+		knownbug.Expect(t, "token-dated-beyond-the-cluster", broken)
+	})
+}
+
 // A revocation must go by a time that the node remembers, so only the cluster's own tokens are
 // sure to work after one.
 func TestOneNodeWhoseClockWasAheadSpoilsNoNewDatabase(t *testing.T) {
