@@ -54,7 +54,7 @@ func (o *outliner) scan() bool {
 		case ' ', '\t', '\r', '\n':
 			continue
 		case ':':
-			key = append(key[:0], text...)
+			key, text = append(key[:0], text...), text[:0] // or each further colon would copy it again
 			o.emit(token, argsAt)
 			continue
 		case '"':

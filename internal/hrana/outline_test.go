@@ -28,6 +28,7 @@ func TestAnOutlineKeepsTheBatonAndWhatMayEndATransaction(t *testing.T) {
 		{"a long baton", `{"baton":"` + long + `","requests":[]}`, "", true},
 		{"a null baton", `{"baton":null,"requests":[{"baton":"b"}]}`, "", false},
 		{"no baton", `{"requests":[{"baton":"b"}],"x":"baton"}`, "", false},
+		{"a text is copied for one colon only", `{"baton"::"b"}`, "", false},
 		{"nothing", "", "", false},
 	} {
 		got, continues := Outline(strings.NewReader(c.body), limit)
