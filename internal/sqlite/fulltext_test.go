@@ -2,8 +2,11 @@ package sqlite
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // A file may need a module or a tokenizer of its application's.
@@ -79,5 +82,32 @@ func TestOnlyASoundFullTextIndexMayBeTooLargeToCheck(t *testing.T) {
 		"INSERT INTO v VALUES (replace(hex(zeroblob(3000000)), '00', 'x '))")
 	if err := Verify(bytes.NewReader(file.data), Options{MemoryLimit: 5 << 20}, time.Minute); err != nil {
 		t.Errorf("sound and large: %v", err)
+	}
+}
+
+func TestAnImportFindsDamageInEveryFullTextTable(t *testing.T) {
+	const (
+		format = "UPDATE v_config SET k = 'versioo' WHERE k = 'version'"
+		root   = "UPDATE v_segdir SET root = CAST(replace(root, 'x', 'y') AS BLOB)"
+		length = "UPDATE v_data SET block = x'0000000001010100ffffff7f010101' WHERE id = 10"
+	)
+	for name, c := range map[string]struct{ using, text, damage string }{
+		"without content":      {"fts5(a, content='')", "'x'", format},
+		"with a rare option":   {"fts4(a, matchinfo=fts3)", "'x'", root},
+		"in an option's name":  {"fts5(a, detail=none)", "'x'", "SELECT 1"},
+		"too large to rebuild": {"fts5(a)", "replace(hex(zeroblob(3000000)), '00', 'x ')", length},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := new(memFile)
+			conn := open(t, file, "CREATE VIRTUAL TABLE v USING "+c.using, "INSERT INTO v VALUES ("+c.text+")")
+			conn.setOption(defensive, false)
+			run(t, conn, c.damage)
+			damaged := bytes.ReplaceAll(file.data, []byte("detail="), []byte("detbil="))
+			var broken error
+			if Verify(bytes.NewReader(damaged), Options{MemoryLimit: 5 << 20}, time.Minute) == nil {
+				broken = errors.New("the damaged file is taken")
+			}
+			knownbug.Expect(t, "import-misses-damage-in-some-full-text-tables", broken)
+		})
 	}
 }
