@@ -63,6 +63,8 @@ type call struct {
 	doubt bool
 	// relayed marks another node's call, which we pass on once and whose outcome we do not judge.
 	relayed bool
+	// background marks one of Flotilla's own that was begun after Drain, which does not wait for it.
+	background bool
 
 	// The latest attempt.
 	target string // the node asked to run it
@@ -99,6 +101,9 @@ func (r *Router) admit(c *call, now time.Duration) bool {
 	c.arrived = now
 	full := r.calls >= maxCalls || r.calls > 0 && r.bytes+len(c.Body) > maxBytes
 	r.calls++
+	if c.background = c.System && r.draining; c.background {
+		r.background++
+	}
 	r.bytes += len(c.Body)
 	if full && !c.System {
 		r.refuse(c, "this node has too many calls in flight")
@@ -367,7 +372,9 @@ func (r *Router) finish(c *call, reply database.Reply) {
 	case database.Unknown:
 		r.metrics.unknown.Inc()
 	}
-	r.calls--
+	if r.calls--; c.background {
+		r.background--
+	}
 	r.bytes -= len(c.Body)
 	c.finished, c.reply = true, reply
 	r.later(c)

@@ -109,6 +109,7 @@ type Router struct {
 	mu               sync.Mutex
 	draining, closed bool
 	calls            int // admitted and not finished
+	background       int // those of them that Drain does not wait for
 	bytes            int
 	lastID           uint64 // starts at random, so that a reply to an earlier run matches nothing
 
@@ -220,13 +221,14 @@ func (r *Router) ForgetWhere(match func(name string) bool) {
 
 // Drain turns other nodes' calls away from now on, and waits until no call is in flight, from this
 // node or to it, or until ctx ends. A leader that could not hand over would otherwise go on taking
-// calls until it stopped, and leave the last of them unknown.
+// calls until it stopped, and leave the last of them unknown. Flotilla's own calls from now on do not
+// count: with no majority each waits for seconds, and the next has begun by then.
 func (r *Router) Drain(ctx context.Context) {
 	r.mu.Lock()
 	r.draining = true
 	r.unlock()
 	r.await(ctx, func() bool {
-		return r.calls == 0 && !r.anyContact(func(p *contact) bool { return len(p.serving) > 0 })
+		return r.calls == r.background && !r.anyContact(func(p *contact) bool { return len(p.serving) > 0 })
 	})
 }
 

@@ -466,6 +466,27 @@ func TestALeaderThatCouldNotHandOverTakesNoCallOnceDrained(t *testing.T) {
 	})
 }
 
+func TestDrainDoesNotWaitForUpkeepThatNeverEnds(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.elect("")
+		x, began := w.nodes["x"], time.Now()
+		ctx, cancel := context.WithTimeout(context.Background(), 5*patience)
+		defer cancel()
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(patience / 2) {
+				x.SubmitTo(Route{1, []string{"a", "b", "c"}}, database.Call{System: true}, func(database.Reply) {})
+			}
+		}()
+		time.Sleep(latency)
+		x.Drain(ctx)
+		if took := time.Since(began); took < patience/2 || took > 2*patience {
+			t.Errorf("the drain took %v, want as long as the call that was in flight", took)
+		}
+		cancel()
+		time.Sleep(patience)
+	})
+}
+
 func TestEveryAnswerIsTrueUnderRandomFaults(t *testing.T) {
 	names := []string{"a", "b", "c", "x"}
 	for seed := range uint64(60) {
