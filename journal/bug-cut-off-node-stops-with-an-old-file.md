@@ -3,7 +3,8 @@
 Status: open
 
 **How it showed.** A node is cut off, the others take a write, and the node gets SIGTERM. Its stop counts as clean. Its plain file
-is sound, but lacks that write. The same goes for a node that is still catching up.
+is sound, but lacks that write. The same goes for a node that is just back, and has not been told what it missed. One that has been
+[exits 75](bug-stop-while-catching-up-exits-0.md).
 
 **Cause.** A stopping node waits only for what it knows of: its own last entries, and peers that are stopping too. It cannot learn
 of writes from peers that it does not hear.

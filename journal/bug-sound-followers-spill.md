@@ -16,4 +16,5 @@ The writes of 200 KB then kept the limit. [Larger ones may not](bug-small-log-sp
 
 **Test.** `sim.TestAFollowerDoesNotSpillAWriteThatIsAboutToCommit`.
 
-**Cost.** A log that goes round within a second has a few more writes refused.
+**Cost.** A log that goes round within a second has more writes refused. With 16 MiB, about 30 MB/s of writes and two nodes of five killed, 6% of the small
+writes to databases that kept their majority were refused, against 2% before. With those two paused again and again it was 18%, against 2%. Each was one run.

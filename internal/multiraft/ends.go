@@ -101,6 +101,15 @@ func (f *follower) mayElect(term, index uint64) bool {
 	return !refuses
 }
 
+// trails reports whether a voter that answers had more of a tenant's entries than this log has yet.
+func (f *follower) trails() bool {
+	g := f.g
+	return g.lead == nil && !g.config.System() && slices.ContainsFunc(f.ahead, func(e end) bool {
+		m := g.members.find(e.replica)
+		return m != nil && g.answers(m) && !e.rotted && e.beyond(g.lastEntry())
+	})
+}
+
 // obeysEnds reports whether a message of an election may go to Raft. The replica's own pre-votes
 // do go out, since they wake the voter that is ahead.
 func (f *follower) obeysEnds(m *pb.Message) bool {

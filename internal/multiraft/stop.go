@@ -22,6 +22,8 @@ const (
 	leavingPeerWait = 20 * time.Second
 	// flapWait is how long such a peer may be out of reach. Nodes that are short of CPU often are.
 	flapWait = 1500 * time.Millisecond
+	// firstWordWait is how long its leaders get, after a start, to say that it has missed writes.
+	firstWordWait = 500 * time.Millisecond
 )
 
 // stop is the progress of [Engine.Shutdown].
@@ -40,6 +42,30 @@ type stop struct {
 
 // atStop is a replica's last entry and its term when its node began to stop.
 type atStop struct{ last, term uint64 }
+
+// toldCommit is the commit index of a leader of some term.
+type toldCommit struct {
+	term, index uint64
+	// final says that one has spoken during the stop. To heed more would be to chase a busy leader.
+	final bool
+}
+
+// noteCommit takes a leader's word of how far the group has got.
+func (g *group) noteCommit(term, index uint64) {
+	t := &g.follower.told
+	if !t.final && (index > t.index || term > t.term && !g.isShort(g.log.Commit())) {
+		t.term, t.index = term, index
+	}
+	t.final = g.n.closing
+}
+
+// isShort reports whether a tenant's file that ends at an index lacks entries which a leader has called
+// committed. A commit of a later term settles that, since a rescue may have given them up.
+func (g *group) isShort(index uint64) bool {
+	term, _ := g.log.StoredTerm(index)
+	told := g.follower.told
+	return index < told.index && term <= told.term && !g.config.System() && !g.file.Unusable()
+}
 
 // Shutdown stops serving, writes all committed entries into their files and then calls done.
 func (e *Engine) Shutdown(done func()) {
@@ -67,11 +93,12 @@ func (g *group) close() {
 }
 
 // undecided reports whether writes may have committed of which the replica has not heard: up to an
-// entry that it has, or before a term that has found no leader. A new group that has had none as far as
-// it knows is left to the other replicas, since this one does not campaign for a while.
+// entry that it has, or that another voter had at its start, or before a term that has found no leader.
+// A new group that has had none as far as it knows is left to the other replicas, since this one does
+// not campaign for a while.
 func (g *group) undecided(last, term uint64) bool {
 	committedIn, _ := g.log.StoredTerm(g.log.Commit())
-	return g.log.Commit() < min(last, g.log.Last()) ||
+	return g.log.Commit() < min(last, g.log.Last()) || g.follower.trails() ||
 		committedIn < term && g.log.Last() > 1 && g.lead == nil && g.follower.believed() == nil
 }
 
@@ -103,7 +130,8 @@ func (e *Engine) tickStop() {
 		e.stop.since = e.loop.Now() // it hears nothing until its start is over, which is soon
 		return
 	}
-	var telling, listening, peerLeaving bool
+	var telling, peerLeaving bool
+	listening := e.peers.JustAdmitted(firstWordWait)
 	for _, g := range e.all.Members() {
 		if g.state != running || !e.serving() {
 			continue
@@ -112,7 +140,8 @@ func (e *Engine) tickStop() {
 			// A replica that is undecided may yet come to lead, and have news for the others.
 			telling = telling || g.lead != nil && g.lead.hasNews() ||
 				g.undecided(g.atStop.last, g.log.Hard().Term)
-			listening = listening || g.log.Applied() < min(g.atStop.last, g.log.Last())
+			listening = listening || g.log.Applied() < min(g.atStop.last, g.log.Last()) ||
+				g.isShort(g.log.Applied())
 		}
 		peerLeaving = peerLeaving || g.members.any(func(m *member) bool {
 			return hasMoreToTell(m.peer) && (m.reachable() || g.mayAnswer(m))
@@ -192,15 +221,21 @@ func (g *group) waitedInVain(leftAt time.Duration) bool {
 	}
 	leader := g.follower.leader.peer
 	return g.undecided(g.atStop.last, g.atStop.term) && g.members.quorum(g.answers) ||
-		hasMoreToTell(leader) && inTouch(leader) || g.helpedUnheard()
+		hasMoreToTell(leader) && inTouch(leader) ||
+		(g.helpedUnheard() || g.isShort(g.log.Commit())) && !g.outlived()
+}
+
+// outlived reports whether the group was deleted or has moved away. One replica alone may be missing
+// because it has rotted, or has yet to be made.
+func (g *group) outlived() bool {
+	gone := func(m *member) bool { return g.isMissing(m) || m.lost() }
+	return g.members.any(g.isMissing) && g.members.quorum(gone)
 }
 
 // helpedUnheard reports whether the replica has logged a tenant's write that has most likely been
 // acknowledged, and does not know the outcome. It would know if it had acknowledged one since it started.
 func (g *group) helpedUnheard() bool {
-	// One replica alone may be missing because it has rotted, or has yet to be made.
-	gone := func(m *member) bool { return g.isMissing(m) || m.lost() }
-	if g.config.System() || g.members.any(g.isMissing) && g.members.quorum(gone) {
+	if g.config.System() {
 		return false
 	}
 	for i := g.log.Commit() + 1; i <= min(g.atStop.last, g.log.Last()); i++ {

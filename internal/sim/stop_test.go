@@ -557,3 +557,59 @@ func TestStoppingNodesElectALeaderForOneThatIsBehind(t *testing.T) {
 		s.awaitStop(s.a, s.b, s.c)
 	})
 }
+
+// c has been told what it missed, from its leader's memory or as a recovery, but does not get it.
+func TestStopOfANodeThatKnowsItIsBehindIsNotClean(t *testing.T) {
+	for _, fromMemory := range []bool{true, false} {
+		perform(t, func(s *scene) {
+			s.awaitSilence()
+			s.cut(s.c, s.a, s.b)
+			writes, lost := 1, "+1, commit" // an append without entries gets through
+			if !fromMemory {
+				writes, lost = s.limits.Tail+2, "MsgApp{"
+			}
+			for range writes {
+				s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+			}
+			s.run(time.Second)
+			s.link(s.a, s.c).drops = containing(lost, "Piece")
+			s.mend(s.c, s.a, s.b)
+			s.run(3 * time.Second)
+			s.expectUnfinished(s.c)
+			s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+			s.link(s.a, s.c).drops = nil
+		})
+	}
+}
+
+// Nobody leads since a and b restarted. c knows only that their logs are longer.
+func TestStopOfANodeThatWasAwayHasALeaderElected(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.c.crash(false)
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.run(time.Minute)
+		s.restart(s.a, s.b)
+		s.c.boot()
+		s.until("c to serve", func() bool { return len(s.c.process.engine.PeersUp()) >= 2 })
+		s.terminate(s.a, s.b, s.c)
+		s.shutDown(s.a, s.b, s.c)
+		s.awaitStop(s.a, s.b, s.c)
+	})
+}
+
+// Only the leader can tell c of the write, and c hears nothing while its start waits for b.
+func TestStopJustAfterAStartListensForItsLeaders(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.create(s.c, s.d, s.a)
+		s.awaitSilence()
+		s.c.crash(false)
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.run(time.Second)
+		s.b.crash(false)
+		s.c.boot()
+		s.run(500 * time.Millisecond)
+		s.shutDown(s.c)
+		s.awaitStop(s.c)
+	})
+}

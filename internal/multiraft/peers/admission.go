@@ -339,6 +339,11 @@ func (t *Table) Misses(p *Peer, incarnation uint64) bool {
 	return t.self.strict && !t.givenUp(p, incarnation)
 }
 
+// JustAdmitted reports whether the node has served for less than some time.
+func (t *Table) JustAdmitted(within time.Duration) bool {
+	return t.Admitted() && t.loop.Since(t.self.admittedAt) < within
+}
+
 // Waiting reports whether the node's start is taking longer than one that needs no help.
 func (t *Table) Waiting() bool { return t.self.phase == starting && t.loop.Now() > admissionWait }
 

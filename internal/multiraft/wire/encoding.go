@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
-const format = 8
+const format = 9
 
 const (
 	kindRaft = iota + 1
@@ -83,7 +83,7 @@ func (f Committed) append(b []byte) []byte {
 
 func (o Offer) append(b []byte) []byte {
 	b = codec.AppendUints(b, kindOffer, o.Term, uint64(o.Priority), uint64(o.Bytes),
-		codec.Bit(o.System), o.Kept)
+		codec.Bit(o.System), o.Kept, o.Commit)
 	return o.Lineage.Append(b)
 }
 
@@ -183,7 +183,7 @@ func decodeBody(d *codec.Decoder, it Item) Body {
 	case kindOffer:
 		return Offer{
 			d.Uint(), Priority(min(d.Uint(), uint64(PriorityQuiet))), d.Int(), d.Bool(), d.Uint(),
-			membership.DecodeLineage(d),
+			d.Uint(), membership.DecodeLineage(d),
 		}
 	case kindRoomRequest:
 		return RoomRequest{d.Uint(), d.Int(), d.Int(), d.Bool()}

@@ -29,7 +29,7 @@ func FuzzDecode(f *testing.F) {
 	header := Header{Flags: FlagBusy, Vouched: witness.Standing{Boot: 5}, Usage: Usage{50, 9, 7, 300}}
 	header.Histories, header.Edition = []witness.History{{Standing: header.Vouched}}, 3
 	for _, body := range []Body{
-		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9, Kept: 7},
+		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9, Kept: 7, Commit: 8},
 		Pull{ID: 1, After: 5, Blank: true}, LogPiece{ID: 1, Message: app},
 		Decline{1}, Committed{3, 2, 1}, Bridge{2}, RoomRequest{1, 2, 3, true}, RoomReply{1, true},
 		NoRoom{4, true}, SaveCommit{5}, CommitSaved{5}, NoFile{}, Skip{1, 2, 3, 4, config, true},
