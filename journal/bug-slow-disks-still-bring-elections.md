@@ -7,8 +7,7 @@ Status: open
 **How it shows.** A minute after the disks have recovered, nothing should be refused. In run G below, 868 writes and 100 reads were, in
 two bursts, 70 and 83 s after. That is 0.2% of the last 25 s. At first this bug also brought elections and long waits, hence its file's name.
 
-After such a run the benchmark's audit can also fail on the largest firms with `SQLITE_INTERRUPT`, since it neither repeats nor splits a query that has
-run out of time. That has not been mended, and has no test.
+After two such runs [the benchmark's audit failed](bug-audit-gives-up-on-a-slow-query.md) too, which has been mended since.
 
 **Cause.** Not established. No node was rationing. The first burst came from a node that ran 1.4 times its share of the calls, and the second mostly from one that
 had been handed 40 leaders; the few rounds of both suggest that they were short of CPU. The balancer does not level the cell for up to 160 s after an overload.

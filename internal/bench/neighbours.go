@@ -39,8 +39,7 @@ func (s *stage) nuisance(what string, rate float64, do, tidy func()) {
 // exec returns an action that runs a statement, safe to repeat, in the neighbour's database.
 func (s *stage) exec(format string, args ...any) func() {
 	return func() {
-		_, err := s.flotilla.Query(s.ctx, s.hogName(), fmt.Sprintf(format, args...))
-		s.check(err)
+		s.check(s.flotilla.Run(s.ctx, s.hogName(), fmt.Sprintf(format, args...)))
 	}
 }
 

@@ -285,10 +285,22 @@ func (d *Driver) Execute(ctx context.Context, name, baton, sql string, keep bool
 	return v.Text(), resp.Baton, err
 }
 
-// Query executes a statement that is safe to repeat, until it is answered.
+// Run executes a statement that is safe to repeat, until it is answered.
+func (d *Driver) Run(ctx context.Context, name, sql string) error {
+	return retry(ctx, func() error {
+		_, _, err := d.Execute(ctx, name, "", sql, false)
+		return err
+	})
+}
+
+// Query is Run for the audit, which judges the value and not the time that it took. A long read has
+// the lowest priority, so on a busy machine even a modest one can pass the server's time limit.
 func (d *Driver) Query(ctx context.Context, name, sql string) (value string, err error) {
 	err = retry(ctx, func() error {
 		value, _, err = d.Execute(ctx, name, "", sql, false)
+		if hasCode(err, "SQLITE_INTERRUPT") {
+			return transient{err}
+		}
 		return err
 	})
 	return value, err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
@@ -132,6 +133,38 @@ func FuzzInterpret(f *testing.F) {
 		o, _, err := interpret(&load.Call{Kind: load.Kind(kind)}, http.StatusOK, []byte(body))
 		if (err != nil) != (o == ledger.Wrong) {
 			t.Fatalf("outcome %d with error %v", o, err)
+		}
+	})
+}
+
+// lateFor is a node at which so many calls run out of time.
+type lateFor struct{ calls int }
+
+func (l *lateFor) RoundTrip(*http.Request) (*http.Response, error) {
+	w, body := httptest.NewRecorder(), `{"results":[`+rowResult(`{"type":"text","value":"7"}`)+`]}`
+	if l.calls--; l.calls >= 0 {
+		time.Sleep(30 * time.Second)
+		body = errorReply("SQLITE_INTERRUPT")
+	}
+	fmt.Fprint(w, body)
+	return w.Result(), nil
+}
+
+func TestTheAuditRepeatsAQueryThatRanOutOfTimeButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := &lateFor{2}
+		d := &Driver{client: &http.Client{Transport: node}}
+		d.nodes.Store(&[]*endpoint{{url: "http://node"}})
+		if got, err := d.Query(t.Context(), "a", "SELECT 7"); got != "7" || err != nil {
+			t.Errorf("a firm that answers the third time: %q, %v", got, err)
+		}
+		node.calls = 10
+		if _, err := d.Query(t.Context(), "a", "SELECT 7"); !hasCode(err, "SQLITE_INTERRUPT") {
+			t.Errorf("a firm that does not answer for five minutes: %v", err)
+		}
+		node.calls = 1
+		if err := d.Run(t.Context(), "a", "VACUUM"); !hasCode(err, "SQLITE_INTERRUPT") {
+			t.Errorf("a neighbour's statement, which is measured: %v", err)
 		}
 	})
 }
