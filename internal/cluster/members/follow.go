@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -191,8 +192,12 @@ func (m *Members) Spread(ctx context.Context, nodes []string) error {
 }
 
 func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
-	if m.View() == nil {
-		return rpc.None{}, m.Check()
+	// An emptied node may be just about to join, and might do so with an earlier version.
+	for until := time.Now().Add(env.Patience / 2); m.View() == nil; {
+		if time.Now().After(until) || !work.Sleep(ctx, 50*time.Millisecond) {
+			return rpc.None{}, fmt.Errorf("%w: %s has not joined its cluster yet",
+				outcome.ErrNotApplied, m.Self.Name)
+		}
 	}
 	if m.View().Version < o.Version {
 		m.Pull(ctx, o.Node)
