@@ -15,7 +15,7 @@ behind or has lately been, the balancer gives such a node no leaders (`cluster/s
 30 ms would never level a cell whose disks always do.
 
 **Test.** `survey.TestAStrainedNodeIsGivenNoLeadersWhileAMateIsSwamped`, `sim.TestTheBalancerIsToldOfADiskThatIsNoBetterOff`,
-`load.TestStrainOutlastsALullButAHitchIsSoonForgotten`.
+`load.TestStrainOutlastsALullButAHitchIsSoonForgotten`, `sim.TestANodeRemembersForAWhileThatItsDiskWasBehind`.
 
 **Cost.** After an overload, leaders [stay uneven for up to 160 s](bug-slow-disks-still-bring-elections.md). Where syncs always take 30 ms,
 the balancer does not relieve one disk that is slower still. A node's report has two more fields.

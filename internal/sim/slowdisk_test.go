@@ -136,3 +136,29 @@ func TestTheBalancerIsToldOfADiskThatIsNoBetterOff(t *testing.T) {
 		s.a.slow, s.b.diskDelay, s.c.diskDelay = false, 0, 0
 	})
 }
+
+// The balancer spares such a node in the lulls of an overload, and its checkpoints may outrun their pace.
+func TestANodeRemembersForAWhileThatItsDiskWasBehind(t *testing.T) {
+	performSeed(t, 0, func(s *scene) {
+		s.limits.Log, s.limits.Pending = 2<<20, 64<<10
+		s.restart(s.d)
+		s.awaitPeers()
+		var busy []*database
+		for s.fileSize = 4 << 10; len(busy) < 50; {
+			db := s.create(s.d)
+			db.hurt, busy = true, append(busy, db) // it cannot do without d
+		}
+		s.check(!s.d.stats().Lagged, "a sound disk counts as one that was behind")
+		s.d.slow = true
+		for end := s.now + 20*time.Second; s.now < end && s.err == nil; s.run(10 * time.Millisecond) {
+			if s.d.stats().Admitted > 0 {
+				s.grow(s.d, pick(s.rng, busy...), 2<<10)
+			}
+		}
+		s.d.slow = false
+		s.run(15 * time.Second)
+		s.check(!s.d.stats().Rationing && s.d.stats().Lagged, "a lull passes for the end of it")
+		s.run(3 * time.Minute)
+		s.check(!s.d.stats().Lagged, "it is never forgotten")
+	})
+}
