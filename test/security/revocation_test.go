@@ -1,6 +1,7 @@
 package security
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/test/harness"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func admin(t *testing.T, n *harness.Node, request string, body, reply any) {
@@ -178,6 +180,44 @@ func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
 		expectRead(t, c, revoked[i], "victim", 401)
 		expectRead(t, c, later[i], "victim", 200)
 	}
+}
+
+// The restored node and the stale one are a majority once the lost disk is given up, so nothing is rescued.
+func TestARescueThatEndsAWaitKeepsRevocations(t *testing.T) {
+	c := start(t)
+	lost, restored, stale := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	token := issue(t, lost, "victim")
+	c.Eventually("all replicas are level", func() error { return stale.Healthy("victim") })
+	stale.Kill()
+	old := restored.Copy()
+	c.Eventually("the revocation", func() error {
+		return lost.Admin("POST", "/v1/databases/victim/revoke", nil, nil)
+	})
+	harness.Kill(lost, restored)
+	restored.Restore(old)
+	restored.Start()
+	stale.Start()
+	c.Eventually("the restored node waits", func() error {
+		if !strings.Contains(restored.Log(), "until it has heard from") {
+			return errors.New("it does not")
+		}
+		return nil
+	})
+	var broken error
+	c.Eventually("the token is judged", func() error {
+		if out, err := harness.Command(t, "db", "rescue", "--all", "--accept-data-loss", "--lost", lost.Name,
+			"--url", stale.URL, "--token", stale.Token).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
+		}
+		_, err := as(stale, token).Exec("victim", "SELECT * FROM t")
+		if err == nil {
+			broken = errors.New("a revoked token read the database")
+		} else if harness.Status(err) != 401 {
+			return err
+		}
+		return nil
+	})
+	knownbug.Expect(t, "rescue-that-ends-a-wait-undoes-revocations", broken)
 }
 
 func TestARescueOfTheDirectoryTooRevokesAllTokens(t *testing.T) {

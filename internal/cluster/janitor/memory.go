@@ -76,31 +76,38 @@ func (m *memory) selected(condition func(record.Deletion) bool) []record.Deletio
 	return slices.DeleteFunc(slices.Clone(m.all), func(d record.Deletion) bool { return !condition(d) })
 }
 
-// keepMemory writes what is remembered to the disk, until ctx ends. What fails goes with the next.
+// keepMemory writes what is remembered to the disk, until ctx ends. What fails is tried again.
 func (j *Janitor) keepMemory(ctx context.Context) {
 	m := &j.memory
-	for running := true; running; {
-		running = m.changed.Wait(ctx, work.Forever)
+	if err := record.ReserveDeletions(j.FS); err != nil {
+		j.Log.Warn("could not reserve room for the latest deletions", "error", err)
+	}
+	for running, pause := true, work.Forever; running; {
+		running = m.changed.Wait(ctx, pause)
 		m.mu.Lock()
 		saved := m.saved
 		m.saved = work.NewBell()
 		m.mu.Unlock()
-		j.saveMemory()
+		pause = work.Forever
+		err := j.saveMemory()
+		if j.Upkeep.Note("recording the latest deletions", err); err != nil {
+			pause = savePatience
+		}
 		close(saved)
 	}
 }
 
-func (j *Janitor) saveMemory() {
+func (j *Janitor) saveMemory() error {
 	m := &j.memory
 	news := m.selected(func(d record.Deletion) bool { return d.Number >= m.unsaved })
 	if len(news) == 0 {
-		return
+		return nil
 	}
 	if err := record.WriteDeletions(j.FS, news); err != nil {
-		j.Log.Warn("could not record the latest deletions", "error", err)
-		return
+		return err
 	}
 	m.unsaved = news[len(news)-1].Number + 1
+	return nil
 }
 
 func (j *Janitor) recallHere(_ context.Context, groups []uint64) ([]record.Deletion, error) {

@@ -64,3 +64,13 @@ func WriteDeletions(fsys disk.FS, news []Deletion) error {
 	}
 	return errors.Join(err, f.Sync(), f.Close(), fsys.SyncDir("."))
 }
+
+// ReserveDeletions takes the room for all of them, since databases are deleted most of all when the
+// disk is full.
+func ReserveDeletions(fsys disk.FS) error {
+	f, err := fsys.Open(DeletionsFile, disk.Create)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Allocate(MaxDeletions*slotSize), f.Close())
+}

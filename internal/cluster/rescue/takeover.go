@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/survey"
@@ -69,14 +70,14 @@ type takeover struct {
 	ID     uint64
 }
 
-// rescuesAt returns how many rescues a node's replica has had.
-func (p *target) rescuesAt(node string) uint64 {
+// copyAt returns a node's replica.
+func (p *target) copyAt(node string) proof.Copy {
 	for _, c := range p.Copies {
 		if c.Node == node {
-			return c.Config.Rescue.Count
+			return c
 		}
 	}
-	return 0
+	return proof.Copy{}
 }
 
 func (r *rescue) takeOver(ctx context.Context, p *target, node string) error {
@@ -86,7 +87,7 @@ func (r *rescue) takeOver(ctx context.Context, p *target, node string) error {
 	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
 	defer cancel()
 	q := takeover{Group: p.Group, Answering: p.Answering, Caller: r.Self.Name, ID: remote.NewID()}
-	q.Rescues = p.rescuesAt(node)
+	q.Rescues = p.copyAt(node).Config.Rescue.Count
 	r.awaited.Store(q.ID, nil)
 	defer r.awaited.Delete(q.ID)
 	if _, err := callRescue.Call(ctx, r.Peers, node, q); err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // A power cut that takes most nodes for good may take the survivors for a while.
@@ -36,11 +38,86 @@ func TestADeletionIsOnEveryDiskWhenItIsAnswered(t *testing.T) {
 	})
 }
 
-// The root can record its own rescue only afterwards, and by then it needs none.
-func TestARescueOfTheRootThatIsCutShortIsRecordedByTheNext(t *testing.T) {
+func TestADeletionIsRecordedDespiteADiskFault(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 5, func(w *world) {
 		w.settle()
+		p, full, failing := w.any(), w.machines[0].fs.(*disk.Mem), w.machines[1].fs.(*disk.Mem)
+		group := p.create("acme")
+		check := func(what string, fs disk.FS) {
+			if saved, err := record.ReadDeletions(fs); len(saved) != 1 || saved[0].Group != group {
+				t.Errorf("the disk that %s has %v: %v", what, saved, err)
+			}
+		}
+		full.SetCapacity(0)
+		failing.SetFault(func(_ disk.Op, path string) error {
+			if path == record.DeletionsFile {
+				return syscall.EIO
+			}
+			return nil
+		})
+		must(t, p.node.Delete(p.ctx, acme))
+		check("is full", full)
+		time.Sleep(time.Minute) // until nobody tells of it any more
+		failing.SetFault(nil)
+		time.Sleep(2 * time.Second)
+		check("failed for a while", failing)
+	})
+}
+
+// A node that runs without its volume may have the only copy of writes that the waiting one lacks.
+func TestARefusedRescueGivesUpNoAwaitedDisk(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		p, silent := w.running(w.machines[0]), w.machines[2]
+		p.create("acme")
+		w.settle()
+		volume := topology.Identity{Node: w.machines[1].name, Incarnation: 1}
+		w.locked(func() { p.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
+		refused := func(what string, err error) {
+			if gone := w.topology().Disowns(volume); err == nil || gone {
+				t.Errorf("a rescue of %s got %v, and the disk is given up: %v", what, err, gone)
+			}
+		}
+		for _, name := range []string{"typo", "acme", topology.RootName} {
+			_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", nil)
+			refused(name, err)
+		}
+		w.kill(silent)
+		time.Sleep(10 * time.Second)
+		_, err := p.node.RescueAll(p.ctx, "", nil)
+		refused("everything", err)
+
+		w.start(silent)
+		w.settle()
+		_, err = p.node.RescueAll(p.ctx, "", nil)
+		if must(t, err); !w.topology().Disowns(volume) {
+			t.Error("a rescue of everything has not ended the wait")
+		}
+	})
+}
+
+// The root can record its own rescue only afterwards, and by then it needs none.
+func TestARescueOfTheRootThatIsCutShortIsRecordedByTheNext(t *testing.T) {
+	t.Parallel()
+	cutRescueOfTheRootShort(t, 0)
+}
+
+// The survivor has heard of an earlier rescue, but its replica is from before that.
+func TestARescueOfTheRootIsRecordedThoughItsCountIsNotNew(t *testing.T) {
+	t.Parallel()
+	cutRescueOfTheRootShort(t, 1)
+}
+
+func cutRescueOfTheRootShort(t *testing.T, recorded uint64) {
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		p := w.any()
+		must(t, p.node.Fleet().Amend(p.ctx, func(t *topology.Topology) error {
+			t.RootRescues = recorded
+			return nil
+		}))
+		time.Sleep(5 * time.Second)
 		m, root := w.machines[0], cluster.Ref{Name: topology.RootName}
 		group, lost := w.topology().Root.Group, w.killAllBut(w.machines[:2])
 		time.Sleep(5 * time.Second)

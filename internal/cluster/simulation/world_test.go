@@ -92,6 +92,8 @@ type machine struct {
 	replicas    map[uint64]*replica
 	aside       []asideCopy
 	retired     bool // its identity has been given up
+	// awaited are the disks that it says it waits for. It serves all the same.
+	awaited []multiraft.PeerDisk
 
 	cost cost
 }

@@ -32,8 +32,10 @@ type Topology struct {
 	// Rescues counts the rescues of system databases, after which nodes check their replicas. That
 	// of a shard is counted before it happens.
 	Rescues int `json:"rescues,omitempty"`
-	// RootRescues is the root's own count of its rescues, as of the last that is recorded here.
-	RootRescues uint64 `json:"root_rescues,omitempty"`
+	// RootRescues is the root's own count of its rescues, as of the last that is recorded here, and
+	// RootSurvivor the replica which that one kept.
+	RootRescues  uint64 `json:"root_rescues,omitempty"`
+	RootSurvivor uint64 `json:"root_survivor,omitempty"`
 	// Relisting are the nodes that may hold databases which the directory has forgotten since.
 	Relisting []string `json:"relisting,omitempty"`
 	// Disowned are the identities that operators have gone on without. They never vote again.
