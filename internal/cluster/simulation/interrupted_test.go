@@ -142,8 +142,11 @@ func cutRescueOfTheRootShort(t *testing.T, recorded uint64) {
 		}
 		w.start(m)
 		time.Sleep(10 * time.Second)
-		for range 2 {
+		for i := range 2 {
 			err := rescue()
+			if (err == nil) != (i == 0) {
+				t.Errorf("only the repeat that finishes it should succeed, but number %d got %v", i, err)
+			}
 			if top := w.topology(); top.Rescues != 1 || len(top.Disowned) != len(lost) {
 				t.Errorf("%d rescues are counted, and %v given up: %v", top.Rescues, top.Disowned, err)
 			}
