@@ -10,9 +10,10 @@ them the old state was served, and the write was still gone when the volume was 
 
 **Cause.** Every rescue began by giving up all the disks that [nodes waited for](bug-loss1-old-disk-votes-without-a-witness.md), before it had decided anything.
 
-**Fix.** A rescue of one database gives up only those that its nodes wait for, and only once it has a survivor. `--all` gives up the rest, unless a node is
+**Fix.** A rescue of one database gives up only those that its nodes or the root wait for, and only once it has a survivor. The exception is a node
+named with `--lost` for which the root or the name's shard waits, since nothing can be looked up until then. `--all` gives up the rest, unless a node is
 silent or the root cannot be rescued (`rescue/rescue.go`).
 
-**Test.** `simulation.TestARefusedRescueGivesUpNoAwaitedDisk`.
+**Test.** `simulation.TestARefusedRescueGivesUpNoAwaitedDisk`, `TestARescueOfOneDatabaseEndsAWaitThatStopsTheRoot`.
 
 **Cost.** It takes `--all`, with every node up or named as lost, to end a wait where no database lacks replicas. `flotilla node confirm` needs neither.

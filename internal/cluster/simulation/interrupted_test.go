@@ -97,6 +97,22 @@ func TestARefusedRescueGivesUpNoAwaitedDisk(t *testing.T) {
 	})
 }
 
+// Without the waiting node the root has no majority, and nothing could be looked up or recorded.
+func TestARescueOfOneDatabaseEndsAWaitThatStopsTheRoot(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		p, lost := w.running(w.machines[0]), w.killAllBut(w.machines[:3])
+		time.Sleep(10 * time.Second)
+		volume := topology.Identity{Node: lost[0], Incarnation: 1}
+		w.locked(func() { p.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
+		_, err := p.node.Rescue(p.ctx, acme, "", lost)
+		if !w.topology().Disowns(volume) {
+			t.Errorf("the wait goes on: %v", err)
+		}
+	})
+}
+
 // The root can record its own rescue only afterwards, and by then it needs none.
 func TestARescueOfTheRootThatIsCutShortIsRecordedByTheNext(t *testing.T) {
 	t.Parallel()
