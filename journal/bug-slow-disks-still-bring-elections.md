@@ -49,3 +49,11 @@ disks shared two CPUs, and the disks' blocks lay compressed in a file on a share
 - Hand-overs remain: in the first 30 s, before any node rations, and later to a node that has kept up for minutes. In F one such node got 57 within 6 s.
 - On sound disks (in memory, 1,000 firms at a fifth of the size), the last build refused nothing in 50 s of month end, and 53 calls in the cold 5 s before. We have no such run of the earlier code to set beside it.
 - With the balancer's fix the simulator passed 3,000 fresh seeds, 1,300 of them on the last build, and that of the control plane 12.
+
+A tester of those fixes used five nodes with disks of 300 operations and 6 MiB a second, 500 small firms, 35 s of overload, and then a tenth of that load.
+
+- A drain, a rolling restart, and the failovers from a killed node and from a stalled disk all completed.
+- A node that was killed and restarted just after the overload still led nothing after 60 s. Before the fixes the cell was even after 11 s, and with them but no overload after 18 s.
+- The same happened eight minutes after the overload, at the end of a rolling restart. Probably catching up puts such disks behind again, and the 160 s begin anew.
+
+On reference disks, nine cold starts refused 65 calls with the fixes, and nine without them 660. The generator was short of CPU in most, so that says only that such refusals are not new.
