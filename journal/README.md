@@ -104,6 +104,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
+- [A full disk ends reports whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-removed-replica.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
 - [An import misses damage in some full-text tables](bug-import-misses-damage-in-some-full-text-tables.md)
 - [An index on `jsonb_extract()` of an object or an array can miss rows](bug-index-on-an-extracted-object.md)
@@ -113,6 +114,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After a broken connection, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [Text just below the smallest integer can leave an index on an expression behind](bug-number-below-all-integers-leaves-its-index.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
+- [A rescue that lets a restored node go on can undo a revocation](bug-rescue-that-ends-a-wait-undoes-revocations.md)
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
 - [After a failed call, `@tursodatabase/serverless` runs the rest of a transaction outside it](bug-serverless-client-leaves-its-transaction.md)
@@ -233,7 +235,9 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [An administrator's open transaction could go on reading a deleted database](bug-administrator-reads-a-deleted-database.md)
 - [A migration's ALTER COLUMN checked foreign keys that its file had turned off](bug-alter-column-ignores-foreign-keys-off.md)
 - [ALTER COLUMN left a contentless full-text index with the old words](bug-alter-column-leaves-a-contentless-index-behind.md)
+- [The benchmark's audit fails a sound database whose query ran out of time](bug-audit-gives-up-on-a-slow-query.md)
 - [One byte that is not UTF-8 stopped migrations, the shell's `.schema`, and `EXPLAIN`](bug-bad-text-stops-more-than-queries.md)
+- [Among slow disks, the balancer swamps the one that has just caught up](bug-balancer-swamps-a-disk-that-caught-up.md)
 - [After a `ROLLBACK` in doubt, half of an atomic batch was committed](bug-batch-loses-its-begin.md)
 - [A blank machine that joined under a removed node's name was taken for that node](bug-blank-machine-is-taken-for-the-removed-node.md)
 - [A brief refusal ends a socket's stream, with an unknown outcome](bug-brief-refusal-ends-a-stream.md)
@@ -247,6 +251,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A node with a damaged replica could crash as it started](bug-damaged-replica-crashes-the-start.md)
 - [Large calls with many arguments kill a node](bug-decoded-calls-are-in-no-account.md)
 - [Survivors forgot the deletions of their last second, and a rescue revived those databases](bug-deletion-forgotten-in-a-power-cut.md)
+- [A node with a full disk forgot deletions, and a rescue revived those databases](bug-deletion-forgotten-on-a-full-disk.md)
 - [A deposed leader called a good token revoked](bug-deposed-leader-refuses-a-good-token.md)
 - [A node that was drained at once lost its last requests](bug-drained-node-falls-silent.md)
 - [DROP TABLE changed another table's rows in spite of its guard](bug-drop-table-reaches-others-by-a-detour.md)
@@ -285,6 +290,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A migration that renamed a table under `legacy_alter_table` emptied another](bug-legacy-rename-ignores-foreign-keys-off.md)
 - [After a rescue of the directory, lists left a database out, and a migration was done without it](bug-lists-omit-a-forgotten-database.md)
 - [After a rescue of the root, a new migration could count as done without running](bug-migration-ids-follow-the-clock.md)
+- [A replica that moved, or caught up by a copy, ended its reports and read-only transactions](bug-moved-replica-ends-its-snapshots.md)
 - [The native client showed no code for a cursor that failed as a whole](bug-native-client-loses-the-code.md)
 - [A neighbour's read-only transactions ended those of a small database](bug-neighbours-files-end-small-snapshots.md)
 - [On a full disk, a neighbour's large snapshot ended a small one](bug-neighbours-files-in-memory-end-snapshots.md)
@@ -301,29 +307,40 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [On a slow node, every read overtakes](bug-overtakers-swamp-a-slow-node.md)
 - [A panic in a turn's commit ended the process](bug-panic-in-a-commit-ends-the-node.md)
 - [A parked transaction keeps other databases' large reads out](bug-parked-transaction-keeps-reads-out.md)
+- [A disk quota that was used up ended the node](bug-quota-ends-the-node.md)
 - [Behind a very slow link, a rebuild never ends](bug-rebuild-on-a-very-slow-link.md)
+- [After a slow disk has recovered, checkpoints keep their lowest pace](bug-recovered-disk-keeps-its-lowest-pace.md)
+- [A rescue that was refused had an old disk believed](bug-refused-rescue-ends-a-wait.md)
 - [After a refused `ROLLBACK`, a connection failed every statement for good](bug-refused-rollback-leaves-a-stream-stuck.md)
+- [Refusing a call that was full of colons took five seconds of CPU](bug-refusing-colons-takes-seconds.md)
 - [After a `ROLLBACK` in doubt, `RELEASE` denied a transaction that had committed](bug-release-forgets-a-commit-in-doubt.md)
 - [In Hrana 2, a transaction that `RELEASE` had committed was said to be rolled back](bug-released-transaction-is-denied.md)
 - [A remembered deletion revoked the tokens of the name's next database](bug-remembered-deletion-revokes-the-next-database.md)
 - [A removed machine that starts out of reach acts as a member for a moment](bug-removed-machine-is-a-member-for-a-moment.md)
 - [A removed machine overwrote the topology with its old one](bug-removed-machine-overwrites-the-topology.md)
 - [A removed machine took its name back from the node that had been given it](bug-removed-machine-takes-its-name-back.md)
+- [A removed node that held only set-aside copies exited 0](bug-removed-node-hides-its-copies.md)
 - [RENAME COLUMN made a column that was computed from itself](bug-renamed-column-is-computed-from-itself.md)
+- [A full-text table that was renamed to one of its columns was lost, and its export refused](bug-renamed-full-text-table-does-not-open.md)
+- [The repeat that finished a rescue of the root said that it was refused](bug-repeated-rescue-of-the-root-is-refused.md)
 - [Repeats of a call that overtook together left snapshots open for ever](bug-repeats-that-overtake-leak-snapshots.md)
 - [Repeats of a keyed call with a large result kill a node](bug-repeats-wait-for-their-commit-in-no-account.md)
+- [A replica that its group had replaced was shown as a follower](bug-replaced-replica-is-shown-as-a-follower.md)
 - [A rescue of everything exited 0 beside a database without a majority](bug-rescue-of-all-misses-a-forgotten-database.md)
+- [A rescue of the root that had worked was reported as unknown, and its repeat refused](bug-rescue-overtakes-a-joining-node.md)
 - [A rescue revived deleted databases while the node that remembered their deletion was down](bug-rescue-skips-a-silent-witness.md)
 - [A node could not restart on a disk with no free block](bug-restart-with-no-free-block.md)
 - [A restarted leader exited 0 without a write that it had acknowledged](bug-restarted-leader-exits-0.md)
 - [The results of running calls could kill a node](bug-results-of-running-calls.md)
 - [Results that wait for a slow commit are in no account](bug-results-wait-for-their-commit-in-no-account.md)
 - [Two stock clients reported a refusal for a transaction that had committed](bug-rollback-masks-a-commit.md)
+- [Salvage left out a rescued database, for a deletion that only the lost nodes knew](bug-salvage-believes-a-lost-deletion.md)
 - [Salvage left out the last write of a replica that had given up its file](bug-salvage-of-a-forgone-file.md)
 - [Salvage left out the last write of a replica whose file had rotted](bug-salvage-omits-a-damaged-replicas-last-write.md)
 - [Salvage passed over a damaged replica whose log had replaced the bad page](bug-salvage-passes-over-a-healed-copy.md)
 - [Salvage took the first file of a failed creation for a database](bug-salvage-takes-a-failed-creation.md)
 - [Salvage took a half-received file for a database](bug-salvage-takes-a-half-received-file.md)
+- [A second rescue of the root that was cut short was never recorded](bug-second-rescue-of-the-root-goes-unrecorded.md)
 - [A test of a shard's rescue depended on where databases were placed](bug-shard-rescue-test-depends-on-placement.md)
 - [Filling several shares of memory at once kills a node](bug-shares-of-memory-exceed-the-node.md)
 - [The shell committed a transaction without a statement that it had not sent](bug-shell-commits-without-a-withheld-statement.md)
@@ -332,6 +349,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [The simulator excused faults that hid losses, and raised false alarms](bug-simulator-excuses-and-false-alarms.md)
 - [A follower gave up its file although an absent replica had none](bug-skip-leaves-one-file.md)
 - [A follower that gave up its file for room could leave only one that was of use](bug-skip-leaves-one-usable-file.md)
+- [A call that queues for a slow disk is refused only after a second](bug-slow-disk-refuses-after-a-second.md)
 - [One follower behind a slow link stopped all writes after a large one](bug-slow-follower-stops-small-writes.md)
 - [A node with a slow disk hands all its leaders to disks that are just as slow](bug-slow-leader-swamps-equal-disks.md)
 - [A split of a shard that took over a minute began again for ever](bug-slow-split-starts-over.md)
@@ -346,6 +364,8 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A follower whose peers had died exited 0 with files that lacked writes](bug-stop-beside-dead-peers-exits-0.md)
 - [A stop exited 0 beside a file that had gone out of use](bug-stop-exits-0-beside-a-file-out-of-use.md)
 - [A stop exited 75 for a deleted database, or for an election that nobody held](bug-stop-waits-for-a-deleted-database.md)
+- [A stop with no client waited for its own background calls](bug-stop-waits-for-its-own-upkeep.md)
+- [A node that knew it was behind exited 0 with old files](bug-stop-while-catching-up-exits-0.md)
 - [After a `ROLLBACK` in doubt, stored SQL got `TRANSACTION_COMMITTED` for good](bug-stored-sql-stays-in-an-abandoned-transaction.md)
 - [After an outage, a connection said `TRANSACTION_COMMITTED` of transactions that never ran](bug-stream-stays-in-an-ended-transaction.md)
 - [An index was refused for a string that spelt the name of a JSONB column](bug-string-is-taken-for-a-jsonb-column.md)

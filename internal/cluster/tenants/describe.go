@@ -36,20 +36,19 @@ func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 	}
 	d := Database{Name: name, ID: r.Group, Size: best.Size, MaxSize: best.Config.Settings.MaxSize}
 	nodes := best.Config.Nodes()
-	voters, _ := t.Voters(&best)
 	if len(nodes) == 0 {
 		nodes = r.Nodes
 	}
 	for _, node := range nodes {
 		w := words[node]
-		replica := Replica{Node: node, Role: RoleFollower, Applied: w.Applied, Damaged: w.Damaged}
+		replica := Replica{Node: node, Role: RoleLearner, Applied: w.Applied, Damaged: w.Damaged}
 		switch {
 		case w.Err != nil && !errors.Is(w.Err, multiraft.ErrNoGroup):
 			replica.Role = RoleUnreachable
 		case w.Leading && w.Term == best.Term:
 			replica.Role, d.Leader = RoleLeader, node
-		case w.Err != nil || !slices.Contains(voters, node):
-			replica.Role = RoleLearner
+		case w.Err == nil && votes(&w.Status, &best.Config):
+			replica.Role = RoleFollower
 		}
 		d.Replicas = append(d.Replicas, replica)
 		if n := t.members.View().Node(node); n != nil && (d.Cell == 0 || node == d.Leader) {
@@ -57,6 +56,13 @@ func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 		}
 	}
 	return d, nil
+}
+
+// votes reports whether a replica is a voter of its group, and knows it. A node whose volume has come
+// back may hold an earlier replica than the one that the group counts on.
+func votes(s *multiraft.Status, group *multiraft.Config) bool {
+	theirs, own := group.Member(s.Replica), s.Config.Member(s.Replica)
+	return theirs != nil && !theirs.Learner && own != nil && !own.Learner
 }
 
 // Verify has every replica hash its real bytes at one log index. Replicas are identical only if all

@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// An operator who sees three voters may stop one.
+func TestOnlyAReplicaThatVotesIsDescribedAsAFollower(t *testing.T) {
+	t.Parallel()
+	for name, change := range map[string]func(*replica){
+		"an earlier replica has come back with its volume": func(r *replica) {
+			r.config = r.config.Clone()
+			r.config.Member(r.id).Replica += 100
+			r.id += 100
+		},
+		"it has not heard of its promotion": func(r *replica) {
+			r.config = r.config.Clone()
+			r.config.Member(r.id).Learner = true
+		},
+	} {
+		simulate(t, 1, 5, func(w *world) {
+			p := w.any()
+			group := p.create("acme")
+			w.settle()
+			var at *machine
+			var was replica
+			w.locked(func() {
+				g := w.groups[group]
+				i := slices.IndexFunc(g.config.Members, func(m multiraft.Member) bool { return m.Node != g.leader.name })
+				at = w.byName[g.config.Members[i].Node]
+				was = *at.replicas[group]
+				change(at.replicas[group])
+			})
+			d, err := p.node.Describe(p.ctx, "acme")
+			w.locked(func() { *at.replicas[group] = was })
+			if err != nil || len(d.Replicas) != 3 || slices.ContainsFunc(d.Replicas, func(r tenants.Replica) bool {
+				return (r.Role == tenants.RoleLearner) != (r.Node == at.name)
+			}) {
+				t.Errorf("%s at %s: %+v, %v", name, at.name, d, err)
+			}
+		})
+	}
+}
