@@ -113,6 +113,45 @@ func TestARescueOfOneDatabaseEndsAWaitThatStopsTheRoot(t *testing.T) {
 	})
 }
 
+// The root takes no record of its last rescue for as long as it waits.
+func TestAnUnrecordedRescueOfTheRootDoesNotKeepAWaitFromEnding(t *testing.T) {
+	t.Parallel()
+	for _, all := range []bool{false, true} {
+		simulate(t, 1, 5, func(w *world) {
+			w.settle()
+			p := w.running(w.machines[0])
+			must(t, p.node.Fleet().Amend(p.ctx, func(t *topology.Topology) error {
+				t.RootRescues++
+				return nil
+			}))
+			lost := w.killAllBut(w.machines[:3])
+			time.Sleep(10 * time.Second)
+			volume := topology.Identity{Node: lost[0], Incarnation: w.byName[lost[0]].incarnation}
+			w.locked(func() { p.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
+			w.slowSQL.Store(new(func(body []byte) (delay time.Duration) {
+				w.locked(func() {
+					if bytes.Contains(body, []byte("UPDATE topology")) && !w.byName[volume.Node].retired {
+						delay = time.Minute
+					}
+				})
+				return delay
+			}))
+			var err error
+			if all {
+				_, err = p.node.RescueAll(p.ctx, "", lost)
+			} else {
+				_, err = p.node.Rescue(p.ctx, acme, "", lost)
+			}
+			if top := w.topology(); !top.Disowns(volume) || top.Rescues != 1 {
+				t.Errorf("with all=%v, %v are given up and %d rescues counted: %v", all, top.Disowned,
+					top.Rescues, err)
+			}
+			w.slowSQL.Store(nil)
+			time.Sleep(time.Minute) // for the statements that are held up
+		})
+	}
+}
+
 // The root can record its own rescue only afterwards, and by then it needs none.
 func TestARescueOfTheRootThatIsCutShortIsRecordedByTheNext(t *testing.T) {
 	t.Parallel()
