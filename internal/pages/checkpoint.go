@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path"
 	"sync"
+	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
@@ -18,6 +19,7 @@ type checkpoint struct {
 	store *Store
 
 	opening sync.Mutex
+	isOpen  atomic.Bool // for those who cannot wait for opening
 	// These are set once it is open. hot has no file if no block is hot.
 	*manifest
 	data, hot source
@@ -59,6 +61,7 @@ func (c *checkpoint) load() error {
 		return err
 	}
 	c.manifest, c.data, c.hot = m, source{data, new(guesses)}, source{asMovable(hot), new(guesses)}
+	c.isOpen.Store(true)
 	return nil
 }
 

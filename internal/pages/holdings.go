@@ -164,7 +164,7 @@ func (a *holdings) discard(h *holding) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, v := range h.snapshots {
-		if v.begun.Load() {
+		if v.share.from.isOpen.Load() {
 			v.share.replaced = true
 			v.outlasts.Store(true)
 		}

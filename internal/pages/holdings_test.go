@@ -310,13 +310,13 @@ func TestASnapshotOfADiscardedStoreIsCountedAndGivesWay(t *testing.T) {
 	large, neighbours, _ := pinHot(t, pool)
 	rewriteAndPin(t, large, 2).Close()
 	s := install(t, pool, "s", randomBlocks(10))
-	v, unread, export := s.Pin(), s.Pin(), s.Pin().ForCopying()
+	v, uncommitted, export := s.Pin(), s.Head().Pin(), s.Pin().ForCopying()
 	defer v.Close()
 	stillOpen(t, v)
 	stillOpen(t, export)
 	s.Discard()
 	s.Close()
-	for _, ended := range []*Snapshot{unread, export} {
+	for _, ended := range []*Snapshot{uncommitted, export} {
 		_, err := readAll(ended)
 		wantError(t, err, ErrClosed)
 		ended.Close()
@@ -326,5 +326,32 @@ func TestASnapshotOfADiscardedStoreIsCountedAndGivesWay(t *testing.T) {
 	}
 	if pool.LimitReplaced(0); s.holding.disk != 0 || !stillOpen(t, neighbours) {
 		t.Error("on a full disk it must give its room back, and end no other")
+	}
+}
+
+// A transaction that begins after a write in its call has such a snapshot until its next call.
+func TestAnUnreadSnapshotOutlastsADiscardedStore(t *testing.T) {
+	for _, files := range []string{"opened", "written", "never opened"} {
+		want := randomBlocks(10)
+		s := install(t, NewPool(disk.NewMem(newRand()), Options{}), "s", want)
+		switch files {
+		case "opened":
+			must(t, s.Retry())
+		case "written":
+			h := s.Head()
+			want[0]++
+			write(t, h, 0, want[:1])
+			must(t, checkpointDelta(s, 1, h.Seal()))
+		}
+		v := s.Pin()
+		s.Discard()
+		s.Close()
+		must(t, s.pool.fs.RemoveAll("s"))
+		if got, err := readAll(v); files == "never opened" {
+			wantError(t, err, ErrClosed)
+		} else if err != nil || !bytes.Equal(got, want) {
+			t.Errorf("with files that were %s, it shows other bytes, or fails: %v", files, err)
+		}
+		v.Close()
 	}
 }

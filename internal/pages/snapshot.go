@@ -20,8 +20,8 @@ type Snapshot struct {
 	closed  atomic.Bool
 	expired atomic.Bool
 	share   share
-	// begun says that its checkpoint is open, and outlasts that it may be read although its store is closed.
-	begun, outlasts atomic.Bool
+	// outlasts says that it may be read although its store is closed.
+	outlasts atomic.Bool
 
 	mu sync.Mutex // held over reads, so Close only ever tries it
 	// from is nil once all is freed.
@@ -177,8 +177,10 @@ func (v *Snapshot) prepare() error {
 	if v.replay != nil {
 		return nil
 	}
-	if err := v.from.open(); err != nil {
-		return err
+	if !v.from.isOpen.Load() { // a store that it outlasts would refuse
+		if err := v.from.open(); err != nil {
+			return err
+		}
 	}
 	r := &replay{pacer: v.pace}
 	if err := r.start(v.from, v.base, &v.pending); err != nil {
@@ -186,7 +188,6 @@ func (v *Snapshot) prepare() error {
 	}
 	slices.SortFunc(v.images, func(a, b image) int { return cmp.Compare(a.no, b.no) })
 	v.replay = r
-	v.begun.Store(true)
 	return v.charge()
 }
 

@@ -190,6 +190,6 @@ func (s *Store) Close() {
 	s.pool.shut(s)
 }
 
-// Discard comes before Close if no other store will use the files. Snapshots of committed versions that
-// have been read then outlast the store, even if its files are removed. Those for copying do not.
+// Discard comes before Close if no other store will use the files. Snapshots of committed versions then
+// outlast the store if their files are open, even if those are removed. Those for copying do not.
 func (s *Store) Discard() { s.pool.holdings.discard(&s.holding) }

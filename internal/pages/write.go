@@ -285,6 +285,7 @@ func (w *writer) publish(caching Caching) (_ *checkpoint, err error) {
 		next.hot.Evict(next.hotSize())
 	}
 	next.hot.File = asMovable(next.hot.File)
+	next.isOpen.Store(true)
 	return next, nil
 }
 
