@@ -290,6 +290,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A migration that renamed a table under `legacy_alter_table` emptied another](bug-legacy-rename-ignores-foreign-keys-off.md)
 - [After a rescue of the directory, lists left a database out, and a migration was done without it](bug-lists-omit-a-forgotten-database.md)
 - [After a rescue of the root, a new migration could count as done without running](bug-migration-ids-follow-the-clock.md)
+- [A replica that moved still ended a read-only transaction that began after a write](bug-moved-replica-ends-an-unread-snapshot.md)
 - [A replica that moved, or caught up by a copy, ended its reports and read-only transactions](bug-moved-replica-ends-its-snapshots.md)
 - [The native client showed no code for a cursor that failed as a whole](bug-native-client-loses-the-code.md)
 - [A neighbour's read-only transactions ended those of a small database](bug-neighbours-files-end-small-snapshots.md)
@@ -298,6 +299,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [For a second after a change of leader, status could say "Healthy" too early](bug-new-leader-trusts-a-follower.md)
 - [A new voter could lack entries that another replica had given up](bug-new-voter-lacks-what-was-given-up.md)
 - [The documented upgrade did not work from 31ebb87](bug-no-way-to-upgrade.md)
+- [A node that ran without its volume was called drained](bug-node-without-its-volume-is-called-drained.md)
 - [A virtual column that was NOT NULL read as NULL](bug-not-null-column-reads-null.md)
 - [An old disk that had served nothing cost another node its replica](bug-old-disk-owns-up-to-nothing.md)
 - [An old disk voted twice in one term](bug-old-disk-voted-twice-in-a-term.md)
@@ -379,6 +381,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Undoing a migration gave a database the export of an earlier one of its name](bug-undo-restores-a-namesake.md)
 - [Undoing a migration brought back a database that had been deleted meanwhile](bug-undo-revives-a-deleted-database.md)
 - [One tenant kills a node by not reading its refusals](bug-unread-refusals-kill-a-node.md)
+- [No rescue ended a wait of the root while its last rescue was unrecorded](bug-unrecorded-rescue-keeps-a-wait.md)
 - [A restarted replica can wait unseen for a longer log whose node cannot win](bug-unseen-wait-for-a-longer-log.md)
 - [On a slow disk, urgent checkpoints get a tenth of it](bug-urgent-checkpoints-starve.md)
 - [A witness that had lost its log vouched for an old disk](bug-witness-without-its-log-vouched.md)

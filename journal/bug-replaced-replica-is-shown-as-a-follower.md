@@ -12,6 +12,9 @@ Status: fixed
 
 **Fix.** A replica is a follower only if it is itself a voter, by the group's word and by its own (`tenants/describe.go`). Otherwise it is a learner. The same steps then showed no such database.
 
+A replica on a restored copy of a volume has the same id, so it still passes until its node has learnt that it was restored. A tester saw that for 0.13 s after a start, while
+status said `at_risk`.
+
 **Test.** `simulation.TestOnlyAReplicaThatVotesIsDescribedAsAFollower`.
 
 **Cost.** None known.

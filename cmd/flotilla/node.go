@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -137,7 +138,7 @@ func (r *remote) drain(ctx context.Context, name string) error {
 	}
 	bar := newProgress(r.errs)
 	defer bar.clear()
-	total := 0
+	total, emptyAt, told := 0, time.Now(), false
 	return poll(ctx, func() (bool, error) {
 		n, err := r.node(ctx, name)
 		if err != nil {
@@ -146,7 +147,14 @@ func (r *remote) drain(ctx context.Context, name string) error {
 		if n.State == cluster.NodeDown {
 			return false, fmt.Errorf("%s is down; restart it, or remove it as a dead node", name)
 		}
-		total = max(total, n.Replicas)
+		if total = max(total, n.Replicas); n.Replicas > 0 {
+			emptyAt = time.Now()
+		} else if !told && time.Since(emptyAt) > 10*time.Second {
+			told = true
+			bar.clear()
+			fmt.Fprintf(r.errs, "%s is empty, but some groups still count on it. If it runs without its "+
+				"volume, bring that back; else mend what `flotilla status` names.\n", name)
+		}
 		bar.show("Draining "+name, total-n.Replicas, total)
 		return n.State == cluster.NodeDrained, nil
 	})

@@ -54,8 +54,8 @@ func (r *Report) noBetterOff(cell map[string]*Report) bool {
 	return r.swamped()
 }
 
-// displaces reports whether any node counts on another disk of this one than it runs on.
-func (r *Report) displaces(all map[string]*Report) bool {
+// Displaces reports whether any node counts on another disk of this one than it runs on.
+func (r *Report) Displaces(all map[string]*Report) bool {
 	for _, other := range all {
 		if slices.ContainsFunc(other.Stats.Named[r.Node],
 			func(i uint64) bool { return i != r.Incarnation }) {

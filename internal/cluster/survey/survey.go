@@ -171,7 +171,7 @@ func CellOf(v *members.View, cell int, reports map[string]*Report) []*placement.
 			if r.Stats.DiskFull {
 				n.Disk = placement.DiskFull
 			}
-			n.Provisional = r.displaces(reports)
+			n.Provisional = r.Displaces(reports)
 			n.Leaders, n.Load = float64(r.Leaders), r.Stats.Load*(1+r.Penalty)
 		}
 		nodes = append(nodes, n)
