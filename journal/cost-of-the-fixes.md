@@ -25,7 +25,24 @@ Each bug's file has its own cost. This is their sum, as far as it has been measu
 Every audit passed. Under steady load the two cannot be told apart. Failover was slower in each pair of runs, but the same
 measurement of 46962dc gave 291, 409 and 290 ms against 533, 350 and 544. Six kills of a later build, with three nodes at 3,000 writes/s on a shared
 machine, gave 208 to 401 ms against 154 to 376, and the code shows no cause. An idle node now syncs, so that
-[an old disk](bug-loss1-old-disk-votes-without-a-witness.md) looks old. Not measured here: later commits, reference nodes, full size, long runs, and
+[an old disk](bug-loss1-old-disk-votes-without-a-witness.md) looks old.
+
+31ebb87 against d62e912 was measured in the same way, with a kill of all nodes added (`--phases steady/30s,kill/5s,kill-all,idle/20s`):
+
+| | 31ebb87 | d62e912 |
+|---|---|---|
+| p50 at 15,000/s, ms | 21.5, 8.0, 10.5 | 10.3, 11.0, 13.8 |
+| p99, ms | 98, 39, 52 | 43, 47, 54 |
+| CPU for a write, µs | 278, 270, 274 | 274, 276, 280 |
+| A killed node's busy databases write again after, ms | 410, 453, 248 | 286, 385, 467 |
+| After a kill of all, the first write is acknowledged after, s | 1.6, 1.8, 1.9 | 2.4, 2.2, 2.3 |
+| And every busy database has taken one after, s | 3.5, 3.3, 4.0 | 4.9, 3.8, 4.1 |
+| The busiest idle node's CPU, % | 1.1, 1.1, 1.1 | 1.6, 1.4, 1.4 |
+| Its syncs a second | 0, 0, 0 | 8, 7, 6 |
+
+Every run held the rate and passed its audit. Failover cannot be told apart here, and a restart of all nodes takes about half a second longer.
+
+Not measured: later commits, reference nodes, full size, long runs, and
 interactive transactions, whose every call now [waits for a majority](bug-access3-revoked-token-reads-in-its-transaction.md).
 
 ## Availability
@@ -34,6 +51,10 @@ The largest costs are these.
 
 - Some restarts [wait for a missing machine](bug-loss1-old-disk-votes-without-a-witness.md), or for `flotilla node confirm`.
 - A stop [waits to hear of the last commits](bug-wrong13-clean-stop-leaves-writes-out.md), and exits 75 if that was in vain.
+- So does [a node that knows it is behind](bug-stop-while-catching-up-exits-0.md), as one often is on a full disk or just after a crash.
+- Once the directory has been rescued, [every later rescue needs all nodes](bug-rescue-skips-a-silent-witness.md) to answer or be named as lost.
+- Some SQL that could give a wrong answer is refused: [text that is not UTF-8](bug-text-that-is-not-utf8-is-changed.md) in a result, indexes on
+  [JSONB](bug-jsonb-has-more-than-one-form.md), and imports whose [stored columns would change](bug-imported-stored-column-drifts.md).
 - A write that was overwritten [ends as unknown](bug-wrong15-refused-write-after-a-rescue.md) while a replica is away, where it used to be refused.
 - Large writes [wait for memory](bug-crash1-large-writes-at-once.md), and a database that [outruns its repair](bug-hang6-rebuild-outrun-by-writes.md) takes fewer.
 

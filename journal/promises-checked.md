@@ -63,8 +63,36 @@ All others held. On adc3ad1, three runs that judge time each failed once on shar
 
 Three testers also had adc3ad1 and its code, one each for the core, the clients and the operator's tools. Each bug that they found says so in its file.
 
+## With clocks and the stock clients
+
+The check was then extended to 181 runs, with skewed clocks and the stock clients. On 0434a52 the earlier 169 were run, and the new ones as they were written.
+The whole was run on fd52371 and on 6666912, with 1.6 and 1.7 million calls, and about 1,000 faults each. Of the 181, 167 and 166 held.
+
+| Promise | How | 0434a52 | fd52371 | 6666912 |
+|---|---|---|---|---|
+| B1, B17, B18, B19, D29, D31, D95 | The seven open bugs of the last table | **broken** | **broken** | **broken** |
+| D101, D103 | [A crash with clocks behind](bug-crash-forgets-the-time.md), which this check found | **broken** | held | held |
+| D95 | [An imported stored column](bug-imported-stored-column-drifts.md) | **broken** | held | held |
+| D4, D103 | [Tokens](bug-token-dated-beyond-the-cluster.md) and [revocations](bug-fast-clocks-push-revocations-ahead.md) with clocks ahead | **broken** | **broken** | **broken** |
+| B19, D10, D37 | [The native client stays in its transaction](bug-native-client-stays-in-its-transaction.md). On 6666912 it also read stale data (B7), presumably in that transaction | **broken** | **broken** | **broken** |
+| D6 | [A node that was cut off](bug-cut-off-node-stops-with-an-old-file.md) | **broken** | **broken** | **broken** |
+| D58 | [Spills under writes of 3 MB](bug-small-log-spills-without-a-fault.md), which this check found | **broken** | **broken** | **broken** |
+| B8 | A read beside programs that hog the CPU [ran into its time limit](limits.md) | **broken** | held | held |
+| D54 | The script wants a stop on full disks to exit 0, and some exit 75: see below | held | **broken** | **broken** |
+| D56 | One replica was behind, with no room for its new copy, when a second disk was filled. That database took no write for the 10 s that it was given | held | once | held |
+| D71 | A node restarted, and another was paused 0.12 s later. The first [waited for it](bug-loss1-old-disk-votes-without-a-witness.md), and said so | not met | not met | once |
+
+The stops on full disks were repeated 36 times, and each node's files were then read. On 6666912, ten exited 75, and exactly those lacked acknowledged writes.
+On 0434a52 all exited 0, and 14 lacked writes. So [75 is the true answer](bug-stop-while-catching-up-exits-0.md), and the script has yet to be corrected.
+
+On 0434a52, 6,000 databases at a sixth of their size and 10,000 writes/s once took almost no writes for a minute after all nodes were killed. The machine was overloaded. Three
+repeats did not show it, nor did three runs of d62e912 [on a quiet one](cost-of-the-fixes.md). It is unexplained. Still not covered: B15 at full size, over 56 nodes, and Prisma.
+
 ## The simulator
 
 On 90d2960, the simulator passed 50,000 fresh seeds, from 5,100,000 on.
 Of 46,000 more, from adc3ad1 to 8fc9bbe, two failed: one showed a hang that 8fc9bbe
 mends, and 902097 is a false alarm of the simulator's. Of about 26,000 on later commits, up to 38462a6, one failed, and a334eb2 mends it.
+
+On 6666912, one of 50,000 fresh seeds failed, from 8,000,000 on. In 8037620 all three nodes lose power and one stays away. A second, whose replicas were behind, waits for that one and
+names `flotilla node confirm`, where the simulator sees no cause to wait. Nothing is lost. Whether the node or the simulator is wrong has not been established.
