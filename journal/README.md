@@ -107,7 +107,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A full disk ends reports whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-removed-replica.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
 - [An import misses damage in some full-text tables](bug-import-misses-damage-in-some-full-text-tables.md)
-- [An index on `jsonb_extract()` of an object or an array can miss rows](bug-index-on-an-extracted-object.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
@@ -280,6 +279,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [An import took a file whose virtual table was too damaged to open](bug-import-takes-a-virtual-table-that-does-not-open.md)
 - [An index on a STORED column that another SQLite computed lost rows](bug-imported-stored-column-drifts.md)
 - [An UPDATE left the index on a STORED column behind](bug-index-on-a-stored-column-falls-behind.md)
+- [An index on `jsonb_extract()` of an object or an array missed rows](bug-index-on-an-extracted-object.md)
 - [An index on json_array(a) missed rows that came from json()](bug-index-on-json-misses-rows.md)
 - [A rescue of the root that was cut short was never recorded](bug-interrupted-rescue-of-the-root.md)
 - [An index on `jsonb(a)` missed rows, and a `STORED` one kept an export from importing](bug-jsonb-has-more-than-one-form.md)

@@ -1,22 +1,30 @@
-# An index on `jsonb_extract()` of an object or an array can miss rows
+# An index on `jsonb_extract()` of an object or an array missed rows
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the import's check of `STORED` columns.
 
 **How it showed.** A table had an index on `jsonb_extract(a, '$.o')`, where `a` was a text of 200 bytes and `$.o` an object. After `UPDATE t SET a = json_set(a, '$.o.k', 'v')`,
-`PRAGMA integrity_check` said that the row was missing from the index. A number or a string at that path is not affected, nor is a column that holds JSONB.
+`PRAGMA integrity_check` said that the row was missing from the index. A number or a string at that path was not affected, nor was a column that holds JSONB.
 
-**Cause.** It is SQLite's: [the bytes of JSONB depend on how its text was made](bug-jsonb-has-more-than-one-form.md). So it is for an index that works on those bytes and
-then reads the result as JSON, such as `json_quote(hex(jsonb(a)))`.
+**Cause.** It is SQLite's: [the bytes of JSONB depend on how its text was made](bug-jsonb-has-more-than-one-form.md), which a statement remembers. So it was for an index that works on
+those bytes and then reads the result as JSON, such as `json_quote(hex(jsonb(a)))`.
 
-**What was tried.** To refuse the index, as for the other functions. But nothing in a definition says what its path will hold, so that would refuse every
-`jsonb_extract(a, '$.id')`, which is sound, and keep files that have one from importing. It takes one more name in `keepForms`. To empty SQLite's cache instead would
-take a change to SQLite, which is compiled from another module: a function that replaces a built-in one cannot call it. An import now rebuilds such an index, unless
-it is on a `STORED` column.
+**Fix.** The eight functions that can return such bytes are replaced by ones that call the built-in function in a statement of its own, on a second and empty connection
+(`sqlite/jsonb.c`). They return what SQLite does for a text that it reads from a table. To refuse the index instead would have refused every `jsonb_extract(a, '$.id')`, which is sound.
 
-Left to try: a replacement that runs the built-in function on a second connection, whose statement remembers nothing. Every call would cost a statement.
+Rows that stock SQLite or an earlier build wrote keep their bytes. An import rebuilds an index that disagrees with them. If a `STORED` column has the other form, an `UPDATE` of any column
+would change it and not its index. So an import and `CREATE INDEX` both try whether an index would notice that change, and fail if so (`checkStoredForms`). One on
+`jsonb_extract(g, '$.id')` or `g ->> 'id'` does not notice, and is taken.
 
-**Remedy.** Index `json_extract()` or `->` instead. `REINDEX` mends the rows so far.
+**Test.** `sqlite.TestAnIndexOnAnExtractedObjectHasEveryRow`, `TestJSONBFunctionsAnswerAsTheBuiltInOnes` and `TestNoIndexHoldsStoredJSONBOfAnotherForm`. Of 3,700 random
+definitions and histories, two thirds of them begun by stock SQLite, none left an index wrong.
 
-**Test.** `sqlite.TestAnIndexOnAnExtractedObjectHasEveryRow`.
+**Cost.**
+
+- A call takes about 0.2 µs more, copies its texts and its result once more, and parses a text that an earlier call has parsed. A connection that has made one keeps 20 KB.
+- `CREATE INDEX` and an import read a table with `STORED` JSONB once more. A file whose index holds the other form of such a column imports only once that index is dropped.
+- Where the definition itself edits a long text, as in `jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o')`, the bytes now differ from stock SQLite's, whose `integrity_check` then complains of an export.
+
+**Remedy.** Nothing is mended in a database that an earlier build wrote and that stays in its directory. If it has an index on objects or arrays from `jsonb_extract()`, run `REINDEX`.
+If that is on a `STORED` column, drop it, `UPDATE` all rows, and create it again.

@@ -12,7 +12,7 @@ the text, and gets other bytes for the same JSON.
 
 **Fix.** An index or key on what `jsonb()`, `jsonb_set()` or their like return is refused, unless it goes through a JSON function or `->>` (`sqlite/jsonb.go`).
 A `STORED` column that is computed from JSONB is not compared if this version wrote the file last, as for one that sees a subtype.
-[`jsonb_extract()` of an object remains](bug-index-on-an-extracted-object.md).
+[`jsonb_extract()` of an object was mended later](bug-index-on-an-extracted-object.md).
 
 **Test.** `sqlite.TestNoIndexHoldsJSONBThatDependsOnHowItsTextWasMade`.
 

@@ -162,6 +162,7 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	c->autocommit = 1;
 	if (!rc) rc = fl_extend(db);
 	if (!rc) rc = fl_install_counters(c);
+	if (!rc) rc = fl_install_jsonb(db);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;

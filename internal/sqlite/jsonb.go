@@ -1,19 +1,25 @@
 package sqlite
 
+// #include "bridge.h"
+import "C"
+
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"strings"
 )
 
-// One JSON value has many forms as JSONB. A statement remembers that of a long text which json_set
-// or its like has made, and jsonb() returns it for that text, where a later statement would parse the
-// text and get other bytes. So no index or key may hold those bytes, but only what is read from them.
+// One JSON value has many forms as JSONB. Here a text always gets the same one: see jsonb.c. But in
+// stock SQLite and in earlier versions it does not, and an import takes the STORED columns that they
+// have written. So no index or key may hold those bytes, but only what is read from them.
 
 // keepForms are the functions that can return such a form. So does jsonb_extract, of an object or an
-// array, but it is let through for its usual use: see journal/bug-index-on-an-extracted-object.md.
+// array, but no definition says what its path will hold. It is left to checkStoredForms.
 var keepForms = []string{
 	"JSONB", "JSONB_SET", "JSONB_INSERT", "JSONB_ARRAY_INSERT", "JSONB_REPLACE", "JSONB_REMOVE", "JSONB_PATCH",
 }
@@ -73,4 +79,99 @@ func (t indexedTable) dependsOnForm(column string) bool {
 		list = t.takeExpressions(list, list[i])
 	}
 	return slices.ContainsFunc(list, func(sql string) bool { return strings.Contains(upper(sql), "JSONB") })
+}
+
+// storedForms returns the definitions of a table's STORED columns that may be computed from JSONB.
+func storedForms(table string) (found []span) {
+	if !strings.Contains(upper(table), "JSONB") {
+		return nil
+	}
+	generated := generatedColumns(table)
+	for _, item := range items(table) {
+		definition := item.of(table)
+		w, as := words(definition), clauses(definition, "AS")
+		if len(as) > 0 && isStored(definition[as[0].to:]) && generated.dependsOnForm(w.name()) {
+			found = append(found, item)
+		}
+	}
+	return found
+}
+
+// checkStoredForms fails if an index would lose a row to an UPDATE of another column, which gives stored
+// JSONB the form that it gets here. If any has another, the indexes are compared with a table in which
+// those columns are virtual, and ordinary ones take their places in the row. That is rolled back.
+func (c *Conn) checkStoredForms(name string) error {
+	table, err := c.tableSQL(name)
+	if err != nil {
+		return err
+	}
+	sql, forms, differs := table, storedForms(table), false
+	if len(items(table))+len(forms) > int(C.sqlite3_limit(c.c.db, C.SQLITE_LIMIT_COLUMN, -1)) {
+		return nil // as in addTwins
+	}
+	hash := maphash.String(complaintSeed, table) // for names that are no word of the definition
+	for i, item := range slices.Backward(forms) {
+		definition := item.of(table)
+		w, as := words(definition), clauses(definition, "AS")[0]
+		if !differs {
+			differs, err = c.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE +%s COLLATE BINARY IS NOT +(%s)",
+				quoted(name), quoted(w.name()), as.of(definition)))
+			if err = unlessItsOwn(err); err != nil {
+				return err
+			}
+		}
+		rest := words(skipSpace([]byte(definition[as.to:])))
+		rest.next() // the parenthesis
+		rest.next() // STORED
+		sql = item.replace(sql, fmt.Sprintf(`"%x %d" %s, %s) %s`,
+			hash, i, typeIn(definition), definition[:as.to], []byte(rest)))
+	}
+	if !differs {
+		return nil
+	}
+	passed := errors.New("to be rolled back")
+	if err = c.atomically(func() error { return cmp.Or(c.compareRedefined(name, sql), passed) }); err != passed {
+		return err
+	}
+	return nil
+}
+
+// compareRedefined gives a table another definition, and fails if an index then disagrees with it.
+func (c *Conn) compareRedefined(table, sql string) error {
+	err := c.editSchema(func() error {
+		return c.privileged("UPDATE sqlite_schema SET sql = ?2"+thatTable, nil, table, sql)
+	})
+	if err != nil {
+		return err
+	}
+	var refusal error
+	err = c.withoutChecks(func() error {
+		return c.privileged("PRAGMA main.integrity_check("+quoted(table)+")", func(row *Stmt) {
+			if says := row.text(0); strings.Contains(says, " from index ") || strings.HasPrefix(says, "wrong # ") {
+				refusal = &Error{codeError, fmt.Sprintf("an UPDATE of %.60s would change its STORED JSONB, which "+
+					"another SQLite wrote, and leave %.100q; go without that index until all rows have had an UPDATE here",
+					table, says)}
+			}
+		})
+	})
+	return cmp.Or(refusal, unlessItsOwn(err))
+}
+
+// unlessItsOwn passes over the failure of an expression, as that of a virtual column on older rows.
+func unlessItsOwn(err error) error {
+	if e, ok := err.(*Error); ok && e.Code == codeError {
+		return nil
+	}
+	return err
+}
+
+// createOverForms runs a CREATE INDEX on a table that has storedForms.
+func (c *Conn) createOverForms(s *Stmt) error {
+	return c.atomically(func() error {
+		more, err := s.start(nil)
+		if err = s.drain(more, err, nil); err != nil {
+			return err
+		}
+		return c.checkStoredForms(s.created)
+	})
 }

@@ -1,10 +1,14 @@
 package sqlite
 
 import (
-	"errors"
+	"bytes"
+	"database/sql"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
+	"time"
 )
 
 // SQLite remembers no short text.
@@ -50,15 +54,126 @@ func TestNoIndexHoldsJSONBThatDependsOnHowItsTextWasMade(t *testing.T) {
 }
 
 func TestAnIndexOnAnExtractedObjectHasEveryRow(t *testing.T) {
-	file := new(memFile)
-	c := open(t, file, "CREATE TABLE t(a)", "CREATE INDEX i ON t(jsonb_extract(a, '$.o'))", editedRow)
-	var broken error
-	if got := ask(c, integrity); got != "'ok'" {
-		broken = errors.New(got)
+	const indexed = "t(a, b); CREATE INDEX i ON t"
+	for _, sql := range []string{
+		indexed + "(jsonb_extract(a, '$.o'))",
+		indexed + "(jsonb_extract(jsonb(a), '$.o'))",
+		indexed + "(jsonb_extract(jsonb_set(a, '$.p', 1), '$.o'))",
+		indexed + "(jsonb_extract(jsonb_insert(a, '$.p', 1), '$.o'))",
+		indexed + "(jsonb_extract(jsonb_replace(a, '$.p', 1), '$.o'))",
+		indexed + "(jsonb_extract(jsonb_array_insert(a, '$.p[0]', 1), '$.o'))",
+		indexed + "(jsonb_extract(jsonb_remove(a, '$.p'), '$.o'))",
+		indexed + "(jsonb_extract(jsonb_patch('{}', a), '$.o'))",
+		indexed + "(json_quote(hex(jsonb(a))))",
+		indexed + "(b) WHERE jsonb_extract(a, '$.o') = x'4c176b1776'",
+		"t(a, b, g AS (jsonb_extract(a, '$.o')) STORED UNIQUE)",
+		"t(a, b, g AS (jsonb(a)) STORED); CREATE INDEX i ON t(jsonb_extract(g, '$.o'))",
+	} {
+		file := new(memFile)
+		c := open(t, file)
+		expect(t, c, "CREATE TABLE "+sql+";"+editedRow+";"+integrity, "'ok'")
+		if err := verified(file.data); err != nil {
+			t.Errorf("%s: %v", sql, err)
+		}
+		if got := ask(c, "UPDATE t SET b = 1;"+integrity+"; DELETE FROM t WHERE b"); got != "'ok'" {
+			t.Errorf("%s: %s", sql, got)
+		}
 	}
-	knownbug.Expect(t, "index-on-an-extracted-object", broken)
-	if err := verified(file.data); err != nil {
-		t.Errorf("its export does not import: %v", err)
+}
+
+// stock returns a connection without this package's functions, and a way to read its file.
+func stock(t *testing.T, script string) (*sql.DB, func() []byte) {
+	if err := initialize(); err != nil {
+		t.Fatal(err)
 	}
-	expect(t, c, "REINDEX;"+integrity, "'ok'")
+	path := filepath.Join(t.TempDir(), "stock.db")
+	db, err := sql.Open("sqlite3", path+"?_sync=off")
+	if err == nil {
+		t.Cleanup(func() { db.Close() })
+		_, err = db.Exec(script)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return db, func() []byte {
+		data, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return data
+	}
+}
+
+// Existing indexes hold what the built-in functions return.
+func TestJSONBFunctionsAnswerAsTheBuiltInOnes(t *testing.T) {
+	values := []string{
+		"NULL", "1.5", "''", "x''", "zeroblob(1)", "'{'", "'$.o'", "'$.o.k'", "'$.p[0]'", "'[1]'", "json('[1]')",
+		`'{o: {k: "é\u00e9", n: 0x10}, p: [.5]}'`, `jsonb('{"o": {"k": 1}}')`, `CAST('{"o": [2]}' AS BLOB)`,
+	}
+	for _, encoding := range []string{"UTF-8", "UTF-16le", "UTF-16be"} {
+		db, read := stock(t, "PRAGMA encoding = '"+encoding+"'; CREATE TABLE t(a)")
+		c := open(t, &memFile{data: read()})
+		for _, function := range append([]string{"JSONB_EXTRACT"}, keepForms...) {
+			for _, arguments := range []string{"", "%s", "%s, '$.o'", "'{o: 1}', %s", "'{}', '$.o', %s", "'{o: [1]}', '$.o[0]', %s"} {
+				for _, value := range values {
+					call := function + "(" + strings.ReplaceAll(arguments, "%s", value) + ")"
+					query, want, got := fmt.Sprintf("SELECT quote(%s) || subtype(%[1]s)", call), "", ""
+					if err := db.QueryRow(query).Scan(&want); err != nil {
+						want = codeError + ": " + err.Error()
+					}
+					if err := c.Query(query, nil, func(row *Stmt) { got = row.text(0) }); err != nil {
+						got = err.Error()
+					}
+					if got != want {
+						t.Errorf("%s in %s: got %s, want %s", call, encoding, got, want)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestNoIndexHoldsStoredJSONBOfAnotherForm(t *testing.T) {
+	const whole, part = "t(a, b, g BLOB AS (jsonb(a)) STORED NOT NULL, z)", "t(a, b, g AS (jsonb_extract(a, '$.o')) STORED)"
+	const strict = "t(a TEXT, b INT DEFAULT 0 PRIMARY KEY, g ANY AS (jsonb(a)) STORED, z INT) STRICT, WITHOUT ROWID"
+	for _, c := range []struct{ table, index, want string }{
+		{whole, "(jsonb_extract(g, '$.o'))", codeError},
+		{whole, "(b) WHERE jsonb_extract(g, '$.o') > x'4c19'", codeError},
+		{whole, "(z, jsonb_extract(g, '$.o.k'))", ""},
+		{whole, "(jsonb_extract(a, '$.o'))", ""},
+		{strict, "(jsonb_extract(g, '$.o'))", codeError},
+		{strict, "(z, jsonb_extract(g, '$.o.k'))", ""},
+		{part, "(g)", codeError},
+		{part, "(g ->> 'k')", ""},
+	} {
+		table, index := "CREATE TABLE "+c.table+";", "CREATE INDEX i ON t"+c.index+";"
+		_, read := stock(t, table+index+editedRow)
+		file := &memFile{data: read()}
+		if err := Verify(file, Options{MemoryLimit: 64 << 20}, time.Minute); (err != nil) != (c.want != "") {
+			t.Errorf("importing %s: %v", table+index, err)
+		} else if err == nil {
+			expect(t, open(t, file), "UPDATE t SET b = 1;"+integrity, "'ok'")
+		}
+
+		_, read = stock(t, table+editedRow)
+		if err := verified(read()); err != nil {
+			t.Errorf("importing %s: %v", table, err)
+		}
+		file = &memFile{data: read()}
+		conn := open(t, file)
+		if ask(conn, "EXPLAIN "+index) == c.want {
+			t.Errorf("EXPLAIN ran %s", index)
+		}
+		expect(t, conn, "BEGIN; CREATE TABLE u(a);"+index, c.want)
+		expect(t, conn, "SELECT count(*) FROM u; ROLLBACK", "0")
+		expect(t, conn, index, c.want)
+		if c.want != "" {
+			if !bytes.Equal(file.data, read()) {
+				t.Errorf("%s: the refusal changed the file", index)
+			}
+			expect(t, conn, "UPDATE t SET b = b;"+index, "")
+		}
+		expect(t, conn, "UPDATE t SET b = 1;"+integrity, "'ok'")
+		expect(t, conn, "SELECT sql FROM sqlite_schema WHERE name = 't'", "'CREATE TABLE "+c.table+"'")
+	}
 }

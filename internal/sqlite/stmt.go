@@ -128,8 +128,10 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		case s.altered != "":
 			return false, c.alterTable(s)
 		case s.created != "":
-			if err := c.checkCreation(s.created, s.sql); err != nil {
+			if hasForms, err := c.checkCreation(s.created, s.sql); err != nil {
 				return false, err
+			} else if hasForms {
+				return false, c.createOverForms(s)
 			}
 		}
 	}

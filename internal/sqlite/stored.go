@@ -71,9 +71,9 @@ func (v *verifier) mayHaveConvertedTwice(table string) (bool, error) {
 		quoted(table), int64(math.MinInt64), strings.Join(integers, ", ")))
 }
 
-// addTwins prepares checkStored for a table. A file that this version wrote last is believed where
+// addTwins prepares checkStored for a table. A file that this version of SQLite wrote last is believed where
 // its SQL can have left no way to compare: a column that sees a subtype or the form of JSONB, on
-// which no index or key can depend, and a table that has no room for more columns.
+// which no index or key can depend but as checkStoredForms allows, and a table that has no room for more columns.
 func (v *verifier) addTwins(table Object, columns []column) error {
 	sql, definitions := table.SQL, items(table.SQL)
 	room := int(C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_COLUMN, -1)) - len(columns)

@@ -202,16 +202,17 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 	return "", ""
 }
 
-// checkCreation is checkSubtypes for a statement that makes a table, or an index on one.
-func (c *Conn) checkCreation(table, sql string) error {
+// checkCreation is checkSubtypes for a statement that makes a table, or an index on one. It reports
+// whether that is an index on a table with storedForms.
+func (c *Conn) checkCreation(table, sql string) (hasForms bool, _ error) {
 	if w := words(sql); w.take("CREATE") && w.take("TABLE") {
-		return checkSubtypes(sql)
+		return false, checkSubtypes(sql)
 	}
 	definition, err := c.tableSQL(table)
 	if err != nil {
-		return err
+		return false, err
 	}
-	return checkSubtypes(definition, sql)
+	return len(storedForms(definition)) > 0, checkSubtypes(definition, sql)
 }
 
 // checkIndexesOf is checkSubtypes for the indexes that a table has.

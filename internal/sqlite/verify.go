@@ -54,21 +54,25 @@ func Verify(source Source, o Options, limit time.Duration) error {
 	v := verifier{Conn: c, harmless: map[uint64]bool{}, twinned: map[string]string{},
 		foreign: isForeign(source)}
 	err = c.closeFor(v.verify())
-	if file, writable := source.(File); err == nil && writable && len(v.doubtful) > 0 {
-		return reindex(file, o, limit, v.doubtful)
+	if file, writable := source.(File); err == nil && writable && len(v.doubtful)+len(v.withForms) > 0 {
+		return v.reindex(file, o, limit)
 	}
 	return err
 }
 
-// reindex fails if a table's rows break a unique index, or the expression of one.
-func reindex(file File, o Options, limit time.Duration, tables []string) error {
+// reindex fails if a table's rows break a unique index, or the expression of one, or if an index then
+// holds stored JSONB that would change.
+func (v *verifier) reindex(file File, o Options, limit time.Duration) error {
 	c, err := Open(file, o)
 	if err != nil {
 		return err
 	}
 	c.StartClock(limit)
-	for i := 0; err == nil && i < len(tables); i++ {
-		err = c.runAll("REINDEX main." + quoted(tables[i]))
+	for i := 0; err == nil && i < len(v.doubtful); i++ {
+		err = c.runAll("REINDEX main." + quoted(v.doubtful[i]))
+	}
+	for i := 0; err == nil && i < len(v.withForms); i++ {
+		err = c.checkStoredForms(v.withForms[i])
 	}
 	if err = c.closeFor(err); err == ErrTimeLimit {
 		return ErrSlowCheck
@@ -102,6 +106,7 @@ type verifier struct {
 	ambiguous       []string        // indexes that may have meant something else for older rows
 	foreign         bool            // see isForeign
 	doubtful        []string        // tables whose indexes were not seen to agree with them
+	withForms       []string        // tables with indexes and storedForms
 
 	twins   []twin
 	twinned map[string]string // from a table's name to its definition with those
@@ -365,6 +370,9 @@ func (v *verifier) sortIndexes(table Object, schema []Object, added []column, am
 			v.ambiguous = append(v.ambiguous, x.name)
 		}
 	}
+	if len(indexes) > 0 && len(storedForms(table.SQL)) > 0 {
+		v.withForms = append(v.withForms, table.Name)
+	}
 	return computed, nameSubtypes(table, created)
 }
 
@@ -372,14 +380,14 @@ func (v *verifier) sortIndexes(table Object, schema []Object, added []column, am
 // reads "paid" as a string, TRUE as a number and OID as the row's id only while no column has that
 // name. Stock SQLite rebuilds no index when one gets it, or loses it.
 //
-// And another version of SQLite may have computed other entries, as may jsonb_extract: see keepForms.
+// And another version of SQLite may have computed other entries, and even this one from JSONB: see jsonb.c.
 func (v *verifier) isAmbiguous(sql string, added []column) bool {
 	for w := words(sql); len(w) > 0; {
 		inQuotes := w[0] == '"'
 		name := w.name()
 		is := func(other string) bool { return sameName(name, other) }
 		called := len(w) > 0 && w[0] == '(' || name == "|"
-		if slices.ContainsFunc(yieldingWords, is) || called && is("jsonb_extract") ||
+		if slices.ContainsFunc(yieldingWords, is) || called && hasPrefixFold(name, "jsonb") ||
 			v.foreign && called && slices.ContainsFunc(driftingWords, is) ||
 			inQuotes && slices.ContainsFunc(added, func(c column) bool { return is(c.name) }) {
 			return true
