@@ -376,6 +376,7 @@ func (c *Conn) Leave() Session {
 		c.fault, c.guard.configures = cmp.Or(c.fault, err), false
 	}
 	c.flagsSet = false
+	c.guard.sighting, c.notUndone = sighting{}, nil // whose texts can be long, and are in no account
 	return s
 }
 

@@ -3,6 +3,7 @@ package sqlite
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"reflect"
 	"slices"
@@ -302,4 +303,21 @@ func TestATransactionNeverEndsUnnoticed(t *testing.T) {
 // leaveMemory brings a connection so close to its limit. Tests cannot name a type of C's.
 func leaveMemory(c *Conn, spare int64) {
 	reflect.ValueOf(&c.c.memory_used).Elem().SetInt(int64(c.c.memory_limit) - spare)
+}
+
+// What a connection keeps in Go's heap is in no account.
+func TestAConnectionKeepsNoLongTextBetweenSessions(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a)",
+		"CREATE TRIGGER g AFTER INSERT ON t BEGIN SELECT RAISE(FAIL, new.a); END")
+	long := strings.Repeat("x", 100<<10)
+	for _, sql := range []string{"CREATE TABLE " + long + "(", "INSERT INTO t VALUES ('" + long + "')"} {
+		c.Enter(Session{})
+		if c.Query(sql, nil, nil) == nil {
+			t.Fatalf("%.20s succeeded", sql)
+		}
+		c.Leave()
+		if kept := len(fmt.Sprint(c.guard, c.notUndone)); kept > 1<<10 {
+			t.Errorf("%.20s has left %d bytes", sql, kept)
+		}
+	}
 }
