@@ -155,3 +155,22 @@ func TestTransactionsThatWaitForTheirClientsAreBoundedTogether(t *testing.T) {
 		}
 	}
 }
+
+// A socket keeps the baton of each of its streams, and counts them all as small.
+func TestASavepointLeavesItsBatonSmall(t *testing.T) {
+	h, longest := withTable(t, Options{}), strings.Repeat("x", 128)
+	for _, opening := range []string{
+		"SAVEPOINT /*" + strings.Repeat("x", 4<<10) + "*/ " + longest, // short enough to be cached
+		"SAVEPOINT " + longest + strings.Repeat(" ", 100<<10),
+		sequence("SELECT 1; SAVEPOINT " + longest + " /*" + strings.Repeat("x", 100<<10) + "*/;"),
+	} {
+		for range 2 {
+			a := &client{h: h, call: Call{ReadOnly: true}}
+			if a.expect("ok", opening); len(a.baton) > 256 {
+				t.Errorf("%.20s: the baton has %d bytes", opening, len(a.baton))
+			}
+			a.expect("1 ok", all, "RELEASE "+longest)
+		}
+	}
+	(&client{h: h, call: Call{ReadOnly: true}}).expect("SQLITE_TOOBIG", "SAVEPOINT x"+longest)
+}

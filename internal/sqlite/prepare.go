@@ -128,7 +128,9 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	} else if verb == define && c.guard.created != "" {
 		s.created, s.sql = c.guard.created, string(sql)
 	} else if verb == Savepoint {
-		s.sql = string(sql)
+		w := words(skipEmpty(sql))
+		w.take("SAVEPOINT")
+		s.savepoint = string(w.next())
 	}
 	if verb == with {
 		if s.verb = Change; s.readOnly {

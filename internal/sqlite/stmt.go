@@ -43,7 +43,8 @@ type Stmt struct {
 	conn       *Conn
 	s          *C.sqlite3_stmt // see handle
 	reopened   int             // the connection's count when s was compiled
-	sql        string          // if it is cached, a setting or a Savepoint, or has created
+	sql        string          // if it is cached or a setting, or has created
+	savepoint  string          // the name, of a Savepoint, as it was written
 	dropped    string          // the table, of a DROP TABLE
 	altered    string          // the table, of one of SQLite's own ALTER TABLEs
 	created    string          // the table, of a CREATE TABLE or CREATE INDEX
@@ -62,13 +63,19 @@ type Stmt struct {
 // Verb classifies the statement.
 func (s *Stmt) Verb() Verb { return s.verb }
 
-// Savepoint returns the statement's text if it is a Savepoint, and otherwise "".
+// Savepoint returns the statement's text, less comments and spaces, if it is a Savepoint, and otherwise "".
 func (s *Stmt) Savepoint() string {
 	if s.verb != Savepoint {
 		return ""
 	}
-	return s.sql
+	return "SAVEPOINT " + s.savepoint
 }
+
+// A Savepoint that begins a transaction can travel in a baton, which must stay small.
+const maxOpeningName = 128
+
+var errLongOpening = &Error{codeTooBig,
+	"a savepoint that begins a transaction can have a name of at most 128 bytes"}
 
 // ReadOnly reports whether the statement claims to change nothing. A few lie, and fail with
 // ErrReadOnly only when they commit.
@@ -110,6 +117,10 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 			if err := c.adoptChanges(); err != nil {
 				return false, err
 			}
+		}
+	case Savepoint:
+		if len(s.savepoint) > maxOpeningName && c.Autocommit() {
+			return false, errLongOpening
 		}
 	case vacuum:
 		return c.vacuum(func() (bool, error) { return s.start(args) })

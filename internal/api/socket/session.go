@@ -22,8 +22,8 @@ const (
 	maxStoredBytes = database.MaxSocketStore
 )
 
-// entrySize is about what an idle stream, or a stored text apart from its bytes, takes in memory.
-const entrySize = 256
+// entrySize is about what an idle stream with its baton, or a stored text apart from its bytes, takes in memory.
+const entrySize = 512
 
 // session is the state that a client's messages refer to by id. It belongs to the reader, and so
 // changes in the order of the messages, however long their requests wait.
