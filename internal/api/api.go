@@ -96,7 +96,7 @@ type Server struct {
 // New makes a Server. It fails only on a certificate that cannot be loaded.
 func New(o Options) (*Server, error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.MaxConnections = cmp.Or(o.MaxConnections, connectionLimit())
+	o.MaxConnections = cmp.Or(o.MaxConnections, connectionLimit(machine.Descriptors(), machine.Memory()))
 	s := &Server{o: o, browsers: newBrowserPolicy(o.Hosts)}
 	if o.CertFile != "" || o.KeyFile != "" {
 		cert, err := loadCertificate(o.CertFile, o.KeyFile, o.Logger)
@@ -183,8 +183,12 @@ func (s *Server) closeFastPath(ctx context.Context) error {
 	return d.Shutdown(ctx)
 }
 
-// connectionLimit leaves half of the file descriptors to the databases, the log and the peers.
-func connectionLimit() int { return min(machine.Descriptors()/2, maxConnections) }
+// connectionLimit leaves half of the file descriptors to the databases, the log and the peers. It leaves
+// about half of the memory too: one with a good token is in no budget, and can hold 135 KB of a request.
+func connectionLimit(descriptors int, memory int64) int {
+	const memoryForEach = 256 << 10
+	return int(min(int64(descriptors/2), memory/memoryForEach, maxConnections))
+}
 
 // Shutdown fails /readyz, keeps serving for DrainDelay, stops listening, and waits for the
 // requests that it has accepted. When ctx ends it drops what is left and returns ctx's error.

@@ -237,3 +237,15 @@ func TestShutdownAnswersWhatWasAccepted(t *testing.T) {
 	f.expect(f.do("POST /db/acme/v2/pipeline", text(oneInsert)), 200, "results")
 	check(t, <-stopped)
 }
+
+func TestConnectionsFitTheMemory(t *testing.T) {
+	const measured = 135_000 // for one with TLS, a long head and a small body
+	for _, memory := range []int64{512 << 20, 1 << 30, 3 << 30} {
+		if n := connectionLimit(65536, memory); int64(n)*measured > memory*6/10 {
+			t.Errorf("a node of %d MiB takes %d", memory>>20, n)
+		}
+	}
+	if few, many := connectionLimit(1024, 1<<40), connectionLimit(1<<20, 1<<40); few != 512 || many != maxConnections {
+		t.Errorf("a large node takes %d or %d", few, many)
+	}
+}
