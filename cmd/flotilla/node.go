@@ -70,7 +70,8 @@ func nodeRemove(r *remote) *cobra.Command {
 The replicas of a dead node are rebuilt elsewhere; 'flotilla status' shows that.
 
 It is refused unless every database on the node has a majority without it. If the
-machines that some lack are gone for good, name them all with --lost.`,
+machines that some lack are gone for good, name them all with --lost.
+If a node waits for one of those, that revokes the tokens of all databases.`,
 		Example:           "  flotilla node remove n6\n  flotilla node remove n6 --lost n6,n7",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: r.complete(r.nodeNames),
@@ -88,9 +89,11 @@ machines that some lack are gone for good, name them all with --lost.`,
 					return err
 				}
 			}
-			if err := r.Remove(ctx, n.Name, lost); err != nil {
+			warning, err := r.Remove(ctx, n.Name, lost)
+			if err != nil {
 				return err
 			}
+			r.warn(warning)
 			return r.report(named{n.Name}, "Removed %s.", n.Name)
 		}),
 	}
@@ -107,7 +110,8 @@ copy. 'flotilla status' says so. This command is your word that the disk is the 
 that the node has had, and ends the wait. The peers may return later as they are.
 
 If the disk was restored from a backup or a snapshot, do not confirm it: acknowledged
-writes could be lost. Bring the peers back, or empty the node's data directory.`,
+writes could be lost, and revoked tokens work again. Bring the peers back, or empty the
+node's data directory.`,
 		Example:           "  flotilla node confirm n2",
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: r.complete(r.nodeNames),

@@ -19,6 +19,19 @@ func decodeExactly(r *http.Request, v any, form string) error {
 	return nil
 }
 
+// warn runs what may give a disk up. If that ends a wait it returns a warning, or adds it to the error.
+func (a admin) warn(run func() error) (warning string, _ error) {
+	before := a.cluster.EndedAWait()
+	err := run()
+	switch warning = a.cluster.EndedAWait(); {
+	case warning == before:
+		return "", err
+	case err != nil:
+		return "", fmt.Errorf("%w. %s", err, warning)
+	}
+	return warning, nil
+}
+
 func (a admin) rescue(r *http.Request) (int, any, error) {
 	var q struct {
 		Node string
@@ -34,8 +47,12 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 	if err := a.checkDeadline(r); err != nil {
 		return 0, nil, err
 	}
-	node, err := a.cluster.Rescue(r.Context(), db, q.Node, q.Lost)
-	return http.StatusOK, cluster.RescueOutcome{Name: db.Name, Node: node}, err
+	var node string
+	warning, err := a.warn(func() (err error) {
+		node, err = a.cluster.Rescue(r.Context(), db, q.Node, q.Lost)
+		return err
+	})
+	return http.StatusOK, cluster.RescueOutcome{Name: db.Name, Node: node, Warning: warning}, err
 }
 
 func (a admin) rescueAll(r *http.Request) (int, any, error) {
@@ -49,7 +66,14 @@ func (a admin) rescueAll(r *http.Request) (int, any, error) {
 	if err := a.checkDeadline(r); err != nil {
 		return 0, nil, err
 	}
-	page, err := a.cluster.RescueAll(r.Context(), q.After, q.Lost)
+	var page cluster.RescuePage
+	warning, err := a.warn(func() (err error) {
+		page, err = a.cluster.RescueAll(r.Context(), q.After, q.Lost)
+		return err
+	})
+	if page.Warning = warning; q.After == "" {
+		page.Warning = a.cluster.EndedAWait() // an earlier call may have been cut short before it could say so
+	}
 	return http.StatusOK, page, err
 }
 
@@ -59,7 +83,8 @@ func (a admin) remove(r *http.Request) (int, any, error) {
 	}
 	name := r.PathValue("node")
 	lost := strings.FieldsFunc(r.URL.Query().Get("lost"), func(c rune) bool { return c == ',' })
-	return http.StatusOK, named{name}, a.cluster.Remove(r.Context(), name, lost)
+	warning, err := a.warn(func() error { return a.cluster.Remove(r.Context(), name, lost) })
+	return http.StatusOK, cluster.RescueOutcome{Name: name, Warning: warning}, err
 }
 
 func (a admin) setAside(r *http.Request) (int, any, error) {

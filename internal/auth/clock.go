@@ -17,6 +17,7 @@ type Clock struct {
 	start    atomic.Int64 // the time at that moment
 	restored atomic.Int64 // Latest before a restart
 	served   atomic.Int64
+	floor    atomic.Int64
 
 	rose, refused chan struct{}
 }
@@ -38,6 +39,18 @@ func (c *Clock) Restore(latest, served int64) {
 	raise(&c.restored, latest)
 	raise(&c.served, served)
 }
+
+// UnknownFloor is the floor of a node that has yet to learn it.
+const UnknownFloor = -1
+
+// SetFloor sets the least cut-off of all databases. Any that is drawn from Latest is then above it.
+func (c *Clock) SetFloor(floor int64) {
+	raise(&c.restored, floor+1)
+	c.floor.Store(floor)
+}
+
+// Floor returns that.
+func (c *Clock) Floor() int64 { return c.floor.Load() }
 
 // Wall returns the wall clock.
 func (c *Clock) Wall() int64 { return c.wall() }

@@ -298,9 +298,11 @@ func (c *Client) ConfirmDisk(ctx context.Context, node string) error {
 
 // Remove makes the cluster forget a drained or dead node. Lost names the nodes that are gone for
 // good.
-func (c *Client) Remove(ctx context.Context, node string, lost []string) error {
+func (c *Client) Remove(ctx context.Context, node string, lost []string) (warning string, _ error) {
 	path := nodePath(node) + "?lost=" + url.QueryEscape(strings.Join(lost, ","))
-	return c.promptly(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, nil)
+	var reply struct{ Warning string }
+	err := c.promptly(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, &reply)
+	return reply.Warning, err
 }
 
 // Overview returns the whole cluster at a glance.

@@ -151,6 +151,8 @@ func New(o Options) *Cluster {
 	if o.Record != nil {
 		m.Restore(o.Record)
 		m.RestoreTime(o.Time)
+	} else {
+		e.Clock.SetFloor(auth.UnknownFloor) // if only its record is lost, it may lead before it has joined
 	}
 	o.Host.Subscribe(multiraft.Events{
 		Peer: c.peerChanged, Config: c.configChanged, Doubt: c.janitor.Doubt,

@@ -80,7 +80,7 @@ func (t *tenant) overtake() {
 		if t.refuseUnrecorded(j, now) {
 			return true
 		}
-		if j.newerThan(settings.NotBefore) {
+		if j.newerThan(t.cutoff(settings)) {
 			return false // see dispatch
 		}
 		o, ok := t.overtakerFor(x, j)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
@@ -83,7 +84,7 @@ func (t *tenant) next(now time.Duration) *job {
 func (t *tenant) dispatch(x *executor, j *job) {
 	// A leader that has been deposed would refuse a token from after a revocation that it has missed, and
 	// the tokens and batons of the name's next database.
-	if j.newerThan(t.settings.NotBefore) && t.confirmFirst(j) {
+	if j.newerThan(t.cutoff(t.settings)) && t.confirmFirst(j) {
 		return
 	}
 	if r, bad := t.refuseToken(j, t.settings); bad {
@@ -156,9 +157,16 @@ func (t *tenant) confirmFirst(j *job) bool {
 	return true
 }
 
+// cutoff returns what tokens are judged by.
+func (t *tenant) cutoff(settings multiraft.Settings) int64 {
+	return max(settings.NotBefore, t.m.options.Clock.Floor())
+}
+
 func (t *tenant) refuseToken(j *job, settings multiraft.Settings) (_ Reply, bad bool) {
 	switch {
-	case j.revoked(settings.NotBefore):
+	case j.IssuedAt != 0 && t.m.options.Clock.Floor() == auth.UnknownFloor:
+		return refusal(multiraft.ErrNoQuorum), true
+	case j.revoked(t.cutoff(settings)):
 		return Reply{Status: Unauthorized, Message: "the token has been revoked"}, true
 	case !j.Bound && !t.m.options.Clock.Admit(j.IssuedAt):
 		// No cut-off that is drawn now would reach a token that is dated far ahead.

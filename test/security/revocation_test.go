@@ -12,7 +12,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/test/harness"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func admin(t *testing.T, n *harness.Node, request string, body, reply any) {
@@ -121,24 +120,31 @@ func missRevocation(t *testing.T, c *harness.Cluster, database string, survivor 
 	return revoked, valid
 }
 
-// rescue rescues databases in order, and tries revoked tokens on the last of them all the while.
-func rescue(t *testing.T, c *harness.Cluster, survivor *harness.Node, revoked []string,
-	databases ...string) {
-	tenant := databases[len(databases)-1]
+// steal tries revoked tokens on a database until it is stopped.
+func steal(t *testing.T, n *harness.Node, tenant string, revoked []string) (stop func()) {
 	var done atomic.Bool
 	var thieves sync.WaitGroup
-	defer thieves.Wait()
-	defer done.Store(true)
 	for _, token := range slices.Repeat(revoked, 4) {
 		thieves.Go(func() {
 			for ; !done.Load(); time.Sleep(time.Millisecond) {
-				if _, err := as(survivor, token).Exec(tenant, "SELECT * FROM t"); err == nil {
+				if _, err := as(n, token).Exec(tenant, "SELECT * FROM t"); err == nil {
 					t.Error("a revoked token read the database")
 					return
 				}
 			}
 		})
 	}
+	return func() {
+		done.Store(true)
+		thieves.Wait()
+	}
+}
+
+// rescue rescues databases in order, and tries revoked tokens on the last of them all the while.
+func rescue(t *testing.T, c *harness.Cluster, survivor *harness.Node, revoked []string,
+	databases ...string) {
+	tenant := databases[len(databases)-1]
+	defer steal(t, survivor, tenant, revoked)()
 	for _, name := range databases {
 		c.Eventually(name+" is rescued", func() error {
 			return survivor.Admin("POST", "/v1/databases/"+name+"/rescue",
@@ -186,7 +192,7 @@ func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
 func TestARescueThatEndsAWaitKeepsRevocations(t *testing.T) {
 	c := start(t)
 	lost, restored, stale := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	token := issue(t, lost, "victim")
+	revoked := []string{issue(t, lost, "victim"), c.NewToken("--db", "victim")}
 	c.Eventually("all replicas are level", func() error { return stale.Healthy("victim") })
 	stale.Kill()
 	old := restored.Copy()
@@ -203,21 +209,43 @@ func TestARescueThatEndsAWaitKeepsRevocations(t *testing.T) {
 		}
 		return nil
 	})
-	var broken error
-	c.Eventually("the token is judged", func() error {
-		if out, err := harness.Command(t, "db", "rescue", "--all", "--accept-data-loss", "--lost", lost.Name,
-			"--url", stale.URL, "--token", stale.Token).CombinedOutput(); err != nil {
+	defer steal(t, stale, "victim", revoked)()
+	var said string
+	c.Eventually("the rescue", func() error {
+		out, err := harness.Command(t, "db", "rescue", "--all", "--accept-data-loss", "--lost", lost.Name,
+			"--url", stale.URL, "--token", stale.Token).CombinedOutput()
+		if said += string(out); err != nil {
 			return fmt.Errorf("%w: %s", err, out)
-		}
-		_, err := as(stale, token).Exec("victim", "SELECT * FROM t")
-		if err == nil {
-			broken = errors.New("a revoked token read the database")
-		} else if harness.Status(err) != 401 {
-			return err
 		}
 		return nil
 	})
-	knownbug.Expect(t, "rescue-that-ends-a-wait-undoes-revocations", broken)
+	if !strings.Contains(said, "tokens of all databases were revoked") {
+		t.Errorf("the operator is not told: %s", said)
+	}
+	var issued struct{ Token string }
+	c.Eventually("a new token", func() error {
+		return stale.Admin("POST", "/v1/databases/victim/tokens", nil, &issued)
+	})
+	judged := func(want int, tokens ...string) {
+		for _, token := range tokens {
+			c.Eventually(fmt.Sprint("a token gets ", want), func() error {
+				_, err := as(stale, token).Exec("victim", "SELECT * FROM t")
+				if err == nil && want != 200 {
+					t.Fatal("a revoked token read the database")
+				} else if harness.Status(err) == want {
+					return nil
+				}
+				return err
+			})
+		}
+	}
+	valid := []string{issued.Token, c.NewToken("--db", "victim")}
+	judged(401, revoked...)
+	judged(200, valid...)
+	c.Eventually("another revocation", func() error {
+		return stale.Admin("POST", "/v1/databases/victim/revoke", nil, nil)
+	})
+	judged(401, valid...)
 }
 
 func TestARescueOfTheDirectoryTooRevokesAllTokens(t *testing.T) {

@@ -3,6 +3,7 @@ package janitor
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/route"
@@ -157,6 +159,45 @@ func (j *Janitor) Recall(ctx context.Context, inv *remote.Inventory, suspects []
 		}
 		return nil
 	}))
+}
+
+// buryRevived is Recall for the end of a wait, after which a deleted group may have a majority with no
+// rescue. It reports whether the directory now has each deletion that this node remembers and that matters.
+func (j *Janitor) buryRevived(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
+	defer cancel()
+	v, rescues := j.members.View(), map[uint64]uint64{}
+	for _, d := range j.memory.selected(func(record.Deletion) bool { return true }) {
+		rescues[d.Group] = d.Rescues
+	}
+	if len(rescues) == 0 {
+		return true
+	}
+	nodes := slices.DeleteFunc(topology.Names(v.Members()), v.GivenUp)
+	inv := j.groups.Inventory(v, remote.Selection{Groups: slices.Collect(maps.Keys(rescues))})
+	inv.Follow(ctx, slices.Clone(nodes))
+	var revived []directory.Entry
+	for group := range inv.Copies {
+		if s := inv.Standing(group, nil); s.HasMajority() && s.Tombstone() == nil &&
+			s.Config.Rescue.Count <= rescues[group] {
+			revived = append(revived, remote.HintOf(&multiraft.Status{Group: group, Config: *s.Config}))
+		}
+	}
+	deletions := j.directory.Deletions(ctx, revived)
+	for _, e := range revived {
+		if deletions[e.Group].Deleted {
+			continue
+		}
+		namesakes := j.groups.Inventory(v, remote.Selection{First: e.Name, Last: e.Name})
+		namesakes.Follow(ctx, slices.Clone(nodes))
+		if _, ok := deletions[e.Group]; !ok || len(namesakes.Copies[e.Group]) == 0 ||
+			j.buryAgain(ctx, namesakes, e) != nil {
+			return false
+		}
+		j.Log.Warn("recorded a deletion that the directory had forgotten", "database", e.Name)
+		remote.Tell(ctx, j.groups, remote.CallDoubt, []uint64{e.Group}, e.Nodes)
+	}
+	return len(inv.Silent(nodes)) == 0
 }
 
 // buryAgain records a deletion that the directory has forgotten.

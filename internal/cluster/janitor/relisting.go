@@ -37,7 +37,7 @@ func (j *Janitor) finishRelisting(ctx context.Context) {
 		// The janitor goes first, and the nodes do not all turn to the root at once.
 		pause = probation / 2
 		if !work.Sleep(ctx, sweepDelay/3+rand.N(time.Duration(len(v.Nodes))*20*time.Millisecond)) ||
-			!j.allListed(ctx) {
+			slices.Contains(v.Recalling, j.Self.Name) && !j.buryRevived(ctx) || !j.allListed(ctx) {
 			continue
 		}
 		j.Upkeep.Note("reporting that this node's databases are listed",

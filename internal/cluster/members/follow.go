@@ -207,3 +207,30 @@ func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
 	}
 	return rpc.None{}, nil
 }
+
+// Distrust returns nil once some nodes all have a [topology.Topology.Distrust] on their disks. It needs
+// no root.
+func (m *Members) Distrust(ctx context.Context, nodes []string, floor int64) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	return work.Parallel(nodes, 64, func(_ int, node string) error {
+		if _, err := callDistrust.Call(ctx, m.Peers, node, floor); err != nil {
+			return fmt.Errorf("%s: %v", node, err)
+		}
+		return nil
+	})
+}
+
+func (m *Members) distrust(_ context.Context, floor int64) (rpc.None, error) {
+	m.mu.Lock()
+	m.floor = max(m.floor, floor)
+	v := m.View()
+	if v != nil && !v.Removed() {
+		m.install(v.Topology)
+	}
+	m.mu.Unlock()
+	if v == nil {
+		return rpc.None{}, nil // if it restarts before it has joined, it gets the floor from a member
+	}
+	return rpc.None{}, m.save(nil)
+}

@@ -19,6 +19,14 @@ func (g *Groups) CheckNotForgotten(ctx context.Context, name string, others ...s
 		func(context.Context, []string) map[string]directory.Entry { return nil })
 }
 
+// CheckSoleClaim fails unless the directory has forgotten no other database of a group's name.
+func (g *Groups) CheckSoleClaim(ctx context.Context, name string, group uint64) error {
+	return g.checkListed(ctx, Selection{First: name, Last: name}, nil,
+		func(context.Context, []string) map[string]directory.Entry {
+			return map[string]directory.Entry{name: {Group: group, State: directory.Live}}
+		})
+}
+
 // ReadWhole runs read, which lists or counts the names that follow after, so that it misses no
 // database that a rescued directory has forgotten. It may run it more than once.
 func (g *Groups) ReadWhole(ctx context.Context, after string, read func() error) error {

@@ -45,15 +45,27 @@ func (r *rescue) release(ctx context.Context, leaver status.Node) error {
 	missing = slices.DeleteFunc(distinct(missing), func(id topology.Identity) bool {
 		return !slices.Contains(r.lost, id.Node)
 	})
-	err = r.members.Amend(ctx, func(t *topology.Topology) error {
+	check := func(t *topology.Topology) error {
 		if err := checkSame(t, leaver); err != nil {
 			return err
 		}
 		if err := t.Clone().Retire(node, topology.Removed); err != nil {
 			return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
 		}
-		t.GiveUp(missing, r.lost)
 		return nil
+	}
+	if err := check(r.members.View().Topology); err != nil {
+		return err
+	}
+	if err := r.distrust(ctx, missing); err != nil {
+		return err
+	}
+	err = r.members.Amend(ctx, func(t *topology.Topology) error {
+		err := check(t)
+		if err == nil {
+			t.GiveUp(missing, r.lost)
+		}
+		return err
 	})
 	if err == nil {
 		r.disown(ctx, missing) // whoever misses this learns it from the topology

@@ -2,8 +2,12 @@ package rescue
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 )
@@ -45,4 +49,44 @@ func (op *Operator) directoryMayHaveForgotten(ctx context.Context) bool {
 	defer cancel()
 	_, err := op.members.ReadRoot(ctx)
 	return err != nil || op.members.View().Rescues > 0
+}
+
+// EndedAWait tells an operator of the last time that a disk was given up to end a wait. It is empty if
+// this node knows of none.
+func (op *Operator) EndedAWait() string {
+	floor := op.Clock.Floor()
+	if floor <= 0 {
+		return ""
+	}
+	return fmt.Sprintf("The tokens of all databases were revoked at %s, so that a node could go on "+
+		"without a disk that it waited for. If that node was restored from a copy, any database may "+
+		"have lost its latest writes then, rescued or not, and a deleted one may be back.",
+		time.UnixMicro(floor).UTC().Format(time.RFC3339Nano))
+}
+
+// distrust must precede giving up disks, at any node or in the topology. If a node waits for one of
+// them, its own may be old. Its replicas and stale ones then become majorities, which serve at once and
+// may have forgotten revocations and deletions. Any node may lead them, so all must know beforehand.
+func (r *rescue) distrust(ctx context.Context, gone []topology.Identity) error {
+	nodes := r.roll.Answering()
+	awaited := r.awaitedBy(nodes)
+	i := slices.IndexFunc(gone, func(id topology.Identity) bool {
+		return r.roll.Rotted && !r.members.View().Disowns(id) || slices.Contains(awaited, id)
+	})
+	if i < 0 || r.distrusted {
+		return nil
+	}
+	if silent := r.roll.Silent(topology.Names(r.members.View().Members())); len(silent) > 0 {
+		return fmt.Errorf("%w: a node waits for a disk of %s (see 'flotilla status'), which is not given "+
+			"up while other nodes do not answer; %s", outcome.ErrRefused, gone[i].Node, bringBack(silent))
+	}
+	r.Log.Warn("revoking the tokens of all databases, since a disk that a node waits for is to be given up",
+		"peer", gone[i].Node)
+	floor := r.groups.NextCutoff(ctx, r.roll.Cutoff+lostRevocations, nodes)
+	if err := r.members.Distrust(ctx, nodes, floor); err != nil {
+		return fmt.Errorf("%w: no wait is ended until every node has recorded that all tokens are "+
+			"revoked; try again: %v", outcome.ErrUnknown, err)
+	}
+	r.distrusted = true
+	return nil
 }

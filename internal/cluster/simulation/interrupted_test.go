@@ -142,7 +142,8 @@ func TestAnUnrecordedRescueOfTheRootDoesNotKeepAWaitFromEnding(t *testing.T) {
 			} else {
 				_, err = p.node.Rescue(p.ctx, acme, "", lost)
 			}
-			if top := w.topology(); !top.Disowns(volume) || top.Rescues != 1 {
+			if top := w.topology(); !top.Disowns(volume) || top.RootRescues != 0 || top.Rescues != 3 {
+				// The end of a wait is counted before it and after it.
 				t.Errorf("with all=%v, %v are given up and %d rescues counted: %v", all, top.Disowned,
 					top.Rescues, err)
 			}

@@ -94,6 +94,8 @@ type machine struct {
 	retired     bool // its identity has been given up
 	// awaited are the disks that it says it waits for. It serves all the same.
 	awaited []multiraft.PeerDisk
+	// asksUntil is when it begins to say so.
+	asksUntil time.Time
 
 	cost cost
 }

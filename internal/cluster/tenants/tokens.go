@@ -25,6 +25,8 @@ import (
 //  4. A rescued replica may have missed a revocation. It takes the directory's cut-off in the same
 //     step as it is rescued. If that was ever rescued too, all tokens are revoked.
 //  5. So are those of a database that is listed again after its name has been a later one's.
+//  6. A wait that ends with the loss of a disk may undo revocations anywhere. So it first raises the
+//     topology's Floor, which stands in for every cut-off that is lower.
 
 const (
 	// writePatience outlasts a write that uses all of its time, but not a client's timeout.
@@ -48,13 +50,17 @@ func (t *Tenants) cutoff(ctx context.Context, db Ref) (route.Route, int64, error
 			err = systemsql.Harmless(err) // the change was another call's
 		}
 	}
-	return r, max(config.Settings.NotBefore, e.NotBefore), t.janitor.Deleted(ctx, db.Name, r, err)
+	cutoff := max(config.Settings.NotBefore, e.NotBefore, t.members.View().Floor)
+	return r, cutoff, t.janitor.Deleted(ctx, db.Name, r, err)
 }
 
 // TokenEpoch returns what binds a token to a database as it is now. No other database has the same,
 // and nor has this one once its tokens are revoked.
 func (t *Tenants) TokenEpoch(ctx context.Context, name string) (int64, error) {
-	_, cutoff, err := t.cutoff(ctx, Ref{Name: name})
+	r, cutoff, err := t.cutoff(ctx, Ref{Name: name})
+	if err == nil && cutoff == t.members.View().Floor {
+		err = t.groups.CheckSoleClaim(ctx, name, r.Group) // a forgotten namesake has the same
+	}
 	return cutoff, err
 }
 

@@ -38,6 +38,10 @@ type Topology struct {
 	RootSurvivor uint64 `json:"root_survivor,omitempty"`
 	// Relisting are the nodes that may hold databases which the directory has forgotten since.
 	Relisting []string `json:"relisting,omitempty"`
+	// Floor is the least cut-off of every database's tokens, and Recalling are the nodes that may
+	// remember a deletion which was undone when that last rose. See [Topology.Distrust].
+	Floor     int64    `json:"floor,omitempty"`
+	Recalling []string `json:"recalling,omitempty"`
 	// Disowned are the identities that operators have gone on without. They never vote again.
 	Disowned []Identity `json:"disowned,omitempty"`
 	// Founding is a digest of the --init that the cluster was founded with. Older ones have none.

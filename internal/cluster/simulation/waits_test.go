@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"log/slog"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// awaitLost kills the last machine, and has the first wait for its disk.
+func (w *world) awaitLost() (lost []string, volume topology.Identity) {
+	m := w.machines[len(w.machines)-1]
+	w.kill(m)
+	time.Sleep(5 * time.Second)
+	w.locked(func() {
+		volume = topology.Identity{Node: m.name, Incarnation: m.incarnation}
+		w.machines[0].awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)}
+	})
+	return []string{m.name}, volume
+}
+
+var waysToEndAWait = map[string]func(p *process, lost []string) error{
+	"rescue": func(p *process, lost []string) error {
+		_, err := p.node.RescueAll(p.ctx, "", lost)
+		return err
+	},
+	"removal": func(p *process, lost []string) error { return p.node.Remove(p.ctx, lost[0], lost) },
+}
+
+func TestNoWaitEndsUntilEveryDiskHasTheRevocation(t *testing.T) {
+	t.Parallel()
+	for way, end := range waysToEndAWait {
+		simulate(t, 1, 5, func(w *world) {
+			p, failing := w.running(w.machines[0]), w.machines[2].fs.(*disk.Mem)
+			cutoff := p.cutoffOf(p.create("acme"))
+			w.settle()
+			lost, volume := w.awaitLost()
+			failing.SetFault(func(disk.Op, string) error { return syscall.EIO })
+			err := end(p, lost)
+			if err == nil || w.topology().Disowns(volume) ||
+				read(p, func() bool { return w.byName[lost[0]].retired }) {
+				t.Errorf("a %s has given the disk up, though a node could record nothing: %v", way, err)
+			}
+			failing.SetFault(nil)
+
+			must(t, end(p, lost))
+			floor, err := p.node.TokenEpoch(p.ctx, "acme")
+			if must(t, err); floor <= cutoff {
+				t.Errorf("a %s has revoked no token", way)
+			}
+			for _, m := range w.machines[:4] {
+				r, err := record.Read(m.fs, m.name, slog.New(slog.DiscardHandler))
+				if must(t, err); r.Topology.Floor != floor || r.Topology.Rescues == 0 {
+					t.Errorf("after a %s, %s would forget it in a crash", way, m.name)
+				}
+			}
+		})
+	}
+}
+
+// The rescue gets no further than the nodes' own records.
+func TestARevocationOfAllTokensOutlivesItsRescue(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		p := w.running(w.machines[0])
+		cutoff := p.cutoffOf(p.create("acme"))
+		w.settle()
+		lost, _ := w.awaitLost()
+		w.locked(func() { w.detains = func(path string) bool { return strings.HasSuffix(path, "/disown") } })
+		rescued := background(func() error { return waysToEndAWait["rescue"](p, lost) })
+		time.Sleep(500 * time.Millisecond)
+		w.restartSome(true, w.machines[:4])
+		if rescued() == nil {
+			t.Fatal("the rescue was not cut short")
+		}
+		floor := w.running(w.machines[0]).clock.Floor()
+		w.start(w.machines[4])
+		w.awaitReady(w.add(1))
+		time.Sleep(time.Minute)
+		for _, m := range w.machines {
+			if got := w.running(m).clock.Floor(); got != floor || got <= cutoff {
+				t.Errorf("%s has the floor %d, not %d, for the cut-off %d", m.name, got, floor, cutoff)
+			}
+		}
+	})
+}
+
+// One node remembers a deletion that the directory and a majority of the replicas lack.
+func TestTheEndOfAWaitBringsNoRememberedDeletionBack(t *testing.T) {
+	t.Parallel()
+	for way, end := range waysToEndAWait {
+		simulate(t, 1, 5, func(w *world) {
+			p, witness := w.running(w.machines[0]), w.machines[1]
+			group := p.create("acme")
+			p.create("other")
+			w.settle()
+			must(t, record.WriteDeletions(witness.fs, []record.Deletion{{Group: group}}))
+			w.restartSome(false, []*machine{witness})
+			lost, _ := w.awaitLost()
+			must(t, end(p, lost))
+			time.Sleep(10 * time.Second)
+			if acme, other := p.write("acme"), p.write("other"); acme != database.NoGroup ||
+				other != database.OK {
+				t.Errorf("after a %s, a write to the deleted database got %v, and to another %v", way, acme,
+					other)
+			}
+			if time.Sleep(time.Minute); len(w.topology().Recalling) > 0 && way == "rescue" {
+				t.Errorf("%v never finish", w.topology().Recalling)
+			}
+		})
+	}
+}
+
+// New tokens are refused for as long as the lost node may have a database that the directory forgot.
+func TestARepeatFinishesARescueThatHasEndedAWait(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		p := w.running(w.machines[0])
+		p.create("acme")
+		w.settle()
+		lost, volume := w.awaitLost()
+		w.locked(func() { w.detains = func(path string) bool { return strings.HasSuffix(path, "/disown") } })
+		if waysToEndAWait["rescue"](p, lost) == nil {
+			t.Fatal("the rescue was not cut short")
+		}
+		w.locked(func() { w.detains, p.awaited = nil, nil })
+		must(t, waysToEndAWait["rescue"](p, lost))
+		if _, err := p.node.TokenEpoch(p.ctx, "acme"); err != nil || !w.topology().Disowns(volume) {
+			t.Errorf("the lost node is still counted on: %v", err)
+		}
+	})
+}
+
+func TestANodeThatHasJustStartedCountsAsWaiting(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		p := w.running(w.machines[0])
+		lost, _ := w.awaitLost()
+		w.locked(func() { p.asksUntil = time.Now().Add(1500 * time.Millisecond) })
+		if must(t, waysToEndAWait["removal"](p, lost)); p.clock.Floor() == 0 {
+			t.Error("the disk is given up, and no token revoked")
+		}
+	})
+}
