@@ -18,3 +18,17 @@ func TestALeaderServesOnlyTokensThatTheNextCutoffWouldEnd(t *testing.T) {
 		t.Errorf("the next cut-off would lie above a time %d µs from now", served-now)
 	}
 }
+
+func TestTheFloorStandsInForALowerCutoff(t *testing.T) {
+	clock := auth.NewClock(nil)
+	h := withTable(t, Options{Clock: clock})
+	h.set(func() { h.settings.NotBefore = 100 })
+	clock.SetFloor(auth.UnknownFloor)
+	(&client{h: h, call: Call{IssuedAt: 100, Bound: true}}).expect("not_leader", all)
+	h.expect("1", all)
+	clock.SetFloor(200)
+	for at, want := range map[int64]string{100: "unauthorized", 200: "1"} {
+		(&client{h: h, call: Call{IssuedAt: at}}).expect(want, all)
+		(&client{h: h, call: Call{IssuedAt: at, Bound: true}}).expect(want, all)
+	}
+}
