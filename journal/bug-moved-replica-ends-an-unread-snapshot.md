@@ -9,8 +9,8 @@ Without the `UPDATE`, or with a second call before the drain, the transaction we
 
 **Cause.** Such a first call runs on the writer, so its snapshot is not read until the second. Only snapshots that had been read outlasted their file.
 
-**Fix.** Any does whose files are open, whoever opened them (`pages/holdings.go`). That leaves a snapshot whose files the node had closed to save
-descriptors, if no read, checkpoint or copy opens them before the replica goes. This has not been seen in a cluster.
+**Fix.** Any does whose files are open, whoever opened them (`pages/holdings.go`). That left a snapshot whose files the node had closed to save
+descriptors, which is [now opened when it is pinned](bug-moved-replica-ends-a-snapshot-of-closed-files.md).
 
 **Test.** `pages.TestAnUnreadSnapshotOutlastsADiscardedStore`. In `TestASnapshotOfADiscardedStoreIsCountedAndGivesWay`, an uncommitted snapshot
 takes the place of the unread one, which asked for the bug.

@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 func (h *fakeHost) awaitWriters(n int) {
@@ -403,4 +405,28 @@ func TestNoCallOfAnAdministratorIsServedBeforeItsLeaderIsConfirmed(t *testing.T)
 		a.expect("NOT_APPLIED", all)
 		a.expect("ok", "ROLLBACK")
 	}
+}
+
+// Its first call runs on the writer, which has the pages in memory and so opens no file.
+func TestATransactionThatBeganOnClosedFilesOutlastsItsReplica(t *testing.T) {
+	const unchanged = "UPDATE t SET a = 3 WHERE a = 2"
+	fs, err := disk.NewOS(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour, TransactionTimeout: time.Hour})
+	h.set(func() { h.pool = pages.NewPool(fs, pages.Options{MaxOpenStores: 1}) })
+	h.expect("ok ok ok 1", "CREATE TABLE t(a)", "INSERT INTO t VALUES (1)", unchanged, all)
+	neighbour, c := h.client(), h.client()
+	neighbour.call.Group = 2
+	neighbour.expect("ok", "CREATE TABLE t(a)")
+	c.expect("ok ok 1", unchanged, "BEGIN READONLY", all)
+	h.set(func() {
+		h.groups[1].store.Discard()
+		h.groups[1].store.Close()
+	})
+	if err := fs.RemoveAll("1"); err != nil {
+		t.Fatal(err)
+	}
+	c.expect("1", all)
 }

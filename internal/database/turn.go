@@ -247,8 +247,11 @@ func (t *tenant) seal() (delta []byte, panicked error) {
 	defer sqlite.Contain(&panicked)
 	delta = t.head.Seal()
 	for _, j := range t.held {
-		if j.reader != nil {
-			j.reader.snapshot = t.head.Pin()
+		if j.reader == nil {
+			continue
+		}
+		if j.reader.snapshot = t.head.Pin(); j.response != nil {
+			j.reader.snapshot.Open() // it is not read until its next call, and the replica may move before
 		}
 	}
 	t.leadership.Count(len(t.held))

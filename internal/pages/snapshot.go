@@ -73,6 +73,17 @@ func (v *Snapshot) Detach() {
 	}
 }
 
+// Open opens its files, as its first read would, so that it outlasts [Store.Discard] even if there has
+// been none by then. It may wait for the disk. If it fails, that read tries again.
+func (v *Snapshot) Open() {
+	v.mu.Lock()
+	defer v.reap()
+	defer v.mu.Unlock()
+	if v.failure() == nil && !v.from.isOpen.Load() {
+		_ = v.from.open()
+	}
+}
+
 // Size returns the size of the pinned version.
 func (v *Snapshot) Size() int64 { return v.version.Size }
 
