@@ -265,6 +265,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Of two followers without room, only the one that could not skip was asked to](bug-follower-that-cannot-skip-is-the-only-one-asked.md)
 - [The last copy of a lost write was overwritten unless the old disk owned up](bug-fork-unnoticed-without-the-old-disks-word.md)
 - [Replicas whose committed histories differed were not noticed](bug-forked-histories-go-unnoticed.md)
+- [A write from the moment after a snapshot lost its last copy](bug-last-write-of-a-fork-is-overwritten.md)
 - [A founding that was cut short never ended](bug-founding-waits-for-witnesses.md)
 - [A full-text table with `secure-delete` went on finding deleted rows](bug-fts5-secure-delete-keeps-rows.md)
 - [A full disk ends reports and read-only transactions](bug-full-disk-ends-snapshots.md)

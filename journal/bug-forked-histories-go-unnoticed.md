@@ -20,7 +20,7 @@ terms, the two histories often had the same ones.
 - A replica that was replaced while it was away is set aside, and not deleted, if another voter of its group has since retired.
 - Such copies are never purged but by an operator, and status warns of them as `forked`.
 
-A replica's very last writes [can still go unnoticed](bug-some-forks-go-unnoticed.md). Two histories also pass for one if both leap by the
+A replica's very last writes [were still overwritten](bug-last-write-of-a-fork-is-overwritten.md). Two histories also pass for one if both leap by the
 same number of terms, once in 16 million.
 
 **Test.** `sim.TestForkedHistoriesAreBothKept`, `sim.TestReplicaThatAnOldDiskHasReplacedIsKept`,

@@ -3,29 +3,26 @@
 Status: open
 
 **How it showed.** In the simulator, A and B take a write, and A loses power at once. B's [old disk is
-believed](bug-restored-volume-looks-like-a-restart.md), and B and C go on without the write. When A returns, its copy is brought level.
-Nothing is set aside, and status gives no warning.
+believed](bug-restored-volume-looks-like-a-restart.md), and B and C go on without the write. A returns with a full disk, or after B has restarted twenty
+times, and its copy is brought level. Nothing is set aside.
 
 **Cause.** A had not recorded that write as committed, nor any other in that database since the snapshot. So it looks like an entry that
 never was.
 
-**What was tried.** [All that a replica knows to be committed is compared](bug-forked-histories-go-unnoticed.md), also after the leader
-has freed its log. So is the rest, once B has said that it served from an old disk, or [another node's memory of B shows
-that](bug-fork-unnoticed-without-the-old-disks-word.md). What is left:
+**What was tried.** [All that a replica knows to be committed is compared](bug-forked-histories-go-unnoticed.md). So is the rest, once B has said that it
+served from an old disk, or [another node's memory of B shows that](bug-fork-unnoticed-without-the-old-disks-word.md). Failing those, A
+[keeps a copy as a precaution](bug-last-write-of-a-fork-is-overwritten.md) and stays in service. What is left:
 
-- The snapshot is from the last moment before the write, so that A has not seen B further on. Compare a history in which A logged the
-  entry and lost power before sending it, and B merely restarted. Every disk and every later message is the same, and that one is an
-  ordinary power loss under load. To keep the copy in the first, a node would have to set sound replicas aside after each of those. The
-  two would differ only if every write waited for a second round of syncs, to record its commit on a majority before it is answered.
-- B is silent, and the node that brings A level has never met B since the restore, or B has started over 16 times since the snapshot.
+- A's disk has no room for the copy, or fails to write it. A logs a warning that names the database, and goes on. Waiting instead would stop
+  a database that needs A, after a power cut in which nothing was lost. That was not built.
+- The group has had so many leaps of its term without A that it has forgotten the first, and A is sent a whole file. A replica remembers eight starts of a term.
+  Five more restarts of B were survived, and twenty were not. If A then kept a copy for want of proof, it would keep one of nearly every busy database, since
+  few of those have their last commit on disk.
 
-Setting aside whatever is overwritten while another voter has retired was rejected: one power loss beside one rotted log would then leave
-a database with a single replica.
+A second round of syncs for every write, to record its commit on a majority before it is answered, was not built. It would let A know of the commit, so that its replica is set aside, which takes no room. But it
+would not help once the first leap is forgotten, nor if both B and C are restored.
 
-So a fix is possible, at a price, and neither of these has been built: the second round of syncs, or a copy of each replica whose entries are about to be
-overwritten by a group that went on without hearing from it. The replica could stay in service, but its copy would take disk space until an operator purged it.
-
-**Test.** `sim.TestEveryForkIsNoticedAndKept`, which is expected to fail, shows the first case.
+**Test.** `sim.TestLastWriteIsKeptHoweverItsNodeReturns`, which is expected to fail, shows both.
 
 **Cost.** None known.
 

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"slices"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
@@ -19,15 +21,22 @@ const minLeap, leaps = 64, 1 << 24
 // leapBefore is called before the replica takes part in an election for a term. If it has not heard
 // from some voter since its node started, it may have forgotten terms that they shared. It then moves
 // on by a random number of terms, since two histories with the same ones would pass for one.
+// So it does if a voter has gone away again that had told it of entries which it lacks (ends.go).
 // In any case it moves up to the spent term, so that its own next one is free.
 func (f *follower) leapBefore(term uint64) {
 	g, own := f.g, max(f.g.log.Hard().Term, f.spentTerm)
 	if !f.restarted || g.lead != nil || g.members.find(g.replica) == nil {
 		return
 	}
-	f.restarted = false
 	unheard := func(m *member) bool { return m.peer != nil && !m.Learner && !m.peer.Met(m.Incarnation) }
-	if term < own+minLeap && g.members.any(unheard) {
+	passedOver := func(e end) bool {
+		m := g.members.find(e.replica)
+		return m != nil && m.peer != nil && e.beyond(g.lastEntry()) &&
+			(!m.reachable() || m.peer.Says(wire.FlagStarting))
+	}
+	alone := g.members.any(unheard) || slices.ContainsFunc(f.ahead, passedOver)
+	f.restarted = !alone && len(f.ahead) > 0 // one that is ahead may yet go away
+	if term < own+minLeap && alone {
 		own += minLeap + g.n.loop.Rand.Uint64N(leaps)
 	}
 	if own > g.log.Hard().Term {

@@ -24,8 +24,10 @@ func (s *scene) believeOldDisk(snapshot *disk.Mem, from *version) (abandoned *ve
 	return abandoned
 }
 
-func (s *scene) keeps(n *node, v *version) bool {
-	return slices.ContainsFunc(s.salvage(n.disk.Clone()), func(f find) bool { return f.version.extends(v) })
+func (s *scene) keeps(n *node, v *version) bool { return s.keepsOn(n.disk.Clone(), v) }
+
+func (s *scene) keepsOn(mem *disk.Mem, v *version) bool {
+	return slices.ContainsFunc(s.salvage(mem), func(f find) bool { return f.version.extends(v) })
 }
 
 func (s *scene) checkKept(n *node, v *version) {

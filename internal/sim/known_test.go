@@ -78,31 +78,6 @@ func TestStopOfANodeThatWasCutOffIsNotClean(t *testing.T) {
 	}))
 }
 
-// b's snapshot is from just before the write, and a loses power just after it.
-func TestEveryForkIsNoticedAndKept(t *testing.T) {
-	var broken error
-	script := func(s *scene) {
-		s.c.crash(true)
-		snapshot, from := s.b.disk.Clone(), s.db.tip
-		s.expect(s.write(s.a), nil)
-		s.a.crash(true)
-		abandoned := s.believeOldDisk(snapshot, from)
-		s.checkKept(s.a, abandoned)
-		s.a.boot()
-		if s.run(20 * time.Second); s.a.stats().Forked == 0 && !s.keeps(s.a, abandoned) {
-			broken = errors.New("the last copy of a write is overwritten, with no warning")
-		} else {
-			s.checkKept(s.a, abandoned)
-		}
-	}
-	for seed := uint64(0); seed < *takes && broken == nil; seed++ {
-		if err := cell(seed, 3, false).enact(script); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
-	knownbug.Expect(t, "some-forks-go-unnoticed", broken)
-}
-
 // b is down, and its file is sound. But both a and c have restarted since they heard so.
 func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
 	knownbug.Expect(t, "full-follower-waits-for-an-absent-one", firstBreach(t, func(s *scene) error {

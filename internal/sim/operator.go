@@ -270,8 +270,8 @@ func (w *world) resolveDoubt(n *node, db *database) {
 		case errors.Is(err, multiraft.ErrDeleted) || err == nil && config.Deleted:
 			db.gone = true
 		case err != nil:
-		case config.Removed(replica) && status.ForkedFrom(&config):
-			later(func(p *process) { p.engine.SetAside(db.id, replica, multiraft.WhyForked, func(error) {}) })
+		case config.Removed(replica) && status.WhyKept(&config) != "":
+			later(func(p *process) { p.engine.SetAside(db.id, replica, status.WhyKept(&config), func(error) {}) })
 		case config.Replaced(replica):
 			later(destroy)
 		case config.Removed(replica):

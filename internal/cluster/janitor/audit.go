@@ -262,8 +262,8 @@ func (a *audit) judgeMember(ctx context.Context, s *multiraft.Status, hint direc
 	if err != nil {
 		return proof.Wait, ""
 	}
-	if config.Removed(s.Replica) && s.ForkedFrom(&config) {
-		return proof.SetAside, multiraft.WhyForked
+	if why := s.WhyKept(&config); config.Removed(s.Replica) && why != "" {
+		return proof.SetAside, why
 	}
 	return proof.ByConfig(&config, &s.Config, a.Self.Name, s.Replica), asideDropped
 }

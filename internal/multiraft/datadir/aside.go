@@ -52,7 +52,8 @@ func (c Copy) WasAt(dir string) bool { return c.dir == dir }
 // KnownTo reports whether a configuration is of the group that the copy was last a part of. Those
 // whom a rescue left behind may have gone on too, and know nothing of the survivor's later writes.
 func (c *Copy) KnownTo(config *membership.Config) bool {
-	return !c.Forked() && (!c.Survivor || config.Rescue.Survivor == c.Replica)
+	return !c.Forked() && (c.Reason != Unconfirmed || config.Deleted) &&
+		(!c.Survivor || config.Rescue.Survivor == c.Replica)
 }
 
 // Forked reports whether the copy may have acknowledged writes that its group has gone on without.

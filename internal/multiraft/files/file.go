@@ -107,6 +107,7 @@ const (
 	retryJob
 	warmJob
 	scrubJob
+	duplicateJob
 	checkpointJob
 	foldJob
 )
