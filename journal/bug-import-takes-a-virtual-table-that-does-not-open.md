@@ -13,8 +13,8 @@ answered 201, and every use of that table then failed, as did `PRAGMA integrity_
 [for its name](bug-renamed-full-text-table-does-not-open.md).
 
 A tester of this fix found two more kinds of damage that passed: in the definition of a table that holds an FTS4 table's data, which SQLite reports as a
-complaint and not an error, and in a length within an FTS5 index, which makes the check run out of memory. A sound index can do that too. So it is rebuilt, in a
-transaction that is never committed, and the file is refused if the check then passes. [Some damage still passes](bug-import-misses-damage-in-some-full-text-tables.md).
+complaint and not an error, and in a length within an FTS5 index, which makes the check run out of memory. A sound index can do that too. The two are told apart
+by how much the check asked for in one piece. [Some damage still passes](bug-import-misses-damage-in-some-full-text-tables.md).
 
 The check also missed a wrong id in such a table's row of `sqlite_schema`, which it deletes to hide the table. It now looks at `sqlite_schema` first.
 

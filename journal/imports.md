@@ -1,7 +1,7 @@
 # Telling damage from what ordinary SQL leaves behind
 
 An import must pass a check of every page, row and plain index that runs none of the file's expressions.
-Indexes on expressions, and virtual tables that hold their own content, are then compared.
+Indexes on expressions, and virtual tables that hold their own content, are then compared. Other full-text indexes are only read through.
 An index that a limit kept from that is rebuilt, and the file is refused if it cannot be.
 
 **Problem.** Import ran `PRAGMA integrity_check`, and refused our own exports. Of fourteen databases made by ordinary

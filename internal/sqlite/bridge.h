@@ -51,6 +51,7 @@ typedef struct {
 	int64_t memory_limit;
 	int64_t memory_borrowed; // from its Pool
 	int64_t memory_allowed; // beyond this it asks its Account
+	int64_t memory_refused; // the largest request that memory_limit has refused
 	int64_t stack_limit;
 	int64_t started;
 	int64_t time_limit;

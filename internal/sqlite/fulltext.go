@@ -73,6 +73,22 @@ func (c *Conn) sparingContentless(a *alteration, change func() error) error {
 	return err
 }
 
+// moduleArguments are the items of a virtual table's definition, which a semicolon does not end.
+func moduleArguments(sql string) []span { return items(strings.ReplaceAll(sql, ";", "_")) }
+
+// isSelfContained goes by a virtual table's options. Those that it does not know may name another
+// table as its content, or none.
+func isSelfContained(sql string) bool {
+	known := []string{"tokenize", "prefix", "notindexed", "order", "detail", "columnsize"}
+	for _, argument := range moduleArguments(sql) {
+		option, _, found := strings.Cut(argument.of(sql), "=")
+		if found && !slices.Contains(known, strings.ToLower(strings.TrimSpace(option))) {
+			return false
+		}
+	}
+	return true
+}
+
 // isContentless goes by the option content, which FTS5 takes by any of its prefixes.
 func (o Object) isContentless() bool {
 	return o.isFullText() && slices.ContainsFunc(items(o.SQL), func(argument span) bool {
@@ -90,13 +106,16 @@ func (o Object) mentions(name string) bool {
 	return false
 }
 
-func (o Object) isFullText() bool {
+func (o Object) isFullText() bool { return strings.HasPrefix(o.module(), "FTS") }
+
+// module returns that of a virtual table, in upper case.
+func (o Object) module() string {
 	for w := words(o.SQL); o.virtual && len(w) > 0; w.next() {
 		if w.take("USING") {
-			return hasPrefixFold(w.name(), "fts")
+			return upper(w.name())
 		}
 	}
-	return false
+	return ""
 }
 
 // digestContent sums up the text of a full-text table. It returns "" if that cannot be read, as when

@@ -85,29 +85,79 @@ func TestOnlyASoundFullTextIndexMayBeTooLargeToCheck(t *testing.T) {
 	}
 }
 
+// damagedFullText has v index a text, and then runs some SQL and replaces some bytes.
+func damagedFullText(t *testing.T, using, text, damage, then, now string) (sound, damaged error) {
+	file := new(memFile)
+	conn := open(t, file, "CREATE TABLE t(a)", "INSERT INTO t VALUES ("+text+")",
+		"CREATE VIRTUAL TABLE v USING "+using, "INSERT INTO v(rowid, a) SELECT rowid, a FROM t")
+	verify := func(data []byte) error {
+		return Verify(bytes.NewReader(data), Options{MemoryLimit: 5 << 20}, time.Minute)
+	}
+	sound = verify(file.data)
+	conn.setOption(defensive, false)
+	expect(t, conn, damage, "")
+	return sound, verify(bytes.ReplaceAll(file.data, []byte(then), []byte(now)))
+}
+
 func TestAnImportFindsDamageInEveryFullTextTable(t *testing.T) {
 	const (
 		format = "UPDATE v_config SET k = 'versioo' WHERE k = 'version'"
-		root   = "UPDATE v_segdir SET root = CAST(replace(root, 'x', 'y') AS BLOB)"
-		length = "UPDATE v_data SET block = x'0000000001010100ffffff7f010101' WHERE id = 10"
+		word   = "UPDATE v_segdir SET root = CAST(replace(root, 'x', 'y') AS BLOB)"
+		root   = "UPDATE v_segdir SET root = x'00017809'"
+		levels = "UPDATE v_data SET block = x'0000000001010100ffffff7f010101' WHERE id = 10"
+		places = "UPDATE v_data SET block = x'0000000d02307801ffffff7f0204' WHERE id > 10"
+		large  = "replace(hex(zeroblob(3000000)), '00', 'x ')"
 	)
-	for name, c := range map[string]struct{ using, text, damage string }{
-		"without content":      {"fts5(a, content='')", "'x'", format},
-		"with a rare option":   {"fts4(a, matchinfo=fts3)", "'x'", root},
-		"in an option's name":  {"fts5(a, detail=none)", "'x'", "SELECT 1"},
-		"too large to rebuild": {"fts5(a)", "replace(hex(zeroblob(3000000)), '00', 'x ')", length},
+	for _, c := range []struct{ using, text, damage, then, now string }{
+		{"fts5(a, content='')", "'x'", format, "", ""},
+		{"fts5(a, content=t)", "'x'", format, "", ""},
+		{"fts5(a, content=t)", "'x'", places, "", ""},
+		{"fts5(a)", large, levels, "", ""},
+		{"fts4(a, matchinfo=fts3)", "'x'", word, "", ""},
+		{"fts4(a, languageid=l)", "'x'", word, "", ""},
+		{"fts4(content=t, notindexed=a)", "'x'", "", "leaves_end_block", "leaves_end_clock"},
+		{"fts4(content=t)", "'x'", root, "", ""},
+		{"fts4(a, compress=hex, uncompress=unhex)", "'x'", root, "", ""},
+		{"fts4(a, content=t, order=desc)", "'x'", "", "order=", "ordfr="},
+		{"fts5(a, detail=none)", "'x'", "", "detail=", "detbil="},
+		{"fts5(a)", "'x'", "", "fts5", "ftr5"},
+		{"fts4(a)", "'x'", "", "fts4", "fts6"},
 	} {
-		t.Run(name, func(t *testing.T) {
-			file := new(memFile)
-			conn := open(t, file, "CREATE VIRTUAL TABLE v USING "+c.using, "INSERT INTO v VALUES ("+c.text+")")
-			conn.setOption(defensive, false)
-			run(t, conn, c.damage)
-			damaged := bytes.ReplaceAll(file.data, []byte("detail="), []byte("detbil="))
-			var broken error
-			if Verify(bytes.NewReader(damaged), Options{MemoryLimit: 5 << 20}, time.Minute) == nil {
-				broken = errors.New("the damaged file is taken")
-			}
-			knownbug.Expect(t, "import-misses-damage-in-some-full-text-tables", broken)
-		})
+		if sound, damaged := damagedFullText(t, c.using, c.text, c.damage, c.then, c.now); sound != nil || damaged == nil {
+			t.Errorf("%+v: sound: %v; damaged: %v", c, sound, damaged)
+		}
 	}
+}
+
+func TestAFullTextIndexThatSQLHasPartedFromItsContentImports(t *testing.T) {
+	const wrongDeletion = "INSERT INTO v(v, rowid, a) VALUES ('delete', 1, 'never there');"
+	for using, history := range map[string]string{
+		"fts5(a, content='')":                     wrongDeletion + "INSERT INTO v(rowid, a) VALUES (2, 'again')",
+		"fts5(a, content=t)":                      wrongDeletion + "DROP TABLE t",
+		"fts4(content=t, prefix=1, order=desc)":   "UPDATE t SET a = 'other'; DELETE FROM v WHERE rowid = 1",
+		"fts4(CONTENT=t, notindexed=b)":           "DROP TABLE t",
+		"fts4(a, compress=hex, uncompress=lower)": "",
+		"fts4(a, languageid=l)":                   "UPDATE v SET l = rowid",
+		"fts4(a ;, content=t)":                    "DELETE FROM t",
+		"fts3(a, content=t)":                      "",
+	} {
+		file := new(memFile)
+		c := open(t, file, "CREATE TABLE t(a, b)", "INSERT INTO t(a) VALUES ('x y'), ('y z')",
+			"CREATE VIRTUAL TABLE v USING "+using, "INSERT INTO v(rowid, a) SELECT rowid, a FROM t")
+		expect(t, c, history, "")
+		if err := verified(file.data); err != nil {
+			t.Errorf("%s: %v", using, err)
+		}
+	}
+}
+
+func TestAnImportFindsAChangedWordInAnIndexWithoutItsOwnContent(t *testing.T) {
+	const word = "UPDATE v_data SET block = CAST(replace(block, 'x', 'y') AS BLOB) WHERE id > 10"
+	var broken error
+	if sound, damaged := damagedFullText(t, "fts5(a, content='')", "'x'", word, "", ""); sound != nil {
+		t.Fatal(sound)
+	} else if damaged == nil {
+		broken = errors.New("the damaged file is taken")
+	}
+	knownbug.Expect(t, "import-misses-damage-in-some-full-text-tables", broken)
 }

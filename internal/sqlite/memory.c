@@ -65,7 +65,10 @@ static int charge(int64_t size) {
 	if (size > 0 && fl_too_deep()) return refuse(c);
 	int64_t used = c->memory_used + size;
 	if (size > 0) {
-		if (used > STEP && used > c->memory_limit) return refuse(c);
+		if (used > STEP && used > c->memory_limit) {
+			if (size > c->memory_refused) c->memory_refused = size;
+			return refuse(c);
+		}
 		if (used > c->memory_allowed && !goReserve(c->self, used)) return fl_starve(c);
 		if (used > STEP + c->memory_borrowed && !borrow(c, used)) return fl_starve(c);
 	}

@@ -101,7 +101,7 @@ type verifier struct {
 	*Conn
 	// The ordinary tables, by whether checking their indexes runs expressions.
 	plain, computed []string
-	selfContained   []Object        // virtual tables that index nothing but their own rows
+	virtuals        []Object
 	harmless        map[uint64]bool // hashes of the complaints that are no sign of damage
 	ambiguous       []string        // indexes that may have meant something else for older rows
 	foreign         bool            // see isForeign
@@ -140,10 +140,8 @@ func (v *verifier) verify() (err error) {
 
 // checkDerived checks virtual tables, which nothing will rebuild, and then indexes on expressions.
 func (v *verifier) checkDerived() error {
-	for _, table := range v.selfContained {
-		if err := v.checkVirtual(table); err != nil {
-			return err
-		}
+	if err := v.checkVirtuals(); err != nil {
+		return err
 	}
 	_ = v.runAll(touchSchema) // whose text may be longer than a value
 	length := C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_LENGTH, maxVerifiedValue)
@@ -158,55 +156,6 @@ func (v *verifier) checkDerived() error {
 	large, damage = v.compare(large)
 	v.doubtful = append(v.doubtful, large...)
 	return damage
-}
-
-// checkVirtual checks a virtual table. If the check itself fails, it tries whether a sound table would
-// have done better.
-func (v *verifier) checkVirtual(table Object) error {
-	failure := "" // some modules report theirs as a complaint
-	damage, err := v.check("integrity_check", quoted(table.Name), func(complaint string) bool {
-		unable := strings.HasPrefix(complaint, "unable to validate")
-		if unable && strings.HasSuffix(complaint, "SQL logic error") {
-			failure = complaint
-		}
-		return unable
-	})
-	e, _ := err.(*Error)
-	if e != nil && e.Code == codeError {
-		failure = e.Message
-	}
-	switch {
-	case damage != nil:
-		return damage
-	case e == ErrTimeLimit:
-		return ErrSlowCheck
-	case failure != "" && !mayBeSound(v.tryCreating(table.SQL)):
-		return &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.60s does not open: %.200s", table.Name, failure)}
-	case e != nil && e.Code == CodeNoMemory && v.passesOnceRebuilt(table):
-		return &Error{codeCorrupt, fmt.Sprintf("it is damaged: the full-text index %.60s cannot be read", table.Name)}
-	}
-	return nil
-}
-
-// mayBeSound judges a virtual table that does not open by the outcome of creating it anew. It may need a
-// module or a tokenizer that only its application has, or have been given a name that a column has.
-func mayBeSound(creation error) bool {
-	e, ok := creation.(*Error)
-	if !ok || e.Code != codeError {
-		return creation != nil
-	}
-	return slices.ContainsFunc(
-		[]string{"no such module", "tokenizer", "vtable constructor failed", "reserved fts5 table name"},
-		func(excuse string) bool { return strings.Contains(e.Message, excuse) })
-}
-
-// passesOnceRebuilt tells a full-text index with a damaged length from one that is too large to check.
-func (v *verifier) passesOnceRebuilt(table Object) bool {
-	defer v.Rollback()
-	name := quoted(table.Name)
-	return table.isFullText() &&
-		v.runAll("BEGIN", fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", name)) == nil &&
-		cmp.Or(v.check("integrity_check", name, func(string) bool { return false })) == nil
 }
 
 // compare checks the indexes of tables until time is up. It returns the tables that met a limit on
@@ -254,9 +203,10 @@ func (v *verifier) simplify() error {
 	for _, o := range objects {
 		switch {
 		case o.virtual:
-			if edits[o.Name] = ""; isSelfContained(o.SQL) {
-				v.selfContained = append(v.selfContained, o)
+			if err := checkModule(o, objects); err != nil {
+				return err
 			}
+			edits[o.Name], v.virtuals = "", append(v.virtuals, o)
 		case o.Type == "index":
 			if err := v.checkShadowIndex(o); err != nil {
 				return err
@@ -399,19 +349,6 @@ func (v *verifier) isAmbiguous(sql string, added []column) bool {
 func (x index) isComputed() bool {
 	return x.partial ||
 		slices.ContainsFunc(x.keys, func(k indexKey) bool { return k.column == ofExpression })
-}
-
-// isSelfContained goes by a virtual table's options. Those that it does not know may name another
-// table as its content, or none.
-func isSelfContained(sql string) bool {
-	known := []string{"tokenize", "prefix", "notindexed", "order", "detail", "columnsize"}
-	for _, argument := range items(sql) {
-		option, _, found := strings.Cut(argument.of(sql), "=")
-		if found && !slices.Contains(known, strings.ToLower(strings.TrimSpace(option))) {
-			return false
-		}
-	}
-	return true
 }
 
 // checkStructure checks every page and row, and the indexes of the plain tables.
