@@ -178,6 +178,19 @@ func TestARemovedNodeWarnsOfWhatItHasSetAside(t *testing.T) {
 	}
 }
 
+func TestANodeThatOthersHearIsNotRemovedAsDead(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 4, Proxy: true}, 1)
+	via, leaver := f.Nodes[0], f.Nodes[3]
+	f.audit()
+	f.Cut(via, leaver)
+	f.Cut(leaver, via)
+	f.awaitDown(via, leaver)
+	f.Eventually("its removal is refused", func() error {
+		return f.command(via, "node remove "+leaver.Name, 1, "still hears "+leaver.Name)
+	})
+}
+
 func TestChangesThatWouldLoseAQuorumAreRefused(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, harness.Options{}, 40)

@@ -3,8 +3,10 @@ package rescue
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -13,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/status"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 )
 
 // release proves that each database which may have a replica on a node has a majority without it,
@@ -93,15 +96,24 @@ func (r *rescue) needing(ctx context.Context, node string) ([]target, error) {
 	inv := r.groups.Inventory(r.members.View(), q)
 	inv.Ask(ctx, r.roll.Answering())
 
+	// No election is waited for where the operator has given the node's writes up.
+	givenUp := slices.Contains(r.lost, node) || r.members.View().GivenUp(node)
+	electing, stop := context.WithTimeout(ctx, 3*env.Patience)
+	defer stop()
+	var mu sync.Mutex
 	var needy []target
 	var entries []directory.Entry
-	for group, e := range groups {
+	work.Each(slices.Collect(maps.Keys(groups)), rescuesAtOnce, func(_ int, group uint64) {
+		e := groups[group]
 		t := targetIn(inv, e.Name, group, e.Nodes)
 		// The rest are creations that have not finished.
-		if t.Needs(node) && (e.State == directory.Live || t.Published()) {
+		if (e.State == directory.Live || t.Published()) &&
+			(t.Needs(node) || !givenUp && r.groups.Stuck(electing, group, &t.Standing)) {
+			mu.Lock()
+			defer mu.Unlock()
 			needy, entries = append(needy, t), append(entries, e)
 		}
-	}
+	})
 	deletions := r.directory.Deletions(ctx, entries)
 	return slices.DeleteFunc(needy, func(t target) bool { return deletions[t.Group].Deleted }),
 		systemsql.Harmless(ctx.Err())

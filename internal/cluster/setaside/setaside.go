@@ -191,7 +191,7 @@ func (sa *Copies) checkNotLast(ctx context.Context, a multiraft.SetAsideCopy) er
 	}
 	inv := sa.groups.Inventory(sa.members.View(), remote.Selection{Groups: []uint64{a.Group}})
 	inv.Follow(ctx, nodes)
-	if standing := inv.Standing(a.Group, nodes); !standing.Serviceable() {
+	if s := inv.Standing(a.Group, nodes); !s.Serviceable() || sa.groups.Stuck(ctx, a.Group, &s) {
 		return fmt.Errorf("%w: its database is neither in service nor deleted, so this may be the "+
 			"last copy", outcome.ErrRefused)
 	}
