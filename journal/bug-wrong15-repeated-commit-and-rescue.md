@@ -18,8 +18,23 @@ entries that it does not know to be committed would lose the last acknowledged w
 leader that synced its commit index before each answer would add a second sync to every write, and would not help where the survivor
 is a follower. None of these three was built.
 
-Left to try, in a cell of more than three nodes: before it refuses the repeat, the new leader has the cell's other nodes record where its term began, as
-they [record deletions](bug-rescued-directory-forgets.md). A rescue would ask them, and drop the survivor's older entries from there on.
+In a cell of more than three nodes, the new leader could have the other nodes record where its term began before it refuses the repeat, as
+they [record deletions](bug-rescued-directory-forgets.md). A rescue would ask them, and drop the survivor's older entries from there on. The engine's
+half of that was built in two forms: a fourth node, D, stores the starts of the group's terms, and a rescue drops what they rule out. The simulator
+stood in for the calls between the nodes. Each history ran ten times:
+
+| History | Drop all that is ruled out | Only after an election without a [leap](bug-forked-histories-go-unnoticed.md) |
+|---|---|---|
+| As above | Mended | Mended |
+| B and C restart before they go on | Mended | The transaction appears |
+| The write was acknowledged, and B then starts on [an old disk](bug-restored-volume-looks-like-a-restart.md) | **The rescue destroys its last copy** | Kept |
+| The same, and A is back for a moment before B and C go on | Not run | **The rescue destroyed its last copy** |
+
+The first form is worse than the bug, and cannot be mended: A and D hold the same in the second history as in the third. The second form is safe only if
+an old disk never votes without a leap. The last row showed that one could. That gap has [since been closed](bug-last-write-of-a-fork-is-overwritten.md),
+and the second form then passed that row and 1,500 random runs, of which 7 dropped entries. So it has not failed, but it was not finished or kept.
+It lacks the wait before each refusal, the calls, a bound on what is stored, and the question in `db rescue`. It would mend only the first row, and only if D
+runs at the refusal and at the rescue. In return a rescue would discard entries of the last replica, on a rule in which any other such gap destroys an acknowledged write.
 
 **Test.** `sim.TestRepeatedCommitThatWasRefusedIsNotRescued`, which is expected to fail. The simulator has no SQL, so the test
 stands in for the repeat by seeing that the new leader's history lacks the write.
