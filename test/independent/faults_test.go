@@ -1,6 +1,7 @@
 package independent
 
 import (
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -405,9 +406,30 @@ func (s *storm) drain(via *client, n *node) {
 
 func (s *storm) removeDrained(n *node) {
 	s.await(n.name+" to be drained", func() bool { return s.load.nodeState(n).State == "drained" })
+	s.await(n.name+" to purge its precautions", func() bool { return s.purgePrecautions(n) })
 	n.process.Load().doomed.Store(true)
 	s.remove(n)
 	s.expectExit(n, 0, "its removal")
+}
+
+// purgePrecautions does as docs/operations.md says with the copies that a late return from an outage
+// may leave, and reports whether there were none. Any other copy still keeps its node from being removed.
+func (s *storm) purgePrecautions(n *node) (none bool) {
+	var list struct {
+		Copies []struct{ Node, ID, Reason string }
+		Silent []string
+	}
+	c := s.load.admin("GET", "/v1/set-aside", nil)
+	none = c.Outcome == ok && json.Unmarshal([]byte(c.Received), &list) == nil &&
+		!slices.Contains(list.Silent, n.name)
+	for _, kept := range list.Copies {
+		if kept.Node == n.name && strings.HasPrefix(kept.Reason, "its group went on without its last writes") {
+			s.t.Logf("purging %s on %s", kept.ID, n.name)
+			s.load.admin("DELETE", "/v1/set-aside/"+n.name+"/"+kept.ID, nil)
+			none = false
+		}
+	}
+	return none
 }
 
 func (s *storm) remove(n *node) {
