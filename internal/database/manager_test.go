@@ -52,6 +52,24 @@ func TestRevokedTokens(t *testing.T) {
 	}
 }
 
+func TestAGoodTokenDoesNotCommitARevokedOnesWrite(t *testing.T) {
+	// Zero is an administrator, whom no revocation concerns.
+	for _, c := range []struct {
+		writer, committer int64
+		commit, rows      string
+	}{{100, 200, "NOT_APPLIED", "1"}, {100, 0, "NOT_APPLIED", "1"}, {0, 0, "ok", "1,2"}} {
+		h := withTable(t, Options{TransactionTimeout: time.Hour})
+		h.set(func() { h.settings.NotBefore = 100 })
+		a := &client{h: h, call: Call{IssuedAt: c.writer}}
+		a.expect("ok ok", "BEGIN", insertTwo)
+		a.call.IssuedAt = c.committer
+		a.expect("1,2", all)
+		h.set(func() { h.settings.NotBefore = 200 })
+		a.expect(c.commit, "COMMIT")
+		h.expect(c.rows, all)
+	}
+}
+
 func TestATurnIsOneDelta(t *testing.T) {
 	h := withTable(t, Options{})
 	h.set(func() { h.paused = true })
