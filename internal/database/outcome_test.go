@@ -578,3 +578,13 @@ func TestOneBatchOfASocketCanUseAllThatItStores(t *testing.T) {
 	}
 	c.expect("ok ok ok 7 ok", append(requests, `{"type":"execute","stmt":{"sql_id":2}}`, closeStream)...)
 }
+
+func TestAnEndedTransactionTakesNoROLLBACKWithMoreBehindIt(t *testing.T) {
+	const both = "ROLLBACK; INSERT INTO t VALUES (3)"
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	a := h.client()
+	a.expect("ok ok", `{"type":"store_sql","sql_id":1,"sql":"`+both+`"}`, "BEGIN")
+	a.baton = string(MarkGap([]byte(a.baton)))
+	a.expect("NOT_APPLIED NOT_APPLIED", both, `{"type":"execute","stmt":{"sql_id":1}}`)
+	a.expect("ok 1", "ROLLBACK; ; -- alone", all)
+}

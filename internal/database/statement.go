@@ -20,7 +20,7 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 	case err != nil:
 		return err
 	case x.stream.ended != notEnded:
-		if err = x.stream.recover(x.stream.verb(stmt)); err == nil {
+		if err = x.stream.recover(x.stream.loneVerb(stmt)); err == nil {
 			x.out.BeginStmt(nil)
 			x.out.EndStmt(0, x.conn.LastInsertRowID())
 		}

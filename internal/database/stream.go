@@ -58,6 +58,7 @@ type storedSQL struct {
 	id   int32
 	text []byte
 	verb sqlite.Verb // found once, since a call can name the text 200,000 times
+	lone sqlite.Verb // likewise: see loneVerb
 }
 
 func (s *stream) reset() {
@@ -150,6 +151,14 @@ func (s *stream) verb(stmt *hrana.Stmt) sqlite.Verb {
 	return sqlite.Other
 }
 
+// loneVerb is verb for a text that may have only one statement, and is not compiled to find out.
+func (s *stream) loneVerb(stmt *hrana.Stmt) sqlite.Verb {
+	if i := s.find(stmt.SQLID); stmt.SQL == nil && i >= 0 {
+		return s.stored[i].lone
+	}
+	return sqlite.LoneVerbOf(stmt.SQL)
+}
+
 // verbs yields the verb of each statement that a call may run, and stores and forgets SQL as the
 // call would. A script counts as one statement, which may end a transaction.
 func (s *stream) verbs(p *hrana.Pipeline) iter.Seq[sqlite.Verb] {
@@ -184,7 +193,7 @@ func (s *stream) store(id int32, text []byte) error {
 	case !utf8.Valid(text):
 		return errNotUnicode
 	}
-	s.stored = append(s.stored, storedSQL{id, text, sqlite.VerbOf(text)})
+	s.stored = append(s.stored, storedSQL{id, text, sqlite.VerbOf(text), sqlite.LoneVerbOf(text)})
 	s.storedBytes += len(text)
 	return nil
 }

@@ -28,9 +28,15 @@ func VerbOf(sql []byte) Verb {
 }
 
 // OnlyRollsBack reports whether sql is a Rollback and nothing more.
-func OnlyRollsBack(sql []byte) bool {
+func OnlyRollsBack(sql []byte) bool { return LoneVerbOf(sql) == Rollback }
+
+// LoneVerbOf is VerbOf, but a Commit or a Rollback that another statement follows is Other.
+func LoneVerbOf(sql []byte) Verb {
 	verb, rest := classify(sql)
-	return verb == Rollback && len(skipEmpty(rest)) == 0
+	if len(skipEmpty(rest)) > 0 {
+		return Other
+	}
+	return verb
 }
 
 // classify also returns what follows a BeginReadOnly, a Commit or a Rollback.
