@@ -22,7 +22,8 @@ holds the other side.
 - Among three nodes, a node restarts, and the one that is down outlived it by more than 0.5 s.
 - A node restarts while one is dead, and had lost touch with all the others before it stopped.
 - A node restarts while half of its peers or more are down, unless it is exactly half and they went down before it.
-- A node restarts while a peer is down, and its log was written by an earlier build or had been full for 0.35 s.
+- A node restarts while a peer is down, and its log was written by an earlier build, or was down to its last two files on a full disk.
+  At first [a full log](bug-full-log-leaves-no-witness.md) was enough.
 
 The simulator's operator therefore ends such a wait after 10 s where one node is left sick, if it is for that node or for a destroyed
 disk, and in the scenes that restart a node beside two that are down.

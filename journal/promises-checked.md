@@ -95,4 +95,4 @@ Of 46,000 more, from adc3ad1 to 8fc9bbe, two failed: one showed a hang that 8fc9
 mends, and 902097 is a false alarm of the simulator's. Of about 26,000 on later commits, up to 38462a6, one failed, and a334eb2 mends it.
 
 On 6666912, one of 50,000 fresh seeds failed, from 8,000,000 on. In 8037620 all three nodes lose power and one stays away. A second, whose replicas were behind, waits for that one and
-names `flotilla node confirm`, where the simulator sees no cause to wait. Nothing is lost. Whether the node or the simulator is wrong has not been established.
+names `flotilla node confirm`, where the simulator sees no cause to wait. Nothing is lost. [The node was wrong](bug-full-log-leaves-no-witness.md), and the seed now passes.

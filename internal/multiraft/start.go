@@ -128,8 +128,8 @@ func (e *Engine) tickStart() {
 		s.position, s.beatAt = position, now+s.beatEvery
 	}
 	due := s.beatEvery > 0 && now >= s.beatAt
-	// A log that cannot be freed must not be filled with beats.
-	still := due && (e.wal.Congested(false) || e.wal.Scarce())
+	// A log that is merely full takes beats, as it takes its peers'. Or no peer could vouch for its end.
+	still := due && e.wal.Scarce()
 	e.peers.SetStill(still)
 	if due && !still && e.serving() && e.wal.Idle() && e.peers.AnyHeard() {
 		e.wal.WhenSynced(e.peers.PingSoon)

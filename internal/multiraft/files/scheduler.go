@@ -315,6 +315,16 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 		s.awaitedSync == 0 && !s.spilling && s.log.Settled()
 }
 
+// Wait takes the place of Run while the caller doubts the log for long. The log grows all the same, by
+// what the node witnesses, and only spills can free it. It reports whether none is under way.
+func (s *Scheduler) Wait(ticked bool) (drained bool) {
+	if ticked && len(s.stuck) == 0 && s.log.NearlyFull() {
+		s.stuck = slices.DeleteFunc(slices.Clone(s.Dirty()), func(f *File) bool { return !f.running() })
+	}
+	s.spillNext()
+	return !s.spilling
+}
+
 func (s *Scheduler) awaitLog() { s.awaitedSync = s.log.Totals().Syncs + 1 }
 
 func (s *Scheduler) working() (n int) {

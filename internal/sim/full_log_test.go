@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"cmp"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// fillLog has a write until n's log is full, and keeps n from freeing it.
+func (s *scene) fillLog(n *node) {
+	n.trap = func(op disk.Op, name string) error {
+		return cmp.Or(failWritesToFiles(op, name), failSpills(op, name))
+	}
+	s.insist(n.name+"'s log does not fill", func() {
+		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 8 << 10})), nil)
+	}, func() bool { return n.stats().LogBytes > s.limits.Log-2*s.limits.Segment })
+}
+
+// All lose power while b's log is full, and c stays away.
+func TestFullLogAndOneDeadMachineNeedNoOperator(t *testing.T) {
+	for _, fullFor := range []time.Duration{time.Second, 10 * time.Second} {
+		performAmongThree(t, false, func(s *scene) {
+			s.fillLog(s.b)
+			s.run(fullFor)
+			for _, n := range s.nodes {
+				n.crash(true)
+			}
+			s.b.trap = nil
+			s.heal(s.a, s.b)
+			s.run(3 * time.Second)
+			s.check(s.b.stats().Wait == "", s.b.stats().Wait)
+			s.writeAtOneOf(s.a, s.b)
+		})
+	}
+}
+
+// b's snapshot is from when its log was full. It goes on to take a write with a alone.
+func TestOldDiskWithAFullLogIsNotBelieved(t *testing.T) {
+	performAmongThree(t, false, func(s *scene) {
+		s.fillLog(s.b)
+		s.run(2 * time.Second)
+		snapshot := s.b.disk.Clone()
+		s.run(2 * time.Second)
+		s.c.crash(true)
+		s.b.trap = nil
+		s.writeAtOneOf(s.a, s.b)
+		s.a.crash(true)
+		s.restore(s.b, snapshot)
+		s.heal(s.b, s.c)
+		s.staysUnavailable(s.b, s.c)
+	})
+}
+
+// b can free nothing while it waits for c, and a's standing goes on moving.
+func TestLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
+	performAmongThree(t, false, func(s *scene) {
+		s.expect(s.write(s.a), nil)
+		s.b.crash(true)
+		s.run(2 * time.Second)
+		s.c.crash(true)
+		s.b.boot()
+		s.run(2 * time.Minute)
+		s.checkWaitsFor(s.b, s.c)
+		stats := s.b.stats()
+		s.check(stats.LogDiskBytes <= stats.LogLimit, fmt.Sprint("b's log takes ", stats.LogDiskBytes))
+		s.b.crash(true)
+		s.heal(s.b, s.c)
+		s.run(3 * time.Second)
+		s.a.crash(true)
+		s.writeAtOneOf(s.b, s.c)
+	})
+}
