@@ -10,6 +10,13 @@ answers no read until C has room or B returns. Reads and restarts are promised t
 **Cause.** It is the price of [keeping the last usable files](bug-skip-leaves-one-file.md). C would have to give its file up, which it does only if
 it or its leader has heard that B's is usable. That is kept in memory alone. The database also waits if B really had no usable file.
 
-**What was tried.** Nothing yet. Left to try: record in the log what a replica last heard of the others' files.
+**What was tried.** Each replica synced to its log which others had said that they have no file, and after a restart took the rest for usable. That made this
+bug's test pass, and `sim.TestNoFollowerSkipsWhileAnAbsentOneHasNoFile` too. But it cost a last file in another history. B goes down, then A and C. B starts
+alone, finds its file unusable, and goes down again. A and C return, and C skips. When A then fails and B returns, the majority has no file and takes no write, in
+ten takes of ten. Today it goes on. A and C see the same in both histories, so no record can tell them apart, and the change was not kept.
 
-**Test.** `sim.TestADatabaseIsReadAfterRestartsBesideAFullDisk`, which is expected to fail. A fix must also pass `sim.TestNoFollowerSkipsWhileAnAbsentOneHasNoFile`.
+Not tried: to answer reads before the new leader has committed an entry, if all earlier writes in its log are known to be committed. That gives no file up.
+But Raft confirms no read until then, so it needs a quorum check of our own.
+
+**Test.** `sim.TestADatabaseIsReadAfterRestartsBesideAFullDisk`, which is expected to fail. A fix must also pass `sim.TestNoFollowerSkipsWhileAnAbsentOneHasNoFile` and
+`sim.TestNoFollowerSkipsOnWhatItHeardBeforeARestart`.

@@ -4,6 +4,7 @@ import (
 	"path"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -154,5 +155,34 @@ func TestWriteAcknowledgedByALostDiskAndOneWithoutAFile(t *testing.T) {
 		s.a.boot()
 		s.b.boot()
 		s.awaitRead(s.a)
+	})
+}
+
+// b finds its file unusable when there is nobody to tell. What a and c heard before they went down
+// is out of date, and they have no way to know that.
+func TestNoFollowerSkipsOnWhatItHeardBeforeARestart(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.fileSize = 60 << 10
+		s.leave(-40<<10, s.c)
+		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+		s.run(time.Second)
+		s.b.crash(false)
+		s.run(2 * time.Second)
+		s.a.crash(false)
+		s.c.crash(false)
+		s.b.failure = &failure{needMedium, s.db.dir(), syscall.EIO}
+		s.b.boot()
+		s.confirm(s.b)
+		s.until("b to give its file up", func() bool { return s.status(s.b).Damaged })
+		s.b.crash(false)
+		s.a.boot()
+		s.c.boot()
+		for end := s.now + 30*time.Second; s.now < end && s.err == nil; s.run(time.Second) {
+			s.revoke(s.db)
+		}
+		s.a.crash(false)
+		s.c.makeRoom()
+		s.b.boot()
+		s.awaitWrite(s.db)
 	})
 }
