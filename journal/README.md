@@ -104,7 +104,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
-- [A full disk ends reports whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-removed-replica.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
 - [An import misses damage in some full-text tables](bug-import-misses-damage-in-some-full-text-tables.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
@@ -269,6 +268,9 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A founding that was cut short never ended](bug-founding-waits-for-witnesses.md)
 - [A full-text table with `secure-delete` went on finding deleted rows](bug-fts5-secure-delete-keeps-rows.md)
 - [A full disk ends reports and read-only transactions](bug-full-disk-ends-snapshots.md)
+- [A full disk ends reports whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-removed-replica.md)
+- [A node whose log was full at a power loss waited for a dead one](bug-full-log-leaves-no-witness.md)
+- [The log of a node that waited for a witness grew past its limit](bug-waiting-node-outgrows-its-log.md)
 - [A full response refused its batch's `ROLLBACK`, and later writes were lost](bug-full-response-refuses-its-rollback.md)
 - [With the Go driver, the rest of a transaction committed by itself](bug-go-driver-commits-the-rest.md)
 - [With the Go driver, the rest of a transaction committed by itself after a text with a `COMMIT`](bug-go-text-with-a-commit-frees-its-transaction.md)

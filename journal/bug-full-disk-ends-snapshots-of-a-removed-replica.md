@@ -1,6 +1,6 @@
 # A full disk ends reports whose replica has moved or been replaced
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [a full disk that ends reports](bug-full-disk-ends-snapshots.md).
 
@@ -8,9 +8,10 @@ Status: open
 
 **Cause.** They keep the replica's deleted file, whose room the log and the next checkpoints need.
 
-**What was tried.** [They now go on](bug-moved-replica-ends-its-snapshots.md) wherever the disk has room. Left to try: move that file into memory, as is done
-with hot files. It must then fit into the snapshots' 128 MiB, and wait for any checkpoint that still writes to it.
+**Fix.** On a full disk that file moves into memory, as hot files do, with one copy for each checkpoint that is still read (`pages/holdings.go`). It must fit
+into what is left of the snapshots' 128 MiB, and is the first to give way if others need that. If it can be kept nowhere, as with a database of over 128 MiB, its
+snapshots are still ended: to leave it would let one tenant's transaction stop the writes of all others.
 
-**Test.** `pages.TestASnapshotOutlastsItsReplicaOnAFullDisk`, which is expected to fail.
+**Test.** `pages.TestASnapshotOutlastsItsReplicaOnAFullDisk`, `TestADiscardedStoreInMemoryGivesWayToOthers` and `TestAMoveIsNoFailedSyncToAFold`.
 
-**Cost.** None known.
+**Cost.** A full disk gets such a file's room back only after one reading of it. Each read of `NAME.db` takes a shared lock, which was not measured.

@@ -24,8 +24,8 @@ type checkpoint struct {
 	*manifest
 	data, hot source
 
-	place   place
-	copiers int // the snapshots for copying that read it; guarded by holdings.mu
+	place, dataPlace place // of the hot file, and of name.db
+	copiers          int   // the snapshots for copying that read it; guarded by holdings.mu
 
 	holders int           // guarded by Pool.mu
 	element *list.Element // in Pool.open, while it is its store's latest
@@ -60,7 +60,7 @@ func (c *checkpoint) load() error {
 		closeFiles(data, hot)
 		return err
 	}
-	c.manifest, c.data, c.hot = m, source{data, new(guesses)}, source{asMovable(hot), new(guesses)}
+	c.manifest, c.data, c.hot = m, source{asMovable(data), new(guesses)}, source{asMovable(hot), new(guesses)}
 	c.isOpen.Store(true)
 	return nil
 }

@@ -5,11 +5,13 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // A tenant may keep its snapshots open, and each holds on to the past: images that the head has
 // replaced, deltas that a checkpoint has freed, files that have lost their name. All of that is
-// counted for the node. Hot files that the disk has no room for move into memory, if that has. When it is
+// counted for the node. Files that the disk has no room for move into memory, if that has. When it is
 // still too much, snapshots of the database that holds the most are ended.
 //
 // Snapshots for copying are not counted here, and no tenant can end them. Their callers bound how
@@ -41,11 +43,13 @@ type holding struct {
 	// deltas that followed those, and disk the size of the hot files that are not counted in past.
 	// size is the largest database.
 	own, past, disk, size int64
-	// discarded says that name.db has lost its name too. disk then includes it.
+	// discarded says that name.db has lost its name too. disk then includes it, unless
+	// every checkpoint has it in memory. moved is the part of past that those copies take.
 	discarded bool
+	moved     int64
 }
 
-// A place is where a checkpoint's hot file is kept. It is guarded by holdings.mu.
+// A place is where one of a checkpoint's files is kept. It is guarded by holdings.mu.
 type place int
 
 const (
@@ -56,6 +60,9 @@ const (
 
 // hotSize is that of the hot file of an open checkpoint.
 func (c *checkpoint) hotSize() int64 { return c.slotOffset(len(c.manifest.hot)) }
+
+// dataSize is how much of name.db it may read.
+func (c *checkpoint) dataSize() int64 { return c.blocks() * blockSize }
 
 // A share is one snapshot's part. It is guarded by holdings.mu.
 type share struct {
@@ -69,8 +76,9 @@ type share struct {
 func (h *holding) memory() int64 { return h.own + h.past + h.images.Load()*blockSize }
 
 func (h *holding) recount() {
-	h.own, h.past, h.disk, h.size = 0, 0, 0, 0
+	h.own, h.past, h.disk, h.size, h.moved = 0, 0, 0, 0, 0
 	var last share
+	var dataOnDisk bool
 	for _, v := range h.snapshots {
 		if h.own += v.share.own; !v.share.replaced {
 			continue
@@ -83,13 +91,18 @@ func (h *holding) recount() {
 			} else if c.copiers == 0 {
 				h.disk += int64(hot) * blockSize
 			}
+			if c.dataPlace >= leaving {
+				h.moved += c.dataSize()
+			} else {
+				dataOnDisk = true
+			}
 			h.size, last = max(h.size, c.version.Size), share{from: c}
 		}
 		// Snapshots of one checkpoint have the same deltas, as far as each goes.
 		h.past += max(0, v.share.deltas-last.deltas)
 		last.deltas = max(last.deltas, v.share.deltas)
 	}
-	if h.discarded {
+	if h.past += h.moved; h.discarded && dataOnDisk {
 		h.disk += h.size
 	}
 }
@@ -205,7 +218,10 @@ func (a *holdings) surplus() *Snapshot {
 	case memory <= a.maxMemory:
 		return nil
 	}
-	h := slices.MaxFunc(a.stores, func(x, y *holding) int { return cmp.Compare(x.memory(), y.memory()) })
+	// A name.db has only the memory that no other database's snapshots want.
+	h := slices.MaxFunc(a.stores, func(x, y *holding) int {
+		return cmp.Or(cmp.Compare(x.moved, y.moved), cmp.Compare(x.memory(), y.memory()))
+	})
 	if 2*h.own > h.memory() {
 		return h.snapshots[len(h.snapshots)-1] // there are too many, and the oldest must get to its end
 	}
@@ -213,15 +229,15 @@ func (a *holdings) surplus() *Snapshot {
 }
 
 // inTheWayOfRoom orders holdings on a full disk. Memory counts too, since the want of it keeps hot files
-// there. But none would make room for a name.db, so those go first.
+// there. Those that keep a name.db go first, wherever it is.
 func inTheWayOfRoom(x, y *holding) int {
-	unmovable := func(h *holding) int64 {
+	discarded := func(h *holding) int64 {
 		if h.discarded {
 			return h.size
 		}
 		return 0
 	}
-	return cmp.Or(cmp.Compare(unmovable(x), unmovable(y)), cmp.Compare(x.disk+x.memory(), y.disk+y.memory()))
+	return cmp.Or(cmp.Compare(discarded(x), discarded(y)), cmp.Compare(x.disk+x.memory(), y.disk+y.memory()))
 }
 
 // leaveDisk picks the files that are to move into memory, and returns the new totals. It needs a.mu.
@@ -238,7 +254,32 @@ func (a *holdings) leaveDisk(memory, disk int64) (_, _ int64) {
 			h.recount()
 		}
 	}
+	for _, h := range a.stores {
+		if h.discarded && disk > a.maxDisk.Load() {
+			moved, kept := h.moved, h.disk
+			a.moves = h.leaveData(a.maxMemory-memory) || a.moves
+			memory, disk = memory+h.moved-moved, disk+h.disk-kept
+		}
+	}
 	return memory, disk
+}
+
+// leaveData picks name.db to move, if some room takes a copy for each checkpoint that has it open.
+func (h *holding) leaveData(room int64) bool {
+	var readers []*checkpoint
+	for _, v := range h.snapshots {
+		if c := v.share.from; v.share.replaced && c.dataPlace == onDisk && !slices.Contains(readers, c) {
+			readers, room = append(readers, c), room-c.dataSize()
+		}
+	}
+	if room < 0 || len(readers) == 0 {
+		return false
+	}
+	for _, c := range readers {
+		c.dataPlace = leaving
+	}
+	h.recount()
+	return true
 }
 
 // LimitReplaced sets how much of the disk snapshots may keep in files that have been replaced. It
@@ -255,33 +296,47 @@ func (p *Pool) LimitReplaced(bytes int64) (moves bool) {
 // MoveReplaced reads the files that the disk has no room for into memory, and closes them. If one
 // cannot be read, its snapshots are ended.
 func (p *Pool) MoveReplaced() {
-	for c, snapshots := p.nextMove(); c != nil; c, snapshots = p.nextMove() {
-		if err := c.hot.File.(*movable).move(c.hotSize(), p.options.Pacer); err != nil {
-			for _, v := range snapshots {
+	for m := p.nextMove(); m.of != nil; m = p.nextMove() {
+		if err := m.file.(*movable).move(m.size, p.options.Pacer); err != nil {
+			for _, v := range m.snapshots {
 				v.expire()
 			}
 		}
-		p.release(c)
+		p.release(m.of)
 	}
 }
 
-// nextMove returns a checkpoint that the caller must release, and those who read it.
-func (p *Pool) nextMove() (next *checkpoint, snapshots []*Snapshot) {
+// A move is one file of a checkpoint, and those who read it.
+type move struct {
+	of        *checkpoint
+	file      disk.File
+	size      int64
+	snapshots []*Snapshot
+}
+
+// nextMove returns one whose checkpoint the caller must release, if it has any.
+func (p *Pool) nextMove() (m move) {
 	a := &p.holdings
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, h := range a.stores {
 		for _, v := range h.snapshots {
-			if c := v.share.from; c == next || next == nil && c.place == leaving {
-				next, snapshots = c, append(snapshots, v)
+			if c := v.share.from; c == m.of || m.of == nil && (c.place == leaving || c.dataPlace == leaving) {
+				m.of, m.snapshots = c, append(m.snapshots, v)
 			}
 		}
 	}
-	if a.moves = next != nil; a.moves {
-		next.place = inMemory
-		p.mu.Lock()
-		next.holders++
-		p.mu.Unlock()
+	c := m.of
+	if a.moves = c != nil; !a.moves {
+		return m
 	}
-	return next, snapshots
+	if c.place == leaving {
+		c.place, m.file, m.size = inMemory, c.hot.File, c.hotSize()
+	} else {
+		c.dataPlace, m.file, m.size = inMemory, c.data.File, c.dataSize()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c.holders++
+	return m
 }

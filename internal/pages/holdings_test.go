@@ -355,3 +355,96 @@ func TestAnUnreadSnapshotOutlastsADiscardedStore(t *testing.T) {
 		v.Close()
 	}
 }
+
+// pinTwice returns snapshots of two checkpoints of a store of 50 blocks, and what they show.
+func pinTwice(t *testing.T, pool *Pool) (*Head, map[*Snapshot][]byte) {
+	h, first, want := pinHot(t, pool)
+	rewriteAndPin(t, h, 2).Close()
+	second := h.store.Pin()
+	t.Cleanup(second.Close)
+	later, err := readAll(second)
+	must(t, err)
+	return h, map[*Snapshot][]byte{first: want, second: later}
+}
+
+func TestASnapshotOutlastsItsReplicaOnAFullDisk(t *testing.T) {
+	mem := disk.NewMem(newRand())
+	pool := NewPool(mem, Options{})
+	h, snapshots := pinTwice(t, pool)
+	s := install(t, pool, "plain", randomBlocks(10))
+	plain := s.Pin()
+	defer plain.Close()
+	snapshots[plain], _ = readAll(plain)
+	for _, s := range []*Store{h.store, s} {
+		s.Discard()
+		s.Close()
+		must(t, mem.RemoveAll(s.dir))
+	}
+	read := func() {
+		for v, want := range snapshots {
+			if got, err := readAll(v); err != nil || !bytes.Equal(got, want) {
+				t.Errorf("a snapshot has changed, or fails: %v", err)
+			}
+		}
+	}
+	var readers sync.WaitGroup
+	readers.Go(read)
+	if pool.LimitReplaced(0) {
+		pool.MoveReplaced()
+	}
+	readers.Wait()
+	read()
+	if mem.OpenFiles() > 0 || pool.LimitReplaced(0) {
+		t.Error("a deleted file still takes room on the disk")
+	}
+	if h.store.holding.memory() < 4*50*blockSize || s.holding.memory() < 10*blockSize {
+		t.Error("their memory is not counted")
+	}
+}
+
+// The neighbour keeps more memory than the discarded store, but would have had room without it.
+func TestADiscardedStoreInMemoryGivesWayToOthers(t *testing.T) {
+	for _, want := range []string{"a hot file", "pages"} {
+		pool := NewPool(disk.NewMem(newRand()), Options{MaxReplayBytes: 80 * blockSize})
+		h, neighbours, _ := pinHot(t, pool)
+		s := install(t, pool, "s", randomBlocks(35))
+		v := s.Pin()
+		stillOpen(t, v)
+		s.Discard()
+		s.Close()
+		pool.LimitReplaced(0)
+		if pool.MoveReplaced(); !stillOpen(t, v) {
+			t.Fatal("it was ended though it fits")
+		}
+		if want == "pages" {
+			pool.holdings.charge(neighbours, 50*blockSize)
+		} else {
+			rewriteAndPin(t, h, 2).Close()
+		}
+		if stillOpen(t, v) || !stillOpen(t, neighbours) {
+			t.Errorf("it has kept memory that another needs for %s", want)
+		}
+		v.Close()
+	}
+}
+
+// A fold that was under way goes on to cut name.db, and to sync it.
+func TestAMoveIsNoFailedSyncToAFold(t *testing.T) {
+	pool := NewPool(disk.NewMem(newRand()), Options{})
+	want := randomBlocks(10)
+	s := install(t, pool, "s", want)
+	v := s.Pin()
+	defer v.Close()
+	_, err := s.write(func(*writer) error {
+		s.sized = false
+		s.Discard()
+		s.Close()
+		pool.LimitReplaced(0)
+		pool.MoveReplaced()
+		return nil
+	})
+	wantError(t, err, ErrClosed)
+	if got, err := readAll(v); err != nil || !bytes.Equal(got, want) {
+		t.Errorf("the snapshot has changed, or fails: %v", err)
+	}
+}

@@ -17,21 +17,3 @@ func TestOneCallCanRewriteALargeDatabase(t *testing.T) {
 	}
 	knownbug.Expect(t, "promise2-parts-of-sqlite-are-refused", err)
 }
-
-func TestASnapshotOutlastsItsReplicaOnAFullDisk(t *testing.T) {
-	pool := NewPool(disk.NewMem(newRand()), Options{})
-	s := install(t, pool, "d", randomBlocks(10))
-	v := s.Pin()
-	defer v.Close()
-	stillOpen(t, v)
-	s.Discard()
-	s.Close()
-	if pool.LimitReplaced(0) {
-		pool.MoveReplaced()
-	}
-	_, err := readAll(v)
-	if err != nil {
-		wantError(t, err, ErrTooOld)
-	}
-	knownbug.Expect(t, "full-disk-ends-snapshots-of-a-removed-replica", err)
-}

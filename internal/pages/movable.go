@@ -7,8 +7,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// A movable is a hot file that can move into memory while snapshots read it. Once a checkpoint has
-// replaced the file, that gives its space back to a full disk. Nothing but reads may follow.
+// A movable is a file that can move into memory while snapshots read it. Once it has lost its name,
+// that gives its space back to a full disk. Nothing but reads may follow, and the [writer.trim] of a
+// discarded store, which changes nothing that a snapshot reads.
 type movable struct {
 	disk.File
 	mu      sync.RWMutex
@@ -75,6 +76,22 @@ func (f *movable) Size() (int64, error) {
 		return f.content.Size(), nil
 	}
 	return f.File.Size()
+}
+
+func (f *movable) Truncate(size int64) error {
+	return f.change(func() error { return f.File.Truncate(size) })
+}
+
+func (f *movable) Sync() error { return f.change(f.File.Sync) }
+
+// change keeps a call from a file that has moved. There a sync would fail, and stop the node.
+func (f *movable) change(call func() error) error {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	if f.content != nil {
+		return ErrClosed
+	}
+	return call()
 }
 
 func (f *movable) Close() error {

@@ -284,7 +284,7 @@ func (w *writer) publish(caching Caching) (_ *checkpoint, err error) {
 	} else if caching < CacheHot {
 		next.hot.Evict(next.hotSize())
 	}
-	next.hot.File = asMovable(next.hot.File)
+	next.data.File, next.hot.File = asMovable(next.data.File), asMovable(next.hot.File)
 	next.isOpen.Store(true)
 	return next, nil
 }
