@@ -11,6 +11,6 @@ committed, after the revocation had answered. Nobody gained access by it, since 
 
 **Fix.** A transaction remembers the cut-off under which a database's token has called it. If that has changed by its next call, it is lost.
 
-**Test.** `database.TestAGoodTokenDoesNotCommitARevokedOnesWrite`.
+**Test.** `database.TestAGoodTokenDoesNotCommitARevokedOnesWrite` and `TestAFloorEndsTheTransactionsOfTheTokensBelowIt`.
 
 **Cost.** A client that gets a new token after a revocation has to start its open transaction over. One that renews a token without a revocation does not.

@@ -32,3 +32,15 @@ func TestTheFloorStandsInForALowerCutoff(t *testing.T) {
 		(&client{h: h, call: Call{IssuedAt: at, Bound: true}}).expect(want, all)
 	}
 }
+
+func TestAFloorEndsTheTransactionsOfTheTokensBelowIt(t *testing.T) {
+	h := withTable(t, Options{TransactionTimeout: time.Hour})
+	h.set(func() { h.settings.NotBefore = 100 })
+	a := &client{h: h, call: Call{IssuedAt: 100}}
+	a.expect("ok ok", "BEGIN", insertTwo)
+	h.m.options.Clock.SetFloor(200)
+	a.call.IssuedAt = 200
+	a.expect("NOT_APPLIED", "COMMIT")
+	a.expect("ok ok ok", "ROLLBACK", "BEGIN", insertThree)
+	a.expect("ok 1,3", "COMMIT", all)
+}

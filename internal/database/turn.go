@@ -110,7 +110,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		return
 	}
 	if t.txn != nil && t.txn.step.txn == s.txn {
-		revoked := t.txn.cutoff != 0 && t.txn.cutoff != t.settings.NotBefore
+		revoked := t.txn.cutoff != 0 && t.txn.cutoff != t.cutoff(t.settings)
 		if t.txn.step == s && x.stream.mark == unmarked && !revoked {
 			// A transaction was admitted when it began. Refusing it now would only prolong it.
 			t.write(x, j, nil)

@@ -19,7 +19,7 @@ type transaction struct {
 	readOnly  bool
 	onlyBegun bool // it has had no statement
 	idleFrom  time.Duration
-	// cutoff is the database's NotBefore, once a token that can be revoked has made one of its calls.
+	// cutoff is the database's, once a token that can be revoked has made one of its calls.
 	cutoff int64
 	// movable and standsFor are explained in deferred.go.
 	movable   bool
@@ -173,7 +173,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 // keepOpen looks after the transaction, if any, that a held call has left on the connection.
 func (t *tenant) keepOpen(txn *transaction, j *job, savepoints bool) {
 	if txn != nil && (j.IssuedAt != 0 || t.txn != nil && t.txn.cutoff != 0) {
-		txn.cutoff = t.settings.NotBefore
+		txn.cutoff = t.cutoff(t.settings)
 	}
 	began := txn != nil && txn.step.number == 0
 	if began && txn.readOnly && !savepoints {
