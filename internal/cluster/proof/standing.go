@@ -162,6 +162,11 @@ func (s *Standing) HasMajority() bool { return s.majority(s.present) }
 // Serviceable reports whether the group has a majority, and a sound replica among them.
 func (s *Standing) Serviceable() bool { return s.HasMajority() && s.sound > 0 }
 
+// SoundAt reports whether a node has a copy that is not damaged.
+func (s *Standing) SoundAt(node string) bool {
+	return slices.ContainsFunc(s.Copies, func(c Copy) bool { return c.Node == node })
+}
+
 // Published reports whether any copy knows that the group's creation succeeded.
 func (s *Standing) Published() bool { return s.published }
 

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,6 +157,34 @@ func TestANodeThatReturnsDuringItsRemovalStays(t *testing.T) {
 			if p := w.running(w.byName[r.Nodes[2]]); p.node.Remove(p.ctx, back.name, nil) == nil {
 				w.t.Errorf("%s started after %v and was removed, though a database has no majority "+
 					"without it", back.name, delay)
+			}
+		})
+	}
+}
+
+func TestADatabaseWithADamagedLeaderIsNotTakenToServe(t *testing.T) {
+	t.Parallel()
+	for _, leads := range []bool{true, false} {
+		simulate(t, 1, 5, func(w *world) {
+			w.settle()
+			name := w.fill(1)[0]
+			r, _ := w.any().node.Lookup(w.t.Context(), name)
+			gone, p := w.byName[r.Nodes[0]], w.running(w.byName[r.Nodes[1]])
+			w.kill(gone)
+			time.Sleep(5 * time.Second)
+			p.write(name)
+			w.locked(func() {
+				for _, node := range r.Nodes[1:] {
+					m := w.byName[node]
+					m.replicas[r.Group].damaged = leads == (m == w.groups[r.Group].leader)
+				}
+			})
+			_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", nil)
+			if err == nil || strings.Contains(err.Error(), "needs no rescue") == leads {
+				t.Errorf("the damaged replica leads: %v; the rescue: %v", leads, err)
+			}
+			if err := p.node.Remove(p.ctx, gone.name, nil); (err != nil) != leads {
+				t.Errorf("the damaged replica leads: %v; the removal: %v", leads, err)
 			}
 		})
 	}
