@@ -245,6 +245,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Two seeds of the control plane's simulation failed through its model](bug-control-plane-model-false-alarms.md)
 - [After a crash of all nodes with clocks behind, a revoked token worked](bug-crash-forgets-the-time.md)
 - [Each crash in a row put a node's time another 10 s ahead](bug-crashes-add-up-to-a-later-time.md)
+- [No index could be made on a large table with many STORED columns from JSONB](bug-create-index-computes-all-stored-jsonb.md)
 - [In a cell of three, the two ends of a cut link created no database](bug-creation-across-a-cut-link.md)
 - [A node with a damaged replica could crash as it started](bug-damaged-replica-crashes-the-start.md)
 - [Large calls with many arguments kill a node](bug-decoded-calls-are-in-no-account.md)

@@ -23,7 +23,11 @@ definitions and histories, two thirds of them begun by stock SQLite, none left a
 **Cost.**
 
 - A call takes about 0.2 µs more, copies its texts and its result once more, and parses a text that an earlier call has parsed. A connection that has made one keeps 20 KB.
-- `CREATE INDEX` and an import read a table with `STORED` JSONB once more. A file whose index holds the other form of such a column imports only once that index is dropped.
+  So many calls on one long text are much slower: 10,000 on a text of 765 KB take 11 s, where they took under 0.5 s. To insert 5,000 rows of 4 KB with 60 such
+  `STORED` columns takes 2.5 s, where it took 0.3 s. `json_extract()` and `->>` are as fast as before.
+- `CREATE INDEX` and an import compute once more each `STORED` column from JSONB [that an index reads](bug-create-index-computes-all-stored-jsonb.md): about 0.5 s each for 200 MB.
+- A file whose index holds the other form of such a column imports only once that index is dropped, or its table rebuilt without the `UNIQUE`. That includes a sound export
+  of an earlier build, if the column's own definition edits a long text.
 - Where the definition itself edits a long text, as in `jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o')`, the bytes now differ from stock SQLite's, whose `integrity_check` then complains of an export.
 
 **Remedy.** Nothing is mended in a database that an earlier build wrote and that stays in its directory. If it has an index on objects or arrays from `jsonb_extract()`, run `REINDEX`.

@@ -81,31 +81,50 @@ func (t indexedTable) dependsOnForm(column string) bool {
 	return slices.ContainsFunc(list, func(sql string) bool { return strings.Contains(upper(sql), "JSONB") })
 }
 
-// storedForms returns the definitions of a table's STORED columns that may be computed from JSONB.
-func storedForms(table string) (found []span) {
+// storedForms returns the definitions of a table's STORED columns that may be computed from JSONB, and
+// that one of these indexes or keys reads, if only through other columns.
+func storedForms(table string, indexes ...string) (found []span) {
 	if !strings.Contains(upper(table), "JSONB") {
 		return nil
 	}
 	generated := generatedColumns(table)
+	unread := maps.Clone(generated)
+	for i, list := 0, slices.Clone(indexes); i < len(list); i++ {
+		list = unread.takeExpressions(list, list[i])
+	}
 	for _, item := range items(table) {
 		definition := item.of(table)
 		w, as := words(definition), clauses(definition, "AS")
-		if len(as) > 0 && isStored(definition[as[0].to:]) && generated.dependsOnForm(w.name()) {
+		name := upper(w.name())
+		if len(as) > 0 && isStored(definition[as[0].to:]) && unread[name] == "" && generated.dependsOnForm(name) {
 			found = append(found, item)
 		}
 	}
 	return found
 }
 
-// checkStoredForms fails if an index would lose a row to an UPDATE of another column, which gives stored
-// JSONB the form that it gets here. If any has another, the indexes are compared with a table in which
+// indexesAndKeys returns the SQL of these indexes, and the parts of their table's that make a UNIQUE one.
+func indexesAndKeys(table Object, indexes []Object) (list []string) {
+	for _, item := range items(table.SQL) {
+		if definition := item.of(table.SQL); hasKeyword(definition, "UNIQUE") {
+			list = append(list, definition)
+		}
+	}
+	for _, index := range indexes {
+		list = append(list, index.SQL)
+	}
+	return list
+}
+
+// checkStoredForms fails if one of these indexes would lose a row to an UPDATE of another column, which gives
+// stored JSONB the form that it gets here. If any has another, the indexes are compared with a table in which
 // those columns are virtual, and ordinary ones take their places in the row. That is rolled back.
-func (c *Conn) checkStoredForms(name string) error {
+func (c *Conn) checkStoredForms(name string, indexes ...string) error {
 	table, err := c.tableSQL(name)
 	if err != nil {
 		return err
 	}
-	sql, forms, differs := table, storedForms(table), false
+	sql, forms, differs := table, storedForms(table, indexes...), false
 	if len(items(table))+len(forms) > int(C.sqlite3_limit(c.c.db, C.SQLITE_LIMIT_COLUMN, -1)) {
 		return nil // as in addTwins
 	}
@@ -165,13 +184,13 @@ func unlessItsOwn(err error) error {
 	return err
 }
 
-// createOverForms runs a CREATE INDEX on a table that has storedForms.
+// createOverForms runs a CREATE INDEX that reads storedForms.
 func (c *Conn) createOverForms(s *Stmt) error {
 	return c.atomically(func() error {
 		more, err := s.start(nil)
 		if err = s.drain(more, err, nil); err != nil {
 			return err
 		}
-		return c.checkStoredForms(s.created)
+		return c.checkStoredForms(s.created, s.sql)
 	})
 }

@@ -177,3 +177,28 @@ func TestNoIndexHoldsStoredJSONBOfAnotherForm(t *testing.T) {
 		expect(t, conn, "SELECT sql FROM sqlite_schema WHERE name = 't'", "'CREATE TABLE "+c.table+"'")
 	}
 }
+
+// To compute a column takes a pass over the table, and there is only so much time.
+func TestOnlyTheStoredJSONBThatAnIndexReadsIsComputed(t *testing.T) {
+	file := new(memFile)
+	c := open(t, file,
+		"CREATE TABLE t(a UNIQUE, g AS (jsonb(a)) STORED, costly AS (jsonb(length(hex(zeroblob(a))))) STORED, v AS (COSTLY))",
+		"INSERT INTO t VALUES (5000000)")
+	leaveMemory(c, 5<<20)
+	expect(t, c, "CREATE INDEX i ON t(a); CREATE INDEX j ON t(g ->> '$')", "")
+	expect(t, c, `CREATE INDEX k ON t(a) WHERE t."V" ->> '$'`, CodeNoMemory)
+	if err := Verify(file, Options{MemoryLimit: 5 << 20}, time.Minute); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestNoKeyOfAnImportHoldsStoredJSONBOfAnotherForm(t *testing.T) {
+	const g = "g AS (jsonb_extract(a, '$.o')) STORED"
+	for _, columns := range []string{g + " UNIQUE", g + ", CHECK (1) UNIQUE (b, [G])", "v AS (g) unique, " + g} {
+		_, read := stock(t, "CREATE TABLE t(a, b, "+columns+");"+editedRow)
+		err := Verify(&memFile{data: read()}, Options{MemoryLimit: 64 << 20}, time.Minute)
+		if !strings.Contains(fmt.Sprint(err), "STORED JSONB") {
+			t.Errorf("%s: %v", columns, err)
+		}
+	}
+}

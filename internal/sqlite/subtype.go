@@ -203,7 +203,7 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 }
 
 // checkCreation is checkSubtypes for a statement that makes a table, or an index on one. It reports
-// whether that is an index on a table with storedForms.
+// whether that is an index that reads storedForms.
 func (c *Conn) checkCreation(table, sql string) (hasForms bool, _ error) {
 	if w := words(sql); w.take("CREATE") && w.take("TABLE") {
 		return false, checkSubtypes(sql)
@@ -212,7 +212,7 @@ func (c *Conn) checkCreation(table, sql string) (hasForms bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	return len(storedForms(definition)) > 0, checkSubtypes(definition, sql)
+	return len(storedForms(definition, sql)) > 0, checkSubtypes(definition, sql)
 }
 
 // checkIndexesOf is checkSubtypes for the indexes that a table has.

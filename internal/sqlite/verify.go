@@ -52,7 +52,7 @@ func Verify(source Source, o Options, limit time.Duration) error {
 	}
 	c.StartClock(limit)
 	v := verifier{Conn: c, harmless: map[uint64]bool{}, twinned: map[string]string{},
-		foreign: isForeign(source)}
+		withForms: map[string][]string{}, foreign: isForeign(source)}
 	err = c.closeFor(v.verify())
 	if file, writable := source.(File); err == nil && writable && len(v.doubtful)+len(v.withForms) > 0 {
 		return v.reindex(file, o, limit)
@@ -71,8 +71,10 @@ func (v *verifier) reindex(file File, o Options, limit time.Duration) error {
 	for i := 0; err == nil && i < len(v.doubtful); i++ {
 		err = c.runAll("REINDEX main." + quoted(v.doubtful[i]))
 	}
-	for i := 0; err == nil && i < len(v.withForms); i++ {
-		err = c.checkStoredForms(v.withForms[i])
+	for table, indexes := range v.withForms {
+		if err == nil {
+			err = c.checkStoredForms(table, indexes...)
+		}
 	}
 	if err = c.closeFor(err); err == ErrTimeLimit {
 		return ErrSlowCheck
@@ -106,7 +108,8 @@ type verifier struct {
 	ambiguous       []string        // indexes that may have meant something else for older rows
 	foreign         bool            // see isForeign
 	doubtful        []string        // tables whose indexes were not seen to agree with them
-	withForms       []string        // tables with indexes and storedForms
+
+	withForms map[string][]string // from a table's name to its indexesAndKeys, if they read storedForms
 
 	twins   []twin
 	twinned map[string]string // from a table's name to its definition with those
@@ -320,8 +323,8 @@ func (v *verifier) sortIndexes(table Object, schema []Object, added []column, am
 			v.ambiguous = append(v.ambiguous, x.name)
 		}
 	}
-	if len(indexes) > 0 && len(storedForms(table.SQL)) > 0 {
-		v.withForms = append(v.withForms, table.Name)
+	if list := indexesAndKeys(table, created); len(storedForms(table.SQL, list...)) > 0 {
+		v.withForms[table.Name] = list
 	}
 	return computed, nameSubtypes(table, created)
 }
