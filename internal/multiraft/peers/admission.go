@@ -49,7 +49,9 @@ type admission struct {
 	// still says that the standing does not move while the node is idle.
 	still bool
 	// scarce says that the log has no room for each step of the peers' standings.
-	scarce     bool
+	scarce bool
+	// overdue says that the node has been considered for admission since admissionWait ran out.
+	overdue    bool
 	removed    []string
 	admittedAt time.Duration
 }
@@ -288,6 +290,7 @@ func (t *Table) vouchedFor(without *Peer) bool {
 
 // admit lets the node speak for its replicas, if the time has come.
 func (t *Table) admit() {
+	t.self.overdue = t.loop.Now() > admissionWait
 	if t.self.phase != starting || t.self.unvouched {
 		return
 	}
@@ -344,8 +347,9 @@ func (t *Table) JustAdmitted(within time.Duration) bool {
 	return t.Admitted() && t.loop.Since(t.self.admittedAt) < within
 }
 
-// Waiting reports whether the node's start is taking longer than one that needs no help.
-func (t *Table) Waiting() bool { return t.self.phase == starting && t.loop.Now() > admissionWait }
+// Waiting reports whether the node's start is taking longer than one that needs no help. The time alone
+// does not tell, since the next tick may admit it.
+func (t *Table) Waiting() bool { return t.self.phase == starting && t.self.overdue }
 
 // Awaited returns the disks for which the node or some of its replicas wait, and that are away or
 // have kept them waiting for long.

@@ -247,3 +247,21 @@ func TestUnreliableNetworkNeitherRetiresTheInnocentNorAdmitsTheGuilty(t *testing
 		p.wantRetired()
 	}
 }
+
+// A rescue that finds a node waiting revokes all tokens.
+func TestANodeThatItsNextTickAdmitsIsNotWaiting(t *testing.T) {
+	for _, copied := range []bool{false, true} {
+		p := &pair{t: t, loop: looptest.New(1)}
+		n := p.boot("a", store{})
+		if copied {
+			n.Distrust()
+		}
+		n.Tick()
+		if p.loop.Pass(admissionWait + loop.Tick); n.Admitted() || n.Waiting() {
+			t.Errorf("before the tick: admitted %v, waiting %v", n.Admitted(), n.Waiting())
+		}
+		if n.Tick(); n.Admitted() == copied || n.Waiting() != copied {
+			t.Errorf("copied %v: admitted %v, waiting %v", copied, n.Admitted(), n.Waiting())
+		}
+	}
+}
