@@ -175,11 +175,13 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 // that has been tried. No name leads to a group before that refuses the tokens of later databases.
 func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint64,
 	e directory.Entry) proof.Verdict {
-	standing := inv.Standing(group, nil)
+	v, standing := j.members.View(), inv.Standing(group, nil)
+	recalling := slices.ContainsFunc(inv.Copies[group],
+		func(c proof.Copy) bool { return slices.Contains(v.Recalling, c.Node) })
 	var rival *proof.Rival
 	if e.State == directory.Live && e.Group != group {
 		rival = &proof.Rival{
-			Standing: inv.Standing(e.Group, e.Nodes), Inherited: e.Rescues < j.members.View().Rescues,
+			Standing: inv.Standing(e.Group, e.Nodes), Inherited: e.Rescues < v.Rescues, Revived: recalling,
 		}
 	}
 	verdict := proof.Unlisted(standing, rival)
@@ -195,8 +197,10 @@ func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint6
 	}
 	claim := remote.HintOf(&multiraft.Status{Group: group, Config: *standing.Config})
 	claim.NotBefore = standing.Config.Settings.NotBefore
-	if e.Group != group && e.NotBefore > claim.NotBefore {
-		// The name has been a later database's, whose tokens this one would take for its own.
+	sharesFloor := recalling && e.Group != 0 && claim.NotBefore < v.Floor
+	if e.Group != group && (e.NotBefore > claim.NotBefore || sharesFloor) {
+		// The name has been a later database's, whose tokens this one would take for its own. Or an
+		// earlier one, to which old routes still lead, would take this one's.
 		if !standing.HasMajority() {
 			return proof.RescueFirst
 		}

@@ -73,6 +73,13 @@ type Rival struct {
 	// Inherited says that it was listed before the directory's last rescue, so that the directory
 	// may have forgotten its deletion.
 	Inherited bool
+	// Revived says that a wait has just been ended, which may also have given it its majority back.
+	Revived bool
+}
+
+// yields reports whether the rival, for all its majority, was deleted before another got the name.
+func (r *Rival) yields(to *multiraft.Config) bool {
+	return r.Inherited && r.Revived && r.HasMajority() && later(to, r.Config)
 }
 
 // Unlisted judges the replicas of a group that the directory neither lists, nor is still creating,
@@ -91,11 +98,11 @@ func Unlisted(s Standing, rival *Rival) Verdict {
 		return SetAside
 	case !s.published:
 		return Wait
-	case rival != nil && rival.HasMajority():
+	case rival != nil && rival.HasMajority() && !rival.yields(s.Config):
 		return SetAside // clients have been using the other one
 	case !s.HasMajority() && len(s.Silent) > 0:
 		return Wait
-	case rival == nil:
+	case rival == nil || rival.yields(s.Config):
 		return Relist
 	case rival.Inherited && rival.finished() && (s.HasMajority() || rival.Config == nil):
 		return Relist

@@ -158,9 +158,32 @@ func TestUnlisted(t *testing.T) {
 	} {
 		var rival *Rival
 		if c.rival != "" {
-			rival = &Rival{standing(c.rival), c.inherited}
+			rival = &Rival{Standing: standing(c.rival), Inherited: c.inherited}
 		}
 		if got := Unlisted(standing(c.group), rival); got != c.want {
+			t.Errorf("%+v: %v", c, got)
+		}
+	}
+}
+
+func TestOnlyARevivedMajorityYieldsAndOnlyToALaterDatabase(t *testing.T) {
+	for _, c := range []struct {
+		group                     string
+		later, inherited, revived bool
+		want                      Verdict
+	}{
+		{"RRL", true, true, true, Relist},
+		{"RLL", true, true, true, Relist},
+		{"R??", true, true, true, Wait},
+		{"RRL", false, true, true, SetAside},
+		{"RRL", true, false, true, SetAside},
+		{"RRL", true, true, false, SetAside},
+	} {
+		s := standing(c.group)
+		if c.later {
+			s.Config.Settings.NotBefore++
+		}
+		if got := Unlisted(s, &Rival{standing("RRL"), c.inherited, c.revived}); got != c.want {
 			t.Errorf("%+v: %v", c, got)
 		}
 	}
@@ -184,7 +207,7 @@ func count(states, letters string) (n int) {
 
 func TestOnlyAnUntoldMajorityDestroysAnUnlistedGroup(t *testing.T) {
 	everyStanding(func(states string, s Standing) {
-		for _, rival := range []*Rival{nil, {standing("RRR"), true}, {standing("---"), false}} {
+		for _, rival := range []*Rival{nil, {standing("RRR"), true, true}, {standing("---"), false, false}} {
 			if Unlisted(s, rival) == Destroy && (count(states, "U-") < 2 || count(states, "RD") > 0) {
 				t.Errorf("%s is destroyed", states)
 			}

@@ -150,3 +150,43 @@ func TestANodeThatHasJustStartedCountsAsWaiting(t *testing.T) {
 		}
 	})
 }
+
+// The directory and a majority of a database's replicas lack its deletion, and the name's next database
+// has so many replicas left.
+func TestTheEndOfAWaitLeavesANameToItsLaterDatabase(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{3, 1} {
+		simulate(t, 1, 5, func(w *world) {
+			p := w.running(w.machines[0])
+			first := p.create("acme")
+			w.settle()
+			lost, _ := w.awaitLost()
+			later, config := first+1, multiraft.Config{Name: "acme"}
+			config.Settings.NotBefore = p.cutoffOf(first) + 1
+			for i, m := range w.machines[1:4] {
+				config.Members = append(config.Members,
+					multiraft.Member{Replica: uint64(i + 1), Node: m.name, Incarnation: m.incarnation})
+			}
+			for i := range config.Members[left:] {
+				config.Members[left+i].Incarnation++ // a disk that has been replaced
+			}
+			for _, m := range w.machines[1 : 1+left] {
+				must(t, w.running(m).Found(p.ctx, later, config, nil, true))
+				must(t, w.running(m).Publish(p.ctx, later))
+			}
+			for after := "-"; after != ""; {
+				page, err := p.node.RescueAll(p.ctx, after, lost)
+				must(t, err)
+				after = page.Next
+			}
+			time.Sleep(time.Minute)
+			db, err := p.node.Identify(p.ctx, "acme")
+			if must(t, err); db.ID != later || p.write("acme") != database.OK {
+				t.Errorf("with %d replicas left, the later database has lost its name", left)
+			}
+			if epoch, err := p.node.TokenEpoch(p.ctx, "acme"); err != nil || epoch <= p.clock.Floor() {
+				t.Errorf("with %d replicas left, its tokens would open the earlier one: %v", left, err)
+			}
+		})
+	}
+}
