@@ -1,17 +1,21 @@
 package simulation
 
 import (
+	"errors"
 	"log/slog"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // awaitLost kills the last machine, and has the first wait for its disk.
@@ -189,4 +193,40 @@ func TestTheEndOfAWaitLeavesANameToItsLaterDatabase(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A node is down, perhaps to be restored, while a tenant's rescue gives up disks that it then waits for.
+func TestARescueThatEndsAWaitBeforeItBeginsRevokesTokens(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 9, func(w *world) {
+		names := w.fill(20)
+		w.settle()
+		top := w.topology()
+		for _, name := range names {
+			r, err := w.any().node.Lookup(w.t.Context(), name)
+			must(t, err)
+			lost, systems := r.Nodes[1:], topology.Union(top.Root.Nodes, top.ShardFor(name).Nodes)
+			i := slices.IndexFunc(w.machines, func(m *machine) bool {
+				return !slices.Contains(systems, m.name) && !slices.Contains(r.Nodes, m.name)
+			})
+			if i < 0 {
+				continue
+			}
+			p, down, witness := w.running(w.byName[r.Nodes[0]]), w.machines[i], w.byName[lost[0]]
+			w.kill(down, witness, w.byName[lost[1]])
+			time.Sleep(10 * time.Second)
+			_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
+			volume := topology.Identity{Node: witness.name, Incarnation: witness.incarnation}
+			w.locked(func() { down.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
+			w.start(down)
+			time.Sleep(10 * time.Second)
+			var broken error
+			if err == nil && w.topology().Disowns(volume) && w.running(down).clock.Floor() == 0 {
+				broken = errors.New("the disk that a node waits for is given up, and no token revoked")
+			}
+			knownbug.Expect(t, "restored-node-is-down-during-a-rescue", broken)
+			return
+		}
+		t.Fatal("no database leaves a node to spare")
+	})
 }
