@@ -28,7 +28,7 @@ definitions and histories, two thirds of them begun by stock SQLite, none left a
 - `CREATE INDEX` and an import compute once more each `STORED` column from JSONB [that an index reads](bug-create-index-computes-all-stored-jsonb.md): about 0.5 s each for 200 MB.
 - A file whose index holds the other form of such a column imports only once that index is dropped, or its table rebuilt without the `UNIQUE`. That includes a sound export
   of an earlier build, if the column's own definition edits a long text.
-- Where the definition itself edits a long text, as in `jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o')`, the bytes now differ from stock SQLite's, whose `integrity_check` then complains of an export.
+- Where the definition itself edits a long text, as in `jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o')`, the bytes now differ from stock SQLite's, whose `integrity_check` then [complains of an export](bug-stock-sqlite-disagrees-with-an-index-on-edited-json.md).
 
 **Remedy.** Nothing is mended in a database that an earlier build wrote and that stays in its directory. If it has an index on objects or arrays from `jsonb_extract()`, run `REINDEX`.
 If that is on a `STORED` column, drop it, `UPDATE` all rows, and create it again.

@@ -23,7 +23,7 @@ call is taken back and fails, as when SQLite itself stops such a query.
 
 **Cost.** 16 bytes more for each of SQLite's allocations. The upkeep of the list was lost in the noise of
 `BenchmarkPosting` on a busy machine. One thread that wakes 20 times a
-second, and the signal `SIGVTALRM`. Such a function still cannot be paused, so it has its 30 s, and its database may wait
-that long. So does the answer to a revocation, but not that to a deletion. Whatever is set on a connection must be set again in `Conn.reopen`.
+second, and the signal `SIGVTALRM`. Such a function still cannot be paused, so it has its 30 s, and [its database may wait
+that long](bug-slow-function-holds-up-writers.md). So does the answer to a revocation, but not that to a deletion. Whatever is set on a connection must be set again in `Conn.reopen`.
 
 **Found by.** The search for bugs in 31ebb87.

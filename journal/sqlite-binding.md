@@ -49,5 +49,6 @@ held for these cases; it is not a proof.
   text is searched for reserved names.
 - `SELECT optimize(t)` on FTS4 writes and claims to be read-only. A commit hook stops it.
 
-**Not solved.** SQLite cannot be interrupted inside one function, and `instr()` on two huge strings
-is quadratic. Such a call keeps a low-priority thread, and its own database, until it returns.
+**Not solved** at first. SQLite cannot be interrupted inside one function, and `instr()` on two huge strings
+is quadratic. Such a call keeps a low-priority thread, and its own database, until it returns. It is now [ended at its time limit](bug-tenant1-function-cannot-be-stopped.md),
+and [writers wait until then](bug-slow-function-holds-up-writers.md).

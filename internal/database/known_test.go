@@ -87,3 +87,23 @@ func TestSmallCallsPassTheFirstBulkWorkOfOthers(t *testing.T) {
 	<-bulk
 	knownbug.Expect(t, "bulk-work-that-begins-at-once", broken)
 }
+
+// Left alone, the function takes minutes. A read that happens to be moved to a snapshot before it
+// gets there holds up nobody, so there are several tries.
+func TestASlowFunctionInAReadHoldsUpNoWriter(t *testing.T) {
+	const slow = "SELECT instr(hex(zeroblob(4000000)), hex(zeroblob(2000000)) || '1')"
+	const limit = 2 * time.Second
+	h := withTable(t, Options{MaxCallTime: limit})
+	var broken error
+	for try := 0; try < 20 && broken == nil; try++ {
+		reader, began := &client{h: h, call: Call{ReadOnly: true}}, time.Now()
+		reply := reader.send(slow)
+		writer := h.client()
+		writer.read(writer.send("UPDATE t SET a = a + 1"))
+		if took := time.Since(began); took >= limit {
+			broken = fmt.Errorf("the write waited for %v, until the read's time was up", took)
+		}
+		<-reply
+	}
+	knownbug.Expect(t, "slow-function-holds-up-writers", broken)
+}

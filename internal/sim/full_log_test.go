@@ -2,11 +2,13 @@ package sim
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // fillLog has a write until n's log is full, and keeps n from freeing it.
@@ -72,4 +74,35 @@ func TestLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
 		s.a.crash(true)
 		s.writeAtOneOf(s.b, s.c)
 	})
+}
+
+// b can write to its log, but to no other file. No client writes once that log is full.
+func TestLogThatCannotBeFreedStaysWithinItsLimit(t *testing.T) {
+	var broken error
+	enactAmongThree(t, false, func(s *scene) {
+		s.fillLog(s.b)
+		s.run(20 * time.Second)
+		if stats := s.b.stats(); stats.LogDiskBytes > 2*stats.LogLimit {
+			broken = fmt.Errorf("b's log takes %d bytes, under a limit of %d", stats.LogDiskBytes, stats.LogLimit)
+		}
+	})
+	knownbug.Expect(t, "log-that-cannot-be-freed-keeps-growing", broken)
+}
+
+// All lose power after b's disk has had no free block for a minute, and c stays away.
+func TestFullDiskAndOneDeadMachineNeedNoOperator(t *testing.T) {
+	var broken error
+	enactAmongThree(t, false, func(s *scene) {
+		s.takeEveryBlock(s.b)
+		s.run(time.Minute)
+		for _, n := range s.nodes {
+			n.crash(true)
+		}
+		s.a.boot()
+		s.b.boot()
+		if s.run(8 * time.Second); s.b.stats().Wait != "" {
+			broken = errors.New(s.b.stats().Wait)
+		}
+	})
+	knownbug.Expect(t, "full-disk-leaves-no-witness", broken)
 }

@@ -3,12 +3,15 @@ package sqlite
 import (
 	"bytes"
 	"database/sql"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // SQLite remembers no short text.
@@ -101,6 +104,38 @@ func stock(t *testing.T, script string) (*sql.DB, func() []byte) {
 			t.Fatal(err)
 		}
 		return data
+	}
+}
+
+func TestStockSQLiteAgreesWithAnIndexOnEditedJSON(t *testing.T) {
+	file := new(memFile)
+	const index = "CREATE INDEX i ON t(jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o'));"
+	expect(t, open(t, file), "CREATE TABLE t(a);"+index+editedRow+";"+integrity, "'ok'")
+	if err := verified(file.data); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "export.db")
+	if err := os.WriteFile(path, file.data, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	db, err := sql.Open("sqlite3", path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	check := func() error {
+		var verdict string
+		if err := db.QueryRow("PRAGMA integrity_check").Scan(&verdict); err != nil {
+			t.Fatal(err)
+		}
+		if verdict != "ok" {
+			return errors.New(verdict)
+		}
+		return nil
+	}
+	knownbug.Expect(t, "stock-sqlite-disagrees-with-an-index-on-edited-json", check())
+	if _, err := db.Exec("REINDEX"); err != nil || check() != nil {
+		t.Errorf("REINDEX did not mend it: %v, %v", err, check())
 	}
 }
 
