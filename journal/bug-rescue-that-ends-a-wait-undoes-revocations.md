@@ -26,6 +26,6 @@ rescue, but under `--strict-start` take a sound replica from most databases.
 
 **Cost.** All tokens of all databases are revoked, even if nothing was restored or the command then fails. No such disk is given up while a node is silent or cannot
 write its record. No new token is made while a node that has yet to find its databases listed is silent. A node without its record serves no token until it has
-joined. Until a remembered deletion is recorded again, which takes a few seconds, an administrator or a new token can use that database. A rescue may wait 1.5 s
+joined. Until a remembered deletion is recorded again, which takes a few seconds, an administrator or a new token [can use that database](bug-revived-database-serves-for-some-seconds.md). A rescue may wait 1.5 s
 for a node that has just started. The topology has two more fields, and there is one more call between nodes. Older builds lack that call, so no wait is ended
 while one runs, and they ignore the floor: after a downgrade the revoked tokens work again.

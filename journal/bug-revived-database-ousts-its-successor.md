@@ -16,5 +16,5 @@ have the floor for their cut-off, and old routes may lead to the earlier for som
 
 **Test.** `simulation.TestTheEndOfAWaitLeavesANameToItsLaterDatabase`, `proof.TestOnlyARevivedMajorityYieldsAndOnlyToALaterDatabase`.
 
-**Cost.** Until then, and until old routes are dropped, an administrator or a token from `flotilla token --db` can use the earlier database, and what they write is set aside
+**Cost.** Until then, and until old routes are dropped, an administrator or a token from `flotilla token --db` [can use the earlier database](bug-revived-database-serves-for-some-seconds.md), and what they write is set aside
 with it. If no node remembers the deletion, and the earlier one has its tokens revoked in those seconds, it passes for the later and keeps the name.

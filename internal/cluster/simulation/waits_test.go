@@ -122,6 +122,28 @@ func TestTheEndOfAWaitBringsNoRememberedDeletionBack(t *testing.T) {
 	}
 }
 
+// The same, but a client writes as soon as the rescue has answered. The janitor's next round may
+// be sooner, so there are several tries.
+func TestADeletedDatabaseTakesNoWriteJustAfterTheEndOfAWait(t *testing.T) {
+	t.Parallel()
+	var broken error
+	for try := 0; try < 20 && broken == nil; try++ {
+		simulate(t, 1, 5, func(w *world) {
+			p, witness := w.running(w.machines[0]), w.machines[1]
+			group := p.create("acme")
+			w.settle()
+			must(t, record.WriteDeletions(witness.fs, []record.Deletion{{Group: group}}))
+			w.restartSome(false, []*machine{witness})
+			lost, _ := w.awaitLost()
+			must(t, waysToEndAWait["rescue"](p, lost))
+			if p.write("acme") == database.OK {
+				broken = errors.New("a database took a write although a node remembers its deletion")
+			}
+		})
+	}
+	knownbug.Expect(t, "revived-database-serves-for-some-seconds", broken)
+}
+
 // New tokens are refused for as long as the lost node may have a database that the directory forgot.
 func TestARepeatFinishesARescueThatHasEndedAWait(t *testing.T) {
 	t.Parallel()
