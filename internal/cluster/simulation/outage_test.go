@@ -2,12 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"database/sql/driver"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/test/knownbug"
@@ -173,6 +176,51 @@ func TestNoDatabaseThatWasDeletedWithoutATombstoneIsFoundInItsCell(t *testing.T)
 				w.t.Errorf("a write at %s got %v", m.name, status)
 			}
 		}
+	})
+}
+
+// Its volumes return once the directory and the nodes have made room for later deletions.
+func TestADatabaseThatWasDeletedWithoutATombstoneStaysDeleted(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		p := w.any()
+		group := p.create("acme")
+		w.settle()
+		r, _ := p.node.Lookup(p.ctx, "acme")
+		hidden := map[*machine]*replica{}
+		w.locked(func() {
+			for _, node := range r.Nodes {
+				m := w.byName[node]
+				hidden[m] = m.replicas[group]
+				delete(m.replicas, group)
+			}
+		})
+		w.eventually("it is deleted", func() error {
+			return p.node.Delete(p.ctx, cluster.Ref{Name: "acme"})
+		})
+		shard := w.topology().ShardFor("acme").Group
+		w.kill(w.machines...)
+		time.Sleep(5 * time.Second)
+		for _, m := range w.machines {
+			must(t, record.WriteDeletions(m.fs, nil))
+		}
+		var err error
+		w.locked(func() {
+			_, err = w.groups[shard].openSQL().(driver.ExecerContext).ExecContext(w.t.Context(),
+				`UPDATE span SET not_before = (SELECT max(not_before) FROM databases);
+				DELETE FROM databases WHERE state = 0; DELETE FROM deletions`, nil)
+			for m, replica := range hidden {
+				m.replicas[group] = replica
+			}
+		})
+		must(t, err)
+		w.start(w.machines...)
+		time.Sleep(3 * time.Minute)
+		var broken error
+		if w.any().write("acme") == database.OK {
+			broken = errors.New("a deleted database takes writes again")
+		}
+		knownbug.Expect(w.t, "very-old-deletion-is-forgotten", broken)
 	})
 }
 
