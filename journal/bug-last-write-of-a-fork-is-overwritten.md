@@ -24,7 +24,7 @@ Status warns of the copy, and `salvage` puts the write in `unconfirmed/`. A term
 database, and until then their node cannot be removed. They take only space that a new database could. A replica takes no entries until its copy is made, one at
 a time on a node, so a database that depends on it waits. A crash during a copy can leave a part of it behind, which is purged like any other.
 
-Three real nodes with 400 small databases at 3,000 writes/s were killed, with their links cut a moment before. Files of full size were not measured.
+Three real nodes with 400 small databases at 3,000 writes/s were killed, with their links cut a moment before.
 
 | | Copies |
 |---|---|
@@ -33,4 +33,6 @@ Three real nodes with 400 small databases at 3,000 writes/s were killed, with th
 | All, and one returns 8 s late | 0, 4, 0, 1, 3, 0 |
 | The network fails a second before the power, and one returns late | 21 |
 
-The most that can come of it is one copy of each database that was being written. Of 4,000 random runs of the simulator, 52 made any.
+It comes to at most one copy of each database that was being written, and another if the node restarts between the copy and the overwrite.
+Of 4,000 random runs of the simulator, 52 made any. A file of 160 to 200 MB took 0.6 to 3 s, and a database whose other follower had died waited for its turn.
+A stop that comes before the copies are made finishes the one under way, and exits 75.

@@ -35,6 +35,8 @@ const (
 	firstReview = 3 * time.Second
 	// reviewEvery is the pause while there are copies.
 	reviewEvery = 10 * time.Second
+	// lookEvery is the pause while there are none, since the engine makes some unannounced.
+	lookEvery = time.Minute
 )
 
 // Copies is safe for concurrent use.
@@ -204,12 +206,12 @@ type review struct {
 	asked map[string]time.Time // when each copy's group was last asked
 }
 
-// run costs nothing while the node has no such copies.
+// run asks no other node while this one has no such copies.
 func (r *review) run(ctx context.Context) {
 	for pause := firstReview; r.wake.Wait(ctx, pause) && work.Sleep(ctx, time.Second); {
 		copies := r.Host.SetAsideCopies()
 		if pause = reviewEvery; len(copies) == 0 {
-			pause = work.Forever
+			pause = lookEvery
 		}
 		if due := r.due(copies); len(due) > 0 || len(copies) == 0 {
 			r.Upkeep.Note("purging set-aside copies that have been replaced", r.purgeProven(ctx, due))

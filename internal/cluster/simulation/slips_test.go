@@ -253,6 +253,25 @@ func TestADrainedNodeThatMissesACallKeepsWhatItSetAside(t *testing.T) {
 	}
 }
 
+// The engine tells nobody when it has finished a copy, which can be long after the last sweep.
+func TestACopyThatIsFinishedLateGoesWithItsDatabase(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		p, name := w.running(w.machines[0]), w.fill(1)[0]
+		r, _ := p.node.Lookup(p.ctx, name)
+		holder := w.byName[r.Nodes[0]]
+		kept := read(p, func() *replica { return holder.replicas[r.Group] })
+		must(t, p.node.Delete(p.ctx, cluster.Ref{Name: name}))
+		time.Sleep(3 * time.Minute)
+		w.locked(func() { w.setAside(holder, kept, "its group went on without its last writes") })
+		time.Sleep(2 * time.Minute)
+		if read(p, func() int { return len(holder.aside) }) > 0 {
+			t.Error("the copy has outlived its database")
+		}
+	})
+}
+
 // rescueAll runs 'flotilla db rescue --all' until it has covered every database, and then checks
 // that the directory lists just those names.
 func (p *process) rescueAll(lost, names []string) {
