@@ -107,6 +107,30 @@ func TestAnIdleSocketKeepsNothingOfItsMessages(t *testing.T) {
 	}
 }
 
+func TestAnInsecureNodeKeepsNoToken(t *testing.T) {
+	s := start(t, Options{}).hello("", "hello_ok")
+	s.write(`{"type":"hello","jwt":"` + strings.Repeat("x", 24<<20) + `"}`)
+	s.await(s.send(`"open_stream","stream_id":1`), "open_stream")
+	// The socket's messages are handled in order, so only what it keeps is left of that one.
+	if kept := heapInUse() - s.heapAfterShortHello(); kept > 12<<20 {
+		t.Errorf("the socket kept %d MiB", kept>>20)
+	}
+}
+
+func (s *socketFixture) heapAfterShortHello() int {
+	s.write(`{"type":"hello"}`)
+	s.await(s.send(`"open_stream","stream_id":2`), "open_stream")
+	return heapInUse()
+}
+
+func heapInUse() int {
+	var m runtime.MemStats
+	runtime.GC()
+	runtime.GC() // for pools
+	runtime.ReadMemStats(&m)
+	return int(m.HeapAlloc)
+}
+
 func TestADeeplyNestedHelloIsNotRead(t *testing.T) {
 	s := dial(t, Options{})
 	nested := strings.Repeat("[", 4000) + strings.Repeat("]", 4000)

@@ -70,6 +70,9 @@ func (s *session) handle(m hrana.Message, frameSize int, hold admission.Hold) er
 	j := &job{Message: m, hold: hold}
 	if m.Type == hrana.MsgHello {
 		defer j.hold.Release()
+		if !s.conn.server.controller.Secure() {
+			m.Token = nil // nothing has checked its length, and it would be kept
+		}
 		return s.hello(string(m.Token))
 	}
 	if !s.greeted {
