@@ -88,6 +88,7 @@ func valueOf(arg any) Value {
 type Result struct {
 	Cols            []Col
 	Rows            [][]Value
+	RawRows         []byte // their JSON, in place of Rows, from ParseAroundRows
 	AffectedRows    int64
 	LastInsertRowID int64
 }
@@ -162,7 +163,10 @@ func ParseResponse(body []byte) (Response, error) {
 }
 
 // responseParser borrows a Pipeline's scanner and its decoding of values.
-type responseParser struct{ Pipeline }
+type responseParser struct {
+	Pipeline
+	rawRows bool
+}
 
 func (p *responseParser) answer() (a Answer) {
 	for key := range p.s.fields {
@@ -230,6 +234,10 @@ func (p *responseParser) resultField(r *Result, key []byte) {
 			r.Cols = append(r.Cols, Col{name, declType})
 		}
 	case "rows":
+		if p.rawRows {
+			r.RawRows = p.s.raw()
+			return
+		}
 		for range p.s.elements {
 			start := len(p.args)
 			for range p.s.elements {

@@ -220,8 +220,13 @@ func (s *scanner) rawAnswer() (a RawAnswer) {
 }
 
 // Parse decodes the answer.
-func (raw RawAnswer) Parse() (a Answer, err error) {
-	var p responseParser
+func (raw RawAnswer) Parse() (Answer, error) { return raw.parse(false) }
+
+// ParseAroundRows is Parse, but leaves rows as JSON. Decoded, they can take thirty times as much.
+func (raw RawAnswer) ParseAroundRows() (Answer, error) { return raw.parse(true) }
+
+func (raw RawAnswer) parse(rawRows bool) (a Answer, err error) {
+	p := responseParser{rawRows: rawRows}
 	if raw.Error != nil {
 		p.reset(raw.Error)
 		a.Err = p.error()

@@ -175,6 +175,24 @@ func (w *Writer) EndRow() {
 	}
 }
 
+// BareRows adds a [Result.RawRows] to a cursor: a line for each row, with only the array of its values.
+// [AppendEntry] makes an entry of that.
+func (w *Writer) BareRows(rows []byte) {
+	var s scanner
+	s.reset(rows)
+	for range s.elements {
+		w.buf = append(append(w.buf, s.raw()...), '\n')
+	}
+}
+
+// AppendEntry appends the entry that a line of a cursor stands for.
+func AppendEntry(b, line []byte) []byte {
+	if len(line) == 0 || line[0] != '[' {
+		return append(b, line...)
+	}
+	return append(append(append(b, `{"type":"row","row":`...), line...), '}')
+}
+
 // EndStmt completes the result of a statement that succeeded.
 func (w *Writer) EndStmt(affectedRows, lastInsertRowID int64) {
 	if w.cursor {

@@ -22,14 +22,14 @@ type cursor struct {
 // fill takes the answer to the cursor's batch, and returns the answer to open_cursor. A failure
 // of the whole batch is an entry too, since clients look for it there.
 func (c *cursor) fill(raw hrana.RawAnswer, holds ...admission.Hold) hrana.RawAnswer {
-	batch, err := raw.Parse()
+	batch, err := raw.ParseAroundRows()
 	if err != nil || len(batch.StepErrors) != len(batch.StepResults) {
 		batch.Err = &hrana.Error{
 			Code: hrana.CodeOutcomeUnknown, Message: "the leader's answer could not be read",
 		}
 	}
 	var w hrana.Writer
-	w.Reset(nil, true)
+	w.Reset(make([]byte, 0, len(raw.Response)+1024), true) // only its steps take more than in the reply
 	if batch.Err != nil {
 		w.Fail(batch.Err.Code, batch.Err.Message)
 	} else {
@@ -52,13 +52,7 @@ func writeBatch(w *hrana.Writer, batch hrana.Answer) {
 			w.SkipStmt()
 		default:
 			w.BeginStmt(hrana.AppendCols(nil, result.Cols))
-			for _, row := range result.Rows {
-				w.BeginRow()
-				for _, v := range row {
-					w.Value(v)
-				}
-				w.EndRow()
-			}
+			w.BareRows(result.RawRows)
 			w.EndStmt(result.AffectedRows, result.LastInsertRowID)
 		}
 	}
@@ -74,7 +68,7 @@ func (c *cursor) fetch(maxCount uint32) hrana.RawAnswer {
 		}
 		var entry []byte
 		entry, c.entries, _ = bytes.Cut(c.entries, []byte("\n"))
-		b = append(b, entry...)
+		b = hrana.AppendEntry(b, entry)
 	}
 	b = strconv.AppendBool(append(b, `],"done":`...), len(c.entries) == 0)
 	return hrana.RawAnswer{Response: append(b, '}')}

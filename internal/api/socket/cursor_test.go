@@ -1,0 +1,57 @@
+package socket
+
+import (
+	"bytes"
+	"runtime"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+func TestACursorTakesAboutWhatItsReplyIsCountedFor(t *testing.T) {
+	write := func(forCursor bool) []byte {
+		var w hrana.Writer
+		w.Reset(nil, forCursor)
+		w.Begin(hrana.Batch)
+		for _, rows := range []int{100_000, 0, 1} {
+			w.BeginStmt(hrana.AppendCols(nil, []hrana.Col{{Name: "a"}}))
+			for i := range rows {
+				v := hrana.Value{Type: hrana.Null}
+				if i%1000 == 0 {
+					v = hrana.Value{Type: hrana.Text, Bytes: []byte("],[\"\\\n\u2028")}
+				}
+				w.BeginRow()
+				w.Value(v)
+				w.EndRow()
+			}
+			w.EndStmt(1, 2)
+			w.SkipStmt()
+			w.FailStmt("SQLITE_ERROR", "[\n")
+		}
+		w.End()
+		return w.Finish(nil)
+	}
+	reply := write(false)
+	_, answers, err := hrana.SplitResponse(reply)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var c cursor
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	c.fill(answers[0])
+	runtime.ReadMemStats(&after)
+	if took := int(after.TotalAlloc - before.TotalAlloc); took > 3*len(reply) || len(c.entries) > len(reply)+1000 {
+		t.Errorf("for a reply of %d bytes it took %d, and keeps %d", len(reply), took, len(c.entries))
+	}
+
+	var got [][]byte
+	for len(c.entries) > 0 {
+		part := bytes.TrimPrefix(c.fetch(7).Response, []byte(`{"type":"fetch_cursor","entries":[`))
+		got = append(got, part[:bytes.LastIndex(part, []byte(`],"done"`))])
+	}
+	want := bytes.Split(bytes.TrimSpace(write(true)), []byte("\n"))[1:]
+	if !bytes.Equal(bytes.Join(got, []byte(",")), bytes.Join(want, []byte(","))) {
+		t.Error("its entries are not those of a cursor over HTTP")
+	}
+}
