@@ -131,6 +131,8 @@ func New(o Options) (*Server, error) {
 		IdleTimeout:       idleTimeout,
 		ConnContext:       withConn,
 		ConnState:         fastpath.ConnState,
+		// It would answer OPTIONS * past the handler, and so leave its connection trusted.
+		DisableGeneralOptionsHandler: true,
 		// Anyone can cause what it complains of, so that is not worth a line by default.
 		ErrorLog: slog.NewLogLogger(o.Logger.Handler(), slog.LevelDebug),
 	}

@@ -7,9 +7,11 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +24,7 @@ type Listener struct {
 	loop      *loop
 	slots     chan struct{} // one for each open connection
 	strangers strangers
+	idlers    idlers
 	arrived   chan net.Conn    // not yet read from; never full, since each holds a slot
 	passed    chan *passedConn // to net/http; never full, since each holds a slot
 	crypto    chan struct{}    // one for each handshake that is computing
@@ -34,6 +37,7 @@ type Listener struct {
 
 // Open starts to serve l.
 func Open(l net.Listener, o Options) (*Listener, error) {
+	limitUnsent(l)
 	d := &Listener{
 		o:        o,
 		listener: l,
@@ -44,6 +48,7 @@ func Open(l net.Listener, o Options) (*Listener, error) {
 		failed:   make(chan error, 1),
 	}
 	d.strangers.budget = cmp.Or(o.StrangerBudget, defaultStrangerBudget)
+	d.idlers.since = map[*passedConn]time.Time{}
 	d.closing, d.close = context.WithCancel(context.Background())
 	var err error
 	if d.loop, err = startLoop(d); err != nil {
@@ -128,6 +133,21 @@ func (d *Listener) accept() {
 	}
 }
 
+// maxUnsent is how much the kernel takes for a connection beyond what the client has room for, give or
+// take a segment. It would otherwise take megabytes, in no budget, for anyone who asks and never reads.
+const maxUnsent = 32 << 10
+
+// limitUnsent applies to the connections that l accepts, which inherit it.
+func limitUnsent(l net.Listener) {
+	if owner, ok := l.(syscall.Conn); ok {
+		if raw, err := owner.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { // a kernel without it serves as well
+				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
+			})
+		}
+	}
+}
+
 // admit starts to read from connections in the order of their arrival, as there is room.
 func (d *Listener) admit() {
 	cost := plainCost
@@ -199,7 +219,7 @@ func (d *Listener) enter(c *conn) {
 func (d *Listener) pass(c *conn) {
 	d.passed <- &passedConn{
 		Conn: c.stream, socket: c.socket, standing: c.standing, unread: c.in,
-		release: sync.OnceFunc(d.release),
+		idlers: &d.idlers, release: sync.OnceFunc(d.release),
 	}
 }
 
@@ -208,6 +228,7 @@ type passedConn struct {
 	net.Conn
 	socket   *socket
 	standing *standing
+	idlers   *idlers
 	unread   []byte
 	release  func()
 
@@ -221,9 +242,14 @@ const maxHeadLines = 200
 
 var errManyLines = errors.New("the request's head has too many lines")
 
-func (c *passedConn) trust(trusted bool) { c.standing.trust(trusted) }
+func (c *passedConn) trust(trusted bool) {
+	c.idlers.set(c, false) // net/http does not report a request that it read along with the last
+	c.standing.trust(trusted)
+}
 
-func (c *passedConn) expectHead(expected bool) {
+func (c *passedConn) setState(state http.ConnState) {
+	c.idlers.set(c, state == http.StateIdle)
+	expected := state == http.StateNew || state == http.StateIdle
 	if expected {
 		c.lines, c.filled = 0, false
 	}

@@ -188,6 +188,9 @@ func (l *loop) sweep(p phase) {
 	l.swept = l.now
 	l.fastPath.strangers.fit(0) // some may have lost their trust
 	crowded := 10*len(l.fastPath.slots) >= 9*cap(l.fastPath.slots)
+	if crowded {
+		l.fastPath.idlers.expire(l.now.Add(-crowdedIdle))
+	}
 	for _, c := range l.conns {
 		late := c.state != calling && c.state != yielding && l.now.After(c.deadline)
 		// A client that has only just connected is about to send.

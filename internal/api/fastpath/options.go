@@ -47,9 +47,9 @@ func Trust(conn net.Conn, trusted bool) {
 }
 
 // ConnState is for the http.Server that takes a Listener's connections. It lets the Listener limit
-// the lines of each request's head, as net/http limits only its bytes.
+// the lines of each request's head, as net/http limits only its bytes, and end idle connections in a crowd.
 func ConnState(conn net.Conn, state http.ConnState) {
-	if c, ok := conn.(interface{ expectHead(bool) }); ok {
-		c.expectHead(state == http.StateNew || state == http.StateIdle)
+	if c, ok := conn.(interface{ setState(http.ConnState) }); ok {
+		c.setState(state)
 	}
 }
