@@ -12,6 +12,7 @@ import (
 	"os/signal"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -85,14 +86,37 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 }
 
 func main() {
-	if len(os.Args) > 1 && os.Args[1] == "serve" {
+	serving := len(os.Args) > 1 && os.Args[1] == "serve"
+	if serving {
 		tuneProcess()
 	}
-	// The first signal cancels the command's context and asks for a clean stop. The second
-	// finds the default handler back in place, and kills.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	// The first signal cancels the command's context and asks for a clean stop.
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
+	if serving {
+		context.AfterFunc(ctx, stop) // the second kills, which a node takes as any crash
+	} else {
+		exitOnSecondSignal()
+	}
 	os.Exit(execute(ctx, newRootCommand()))
+}
+
+var stopSignals = []os.Signal{os.Interrupt, syscall.SIGTERM}
+
+// exitOnSecondSignal ends a command that one signal does not, but never without a word on its
+// changes. Two can come at once, as from timeout(1), so the command gets a moment to give its own.
+func exitOnSecondSignal() {
+	const grace = time.Second
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, stopSignals...)
+	go func() {
+		<-signals
+		<-signals
+		time.Sleep(grace)
+		time.AfterFunc(grace, func() { os.Exit(exitInterrupted) }) // standard error may be stuck too
+		fmt.Fprintln(os.Stderr, "flotilla: OUTCOME_UNKNOWN: interrupted again; "+
+			"any change that the command was to make may have been made")
+		os.Exit(exitInterrupted)
+	}()
 }
 
 // execute runs the command line, prints its error if any, and returns the exit code.
