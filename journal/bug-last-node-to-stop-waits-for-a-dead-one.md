@@ -5,6 +5,8 @@ Status: open
 **How it showed.** One node of three was dead. The other two were stopped one after the other, and started again. No database took a write until
 `flotilla node confirm` was given for the one that had stopped last. 31ebb87 went on by itself. A node that restarts after it was out of touch with all others for
 half a second waits in the same way. So does one of three that was stopped, as for maintenance, a second or two before another died.
+A pause is as good as a death: one of three was killed, and restarted a second later just as another was paused. The two that were up took no write in 40 s,
+until the third woke. With the pause 3 s later they went on.
 
 **Cause.** It is the price of [not believing an old disk](bug-loss1-old-disk-votes-without-a-witness.md). No running node saw the end of that node's log.
 
@@ -12,6 +14,6 @@ half a second waits in the same way. So does one of three that was stopped, as f
 B and C take writes, and C dies. B starts on the copy, beside A. Both have the same bytes and messages as in the first history, and to serve would lose
 those writes. A note that B stopped cleanly does not help, since that is when most copies are made.
 
-**Test.** `sim.TestTwoNodesThatStoppedInTurnStartWithoutTheThird`, which is expected to fail.
+**Test.** `sim.TestTwoNodesThatStoppedInTurnStartWithoutTheThird` and `sim.TestNodeThatRestartsAsAnotherPausesJoinsTheThird`, which are expected to fail.
 
-**Found by.** A tester of the core.
+**Found by.** A tester of the core. The outside check of the promises found the pause.

@@ -3,10 +3,12 @@ package database
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -106,4 +108,23 @@ func TestASlowFunctionInAReadHoldsUpNoWriter(t *testing.T) {
 		<-reply
 	}
 	knownbug.Expect(t, "slow-function-holds-up-writers", broken)
+}
+
+// The read needs a millisecond of work. A slow disk stands in for the CPU that it does not get.
+func TestAStarvedReadIsNotCalledTooLong(t *testing.T) {
+	fs := &sluggishFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
+	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
+	h.expect("ok", "CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 300")
+	h.atRest(func(*tenant) { h.m.options.MaxCallTime = 100 * time.Millisecond })
+	fs.delay.Store(int64(250 * time.Millisecond))
+	reader := h.client()
+	got := reader.read(reader.send("SELECT sum(i) FROM u"))
+	fs.delay.Store(0)
+	var broken error
+	if got == "SQLITE_INTERRUPT" {
+		broken = errors.New("a read that only waited is told to do less at once")
+	} else if got != "not_applied" && got != "45150" {
+		t.Fatalf("the read got %s", got)
+	}
+	knownbug.Expect(t, "starved-read-is-called-too-long", broken)
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -116,4 +117,49 @@ func TestStopDuringAMoveLeavesNoOldFile(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+// c has room for what it has missed many times over, but not for a second copy of the file.
+func TestReplicaThatMissedLittleCatchesUpInLittleRoom(t *testing.T) {
+	var broken error
+	enactAmongThree(t, false, func(s *scene) {
+		other := s.create(s.a, s.b, s.c)
+		s.fileSize = 600 << 10
+		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+		s.run(10 * time.Second)
+		s.c.crash(false)
+		s.expect(s.finish(s.grow(s.a, s.db, 1)), nil)
+		missed := s.status(s.a).Applied
+		s.fileSize = 200
+		s.turnLogOver(other)
+		s.c.fill(s.limits.Reserve + 200<<10)
+		s.c.boot()
+		if s.run(time.Minute); s.status(s.c).Applied < missed {
+			broken = fmt.Errorf("c is still behind after a minute: %v", s.c.stats().Failures)
+			s.check(strings.Contains(broken.Error(), "a replica needs"), broken.Error())
+		}
+		s.c.makeRoom()
+		s.until("c to catch up", func() bool { return s.status(s.c).Applied >= missed })
+	})
+	knownbug.Expect(t, "replica-needs-room-for-a-second-copy", broken)
+}
+
+// b falls silent as a returns, so c alone is there to vouch for a's disk.
+func TestNodeThatRestartsAsAnotherPausesJoinsTheThird(t *testing.T) {
+	var broken error
+	enactAmongThree(t, false, func(s *scene) {
+		s.expect(s.write(s.a), nil)
+		s.a.crash(false)
+		s.writeAtOneOf(s.b, s.c)
+		s.run(time.Second)
+		s.b.paused = true
+		s.a.boot()
+		if !s.written(s.db) {
+			broken = fmt.Errorf("a and c take no write: %s", s.a.stats().Wait)
+			s.checkWaitsFor(s.a, s.b)
+		}
+		s.b.resume()
+		s.awaitWrite(s.db)
+	})
+	knownbug.Expect(t, "last-node-to-stop-waits-for-a-dead-one", broken)
 }
