@@ -4,8 +4,11 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -149,5 +152,26 @@ func TestMigrationsAreOrderedByNumber(t *testing.T) {
 	add("09_again.sql")
 	if _, err := readMigrations(dir); err == nil {
 		t.Error("two files with one number were accepted")
+	}
+}
+
+func TestAnInterruptedDrainSaysThatItGoesOn(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/nodes" { // the drain was accepted, and the command asks how far it is
+			interrupt()
+			<-r.Context().Done()
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.Write([]byte("{}"))
+	}))
+	defer node.Close()
+	var out bytes.Buffer
+	root := newRootCommand()
+	root.SetErr(&out)
+	root.SetArgs([]string{"node", "drain", "n1", "--url", node.URL})
+	if code := execute(ctx, root); code != exitInterrupted || !strings.Contains(out.String(), "goes on") {
+		t.Errorf("exit code %d: %s", code, &out)
 	}
 }

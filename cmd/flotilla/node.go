@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 )
 
@@ -143,7 +144,7 @@ func (r *remote) drain(ctx context.Context, name string) error {
 	bar := newProgress(r.errs)
 	defer bar.clear()
 	total, emptyAt, told := 0, time.Now(), false
-	return poll(ctx, func() (bool, error) {
+	err := poll(ctx, func() (bool, error) {
 		n, err := r.node(ctx, name)
 		if err != nil {
 			return false, err
@@ -162,4 +163,8 @@ func (r *remote) drain(ctx context.Context, name string) error {
 		bar.show("Draining "+name, total-n.Replicas, total)
 		return n.State == cluster.NodeDrained, nil
 	})
+	if err != nil && (ctx.Err() != nil || client.Unavailable(err)) {
+		return fmt.Errorf("%w\nThe drain goes on in the cluster; 'flotilla node list' shows it", err)
+	}
+	return err
 }
