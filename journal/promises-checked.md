@@ -97,5 +97,4 @@ mends, and 902097 is a false alarm of the simulator's. Of about 26,000 on later 
 On 6666912, one of 50,000 fresh seeds failed, from 8,000,000 on. In 8037620 all three nodes lose power and one stays away. A second, whose replicas were behind, waits for that one and
 names `flotilla node confirm`, where the simulator sees no cause to wait. Nothing is lost. [The node was wrong](bug-full-log-leaves-no-witness.md), and the seed now passes.
 
-Seed 9300156 fails on bbb2ee4 and later, and looks like a false alarm. A node's opens of one file fail for half a millisecond. Six seconds later one read fails, and the
-simulator, which counts from the first failure, wants a warning before that read has returned. Its rule was left as it is.
+Seed 9300156 failed on bbb2ee4 and later. It was [a false alarm](bug-simulator-wants-a-warning-too-soon.md), and now passes.

@@ -91,6 +91,9 @@ type troubles struct {
 	// failures counts the failed calls, of which the first was at failingSince.
 	failures     int
 	failingSince time.Duration
+	// latest is the failure that the last of them met, and that was first met at latestSince.
+	latest      *failure
+	latestSince time.Duration
 	// warned is set once the process has logged a warning.
 	warned bool
 }
@@ -113,10 +116,31 @@ func (p *process) fail(f *failure, op disk.Op, path string) error {
 	if p.failures++; p.failures == 1 {
 		p.failingSince = w.now
 	}
+	if p.latest != f {
+		p.latest, p.latestSince = f, w.now
+	}
 	if p.noteFailed(path, f.err); !p.warned && p.failures > 10 && w.now > p.failingSince+5*time.Second {
-		w.failf("silence: %s has not said that it fails to %s %s", p.node.name, op, path)
+		p.demandWarning(op, path)
 	}
 	return f.err
+}
+
+// noticeWithin is how long a process has to warn of a failure that it has only just met.
+const noticeWithin = 250 * time.Millisecond
+
+// demandWarning fails the run unless there is one by then, even if no further call fails.
+func (p *process) demandWarning(op disk.Op, path string) {
+	n := p.node
+	check := func() {
+		if !p.warned && n.process == p {
+			n.w.failf("silence: %s has not said that it fails to %s %s", n.name, op, path)
+		}
+	}
+	if left := p.latestSince + noticeWithin - n.w.now; left > 0 {
+		n.w.after(left, check)
+	} else {
+		check()
+	}
 }
 
 func (p *process) noteFailed(path string, err error) {
