@@ -10,7 +10,7 @@ Status: fixed
 
 **Fix.** On a full disk that file moves into memory, as hot files do, with one copy for each checkpoint that is still read (`pages/holdings.go`). It must fit
 into what is left of the snapshots' 128 MiB, and is the first to give way if others need that. If it can be kept nowhere, as with a database of over 128 MiB, its
-snapshots are still ended: to leave it would let one tenant's transaction stop the writes of all others.
+snapshots are [still ended](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md): to leave it would let one tenant's transaction stop the writes of all others.
 
 **Test.** `pages.TestASnapshotOutlastsItsReplicaOnAFullDisk`, `TestADiscardedStoreInMemoryGivesWayToOthers` and `TestAMoveIsNoFailedSyncToAFold`.
 
