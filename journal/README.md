@@ -122,6 +122,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After an old disk has been believed, the last copy of a lost write can be overwritten](bug-some-forks-go-unnoticed.md)
 - [A token that is dated beyond any time that the cluster knows outlives a revocation](bug-token-dated-beyond-the-cluster.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](bug-unreadable-batches-in-two-logs.md)
+- [The log of a node that waits for a witness grows past its limit if an entry in it has rotted](bug-waiting-node-outgrows-a-rotted-log.md)
 - [Some of SQLite is refused](bug-promise2-parts-of-sqlite-are-refused.md)
 - [A transaction whose repeated COMMIT was told NOT_APPLIED can appear after a rescue](bug-wrong15-repeated-commit-and-rescue.md)
 

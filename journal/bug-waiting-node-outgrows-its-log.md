@@ -11,6 +11,7 @@ Status: fixed
 a file still needed kept the whole log from being freed.
 
 **Fix.** Once its log is nearly full, a waiting node spills the entries that hold it back (`files.Scheduler.Wait`). That touches no database's file.
+[Entries that have rotted](bug-waiting-node-outgrows-a-rotted-log.md) still hold the log.
 
 **Test.** `sim.TestLogOfAWaitingNodeStaysWithinItsLimit`.
 

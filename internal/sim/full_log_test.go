@@ -106,3 +106,26 @@ func TestFullDiskAndOneDeadMachineNeedNoOperator(t *testing.T) {
 	})
 	knownbug.Expect(t, "full-disk-leaves-no-witness", broken)
 }
+
+// b waits for c, and an entry that it still needs has rotted.
+func TestRottedLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
+	var broken error
+	performAmongThree(t, false, func(s *scene) {
+		s.fileSize = 4 << 10
+		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+		s.run(500 * time.Millisecond) // or the rot may pass for a torn write
+		s.b.crash(false)
+		s.rotEntry(s.b, s.db)
+		s.run(2 * time.Second)
+		s.c.crash(true)
+		s.b.boot()
+		s.run(time.Minute)
+		s.checkWaitsFor(s.b, s.c)
+		if stats := s.b.stats(); stats.LogDiskBytes > stats.LogLimit {
+			broken = fmt.Errorf("b's log takes %d bytes of %d", stats.LogDiskBytes, stats.LogLimit)
+		}
+		s.c.boot()
+		s.until("b's log to shrink", func() bool { return s.b.stats().LogBytes <= s.limits.Log })
+	})
+	knownbug.Expect(t, "waiting-node-outgrows-a-rotted-log", broken)
+}
