@@ -105,6 +105,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
+- [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
 - [An import misses damage in some full-text tables](bug-import-misses-damage-in-some-full-text-tables.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)

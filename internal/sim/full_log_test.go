@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -128,4 +129,37 @@ func TestRottedLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
 		s.until("b's log to shrink", func() bool { return s.b.stats().LogBytes <= s.limits.Log })
 	})
 	knownbug.Expect(t, "waiting-node-outgrows-a-rotted-log", broken)
+}
+
+// A deletion gives its space back only once the directory, a system database, has taken a write.
+func TestFullDisksWithFullLogsTakeTheDirectorysWrite(t *testing.T) {
+	var broken error
+	performAmongThree(t, false, func(s *scene) {
+		directory := s.foundAs("_db", s.nodes)
+		s.until("the founding", func() bool { return directory.founded })
+		s.check(s.written(directory), "the directory takes no write")
+		for _, n := range s.nodes {
+			n.trap = func(op disk.Op, name string) error {
+				return cmp.Or(failWritesToFiles(op, name), failSpills(op, name))
+			}
+		}
+		s.insist("the log does not fill", func() {
+			s.finish(s.begin(s.a, s.db, call{write: true, size: 8 << 10}))
+		}, func() bool { return s.a.stats().Admitted == 0 })
+		for _, n := range s.nodes {
+			s.keepFull(n)
+		}
+		s.run(30 * time.Second)
+		for _, n := range s.nodes {
+			err := s.finish(s.begin(n, directory, call{write: true, size: 1}))
+			if errors.Is(err, multiraft.ErrOverloaded) {
+				broken = err
+			}
+		}
+		for _, n := range s.nodes {
+			n.trap = nil
+			n.makeRoom()
+		}
+	})
+	knownbug.Expect(t, "full-log-keeps-a-deletion-from-making-room", broken)
 }

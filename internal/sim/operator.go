@@ -72,9 +72,12 @@ func (w *world) atLeader(
 }
 
 // found creates a database, empty or imported. The last of the nodes is to lead it.
-func (w *world) found(nodes []*node) *database {
+func (w *world) found(nodes []*node) *database { return w.foundAs("db", nodes) }
+
+// foundAs makes a system database if the name begins with an underscore.
+func (w *world) foundAs(name string, nodes []*node) *database {
 	id := uint64(len(w.databases) + 1)
-	db := &database{w: w, id: id, name: fmt.Sprint("db", id)}
+	db := &database{w: w, id: id, name: fmt.Sprint(name, id)}
 	var content []byte
 	if w.oneIn(2) {
 		content = w.noise(stampSize + w.rng.IntN(w.fileSize))
