@@ -12,7 +12,7 @@ with those writes, without `--last-copies`.
 **Cause.** Both took a majority of replicas with one sound file among them for a database in service. That file may lack writes that only the damaged replica was given.
 
 **Fix.** Where the majority needs a damaged replica, the group must show that a sound one leads it (`Stuck` in `remote/inventory.go`). A rescue already asked much the same.
-A node that is named with `--lost` is removed as before. Damage that no read has met yet cannot count.
+A node that is named with `--lost` is removed as before. For damage that no read has met yet, see [the next fix](bug-removal-trusts-a-lagging-majority.md).
 
 **Test.** `elastic.TestTheOnlyReplicaWithTheLastWritesIsNeitherRemovedNorPurged`.
 

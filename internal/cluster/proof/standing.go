@@ -167,6 +167,29 @@ func (s *Standing) SoundAt(node string) bool {
 	return slices.ContainsFunc(s.Copies, func(c Copy) bool { return c.Node == node })
 }
 
+// Level reports whether a majority of the voters have, in sound copies, all the writes that had been
+// acknowledged by an earlier standing, which must have had a majority of sound copies. One of those
+// had each write, and so has every log that is as up to date as all of them.
+func (s *Standing) Level(earlier *Standing) bool {
+	level, logs := 0, earlier.soundVoters()
+	for _, c := range s.soundVoters() {
+		if !slices.ContainsFunc(logs, func(other Copy) bool {
+			return cmp.Or(cmp.Compare(c.LastTerm, other.LastTerm),
+				cmp.Compare(c.LastIndex, other.LastIndex)) < 0
+		}) {
+			level++
+		}
+	}
+	return s.majority(level)
+}
+
+func (s *Standing) soundVoters() []Copy {
+	return slices.DeleteFunc(slices.Clone(s.Copies), func(c Copy) bool {
+		m := s.Config.Member(c.Replica)
+		return m == nil || m.Learner || m.Node != c.Node
+	})
+}
+
 // Published reports whether any copy knows that the group's creation succeeded.
 func (s *Standing) Published() bool { return s.published }
 

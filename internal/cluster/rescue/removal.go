@@ -77,6 +77,7 @@ func (r *rescue) release(ctx context.Context, leaver status.Node) error {
 }
 
 // needing returns the tenants for which a node's return may be the only way back to a majority.
+// If there are none, it waits for the replicas that stay to be level, and refuses if they are not.
 func (r *rescue) needing(ctx context.Context, node string) ([]target, error) {
 	// Only the directory knows of a database whose nodes are all silent.
 	if err := r.requireSystems(r.roll.Selection.Groups...); err != nil {
@@ -101,22 +102,37 @@ func (r *rescue) needing(ctx context.Context, node string) ([]target, error) {
 	electing, stop := context.WithTimeout(ctx, 3*env.Patience)
 	defer stop()
 	var mu sync.Mutex
+	var live []uint64
 	var needy []target
 	var entries []directory.Entry
 	work.Each(slices.Collect(maps.Keys(groups)), rescuesAtOnce, func(_ int, group uint64) {
 		e := groups[group]
 		t := targetIn(inv, e.Name, group, e.Nodes)
-		// The rest are creations that have not finished.
-		if (e.State == directory.Live || t.Published()) &&
-			(t.Needs(node) || !givenUp && r.groups.Stuck(electing, group, &t.Standing)) {
-			mu.Lock()
-			defer mu.Unlock()
+		if e.State != directory.Live && !t.Published() {
+			return // a creation that has not finished
+		}
+		needs := t.Needs(node) || !givenUp && r.groups.Stuck(electing, group, &t.Standing)
+		mu.Lock()
+		defer mu.Unlock()
+		if live = append(live, group); needs {
 			needy, entries = append(needy, t), append(entries, e)
 		}
 	})
 	deletions := r.directory.Deletions(ctx, entries)
-	return slices.DeleteFunc(needy, func(t target) bool { return deletions[t.Group].Deleted }),
-		systemsql.Harmless(ctx.Err())
+	needy = slices.DeleteFunc(needy, func(t target) bool { return deletions[t.Group].Deleted })
+	if len(needy) == 0 && !givenUp {
+		var names []string
+		for _, group := range inv.Lagging(electing, live) {
+			names = append(names, groups[group].Name)
+		}
+		if len(names) > 0 {
+			return nil, fmt.Errorf("%w: %d databases, such as %q, have their last writes on too few "+
+				"replicas without %s; try again when the others have caught up, or start it, or if it "+
+				"is gone for good, name it with --lost %[4]s",
+				outcome.ErrRefused, len(names), slices.Min(names), node)
+		}
+	}
+	return needy, systemsql.Harmless(ctx.Err())
 }
 
 // groupsOn returns the tenants that have a replica on a node, by the word of the directory or of

@@ -190,6 +190,54 @@ func TestADatabaseWithADamagedLeaderIsNotTakenToServe(t *testing.T) {
 	}
 }
 
+// The other replica that has the last writes may have rot that nothing has read yet.
+func TestNoCopyIsGivenUpWhileOnlyOneOtherHasTheLastWrites(t *testing.T) {
+	t.Parallel()
+	for _, way := range []string{"remove", "purge", "name as lost"} {
+		simulate(t, 1, 5, func(w *world) {
+			w.settle()
+			name := w.fill(1)[0]
+			w.settle()
+			r, _ := w.any().node.Lookup(w.t.Context(), name)
+			g := w.groups[r.Group]
+			var leader *machine
+			w.locked(func() { leader = g.leader })
+			others := slices.DeleteFunc(slices.Clone(r.Nodes), func(n string) bool { return n == leader.name })
+			p, behind, third := w.running(leader), w.byName[others[0]], w.byName[others[1]]
+			w.locked(func() { behind.replicas[r.Group].slow = true })
+			p.write(name)
+			giveUp := func() error { return p.node.Remove(p.ctx, third.name, nil) }
+			if way == "purge" {
+				w.locked(func() {
+					g.due = true // so that the group does not replace it
+					w.setAside(third, third.replicas[r.Group], "its log is gone")
+					id := third.aside[0].ID
+					giveUp = func() error { return p.node.Purge(p.ctx, third.name, id, false) }
+				})
+			} else {
+				w.kill(third)
+				time.Sleep(5 * time.Second)
+			}
+			if err := giveUp(); err == nil || !strings.Contains(err.Error(), "last writes") {
+				t.Errorf("%s, while a replica is behind: %v", way, err)
+			}
+			catchUp := func() { w.locked(func() { behind.replicas[r.Group].slow = false; g.step() }) }
+			defer catchUp()
+			var err error
+			switch way {
+			case "remove":
+				time.AfterFunc(2*time.Second, catchUp)
+				err = giveUp()
+			case "name as lost":
+				err = p.node.Remove(p.ctx, third.name, []string{third.name})
+			}
+			if err != nil {
+				t.Errorf("%s, at the second attempt: %v", way, err)
+			}
+		})
+	}
+}
+
 func TestARescueListsNoDatabaseThatTakesALaterToken(t *testing.T) {
 	t.Parallel()
 	for _, refused := range []bool{true, false} {
