@@ -45,3 +45,27 @@ func TestOnlyAReplicaThatVotesIsDescribedAsAFollower(t *testing.T) {
 		})
 	}
 }
+
+// A leader that sleeps does not notice that its followers are gone.
+func TestADatabaseWithoutAMajorityIsDescribedWithoutALeader(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		group := w.any().create("acme")
+		w.settle()
+		var leader *machine
+		var nodes []string
+		w.locked(func() { leader, nodes = w.groups[group].leader, w.groups[group].config.Nodes() })
+		p, dead := w.running(leader), 0
+		w.locked(func() { leader.replicas[group].deposed = true })
+		for _, node := range nodes {
+			if node == leader.name {
+				continue
+			}
+			w.kill(w.byName[node])
+			dead++
+			if d, err := p.node.Describe(p.ctx, "acme"); err != nil || (d.Leader == "") != (dead == 2) {
+				t.Errorf("with %d followers dead: %+v, %v", dead, d, err)
+			}
+		}
+	})
+}

@@ -18,18 +18,21 @@ import (
 type mark struct{ Group, Index uint64 }
 
 // Describe asks each replica of a database about itself. It wakes the database only if it has no
-// leader. The name may be that of a system database.
+// leader, or most do not answer. The name may be that of a system database.
 func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 	r, err := t.groups.LocateAny(ctx, name)
 	if err != nil {
 		return Database{}, err
 	}
 	words, best := t.groups.AskReplicas(ctx, r)
-	if !best.Leading {
+	// Without a majority it is described as having no leader, although one that sleeps never resigns.
+	led := best.Leading && majorityAnswers(words, &best.Config)
+	if !led {
 		electing, cancel := context.WithTimeout(ctx, 2*time.Second)
-		t.groups.Confirm(electing, r) // without a majority, it is described as having no leader
+		_, _, err := t.groups.Confirm(electing, r)
 		cancel()
 		words, best = t.groups.AskReplicas(ctx, r)
+		led = err == nil || majorityAnswers(words, &best.Config)
 	}
 	if best.Config.Deleted {
 		return Database{}, t.janitor.Deleted(ctx, name, r, multiraft.ErrDeleted)
@@ -45,7 +48,7 @@ func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 		switch {
 		case w.Err != nil && !errors.Is(w.Err, multiraft.ErrNoGroup):
 			replica.Role = RoleUnreachable
-		case w.Leading && w.Term == best.Term:
+		case led && w.Leading && w.Term == best.Term:
 			replica.Role, d.Leader = RoleLeader, node
 		case w.Err == nil && votes(&w.Status, &best.Config):
 			replica.Role = RoleFollower
@@ -56,6 +59,17 @@ func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 		}
 	}
 	return d, nil
+}
+
+// majorityAnswers reports whether most of a group's voters have told of their replicas.
+func majorityAnswers(words map[string]remote.Word, group *multiraft.Config) bool {
+	answers := 0
+	for _, w := range words {
+		if m := group.Member(w.Replica); w.Err == nil && m != nil && !m.Learner {
+			answers++
+		}
+	}
+	return 2*answers > group.Voters()
 }
 
 // votes reports whether a replica is a voter of its group, and knows it. A node whose volume has come
