@@ -227,6 +227,16 @@ func TestOnlyTheStoredJSONBThatAnIndexReadsIsComputed(t *testing.T) {
 	}
 }
 
+// SQLite takes an index's name from its SQL, and lets the schema's row spell it in another case.
+func TestAnImportsIndexIsCheckedInWhicheverCaseItIsNamed(t *testing.T) {
+	_, read := stock(t, "CREATE TABLE t(a, g AS (jsonb_extract(a, '$.o')) STORED); CREATE INDEX i ON t(g);"+editedRow+
+		"; PRAGMA writable_schema = 1; UPDATE sqlite_schema SET name = 'I' WHERE name = 'i'")
+	err := Verify(&memFile{data: read()}, Options{MemoryLimit: 64 << 20}, time.Minute)
+	if !strings.Contains(fmt.Sprint(err), "STORED JSONB") {
+		t.Error(err)
+	}
+}
+
 func TestNoKeyOfAnImportHoldsStoredJSONBOfAnotherForm(t *testing.T) {
 	const g = "g AS (jsonb_extract(a, '$.o')) STORED"
 	for _, columns := range []string{g + " UNIQUE", g + ", CHECK (1) UNIQUE (b, [G])", "v AS (g) unique, " + g} {

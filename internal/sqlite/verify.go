@@ -309,7 +309,7 @@ func (v *verifier) sortIndexes(table Object, schema []Object, added []column, am
 	for _, x := range indexes {
 		sql := ""
 		if i := slices.IndexFunc(schema, func(o Object) bool {
-			return o.Name == x.name && o.Type == "index"
+			return sameName(o.Name, x.name) && o.Type == "index"
 		}); i >= 0 {
 			sql, created = schema[i].SQL, append(created, schema[i])
 		}
