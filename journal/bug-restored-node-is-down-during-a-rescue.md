@@ -1,6 +1,6 @@
-# A restored node that is down during a rescue can undo a revocation for a moment
+# A restored node that was down during a rescue could undo a revocation for a moment
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [rescues that end a wait](bug-rescue-that-ends-a-wait-undoes-revocations.md).
 
@@ -8,12 +8,15 @@ Status: open
 from an older copy. While A was still down, another database was rescued with both named as lost. A started and did not wait, and the revoked token wrote for 0.3 to 1.3 s,
 in four tries of four. Nothing warned the operator. With A started before the rescue, all tokens were revoked and none wrote.
 
-**Cause.** All tokens are revoked only if a node says that it waits for a disk that is given up, and one that is down says nothing. When it starts, that disk no longer counts,
-and its replicas and stale ones are majorities. The janitor then takes the cut-off from the directory, but only after the database has begun to serve. Other writes that only
-A and B had are lost, as in a rescue.
+**Cause.** All tokens are revoked only if a node says that it waits for a disk that is given up, and one that is down says nothing. When it started, that disk no longer counted,
+and its replicas and stale ones were majorities. Other writes that only A and B had were lost, as in a rescue.
 
-**What was tried.** No code. The rescue cannot tell a restored node from any other that is down. It would have to be refused, or revoke all tokens, whenever any node is silent,
-which costs every customer for a case that takes a restore, a cut and two lost machines at once. A fix belongs in the starting node: one that finds its witness given up
-since it last ran should wait for an operator.
+**Fix.** No rescue or removal gives up a disk while any node is silent (`requireEveryNode` in `rescue/tokens.go`). That node must start, and then says whether it waits, or be
+named as lost too, and then its disk never votes again. A rescue of the directory already asked as much, and so did every rescue after one.
 
-**Test.** `simulation.TestARescueThatEndsAWaitBeforeItBeginsRevokesTokens`, which is expected to fail. It shows that the disk is given up and no token revoked, and not the write.
+For A to refuse tokens would not do, since C may lead with its vote. For A to go on waiting would take a new record in its log, and stop nodes that were merely down.
+
+**Test.** `simulation.TestNoRescueEndsAWaitBeforeItBegins`.
+
+**Cost.** While any node is down, in whichever cell, a database that has lost its majority stays without one, unless its missing disks were given up before. To name that node as lost
+ends that, but sets its data aside, so start it if you can. `node remove --lost` is refused likewise. A refusal to end a wait is now `REFUSED` for a single rescue too, and was `OUTCOME_UNKNOWN`.

@@ -74,7 +74,7 @@ func (r *rescue) distrust(ctx context.Context, gone []topology.Identity) error {
 		return r.roll.Rotted && !r.members.View().Disowns(id) || slices.Contains(awaited, id)
 	})
 	if i < 0 || r.distrusted {
-		return nil
+		return r.requireEveryNode(gone)
 	}
 	if silent := r.roll.Silent(topology.Names(r.members.View().Members())); len(silent) > 0 {
 		return fmt.Errorf("%w: a node waits for a disk of %s (see 'flotilla status'), which is not given "+
@@ -89,4 +89,17 @@ func (r *rescue) distrust(ctx context.Context, gone []topology.Identity) error {
 	}
 	r.distrusted = true
 	return nil
+}
+
+// requireEveryNode refuses to give a disk up while a node is silent. That one may have been restored, and
+// would then start without waiting for the disk.
+func (r *rescue) requireEveryNode(gone []topology.Identity) error {
+	v := r.members.View()
+	silent := r.roll.Silent(topology.Names(v.Members()))
+	i := slices.IndexFunc(gone, func(id topology.Identity) bool { return !v.Disowns(id) })
+	if i < 0 || len(silent) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w: a disk of %s is not given up while other nodes do not answer, since they may "+
+		"have to wait for it; %s", outcome.ErrRefused, gone[i].Node, bringBack(silent))
 }

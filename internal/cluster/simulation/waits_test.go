@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -217,8 +218,8 @@ func TestTheEndOfAWaitLeavesANameToItsLaterDatabase(t *testing.T) {
 	}
 }
 
-// A node is down, perhaps to be restored, while a tenant's rescue gives up disks that it then waits for.
-func TestARescueThatEndsAWaitBeforeItBeginsRevokesTokens(t *testing.T) {
+// A node is down, perhaps to be restored, while a tenant's rescue would give up disks that it then waits for.
+func TestNoRescueEndsAWaitBeforeItBegins(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 9, func(w *world) {
 		names := w.fill(20)
@@ -237,16 +238,19 @@ func TestARescueThatEndsAWaitBeforeItBeginsRevokesTokens(t *testing.T) {
 			p, down, witness := w.running(w.byName[r.Nodes[0]]), w.machines[i], w.byName[lost[0]]
 			w.kill(down, witness, w.byName[lost[1]])
 			time.Sleep(10 * time.Second)
-			_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
 			volume := topology.Identity{Node: witness.name, Incarnation: witness.incarnation}
+			_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
+			if !errors.Is(err, outcome.ErrRefused) || !strings.Contains(err.Error(), "--lost "+down.name) ||
+				w.topology().Disowns(volume) {
+				t.Fatalf("a disk was given up without asking %s: %v", down.name, err)
+			}
 			w.locked(func() { down.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
 			w.start(down)
 			time.Sleep(10 * time.Second)
-			var broken error
-			if err == nil && w.topology().Disowns(volume) && w.running(down).clock.Floor() == 0 {
-				broken = errors.New("the disk that a node waits for is given up, and no token revoked")
+			_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
+			if must(t, err); w.running(down).clock.Floor() == 0 {
+				t.Error("the disk that a node waits for is given up, and no token revoked")
 			}
-			knownbug.Expect(t, "restored-node-is-down-during-a-rescue", broken)
 			return
 		}
 		t.Fatal("no database leaves a node to spare")
