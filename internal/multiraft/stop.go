@@ -116,6 +116,27 @@ func (g *group) mayAnswer(m *member) bool {
 		(m.reachable() || g.now()-m.peer.ViewSince() < flapWait)
 }
 
+// outgoing reports whether only its removal is left of a replica's move. From then on it is sent no
+// entries, so that it cannot tell a quiet group from one that has gone on without it.
+func (g *group) outgoing(m *member) bool {
+	return (m == nil || m.Learner && !g.wants(m.Node)) && !g.config.Deleted
+}
+
+// movedAway reports whether this replica is outgoing, and has a file that would pass for a tenant's.
+func (g *group) movedAway() bool {
+	return g.outgoing(g.members.find(g.replica)) && !g.config.System() && !g.file.Unusable()
+}
+
+// hurryRemovals has the files of removed replicas go before their nodes stop. Both sides speak, since
+// a replica may have missed its demotion, and a new leader knows nothing of earlier removals.
+func (g *group) hurryRemovals() {
+	if g.lead != nil {
+		g.lead.notifyEvicted()
+	} else if g.movedAway() {
+		g.broadcast(wire.Probe{})
+	}
+}
+
 // hasMoreToTell reports whether a peer, which may be nil, was in the middle of a stop when last heard.
 func hasMoreToTell(p *peers.Peer) bool {
 	return p != nil && p.Says(wire.FlagLeaving) && !p.Says(wire.FlagToldAll)
@@ -136,12 +157,13 @@ func (e *Engine) tickStop() {
 		if g.state != running || !e.serving() {
 			continue
 		}
+		g.hurryRemovals()
 		if g.members.quorum(g.mayAnswer) {
 			// A replica that is undecided may yet come to lead, and have news for the others.
 			telling = telling || g.lead != nil && g.lead.hasNews() ||
 				g.undecided(g.atStop.last, g.log.Hard().Term)
 			listening = listening || g.log.Applied() < min(g.atStop.last, g.log.Last()) ||
-				g.isShort(g.log.Applied())
+				g.isShort(g.log.Applied()) || g.movedAway()
 		}
 		peerLeaving = peerLeaving || g.members.any(func(m *member) bool {
 			return hasMoreToTell(m.peer) && (m.reachable() || g.mayAnswer(m))
@@ -181,9 +203,12 @@ func (e *Engine) markLeftBehind() {
 		if g.state != running || g.lead == nil || g.activeAt < 0 {
 			continue
 		}
-		for i := range g.members {
-			if m := &g.members[i]; m.lacks(g.log.Commit()) && !m.Learner && !m.absent && m.held() {
-				m.peer.LeaveBehind(true)
+		for _, ms := range []members{g.members, g.lead.evicted} {
+			for i := range ms {
+				m := &ms[i]
+				if m.lacks(g.log.Commit()) && (!m.Learner || g.outgoing(m)) && !m.absent && m.held() {
+					m.peer.LeaveBehind(true)
+				}
 			}
 		}
 	}
@@ -194,11 +219,11 @@ func (m *member) lacks(index uint64) bool {
 	return m.peer != nil && !m.damaged && min(m.commit, m.matched) < index
 }
 
-// hasNews reports whether a follower has yet to hear of a commit, made or to come.
+// hasNews reports whether a follower has yet to hear of a commit, made or to come, or of its removal.
 func (l *leader) hasNews() bool {
 	g := l.g
-	return g.proposals.unproposed > 0 || g.log.Applied() < l.last ||
-		g.members.any(func(m *member) bool { return m.lacks(l.last) && g.mayAnswer(m) })
+	return g.proposals.unproposed > 0 || g.log.Applied() < l.last || l.evicted.any(g.mayAnswer) ||
+		g.members.any(func(m *member) bool { return (m.lacks(l.last) || g.outgoing(m)) && g.mayAnswer(m) })
 }
 
 // waitedInVain reports whether the stop of a node that began to leave then has not heard all that it
@@ -257,7 +282,11 @@ func (e *Engine) drain() {
 			continue
 		}
 		inDoubt += bit(g.log.Commit() < min(g.atStop.last, g.log.Last()) || e.receiver.Has(g.id))
-		e.stop.behind += bit(g.waitedInVain(e.stop.leftAt))
+		if g.movedAway() {
+			e.loop.Logger.Warn("a replica is moving away, and its file here may lack the latest writes; "+
+				"use those of the other nodes", "database", g.config.Name)
+		}
+		e.stop.behind += bit(g.movedAway() || g.waitedInVain(e.stop.leftAt))
 	}
 	if inDoubt > 0 {
 		e.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+

@@ -97,28 +97,6 @@ func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
 	}))
 }
 
-// The group has removed c, and all stop before its leader has told it so.
-func TestStopDuringAMoveLeavesNoOldFile(t *testing.T) {
-	knownbug.Expect(t, "stop-during-a-move-leaves-an-old-file", firstBreach(t, func(s *scene) error {
-		s.awaitSilence()
-		s.move(s.a, s.a, s.b, s.d)
-		s.until("c to be removed", func() bool {
-			config := s.status(s.a).Config
-			return config.MemberAt(s.c.name) == nil
-		})
-		s.expect(s.write(s.a), nil)
-		engine := s.c.process.engine
-		s.shutDown(s.a, s.b, s.c, s.d)
-		for _, n := range []*node{s.a, s.b, s.c, s.d} {
-			s.until(n.name+" to stop", func() bool { return n.process == nil })
-		}
-		if file := s.plainFile(s.c); engine.Unfinished() == nil && file != nil && file != s.db.tip {
-			return errors.New("the stop was clean, and the file lacks an acknowledged write")
-		}
-		return nil
-	}))
-}
-
 // c has room for what it has missed many times over, but not for a second copy of the file.
 func TestReplicaThatMissedLittleCatchesUpInLittleRoom(t *testing.T) {
 	var broken error

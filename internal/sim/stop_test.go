@@ -613,3 +613,77 @@ func TestStopJustAfterAStartListensForItsLeaders(t *testing.T) {
 		s.awaitStop(s.c)
 	})
 }
+
+// writeAfterRemoving moves c's replica to d, and has a take a write of which c is told nothing.
+func (s *scene) writeAfterRemoving() {
+	s.move(s.a, s.a, s.b, s.d)
+	s.until("c to be removed", func() bool {
+		config := s.status(s.a).Config
+		return config.MemberAt(s.c.name) == nil
+	})
+	s.expect(s.write(s.a), nil)
+}
+
+// leavesNoOldFile stops some nodes, c among them, and requires that to be clean and prompt.
+func (s *scene) leavesNoOldFile(nodes ...*node) {
+	began := s.now
+	s.shutDown(nodes...)
+	s.awaitExit(nodes...)
+	s.check(s.now-began < 2*time.Second, "the stop has waited in vain")
+	file := s.plainFile(s.c)
+	s.check(file == nil || file == s.db.tip, "c has left a file that lacks an acknowledged write")
+}
+
+// The group has removed c, and all stop before its leader has told it so.
+func TestStopDuringAMoveLeavesNoOldFile(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.writeAfterRemoving()
+		s.leavesNoOldFile(s.a, s.b, s.c, s.d)
+	})
+}
+
+// The leader that removed c has not reached it, and its successor knows of nobody to tell.
+func TestStopOfARemovedReplicaAsksItsGroup(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.link(s.a, s.c).drops = containing("Removed")
+		s.writeAfterRemoving()
+		s.transfer(s.a, s.b)
+		s.leavesNoOldFile(s.c)
+		s.link(s.a, s.c).drops = nil
+	})
+}
+
+// c has been sent no entry since the move began, and takes itself for a voter.
+func TestStopTellsAReplicaThatHasMissedItsWholeMove(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.link(s.a, s.c).drops = containing("Msg", "Removed")
+		s.writeAfterRemoving()
+		s.terminate(s.a, s.b, s.c, s.d)
+		s.link(s.a, s.c).drops = containing("Msg")
+		s.leavesNoOldFile(s.a, s.b, s.c, s.d)
+		s.link(s.a, s.c).drops = nil
+	})
+}
+
+func TestStopOfAReplicaThatNeverHearsOfItsRemovalIsNotClean(t *testing.T) {
+	for _, missed := range []string{"nothing else", "Msg"} {
+		perform(t, func(s *scene) {
+			s.awaitSilence()
+			for _, n := range []*node{s.a, s.b, s.d} {
+				s.link(n, s.c).drops = containing("Removed", missed)
+			}
+			s.writeAfterRemoving()
+			if missed == "Msg" {
+				s.terminate(s.a, s.c) // only the leader knows, and says so as it stops
+				s.shutDown(s.a)
+			}
+			s.expectUnfinished(s.c)
+			for _, n := range s.nodes {
+				s.link(n, s.c).drops = nil
+			}
+		})
+	}
+}
