@@ -21,6 +21,7 @@ unless a row says otherwise.
 | A restarted node may wait for one that is down, though a majority is up | It may be on an old disk, and is promised not to vote then. Status names the wait, and `flotilla node confirm` ends it. [The cases](bug-loss1-old-disk-votes-without-a-witness.md). One that takes only a dead node and an ordinary restart is a [known issue](bug-last-node-to-stop-waits-for-a-dead-one.md), as is one [after a full disk](bug-full-disk-leaves-no-witness.md) |
 | With one node down and a second full, a database may take no write until either is mended | Two of its three replicas cannot take it. It is refused, and loses nothing. That reads can stop too is a [known issue](bug-full-follower-waits-for-an-absent-one.md) |
 | Within a user's or a group's quota, a node has no reserve | What is promised goes by the room on the disk, as its file system shows it. A quota that is used up [counts as a full disk](bug-quota-ends-the-node.md), like space that another program has taken. No real quota was tried |
+| A removal or a purge [does not notice](bug-removal-trusts-a-lagging-majority.md) that both remaining files have rotted, and a removal does not wait for Flotilla's own databases to be level | Harm takes a second fault, on a replica that remains, and the promise is for one. A removed node deletes nothing, and `flotilla db verify` finds such rot beforehand |
 | Salvage cannot join one disk's file with another's log | Every acknowledged write is promised from two sound copies, and a replica without a file is not one |
 | A lone `COMMIT` after a call that never arrived commits without that call's statements | It commits what the transaction has. [No node can know of the rest](bug-wrong2-lone-commit-after-a-lost-call.md), and `ROLLBACK` asks safely |
 | After a `ROLLBACK` that was refused, `COMMIT` still speaks of that transaction if the call that was to begin the next one never arrived, or [found no room](bug-busy-node-refuses-without-the-baton.md) and was too long to tell from a question | A stream cannot be asked about a transaction that was sent whole, nor go on with one whose `BEGIN` failed, and the guide says so. Tried: a batch of `BEGIN`, 1,000 inserts and `COMMIT` got `OUTCOME_UNKNOWN` and did not run, and a lone `COMMIT` then succeeded, for the earlier transaction |
