@@ -45,10 +45,14 @@ func (r *remote) copyAll(
 		collect: func(string, struct{}) error { return nil },
 	}.run(ctx, r, names)
 	s.Failed = len(names) - s.Copied - s.Present - s.Skipped - s.Unknown
-	if err != nil {
-		return s, err
+	if err == nil {
+		return s, someFailed(failed, len(names))
 	}
-	return s, someFailed(failed, len(names))
+	if s.Unknown > 0 && !client.Uncertain(err) { // the job stopped at another database than those
+		err = fmt.Errorf("%w\nOUTCOME_UNKNOWN: %s may have been copied",
+			err, plural(s.Unknown, "database"))
+	}
+	return s, err
 }
 
 // sentence returns a sentence about some databases to append to a summary, unless there are none.
