@@ -14,8 +14,11 @@ had been handed 40 leaders; the few rounds of both suggest that they were short 
 For the same reason one disk that stays slow can keep its leaders meanwhile, and hold back the rest. The disks, which answered up to 0.26 s late, may have had a part.
 
 **What was tried.** Three fixes: for [the balancer](bug-balancer-swamps-a-disk-that-caught-up.md), [late refusals](bug-slow-disk-refuses-after-a-second.md)
-and [the pace of checkpoints](bug-recovered-disk-keeps-its-lowest-pace.md). The next thing to try is to forget that a node was behind once its syncs are quick again and
-nobody rations. The 6 s for which a cold start is waited out (`database/diskwait.go`) stay: they probably give the longest refusals, of 6 to 8 s, but
+and [the pace of checkpoints](bug-recovered-disk-keeps-its-lowest-pace.md). A fourth was built and not kept: the balancer forgot that a node had been behind
+once its syncs had been quick for 20 s. In run I it then moved 71 leaders in the 100 s after the recovery, against none in G, but 8,525 writes were refused after the
+first minute, which is 1.4%. The nodes still had 700 MB each to checkpoint, and began to ration again. So the backlog may matter more than where the leaders are.
+
+The 6 s for which a cold start is waited out (`database/diskwait.go`) stay: they probably give the longest refusals, of 6 to 8 s, but
 over ten minutes those are fewer than a hundredth, and a cold start on sound disks needs them.
 
 **Test.** `survey.TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered` shows that the leaders stay. It does not show the refusals.
@@ -50,7 +53,22 @@ disks shared two CPUs, and the disks' blocks lay compressed in a file on a share
 - On sound disks (in memory, 1,000 firms at a fifth of the size), the last build refused nothing in 50 s of month end, and 53 calls in the cold 5 s before. We have no such run of the earlier code to set beside it.
 - With the balancer's fix the simulator passed 3,000 fresh seeds, 1,300 of them on the last build, and that of the control plane 12.
 
-A tester of those fixes used five nodes with disks of 300 operations and 6 MiB a second, 500 small firms, 35 s of overload, and then a tenth of that load.
+Two more runs had later code, on a machine that others used too. I has the fourth attempt.
+
+| | Bar | I | J |
+|---|---|---|---|
+| Commit | | fb62c3a | 2855dab |
+| Acknowledged a second | | 9,150 | 9,792 |
+| Least share acknowledged in 10 s | 10% | 30.4% | 14.7% |
+| p99 of refusals | 1 s | 0.11 s, and **1.15 s** after the recovery | 0.18 s |
+| Longest wait of a firm | 15 s | 3.8 s | 7.8 s |
+| Elections | 0 | 0 | 0 |
+| Unknown outcomes | | 0 | 35 |
+| Last refusal after the load fell to 1,000/s | 60 s | | 2 s |
+| Last refusal after the disks recovered | 60 s | **99 s, the end** | |
+| Audit | passes | passed | passed |
+
+A tester of the first three fixes used five nodes with disks of 300 operations and 6 MiB a second, 500 small firms, 35 s of overload, and then a tenth of that load.
 
 - A drain, a rolling restart, and the failovers from a killed node and from a stalled disk all completed.
 - A node that was killed and restarted just after the overload still led nothing after 60 s. Before the fixes the cell was even after 11 s, and with them but no overload after 18 s.
