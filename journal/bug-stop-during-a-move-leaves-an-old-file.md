@@ -23,7 +23,7 @@ A replica that has missed its demotion, and whose remover is not stopping with i
 [a node that was cut off](bug-cut-off-node-stops-with-an-old-file.md).
 
 **Test.** `sim.TestStopDuringAMoveLeavesNoOldFile`, `TestStopOfARemovedReplicaAsksItsGroup`, `TestStopTellsAReplicaThatHasMissedItsWholeMove` and
-`TestStopOfAReplicaThatNeverHearsOfItsRemovalIsNotClean`. With real processes, stopped 0.05 to 1 s into a drain, 8 of 19 stops left an old file behind exit 0
+`TestStopOfAReplicaThatNeverHearsOfItsRemovalIsNotClean`. With real processes, stopped 0.05 to 1 s into a drain, 9 of 19 stops left an old file behind exit 0
 before the fix. After it none of 54 did, and all of them exited 0.
 
 **Cost.** A node that stops with a demoted replica, and cannot have it removed in 3 s, exits 75 even if that file happens to be level.

@@ -630,8 +630,10 @@ func (s *scene) leavesNoOldFile(nodes ...*node) {
 	s.shutDown(nodes...)
 	s.awaitExit(nodes...)
 	s.check(s.now-began < 2*time.Second, "the stop has waited in vain")
-	file := s.plainFile(s.c)
-	s.check(file == nil || file == s.db.tip, "c has left a file that lacks an acknowledged write")
+	for _, n := range nodes {
+		file := s.plainFile(n)
+		s.check(file == s.db.tip || n == s.c && file == nil, n.name+" lacks an acknowledged write")
+	}
 }
 
 // The group has removed c, and all stop before its leader has told it so.
@@ -639,6 +641,10 @@ func TestStopDuringAMoveLeavesNoOldFile(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.awaitSilence()
 		s.writeAfterRemoving()
+		for _, n := range s.nodes {
+			n.call(func(p *process) { p.engine.Leave() })
+		}
+		s.run(20 * time.Millisecond) // for each to hear that the others leave, and little more
 		s.leavesNoOldFile(s.a, s.b, s.c, s.d)
 	})
 }
