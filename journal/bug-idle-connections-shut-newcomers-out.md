@@ -14,4 +14,5 @@ After calls of a few bytes it was served.
 
 **Test.** `api.TestIdleConnectionsOffTheFastPathMakeRoom`.
 
-**Cost.** At a crowded node, a call can cross the closing of its connection, as it could on the fast path. An idle WebSocket still keeps its place.
+**Cost.** At a crowded node, a call can cross the closing of its connection, as it could on the fast path. One whose head has come
+only in part can get a plain 400, and does not run. An idle WebSocket still keeps its place.

@@ -15,4 +15,5 @@ What is sent and not acknowledged, and what is received and not read, is still f
 **Test.** `fastpath.TestTheKernelKeepsLittleForAClientThatDoesNotRead`.
 
 **Cost.** A result counts against its database's share until its client has read nearly all of it. On loopback an export of 40 MB and a result of 27 MB
-took no longer. No other network was measured.
+took no longer. No other network was measured. The time to read a result, 30 s and 4 s for each MiB, now covers what the kernel used to take: a client that
+reads 3 MB at 55 KB/s, or 400 KB at 9 KB/s, got all of it before and is now cut off. At 80 KB/s it gets the 3 MB. Exports at all those rates still finish.

@@ -27,6 +27,7 @@ unless a row says otherwise.
 | After a `ROLLBACK` that was refused, `COMMIT` still speaks of that transaction if the call that was to begin the next one never arrived, or [found no room](bug-busy-node-refuses-without-the-baton.md) and was too long to tell from a question | A stream cannot be asked about a transaction that was sent whole, nor go on with one whose `BEGIN` failed, and the guide says so. Tried: a batch of `BEGIN`, 1,000 inserts and `COMMIT` got `OUTCOME_UNKNOWN` and did not run, and a lone `COMMIT` then succeeded, for the earlier transaction |
 | A column's name that is not UTF-8 is shown with U+FFFD | Only an imported schema can have one. Its values are right, and [one that is not UTF-8 fails its statement](bug-text-that-is-not-utf8-is-changed.md). No request can spell that name, so an error would leave no plain way to read its table |
 | A socket stays open until its next check after its token is revoked | It runs no SQL meanwhile |
+| Idle WebSockets with good tokens can fill a node, and never make room | The promise is a bound, past which connections wait to be accepted. One database gets a third of it, and a socket that is closed would lose its streams. Tried under TLS: with 500 sockets in 500 places a newcomer waited, and another was served once one had left |
 | `PRAGMA integrity_check` can fail on a `CHECK`, or on a `STRICT` virtual column's type, that held only while a value came straight from `json()`, or on a `CHECK` with an unknown collation | What is promised is SQLite's own answers, and a plain file that it opens. Stock SQLite 3.40 takes all three and fails alike; libSQL's engine (3.45.1) does with the first two, and refuses the third. No stored value is lost and no index is wrong; reading that virtual column, or writing the table with that collation, gives an error. Such databases were vacuumed, exported, imported and salvaged |
 | `PRAGMA max_page_count` gives 4294967294 beside an open write transaction, or after a long read | As in SQLite, it is a setting of the connection, and those that only read have no limit. What is promised is that `max_size` caps the database. That was tried: a write after a long read gets `SQLITE_FULL` like any other |
 | With foreign keys off, `ALTER COLUMN` can leave orphans | So can any statement, in SQLite too |

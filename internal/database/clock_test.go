@@ -1,6 +1,7 @@
 package database
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -43,4 +44,28 @@ func TestAFloorEndsTheTransactionsOfTheTokensBelowIt(t *testing.T) {
 	a.expect("NOT_APPLIED", "COMMIT")
 	a.expect("ok ok ok", "ROLLBACK", "BEGIN", insertThree)
 	a.expect("ok 1,3", "COMMIT", all)
+}
+
+// overtaken returns a client whose token is revoked by a floor of 200 while its next call runs.
+func overtaken(t *testing.T) *client {
+	var clock *auth.Clock
+	var rise atomic.Bool
+	clock = auth.NewClock(func() int64 {
+		if rise.Swap(false) { // a new token's date is looked at once it has passed the cut-off
+			clock.SetFloor(200)
+		}
+		return 1000
+	})
+	h := withTable(t, Options{Clock: clock, TransactionTimeout: time.Hour})
+	h.set(func() { h.settings.NotBefore = 100 })
+	rise.Store(true)
+	return &client{h: h, call: Call{IssuedAt: 100}}
+}
+
+func TestAFloorThatRisesDuringACallEndsItsTransaction(t *testing.T) {
+	a := overtaken(t)
+	a.expect("ok ok", "BEGIN", insertTwo)
+	a.call.IssuedAt = 200
+	a.expect("NOT_APPLIED", "COMMIT")
+	a.h.expect("1", all)
 }

@@ -22,6 +22,7 @@ type job struct {
 	staysInLine bool   // it cannot overtake, or has run and cannot do so again
 	unrecorded  []byte // the result from a reader, which only the writer can record under its key
 	ended       ending // of its baton's transaction, if that was looked up
+	cutoff      int64  // from before its token was checked, since the floor can rise while it runs
 
 	held     bool // for dispatchSafely
 	answered atomic.Bool

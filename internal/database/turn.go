@@ -87,6 +87,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	if j.newerThan(t.cutoff(t.settings)) && t.confirmFirst(j) {
 		return
 	}
+	j.cutoff = t.cutoff(t.settings)
 	if r, bad := t.refuseToken(j, t.settings); bad {
 		t.answer(j, r)
 		return
