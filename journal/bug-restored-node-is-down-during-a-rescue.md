@@ -15,6 +15,7 @@ and its replicas and stale ones were majorities. Other writes that only A and B 
 named as lost too, and then its disk never votes again. A rescue of the directory already asked as much, and so did every rescue after one.
 
 For A to refuse tokens would not do, since C may lead with its vote. For A to go on waiting would take a new record in its log, and stop nodes that were merely down.
+A node that answers from an empty directory [gets past the rule](bug-restored-volume-is-away-during-a-rescue.md).
 
 **Test.** `simulation.TestNoRescueEndsAWaitBeforeItBegins`.
 

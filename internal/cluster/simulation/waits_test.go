@@ -256,3 +256,49 @@ func TestNoRescueEndsAWaitBeforeItBegins(t *testing.T) {
 		t.Fatal("no database leaves a node to spare")
 	})
 }
+
+// The same node runs on an empty directory during the rescue, and then gets its volume back.
+func TestNoRescueEndsTheWaitOfAVolumeThatIsAway(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 9, func(w *world) {
+		names := w.fill(20)
+		w.settle()
+		top := w.topology()
+		for _, name := range names {
+			r, err := w.any().node.Lookup(w.t.Context(), name)
+			must(t, err)
+			lost, systems := r.Nodes[1:], topology.Union(top.Root.Nodes, top.ShardFor(name).Nodes)
+			i := slices.IndexFunc(w.machines, func(m *machine) bool {
+				return !slices.Contains(systems, m.name) && !slices.Contains(r.Nodes, m.name)
+			})
+			if i < 0 {
+				continue
+			}
+			p, m, witness := w.running(w.byName[r.Nodes[0]]), w.machines[i], w.byName[lost[0]]
+			w.kill(m, witness, w.byName[lost[1]])
+			<-m.last.ended
+			fs, of, incarnation, replicas := m.fs, m.cluster, m.incarnation, m.replicas
+			w.locked(func() { w.format(m) })
+			w.start(m)
+			time.Sleep(10 * time.Second)
+			_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
+			w.kill(m)
+			<-m.last.ended
+			volume := topology.Identity{Node: witness.name, Incarnation: witness.incarnation}
+			w.locked(func() {
+				m.fs, m.cluster, m.incarnation, m.replicas = fs, of, incarnation, replicas
+				m.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)}
+			})
+			w.start(m)
+			time.Sleep(10 * time.Second)
+			var broken error
+			if top = w.topology(); err == nil && top.Disowns(volume) && w.running(m).clock.Floor() == 0 &&
+				!top.Disowns(topology.Identity{Node: m.name, Incarnation: incarnation}) {
+				broken = errors.New("the disk that a volume waits for is given up, and no token revoked")
+			}
+			knownbug.Expect(t, "restored-volume-is-away-during-a-rescue", broken)
+			return
+		}
+		t.Fatal("no database leaves a node to spare")
+	})
+}
