@@ -13,7 +13,7 @@ and a rescue gave a database without the 200 writes. When the third node came ba
 **Fix.** Both wait until a majority of the voters have logs as up to date as the best that was seen at the start (`Lagging` in `remote/inventory.go`, `Level` in
 `proof/standing.go`), and are refused otherwise. No file is read, and only databases whose logs differ are woken. `--lost` and `--last-copies` skip the wait.
 Rot in both remaining files is still not noticed, and Flotilla's own databases are not waited for in a removal. A removed node deletes nothing, so it can be salvaged.
-Nor is there a wait [beside a replica that is known to be damaged](bug-removal-trusts-one-sound-file.md).
+The wait [beside a replica that is known to be damaged](bug-removal-trusts-one-sound-file.md) came later.
 
 **Test.** `simulation.TestNoCopyIsGivenUpWhileOnlyOneOtherHasTheLastWrites`.
 

@@ -76,6 +76,7 @@ type Standing struct {
 
 	nodes     []string // where the group is known or hinted to be
 	published bool     // some copy knows that the group's creation succeeded
+	logs      []Copy   // of the voters, damaged or not
 
 	// Of the voters: those whose replica is there, those of them that are not damaged, and those
 	// whose node is silent.
@@ -138,6 +139,7 @@ func (s *Standing) count(m multiraft.Member, n Node, copies []Copy) {
 	switch {
 	case i >= 0:
 		s.present++
+		s.logs = append(s.logs, copies[i])
 		if !copies[i].Damaged {
 			s.sound++
 		}
@@ -168,12 +170,12 @@ func (s *Standing) SoundAt(node string) bool {
 }
 
 // Level reports whether a majority of the voters have, in sound copies, all the writes that had been
-// acknowledged by an earlier standing, which must have had a majority of sound copies. One of those
-// had each write, and so has every log that is as up to date as all of them.
+// acknowledged by an earlier standing, which must have had a majority. One of those logs had each
+// write, and so has every log that is as up to date as all of them.
 func (s *Standing) Level(earlier *Standing) bool {
-	level, logs := 0, earlier.soundVoters()
-	for _, c := range s.soundVoters() {
-		if !slices.ContainsFunc(logs, func(other Copy) bool {
+	level := 0
+	for _, c := range s.logs {
+		if !c.Damaged && !slices.ContainsFunc(earlier.logs, func(other Copy) bool {
 			return cmp.Or(cmp.Compare(c.LastTerm, other.LastTerm),
 				cmp.Compare(c.LastIndex, other.LastIndex)) < 0
 		}) {
@@ -181,13 +183,6 @@ func (s *Standing) Level(earlier *Standing) bool {
 		}
 	}
 	return s.majority(level)
-}
-
-func (s *Standing) soundVoters() []Copy {
-	return slices.DeleteFunc(slices.Clone(s.Copies), func(c Copy) bool {
-		m := s.Config.Member(c.Replica)
-		return m == nil || m.Learner || m.Node != c.Node
-	})
 }
 
 // Published reports whether any copy knows that the group's creation succeeded.

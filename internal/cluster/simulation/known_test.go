@@ -135,30 +135,3 @@ func TestClocksThatWereAheadSpoilNoTokenAfterARevocation(t *testing.T) {
 		})
 	}
 }
-
-// The one file that is left may have rot that nothing has read yet.
-func TestNoCopyIsPurgedWhileOnlyOneOtherIsSound(t *testing.T) {
-	t.Parallel()
-	simulate(t, 1, 5, func(w *world) {
-		g := w.groups[w.any().create("acme")]
-		w.settle()
-		var followers []*machine
-		var id string
-		w.locked(func() {
-			for _, node := range g.config.Nodes() {
-				if m := w.byName[node]; m != g.leader {
-					followers = append(followers, m)
-				}
-			}
-			followers[0].replicas[g.id].damaged = true
-			g.due = true // so that the group does not replace the other
-			w.setAside(followers[1], followers[1].replicas[g.id], "its log is gone")
-			id = followers[1].aside[0].ID
-		})
-		var broken error
-		if p := w.any(); p.node.Purge(p.ctx, followers[1].name, id, false) == nil {
-			broken = errors.New("a copy was purged beside one sound replica and one damaged")
-		}
-		knownbug.Expect(w.t, "removal-trusts-one-sound-file", broken)
-	})
-}

@@ -183,8 +183,18 @@ func TestADatabaseWithADamagedLeaderIsNotTakenToServe(t *testing.T) {
 			if err == nil || strings.Contains(err.Error(), "needs no rescue") == leads {
 				t.Errorf("the damaged replica leads: %v; the rescue: %v", leads, err)
 			}
-			if err := p.node.Remove(p.ctx, gone.name, nil); (err != nil) != leads {
+			// Beside a sound leader, the removal only waits for a second sound file.
+			err = p.node.Remove(p.ctx, gone.name, nil)
+			if err == nil || strings.Contains(err.Error(), "last writes") == leads {
 				t.Errorf("the damaged replica leads: %v; the removal: %v", leads, err)
+			}
+			w.locked(func() {
+				for _, node := range r.Nodes[1:] {
+					w.byName[node].replicas[r.Group].damaged = false
+				}
+			})
+			if err := p.node.Remove(p.ctx, gone.name, nil); err != nil {
+				t.Errorf("the damaged replica led: %v; the removal after its repair: %v", leads, err)
 			}
 		})
 	}
@@ -236,6 +246,36 @@ func TestNoCopyIsGivenUpWhileOnlyOneOtherHasTheLastWrites(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The one file that is left may have rot that nothing has read yet.
+func TestNoCopyIsPurgedWhileOnlyOneOtherIsSound(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		g := w.groups[w.any().create("acme")]
+		w.settle()
+		var followers []*machine
+		var id string
+		w.locked(func() {
+			for _, node := range g.config.Nodes() {
+				if m := w.byName[node]; m != g.leader {
+					followers = append(followers, m)
+				}
+			}
+			followers[0].replicas[g.id].damaged = true
+			g.due = true // so that the group does not replace the other
+			w.setAside(followers[1], followers[1].replicas[g.id], "its log is gone")
+			id = followers[1].aside[0].ID
+		})
+		p := w.any()
+		if p.node.Purge(p.ctx, followers[1].name, id, false) == nil {
+			w.t.Fatal("a copy was purged beside one sound replica and one damaged")
+		}
+		w.locked(func() { followers[0].replicas[g.id].damaged = false })
+		if err := p.node.Purge(p.ctx, followers[1].name, id, false); err != nil {
+			w.t.Errorf("once that one has been repaired: %v", err)
+		}
+	})
 }
 
 func TestARescueListsNoDatabaseThatTakesALaterToken(t *testing.T) {
