@@ -135,3 +135,40 @@ func TestClocksThatWereAheadSpoilNoTokenAfterARevocation(t *testing.T) {
 		})
 	}
 }
+
+// The one file that is left may have rot that nothing has read yet.
+func TestNoCopyIsPurgedWhileARescuedReplicaIsAlone(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		group := w.any().create("acme")
+		w.settle()
+		var keeper *machine
+		var id string
+		w.locked(func() {
+			g := w.groups[group]
+			g.due = true // so that the group replaces neither
+			for _, node := range g.config.Nodes()[1:] {
+				keeper = w.byName[node]
+				w.setAside(keeper, keeper.replicas[group], "its log is gone")
+				id = keeper.aside[0].ID
+			}
+		})
+		p := w.any()
+		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: "acme"}, "", nil); err != nil {
+			w.t.Fatal(err)
+		}
+		var voters int
+		w.locked(func() {
+			g := w.groups[group]
+			g.due, voters = true, g.config.Voters()
+		})
+		if voters != 1 {
+			w.t.Fatalf("the rescued database has %d voters", voters)
+		}
+		var broken error
+		if p.node.Purge(p.ctx, keeper.name, id, false) == nil {
+			broken = errors.New("a copy was purged while its database had one replica")
+		}
+		knownbug.Expect(w.t, "purge-trusts-a-rescued-replica", broken)
+	})
+}
