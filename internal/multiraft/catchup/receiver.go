@@ -498,7 +498,11 @@ func (rc *Receiver) LogPiece(group uint64, p *peers.Peer, piece wire.LogPiece) {
 // FilePiece takes a part of a file.
 func (rc *Receiver) FilePiece(group uint64, piece wire.FilePiece) {
 	r := rc.answered(group, piece.ID)
-	if r == nil || piece.Offset != r.offset || r.file != nil && r.file.Index != piece.Copy.Index {
+	if r == nil || piece.Offset != r.offset {
+		return
+	}
+	if r.file != nil && r.file.Index != piece.Copy.Index {
+		rc.end(r) // a repeated pull has pinned another file, which would answer every further one
 		return
 	}
 	if r.file == nil {
