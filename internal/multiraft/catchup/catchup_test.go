@@ -521,3 +521,48 @@ func TestAFileGoesOnFromWhereItWas(t *testing.T) {
 		t.Errorf("%d bytes have come for a file of %d", arrived, size)
 	}
 }
+
+// slowLeader has its file awaited until the test says so.
+type slowLeader struct {
+	*leader
+	waiting []func(error)
+}
+
+func (l *slowLeader) AwaitFile(_ bool, done func(error)) { l.waiting = append(l.waiting, done) }
+
+// The first pull comes twice, and a write lands between the two files that it pins. The receiver
+// begins with the later one, and the sender goes on with the earlier.
+func TestARepeatedPullThatPinsTwoFilesDoesNotStallARecovery(t *testing.T) {
+	k := newLink(t)
+	l := &slowLeader{leader: k.found(1, 3*chunk, false)}
+	repeated, lost := false, false
+	k.carry = func(it wire.Item) []wire.Item {
+		if _, ok := it.Body.(wire.FilePiece); ok && !lost {
+			lost = true
+			return nil
+		}
+		pull, ok := it.Body.(wire.Pull)
+		if !ok {
+			return []wire.Item{it}
+		}
+		if k.sender.Pull(l, k.from.peer, it, pull); !repeated {
+			repeated = true
+			k.sender.Pull(l, k.from.peer, it, pull)
+		}
+		for _, done := range l.waiting {
+			done(nil)
+			l.write(1, 10)
+		}
+		l.waiting = nil
+		return nil
+	}
+	for range 60 {
+		k.offer(1, wire.PriorityQuiet)
+		k.run(OfferEvery)
+	}
+	k.wantLevel()
+	k.run(transferWait + time.Second)
+	if dirs, _ := k.to.Disk.List(datadir.Replicas); len(dirs) != 1 || !k.sender.Idle() {
+		t.Errorf("%d transfers and %v are left", len(k.sender.transfers), dirs)
+	}
+}
