@@ -142,7 +142,7 @@ func (n *node) removeLog() {
 func (n *node) replaceDisk(mem *disk.Mem) {
 	n.crash(true)
 	n.disk, n.forgetful, n.full = mem, true, false
-	n.served = nil
+	n.served, n.robbed = nil, nil
 	n.w.reckonLosses()
 }
 
@@ -228,9 +228,17 @@ func (w *world) loseFile() bool {
 		// The removal is not synced, so a power loss may bring a directory back without its hot file.
 		db.hotLost[n.index] = db.hotLost[n.index] || path.Base(name) == "hot" ||
 			slices.Contains(files, name+"/hot")
-		return n.disk.RemoveAll(name) == nil
+		return n.rob(name) == nil
 	}
 	return false
+}
+
+// rob removes a file or a directory behind the node's back.
+func (n *node) rob(name string) error {
+	if len(n.files(name+"/")) > 0 {
+		n.robbed = include(n.robbed, name)
+	}
+	return n.disk.RemoveAll(name)
 }
 
 // dir is how the names of the database's directories begin.

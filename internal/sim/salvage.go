@@ -254,10 +254,11 @@ func (p *process) checkRemoval(target string) {
 		id, ok := ownerOfFile(name)
 		switch {
 		case !ok:
-		case name == target || strings.HasPrefix(name, target+"/"):
-			going = include(going, id)
-		default:
+		case name != target && !strings.HasPrefix(name, target+"/"):
 			staying = include(staying, id)
+		case path.Base(name) != "hashes" || !slices.Contains(n.robbed, path.Dir(name)):
+			going = include(going, id)
+			n.robbed = slices.DeleteFunc(n.robbed, func(dir string) bool { return dir == path.Dir(name) })
 		}
 	}
 	for _, id := range going {

@@ -22,6 +22,9 @@ type volume struct {
 	logRotted bool
 	// served are the replicas that have spoken to their groups.
 	served []replicaID
+	// robbed are the replicas' directories that a fault has removed, and from which the node itself has
+	// removed nothing since. A power loss can bring back their hashes alone, which are no copy.
+	robbed []string
 }
 
 // unmounted is a node's real disk, while the node runs on a stand-in.
@@ -40,7 +43,7 @@ func (n *node) unmount(standIn *disk.Mem) {
 	n.makeRoom()
 	n.real = &unmounted{volume: n.volume}
 	n.disk, n.forgetful = standIn, true
-	n.served = nil
+	n.served, n.robbed = nil, nil
 	for _, db := range n.w.databases {
 		db.hurt = true
 	}
