@@ -167,6 +167,7 @@ checkers' own mistakes. `bugs.md` lists what the simulator found from then on.
   checked against the one of the replica that gave it. The new path must begin with all that the survivor had.
 - **What is owed is measured, not argued.** Now and then the checker cuts the power of a copy of each disk and runs salvage on
   it. If a fault may have cost a group its majority, salvage runs just before it and just after, and only the difference is excused.
+  Beside a file that has rotted, it [joins one disk's file with another's log](bug-simulator-misses-a-split-write.md) if it must.
 - **Removals are checked as they happen**, against the configurations that the checker has seen. It does not ask the engine's `Replaced`.
 - **Check the first step, not the harm.** Three planted bugs had passed 8,500 seeds, since each needs several more faults
   to reach a client. Now a vote is compared with the synced disk as it leaves, and a read or a blank replica's file with the frames that

@@ -17,7 +17,7 @@ import (
 
 // Whatever becomes of a group, each write that it has acknowledged must be on some disk in a form
 // that salvage can read. Only two things end that: the database's deletion, and faults that have
-// themselves destroyed every copy.
+// themselves destroyed every copy. Beside a file that has rotted, it may take two disks: see split.go.
 
 type replicaID struct{ group, replica uint64 }
 
@@ -25,6 +25,8 @@ type replicaID struct{ group, replica uint64 }
 type find struct {
 	replicaID
 	version *version
+	// index and term are those of the copy's last entry.
+	index, term uint64
 }
 
 // disks returns every disk that exists.
@@ -92,6 +94,7 @@ func (w *world) audit() {
 			}
 		}
 	}
+	var all []find
 	for _, mem := range w.disks() {
 		if len(due) == 0 {
 			break
@@ -99,12 +102,17 @@ func (w *world) audit() {
 		mem = mem.Clone()
 		mem.PowerLoss()
 		for _, f := range w.salvage(mem) {
+			all = append(all, f)
 			due = slices.DeleteFunc(due, func(h *history) bool {
 				return h.db.id == f.group && f.version.extends(h.owed())
 			})
 		}
 	}
 	for _, h := range due {
+		if h.joins(all) {
+			w.mark("write joined from two disks")
+			continue
+		}
 		w.failf("salvage: no disk has the acknowledged %v of %s", h.owed(), h.db.name)
 	}
 	w.mark("disks audited")
@@ -307,7 +315,7 @@ func (w *world) salvage(mem *disk.Mem) (finds []find) {
 		}
 		content, _ := disk.ReadFile(out, c.Path)
 		if v := w.databases[id.group-1].versionOf(content); v != nil {
-			finds = append(finds, find{id, v})
+			finds = append(finds, find{id, v, c.Index, c.Term})
 		} else if c.Sound() {
 			w.failf("salvage: %s, made of %s, has bytes that no write made", c.Path, c.Source)
 		}
