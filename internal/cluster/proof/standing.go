@@ -171,8 +171,9 @@ func (s *Standing) SoundAt(node string) bool {
 
 // Level reports whether a majority of the voters have, in sound copies, all the writes that had been
 // acknowledged by an earlier standing, which must have had a majority. One of those logs had each
-// write, and so has every log that is as up to date as all of them.
-func (s *Standing) Level(earlier *Standing) bool {
+// write, and so has every log that is as up to date as all of them. There must be at least so many
+// such copies, since a rescued group has one voter at first.
+func (s *Standing) Level(earlier *Standing, least int) bool {
 	level := 0
 	for _, c := range s.logs {
 		if !c.Damaged && !slices.ContainsFunc(earlier.logs, func(other Copy) bool {
@@ -182,7 +183,7 @@ func (s *Standing) Level(earlier *Standing) bool {
 			level++
 		}
 	}
-	return s.majority(level)
+	return s.majority(level) && level >= least
 }
 
 // Published reports whether any copy knows that the group's creation succeeded.

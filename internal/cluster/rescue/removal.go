@@ -122,7 +122,7 @@ func (r *rescue) needing(ctx context.Context, node string) ([]target, error) {
 	needy = slices.DeleteFunc(needy, func(t target) bool { return deletions[t.Group].Deleted })
 	if len(needy) == 0 && !givenUp {
 		var names []string
-		for _, group := range inv.Lagging(electing, live) {
+		for _, group := range inv.Lagging(electing, live, 1) {
 			names = append(names, groups[group].Name)
 		}
 		if len(names) > 0 {

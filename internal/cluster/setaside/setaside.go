@@ -197,7 +197,7 @@ func (sa *Copies) checkNotLast(ctx context.Context, a multiraft.SetAsideCopy) er
 		return fmt.Errorf("%w: its database is neither in service nor deleted, so this may be the "+
 			"last copy", outcome.ErrRefused)
 	}
-	if len(inv.Lagging(ctx, []uint64{a.Group})) > 0 {
+	if len(inv.Lagging(ctx, []uint64{a.Group}, min(2, len(sa.members.View().Nodes)))) > 0 {
 		return fmt.Errorf("%w: only one replica in service has its database's last writes, so this "+
 			"may be the last copy that is sound; try again later", outcome.ErrRefused)
 	}

@@ -278,6 +278,42 @@ func TestNoCopyIsPurgedWhileOnlyOneOtherIsSound(t *testing.T) {
 	})
 }
 
+func TestNoCopyIsPurgedWhileARescuedReplicaIsAlone(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		group := w.any().create("acme")
+		w.settle()
+		var keeper *machine
+		var id string
+		w.locked(func() {
+			g := w.groups[group]
+			g.due = true // so that the group replaces neither
+			for _, node := range g.config.Nodes()[1:] {
+				keeper = w.byName[node]
+				w.setAside(keeper, keeper.replicas[group], "its log is gone")
+				id = keeper.aside[0].ID
+			}
+		})
+		p := w.any()
+		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: "acme"}, "", nil); err != nil {
+			w.t.Fatal(err)
+		}
+		var voters int
+		w.locked(func() {
+			g := w.groups[group]
+			g.due, voters = true, g.config.Voters()
+		})
+		if voters != 1 {
+			w.t.Fatalf("the rescued database has %d voters", voters)
+		}
+		err := p.node.Purge(p.ctx, keeper.name, id, false)
+		w.locked(func() { voters = w.groups[group].config.Voters() })
+		if err == nil && voters == 1 {
+			w.t.Error("a copy was purged while its database had one replica")
+		}
+	})
+}
+
 func TestARescueListsNoDatabaseThatTakesALaterToken(t *testing.T) {
 	t.Parallel()
 	for _, refused := range []bool{true, false} {
