@@ -101,28 +101,40 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Bulk work that begins at once has small writes refused for some seconds](bug-bulk-work-that-begins-at-once.md)
 - [Bulk writers that read, or have waited, pass for small ones](bug-bulk-writers-escape-their-line.md)
 - [A node that was cut off exits 0 with files that lack writes](bug-cut-off-node-stops-with-an-old-file.md)
+- [A leader whose file has rotted keeps its database down, though the other two could go on](bug-damaged-leader-stands-in-the-way.md)
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
-- [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
+- [With one node dead, a disk that had no free block makes restarted nodes wait](bug-full-disk-leaves-no-witness.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
+- [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
 - [An import misses damage in some full-text tables](bug-import-misses-damage-in-some-full-text-tables.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
+- [A log that can be neither checkpointed nor spilled grows past its limit](bug-log-that-cannot-be-freed-keeps-growing.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
 - [After a broken connection, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [Text just below the smallest integer can leave an index on an expression behind](bug-number-below-all-integers-leaves-its-index.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
-- [A rescue that lets a restored node go on can undo a revocation](bug-rescue-that-ends-a-wait-undoes-revocations.md)
+- [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
+- [A restored volume that is away during a rescue can undo a revocation for a moment](bug-restored-volume-is-away-during-a-rescue.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
+- [After the end of a wait, a deleted database can take its name from a later one that has lost its majority](bug-revived-database-ousts-a-lone-successor.md)
+- [After a rescue that ends a wait, a deleted database can serve for some seconds](bug-revived-database-serves-for-some-seconds.md)
+- [A write that is running outlasts a revocation by a rescue](bug-running-write-outlasts-a-rescues-revocation.md)
 - [After a failed call, `@tursodatabase/serverless` runs the rest of a transaction outside it](bug-serverless-client-leaves-its-transaction.md)
 - [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
+- [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
 - [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
 - [After an old disk has been believed, the last copy of a lost write can be overwritten](bug-some-forks-go-unnoticed.md)
+- [A short read that is starved waits a minute, and is then told to do less](bug-starved-read-is-called-too-long.md)
+- [Stock SQLite finds rows missing from an index on JSONB of an edited text](bug-stock-sqlite-disagrees-with-an-index-on-edited-json.md)
 - [A token that is dated beyond any time that the cluster knows outlives a revocation](bug-token-dated-beyond-the-cluster.md)
+- [An open read-only transaction keeps a deleted database's space for half a minute](bug-transaction-keeps-a-deleted-databases-space.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](bug-unreadable-batches-in-two-logs.md)
+- [A database that was deleted without its replicas can return after 100,000 more deletions](bug-very-old-deletion-is-forgotten.md)
 - [The log of a node that waits for a witness grows past its limit if an entry in it has rotted](bug-waiting-node-outgrows-a-rotted-log.md)
 - [Some of SQLite is refused](bug-promise2-parts-of-sqlite-are-refused.md)
 - [A transaction whose repeated COMMIT was told NOT_APPLIED can appear after a rescue](bug-wrong15-repeated-commit-and-rescue.md)
@@ -245,16 +257,21 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Many databases' large writes have another's small ones refused](bug-bulk-writes-crowd-out-small-ones.md)
 - [A busy node refuses a large call with an HTTP error, which a client leaves its transaction for](bug-busy-node-refuses-without-the-baton.md)
 - [A node that had been confirmed waited again for a longer log](bug-confirmed-node-waits-again.md)
+- [Waiting transactions keep long names, in no account](bug-connections-keep-long-names.md)
+- [One token's connections kill a node](bug-connections-with-a-token-kill-a-node.md)
 - [Two seeds of the control plane's simulation failed through its model](bug-control-plane-model-false-alarms.md)
 - [After a crash of all nodes with clocks behind, a revoked token worked](bug-crash-forgets-the-time.md)
 - [Each crash in a row put a node's time another 10 s ahead](bug-crashes-add-up-to-a-later-time.md)
 - [No index could be made on a large table with many STORED columns from JSONB](bug-create-index-computes-all-stored-jsonb.md)
 - [In a cell of three, the two ends of a cut link created no database](bug-creation-across-a-cut-link.md)
+- [A socket's cursor takes many times what it is counted for](bug-cursors-take-more-than-they-count-for.md)
+- [A running node behind one cut link was removed as dead](bug-cut-link-passes-for-a-dead-node.md)
 - [A node with a damaged replica could crash as it started](bug-damaged-replica-crashes-the-start.md)
 - [Large calls with many arguments kill a node](bug-decoded-calls-are-in-no-account.md)
 - [Survivors forgot the deletions of their last second, and a rescue revived those databases](bug-deletion-forgotten-in-a-power-cut.md)
 - [A node with a full disk forgot deletions, and a rescue revived those databases](bug-deletion-forgotten-on-a-full-disk.md)
 - [A deposed leader called a good token revoked](bug-deposed-leader-refuses-a-good-token.md)
+- [A database without a majority was described as having a leader](bug-described-leader-has-no-majority.md)
 - [A node that was drained at once lost its last requests](bug-drained-node-falls-silent.md)
 - [DROP TABLE changed another table's rows in spite of its guard](bug-drop-table-reaches-others-by-a-detour.md)
 - [A dry run passed an ALTER COLUMN that the real run refused](bug-dry-run-skips-alter-columns-check.md)
@@ -264,23 +281,25 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A failed sync of the recorded time did not end the node](bug-failed-sync-of-the-time-is-ignored.md)
 - [After a rescue of the directory, a database that had a majority got 404](bug-false-404-after-a-rescue.md)
 - [After a shard had dropped rows of freed names, the first creation of a new name got 409](bug-false-409-for-a-new-name.md)
+- [A transaction misses a revocation by a rescue that comes during its call](bug-floor-that-rises-during-a-call.md)
 - [A follower that had skipped into a large write was sent a file that it could not use, for ever](bug-follower-skips-into-a-unit.md)
 - [Of two followers without room, only the one that could not skip was asked to](bug-follower-that-cannot-skip-is-the-only-one-asked.md)
 - [The last copy of a lost write was overwritten unless the old disk owned up](bug-fork-unnoticed-without-the-old-disks-word.md)
 - [Replicas whose committed histories differed were not noticed](bug-forked-histories-go-unnoticed.md)
-- [A write from the moment after a snapshot lost its last copy](bug-last-write-of-a-fork-is-overwritten.md)
 - [A founding that was cut short never ended](bug-founding-waits-for-witnesses.md)
 - [A full-text table with `secure-delete` went on finding deleted rows](bug-fts5-secure-delete-keeps-rows.md)
-- [A full disk ends reports and read-only transactions](bug-full-disk-ends-snapshots.md)
 - [A full disk ends reports whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-removed-replica.md)
+- [A full disk ends reports and read-only transactions](bug-full-disk-ends-snapshots.md)
 - [A node whose log was full at a power loss waited for a dead one](bug-full-log-leaves-no-witness.md)
-- [The log of a node that waited for a witness grew past its limit](bug-waiting-node-outgrows-its-log.md)
 - [A full response refused its batch's `ROLLBACK`, and later writes were lost](bug-full-response-refuses-its-rollback.md)
 - [With the Go driver, the rest of a transaction committed by itself](bug-go-driver-commits-the-rest.md)
 - [With the Go driver, the rest of a transaction committed by itself after a text with a `COMMIT`](bug-go-text-with-a-commit-frees-its-transaction.md)
+- [A good token commits what a revoked one has written](bug-good-token-commits-a-revoked-write.md)
 - [After half a surrogate pair, the rest of a transaction committed by itself](bug-half-a-pair-ends-a-transaction-unseen.md)
 - [A rescue that was held up gave up nodes that had returned](bug-held-up-rescue-gives-up-running-nodes.md)
+- [Idle connections shut newcomers out](bug-idle-connections-shut-newcomers-out.md)
 - [An import gave up on an index that was very slow to check](bug-import-gives-up-on-slow-expressions.md)
+- [An import did not check an index whose name the schema spells in two cases](bug-import-misses-an-index-named-in-another-case.md)
 - [An import did not notice damage under some indexes](bug-import-misses-damage-in-some-indexes.md)
 - [An import refused, or kept, index entries that another SQLite had computed otherwise](bug-import-of-another-sqlites-index.md)
 - [An import took a file whose virtual table was too damaged to open](bug-import-takes-a-virtual-table-that-does-not-open.md)
@@ -288,15 +307,20 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [An UPDATE left the index on a STORED column behind](bug-index-on-a-stored-column-falls-behind.md)
 - [An index on `jsonb_extract()` of an object or an array missed rows](bug-index-on-an-extracted-object.md)
 - [An index on json_array(a) missed rows that came from json()](bug-index-on-json-misses-rows.md)
+- [An import of many databases that is interrupted can omit `OUTCOME_UNKNOWN`](bug-interrupted-import-omits-outcome-unknown.md)
 - [A rescue of the root that was cut short was never recorded](bug-interrupted-rescue-of-the-root.md)
 - [An index on `jsonb(a)` missed rows, and a `STORED` one kept an export from importing](bug-jsonb-has-more-than-one-form.md)
+- [The kernel keeps megabytes for each client that does not read](bug-kernel-keeps-what-clients-do-not-read.md)
 - [One tenant's large results can delay or drop another's large ones](bug-large-messages-share-a-queue.md)
+- [A write from the moment after a snapshot lost its last copy](bug-last-write-of-a-fork-is-overwritten.md)
 - [A rescue, a release, a withdrawal, a correction or a drain that came late undid a later change](bug-late-calls-undo-later-ones.md)
+- [A copy that took long to make outlived its database](bug-late-copy-outlives-its-database.md)
 - [A withdrawal that was late on its way from the client withdrew a correction](bug-late-withdrawal-hits-a-correction.md)
 - [A leader whose disk hangs on reads alone keeps its databases](bug-leader-whose-reads-hang.md)
 - [A migration that renamed a table under `legacy_alter_table` emptied another](bug-legacy-rename-ignores-foreign-keys-off.md)
 - [After a rescue of the directory, lists left a database out, and a migration was done without it](bug-lists-omit-a-forgotten-database.md)
 - [After a rescue of the root, a new migration could count as done without running](bug-migration-ids-follow-the-clock.md)
+- [A replica that moved still ended a read-only transaction whose files were closed](bug-moved-replica-ends-a-snapshot-of-closed-files.md)
 - [A replica that moved still ended a read-only transaction that began after a write](bug-moved-replica-ends-an-unread-snapshot.md)
 - [A replica that moved, or caught up by a copy, ended its reports and read-only transactions](bug-moved-replica-ends-its-snapshots.md)
 - [The native client showed no code for a cursor that failed as a whole](bug-native-client-loses-the-code.md)
@@ -316,6 +340,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [On a slow node, every read overtakes](bug-overtakers-swamp-a-slow-node.md)
 - [A panic in a turn's commit ended the process](bug-panic-in-a-commit-ends-the-node.md)
 - [A parked transaction keeps other databases' large reads out](bug-parked-transaction-keeps-reads-out.md)
+- [After a rescue, a purge leaves a database one file, which may have rotted unseen](bug-purge-trusts-a-rescued-replica.md)
 - [A disk quota that was used up ended the node](bug-quota-ends-the-node.md)
 - [Behind a very slow link, a rebuild never ends](bug-rebuild-on-a-very-slow-link.md)
 - [After a slow disk has recovered, checkpoints keep their lowest pace](bug-recovered-disk-keeps-its-lowest-pace.md)
@@ -325,23 +350,33 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After a `ROLLBACK` in doubt, `RELEASE` denied a transaction that had committed](bug-release-forgets-a-commit-in-doubt.md)
 - [In Hrana 2, a transaction that `RELEASE` had committed was said to be rolled back](bug-released-transaction-is-denied.md)
 - [A remembered deletion revoked the tokens of the name's next database](bug-remembered-deletion-revokes-the-next-database.md)
+- [The only replica with a database's last writes could be removed or purged](bug-removal-trusts-a-damaged-majority.md)
+- [A removal or a purge left the last writes on one replica, whose file had rotted unseen](bug-removal-trusts-a-lagging-majority.md)
+- [Beside a damaged replica, a removal or a purge leaves a database one file, which may have rotted unseen](bug-removal-trusts-one-sound-file.md)
 - [A removed machine that starts out of reach acts as a member for a moment](bug-removed-machine-is-a-member-for-a-moment.md)
 - [A removed machine overwrote the topology with its old one](bug-removed-machine-overwrites-the-topology.md)
 - [A removed machine took its name back from the node that had been given it](bug-removed-machine-takes-its-name-back.md)
 - [A removed node that held only set-aside copies exited 0](bug-removed-node-hides-its-copies.md)
 - [RENAME COLUMN made a column that was computed from itself](bug-renamed-column-is-computed-from-itself.md)
 - [A full-text table that was renamed to one of its columns was lost, and its export refused](bug-renamed-full-text-table-does-not-open.md)
+- [A repeated pull could stall a replica's recovery for good](bug-repeated-pull-stalls-a-recovery.md)
 - [The repeat that finished a rescue of the root said that it was refused](bug-repeated-rescue-of-the-root-is-refused.md)
 - [Repeats of a call that overtook together left snapshots open for ever](bug-repeats-that-overtake-leak-snapshots.md)
 - [Repeats of a keyed call with a large result kill a node](bug-repeats-wait-for-their-commit-in-no-account.md)
 - [A replica that its group had replaced was shown as a follower](bug-replaced-replica-is-shown-as-a-follower.md)
 - [A rescue of everything exited 0 beside a database without a majority](bug-rescue-of-all-misses-a-forgotten-database.md)
 - [A rescue of the root that had worked was reported as unknown, and its repeat refused](bug-rescue-overtakes-a-joining-node.md)
+- [A rescue passed over a database whose leader was damaged, and exited 0](bug-rescue-passes-over-a-damaged-leader.md)
 - [A rescue revived deleted databases while the node that remembered their deletion was down](bug-rescue-skips-a-silent-witness.md)
+- [A rescue that lets a restored node go on could undo a revocation](bug-rescue-that-ends-a-wait-undoes-revocations.md)
 - [A node could not restart on a disk with no free block](bug-restart-with-no-free-block.md)
 - [A restarted leader exited 0 without a write that it had acknowledged](bug-restarted-leader-exits-0.md)
+- [A restored node that was down during a rescue could undo a revocation for a moment](bug-restored-node-is-down-during-a-rescue.md)
 - [The results of running calls could kill a node](bug-results-of-running-calls.md)
 - [Results that wait for a slow commit are in no account](bug-results-wait-for-their-commit-in-no-account.md)
+- [After the end of a wait, a deleted database could take its name back from a later one](bug-revived-database-ousts-its-successor.md)
+- [A revoked token keeps its connections with OPTIONS *](bug-revoked-token-keeps-its-connections.md)
+- [In a transaction that has ended, what follows a ROLLBACK succeeds without running](bug-rollback-hides-a-second-statement.md)
 - [Two stock clients reported a refusal for a transaction that had committed](bug-rollback-masks-a-commit.md)
 - [Salvage left out a rescued database, for a deletion that only the lost nodes knew](bug-salvage-believes-a-lost-deletion.md)
 - [Salvage left out the last write of a replica that had given up its file](bug-salvage-of-a-forgone-file.md)
@@ -349,13 +384,19 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Salvage passed over a damaged replica whose log had replaced the bad page](bug-salvage-passes-over-a-healed-copy.md)
 - [Salvage took the first file of a failed creation for a database](bug-salvage-takes-a-failed-creation.md)
 - [Salvage took a half-received file for a database](bug-salvage-takes-a-half-received-file.md)
+- [A read-only token kills a node with savepoints on a socket](bug-savepoints-fill-a-sockets-batons.md)
+- [A second hello kills an insecure node](bug-second-hello-kills-an-insecure-node.md)
 - [A second rescue of the root that was cut short was never recorded](bug-second-rescue-of-the-root-goes-unrecorded.md)
+- [A command that gets two signals ends without a word, though its write is applied](bug-second-signal-says-nothing.md)
 - [A test of a shard's rescue depended on where databases were placed](bug-shard-rescue-test-depends-on-placement.md)
 - [Filling several shares of memory at once kills a node](bug-shares-of-memory-exceed-the-node.md)
 - [The shell committed a transaction without a statement that it had not sent](bug-shell-commits-without-a-withheld-statement.md)
 - [The shell and the console forgot that a transaction might have committed](bug-shell-forgets-a-commit-in-doubt.md)
 - [A node whose removal a rescue had undone stayed silent for ever](bug-silent-node-misses-a-rescue.md)
 - [The simulator excused faults that hid losses, and raised false alarms](bug-simulator-excuses-and-false-alarms.md)
+- [The simulator took a write for lost that was in one disk's file and another's log](bug-simulator-misses-a-split-write.md)
+- [The simulator took a file of hashes for the last of a replica](bug-simulator-takes-hashes-for-a-copy.md)
+- [The simulator wanted a warning before the failed call had returned](bug-simulator-wants-a-warning-too-soon.md)
 - [A follower gave up its file although an absent replica had none](bug-skip-leaves-one-file.md)
 - [A follower that gave up its file for room could leave only one that was of use](bug-skip-leaves-one-usable-file.md)
 - [A call that queues for a slow disk is refused only after a second](bug-slow-disk-refuses-after-a-second.md)
@@ -368,9 +409,11 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A healthy cluster spilled acknowledged writes, and its log passed the limit](bug-sound-followers-spill.md)
 - [A stop that had left nothing out exited 75](bug-sound-stop-exits-75.md)
 - [A stalled split stopped migrations, hints and janitors for the names that were not moving](bug-stalled-split-stops-the-other-half.md)
+- [A removal or rescue during an ordinary restart could revoke all tokens](bug-starting-node-passes-for-a-waiting-one.md)
 - [A node that was stopped just after its start exited 0 without a write that it had acknowledged](bug-stop-before-admission-exits-0.md)
 - [Beside a rotted replica, a follower exited 0 without a write that it had helped to acknowledge](bug-stop-beside-a-rotted-replica-exits-0.md)
 - [A follower whose peers had died exited 0 with files that lacked writes](bug-stop-beside-dead-peers-exits-0.md)
+- [A cluster that stops while replicas move can exit 0 and leave an old file behind](bug-stop-during-a-move-leaves-an-old-file.md)
 - [A stop exited 0 beside a file that had gone out of use](bug-stop-exits-0-beside-a-file-out-of-use.md)
 - [A stop exited 75 for a deleted database, or for an election that nobody held](bug-stop-waits-for-a-deleted-database.md)
 - [A stop with no client waited for its own background calls](bug-stop-waits-for-its-own-upkeep.md)
@@ -391,6 +434,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [No rescue ended a wait of the root while its last rescue was unrecorded](bug-unrecorded-rescue-keeps-a-wait.md)
 - [A restarted replica can wait unseen for a longer log whose node cannot win](bug-unseen-wait-for-a-longer-log.md)
 - [On a slow disk, urgent checkpoints get a tenth of it](bug-urgent-checkpoints-starve.md)
+- [The log of a node that waited for a witness grew past its limit](bug-waiting-node-outgrows-its-log.md)
 - [A witness that had lost its log vouched for an old disk](bug-witness-without-its-log-vouched.md)
 - [A write was proposed on the room of a follower that could not catch up](bug-write-proposed-on-useless-room.md)
 - [On XFS, a copy on its way in took space that was promised to others](bug-xfs-takes-promised-space.md)

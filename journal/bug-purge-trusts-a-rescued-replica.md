@@ -11,8 +11,7 @@ The database then refused every call, and `flotilla salvage` found no sound copy
 **Cause.** A purge waited until a majority of the voters had sound files that were level (`Level` in `proof/standing.go`). A rescued database has one voter
 until its file has been sent to another node, and one of one is a majority. Neither the rescue nor the purge reads the file.
 
-**Fix.** A purge also waits for two such files, unless the cluster has only one node. A removal does not: a removed node deletes nothing, and
-the lost nodes of a cluster of three must be removable while one is left.
+**Fix.** A purge also waits for two such files, unless the cluster has only one node. A removal does not, since a removed node deletes nothing.
 
 **Test.** `simulation.TestNoCopyIsPurgedWhileARescuedReplicaIsAlone`. It shows the purge, and not the rot. While it was expected to fail it took any purge
 for the bug. It now accepts one that has waited for the second replica.
