@@ -394,6 +394,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [The shell and the console forgot that a transaction might have committed](bug-shell-forgets-a-commit-in-doubt.md)
 - [A node whose removal a rescue had undone stayed silent for ever](bug-silent-node-misses-a-rescue.md)
 - [The simulator excused faults that hid losses, and raised false alarms](bug-simulator-excuses-and-false-alarms.md)
+- [The simulator did not expect a write that committed after its last restart](bug-simulator-misses-a-last-write.md)
 - [The simulator took a write for lost that was in one disk's file and another's log](bug-simulator-misses-a-split-write.md)
 - [The simulator took a file of hashes for the last of a replica](bug-simulator-takes-hashes-for-a-copy.md)
 - [The simulator wanted a warning before the failed call had returned](bug-simulator-wants-a-warning-too-soon.md)

@@ -83,10 +83,40 @@ The whole was run on fd52371 and on 6666912, with 1.6 and 1.7 million calls, and
 | D71 | A node restarted, and another was paused 0.12 s later. The first [waited for it](bug-loss1-old-disk-votes-without-a-witness.md), and said so | not met | not met | once |
 
 The stops on full disks were repeated 36 times, and each node's files were then read. On 6666912, ten exited 75, and exactly those lacked acknowledged writes.
-On 0434a52 all exited 0, and 14 lacked writes. So [75 is the true answer](bug-stop-while-catching-up-exits-0.md), and the script has yet to be corrected.
+On 0434a52 all exited 0, and 14 lacked writes. So [75 is the true answer](bug-stop-while-catching-up-exits-0.md), and the script was corrected later.
 
 On 0434a52, 6,000 databases at a sixth of their size and 10,000 writes/s once took almost no writes for a minute after all nodes were killed. The machine was overloaded. Three
 repeats did not show it, nor did three runs of d62e912 [on a quiet one](cost-of-the-fixes.md). It is unexplained. Still not covered: B15 at full size, over 56 nodes, and Prisma.
+
+## The last checks
+
+The 181 runs were repeated on four commits, each with a new seed. a32878e is the last that changes the server. Its check had 1.7 million calls, 322,257 acknowledged
+writes and 1,030 faults.
+
+| Promise | How | bbb2ee4 | 3f9cc73 | 7a99dbb | a32878e |
+|---|---|---|---|---|---|
+| | Runs that held | 164 | 167 | 168 | 168 |
+| B1, B17, B18, B19, D4, D6, D29, D31, D37, D58, D95, D103 | The open bugs of the last table, in 13 runs | **broken** | **broken** | **broken** | **broken** |
+| D73 | [Two signals at once](bug-second-signal-says-nothing.md), which this check found | **broken** | held | held | held |
+| D56 | [A replica wants room for a second copy](bug-replica-needs-room-for-a-second-copy.md), which this check found | in a repeat | **broken** | not met | not met |
+| B8 | [A starved read](bug-starved-read-is-called-too-long.md), in a run apart from the 181 | **broken** | not run | not run | not run |
+
+Three checks in the scripts were wrong, and were replaced after bbb2ee4 by someone who had not seen the code. Another reader accepted each.
+
+- A stop on full disks may exit 75, but only with a file that lacks a write. Exit 0 needs files that have every one.
+- Status may be healthy after disks have filled, since room can return. A node is then killed, and every database must take a write.
+- One script divided a node's memory by a single socket. It now tries all 9,000, with the same bar.
+
+The stale reads (B7) that the native client's run shows at times [come from its stuck connection](bug-native-client-stays-in-its-transaction.md). A new record of
+administration under faults held in ten runs on bbb2ee4, with 513 faults.
+
+On 3f9cc73, 111 of the 114 reproductions of the bugs of 31ebb87 were gone, two of them only with `--strict-start`, and three could not run. One's set-up is refused by the
+shares of memory, and another's damaged file by the import. The third failed to flip its bit; on a32878e it ran, and its bug was gone.
+
+On bbb2ee4 the code under `test/` passed with the race detector. The nodes that it started were built without.
+
+`elastic.TestCellsSplitAndMerge` fails now and then if it is starved: with three clusters of 17 nodes on four CPUs, once in 15 runs on bbb2ee4 and once in 6 on later code.
+While names change cells, a lookup then outlasts a call's 3 s, and the call gets `NOT_APPLIED`. It has not been changed.
 
 ## The simulator
 
@@ -98,3 +128,7 @@ On 6666912, one of 50,000 fresh seeds failed, from 8,000,000 on. In 8037620 all 
 names `flotilla node confirm`, where the simulator sees no cause to wait. Nothing is lost. [The node was wrong](bug-full-log-leaves-no-witness.md), and the seed now passes.
 
 Seed 9300156 failed on bbb2ee4 and later. It was [a false alarm](bug-simulator-wants-a-warning-too-soon.md), and now passes.
+
+On cc39e3a, three of 50,000 fresh seeds failed, from 11,000,000 on. One showed [a recovery that stalls](bug-repeated-pull-stalls-a-recovery.md). Two were false alarms, over
+[hashes](bug-simulator-takes-hashes-for-a-copy.md) and [a split write](bug-simulator-misses-a-split-write.md). On a32878e one of 50,000 more failed, from 13,000,000 on, and was
+[a false alarm](bug-simulator-misses-a-last-write.md) too. All four now pass.

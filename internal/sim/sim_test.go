@@ -127,6 +127,13 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+// In this seed, the last restart takes the answer of a write that then commits.
+func TestAWriteThatCommitsAfterTheLastRestartIsExpectedInTheFiles(t *testing.T) {
+	if err := Run(13006128, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
 // TestSoak runs seeds that nobody has tried yet.
 func TestSoak(t *testing.T) {
 	duration, err := time.ParseDuration(os.Getenv("FLOTILLA_SOAK"))
