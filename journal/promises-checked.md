@@ -118,6 +118,10 @@ On bbb2ee4 the code under `test/` passed with the race detector. The nodes that 
 `elastic.TestCellsSplitAndMerge` fails now and then if it is starved: with three clusters of 17 nodes on four CPUs, once in 15 runs on bbb2ee4 and once in 6 on later code.
 While names change cells, a lookup then outlasts a call's 3 s, and the call gets `NOT_APPLIED`. It has not been changed.
 
+`elastic.TestGrowAndShrink` failed once on a32878e, in a `make test` that shared its machine and disk with the check above and with the simulator. One node kept 69 leaders
+for two minutes, where 66 are allowed. The cause is not established, and 24 runs under load did not repeat it. The balancer holds leaders back for minutes
+[after a disk has been behind](bug-slow-disks-still-bring-elections.md), and from nodes that have refused calls; either would fit. The test has not been changed.
+
 ## The simulator
 
 On 90d2960, the simulator passed 50,000 fresh seeds, from 5,100,000 on.
