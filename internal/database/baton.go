@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -22,7 +23,6 @@ import (
 // one of the same name. Any node may append a mark, which can only cost the holder a transaction.
 const (
 	markSign      = "~" // as many times as the mark's value
-	batonVersion  = 2
 	signatureSize = 16
 )
 
@@ -107,7 +107,7 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 	if s.needsSnapshot {
 		flags |= needsSnapshot
 	}
-	b := append(make([]byte, 0, 64+s.storedBytes), batonVersion)
+	b := append(make([]byte, 0, 64+s.storedBytes), format.Baton)
 	for _, n := range [...]int64{
 		s.session.LastInsertRowID, s.session.Changes, s.session.TotalChanges, flags,
 		int64(s.step.txn), int64(s.step.number), s.step.commitRow, int64(s.ended),
@@ -150,7 +150,7 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	baton, s.mark = cutMark(baton)
 	b, err := batonEncoding.AppendDecode(nil, baton)
 	end := len(b) - signatureSize
-	if err != nil || end < 1 || b[0] != batonVersion || !signed(b[:end], b[end:]) {
+	if err != nil || end < 1 || b[0] != format.Baton || !signed(b[:end], b[end:]) {
 		return errBaton
 	}
 	// An insecure cluster's key is no secret, so even a signed baton may be malformed.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -182,7 +183,7 @@ func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 func TestABatonWithAFlagOfALaterReleaseIsRefused(t *testing.T) {
 	var codec batonCodec
 	for flags, want := range map[int64]error{knownFlags &^ hasHome: nil, knownFlags + 1: errBaton} {
-		b := append(binary.AppendVarint([]byte{batonVersion, 0, 0, 0}, flags), 0, 0, 0, 0)
+		b := append(binary.AppendVarint([]byte{format.Baton, 0, 0, 0}, flags), 0, 0, 0, 0)
 		baton := batonEncoding.AppendEncode(nil, append(b, codec.sign(b, 1)...))
 		if err := codec.decode(new(stream), baton, 1); err != want {
 			t.Errorf("flags %b: %v", flags, err)
@@ -191,7 +192,7 @@ func TestABatonWithAFlagOfALaterReleaseIsRefused(t *testing.T) {
 }
 
 func FuzzBaton(f *testing.F) {
-	f.Add([]byte{batonVersion, 0, 0, 0, 0, 0, 0, 0, 2, 2, 'x'})
+	f.Add([]byte{format.Baton, 0, 0, 0, 0, 0, 0, 0, 2, 2, 'x'})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		var codec batonCodec
 		var s, again stream

@@ -1,6 +1,10 @@
 package database
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/flotilla-db/flotilla/internal/format"
+)
 
 // Idempotency keys are rows of a reserved table, written in the same delta as the call that they
 // stand for, so they survive exactly what it survives. Rows are added at one end and removed at
@@ -47,21 +51,17 @@ type keyRecord struct {
 	response []byte // abbreviated; empty for a commit whose stream went on
 }
 
-const (
-	keyRecordVersion = 1
-	keyRecordFixed   = 21
-	// summaryVersion begins a summary. Eight bytes follow for each of the rows just before it.
-	summaryVersion = 2
-)
+// A summary is format.KeySummary, and eight bytes for each of the rows just before it.
+const keyRecordFixed = 21
 
 func (r *keyRecord) appendHeader(b []byte) []byte {
-	b = binary.LittleEndian.AppendUint64(append(b, keyRecordVersion), r.check)
+	b = binary.LittleEndian.AppendUint64(append(b, format.KeyRow), r.check)
 	b = binary.LittleEndian.AppendUint64(b, r.body)
 	return binary.AppendUvarint(binary.LittleEndian.AppendUint32(b, r.boot), r.uptime)
 }
 
 func parseKeyRecord(b []byte) (r keyRecord, ok bool) {
-	if len(b) <= keyRecordFixed || b[0] != keyRecordVersion {
+	if len(b) <= keyRecordFixed || b[0] != format.KeyRow {
 		return r, false
 	}
 	r.check, r.body = binary.LittleEndian.Uint64(b[1:]), binary.LittleEndian.Uint64(b[9:])
@@ -73,7 +73,7 @@ func parseKeyRecord(b []byte) (r keyRecord, ok bool) {
 
 // parseSummary returns the hashes in a record, if it is a summary.
 func parseSummary(b []byte) (hashes []byte, ok bool) {
-	if len(b)%8 != 1 || len(b)/8 > spanMask || b[0] != summaryVersion {
+	if len(b)%8 != 1 || len(b)/8 > spanMask || b[0] != format.KeySummary {
 		return nil, false
 	}
 	return b[1:], true

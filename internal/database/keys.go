@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -283,7 +284,7 @@ func (k *keyTable) appendRecord(hash uint64, now int64, record []byte) error {
 
 // appendSummary ends a span.
 func (k *keyTable) appendSummary(now int64) error {
-	last, summary := k.last, []byte{summaryVersion}
+	last, summary := k.last, []byte{format.KeySummary}
 	err := k.query(scanKeys, func(row *sqlite.Stmt) {
 		rowsLeft := int(last + 1 - row.Column(0).Int)
 		if len(summary) == 1 {

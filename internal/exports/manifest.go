@@ -12,12 +12,12 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // ManifestName is the manifest's name in its directory.
 const ManifestName = "MANIFEST.jsonl"
-
-const format = 1
 
 // The manifest is a JSON object to a line, so that it can grow with the export: a header, the
 // holds, an entry for each file, and at last a trailer. A resumed export gives the holds again.
@@ -71,7 +71,7 @@ func parseManifest(text []byte) (*Manifest, error) {
 	text = text[:bytes.LastIndexByte(text, '\n')+1]
 	lines := json.NewDecoder(bytes.NewReader(text))
 	var h header
-	if err := lines.Decode(&h); err != nil || h.Format != format {
+	if err := lines.Decode(&h); err != nil || h.Format != format.ExportManifest {
 		return nil, errors.New("it is damaged, or of a format that this build does not know")
 	}
 	m := &Manifest{Began: h.Began, entries: map[string]entry{}}
@@ -110,7 +110,7 @@ func (m *Manifest) Lists(name string) bool {
 // encode writes all but the trailer.
 func (m *Manifest) encode(w io.Writer) error {
 	lines := json.NewEncoder(w)
-	errs := []error{lines.Encode(header{format, m.Began})}
+	errs := []error{lines.Encode(header{format.ExportManifest, m.Began})}
 	if m.Held != nil {
 		errs = append(errs, lines.Encode(m.holds))
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 func FuzzRecordRoundTrip(f *testing.F) {
@@ -106,7 +107,7 @@ func FuzzDelta(f *testing.F) {
 	write(f, h, 100, append([]byte("some bytes, then zeros"), zeros[:64]...))
 	must(f, h.Truncate(blockSize+10))
 	f.Add(h.Seal())
-	f.Add([]byte{deltaFormat + 1})
+	f.Add([]byte{format.Delta + 1})
 	f.Fuzz(func(t *testing.T, delta []byte) {
 		if size, _ := SizeAfter(delta); size > 1<<20 && size <= maxDelta+int64(len(file)) {
 			t.Skip("valid, but slow")

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A manifest describes one checkpoint. It is the beginning of the hot file, or all of the file
@@ -35,13 +36,13 @@ const (
 	// tempName is either of those until it is complete.
 	tempName = "checkpoint.tmp"
 
-	manifestFormat = "flh\x04"
+	manifestFormat = "flh" + string(rune(format.Manifest))
 	manifestHeader = 48
 )
 
 // formatTag is four bytes that name a format and their checksum, to tell a new one from rot.
-func formatTag(format []byte) []byte {
-	return le.AppendUint32(slices.Clip(format), crc32.ChecksumIEEE(format))
+func formatTag(name []byte) []byte {
+	return le.AppendUint32(slices.Clip(name), crc32.ChecksumIEEE(name))
 }
 
 // isOtherFormat reports whether a tag is that of another version of the manifest. The checksum

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 func newRand() *rand.Rand { return rand.New(rand.NewPCG(1, 2)) }
@@ -231,7 +232,7 @@ func TestUnknownFormatIsNotDamage(t *testing.T) {
 		delta    []byte
 		manifest string
 	}{
-		"a new delta":     {append([]byte{deltaFormat + 1}, known[1:]...), manifestFormat},
+		"a new delta":     {append([]byte{format.Delta + 1}, known[1:]...), manifestFormat},
 		"a longer delta":  {append(slices.Clone(known), 1, 2, 3), manifestFormat},
 		"new page hashes": {known, "flh\x7f"},
 	} {

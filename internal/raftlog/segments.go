@@ -16,13 +16,14 @@ import (
 	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A segment's name holds all there is to know about it: its position, its size, the log's id and
 // the format's version. The file holds only log bytes, so recycling it is just a rename.
 const (
 	nameFormat = "%016x-%x-%016x" + nameSuffix
-	nameSuffix = ".v2"
+	nameSuffix = format.LogSuffix
 	tempName   = "segment.tmp"
 )
 

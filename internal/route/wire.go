@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -16,8 +17,6 @@ import (
 //	others | version | kind | stamp u64 | id u64 ...
 //
 // A Visiting call and a Referred reply have a referral: index u64 | rescue u64 | backlog u64.
-const wireVersion = 2
-
 const (
 	kindCall        = iota + 1
 	kindReply       // to a call
@@ -70,7 +69,7 @@ type noteMessage struct {
 // appendHeader appends all but the body.
 func (m *callMessage) appendHeader(b []byte) []byte {
 	c := &m.call
-	b = le.AppendUint64(append(b, wireVersion, kindCall), m.id)
+	b = le.AppendUint64(append(b, format.Call, kindCall), m.id)
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.IssuedAt))
 	b = append(b, byte(c.Kind), byte(c.Stage),
 		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.Bound, flagBound))
@@ -82,7 +81,7 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 
 // appendHeader appends all but the body.
 func (m *replyMessage) appendHeader(b []byte) []byte {
-	b = le.AppendUint64(append(b, wireVersion, kindReply), m.id)
+	b = le.AppendUint64(append(b, format.Call, kindReply), m.id)
 	b = append(b, byte(m.reply.Status), flag(m.reply.Recorded, flagRecorded))
 	if b = appendText(appendText(b, m.reply.Leader), m.reply.Message); m.reply.Status == database.Referred {
 		b = appendReferral(b, m.reply.Referral)
@@ -95,7 +94,7 @@ func appendReferral(b []byte, r database.Referral) []byte {
 }
 
 func (m *noteMessage) append(b []byte) []byte {
-	b = le.AppendUint64(append(b, wireVersion, m.kind), uint64(m.stamp))
+	b = le.AppendUint64(append(b, format.Call, m.kind), uint64(m.stamp))
 	for _, id := range m.ids {
 		b = le.AppendUint64(b, id)
 	}
@@ -154,7 +153,7 @@ func (d *decoder) referral() (r database.Referral) {
 }
 
 func (d *decoder) kind() byte {
-	d.require(d.u8() == wireVersion)
+	d.require(d.u8() == format.Call)
 	return d.u8()
 }
 

@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A link opens with a greeting each way, the dialler's first. No HTTP request starts with a zero
@@ -24,8 +26,7 @@ import (
 // overtake them. Those on Bulk also overtake each other: see bulk.go.
 // The listener sends nothing but single bytes, which echo the flags it has seen.
 const (
-	magic       = "\x00FLT"
-	wireVersion = 2
+	magic = "\x00FLT"
 
 	greetingHeader = 8
 	maxHello       = 1024
@@ -70,7 +71,7 @@ func writeHello(w io.Writer, h hello) error {
 	if err != nil {
 		return err
 	}
-	b := le.AppendUint16(le.AppendUint16([]byte(magic), wireVersion), uint16(len(body)))
+	b := le.AppendUint16(le.AppendUint16([]byte(magic), format.Link), uint16(len(body)))
 	_, err = w.Write(append(b, body...))
 	return err
 }
@@ -93,8 +94,8 @@ func readHello(r io.Reader) (h hello, err error) {
 	if _, err := io.ReadFull(r, body); err != nil {
 		return h, err
 	}
-	if version != wireVersion {
-		return h, refusal(fmt.Sprintf("peer protocol version %d is not %d", version, wireVersion))
+	if version != format.Link {
+		return h, refusal(fmt.Sprintf("peer protocol version %d is not %d", version, format.Link))
 	}
 	if json.Unmarshal(body, &h) != nil {
 		return hello{}, errMalformed

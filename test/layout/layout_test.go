@@ -47,6 +47,7 @@ var layers = []string{
 	"buffers",
 	"prefetch",
 	"units",
+	"format",
 }
 
 // forbidden lists imports that would point down and still be wrong.

@@ -16,6 +16,8 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 var (
@@ -26,8 +28,7 @@ var (
 )
 
 const (
-	// prefix carries the protocol's version: a node that does not know it answers 404.
-	prefix = "/cluster/v1/"
+	prefix = format.ControlPrefix
 	// maxMessage bounds a request or an answer. The topology of 1,000 nodes takes 150 KB.
 	maxMessage = 16 << 20
 	// requestHeader holds the request of a call whose body is a file.

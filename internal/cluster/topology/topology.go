@@ -14,10 +14,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-)
 
-// format also stands for the tables of the directory, which have no number of their own.
-const format = 4
+	"github.com/flotilla-db/flotilla/internal/format"
+)
 
 // Topology is one version of the document.
 type Topology struct {
@@ -96,7 +95,9 @@ type System struct {
 
 // New describes a cluster of founders, whose system databases are yet to be placed.
 func New(cluster string, founders []Node) *Topology {
-	t := &Topology{Format: format, Cluster: cluster, Version: 1, Replicas: min(3, len(founders))}
+	t := &Topology{
+		Format: format.Topology, Cluster: cluster, Version: 1, Replicas: min(3, len(founders)),
+	}
 	for _, n := range founders {
 		t.add(n)
 	}
@@ -115,7 +116,7 @@ func Decode(b []byte) (*Topology, error) {
 	if err := json.Unmarshal(b, t); err != nil {
 		return nil, fmt.Errorf("reading the topology: %w", err)
 	}
-	if t.Format != format {
+	if t.Format != format.Topology {
 		return nil, fmt.Errorf("%w: %d", ErrFormat, t.Format)
 	}
 	end := uint64(0)

@@ -1,6 +1,7 @@
 package datadir
 
 import (
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/pages"
@@ -23,8 +24,6 @@ type Base struct {
 	Config membership.Config
 }
 
-const baseFormat = 2
-
 const (
 	baseDamaged = 1 << iota
 	baseUnpublished
@@ -36,14 +35,15 @@ const (
 func (b Base) Encode() []byte {
 	flags := baseDamaged*codec.Bit(b.Damaged) | baseUnpublished*codec.Bit(b.Unpublished) |
 		baseForgone*codec.Bit(b.Forgone)
-	record := codec.AppendUints(nil, baseFormat, b.Replica, uint64(b.Generation), flags, uint64(b.Unfolded))
+	record := codec.AppendUints(nil, format.Base, b.Replica, uint64(b.Generation), flags,
+		uint64(b.Unfolded))
 	return b.Config.Append(codec.AppendVersion(record, b.Version))
 }
 
 // DecodeBase reads what Encode wrote.
 func DecodeBase(record []byte) (Base, error) {
 	d := codec.NewDecoder(record)
-	d.ExpectFormat(baseFormat)
+	d.ExpectFormat(format.Base)
 	b := Base{Replica: d.Uint(), Generation: uint32(d.Uint())}
 	flags := d.Uint()
 	b.Damaged, b.Unpublished = flags&baseDamaged != 0, flags&baseUnpublished != 0

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 )
 
@@ -63,8 +64,6 @@ type Rescue struct {
 	// Count says how many rescues the group has had, this one included.
 	Count uint64
 }
-
-const format, formatWithTerms = 4, 5
 
 // Founding returns the first Config of a group that is to have the members of c.
 func Founding(c Config) Config {
@@ -173,9 +172,9 @@ func (c *Config) ConfState() *pb.ConfState {
 
 // Append encodes the Config.
 func (c *Config) Append(b []byte) []byte {
-	version := uint64(format)
+	version := uint64(format.Membership)
 	if len(c.Terms) > 0 {
-		version = formatWithTerms
+		version = format.MembershipWithTerms
 	}
 	b = codec.AppendUints(b, version, c.Index, c.NextReplica, codec.Bit(c.Deleted),
 		uint64(c.Settings.MaxSize), c.Settings.MaxSizeVersion, uint64(c.Settings.NotBefore),
@@ -190,7 +189,7 @@ func (c *Config) Append(b []byte) []byte {
 	for _, node := range c.Want {
 		b = codec.AppendBytes(b, node)
 	}
-	if version == formatWithTerms {
+	if version == format.MembershipWithTerms {
 		b = appendTerms(b, c.Terms)
 	}
 	return b
@@ -199,7 +198,7 @@ func (c *Config) Append(b []byte) []byte {
 // Decode reads what Append wrote.
 func Decode(d *codec.Decoder) Config {
 	version := d.Uint()
-	if version != format && version != formatWithTerms {
+	if version != format.Membership && version != format.MembershipWithTerms {
 		d.Fail(codec.ErrVersion)
 	}
 	c := Config{Index: d.Uint(), NextReplica: d.Uint(), Deleted: d.Bool()}
@@ -213,7 +212,7 @@ func Decode(d *codec.Decoder) Config {
 	for range d.Count() {
 		c.Want = append(c.Want, d.Text())
 	}
-	if version == formatWithTerms {
+	if version == format.MembershipWithTerms {
 		c.Terms = decodeTerms(d)
 	}
 	return c

@@ -1,0 +1,55 @@
+// Package format numbers everything that Flotilla stores or sends. The code that encodes a format
+// lives with its owner, and takes its number from here.
+//
+// A build reads every stored format that a released one wrote. To change a format, give it a new
+// number and a new [Version], and write it only once the cluster has that version.
+package format
+
+// The data directory.
+const (
+	// LogSuffix ends the name of each segment of the shared log, and stands for all records in it.
+	LogSuffix = ".v2"
+	// Base is the record of a replica's file in the log.
+	Base = 2
+	// Witness is the records of a node's own boots, and of how far it has seen its peers get.
+	Witness = 2
+	// Manifest is the last byte of the tag that begins a replica's files hot and hashes.
+	Manifest = 4
+)
+
+// What a group replicates, which is both stored and sent.
+const (
+	// Entry is the header of an ordinary log entry, and Delta the changes to pages that it carries.
+	Entry = 1
+	Delta = 2
+	// Membership is a group's configuration. It is MembershipWithTerms if it records terms.
+	Membership          = 4
+	MembershipWithTerms = 5
+	// KeyRow and KeySummary begin the two kinds of row in a database's table of idempotency keys.
+	KeyRow     = 1
+	KeySummary = 2
+	// Topology is that document. It also stands for cluster.json and the tables of the directory,
+	// which have no number of their own.
+	Topology = 4
+)
+
+// Messages between nodes.
+const (
+	// Link is the greeting and the framing of a connection between peers.
+	Link = 2
+	// Frame is what one engine sends another in a round.
+	Frame = 9
+	// Call is a forwarded call and its reply.
+	Call = 2
+	// ControlPrefix begins the path of each call of the control plane. A node that does not know
+	// it answers 404.
+	ControlPrefix = "/cluster/v1/"
+)
+
+// What clients and operators hold.
+const (
+	// Baton names a Hrana stream between two requests.
+	Baton = 2
+	// ExportManifest is the list of a directory of exported files.
+	ExportManifest = 1
+)
