@@ -89,6 +89,8 @@ func main() {
 	serving := len(os.Args) > 1 && os.Args[1] == "serve"
 	if serving {
 		tuneProcess()
+		// These come from the terminal or pipe that takes the log, and would end or stop the node.
+		signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP, syscall.SIGTTOU)
 	}
 	// The first signal cancels the command's context and asks for a clean stop.
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
@@ -129,6 +131,7 @@ func execute(ctx context.Context, root *cobra.Command) int {
 		return err
 	}
 	acceptDays(root)
+	defer flushLog(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0

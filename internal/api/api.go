@@ -141,11 +141,6 @@ func New(o Options) (*Server, error) {
 
 // Serve answers connections from l until Shutdown, and then returns nil.
 func (s *Server) Serve(l net.Listener) error {
-	addr, ok := l.Addr().(*net.TCPAddr)
-	if ok && !addr.IP.IsLoopback() && s.controller.Secure() && s.tls == nil {
-		s.o.Logger.Warn("tokens and data cross the network unencrypted: set --tls-cert and "+
-			"--tls-key, or end TLS at a proxy on this machine", "address", addr.String())
-	}
 	d, err := s.openFastPath(l)
 	if err != nil {
 		l.Close()

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"mime"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
@@ -54,14 +55,19 @@ type Client struct {
 	http    *http.Client
 }
 
-// New returns a client of the node at address, a URL or a bare HOST:PORT.
+// New returns a client of the node at address, a URL or a bare HOST:PORT. The latter means plain
+// HTTP, which is never assumed for a token that would leave this machine.
 func New(address string, o Options) (*Client, error) {
-	if !strings.Contains(address, "://") {
+	bare := !strings.Contains(address, "://")
+	if bare {
 		address = "http://" + address
 	}
 	u, err := url.Parse(address)
 	if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, fmt.Errorf("%q is not an http or https URL", address)
+	}
+	if host := u.Hostname(); bare && o.Token != "" && host != "localhost" && !net.ParseIP(host).IsLoopback() {
+		return nil, fmt.Errorf("say https://%s, or http://%[1]s to send the token unencrypted", u.Host)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.TLSClientConfig = o.TLS

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"net"
+	"net/netip"
 	"strings"
 	"testing"
 )
@@ -24,6 +26,7 @@ func TestComplaintsNameTheFlag(t *testing.T) {
 		{func(c *Config) { c.Insecure = false }, "--secret-file"},
 		{func(c *Config) { c.SecretFile = "secret" }, "--secret-file"},
 		{func(c *Config) { c.TLSCert = "cert.pem" }, "--tls-key"},
+		{func(c *Config) { c.TLSCert, c.TLSKey, c.PlainHTTP = "c", "k", true }, "--plain-http"},
 		{func(c *Config) { c.HTTP = "8080" }, "--http"},
 		{func(c *Config) { c.Name = "n3" }, "--join"},
 		{func(c *Config) { c.Join = []string{"10.0.0.2:7070"} }, "--join"},
@@ -48,6 +51,23 @@ func TestClientsAreNeverSentToAWildcard(t *testing.T) {
 	} {
 		if got := c.httpAddress(listening, c.peerAddress()); got != want {
 			t.Errorf("listening on %s, it advertises %s", listening, got)
+		}
+	}
+}
+
+func TestTokensAreTakenInTheClearOnlyOnLoopbackOrOnRequest(t *testing.T) {
+	for address, want := range map[string]bool{
+		"127.0.0.1:80": false, "127.9.9.9:80": false, "[::1]:80": false,
+		"0.0.0.0:80": true, "[::]:80": true, "10.0.0.1:80": true,
+	} {
+		listening := net.TCPAddrFromAddrPort(netip.MustParseAddrPort(address))
+		if got := new(Config).exposesTokens(listening); got != want {
+			t.Errorf("on %s, exposed is %v", address, got)
+		}
+		for _, c := range []Config{{Insecure: true}, {TLSCert: "cert.pem"}, {PlainHTTP: true}} {
+			if c.exposesTokens(listening) {
+				t.Errorf("%+v is refused on %s", c, address)
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/machine"
 )
 
@@ -20,6 +21,7 @@ func newRegistry(fs *disk.Counted) *prometheus.Registry {
 		collectors.NewGoCollector(),
 		counter("flotilla_disk_syncs_total", "Syncs of any file or directory.", fs.Syncs),
 		counter("flotilla_disk_written_bytes_total", "Bytes written to any file.", fs.BytesWritten),
+		counter("flotilla_log_lines_dropped_total", "Log lines that nothing read.", logging.Dropped),
 	)
 	for i, entry := range []string{"lent", "pending", "rest"} {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"os"
@@ -17,6 +18,8 @@ import (
 type Node struct {
 	// Flags are added to its command line at the next start.
 	Flags []string
+	// Stderr, if set, takes its log from the next start on, and Log then lacks that.
+	Stderr *os.File
 
 	Client
 	Name string
@@ -90,7 +93,7 @@ func (n *Node) Start() {
 	defer log.Close()
 	fmt.Fprintf(log, "---- started at %s\n", time.Now().Format(time.StampMilli))
 	p := &process{cmd: Command(c.t, append(n.args, n.Flags...)...), done: make(chan struct{})}
-	p.cmd.Stdout, p.cmd.Stderr = log, log
+	p.cmd.Stdout, p.cmd.Stderr = log, cmp.Or(n.Stderr, log)
 	closeProxy := func() {}
 	if c.options.Proxy {
 		closeProxy, err = c.network.serve(n)

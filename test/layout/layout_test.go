@@ -46,6 +46,7 @@ var layers = []string{
 	"memory",
 	"buffers",
 	"prefetch",
+	"logging",
 	"units",
 	"format",
 }
