@@ -22,9 +22,11 @@ const (
 	// Entry is the header of an ordinary log entry, and Delta the changes to pages that it carries.
 	Entry = 1
 	Delta = 2
-	// Membership is a group's configuration. It is MembershipWithTerms if it records terms.
-	Membership          = 4
-	MembershipWithTerms = 5
+	// Membership is a group's configuration. It is MembershipWithTerms if it records terms, and
+	// MembershipWithOrigin if it has a serial or an origin.
+	Membership           = 4
+	MembershipWithTerms  = 5
+	MembershipWithOrigin = 6
 	// KeyRow and KeySummary begin the two kinds of row in a database's table of idempotency keys.
 	KeyRow     = 1
 	KeySummary = 2

@@ -31,7 +31,16 @@ type Settings struct {
 	MaxSizeVersion uint64
 	// NotBefore revokes the tokens issued before it, in Unix microseconds.
 	NotBefore int64
+
+	// Serial is higher for a later group of the same name. It is fixed at founding, like Origin, and is
+	// zero in a group from before there were serials.
+	Serial uint64
+	// Origin is zero unless a rescue has made the group.
+	Origin Origin
 }
+
+// Origin is the group that another succeeds, and the last of its entries that the successor has.
+type Origin struct{ Group, Term, Index uint64 }
 
 // Config is all that a group agrees on besides its file. A Config that has been handed out is
 // never changed; changes work on a clone.
@@ -173,7 +182,9 @@ func (c *Config) ConfState() *pb.ConfState {
 // Append encodes the Config.
 func (c *Config) Append(b []byte) []byte {
 	version := uint64(format.Membership)
-	if len(c.Terms) > 0 {
+	if c.Settings.Serial != 0 || c.Settings.Origin != (Origin{}) {
+		version = format.MembershipWithOrigin
+	} else if len(c.Terms) > 0 {
 		version = format.MembershipWithTerms
 	}
 	b = codec.AppendUints(b, version, c.Index, c.NextReplica, codec.Bit(c.Deleted),
@@ -189,8 +200,11 @@ func (c *Config) Append(b []byte) []byte {
 	for _, node := range c.Want {
 		b = codec.AppendBytes(b, node)
 	}
-	if version == format.MembershipWithTerms {
+	if version >= format.MembershipWithTerms {
 		b = appendTerms(b, c.Terms)
+	}
+	if s := &c.Settings; version >= format.MembershipWithOrigin {
+		b = codec.AppendUints(b, s.Serial, s.Origin.Group, s.Origin.Term, s.Origin.Index)
 	}
 	return b
 }
@@ -198,7 +212,7 @@ func (c *Config) Append(b []byte) []byte {
 // Decode reads what Append wrote.
 func Decode(d *codec.Decoder) Config {
 	version := d.Uint()
-	if version != format.Membership && version != format.MembershipWithTerms {
+	if version < format.Membership || version > format.MembershipWithOrigin {
 		d.Fail(codec.ErrVersion)
 	}
 	c := Config{Index: d.Uint(), NextReplica: d.Uint(), Deleted: d.Bool()}
@@ -212,8 +226,11 @@ func Decode(d *codec.Decoder) Config {
 	for range d.Count() {
 		c.Want = append(c.Want, d.Text())
 	}
-	if version == format.MembershipWithTerms {
+	if version >= format.MembershipWithTerms {
 		c.Terms = decodeTerms(d)
+	}
+	if version >= format.MembershipWithOrigin {
+		c.Settings.Serial, c.Settings.Origin = d.Uint(), Origin{d.Uint(), d.Uint(), d.Uint()}
 	}
 	return c
 }

@@ -43,11 +43,16 @@ func TestMove(t *testing.T) {
 
 func TestRoundTrip(t *testing.T) {
 	c := founded()
-	c.Index, c.Deleted, c.Settings, c.Members[0].Learner = 3, true, Settings{1 << 30, 7, 99}, true
+	c.Index, c.Deleted, c.Members[0].Learner = 3, true, true
 	c.Rescue = Rescue{Below: 4, Survivor: 1}
-	d := codec.NewDecoder(c.Append(nil))
-	if got := Decode(&d); d.Err() != nil || !reflect.DeepEqual(got, c) {
-		t.Errorf("got %+v, %v; want %+v", got, d.Err(), c)
+	for _, c.Settings = range []Settings{
+		{MaxSize: 1 << 30, MaxSizeVersion: 7, NotBefore: 99},
+		{NotBefore: 99, Serial: 5, Origin: Origin{Group: 8, Term: 2, Index: 40}},
+	} {
+		d := codec.NewDecoder(c.Append(nil))
+		if got := Decode(&d); d.Err() != nil || !reflect.DeepEqual(got, c) {
+			t.Errorf("got %+v, %v; want %+v", got, d.Err(), c)
+		}
 	}
 }
 
