@@ -1,5 +1,5 @@
-# `make test` is the whole check, and installs what it needs. `make build` needs only Go and
-# a C compiler.
+# `make test` is the whole check, and installs what it needs. `make build` and `make demo`
+# need only Go and a C compiler.
 
 # The tests under test/ start whole clusters, so they get about eight cores to a package.
 CLUSTERS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
@@ -8,17 +8,23 @@ AT_ONCE  ?= $(shell n=$$(nproc); echo $$(( n < 4 ? n : 4 )))
 SOAK     ?= 30m
 FUZZTIME ?= 30s
 
-# With these, all of SQLite comes from its Go module: see internal/sqlite/library.go.
-BUNDLED = -tags sqlite_fts5,sqlite_math_functions
+# The one build. Every go command below gets these tags, which choose SQLite's optional parts, and
+# the Dockerfile and the process tests call `make build`.
+TAGS   = sqlite_fts5,sqlite_math_functions
+BINARY = bin/flotilla
+export GOFLAGS := $(shell go env GOFLAGS) -tags=$(TAGS)
 
 # Where scripts/install-deps.sh puts a newer Node.js if the system's is too old.
 export PATH := $(CURDIR)/bin/node/node_modules/.bin:$(PATH)
 
-.PHONY: build test deps lint unit race cluster soak fuzz clean
+.PHONY: build demo test deps lint unit race cluster soak fuzz clean
 .NOTPARALLEL:
 
 build:
-	go build -trimpath $(BUNDLED) -o bin/flotilla ./cmd/flotilla
+	go build -trimpath -o "$(BINARY)" ./cmd/flotilla
+
+demo: build
+	"$(BINARY)" dev --demo
 
 test: deps lint unit race cluster
 
@@ -37,7 +43,6 @@ lint:
 
 unit:
 	go test -timeout 20m $$(go list ./... | grep -v /test/)
-	go test $(BUNDLED) ./internal/sqlite ./internal/database
 
 # A simulation has one goroutine, and would take a quarter of an hour to show no race. That of
 # the control plane has many, but is too slow as well: give it -race by hand, with -run Faults.

@@ -2,11 +2,11 @@
 
 FROM golang:1.26-bookworm AS build
 WORKDIR /src
-COPY go.mod go.sum ./
+COPY Makefile go.mod go.sum ./
 COPY cmd cmd
 COPY internal internal
 # SQLite is compiled in, so the build needs none of its packages, and the image only the C library.
-RUN go build -trimpath -tags sqlite_fts5,sqlite_math_functions -o /flotilla ./cmd/flotilla
+RUN make build BINARY=/flotilla
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 10001 flotilla && install -d -o flotilla -m 0700 /var/lib/flotilla

@@ -2,12 +2,12 @@
 
 Status: open
 
-**How it showed.** The README says that all of SQLite works except TEMP objects and `ATTACH`. But `dbstat` is refused,
-as is setting `case_sensitive_like`, and `VACUUM` of a database that holds more than 256 MiB. On purpose, `DROP TABLE` also fails
+**How it showed.** The README says that all of SQLite works except TEMP objects and `ATTACH`. But setting
+`case_sensitive_like` is refused, as is `VACUUM` of a database that holds more than 256 MiB. On purpose, `DROP TABLE` also fails
 instead of cascading, unless its stream has set `foreign_keys`, and [an index on `json_array(a)`](bug-index-on-json-misses-rows.md) is refused.
 
 **Cause.** The sandbox (`sqlite/sandbox.go`) allows only the PRAGMAs on its list, since streams share a connection.
-SQLite is compiled without `dbstat`. One call may change at most 256 MiB, since its pages are kept in memory, and `VACUUM`
+One call may change at most 256 MiB, since its pages are kept in memory, and `VACUUM`
 changes every page.
 
 **What was tried.** `recursive_triggers`, `query_only`, `legacy_alter_table` and `ignore_check_constraints` were refused too, and now
@@ -16,8 +16,8 @@ baton that has one. `query_only` cannot be turned on in a transaction that write
 yet to write. Their tests are in `database/switches_test.go`, and `migrate.TestWhatAFileHasSetEndsWithIt`.
 
 The rest each need something new. `case_sensitive_like` changes what the `LIKE` of an index or a generated column means, so one stream
-could spoil an index for all: it needs a `LIKE` that knows where it is called from. `dbstat` reaches into SQLite's pager, so it cannot be
-compiled beside the module as FTS5 is, and a build without tags would lack it. A larger `VACUUM` needs a write that is not held in memory whole.
+could spoil an index for all: it needs a `LIKE` that knows where it is called from. `dbstat` was missing too, until there was
+[one build](sqlite-binding.md). A larger `VACUUM` needs a write that is not held in memory whole.
 
 **Test.** `database.TestHarmlessPartsOfSQLiteWork`, and `pages.TestOneCallCanRewriteALargeDatabase` for the limit that
 stops `VACUUM`.

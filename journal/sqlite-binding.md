@@ -1,7 +1,6 @@
 # Getting SQLite into the binary
 
-**Problem.** `go build ./cmd/flotilla`, with no tags, must give a recent SQLite with FTS5, and we
-would rather not commit other people's code. `github.com/mattn/go-sqlite3` compiles the amalgamation, but has
+**Problem.** The binary needs a recent SQLite with FTS5, and we would rather not commit other people's code. `github.com/mattn/go-sqlite3` compiles the amalgamation, but has
 FTS5 and the mathematical functions only under build tags. A cgo package cannot set another's flags,
 nor name a file in the module cache.
 
@@ -11,7 +10,8 @@ nor name a file in the module cache.
 | A SQLite in pure Go | Not tried again: earlier experiments had them a fifth to two fifths slower |
 | The system's library (Debian 12: 3.40.1) | Used first, and for the `baseline` tag. Dropped, see below |
 | mattn's 3.54 always; under a plain build, FTS5 from Debian's static library | Used next. Dropped: [one statement crashed it](bug-crash4-plain-build-mixes-two-sqlites.md) |
-| **mattn's SQLite always; under a plain build, a generated copy of its own FTS5** | Chosen |
+| mattn's SQLite always; under a plain build, a generated copy of its own FTS5 | Used up to d1d15c9. Dropped: 22,000 copied lines, our own mathematical functions, and the process tests ran that build while we shipped the other |
+| **mattn's SQLite with build tags, and no stand-ins** | Chosen |
 
 The system's library seemed the plain answer. Then three of nine hand-written attacks ended the
 process, each with one read-only statement: 30,000 chained CTEs, a JSON path a million deep, and an
@@ -19,11 +19,13 @@ FTS5 query of 300,000 `NOT`s. 3.54 refused all three. 3.40 also lacks `jsonb()` 
 Speed did not decide it: 60.4 to 60.6 µs a posting against 55.2 to 58.0 in one run side by side, and
 no clear difference in two others.
 
-FTS5 refers only to SQLite's public interface, so it compiles apart from the rest. `go generate`
-cuts it and `sqlite3.h` out of the module's source, and a test keeps them equal to that. The
-mathematical functions are a table over libm. `make build` sets the tags and needs neither.
+The Makefile has the tags, once. The Dockerfile and the process tests call `make build`. `api.h`
+declares what the binding calls, and a test has the C compiler compare each constant, function and
+field with the module's header.
 
-**What it costs.** 660 KB of generated C in the repository, to be made anew with each update of the module.
+**What it costs.** A plain `go build` lacks FTS5, the mathematical functions and `dbstat`. Such a
+node would fail the statements of databases that use them, and only while it led those, so `serve`
+refuses to start. `dev` runs, and says what is missing. A plain `go test` skips the tests of those parts.
 
 ## Stack overflow
 

@@ -10,6 +10,7 @@ import (
 )
 
 func TestAllOfSQLite(t *testing.T) {
+	needFullBuild(t)
 	h := withTable(t, Options{})
 	for _, c := range [][2]string{
 		{"1,1.5,é,x00ff,null,,x", "SELECT 1, 1.5, 'é', x'00ff', NULL, '', x''"},

@@ -354,6 +354,7 @@ func body(baton string, requests ...string) []byte {
 func sequence(sql string) string { return `{"type":"sequence","sql":` + quote(sql) + "}" }
 
 func (c *client) send(requests ...string) <-chan Reply {
+	needModulesOf(c.h.tb, requests...)
 	call := c.call
 	call.Body = body(c.baton, requests...)
 	return c.h.submit(call)

@@ -18,6 +18,7 @@ import (
 
 // foreignFile makes a database with the sqlite3 shell, which has no sandbox.
 func foreignFile(tb testing.TB, sql string) []byte {
+	needModulesOf(tb, sql)
 	path := filepath.Join(tb.TempDir(), "made.db")
 	if out, err := exec.Command("sqlite3", path, sql).CombinedOutput(); err != nil {
 		tb.Fatalf("sqlite3: %v: %s", err, out)

@@ -38,6 +38,7 @@ func ask(c *Conn, sql string) string {
 
 func expect(t *testing.T, c *Conn, sql, want string) {
 	t.Helper()
+	needModulesOf(t, sql)
 	if got := ask(c, sql); got != want {
 		t.Errorf("%s\n\tgot %q, want %q", sql, got, want)
 	}

@@ -160,7 +160,6 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	c->noting = 0;
 	c->db = db; // from now on the VFS opens no file by name
 	c->autocommit = 1;
-	if (!rc) rc = fl_extend(db);
 	if (!rc) rc = fl_install_counters(c);
 	if (!rc) rc = fl_install_jsonb(db);
 	if (!rc) rc = confine(c);

@@ -8,7 +8,7 @@
 #include <stdint.h>
 #include <time.h>
 
-#include "sqlite3.h"
+#include "api.h"
 
 // A value of the current row. Text and blobs point into SQLite's memory until the next step.
 typedef struct {
@@ -119,7 +119,6 @@ int fl_too_deep(void);
 int fl_install_allocator(void);
 void fl_release_memory(void);
 int fl_install_vfs(void);
-int fl_extend(sqlite3 *db);
 int fl_install_jsonb(sqlite3 *db);
 void fl_repay(fl_conn *c);
 void fl_set_used(fl_conn *c, int64_t used);

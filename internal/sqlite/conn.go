@@ -27,7 +27,7 @@ var initialize = sync.OnceValue(func() error {
 	if rc := C.fl_init(); rc != C.SQLITE_OK {
 		return fmt.Errorf("sqlite: initializing: %s", C.GoString(C.sqlite3_errstr(rc)))
 	}
-	return checkVersion()
+	return nil
 })
 
 // The main thread alone has a small stack (see stack.c), so keep other goroutines off it.

@@ -54,6 +54,7 @@ func open(t testing.TB, source Source, sql ...string) *Conn {
 func run(t testing.TB, c *Conn, statements ...string) (n int64) {
 	t.Helper()
 	for _, sql := range statements {
+		needModulesOf(t, sql)
 		if err := c.Query(sql, nil, func(row *Stmt) { n = row.Column(0).Int }); err != nil {
 			t.Fatalf("%s: %v", sql, err)
 		}

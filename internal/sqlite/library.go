@@ -1,31 +1,32 @@
 package sqlite
 
-// SQLite itself is compiled by github.com/mattn/go-sqlite3, whose Go code no node uses. That
-// module has FTS5 and the mathematical functions only under build tags, which `make build` sets.
-// So that a plain `go build` has them too, fts5.c and extensions.c stand in for them.
-//
-// A cgo package cannot name another module's files. So fts5.c and sqlite3.h are copied from that
-// module, and nothing of the system's SQLite is used. After updating the module, run `go generate`.
+// SQLite itself is compiled by github.com/mattn/go-sqlite3, whose Go code no node uses. Build tags
+// choose its optional parts, and the Makefile sets them. api.h declares what is called here.
 // journal/sqlite-binding.md says what else was tried.
 
-//go:generate go test -run TestTheCopiesMatchTheModule . -rewrite
-
 // #cgo LDFLAGS: -lm
-// #cgo !sqlite_fts5 CFLAGS: -DFL_OWN_FTS5
+// #include <stdlib.h>
 // #include "bridge.h"
 import "C"
 
 import (
-	"fmt"
+	"errors"
+	"unsafe"
 
 	_ "github.com/mattn/go-sqlite3"
 )
 
-// checkVersion fails if the copies are of another SQLite than the one that was linked.
-func checkVersion() error {
-	if linked := C.GoString(C.sqlite3_sourceid()); linked != C.SQLITE_SOURCE_ID {
-		return fmt.Errorf("sqlite: this build mixes SQLite %s with %s; run go generate",
-			C.GoString(C.sqlite3_libversion()), C.SQLITE_VERSION)
+// CheckBuild returns an error if SQLite was compiled without parts that databases may use.
+func CheckBuild() error {
+	if !compiledWith("ENABLE_FTS5") || !compiledWith("ENABLE_MATH_FUNCTIONS") {
+		return errors.New("this build lacks FTS5 and the mathematical functions, or one of them; " +
+			"build with `make build`, which gives go build -tags sqlite_fts5,sqlite_math_functions")
 	}
 	return nil
+}
+
+func compiledWith(option string) bool {
+	name := C.CString(option)
+	defer C.free(unsafe.Pointer(name))
+	return C.sqlite3_compileoption_used(name) != 0
 }

@@ -1,7 +1,7 @@
 package sqlite
 
 import (
-	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,89 +10,71 @@ import (
 	"testing"
 )
 
-var rewrite = flag.Bool("rewrite", false, "make sqlite3.h and fts5.c anew from the module's source")
+// needFullBuild skips a test of what only the Makefile's tags bring.
+func needFullBuild(t testing.TB) {
+	t.Helper()
+	if err := CheckBuild(); err != nil {
+		t.Skip(err)
+	}
+}
 
-const module = "github.com/mattn/go-sqlite3"
+func needModulesOf(t testing.TB, sql string) {
+	t.Helper()
+	if strings.Contains(strings.ToLower(sql), "fts5") {
+		needFullBuild(t)
+	}
+}
 
-const generated = "// Code generated from " + module + " by `go generate`. DO NOT EDIT.\n" +
-	"// This is part of SQLite, which is in the public domain, without its comments: " +
-	"see library.go.\n"
-
-// What FTS5 expects of the file that it was cut from.
-const fts5Preamble = `
-//go:build !sqlite_fts5
-
-#define NDEBUG 1
-#define SQLITE_CORE 1
-#define SQLITE_ENABLE_FTS5 1
-#define SQLITE_PRIVATE
-#define SQLITE_EXTENSION_INIT1
-#include <assert.h>
-#include <math.h>
-#include <stddef.h>
-#include <stdint.h>
-#include <stdio.h>
-#include <stdlib.h>
-#include <string.h>
-
-#include "sqlite3.h"
-
-`
-
-func TestTheCopiesMatchTheModule(t *testing.T) {
-	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+// Both headers go through the compiler together, ours with its constants and types renamed.
+func TestTheDeclarationsAgreeWithTheModule(t *testing.T) {
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "github.com/mattn/go-sqlite3").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	part := func(file, from, to string) string {
-		source, err := os.ReadFile(filepath.Join(strings.TrimSpace(string(dir)), file))
-		_, rest, begins := strings.Cut(string(source), from)
-		inside, _, ends := strings.Cut(rest, to)
-		if !begins || !ends {
-			t.Fatalf("%s lacks %q or %q: %v", file, from, to, err)
-		}
-		return withoutComments(from + inside)
+	header, err := os.ReadFile("api.h")
+	if err != nil {
+		t.Fatal(err)
 	}
-	for name, want := range map[string]string{
-		"sqlite3.h": generated + "\n" +
-			part("sqlite3-binding.h", "#ifndef SQLITE3_H", "#else // USE_LIBSQLITE3"),
-		"fts5.c": generated + fts5Preamble +
-			part("sqlite3-binding.c",
-				"/************** Begin file fts5.c", "/************** End of fts5.c"),
-	} {
-		if *rewrite {
-			if err := os.WriteFile(name, []byte(want), 0o644); err != nil {
-				t.Fatal(err)
-			}
-		} else if got, _ := os.ReadFile(name); string(got) != want {
-			t.Errorf("%s is not the module's; run go generate ./internal/sqlite", name)
+	var source strings.Builder
+	check := func(format string, args ...any) {
+		fmt.Fprintf(&source, "_Static_assert(%s, %[1]q);\n", fmt.Sprintf(format, args...))
+	}
+	all := func(pattern, in string) [][]string {
+		found := regexp.MustCompile(pattern).FindAllStringSubmatch(in, -1)
+		if len(found) == 0 {
+			t.Fatalf("nothing matches %s", pattern)
 		}
+		return found
+	}
+	source.WriteString("#include <stddef.h>\n#include \"sqlite3-binding.h\"\n")
+	for _, constant := range all(`(SQLITE_\w+) = (\w+)`, string(header)) {
+		check("%s == %s", constant[1], constant[2])
+	}
+	for _, function := range all(`(?m)^[\w *]+\b(sqlite3_\w+)\([^;]*;`, string(header)) {
+		// The first line needs it to exist, and the second would conflict with another type.
+		fmt.Fprintf(&source, "typedef __typeof__(%s) has_%[1]s;\n%s\n", function[1], function[0])
+	}
+	for _, structure := range all(`struct (\w+) (\{[^}]*\})`, string(header)) {
+		name, body := structure[1], structure[2]
+		fmt.Fprintf(&source, "struct our_%s %s;\n", name, body)
+		for _, field := range all(`(?m)^\t[^(;]*?(?:\(\*(\w+)\)\(.*|\b(\w+));$`, body) {
+			check("offsetof(struct our_%s, %s) == offsetof(%[1]s, %[2]s)", name, field[1]+field[2])
+			check("__builtin_types_compatible_p(__typeof__(((struct our_%s *)0)->%s), "+
+				"__typeof__(((%[1]s *)0)->%[2]s))", name, field[1]+field[2])
+		}
+	}
+	compiler := exec.Command("cc", "-fsyntax-only", "-I", strings.TrimSpace(string(dir)), "-x", "c", "-")
+	compiler.Stdin = strings.NewReader(source.String())
+	if out, err := compiler.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
 	}
 }
 
-var (
-	literalOrComment = regexp.MustCompile(`(?s)"(\\.|[^"\\])*"|'(\\.|[^'\\])*'|/\*.*?\*/`)
-	emptyLines       = regexp.MustCompile(`[ \t]*\n(\s*\n)?`)
-)
-
-func withoutComments(source string) string {
-	source = literalOrComment.ReplaceAllStringFunc(source, func(match string) string {
-		if match[0] == '/' {
-			return " "
-		}
-		return match
-	})
-	return strings.TrimSpace(emptyLines.ReplaceAllString(source, "\n")) + "\n"
-}
-
-func TestFTS5IsOfTheSameVersionAsTheRest(t *testing.T) {
-	c := open(t, new(memFile))
-	const same = "SELECT instr(fts5_source_id(), substr(sqlite_source_id(), 1, 50)) > 0"
-	if expect(t, c, same, "1"); !t.Failed() {
-		// This ends the process under the FTS5 of SQLite 3.40.
-		expect(t, c, "CREATE VIRTUAL TABLE f USING fts5(a, tokenize='trigram case_sensitive')",
-			"SQLITE_ERROR")
-	}
+func TestAnFTS5OptionWithoutAValueIsAnError(t *testing.T) {
+	needFullBuild(t)
+	// This ends the process under the FTS5 of SQLite 3.40.
+	expect(t, open(t, new(memFile)),
+		"CREATE VIRTUAL TABLE f USING fts5(a, tokenize='trigram case_sensitive')", "SQLITE_ERROR")
 }
 
 // The Dockerfile, like the README, installs none of SQLite's packages.
@@ -107,7 +89,7 @@ func TestNothingComesFromTheSystemsSQLite(t *testing.T) {
 	}
 }
 
-// A build without tags has a log() of its own, and an index must mean the same in both.
 func TestALogarithmTakesABaseBelowOne(t *testing.T) {
+	needFullBuild(t)
 	expect(t, open(t, new(memFile)), "SELECT log(0.5, 4), log(1, 4), log(0, 4)", "-2.0 NULL NULL")
 }

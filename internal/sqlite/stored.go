@@ -141,7 +141,7 @@ func (v *verifier) compareTwin(t twin) error {
 func (t twin) refusal(why string) error {
 	return &Error{codeError, fmt.Sprintf("the STORED column %.60s.%.60s %s; rebuild that table in the file, "+
 		"with an ordinary column to keep its values, or a VIRTUAL one to take those of SQLite %s",
-		t.table, t.stored, why, C.SQLITE_VERSION)}
+		t.table, t.stored, why, C.GoString(C.sqlite3_libversion()))}
 }
 
 // brief is for messages.

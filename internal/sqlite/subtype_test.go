@@ -121,6 +121,7 @@ func TestAnUpdateLeavesNoIndexOnAStoredColumnBehind(t *testing.T) {
 
 // A later SQLite may have more of either kind.
 func TestEveryFunctionThatSeesOrKeepsASubtypeIsKnown(t *testing.T) {
+	needFullBuild(t)
 	const seesFlag = 0x100000 // SQLITE_SUBTYPE
 	c, functions := open(t, new(memFile), "CREATE TABLE t(a)"), map[string]bool{}
 	err := c.Query("SELECT name, flags FROM pragma_function_list WHERE type = 's'", nil, func(row *Stmt) {

@@ -87,7 +87,7 @@ func isForeign(source Source) bool {
 	const versionOffset = 96
 	var version [4]byte
 	_, err := source.ReadAt(version[:], versionOffset)
-	return err == nil && binary.BigEndian.Uint32(version[:]) != C.SQLITE_VERSION_NUMBER
+	return err == nil && binary.BigEndian.Uint32(version[:]) != uint32(C.sqlite3_libversion_number())
 }
 
 // driftingWords give other results in some versions of SQLite. All but the dates and log turn

@@ -255,8 +255,8 @@ var build = sync.OnceValues(func() (string, error) {
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX); err != nil {
 		return "", err
 	}
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", dir, "./cmd/flotilla")
-	cmd.Dir = root
+	cmd := exec.Command("make", "build", "BINARY="+filepath.Join(dir, "flotilla"))
+	cmd.Dir, cmd.Env = root, append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -buildvcs=false")
 	if out, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build flotilla: %w\n%s", err, out)
 	}

@@ -306,7 +306,7 @@ func program(t *testing.T, dir string) string {
 		return *binaryPath
 	}
 	path := filepath.Join(dir, "flotilla")
-	out, err := exec.Command("go", "build", "-o", path, "../../cmd/flotilla").CombinedOutput()
+	out, err := exec.Command("make", "-C", "../..", "build", "BINARY="+path).CombinedOutput()
 	if err != nil {
 		t.Fatalf("building: %v\n%s", err, out)
 	}

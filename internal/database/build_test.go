@@ -1,0 +1,26 @@
+package database
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// needFullBuild skips a test of what only the Makefile's tags bring.
+func needFullBuild(tb testing.TB) {
+	tb.Helper()
+	if err := sqlite.CheckBuild(); err != nil {
+		tb.Skip(err)
+	}
+}
+
+var partialBuild = sqlite.CheckBuild() != nil
+
+func needModulesOf(tb testing.TB, statements ...string) {
+	for _, sql := range statements {
+		if partialBuild && strings.Contains(sql, "fts5") {
+			needFullBuild(tb)
+		}
+	}
+}
