@@ -55,6 +55,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Background work keeps failing on {{ $value }} of the nodes"}
 
+      - alert: FlotillaMigrationFailed
+        expr: max(flotilla_status_findings{kind="migration_failed"}) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "A migration has failed; flotilla status names it"}
+
       - alert: FlotillaReplicasDamaged
         # increase() misses what a node finds between its start and its first scrape.
         expr: |

@@ -181,6 +181,20 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Copies that were set aside wait for an operator"}
 
+  - name: a migration fails, and is withdrawn
+    interval: 1m
+    input_series:
+      - series: flotilla_status_findings{instance="n1", kind="migration_failed"}
+        values: 0 1x3 0x3
+    alert_rule_test:
+      - {alertname: FlotillaMigrationFailed, eval_time: 1m}
+      - {alertname: FlotillaMigrationFailed, eval_time: 6m}
+      - alertname: FlotillaMigrationFailed
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "A migration has failed; flotilla status names it"}
+
   - name: requests become slow
     interval: 1m
     input_series:

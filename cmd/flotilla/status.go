@@ -22,8 +22,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Shows what the web console shows, and wakes no tenant's database.
 
 The cluster is healthy if every database in the directory is accounted for and could take a write,
-also with any one more node stopped. Otherwise this says why not and what to do, and exits with 3.
-Warnings do not change the exit code.`,
+also with any one more node or zone stopped, and no migration has failed. Otherwise this says why
+not and what to do, and exits with 3. Warnings do not change the exit code.`,
 		Example: "  flotilla status\n  watch flotilla status",
 		Args:    cobra.NoArgs,
 	}
@@ -87,8 +87,14 @@ func printFindings(w io.Writer, label string, findings []health.Finding) {
 }
 
 func (s status) print(w io.Writer) error {
+	databases := plural(s.Databases, "database")
+	if s.Estimated > 0 {
+		databases = "About " + databases
+	} else if s.Incomplete {
+		databases = "At least " + databases
+	}
 	fmt.Fprintf(w, "%s\n%s on %s, %s requests/s, p99 %.1f ms.\n", s.headline(),
-		plural(s.Databases, "database"), plural(len(s.Nodes), "node"), formatCount(s.Rate), s.P99)
+		databases, plural(len(s.Nodes), "node"), formatCount(s.Rate), s.P99)
 	s.printWork(w)
 	printFindings(w, "Problem", s.Problems)
 	printFindings(w, "Warning", s.Warnings)

@@ -72,6 +72,10 @@ type Result struct {
 	Systems []health.System // the root, and then the shards
 	// Judged are the tenants' databases that were judged one by one, in order of name.
 	Judged []*Database
+	// Hidden estimates the databases that are missing from Counts, if the account is not Complete.
+	Hidden int
+	// Changes is different after any change of the root or the directory, or zero if that is unknown.
+	Changes uint64
 }
 
 // Complete reports whether all of the directory was read. If not, databases without a replica in
@@ -105,6 +109,7 @@ type shard struct {
 	own    *Database
 	tally  health.Tally
 	agreed bool // the tally accounts for it
+	count  int64
 	listed []directory.Entry
 	unread error
 }
@@ -142,14 +147,27 @@ func (a *Accountant) take(ctx context.Context, t *topology.Topology, tallies Ans
 			result.Counts.Add(s.tally.Counts)
 		}
 	}
-	result.Judged = a.judgeEach(ctx, t, silent, slices.DeleteFunc(shards, func(s *shard) bool {
-		return s.agreed
-	}))
+	result.Judged = a.judgeEach(ctx, t, silent, slices.DeleteFunc(slices.Clone(shards),
+		func(s *shard) bool { return s.agreed }))
 	for _, d := range result.Judged {
 		result.Counts.Note(d.Condition, d.moving)
 	}
+	result.Hidden, result.Changes = a.hidden(t, tallies, shards, result.Judged), changes(systems)
 	return result
 }
+
+func changes(systems []*Database) (sum uint64) {
+	for _, d := range systems {
+		if !d.led() {
+			return 0
+		}
+		sum += d.Group + d.applied
+	}
+	return sum
+}
+
+// led reports whether applied is a leader's index. Only that shows that nothing has changed.
+func (d *Database) led() bool { return d.Condition == health.Fine || d.Condition == health.OneZone }
 
 func system(name string, s topology.System) *Database {
 	return &Database{Entry: directory.Entry{Name: name, Group: s.Group, Nodes: s.Nodes}}
@@ -171,6 +189,7 @@ func (a *Accountant) read(ctx context.Context, s *shard, tallies Answers, names 
 	if err != nil {
 		return err
 	}
+	s.count = listed.Count
 	troubled := s.tally.Counts.In(health.AtRisk, health.Unavailable) > 0
 	if s.agreed = s.tally.Accounts(listed) && !(names && troubled); !s.agreed {
 		s.listed, err = a.directory.Locations(ctx, s.Shard)
@@ -182,9 +201,7 @@ func (a *Accountant) checksum(ctx context.Context, s *shard) (_ health.Checksum,
 	a.mu.Lock()
 	c := a.checksums[s.Group]
 	a.mu.Unlock()
-	// Only a leader's index shows that nothing has changed.
-	if s.own.Condition == health.Fine && c.applied == s.own.applied &&
-		time.Since(c.readAt) < checksumLasts {
+	if s.own.led() && c.applied == s.own.applied && time.Since(c.readAt) < checksumLasts {
 		return c.Checksum, nil
 	}
 	c = checksum{applied: s.own.applied, readAt: time.Now()}
@@ -273,7 +290,7 @@ func (a *Accountant) lookAgain(ctx context.Context, t *topology.Topology, silent
 	q := Question{Except: silent}
 	var suspects []*Database
 	for _, d := range all {
-		if d.Condition != health.Fine && !d.deleted {
+		if !d.led() && !d.deleted {
 			suspects, q.Groups = append(suspects, d), append(q.Groups, d.Group)
 		}
 	}

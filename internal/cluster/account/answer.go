@@ -41,6 +41,8 @@ type Local struct {
 	// Cramped says that its tenants' databases have no room, and SystemCramped that the cluster's own
 	// have none either, although they may use the reserve.
 	Cramped, SystemCramped bool
+
+	zoned bool // as health.Zoned says
 }
 
 // Answer says what the node knows. It wakes nothing.
@@ -49,6 +51,11 @@ func (l Local) Answer(q Question) *Answer {
 	for _, group := range q.Groups {
 		asked[group] = true
 	}
+	var zones []string
+	for _, n := range l.Topology.Members() {
+		zones = append(zones, n.Zone)
+	}
+	l.zoned = health.Zoned(zones)
 	for i := range l.Replicas {
 		s := &l.Replicas[i]
 		hash, tenant := topology.Hash(s.Config.Name), !topology.IsSystem(s.Config.Name)
@@ -82,7 +89,18 @@ func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {
 			r.Voters = append(r.Voters, health.Voter{Node: m.Node, Fault: l.fault(s, m.Node)})
 		}
 	}
+	r.OneZone = l.zoned && withVoters && l.needOneZone(r.Voters)
 	return r
+}
+
+func (l Local) needOneZone(voters []health.Voter) bool {
+	zones := make([]string, 0, 8) // which stays off the heap
+	for _, v := range voters {
+		if n := l.Topology.Node(v.Node); n != nil {
+			zones = append(zones, n.Zone)
+		}
+	}
+	return health.NeedsOneZone(zones)
 }
 
 func (l Local) fault(s *multiraft.Status, node string) health.Fault {

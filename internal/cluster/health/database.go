@@ -2,7 +2,8 @@
 // and the nodes, and whether a node should be given requests. It is pure.
 //
 // A cluster is [Healthy] only if every database in the directory is accounted for and could take a
-// write, also with any one more node stopped. What cannot be found out counts against it.
+// write, also with any one more node or zone stopped, and no migration has failed. What cannot be
+// found out counts against it.
 package health
 
 import (
@@ -41,6 +42,7 @@ const (
 	OneCramped Condition = "low_on_room" // a replica has a full disk or a stuck log
 	OneBehind  Condition = "behind"      // a replica has yet to catch up
 	Leaderless Condition = "no_leader"   // it can elect one, but until then nobody knows who is level
+	OneZone    Condition = "one_zone"    // it has no majority without one of the cluster's zones
 )
 
 // State returns the verdict that the condition stands for.
@@ -82,6 +84,8 @@ type Replica struct {
 	Leading       bool `json:",omitempty"`
 	Deleted       bool `json:",omitempty"`
 	Moving        bool `json:",omitempty"`
+	// OneZone says that the Voters have no majority without one of the cluster's zones.
+	OneZone bool `json:",omitempty"`
 	// Fault is its own, as far as it knows.
 	Fault Fault `json:",omitempty"`
 	// Voters may be left out by a follower whose leader is up. Only a leader knows who else is Behind.
@@ -118,6 +122,8 @@ func (r *Replica) Believed(copies int) Condition {
 		return OneBehind
 	case !r.Leading:
 		return Leaderless
+	case r.OneZone:
+		return OneZone
 	}
 	return Fine
 }

@@ -118,6 +118,10 @@ func TestVerdicts(t *testing.T) {
 		{"log_stuck", AtRisk, node(Node{LogStuck: true})},
 		{"files_damaged", AtRisk, node(Node{Damaged: 1})},
 		{"upkeep_failing", AtRisk, node(Node{Failures: []string{"too many open files"}})},
+		{"databases_out_of_reach", Unavailable, Facts{Hidden: 7}},
+		{"cell_needs_zone", AtRisk, inZones("aab")},
+		{"migration_failed", AtRisk, Facts{Migrations: []Migration{{Name: "001_a", RefusedBy: 1}}}},
+		{"migrations_unread", AtRisk, Facts{MigrationsUnread: "no answer"}},
 		{"no_room_for_repair", Healthy, node(Node{Shortfall: 1})},
 		{"forked", Healthy, node(Node{Forked: 1})},
 		{"set_aside", Healthy, node(Node{SetAside: 1})},
@@ -125,7 +129,7 @@ func TestVerdicts(t *testing.T) {
 	}
 	for _, c := range []Condition{
 		Lost, NoMajority, AllDamaged, NoRoom, CatchingUp,
-		Short, OneDamaged, OneCramped, OneBehind, Leaderless,
+		Short, OneDamaged, OneCramped, OneBehind, Leaderless, OneZone,
 	} {
 		facts := Facts{Databases: Counts{By: map[Condition]int{Fine: 5, c: 1}}}
 		outcomes = append(outcomes, outcome{"databases_" + string(c), c.State(), facts})

@@ -41,6 +41,10 @@ type Overview struct {
 	AtRisk      int `json:"at_risk"`     // those that one more failure could stop
 	Unavailable int `json:"unavailable"` // those that take no writes
 	Moving      int `json:"moving"`      // those whose replicas are changing nodes
+	// Incomplete says that part of the directory could not be read, so that the counts are not exact.
+	// Databases and Unavailable then include Estimated databases of which no replica is in reach.
+	Incomplete bool `json:"incomplete"`
+	Estimated  int  `json:"estimated"`
 
 	Activity
 	Nodes   []NodeOverview        `json:"nodes"`

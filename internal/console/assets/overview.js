@@ -100,7 +100,8 @@ function showFigures() {
   $("#cluster").textContent = plural(overview.nodes.length, "node") + cells;
   $("#rate").textContent = count(overview.rate);
   $("#p99").textContent = overview.p99_ms > 0 ? `${overview.p99_ms.toFixed(1)} ms` : "–";
-  $("#databases").textContent = count(overview.databases);
+  $("#databases").textContent =
+    (overview.estimated > 0 ? "≈ " : overview.incomplete ? "≥ " : "") + count(overview.databases);
   $("#awake").textContent = `${plural(sum("replicas"), "replica")}, ${count(sum("awake"))} awake`;
   drawChart($("#rate-chart"), samples.map((sample) => sample.rate));
   drawChart($("#p99-chart"), samples.map((sample) => sample.p99));

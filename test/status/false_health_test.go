@@ -1,0 +1,71 @@
+package status
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func TestAZoneWhoseLossWouldStopDatabasesIsNotHealthy(t *testing.T) {
+	c := start(t, harness.Options{Flags: []string{"--zone", "a"}}, 10)
+	via := c.Nodes[0]
+	c.Join("--zone", "b")
+	c.says(via, "status", 3, "AT RISK", "cell 1 has 3 of its 4 nodes in zone a",
+		"10 databases that a zone's loss would stop")
+	c.says(via, "db list --state at_risk", 0, "firm00 one_zone")
+
+	c.Join("--zone", "c")
+	c.says(via, "db list --state at_risk --json", 0, `"databases": []`)
+	c.says(via, "status", 3, "cell 1 has 3 of its 5 nodes in zone a", "_root: a zone's loss would stop it")
+
+	c.Join("--zone", "c")
+	c.says(via, "status", 0, "Healthy")
+	harness.Kill(c.Nodes[:3]...)
+	c.write(c.Nodes[3], "CREATE TABLE IF NOT EXISTS u (x)")
+}
+
+func TestTheDatabasesOfASilentCellAreCounted(t *testing.T) {
+	const databases = 200
+	c := start(t, harness.Options{Nodes: 10}, databases)
+	type overview struct {
+		Databases, Unavailable, Estimated int
+		Incomplete                        bool
+		Nodes                             []struct {
+			Name          string
+			Cell, Leaders int
+		}
+	}
+	var before overview
+	asked := c.Nodes[0]
+	c.must(asked.Admin(http.MethodGet, "/v1/status", nil, &before))
+	var silent []*harness.Node
+	var unasked *harness.Node
+	lost := 0
+	for _, n := range before.Nodes {
+		if n.Cell != before.Nodes[0].Cell {
+			silent, lost = append(silent, c.Node(n.Name)), lost+n.Leaders
+		} else if n.Name != asked.Name {
+			unasked = c.Node(n.Name)
+		}
+	}
+	if before.Incomplete || before.Databases != databases || len(silent) != 5 || lost == 0 {
+		t.Fatalf("at first the status is %+v", before)
+	}
+	harness.Kill(silent...)
+
+	// One node remembers how many there were. The other has only its own cell to go by.
+	for n, want := range map[*harness.Node]int{asked: lost, unasked: databases - lost} {
+		c.Eventually(n.Name+" counts the silent cell's databases", func() error {
+			var o overview
+			err := n.Admin(http.MethodGet, "/v1/status", nil, &o)
+			if err == nil && (!o.Incomplete || o.Estimated < want-4 || o.Estimated > want+4 ||
+				o.Unavailable != o.Estimated || o.Databases != databases-lost+o.Estimated) {
+				return fmt.Errorf("%d are lost, and the status is %+v", lost, o)
+			}
+			return err
+		})
+	}
+	c.says(asked, "status", 3, "out of reach (an estimate)", "About ")
+}
