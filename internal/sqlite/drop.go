@@ -1,33 +1,34 @@
 package sqlite
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 )
 
 // With foreign keys on, DROP TABLE first deletes the table's rows, and that cascades. So the usual
-// way to rebuild a table turns them off first. But a client that opens a stream for each statement
-// turns them off on a stream that it then closes. See journal/changing-tables.md.
+// way to rebuild a table turns them off first, but that PRAGMA often misses the drop: it goes on
+// another stream, SQLite ignores it in a transaction, or a tool has already put the default back.
+//
+// A drop therefore reaches other tables only if it was asked for, and cannot be part of a rebuild:
+//   - The session has set foreign_keys to ON while they were on, which has no other effect.
+//   - It has made no table since, while there were rows to lose. Every rebuild makes one.
+//   - No copy of the table stands ready, as one that another session has made.
+//
+// See journal/changing-tables.md.
 
-// rebuildPrefix starts the name of the copy that drizzle-kit renames once it has dropped a table.
+// rebuildPrefix starts the name of a copy that is certain to take its table's place.
 const rebuildPrefix = "__new_"
 
-// dropTable runs a DROP TABLE. Only in a session that has itself turned foreign keys on does that
-// change the rows of other tables.
+// dropTable runs a DROP TABLE.
 func (c *Conn) dropTable(s *Stmt) error {
-	if !c.chosen {
-		rebuilt, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, rebuildPrefix+s.dropped)
-		if rebuilt {
-			defer c.setOption(enforceForeignKeys, false)()
-		} else if err == nil {
-			err = c.checkDrop(s.dropped)
-		}
+	if c.option(enforceForeignKeys) {
+		restore, err := c.guardDrop(s.dropped)
 		if err != nil {
 			return err
 		}
-		// The drop itself fires no trigger, but the action of a key from the table to itself would.
-		defer c.setOption(fireTriggers, false)()
+		defer restore()
 	}
 	if c.ownChanges() == 0 { // deleting no rows would leave no sign
 		if err := c.adoptChanges(); err != nil {
@@ -38,8 +39,79 @@ func (c *Conn) dropTable(s *Stmt) error {
 	return s.drain(more, err, nil)
 }
 
-const wouldCascade = "dropping %s would %s the rows of %s that refer to it. On the same stream, " +
-	"before any BEGIN, send PRAGMA foreign_keys = OFF to keep them as they are, or ON to go ahead"
+// guardDrop fails, or sets the connection up so that the drop changes only what it may.
+func (c *Conn) guardDrop(table string) (restore func(), _ error) {
+	switch rebuilt, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, rebuildPrefix+table); {
+	case err != nil:
+		return nil, err
+	case rebuilt:
+		return c.setOption(enforceForeignKeys, false), nil
+	}
+	if c.chosen {
+		if copied, err := c.hasCopy(table); err != nil || !copied {
+			return func() {}, err
+		}
+	}
+	if err := c.checkDrop(table); err != nil {
+		return nil, err
+	}
+	// The drop itself fires no trigger, but the action of a key from the table to itself would.
+	return c.setOption(fireTriggers, false), nil
+}
+
+// noteCreation ends the session's choice if the statement may begin a rebuild. A migration is
+// exempt, since its whole file has been searched for rebuilds.
+func (c *Conn) noteCreation(sql string) error {
+	if !c.chosen || c.access == System || !slices.Contains(Outline(sql, 2), "TABLE") {
+		return nil
+	}
+	var children []string
+	err := c.privileged(`SELECT name FROM sqlite_schema WHERE rootpage > 0
+		AND sql LIKE '%REFERENCES%ON%'`, func(row *Stmt) { children = append(children, row.text(0)) })
+	for i := 0; err == nil && c.chosen && i < len(children); i++ {
+		var filled bool
+		filled, err = c.exists("SELECT 1 FROM main." + quoted(children[i]))
+		c.chosen = !filled
+	}
+	return err
+}
+
+// hasCopy reports whether a later table has as many rows as this one, and most of its columns.
+func (c *Conn) hasCopy(table string) (found bool, _ error) {
+	var later []string
+	err := c.privileged("SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND rootpage > 0 "+
+		"AND rowid > (SELECT rowid FROM sqlite_schema"+thatTable+")",
+		func(row *Stmt) { later = append(later, row.text(0)) }, table)
+	for i := 0; err == nil && !found && i < len(later); i++ {
+		if found, err = c.resembles(later[i], table); found {
+			found, err = c.exists(fmt.Sprintf("SELECT 1 WHERE (SELECT count(*) FROM main.%s) = "+
+				"(SELECT count(*) FROM main.%s)", quoted(later[i]), quoted(table)))
+		}
+	}
+	return found, err
+}
+
+// resembles reports whether other has most of a table's columns, and is not simply its child.
+func (c *Conn) resembles(other, table string) (bool, error) {
+	ours, err1 := c.columns(table)
+	theirs, err2 := c.columns(other)
+	keys, err3 := c.foreignKeysOf(other)
+	isOurs := func(name string) bool {
+		return slices.ContainsFunc(ours, func(c column) bool { return sameName(c.name, name) })
+	}
+	shared := slices.DeleteFunc(theirs, func(c column) bool { return !isOurs(c.name) })
+	isChild := slices.ContainsFunc(keys, func(k foreignKey) bool {
+		return sameName(k.parent, table) && (!isOurs(k.column) || len(ours) == 1)
+	})
+	err := cmp.Or(err1, err2, err3)
+	return err == nil && 2*len(shared) > len(ours) && !isChild, err
+}
+
+// wouldCascade has advice that needs no stream, since some clients keep none between calls.
+const wouldCascade = "dropping %[1]s would %[2]s the rows of %[3]s that refer to it. To keep them " +
+	"in a rebuild, leave the old table its name and call the new one " + rebuildPrefix + "NAME, or " +
+	"send the whole rebuild in one call, with PRAGMA foreign_keys = OFF ahead of any BEGIN (in Knex, " +
+	"give the migration transaction: false). To let them go, run DELETE FROM %[1]s first"
 
 // checkDrop fails if dropping a table would delete or change another's rows. With a virtual table
 // go those that hold its data.

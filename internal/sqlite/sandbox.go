@@ -148,7 +148,9 @@ func (c *Conn) admitSetting(name string) bool {
 		c.guard.switched = true
 	default:
 		c.flagsSet, c.deferring = true, c.deferring || defers
-		c.chosen = c.chosen || !defers && c.Autocommit() // or else it is ignored
+		if !defers && c.Autocommit() { // or else it is ignored
+			c.chosen = c.option(enforceForeignKeys) // to put the default back is no choice
+		}
 	}
 	return true
 }

@@ -139,6 +139,9 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		case s.altered != "":
 			return false, c.alterTable(s)
 		case s.created != "":
+			if err := c.noteCreation(s.sql); err != nil {
+				return false, err
+			}
 			if hasForms, err := c.checkCreation(s.created, s.sql); err != nil {
 				return false, err
 			} else if hasForms {

@@ -1,0 +1,82 @@
+package sqlite
+
+import (
+	"strings"
+	"testing"
+)
+
+// inSessions runs each part of a script, up to a |, as a new session, until one fails.
+func inSessions(c *Conn, script string) (result string) {
+	for part := range strings.SplitSeq(script, "|") {
+		c.Leave()
+		c.Enter(Session{})
+		if result = ask(c, part); result != "" {
+			break
+		}
+	}
+	return result
+}
+
+func family(t *testing.T, action string) *Conn {
+	c := open(t, new(memFile))
+	expect(t, c, `CREATE TABLE p(id INTEGER PRIMARY KEY, name); INSERT INTO p VALUES (1, 'a');
+		CREATE TABLE c(id INTEGER PRIMARY KEY, p DEFAULT NULL REFERENCES p ON DELETE `+action+`);
+		CREATE TABLE other(id INTEGER PRIMARY KEY, x); INSERT INTO other VALUES (1, 1);
+		INSERT INTO c VALUES (1, 1); CREATE TRIGGER g DELETE ON p BEGIN DELETE FROM c; END`, "")
+	return c
+}
+
+func TestNoRebuildReachesTheChildren(t *testing.T) {
+	const (
+		on, off = "PRAGMA foreign_keys = ON;", "PRAGMA foreign_keys = OFF;"
+		copies  = "CREATE TABLE x(id INTEGER PRIMARY KEY, name, n); INSERT INTO x SELECT *, 0 FROM p;"
+		differs = "CREATE TABLE x(k INTEGER PRIMARY KEY, title); INSERT INTO x VALUES (1, 'b'), (2, 'c');"
+		swaps   = "DROP TABLE p; ALTER TABLE x RENAME TO p;"
+		refused = codeConstraint
+	)
+	named := strings.NewReplacer(" x", " __new_p").Replace
+	for _, action := range []string{"CASCADE", "SET NULL", "SET DEFAULT"} {
+		for script, want := range map[string]string{
+			off + on + "BEGIN;" + differs + swaps:                           refused,
+			differs + off + on + swaps:                                      refused,
+			on + differs + swaps:                                            refused,
+			on + "BEGIN;" + off + differs + swaps:                           refused,
+			on + "BEGIN; PRAGMA defer_foreign_keys = ON;" + differs + swaps: refused,
+			copies + on + swaps:                                             refused,
+			on + copies + "|" + on + swaps:                                  refused,
+			off + "|" + copies + "|" + swaps:                                refused,
+			on + "CREATE TABLE x AS SELECT * FROM p; DROP TABLE p":          refused,
+
+			on + "ALTER TABLE p RENAME TO old; CREATE TABLE p(id); DROP TABLE old": refused,
+
+			off + "BEGIN;" + differs + swaps + "COMMIT": "",
+			named(differs + "|" + on + swaps):           "",
+			named(off + on + differs + swaps):           "",
+		} {
+			c := family(t, action)
+			if got := inSessions(c, script); got != want {
+				t.Errorf("%s: %s: got %q, want %q", action, script, got, want)
+			}
+			expect(t, c, "SELECT p FROM c", "1")
+		}
+	}
+}
+
+func TestADropThatIsAskedForStillCascades(t *testing.T) {
+	const on = "PRAGMA foreign_keys = ON;"
+	for _, script := range []string{
+		on + "DROP TABLE p",
+		on + "CREATE INDEX i ON other(x); BEGIN; DROP TABLE p; COMMIT",
+		"CREATE TABLE y(a);" + on + "DROP TABLE p",
+		"DELETE FROM p | DROP TABLE p",
+	} {
+		c := family(t, "CASCADE")
+		if got := inSessions(c, script); got != "" {
+			t.Errorf("%s: %s", script, got)
+		}
+		expect(t, c, "SELECT count(*) FROM c", "0")
+	}
+	expect(t, open(t, new(memFile)), on+`CREATE TABLE p(id INTEGER PRIMARY KEY);
+		CREATE TABLE c(id REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1);
+		INSERT INTO c VALUES (1); DROP TABLE p; SELECT count(*) FROM c`, "0")
+}
