@@ -124,9 +124,9 @@ func exitOnSecondSignal() {
 // execute runs the command line, prints its error if any, and returns the exit code.
 func execute(ctx context.Context, root *cobra.Command) int {
 	parsed := false // errors before this is set are about the command line itself
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
-		err := errors.Join(
-			bindEnvironment(cmd.Flags()), cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
+		err := errors.Join(bindEnvironment(cmd.Flags()), refuseURLs(cmd, args),
+			cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		parsed = err == nil
 		return err
 	}

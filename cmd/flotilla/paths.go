@@ -1,0 +1,43 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+var (
+	// remotePath matches a URL, also one whose slashes were cleaned, and scp's user@host:path.
+	remotePath = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]*:/|(?i:file):|[\w.-]+@[A-Za-z][\w.-]*:)`)
+	takesPaths = regexp.MustCompile(`DIR|FILE|\.json`) // in a command's usage line
+	takesURLs  = regexp.MustCompile(`\bURL\b`)
+	pathFlag   = regexp.MustCompile(`^(data|out|binary|tls-cert|tls-key|(.*-)?(dir|file))$`)
+)
+
+// refuseURLs fails if a file or a directory is given as a URL. The system would take s3://bucket for
+// a local directory called "s3:", and a backup there would never leave the machine.
+func refuseURLs(cmd *cobra.Command, args []string) error {
+	var errs []error
+	check := func(what, value string) {
+		if scheme := remotePath.FindString(value); scheme != "" {
+			// The rest may hold a password.
+			errs = append(errs, fmt.Errorf("%s takes a path on this machine, and %q is the start of "+
+				"a URL; copy to or from there with another program, or write ./ ahead of a local name",
+				what, scheme))
+		}
+	}
+	if takesPaths.MatchString(cmd.Use) && !takesURLs.MatchString(cmd.Use) {
+		for _, arg := range args {
+			check("'"+cmd.CommandPath()+"'", arg)
+		}
+	}
+	cmd.Flags().Visit(func(f *pflag.Flag) {
+		if pathFlag.MatchString(f.Name) {
+			check("--"+f.Name, f.Value.String())
+		}
+	})
+	return errors.Join(errs...)
+}
