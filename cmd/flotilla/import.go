@@ -4,16 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/exports"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/salvage"
 )
 
@@ -22,7 +25,9 @@ type importer struct {
 	*remote
 	parallel                 int
 	skipExisting, incomplete bool
+	appliedThrough           string
 
+	ran      tally           // of the migrations that the imported databases got
 	salvaged *salvage.Report // nil unless a salvage wrote the files
 }
 
@@ -35,6 +40,9 @@ func dbImport(r *remote) *cobra.Command {
 creates a database NAME from each NAME.db in it. Files from 'db export --all' are checked against
 their manifest. A database that was held from migrations when it was exported or salvaged is held
 again.
+
+A database gets the cluster's migrations that its file lacks. So a file from elsewhere, which has
+no record of them, needs --applied-through with the last that it has had, or none.
 
 An import never changes a database that exists. One that holds just what its file holds counts as
 done, so the same command resumes an interrupted import. One that holds anything else is a failure.
@@ -49,6 +57,8 @@ docs/operations.md shows how to put an export in place of a live database.`,
 		}),
 	}
 	flags := cmd.Flags()
+	flags.StringVar(&im.appliedThrough, "applied-through", "",
+		"the last `migration` that files without a record of them have had, or none")
 	flags.IntVar(&im.parallel, "parallel", 16, "databases to copy at once")
 	// Lets an import resume past databases that have changed since, and saves comparing them, which
 	// was not measured. Off because a name that is taken by other data would pass for imported. Turn
@@ -59,6 +69,7 @@ docs/operations.md shows how to put an export in place of a live database.`,
 	// for a whole one. Turn it on when no complete set is left. See journal/exports.md.
 	flags.BoolVar(&im.incomplete, "incomplete", false,
 		"import an export that was not finished, or a salvage that lacks databases or holds")
+	cmd.PreRunE = func(*cobra.Command, []string) error { return refuseEmpty(cmd, "applied-through") }
 	return cmd
 }
 
@@ -82,7 +93,46 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 	case s.Skipped > 0:
 		return im.report(s, "Skipped %s, which exists.", name)
 	}
-	return im.report(s, "Imported %s (%s). Its URL is %s", name, formatBytes(s.Bytes), im.URL(name))
+	return im.report(importSummary{s, im.ran.counts()}, "Imported %s (%s). Its URL is %s%s", name,
+		formatBytes(s.Bytes), im.URL(name), im.ran.text())
+}
+
+type importSummary struct {
+	copySummary
+	Migrations map[string]int `json:"migrations,omitempty"` // on how many databases each ran
+}
+
+// A tally counts the databases on which each migration ran. It is safe for concurrent use.
+type tally struct {
+	mu        sync.Mutex
+	databases map[string]int
+}
+
+func (t *tally) add(migrations []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, name := range migrations {
+		if t.databases == nil {
+			t.databases = map[string]int{}
+		}
+		t.databases[name]++
+	}
+}
+
+func (t *tally) counts() map[string]int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return maps.Clone(t.databases)
+}
+
+// text returns lines to append to a report.
+func (t *tally) text() (lines string) {
+	counts := t.counts()
+	for _, name := range slices.SortedStableFunc(slices.Values(slices.Sorted(maps.Keys(counts))),
+		migrate.Compare) {
+		lines += fmt.Sprintf("\nRan migration %s on %s.", printable(name), plural(counts[name], "database"))
+	}
+	return lines
 }
 
 // findSalvage refuses salvaged files that might get a migration which was kept from them.
@@ -101,7 +151,11 @@ func (im *importer) create(ctx context.Context, name string, source *exports.Sou
 			return copySummary{}, fmt.Errorf("it was not imported, since its hold comes first: %w", err)
 		}
 	}
-	err := im.Import(ctx, name, source, source.Size())
+	past := cluster.Past{
+		AppliedThrough: im.appliedThrough, Exported: source.Listed() || im.salvaged != nil,
+	}
+	ran, err := im.ImportWith(ctx, name, source, source.Size(), past)
+	im.ran.add(ran)
 	if client.Exists(err) {
 		return im.compare(ctx, name, source)
 	}
@@ -185,7 +239,7 @@ func (im *importer) importAll(ctx context.Context, dir string) error {
 	case !manifest.Complete:
 		text += " The export was not finished, so it may lack others."
 	}
-	return errors.Join(im.report(s, "%s", text), err)
+	return errors.Join(im.report(importSummary{s, im.ran.counts()}, "%s%s", text, im.ran.text()), err)
 }
 
 // lacking returns a sentence on the databases that belong at the top of a salvage and are not

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +15,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
-const migrateHelp = `Applies the numbered .sql files in DIR to every database, in order.
+const migrateHelp = `Applies the numbered .sql files in DIR to every database, in order. They may be
+those of drizzle-kit, Prisma, goose, dbmate, sql-migrate, Flyway or golang-migrate; no undo half runs.
 A database gets each file exactly once, in one transaction. Run it again as you add files.
 Exit code 0 means that every database has every file; 3, that some do not, and it says why.
 
@@ -42,10 +41,12 @@ type migrator struct {
 	dryRun, retry, resume, detach    bool
 	skip                             []string
 	withdraw, hold, release, applied string
+	appliedThrough                   string
 	stallTimeout                     time.Duration
 
 	files []migrate.Migration
-	done  []string // what this run has changed so far
+	past  []migrate.Mark // what --applied-through says; nil without it
+	done  []string       // what this run has changed so far
 }
 
 func newMigrateCommand() *cobra.Command {
@@ -82,6 +83,9 @@ func newMigrateCommand() *cobra.Command {
 		"give no migration to this `database`, which need not exist yet")
 	flags.StringVar(&m.release, "release", "", "end the hold on this `database`, which catches up")
 	flags.StringVar(&m.applied, "applied", "", "list the migrations that this `database` has had")
+	flags.StringVar(&m.appliedThrough, "applied-through", "", "the last `migration`, or none, "+
+		"that the databases with tables and no record of any have had")
+	cmd.MarkFlagsMutuallyExclusive("applied-through", "withdraw", "hold", "release", "applied")
 	for _, other := range []string{"retry", "resume", "skip", "detach"} {
 		cmd.MarkFlagsMutuallyExclusive("dry-run", "withdraw", "hold", "release", "applied", other)
 	}
@@ -92,9 +96,17 @@ func newMigrateCommand() *cobra.Command {
 				return usageErrorf("--%s takes a name, and no directory", name)
 			}
 		}
-		return nil
+		return refuseEmpty(cmd, "applied-through")
 	}
 	return cmd
+}
+
+// refuseEmpty keeps an unset variable from passing for a flag that was left out.
+func refuseEmpty(cmd *cobra.Command, flag string) error {
+	if f := cmd.Flags().Lookup(flag); f.Changed && f.Value.String() == "" {
+		return usageErrorf("--%s needs a value", flag)
+	}
+	return nil
 }
 
 func (m *migrator) run(ctx context.Context, args []string) (err error) {
@@ -122,10 +134,14 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	if err != nil {
 		return err
 	}
+	m.retry = m.retry || m.appliedThrough != "" // those that were left alone
 	if len(m.files) == 0 && !m.retry && !m.resume && len(m.skip) == 0 {
 		return m.reportAll(ctx, l)
 	}
 	plan, err := l.Plan(m.files)
+	if err == nil && m.appliedThrough != "" {
+		m.past, err = migrate.Through(l.Marks(m.files), m.appliedThrough)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -146,55 +162,12 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	return m.reportAll(ctx, now)
 }
 
-// readMigrations returns the .sql files of dir in the order of their numbers. It refuses a
-// directory with SQL that it would pass over, or that is not meant to be run.
 func readMigrations(dir string) ([]migrate.Migration, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	var files []migrate.Migration
-	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		name, isSQL := strings.CutSuffix(entry.Name(), ".sql")
-		numbered := migrate.Number(name) != ""
-		switch {
-		case !isSQL && (strings.EqualFold(filepath.Ext(name), ".sql") || numbered && entry.IsDir()):
-			return nil, fmt.Errorf("%s would be left out; a migration is a file such as "+
-				"001_tables.sql", path)
-		case !isSQL:
-			continue
-		case !numbered:
-			return nil, fmt.Errorf("%s needs a number, as in 001_tables.sql", entry.Name())
-		case strings.HasSuffix(name, ".down"):
-			return nil, fmt.Errorf("%s would be run like any other file; move it away", path)
-		}
-		sql, err := os.ReadFile(path)
-		if err != nil {
-			return nil, err
-		}
-		file := migrate.Migration{Name: name, SQL: string(sql)}
-		if err := file.Check(); err != nil {
-			return nil, err
-		}
-		files = append(files, file)
-	}
-	if len(files) == 0 {
-		return nil, fmt.Errorf("%s holds no .sql files", dir)
-	}
-	slices.SortFunc(files, func(a, b migrate.Migration) int {
-		return migrate.Compare(a.Name, b.Name)
-	})
-	for i := 1; i < len(files); i++ {
-		if a, b := files[i-1].Name, files[i].Name; migrate.Compare(a, b) == 0 {
-			return nil, fmt.Errorf("%s.sql and %s.sql have the same number", a, b)
-		}
-	}
-	return files, nil
+	return migrate.ReadDir(dir)
 }
 
 func (m *migrator) runWithdraw(ctx context.Context) error {
-	name := strings.TrimSuffix(filepath.Base(m.withdraw), ".sql")
+	name := migrate.NameOf(m.withdraw)
 	if err := m.WithdrawMigration(ctx, name); err != nil {
 		return err
 	}
@@ -229,8 +202,44 @@ func (m *migrator) runApplied(ctx context.Context) error {
 	return m.report(map[string]any{"applied": names}, "%s", strings.Join(names, "\n"))
 }
 
-// start submits the plan, and carries out --skip, --resume and --retry.
+// adopt carries out --applied-through. It must reach every database before any file is submitted.
+func (m *migrator) adopt(ctx context.Context) error {
+	names, err := m.allDatabases(ctx)
+	if err != nil {
+		return err
+	}
+	count := 0
+	failed, err := fleetJob[bool]{
+		label: "Recording", parallel: 16,
+		work: func(ctx context.Context, name string) (bool, error) {
+			adopted, err := m.Adopt(ctx, migrate.Adoption{Database: name, Applied: m.past})
+			if client.NotFound(err) {
+				return false, nil
+			}
+			return adopted, err
+		},
+		collect: func(_ string, adopted bool) error {
+			if adopted {
+				count++
+			}
+			return nil
+		},
+	}.run(ctx, m.remote, names)
+	fmt.Fprintf(m.errs, "Recorded %s as applied in %s with tables and no record.\n",
+		plural(len(m.past), "migration"), plural(count, "database"))
+	if err = cmp.Or(err, someFailed(failed, len(names))); err != nil {
+		return fmt.Errorf("%w\nNo file was submitted; run this again", err)
+	}
+	return nil
+}
+
+// start submits the plan, and carries out --applied-through, --skip, --resume and --retry.
 func (m *migrator) start(ctx context.Context, plan []migrate.Submission) error {
+	if m.past != nil {
+		if err := m.adopt(ctx); err != nil {
+			return err
+		}
+	}
 	for _, s := range plan {
 		if err := m.Migrate(ctx, s); client.Uncertain(err) {
 			return fmt.Errorf("%s may have been submitted, but no later file was: %w", s.Name, err)
@@ -467,7 +476,7 @@ func (m *migrator) rehearse(ctx context.Context, held []string) error {
 	failed, err := fleetJob[migrate.Outcome]{
 		label: "Rehearsing", parallel: 8,
 		work: func(ctx context.Context, name string) (migrate.Outcome, error) {
-			return m.Rehearse(ctx, migrate.Rehearsal{Database: name, Migrations: m.files})
+			return m.Rehearse(ctx, migrate.Rehearsal{Database: name, Migrations: m.files, Applied: m.past})
 		},
 		collect: func(name string, outcome migrate.Outcome) error {
 			switch {

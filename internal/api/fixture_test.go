@@ -54,6 +54,12 @@ func (c *fakeCluster) Create(_ context.Context, db cluster.Ref, file io.Reader) 
 	return "n1:4000", err
 }
 
+func (c *fakeCluster) Import(ctx context.Context, db cluster.Ref, file io.Reader, _ cluster.Past) (
+	string, []string, error) {
+	address, err := c.Create(ctx, db, file)
+	return address, nil, err
+}
+
 func (c *fakeCluster) Export(_ context.Context, db cluster.Ref) (io.ReadCloser, int64, error) {
 	content, ok := c.files.Load(db.Name)
 	if !ok {

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -93,15 +95,28 @@ func (c *Client) Create(ctx context.Context, name string) error {
 
 // Import makes a database from a SQLite file.
 func (c *Client) Import(ctx context.Context, name string, file io.ReaderAt, size int64) error {
-	path := databasePath(name)
-	return c.conditionally(ctx, path+"/id", func(v version) error {
+	_, err := c.ImportWith(ctx, name, file, size, cluster.Past{})
+	return err
+}
+
+// ImportWith is Import with a word on the file's migrations. It returns those that then ran.
+func (c *Client) ImportWith(ctx context.Context, name string, file io.ReaderAt, size int64,
+	past cluster.Past) (ran []string, _ error) {
+	path, params := databasePath(name), past.Query()
+	var answer bytes.Buffer
+	err := c.conditionally(ctx, path+"/id", func(v version) error {
+		params.Set("id", v.ID)
 		return retry(ctx, false, func() error {
+			answer.Reset()
 			return c.send(ctx, exchange{
-				method: http.MethodPut, path: path + v.query(), lengthy: size > 0,
-				body: io.NewSectionReader(file, 0, size), size: size, out: io.Discard,
+				method: http.MethodPut, path: path + "?" + params.Encode(), lengthy: size > 0,
+				body: io.NewSectionReader(file, 0, size), size: size, out: &answer,
 			})
 		})
 	})
+	var created struct{ Migrations []string }
+	_ = json.Unmarshal(answer.Bytes(), &created) // the database exists, whatever else is said
+	return created.Migrations, err
 }
 
 // Export writes a snapshot of a database to w. After an error, w may hold part of one.
@@ -395,6 +410,13 @@ func (c *Client) ResumeMigration(ctx context.Context, s migrate.Status) error {
 func (c *Client) SkipMigration(ctx context.Context, s migrate.Status, db cluster.Ref) error {
 	path := fmt.Sprint(actionPath(s, "/skip/"+url.PathEscape(db.Name)), "&id=", db.ID)
 	return c.call(ctx, http.MethodPost, path, nil, nil)
+}
+
+// Adopt records which migrations a database from elsewhere has had, and reports whether it is one.
+func (c *Client) Adopt(ctx context.Context, a migrate.Adoption) (bool, error) {
+	var reply struct{ Adopted bool }
+	err := c.call(ctx, http.MethodPost, "/v1/migrations/adopt", a, &reply)
+	return reply.Adopted, err
 }
 
 // Rehearse runs on one database those of the migrations that it lacks, and rolls them back.

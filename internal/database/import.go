@@ -3,6 +3,7 @@ package database
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
 // An ImportError says why a file is not a database that Flotilla can take.
@@ -42,16 +44,20 @@ func CheckImport(path string, checkTime time.Duration) error {
 	if err != nil {
 		return err
 	}
-	if err := checkHeader(f, info.Size()); err != nil {
+	size, err := removeChecksum(f, info.Size())
+	if err != nil {
 		return err
 	}
-	limit := cmp.Or(checkTime, DefaultImportCheckTime) + time.Duration(info.Size())*importTimePerByte
+	if err := checkHeader(f, size); err != nil {
+		return err
+	}
+	limit := cmp.Or(checkTime, DefaultImportCheckTime) + time.Duration(size)*importTimePerByte
 	outcome := make(chan error)
 	go func() {
 		thread := lockThread()
 		defer thread.release()
 		thread.lowerIfBusy(writerNiceness)
-		outcome <- checkContent(&importFile{f, info.Size()}, filepath.Dir(path), limit)
+		outcome <- checkContent(&importFile{f, size}, filepath.Dir(path), limit)
 	}()
 	if err = <-outcome; err == sqlite.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
@@ -65,6 +71,34 @@ func CheckImport(path string, checkTime time.Duration) error {
 		return &ImportError{message}
 	}
 	return err
+}
+
+// removeChecksum checks that of an export, and returns the size of the database itself.
+func removeChecksum(f *os.File, size int64) (int64, error) {
+	size, err := trailer.Check(f, size)
+	if errors.Is(err, trailer.ErrDamaged) {
+		return 0, &ImportError{err.Error() + "; import another copy, or take this one as it is " +
+			"after sqlite3 FILE VACUUM"}
+	} else if err != nil {
+		return 0, err
+	}
+	return size, f.Truncate(size)
+}
+
+// EditImport runs SQL with System access on a file that CheckImport has passed.
+func EditImport(path string, edit func(*sqlite.Conn) error) (err error) {
+	defer sqlite.Contain(&err)
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	o := importOptions(filepath.Dir(path))
+	return asSystem(&importFile{f, info.Size()}, o, DefaultImportCheckTime, edit)
 }
 
 // An importFile is a sqlite.File.
@@ -118,10 +152,24 @@ func checkHeader(f *os.File, size int64) error {
 
 func checkContent(file sqlite.File, tempDir string, limit time.Duration) (err error) {
 	defer sqlite.Contain(&err)
-	o := sqlite.Options{MemoryLimit: defaultMaxMemory, CacheSize: 8 << 20, TempDir: tempDir}
+	o := importOptions(tempDir)
 	if err := sqlite.Verify(file, o, limit); err != nil {
 		return err
 	}
+	return asSystem(file, o, limit, func(conn *sqlite.Conn) error {
+		if err := conn.RenameFormerTables(); err != nil {
+			return err
+		}
+		return checkReserved(conn)
+	})
+}
+
+func importOptions(tempDir string) sqlite.Options {
+	return sqlite.Options{MemoryLimit: defaultMaxMemory, CacheSize: 8 << 20, TempDir: tempDir}
+}
+
+func asSystem(file sqlite.File, o sqlite.Options, limit time.Duration,
+	work func(*sqlite.Conn) error) error {
 	conn, err := sqlite.Open(file, o)
 	if err != nil {
 		return err
@@ -129,9 +177,7 @@ func checkContent(file sqlite.File, tempDir string, limit time.Duration) (err er
 	defer conn.Close()
 	conn.SetAccess(sqlite.System)
 	conn.StartClock(limit)
-	if err = conn.RenameFormerTables(); err == nil {
-		err = checkReserved(conn)
-	}
+	err = work(conn)
 	return cmp.Or(conn.Fault(), err)
 }
 

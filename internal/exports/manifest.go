@@ -20,7 +20,7 @@ import (
 const ManifestName = "MANIFEST.jsonl"
 
 // The manifest is a JSON object to a line, so that it can grow with the export: a header, the
-// holds, an entry for each file, and at last a trailer. A resumed export gives the holds again.
+// holds, an entry for each file, and at last an ending. A resumed export gives the holds again.
 type (
 	header struct {
 		Format int       `json:"format"`
@@ -34,7 +34,7 @@ type (
 		ID   uint64 `json:"id,string"` // tells the database from another of that name
 		checksum
 	}
-	trailer struct {
+	ending struct {
 		Complete  bool `json:"complete"`
 		Databases int  `json:"databases"`
 	}
@@ -79,7 +79,7 @@ func parseManifest(text []byte) (*Manifest, error) {
 		var line struct {
 			holds
 			entry
-			trailer
+			ending
 		}
 		switch err := lines.Decode(&line); {
 		case err == io.EOF:
@@ -107,7 +107,7 @@ func (m *Manifest) Lists(name string) bool {
 	return ok
 }
 
-// encode writes all but the trailer.
+// encode writes all but the ending.
 func (m *Manifest) encode(w io.Writer) error {
 	lines := json.NewEncoder(w)
 	errs := []error{lines.Encode(header{format.ExportManifest, m.Began})}

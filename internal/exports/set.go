@@ -165,7 +165,7 @@ func (s *Set) Close(complete bool) error {
 	defer s.lock.Close()
 	err := syncDir(s.dir)
 	if err == nil && complete {
-		err = s.append(trailer{Complete: true, Databases: s.entries})
+		err = s.append(ending{Complete: true, Databases: s.entries})
 	}
 	return errors.Join(err, s.manifest.Close())
 }

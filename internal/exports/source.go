@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
 // A Source is a SQLite file that is fit to be imported, as far as can be told without SQLite.
@@ -16,6 +18,7 @@ type Source struct {
 	file   *os.File
 	paths  []string // as given, and with its links followed
 	opened os.FileInfo
+	listed bool   // in a manifest
 	heldAs string // its database's name, if the manifest says that this was held
 }
 
@@ -48,7 +51,7 @@ func Open(path string, m *Manifest) (*Source, error) {
 			s.Close()
 			return nil, err
 		}
-		if slices.Contains(m.Held, name) {
+		if s.listed = true; slices.Contains(m.Held, name) {
 			s.heldAs = name
 		}
 	}
@@ -57,6 +60,9 @@ func Open(path string, m *Manifest) (*Source, error) {
 
 // Held reports whether the file is of a database with this name, from which migrations were held.
 func (s *Source) Held(name string) bool { return name != "" && s.heldAs == name }
+
+// Listed reports whether a manifest vouches that the file is as a cluster exported it.
+func (s *Source) Listed() bool { return s.listed }
 
 // Dir returns the directory in which the file really lies.
 func (s *Source) Dir() string { return filepath.Dir(s.paths[1]) }
@@ -111,20 +117,29 @@ var errDiffers = errors.New("the contents differ")
 
 // Matches reports whether a snapshot is what importing the file gives.
 func (s *Source) Matches(snapshot Snapshot) (bool, error) {
-	c := comparison{source: s}
-	err := snapshot(&c)
-	if errors.Is(err, errDiffers) {
+	size, err := trailer.Without(s, s.Size())
+	if err != nil {
+		return false, err
+	}
+	c := comparison{source: s, size: size}
+	if err = snapshot(&c); errors.Is(err, errDiffers) {
 		return false, nil
 	}
-	return err == nil && c.offset == s.Size(), err
+	return err == nil && c.offset == size && (len(c.rest) == 0 || trailer.Starts(c.rest)), err
 }
 
+// A comparison leaves out the checksums that end exports.
 type comparison struct {
-	source *Source
-	offset int64
+	source       *Source
+	size, offset int64
+	rest         []byte // of the snapshot, beyond size
 }
 
-func (c *comparison) Write(theirs []byte) (int, error) {
+func (c *comparison) Write(p []byte) (int, error) {
+	theirs := p[:min(int64(len(p)), c.size-c.offset)]
+	if c.rest = append(c.rest, p[len(theirs):]...); len(c.rest) > trailer.MaxSize {
+		return 0, errDiffers
+	}
 	ours := make([]byte, len(theirs))
 	n, err := c.source.ReadAt(ours, c.offset)
 	if err != nil && err != io.EOF {
@@ -140,5 +155,5 @@ func (c *comparison) Write(theirs []byte) (int, error) {
 		return 0, errDiffers
 	}
 	c.offset += int64(n)
-	return n, nil
+	return len(p), nil
 }

@@ -19,7 +19,8 @@ import (
 // A database's ledger is the truth about its migrations. A row is inserted in the transaction
 // that it stands for, ahead of the migration's own SQL, so the primary key stops a second run.
 const (
-	createLedger = `CREATE TABLE IF NOT EXISTS libsql_flotilla_migrations (
+	createLedger = `CREATE TABLE IF NOT EXISTS ` + ledgerTable
+	ledgerTable  = `libsql_flotilla_migrations (
 	name TEXT PRIMARY KEY, checksum TEXT NOT NULL, applied_at TEXT NOT NULL
 ) WITHOUT ROWID`
 	writeLedger = `INSERT INTO libsql_flotilla_migrations VALUES (?, ?, datetime('now'))`
@@ -29,7 +30,14 @@ const (
 	// checkForeignKeys turns any violation into an error, which is what stops a list of steps.
 	checkForeignKeys = `UPDATE libsql_flotilla_migrations SET checksum = NULL
 		WHERE EXISTS (SELECT 1 FROM pragma_foreign_key_check)`
-	// checkDeferred does the same for what only a COMMIT would find.
+	// A file that did not ask for them to be off answers only for the violations that it adds, as
+	// it would with them on. Meanwhile its row in the ledger keeps the count.
+	countViolations = `UPDATE libsql_flotilla_migrations
+		SET applied_at = (SELECT count(*) FROM pragma_foreign_key_check) WHERE name = ?`
+	checkViolations = `UPDATE libsql_flotilla_migrations SET applied_at = datetime('now'), checksum =
+		iif((SELECT count(*) FROM pragma_foreign_key_check) > applied_at + 0, NULL, checksum)
+		WHERE name = ?`
+	// checkDeferred is checkForeignKeys for what only a COMMIT would find.
 	checkDeferred = `UPDATE libsql_flotilla_migrations SET checksum = NULL
 		WHERE libsql_flotilla_deferred_violations()`
 	foreignKeysBroken = "libsql_flotilla_migrations.checksum"
@@ -67,7 +75,8 @@ func asRefusal(err error) error {
 	case !ok:
 		return err
 	case strings.HasSuffix(e.Message, foreignKeysBroken):
-		return refusal("rows violate foreign keys after it; see PRAGMA foreign_key_check")
+		return refusal("rows violate foreign keys after it; see PRAGMA foreign_key_check. Nothing " +
+			"cascades in a file that turns them off, rebuilds a table or has another tool's marks")
 	default:
 		return refusal(strings.ToValidUTF8(e.Message[:min(len(e.Message), maxRefusal)], ""))
 	}
@@ -78,8 +87,8 @@ func lacksTable(err error) bool {
 	return err != nil && strings.Contains(err.Error(), "no such table")
 }
 
-// ledger returns the checksum of each migration that a database has had, by name. It runs any
-// statements before it reads.
+// ledger returns the checksum of each migration that a database has had, by name, or nil if it has
+// no ledger. It runs any statements before it reads.
 func (m *Migrator) ledger(ctx context.Context, db directory.Entry, before ...hrana.Statement) (
 	map[string]string, error) {
 	results, err := m.exec(ctx, db, append(before, hrana.SQL(readLedger))...)
@@ -109,6 +118,9 @@ func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 			steps = append(steps, hrana.SQL("PRAGMA defer_foreign_keys = OFF")) // as a commit would
 		}
 		steps = append(steps, hrana.SQL(writeLedger, s.name, s.checksum))
+		if s.foreignKeys == keysOff && !s.saysOff {
+			steps = append(steps, hrana.SQL(countViolations, s.name))
+		}
 		for _, statement := range s.statements {
 			steps = append(steps, hrana.Statement{SQL: statement, NoRows: true})
 		}
@@ -117,8 +129,10 @@ func transaction(scripts ...script) (steps []hrana.Statement, covered int) {
 				steps = append(steps, hrana.SQL("PRAGMA "+name+" = OFF"))
 			}
 		}
-		if s.foreignKeys == keysOff {
+		if s.foreignKeys == keysOff && s.saysOff {
 			steps = append(steps, hrana.SQL(checkForeignKeys))
+		} else if s.foreignKeys == keysOff {
+			steps = append(steps, hrana.SQL(checkViolations, s.name))
 		}
 	}
 	switch setting {
@@ -154,7 +168,7 @@ func (m *Migrator) apply(ctx context.Context, db directory.Entry, s script,
 			return failure
 		}
 	}
-	if ledger[s.name] != s.checksum {
+	if !s.is(ledger[s.name]) {
 		return errOtherSQL
 	}
 	return nil
@@ -165,9 +179,12 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 	schema directory.Schema, err error) {
 	defer sqlite.Contain(&err) // or else each node that took the job over would end
 	ledger, err := m.ledger(ctx, db)
-	for _, next := range h {
+	for i, next := range h {
 		if err == nil && ledger[next.name] == "" {
 			_, err = m.permit(ctx, db.Name, next, m.shared.get)
+		}
+		if err == nil && ledger == nil && i == 0 {
+			err = m.checkUnclaimed(ctx, db)
 		}
 		if err == nil {
 			err = m.apply(ctx, db, next.script, ledger, func() error {
@@ -230,6 +247,8 @@ func (m *Migrator) Applied(ctx context.Context, database string) ([]string, erro
 type Rehearsal struct {
 	Database   string      `json:"database"`
 	Migrations []Migration `json:"migrations"`
+	// Applied, unless it is nil, is taken for that of an Adoption that comes first.
+	Applied []Mark `json:"applied,omitzero"`
 }
 
 // Outcome answers a Rehearsal.
@@ -249,16 +268,18 @@ func (m *Migrator) Rehearse(ctx context.Context, r Rehearsal) (Outcome, error) {
 		return outcome, err
 	}
 	ledger, err := m.ledger(ctx, db)
+	if err == nil && ledger == nil {
+		ledger, err = m.supposedLedger(ctx, db, r.Applied)
+	}
 	var pending []script
 	for _, migration := range r.Migrations {
-		s, invalid := migration.parse()
-		switch {
-		case invalid != nil:
-			return outcome, invalid
+		switch s := migration.stored(); {
+		case ledger[s.name] == "" && s.invalid != nil:
+			return outcome, migration.Check()
 		case ledger[s.name] == "":
 			s.statements = append(s.statements, checkDeferred)
 			pending, outcome.Pending = append(pending, s), append(outcome.Pending, s.name)
-		case ledger[s.name] != s.checksum:
+		case !s.is(ledger[s.name]):
 			err = errOtherSQL
 		}
 	}

@@ -185,7 +185,7 @@ func (m *Migrator) Submit(ctx context.Context, s Submission) error {
 	if slices.Contains(c.withdrawn, s.Name) {
 		return errWithdrawn(s.Name)
 	}
-	if i := c.index(s.Name); i >= 0 && c.history[i].checksum == s.checksum() {
+	if i := c.index(s.Name); i >= 0 && c.history[i].is(s.checksum()) {
 		return nil
 	}
 	if next := len(c.released()); next < len(c.history) && m.settle(ctx, c, c.history[next]) {

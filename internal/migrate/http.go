@@ -28,6 +28,7 @@ func (m *Migrator) Routes() map[string]Route {
 		"GET /v1/migrations":                      m.serveList,
 		"POST /v1/migrations":                     m.serveSubmit,
 		"POST /v1/migrations/rehearse":            m.serveRehearse,
+		"POST /v1/migrations/adopt":               m.serveAdopt,
 		"GET /v1/migrations/{name}":               m.serveStatus,
 		"GET /v1/migrations/{name}/failures":      m.serveFailures,
 		"DELETE /v1/migrations/{name}":            m.serveWithdraw,
@@ -149,6 +150,15 @@ func (m *Migrator) serveRehearse(r *http.Request) (int, any, error) {
 	}
 	outcome, err := m.Rehearse(r.Context(), rehearsal)
 	return http.StatusOK, outcome, err
+}
+
+func (m *Migrator) serveAdopt(r *http.Request) (int, any, error) {
+	var a Adoption
+	if err := decode(r, &a); err != nil {
+		return 0, nil, err
+	}
+	adopted, err := m.Adopt(r.Context(), a)
+	return http.StatusOK, map[string]bool{"adopted": adopted}, err
 }
 
 func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {

@@ -219,6 +219,7 @@ func (m *Migrator) runTrials(ctx context.Context) (_ history, all int, _ error) 
 
 // trial tries the last migration of h on a few databases, and returns the stage it has earned.
 func (m *Migrator) trial(ctx context.Context, c *catalog, h history) (stage, error) {
+	var spared tally
 	for after, more := "", true; ; {
 		statuses, err := within(ctx, func(ctx context.Context) ([]Status, error) {
 			return m.statuses(ctx, c, h)
@@ -226,8 +227,14 @@ func (m *Migrator) trial(ctx context.Context, c *catalog, h history) (stage, err
 		if err != nil {
 			return onTrial, err
 		}
-		switch s := statuses[len(h)-1]; {
-		case s.refusedBy > 0:
+		s, failed := statuses[len(h)-1], false
+		if s.refusedBy > 0 {
+			if failed, err = m.failedAt(ctx, h[len(h)-1], s.refusedBy, &spared); err != nil {
+				return onTrial, err
+			}
+		}
+		switch {
+		case failed:
 			return paused, nil
 		case s.Done >= canaries || s.Remaining() == 0 || s.Done > 0 && !more:
 			return released, nil
@@ -378,7 +385,7 @@ func (m *Migrator) skip(ctx context.Context, h history, db cluster.Ref) error {
 	if entry.State != directory.Live || entry.Schema.Refused != last.id {
 		return fmt.Errorf("%w: %q has not failed at %q", cluster.ErrRefused, db.Name, last.name)
 	}
-	empty := script{name: last.name, checksum: last.checksum}
+	empty := script{name: last.name, checksum: last.checksum, spellings: last.spellings}
 	allowed := func() error {
 		return systemsql.Harmless(m.noteTrial(ctx, entry.Name, last, rand.Text()))
 	}

@@ -18,10 +18,13 @@ import (
 const maxSQL = 512 << 10
 
 var (
-	validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
+	validName     = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
+	validChecksum = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 	// These match sqlite.Outline.
 	controlsTransaction = regexp.MustCompile(`^(BEGIN|COMMIT|END|ROLLBACK|VACUUM)\b`)
+	begins              = regexp.MustCompile(`^BEGIN( DEFERRED| IMMEDIATE| EXCLUSIVE)?( TRANSACTION)?( ;)?$`)
+	commits             = regexp.MustCompile(`^(COMMIT|END)( TRANSACTION)?( ;)?$`)
 	setsForeignKeys     = regexp.MustCompile(`^(EXPLAIN .*)?PRAGMA (.* \. )?FOREIGN_KEYS [=(]`)
 	plainSetting        = regexp.MustCompile(
 		`^PRAGMA (?:MAIN \. )?FOREIGN_KEYS (?:= (\w+)|\( (\w+) \))(?: ;)?$`)
@@ -45,6 +48,20 @@ func (m Migration) Check() error {
 
 func (m Migration) checksum() string { return fmt.Sprintf("%x", sha256.Sum256([]byte(m.SQL))) }
 
+const byteOrderMark = "\uFEFF"
+
+// spellings returns the checksums that the file has as other editors and checkouts save it: with LF
+// or CRLF, and with or without a byte order mark. The first is its own.
+func (m Migration) spellings() []string {
+	sums := []string{m.checksum()}
+	unix := strings.ReplaceAll(strings.TrimPrefix(m.SQL, byteOrderMark), "\r\n", "\n")
+	for _, sql := range []string{unix, strings.ReplaceAll(unix, "\n", "\r\n")} {
+		sums = append(sums,
+			Migration{SQL: sql}.checksum(), Migration{SQL: byteOrderMark + sql}.checksum())
+	}
+	return sums
+}
+
 // enforcement is how foreign keys must be set for some statements to do what they say. SQLite
 // ignores that setting inside a transaction, so it is made once, ahead of all of them.
 type enforcement int
@@ -52,7 +69,7 @@ type enforcement int
 const (
 	eitherWay enforcement = iota
 	keysOn
-	// keysOnGuarded is keysOn for a DROP TABLE with no PRAGMA ahead of it, which must not cascade.
+	// keysOnGuarded is keysOn for a DROP TABLE that must not cascade.
 	keysOnGuarded
 	// keysOnByChoice is keysOn for a DROP TABLE after the file's own PRAGMA. Only then does a node
 	// let the drop cascade.
@@ -71,13 +88,18 @@ func (e enforcement) and(other enforcement) (_ enforcement, possible bool) {
 type script struct {
 	name        string
 	checksum    string
+	spellings   []string // see Migration.spellings
 	statements  []string // as they were written, less those that set foreign_keys
 	foreignKeys enforcement
+	saysOff     bool  // it turns foreign keys off itself
 	hasPragma   bool  // among its statements
 	invalid     error // why no further database may get it: see stored
 	// copied says that it is from a shard's copy, which then also says whether it may run.
 	copied bool
 }
+
+// is reports whether a checksum is that of this file, however it was saved.
+func (s script) is(checksum string) bool { return slices.Contains(s.spellings, checksum) }
 
 func (m Migration) parse() (script, error) {
 	s := m.stored()
@@ -90,7 +112,10 @@ func (m Migration) parse() (script, error) {
 // stored is parse for a migration that the cluster has already accepted, perhaps under laxer rules.
 // The databases that have had it must still get those that follow.
 func (m Migration) stored() (s script) {
-	p := parser{script: script{name: m.Name, checksum: m.checksum()}, setting: keysOnGuarded}
+	sums := m.spellings()
+	p := parser{
+		script: script{name: m.Name, checksum: sums[0], spellings: sums}, setting: keysOnGuarded,
+	}
 	defer func() { // every node parses it, so a panic would end them all
 		if cause := recover(); cause != nil {
 			p.invalid = fmt.Errorf("a bug in Flotilla keeps it from being read: %v", cause)
@@ -110,6 +135,9 @@ type parser struct {
 	// it to a new name then depends on foreign_keys.
 	legacy bool
 	alters bool // a column, which checks foreign keys where they are on
+	// rebuilds says that it replaces a table, and needs no action of a foreign key. It then runs
+	// with them off, wherever its PRAGMAs stand.
+	rebuilds bool
 }
 
 func (p *parser) parse(m Migration) error {
@@ -124,18 +152,25 @@ func (p *parser) parse(m Migration) error {
 			return fmt.Errorf("line %d is not UTF-8 text; convert the file, as with iconv", i+1)
 		}
 	}
-	statements, rest := sqlite.Split(m.SQL)
-	if last, open := sqlite.Split(rest + "\n;"); open != "" {
-		return errors.New("it ends inside a quote, a comment or a trigger")
-	} else if len(last) > 0 {
-		statements = append(statements, rest) // the last needs no semicolon
+	file, err := readUpward(m.SQL)
+	if err != nil {
+		return err
 	}
-	for _, statement := range statements {
-		if err := p.add(statement); err != nil {
-			return err
-		}
+	statements, err := file.statements()
+	if err != nil {
+		return err
 	}
-	if len(p.statements) == 0 {
+	if file.byTool { // each of those tools has them off, unless it is set up otherwise
+		p.setting = keysOff
+	}
+	if err := p.addAll(statements); err != nil {
+		return err
+	}
+	switch {
+	case len(p.statements) > 0:
+	case file.byTool || strings.Contains(m.SQL, prismaEmpty):
+		p.statements = []string{"SELECT 1"}
+	default:
 		return errors.New("it holds no statement")
 	}
 	if p.alters && p.foreignKeys == eitherWay {
@@ -144,7 +179,62 @@ func (p *parser) parse(m Migration) error {
 	return nil
 }
 
-func (p *parser) add(statement string) error {
+func split(sql string) ([]string, error) {
+	statements, rest := sqlite.Split(sql)
+	if last, open := sqlite.Split(rest + "\n;"); open != "" {
+		return nil, errors.New("it ends inside a quote, a comment or a trigger")
+	} else if len(last) > 0 {
+		statements = append(statements, rest) // the last needs no semicolon
+	}
+	return statements, nil
+}
+
+// statements leaves out what has no effect where a tool runs the file: a setting of foreign keys
+// inside a transaction. Where the tool leaves transactions to the file, ours stands for those.
+func (u upward) statements() (all []string, _ error) {
+	for _, section := range u.sections {
+		statements, err := split(section.sql)
+		if err != nil {
+			return nil, err
+		}
+		mayBegin, inTransaction := u.byTool && section.outermost, !section.outermost
+		for _, statement := range statements {
+			outline := strings.Join(sqlite.Outline(statement, 12), " ")
+			switch {
+			case mayBegin && !inTransaction && begins.MatchString(outline):
+				inTransaction = true
+			case mayBegin && inTransaction && commits.MatchString(outline):
+				inTransaction = false
+			case !inTransaction || !plainSetting.MatchString(outline):
+				all = append(all, statement)
+			}
+		}
+		if mayBegin && inTransaction {
+			return nil, errors.New("it begins a transaction that it does not commit")
+		}
+	}
+	return all, nil
+}
+
+// addAll first reads a file that replaces a table as one that needs no action of a foreign key.
+func (p *parser) addAll(statements []string) error {
+	drops := classifyDrops(statements)
+	addEach := func(p *parser) (err error) {
+		for i := 0; err == nil && i < len(statements); i++ {
+			err = p.add(statements[i], drops[i])
+		}
+		return err
+	}
+	if attempt := *p; slices.Contains(drops, replacingDrop) {
+		if attempt.rebuilds = true; addEach(&attempt) == nil {
+			*p = attempt
+			return nil
+		}
+	}
+	return addEach(p)
+}
+
+func (p *parser) add(statement string, drop dropKind) error {
 	words := sqlite.Outline(statement, 12)
 	outline := strings.Join(words, " ")
 	action, savepoint := sqlite.SavepointOf(statement)
@@ -166,23 +256,33 @@ func (p *parser) add(statement string) error {
 	if !changesNoRow.MatchString(outline) || addsReferenceWithDefault(statement, words) ||
 		p.legacy && renamesTable.MatchString(outline) ||
 		p.setting == keysOff && altersColumn.MatchString(outline) {
-		needed, possible := p.setting, false
-		if needed != keysOff && words[0] != "DROP" {
-			needed = keysOn
-		}
-		switch p.foreignKeys, possible = p.foreignKeys.and(needed); {
+		var possible bool
+		switch p.foreignKeys, possible = p.foreignKeys.and(p.needs(statement, words, drop)); {
 		case possible:
 		case p.foreignKeys == keysOff:
 			return fmt.Errorf("it changes rows both with foreign keys on and with them off, which "+
 				"one transaction cannot; start a new file ahead of %.60q", statement)
 		default:
-			return errors.New("it drops tables both ahead of PRAGMA foreign_keys = ON and after " +
-				"it, and in one transaction all would cascade; start a new file with that PRAGMA")
+			return errors.New("it drops tables that may cascade, after PRAGMA foreign_keys = ON, and " +
+				"others that must not, and in one transaction all would; start a new file for the former")
 		}
 	}
 	p.hasPragma = p.hasPragma || strings.HasPrefix(outline, "PRAGMA")
 	p.statements = append(p.statements, statement)
 	return nil
+}
+
+// needs returns the setting for a statement whose effect depends on it.
+func (p *parser) needs(statement string, words []string, drop dropKind) enforcement {
+	switch {
+	case p.setting == keysOff || p.rebuilds && (drop == replacingDrop || onlyInserts(statement)):
+		return keysOff
+	case words[0] != "DROP":
+		return keysOn
+	case drop != finalDrop:
+		return keysOnGuarded
+	}
+	return p.setting
 }
 
 func (p *parser) setForeignKeys(outline string) error {
@@ -193,11 +293,13 @@ func (p *parser) setForeignKeys(outline string) error {
 	if match := plainSetting.FindStringSubmatch(outline); match != nil {
 		value = match[1] + match[2]
 	}
-	switch value {
-	case "ON", "YES", "TRUE", "1":
+	switch on := slices.Contains([]string{"ON", "YES", "TRUE", "1"}, value); {
+	case on && p.setting == keysOff:
+		p.setting = keysOnGuarded // it only puts the default back
+	case on:
 		p.setting = keysOnByChoice
-	case "OFF", "NO", "FALSE", "0":
-		p.setting = keysOff
+	case slices.Contains([]string{"OFF", "NO", "FALSE", "0"}, value):
+		p.setting, p.saysOff = keysOff, true
 	default:
 		return errors.New("set foreign keys with PRAGMA foreign_keys = ON or OFF, and nothing more")
 	}

@@ -30,26 +30,33 @@ func (l Listing) Status(name string) Status {
 	return Status{Name: name}
 }
 
-// Has reports whether the cluster has a migration with just this SQL.
+// Has reports whether the cluster has a migration with this SQL, whatever its line ends.
 func (l Listing) Has(m Migration) bool {
 	i := l.index(m.Name)
-	return i >= 0 && l.Migrations[i].Checksum == m.checksum()
+	return i >= 0 && slices.Contains(m.spellings(), l.Migrations[i].Checksum)
 }
 
-var leadingNumber = regexp.MustCompile(`^0*([0-9]+)`)
+// A name starts with a number, or with one of Flyway's versions, such as V1_2__.
+var numbering = regexp.MustCompile(`^(?:([0-9]+)|V([0-9]+(?:[._][0-9]+)*)(?:__|$))`)
 
-// Number returns the number that a migration's name starts with, without leading zeros, or "".
-func Number(name string) string {
-	if match := leadingNumber.FindStringSubmatch(name); match != nil {
-		return match[1]
+// version returns the numbers that a migration's name starts with, without leading zeros.
+func version(name string) []string {
+	match := numbering.FindStringSubmatch(name)
+	if match == nil {
+		return nil
 	}
-	return ""
+	numbers := strings.FieldsFunc(match[1]+match[2], func(r rune) bool { return r == '.' || r == '_' })
+	for i, n := range numbers {
+		numbers[i] = strings.TrimLeft(n, "0")
+	}
+	return numbers
 }
 
 // Compare orders migrations' names by their numbers. A name without one comes first.
 func Compare(a, b string) int {
-	x, y := Number(a), Number(b)
-	return cmp.Or(len(x)-len(y), strings.Compare(x, y))
+	return slices.CompareFunc(version(a), version(b), func(x, y string) int {
+		return cmp.Or(len(x)-len(y), strings.Compare(x, y))
+	})
 }
 
 // Plan returns the submissions after which every database gets files in their order, or why none
@@ -58,6 +65,10 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 	for _, file := range files {
 		if slices.Contains(l.Withdrawn, file.Name) {
 			return nil, errWithdrawn(file.Name)
+		}
+		// One that the cluster has may have been accepted under laxer rules.
+		if err := file.Check(); err != nil && !l.Has(file) {
+			return nil, err
 		}
 	}
 	after := ""

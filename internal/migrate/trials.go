@@ -80,7 +80,7 @@ func (m *Migrator) hasTaken(ctx context.Context, db directory.Entry, r record) (
 		return true, nil
 	}
 	ledger, err := m.ledger(ctx, db, hrana.SQL(takeLock))
-	if err != nil || ledger[r.name] != r.checksum {
+	if err != nil || !r.is(ledger[r.name]) {
 		return false, systemsql.Harmless(err)
 	}
 	db.Schema = directory.Schema{Migrated: r.id}

@@ -33,20 +33,26 @@ const (
 // abandons. No file has the name until its node knows that it is published.
 type creation struct {
 	*Tenants
-	entry directory.Entry // the reservation
-	sites []remote.Site   // where replicas of entry.Group may exist
-	file  *os.File        // nil for an empty database
-	ids   []uint64        // every group id that it drew
+	entry directory.Entry         // the reservation
+	sites []remote.Site           // where replicas of entry.Group may exist
+	file  *os.File                // nil for an empty database
+	admit func(path string) error // has the last word on the file; may be nil
+	ids   []uint64                // every group id that it drew
 }
 
 // Create makes a database: an empty one, or a copy of the SQLite file. When it returns nil the
 // database is durable and usable at every node. The address is the best for its clients: that of its
 // first leader, which is in its cell.
 func (t *Tenants) Create(ctx context.Context, db Ref, file io.Reader) (address string, _ error) {
+	return t.create(ctx, db, file, nil)
+}
+
+func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func(path string) error) (
+	address string, _ error) {
 	if err := t.groups.CheckName(db.Name); err != nil {
 		return "", err
 	}
-	cr := &creation{Tenants: t}
+	cr := &creation{Tenants: t, admit: admit}
 	if err := cr.run(ctx, db, file); err != nil {
 		return "", err
 	}
@@ -151,8 +157,10 @@ func (cr *creation) receive(file io.Reader) (err error) {
 	err = database.CheckImport(cr.file.Name(), cr.checkTime)
 	if _, bad := errors.AsType[*database.ImportError](err); bad {
 		return fmt.Errorf("%w file: %w", outcome.ErrInvalid, err)
+	} else if err != nil || cr.admit == nil {
+		return systemsql.Harmless(err)
 	}
-	return systemsql.Harmless(err)
+	return cr.admit(cr.file.Name())
 }
 
 // found makes the replicas. A node is asked only once for a group, so after a failure it starts

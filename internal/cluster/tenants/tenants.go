@@ -55,7 +55,8 @@ type Tenants struct {
 
 	creating sync.Map // the ids of the groups that this node is creating now
 
-	created func(ctx context.Context, name string) // may be nil
+	created    func(ctx context.Context, name string) // may be nil
+	migrations Migrations                             // likewise
 }
 
 // New returns a node's part, which keeps imports in tempDir while it checks them.

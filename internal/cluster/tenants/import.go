@@ -1,0 +1,67 @@
+package tenants
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+)
+
+// A Past is what the sender of a file says of the migrations that it has had.
+type Past struct {
+	AppliedThrough string // the last, or "none"
+	// Exported says that a cluster wrote the file, whose own record is therefore whole.
+	Exported bool
+}
+
+// ParsePast reads a request's query.
+func ParsePast(query string) (Past, error) {
+	params, err := url.ParseQuery(query)
+	past := Past{params.Get("applied_through"), params.Get("exported") == "true"}
+	if err != nil || params.Has("applied_through") && past.AppliedThrough == "" {
+		return past, fmt.Errorf("%w applied_through: name a migration, or say none", outcome.ErrInvalid)
+	}
+	return past, nil
+}
+
+// Query returns the parameters that ParsePast reads.
+func (p Past) Query() url.Values {
+	params := url.Values{}
+	if p.AppliedThrough != "" {
+		params.Set("applied_through", p.AppliedThrough)
+	}
+	if p.Exported {
+		params.Set("exported", "true")
+	}
+	return params
+}
+
+// Migrations is the part of a node that keeps imported databases from getting a migration twice.
+type Migrations interface {
+	// Admit changes the checked file at path as need be, or refuses it. Once the database has caught
+	// up, ran returns the migrations that this took.
+	Admit(ctx context.Context, name, path string, past Past) (
+		ran func(context.Context) []string, _ error)
+}
+
+// OnImport sets who judges the files of [Tenants.Import]. Call it before any import.
+func (t *Tenants) OnImport(m Migrations) { t.migrations = m }
+
+// Import is [Tenants.Create] for a file that a client has sent. It also returns the migrations that
+// the database then got.
+func (t *Tenants) Import(ctx context.Context, db Ref, file io.Reader, past Past) (
+	address string, migrations []string, err error) {
+	var ran func(context.Context) []string
+	address, err = t.create(ctx, db, file, func(path string) (err error) {
+		if t.migrations != nil {
+			ran, err = t.migrations.Admit(ctx, db.Name, path, past)
+		}
+		return err
+	})
+	if err == nil && ran != nil {
+		migrations = ran(ctx)
+	}
+	return address, migrations, err
+}

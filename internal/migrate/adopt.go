@@ -1,0 +1,309 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A database from elsewhere may have had any of the migrations, and has no ledger to say so. Only
+// the operator knows, and adopting it writes that into a new ledger. An empty ledger says "none".
+// See journal/moving-in.md.
+
+// NoMigration is what an operator says of a database that has had none.
+const NoMigration = "none"
+
+const (
+	// listTables leaves out SQLite's and Flotilla's own.
+	listTables = `SELECT name FROM sqlite_schema WHERE type = 'table'
+		AND name NOT LIKE 'sqlite\_%' ESCAPE '\' AND name NOT LIKE 'libsql\_flotilla%' ESCAPE '\'`
+	// startLedger fails if there is one.
+	startLedger = `CREATE TABLE ` + ledgerTable
+)
+
+// otherLedgers are the tables in which other tools record migrations, in lower case.
+var otherLedgers = []string{
+	"__diesel_schema_migrations", "__drizzle_migrations", "__efmigrationshistory",
+	"_prisma_migrations", "_sqlx_migrations", "_yoyo_migration", "alembic_version",
+	"atlas_schema_revisions", "d1_migrations", "databasechangelog", "django_migrations",
+	"flyway_schema_history", "goose_db_version", "gorp_migrations", "knex_migrations",
+	"kysely_migration", "migrations", "mikro_orm_migrations", "refinery_schema_history",
+	"schema_migrations", "seaql_migrations", "sequelizemeta",
+}
+
+// leftAlone starts the refusal of a database that has another tool's record, and none of ours.
+const leftAlone = "left alone, since another tool has migrated it"
+
+// A Mark stands for a migration that a database has had by other means.
+type Mark struct {
+	Name     string `json:"name"`
+	Checksum string `json:"checksum"`
+}
+
+// Marks returns those of the migrations in force, followed by those of the other files.
+func (l Listing) Marks(files []Migration) (marks []Mark) {
+	for _, s := range l.Migrations {
+		if i := slices.IndexFunc(files, func(m Migration) bool { return m.Name == s.Name }); i < 0 {
+			marks = append(marks, Mark{s.Name, s.Checksum})
+		} else {
+			marks = append(marks, Mark{s.Name, files[i].checksum()}) // which may be a correction
+		}
+	}
+	for _, file := range files {
+		if !l.Lists(file.Name) {
+			marks = append(marks, Mark{file.Name, file.checksum()})
+		}
+	}
+	return marks
+}
+
+// Through returns the marks up to and including the one that last names: by its name, its file or
+// its number.
+func Through(marks []Mark, last string) ([]Mark, error) {
+	i := slices.IndexFunc(marks, func(m Mark) bool { return m.Name == NameOf(last) })
+	if i < 0 && strings.Trim(last, "0123456789") == "" {
+		i = slices.IndexFunc(marks, func(m Mark) bool { return Compare(m.Name, last) == 0 })
+	}
+	switch {
+	case i >= 0:
+		return marks[:i+1], nil
+	case strings.EqualFold(last, NoMigration):
+		return []Mark{}, nil
+	case len(marks) == 0:
+		return nil, fmt.Errorf("%w migration %q: the cluster has none yet; run 'flotilla migrate' "+
+			"first, or give --applied-through to that later", cluster.ErrInvalid, last)
+	}
+	return nil, fmt.Errorf("%w migration %q: name one from %s to %s, or say %s", cluster.ErrInvalid,
+		last, marks[0].Name, marks[len(marks)-1].Name, NoMigration)
+}
+
+func adopting(marks []Mark) []hrana.Statement {
+	steps := []hrana.Statement{hrana.SQL(takeLock), hrana.SQL(startLedger)}
+	for _, mark := range marks {
+		steps = append(steps, hrana.SQL(writeLedger, mark.Name, mark.Checksum))
+	}
+	return append(steps, hrana.SQL("COMMIT"))
+}
+
+// An Adoption says which migrations a database has had, in case it has tables and no ledger.
+type Adoption struct {
+	Database string `json:"database"`
+	Applied  []Mark `json:"applied"`
+}
+
+// Adopt reports whether it has given the database a ledger. It may be repeated.
+func (m *Migrator) Adopt(ctx context.Context, a Adoption) (adopted bool, _ error) {
+	if a.Applied == nil || slices.ContainsFunc(a.Applied, func(m Mark) bool {
+		return !validName.MatchString(m.Name) || !validChecksum.MatchString(m.Checksum)
+	}) {
+		return false, fmt.Errorf("%w applied: list each migration's name and checksum",
+			cluster.ErrInvalid)
+	}
+	db, err := m.find(ctx, a.Database)
+	if err != nil {
+		return false, err
+	}
+	if ledger, err := m.ledger(ctx, db); err != nil || ledger != nil {
+		return false, systemsql.Harmless(err)
+	}
+	if tables, err := m.tables(ctx, db); err != nil || len(tables) == 0 {
+		return false, systemsql.Harmless(err)
+	}
+	_, err = m.exec(ctx, db, adopting(a.Applied)...)
+	if r, refused := err.(refusal); refused {
+		return false, fmt.Errorf("%w: %w", cluster.ErrRefused, r)
+	}
+	return err == nil, err
+}
+
+func (m *Migrator) tables(ctx context.Context, db directory.Entry) (names []string, _ error) {
+	results, err := m.exec(ctx, db, hrana.SQL(listTables))
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range results[0].Rows {
+		names = append(names, row[0].Text())
+	}
+	return names, nil
+}
+
+// checkUnclaimed refuses for a database without a ledger, if another tool has migrated it.
+func (m *Migrator) checkUnclaimed(ctx context.Context, db directory.Entry) error {
+	tables, err := m.tables(ctx, db)
+	for _, table := range tables {
+		name := strings.ToLower(table)
+		if !slices.Contains(otherLedgers, name) || len(name) != len(table) {
+			continue
+		}
+		results, err := m.exec(ctx, db, hrana.SQL("SELECT 1 FROM "+name+" LIMIT 1"))
+		if err != nil {
+			return err
+		} else if len(results[0].Rows) > 0 {
+			return refusal(fmt.Sprintf("%s (see its table %s); say how far with "+
+				"'flotilla migrate --applied-through MIGRATION', or none", leftAlone, name))
+		}
+	}
+	return err
+}
+
+// supposedLedger returns the ledger that a database without one has once it is adopted, if it is.
+func (m *Migrator) supposedLedger(ctx context.Context, db directory.Entry, applied []Mark) (
+	map[string]string, error) {
+	if applied == nil {
+		return nil, m.checkUnclaimed(ctx, db)
+	}
+	tables, err := m.tables(ctx, db)
+	if len(tables) == 0 {
+		return nil, err
+	}
+	ledger := map[string]string{}
+	for _, mark := range applied {
+		ledger[mark.Name] = mark.Checksum
+	}
+	return ledger, nil
+}
+
+// A tally counts the databases that were left alone, in order of name.
+type tally struct {
+	count int
+	last  string
+}
+
+// failedAt reports whether any of the databases that have refused r did so by running it. The others
+// say nothing about the migration, and so do not end its trial.
+func (m *Migrator) failedAt(ctx context.Context, r record, refusals int, spared *tally) (bool, error) {
+	// A trial goes in order of name, so it is enough to read on, unless that leaves some out.
+	for _, from := range []tally{*spared, {}} {
+		*spared = from
+		for more := true; more; {
+			page, err := within(ctx, func(ctx context.Context) (page []directory.Entry, err error) {
+				page, more, err = m.cluster.Directory().Refusing(ctx, []int64{r.id}, spared.last, pageSize)
+				return page, err
+			})
+			if err != nil {
+				return false, err
+			}
+			for _, db := range page {
+				if !strings.HasPrefix(db.Schema.Refusal, leftAlone) {
+					return true, nil
+				}
+				*spared = tally{spared.count + 1, db.Name}
+			}
+		}
+		if spared.count == refusals {
+			break
+		}
+	}
+	return false, nil
+}
+
+// Admit prepares the checked file of an import, so that it will get no migration a second time, or
+// refuses it. Once the database has caught up, ran returns the migrations that this took, or nil if
+// it does not say.
+func (m *Migrator) Admit(ctx context.Context, name, path string, past cluster.Past) (
+	ran func(context.Context) []string, err error) {
+	var had []string
+	ran = func(ctx context.Context) []string {
+		has, _ := within(ctx, func(ctx context.Context) ([]string, error) { return m.Applied(ctx, name) })
+		return slices.DeleteFunc(has, func(name string) bool { return slices.Contains(had, name) })
+	}
+	err = database.EditImport(path, func(file *sqlite.Conn) error {
+		tables := 0
+		ledger, err := ledgerOf(file)
+		err = cmp.Or(err, file.Query(listTables, nil, func(*sqlite.Stmt) { tables++ }))
+		had = slices.Collect(maps.Keys(ledger))
+		if err != nil || past.AppliedThrough == "" && (ledger != nil || tables == 0 || past.Exported) {
+			return err
+		}
+		marks, err := m.marksFor(ctx, name, past.AppliedThrough)
+		if err != nil || marks == nil || tables == 0 {
+			return err
+		}
+		for _, mark := range marks {
+			if ledger != nil && ledger[mark.Name] == "" {
+				return fmt.Errorf("%w file: its own record, in libsql_flotilla_migrations, lacks "+
+					"migration %s; leave out --applied-through, or drop that table if it is wrong",
+					cluster.ErrInvalid, mark.Name)
+			}
+			had = append(had, mark.Name)
+		}
+		if ledger != nil {
+			return nil
+		}
+		return run(file, adopting(marks))
+	})
+	if err != nil && !errors.Is(err, cluster.ErrInvalid) {
+		err = systemsql.Harmless(err)
+	}
+	return ran, err
+}
+
+// marksFor returns what a file has had by the operator's word, or nil if that is not needed.
+func (m *Migrator) marksFor(ctx context.Context, name, through string) ([]Mark, error) {
+	if strings.EqualFold(through, NoMigration) {
+		return []Mark{}, nil
+	}
+	c, err := m.reading(ctx, name, false)
+	if err != nil {
+		var noCopy error
+		c, noCopy = m.reading(ctx, name, true)
+		if errors.Is(noCopy, errNoCopy) && m.cluster.Announced() == 0 && through == "" {
+			return nil, nil // a cell goes on without the root, and none was ever released
+		} else if noCopy != nil {
+			return nil, err
+		}
+	}
+	var marks []Mark
+	for _, r := range c.history {
+		marks = append(marks, Mark{r.name, r.checksum})
+	}
+	switch {
+	case through != "":
+		return Through(marks, through)
+	case len(marks) == 0:
+		return nil, nil
+	}
+	return nil, fmt.Errorf("%w file: it has tables and no record of the cluster's migrations, so "+
+		"one might run a second time; name the last that it has had, such as %s, or say %s, with "+
+		"--applied-through or ?applied_through=", cluster.ErrInvalid, marks[len(marks)-1].Name,
+		NoMigration)
+}
+
+// ledgerOf is Migrator.ledger for a file.
+func ledgerOf(file *sqlite.Conn) (map[string]string, error) {
+	ledger := map[string]string{}
+	err := file.Query(readLedger, nil, func(row *sqlite.Stmt) {
+		ledger[string(row.Column(0).Bytes)] = string(row.Column(1).Bytes)
+	})
+	if lacksTable(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%w file: its record of migrations: %v", cluster.ErrInvalid, err)
+	}
+	return ledger, nil
+}
+
+// run is for steps whose arguments are all text.
+func run(file *sqlite.Conn, steps []hrana.Statement) error {
+	for _, step := range steps {
+		var args []sqlite.Value
+		for _, arg := range step.Args {
+			args = append(args, sqlite.Value{Type: sqlite.Text, Bytes: []byte(arg.(string))})
+		}
+		if err := file.Query(step.SQL, args, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}

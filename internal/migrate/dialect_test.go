@@ -1,0 +1,207 @@
+package migrate
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// asSaved returns a file as other editors and checkouts would have it.
+func asSaved(sql string) []string {
+	crlf := strings.ReplaceAll(sql, "\n", "\r\n")
+	return []string{sql, crlf, byteOrderMark + sql, byteOrderMark + crlf}
+}
+
+func TestOnlyTheUpwardHalfRuns(t *testing.T) {
+	const up, down = "SELECT 'up';\n", "SELECT 'down';\n"
+	for sql, want := range map[string]string{
+		"-- +goose Up\n" + up + "-- +goose Down\n" + down:                     "up",
+		"-- a note\n\n--+goose UP \n" + up + "--\t+goose   down\t\n" + down:   "up",
+		"---- +GOOSE Up\n" + up + "  --+gooseDown --\n" + down:                "up",
+		"-- +migrate Down\n" + down + "-- +migrate Up notransaction\n" + up:   "up",
+		"-- migrate:up transaction:false\n" + up + "--migrate:down\n" + down:  "up",
+		"-- migrate:up\nSELECT 'up' -- no end\n-- Migrate:Down x:y\n" + down:  "up",
+		strings.Repeat("-- migrate:up\n"+up+"-- migrate:down\n"+down, 2):      "up up",
+		"-- +goose Up\n-- +goose Down\nBEGIN; VACUUM; SELECT 'never closed\n": "1",
+		"SELECT 'up'--> statement-breakpoint\n" + up:                          "up up",
+		"-- + migrate the rows\n-- down we go\n" + up + "-- Down\n-- " + down: "up",
+		prismaEmpty: "1",
+
+		"-- +goose Up\n-- +goose StatementBegin\nSELECT 'up'\n-- +goose StatementEnd\n" + up: "up up",
+		"-- +goose NO TRANSACTION\n-- +goose Up\nBEGIN;\n" + up + "COMMIT;\n":                "up",
+		"-- +goose Up\n-- +goose ENVSUB ON\n" + up + "-- +goose ENVSUB OFF\nSELECT '$';\n":   "up $",
+
+		"-- +goose Up\n-- +goose ENVSUB ON\nSELECT '${A}';\n":            "line 3: goose would put",
+		"-- +goose Up\n" + up + "-- +goose Dwon\n" + down:                "line 3: \"-- +goose Dwon\" is no",
+		up + "-- +goose Down\n" + down:                                   "line 2: SQL stands ahead",
+		"-- migrate:down\n" + down:                                       "no mark for the other",
+		"-- +goose Up\nBEGIN;\n" + up + "COMMIT;\n":                      "cannot hold BEGIN",
+		"-- migrate:up transaction:false\nBEGIN;\n" + up:                 "does not commit",
+		"-- migrate:up transaction:false\nVACUUM;\n":                     "cannot hold VACUUM",
+		"-- Up\n" + up + "-- Down\n" + down:                              "line 3 looks like",
+		up + "-- //@UNDO\n" + down:                                       "line 2 looks like",
+		up + "---- create above / drop below ----\n" + down:              "line 2 looks like",
+		"-- +goose Up\nSELECT 'a\n-- +goose Down\n';\n" + down + "-- \n": "inside a quote",
+	} {
+		for _, sql := range asSaved(sql) {
+			s, err := Migration{"m", sql}.parse()
+			var ran []string
+			for _, statement := range s.statements {
+				ran = append(ran, strings.Trim(strings.Fields(statement)[1], "';"))
+			}
+			if err != nil && (len(want) < 6 || !strings.Contains(err.Error(), want)) ||
+				err == nil && strings.Join(ran, " ") != want {
+				t.Errorf("%q: ran %q, %v; want %q", sql, ran, err, want)
+			}
+		}
+	}
+}
+
+func (f *fleet) query(database, sql string) string {
+	results := must(f.Exec(f.t.Context(), must(f.find(f.t.Context(), database)), hrana.SQL(sql)))
+	var values []string
+	for _, row := range results[0].Rows {
+		values = append(values, row[0].Text())
+	}
+	return strings.Join(values, " ")
+}
+
+func (f *fleet) script(database, sql string) {
+	var steps []hrana.Statement
+	for _, statement := range must(split(sql)) {
+		steps = append(steps, hrana.SQL(statement))
+	}
+	must(f.Exec(f.t.Context(), must(f.find(f.t.Context(), database)), steps...))
+}
+
+func TestNoMigrationThatRebuildsReachesTheChildren(t *testing.T) {
+	const on, off = "PRAGMA foreign_keys=ON;\n", "PRAGMA foreign_keys=OFF;\n"
+	rebuild := func(table, as string) string {
+		return fmt.Sprintf("CREATE TABLE %[2]s (k INTEGER PRIMARY KEY CHECK (k > 0));\n"+
+			"INSERT INTO %[2]s SELECT * FROM %[1]s;\nDROP TABLE main.[%[1]s];\n"+
+			"ALTER TABLE %[2]s RENAME TO %[1]s;\n", table, as)
+	}
+	a, b := rebuild("a", "__new_a"), rebuild("b", "tmp")
+	const aside = "ALTER TABLE b RENAME TO old;\nCREATE TABLE b (k INTEGER PRIMARY KEY);\n" +
+		"INSERT INTO b SELECT * FROM old;\nDROP TABLE old;\n"
+	const defers = "PRAGMA defer_foreign_keys=ON;\n"
+	for sql, applied := range map[string]bool{
+		off + a + on + b:            true,
+		on + b:                      true,
+		b:                           true,
+		defers + b:                  true,
+		defers + off + a + b + on:   true,
+		"-- +goose Up\n" + b:        true,
+		"-- migrate:up\n" + on + b:  true,
+		on + b + "DELETE FROM none": false,
+
+		strings.ReplaceAll(off+a+on+b+"UPDATE a SET k = k;\n", "\n", "--> statement-breakpoint\n"): true,
+
+		"CREATE TABLE x AS SELECT * FROM b; DROP TABLE b; CREATE TABLE b (k INTEGER PRIMARY KEY);" +
+			"INSERT INTO b SELECT * FROM x": true,
+		"-- +goose Up\nPRAGMA legacy_alter_table = ON;\n" + aside: true,
+
+		on + aside:                    false,
+		"-- +goose Up\n" + aside:      false,
+		"-- +goose Up\nDELETE FROM b": false,
+		strings.Replace(b, "FROM b", "FROM b WHERE 0", 1): false,
+	} {
+		f := startFleet(t)
+		f.create("acme", "CREATE TABLE none (n)")
+		f.script("acme", `CREATE TABLE a (id INTEGER PRIMARY KEY); CREATE TABLE b (id INTEGER PRIMARY KEY);
+			CREATE TABLE child (a REFERENCES a ON DELETE CASCADE, b REFERENCES b ON DELETE SET NULL);
+			INSERT INTO a VALUES (1); INSERT INTO b VALUES (2); INSERT INTO child VALUES (1, 2)`)
+		must(0, f.submit("1", sql))
+		if s := f.work(); (s.Done == 1) != applied {
+			t.Errorf("%q: %+v", sql, s)
+		}
+		if got := f.query("acme", "SELECT a || b FROM child"); got != "12" {
+			t.Errorf("%q leaves %q", sql, got)
+		}
+	}
+}
+
+func TestAToolsFileIsNotRefusedForOrphansThatWereThere(t *testing.T) {
+	f := startFleet(t)
+	f.create("acme", "CREATE TABLE child (p REFERENCES parent)")
+	f.script("acme", `CREATE TABLE parent (id INTEGER PRIMARY KEY);
+		PRAGMA foreign_keys = OFF; INSERT INTO child VALUES (7)`)
+	must(0, f.submit("1", "-- +goose Up\nINSERT INTO child VALUES (1);\nINSERT INTO parent VALUES (1);"))
+	if s := f.work(); s.Done != 1 {
+		t.Errorf("%+v", s)
+	}
+	if at := f.query("acme", "SELECT applied_at FROM libsql_flotilla_migrations"); len(at) != 19 {
+		t.Errorf("it was applied at %q", at)
+	}
+}
+
+func TestAFileIsTheSameHoweverItWasSaved(t *testing.T) {
+	saved := asSaved("-- +goose Up\nCREATE TABLE u (n);\n-- +goose Down\nDROP TABLE u;\n")
+	for _, first := range saved {
+		f := startFleet(t)
+		f.create("acme", table)
+		must(0, f.submit("1", first))
+		f.work()
+		for _, sql := range saved {
+			files := []Migration{{"1", sql}}
+			plan, err := f.listing().Plan(files)
+			outcome := must(f.Rehearse(t.Context(), Rehearsal{Database: "acme", Migrations: files}))
+			if len(plan) > 0 || err != nil || f.submit("1", sql) != nil || outcome.Error != "" {
+				t.Errorf("%q after %q: %v, %v, %+v", sql, first, plan, err, outcome)
+			}
+		}
+	}
+}
+
+func TestAnAppliedFileThatIsNowRefusedStopsNoLaterOne(t *testing.T) {
+	old, next := Migration{"1", "SELECT 1;\n-- Down\nSELECT 2"}, Migration{"2", insert}
+	if _, err := (Listing{}).Plan([]Migration{old, next}); err == nil {
+		t.Error("it was accepted anew")
+	}
+	l := Listing{Migrations: []Status{{Name: "1", Checksum: old.checksum()}}}
+	if plan, err := l.Plan([]Migration{old, next}); len(plan) != 1 {
+		t.Error(plan, err)
+	}
+}
+
+func TestDirectoriesOfOtherTools(t *testing.T) {
+	const journal = `meta/_journal.json={"entries":[{"tag":"0001_b"},{"tag":"0000_a"}]}`
+	for files, want := range map[string]string{
+		"0_init/migration.sql 20270108_b/migration.sql migration_lock.toml": "0_init 20270108_b",
+		"2_b.up.sql 2_b.down.sql 10_c.up.sql 10_c.down.sql":                 "2_b.up 10_c.up",
+		"1.do.a.sql 1.undo.a.sql 2.b.sql 2.b.rollback.sql":                  "1.do.a 2.b",
+		"V1__a.sql V1.10__c.sql V1_2__b.sql U1__a.sql V2.sql":               "V1__a V1_2__b V1.10__c V2",
+		"1_scale_down.sql 1_scale_down_test.go embed.go":                    "1_scale_down",
+
+		"1_a.sql 2_b.DOWN.sql":                             "undoes a migration",
+		"V1__a.sql R__views.sql":                           "after each change",
+		"1_a.sql 2_b.go":                                   "is a program",
+		"20270108_knex.js":                                 "is a program",
+		"1_a.sql 2_b/up.sql":                               "left out",
+		"init/migration.sql 1_a/migration.sql":             "needs a number",
+		"2_b/migration.sql 10_c/migration.sql":             "10_c before 2_b",
+		"2_b.sql=--migrate:up 10_c.sql=--migrate:up":       "10_c before 2_b",
+		"0000_a.sql 0001_b.sql " + journal:                 "0001_b before 0000_a",
+		"0001_a.sql 0001_b.sql meta/0001_snapshot.json={}": "same number",
+	} {
+		dir := t.TempDir()
+		for file := range strings.FieldsSeq(files) {
+			name, text, _ := strings.Cut(file, "=")
+			must(0, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o700))
+			must(0, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+		}
+		read, err := ReadDir(dir)
+		var names []string
+		for _, m := range read {
+			names = append(names, m.Name)
+		}
+		if err == nil && strings.Join(names, " ") != want ||
+			err != nil && !strings.Contains(strings.ReplaceAll(err.Error(), dir, ""), want) {
+			t.Errorf("%s: %q, %v", files, names, err)
+		}
+	}
+}

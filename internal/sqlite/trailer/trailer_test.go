@@ -1,0 +1,105 @@
+package trailer
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// stock runs SQL on a file's contents with the sqlite3 program, and returns what they become.
+func stock(t *testing.T, file []byte, sql string) (_ []byte, output string) {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "a.db")
+	must(0, os.WriteFile(path, file, 0o600))
+	out, err := exec.Command("sqlite3", path, sql).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v: %s", sql, err, out)
+	}
+	return must(os.ReadFile(path)), strings.TrimSpace(string(out))
+}
+
+func export(t *testing.T, file []byte) []byte {
+	r, size, err := Append(bytes.NewReader(file), int64(len(file)))
+	exported := must(io.ReadAll(must(r, err)))
+	if int64(len(exported)) != size {
+		t.Fatalf("it has %d bytes, and was to have %d", len(exported), size)
+	}
+	return exported
+}
+
+func check(file []byte) (int64, error) { return Check(bytes.NewReader(file), int64(len(file))) }
+
+const books = "CREATE TABLE t (memo); INSERT INTO t VALUES ('pay 100')"
+
+func TestNoChangedByteOfAnExportGivesAnotherDatabase(t *testing.T) {
+	file, _ := stock(t, nil, "PRAGMA page_size = 512;"+books)
+	exported := export(t, file)
+	if size, err := check(exported); err != nil || !bytes.Equal(exported[:size], file) {
+		t.Fatal(size, err)
+	}
+	for at := 18; at < len(exported); at++ { // ahead of that, SQLite itself refuses the file
+		for _, flip := range []byte{1, 0x80, 0xff} {
+			damaged := bytes.Clone(exported)
+			damaged[at] ^= flip
+			size, err := check(damaged)
+			if !errors.Is(err, ErrDamaged) && !bytes.Equal(damaged[:size], file) {
+				t.Fatalf("byte %d: %v", at, err)
+			}
+		}
+	}
+}
+
+func TestSQLiteReadsAndEditsAnExport(t *testing.T) {
+	for _, setup := range []string{"", "PRAGMA page_size = 65536;", "PRAGMA auto_vacuum = FULL;"} {
+		file, _ := stock(t, nil, setup+books)
+		for _, edit := range []string{
+			"SELECT 1", "UPDATE t SET memo = 'pay 900'", "CREATE TABLE u (a)", "DROP TABLE t", "VACUUM",
+			"INSERT INTO t VALUES (zeroblob(200000))", "PRAGMA user_version = 3", "BEGIN; DELETE FROM t",
+			"PRAGMA journal_mode = WAL", "PRAGMA journal_mode = WAL; UPDATE t SET memo = 'pay 900'",
+			"PRAGMA locking_mode = EXCLUSIVE; DELETE FROM t", "PRAGMA page_size = 1024; VACUUM",
+			"BEGIN; INSERT INTO t VALUES (zeroblob(20000000)); ROLLBACK",
+			"PRAGMA secure_delete = OFF; BEGIN; CREATE TABLE u (a); DROP TABLE u; COMMIT",
+		} {
+			edited, _ := stock(t, export(t, file), edit)
+			size, err := check(edited)
+			if err != nil {
+				t.Errorf("%s%s: %v", setup, edit, err)
+				continue
+			}
+			for _, file := range [][]byte{edited, edited[:size]} {
+				if _, verdict := stock(t, file, "PRAGMA integrity_check"); verdict != "ok" {
+					t.Errorf("%s%s: %s", setup, edit, verdict)
+				}
+			}
+		}
+	}
+}
+
+func TestAFileFromElsewhereIsNotJudged(t *testing.T) {
+	file, _ := stock(t, nil, books)
+	for _, file := range [][]byte{file, append(file, make([]byte, 4096)...), []byte("text"), nil} {
+		if size, err := check(file); err != nil || size != int64(len(file)) {
+			t.Error(size, err)
+		}
+	}
+}
+
+func TestAPartOfAFileGetsNoChecksum(t *testing.T) {
+	file, _ := stock(t, nil, books)
+	r, _, err := Append(bytes.NewReader(file[:5000]), int64(len(file)))
+	if _, err := io.ReadAll(must(r, err)); err == nil {
+		t.Error("it was exported")
+	}
+}
