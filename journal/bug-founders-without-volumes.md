@@ -1,26 +1,25 @@
 # If every founder starts without its volume, they found a new and empty cluster
 
-Status: open
+Status: fixed
 
 **How it showed.** All founders started on empty directories while no other member ran. They founded a second cluster,
 which answered 404 for databases that exist, and took new ones.
 
 **Cause.** With `--init` still on the command line, that is just what the first day looks like.
 
-**What was tried.** Only something outside the data directory can tell, and a node now looks for two such things
-(`node/volume.go`): a line of `/etc/fstab` for the directory or one above it that is not mounted, and a note that it leaves beside a
-directory that is a mount point, if it may write there. If one founder finds either, no cluster is founded, so nothing is written that a
-returning volume could hide. Such a node still joins a cluster that runs.
+**What was tried.** For a while a node looked for signs outside its data directory: a line of `/etc/fstab` that was not mounted, and
+a note that it had left beside the mount point. That missed every volume that is mounted by hand, by a unit or outside the node's
+container. We wrote that no fix was possible, since all that the nodes can read is then the same as on the first day. That held only
+for as long as a start had to found.
 
-What remains is a volume that no founder's machine knows of: one that is mounted by hand or by a unit where the node cannot leave its
-note, or outside the node's container. No fix is possible for that. All that the nodes can read is then the same as on the first day,
-when they must found. Nor can they tell later: the second cluster can write only under the mount point, and an unprivileged process
-cannot look there once the volume is back. Whether `--data` existed is no sign, since first starts are made both ways.
+**Fix.** A start never founds. `--init` only names the founders, and [`flotilla cluster init`](founding.md#who-says-that-it-is-the-first-day)
+founds the cluster, for the processes that run while the request is open. Blank founders answer 503, and say both that and "mount the
+volume". The guesses are deleted, and a node writes nothing outside its directory. A note `.NAME.flotilla-volume` that an earlier
+build left may be removed.
 
-**Test.** Mended: `node.TestABareMountPointIsToldFromANewDirectory`, `simulation.TestNoClusterIsFoundedOnABareMountPoint`. The rest:
-`simulation.TestFoundersWithoutTheirVolumesDenyNoDatabase`, which is expected to fail.
+**Test.** `simulation.TestFoundersWithoutTheirVolumesDenyNoDatabase`, `elastic.TestFoundersWithoutTheirVolumesWaitForThem`.
 
-**Cost.** A file `.NAME.flotilla-volume` beside a data directory that is a mount point, and a field in the greeting. To found a cluster
-where a volume was, or is still listed, an operator must remove the note or the line; the log says which.
+**Cost.** One more command, once in a cluster's life. An operator who runs it on founders without their volumes still gets a second
+cluster, and the checks for rivals remain for that (`elastic.TestTheRealClusterReturnsAfterASecondFounding`).
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -1,6 +1,6 @@
 # Founding, joining and the topology
 
-**Problem.** The same command line must found a cluster once, restart a node, and bring back a node
+**Problem.** A cluster must be founded once. The same command line must restart a node, and bring back a node
 whose disk was emptied, without ever founding a second cluster. And a whole cluster must start cold,
 although the list of its nodes is kept in a database that lives on those nodes.
 
@@ -8,7 +8,7 @@ although the list of its nodes is kept in a database that lives on those nodes.
 
 A node is *blank* if it has no `cluster.json` and no tenant's replica. A blank node greets the addresses
 on its command line. If any has a cluster, it joins that one, provided that a founder is [known there](bug-loss14-founders-join-a-strange-cluster.md). Only the first founder by name may found,
-and only when every founder has answered that it is blank.
+when an operator asks, and only when every founder has answered that it is blank.
 
 | Option | Why not |
 |---|---|
@@ -30,10 +30,28 @@ again, though nodes that joined later still held the old cluster.
 | **Members invite the cell mates that are down, and founders listen for a second before they found** | Chosen. The cluster knows the blank node's address, even when the node knows nobody's |
 
 The limit: blank founders that no cell mate can reach in that second cannot be told from new ones, and found a
-cluster. The two refuse each other's traffic.
+cluster if they are asked to. The two refuse each other's traffic.
 
 A directory of another cluster is refused when more than half of the seeds say so. "Any seed" was the
 first idea, but then one stray node would keep all rightful members from restarting.
+
+### Who says that it is the first day
+
+Founders used to found as soon as all were present and blank. But they are also that when
+[their volumes are not mounted](bug-founders-without-volumes.md). Seeing nothing is no evidence of a first day, and only a person has any.
+
+| Option | Why not |
+|---|---|
+| Look for signs of a volume, in `/etc/fstab` and beside the mount point | Built, in 78 lines. Blind in containers and with volumes that are mounted by hand |
+| A flag for the first start only | It stays in the unit file, and then it is `--init` again |
+| A command that formats each data directory beforehand | Sound, but it must run on every machine, and again for each replaced disk. Scripts would run it at every start |
+| A request that the founders remember until all are present | It could act days later, on other processes and other disks |
+| **A request that founds while it is open, or fails** | Chosen. It is one step for the whole cluster, and a wiped node still needs none |
+
+Any founder passes the request to the first, so two at once found one cluster and the other gets 409. It keeps trying for two seconds,
+since founders that have just started are still listening for invitations. Otherwise a script that waits for `/healthz` and then asks would
+get 503 on a healthy first day. It answers once every founder takes requests, so that the next command works at any of them. A first founder that
+is paused is greeted before it is asked: a request that lay in its socket would be neither refused nor done.
 
 ## One document
 

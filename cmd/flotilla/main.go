@@ -76,6 +76,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 		newSQLCommand(),
 		newMigrateCommand(),
 		newStatusCommand(),
+		newClusterCommand(),
 		newNodeCommand(),
 		newCellCommand(),
 		newSetAsideCommand(),

@@ -45,6 +45,9 @@ type Cluster interface {
 	SetAside(ctx context.Context) (cluster.SetAsideCopies, error)
 	Purge(ctx context.Context, node, id string, last bool) error
 
+	Init(ctx context.Context) (cluster.Founded, error)
+	Joined() error
+
 	Nodes(ctx context.Context) ([]cluster.Node, error)
 	Cells() ([]cluster.Cell, error)
 	Drain(ctx context.Context, node string) error
@@ -78,6 +81,8 @@ func (a admin) endpoints() map[string]Endpoint {
 		"GET /v1/set-aside":                a.setAside,
 		"DELETE /v1/set-aside/{node}/{id}": a.purge,
 
+		"POST /v1/cluster/init": wholeCluster(a.cluster.Init),
+
 		"GET /v1/cells":                 a.cells,
 		"GET /v1/nodes":                 a.nodes,
 		"POST /v1/nodes/{node}/drain":   a.drain,
@@ -96,6 +101,13 @@ type named struct {
 func query[T any](ask func(ctx context.Context, database string) (T, error)) Endpoint {
 	return func(r *http.Request) (int, any, error) {
 		answer, err := ask(r.Context(), r.PathValue("name"))
+		return http.StatusOK, answer, err
+	}
+}
+
+func wholeCluster[T any](do func(context.Context) (T, error)) Endpoint {
+	return func(r *http.Request) (int, any, error) {
+		answer, err := do(r.Context())
 		return http.StatusOK, answer, err
 	}
 }

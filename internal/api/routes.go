@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -60,7 +61,8 @@ func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
 	case s.draining.Load():
 		fail(w, r, admission.NotApplied.Because("this node is shutting down; use another"))
 	case s.o.Ready != nil && !s.o.Ready():
-		fail(w, r, admission.NotApplied.Because("this node does not reach half of its cell; use another"))
+		why := cmp.Or(s.o.Cluster.Joined(), errors.New("this node does not reach half of its cell; use another"))
+		fail(w, r, admission.NotApplied.Because("%s", outcomeLabels.Replace(why.Error())))
 	default:
 		respond(w, http.StatusOK, []byte(`{"status":"ready"}`))
 	}
@@ -142,6 +144,8 @@ func problemOf(err error) *admission.Problem {
 		return admission.NotFound.Because("%s; check the name", text)
 	case errors.Is(err, cluster.ErrExists):
 		return admission.Exists.Because("%s; choose another name, or delete it first", text)
+	case errors.Is(err, cluster.ErrFounded):
+		return admission.Exists.Because("%s", text)
 	case errors.Is(err, cluster.ErrInvalid):
 		return admission.BadRequest.Because("%s", text)
 	case errors.Is(err, cluster.ErrRefused):

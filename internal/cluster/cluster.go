@@ -67,9 +67,6 @@ type Options struct {
 	// members. One of the two is set.
 	Founders map[string]string
 	Seeds    []string
-	// NoVolume, unless empty, says why the data directory only stands in for a volume. The node may
-	// join a cluster then, but founds none.
-	NoVolume string
 	// DeadAfter is how long a node may be down before its replicas are rebuilt elsewhere.
 	DeadAfter time.Duration
 	// ImportCheckTime is for database.CheckImport.
@@ -132,7 +129,7 @@ func New(o Options) *Cluster {
 	m := members.New(e, o.Secret)
 	o.Transport.SetRoster(m)
 	c := &Cluster{sound: sound, env: e, members: m, groups: remote.New(m), space: space.New(e)}
-	c.bootstrap = bootstrap.New(m, c.groups, o.Founders, o.Seeds, o.NoVolume)
+	c.bootstrap = bootstrap.New(m, c.groups, o.Founders, o.Seeds)
 	c.survey = survey.New(m, o.Overloads)
 	c.hints = hints.New(m)
 	c.Copies = setaside.New(m, c.groups)
@@ -160,7 +157,7 @@ func New(o Options) *Cluster {
 	return c
 }
 
-// Run founds or joins the cluster, and then does this node's share of its upkeep until ctx ends.
+// Run waits until the node has a cluster, and then does this node's share of its upkeep until ctx ends.
 // It returns nil then, [ErrRemoved], a failed sync, or the reason why the node cannot be a member.
 func (c *Cluster) Run(ctx context.Context) error {
 	err := c.run(ctx)
@@ -233,6 +230,12 @@ func (c *Cluster) Ready() bool {
 	return c.members.ServedFor(time.Second) && slices.ContainsFunc(mates, up) &&
 		health.Ready(append([]string{c.env.Self.Name}, mates...), c.keeper.Holders(), up)
 }
+
+// Init is [bootstrap.Bootstrap.Init].
+func (c *Cluster) Init(ctx context.Context) (Founded, error) { return c.bootstrap.Init(ctx) }
+
+// Joined says what the node waits for, until it has been a working member.
+func (c *Cluster) Joined() error { return c.members.Check() }
 
 // Served reports whether the node has been a working member since it started.
 func (c *Cluster) Served() bool { return c.members.Served() }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"github.com/flotilla-db/flotilla/internal/cluster/bootstrap"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
@@ -18,6 +19,8 @@ type (
 	Database      = tenants.Database
 	Replica       = tenants.Replica
 	Verification  = tenants.Verification
+
+	Founded = bootstrap.Founded
 
 	Node         = status.Node
 	Cell         = status.Cell
@@ -42,6 +45,7 @@ const (
 var (
 	ErrNotFound   = outcome.ErrNotFound
 	ErrExists     = outcome.ErrExists
+	ErrFounded    = outcome.ErrFounded
 	ErrInvalid    = outcome.ErrInvalid
 	ErrRefused    = outcome.ErrRefused
 	ErrNotApplied = outcome.ErrNotApplied

@@ -1,7 +1,7 @@
 // Package local owns a cluster of `flotilla serve` processes on this machine: it starts them on
 // loopback, gives them CPUs, memory and disks, does to them what can be done from outside, and
-// leaves none running. It knows a node only by its command line, its signals, /readyz and where
-// its log is.
+// leaves none running. It knows a node only by its command line, its signals, its public API and
+// where its log is.
 package local
 
 import (
@@ -13,8 +13,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/client"
 )
 
 // Options describe a cluster. One that is started again in the same Dir has its old data and ports.
@@ -107,7 +109,30 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if err := c.found(ctx); err != nil {
+		return err
+	}
 	return c.Each(func(n *Node) error { return n.AwaitReady(ctx) })
+}
+
+// found makes the nodes a cluster, unless their directories have one.
+func (c *Cluster) found(ctx context.Context) error {
+	err := c.Each(func(n *Node) error { return n.await(ctx, "/healthz") })
+	o := client.Options{TLS: c.TLS}
+	if err == nil && c.Secret != nil {
+		o.Token, err = c.Secret.Sign(auth.Claims{Admin: true}, time.Hour)
+	}
+	if err != nil {
+		return err
+	}
+	first, err := client.New(c.Nodes[0].URL, o)
+	if err != nil {
+		return err
+	}
+	if _, err = first.Init(ctx); err != nil && !client.Exists(err) {
+		return fmt.Errorf("founding the cluster: %w", err)
+	}
+	return nil
 }
 
 // Join starts one more node, and waits until it is ready.

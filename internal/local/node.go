@@ -177,13 +177,16 @@ func (n *Node) lastWords() string {
 }
 
 // AwaitReady waits until the node says that it can serve requests.
-func (n *Node) AwaitReady(ctx context.Context) error {
+func (n *Node) AwaitReady(ctx context.Context) error { return n.await(ctx, "/readyz") }
+
+// await waits until the node answers a page with 200.
+func (n *Node) await(ctx context.Context, page string) error {
 	client := http.Client{
 		Timeout:   time.Second,
 		Transport: &http.Transport{TLSClientConfig: n.cluster.TLS, DisableKeepAlives: true},
 	}
 	for deadline := time.After(2 * time.Minute); ; {
-		if resp, err := client.Get(n.URL + "/readyz"); err == nil {
+		if resp, err := client.Get(n.URL + page); err == nil {
 			resp.Body.Close()
 			if resp.StatusCode == http.StatusOK && n.listens() {
 				return nil

@@ -4,35 +4,55 @@ import (
 	"context"
 	"log/slog"
 	"net"
-	"os"
 	"path/filepath"
 	"regexp"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
-	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/client"
 )
 
 // found runs a cluster of one until it exists.
 func found(t *testing.T, dir, secret string) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	peer := l.Addr().String()
-	l.Close()
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
+	c := loneFounder(t, dir)
+	c.SecretFile, c.Insecure = secret, false
+	s, err := auth.LoadSecret(secret)
+	must(t, err)
+	token, err := s.Sign(auth.Claims{Admin: true}, time.Hour)
+	must(t, err)
 	go func() {
-		for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-			if _, err := os.Stat(filepath.Join(dir, record.File)); err == nil {
-				cancel()
-			}
-		}
+		initCluster(ctx, c.HTTP, token)
+		cancel()
 	}()
-	must(t, Run(ctx, Config{
-		Name: "n1", Data: dir, HTTP: "127.0.0.1:0", Peer: peer, Init: []string{"n1=" + peer},
-		SecretFile: secret, LogLimit: 8 << 20, Logger: slog.New(slog.DiscardHandler),
-	}))
+	must(t, Run(ctx, c))
+}
+
+// loneFounder returns the command line of an insecure cluster of one.
+func loneFounder(t *testing.T, dir string) Config {
+	var addresses [2]string
+	for i := range addresses {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		defer l.Close()
+		addresses[i] = l.Addr().String()
+	}
+	return Config{
+		Name: "n1", Data: dir, HTTP: addresses[0], Peer: addresses[1], Init: []string{"n1=" + addresses[1]},
+		Insecure: true, LogLimit: 8 << 20, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// initCluster asks a node to found its cluster until it has, or ctx ends.
+func initCluster(ctx context.Context, address, token string) {
+	c, _ := client.New(address, client.Options{Token: token})
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if _, err := c.Init(ctx); err == nil {
+			return
+		}
+	}
 }
 
 func TestDirectoryOpensOnlyWithItsSecret(t *testing.T) {

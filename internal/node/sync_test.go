@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"log/slog"
-	"net"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,16 +33,10 @@ func TestAFailedSyncOfTheTimeEndsTheNode(t *testing.T) {
 	for name, stops := range map[string]bool{"while it runs": false, "as it stops": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l, err := net.Listen("tcp", "127.0.0.1:0")
-			must(t, err)
-			peer := l.Addr().String()
-			l.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
-			n := &node{Config: Config{
-				Name: "n1", Data: t.TempDir(), HTTP: "127.0.0.1:0", Peer: peer, Init: []string{"n1=" + peer},
-				Insecure: true, LogLimit: 8 << 20, Logger: slog.New(slog.DiscardHandler),
-			}}
+			n := &node{Config: loneFounder(t, t.TempDir())}
+			go initCluster(ctx, n.HTTP, "")
 			// After it has joined, it may record version 2 once, and otherwise only its time.
 			var writes atomic.Int32
 			fails := func() bool {

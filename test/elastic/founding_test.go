@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,6 +17,60 @@ import (
 
 func contains(err error, text string) bool {
 	return err != nil && strings.Contains(err.Error(), text)
+}
+
+func TestInitFoundsOnceWithEveryFounder(t *testing.T) {
+	t.Parallel()
+	c := harness.Prepare(t, harness.Options{Secure: true})
+	want := func(err error, status int, text string) {
+		t.Helper()
+		if harness.Status(err) != status || !contains(err, text) {
+			t.Fatalf("got %v, want %d and %q", err, status, text)
+		}
+	}
+	start := func(n *harness.Node) {
+		n.Start()
+		c.Eventually("it listens", func() error { return n.Admin(http.MethodGet, "/healthz", nil, nil) })
+	}
+	n1, n2, n3 := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	start(n2)
+	start(n3)
+	want(harness.Client{URL: n2.URL}.Init(), http.StatusUnauthorized, "")
+	want(n2.Init(), http.StatusServiceUnavailable, "n1 is missing")
+	start(n1)
+	for _, paused := range []*harness.Node{n1, n3} {
+		paused.Pause()
+		want(n2.Init(), http.StatusServiceUnavailable, paused.Name+" is missing")
+		paused.Resume()
+	}
+	time.Sleep(3 * time.Second) // in which a request that was remembered would found
+	want(n1.Create("early", nil), http.StatusServiceUnavailable, "flotilla cluster init")
+
+	answers := make(chan error)
+	for _, n := range c.Nodes {
+		go func() { answers <- n.Init() }()
+	}
+	founded := 0
+	for range c.Nodes {
+		if err := <-answers; err == nil {
+			founded++
+		} else {
+			want(err, http.StatusConflict, "exists already")
+		}
+	}
+	if founded != 1 {
+		t.Fatalf("%d requests founded a cluster", founded)
+	}
+	for _, n := range c.Nodes {
+		if err := n.Create("at-"+n.Name, nil); err != nil {
+			t.Errorf("right after the founding, %s said %v", n, err)
+		}
+	}
+	// The first founder has lost its disk, and has not heard of the cluster yet.
+	n1.Kill()
+	n1.Wipe()
+	start(n1)
+	want(n1.Init(), http.StatusConflict, "exists already")
 }
 
 func TestWipedNodesFindTheirCluster(t *testing.T) {
@@ -74,6 +129,7 @@ func TestBlankFoundersWaitForOneThatMayNotBe(t *testing.T) {
 		return nil
 	})
 	f.expect(f.Nodes[0].Create("early", nil), http.StatusServiceUnavailable, "not joined")
+	f.expect(f.Nodes[0].Init(), http.StatusServiceUnavailable, "n3 is missing")
 
 	f.Nodes[2].Start()
 	f.WaitReady()
@@ -159,22 +215,24 @@ func TestFoundingStartsOverOnceTheReplicasAreMade(t *testing.T) {
 	first := f.Nodes[0]
 	obstacle := filepath.Join(first.Dir, "cluster.json.tmp")
 	first.Start()
-	first.ExpectExit()
 	f.Eventually("it listens", func() error { return first.Admin(http.MethodGet, "/healthz", nil, nil) })
 	f.must(os.Mkdir(obstacle, 0o700))
 	for _, n := range f.Others(first) {
 		n.Start()
 	}
-	if first.Wait(); !strings.Contains(first.Log(), "writing cluster.json") {
-		t.Fatalf("it said %s", first.Log())
-	}
+	f.Eventually("only the record is not written", func() error {
+		if err := first.Init(); !contains(err, "writing cluster.json") {
+			return fmt.Errorf("it said %v", err)
+		}
+		return nil
+	})
 	harness.Kill(f.Nodes...)
 	f.must(os.Remove(obstacle))
 
 	for _, n := range f.Nodes {
 		n.Start()
 	}
-	f.WaitReady()
+	f.Init()
 	f.create(1)
 	f.audit()
 }
@@ -191,10 +249,19 @@ func crashFounder(t *testing.T, begin func(f *fleet, earlier int)) {
 			n.Wipe()
 			n.Start()
 		}
+		var operator sync.WaitGroup // asks until the cluster exists
+		operator.Go(func() {
+			for end := time.Now().Add(harness.Patience); time.Now().Before(end); time.Sleep(time.Millisecond) {
+				if err := f.Nodes[0].Init(); err == nil || harness.Status(err) == http.StatusConflict {
+					return
+				}
+			}
+		})
 		begin(f, earlier)
 		time.Sleep(delay * time.Millisecond)
 		f.Nodes[0].Kill()
 		f.Nodes[0].Start()
+		operator.Wait()
 		f.WaitReady()
 		f.Eventually("a database is created", func() error { return f.Nodes[0].Create("one", nil) })
 		for _, n := range f.Nodes {

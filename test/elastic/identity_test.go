@@ -60,6 +60,37 @@ func TestDatabasesCreatedWithoutTwoVolumesOutliveTheirReturn(t *testing.T) {
 
 // Nothing tells the founders that this is not their first day. Then the volumes are mounted one by
 // one, and two nodes are overlooked.
+func TestFoundersWithoutTheirVolumesWaitForThem(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{}, 3)
+	for _, name := range f.databases {
+		f.insert(f.any(), name)
+	}
+	var earlier []int
+	for _, n := range f.Nodes {
+		earlier = append(earlier, len(n.Log()))
+	}
+	volumes := startWithoutVolumes(f.Nodes...)
+	for i, n := range f.Nodes {
+		f.Eventually(n.Name+" says what it waits for", func() error {
+			if log := n.Log()[earlier[i]:]; !strings.Contains(log, "flotilla cluster init") {
+				return errors.New(log)
+			}
+			return nil
+		})
+		f.expect(n.Healthy(f.databases[0]), http.StatusServiceUnavailable, "")
+		f.expect(n.Create("new", nil), http.StatusServiceUnavailable, "flotilla cluster init")
+		f.expect(n.Admin(http.MethodGet, "/readyz", nil, nil), http.StatusServiceUnavailable, "volume")
+	}
+	harness.Kill(f.Nodes...)
+	for _, n := range f.Nodes {
+		n.Restore(volumes[n])
+		n.Start()
+	}
+	f.WaitReady()
+	f.audit()
+}
+
 func TestTheRealClusterReturnsAfterASecondFounding(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 10)
@@ -67,7 +98,7 @@ func TestTheRealClusterReturnsAfterASecondFounding(t *testing.T) {
 		f.insert(f.any(), name)
 	}
 	volumes := startWithoutVolumes(f.Nodes...)
-	f.WaitReady()
+	f.Init() // an operator's mistake
 	mounted, overlooked := f.Nodes[:3], f.Nodes[3:]
 
 	first := mounted[0]

@@ -156,3 +156,6 @@ func (c Client) Verify(name string) error {
 	}
 	return nil
 }
+
+// Init asks once for the cluster to be founded.
+func (c Client) Init() error { return c.Admin(http.MethodPost, "/v1/cluster/init", nil, nil) }

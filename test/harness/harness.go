@@ -56,6 +56,17 @@ type Cluster struct {
 // Start founds a cluster and waits until every node is ready.
 func Start(t testing.TB, o Options) *Cluster {
 	t.Helper()
+	c := Prepare(t, o)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	c.Init()
+	return c
+}
+
+// Prepare makes the founders' machines and command lines, and starts none of them.
+func Prepare(t testing.TB, o Options) *Cluster {
+	t.Helper()
 	if o.DiskSize > 0 {
 		NeedRoot(t)
 	}
@@ -81,10 +92,15 @@ func Start(t testing.TB, o Options) *Cluster {
 	}
 	for _, n := range c.Nodes {
 		n.args = append(n.args, "--init", strings.Join(founders, ","))
-		n.Start()
 	}
-	c.WaitReady()
 	return c
+}
+
+// Init founds a cluster on founders that are all starting blank, and waits until they are ready.
+func (c *Cluster) Init() {
+	c.t.Helper()
+	c.Eventually("the cluster is founded", c.Nodes[0].Init)
+	c.WaitReady()
 }
 
 // Join adds a node with --join and any further flags, and waits until it is ready.

@@ -85,6 +85,10 @@ func startCluster(t *testing.T, binary, dir string, images bool, rec *record) *c
 		c.add("--init", strings.Join(list, ","))
 	}
 	c.start(c.nodes()...)
+	c.awaitPage("/healthz", c.nodes()...)
+	if out, err := c.cli(c.anyNode(), "cluster", "init").CombinedOutput(); err != nil {
+		t.Fatalf("VIOLATION cluster init: %v: %s", err, out)
+	}
 	c.settle()
 	return c
 }

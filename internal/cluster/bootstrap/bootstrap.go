@@ -1,11 +1,11 @@
-// Package bootstrap gives a node its cluster: it founds one, joins one, or resumes with the one on
-// its disk. Afterwards it looks for cell mates that have come back without theirs.
+// Package bootstrap gives a node its cluster: it joins one, resumes with the one on its disk, or
+// founds one when an operator asks. Afterwards it looks for cell mates that have come back without
+// theirs.
 package bootstrap
 
 import (
 	"cmp"
 	"context"
-	crand "crypto/rand"
 	"errors"
 	"fmt"
 	"maps"
@@ -18,14 +18,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
-	"github.com/flotilla-db/flotilla/internal/cluster/placement"
-	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
-	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
-	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
@@ -34,7 +30,6 @@ const (
 	callGreet  rpc.Method[greeting, greeting] = "greet"
 	callInvite rpc.Method[greeting, greeting] = "invite"
 	callKnows  rpc.Method[greeting, string]   = "knows"
-	callAnew   rpc.Method[struct{}, struct{}] = "anew"
 )
 
 // Bootstrap is safe for concurrent use.
@@ -45,23 +40,22 @@ type Bootstrap struct {
 	groups    *remote.Groups
 	founders  map[string]string // their peer addresses, by name
 	others    []string          // the peer addresses of members, for a node that is no founder
-	noVolume  string            // as in greeting
 
 	invitations invitations
 	rivals      rivals
 	mateDown    work.Bell
+	founding    work.Slots // one try at a time
 
 	mu        sync.Mutex // orders greetings and the node's entry into a cluster
 	canvassed int        // how often a blank first founder has asked whether we are blank
 }
 
 // New takes what the command line says: the founders, or the peer addresses of some members.
-// Unless noVolume is empty, it says why the data directory only stands in for a volume.
-func New(m *members.Members, g *remote.Groups, founders map[string]string, seeds []string,
-	noVolume string) *Bootstrap {
+func New(m *members.Members, g *remote.Groups, founders map[string]string,
+	seeds []string) *Bootstrap {
 	b := &Bootstrap{
 		Env: m.Env, members: m, directory: m.Directory(), groups: g,
-		founders: founders, others: seeds, noVolume: noVolume, mateDown: work.NewBell(),
+		founders: founders, others: seeds, mateDown: work.NewBell(), founding: make(work.Slots, 1),
 	}
 	m.Subscribe(members.Events{Changed: func(_, _ *members.View) { b.mateDown.Ring() }})
 	return b
@@ -72,6 +66,7 @@ func (b *Bootstrap) Serve() {
 	b.invitations.since = time.Now()
 	callGreet.Handle(b.Peers, b.greeted)
 	callKnows.Handle(b.Peers, b.knows)
+	callInit.Handle(b.Peers, b.lead)
 	callAnew.Handle(b.Peers, b.beginAnew)
 	callInvite.Handle(b.Peers, func(ctx context.Context, from greeting) (greeting, error) {
 		b.invitations.note(from.Node.Peer)
@@ -82,16 +77,6 @@ func (b *Bootstrap) Serve() {
 // PeerDown says that there may be a mate to invite. It does not block.
 func (b *Bootstrap) PeerDown() { b.mateDown.Ring() }
 
-// A cluster is founded in three steps, and a crash may fall anywhere:
-//
-//  1. The first founder by name hears from every founder that it is blank and that no cluster has
-//     invited it, and makes the replicas of the root and the shards under fresh group ids. If it
-//     dies now it starts over, and the janitors later drop what it made.
-//  2. It writes its record: topology version 1. The cluster now exists, and every node that is
-//     blank, whether late, new or wiped, learns of it from any node that is not. A founder
-//     must also be known to that node.
-//  3. Someone creates the system tables and publishes version 2. Nodes are ready from then on.
-
 // greeting is what nodes tell each other before either need be a member.
 type greeting struct {
 	Node        topology.Node
@@ -99,10 +84,9 @@ type greeting struct {
 	Founders    map[string]string
 	Cluster     string // empty while it has none
 	Version     uint64
+	Serving     bool // it takes requests
 	// Used means that it has no record, but has databases or a cluster's log, and so is not blank.
 	Used bool
-	// NoVolume says why its empty directory only stands in for a volume, which may not be blank.
-	NoVolume string `json:",omitempty"`
 	// Uninvited means that it has listened for a while, and no cluster has asked for it.
 	Uninvited bool
 
@@ -112,13 +96,13 @@ type greeting struct {
 func (b *Bootstrap) greeting() greeting {
 	g := greeting{Node: b.Self, Incarnation: b.Host.Incarnation(), Founders: b.founders}
 	if v := b.members.View(); v != nil {
-		g.Cluster, g.Version = v.Cluster, v.Version
+		g.Cluster, g.Version, g.Serving = v.Cluster, v.Version, b.members.Served()
 	} else {
 		g.Used = b.Host.Cluster() != "" || slices.ContainsFunc(b.Host.Groups(),
 			func(s multiraft.Status) bool {
 				return !topology.IsSystem(s.Config.Name)
 			})
-		g.Uninvited, g.NoVolume = b.invitations.none(), b.noVolume
+		g.Uninvited = b.invitations.none()
 	}
 	return g
 }
@@ -241,18 +225,27 @@ func (b *Bootstrap) resume(ctx context.Context) error {
 	return nil
 }
 
-// enter gives a blank node a cluster: the one that its seeds have, or one that invites it, or else
-// a new one.
+// enter waits until a blank node has a cluster: the one that its seeds have, one that invites it, or
+// one that [Bootstrap.Init] has founded. It never founds one itself, since empty directories look the
+// same on the first day and with the volumes not mounted.
 func (b *Bootstrap) enter(ctx context.Context) error {
-	complaint := time.Now().Add(5 * time.Second)
+	log := b.Log
+	if len(b.founders) > 0 {
+		log = log.With("advice", members.FoundingAdvice)
+	}
+	var said string
+	saidAt := time.Now()
 	for pause := 20 * time.Millisecond; ; pause = min(pause+pause/8, 500*time.Millisecond) {
 		err := b.tryToEnter(ctx)
-		if err == nil || errors.Is(err, outcome.ErrRefused) {
+		if b.members.View() != nil {
+			return nil
+		}
+		if errors.Is(err, outcome.ErrRefused) {
 			return err
 		}
-		if time.Now().After(complaint) {
-			b.Log.Warn("waiting to found or join the cluster", "reason", err)
-			complaint = time.Now().Add(time.Minute)
+		if quiet := time.Since(saidAt); quiet > time.Minute || quiet > 2*time.Second && err.Error() != said {
+			log.Warn("waiting to found or join the cluster", "reason", err)
+			said, saidAt = err.Error(), time.Now()
 		}
 		if !work.Sleep(ctx, pause) {
 			return ctx.Err()
@@ -284,12 +277,8 @@ func (b *Bootstrap) tryToEnter(ctx context.Context) error {
 		t, err = b.join(ctx, *member, own)
 	case strange != nil:
 		return strange
-	case silence != nil:
-		return silence
-	case b.Self.Name != b.firstFounder():
-		return errors.New("no node on the command line has a cluster yet")
 	default:
-		t, err = b.found(ctx, append(answers, b.greeting()))
+		return cmp.Or(silence, errors.New("no node on the command line has a cluster"))
 	}
 	if err == nil {
 		err = b.checkLog(t.Cluster)
@@ -300,6 +289,9 @@ func (b *Bootstrap) tryToEnter(ctx context.Context) error {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.members.View() != nil {
+		return nil // it has founded one meanwhile
+	}
 	if b.canvassed != canvassed {
 		// We have since told a blank first founder that we are blank too, and it may act on that.
 		return errors.New("the first founder started over")
@@ -432,127 +424,4 @@ func mostCommonCluster(answers []greeting) (member *greeting) {
 		}
 	}
 	return member
-}
-
-// found makes the replicas of a new cluster's system databases, and returns its topology.
-func (b *Bootstrap) found(ctx context.Context, founders []greeting) (*topology.Topology, error) {
-	byName := map[string]greeting{}
-	for _, g := range founders {
-		switch name := g.Node.Name; {
-		case !maps.Equal(g.Founders, b.founders):
-			return nil, fmt.Errorf("%s was started with another --init list", name)
-		case g.Used:
-			return nil,
-				fmt.Errorf("%s is not blank: it has been in a cluster, but has no %s", name,
-					record.File)
-		case g.NoVolume != "":
-			return nil, fmt.Errorf("%s may not be blank: %s", name, g.NoVolume)
-		case !g.Uninvited && len(founders) >= 3: // a cluster for trials has only its founders
-			return nil, fmt.Errorf("%s may be a member of a cluster already", name)
-		}
-		byName[g.Node.Name] = g
-	}
-	var nodes []topology.Node
-	for _, name := range slices.Sorted(maps.Keys(b.founders)) {
-		if _, ok := byName[name]; !ok {
-			return nil, fmt.Errorf("the node at %s is not %s", b.founders[name], name)
-		}
-		nodes = append(nodes, byName[name].Node)
-		b.Addresses.SetAddress(name, byName[name].Node.Peer)
-	}
-	if err := work.Parallel(nodes, 32, func(_ int, n topology.Node) error {
-		ctx, cancel := context.WithTimeout(ctx, env.Patience)
-		defer cancel()
-		_, err := callAnew.Call(ctx, b.Peers, n.Name, struct{}{})
-		return err
-	}); err != nil {
-		return nil, err
-	}
-	b.Log.Info("founding a cluster", "founders", len(nodes))
-	t := topology.New(crand.Text(), nodes)
-	t.Founding = b.Self.Init
-	t.Lay(remote.NewID)
-
-	cells := map[int][]*placement.Node{}
-	for _, n := range t.Nodes {
-		cells[n.Cell] = append(cells[n.Cell], &placement.Node{Name: n.Name, Zone: n.Zone, Up: true})
-	}
-	rng := env.NewRand()
-	for _, s := range t.Systems() {
-		cell := cells[s.Cell]
-		s.Nodes = placement.Names(placement.Choose(cell, placement.Copies(cell, t.Replicas), rng))
-	}
-	return t, work.Parallel(t.Systems(), 16, func(_ int, s *topology.System) error {
-		sites := make([]remote.Site, len(s.Nodes))
-		for i, name := range s.Nodes {
-			sites[i] = remote.Site{Node: name, Incarnation: byName[name].Incarnation}
-		}
-		name := topology.ShardGroupName(0, s.Group)
-		if s == &t.Root {
-			name = topology.RootName
-		}
-		// Nodes take no Raft messages until they have a cluster, so the first use elects.
-		return b.groups.Found(ctx, remote.Founding{Group: s.Group,
-			Config: multiraft.Config{Name: name}},
-			sites, nil)
-	})
-}
-
-// beginAnew is the first founder's word that all are blank. A node that has restarted with the
-// replicas of an earlier try takes no new ones until its peers have vouched for its disk, and they
-// cannot before they have a cluster. So it does without them until it has one.
-func (b *Bootstrap) beginAnew(context.Context, struct{}) (struct{}, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if ours := b.greeting(); ours.Cluster == "" && !ours.Used {
-		b.Host.Forgo(slices.Collect(maps.Keys(b.founders)))
-	}
-	return struct{}{}, nil
-}
-
-// awaitTables returns once the system tables exist. The first founder creates them; if it does not,
-// any node may, since every statement can be repeated.
-func (b *Bootstrap) awaitTables(ctx context.Context) error {
-	turn := time.Now().Add(3 * time.Second)
-	for v := b.members.View(); v.Version == 1; v = b.members.View() {
-		if b.Self.Name == b.firstFounder() || time.Now().After(turn) {
-			if err := b.createTables(ctx, v.Topology); err != nil && ctx.Err() == nil {
-				b.Log.Warn("waiting for a majority of the founders", "reason", err)
-			}
-		} else {
-			answers, _ := b.greet(ctx, b.seeds(), time.Second)
-			for _, g := range answers {
-				b.heard(g)
-			}
-		}
-		if !work.Sleep(ctx, 50*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-func (b *Bootstrap) createTables(ctx context.Context, t *topology.Topology) error {
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	err := work.Parallel(t.Shards, 16, func(_ int, s topology.Shard) error {
-		return b.directory.Init(ctx, s)
-	})
-	if err != nil {
-		return err
-	}
-	working := t.Clone()
-	working.Version++
-	return systemsql.Retry(ctx, func() error {
-		_, err := b.members.Open(t.Root).Transaction(ctx,
-			hrana.SQL(`CREATE TABLE IF NOT EXISTS topology (
-				one PRIMARY KEY CHECK (one = 1),
-				version INTEGER NOT NULL, document TEXT NOT NULL)`),
-			hrana.SQL(`INSERT OR IGNORE INTO topology VALUES (1, ?, ?)`,
-				working.Version, string(working.Encode())))
-		if err == nil {
-			b.members.Adopt(working)
-		}
-		return err
-	})
 }

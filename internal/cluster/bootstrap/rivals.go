@@ -8,8 +8,8 @@ import (
 	"sync"
 )
 
-// Founders that all start without their volumes cannot tell that from their first day, and found a
-// second cluster. Once the volumes return, two clusters claim the same nodes, and clients may reach
+// An operator may found a second cluster on founders that have all started without their volumes.
+// Once the volumes return, two clusters claim the same nodes, and clients may reach
 // either. Neither can know that it is the real one: an old disk may as well have strayed into a
 // cluster that was founded again on purpose. So both show it, and the one that has lost most of a
 // cell to the other stops there.

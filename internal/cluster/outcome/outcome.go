@@ -14,6 +14,8 @@ var (
 	ErrNotFound = errors.New("not found")
 	// ErrExists is proof that a usable database has the name.
 	ErrExists = errors.New("already exists")
+	// ErrFounded is proof that a founder has a cluster, so that none was founded.
+	ErrFounded = errors.New("the cluster exists already")
 	// ErrInvalid reports a bad name, argument or file.
 	ErrInvalid = errors.New("invalid")
 	// ErrRefused reports a change that would endanger data, with the reason.

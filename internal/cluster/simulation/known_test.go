@@ -12,25 +12,6 @@ import (
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
-func TestFoundersWithoutTheirVolumesDenyNoDatabase(t *testing.T) {
-	t.Parallel()
-	simulate(t, 1, 3, func(w *world) {
-		w.any().create("acme")
-		w.kill(w.machines...)
-		for _, m := range w.machines {
-			<-m.last.ended
-			w.locked(func() { w.format(m) })
-		}
-		w.start(w.machines...)
-		time.Sleep(time.Minute)
-		var broken error
-		if status := w.any().write("acme"); status == database.NoGroup {
-			broken = errors.New("a database that exists is not found")
-		}
-		knownbug.Expect(w.t, "founders-without-volumes", broken)
-	})
-}
-
 // loseDirectory kills three of five nodes, but not the two that it returns. Those have a majority of
 // a database, and the only replicas of the directory that are left.
 func (w *world) loseDirectory(group uint64) (left []*machine, lost []string) {

@@ -16,7 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
-func TestNoClusterIsFoundedOnABareMountPoint(t *testing.T) {
+func TestFoundersWithoutTheirVolumesDenyNoDatabase(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 3, func(w *world) {
 		w.any().create("acme")
@@ -25,7 +25,6 @@ func TestNoClusterIsFoundedOnABareMountPoint(t *testing.T) {
 			<-m.last.ended
 			w.locked(func() { w.format(m) })
 		}
-		w.machines[2].noVolume = "it is not mounted" // one that can tell is enough
 		w.start(w.machines...)
 		time.Sleep(time.Minute)
 		if status := w.any().write("acme"); status != database.NotApplied || w.topology() != nil {
@@ -40,7 +39,7 @@ func TestANodeOnABareMountPointStillJoins(t *testing.T) {
 		m := w.machines[0]
 		w.kill(m)
 		<-m.last.ended
-		w.locked(func() { w.format(m); m.noVolume = "it is not mounted" })
+		w.locked(func() { w.format(m) })
 		w.start(m)
 		w.awaitReady(w.machines)
 	})

@@ -84,7 +84,6 @@ type machine struct {
 	process       *process // nil while it is down
 	last          *process
 	ahead         atomic.Int64 // its wall clock, in microseconds
-	noVolume      string       // what shows that its volume is not mounted
 
 	fs          disk.FS
 	cluster     string
@@ -143,7 +142,11 @@ func simulate(t *testing.T, seed uint64, founders int, scenario func(*world)) {
 			byName: map[string]*machine{}, groups: map[uint64]*group{}, disputed: map[string]bool{},
 		}
 		defer w.close()
-		w.awaitReady(w.add(founders))
+		first := w.running(w.add(founders)[0])
+		if _, err := first.node.Init(first.ctx); err != nil {
+			t.Fatal(err)
+		}
+		w.awaitReady(w.machines)
 		scenario(w)
 	})
 }
@@ -223,7 +226,7 @@ func (w *world) startOne(m *machine) {
 		Host: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
 	}
 	p.clock = auth.NewClock(func() int64 { return time.Now().UnixMicro() + m.ahead.Load() })
-	o.Clock, o.Time, o.NoVolume = p.clock, saved.Time, m.noVolume
+	o.Clock, o.Time = p.clock, saved.Time
 	founders := map[string]string{}
 	for _, f := range w.machines[:w.founders] {
 		founders[f.name], o.Seeds = f.address, append(o.Seeds, f.address)
