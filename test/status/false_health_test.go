@@ -3,10 +3,37 @@ package status
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
+
+func TestAFailedMigrationIsNotHealthy(t *testing.T) {
+	c := start(t, harness.Options{}, 10)
+	via, dir := c.Nodes[0], t.TempDir()
+	add := func(name, sql string) { c.must(os.WriteFile(filepath.Join(dir, name), []byte(sql), 0o644)) }
+
+	// The last database is not among those that a migration is tried on.
+	_, err := via.Exec("firm09", "CREATE TABLE notes (body)")
+	c.must(err)
+	add("001_notes.sql", "CREATE TABLE notes (body);")
+	c.must(c.try(via, "migrate "+dir, 3))
+	for _, n := range c.Nodes {
+		c.says(n, "status", 3, "AT RISK: 1 migration failed.", "001_notes: refused by 1 database")
+	}
+	_, err = via.Exec("firm09", "DROP TABLE notes")
+	c.must(err)
+	c.must(c.try(via, "migrate --retry "+dir, 0))
+	c.says(via, "status", 0, "Healthy")
+
+	add("002_bad.sql", "DROP TABLE missing;")
+	c.must(c.try(via, "migrate "+dir, 3))
+	c.says(via, "status", 3, "AT RISK: 1 migration failed.", "002_bad", "and paused")
+	c.must(c.try(via, "migrate --withdraw 002_bad", 0))
+	c.says(via, "status", 0, "Healthy")
+}
 
 func TestAZoneWhoseLossWouldStopDatabasesIsNotHealthy(t *testing.T) {
 	c := start(t, harness.Options{Flags: []string{"--zone", "a"}}, 10)
