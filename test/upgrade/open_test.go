@@ -1,0 +1,137 @@
+package upgrade
+
+import (
+	"encoding/json"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func TestReleasedDataOpensInPlace(t *testing.T) {
+	fixtures, _ := filepath.Glob("testdata/*.tar.gz")
+	if len(fixtures) == 0 {
+		t.Fatal("there are no fixtures")
+	}
+	for _, fixture := range fixtures {
+		t.Run(filepath.Base(fixture), func(t *testing.T) {
+			t.Parallel()
+			c, f := unpack(t, fixture)
+			for _, ending := range []func(...*harness.Node){harness.Kill, harness.Stop} {
+				startAll(t, c)
+				f.check(t, c)
+				ending(c.Nodes...)
+			}
+			startAll(t, c)
+			f.check(t, c)
+			f.goOn(t, c)
+		})
+	}
+}
+
+// unpack returns a fixture's nodes, at new addresses and not started.
+func unpack(t *testing.T, fixture string) (*harness.Cluster, facts) {
+	dir := t.TempDir()
+	run(t, exec.Command("tar", "--extract", "--gzip", "--file", fixture, "--directory", dir))
+	text, err := os.ReadFile(filepath.Join(dir, factsFile))
+	must(t, err)
+	var f facts
+	must(t, json.Unmarshal(text, &f))
+	c := harness.Prepare(t, options)
+	must(t, os.Rename(filepath.Join(dir, "secret"), c.SecretFile))
+	c.Token = f.Admin
+	for _, n := range c.Nodes {
+		n.Token = f.Admin
+		must(t, os.Rename(filepath.Join(dir, n.Name), n.Dir))
+	}
+	return c, f
+}
+
+func startAll(t *testing.T, c *harness.Cluster) {
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	awaitHealthy(t, c)
+}
+
+func same[T any](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("%s: got\n%+v\nwant\n%+v", what, got, want)
+	}
+}
+
+// check requires the answers that the release gave.
+func (f facts) check(t *testing.T, c *harness.Cluster) {
+	n := c.Nodes[0]
+	same(t, "the cluster", clusterID(t, n), f.Cluster)
+	same(t, "the migrations", migrations(t, n), f.Migrations)
+	for i, k := range f.Keys {
+		same(t, "the answer to "+k.Key+" in "+k.Database, k.send(t, c.Nodes[i%len(c.Nodes)]), k.Answer)
+	}
+	for _, n := range c.Nodes {
+		for _, k := range f.Tokens {
+			same(t, "a token at "+n.Name, k.try(n), k)
+		}
+	}
+	for name, want := range f.Databases {
+		same(t, name, inspect(t, n, name), want)
+		c.Eventually(name+" has three identical replicas", func() error { return n.Healthy(name) })
+	}
+	for _, name := range f.Deleted {
+		if _, err := n.Describe(name); harness.Status(err) != http.StatusNotFound {
+			t.Errorf("%s was deleted, and now: %v", name, err)
+		}
+	}
+	copies := copiesSetAside(t, n)
+	for _, want := range f.SetAside {
+		if !slices.Contains(copies, want) {
+			t.Errorf("%+v is not among the copies that are set aside, %+v", want, copies)
+		}
+	}
+	if t.Failed() {
+		t.FailNow()
+	}
+}
+
+// goOn changes each kind of thing that the release has stored.
+func (f facts) goOn(t *testing.T, c *harness.Cluster) {
+	n := c.Nodes[1]
+	for _, name := range f.Deleted {
+		must(t, n.Create(name, nil))
+		same(t, "the migrations of a new database", inspect(t, n, name).Migrations, f.Migrations)
+	}
+	next := map[string]string{"003_currency.sql": "ALTER TABLE entries ADD currency TEXT;"}
+	out, _ := command(t, n, "migrate", writeMigrations(t, schema, next)).CombinedOutput()
+	for name := range f.Databases {
+		_, err := n.Exec(name, "INSERT INTO entries (amount, currency) VALUES (1, 'EUR')")
+		if (err != nil) != (name == f.Held) {
+			t.Errorf("%s after a migration, with %s held: %v\n%s", name, f.Held, err, out)
+		}
+		run(t, command(t, n, "db", "revoke", name))
+		fresh := token{Database: name, Token: run(t, command(t, n, "db", "token", name))}
+		same(t, "a new token", fresh.try(n), fresh)
+	}
+	for _, k := range f.Tokens {
+		if k.try(n).Read == "" {
+			t.Errorf("a token of %s (%s) outlived its revocation or its database", k.Database, k.Note)
+		}
+	}
+
+	// The copies that are set aside can still be read, and a disk can be replaced.
+	holder := c.Node(f.SetAside[0].Node)
+	holder.Stop()
+	salvaged := filepath.Join(t.TempDir(), "salvaged")
+	out, _ = harness.Command(t, "salvage", holder.Dir, salvaged).CombinedOutput()
+	if found, _ := filepath.Glob(filepath.Join(salvaged, "set-aside", "*", "*")); len(found) == 0 {
+		t.Errorf("no copy was salvaged:\n%s", out)
+	}
+	holder.Wipe()
+	holder.Start()
+	awaitHealthy(t, c)
+}
