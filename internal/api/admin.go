@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -16,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
 // Cluster is what the API needs of a *cluster.Cluster.
@@ -24,6 +26,8 @@ type Cluster interface {
 
 	Identify(ctx context.Context, name string) (cluster.Ref, error)
 	Create(ctx context.Context, db cluster.Ref, file io.Reader) (address string, err error)
+	Import(ctx context.Context, db cluster.Ref, file io.Reader, past cluster.Past) (
+		address string, migrations []string, err error)
 	Delete(ctx context.Context, db cluster.Ref) error
 	List(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
 	ListAvailable(ctx context.Context, after string, limit int) (cluster.DatabasePage, error)
@@ -131,7 +135,8 @@ const sqliteType = "application/vnd.sqlite3"
 
 func (a admin) create(w http.ResponseWriter, r *http.Request) {
 	db, err := refOf(r)
-	if err != nil {
+	past, invalid := cluster.ParsePast(r.URL.RawQuery)
+	if err = cmp.Or(err, invalid); err != nil {
 		fail(w, r, problemOf(err))
 		return
 	}
@@ -148,9 +153,20 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 	if file == nil && r.Header.Get("Content-Type") == sqliteType {
 		file = body // an import, of a file that is empty
 	}
-	address, err := a.cluster.Create(r.Context(), db, file)
+	var address string
+	var created struct {
+		Name       string   `json:"name"`
+		URL        string   `json:"url"`
+		Migrations []string `json:"migrations,omitempty"` // that an import ran
+	}
+	if file == nil {
+		address, err = a.cluster.Create(r.Context(), db, nil)
+	} else {
+		address, created.Migrations, err = a.cluster.Import(r.Context(), db, file, past)
+	}
 	best := url.URL{Scheme: a.scheme, Host: address, Path: "/db/" + db.Name + "/"}
-	finish(w, r, http.StatusCreated, map[string]string{"name": db.Name, "url": best.String()}, err)
+	created.Name, created.URL = db.Name, best.String()
+	finish(w, r, http.StatusCreated, created, err)
 }
 
 func (a admin) export(w http.ResponseWriter, r *http.Request) {
@@ -169,12 +185,17 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 		page := sqlite.EmptyDatabase()
 		file, size = io.NopCloser(bytes.NewReader(page)), int64(len(page))
 	}
+	summed, size, err := trailer.Append(file, size)
+	if err != nil {
+		fail(w, r, problemOf(fmt.Errorf("%w: %v", cluster.ErrNotApplied, err)))
+		return
+	}
 	w.Header().Set("Content-Type", sqliteType)
 	w.Header().Set("Content-Disposition", `attachment; filename="`+db.Name+`.db"`)
 	w.Header().Set("Content-Length", strconv.FormatInt(size, 10))
 	// A proxy may drop the length and end its answer by closing, which a cut looks just like.
 	w.Header().Set("Flotilla-Size", strconv.FormatInt(size, 10))
-	if _, err := io.Copy(&transfer{w: w}, file); err != nil {
+	if _, err := io.Copy(&transfer{w: w}, summed); err != nil {
 		panic(http.ErrAbortHandler) // so that the client cannot take a part for the whole
 	}
 }
