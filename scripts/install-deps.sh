@@ -59,3 +59,10 @@ find . -name node_modules -prune -o -name package-lock.json -print | while read 
 		(cd "$dir" && npm ci --no-audit --no-fund </dev/null)
 	fi
 done
+
+# test/cli compares `flotilla migrate` with it. The tags leave out the drivers of other databases.
+if [[ ! -x bin/goose ]]; then
+	echo "Installing goose in bin"
+	GOBIN=$PWD/bin go install -tags no_clickhouse,no_mssql,no_mysql,no_postgres,no_vertica,no_ydb \
+		github.com/pressly/goose/v3/cmd/goose@v3.30.2
+fi
