@@ -38,6 +38,8 @@ type creation struct {
 	file  *os.File                // nil for an empty database
 	admit func(path string) error // has the last word on the file; may be nil
 	ids   []uint64                // every group id that it drew
+	// restored is set if the file has been a database of Flotilla's, and has the settings to give it.
+	restored *multiraft.Settings
 }
 
 // Create makes a database: an empty one, or a copy of the SQLite file. When it returns nil the
@@ -61,6 +63,16 @@ func (t *Tenants) create(ctx context.Context, db Ref, file io.Reader, admit func
 		t.created(ctx, db.Name)
 	}
 	return t.members.HTTPAddress(cr.sites[0].Node), nil
+}
+
+// CreateFrom is Create for a file that has been a database of Flotilla's, byte for byte. It is not checked,
+// and no migration is run. The settings' NotBefore stays the epoch of its tokens, unless it is zero or the
+// name has had a later one.
+func (t *Tenants) CreateFrom(ctx context.Context, db Ref, file io.Reader, settings multiraft.Settings) error {
+	if err := t.groups.CheckName(db.Name); err != nil {
+		return err
+	}
+	return (&creation{Tenants: t, restored: &settings}).run(ctx, db, file)
 }
 
 func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
@@ -154,6 +166,9 @@ func (cr *creation) receive(file io.Reader) (err error) {
 	if err != nil {
 		return fmt.Errorf("%w upload: %w", outcome.ErrInvalid, err)
 	}
+	if cr.restored != nil {
+		return nil
+	}
 	err = database.CheckImport(cr.file.Name(), cr.checkTime)
 	if _, bad := errors.AsType[*database.ImportError](err); bad {
 		return fmt.Errorf("%w file: %w", outcome.ErrInvalid, err)
@@ -190,11 +205,18 @@ func (cr *creation) foundOnce(ctx context.Context) error {
 		return err
 	}
 	cr.sites = choices[0]
-	// No token that was made before now is for this database.
-	cr.entry.NotBefore = cr.groups.FirstCutoff(ctx, cr.entry.NotBefore, remote.SiteNames(cr.sites))
-	f := remote.Founding{Group: cr.entry.Group, Campaign: true, Config: multiraft.Config{
-		Name: cr.entry.Name, Settings: multiraft.Settings{NotBefore: cr.entry.NotBefore},
-	}}
+	var settings multiraft.Settings
+	if cr.restored != nil {
+		settings = *cr.restored
+	}
+	if settings.NotBefore <= cr.entry.NotBefore {
+		// No token that was made before now is for this database.
+		settings.NotBefore = cr.groups.FirstCutoff(ctx, cr.entry.NotBefore, remote.SiteNames(cr.sites))
+	}
+	cr.entry.NotBefore = settings.NotBefore
+	f := remote.Founding{
+		Group: cr.entry.Group, Campaign: true, Config: multiraft.Config{Name: cr.entry.Name, Settings: settings},
+	}
 	return cr.groups.Found(ctx, f, cr.sites, cr.file)
 }
 
