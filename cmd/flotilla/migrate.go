@@ -22,7 +22,10 @@ Exit code 0 means that every database has every file; 3, that some do not, and i
 
 A new file is first tried on a few databases, and the job pauses if one of them fails. Then edit
 the file and run the command again, or mend the database and add --retry, or add --resume to go
-on without it. Later failures are listed and do not stop the rest.
+on without it. Later failures are listed and do not stop the rest. With --only, you name the
+databases of that trial, and the job pauses after them in any case.
+
+A database that another tool has migrated is left alone until --applied-through says how far.
 
 The job runs in the cluster, so it outlives this command. Databases that are created or imported
 later are migrated as they arrive. Without DIR, the command lists the cluster's migrations.
@@ -39,7 +42,7 @@ const (
 type migrator struct {
 	*remote
 	dryRun, retry, resume, detach    bool
-	skip                             []string
+	skip, only                       []string
 	withdraw, hold, release, applied string
 	appliedThrough                   string
 	stallTimeout                     time.Duration
@@ -83,9 +86,12 @@ func newMigrateCommand() *cobra.Command {
 		"give no migration to this `database`, which need not exist yet")
 	flags.StringVar(&m.release, "release", "", "end the hold on this `database`, which catches up")
 	flags.StringVar(&m.applied, "applied", "", "list the migrations that this `database` has had")
+	flags.StringSliceVar(&m.only, "only", nil,
+		"give new files only to these `databases`, and pause until --resume")
 	flags.StringVar(&m.appliedThrough, "applied-through", "", "the last `migration`, or none, "+
 		"that the databases with tables and no record of any have had")
 	cmd.MarkFlagsMutuallyExclusive("applied-through", "withdraw", "hold", "release", "applied")
+	cmd.MarkFlagsMutuallyExclusive("only", "resume", "withdraw", "hold", "release", "applied")
 	for _, other := range []string{"retry", "resume", "skip", "detach"} {
 		cmd.MarkFlagsMutuallyExclusive("dry-run", "withdraw", "hold", "release", "applied", other)
 	}
@@ -95,6 +101,9 @@ func newMigrateCommand() *cobra.Command {
 			if f := flags.Lookup(name); f.Changed && (f.Value.String() == "" || flags.NArg() > 0) {
 				return usageErrorf("--%s takes a name, and no directory", name)
 			}
+		}
+		if flags.Changed("only") && (len(m.only) == 0 || flags.NArg() == 0) {
+			return usageErrorf("--only takes the names of databases, and needs a directory")
 		}
 		return refuseEmpty(cmd, "applied-through")
 	}
@@ -147,6 +156,9 @@ func (m *migrator) run(ctx context.Context, args []string) (err error) {
 	}
 	if m.dryRun {
 		return m.rehearse(ctx, l.Held)
+	}
+	if m.only != nil { // those that are waiting get the further databases too
+		plan = append(l.Unreleased(m.files), plan...)
 	}
 	if err := m.start(ctx, plan); err != nil {
 		if len(m.done) > 0 {
@@ -241,7 +253,7 @@ func (m *migrator) start(ctx context.Context, plan []migrate.Submission) error {
 		}
 	}
 	for _, s := range plan {
-		if err := m.Migrate(ctx, s); client.Uncertain(err) {
+		if err := m.Migrate(ctx, s, m.only...); client.Uncertain(err) {
 			return fmt.Errorf("%s may have been submitted, but no later file was: %w", s.Name, err)
 		} else if err != nil {
 			return fmt.Errorf("%s was not submitted, nor any later file: %w", s.Name, err)
@@ -259,7 +271,8 @@ func (m *migrator) start(ctx context.Context, plan []migrate.Submission) error {
 		return err
 	}
 	all := l.Migrations
-	if i := slices.IndexFunc(all, isPaused); m.resume && i >= 0 {
+	first := slices.IndexFunc(all, func(s migrate.Status) bool { return isPaused(s) || s.Only > 0 })
+	for i := first; m.resume && first >= 0 && i < len(all) && (i == first || all[i].Only > 0); i++ {
 		if err := m.ResumeMigration(ctx, all[i]); err != nil {
 			return err
 		}
@@ -445,6 +458,17 @@ func (m *migrator) shortfall(l migrate.Listing) error {
 	switch i := slices.IndexFunc(all, isPaused); {
 	case i >= 0 && all[i].InDoubt > 0:
 		errs = append(errs, all[i].Doubt())
+	case i >= 0 && all[i].Only > 0 && all[i].Failed == 0 && latest.OnlyDone == latest.Only:
+		waits := fmt.Sprintf("%s is paused after the %s that --only named; add --resume to go on",
+			all[i].Name, plural(all[i].Only, "database"))
+		if m.only == nil {
+			say("%s", waits)
+		} else {
+			fmt.Fprintf(m.errs, "Note: %s.\n", waits)
+		}
+	case i >= 0 && all[i].Only > 0 && all[i].Done > 0:
+		say("%s is paused, and some databases have failed or lack it; mend those and add --retry, "+
+			"or add --resume to go on, or see --withdraw", all[i].Name)
 	case i >= 0 && all[i].Done == 0:
 		say("%s failed its trial, changed nothing and is paused; "+
 			"correct the file and run this again", all[i].Name)
@@ -465,6 +489,8 @@ func (m *migrator) rehearse(ctx context.Context, held []string) error {
 	names, err := m.allDatabases(ctx)
 	if err != nil {
 		return err
+	} else if m.only != nil {
+		names = m.only
 	}
 	var s struct {
 		WouldChange int `json:"would_change"`

@@ -327,9 +327,9 @@ func (c *Client) Overview(ctx context.Context) (o cluster.Overview, err error) {
 }
 
 // Migrate submits a migration. Submitting the same one again changes nothing.
-func (c *Client) Migrate(ctx context.Context, s migrate.Submission) error {
+func (c *Client) Migrate(ctx context.Context, s migrate.Submission, only ...string) error {
 	return retry(ctx, true, func() error {
-		return c.call(ctx, http.MethodPost, "/v1/migrations", s, nil)
+		return c.call(ctx, http.MethodPost, "/v1/migrations", migrate.Request{Submission: s, Only: only}, nil)
 	})
 }
 

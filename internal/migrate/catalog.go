@@ -25,6 +25,7 @@ var createCatalog = []hrana.Statement{
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS trials (
 		migration INTEGER, database TEXT, mark TEXT NOT NULL, PRIMARY KEY (migration, database)
 	) WITHOUT ROWID`),
+	hrana.SQL(createChosen),
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS holds (name TEXT PRIMARY KEY) WITHOUT ROWID`),
 	// A name's version is random, and new with each hold and each release. It outlasts the hold.
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS hold_versions (
@@ -165,19 +166,18 @@ func (m *Migrator) write(ctx context.Context, stmts ...hrana.Statement) ([]hrana
 		slices.Concat(createCatalog, []hrana.Statement{hrana.SQL(raiseVersion)}, stmts)...)
 }
 
-// restage moves a migration from one stage to another, if it is still in the first.
+// restage moves a migration from one stage to another, if it is still in the first. One with
+// chosen databases gets no trial on others.
 func (m *Migrator) restage(ctx context.Context, id int64, from, to stage) error {
-	_, err := m.change(ctx, hrana.SQL(
-		`UPDATE migrations SET stage = ? WHERE id = ? AND stage = ?`, string(to), id, string(from)),
-		hrana.SQL(dropEndedTrials))
+	_, err := m.change(ctx, hrana.SQL(`UPDATE migrations SET stage = ?1 WHERE id = ?2 AND stage = ?3
+		AND (?1 != 'trial' OR id NOT IN (SELECT migration FROM chosen))`, string(to), id, string(from)),
+		hrana.SQL(dropEndedTrials), hrana.SQL(dropEndedChoices))
 	return err
 }
 
-// Submit stores a migration for the cluster to apply. Submitting it again changes nothing.
-func (m *Migrator) Submit(ctx context.Context, s Submission) error {
-	if err := s.Check(); err != nil {
-		return err
-	}
+// Submit stores a migration for the cluster to apply: to every database, or else only to some until
+// it is resumed. Submitting it again can only add to those.
+func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) error {
 	c, err := m.catalog(ctx)
 	if err != nil {
 		return err
@@ -185,11 +185,17 @@ func (m *Migrator) Submit(ctx context.Context, s Submission) error {
 	if slices.Contains(c.withdrawn, s.Name) {
 		return errWithdrawn(s.Name)
 	}
+	if err := m.checkChosen(ctx, only); err != nil {
+		return err
+	}
 	if i := c.index(s.Name); i >= 0 && c.history[i].is(s.checksum()) {
-		return nil
+		return m.chooseMore(ctx, c.history[i], only)
+	}
+	if err := s.Check(); err != nil {
+		return err
 	}
 	if next := len(c.released()); next < len(c.history) && m.settle(ctx, c, c.history[next]) {
-		return m.Submit(ctx, s)
+		return m.Submit(ctx, s, only...)
 	}
 	statuses, err := m.statuses(ctx, c, c.history)
 	if err != nil {
@@ -217,7 +223,11 @@ func (m *Migrator) Submit(ctx context.Context, s Submission) error {
 	// Any other submission raises the last id, so that serves for a compare-and-swap.
 	const unchanged = `(SELECT coalesce(max(id), 0) FROM migrations WHERE stage != 'withdrawn') = ?1
 		AND NOT EXISTS (SELECT 1 FROM migrations WHERE stage = 'withdrawn' AND name = ?2)`
-	inserted, err := m.change(ctx,
+	first := onTrial
+	if only != nil {
+		first = paused
+	}
+	steps := []hrana.Statement{
 		hrana.SQL(`DELETE FROM migrations WHERE id > ?3 AND stage != 'withdrawn' AND `+unchanged+`
 			AND (SELECT stage FROM migrations WHERE id = ?4) = ?5
 			AND (SELECT coalesce(group_concat(mark), '') FROM trials WHERE migration = ?4) = ?6`,
@@ -225,9 +235,14 @@ func (m *Migrator) Submit(ctx context.Context, s Submission) error {
 		hrana.SQL(`INSERT INTO migrations (id, name, stage, sql) SELECT
 			max(?3, (SELECT coalesce(max(seq), 0) FROM sqlite_sequence)) + ?6, ?2, ?4, ?5
 			WHERE `+unchanged,
-			kept.lastID(), s.Name, floor, string(onTrial), s.SQL, 1+rand.Int64N(maxIDStep)))
+			kept.lastID(), s.Name, floor, string(first), s.SQL, 1+rand.Int64N(maxIDStep)),
+	}
+	if only != nil { // if this changes a row, the migration is there
+		steps = append(steps, choosing(s.Migration, only))
+	}
+	inserted, err := m.change(ctx, steps...)
 	if err == nil && !inserted {
-		return m.Submit(ctx, s) // another got in first, or an earlier try of this one did
+		return m.Submit(ctx, s, only...) // another got in first, or an earlier try of this one did
 	}
 	return err
 }

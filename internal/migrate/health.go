@@ -18,7 +18,7 @@ func (m *Migrator) Failed(ctx context.Context) (failed []health.Migration, _ err
 		return nil, err
 	}
 	for i, s := range statuses {
-		if stopped := c.history[i].stage == paused; stopped || s.refusedBy > 0 {
+		if stopped := c.history[i].stage == paused && s.Only == 0; stopped || s.refusedBy > 0 {
 			failed = append(failed, health.Migration{Name: s.Name, RefusedBy: s.refusedBy, Paused: stopped})
 		}
 	}

@@ -14,7 +14,7 @@ type stage string
 
 const (
 	onTrial   stage = "trial"     // a few databases, once all before it are released
-	paused    stage = "paused"    // nobody, until an operator acts
+	paused    stage = "paused"    // nobody but chosen databases, until an operator acts
 	released  stage = "released"  // every database, now and in future
 	withdrawn stage = "withdrawn" // nobody, ever again
 )
@@ -81,6 +81,10 @@ type Status struct {
 	InDoubt int `json:"in_doubt,omitempty"`
 	// WaitsFor names the earlier migration whose pause holds this one.
 	WaitsFor string `json:"waits_for,omitempty"`
+	// Only counts the databases that were chosen to get it ahead of the rest, and OnlyDone those of
+	// them that have it.
+	Only     int `json:"only,omitempty"`
+	OnlyDone int `json:"only_done,omitempty"`
 
 	refusedBy int // databases that refused this very one
 }
@@ -138,6 +142,9 @@ func (m *Migrator) statuses(ctx context.Context, c *catalog, h history) ([]Statu
 		return err
 	})
 	statuses := h.statuses(census)
+	if err == nil {
+		err = m.countChosen(ctx, c, h, statuses)
+	}
 	for i, r := range h {
 		if s := &statuses[i]; s.Done == 0 && s.State == StatePaused && c.tried[r.id] > 0 {
 			s.InDoubt, s.Replaceable = c.tried[r.id], false

@@ -133,11 +133,11 @@ func withdrawnStatus(name string) any {
 }
 
 func (m *Migrator) serveSubmit(r *http.Request) (int, any, error) {
-	var s Submission
+	var s Request
 	if err := decode(r, &s); err != nil {
 		return 0, nil, err
 	}
-	return http.StatusAccepted, map[string]string{"name": s.Name}, m.Submit(r.Context(), s)
+	return http.StatusAccepted, map[string]string{"name": s.Name}, m.Submit(r.Context(), s.Submission, s.Only...)
 }
 
 func (m *Migrator) serveRehearse(r *http.Request) (int, any, error) {

@@ -202,7 +202,7 @@ func (m *Migrator) runTrials(ctx context.Context) (_ history, all int, _ error) 
 		}
 		if h[next].stage == paused {
 			m.settle(ctx, c, h[next])
-			return h[:next], len(h), nil
+			return h[:next], len(h), m.visitChosen(ctx, c)
 		}
 		verdict, err := m.trial(ctx, c, h[:next+1])
 		if err == nil && verdict != onTrial {

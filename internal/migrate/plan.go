@@ -97,6 +97,16 @@ func (l Listing) Plan(files []Migration) ([]Submission, error) {
 	return plan, nil
 }
 
+// Unreleased returns the files that the cluster has, and keeps from most databases.
+func (l Listing) Unreleased(files []Migration) (again []Submission) {
+	for _, file := range files {
+		if s := l.Status(file.Name); l.Has(file) && (s.State == StatePaused || s.Only > 0) {
+			again = append(again, Submission{Migration: file})
+		}
+	}
+	return again
+}
+
 // checkAppend reports why files, which sort just behind after, cannot go to the end of l.
 func (l Listing) checkAppend(files []Migration, after string) error {
 	if len(l.Migrations) == 0 {
