@@ -1,6 +1,6 @@
 # A clock that was ahead makes later revocations refuse new tokens
 
-Status: open
+Status: fixed
 
 **How it showed.** A node starts with a clock that is a year ahead, or serves a token of such a date, and its clock is put right.
 From then on a revocation in its cell gets a cut-off a year ahead, and the database refuses every new token from
@@ -26,9 +26,10 @@ No fix is left to try. Take a cell that was down for a year, and in which one no
 see just what they see in this bug. A token from the first hour of that year must never work after a revocation, and it is byte for byte the new token that
 is refused here. One of the two must be judged wrongly, and a refusal is the lesser harm. `flotilla db token` has no such fault.
 
-**Test.** `simulation.TestClocksThatWereAheadSpoilNoTokenAfterARevocation`, which is expected to fail.
-`TestARevocationReachesTokensFromATimeThatLooksLikeAFastClocks` fails with either of those two ways.
+**Fix.** [No token is judged by its date any more](tokens.md#no-clocks). A cut-off that a wrong clock has left in the future is an epoch like any other.
 
-**Cost.** None known.
+**Test.** `simulation.TestNoClockDecidesWhetherATokenIsRevoked`.
+
+**Cost.** As for [the other bug of dated tokens](bug-token-dated-beyond-the-cluster.md).
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -1,6 +1,6 @@
 # A token that is dated beyond any time that the cluster knows outlives a revocation
 
-Status: open
+Status: fixed
 
 **How it showed.** `flotilla token --db` runs on a machine whose clock is an hour ahead. The token is refused at first. The database's tokens are revoked, and an hour later it works.
 The same holds for a right date if all clocks are set back, and all of the cell's nodes were down when it was made. So it does if they crashed within 5 s of that, and their clocks are set back to within those seconds or had only just been stepped forward, or if their disks had no free block to record the time in. For a token that was made while
@@ -13,8 +13,10 @@ from a fast clock that only a leader with the same clock has served, if that nod
 is possible while `flotilla token --db` needs nothing but the secret: whatever else it put in a token, its machine would give the same in both cases.
 Noting the tokens that were refused as early would stop only those that somebody had tried before the revocation, and a thief would not try. Recording the time more often would shorten the 5 s, but a crash can always come first. `flotilla db token` has no such fault.
 
-**Test.** `simulation.TestATokenFromAFastClockIsRevoked` and `TestATokenFromJustAfterAStepOfTheClocksIsRevoked`, which are expected to fail.
+**Fix.** That proof holds only while the command exists, so [it has gone](tokens.md#no-clocks). A token without an epoch gets 401.
 
-**Cost.** None known.
+**Test.** `security.TestATokenOpensOnlyTheDatabaseThatItWasMadeFor` and `simulation.TestNoClockDecidesWhetherATokenIsRevoked`.
+
+**Cost.** Tokens from `flotilla token --db` stop working, and making a token needs the cluster.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -32,3 +32,29 @@ suspended that replica's tokens until the second step had committed, and again a
 suspension taken out, because the moment is one sync long. With syncs padded to 30 ms it failed, as it should. A gap remained if
 the node crashed between the steps and leadership then moved. Now the cut-off is part of the one record that makes the rescue, and the
 suspension is gone.
+
+## No clocks
+
+The paragraph on clocks above describes the first design. It grew to a clock of its own in each node, written to disk every 5 s, a call
+that asked a whole cell for the time at every creation, revocation and deletion, a loop that followed the cell's clocks, and calls that
+were held until their token's date. After five fixes two bugs were left, each with a proof that no rule could close it:
+[a revoked token came to work](bug-token-dated-beyond-the-cluster.md), and [new ones were refused](bug-fast-clocks-push-revocations-ahead.md).
+Both proofs rest on a token that is made from the secret alone. A trial on three processes refused every token without an epoch, and the
+first bug was gone. So we dropped that kind of token, and all of the machinery.
+
+`flotilla token --db` could have gone on working by asking the cluster, as it did in the trial. But scripts that run it have no `--url`,
+and would have failed with a message about port 8080. It now names the command that replaces it.
+
+**The next epoch.** It must differ from every epoch that a token of that name has ever carried, also from those that a rescue has
+forgotten, and from those of another cluster with the same secret. The clock used to see to that.
+
+| Option | Why not |
+|---|---|
+| Count up by one | A rescue that loses a revocation would use its number again, and every cluster would begin at 1 |
+| Draw 63 random bits | The directory and the group settle a half-finished revocation by taking the higher, and a leader tells by the order that it may have been deposed |
+| Count, and add the group's id to the token | A rescued or restored database is a new group, and should keep its tokens |
+| **Rise by a random step** | Chosen. The first steps are up to 2·10¹², and a forgotten epoch returns once in that many draws |
+
+Epochs begin at 2⁶⁰, above any clock's reading, so those of earlier releases stay valid and are never drawn again. A step is a share of the room that
+is left, so a name cannot run out: after 40 million revocations steps still reach 2³². What we lost is that epochs no longer order two
+databases of one name when the directory has forgotten the first.

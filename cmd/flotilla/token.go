@@ -2,13 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
-	"github.com/flotilla-db/flotilla/internal/cluster"
 )
 
 func newSecretCommand() *cobra.Command {
@@ -27,30 +27,31 @@ An existing file is never overwritten.`,
 func newTokenCommand() *cobra.Command {
 	var (
 		secretFile string
-		claims     auth.Claims
+		admin      bool
 		ttl        time.Duration
 	)
 	cmd := &cobra.Command{
-		Use:   "token --secret-file FILE (--db NAME [--read-only] | --admin)",
-		Short: "Make a token for one database, or for administration",
-		Long: `Signs a token with the cluster's secret, without contacting the cluster.
-Create a database before making its token: one that is older than the database does not open it.
-That goes by this machine's clock. 'flotilla db token' asks the cluster, and depends on no clock.`,
-		Example: `  flotilla token --secret-file secret --db acme --ttl 30d
-  export FLOTILLA_TOKEN=$(flotilla token --secret-file secret --admin)`,
-		Args: cobra.NoArgs,
+		Use:   "token --secret-file FILE --admin",
+		Short: "Make a token for administration",
+		Long: `Signs an admin token with the cluster's secret, without contacting the cluster.
+A token for one database comes from 'flotilla db token'.`,
+		Example: "  export FLOTILLA_TOKEN=$(flotilla token --secret-file secret --admin)",
+		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if ttl <= 0 {
+			switch flags := cmd.Flags(); {
+			case !admin || flags.Changed("db") || flags.Changed("read-only"):
+				return usageErrorf("this command makes only admin tokens, and needs --admin; for a " +
+					"database's token run 'flotilla db token NAME [--read-only]', which asks the cluster")
+			case secretFile == "":
+				return usageErrorf("--secret-file is required")
+			case ttl <= 0:
 				return usageErrorf("--ttl must be positive")
-			}
-			if !claims.Admin && !cluster.ValidName(claims.Database) {
-				return usageErrorf("%q cannot be the name of a database", claims.Database)
 			}
 			secret, err := auth.LoadSecret(secretFile)
 			if err != nil {
 				return err
 			}
-			token, err := secret.Sign(claims, ttl)
+			token, err := secret.Sign(auth.Claims{Admin: true}, ttl)
 			if err != nil {
 				return err
 			}
@@ -60,17 +61,14 @@ That goes by this machine's clock. 'flotilla db token' asks the cluster, and dep
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&secretFile, "secret-file", "", "the cluster's secret `file`")
-	flags.StringVar(&claims.Database, "db", "", "`name` of the one database that the token opens")
-	// --read-only limits the harm of a token that leaks, and is off because most applications write:
-	// give it for reports. --admin opens everything, and is off for that reason: give it for
-	// operators. Neither has a gain to measure. See journal/tokens.md.
-	flags.BoolVar(&claims.ReadOnly, "read-only", false, "allow no writes")
-	flags.BoolVar(&claims.Admin, "admin", false, "allow administration, and SQL on every database")
+	// It has no gain to measure, and is off so that nobody makes a token that opens everything
+	// without saying so. Give it for operators. See journal/tokens.md.
+	flags.BoolVar(&admin, "admin", false, "allow administration, and SQL on every database")
 	flags.DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
-	cobra.CheckErr(cmd.MarkFlagRequired("secret-file"))
-	cmd.MarkFlagsOneRequired("db", "admin")
-	cmd.MarkFlagsMutuallyExclusive("db", "admin")
-	cmd.MarkFlagsMutuallyExclusive("read-only", "admin")
+	// These two remain so that the error can name the command that has replaced them.
+	flags.String("db", "", "")
+	flags.Bool("read-only", false, "")
+	cobra.CheckErr(errors.Join(flags.MarkHidden("db"), flags.MarkHidden("read-only")))
 	return cmd
 }
 
@@ -80,8 +78,8 @@ func dbToken(r *remote) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "token NAME",
 		Short: "Have the cluster make a token for a database",
-		Long: `Makes a token that is bound to the database as it is now. Whatever any clock says,
-it opens no later database of that name, and 'flotilla db revoke' ends it.`,
+		Long: `Makes a token that is bound to the database as it is now.
+It opens no later database of that name, and 'flotilla db revoke' ends it.`,
 		Example: "  flotilla db token acme --ttl 30d",
 		Args:    cobra.ExactArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
@@ -92,7 +90,8 @@ it opens no later database of that name, and 'flotilla db revoke' ends it.`,
 			return r.report(issued, "%s", issued.Token)
 		}),
 	}
-	// As for "flotilla token": off because most applications write. See journal/tokens.md.
+	// Limits the harm of a token that leaks, and has no gain to measure. Off because most
+	// applications write: give it for reports. See journal/tokens.md.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "allow no writes")
 	cmd.Flags().DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	return cmd

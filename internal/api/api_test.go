@@ -130,7 +130,7 @@ func TestTokens(t *testing.T) {
 			return 200, nil, nil
 		}},
 		Router: routerFunc(func(_ string, c database.Call) database.Reply {
-			body := fmt.Appendf(nil, "read-only=%v revocable=%v", c.ReadOnly, c.IssuedAt != 0)
+			body := fmt.Appendf(nil, "read-only=%v revocable=%v", c.ReadOnly, c.Epoch != 0)
 			return database.Reply{Body: body}
 		}),
 	})

@@ -253,7 +253,7 @@ func TestSocketTellsTheLeaderOfAStatementThatMetAnExpiredToken(t *testing.T) {
 	secret, _ := newSecret(t)
 	var s *socketFixture
 	hello := func(ttl time.Duration) bool {
-		token, err := secret.Sign(auth.Claims{Database: "acme"}, ttl)
+		token, err := secret.Sign(auth.Claims{Database: "acme", Epoch: 1}, ttl)
 		check(t, err)
 		delete(s.answers, 0)
 		s.write(fmt.Sprintf(`{"type":"hello","jwt":%q}`, token))

@@ -24,7 +24,7 @@ import (
 type revocable struct{ atomic.Bool }
 
 func (r *revocable) Submit(name string, c database.Call, done func(database.Reply)) {
-	if r.Load() && c.IssuedAt != 0 {
+	if r.Load() && c.Epoch != 0 {
 		done(database.Reply{Status: database.Unauthorized})
 	} else {
 		done(answerOK(name, c))

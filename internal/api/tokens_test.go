@@ -16,7 +16,7 @@ func TestAnIssuedTokenCarriesItsDatabasesEpoch(t *testing.T) {
 	f := start(t, Options{
 		Secret: secret,
 		Router: routerFunc(func(_ string, c database.Call) database.Reply {
-			return database.Reply{Body: fmt.Append(nil, c.IssuedAt, c.Bound, c.ReadOnly)}
+			return database.Reply{Body: fmt.Append(nil, c.Epoch, c.ReadOnly)}
 		}),
 	})
 	const request = "POST /v1/databases/acme/tokens"
@@ -37,7 +37,7 @@ func TestAnIssuedTokenCarriesItsDatabasesEpoch(t *testing.T) {
 			t.Errorf("%s: %+v, %v", body, c, err)
 		}
 		f.expect(f.do("POST /db/acme/v2/pipeline", nil, "Authorization", "Bearer "+issued.Token),
-			200, fmt.Sprint(77, true, strings.Contains(body, "true")))
+			200, fmt.Sprint(77, strings.Contains(body, "true")))
 	}
 	for _, body := range []string{`{"readonly":true}`, `{"ttl":"-1h"}`, `{"ttl":"9999999d"}`} {
 		f.expect(issue(body), 400, "")

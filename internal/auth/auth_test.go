@@ -2,6 +2,8 @@ package auth
 
 import (
 	"bytes"
+	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -50,10 +52,10 @@ func TestSecretFile(t *testing.T) {
 func TestCachedTokenStillExpires(t *testing.T) {
 	s, _ := newSecret(t)
 	v := NewVerifier(s)
-	token := must(s.Sign(Claims{Database: "a", ReadOnly: true}, time.Hour))
+	token := must(s.Sign(Claims{Database: "a", ReadOnly: true, Epoch: 7}, time.Hour))
 	for range 2 {
 		c := must(v.Verify(token))
-		if c.Database != "a" || !c.ReadOnly || c.Admin || c.IssuedAt == 0 {
+		if c.Database != "a" || !c.ReadOnly || c.Admin || c.Epoch != 7 {
 			t.Fatalf("%+v", c)
 		}
 	}
@@ -80,9 +82,18 @@ func TestForgedTokensFail(t *testing.T) {
 		"another purpose": sign(hs256, s.Key("baton"), admin),
 		"no signature":    sign(jwt.SigningMethodNone, jwt.UnsafeAllowNoneSignatureType, admin),
 		"another method":  sign(jwt.SigningMethodHS512, key, admin),
-		"no expiry":       sign(hs256, key, jwt.MapClaims{"db": "a", "iat_us": 1}),
-		"no issue time":   sign(hs256, key, jwt.MapClaims{"db": "a", "exp": exp}),
+		"no expiry":       sign(hs256, key, jwt.MapClaims{"db": "a", "epoch": 7, "iat_us": 1}),
 		"no scope":        sign(hs256, key, jwt.MapClaims{"iat_us": 1, "exp": exp}),
+	}
+	// A later release may narrow a token's rights with any of these.
+	for _, claim := range []string{"scope", "tables", "nbf", "aud", "sub", "RO"} {
+		narrowed := maps.Clone(admin)
+		narrowed[claim] = nil
+		forged["the claim "+claim] = sign(hs256, key, narrowed)
+	}
+	dated := sign(hs256, key, jwt.MapClaims{"db": "a", "iat_us": 1, "exp": exp})
+	if _, err := v.Verify(dated); err != ErrNoEpoch {
+		t.Errorf("a token without an epoch: %v", err)
 	}
 	for i := range good {
 		bad := good[:i] + string(good[i]^1) + good[i+1:]
@@ -92,6 +103,27 @@ func TestForgedTokensFail(t *testing.T) {
 		if _, err := v.Verify(token); err != ErrInvalid {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestEpochsRiseAndDoNotReturn(t *testing.T) {
+	seen := map[int64]bool{}
+	for range 1000 { // as if each were forgotten
+		seen[NextEpoch(0)] = true
+	}
+	if len(seen) < 999 {
+		t.Errorf("%d of 1000 are distinct", len(seen))
+	}
+	epoch := time.Now().UnixMicro()
+	for i := range 40_000_000 {
+		next := NextEpoch(epoch)
+		if next <= epoch {
+			t.Fatalf("step %d leads from %d to %d", i, epoch, next)
+		}
+		epoch = next
+	}
+	if room := math.MaxInt64 - epoch; room>>22 < 1<<32 {
+		t.Errorf("steps are down to %d", room>>22)
 	}
 }
 
@@ -109,7 +141,7 @@ func FuzzVerify(f *testing.F) {
 
 func BenchmarkVerify(b *testing.B) {
 	s, _ := newSecret(b)
-	v, token := NewVerifier(s), must(s.Sign(Claims{Database: "a"}, time.Hour))
+	v, token := NewVerifier(s), must(s.Sign(Claims{Database: "a", Epoch: 7}, time.Hour))
 	b.Run("cached", func(b *testing.B) {
 		for b.Loop() {
 			v.Verify(token)

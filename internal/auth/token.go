@@ -3,7 +3,9 @@ package auth
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,9 +20,11 @@ const (
 	cacheGeneration = 16384
 )
 
-// The ways in which Verify fails. Neither repeats any part of the token.
+// The ways in which Verify fails. None repeats any part of the token.
 var (
-	ErrInvalid = errors.New("the token is malformed or was not signed with this cluster's secret")
+	ErrInvalid = errors.New("the token is malformed, has claims that this node does not know, or was " +
+		"not signed with this cluster's secret")
+	ErrNoEpoch = errors.New("tokens from `flotilla token --db` are no longer accepted")
 	ErrExpired = errors.New("the token has expired")
 )
 
@@ -30,46 +34,60 @@ type Claims struct {
 	Database string
 	ReadOnly bool
 	Admin    bool
-	// Unix microseconds. IssuedAt is compared with the moment a database was created or had its
-	// tokens revoked, for which JWT's whole seconds are too coarse. It is never zero.
-	IssuedAt, ExpiresAt int64
-	// Epoch is that moment as the database had it when the cluster made the token, which is good
-	// only while it stays the same. It is zero in a token that was made from the secret alone.
+	// ExpiresAt is in Unix microseconds.
+	ExpiresAt int64
+	// Epoch is the database's when the cluster made the token, which is good only while that stays
+	// the same. See [NextEpoch].
 	Epoch int64
 }
 
 func (c Claims) wellFormed() bool {
 	if c.Admin {
-		return c.IssuedAt > 0 && c.Database == "" && !c.ReadOnly && c.Epoch == 0
+		return c.Database == "" && !c.ReadOnly && c.Epoch == 0
 	}
-	return c.IssuedAt > 0 && c.Database != ""
+	return c.Database != "" && c.Epoch > 0
 }
 
-// payload is Claims as JWT spells them.
+// payload is Claims as JWT spells them. Of the registered claims it has only jti and exp.
 type payload struct {
 	jwt.RegisteredClaims
 	Database     string `json:"db,omitempty"`
 	ReadOnly     bool   `json:"ro,omitempty"`
 	Admin        bool   `json:"admin,omitempty"`
-	IssuedMicros int64  `json:"iat_us"`
+	IssuedMicros int64  `json:"iat_us"` // for people; nothing is judged by it
 	Epoch        int64  `json:"epoch,omitempty"`
+}
+
+// knownClaims are all that a token may have. Any other may be meant to narrow its rights.
+var knownClaims = []string{"jti", "exp", "db", "ro", "admin", "iat_us", "epoch"}
+
+// UnmarshalJSON refuses claims that are not known.
+func (p *payload) UnmarshalJSON(text []byte) error {
+	var claims map[string]json.RawMessage
+	if err := json.Unmarshal(text, &claims); err != nil {
+		return err
+	}
+	for name := range claims {
+		if !slices.Contains(knownClaims, name) {
+			return ErrInvalid
+		}
+	}
+	type plain payload
+	return json.Unmarshal(text, (*plain)(p))
 }
 
 // DefaultTTL is how long a token lasts unless its maker says otherwise.
 const DefaultTTL = 24 * time.Hour
 
 // Sign returns a JWT that expires ttl from now, rounded up to a second. It ignores c.ExpiresAt,
-// takes a zero c.IssuedAt to mean now, and draws an ID if c has none.
+// and draws an ID if c has none.
 func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) {
 	now := time.Now()
-	if c.IssuedAt == 0 {
-		c.IssuedAt = now.UnixMicro()
-	}
 	if c.ID == "" {
 		c.ID = rand.Text()
 	}
 	if !c.wellFormed() {
-		return "", errors.New("a token is either for one database or for full administration")
+		return "", errors.New("a token is either for one epoch of one database or for full administration")
 	}
 	expiry := now.Add(ttl).Add(time.Second - 1)
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
@@ -77,7 +95,7 @@ func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) {
 		Database:         c.Database,
 		ReadOnly:         c.ReadOnly,
 		Admin:            c.Admin,
-		IssuedMicros:     c.IssuedAt,
+		IssuedMicros:     now.UnixMicro(),
 		Epoch:            c.Epoch,
 	}).SignedString(s.Key(tokenPurpose))
 }
@@ -108,7 +126,7 @@ func NewVerifier(s *Secret) *Verifier {
 }
 
 // Verify returns the claims of a genuine token that has not expired. It keeps no reference to
-// token. Revocation is the database's to check, against Epoch or IssuedAt.
+// token. Revocation is the database's to check, against Epoch.
 func (v *Verifier) Verify(token string) (Claims, error) {
 	if len(token) > maxTokenSize {
 		return Claims{}, ErrInvalid
@@ -151,11 +169,13 @@ func (v *Verifier) parse(token string) (Claims, error) {
 		Database:  p.Database,
 		ReadOnly:  p.ReadOnly,
 		Admin:     p.Admin,
-		IssuedAt:  p.IssuedMicros,
 		ExpiresAt: p.ExpiresAt.UnixMicro(),
 		Epoch:     p.Epoch,
 	}
-	if !c.wellFormed() {
+	switch {
+	case c.Database != "" && c.Epoch == 0: // only a clock could tell whether it has been revoked
+		return Claims{}, ErrNoEpoch
+	case !c.wellFormed():
 		return Claims{}, ErrInvalid
 	}
 	return c, nil

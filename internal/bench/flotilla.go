@@ -74,6 +74,9 @@ func (f *Flotilla) Create(ctx context.Context, firms []*ledger.Firm, created fun
 			firm.Reused, err = f.Import(ctx, firm.Name, path)
 		}
 		if err == nil {
+			err = f.Authorize(ctx, firm)
+		}
+		if err == nil {
 			created()
 		}
 		return err

@@ -28,7 +28,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/janitor"
 	"github.com/flotilla-db/flotilla/internal/cluster/keeper"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
-	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
@@ -74,8 +73,6 @@ type Options struct {
 
 	FS        disk.FS            // the data directory
 	Record    *topology.Topology // as package record read it
-	Time      record.Time        // from the record
-	Clock     *auth.Clock        // the databases' own; nil makes one
 	Secret    string             // its fingerprint, for the record
 	TempDir   string             // for imports
 	Host      env.Host
@@ -83,7 +80,10 @@ type Options struct {
 	Transport Transport
 	// Overloads counts the calls that the node's databases have refused for want of CPU.
 	Overloads func() uint64
-	Logger    *slog.Logger
+	// Revocations is kept up to date, for those who judge tokens. Nil makes one.
+	Revocations *auth.Revocations
+	Wall        func() time.Time // nil, except in tests
+	Logger      *slog.Logger
 }
 
 // Cluster is one node's handle on the whole. It is safe for concurrent use.
@@ -120,7 +120,11 @@ func New(o Options) *Cluster {
 			Init: topology.Digest(o.Founders),
 		},
 		Host: o.Host, Router: o.Router, Addresses: o.Transport, FS: disk.OnFailedSync(o.FS, failed),
-		Clock: cmp.Or(o.Clock, auth.NewClock(nil)), Log: log, Upkeep: upkeep.NewTracker(log),
+		Log: log, Upkeep: upkeep.NewTracker(log),
+		Wall: o.Wall, Revocations: cmp.Or(o.Revocations, new(auth.Revocations)),
+	}
+	if e.Wall == nil {
+		e.Wall = time.Now
 	}
 	e.Peers = &rpc.Peers{
 		Self: o.Name, Client: o.Transport.Client(), Mux: o.Transport.Mux(),
@@ -147,9 +151,9 @@ func New(o Options) *Cluster {
 	})
 	if o.Record != nil {
 		m.Restore(o.Record)
-		m.RestoreTime(o.Time)
 	} else {
-		e.Clock.SetFloor(auth.UnknownFloor) // if only its record is lost, it may lead before it has joined
+		// If only its record is lost, it may lead before it has joined.
+		e.Revocations.SetFloor(auth.UnknownFloor)
 	}
 	o.Host.Subscribe(multiraft.Events{
 		Peer: c.peerChanged, Config: c.configChanged, Doubt: c.janitor.Doubt,
@@ -183,8 +187,6 @@ func (c *Cluster) run(ctx context.Context) error {
 	} else {
 		c.members.Begin()
 		wg.Go(func() { stop(c.bootstrap.InviteMates(ctx)) })
-		wg.Go(func() { c.members.KeepTime(ctx) })
-		wg.Go(func() { c.groups.FollowClocks(ctx) })
 		for _, part := range []interface{ Run(context.Context) }{
 			c.keeper, c.janitor, c.Copies, c.hints, c.balancer,
 		} {

@@ -30,12 +30,9 @@ type Call struct {
 	Key string
 	// ReadOnly refuses every write.
 	ReadOnly bool
-	// IssuedAt is when the caller's token was made, in Unix microseconds. Zero, for
-	// administrators and insecure clusters, skips the check for revocation.
-	IssuedAt int64
-	// Bound says that no clock gave IssuedAt: it is the database's NotBefore when the token was
-	// made, and any other revokes the token.
-	Bound bool
+	// Epoch is the database's when the caller's token was made, and any other revokes the token.
+	// Zero, for administrators and insecure clusters, skips that check.
+	Epoch int64
 	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
 	Stage  Stage
@@ -68,16 +65,11 @@ const (
 	Late
 )
 
-// revoked reports whether a database with this NotBefore refuses the caller's token.
-func (c *Call) revoked(notBefore int64) bool {
-	if c.Bound {
-		return c.IssuedAt != notBefore
-	}
-	return c.IssuedAt != 0 && c.IssuedAt < notBefore
-}
+// revoked reports whether a database at this epoch refuses the caller's token.
+func (c *Call) revoked(epoch int64) bool { return c.Epoch != 0 && c.Epoch != epoch }
 
-// newerThan reports whether the caller's token was made at a later NotBefore than this.
-func (c *Call) newerThan(notBefore int64) bool { return c.Bound && c.IssuedAt > notBefore }
+// newerThan reports whether the caller's token was made at a later epoch than this.
+func (c *Call) newerThan(epoch int64) bool { return c.Epoch > epoch }
 
 // Status is the outcome of a call. The values travel between nodes.
 type Status uint8

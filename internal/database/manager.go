@@ -35,8 +35,8 @@ type Options struct {
 	Node string
 	// BatonKey signs batons. It must be the same on every node.
 	BatonKey []byte
-	// Clock judges the dates of tokens, and keeps the latest for revocations (a new one).
-	Clock *auth.Clock
+	// Revocations has the floor under the epochs of tokens (none).
+	Revocations *auth.Revocations
 	// KeyLifetime is how long idempotency keys last at least (10 minutes).
 	KeyLifetime time.Duration
 	// TempDir takes the files of large sorts and of VACUUM (the system's). It must exist.
@@ -77,7 +77,7 @@ type Options struct {
 const defaultMaxMemory = 512 << 20
 
 func (o Options) withDefaults() Options {
-	o.Clock = cmp.Or(o.Clock, auth.NewClock(nil))
+	o.Revocations = cmp.Or(o.Revocations, new(auth.Revocations))
 	o.KeyLifetime = cmp.Or(o.KeyLifetime, 10*time.Minute)
 	o.Workers = cmp.Or(o.Workers, defaultWorkers())
 	o.MaxSize = cmp.Or(o.MaxSize, 4<<30)

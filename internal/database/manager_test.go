@@ -44,14 +44,6 @@ func TestAFullDiskTakesWritesInPlace(t *testing.T) {
 	h.expect("ok", "DROP TABLE t")
 }
 
-func TestRevokedTokens(t *testing.T) {
-	h := withTable(t, Options{})
-	h.set(func() { h.settings.NotBefore = 100 })
-	for issuedAt, want := range map[int64]string{0: "1", 99: "unauthorized", 100: "1"} {
-		(&client{h: h, call: Call{IssuedAt: issuedAt}}).expect(want, all)
-	}
-}
-
 func TestAGoodTokenDoesNotCommitARevokedOnesWrite(t *testing.T) {
 	// Zero is an administrator, whom no revocation concerns.
 	for _, c := range []struct {
@@ -60,11 +52,12 @@ func TestAGoodTokenDoesNotCommitARevokedOnesWrite(t *testing.T) {
 	}{{100, 200, "NOT_APPLIED", "1"}, {100, 0, "NOT_APPLIED", "1"}, {0, 0, "ok", "1,2"}} {
 		h := withTable(t, Options{TransactionTimeout: time.Hour})
 		h.set(func() { h.settings.NotBefore = 100 })
-		a := &client{h: h, call: Call{IssuedAt: c.writer}}
+		a := &client{h: h, call: Call{Epoch: c.writer}}
 		a.expect("ok ok", "BEGIN", insertTwo)
-		a.call.IssuedAt = c.committer
+		a.call.Epoch = 0
 		a.expect("1,2", all)
 		h.set(func() { h.settings.NotBefore = 200 })
+		a.call.Epoch = c.committer
 		a.expect(c.commit, "COMMIT")
 		h.expect(c.rows, all)
 	}
@@ -219,12 +212,12 @@ func TestNewLeadershipsPutSheddingOffButNotForEver(t *testing.T) {
 	}
 }
 
-// A cut-off from a clock that was ahead, in a database that is gone, must not open a later one.
-func TestABoundTokenNeedsTheVeryCutoffThatItWasMadeAt(t *testing.T) {
+// A higher one may be from a revocation that a rescue has lost. Zero is an administrator.
+func TestATokenNeedsTheVeryEpochThatItWasMadeAt(t *testing.T) {
 	h := withTable(t, Options{})
 	h.set(func() { h.settings.NotBefore = 100 })
-	for epoch, want := range map[int64]string{99: "unauthorized", 100: "1", 101: "unauthorized"} {
-		(&client{h: h, call: Call{IssuedAt: epoch, Bound: true}}).expect(want, all)
+	for epoch, want := range map[int64]string{0: "1", 99: "unauthorized", 100: "1", 101: "unauthorized"} {
+		(&client{h: h, call: Call{Epoch: epoch}}).expect(want, all)
 	}
 }
 
@@ -232,7 +225,7 @@ func TestABoundTokenNeedsTheVeryCutoffThatItWasMadeAt(t *testing.T) {
 func TestADeposedLeaderRefusesNoGoodTokenOrBaton(t *testing.T) {
 	baton := string(new(batonCodec).encode(new(stream), 2))
 	for want, c := range map[string]client{
-		"unauthorized": {call: Call{IssuedAt: 101, Bound: true}},
+		"unauthorized": {call: Call{Epoch: 101}},
 		"bad_request":  {baton: baton},
 	} {
 		h := withTable(t, Options{})

@@ -63,7 +63,7 @@ func TestAReadDoesNotWaitForAnotherStreamsStatement(t *testing.T) {
 	fresh.soon("1,3 ok", all, closeStream)
 
 	h.set(func() { h.settings.NotBefore = 10 })
-	(&client{h: h, call: Call{IssuedAt: 9}}).soon("unauthorized", all)
+	(&client{h: h, call: Call{Epoch: 9}}).soon("unauthorized", all)
 }
 
 func TestReadsThatShareATurnWithALongStatementDoNotWaitForIt(t *testing.T) {
@@ -251,7 +251,7 @@ func TestAReadThatOvertakesAtADeposedLeaderKeepsItsNewToken(t *testing.T) {
 	h := withTable(t, overtaking)
 	h.client().send(endlessWrite...)
 	h.awaitStatement()
-	reply := (&client{h: h, call: Call{IssuedAt: 10, Bound: true}}).send(all)
+	reply := (&client{h: h, call: Call{Epoch: 10}}).send(all)
 	h.client().soon("1", all) // which overtakes no sooner than that one could
 	h.client().soon("1", all)
 	if len(reply) > 0 {

@@ -161,18 +161,15 @@ func (t *tenant) confirmFirst(j *job) bool {
 
 // cutoff returns what tokens are judged by.
 func (t *tenant) cutoff(settings multiraft.Settings) int64 {
-	return max(settings.NotBefore, t.m.options.Clock.Floor())
+	return max(settings.NotBefore, t.m.options.Revocations.Floor())
 }
 
 func (t *tenant) refuseToken(j *job, settings multiraft.Settings) (_ Reply, bad bool) {
 	switch {
-	case j.IssuedAt != 0 && t.m.options.Clock.Floor() == auth.UnknownFloor:
+	case j.Epoch != 0 && t.m.options.Revocations.Floor() == auth.UnknownFloor:
 		return refusal(multiraft.ErrNoQuorum), true
 	case j.revoked(t.cutoff(settings)):
 		return Reply{Status: Unauthorized, Message: "the token has been revoked"}, true
-	case !j.Bound && !t.m.options.Clock.Admit(j.IssuedAt):
-		// No cut-off that is drawn now would reach a token that is dated far ahead.
-		return Reply{Status: Unauthorized, Message: "the token is dated in the future"}, true
 	}
 	return Reply{}, false
 }

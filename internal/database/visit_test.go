@@ -114,9 +114,11 @@ func TestNoCallOfATokenIsServedBeforeItsLeaderIsConfirmed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := withTable(t, Options{Node: "a", TransactionTimeout: time.Hour})
-			a, next := &client{h: h, call: Call{IssuedAt: 1}}, "BEGIN"
+			h.set(func() { h.settings.NotBefore = 1 })
+			a, next := &client{h: h, call: Call{Epoch: 1}}, "BEGIN"
 			if c.home != "a" {
 				a.h = withTable(t, Options{Node: c.home})
+				a.h.set(func() { a.h.settings.NotBefore = 1 })
 			}
 			if c.begin != nil {
 				a.read(a.send(c.begin...))

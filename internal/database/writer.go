@@ -172,7 +172,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 
 // keepOpen looks after the transaction, if any, that a held call has left on the connection.
 func (t *tenant) keepOpen(txn *transaction, j *job, savepoints bool) {
-	if txn != nil && (j.IssuedAt != 0 || t.txn != nil && t.txn.cutoff != 0) {
+	if txn != nil && (j.Epoch != 0 || t.txn != nil && t.txn.cutoff != 0) {
 		txn.cutoff = j.cutoff
 	}
 	began := txn != nil && txn.step.number == 0

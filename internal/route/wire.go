@@ -44,7 +44,6 @@ const (
 	flagReadOnly = 1 << iota
 	flagSystem
 	flagRecorded
-	flagBound
 )
 
 var le = binary.LittleEndian
@@ -70,9 +69,9 @@ type noteMessage struct {
 func (m *callMessage) appendHeader(b []byte) []byte {
 	c := &m.call
 	b = le.AppendUint64(append(b, format.Call, kindCall), m.id)
-	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.IssuedAt))
+	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.Epoch))
 	b = append(b, byte(c.Kind), byte(c.Stage),
-		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.Bound, flagBound))
+		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem))
 	if b = appendText(appendText(b, c.Key), m.onward); c.Stage == database.Visiting {
 		b = appendReferral(b, c.Referral)
 	}
@@ -159,18 +158,17 @@ func (d *decoder) kind() byte {
 
 func (d *decoder) call() (m callMessage) {
 	c := &m.call
-	m.id, c.Group, c.IssuedAt, c.Kind = d.u64(), d.u64(), int64(d.u64()), database.Kind(d.u8())
+	m.id, c.Group, c.Epoch, c.Kind = d.u64(), d.u64(), int64(d.u64()), database.Kind(d.u8())
 	c.Stage = database.Stage(d.u8())
 	flags := d.u8()
 	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
-	c.Bound = flags&flagBound != 0
 	c.Key, m.onward = d.text(), d.text()
 	if c.Stage == database.Visiting {
 		c.Referral = d.referral()
 	}
 	c.Body = d.rest
 	d.require(c.Kind <= database.Socket && c.Stage <= database.Late &&
-		flags&^(flagReadOnly|flagSystem|flagBound) == 0)
+		flags&^(flagReadOnly|flagSystem) == 0)
 	return m
 }
 

@@ -100,7 +100,7 @@ func TestLifeOfADatabaseOnASecureCluster(t *testing.T) {
 	o.want(0, line("db verify acme"), "identical")
 	o.want(0, line("status"), "Healthy", "n3 up")
 
-	token := c.NewToken("--db", "acme", "--read-only")
+	token := c.IssueToken("acme", "--read-only")
 	o.want(0, line("sql acme --token", token, "SELECT 6 * 7"), "42")
 	o.want(1, line("sql acme --token", token, "CREATE TABLE t (n)"))
 	o.want(1, line("migrate --token", token))

@@ -53,7 +53,7 @@ func startProxy(t *testing.T, nodes []*harness.Node) string {
 }
 
 func (c cluster) token(database string, readOnly bool) string {
-	return c.NewToken("--db", database, fmt.Sprintf("--read-only=%v", readOnly))
+	return c.IssueToken(database, fmt.Sprintf("--read-only=%v", readOnly))
 }
 
 func (c cluster) leader(database string) (leader *harness.Node) {

@@ -39,7 +39,7 @@ func TestLifeOfADatabase(t *testing.T) {
 	f.must(f.any().Create("copy", file))
 	f.expect(f.any().Create("copy", nil), http.StatusConflict, "exists")
 	client := f.Nodes[0].Client
-	client.Token = f.NewToken("--db", "copy")
+	client.Token = f.IssueToken("copy")
 	rows, err := client.Exec("copy", "SELECT length(padding) FROM rows")
 	if err != nil || rows[0][0][0] != int64(3000000) {
 		t.Fatalf("the copy holds %v: %v", rows, err)
@@ -67,7 +67,7 @@ func TestLifeOfADatabase(t *testing.T) {
 	f.must(f.any().Create("copy", nil))
 	_, err = client.Exec("copy", "SELECT 1")
 	f.expect(err, http.StatusUnauthorized, "")
-	client.Token = f.NewToken("--db", "copy")
+	client.Token = f.IssueToken("copy")
 	rows, err = client.Exec("copy", "SELECT count(*) FROM sqlite_schema")
 	if err != nil || rows[0][0][0] != int64(0) {
 		t.Fatalf("the new database holds %v: %v", rows, err)

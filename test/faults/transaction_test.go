@@ -62,7 +62,7 @@ func TestARevokedTokenReadsNothingAtADeposedLeader(t *testing.T) {
 	for i, flags := range [][]string{nil, {"--read-only"}} {
 		name := fmt.Sprint("books-", i)
 		_, old := createWithTable(c, name)
-		token := c.NewToken(append([]string{"--db", name}, flags...)...)
+		token := c.IssueToken(name, flags...)
 		var s harness.Stream
 		var reader harness.Client
 		c.Eventually("a transaction is open at the leader", func() error {
@@ -92,7 +92,7 @@ func TestARevokedTokenStopsReadingAtALeaderThatIsCutOff(t *testing.T) {
 	c := harness.Start(t, harness.Options{Proxy: true, Secure: true})
 	const name, count = "books", "SELECT count(*) FROM t"
 	_, old := createWithTable(c, name)
-	token := c.NewToken("--db", name, "--read-only")
+	token := c.IssueToken(name, "--read-only")
 	var s harness.Stream
 	var reader harness.Client
 	c.Eventually("a transaction is open at the leader", func() error {

@@ -72,8 +72,8 @@ func TestRefusals(t *testing.T) {
 		{"GET", "/v1/databases", "", "", "UNAUTHORIZED"},
 		{"GET", "/metrics", "", "", "UNAUTHORIZED"},
 		{"GET", "/debug/pprof/", "", "", "UNAUTHORIZED"},
-		{"GET", "/v1/databases/acme/export", c.token("--db", db), "", "FORBIDDEN"},
-		{"DELETE", "/v1/databases/acme", c.token("--db", db), "", "FORBIDDEN"},
+		{"GET", "/v1/databases/acme/export", c.issue(db), "", "FORBIDDEN"},
+		{"DELETE", "/v1/databases/acme", c.issue(db), "", "FORBIDDEN"},
 	} {
 		got := &call{}
 		cl.send(got, try.method, try.path, try.token, "", []byte(try.body))
@@ -97,7 +97,7 @@ func TestRefusals(t *testing.T) {
 		t.Errorf("VIOLATION a system database answers %s", got.Received)
 	}
 
-	brief := c.token("--db", db, "--ttl", "1s")
+	brief := c.issue(db, "--ttl", "1s")
 	time.Sleep(2 * time.Second)
 	expired := &call{DB: db}
 	cl.pipeline(expired, brief, "", "", execute("SELECT 1"), closeStream)

@@ -480,7 +480,7 @@ func (s *storm) revokeAndPowerOff(n []*node) {
 	}
 	insist("PUT", gone, "", s.load.names.seed, "ALREADY_EXISTS")
 	insist("PUT", kept, "", s.load.names.seed, "ALREADY_EXISTS")
-	token := s.token("--db", kept)
+	token := s.issue(kept)
 	insist("DELETE", gone, "", nil, "NOT_FOUND")
 	insist("POST", kept, "/revoke", nil, "")
 	s.powerOff(n...)

@@ -78,7 +78,7 @@ func (cl *client) checkSQL(t *testing.T) {
 func (cl *client) checkBatons(t *testing.T) {
 	const db = "twice"
 	cl.create(db)
-	token, first := cl.cluster.token("--db", db), &call{DB: db}
+	token, first := cl.cluster.issue(db), &call{DB: db}
 	baton := cl.pipeline(first, token, "", "", execute("SELECT 1")).baton
 	if baton == "" {
 		t.Fatal("no baton in ", first.Received)

@@ -78,11 +78,11 @@ func newLoad(c *cluster) *load {
 			created := l.admin("PUT", "/v1/databases/"+db.name, seed)
 			return created.Outcome == ok || created.Code == "ALREADY_EXISTS"
 		})
-		db.revoked = c.token("--db", db.name)
+		db.revoked = c.issue(db.name)
 		c.await(db.name+"'s tokens to be revoked", func() bool {
 			return l.admin("POST", "/v1/databases/"+db.name+"/revoke", nil).Outcome == ok
 		})
-		db.token, db.readOnly = c.token("--db", db.name), c.token("--db", db.name, "--read-only")
+		db.token, db.readOnly = c.issue(db.name), c.issue(db.name, "--read-only")
 		l.ledgers = append(l.ledgers, db)
 	}
 	l.create(twinsDB)

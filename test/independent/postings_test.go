@@ -169,8 +169,8 @@ func newRush(l *load) *rush {
 	l.cluster.must(imports.Wait())
 	for i, f := range r.firms {
 		if f.token = l.cluster.admin; i < busy {
-			f.token = l.cluster.token("--db", f.name)
-			f.readOnly = l.cluster.token("--db", f.name, "--read-only")
+			f.token = l.cluster.issue(f.name)
+			f.readOnly = l.cluster.issue(f.name, "--read-only")
 		}
 	}
 	return r

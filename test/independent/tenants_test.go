@@ -34,7 +34,7 @@ func (cl *client) checkDisguises(t *testing.T) {
 	cl.create(db)
 	a := author{Rand: rand.New(rand.NewPCG(*seed, 0)), prefix: crowdPrefix}
 	cl.setUp(db, a.wideTables())
-	admin, readOnly := cl.cluster.admin, cl.cluster.token("--db", db, "--read-only")
+	admin, readOnly := cl.cluster.admin, cl.cluster.issue(db, "--read-only")
 	var tries []statement
 	for _, list := range [][]string{twinWrites, twinOddities, wideWrites, wideChanges, {
 		"ANALYZE", "REINDEX", "PRAGMA optimize = 0x10002", "SELECT * FROM pragma_optimize(65538)",
@@ -77,7 +77,7 @@ func (cl *client) checkRevokedStream(t *testing.T) {
 	const db = "revoked"
 	cl.create(db)
 	cl.expect(t, db, "CREATE TABLE t (x)", "[]")
-	token, readOnly := cl.cluster.token("--db", db), cl.cluster.token("--db", db, "--read-only")
+	token, readOnly := cl.cluster.issue(db), cl.cluster.issue(db, "--read-only")
 	begun, c := &call{DB: db}, &call{DB: db}
 	baton := cl.pipeline(begun, token, "", "", execute("BEGIN"),
 		execute("INSERT INTO t VALUES (1)")).baton

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/golang-jwt/jwt/v5"
+
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -28,33 +30,33 @@ func issue(t *testing.T, n *harness.Node, database string, flags ...string) stri
 	return strings.TrimSpace(string(must(harness.Command(t, args...).Output())))
 }
 
-// signAhead makes a token as a machine would whose clock is ahead.
-func signAhead(c *harness.Cluster, database string, ahead time.Duration) string {
-	claims := auth.Claims{Database: database, IssuedAt: time.Now().Add(ahead).UnixMicro()}
-	return must(must(auth.LoadSecret(c.SecretFile)).Sign(claims, 24*time.Hour))
+// signOffline makes a token as `flotilla token --db` once did, on a machine whose clock is ahead.
+func signOffline(c *harness.Cluster, database string, ahead time.Duration) string {
+	claims := jwt.MapClaims{
+		"db": database, "iat_us": time.Now().Add(ahead).UnixMicro(), "exp": time.Now().Add(24 * time.Hour).Unix(),
+	}
+	key := must(auth.LoadSecret(c.SecretFile)).Key("token")
+	return must(jwt.NewWithClaims(jwt.SigningMethodHS256, claims).SignedString(key))
 }
 
 func TestATokenOpensOnlyTheDatabaseThatItWasMadeFor(t *testing.T) {
 	c := start(t)
 	n := c.Nodes[0]
 
-	t.Run("made before the database", func(t *testing.T) {
-		early := c.NewToken("--db", "later")
-		create(t, c, "later")
-		expectRead(t, c, early, "later", 401)
-		admin(t, n, "DELETE /v1/databases/later", nil, nil)
-		between := c.NewToken("--db", "later")
-		create(t, c, "later")
-		expectRead(t, c, between, "later", 401)
-		expectRead(t, c, c.NewToken("--db", "later"), "later", 200)
-	})
-
-	t.Run("made by a clock that is ahead", func(t *testing.T) {
-		expectRead(t, c, signAhead(c, "thief", time.Hour), "thief", 401)
-		slightly := signAhead(c, "thief", time.Second)
-		expectRead(t, c, slightly, "thief", 200)
-		admin(t, n, "POST /v1/databases/thief/revoke", nil, nil)
-		expectRead(t, c, slightly, "thief", 401)
+	t.Run("made from the secret alone", func(t *testing.T) {
+		const step = "flotilla db token"
+		out, err := harness.Command(t, "token", "--secret-file", c.SecretFile, "--db", "thief").
+			CombinedOutput()
+		if err == nil || !strings.Contains(string(out), step) {
+			t.Errorf("flotilla token --db: %v: %s", err, out)
+		}
+		for _, ahead := range []time.Duration{0, time.Second, time.Hour} {
+			token := signOffline(c, "thief", ahead)
+			expectRead(t, c, token, "thief", 401)
+			if _, err := as(n, token).Exec("thief", "SELECT 1"); !strings.Contains(err.Error(), step) {
+				t.Errorf("the refusal does not name the step: %v", err)
+			}
+		}
 	})
 
 	t.Run("made by the cluster", func(t *testing.T) {
@@ -78,9 +80,9 @@ func TestATokenOpensOnlyTheDatabaseThatItWasMadeFor(t *testing.T) {
 	})
 
 	t.Run("imported into a cluster with the same secret", func(t *testing.T) {
-		old := []string{c.NewToken("--db", "victim"), issue(t, n, "victim")}
+		old := []string{issue(t, n, "victim")}
 		admin(t, n, "POST /v1/databases/victim/revoke", nil, nil)
-		old = append(old, c.NewToken("--db", "victim"), issue(t, n, "victim"))
+		old = append(old, issue(t, n, "victim"))
 		var file []byte
 		admin(t, n, "GET /v1/databases/victim/export", nil, &file)
 		harness.Kill(c.Nodes...)
@@ -93,7 +95,7 @@ func TestATokenOpensOnlyTheDatabaseThatItWasMadeFor(t *testing.T) {
 		for _, token := range old {
 			expectRead(t, c, token, "victim", 401)
 		}
-		expectRead(t, c, c.NewToken("--db", "victim"), "victim", 200)
+		expectRead(t, c, c.IssueToken("victim"), "victim", 200)
 	})
 }
 
@@ -102,7 +104,7 @@ func TestATokenOpensOnlyTheDatabaseThatItWasMadeFor(t *testing.T) {
 func missRevocation(t *testing.T, c *harness.Cluster, database string, survivor *harness.Node,
 	lost []*harness.Node) (revoked, valid []string) {
 	tokens := func() []string {
-		return []string{c.NewToken("--db", database), issue(t, lost[0], database)}
+		return []string{issue(t, lost[0], database, "--read-only"), issue(t, lost[0], database)}
 	}
 	revoked = tokens()
 	c.Eventually("all replicas are level", func() error { return survivor.Healthy(database) })
@@ -192,7 +194,7 @@ func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
 func TestARescueThatEndsAWaitKeepsRevocations(t *testing.T) {
 	c := start(t)
 	lost, restored, stale := c.Nodes[0], c.Nodes[1], c.Nodes[2]
-	revoked := []string{issue(t, lost, "victim"), c.NewToken("--db", "victim")}
+	revoked := []string{issue(t, lost, "victim"), c.IssueToken("victim")}
 	c.Eventually("all replicas are level", func() error { return stale.Healthy("victim") })
 	stale.Kill()
 	old := restored.Copy()
@@ -239,7 +241,7 @@ func TestARescueThatEndsAWaitKeepsRevocations(t *testing.T) {
 			})
 		}
 	}
-	valid := []string{issued.Token, c.NewToken("--db", "victim")}
+	valid := []string{issued.Token, c.IssueToken("victim")}
 	judged(401, revoked...)
 	judged(200, valid...)
 	c.Eventually("another revocation", func() error {
@@ -256,6 +258,5 @@ func TestARescueOfTheDirectoryTooRevokesAllTokens(t *testing.T) {
 	for _, token := range append(revoked, later...) {
 		expectRead(t, c, token, "victim", 401)
 	}
-	expectRead(t, c, c.NewToken("--db", "victim"), "victim", 200)
 	expectRead(t, c, issue(t, survivor, "victim"), "victim", 200)
 }

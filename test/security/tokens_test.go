@@ -128,7 +128,7 @@ func (s socket) reads() bool {
 
 func TestOnlyItsOwnTokenOpensADatabase(t *testing.T) {
 	c := start(t)
-	own, thief := c.NewToken("--db", "victim"), c.NewToken("--db", "thief")
+	own, thief := c.IssueToken("victim"), c.IssueToken("thief")
 	expectRead(t, c, own, "victim", 200)
 	expectRead(t, c, thief, "victim", 403)
 	expectRead(t, c, thief, "no-such-database", 403) // the same, so names cannot be probed
@@ -136,7 +136,7 @@ func TestOnlyItsOwnTokenOpensADatabase(t *testing.T) {
 	encode := base64.RawURLEncoding.EncodeToString
 	ours, theirs := strings.Split(thief, "."), strings.Split(own, ".")
 	foreign := harness.Command(t, "token", "--secret-file", foreignSecret(t), "--admin")
-	brief := c.NewToken("--db", "victim", "--ttl", "1s")
+	brief := c.IssueToken("victim", "--ttl", "1s")
 	c.Eventually("the token expires", func() error {
 		if _, err := as(c.Nodes[0], brief).Exec("victim", "SELECT 1"); harness.Status(err) != 401 {
 			return fmt.Errorf("got %v", err)
@@ -161,7 +161,7 @@ func TestOnlyItsOwnTokenOpensADatabase(t *testing.T) {
 
 func TestAdministrationNeedsAnAdminToken(t *testing.T) {
 	c := start(t)
-	own, node := c.NewToken("--db", "victim"), c.Nodes[1].Name
+	own, node := c.IssueToken("victim"), c.Nodes[1].Name
 	for _, request := range []string{
 		"GET /v1/databases", "PUT /v1/databases/new", "GET /v1/databases/victim",
 		"DELETE /v1/databases/victim", "PATCH /v1/databases/victim",
@@ -196,7 +196,7 @@ func TestSystemDatabasesAndOddPathsLeadNowhere(t *testing.T) {
 		for _, request := range []string{
 			"POST /db/" + name + "/v2/pipeline", "GET /v1/databases/" + name + "/export",
 		} {
-			for _, token := range []string{c.Token, c.NewToken("--db", "thief")} {
+			for _, token := range []string{c.Token, c.IssueToken("thief")} {
 				status, _ := send(c.Nodes[0], token, request, strings.NewReader(readAll))
 				if status < 300 {
 					t.Errorf("%s: %d", request, status)
@@ -209,7 +209,7 @@ func TestSystemDatabasesAndOddPathsLeadNowhere(t *testing.T) {
 func TestSQLStaysInsideItsDatabaseAndItsRights(t *testing.T) {
 	c := start(t)
 	loot := filepath.Join(t.TempDir(), "loot.db")
-	thief, reader := c.NewToken("--db", "thief"), c.NewToken("--db", "victim", "--read-only")
+	thief, reader := c.IssueToken("thief"), c.IssueToken("victim", "--read-only")
 	for _, n := range c.Nodes { // the leader, and nodes that forward
 		for _, sql := range []string{
 			"ATTACH '" + n.Replicas()["victim"][0] + "' AS v", "VACUUM INTO '" + loot + "'",
@@ -241,13 +241,13 @@ func TestSQLStaysInsideItsDatabaseAndItsRights(t *testing.T) {
 
 func TestRevokedTokensStayDead(t *testing.T) {
 	c := start(t)
-	first, bystander := c.NewToken("--db", "victim"), c.NewToken("--db", "thief")
+	first, bystander := c.IssueToken("victim"), c.IssueToken("thief")
 	expectRead(t, c, first, "victim", 200) // every node has it cached
 	open := openSocket(t, c.Nodes[1], first, "victim")
 	if err := c.Nodes[0].Admin("POST", "/v1/databases/victim/revoke", nil, nil); err != nil {
 		t.Fatal(err)
 	}
-	second := c.NewToken("--db", "victim")
+	second := c.IssueToken("victim")
 	if open.reads() {
 		t.Error("a WebSocket outlived its token")
 	}
@@ -268,7 +268,7 @@ func TestRevokedTokensStayDead(t *testing.T) {
 	}
 	create(t, c, "victim")
 	expectRead(t, c, second, "victim", 401)
-	expectRead(t, c, c.NewToken("--db", "victim"), "victim", 200)
+	expectRead(t, c, c.IssueToken("victim"), "victim", 200)
 }
 
 func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
@@ -295,7 +295,7 @@ func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 			t.Errorf("changed at %d: %d %s", i, status, body)
 		}
 	}
-	reader := c.NewToken("--db", "victim", "--read-only")
+	reader := c.IssueToken("victim", "--read-only")
 	for _, opening := range []string{"SELECT 1", "BEGIN IMMEDIATE"} {
 		_, baton, _ = pipeline(c.Token, "victim", nil, opening)
 		_, _, body := pipeline(reader, "victim", baton, "DELETE FROM t")
@@ -307,7 +307,7 @@ func TestBatonsCannotBeForgedOrMoved(t *testing.T) {
 
 func TestLogsAndMetricsKeepNoSecrets(t *testing.T) {
 	c := start(t)
-	token := c.NewToken("--db", "thief")
+	token := c.IssueToken("thief")
 	expectRead(t, c, token, "victim", 403)
 	expectRead(t, c, token+"x", "victim", 401)
 	for _, n := range c.Nodes {

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"strings"
-	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -13,22 +12,11 @@ import (
 type Grant struct {
 	Database  string
 	readOnly  bool
-	issuedAt  int64 // 0 if the token cannot be revoked for this database
-	expiresAt int64 // set with issuedAt
-	bound     bool  // issuedAt is the token's epoch, and not the reading of a clock
+	epoch     int64 // 0 for an administrator
+	expiresAt int64 // set with epoch
 }
 
-// maxAhead is how far in the future a token may be dated. Its calls wait until that moment, since
-// a revocation before then would not reach it.
-const maxAhead = auth.MaxAhead
-
-// early returns how long the grant must wait to be used, if that is positive.
-func (g Grant) early(now time.Time) time.Duration {
-	if g.bound || g.issuedAt == 0 {
-		return 0
-	}
-	return time.UnixMicro(g.issuedAt).Sub(now)
-}
+const tokenCommands = "`flotilla db token NAME`, or for administration `flotilla token --admin`"
 
 // Bearer returns the token in the value of an Authorization header, or "".
 func Bearer(authorization string) string {
@@ -64,17 +52,9 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 		return Grant{Database: name, readOnly: claims.ReadOnly}, nil
 	case claims.Database != name:
 		return Grant{}, Forbidden.Because(
-			"the token is for another database; make one with `flotilla token --db %s`", name)
-	case claims.Epoch != 0:
-		return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt, true}, nil
+			"the token is for another database; make one with `flotilla db token %s`", name)
 	}
-	grant := Grant{name, claims.ReadOnly, claims.IssuedAt, claims.ExpiresAt, false}
-	if early := grant.early(time.Now()); early > maxAhead {
-		return Grant{}, Unauthorized.Because("the token is dated %v ahead of this node's clock; "+
-			"set the clocks right, or get one from `flotilla db token %s`",
-			early.Round(time.Second), name)
-	}
-	return grant, nil
+	return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt}, nil
 }
 
 // AuthorizeAdmin checks a token for administration.
@@ -93,12 +73,12 @@ func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 	if token == "" {
 		g.metrics.badTokens.Inc()
 		return auth.Claims{}, Unauthorized.Because(
-			"no token was sent; make one with `flotilla token` and send it as a Bearer token")
+			"no token was sent; make one with %s, and send it as a Bearer token", tokenCommands)
 	}
 	claims, err := g.verifier.Verify(token)
 	if err != nil {
 		g.metrics.badTokens.Inc()
-		return auth.Claims{}, Unauthorized.Because("%v; make a new one with `flotilla token`", err)
+		return auth.Claims{}, Unauthorized.Because("%v; make a new one with %s", err, tokenCommands)
 	}
 	return claims, nil
 }

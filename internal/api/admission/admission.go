@@ -110,18 +110,13 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 		})
 		return
 	}
-	if wait := x.Grant.early(x.start); wait > 0 {
-		name, call := x.Grant.Database, x.call()
-		time.AfterFunc(min(wait, maxAhead), func() { g.router.Submit(name, call, done) })
-		return
-	}
 	g.router.Submit(x.Grant.Database, x.call(), done)
 }
 
 func (x *Exchange) call() database.Call {
 	return database.Call{
 		Kind: x.Kind, Body: x.Body, Key: x.Key,
-		ReadOnly: x.Grant.readOnly, IssuedAt: x.Grant.issuedAt, Bound: x.Grant.bound,
+		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch,
 	}
 }
 
@@ -153,9 +148,8 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 	case database.BadRequest:
 		r.Problem = BadRequest.Because("%s", reply.Message)
 	case database.Unauthorized:
-		r.Problem = Unauthorized.Because("the token has been revoked, or is older than the "+
-			"database, or is dated ahead of its leader's clock; make a new one with `flotilla "+
-			"token`, or, if the clocks may disagree, with `flotilla db token %s`", x.Grant.Database)
+		r.Problem = Unauthorized.Because("the token has been revoked, or is an earlier "+
+			"database's; make a new one with `flotilla db token %s`", x.Grant.Database)
 	default:
 		message := cmp.Or(reply.Message, "the call was applied wholly or not at all; "+
 			"check which, or repeat it with the same Idempotency-Key")

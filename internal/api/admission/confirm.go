@@ -36,7 +36,7 @@ func (c *confirmations) add(grant Grant) {
 // confirm is Confirm before a grant takes from a budget, unless it was confirmed lately. Otherwise
 // a revoked token could fill its database's share with calls that it never finishes sending.
 func (g *Controller) confirm(grant Grant) *Problem {
-	if grant.issuedAt == 0 || time.Now().UnixMicro() < grant.expiresAt && g.confirmed.has(grant) {
+	if grant.epoch == 0 || time.Now().UnixMicro() < grant.expiresAt && g.confirmed.has(grant) {
 		return nil
 	}
 	return g.Confirm(grant)
@@ -46,10 +46,11 @@ func (g *Controller) confirm(grant Grant) *Problem {
 // consent, since every call is checked again.
 func (g *Controller) Confirm(grant Grant) *Problem {
 	switch {
-	case grant.issuedAt == 0:
+	case grant.epoch == 0:
 		return nil
 	case time.Now().UnixMicro() >= grant.expiresAt: // a socket can outlive its token
-		return Unauthorized.Because("the token has expired; make a new one with `flotilla token`")
+		return Unauthorized.Because("the token has expired; make a new one with `flotilla db token %s`",
+			grant.Database)
 	}
 	x := &Exchange{Grant: grant, Kind: database.PipelineV3, Body: []byte(`{"requests":[]}`)}
 	reply := g.await(x)

@@ -35,7 +35,7 @@ const Probe = 250 * time.Millisecond
 // Options say how to reach a cluster.
 type Options struct {
 	URLs        []string
-	Secret      *auth.Secret // signs a token for each database, and one for administration
+	Secret      *auth.Secret // signs an admin token, with which each database gets a token of its own
 	Token       string       // without Secret: an admin token, used for everything
 	TLS         *tls.Config
 	Routing     string
@@ -188,13 +188,20 @@ func (d *Driver) route(f *ledger.Firm) *route {
 	if r, ok := d.routes.Load(f); ok {
 		return r.(*route)
 	}
-	token := d.o.Token
-	if d.o.Secret != nil {
-		// New has signed with this secret, and a token that is wrong fails the audit.
-		token, _ = d.o.Secret.Sign(auth.Claims{Database: f.Name}, tokenLife)
-	}
-	r, _ := d.routes.LoadOrStore(f, &route{head: requestHead(f.Name, token)})
+	r, _ := d.routes.LoadOrStore(f, &route{head: requestHead(f.Name, d.o.Token)})
 	return r.(*route)
+}
+
+// Authorize has the cluster make the token with which a firm's calls are sent, if the driver has the
+// secret. It must precede them.
+func (d *Driver) Authorize(ctx context.Context, f *ledger.Firm) error {
+	if d.o.Secret == nil {
+		return nil
+	}
+	var issued struct{ Token string }
+	err := d.call(ctx, http.MethodPost, databases+f.Name+"/tokens", &issued)
+	d.route(f).head = requestHead(f.Name, issued.Token)
+	return err
 }
 
 // Send implements load.Target.

@@ -3,7 +3,6 @@ package directory
 import (
 	"context"
 	"encoding/json"
-	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -53,16 +52,13 @@ func recordDeletion(name string, group uint64, tombstone *membership.Config,
 
 // end is change for writes that free a name. It also drops the rows that have become too many.
 //
-// The shard keeps their highest cut-off for all new names, so that no old token comes to work again.
-// A cut-off that a wrong clock has put in the future would harm those, so its row waits.
+// The shard keeps their highest epoch for all new names, so that no old token comes to work again.
 func (d *Directory) end(ctx context.Context, name string, writes ...hrana.Statement) (Entry, error) {
-	const surplus = ` FROM databases WHERE state = 0 AND freed <= ` + lastFreed + ` - ?1
-		AND not_before < ?2 AND ` + owned
-	now := time.Now().UnixMicro()
+	const surplus = ` FROM databases WHERE state = 0 AND freed <= ` + lastFreed + ` - ?1 AND ` + owned
 	return d.change(ctx, name, append(writes,
 		hrana.SQL(`UPDATE span SET not_before = max(not_before,
-			(SELECT coalesce(max(not_before), 0)`+surplus+`))`, d.remembered, now),
-		hrana.SQL(`DELETE`+surplus, d.remembered, now),
+			(SELECT coalesce(max(not_before), 0)`+surplus+`))`, d.remembered),
+		hrana.SQL(`DELETE`+surplus, d.remembered),
 		hrana.SQL(`DELETE FROM deletions WHERE number <= `+lastDeletion+` - ? AND `+owned, d.remembered),
 	)...)
 }

@@ -205,7 +205,7 @@ func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint6
 			return proof.RescueFirst
 		}
 		r := route.Route{Group: group, Nodes: claim.Nodes}
-		claim.NotBefore = j.groups.NextCutoff(ctx, e.NotBefore, r.Nodes)
+		claim.NotBefore = j.groups.NextEpoch(e.NotBefore)
 		if j.groups.RaiseCutoff(ctx, r, claim.NotBefore) != nil {
 			return proof.Wait
 		}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -34,20 +33,11 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	if hint, err := j.directory.Get(ctx, name); err == nil && hint.Group == r.Group {
 		r.Nodes = topology.Union(r.Nodes, hint.Nodes)
 	}
-	// The name's next database must refuse this one's tokens, and be known for the later of the two.
-	cutoff := j.groups.NextCutoff(ctx, 0, r.Nodes)
+	var epoch int64       // which the name's next database goes above
 	if tombstone != nil { // a rescued directory may have forgotten a revocation
-		cutoff = max(cutoff, tombstone.Settings.NotBefore)
+		epoch = tombstone.Settings.NotBefore
 	}
-	// Whoever has only come upon a tombstone may be repeating what a rescued directory has forgotten.
-	if v := j.members.View(); tombstone != nil && mark == "" && len(v.Relisting) > 0 {
-		inv := j.groups.Inventory(v, remote.Selection{First: name, Last: name})
-		inv.Follow(ctx, slices.Clone(v.Relisting))
-		if drawn, ok := successorsCutoff(inv, tombstone); ok {
-			cutoff = drawn
-		}
-	}
-	e, err := j.directory.Free(ctx, name, r.Group, tombstone, cutoff, mark)
+	e, err := j.directory.Free(ctx, name, r.Group, tombstone, epoch, mark)
 	if err != nil {
 		return e, err
 	}

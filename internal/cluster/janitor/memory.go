@@ -151,7 +151,7 @@ func (j *Janitor) Recall(ctx context.Context, inv *remote.Inventory, suspects []
 			if _, twice := deleted.LoadOrStore(d.Group, nil); twice {
 				continue
 			}
-			if err := j.buryAgain(ctx, inv, e); err != nil {
+			if err := j.buryAgain(ctx, e); err != nil {
 				return err
 			}
 			j.Log.Warn("recorded a deletion that a rescued directory had forgotten", "database", e.Name)
@@ -188,10 +188,7 @@ func (j *Janitor) buryRevived(ctx context.Context) bool {
 		if deletions[e.Group].Deleted {
 			continue
 		}
-		namesakes := j.groups.Inventory(v, remote.Selection{First: e.Name, Last: e.Name})
-		namesakes.Follow(ctx, slices.Clone(nodes))
-		if _, ok := deletions[e.Group]; !ok || len(namesakes.Copies[e.Group]) == 0 ||
-			j.buryAgain(ctx, namesakes, e) != nil {
+		if _, ok := deletions[e.Group]; !ok || j.buryAgain(ctx, e) != nil {
 			return false
 		}
 		j.Log.Warn("recorded a deletion that the directory had forgotten", "database", e.Name)
@@ -201,28 +198,7 @@ func (j *Janitor) buryRevived(ctx context.Context) bool {
 }
 
 // buryAgain records a deletion that the directory has forgotten.
-func (j *Janitor) buryAgain(ctx context.Context, inv *remote.Inventory, e directory.Entry) error {
-	if cutoff, ok := successorsCutoff(inv, inv.Standing(e.Group, nil).Config); ok {
-		_, err := j.directory.Free(ctx, e.Name, e.Group, nil, cutoff, "")
-		j.Router.Forget(e.Name)
-		return err
-	}
+func (j *Janitor) buryAgain(ctx context.Context, e directory.Entry) error {
 	_, err := j.Bury(ctx, e.Name, route.Route{Group: e.Group, Nodes: e.Nodes}, nil, "")
 	return err
-}
-
-// successorsCutoff returns the cut-off of the next database of a deleted one's name, if that is in
-// service. It is the one that the deletion drew, and a new one would revoke that database's tokens.
-func successorsCutoff(inv *remote.Inventory, deleted *multiraft.Config) (_ int64, found bool) {
-	for group, copies := range inv.Copies {
-		if copies[0].Config.Name != deleted.Name {
-			continue
-		}
-		next := inv.Standing(group, nil)
-		if next.Published() && next.HasMajority() && next.Tombstone() == nil &&
-			next.Config.Settings.NotBefore > deleted.Settings.NotBefore {
-			return next.Config.Settings.NotBefore, true
-		}
-	}
-	return 0, false
 }

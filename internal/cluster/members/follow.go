@@ -62,7 +62,7 @@ func (m *Members) Run(ctx context.Context) error {
 		v := m.View()
 		if v.Version > recorded {
 			// A full disk must not stop the node: an old record only makes a restart ask around.
-			err := m.save(nil)
+			err := m.save()
 			if m.Upkeep.Note("saving the list of nodes", err); err != nil {
 				pause = env.Patience
 			} else {
@@ -93,19 +93,15 @@ func (m *Members) Run(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// save records the view as it is by then, and a time unless that is nil.
-func (m *Members) save(now *record.Time) error {
+// save records the view as it is by then.
+func (m *Members) save() error {
 	m.saving.Lock()
 	defer m.saving.Unlock()
-	if now != nil {
-		m.time = *now
-	}
 	return m.write(m.View().Topology)
 }
 
 func (m *Members) write(t *topology.Topology) error {
-	return record.Write(m.FS,
-		record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t, Time: m.time})
+	return record.Write(m.FS, record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t})
 }
 
 // HonourLosses disowns at this node what has been given up. That fails only if the engine is
@@ -232,5 +228,5 @@ func (m *Members) distrust(_ context.Context, floor int64) (rpc.None, error) {
 	if v == nil {
 		return rpc.None{}, nil // if it restarts before it has joined, it gets the floor from a member
 	}
-	return rpc.None{}, m.save(nil)
+	return rpc.None{}, m.save()
 }

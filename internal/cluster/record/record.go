@@ -25,15 +25,6 @@ type Record struct {
 	Secret string
 	// Topology is nil if the node has no cluster, as far as it knows.
 	Topology *topology.Topology
-	Time     Time
-}
-
-// Time is what a node keeps of its auth.Clock, in Unix microseconds.
-type Time struct {
-	Latest int64 `json:"latest"`
-	Served int64 `json:"served"`
-	// Running says that Latest may have gone on since, as the node did. It has no checksum.
-	Running bool `json:"running,omitempty"`
 }
 
 // Cluster returns the cluster's id, or "".
@@ -51,21 +42,10 @@ type recordJSON struct {
 	Secret   string          `json:"secret_fingerprint,omitempty"`
 	Checksum uint32          `json:"checksum"` // of the node, the secret and the topology
 	Topology json.RawMessage `json:"topology"`
-
-	// These are apart, so that a build which does not know them finds the rest intact.
-	Time         Time   `json:"clock,omitzero"`
-	TimeChecksum uint32 `json:"clock_checksum,omitempty"`
 }
 
 func (r *recordJSON) sum() uint32 {
 	return crc32.Update(crc32.ChecksumIEEE([]byte(r.Node+r.Secret)), crc32.IEEETable, r.Topology)
-}
-
-func (r *recordJSON) timeSum() uint32 {
-	if r.Time == (Time{}) {
-		return 0
-	}
-	return crc32.ChecksumIEEE(fmt.Appendf(nil, "{%d %d}", r.Time.Latest, r.Time.Served))
 }
 
 // Read reads a data directory's record, and refuses the directory of another node. It
@@ -82,7 +62,7 @@ func Read(fsys disk.FS, node string, log *slog.Logger) (Record, error) {
 	var r recordJSON
 	err = json.Unmarshal(b, &r)
 	switch {
-	case err != nil || r.Checksum != r.sum() || r.TimeChecksum != r.timeSum() || r.Node == "":
+	case err != nil || r.Checksum != r.sum() || r.Node == "":
 		log.Warn("the record of the cluster is damaged; asking peers", "file", File)
 		return Record{}, nil
 	case r.Node != node:
@@ -92,15 +72,14 @@ func Read(fsys disk.FS, node string, log *slog.Logger) (Record, error) {
 	if err != nil {
 		return Record{}, fmt.Errorf("%s is intact, but %w: %w", File, disk.ErrUnknownFormat, err)
 	}
-	return Record{r.Node, r.Secret, t, r.Time}, nil
+	return Record{r.Node, r.Secret, t}, nil
 }
 
 // Write is durable when it returns. For the first founder that is the moment of founding:
 // without the sync, a power loss would leave it blank and free to found again.
 func Write(fsys disk.FS, record Record) error {
 	r := recordJSON{Node: record.Node, Secret: record.Secret, Topology: record.Topology.Encode()}
-	r.Time = record.Time
-	r.Checksum, r.TimeChecksum = r.sum(), r.timeSum()
+	r.Checksum = r.sum()
 	b, err := json.Marshal(r)
 	if err != nil {
 		return err

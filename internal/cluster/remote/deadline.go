@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -26,7 +25,7 @@ type deadline struct {
 
 // Deadline returns a deadline that lies some time ahead, as text for a URL.
 func (g *Groups) Deadline(ahead time.Duration) string {
-	return fmt.Sprintf("%d-%d-%d-%s", g.Clock.Wall()/1000+ahead.Milliseconds(),
+	return fmt.Sprintf("%d-%d-%d-%s", g.Wall().Add(ahead).UnixMilli(),
 		(time.Since(g.began) + ahead).Milliseconds(), g.process, g.Self.Name)
 }
 
@@ -45,9 +44,6 @@ func (g *Groups) CheckDeadline(ctx context.Context, text string) error {
 }
 
 func (g *Groups) untilDeadline(ctx context.Context, text string) (left time.Duration, err error) {
-	if wall, err := strconv.ParseInt(text, 10, 64); err == nil { // as older nodes issue them
-		return time.UnixMilli(wall).Sub(time.UnixMicro(g.Clock.Now())), nil
-	}
 	var d deadline
 	var node string
 	_, err = fmt.Sscanf(text, "%d-%d-%d-%s", &d.Wall, &d.Monotonic, &d.Process, &node)
@@ -75,6 +71,6 @@ func (g *Groups) timeLeft(_ context.Context, d deadline) (time.Duration, error) 
 	if d.Process != g.process {
 		return 0, errors.New("it has restarted since")
 	}
-	return min(time.UnixMilli(d.Wall).Sub(time.UnixMicro(g.Clock.Wall())),
+	return min(time.UnixMilli(d.Wall).Sub(g.Wall()),
 		time.Duration(d.Monotonic)*time.Millisecond-time.Since(g.began)), nil
 }

@@ -25,7 +25,6 @@ const (
 	callFound    rpc.Method[Founding, rpc.None]       = "found"
 	callStatus   rpc.Method[uint64, multiraft.Status] = "status"
 	callHoldings rpc.Method[Selection, holdings]      = "holdings"
-	callClock    rpc.Method[rpc.None, clocks]         = "clocks"
 )
 
 // These must reach the group's leader.
@@ -80,9 +79,6 @@ func (g *Groups) Serve(born func(group uint64)) {
 			a.Version, a.Cutoff = v.Version, max(a.Cutoff, v.Floor)
 		}
 		return a, err
-	})
-	callClock.Handle(g.Peers, func(context.Context, rpc.None) (clocks, error) {
-		return g.clocks(), nil
 	})
 	callTimeLeft.Handle(g.Peers, g.timeLeft)
 }

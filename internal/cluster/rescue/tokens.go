@@ -4,17 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 )
-
-// lostRevocations is more than a rescue can have lost. While the clocks are behind a cut-off, each
-// revocation raises it by one, and no value may come back.
-const lostRevocations = 1000
 
 // rescueReplica makes this node's replica the whole of its group, so that no revoked token works at
 // any moment afterwards.
@@ -30,7 +25,7 @@ func (op *Operator) rescueReplica(ctx context.Context, group uint64) error {
 			return err
 		}
 		known := max(e.NotBefore, s.Config.Settings.NotBefore)
-		cutoff = op.groups.NextCutoff(ctx, known+lostRevocations, op.members.View().Mates)
+		cutoff = op.groups.NextEpoch(known)
 		op.Log.Warn("revoking the tokens of a database that is being rescued, since the directory "+
 			"cannot tell which were revoked", "database", s.Config.Name)
 	}
@@ -54,14 +49,12 @@ func (op *Operator) directoryMayHaveForgotten(ctx context.Context) bool {
 // EndedAWait tells an operator of the last time that a disk was given up to end a wait. It is empty if
 // this node knows of none.
 func (op *Operator) EndedAWait() string {
-	floor := op.Clock.Floor()
-	if floor <= 0 {
+	if op.Revocations.Floor() <= 0 {
 		return ""
 	}
-	return fmt.Sprintf("The tokens of all databases were revoked at %s, so that a node could go on "+
-		"without a disk that it waited for. If that node was restored from a copy, any database may "+
-		"have lost its latest writes then, rescued or not, and a deleted one may be back.",
-		time.UnixMicro(floor).UTC().Format(time.RFC3339Nano))
+	return "The tokens of all databases were revoked, so that a node could go on without a disk " +
+		"that it waited for. If that node was restored from a copy, any database may have lost its " +
+		"latest writes then, rescued or not, and a deleted one may be back."
 }
 
 // distrust must precede giving up disks, at any node or in the topology. If a node waits for one of
@@ -82,7 +75,7 @@ func (r *rescue) distrust(ctx context.Context, gone []topology.Identity) error {
 	}
 	r.Log.Warn("revoking the tokens of all databases, since a disk that a node waits for is to be given up",
 		"peer", gone[i].Node)
-	floor := r.groups.NextCutoff(ctx, r.roll.Cutoff+lostRevocations, nodes)
+	floor := r.groups.NextEpoch(r.roll.Cutoff)
 	if err := r.members.Distrust(ctx, nodes, floor); err != nil {
 		return fmt.Errorf("%w: no wait is ended until every node has recorded that all tokens are "+
 			"revoked; try again: %v", outcome.ErrUnknown, err)

@@ -82,37 +82,3 @@ func TestARescueBringsNoDeletedDatabaseBack(t *testing.T) {
 		knownbug.Expect(w.t, "rescued-directory-forgets", broken)
 	})
 }
-
-func TestClocksThatWereAheadSpoilNoTokenAfterARevocation(t *testing.T) {
-	t.Parallel()
-	const year = 365 * 24 * time.Hour
-	for name, fault := range map[string]func(w *world){
-		"one, as it started": func(w *world) {
-			setClocks(year, w.machines[0])
-			w.restart(true)
-		},
-		"two, as they started": func(w *world) {
-			setClocks(year, w.machines[:2]...)
-			w.restart(true)
-		},
-		"one, as it served a token of its date": func(w *world) {
-			setClocks(year, w.machines[0])
-			w.running(w.machines[0]).clock.Admit(time.Now().Add(year).UnixMicro())
-		},
-	} {
-		simulate(t, 1, 5, func(w *world) {
-			w.settle()
-			fault(w)
-			setClocks(0, w.machines...)
-			w.settle()
-			p, db := w.any(), cluster.Ref{Name: "acme"}
-			group := p.create(db.Name)
-			w.eventually("its tokens are revoked", func() error { return p.node.Revoke(p.ctx, db) })
-			var broken error
-			if time.Sleep(time.Hour); p.cutoffOf(group) > time.Now().UnixMicro() {
-				broken = fmt.Errorf("a new token is refused an hour later (%s)", name)
-			}
-			knownbug.Expect(w.t, "fast-clocks-push-revocations-ahead", broken)
-		})
-	}
-}

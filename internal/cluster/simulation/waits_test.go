@@ -85,12 +85,12 @@ func TestARevocationOfAllTokensOutlivesItsRescue(t *testing.T) {
 		if rescued() == nil {
 			t.Fatal("the rescue was not cut short")
 		}
-		floor := w.running(w.machines[0]).clock.Floor()
+		floor := w.running(w.machines[0]).revoked.Floor()
 		w.start(w.machines[4])
 		w.awaitReady(w.add(1))
 		time.Sleep(time.Minute)
 		for _, m := range w.machines {
-			if got := w.running(m).clock.Floor(); got != floor || got <= cutoff {
+			if got := w.running(m).revoked.Floor(); got != floor || got <= cutoff {
 				t.Errorf("%s has the floor %d, not %d, for the cut-off %d", m.name, got, floor, cutoff)
 			}
 		}
@@ -172,7 +172,7 @@ func TestANodeThatHasJustStartedCountsAsWaiting(t *testing.T) {
 		p := w.running(w.machines[0])
 		lost, _ := w.awaitLost()
 		w.locked(func() { p.asksUntil = time.Now().Add(1500 * time.Millisecond) })
-		if must(t, waysToEndAWait["removal"](p, lost)); p.clock.Floor() == 0 {
+		if must(t, waysToEndAWait["removal"](p, lost)); p.revoked.Floor() == 0 {
 			t.Error("the disk is given up, and no token revoked")
 		}
 	})
@@ -211,7 +211,7 @@ func TestTheEndOfAWaitLeavesANameToItsLaterDatabase(t *testing.T) {
 			if must(t, err); db.ID != later || p.write("acme") != database.OK {
 				t.Errorf("with %d replicas left, the later database has lost its name", left)
 			}
-			if epoch, err := p.node.TokenEpoch(p.ctx, "acme"); err != nil || epoch <= p.clock.Floor() {
+			if epoch, err := p.node.TokenEpoch(p.ctx, "acme"); err != nil || epoch <= p.revoked.Floor() {
 				t.Errorf("with %d replicas left, its tokens would open the earlier one: %v", left, err)
 			}
 		})
@@ -248,7 +248,7 @@ func TestNoRescueEndsAWaitBeforeItBegins(t *testing.T) {
 			w.start(down)
 			time.Sleep(10 * time.Second)
 			_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", lost)
-			if must(t, err); w.running(down).clock.Floor() == 0 {
+			if must(t, err); w.running(down).revoked.Floor() == 0 {
 				t.Error("the disk that a node waits for is given up, and no token revoked")
 			}
 			return
@@ -292,7 +292,7 @@ func TestNoRescueEndsTheWaitOfAVolumeThatIsAway(t *testing.T) {
 			w.start(m)
 			time.Sleep(10 * time.Second)
 			var broken error
-			if top = w.topology(); err == nil && top.Disowns(volume) && w.running(m).clock.Floor() == 0 &&
+			if top = w.topology(); err == nil && top.Disowns(volume) && w.running(m).revoked.Floor() == 0 &&
 				!top.Disowns(topology.Identity{Node: m.name, Incarnation: incarnation}) {
 				broken = errors.New("the disk that a volume waits for is given up, and no token revoked")
 			}

@@ -112,7 +112,7 @@ type process struct {
 	ctx     context.Context
 	stop    func()
 	ended   chan struct{}
-	clock   *auth.Clock
+	revoked auth.Revocations
 	node    *cluster.Cluster
 	router  *route.Router
 	mux     *http.ServeMux
@@ -225,8 +225,8 @@ func (w *world) startOne(m *machine) {
 		Name: m.name, HTTP: m.name, DeadAfter: deadAfter, FS: m.fs, Record: saved.Topology,
 		Host: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
 	}
-	p.clock = auth.NewClock(func() int64 { return time.Now().UnixMicro() + m.ahead.Load() })
-	o.Clock, o.Time = p.clock, saved.Time
+	o.Wall = func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load()) * time.Microsecond) }
+	o.Revocations = &p.revoked
 	founders := map[string]string{}
 	for _, f := range w.machines[:w.founders] {
 		founders[f.name], o.Seeds = f.address, append(o.Seeds, f.address)

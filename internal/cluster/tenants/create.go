@@ -211,7 +211,7 @@ func (cr *creation) foundOnce(ctx context.Context) error {
 	}
 	if settings.NotBefore <= cr.entry.NotBefore {
 		// No token that was made before now is for this database.
-		settings.NotBefore = cr.groups.FirstCutoff(ctx, cr.entry.NotBefore, remote.SiteNames(cr.sites))
+		settings.NotBefore = cr.groups.NextEpoch(cr.entry.NotBefore)
 	}
 	cr.entry.NotBefore = settings.NotBefore
 	f := remote.Founding{

@@ -15,11 +15,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// A database's tokens are judged by one number, its cut-off (NotBefore): the moment at which it was
-// created or last had its tokens revoked.
+// A database's tokens are judged by one number, its epoch (NotBefore, and "cutoff" in the API). A
+// token carries it, and is good only while the database has that very one.
 //
 //  1. The group's settings hold it, and the leader checks every call against them.
-//  2. It strictly rises with each creation and revocation, whatever the clocks say.
+//  2. It strictly rises with each creation and revocation, by a random step: see [auth.NextEpoch].
 //  3. The directory has it before the group does. So the directory's is never the lower, unless the
 //     directory was itself rescued.
 //  4. A rescued replica may have missed a revocation. It takes the directory's cut-off in the same
@@ -76,7 +76,7 @@ func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
 	// A caller that leaves must not part the directory from the group.
 	raising, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*env.Patience)
 	defer cancel()
-	next := t.groups.NextCutoff(raising, max(old, db.Cutoff), r.Nodes)
+	next := t.groups.NextEpoch(old)
 	e, err := t.directory.Revoke(raising, name, r.Group, db.Cutoff, next)
 	if err != nil {
 		return err

@@ -105,7 +105,8 @@ for (const scheme of ["http", "ws"]) {
       const reader = connect(t, { ...config, authToken });
       await reader.execute("SELECT * FROM entries");
       await assert.rejects(reader.batch(posting("b"), "deferred"));
-      const stranger = connect(t, { ...config, authToken: await cluster.token("another") });
+      const another = await cluster.createDatabase();
+      const stranger = connect(t, { ...config, authToken: another.authToken });
       await assert.rejects(stranger.execute("SELECT 1"), /FORBIDDEN/);
       assert.equal(await value("SELECT count(*) FROM entries"), 0);
     });
@@ -113,7 +114,7 @@ for (const scheme of ["http", "ws"]) {
     test("a database is not created by using it", async (t) => {
       const { config } = await open(t);
       const url = config.url.replace(config.name, "missing");
-      const db = connect(t, { url, authToken: await cluster.token("missing") });
+      const db = connect(t, { url, authToken: process.env.FLOTILLA_TOKEN });
       await assert.rejects(db.execute("SELECT 1"), { code: "NOT_FOUND" });
     });
 
