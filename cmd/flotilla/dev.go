@@ -53,6 +53,7 @@ func runDev(ctx context.Context, o local.Options, demo bool, w io.Writer) (err e
 		}
 		defer os.RemoveAll(o.Dir)
 	}
+	o.Args = append(o.Args, allowPartialBuild(w)...)
 	o.OnCrash = func(err error) { fmt.Fprintln(w, err) }
 	nodes, err := startNodes(ctx, o, w)
 	if err != nil {

@@ -66,7 +66,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 	}
 	root.AddCommand(
 		// Running nodes.
-		newServeCommand(),
+		refusingPartialBuild(newServeCommand()),
 		newDevCommand(),
 		newBenchCommand(),
 		newSalvageCommand(),

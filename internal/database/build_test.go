@@ -24,3 +24,11 @@ func needModulesOf(tb testing.TB, statements ...string) {
 		}
 	}
 }
+
+func TestDBStatSaysHowLargeATableIs(t *testing.T) {
+	h := withTable(t, Options{})
+	if c := h.client(); c.read(c.send("SELECT sqlite_compileoption_used('ENABLE_DBSTAT_VTAB')")) != "1" {
+		t.Skip("this build lacks dbstat")
+	}
+	h.expect("1", "SELECT count(*) FROM dbstat WHERE name = 't'")
+}

@@ -14,7 +14,7 @@ import (
 
 func TestHarmlessPartsOfSQLiteWork(t *testing.T) {
 	h := withTable(t, Options{})
-	for _, sql := range []string{"PRAGMA case_sensitive_like = ON", "SELECT 1 FROM dbstat LIMIT 0"} {
+	for _, sql := range []string{"PRAGMA case_sensitive_like = ON"} {
 		c := h.client()
 		var broken error
 		if got := c.read(c.send(sql)); got != "ok" {
