@@ -61,6 +61,7 @@ Exit codes: 0 all of the job was done, 1 failure, 2 bad usage, 3 some databases 
 risk, 4 the cluster could not be reached or could not answer, 130 interrupted. After 4 and 130, a
 change that was under way may have been made. 'flotilla serve --help' has a node's own codes.`,
 		Example:       "  flotilla dev --demo",
+		Version:       describeBuild(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -70,6 +71,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 		newDevCommand(),
 		newBenchCommand(),
 		newSalvageCommand(),
+		newVersionCommand(),
 
 		// Talking to a cluster.
 		newDBCommand(),

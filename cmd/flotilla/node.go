@@ -35,9 +35,10 @@ func nodeList(r *remote) *cobra.Command {
 			if r.json {
 				return printJSON(r.out, map[string]any{"nodes": nodes})
 			}
-			t := newTable(r.out, "NAME", "STATE", "CELL", "ZONE", "REPLICAS", "LEADERS", "HTTP")
+			t := newTable(r.out, "NAME", "STATE", "CELL", "ZONE", "REPLICAS", "LEADERS", "HTTP", "VERSION")
 			for _, n := range nodes {
-				t.add(n.Name, n.State, n.Cell, cmp.Or(n.Zone, "-"), n.Replicas, n.Leaders, n.HTTP)
+				t.add(n.Name, n.State, n.Cell, cmp.Or(n.Zone, "-"), n.Replicas, n.Leaders, n.HTTP,
+					cmp.Or(n.Version, "-"))
 			}
 			return t.flush()
 		}),

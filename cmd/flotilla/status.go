@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -95,6 +96,7 @@ func (s status) print(w io.Writer) error {
 	}
 	fmt.Fprintf(w, "%s\n%s on %s, %s requests/s, p99 %.1f ms.\n", s.headline(),
 		databases, plural(len(s.Nodes), "node"), formatCount(s.Rate), s.P99)
+	s.printVersions(w)
 	s.printWork(w)
 	printFindings(w, "Problem", s.Problems)
 	printFindings(w, "Warning", s.Warnings)
@@ -120,6 +122,22 @@ func (s status) print(w io.Writer) error {
 		t.add(d.Name, formatCount(d.Rate), d.Leader, formatBytes(d.Size))
 	}
 	return t.flush()
+}
+
+// printVersions names the cluster's version and the builds of the nodes that are up.
+func (s status) printVersions(w io.Writer) {
+	var builds []string
+	upgradable := true
+	for _, n := range s.Nodes {
+		if n.Version != "" && !slices.Contains(builds, n.Version) {
+			builds = append(builds, n.Version)
+		}
+		upgradable = upgradable && n.Reads.Newest > s.ClusterVersion
+	}
+	fmt.Fprintf(w, "Cluster version %d, on Flotilla %s.\n", s.ClusterVersion, strings.Join(builds, " and "))
+	if upgradable {
+		fmt.Fprintln(w, "Every node reads a newer version. 'flotilla cluster upgrade' raises it, for good.")
+	}
 }
 
 // printWork prints a line for each thing that is going on in the background.

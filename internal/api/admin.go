@@ -51,6 +51,7 @@ type Cluster interface {
 
 	Init(ctx context.Context) (cluster.Founded, error)
 	Joined() error
+	Upgrade(ctx context.Context) (cluster.Upgraded, error)
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
 	Cells() ([]cluster.Cell, error)
@@ -85,7 +86,8 @@ func (a admin) endpoints() map[string]Endpoint {
 		"GET /v1/set-aside":                a.setAside,
 		"DELETE /v1/set-aside/{node}/{id}": a.purge,
 
-		"POST /v1/cluster/init": wholeCluster(a.cluster.Init),
+		"POST /v1/cluster/init":    wholeCluster(a.cluster.Init),
+		"POST /v1/cluster/upgrade": a.inTime(wholeCluster(a.cluster.Upgrade)),
 
 		"GET /v1/cells":                 a.cells,
 		"GET /v1/nodes":                 a.nodes,

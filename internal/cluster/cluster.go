@@ -236,6 +236,9 @@ func (c *Cluster) Ready() bool {
 // Init is [bootstrap.Bootstrap.Init].
 func (c *Cluster) Init(ctx context.Context) (Founded, error) { return c.bootstrap.Init(ctx) }
 
+// Upgrade is [members.Members.Upgrade].
+func (c *Cluster) Upgrade(ctx context.Context) (Upgraded, error) { return c.members.Upgrade(ctx) }
+
 // Joined says what the node waits for, until it has been a working member.
 func (c *Cluster) Joined() error { return c.members.Check() }
 

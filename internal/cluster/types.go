@@ -20,7 +20,8 @@ type (
 	Replica       = tenants.Replica
 	Verification  = tenants.Verification
 
-	Founded = bootstrap.Founded
+	Founded  = bootstrap.Founded
+	Upgraded = members.Upgraded
 
 	Node         = status.Node
 	Cell         = status.Cell

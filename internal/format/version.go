@@ -5,6 +5,7 @@ import "fmt"
 // Version is a cluster's version: it says which formats its nodes may write and send. It is
 // replicated, never falls, and rises only when an operator asks and every node can read it. So
 // nodes of two builds can run side by side, and until then the older build can be put back.
+// Allows, in package topology, is the test for it.
 type Version int
 
 // Each version says what it allows that the one before did not.

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/logging"
 	"github.com/flotilla-db/flotilla/internal/machine"
 )
@@ -19,6 +20,10 @@ func newRegistry(fs *disk.Counted) *prometheus.Registry {
 	registry.MustRegister(
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		collectors.NewGoCollector(),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "flotilla_build_info", Help: "Always 1. Its labels name the build, and the cluster versions that it reads.",
+			ConstLabels: prometheus.Labels{"version": format.Build(), "reads": format.Readable().String()},
+		}, func() float64 { return 1 }),
 		counter("flotilla_disk_syncs_total", "Syncs of any file or directory.", fs.Syncs),
 		counter("flotilla_disk_written_bytes_total", "Bytes written to any file.", fs.BytesWritten),
 		counter("flotilla_log_lines_dropped_total", "Log lines that nothing read.", logging.Dropped),

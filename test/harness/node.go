@@ -18,6 +18,8 @@ import (
 type Node struct {
 	// Flags are added to its command line at the next start.
 	Flags []string
+	// Binary, unless empty, is another build to start it with.
+	Binary string
 	// Stderr, if set, takes its log from the next start on, and Log then lacks that.
 	Stderr *os.File
 
@@ -93,6 +95,7 @@ func (n *Node) Start() {
 	defer log.Close()
 	fmt.Fprintf(log, "---- started at %s\n", time.Now().Format(time.StampMilli))
 	p := &process{cmd: Command(c.t, append(n.args, n.Flags...)...), done: make(chan struct{})}
+	p.cmd.Path = cmp.Or(n.Binary, p.cmd.Path)
 	p.cmd.Stdout, p.cmd.Stderr = log, cmp.Or(n.Stderr, log)
 	closeProxy := func() {}
 	if c.options.Proxy {

@@ -22,6 +22,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 )
@@ -81,6 +82,7 @@ func (b *Bootstrap) PeerDown() { b.mateDown.Ring() }
 type greeting struct {
 	Node        topology.Node
 	Incarnation uint64
+	Reads       format.Range
 	Founders    map[string]string
 	Cluster     string // empty while it has none
 	Version     uint64
@@ -95,6 +97,7 @@ type greeting struct {
 
 func (b *Bootstrap) greeting() greeting {
 	g := greeting{Node: b.Self, Incarnation: b.Host.Incarnation(), Founders: b.founders}
+	g.Reads = format.Readable()
 	if v := b.members.View(); v != nil {
 		g.Cluster, g.Version, g.Serving = v.Cluster, v.Version, b.members.Served()
 	} else {
@@ -194,7 +197,7 @@ func (b *Bootstrap) Run(ctx context.Context) error {
 			"replicas", v.Replicas)
 	}
 	b.Log.Info("member of the cluster", "cluster", v.Cluster, "cell", v.Self.Cell,
-		"nodes", len(v.Members()))
+		"nodes", len(v.Members()), "cluster_version", v.ClusterVersion)
 	return nil
 }
 

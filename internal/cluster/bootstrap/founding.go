@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -191,7 +192,10 @@ func (b *Bootstrap) found(ctx context.Context, byName map[string]greeting) (*top
 	}
 	b.Log.Info("founding a cluster", "founders", len(nodes))
 	t := topology.New(rand.Text(), nodes)
-	t.Founding = b.Self.Init
+	t.Founding, t.ClusterVersion = b.Self.Init, format.Readable().Newest
+	for _, g := range byName {
+		t.ClusterVersion = min(t.ClusterVersion, g.Reads.Newest)
+	}
 	t.Lay(remote.NewID)
 
 	cells := map[int][]*placement.Node{}

@@ -24,7 +24,7 @@ func (m *Members) ReadRoot(ctx context.Context) (version uint64, err error) {
 	}
 	row := results[0].Rows[0]
 	if row[1].Type == hrana.Text {
-		t, err := topology.Decode(row[1].Bytes)
+		t, err := m.decode(row[1].Bytes)
 		if err != nil {
 			return 0, err
 		}

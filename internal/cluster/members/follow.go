@@ -48,6 +48,9 @@ func (m *Members) Run(ctx context.Context) error {
 	var honoured []topology.Identity
 	for pause := work.Forever; m.wake.Wait(ctx, pause); {
 		pause = work.Forever
+		if err := m.unreadable.Load(); err != nil {
+			return *err
+		}
 		if m.View() == nil {
 			continue
 		}
@@ -162,7 +165,7 @@ func (m *Members) Pull(ctx context.Context, node string) {
 	if err != nil {
 		return // the next exchange offers it again
 	}
-	t, err := topology.Decode(encoded)
+	t, err := m.decode(encoded)
 	if err != nil {
 		m.Log.Error("cannot use a peer's topology", "peer", node, "error", err)
 		return

@@ -9,6 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // listed reports whether t has n with its present addresses, zone and --init.
@@ -40,6 +41,8 @@ type joining struct {
 	// Succeeds is the Joined of the removed node whose name it takes. A request that arrives late
 	// lacks that of its own sender, and so cannot undo the sender's removal.
 	Succeeds *int
+	// Reads is the versions that it reads.
+	Reads format.Range
 }
 
 // Join asks a member to list this node as it is now, and returns a topology that does.
@@ -60,11 +63,12 @@ func (m *Members) Join(ctx context.Context, member string) (*topology.Topology, 
 func (m *Members) join(ctx context.Context, member string, q joining) (*topology.Topology, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*env.Patience)
 	defer cancel()
+	q.Reads = format.Readable()
 	encoded, err := callJoin.Call(ctx, m.Peers, member, q)
 	if err != nil {
 		return nil, fmt.Errorf("joining: %w", err)
 	}
-	return topology.Decode(encoded)
+	return m.decode(encoded)
 }
 
 // admit lists a node that asks to join, and returns the topology. A member that lost its disk is
@@ -89,7 +93,7 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 	}
 	err := m.Amend(ctx, func(t *topology.Topology) error {
 		old := t.Node(n.Name)
-		if old == nil && q.Moved || old != nil && old.State == topology.Removed &&
+		if !q.Reads.Has(t.ClusterVersion) || old == nil && q.Moved || old != nil && old.State == topology.Removed &&
 			(q.Succeeds == nil || *q.Succeeds != old.Joined) {
 			return nil // the answer tells it so
 		}
@@ -98,7 +102,8 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 		}
 		return nil
 	})
-	if err == nil && !member && !q.Moved && !m.View().GivenUp(n.Name) {
+	if err == nil && !member && !q.Moved && q.Reads.Has(m.View().ClusterVersion) &&
+		!m.View().GivenUp(n.Name) {
 		m.Log.Info("a node joined", "peer", n.Name, "cell", m.View().Node(n.Name).Cell)
 	}
 	return m.View().encoded, err

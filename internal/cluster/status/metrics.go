@@ -30,6 +30,8 @@ var (
 	findingsDesc = prometheus.NewDesc("flotilla_status_findings",
 		"How many databases or nodes each of its problems and warnings concerns.",
 		[]string{"kind"}, nil)
+	versionDesc = prometheus.NewDesc("flotilla_cluster_version",
+		"The cluster's version, as this node knows it.", nil, nil)
 	upkeepDesc = prometheus.NewDesc("flotilla_cluster_upkeep_failures",
 		"Kinds of work on the cluster that keep failing at this node.", nil, nil)
 )
@@ -53,6 +55,7 @@ func (*statusCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- levelDesc
 	out <- findingsDesc
 	out <- upkeepDesc
+	out <- versionDesc
 }
 
 func (s *statusCollector) Collect(out chan<- prometheus.Metric) {
@@ -61,6 +64,9 @@ func (s *statusCollector) Collect(out chan<- prometheus.Metric) {
 	}
 	st := s.status
 	gauge(upkeepDesc, len(st.Upkeep.Failures()))
+	if v := st.members.View(); v != nil {
+		gauge(versionDesc, int(v.ClusterVersion))
+	}
 	if !st.members.Served() || !slices.Contains(st.members.View().Root.Nodes, st.Self.Name) {
 		return
 	}

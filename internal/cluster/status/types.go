@@ -3,6 +3,7 @@ package status
 import (
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/survey"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // The states of a [Node].
@@ -24,6 +25,10 @@ type Node struct {
 	Peer     string `json:"peer"`
 	Replicas int    `json:"replicas"`
 	Leaders  int    `json:"leaders"`
+	// Version names its build, and Reads has the cluster versions at which that can serve. Both are
+	// left out while it is down.
+	Version string       `json:"version,omitempty"`
+	Reads   format.Range `json:"reads,omitzero"`
 	// Joined tells it from other nodes that have had its name.
 	Joined int `json:"-"`
 }
@@ -31,9 +36,10 @@ type Node struct {
 // Overview is the whole cluster at a glance. Its figures are sums over the nodes, except that P99
 // and RecoverySeconds are those of the worst node.
 type Overview struct {
-	Cluster string `json:"cluster"`
-	Cells   int    `json:"cells"`
-	Shards  int    `json:"shards"`
+	Cluster        string         `json:"cluster"`
+	ClusterVersion format.Version `json:"cluster_version"`
+	Cells          int            `json:"cells"`
+	Shards         int            `json:"shards"`
 	health.Verdict
 
 	// These count tenants' databases, each once.

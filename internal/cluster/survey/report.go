@@ -8,6 +8,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/traffic"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -15,6 +16,8 @@ import (
 type Report struct {
 	Node        string
 	Incarnation uint64
+	Build       string
+	Reads       format.Range
 	Version     uint64   // of its topology
 	Down        []string // the cell mates that it does not hear
 	Stopping    bool
@@ -100,7 +103,7 @@ func (sv *Survey) report(detail *account.Question) *Report {
 	r := &Report{
 		Node: sv.Self.Name, Incarnation: sv.Host.Incarnation(), Stopping: sv.members.Stopping(),
 		Stats: sv.Host.Stats(), Census: sv.census.Load(), Rates: sv.traffic.Rates(),
-		Failures: sv.Upkeep.Failures(),
+		Failures: sv.Upkeep.Failures(), Build: format.Build(), Reads: format.Readable(),
 	}
 	r.Replicas, r.Leaders = r.Stats.Replicas, r.Stats.Leaders
 	sv.members.NoteEmpty(r.Stats.Replicas+r.Stats.SetAside == 0)

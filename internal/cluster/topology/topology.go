@@ -23,6 +23,8 @@ type Topology struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
 	Version uint64 `json:"version"`
+	// ClusterVersion says which formats the nodes may write. It only rises.
+	ClusterVersion format.Version `json:"cluster_version"`
 	// Replicas is how many copies every tenant has: three, or fewer in a cluster for trials.
 	Replicas int     `json:"replicas"`
 	Nodes    []Node  `json:"nodes"`  // sorted by name
@@ -97,6 +99,7 @@ type System struct {
 func New(cluster string, founders []Node) *Topology {
 	t := &Topology{
 		Format: format.Topology, Cluster: cluster, Version: 1, Replicas: min(3, len(founders)),
+		ClusterVersion: format.First,
 	}
 	for _, n := range founders {
 		t.add(n)
@@ -112,12 +115,16 @@ func (t *Topology) Encode() []byte {
 
 // Decode reads a document and checks all that the other methods rely on.
 func Decode(b []byte) (*Topology, error) {
-	t := new(Topology)
+	t := &Topology{ClusterVersion: format.First} // the documents of commit d1d15c9 have none
 	if err := json.Unmarshal(b, t); err != nil {
 		return nil, fmt.Errorf("reading the topology: %w", err)
 	}
 	if t.Format != format.Topology {
 		return nil, fmt.Errorf("%w: %d", ErrFormat, t.Format)
+	}
+	if reads := format.Readable(); !reads.Has(t.ClusterVersion) {
+		return nil, fmt.Errorf("%w: the cluster is at version %d, and this build reads %v. "+
+			"Start the node with a build for which 'flotilla version' lists %[2]d", ErrFormat, t.ClusterVersion, reads)
 	}
 	end := uint64(0)
 	for _, s := range t.Shards {
@@ -137,6 +144,9 @@ func Decode(b []byte) (*Topology, error) {
 
 // ErrFormat reports a document written by a version of Flotilla that this one does not know.
 var ErrFormat = errors.New("unknown topology format")
+
+// Allows reports whether every node reads what a version has brought, so that it may be written.
+func (t *Topology) Allows(v format.Version) bool { return t.ClusterVersion >= v }
 
 // Clone returns a copy that may be edited. Lists of nodes in it are replaced, never modified.
 func (t *Topology) Clone() *Topology {
