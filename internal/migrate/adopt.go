@@ -54,10 +54,11 @@ type Mark struct {
 // Marks returns those of the migrations in force, followed by those of the other files.
 func (l Listing) Marks(files []Migration) (marks []Mark) {
 	for _, s := range l.Migrations {
-		if i := slices.IndexFunc(files, func(m Migration) bool { return m.Name == s.Name }); i < 0 {
+		i := slices.IndexFunc(files, func(m Migration) bool { return m.Name == s.Name })
+		if i < 0 || l.Has(files[i]) {
 			marks = append(marks, Mark{s.Name, s.Checksum})
 		} else {
-			marks = append(marks, Mark{s.Name, files[i].checksum()}) // which may be a correction
+			marks = append(marks, Mark{s.Name, files[i].checksum()}) // a correction
 		}
 	}
 	for _, file := range files {

@@ -36,6 +36,7 @@ var (
 	dbmateMarker = regexp.MustCompile(`(?i)^--\s*migrate\s*:\s*(up|down)(\s.*)?$`)
 	outsideOne   = regexp.MustCompile(`(?i)\b(notransaction|transaction:false)\b`)
 	breakpoint   = regexp.MustCompile(`--> statement-breakpoint\s*$`)
+	swallowed    = regexp.MustCompile(`(^|[\r;])\s*--[^\r]*\r\s*\S`)
 	// The undo halves of Play, MyBatis, tern and several Node.js runners, whose files are refused.
 	otherDown = regexp.MustCompile(`(?i)^(--|#)[-\s]*` +
 		`(down( migration)?|!downs|//\s*@undo|create above / drop below)[-\s]*$`)
@@ -112,6 +113,10 @@ func readUpward(sql string) (upward, error) {
 }
 
 func (r *lineReader) read(line string, number int) error {
+	if swallowed.MatchString(line) {
+		return errors.New("a comment would swallow the lines after it, which end in CR alone; " +
+			"save the file with LF or CRLF")
+	}
 	m, err := markerOf(line)
 	r.byTool = r.byTool || m != noMarker
 	switch m {

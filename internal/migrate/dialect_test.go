@@ -38,6 +38,7 @@ func TestOnlyTheUpwardHalfRuns(t *testing.T) {
 		"-- +goose Up\n-- +goose ENVSUB ON\nSELECT '${A}';\n":            "line 3: goose would put",
 		"-- +goose Up\n" + up + "-- +goose Dwon\n" + down:                "line 3: \"-- +goose Dwon\" is no",
 		up + "-- +goose Down\n" + down:                                   "line 2: SQL stands ahead",
+		"-- migrate:up\rSELECT 'up';\r":                                  "end in CR alone",
 		"-- migrate:down\n" + down:                                       "no mark for the other",
 		"-- +goose Up\nBEGIN;\n" + up + "COMMIT;\n":                      "cannot hold BEGIN",
 		"-- migrate:up transaction:false\nBEGIN;\n" + up:                 "does not commit",

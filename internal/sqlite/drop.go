@@ -76,22 +76,20 @@ func (c *Conn) noteCreation(sql string) error {
 	return err
 }
 
-// hasCopy reports whether a later table has as many rows as this one, and most of its columns.
+// hasCopy reports whether a later table may be a copy of this one.
 func (c *Conn) hasCopy(table string) (found bool, _ error) {
 	var later []string
 	err := c.privileged("SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND rootpage > 0 "+
 		"AND rowid > (SELECT rowid FROM sqlite_schema"+thatTable+")",
 		func(row *Stmt) { later = append(later, row.text(0)) }, table)
 	for i := 0; err == nil && !found && i < len(later); i++ {
-		if found, err = c.resembles(later[i], table); found {
-			found, err = c.exists(fmt.Sprintf("SELECT 1 WHERE (SELECT count(*) FROM main.%s) = "+
-				"(SELECT count(*) FROM main.%s)", quoted(later[i]), quoted(table)))
-		}
+		found, err = c.resembles(later[i], table)
 	}
 	return found, err
 }
 
-// resembles reports whether other has most of a table's columns, and is not simply its child.
+// resembles reports whether other has all of a table's several columns, or most of its columns and as
+// many rows. A mere child does not count.
 func (c *Conn) resembles(other, table string) (bool, error) {
 	ours, err1 := c.columns(table)
 	theirs, err2 := c.columns(other)
@@ -99,12 +97,18 @@ func (c *Conn) resembles(other, table string) (bool, error) {
 	isOurs := func(name string) bool {
 		return slices.ContainsFunc(ours, func(c column) bool { return sameName(c.name, name) })
 	}
-	shared := slices.DeleteFunc(theirs, func(c column) bool { return !isOurs(c.name) })
+	shared := len(slices.DeleteFunc(theirs, func(c column) bool { return !isOurs(c.name) }))
 	isChild := slices.ContainsFunc(keys, func(k foreignKey) bool {
 		return sameName(k.parent, table) && (!isOurs(k.column) || len(ours) == 1)
 	})
-	err := cmp.Or(err1, err2, err3)
-	return err == nil && 2*len(shared) > len(ours) && !isChild, err
+	switch err := cmp.Or(err1, err2, err3); {
+	case err != nil || isChild || 2*shared <= len(ours):
+		return false, err
+	case shared == len(ours) && shared > 1:
+		return true, nil
+	}
+	return c.exists(fmt.Sprintf("SELECT 1 WHERE (SELECT count(*) FROM main.%s) = "+
+		"(SELECT count(*) FROM main.%s)", quoted(other), quoted(table)))
 }
 
 // wouldCascade has advice that needs no stream, since some clients keep none between calls.

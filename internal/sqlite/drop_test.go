@@ -49,6 +49,8 @@ func TestNoRebuildReachesTheChildren(t *testing.T) {
 
 			on + "ALTER TABLE p RENAME TO old; CREATE TABLE p(id); DROP TABLE old": refused,
 
+			on + copies + "INSERT INTO x VALUES (2, 'b', 0) |" + on + swaps: refused,
+
 			off + "BEGIN;" + differs + swaps + "COMMIT": "",
 			named(differs + "|" + on + swaps):           "",
 			named(off + on + differs + swaps):           "",
