@@ -109,7 +109,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [With one node dead, a disk that had no free block makes restarted nodes wait](bug-full-disk-leaves-no-witness.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
 - [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
-- [An import misses damage in some full-text tables](bug-import-misses-damage-in-some-full-text-tables.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [A log that can be neither checkpointed nor spilled grows past its limit](bug-log-that-cannot-be-freed-keeps-growing.md)
@@ -300,6 +299,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [Idle connections shut newcomers out](bug-idle-connections-shut-newcomers-out.md)
 - [An import gave up on an index that was very slow to check](bug-import-gives-up-on-slow-expressions.md)
 - [An import did not check an index whose name the schema spells in two cases](bug-import-misses-an-index-named-in-another-case.md)
+- [An import missed damage in some full-text tables](bug-import-misses-damage-in-some-full-text-tables.md)
 - [An import did not notice damage under some indexes](bug-import-misses-damage-in-some-indexes.md)
 - [An import refused, or kept, index entries that another SQLite had computed otherwise](bug-import-of-another-sqlites-index.md)
 - [An import took a file whose virtual table was too damaged to open](bug-import-takes-a-virtual-table-that-does-not-open.md)

@@ -1,6 +1,6 @@
-# An import misses damage in some full-text tables
+# An import missed damage in some full-text tables
 
-Status: open
+Status: fixed
 
 **Found by.** Two testers of the fix for [virtual tables that do not open](bug-import-takes-a-virtual-table-that-does-not-open.md).
 
@@ -12,7 +12,7 @@ Status: open
 | FTS4 with `matchinfo=fts3` or `languageid=l` | a letter of a word in the index | missed the row | refused |
 | FTS5 with `detail=none` | a letter of `detail`, or of `fts5` | failed | refused |
 | Plain FTS5, in a file of 1.2 GB | a length in the index | got `SQLITE_NOMEM` | refused |
-| FTS5 with `content=''` or `content=t` | a letter of a word in the index | missed the row | **taken** |
+| FTS5 with `content=''` or `content=t` | a letter of a word in the index | missed the row | refused, in an export |
 
 **Cause.** The import had a virtual table check itself only if all its options were among a few. And a wrong length makes the check run out of memory, as a sound table can:
 the two were told apart by rebuilding the index, which had to fit in 512 MiB.
@@ -24,7 +24,9 @@ An unknown option is damage, and so is an unknown module that is one byte from a
 No export was refused among 90,000 random histories, with wrong `'delete'` commands, repeated row ids, changed languages and lost content. Of 6,000 that SQLite 3.40 ran, one was:
 a plain FTS5 table with the trigram tokenizer, of a kind that was checked before too.
 
-**What remains,** with nothing left to try:
+**The rest** was wider than filed: a changed digit in an ordinary row imported too. Every export now has [a checksum](export-checksum.md).
+
+**In a file from elsewhere,** which has none, no check can find:
 
 - In a table with `content=` or `compress=`, damage that leaves a well-formed index, such as another word or row id. Ordinary SQL can make that same index, and its export must import.
   To rebuild it would change what a sound table finds if it indexes only some of its content. Of 5,000 random damages to such a table, 114 to 139 passed and changed a search.
@@ -35,7 +37,7 @@ The pages and rows that hold a virtual table's data are always checked.
 
 **Cost.** An import reads every full-text index. A file with a table of FTS2, or with an option that only a later SQLite knows, imports only once that table is dropped.
 
-**Remedy.** `INSERT INTO v(v) VALUES ('rebuild')` mends the index of a table that opens and has content. An export's manifest has a checksum for each file.
+**Remedy.** `INSERT INTO v(v) VALUES ('rebuild')` mends the index of a table that opens and has content.
 
-**Test.** `sqlite.TestAnImportFindsAChangedWordInAnIndexWithoutItsOwnContent`. For what was mended, `TestAnImportFindsDamageInEveryFullTextTable` and
+**Test.** `sqlite.TestAnImportFindsAChangedWordInAnIndexWithoutItsOwnContent` and `cli.TestEveryExportCarriesAChecksum`. For what was mended, `TestAnImportFindsDamageInEveryFullTextTable` and
 `TestAFullTextIndexThatSQLHasPartedFromItsContentImports`.

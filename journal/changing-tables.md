@@ -1,7 +1,7 @@
 # Changing a table
 
 libSQL's `ALTER COLUMN` edits the table's definition in place, and then converts and checks its rows.
-`DROP TABLE` changes another table's rows only if its own stream has turned foreign keys on.
+`DROP TABLE` changes another table's rows only if its own stream has asked for that, and it cannot be part of a rebuild.
 Our own tables are named `libsql_flotilla_*`, which drizzle-kit leaves alone.
 
 ## The rows that were lost
@@ -31,6 +31,26 @@ keeps its rows. Any Hrana server that has foreign keys on would do as we did.
 
 What no server can mend: the seven calls are not a transaction, so a row written between the copy and the drop
 is lost. The client guide says to use `"turso"`, which sends one batch.
+
+## The PRAGMA that was no choice
+
+At first any `PRAGMA foreign_keys` on a stream lifted the guard. We had guessed that `ON` means "cascade", but tools send it to put the default back.
+Knex 3.3.0 emptied a child table with two migrations: the first sent `OFF` and `ON`, and the second rebuilt inside a transaction, where `OFF` does nothing.
+The second half of a split file of drizzle-kit's starts with `ON`, and lost 202 postings of 202.
+
+| Option | Outcome |
+|---|---|
+| Know more names, such as `_knex_temp_alter123` | The next tool has another |
+| Never cascade | The simplest rule, but `ON` and then `DROP` is documented to |
+| Decide at the commit, by whether the name is taken again | Exact, but many rebuilds are in no transaction |
+| Drop without foreign keys wherever a copy seems to exist | A wrong guess leaves orphans in silence. Refusing on a wrong guess costs a `DELETE` |
+| **Cascade only after an `ON` that changed nothing, with no table made since, and no copy in sight** | Chosen. Every rebuild makes a table before it drops one |
+
+A table that is made while no child has rows does not count, so a script that sets up its own tables still works. A copy is a later table with all of the columns, or with most
+of them and as many rows. That covers a client that opens each stream with `ON`. It misses a copy that differs more, or is a child itself, if an `ON` comes between it and the drop.
+`flotilla migrate` [reads the whole file](migration-tools.md), and need not guess.
+
+The error used to advise the PRAGMA alone, which the native client forgets between calls. It now names three ways that need no stream, and `knex.test.js` follows each.
 
 ## ALTER COLUMN
 

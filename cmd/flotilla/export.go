@@ -23,7 +23,8 @@ func dbExport(r *remote) *cobra.Command {
 		Use:   "export (NAME [FILE] | --all DIR)",
 		Short: "Copy databases out to plain SQLite files",
 		Long: `Writes a consistent snapshot of a database, without stopping its writes.
-FILE defaults to NAME.db, and must not exist; - is standard output.
+FILE defaults to NAME.db, and must not exist; - is standard output. The file ends in a checksum,
+which SQLite ignores and an import checks.
 
 With --all, each database becomes DIR/NAME.db, a snapshot of its own moment. DIR/MANIFEST.jsonl
 gets their checksums, and at last a mark that the export is complete. Until then, the same command

@@ -3,10 +3,11 @@ package sqlite
 import (
 	"bytes"
 	"errors"
+	"io"
 	"testing"
 	"time"
 
-	"github.com/flotilla-db/flotilla/test/knownbug"
+	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
 // A file may need a module or a tokenizer of its application's.
@@ -151,13 +152,17 @@ func TestAFullTextIndexThatSQLHasPartedFromItsContentImports(t *testing.T) {
 	}
 }
 
+// Ordinary SQL can make the very same index, so only the export's checksum shows the damage.
 func TestAnImportFindsAChangedWordInAnIndexWithoutItsOwnContent(t *testing.T) {
-	const word = "UPDATE v_data SET block = CAST(replace(block, 'x', 'y') AS BLOB) WHERE id > 10"
-	var broken error
-	if sound, damaged := damagedFullText(t, "fts5(a, content='')", "'x'", word, "", ""); sound != nil {
-		t.Fatal(sound)
-	} else if damaged == nil {
-		broken = errors.New("the damaged file is taken")
+	file := new(memFile)
+	open(t, file, "CREATE VIRTUAL TABLE v USING fts5(a, content='')", "INSERT INTO v VALUES ('invoice')")
+	r, size, _ := trailer.Append(bytes.NewReader(file.data), file.Size())
+	export, _ := io.ReadAll(r)
+	if n, err := trailer.Check(bytes.NewReader(export), size); err != nil || verified(export[:n]) != nil {
+		t.Fatal("the sound export is refused", err)
 	}
-	knownbug.Expect(t, "import-misses-damage-in-some-full-text-tables", broken)
+	damaged := bytes.Replace(export, []byte("invoice"), []byte("invoicf"), 1)
+	if _, err := trailer.Check(bytes.NewReader(damaged), size); !errors.Is(err, trailer.ErrDamaged) {
+		t.Error("the damaged file is taken", err)
+	}
 }

@@ -186,4 +186,10 @@ func TestEveryExportCarriesAChecksum(t *testing.T) {
 		o.want(0, line("db import", way+"-edited", file), "already holds")
 		o.want(0, line("sql", way+"-edited", "SELECT memo FROM t"), "pay 200")
 	}
+
+	// An export leaves out the room that a program has set aside at a file's end.
+	const page = 4096
+	write(t, dir, "padded", string(overHTTP[:len(overHTTP)-page])+string(make([]byte, 2*page)))
+	o.want(0, line("db import padded", filepath.Join(dir, "padded")), "Imported")
+	o.want(0, line("db import padded", filepath.Join(dir, "padded")), "already holds")
 }

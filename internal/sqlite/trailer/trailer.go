@@ -140,14 +140,17 @@ func read(file io.ReaderAt, size int64) (h header, page []byte, err error) {
 	return h, page, nil
 }
 
-// Without returns the size that a file has without its trailer, if it has one.
+// Without returns how much of a file is its database, which is what an export would have of it.
 func Without(file io.ReaderAt, size int64) (int64, error) {
-	_, page, err := read(file, size)
-	return size - int64(len(page)), err
+	h, _, err := read(file, size)
+	if h.size() != 0 {
+		size = min(size, h.size())
+	}
+	return size, err
 }
 
-// Check is Without, but fails with ErrDamaged if the trailer shows damage. A file from elsewhere has
-// none, and that of a file which SQLite has written to since shows nothing.
+// Check returns a file's size without its trailer, or ErrDamaged if that shows damage. A file from
+// elsewhere has none, and that of a file which SQLite has written to since shows nothing.
 func Check(file io.ReaderAt, size int64) (int64, error) {
 	h, page, err := read(file, size)
 	if page == nil {

@@ -1,0 +1,49 @@
+# Other tools' migration files
+
+A file is read as its own tool reads it: only the upward half runs, with foreign keys as that tool has them. What cannot be run that way is refused
+before anything is submitted. The checksum is still that of the whole file, so the records of d1d15c9 stay valid.
+
+**The problem.** Tools steer a file by comments. `flotilla migrate` ran both halves of a goose file, so `DROP TABLE notes` reached every database, with exit 0.
+It refused what drizzle-kit writes for two rebuilt tables, and its advice, to split the file, led a user to a split that deleted 202 postings of 202.
+
+## Undo halves
+
+| Option | Outcome |
+|---|---|
+| Refuse any file that has one | Safe, but every goose and dbmate user must keep a second, edited directory |
+| Cut the file in the command line | `POST /v1/migrations` would still run it, and the checksum of a file that d1d15c9 applied would change |
+| **Cut it where a node parses it** | Chosen. It also spares new databases the undo half of a file that d1d15c9 accepted |
+
+Marks are found line by line, as the tools do, so one inside a string counts too; the half then ends inside a quote, and is refused.
+We take more spellings than the tools, since a mark that is missed runs an undo half, and one too many only refuses a file. `-- Down`, and the marks of Play,
+MyBatis and tern, are refused and not followed: their tools were not tried. goose reads CRLF as LF, also inside a string, and so do we for its files.
+
+`NAME.down.sql` is passed over only if its `NAME.up.sql` is there. Names keep the `.up`, because d1d15c9 recorded them so.
+Prisma and dbmate sort names as text, and drizzle-kit goes by its journal. The cluster orders by number, so a directory in which the two differ is refused.
+
+## Foreign keys
+
+drizzle-kit puts `PRAGMA foreign_keys=ON` after the *first* rebuild of a file. That is harmless only because its migrator turns them off, begins a transaction, and
+SQLite then ignores the file's PRAGMAs. goose leaves them off, which is SQLite's default. So a file with a tool's marks runs with foreign keys off.
+A plain file has no marks, and keeps them on, unless it replaces a table: it drops a name and takes it again. If all its other statements would do the same
+with foreign keys off, it runs so. If it also updates or deletes, it may rely on a cascade; they stay on, and [the guard](changing-tables.md) watches the drop.
+
+With foreign keys off, a `DELETE` that was meant to cascade leaves orphans. The tool would commit those. We count violations before and after, and the database
+refuses a file that adds any. Demanding none at all would have refused every data migration on a database that came with orphans, as files from goose's world can.
+The count costs two scans of the child tables, and a file that removes old orphans can hide as many new ones.
+
+## Line ends
+
+A checkout with CRLF made an applied file "other SQL". Normalizing before hashing would have voided existing records, so a file is instead compared by five checksums:
+its own, and LF or CRLF with or without a byte order mark. A file that was applied with mixed line ends is recognized only as it was.
+
+## Chosen databases
+
+`--only` stores a migration as paused, with a list of names, in one transaction. A new stage would have been clearer, but a node of d1d15c9 takes an unknown stage for a trial,
+and a paused one for nobody's. Before it, a migration that was wrong without failing reached 6,000 firms in 16 s.
+
+## How it was checked
+
+`cli.TestMigrateDoesWhatTheFilesOwnToolDoes` has drizzle-kit 0.31.11, Prisma's schema engine and goose 3.30.2 migrate a local file, and compares rows and schema.
+dbmate, sql-migrate, Flyway and golang-migrate were not run: `migrate.TestOnlyTheUpwardHalfRuns` and `TestDirectoriesOfOtherTools` have their forms.
+Saving two samples in 23 other ways each found one silent misreading. With CR alone for line ends, a dbmate file was a single comment, and passed for an empty migration. That is now refused.
