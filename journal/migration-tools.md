@@ -39,8 +39,8 @@ its own, and LF or CRLF with or without a byte order mark. A file that was appli
 
 ## Chosen databases
 
-`--only` stores a migration as paused, with a list of names, in one transaction. A new stage would have been clearer, but a node of d1d15c9 takes an unknown stage for a trial,
-and a paused one for nobody's. Before it, a migration that was wrong without failing reached 6,000 firms in 16 s.
+`--only` stores a migration as paused, with a list of names, in one transaction. It needs no new stage, and resuming, correcting and withdrawing work as after a failed trial.
+Before it, a migration that was wrong without failing reached 6,000 firms in 16 s.
 
 ## How it was checked
 

@@ -14,8 +14,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
-// An operator may choose the databases that try a migration. It is then paused from the start, so a
-// node that knows nothing of the choice gives it to nobody, and only a resumption releases it.
+// An operator may choose the databases that try a migration. It is then paused from the start, and
+// only a resumption releases it.
 
 // maxChosen bounds the databases that each status of such a migration looks up.
 const maxChosen = 100
