@@ -7,12 +7,17 @@ package format
 
 // The data directory.
 const (
-	// LogSuffix ends the name of each segment of the shared log, and stands for all records in it.
+	// LogSuffix ends the name of each segment of the shared log, and stands for the layout of its batches.
 	LogSuffix = ".v2"
+	// Log is the rules by which a log is written. It is in a record that a build from before 3 refuses,
+	// since that would make promises without keepers.
+	Log = 3
 	// Base is the record of a replica's file in the log.
 	Base = 2
 	// Witness is the records of a node's own boots, and of how far it has seen its peers get.
 	Witness = 2
+	// Declaration is a disk's keepers and marks, which are sent too.
+	Declaration = 1
 	// Manifest is the last byte of the tag that begins a replica's files hot and hashes.
 	Manifest = 4
 )
@@ -40,7 +45,7 @@ const (
 	// Link is the greeting and the framing of a connection between peers.
 	Link = 2
 	// Frame is what one engine sends another in a round.
-	Frame = 9
+	Frame = 10
 	// Call is a forwarded call and its reply.
 	Call = 2
 	// ControlPrefix begins the path of each call of the control plane. A node that does not know
@@ -54,4 +59,6 @@ const (
 	Baton = 2
 	// ExportManifest is the list of a directory of exported files.
 	ExportManifest = 1
+	// Archive is a backup: its keys, names and objects, and the encoding of a commit.Run.
+	Archive = 1
 )

@@ -12,8 +12,8 @@ import (
 // String describes the node, its peers and each of its replicas.
 func (e *Engine) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "node %s %+v, serving %v\n  %+v",
-		e.name, e.peers.Standing(), e.serving(), e.Stats())
+	fmt.Fprintf(&b, "node %s %+v, serving %v, counted %d, keepers %v\n  %+v",
+		e.name, e.identity.Standing(), e.serving(), e.identity.Counted(), e.identity.Keepers(), e.Stats())
 	for _, p := range e.peers.All() {
 		fmt.Fprintf(&b, "\n  peer %s: incarnation %d, %+v", p.Name(), p.Incarnation(), p.View())
 	}

@@ -156,7 +156,7 @@ func (g *group) breakDown() {
 	g.n.tally.changed()
 	g.n.receiver.Cancel(g.id)
 	g.file.Abandon()
-	g.broadcast(wire.Absent{Ended: true, Rotted: g.rot != nil})
+	g.broadcast(wire.Absent{Ended: true})
 	g.n.broken = append(g.n.broken, g)
 }
 
@@ -252,7 +252,6 @@ func (g *group) receive(p *peers.Peer, it wire.Item) {
 
 func (g *group) receiveAbsent(replica uint64, answer wire.Absent) {
 	g.follower.forget(replica)
-	g.follower.dropEnd(replica, answer.Rotted)
 	if g.lead != nil {
 		g.lead.forgetEvicted(replica)
 	}
@@ -306,7 +305,7 @@ func (g *group) peerChanged(p *peers.Peer, was peers.View) {
 	switch {
 	case g.state == broken && mentioned && p.View().Reachable:
 		// A follower that missed this would go on waiting for its leader.
-		g.broadcast(wire.Absent{Rotted: g.rot != nil})
+		g.broadcast(wire.Absent{})
 	case g.state != running || !mentioned:
 	case g.lead != nil:
 		g.lead.peerChanged(p, was)

@@ -101,7 +101,7 @@ func (g *group) receiveSkip(s wire.Skip) {
 	if !current || g.lead != nil || s.Config.Member(g.replica) == nil || !g.file.Dispensable() {
 		return
 	}
-	if g.forkedFrom(s.Config.Lineage()) || g.duplicatesFor(s.Config.Lineage()) {
+	if g.forkedFrom(s.Config.Lineage()) {
 		return
 	}
 	lacking, unheard := g.othersFiles(g.replica)

@@ -5,16 +5,16 @@ import (
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/identity"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
-	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
 func TestLogThatIsOlderThanItsDirectoryIsNotSound(t *testing.T) {
 	for _, lostBatches := range []uint64{0, 1} {
 		n := newNode(1)
-		table := peers.NewTable(looptest.New(1).Loop, nil, 0)
-		check(table.Boot(n.log))
+		table := identity.New(looptest.New(1).Loop, nil)
+		check(table.Boot(n.log, nil))
 		d := n.create(1, "acme", 5000)
 		d.commit(d.write())
 		var seen witness.Record

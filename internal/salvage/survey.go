@@ -10,7 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/identity"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -119,7 +119,7 @@ func (s *survey) readLog(root string) (replicas []replica) {
 	dir := path.Join(root, datadir.Log)
 	var old bool
 	streams, err := raftlog.InspectMeta(s.fs, dir, func(meta func(string) []byte) {
-		old = peers.Contradicts(&s.seen, meta)
+		old = identity.Contradicts(&s.seen, meta)
 	})
 	if root != "" && errors.Is(err, fs.ErrNotExist) {
 		return nil // its files will say that they have none

@@ -87,7 +87,7 @@ var faults = []action{
 	}},
 	{"wipe", (*world).wipe},
 	{"rollback", (*world).rollBack},
-	{"rollback with witnesses away", (*world).rollBackUnseen},
+	{"rollback with keepers away", (*world).rollBackUnseen},
 	{"flipped bit in a log", (*world).rotLog},
 	{"flipped bit in a file", (*world).rotFile},
 	{"lost file", (*world).loseFile},

@@ -141,9 +141,16 @@ func (n *node) removeLog() {
 
 func (n *node) replaceDisk(mem *disk.Mem) {
 	n.crash(true)
-	n.disk, n.forgetful, n.full = mem, true, false
+	n.disk, n.forgetful, n.full, n.checked = mem, true, false, false
 	n.served, n.robbed = nil, nil
 	n.w.reckonLosses()
+}
+
+// restore gives the node a snapshot of its disk, which has only what a power loss would have left.
+func (n *node) restore(snapshot *disk.Mem) {
+	snapshot.PowerLoss()
+	n.replaceDisk(snapshot)
+	n.restoredAt = n.w.now
 }
 
 // shelter runs a fault that only witnesses can detect. That is promised only if they can be
@@ -170,9 +177,8 @@ func (w *world) rollBack() bool {
 	return w.shelter(n, func() {
 		if n.backup != nil && w.mayLose(n, w.databases...) {
 			w.mark("disk rolled back")
-			n.replaceDisk(n.backup.Clone())
-			if n.disk.PowerLoss(); w.oneIn(3) {
-				w.crashWitnesses(n)
+			if n.restore(n.backup.Clone()); w.oneIn(3) {
+				w.crashKeepers(n)
 			}
 			n.boot()
 		}
@@ -193,7 +199,7 @@ func (w *world) rotLog() bool {
 			return
 		}
 		if n.flipBit("log/") {
-			n.forgetful, n.logRotted = true, true
+			n.forgetful, n.logRotted, n.restoredAt = true, true, w.now
 			w.reckonLosses()
 		}
 		if w.oneIn(2) {

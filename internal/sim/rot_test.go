@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -138,41 +137,6 @@ func TestReplicaWhoseEntryHasRottedDoesNotVote(t *testing.T) {
 		s.a.boot()
 		s.writeAtOneOf(s.a, s.c)
 	})
-}
-
-// Only a's log showed that b's disk lacks a write. a finds the rot as it starts or as it replays, and
-// may have set its replica aside long before b asks.
-func TestStrictNodeWaitsForALongerLogWithARottedEntry(t *testing.T) {
-	for _, when := range []string{"start", "replay", "earlier start"} {
-		enactAmongThree(t, true, func(s *scene) {
-			s.restUnder(s.b)
-			s.c.crash(true)
-			s.run(2 * time.Second)
-			s.expect(s.finish(s.grow(s.b, s.db, 8<<10)), nil)
-			s.run(100 * time.Millisecond)
-			snapshot, earlier := s.b.disk.Clone(), s.db.tip
-			s.expect(s.finish(s.grow(s.b, s.db, 1)), nil)
-			s.a.crash(true)
-			s.restore(s.b, snapshot)
-			s.link(s.a, s.b).drops, s.link(s.a, s.c).drops = containing("Vote"), containing("Vote")
-			if when == "replay" {
-				s.heal(s.nodes...)
-			}
-			s.rotEntryOf(s.a, earlier)
-			if s.heal(s.nodes...); when == "earlier start" {
-				s.run(2 * time.Second)
-				s.restart(s.a, s.b, s.c)
-			}
-			s.staysUnavailable(s.b, s.c)
-			s.check(s.a.stats().SetAside == 1 && len(s.a.identities) == 1, "a has not set just that aside")
-			for _, n := range []*node{s.b, s.c} {
-				stats := n.stats()
-				s.check(!stats.AwaitsRotted || slices.Contains(stats.Failures, stats.Wait), "the wait is not shown")
-			}
-			s.check(len(s.b.identities) > 1 || s.b.stats().AwaitsRotted || s.c.stats().AwaitsRotted,
-				"nobody says what the database waits for")
-		})
-	}
 }
 
 // Here nobody has forgotten anything: the rotted entry was never committed.

@@ -99,7 +99,7 @@ var rareEvents = []string{
 	"damaged log noticed", "damaged file noticed", "replica destroyed", "delicate: file renamed",
 	"delicate: group has a spare voter", "delicate: group lacks a voter",
 	"progress with a node left sick", "cluster fell silent", "file compared",
-	"world ran inside a disk call", "disk call failed", "witnesses crashed at a rollback",
+	"world ran inside a disk call", "disk call failed", "keepers crashed at a rollback",
 	"delicate: group has demoted a voter", "dead node replaced", "entries spilled",
 	"promise compared with the disk", "one cause on several nodes", "real disk came back",
 	"started on an old disk", "over a thousand starts", "call met a lasting error",

@@ -18,6 +18,8 @@ type volume struct {
 	// something of that one's, and only then may the node take a new one.
 	incarnation uint64
 	forgetful   bool
+	// checked says that it has been admitted since it was last replaced.
+	checked bool
 	// logRotted is set once a bit has flipped in its log, and so perhaps in its backup.
 	logRotted bool
 	// served are the replicas that have spoken to their groups.
@@ -42,7 +44,7 @@ func (n *node) unmount(standIn *disk.Mem) {
 	n.crash(n.w.oneIn(2))
 	n.makeRoom()
 	n.real = &unmounted{volume: n.volume}
-	n.disk, n.forgetful = standIn, true
+	n.disk, n.forgetful, n.checked = standIn, true, false
 	n.served, n.robbed = nil, nil
 	for _, db := range n.w.databases {
 		db.hurt = true
@@ -127,6 +129,7 @@ func (w *world) startOnOldDisk() bool {
 		w.mark("started on an old disk")
 		n.unmount(n.backup.Clone())
 		n.disk.PowerLoss()
+		n.restoredAt = w.now
 		n.boot()
 		w.remountLater(n)
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
+	"github.com/flotilla-db/flotilla/internal/multiraft/identity"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
@@ -35,15 +36,14 @@ func (e *end) DiskShaky() bool                     { return false }
 func (e *end) PeerSlowed()                         {}
 func (e *end) ViewChanged(*peers.Peer, peers.View) {}
 func (e *end) StateChanged(string, bool)           {}
-func (e *end) Retire(why error)                    { e.Check(why) }
 func (e *end) Meta(string) []byte                  { return nil }
 func (e *end) MetaKeys() []string                  { return nil }
 func (e *end) SetMeta(string, []byte)              {}
 
 func newEnd(t *testing.T) (*end, Options) {
 	e := &end{Node: filestest.New(t)}
-	e.table = peers.NewTable(e.Loop.Loop, e, 1<<20)
-	e.Check(e.table.Boot(e))
+	e.table = peers.NewTable(e.Loop.Loop, identity.New(e.Loop.Loop, e.Check), e, 1<<20)
+	e.Check(e.table.Boot(e, nil))
 	e.table.Watch([]string{"other"})
 	e.peer = e.table.Get("other")
 	return e, Options{
@@ -161,7 +161,7 @@ func (k *link) pass(from, to *end) {
 	for _, encoded := range from.sent {
 		frame, err := wire.Decode(encoded)
 		to.Check(err)
-		to.table.Hear(to.peer, frame.Header)
+		to.table.Hear(to.peer, &frame.Header)
 		for _, sent := range frame.Items {
 			for _, it := range k.carry(sent) {
 				k.receive(to.peer, it)

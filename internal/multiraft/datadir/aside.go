@@ -46,13 +46,18 @@ type Copy struct {
 	dir string // as it was in the data directory
 }
 
+// unconfirmed is the reason of a copy that a build from before keepers made as a precaution. It ends only
+// with its database, or on an operator's order.
+const unconfirmed = "its group went on without its last writes, which were acknowledged " +
+	"only if a node has since started on a restored volume"
+
 // WasAt reports whether the copy came from a directory in db/.
 func (c Copy) WasAt(dir string) bool { return c.dir == dir }
 
 // KnownTo reports whether a configuration is of the group that the copy was last a part of. Those
 // whom a rescue left behind may have gone on too, and know nothing of the survivor's later writes.
 func (c *Copy) KnownTo(config *membership.Config) bool {
-	return !c.Forked() && (c.Reason != Unconfirmed || config.Deleted) &&
+	return !c.Forked() && (c.Reason != unconfirmed || config.Deleted) &&
 		(!c.Survivor || config.Rescue.Survivor == c.Replica)
 }
 

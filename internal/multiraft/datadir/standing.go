@@ -44,6 +44,14 @@ func (d *Dir) WriteWitnessed(record []byte) error {
 	return disk.WriteFile(d.fs, Witnessed, withHeader(record))
 }
 
+// RemoveWitnessed deletes it. The sync keeps a power loss from handing it to a later log.
+func (d *Dir) RemoveWitnessed() error {
+	if err := d.fs.RemoveAll(Witnessed); err != nil {
+		return err
+	}
+	return d.fs.SyncDir(".")
+}
+
 // WriteStanding replaces the record. One call may run at a time.
 func (d *Dir) WriteStanding(record []byte) error {
 	f, err := d.fs.Open(Standing, disk.Create)

@@ -30,9 +30,9 @@ const (
 	gap = 10 * time.Millisecond
 	// insistEvery is how many tries it takes for one that does not yield to a rival's.
 	insistEvery = 4
-	// ballotTime allows for the other side's sync and a round trip, on nodes that are short of both
-	// CPU and disk. A refusal or a broken link ends the wait, so it is seldom in vain.
-	ballotTime = 500 * time.Millisecond
+	// ballotTime allows for the other side's sync, its keepers' and the round trips, on nodes that are
+	// short of both CPU and disk. A refusal or a broken link ends the wait, so it is seldom in vain.
+	ballotTime = 800 * time.Millisecond
 	// callerPatience is how far off a campaign may be for a caller to wait for it.
 	callerPatience = 2 * time.Second
 	// foundingGrace keeps a new group's followers from campaigning before its first leader exists.

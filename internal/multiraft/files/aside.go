@@ -6,7 +6,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
-	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 )
 
 // ErrNoCopy means that no copy of that id is set aside.
@@ -93,50 +92,6 @@ func (f *File) SetAside(reason string, removed, done func()) {
 	}
 	f.log.SaveState()
 	s.log.WhenSynced(func() { g.whenUnused(attempt) })
-}
-
-// ErrBusy means that a file cannot be duplicated just now.
-var ErrBusy = errors.New("the file is in use")
-
-var errNoRoom = errors.New("the disk has no room for it")
-
-// Duplicate sets a copy of the file and its entries aside. It takes only space that a new database could.
-func (f *File) Duplicate(done func(error)) {
-	s := f.s
-	s.aside.inTurn(func() {
-		g := f.generation
-		size := space.Footprint(g.version.Size) + g.unfolded + f.log.Bytes(f.log.Base()+1, f.log.Last()+1)
-		var refusal error
-		if g.users > 0 || !f.running() || !f.log.Saved() || s.loop.Draining() {
-			refusal = ErrBusy
-		} else if !s.space.Fits(space.Copy, size) {
-			refusal = errNoRoom
-		}
-		if refusal != nil {
-			done(refusal)
-			s.aside.next()
-			return
-		}
-		g.job = duplicateJob // so that no checkpoint or fold changes the directory
-		g.users++
-		claim, extract, now := s.space.Claim(size), f.log.Extract(), s.loop.Wall()
-		generation := s.loop.Rand.Uint32()
-		var kept datadir.Copy
-		s.housekeep(func() (err error) {
-			kept, err = s.dir.Duplicate(extract, generation, now)
-			return err
-		}, func(err error) {
-			defer s.aside.next()
-			claim.Finish()
-			g.job, s.changed = noJob, true
-			if g.release(); err == nil {
-				s.loop.Logger.Warn("a copy of a replica has been set aside", "database", kept.Name,
-					"copy", kept.ID, "why", kept.Reason)
-				s.aside.add(kept)
-			}
-			done(err)
-		})
-	})
 }
 
 // Purge deletes a copy that is set aside.

@@ -107,7 +107,6 @@ const (
 	retryJob
 	warmJob
 	scrubJob
-	duplicateJob
 	checkpointJob
 	foldJob
 )

@@ -11,14 +11,16 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
+const admissionWait = 1500 * time.Millisecond
+
 // restart boots b on a disk. The clock of a real boot would start at zero, so admission's wait is
 // over for this one at once.
 func (p *pair) restart(disk store) { p.b = p.boot("b", disk) }
 
 func (p *pair) wantRetired() {
 	p.t.Helper()
-	if !p.b.Retiring() || p.a.Retiring() || p.a.other.View().Boot == p.b.self.boot {
-		p.t.Fatalf("a is in phase %d and b in %d; a sees %+v", p.a.self.phase, p.b.self.phase, p.a.other.view)
+	if !p.b.Retiring() || p.a.Retiring() || p.a.other.View().Boot == p.b.boot() {
+		p.t.Fatalf("a retires: %v, and b: %v; a sees %+v", p.a.Retiring(), p.b.Retiring(), p.a.other.view)
 	}
 }
 
@@ -120,7 +122,8 @@ func TestEvidenceAboutAMemberOutlastsAnyNumberOfOtherDisks(t *testing.T) {
 func TestDisownedNodeRetiresAndMayReturnAsAnother(t *testing.T) {
 	p := newPair(t)
 	p.b.paused = true
-	p.a.Disown("b", p.b.Incarnation())
+	p.a.Disown("a", p.a.other.Peer, p.b.Incarnation())
+	p.a.Silence(p.a.other)
 	p.wantB(Down, "disowned")
 	p.run(loop.Tick)
 	p.a = p.boot("a", p.a.disk)
@@ -137,7 +140,7 @@ func TestObjectionOfADisownedNodeCountsForNothing(t *testing.T) {
 	backup := maps.Clone(p.a.disk)
 	p.work()
 	p.a = p.boot("a", backup)
-	p.a.Disown("b", p.b.Incarnation())
+	p.a.Disown("a", p.a.other.Peer, p.b.Incarnation())
 	p.loseFrom("a")
 	if p.run(time.Second); p.a.Retiring() {
 		t.Error("it has been listened to")
@@ -154,20 +157,8 @@ func TestOldCopyCannotVouchWithALateFrame(t *testing.T) {
 	p.restart(backup)
 	p.loseFrom("a")
 	p.deliver((*late)[0])
-	if p.work(); p.a.other.View().Boot == p.b.self.boot {
+	if p.work(); p.a.other.View().Boot == p.b.boot() {
 		t.Error("it is listened to")
-	}
-}
-
-func TestSoleVoterWaitsEvenForPeersThatShareNoGroup(t *testing.T) {
-	for _, sole := range []bool{false, true} {
-		n := (&pair{t: t, loop: looptest.New(1)}).boot("a", store{})
-		if n.Mention("b", 0, -1); sole {
-			n.AwaitAll()
-		}
-		if n.Tick(); n.Admitted() == sole {
-			t.Errorf("sole %v: admitted %v", sole, n.Admitted())
-		}
 	}
 }
 
@@ -237,7 +228,7 @@ func TestUnreliableNetworkNeitherRetiresTheInnocentNorAdmitsTheGuilty(t *testing
 		p.work()
 		p.wantUp()
 		for _, f := range sent {
-			if p.deliver(f); p.a.other.View().Boot != p.b.self.boot || p.a.other.Incarnation() != p.b.Incarnation() {
+			if p.deliver(f); p.a.other.View().Boot != p.b.boot() || p.a.other.Incarnation() != p.b.Incarnation() {
 				t.Fatalf("seed %d: a late frame has brought an earlier boot back", seed)
 			}
 		}
@@ -248,19 +239,19 @@ func TestUnreliableNetworkNeitherRetiresTheInnocentNorAdmitsTheGuilty(t *testing
 	}
 }
 
-// A rescue that finds a node waiting revokes all tokens.
 func TestANodeThatItsNextTickAdmitsIsNotWaiting(t *testing.T) {
 	for _, copied := range []bool{false, true} {
 		p := &pair{t: t, loop: looptest.New(1)}
 		n := p.boot("a", store{})
+		n.Mention("b", 1, 1)
 		if copied {
 			n.Distrust()
 		}
-		n.Tick()
+		n.Self.Tick(false)
 		if p.loop.Pass(admissionWait + loop.Tick); n.Admitted() || n.Waiting() {
 			t.Errorf("before the tick: admitted %v, waiting %v", n.Admitted(), n.Waiting())
 		}
-		if n.Tick(); n.Admitted() == copied || n.Waiting() != copied {
+		if n.Self.Tick(false); n.Admitted() == copied || n.Waiting() != copied {
 			t.Errorf("copied %v: admitted %v, waiting %v", copied, n.Admitted(), n.Waiting())
 		}
 	}

@@ -1,11 +1,13 @@
 package peers
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/identity"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
@@ -25,6 +27,10 @@ type pair struct {
 	t    *testing.T
 	loop *looptest.Loop
 	a, b *node
+	// first has the incarnation of each that the group counts on.
+	first map[string]uint64
+	// founder is a, until it has been told that of b.
+	founder *node
 	// carry takes each frame that is sent. By default it delivers it.
 	carry func(frame)
 }
@@ -56,7 +62,6 @@ func (n *node) DiskShaky() bool           { return n.shaky }
 func (n *node) PeerSlowed()               {}
 func (n *node) ViewChanged(*Peer, View)   {}
 func (n *node) StateChanged(string, bool) {}
-func (n *node) Retire(error)              { n.Table.Retire() }
 
 func (n *node) Send(_ string, parts ...[]byte) {
 	decoded, err := wire.Decode(slices.Concat(parts...))
@@ -71,6 +76,9 @@ func (n *node) promise() {
 	n.BeforeSeal(true)
 	n.AfterSync()
 }
+
+// boot returns the number that it has drawn.
+func (n *node) boot() uint64 { return n.Header(n.other.Peer, 0).Boot }
 
 func (n *node) flush() {
 	n.Flush(n.flags|wire.FlagStarting.If(!n.Admitted()), n.usage)
@@ -93,13 +101,23 @@ func newPair(t *testing.T) *pair {
 
 func (p *pair) boot(name string, disk store) *node {
 	n := &node{pair: p, name: name, disk: disk, activity: Working}
-	n.Table = NewTable(p.loop.Loop, n, maxFrame)
-	if err := n.Boot(disk); err != nil {
+	n.Table = NewTable(p.loop.Loop, identity.New(p.loop.Loop, func(error) { n.Retire() }), n, maxFrame)
+	if err := n.Boot(disk, nil); err != nil {
 		p.t.Fatal(err)
 	}
 	other := map[string]string{"a": "b", "b": "a"}[name]
 	n.other = n.Get(other)
-	n.Mention(other, n.other.Incarnation(), 1)
+	if p.first == nil {
+		p.first = map[string]uint64{}
+	}
+	p.first[name] = cmp.Or(p.first[name], n.Incarnation())
+	n.Mention(other, p.first[other], 1)
+	if name == "a" && p.first["b"] == 0 {
+		p.founder = n
+	} else if p.founder != nil {
+		p.founder.other.Mention(p.first["b"], 1)
+		p.founder = nil
+	}
 	return n
 }
 
@@ -108,14 +126,16 @@ func (p *pair) deliver(f frame) {
 	if to.paused {
 		return
 	}
-	counts := to.Hear(to.other, f.Header)
-	if to.Asks(to.other, f.Header) {
-		to.other.Tell(wire.Item{Body: wire.Ends{Boot: f.Header.Boot}})
+	if !to.Hear(to.other, &f.Header) {
+		return
+	}
+	if to.Asked(to.other.Peer, &f.Header) {
+		to.other.Tell(wire.Item{Body: wire.Answer{Boot: f.Header.Boot}})
 	}
 	for _, it := range f.Items {
-		if ends, ok := it.Body.(wire.Ends); ok {
-			to.Answers(to.other, f.Header, ends)
-		} else if counts {
+		if answer, ok := it.Body.(wire.Answer); ok {
+			to.Answered(to.other.Peer, answer)
+		} else if f.Header.Flags&wire.FlagStarting == 0 {
 			to.received = append(to.received, it)
 		}
 	}
@@ -140,6 +160,7 @@ func (p *pair) run(d time.Duration) {
 		for _, n := range []*node{p.a, p.b} {
 			if !n.paused {
 				n.Tick()
+				n.Self.Tick(false)
 				n.BeforeSeal(false)
 				n.AfterSync()
 				n.flush()
@@ -159,8 +180,8 @@ func (p *pair) work() {
 func (p *pair) wantUp() {
 	p.t.Helper()
 	for _, n := range []*node{p.a, p.b} {
-		if !n.Admitted() || n.State(n.other.name) != Up {
-			p.t.Fatalf("%s is in phase %d, and sees %+v", n.name, n.self.phase, n.other.view)
+		if !n.Admitted() || n.State(n.other.Name()) != Up {
+			p.t.Fatalf("%s is admitted: %v, and sees %+v", n.name, n.Admitted(), n.other.view)
 		}
 	}
 }
@@ -265,7 +286,7 @@ func TestSuspicionOnlyHastensAVerdict(t *testing.T) {
 
 func TestUnwatchedPeerHasNoStateButGetsThePingsThatItWants(t *testing.T) {
 	p := newPair(t)
-	p.a.Mention("b", 0, -1)
+	p.a.Mention("b", p.b.Incarnation(), -1)
 	p.run(5 * time.Second)
 	p.wantB(Unknown, "not watched")
 	if p.b.State("a") != Up {

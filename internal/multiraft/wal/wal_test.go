@@ -33,6 +33,7 @@ type rig struct {
 
 func (r *rig) Free() int64     { return 1 << 40 }
 func (r *rig) BeforeSeal(bool) {}
+func (r *rig) Urgent() bool    { return false }
 func (r *rig) AfterSync()      {}
 func (r *rig) AnyAway() bool   { return r.away }
 func (r *rig) Full() bool      { return r.full }

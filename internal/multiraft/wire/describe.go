@@ -8,7 +8,8 @@ import (
 // String describes a frame in one line, for people who debug. It holds no tenant's data.
 func (f *Frame) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "[%07b at %d]", f.Header.Flags, f.Header.Sender.Position)
+	fmt.Fprintf(&b, "[%07b at %d, counted %d, kept %d]",
+		f.Header.Flags, f.Header.Sender.Position, f.Header.Counted, f.Header.Kept)
 	for _, it := range f.Items {
 		fmt.Fprintf(&b, " g%d:%d>%d ", it.Group, it.From, it.To)
 		switch body := it.Body.(type) {

@@ -27,15 +27,16 @@ func FuzzDecode(f *testing.F) {
 	config := membership.Founding(membership.Config{Name: "db", Members: []membership.Member{{Node: "a"}}})
 	config.Terms = []membership.TermStart{{Index: 2, Before: 1, Term: 70}}
 	header := Header{Flags: FlagBusy, Vouched: witness.Standing{Boot: 5}, Usage: Usage{50, 9, 7, 300}}
-	header.Histories, header.Edition = []witness.History{{Standing: header.Vouched}}, 3
+	header.Declaration, header.Marks = []byte{1, 0, 0}, []witness.Mark{{Standing: header.Vouched, Shared: true}}
+	header.Former, header.Kept, header.Counted, header.Asked, header.Echoed = 1, 2, 3, 4, 5
 	for _, body := range []Body{
 		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9, Kept: 7, Commit: 8},
 		Pull{ID: 1, After: 5, Blank: true}, LogPiece{ID: 1, Message: app},
 		Decline{1}, Committed{3, 2, 1}, Bridge{2}, RoomRequest{1, 2, 3, true}, RoomReply{1, true},
 		NoRoom{4, true}, SaveCommit{5}, CommitSaved{5}, NoFile{}, Skip{1, 2, 3, 4, config, true},
-		Ends{7, []End{{1, 2, 3, 4, 5, true}}, []uint64{6}, 6, witness.Standing{Incarnation: 8, Position: 9}, true},
+		Answer{7, []End{{1, 2, 3, 4}}},
 		Removed{true, config.Lineage()}, Offer{Lineage: config.Lineage()}, Pull{Most: 4},
-		Kept{5}, Absent{Rotted: true},
+		Absent{Ended: true},
 		FilePiece{ID: 1, Copy: FileCopy{Index: 4, Config: config}, Data: []byte("page")},
 	} {
 		encoded := (&Frame{header, []Item{{9, 1, 2, body}}}).encode()

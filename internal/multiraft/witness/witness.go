@@ -18,6 +18,7 @@ package witness
 import (
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 )
 
@@ -26,10 +27,6 @@ const (
 	maxHistory = 1024
 	// maxIncarnations bounds those that a witness remembers of a node, besides any that hold replicas.
 	maxIncarnations = 8
-	// maxRecent bounds the earlier boots of which a node tells others.
-	maxRecent = 16
-
-	format = 2
 )
 
 // Standing is a point in the life of a node's log.
@@ -69,25 +66,6 @@ func (h *History) Knows(s Standing) bool {
 	return s.Position <= h.pruned || reaches(h.Standing) || slices.ContainsFunc(h.earlier, reaches)
 }
 
-// RanOn reports whether a later boot has synced something after the one of a standing.
-func (h *History) RanOn(s Standing) bool {
-	return slices.ContainsFunc(h.earlier, func(end Standing) bool { return end.Boot == s.Boot })
-}
-
-// PartsFrom reports whether two histories are of one incarnation, and neither leads to the other. Only
-// an old copy of a disk can do that, and only by serving: nothing else moves a standing.
-func (h *History) PartsFrom(other *History) bool {
-	return h.Incarnation == other.Incarnation && !h.Knows(other.Standing) && !other.Knows(h.Standing)
-}
-
-// Recent returns the history without its oldest boots.
-func (h History) Recent() History {
-	if over := len(h.earlier) - maxRecent; over > 0 {
-		h.pruned, h.earlier = h.earlier[over-1].Position, h.earlier[over:]
-	}
-	return h
-}
-
 // Next returns the standing that a boot's next batch has. If that is its first, the last boot is
 // counted among the earlier ones, and first says that they must be stored with it. The caller sets
 // Standing once the batch is durable.
@@ -103,7 +81,7 @@ func (h *History) Next(boot uint64) (next Standing, first bool) {
 
 // EncodeEarlier encodes the earlier boots.
 func (h *History) EncodeEarlier() []byte {
-	b := codec.AppendUints(nil, format, h.pruned)
+	b := codec.AppendUints(nil, format.Witness, h.pruned)
 	for _, end := range h.earlier {
 		b = codec.AppendUints(b, end.Boot, end.Position)
 	}
@@ -113,7 +91,7 @@ func (h *History) EncodeEarlier() []byte {
 // DecodeHistory reads an encoded standing, and the earlier boots that were stored with it.
 func DecodeHistory(standing, earlier []byte) (History, error) {
 	last, rest := codec.NewDecoder(standing), codec.NewDecoder(earlier)
-	rest.ExpectFormat(format)
+	rest.ExpectFormat(format.Witness)
 	h := History{Standing: DecodeStanding(&last), pruned: rest.Uint()}
 	for len(rest.Rest()) > 0 {
 		h.earlier = append(h.earlier, Standing{h.Incarnation, rest.Uint(), rest.Uint()})
@@ -122,28 +100,6 @@ func DecodeHistory(standing, earlier []byte) (History, error) {
 		return History{}, codec.ErrVersion
 	}
 	return h, nil
-}
-
-// AppendHistories encodes a list of them.
-func AppendHistories(b []byte, all []History) []byte {
-	b = codec.AppendUints(b, uint64(len(all)))
-	for _, h := range all {
-		b = codec.AppendBytes(codec.AppendBytes(b, h.Standing.Append(nil)), h.EncodeEarlier())
-	}
-	return b
-}
-
-// DecodeHistories reads what AppendHistories wrote.
-func DecodeHistories(d *codec.Decoder) (all []History) {
-	for range d.Count() {
-		h, err := DecodeHistory(d.View(), d.View())
-		if err != nil {
-			d.Fail(codec.ErrMalformed)
-			return nil
-		}
-		all = append(all, h)
-	}
-	return all
 }
 
 // Record is what a witness remembers of one other node.
@@ -214,9 +170,12 @@ func (r *Record) Disown(incarnation uint64) {
 // Disowns reports whether one has been.
 func (r *Record) Disowns(incarnation uint64) bool { return slices.Contains(r.disowned, incarnation) }
 
+// Disowned returns all that have. The caller must not change the slice.
+func (r *Record) Disowned() []uint64 { return r.disowned }
+
 // Encode returns the record as it is stored.
 func (r *Record) Encode() []byte {
-	b := codec.AppendUints(nil, format, uint64(len(r.seen)))
+	b := codec.AppendUints(nil, format.Witness, uint64(len(r.seen)))
 	for _, s := range r.seen {
 		b = s.Append(b)
 	}
@@ -226,7 +185,7 @@ func (r *Record) Encode() []byte {
 // DecodeRecord reads what Encode wrote.
 func DecodeRecord(b []byte) (r Record, err error) {
 	d := codec.NewDecoder(b)
-	d.ExpectFormat(format)
+	d.ExpectFormat(format.Witness)
 	for range d.Count() {
 		r.seen = append(r.seen, DecodeStanding(&d))
 	}

@@ -1,10 +1,7 @@
 package witness
 
 import (
-	"slices"
 	"testing"
-
-	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 )
 
 // work restarts from what h would have stored, and syncs some batches in a new boot.
@@ -83,42 +80,5 @@ func TestUnreadableHistoryIsRefused(t *testing.T) {
 	_, noStanding := DecodeHistory(nil, h.EncodeEarlier())
 	if noEarlier == nil || noStanding == nil {
 		t.Error("resumed from half a record")
-	}
-}
-
-func TestHistoriesPartOnlyIfAnOldCopyHasServed(t *testing.T) {
-	boots := uint64(0)
-	// live returns what a witness may have been told of each step of some further boots.
-	live := func(h History, starts int) (told []History) {
-		h.earlier = slices.Clone(h.earlier)
-		for range starts {
-			boots++
-			for range 2 {
-				h.Standing, _ = h.Next(boots)
-				d := codec.NewDecoder(AppendHistories(nil, []History{h.Recent()}))
-				told = append(told, DecodeHistories(&d)...)
-			}
-		}
-		return told
-	}
-	long := live(History{Standing: Standing{Incarnation: 1}}, 3*maxRecent)
-	for _, a := range long {
-		for _, b := range long {
-			if a.PartsFrom(&b) {
-				t.Fatalf("%v leads to %v, or the other way", a, b)
-			}
-		}
-	}
-	for at, snapshot := range long[:len(long)-maxRecent] {
-		for _, restored := range live(snapshot, maxRecent/2) {
-			for _, real := range long[at+1 : at+maxRecent] {
-				if !real.PartsFrom(&restored) || !restored.PartsFrom(&real) {
-					t.Fatalf("%v and %v pass for one", real, restored)
-				}
-			}
-			if snapshot.PartsFrom(&restored) {
-				t.Fatalf("%v leads to %v", snapshot, restored)
-			}
-		}
 	}
 }

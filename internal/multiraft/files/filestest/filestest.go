@@ -54,6 +54,7 @@ type Node struct {
 type around struct{ *Node }
 
 func (a around) AnyBusy() bool        { return a.Busy }
+func (a around) Urgent() bool         { return false }
 func (a around) AnyAway() bool        { return false }
 func (a around) AfterSync()           {}
 func (a around) LogDamaged(why error) { a.LogDamage = why }

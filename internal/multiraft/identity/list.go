@@ -1,0 +1,176 @@
+package identity
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// A keeper that is away is dropped at once if three remain. A shorter list lets no keeper be silent at
+// a start, so nodes that fail together must not find the time to write one.
+const (
+	// pairAfter is how long a keeper must be away before a list goes down to two.
+	pairAfter = time.Second
+	// loneAfter is the same for one. Its next pause then stops the node.
+	loneAfter = 10 * time.Second
+)
+
+// list is some keepers, each on another node.
+type list []keeper
+
+func (l list) count(is func(keeper) bool) (n int) {
+	for _, k := range l {
+		if is(k) {
+			n++
+		}
+	}
+	return n
+}
+
+func (l list) disks() (disks []Disk) {
+	for _, k := range l {
+		disks = append(disks, Disk{Node: k.name, Incarnation: k.incarnation})
+	}
+	return disks
+}
+
+// at returns the keeper on a node.
+func (l list) at(p *Peer) (keeper, bool) {
+	i := slices.IndexFunc(l, func(k keeper) bool { return k.Peer == p })
+	if i < 0 {
+		return keeper{}, false
+	}
+	return l[i], true
+}
+
+func (s *Self) listOf(disks []Disk) (l list) {
+	for _, disk := range disks {
+		l = append(l, keeper{s.Peer(disk.Node), disk.Incarnation})
+	}
+	return l
+}
+
+func (s *Self) setLists(next, before list, changedAt uint64) {
+	s.keepers.list, s.keepers.before, s.keepers.changedAt = next, before, changedAt
+	for _, p := range s.peers {
+		p.listed = false
+	}
+	for _, k := range slices.Concat(next, before) {
+		k.listed = true
+	}
+}
+
+// Listed reports whether the peer is one of this node's keepers.
+func (p *Peer) Listed() bool { return p.listed }
+
+// Keepers returns the list that this node declares.
+func (s *Self) Keepers() []Disk { return s.keepers.list.disks() }
+
+// change puts another list in the open batch. It takes effect once before has kept that.
+func (s *Self) change(next, before list) {
+	s.setLists(next, before, s.sealed.Position+1)
+	s.changed = true
+}
+
+// Enlist is called with the other members of a replica that the node is being given. If it has no
+// keeper yet they are among its first, so that no snapshot has the replica and nobody to ask.
+func (s *Self) Enlist(members []Disk) {
+	if len(s.keepers.list)+len(s.keepers.before) > 0 {
+		return
+	}
+	first, _ := s.candidates()
+	for _, k := range s.listOf(members) {
+		if _, twice := first.at(k.Peer); !twice && !s.givenUp(k) {
+			first, k.presentAt = append(first, k), s.loop.Now()
+		}
+	}
+	if first != nil {
+		s.change(first, nil)
+	}
+}
+
+// provisional reports whether the peer's node runs on a new disk, while most of its replicas are on
+// another. That one may yet be mounted over it.
+func (s *Self) provisional(p *Peer) bool {
+	for incarnation, replicas := range p.replicas {
+		if replicas > p.replicas[p.Incarnation()] && !s.refuses(p, incarnation) {
+			return true
+		}
+	}
+	return false
+}
+
+// candidate returns the disk of a peer that is fit to be a keeper now, if it has one.
+func (s *Self) candidate(p *Peer) (k keeper, fit bool) {
+	current := keeper{p, p.Incarnation()}
+	listed, _ := s.keepers.list.at(p)
+	switch {
+	case p.Presence == Away || s.givenUp(current):
+		return k, false
+	case len(s.keepers.list) == 0 || p.Presence != Starting && !s.provisional(p):
+		return current, true
+	}
+	return listed, listed.Peer != nil && listed.runs() && !s.givenUp(listed)
+}
+
+// candidates returns the disks that are fit to be keepers now, and the keepers that are not.
+func (s *Self) candidates() (fit, away list) {
+	// Until the node knows its cell, the nodes that share a group stand in for it.
+	hasCell := slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.Mate })
+	for _, p := range s.peers {
+		if candidate, ok := s.candidate(p); ok && (p.Mate || !hasCell && len(p.replicas) > 0) {
+			fit, p.presentAt = append(fit, candidate), s.loop.Now()
+		} else if listed, ok := s.keepers.list.at(p); ok && !s.givenUp(listed) {
+			away = append(away, listed)
+		}
+	}
+	return fit, away
+}
+
+// review changes the list if others should be on it, and both lists have enough that are present.
+func (s *Self) review() {
+	k, now := &s.keepers, s.loop.Now()
+	next, away := s.candidates()
+	if len(k.list) == 0 && len(next) < 3 && s.JustAdmitted(askFor) &&
+		!slices.ContainsFunc(s.peers, func(p *Peer) bool { return len(p.replicas) > 0 }) {
+		return // a new node would depend on the first peer that it happens to hear
+	}
+	slices.SortStableFunc(away, func(a, b keeper) int { return cmp.Compare(b.presentAt, a.presentAt) })
+	for _, late := range away {
+		if since := now - late.presentAt; len(next) == 0 ||
+			len(next) == 1 && since < loneAfter || len(next) == 2 && since < pairAfter {
+			next = append(next, late)
+		}
+	}
+	same := len(next) == len(k.list) && next.count(func(n keeper) bool { return slices.Contains(k.list, n) }) == len(next)
+	if !same && k.before == nil && !s.changed && s.suffices(k.list) && s.suffices(next) {
+		s.change(next, k.list)
+	}
+}
+
+// Loaded is called once the node's replicas have been mentioned. A log from before there were keepers
+// gets as its list one disk of each node that shares a group, or failing those of each that it has met.
+func (s *Self) Loaded(hasReplicas bool) {
+	if !s.start.unlisted {
+		return
+	}
+	var sharing, met list
+	for _, p := range s.peers {
+		k := keeper{p, p.Incarnation()}
+		if k.incarnation == 0 && len(p.replicas) > 0 {
+			k.incarnation = slices.Min(slices.Collect(maps.Keys(p.replicas)))
+		}
+		switch {
+		case k.incarnation == 0 || s.givenUp(k):
+		case len(p.replicas) > 0:
+			sharing = append(sharing, k)
+		case hasReplicas:
+			met = append(met, k)
+		}
+	}
+	if sharing == nil {
+		sharing = met
+	}
+	s.change(sharing, nil)
+}

@@ -1,0 +1,78 @@
+package identity
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
+)
+
+// An operator who confirms a disk may be wrong. Its groups then go on without writes that the silent
+// disks have, and Raft would overwrite those when they return. So the check is put off, not dropped.
+//
+// The confirmed disk declares a mark: the position that it started from. Every node that stores its
+// standing stores that too, and shows it to each other disk before it listens to that one. A disk fails
+// the mark if it has seen the confirmed one beyond that position, but never the mark. It belongs to the
+// history that was given up, and retires, which sets all its replicas aside by a rename.
+
+// maxMarks bounds those that a disk declares. The oldest goes first.
+const maxMarks = 32
+
+func (s *Self) mark() {
+	from := witness.Standing{Incarnation: s.Incarnation(), Boot: s.boot, Position: s.history.Position}
+	s.marks = append(s.marks[max(0, len(s.marks)+1-maxMarks):], witness.Mark{Standing: from})
+	s.changed = true
+}
+
+func hasMark(marks []witness.Mark, m witness.Mark) bool {
+	return slices.ContainsFunc(marks, func(other witness.Mark) bool { return other.Standing == m.Standing })
+}
+
+// shareMarks notes which of them a peer has kept.
+func (s *Self) shareMarks(p *Peer) {
+	for i := range s.marks {
+		if m := &s.marks[i]; !m.Shared && p.kept > m.Position {
+			m.Shared, s.changed = true, true
+			s.recheck(func(other *Peer) bool { return !other.checked })
+		}
+	}
+}
+
+// outranks reports whether an objection must pass this disk's marks before it counts. Until another disk
+// has gone along with it, this one gives way: to confirm one node by mistake must not retire all others.
+func (s *Self) outranks() bool {
+	return slices.ContainsFunc(s.marks, func(m witness.Mark) bool { return m.Shared })
+}
+
+// recheck stops listening to some peers until they have answered a frame that has all marks in it.
+func (s *Self) recheck(which func(*Peer) bool) {
+	for _, p := range s.peers {
+		if which(p) {
+			p.checked, p.nonce, p.ping = false, s.draw(), true
+		}
+	}
+}
+
+// heldMarks returns those that a disk must pass before this node listens to it.
+func (s *Self) heldMarks() (marks []witness.Mark) {
+	for _, m := range s.marks {
+		if m.Shared {
+			marks = append(marks, m)
+		}
+	}
+	for _, p := range s.peers {
+		for _, incarnation := range slices.Sorted(maps.Keys(p.declared)) {
+			marks = append(marks, p.declared[incarnation].Marks...)
+		}
+	}
+	return marks
+}
+
+// fails is the check that was skipped.
+func (s *Self) fails(m witness.Mark) bool {
+	return slices.ContainsFunc(s.peers, func(p *Peer) bool {
+		seen := p.declared[m.Incarnation].Marks
+		dropped := len(seen) == maxMarks && seen[0].Position > m.Position
+		return p.record.Of(m.Incarnation).Position > m.Position && !hasMark(seen, m) && !dropped
+	})
+}

@@ -1,0 +1,192 @@
+package identity
+
+import (
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+const (
+	// askFor is how long a starting node asks all its peers, before it settles for enough of them or
+	// says that it waits.
+	askFor = 1500 * time.Millisecond
+	// answerEvery is how often a starting peer is answered.
+	answerEvery = 100 * time.Millisecond
+)
+
+// state says whether the disk may vote. It only moves down this list.
+type state uint8
+
+const (
+	asking   state = iota // it has only just started
+	waiting               // it has asked for long enough to say what it waits for
+	admitted              // it speaks for its replicas
+	retired               // it never will again
+)
+
+// start is what decides that.
+type start struct {
+	state      state
+	admittedAt time.Duration
+	// strict says that no keeper may be silent. So does unlisted, which is said of a log from before there
+	// were keepers: any one peer may alone know of its promises.
+	strict, unlisted bool
+	// unvouched says that the directory is a copy, and that no peer which knew the original has answered.
+	unvouched bool
+	// confirmed is an operator's word that the disk is the node's latest.
+	confirmed bool
+}
+
+// decide is the table of whether this disk may vote. The first row that applies holds.
+//
+//	evidence                                                     at first    after askFor
+//	1. A peer has seen it further on, or says that it is lost    retired     retired
+//	2. It fails a mark                                           retired     retired
+//	3. It is a copy that nobody vouches for                      asking      waiting
+//	4. More keepers are silent than may be                       asking      waiting
+//	5. Some other keeper, or a node that shares a group, is      asking      admitted
+//	6. All have answered                                         admitted    admitted
+//
+// An operator's word turns waiting into admitted, and leaves a mark. The first two rows are in
+// [Self.answer], since they hold for as long as the node runs.
+func (s *Self) decide() {
+	st, overdue := &s.start, s.loop.Now() >= askFor
+	unchecked := st.unvouched || len(s.silent()) > 0
+	switch {
+	case st.state >= admitted:
+		return
+	case !overdue && (unchecked || slices.ContainsFunc(s.peers, (*Peer).unheard)):
+		return
+	case unchecked && !st.confirmed:
+		st.state = waiting
+		return
+	}
+	st.state, st.admittedAt, s.keepers.enoughAt = admitted, s.loop.Now(), s.loop.Now()
+	if unchecked {
+		s.loop.Logger.Warn("an operator has confirmed that this node's disk is its latest")
+		s.mark()
+		s.giveUpWaiting()
+	}
+	for _, p := range s.peers {
+		p.ping = p.ping || p.Presence != Away
+	}
+	s.count()
+}
+
+func (p *Peer) unheard() bool { return (p.listed || len(p.replicas) > 0) && len(p.answered) == 0 }
+
+// silent returns the keepers that have not answered, if they are enough to have kept a promise among
+// themselves. Those that an operator has given up count: what they alone knew was still promised.
+func (s *Self) silent() (silent list) {
+	st, l := &s.start, s.keepers.list
+	for _, k := range l {
+		if !slices.Contains(k.answered, k.incarnation) && !(st.unlisted && s.givenUp(k)) {
+			silent = append(silent, k)
+		}
+	}
+	if len(silent) < width(len(l)) && !st.strict && !st.unlisted {
+		return nil
+	}
+	return silent
+}
+
+// Tick moves the start on, and then looks after the keepers. With settled, it leaves their list alone.
+func (s *Self) Tick(settled bool) {
+	if s.start.state < admitted {
+		s.decide()
+	}
+	if !s.Admitted() {
+		return
+	}
+	if !settled && !s.scarce {
+		s.review()
+	}
+	s.tickKeepers()
+}
+
+// asks reports whether one of a peer's incarnations has yet to answer this node's start.
+func (s *Self) asks(p *Peer, incarnation uint64) bool {
+	return s.start.state < admitted && !slices.Contains(p.answered, incarnation)
+}
+
+// Asked reports whether a frame that was listened to is from a node that is due a [wire.Answer].
+func (s *Self) Asked(p *Peer, h *wire.Header) bool {
+	if h.Flags&wire.FlagAsking == 0 || s.loop.Now() < p.answerAt {
+		return false
+	}
+	p.answerAt = s.loop.Now() + answerEvery
+	return true
+}
+
+// Answered takes the answer in such a frame, and reports whether it is news to this start. The frame's
+// header had the peer's memory of this node, and that was no objection.
+func (s *Self) Answered(p *Peer, answer wire.Answer) bool {
+	if answer.Boot != s.boot || !s.asks(p, p.Incarnation()) {
+		return false
+	}
+	p.answered = append(p.answered, p.Incarnation(), p.former)
+	s.start.unvouched = s.start.unvouched && p.vouched.Position == 0
+	s.decide()
+	return true
+}
+
+// BeStrict lets no keeper be silent at this start.
+func (s *Self) BeStrict() { s.start.strict = true }
+
+// Distrust reports that the directory is a copy. That makes this start strict, and if the node has no
+// peer to ask, it waits for an operator.
+func (s *Self) Distrust() { s.start.strict, s.start.unvouched = true, true }
+
+// Confirm is an operator's word that this disk is the node's latest. It ends any wait. A node that has
+// only just started goes on asking for the usual time.
+func (s *Self) Confirm() {
+	switch {
+	case s.start.state < admitted:
+		s.start.confirmed = true
+		s.decide()
+	case s.Unkept():
+		s.loop.Logger.Warn("an operator has let this node go on without its keepers")
+		s.giveUpWaiting()
+		s.count()
+	}
+}
+
+// giveUpWaiting goes on with the keepers that are present, if they are too few for the rule.
+func (s *Self) giveUpWaiting() {
+	if k := &s.keepers; !s.suffices(k.list) {
+		s.change(slices.DeleteFunc(slices.Clone(k.list), func(k keeper) bool { return !k.present() }), nil)
+	} else if !s.suffices(k.before) {
+		s.change(k.list, nil)
+	}
+	s.keepers.short = false
+}
+
+// Retire ends the disk's right to vote for good.
+func (s *Self) Retire() { s.start.state = retired }
+
+// Retiring reports whether Retire has been called.
+func (s *Self) Retiring() bool { return s.start.state == retired }
+
+// Admitted reports whether the node may speak for its replicas.
+func (s *Self) Admitted() bool { return s.start.state == admitted }
+
+// JustAdmitted reports whether it has for less than some time.
+func (s *Self) JustAdmitted(within time.Duration) bool {
+	return s.Admitted() && s.loop.Since(s.start.admittedAt) < within
+}
+
+// Waiting reports whether the node's start is taking longer than one that needs no help. The time alone
+// does not tell, since the next tick may admit it.
+func (s *Self) Waiting() bool { return s.start.state == waiting }
+
+// Awaited returns the keepers for which the node's start waits, or else its promises.
+func (s *Self) Awaited() []Disk {
+	switch {
+	case s.Waiting():
+		return s.silent().disks()
+	case s.Unkept():
+		return s.lacking().disks()
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// A node may wait for keepers that never come. The operator who ends such a wait never lies: a disk that
+// may be old is retired, not confirmed. Every other wait must end by itself.
+
+// confirmWaits has an operator look at some nodes so often, for as long as while says so. A wait is
+// ended only if each disk that it is for is destroyed, or on a node that is hopeless.
+func (w *world) confirmWaits(every time.Duration, while func() bool, hopeless []*node,
+	nodes ...*node) {
+	w.after(every, func() {
+		if !while() {
+			return
+		}
+		for _, n := range nodes {
+			n.call(func(p *process) {
+				switch stats := p.engine.Stats(); {
+				case !n.waitsInVain(stats, hopeless):
+				case stats.Unchecked && n.mayBeOld():
+					w.mark("operator retired a disk")
+					p.engine.Retire("the operator cannot vouch for it")
+				default:
+					w.mark("operator ended a wait")
+					n.confirmed = true
+					p.engine.ConfirmDisk()
+				}
+			})
+		}
+		w.confirmWaits(every, while, hopeless, nodes...)
+	})
+}
+
+// mayBeOld reports whether the node's disk may lack a promise that has counted.
+func (n *node) mayBeOld() bool { return n.forgetful && (!n.checked || n.logRotted) }
+
+func (n *node) waitsInVain(stats multiraft.Stats, hopeless []*node) bool {
+	return len(stats.Awaited) > 0 && !slices.ContainsFunc(stats.Awaited, func(d multiraft.PeerDisk) bool {
+		at := n.w.node(d.Node)
+		exists := at.incarnation == d.Incarnation || at.real != nil && at.real.incarnation == d.Incarnation
+		excused := at != n.w.sick || len(stats.Awaited) > 1 || n.mayWaitFor(at, stats.Unchecked)
+		return exists && !(slices.Contains(hopeless, at) && excused)
+	})
+}
+
+const (
+	// steadyFor is how long two nodes must have been in touch for each to be sure to list the other.
+	steadyFor = 2 * time.Second
+	// A node that is left with one peer lists no other once droppedAfter has passed, and does until keptFor has.
+	keptFor, droppedAfter = 9 * time.Second, 12 * time.Second
+)
+
+// company is whom a node has been in touch with. From that alone the checker knows when it has no
+// cause to wait.
+type company struct {
+	// upSince is since when it has taken each peer for up, or zero. upAt is when it last did.
+	upSince, upAt [maxNodes]time.Duration
+	// accompaniedAt is when it last had two peers, and lonely says that it has been without for long.
+	accompaniedAt time.Duration
+	lonely        bool
+	// confirmed says that an operator has shortened its list.
+	confirmed bool
+	// leftAs was its incarnation when its last process ended. leftWith counts the peers with which it had
+	// been in steady touch, and leftWithout are those that it had long done without.
+	leftAs      uint64
+	leftWith    int
+	leftWithout [maxNodes]bool
+}
+
+func (p *process) noteCompany() {
+	n, now, fit := p.node, p.node.w.now, 0
+	for i, peer := range n.w.nodes {
+		if peer == n || p.engine.Peer(peer.name) != multiraft.PeerUp || n.troubled() {
+			n.upSince[i] = 0
+			continue
+		}
+		n.upSince[i], n.upAt[i] = cmp.Or(n.upSince[i], now), now
+		if peer.fitToKeep() {
+			fit++
+		}
+	}
+	if fit >= 2 {
+		n.accompaniedAt = now
+	}
+	n.lonely = n.lonely || now-max(n.accompaniedAt, p.bootedAt) > keptFor
+}
+
+// troubled reports whether the node may be unable to write down what it sees.
+func (n *node) troubled() bool {
+	return n.paused || n.stalled || n.slow || n.full || n.readsHang || n.failure != nil
+}
+
+// fitToKeep leaves out a node that has had another disk, since its new one may be provisional.
+func (n *node) fitToKeep() bool { return !n.troubled() && len(n.identities) == 1 }
+
+// steadyWith reports whether two nodes have taken each other for up for some time.
+func (n *node) steadyWith(peer *node, d time.Duration) bool {
+	since := max(n.upSince[peer.index], peer.upSince[n.index])
+	return min(n.upSince[peer.index], peer.upSince[n.index]) != 0 && n.w.now-since >= d &&
+		!n.troubled() && !peer.troubled()
+}
+
+// noteLeaving is called as a process ends.
+func (n *node) noteLeaving() {
+	n.leftAs, n.leftWith, n.leftWithout = n.incarnation, 0, [maxNodes]bool{}
+	long := false
+	for _, peer := range n.w.nodes {
+		if peer.fitToKeep() && peer.process != nil && n.steadyWith(peer, steadyFor) {
+			n.leftWith++
+			long = long || n.steadyWith(peer, droppedAfter)
+		}
+	}
+	for i, peer := range n.w.nodes {
+		n.leftWithout[i] = long && peer.process == nil && n.w.now-max(n.upAt[i], peer.downSince) >= droppedAfter
+	}
+	n.downSince = n.w.now
+}
+
+// mayWaitFor reports whether more has happened than that one machine is sick, which needs no operator.
+// A start may wait if the node had fewer than three keepers, and had not yet dropped the sick one. A node
+// that runs may if it was once left with one.
+func (n *node) mayWaitFor(sick *node, starting bool) bool {
+	w := n.w
+	switch {
+	case w.strangers || w.strict || n.copies > 0:
+		return true
+	case starting:
+		return n.leftAs != n.incarnation || n.forgetful || n.leftWith < 3 && !n.leftWithout[sick.index]
+	}
+	return n.lonely || n.confirmed || w.replicas == 2
+}
+
+// mayRestore reports whether a restore of the node's disk is within the budget: since any other was
+// restored, all have been in touch, so that each has been checked and has told the others where it stands.
+func (w *world) mayRestore(n *node) bool {
+	return !slices.ContainsFunc(w.nodes, func(other *node) bool {
+		met := func(peer *node) bool {
+			return peer == other || peer.process != nil && other.steadyWith(peer, steadyFor)
+		}
+		unmet := other.process == nil || slices.ContainsFunc(w.nodes, func(peer *node) bool { return !met(peer) })
+		return other != n && (other.restoredAt != 0 && unmet || other.forgetful && other.logRotted ||
+			other.real != nil && other.real.incarnation == other.incarnation)
+	})
+}
+
+// rollBackUnseen restores a copy of a node's disk just as any of its keepers fail.
+func (w *world) rollBackUnseen() bool {
+	n := w.victim()
+	keeperless := w.strangers && w.replicas == 1
+	if n.planBackup(); n.backup == nil || w.sheltered != nil || n.real != nil || keeperless ||
+		!w.mayRestore(n) || !w.mayLose(n, w.databases...) {
+		return false
+	}
+	for _, other := range w.someNodes(w.rng.IntN(len(w.nodes) + 1)) {
+		if w.oneIn(2) {
+			w.outage(other, w.oneIn(2))
+		} else {
+			w.cut(other, w.nodes...)
+			w.repair(func() { w.mend(other, w.nodes...) })
+		}
+	}
+	n.restore(n.backup.Clone())
+	n.boot()
+	return true
+}
+
+// crashKeepers has all other nodes lose what they have seen of n and not yet written down.
+func (w *world) crashKeepers(n *node) {
+	w.mark("keepers crashed at a rollback")
+	for _, other := range w.nodes {
+		if other != n {
+			other.crash(w.oneIn(2))
+			other.boot()
+		}
+	}
+}
+
+func (n *node) isSoleVoter(db *database) bool {
+	s, ok := n.status(db)
+	return ok && !slices.ContainsFunc(s.Config.Members, func(m multiraft.Member) bool {
+		return !m.Learner && m.Replica != s.Replica
+	})
+}
