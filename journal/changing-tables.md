@@ -72,3 +72,6 @@ reports no error. So a primary key keeps its affinity.
 drizzle-kit drops what it does not know, and skips `sqlite_*`, `libsql_*` and a few vendors' prefixes. Hiding our
 tables' columns would not do, since it also reads `sqlite_master`. More tools skip `sqlite_*`, but SQLite reserves
 that for itself. An import renames the `_flotilla_*` tables of an older export, or it would get every migration again.
+
+MikroORM knows no such prefix, and its schema update failed on `DROP TABLE IF EXISTS libsql_flotilla_keys`. That statement now does nothing, since the tenant has no
+table of that name. Without `IF EXISTS` it is still refused.

@@ -193,3 +193,20 @@ func (c *Conn) checkDependents(table string, tables []string) error {
 	}
 	return nil
 }
+
+// dropNothing names a table that nobody can make.
+const dropNothing = "DROP TABLE IF EXISTS main.sqlite_nothing"
+
+// dropsReservedIfExists recognizes how a tool clears away the tables that it does not know, and
+// returns what follows. The tenant has no table of such a name, so there is nothing to do.
+func dropsReservedIfExists(sql []byte) (rest []byte, ok bool) {
+	w := words(skipEmpty(sql))
+	if !w.take("DROP") || !w.take("TABLE") || !w.take("IF") || !w.take("EXISTS") {
+		return nil, false
+	}
+	name := w.name()
+	if sameName(name, "main") && w.takeByte('.') {
+		name = w.name()
+	}
+	return w, IsReserved(name) && w.ended()
+}

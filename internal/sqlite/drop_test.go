@@ -82,3 +82,14 @@ func TestADropThatIsAskedForStillCascades(t *testing.T) {
 		CREATE TABLE c(id REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1);
 		INSERT INTO c VALUES (1); DROP TABLE p; SELECT count(*) FROM c`, "0")
 }
+
+func TestAToolThatDropsUnknownTablesPassesOverReservedOnes(t *testing.T) {
+	c := open(t, new(memFile))
+	c.SetAccess(System)
+	expect(t, c, "CREATE TABLE libsql_flotilla_x(a); INSERT INTO libsql_flotilla_x VALUES (1)", "")
+	c.SetAccess(ReadWrite)
+	expect(t, c, "drop table if exists `libsql_flotilla_x`; SELECT 2; "+
+		`DROP TABLE IF EXISTS main."LIBSQL_FLOTILLA_X"`, "2")
+	expect(t, c, "DROP TABLE libsql_flotilla_x", "SQLITE_AUTH")
+	expect(t, c, "SELECT * FROM libsql_flotilla_x", "1")
+}

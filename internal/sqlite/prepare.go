@@ -103,6 +103,10 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	case define:
 		// SQLite finds out that a statement is stale when it opens the file, which some never do.
 		c.forgetStatements()
+		if rest, ok := dropsReservedIfExists(sql); ok && c.access != System {
+			s, _, err := c.compile([]byte(dropNothing))
+			return s, rest, err
+		}
 		if a, rest := parseAlteration(sql); a != nil {
 			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike
 			if err == nil {
