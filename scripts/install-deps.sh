@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what the tests need beyond Go: system programs (on Debian), and npm packages.
+# Installs what the tests need beyond Go: system programs (on Debian), an S3 server, and npm packages.
 # It does nothing, and needs no network, when all is in place.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -50,6 +50,13 @@ if ! printf '%s\n' v20.19 "$(node --version)" | sort --version-sort --check=quie
 	mkdir -p bin/node
 	npm install --prefix bin/node --no-package-lock --no-audit --no-fund node@22 </dev/null
 	hash -r
+fi
+
+# The tests of backup run against a real S3 server. It stays out of go.mod, with all that it needs.
+versitygw=v1.8.0
+if [[ $(go version -m bin/versitygw 2>/dev/null) != *versitygw$'\t'$versitygw* ]]; then
+	echo "Installing versitygw $versitygw in bin"
+	GOBIN=$PWD/bin GOFLAGS='' go install github.com/versity/versitygw/cmd/versitygw@$versitygw
 fi
 
 find . -name node_modules -prune -o -name package-lock.json -print | while read -r lock; do

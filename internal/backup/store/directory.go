@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// unfinished ends the name of a file that is being written.
+const unfinished = ".tmp"
+
+// A directory is a store of one file an object. It never makes its own root, so that a volume that
+// is not mounted is an error, and not a backup on the node's own disk.
+type directory string
+
+func (d directory) path(key string) string { return filepath.Join(string(d), key) }
+
+func (d directory) Put(ctx context.Context, key string, r io.Reader) error {
+	if _, err := os.Stat(string(d)); err != nil {
+		return d.explain(err)
+	}
+	fsys, err := disk.NewOS(string(d))
+	if err == nil {
+		err = fsys.MkdirAll(path.Dir(key))
+	}
+	if err == nil {
+		err = disk.Publish(fsys, key, key+unfinished, func(f disk.File) error {
+			_, err := io.Copy(io.NewOffsetWriter(f, 0), interruptible{ctx, r})
+			return err
+		})
+	}
+	if err == nil { // or a power loss could take the directories that are new
+		err = disk.SyncDirs(fsys, path.Dir(key))
+	}
+	return d.explain(err)
+}
+
+func (d directory) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	f, err := os.Open(d.path(key))
+	if err != nil {
+		return nil, d.explain(err)
+	}
+	if length == Rest {
+		length = math.MaxInt64
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{interruptible{ctx, io.NewSectionReader(f, offset, length)}, f}, nil
+}
+
+func (d directory) List(_ context.Context, prefix string) (items []Item, _ error) {
+	entries, err := os.ReadDir(d.path(prefix))
+	if err = d.explain(err); err != nil && !errors.Is(err, ErrNotFound) {
+		return nil, err
+	}
+	for _, e := range entries {
+		switch info, err := e.Info(); {
+		case strings.HasSuffix(e.Name(), unfinished), errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			return nil, d.explain(err)
+		default:
+			items = append(items, Item{e.Name(), info.Size(), e.IsDir()})
+		}
+	}
+	return items, nil
+}
+
+func (d directory) Delete(_ context.Context, key string) error {
+	if err := d.explain(os.Remove(d.path(key))); !errors.Is(err, ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+// explain gives an error of the file system its meaning for a store.
+func (d directory) explain(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := os.Stat(string(d)); err != nil {
+			return fmt.Errorf("%w: %v", ErrRefused, err)
+		}
+		return fmt.Errorf("%w: %v", ErrNotFound, err)
+	}
+	for _, refusal := range []error{fs.ErrPermission, syscall.ENOSPC, syscall.EROFS, syscall.ENOTDIR} {
+		if errors.Is(err, refusal) {
+			return fmt.Errorf("%w: %v", ErrRefused, err)
+		}
+	}
+	return err
+}
+
+// An interruptible reader fails once its context has ended.
+type interruptible struct {
+	ctx context.Context
+	r   io.Reader
+}
+
+func (i interruptible) Read(p []byte) (int, error) {
+	if err := i.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return i.r.Read(p)
+}

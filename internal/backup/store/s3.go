@@ -1,0 +1,177 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+// partSize is the memory that an upload takes. S3 allows 10,000 parts, so it bounds an object at 78 GiB.
+const partSize = 8 << 20
+
+// stall ends a connection on which no byte has moved for so long. Tests shorten it.
+var stall = 20 * time.Second
+
+type s3 struct {
+	client         minio.Core
+	bucket, prefix string
+}
+
+func checkS3(u *url.URL) error {
+	if err := s3utils.CheckValidBucketName(u.Host); err != nil {
+		return badURL("%q is no bucket's name", u.Host)
+	}
+	params, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return badURL("its parameters cannot be parsed")
+	}
+	for name := range params {
+		if name != "endpoint" && name != "region" {
+			return badURL("it takes the parameters endpoint and region, and not %q", name)
+		}
+	}
+	if params.Has("endpoint") {
+		_, err = parseEndpoint(params.Get("endpoint"))
+	}
+	return err
+}
+
+func parseEndpoint(text string) (*url.URL, error) {
+	u, err := url.Parse(text)
+	if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || u.User != nil ||
+		strings.Trim(u.Path, "/") != "" {
+		return nil, badURL("its endpoint must be https://HOST or http://HOST, with no path")
+	}
+	return u, nil
+}
+
+// openS3 has no default endpoint, so that no data goes to a provider that nobody has named.
+func openS3(u *url.URL) (Store, error) {
+	params := u.Query()
+	named := cmp.Or(params.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"))
+	if named == "" {
+		return nil, badURL("neither it nor AWS_ENDPOINT_URL names an endpoint")
+	}
+	endpoint, err := parseEndpoint(named)
+	if err != nil {
+		return nil, err
+	}
+	secure := endpoint.Scheme == "https"
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	transport.DialContext = dialer(stall)
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds: newCredentials(), Secure: secure, Transport: transport,
+		Region:     cmp.Or(params.Get("region"), os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		MaxRetries: 3, // callers try again later, and report the failure meanwhile
+	})
+	if err != nil {
+		return nil, badURL("%v", err)
+	}
+	s := &s3{client: *client, bucket: u.Host}
+	if prefix := strings.Trim(u.Path, "/"); prefix != "" {
+		s.prefix = prefix + "/"
+	}
+	return s, nil
+}
+
+func (s *s3) Put(ctx context.Context, key string, r io.Reader) error {
+	// An object of one part takes one request, instead of three.
+	var first bytes.Buffer
+	size, err := io.CopyN(&first, r, partSize)
+	body := io.Reader(bytes.NewReader(first.Bytes()))
+	if err == nil {
+		size, body = -1, io.MultiReader(body, r)
+	} else if err != io.EOF {
+		return err
+	}
+	_, err = s.client.Client.PutObject(ctx, s.bucket, s.prefix+key, body, size,
+		minio.PutObjectOptions{PartSize: partSize, SendContentMd5: true, DisableContentSha256: true})
+	return explainS3(err)
+}
+
+func (s *s3) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
+	var o minio.GetObjectOptions
+	if length != Rest {
+		o.Set("Range", fmt.Sprintf("bytes=%d-%d", offset, offset+length-1))
+	} else if offset > 0 {
+		o.Set("Range", fmt.Sprintf("bytes=%d-", offset))
+	}
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+key, o)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return http.NoBody, nil // as a file reads past its end
+	}
+	return body, explainS3(err)
+}
+
+func (s *s3) List(ctx context.Context, prefix string) (items []Item, _ error) {
+	prefix = s.prefix + prefix
+	for o := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
+		if o.Err != nil {
+			return nil, explainS3(o.Err)
+		}
+		if name, isPrefix := strings.CutSuffix(strings.TrimPrefix(o.Key, prefix), "/"); name != "" {
+			items = append(items, Item{name, o.Size, isPrefix})
+		}
+	}
+	return items, ctx.Err() // the iterator ends early without a word
+}
+
+func (s *s3) Delete(ctx context.Context, key string) error {
+	return explainS3(s.client.RemoveObject(ctx, s.bucket, s.prefix+key, minio.RemoveObjectOptions{}))
+}
+
+func explainS3(err error) error {
+	answer, ok := errors.AsType[minio.ErrorResponse](err)
+	switch status := answer.StatusCode; {
+	case !ok:
+		return err
+	case answer.Code == minio.NoSuchKey:
+		return fmt.Errorf("%w: %s", ErrNotFound, answer.Key)
+	case status == http.StatusRequestTimeout, status == http.StatusTooManyRequests,
+		answer.Code == "RequestTimeout", status >= 500 && status != http.StatusInsufficientStorage:
+		return fmt.Errorf("%s: %w", answer.Code, err)
+	}
+	return fmt.Errorf("%w: %s: %w", ErrRefused, answer.Code, err)
+}
+
+func dialer(stall time.Duration) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := (&net.Dialer{Timeout: stall}).DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return watchedConn{conn, stall}, nil
+	}
+}
+
+// A watchedConn fails when nothing moves in either direction. No limit on a request's whole time would
+// suit both a key and a database.
+type watchedConn struct {
+	net.Conn
+	stall time.Duration
+}
+
+func (c watchedConn) Read(p []byte) (int, error) {
+	c.SetDeadline(time.Now().Add(c.stall))
+	return c.Conn.Read(p)
+}
+
+func (c watchedConn) Write(p []byte) (int, error) {
+	c.SetDeadline(time.Now().Add(c.stall))
+	return c.Conn.Write(p)
+}

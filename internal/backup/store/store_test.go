@@ -1,0 +1,155 @@
+package store
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+)
+
+func TestMain(m *testing.M) { storetest.Main(m) }
+
+func open(t *testing.T, url string) Store {
+	t.Helper()
+	l, err := Parse(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s, err := l.Open()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+func get(t *testing.T, s Store, key string, offset, length int64) ([]byte, error) {
+	r, err := s.Get(t.Context(), key, offset, length)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(r)
+}
+
+func TestBothStoresBehaveAlike(t *testing.T) {
+	for kind, url := range map[string]string{"s3": storetest.Start(t).URL, "directory": "file://" + t.TempDir()} {
+		t.Run(kind, func(t *testing.T) {
+			s, ctx := open(t, url), t.Context()
+			data := make([]byte, 2*partSize+1)
+			rand.Read(data)
+			for key, size := range map[string]int{"a/small": 10, "a/part": partSize, "a/b/large": len(data)} {
+				if err := s.Put(ctx, key, bytes.NewReader(data[:size])); err != nil {
+					t.Fatal(err)
+				}
+				if got, err := get(t, s, key, 0, Rest); err != nil || !bytes.Equal(got, data[:size]) {
+					t.Fatalf("%s has %d bytes of %d: %v", key, len(got), size, err)
+				}
+			}
+			for _, r := range [][3]int64{{0, 1, 1}, {3, 4, 7}, {3, Rest, 10}, {8, 5, 10}, {12, 5, 12}} {
+				if got, err := get(t, s, "a/small", r[0], r[1]); err != nil || !bytes.Equal(got, data[r[0]:r[2]]) {
+					t.Errorf("range %v is %x: %v", r, got, err)
+				}
+			}
+			broken := errors.New("the source broke")
+			for _, size := range []int{10, partSize + 10} {
+				source := io.MultiReader(bytes.NewReader(data[:size]), iotest.ErrReader(broken))
+				if err := s.Put(ctx, "a/broken", source); !errors.Is(err, broken) {
+					t.Errorf("an upload whose source broke after %d bytes: %v", size, err)
+				}
+			}
+			if err := errors.Join(s.Delete(ctx, "a/part"), s.Delete(ctx, "a/part")); err != nil {
+				t.Error(err)
+			}
+			if _, err := get(t, s, "a/part", 0, Rest); !errors.Is(err, ErrNotFound) {
+				t.Errorf("a deleted object: %v", err)
+			}
+			items, err := s.List(ctx, "a/")
+			slices.SortFunc(items, func(a, b Item) int { return strings.Compare(a.Name, b.Name) })
+			if err != nil || len(items) != 2 || items[0].Name != "b" || !items[0].Prefix ||
+				items[1] != (Item{"small", 10, false}) {
+				t.Errorf("listed %v: %v", items, err)
+			}
+			if items, err := s.List(ctx, "none/"); err != nil || len(items) > 0 {
+				t.Errorf("an unused prefix has %v: %v", items, err)
+			}
+		})
+	}
+}
+
+func TestWrongURLs(t *testing.T) {
+	for _, url := range []string{
+		"", "books/prod", "/mnt/backup", "gs://books", "file://mnt/backup", "file:backup", "s3://", "s3:books",
+		"s3://key:hunter2@books", "s3://key:hunter2/x@books", "s3://books?secret=hunter2",
+		"s3://books?endpoint=127.0.0.1:9", "s3://books?endpoint=http://key:hunter2@127.0.0.1:9",
+		"s3://books", // with no endpoint
+	} {
+		l, err := Parse(url)
+		if err == nil {
+			_, err = l.Open()
+		}
+		if !errors.Is(err, ErrURL) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%q: %v", url, err)
+		}
+	}
+	const plain = "s3://books/a/b?endpoint=http://127.0.0.1:9&region=x"
+	if l, err := Parse(" S3://books/a//b/?region=x&endpoint=http%3A//127.0.0.1:9\n"); l.String() != plain {
+		t.Errorf("got %s: %v", l, err)
+	}
+}
+
+func TestAMissingBucketIsNotAnEmptyOne(t *testing.T) {
+	unmounted := filepath.Join(t.TempDir(), "unmounted")
+	for _, url := range []string{"s3://other?endpoint=" + storetest.Start(t).Endpoint, "file://" + unmounted} {
+		s := open(t, url)
+		_, listing := s.List(t.Context(), "a/")
+		_, getting := get(t, s, "a/b", 0, Rest)
+		for _, err := range []error{listing, getting, s.Put(t.Context(), "a/b", strings.NewReader("x"))} {
+			if !errors.Is(err, ErrRefused) {
+				t.Errorf("%s: %v", url, err)
+			}
+		}
+	}
+}
+
+func TestCredentials(t *testing.T) {
+	b, file := storetest.Start(t), filepath.Join(t.TempDir(), "credentials")
+	put := func() error { return open(t, b.URL).Put(t.Context(), "a", strings.NewReader("x")) }
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", file)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+	if err := put(); !errors.Is(err, ErrRefused) {
+		t.Errorf("with a wrong key: %v", err)
+	}
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
+	if err := put(); !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), file) {
+		t.Errorf("with no key: %v", err)
+	}
+	t.Setenv("AWS_PROFILE", "backup")
+	os.WriteFile(file, []byte("\ufeff[backup]\r\nAWS_ACCESS_KEY_ID = "+storetest.AccessKey+
+		"\r\naws_secret_access_key="+storetest.SecretKey+"\r\n"), 0o600)
+	if err := put(); err != nil {
+		t.Errorf("with a file that Notepad has saved: %v", err)
+	}
+}
+
+func TestFaultsEndInErrors(t *testing.T) {
+	b := storetest.Start(t)
+	defer func(was time.Duration) { stall = was }(stall)
+	stall = 300 * time.Millisecond
+	s := open(t, b.URL+"&region=us-east-1")
+	for _, fault := range []storetest.Fault{storetest.Cut, storetest.Hung, storetest.Full} {
+		b.Set(fault)
+		err := s.Put(t.Context(), "a", strings.NewReader("x"))
+		if err == nil || errors.Is(err, ErrRefused) != (fault == storetest.Full) {
+			t.Errorf("fault %d: %v", fault, err)
+		}
+	}
+}

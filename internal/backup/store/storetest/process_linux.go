@@ -1,0 +1,5 @@
+package storetest
+
+import "syscall"
+
+func diesWithTest() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }

@@ -1,0 +1,165 @@
+// Package storetest gives tests a real S3 server on loopback, behind a proxy that can misbehave.
+package storetest
+
+import (
+	"fmt"
+	"io"
+	"io/fs"
+	"log"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// The only credentials that a [Bucket] takes.
+const AccessKey, SecretKey = "flotilla-test", "not-a-secret"
+
+// Main runs a package's tests with those credentials, and without any of the user's.
+func Main(m *testing.M) {
+	for _, variable := range os.Environ() {
+		if name, _, _ := strings.Cut(variable, "="); strings.HasPrefix(name, "AWS_") {
+			os.Unsetenv(name)
+		}
+	}
+	os.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	os.Setenv("AWS_ACCESS_KEY_ID", AccessKey)
+	os.Setenv("AWS_SECRET_ACCESS_KEY", SecretKey)
+	os.Exit(m.Run())
+}
+
+// A Fault is how a bucket treats requests.
+type Fault int32
+
+// The faults.
+const (
+	None Fault = iota
+	Cut        // connections are closed unanswered
+	Hung       // requests get no answer for as long as the fault lasts
+	Full       // uploads are refused, and the rest works
+)
+
+// A Bucket is served by versitygw until the test ends.
+type Bucket struct {
+	// URL names the bucket, a prefix and the endpoint. Dir has a file for each object under that prefix.
+	URL, Endpoint, Dir string
+	// Puts counts the uploads that have reached the server.
+	Puts atomic.Int64
+
+	fault atomic.Int32
+}
+
+// Start returns an empty bucket. The server comes from scripts/install-deps.sh.
+func Start(t testing.TB) *Bucket {
+	t.Helper()
+	root := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(root, "books"), 0o755))
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: serve(t, root)})
+	proxy.ErrorLog = log.New(io.Discard, "", 0)
+	b := &Bucket{Dir: filepath.Join(root, "books", "prod")}
+	front := httptest.NewServer(b.misbehave(proxy))
+	t.Cleanup(func() {
+		b.Set(Cut)
+		front.Close()
+	})
+	b.URL, b.Endpoint = "s3://books/prod?endpoint="+front.URL, front.URL
+	return b
+}
+
+func serve(t testing.TB, root string) (address string) {
+	module, err := exec.Command("go", "env", "GOMOD").Output()
+	must(t, err)
+	// On an address of its own, nobody takes the port before the server does.
+	l, err := net.Listen("tcp", fmt.Sprintf("127.252.%d.%d:0", rand.IntN(250), 1+rand.IntN(250)))
+	must(t, err)
+	address = l.Addr().String()
+	l.Close()
+	server := exec.Command(filepath.Join(filepath.Dir(string(module)), "bin", "versitygw"),
+		"--port", address, "--access", AccessKey, "--secret", SecretKey, "--keep-alive", "--quiet",
+		"posix", "--sidecar", t.TempDir(), root)
+	server.Env, server.SysProcAttr = []string{}, diesWithTest()
+	if err := server.Start(); err != nil {
+		t.Fatalf("%v; `make deps` installs it", err)
+	}
+	t.Cleanup(func() {
+		server.Process.Kill()
+		server.Wait()
+	})
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		conn, err := net.Dial("tcp", address)
+		if err == nil {
+			conn.Close()
+			return address
+		} else if time.Now().After(deadline) {
+			t.Fatalf("versitygw does not listen: %v", err)
+		}
+	}
+}
+
+// Set begins a fault, and ends the last.
+func (b *Bucket) Set(f Fault) { b.fault.Store(int32(f)) }
+
+func (b *Bucket) misbehave(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		for Fault(b.fault.Load()) == Hung {
+			time.Sleep(10 * time.Millisecond)
+		}
+		switch fault, upload := Fault(b.fault.Load()), r.Method == http.MethodPut; {
+		case fault == Cut:
+			panic(http.ErrAbortHandler)
+		case fault == Full && upload:
+			io.Copy(io.Discard, r.Body)
+			w.WriteHeader(http.StatusInsufficientStorage)
+			io.WriteString(w, "<Error><Code>InsufficientStorage</Code><Message>No space left</Message></Error>")
+			return
+		case upload:
+			b.Puts.Add(1)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Files returns the paths under a store's directory that contain some text, in order.
+func Files(t testing.TB, dir, text string) (paths []string) {
+	t.Helper()
+	must(t, filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err == nil && !d.IsDir() && strings.Contains(path[len(dir):], text) && !strings.HasSuffix(path, ".tmp") {
+			paths = append(paths, path)
+		}
+		return err
+	}))
+	return paths
+}
+
+// Damages are the ways in which a store fails an object, given its file.
+var Damages = map[string]func(t testing.TB, path string){
+	"lost": func(t testing.TB, path string) { must(t, os.Remove(path)) },
+	"truncated": func(t testing.TB, path string) {
+		rewrite(t, path, func(b []byte) []byte { return b[:len(b)-1] })
+	},
+	"corrupt": func(t testing.TB, path string) {
+		rewrite(t, path, func(b []byte) []byte { b[len(b)/2] ^= 1; return b })
+	},
+}
+
+func rewrite(t testing.TB, path string, change func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, change(content), 0o600))
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
