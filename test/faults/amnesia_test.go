@@ -61,12 +61,19 @@ func (tr *trial) rollBackLeader() {
 // the other is away. If the forgetful node voted, it and the stale one would make a majority that
 // has never heard of those writes.
 func TestForgetfulNodeDoesNotVote(t *testing.T) {
-	for name, forget := range map[string]func(n *harness.Node, old string){
-		"wiped":       func(n *harness.Node, _ string) { n.Wipe() },
-		"rolled back": (*harness.Node).Restore,
+	wipe := func(n *harness.Node, _ string) { n.Wipe() }
+	for name, history := range map[string]struct {
+		nodes  int
+		forget func(n *harness.Node, old string)
+		// waits says that the keeper cannot be checked, since a disk that it relied on is gone.
+		waits bool
+	}{
+		"wiped":            {3, wipe, true},
+		"wiped among five": {5, wipe, false},
+		"rolled back":      {3, (*harness.Node).Restore, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			tr := start(t, harness.Options{Nodes: 3, Proxy: true})
+			tr := start(t, harness.Options{Nodes: history.nodes, Proxy: true})
 			keeper, forgetful, stale := tr.Nodes[0], tr.Nodes[1], tr.Nodes[2]
 			old := forgetful.Copy()
 			tr.allWritable() // the stale node witnesses that the copy is not the latest
@@ -75,14 +82,16 @@ func TestForgetfulNodeDoesNotVote(t *testing.T) {
 			tr.allWritable(keeper, forgetful)
 			harness.Kill(keeper, forgetful)
 			tr.BreakLinks() // or the cut would deliver those writes after all
-			forget(forgetful, old)
+			history.forget(forgetful, old)
 			tr.Heal()
 			tr.restart(forgetful)
 			for range 3 {
 				tr.interrogate(stale, func() { time.Sleep(2 * time.Second) })
 				tr.interrogate(forgetful, func() {})
 			}
-			tr.restart(keeper)
+			if tr.restart(keeper); history.waits {
+				tr.confirmAfterSilence(keeper)
+			}
 			tr.allWhole()
 			tr.finish()
 		})

@@ -103,17 +103,30 @@ func fillByTenants(t *testing.T, o harness.Options) {
 func TestFollowerWithoutRoomKeepsADatabaseReadable(t *testing.T) { dependOnAFullDisk(t, smallDisks) }
 func TestFollowerWithoutRoomOnXFS(t *testing.T)                  { dependOnAFullDisk(t, smallXFSDisks) }
 
+func TestFollowerWithoutRoomAmongFive(t *testing.T) {
+	dependOnAFullDisk(t, harness.Options{Nodes: 5, DiskSize: smallDisks.DiskSize})
+}
+
 // The third node has no room for a write. Then the database has only that node for its majority.
 func dependOnAFullDisk(t *testing.T, o harness.Options) {
 	c := harness.Start(t, o)
-	a, b, full := c.Nodes[0], c.Nodes[1], c.Nodes[2]
+	c.Eventually("a database is created", func() error { return c.Nodes[0].Create("books", nil) })
+	d, err := c.Nodes[0].Describe("books")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var homes []*harness.Node
+	for _, r := range d.Replicas {
+		homes = append(homes, c.Node(r.Node))
+	}
+	slices.SortFunc(homes, func(m, n *harness.Node) int { return strings.Compare(m.Name, n.Name) })
+	a, b, full := homes[0], homes[1], homes[2]
 	run := func(sql string) func() error {
 		return func() error {
 			_, err := a.Exec("books", sql)
 			return err
 		}
 	}
-	c.Eventually("a database is created", func() error { return a.Create("books", nil) })
 	c.Eventually("it has a table", run("CREATE TABLE IF NOT EXISTS t (id INTEGER PRIMARY KEY, x)"))
 	full.FillDisk(8 << 20)
 	c.Eventually("the disk is full", func() error {
@@ -125,6 +138,15 @@ func dependOnAFullDisk(t *testing.T, o harness.Options) {
 	c.Eventually("the others take a write", run("INSERT OR IGNORE INTO t VALUES (1, zeroblob(30000000))"))
 	harness.Kill(a, b)
 	a.Start()
+	if len(c.Nodes) == 3 { // only b could say that a's disk is not an old one
+		awaitAppeal(c, a)
+		for _, n := range []*harness.Node{a, full} {
+			if _, err := n.Exec("books", "SELECT count(*) FROM t"); err == nil {
+				t.Fatalf("%s answered before any confirmation", n)
+			}
+		}
+		confirm(t, a, full)
+	}
 	c.Eventually("it is read", func() error {
 		rows, err := a.Exec("books", "SELECT count(*) FROM t")
 		if err == nil && rows[0][0][0].(int64) != 1 {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -67,10 +68,54 @@ func (b *notebook) awaitWait(n, other *harness.Node, words string) {
 	})
 }
 
-func (b *notebook) confirm(n, via *harness.Node) {
-	out, err := harness.Command(b.t, "node", "confirm", n.Name, "--url", via.URL).CombinedOutput()
-	if err != nil {
-		b.t.Fatalf("%v: %s", err, out)
+func (b *notebook) confirm(n, via *harness.Node) { confirm(b.t, n, via) }
+
+func confirm(t *testing.T, n, via *harness.Node) {
+	t.Helper()
+	cmd := harness.Command(t, "node", "confirm", n.Name, "--url", via.URL, "--token", via.Token)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+}
+
+// awaitAppeal waits until a node has asked for an operator in its present run.
+func awaitAppeal(c *harness.Cluster, n *harness.Node) {
+	c.Eventually(n.Name+" asks for an operator", func() error {
+		log := n.Log()
+		if log = log[strings.LastIndex(log, "---- started"):]; !strings.Contains(log, "flotilla node confirm "+n.Name) {
+			return errors.New(log)
+		}
+		return nil
+	})
+}
+
+// confirmAfterSilence requires that no node answers for any database while some wait for an operator,
+// and then is that operator.
+func (tr *trial) confirmAfterSilence(waiting ...*harness.Node) {
+	tr.t.Helper()
+	posted := tr.posted.Load()
+	for _, n := range waiting {
+		awaitAppeal(tr.Cluster, n)
+	}
+	var reads sync.WaitGroup
+	for _, n := range tr.Nodes {
+		c := n.Client
+		c.Timeout = clientTimeout
+		for _, l := range tr.ledgers {
+			reads.Go(func() {
+				if l.read(c) == nil {
+					tr.violation("%s answered for %s before any confirmation", n, l.name)
+				}
+			})
+		}
+	}
+	reads.Wait()
+	if more := tr.posted.Load() - posted; more > 0 {
+		tr.violation("%d writes were acknowledged before any confirmation", more)
+	}
+	tr.note("confirming %v", waiting)
+	for _, n := range waiting {
+		confirm(tr.t, n, n)
 	}
 }
 

@@ -56,7 +56,7 @@ func TestSharedTables(t *testing.T) {
 // TestSmallClusters has a crowd on one node and on three, which are killed and lose their disks.
 func TestSmallClusters(t *testing.T) {
 	defer func(was int) { founders = was }(founders)
-	for _, founders = range []int{1, 3} {
+	for _, founders = range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(founders), func(t *testing.T) {
 			cl := quietCluster(t, "acme")
 			c, w := cl.cluster, cl.newCrowd("crowd")
@@ -72,10 +72,13 @@ func TestSmallClusters(t *testing.T) {
 				n := c.nodes()[round%founders]
 				time.Sleep(500 * time.Millisecond)
 				c.kill(c.nodes()...)
-				if founders == 3 {
+				if founders > 1 {
 					c.wipe(n)
 				}
 				c.start(c.nodes()...)
+				if founders == 3 {
+					cl.confirmAfterSilence("acme", n)
+				}
 				c.settle()
 			}
 			time.Sleep(500 * time.Millisecond)
@@ -83,6 +86,26 @@ func TestSmallClusters(t *testing.T) {
 			w.replay()
 			report(t, cl.rec.calls, 0, check(cl.rec.calls, nil))
 		})
+	}
+}
+
+// confirmAfterSilence is for three nodes that have started, one of them on an empty disk. The other two
+// cannot be told from old copies, and must not answer until an operator has confirmed them.
+func (cl *client) confirmAfterSilence(db string, emptied *node) {
+	c := cl.cluster
+	c.awaitPage("/healthz", c.nodes()...)
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if call, _ := cl.run(db, "", "SELECT x FROM t"); call.Outcome == ok {
+			c.t.Fatalf("VIOLATION %s was read before any confirmation", db)
+		}
+	}
+	for _, n := range c.nodes() {
+		if n == emptied {
+			continue
+		}
+		if out, err := c.cli(n, "node", "confirm", n.name).CombinedOutput(); err != nil {
+			c.t.Fatalf("VIOLATION confirming %s: %v: %s", n.name, err, out)
+		}
 	}
 }
 
