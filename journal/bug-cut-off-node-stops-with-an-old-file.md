@@ -1,6 +1,6 @@
 # A node that was cut off exits 0 with files that lack writes
 
-Status: open
+Status: fixed
 
 **How it showed.** A node is cut off, the others take a write, and the node gets SIGTERM. Its stop counts as clean. Its plain file
 is sound, but lacks that write. The same goes for a node that is just back, and has not been told what it missed. One that has been
@@ -15,8 +15,27 @@ another exit code. But take two histories. In one, the node's peers are killed. 
 moment, and take a write. The node sees the same in both. `serve` is specified to exit 0 after SIGTERM whether or not anyone can take
 its leaderships, as in the first, so it exits 0 in the second. No fix is possible unless that changes.
 
-**Test.** `sim.TestStopOfANodeThatWasCutOffIsNotClean`, which is expected to fail.
+**Fix.** That changed: exit 0 now needs evidence, and both histories exit 75 (`multiraft/ends.go`). After the signal a node asks its peers where their
+logs end, in one message to each, which wakes no database. A voter vouches for a file that has every write up to that end. An acknowledged write is in a
+majority of the logs, so the file is complete once those that do not vouch are no majority. This replaces three partial signs: the ends that a node was
+told at its start, the furthest commit that a leader had mentioned, and half a second of listening after a start.
 
-**Cost.** None known.
+The last node of a cluster has nobody to ask, so each node tells its ends as it ceases to log, and waits up to a second for that to be acknowledged.
+
+| Evidence | Why not |
+|---|---|
+| Any frame from another voter after the signal | It shows that the peer lives, not that this file is level. A node that is just back hears pings before entries (`sim.TestStopOfANodeThatHearsOnlyPingsIsNotClean`) |
+| A read index from each leader | It wakes every database, and the last two nodes may have no leader |
+| One goodbye, as good as an answer | The first plan. In a rolling restart every node says one. If this node is cut off before that peer is back, it holds a goodbye while the other two take writes (`sim.TestGoodbyeOfANodeThatMayHaveReturnedIsNoEvidence`) |
+| A goodbye that arrives after the signal, as an answer | A paused node reads old goodbyes after its signal. So an answer repeats a number that was drawn after it |
+| **Answers from a majority, or else an answer or a goodbye from every voter** | Chosen |
+
+What remains: every other voter says goodbye, and then a majority starts again while this node hears nothing of them. To it, that is a cluster that
+was stopped one by one, which must exit 0.
+
+**Test.** `sim.TestStopOfANodeThatWasCutOffIsNotClean`, `sim.TestNodesThatStopOneByOneAreAllClean`, `faults.TestStopIsCleanOnlyOnEvidence`, and those above.
+
+**Cost.** A node whose peers were killed exits 75, after waiting 3 s, though its files may well be complete. So does the last to stop when one
+node is dead and the others were stopped one by one.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -11,7 +11,7 @@ or a quarter of a second later. A node that stopped neither told its followers n
 **Fix.** A node that stops first refuses calls, and goes on voting and logging (`multiraft/stop.go`). It writes its files once
 its followers have confirmed its last commits, it has applied the entries that it had when it began to stop, and each peer
 that is stopping too has said that it has no more to tell. A node that was cut off or behind before the stop cannot know its
-databases' last writes. It [still exits 0](bug-cut-off-node-stops-with-an-old-file.md), and warns if it can tell.
+databases' last writes. It [went on exiting 0](bug-cut-off-node-stops-with-an-old-file.md) for a while.
 
 That first fix still left a row out of one file of five nodes that were short of CPU. The simulator showed three ways. A late
 handover deposed a leader, and no stopping node would campaign: now one does, if nobody else can win. A link that was down for

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 // A file takes only entries that its replica knows to be committed, and followers hear of a commit
 // after the client does. So a node that stops goes on voting and logging for a moment: until it has
 // told its followers of its last commits, and has heard those of its leaders. Only then does it
-// write its files.
+// write its files. ends.go has the evidence on which it calls them complete.
 
 const (
 	// commitWait is how long that may take.
@@ -22,8 +21,6 @@ const (
 	leavingPeerWait = 20 * time.Second
 	// flapWait is how long such a peer may be out of reach. Nodes that are short of CPU often are.
 	flapWait = 1500 * time.Millisecond
-	// firstWordWait is how long its leaders get, after a start, to say that it has missed writes.
-	firstWordWait = 500 * time.Millisecond
 )
 
 // stop is the progress of [Engine.Shutdown].
@@ -42,30 +39,6 @@ type stop struct {
 
 // atStop is a replica's last entry and its term when its node began to stop.
 type atStop struct{ last, term uint64 }
-
-// toldCommit is the commit index of a leader of some term.
-type toldCommit struct {
-	term, index uint64
-	// final says that one has spoken during the stop. To heed more would be to chase a busy leader.
-	final bool
-}
-
-// noteCommit takes a leader's word of how far the group has got.
-func (g *group) noteCommit(term, index uint64) {
-	t := &g.follower.told
-	if !t.final && (index > t.index || term > t.term && !g.isShort(g.log.Commit())) {
-		t.term, t.index = term, index
-	}
-	t.final = g.n.closing
-}
-
-// isShort reports whether a tenant's file that ends at an index lacks entries which a leader has called
-// committed. A commit of a later term settles that, since a rescue may have given them up.
-func (g *group) isShort(index uint64) bool {
-	term, _ := g.log.StoredTerm(index)
-	told := g.follower.told
-	return index < told.index && term <= told.term && !g.config.System() && !g.file.Unusable()
-}
 
 // Shutdown stops serving, writes all committed entries into their files and then calls done.
 func (e *Engine) Shutdown(done func()) {
@@ -86,19 +59,25 @@ func (g *group) close() {
 	}
 	if g.atStop.last, g.atStop.term = g.log.Last(), g.log.Hard().Term; g.lead != nil {
 		g.lead.endProposer()
-	} else if g.follower.believed() == nil && g.undecided(g.atStop.last, g.atStop.term) {
-		g.follower.election.StartOver() // a long backoff would outlast the stop's wait
+	}
+	g.hurryElection()
+}
+
+// hurryElection ends a backoff, which could outlast the stop's wait, if the file needs a leader.
+func (g *group) hurryElection() {
+	if g.lead == nil && g.follower.believed() == nil && g.undecided(g.atStop.last, g.atStop.term) {
+		g.follower.election.StartOver()
 		g.wake()
 	}
 }
 
 // undecided reports whether writes may have committed of which the replica has not heard: up to an
-// entry that it has, or that another voter had at its start, or before a term that has found no leader.
+// entry that it has, or that another voter has, or before a term that has found no leader.
 // A new group that has had none as far as it knows is left to the other replicas, since this one does
 // not campaign for a while.
 func (g *group) undecided(last, term uint64) bool {
 	committedIn, _ := g.log.StoredTerm(g.log.Commit())
-	return g.log.Commit() < min(last, g.log.Last()) || g.follower.trails() ||
+	return g.log.Commit() < min(last, g.log.Last()) || g.trails() ||
 		committedIn < term && g.log.Last() > 1 && g.lead == nil && g.follower.believed() == nil
 }
 
@@ -144,26 +123,29 @@ func hasMoreToTell(p *peers.Peer) bool {
 
 // tickStop begins to write the files once there is nothing more to wait for.
 func (e *Engine) tickStop() {
-	if !e.closing || e.loop.Draining() {
+	if e.tickEnds(); !e.closing {
 		return
 	}
-	if !e.peers.Admitted() && !e.stopping() && !e.peers.Waiting() {
+	if e.loop.Draining() {
+		e.sayGoodbye()
+		return
+	}
+	if !e.identity.Admitted() && !e.stopping() && !e.identity.Waiting() {
 		e.stop.since = e.loop.Now() // it hears nothing until its start is over, which is soon
 		return
 	}
-	var telling, peerLeaving bool
-	listening := e.peers.JustAdmitted(firstWordWait)
+	var telling, listening, peerLeaving bool
 	for _, g := range e.all.Members() {
 		if g.state != running || !e.serving() {
 			continue
 		}
 		g.hurryRemovals()
+		listening = listening || g.unproven()
 		if g.members.quorum(g.mayAnswer) {
 			// A replica that is undecided may yet come to lead, and have news for the others.
 			telling = telling || g.lead != nil && g.lead.hasNews() ||
 				g.undecided(g.atStop.last, g.log.Hard().Term)
-			listening = listening || g.log.Applied() < min(g.atStop.last, g.log.Last()) ||
-				g.isShort(g.log.Applied()) || g.movedAway()
+			listening = listening || g.log.Applied() < min(g.atStop.last, g.log.Last()) || g.movedAway()
 		}
 		peerLeaving = peerLeaving || g.members.any(func(m *member) bool {
 			return hasMoreToTell(m.peer) && (m.reachable() || g.mayAnswer(m))
@@ -246,29 +228,7 @@ func (g *group) waitedInVain(leftAt time.Duration) bool {
 	}
 	leader := g.follower.leader.peer
 	return g.undecided(g.atStop.last, g.atStop.term) && g.members.quorum(g.answers) ||
-		hasMoreToTell(leader) && inTouch(leader) ||
-		(g.helpedUnheard() || g.isShort(g.log.Commit())) && !g.outlived()
-}
-
-// outlived reports whether the group was deleted or has moved away. One replica alone may be missing
-// because it has rotted, or has yet to be made.
-func (g *group) outlived() bool {
-	gone := func(m *member) bool { return g.isMissing(m) || m.lost() }
-	return g.members.any(g.isMissing) && g.members.quorum(gone)
-}
-
-// helpedUnheard reports whether the replica has logged a tenant's write that has most likely been
-// acknowledged, and does not know the outcome. It would know if it had acknowledged one since it started.
-func (g *group) helpedUnheard() bool {
-	if g.config.System() {
-		return false
-	}
-	for i := g.log.Commit() + 1; i <= min(g.atStop.last, g.log.Last()); i++ {
-		if term, _ := g.log.StoredTerm(i); term != g.follower.ledTerm && g.log.IsWrite(i) {
-			return true
-		}
-	}
-	return false
+		hasMoreToTell(leader) && inTouch(leader)
 }
 
 // drain takes the node out of its groups, and has the files written.
@@ -286,7 +246,7 @@ func (e *Engine) drain() {
 			e.loop.Logger.Warn("a replica is moving away, and its file here may lack the latest writes; "+
 				"use those of the other nodes", "database", g.config.Name)
 		}
-		e.stop.behind += bit(g.movedAway() || g.waitedInVain(e.stop.leftAt))
+		e.stop.behind += bit(g.movedAway() || g.unproven() || g.waitedInVain(e.stop.leftAt))
 	}
 	if inDoubt > 0 {
 		e.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+
@@ -297,12 +257,15 @@ func (e *Engine) drain() {
 	e.eachDirty(resign)
 	e.receiver.CancelAll()
 	e.files.Drain()
+	e.beginGoodbye()
+	e.sayGoodbye()
 }
 
 // Unfinished returns an error if a shutdown has left files that it could not bring up to date.
 func (e *Engine) Unfinished() error {
-	if e.loop.Draining() && e.peers.Waiting() {
-		return errors.New("the node was still waiting for its peers, so its files are as it found them")
+	if e.loop.Draining() && e.identity.Waiting() {
+		return fmt.Errorf("%w (the node was still waiting for its peers, so they are as it found them)",
+			ErrFilesBehind)
 	}
 	if n := e.files.Unwritable(); n > 0 && e.stop.drained {
 		return fmt.Errorf("%d of the databases' files are missing or could not be written; "+

@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -51,32 +48,6 @@ func (s *scene) leaderOf(first, second *node) *node {
 		return first
 	}
 	return second
-}
-
-func TestStopOfANodeThatWasCutOffIsNotClean(t *testing.T) {
-	knownbug.Expect(t, "cut-off-node-stops-with-an-old-file", firstBreach(t, func(s *scene) error {
-		s.awaitSilence()
-		s.cut(s.c, s.a, s.b)
-		s.run(5 * time.Second)
-		s.expect(s.write(s.a), nil)
-		engine := s.c.process.engine
-		s.terminate(s.c)
-		s.shutDown(s.c)
-		s.until("c to stop", func() bool { return s.c.process == nil })
-		files := slices.DeleteFunc(s.c.disk.Files(), func(name string) bool {
-			return !strings.HasSuffix(name, "/"+s.db.name+".db")
-		})
-		if s.mend(s.c, s.a, s.b); len(files) != 1 {
-			s.failf("scenario: c has %q", files)
-			return nil
-		}
-		content, err := disk.ReadFile(s.c.disk, files[0])
-		s.expect(err, nil)
-		if engine.Unfinished() == nil && !bytes.Equal(content, s.db.tip.content) {
-			return errors.New("the stop was clean, and the file lacks an acknowledged write")
-		}
-		return nil
-	}))
 }
 
 // b is down, and its file is sound. But both a and c have restarted since they heard so.

@@ -154,7 +154,7 @@ func TestStopThatHasNotHeardOfACommitIsNotClean(t *testing.T) {
 	})
 }
 
-func TestStopOfAFollowerThatOutlivesItsGroupIsCleanOnlyWithEveryWrite(t *testing.T) {
+func TestStopOfAFollowerThatOutlivesItsGroupIsNotClean(t *testing.T) {
 	for _, heard := range []bool{false, true} {
 		perform(t, func(s *scene) {
 			s.awaitSilence()
@@ -164,17 +164,15 @@ func TestStopOfAFollowerThatOutlivesItsGroupIsCleanOnlyWithEveryWrite(t *testing
 			}
 			s.a.crash(false)
 			s.run(5 * time.Second)
-			if !heard {
-				s.expectUnfinished(s.c)
-				return
+			if s.expectUnfinished(s.c); heard { // it cannot know that it has every write
+				s.c.inspectFile(s.db, true)
 			}
-			s.shutDown(s.c)
-			s.awaitStop(s.c)
 		})
 	}
 }
 
-func TestStopOfALeaderThatOutlivesItsGroupIsClean(t *testing.T) {
+// To a, this looks just like a cut behind which the others go on.
+func TestStopOfALeaderThatOutlivesItsGroupIsNotClean(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.awaitSilence()
 		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
@@ -182,8 +180,8 @@ func TestStopOfALeaderThatOutlivesItsGroupIsClean(t *testing.T) {
 		s.c.crash(false)
 		s.grow(s.a, s.db, 10)
 		s.run(5 * time.Second)
-		s.shutDown(s.a)
-		s.awaitExit(s.a)
+		s.expectUnfinished(s.a)
+		s.a.inspectFile(s.db, true)
 	})
 }
 
@@ -242,7 +240,7 @@ func TestStopBesideARottedReplicaIsNotCleanWithoutTheLastWrite(t *testing.T) {
 }
 
 // c has logged a change of members, which its file can do without.
-func TestStopThatHasNotHeardOfAMoveIsClean(t *testing.T) {
+func TestStopThatHasNotHeardOfAMoveWritesItsFile(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.awaitSilence()
 		s.link(s.b, s.a).drops, s.link(s.c, s.a).drops = containing("MsgApp"), containing("MsgApp")
@@ -252,8 +250,8 @@ func TestStopThatHasNotHeardOfAMoveIsClean(t *testing.T) {
 		s.b.crash(false)
 		s.link(s.b, s.a).drops, s.link(s.c, s.a).drops = nil, nil
 		s.run(5 * time.Second)
-		s.shutDown(s.c)
-		s.awaitStop(s.c)
+		s.expectUnfinished(s.c) // it hears no other voter
+		s.c.inspectFile(s.db, true)
 	})
 }
 

@@ -34,7 +34,7 @@ func FuzzDecode(f *testing.F) {
 		Pull{ID: 1, After: 5, Blank: true}, LogPiece{ID: 1, Message: app},
 		Decline{1}, Committed{3, 2, 1}, Bridge{2}, RoomRequest{1, 2, 3, true}, RoomReply{1, true},
 		NoRoom{4, true}, SaveCommit{5}, CommitSaved{5}, NoFile{}, Skip{1, 2, 3, 4, config, true},
-		Answer{7, []End{{1, 2, 3, 4}}},
+		Answer{7}, AskEnds{5}, Ends{5, []End{{1, 2, 3, 4}}}, Farewell{},
 		Removed{true, config.Lineage()}, Offer{Lineage: config.Lineage()}, Pull{Most: 4},
 		Absent{Ended: true},
 		FilePiece{ID: 1, Copy: FileCopy{Index: 4, Config: config}, Data: []byte("page")},

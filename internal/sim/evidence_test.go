@@ -1,0 +1,112 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+func TestStopOfANodeThatWasCutOffIsNotClean(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.cut(s.c, s.a, s.b)
+		s.run(5 * time.Second)
+		s.expect(s.write(s.a), nil)
+		s.terminate(s.c)
+		s.expectUnfinished(s.c)
+		s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+		s.mend(s.c, s.a, s.b)
+	})
+}
+
+// c's peers answer its question, and it is sent nothing else.
+func TestStopOfANodeThatHearsOnlyPingsIsNotClean(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.link(s.a, s.c).drops, s.link(s.b, s.c).drops = containing("Msg", "Offer"), containing("Msg", "Offer")
+		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
+		s.terminate(s.c)
+		s.expectUnfinished(s.c)
+		s.link(s.a, s.c).drops, s.link(s.b, s.c).drops = nil, nil
+	})
+}
+
+func TestStopIsCleanOnTheWordOfOneOtherVoter(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.expect(s.write(s.a), nil)
+		s.awaitSilence()
+		s.a.crash(false)
+		s.terminate(s.c)
+		s.shutDown(s.c)
+		s.awaitStop(s.c)
+	})
+}
+
+func TestNodesThatStopOneByOneAreAllClean(t *testing.T) {
+	for seed := range 10 * *takes {
+		performSeed(t, seed, func(s *scene) {
+			nodes := []*node{s.a, s.b, s.c}
+			s.rng.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+			s.expect(s.write(s.a), nil)
+			for i, n := range nodes {
+				n.stop()
+				s.awaitStop(n)
+				if i == 0 && s.rng.IntN(2) == 0 {
+					s.writeAtOneOf(nodes[1:]...)
+				}
+				s.run(pick(s.rng, 0, 100*time.Millisecond, time.Minute))
+			}
+		})
+	}
+}
+
+func TestGoodbyeThatIsLostIsRepeated(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		s.shutDown(s.b)
+		s.awaitStop(s.b)
+		s.link(s.a, s.c).drops = containing("Ends{Question:0")
+		s.after(300*time.Millisecond, func() { s.link(s.a, s.c).drops = nil })
+		for _, n := range []*node{s.a, s.c} {
+			s.shutDown(n)
+			s.awaitStop(n)
+		}
+	})
+}
+
+// b restarts, as in an upgrade, and c is cut off or paused before it is back.
+func TestGoodbyeOfANodeThatMayHaveReturnedIsNoEvidence(t *testing.T) {
+	for _, paused := range []bool{false, true} {
+		perform(t, func(s *scene) {
+			s.awaitSilence()
+			s.c.paused = paused // it then reads the goodbye only after its own signal
+			s.shutDown(s.b)
+			s.until("b to stop", func() bool { return s.b.process == nil })
+			s.cut(s.c, s.a, s.b)
+			s.b.boot()
+			s.run(2 * time.Second)
+			s.b.call(func(p *process) { p.engine.ConfirmDisk() })
+			s.writeAtOneOf(s.a, s.b)
+			s.c.call(func(p *process) { p.engine.Leave() })
+			s.c.resume()
+			s.expectUnfinished(s.c)
+			s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+			s.mend(s.c, s.a, s.b)
+		})
+	}
+}
+
+func TestGoodbyesOfNodesThatHaveReturnedAreForgotten(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		for _, n := range []*node{s.a, s.b} {
+			s.shutDown(n)
+			s.awaitStop(n)
+			n.boot()
+			s.awaitPeers()
+		}
+		s.cut(s.c, s.a, s.b)
+		s.writeAtOneOf(s.a, s.b)
+		s.expectUnfinished(s.c)
+		s.mend(s.c, s.a, s.b)
+	})
+}
