@@ -3,7 +3,6 @@ package database
 import (
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -62,13 +61,9 @@ type executor struct {
 
 	// Set by run.
 	conditions
+	streamState
 	conn        *sqlite.Conn
-	readOnlyTxn bool          // the open transaction began with READONLY
-	onlyBegun   bool          // it has had no statement since the one that began it
-	outdated    bool          // the transaction that the snapshot was kept for has ended
-	mayReturn   bool          // that one was movable, so the writer could run the whole call instead
-	closed      bool          // the stream
-	stray       bool          // see [Call.rollsBackAnotherStream]
+	mask        error         // if set, it stands for every error of the call: see [Call.maskErrors]
 	halt        error         // why the call cannot go on
 	started     time.Duration // if it has a transaction or a key, or is of Kind Socket
 	workedFrom  time.Duration // the same by its thread's clock, if it has a key
@@ -79,7 +74,6 @@ type executor struct {
 
 	// Also set by run, for its caller.
 	onlyRead         bool // all of it succeeded, and no run of it could have written
-	savepoints       bool // the transaction that it began has some
 	leftOpen         bool // it was diverted in a transaction that may write
 	commitUnrecorded bool // it committed txn and closed its stream, so its response is final
 
@@ -156,42 +150,6 @@ func (x *executor) reset() {
 	x.stream.reset()
 }
 
-// verbs yields the verbs of the call's statements, as far as a glance at it shows them.
-func (x *executor) verbs(yield func(sqlite.Verb) bool) {
-	for i := range x.pipeline.Requests {
-		r := &x.pipeline.Requests[i]
-		if !yield(sqlite.VerbOf(r.Stmt.SQL)) {
-			return
-		}
-		for k := range r.Steps {
-			if !yield(sqlite.VerbOf(r.Steps[k].Stmt.SQL)) {
-				return
-			}
-		}
-	}
-}
-
-// seemsToWrite spares most writers a futile attempt on a reader.
-func (x *executor) seemsToWrite() bool {
-	for verb := range x.verbs {
-		if verb == sqlite.Change || verb == sqlite.BeginWrite {
-			return true
-		}
-	}
-	return false
-}
-
-// seemsToBegin does the same for calls that leave a transaction open which may write.
-func (x *executor) seemsToBegin() (open bool) {
-	if x.call.ReadOnly || x.pipeline.Closes() {
-		return false
-	}
-	for verb := range x.verbs {
-		open = verb == sqlite.Begin || open && verb != sqlite.Commit
-	}
-	return open
-}
-
 // run runs the loaded call, and returns its response and the transaction that it leaves open.
 // After an error none is open, but the call may have committed others to the connection's file.
 func (x *executor) run(conn *sqlite.Conn, c conditions) (_ []byte, _ *transaction, err error) {
@@ -214,7 +172,7 @@ func (x *executor) run(conn *sqlite.Conn, c conditions) (_ []byte, _ *transactio
 		return nil, nil, x.halt
 	}
 	var baton []byte
-	if !x.closed {
+	if x.phase != closed {
 		baton = x.batons.encode(&x.stream, x.call.Group)
 		if x.stream.mark == abandoned && x.stream.ended != notEnded {
 			baton = addMark(baton, abandoned)
@@ -234,12 +192,10 @@ func (x *executor) run(conn *sqlite.Conn, c conditions) (_ []byte, _ *transactio
 
 func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.conn, x.conditions = conn, c
-	x.readOnlyTxn = c.txn != nil && c.txn.readOnly
-	x.onlyBegun = c.txn != nil && c.txn.onlyBegun
-	x.outdated, x.mayReturn, x.closed, x.halt = false, false, false, nil
+	x.streamState, x.halt = stateOf(c.txn), nil
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
-	x.onlyRead, x.savepoints, x.commitUnrecorded = true, false, false
-	x.offClock, x.stray = false, x.call.rollsBackAnotherStream(&x.pipeline)
+	x.onlyRead, x.commitUnrecorded = true, false
+	x.offClock, x.mask = false, x.call.maskErrors(&x.pipeline)
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
 	}
@@ -269,74 +225,12 @@ func (x *executor) starved(err error) bool {
 	return threadTime(thisThread)-x.workedFrom < had/4*3
 }
 
-// end decides what becomes of a transaction that is still open, and updates the stream.
-func (x *executor) end() *transaction {
-	x.leftOpen = x.halt == errNeedsReader && !x.conn.Autocommit() && !x.readOnly() && !x.call.System
-	// A snapshot may be too old for a first statement that is yet to be sent.
-	mayStay := x.pinned && (x.txn != nil || x.first.txn != 0) && !x.onlyBegun
-	movable := !x.readOnly() && !x.call.System && !x.savepoints && !x.conn.Defers() &&
-		(x.canDivert && !x.noWrites || mayStay) && !x.conn.Writing()
-	needsSnapshot := x.halt == nil && x.readOnly() && x.onlyBegun && !x.conn.Autocommit()
-	if x.halt == nil && !x.conn.Autocommit() && !needsSnapshot {
-		if x.readOnly() && x.canDivert {
-			x.halt = errNeedsReader // where it will hold up nobody
-		} else if !x.readOnly() && x.noWrites && !movable {
-			x.halt = errNeedsWriter
-		}
-	}
-	if x.halt != nil || needsSnapshot {
-		x.conn.Rollback()
-	}
-	x.stream.session, x.stream.step, x.stream.home = x.conn.Leave(), step{}, ""
-	if x.stream.needsSnapshot = needsSnapshot; needsSnapshot {
-		x.stream.step.txn = rand.Uint64() | 1
-	} else {
-		x.stream.opening = ""
-	}
-	if x.halt != nil || x.conn.Autocommit() {
-		return nil
-	}
-	next := step{txn: rand.Uint64() | 1}
-	switch {
-	case x.txn != nil:
-		next = x.txn.step
-		next.number++
-	case x.readOnly():
-	case x.pinned:
-		next = x.first
-	default:
-		if next, x.halt = x.firstStep(); x.halt != nil {
-			x.conn.Rollback()
-			return nil
-		}
-	}
-	if x.stream.step = next; x.pinned || x.readOnly() {
-		x.stream.home = x.m.options.Node
-	}
-	return &transaction{
-		step: next, readOnly: x.readOnly(), onlyBegun: x.onlyBegun, movable: movable, idleFrom: x.m.now(),
-	}
-}
-
-// firstStep is that of a transaction which may write to the database as it is now.
-func (x *executor) firstStep() (s step, err error) {
-	if s.txn = rand.Uint64() | 1; !x.call.System { // Flotilla never repeats its own COMMIT
-		x.stay()
-		s.commitRow, err = x.keys.nextRow()
-	}
-	return s, err
-}
-
-// stay keeps the call where it is, however long it takes.
-func (x *executor) stay() {
-	x.canDivert = false
-	x.conn.SetImpatient(false)
-}
-
 // endTransaction follows the statement that ended the transaction which the call came to continue.
 func (x *executor) endTransaction(verb sqlite.Verb, err error) {
 	s := x.txn.step
-	x.outdated, x.mayReturn = x.pinned, x.pinned && x.txn.movable
+	if x.pinned {
+		x.leaveSnapshot(x.txn.movable)
+	}
 	x.txn = nil
 	x.stay()
 	switch {
@@ -397,7 +291,7 @@ func (x *executor) defers(r *hrana.Request) bool {
 	switch r.Type {
 	case hrana.Execute, hrana.Batch, hrana.Sequence, hrana.Describe:
 		if x.ranSQL {
-			return x.outdated || x.out.Len() > socketBytes || x.m.now()-x.started > socketTime
+			return x.phase.isOutdated() || x.out.Len() > socketBytes || x.m.now()-x.started > socketTime
 		}
 		x.ranSQL = true
 	}
@@ -406,10 +300,7 @@ func (x *executor) defers(r *hrana.Request) bool {
 
 // describeError leaves only the code once the response is full, since every request may yet fail.
 func (x *executor) describeError(err error) (code, message string) {
-	if x.stray {
-		err = errOtherStream
-	}
-	if code, message = describeError(err); x.out.Len() > x.m.options.MaxResultSize {
+	if code, message = describeError(cmp.Or(x.mask, err)); x.out.Len() > x.m.options.MaxResultSize {
 		return code, code
 	}
 	return code, message
@@ -424,7 +315,7 @@ func (x *executor) fail(err error) {
 
 func (x *executor) request(r *hrana.Request) {
 	switch {
-	case x.closed:
+	case x.phase == closed:
 		x.fail(errStreamClosed)
 		return
 	case x.call.Kind == Socket && x.defers(r):
@@ -456,7 +347,7 @@ func (x *executor) request(r *hrana.Request) {
 		x.stream.forget(r.Stmt.SQLID)
 	case hrana.Close:
 		x.conn.Rollback()
-		x.closed = true
+		x.phase = closed
 	}
 	if err != nil {
 		x.fail(err)
@@ -485,16 +376,6 @@ func (x *executor) batch(steps []hrana.Step) {
 	}
 	x.outcomes = outcomes
 	x.out.End()
-}
-
-// rolledBackUnasked reports whether a batch's last step, which has ended a transaction that began before
-// the batch, is a ROLLBACK for the case that a step fails. libsql-client-go adds that to any text of
-// several statements, and in Hrana 2 the application cannot see that its transaction is over.
-func (x *executor) rolledBackUnasked(steps []hrana.Step, outcomes []hrana.Outcome) bool {
-	last := len(steps) - 1
-	return x.call.Kind == PipelineV2 && last > 0 && len(outcomes) == len(steps) &&
-		len(steps[last].Cond) > 0 && outcomes[last-1] != hrana.Succeeded &&
-		x.stream.verb(&steps[last].Stmt) == sqlite.Rollback
 }
 
 func (x *executor) step(stmt *hrana.Stmt) hrana.Outcome {

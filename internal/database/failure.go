@@ -29,10 +29,6 @@ var (
 		Message: "this statement was not run, because an earlier call committed the stream's " +
 			"transaction. Do not start it over; send COMMIT or close the stream"}
 
-	errOtherStream = &sqlite.Error{Code: hrana.CodeOutcomeUnknown,
-		Message: "cannot rollback - no transaction is active on this stream, which is new. " +
-			"If COMMIT was sent on an earlier one, that transaction may have committed"}
-
 	errDeferred          = &sqlite.Error{Code: CodeDeferred, Message: "send this request in the next call"}
 	errTransactionFailed = &sqlite.Error{Code: "SQLITE_ABORT",
 		Message: "an earlier error rolled the transaction back; send ROLLBACK or close the stream"}
@@ -204,41 +200,6 @@ func (s *stream) asksOutcome(p *hrana.Pipeline) bool {
 		}
 	}
 	return s.mark >= inDoubt
-}
-
-// abandons reports whether a call only rolls a transaction back, and asks whether the stream is free.
-// A socket adds that question to every call, unknown to its client.
-func (s *stream) abandons(p *hrana.Pipeline) bool {
-	return (s.step.txn != 0 || s.ended != notEnded) && !s.onSocket &&
-		len(p.Requests) == 2 && p.Requests[1].Type == hrana.GetAutocommit && onlyRollsBack(p)
-}
-
-// rollsBackAnotherStream reports whether the call opens a stream only to send ROLLBACK. Some clients
-// do so after a COMMIT that failed or got no answer, and then throw this call's error in its place.
-func (c *Call) rollsBackAnotherStream(p *hrana.Pipeline) bool {
-	return p.Baton == nil && c.Kind != Socket && c.Key == "" && onlyRollsBack(p)
-}
-
-func onlyRollsBack(p *hrana.Pipeline) bool {
-	found := false
-	for i := range p.Requests {
-		var sql []byte
-		switch r := &p.Requests[i]; r.Type {
-		case hrana.GetAutocommit, hrana.Close:
-			continue
-		case hrana.Execute, hrana.Sequence:
-			sql = r.Stmt.SQL
-		case hrana.Batch:
-			if len(r.Steps) == 1 {
-				sql = r.Steps[0].Stmt.SQL
-			}
-		}
-		if found || !sqlite.OnlyRollsBack(sql) {
-			return false
-		}
-		found = true
-	}
-	return found
 }
 
 // maxLoneCommit keeps OnlyCommits quick. It leaves room for a baton with some stored SQL.

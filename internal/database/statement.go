@@ -65,7 +65,7 @@ func (x *executor) checkClock() error {
 // mayAnswer says why the response can take no further result, if it cannot.
 func (x *executor) mayAnswer() error {
 	switch {
-	case x.outdated:
+	case x.phase.isOutdated():
 		return x.refuseOutdated()
 	case x.out.Len() > x.m.options.MaxResultSize:
 		return errResultTooLarge
@@ -88,7 +88,7 @@ func (x *executor) coverResponse() error {
 
 // refuseOutdated is for a statement that follows the end of a snapshot's transaction.
 func (x *executor) refuseOutdated() error {
-	if x.mayReturn {
+	if x.phase == mustReturn {
 		x.halt = errNeedsWriter
 	}
 	return errOutdated
@@ -113,7 +113,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 			script.Skip()
 			continue
 		}
-		if x.outdated {
+		if x.phase.isOutdated() {
 			return x.refuseOutdated()
 		}
 		if err := x.recordEmptyCommit(); err != nil {
@@ -158,20 +158,18 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 		x.halt = errNeedsWriter
 	}
 	ended := wasInTxn && x.conn.Autocommit()
-	x.onlyBegun = !wasInTxn &&
-		(verb == sqlite.Begin || verb == sqlite.BeginReadOnly || verb == sqlite.Savepoint)
+	wasReadOnly := x.readOnlyTxn
+	x.follow(verb, wasInTxn, ended, err)
 	if ended && err != nil {
 		x.stream.ended = failed
 	}
 	if ended && x.txn != nil {
 		x.endTransaction(verb, err)
 	}
-	x.savepoints = verb == sqlite.Savepoint || x.savepoints && !ended
 	if verb == sqlite.Savepoint && x.txn != nil {
 		x.stay()
 	}
-	if began := verb == sqlite.BeginReadOnly && err == nil; began || ended && x.readOnlyTxn {
-		x.readOnlyTxn = began
+	if x.readOnlyTxn != wasReadOnly {
 		x.setAccess()
 	}
 	if err == nil {
@@ -350,9 +348,10 @@ func (x *executor) describe(stmt *hrana.Stmt) error {
 	inTxn := !x.conn.Autocommit()
 	s, err := x.conn.Inspect(sql)
 	if err != nil {
-		onlyBegun := x.onlyBegun // to describe a statement is not to run it
-		err = x.settle(sqlite.Other, inTxn, err)
-		x.onlyBegun = onlyBegun
+		before := x.phase
+		if err = x.settle(sqlite.Other, inTxn, err); x.phase == underWay {
+			x.phase = before // to describe a statement is not to run it
+		}
 		return err
 	}
 	defer s.Release()
