@@ -1,6 +1,7 @@
 // Package api owns a node's client port: SQL over HTTP and WebSocket, administration, health and
 // metrics. Package admission holds what is common to all SQL calls, package fastpath the connections and
-// the plainest of those calls, and package socket the WebSocket.
+// the plainest of those calls, and package socket the WebSocket. Package workaround keeps two stock
+// clients within their transactions.
 //
 // Every error is JSON with a code, and no request is ever redirected. Connections are bounded in
 // number, and one that stops sending or reading is dropped. Shutdown first fails /readyz, and then
@@ -26,6 +27,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/api/fastpath"
 	"github.com/flotilla-db/flotilla/internal/api/socket"
+	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine"
@@ -46,6 +48,8 @@ type Options struct {
 	Console http.Handler
 	// Hosts are the public names under which an insecure cluster answers browsers.
 	Hosts []string
+	// Node is this node's name, and PublicURL what precedes /db/ in its clients' URLs, if that is known.
+	Node, PublicURL string
 
 	// CertFile and KeyFile turn on TLS. They are read again when they change.
 	CertFile, KeyFile string
@@ -82,6 +86,7 @@ type Server struct {
 	o          Options
 	controller *admission.Controller
 	sockets    *socket.Server
+	tracker    *workaround.Tracker
 	mux        *http.ServeMux // all but /db/
 	http       *http.Server
 	tls        *tls.Config // nil without a certificate
@@ -117,6 +122,9 @@ func New(o Options) (*Server, error) {
 		Router: o.Router, Cluster: o.Cluster, Verifier: verifier,
 		MaxBody: o.MaxBody, Budget: o.Budget, Memory: machine.Account, Registerer: o.Registerer,
 	})
+	s.tracker = workaround.New(workaround.Options{
+		Controller: s.controller, Node: o.Node, PublicURL: o.PublicURL, TLS: s.tls != nil, Draining: &s.draining,
+	})
 	s.sockets = socket.NewServer(s.controller, socket.Options{
 		Share: min(max(s.o.MaxConnections/3, 1), maxSockets), PingInterval: o.PingInterval,
 		Registerer: o.Registerer, Logger: s.o.Logger,
@@ -129,8 +137,8 @@ func New(o Options) (*Server, error) {
 		ReadTimeout:       admission.TransferTime(0), // handlers extend these two for large bodies
 		WriteTimeout:      admission.TransferTime(0),
 		IdleTimeout:       idleTimeout,
-		ConnContext:       withConn,
-		ConnState:         fastpath.ConnState,
+		ConnContext:       s.withConn,
+		ConnState:         s.connState,
 		// It would answer OPTIONS * past the handler, and so leave its connection trusted.
 		DisableGeneralOptionsHandler: true,
 		// Anyone can cause what it complains of, so that is not worth a line by default.

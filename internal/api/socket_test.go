@@ -210,7 +210,7 @@ func TestSocketCursor(t *testing.T) {
 
 func TestSocketRollsBackWhatIsLeftOpen(t *testing.T) {
 	s := dialStreams(t, Options{})
-	s.execute(1, "BEGIN")
+	s.await(s.execute(1, "BEGIN"), "response_ok")
 	s.await(s.send(`"close_stream","stream_id":1`), "response_ok")
 	<-s.rollbacks
 	s.await(s.execute(2, "BEGIN"), "response_ok")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/api/fastpath"
+	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
@@ -19,16 +20,20 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 	name, endpoint, _ := strings.Cut(path, "/")
 	// Some clients add "/v3/pipeline" to a URL that ends in a slash already.
 	endpoint = strings.TrimLeft(endpoint, "/")
+	var urlBaton string
+	if rest, ok := strings.CutPrefix(endpoint, workaround.StreamPath); ok {
+		urlBaton, endpoint, _ = strings.Cut(rest, "/")
+	}
 	if s.controller.Secure() && r.Header["Origin"] != nil && allowOrigin(w, r) {
 		return
 	}
 	switch {
 	case endpoint == "v2/pipeline":
-		s.serveCall(w, r, name, database.PipelineV2)
+		s.serveCall(w, r, name, urlBaton, database.PipelineV2)
 	case endpoint == "v3/pipeline":
-		s.serveCall(w, r, name, database.PipelineV3)
+		s.serveCall(w, r, name, urlBaton, database.PipelineV3)
 	case endpoint == "v3/cursor":
-		s.serveCall(w, r, name, database.Cursor)
+		s.serveCall(w, r, name, urlBaton, database.Cursor)
 	case endpoint == "v2" || endpoint == "v3":
 		serveVersion(w, r, name)
 	case endpoint == "" && isUpgrade(r):
@@ -45,7 +50,7 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 }
 
 func (s *Server) serveCall(
-	w http.ResponseWriter, r *http.Request, name string, kind database.Kind,
+	w http.ResponseWriter, r *http.Request, name, urlBaton string, kind database.Kind,
 ) {
 	if r.Method != http.MethodPost {
 		failMethod(w, r, http.MethodPost)
@@ -66,9 +71,14 @@ func (s *Server) serveCall(
 	body, hold, p := s.controller.ReadBody(grant, r.Body, r.ContentLength)
 	x := &admission.Exchange{Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body}
 	var response admission.Response
+	var client database.Client
 	switch trust(r, p == nil); {
 	case p == nil:
-		response = s.controller.Do(x)
+		visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
+		if c := connOf(r); c != nil {
+			visit.Conn = c.Conn
+		}
+		response, client = s.tracker.Do(visit)
 	case p.Code == admission.NotApplied.Code:
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(linger))
 		response = s.controller.Refuse(x, io.MultiReader(bytes.NewReader(body), r.Body))
@@ -79,7 +89,7 @@ func (s *Server) serveCall(
 		hold.Release()
 	}
 	defer hold.Release()
-	if kind != database.Cursor && belongsOnFastPath(r) {
+	if kind != database.Cursor && !workaround.Follows(client) && belongsOnFastPath(r) {
 		w.Header().Set("Connection", "close")
 	}
 	defer response.Hold.Release()
@@ -108,7 +118,15 @@ type clientConn struct {
 
 type connKey struct{}
 
-func withConn(ctx context.Context, conn net.Conn) context.Context {
+func (s *Server) connState(conn net.Conn, state http.ConnState) {
+	fastpath.ConnState(conn, state)
+	if state == http.StateClosed || state == http.StateHijacked {
+		s.tracker.Closed(conn)
+	}
+}
+
+func (s *Server) withConn(ctx context.Context, conn net.Conn) context.Context {
+	s.tracker.Opened(conn, fastpath.Unread(conn))
 	return context.WithValue(ctx, connKey{}, &clientConn{Conn: conn})
 }
 

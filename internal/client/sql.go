@@ -137,12 +137,15 @@ func (s *Stream) Execute(ctx context.Context, sql string) (result hrana.Result, 
 		return result, err
 	}
 	try := func() error {
+		baton := s.baton
 		answers, err := s.call(ctx,
 			request{Type: "execute", Stmt: &statement{sql}}, request{Type: "get_autocommit"})
 		if err != nil {
 			return err
 		}
 		switch {
+		case answers[1].Err != nil && before == noTransaction:
+			s.baton = baton // the new one would refuse the next statement too, as sent blindly behind a BEGIN
 		case answers[1].Err != nil:
 		case answers[0].Err != nil && Uncertain(answers[0].Err): // even a ROLLBACK leaves the doubt
 		case answers[1].IsAutocommit:

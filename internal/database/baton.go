@@ -57,11 +57,14 @@ const (
 	abandoned
 	// It has gone on.
 	movedOn
+	// One that was to begin a transaction has failed as a whole. What the client sent behind it, without
+	// waiting, is in the next call. This mark alone is the baton of a stream that has had no other call.
+	unbegun
 )
 
 func cutMark(baton []byte) ([]byte, mark) {
 	bare := bytes.TrimRight(baton, markSign)
-	return bare, mark(min(len(baton)-len(bare), int(movedOn)))
+	return bare, mark(min(len(baton)-len(bare), int(unbegun)))
 }
 
 func addMark(baton []byte, m mark) []byte {
@@ -74,6 +77,19 @@ func addMark(baton []byte, m mark) []byte {
 
 // MarkGap returns the baton to go on with after a call that was refused as a whole.
 func MarkGap(baton []byte) []byte { return addMark(baton, gap) }
+
+// InTransaction reports whether a baton's holder takes itself to be in a transaction, which may have
+// ended. It does not check the baton.
+func InTransaction(baton []byte) bool {
+	s := peekBaton(baton)
+	return s.inTransaction()
+}
+
+// TransactionGoesOn reports whether the call that gave this baton left its transaction open and whole.
+func TransactionGoesOn(baton []byte) bool {
+	s := peekBaton(baton)
+	return s.step.txn != 0 && s.mark == unmarked
+}
 
 type batonCodec struct {
 	key []byte
@@ -147,7 +163,9 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	if baton == nil {
 		return nil
 	}
-	baton, s.mark = cutMark(baton)
+	if baton, s.mark = cutMark(baton); len(baton) == 0 && s.mark == unbegun {
+		return nil
+	}
 	b, err := batonEncoding.AppendDecode(nil, baton)
 	end := len(b) - signatureSize
 	if err != nil || end < 1 || b[0] != format.Baton || !signed(b[:end], b[end:]) {

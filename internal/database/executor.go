@@ -3,6 +3,7 @@ package database
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -68,9 +69,10 @@ type executor struct {
 	started     time.Duration // if it has a transaction or a key, or is of Kind Socket
 	workedFrom  time.Duration // the same by its thread's clock, if it has a key
 	ranSQL      bool
-	offClock    bool   // a request may have been dealt with, and SQLite not looked at the clock
-	commits     uint64 // of conn, when the call began
-	emptyCommit step   // of txn, once it has committed with nothing written; zero when recorded
+	lone        *hrana.Stmt // the call's only statement or script, if it closes its stream too
+	offClock    bool        // a request may have been dealt with, and SQLite not looked at the clock
+	commits     uint64      // of conn, when the call began
+	emptyCommit step        // of txn, once it has committed with nothing written; zero when recorded
 
 	// Also set by run, for its caller.
 	onlyRead         bool // all of it succeeded, and no run of it could have written
@@ -122,6 +124,9 @@ func (x *executor) load(j *job) error {
 	}
 	err := x.batons.decode(&x.stream, x.pipeline.Baton, j.Group)
 	x.stream.onSocket = j.Kind == Socket
+	if err == nil && x.stream.followsRefusedBegin(&x.pipeline) {
+		return errUnbegun
+	}
 	x.stream.movesOn(&x.pipeline)
 	return err
 }
@@ -144,7 +149,7 @@ func (x *executor) repay() {
 
 // reset lets go of the call.
 func (x *executor) reset() {
-	x.call, x.conn = nil, nil
+	x.call, x.conn, x.lone = nil, nil, nil
 	x.pipeline.Release()
 	x.repay()
 	x.stream.reset()
@@ -196,6 +201,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
 	x.onlyRead, x.commitUnrecorded = true, false
 	x.offClock, x.mask = false, x.call.maskErrors(&x.pipeline)
+	x.lone = loneBeforeClose(&x.pipeline)
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
 	}
@@ -298,10 +304,15 @@ func (x *executor) defers(r *hrana.Request) bool {
 	return false
 }
 
-// describeError leaves only the code once the response is full, since every request may yet fail.
+// describeError leaves only the code once the response is full, since every request may yet fail. The
+// first errors beyond the limit still say what it is.
 func (x *executor) describeError(err error) (code, message string) {
-	if code, message = describeError(cmp.Or(x.mask, err)); x.out.Len() > x.m.options.MaxResultSize {
+	limit := x.m.options.MaxResultSize
+	switch code, message = describeError(cmp.Or(x.mask, err)); {
+	case x.out.Settled() > limit+maxMessage:
 		return code, code
+	case err == errResultTooLarge:
+		return code, fmt.Sprintf(message, limit)
 	}
 	return code, message
 }

@@ -15,13 +15,14 @@ var (
 	errStreamClosed = &sqlite.Error{Code: "STREAM_CLOSED",
 		Message: "an earlier request closed the stream"}
 	errResultTooLarge = &sqlite.Error{Code: "RESPONSE_TOO_LARGE",
-		Message: "the response would pass its size limit; ask for fewer rows at a time"}
+		Message: "the response would pass its limit of %d bytes. Ask for fewer rows at a time, with LIMIT, " +
+			"or for parts of a large value, with substr(). A statement that writes has been undone"}
 	errOutdated = &sqlite.Error{Code: hrana.CodeNotApplied,
 		Message: "this call ended a read-only transaction; send what follows it in the next"}
 
 	errTransactionLost = &sqlite.Error{Code: hrana.CodeNotApplied,
 		Message: "the stream's transaction has ended and changed nothing: it sat idle for too " +
-			"long, it kept memory that others needed, its token was revoked, " +
+			"long, it outlasted --max-transaction-time, it kept memory that others needed, its token was revoked, " +
 			"its leader changed, one of its calls failed, this baton was used before, or it " +
 			"wrote after a long read during which the database changed (BEGIN IMMEDIATE prevents that). " +
 			"Send ROLLBACK or close the stream, and start over"}
@@ -57,7 +58,7 @@ func statementError(err error) (*sqlite.Error, bool) {
 	return e, ok && e != sqlite.ErrInterrupted
 }
 
-// shortage returns the refusal of a call that failed for want of something that the node may have
+// shortage returns the refusal of a call that failed for want of something that may be there
 // later. That is no result of the call, so it is never recorded.
 func shortage(err error) (Reply, bool) {
 	switch {
@@ -67,6 +68,8 @@ func shortage(err error) (Reply, bool) {
 		return notApplied(noTempSpace), true
 	case err == errStarved:
 		return notApplied(noTime), true
+	case err == errUnbegun:
+		return notApplied(Unbegun), true
 	}
 	return Reply{}, false
 }
@@ -141,9 +144,11 @@ func failDecoded(p *hrana.Pipeline, c *Call, requests int, code, message string)
 	message = shorten(message)
 	closes, s, m := p.Baton == nil || p.Closes(), peekBaton(p.Baton), gap
 	s.onSocket = c.Kind == Socket
+	withheld := s.followsRefusedBegin(p)
 	if s.movesOn(p) {
 		m = movedOn
 	}
+	misleads := !withheld && !s.inTransaction() && c.mayBeSentBlindly(p) && s.intent(p, Belief{}).After.open
 	asks, abandons := s.asksOutcome(p), s.abandons(p)
 	switch {
 	case abandons && s.step.txn != 0 && s.step.commitRow == 0:
@@ -182,10 +187,14 @@ func failDecoded(p *hrana.Pipeline, c *Call, requests int, code, message string)
 			out.Fail(code, message)
 		}
 	}
-	if closes {
+	baton, had := cutMark(p.Baton)
+	switch {
+	case misleads:
+		return out.Finish(addMark(append([]byte{}, baton...), unbegun))
+	case closes || len(baton) == 0:
 		return out.Finish(nil)
 	}
-	return out.Finish(addMark(p.Baton, m))
+	return out.Finish(addMark(baton, max(m, min(had, movedOn))))
 }
 
 // asksOutcome reports whether the answer to a call tells the client how a transaction has ended

@@ -59,6 +59,9 @@ type Options struct {
 	// (5 s). Otherwise it gets six times as long. Writers wait for three times as long, and
 	// for memory twice as long.
 	TransactionTimeout time.Duration
+	// MaxTransactionTime is how long after it began a transaction may still hold the write lock
+	// (DefaultMaxTransactionTime). A client that has lost track of one may never let it go idle.
+	MaxTransactionTime time.Duration
 	// IdleTimeout is how long databases stay open once no client calls any of them (3 s).
 	IdleTimeout time.Duration
 	// OpenMemory bounds what open databases keep between their calls (a twelfth of the machine's).
@@ -76,6 +79,9 @@ type Options struct {
 
 const defaultMaxMemory = 512 << 20
 
+// DefaultMaxTransactionTime is the default of [Options.MaxTransactionTime].
+const DefaultMaxTransactionTime = 5 * time.Minute
+
 func (o Options) withDefaults() Options {
 	o.Revocations = cmp.Or(o.Revocations, new(auth.Revocations))
 	o.KeyLifetime = cmp.Or(o.KeyLifetime, 10*time.Minute)
@@ -85,6 +91,7 @@ func (o Options) withDefaults() Options {
 	o.MaxMemory = cmp.Or(o.MaxMemory, defaultMaxMemory)
 	o.MaxCallTime = cmp.Or(o.MaxCallTime, 30*time.Second)
 	o.TransactionTimeout = cmp.Or(o.TransactionTimeout, 5*time.Second)
+	o.MaxTransactionTime = cmp.Or(o.MaxTransactionTime, DefaultMaxTransactionTime)
 	o.IdleTimeout = cmp.Or(o.IdleTimeout, 3*time.Second)
 	o.OpenMemory = cmp.Or(o.OpenMemory, machine.Memory()/memoryShare)
 	o.pool = cmp.Or(o.pool, sqlite.ProcessPool)

@@ -2,6 +2,7 @@ package database
 
 import (
 	"math/rand/v2"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -91,8 +92,19 @@ func (x *executor) end() *transaction {
 	}
 	return &transaction{
 		step: next, readOnly: x.readOnly(), onlyBegun: x.phase == justBegun,
-		movable: movable, idleFrom: x.m.now(),
+		movable: movable, idleFrom: x.m.now(), deadline: x.deadline(),
 	}
+}
+
+// deadline is that of the transaction which the call leaves open.
+func (x *executor) deadline() time.Duration {
+	switch {
+	case x.txn != nil:
+		return x.txn.deadline
+	case x.call.System:
+		return 0
+	}
+	return x.m.now() + x.m.options.MaxTransactionTime
 }
 
 // firstStep is that of a transaction which may write to the database as it is now.

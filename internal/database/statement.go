@@ -3,6 +3,7 @@ package database
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"unicode/utf8"
 
@@ -25,6 +26,8 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 			x.out.EndStmt(0, x.conn.LastInsertRowID())
 		}
 		return err
+	case x.beginsInVain(stmt):
+		return ErrBeginsInVain
 	}
 	err = x.mayAnswer()
 	if err == errResultTooLarge && !x.conn.Autocommit() && x.stream.verb(stmt) == sqlite.Rollback {
@@ -105,6 +108,9 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		return err
 	}
 	x.offClock = true
+	if x.beginsInVain(stmt) && isOneStatement(sql) {
+		return ErrBeginsInVain
+	}
 	for script := sqlite.NewScript(sql); err == nil && script.More(); {
 		if x.stream.ended != notEnded {
 			if err := x.stream.recover(script.Verb()); err != nil {
@@ -233,7 +239,8 @@ var (
 	}
 )
 
-// row writes the current row, unless it does not fit, or JSON cannot carry it unchanged.
+// row writes the current row, unless it does not fit, or would not reach the client unchanged. A write
+// is then undone, so that no error hides its commit.
 func (x *executor) row(s *sqlite.Stmt, width int) error {
 	x.out.BeginRow()
 	for i := range width {
@@ -246,6 +253,11 @@ func (x *executor) row(s *sqlite.Stmt, width int) error {
 			name, _ := s.ColumnName(i)
 			return &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf(
 				"column %.80q of the result has text that is not UTF-8; read it with CAST(... AS BLOB)", name)}
+		}
+		if v.Type == sqlite.Float && math.IsInf(v.Float, 0) && !x.call.client().readsInfinity() {
+			name, _ := s.ColumnName(i)
+			return &sqlite.Error{Code: "SQLITE_MISMATCH", Message: fmt.Sprintf(
+				"column %.80q of the result is infinite, which this client cannot read; read it with CAST(... AS TEXT)", name)}
 		}
 		x.out.Value(hrana.Value{Type: toHrana[v.Type], Int: v.Int, Float: v.Float, Bytes: v.Bytes})
 	}

@@ -66,6 +66,10 @@ func (s *stream) reset() {
 	*s = stream{stored: s.stored[:0]}
 }
 
+func (s *stream) inTransaction() bool {
+	return s.mark < abandoned && (s.step.txn != 0 || s.ended != notEnded)
+}
+
 // movesOn forgets a transaction that the client has tried to roll back, unless the call asks about it.
 // Some clients keep their stream, and send no second ROLLBACK. None of what follows belongs to it.
 func (s *stream) movesOn(p *hrana.Pipeline) bool {

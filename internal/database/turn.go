@@ -104,6 +104,10 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		return
 	}
 	s := x.stream.step
+	if j.hangsUpLate(s, t.txn) {
+		t.answer(j, notApplied("the transaction has gone on"))
+		return
+	}
 	j.recorded = s.commitRow != 0 // it gets the transaction's next step, or its fate
 	// A transaction on a snapshot needs no majority, but only the present leader knows that the token has
 	// not been revoked, nor the database deleted.

@@ -1,11 +1,69 @@
 package database
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// This file has what a database does for the sake of particular clients, beyond what Hrana asks.
+// This file has what a database does for the sake of particular clients, beyond what Hrana asks. Package
+// api/workaround has the rest: what needs a client's URL or connection.
+
+// A Client is a stock library that needs a workaround.
+type Client uint8
+
+// The clients.
+const (
+	AnyClient  Client = iota
+	GoDriver          // libsql-client-go
+	Native            // the libsql packages, which share a core in Rust
+	Serverless        // @tursodatabase/serverless
+	// HungUp speaks for a native client whose connection has closed. Its call is dropped unless the
+	// transaction is still waiting for that baton, since the client may have gone on over another.
+	HungUp
+)
+
+// A call's client travels as the first field of its body. Decoders skip that, also those of earlier
+// versions, and a call that has none pays nothing.
+var clientFields = [...]string{
+	GoDriver: `{"client":"go",`, Native: `{"client":"native",`,
+	Serverless: `{"client":"serverless",`, HungUp: `{"client":"hung-up",`,
+}
+
+// Sign returns the body of a call with its client's name, and leaves the given one as it is.
+func (c Client) Sign(body []byte) []byte {
+	if rest, ok := bytes.CutPrefix(body, []byte(`{"`)); ok && c != AnyClient {
+		return slices.Concat([]byte(clientFields[c]+`"`), rest)
+	}
+	return body
+}
+
+func (c *Call) client() Client {
+	for client := AnyClient + 1; int(client) < len(clientFields); client++ {
+		if bytes.HasPrefix(c.Body, []byte(clientFields[client])) {
+			return client
+		}
+	}
+	return AnyClient
+}
+
+// hangsUpLate reports whether the call is [HungUp]'s, for a step that the open transaction is not at.
+func (c *Call) hangsUpLate(s step, open *transaction) bool {
+	return s.txn != 0 && (open == nil || open.step != s) && c.client() == HungUp
+}
+
+// readsInfinity is false for the clients that reject a whole response for a 1e999. No other spelling
+// gives them an infinite number: see journal/unreadable-results.md.
+func (c Client) readsInfinity() bool { return c != GoDriver && c != Native }
+
+// mayBeSentBlindly reports whether the client may have sent more on the call's stream without waiting
+// for its answer. The named ones wait, and go on without a ROLLBACK when their BEGIN is refused. A socket
+// can tell by itself.
+func (c *Call) mayBeSentBlindly(p *hrana.Pipeline) bool {
+	return c.Kind != Socket && !p.Closes() && c.client() == AnyClient
+}
 
 var errOtherStream = &sqlite.Error{Code: hrana.CodeOutcomeUnknown,
 	Message: "cannot rollback - no transaction is active on this stream, which is new. " +

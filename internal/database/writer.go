@@ -19,6 +19,8 @@ type transaction struct {
 	readOnly  bool
 	onlyBegun bool // it has had no statement
 	idleFrom  time.Duration
+	// deadline is when it loses the write lock, however busy it is. Zero is never.
+	deadline time.Duration
 	// cutoff is the database's, once a token that can be revoked has made one of its calls.
 	cutoff int64
 	// movable and standsFor are explained in deferred.go.
@@ -232,8 +234,8 @@ func (t *tenant) abandon(j *job, err error) {
 	t.answer(j, Reply{Status: NotLeader})
 }
 
-// expireTransaction rolls back a transaction that has sat idle for too long, or kept the memory that
-// others wait for. It gives up on the writers that have waited too long for a busy one.
+// expireTransaction rolls back a transaction that has sat idle or been open for too long, or kept the
+// memory that others wait for. It gives up on the writers that have waited too long for a busy one.
 func (t *tenant) expireTransaction(now time.Duration) {
 	if t.txn == nil {
 		return
@@ -251,7 +253,8 @@ func (t *tenant) expireTransaction(now time.Duration) {
 	}
 	t.lookedAt = now
 	idle := now - t.txn.idleFrom
-	if max(idle, t.keptOthersOut) > o.maxIdle() || idle > o.TransactionTimeout && t.waiting.len() > 0 {
+	tooOld := t.txn.deadline != 0 && now > t.txn.deadline
+	if tooOld || max(idle, t.keptOthersOut) > o.maxIdle() || idle > o.TransactionTimeout && t.waiting.len() > 0 {
 		t.m.metrics.timeouts.Inc()
 		t.waiting.lastTimeout, t.waiting.lifoUntil = now, now+o.TransactionTimeout/2
 		t.disconnect()

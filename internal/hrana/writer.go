@@ -37,20 +37,24 @@ func (w *Writer) Reset(buf []byte, cursor bool) {
 // Len returns the size of the response so far.
 func (w *Writer) Len() int { return len(w.buf) + len(w.stepErrors) }
 
+// Settled is Len without the statement that is being written, which a failure would take back.
+func (w *Writer) Settled() int {
+	if w.open == 0 {
+		return w.Len()
+	}
+	return w.stmtStart + len(w.stepErrors)
+}
+
 // Finish returns the response, which the Writer no longer refers to. An empty baton says that the
 // stream is closed.
 func (w *Writer) Finish(baton []byte) []byte {
 	b := w.buf
 	w.buf = nil
 	if w.cursor {
-		head := appendBaton(append(make([]byte, 0, 256), '{'), baton)
+		head := appendStream(append(make([]byte, 0, 256), '{'), baton, "")
 		return slices.Insert(b, 0, append(head, '\n')...)
 	}
-	return appendBaton(append(b, "],"...), baton)
-}
-
-func appendBaton(b, baton []byte) []byte {
-	return append(appendOptional(append(b, `"baton":`...), baton), `,"base_url":null}`...)
+	return appendStream(append(b, "],"...), baton, "")
 }
 
 func (w *Writer) put(s string) { w.buf = append(w.buf, s...) }

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"database/sql"
 	"errors"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -68,6 +69,24 @@ func TestGoStatements(t *testing.T) {
 	check(t, db.QueryRow("SELECT ?, ?, NULL", []byte{0, 255}, 2.0).Scan(&blob, &float, &null))
 	if !bytes.Equal(blob, []byte{0, 255}) || float != 2 || null.Valid {
 		t.Errorf("got %v, %v, %v", blob, float, null)
+	}
+}
+
+// The driver rejects a whole response that has an infinite number.
+func TestGoIsToldOfInfinity(t *testing.T) {
+	db := open(t, startCluster(t), "acme")
+	for _, ref := range []string{"on the fast path", strings.Repeat("too long for it", 2000)} {
+		err := db.QueryRow("INSERT INTO lines VALUES (?, 1e308 * 10) RETURNING amount", ref).Scan(new(float64))
+		if err == nil || !strings.Contains(err.Error(), "SQLITE_MISMATCH") || len(countLines(t, db)) > 0 {
+			t.Errorf("got %.200v, and %d rows", err, len(countLines(t, db)))
+		}
+	}
+	_, err := db.Exec("INSERT INTO lines VALUES ('a', -1e999)")
+	check(t, err)
+	var amount float64
+	check(t, db.QueryRow("SELECT CAST(amount AS TEXT) FROM lines").Scan(&amount))
+	if !math.IsInf(amount, -1) {
+		t.Errorf("read %v", amount)
 	}
 }
 

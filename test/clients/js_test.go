@@ -81,7 +81,11 @@ func runScript(t *testing.T, c cluster, file string) {
 	node := exec.CommandContext(t.Context(), "node", "--test", "--test-reporter=spec",
 		"--test-timeout=300000", filepath.Base(file))
 	node.Dir = filepath.Dir(file)
-	node.Env = append(os.Environ(),
+	var addresses []string
+	for _, n := range c.Nodes {
+		addresses = append(addresses, n.HTTP)
+	}
+	node.Env = append(os.Environ(), "NODES="+strings.Join(addresses, ","),
 		"FLOTILLA_URL="+c.url, "FLOTILLA_TOKEN="+c.Token, "CONTROL_URL="+control.URL)
 	var output []byte
 	exited := make(chan error, 1)

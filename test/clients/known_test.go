@@ -80,63 +80,24 @@ func TestTheNativeClientsWritesAreCommittedAfterABrokenConnection(t *testing.T) 
 	knownbug.Expect(t, "native-client-stays-in-its-transaction", broken)
 }
 
-// serverlessScript writes a row outside a transaction, and again within one that has lost a call.
-const serverlessScript = `
-import { connect } from "@tursodatabase/serverless";
-const open = () => connect({ url: process.argv[1], authToken: process.argv[2] });
-const write = (db, ref) => db.exec("INSERT INTO lines VALUES ('" + ref + "', 1)");
-await open().exec("DELETE FROM lines");
-await write(open(), "later");
-const db = open();
-let written;
-await db.transaction(async () => {
-  await write(db, "earlier");
-  await write(db, "dropped").catch(() => {});
-  await write(db, "later");
-  written = true;
-})().catch((error) => { if (!written) throw error; });`
-
-func TestTheServerlessClientCommitsNoPartOfATransaction(t *testing.T) {
+// The script is for the client's makers, and must keep showing what it says.
+func TestTheNativeClientsBugHasAReproduction(t *testing.T) {
 	install(t, "js")
 	c := startCluster(t)
-	db := open(t, c, "acme")
-	target, err := url.Parse(c.url)
-	check(t, err)
-	forward := httputil.NewSingleHostReverseProxy(target)
-	var mu sync.Mutex
-	calls := map[string]bool{} // of the later writes
-	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		if bytes.Contains(body, []byte("'dropped'")) {
-			panic(http.ErrAbortHandler)
-		} else if bytes.Contains(body, []byte("'later'")) {
-			mu.Lock()
-			calls[fmt.Sprint(r.URL, r.Header, string(body))] = true
-			mu.Unlock()
-		}
-		r.Body = io.NopCloser(bytes.NewReader(body))
-		forward.ServeHTTP(w, r)
-	}))
-	t.Cleanup(proxy.Close)
-
-	token := c.token("acme", false)
-	c.Eventually("the writes are acknowledged", func() error {
-		node := exec.CommandContext(t.Context(), "node", "--input-type=module", "-e", serverlessScript,
-			proxy.URL+"/db/acme", token)
+	open(t, c, "acme")
+	var output []byte
+	c.Eventually("the later write is acknowledged", func() error {
+		node := exec.CommandContext(t.Context(), "node", "native-lost-commit.mjs",
+			c.url+"/db/acme/", c.token("acme", false))
 		node.Dir = "js"
-		if output, err := node.CombinedOutput(); err != nil {
-			return fmt.Errorf("%w: %s", err, output)
+		if output, _ = node.CombinedOutput(); !bytes.Contains(output, []byte("A later write succeeded")) {
+			return errors.New(string(output))
 		}
 		return nil
 	})
-	mu.Lock()
-	defer mu.Unlock()
-	if len(calls) != 1 {
-		t.Errorf("a server could tell the two writes apart: %v", calls)
-	}
 	var broken error
-	if lines := countLines(t, db); lines["later"] > 1 && lines["earlier"] == 0 {
-		broken = errors.New("a part of a transaction was committed")
+	if bytes.Contains(output, []byte("was NOT committed")) {
+		broken = errors.New(string(output))
 	}
-	knownbug.Expect(t, "serverless-client-leaves-its-transaction", broken)
+	knownbug.Expect(t, "native-client-stays-in-its-transaction", broken)
 }

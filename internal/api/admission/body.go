@@ -92,6 +92,12 @@ func (g *Controller) Refuse(x *Exchange, body io.Reader) Response {
 	return g.Answer(x, database.Reply{Status: database.NotApplied, Message: crowded})
 }
 
+// AnswerUnsent answers a call that was not submitted with a response that was made here.
+func (g *Controller) AnswerUnsent(x *Exchange, response []byte) Response {
+	x.start = time.Now()
+	return g.Answer(x, database.Reply{Status: database.OK, Body: response})
+}
+
 func (g *Controller) tooLarge() *Problem {
 	return TooLarge.Because("a request can have at most %d bytes; split it, or import a file",
 		g.maxBody)

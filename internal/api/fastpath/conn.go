@@ -155,6 +155,9 @@ func (c *conn) call(l *loop, r request) {
 		l.post(c)
 		return
 	}
+	if r.key == nil {
+		r.body = r.client.Sign(r.body)
+	}
 	c.exchange = admission.Exchange{
 		Grant: grant, Kind: r.kind, Key: string(r.key), Body: buffers.Clone(r.body),
 	}

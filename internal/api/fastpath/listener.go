@@ -247,6 +247,8 @@ func (c *passedConn) trust(trusted bool) {
 	c.standing.trust(trusted)
 }
 
+func (c *passedConn) pending() []byte { return c.unread }
+
 func (c *passedConn) setState(state http.ConnState) {
 	c.idlers.set(c, state == http.StateIdle)
 	expected := state == http.StateNew || state == http.StateIdle

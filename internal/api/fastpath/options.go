@@ -53,3 +53,11 @@ func ConnState(conn net.Conn, state http.ConnState) {
 		c.setState(state)
 	}
 }
+
+// Unread returns the bytes for which the Listener has passed a connection on, until it is read from.
+func Unread(conn net.Conn) []byte {
+	if c, ok := conn.(interface{ pending() []byte }); ok {
+		return c.pending()
+	}
+	return nil
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
 )
 
@@ -26,9 +27,10 @@ var (
 type request struct {
 	database, authorization, key, body []byte
 
-	kind  database.Kind
-	close bool
-	size  int // head and body
+	kind   database.Kind
+	client database.Client
+	close  bool
+	size   int // head and body
 }
 
 // parse accepts only what every HTTP implementation reads in one way: HTTP/1.1, lines that end in
@@ -66,6 +68,9 @@ func parse(b []byte, maxBody int64) (r request, err error) {
 		return r, errShortBody
 	}
 	r.authorization, r.key, r.body = h.authorization, h.key, b[r.size:][:length]
+	if r.client = workaround.Identify(h.version, r.kind, r.body); workaround.Follows(r.client) {
+		return r, errForeign
+	}
 	r.size += length
 	return r, nil
 }
@@ -86,7 +91,7 @@ func (r *request) takeTarget(line []byte) bool {
 }
 
 // headers holds the values that matter. Each is nil until its header is seen.
-type headers struct{ host, length, connection, authorization, key []byte }
+type headers struct{ host, length, connection, authorization, key, version []byte }
 
 func (h *headers) take(line []byte) bool {
 	colon := bytes.IndexByte(line, ':')
@@ -105,6 +110,8 @@ func (h *headers) take(line []byte) bool {
 		field = &h.authorization
 	case equalFold(name, "idempotency-key"):
 		field = &h.key
+	case equalFold(name, "x-libsql-client-version"):
+		field = &h.version
 	case equalFold(name, "transfer-encoding"), equalFold(name, "expect"),
 		equalFold(name, "upgrade"):
 		return false // these change what follows the head

@@ -55,6 +55,7 @@ type conn struct {
 type outgoing struct {
 	message []byte
 	holds   []admission.Hold // released once the message is written
+	written chan struct{}    // closed then, if there is one
 }
 
 func newConn(s *Server, ws *websocket.Conn, database string, client Client) *conn {
@@ -222,7 +223,9 @@ func ending(p *admission.Problem) error {
 }
 
 // send queues the answer to a message that has a slot. It never blocks.
-func (c *conn) send(message []byte, holds ...admission.Hold) { c.out <- outgoing{message, holds} }
+func (c *conn) send(message []byte, holds ...admission.Hold) {
+	c.out <- outgoing{message: message, holds: holds}
+}
 
 func (c *conn) write() {
 	deadline := time.AfterFunc(time.Hour, func() { _ = c.ws.CloseNow() })
@@ -236,6 +239,9 @@ func (c *conn) write() {
 		deadline.Stop()
 		for _, hold := range m.holds {
 			hold.Release()
+		}
+		if m.written != nil {
+			close(m.written)
 		}
 		<-c.slots
 	}

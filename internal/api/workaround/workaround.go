@@ -1,0 +1,82 @@
+// Package workaround keeps two stock clients within their transactions. Both lose track of one in
+// ways that only the node which accepts their calls can see: by a call's URL, or by its connection. The
+// workarounds that need neither are in database/workarounds.go.
+//
+// Each call of such a client gets a [Visit], which may change it, answer it, and change its response.
+// No other call pays for any of this. journal/client-transactions.md has the options and their numbers.
+package workaround
+
+import (
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Options configures a Tracker.
+type Options struct {
+	Controller *admission.Controller
+	Node       string // this node's name
+	PublicURL  string // under which clients reach it, or ""
+	TLS        bool
+	Draining   *atomic.Bool
+}
+
+// A Tracker follows the clients of one node. It is safe for concurrent use.
+type Tracker struct {
+	o Options
+
+	mu     sync.Mutex
+	direct map[net.Conn]*directConn // the open ones
+	ids    map[string]bool          // of those
+}
+
+// New makes a Tracker.
+func New(o Options) *Tracker {
+	return &Tracker{o: o, direct: map[net.Conn]*directConn{}, ids: map[string]bool{}}
+}
+
+// A Visit is one call that has come over HTTP.
+type Visit struct {
+	Request *http.Request
+	Conn    net.Conn // nil if unknown
+	// URLBaton is what follows [StreamPath] in its path, if that is there.
+	URLBaton string
+	Exchange *admission.Exchange
+}
+
+// Do is [admission.Controller.Do] with the workarounds for the call's client, which it returns too.
+func (t *Tracker) Do(v Visit) (admission.Response, database.Client) {
+	x := v.Exchange
+	client := Identify([]byte(v.Request.Header.Get(VersionHeader)), x.Kind, x.Body)
+	if v.URLBaton != "" {
+		client = database.Serverless
+	}
+	switch {
+	case x.Key != "": // it opens and closes its stream, and a repeat must have the same bytes
+		return t.o.Controller.Do(x), database.AnyClient
+	case client == database.Native:
+		return t.doNative(v), client
+	case client == database.Serverless:
+		return t.doServerless(v), client
+	}
+	return t.send(x, client, x.Body), client
+}
+
+func (t *Tracker) send(x *admission.Exchange, client database.Client, body []byte) admission.Response {
+	x.Body = client.Sign(body)
+	return t.o.Controller.Do(x)
+}
+
+// closeCall returns the body of a call that rolls a stream's transaction back.
+func closeCall(baton []byte) []byte {
+	return append(hrana.AppendString([]byte(batonFirst), baton), `,"requests":[{"type":"close"}]}`...)
+}
+
+func intentOf(kind database.Kind, body []byte) database.Intent {
+	return (&database.Call{Kind: kind, Body: body}).Intent(database.Belief{})
+}
