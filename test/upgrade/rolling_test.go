@@ -92,6 +92,10 @@ func TestTheClusterVersionRisesOnlyWhenAllCanFollow(t *testing.T) {
 		}
 	}
 	upgrade := func() *exec.Cmd { return command(t, n1, "cluster", "upgrade", "--json") }
+	says(harness.Command(t, "--version"), 0, "%s", today.Version)
+	if !strings.Contains(n1.Log(), today.Version) {
+		t.Errorf("the log does not name %s", today.Version)
+	}
 	says(command(t, n1, "node", "list"), 0, "%s", today.Version)
 	says(upgrade(), 0, `"cluster_version": %d`, old)
 
