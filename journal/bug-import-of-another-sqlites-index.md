@@ -14,7 +14,7 @@ in the last digits SQLite has a milder complaint, which the import passed over.
 **Fix.** If the header says that another version wrote the file last, an index that uses such a function and disagrees with its table is
 rebuilt. So is any index whose entries are imprecise. The `log()` of a build without tags now follows 3.55.0 too.
 
-**Test.** `database.TestAnIndexThatAnotherSQLiteComputedOtherwiseIsRebuilt` and `sqlite.TestALogarithmTakesABaseBelowOne`.
+**Test.** `database.TestAnIndexThatAnotherSQLiteComputedOtherwiseIsRebuilt`.
 
 **Cost.** In such a file, a changed byte under such an index is kept. The functions are a list (`sqlite/verify.go`). An index that differs for
 another reason, as one on `substr()` of an empty blob does, is still refused: drop it in the file, and create it again after the import.

@@ -1,6 +1,6 @@
 # Text just below the smallest integer can leave an index on an expression behind
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the operator's tools, with random tables and values.
 
@@ -13,19 +13,14 @@ It needs text that rounds to -2^63 and is not that integer, and an index or a st
 An earlier SQLite kept the real number -2^63 as it was, even if it came as a number, so a row that one wrote is at the same risk.
 An index on the column itself is not affected.
 
-**What was mended.** [The check of stored columns](bug-imported-stored-column-drifts.md) refused any export in which such text had gone into one, even with no index.
-It now believes a table that holds -2^63, if this version wrote the file last (`sqlite.TestAStoredColumnThatWasConvertedTwiceIsTaken`). That costs
-one more scan of each table that has a stored column.
-
-**What remains.** The conversion happens inside a statement, and to values that it computes too, so no check of SQL or of arguments can see it. To refuse the
-definitions would refuse most indexes on expressions. The fix is one line in SQLite, whose source [comes from another module](sqlite-binding.md), and
-we keep no patched copy of it. `REINDEX` mends the index. Take the first release of the module under which the test stops failing.
+**Fix.** [SQLite 3.54.1, and a repair of what 3.55.0 wrote](sqlite-version.md). The conversion happens inside a statement, and to values that it computes too, so no check of SQL or
+of arguments can see it, and we keep no patched copy of SQLite. These came first:
 
 | Tried | Outcome |
 |---|---|
 | Another release of the module | 1.14.54 to 1.14.58, the latest, all have SQLite 3.55.0 and this fault. 1.14.53 has 3.54.1, whose FTS5 finds deleted rows |
-| 3.54.1 with our copy of the FTS5 of 3.55.0 | Built. It has neither fault, but others that plain values reach, so the move is not undone. `(a, b) IN (SELECT DISTINCT x, y FROM u LIMIT 2 OFFSET 2)` missed a row, with an index on `a`. A `COMMIT` was refused for a deferred foreign key whose parent `INSERT INTO p SELECT * FROM s` had supplied |
+| 3.54.1 with our copy of the FTS5 of 3.55.0 | Built. It has neither fault, but others that plain values reach, which now have ways around them. `(a, b) IN (SELECT DISTINCT x, y FROM u LIMIT 2 OFFSET 2)` missed a row, with an index on `a`. A `COMMIT` was refused for a deferred foreign key whose parent `INSERT INTO p SELECT * FROM s` had supplied |
 | A trigger on each table with such an index, which refuses the real number | Tried with ordinary triggers. With a generated column, even a `BEFORE` trigger sees only the integer, so it must refuse the smallest integer too, which is a sound value. 200,000 inserts took 2.3 to 2.8 times as long, and the trigger stops `DROP COLUMN` |
 | A hook, or a look at the pages that a commit writes | Not built. The module has the hook that shows values only under a build tag. And with a generated column, the row that is written has the integer, like a sound one |
 
-**Test.** `sqlite.TestAnIndexHasTheRowOfANumberBelowAllIntegers`, which also tries that remedy.
+**Test.** `sqlite.TestANumberBelowAllIntegersStaysInItsIndex`, `TestWhatAnotherSQLiteSpoiledIsRepaired`, `TestAnImportOrAnExportRepairsItToo`, and `database.TestADatabaseIsRepairedOnceBeforeItsFirstCall`.

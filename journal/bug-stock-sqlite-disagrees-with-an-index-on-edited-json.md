@@ -1,6 +1,6 @@
 # Stock SQLite finds rows missing from an index on JSONB of an edited text
 
-Status: open
+Status: fixed
 
 **Found by.** A developer, while checking the documents against the promises. It is a cost of [the fix for an index on an extracted object](bug-index-on-an-extracted-object.md).
 
@@ -9,7 +9,12 @@ and so did an import's. The same version of SQLite without Flotilla's functions 
 
 **Cause.** Stock SQLite takes the object's bytes from what `json_set()` has just built. Flotilla's `jsonb_extract()` parses the text, and gets other bytes for the same JSON.
 
-**What was tried.** Nothing was built. With SQLite's own function, any index on an extracted object can miss rows in the live database, which is worse. Left to try: refuse
-an index whose own definition hands an edited text to a `jsonb` function.
+**Fix.** A new index or key that shows what `jsonb_extract()` returns, and has a function that edits JSON text, is refused, also through generated columns.
+With SQLite's own function instead, any index on an extracted object can miss rows in the live database, which is worse.
 
-**Test.** `sqlite.TestStockSQLiteAgreesWithAnIndexOnEditedJSON`, which is expected to fail, and tries the remedy.
+A trial refused such an index wherever it met one. That would have stopped every `ALTER TABLE` on a table that has one, and the import of its export. So those that exist
+go on working, an export rebuilds them with SQLite's own functions, and an import rebuilds them with ours.
+
+**Cost.** Stock SQLite still disagrees with the replica's own file of a database that has such an index, until `REINDEX` on the copy.
+
+**Test.** `sqlite.TestStockSQLiteAgreesWithEveryIndexOnExtractedJSON` and `TestAnIndexOnEditedJSONThatExistsGoesOnWorking`.

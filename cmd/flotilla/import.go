@@ -177,7 +177,7 @@ func (im *importer) compare(ctx context.Context, name string, source *exports.So
 	if im.skipExisting {
 		return copySummary{Skipped: 1}, nil
 	}
-	switch same, err := source.Matches(im.snapshot(ctx, cluster.Ref{Name: name})); {
+	switch same, err := source.Matches(ctx, im.snapshot(ctx, cluster.Ref{Name: name})); {
 	case err != nil:
 		return copySummary{}, fmt.Errorf("the database exists, and comparing it failed: %w", err)
 	case !same:

@@ -57,7 +57,7 @@ func CheckImport(path string, checkTime time.Duration) error {
 		thread := lockThread()
 		defer thread.release()
 		thread.lowerIfBusy(writerNiceness)
-		outcome <- checkContent(&importFile{f, size}, filepath.Dir(path), limit)
+		outcome <- checkContent(&importFile{f, size}, filepath.Dir(path), limit, size < info.Size())
 	}()
 	if err = <-outcome; err == sqlite.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
@@ -97,7 +97,7 @@ func EditImport(path string, edit func(*sqlite.Conn) error) (err error) {
 	if err != nil {
 		return err
 	}
-	o := importOptions(filepath.Dir(path))
+	o := FileOptions(filepath.Dir(path))
 	return asSystem(&importFile{f, info.Size()}, o, DefaultImportCheckTime, edit)
 }
 
@@ -150,9 +150,9 @@ func checkHeader(f *os.File, size int64) error {
 	return err
 }
 
-func checkContent(file sqlite.File, tempDir string, limit time.Duration) (err error) {
+func checkContent(file sqlite.File, tempDir string, limit time.Duration, exported bool) (err error) {
 	defer sqlite.Contain(&err)
-	o := importOptions(tempDir)
+	o := FileOptions(tempDir)
 	if err := sqlite.Verify(file, o, limit); err != nil {
 		return err
 	}
@@ -160,11 +160,25 @@ func checkContent(file sqlite.File, tempDir string, limit time.Duration) (err er
 		if err := conn.RenameFormerTables(); err != nil {
 			return err
 		}
-		return checkReserved(conn)
+		if err := checkReserved(conn); err != nil || exported {
+			return err
+		}
+		return checkUsable(conn)
 	})
 }
 
-func importOptions(tempDir string) sqlite.Options {
+// checkUsable spares a file that has Flotilla's own tables. Like one with a checksum it was exported,
+// and must be restored with whatever it had.
+func checkUsable(conn *sqlite.Conn) error {
+	objects, err := conn.Objects()
+	if err != nil || slices.ContainsFunc(objects, func(o sqlite.Object) bool { return sqlite.IsReserved(o.Name) }) {
+		return err
+	}
+	return sqlite.CheckUsable(conn)
+}
+
+// FileOptions are the limits of work on a whole file, as for an import or an export.
+func FileOptions(tempDir string) sqlite.Options {
 	return sqlite.Options{MemoryLimit: defaultMaxMemory, CacheSize: 8 << 20, TempDir: tempDir}
 }
 

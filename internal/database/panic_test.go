@@ -70,7 +70,7 @@ func TestAPanicOutsideItsSQLTellsACallNothing(t *testing.T) {
 type panickyFile struct{ sqlite.File }
 
 func TestAPanicEndsOnlyItsImport(t *testing.T) {
-	if _, ok := errors.AsType[*sqlite.Panic](checkContent(panickyFile{}, t.TempDir(), DefaultImportCheckTime)); !ok {
+	if _, ok := errors.AsType[*sqlite.Panic](checkContent(panickyFile{}, t.TempDir(), DefaultImportCheckTime, false)); !ok {
 		t.Error("it was not reported")
 	}
 }

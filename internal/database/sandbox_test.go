@@ -26,10 +26,8 @@ func TestSQLCannotLeaveItsDatabase(t *testing.T) {
 
 		"SELECT load_extension('x')", "SELECT FTS3_TOKENIZER('simple')",
 
-		"PRAGMA writable_schema = on", "PRAGMA journal_mode = wal", "PRAGMA main.Journal_Mode(off)",
-		"EXPLAIN PRAGMA cache_spill = on", "PRAGMA locking_mode = normal", "PRAGMA page_size = 512",
-		"PRAGMA max_page_count = 999999999", "PRAGMA schema_version = 1", "PRAGMA auto_vacuum = 1",
-		"PRAGMA temp_store_directory = '/'", "PRAGMA hard_heap_limit = 1", "PRAGMA cache_size = 1",
+		"PRAGMA writable_schema = on", "PRAGMA max_page_count = 999999999", "PRAGMA schema_version = 1",
+		"PRAGMA temp_store_directory = '/'", "PRAGMA hard_heap_limit = 1",
 		"PRAGMA case_sensitive_like = 1", "PRAGMA reverse_unordered_selects = 1",
 		"SELECT * FROM pragma_hard_heap_limit",
 

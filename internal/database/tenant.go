@@ -88,6 +88,7 @@ type tenant struct {
 	askedAt    time.Duration
 	leadership leadership
 	head       *pages.Head // nil with leadership
+	repaired   bool        // see repair
 	broken     bool        // head has failed
 	panicked   bool        // and nothing may be committed from it
 	ranBulk    bool        // the last call that it ran, at ranAt, was bulk work
@@ -197,7 +198,9 @@ func (t *tenant) takeTurn(x *executor) {
 		case closed:
 			t.refuseAll(Reply{Status: NotLeader})
 		case t.leadership != nil:
-			t.runTurn(x, now, maxWait)
+			if t.repair(x) {
+				t.runTurn(x, now, maxWait)
+			}
 		case t.asking:
 			t.refuseOverdue(now)
 		case t.queue.len()+t.waiting.len() > 0:
@@ -271,6 +274,7 @@ func (t *tenant) accept(g *grant) {
 		return
 	}
 	t.leadership, t.head, t.broken, t.panicked = g.leadership, g.leadership.Head(), false, false
+	t.repaired = false
 	t.head.WaitWith(t.awaitMemory)
 }
 

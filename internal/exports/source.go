@@ -2,6 +2,7 @@ package exports
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
@@ -115,22 +118,27 @@ func (s *Source) Close() error { return s.file.Close() }
 
 var errDiffers = errors.New("the contents differ")
 
-// Matches reports whether a snapshot is what importing the file gives.
-func (s *Source) Matches(snapshot Snapshot) (bool, error) {
+// Matches reports whether a snapshot is what importing and exporting the file gives.
+func (s *Source) Matches(ctx context.Context, snapshot Snapshot) (bool, error) {
 	size, err := trailer.Without(s, s.Size())
 	if err != nil {
 		return false, err
 	}
-	c := comparison{source: s, size: size}
+	file, err := sqlite.Export(ctx, io.NewSectionReader(s, 0, size), database.FileOptions(""))
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	c := comparison{source: file, size: file.Size()}
 	if err = snapshot(&c); errors.Is(err, errDiffers) {
 		return false, nil
 	}
-	return err == nil && c.offset == size && (len(c.rest) == 0 || trailer.Starts(c.rest)), err
+	return err == nil && c.offset == c.size && (len(c.rest) == 0 || trailer.Starts(c.rest)), err
 }
 
 // A comparison leaves out the checksums that end exports.
 type comparison struct {
-	source       *Source
+	source       io.ReaderAt
 	size, offset int64
 	rest         []byte // of the snapshot, beyond size
 }
@@ -144,12 +152,6 @@ func (c *comparison) Write(p []byte) (int, error) {
 	n, err := c.source.ReadAt(ours, c.offset)
 	if err != nil && err != io.EOF {
 		return 0, err
-	}
-	// These two bytes of the header give the journal mode, which an import resets.
-	for _, at := range []int64{18, 19} {
-		if i := at - c.offset; 0 <= i && i < int64(n) {
-			ours[i] = theirs[i]
-		}
 	}
 	if !bytes.Equal(ours[:n], theirs) {
 		return 0, errDiffers

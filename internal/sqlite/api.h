@@ -141,6 +141,7 @@ typedef long long sqlite3_int64;
 typedef struct sqlite3 sqlite3;
 typedef struct sqlite3_context sqlite3_context;
 typedef struct sqlite3_file sqlite3_file;
+typedef struct sqlite3_index_info sqlite3_index_info;
 typedef struct sqlite3_module sqlite3_module;
 typedef struct sqlite3_mutex sqlite3_mutex;
 typedef struct sqlite3_stmt sqlite3_stmt;
@@ -211,12 +212,40 @@ typedef struct sqlite3_mutex_methods {
 	int (*xMutexNotheld)(sqlite3_mutex *);
 } sqlite3_mutex_methods;
 
+typedef struct sqlite3_vtab {
+	const sqlite3_module *pModule;
+	int nRef;
+	char *zErrMsg;
+} sqlite3_vtab;
+
+typedef struct sqlite3_vtab_cursor {
+	sqlite3_vtab *pVtab;
+} sqlite3_vtab_cursor;
+
+struct sqlite3_module {
+	int iVersion;
+	void *for_creating[1];
+	int (*xConnect)(sqlite3 *, void *, int, const char *const *, sqlite3_vtab **, char **);
+	int (*xBestIndex)(sqlite3_vtab *, sqlite3_index_info *);
+	int (*xDisconnect)(sqlite3_vtab *);
+	int (*xDestroy)(sqlite3_vtab *);
+	int (*xOpen)(sqlite3_vtab *, sqlite3_vtab_cursor **);
+	int (*xClose)(sqlite3_vtab_cursor *);
+	int (*xFilter)(sqlite3_vtab_cursor *, int, const char *, int, sqlite3_value **);
+	int (*xNext)(sqlite3_vtab_cursor *);
+	int (*xEof)(sqlite3_vtab_cursor *);
+	int (*xColumn)(sqlite3_vtab_cursor *, sqlite3_context *, int);
+	int (*xRowid)(sqlite3_vtab_cursor *, sqlite3_int64 *);
+	void *for_writing[12];
+};
+
 // The library.
 int sqlite3_config(int option, ...);
 int sqlite3_initialize(void);
 const char *sqlite3_libversion(void);
 int sqlite3_libversion_number(void);
 int sqlite3_compileoption_used(const char *option);
+const char *sqlite3_compileoption_get(int n);
 const char *sqlite3_errstr(int rc);
 void *sqlite3_malloc(int size);
 void sqlite3_free(void *);
@@ -266,6 +295,7 @@ void sqlite3_progress_handler(sqlite3 *, int every, int (*)(void *), void *);
 void *sqlite3_commit_hook(sqlite3 *, int (*)(void *), void *);
 void *sqlite3_rollback_hook(sqlite3 *, void (*)(void *), void *);
 int sqlite3_create_module(sqlite3 *, const char *name, const sqlite3_module *, void *);
+int sqlite3_declare_vtab(sqlite3 *, const char *sql);
 int sqlite3_create_function(sqlite3 *, const char *name, int argc, int flags, void *,
 	void (*scalar)(sqlite3_context *, int, sqlite3_value **),
 	void (*step)(sqlite3_context *, int, sqlite3_value **), void (*final)(sqlite3_context *));
@@ -308,9 +338,11 @@ void *sqlite3_user_data(sqlite3_context *);
 int sqlite3_value_type(sqlite3_value *);
 int sqlite3_value_int(sqlite3_value *);
 const void *sqlite3_value_blob(sqlite3_value *);
+const unsigned char *sqlite3_value_text(sqlite3_value *);
 int sqlite3_value_bytes(sqlite3_value *);
 void sqlite3_result_int(sqlite3_context *, int);
 void sqlite3_result_int64(sqlite3_context *, sqlite3_int64);
+void sqlite3_result_text(sqlite3_context *, const char *, int size, void (*release)(void *));
 void sqlite3_result_blob(sqlite3_context *, const void *, int size, void (*release)(void *));
 void sqlite3_result_value(sqlite3_context *, sqlite3_value *);
 void sqlite3_result_error(sqlite3_context *, const char *message, int size);

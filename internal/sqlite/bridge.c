@@ -114,11 +114,21 @@ static int on_commit(void *arg) {
 
 static void on_rollback(void *arg) { ((fl_conn *)arg)->rolled_back = 1; }
 
+// may_be_hidden spares the reads of all other columns a call to Go: see hidden.go.
+static int may_be_hidden(const char *table, const char *column) {
+	static const char *const names[] = {"block", "term", "root", "data"};
+	for (int i = 0; i < sizeof names / sizeof *names; i++) {
+		if (!sqlite3_stricmp(column, names[i])) return 1;
+	}
+	return !sqlite3_stricmp(table, "pragma_data_version");
+}
+
 static int on_authorize(
 	void *arg, int action, const char *a, const char *b, const char *schema, const char *trigger
 ) {
 	switch (action) {
 	case SQLITE_READ:
+		if (may_be_hidden(a, b)) break;
 	case SQLITE_SELECT:
 	case SQLITE_RECURSIVE:
 	case SQLITE_TRANSACTION:
@@ -161,7 +171,8 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	c->db = db; // from now on the VFS opens no file by name
 	c->autocommit = 1;
 	if (!rc) rc = fl_install_counters(c);
-	if (!rc) rc = fl_install_jsonb(db);
+	if (!rc && !c->built_in_jsonb) rc = fl_install_jsonb(db);
+	if (!rc) rc = fl_install_options(db);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;

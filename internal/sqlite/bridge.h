@@ -40,6 +40,7 @@ typedef struct {
 	int cut; // db is in no state to be used: see cut.c
 	uintptr_t self; // handles of the Go connection and of its main file
 	uintptr_t file;
+	int built_in_jsonb; // see jsonb.c
 
 	// The session, which outlives connections.
 	int64_t last_rowid;
@@ -120,6 +121,7 @@ int fl_install_allocator(void);
 void fl_release_memory(void);
 int fl_install_vfs(void);
 int fl_install_jsonb(sqlite3 *db);
+int fl_install_options(sqlite3 *db);
 void fl_repay(fl_conn *c);
 void fl_set_used(fl_conn *c, int64_t used);
 int64_t fl_memory_in_use(void);

@@ -49,6 +49,8 @@ type Options struct {
 	TempDir string
 	// TempSpace, if set, is what those count against.
 	TempSpace *TempSpace
+
+	builtInJSONB bool // compute as stock SQLite does: see jsonb.c
 }
 
 // A Conn is a connection to one database. One goroutine at a time may use it.
@@ -121,7 +123,7 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 	c.c.self = C.uintptr_t(cgo.NewHandle(c))
 	c.c.file = C.uintptr_t(cgo.NewHandle(&c.main))
 	c.c.memory_limit, c.c.stack_limit = C.int64_t(o.MemoryLimit), C.int64_t(stack)
-	c.c.memory_allowed = reserveStep
+	c.c.memory_allowed, c.c.built_in_jsonb = reserveStep, cBool(o.builtInJSONB)
 	if err := c.open(); err != nil {
 		return nil, c.closeFor(err)
 	}
@@ -144,12 +146,13 @@ func (c *Conn) closeFor(err error) error {
 }
 
 func (c *Conn) configure(o Options) error {
-	// Without spilling, changed pages stay in the cache until COMMIT.
+	// Without spilling, changed pages stay in the cache until COMMIT. FAST erases a deleted row from
+	// the pages that change anyway. Export sees to the free ones: see journal/erasure.md.
 	settings := fmt.Sprintf(`
 		PRAGMA locking_mode = EXCLUSIVE;
 		PRAGMA journal_mode = MEMORY;
 		PRAGMA synchronous = OFF;
-		PRAGMA secure_delete = OFF;
+		PRAGMA secure_delete = FAST;
 		PRAGMA cache_size = %d;
 		PRAGMA cache_spill = OFF;`, -o.CacheSize/1024)
 	err := c.configureWith(settings)
@@ -331,6 +334,7 @@ func (c *Conn) Enter(s Session) {
 	if c.foreignKeys == s.NoForeignKeys {
 		c.foreignKeys = !s.NoForeignKeys
 		c.setOption(enforceForeignKeys, c.foreignKeys)
+		c.forgetStatements() // which may now fire other triggers, and the guard must see those
 	}
 	c.chosen = s.ChoseForeignKeys
 	c.setSwitches(s.Switches)

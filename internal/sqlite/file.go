@@ -110,13 +110,8 @@ func goSize(handle C.uintptr_t, size *C.int64_t) (rc C.int) {
 //export goOpenTemp
 func goOpenTemp(conn C.uintptr_t) C.uintptr_t {
 	c := cgo.Handle(conn).Value().(*Conn)
-	f, err := os.CreateTemp(c.tempDir, "sqlite-")
+	f, err := namelessFile(c.tempDir)
 	if err != nil {
-		c.tempFailed(err)
-		return 0
-	}
-	if err := os.Remove(f.Name()); err != nil {
-		f.Close()
 		c.tempFailed(err)
 		return 0
 	}
@@ -127,6 +122,17 @@ func goOpenTemp(conn C.uintptr_t) C.uintptr_t {
 	}
 	c.temps[handle] = struct{}{}
 	return handle
+}
+
+func namelessFile(dir string) (*os.File, error) {
+	f, err := os.CreateTemp(dir, "sqlite-")
+	if err != nil {
+		return nil, err
+	} else if err := os.Remove(f.Name()); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return f, nil
 }
 
 //export goCloseTemp

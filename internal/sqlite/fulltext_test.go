@@ -96,6 +96,7 @@ func damagedFullText(t *testing.T, using, text, damage, then, now string) (sound
 	}
 	sound = verify(file.data)
 	conn.setOption(defensive, false)
+	conn.guard.off = true
 	expect(t, conn, damage, "")
 	return sound, verify(bytes.ReplaceAll(file.data, []byte(then), []byte(now)))
 }

@@ -40,6 +40,55 @@ func (t indexedTable) checkForms(list []string) error {
 	return nil
 }
 
+// rememberForms return a text, for which stock SQLite remembers the JSONB that it was made from.
+var rememberForms = []string{
+	"JSON_SET", "JSON_INSERT", "JSON_ARRAY_INSERT", "JSON_REPLACE", "JSON_REMOVE", "JSON_PATCH",
+}
+
+// editorUnderExtraction returns such a function, if an index or a key has it and shows what jsonb_extract
+// returns. Stock SQLite would compute other entries.
+func (t indexedTable) editorUnderExtraction(sql string) string {
+	unseen, shown := maps.Clone(t), shownBy(sql)
+	for i := 0; i < len(shown); i++ {
+		if expression := unseen[shown[i]]; expression != "" {
+			shown, unseen[shown[i]] = append(shown, shownBy(expression)...), ""
+		}
+	}
+	if !slices.Contains(shown, "JSONB_EXTRACT()") {
+		return ""
+	}
+	unseen = maps.Clone(t)
+	for i, list := 0, []string{sql}; i < len(list); i++ {
+		for w := words(list[i]); len(w) > 0; {
+			if name := upper(w.name()); slices.Contains(rememberForms, name) && w.takeByte('(') {
+				return name
+			}
+		}
+		list = unseen.takeExpressions(list, list[i])
+	}
+	return ""
+}
+
+// checkEditedJSON is for new indexes and keys. Those that exist work here, and Export sees to them.
+func checkEditedJSON(table string, indexesAndKeys []string) error {
+	if !strings.Contains(upper(table+strings.Join(indexesAndKeys, "")), "JSONB_EXTRACT") {
+		return nil
+	}
+	generated := generatedColumns(table)
+	for _, sql := range indexesAndKeys {
+		if editor := generated.editorUnderExtraction(sql); editor != "" {
+			return refused(fmt.Sprintf("other programs would find rows missing from an index or key that has "+
+				"both jsonb_extract() and %s(); use json_extract() or ->>", strings.ToLower(editor)))
+		}
+	}
+	return nil
+}
+
+// hasEditedJSON reports whether a table has an index or a key that checkEditedJSON would refuse.
+func hasEditedJSON(table Object, schema []Object) bool {
+	return checkEditedJSON(table.SQL, indexesAndKeys(table, table.indexesIn(schema))) != nil
+}
+
 // shownBy returns the names in sql, and its functions as NAME(), but for those that are read as JSON.
 func shownBy(sql string) (names []string) {
 	type call struct {
@@ -163,17 +212,13 @@ func (c *Conn) compareRedefined(table, sql string) error {
 	if err != nil {
 		return err
 	}
-	var refusal error
-	err = c.withoutChecks(func() error {
-		return c.privileged("PRAGMA main.integrity_check("+quoted(table)+")", func(row *Stmt) {
-			if says := row.text(0); strings.Contains(says, " from index ") || strings.HasPrefix(says, "wrong # ") {
-				refusal = &Error{codeError, fmt.Sprintf("an UPDATE of %.60s would change its STORED JSONB, which "+
-					"another SQLite wrote, and leave %.100q; go without that index until all rows have had an UPDATE here",
-					table, says)}
-			}
-		})
-	})
-	return cmp.Or(refusal, unlessItsOwn(err))
+	complaint, err := indexComplaint(c, table)
+	if complaint != "" {
+		return &Error{codeError, fmt.Sprintf("an UPDATE of %.60s would change its STORED JSONB, which "+
+			"another SQLite wrote, and leave %.100q; go without that index until all rows have had an UPDATE here",
+			table, complaint)}
+	}
+	return unlessItsOwn(err)
 }
 
 // unlessItsOwn passes over the failure of an expression, as that of a virtual column on older rows.

@@ -3,15 +3,12 @@ package sqlite
 import (
 	"bytes"
 	"database/sql"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // SQLite remembers no short text.
@@ -107,36 +104,70 @@ func stock(t *testing.T, script string) (*sql.DB, func() []byte) {
 	}
 }
 
-func TestStockSQLiteAgreesWithAnIndexOnEditedJSON(t *testing.T) {
-	file := new(memFile)
-	const index = "CREATE INDEX i ON t(jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o'));"
-	expect(t, open(t, file), "CREATE TABLE t(a);"+index+editedRow+";"+integrity, "'ok'")
-	if err := verified(file.data); err != nil {
-		t.Fatal(err)
-	}
+// stockVerdict is what SQLite without this package's functions says of a file.
+func stockVerdict(t *testing.T, file []byte) (verdict string) {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "export.db")
-	if err := os.WriteFile(path, file.data, 0o600); err != nil {
+	if err := os.WriteFile(path, file, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	db, err := sql.Open("sqlite3", path)
+	if err == nil {
+		defer db.Close()
+		err = db.QueryRow(integrity).Scan(&verdict)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer db.Close()
-	check := func() error {
-		var verdict string
-		if err := db.QueryRow("PRAGMA integrity_check").Scan(&verdict); err != nil {
-			t.Fatal(err)
+	return verdict
+}
+
+func TestStockSQLiteAgreesWithEveryIndexOnExtractedJSON(t *testing.T) {
+	const refusal, indexed, edit = "SQLITE_AUTH", "t(a); CREATE INDEX i ON t", "json_set(a, '$.o.k', 'v')"
+	for definition, want := range map[string]string{
+		indexed + "(jsonb_extract(" + edit + ", '$.o'))":                                    refusal,
+		indexed + "(JSONB_EXTRACT(Json_Insert(a, '$.o.n', 'v'), '$.o'))":                    refusal,
+		indexed + "(jsonb_extract(json_replace(a, '$.o.k', 'v'), '$.o'))":                   refusal,
+		indexed + "(jsonb_extract(json_remove(a, '$.p'), '$.o'))":                           refusal,
+		indexed + `(jsonb_extract(json_patch(a, '{"o":{"n":1}}'), '$.o'))`:                  refusal,
+		indexed + "(a) WHERE jsonb_extract(" + edit + ", '$.o') > x'4c19'":                  refusal,
+		"t(a, e AS (" + edit + ")); CREATE INDEX i ON t(jsonb_extract(e, '$.o'))":           refusal,
+		"t(a, e AS (" + edit + "), f AS (jsonb_extract(e, '$.o'))); CREATE INDEX i ON t(f)": refusal,
+		"t(a, e AS (jsonb_extract(" + edit + ", '$.o')) UNIQUE)":                            refusal,
+
+		indexed + "(jsonb_extract(json(a), '$.o'))":                    "",
+		indexed + "(jsonb_extract(jsonb_set(a, '$.o.k', 'v'), '$.o'))": "",
+		indexed + "(json_extract(" + edit + ", '$.o'))":                "",
+		indexed + "(json(jsonb_extract(" + edit + ", '$.o')))":         "",
+	} {
+		file := new(memFile)
+		c := open(t, file)
+		if expect(t, c, "CREATE TABLE "+definition, want); want != "" {
+			continue
 		}
-		if verdict != "ok" {
-			return errors.New(verdict)
+		expect(t, c, editedRow+";"+integrity, "'ok'")
+		if verdict := stockVerdict(t, file.data); verdict != "ok" {
+			t.Errorf("%s: %s", definition, verdict)
 		}
-		return nil
 	}
-	knownbug.Expect(t, "stock-sqlite-disagrees-with-an-index-on-edited-json", check())
-	if _, err := db.Exec("REINDEX"); err != nil || check() != nil {
-		t.Errorf("REINDEX did not mend it: %v, %v", err, check())
+}
+
+func TestAnIndexOnEditedJSONThatExistsGoesOnWorking(t *testing.T) {
+	file := new(memFile)
+	c := open(t, file, "CREATE TABLE t(a)")
+	if err := c.runAll("CREATE INDEX i ON t(jsonb_extract(json_set(a, '$.o.k', 'v'), '$.o'))"); err != nil {
+		t.Fatal(err)
 	}
+	const work = "; UPDATE t SET a = a || ' ';" + integrity
+	expect(t, c, editedRow+"; ALTER TABLE t ADD b; CREATE INDEX j ON t(b)"+work, "'ok'")
+	export := &memFile{data: exported(t, file.data)}
+	if verdict := stockVerdict(t, export.data); verdict != "ok" {
+		t.Errorf("of its export, stock SQLite says: %s", verdict)
+	}
+	if err := Verify(export, Options{MemoryLimit: 64 << 20}, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, open(t, export), work, "'ok'")
 }
 
 // Existing indexes hold what the built-in functions return.

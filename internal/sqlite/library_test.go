@@ -88,8 +88,3 @@ func TestNothingComesFromTheSystemsSQLite(t *testing.T) {
 		}
 	}
 }
-
-func TestALogarithmTakesABaseBelowOne(t *testing.T) {
-	needFullBuild(t)
-	expect(t, open(t, new(memFile)), "SELECT log(0.5, 4), log(1, 4), log(0, 4)", "-2.0 NULL NULL")
-}

@@ -16,6 +16,10 @@ func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
 	if c.deferring {
 		return c.compileOnly(sql)
 	}
+	// After a rollback of the schema, SQLite would compile a cached statement again unseen.
+	if c.guard.defined = c.guard.defined && !c.Autocommit(); c.guard.defined {
+		return c.compileOnly(sql)
+	}
 	// The sandbox acts at compile time, so what System access compiled is for it alone.
 	cached := c.statements.find(sql)
 	if cached != nil && (!cached.system || c.access == System) {
@@ -103,6 +107,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	case define:
 		// SQLite finds out that a statement is stale when it opens the file, which some never do.
 		c.forgetStatements()
+		c.guard.defined = true
 		if rest, ok := dropsReservedIfExists(sql); ok && c.access != System {
 			s, _, err := c.compile([]byte(dropNothing))
 			return s, rest, err
@@ -121,7 +126,25 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	} else if verb != BeginReadOnly {
 		sql, rest = sql[:used], sql[used:]
 	}
-	s.verb, s.dropped, s.altered = verb, c.guard.dropped, c.guard.altered
+	other := avoidFaults(sql, verb, c.option(enforceForeignKeys))
+	if c.guard.instead != "" && !s.IsExplain() {
+		other = []byte(c.guard.instead)
+	} else if other == nil && c.guard.isSuspect() {
+		other = sql // what was seen may have been a virtual table that connected, as it will not again
+	}
+	if other != nil {
+		s.Release()
+		if s, _, err = c.prepare(other); err != nil {
+			return nil, nil, err
+		}
+	}
+	if c.guard.isSuspect() || verb == define {
+		if err := checkReads(c, sql); err != nil {
+			s.Release()
+			return nil, nil, err
+		}
+	}
+	s.verb, s.dropped, s.altered, s.counts = verb, c.guard.dropped, c.guard.altered, c.guard.counts
 	// The authorizer is not told a table's new name, nor what a foreign key refers to.
 	if c.guard.defines && !s.system && MentionsReserved(sql) {
 		s.Release()

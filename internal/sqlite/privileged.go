@@ -51,6 +51,17 @@ func (c *Conn) privileged(sql string, row func(*Stmt), args ...string) error {
 	return s.drain(more, err, row)
 }
 
+// tryCompiling returns the error, if any, of compiling a privileged statement.
+func (c *Conn) tryCompiling(sql string) error {
+	defer func(was bool) { c.guard.off = was }(c.guard.off)
+	c.guard.off = true
+	s, _, err := c.prepare([]byte(sql))
+	if err == nil {
+		s.Release()
+	}
+	return err
+}
+
 // runAll runs privileged statements until one fails.
 func (c *Conn) runAll(statements ...string) error {
 	for _, sql := range statements {

@@ -48,12 +48,12 @@ func endsInWord(sql []byte) bool {
 // A guard is the state of a connection's authorizer. SQLite consults that whenever it compiles a
 // statement: the tenant's, or one of its own for VACUUM or a virtual table.
 type guard struct {
-	off           bool // the package is configuring the connection
-	vacuuming     bool
-	setting       bool // see Conn.set
-	switched      bool // it has set one of SwitchNames
-	compiling     bool // and not running
-	triggersCount bool // some trigger, or view, calls changes()
+	off       bool // the package is configuring the connection
+	vacuuming bool
+	setting   bool // see Conn.set
+	switched  bool // it has set one of SwitchNames
+	compiling bool // and not running
+	defined   bool // the open transaction may have changed the schema
 	sighting
 
 	// These wait for Conn.Leave.
@@ -66,14 +66,20 @@ type guard struct {
 type sighting struct {
 	// It must be compiled each time: many a PRAGMA is answered then, and the guard must see
 	// whatever redefines the schema.
-	volatile bool
-	dropped  string // a table
-	altered  string // a table
-	created  string // a table, or that of an index
-	ignored  bool   // it is a setting
-	defines  bool   // a table is created or altered
-	refusal  string
+	volatile    bool
+	dropped     string   // a table
+	altered     string   // a table
+	created     string   // a table, or that of an index
+	ignored     bool     // it is a setting
+	defines     bool     // a table is created or altered
+	counts      bool     // one of its triggers or views calls changes()
+	asksVersion bool     // see dataVersionRefusal
+	suspects    []string // see admitRead
+	instead     string   // the SQL that answers this PRAGMA
+	refusal     string
 }
+
+func (s *sighting) isSuspect() bool { return s.asksVersion || len(s.suspects) > 0 }
 
 func refused(reason string) *Error { return &Error{"SQLITE_AUTH", "not authorized: " + reason} }
 
@@ -85,7 +91,13 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 	if c.guard.off {
 		return C.SQLITE_OK
 	}
-	if action == C.SQLITE_PRAGMA && b != nil && !c.admitSetting(C.GoString(a)) {
+	if action == C.SQLITE_READ {
+		if c.admitRead(C.GoString(a), C.GoString(b), inTrigger != 0) {
+			return C.SQLITE_OK
+		}
+		return C.SQLITE_DENY
+	}
+	if action == C.SQLITE_PRAGMA && !c.admitPragma(strings.ToLower(C.GoString(a)), b) {
 		return C.SQLITE_IGNORE
 	}
 	refusal := c.authorize(action, a, b, C.GoString(schema), inTrigger != 0)
@@ -111,7 +123,7 @@ func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 	switch action {
 	case C.SQLITE_FUNCTION:
 		if inTrigger && strings.EqualFold(C.GoString(arg2), "changes") {
-			c.guard.triggersCount = true
+			c.guard.counts = true
 		}
 	case C.SQLITE_DROP_TABLE, C.SQLITE_DROP_VTABLE:
 		c.guard.dropped = name
@@ -134,6 +146,20 @@ func (c *Conn) redefine() {
 		c.guard.redefines, c.guard.redefinedAt = true, c.Commits()
 	}
 	c.guard.volatile = true
+}
+
+// admitPragma reports whether SQLite is to go on with a PRAGMA, which may yet be refused.
+func (c *Conn) admitPragma(name string, argument *C.char) bool {
+	_, skip := judgePragma(name, C.GoString(argument), argument != nil)
+	switch {
+	case name == "data_version":
+		c.guard.asksVersion = true
+	case name == "compile_options" && argument == nil: // see options.c
+		c.guard.instead = "SELECT * FROM pragma_compile_options"
+	case skip && pragmaRules[name] == pragmaAnswering:
+		c.guard.instead = "PRAGMA " + name
+	}
+	return !skip && (argument == nil || c.admitSetting(name))
 }
 
 // admitSetting is given each PRAGMA that has an argument, and reports whether to compile it.
@@ -171,7 +197,8 @@ func (c *Conn) authorize(action C.int, arg1, arg2 *C.char, schema string, inTrig
 		if inHeader && arg2 != nil && strings.EqualFold(schema, "temp") {
 			return noTemp
 		}
-		return authorizePragma(a, arg2 != nil)
+		refusal, _ := judgePragma(a, b, arg2 != nil)
+		return refusal
 	case C.SQLITE_FUNCTION:
 		if name := strings.ToLower(b); name == "load_extension" || name == "fts3_tokenizer" {
 			return name + "() is not available"
@@ -197,38 +224,6 @@ func (c *Conn) authorize(action C.int, arg1, arg2 *C.char, schema string, inTrig
 	trusted := c.guard.vacuuming || c.access == System && !inTrigger
 	if !trusted && (IsReserved(a) || IsReserved(b)) {
 		return reservedRefusal
-	}
-	return ""
-}
-
-// pragmas says of each permitted PRAGMA whether it may have an argument. Those that may not are
-// settings of the connection, which streams share, or of storage, which replication relies on.
-var pragmas = map[string]bool{
-	"application_id": true, "defer_foreign_keys": true, "foreign_key_check": true,
-	"foreign_key_list": true, "foreign_keys": true, "incremental_vacuum": true,
-	"index_info": true, "index_list": true, "index_xinfo": true, "integrity_check": true,
-	"optimize": true, "quick_check": true, "table_info": true, "table_list": true,
-	"table_xinfo": true, "user_version": true,
-
-	"ignore_check_constraints": true, "legacy_alter_table": true, "query_only": true,
-	"recursive_triggers": true,
-
-	"auto_vacuum": false, "automatic_index": false, "busy_timeout": false, "cache_size": false,
-	"cache_spill": false, "collation_list": false, "compile_options": false,
-	"data_version": false, "database_list": false, "encoding": false, "freelist_count": false,
-	"function_list": false, "journal_mode": false, "locking_mode": false, "max_page_count": false,
-	"module_list": false, "page_count": false, "page_size": false, "pragma_list": false,
-	"read_uncommitted": false, "schema_version": false, "secure_delete": false,
-	"synchronous": false, "temp_store": false,
-}
-
-func authorizePragma(name string, hasArgument bool) string {
-	mayHaveArgument, known := pragmas[name]
-	switch {
-	case !known:
-		return "PRAGMA " + name + " is not supported"
-	case hasArgument && !mayHaveArgument:
-		return "PRAGMA " + name + " can be read but not set"
 	}
 	return ""
 }

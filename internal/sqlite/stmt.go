@@ -55,6 +55,7 @@ type Stmt struct {
 	recompiled C.int
 	readOnly   bool
 	rollsBack  bool // on purpose
+	counts     bool // see counters.go
 	system     bool
 	cached     bool
 	running    bool // it has a current row
@@ -113,7 +114,7 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 	}
 	switch s.verb {
 	case Change:
-		if c.guard.triggersCount {
+		if s.counts {
 			if err := c.adoptChanges(); err != nil {
 				return false, err
 			}
@@ -202,6 +203,8 @@ func (s *Stmt) stepped(rc C.int) (bool, error) {
 	case s.conn.c.rolled_back != 0 && !s.rollsBack:
 		s.abort()
 		return false, errRolledBack
+	case s.conn.guard.configures && !s.running && s.verb == Change:
+		return false, keepSecureDeleteOff(s.conn)
 	}
 	return s.running, nil
 }

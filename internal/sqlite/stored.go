@@ -8,9 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
-	"math"
 	"slices"
-	"strings"
 )
 
 // Every UPDATE computes all of a row's stored columns anew. Unless it sets one of their sources, it
@@ -26,15 +24,6 @@ type twin struct{ table, stored, virtual string }
 
 // checkStored fails if an UPDATE of another column would change a stored one.
 func (v *verifier) checkStored() error {
-	for table := range v.twinned {
-		if believed, err := v.mayHaveConvertedTwice(table); err == ErrTimeLimit {
-			return ErrSlowCheck
-		} else if err != nil {
-			return err
-		} else if believed {
-			v.twins = slices.DeleteFunc(v.twins, func(t twin) bool { return t.table == table })
-		}
-	}
 	if len(v.twins) == 0 {
 		return nil
 	}
@@ -51,24 +40,6 @@ func (v *verifier) checkStored() error {
 		v.Rollback()
 	}
 	return err
-}
-
-// mayHaveConvertedTwice reports whether this version may have left a table's stored columns at odds with
-// their twins. It makes text just below the smallest integer a real number, computes the columns from
-// that, and then makes it that integer.
-func (v *verifier) mayHaveConvertedTwice(table string) (bool, error) {
-	columns, err := v.columns(table)
-	if v.foreign || err != nil {
-		return false, err
-	}
-	var integers []string // typeof spares reading long values
-	for _, c := range columns {
-		if c.kind != virtualColumn {
-			integers = append(integers, fmt.Sprintf("iif(typeof(%[1]s) = 'integer', %[1]s, 0)", quoted(c.name)))
-		}
-	}
-	return v.exists(fmt.Sprintf("SELECT 1 FROM main.%s NOT INDEXED WHERE %d IN (%s)",
-		quoted(table), int64(math.MinInt64), strings.Join(integers, ", ")))
 }
 
 // addTwins prepares checkStored for a table. A file that this version of SQLite wrote last is believed where

@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 func verified(data []byte) error {
@@ -92,33 +90,5 @@ func TestWhateverThisVersionStoredIsTaken(t *testing.T) {
 				t.Errorf("%q from %q: %v", stored, source, err)
 			}
 		}
-	}
-}
-
-// belowAllIntegers is text that a numeric column takes for a real number at first, and then for an integer.
-const belowAllIntegers = "'-9223372036854775809'"
-
-func TestAStoredColumnThatWasConvertedTwiceIsTaken(t *testing.T) {
-	for _, table := range []string{
-		"t(a TEXT, g INT AS (a) STORED)", "t(a TEXT, g INT AS (a) STORED) STRICT",
-		"t(a INT, g AS (typeof(a)) STORED)",
-	} {
-		file := new(memFile)
-		open(t, file, "CREATE TABLE "+table, "INSERT INTO t(a) VALUES (1), ("+belowAllIntegers+")")
-		if err := verified(file.data); err != nil {
-			t.Errorf("%s: %v", table, err)
-		}
-	}
-}
-
-func TestAnIndexHasTheRowOfANumberBelowAllIntegers(t *testing.T) {
-	file := new(memFile)
-	open(t, file, "CREATE TABLE t(a INT, b)", "CREATE INDEX i ON t(a || '')",
-		"INSERT INTO t(a) VALUES ("+belowAllIntegers+")", "UPDATE t SET b = 1")
-	knownbug.Expect(t, "number-below-all-integers-leaves-its-index", verified(file.data))
-
-	open(t, file, "REINDEX t", "UPDATE t SET b = 2")
-	if err := verified(file.data); err != nil {
-		t.Errorf("after the remedy: %v", err)
 	}
 }

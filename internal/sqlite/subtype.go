@@ -206,13 +206,17 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 // whether that is an index that reads storedForms.
 func (c *Conn) checkCreation(table, sql string) (hasForms bool, _ error) {
 	if w := words(sql); w.take("CREATE") && w.take("TABLE") {
-		return false, checkSubtypes(sql)
+		return false, cmp.Or(checkSubtypes(sql), checkEditedJSON(sql, indexesAndKeys(Object{SQL: sql}, nil)))
+	}
+	if shadow, err := c.isShadow(table); shadow || err != nil { // whose REPLACEs a UNIQUE one would lead astray
+		return false, cmp.Or[error](err, &Error{codeError, "table " + table + " may not be indexed"})
 	}
 	definition, err := c.tableSQL(table)
 	if err != nil {
 		return false, err
 	}
-	return len(storedForms(definition, sql)) > 0, checkSubtypes(definition, sql)
+	return len(storedForms(definition, sql)) > 0,
+		cmp.Or(checkSubtypes(definition, sql), checkEditedJSON(definition, []string{sql}))
 }
 
 // checkIndexesOf is checkSubtypes for the indexes that a table has.

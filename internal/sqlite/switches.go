@@ -38,6 +38,7 @@ func (s Switches) pragmasFrom(other Switches) (sql string) {
 // setSwitches makes a Fault of a failure.
 func (c *Conn) setSwitches(s Switches) {
 	if s != c.switches && c.fault == nil {
+		c.forgetStatements() // as in Enter
 		err := c.configureWith(s.pragmasFrom(c.switches))
 		c.switches, c.fault = s, cmp.Or(c.fault, err)
 	}

@@ -5,7 +5,6 @@ import "C"
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"hash/maphash"
 	"io"
@@ -46,28 +45,54 @@ func Verify(source Source, o Options, limit time.Duration) error {
 	if err := loadSchema(source, b); err != nil {
 		return err
 	}
+	foreign := IsForeign(source)
+	if file, writable := source.(File); writable && writtenBy(source) == versionOfFirstRelease {
+		if err := repairFile(file, o, limit); err != nil {
+			return err
+		}
+		foreign = false
+	}
 	c, err := Open(io.NewSectionReader(source, 0, source.Size()), o)
 	if err != nil {
 		return err
 	}
 	c.StartClock(limit)
 	v := verifier{Conn: c, harmless: map[uint64]bool{}, twinned: map[string]string{},
-		withForms: map[string][]string{}, foreign: isForeign(source)}
+		withForms: map[string][]string{}, foreign: foreign}
 	err = c.closeFor(v.verify())
 	if file, writable := source.(File); err == nil && writable && len(v.doubtful)+len(v.withForms) > 0 {
-		return v.reindex(file, o, limit)
+		err = changeFile(file, o, limit, v.reindex)
+	}
+	if file, writable := source.(File); err == nil && writable && len(v.virtuals) > 0 {
+		err = changeFile(file, o, limit, keepSecureDeleteOff)
 	}
 	return err
 }
 
-// reindex fails if a table's rows break a unique index, or the expression of one, or if an index then
-// holds stored JSONB that would change.
-func (v *verifier) reindex(file File, o Options, limit time.Duration) error {
+// changeFile does some work on a connection of its own.
+func changeFile(file File, o Options, limit time.Duration, work func(*Conn) error) error {
 	c, err := Open(file, o)
 	if err != nil {
 		return err
 	}
 	c.StartClock(limit)
+	if err = c.closeFor(work(c)); err == ErrTimeLimit {
+		return ErrSlowCheck
+	}
+	return err
+}
+
+// repairFile leaves a table that it cannot repair to the checks that follow.
+func repairFile(file File, o Options, limit time.Duration) error {
+	return changeFile(file, o, limit, func(c *Conn) error {
+		_, err := Repair(c)
+		return err
+	})
+}
+
+// reindex fails if a table's rows break a unique index, or the expression of one, or if an index then
+// holds stored JSONB that would change.
+func (v *verifier) reindex(c *Conn) (err error) {
 	for i := 0; err == nil && i < len(v.doubtful); i++ {
 		err = c.runAll("REINDEX main." + quoted(v.doubtful[i]))
 	}
@@ -76,25 +101,20 @@ func (v *verifier) reindex(file File, o Options, limit time.Duration) error {
 			err = c.checkStoredForms(table, indexes...)
 		}
 	}
-	if err = c.closeFor(err); err == ErrTimeLimit {
-		return ErrSlowCheck
-	}
 	return err
 }
 
-// isForeign reports whether another version of SQLite was the last to write a file.
-func isForeign(source Source) bool {
-	const versionOffset = 96
-	var version [4]byte
-	_, err := source.ReadAt(version[:], versionOffset)
-	return err == nil && binary.BigEndian.Uint32(version[:]) != uint32(C.sqlite3_libversion_number())
-}
-
-// driftingWords give other results in some versions of SQLite. All but the dates and log turn
-// numbers into text or back, and the last is half of ||.
+// driftingWords give other results in some versions of SQLite. Most turn numbers into text or
+// back, and the last is half of ||.
 var driftingWords = []string{
 	"date", "time", "datetime", "julianday", "unixepoch", "strftime", "timediff", "log",
 	"round", "printf", "format", "quote", "cast", "concat", "concat_ws", "|",
+}
+
+// callsDrifting is given a name, and what follows it.
+func callsDrifting(name string, rest words) bool {
+	return (name == "|" || rest.takeByte('(')) &&
+		slices.ContainsFunc(driftingWords, func(word string) bool { return sameName(name, word) })
 }
 
 var complaintSeed = maphash.MakeSeed()
@@ -106,7 +126,7 @@ type verifier struct {
 	virtuals        []Object
 	harmless        map[uint64]bool // hashes of the complaints that are no sign of damage
 	ambiguous       []string        // indexes that may have meant something else for older rows
-	foreign         bool            // see isForeign
+	foreign         bool            // see IsForeign
 	doubtful        []string        // tables whose indexes were not seen to agree with them
 
 	withForms map[string][]string // from a table's name to its indexesAndKeys, if they read storedForms
@@ -166,7 +186,7 @@ func (v *verifier) checkDerived() error {
 func (v *verifier) compare(tables []string) (large []string, _ error) {
 	for i, table := range tables {
 		complaints, disagrees := 0, false
-		damage, err := v.check("integrity_check", quoted(table), func(complaint string) bool {
+		harmless := func(complaint string) bool {
 			complaints++
 			disagrees = disagrees || strings.Contains(complaint, "index ")
 			ambiguous := slices.ContainsFunc(v.ambiguous, func(index string) bool {
@@ -175,7 +195,14 @@ func (v *verifier) compare(tables []string) (large []string, _ error) {
 			// Stored values have been checked, so these are about computed ones.
 			return ambiguous || strings.Contains(complaint, " value in ") ||
 				strings.Contains(complaint, "imprecise")
-		})
+		}
+		damage, err := v.check("integrity_check", quoted(table), harmless)
+		if damage == nil && err == nil {
+			var complaint string
+			if complaint, err = surplusComplaint(v.Conn, table); complaint != "" && !harmless(complaint) {
+				damage = damaged(complaint)
+			}
+		}
 		e, _ := err.(*Error)
 		switch {
 		case damage != nil:
@@ -339,9 +366,9 @@ func (v *verifier) isAmbiguous(sql string, added []column) bool {
 		inQuotes := w[0] == '"'
 		name := w.name()
 		is := func(other string) bool { return sameName(name, other) }
-		called := len(w) > 0 && w[0] == '(' || name == "|"
+		called := len(w) > 0 && w[0] == '('
 		if slices.ContainsFunc(yieldingWords, is) || called && hasPrefixFold(name, "jsonb") ||
-			v.foreign && called && slices.ContainsFunc(driftingWords, is) ||
+			v.foreign && callsDrifting(name, w) ||
 			inQuotes && slices.ContainsFunc(added, func(c column) bool { return is(c.name) }) {
 			return true
 		}
@@ -372,7 +399,7 @@ func (v *verifier) checkStructure() error {
 func (v *verifier) check(pragma, argument string, harmless func(string) bool) (damage, err error) {
 	err = v.privileged(fmt.Sprintf("PRAGMA %s(%s)", pragma, argument), func(row *Stmt) {
 		if complaint := row.text(0); damage == nil && complaint != "ok" && !harmless(complaint) {
-			damage = &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.200s%s", complaint, remedyFor(complaint))}
+			damage = damaged(complaint)
 			v.Interrupt()
 		}
 	})
@@ -380,4 +407,8 @@ func (v *verifier) check(pragma, argument string, harmless func(string) bool) (d
 		damage = cmp.Or(damage, err)
 	}
 	return damage, err
+}
+
+func damaged(complaint string) error {
+	return &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.200s%s", complaint, remedyFor(complaint))}
 }

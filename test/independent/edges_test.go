@@ -87,7 +87,7 @@ func TestRefusals(t *testing.T) {
 	for _, sql := range []string{
 		"ATTACH ':memory:' AS other", "VACUUM INTO '" + filepath.Join(c.dir, "escaped") + "'",
 		"CREATE TEMP TABLE t (x)", "SELECT load_extension('x')", "PRAGMA writable_schema = ON",
-		"PRAGMA journal_mode = WAL", "CREATE TABLE _flotilla_mine (x)",
+		"PRAGMA schema_version = 1", "CREATE TABLE _flotilla_mine (x)",
 	} {
 		if got, _ := cl.run(db, "", sql); got.Outcome != refused || got.Code == "NOT_APPLIED" {
 			t.Errorf("VIOLATION %s gets %s", sql, got.Received)

@@ -214,7 +214,7 @@ func TestSQLStaysInsideItsDatabaseAndItsRights(t *testing.T) {
 		for _, sql := range []string{
 			"ATTACH '" + n.Replicas()["victim"][0] + "' AS v", "VACUUM INTO '" + loot + "'",
 			"SELECT load_extension('libc.so.6')", "PRAGMA writable_schema=ON",
-			"PRAGMA journal_mode=WAL", "CREATE TEMP TABLE t(v)", "CREATE TABLE _flotilla_x(v)",
+			"PRAGMA schema_version=1", "CREATE TEMP TABLE t(v)", "CREATE TABLE _flotilla_x(v)",
 		} {
 			_, err := as(n, thief).Exec("thief", sql)
 			if !strings.HasPrefix(harness.Code(err), "SQL") {

@@ -3,8 +3,11 @@ package tenants
 import (
 	"context"
 	"io"
+	"sync"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // Export returns a linearizable snapshot of a database as a SQLite file, and its size.
@@ -38,11 +41,28 @@ func (t *Tenants) exportReplica(ctx context.Context, group uint64) (io.ReadClose
 		t.exports.Free()
 		return nil, 0, err
 	}
-	size := snapshot.Size()
-	return export{io.NewSectionReader(snapshot, 0, size), func() {
+	release := func() {
 		snapshot.Close()
 		t.exports.Free()
-	}}, size, nil
+	}
+	o := database.FileOptions(t.tempDir)
+	o.TempSpace = sqlite.NewTempSpace(sync.OnceValue(t.spareDisk))
+	file, err := sqlite.Export(ctx, snapshot, o)
+	if err != nil {
+		release()
+		return nil, 0, err
+	}
+	return export{io.NewSectionReader(file, 0, file.Size()), func() {
+		file.Close()
+		release()
+	}}, file.Size(), nil
+}
+
+// spareDisk is nothing if it cannot be told.
+func (t *Tenants) spareDisk() int64 {
+	stats := t.Host.Stats()
+	free, _, _ := t.FS.Space()
+	return free - stats.DiskPromised - stats.Reserve
 }
 
 type export struct {

@@ -1,0 +1,20 @@
+package sqlite
+
+import "testing"
+
+func TestOnlyAStatementWhoseTriggersCountPaysForTheSessionsCount(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a)", "CREATE TABLE other(a)", "CREATE TABLE log(n)",
+		"CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO log VALUES (changes()); END", "INSERT INTO t VALUES (1)")
+	c.Leave()
+	c.Enter(Session{Changes: 20_000_000})
+	c.StartClock(0)
+	if run(t, c, "INSERT INTO other VALUES (1)"); c.c.ticks > 100 {
+		t.Errorf("one row took %d hundred instructions", c.c.ticks)
+	}
+	// The cached statement must not forget the trigger that a rollback brings back.
+	run(t, c, "BEGIN", "DROP TRIGGER g", "INSERT INTO t VALUES (2)", "ROLLBACK")
+	c.Leave()
+	c.Enter(Session{Changes: 7})
+	run(t, c, "INSERT INTO t VALUES (2)")
+	expect(t, c, "SELECT max(n) FROM log", "7")
+}

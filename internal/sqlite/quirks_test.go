@@ -1,0 +1,61 @@
+package sqlite
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+func TestARowIsFoundInAPageOfDistinctOnes(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE t(a, b)", "CREATE INDEX i ON t(a)", "CREATE TABLE u(x, y)",
+		"INSERT INTO u VALUES (1, 1), (1, 2), (2, 1), (2, 2), (3, 1)", "INSERT INTO t SELECT * FROM u")
+	const in = "(a, b) IN (SELECT DISTINCT x, y FROM u LIMIT 2 OFFSET 2)"
+	for sql, want := range map[string]string{
+		"SELECT * FROM t WHERE " + in: "2 1 2 2",
+		"SELECT * FROM t WHERE (a, b) in (with w as (select * from u) select distinct * from w limit 2, 2 -- )\n)": "2 1 2 2",
+		"SELECT * FROM t WHERE (a, b) IN (SELECT DISTINCT a, b FROM t WHERE " + in + " LIMIT 1, 1)":                "2 2",
+		"CREATE VIEW v AS SELECT * FROM t WHERE " + in + "; SELECT * FROM v":                                       "2 1 2 2",
+		"BEGIN; DELETE FROM t WHERE " + in + "; SELECT changes(); ROLLBACK":                                        "2",
+		"SELECT '" + in + "'": "'" + in + "'",
+	} {
+		expect(t, c, sql, want)
+	}
+}
+
+func TestACopiedParentSatisfiesADeferredKey(t *testing.T) {
+	c := open(t, new(memFile), "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE s(id INTEGER PRIMARY KEY)",
+		"CREATE TABLE c(p REFERENCES p DEFERRABLE INITIALLY DEFERRED)", "INSERT INTO s VALUES (1)")
+	expect(t, c, "BEGIN; INSERT INTO c VALUES (1); INSERT INTO p SELECT * FROM s; SELECT changes(); COMMIT", "1")
+}
+
+func TestSecureDeleteSpoilsNoFullTextIndex(t *testing.T) {
+	const on = "INSERT INTO f(f, rank) VALUES ('Secure-Delete', 1);"
+	const work = counted + "INSERT INTO f SELECT replace(hex(zeroblob(130)), '00', ' w') FROM n LIMIT 52;" +
+		"UPDATE f SET a = a || ' y'; DELETE FROM f WHERE rowid % 3 = 0;"
+	for _, options := range []string{"", ", detail=none"} {
+		for _, sql := range []string{on + work, "BEGIN;" + on + on + work + "COMMIT;"} {
+			expect(t, open(t, new(memFile)),
+				"CREATE VIRTUAL TABLE f USING fts5(a"+options+");"+sql+"SELECT count(*) FROM f('w');"+integrity, "35 'ok'")
+		}
+	}
+	_, read := stock(t, "CREATE VIRTUAL TABLE f USING fts5(a);"+on)
+	file := &memFile{data: read()}
+	if err := Verify(file, Options{MemoryLimit: 64 << 20}, 0); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, open(t, file), work+"SELECT count(*) FROM f('w')", "35")
+}
+
+func TestAnImportFindsSurplusEntriesInAPartialIndex(t *testing.T) {
+	file := new(memFile)
+	open(t, file, "CREATE TABLE t(a, b)", "CREATE INDEX i ON t(a) WHERE b = 'due' OR b IS NULL -- end",
+		"INSERT INTO t VALUES (1, 'due'), (2, 'paid'), (3, NULL)")
+	if err := verified(file.data); err != nil {
+		t.Fatal(err)
+	}
+	damaged := bytes.Replace(file.data, []byte("'due'"), []byte("'dux'"), 1)
+	if err := verified(damaged); !strings.Contains(fmt.Sprint(err), "wrong # of entries in index i") {
+		t.Error(err)
+	}
+}

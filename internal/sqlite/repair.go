@@ -1,0 +1,251 @@
+package sqlite
+
+// #include "bridge.h"
+import "C"
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// An index on an expression, or a stored column, keeps what the SQLite of its day computed. Another
+// version may compute otherwise, and 3.55.0 did not always agree with itself: it took the real
+// number -2^63 for an integer the second time that it wrote a row.
+//
+// A file's header names the version that wrote it last. So one that is repaired before its first
+// write here needs no other record of that. See journal/sqlite-version.md.
+
+// versionOfFirstRelease is the SQLite of d1d15c9, whose exports must import.
+const versionOfFirstRelease = 3_055_000
+
+// writtenBy returns the version of SQLite that was the last to write a file, or zero.
+func writtenBy(source Source) uint32 {
+	const versionOffset = 96
+	var version [4]byte
+	if _, err := source.ReadAt(version[:], versionOffset); err != nil {
+		return 0
+	}
+	return binary.BigEndian.Uint32(version[:])
+}
+
+// IsForeign reports whether another version of SQLite was the last to write a file.
+func IsForeign(source Source) bool {
+	version := writtenBy(source)
+	return version != 0 && version != uint32(C.sqlite3_libversion_number())
+}
+
+// A Repaired says what Repair did to a table that needed it.
+type Repaired struct {
+	Table string
+	Err   error // why it was left as it was, such as rows that now break a UNIQUE index
+}
+
+// Repair makes a file that IsForeign agree with this SQLite, in one transaction. It reads only the
+// tables whose definitions allow a difference, and if there are none it writes nothing. Otherwise
+// the file is no longer foreign afterwards.
+func Repair(c *Conn) (repaired []Repaired, _ error) {
+	objects, err := c.Objects()
+	if err != nil {
+		return nil, err
+	}
+	var tables []Object
+	for _, o := range objects {
+		if o.Type != "table" || o.virtual {
+			continue
+		}
+		if exposed, err := mayDrift(c, o, objects); err != nil {
+			return nil, err
+		} else if exposed {
+			tables = append(tables, o)
+		}
+	}
+	secure, err := deletingSecurely(c, objects)
+	if err != nil || len(tables)+len(secure) == 0 {
+		return nil, err
+	}
+	defer c.setOption(fireTriggers, false)()
+	defer c.setOption(enforceForeignKeys, false)()
+	err = c.atomically(func() error {
+		for _, table := range tables {
+			changed := false
+			err := c.atomically(func() (err error) {
+				changed, err = repairTable(c, table)
+				return err
+			})
+			if e, ok := err.(*Error); err != nil && (!ok || e.Code != codeError && e.Code != codeConstraint) {
+				return err
+			} else if changed || err != nil {
+				repaired = append(repaired, Repaired{table.Name, err})
+			}
+		}
+		version, err := c.number("PRAGMA user_version") // set again, to have the header written
+		return cmp.Or(err, stopDeletingSecurely(c, secure), c.runAll(fmt.Sprint("PRAGMA user_version = ", version)))
+	})
+	return repaired, err
+}
+
+// seldomDrifting differ only for -0.0 and an empty blob, which is too rare for an import to excuse damage by.
+var seldomDrifting = []string{"ABS", "SUBSTR", "SUBSTRING"}
+
+// mayDrift reports whether a table has an index or a stored column that two versions could compute differently.
+func mayDrift(c *Conn, table Object, schema []Object) (bool, error) {
+	expressions := slices.DeleteFunc(keptExpressions(table, table.indexesIn(schema)), onlyCompares)
+	if len(expressions) == 0 {
+		return false, nil
+	}
+	columns, err := c.columns(table.Name)
+	numeric := map[string]bool{}
+	for _, column := range columns {
+		numeric[upper(column.name)] = affinityOf(column.declType) >= numericAffinity
+	}
+	return slices.ContainsFunc(expressions, func(sql string) bool {
+		for w := words(sql); len(w) > 0; {
+			name := upper(w.name())
+			if numeric[name] || name != "|" && callsDrifting(name, w) || slices.Contains(seldomDrifting, name) {
+				return true
+			}
+		}
+		return false
+	}), err
+}
+
+// indexesIn returns those of a table's indexes that CREATE INDEX has made.
+func (o Object) indexesIn(schema []Object) (indexes []Object) {
+	for _, x := range schema {
+		if x.Type == "index" && x.SQL != "" && sameName(x.Table, o.Name) {
+			indexes = append(indexes, x)
+		}
+	}
+	return indexes
+}
+
+// keptExpressions returns all that a table's index entries and stored columns are computed from.
+func keptExpressions(table Object, indexes []Object) (list []string) {
+	generated := generatedColumns(table.SQL)
+	for _, item := range items(table.SQL) {
+		definition := item.of(table.SQL)
+		as := clauses(definition, "AS")
+		if hasKeyword(definition, "UNIQUE") || len(as) > 0 && isStored(definition[as[0].to:]) {
+			list = generated.takeExpressions(list, definition)
+		}
+	}
+	for _, index := range indexes {
+		for _, key := range items(index.SQL) {
+			list = append(list, key.of(index.SQL))
+		}
+		list = append(list, conditionOf(index.SQL))
+	}
+	for i := 0; i < len(list); i++ {
+		list = generated.takeExpressions(list, list[i])
+	}
+	return list
+}
+
+// onlyCompares reports whether an expression has nothing but names, values, comparisons and logic.
+func onlyCompares(sql string) bool {
+	for w := words(sql); len(w) > 0; {
+		if slices.ContainsFunc([]string{"AND", "OR", "NOT", "IN"}, w.take) {
+			continue
+		} else if w.take("LIKE") || w.take("GLOB") {
+			return false
+		}
+		first := w.next()[0]
+		if called := isWordByte(first) || strings.IndexByte("\"`]", first) >= 0; called && w.takeByte('(') ||
+			strings.IndexByte("|+-*/%", first) >= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+type affinity uint8
+
+const (
+	otherAffinity affinity = iota
+	numericAffinity
+	realAffinity
+)
+
+// affinityOf follows https://sqlite.org/datatype3.html, where INTEGER and NUMERIC store alike.
+func affinityOf(declType string) affinity {
+	has := func(parts ...string) bool {
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(upper(declType), part) })
+	}
+	switch {
+	case has("INT"):
+		return numericAffinity
+	case declType == "" || has("CHAR", "CLOB", "TEXT", "BLOB"):
+		return otherAffinity
+	case has("REAL", "FLOA", "DOUB"):
+		return realAffinity
+	}
+	return numericAffinity
+}
+
+// repairTable rebuilds a table's indexes if one disagrees with its rows. It then writes anew the
+// rows that any UPDATE would change, which would not tell the indexes unless it named every column.
+func repairTable(c *Conn, table Object) (changed bool, _ error) {
+	complaint, err := indexComplaint(c, table.Name)
+	if changed = complaint != "" || err != nil; changed {
+		if err = unlessItsOwn(err); err == nil { // a virtual column may fail that no index needs
+			err = c.runAll("REINDEX main." + quoted(table.Name))
+		}
+	}
+	if err != nil {
+		return changed, err
+	}
+	columns, err := c.columns(table.Name)
+	all, stale := staleRows(table, columns)
+	if err != nil || stale == "" {
+		return changed, err
+	}
+	name := "main." + quoted(table.Name)
+	if found, err := c.exists("SELECT 1 FROM " + name + " NOT INDEXED WHERE " + stale); !found {
+		return changed, err
+	}
+	return true, c.withoutChecks(func() error {
+		return c.runAll("UPDATE OR ABORT " + name + " NOT INDEXED SET " + all + " WHERE " + stale)
+	})
+}
+
+// staleRows returns an assignment of each column to itself, and the condition of the rows that need it.
+func staleRows(table Object, columns []column) (assignments, condition string) {
+	var all, stale []string
+	generated := generatedColumns(table.SQL)
+	for _, c := range columns {
+		name := quoted(c.name)
+		if c.kind == ordinaryColumn {
+			all = append(all, name+" = "+name)
+		}
+		if c.kind != virtualColumn && affinityOf(c.declType) == numericAffinity { // 3.55.0 kept -0.0
+			stale = append(stale, fmt.Sprintf("(typeof(%s) = 'real' AND +%[1]s = 0)", name))
+		}
+		if c.kind == storedColumn && !generated.dependsOnSubtype(c.name) && !generated.dependsOnForm(c.name) {
+			expression := generated[upper(c.name)]
+			stale = append(stale, fmt.Sprintf("(%s COLLATE BINARY IS NOT +(%s) OR +%[1]s = %[3]s AND typeof(%[1]s) <> typeof(%[2]s))",
+				name, expression, "-9223372036854775808"))
+		}
+	}
+	if len(stale) == 0 {
+		return "", ""
+	}
+	return strings.Join(all, ", "), "1 IN (" + strings.Join(stale, ", ") + ")" // OR would nest too deep
+}
+
+// indexComplaint returns the first way in which an index disagrees with its table, if any does.
+func indexComplaint(c *Conn, table string) (complaint string, _ error) {
+	err := c.withoutChecks(func() error {
+		return c.privileged("PRAGMA main.integrity_check("+quoted(table)+")", func(row *Stmt) {
+			if says := row.text(0); strings.Contains(says, "index ") {
+				complaint = cmp.Or(complaint, says)
+			}
+		})
+	})
+	if err != nil || complaint != "" {
+		return complaint, err
+	}
+	return surplusComplaint(c, table)
+}

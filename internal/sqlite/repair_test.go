@@ -1,0 +1,108 @@
+package sqlite
+
+import (
+	"bytes"
+	"encoding/binary"
+	"os"
+	"slices"
+	"testing"
+	"time"
+)
+
+func writtenByFirstRelease(t *testing.T) *memFile {
+	needFullBuild(t)
+	data, err := os.ReadFile("testdata/by-3.55.0.db")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &memFile{data: data}
+}
+
+// expectRepaired also finds what would show only after an UPDATE.
+func expectRepaired(t *testing.T, file *memFile) {
+	t.Helper()
+	c := open(t, file)
+	expect(t, c, integrity+"; SELECT count(*) FROM plain", "'ok' 1")
+	for _, table := range []string{"updated", "partial", "generated", "stored", "zero", "rounded", "sound"} {
+		expect(t, c, "UPDATE "+table+" SET b = 1; SELECT count(*) FROM "+table, "2")
+	}
+	expect(t, c, "UPDATE f SET a = a || ' y'; DELETE FROM f WHERE rowid % 3 = 0; SELECT count(*) FROM f('w')", "8")
+	expect(t, c, integrity+"; SELECT count(*) FROM partial INDEXED BY partial_a WHERE typeof(a) = 'real'", "'ok' 1")
+}
+
+func TestWhatAnotherSQLiteSpoiledIsRepaired(t *testing.T) {
+	file := writtenByFirstRelease(t)
+	repaired, err := Repair(open(t, file))
+	want := []Repaired{{"updated", nil}, {"partial", nil}, {"generated", nil}, {"stored", nil}, {"zero", nil}, {"rounded", nil}}
+	if err != nil || !slices.Equal(repaired, want) || IsForeign(file) {
+		t.Errorf("%v, %v, still foreign: %v", repaired, err, IsForeign(file))
+	}
+	expectRepaired(t, file)
+}
+
+func TestAnImportOrAnExportRepairsItToo(t *testing.T) {
+	file := writtenByFirstRelease(t)
+	expectRepaired(t, &memFile{data: exported(t, file.data)})
+	if err := Verify(file, Options{MemoryLimit: 64 << 20}, time.Minute); err != nil {
+		t.Fatal(err)
+	}
+	expectRepaired(t, file)
+}
+
+// A countingFile counts the bytes that are read.
+type countingFile struct {
+	*memFile
+	read int
+}
+
+func (f *countingFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.read += len(p)
+	return f.memFile.ReadAt(p, offset)
+}
+
+func TestARepairReadsNoTableThatCannotBeAffected(t *testing.T) {
+	for index, affected := range map[string]bool{
+		"(n, e)": false, "(n, lower(e))": false, "(e || 'x')": false, "(e ->> 'k')": false, "(v)": false,
+		"(n) WHERE n > 0 AND (e IS NULL OR n NOT IN (1, 2))": false,
+
+		"(n || '')": true, `("lower"(N))`: true, "(date(e))": true, "(w)": true, "(e) WHERE n LIKE '0%'": true,
+	} {
+		made := new(memFile)
+		open(t, made, "CREATE TABLE t(n INT, e TEXT, v AS (upper(e)), w AS (n + 1))", "CREATE INDEX i ON t"+index,
+			counted+"INSERT INTO t SELECT i, '[' || i || ']' FROM n LIMIT 20000")
+		binary.BigEndian.PutUint32(made.data[96:], versionOfFirstRelease)
+		file := &countingFile{memFile: &memFile{data: slices.Clone(made.data)}}
+		repaired, err := Repair(open(t, file))
+		if err != nil || len(repaired) > 0 || file.read > 20<<10 != affected ||
+			bytes.Equal(file.data, made.data) == affected {
+			t.Errorf("%s: read %d bytes: %v, %v", index, file.read, repaired, err)
+		}
+	}
+}
+
+func TestATableThatCannotBeRepairedHoldsUpNoOther(t *testing.T) {
+	file := new(memFile)
+	open(t, file, "CREATE TABLE t(a)", "CREATE UNIQUE INDEX i ON t(round(a, 1))", "INSERT INTO t VALUES (0.1), (0.2)",
+		"CREATE TABLE u(a)", "CREATE INDEX j ON u(round(a, 1))", "INSERT INTO u VALUES (0.1)")
+	file = &memFile{data: asForeign(bytes.ReplaceAll(file.data, []byte("a, 1"), []byte("a, 0")))}
+	c := open(t, file)
+	if repaired, err := Repair(c); err != nil || len(repaired) != 2 || repaired[0].Err == nil || repaired[1].Err != nil {
+		t.Errorf("%v, %v", repaired, err)
+	}
+	expect(t, c, "SELECT count(*) FROM t; PRAGMA integrity_check(u)", "2 'ok'")
+}
+
+func TestANumberBelowAllIntegersStaysInItsIndex(t *testing.T) {
+	for _, definition := range []string{
+		"t(a INT, b); CREATE INDEX i ON t(a || '')", "t(a NUMERIC, b, g AS (a || '') UNIQUE)",
+		"t(a INT, b, g AS (typeof(a)) STORED); CREATE INDEX i ON t(g)", "t(a TEXT, b, g INT AS (a) STORED)",
+	} {
+		file := new(memFile)
+		c := open(t, file)
+		expect(t, c, "CREATE TABLE "+definition+"; INSERT INTO t(a) VALUES ('-9223372036854775809');"+integrity, "'ok'")
+		expect(t, c, "UPDATE t SET b = 1;"+integrity, "'ok'")
+		if err := verified(file.data); err != nil {
+			t.Errorf("%s: %v", definition, err)
+		}
+	}
+}
