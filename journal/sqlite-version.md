@@ -18,7 +18,7 @@ only as an unpatched module. That has three recent versions. Each was compiled b
 its source differs from 3.54.1 in some hundreds of functions, so the table is surely not complete. But its one fault happens inside a statement,
 to computed values too, where no check of SQL can see it, and it spoils stored data. Watching the rows that are written needs a hook which
 only a further build tag brings, and with a generated column cannot tell the bad value from the smallest integer. The next four faults can each be avoided from outside.
-So we take 3.54.1, with `sqlite/quirks.go`:
+So we take 3.54.1, with the two `quirks.go` under `sqlite`:
 
 | Fault | Way around | Cost |
 |---|---|---|
@@ -28,12 +28,12 @@ So we take 3.54.1, with `sqlite/quirks.go`:
 | Partial indexes | The import and the repair count their entries themselves | One more scan. A tenant's own `integrity_check` does not |
 
 The functions of the sixth row answer as stock 3.54.1 does. Replacing them would make stock SQLite disagree with our indexes.
-**Move on to the first release after 3.55.0 that passes `repair_test.go`,** and delete `quirks.go`.
+**Move on to the first release after 3.55.0 that passes `repair_test.go`,** and delete both `quirks.go`.
 
 ## The repair
 
 Two things are now wrong in files of d1d15c9: what 3.55.0 spoiled, and what it computed otherwise. One rule covers both, and any later
-change of version: **a file that another SQLite wrote last is checked before its first call** (`sqlite.Repair`, `database/repair.go`).
+change of version: **a file that another SQLite wrote last is checked before its first call** (`schema.Repair`, `database/repair.go`).
 
 | Choice | Why |
 |---|---|

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
@@ -59,10 +60,10 @@ func CheckImport(path string, checkTime time.Duration) error {
 		thread.lowerIfBusy(writerNiceness)
 		outcome <- checkContent(&importFile{f, size}, filepath.Dir(path), limit, size < info.Size())
 	}()
-	if err = <-outcome; err == sqlite.ErrSlowCheck {
+	if err = <-outcome; err == schema.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
 			"a node that is less busy or has a higher --import-check-time",
-			sqlite.ErrSlowCheck.Message, limit.Round(time.Second))}
+			schema.ErrSlowCheck.Message, limit.Round(time.Second))}
 	}
 	// A busy node can run out of time or memory on a good file.
 	e, ok := err.(*sqlite.Error)
@@ -157,7 +158,7 @@ func checkContent(file sqlite.File, tempDir string, limit time.Duration, exporte
 		return err
 	}
 	return asSystem(file, o, limit, func(conn *sqlite.Conn) error {
-		if err := conn.RenameFormerTables(); err != nil {
+		if err := conn.Schema().RenameFormerTables(); err != nil {
 			return err
 		}
 		if err := checkReserved(conn); err != nil || exported {
@@ -170,11 +171,11 @@ func checkContent(file sqlite.File, tempDir string, limit time.Duration, exporte
 // checkUsable spares a file that has Flotilla's own tables. Like one with a checksum it was exported,
 // and must be restored with whatever it had.
 func checkUsable(conn *sqlite.Conn) error {
-	objects, err := conn.Objects()
-	if err != nil || slices.ContainsFunc(objects, func(o sqlite.Object) bool { return sqlite.IsReserved(o.Name) }) {
+	objects, err := conn.Schema().Objects()
+	if err != nil || slices.ContainsFunc(objects, func(o schema.Object) bool { return sqlite.IsReserved(o.Name) }) {
 		return err
 	}
-	return sqlite.CheckUsable(conn)
+	return schema.CheckUsable(conn.Schema())
 }
 
 // FileOptions are the limits of work on a whole file, as for an import or an export.
@@ -198,7 +199,7 @@ func asSystem(file sqlite.File, o sqlite.Options, limit time.Duration,
 // checkReserved keeps Flotilla's own tables in a file that it exported, and refuses whatever would
 // meddle with them.
 func checkReserved(conn *sqlite.Conn) error {
-	objects, err := conn.Objects()
+	objects, err := conn.Schema().Objects()
 	if err != nil {
 		return err
 	}
@@ -220,7 +221,7 @@ func isKeyTable(name string) bool {
 	return len(name) == len(keyTableName) && strings.EqualFold(name, keyTableName)
 }
 
-func permitted(o sqlite.Object) bool {
+func permitted(o schema.Object) bool {
 	switch {
 	case isKeyTable(o.Name):
 		return o.SQL == createKeys

@@ -7,10 +7,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
 // repair comes before a leadership's first call, so only databases that are in use are ever looked
-// at. For nearly all it is a glance at the header: see [sqlite.Repair]. What it changes is committed
+// at. For nearly all it is a glance at the header: see [schema.Repair]. What it changes is committed
 // like any write, and ahead of the calls that depend on it.
 //
 // It reports false if the node cannot take that on now. No call may run then, or its write would
@@ -60,7 +61,7 @@ func (t *tenant) repair(x *executor) (ready bool) {
 	return true
 }
 
-func (t *tenant) runRepair(x *executor) ([]sqlite.Repaired, error) {
+func (t *tenant) runRepair(x *executor) ([]schema.Repaired, error) {
 	if err := t.connect(); err != nil {
 		return nil, err
 	}
@@ -73,5 +74,5 @@ func (t *tenant) runRepair(x *executor) ([]sqlite.Repaired, error) {
 	defer conn.Unreserve()
 	conn.SetAccess(sqlite.System)
 	conn.StartClock(DefaultImportCheckTime + time.Duration(t.head.Size())*importTimePerByte)
-	return sqlite.Repair(conn)
+	return schema.Repair(conn.Schema())
 }

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 )
 
 // ask runs a script, and returns its rows as SQL would write them, up to the code of any error.
@@ -194,7 +196,7 @@ func TestAnUnclosedQuoteInAlterColumnIsASyntaxError(t *testing.T) {
 		INSERT INTO t VALUES ('rent', 100, 7)`, "")
 	for _, definition := range []string{"[a] [text", "a DEFAULT '", `a "`, "a CHECK ($x("} {
 		err, _ := c.Query(alterA+definition, nil, nil).(*Error)
-		if err == nil || err.Code != codeError {
+		if err == nil || err.Code != result.CodeError {
 			t.Errorf("%s: %v", definition, err)
 		}
 		expect(t, c, "SELECT a, debit, credit FROM t", "'rent' 100 7")
@@ -255,7 +257,7 @@ func TestAlterColumnLeavesNoContentlessIndexBehind(t *testing.T) {
 			CREATE TRIGGER feed AFTER INSERT ON T BEGIN
 				INSERT INTO "S"(rowid, a) VALUES (new.rowid, new.a); END;
 			INSERT INTO t VALUES ('007', '7'); CREATE TABLE u(a TEXT); INSERT INTO u VALUES ('007')`, "")
-		expect(t, c, alterA+"a INT", codeConstraint)
+		expect(t, c, alterA+"a INT", result.CodeConstraint)
 		expect(t, c, "SELECT t.a FROM t, s ON t.rowid = s.rowid WHERE s MATCH '007'", "'007'")
 		expect(t, c, "ALTER TABLE t ALTER b TO b INT; ALTER TABLE u ALTER a TO a INT", "")
 		expect(t, c, "DROP TRIGGER feed;"+alterA+"a INT", "")
@@ -359,9 +361,9 @@ func TestDropTableReachesNoOtherTableByADetour(t *testing.T) {
 		tree + "CASCADE)" + rows + "(p); CREATE TRIGGER g DELETE ON p BEGIN DELETE FROM c; END":  "",
 		tree + "SET NULL)" + rows + "(p); CREATE TRIGGER g UPDATE ON p BEGIN DELETE FROM c; END": "",
 
-		tree + "SET NULL)" + rows + "(p REFERENCES p(up) ON UPDATE CASCADE)": codeConstraint,
+		tree + "SET NULL)" + rows + "(p REFERENCES p(up) ON UPDATE CASCADE)": result.CodeConstraint,
 		`CREATE VIRTUAL TABLE p USING fts5(a); INSERT INTO p VALUES ('x');
-			CREATE TABLE c(p REFERENCES p_content ON DELETE CASCADE)`: codeConstraint,
+			CREATE TABLE c(p REFERENCES p_content ON DELETE CASCADE)`: result.CodeConstraint,
 	} {
 		c := open(t, new(memFile))
 		expect(t, c, schema+"; INSERT INTO c VALUES (1)", "")
@@ -377,8 +379,8 @@ func TestAlterColumnChangesNoUnrelatedStoredColumn(t *testing.T) {
 	c := open(t, new(memFile))
 	expect(t, c, `CREATE TABLE t(a, j, g AS (json_array(j)) STORED);
 		INSERT INTO t VALUES (1, json('[1]'))`, "")
-	expect(t, c, alterA+"a DEFAULT 3", codeConstraint)
-	expect(t, c, "PRAGMA foreign_keys = OFF;"+alterA+"a TEXT", codeConstraint)
+	expect(t, c, alterA+"a DEFAULT 3", result.CodeConstraint)
+	expect(t, c, "PRAGMA foreign_keys = OFF;"+alterA+"a TEXT", result.CodeConstraint)
 	expect(t, c, "SELECT g FROM t", "'[[1]]'")
 	expect(t, c, "UPDATE t SET j = j;"+alterA+"a TEXT DEFAULT 3; SELECT a FROM t", "'1'")
 }
@@ -392,16 +394,16 @@ func TestADefinitionLeavesTheFileSound(t *testing.T) {
 		`CREATE INDEX i ON t(a = true); ALTER TABLE t ADD "true"`:                            "",
 		`ALTER TABLE t ADD g AS ("z"); CREATE INDEX i ON t(g); ALTER TABLE t ADD Z`:          "",
 		`ALTER TABLE t ADD "true"; CREATE INDEX i ON t(a = true); ALTER TABLE t DROP "true"`: "",
-		`CREATE UNIQUE INDEX i ON t(a = "z" OR a = 1); ALTER TABLE t ADD z DEFAULT 2`:        codeConstraint,
+		`CREATE UNIQUE INDEX i ON t(a = "z" OR a = 1); ALTER TABLE t ADD z DEFAULT 2`:        result.CodeConstraint,
 
 		`CREATE INDEX i ON t(true); ALTER TABLE t RENAME a TO "true"`:     "",
 		`CREATE INDEX i ON t(a + 1); ALTER TABLE t RENAME TO u`:           "",
 		`CREATE INDEX i ON t(a, "z"); BEGIN; ALTER TABLE t ADD z; COMMIT`: "",
-		"ALTER TABLE t ADD z NOT NULL DEFAULT (-NULL)":                    codeError,
+		"ALTER TABLE t ADD z NOT NULL DEFAULT (-NULL)":                    result.CodeError,
 		"DELETE FROM t; ALTER TABLE t ADD z NOT NULL DEFAULT (-NULL)":     "",
-		"CREATE INDEX i ON s_docsize(sz); INSERT INTO s VALUES ('y')":     codeError,
+		"CREATE INDEX i ON s_docsize(sz); INSERT INTO s VALUES ('y')":     result.CodeError,
 
-		"CREATE UNIQUE INDEX i ON s_docsize(sz); INSERT INTO s VALUES ('y')": codeError,
+		"CREATE UNIQUE INDEX i ON s_docsize(sz); INSERT INTO s VALUES ('y')": result.CodeError,
 	} {
 		file := new(memFile)
 		c := open(t, file)
@@ -417,16 +419,16 @@ func TestADefinitionLeavesTheFileSound(t *testing.T) {
 
 func TestAlterTableLeavesATableThatCanBeVacuumed(t *testing.T) {
 	for sql, want := range map[string]string{
-		"PRAGMA ignore_check_constraints = ON; ALTER TABLE t ADD d CHECK (nosuch(d))":  codeError,
+		"PRAGMA ignore_check_constraints = ON; ALTER TABLE t ADD d CHECK (nosuch(d))":  result.CodeError,
 		"PRAGMA ignore_check_constraints = ON; ALTER TABLE t ADD d CHECK (d NOT NULL)": "",
-		"ALTER TABLE t ADD d AS (nosuch(a))":                                           codeError,
-		"ALTER TABLE t ADD d AS (d)":                                                   codeError,
+		"ALTER TABLE t ADD d AS (nosuch(a))":                                           result.CodeError,
+		"ALTER TABLE t ADD d AS (d)":                                                   result.CodeError,
 		"ALTER TABLE t ADD d AS (abs(a))":                                              "",
 
-		`ALTER TABLE t ADD g AS (iif(a, true, false)); ALTER TABLE t RENAME g TO "true"`: codeError,
+		`ALTER TABLE t ADD g AS (iif(a, true, false)); ALTER TABLE t RENAME g TO "true"`: result.CodeError,
 		`ALTER TABLE t ADD g AS (iif(a, true, false)); ALTER TABLE t RENAME g TO paid`:   "",
 
-		`ALTER TABLE t ADD g AS ("z") NOT NULL; ALTER TABLE t ADD z`:           codeError,
+		`ALTER TABLE t ADD g AS ("z") NOT NULL; ALTER TABLE t ADD z`:           result.CodeError,
 		`ALTER TABLE t ADD g AS ("z") NOT NULL; ALTER TABLE t ADD z DEFAULT 1`: "",
 	} {
 		c := open(t, new(memFile), "CREATE TABLE t(a)", "INSERT INTO t VALUES (1)")
@@ -446,10 +448,10 @@ func TestAlterColumnDefersNoOtherColumnsKey(t *testing.T) {
 	const deferred = " DEFERRABLE INITIALLY DEFERRED"
 	c := open(t, new(memFile))
 	expect(t, c, "CREATE TABLE p(id PRIMARY KEY); CREATE TABLE t(b REFERENCES p, a)", "")
-	expect(t, c, alterA+"a NOT NULL"+deferred, codeError)
+	expect(t, c, alterA+"a NOT NULL"+deferred, result.CodeError)
 	expect(t, c, alterA+"a REFERENCES p"+deferred, "")
 	expect(t, c, "BEGIN; INSERT INTO t(a) VALUES (1)", "")
-	expect(t, c, "INSERT INTO t(b) VALUES (1)", codeConstraint)
+	expect(t, c, "INSERT INTO t(b) VALUES (1)", result.CodeConstraint)
 }
 
 // ORMs give every key ON UPDATE CASCADE, and a table that refers to itself ON DELETE SET NULL.
@@ -458,10 +460,10 @@ func TestDropTableGoesAheadIfNoKeyOfAChildCanChange(t *testing.T) {
 	for tables, want := range map[[2]string]string{
 		{id + up + " ON UPDATE CASCADE", "p"}:           "1",
 		{id + up, "p(ID)"}:                              "1",
-		{id + up, "p(UP)"}:                              codeConstraint,
-		{id + up + ", g AS (up) STORED UNIQUE", "p(g)"}: codeConstraint,
-		{"id UNIQUE, up PRIMARY KEY REFERENCES p(id) ON DELETE SET NULL", "p"}:        codeConstraint,
-		{id + up + ", g UNIQUE DEFAULT 1 REFERENCES p(up) ON UPDATE CASCADE", "p(g)"}: codeConstraint,
+		{id + up, "p(UP)"}:                              result.CodeConstraint,
+		{id + up + ", g AS (up) STORED UNIQUE", "p(g)"}: result.CodeConstraint,
+		{"id UNIQUE, up PRIMARY KEY REFERENCES p(id) ON DELETE SET NULL", "p"}:        result.CodeConstraint,
+		{id + up + ", g UNIQUE DEFAULT 1 REFERENCES p(up) ON UPDATE CASCADE", "p(g)"}: result.CodeConstraint,
 	} {
 		c := open(t, new(memFile))
 		expect(t, c, "CREATE TABLE p("+tables[0]+"); INSERT INTO p(id, up) VALUES (1, 1);"+

@@ -3,7 +3,11 @@ package sqlite
 // #include "bridge.h"
 import "C"
 
-import "fmt"
+import (
+	"fmt"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+)
 
 // Inside a trigger, SQLite's count of changes is the session's until a step has set it, and cannot
 // be seen to have been set if the number stays the same. So before a statement whose triggers may
@@ -20,7 +24,7 @@ func (c *Conn) adoptChanges() error {
 	if err != nil {
 		return err
 	}
-	const table = "temp." + ReservedPrefix + "_count"
+	const table = "temp." + sqltext.ReservedPrefix + "_count"
 	err = c.atomically(func() error {
 		return c.runAll("CREATE TABLE "+table+"(id INTEGER PRIMARY KEY)",
 			fmt.Sprintf(`WITH RECURSIVE n(id) AS (VALUES (1) UNION ALL SELECT id FROM n LIMIT %d)

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
 const (
@@ -252,7 +254,7 @@ func TestVerifyKeepsItsTimeLimit(t *testing.T) {
 	o := Options{MemoryLimit: 64 << 20, CacheSize: 64 << 10, TempDir: t.TempDir()}
 	file := slowToCheck(t, 400)
 	err := soon(t, func() error { return Verify(file, o, 300*time.Millisecond) })
-	if err != ErrSlowCheck && err != ErrTimeLimit {
+	if err != schema.ErrSlowCheck && err != ErrTimeLimit {
 		t.Fatal(err)
 	}
 }

@@ -3,6 +3,8 @@ package sqlite
 import (
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 )
 
 // inSessions runs each part of a script, up to a |, as a new session, until one fails.
@@ -32,7 +34,7 @@ func TestNoRebuildReachesTheChildren(t *testing.T) {
 		copies  = "CREATE TABLE x(id INTEGER PRIMARY KEY, name, n); INSERT INTO x SELECT *, 0 FROM p;"
 		differs = "CREATE TABLE x(k INTEGER PRIMARY KEY, title); INSERT INTO x VALUES (1, 'b'), (2, 'c');"
 		swaps   = "DROP TABLE p; ALTER TABLE x RENAME TO p;"
-		refused = codeConstraint
+		refused = result.CodeConstraint
 	)
 	named := strings.NewReplacer(" x", " __new_p").Replace
 	for _, action := range []string{"CASCADE", "SET NULL", "SET DEFAULT"} {

@@ -2,45 +2,33 @@ package sqlite
 
 // #include "bridge.h"
 import "C"
+import "github.com/flotilla-db/flotilla/internal/sqlite/result"
 
-// Error is a statement's failure, as its author should see it.
-type Error struct {
-	Code    string // SQLite's primary result code, such as "SQLITE_CONSTRAINT"
-	Message string
-}
-
-func (e *Error) Error() string { return e.Code + ": " + e.Message }
+// An Error is the failure of a statement.
+type Error = result.Error
 
 // The codes that callers act on.
 const (
-	CodeFull      = "SQLITE_FULL"
-	CodeInterrupt = "SQLITE_INTERRUPT"
-	CodeNoMemory  = "SQLITE_NOMEM"
-)
-
-// Other codes of the package's own errors.
-const (
-	codeError      = "SQLITE_ERROR"
-	codeConstraint = "SQLITE_CONSTRAINT"
-	codeCorrupt    = "SQLITE_CORRUPT"
-	codeTooBig     = "SQLITE_TOOBIG"
+	CodeFull      = result.CodeFull
+	CodeInterrupt = result.CodeInterrupt
+	CodeNoMemory  = result.CodeNoMemory
 )
 
 // Errors that are returned as they are, and can be compared.
 var (
-	ErrTimeLimit   = &Error{CodeInterrupt, "the call ran past its time limit; do less at once"}
-	ErrImpatient   = &Error{CodeInterrupt, "the statement is a long one"}
-	ErrInterrupted = &Error{CodeInterrupt, "the statement was interrupted"}
-	ErrReadOnly    = &Error{"SQLITE_READONLY", "attempt to write with read-only access"}
+	ErrTimeLimit   = result.ErrTimeLimit
+	ErrImpatient   = &Error{Code: CodeInterrupt, Message: "the statement is a long one"}
+	ErrInterrupted = &Error{Code: CodeInterrupt, Message: "the statement was interrupted"}
+	ErrReadOnly    = &Error{Code: "SQLITE_READONLY", Message: "attempt to write with read-only access"}
 
-	ErrNoStatement    = &Error{"SQL_NO_STATEMENT", "the SQL text holds no statement"}
-	ErrManyStatements = &Error{"SQL_MANY_STATEMENTS", "the SQL text holds more than one statement"}
+	ErrNoStatement    = &Error{Code: "SQL_NO_STATEMENT", Message: "the SQL text holds no statement"}
+	ErrManyStatements = &Error{Code: "SQL_MANY_STATEMENTS", Message: "the SQL text holds more than one statement"}
 )
 
 // errRolledBack is for a statement that SQLite lets succeed although its transaction is gone. A
 // virtual table runs statements of its own, and does not report every failure of theirs.
-var errRolledBack = &Error{CodeNoMemory,
-	"the statement ran out of memory or space, and its transaction was rolled back"}
+var errRolledBack = &Error{Code: CodeNoMemory,
+	Message: "the statement ran out of memory or space, and its transaction was rolled back"}
 
 var codeNames = [...]string{
 	"OK", "ERROR", "INTERNAL", "PERM", "ABORT", "BUSY", "LOCKED", "NOMEM", "READONLY", "INTERRUPT",
@@ -88,15 +76,15 @@ func (c *Conn) explain(rc C.int) *Error {
 	case c.c.stopped == C.FL_ROLLED_BACK:
 		return errRolledBack
 	case c.c.stopped == C.FL_NO_MEMORY || rc == C.SQLITE_NOMEM:
-		return &Error{CodeNoMemory, "the statement needs more memory, or nests deeper, than it may"}
+		return &Error{Code: CodeNoMemory, Message: "the statement needs more memory, or nests deeper, than it may"}
 	case refusal != "":
-		return refused(refusal)
+		return result.Refused(refusal)
 	case rc == C.SQLITE_FULL:
-		return &Error{CodeFull, "the database, or its temporary space, is at its size limit"}
+		return &Error{Code: CodeFull, Message: "the database, or its temporary space, is at its size limit"}
 	}
 	name := "ERROR"
 	if int(rc&0xff) < len(codeNames) {
 		name = codeNames[rc&0xff]
 	}
-	return &Error{"SQLITE_" + name, C.GoString(C.sqlite3_errmsg(c.c.db))}
+	return &Error{Code: "SQLITE_" + name, Message: C.GoString(C.sqlite3_errmsg(c.c.db))}
 }

@@ -9,7 +9,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/scrub"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // An Exported is a database as it may leave the cluster.
@@ -74,66 +77,35 @@ func (e exporter) leaveWAL() error {
 }
 
 func (e exporter) rewrite() error {
-	var objects []Object
+	var objects []schema.Object
 	err := e.with(func(c *Conn) (err error) {
 		if IsForeign(e.file) { // nobody has used it since the upgrade
-			_, err = Repair(c)
+			_, err = schema.Repair(c.Schema())
 		}
 		if err == nil {
-			objects, err = c.Objects()
+			objects, err = c.Schema().Objects()
 		}
 		return err
 	})
 	for i := 0; err == nil && i < len(objects); i++ {
 		switch o := objects[i]; {
-		case o.module() == "FTS3" || o.module() == "FTS4" || o.module() == "FTS5":
+		case o.Module() == "FTS3" || o.Module() == "FTS4" || o.Module() == "FTS5":
 			err = e.with(func(c *Conn) error {
 				return c.runAll("PRAGMA cache_spill = ON", "BEGIN",
-					fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('optimize')", quoted(o.Name)), "COMMIT")
+					fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('optimize')", sqltext.Quoted(o.Name)), "COMMIT")
 			})
-		case strings.HasPrefix(o.module(), "RTREE"):
-			err = e.with(func(c *Conn) error { return clearNodes(c, o) })
-		case o.Type == "table" && !o.virtual && hasEditedJSON(o, objects):
+		case strings.HasPrefix(o.Module(), "RTREE"):
+			err = e.with(func(c *Conn) error { return schema.ClearNodes(c.Schema(), o) })
+		case o.Type == "table" && o.Module() == "" && schema.HasEditedJSON(o, objects):
 			builtIn := e
 			builtIn.options.builtInJSONB = true
-			err = builtIn.with(func(c *Conn) error { return c.runAll("REINDEX main." + quoted(o.Name)) })
+			err = builtIn.with(func(c *Conn) error { return c.runAll("REINDEX main." + sqltext.Quoted(o.Name)) })
 		}
 		// A table that does not open, or whose index SQL has spoiled, goes as it is, or it never could.
 		if failure, ok := err.(*Error); ok &&
-			slices.Contains([]string{codeError, codeCorrupt, codeConstraint}, failure.Code) {
+			slices.Contains([]string{result.CodeError, result.CodeCorrupt, result.CodeConstraint}, failure.Code) {
 			err = nil
 		}
 	}
 	return err
-}
-
-// clearNodes zeroes what follows the last entry of each node of an R-tree. A node has its depth and
-// its number of entries in two bytes each, and an entry an id of eight bytes and four for each bound.
-func clearNodes(c *Conn, table Object) error {
-	entry := 4
-	for _, argument := range moduleArguments(table.SQL) {
-		if !strings.HasPrefix(argument.of(table.SQL), "+") {
-			entry += 4
-		}
-	}
-	defer c.setOption(defensive, false)()
-	nodes := "main." + quoted(table.Name+"_node")
-	var dirty [][2]int64 // a node, and how much of it is in use
-	err := c.privileged("SELECT nodeno, data FROM "+nodes, func(row *Stmt) {
-		if data := row.Column(1).Bytes; len(data) >= 4 {
-			used := min(4+entry*(int(data[2])<<8|int(data[3])), len(data))
-			if len(bytes.TrimLeft(data[used:], "\x00")) > 0 {
-				dirty = append(dirty, [2]int64{row.Column(0).Int, int64(used)})
-			}
-		}
-	})
-	err = cmp.Or(err, c.runAll("PRAGMA cache_spill = ON", "BEGIN"))
-	for i := 0; err == nil && i < len(dirty); i++ {
-		err = c.runAll(fmt.Sprintf("UPDATE %s SET data = unhex(hex(substr(data, 1, %d)) || "+
-			"hex(zeroblob(length(data) - %[2]d))) WHERE nodeno = %d", nodes, dirty[i][1], dirty[i][0]))
-	}
-	if err != nil {
-		return err
-	}
-	return c.runAll("COMMIT")
 }

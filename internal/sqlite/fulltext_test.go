@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
@@ -50,8 +51,8 @@ func TestAFullTextTableGetsNoNameUnderWhichItDoesNotOpen(t *testing.T) {
 		file := new(memFile)
 		c := open(t, file, "CREATE VIRTUAL TABLE v USING "+module+"(notes)", "INSERT INTO v VALUES ('x')")
 		for _, name := range []string{"notes", "NOTES", reserved} {
-			expect(t, c, "ALTER TABLE v RENAME TO "+name, codeError)
-			expect(t, c, "BEGIN; INSERT INTO v VALUES ('y'); ALTER TABLE v RENAME TO "+name, codeError)
+			expect(t, c, "ALTER TABLE v RENAME TO "+name, result.CodeError)
+			expect(t, c, "BEGIN; INSERT INTO v VALUES ('y'); ALTER TABLE v RENAME TO "+name, result.CodeError)
 			expect(t, c, "INSERT INTO v VALUES ('y'); COMMIT", "")
 		}
 		expect(t, c, "ALTER TABLE v RENAME TO other", "")

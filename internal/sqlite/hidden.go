@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // A full-text index keeps the words of a deleted row until it next merges them away, and an R-tree
@@ -18,7 +21,7 @@ var hiddenColumns = [...]struct{ suffix, column string }{
 // mayBeHidden goes by the names, which an ordinary table can have too. An empty column stands for any.
 func mayBeHidden(table, column string) bool {
 	for _, h := range hiddenColumns {
-		if (column == "" || sameName(column, h.column)) && strings.HasSuffix(upper(table), upper(h.suffix)) {
+		if (column == "" || sqltext.SameName(column, h.column)) && strings.HasSuffix(sqltext.Upper(table), sqltext.Upper(h.suffix)) {
 			return true
 		}
 	}
@@ -31,7 +34,7 @@ const hiddenRefusal = "the raw index of a virtual table can hold deleted rows, a
 // admitRead is the authorizer's part. That can run no SQL, so checkReads tells whose table it is.
 func (c *Conn) admitRead(table, column string, inView bool) bool {
 	switch {
-	case sameName(table, "pragma_data_version"):
+	case sqltext.SameName(table, "pragma_data_version"):
 		c.guard.refusal = dataVersionRefusal
 		return false
 	case c.guard.vacuuming || !mayBeHidden(table, column):
@@ -52,15 +55,15 @@ func checkReads(c *Conn, sql []byte) error {
 	seen := c.guard.sighting
 	defer func() { c.guard.sighting = seen }()
 	if seen.asksVersion {
-		return refused(dataVersionRefusal)
+		return result.Refused(dataVersionRefusal)
 	}
 	tables := seen.suspects
-	if w := words(sql); w.take("CREATE") && w.take("VIRTUAL") {
+	if w := sqltext.Words(sql); w.Take("CREATE") && w.Take("VIRTUAL") {
 		for len(w) > 0 {
-			if w.takeByte('=') {
-				tables = append(tables, w.name())
+			if w.TakeByte('=') {
+				tables = append(tables, w.Name())
 			} else {
-				w.next()
+				w.Next()
 			}
 		}
 	}
@@ -68,10 +71,10 @@ func checkReads(c *Conn, sql []byte) error {
 		if !mayBeHidden(table, "") {
 			continue
 		}
-		if shadow, err := c.isShadow(table); err != nil {
+		if shadow, err := c.Schema().IsShadow(table); err != nil {
 			return err
 		} else if shadow {
-			return refused(fmt.Sprintf("%.60s: %s", table, hiddenRefusal))
+			return result.Refused(fmt.Sprintf("%.60s: %s", table, hiddenRefusal))
 		}
 	}
 	return nil

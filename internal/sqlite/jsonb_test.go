@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
 // SQLite remembers no short text.
@@ -179,15 +182,15 @@ func TestJSONBFunctionsAnswerAsTheBuiltInOnes(t *testing.T) {
 	for _, encoding := range []string{"UTF-8", "UTF-16le", "UTF-16be"} {
 		db, read := stock(t, "PRAGMA encoding = '"+encoding+"'; CREATE TABLE t(a)")
 		c := open(t, &memFile{data: read()})
-		for _, function := range append([]string{"JSONB_EXTRACT"}, keepForms...) {
+		for _, function := range append([]string{"JSONB_EXTRACT"}, schema.KeepForms...) {
 			for _, arguments := range []string{"", "%s", "%s, '$.o'", "'{o: 1}', %s", "'{}', '$.o', %s", "'{o: [1]}', '$.o[0]', %s"} {
 				for _, value := range values {
 					call := function + "(" + strings.ReplaceAll(arguments, "%s", value) + ")"
 					query, want, got := fmt.Sprintf("SELECT quote(%s) || subtype(%[1]s)", call), "", ""
 					if err := db.QueryRow(query).Scan(&want); err != nil {
-						want = codeError + ": " + err.Error()
+						want = result.CodeError + ": " + err.Error()
 					}
-					if err := c.Query(query, nil, func(row *Stmt) { got = row.text(0) }); err != nil {
+					if err := c.Query(query, nil, func(row *Stmt) { got = row.Text(0) }); err != nil {
 						got = err.Error()
 					}
 					if got != want {
@@ -203,13 +206,13 @@ func TestNoIndexHoldsStoredJSONBOfAnotherForm(t *testing.T) {
 	const whole, part = "t(a, b, g BLOB AS (jsonb(a)) STORED NOT NULL, z)", "t(a, b, g AS (jsonb_extract(a, '$.o')) STORED)"
 	const strict = "t(a TEXT, b INT DEFAULT 0 PRIMARY KEY, g ANY AS (jsonb(a)) STORED, z INT) STRICT, WITHOUT ROWID"
 	for _, c := range []struct{ table, index, want string }{
-		{whole, "(jsonb_extract(g, '$.o'))", codeError},
-		{whole, "(b) WHERE jsonb_extract(g, '$.o') > x'4c19'", codeError},
+		{whole, "(jsonb_extract(g, '$.o'))", result.CodeError},
+		{whole, "(b) WHERE jsonb_extract(g, '$.o') > x'4c19'", result.CodeError},
 		{whole, "(z, jsonb_extract(g, '$.o.k'))", ""},
 		{whole, "(jsonb_extract(a, '$.o'))", ""},
-		{strict, "(jsonb_extract(g, '$.o'))", codeError},
+		{strict, "(jsonb_extract(g, '$.o'))", result.CodeError},
 		{strict, "(z, jsonb_extract(g, '$.o.k'))", ""},
-		{part, "(g)", codeError},
+		{part, "(g)", result.CodeError},
 		{part, "(g ->> 'k')", ""},
 	} {
 		table, index := "CREATE TABLE "+c.table+";", "CREATE INDEX i ON t"+c.index+";"

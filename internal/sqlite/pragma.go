@@ -3,6 +3,8 @@ package sqlite
 import (
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // A pragmaRule says what becomes of a tenant's PRAGMA. Streams share a connection, and replication
@@ -59,7 +61,7 @@ func judgePragma(name, argument string, hasArgument bool) (refusal string, skip 
 		return "", true
 	case rule == pragmaFree || !hasArgument:
 		return "", false
-	case rule == pragmaOff && slices.Contains([]string{"0", "OFF", "NO", "FALSE"}, upper(argument)),
+	case rule == pragmaOff && slices.Contains([]string{"0", "OFF", "NO", "FALSE"}, sqltext.Upper(argument)),
 		rule == pragmaTuning, rule == pragmaAnswering:
 		return "", true
 	}

@@ -7,8 +7,8 @@ import (
 
 func TestEveryPragmaHasARule(t *testing.T) {
 	err := open(t, new(memFile)).Query("PRAGMA pragma_list", nil, func(row *Stmt) {
-		if pragmaRules[row.text(0)] == pragmaUnknown {
-			t.Errorf("%s has none", row.text(0))
+		if pragmaRules[row.Text(0)] == pragmaUnknown {
+			t.Errorf("%s has none", row.Text(0))
 		}
 	})
 	if err != nil {

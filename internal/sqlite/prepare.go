@@ -6,6 +6,10 @@ import "C"
 import (
 	"cmp"
 	"unsafe"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // Prepare compiles sql, which must be one statement, or finds it compiled. The caller must
@@ -56,11 +60,11 @@ func (c *Conn) set(pragma string) error {
 }
 
 func (c *Conn) compileOnly(sql []byte) (*Stmt, error) {
-	if sql = skipEmpty(sql); len(sql) == 0 {
+	if sql = sqltext.SkipEmpty(sql); len(sql) == 0 {
 		return nil, ErrNoStatement
 	}
 	s, rest, err := c.compile(sql)
-	if err == nil && len(skipEmpty(rest)) > 0 {
+	if err == nil && len(sqltext.SkipEmpty(rest)) > 0 {
 		s.Release()
 		return nil, ErrManyStatements
 	}
@@ -76,7 +80,7 @@ type Script struct {
 
 // NewScript copies sql.
 func NewScript(sql []byte) Script {
-	return Script{skipEmpty(append(sql[:len(sql):len(sql)], 0))}
+	return Script{sqltext.SkipEmpty(append(sql[:len(sql):len(sql)], 0))}
 }
 
 // More reports whether a statement remains.
@@ -88,13 +92,13 @@ func (s *Script) Verb() Verb { return VerbOf(s.rest) }
 // Skip passes over the next statement, which must be a Commit or a Rollback.
 func (s *Script) Skip() {
 	_, rest := classify(s.rest)
-	s.rest = skipEmpty(rest)
+	s.rest = sqltext.SkipEmpty(rest)
 }
 
 // PrepareNext compiles the next statement of a script, which the caller must Release.
 func (c *Conn) PrepareNext(script *Script) (*Stmt, error) {
 	s, rest, err := c.compile(script.rest)
-	script.rest = skipEmpty(rest)
+	script.rest = sqltext.SkipEmpty(rest)
 	return s, err
 }
 
@@ -112,7 +116,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 			s, _, err := c.compile([]byte(dropNothing))
 			return s, rest, err
 		}
-		if a, rest := parseAlteration(sql); a != nil {
+		if a, rest := schema.ParseAlteration(sql); a != nil {
 			s, _, err := c.prepare([]byte("BEGIN IMMEDIATE")) // never run, but described alike
 			if err == nil {
 				s.verb, s.alteration = define, a
@@ -146,18 +150,18 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	}
 	s.verb, s.dropped, s.altered, s.counts = verb, c.guard.dropped, c.guard.altered, c.guard.counts
 	// The authorizer is not told a table's new name, nor what a foreign key refers to.
-	if c.guard.defines && !s.system && MentionsReserved(sql) {
+	if c.guard.defines && !s.system && sqltext.MentionsReserved(sql) {
 		s.Release()
-		return nil, nil, refused(reservedRefusal)
+		return nil, nil, result.Refused(sqltext.ReservedRefusal)
 	}
 	if c.guard.ignored {
 		s.verb, s.sql = setting, string(sql)
 	} else if verb == define && c.guard.created != "" {
 		s.created, s.sql = c.guard.created, string(sql)
 	} else if verb == Savepoint {
-		w := words(skipEmpty(sql))
-		w.take("SAVEPOINT")
-		s.savepoint = string(w.next())
+		w := sqltext.Words(sqltext.SkipEmpty(sql))
+		w.Take("SAVEPOINT")
+		s.savepoint = string(w.Next())
 	}
 	if verb == with {
 		if s.verb = Change; s.readOnly {
@@ -185,7 +189,7 @@ func (c *Conn) prepare(sql []byte) (*Stmt, int, error) {
 	case p.stmt == nil:
 		return nil, 0, ErrNoStatement
 	}
-	first := words(sql)
+	first := sqltext.Words(sql)
 	return &Stmt{
 		conn:      c,
 		s:         p.stmt,
@@ -193,7 +197,7 @@ func (c *Conn) prepare(sql []byte) (*Stmt, int, error) {
 		footprint: spansOf(&made),
 		system:    c.access == System,
 		readOnly:  C.sqlite3_stmt_readonly(p.stmt) != 0 && !mayFindWork(sql),
-		rollsBack: first.take("ROLLBACK"),
+		rollsBack: first.Take("ROLLBACK"),
 		params:    int(C.sqlite3_bind_parameter_count(p.stmt)),
 	}, int(p.used), nil
 }

@@ -3,12 +3,6 @@ package sqlite
 // #include "bridge.h"
 import "C"
 
-import (
-	"cmp"
-	"fmt"
-	"strings"
-)
-
 // The package runs SQL of its own on the way to a tenant's statement. These are the means.
 
 // An option is a flag of sqlite3_db_config. Changing one makes SQLite compile statements again.
@@ -51,17 +45,6 @@ func (c *Conn) privileged(sql string, row func(*Stmt), args ...string) error {
 	return s.drain(more, err, row)
 }
 
-// tryCompiling returns the error, if any, of compiling a privileged statement.
-func (c *Conn) tryCompiling(sql string) error {
-	defer func(was bool) { c.guard.off = was }(c.guard.off)
-	c.guard.off = true
-	s, _, err := c.prepare([]byte(sql))
-	if err == nil {
-		s.Release()
-	}
-	return err
-}
-
 // runAll runs privileged statements until one fails.
 func (c *Conn) runAll(statements ...string) error {
 	for _, sql := range statements {
@@ -70,12 +53,6 @@ func (c *Conn) runAll(statements ...string) error {
 		}
 	}
 	return nil
-}
-
-// exists reports whether a privileged query has a row.
-func (c *Conn) exists(query string, args ...string) (found bool, err error) {
-	err = c.privileged(query+" LIMIT 1", func(*Stmt) { found = true }, args...)
-	return found, err
 }
 
 // number returns the result of a privileged query.
@@ -103,46 +80,8 @@ func (c *Conn) atomically(work func() error) error {
 	return err
 }
 
-// editSchema changes sqlite_schema in the way that SQLite documents for what ALTER TABLE cannot do.
-// It needs an open transaction.
-func (c *Conn) editSchema(edit func() error) error {
-	version, err := c.number("PRAGMA schema_version")
-	if err != nil {
-		return err
-	}
-	defer c.setOption(defensive, false)()
-	protect := c.setOption(writableSchema, true)
-	err = edit()
-	if protect(); err != nil {
-		return err
-	}
-	if err := c.reloadSchema(); err != nil {
-		return err
-	}
-	// Coming last, this also has SQLite reload the schema after a rollback.
-	return c.runAll(fmt.Sprintf("PRAGMA schema_version = %d", int32(version+1)))
-}
-
 // reloadSchema also makes virtual tables connect anew.
 func (c *Conn) reloadSchema() error {
 	c.forgetStatements()
 	return c.runAll("PRAGMA writable_schema = RESET")
 }
-
-// withoutChecks runs work with CHECK constraints ignored.
-func (c *Conn) withoutChecks(work func() error) error {
-	if c.switches&ignoresChecks != 0 {
-		return work()
-	}
-	err := c.runAll("PRAGMA ignore_check_constraints = ON")
-	if err == nil {
-		err = work()
-	}
-	defer c.pauseClock()()
-	stuck := c.runAll("PRAGMA ignore_check_constraints = OFF")
-	c.fault = cmp.Or(c.fault, stuck)
-	return cmp.Or(err, stuck)
-}
-
-// quoted makes a name safe to put in SQL.
-func quoted(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }

@@ -2,13 +2,12 @@ package sqlite
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// These work around faults that SQLite 3.54.1 has, and 3.55.0 has not. Each has a test in
-// quirks_test.go. Delete them with the move to a release that has none of them, and not the fault of
-// 3.55.0 either: see journal/sqlite-version.md.
+// These, and schema/quirks.go, work around faults of SQLite 3.54.1.
 
 // avoidFaults returns a statement that means the same as sql, or nil if sql will do.
 func avoidFaults(sql []byte, verb Verb, foreignKeys bool) []byte {
@@ -19,7 +18,7 @@ func avoidFaults(sql []byte, verb Verb, foreignKeys bool) []byte {
 	if verb == Change && foreignKeys && other == nil && copiesTable(sql) {
 		// SQLite would copy the records as they are, and not notice that one is the parent for which
 		// a deferred foreign key waits. It never does that after WITH.
-		other = slices.Concat([]byte("WITH "+ReservedPrefix+"_unused AS (SELECT 1) "), sql)
+		other = slices.Concat([]byte("WITH "+sqltext.ReservedPrefix+"_unused AS (SELECT 1) "), sql)
 	}
 	return other
 }
@@ -47,9 +46,9 @@ func wrapDistinctPages(sql []byte) []byte {
 	var stack []group
 	var opens, closes []int
 	afterRow, afterIn := false, false
-	for w := words(sql); len(w) > 0; {
+	for w := sqltext.Words(sql); len(w) > 0; {
 		at := len(sql) - len(w)
-		token := w.next()
+		token := w.Next()
 		is := func(keyword string) bool { return bytes.EqualFold(token, []byte(keyword)) }
 		switch top := len(stack) - 1; {
 		case token[0] == '(':
@@ -88,95 +87,16 @@ func wrapDistinctPages(sql []byte) []byte {
 
 // copiesTable reports whether sql may be INSERT INTO t SELECT * FROM u.
 func copiesTable(sql []byte) bool {
-	w := words(sql)
-	if !w.take("INSERT") && !w.take("REPLACE") {
+	w := sqltext.Words(sql)
+	if !w.Take("INSERT") && !w.Take("REPLACE") {
 		return false
 	}
-	for !w.ended() && w[0] != '(' { // SQLite makes no such copy to a list of columns
-		if w.take("SELECT") {
-			w.take("ALL")
-			return w.takeByte('*')
+	for !w.Ended() && w[0] != '(' { // SQLite makes no such copy to a list of columns
+		if w.Take("SELECT") {
+			w.Take("ALL")
+			return w.TakeByte('*')
 		}
-		w.next()
+		w.Next()
 	}
 	return false
-}
-
-// With the option secure-delete, FTS5 spoils its index in several ways, and then finds deleted rows. So
-// the option is taken, and turned off again. Tenants cannot read what it would erase, and exports lack it.
-
-// deletingSecurely lists the FTS5 tables that have the option on.
-func deletingSecurely(c *Conn, schema []Object) (tables []string, _ error) {
-	for _, o := range schema {
-		if o.module() != "FTS5" {
-			continue
-		}
-		on, err := c.exists("SELECT 1 FROM main." + quoted(o.Name+"_config") +
-			" WHERE k = 'secure-delete' COLLATE NOCASE AND v <> 0")
-		if err = unlessItsOwn(err); err != nil {
-			return nil, err
-		} else if on {
-			tables = append(tables, o.Name)
-		}
-	}
-	return tables, nil
-}
-
-// stopDeletingSecurely passes over a table that does not open.
-func stopDeletingSecurely(c *Conn, tables []string) error {
-	for _, table := range tables {
-		err := c.privileged("INSERT INTO main."+quoted(table)+"("+quoted(table)+", rank) "+
-			"SELECT k, 0 FROM main."+quoted(table+"_config")+" WHERE k = 'secure-delete' COLLATE NOCASE", nil)
-		if err = unlessItsOwn(err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// keepSecureDeleteOff follows whatever may have turned it on.
-func keepSecureDeleteOff(c *Conn) error {
-	objects, err := c.Objects()
-	if err != nil {
-		return err
-	}
-	tables, err := deletingSecurely(c, objects)
-	if err != nil {
-		return err
-	}
-	return stopDeletingSecurely(c, tables)
-}
-
-// surplusComplaint is the part of PRAGMA integrity_check that SQLite leaves out: whether a partial
-// index has more entries than rows meet its condition.
-func surplusComplaint(c *Conn, table string) (string, error) {
-	var partial []Object
-	const query = "SELECT name, sql FROM sqlite_schema WHERE lower(type) = 'index' AND tbl_name = ?1 COLLATE NOCASE"
-	err := c.privileged(query, func(row *Stmt) {
-		if condition := conditionOf(row.text(1)); condition != "" {
-			partial = append(partial, Object{Name: row.text(0), SQL: condition})
-		}
-	}, table)
-	for i := 0; err == nil && i < len(partial); i++ {
-		// Through the index, SQLite takes its condition for granted. A sum keeps it out of the other count.
-		var surplus int64
-		surplus, err = c.number(fmt.Sprintf("SELECT (SELECT count(*) FROM main.%s INDEXED BY %s WHERE %s\n) - "+
-			"(SELECT total(CASE WHEN %[3]s\nTHEN 1 END) FROM main.%[1]s NOT INDEXED) > 0",
-			quoted(table), quoted(partial[i].Name), partial[i].SQL))
-		if surplus != 0 {
-			return "wrong # of entries in index " + partial[i].Name, err
-		}
-		err = unlessItsOwn(err)
-	}
-	return "", err
-}
-
-// conditionOf returns the WHERE of a CREATE INDEX, or "".
-func conditionOf(index string) string {
-	for w := words(index); len(w) > 0; w.next() {
-		if w.take("WHERE") {
-			return w.item(len(index)).of(index)
-		}
-	}
-	return ""
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
 func writtenByFirstRelease(t *testing.T) *memFile {
@@ -32,8 +34,10 @@ func expectRepaired(t *testing.T, file *memFile) {
 
 func TestWhatAnotherSQLiteSpoiledIsRepaired(t *testing.T) {
 	file := writtenByFirstRelease(t)
-	repaired, err := Repair(open(t, file))
-	want := []Repaired{{"updated", nil}, {"partial", nil}, {"generated", nil}, {"stored", nil}, {"zero", nil}, {"rounded", nil}}
+	repaired, err := schema.Repair(open(t, file).Schema())
+	want := []schema.Repaired{
+		{Table: "updated"}, {Table: "partial"}, {Table: "generated"}, {Table: "stored"}, {Table: "zero"}, {Table: "rounded"},
+	}
 	if err != nil || !slices.Equal(repaired, want) || IsForeign(file) {
 		t.Errorf("%v, %v, still foreign: %v", repaired, err, IsForeign(file))
 	}
@@ -72,7 +76,7 @@ func TestARepairReadsNoTableThatCannotBeAffected(t *testing.T) {
 			counted+"INSERT INTO t SELECT i, '[' || i || ']' FROM n LIMIT 20000")
 		binary.BigEndian.PutUint32(made.data[96:], versionOfFirstRelease)
 		file := &countingFile{memFile: &memFile{data: slices.Clone(made.data)}}
-		repaired, err := Repair(open(t, file))
+		repaired, err := schema.Repair(open(t, file).Schema())
 		if err != nil || len(repaired) > 0 || file.read > 20<<10 != affected ||
 			bytes.Equal(file.data, made.data) == affected {
 			t.Errorf("%s: read %d bytes: %v, %v", index, file.read, repaired, err)
@@ -86,7 +90,7 @@ func TestATableThatCannotBeRepairedHoldsUpNoOther(t *testing.T) {
 		"CREATE TABLE u(a)", "CREATE INDEX j ON u(round(a, 1))", "INSERT INTO u VALUES (0.1)")
 	file = &memFile{data: asForeign(bytes.ReplaceAll(file.data, []byte("a, 1"), []byte("a, 0")))}
 	c := open(t, file)
-	if repaired, err := Repair(c); err != nil || len(repaired) != 2 || repaired[0].Err == nil || repaired[1].Err != nil {
+	if repaired, err := schema.Repair(c.Schema()); err != nil || len(repaired) != 2 || repaired[0].Err == nil || repaired[1].Err != nil {
 		t.Errorf("%v, %v", repaired, err)
 	}
 	expect(t, c, "SELECT count(*) FROM t; PRAGMA integrity_check(u)", "2 'ok'")

@@ -6,44 +6,18 @@ import "C"
 import (
 	"runtime/cgo"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// The names of Flotilla's own tables, which tenants can only read, start with ReservedPrefix. Tools
-// such as drizzle-kit drop the tables that they do not know, but leave libsql_* to the server.
-// Older exports have FormerPrefix in its place.
-const (
-	ReservedPrefix = "libsql" + FormerPrefix
-	FormerPrefix   = "_flotilla"
-)
-
-const reservedRefusal = "names that start with " + ReservedPrefix + " or " + FormerPrefix +
-	" are reserved"
+// The names of Flotilla's own tables start with ReservedPrefix.
+const ReservedPrefix = sqltext.ReservedPrefix
 
 // IsReserved reports whether only System access may create or change the named object.
-func IsReserved(name string) bool {
-	return hasPrefixFold(name, ReservedPrefix) || hasPrefixFold(name, FormerPrefix)
-}
-
-func hasPrefixFold(name, prefix string) bool {
-	return len(name) >= len(prefix) && strings.EqualFold(name[:len(prefix)], prefix)
-}
+func IsReserved(name string) bool { return sqltext.IsReserved(name) }
 
 // MentionsReserved reports whether a word in sql, quoted or not, is a reserved name.
-func MentionsReserved(sql []byte) bool {
-	for at := range sql {
-		word := sql[at:min(at+len(ReservedPrefix), len(sql))]
-		if !endsInWord(sql[:at]) && IsReserved(string(word)) {
-			return true
-		}
-	}
-	return false
-}
-
-// endsInWord takes bytes above ASCII for separators, since one such sequence is: the byte order
-// mark.
-func endsInWord(sql []byte) bool {
-	return len(sql) > 0 && sql[len(sql)-1] < 0x80 && isWordByte(sql[len(sql)-1])
-}
+func MentionsReserved(sql []byte) bool { return sqltext.MentionsReserved(sql) }
 
 // A guard is the state of a connection's authorizer. SQLite consults that whenever it compiles a
 // statement: the tenant's, or one of its own for VACUUM or a virtual table.
@@ -80,8 +54,6 @@ type sighting struct {
 }
 
 func (s *sighting) isSuspect() bool { return s.asksVersion || len(s.suspects) > 0 }
-
-func refused(reason string) *Error { return &Error{"SQLITE_AUTH", "not authorized: " + reason} }
 
 //export goAuthorize
 func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger C.int) (
@@ -129,11 +101,11 @@ func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 		c.guard.dropped = name
 	case C.SQLITE_CREATE_TABLE, C.SQLITE_CREATE_VTABLE, C.SQLITE_CREATE_INDEX, C.SQLITE_CREATE_VIEW,
 		C.SQLITE_CREATE_TRIGGER, C.SQLITE_ALTER_TABLE:
-		if !IsReserved(name) {
+		if !sqltext.IsReserved(name) {
 			c.redefine()
 		}
 	case C.SQLITE_INSERT, C.SQLITE_UPDATE:
-		if hasPrefixFold(name, "sqlite_stat") { // loaded with the schema
+		if sqltext.HasPrefixFold(name, "sqlite_stat") { // loaded with the schema
 			c.redefine()
 		} else if !c.guard.compiling && strings.HasSuffix(name, "_config") {
 			c.guard.configures = true
@@ -164,9 +136,9 @@ func (c *Conn) admitPragma(name string, argument *C.char) bool {
 
 // admitSetting is given each PRAGMA that has an argument, and reports whether to compile it.
 func (c *Conn) admitSetting(name string) bool {
-	defers := sameName(name, "defer_foreign_keys")
+	defers := sqltext.SameName(name, "defer_foreign_keys")
 	switch {
-	case !sameName(name, "foreign_keys") && !defers && !isSwitch(name):
+	case !sqltext.SameName(name, "foreign_keys") && !defers && !isSwitch(name):
 	case !c.guard.setting:
 		c.guard.volatile, c.guard.ignored = true, true
 		return false
@@ -222,8 +194,8 @@ func (c *Conn) authorize(action C.int, arg1, arg2 *C.char, schema string, inTrig
 	}
 	// A trigger is the tenant's code, whoever fires it.
 	trusted := c.guard.vacuuming || c.access == System && !inTrigger
-	if !trusted && (IsReserved(a) || IsReserved(b)) {
-		return reservedRefusal
+	if !trusted && (sqltext.IsReserved(a) || sqltext.IsReserved(b)) {
+		return sqltext.ReservedRefusal
 	}
 	return ""
 }

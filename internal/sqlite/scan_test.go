@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // choices turns a fuzzer's bytes into decisions, so that most of its inputs are valid SQL.
@@ -109,7 +111,7 @@ func checkVerb(t *testing.T, c *Conn, sql string) {
 		name = "none"
 	}
 	// The outer savepoint keeps a RELEASE from committing.
-	run(t, c, "BEGIN", "SAVEPOINT outermost", "SAVEPOINT "+quoted(name), "INSERT INTO t VALUES (1)")
+	run(t, c, "BEGIN", "SAVEPOINT outermost", "SAVEPOINT "+sqltext.Quoted(name), "INSERT INTO t VALUES (1)")
 	commits := c.Commits()
 	err := c.Query(sql, nil, nil)
 	if err != nil && action != NoSavepoint {
@@ -127,7 +129,7 @@ func checkVerb(t *testing.T, c *Conn, sql string) {
 			t.Fatalf("%q has action %d; undone: %v", sql, action, undone)
 		}
 		if _, made := SavepointOf(sql); action == SetsSavepoint {
-			run(t, c, "RELEASE "+quoted(made))
+			run(t, c, "RELEASE "+sqltext.Quoted(made))
 		}
 	}
 	if verb == define {
@@ -143,24 +145,29 @@ func checkVerb(t *testing.T, c *Conn, sql string) {
 
 // checkDefinition compares the columns and the parents that are read from tables' text.
 func checkDefinition(t *testing.T, c *Conn) {
-	objects, _ := c.Objects()
+	listed := func(pragma, column, table string) (names []string) {
+		_ = c.privileged("SELECT "+column+" FROM pragma_"+pragma+"(?1, 'main')",
+			func(row *Stmt) { names = append(names, row.Text(0)) }, table)
+		return names
+	}
+	objects, _ := c.Schema().Objects()
 	for _, o := range objects {
-		if o.Type != "table" || o.virtual {
+		if o.Type != "table" || o.Module() != "" {
 			continue
 		}
-		columns, _ := c.columns(o.Name)
-		definitions := items(o.SQL)
+		columns := listed("table_xinfo", "name", o.Name)
+		definitions := sqltext.Items(o.SQL)
 		for i, column := range columns {
 			if i >= len(definitions) {
 				t.Fatalf("%q has only %d columns", o.SQL, i)
-			} else if w := words(definitions[i].of(o.SQL)); w.name() != column.name {
-				t.Fatalf("column %d of %q is not %q", i, o.SQL, definitions[i].of(o.SQL))
+			} else if w := sqltext.Words(definitions[i].Of(o.SQL)); w.Name() != column {
+				t.Fatalf("column %d of %q is not %q", i, o.SQL, definitions[i].Of(o.SQL))
 			}
 		}
-		keys, _ := c.foreignKeysOf(o.Name)
+		keys := listed("foreign_key_list", `"table"`, o.Name)
 		parents := o.Parents()
-		if len(keys) == 1 && (len(parents) != 1 || parents[0] != keys[0].parent) {
-			t.Fatalf("%q refers to %q, and not to %q", o.SQL, keys[0].parent, parents)
+		if len(keys) == 1 && (len(parents) != 1 || parents[0] != keys[0]) {
+			t.Fatalf("%q refers to %q, and not to %q", o.SQL, keys[0], parents)
 		}
 	}
 }

@@ -1,12 +1,14 @@
 package sqlite
 
+import "github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+
 // Split cuts a script into its complete statements, without compiling them. It drops empty ones,
 // and the comments ahead of each. rest is what remains if the script stops short of a statement's
 // semicolon, or inside a comment.
 func Split(script string) (statements []string, rest string) {
 	sql := []byte(script)
 	for {
-		start, open := skipComments(sql)
+		start, open := sqltext.SkipComments(sql)
 		n := statementLength(start)
 		switch {
 		case len(start) == 0 && open:
@@ -23,7 +25,7 @@ func Split(script string) (statements []string, rest string) {
 // Cut finds a script's first statement: where it starts, after any comments and empty statements,
 // and where its semicolon ends. If there is no such semicolon, end is 0.
 func Cut(script []byte) (start, end int) {
-	start = len(script) - len(skipEmpty(script))
+	start = len(script) - len(sqltext.SkipEmpty(script))
 	if n := statementLength(script[start:]); n > 0 {
 		end = start + n
 	}
@@ -33,20 +35,20 @@ func Cut(script []byte) (start, end int) {
 // statementLength returns the length of the first statement, or 0 if it has no end. It cannot ask
 // sqlite3_complete, which has a tokenizer of its own that differs from the parser's.
 func statementLength(sql []byte) int {
-	w := words(sql)
-	if w.take("EXPLAIN") && w.take("QUERY") {
-		w.take("PLAN")
+	w := sqltext.Words(sql)
+	if w.Take("EXPLAIN") && w.Take("QUERY") {
+		w.Take("PLAN")
 	}
 	// A semicolon ends nothing in a trigger's body, or in a virtual table's arguments.
 	inTrigger, virtual, depth := false, false, 0
-	if w.take("CREATE") {
-		_ = w.take("TEMP") || w.take("TEMPORARY")
-		inTrigger = w.take("TRIGGER")
-		virtual = !inTrigger && w.take("VIRTUAL")
+	if w.Take("CREATE") {
+		_ = w.Take("TEMP") || w.Take("TEMPORARY")
+		inTrigger = w.Take("TRIGGER")
+		virtual = !inTrigger && w.Take("VIRTUAL")
 	}
 	for len(w) > 0 {
 		n := len(sql) - len(w) + 1
-		switch b := w.next()[0]; {
+		switch b := w.Next()[0]; {
 		case b == '(' && virtual:
 			depth++
 		case b == ')' && virtual:
@@ -54,7 +56,7 @@ func statementLength(sql []byte) int {
 		case b != ';' || depth > 0:
 		case !inTrigger:
 			return n
-		case w.take("END"):
+		case w.Take("END"):
 			inTrigger = false
 		}
 	}
@@ -63,8 +65,8 @@ func statementLength(sql []byte) int {
 
 // Outline returns the first n tokens of a statement, in upper case and without their quotes.
 func Outline(statement string, n int) (tokens []string) {
-	for w := words(skipEmpty([]byte(statement))); len(w) > 0 && len(tokens) < n; {
-		tokens = append(tokens, upper(w.name()))
+	for w := sqltext.Words(sqltext.SkipEmpty([]byte(statement))); len(w) > 0 && len(tokens) < n; {
+		tokens = append(tokens, sqltext.Upper(w.Name()))
 	}
 	return tokens
 }

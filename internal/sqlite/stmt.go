@@ -9,27 +9,24 @@ import (
 	"unsafe"
 
 	"github.com/flotilla-db/flotilla/internal/prefetch"
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
-// Type is a storage class.
-type Type uint8
+// A Value is an SQL value, and Type its storage class.
+type (
+	Value = result.Value
+	Type  = result.Type
+)
 
-// The storage classes. Null is the zero value, where SQLite has 5.
+// The storage classes.
 const (
-	Null    Type = 0
-	Integer Type = C.SQLITE_INTEGER
-	Float   Type = C.SQLITE_FLOAT
-	Text    Type = C.SQLITE_TEXT
-	Blob    Type = C.SQLITE_BLOB
+	Null    = result.Null
+	Integer = result.Integer
+	Float   = result.Float
+	Text    = result.Text
+	Blob    = result.Blob
 )
-
-// Value is an SQL value.
-type Value struct {
-	Type  Type
-	Int   int64
-	Float float64
-	Bytes []byte // of Text and Blob
-}
 
 // Int makes an Integer.
 func Int(n int64) Value { return Value{Type: Integer, Int: n} }
@@ -48,7 +45,7 @@ type Stmt struct {
 	dropped    string          // the table, of a DROP TABLE
 	altered    string          // the table, of one of SQLite's own ALTER TABLEs
 	created    string          // the table, of a CREATE TABLE or CREATE INDEX
-	alteration *alteration
+	alteration *schema.Alteration
 	footprint  []prefetch.Span // of s
 	verb       Verb
 	params     int
@@ -75,8 +72,8 @@ func (s *Stmt) Savepoint() string {
 // A Savepoint that begins a transaction can travel in a baton, which must stay small.
 const maxOpeningName = 128
 
-var errLongOpening = &Error{codeTooBig,
-	"a savepoint that begins a transaction can have a name of at most 128 bytes"}
+var errLongOpening = &Error{Code: result.CodeTooBig,
+	Message: "a savepoint that begins a transaction can have a name of at most 128 bytes"}
 
 // ReadOnly reports whether the statement claims to change nothing. A few lie, and fail with
 // ErrReadOnly only when they commit.
@@ -132,23 +129,7 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 		}
 		return false, c.set(s.sql)
 	case define:
-		switch {
-		case s.alteration != nil:
-			return false, c.alterColumn(s.alteration)
-		case s.dropped != "":
-			return false, c.dropTable(s)
-		case s.altered != "":
-			return false, c.alterTable(s)
-		case s.created != "":
-			if err := c.noteCreation(s.sql); err != nil {
-				return false, err
-			}
-			if hasForms, err := c.checkCreation(s.created, s.sql); err != nil {
-				return false, err
-			} else if hasForms {
-				return false, c.createOverForms(s)
-			}
-		}
+		return s.define(args)
 	}
 	return s.start(args)
 }
@@ -204,7 +185,7 @@ func (s *Stmt) stepped(rc C.int) (bool, error) {
 		s.abort()
 		return false, errRolledBack
 	case s.conn.guard.configures && !s.running && s.verb == Change:
-		return false, keepSecureDeleteOff(s.conn)
+		return false, schema.KeepSecureDeleteOff(s.conn.Schema())
 	}
 	return s.running, nil
 }
@@ -226,8 +207,8 @@ func (s *Stmt) abort() {
 	s.running = false
 }
 
-// text returns a value of the current row that is text.
-func (s *Stmt) text(i int) string { return string(s.Column(i).Bytes) }
+// Text returns a value of the current row that is text.
+func (s *Stmt) Text(i int) string { return string(s.Column(i).Bytes) }
 
 // Column returns a value of the current row. Its bytes are valid until the next step.
 func (s *Stmt) Column(i int) Value {

@@ -4,6 +4,10 @@ import (
 	"maps"
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 func TestNoIndexSeesThatAColumnCameFromJSON(t *testing.T) {
@@ -100,10 +104,10 @@ func TestAnUpdateLeavesNoIndexOnAStoredColumnBehind(t *testing.T) {
 		"CREATE TABLE t(a, b, g AS (a ->> 0) STORED);" + index:                 "",
 		"CREATE TABLE t(a UNIQUE, b, g AS (json_array(a)) STORED)":             "",
 
-		quotes + index + "ALTER TABLE t ADD z":                                                  codeError,
+		quotes + index + "ALTER TABLE t ADD z":                                                  result.CodeError,
 		quotes + index + "ALTER TABLE t ADD y":                                                  "",
-		quotes + "ALTER TABLE t ADD z;" + index:                                                 codeError,
-		through + "ALTER TABLE t ADD z":                                                         codeError,
+		quotes + "ALTER TABLE t ADD z;" + index:                                                 result.CodeError,
+		through + "ALTER TABLE t ADD z":                                                         result.CodeError,
 		through + "ALTER TABLE t RENAME b TO b; ALTER TABLE t ADD z":                            "",
 		quotes + index + "ALTER TABLE t ADD y; ALTER TABLE t RENAME y TO z":                     "",
 		quotes + index + "ALTER TABLE t RENAME b TO b; ALTER TABLE t ADD z":                     "",
@@ -125,19 +129,19 @@ func TestEveryFunctionThatSeesOrKeepsASubtypeIsKnown(t *testing.T) {
 	const seesFlag = 0x100000 // SQLITE_SUBTYPE
 	c, functions := open(t, new(memFile), "CREATE TABLE t(a)"), map[string]bool{}
 	err := c.Query("SELECT name, flags FROM pragma_function_list WHERE type = 's'", nil, func(row *Stmt) {
-		functions[upper(row.text(0))] = row.Column(1).Int&seesFlag != 0
+		functions[sqltext.Upper(row.Text(0))] = row.Column(1).Int&seesFlag != 0
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	sees := maps.Clone(functions)
 	maps.DeleteFunc(sees, func(_ string, sees bool) bool { return !sees })
-	if !maps.EqualFunc(sees, seesSubtypes, func(_, _ bool) bool { return true }) {
+	if !maps.EqualFunc(sees, schema.SeesSubtypes, func(_, _ bool) bool { return true }) {
 		t.Errorf("these see subtypes: %v", sees)
 	}
 	for name := range functions {
 		for _, args := range []string{"a", "a, ''", "a, 0.5", "NULL, a", "1, a, a", "a, '', ''"} {
-			sql := "CREATE INDEX i ON t(subtype(" + quoted(name) + "(" + args + "))); INSERT INTO t VALUES (json('[1]'))"
+			sql := "CREATE INDEX i ON t(subtype(" + sqltext.Quoted(name) + "(" + args + "))); INSERT INTO t VALUES (json('[1]'))"
 			ask(c, "BEGIN;"+sql)
 			if got := ask(c, integrity); strings.Contains(got, "index") {
 				t.Errorf("%s: %s", sql, got)

@@ -3,6 +3,9 @@ package sqlite
 import (
 	"cmp"
 	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // Switches has a bit for each of the SwitchNames that a session has turned on. On the connection they are
@@ -20,7 +23,7 @@ var SwitchNames = [...]string{
 const ignoresChecks, queryOnly Switches = 1 << 0, 1 << 2
 
 func isSwitch(pragma string) bool {
-	return slices.ContainsFunc(SwitchNames[:], func(name string) bool { return sameName(name, pragma) })
+	return slices.ContainsFunc(SwitchNames[:], func(name string) bool { return sqltext.SameName(name, pragma) })
 }
 
 // pragmasFrom returns the statements that turn other switches into these.
@@ -55,7 +58,7 @@ func (c *Conn) readSwitches() error {
 	// A full-text table would fail to write the entries that it has kept in memory, and drop them.
 	if now&queryOnly != 0 && c.Writing() {
 		c.fault = cmp.Or(c.fault, c.runAll("PRAGMA query_only = OFF"))
-		return refused("query_only cannot be turned on in a transaction that writes")
+		return result.Refused("query_only cannot be turned on in a transaction that writes")
 	}
 	c.switches = now
 	return nil

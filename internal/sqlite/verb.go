@@ -1,5 +1,7 @@
 package sqlite
 
+import "github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+
 // A Verb tells apart the statements that need special handling. It comes from a glance at their
 // first words, so the sandbox relies on it only to permit, never to refuse.
 type Verb uint8
@@ -33,7 +35,7 @@ func OnlyRollsBack(sql []byte) bool { return LoneVerbOf(sql) == Rollback }
 // LoneVerbOf is VerbOf, but a Commit or a Rollback that another statement follows is Other.
 func LoneVerbOf(sql []byte) Verb {
 	verb, rest := classify(sql)
-	if len(skipEmpty(rest)) > 0 {
+	if len(sqltext.SkipEmpty(rest)) > 0 {
 		return Other
 	}
 	return verb
@@ -41,41 +43,41 @@ func LoneVerbOf(sql []byte) Verb {
 
 // classify also returns what follows a BeginReadOnly, a Commit or a Rollback.
 func classify(sql []byte) (Verb, []byte) {
-	w := words(skipEmpty(sql))
+	w := sqltext.Words(sqltext.SkipEmpty(sql))
 	switch {
-	case w.take("INSERT") || w.take("UPDATE") || w.take("DELETE") || w.take("REPLACE"):
+	case w.Take("INSERT") || w.Take("UPDATE") || w.Take("DELETE") || w.Take("REPLACE"):
 		return Change, nil
-	case w.take("WITH"):
+	case w.Take("WITH"):
 		return with, nil
-	case w.take("BEGIN"):
-		if w.take("IMMEDIATE") || w.take("EXCLUSIVE") {
+	case w.Take("BEGIN"):
+		if w.Take("IMMEDIATE") || w.Take("EXCLUSIVE") {
 			return BeginWrite, nil
 		}
-		w.take("DEFERRED")
-		w.take("TRANSACTION")
-		if w.take("READONLY") && w.ended() {
+		w.Take("DEFERRED")
+		w.Take("TRANSACTION")
+		if w.Take("READONLY") && w.Ended() {
 			return BeginReadOnly, w
 		}
 		return Begin, nil
-	case w.take("ROLLBACK"):
-		if w.skipTransaction(); w.ended() {
+	case w.Take("ROLLBACK"):
+		if skipTransaction(&w); w.Ended() {
 			return Rollback, w
 		}
 		return MayEnd, nil
-	case w.take("COMMIT") || w.take("END"):
-		w.take("TRANSACTION")
-		if w.ended() {
+	case w.Take("COMMIT") || w.Take("END"):
+		w.Take("TRANSACTION")
+		if w.Ended() {
 			return Commit, w
 		}
 		return MayEnd, nil
-	case w.take("RELEASE"):
+	case w.Take("RELEASE"):
 		return MayEnd, nil
-	case w.take("SAVEPOINT"):
+	case w.Take("SAVEPOINT"):
 		return Savepoint, nil
-	case w.take("CREATE") || w.take("DROP") || w.take("ALTER"):
+	case w.Take("CREATE") || w.Take("DROP") || w.Take("ALTER"):
 		return define, nil
-	case w.take("VACUUM"):
-		if w.ended() || sameName(w.name(), "main") && w.ended() {
+	case w.Take("VACUUM"):
+		if w.Ended() || sqltext.SameName(w.Name(), "main") && w.Ended() {
 			return vacuum, nil
 		}
 	}
@@ -85,9 +87,9 @@ func classify(sql []byte) (Verb, []byte) {
 // mayFindWork reports a statement that SQLite calls read-only if it finds nothing to do just
 // then, as DROP TRIGGER IF EXISTS may. Another run of it could write.
 func mayFindWork(sql []byte) bool {
-	w := words(sql)
-	return w.take("DROP") || w.take("CREATE") || w.take("ALTER") || w.take("REINDEX") ||
-		w.take("ANALYZE")
+	w := sqltext.Words(sql)
+	return w.Take("DROP") || w.Take("CREATE") || w.Take("ALTER") || w.Take("REINDEX") ||
+		w.Take("ANALYZE")
 }
 
 // A SavepointAction is what a statement does to a savepoint.
@@ -104,30 +106,30 @@ const (
 // SavepointOf returns what a statement does to a savepoint, and a name for that which is the same
 // wherever SQLite takes two for the same.
 func SavepointOf(statement string) (action SavepointAction, name string) {
-	w := words(skipEmpty([]byte(statement)))
+	w := sqltext.Words(sqltext.SkipEmpty([]byte(statement)))
 	switch {
-	case w.take("SAVEPOINT"):
-		return SetsSavepoint, upper(w.name())
-	case w.take("RELEASE"):
+	case w.Take("SAVEPOINT"):
+		return SetsSavepoint, sqltext.Upper(w.Name())
+	case w.Take("RELEASE"):
 		action = ReleasesSavepoint
-	case w.take("ROLLBACK"):
-		if w.skipTransaction(); !w.take("TO") {
+	case w.Take("ROLLBACK"):
+		if skipTransaction(&w); !w.Take("TO") {
 			return NoSavepoint, ""
 		}
 		action = RollsBackToSavepoint
 	default:
 		return NoSavepoint, ""
 	}
-	w.take("SAVEPOINT")
-	return action, upper(w.name())
+	w.Take("SAVEPOINT")
+	return action, sqltext.Upper(w.Name())
 }
 
 // skipTransaction passes over [TRANSACTION [name]]. SQLite ignores the name.
-func (w *words) skipTransaction() {
-	if !w.take("TRANSACTION") || w.ended() {
+func skipTransaction(w *sqltext.Words) {
+	if !w.Take("TRANSACTION") || w.Ended() {
 		return
 	}
-	if ahead := *w; !ahead.take("TO") {
-		w.next()
+	if ahead := *w; !ahead.Take("TO") {
+		w.Next()
 	}
 }

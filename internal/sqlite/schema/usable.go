@@ -1,15 +1,18 @@
-package sqlite
+package schema
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // CheckUsable fails if a table or a view needs a function, a collation, a module or a tokenizer that
 // only the application which made the file has. SQLite finds that out only when it compiles a
 // statement that needs it. The error names the first few.
-func CheckUsable(c *Conn) error {
+func CheckUsable(c DB) error {
 	objects, err := c.Objects()
 	if err != nil {
 		return err
@@ -21,7 +24,7 @@ func CheckUsable(c *Conn) error {
 			continue
 		}
 		missing, err := missingFor(c, o)
-		if err == ErrTimeLimit { // which is no reason to refuse a sound file
+		if err == result.ErrTimeLimit { // which is no reason to refuse a sound file
 			break
 		} else if err != nil {
 			return err
@@ -34,31 +37,31 @@ func CheckUsable(c *Conn) error {
 	} else if more := len(unusable) - named; more > 0 {
 		unusable = append(unusable[:named], fmt.Sprintf("and %d more", more))
 	}
-	return &Error{codeError, "these need what this SQLite does not have, so drop or redefine them in the " +
+	return &result.Error{Code: result.CodeError, Message: "these need what this SQLite does not have, so drop or redefine them in the " +
 		"file, with the program that made it: " + strings.Join(unusable, ", ")}
 }
 
 // missingFor compiles each kind of statement on a table, and returns the first complaint of that kind.
-func missingFor(c *Conn, o Object) (string, error) {
+func missingFor(c DB, o Object) (string, error) {
 	columns, err := c.columns(o.Name)
 	if missing, err := missingIn(err); missing != "" || err != nil {
 		return missing, err
 	}
 	var comparisons, assignments []string
 	for _, column := range columns {
-		name := quoted(column.name)
+		name := sqltext.Quoted(column.name)
 		if comparisons = append(comparisons, name+" < "+name); column.kind == ordinaryColumn {
 			assignments = append(assignments, name+" = "+name)
 		}
 	}
-	table := "main." + quoted(o.Name)
+	table := "main." + sqltext.Quoted(o.Name)
 	for i, sql := range []string{
 		"SELECT " + strings.Join(comparisons, ", ") + " FROM " + table,
 		"INSERT INTO " + table + " DEFAULT VALUES",
 		"UPDATE " + table + " SET " + strings.Join(assignments, ", "),
 		"DELETE FROM " + table,
 	} {
-		missing, err := missingIn(c.tryCompiling(sql))
+		missing, err := missingIn(c.Compile(sql))
 		// A CHECK with an unknown collation can be made here too.
 		if missing != "" && (i == 0 || !strings.Contains(missing, "collation")) || err != nil {
 			return missing, err
@@ -69,8 +72,8 @@ func missingFor(c *Conn, o Object) (string, error) {
 
 // missingIn passes over other complaints about SQL, as that a view cannot be written, or is too large.
 func missingIn(err error) (string, error) {
-	e, ok := err.(*Error)
-	if !ok || e.Code == CodeInterrupt {
+	e, ok := err.(*result.Error)
+	if !ok || e.Code == result.CodeInterrupt {
 		return "", err
 	}
 	if slices.ContainsFunc([]string{"unknown function", "no such function", "no such collation", "no such module",

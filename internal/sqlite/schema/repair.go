@@ -1,14 +1,13 @@
-package sqlite
-
-// #include "bridge.h"
-import "C"
+package schema
 
 import (
 	"cmp"
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // An index on an expression, or a stored column, keeps what the SQLite of its day computed. Another
@@ -18,35 +17,16 @@ import (
 // A file's header names the version that wrote it last. So one that is repaired before its first
 // write here needs no other record of that. See journal/sqlite-version.md.
 
-// versionOfFirstRelease is the SQLite of d1d15c9, whose exports must import.
-const versionOfFirstRelease = 3_055_000
-
-// writtenBy returns the version of SQLite that was the last to write a file, or zero.
-func writtenBy(source Source) uint32 {
-	const versionOffset = 96
-	var version [4]byte
-	if _, err := source.ReadAt(version[:], versionOffset); err != nil {
-		return 0
-	}
-	return binary.BigEndian.Uint32(version[:])
-}
-
-// IsForeign reports whether another version of SQLite was the last to write a file.
-func IsForeign(source Source) bool {
-	version := writtenBy(source)
-	return version != 0 && version != uint32(C.sqlite3_libversion_number())
-}
-
 // A Repaired says what Repair did to a table that needed it.
 type Repaired struct {
 	Table string
 	Err   error // why it was left as it was, such as rows that now break a UNIQUE index
 }
 
-// Repair makes a file that IsForeign agree with this SQLite, in one transaction. It reads only the
+// Repair makes a file that another version wrote last agree with this SQLite, in one transaction. It reads only the
 // tables whose definitions allow a difference, and if there are none it writes nothing. Otherwise
 // the file is no longer foreign afterwards.
-func Repair(c *Conn) (repaired []Repaired, _ error) {
+func Repair(c DB) (repaired []Repaired, _ error) {
 	objects, err := c.Objects()
 	if err != nil {
 		return nil, err
@@ -66,16 +46,16 @@ func Repair(c *Conn) (repaired []Repaired, _ error) {
 	if err != nil || len(tables)+len(secure) == 0 {
 		return nil, err
 	}
-	defer c.setOption(fireTriggers, false)()
-	defer c.setOption(enforceForeignKeys, false)()
-	err = c.atomically(func() error {
+	defer c.SetOption(FireTriggers, false)()
+	defer c.SetOption(EnforceForeignKeys, false)()
+	err = c.Atomically(func() error {
 		for _, table := range tables {
 			changed := false
-			err := c.atomically(func() (err error) {
+			err := c.Atomically(func() (err error) {
 				changed, err = repairTable(c, table)
 				return err
 			})
-			if e, ok := err.(*Error); err != nil && (!ok || e.Code != codeError && e.Code != codeConstraint) {
+			if e, ok := err.(*result.Error); err != nil && (!ok || e.Code != result.CodeError && e.Code != result.CodeConstraint) {
 				return err
 			} else if changed || err != nil {
 				repaired = append(repaired, Repaired{table.Name, err})
@@ -91,7 +71,7 @@ func Repair(c *Conn) (repaired []Repaired, _ error) {
 var seldomDrifting = []string{"ABS", "SUBSTR", "SUBSTRING"}
 
 // mayDrift reports whether a table has an index or a stored column that two versions could compute differently.
-func mayDrift(c *Conn, table Object, schema []Object) (bool, error) {
+func mayDrift(c DB, table Object, schema []Object) (bool, error) {
 	expressions := slices.DeleteFunc(keptExpressions(table, table.indexesIn(schema)), onlyCompares)
 	if len(expressions) == 0 {
 		return false, nil
@@ -99,11 +79,11 @@ func mayDrift(c *Conn, table Object, schema []Object) (bool, error) {
 	columns, err := c.columns(table.Name)
 	numeric := map[string]bool{}
 	for _, column := range columns {
-		numeric[upper(column.name)] = affinityOf(column.declType) >= numericAffinity
+		numeric[sqltext.Upper(column.name)] = affinityOf(column.declType) >= numericAffinity
 	}
 	return slices.ContainsFunc(expressions, func(sql string) bool {
-		for w := words(sql); len(w) > 0; {
-			name := upper(w.name())
+		for w := sqltext.Words(sql); len(w) > 0; {
+			name := sqltext.Upper(w.Name())
 			if numeric[name] || name != "|" && callsDrifting(name, w) || slices.Contains(seldomDrifting, name) {
 				return true
 			}
@@ -115,7 +95,7 @@ func mayDrift(c *Conn, table Object, schema []Object) (bool, error) {
 // indexesIn returns those of a table's indexes that CREATE INDEX has made.
 func (o Object) indexesIn(schema []Object) (indexes []Object) {
 	for _, x := range schema {
-		if x.Type == "index" && x.SQL != "" && sameName(x.Table, o.Name) {
+		if x.Type == "index" && x.SQL != "" && sqltext.SameName(x.Table, o.Name) {
 			indexes = append(indexes, x)
 		}
 	}
@@ -125,16 +105,16 @@ func (o Object) indexesIn(schema []Object) (indexes []Object) {
 // keptExpressions returns all that a table's index entries and stored columns are computed from.
 func keptExpressions(table Object, indexes []Object) (list []string) {
 	generated := generatedColumns(table.SQL)
-	for _, item := range items(table.SQL) {
-		definition := item.of(table.SQL)
-		as := clauses(definition, "AS")
-		if hasKeyword(definition, "UNIQUE") || len(as) > 0 && isStored(definition[as[0].to:]) {
+	for _, item := range sqltext.Items(table.SQL) {
+		definition := item.Of(table.SQL)
+		as := sqltext.Clauses(definition, "AS")
+		if sqltext.HasKeyword(definition, "UNIQUE") || len(as) > 0 && isStored(definition[as[0].To:]) {
 			list = generated.takeExpressions(list, definition)
 		}
 	}
 	for _, index := range indexes {
-		for _, key := range items(index.SQL) {
-			list = append(list, key.of(index.SQL))
+		for _, key := range sqltext.Items(index.SQL) {
+			list = append(list, key.Of(index.SQL))
 		}
 		list = append(list, conditionOf(index.SQL))
 	}
@@ -146,14 +126,14 @@ func keptExpressions(table Object, indexes []Object) (list []string) {
 
 // onlyCompares reports whether an expression has nothing but names, values, comparisons and logic.
 func onlyCompares(sql string) bool {
-	for w := words(sql); len(w) > 0; {
-		if slices.ContainsFunc([]string{"AND", "OR", "NOT", "IN"}, w.take) {
+	for w := sqltext.Words(sql); len(w) > 0; {
+		if slices.ContainsFunc([]string{"AND", "OR", "NOT", "IN"}, w.Take) {
 			continue
-		} else if w.take("LIKE") || w.take("GLOB") {
+		} else if w.Take("LIKE") || w.Take("GLOB") {
 			return false
 		}
-		first := w.next()[0]
-		if called := isWordByte(first) || strings.IndexByte("\"`]", first) >= 0; called && w.takeByte('(') ||
+		first := w.Next()[0]
+		if called := sqltext.IsWordByte(first) || strings.IndexByte("\"`]", first) >= 0; called && w.TakeByte('(') ||
 			strings.IndexByte("|+-*/%", first) >= 0 {
 			return false
 		}
@@ -172,7 +152,7 @@ const (
 // affinityOf follows https://sqlite.org/datatype3.html, where INTEGER and NUMERIC store alike.
 func affinityOf(declType string) affinity {
 	has := func(parts ...string) bool {
-		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(upper(declType), part) })
+		return slices.ContainsFunc(parts, func(part string) bool { return strings.Contains(sqltext.Upper(declType), part) })
 	}
 	switch {
 	case has("INT"):
@@ -187,11 +167,11 @@ func affinityOf(declType string) affinity {
 
 // repairTable rebuilds a table's indexes if one disagrees with its rows. It then writes anew the
 // rows that any UPDATE would change, which would not tell the indexes unless it named every column.
-func repairTable(c *Conn, table Object) (changed bool, _ error) {
+func repairTable(c DB, table Object) (changed bool, _ error) {
 	complaint, err := indexComplaint(c, table.Name)
 	if changed = complaint != "" || err != nil; changed {
 		if err = unlessItsOwn(err); err == nil { // a virtual column may fail that no index needs
-			err = c.runAll("REINDEX main." + quoted(table.Name))
+			err = c.runAll("REINDEX main." + sqltext.Quoted(table.Name))
 		}
 	}
 	if err != nil {
@@ -202,11 +182,11 @@ func repairTable(c *Conn, table Object) (changed bool, _ error) {
 	if err != nil || stale == "" {
 		return changed, err
 	}
-	name := "main." + quoted(table.Name)
+	name := "main." + sqltext.Quoted(table.Name)
 	if found, err := c.exists("SELECT 1 FROM " + name + " NOT INDEXED WHERE " + stale); !found {
 		return changed, err
 	}
-	return true, c.withoutChecks(func() error {
+	return true, c.WithoutChecks(func() error {
 		return c.runAll("UPDATE OR ABORT " + name + " NOT INDEXED SET " + all + " WHERE " + stale)
 	})
 }
@@ -216,7 +196,7 @@ func staleRows(table Object, columns []column) (assignments, condition string) {
 	var all, stale []string
 	generated := generatedColumns(table.SQL)
 	for _, c := range columns {
-		name := quoted(c.name)
+		name := sqltext.Quoted(c.name)
 		if c.kind == ordinaryColumn {
 			all = append(all, name+" = "+name)
 		}
@@ -224,7 +204,7 @@ func staleRows(table Object, columns []column) (assignments, condition string) {
 			stale = append(stale, fmt.Sprintf("(typeof(%s) = 'real' AND +%[1]s = 0)", name))
 		}
 		if c.kind == storedColumn && !generated.dependsOnSubtype(c.name) && !generated.dependsOnForm(c.name) {
-			expression := generated[upper(c.name)]
+			expression := generated[sqltext.Upper(c.name)]
 			stale = append(stale, fmt.Sprintf("(%s COLLATE BINARY IS NOT +(%s) OR +%[1]s = %[3]s AND typeof(%[1]s) <> typeof(%[2]s))",
 				name, expression, "-9223372036854775808"))
 		}
@@ -236,10 +216,10 @@ func staleRows(table Object, columns []column) (assignments, condition string) {
 }
 
 // indexComplaint returns the first way in which an index disagrees with its table, if any does.
-func indexComplaint(c *Conn, table string) (complaint string, _ error) {
-	err := c.withoutChecks(func() error {
-		return c.privileged("PRAGMA main.integrity_check("+quoted(table)+")", func(row *Stmt) {
-			if says := row.text(0); strings.Contains(says, "index ") {
+func indexComplaint(c DB, table string) (complaint string, _ error) {
+	err := c.WithoutChecks(func() error {
+		return c.Query("PRAGMA main.integrity_check("+sqltext.Quoted(table)+")", func(row result.Row) {
+			if says := row.Text(0); strings.Contains(says, "index ") {
 				complaint = cmp.Or(complaint, says)
 			}
 		})

@@ -1,4 +1,4 @@
-package sqlite
+package schema
 
 import (
 	"cmp"
@@ -6,6 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // A text that json() has just returned has a subtype, which it loses when it is stored. json_array
@@ -15,8 +18,8 @@ import (
 // UPDATE computes anew. Nor may a foreign key, nor a virtual column that is NOT NULL, since
 // SQLite checks those only as the row is written, and trusts them ever after.
 
-// seesSubtypes says of each such function whether it does in its first argument too.
-var seesSubtypes = map[string]bool{
+// SeesSubtypes says of each such function whether it does in its first argument too.
+var SeesSubtypes = map[string]bool{
 	"SUBTYPE": true, "JSON_QUOTE": true, "FTS5_LOCALE": true,
 	"JSON_ARRAY": true, "JSONB_ARRAY": true, "JSON_OBJECT": true, "JSONB_OBJECT": true,
 	"JSON_SET": false, "JSONB_SET": false, "JSON_REPLACE": false, "JSONB_REPLACE": false,
@@ -38,12 +41,12 @@ type indexedTable map[string]string
 
 func generatedColumns(table string) indexedTable {
 	generated := indexedTable{}
-	for _, item := range items(table) {
-		definition := item.of(table)
-		w := words(definition)
-		name, expression := upper(w.name()), ""
-		if as := clauses(definition, "AS"); len(as) > 0 {
-			expression = as[0].of(definition)
+	for _, item := range sqltext.Items(table) {
+		definition := item.Of(table)
+		w := sqltext.Words(definition)
+		name, expression := sqltext.Upper(w.Name()), ""
+		if as := sqltext.Clauses(definition, "AS"); len(as) > 0 {
+			expression = as[0].Of(definition)
 		}
 		generated[name] += expression
 	}
@@ -52,7 +55,7 @@ func generatedColumns(table string) indexedTable {
 
 // dependsOnSubtype reports whether a generated column could see the subtype of another.
 func (t indexedTable) dependsOnSubtype(column string) bool {
-	return maps.Clone(t).check(nil, []string{quoted(column)}) != nil
+	return maps.Clone(t).check(nil, []string{sqltext.Quoted(column)}) != nil
 }
 
 // checkSubtypes fails if one of these CREATE INDEXes, or a UNIQUE, FOREIGN KEY or NOT NULL constraint
@@ -60,31 +63,31 @@ func (t indexedTable) dependsOnSubtype(column string) bool {
 func checkSubtypes(table string, indexes ...string) error {
 	generated, virtual := generatedColumns(table), indexedTable{}
 	var keys, notNull []string
-	for _, item := range items(table) {
-		definition := item.of(table)
-		w := words(definition)
-		name, expression := upper(w.name()), ""
-		if as := clauses(definition, "AS"); len(as) > 0 && !isStored(definition[as[0].to:]) {
-			expression = as[0].of(definition)
+	for _, item := range sqltext.Items(table) {
+		definition := item.Of(table)
+		w := sqltext.Words(definition)
+		name, expression := sqltext.Upper(w.Name()), ""
+		if as := sqltext.Clauses(definition, "AS"); len(as) > 0 && !isStored(definition[as[0].To:]) {
+			expression = as[0].Of(definition)
 		}
 		virtual[name] += expression
-		switch w := words(definition); {
-		case slices.ContainsFunc(beginConstraints, w.take):
-			if hasKeyword(definition, "UNIQUE") {
+		switch w := sqltext.Words(definition); {
+		case slices.ContainsFunc(beginConstraints, w.Take):
+			if sqltext.HasKeyword(definition, "UNIQUE") {
 				keys = append(keys, definition)
 			}
 			keys = append(keys, childColumns(definition)...)
-		case hasKeyword(definition, "UNIQUE") || hasKeyword(definition, "REFERENCES"):
-			keys = append(keys, quoted(name))
+		case sqltext.HasKeyword(definition, "UNIQUE") || sqltext.HasKeyword(definition, "REFERENCES"):
+			keys = append(keys, sqltext.Quoted(name))
 		case saysNotNull(definition) && !isNeverNull(expression):
-			notNull = append(notNull, quoted(name))
+			notNull = append(notNull, sqltext.Quoted(name))
 		}
 	}
 	var expressions []string
 	for _, sql := range indexes {
-		w := words(sql)
+		w := sqltext.Words(sql)
 		for len(w) > 0 && w[0] != '(' { // the table may have a function's name
-			w.next()
+			w.Next()
 		}
 		expressions = append(expressions, string(w))
 	}
@@ -94,12 +97,12 @@ func checkSubtypes(table string, indexes ...string) error {
 
 // childColumns returns the columns that the FOREIGN KEYs among these constraints bind.
 func childColumns(constraints string) (names []string) {
-	for w := words(constraints); len(w) > 0; {
-		if !w.take("FOREIGN") {
-			w.next()
-		} else if w.take("KEY") && w.takeByte('(') {
-			for more := true; more; more = w.takeByte(',') {
-				names = append(names, w.item(len(constraints)).of(constraints))
+	for w := sqltext.Words(constraints); len(w) > 0; {
+		if !w.Take("FOREIGN") {
+			w.Next()
+		} else if w.Take("KEY") && w.TakeByte('(') {
+			for more := true; more; more = w.TakeByte(',') {
+				names = append(names, w.Item(len(constraints)).Of(constraints))
 			}
 		}
 	}
@@ -113,7 +116,7 @@ func (t indexedTable) check(expressions, constraints []string) error {
 	}
 	for i := 0; i < len(expressions); i++ {
 		if function, column := t.exposed(expressions[i]); function != "" {
-			return refused(fmt.Sprintf("an index, key or NOT NULL that depends on %[1]s(%[2]s) would miss rows "+
+			return result.Refused(fmt.Sprintf("an index, key or NOT NULL that depends on %[1]s(%[2]s) would miss rows "+
 				"whose %[2]s came from a JSON function; pass it json(%[2]s), %[2]s || '' or %[2]s + 0",
 				function, fmt.Sprintf("%.80s", column)))
 		}
@@ -124,18 +127,18 @@ func (t indexedTable) check(expressions, constraints []string) error {
 
 // isStored is given what follows a generated column's expression.
 func isStored(rest string) bool {
-	w := words(skipSpace([]byte(rest)))
-	return w.takeByte(')') && w.take("STORED")
+	w := sqltext.Words(sqltext.SkipSpace([]byte(rest)))
+	return w.TakeByte(')') && w.Take("STORED")
 }
 
 // saysNotNull is given a column's definition.
 func saysNotNull(definition string) bool {
-	for w := words(definition); !w.ended(); {
-		if w.takeByte('(') {
-			w.item(len(definition))
-		} else if !w.take("NOT") {
-			w.next()
-		} else if w.take("NULL") {
+	for w := sqltext.Words(definition); !w.Ended(); {
+		if w.TakeByte('(') {
+			w.Item(len(definition))
+		} else if !w.Take("NOT") {
+			w.Next()
+		} else if w.Take("NULL") {
 			return true
 		}
 	}
@@ -144,25 +147,25 @@ func saysNotNull(definition string) bool {
 
 // isNeverNull reports whether an expression is one call of a function that builds JSON from anything.
 func isNeverNull(expression string) bool {
-	w := words(expression)
-	for w.takeByte('(') {
+	w := sqltext.Words(expression)
+	for w.TakeByte('(') {
 	}
-	name := upper(w.name())
-	if !seesSubtypes[name] || !strings.HasPrefix(name, "JSON") || !w.takeByte('(') {
+	name := sqltext.Upper(w.Name())
+	if !SeesSubtypes[name] || !strings.HasPrefix(name, "JSON") || !w.TakeByte('(') {
 		return false
 	}
-	for more := true; more; more = w.takeByte(',') {
-		w.item(len(expression))
+	for more := true; more; more = w.TakeByte(',') {
+		w.Item(len(expression))
 	}
-	for w.takeByte(')') {
+	for w.TakeByte(')') {
 	}
 	return len(w) == 0
 }
 
 // takeExpressions appends those of the generated columns that sql is the first to name.
 func (t indexedTable) takeExpressions(list []string, sql string) []string {
-	for w := words(sql); len(w) > 0; {
-		if name := upper(w.name()); t[name] != "" && !w.takeByte('(') {
+	for w := sqltext.Words(sql); len(w) > 0; {
+		if name := sqltext.Upper(w.Name()); t[name] != "" && !w.TakeByte('(') {
 			list, t[name] = append(list, t[name]), ""
 		}
 	}
@@ -174,18 +177,18 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 	type call struct{ seer, laterSeer string } // of this argument, and of those that follow
 	const operators = "|*/%-&<>=!"             // whose result is a new value; a + may be unary
 	stack, previous, isOperand := []call{{}}, "", false
-	for w := words(sql); len(w) > 0; {
+	for w := sqltext.Words(sql); len(w) > 0; {
 		first, top := w[0], &stack[len(stack)-1]
-		name := w.name()
-		_, isColumn := t[upper(name)]
+		name := w.Name()
+		_, isColumn := t[sqltext.Upper(name)]
 		switch {
 		case first == '(':
 			var c call
-			if inFirst, sees := seesSubtypes[upper(previous)]; sees && inFirst {
+			if inFirst, sees := SeesSubtypes[sqltext.Upper(previous)]; sees && inFirst {
 				c = call{previous, previous}
 			} else if sees {
 				c = call{"", previous}
-			} else if slices.Contains(keepSubtypes, upper(previous)) {
+			} else if slices.Contains(keepSubtypes, sqltext.Upper(previous)) {
 				c = call{top.seer, top.seer}
 			}
 			stack = append(stack, c)
@@ -202,14 +205,14 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 	return "", ""
 }
 
-// checkCreation is checkSubtypes for a statement that makes a table, or an index on one. It reports
+// CheckCreation is checkSubtypes for a statement that makes a table, or an index on one. It reports
 // whether that is an index that reads storedForms.
-func (c *Conn) checkCreation(table, sql string) (hasForms bool, _ error) {
-	if w := words(sql); w.take("CREATE") && w.take("TABLE") {
+func (c DB) CheckCreation(table, sql string) (hasForms bool, _ error) {
+	if w := sqltext.Words(sql); w.Take("CREATE") && w.Take("TABLE") {
 		return false, cmp.Or(checkSubtypes(sql), checkEditedJSON(sql, indexesAndKeys(Object{SQL: sql}, nil)))
 	}
-	if shadow, err := c.isShadow(table); shadow || err != nil { // whose REPLACEs a UNIQUE one would lead astray
-		return false, cmp.Or[error](err, &Error{codeError, "table " + table + " may not be indexed"})
+	if shadow, err := c.IsShadow(table); shadow || err != nil { // whose REPLACEs a UNIQUE one would lead astray
+		return false, cmp.Or[error](err, &result.Error{Code: result.CodeError, Message: "table " + table + " may not be indexed"})
 	}
 	definition, err := c.tableSQL(table)
 	if err != nil {
@@ -220,15 +223,15 @@ func (c *Conn) checkCreation(table, sql string) (hasForms bool, _ error) {
 }
 
 // checkIndexesOf is checkSubtypes for the indexes that a table has.
-func (c *Conn) checkIndexesOf(table string) error {
+func (c DB) checkIndexesOf(table string) error {
 	const query = `SELECT lower(type), sql FROM sqlite_schema WHERE tbl_name = ?1 COLLATE NOCASE
 		AND lower(type) IN ('table', 'index')`
 	definition, indexes := "", []string(nil)
-	err := c.privileged(query, func(row *Stmt) {
-		if row.text(0) == "table" {
-			definition = row.text(1)
+	err := c.Query(query, func(row result.Row) {
+		if row.Text(0) == "table" {
+			definition = row.Text(1)
 		} else {
-			indexes = append(indexes, row.text(1))
+			indexes = append(indexes, row.Text(1))
 		}
 	}, table)
 	if err != nil {

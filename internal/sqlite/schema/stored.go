@@ -1,7 +1,4 @@
-package sqlite
-
-// #include "bridge.h"
-import "C"
+package schema
 
 import (
 	"bytes"
@@ -9,6 +6,9 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // Every UPDATE computes all of a row's stored columns anew. Unless it sets one of their sources, it
@@ -34,7 +34,7 @@ func (v *verifier) checkStored() error {
 	for i := 0; err == nil && i < len(v.twins); i++ {
 		err = v.compareTwin(v.twins[i])
 	}
-	if err == ErrTimeLimit {
+	if err == result.ErrTimeLimit {
 		return ErrSlowCheck
 	} else if err == nil {
 		v.Rollback()
@@ -46,8 +46,8 @@ func (v *verifier) checkStored() error {
 // its SQL can have left no way to compare: a column that sees a subtype or the form of JSONB, on
 // which no index or key can depend but as checkStoredForms allows, and a table that has no room for more columns.
 func (v *verifier) addTwins(table Object, columns []column) error {
-	sql, definitions := table.SQL, items(table.SQL)
-	room := int(C.sqlite3_limit(v.c.db, C.SQLITE_LIMIT_COLUMN, -1)) - len(columns)
+	sql, definitions := table.SQL, sqltext.Items(table.SQL)
+	room := v.Limit(ColumnCount, -1) - len(columns)
 	var generated indexedTable
 	var hash uint64 // for names that are no word of the definition
 	for i, c := range slices.Backward(columns) {
@@ -64,10 +64,10 @@ func (v *verifier) addTwins(table Object, columns []column) error {
 		if room--; room < 0 {
 			return t.refusal("is in too wide a table to be checked")
 		}
-		definition := definitions[i].of(sql)
-		for _, expression := range clauses(definition, "AS") {
-			sql = definitions[i].replace(sql, fmt.Sprintf("%s, %s %s AS (%s)",
-				definition, quoted(t.virtual), typeIn(definition), expression.of(definition)))
+		definition := definitions[i].Of(sql)
+		for _, expression := range sqltext.Clauses(definition, "AS") {
+			sql = definitions[i].Replace(sql, fmt.Sprintf("%s, %s %s AS (%s)",
+				definition, sqltext.Quoted(t.virtual), typeIn(definition), expression.Of(definition)))
 		}
 		v.twins, v.twinned[table.Name] = append(v.twins, t), sql
 	}
@@ -82,10 +82,10 @@ var beginColumnConstraints = []string{
 
 // typeIn returns the type in a column's definition as it is written. No PRAGMA tells "" from none.
 func typeIn(definition string) string {
-	w := words(definition)
-	w.next()
-	for all := w; ; w.next() {
-		if rest := w; len(w) == 0 || slices.ContainsFunc(beginColumnConstraints, rest.take) {
+	w := sqltext.Words(definition)
+	w.Next()
+	for all := w; ; w.Next() {
+		if rest := w; len(w) == 0 || slices.ContainsFunc(beginColumnConstraints, rest.Take) {
 			return string(all[:len(all)-len(w)])
 		}
 	}
@@ -93,39 +93,24 @@ func typeIn(definition string) string {
 
 func (v *verifier) compareTwin(t twin) error {
 	var refusal error
-	err := v.privileged(fmt.Sprintf("SELECT %s, %s FROM main.%s NOT INDEXED",
-		quoted(t.stored), quoted(t.virtual), quoted(t.table)), func(row *Stmt) {
+	err := v.Query(fmt.Sprintf("SELECT %s, %s FROM main.%s NOT INDEXED",
+		sqltext.Quoted(t.stored), sqltext.Quoted(t.virtual), sqltext.Quoted(t.table)), func(row result.Row) {
 		has, gets := row.Column(0), row.Column(1)
 		if refusal == nil && (has.Type != gets.Type || has.Int != gets.Int || has.Float != gets.Float ||
 			!bytes.Equal(has.Bytes, gets.Bytes)) {
 			refusal = t.refusal(fmt.Sprintf("holds %s, which any UPDATE of its row would change to %s",
-				has.brief(), gets.brief()))
+				has.Brief(), gets.Brief()))
 			v.Interrupt()
 		}
 	})
-	if e, ok := err.(*Error); ok && e.Code == codeError {
+	if e, ok := err.(*result.Error); ok && e.Code == result.CodeError {
 		err = t.refusal(fmt.Sprintf("cannot be computed (%.80s)", e.Message))
 	}
 	return cmp.Or(refusal, err)
 }
 
 func (t twin) refusal(why string) error {
-	return &Error{codeError, fmt.Sprintf("the STORED column %.60s.%.60s %s; rebuild that table in the file, "+
-		"with an ordinary column to keep its values, or a VIRTUAL one to take those of SQLite %s",
-		t.table, t.stored, why, C.GoString(C.sqlite3_libversion()))}
-}
-
-// brief is for messages.
-func (v Value) brief() string {
-	switch v.Type {
-	case Integer:
-		return fmt.Sprint(v.Int)
-	case Float:
-		return fmt.Sprintf("%#v (real)", v.Float)
-	case Text:
-		return fmt.Sprintf("%.30q", v.Bytes)
-	case Blob:
-		return fmt.Sprintf("x'%.15x'", v.Bytes)
-	}
-	return "NULL"
+	return &result.Error{Code: result.CodeError, Message: fmt.Sprintf("the STORED column %.60s.%.60s %s; rebuild that table in the file, "+
+		"with an ordinary column to keep its values, or a VIRTUAL one to take those of this SQLite",
+		t.table, t.stored, why)}
 }

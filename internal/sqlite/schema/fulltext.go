@@ -1,10 +1,13 @@
-package sqlite
+package schema
 
 import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // A full-text table can take its content from another table or a view, and then relies on triggers
@@ -12,7 +15,7 @@ import (
 // rows, and is corrupt once it is told to delete words that it never had.
 
 // keepingFullText runs change, and rebuilds each full-text index whose content then reads otherwise.
-func (c *Conn) keepingFullText(change func() error) error {
+func (c DB) keepingFullText(change func() error) error {
 	objects, err := c.Objects()
 	if err != nil {
 		return err
@@ -33,7 +36,7 @@ func (c *Conn) keepingFullText(change func() error) error {
 	for i, table := range tables {
 		digest, err := c.digestContent(table)
 		if err == nil && digest != digests[i] {
-			err = c.runAll(fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", quoted(table)))
+			err = c.runAll(fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('rebuild')", sqltext.Quoted(table)))
 		}
 		if err != nil {
 			return err
@@ -44,20 +47,20 @@ func (c *Conn) keepingFullText(change func() error) error {
 
 // sparingContentless runs change, and fails if that alters the text of a table whose triggers name
 // a contentless full-text table. Only those triggers know how to make that index again.
-func (c *Conn) sparingContentless(a *alteration, change func() error) error {
+func (c DB) sparingContentless(a *Alteration, change func() error) error {
 	objects, err := c.Objects()
 	if err != nil {
 		return err
 	}
 	fed := slices.IndexFunc(objects, func(index Object) bool {
 		return index.isContentless() && slices.ContainsFunc(objects, func(o Object) bool {
-			return o.Type == "trigger" && sameName(o.Table, a.table) && o.mentions(index.Name)
+			return o.Type == "trigger" && sqltext.SameName(o.Table, a.table) && o.mentions(index.Name)
 		})
 	})
 	if fed < 0 {
 		return change()
 	}
-	text, from := []string{"CAST(" + quoted(a.column) + " AS TEXT)"}, "main."+quoted(a.table)
+	text, from := []string{"CAST(" + sqltext.Quoted(a.column) + " AS TEXT)"}, "main."+sqltext.Quoted(a.table)
 	before, err := c.digest(text, from+" NOT INDEXED")
 	if err == nil {
 		err = change()
@@ -67,21 +70,23 @@ func (c *Conn) sparingContentless(a *alteration, change func() error) error {
 	}
 	after, err := c.digest(text, from+" NOT INDEXED")
 	if err == nil && after != before {
-		return a.errorf(codeConstraint, "the contentless full-text table %s would keep the old "+
+		return a.errorf(result.CodeConstraint, "the contentless full-text table %s would keep the old "+
 			"text; drop the triggers that feed it first, and fill it anew", objects[fed].Name)
 	}
 	return err
 }
 
 // moduleArguments are the items of a virtual table's definition, which a semicolon does not end.
-func moduleArguments(sql string) []span { return items(strings.ReplaceAll(sql, ";", "_")) }
+func moduleArguments(sql string) []sqltext.Span {
+	return sqltext.Items(strings.ReplaceAll(sql, ";", "_"))
+}
 
 // isSelfContained goes by a virtual table's options. Those that it does not know may name another
 // table as its content, or none.
 func isSelfContained(sql string) bool {
 	known := []string{"tokenize", "prefix", "notindexed", "order", "detail", "columnsize"}
 	for _, argument := range moduleArguments(sql) {
-		option, _, found := strings.Cut(argument.of(sql), "=")
+		option, _, found := strings.Cut(argument.Of(sql), "=")
 		if found && !slices.Contains(known, strings.ToLower(strings.TrimSpace(option))) {
 			return false
 		}
@@ -91,28 +96,28 @@ func isSelfContained(sql string) bool {
 
 // isContentless goes by the option content, which FTS5 takes by any of its prefixes.
 func (o Object) isContentless() bool {
-	return o.isFullText() && slices.ContainsFunc(items(o.SQL), func(argument span) bool {
-		w := words(argument.of(o.SQL))
-		return hasPrefixFold("content", w.name()) && w.takeByte('=') && w.name() == ""
+	return o.isFullText() && slices.ContainsFunc(sqltext.Items(o.SQL), func(argument sqltext.Span) bool {
+		w := sqltext.Words(argument.Of(o.SQL))
+		return sqltext.HasPrefixFold("content", w.Name()) && w.TakeByte('=') && w.Name() == ""
 	})
 }
 
 func (o Object) mentions(name string) bool {
-	for w := words(o.SQL); len(w) > 0; {
-		if sameName(w.name(), name) {
+	for w := sqltext.Words(o.SQL); len(w) > 0; {
+		if sqltext.SameName(w.Name(), name) {
 			return true
 		}
 	}
 	return false
 }
 
-func (o Object) isFullText() bool { return strings.HasPrefix(o.module(), "FTS") }
+func (o Object) isFullText() bool { return strings.HasPrefix(o.Module(), "FTS") }
 
-// module returns that of a virtual table, in upper case.
-func (o Object) module() string {
-	for w := words(o.SQL); o.virtual && len(w) > 0; w.next() {
-		if w.take("USING") {
-			return upper(w.name())
+// Module returns that of a virtual table, in upper case.
+func (o Object) Module() string {
+	for w := sqltext.Words(o.SQL); o.virtual && len(w) > 0; w.Next() {
+		if w.Take("USING") {
+			return sqltext.Upper(w.Name())
 		}
 	}
 	return ""
@@ -120,28 +125,28 @@ func (o Object) module() string {
 
 // digestContent sums up the text of a full-text table. It returns "" if that cannot be read, as when
 // the table has no content or its content is gone.
-func (c *Conn) digestContent(table string) (string, error) {
+func (c DB) digestContent(table string) (string, error) {
 	columns, err := c.columns(table)
 	texts := []string{"CAST(rowid AS TEXT)"}
 	for _, column := range columns {
 		if column.kind == ordinaryColumn {
-			texts = append(texts, "CAST("+quoted(column.name)+" AS TEXT)")
+			texts = append(texts, "CAST("+sqltext.Quoted(column.name)+" AS TEXT)")
 		}
 	}
 	digest := ""
 	if err == nil {
-		digest, err = c.digest(texts, "main."+quoted(table))
+		digest, err = c.digest(texts, "main."+sqltext.Quoted(table))
 	}
-	if e, ok := err.(*Error); ok && e.Code == codeError {
+	if e, ok := err.(*result.Error); ok && e.Code == result.CodeError {
 		return "", nil
 	}
 	return digest, err
 }
 
 // digest sums up the values of some expressions over all rows.
-func (c *Conn) digest(expressions []string, from string) (string, error) {
+func (c DB) digest(expressions []string, from string) (string, error) {
 	sum := sha256.New()
-	err := c.privileged("SELECT "+strings.Join(expressions, ", ")+" FROM "+from, func(row *Stmt) {
+	err := c.Query("SELECT "+strings.Join(expressions, ", ")+" FROM "+from, func(row result.Row) {
 		for i := range expressions {
 			v := row.Column(i)
 			fmt.Fprintf(sum, "%d %d %v %d:%s", v.Type, v.Int, v.Float, len(v.Bytes), v.Bytes)

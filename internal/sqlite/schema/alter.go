@@ -1,52 +1,53 @@
-package sqlite
+package schema
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
 	"strings"
-	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// An alteration is libSQL's ALTER TABLE table ALTER [COLUMN] column TO definition, which replaces
+// An Alteration is libSQL's ALTER TABLE table ALTER [COLUMN] column TO definition, which replaces
 // a column's whole definition. libSQL changes only the text. Here the rows that exist are converted
 // and checked too, so that the file stays one that SQLite's integrity check passes.
-type alteration struct{ table, column, definition string }
+type Alteration struct{ table, column, definition string }
 
-// parseAlteration returns nil unless the first statement in sql is one, and then also what follows.
-func parseAlteration(sql []byte) (*alteration, []byte) {
-	w := words(sql)
-	if !w.take("ALTER") || !w.take("TABLE") {
+// ParseAlteration returns nil unless the first statement in sql is one, and then also what follows.
+func ParseAlteration(sql []byte) (*Alteration, []byte) {
+	w := sqltext.Words(sql)
+	if !w.Take("ALTER") || !w.Take("TABLE") {
 		return nil, nil
 	}
-	a := &alteration{table: w.name()}
-	if strings.EqualFold(a.table, "main") && w.takeByte('.') {
-		a.table = w.name()
+	a := &Alteration{table: w.Name()}
+	if strings.EqualFold(a.table, "main") && w.TakeByte('.') {
+		a.table = w.Name()
 	}
-	if !w.take("ALTER") {
+	if !w.Take("ALTER") {
 		return nil, nil
 	}
-	w.take("COLUMN")
-	if a.column = w.name(); !w.take("TO") {
+	w.Take("COLUMN")
+	if a.column = w.Name(); !w.Take("TO") {
 		return nil, nil // SQLite's own SET NOT NULL, perhaps
 	}
-	definition := w.item(len(sql))
-	if a.definition = string(sql[definition.from:definition.to]); a.definition == "" || !w.ended() {
+	definition := w.Item(len(sql))
+	if a.definition = string(sql[definition.From:definition.To]); a.definition == "" || !w.Ended() {
 		return nil, nil
 	}
-	for w := words(a.definition); len(w) > 0; w.next() {
-		if _, closed := tokenLength(w); !closed {
+	for w := sqltext.Words(a.definition); len(w) > 0; w.Next() {
+		if _, closed := sqltext.TokenLength(w); !closed {
 			return nil, nil // in the table's definition it would run on into the next column
 		}
 	}
 	return a, w
 }
 
-func (a *alteration) errorf(code, format string, args ...any) error {
-	return &Error{code,
-		fmt.Sprintf("cannot alter %s.%s: ", a.table, a.column) + fmt.Sprintf(format, args...)}
+func (a *Alteration) errorf(code, format string, args ...any) error {
+	return &result.Error{Code: code,
+		Message: fmt.Sprintf("cannot alter %s.%s: ", a.table, a.column) + fmt.Sprintf(format, args...)}
 }
 
 // A tableShape is what SQLite makes of a CREATE TABLE, with an eye on one of its columns.
@@ -60,11 +61,12 @@ type tableShape struct {
 	autoincrement bool
 }
 
-func (c *Conn) alterColumn(a *alteration) error {
-	if IsReserved(a.table) {
-		return refused(reservedRefusal)
+// AlterColumn runs an Alteration.
+func (c DB) AlterColumn(a *Alteration) error {
+	if sqltext.IsReserved(a.table) {
+		return result.Refused(sqltext.ReservedRefusal)
 	}
-	return c.atomically(func() error {
+	return c.Atomically(func() error {
 		before, err := c.definitionOf(a)
 		if err != nil {
 			return err
@@ -73,15 +75,15 @@ func (c *Conn) alterColumn(a *alteration) error {
 		if err != nil {
 			return err
 		}
-		i := slices.IndexFunc(columns, func(c column) bool { return sameName(c.name, a.column) })
+		i := slices.IndexFunc(columns, func(c column) bool { return sqltext.SameName(c.name, a.column) })
 		if i < 0 {
-			return a.errorf(codeError, "no such column")
+			return a.errorf(result.CodeError, "no such column")
 		}
-		definitions := items(before)
+		definitions := sqltext.Items(before)
 		if i >= len(definitions) {
-			return a.errorf(codeError, "its definition cannot be read; rebuild the table")
+			return a.errorf(result.CodeError, "its definition cannot be read; rebuild the table")
 		}
-		after := definitions[i].replace(before, a.definition)
+		after := definitions[i].Replace(before, a.definition)
 		was, err := c.shapeOf(before, a.table, i)
 		if err != nil {
 			return err
@@ -98,7 +100,7 @@ func (c *Conn) alterColumn(a *alteration) error {
 			if err == nil {
 				err = c.checkRows(a)
 			}
-			if err == nil && c.option(enforceForeignKeys) {
+			if err == nil && c.Option(EnforceForeignKeys) {
 				err = c.checkForeignKeys(a, converts(was, will))
 			}
 			return err
@@ -116,47 +118,33 @@ func converts(was, will tableShape) bool {
 }
 
 // definitionOf returns the CREATE TABLE of the table to alter.
-func (c *Conn) definitionOf(a *alteration) (sql string, err error) {
+func (c DB) definitionOf(a *Alteration) (sql string, err error) {
 	kind, err := c.kindOf(a.table)
 	switch {
 	case err != nil:
 		return "", err
 	case kind == "":
-		return "", a.errorf(codeError, "no such table")
-	case kind != "table" || hasPrefixFold(a.table, "sqlite_"):
-		return "", a.errorf(codeError, "that is not an ordinary table")
+		return "", a.errorf(result.CodeError, "no such table")
+	case kind != "table" || sqltext.HasPrefixFold(a.table, "sqlite_"):
+		return "", a.errorf(result.CodeError, "that is not an ordinary table")
 	}
 	return c.tableSQL(a.table)
 }
 
 const thatTable = " WHERE type = 'table' AND name = ?1 COLLATE NOCASE"
 
-// createInScratch runs a CREATE TABLE in an empty database, in the sandbox, which the caller must close.
-func (c *Conn) createInScratch(sql string) (*Conn, error) {
-	scratch, err := Open(bytes.NewReader(nil), Options{MemoryLimit: int64(c.c.memory_limit)})
-	if err != nil {
-		return nil, err
-	}
-	scratch.StartClock(time.Duration(c.c.time_limit))
-	if err := cmp.Or(scratch.runAll("BEGIN"), scratch.Query(sql, nil, nil)); err != nil {
-		scratch.Close()
-		return nil, err
-	}
-	return scratch, nil
-}
-
 // shapeOf describes the table that a CREATE TABLE makes.
-func (c *Conn) shapeOf(sql, table string, i int) (shape tableShape, err error) {
-	scratch, err := c.createInScratch(sql)
+func (c DB) shapeOf(sql, table string, i int) (shape tableShape, err error) {
+	scratch, closeScratch, err := c.Scratch(sql)
 	if err != nil {
 		return shape, err
 	}
-	defer scratch.Close()
+	defer closeScratch()
 	columns, err := scratch.columns(table)
 	if err != nil {
 		return shape, err
 	} else if i >= len(columns) { // the definition was that of a constraint
-		return shape, &Error{codeError, "TO must be followed by a column's definition"}
+		return shape, &result.Error{Code: result.CodeError, Message: "TO must be followed by a column's definition"}
 	}
 	shape.column, shape.others = columns[i], slices.Concat(columns[:i], columns[i+1:])
 	if shape.affinity, err = scratch.affinity(table, shape.column.name); err != nil {
@@ -165,16 +153,16 @@ func (c *Conn) shapeOf(sql, table string, i int) (shape tableShape, err error) {
 	if shape.indexes, err = scratch.indexes(table); err != nil {
 		return shape, err
 	}
-	shape.collation, shape.autoincrement, err = scratch.columnMetadata(table, shape.column.name)
+	shape.collation, shape.autoincrement, err = scratch.ColumnMetadata(table, shape.column.name)
 	return shape, err
 }
 
 // affinity returns a column's as "INT", "TEXT", "REAL", "NUM" or "". SQLite tells it only as the type
 // that it gives a copy, which this leaves behind.
-func (c *Conn) affinity(table, column string) (string, error) {
+func (c DB) affinity(table, column string) (string, error) {
 	probe := "copy of " + table
 	err := c.runAll(fmt.Sprintf("CREATE TABLE %s AS SELECT %s FROM %s WHERE 0",
-		quoted(probe), quoted(column), quoted(table)))
+		sqltext.Quoted(probe), sqltext.Quoted(column), sqltext.Quoted(table)))
 	if err != nil {
 		return "", err
 	}
@@ -185,19 +173,19 @@ func (c *Conn) affinity(table, column string) (string, error) {
 	return columns[0].declType, nil
 }
 
-func (a *alteration) checkShapes(was, will tableShape) error {
+func (a *Alteration) checkShapes(was, will tableShape) error {
 	switch {
 	case !slices.Equal(was.others, will.others) || defersAnother(a.definition):
-		return a.errorf(codeError, "the definition would change other columns too")
-	case !sameName(was.column.name, will.column.name):
-		return a.errorf(codeError, "the definition must keep the name; use RENAME COLUMN")
+		return a.errorf(result.CodeError, "the definition would change other columns too")
+	case !sqltext.SameName(was.column.name, will.column.name):
+		return a.errorf(result.CodeError, "the definition must keep the name; use RENAME COLUMN")
 	case was.column.kind != ordinaryColumn || will.column.kind != ordinaryColumn:
-		return a.errorf(codeError, "a generated column can only be dropped and added")
+		return a.errorf(result.CodeError, "a generated column can only be dropped and added")
 	case was.column.keyPosition > 0 && was.affinity != will.affinity:
-		return a.errorf(codeError, "to change the type of a PRIMARY KEY, rebuild the table")
+		return a.errorf(result.CodeError, "to change the type of a PRIMARY KEY, rebuild the table")
 	case was.column.keyPosition != will.column.keyPosition ||
 		was.autoincrement != will.autoincrement || !reflect.DeepEqual(was.indexes, will.indexes):
-		return a.errorf(codeError, "the definition must keep the column's PRIMARY KEY or UNIQUE "+
+		return a.errorf(result.CodeError, "the definition must keep the column's PRIMARY KEY or UNIQUE "+
 			"constraint as it is, and can add none; to change those, rebuild the table")
 	}
 	return nil
@@ -205,8 +193,8 @@ func (a *alteration) checkShapes(was, will tableShape) error {
 
 // defersAnother reports a DEFERRABLE that SQLite would apply to an earlier column's foreign key.
 func defersAnother(definition string) bool {
-	for w := words(definition); len(w) > 0 && !w.take("REFERENCES"); w.next() {
-		if w.take("DEFERRABLE") {
+	for w := sqltext.Words(definition); len(w) > 0 && !w.Take("REFERENCES"); w.Next() {
+		if w.Take("DEFERRABLE") {
 			return true
 		}
 	}
@@ -214,13 +202,13 @@ func defersAnother(definition string) bool {
 }
 
 // redefineColumn gives the table its new definition, and its rows the form that goes with that.
-func (c *Conn) redefineColumn(a *alteration, sql string, was, will tableShape) error {
-	name := quoted(a.column)
+func (c DB) redefineColumn(a *Alteration, sql string, was, will tableShape) error {
+	name := sqltext.Quoted(a.column)
 	from, to := was.affinity, will.affinity
 	var stored []string
 	for _, other := range was.others {
 		if other.kind == storedColumn {
-			stored = append(stored, quoted(other.name))
+			stored = append(stored, sqltext.Quoted(other.name))
 		}
 	}
 	// Rows that are older than their column do not store it, and would change with its default.
@@ -230,15 +218,15 @@ func (c *Conn) redefineColumn(a *alteration, sql string, was, will tableShape) e
 			return err
 		}
 	}
-	c.redefine()
-	err := c.editSchema(func() error {
-		return c.privileged("UPDATE sqlite_schema SET sql = ?2"+thatTable, nil, a.table, sql)
+	c.Redefine()
+	err := c.EditSchema(func() error {
+		return c.Query("UPDATE sqlite_schema SET sql = ?2"+thatTable, nil, a.table, sql)
 	})
 	if err != nil || !converts(was, will) {
 		return err
 	}
 	// An UPDATE must find each row's old entries where the new definition would have put them.
-	if err := c.runAll("REINDEX main." + quoted(a.table)); err != nil {
+	if err := c.runAll("REINDEX main." + sqltext.Quoted(a.table)); err != nil {
 		return err
 	}
 	if from == "REAL" { // the whole ones are integers in the file
@@ -250,21 +238,21 @@ func (c *Conn) redefineColumn(a *alteration, sql string, was, will tableShape) e
 // rewriteAsItIs stores the column's present values anew, and fails if that changes a stored
 // generated column. SQLite computes those again, and json_array, for one, no longer knows that its
 // argument came from json().
-func (c *Conn) rewriteAsItIs(a *alteration, stored []string) error {
+func (c DB) rewriteAsItIs(a *Alteration, stored []string) error {
 	if len(stored) == 0 {
-		return c.rewrite(a, quoted(a.column))
+		return c.rewrite(a, sqltext.Quoted(a.column))
 	}
-	from := "main." + quoted(a.table) + " NOT INDEXED"
+	from := "main." + sqltext.Quoted(a.table) + " NOT INDEXED"
 	before, err := c.digest(stored, from)
 	if err == nil {
-		err = c.rewrite(a, quoted(a.column))
+		err = c.rewrite(a, sqltext.Quoted(a.column))
 	}
 	if err != nil {
 		return err
 	}
 	after, err := c.digest(stored, from)
 	if err == nil && after != before {
-		return a.errorf(codeConstraint, "a stored generated column no longer has the values of "+
+		return a.errorf(result.CodeConstraint, "a stored generated column no longer has the values of "+
 			"its expression, and would change too; update the columns that it is made from first")
 	}
 	return err
@@ -272,31 +260,31 @@ func (c *Conn) rewriteAsItIs(a *alteration, stored []string) error {
 
 // rewrite stores a column anew in every row, and does nothing else to any: it fires no trigger,
 // and a conflict replaces no row.
-func (c *Conn) rewrite(a *alteration, value string) error {
-	defer c.setOption(fireTriggers, false)()
-	defer c.setOption(enforceForeignKeys, false)()
-	return c.withoutChecks(func() error {
+func (c DB) rewrite(a *Alteration, value string) error {
+	defer c.SetOption(FireTriggers, false)()
+	defer c.SetOption(EnforceForeignKeys, false)()
+	return c.WithoutChecks(func() error {
 		return c.runAll(fmt.Sprintf("UPDATE OR ABORT main.%s SET %s = %s",
-			quoted(a.table), quoted(a.column), value))
+			sqltext.Quoted(a.table), sqltext.Quoted(a.column), value))
 	})
 }
 
 // checkRows fails unless the table passes SQLite's own check. A converted value can break a
 // constraint that is written anywhere in the table's definition.
-func (c *Conn) checkRows(a *alteration) error {
+func (c DB) checkRows(a *Alteration) error {
 	complaint := ""
-	err := c.privileged("PRAGMA main.integrity_check("+quoted(a.table)+")", func(row *Stmt) {
-		complaint = cmp.Or(complaint, row.text(0))
+	err := c.Query("PRAGMA main.integrity_check("+sqltext.Quoted(a.table)+")", func(row result.Row) {
+		complaint = cmp.Or(complaint, row.Text(0))
 	})
 	if err != nil || complaint == "ok" {
 		return err
 	}
-	return a.errorf(codeConstraint, "update the rows that would break a constraint: %s", complaint)
+	return a.errorf(result.CodeConstraint, "update the rows that would break a constraint: %s", complaint)
 }
 
 // checkForeignKeys fails if a row breaks a key that the alteration bears on. Once values are
 // converted, that is any key from the table or to it, since generated columns follow them.
-func (c *Conn) checkForeignKeys(a *alteration, converted bool) error {
+func (c DB) checkForeignKeys(a *Alteration, converted bool) error {
 	tables := []string{a.table}
 	if converted {
 		var err error
@@ -310,22 +298,22 @@ func (c *Conn) checkForeignKeys(a *alteration, converted bool) error {
 			return err
 		}
 		keys = slices.DeleteFunc(keys, func(k foreignKey) bool {
-			if sameName(child, a.table) {
-				return !converted && !sameName(k.column, a.column)
+			if sqltext.SameName(child, a.table) {
+				return !converted && !sqltext.SameName(k.column, a.column)
 			}
-			return !sameName(k.parent, a.table)
+			return !sqltext.SameName(k.parent, a.table)
 		})
 		if len(keys) == 0 {
 			continue
 		}
 		orphans := false
-		err = c.privileged("PRAGMA main.foreign_key_check("+quoted(child)+")", func(row *Stmt) {
+		err = c.Query("PRAGMA main.foreign_key_check("+sqltext.Quoted(child)+")", func(row result.Row) {
 			id := row.Column(3).Int
 			orphans = orphans ||
 				slices.ContainsFunc(keys, func(k foreignKey) bool { return k.id == id })
 		})
 		if orphans {
-			return a.errorf(codeConstraint,
+			return a.errorf(result.CodeConstraint,
 				"update the rows of %s that would break a foreign key", child)
 		} else if err != nil {
 			return err

@@ -1,9 +1,12 @@
-package sqlite
+package schema
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // Stock SQLite takes the definitions of sound.go, and so did earlier versions of this package. An
@@ -29,22 +32,22 @@ func remedyFor(complaint string) string {
 func (v *verifier) holdsFormerString(table, sql string, x index, all []index, added []column) (bool, error) {
 	rows := "NOT INDEXED" // which means nothing to a table WITHOUT ROWID
 	if i := slices.IndexFunc(all, func(x index) bool { return x.primary }); i >= 0 {
-		rows = "INDEXED BY " + quoted(all[i].name)
+		rows = "INDEXED BY " + sqltext.Quoted(all[i].name)
 	}
-	for _, key := range items(sql) {
-		w := words(key.of(sql))
-		for w.takeByte('(') {
+	for _, key := range sqltext.Items(sql) {
+		w := sqltext.Words(key.Of(sql))
+		for w.TakeByte('(') {
 		}
-		inQuotes, word := len(w) > 0 && w[0] == '"', w.name()
-		if !inQuotes || !slices.ContainsFunc(added, func(c column) bool { return sameName(c.name, word) }) {
+		inQuotes, word := len(w) > 0 && w[0] == '"', w.Name()
+		if !inQuotes || !slices.ContainsFunc(added, func(c column) bool { return sqltext.SameName(c.name, word) }) {
 			continue
 		}
 		count := func(through string) (n int64, err error) {
-			err = v.privileged(fmt.Sprintf("SELECT count(*) FROM main.%s %s WHERE +%s = ?1 COLLATE BINARY",
-				quoted(table), through, quoted(word)), func(row *Stmt) { n = row.Column(0).Int }, word)
+			err = v.Query(fmt.Sprintf("SELECT count(*) FROM main.%s %s WHERE +%s = ?1 COLLATE BINARY",
+				sqltext.Quoted(table), through, sqltext.Quoted(word)), func(row result.Row) { n = row.Column(0).Int }, word)
 			return n, err
 		}
-		entries, err := count("INDEXED BY " + quoted(x.name))
+		entries, err := count("INDEXED BY " + sqltext.Quoted(x.name))
 		var values int64
 		if err == nil && entries > 0 {
 			values, err = count(rows)
@@ -59,14 +62,14 @@ func (v *verifier) holdsFormerString(table, sql string, x index, all []index, ad
 // checkShadowIndex refuses what CREATE INDEX does. A full-text table writes with REPLACE, so such an
 // index has it delete its own rows.
 func (v *verifier) checkShadowIndex(o Object) error {
-	if w := words(o.SQL); !w.take("CREATE") || !w.take("UNIQUE") {
+	if w := sqltext.Words(o.SQL); !w.Take("CREATE") || !w.Take("UNIQUE") {
 		return nil
 	}
-	shadow, err := v.isShadow(o.Table)
+	shadow, err := v.IsShadow(o.Table)
 	if !shadow {
 		return err
 	}
-	return &Error{codeError, fmt.Sprintf("the UNIQUE index %.60s can make a virtual table delete its own rows "+
+	return &result.Error{Code: result.CodeError, Message: fmt.Sprintf("the UNIQUE index %.60s can make a virtual table delete its own rows "+
 		"from %.60s; drop it, and mend a full-text table t with INSERT INTO t(t) VALUES ('rebuild')", o.Name, o.Table)}
 }
 
@@ -83,8 +86,8 @@ func nameSubtypes(table Object, indexes []Object) error {
 	for i := 0; err == nil && i < len(indexes); i++ {
 		remedy, err = fmt.Sprintf("drop the index %.60s", indexes[i].Name), checkSubtypes(table.SQL, creations[i])
 	}
-	if e, ok := err.(*Error); ok {
-		return &Error{e.Code, remedy + ", which is " + e.Message}
+	if e, ok := err.(*result.Error); ok {
+		return &result.Error{Code: e.Code, Message: remedy + ", which is " + e.Message}
 	}
 	return err
 }

@@ -1,10 +1,13 @@
-package sqlite
+package schema
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // With foreign keys on, DROP TABLE first deletes the table's rows, and that cascades. So the usual
@@ -21,33 +24,16 @@ import (
 // rebuildPrefix starts the name of a copy that is certain to take its table's place.
 const rebuildPrefix = "__new_"
 
-// dropTable runs a DROP TABLE.
-func (c *Conn) dropTable(s *Stmt) error {
-	if c.option(enforceForeignKeys) {
-		restore, err := c.guardDrop(s.dropped)
-		if err != nil {
-			return err
-		}
-		defer restore()
-	}
-	if c.ownChanges() == 0 { // deleting no rows would leave no sign
-		if err := c.adoptChanges(); err != nil {
-			return err
-		}
-	}
-	more, err := s.start(nil)
-	return s.drain(more, err, nil)
-}
-
-// guardDrop fails, or sets the connection up so that the drop changes only what it may.
-func (c *Conn) guardDrop(table string) (restore func(), _ error) {
+// GuardDrop fails, or sets the connection up so that the drop changes only what it may.
+// chosen says that the session has asked for foreign keys.
+func (c DB) GuardDrop(table string, chosen bool) (restore func(), _ error) {
 	switch rebuilt, err := c.exists("SELECT 1 FROM sqlite_schema"+thatTable, rebuildPrefix+table); {
 	case err != nil:
 		return nil, err
 	case rebuilt:
-		return c.setOption(enforceForeignKeys, false), nil
+		return c.SetOption(EnforceForeignKeys, false), nil
 	}
-	if c.chosen {
+	if chosen {
 		if copied, err := c.hasCopy(table); err != nil || !copied {
 			return func() {}, err
 		}
@@ -56,32 +42,26 @@ func (c *Conn) guardDrop(table string) (restore func(), _ error) {
 		return nil, err
 	}
 	// The drop itself fires no trigger, but the action of a key from the table to itself would.
-	return c.setOption(fireTriggers, false), nil
+	return c.SetOption(FireTriggers, false), nil
 }
 
-// noteCreation ends the session's choice if the statement may begin a rebuild. A migration is
-// exempt, since its whole file has been searched for rebuilds.
-func (c *Conn) noteCreation(sql string) error {
-	if !c.chosen || c.access == System || !slices.Contains(Outline(sql, 2), "TABLE") {
-		return nil
-	}
+// HasChildRows reports whether any table has rows that a drop might reach.
+func (c DB) HasChildRows() (filled bool, _ error) {
 	var children []string
-	err := c.privileged(`SELECT name FROM sqlite_schema WHERE rootpage > 0
-		AND sql LIKE '%REFERENCES%ON%'`, func(row *Stmt) { children = append(children, row.text(0)) })
-	for i := 0; err == nil && c.chosen && i < len(children); i++ {
-		var filled bool
-		filled, err = c.exists("SELECT 1 FROM main." + quoted(children[i]))
-		c.chosen = !filled
+	err := c.Query(`SELECT name FROM sqlite_schema WHERE rootpage > 0
+		AND sql LIKE '%REFERENCES%ON%'`, func(row result.Row) { children = append(children, row.Text(0)) })
+	for i := 0; err == nil && !filled && i < len(children); i++ {
+		filled, err = c.exists("SELECT 1 FROM main." + sqltext.Quoted(children[i]))
 	}
-	return err
+	return filled, err
 }
 
 // hasCopy reports whether a later table may be a copy of this one.
-func (c *Conn) hasCopy(table string) (found bool, _ error) {
+func (c DB) hasCopy(table string) (found bool, _ error) {
 	var later []string
-	err := c.privileged("SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND rootpage > 0 "+
+	err := c.Query("SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND rootpage > 0 "+
 		"AND rowid > (SELECT rowid FROM sqlite_schema"+thatTable+")",
-		func(row *Stmt) { later = append(later, row.text(0)) }, table)
+		func(row result.Row) { later = append(later, row.Text(0)) }, table)
 	for i := 0; err == nil && !found && i < len(later); i++ {
 		found, err = c.resembles(later[i], table)
 	}
@@ -90,16 +70,16 @@ func (c *Conn) hasCopy(table string) (found bool, _ error) {
 
 // resembles reports whether other has all of a table's several columns, or most of its columns and as
 // many rows. A mere child does not count.
-func (c *Conn) resembles(other, table string) (bool, error) {
+func (c DB) resembles(other, table string) (bool, error) {
 	ours, err1 := c.columns(table)
 	theirs, err2 := c.columns(other)
 	keys, err3 := c.foreignKeysOf(other)
 	isOurs := func(name string) bool {
-		return slices.ContainsFunc(ours, func(c column) bool { return sameName(c.name, name) })
+		return slices.ContainsFunc(ours, func(c column) bool { return sqltext.SameName(c.name, name) })
 	}
 	shared := len(slices.DeleteFunc(theirs, func(c column) bool { return !isOurs(c.name) }))
 	isChild := slices.ContainsFunc(keys, func(k foreignKey) bool {
-		return sameName(k.parent, table) && (!isOurs(k.column) || len(ours) == 1)
+		return sqltext.SameName(k.parent, table) && (!isOurs(k.column) || len(ours) == 1)
 	})
 	switch err := cmp.Or(err1, err2, err3); {
 	case err != nil || isChild || 2*shared <= len(ours):
@@ -108,7 +88,7 @@ func (c *Conn) resembles(other, table string) (bool, error) {
 		return true, nil
 	}
 	return c.exists(fmt.Sprintf("SELECT 1 WHERE (SELECT count(*) FROM main.%s) = "+
-		"(SELECT count(*) FROM main.%s)", quoted(other), quoted(table)))
+		"(SELECT count(*) FROM main.%s)", sqltext.Quoted(other), sqltext.Quoted(table)))
 }
 
 // wouldCascade has advice that needs no stream, since some clients keep none between calls.
@@ -119,13 +99,13 @@ const wouldCascade = "dropping %[1]s would %[2]s the rows of %[3]s that refer to
 
 // checkDrop fails if dropping a table would delete or change another's rows. With a virtual table
 // go those that hold its data.
-func (c *Conn) checkDrop(table string) error {
+func (c DB) checkDrop(table string) error {
 	tables, err := c.tables()
 	for i := 0; err == nil && i < len(tables); i++ {
 		name := tables[i]
-		goes := sameName(name, table)
-		if end := strings.LastIndexByte(name, '_'); end >= 0 && sameName(name[:end], table) {
-			goes, err = c.isShadow(name)
+		goes := sqltext.SameName(name, table)
+		if end := strings.LastIndexByte(name, '_'); end >= 0 && sqltext.SameName(name[:end], table) {
+			goes, err = c.IsShadow(name)
 		}
 		if goes {
 			err = c.checkDependents(name, tables)
@@ -137,13 +117,13 @@ func (c *Conn) checkDrop(table string) error {
 func acts(action string) bool { return action != "NO ACTION" && action != "RESTRICT" }
 
 func (k foreignKey) mayReferTo(c column) bool {
-	return sameName(k.to, c.name) || k.to == "" && c.keyPosition > 0
+	return sqltext.SameName(k.to, c.name) || k.to == "" && c.keyPosition > 0
 }
 
 // updatedByDeleting returns the columns that a table's keys to itself may change as its rows go.
-func (c *Conn) updatedByDeleting(table string) ([]column, error) {
+func (c DB) updatedByDeleting(table string) ([]column, error) {
 	own, err := c.foreignKeysOf(table)
-	own = slices.DeleteFunc(own, func(k foreignKey) bool { return !sameName(k.parent, table) })
+	own = slices.DeleteFunc(own, func(k foreignKey) bool { return !sqltext.SameName(k.parent, table) })
 	sets := func(k foreignKey) bool { return strings.HasPrefix(k.onDelete, "SET") }
 	if err != nil || !slices.ContainsFunc(own, sets) {
 		return nil, err
@@ -151,15 +131,15 @@ func (c *Conn) updatedByDeleting(table string) ([]column, error) {
 	columns, err := c.columns(table)
 	return slices.DeleteFunc(columns, func(c column) bool {
 		return c.kind == ordinaryColumn && !slices.ContainsFunc(own, func(k foreignKey) bool {
-			return sameName(k.column, c.name) && (sets(k) || acts(k.onUpdate))
+			return sqltext.SameName(k.column, c.name) && (sets(k) || acts(k.onUpdate))
 		})
 	}), err
 }
 
 // checkDependents fails if deleting a table's rows would delete or change another's.
-func (c *Conn) checkDependents(table string, tables []string) error {
-	isTable := func(name string) bool { return sameName(name, table) }
-	if filled, err := c.exists("SELECT 1 FROM main." + quoted(table)); !filled {
+func (c DB) checkDependents(table string, tables []string) error {
+	isTable := func(name string) bool { return sqltext.SameName(name, table) }
+	if filled, err := c.exists("SELECT 1 FROM main." + sqltext.Quoted(table)); !filled {
 		return err
 	}
 	updated, err := c.updatedByDeleting(table)
@@ -183,30 +163,13 @@ func (c *Conn) checkDependents(table string, tables []string) error {
 				continue
 			}
 			found, err := c.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE %s NOT NULL",
-				quoted(child), quoted(k.column)))
+				sqltext.Quoted(child), sqltext.Quoted(k.column)))
 			if found {
-				return &Error{codeConstraint, fmt.Sprintf(wouldCascade, table, action, child)}
+				return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(wouldCascade, table, action, child)}
 			} else if err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// dropNothing names a table that nobody can make.
-const dropNothing = "DROP TABLE IF EXISTS main.sqlite_nothing"
-
-// dropsReservedIfExists recognizes how a tool clears away the tables that it does not know, and
-// returns what follows. The tenant has no table of such a name, so there is nothing to do.
-func dropsReservedIfExists(sql []byte) (rest []byte, ok bool) {
-	w := words(skipEmpty(sql))
-	if !w.take("DROP") || !w.take("TABLE") || !w.take("IF") || !w.take("EXISTS") {
-		return nil, false
-	}
-	name := w.name()
-	if sameName(name, "main") && w.takeByte('.') {
-		name = w.name()
-	}
-	return w, IsReserved(name) && w.ended()
 }

@@ -1,9 +1,12 @@
-package sqlite
+package schema
 
 import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // An import has each virtual table check itself. But ordinary SQL can leave a full-text index behind
@@ -44,19 +47,19 @@ func (v *verifier) checkVirtuals() error {
 func (o Object) withoutContent() string {
 	options, detached := "", false
 	for _, argument := range moduleArguments(o.SQL) {
-		option, _, found := strings.Cut(argument.of(o.SQL), "=")
-		switch option = upper(option); {
+		option, _, found := strings.Cut(argument.Of(o.SQL), "=")
+		switch option = sqltext.Upper(option); {
 		case !found: // a column
 		case option == "CONTENT" || option == "COMPRESS" || option == "UNCOMPRESS":
 			detached = true
 		case option != "NOTINDEXED": // which names a column
-			options += ", " + argument.of(o.SQL)
+			options += ", " + argument.Of(o.SQL)
 		}
 	}
-	if !detached || o.module() != "FTS4" {
+	if !detached || o.Module() != "FTS4" {
 		return ""
 	}
-	return fmt.Sprintf(`CREATE VIRTUAL TABLE %s USING fts4("any text", content=''%s)`, quoted(o.Name), options)
+	return fmt.Sprintf(`CREATE VIRTUAL TABLE %s USING fts4("any text", content=''%s)`, sqltext.Quoted(o.Name), options)
 }
 
 // dataOfModules has, for each module that stores anything, the suffix of one table in which it does.
@@ -67,7 +70,7 @@ var dataOfModules = map[string]string{
 // checkModule fails if a table has the data of one of those modules, and its name but for one byte. Any
 // other unknown module may be its application's.
 func checkModule(table Object, schema []Object) error {
-	name := table.module()
+	name := table.Module()
 	if dataOfModules[name] != "" {
 		return nil
 	}
@@ -79,8 +82,8 @@ func checkModule(table Object, schema []Object) error {
 			}
 		}
 		if same == len(module)-1 &&
-			slices.ContainsFunc(schema, func(o Object) bool { return sameName(o.Name, table.Name+suffix) }) {
-			return &Error{codeCorrupt, fmt.Sprintf("it is damaged: the module of %.60s is misspelt as %q", table.Name, name)}
+			slices.ContainsFunc(schema, func(o Object) bool { return sqltext.SameName(o.Name, table.Name+suffix) }) {
+			return &result.Error{Code: result.CodeCorrupt, Message: fmt.Sprintf("it is damaged: the module of %.60s is misspelt as %q", table.Name, name)}
 		}
 	}
 	return nil
@@ -90,27 +93,27 @@ func checkModule(table Object, schema []Object) error {
 // have done better.
 func (v *verifier) checkVirtual(table Object) error {
 	failure := "" // some modules report theirs as a complaint
-	v.c.memory_refused = 0
-	damage, err := v.check("integrity_check", quoted(table.Name), func(complaint string) bool {
+	v.ForgetRefused()
+	damage, err := v.check("integrity_check", sqltext.Quoted(table.Name), func(complaint string) bool {
 		unable := strings.HasPrefix(complaint, "unable to validate")
 		if unable && strings.HasSuffix(complaint, "SQL logic error") {
 			failure = complaint
 		}
 		return unable
 	})
-	e, _ := err.(*Error)
-	if e != nil && e.Code == codeError {
+	e, _ := err.(*result.Error)
+	if e != nil && e.Code == result.CodeError {
 		failure = e.Message
 	}
 	switch {
 	case damage != nil:
 		return damage
-	case e == ErrTimeLimit:
+	case e == result.ErrTimeLimit:
 		return ErrSlowCheck
 	case failure != "" && !mayBeSound(v.tryCreating(table.SQL)):
-		return &Error{codeCorrupt, fmt.Sprintf("it is damaged: %.60s does not open: %.200s", table.Name, failure)}
-	case e != nil && e.Code == CodeNoMemory && (v.askedTooMuch(table) || v.cannotSearch(table)):
-		return &Error{codeCorrupt, fmt.Sprintf("it is damaged: the full-text index %.60s cannot be read", table.Name)}
+		return &result.Error{Code: result.CodeCorrupt, Message: fmt.Sprintf("it is damaged: %.60s does not open: %.200s", table.Name, failure)}
+	case e != nil && e.Code == result.CodeNoMemory && (v.askedTooMuch(table) || v.cannotSearch(table)):
+		return &result.Error{Code: result.CodeCorrupt, Message: fmt.Sprintf("it is damaged: the full-text index %.60s cannot be read", table.Name)}
 	}
 	return nil
 }
@@ -118,8 +121,8 @@ func (v *verifier) checkVirtual(table Object) error {
 // mayBeSound judges a virtual table that does not open by the outcome of creating it anew. It may need a
 // module or a tokenizer that only its application has, or have been given a name that a column has.
 func mayBeSound(creation error) bool {
-	e, ok := creation.(*Error)
-	if !ok || e.Code != codeError {
+	e, ok := creation.(*result.Error)
+	if !ok || e.Code != result.CodeError {
 		return creation != nil
 	}
 	return slices.ContainsFunc(
@@ -134,14 +137,14 @@ const maxSoundRequest = 384 << 20
 // askedTooMuch reports whether a check that has just run out of memory wanted more in one piece than a
 // sound FTS5 index would. SQLite itself refuses 2 GiB and more, and the statement is then not stopped.
 func (v *verifier) askedTooMuch(table Object) bool {
-	return table.module() == "FTS5" &&
-		(v.c.stopped == 0 || int64(v.c.memory_refused) > min(4*v.main.source.Size(), maxSoundRequest))
+	refused, stopped := v.LargestRefused()
+	return table.Module() == "FTS5" && (!stopped || refused > min(4*v.Size(), maxSoundRequest))
 }
 
 // cannotSearch is for a table with a row that is too large to check. A search for one rare word reads little
 // but the outline of its index.
 func (v *verifier) cannotSearch(table Object) bool {
-	_, err := v.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE %[1]s MATCH 'zqx'", quoted(table.Name)))
-	e, ok := err.(*Error)
-	return ok && e.Code == CodeNoMemory && v.askedTooMuch(table)
+	_, err := v.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE %[1]s MATCH 'zqx'", sqltext.Quoted(table.Name)))
+	e, ok := err.(*result.Error)
+	return ok && e.Code == result.CodeNoMemory && v.askedTooMuch(table)
 }

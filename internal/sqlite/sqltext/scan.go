@@ -1,4 +1,5 @@
-package sqlite
+// Package sqltext owns taking SQL apart into tokens, as SQLite would, and the rules for names.
+package sqltext
 
 import (
 	"bytes"
@@ -7,21 +8,21 @@ import (
 
 // SQLite does not export its tokenizer, so this follows it (sqlite3GetToken) in all that decides
 // where a word, a quote or a comment ends. Numbers and operators may come in several pieces.
-// The fuzz tests in scan_test.go hold it to that.
+// The fuzz tests in ../scan_test.go hold it to that.
 
-// words is SQL text that starts at a token. As in SQLite, a NUL ends it wherever it stands.
-type words []byte
+// Words is SQL text that starts at a token. As in SQLite, a NUL ends it wherever it stands.
+type Words []byte
 
-// next passes over one token, and returns it.
-func (w *words) next() []byte {
+// Next passes over one token, and returns it.
+func (w *Words) Next() []byte {
 	sql := *w
-	n, _ := tokenLength(sql)
-	*w = skipSpace(sql[n:])
+	n, _ := TokenLength(sql)
+	*w = SkipSpace(sql[n:])
 	return sql[:n]
 }
 
-// tokenLength measures the token that sql starts with, and reports whether it is closed.
-func tokenLength(sql []byte) (n int, closed bool) {
+// TokenLength measures the token that sql starts with, and reports whether it is closed.
+func TokenLength(sql []byte) (n int, closed bool) {
 	switch first := sql[0]; first {
 	case '\'', '"', '`':
 		n, closed = through(sql, 1, first)
@@ -40,7 +41,7 @@ func tokenLength(sql []byte) (n int, closed bool) {
 			return through(sql, 2, '\'')
 		}
 	}
-	for n = 1; isWordByte(sql[0]) && n < len(sql) && isWordByte(sql[n]); {
+	for n = 1; IsWordByte(sql[0]) && n < len(sql) && IsWordByte(sql[n]); {
 		n++
 	}
 	return n, true
@@ -62,7 +63,7 @@ func parameterLength(sql []byte) (n int, closed bool) {
 	named := false
 	for n = 1; n < len(sql); n++ {
 		switch {
-		case isWordByte(sql[n]):
+		case IsWordByte(sql[n]):
 			named = true
 		case bytes.HasPrefix(sql[n:], []byte("::")):
 			n++
@@ -80,32 +81,32 @@ func parameterLength(sql []byte) (n int, closed bool) {
 	return n, true
 }
 
-// take passes over the next token if it is this keyword.
-func (w *words) take(keyword string) bool {
+// Take passes over the next token if it is this keyword.
+func (w *Words) Take(keyword string) bool {
 	sql, n := *w, len(keyword)
 	if len(sql) < n || !bytes.EqualFold(sql[:n], []byte(keyword)) ||
-		len(sql) > n && isWordByte(sql[n]) {
+		len(sql) > n && IsWordByte(sql[n]) {
 		return false
 	}
-	*w = skipSpace(sql[n:])
+	*w = SkipSpace(sql[n:])
 	return true
 }
 
-// takeByte passes over the next token if it is this punctuation.
-func (w *words) takeByte(b byte) bool {
+// TakeByte passes over the next token if it is this punctuation.
+func (w *Words) TakeByte(b byte) bool {
 	found := len(*w) > 0 && (*w)[0] == b
 	if found {
-		w.next()
+		w.Next()
 	}
 	return found
 }
 
-// name passes over a name, and returns it without its quotes.
-func (w *words) name() string {
+// Name passes over a name, and returns it without its quotes.
+func (w *Words) Name() string {
 	if len(*w) == 0 {
 		return ""
 	}
-	token := string(w.next())
+	token := string(w.Next())
 	switch quote := token[:1]; {
 	case len(token) < 2:
 	case quote == "[":
@@ -116,24 +117,24 @@ func (w *words) name() string {
 	return token
 }
 
-// ended reports whether the statement has.
-func (w words) ended() bool { return len(w) == 0 || w[0] == ';' || w[0] == 0 }
+// Ended reports whether the statement has.
+func (w Words) Ended() bool { return len(w) == 0 || w[0] == ';' || w[0] == 0 }
 
-func isWordByte(b byte) bool {
+func IsWordByte(b byte) bool {
 	return b|0x20 >= 'a' && b|0x20 <= 'z' || b >= '0' && b <= '9' || b == '_' || b == '$' ||
 		b >= 0x80
 }
 
 func isSpace(b byte) bool { return b == ' ' || b >= '\t' && b <= '\r' }
 
-// skipSpace passes over white space and comments.
-func skipSpace(sql []byte) []byte {
-	sql, _ = skipComments(sql)
+// SkipSpace passes over white space and comments.
+func SkipSpace(sql []byte) []byte {
+	sql, _ = SkipComments(sql)
 	return sql
 }
 
-// skipComments is skipSpace, and reports whether the text ends inside a /* comment.
-func skipComments(sql []byte) (_ []byte, open bool) {
+// SkipComments is skipSpace, and reports whether the text ends inside a /* comment.
+func SkipComments(sql []byte) (_ []byte, open bool) {
 	for len(sql) > 0 {
 		n := 1
 		switch {
@@ -159,24 +160,11 @@ func skipComments(sql []byte) (_ []byte, open bool) {
 	return sql, open
 }
 
-// skipEmpty passes over empty statements too.
-func skipEmpty(sql []byte) []byte {
-	sql = skipSpace(sql)
+// SkipEmpty passes over empty statements too.
+func SkipEmpty(sql []byte) []byte {
+	sql = SkipSpace(sql)
 	for len(sql) > 0 && sql[0] == ';' {
-		sql = skipSpace(sql[1:])
+		sql = SkipSpace(sql[1:])
 	}
 	return sql
 }
-
-// upper folds a name as SQLite does, which leaves all but ASCII alone.
-func upper(name string) string {
-	b := []byte(name)
-	for i := range b {
-		if 'a' <= b[i] && b[i] <= 'z' {
-			b[i] -= 'a' - 'A'
-		}
-	}
-	return string(b)
-}
-
-func sameName(a, b string) bool { return len(a) == len(b) && upper(a) == upper(b) }

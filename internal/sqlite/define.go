@@ -1,0 +1,81 @@
+package sqlite
+
+import (
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+)
+
+// define runs a CREATE, ALTER or DROP with the checks that go with it.
+func (s *Stmt) define(args []Value) (bool, error) {
+	c, checks := s.conn, s.conn.Schema()
+	switch {
+	case s.alteration != nil:
+		return false, checks.AlterColumn(s.alteration)
+	case s.dropped != "":
+		return false, s.dropTable()
+	case s.altered != "":
+		return false, checks.AlterTable(s.altered, s.run)
+	case s.created != "":
+		if err := c.noteCreation(s.sql); err != nil {
+			return false, err
+		}
+		if hasForms, err := checks.CheckCreation(s.created, s.sql); err != nil {
+			return false, err
+		} else if hasForms {
+			return false, checks.CreateOverForms(s.created, s.sql, s.run)
+		}
+	}
+	return s.start(args)
+}
+
+func (s *Stmt) run() error {
+	more, err := s.start(nil)
+	return s.drain(more, err, nil)
+}
+
+// dropTable runs a DROP TABLE.
+func (s *Stmt) dropTable() error {
+	c := s.conn
+	if c.option(enforceForeignKeys) {
+		restore, err := c.Schema().GuardDrop(s.dropped, c.chosen)
+		if err != nil {
+			return err
+		}
+		defer restore()
+	}
+	if c.ownChanges() == 0 { // deleting no rows would leave no sign
+		if err := c.adoptChanges(); err != nil {
+			return err
+		}
+	}
+	return s.run()
+}
+
+// noteCreation ends the session's choice if the statement may begin a rebuild: see schema/drop.go. A
+// migration is exempt, since its whole file has been searched for rebuilds.
+func (c *Conn) noteCreation(sql string) error {
+	if !c.chosen || c.access == System || !slices.Contains(Outline(sql, 2), "TABLE") {
+		return nil
+	}
+	filled, err := c.Schema().HasChildRows()
+	c.chosen = !filled
+	return err
+}
+
+// dropNothing names a table that nobody can make.
+const dropNothing = "DROP TABLE IF EXISTS main.sqlite_nothing"
+
+// dropsReservedIfExists recognizes how a tool clears away the tables that it does not know, and
+// returns what follows. The tenant has no table of such a name, so there is nothing to do.
+func dropsReservedIfExists(sql []byte) (rest []byte, ok bool) {
+	w := sqltext.Words(sqltext.SkipEmpty(sql))
+	if !w.Take("DROP") || !w.Take("TABLE") || !w.Take("IF") || !w.Take("EXISTS") {
+		return nil, false
+	}
+	name := w.Name()
+	if sqltext.SameName(name, "main") && w.TakeByte('.') {
+		name = w.Name()
+	}
+	return w, sqltext.IsReserved(name) && w.Ended()
+}
