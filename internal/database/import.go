@@ -158,9 +158,6 @@ func checkContent(file sqlite.File, tempDir string, limit time.Duration, exporte
 		return err
 	}
 	return asSystem(file, o, limit, func(conn *sqlite.Conn) error {
-		if err := conn.Schema().RenameFormerTables(); err != nil {
-			return err
-		}
 		if err := checkReserved(conn); err != nil || exported {
 			return err
 		}

@@ -262,19 +262,6 @@ func TestAnImportRunsNoEndlessExpression(t *testing.T) {
 	}
 }
 
-func TestAnOlderExportKeepsItsKeysAndMigrations(t *testing.T) {
-	file, err := imported(t, foreignFile(t, strings.Replace(createKeys, "libsql", "", 1)+`;
-		CREATE TABLE _flotilla_migrations(name TEXT PRIMARY KEY) WITHOUT ROWID;
-		INSERT INTO _flotilla_migrations VALUES ('001')`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	h := newFake(t, Options{})
-	h.install(1, file)
-	h.expect("001 0 ok", "SELECT * FROM libsql_flotilla_migrations",
-		"SELECT count(*) FROM "+keyTableName, "PRAGMA integrity_check")
-}
-
 func TestOfTooManyKeysTheNewestAreImported(t *testing.T) {
 	file, err := imported(t, foreignFile(t, fmt.Sprintf(
 		"%s; INSERT INTO %s(id) VALUES (1), (2), (%d)",

@@ -153,20 +153,3 @@ func (c DB) foreignKeysOf(table string) (keys []foreignKey, err error) {
 	})
 	return keys, err
 }
-
-// RenameFormerTables gives the tables whose names have FormerPrefix the present one.
-func (c DB) RenameFormerTables() error {
-	const former = " WHERE type = 'table' AND name GLOB ?1 || '_*'"
-	found, err := c.exists("SELECT 1 FROM sqlite_schema"+former, sqltext.FormerPrefix)
-	if !found {
-		return err
-	}
-	return c.Atomically(func() error {
-		return c.EditSchema(func() error {
-			return c.Query(`UPDATE sqlite_schema SET name = replace(name, ?1, ?2),
-				tbl_name = replace(tbl_name, ?1, ?2), sql = replace(sql, ?1, ?2)
-				WHERE tbl_name IN (SELECT name FROM sqlite_schema`+former+")",
-				nil, sqltext.FormerPrefix, sqltext.ReservedPrefix)
-		})
-	})
-}

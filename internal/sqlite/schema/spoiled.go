@@ -9,8 +9,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// Stock SQLite takes the definitions of sound.go, and so did earlier versions of this package. An
-// import mends what they left only where it can tell that from damage, and otherwise says how to.
+// Stock SQLite takes the definitions of sound.go. An
+// import mends what they leave only where it can tell that from damage, and otherwise says how to.
 
 // remedyFor says how to mend a file of which the check has made a complaint. Damage can look just
 // like what SQL has left behind, so only the file's owner can tell whether that is right.

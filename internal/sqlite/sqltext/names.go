@@ -20,18 +20,18 @@ func Quoted(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""
 
 // The names of Flotilla's own tables, which tenants can only read, start with ReservedPrefix. Tools
 // such as drizzle-kit drop the tables that they do not know, but leave libsql_* to the server.
-// Older exports have FormerPrefix in its place.
+// Names that start with shortPrefix are reserved too.
 const (
-	ReservedPrefix = "libsql" + FormerPrefix
-	FormerPrefix   = "_flotilla"
+	ReservedPrefix = "libsql" + shortPrefix
+	shortPrefix    = "_flotilla"
 )
 
-const ReservedRefusal = "names that start with " + ReservedPrefix + " or " + FormerPrefix +
+const ReservedRefusal = "names that start with " + ReservedPrefix + " or " + shortPrefix +
 	" are reserved"
 
 // IsReserved reports whether only System access may create or change the named object.
 func IsReserved(name string) bool {
-	return HasPrefixFold(name, ReservedPrefix) || HasPrefixFold(name, FormerPrefix)
+	return HasPrefixFold(name, ReservedPrefix) || HasPrefixFold(name, shortPrefix)
 }
 
 func HasPrefixFold(name, prefix string) bool {
