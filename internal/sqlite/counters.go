@@ -14,9 +14,8 @@ import (
 // call changes(), the connection's count is made the session's, in the only way that SQLite offers:
 // by changing so many rows. That takes about 0.3 µs for each, so no other statement pays for it.
 
-// adoptChanges makes the connection's count of changes the session's.
-func (c *Conn) adoptChanges() error {
-	count := c.Changes()
+// adoptChanges sets the connection's count of changes.
+func (c *Conn) adoptChanges(count int64) error {
 	if c.ownChanges() == count {
 		return nil
 	}

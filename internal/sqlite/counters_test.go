@@ -11,6 +11,13 @@ func TestOnlyAStatementWhoseTriggersCountPaysForTheSessionsCount(t *testing.T) {
 	if run(t, c, "INSERT INTO other VALUES (1)"); c.c.ticks > 100 {
 		t.Errorf("one row took %d hundred instructions", c.c.ticks)
 	}
+	run(t, c, "DELETE FROM other WHERE 0")
+	c.Leave()
+	c.Enter(Session{Changes: 20_000_000})
+	if run(t, c, "DROP TABLE other"); c.c.ticks > 100 {
+		t.Errorf("a drop took %d hundred instructions", c.c.ticks)
+	}
+	expect(t, c, "SELECT changes()", "20000000")
 	// The cached statement must not forget the trigger that a rollback brings back.
 	run(t, c, "BEGIN", "DROP TRIGGER g", "INSERT INTO t VALUES (2)", "ROLLBACK")
 	c.Leave()

@@ -45,7 +45,7 @@ func (s *Stmt) dropTable() error {
 		defer restore()
 	}
 	if c.ownChanges() == 0 { // deleting no rows would leave no sign
-		if err := c.adoptChanges(); err != nil {
+		if err := c.adoptChanges(min(c.Changes(), 1)); err != nil {
 			return err
 		}
 	}

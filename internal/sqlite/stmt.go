@@ -112,7 +112,7 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 	switch s.verb {
 	case Change:
 		if s.counts {
-			if err := c.adoptChanges(); err != nil {
+			if err := c.adoptChanges(c.Changes()); err != nil {
 				return false, err
 			}
 		}
