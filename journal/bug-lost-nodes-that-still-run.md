@@ -1,6 +1,6 @@
 # Nodes that a rescue named as lost can still acknowledge writes
 
-Status: open
+Status: fixed, as far as any design can
 
 **How it showed.** Two of a database's three nodes were cut off, named as lost, and rescued from the third. They went on
 acknowledging writes. When the cut healed those were set aside, where `flotilla salvage` finds them, and no longer
@@ -15,6 +15,8 @@ rescue must work. No message passes that could tell either side otherwise. A lea
 renew it for each other. Only the operator can know. In a larger cell, nodes could stop when they do not hear most of it. That would help only while
 fewer than half are named as lost, and would stop databases that have their own majority, which must go on.
 
-**Test.** `sim.TestARescueKeepsWhatNodesNamedAsLostAcknowledge`.
+**Fix.** That reasoning held for a group alone. A node now needs its keepers for every answer, so the rest of the cell can [fence it](rescue.md). If too many keepers are lost with it, that is [a limit of the fault model](../docs/guarantees.md#what-no-rescue-can-know), and the rescue says so.
+
+**Test.** `elastic.TestTwoOfFiveThatAreNamedAsLostAnswerNothing`, `TestARescueBesideALiveMajority`, `simulation.TestARescueSaysWhomItCouldNotFence`.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -1,6 +1,6 @@
 # A restored volume that is away during a rescue can undo a revocation for a moment
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [a restored node that is down](bug-restored-node-is-down-during-a-rescue.md).
 
@@ -14,4 +14,6 @@ witness is given up. Other writes that only A and B had are lost, as in a rescue
 **What was tried.** No code. A rescue would have to give up the earlier disks of every node that runs on a new one, and so other databases' way back to a majority, or be refused
 until no database counts on such a disk. A fix belongs in the starting node: one that finds its witness given up since it last ran should wait for an operator.
 
-**Test.** `simulation.TestNoRescueEndsTheWaitOfAVolumeThatIsAway`, which is expected to fail. It shows that the disk is given up and no token revoked, and not the write.
+**Fix.** [No rescue ends a wait](rescue.md). At a start, a keeper that was given up counts as silent, so the volume waits whenever it returns.
+
+**Test.** `sim.TestAVolumeThatWasAwayStillWaitsForADiskThatWasGivenUp`.

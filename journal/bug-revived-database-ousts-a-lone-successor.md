@@ -1,6 +1,6 @@
 # After the end of a wait, a deleted database can take its name from a later one that has lost its majority
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [a name that has passed on](bug-revived-database-ousts-its-successor.md).
 
@@ -15,4 +15,6 @@ has given the earlier its majority back. Its cut-off is raised as it is listed, 
 a still earlier database of each name, 13 of 20 went to the deleted ones as before: there, a database is listed only once its cut-off is raised, which one without a majority cannot do. The rule
 also sets a majority aside on the word of a cut-off, which any revocation raises. It was not kept. Left to try: order namesakes by something that is fixed when they are created.
 
-**Test.** `proof.TestARevivedDatabaseLeavesItsNameToALaterOneWithoutAMajority`, which is expected to fail. It shows the verdict, and not the rescue.
+**Fix.** [A rescue ends no wait, and a rebuilt shard orders namesakes by serials](rescue.md), which no revocation changes.
+
+**Test.** `simulation.TestARebuiltShardLeavesANameToItsLaterDatabase`, `directory.TestARebuiltShardListsTheLatestThatItsSurvivorMissed`.

@@ -1,6 +1,6 @@
 # After a rescue that ends a wait, a deleted database can serve for some seconds
 
-Status: open
+Status: fixed
 
 **Found by.** A developer, while checking the documents against the promises. It is what is left of the fixes for
 [such a rescue](bug-rescue-that-ends-a-wait-undoes-revocations.md), and for [a name that has passed on](bug-revived-database-ousts-its-successor.md).
@@ -15,4 +15,6 @@ it. If no node remembers the deletion, and the earlier one has its tokens revoke
 
 **What was tried.** Nothing more was built. Left to try: serve no database until every node has done that.
 
-**Test.** `simulation.TestADeletedDatabaseTakesNoWriteJustAfterTheEndOfAWait`, which is expected to fail, shows the first case.
+**Fix.** [The waiting node retires](rescue.md), so its replicas make no majority. The shard has the remembered deletions before it answers anybody.
+
+**Test.** `simulation.TestADeletedDatabaseTakesNoWriteJustAfterARescueBesideAWait`, which writes throughout the rescue.

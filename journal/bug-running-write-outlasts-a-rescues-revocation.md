@@ -1,6 +1,6 @@
 # A write that is running outlasts a revocation by a rescue
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [a floor that rises during a call](bug-floor-that-rises-during-a-call.md).
 
@@ -13,4 +13,6 @@ and waits for no call. Only calls that a leader had begun by then are affected.
 **What was tried.** No code. Looking at the floor again when the call has run would shorten the gap, but not close it for a write that is on its way to
 a majority. For that the rescue must wait for the writes under way at every leader, some of which cannot commit until the rescue has gone on.
 
-**Test.** `database.TestNoWriteCommitsOnceAFloorHasRevokedItsToken`, which is expected to fail.
+**Fix.** [Nothing raises the floor any more](rescue.md). A rescue changes the epoch only of a new group, and the old one can commit nothing by then.
+
+**Test.** `simulation.TestARescueRetiresAWaitingNodeAndKeepsRevocations`. The model fails any test in which a group serves after a rescue has ended it.

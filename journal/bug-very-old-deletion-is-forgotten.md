@@ -1,6 +1,6 @@
 # A database that was deleted without its replicas can return after 100,000 more deletions
 
-Status: open
+Status: fixed
 
 **Found by.** A developer, while checking the documents against the promises.
 
@@ -13,4 +13,6 @@ one that a rescued directory has forgotten (`proof.Unlisted`).
 
 **What was tried.** Nothing was built. Left to try: never drop the record of a deletion that has no tombstone, or list nothing again in a directory that was never rescued.
 
-**Test.** `simulation.TestADatabaseThatWasDeletedWithoutATombstoneStaysDeleted`, which is expected to fail.
+**Fix.** [Nothing is listed again](rescue.md): an unlisted replica is set aside. A shard that is rebuilt takes in only groups that are later than all its survivor knows.
+
+**Test.** `simulation.TestADatabaseThatWasDeletedWithoutATombstoneStaysDeleted`, `directory.TestARebuiltShardListsTheLatestThatItsSurvivorMissed`.

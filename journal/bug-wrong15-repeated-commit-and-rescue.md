@@ -1,6 +1,6 @@
 # A transaction whose repeated COMMIT was told NOT_APPLIED can appear after a rescue
 
-Status: open
+Status: fixed
 
 **How it showed.** In the simulator. Leader A logs a transaction, and is cut off or dies before another replica has it. B and C go
 on. The client repeats its `COMMIT`, and is told `NOT_APPLIED`. Then the disks of B and C are lost before A has heard from either,
@@ -36,9 +36,10 @@ and the second form then passed that row and 1,500 random runs, of which 7 dropp
 It lacks the wait before each refusal, the calls, a bound on what is stored, and the question in `db rescue`. It would mend only the first row, and only if D
 runs at the refusal and at the rescue. In return a rescue would discard entries of the last replica, on a rule in which any other such gap destroys an acknowledged write.
 
-**Test.** `sim.TestRepeatedCommitThatWasRefusedIsNotRescued`, which is expected to fail. The simulator has no SQL, so the test
-stands in for the repeat by seeing that the new leader's history lacks the write.
+**Fix.** [The leader records its group's terms in the directory before it refuses](rescue.md), and a rescue stops before what they rule out. If that record was on lost disks too, it is [a limit of the fault model](../docs/guarantees.md#what-no-rescue-can-know).
 
-**Cost.** None known.
+**Test.** `elastic.TestARepeatedCommitThatWasRefusedIsNotRescued`, `salvage.TestARescueKeepsEveryWriteThatIsNotRuledOut`.
+
+**Cost.** A write to the directory for each term in which such a `COMMIT` is refused. Without the directory, its outcome stays unknown.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -38,6 +38,8 @@ The two majorities overlap, and either can do without one node.
 
 ## Two groups with one name
 
+This section and the next describe the first design. [A rescue now makes a new group](rescue.md).
+
 After a shard's rescue a row may name a deleted database while its successor is healthy. Or it may name a new one,
 created in the moment when the name looked free. Comparing times of birth would let a clock decide, so the rule uses
 what the groups can do: one with a majority keeps its row, and the other is set aside. A group takes the row over only

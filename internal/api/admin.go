@@ -45,7 +45,7 @@ type Cluster interface {
 
 	Rescue(ctx context.Context, db cluster.Ref, node string, lost []string) (string, error)
 	RescueAll(ctx context.Context, after string, lost []string) (cluster.RescuePage, error)
-	EndedAWait() string
+	Unfenced(ctx context.Context, lost []string) string
 	SetAside(ctx context.Context) (cluster.SetAsideCopies, error)
 	Purge(ctx context.Context, node, id string, last bool) error
 

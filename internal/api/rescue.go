@@ -19,19 +19,6 @@ func decodeExactly(r *http.Request, v any, form string) error {
 	return nil
 }
 
-// warn runs what may give a disk up. If that ends a wait it returns a warning, or adds it to the error.
-func (a admin) warn(run func() error) (warning string, _ error) {
-	before := a.cluster.EndedAWait()
-	err := run()
-	switch warning = a.cluster.EndedAWait(); {
-	case warning == before:
-		return "", err
-	case err != nil:
-		return "", fmt.Errorf("%w. %s", err, warning)
-	}
-	return warning, nil
-}
-
 func (a admin) rescue(r *http.Request) (int, any, error) {
 	var q struct {
 		Node string
@@ -47,12 +34,11 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 	if err := a.checkDeadline(r); err != nil {
 		return 0, nil, err
 	}
-	var node string
-	warning, err := a.warn(func() (err error) {
-		node, err = a.cluster.Rescue(r.Context(), db, q.Node, q.Lost)
-		return err
-	})
-	return http.StatusOK, cluster.RescueOutcome{Name: db.Name, Node: node, Warning: warning}, err
+	o := cluster.RescueOutcome{Name: db.Name}
+	if o.Node, err = a.cluster.Rescue(r.Context(), db, q.Node, q.Lost); err == nil {
+		o.Warning = a.cluster.Unfenced(r.Context(), q.Lost)
+	}
+	return http.StatusOK, o, err
 }
 
 func (a admin) rescueAll(r *http.Request) (int, any, error) {
@@ -66,13 +52,9 @@ func (a admin) rescueAll(r *http.Request) (int, any, error) {
 	if err := a.checkDeadline(r); err != nil {
 		return 0, nil, err
 	}
-	var page cluster.RescuePage
-	warning, err := a.warn(func() (err error) {
-		page, err = a.cluster.RescueAll(r.Context(), q.After, q.Lost)
-		return err
-	})
-	if page.Warning = warning; q.After == "" {
-		page.Warning = a.cluster.EndedAWait() // an earlier call may have been cut short before it could say so
+	page, err := a.cluster.RescueAll(r.Context(), q.After, q.Lost)
+	if err == nil && page.Next == "" {
+		page.Warning = a.cluster.Unfenced(r.Context(), q.Lost)
 	}
 	return http.StatusOK, page, err
 }
@@ -83,8 +65,10 @@ func (a admin) remove(r *http.Request) (int, any, error) {
 	}
 	name := r.PathValue("node")
 	lost := strings.FieldsFunc(r.URL.Query().Get("lost"), func(c rune) bool { return c == ',' })
-	warning, err := a.warn(func() error { return a.cluster.Remove(r.Context(), name, lost) })
-	return http.StatusOK, cluster.RescueOutcome{Name: name, Warning: warning}, err
+	if err := a.cluster.Remove(r.Context(), name, lost); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, cluster.RescueOutcome{Name: name, Warning: a.cluster.Unfenced(r.Context(), lost)}, nil
 }
 
 func (a admin) setAside(r *http.Request) (int, any, error) {

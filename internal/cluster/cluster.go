@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/upkeep"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/salvage"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -74,8 +76,9 @@ type Options struct {
 	FS        disk.FS            // the data directory
 	Record    *topology.Topology // as package record read it
 	Secret    string             // its fingerprint, for the record
-	TempDir   string             // for imports
+	TempDir   string             // for imports and rescues; a folder of the data directory
 	Host      env.Host
+	Shelf     rescue.Shelf // nil, except in tests
 	Router    env.Router
 	Transport Transport
 	// Overloads counts the calls that the node's databases have refused for want of CPU.
@@ -145,8 +148,11 @@ func New(o Options) *Cluster {
 		Members: m, Groups: c.groups, Survey: c.survey, Janitor: c.janitor, Space: c.space,
 	}, o.TempDir, o.ImportCheckTime)
 	c.Status = status.New(m, c.survey)
+	if o.Shelf == nil {
+		o.Shelf = salvage.NewShelf(e.FS, filepath.Base(o.TempDir))
+	}
 	c.Operator = rescue.New(rescue.Parts{
-		Members: m, Groups: c.groups, Survey: c.survey, Hints: c.hints, Janitor: c.janitor,
+		Members: m, Groups: c.groups, Survey: c.survey, Shelf: o.Shelf, Janitor: c.janitor,
 		Status: c.Status,
 	})
 	if o.Record != nil {

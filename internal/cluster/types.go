@@ -53,6 +53,9 @@ var (
 	ErrUnknown    = outcome.ErrUnknown
 )
 
+// ErrRestarting is [rescue.ErrRestarting].
+var ErrRestarting = rescue.ErrRestarting
+
 // ErrRemoved ends [Cluster.Run] on a node that an operator has removed.
 var ErrRemoved = members.ErrRemoved
 

@@ -24,15 +24,6 @@ func TestHarmlessPartsOfSQLiteWork(t *testing.T) {
 	}
 }
 
-func TestNoWriteCommitsOnceAFloorHasRevokedItsToken(t *testing.T) {
-	c := overtaken(t)
-	var broken error
-	if c.read(c.send(insertTwo)) == "ok" {
-		broken = errors.New("the write was committed")
-	}
-	knownbug.Expect(t, "running-write-outlasts-a-rescues-revocation", broken)
-}
-
 func TestAKeyedWriteIsAppliedOnceHoweverLateItsRepeat(t *testing.T) {
 	h := newFake(t, Options{})
 	h.expect("ok", "CREATE TABLE t(a)")

@@ -17,12 +17,13 @@ type job struct {
 	done    func(Reply)
 	arrived time.Duration
 
-	admitted    bool   // by a leader that a majority has confirmed since it arrived
-	needsWriter bool   // it writes, or leaves a transaction open that may
-	staysInLine bool   // it cannot overtake, or has run and cannot do so again
-	unrecorded  []byte // the result from a reader, which only the writer can record under its key
-	ended       ending // of its baton's transaction, if that was looked up
-	cutoff      int64  // from before its token was checked, since the floor can rise while it runs
+	admitted    bool       // by a leader that a majority has confirmed since it arrived
+	needsWriter bool       // it writes, or leaves a transaction open that may
+	staysInLine bool       // it cannot overtake, or has run and cannot do so again
+	unrecorded  []byte     // the result from a reader, which only the writer can record under its key
+	ended       ending     // of its baton's transaction, if that was looked up
+	cutoff      int64      // from before its token was checked, since the floor can rise while it runs
+	termsOf     leadership // under which the group's terms were last recorded for it
 
 	held     bool // for dispatchSafely
 	answered atomic.Bool

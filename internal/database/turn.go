@@ -138,6 +138,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	switch {
 	case j.Key != "" && t.replayKey(j):
 	case s.commitRow != 0 && t.replayCommit(j, s):
+	case s.commitRow != 0 && t.recordsTermsFirst(x, j):
 	case t.txn == nil && j.unrecorded != nil:
 		t.recordAlone(j, j.unrecorded)
 	case t.txn == nil:

@@ -128,8 +128,6 @@ func (f *fleet) Entry(ctx context.Context, name string) (directory.Entry, error)
 	return e, err
 }
 
-func (f *fleet) ReadWhole(_ context.Context, _ string, read func() error) error { return read() }
-
 func (f *fleet) Check() error {
 	if f.blank {
 		return cluster.ErrNotApplied

@@ -136,11 +136,7 @@ func (m *Migrator) statuses(ctx context.Context, c *catalog, h history) ([]Statu
 	if len(h) == 0 {
 		return []Status{}, nil
 	}
-	var census map[directory.Class]int
-	err := m.cluster.ReadWhole(ctx, "", func() (err error) {
-		census, err = m.cluster.Directory().Census(ctx, c.held)
-		return err
-	})
+	census, err := m.cluster.Directory().Census(ctx, c.held)
 	statuses := h.statuses(census)
 	if err == nil {
 		err = m.countChosen(ctx, c, h, statuses)

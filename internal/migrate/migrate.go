@@ -67,10 +67,8 @@ type Cluster interface {
 	ExecIf(ctx context.Context, db directory.Entry, begin []hrana.Statement, check func() error,
 		rest []hrana.Statement) error
 	Directory() *directory.Directory
-	// Entry returns the row of a live database, and ReadWhole runs a read of the names that follow
-	// after. Neither takes the directory's word for it that a database is missing, after a rescue.
+	// Entry returns the row of a live database.
 	Entry(ctx context.Context, name string) (directory.Entry, error)
-	ReadWhole(ctx context.Context, after string, read func() error) error
 	// Size returns how many nodes the cluster has.
 	Size() int
 	// Rescues returns how often the root or the directory has been rescued.

@@ -107,10 +107,7 @@ func (m *Migrator) checkUntaken(ctx context.Context, r record, mark string) (err
 	outlastReadings()
 	for after, more := "", true; more; {
 		page, err := within(ctx, func(ctx context.Context) (page []directory.Entry, err error) {
-			err = m.cluster.ReadWhole(ctx, after, func() (err error) {
-				page, more, err = m.cluster.Directory().List(ctx, after, pageSize)
-				return err
-			})
+			page, more, err = m.cluster.Directory().List(ctx, after, pageSize)
 			return page, err
 		})
 		if err != nil || len(page) == 0 {

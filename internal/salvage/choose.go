@@ -36,11 +36,12 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 	nameOf := map[uint64]string{} // by group
 	var tombstones []candidate
 	rescues := map[uint64]uint64{} // the most that a copy of each group knows of
-	for _, input := range inputs {
-		r, err := readReport(input.FS, ReportName)
-		if err != nil {
-			return nil, fmt.Errorf("%s is not a finished salvage: %w", input.Name, err)
-		}
+	reports, err := readReports(inputs)
+	if err != nil {
+		return nil, err
+	}
+	for i, r := range reports {
+		input := inputs[i]
 		for _, problem := range r.Problems {
 			report.Problems = append(report.Problems, input.Name+": "+problem)
 		}
@@ -97,6 +98,27 @@ func Choose(ctx context.Context, inputs []Input, to disk.FS) (*Report, error) {
 		report.Copies = append(report.Copies, best.Copy)
 	}
 	return report, out.finish(report)
+}
+
+// readReports leaves out the groups in whose place a rescue has put another that is in use.
+func readReports(inputs []Input) (reports []Report, _ error) {
+	succeeded := map[uint64]bool{}
+	for _, input := range inputs {
+		r, err := readReport(input.FS, ReportName)
+		if err != nil {
+			return nil, fmt.Errorf("%s is not a finished salvage: %w", input.Name, err)
+		}
+		for _, c := range r.Copies {
+			if c.Origin != 0 && c.Kind != Unpublished && c.Kind != Unconfirmed && !c.Presumed {
+				succeeded[c.Origin] = true
+			}
+		}
+		reports = append(reports, r)
+	}
+	for i, r := range reports {
+		reports[i].Copies = slices.DeleteFunc(r.Copies, func(c Copy) bool { return succeeded[c.Group] })
+	}
+	return reports, nil
 }
 
 func (c candidate) file() string { return path.Join(c.input.Name, c.Path) }

@@ -25,6 +25,7 @@ const (
 // An output is a directory that was empty.
 type output struct {
 	fs    disk.FS
+	work  string // where its files are until they have their paths
 	files atomic.Int64
 }
 
@@ -52,7 +53,7 @@ func newOutput(fs disk.FS) (*output, error) {
 			return nil, err
 		}
 	}
-	return &output{fs: fs}, fs.MkdirAll(workDir)
+	return &output{fs: fs, work: workDir}, fs.MkdirAll(workDir)
 }
 
 func readReport(fs disk.FS, name string) (r Report, _ error) {
@@ -96,7 +97,7 @@ func checkPlanned(fs disk.FS, dir string, names []string, planned map[string]boo
 
 // create gives c a new, empty file.
 func (o *output) create(c *Copy) (disk.File, error) {
-	c.temp = path.Join(workDir, fmt.Sprint(o.files.Add(1)))
+	c.temp = path.Join(o.work, fmt.Sprint("salvaged-", o.files.Add(1)))
 	return o.fs.Open(c.temp, disk.Create)
 }
 

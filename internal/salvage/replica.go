@@ -32,18 +32,16 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 	}
 	blank.Name, blank.Group = fileName(r.base.Config.Name), r.stream.Group()
 	blank.Rescues, blank.LastIndex = r.base.Config.Rescue.Count, r.stream.Last()
+	blank.Origin = r.base.Config.Settings.Origin.Group
 	blank.LastTerm, _ = r.stream.Term(blank.LastIndex)
-	at, _ := pages.Checkpointed(s.from, r.dir, r.logged())
-	ahead := at.Index > max(r.stream.Base().Index, r.stream.State().Commit)
-	if ahead {
-		blank.fault(errors.New("its file is newer than its log"))
-	}
+	ahead := s.checkNotAhead(r)
+	blank.fault(ahead)
 	copies, err := s.rebuild(r, blank, files)
 	if err != nil || len(files) == 0 {
 		return copies, err
 	}
 	// A log that ends early can make a file worse than it was.
-	if ahead || copies[0].Checksum == Failed && copies[0].Index > r.stream.Base().Index {
+	if ahead != nil || copies[0].Checksum == Failed && copies[0].Index > r.stream.Base().Index {
 		blank.fault(errors.New("this is the file without its log, which did not fit it"))
 	} else {
 		blank.fault(errUnnamed)
@@ -52,6 +50,16 @@ func (s *salvager) salvage(r replica) ([]Copy, error) {
 	more, err := s.copyAsFound(blank, files)
 	return append(copies, more...), err
 }
+
+func (s *salvager) checkNotAhead(r replica) error {
+	if at, _ := pages.Checkpointed(s.from, r.dir, r.logged()); at.Index > r.committed() {
+		return errors.New("its file is newer than its log")
+	}
+	return nil
+}
+
+// committed returns the last entry that the log knows to be committed.
+func (r replica) committed() uint64 { return max(r.stream.Base().Index, r.stream.State().Commit) }
 
 // logged returns where the log has the replica's file.
 func (r replica) logged() pages.Position {
@@ -146,18 +154,8 @@ func (s *salvager) rebuild(r replica, blank Copy, files []pages.Found) (copies [
 	case r.base.Unpublished:
 		blank.Kind = Unpublished
 	}
-	source := ""
-	if len(files) > 0 {
-		source = files[0].Path
-	}
-	base := r.stream.Base().Index
-	commit := max(base, r.stream.State().Commit)
-	start := r.logged()
-	// The file is synced before the log says so, and may be further.
-	if at, _ := pages.Checkpointed(s.from, r.dir, r.logged()); source != "" && base < at.Index && at.Index <= commit {
-		start = at
-	}
-	first := replay{salvager: s, replica: r, start: start, fed: start.Index, whole: start.Index}
+	first, source := s.replayOf(r, files)
+	commit := r.committed()
 	c, second := blank, first
 	if err := first.build(&c, source, commit); err != nil {
 		return nil, err
@@ -176,6 +174,19 @@ func (s *salvager) rebuild(r replica, blank Copy, files []pages.Found) (copies [
 	c.Kind = Unconfirmed
 	err = second.build(&c, source, r.stream.Last())
 	return append(copies, c), err
+}
+
+// replayOf returns a replay from a replica's last checkpoint, and the file that has that, if any.
+func (s *salvager) replayOf(r replica, files []pages.Found) (_ replay, source string) {
+	start := r.logged()
+	if len(files) > 0 {
+		source = files[0].Path
+		// The file is synced before the log says so, and may be further.
+		if at, _ := pages.Checkpointed(s.from, r.dir, start); start.Index < at.Index && at.Index <= r.committed() {
+			start = at
+		}
+	}
+	return replay{salvager: s, replica: r, start: start, fed: start.Index, whole: start.Index}, source
 }
 
 // readBytes bounds one read of the log.

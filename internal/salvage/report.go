@@ -57,7 +57,9 @@ type Copy struct {
 	Source string `json:"source"`
 	// Group tells a database from an earlier one with its name.
 	Group uint64 `json:"group,string"`
-	// Rescues is how often the replica knows its group to have been rescued.
+	// Origin is the group that a rescue has made this one from, if any.
+	Origin uint64 `json:"origin,string,omitempty"`
+	// Rescues is how often the replica knows its group to have been rescued in place, by an earlier release.
 	Rescues uint64 `json:"rescues,omitempty"`
 	// Index and Term are those of the last entry that it holds. A file without a log has no Term,
 	// and the Index of its last checkpoint.

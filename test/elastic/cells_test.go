@@ -249,6 +249,7 @@ func TestAShardIsRescuedFromBehindItsOwnCellsDatabases(t *testing.T) {
 
 	harness.Kill(lost...)
 	survivor.Start()
+	f.confirm(survivor)
 	f.awaitDown(via, lost...)
 	for _, name := range systems {
 		f.Eventually(name+" is rescued if need be", func() error {

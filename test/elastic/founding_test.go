@@ -141,6 +141,7 @@ func TestBlankFoundersWaitForOneThatMayNotBe(t *testing.T) {
 	rescue := func(name string) error {
 		return f.any().Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", survivor, nil)
 	}
+	f.confirm(f.Nodes[2])
 	f.must(rescue(systems[0]))
 	f.must(forEach(systems[1:], rescue))
 	f.must(rescue(f.databases[0]))

@@ -151,50 +151,36 @@ func TestALogOfAnotherClusterIsRefused(t *testing.T) {
 	}
 }
 
-// A node that is down may be the only one that knows of a database, however long ago the rescue was.
-func TestNoNameIsGivenAwayUntilEveryNodeHasCheckedTheRescuedDirectory(t *testing.T) {
+// A node that is down may be the only one that knows of a database. Once a shard is rebuilt it no longer matters.
+func TestNoShardIsRebuiltUntilEveryNodeHasAnswered(t *testing.T) {
 	t.Parallel()
 	f, safe, doomed, shards := twoCells(t)
 	via, away, survivor, lost := safe[0], safe[1], doomed[0], doomed[1:]
-	f.create(100) // so that away has some in every shard, and cannot finish while one is missing
+	f.create(100) // so that away has some in every shard
 	f.keepOnly(safe)
-	harness.Kill(lost...)
-	f.awaitDown(via, lost...)
-	rescueAll := func(shards []string) {
-		for _, name := range shards {
-			f.Eventually(name+" is rescued", func() error { return rescue(via, name, survivor, lost...) })
-		}
+	harness.Kill(append(slices.Clone(lost), away)...)
+	f.awaitDown(via, append(slices.Clone(lost), away)...)
+	for _, name := range shards {
+		f.expect(rescue(via, name, survivor, lost...), http.StatusConflict, "--lost "+away.Name)
 	}
-	rescueAll(shards[:1])
-	away.Kill()
-	f.awaitDown(via, away)
-	var fresh []string
-	for i := range 8 {
-		fresh = append(fresh, fmt.Sprint("fresh", i))
-	}
-	f.must(forEach(fresh, func(name string) error {
-		if err := via.Create(name, nil); harness.Status(err) != http.StatusServiceUnavailable {
-			return fmt.Errorf("creating %s: %v", name, err)
-		}
-		return nil
-	}))
 
 	away.Start()
 	away.WaitReady()
-	rescueAll(shards[1:])
-	f.Eventually("it has checked", func() error {
-		record, err := os.ReadFile(filepath.Join(via.Dir, "cluster.json"))
-		if strings.Contains(string(record), "relisting") {
-			return errors.New("some node has not")
-		}
-		return err
-	})
+	for _, name := range shards {
+		f.Eventually(name+" is rescued", func() error { return rescue(via, name, survivor, lost...) })
+	}
 	away.Kill()
 	f.awaitDown(via, away)
+	f.must(forEach(f.databases, func(name string) error {
+		if via.Create(name, nil) == nil {
+			return fmt.Errorf("%s exists, and was created again", name)
+		}
+		return nil
+	}))
 	f.Eventually("names are given out without it", func() error { return via.Create("late", nil) })
 }
 
-// They cannot tell this from a power cut that the third has not survived, and so they serve.
+// They wait for the third, until an operator who knows nothing of the rescue vouches for them.
 func TestLostNodesThatReturnOutOfReachDestroyNothing(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, harness.Options{Proxy: true}, 1)
@@ -207,6 +193,15 @@ func TestLostNodesThatReturnOutOfReachDestroyNothing(t *testing.T) {
 	f.Isolate(survivor)
 	for _, n := range lost {
 		n.Start()
+	}
+	f.awaitDown(lost[0], survivor)
+	for _, n := range lost {
+		if _, err := n.Exec(name, "SELECT * FROM rows"); err == nil {
+			t.Fatalf("%s answers by itself", n)
+		}
+	}
+	for _, n := range lost {
+		f.confirm(n)
 	}
 	f.Eventually("they take a write", func() error {
 		_, err := lost[0].Exec(name, "INSERT OR REPLACE INTO rows VALUES (-1, 'only there')")

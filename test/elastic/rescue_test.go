@@ -76,6 +76,12 @@ func (f *fleet) awaitDown(via *harness.Node, nodes ...*harness.Node) {
 	})
 }
 
+// confirm vouches for a node that has restarted while too many of its keepers are gone.
+func (f *fleet) confirm(n *harness.Node) {
+	f.t.Helper()
+	f.Eventually(n.Name+" is confirmed", func() error { return f.command(n, "node confirm "+n.Name, 0) })
+}
+
 // insert writes a row that the audit will look for.
 func (f *fleet) insert(via *harness.Node, name string) {
 	f.t.Helper()
@@ -136,7 +142,8 @@ func TestARescueBesideALiveMajority(t *testing.T) {
 	f.expect(rescue(majority[0], name, majority[0], majority[1]), http.StatusConflict, "n2 answers")
 
 	// The operator is wrong, and insists. What the majority takes from now on must not be deleted.
-	f.must(f.command(alone, "db rescue --all --lost n1,n2 --accept-data-loss", 0, "Rescued 2 of 2"))
+	f.must(f.command(alone, "db rescue --all --lost n1,n2 --accept-data-loss", 0, "Rescued 2 of 2",
+		"Could not fence n1, n2"))
 	f.Eventually("the majority takes a write", func() error {
 		_, err := majority[0].Exec(name, "INSERT OR REPLACE INTO rows VALUES (-1, 'only there')")
 		return err
@@ -163,6 +170,74 @@ func TestARescueBesideALiveMajority(t *testing.T) {
 	f.must(f.command(alone, "set-aside purge --all --yes", 0))
 	f.databases = f.databases[1:]
 	f.awaitNoStrays()
+}
+
+// The operator is wrong, but the two need an answer from one of the other three.
+func TestTwoOfFiveThatAreNamedAsLostAnswerNothing(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 5, Proxy: true}, 1)
+	name := f.databases[0]
+	f.audit()
+	lost := f.lastingHomes()[name][:2]
+	rest := f.Others(lost...)
+	for _, n := range lost {
+		_, err := n.Exec(name, "SELECT 1") // so that it has the route
+		f.must(err)
+		for _, other := range rest {
+			f.Cut(n, other)
+			f.Cut(other, n)
+		}
+	}
+	f.awaitDown(rest[0], lost...)
+	var outcome struct{ Warning string }
+	f.Eventually("it is rescued", func() error {
+		return rest[0].Admin(http.MethodPost, "/v1/databases/"+name+"/rescue", map[string]any{"lost": names(lost)}, &outcome)
+	})
+	if outcome.Warning != "" {
+		t.Error(outcome.Warning)
+	}
+	f.insert(rest[0], name)
+	for until := time.Now().Add(15 * time.Second); time.Now().Before(until); {
+		f.must(forEach([]string{"SELECT * FROM rows", "INSERT OR REPLACE INTO rows VALUES (-1, 0)"}, func(sql string) error {
+			for _, n := range lost {
+				if _, err := n.Exec(name, sql); err == nil {
+					return fmt.Errorf("%s has answered %s", n, sql)
+				}
+			}
+			return nil
+		}))
+	}
+	f.BreakLinks()
+	f.Heal()
+	f.awaitSetAside(name, lost...)
+	f.WaitReady()
+	f.audit()
+}
+
+// All lose power under load, and two never return. The other three wait for them, and nobody confirms those.
+func TestARescueGoesOnFromNodesThatWait(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{Nodes: 5}, 30)
+	f.awaitEven(5)
+	lost, left := f.Nodes[:2], f.Nodes[2:]
+	f.must(f.command(left[0], "db limit "+f.databases[0]+" 7MiB", 0))
+	stop := f.write(f.databases, f.Nodes, 10*time.Millisecond)
+	time.Sleep(2 * time.Second)
+	stop()
+	f.audit() // so that the survivors are level, and nothing may be missing afterwards
+	harness.Kill(f.Nodes...)
+	for _, n := range left {
+		n.Start()
+	}
+	f.awaitDown(left[0], lost...)
+	f.must(f.command(left[0], "db rescue --all --accept-data-loss --lost n1,n2", 0, "Rescued 30 of 30", "starts again"))
+	f.audit()
+	f.must(f.command(left[1], "db describe --json "+f.databases[0], 0, fmt.Sprint(7<<20)))
+	for _, n := range lost {
+		f.Eventually(n.Name+" is removed", func() error { return f.remove(n) })
+	}
+	f.Eventually("repair is done", func() error { return f.command(left[0], "set-aside purge --all --yes", 0) })
+	f.audit()
 }
 
 func TestANodeThatAnotherHearsIsNotLost(t *testing.T) {

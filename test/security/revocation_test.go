@@ -180,6 +180,9 @@ func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
 	}
 	survivor := holders[0]
 	revoked, later := missRevocation(t, c, "victim", survivor, holders[1:])
+	c.Eventually("the survivor is confirmed", func() error { // two of its keepers are gone
+		return survivor.Admin("POST", "/v1/nodes/"+survivor.Name+"/confirm", nil, nil)
+	})
 	c.Eventually("the root answers", func() error {
 		return survivor.Admin("GET", "/v1/migrations", nil, nil)
 	})
@@ -190,8 +193,8 @@ func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
 	}
 }
 
-// The restored node and the stale one are a majority once the lost disk is given up, so nothing is rescued.
-func TestARescueThatEndsAWaitKeepsRevocations(t *testing.T) {
+// The restored node and the stale one would be a majority, if the rescue ended the wait.
+func TestARescueBesideAWaitKeepsRevocations(t *testing.T) {
 	c := start(t)
 	lost, restored, stale := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	revoked := []string{issue(t, lost, "victim"), c.IssueToken("victim")}
@@ -221,7 +224,7 @@ func TestARescueThatEndsAWaitKeepsRevocations(t *testing.T) {
 		}
 		return nil
 	})
-	if !strings.Contains(said, "tokens of all databases were revoked") {
+	if !strings.Contains(said, "tokens of the rescued databases are revoked") {
 		t.Errorf("the operator is not told: %s", said)
 	}
 	var issued struct{ Token string }

@@ -189,7 +189,7 @@ func (b *Bootstrap) Run(ctx context.Context) error {
 	if v.Removed() {
 		return members.ErrRemoved
 	}
-	if _, err := b.members.HonourLosses(ctx, v.Disowned); err != nil {
+	if err := b.members.HonourLosses(ctx, v.Disowned); err != nil {
 		return err
 	}
 	if v.Replicas < 3 {

@@ -15,11 +15,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
-	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/format"
-	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -268,16 +266,8 @@ func (b *Bootstrap) createTables(ctx context.Context, t *topology.Topology) erro
 	}
 	working := t.Clone()
 	working.Version++
-	return systemsql.Retry(ctx, func() error {
-		_, err := b.members.Open(t.Root).Transaction(ctx,
-			hrana.SQL(`CREATE TABLE IF NOT EXISTS topology (
-				one PRIMARY KEY CHECK (one = 1),
-				version INTEGER NOT NULL, document TEXT NOT NULL)`),
-			hrana.SQL(`INSERT OR IGNORE INTO topology VALUES (1, ?, ?)`,
-				working.Version, string(working.Encode())))
-		if err == nil {
-			b.members.Adopt(working)
-		}
-		return err
-	})
+	if err = b.members.WriteRoot(ctx, working); err == nil {
+		b.members.Adopt(working)
+	}
+	return err
 }

@@ -11,9 +11,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
-// A rescue can take a name's row back in time, so that it names a group long deleted, or none. It
-// can also lose rows of deletions, but not make one up. So those are what a replica that was away
-// during its database's deletion goes by. number says in which order they came.
+// A replica that was away during its database's deletion is destroyed on the tombstone in one of these
+// rows, and without one it is set aside. number says in which order they came.
 const deletionsSchema = `CREATE TABLE IF NOT EXISTS deletions (
 	id INTEGER PRIMARY KEY, hash INTEGER NOT NULL, tombstone BLOB, number INTEGER NOT NULL,
 	mark TEXT NOT NULL)`
@@ -34,7 +33,8 @@ type Deletion struct {
 	// Tombstone is the configuration by which the group itself committed that. It is nil if the
 	// group had no replica left to do so.
 	Tombstone *membership.Config
-	// Mark is that of the one request which may report that it deleted the database, if any has.
+	// Mark is that of the one request which may report that it deleted the database, if any has, or else
+	// [Rescued].
 	Mark string
 }
 

@@ -6,14 +6,13 @@
 // repeated, and is until it is answered or its context ends.
 //
 // A name's row goes round Creating, Live, Gone. The row is written before any replica is made, and
-// group ids are never reused. But a shard may have been rescued from a replica that lagged, so a row
-// never proves that a replica is garbage. A [Deletion] does.
+// group ids are never reused. So a group that is not listed will not serve again. But only a tombstone
+// in its [Deletion] proves that its replicas are garbage, since a rebuilt shard may have missed it.
 package directory
 
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strings"
 
@@ -49,14 +48,15 @@ var schema = []hrana.Statement{
 	hrana.SQL(`CREATE INDEX IF NOT EXISTS gone ON databases (freed) WHERE state = 0`),
 	hrana.SQL(deletionsSchema),
 	hrana.SQL(`CREATE INDEX IF NOT EXISTS in_order ON deletions (number)`),
+	serialSchema,
+	termsSchema,
 }
 
 // owned is the condition under which a shard answers for a row. Every statement on a table of
 // rows needs it: other rows have moved to an heir.
 const owned = `hash < (SELECT below FROM span)`
 
-// within stands for owned in a statement on all of a shard's rows. A shard that was rescued from
-// before a split has its heir's rows too, and its old span until Init has run.
+// within stands for owned in a statement on all of a shard's rows.
 func within(s topology.Shard) string { return fmt.Sprint("hash < ", s.To) }
 
 // State is where a name is in its life.
@@ -86,8 +86,11 @@ type Entry struct {
 	Schema    Schema
 	// Noted changes whenever Schema is written, so that a note from before then can be told.
 	Noted int64
-	// Rescues is the topology's count when the name was reserved.
+	// Rescues is the topology's count when the group got the name. While that stays the same, the row
+	// has missed no revocation.
 	Rescues int
+	// Serial is for a group that is about to be founded, and is set only by the calls that precede that.
+	Serial uint64
 }
 
 // ID identifies what has the name: a database, or else the vacancy that the last one has left. It
@@ -168,10 +171,9 @@ func (d *Directory) shards() []topology.Shard {
 	return all
 }
 
-// Init makes a new or rescued shard ready for use. It may be repeated.
+// Init makes a new shard ready for use. It may be repeated.
 func (d *Directory) Init(ctx context.Context, s topology.Shard) error {
-	_, err := d.write(ctx, s.System,
-		append(slices.Clip(schema), openSpan(s.To, 0), shrinkSpan(s.To))...)
+	_, err := d.write(ctx, s.System, append(slices.Clip(schema), openSpan(s.To, 0))...)
 	return err
 }
 
@@ -183,7 +185,10 @@ func shrinkSpan(below uint64) hrana.Statement {
 	return hrana.SQL(`UPDATE span SET below = min(below, ?)`, below)
 }
 
-var errMoved = fmt.Errorf("%w: that part of the directory is moving", systemsql.ErrNotApplied)
+var (
+	errMoved    = fmt.Errorf("%w: that part of the directory is moving", systemsql.ErrNotApplied)
+	errNoAnswer = fmt.Errorf("%w: the directory does not answer", systemsql.ErrNotApplied)
+)
 
 // try runs a transaction on a shard once, and checks that the shard answers for the hash last.
 func (d *Directory) try(ctx context.Context, s topology.Shard, last uint64,
@@ -213,15 +218,22 @@ func (d *Directory) OnShardOf(ctx context.Context, name string, stmts ...hrana.S
 // change runs writes on a name's row, and returns the row as they left it.
 func (d *Directory) change(ctx context.Context, name string, writes ...hrana.Statement) (
 	Entry, error) {
-	read := hrana.SQL(`SELECT `+columns+` FROM databases WHERE name = ?`, name)
-	results, err := d.OnShardOf(ctx, name, append(writes, read)...)
+	results, err := d.OnShardOf(ctx, name, append(writes, readRow(name))...)
 	if err != nil {
 		return Entry{}, err
 	}
-	if found := entries(results[len(writes)]); len(found) > 0 {
-		return found[0], nil
+	return entryOf(name, results[len(writes)]), nil
+}
+
+func readRow(name string) hrana.Statement {
+	return hrana.SQL(`SELECT `+columns+` FROM databases WHERE name = ?`, name)
+}
+
+func entryOf(name string, row hrana.Result) Entry {
+	if found := entries(row); len(found) > 0 {
+		return found[0]
 	}
-	return Entry{Name: name}, nil
+	return Entry{Name: name}
 }
 
 // Get returns a name's row. A name that was never used, or not for long, is Gone with Group 0.
@@ -234,7 +246,7 @@ func (d *Directory) Get(ctx context.Context, name string) (Entry, error) {
 // names another group if the name was not free.
 func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owner string) (
 	Entry, error) {
-	return d.change(ctx, name, hrana.SQL(`
+	return d.draw(ctx, name, hrana.SQL(`
 		INSERT INTO databases (name, hash, id, state, nodes, owner, rescues, not_before)
 		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 1, '', ?4, ?5,
 			coalesce((SELECT not_before FROM databases WHERE name = ?1), (SELECT not_before FROM span)))
@@ -247,7 +259,7 @@ func (d *Directory) Reserve(ctx context.Context, name string, group uint64, owne
 
 // Restart passes a reservation from a group whose creation failed to another.
 func (d *Directory) Restart(ctx context.Context, name string, old, group uint64) (Entry, error) {
-	return d.change(ctx, name, hrana.SQL(
+	return d.draw(ctx, name, hrana.SQL(
 		`UPDATE databases SET id = ? WHERE name = ? AND id = ? AND state = 1 AND `+owned,
 		group, name, old))
 }
@@ -269,15 +281,6 @@ func (d *Directory) Revoke(ctx context.Context, name string, group uint64, old, 
 		notBefore, name, group, old))
 }
 
-// Rescuing is Revoke for a group that is about to lose its latest commits. Those may include
-// migrations, so its Schema is forgotten, and so are the notes that are still on their way.
-func (d *Directory) Rescuing(ctx context.Context, name string, group uint64, notBefore int64) (
-	Entry, error) {
-	return d.change(ctx, name, hrana.SQL(`UPDATE databases
-		SET not_before = max(not_before, ?), migrated = 0, refused = 0, refusal = '', noted = noted + 1
-		WHERE name = ? AND id = ? AND state = 2 AND `+owned, notBefore, name, group))
-}
-
 // Abandon frees a name that is still reserved for the group. Anyone may, at any time: the creator
 // finds out when it publishes.
 func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Entry, error) {
@@ -285,28 +288,21 @@ func (d *Directory) Abandon(ctx context.Context, name string, group uint64) (Ent
 		WHERE name = ? AND id = ? AND state = 1 AND `+owned, name, group))
 }
 
-// Relist makes a group Live that a rescued shard has forgotten, unless the name's row is no longer
-// old, or the group turns out to be deleted. Noted starts at random, since its last value is lost.
-func (d *Directory) Relist(ctx context.Context, e, old Entry) (Entry, error) {
-	return d.change(ctx, e.Name, hrana.SQL(`
-		INSERT INTO databases (name, hash, id, state, nodes, nodes_at, owner, not_before, noted)
-		SELECT * FROM (SELECT ?1, ?2 AS hash, ?3, 2, ?4, ?5, '', ?6, ?9)
-		WHERE `+owned+` AND NOT EXISTS (SELECT 1 FROM deletions WHERE id = ?3)
-		ON CONFLICT DO UPDATE SET id = ?3, state = 2, nodes = ?4, nodes_at = ?5, owner = '',
-			not_before = max(not_before, ?6), migrated = 0, refused = 0, refusal = '', rescues = 0,
-			noted = ?9
-		WHERE id = ?7 AND state = ?8`,
-		e.Name, topology.Hash(e.Name), e.Group, strings.Join(e.Nodes, " "), e.NodesAt, e.NotBefore,
-		old.Group, int(old.State), rand.Int64N(1<<62)))
-}
-
 // Free releases the name of a group, and records its [Deletion]. The first caller with a mark leaves
 // it there, and in Owner while the name stays free, so that of several deletions one succeeds.
 func (d *Directory) Free(ctx context.Context, name string, group uint64, tombstone *membership.Config,
 	notBefore int64, mark string) (Entry, error) {
-	return d.end(ctx, name, recordDeletion(name, group, tombstone, mark), hrana.SQL(`UPDATE databases
-		SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?), freed = `+lastFreed+` + 1
-		WHERE name = ? AND id = ? AND owner = '' AND `+owned, mark, notBefore, name, group))
+	return d.end(ctx, name, free(name, group, tombstone, notBefore, mark)...)
+}
+
+func free(name string, group uint64, tombstone *membership.Config, notBefore int64,
+	mark string) []hrana.Statement {
+	return []hrana.Statement{
+		recordDeletion(name, group, tombstone, mark), termsSchema, forgetTerms(group),
+		hrana.SQL(`UPDATE databases
+			SET state = 0, nodes = '', owner = ?, not_before = max(not_before, ?), freed = `+lastFreed+` + 1
+			WHERE name = ? AND id = ? AND owner = '' AND `+owned, mark, notBefore, name, group),
+	}
 }
 
 // write runs idempotent statements on a system database whatever its span.

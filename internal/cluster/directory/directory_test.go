@@ -190,27 +190,6 @@ func TestEndsAreRememberedWithinABound(t *testing.T) {
 	}
 }
 
-func TestRelist(t *testing.T) {
-	n, ctx := start(t), t.Context()
-	relist := func(what string, group uint64, old Entry, want uint64) Entry {
-		t.Helper()
-		e := must(n.Relist(ctx, Entry{Name: "x", Group: group}, old))
-		if e.Group != want {
-			t.Fatalf("%s: %+v", what, e)
-		}
-		return e
-	}
-	first := relist("a forgotten name", 1, Entry{}, 1)
-	relist("a row that has changed", 2, Entry{}, 1)
-	if e := relist("a later database", 2, first, 2); e.State != Live {
-		t.Fatalf("%+v", e)
-	}
-	freed := must(n.Free(ctx, "x", 2, nil, 0, ""))
-	if e := relist("a deleted database", 2, freed, 2); e.State != Gone {
-		t.Fatalf("%+v", e)
-	}
-}
-
 func TestOn(t *testing.T) {
 	n := start(t)
 	n.create("x", 1)
@@ -381,8 +360,10 @@ func TestANoteFromBeforeARescueIsDropped(t *testing.T) {
 		return must(n.Get(ctx, "x")).Schema.Migrated
 	}
 	for range 2 {
-		before := must(n.Get(ctx, "x"))
-		after := must(n.Rescuing(ctx, "x", 1, 0))
+		before := must(n.Draw(ctx, "x"))
+		next := before
+		next.Group++
+		after := must(n.Succeed(ctx, before.Group, next))
 		if note(before) != 0 {
 			t.Fatal("the rescued database counts as migrated")
 		}

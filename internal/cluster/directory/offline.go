@@ -13,7 +13,7 @@ import (
 type Listing struct {
 	// Live has the group of each Live name.
 	Live map[string]uint64
-	// Deleted are the groups that have a [Deletion].
+	// Deleted are the groups that have a [Deletion], but for those that were rescued.
 	Deleted []uint64
 	// Abandoned are groups that lost their name without one, as when a creation fails.
 	Abandoned []uint64
@@ -31,7 +31,7 @@ func ReadListing(shard *sqlite.Conn) (Listing, error) {
 		return l, nil // it was founded, and never put to use
 	}
 	err = errors.Join(err,
-		shard.Query(`SELECT id FROM deletions`, nil, collect(&l.Deleted)),
+		shard.Query(`SELECT id FROM deletions WHERE mark != '`+Rescued+`'`, nil, collect(&l.Deleted)),
 		shard.Query(`SELECT id FROM databases WHERE state = 0 AND id NOT IN (SELECT id FROM deletions)
 			AND `+owned, nil, collect(&l.Abandoned)))
 	return l, err

@@ -20,10 +20,10 @@ func (d *Directory) Sum(ctx context.Context, s topology.Shard, mask int64) (coun
 	return result.Rows[0][0].Int, result.Rows[0][1].Int, nil
 }
 
-// Locations returns the Name, Group and Nodes of every Live database that a shard lists.
+// Locations returns the Name, Group, Nodes and NodesAt of every Live database that a shard lists.
 func (d *Directory) Locations(ctx context.Context, s topology.Shard) (all []Entry, _ error) {
 	for after := ""; ; after = all[len(all)-1].Name {
-		result, err := d.read(ctx, s, hrana.SQL(`SELECT name, id, nodes FROM databases
+		result, err := d.read(ctx, s, hrana.SQL(`SELECT name, id, nodes, nodes_at FROM databases
 			WHERE name > ? AND state = 2 AND `+within(s)+` ORDER BY name LIMIT ?`, after, batch))
 		if err != nil {
 			return nil, err
@@ -31,7 +31,7 @@ func (d *Directory) Locations(ctx context.Context, s topology.Shard) (all []Entr
 		for _, row := range result.Rows {
 			all = append(all, Entry{
 				Name: row[0].Text(), Group: uint64(row[1].Int), State: Live,
-				Nodes: strings.Fields(row[2].Text()),
+				Nodes: strings.Fields(row[2].Text()), NodesAt: uint64(row[3].Int),
 			})
 		}
 		if len(result.Rows) < batch {

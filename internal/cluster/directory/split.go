@@ -29,7 +29,8 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if _, err := d.step(ctx, *s.Heir, schema...); err != nil {
 		return err
 	}
-	span, err := d.step(ctx, s.System, shrinkSpan(s.Cut), hrana.SQL(`SELECT not_before FROM span`))
+	span, err := d.step(ctx, s.System, serialSchema, termsSchema, shrinkSpan(s.Cut),
+		hrana.SQL(`SELECT not_before, `+lastSerial+` FROM span`))
 	if err != nil {
 		return err
 	}
@@ -39,7 +40,11 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if err := d.copyTable(ctx, s, "deletions", "id", 0); err != nil {
 		return err
 	}
-	_, err = d.step(ctx, *s.Heir, openSpan(s.To, span[1].Rows[0][0].Int))
+	if err := d.copyTable(ctx, s, "terms", "key", ""); err != nil {
+		return err
+	}
+	last := span[3].Rows[0]
+	_, err = d.step(ctx, *s.Heir, raiseSerial(uint64(last[1].Int)), openSpan(s.To, last[0].Int))
 	return err
 }
 
@@ -85,8 +90,13 @@ func inserts(table string, rows [][]hrana.Value) []hrana.Statement {
 // Prune drops the rows that s copied to its heir, once the topology names its heir. Skipping it wastes
 // space and nothing else.
 func (d *Directory) Prune(ctx context.Context, s topology.Shard) error {
-	_, err := d.write(ctx, s.System,
-		hrana.SQL(`DELETE FROM databases WHERE hash >= ?`, s.Cut),
-		hrana.SQL(`DELETE FROM deletions WHERE hash >= ?`, s.Cut))
+	_, err := d.write(ctx, s.System, prune(s.Cut)...)
 	return err
+}
+
+func prune(from uint64) (stmts []hrana.Statement) {
+	for _, table := range []string{"databases", "deletions", "terms"} {
+		stmts = append(stmts, hrana.SQL(`DELETE FROM `+table+` WHERE hash >= ?`, from))
+	}
+	return stmts
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
@@ -17,13 +18,17 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// Why the janitor sets a replica aside, as operators read it.
+// Why a replica is set aside, as operators read it.
 const (
+	AsideRescued  = "a rescue has made its database anew, or has begun to"
 	asideDropped  = "a rescue went on without this replica"
 	asideReleased = "the database was deleted while none of its replicas could be found"
 	asideUnlisted = "the directory does not list this database, and has no record of its deletion"
 	asideSystem   = "the topology no longer lists this part of the directory"
 )
+
+// Unwanted reports whether a copy was set aside because its name no longer led to its database.
+func Unwanted(reason string) bool { return reason == asideReleased || reason == asideUnlisted }
 
 // audit is one check of some of this node's replicas. It gathers the evidence, and package proof
 // judges it.
@@ -31,11 +36,12 @@ type audit struct {
 	*Janitor
 	entries   map[string]directory.Entry    // of the names whose shard has answered
 	deletions map[uint64]directory.Deletion // of the groups that those do not list
-	inventory *remote.Inventory             // of those groups and their rivals, if need be
+	inventory *remote.Inventory             // of those groups, if need be
 }
 
 // audit checks replicas. Their statuses were taken before the directory is read, so the directory
-// knows of each, unless it was rescued: a name is reserved before its first replica is made.
+// knows of each that may yet serve: a name is reserved before its first replica is made, and a rescue's
+// successor names the group that it is to replace.
 func (j *Janitor) audit(ctx context.Context, replicas []multiraft.Status, chores map[uint64]chore) {
 	a := &audit{Janitor: j}
 	a.gather(ctx, slices.DeleteFunc(slices.Clone(replicas), func(s multiraft.Status) bool {
@@ -60,15 +66,11 @@ func (j *Janitor) audit(ctx context.Context, replicas []multiraft.Status, chores
 		case proof.SetAside:
 			err = j.Host.SetAside(ctx, s.Group, s.Replica, reason)
 			j.review()
-		case proof.Wait:
-			if reason == asideUnlisted && !s.Unpublished {
-				err = errUnlisted
-			}
 		}
 		if err != nil {
 			troubles[i] = fmt.Errorf("%s: %w", s.Config.Name, err)
 		}
-		if err != nil || verdict == proof.Wait || verdict == proof.Relist {
+		if err != nil || verdict == proof.Wait {
 			j.schedule(s.Group, probation, doubted)
 		}
 	})
@@ -78,9 +80,6 @@ func (j *Janitor) audit(ctx context.Context, replicas []multiraft.Status, chores
 	j.Upkeep.Note("checking replicas against the directory",
 		j.chores.note(chores, replicas, troubles))
 }
-
-var errUnlisted = errors.New("the directory has forgotten it, and cannot list it again until its " +
-	"nodes answer or 'flotilla db rescue --all' is run")
 
 func (a *audit) gather(ctx context.Context, tenants []multiraft.Status) {
 	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
@@ -104,9 +103,7 @@ func (a *audit) gather(ctx context.Context, tenants []multiraft.Status) {
 	var nodes []string
 	for _, s := range suspects {
 		if d, ok := a.deletions[s.Group]; ok && d.Tombstone == nil {
-			e := a.entries[s.Name]
-			q.Groups, nodes = append(q.Groups, s.Group, e.Group), append(nodes, a.Self.Name)
-			nodes = append(nodes, e.Nodes...)
+			q.Groups, nodes = append(q.Groups, s.Group), []string{a.Self.Name}
 		}
 	}
 	a.inventory = a.groups.Inventory(a.members.View(), q)
@@ -136,6 +133,8 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 			a.schedule(s.Group, 0, doubted) // abandoned now, unless it was published first
 		}
 		return proof.Wait, ""
+	case e.State == directory.Live && e.Group == s.Config.Settings.Origin.Group && s.Unpublished:
+		return proof.Wait, "" // a rescue may be about to list it
 	}
 	deletion, ok := a.deletions[s.Group]
 	if !ok {
@@ -152,8 +151,10 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 	}
 	switch {
 	case deletion.Tombstone != nil:
-		a.memory.remember(ctx, s.Group, deletion.Tombstone)
+		a.memory.remember(ctx, s.Group, deletion.Tombstone.Rescue.Count)
 		return proof.ByTombstone(deletion.Tombstone, &s.Config, s.Replica), asideDropped
+	case deletion.Mark == directory.Rescued:
+		return proof.SetAside, asideDropped
 	case deletion.Deleted:
 		return proof.SetAside, asideReleased
 	case s.Config.Deleted && standing.Config == nil:
@@ -161,63 +162,7 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 	case s.Config.Deleted && proof.Rank(standing.Config) > proof.Rank(&s.Config):
 		return proof.SetAside, asideDropped // the group was rescued from before the deletion
 	}
-	verdict := a.Relist(ctx, a.inventory, s.Group, e)
-	switch verdict {
-	case proof.Relist:
-		a.schedule(s.Group, 0, true)
-	case proof.RescueFirst:
-		verdict = proof.Wait
-	}
-	return verdict, asideUnlisted
-}
-
-// Relist judges a group whose name has the row e, which does not list it. If the verdict is Relist,
-// that has been tried. No name leads to a group before that refuses the tokens of later databases.
-func (j *Janitor) Relist(ctx context.Context, inv *remote.Inventory, group uint64,
-	e directory.Entry) proof.Verdict {
-	v, standing := j.members.View(), inv.Standing(group, nil)
-	recalling := slices.ContainsFunc(inv.Copies[group],
-		func(c proof.Copy) bool { return slices.Contains(v.Recalling, c.Node) })
-	var rival *proof.Rival
-	if e.State == directory.Live && e.Group != group {
-		rival = &proof.Rival{
-			Standing: inv.Standing(e.Group, e.Nodes), Inherited: e.Rescues < v.Rescues, Revived: recalling,
-		}
-	}
-	verdict := proof.Unlisted(standing, rival)
-	if verdict == proof.SetAside && rival != nil && rival.HasMajority() {
-		// Its replicas may have a tombstone that they have yet to apply.
-		if _, _, err := j.groups.Confirm(ctx,
-			route.Route{Group: e.Group, Nodes: e.Nodes}); err != nil {
-			return proof.Wait
-		}
-	}
-	if verdict != proof.Relist {
-		return verdict
-	}
-	claim := remote.HintOf(&multiraft.Status{Group: group, Config: *standing.Config})
-	claim.NotBefore = standing.Config.Settings.NotBefore
-	sharesFloor := recalling && e.Group != 0 && claim.NotBefore < v.Floor
-	if e.Group != group && (e.NotBefore > claim.NotBefore || sharesFloor) {
-		// The name has been a later database's, whose tokens this one would take for its own. Or an
-		// earlier one, to which old routes still lead, would take this one's.
-		if !standing.HasMajority() {
-			return proof.RescueFirst
-		}
-		r := route.Route{Group: group, Nodes: claim.Nodes}
-		claim.NotBefore = j.groups.NextEpoch(e.NotBefore)
-		if j.groups.RaiseCutoff(ctx, r, claim.NotBefore) != nil {
-			return proof.Wait
-		}
-		j.Log.Warn("revoking the tokens of a database whose name has since been another's",
-			"database", e.Name)
-	}
-	if now, err := j.directory.Relist(ctx, claim, e); err == nil && now.Group == group {
-		j.Router.Forget(e.Name)
-		j.Log.Warn("listed a database again that a rescued directory had forgotten",
-			"database", e.Name)
-	}
-	return verdict
+	return proof.Unlisted(standing), asideUnlisted
 }
 
 func (a *audit) judgeSystem(ctx context.Context, s *multiraft.Status, doubted bool) (
@@ -227,12 +172,17 @@ func (a *audit) judgeSystem(ctx context.Context, s *multiraft.Status, doubted bo
 	case ok:
 		return a.judgeMember(ctx, s,
 			directory.Entry{Nodes: system.Nodes, NodesAt: system.Index}, doubted)
-	case !v.Stillborn(s.Config.Name):
+	case !v.Stillborn(s.Config.Name) || mayYetSucceed(v, &s.Config.Settings):
 		return proof.Wait, ""
 	case s.Unpublished:
-		return proof.Destroy, "" // it was founded empty, and has never been used
+		return proof.Destroy, "" // it has never been used
 	}
 	return proof.SetAside, asideSystem
+}
+
+// mayYetSucceed reports whether a system group is a rescue's, and a later topology than v may name it.
+func mayYetSucceed(v *members.View, s *multiraft.Settings) bool {
+	return s.Origin.Group != 0 && (v.Version <= s.Serial || v.ByGroup[s.Origin.Group] != nil)
 }
 
 // judgeMember decides whether a group that exists still wants this node's replica.
@@ -250,7 +200,7 @@ func (a *audit) judgeMember(ctx context.Context, s *multiraft.Status, hint direc
 		// The group has gone on without this replica, which may still take itself for the leader.
 		r.Nodes = slices.DeleteFunc(r.Nodes, func(node string) bool { return node == a.Self.Name })
 	}
-	// A rescue or a revocation may have got no further than the directory.
+	// A revocation may have got no further than the directory.
 	if hint.NotBefore > s.Config.Settings.NotBefore &&
 		a.groups.RaiseCutoff(ctx, r, hint.NotBefore) != nil {
 		a.schedule(s.Group, probation, doubted)

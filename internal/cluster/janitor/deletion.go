@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -18,10 +19,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// burial tells a node of a group's tombstone, which the directory has recorded.
+// burial tells a node of a group's deletion, which the directory has recorded.
 type burial struct {
 	Group     uint64
-	Tombstone multiraft.Config
+	Tombstone *multiraft.Config // nil if it had no replica left to commit one
 }
 
 // Bury frees the name of a group that is deleted. With its tombstone, it also destroys its replicas.
@@ -34,7 +35,7 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 		r.Nodes = topology.Union(r.Nodes, hint.Nodes)
 	}
 	var epoch int64       // which the name's next database goes above
-	if tombstone != nil { // a rescued directory may have forgotten a revocation
+	if tombstone != nil { // a rebuilt shard may have missed a revocation
 		epoch = tombstone.Settings.NotBefore
 	}
 	e, err := j.directory.Free(ctx, name, r.Group, tombstone, epoch, mark)
@@ -43,22 +44,26 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	}
 	j.Router.Forget(name)
 	if tombstone != nil {
-		v := j.members.View()
-		cell := topology.Names(v.Cell(v.CellFor(name))) // which remembers it
-		remote.Tell(ctx, j.groups, callBury, burial{r.Group, *tombstone},
-			topology.Union(topology.Union(r.Nodes, tombstone.Nodes()), cell))
+		r.Nodes = topology.Union(r.Nodes, tombstone.Nodes())
 	}
+	v := j.members.View()
+	cell := topology.Names(v.Cell(v.CellFor(name))) // which remembers it
+	remote.Tell(ctx, j.groups, callBury, burial{r.Group, tombstone}, topology.Union(r.Nodes, cell))
 	return e, nil
 }
 
 // buryHere serves a burial.
 func (j *Janitor) buryHere(ctx context.Context, b burial) (rpc.None, error) {
-	j.memory.remember(ctx, b.Group, &b.Tombstone)
+	if b.Tombstone == nil {
+		j.memory.remember(ctx, b.Group, math.MaxUint64) // its name is free, however often it was rescued
+		return rpc.None{}, nil
+	}
+	j.memory.remember(ctx, b.Group, b.Tombstone.Rescue.Count)
 	s, ok := j.Host.Status(b.Group)
 	if !ok {
 		return rpc.None{}, nil
 	}
-	if proof.ByTombstone(&b.Tombstone, &s.Config, s.Replica) != proof.Destroy {
+	if proof.ByTombstone(b.Tombstone, &s.Config, s.Replica) != proof.Destroy {
 		j.Doubt(b.Group)
 		return rpc.None{}, nil
 	}
@@ -76,7 +81,7 @@ func (j *Janitor) Deleted(ctx context.Context, name string, r route.Route, err e
 		if _, err := j.Bury(ctx, name, r, standing.Tombstone(), ""); err != nil {
 			return systemsql.Harmless(err)
 		}
-		return cmp.Or(j.groups.CheckNotForgotten(ctx, name), outcome.NoDatabase(name))
+		return outcome.NoDatabase(name)
 	}
 	if now, err := j.groups.Locate(ctx, name); err != nil || now.Group != r.Group {
 		return cmp.Or(err, outcome.NoDatabase(name)) // its deleter has just finished

@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -38,17 +39,16 @@ type Janitor struct {
 	hints     *hints.Hints
 	review    func() // has the copies that are set aside looked at
 
-	chores    *schedule
-	wake      work.Bell
-	relisting work.Bell
-	memory    memory
+	chores *schedule
+	wake   work.Bell
+	memory memory
 }
 
 // New returns a janitor that begins with a sweep. It calls review when copies may have been set aside.
 func New(m *members.Members, g *remote.Groups, h *hints.Hints, review func()) *Janitor {
 	j := &Janitor{
 		Env: m.Env, members: m, directory: m.Directory(), groups: g, hints: h, review: review,
-		chores: newSchedule(), wake: work.NewBell(), relisting: work.NewBell(),
+		chores: newSchedule(), wake: work.NewBell(),
 	}
 	j.loadMemory()
 	j.SweepSoon()
@@ -59,9 +59,17 @@ func New(m *members.Members, g *remote.Groups, h *hints.Hints, review func()) *J
 		if old != nil {
 			j.forgetReplacedShards(old, v)
 		}
-		j.relisting.Ring()
 	}})
 	return j
+}
+
+// forgetReplacedShards drops the routes that came from shards which have since been rebuilt. Their names
+// may pass to new databases with no tombstone in the old ones, whose nodes may yet return.
+func (j *Janitor) forgetReplacedShards(old, v *members.View) {
+	replaced := func(s topology.Shard) bool { return v.ByGroup[s.Group] == nil }
+	if slices.ContainsFunc(old.Shards, replaced) {
+		j.Router.ForgetWhere(func(name string) bool { return replaced(old.ShardFor(name)) })
+	}
 }
 
 // Serve answers other nodes from now on.
@@ -79,7 +87,6 @@ func (j *Janitor) Serve() {
 // Run does the chores as they fall due, until ctx ends.
 func (j *Janitor) Run(ctx context.Context) {
 	var wg sync.WaitGroup
-	wg.Go(func() { j.finishRelisting(ctx) })
 	wg.Go(func() { j.keepMemory(ctx) })
 	j.tidy(ctx)
 	wg.Wait()

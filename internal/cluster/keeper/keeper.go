@@ -308,7 +308,9 @@ func (r *round) look() {
 	for i := range r.statuses {
 		s := &r.statuses[i]
 		system := r.view.ByGroup[s.Group]
-		if s.Config.Deleted || !r.Minds(s) || system == nil && topology.IsSystem(s.Config.Name) {
+		// A rescue's successor that may never be listed must stay as unused as it is.
+		pending := s.Unpublished && s.Config.Settings.Origin.Group != 0
+		if s.Config.Deleted || pending || !r.Minds(s) || system == nil && topology.IsSystem(s.Config.Name) {
 			continue
 		}
 		g := &placement.Group{

@@ -13,8 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
-// ReadRoot brings the view up to the root's version, and returns that. The view may be ahead of a
-// root that was rescued from a replica that lagged.
+// ReadRoot brings the view up to the root's version, and returns that.
 func (m *Members) ReadRoot(ctx context.Context) (version uint64, err error) {
 	v := m.View()
 	results, err := m.Open(v.Root).Steps(ctx, hrana.SQL(

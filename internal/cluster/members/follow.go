@@ -76,7 +76,7 @@ func (m *Members) Run(ctx context.Context) error {
 			return ErrRemoved
 		}
 		if !slices.Equal(honoured, v.Disowned) {
-			if _, err := m.HonourLosses(ctx, v.Disowned); err != nil {
+			if err := m.HonourLosses(ctx, v.Disowned); err != nil {
 				return err
 			}
 			honoured = v.Disowned
@@ -110,14 +110,14 @@ func (m *Members) write(t *topology.Topology) error {
 // HonourLosses disowns at this node what has been given up. That fails only if the engine is
 // stopping, as it does if its own identity is among them. The engine's reason decides whether the
 // node starts again, so this then waits for the end, and gives none of its own.
-func (m *Members) HonourLosses(ctx context.Context, ids []topology.Identity) (rpc.None, error) {
+func (m *Members) HonourLosses(ctx context.Context, ids []topology.Identity) error {
 	for _, id := range ids {
 		if m.Host.Disown(ctx, id.Node, id.Incarnation) != nil {
 			<-ctx.Done()
-			return rpc.None{}, ctx.Err()
+			return ctx.Err()
 		}
 	}
-	return rpc.None{}, nil
+	return nil
 }
 
 // selfFound edits the topology for a node that was named as lost, and is back under an identity
@@ -205,31 +205,4 @@ func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
 		return rpc.None{}, fmt.Errorf("%s cannot fetch the topology from %s", m.Self.Name, o.Node)
 	}
 	return rpc.None{}, nil
-}
-
-// Distrust returns nil once some nodes all have a [topology.Topology.Distrust] on their disks. It needs
-// no root.
-func (m *Members) Distrust(ctx context.Context, nodes []string, floor int64) error {
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	return work.Parallel(nodes, 64, func(_ int, node string) error {
-		if _, err := callDistrust.Call(ctx, m.Peers, node, floor); err != nil {
-			return fmt.Errorf("%s: %v", node, err)
-		}
-		return nil
-	})
-}
-
-func (m *Members) distrust(_ context.Context, floor int64) (rpc.None, error) {
-	m.mu.Lock()
-	m.floor = max(m.floor, floor)
-	v := m.View()
-	if v != nil && !v.Removed() {
-		m.install(v.Topology)
-	}
-	m.mu.Unlock()
-	if v == nil {
-		return rpc.None{}, nil // if it restarts before it has joined, it gets the floor from a member
-	}
-	return rpc.None{}, m.save()
 }

@@ -20,16 +20,12 @@ const (
 	// Wait means that there is no telling yet.
 	Wait Verdict = iota
 	Keep
-	// Relist gives the replica's group its name back in the directory.
-	Relist
-	// RescueFirst is Relist for a group that must revoke its tokens before, and has no majority to.
-	RescueFirst
 	SetAside
 	Destroy
 )
 
 func (v Verdict) String() string {
-	return [...]string{"wait", "keep", "relist", "rescue first", "set aside", "destroy"}[v]
+	return [...]string{"wait", "keep", "set aside", "destroy"}[v]
 }
 
 // ByConfig judges a node's replica by a configuration that its group has committed, given its own.
@@ -61,61 +57,29 @@ func Supersedes(c *multiraft.Config, replica uint64) bool {
 	return c.Replaced(replica) || c.Deleted && c.Member(replica) != nil
 }
 
-// Rank orders the configurations of a group. Their indexes alone do not, since a rescue goes back
-// to the log of a replica that lagged.
-func Rank(c *multiraft.Config) uint64 { return rescues(c)<<40 | c.Index }
+// Rank orders the configurations of a group. Their indexes alone do not in one that an earlier release
+// rescued in place, which went back to the log of a replica that lagged.
+func Rank(c *multiraft.Config) uint64 { return rescues(c)<<indexBits | c.Index }
+
+const indexBits = 40
+
+// Outlived reports whether a group has been rescued in place from before a deletion, given a Rank of its
+// own and the count of rescues that the deletion knew. It has then been in use since.
+func Outlived(rank, rescues uint64) bool { return rank>>indexBits > rescues }
 
 func rescues(c *multiraft.Config) uint64 { return c.Rescue.Count }
 
-// Rival is the group to which the directory gives a name that another group also has.
-type Rival struct {
-	Standing
-	// Inherited says that it was listed before the directory's last rescue, so that the directory
-	// may have forgotten its deletion.
-	Inherited bool
-	// Revived says that a wait has just been ended, which may also have given it its majority back.
-	Revived bool
-}
-
-// yields reports whether the rival, for all its majority, was deleted before another got the name.
-func (r *Rival) yields(to *multiraft.Config) bool {
-	return r.Inherited && r.Revived && r.HasMajority() && later(to, r.Config)
-}
-
 // Unlisted judges the replicas of a group that the directory neither lists, nor is still creating,
-// nor knows to be deleted. Either its creation failed, or a rescued shard has forgotten it. The
-// rival is nil if the name is free.
-func Unlisted(s Standing, rival *Rival) Verdict {
+// nor knows to be deleted. It will not serve again, so what remains is whether it ever has.
+func Unlisted(s Standing) Verdict {
 	switch {
 	case s.Config == nil || s.Config.Deleted:
 		return Wait
 	case !s.published && s.majority(s.untold):
 		// A creation succeeds only once a majority has been told, and any use tells a replica too.
 		return Destroy
-	case s.majority(s.disclaimed):
-		return SetAside // it has moved or was deleted, or the others have set theirs aside
-	case !s.published && len(s.Silent) == 0:
-		return SetAside
-	case !s.published:
+	case !s.published && len(s.Silent) > 0 && !s.majority(s.disclaimed):
 		return Wait
-	case rival != nil && rival.HasMajority() && !rival.yields(s.Config):
-		return SetAside // clients have been using the other one
-	case !s.HasMajority() && len(s.Silent) > 0:
-		return Wait
-	case rival == nil || rival.yields(s.Config):
-		return Relist
-	case rival.Inherited && rival.finished() && (s.HasMajority() || rival.Config == nil):
-		return Relist
-	case s.HasMajority() || rival.Config == nil:
-		return Wait
-	case rival.Inherited && rival.finished() && later(s.Config, rival.Config):
-		return Relist
-	case len(rival.Copies) > 0 && later(rival.Config, s.Config):
-		return SetAside // or it would stand in the way of the later one's rescue
 	}
-	return Wait
+	return SetAside
 }
-
-// later reports whether one database was given a name after another. Each starts with a cut-off
-// above any that the name has had.
-func later(a, b *multiraft.Config) bool { return a.Settings.NotBefore > b.Settings.NotBefore }

@@ -127,64 +127,13 @@ func standing(states string) Standing {
 }
 
 func TestUnlisted(t *testing.T) {
-	for _, c := range []struct {
-		group, rival string
-		inherited    bool
-		want         Verdict
-	}{
-		{group: "UUU", want: Destroy},
-		{group: "UU?", want: Destroy},
-		{group: "U--", want: Destroy},
-		{group: "UUR", want: Relist},
-		{group: "U??", want: Wait},
-		{group: "UWW", want: SetAside},
-		{group: "ULL", want: SetAside},
-		{group: "UAA", want: SetAside},
-		{group: "RRR", want: Relist},
-		{group: "RR?", want: Relist},
-		{group: "RWL", want: Relist},
-		{group: "R??", want: Wait},
-		{group: "R--", want: SetAside},
-		{"RRR", "---", true, Relist},
-		{"RRR", "R--", true, Relist},
-		{"RRR", "RLL", true, Relist},
-		{"RRR", "LLL", true, Relist},
-		{"RRR", "R??", true, Wait},
-		{"RRR", "-??", true, Wait},
-		{"RRR", "RR?", true, SetAside},
-		{"RRR", "RLL", false, Wait},
-		{"RLL", "LLL", true, Relist},
-		{"RLL", "RLL", true, Wait},
+	for states, want := range map[string]Verdict{
+		"UUU": Destroy, "UU?": Destroy, "U--": Destroy, "U??": Wait, "UWW": SetAside, "ULL": SetAside,
+		"UAA": SetAside, "UUR": SetAside, "RRR": SetAside, "RR?": SetAside, "RWL": SetAside,
+		"R??": SetAside, "R--": SetAside,
 	} {
-		var rival *Rival
-		if c.rival != "" {
-			rival = &Rival{Standing: standing(c.rival), Inherited: c.inherited}
-		}
-		if got := Unlisted(standing(c.group), rival); got != c.want {
-			t.Errorf("%+v: %v", c, got)
-		}
-	}
-}
-
-func TestOnlyARevivedMajorityYieldsAndOnlyToALaterDatabase(t *testing.T) {
-	for _, c := range []struct {
-		group                     string
-		later, inherited, revived bool
-		want                      Verdict
-	}{
-		{"RRL", true, true, true, Relist},
-		{"RLL", true, true, true, Relist},
-		{"R??", true, true, true, Wait},
-		{"RRL", false, true, true, SetAside},
-		{"RRL", true, false, true, SetAside},
-		{"RRL", true, true, false, SetAside},
-	} {
-		s := standing(c.group)
-		if c.later {
-			s.Config.Settings.NotBefore++
-		}
-		if got := Unlisted(s, &Rival{standing("RRL"), c.inherited, c.revived}); got != c.want {
-			t.Errorf("%+v: %v", c, got)
+		if got := Unlisted(standing(states)); got != want {
+			t.Errorf("%s: %v, want %v", states, got, want)
 		}
 	}
 }
@@ -207,17 +156,15 @@ func count(states, letters string) (n int) {
 
 func TestOnlyAnUntoldMajorityDestroysAnUnlistedGroup(t *testing.T) {
 	everyStanding(func(states string, s Standing) {
-		for _, rival := range []*Rival{nil, {standing("RRR"), true, true}, {standing("---"), false, false}} {
-			if Unlisted(s, rival) == Destroy && (count(states, "U-") < 2 || count(states, "RD") > 0) {
-				t.Errorf("%s is destroyed", states)
-			}
+		if Unlisted(s) == Destroy && (count(states, "U-") < 2 || count(states, "RD") > 0) {
+			t.Errorf("%s is destroyed", states)
 		}
 	})
 }
 
 func TestNothingIsRescuedBesideAMajorityOrASilentNode(t *testing.T) {
 	everyStanding(func(states string, s Standing) {
-		want := count(states, "RUD") == 1 && count(states, "D?") == 0
+		want := count(states, "RUD") <= 1 && count(states, "?") == 0 && count(states, "RUA") > 0
 		if got := s.Prospect() == Rescuable; got != want {
 			t.Errorf("%s is rescuable: %v", states, got)
 		}
@@ -227,7 +174,7 @@ func TestNothingIsRescuedBesideAMajorityOrASilentNode(t *testing.T) {
 func TestProspect(t *testing.T) {
 	for states, want := range map[string]Prospect{
 		"RR?": Unneeded, "RDD": Impaired, "RW?": Unproven, "LL?": Unproven, "DLL": NoCopy,
-		"AWL": NoCopy, "RWL": Rescuable, "RRLLL": Rescuable, "RRWW?": Unproven, "RRR??": Unneeded,
+		"-WL": NoCopy, "AWL": Rescuable, "RWL": Rescuable, "RRLLL": Rescuable, "RRWW?": Unproven, "RRR??": Unneeded,
 	} {
 		if s := standing(states); s.Prospect() != want {
 			t.Errorf("%s: %v, want %v", states, s.Prospect(), want)
@@ -242,14 +189,14 @@ func TestAStaleCopyDoesNotHideWhereTheGroupHasMoved(t *testing.T) {
 	}
 }
 
-func TestTheBestCopyComesFirst(t *testing.T) {
+func TestTheFurthestCopyHasTheLatestTerm(t *testing.T) {
 	inv := inventory("RRDWL")
 	for i, last := range [][2]uint64{{1, 9}, {2, 5}, {3, 9}} {
 		inv.Copies[1][i].LastTerm, inv.Copies[1][i].LastIndex = last[0], last[1]
 	}
 	s := inv.Standing(1, nil)
 	missing := []topology.Identity{{Node: "d", Incarnation: 7}, {Node: "e", Incarnation: 7}}
-	if len(s.Copies) != 2 || s.Copies[0].Node != "b" || !slices.Equal(s.Missing, missing) {
+	if len(s.Copies) != 2 || slices.MaxFunc(s.Copies, Further).Node != "b" || !slices.Equal(s.Missing, missing) {
 		t.Errorf("%+v", s)
 	}
 }

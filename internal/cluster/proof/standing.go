@@ -33,6 +33,13 @@ type Copy struct {
 	multiraft.Status
 }
 
+// Further orders the copies of a group as Raft does for an election, so that the furthest has every
+// committed entry that any has.
+func Further(a, b Copy) int {
+	return cmp.Or(cmp.Compare(rescues(&a.Config), rescues(&b.Config)),
+		cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+}
+
 // Inventory is what nodes have said of some groups.
 type Inventory struct {
 	Nodes    map[string]Node     // one that is missing is Silent
@@ -64,13 +71,13 @@ func (inv *Inventory) Silent(nodes []string) []string {
 type Standing struct {
 	// Config is the newest that any copy has; nil if there is no copy.
 	Config *multiraft.Config
-	// Copies are in the order in which a rescue should prefer them. The damaged are left out.
+	// Copies leaves the damaged out.
 	Copies []Copy
 	// Silent names the nodes that may have a voter, and neither answer nor are lost.
 	Silent []string
 	// Missing are the members whose identity is not answering. Should their disks return, they
-	// would vote. Answering are the identities of the group's nodes that do answer.
-	Missing, Answering []topology.Identity
+	// would vote.
+	Missing []topology.Identity
 	// SetAside names the nodes that have set a copy aside.
 	SetAside []string
 
@@ -100,11 +107,6 @@ func (inv *Inventory) Standing(group uint64, hinted []string) Standing {
 			s.Copies = append(s.Copies, c)
 		}
 	}
-	slices.SortFunc(s.Copies, func(a, b Copy) int {
-		return cmp.Or(cmp.Compare(rescues(&b.Config), rescues(&a.Config)),
-			cmp.Compare(b.LastTerm, a.LastTerm), cmp.Compare(b.LastIndex, a.LastIndex),
-			cmp.Compare(a.Node, b.Node))
-	})
 	if s.Config != nil {
 		for _, m := range s.Config.Members {
 			s.count(m, inv.Nodes[m.Node], copies)
@@ -112,15 +114,7 @@ func (inv *Inventory) Standing(group uint64, hinted []string) Standing {
 	}
 	slices.Sort(s.nodes)
 	s.nodes = slices.Compact(s.nodes)
-	for _, node := range s.nodes {
-		switch n := inv.Nodes[node]; n.Presence {
-		case Silent:
-			s.Silent = append(s.Silent, node)
-		case Answering:
-			s.Answering = append(s.Answering,
-				topology.Identity{Node: node, Incarnation: n.Incarnation})
-		}
-	}
+	s.Silent = inv.Silent(s.nodes)
 	return s
 }
 
@@ -161,6 +155,13 @@ func (s *Standing) majority(voters int) bool { return 2*voters > s.voters }
 // HasMajority reports whether a majority of the voters' replicas are on nodes that answer.
 func (s *Standing) HasMajority() bool { return s.majority(s.present) }
 
+// HasMajorityWithout is HasMajority if the replicas on some nodes do not count.
+func (s *Standing) HasMajorityWithout(nodes []string) bool {
+	return s.majority(len(slices.DeleteFunc(slices.Clone(s.logs), func(c Copy) bool {
+		return slices.Contains(nodes, c.Node)
+	})))
+}
+
 // Serviceable reports whether the group has a majority, and a sound replica among them.
 func (s *Standing) Serviceable() bool { return s.HasMajority() && s.sound > 0 }
 
@@ -197,14 +198,6 @@ func (s *Standing) Tombstone() *multiraft.Config {
 	return nil
 }
 
-// finished reports whether the group cannot have a majority again, whichever nodes return.
-func (s *Standing) finished() bool {
-	if s.Config == nil {
-		return 2*len(s.Silent) <= len(s.nodes)
-	}
-	return !s.majority(s.present + s.silent)
-}
-
 // Prospect says whether a group may be rescued.
 type Prospect int
 
@@ -216,7 +209,7 @@ const (
 	Impaired
 	// Unproven is one that may have a majority, or a better copy, on the Silent nodes.
 	Unproven
-	// NoCopy is one that has nothing to be rescued from.
+	// NoCopy is one that has nothing to be rescued from, in service or set aside.
 	NoCopy
 	Rescuable
 )
@@ -237,7 +230,7 @@ func (s *Standing) ProspectWithoutMajority() Prospect {
 	switch {
 	case len(s.Silent) > 0:
 		return Unproven
-	case len(s.Copies) == 0:
+	case len(s.Copies) == 0 && len(s.SetAside) == 0:
 		return NoCopy
 	}
 	return Rescuable

@@ -2,15 +2,19 @@ package remote
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"os"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
 )
 
 // NewID draws a group id. Among a million databases, two share one with a chance of 1 in 10⁷;
@@ -76,6 +80,27 @@ func (g *Groups) Found(ctx context.Context, f Founding, sites []Site, file *os.F
 		return err
 	}
 	return found(f.Config.Members[0], f)
+}
+
+// Publish tells a new group's nodes that the directory lists it, and returns nil once that is sure to
+// last. Janitors destroy an unlisted group of which a majority was never told, and a shard that is
+// rebuilt takes in only those that have been.
+func (g *Groups) Publish(ctx context.Context, name string, r route.Route) error {
+	err := systemsql.Retry(ctx, func() error {
+		if told := Tell(ctx, g, CallPublish, r.Group, r.Nodes); 2*told <= len(r.Nodes) {
+			return fmt.Errorf("%w: %q is listed, but its nodes do not answer", outcome.ErrUnknown, name)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	// The shard may have been rebuilt just before they heard.
+	if now, err := g.Locate(ctx, name); err != nil || now.Group != r.Group {
+		return fmt.Errorf("%w: %q was listed, but the directory does not confirm it", outcome.ErrUnknown, name)
+	}
+	g.Router.Learn(name, r, r.Nodes[0])
+	return nil
 }
 
 // sizedReader lets the engine refuse a file before it has taken any space.

@@ -1,7 +1,6 @@
 package remote
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,14 +39,12 @@ func (g *Groups) Entry(ctx context.Context, name string) (directory.Entry, error
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
-	before := g.members.View() // the database may be listed again just after its row is read
 	e, err := g.directory.Get(ctx, name)
 	if err != nil {
 		return directory.Entry{}, err
 	}
 	if e.State != directory.Live {
-		return directory.Entry{},
-			cmp.Or(g.CheckNotForgotten(ctx, name, before.Relisting...), outcome.NoDatabase(name))
+		return directory.Entry{}, outcome.NoDatabase(name)
 	}
 	v := g.members.View()
 	if slices.ContainsFunc(e.Nodes, func(n string) bool { return v.Node(n) == nil }) {

@@ -76,7 +76,7 @@ func (g *Groups) Serve(born func(group uint64)) {
 	callHoldings.Handle(g.Peers, func(ctx context.Context, q Selection) (holdings, error) {
 		a, err := holdingsOf(ctx, g.Host, q)
 		if v := g.members.View(); v != nil {
-			a.Version, a.Cutoff = v.Version, max(a.Cutoff, v.Floor)
+			a.Version = v.Version
 		}
 		return a, err
 	})

@@ -4,28 +4,29 @@ package rescue
 
 import (
 	"context"
-	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
-	"github.com/flotilla-db/flotilla/internal/cluster/hints"
 	"github.com/flotilla-db/flotilla/internal/cluster/janitor"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
-	"github.com/flotilla-db/flotilla/internal/cluster/proof"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/status"
 	"github.com/flotilla-db/flotilla/internal/cluster/survey"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 const (
-	callDisown  rpc.Method[[]topology.Identity, rpc.None] = "disown"
-	callAgree   rpc.Method[choice, string]                = "agree"
-	callRescue  rpc.Method[takeover, rpc.None]            = "rescue"
-	callAwaited rpc.Method[uint64, bool]                  = "awaited"
-	callConfirm rpc.Method[rpc.None, rpc.None]            = "confirm-disk"
+	callFence   rpc.Method[[]topology.Identity, []multiraft.Refusal] = "fence"
+	callConfirm rpc.Method[rpc.None, rpc.None]                       = "confirm-disk"
+	callRetire  rpc.Method[uint64, rpc.None]                         = "retire"
+	callGather  rpc.Method[gathering, []source]                      = "gather"
+	callFound   rpc.Method[founding, successor]                      = "found-successor"
+	callRoot    rpc.Method[rootChange, rpc.None]                     = "change-root"
+	callDiscard rpc.Method[successor, rpc.None]                      = "discard-source"
 )
 
 // Parts are the others that an Operator works through.
@@ -33,7 +34,7 @@ type Parts struct {
 	Members *members.Members
 	Groups  *remote.Groups
 	Survey  *survey.Survey
-	Hints   *hints.Hints
+	Shelf   Shelf
 	Janitor *janitor.Janitor
 	Status  *status.Status
 }
@@ -45,34 +46,32 @@ type Operator struct {
 	directory *directory.Directory
 	groups    *remote.Groups
 	survey    *survey.Survey
-	hints     *hints.Hints
+	shelf     Shelf
 	janitor   *janitor.Janitor
 	status    *status.Status
 
-	arbiter proof.Arbiter
-	awaited sync.Map // the IDs of the takeovers that this node is waiting for
+	rebuilds work.Slots
+	recorded [4096]atomic.Pointer[groupTerm] // the last that RecordTerms has, by group
 }
 
 // New returns a node's part in rescues and removals.
 func New(p Parts) *Operator {
 	return &Operator{
 		Env: p.Members.Env, members: p.Members, directory: p.Members.Directory(), groups: p.Groups,
-		survey: p.Survey, hints: p.Hints, janitor: p.Janitor, status: p.Status,
+		survey: p.Survey, shelf: p.Shelf, janitor: p.Janitor, status: p.Status,
+		rebuilds: make(work.Slots, sourcesAtOnce),
 	}
 }
 
 // Serve answers other nodes from now on.
 func (op *Operator) Serve() {
-	callDisown.Handle(op.Peers, op.members.HonourLosses)
-	callRescue.Handle(op.Peers, op.rescueHere)
-	callAwaited.Handle(op.Peers, func(_ context.Context, id uint64) (bool, error) {
-		_, ok := op.awaited.Load(id)
-		return ok, nil
-	})
+	callFence.Handle(op.Peers, op.fenceHere)
+	callRetire.Handle(op.Peers, op.retireHere)
+	callGather.Handle(op.Peers, op.gatherHere)
+	callFound.Handle(op.Peers, op.foundHere)
+	callRoot.Handle(op.Peers, op.changeRootHere)
+	callDiscard.Handle(op.Peers, op.discardHere)
 	callConfirm.Handle(op.Peers, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
 		return rpc.None{}, op.Host.ConfirmDisk(ctx)
-	})
-	callAgree.Handle(op.Peers, func(_ context.Context, q choice) (string, error) {
-		return op.arbiter.Choose(time.Now(), q.Group, q.Survivor), nil
 	})
 }

@@ -174,34 +174,49 @@ func (sa *Copies) checkNotLast(ctx context.Context, a multiraft.SetAsideCopy) er
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience/2)
 	defer cancel()
-	var nodes []string
-	if system, ok := sa.members.View().ByGroup[a.Group]; ok {
-		nodes = system.Nodes
-	} else if topology.IsSystem(a.Name) {
-		return nil // a part of the directory that has been replaced
-	} else if topology.ValidName(a.Name) {
-		e, err := sa.directory.Get(ctx, a.Name)
-		if err != nil {
-			return err
-		}
-		own := []directory.Entry{{Name: a.Name, Group: a.Group}}
-		if e.Group == a.Group && e.State == directory.Live {
-			nodes = e.Nodes
-		} else if sa.directory.Deletions(ctx, own)[a.Group].Deleted {
-			return nil
-		}
+	r, err := sa.inPlaceOf(ctx, a)
+	if err != nil || r == nil {
+		return err
 	}
-	inv := sa.groups.Inventory(sa.members.View(), remote.Selection{Groups: []uint64{a.Group}})
-	inv.Follow(ctx, nodes)
-	if s := inv.Standing(a.Group, nodes); !s.Serviceable() || sa.groups.Stuck(ctx, a.Group, &s) {
+	inv := sa.groups.Inventory(sa.members.View(), remote.Selection{Groups: []uint64{r.Group}})
+	inv.Follow(ctx, r.Nodes)
+	if s := inv.Standing(r.Group, r.Nodes); !s.Serviceable() || sa.groups.Stuck(ctx, r.Group, &s) {
 		return fmt.Errorf("%w: its database is neither in service nor deleted, so this may be the "+
 			"last copy", outcome.ErrRefused)
 	}
-	if len(inv.Lagging(ctx, []uint64{a.Group}, min(2, len(sa.members.View().Nodes)))) > 0 {
+	if len(inv.Lagging(ctx, []uint64{r.Group}, min(2, len(sa.members.View().Nodes)))) > 0 {
 		return fmt.Errorf("%w: only one replica in service has its database's last writes, so this "+
 			"may be the last copy that is sound; try again later", outcome.ErrRefused)
 	}
 	return nil
+}
+
+// inPlaceOf returns the group that must have a copy's writes: its own, or the one that a rescue has put in
+// the place of that. It is nil if the database is no more.
+func (sa *Copies) inPlaceOf(ctx context.Context, a multiraft.SetAsideCopy) (*route.Route, error) {
+	v, own := sa.members.View(), &route.Route{Group: a.Group}
+	switch system := v.ByGroup[a.Group]; {
+	case system != nil:
+		return &route.Route{Group: a.Group, Nodes: system.Nodes}, nil
+	case a.Name == topology.RootName:
+		return &route.Route{Group: v.Root.Group, Nodes: v.Root.Nodes}, nil
+	case topology.IsSystem(a.Name):
+		return nil, nil // a part of the directory that has been replaced
+	case !topology.ValidName(a.Name):
+		return own, nil
+	}
+	e, err := sa.directory.Get(ctx, a.Name)
+	if err != nil {
+		return nil, err
+	}
+	end := sa.directory.Deletions(ctx, []directory.Entry{{Name: a.Name, Group: a.Group}})[a.Group]
+	switch {
+	case e.State == directory.Live && (e.Group == a.Group || end.Mark == directory.Rescued):
+		return &route.Route{Group: e.Group, Nodes: e.Nodes}, nil
+	case end.Deleted:
+		return nil, nil
+	}
+	return own, nil
 }
 
 // review purges the set-aside copies that their groups turn out to have replaced or deleted.

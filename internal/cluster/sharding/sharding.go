@@ -190,6 +190,10 @@ func (b *Balancer) finishSplits(ctx context.Context) error {
 			}
 			ctx, cancel := context.WithTimeout(ctx, directory.StepPatience)
 			defer cancel()
+			// Nodes that outlived the root without this version would begin the split again, from no rows.
+			if err := b.members.Spread(ctx, slices.DeleteFunc(slices.Clone(s.Nodes), b.Down)); err != nil {
+				return err
+			}
 			return b.directory.Prune(ctx, s)
 		})
 }

@@ -33,12 +33,7 @@ func (w *world) forgetAcme(meanwhile func()) (_ *process, rescue func()) {
 	p := w.running(left[0])
 	p.router.ForgetWhere(func(string) bool { return true })
 	time.Sleep(5 * time.Second)
-	return p, func() {
-		page, err := p.node.RescueAll(p.ctx, "", lost) // the first page has the system's databases
-		if err != nil || page.Next == "" {
-			w.t.Fatalf("%+v: %v", page, err)
-		}
-	}
+	return p, func() { w.rescueDirectory(left[0], lost) }
 }
 
 func TestNoListLeavesOutAForgottenDatabase(t *testing.T) {
@@ -151,7 +146,7 @@ func TestARemovalThatHasGivenNodesUpIsNotSaidToBeUnapplied(t *testing.T) {
 		w.kill(gone)
 		time.Sleep(5 * time.Second)
 		w.locked(func() { // the root loses its majority between the two changes
-			w.detains = func(path string) bool { return strings.HasSuffix(path, "/disown") }
+			w.detains = func(path string) bool { return strings.HasSuffix(path, "/fence") }
 		})
 		removed := background(func() error {
 			return p.node.Remove(p.ctx, gone.name, []string{gone.name})
@@ -206,10 +201,7 @@ func (w *world) loseNamesakes(keepCopy bool, before func(*process)) *namesakes {
 
 // rescueDirectory does so, and has it repaired, while the janitor of the live one gets nowhere.
 func (n *namesakes) rescueDirectory() *process {
-	p := n.running(n.stale)
-	if page, err := p.node.RescueAll(p.ctx, "", n.lost); err != nil || page.Next == "" {
-		n.t.Fatalf("%+v: %v", page, err)
-	}
+	p := n.world.rescueDirectory(n.stale, n.lost)
 	n.locked(func() {
 		n.detains = func(path string) bool { return strings.HasSuffix(path, "/holdings") }
 	})
@@ -222,10 +214,10 @@ func (n *namesakes) rescueDirectory() *process {
 
 func (n *namesakes) requireLive() {
 	n.locked(func() { n.loses = nil })
-	n.eventually("everything is rescued", func() error { return n.rescueAll(n.lost, n.stale) })
+	n.eventually("everything is rescued", func() error { return n.rescueAll(n.lost) })
 	time.Sleep(time.Minute)
 	p := n.running(n.stale)
-	if r, err := p.node.Lookup(p.ctx, "acme"); r.Group != n.live {
+	if r, err := p.node.Lookup(p.ctx, "acme"); n.config(r.Group).Settings.Origin.Group != n.live {
 		n.t.Errorf("the name leads to %+v: %v", r, err)
 	}
 }

@@ -76,27 +76,20 @@ func (c *client) create(p *process) {
 }
 
 func (c *client) delete(p *process) {
-	c.w.locked(func() {
-		for id, g := range c.w.groups {
-			if g.config.Name == c.name && !slices.Contains(c.w.condemned, id) {
-				c.w.condemned = append(c.w.condemned, id)
-			}
-		}
-	})
 	err := p.node.Delete(p.ctx, cluster.Ref{Name: c.name})
 	if !errors.Is(err, cluster.ErrNotApplied) {
 		c.exists, c.gone = false, err == nil || errors.Is(err, cluster.ErrNotFound) && !c.exists
 	}
 }
 
-// lost reports whether every replica of the database was on a disk that has been given up, or an
-// operator has chosen another database for its name.
+// lost reports whether every copy of the database was on a disk that has been given up.
 func (c *client) lost() (lost bool) {
 	c.w.locked(func() {
-		lost = c.w.disputed[c.name] || !slices.ContainsFunc(c.w.machines, func(m *machine) bool {
-			return !m.retired && (m.replicas[c.group] != nil ||
+		group := c.w.latest(c.group).id
+		lost = !slices.ContainsFunc(c.w.machines, func(m *machine) bool {
+			return !m.retired && (m.replicas[group] != nil ||
 				slices.ContainsFunc(m.aside, func(a asideCopy) bool {
-					return a.Group == c.group && a.Reason != retirement
+					return a.Group == group && a.Reason != retirement
 				}))
 		})
 	})
@@ -108,17 +101,17 @@ func (c *client) check() error {
 		return nil
 	}
 	p := c.w.any()
-	if r, err := p.node.Lookup(p.ctx, c.name); err != nil || r.Group != c.group {
-		return fmt.Errorf("%s was group %d, and is %+v: %v", c.name, c.group, r, err)
+	g := read(p, func() *group { return c.w.latest(c.group) })
+	if r, err := p.node.Lookup(p.ctx, c.name); err != nil || r.Group != g.id {
+		return fmt.Errorf("%s was group %d, and is %+v: %v", c.name, g.id, r, err)
 	}
 	if status := p.write(c.name); status != database.OK {
 		return fmt.Errorf("a write to %s through %s: %v", c.name, p.name, status)
 	}
 	return read(p, func() error {
-		g := c.w.groups[c.group]
 		writes := slices.DeleteFunc(slices.Clone(g.log),
 			func(entry []byte) bool { return entry == nil })
-		if g.config.Rescue.Count == 0 && len(writes) <= c.writes {
+		if g.id == c.group && len(writes) <= c.writes {
 			return fmt.Errorf("%s has %d writes of %d", c.name, len(writes)-1, c.writes)
 		}
 		return nil
@@ -248,16 +241,6 @@ func (w *world) remove(m *machine, drain bool) {
 	})
 }
 
-// chooseListed does what a rescue tells an operator to when it cannot choose between two databases.
-func (w *world) chooseListed(p *process, name string, lost []string) {
-	w.locked(func() { w.disputed[name] = true })
-	for _, m := range w.machines {
-		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, m.name, lost); err == nil {
-			return
-		}
-	}
-}
-
 // lose has an operator give up some nodes, and rescue everything with the help of one that has been
 // away for a while. The lost ones then turn up after all.
 func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
@@ -273,8 +256,7 @@ func (w *world) lose(stale *machine, lost []*machine, away time.Duration) {
 		names = append(names, m.name)
 	}
 	hadRoot := w.rootSurvives() // a rescue that itself loses the root is no excuse
-	w.eventually("everything is rescued", func() error { return w.rescueAll(names, stale) })
-	w.seed = nil
+	w.eventually("everything is rescued", func() error { return w.rescueAll(names) })
 	if len(w.machines)-len(lost) >= 3 && away < deadAfter/8 && (hadRoot || w.rootSurvives()) {
 		w.eventually("what was rescued is copied without the lost nodes", w.replicated)
 	}
@@ -304,23 +286,18 @@ func (w *world) replicated() error {
 	return nil
 }
 
-// rescueAll is 'flotilla db rescue --all', and what its errors tell an operator to do.
-func (w *world) rescueAll(lost []string, alive *machine) error {
-	p := w.any()
+// rescueAll is 'flotilla db rescue --all'. It fails unless all that is left is what has no copy.
+func (w *world) rescueAll(lost []string) error { return w.rescueAllVia(w.any(), lost) }
+
+func (w *world) rescueAllVia(p *process, lost []string) error {
 	for after := ""; ; {
 		page, err := p.node.RescueAll(p.ctx, after, lost)
 		if err != nil {
 			return err
 		}
 		for _, o := range page.Databases {
-			if strings.Contains(o.Error, "two databases have had the name") {
-				w.chooseListed(p, o.Name, lost)
-			}
-			if strings.Contains(o.Error, "a new database needs 3 nodes") && w.seed == nil {
-				w.seed = alive
-				w.add(3) // an empty shard needs somewhere to start
-			}
-			if o.Error != "" && !strings.Contains(o.Error, "no node has a sound replica") {
+			if o.Error != "" && !strings.Contains(o.Error, "no node has a sound replica") &&
+				!strings.Contains(o.Error, "started empty") {
 				return fmt.Errorf("%s: %s", o.Name, o.Error)
 			}
 		}
@@ -331,32 +308,10 @@ func (w *world) rescueAll(lost []string, alive *machine) error {
 	}
 }
 
-// rest waits for the cluster to come to rest. A rescued directory that has forgotten a deletion may
-// list that database again at any time, without a majority, and then it takes another rescue.
+// rest waits for the cluster to come to rest.
 func (w *world) rest() {
 	w.t.Helper()
-	began := time.Now()
-	w.eventually("the cluster comes to rest", func() error {
-		if time.Since(began) > 3*time.Minute && w.topology().Rescues > 0 && w.deletedOneLacksMajority() {
-			began = time.Now()
-			w.rescueAll(nil, nil) // it is tried again
-		}
-		return w.atRest()
-	})
-}
-
-// deletedOneLacksMajority is the only excuse for needing that rescue.
-func (w *world) deletedOneLacksMajority() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for _, m := range w.machines {
-		for id, r := range m.replicas {
-			if slices.Contains(w.condemned, id) && 2*len(r.group.reachable(m)) <= len(r.group.config.Members) {
-				return true
-			}
-		}
-	}
-	return false
+	w.eventually("the cluster comes to rest", w.atRest)
 }
 
 // The deleter knows where the group was before a move, and the tombstone where it is after the next.
@@ -390,7 +345,7 @@ func TestADeletionReachesANodeThatTheGroupHasPassedThrough(t *testing.T) {
 	})
 }
 
-func TestNoShardIsRescuedUntilEveryNodeDoubtsIt(t *testing.T) {
+func TestEveryNodeKnowsOfARebuiltShardWhenItsRescueAnswers(t *testing.T) {
 	simulate(t, 1, 5, func(w *world) {
 		via, other := w.running(w.machines[0]), w.running(w.machines[1])
 		lost := []string{"n0002", "n0003", "n0004"}

@@ -11,7 +11,6 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
-	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -37,7 +36,7 @@ func (w *world) placeOn(group uint64, nodes ...string) {
 
 func TestARescueKeepsTheLaterOfTwoDatabasesOfOneName(t *testing.T) {
 	t.Parallel()
-	for _, wait := range []time.Duration{0, time.Minute} { // the rescue decides, or the janitors
+	for _, wait := range []time.Duration{0, time.Minute} { // ahead of the janitors, or not
 		simulate(t, 1, 6, func(w *world) {
 			w.settle()
 			stale, other, lost := w.survivors("acme")
@@ -54,48 +53,34 @@ func TestARescueKeepsTheLaterOfTwoDatabasesOfOneName(t *testing.T) {
 			_, err := p.node.RescueAll(p.ctx, "", lost)
 			must(t, err)
 			time.Sleep(wait)
-			w.eventually("everything is rescued", func() error {
-				page, err := p.node.RescueAll(p.ctx, "-", lost)
-				if err == nil && len(page.Databases) > 0 {
-					return fmt.Errorf("%+v", page.Databases)
-				}
-				return err
-			})
-			if r, err := p.node.Lookup(p.ctx, "acme"); r.Group != live {
+			w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
+			if r, err := p.node.Lookup(p.ctx, "acme"); w.config(r.Group).Settings.Origin.Group != live {
 				t.Errorf("the name leads to %+v: %v", r, err)
 			}
 		})
 	}
 }
 
-func TestANameThatIsOnlyReservedDoesNotCountAsListed(t *testing.T) {
+// The survivor has the reservation, and has missed the rest of the creation.
+func TestANameThatIsOnlyReservedIsListedByItsReplicas(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 5, func(w *world) {
 		w.settle()
 		p := w.any()
 		group, fleet := p.create("acme"), p.node.Fleet()
 		time.Sleep(time.Minute)
-		rescue := func() {
-			must(t, fleet.Amend(p.ctx, func(t *topology.Topology) error { t.CountRescue(); return nil }))
-			must(t, fleet.Spread(p.ctx, topology.Names(fleet.View().Members())))
-		}
-		rescue() // the janitors sweep now, and then not for a while
-		time.Sleep(5 * time.Second)
 		_, err := fleet.Open(fleet.View().ShardFor("acme").System).Steps(p.ctx,
 			hrana.SQL(`UPDATE databases SET state = 1, owner = ?`, p.name))
 		must(t, err)
-		rescue()
+		left, lost := w.loseDirectory(group)
 		time.Sleep(5 * time.Second)
-		if _, err := p.node.Create(p.ctx, acme, nil); err == nil {
-			t.Fatal("its name was given to a new database")
+		p = w.rescueDirectory(left[0], lost)
+		if _, err := p.node.Create(p.ctx, acme, nil); !errors.Is(err, cluster.ErrExists) {
+			t.Fatalf("a creation of its name says: %v", err)
 		}
-		w.eventually("it is listed again", func() error {
-			r, err := p.node.Lookup(p.ctx, "acme")
-			if err == nil && r.Group != group {
-				return errors.New("another is")
-			}
-			return err
-		})
+		if r, err := p.node.Lookup(p.ctx, "acme"); r.Group != group {
+			t.Errorf("the name leads to %+v: %v", r, err)
+		}
 	})
 }
 
@@ -237,6 +222,41 @@ func TestASurvivingTombstoneRevokesNoTokenOfTheNextDatabase(t *testing.T) {
 		if r, err := p.node.Lookup(p.ctx, "acme"); r.Group != live || p.cutoffOf(live) != cutoff {
 			t.Errorf("the name leads to %+v (%v), and the cut-off has risen by %d", r, err,
 				p.cutoffOf(live)-cutoff)
+		}
+	})
+}
+
+// The two nodes that are left were away during the deletion, so nothing tells this from a database that
+// was never deleted.
+func TestADeletionThatOnlyLostDisksKnewOpensNoOldIDOrToken(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		group := w.any().create("acme")
+		epoch := w.any().cutoffOf(group)
+		w.settle()
+		var left []*machine
+		w.locked(func() {
+			config := w.groups[group].config
+			other := slices.IndexFunc(w.machines, func(m *machine) bool {
+				return config.MemberAt(m.name) == nil
+			})
+			left = []*machine{w.byName[config.Members[0].Node], w.machines[other]}
+		})
+		w.kill(left...)
+		time.Sleep(5 * time.Second)
+		p := w.any()
+		if err := p.node.Delete(p.ctx, cluster.Ref{Name: "acme"}); err != nil {
+			w.t.Fatal(err)
+		}
+		lost := w.killAllBut(left)
+		w.start(left...)
+		time.Sleep(time.Second)
+		w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
+		time.Sleep(time.Minute)
+		p = w.any()
+		r, err := p.node.Lookup(p.ctx, "acme")
+		if must(t, err); r.Group == group || p.cutoffOf(r.Group) <= epoch {
+			t.Error("the deleted database is back with its id, or takes its tokens")
 		}
 	})
 }

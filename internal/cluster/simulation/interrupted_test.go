@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // A power cut that takes most nodes for good may take the survivors for a while.
@@ -62,151 +60,6 @@ func TestADeletionIsRecordedDespiteADiskFault(t *testing.T) {
 		failing.SetFault(nil)
 		time.Sleep(2 * time.Second)
 		check("failed for a while", failing)
-	})
-}
-
-// A node that runs without its volume may have the only copy of writes that the waiting one lacks.
-func TestARefusedRescueGivesUpNoAwaitedDisk(t *testing.T) {
-	t.Parallel()
-	simulate(t, 1, 5, func(w *world) {
-		p, silent := w.running(w.machines[0]), w.machines[2]
-		p.create("acme")
-		w.settle()
-		volume := topology.Identity{Node: w.machines[1].name, Incarnation: 1}
-		w.locked(func() { p.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
-		refused := func(what string, err error) {
-			if gone := w.topology().Disowns(volume); err == nil || gone {
-				t.Errorf("a rescue of %s got %v, and the disk is given up: %v", what, err, gone)
-			}
-		}
-		for _, name := range []string{"typo", "acme", topology.RootName} {
-			_, err := p.node.Rescue(p.ctx, cluster.Ref{Name: name}, "", nil)
-			refused(name, err)
-		}
-		w.kill(silent)
-		time.Sleep(10 * time.Second)
-		_, err := p.node.RescueAll(p.ctx, "", nil)
-		refused("everything", err)
-
-		w.start(silent)
-		w.settle()
-		_, err = p.node.RescueAll(p.ctx, "", nil)
-		if must(t, err); !w.topology().Disowns(volume) {
-			t.Error("a rescue of everything has not ended the wait")
-		}
-	})
-}
-
-// Without the waiting node the root has no majority, and nothing could be looked up or recorded.
-func TestARescueOfOneDatabaseEndsAWaitThatStopsTheRoot(t *testing.T) {
-	t.Parallel()
-	simulate(t, 1, 5, func(w *world) {
-		w.settle()
-		p, lost := w.running(w.machines[0]), w.killAllBut(w.machines[:3])
-		time.Sleep(10 * time.Second)
-		volume := topology.Identity{Node: lost[0], Incarnation: 1}
-		w.locked(func() { p.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
-		_, err := p.node.Rescue(p.ctx, acme, "", lost)
-		if !w.topology().Disowns(volume) {
-			t.Errorf("the wait goes on: %v", err)
-		}
-	})
-}
-
-// The root takes no record of its last rescue for as long as it waits.
-func TestAnUnrecordedRescueOfTheRootDoesNotKeepAWaitFromEnding(t *testing.T) {
-	t.Parallel()
-	for _, all := range []bool{false, true} {
-		simulate(t, 1, 5, func(w *world) {
-			w.settle()
-			p := w.running(w.machines[0])
-			must(t, p.node.Fleet().Amend(p.ctx, func(t *topology.Topology) error {
-				t.RootRescues++
-				return nil
-			}))
-			lost := w.killAllBut(w.machines[:3])
-			time.Sleep(10 * time.Second)
-			volume := topology.Identity{Node: lost[0], Incarnation: w.byName[lost[0]].incarnation}
-			w.locked(func() { p.awaited = []multiraft.PeerDisk{multiraft.PeerDisk(volume)} })
-			w.slowSQL.Store(new(func(body []byte) (delay time.Duration) {
-				w.locked(func() {
-					if bytes.Contains(body, []byte("UPDATE topology")) && !w.byName[volume.Node].retired {
-						delay = time.Minute
-					}
-				})
-				return delay
-			}))
-			var err error
-			if all {
-				_, err = p.node.RescueAll(p.ctx, "", lost)
-			} else {
-				_, err = p.node.Rescue(p.ctx, acme, "", lost)
-			}
-			if top := w.topology(); !top.Disowns(volume) || top.RootRescues != 0 || top.Rescues != 3 {
-				// The end of a wait is counted before it and after it.
-				t.Errorf("with all=%v, %v are given up and %d rescues counted: %v", all, top.Disowned,
-					top.Rescues, err)
-			}
-			w.slowSQL.Store(nil)
-			time.Sleep(time.Minute) // for the statements that are held up
-		})
-	}
-}
-
-// The root can record its own rescue only afterwards, and by then it needs none.
-func TestARescueOfTheRootThatIsCutShortIsRecordedByTheNext(t *testing.T) {
-	t.Parallel()
-	cutRescueOfTheRootShort(t, 0)
-}
-
-// The survivor has heard of an earlier rescue, but its replica is from before that.
-func TestARescueOfTheRootIsRecordedThoughItsCountIsNotNew(t *testing.T) {
-	t.Parallel()
-	cutRescueOfTheRootShort(t, 1)
-}
-
-func cutRescueOfTheRootShort(t *testing.T, recorded uint64) {
-	simulate(t, 1, 5, func(w *world) {
-		w.settle()
-		p := w.any()
-		must(t, p.node.Fleet().Amend(p.ctx, func(t *topology.Topology) error {
-			t.RootRescues = recorded
-			return nil
-		}))
-		time.Sleep(5 * time.Second)
-		m, root := w.machines[0], cluster.Ref{Name: topology.RootName}
-		group, lost := w.topology().Root.Group, w.killAllBut(w.machines[:2])
-		time.Sleep(5 * time.Second)
-		w.slowSQL.Store(new(func(body []byte) time.Duration {
-			if bytes.Contains(body, []byte("UPDATE topology")) {
-				return 5 * time.Second
-			}
-			return 0
-		}))
-		rescue := func() error {
-			p := w.running(m)
-			_, err := p.node.Rescue(p.ctx, root, m.name, lost)
-			return err
-		}
-		first := background(rescue)
-		for w.config(group).Rescue.Count == 0 {
-			time.Sleep(100 * time.Millisecond)
-		}
-		w.kill(m)
-		if w.slowSQL.Store(nil); first() == nil {
-			t.Fatal("the rescue was not cut short")
-		}
-		w.start(m)
-		time.Sleep(10 * time.Second)
-		for i := range 2 {
-			err := rescue()
-			if (err == nil) != (i == 0) {
-				t.Errorf("only the repeat that finishes it should succeed, but number %d got %v", i, err)
-			}
-			if top := w.topology(); top.Rescues != 1 || len(top.Disowned) != len(lost) {
-				t.Errorf("%d rescues are counted, and %v given up: %v", top.Rescues, top.Disowned, err)
-			}
-		}
 	})
 }
 
@@ -350,20 +203,7 @@ func TestABlankMachineIsNotTakenForTheRemovedNode(t *testing.T) {
 	}
 }
 
-// rescueFirstPage loses the rest of a shard's nodes, and gets no further than the directory.
-func (w *world) rescueFirstPage(stale *machine, lost []string) *process {
-	w.killNamed(lost)
-	w.start(stale)
-	time.Sleep(time.Second)
-	p := w.running(stale)
-	page, err := p.node.RescueAll(p.ctx, "", lost)
-	if err != nil || page.Next == "" {
-		w.t.Fatalf("%+v: %v", page, err)
-	}
-	return p
-}
-
-// It has long found its own databases listed, and never had a replica of this one.
+// It never had a replica of the database, or of its shard.
 func TestARescueWaitsForANodeThatMayRememberADeletion(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 6, func(w *world) {
@@ -374,44 +214,45 @@ func TestARescueWaitsForANodeThatMayRememberADeletion(t *testing.T) {
 		w.kill(stale)
 		time.Sleep(time.Second)
 		must(t, p.node.Delete(p.ctx, acme))
-		p = w.rescueFirstPage(stale, lost)
-		w.seed = stale
-		w.add(2) // so that the directory can do without the witness
-		time.Sleep(time.Minute)
 		w.kill(witness)
+		w.killNamed(lost)
+		w.start(stale)
 		time.Sleep(10 * time.Second)
-		if _, err := p.node.Rescue(p.ctx, acme, "", lost); err == nil ||
-			!strings.Contains(err.Error(), "--lost "+witness.name) {
+		if err := w.rescueAll(lost); err == nil || !strings.Contains(err.Error(), "--lost "+witness.name) {
 			t.Errorf("while the witness is down: %v", err)
 		}
 		w.start(witness)
-		w.eventually("everything is rescued", func() error { return w.rescueAll(lost, stale) })
-		if status := p.write("acme"); status != database.NoGroup {
+		w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
+		if status := w.any().write("acme"); status != database.NoGroup {
 			t.Errorf("a write to a deleted database got %v", status)
 		}
 	})
 }
 
-// Only that node would name the database, so nothing else on the page is left unrescued.
-func TestARescueOfEverythingFailsWhileANodeMayHaveAForgottenDatabase(t *testing.T) {
+// Only that node would name the database, so the rebuilt shard would never list it.
+func TestNoShardIsRebuiltWithoutANodeThatFallsSilent(t *testing.T) {
 	t.Parallel()
-	simulate(t, 1, 5, func(w *world) {
-		w.settle()
-		p, silent := w.running(w.machines[0]), w.machines[1]
-		w.kill(silent)
-		time.Sleep(10 * time.Second)
-		_, err := p.node.RescueAll(p.ctx, "-", nil)
-		must(t, err)
-		must(t, p.node.Fleet().Amend(p.ctx, func(t *topology.Topology) error {
-			t.CountRescue()
-			return nil
-		}))
-		if page, err := p.node.RescueAll(p.ctx, "-", nil); !errors.Is(err, cluster.ErrRefused) {
-			t.Errorf("it reports %+v: %v", page, err)
-		}
-		_, err = p.node.RescueAll(p.ctx, "-", []string{silent.name})
-		must(t, err)
-	})
+	for missed := range 12 {
+		simulate(t, 1, 9, func(w *world) {
+			n := w.loseNamesakes(true, func(*process) {})
+			p, calls := w.running(n.stale), 0
+			if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: topology.RootName}, "", n.lost); err != nil &&
+				!strings.Contains(err.Error(), "needs no rescue") {
+				t.Fatal(err)
+			}
+			w.locked(func() {
+				w.loses = func(from, to *machine) bool {
+					if from == n.stale && to == n.other {
+						calls++
+						return calls > missed
+					}
+					return false
+				}
+			})
+			p.node.RescueAll(p.ctx, "", n.lost)
+			n.requireLive()
+		})
+	}
 }
 
 // It holds nothing, so it is drained at once, while its disk keeps it from following the topology.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -35,7 +36,11 @@ func (w *world) detainNext(method string) (deliver func()) {
 }
 
 func (w *world) config(group uint64) (c multiraft.Config) {
-	w.locked(func() { c = w.groups[group].config })
+	w.locked(func() {
+		if g := w.groups[group]; g != nil {
+			c = g.config
+		}
+	})
 	return c
 }
 
@@ -88,23 +93,28 @@ func TestARetryUndoesNoLimit(t *testing.T) {
 // The model itself fails a rescue beside a majority.
 func TestALateRescueSparesADatabaseThatWorksAgain(t *testing.T) {
 	t.Parallel()
-	simulate(t, 1, 7, func(w *world) {
-		w.settle()
-		group := w.any().create("acme")
-		lost := w.config(group).Want[1:]
-		p := w.killNamed(lost)
-		time.Sleep(5 * time.Second)
-		deliver := w.detainNext("rescue")
-		if _, err := p.node.Rescue(p.ctx, acme, "", lost); !errors.Is(err, cluster.ErrUnknown) {
-			t.Fatal(err)
-		}
-		_, err := p.node.Rescue(p.ctx, acme, "", lost)
-		must(t, err)
-		w.eventually("it has three replicas again", w.replicated)
-		if deliver(); w.config(group).Rescue.Count != 1 {
-			t.Error("it was rescued twice")
-		}
-	})
+	for _, call := range []string{"gather", "found-successor"} {
+		simulate(t, 1, 7, func(w *world) {
+			w.settle()
+			group := w.any().create("acme")
+			lost := w.config(group).Want[1:]
+			p := w.killNamed(lost)
+			time.Sleep(5 * time.Second)
+			deliver := w.detainNext(call)
+			if _, err := p.node.Rescue(p.ctx, acme, "", lost); !errors.Is(err, cluster.ErrUnknown) {
+				t.Fatal(err)
+			}
+			_, err := p.node.Rescue(p.ctx, acme, "", lost)
+			must(t, err)
+			w.eventually("it has three replicas again", w.replicated)
+			before, _ := p.node.Lookup(p.ctx, "acme")
+			deliver()
+			time.Sleep(time.Minute)
+			if r, err := p.node.Lookup(p.ctx, "acme"); r.Group != before.Group || p.write("acme") != database.OK {
+				t.Errorf("after a late %s the name leads to %+v: %v", call, r, err)
+			}
+		})
+	}
 }
 
 // The model itself fails the giving up of a node that runs.

@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"database/sql/driver"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -81,7 +80,7 @@ func TestARescueAsksEveryNodeAboutDeletions(t *testing.T) {
 		w.kill(witness)
 		w.start(stale, witness)
 		time.Sleep(time.Second)
-		w.eventually("everything is rescued", func() error { return w.rescueAll(lost, stale) })
+		w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
 		time.Sleep(time.Minute)
 		if status := w.any().write(name); status != database.NoGroup {
 			w.t.Errorf("a write to a deleted database got %v", status)
@@ -215,11 +214,14 @@ func TestADatabaseThatWasDeletedWithoutATombstoneStaysDeleted(t *testing.T) {
 		must(t, err)
 		w.start(w.machines...)
 		time.Sleep(3 * time.Minute)
-		var broken error
-		if w.any().write("acme") == database.OK {
-			broken = errors.New("a deleted database takes writes again")
+		if status := w.any().write("acme"); status != database.NoGroup {
+			t.Errorf("a write to the deleted database got %v", status)
 		}
-		knownbug.Expect(w.t, "very-old-deletion-is-forgotten", broken)
+		for m := range hidden {
+			if len(w.running(m).SetAsideCopies()) != 1 {
+				t.Errorf("%s has not set its replica aside", m.name)
+			}
+		}
 	})
 }
 
@@ -248,7 +250,7 @@ func TestARememberedDeletionSparesADatabaseThatWasRescuedSince(t *testing.T) {
 		lost := w.killAllBut(left)
 		w.start(left...)
 		time.Sleep(time.Second)
-		w.eventually("everything is rescued", func() error { return w.rescueAll(lost, left[0]) })
+		w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
 		for _, node := range lost {
 			w.start(w.byName[node])
 		}
@@ -259,13 +261,14 @@ func TestARememberedDeletionSparesADatabaseThatWasRescuedSince(t *testing.T) {
 
 		hidden := map[*machine]*replica{}
 		w.locked(func() {
+			group = w.latest(group).id
 			for _, member := range w.groups[group].config.Members {
 				m := w.byName[member.Node]
 				hidden[m] = m.replicas[group]
 				delete(m.replicas, group)
 			}
 		})
-		w.eventually("the rescue ends", func() error { return w.rescueAll(nil, left[0]) })
+		w.eventually("the rescue ends", func() error { return w.rescueAll(nil) })
 		w.locked(func() {
 			for m, replica := range hidden {
 				m.replicas[group] = replica
@@ -306,13 +309,13 @@ func TestMostOfACellDoesNotFindADatabaseThatTheRestHasDeleted(t *testing.T) {
 		lost := w.killAllBut(left)
 		time.Sleep(5 * time.Second)
 		p = w.running(left[0])
-		w.eventually("everything is rescued", func() error { return w.rescueAll(lost, left[0]) })
+		w.eventually("everything is rescued", func() error { return w.rescueAll(lost) })
 		w.eventually("it is deleted", func() error {
 			return p.node.Delete(p.ctx, cluster.Ref{Name: "acme"})
 		})
 		w.kill(left...)
 		for _, node := range lost {
-			w.locked(func() { w.byName[node].retired = false }) // nobody is there to tell it
+			w.locked(func() { w.byName[node].retired, w.unfenced = false, true }) // nobody is there to tell it
 			w.start(w.byName[node])
 		}
 		time.Sleep(5 * time.Second)

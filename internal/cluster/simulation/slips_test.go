@@ -76,55 +76,35 @@ func (w *world) loseCell() (c lostCell) {
 	return c
 }
 
-// returnOne starts one of the database's nodes, and lets its janitor run.
-func (c lostCell) returnOne(p *process) *machine {
-	m := read(p, func() *machine { return p.w.byName[p.w.groups[c.group].config.Members[0].Node] })
-	p.w.start(m)
-	time.Sleep(time.Minute)
-	return m
-}
-
-func TestALaterTenantsTokenDoesNotOpenADatabaseThatReturns(t *testing.T) {
+// So no token opens it, be that its own or a later tenant's of that name.
+func TestADatabaseThatReturnsToARebuiltShardIsSetAside(t *testing.T) {
 	t.Parallel()
 	for _, gap := range []time.Duration{0, time.Minute} {
 		simulate(t, 1, 10, func(w *world) {
 			c := w.loseCell()
 			p := w.running(c.rest[0])
-			issued := p.createAndDelete(c.name)
+			p.createAndDelete(c.name)
 			for _, m := range c.machines {
 				w.start(m)
 				time.Sleep(gap)
-			}
-			w.eventually("the first database is listed again", func() error {
-				cutoff, err := p.node.TokenEpoch(p.ctx, c.name)
-				if err == nil && cutoff <= issued {
-					w.t.Errorf("with nodes returning %v apart, it takes the second one's tokens", gap)
+				if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: c.name}, "", nil); err == nil {
+					t.Fatal("a name that is free was rescued")
 				}
-				return err
-			})
+			}
+			time.Sleep(time.Minute)
+			for _, m := range w.machines {
+				if status := w.running(m).write(c.name); status != database.NoGroup {
+					t.Errorf("with nodes returning %v apart, a write at %s got %v", gap, m.name, status)
+				}
+			}
+			list, err := p.node.SetAside(p.ctx)
+			must(t, err)
+			kept := slices.DeleteFunc(list.Copies, func(a cluster.SetAsideCopy) bool { return a.Name != c.name })
+			if len(kept) < 3 {
+				t.Errorf("of its replicas, these are set aside: %+v", kept)
+			}
 		})
 	}
-}
-
-func TestARescueThatIsRefusedLeavesNoLaterTokenWorking(t *testing.T) {
-	t.Parallel()
-	simulate(t, 1, 10, func(w *world) {
-		c := w.loseCell()
-		p := w.running(c.rest[0])
-		issued := p.createAndDelete(c.name)
-		first := c.returnOne(p)
-		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: c.name}, p.name, nil); err == nil {
-			w.t.Fatal("it was rescued at a node that has no replica")
-		}
-		w.start(slices.DeleteFunc(c.machines, func(m *machine) bool { return m == first })...)
-		w.eventually("the second one's tokens are refused", func() error {
-			cutoff, err := p.node.TokenEpoch(p.ctx, c.name)
-			if err == nil && cutoff <= issued {
-				return fmt.Errorf("the cut-off is %d", cutoff)
-			}
-			return err
-		})
-	})
 }
 
 func TestNoOldRouteLeadsToADatabaseThatReturns(t *testing.T) {
@@ -295,12 +275,13 @@ func TestNoCopyIsPurgedWhileARescuedReplicaIsAlone(t *testing.T) {
 			}
 		})
 		p := w.any()
-		if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: "acme"}, "", nil); err != nil {
+		if _, err := p.node.Rescue(p.ctx, acme, w.config(group).Members[0].Node, nil); err != nil {
 			w.t.Fatal(err)
 		}
 		var voters int
 		w.locked(func() {
-			g := w.groups[group]
+			g := w.latest(group)
+			group = g.id
 			g.due, voters = true, g.config.Voters()
 		})
 		if voters != 1 {
@@ -312,34 +293,6 @@ func TestNoCopyIsPurgedWhileARescuedReplicaIsAlone(t *testing.T) {
 			w.t.Error("a copy was purged while its database had one replica")
 		}
 	})
-}
-
-func TestARescueListsNoDatabaseThatTakesALaterToken(t *testing.T) {
-	t.Parallel()
-	for _, refused := range []bool{true, false} {
-		simulate(t, 1, 10, func(w *world) {
-			c := w.loseCell()
-			p := w.running(c.rest[0])
-			issued := p.createAndDelete(c.name)
-			first := c.returnOne(p)
-			from := first.name
-			if refused {
-				from = p.name // which has no replica
-			}
-			if _, err := p.node.Rescue(p.ctx, cluster.Ref{Name: c.name}, from, nil); (err != nil) != refused {
-				t.Fatalf("the rescue at %s: %v", from, err)
-			}
-			r, err := p.node.Lookup(p.ctx, c.name)
-			if !refused && r.Group != c.group {
-				t.Fatalf("it was rescued, and its name leads to %+v: %v", r, err)
-			}
-			// Its majority may return at any moment, and would serve whoever has a route.
-			cutoff := read(p, func() int64 { return w.groups[c.group].config.Settings.NotBefore })
-			if err == nil && cutoff <= issued {
-				t.Errorf("after a rescue at %s it is listed, and takes the second one's tokens", from)
-			}
-		})
-	}
 }
 
 func TestADrainedNodeThatMissesACallKeepsWhatItSetAside(t *testing.T) {

@@ -27,6 +27,9 @@ func (p *process) Submit(c database.Call, done func(database.Reply)) {
 		}
 		var reply database.Reply
 		err := p.lead(c.Group, func(g *group) error {
+			if g.ended && !p.w.unfenced {
+				p.w.t.Errorf("%s serves at %s, though a rescue has ended its group", g.config.Name, p.name)
+			}
 			if g.config.System() || p.w.tenantsRunSQL {
 				reply.Body = execute(g.openSQL(), body)
 			} else if bytes.Contains(body, []byte(`"SELECT 1"`)) { // which ends a revocation
@@ -54,7 +57,7 @@ func (p *process) Submit(c database.Call, done func(database.Reply)) {
 	}()
 }
 
-// openSQL makes the database from the log, which a rescue may have cut short.
+// openSQL makes the database from the log.
 func (g *group) openSQL() driver.Conn {
 	if g.sql == nil {
 		g.sql, _ = new(sqlite3.SQLiteDriver).Open(":memory:") // it fails only for want of memory

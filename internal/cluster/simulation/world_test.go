@@ -49,6 +49,8 @@ type world struct {
 	seed     *machine    // for new nodes to join through, if the founders may be lost
 	// strangers has a node know no identities but those of its cell, as if cells had never shared a group.
 	strangers bool
+	// unfenced says that most of a cell runs on by itself, after a rescue has given it up.
+	unfenced bool
 	// tenantsRunSQL is for migrations, whose calls to a tenant cannot be opaque.
 	tenantsRunSQL bool
 	// slowSQL, if set, says how long a call takes to reach its database.
@@ -58,13 +60,10 @@ type world struct {
 	rand     *rand.Rand
 	machines []*machine
 	byName   map[string]*machine // and by address
-	groups   map[uint64]*group   // the latest line of each
+	groups   map[uint64]*group
 	history  []string
-	// condemned lists the groups whose names a client has tried to delete.
-	condemned []uint64
 	// beforeTombstone, if set, holds up deletions until it is closed.
 	beforeTombstone chan struct{}
-	disputed        map[string]bool // names for which an operator has had to choose a database
 	// loses, if set, says whether a control call fails to arrive.
 	loses func(from, to *machine) bool
 	// detains, if set, says whether a control call is kept on its way while its caller gives up.
@@ -91,7 +90,7 @@ type machine struct {
 	replicas    map[uint64]*replica
 	aside       []asideCopy
 	retired     bool // its identity has been given up
-	// awaited are the disks that it says it waits for. It serves all the same.
+	// awaited are the disks that it waits for. Meanwhile its replicas take no part in their groups.
 	awaited []multiraft.PeerDisk
 	// asksUntil is when it begins to say so.
 	asksUntil time.Time
@@ -139,7 +138,7 @@ func simulate(t *testing.T, seed uint64, founders int, scenario func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{
 			t: t, began: time.Now(), rand: rand.New(rand.NewPCG(seed, 0)),
-			byName: map[string]*machine{}, groups: map[uint64]*group{}, disputed: map[string]bool{},
+			byName: map[string]*machine{}, groups: map[uint64]*group{},
 		}
 		defer w.close()
 		first := w.running(w.add(founders)[0])
@@ -223,7 +222,7 @@ func (w *world) startOne(m *machine) {
 	}
 	o := cluster.Options{
 		Name: m.name, HTTP: m.name, DeadAfter: deadAfter, FS: m.fs, Record: saved.Topology,
-		Host: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
+		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
 	}
 	o.Wall = func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load()) * time.Microsecond) }
 	o.Revocations = &p.revoked
@@ -581,7 +580,7 @@ func (w *world) atRest() error {
 			if !g.config.System() {
 				home = t.CellFor(g.config.Name)
 			}
-			if r.group != g || g.config.Deleted || r.unpublished || g.config.Member(r.id) == nil ||
+			if g.config.Deleted || r.unpublished || g.config.Member(r.id) == nil ||
 				!g.config.Placed() || len(g.config.Members) < 3 ||
 				len(g.reachable(m)) < len(g.config.Members) ||
 				t.Node(m.name).Cell != home {

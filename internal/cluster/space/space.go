@@ -36,6 +36,9 @@ func (s *Space) Serve() { CallReserve.Handle(s.Peers, s.reserve) }
 // Spool limits the writing of an upload, whose size is not known beforehand, to the room there is.
 func (s *Space) Spool(to io.Writer) io.Writer { return &spool{to: to, space: s} }
 
+// Spare returns how many of a node's free bytes a temporary file may take.
+func Spare(s *multiraft.Stats, free int64) int64 { return free - s.DiskPromised - s.Reserve }
+
 // RoomOf returns how many bytes of replicas a node may be given. Its log has yet to grow to its
 // limit, and its files to the sizes that they have been promised.
 func RoomOf(s *multiraft.Stats, free, total int64) int64 {
@@ -96,7 +99,7 @@ func (s *spool) Write(p []byte) (int, error) {
 	if s.credit < int64(len(p)) {
 		stats := s.space.Host.Stats()
 		free, _, err := s.space.FS.Space()
-		room := free - stats.DiskPromised - stats.Reserve
+		room := Spare(&stats, free)
 		if err != nil || room < int64(len(p)) {
 			return 0, errors.Join(multiraft.ErrDiskFull, err)
 		}

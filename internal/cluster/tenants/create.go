@@ -18,6 +18,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
@@ -89,9 +90,6 @@ func (cr *creation) run(ctx context.Context, db Ref, file io.Reader) error {
 		return err
 	}
 	err := db.Check(cr.entry.ID()) // the reservation keeps that from changing
-	if err == nil {
-		err = cr.groups.CheckNotForgotten(ctx, db.Name)
-	}
 	if err == nil {
 		err = cr.receive(file)
 	}
@@ -213,7 +211,7 @@ func (cr *creation) foundOnce(ctx context.Context) error {
 		// No token that was made before now is for this database.
 		settings.NotBefore = cr.groups.NextEpoch(cr.entry.NotBefore)
 	}
-	cr.entry.NotBefore = settings.NotBefore
+	cr.entry.NotBefore, settings.Serial, settings.Origin = settings.NotBefore, cr.entry.Serial, membership.Origin{}
 	f := remote.Founding{
 		Group: cr.entry.Group, Campaign: true, Config: multiraft.Config{Name: cr.entry.Name, Settings: settings},
 	}
@@ -249,14 +247,5 @@ func (cr *creation) publish(ctx context.Context) error {
 		return fmt.Errorf("%w: the name was released while %q was being created",
 			outcome.ErrUnknown, name)
 	}
-	cr.Router.Learn(name, r, r.Nodes[0])
-	// Janitors destroy a group that the directory has forgotten if a majority was never told.
-	return systemsql.Retry(ctx, func() error {
-		if told := remote.Tell(ctx, cr.groups, remote.CallPublish, r.Group,
-			r.Nodes); 2*told <= len(r.Nodes) {
-			return fmt.Errorf("%w: %q is listed, but its nodes do not answer", outcome.ErrUnknown,
-				name)
-		}
-		return nil
-	})
+	return cr.groups.Publish(ctx, name, r)
 }

@@ -27,20 +27,15 @@ func (t *Tenants) Lookup(ctx context.Context, name string) (route.Route, error) 
 }
 
 // List returns up to limit databases whose names follow after. It wakes none of them. It fails unless
-// all of the directory answers, and has forgotten none.
+// all of the directory answers.
 func (t *Tenants) List(ctx context.Context, after string, limit int) (DatabasePage, error) {
 	if err := t.members.Check(); err != nil {
 		return DatabasePage{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
-	var page DatabasePage
-	err := t.groups.ReadWhole(ctx, after, func() error {
-		entries, more, err := t.directory.List(ctx, after, limit)
-		page = pageOf(entries, more)
-		return err
-	})
-	return page, err
+	entries, more, err := t.directory.List(ctx, after, limit)
+	return pageOf(entries, more), err
 }
 
 // ListAvailable is List for the parts of the directory that answer, and says which do not.
@@ -48,20 +43,6 @@ func (t *Tenants) ListAvailable(ctx context.Context, after string, limit int) (D
 	if err := t.members.Check(); err != nil {
 		return DatabasePage{}, err
 	}
-	var page DatabasePage
-	var err error
-	read := func() error {
-		page, err = t.listAvailable(ctx, after, limit)
-		return nil
-	}
-	if t.groups.ReadWhole(ctx, after, read) != nil {
-		read()
-		page.Incomplete = true
-	}
-	return page, err
-}
-
-func (t *Tenants) listAvailable(ctx context.Context, after string, limit int) (DatabasePage, error) {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	entries, more, silent, err := t.directory.ListAvailable(ctx, after, limit)
@@ -125,10 +106,6 @@ func (t *Tenants) Delete(ctx context.Context, db Ref) error {
 // their janitors set them aside. No tombstone tells callers that the name has passed on, so no node
 // may be left with a route to them.
 func (t *Tenants) deleteVanished(ctx context.Context, name string, r route.Route) error {
-	// A rescued directory's row may be that of an earlier database, or say where this one once was.
-	if err := t.groups.CheckNotForgotten(ctx, name); err != nil {
-		return err
-	}
 	if err := t.forgetEverywhere(ctx, name); err != nil {
 		return fmt.Errorf("%w: %q has no replica to record its deletion, so every node must hear "+
 			"of it; start or remove those that are down: %v", outcome.ErrRefused, name, err)
@@ -169,6 +146,8 @@ func (t *Tenants) finishDeletion(ctx context.Context, name string, r route.Route
 	switch first {
 	case mark:
 		return nil
+	case directory.Rescued:
+		return fmt.Errorf("%w: %q has just been rescued, and has a new id", outcome.ErrRefused, name)
 	case "":
 		return fmt.Errorf("%w: %q is deleted, but perhaps by another request", outcome.ErrUnknown,
 			name)

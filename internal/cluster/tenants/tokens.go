@@ -21,12 +21,10 @@ import (
 //  1. The group's settings hold it, and the leader checks every call against them.
 //  2. It strictly rises with each creation and revocation, by a random step: see [auth.NextEpoch].
 //  3. The directory has it before the group does. So the directory's is never the lower, unless the
-//     directory was itself rescued.
-//  4. A rescued replica may have missed a revocation. It takes the directory's cut-off in the same
-//     step as it is rescued. If that was ever rescued too, all tokens are revoked.
-//  5. So are those of a database that is listed again after its name has been a later one's.
-//  6. A wait that ends with the loss of a disk may undo revocations anywhere. So it first raises the
-//     topology's Floor, which stands in for every cut-off that is lower.
+//     shard has been rebuilt.
+//  4. A rescue founds the new group with the directory's, or with a new one if Flotilla's own databases
+//     have been rescued since the old group got its name.
+//  5. The topology's Floor, which an earlier release may have left, stands in for every lower one.
 
 const (
 	// writePatience outlasts a write that uses all of its time, but not a client's timeout.
@@ -57,10 +55,7 @@ func (t *Tenants) cutoff(ctx context.Context, db Ref) (route.Route, int64, error
 // TokenEpoch returns what binds a token to a database as it is now. No other database has the same,
 // and nor has this one once its tokens are revoked.
 func (t *Tenants) TokenEpoch(ctx context.Context, name string) (int64, error) {
-	r, cutoff, err := t.cutoff(ctx, Ref{Name: name})
-	if err == nil && cutoff == t.members.View().Floor {
-		err = t.groups.CheckSoleClaim(ctx, name, r.Group) // a forgotten namesake has the same
-	}
+	_, cutoff, err := t.cutoff(ctx, Ref{Name: name})
 	return cutoff, err
 }
 

@@ -9,8 +9,7 @@ type DatabasePage struct {
 	Databases []DatabaseEntry `json:"databases"`
 	Next      string          `json:"next"`
 	// Incomplete says that part of the directory could not be read. A list by state may then lack
-	// databases with no replica in reach, and a partial list lacks names of the MissingCells, or
-	// those that a rescued directory has forgotten.
+	// databases with no replica in reach, and a partial list lacks names of the MissingCells.
 	Incomplete   bool  `json:"incomplete,omitempty"`
 	MissingCells []int `json:"missing_cells,omitempty"`
 }

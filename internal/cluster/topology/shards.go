@@ -39,6 +39,11 @@ type Shard struct {
 	Cut  uint64  `json:"cut,omitempty"`
 }
 
+// SameSpan reports whether two shards are one group, with the same hashes.
+func (s Shard) SameSpan(other Shard) bool {
+	return s.Group == other.Group && s.From == other.From && s.To == other.To
+}
+
 // Hash places a database's name in the directory. It is part of the format.
 func Hash(name string) uint64 { return xxh3.HashString(name) % hashes }
 

@@ -30,19 +30,10 @@ type Topology struct {
 	Nodes    []Node  `json:"nodes"`  // sorted by name
 	Root     System  `json:"root"`   // the database that holds this document
 	Shards   []Shard `json:"shards"` // in order; their spans cover every hash once
-	// Rescues counts the rescues of system databases, after which nodes check their replicas. That
-	// of a shard is counted before it happens.
+	// Rescues counts the rescues of system databases, after which nodes check their replicas.
 	Rescues int `json:"rescues,omitempty"`
-	// RootRescues is the root's own count of its rescues, as of the last that is recorded here, and
-	// RootSurvivor the replica which that one kept.
-	RootRescues  uint64 `json:"root_rescues,omitempty"`
-	RootSurvivor uint64 `json:"root_survivor,omitempty"`
-	// Relisting are the nodes that may hold databases which the directory has forgotten since.
-	Relisting []string `json:"relisting,omitempty"`
-	// Floor is the least cut-off of every database's tokens, and Recalling are the nodes that may
-	// remember a deletion which was undone when that last rose. See [Topology.Distrust].
-	Floor     int64    `json:"floor,omitempty"`
-	Recalling []string `json:"recalling,omitempty"`
+	// Floor is the least epoch of every database's tokens. Only an earlier release raised it.
+	Floor int64 `json:"floor,omitempty"`
 	// Disowned are the identities that operators have gone on without. They never vote again.
 	Disowned []Identity `json:"disowned,omitempty"`
 	// Founding is a digest of the --init that the cluster was founded with. Older ones have none.

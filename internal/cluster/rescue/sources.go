@@ -1,0 +1,226 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/janitor"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/proof"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/space"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+)
+
+const (
+	// sourcesAtOnce bounds the copies that a node rebuilds at once; more queue. Each is on its disk three
+	// times for a moment: set aside, as a temporary file, and as the new replica.
+	sourcesAtOnce = 4
+	// gatherPatience allows for a node that must first read the whole log of an identity that has retired.
+	gatherPatience = 12 * env.Patience
+)
+
+// Shelf is what a rescue needs of a *salvage.Shelf.
+type Shelf interface {
+	Describe(multiraft.SetAsideCopy) (multiraft.Status, error)
+	Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
+		use func(file *io.SectionReader, end membership.Origin) error) error
+}
+
+// A source is a copy that a group might go on from.
+type source struct {
+	proof.Copy
+	ID string // among the set-aside copies of its node; empty while it is in service
+}
+
+// gathering asks a node for the set-aside copies of some groups, or of the tenants whose hashes lie in
+// [From, To), as far as those have not been found unwanted.
+type gathering struct {
+	Groups   []uint64
+	From, To uint64
+	// Seal has it first set aside the replicas of Groups, so that those never serve again.
+	Seal bool
+}
+
+// gather fails unless all of some nodes answer.
+func (r *rescue) gather(ctx context.Context, nodes []string, q gathering) (all []source, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, gatherPatience)
+	defer cancel()
+	var mu sync.Mutex
+	err := work.Parallel(nodes, 64, func(_ int, node string) error {
+		sources, err := callGather.Call(ctx, r.Peers, node, q)
+		if err != nil {
+			return fmt.Errorf("%s cannot say what it has set aside: %v", node, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, sources...)
+		return nil
+	})
+	return all, systemsql.Harmless(err)
+}
+
+func (op *Operator) gatherHere(ctx context.Context, q gathering) (sources []source, _ error) {
+	for _, group := range q.Groups {
+		if !q.Seal {
+			break
+		}
+		if err := op.seal(ctx, group); err != nil {
+			return nil, err
+		}
+	}
+	for _, c := range op.Host.SetAsideCopies() {
+		hash := topology.Hash(c.Name)
+		inSpan := q.From <= hash && hash < q.To && topology.ValidName(c.Name) && !janitor.Unwanted(c.Reason)
+		if !inSpan && !slices.Contains(q.Groups, c.Group) {
+			continue
+		}
+		s, err := op.shelf.Describe(c)
+		if err != nil {
+			return nil, err
+		}
+		sources = append(sources, source{proof.Copy{Node: op.Self.Name, Status: s}, c.ID})
+	}
+	// A host that has stopped shows no copies, which must not pass for having none.
+	return sources, op.Host.Err()
+}
+
+// seal sets this node's replica of a group aside, or waits for whoever is doing that.
+func (op *Operator) seal(ctx context.Context, group uint64) error {
+	for {
+		s, ok := op.Host.Status(group)
+		if !ok {
+			return nil
+		}
+		err := op.Host.SetAside(ctx, group, s.Replica, janitor.AsideRescued)
+		if !errors.Is(err, multiraft.ErrNotApplied) || !work.Sleep(ctx, 20*time.Millisecond) {
+			return err
+		}
+	}
+}
+
+// usable returns the sources that a group may go on from, the furthest first, or why there is none. A part
+// of the directory can do without.
+func (r *rescue) usable(ctx context.Context, p *target, sources []source) ([]source, error) {
+	slices.SortFunc(sources, func(a, b source) int {
+		return cmp.Or(proof.Further(b.Copy, a.Copy), cmp.Compare(a.Node, b.Node))
+	})
+	for _, s := range sources {
+		if s.Config.Deleted && !proof.Outlived(proof.Rank(&sources[0].Config), s.Config.Rescue.Count) {
+			_, err := r.janitor.Bury(ctx, p.name, p.Route, &s.Config, "")
+			return nil, cmp.Or(systemsql.Harmless(err), outcome.NoDatabase(p.name))
+		}
+	}
+	sound := slices.DeleteFunc(sources, func(s source) bool { return s.Damaged || s.Config.Deleted })
+	if len(sound) == 0 {
+		return nil, r.noSource(p)
+	}
+	best := sound[0].Node
+	sound = slices.DeleteFunc(sound, func(s source) bool { return r.from != "" && s.Node != r.from })
+	if len(sound) == 0 {
+		return nil, fmt.Errorf("%w: %s has no sound replica of %q; the best is on %s",
+			outcome.ErrRefused, r.from, p.name, best)
+	}
+	return sound, nil
+}
+
+func (r *rescue) noSource(p *target) error {
+	if r.from == "" && topology.IsSystem(p.name) && p.name != topology.RootName {
+		return nil
+	}
+	return fmt.Errorf("%w: no node has a sound replica of %q, in service or set aside; "+
+		"'flotilla salvage' reads what is damaged or on the lost disks", outcome.ErrRefused, p.name)
+}
+
+// founding asks a node to found a group with itself as the only voter.
+type founding struct {
+	Group uint64
+	// Config has the name and settings. Those that a tenant chooses are taken from the copy.
+	Config multiraft.Config
+	// Copy is the ID of the set-aside copy that it begins as. Without one it is empty.
+	Copy    string
+	History []membership.TermStart
+}
+
+// A successor is a group that has been founded, and may not be listed yet.
+type successor struct {
+	Group uint64
+	Node  string
+	// Spent is the ID of the copy that it was made from, if it has all that is in that.
+	Spent string
+}
+
+// found makes a successor from the first of some sources that turns out to be sound.
+func (r *rescue) found(ctx context.Context, p *target, sources []source, q founding) (successor, error) {
+	q.Config.Settings.Origin.Group = p.Group
+	for _, s := range sources {
+		q.Group, q.Copy = remote.NewID(), s.ID
+		next, err := callFound.Call(ctx, r.Peers, s.Node, q)
+		if !errors.Is(err, multiraft.ErrDamaged) {
+			return next, err
+		}
+		r.Log.Warn("a rescue passes over a copy that is damaged", "database", p.name, "peer", s.Node, "error", err)
+	}
+	if err := r.noSource(p); err != nil {
+		return successor{}, err
+	}
+	q.Group, q.Copy = remote.NewID(), ""
+	return r.foundHere(ctx, q)
+}
+
+func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error) {
+	next, c := successor{Group: q.Group, Node: op.Self.Name}, q.Config
+	c.Members = []multiraft.Member{{Replica: 1, Node: op.Self.Name, Incarnation: op.Host.Incarnation()}}
+	defer op.janitor.CheckLater(q.Group) // if the rescue dies, nobody else knows of this replica
+	if q.Copy == "" {
+		return next, op.Host.Found(ctx, q.Group, c, nil, true)
+	}
+	if err := op.rebuilds.Take(ctx); err != nil {
+		return next, err
+	}
+	defer op.rebuilds.Free()
+	copies := op.Host.SetAsideCopies()
+	i := slices.IndexFunc(copies, func(a multiraft.SetAsideCopy) bool {
+		return a.ID == q.Copy && a.Group == c.Settings.Origin.Group
+	})
+	if i < 0 {
+		return next, multiraft.ErrNoCopy
+	}
+	s, err := op.shelf.Describe(copies[i])
+	if err != nil {
+		return next, err
+	}
+	if stats := op.Host.Stats(); !c.System() && space.Spare(&stats, stats.DiskFree) < 2*s.Size {
+		return next, fmt.Errorf("%w: %s needs room for two more copies of it", multiraft.ErrDiskFull, op.Self.Name)
+	}
+	err = op.shelf.Rebuild(copies[i], q.History, func(file *io.SectionReader, end membership.Origin) error {
+		given := c.Settings
+		c.Settings = s.Config.Settings
+		c.Settings.NotBefore, c.Settings.Serial, c.Settings.Origin = given.NotBefore, given.Serial, end
+		if end.Index == s.LastIndex {
+			next.Spent = q.Copy
+		}
+		return op.Host.Found(ctx, q.Group, c, file, true)
+	})
+	return next, err
+}
+
+// discardHere deletes the copy that a listed successor was made from, or the disk would hold it twice.
+func (op *Operator) discardHere(ctx context.Context, next successor) (rpc.None, error) {
+	if _, ok := op.Host.Status(next.Group); !ok {
+		return rpc.None{}, multiraft.ErrNoGroup
+	}
+	return rpc.None{}, op.Host.Purge(ctx, next.Spent)
+}

@@ -1,0 +1,194 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+)
+
+var errStartedEmpty = errors.New("no replica was left of this part of the directory, so it has " +
+	"started empty; the databases that still have a copy are listed again, and the others are " +
+	"not, but 'flotilla salvage' can read them from the lost disks")
+
+// succeed ends a group, puts a successor in its place, and returns the node of that.
+func (r *rescue) succeed(ctx context.Context, p *target) (node string, _ error) {
+	succeed := r.succeedTenant
+	if p.name == topology.RootName {
+		succeed = r.succeedRoot
+	} else if topology.IsSystem(p.name) {
+		succeed = r.succeedShard
+	}
+	var next successor
+	sources, err := r.gather(ctx, p.holders(), gathering{Groups: []uint64{p.Group}, Seal: true})
+	if err == nil {
+		sources, err = r.usable(ctx, p, sources)
+	}
+	if err == nil {
+		next, err = succeed(ctx, p, sources)
+	}
+	switch {
+	case errors.Is(err, errStartedEmpty):
+		r.Log.Warn("a part of the directory had no replica left, and starts empty")
+		return "", fmt.Errorf("%w: %w", outcome.ErrRefused, err)
+	case err != nil && r.overtaken(ctx, p, next):
+		return "", unneeded(p.name)
+	case errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrNotFound):
+		return "", err
+	case err != nil:
+		return "", fmt.Errorf("%w: rescue %q again: %v", outcome.ErrUnknown, p.name, err)
+	}
+	r.Log.Warn("rescued a database from one copy", "database", p.name, "peer", next.Node)
+	if next.Spent != "" {
+		remote.Tell(ctx, r.groups, callDiscard, next, []string{next.Node}) // or else it stays set aside
+	}
+	return next.Node, nil
+}
+
+// overtaken reports whether another rescue has put its own successor in a group's place.
+func (r *rescue) overtaken(ctx context.Context, p *target, ours successor) bool {
+	if topology.IsSystem(p.name) {
+		r.members.Pull(ctx, r.chair())
+		v := r.members.View()
+		return v.ByGroup[p.Group] == nil && v.ByGroup[ours.Group] == nil
+	}
+	now, err := r.groups.Locate(ctx, p.name)
+	return err == nil && now.Group != p.Group && now.Group != ours.Group
+}
+
+func (r *rescue) succeedTenant(ctx context.Context, p *target, sources []source) (next successor, _ error) {
+	reading, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	rescues := r.members.View().Rescues
+	e, err := r.directory.Draw(reading, p.name)
+	if err != nil {
+		return next, err
+	} else if e.Group != p.Group || e.State != directory.Live {
+		return next, outcome.NoDatabase(p.name)
+	}
+	q := founding{Config: multiraft.Config{Name: p.name}}
+	if q.History, err = r.directory.Terms(reading, p.name, p.Group); err != nil {
+		return next, err
+	}
+	// The directory hears of each revocation before the group does, but a rebuilt one may have missed any.
+	if e.Rescues != r.members.View().Rescues || e.Rescues != rescues {
+		for _, s := range sources {
+			e.NotBefore = max(e.NotBefore, s.Config.Settings.NotBefore)
+		}
+		e.NotBefore, e.Rescues = r.groups.NextEpoch(e.NotBefore), rescues
+		r.Log.Warn("revoking the tokens of a database that is being rescued, since the directory "+
+			"cannot tell which were revoked", "database", p.name)
+	}
+	q.Config.Settings = multiraft.Settings{NotBefore: e.NotBefore, Serial: e.Serial}
+	if next, err = r.found(ctx, p, sources, q); err != nil {
+		return next, err
+	}
+	// A caller that leaves must not part the directory from the group.
+	ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), 2*env.Patience)
+	defer cancel()
+	e.Group, e.Nodes = next.Group, []string{next.Node}
+	if now, err := r.directory.Succeed(ctx, p.Group, e); err != nil || now.Group != e.Group {
+		return next, cmp.Or(err, errors.New("the directory has changed meanwhile"))
+	}
+	return next, r.groups.Publish(ctx, p.name, route.Route{Group: e.Group, Nodes: e.Nodes})
+}
+
+// systemFounding describes the successor of a system database. Its serial is the version of the topology,
+// by which janitors tell one that is too new for theirs from one that will never be listed.
+func (r *rescue) systemFounding(name string) founding {
+	settings := multiraft.Settings{Serial: r.members.View().Version}
+	return founding{Config: multiraft.Config{Name: name, Settings: settings}}
+}
+
+func (r *rescue) succeedShard(ctx context.Context, p *target, sources []source) (successor, error) {
+	v := r.members.View()
+	i := slices.IndexFunc(v.Shards, func(s topology.Shard) bool { return s.Group == p.Group })
+	if i < 0 {
+		sources = nil // an heir starts again, since its parent keeps the rows until the split has ended
+	}
+	next, err := r.found(ctx, p, sources, r.systemFounding(topology.ShardGroupName(v.Version, remote.NewID())))
+	if err != nil {
+		return next, err
+	}
+	system, empty := topology.System{Group: next.Group, Nodes: []string{next.Node}, Cell: v.Self.Cell}, next.Spent == ""
+	if old := v.ByGroup[p.Group]; old != nil && !empty {
+		system.Cell = old.Cell
+	}
+	if i >= 0 {
+		if err := r.rebuild(ctx, v.Shards[i], system); err != nil {
+			return next, err
+		}
+	}
+	err = r.members.Amend(ctx, func(t *topology.Topology) error {
+		if t.System(next.Group) != nil {
+			return nil // an earlier attempt has committed
+		}
+		if t.System(p.Group) == nil || i >= 0 && !slices.ContainsFunc(t.Shards, v.Shards[i].SameSpan) {
+			return members.ErrOvertaken
+		}
+		t.ReplaceShard(p.Group, system)
+		t.CountRescue()
+		return nil
+	})
+	if err = cmp.Or(err, r.announce(ctx, next)); err == nil && empty && i >= 0 {
+		err = errStartedEmpty
+	}
+	return next, err
+}
+
+// announce tells every node of a system database's successor, which the topology names.
+func (r *rescue) announce(ctx context.Context, next successor) error {
+	if r.members.View().ByGroup[next.Group] == nil {
+		return members.ErrOvertaken
+	}
+	remote.Tell(ctx, r.groups, remote.CallPublish, next.Group, []string{next.Node})
+	return r.members.Spread(ctx, r.roll.Answering())
+}
+
+// rootChange asks the chair to make a group the root.
+type rootChange struct {
+	Old     uint64
+	Root    topology.System
+	Missing []topology.Identity
+	Lost    []string
+}
+
+// chair returns the node that decides between successors of the root, which cannot record its own. It is
+// the same for all rescues, since each has heard from every node that is not lost.
+func (r *rescue) chair() string { return slices.Min(r.roll.Answering()) }
+
+func (r *rescue) succeedRoot(ctx context.Context, p *target, sources []source) (successor, error) {
+	next, err := r.found(ctx, p, sources, r.systemFounding(topology.RootName))
+	if err != nil {
+		return next, err
+	}
+	if err := cmp.Or(r.checkRoll(ctx), r.members.Spread(ctx, []string{r.chair()})); err != nil {
+		return next, err
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*env.Patience)
+	defer cancel()
+	root := topology.System{Group: next.Group, Nodes: []string{next.Node}, Cell: r.members.View().Root.Cell}
+	if _, err := callRoot.Call(ctx, r.Peers, r.chair(), rootChange{p.Group, root, r.missing, r.lost}); err != nil {
+		return next, err
+	}
+	r.members.Pull(ctx, r.chair())
+	return next, r.announce(ctx, next)
+}
+
+func (op *Operator) changeRootHere(ctx context.Context, q rootChange) (rpc.None, error) {
+	return rpc.None{}, op.members.ReplaceRoot(ctx, q.Old, q.Root, func(t *topology.Topology) {
+		t.GiveUp(q.Missing, q.Lost)
+		t.CountRescue()
+	})
+}

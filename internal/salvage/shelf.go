@@ -1,0 +1,157 @@
+package salvage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
+)
+
+// logKept is how long a set's log stays in memory. That of a node which retired serves all its copies.
+const logKept = 5 * time.Minute
+
+// A Shelf reads the copies that a running node has set aside, for a rescue. It is safe for concurrent use.
+type Shelf struct {
+	salvager
+
+	mu   sync.Mutex
+	sets map[string]*shelved
+}
+
+// shelved is the log of one set.
+type shelved struct {
+	read func() (map[string]replica, error) // by directory
+}
+
+// NewShelf reads the data directory at the root of data, and makes its temporary files in a folder of that.
+func NewShelf(data disk.FS, temp string) *Shelf {
+	return &Shelf{
+		salvager: salvager{from: data, out: &output{fs: data, work: temp}}, sets: map[string]*shelved{},
+	}
+}
+
+// Describe returns what a copy would say of itself in service. One without a sound log is Damaged.
+func (s *Shelf) Describe(c multiraft.SetAsideCopy) (multiraft.Status, error) {
+	status := multiraft.Status{Group: c.Group, Replica: c.Replica, Size: c.Size}
+	r, err := s.find(c)
+	if errors.Is(err, multiraft.ErrDamaged) {
+		status.Config.Name, status.Damaged = c.Name, true
+		return status, nil
+	} else if err != nil {
+		return status, err
+	}
+	status.Config, status.Unpublished, status.Damaged = r.base.Config, r.base.Unpublished, r.base.Damaged
+	status.LastIndex = r.stream.Last()
+	status.LastTerm, _ = r.stream.Term(status.LastIndex)
+	return status, nil
+}
+
+// Rebuild lends use the database as a copy's log leaves it, and says at which entry that is. It stops
+// before any entry that the group's committed history rules out. The error is multiraft.ErrDamaged
+// unless the file passes its checksum.
+func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
+	use func(file *io.SectionReader, end membership.Origin) error) error {
+	r, err := s.find(c)
+	if err != nil {
+		return err
+	}
+	files, err := pages.Find(s.from, r.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	end := membership.Origin{Group: c.Group, Index: r.committed()}
+	for known := (membership.Lineage{Terms: history}); end.Index < r.stream.Last(); end.Index++ {
+		if term, _ := r.stream.Term(end.Index + 1); known.Contradicts(membership.Lineage{}, end.Index+1, term) {
+			break
+		}
+	}
+	end.Term, _ = r.stream.Term(end.Index)
+
+	var rebuilt Copy
+	rebuilt.fault(s.checkNotAhead(r))
+	replay, source := s.replayOf(r, files)
+	err = replay.build(&rebuilt, source, end.Index)
+	if rebuilt.temp != "" {
+		defer s.from.RemoveAll(rebuilt.temp) // the next start empties the folder too
+	}
+	if err != nil {
+		return err
+	} else if !rebuilt.Sound() {
+		return fmt.Errorf("%w: %s", multiraft.ErrDamaged, strings.Join(rebuilt.Problems, "; "))
+	}
+	f, err := s.from.Open(rebuilt.temp, disk.Existing)
+	if err != nil {
+		return err
+	}
+	defer f.Close() // it is only read
+	return use(io.NewSectionReader(f, 0, rebuilt.Size), end)
+}
+
+func (s *Shelf) find(c multiraft.SetAsideCopy) (replica, error) {
+	root, dir := c.Place()
+	// A set that was purged may have left its number to another, so a miss reads it again.
+	for range 2 {
+		set := s.set(root)
+		replicas, err := set.read()
+		if r, ok := replicas[dir]; ok {
+			return r, nil
+		}
+		if s.forget(root, set); err != nil {
+			return replica{}, err
+		}
+	}
+	return replica{}, fmt.Errorf("%w: %w", multiraft.ErrDamaged, errUnnamed)
+}
+
+func (s *Shelf) set(root string) *shelved {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	set := s.sets[root]
+	if set == nil {
+		set = &shelved{sync.OnceValues(func() (map[string]replica, error) { return s.readSet(root) })}
+		s.sets[root] = set
+		time.AfterFunc(logKept, func() { s.forget(root, set) })
+	}
+	return set
+}
+
+func (s *Shelf) forget(root string, set *shelved) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.sets[root] == set {
+		delete(s.sets, root)
+	}
+}
+
+func (s *Shelf) readSet(root string) (map[string]replica, error) {
+	streams, err := raftlog.Inspect(s.from, path.Join(root, datadir.Log))
+	isDamage := func(e error) bool { return errors.Is(err, e) && !errors.Is(err, raftlog.ErrUnread) }
+	damaged := slices.ContainsFunc([]error{raftlog.ErrDamaged, fs.ErrNotExist}, isDamage)
+	if err != nil && !damaged {
+		return nil, err
+	}
+	replicas := map[string]replica{}
+	for _, stream := range streams {
+		base, err := datadir.DecodeBase(stream.Base().Data)
+		if err != nil {
+			return nil, err
+		}
+		// A damaged log may hold writes that failed, or lack its end.
+		base.Damaged = base.Damaged || damaged
+		dir := datadir.Replica(stream.Group(), base.Replica, base.Generation)
+		replicas[dir] = replica{setAside: root, dir: path.Join(root, dir), stream: stream, base: base}
+	}
+	return replicas, nil
+}

@@ -1,0 +1,65 @@
+# A rescue makes a new group
+
+A rescue sets a dead group's replicas aside, founds a new group from the furthest copy, and passes the name on by one compare-and-swap.
+A shard of the directory is completed before anybody can ask it, and nothing is listed again later. No rescue ends a node's wait.
+
+**Problem.** A rescue used to make the survivor the only voter of its old group. So a group, and the directory too, went back in time while it
+served. Everything else had to allow for that: janitors listed forgotten databases again, every 404 and every list first asked the nodes that had
+not finished doing so, two databases of one name were judged by who had a majority, and ending a wait raised a floor under all tokens. Each of four
+passes mended some histories and opened others. Eight bugs were open, and all had one of two causes: an old identity was revived, or seeing nothing
+was taken for proof.
+
+## What was built
+
+| Step | If it is cut short, or runs twice |
+|---|---|
+| Ask every node; give the missing disks up | Both can be repeated |
+| Set the old group's replicas aside | The name still leads to the old group, which has no majority, and all its copies are sources |
+| Rebuild the furthest copy as a file, as `salvage` does, and found a group of one voter from it | The new group is unpublished. Janitors leave it while its predecessor is listed, and destroy it afterwards |
+| Swap: the row for a tenant, the topology for a shard, one node's record for the root | One wins. The loser answers "needs no rescue" |
+| Publish, read the row again, delete the source | The source stays set aside |
+
+`simulation.TestARescueMayBeCutShortAtAnyCall` loses each call of a rescue of everything in turn, with and without a crash of all survivors, and delivers
+it late. `TestRescuesAtOnceMakeOneSuccessor` runs two under writes, at 20 offsets.
+
+## Choices
+
+**One voter, and not three.** An import founds on three nodes. One survivor of three has only itself, and a rescue of 2,000 databases would answer only
+after copying them all over the network. So the successor starts on its source's disk, and repair does the rest at its own pace, as it did before.
+
+**Through the set-aside copy, and not in the engine.** Giving a replica a new id in place would copy nothing. But a waiting node's replicas, and those of a
+disk that has retired, are only on the shelf, so that path is needed anyway. With one path the engine has no rescue at all. The price is that each file is written
+twice, and that a node needs room for two more copies of the four databases that it is working on.
+
+**The source is deleted.** Left aside, a survivor of three would hold everything twice. The successor is that copy byte for byte, on the same disk. Other copies stay,
+though some are provably prefixes: they are what is left if the one voter's disk fails.
+
+**A serial, and one comparison.** The plan was to rebuild a shard from all replicas and all remembered deletions, ordering namesakes by a number fixed at creation. But then
+a replica whose deletion is no longer remembered still comes back. The number does more: the shard counts the serials that it has given out, so its survivor *knows*
+that it has heard of every group up to its count. Only later ones are taken from the nodes. Remembered deletions matter only for the time that the survivor lagged.
+Groups from before serials go by their epochs, which each creation raised, and only if the survivor has no serial either.
+
+One case was missed at first: a survivor that saw a rescue draw its serial, and not the swap. A group that names the listed one as its origin is therefore always later.
+
+**A creation reads its row again.** Its nodes hear that it is published after the directory does. A rebuild between the two would not list it, and the client would
+be told that it exists. That read is the one cost to ordinary work.
+
+**The root has a chair.** It cannot record its own succession. All rescues that have heard from every node agree on the first by name, which swaps under a lock and writes its
+record before it tells anybody. The earlier arbiter forgot its choice in a restart.
+
+**A waiting node is retired, also by the rescue of one database.** The first version refused that if a confirmation would bring the majority back. A script that
+rescues `_root` and then each shard, as the guide has it, then stopped at the first step. If the node that serves the call must retire, the call fails and the command repeats it.
+
+**Tokens.** The old rule revoked them for every database, for ever, once the directory had been rescued. A row now remembers the count of such rescues from when its group got the name,
+and vouches for its epoch while that stands.
+
+**The repeated COMMIT.** Before a leader says that a transaction changed nothing, it has the directory note where the group's last eight terms began, once for each term. A rescue stops before
+the first entry that those rule out, and keeps the copy. [This was once dropped](bug-wrong15-repeated-commit-and-rescue.md), since after a fork it could destroy the last copy of an acknowledged write.
+Keepers exclude the fork, and the copy is no longer destroyed. Recording the transaction's id was weighed: it needs no terms, but costs a write for each refusal and SQL in the replay.
+While the directory has no majority, such a `COMMIT` gets `OUTCOME_UNKNOWN`.
+
+**Fencing** needs nothing of the rescue but the durable refusals that it already asked for. Each comes with the lost disk's newest list of keepers, and the answer warns unless they add up.
+
+## What it costs
+
+A read of the directory for each creation, and two more passes over each rescued file.
