@@ -8,7 +8,7 @@ Status: fixed
 
 **Fix.** A deadline names the node and process that issued it, and has both of that process's clocks. Any other node asks it. It has passed once either
 clock says so, since the monotonic one stands still while a machine is suspended. Without an answer, or after a restart, the request is refused.
-A plain number, as older nodes issued, was taken for a while longer, and is now refused.
+A plain number, as older nodes issue, is still taken, and judged by a clock that does not follow a step back.
 
 **Test.** `simulation.TestADeadlineGoesByItsIssuersMonotonicClock`.
 

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
@@ -29,30 +30,21 @@ func (b badRecord) Open(path string, mode disk.Mode) (disk.File, error) {
 	return f, err
 }
 
-func TestAFailedSyncOfTheTimeEndsTheNode(t *testing.T) {
-	for name, stops := range map[string]bool{"while it runs": false, "as it stops": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-			defer cancel()
-			n := &node{Config: loneFounder(t, t.TempDir())}
-			go initCluster(ctx, n.HTTP, "")
-			// After it has joined, it may record version 2 once, and otherwise only its time.
-			var writes atomic.Int32
-			fails := func() bool {
-				if !n.cluster.Served() || writes.Add(1) < 2 {
-					return false
-				}
-				if stopping := ctx.Err() != nil; stops && !stopping {
-					cancel()
-					return false
-				}
-				return true
-			}
-			n.wrapDisk = func(fs disk.FS) disk.FS { return badRecord{fs, fails} }
-			if err := n.run(ctx); !errors.Is(err, disk.ErrSync) || !stops && ctx.Err() != nil {
-				t.Errorf("it ended with %v, and its context with %v", err, ctx.Err())
-			}
+func TestAFailedSyncOfTheRecordEndsTheNode(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	n := &node{Config: loneFounder(t, t.TempDir())}
+	var founded atomic.Bool
+	n.wrapDisk = func(fs disk.FS) disk.FS { return badRecord{fs, founded.Load} }
+	go func() {
+		initCluster(ctx, n.HTTP, "")
+		founded.Store(true)
+		n.cluster.Fleet().Amend(ctx, func(t *topology.Topology) error {
+			t.Migrations++ // any change is recorded
+			return nil
 		})
+	}()
+	if err := n.run(ctx); !errors.Is(err, disk.ErrSync) || ctx.Err() != nil {
+		t.Errorf("it ended with %v, and its context with %v", err, ctx.Err())
 	}
 }

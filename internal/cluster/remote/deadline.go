@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -44,6 +45,10 @@ func (g *Groups) CheckDeadline(ctx context.Context, text string) error {
 }
 
 func (g *Groups) untilDeadline(ctx context.Context, text string) (left time.Duration, err error) {
+	if wall, err := strconv.ParseInt(text, 10, 64); err == nil { // a time alone, which any node can judge
+		at := time.UnixMilli(wall)
+		return min(at.Sub(g.Wall()), at.Sub(g.began)-time.Since(g.began)), nil
+	}
 	var d deadline
 	var node string
 	_, err = fmt.Sscanf(text, "%d-%d-%d-%s", &d.Wall, &d.Monotonic, &d.Process, &node)
