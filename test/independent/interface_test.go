@@ -116,6 +116,10 @@ func (cl *client) checkFailedMigration(t *testing.T) {
 			t.Errorf("VIOLATION %s kept half a migration: %s", db, c.Received)
 		}
 	}
+	// Until then the cluster is not healthy, which later checks wait for.
+	cl.cluster.await("the migration to be withdrawn", func() bool {
+		return cl.admin("DELETE", "/v1/migrations/broken", nil).Outcome == ok
+	})
 }
 
 func (cl *client) checkArguments(t *testing.T) {
