@@ -16,4 +16,4 @@ until no database counts on such a disk. A fix belongs in the starting node: one
 
 **Fix.** [No rescue ends a wait](rescue.md). At a start, a keeper that was given up counts as silent, so the volume waits whenever it returns.
 
-**Test.** `sim.TestAVolumeThatWasAwayStillWaitsForADiskThatWasGivenUp`.
+**Test.** `sim.TestNamingAKeeperAsLostEndsNoWaitAtAStart`, `simulation.TestNoDiskIsGivenUpWhileANodeIsDown`.

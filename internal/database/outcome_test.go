@@ -2,8 +2,10 @@ package database
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -189,6 +191,26 @@ func TestACommitWithAnUnknownOutcomeIsSettledByTheNextLeader(t *testing.T) {
 		h.keyed("takes the next row").expect("ok ok", "UPDATE t SET a = a", closeStream)
 		a.expect(want, "COMMIT", all)
 	}
+}
+
+func TestNoCommitIsRefusedUntilARescueWouldLeaveItOut(t *testing.T) {
+	var directoryAnswers atomic.Bool
+	h := withTable(t, Options{RecordTerms: func(uint64) error {
+		if !directoryAnswers.Load() {
+			return errors.New("it does not")
+		}
+		return nil
+	}})
+	a := h.begin()
+	h.set(func() { h.paused = true })
+	reply := a.send("COMMIT")
+	h.awaitCommits(1)
+	h.depose(multiraft.ErrUnknown, false)
+	a.check(reply, "unknown")
+	a.again().expect("unknown", "COMMIT")
+	h.begin().expect("ok", "COMMIT") // no other call needs the directory
+	directoryAnswers.Store(true)
+	a.again().expect("NOT_APPLIED", "COMMIT")
 }
 
 func TestATransactionThatWasSaidToBeLostNeverCommits(t *testing.T) {

@@ -183,9 +183,6 @@ func TestARescueKeepsTheRevocationsThatItsReplicaMissed(t *testing.T) {
 	c.Eventually("the survivor is confirmed", func() error { // two of its keepers are gone
 		return survivor.Admin("POST", "/v1/nodes/"+survivor.Name+"/confirm", nil, nil)
 	})
-	c.Eventually("the root answers", func() error {
-		return survivor.Admin("GET", "/v1/migrations", nil, nil)
-	})
 	rescue(t, c, survivor, revoked, "victim")
 	for i := range revoked {
 		expectRead(t, c, revoked[i], "victim", 401)
