@@ -3,7 +3,6 @@ package faults
 import (
 	"flag"
 	"fmt"
-	"syscall"
 	"testing"
 	"time"
 
@@ -51,11 +50,7 @@ func TestStopIsCleanOnlyOnEvidence(t *testing.T) {
 	cutOff := c.Nodes[4]
 	c.Isolate(cutOff)
 	writeSome(c.Nodes[0])
-	cutOff.ExpectExit()
-	if err := syscall.Kill(cutOff.PID(), syscall.SIGTERM); err != nil {
-		t.Fatal(err)
-	}
-	if code := cutOff.Wait(); code != 75 {
+	if code := cutOff.Terminate(); code != 75 {
 		t.Errorf("a node that was cut off exited with %d", code)
 	}
 	together() // the others have each other's word

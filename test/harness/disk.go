@@ -106,6 +106,29 @@ func (n *Node) unmount() {
 	n.cluster.must(errors.Join(os.Remove(n.home()), os.Mkdir(n.home(), 0o755)))
 }
 
+// Snapshot copies the node's disk block by block, as a cloud does, and returns the copy's path. Unlike
+// after Copy, every file keeps its inode and its times.
+func (n *Node) Snapshot() string {
+	c := n.cluster
+	c.t.Helper()
+	if !n.mounted {
+		c.t.Fatal("Snapshot needs Options.DiskSize")
+	}
+	path := filepath.Join(c.t.TempDir(), "snapshot")
+	c.run("fsfreeze", "--freeze", n.home())
+	defer c.run("fsfreeze", "--unfreeze", n.home())
+	c.run("cp", "--sparse=always", n.image(), path)
+	return path
+}
+
+// RestoreSnapshot gives a node that is not running a snapshot for its disk, which uses that up.
+func (n *Node) RestoreSnapshot(path string) {
+	n.cluster.t.Helper()
+	n.unmount()
+	n.cluster.must(os.Rename(path, n.image()))
+	n.mount()
+}
+
 // From linux/fs.h.
 const (
 	ioctlShutdown      = 0x8004587d

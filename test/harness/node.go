@@ -155,6 +155,19 @@ func (n *Node) Kill() { Kill(n) }
 // Stop ends the node with SIGTERM, and requires that it exits 0.
 func (n *Node) Stop() { Stop(n) }
 
+// Terminate ends a node that may be out of touch with its peers with SIGTERM. It returns the exit code,
+// which must be 0 or 75.
+func (n *Node) Terminate() int {
+	n.cluster.t.Helper()
+	n.ExpectExit()
+	n.signal(syscall.SIGTERM)
+	code := n.Wait()
+	if code != 0 && code != 75 {
+		n.cluster.t.Fatalf("%s exited with %d after SIGTERM", n, code)
+	}
+	return code
+}
+
 // Kill sends SIGKILL to some nodes at once, and waits for them.
 func Kill(nodes ...*Node) { end(nodes, syscall.SIGKILL) }
 
