@@ -1,6 +1,6 @@
 # A log that can be neither checkpointed nor spilled grows past its limit
 
-Status: open
+Status: fixed
 
 **Found by.** A developer, while checking the documents against the promises.
 
@@ -11,7 +11,10 @@ It has not been tried with real processes.
 **Cause.** A full log takes no new writes, but it takes the peers' standings, and [the node's own beats](bug-full-log-leaves-no-witness.md). Its oldest file cannot be
 freed while it has an entry that is nowhere else on that disk.
 
-**What was tried.** Nothing was built. A log that takes no beats makes its node [wait for a dead one](bug-full-log-leaves-no-witness.md) after a power loss. Left to try:
+**What was tried first.** Nothing was built. A log that takes no beats makes its node [wait for a dead one](bug-full-log-leaves-no-witness.md) after a power loss. Left to try:
 free the later files of the log that hold only standings.
 
-**Test.** `sim.TestLogThatCannotBeFreedStaysWithinItsLimit`, which is expected to fail.
+**Fix.** Beats are [gone](keepers.md). That alone made the test pass, but only because its cluster was idle: the peers' positions still filled the log while they wrote. So a
+full log now takes a position only if the peer has too few other keepers, and such a peer commits nothing without this node anyway, unless it is a database's only voter.
+
+**Test.** `sim.TestLogThatCannotBeFreedStaysWithinItsLimit`, now beside a database that is being written.

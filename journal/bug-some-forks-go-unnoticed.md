@@ -1,6 +1,6 @@
 # After an old disk has been believed, the last copy of a lost write can be overwritten
 
-Status: open
+Status: fixed
 
 **How it showed.** In the simulator, A and B take a write, and A loses power at once. B's [old disk is
 believed](bug-restored-volume-looks-like-a-restart.md), and B and C go on without the write. A returns with a full disk, or after B has restarted twenty
@@ -9,7 +9,7 @@ times, and its copy is brought level. Nothing is set aside.
 **Cause.** A had not recorded that write as committed, nor any other in that database since the snapshot. So it looks like an entry that
 never was.
 
-**What was tried.** [All that a replica knows to be committed is compared](bug-forked-histories-go-unnoticed.md). So is the rest, once B has said that it
+**What was tried first.** [All that a replica knows to be committed is compared](bug-forked-histories-go-unnoticed.md). So is the rest, once B has said that it
 served from an old disk, or [another node's memory of B shows that](bug-fork-unnoticed-without-the-old-disks-word.md). Failing those, A
 [keeps a copy as a precaution](bug-last-write-of-a-fork-is-overwritten.md) and stays in service. What is left:
 
@@ -22,8 +22,9 @@ served from an old disk, or [another node's memory of B shows that](bug-fork-unn
 A second round of syncs for every write, to record its commit on a majority before it is answered, was not built. It would let A know of the commit, so that its replica is set aside, which takes no room. But it
 would not help once the first leap is forgotten, nor if both B and C are restored.
 
-**Test.** `sim.TestLastWriteIsKeptHoweverItsNodeReturns`, which is expected to fail, shows both.
+**Fix.** With [keepers](keepers.md) an old disk is believed only on an operator's word. That leaves a mark, and the disk that knows better fails it by comparing two
+positions, whatever its groups have done since. It sets its replicas aside by a rename, which takes no room. Leaps and precautionary copies are gone.
 
-**Cost.** None known.
+**Test.** `sim.TestDiskThatFailsAMarkSetsItsReplicasAside`, with a full disk and after twenty starts.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

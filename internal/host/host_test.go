@@ -222,18 +222,3 @@ func TestHandoverLeavesAnotherLeader(t *testing.T) {
 	}
 	c.expect([]byte("second"), c.nodes...)
 }
-
-func TestRescueAfterLosingTheMajority(t *testing.T) {
-	c := newCluster(t, 3, nil)
-	c.write([]byte("kept"), 0)
-	c.expect([]byte("kept"), c.nodes...)
-	for _, n := range c.nodes[:2] {
-		c.stop(n)
-	}
-	for _, n := range c.nodes[:2] {
-		n.fs = nil
-		c.start(n)
-	}
-	check(t, c.nodes[2].host.Rescue(t.Context(), group, 0))
-	c.expect([]byte("kept"), c.nodes...)
-}

@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
 func TestStatesOnlyMoveOn(t *testing.T) {
@@ -81,6 +83,26 @@ func TestNewsOfRemovalDestroysOnlyWithProof(t *testing.T) {
 	}
 }
 
+// rescueAsBefore leaves a replica as the rescue of commit d1d15c9 did: as its group's only voter.
+func (c *cell) rescueAsBefore(n *testNode) {
+	g := n.groups[1]
+	g.halt(restarting, &NotLeaderError{})
+	for _, m := range g.members {
+		if m.peer != nil {
+			n.disown(m.Node, m.Incarnation)
+		}
+	}
+	next := g.config.Clone()
+	next.Members = []Member{{Replica: g.replica, Node: n.name, Incarnation: n.Incarnation()}}
+	next.Index, next.NextReplica = g.log.Last()+1, next.NextReplica+1<<20
+	next.Rescue = membership.Rescue{Below: next.NextReplica, Survivor: g.replica, Count: 1}
+	g.setConfig(next)
+	g.log.SetHard(raftlog.State{Term: g.log.Hard().Term + 1<<44, Commit: g.log.Commit()})
+	g.file.SaveRecord()
+	c.check(c.await(func(done func(error)) { n.wal.WhenSynced(func() { g.restart(done) }) }))
+	c.check(c.await(func(done func(error)) { g.requests.await(needLead, 0, done) }))
+}
+
 // The nodes that were thought lost have gone on by themselves, and have replaced the survivor. They
 // reach it through a new member, which it has had no cause to disown.
 func TestGroupThatARescueLeftBehindCannotEndTheSurvivor(t *testing.T) {
@@ -89,7 +111,7 @@ func TestGroupThatARescueLeftBehindCannotEndTheSurvivor(t *testing.T) {
 		survivor := c.nodes["c"]
 		c.cut["c"] = true
 		c.run(2 * time.Second)
-		c.check(c.await(func(done func(error)) { survivor.Rescue(1, 0, done) }))
+		c.rescueAsBefore(survivor)
 		rescued := c.replica("c")
 		c.place("a", "d")
 		c.run(10 * time.Second)
@@ -113,7 +135,7 @@ func TestProofFromBeforeARescueDestroysNothing(t *testing.T) {
 	survivor, before := c.nodes["c"], c.replica("c").config.Rescue.Count
 	c.cut["c"] = true
 	c.run(2 * time.Second)
-	c.check(c.await(func(done func(error)) { survivor.Rescue(1, 0, done) }))
+	c.rescueAsBefore(survivor)
 	err := c.await(func(done func(error)) { survivor.Destroy(1, AnyReplica, before, done) })
 	if _, kept := survivor.Status(1); err == nil || !kept {
 		t.Errorf("kept %v, %v", kept, err)

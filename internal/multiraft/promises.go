@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -14,6 +15,9 @@ import (
 // identity). A vote waits for that at its sender. An acknowledgement waits at the leader, because of a
 // shortcut: an entry that all of three or more voters have synced needs no keeper. Whichever of them
 // forgets it, the others are a majority.
+
+// shortcutWait is how long the last voter is waited for before the keepers are hurried, at the next tick.
+const shortcutWait = 20 * time.Millisecond
 
 // promises are those that wait on this node. Each queue is in the order of positions, so a round looks
 // only at its head.
@@ -38,6 +42,7 @@ type heldVote struct {
 type heldAck struct {
 	lead                     *leader
 	replica, index, position uint64
+	since                    time.Duration
 }
 
 type heldRead struct {
@@ -93,7 +98,7 @@ func (l *leader) holds(from *member, index uint64) bool {
 	}
 	if index > from.waiting {
 		queue := n.promises.queueOf(from.peer)
-		from.waiting, *queue = index, append(*queue, heldAck{l, from.Replica, index, position})
+		from.waiting, *queue = index, append(*queue, heldAck{l, from.Replica, index, position, g.now()})
 	}
 	if !likely {
 		n.hurry()
@@ -206,18 +211,17 @@ func release[T interface{ release(uint64) bool }](queue *[]T, reached uint64, al
 }
 
 // releasePromises begins a round. On a tick it also clears out what the shortcut has overtaken, so that
-// the queues are bounded by the proposals that wait, and hurries if that leaves some from the tick before.
+// the queues are bounded by the proposals that wait, and hurries if that leaves an old one.
 func (n *node) releasePromises(ticked bool) {
 	ps, counted := &n.promises, n.identity.Counted()
 	release(&ps.votes, counted, ticked)
 	release(&ps.reads, n.identity.Echoed(), ticked)
 	release(&ps.own, counted, ticked)
-	waiting := len(ps.own)
+	overdue := func(queue []heldAck) bool { return len(queue) > 0 && n.loop.Since(queue[0].since) > shortcutWait }
 	for i := range ps.followers {
 		release(&ps.followers[i], n.peers.All()[i].Counted(), ticked)
-		waiting += len(ps.followers[i])
 	}
-	if ticked && waiting > 0 {
+	if ticked && (overdue(ps.own) || slices.ContainsFunc(ps.followers, overdue)) {
 		n.hurry()
 	}
 }

@@ -193,7 +193,7 @@ func (s *session) run(c call) error {
 	}
 	s.served++
 	asked := s.p.inquire(db)
-	began, revoked := db.historyOf(asked.config).moment(), t.Settings().NotBefore
+	began, revoked := db.moment(), t.Settings().NotBefore
 	from := w.rng.Int64N(int64(w.fileSize))
 	v, err := db.identify(t.Head(), from, from+pick[int64](w.rng, 100, 100, 1<<30))
 	var delta []byte

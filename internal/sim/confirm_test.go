@@ -32,9 +32,8 @@ func TestConfirmedNodeDoesNotWaitForALongerLogAgain(t *testing.T) {
 	})
 }
 
-// c restarts and hears that a's log is longer. a stays in touch, but its calls for votes are lost.
-func TestAMajorityDoesNotWaitUnseenForALongerLog(t *testing.T) {
-	waits := 0
+// c restarts while a has a longer log. a stays in touch, but its calls for votes are lost.
+func TestAMajorityDoesNotWaitForALongerLog(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.cut(s.a, s.nodes...)
 		s.begin(s.a, s.db, call{write: true, size: 10})
@@ -45,20 +44,7 @@ func TestAMajorityDoesNotWaitUnseenForALongerLog(t *testing.T) {
 		s.mend(s.a, s.nodes...)
 		s.a.boot()
 		s.c.boot()
-		if !s.written(s.db) {
-			waits++
-			for range 20 { // with no client to keep the group awake
-				awaited := s.c.stats().Awaited
-				s.check(len(awaited) == 1 && awaited[0].Node == s.a.name, "c does not name a")
-				s.run(time.Second)
-			}
-			s.c.call(func(p *process) { p.engine.ConfirmDisk() })
-			s.check(s.written(s.db), "the operator's word does not end the wait")
-			s.check(s.c.stats().Wait == "", "c still says that it waits")
-		}
+		s.check(s.written(s.db), "b and c take no write")
 		s.link(s.a, s.b).drops, s.link(s.a, s.c).drops = nil, nil
 	})
-	if waits == 0 {
-		t.Error("no take has made c wait")
-	}
 }

@@ -93,7 +93,6 @@ var faults = []action{
 	{"lost file", (*world).loseFile},
 	{"lost log", (*world).loseLog},
 	{"old disk", (*world).startOnOldDisk},
-	{"rescue", (*world).rescueAll},
 	{"empty disk", onSome((*world).startEmpty)},
 	{"crash loop", onSome((*world).crashLoop)},
 	{"lasting error", onSome((*world).lastingError)},

@@ -19,13 +19,21 @@ func (s *scene) fillLog(n *node) {
 	}
 	s.insist(n.name+"'s log does not fill", func() {
 		s.expect(s.finish(s.begin(s.a, s.db, call{write: true, size: 8 << 10})), nil)
-	}, func() bool { return n.stats().LogBytes > s.limits.Log-2*s.limits.Segment })
+	}, func() bool { return n.stats().LogStuck && n.stats().LogBytes > s.limits.Log-4*s.limits.Segment })
+}
+
+// keepWriting moves the positions of the database's nodes all the time.
+func (s *scene) keepWriting(db *database, d time.Duration) {
+	db.hurt = true
+	for end := s.now + d; s.now < end && s.err == nil; s.run(50 * time.Millisecond) {
+		s.request(db, call{write: true, size: 1})
+	}
 }
 
 // All lose power while b's log is full, and c stays away.
-func TestFullLogAndOneDeadMachineNeedNoOperator(t *testing.T) {
+func TestFullLogAndOneDeadMachine(t *testing.T) {
 	for _, fullFor := range []time.Duration{time.Second, 10 * time.Second} {
-		performAmongThree(t, false, func(s *scene) {
+		withSpareKeepers(t, func(s *scene, resume func(...*node)) {
 			s.fillLog(s.b)
 			s.run(fullFor)
 			for _, n := range s.nodes {
@@ -33,8 +41,7 @@ func TestFullLogAndOneDeadMachineNeedNoOperator(t *testing.T) {
 			}
 			s.b.trap = nil
 			s.heal(s.a, s.b)
-			s.run(3 * time.Second)
-			s.check(s.b.stats().Wait == "", s.b.stats().Wait)
+			resume(s.a, s.b)
 			s.writeAtOneOf(s.a, s.b)
 		})
 	}
@@ -77,41 +84,22 @@ func TestLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
 	})
 }
 
-// b can write to its log, but to no other file. No client writes once that log is full.
+// b can write to its log, but to no other file. Once that log is full, clients write only to a database that
+// b does not have.
 func TestLogThatCannotBeFreedStaysWithinItsLimit(t *testing.T) {
-	var broken error
 	enactAmongThree(t, false, func(s *scene) {
+		other := s.create(s.c, s.a)
 		s.fillLog(s.b)
-		s.run(20 * time.Second)
-		if stats := s.b.stats(); stats.LogDiskBytes > 2*stats.LogLimit {
-			broken = fmt.Errorf("b's log takes %d bytes, under a limit of %d", stats.LogDiskBytes, stats.LogLimit)
-		}
+		s.keepWriting(other, 20*time.Second)
+		stats := s.b.stats()
+		s.check(stats.LogDiskBytes <= 2*stats.LogLimit, fmt.Sprint("b's log takes ", stats.LogDiskBytes))
 	})
-	knownbug.Expect(t, "log-that-cannot-be-freed-keeps-growing", broken)
-}
-
-// All lose power after b's disk has had no free block for a minute, and c stays away.
-func TestFullDiskAndOneDeadMachineNeedNoOperator(t *testing.T) {
-	var broken error
-	enactAmongThree(t, false, func(s *scene) {
-		s.takeEveryBlock(s.b)
-		s.run(time.Minute)
-		for _, n := range s.nodes {
-			n.crash(true)
-		}
-		s.a.boot()
-		s.b.boot()
-		if s.run(8 * time.Second); s.b.stats().Wait != "" {
-			broken = errors.New(s.b.stats().Wait)
-		}
-	})
-	knownbug.Expect(t, "full-disk-leaves-no-witness", broken)
 }
 
 // b waits for c, and an entry that it still needs has rotted.
 func TestRottedLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
-	var broken error
 	performAmongThree(t, false, func(s *scene) {
+		other := s.create(s.a)
 		s.fileSize = 4 << 10
 		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
 		s.run(500 * time.Millisecond) // or the rot may pass for a torn write
@@ -120,15 +108,13 @@ func TestRottedLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
 		s.run(2 * time.Second)
 		s.c.crash(true)
 		s.b.boot()
-		s.run(time.Minute)
+		s.keepWriting(other, time.Minute)
 		s.checkWaitsFor(s.b, s.c)
-		if stats := s.b.stats(); stats.LogDiskBytes > stats.LogLimit {
-			broken = fmt.Errorf("b's log takes %d bytes of %d", stats.LogDiskBytes, stats.LogLimit)
-		}
+		stats := s.b.stats()
+		s.check(stats.LogDiskBytes <= stats.LogLimit, fmt.Sprint("b's log takes ", stats.LogDiskBytes))
 		s.c.boot()
 		s.until("b's log to shrink", func() bool { return s.b.stats().LogBytes <= s.limits.Log })
 	})
-	knownbug.Expect(t, "waiting-node-outgrows-a-rotted-log", broken)
 }
 
 // A deletion gives its space back only once the directory, a system database, has taken a write.

@@ -13,7 +13,7 @@ import (
 // another. So the writes to a database form a tree, and the promises come to this:
 //
 //   - All that any client has been shown lies on one path from the root: one order, nothing lost.
-//   - No refused write lies on that path, nor on the one that a rescue begins.
+//   - No refused write lies on that path.
 //   - A call sees at least as much of the path as was known when it began: linearizability.
 //   - A file with a given stamp has exactly the bytes of that write: all of it or nothing.
 const stampSize = 8
@@ -35,8 +35,7 @@ func (v *version) extends(other *version) bool {
 	return v == other
 }
 
-// history is one path through the tree. A database has only one, until a rescue starts another:
-// that may leave acknowledged writes behind, and the replicas that it dropped may go on for a while.
+// history is one path through the tree. A database has only one, unless a script has an old disk believed.
 type history struct {
 	db *database
 	// committed has each version that a client has been shown, and all before it. tip is the last.
@@ -74,13 +73,9 @@ type database struct {
 	name string
 
 	versions []*version // by stamp
-	// history is the one that counts. If that is a rescue's, former is the one before.
 	*history
-	former *history
 	// forked is set by a script that has had an old disk believed.
 	forked bool
-	// rescuer is the replica that went from the one to the other.
-	rescuer uint64
 
 	// A database is founded once, may then be asked to die, and is gone when that was acknowledged
 	// or its founding failed.
@@ -196,11 +191,8 @@ func (h *history) observe(v *version, began moment) {
 
 // refuse checks an answer that v was not applied.
 func (db *database) refuse(v *version) {
-	v.refused = true
-	for _, h := range db.histories() {
-		if h.committed[v] {
-			db.w.failf("refusal: %s refused %v, which it had applied", db.name, v)
-		}
+	if v.refused = true; db.committed[v] {
+		db.w.failf("refusal: %s refused %v, which it had applied", db.name, v)
 	}
 }
 

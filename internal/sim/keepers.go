@@ -41,11 +41,13 @@ func (w *world) confirmWaits(every time.Duration, while func() bool, hopeless []
 func (n *node) mayBeOld() bool { return n.forgetful && (!n.checked || n.logRotted) }
 
 func (n *node) waitsInVain(stats multiraft.Stats, hopeless []*node) bool {
+	if len(stats.Awaited) == 1 && !n.mayWaitFor(n.w.node(stats.Awaited[0].Node), stats.Unchecked) {
+		return false
+	}
 	return len(stats.Awaited) > 0 && !slices.ContainsFunc(stats.Awaited, func(d multiraft.PeerDisk) bool {
 		at := n.w.node(d.Node)
 		exists := at.incarnation == d.Incarnation || at.real != nil && at.real.incarnation == d.Incarnation
-		excused := at != n.w.sick || len(stats.Awaited) > 1 || n.mayWaitFor(at, stats.Unchecked)
-		return exists && !(slices.Contains(hopeless, at) && excused)
+		return exists && !slices.Contains(hopeless, at)
 	})
 }
 
@@ -122,8 +124,8 @@ func (n *node) noteLeaving() {
 	n.downSince = n.w.now
 }
 
-// mayWaitFor reports whether more has happened than that one machine is sick, which needs no operator.
-// A start may wait if the node had fewer than three keepers, and had not yet dropped the sick one. A node
+// mayWaitFor reports whether more has happened than that one machine is sick or one disk lost, which needs no operator.
+// A start may wait if the node had fewer than three keepers, and had not yet dropped that one. A node
 // that runs may if it was once left with one.
 func (n *node) mayWaitFor(sick *node, starting bool) bool {
 	w := n.w

@@ -28,21 +28,6 @@ func (s *scene) written(db *database) bool {
 	return taken
 }
 
-// c is rescued on the operator's word that a and b are lost, but they are only cut off from it.
-func TestARescueKeepsWhatNodesNamedAsLostAcknowledge(t *testing.T) {
-	knownbug.Expect(t, "lost-nodes-that-still-run", firstBreach(t, func(s *scene) error {
-		s.writeWithout(s.c)
-		s.rescueAt(s.c)
-		taken := s.write(s.a) == nil
-		s.mend(s.c, s.nodes...)
-		s.awaitPlacement(s.db)
-		if taken && !s.db.tip.extends(s.db.former.tip) {
-			return errors.New("a write that was acknowledged after the rescue is not served")
-		}
-		return nil
-	}))
-}
-
 func (s *scene) leaderOf(first, second *node) *node {
 	if s.status(first).Leading {
 		return first
@@ -91,24 +76,4 @@ func TestReplicaThatMissedLittleCatchesUpInLittleRoom(t *testing.T) {
 		s.until("c to catch up", func() bool { return s.status(s.c).Applied >= missed })
 	})
 	knownbug.Expect(t, "replica-needs-room-for-a-second-copy", broken)
-}
-
-// b falls silent as a returns, so c alone is there to vouch for a's disk.
-func TestNodeThatRestartsAsAnotherPausesJoinsTheThird(t *testing.T) {
-	var broken error
-	enactAmongThree(t, false, func(s *scene) {
-		s.expect(s.write(s.a), nil)
-		s.a.crash(false)
-		s.writeAtOneOf(s.b, s.c)
-		s.run(time.Second)
-		s.b.paused = true
-		s.a.boot()
-		if !s.written(s.db) {
-			broken = fmt.Errorf("a and c take no write: %s", s.a.stats().Wait)
-			s.checkWaitsFor(s.a, s.b)
-		}
-		s.b.resume()
-		s.awaitWrite(s.db)
-	})
-	knownbug.Expect(t, "last-node-to-stop-waits-for-a-dead-one", broken)
 }

@@ -133,7 +133,7 @@ func TestNoFollowerSkipsWhileAnAbsentOneHasNoFile(t *testing.T) {
 // A write is in b's log, which is destroyed with its acknowledgement under way, and in that of c, which
 // has no file. The leader never syncs it. No one disk has it, but the group can join the two.
 func TestWriteAcknowledgedByALostDiskAndOneWithoutAFile(t *testing.T) {
-	performAmongThree(t, false, func(s *scene) {
+	withSpareKeepers(t, func(s *scene, resume func(...*node)) {
 		s.restUnder(s.a)
 		s.ruinFiles(s.c)
 		failure := s.c.failure
@@ -144,7 +144,7 @@ func TestWriteAcknowledgedByALostDiskAndOneWithoutAFile(t *testing.T) {
 		s.run(time.Second)
 		s.a.stalled, s.link(s.b, s.a).clogged = true, true
 		written := s.begin(s.a, s.db, call{write: true, size: 1})
-		s.run(50 * time.Millisecond)
+		s.run(150 * time.Millisecond) // for its keepers too
 		s.lose(s.b, s.db)
 		s.b.replaceDisk(disk.NewMem(s.rng))
 		s.mendOneWay(s.b, s.a)
@@ -154,6 +154,7 @@ func TestWriteAcknowledgedByALostDiskAndOneWithoutAFile(t *testing.T) {
 		s.a.stalled = false
 		s.a.boot()
 		s.b.boot()
+		resume(s.a)
 		s.awaitRead(s.a)
 	})
 }
@@ -162,6 +163,9 @@ func TestWriteAcknowledgedByALostDiskAndOneWithoutAFile(t *testing.T) {
 // is out of date, and they have no way to know that.
 func TestNoFollowerSkipsOnWhatItHeardBeforeARestart(t *testing.T) {
 	perform(t, func(s *scene) {
+		s.limits.Log *= 2 // b must still have the write's entries. Without c, each batch takes it two blocks
+		s.restart(s.b)
+		s.restUnder(s.a)
 		s.fileSize = 60 << 10
 		s.leave(-40<<10, s.c)
 		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)

@@ -141,6 +141,7 @@ func TestMajorityGoesOnAfterALevelFollowerHasSkipped(t *testing.T) {
 				s.heal(s.c)
 			}
 			s.confirm(s.b)
+			s.confirm(s.c)
 			s.awaitRead(s.b)
 			s.settle()
 		})

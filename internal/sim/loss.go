@@ -15,13 +15,12 @@ import (
 
 // Faults that destroy data are bounded by what is promised. A group that loses a majority may
 // stop for good, so such a group is doomed: it is excused from progress unless it still has a sound
-// majority (majority.go) or is rescued, and from nothing else.
+// majority (majority.go), and from nothing else.
 
 // latestConfig returns the newest configuration that any running replica has applied.
 func (w *world) latestConfig(db *database) (latest multiraft.Config) {
 	for _, n := range w.nodes {
-		if s, ok := n.status(db); ok && db.historyOf(s.Config) == db.history &&
-			(latest.Members == nil || s.Config.Index > latest.Index) {
+		if s, ok := n.status(db); ok && (latest.Members == nil || s.Config.Index > latest.Index) {
 			latest = s.Config
 		}
 	}
@@ -80,7 +79,7 @@ func (w *world) riskOf(n *node) func(*database) bool {
 
 // mayLose reports whether the run allows n to lose its part of these databases, and records it.
 func (w *world) mayLose(n *node, databases ...*database) bool {
-	if w.rescued || !w.reckless && slices.ContainsFunc(databases, w.riskOf(n)) {
+	if !w.reckless && slices.ContainsFunc(databases, w.riskOf(n)) {
 		return false
 	}
 	w.audit() // what is missing already is not this fault's doing
@@ -157,7 +156,7 @@ func (n *node) restore(snapshot *disk.Mem) {
 // reached, so for a while before and after, they are up and their links to n work.
 func (w *world) shelter(n *node, fault func()) bool {
 	unwatched := w.strangers && w.replicas == 1
-	if w.sheltered != nil || unwatched || w.anyUnmounted() || w.rescued {
+	if w.sheltered != nil || unwatched || w.anyUnmounted() {
 		return false
 	}
 	w.sheltered = n

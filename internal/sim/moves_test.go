@@ -84,7 +84,7 @@ func (s *scene) splitKnowledge() {
 
 // d cannot win, and b will not stand while it counts on c.
 func TestLosingCandidateTellsOfTheCommit(t *testing.T) {
-	perform(t, func(s *scene) {
+	performAmongFive(t, func(s *scene) {
 		s.splitKnowledge()
 		s.a.crash(false)
 		s.c.crash(false)

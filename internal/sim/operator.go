@@ -20,7 +20,7 @@ var chores = []action{
 		return len(w.databases) < w.groups+3 && w.found(w.someNodes(w.replicas)) != nil
 	}},
 	{"delete", onDatabase(func(w *world, db *database) {
-		if db.id > 1 && !w.rescued { // one always remains
+		if db.id > 1 { // one always remains
 			w.tombstone(db)
 		}
 	})},
@@ -158,7 +158,6 @@ func (w *world) tombstone(db *database) {
 func (w *world) revoke(db *database) {
 	at, h := int64(w.now), db.history
 	w.atLeader(db, "configure", func(e *multiraft.Engine, done func(error)) {
-		h = db.historyAt(e)
 		e.Configure(db.id, func(s *multiraft.Settings) { s.NotBefore = max(s.NotBefore, at) }, done)
 	}, func(err error) {
 		if err == nil {
@@ -170,7 +169,7 @@ func (w *world) revoke(db *database) {
 // export reads a pinned version some time later, when the file has moved on.
 func (w *world) export(db *database) {
 	w.atLeader(db, "export", func(e *multiraft.Engine, done func(error)) {
-		began := db.historyAt(e).moment()
+		began := db.moment()
 		e.Export(db.id, func(snapshot *pages.Snapshot, err error) {
 			if done(err); err != nil {
 				return
@@ -199,11 +198,10 @@ type checksum = [sha256.Size]byte
 func (w *world) verify(db *database, each func(*node, checksum)) {
 	var index uint64
 	var first *checksum
-	var h *history
 	digest := func(p *process) {
 		answered := p.ask("Digest")
 		p.engine.Digest(db.id, index, func(sum checksum, err error) {
-			if !answered() || err != nil || db.historyAt(p.engine) != h {
+			if !answered() || err != nil {
 				return
 			}
 			if first == nil {
@@ -215,7 +213,6 @@ func (w *world) verify(db *database, each func(*node, checksum)) {
 		})
 	}
 	w.atLeader(db, "mark", func(e *multiraft.Engine, done func(error)) {
-		h = db.historyAt(e)
 		e.Mark(db.id, func(marked uint64, err error) {
 			index = marked
 			done(err)
@@ -260,14 +257,7 @@ func (w *world) resolveDoubt(n *node, db *database) {
 		})
 	}, func(err error) {
 		later := func(act func(*process)) {
-			w.after(w.around(500*time.Millisecond), func() {
-				n.call(func(p *process) {
-					// What a group has said before a rescue is no proof against the survivor.
-					if db.historyOf(config) == db.history {
-						act(p)
-					}
-				})
-			})
+			w.after(w.around(500*time.Millisecond), func() { n.call(act) })
 		}
 		switch {
 		case errors.Is(err, multiraft.ErrDeleted) || err == nil && config.Deleted:

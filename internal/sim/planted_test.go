@@ -78,16 +78,16 @@ var plants = []plant{
 				}
 				return
 			}`},
-		{"multiraft/peers/identity.go", "p.view.Reachable && p.Incarnation() != incarnation", "false"},
+		{"multiraft/peers/peers.go", "p.view.Reachable && p.Incarnation() != incarnation", "false"},
 	}},
 	{
 		name: "rolled-back node votes", caught: lie, scenario: "RolledBackNodeDoesNotVote",
-		edits: []edit{{"multiraft/peers/identity.go", "case !t.self.Knows(h.Remembered):", "case false:"}},
+		edits: []edit{{"multiraft/identity/peer.go", "case s.Knows(h.Remembered):", "case true:"}},
 	},
 	{
 		name: "vote request before its term is durable", caught: "not on b's disk",
 		scenario: "VoteRequestWaitsForItsTerm",
-		edits:    []edit{{"multiraft/step.go", "g.whenSaved(m)\n", "g.deliver(m)\n"}},
+		edits:    []edit{{"multiraft/step.go", "g.whenSaved(m)\n", "g.pass(m)\n"}},
 	},
 	{name: "read joins an earlier quorum check", caught: "quorum: .* answered", edits: readJoins},
 	{
@@ -117,17 +117,12 @@ var plants = []plant{
 	}},
 	{
 		name: "removed replica deleted without proof", caught: "salvage: no disk|copy is not shown",
-		scenario: "RescueWithTheOthersInReach",
+		scenario: "RemovedReplicaThatIsNotReplacedIsSetAside",
 		edits:    []edit{{"multiraft/engine.go", " && body.Replaced {", " && (body.Replaced || true) {"}},
 	},
 	{name: "copy purged without proof", caught: "proof: .* removes set-aside/", edits: []edit{
 		{"multiraft/files/aside.go", " && c.Replaced(kept.Replica)", ""},
 	}},
-	{
-		name: "a rescued group's word taken for proof", caught: "salvage: no disk",
-		scenario: "RescueBesideALiveMajority",
-		edits:    []edit{{"multiraft/membership/membership.go", " && c.Descends(replica)", ""}},
-	},
 	{name: "files set aside without their log", caught: "salvage: no disk", edits: []edit{
 		{"multiraft/datadir/aside.go", "d.fs.Rename(Log, log)", "d.fs.RemoveAll(Log)"},
 	}},
@@ -144,8 +139,59 @@ var plants = []plant{
 		edits:    []edit{{"multiraft/files/scheduler.go", "== Ended && age == 0:", "== Ended:"}},
 	},
 	{name: "start waits for a dead node", caught: "takes no write", edits: []edit{
-		{"multiraft/peers/admission.go", "case t.self.strict || watchersPresent == 0:", "case true:"},
+		{"multiraft/identity/start.go", "len(silent) < width(len(l)) &&", "len(silent) == 0 &&"},
 	}},
+	{
+		name: "acknowledgement without keepers", caught: lie, scenario: "AcknowledgementWaitsForTwoKeepers",
+		edits: []edit{{"multiraft/promises.go", "passes := position <= counted ||", "passes := counted >= 0 ||"}},
+	},
+	{
+		name: "one keeper of four is enough", caught: lie, scenario: "AcknowledgementWaitsForTwoKeepers",
+		edits: []edit{{"multiraft/identity/keepers.go", "need := min(width(len(l)), left)", "need := min(1, left)"}},
+	},
+	{
+		name: "shortcut by a majority", caught: lie, scenario: "AcknowledgementWaitsForTwoKeepers", edits: []edit{
+			{"multiraft/promises.go", "voters+1, min(all, m.matched)", "voters+1, all"},
+			{"multiraft/promises.go", "l.count(m, all)", "l.count(m, m.matched)"},
+		},
+	},
+	{
+		name: "vote without keepers", caught: "leads on a vote", scenario: "VoteWaitsForKeepers",
+		edits: []edit{{"multiraft/promises.go", "&& self.Counted() < position:", "&& false:"}},
+	},
+	{
+		name: "one more keeper may be silent", caught: lie, scenario: "StartWaitsForAllButOneKeeper",
+		edits: []edit{{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"}},
+	},
+	{name: "one more keeper may be silent, by chance", caught: lie, edits: []edit{
+		{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"},
+	}},
+	{
+		name: "keeper does not sync", caught: lie, scenario: "KeeperKeepsOnlyWhatItHasSynced",
+		edits: []edit{{"multiraft/identity/peer.go", "h.Kept = p.durable.Position", "h.Kept = h.Remembered.Position"}},
+	},
+	{
+		name: "list changes at once", caught: lie, scenario: "ListChangesOnlyWithTheOldKeepers", edits: []edit{
+			{"multiraft/identity/list.go", "s.suffices(k.list) && s.suffices(next)", "true"},
+			{"multiraft/identity/list.go", "s.change(next, k.list)", "s.change(next, nil)"},
+		},
+	},
+	{
+		name: "empty disk answers for the real one", caught: lie, scenario: "RestoredVolumeThatLooksLikeARestartIsNotBelieved",
+		edits: []edit{{"multiraft/identity/start.go", "!slices.Contains(k.answered, k.incarnation)", "len(k.answered) == 0"}},
+	},
+	{
+		name: "lost keeper is not missed at a start", caught: lie, scenario: "NamingAKeeperAsLostEndsNoWaitAtAStart",
+		edits: []edit{{"multiraft/identity/start.go", "st.unlisted && s.givenUp(k)", "s.givenUp(k)"}},
+	},
+	{
+		name: "read without an echo", caught: "a minority answered", scenario: "TwoOfFiveThatAreFencedAnswerNothing",
+		edits: []edit{{"multiraft/proposals.go", "case p.echo != 0 &&", "case false &&"}},
+	},
+	{
+		name: "marks are not passed on", caught: "scenario|" + lie, scenario: "DiskThatKeptRunningFailsAMark",
+		edits: []edit{{"multiraft/identity/marks.go", "marks = append(marks, p.declared[incarnation].Marks...)", "_ = incarnation"}},
+	},
 	{name: "upkeep fails in silence", caught: "silence", edits: []edit{
 		{"multiraft/loop/failures.go", "l.Logger.Warn(", "l.Logger.Debug("},
 	}},

@@ -247,13 +247,9 @@ func (p *process) round() {
 // watch sees each replica after each round. No term may have two leaders, not even one node in two
 // of its lives.
 func (p *process) watch(db *database, s multiraft.Status) {
-	n, w, h := p.node, p.node.w, db.historyOf(s.Config)
+	n, w, h := p.node, p.node.w, db.history
 	if n.real != nil && n.incarnation != n.real.incarnation {
 		n.real.replicas = include(n.real.replicas, db)
-	}
-	// Only the survivor of a rescue knows whom it has disowned. Another leader may use those nodes.
-	if s.Replica >= rescuedIDs && slices.Contains(w.disowned, n.incarnation) {
-		db.doomed = true
 	}
 	if h.noteConfig(s.Config); !s.Damaged {
 		db.fileHad[n.index] = max(db.fileHad[n.index], s.Applied)

@@ -42,7 +42,7 @@ func containing(words ...string) func(frame string) bool {
 
 // c learns of b's term from a refusal, and is asked for its vote in that term only later.
 func TestVoteInAKnownTermIsSaved(t *testing.T) {
-	perform(t, func(s *scene) {
+	performAmongFive(t, func(s *scene) {
 		term, toC := s.status(s.a).Term, s.link(s.b, s.c)
 		s.link(s.a, s.b).watch = func(frame string) {
 			if strings.Contains(frame, "MsgTimeoutNow") {

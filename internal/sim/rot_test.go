@@ -100,6 +100,9 @@ func TestRotInEachLogCostsOnlyTheReplicasThatItHit(t *testing.T) {
 // That database has no majority, and must not hold the logs of the others.
 func TestRotInOneDatabaseOnTwoNodesStopsNoOther(t *testing.T) {
 	enactAmongThree(t, false, func(s *scene) {
+		s.limits.Log *= 4 // so that no checkpoint is due, after which the rot would cost nothing
+		s.restart(s.nodes...)
+		s.makeLeader(s.a)
 		other := s.writeFourDatabases()[0]
 		s.run(time.Second)
 		s.b.crash(false)
@@ -110,6 +113,7 @@ func TestRotInOneDatabaseOnTwoNodesStopsNoOther(t *testing.T) {
 		for i := int64(0); i < s.limits.Log/disk.Alignment+10 && s.err == nil; i++ {
 			s.check(s.written(other), "a database with three sound replicas takes no write")
 		}
+		s.check(s.marks["rotted entry cost one replica"] == 2, "the rot was not found")
 		s.staysUnavailable(s.nodes...)
 		s.audit()
 	})
@@ -117,7 +121,7 @@ func TestRotInOneDatabaseOnTwoNodesStopsNoOther(t *testing.T) {
 
 // The write is on a and b alone. With b's vote, c would go on without it.
 func TestReplicaWhoseEntryHasRottedDoesNotVote(t *testing.T) {
-	performAmongThree(t, false, func(s *scene) {
+	withSpareKeepers(t, func(s *scene, resume func(...*node)) {
 		other := s.create(s.b, s.c, s.a)
 		s.cut(s.c, s.a, s.b)
 		s.expect(s.finish(s.grow(s.a, s.db, 8<<10)), nil)
@@ -129,7 +133,7 @@ func TestReplicaWhoseEntryHasRottedDoesNotVote(t *testing.T) {
 		s.rotEntry(s.b, s.db)
 		s.bootAsBefore(s.b)
 		s.mend(s.c, s.nodes...)
-		s.confirm(s.b)
+		resume(s.b, s.c)
 		s.staysUnavailable(s.b, s.c)
 		s.check(s.written(other), "a database with two sound replicas takes no write")
 		s.restart(s.b)
@@ -139,8 +143,37 @@ func TestReplicaWhoseEntryHasRottedDoesNotVote(t *testing.T) {
 	})
 }
 
+// a's log alone has b's last write, and rots. But a has kept b's position too.
+func TestOldDiskIsNotBelievedBesideARottedEntry(t *testing.T) {
+	for _, when := range []string{"start", "replay", "earlier start"} {
+		enactAmong(t, 3, func(s *scene) {
+			s.restUnder(s.b)
+			s.c.crash(true)
+			s.run(2 * time.Second)
+			s.expect(s.finish(s.grow(s.b, s.db, 8<<10)), nil)
+			s.run(100 * time.Millisecond)
+			snapshot, earlier := s.b.disk.Clone(), s.db.tip
+			s.expect(s.finish(s.grow(s.b, s.db, 1)), nil)
+			s.a.crash(true)
+			s.restore(s.b, snapshot)
+			s.link(s.a, s.b).drops, s.link(s.a, s.c).drops = containing("Vote"), containing("Vote")
+			if when == "replay" {
+				s.heal(s.nodes...)
+			}
+			s.rotEntryOf(s.a, earlier)
+			if s.heal(s.nodes...); when == "earlier start" {
+				s.run(2 * time.Second)
+				s.restart(s.a, s.b, s.c)
+			}
+			s.staysUnavailable(s.b, s.c)
+			s.check(s.a.stats().SetAside == 1 && len(s.a.identities) == 1, "a has not set just that aside")
+			s.check(len(s.b.identities) == 2, "b has not retired")
+		})
+	}
+}
+
 // Here nobody has forgotten anything: the rotted entry was never committed.
-func TestWaitForARottedEntryEnds(t *testing.T) {
+func TestNobodyWaitsForARottedEntry(t *testing.T) {
 	for _, strict := range []bool{false, true} {
 		performAmongThree(t, strict, func(s *scene) {
 			other := s.create(s.a)
@@ -156,11 +189,7 @@ func TestWaitForARottedEntryEnds(t *testing.T) {
 			}
 			s.rotEntryOf(s.a, unsent)
 			s.mend(s.a, s.nodes...)
-			if s.heal(s.nodes...); strict {
-				s.staysUnavailable(s.nodes...)
-				s.confirm(s.b)
-				s.confirm(s.c)
-			}
+			s.heal(s.nodes...)
 			s.writeAtOneOf(s.b, s.c)
 		})
 	}

@@ -59,13 +59,6 @@ func (db *database) versionOf(content []byte) *version {
 	return nil
 }
 
-func (db *database) histories() []*history {
-	if db.former != nil {
-		return []*history{db.former, db.history}
-	}
-	return []*history{db.history}
-}
-
 // owed returns the version that must be salvageable, or nil.
 func (h *history) owed() *version {
 	db := h.db
@@ -88,10 +81,8 @@ func (w *world) audit() {
 		if db.unsoundCopies && db.left.version != nil && db.mayDestroy(db.left.replica) {
 			db.reckonLoss()
 		}
-		for _, h := range db.histories() {
-			if v := h.owed(); v != nil && len(v.content) > 0 {
-				due = append(due, h)
-			}
+		if v := db.owed(); v != nil && len(v.content) > 0 {
+			due = append(due, db.history)
 		}
 	}
 	var all []find
@@ -203,26 +194,10 @@ func commonPart(a, b *version) *version {
 	return a
 }
 
-// keptOf returns the acknowledged writes that the node's replica has. A rescue must keep those.
-func (n *node) keptOf(db *database) *version {
-	s, _ := n.status(db)
-	kept := db.versions[0]
-	for _, f := range n.w.salvage(n.disk.Synced()) {
-		if f.replicaID == (replicaID{db.id, s.Replica}) {
-			kept = commonPart(f.version, db.tip)
-		}
-	}
-	return kept
-}
-
 // mayDestroy reports whether there is proof against a replica: the group to which it belongs has
-// committed its removal or its own deletion, or was never created. Nothing deletes a rescued one.
+// committed its removal or its own deletion, or was never created.
 func (db *database) mayDestroy(replica uint64) bool {
-	h := db.history
-	if db.former != nil && replica < rescuedIDs && replica != db.rescuer {
-		h = db.former
-	}
-	return db.gone || h.config.Deleted || h.config.Removed(replica)
+	return db.gone || db.config.Deleted || db.config.Removed(replica)
 }
 
 var replicaDir = regexp.MustCompile(`(?:^|/)db/([0-9a-f]{16}-\d+)-`)

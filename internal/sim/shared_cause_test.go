@@ -163,7 +163,7 @@ func TestReplicaInTroubleDoesNotHoldTheLog(t *testing.T) {
 	}
 	for _, name := range slices.Sorted(maps.Keys(troubles)) {
 		t.Run(name, func(t *testing.T) {
-			perform(t, func(s *scene) {
+			performAmongFive(t, func(s *scene) {
 				other := s.create(s.d, s.b) // needs b for its majority
 				other.hurt = true
 				s.run(10 * time.Second)

@@ -110,7 +110,7 @@ func (w *world) anyUnmounted() bool {
 
 func (w *world) startEmpty() func(*node) {
 	return func(n *node) {
-		if n.real == nil && !w.rescued {
+		if n.real == nil {
 			n.unmount(disk.NewMem(w.rng))
 			n.boot()
 			w.remountLater(n)

@@ -37,18 +37,14 @@ type world struct {
 	// calmAt is when the storm ends, and stricken the node where its climax was, if it had one.
 	calmAt   time.Duration
 	stricken *node
-	// sick is the node, if any, without which the rest must go on just now.
-	sick *node
 	// moves are the calls that ask for a database to be placed.
 	moves []*trip
 	// era counts the times that everything was healed. Repairs from before then are void.
 	era int
 	// strayDisks still exist, but no node will start on them again.
 	strayDisks []*disk.Mem
-	// mixedBuilds is set once a node has run an older build, and rescued once a rescue was asked for.
-	mixedBuilds, rescued bool
-	// disowned are the incarnations that a rescue has gone on without while they were cut off.
-	disowned []uint64
+	// mixedBuilds is set once a node has run an older build.
+	mixedBuilds bool
 	// crashOnAck cuts all power at the moment that the next write is acknowledged.
 	crashOnAck bool
 

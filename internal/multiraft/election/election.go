@@ -50,6 +50,8 @@ type State struct {
 	ballotEnds time.Duration
 	notBefore  time.Duration
 	needed     bool
+	// unsent says that the vote has yet to be synced and kept.
+	unsent bool
 }
 
 type search struct {
@@ -193,11 +195,14 @@ func (s *State) TermChanged(now time.Duration) {
 }
 
 // Voted reports a new term or vote that is not on disk yet.
-func (s *State) Voted(now time.Duration) { s.ballotEnds = now + 2*ballotTime }
+func (s *State) Voted(now time.Duration) { s.ballotEnds, s.unsent = now+2*ballotTime, true }
 
-// VoteSent reports that a vote is on disk, and on its way.
+// Casting reports whether that vote is still on its way to the disk and its keepers.
+func (s *State) Casting(now time.Duration) bool { return s.unsent && now < s.ballotEnds }
+
+// VoteSent reports that a vote counts, and is on its way.
 func (s *State) VoteSent(now time.Duration) {
-	if s.ballotEnds != 0 {
+	if s.unsent = false; s.ballotEnds != 0 {
 		s.ballotEnds = now + ballotTime
 	}
 }

@@ -192,10 +192,10 @@ func (s *Self) SetScarce(scarce bool) {
 	s.scarce = scarce
 }
 
-// Unsaved reports whether something waits for the write of the log that the next tick brings.
-func (s *Self) Unsaved() bool { return s.unsaved }
+// Busy reports whether something waits for the next tick.
+func (s *Self) Busy() bool { return s.unsaved || s.Pending() || s.keepers.proposed != nil }
 
-// Urgent reports whether something cannot wait for that.
+// Urgent reports whether something cannot wait for the write of the log that it brings.
 func (s *Self) Urgent() bool { return s.keeping || s.changed && s.Admitted() }
 
 // BeforeSeal adds the identity's records to the batch that is about to be written.
@@ -213,14 +213,21 @@ func (s *Self) BeforeSeal(aboutGroups bool) {
 			s.sealedDeclared, s.changed = s.saveKeepers(), false
 		}
 	}
+	s.unsaved, s.keeping = false, false
 	for _, p := range s.peers {
 		now := p.record.Current()
 		sameBoot := now.Incarnation == p.sealed.Incarnation && now.Boot == p.sealed.Boot
-		if p.unsaved && (aboutGroups || p.waits || !s.scarce || !sameBoot) {
+		switch {
+		case !p.unsaved:
+		case aboutGroups || p.waits || !sameBoot:
+			p.save(s.store)
+		case s.scarce:
+		case s.loop.Since(p.unsavedAt) < loop.Tick:
+			s.unsaved = true // the node's next write may take it along
+		default:
 			p.save(s.store)
 		}
 	}
-	s.unsaved, s.keeping = false, false
 }
 
 // AfterSync is called once that batch is durable.

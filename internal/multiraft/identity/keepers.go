@@ -21,6 +21,9 @@ type keepers struct {
 	// list is the one that the node declares. Until before has kept the position changedAt, before is in force.
 	list, before list
 	changedAt    uint64
+	// proposed is the next list, once all on it that are present have echoed the request proposedAt.
+	proposed   list
+	proposedAt uint64
 
 	// counted is the last position that counts, and wanted the last that somebody waits for.
 	counted, wanted uint64
@@ -116,7 +119,9 @@ func (s *Self) hearKeeper(p *Peer, h *wire.Header) {
 	}
 	if p.kept != kept || p.echoed != echoed {
 		s.shareMarks(p)
-		s.count()
+		if s.count(); k.proposed != nil && s.Admitted() {
+			s.review()
+		}
 	}
 
 	if h.Asked > p.asked {

@@ -5,12 +5,15 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 )
 
-// A keeper that is away is dropped at once if three remain. A shorter list lets no keeper be silent at
-// a start, so nodes that fail together must not find the time to write one.
+// A keeper that is away is dropped at once, so that the node is ready for the next failure. But a short
+// list has its price.
 const (
-	// pairAfter is how long a keeper must be away before a list goes down to two.
+	// pairAfter is how long a keeper must be away before a list goes down to two, in a cell of five or
+	// more. That lets none be silent at a start, so nodes that lose power together must not write one.
 	pairAfter = time.Second
 	// loneAfter is the same for one. Its next pause then stops the node.
 	loneAfter = 10 * time.Second
@@ -33,6 +36,10 @@ func (l list) disks() (disks []Disk) {
 		disks = append(disks, Disk{Node: k.name, Incarnation: k.incarnation})
 	}
 	return disks
+}
+
+func (l list) equal(other list) bool {
+	return len(l) == len(other) && l.count(func(k keeper) bool { return slices.Contains(other, k) }) == len(l)
 }
 
 // at returns the keeper on a node.
@@ -114,10 +121,17 @@ func (s *Self) candidate(p *Peer) (k keeper, fit bool) {
 	return listed, listed.Peer != nil && listed.runs() && !s.givenUp(listed)
 }
 
+func (s *Self) mates() (n int) {
+	for _, p := range s.peers {
+		n += int(codec.Bit(p.Mate))
+	}
+	return n
+}
+
 // candidates returns the disks that are fit to be keepers now, and the keepers that are not.
 func (s *Self) candidates() (fit, away list) {
 	// Until the node knows its cell, the nodes that share a group stand in for it.
-	hasCell := slices.ContainsFunc(s.peers, func(p *Peer) bool { return p.Mate })
+	hasCell := s.mates() > 0
 	for _, p := range s.peers {
 		if candidate, ok := s.candidate(p); ok && (p.Mate || !hasCell && len(p.replicas) > 0) {
 			fit, p.presentAt = append(fit, candidate), s.loop.Now()
@@ -132,20 +146,35 @@ func (s *Self) candidates() (fit, away list) {
 func (s *Self) review() {
 	k, now := &s.keepers, s.loop.Now()
 	next, away := s.candidates()
-	if len(k.list) == 0 && len(next) < 3 && s.JustAdmitted(askFor) &&
+	if len(k.list) == 0 && len(next) < s.mates() && s.JustAdmitted(askFor) &&
 		!slices.ContainsFunc(s.peers, func(p *Peer) bool { return len(p.replicas) > 0 }) {
 		return // a new node would depend on the first peer that it happens to hear
 	}
+	large := len(k.list) > 3 || s.mates() > 3
 	slices.SortStableFunc(away, func(a, b keeper) int { return cmp.Compare(b.presentAt, a.presentAt) })
 	for _, late := range away {
 		if since := now - late.presentAt; len(next) == 0 ||
-			len(next) == 1 && since < loneAfter || len(next) == 2 && since < pairAfter {
+			len(next) == 1 && since < loneAfter || len(next) == 2 && since < pairAfter && large {
 			next = append(next, late)
 		}
 	}
-	same := len(next) == len(k.list) && next.count(func(n keeper) bool { return slices.Contains(k.list, n) }) == len(next)
-	if !same && k.before == nil && !s.changed && s.suffices(k.list) && s.suffices(next) {
-		s.change(next, k.list)
+	switch {
+	case next.equal(k.list) || k.before != nil || s.changed || !s.suffices(k.list) || !s.suffices(next):
+		k.proposed = nil
+	case k.proposed == nil || !next.equal(k.proposed):
+		// Those that seem present may have failed with the one that is away, and not be missed yet.
+		k.proposed, k.proposedAt = append(list{}, next...), s.AskEcho()
+		fallthrough
+	default:
+		unproven := false
+		for _, n := range next {
+			if n.present() && n.echoed < k.proposedAt {
+				n.ping, unproven = true, true
+			}
+		}
+		if !unproven {
+			s.change(next, k.list)
+		}
 	}
 }
 

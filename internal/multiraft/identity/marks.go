@@ -1,9 +1,11 @@
 package identity
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
@@ -14,6 +16,10 @@ import (
 // standing stores that too, and shows it to each other disk before it listens to that one. A disk fails
 // the mark if it has seen the confirmed one beyond that position, but never the mark. It belongs to the
 // history that was given up, and retires, which sets all its replicas aside by a rename.
+
+// errMarked is the reason for which such a disk retires. It begins as that of any copy which may alone have
+// some acknowledged writes, so that only an operator purges its replicas.
+var errMarked = errors.New(datadir.Forked + ": its groups have gone on with an older disk, which an operator confirmed")
 
 // maxMarks bounds those that a disk declares. The oldest goes first.
 const maxMarks = 32
@@ -74,5 +80,14 @@ func (s *Self) fails(m witness.Mark) bool {
 		seen := p.declared[m.Incarnation].Marks
 		dropped := len(seen) == maxMarks && seen[0].Position > m.Position
 		return p.record.Of(m.Incarnation).Position > m.Position && !hasMark(seen, m) && !dropped
+	})
+}
+
+// contests reports whether this disk has followed another confirmation of the same disk, which the
+// sender of the mark may fail in its turn. Of two such histories, the one that is being served stays.
+func (s *Self) contests(m witness.Mark) bool {
+	rival := func(own witness.Mark) bool { return own.Position >= m.Position }
+	return s.fails(m) && slices.ContainsFunc(s.peers, func(p *Peer) bool {
+		return slices.ContainsFunc(p.declared[m.Incarnation].Marks, rival)
 	})
 }

@@ -24,7 +24,7 @@ const (
 	Away Presence = iota
 	// Starting keeps what it is sent, but may be about to retire.
 	Starting
-	// Scarce has so little room in its log that it is asked only if the others are too few.
+	// Scarce has so little room that it is asked only if the others are too few.
 	Scarce
 	Present
 )
@@ -43,8 +43,9 @@ type Peer struct {
 	// record has its standings, and declared what each incarnation had declared at that standing.
 	record   witness.Record
 	declared map[uint64]declaration
-	// unsaved says that the log has an older record, and redeclared that declared differs too.
+	// unsaved says that the log has had an older record since unsavedAt, and redeclared that declared differs too.
 	unsaved, redeclared bool
+	unsavedAt           time.Duration
 	// sealed is its standing in the last batch, and durable that in the last which is synced.
 	sealed, durable witness.Standing
 
@@ -240,9 +241,10 @@ func (s *Self) answer(p *Peer, h *wire.Header, checked bool) bool {
 	switch {
 	case h.Flags&wire.FlagDisowned != 0:
 		s.retire(errors.New(p.name + " says that an operator has named it as lost"))
+	case h.Flags&wire.FlagStarting != 0 && s.Admitted() && slices.ContainsFunc(h.Marks, s.contests):
+		s.challenge(p, h)
 	case slices.ContainsFunc(h.Marks, s.fails):
-		s.retire(errors.New(p.name + " has gone on with a disk that an operator confirmed, " +
-			"although this one had seen it further on"))
+		s.retire(fmt.Errorf("%w, says %s", errMarked, p.name))
 	case s.Knows(h.Remembered):
 		if h.Nonce != p.echo || h.Remembered.Boot != s.boot && h.Remembered != p.vouched {
 			p.Ping() // the peer waits for this before it listens
@@ -274,6 +276,9 @@ func (s *Self) note(p *Peer, h *wire.Header) bool {
 		}
 	}
 	if p.record.Note(h.Sender, func(i uint64) bool { return p.replicas[i] > 0 }) || p.redeclared {
+		if !p.unsaved {
+			p.unsavedAt = s.loop.Now()
+		}
 		p.unsaved, s.unsaved = true, true
 	}
 	return true

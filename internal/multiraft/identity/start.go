@@ -99,8 +99,10 @@ func (s *Self) Tick(settled bool) {
 	if !s.Admitted() {
 		return
 	}
-	if !settled && !s.scarce {
+	if !settled {
 		s.review()
+	} else {
+		s.keepers.proposed = nil
 	}
 	s.tickKeepers()
 }

@@ -185,6 +185,9 @@ func (w *Writer) keptForStarts() int64 { return max(2*w.log.SegmentSize(), 16*di
 // Scarce reports whether the log is down to those two.
 func (w *Writer) Scarce() bool { return w.cannotGrow() && w.log.Left() < w.keptForStarts() }
 
+// OutOfRoom reports whether it is that, or full. It should then take no record that another node can.
+func (w *Writer) OutOfRoom() bool { return w.Scarce() || w.log.Full(0) }
+
 // Exhausts reports whether some entries would take more than a quarter of them. They get that much,
 // since their database cannot be read until they commit.
 func (w *Writer) Exhausts(added []*pb.Entry) bool {

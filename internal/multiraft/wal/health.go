@@ -71,6 +71,6 @@ func (w *Writer) Flags() wire.Flags {
 		wire.FlagStrained.If(w.health.Relapsed(w.loop.Now())) |
 		wire.FlagJammed.If(w.health.Jammed(w.loop.Now())) |
 		wire.FlagCrowded.If(w.owedShare() > overdueAt) |
-		wire.FlagScarce.If(w.Scarce()) |
+		wire.FlagScarce.If(w.OutOfRoom()) |
 		wire.FlagFull.If(w.space.Full())
 }

@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// fence has some nodes refuse the disk that another runs on, and reports whether that stops it for good.
+func (s *scene) fence(lost *node, by ...*node) bool {
+	var refusals []multiraft.Refusal
+	lost.forgetful, s.db.hurt = true, true // named as lost, it has to take a new identity
+	for _, n := range by {
+		s.expect(s.operate(n, func(e *multiraft.Engine, done func(error)) {
+			e.Fence(multiraft.PeerDisk{Node: lost.name, Incarnation: lost.incarnation},
+				func(r multiraft.Refusal, err error) {
+					refusals = append(refusals, r)
+					done(err)
+				})
+		}), nil)
+	}
+	return multiraft.Fenced(refusals)
+}
+
+// a and b are a majority of their group, and run all along. What the others say to them is lost, or
+// they would retire.
+func TestTwoOfFiveThatAreFencedAnswerNothing(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		s.restUnder(s.a)
+		rest := s.nodes[2:]
+		s.cut(s.a, rest...)
+		s.cut(s.b, rest...)
+		s.check(!s.fence(s.a, rest[1:]...), "a is called fenced, although b and c could keep it")
+		s.check(s.fence(s.a, rest...) && s.fence(s.b, rest...), "they are not called fenced")
+		s.staysUnavailable(s.a, s.b)
+		s.restart(rest...)
+		s.run(time.Minute)
+		s.restart(s.a)
+		s.staysUnavailable(s.a, s.b)
+		s.mend(s.a, rest...)
+		s.mend(s.b, rest...)
+		s.until("both to retire", func() bool { return len(s.a.identities)+len(s.b.identities) == 4 })
+		s.audit()
+	})
+}
+
+// The list that counts is the newest, which has only those that were left.
+func TestNodesThatWereDownToAPairAreNotCalledFenced(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		rest := s.nodes[2:]
+		for _, n := range rest {
+			s.cut(n, s.a, s.b)
+			s.run(5 * time.Second)
+		}
+		s.check(!s.fence(s.a, rest...), "a is called fenced")
+		s.writeAtOneOf(s.a, s.b)
+	})
+}
+
+// c is told that a and b are lost, but they are only cut off from it, and keep each other. What they
+// acknowledge is not served afterwards, and is not destroyed either.
+func TestTwoOfThreeThatNeverStoppedKeepWhatTheyAcknowledge(t *testing.T) {
+	enactAmong(t, 3, func(s *scene) {
+		s.writeWithout(s.c)
+		s.check(!s.fence(s.a, s.c) && !s.fence(s.b, s.c), "they are called fenced")
+		s.expect(s.write(s.a), nil)
+		s.mend(s.c, s.nodes...)
+		s.until("both to retire", func() bool { return len(s.a.identities)+len(s.b.identities) == 4 })
+		s.run(10 * time.Second)
+		s.audit()
+		s.checkKept(s.a, s.db.tip)
+	})
+}
+
+// Three of five die at once. The pair could be restored unnoticed if it went on by itself.
+func TestPairGoesOnOnceTheOthersAreNamedAsLost(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		rest := s.nodes[2:]
+		for _, n := range rest {
+			n.crash(true)
+		}
+		s.staysUnavailable(s.a, s.b)
+		stats := s.a.stats()
+		s.check(len(stats.Awaited) == 3 && !stats.Unchecked, "a does not say whom it lacks")
+		for _, n := range rest {
+			s.fence(n, s.a, s.b)
+		}
+		s.writeAtOneOf(s.a, s.b)
+		s.run(time.Second)
+		s.restart(s.a, s.b)
+		s.writeAtOneOf(s.a, s.b)
+	})
+}
+
+// What the lost disk alone knew was promised all the same.
+func TestNamingAKeeperAsLostEndsNoWaitAtAStart(t *testing.T) {
+	enactAmong(t, 3, func(s *scene) {
+		s.outliveC()
+		s.heal(s.b, s.c)
+		s.fence(s.a, s.b, s.c)
+		s.b.call(func(p *process) { p.engine.Forgo([]string{s.a.name}) })
+		s.staysUnavailable(s.b, s.c)
+		s.checkWaitsFor(s.b, s.a)
+	})
+}
+
+// overwrite cuts a off with a write that only it has, and has the others go on without it. It
+// returns where the write's answer will be, and its version.
+func (s *scene) overwrite() (*error, *version) {
+	s.fileSize = 200 // after a large write a would be sent the file, which tells it nothing
+	s.cut(s.a, s.nodes...)
+	answer := s.begin(s.a, s.db, call{write: true})
+	s.run(50 * time.Millisecond)
+	v := s.db.versions[len(s.db.versions)-1]
+	s.writeAtOneOf(s.b, s.c)
+	return answer, v
+}
+
+// checkNotToBeRescued fails if a write was refused that a rescue from the node's disk would bring back.
+func (s *scene) checkNotToBeRescued(n *node, v *version) {
+	s.check(!v.refused || !s.keepsOn(n.disk.Synced(), v), n.name+" still has a write that was refused")
+}
+
+// a hears that its write was overwritten, but its own disk still has it. Then only that disk is left.
+func TestRefusedWriteIsNotRescuedFromItsOwnLeader(t *testing.T) {
+	perform(t, func(s *scene) {
+		answer, v := s.overwrite()
+		s.a.stalled = true
+		s.mend(s.a, s.nodes...)
+		s.finish(answer)
+		s.a.crash(true)
+		s.checkNotToBeRescued(s.a, v)
+	})
+}
+
+// With five replicas a follower can hold the write, and hear nothing more, while it is overwritten.
+func TestRefusedWriteIsNotRescuedFromAFollower(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.addNode("e")
+		s.run(time.Second)
+		e := s.node("e")
+		s.db = s.create(s.b, s.c, s.d, e, s.a)
+		s.fileSize = 200
+		s.cut(s.a, s.b, s.c, s.d)
+		s.cut(e, s.b, s.c, s.d)
+		answer := s.begin(s.a, s.db, call{write: true})
+		s.run(50 * time.Millisecond)
+		v := s.db.versions[len(s.db.versions)-1]
+		s.cut(e, s.a)
+		s.writeAtOneOf(s.b, s.c, s.d)
+		s.mend(s.a, s.b, s.c, s.d)
+		s.finish(answer)
+		s.checkKept(e, v)
+		s.checkNotToBeRescued(e, v)
+		s.mend(e, s.nodes...)
+	})
+}

@@ -1,0 +1,1 @@
+# Keepers: an old disk never votes
