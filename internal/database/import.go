@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/database/spent"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
@@ -200,29 +201,41 @@ func checkReserved(conn *sqlite.Conn) error {
 	if err != nil {
 		return err
 	}
-	hasKeys := false
 	for _, o := range objects {
-		hasKeys = hasKeys || isKeyTable(o.Name)
 		if !permitted(o) {
 			return &ImportError{fmt.Sprintf("%.80q uses a reserved name", o.Name)}
 		}
 	}
-	if !hasKeys {
-		return nil
+	for _, o := range objects {
+		switch o.Name {
+		case keyTableName:
+			err = cmp.Or(err, trimKeys(conn))
+		case spent.Table:
+			err = cmp.Or(err, checkSpent(conn))
+		}
 	}
-	return trimKeys(conn)
+	return err
 }
 
-// isKeyTable folds only ASCII, as SQLite does. Any other letter that EqualFold takes is longer.
-func isKeyTable(name string) bool {
-	return len(name) == len(keyTableName) && strings.EqualFold(name, keyTableName)
+// keyTables are the definitions of the tables that a leader writes by itself, by name.
+var keyTables = map[string]string{keyTableName: createKeys, spent.Table: spent.Create}
+
+// keyTableSQL returns the definition that a table of this name must have, or "". It folds only ASCII,
+// as SQLite does. Any other letter that EqualFold takes is longer.
+func keyTableSQL(name string) string {
+	for table, sql := range keyTables {
+		if len(name) == len(table) && strings.EqualFold(name, table) {
+			return sql
+		}
+	}
+	return ""
 }
 
 func permitted(o schema.Object) bool {
 	switch {
-	case isKeyTable(o.Name):
-		return o.SQL == createKeys
-	case isKeyTable(o.Table):
+	case keyTableSQL(o.Name) != "":
+		return o.SQL == keyTableSQL(o.Name)
+	case keyTableSQL(o.Table) != "":
 		return false
 	case sqlite.IsReserved(o.Name) || sqlite.IsReserved(o.Table):
 		return o.Type == "index" || o.Type == "table" && strings.HasPrefix(o.SQL, "CREATE TABLE")
@@ -230,7 +243,17 @@ func permitted(o schema.Object) bool {
 	return !slices.ContainsFunc(o.Parents(), sqlite.IsReserved)
 }
 
-// trimKeys deletes all but the newest keys. It is the range of ids that counts, since one summary
+func foreignKeyTable(name string) error {
+	return &ImportError{"its idempotency keys are not Flotilla's; empty " + name}
+}
+
+func checkSpent(conn *sqlite.Conn) (err error) {
+	found := func(*sqlite.Stmt) { err = foreignKeyTable(spent.Table) }
+	queryErr := conn.Query(spent.FindUnsound, nil, found)
+	return cmp.Or(queryErr, err)
+}
+
+// trimKeys retires all but the newest keys. It is the range of ids that counts, since one summary
 // stands for many.
 func trimKeys(conn *sqlite.Conn) error {
 	var first, last int64
@@ -241,9 +264,15 @@ func trimKeys(conn *sqlite.Conn) error {
 	case err != nil:
 		return err
 	case first < 0 || last > math.MaxInt64/2:
-		return &ImportError{"its idempotency keys are not Flotilla's; empty " + keyTableName}
+		return foreignKeyTable(keyTableName)
 	case last-first < maxImportedKeys:
 		return nil
 	}
-	return conn.Query(deleteKeys, []sqlite.Value{sqlite.Int(last - maxImportedKeys)}, nil)
+	k, now := &keyTable{conn: conn}, int64(0)
+	k.spent = spent.New(k.query)
+	err = k.query(lastKey, func(row *sqlite.Stmt) { now = row.Column(0).Int })
+	for more := true; more && err == nil; {
+		_, more, err = k.retire(last-maxImportedKeys, math.MaxInt64, now)
+	}
+	return err
 }

@@ -18,6 +18,8 @@ import (
 // index: nobody else writes while the transaction is open, so its baton can say from the start
 // which row it will get. That row then holds its id, proves that it never committed, or is expired.
 //
+// A row lasts for Options.KeyLifetime. Then its fingerprint goes to package spent, for a day.
+//
 // "at" is milliseconds on the table's own clock, which only ever advances by time that some
 // process measured with a monotonic clock. It may run slow, which lengthens a key's life.
 const (
@@ -29,10 +31,14 @@ const (
 	scanKeys   = "SELECT id, hash FROM " + keyTableName + " WHERE id BETWEEN ? AND ? ORDER BY id"
 	nextKey    = "SELECT id FROM " + keyTableName + " WHERE id > ? ORDER BY id LIMIT 1"
 	lastKey    = "SELECT at, record, id FROM " + keyTableName + " ORDER BY id DESC LIMIT 1"
-	oldestKeys = "SELECT id, hash, at FROM " + keyTableName + " ORDER BY id LIMIT ?"
-	selectKey  = "SELECT record FROM " + keyTableName + " WHERE id = ?"
+	selectKey  = "SELECT record, at FROM " + keyTableName + " WHERE id = ?"
 	insertKey  = "INSERT INTO " + keyTableName + " (id, hash, at, record) VALUES (?, ?, ?, ?)"
 	deleteKeys = "DELETE FROM " + keyTableName + " WHERE id <= ?"
+	// recordHeader is all of a record but the end of its response.
+	recordHeader = "substr(record, 1, 64)"
+	// oldestKeys leaves the records of rows after a time unread, since they may be large.
+	oldestKeys = "SELECT id, hash, at, iif(at <= ?, " + recordHeader + ", NULL) FROM " +
+		keyTableName + " WHERE id <= ? ORDER BY id LIMIT ?"
 
 	// expiryBatch is the most keys that one call deletes.
 	expiryBatch = 256
@@ -48,7 +54,8 @@ type keyRecord struct {
 	body     uint64 // the hash of the call
 	boot     uint32 // which Manager wrote the row,
 	uptime   uint64 // and its clock then
-	response []byte // abbreviated; empty for a commit whose stream went on
+	wall     uint64 // in Unix milliseconds; zero in a format.UndatedKeyRow
+	response []byte // abbreviated; empty for a commit whose stream went on, or if an export left it out
 }
 
 // A summary is format.KeySummary, and eight bytes for each of the rows just before it.
@@ -57,17 +64,25 @@ const keyRecordFixed = 21
 func (r *keyRecord) appendHeader(b []byte) []byte {
 	b = binary.LittleEndian.AppendUint64(append(b, format.KeyRow), r.check)
 	b = binary.LittleEndian.AppendUint64(b, r.body)
-	return binary.AppendUvarint(binary.LittleEndian.AppendUint32(b, r.boot), r.uptime)
+	b = binary.AppendUvarint(binary.LittleEndian.AppendUint32(b, r.boot), r.uptime)
+	return binary.AppendUvarint(b, r.wall)
 }
 
 func parseKeyRecord(b []byte) (r keyRecord, ok bool) {
-	if len(b) <= keyRecordFixed || b[0] != format.KeyRow {
+	if len(b) > keyRecordFixed && b[0] == format.ErasedKeyRow {
+		return keyRecord{check: binary.LittleEndian.Uint64(b[1:])}, true
+	}
+	if len(b) <= keyRecordFixed || b[0] != format.KeyRow && b[0] != format.UndatedKeyRow {
 		return r, false
 	}
 	r.check, r.body = binary.LittleEndian.Uint64(b[1:]), binary.LittleEndian.Uint64(b[9:])
 	r.boot = binary.LittleEndian.Uint32(b[17:])
-	uptime, n := binary.Uvarint(b[keyRecordFixed:])
-	r.uptime, r.response = uptime, b[keyRecordFixed+max(n, 0):]
+	var n int
+	r.uptime, n = binary.Uvarint(b[keyRecordFixed:])
+	if r.response = b[keyRecordFixed+max(n, 0):]; n > 0 && b[0] == format.KeyRow {
+		r.wall, n = binary.Uvarint(r.response)
+		r.response = r.response[max(n, 0):]
+	}
 	return r, n > 0
 }
 

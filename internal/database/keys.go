@@ -1,12 +1,14 @@
 package database
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/flotilla-db/flotilla/internal/database/spent"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -16,24 +18,33 @@ import (
 // connection, and reads the table only once it is asked something.
 type keyTable struct {
 	m       *Manager
-	head    *pages.Head
+	head    *pages.Head // needed only if conn may be in a tenant's transaction
 	conn    *sqlite.Conn
 	maxSize int64        // of the database, as conn has it
 	spare   *sqlite.Conn // see query
 
-	opened   bool // the next three are known
+	opened   bool // the next three are known, and spent can be used
 	exists   bool
 	last     int64            // the newest row
 	offset   int64            // the table's clock less the Manager's
 	index    map[uint64]int64 // the low half of a key's hash, to its row; nil until needed
 	expireAt int64            // no row is worth deleting before then
+	spent    spent.Set
+}
+
+// memory returns about how much the view holds between calls.
+func (k *keyTable) memory() int64 {
+	const perKey = 32
+	return perKey*int64(len(k.index)) + k.spent.Memory()
 }
 
 // A full database must still take the calls that make room in it, so their rows may go keySlack
-// beyond its size limit. Those of calls that changed nothing must not use all of that up.
+// beyond its size limit. Those of calls that changed nothing must not use all of that up. And
+// rows that expire make room only if their fingerprints can be kept, so those may go further still.
 const (
-	keySlack  = 256 << 10
-	idleSlack = keySlack / 2
+	keySlack   = 256 << 10
+	idleSlack  = keySlack / 2
+	spentSlack = keySlack * 2
 )
 
 var errKeyRecord = &sqlite.Error{Code: "SQLITE_CORRUPT", Message: "its record is damaged"}
@@ -54,7 +65,7 @@ func (k *keyTable) query(sql string, row func(*sqlite.Stmt), args ...sqlite.Valu
 	}
 	conn.SetAccess(sqlite.System)
 	conn.StartClock(0)
-	err = conn.Query(sql, args, row)
+	err = conn.QueryPrivate(sql, args, row)
 	if fault := conn.Fault(); fault != nil {
 		return fault
 	}
@@ -73,6 +84,7 @@ func (k *keyTable) open() error {
 	if k.opened {
 		return nil
 	}
+	k.spent = spent.New(k.query)
 	err := k.query(findKeys, func(*sqlite.Stmt) { k.exists = true })
 	if err == nil && k.exists {
 		// The clock goes on from the last row. The time since counts only if this process timed it.
@@ -136,9 +148,10 @@ func (k *keyTable) indexSpan(index map[uint64]int64, first int64) error {
 type match uint8
 
 const (
-	noRow     match = iota
-	otherID         // it is another key's or transaction's
-	otherBody       // or else has no result
+	noRow    match = iota
+	otherID        // it is another key's or transaction's
+	noResult       // it is the call's, but its result has expired or was never kept
+	otherBody
 	sameBody
 )
 
@@ -150,7 +163,9 @@ func (k *keyTable) compare(id int64, check uint64, body []byte) (m match, result
 		switch r, readable = parseKeyRecord(row.Column(0).Bytes); {
 		case !readable || r.check != check:
 			m = otherID
-		case len(r.response) == 0 || r.body != xxh3.Hash(body):
+		case len(r.response) == 0 || k.resultExpired(row.Column(1).Int, r):
+			m = noResult
+		case r.body != xxh3.Hash(body):
 			m = otherBody
 		default:
 			m = sameBody
@@ -170,23 +185,29 @@ func (k *keyTable) findKey(c *Call) (match, []byte, error) {
 		return noRow, nil, err
 	}
 	hash := xxh3.HashString128(c.Key)
-	id, known := k.index[hash.Lo]
-	if !known {
-		return noRow, nil, nil
+	if id, known := k.index[hash.Lo]; known {
+		m, result, err := k.compare(id, hash.Hi, c.Body)
+		if err == nil && m == noRow {
+			err = errKeyRecord
+		}
+		if err != nil || m != otherID {
+			return m, result, err
+		}
 	}
-	m, result, err := k.compare(id, hash.Hi, c.Body)
-	if err == nil && m == noRow {
-		err = errKeyRecord
+	if found, err := k.spent.Has(spent.Of(hash.Lo, hash.Hi)); found || err != nil {
+		return noResult, nil, err
 	}
-	return m, result, err
+	return noRow, nil, nil
 }
 
-// lacks reports whether a key is certainly not in the table, which it scans for want of an index.
+// lacks reports whether a key is certainly new. It scans the table, for want of an index.
 func (k *keyTable) lacks(key string) bool {
-	found, err := false, k.open()
+	found, err, hash := false, k.open(), xxh3.HashString128(key)
 	if err == nil && k.exists {
-		hash := sqlite.Int(int64(xxh3.HashString128(key).Lo))
-		err = k.query(findHash, func(*sqlite.Stmt) { found = true }, hash)
+		err = k.query(findHash, func(*sqlite.Stmt) { found = true }, sqlite.Int(int64(hash.Lo)))
+	}
+	if err == nil && !found {
+		found, err = k.spent.Has(spent.Of(hash.Lo, hash.Hi))
 	}
 	return err == nil && !found
 }
@@ -205,7 +226,9 @@ func (k *keyTable) findCommit(s step, body []byte) (ending, []byte, error) {
 	case err != nil || m == otherID:
 		return lost, nil, err
 	case m == noRow:
-		return lost, nil, errExpired
+		if found, err := k.spent.Has(spent.Of(s.txn, uint64(s.commitRow))); !found {
+			return lost, nil, cmp.Or[error](err, errExpired)
+		}
 	}
 	return committed, result, nil
 }
@@ -245,26 +268,34 @@ func (k *keyTable) record(hash uint64, r keyRecord, result, scratch []byte, slac
 		return err
 	}
 	uptime := k.m.now().Milliseconds()
-	r.boot, r.uptime = k.m.boot, uint64(uptime)
+	r.boot, r.uptime, r.wall = k.m.boot, uint64(uptime), uint64(time.Now().UnixMilli())
 	record, now := abbreviate(r.appendHeader(scratch[:0]), result), uptime+k.offset
 
 	err := k.appendRecord(hash, now, record)
 	if e, ok := err.(*sqlite.Error); ok && e.Code == sqlite.CodeFull {
-		err = k.conn.LimitSize(min(k.maxSize, math.MaxInt64-slack) + slack)
-		if err == nil && k.exists {
+		if err = nil; k.exists {
 			err = k.expire(now)
 		}
 		if err == nil {
-			err = k.appendRecord(hash, now, record)
-		}
-		if err == nil {
-			err = k.conn.LimitSize(k.maxSize)
+			err = k.beyondLimit(slack, func() error { return k.appendRecord(hash, now, record) })
 		}
 	}
 	if err != nil || now < k.expireAt {
 		return err
 	}
 	return k.expire(now)
+}
+
+// beyondLimit lets work take the database so far beyond its size limit.
+func (k *keyTable) beyondLimit(slack int64, work func() error) error {
+	err := k.conn.LimitSize(min(k.maxSize, math.MaxInt64-slack) + slack)
+	if err == nil {
+		err = work()
+	}
+	if err == nil {
+		err = k.conn.LimitSize(k.maxSize)
+	}
+	return err
 }
 
 func (k *keyTable) appendRecord(hash uint64, now int64, record []byte) error {
@@ -305,31 +336,4 @@ func (k *keyTable) appendRow(hash uint64, now int64, record []byte) error {
 		k.last++
 	}
 	return err
-}
-
-// expire deletes the oldest rows that have had their time. It runs only together with an
-// insert, so there is always a newest row to carry the clock.
-func (k *keyTable) expire(now int64) error {
-	o := &k.m.options
-	// A key's life is counted from its reply, which follows its row.
-	lifetime := (o.KeyLifetime + min(o.KeyLifetime/8, 10*time.Second)).Milliseconds() + 1
-	var last int64
-	expired, alive := false, false
-	err := k.query(oldestKeys, func(row *sqlite.Stmt) {
-		id, hash, at := row.Column(0).Int, uint64(row.Column(1).Int), row.Column(2).Int
-		switch {
-		case alive:
-		case at > now-lifetime:
-			// Let a few gather, so that pages are freed whole.
-			alive, k.expireAt = true, at+lifetime+lifetime/64
-		default:
-			if last, expired = id, true; k.index[hash] == id {
-				delete(k.index, hash)
-			}
-		}
-	}, sqlite.Int(expiryBatch))
-	if err != nil || !expired {
-		return err
-	}
-	return k.query(deleteKeys, nil, sqlite.Int(last))
 }

@@ -109,7 +109,7 @@ func TestANewLeaderFindsKeysInEveryKindOfSpan(t *testing.T) {
 	post(keys, keys+10) // these delete the first hundred, which a summary still lists
 	h.depose(nil, false)
 	post(0, keys)
-	h.expect(fmt.Sprint(keys+10+100), "SELECT count(*) FROM t")
+	h.expect(fmt.Sprint(keys+10), "SELECT count(*) FROM t")
 }
 
 func TestAFullDatabaseTakesKeys(t *testing.T) {

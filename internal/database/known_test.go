@@ -24,23 +24,6 @@ func TestHarmlessPartsOfSQLiteWork(t *testing.T) {
 	}
 }
 
-func TestAKeyedWriteIsAppliedOnceHoweverLateItsRepeat(t *testing.T) {
-	h := newFake(t, Options{})
-	h.expect("ok", "CREATE TABLE t(a)")
-	h.keyed("k").expect("ok ok", "INSERT INTO t VALUES (1)", closeStream)
-	for i := range 3 { // old keys go as new ones are recorded
-		h.age(time.Hour)
-		h.keyed(fmt.Sprint(i)).expect("ok ok", "INSERT INTO t VALUES (2)", closeStream)
-	}
-	c := h.keyed("k")
-	c.read(c.send("INSERT INTO t VALUES (1)", closeStream))
-	var broken error
-	if c := h.client(); c.read(c.send("SELECT count(*) FROM t WHERE a = 1")) == "2" {
-		broken = errors.New("the write was applied twice")
-	}
-	knownbug.Expect(t, "late-repeat-is-applied-again", broken)
-}
-
 // No node runs these statements to that effect any more, but earlier versions did, as SQLite does.
 func TestWhateverEarlierVersionsMadeCanBeImported(t *testing.T) {
 	for _, c := range []struct{ sql, advice, remedy string }{

@@ -25,9 +25,13 @@ func (t *tenant) replayKey(j *job) bool {
 	switch {
 	case err != nil:
 		t.cannotCheck(j, "an earlier call with this key was applied", err)
-	case m == sameBody:
+	case m == noResult:
+		j.recorded = true
+		t.holdOr(j, Failure(j.Call, hrana.CodeKeyExpired, "an earlier call had this key, and its result "+
+			"is no longer kept. This one was not run; look in the database for what that one did"), Unknown)
+	case m == sameBody && !j.ReadOnly: // the result is a writer's, and may hold rows that it deleted
 		t.replay(j, result)
-	case m == otherBody:
+	case m != noRow:
 		t.holdOr(j, Failure(j.Call, "IDEMPOTENCY_MISMATCH",
 			"the key was used with a different request; use a new key for each"), NotApplied)
 	default:

@@ -233,6 +233,12 @@ func TestACommitsRowSkipsASummaryAndThenExpires(t *testing.T) {
 
 	h.age(2 * time.Hour)
 	h.keyed("k").expect("ok ok", "UPDATE t SET a = a", closeStream)
+	h.expect("1", countKeys)
+	a.again().expect("ok", "COMMIT")
+	a.again().expect("TRANSACTION_COMMITTED", "ROLLBACK")
+
+	h.age(26 * time.Hour)
+	h.keyed("next").expect("ok ok", "UPDATE t SET a = a", closeStream)
 	for _, sql := range []string{"COMMIT", "ROLLBACK", "COMMIT", all} {
 		a.expect("OUTCOME_UNKNOWN", sql)
 	}

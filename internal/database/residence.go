@@ -10,8 +10,6 @@ const (
 	memoryShare = 12
 	// minFootprint is for the tenant, and for the pages that even a full cache leaves to each head.
 	minFootprint = 72 << 10
-	// keyFootprint is for one key in the index.
-	keyFootprint = 32
 	// keptFor is how many times Options.IdleTimeout an unused database stays open while others are used.
 	keptFor = 100
 	// evictionSamples are looked at to find one to close. Keeping them all in order would cost every call.
@@ -40,7 +38,7 @@ func (t *tenant) measure() int64 {
 	if t.conn == nil {
 		return minFootprint
 	}
-	return minFootprint + t.conn.Memory() + keyFootprint*int64(len(t.keys.index))
+	return minFootprint + t.conn.Memory() + t.keys.memory()
 }
 
 // idle reports whether the database should be closed. It needs Manager.mu.

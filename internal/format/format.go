@@ -33,8 +33,12 @@ const (
 	MembershipWithTerms  = 5
 	MembershipWithOrigin = 6
 	// KeyRow and KeySummary begin the two kinds of row in a database's table of idempotency keys.
-	KeyRow     = 1
-	KeySummary = 2
+	// UndatedKeyRow is what KeyRow was before it had the time of day, and ErasedKeyRow what an
+	// export leaves of either once its result has expired.
+	KeyRow        = 3
+	UndatedKeyRow = 1
+	ErasedKeyRow  = 4
+	KeySummary    = 2
 	// Topology is that document. It also stands for cluster.json and the tables of the directory,
 	// which have no number of their own.
 	Topology = 4

@@ -99,8 +99,9 @@ type Description struct {
 
 // The codes of the two outcomes that are Flotilla's and not SQLite's.
 const (
-	CodeNotApplied     = "NOT_APPLIED"     // nothing changed and nothing will: safe to retry
-	CodeOutcomeUnknown = "OUTCOME_UNKNOWN" // applied wholly or not at all
+	CodeNotApplied     = "NOT_APPLIED"         // nothing changed and nothing will: safe to retry
+	CodeKeyExpired     = "IDEMPOTENCY_EXPIRED" // not run, since an earlier call with its key was
+	CodeOutcomeUnknown = "OUTCOME_UNKNOWN"     // applied wholly or not at all
 )
 
 // Error is the failure of a request or a step, as a client receives it.

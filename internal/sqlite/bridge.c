@@ -114,9 +114,9 @@ static int on_commit(void *arg) {
 
 static void on_rollback(void *arg) { ((fl_conn *)arg)->rolled_back = 1; }
 
-// may_be_hidden spares the reads of all other columns a call to Go: see hidden.go.
+// may_be_hidden spares the reads of all other columns a call to Go: see hidden.go and private.go.
 static int may_be_hidden(const char *table, const char *column) {
-	static const char *const names[] = {"block", "term", "root", "data"};
+	static const char *const names[] = {"block", "term", "root", "data", "record"};
 	for (int i = 0; i < sizeof names / sizeof *names; i++) {
 		if (!sqlite3_stricmp(column, names[i])) return 1;
 	}

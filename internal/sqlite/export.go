@@ -2,7 +2,6 @@ package sqlite
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -23,8 +22,9 @@ type Exported struct {
 
 // Export returns a database with the same rows as source, and nothing of those that were deleted. Its
 // indexes are such that stock SQLite agrees with them. What it has to rewrite for that goes to a
-// temporary file, and source is not changed. See journal/erasure.md.
-func Export(ctx context.Context, source Source, o Options) (_ Exported, err error) {
+// temporary file, and source is not changed. Nor is it by edits, which run first. See journal/erasure.md.
+func Export(ctx context.Context, source Source, o Options, edits ...func(*Conn) error) (
+	_ Exported, err error) {
 	file := newOverlay(source, o)
 	defer func() {
 		if err != nil {
@@ -36,7 +36,16 @@ func Export(ctx context.Context, source Source, o Options) (_ Exported, err erro
 		return Exported{source, file}, nil
 	}
 	e := exporter{ctx, file, o}
-	if err := cmp.Or(e.leaveWAL(), e.rewrite()); err != nil {
+	err = e.leaveWAL()
+	for _, edit := range edits {
+		if err == nil {
+			err = e.with(edit)
+		}
+	}
+	if err == nil {
+		err = e.rewrite()
+	}
+	if err != nil {
 		return Exported{}, err
 	}
 	var roots []uint32

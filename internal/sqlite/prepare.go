@@ -24,9 +24,9 @@ func (c *Conn) Prepare(sql []byte) (*Stmt, error) {
 	if c.guard.defined = c.guard.defined && !c.Autocommit(); c.guard.defined {
 		return c.compileOnly(sql)
 	}
-	// The sandbox acts at compile time, so what System access compiled is for it alone.
+	// The sandbox acts at compile time, so what was compiled with a privilege needs that to run.
 	cached := c.statements.find(sql)
-	if cached != nil && (!cached.system || c.access == System) {
+	if cached != nil && (!cached.system || c.access == System) && (!cached.private || c.guard.private) {
 		return cached, nil
 	}
 	before := c.c.memory_used
@@ -196,6 +196,7 @@ func (c *Conn) prepare(sql []byte) (*Stmt, int, error) {
 		reopened:  c.reopened,
 		footprint: spansOf(&made),
 		system:    c.access == System,
+		private:   c.guard.private,
 		readOnly:  C.sqlite3_stmt_readonly(p.stmt) != 0 && !mayFindWork(sql),
 		rollsBack: first.Take("ROLLBACK"),
 		params:    int(C.sqlite3_bind_parameter_count(p.stmt)),

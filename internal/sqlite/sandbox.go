@@ -24,6 +24,7 @@ func MentionsReserved(sql []byte) bool { return sqltext.MentionsReserved(sql) }
 type guard struct {
 	off       bool // the package is configuring the connection
 	vacuuming bool
+	private   bool // see Conn.QueryPrivate
 	setting   bool // see Conn.set
 	switched  bool // it has set one of SwitchNames
 	compiling bool // and not running
@@ -64,6 +65,9 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 		return C.SQLITE_OK
 	}
 	if action == C.SQLITE_READ {
+		if c.readsAsNull(C.GoString(a), C.GoString(b)) {
+			return C.SQLITE_IGNORE
+		}
 		if c.admitRead(C.GoString(a), C.GoString(b), inTrigger != 0) {
 			return C.SQLITE_OK
 		}

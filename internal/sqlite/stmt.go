@@ -54,6 +54,7 @@ type Stmt struct {
 	rollsBack  bool // on purpose
 	counts     bool // see counters.go
 	system     bool
+	private    bool // compiled by QueryPrivate
 	cached     bool
 	running    bool // it has a current row
 }

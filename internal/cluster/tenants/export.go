@@ -29,6 +29,11 @@ func (t *Tenants) Export(ctx context.Context, db Ref) (io.ReadCloser, int64, err
 	}
 }
 
+// OnExport adds an edit to every export. Call it before any.
+func (t *Tenants) OnExport(edit func(*sqlite.Conn) error) {
+	t.exportEdits = append(t.exportEdits, edit)
+}
+
 // maxExports bounds the snapshots that a node streams at once; more queue.
 const maxExports = 16
 
@@ -47,7 +52,7 @@ func (t *Tenants) exportReplica(ctx context.Context, group uint64) (io.ReadClose
 	}
 	o := database.FileOptions(t.tempDir)
 	o.TempSpace = sqlite.NewTempSpace(sync.OnceValue(t.spareDisk))
-	file, err := sqlite.Export(ctx, snapshot, o)
+	file, err := sqlite.Export(ctx, snapshot, o, t.exportEdits...)
 	if err != nil {
 		release()
 		return nil, 0, err

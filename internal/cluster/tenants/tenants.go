@@ -17,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/survey"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 const (
@@ -57,6 +58,8 @@ type Tenants struct {
 
 	created    func(ctx context.Context, name string) // may be nil
 	migrations Migrations                             // likewise
+
+	exportEdits []func(*sqlite.Conn) error
 }
 
 // New returns a node's part, which keeps imports in tempDir while it checks them.
