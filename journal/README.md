@@ -113,7 +113,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [A log that can be neither checkpointed nor spilled grows past its limit](bug-log-that-cannot-be-freed-keeps-growing.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
-- [After a broken connection, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
+- [Behind a proxy, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [Text just below the smallest integer can leave an index on an expression behind](bug-number-below-all-integers-leaves-its-index.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
 - [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
@@ -123,7 +123,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [After the end of a wait, a deleted database can take its name from a later one that has lost its majority](bug-revived-database-ousts-a-lone-successor.md)
 - [After a rescue that ends a wait, a deleted database can serve for some seconds](bug-revived-database-serves-for-some-seconds.md)
 - [A write that is running outlasts a revocation by a rescue](bug-running-write-outlasts-a-rescues-revocation.md)
-- [After a failed call, `@tursodatabase/serverless` runs the rest of a transaction outside it](bug-serverless-client-leaves-its-transaction.md)
 - [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
 - [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
 - [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
@@ -323,6 +322,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A replica that moved still ended a read-only transaction whose files were closed](bug-moved-replica-ends-a-snapshot-of-closed-files.md)
 - [A replica that moved still ended a read-only transaction that began after a write](bug-moved-replica-ends-an-unread-snapshot.md)
 - [A replica that moved, or caught up by a copy, ended its reports and read-only transactions](bug-moved-replica-ends-its-snapshots.md)
+- [After a failed call, `@tursodatabase/serverless` ran the rest of a transaction outside it](bug-serverless-client-leaves-its-transaction.md)
 - [The native client showed no code for a cursor that failed as a whole](bug-native-client-loses-the-code.md)
 - [A neighbour's read-only transactions ended those of a small database](bug-neighbours-files-end-small-snapshots.md)
 - [On a full disk, a neighbour's large snapshot ended a small one](bug-neighbours-files-in-memory-end-snapshots.md)

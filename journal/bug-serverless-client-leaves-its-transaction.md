@@ -1,19 +1,20 @@
-# After a failed call, `@tursodatabase/serverless` runs the rest of a transaction outside it
+# After a failed call, `@tursodatabase/serverless` ran the rest of a transaction outside it
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for text that is not UTF-8.
 
 **How it showed.** A proxy dropped one statement of a `db.transaction()`, and the application caught the error and went on. Its next write was committed at once, the
-earlier ones were rolled back, and `COMMIT` failed. An application that lets the error end its transaction is not affected.
+earlier ones were rolled back, and `COMMIT` failed. It took no fault: a blob of 25 MiB (413) or an array of arguments with a hole (400) did the same.
 
 **Cause.** Version 1.4.1 forgets its baton after a call that gets no answer, or an HTTP error. It sends what follows on a new stream.
 
-**What was tried.** [Half a surrogate pair](bug-half-a-pair-ends-a-transaction-unseen.md) is no longer an HTTP error. For a call that never arrives, no server can
-fix it: the next write has no baton, and is the same call as a write outside any transaction, which must commit. The test compares them.
+**The wrong guess.** This file said that no server can fix it, since the next write is the same call as one outside any transaction. That held only while every answer
+had `"base_url":null`. The client keeps the last `base_url` that it got.
 
-That argument does not cover the HTTP errors that a node gives itself. A tester of that fix saw the same end, with no fault, after a blob of 25 MiB (413), a batch of
-200,001 statements, `undefined` for SQL and an array of arguments with a hole (400). [The API](../docs/api.md) promises those statuses. The 503 of
-[a busy node](bug-busy-node-refuses-without-the-baton.md) has been mended.
+**Fix.** Within a transaction, `base_url` has the baton. See [client-transactions.md](client-transactions.md).
 
-**Test.** `clients.TestTheServerlessClientCommitsNoPartOfATransaction`.
+**Cost.** The node must know its public URL, and refuses this client's interactive transactions where it cannot. After a failed call in a transaction, the
+connection's statements fail until a `ROLLBACK` or a `BEGIN`. Its calls leave the fast path.
+
+**Test.** `clients.TestTheServerlessClientCommitsNoPartOfATransaction`, and `js/transactions.test.js` there.

@@ -181,6 +181,8 @@ func (x *executor) run(conn *sqlite.Conn, c conditions) (_ []byte, _ *transactio
 		baton = x.batons.encode(&x.stream, x.call.Group)
 		if x.stream.mark == abandoned && x.stream.ended != notEnded {
 			baton = addMark(baton, abandoned)
+		} else if x.refusedBegin() {
+			baton = addMark(baton, unbegun)
 		}
 	}
 	response := x.out.Finish(baton)

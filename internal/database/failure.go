@@ -16,7 +16,7 @@ var (
 		Message: "an earlier request closed the stream"}
 	errResultTooLarge = &sqlite.Error{Code: "RESPONSE_TOO_LARGE",
 		Message: "the response would pass its limit of %d bytes. Ask for fewer rows at a time, with LIMIT, " +
-			"or for parts of a large value, with substr(). A statement that writes has been undone"}
+			"or for parts of a large value, with substr(). A statement that writes has been undone, with its transaction"}
 	errOutdated = &sqlite.Error{Code: hrana.CodeNotApplied,
 		Message: "this call ended a read-only transaction; send what follows it in the next"}
 

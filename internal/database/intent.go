@@ -187,6 +187,13 @@ func (s *stream) followsRefusedBegin(p *hrana.Pipeline) bool {
 	return !i.NeedsNoTransaction() && (i.Statements > 1 || i.First != sqlite.Commit) // which SQLite refuses
 }
 
+// refusedBegin reports whether the call that has run was to begin a transaction after it had ended one on
+// a snapshot, which cannot be.
+func (x *executor) refusedBegin() bool {
+	return x.phase == outdated && x.call.mayBeSentBlindly(&x.pipeline) &&
+		x.stream.intent(&x.pipeline, Belief{}).After.open
+}
+
 // loneBeforeClose returns a call's only statement or script, if it closes its stream after that.
 func loneBeforeClose(p *hrana.Pipeline) (lone *hrana.Stmt) {
 	for i := range p.Requests {

@@ -72,6 +72,13 @@ func TestTheCallBehindARefusedBeginIsRefused(t *testing.T) {
 	}
 }
 
+func TestTheCallBehindABeginOnAnOutdatedSnapshotIsRefused(t *testing.T) {
+	c := withTable(t, Options{}).client()
+	c.expect("ok 1", "BEGIN TRANSACTION READONLY", all)
+	c.expect("ok NOT_APPLIED", "COMMIT", "BEGIN")
+	c.expect("not_applied", insertTwo, "ROLLBACK")
+}
+
 func TestACallThatOnlyBeginsAndClosesIsRefused(t *testing.T) {
 	h := withTable(t, Options{})
 	h.expect("SQLITE_MISUSE ok", "BEGIN IMMEDIATE", closeStream)

@@ -46,7 +46,7 @@ type directConn struct {
 func (t *Tracker) Opened(conn net.Conn, first []byte) {
 	head, _, _ := bytes.Cut(first, []byte("\r\n\r\n"))
 	named := bytes.Index(head, []byte("\r\nx-libsql-client-version: libsql-remote-"))
-	if named < 0 || bytes.Index(head, []byte("\r\nhost: ")) < named {
+	if t.checkers.isHAProxy(conn, head) || named < 0 || bytes.Index(head, []byte("\r\nhost: ")) < named {
 		return
 	}
 	c := &directConn{id: t.nodeTag() + rand.Text()}

@@ -1,0 +1,67 @@
+# Keeping statements within their client's transaction
+
+**The rule.** A statement never runs outside the transaction that its client believes it to be in, wherever the server can tell. Two breaches were known, and thought
+to be beyond any server. Reading the clients' source, and logging what they send, found the rest.
+
+| Breach | What the server can see | What it does |
+|---|---|---|
+| The serverless client forgets its baton after a failed call | It keeps its last `base_url` | That URL has the baton. A call that comes there without one follows a gap |
+| The native client stays in a transaction whose `COMMIT` and `ROLLBACK` were lost | Its connection has closed | Ends the transaction. [Not behind a proxy](bug-native-client-stays-in-its-transaction.md) |
+| It closes its stream with any statement that was prepared before `BEGIN`. Of three inserts in a `db.transaction()`, with no fault, the first was lost and two committed | A `close` in a transaction, with no `COMMIT` | Refuses the statement, and the `close` |
+| It closes its stream with a `COMMIT` that a deferred foreign key fails, and still believes in the transaction. The next write outlived a `ROLLBACK` | The transaction is open after the call | Keeps the stream, and gives the `close` that error, which alone makes the client keep its baton |
+| Statements are pipelined behind a `BEGIN` that is refused | The text of the refused call | Withholds them |
+| `execute("BEGIN")` | The call only begins, and closes | Refuses it |
+
+A rollback by SQLite itself was already followed, and held in the new tests.
+
+## The serverless client
+
+A first version also answered 400 and 413 as Hrana errors. The URL covers those too, so the documented statuses stay. It refused a `BEGIN` with status 400, of which
+this client shows only the number; the refusal is now a Hrana error. It also saw only a lone `BEGIN`, and took any call that ended in `get_autocommit` for this client's.
+
+After a gap only `ROLLBACK` or a `BEGIN` that the application wrote frees the connection. The `BEGIN` of a `batch()` does not: the client adds it because it has forgotten
+the transaction. The price is that a program which abandons a transaction without either is refused until it sends one.
+
+A guess at the URL could send a token elsewhere, or in the clear. So plain HTTP is assumed only for a loopback name, or in an insecure cluster for the node's own address.
+
+## The native client's connection
+
+| Option | Result |
+|---|---|
+| Refuse any change of connection | 5 of 200 sound transactions refused over TCP, and all 200 behind a pooling proxy |
+| The baton names its connection, and fails there once that has closed | None refused. It survives a restart, but misses a next call at another node |
+| Also tell the leader when the connection closes | Covers a TCP balancer. The leader ignores it if the transaction has gone on |
+| Take a request without proxy headers for direct | Wrong for a proxy that adds none and closes connections. So the case and order of the headers must be the client's own |
+| That alone | HAProxy 2.6 changes neither, and closes idle connections: it refused 0 of 300 quick transactions, and 2 of 2 that paused for 11 s |
+| Overlook a close after 4 s of quiet | A wrong guess: HAProxy also closes recent ones. 1 of 3 with a pause of 3 s was still refused, and direct clients lost protection |
+| Know HAProxy by its health checks | None refused of 300 quick transactions, 6 with a pause of 3 s and 2 of 11 s. One that checks nothing and adds no header can still cost a sound transaction a `NOT_APPLIED`. `deploy/haproxy.cfg` now adds a header too |
+
+The second, third, fourth and last are kept. The cap of five minutes bounds what is left. It holds for every client, since any busy transaction can keep a database's other
+writers out for good. It is five times what loading a dump of 100,000 rows took, and has a flag.
+
+Statements that were prepared early could be made to work through `base_url`. But that would move sound programs to a guessed URL, and still need the refusal where there is none.
+
+## A refused BEGIN
+
+The first version failed a socket's statements until the next `BEGIN` or `ROLLBACK`. But helpers such as the two clients' `transaction()` send no `ROLLBACK` after a failed
+`BEGIN`, so a pooled stream would stay stuck. The question is whether a statement was sent before its client could know:
+
+- If requests were queued behind the `BEGIN`, the client does not wait, and all is withheld until its text ends the transaction.
+- Otherwise the node pings after the refusal, and withholds what comes before the pong. A ping ahead of the refusal would spare a quick, sound client its one `NOT_APPLIED`, but miss a statement that crosses it.
+- Over HTTP all that has piled up is in the next call, so a mark on the baton refuses that one. The native, Go and serverless clients are exempt. The last queues its calls
+  one by one, so a `BEGIN` that it does not await cannot be told from one that it does.
+
+`execute("BEGIN")` on a socket is three messages. A ping shows whether the `close_stream` is on its way, which costs one round trip when a lone `BEGIN` is a stream's first request.
+
+## Cost
+
+A batch of `@libsql/client` stays on the fast path, and gains a few comparisons and no allocation. Before and after, five times alternately on a busy machine, as median and range:
+
+| | Before | After |
+|---|---|---|
+| `fastpath.BenchmarkParse`, ns | 326 (234–378) | 354 (248–454) |
+| `database.BenchmarkPosting`, round of 40, CPU µs | 98 (92–113) | 103 (92–104) |
+| The same, round of 400 | 69 (66–77) | 68 (63–72) |
+
+No difference shows through that noise. The native and serverless clients' calls now all go through `net/http`, as their cursors did; that cost was not measured.
+The upstream suites pass the same cases as before: 140 and 139 of `libsql-client-ts`, and 90 and 88 of `hrana-client-ts`, over HTTP and WebSocket.
