@@ -206,6 +206,9 @@ func TestWriteIsNotProposedOnTheRoomOfOneThatCannotCatchUp(t *testing.T) {
 				s.expectNoRoom(err)
 			}
 			s.check(s.status(s.a).Size <= size, "a write was taken that no follower has room for")
+			if s.status(s.a).Size < size {
+				break // one has truncated the file, and c may have room for what is left
+			}
 		}
 	})
 }

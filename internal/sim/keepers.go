@@ -66,6 +66,8 @@ type company struct {
 	// accompaniedAt is when it last had two peers, and lonely says that it has been without for long.
 	accompaniedAt time.Duration
 	lonely        bool
+	// stranded are those that may have been its only keeper, and have not been there since to record another.
+	stranded [maxNodes]bool
 	// confirmed says that an operator has shortened its list.
 	confirmed bool
 	// leftAs was its incarnation when its last process ended. leftWith counts the peers with which it had
@@ -90,7 +92,14 @@ func (p *process) noteCompany() {
 	if fit >= 2 {
 		n.accompaniedAt = now
 	}
-	n.lonely = n.lonely || now-max(n.accompaniedAt, p.bootedAt) > keptFor
+	if now-max(n.accompaniedAt, p.bootedAt) > keptFor {
+		n.lonely = true
+		last := slices.Index(n.upAt[:], slices.Max(n.upAt[:]))
+		n.stranded[last] = true
+	}
+	for i, since := range n.upSince {
+		n.stranded[i] = n.stranded[i] && !(fit >= 2 && since != 0 && now-since > steadyFor)
+	}
 }
 
 // troubled reports whether the node may be unable to write down what it sees.
@@ -133,7 +142,8 @@ func (n *node) mayWaitFor(sick *node, starting bool) bool {
 	case w.strangers || w.strict || n.copies > 0:
 		return true
 	case starting:
-		return n.leftAs != n.incarnation || n.forgetful || n.leftWith < 3 && !n.leftWithout[sick.index]
+		return n.leftAs != n.incarnation || n.forgetful || n.stranded[sick.index] ||
+			n.leftWith < 3 && !n.leftWithout[sick.index]
 	}
 	return n.lonely || n.confirmed || w.replicas == 2
 }

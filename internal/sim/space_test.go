@@ -13,10 +13,12 @@ import (
 // leave gives the nodes' disks so much beyond the reserve, and waits until they know.
 func (s *scene) leave(room int64, nodes ...*node) {
 	s.awaitSilence()
-	for _, n := range nodes {
-		n.fill(s.limits.Reserve + room)
+	for range 2 { // its log gives some space back
+		for _, n := range nodes {
+			n.fill(s.limits.Reserve + room)
+		}
+		s.run(2 * time.Second)
 	}
-	s.run(2 * time.Second)
 }
 
 func (s *scene) grow(n *node, db *database, size int) *error {
