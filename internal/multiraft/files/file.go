@@ -374,6 +374,7 @@ func (f *File) feed(entry *pb.Entry) {
 		if !f.changedSinceBase() {
 			f.checkpointedAt = f.s.loop.Now()
 		}
+		f.tell(delta, entry)
 		f.open().Commit(index, delta.First, delta.Rest...)
 		f.lastDelta, f.changedAt, f.usedAt = index, f.s.loop.Now(), f.s.loop.Now()
 		f.measure()

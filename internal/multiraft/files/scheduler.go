@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
@@ -103,6 +104,8 @@ type Scheduler struct {
 	taken float64
 
 	damageFound uint64
+	// tap is nil unless somebody consumes the changes of the files that lead.
+	tap *commit.Buffer
 
 	// all has the files of the node's replicas.
 	all loop.Set[*File]

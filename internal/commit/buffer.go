@@ -1,0 +1,53 @@
+package commit
+
+import (
+	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// A Buffer takes changes from the engine's loop to a consumer, and never makes the loop wait for that.
+// Once it has reached its limit it drops them, which the consumer sees from the versions.
+type Buffer struct {
+	limit    int64
+	halfFull func()
+
+	mu     sync.Mutex
+	runs   []*Run
+	latest map[uint64]*Run // by group
+	size   int64
+}
+
+// NewBuffer returns a buffer of about limit bytes, which one large change may exceed. It calls halfFull,
+// which must not block, when it had better be emptied.
+func NewBuffer(limit int64, halfFull func()) *Buffer {
+	return &Buffer{limit: limit, halfFull: halfFull, latest: map[uint64]*Run{}}
+}
+
+// Add takes a change that was made to the file from.
+func (b *Buffer) Add(group uint64, name string, from pages.Version, c Change) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.size >= b.limit {
+		return
+	}
+	r := b.latest[group]
+	if r == nil || r.To.File != from {
+		r = NewRun(group, name, Position{Index: c.Index - 1, File: from})
+		b.runs, b.latest[group] = append(b.runs, r), r
+	}
+	before := r.Size
+	r.Add(c)
+	if b.size += r.Size - before; b.size >= b.limit/2 {
+		b.halfFull()
+	}
+}
+
+// Take empties the buffer. Each group's runs are in order.
+func (b *Buffer) Take() []*Run {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	runs := b.runs
+	b.runs, b.latest, b.size = nil, make(map[uint64]*Run, len(runs)), 0
+	return runs
+}

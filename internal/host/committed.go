@@ -1,0 +1,28 @@
+package host
+
+import (
+	"context"
+
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// Committed is [multiraft.Engine.Committed].
+func (h *Host) Committed() []multiraft.Committed { return look(h, h.engine.Committed) }
+
+// Tap is [multiraft.Engine.Tap]. It does not wait.
+func (h *Host) Tap(buffer *commit.Buffer) { h.post(func() { h.engine.Tap(buffer) }) }
+
+// PinCommitted is [multiraft.Engine.PinCommitted].
+func (h *Host) PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error) {
+	return ask(ctx, h, func(done func(multiraft.Pinned, error)) {
+		done(h.engine.PinCommitted(group))
+	}, multiraft.Pinned.Close)
+}
+
+// ReadChanges is [multiraft.Engine.ReadChanges].
+func (h *Host) ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error) {
+	return ask(ctx, h, func(done func(*commit.Run, error)) {
+		h.engine.ReadChanges(group, after, most, done)
+	}, nil)
+}

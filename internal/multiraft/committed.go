@@ -1,0 +1,114 @@
+package multiraft
+
+import (
+	"errors"
+
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// The calls here are for the consumers of committed changes. None wakes a group, and none holds the log.
+
+// Committed is what a replica has of its group's history.
+type Committed struct {
+	Group  uint64
+	Config Config
+	// Current says that it leads a published group, reaches a majority, and has in its file all that was
+	// ever acknowledged, as far as it can tell without asking. Otherwise its Position is zero.
+	Current bool
+	commit.Position
+}
+
+func (g *group) committed() Committed {
+	c := Committed{Group: g.id, Config: g.config}
+	if g.lead == nil || g.state != running || !g.n.serving() || g.config.Deleted {
+		return c
+	}
+	if c.Current = g.lead.established() && g.members.quorum((*member).reachable) &&
+		g.file.Readable(g.log.Applied()) && !g.file.Unpublished(); c.Current {
+		c.Position = commit.Position{
+			Term: g.lead.term, Index: g.file.Whole(), Time: g.n.loop.Wall().UnixMilli(), File: g.file.Version(),
+		}
+	}
+	return c
+}
+
+// Committed describes every replica.
+func (e *Engine) Committed() []Committed {
+	all := make([]Committed, e.all.Len())
+	for i, g := range e.all.Members() {
+		all[i] = g.committed()
+	}
+	return all
+}
+
+// Tap is [files.Scheduler.Tap].
+func (e *Engine) Tap(buffer *commit.Buffer) { e.files.Tap(buffer) }
+
+// current returns a replica that is [Committed.Current].
+func (e *Engine) current(id uint64) (*group, commit.Position, error) {
+	g, err := e.find(id)
+	if err != nil {
+		return nil, commit.Position{}, err
+	}
+	c := g.committed()
+	if !c.Current {
+		return nil, c.Position, &NotLeaderError{}
+	}
+	return g, c.Position, nil
+}
+
+// Pinned is a file for copying, and where it stands. It must be closed.
+type Pinned struct {
+	*pages.Snapshot
+	At commit.Position
+}
+
+// PinCommitted pins the file of a current replica.
+func (e *Engine) PinCommitted(id uint64) (Pinned, error) {
+	g, at, err := e.current(id)
+	if err != nil {
+		return Pinned{}, err
+	}
+	snapshot, _ := g.file.Pin()
+	return Pinned{snapshot, at}, nil
+}
+
+// ReadChanges reads from a current replica's log the changes that follow an entry, as far as most bytes of
+// entries complete them. The run may be empty, and does not know the file that it starts from. If those
+// entries are gone, it starts at the last checkpoint instead, and does know.
+func (e *Engine) ReadChanges(id, after uint64, most int, done func(*commit.Run, error)) {
+	g, at, err := e.current(id)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	run := commit.NewRun(id, g.config.Name, commit.Position{Index: after})
+	read := g.log.Read(after+1, at.Index+1, most)
+	if base := g.log.Base(); read == nil && base > after {
+		run = commit.NewRun(id, g.config.Name, commit.Position{Index: base, File: g.file.BaseVersion()})
+		read = g.log.Read(base+1, at.Index+1, most)
+	}
+	if read == nil {
+		done(run, nil)
+		return
+	}
+	e.loop.Go(func() error {
+		stored, err := read.Run()
+		var assembler entries.Assembler
+		for _, entry := range entries.FromLog(stored) {
+			unit, _, bad := assembler.Add(entry)
+			if bad == nil && len(unit.First) > 0 {
+				var c commit.Change
+				if c, bad = unit.Change(entry); bad == nil {
+					run.Add(c)
+				}
+			}
+			if bad != nil {
+				return errors.Join(bad, err)
+			}
+		}
+		return err
+	}, func(err error) { done(run, err) })
+}
