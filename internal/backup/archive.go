@@ -1,0 +1,276 @@
+// Package backup owns what lies in a bucket, and how a database is got back from it. It needs no cluster.
+//
+// A bucket holds archives, each of one cluster and under a key of its own:
+//
+//	ARCHIVE/key-N                     that key, sealed under the cluster's secret
+//	ARCHIVE/packs/NODE/RUN-SEQ-TIME   a few seconds of the changes to all databases that a node leads
+//	ARCHIVE/db/HMAC(NAME)/GROUP/      a database's bases, its changes once regrouped, and its settings
+//	ARCHIVE/lists/GROUP/              what one of the cluster's own databases says: names, migrations
+//	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
+//
+// The listing is the only index: an object's name says which part of a history it holds. So nobody
+// coordinates the nodes that write, and these rules suffice:
+//
+//  1. Only committed states are uploaded.
+//  2. No object is overwritten: each name has a random part. Overlaps are harmless.
+//  3. A restore is byte for byte a committed state, or fails. It never takes an earlier one unasked.
+package backup
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
+)
+
+var (
+	// ErrDamaged means that an object is missing, or is not as it was written.
+	ErrDamaged = errors.New("lost or damaged")
+	// ErrKey means that an archive's key is missing, or does not open with the secret.
+	ErrKey = errors.New("the archive cannot be opened")
+)
+
+// An Archive is safe for concurrent use.
+type Archive struct {
+	location store.Location
+	store    store.Store
+	key      key
+	// run begins the random part of the names that this handle writes.
+	run string
+	// Started is when the archive was made.
+	Started time.Time
+}
+
+// keyDocument is what key-N holds.
+type keyDocument struct {
+	Format  int       `json:"format"`
+	Key     []byte    `json:"key"`
+	Started time.Time `json:"started"`
+}
+
+// keyName is the only one that is written so far. A higher number is for the same key under another secret.
+const keyName = "key-1"
+
+// An archive's name begins with its start, for people who look into the bucket.
+var archiveName = regexp.MustCompile(`^\d{8}T\d{6}Z-[0-9a-f]{12}$`)
+
+// outerKey is fixed for an insecure cluster, whose secret is nil.
+func outerKey(secret *auth.Secret) key {
+	if secret == nil {
+		return key("an insecure cluster has no secret")
+	}
+	return secret.Key("backup")
+}
+
+func random(size int) string {
+	b := make([]byte, size)
+	rand.Read(b)
+	return hex.EncodeToString(b)
+}
+
+// Create begins an archive in a bucket.
+func Create(ctx context.Context, bucket store.Location, secret *auth.Secret) (*Archive, error) {
+	doc := keyDocument{Format: format.Archive, Key: make([]byte, 32), Started: time.Now().UTC()}
+	rand.Read(doc.Key)
+	name := doc.Started.Format("20060102T150405Z-") + random(6)
+	s, err := bucket.Open()
+	if err == nil {
+		err = (&Archive{store: s, key: outerKey(secret)}).putJSONAs(ctx, name+"/"+keyName, keyName, doc)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return Open(ctx, bucket.Join(name), secret)
+}
+
+// Open opens the archive at a location.
+func Open(ctx context.Context, at store.Location, secret *auth.Secret) (*Archive, error) {
+	s, err := at.Open()
+	if err != nil {
+		return nil, err
+	}
+	a := &Archive{location: at, store: s, run: random(4)}
+	doc, err := a.readKey(ctx, secret)
+	if err != nil {
+		return nil, err
+	}
+	a.key, a.Started = doc.Key, doc.Started
+	return a, nil
+}
+
+func (a *Archive) readKey(ctx context.Context, secret *auth.Secret) (doc keyDocument, _ error) {
+	switch err := (&Archive{store: a.store, key: outerKey(secret)}).getJSON(ctx, keyName, &doc); {
+	case errors.Is(err, store.ErrNotFound):
+		return doc, fmt.Errorf("%w: %s is missing from %s", ErrKey, keyName, a.location)
+	case errors.Is(err, ErrDamaged):
+		return doc, fmt.Errorf("%w: it was written under another secret, or %s is damaged", ErrKey,
+			a.location.Join(keyName))
+	case err != nil:
+		return doc, err
+	case doc.Format != format.Archive:
+		return doc, fmt.Errorf("%w: %s is %w", ErrKey, a.location, disk.ErrUnknownFormat)
+	}
+	return doc, nil
+}
+
+// CheckKey fails unless the archive could be opened anew. Without its key, all else in it is useless.
+func (a *Archive) CheckKey(ctx context.Context, secret *auth.Secret) error {
+	_, err := a.readKey(ctx, secret)
+	return err
+}
+
+// Find opens the archive that a URL names: itself, or the only one in a bucket that opens with the
+// secret. It leaves out the archive at except. It does not guess among several, since the newest may
+// be that of a rehearsal, or of a recovery that was not finished.
+func Find(ctx context.Context, from store.Location, secret *auth.Secret, except string) (*Archive, error) {
+	if _, name := from.Split(); archiveName.MatchString(name) {
+		return Open(ctx, from, secret)
+	}
+	s, err := from.Open()
+	if err != nil {
+		return nil, err
+	}
+	items, err := s.List(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	var found *Archive
+	var urls []string
+	none := fmt.Errorf("%w: there is none at %s; give the URL that `flotilla backup start` was given",
+		ErrKey, from)
+	for _, item := range items {
+		at := from.Join(item.Name)
+		if !archiveName.MatchString(item.Name) || at.String() == except {
+			continue
+		}
+		switch a, err := Open(ctx, at, secret); {
+		case errors.Is(err, ErrKey) && !errors.Is(err, disk.ErrUnknownFormat):
+			none = fmt.Errorf("%w; use the secret file of the cluster that wrote it", err)
+			urls = append(urls, at.String()+" (which does not open)")
+		case err != nil:
+			return nil, err
+		default:
+			found, urls = a, append(urls, at.String())
+		}
+	}
+	switch {
+	case found == nil:
+		return nil, none
+	case len(urls) > 1:
+		slices.Sort(urls)
+		return nil, fmt.Errorf("%w: %s holds several, each named after its start; give one of\n  %s",
+			ErrKey, from, strings.Join(urls, "\n  "))
+	}
+	return found, nil
+}
+
+// Location returns where the archive itself lies.
+func (a *Archive) Location() store.Location { return a.location }
+
+// Probe fails unless this process may write, list, read and delete in the archive.
+func (a *Archive) Probe(ctx context.Context) error {
+	name := "probe-" + random(8)
+	if err := a.putJSON(ctx, name, name); err != nil {
+		return err
+	}
+	items, err := a.store.List(ctx, "")
+	if err == nil && !slices.ContainsFunc(items, func(i store.Item) bool { return i.Name == name }) {
+		err = fmt.Errorf("%w: an object that was just written is not listed", store.ErrRefused)
+	}
+	return errors.Join(err, a.getJSON(ctx, name, new(string)), a.store.Delete(ctx, name))
+}
+
+// Abandon removes an archive in which nothing has been saved.
+func (a *Archive) Abandon(ctx context.Context) error { return a.store.Delete(ctx, keyName) }
+
+// digest stands for some bytes in a name, and tells nothing of them to whoever lacks the key.
+func (a *Archive) digest(purpose string, data []byte) []byte {
+	mac := hmac.New(sha256.New, a.key)
+	mac.Write(append([]byte(purpose), 0))
+	mac.Write(data)
+	return mac.Sum(nil)
+}
+
+// Digest returns the [Point.Content] of a document.
+func (a *Archive) Digest(document []byte) uint64 {
+	return binary.BigEndian.Uint64(a.digest("document", document))
+}
+
+// put seals and stores size bytes, and returns the size of the object.
+func (a *Archive) put(ctx context.Context, key, label string, plain io.Reader, size int64) (int64, error) {
+	var stored counter
+	err := a.store.Put(ctx, key, io.TeeReader(a.key.seal(label, plain, size), &stored))
+	return int64(stored), err
+}
+
+type counter int64
+
+func (c *counter) Write(p []byte) (int, error) {
+	*c += counter(len(p))
+	return len(p), nil
+}
+
+func (a *Archive) putJSON(ctx context.Context, key string, value any) error {
+	return a.putJSONAs(ctx, key, key, value)
+}
+
+func (a *Archive) putJSONAs(ctx context.Context, key, label string, value any) error {
+	text, err := json.Marshal(value)
+	if err == nil {
+		_, err = a.put(ctx, key, label, bytes.NewReader(text), int64(len(text)))
+	}
+	return err
+}
+
+// read passes an object's contents to use, which must read to the end to know that they are whole.
+func (a *Archive) read(ctx context.Context, key string, use func(io.Reader) error) error {
+	sealed, err := a.store.Get(ctx, key, 0, store.Rest)
+	if err == nil {
+		err = use(a.key.open(key, sealed))
+		sealed.Close()
+	}
+	return blame(key, err)
+}
+
+// blame names the object that an error is about.
+func blame(key string, err error) error {
+	switch {
+	case errors.Is(err, store.ErrNotFound):
+		return fmt.Errorf("%s is %w: %w", key, ErrDamaged, store.ErrNotFound)
+	case errors.Is(err, ErrDamaged):
+		return fmt.Errorf("%s is %w", key, err)
+	}
+	return err
+}
+
+func (a *Archive) get(ctx context.Context, key string) (data []byte, err error) {
+	err = a.read(ctx, key, func(r io.Reader) error {
+		data, err = io.ReadAll(r)
+		return err
+	})
+	return data, err
+}
+
+func (a *Archive) getJSON(ctx context.Context, key string, value any) error {
+	text, err := a.get(ctx, key)
+	if err == nil && json.Unmarshal(text, value) != nil {
+		err = fmt.Errorf("%s is %w", key, disk.ErrUnknownFormat)
+	}
+	return err
+}

@@ -1,0 +1,266 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// This file says which databases an archive has, and which of them had a name at some time.
+
+// Settings is a tenant's document.
+type Settings struct {
+	Name string `json:"name"`
+	// Config has its limits and what its tokens depend on, as package membership encodes them.
+	Config []byte `json:"config"`
+}
+
+// A List is the document of one of the cluster's own databases.
+type List struct {
+	// A shard of the directory lists the Databases whose Hash is in [From, To).
+	From      uint64   `json:"from,omitempty"`
+	To        uint64   `json:"to,omitempty"`
+	Databases []Listed `json:"databases,omitempty"`
+	// The root has Parts, such as the migrations, which only their owners understand.
+	Parts map[string]json.RawMessage `json:"parts,omitempty"`
+
+	// Time is when it was saved, in Unix milliseconds.
+	Time int64 `json:"-"`
+}
+
+// Listed is a database that the directory has.
+type Listed struct {
+	Database
+	Hash uint64 `json:"hash"`
+}
+
+// Covers reports whether the list would have a database.
+func (l *List) Covers(db Listed) bool { return l.From <= db.Hash && db.Hash < l.To }
+
+// Read decodes a document into a [Settings] or a [List].
+func (a *Archive) Read(ctx context.Context, o Object, document any) error {
+	if o.LostAt != 0 {
+		return blame(o.Key, ErrDamaged)
+	}
+	return a.getJSON(ctx, o.Key, document)
+}
+
+// subgroups returns the groups that have objects under a prefix.
+func (a *Archive) subgroups(ctx context.Context, prefix string) (groups []uint64, _ error) {
+	items, err := a.store.List(ctx, prefix)
+	for _, item := range items {
+		if group, err := strconv.ParseUint(item.Name, 16, 64); err == nil {
+			groups = append(groups, group)
+		}
+	}
+	return groups, err
+}
+
+// Lists returns the last list that each of the cluster's own databases had saved by a time, or by now if
+// that is zero. The newest is first. With ErrDamaged come those that could be read.
+func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ error) {
+	groups, err := a.subgroups(ctx, "lists/")
+	if err != nil {
+		return nil, err
+	}
+	var damage error
+	for _, group := range groups {
+		h, err := a.History(ctx, Database{Group: group}, new(PackView))
+		if err != nil {
+			return nil, err
+		}
+		docs := slices.DeleteFunc(h.Documents, func(o Object) bool { return !At{Time: by}.includes(o.To) })
+		if len(docs) == 0 {
+			continue
+		}
+		last := docs[len(docs)-1]
+		l := &List{Time: last.To.Time}
+		if err := a.Read(ctx, last, l); errors.Is(err, ErrDamaged) {
+			damage = err
+		} else if err != nil {
+			return nil, err
+		} else {
+			lists = append(lists, l)
+		}
+	}
+	slices.SortFunc(lists, func(a, b *List) int { return cmp.Compare(b.Time, a.Time) })
+	return lists, damage
+}
+
+// An End is the time by which a database had been deleted, or replaced by a rescue.
+type End struct {
+	Database
+	Time time.Time `json:"deleted"`
+
+	name digest
+	key  string
+}
+
+// PutEnd marks a database that the directory no longer has.
+func (a *Archive) PutEnd(ctx context.Context, db Database) error {
+	return a.putJSON(ctx, fmt.Sprintf("deleted/%x-%016x-%d-%s", a.nameDigest(db.Name), db.Group,
+		time.Now().UnixMilli(), random(4)), db)
+}
+
+// ends returns each group's first mark, without its Name.
+func (a *Archive) ends(ctx context.Context) (map[uint64]End, error) {
+	items, err := a.store.List(ctx, "deleted/")
+	ends := map[uint64]End{}
+	for _, item := range items {
+		e := End{key: "deleted/" + item.Name}
+		var name []byte
+		var at int64
+		_, err := fmt.Sscanf(strings.ReplaceAll(item.Name, "-", " "), "%x %x %d", &name, &e.Group, &at)
+		if first, ok := ends[e.Group]; err == nil && (!ok || at < first.Time.UnixMilli()) {
+			copy(e.name[:], name)
+			e.Time = time.UnixMilli(at).UTC()
+			ends[e.Group] = e
+		}
+	}
+	return ends, err
+}
+
+// Ends returns the last database to have ended under each name, in order of name.
+func (a *Archive) Ends(ctx context.Context) ([]End, error) {
+	all, err := a.ends(ctx)
+	if err != nil {
+		return nil, err
+	}
+	last := map[digest]End{}
+	for _, e := range all {
+		if e.Time.After(last[e.name].Time) {
+			last[e.name] = e
+		}
+	}
+	ends := make([]End, 0, len(last))
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(readsAtOnce)
+	for _, e := range last {
+		ends = append(ends, e)
+		e := &ends[len(ends)-1]
+		g.Go(func() error { return a.getJSON(ctx, e.key, &e.Database) })
+	}
+	if err := g.Wait(); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(ends, func(a, b End) int { return cmp.Compare(a.Name, b.Name) })
+	return ends, nil
+}
+
+// ErrNoDatabase means that an archive has nothing of a name.
+var ErrNoDatabase = errors.New("is not in the backup")
+
+// Histories returns those of all databases that have had a name, in the order in which they were first saved.
+func (a *Archive) Histories(ctx context.Context, name string, packs *PackView) ([]*History, error) {
+	return a.histories(ctx, a.nameDigest(name), name, packs)
+}
+
+func (a *Archive) histories(ctx context.Context, d digest, name string, packs *PackView) (all []*History, _ error) {
+	groups, err := a.subgroups(ctx, fmt.Sprintf("db/%x/", d))
+	if err != nil {
+		return nil, err
+	}
+	for _, group := range groups {
+		h, err := a.history(ctx, tenantPrefix(d, group), Database{name, group}, packs)
+		if err != nil {
+			return nil, err
+		}
+		if len(h.All()) > 0 {
+			all = append(all, h)
+		}
+	}
+	slices.SortFunc(all, func(a, b *History) int { return cmp.Compare(a.began(), b.began()) })
+	return all, nil
+}
+
+// began returns the time of the first point that was saved.
+func (h *History) began() int64 {
+	return slices.MinFunc(h.All(), func(a, b Object) int { return cmp.Compare(a.To.Time, b.To.Time) }).To.Time
+}
+
+// Choose returns the database that a name stands for in some state: the bookmark's, or else the last
+// one to have had the name by then.
+func (a *Archive) Choose(ctx context.Context, name string, at At, packs *PackView) (*History, error) {
+	all, err := a.Histories(ctx, name, packs)
+	if err != nil {
+		return nil, err
+	}
+	if len(all) == 0 {
+		return nil, fmt.Errorf("database %q %w", name, ErrNoDatabase)
+	}
+	for i, h := range slices.Backward(all) {
+		if h.Group == at.Bookmark.Group || at.Bookmark.Group == 0 && (i == 0 || at.includes(Point{Time: h.began()})) {
+			return h, nil
+		}
+	}
+	return nil, fmt.Errorf("bookmark %s %w of %q", at.Bookmark, ErrNoDatabase, name)
+}
+
+// Census returns the databases that existed at a time, or at the end if that is zero, in order of name:
+// those that the lists have, and those that were saved too lately for that, less those that had ended. It
+// also counts the databases whose name cannot be told.
+func (a *Archive) Census(ctx context.Context, lists []*List, by time.Time) (dbs []Database, nameless int, _ error) {
+	ends, err := a.ends(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	ended := func(group uint64, after int64) bool {
+		e, ok := ends[group]
+		return ok && e.Time.UnixMilli() >= after && (by.IsZero() || !e.Time.After(by))
+	}
+	seen := map[digest]bool{}
+	for i, l := range lists {
+		for _, db := range l.Databases {
+			// A shard that has been split, or rescued, leaves its last list behind.
+			if !slices.ContainsFunc(lists[:i], func(newer *List) bool { return newer.Covers(db) }) && !ended(db.Group, l.Time) {
+				dbs, seen[a.nameDigest(db.Name)] = append(dbs, db.Database), true
+			}
+		}
+	}
+	items, err := a.store.List(ctx, "db/")
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, item := range items {
+		name, err := hex.DecodeString(item.Name)
+		if err != nil || len(name) != len(digest{}) || seen[digest(name)] {
+			continue
+		}
+		all, err := a.histories(ctx, digest(name), "", new(PackView))
+		if err != nil {
+			return nil, 0, err
+		}
+		all = slices.DeleteFunc(all, func(h *History) bool { return !At{Time: by}.includes(Point{Time: h.began()}) })
+		if len(all) == 0 || ended(all[len(all)-1].Group, 0) {
+			continue
+		}
+		h := all[len(all)-1]
+		if settings, err := a.Settings(ctx, h); errors.Is(err, ErrDamaged) {
+			nameless++
+		} else if err != nil {
+			return nil, 0, err
+		} else {
+			dbs = append(dbs, Database{settings.Name, h.Group})
+		}
+	}
+	slices.SortFunc(dbs, func(a, b Database) int { return cmp.Compare(a.Name, b.Name) })
+	return dbs, nameless, nil
+}
+
+// Settings returns a tenant's latest. It never takes earlier ones, whose tokens may have been revoked.
+func (a *Archive) Settings(ctx context.Context, h *History) (s Settings, _ error) {
+	if len(h.Documents) == 0 {
+		return s, fmt.Errorf("its settings are %w", ErrDamaged)
+	}
+	err := a.Read(ctx, h.Documents[len(h.Documents)-1], &s)
+	return s, err
+}

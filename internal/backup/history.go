@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// A History is what an archive lists of one database. Each kind of object is in order.
+type History struct {
+	Database
+	Bases, Logs, Documents []Object
+	// Doubt is [PackView.Doubt].
+	Doubt int64
+}
+
+// History lists a database's objects. The view of the packs comes first, so that a section which is
+// regrouped meanwhile is found in one place or both.
+func (a *Archive) History(ctx context.Context, db Database, packs *PackView) (*History, error) {
+	return a.history(ctx, a.prefix(db), db, packs)
+}
+
+func (a *Archive) history(ctx context.Context, prefix string, db Database, packs *PackView) (*History, error) {
+	items, err := a.store.List(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	byKey := map[string]Object{}
+	for _, item := range items {
+		if o, ok := parseObject(prefix + item.Name); ok {
+			if o.LostAt == 0 {
+				o.Size = item.Size
+			}
+			o.Size, o.LostAt = max(o.Size, byKey[o.Key].Size), max(o.LostAt, byKey[o.Key].LostAt)
+			byKey[o.Key] = o
+		}
+	}
+	h := &History{Database: db, Logs: packs.logs(db.Group), Doubt: packs.Doubt}
+	kinds := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents}
+	for _, o := range byKey {
+		objects := kinds[o.Kind]
+		if objects == nil { // it may hold later changes
+			return nil, fmt.Errorf("%s is %w", o.Key, disk.ErrUnknownFormat)
+		}
+		*objects = append(*objects, o)
+	}
+	byEnd := func(a, b Object) int {
+		return cmp.Or(cmp.Compare(a.To.Index, b.To.Index), cmp.Compare(a.To.Time, b.To.Time))
+	}
+	slices.SortFunc(h.Bases, byEnd)
+	slices.SortFunc(h.Documents, byEnd)
+	// Of two logs that start together the longer is first, and a regrouped one before a pack's.
+	slices.SortFunc(h.Logs, func(a, b Object) int {
+		return cmp.Or(cmp.Compare(a.From.Index, b.From.Index), byEnd(b, a), cmp.Compare(a.Key, b.Key))
+	})
+	return h, nil
+}
+
+// All returns every object.
+func (h *History) All() []Object { return slices.Concat(h.Bases, h.Logs, h.Documents) }
+
+// Continues reports whether a log takes a history further that has got to a point.
+func (o Object) Continues(p Point) bool {
+	return o.To.Index > p.Index && (o.From.Index < p.Index || o.From.Content == p.Content)
+}
+
+// A Chain is a base and the logs that continue it.
+type Chain []Object
+
+// End returns the point that it leads to.
+func (c Chain) End() Point { return c[len(c)-1].To }
+
+func (h *History) chainFrom(base Object) Chain {
+	c := Chain{base}
+	for _, o := range h.Logs {
+		if o.LostAt == 0 && o.Continues(c.End()) {
+			c = append(c, o)
+		}
+	}
+	return c
+}
+
+// LastChain returns the chain of the newest base that is not known to be lost, or nil.
+func (h *History) LastChain() Chain {
+	for _, base := range slices.Backward(h.Bases) {
+		if base.LostAt == 0 {
+			return h.chainFrom(base)
+		}
+	}
+	return nil
+}
+
+// Newest returns the latest point that any object has or had, whether or not a chain leads there.
+func (h *History) Newest() (newest Point) {
+	for _, o := range slices.Concat(h.Bases, h.Logs) {
+		if o.To.Index > newest.Index {
+			newest = o.To
+		}
+	}
+	return newest
+}
+
+// A Range is a time of which every state can be restored. Between two ranges lies a gap.
+type Range struct{ From, To Point }
+
+// Ranges returns them in order.
+func (h *History) Ranges() (ranges []Range) {
+	for _, base := range h.Bases {
+		if base.LostAt != 0 {
+			continue
+		}
+		if len(ranges) == 0 || !ranges[len(ranges)-1].To.Reaches(base.To) {
+			if n := len(ranges); n > 0 && base.From.Content == ranges[n-1].To.Content {
+				ranges[n-1].To.Time = max(ranges[n-1].To.Time, base.From.Time)
+			}
+			ranges = append(ranges, Range{From: base.To})
+		}
+		if r := &ranges[len(ranges)-1]; base.To.Index >= r.To.Index {
+			r.To = h.chainFrom(base).End()
+		}
+	}
+	return ranges
+}

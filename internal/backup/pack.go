@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// A pack, and a log too, is
+//
+//	sections, the footer that lists them, the footer's length (4 bytes)
+//
+// Each is sealed by itself, so a section can be read alone, and moved to another object as it is.
+const (
+	lengthSize = 4
+	// footerGuess is how much of an object's end is read in the hope that it has the footer.
+	footerGuess = 32 << 10
+)
+
+// A section holds one [commit.Run]. This is also its form in a footer, in big-endian order.
+type section struct {
+	Name         digest
+	Group        uint64
+	From, To     Point
+	Offset, Size int64
+}
+
+func (s *section) label() string {
+	return fmt.Sprintf("section %016x %s %s", s.Group, s.From.text(), s.To.text())
+}
+
+// object returns it as a part of a database's history.
+func (s *section) object(pack string) Object {
+	return Object{Kind: Log, From: s.From, To: s.To, Key: pack, Size: s.Size, section: s}
+}
+
+func (a *Archive) sectionOf(r *commit.Run) section {
+	return section{Name: a.nameDigest(r.Name), Group: r.Group, From: a.Point(r.From), To: a.Point(r.To)}
+}
+
+// writePack writes the object for a key. It gives each section its Offset and Size.
+func (a *Archive) writePack(w io.Writer, key string, sections []section, sealed func(i int) (io.Reader, error)) error {
+	var offset int64
+	for i := range sections {
+		r, err := sealed(i)
+		if err == nil {
+			sections[i].Size, err = io.Copy(w, r)
+		}
+		if err != nil {
+			return err
+		}
+		sections[i].Offset, offset = offset, offset+sections[i].Size
+	}
+	footer, _ := binary.Append(nil, binary.BigEndian, sections) // its fields have fixed sizes
+	length, err := io.Copy(w, a.key.seal(key, bytes.NewReader(footer), int64(len(footer))))
+	if err != nil {
+		return err
+	}
+	return binary.Write(w, binary.BigEndian, uint32(length))
+}
+
+// putLog uploads sections that continue each other.
+func (a *Archive) putLog(ctx context.Context, sections []section, sealed func(i int) (io.Reader, error)) (
+	Object, error) {
+	first, last := sections[0], sections[len(sections)-1]
+	o := a.newObject(tenantPrefix(first.Name, first.Group), Log, first.From, last.To)
+	r, w := io.Pipe()
+	var size counter
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		w.CloseWithError(a.writePack(io.MultiWriter(w, &size), o.Key, sections, sealed))
+	}()
+	err := a.store.Put(ctx, o.Key, r)
+	r.Close()
+	<-written
+	o.Size = int64(size)
+	return o, err
+}
+
+// PutLog saves a run by itself. It starts at from, whose Content its own From need not tell.
+func (a *Archive) PutLog(ctx context.Context, from Point, r *commit.Run) (Object, error) {
+	s := a.sectionOf(r)
+	s.From = from
+	return a.putLog(ctx, []section{s}, func(int) (io.Reader, error) {
+		return a.key.seal(s.label(), r.Reader(), r.Size), nil
+	})
+}
+
+// readFooter returns the sections of an object of some size.
+func (a *Archive) readFooter(ctx context.Context, key string, size int64) ([]section, error) {
+	var footer []byte
+	for want := min(size, footerGuess); footer == nil; {
+		if want < lengthSize || want > size {
+			return nil, blame(key, errCutShort)
+		}
+		end := make([]byte, want)
+		r, err := a.store.Get(ctx, key, size-want, want)
+		if err == nil {
+			err = fill(r, end)
+			r.Close()
+		}
+		if err != nil {
+			return nil, blame(key, err)
+		}
+		if want = lengthSize + int64(binary.BigEndian.Uint32(end[len(end)-lengthSize:])); want <= int64(len(end)) {
+			footer = end[len(end)-int(want) : len(end)-lengthSize]
+		}
+	}
+	footer, err := io.ReadAll(a.key.open(key, bytes.NewReader(footer)))
+	if err != nil {
+		return nil, blame(key, err)
+	}
+	sections := make([]section, len(footer)/binary.Size(section{}))
+	if n, err := binary.Decode(footer, binary.BigEndian, sections); err != nil || n != len(footer) {
+		return nil, fmt.Errorf("%s is %w", key, disk.ErrUnknownFormat)
+	}
+	return sections, nil
+}
+
+// readLog passes each of a log's runs that ends after an index to use, which must read all of it.
+func (a *Archive) readLog(ctx context.Context, o Object, after uint64, use func(io.Reader) error) (err error) {
+	var sections []section
+	length := int64(store.Rest)
+	if o.Packed() {
+		sections, length = []section{*o.section}, o.Size
+	} else if sections, err = a.readFooter(ctx, o.Key, o.Size); err != nil {
+		return err
+	}
+	for len(sections) > 1 && sections[0].To.Index <= after {
+		sections = sections[1:]
+	}
+	r, err := a.store.Get(ctx, o.Key, sections[0].Offset, length)
+	if err != nil {
+		return blame(o.Key, err)
+	}
+	defer r.Close()
+	for _, s := range sections {
+		if err := use(a.key.open(s.label(), io.LimitReader(r, s.Size))); err != nil {
+			return blame(o.Key, err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+)
+
+// readsAtOnce bounds the small requests of one task.
+const readsAtOnce = 16
+
+// A Pack is the changes that one node has applied as a leader within a few seconds.
+type Pack struct {
+	Node string
+	// Run tells the node's lives apart, and Seq counts the packs of one.
+	Run string
+	Seq uint64
+	// Time is when it was made, in Unix milliseconds.
+	Time int64
+	Size int64
+	// Damage says why its footer cannot be read, if it cannot.
+	Damage error
+
+	sections []section
+}
+
+// Key returns where it lies in the archive.
+func (p *Pack) Key() string { return fmt.Sprintf("packs/%s/%s-%010d-%d", p.Node, p.Run, p.Seq, p.Time) }
+
+// Sections returns how many it has. Each takes about a hundred bytes of memory.
+func (p *Pack) Sections() int { return len(p.sections) }
+
+// Logs calls visit with each of its sections.
+func (p *Pack) Logs(visit func(group uint64, o Object)) {
+	key := p.Key()
+	for i := range p.sections {
+		visit(p.sections[i].Group, p.sections[i].object(key))
+	}
+}
+
+// WrotePack reports whether a pack was written through this handle.
+func (a *Archive) WrotePack(p *Pack) bool { return p.Run == a.run }
+
+// ListPacks returns a node's packs without their footers, each run's in order.
+func (a *Archive) ListPacks(ctx context.Context, node string) (packs []*Pack, _ error) {
+	items, err := a.store.List(ctx, "packs/"+node+"/")
+	for _, item := range items {
+		p := &Pack{Node: node, Size: item.Size}
+		fmt.Sscanf(strings.ReplaceAll(item.Name, "-", " "), "%s %d %d", &p.Run, &p.Seq, &p.Time)
+		if path.Base(p.Key()) == item.Name {
+			packs = append(packs, p)
+		}
+	}
+	slices.SortFunc(packs, func(a, b *Pack) int { return cmp.Or(cmp.Compare(a.Run, b.Run), cmp.Compare(a.Seq, b.Seq)) })
+	return packs, err
+}
+
+// Packs remembers the footers of the packs that are in an archive. It is safe for concurrent use.
+type Packs struct {
+	archive *Archive
+	nodes   func(node string) bool
+
+	mu     sync.Mutex // held while it is refreshed
+	listed time.Time
+	view   *PackView
+}
+
+// A PackView is what the packs held at one time. It is never changed.
+type PackView struct {
+	// Packs are by node, and each run's in order.
+	Packs []*Pack
+	// Doubt, unless it is zero, says that a pack is missing or unreadable. Any database whose history
+	// ends before that time, in Unix milliseconds, may have had a later change in it.
+	Doubt int64
+}
+
+// logs returns a group's sections. An index of them would take more memory than the footers do.
+func (v *PackView) logs(group uint64) (logs []Object) {
+	for _, p := range v.Packs {
+		for i := range p.sections {
+			if s := &p.sections[i]; s.Group == group {
+				logs = append(logs, s.object(p.Key()))
+			}
+		}
+	}
+	return logs
+}
+
+// Packs returns an index of the packs of the nodes that a filter admits, or with nil of all.
+func (a *Archive) Packs(nodes func(node string) bool) *Packs {
+	return &Packs{archive: a, nodes: nodes, view: new(PackView)}
+}
+
+// View returns a view that was begun no earlier than some time, so callers can share one.
+func (ps *Packs) View(ctx context.Context, since time.Time) (*PackView, error) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.listed.After(since) {
+		return ps.view, nil
+	}
+	began := time.Now()
+	v, err := ps.read(ctx)
+	if err == nil && v.Doubt > ps.view.Doubt { // a listing that races with a regrouping can have holes
+		ps.view = v
+		v, err = ps.read(ctx)
+	}
+	if err == nil {
+		ps.view, ps.listed = v, began
+	}
+	return v, err
+}
+
+func (ps *Packs) read(ctx context.Context) (*PackView, error) {
+	v := new(PackView)
+	nodes, err := ps.archive.store.List(ctx, "packs/")
+	if err != nil {
+		return nil, err
+	}
+	for _, node := range nodes {
+		if node.Prefix && (ps.nodes == nil || ps.nodes(node.Name)) {
+			packs, err := ps.archive.ListPacks(ctx, node.Name)
+			if err != nil {
+				return nil, err
+			}
+			v.Packs = append(v.Packs, packs...)
+		}
+	}
+	if err := ps.readFooters(ctx, v.Packs); err != nil {
+		return nil, err
+	}
+	for i, p := range v.Packs {
+		// A run's packs are uploaded in order, and deleted in order.
+		if p.Damage != nil || i > 0 && v.Packs[i-1].Run == p.Run && v.Packs[i-1].Seq+1 != p.Seq {
+			v.Doubt = max(v.Doubt, p.Time)
+		}
+	}
+	return v, nil
+}
+
+func (ps *Packs) readFooters(ctx context.Context, packs []*Pack) error {
+	known := map[string]*Pack{}
+	for _, p := range ps.view.Packs {
+		known[p.Key()] = p
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(readsAtOnce)
+	for _, p := range packs {
+		if old := known[p.Key()]; old != nil && old.Size == p.Size && old.sections != nil {
+			p.sections = old.sections
+			continue
+		}
+		g.Go(func() (err error) {
+			switch p.sections, err = ps.archive.readFooter(ctx, p.Key(), p.Size); {
+			case errors.Is(err, store.ErrNotFound): // it has been regrouped since the listing
+			case errors.Is(err, ErrDamaged):
+				p.Damage = err
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	return g.Wait()
+}

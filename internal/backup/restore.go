@@ -1,0 +1,246 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+var errDoubt = errors.New("a pack that may have held later changes is lost or damaged")
+
+// chainTo returns the chain that leads through a state, or a [Gap].
+func (h *History) chainTo(at At) (Chain, *Gap) {
+	gap, ranges := &Gap{Name: h.Name}, h.Ranges()
+	later := slices.IndexFunc(ranges, func(r Range) bool { return !at.includes(r.From) })
+	if later >= 0 {
+		gap.After, ranges = new(h.Mark(ranges[later].From)), ranges[:later]
+	}
+	if len(ranges) == 0 {
+		return nil, gap
+	}
+	end := ranges[len(ranges)-1].To
+	gap.Before = new(h.Mark(end))
+	if !at.within(end) {
+		// A database that has not changed since leaves no trace, so the last state stands for later times.
+		if later >= 0 || at.Bookmark.Group != 0 || !end.Reaches(h.Newest()) {
+			return nil, gap
+		}
+		if end.Time < h.Doubt {
+			gap.Cause = errDoubt
+			return nil, gap
+		}
+	}
+	for _, base := range slices.Backward(h.Bases) {
+		if base.LostAt == 0 && at.includes(base.To) {
+			return h.chainFrom(base), nil
+		}
+	}
+	return nil, gap
+}
+
+// Lacks returns the gap that a restore would meet, as far as the listing shows, or nil.
+func (h *History) Lacks(at At) *Gap {
+	_, gap := h.chainTo(at)
+	return gap
+}
+
+// Passes reports whether the history goes on past a state, so that no upload can still change that.
+func (h *History) Passes(at At) bool {
+	newest := h.Newest()
+	return at.Bookmark.Group != 0 && at.within(newest) || !at.includes(newest)
+}
+
+// Unsaved returns the gap after the end of a history whose database may have had later writes.
+func (h *History) Unsaved() *Gap {
+	gap := &Gap{Name: h.Name, Cause: errors.New("its latest writes are not known to be saved; see `flotilla backup status`")}
+	if ranges := h.Ranges(); len(ranges) > 0 {
+		gap.Before = new(h.Mark(ranges[len(ranges)-1].To))
+	}
+	return gap
+}
+
+// Restore makes a file the database as it was in some state, and returns that. It looks for a way round
+// any object that turns out to be damaged, and fails with a [Gap] if there is none. The view of the packs
+// may date from since.
+func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Time, f disk.File) (Point, error) {
+	h, err := ps.History(ctx, db, since)
+	if err != nil {
+		return Point{}, err
+	}
+	damaged := map[string]bool{}
+	var cause error
+	for {
+		for _, objects := range [][]Object{h.Bases, h.Logs} {
+			for i, o := range objects {
+				if damaged[o.id()] {
+					objects[i].LostAt = 1
+				}
+			}
+		}
+		chain, gap := h.chainTo(at)
+		if gap != nil {
+			gap.Cause = cmp.Or(cause, gap.Cause)
+			return Point{}, gap
+		}
+		r := replay{archive: ps.archive, file: f, target: at}
+		err := r.run(ctx, chain)
+		if !errors.Is(err, ErrDamaged) {
+			return r.reached, err
+		}
+		damaged[r.reading.id()], cause = true, err
+		if r.reading.Packed() && errors.Is(err, store.ErrNotFound) { // perhaps it has just been regrouped
+			lost := r.reading
+			if h, err = ps.History(ctx, db, time.Now()); err != nil {
+				return Point{}, err
+			}
+			h.Logs = append(h.Logs, lost) // or the history might seem to end before it
+		}
+	}
+}
+
+// History is [Archive.History] with a view that may date from since.
+func (ps *Packs) History(ctx context.Context, db Database, since time.Time) (*History, error) {
+	v, err := ps.View(ctx, since)
+	if err != nil {
+		return nil, err
+	}
+	return ps.archive.History(ctx, db, v)
+}
+
+// id tells apart even two sections of one pack.
+func (o Object) id() string { return fmt.Sprint(o.Key, " ", o.To.Index) }
+
+// A replay takes a file along a chain.
+type replay struct {
+	archive *Archive
+	file    disk.File
+	target  At
+
+	patcher *pages.Patcher
+	reached Point
+	reading Object // to blame for ErrDamaged
+}
+
+// errArrived ends a replay at the first change that is too late.
+var errArrived = errors.New("arrived")
+
+func (r *replay) run(ctx context.Context, chain Chain) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.reading, r.reached = chain[0], chain[0].To
+	err := r.file.Truncate(0)
+	if err == nil {
+		err = r.archive.read(ctx, chain[0].Key, func(base io.Reader) error {
+			_, err := io.Copy(io.NewOffsetWriter(r.file, 0), base)
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	version, err := r.verify()
+	if err != nil || len(chain) == 1 {
+		return err
+	}
+	r.patcher = pages.NewPatcher(r.file, pages.Position{Index: r.reached.Index, Version: version})
+	if err := r.applyLogs(ctx, chain[1:]); err != nil && err != errArrived {
+		return err
+	}
+	if _, err := r.patcher.Flush(); err != nil {
+		return err
+	}
+	_, err = r.verify() // a patcher checks nothing
+	return err
+}
+
+func (r *replay) verify() (pages.Version, error) {
+	version, err := pages.Measure(r.file)
+	if err == nil && r.archive.Point(commit.Position{File: version}).Content != r.reached.Content {
+		// Each object was authentic, so no other chain is more to be trusted.
+		err = fmt.Errorf("%w: the objects up to %s do not add up to the file that they name; two clusters "+
+			"may have written to this archive", ErrNotRestorable, r.reading.Key)
+	}
+	return version, err
+}
+
+// smallSection is the largest that is fetched ahead, and kept in memory.
+const smallSection = 256 << 10
+
+// applyLogs fetches packs' sections ahead, since there may be hundreds, and each takes a round trip.
+func (r *replay) applyLogs(ctx context.Context, logs Chain) error {
+	type fetched struct {
+		run []byte
+		err error
+	}
+	ahead := make([]chan fetched, len(logs))
+	fetch := func(i int) {
+		if i >= len(logs) || !logs[i].Packed() || logs[i].Size > smallSection {
+			return
+		}
+		result := make(chan fetched, 1)
+		ahead[i] = result
+		go func() {
+			var run bytes.Buffer
+			err := r.archive.readLog(ctx, logs[i], 0, func(r io.Reader) error {
+				_, err := run.ReadFrom(r)
+				return err
+			})
+			result <- fetched{run.Bytes(), err}
+		}()
+	}
+	for i := range readsAtOnce {
+		fetch(i)
+	}
+	for i, o := range logs {
+		if r.target.Bookmark.Index == r.reached.Index && r.target.Bookmark.Group != 0 {
+			break
+		}
+		fetch(i + readsAtOnce)
+		var err error
+		if r.reading = o; ahead[i] == nil {
+			err = r.archive.readLog(ctx, o, r.reached.Index, r.apply)
+		} else if got := <-ahead[i]; got.err != nil {
+			err = got.err
+		} else {
+			err = r.apply(bytes.NewReader(got.run))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replay) apply(run io.Reader) error {
+	var last *commit.Position
+	defer func() {
+		if last != nil {
+			r.reached = r.archive.Point(*last)
+		}
+	}()
+	for c, err := range commit.Decode(run) {
+		switch {
+		case err != nil:
+			return err
+		case c.Index <= r.reached.Index:
+			continue
+		case !r.target.includes(Point{Index: c.Index, Time: c.Time}):
+			return errArrived
+		}
+		if err := r.patcher.Add(c.Index, c.Delta); err != nil {
+			return err
+		}
+		last = &c.Position
+	}
+	return nil
+}

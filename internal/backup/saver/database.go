@@ -1,0 +1,236 @@
+package saver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+)
+
+const (
+	day = 24 * time.Hour
+	// A base follows logs of twice the file's size, but of minLogs at least, and any change that is
+	// oldestChange old. So a restore reads at most three times the file.
+	minLogs, oldestChange = 1 << 20, 7 * day
+	// planAgain is how often a chain is looked for anew, and planAgainInGap how often while a gap is
+	// recent: the packs of a node that was cut off may yet close it.
+	planAgain, planAgainInGap = day, 5 * time.Minute
+	// maxAhead bounds the runs that are remembered beyond a hole. The next plan finds any others.
+	maxAhead = 16
+)
+
+// A database is one that the node leads, for one term. Saver.mu guards it.
+type database struct {
+	Replica           // as last seen; its Database never changes
+	now     sighting  // the same
+	since   time.Time // when it was first seen in this term
+
+	plan plan
+	// head is where the archive's chain ends, and ahead are the runs that were saved beyond a hole in it.
+	head  backup.Point
+	ahead []backup.Object
+	// owed is a state that no pack is going to bring the chain to, unless one has.
+	owed backup.Point
+	// queued counts the packs with its changes that are on their way.
+	queued int
+	base   baseState
+	// baseAt is the time of the chain's base, and logged the bytes that continue it.
+	baseAt time.Time
+	logged int64
+
+	// document is the last that was saved. It was current at the revision documented.
+	document   backup.Object
+	documented *uint64
+
+	// All writes before fileSavedAt are in the archive, and likewise for the document. Zero is never.
+	fileSavedAt, documentSavedAt time.Time
+
+	bytes      int64
+	gaps       int
+	gapAt      time.Time // when the last one ended
+	lost       loss
+	verifiedAt time.Time
+
+	busy     bool // with a job
+	failure  attempt
+	resumeAt time.Time // no job begins before
+}
+
+// A sighting is a database's state, and a time before which it had no other writes.
+type sighting struct {
+	backup.Point
+	at time.Time
+}
+
+// A plan is a look at what the archive has of a database.
+type plan struct {
+	// doneAt is zero until there has been one.
+	doneAt time.Time
+	// wantedAt is zero unless another is wanted, which must then find all up to known.
+	wantedAt time.Time
+	known    backup.Point
+}
+
+// baseState says whether a chain can be continued.
+type baseState uint8
+
+const (
+	noBase    baseState = iota
+	soundBase           // it can
+	brokenOff           // it has a hole that the log cannot fill, or an object that is damaged
+)
+
+// A loss is an object that was found to be lost or damaged.
+type loss struct {
+	at   time.Time
+	what string
+}
+
+func (d *database) tenant() bool { return d.Name != "" }
+
+func (d *database) wantPlan() {
+	if d.plan.wantedAt.IsZero() {
+		d.plan.wantedAt, d.plan.known = time.Now(), d.head
+	}
+}
+
+func (d *database) has(p backup.Point) bool {
+	return !d.tenant() || d.base != noBase && d.head.Reaches(p)
+}
+
+func (d *database) hasDocument() bool { return d.documented != nil && *d.documented == d.Revision }
+
+// savedAt returns a time before which all is saved, or zero.
+func (d *database) savedAt() time.Time {
+	if d.fileSavedAt.Before(d.documentSavedAt) {
+		return d.fileSavedAt
+	}
+	return d.documentSavedAt
+}
+
+// extend takes note of logs that the archive has acknowledged.
+func (d *database) extend(logs ...backup.Object) {
+	for _, o := range logs {
+		d.bytes, d.logged = d.bytes+o.Size, d.logged+o.Size
+		if n := len(d.ahead) - 1; n >= 0 && o.From.Content == d.ahead[n].To.Content {
+			d.ahead[n].To = o.To
+		} else if len(d.ahead) < maxAhead {
+			d.ahead = append(d.ahead, o)
+		}
+	}
+	for d.base != noBase {
+		i := slices.IndexFunc(d.ahead, func(o backup.Object) bool { return o.Continues(d.head) })
+		if i < 0 {
+			break
+		}
+		d.head = d.ahead[i].To
+		d.savedUpTo(time.UnixMilli(d.head.Time))
+	}
+	d.ahead = slices.DeleteFunc(d.ahead, func(o backup.Object) bool { return o.To.Index <= d.head.Index })
+	d.credit(d.now)
+}
+
+// credit moves the times up to which it is saved, if a sighting allows.
+func (d *database) credit(seen sighting) {
+	if d.has(seen.Point) {
+		d.savedUpTo(seen.at)
+	}
+	if d.hasDocument() {
+		d.documentSavedAt = d.now.at
+	}
+}
+
+func (d *database) savedUpTo(t time.Time) {
+	if now := time.Now(); t.After(now) { // by another leader's clock
+		t = now
+	}
+	if t.After(d.fileSavedAt) {
+		d.fileSavedAt = t
+	}
+}
+
+// settle is called once every pack that could bring the chain to a sighting has been acknowledged.
+func (d *database) settle(seen sighting) {
+	d.owed = seen.Point
+	d.credit(seen)
+}
+
+func (d *database) nextLightJob(now time.Time) job {
+	every := planAgain
+	if now.Sub(d.gapAt) < day {
+		every = planAgainInGap
+	}
+	if now.Sub(d.plan.doneAt) > every {
+		d.wantPlan()
+	}
+	switch {
+	case !d.plan.wantedAt.IsZero():
+		return (*Saver).plan
+	case !d.hasDocument():
+		return (*Saver).saveDocument
+	case d.base == soundBase && !d.has(d.owed):
+		return (*Saver).mend
+	}
+	return nil
+}
+
+func (d *database) nextBaseJob(now time.Time) job {
+	if !d.tenant() || !d.plan.wantedAt.IsZero() || !d.hasDocument() {
+		return nil
+	}
+	if d.base != soundBase || d.logged > max(2*d.File.Size, minLogs) ||
+		d.logged > 0 && now.Sub(d.baseAt) > oldestChange {
+		return (*Saver).saveBase
+	}
+	return nil
+}
+
+// scan brings the saver up to date with the node's replicas.
+func (s *Saver) scan() {
+	s.scanning.Lock()
+	defer s.scanning.Unlock()
+	at := time.Now()
+	replicas := s.o.Source.Replicas()
+	s.update(func() {
+		led, present := map[uint64]*database{}, make(map[uint64]presence, len(replicas))
+		for _, r := range replicas {
+			p, known := s.replicas[r.Group]
+			if !known && r.Founding {
+				p.began = s.scannedAt
+			}
+			if r.Current {
+				led[r.Group], p.led = s.see(r, at, p.began), r.Database
+			}
+			present[r.Group] = p
+		}
+		for group, p := range s.replicas {
+			if _, stays := present[group]; !stays && p.led.Name != "" {
+				s.departed = append(s.departed, p.led)
+			}
+		}
+		s.databases, s.replicas, s.scannedAt = led, present, at
+	})
+}
+
+// A presence is what is remembered of any replica.
+type presence struct {
+	began time.Time       // before its database did, if that is known
+	led   backup.Database // zero unless the node has led it
+}
+
+func (s *Saver) see(r Replica, at, began time.Time) *database {
+	d := s.databases[r.Group]
+	seen := sighting{backup.Point{Term: r.Term, Index: r.Index, Time: r.Time}, at}
+	if d != nil && d.File == r.File {
+		seen.Content = d.now.Content
+	} else {
+		seen.Content = s.archive.Point(r.Position).Content
+	}
+	if d == nil || d.Term != r.Term {
+		d = &database{Replica: r, since: at, owed: seen.Point, fileSavedAt: began, documentSavedAt: began}
+		d.wantPlan()
+	}
+	d.Position, d.Revision, d.now = r.Position, r.Revision, seen
+	d.credit(seen)
+	return d
+}

@@ -1,0 +1,347 @@
+package saver
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/commit"
+)
+
+const (
+	// A mend reads mendBytes of the log. If no change ends within those, one mend at a time reads
+	// enough for the largest.
+	mendBytes, largeMendBytes = 4 << 20, 320 << 20
+	// handoverTime is how long the last leader's last pack is waited for, before a hole counts as a gap.
+	handoverTime = 3 * packEvery
+)
+
+// A job works on one database, given a copy of it as the job began. No other runs on it meanwhile.
+type job func(s *Saver, ctx context.Context, d *database, was database) error
+
+// A crew is the goroutines that do the same kinds of job.
+type crew struct {
+	next func(d *database, now time.Time) job
+	// idleAt is Saver.changes as one of them last found no job, so that the others need not look.
+	idleAt uint64
+}
+
+// work does a crew's jobs, first for the database that has been unsaved the longest.
+func (s *Saver) work(ctx context.Context, c *crew) {
+	for {
+		var do job
+		var d *database
+		var was database
+		if !s.await(ctx, func() bool {
+			if d, do = s.pick(c); d != nil {
+				d.busy, was = true, *d
+			}
+			return d != nil
+		}) {
+			return
+		}
+		err := do(s, ctx, d, was)
+		s.update(func() {
+			if d.busy = false; d.failure.end(err) {
+				d.resumeAt = time.Now().Add(retryAfter)
+			}
+		})
+		if err != nil && ctx.Err() == nil {
+			s.checkKeyNow.ring() // which stops all jobs if the store is away
+			sleep(ctx, retryAfter)
+			s.broadcast()
+		}
+	}
+}
+
+func (s *Saver) pick(c *crew) (best *database, do job) {
+	if !s.mayWrite() || c.idleAt == s.changes {
+		return nil, nil
+	}
+	now := time.Now()
+	for _, d := range s.databases {
+		if d.busy || now.Before(d.resumeAt) {
+			continue
+		}
+		// Those that keep failing must not starve the others.
+		if best != nil && (d.failure.failures > best.failure.failures ||
+			d.failure.failures == best.failure.failures && !d.savedAt().Before(best.savedAt())) {
+			continue
+		}
+		if j := c.next(d, now); j != nil {
+			best, do = d, j
+		}
+	}
+	if best == nil {
+		c.idleAt = s.changes
+	}
+	return best, do
+}
+
+func (s *Saver) history(ctx context.Context, db backup.Database, since time.Time) (*backup.History, error) {
+	s.mu.Lock()
+	packs := s.packs
+	s.mu.Unlock()
+	return packs.History(ctx, db, since)
+}
+
+// plan finds what the archive has of a database, and whether it has lost any of it.
+func (s *Saver) plan(ctx context.Context, d *database, was database) error {
+	h, err := s.history(ctx, was.Database, was.plan.wantedAt)
+	if err != nil {
+		return err
+	}
+	if err := s.checkOwnership(ctx, h, was); err != nil {
+		return err
+	}
+	chain := h.LastChain()
+	whole := was.plan.known.Index == 0 || chain != nil && chain.End().Reaches(was.plan.known)
+	if lost, ok := vanished(h, was, whole); ok {
+		if err := s.noteLoss(ctx, d, lost, errors.New("an object has vanished from the archive")); err != nil {
+			return err
+		}
+	}
+	s.update(func() {
+		if d.plan = (plan{doneAt: time.Now()}); !whole {
+			d.head, d.fileSavedAt = backup.Point{}, time.Time{}
+		}
+		d.adopt(h, chain)
+	})
+	return nil
+}
+
+// vanished returns what a history lacks that the node has known to be in it, and that has no note yet.
+func vanished(h *backup.History, was database, whole bool) (backup.Object, bool) {
+	if doc := was.document; doc.Key != "" && !slices.ContainsFunc(h.Documents,
+		func(o backup.Object) bool { return o.Key == doc.Key }) {
+		return doc, true
+	}
+	noted := slices.ContainsFunc(h.All(), func(o backup.Object) bool { return o.LostAt >= was.plan.doneAt.UnixMilli() })
+	return backup.Object{Kind: backup.Log, To: was.plan.known}, !whole && !noted
+}
+
+func (s *Saver) noteLoss(ctx context.Context, d *database, o backup.Object, cause error) error {
+	s.o.Log.Error("the backup has lost an object", "group", d.Group, "error", cause)
+	s.update(func() { d.lost = loss{time.Now(), cause.Error()} })
+	return s.archive.NoteLoss(ctx, d.Database, o, cause)
+}
+
+// adopt takes a history for the truth, but for what has been acknowledged since it was listed.
+func (d *database) adopt(h *backup.History, chain backup.Chain) {
+	d.bytes, d.logged, d.gaps, d.gapAt = 0, 0, 0, time.Time{}
+	for _, o := range h.All() {
+		if d.bytes += o.Size; o.LostAt > 0 && d.lost.at.Add(time.Second).Before(time.UnixMilli(o.LostAt)) {
+			d.lost = loss{time.UnixMilli(o.LostAt), o.Key + " is lost or damaged"}
+		}
+	}
+	if ranges := h.Ranges(); len(ranges) > 1 {
+		d.gaps, d.gapAt = len(ranges)-1, time.UnixMilli(ranges[len(ranges)-1].From.Time)
+	}
+	if n := len(h.Documents); n == 0 || h.Documents[n-1].LostAt != 0 {
+		d.document, d.documented = backup.Object{}, nil
+	} else if last := h.Documents[n-1]; last.Key != d.document.Key {
+		d.document, d.documented = last, nil
+	}
+	if chain == nil {
+		d.base = noBase
+		return
+	}
+	if d.base == noBase {
+		d.base = soundBase
+	}
+	for _, o := range chain[1:] {
+		d.logged += o.Size
+	}
+	if d.baseAt = time.UnixMilli(chain[0].To.Time); chain.End().Index > d.head.Index {
+		d.head = chain.End()
+	}
+	d.savedUpTo(time.UnixMilli(d.head.Time))
+	d.extend()
+}
+
+// checkOwnership looks for states that the database's group has never committed. They come from a clone
+// of the cluster, or from before all its disks were rolled back, and must not be mixed with its own.
+func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was database) error {
+	foreign := func(now backup.Point) func(backup.Object) bool {
+		return func(o backup.Object) bool {
+			return o.To.Index > now.Index || o.To.Term > now.Term ||
+				o.Kind != backup.Document && o.To.Index == now.Index && o.To.Content != now.Content ||
+				o.Kind != backup.Log && o.To.Term == now.Term && !s.archive.Wrote(o) && o.LostAt == 0
+		}
+	}
+	if !slices.ContainsFunc(h.All(), foreign(was.now.Point)) {
+		return nil
+	}
+	look := func() (now backup.Point, suspect bool) {
+		s.scan()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if d := s.databases[was.Group]; d != nil && d.Term == was.Term {
+			return d.now.Point, slices.ContainsFunc(h.All(), foreign(d.now.Point))
+		}
+		return now, false
+	}
+	if _, suspect := look(); !suspect { // it has just moved on
+		return nil
+	}
+	if err := s.o.Source.Confirm(ctx, was.Group); err != nil { // or else another may lead by now
+		return err
+	}
+	if now, suspect := look(); suspect {
+		return s.declareConflict(fmt.Errorf("it has states of group %016x that this cluster, at index %d, "+
+			"has not committed", was.Group, now.Index))
+	}
+	return nil
+}
+
+func (s *Saver) declareConflict(why error) error {
+	s.o.Log.Error("another cluster has written to the backup's archive; nothing more is saved", "error", why)
+	s.update(func() { s.conflict = why })
+	return why
+}
+
+// saveDocument uploads a database's document, unless the archive has the same.
+func (s *Saver) saveDocument(ctx context.Context, d *database, was database) error {
+	document, err := s.o.Source.Document(ctx, was.Database)
+	if err != nil {
+		return err
+	}
+	text, err := json.Marshal(document)
+	if err != nil {
+		return err
+	}
+	o, at := was.document, was.now.Point
+	if at.Content, at.Time = s.archive.Digest(text), time.Now().UnixMilli(); o.Key == "" || o.To.Content != at.Content {
+		if list, ok := document.(*backup.List); ok && o.Key != "" {
+			if err := s.markUnlisted(ctx, o, list); err != nil {
+				return err
+			}
+		}
+		if o, err = s.archive.PutDocument(ctx, was.Database, at, text); err != nil {
+			return err
+		}
+	}
+	s.update(func() {
+		if o.Key != was.document.Key {
+			d.bytes += o.Size
+		}
+		d.document, d.documented, d.documentSavedAt = o, &was.Revision, was.now.at
+		d.credit(d.now)
+	})
+	return nil
+}
+
+// markUnlisted marks the end of each database that the last list had and the next has not.
+func (s *Saver) markUnlisted(ctx context.Context, last backup.Object, next *backup.List) error {
+	var old backup.List
+	if err := s.archive.Read(ctx, last, &old); err != nil && !errors.Is(err, backup.ErrDamaged) {
+		return err
+	}
+	listed := map[uint64]bool{}
+	for _, db := range next.Databases {
+		listed[db.Group] = true
+	}
+	for _, db := range old.Databases {
+		if next.Covers(db) && !listed[db.Group] {
+			if err := s.archive.PutEnd(ctx, db.Database); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// markEnds marks the databases that were deleted while the node led them. One that lived between two
+// lists would otherwise come back with a recovery.
+func (s *Saver) markEnds(ctx context.Context) {
+	var db backup.Database
+	for s.await(ctx, func() bool {
+		if len(s.departed) == 0 || !s.mayWrite() {
+			return false
+		}
+		db = s.departed[0]
+		return true
+	}) {
+		err := s.attempt(markingEnds, func() error {
+			ended, err := s.o.Source.Ended(ctx, db)
+			if ended {
+				err = s.archive.PutEnd(ctx, db)
+			}
+			return err
+		})
+		if err != nil {
+			sleep(ctx, retryAfter)
+		} else {
+			s.update(func() { s.departed = s.departed[1:] })
+		}
+	}
+}
+
+// mend sends from the log what a chain lacks, or else orders a base.
+func (s *Saver) mend(ctx context.Context, d *database, was database) error {
+	joins := func(run *commit.Run) bool {
+		return run.From.Index == was.head.Index || s.archive.Point(run.From).Content == was.head.Content
+	}
+	run, err := s.o.Source.ReadChanges(ctx, was.Group, was.head.Index, mendBytes)
+	if err == nil && run.Size == 0 && joins(run) {
+		s.largeMend <- struct{}{}
+		defer func() { <-s.largeMend }()
+		run, err = s.o.Source.ReadChanges(ctx, was.Group, was.head.Index, largeMendBytes)
+	}
+	if err != nil || run.Size == 0 || !joins(run) {
+		s.update(func() {
+			if d.wantPlan(); time.Since(d.since) < handoverTime {
+				d.resumeAt = time.Now().Add(retryAfter)
+			} else if time.Since(was.plan.doneAt) < 2*packEvery { // it has just looked for other nodes' packs
+				d.base = brokenOff
+			}
+		})
+		return nil
+	}
+	from := was.head
+	from.Index = run.From.Index
+	o, err := s.archive.PutLog(ctx, from, run)
+	if err == nil {
+		s.update(func() {
+			d.ahead = slices.Insert(d.ahead, 0, o)
+			d.bytes, d.logged = d.bytes+o.Size, d.logged+o.Size
+			d.extend()
+		})
+	}
+	return err
+}
+
+// saveBase uploads a database's file.
+func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
+	pinnedAt := time.Now()
+	file, position, err := s.o.Source.Pin(ctx, was.Group)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, file.Close)() // the store may hang for longer than the node lives
+	defer file.Close()
+	from, to := was.head, s.archive.Point(position)
+	if was.base != noBase {
+		from.Time = max(from.Time, was.fileSavedAt.UnixMilli())
+	}
+	o, err := s.archive.PutBase(ctx, was.Database, from, to, file)
+	if err != nil {
+		return err
+	}
+	s.update(func() {
+		d.base, d.baseAt, d.logged, d.bytes = soundBase, pinnedAt, 0, d.bytes+o.Size
+		if to.Index > d.head.Index {
+			d.head = to
+		}
+		if was.base == brokenOff || was.base == noBase && was.bytes > was.document.Size {
+			d.wantPlan() // to count the gap
+		}
+		d.savedUpTo(pinnedAt)
+		d.extend()
+	})
+	return nil
+}

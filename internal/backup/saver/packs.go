@@ -1,0 +1,230 @@
+package saver
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+)
+
+const (
+	// A node regroups its packs once the first is regroupAfter old, or they come to regroupBytes or
+	// regroupSections. The last bounds the memory of footers, which each node of the cell keeps.
+	regroupAfter, regroupBytes, regroupSections = time.Hour, 1 << 30, 1 << 16
+	// maxSections does the same for the spool, while the store is away.
+	maxSections = 1 << 18
+	// abandonedAfter is the age of a run's last pack at which its process is taken to be gone.
+	abandonedAfter = 2 * time.Hour
+)
+
+// queued is a pack on its way, and the state to which it should bring each of its databases.
+type queued struct {
+	*backup.Pack
+	began time.Time
+	seen  map[*database]sighting
+}
+
+// An amount is the size of some packs.
+type amount struct{ bytes, sections int64 }
+
+func (a *amount) add(times int64, packs ...*backup.Pack) {
+	for _, p := range packs {
+		a.bytes, a.sections = a.bytes+times*p.Size, a.sections+times*int64(p.Sections())
+	}
+}
+
+// pack moves the buffer into the spool. The scan comes first, so that each change that it sees is in this
+// pack or an earlier one, unless it was dropped.
+func (s *Saver) pack() {
+	q := &queued{began: time.Now(), seen: map[*database]sighting{}}
+	s.scan()
+	seen := map[*database]sighting{}
+	var full bool
+	s.update(func() {
+		for _, d := range s.databases {
+			seen[d] = d.now
+		}
+		full = s.spooled.bytes >= s.o.SpoolLimit || s.spooled.sections >= maxSections || s.conflict != nil
+	})
+	runs := s.buffer.Take()
+	err := s.attempt(spooling, func() (err error) {
+		if len(runs) > 0 && full {
+			return errors.New("the spool is full, so changes are left to the log")
+		} else if len(runs) > 0 {
+			q.Pack, err = s.spool.Add(runs)
+		}
+		return err
+	})
+	s.update(func() {
+		if s.packedAt = q.began; err == nil && q.Pack != nil {
+			s.queue = append(s.queue, q)
+			s.spooled.add(1, q.Pack)
+			for _, r := range runs {
+				d := s.databases[r.Group]
+				if at, ok := seen[d]; ok {
+					q.seen[d] = at
+					d.queued++
+					delete(seen, d)
+				}
+			}
+		}
+		for d, at := range seen {
+			if d.queued == 0 {
+				d.settle(at)
+			}
+		}
+	})
+}
+
+// uploadPacks sends them in order, so that a missing one can be told from one that is late.
+func (s *Saver) uploadPacks(ctx context.Context) {
+	var q *queued
+	for s.await(ctx, func() bool {
+		if len(s.queue) > 0 {
+			q = s.queue[0]
+		}
+		return len(s.queue) > 0 && s.mayWrite()
+	}) {
+		if s.attempt(uploading, func() error { return s.spool.Upload(ctx, q.Pack) }) != nil {
+			s.checkKeyNow.ring()
+			sleep(ctx, retryAfter)
+			continue
+		}
+		s.update(func() {
+			s.queue, s.uploaded = slices.Delete(s.queue, 0, 1), append(s.uploaded, q.Pack)
+			q.Logs(func(group uint64, o backup.Object) {
+				if d := s.databases[group]; d != nil {
+					d.extend(o)
+				}
+			})
+			for d, at := range q.seen {
+				d.queued--
+				d.settle(at)
+			}
+			if s.regroupDue() {
+				s.tidyNow.ring()
+			}
+		})
+	}
+}
+
+// regroupDue needs s.mu.
+func (s *Saver) regroupDue() bool {
+	var size amount
+	size.add(1, s.uploaded...)
+	return size.bytes > 0 && (size.bytes >= min(regroupBytes, s.o.SpoolLimit/2) || size.sections >= regroupSections ||
+		time.Since(time.UnixMilli(s.uploaded[0].Time)) >= regroupAfter ||
+		s.uploaded[0].Time <= s.lostPack.at.UnixMilli()) // the spool still has it
+}
+
+// tidy watches the packs that are in the archive, and regroups them.
+func (s *Saver) tidy(ctx context.Context) {
+	for s.await(ctx, s.mayWrite) {
+		var view *backup.PackView
+		err := s.attempt(listingPacks, func() (err error) {
+			view, err = s.inspectPacks(ctx)
+			return err
+		})
+		if err == nil {
+			err = s.attempt(regrouping, func() error { return s.regroup(ctx, view) })
+		}
+		pause := watchEvery
+		if err != nil {
+			pause = packEvery
+		}
+		s.tidyNow.wait(ctx, pause)
+	}
+}
+
+// inspectPacks compares the archive's packs with those that the node has put there.
+func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
+	s.mu.Lock()
+	packs, uploaded := s.packs, s.uploaded
+	s.mu.Unlock()
+	view, err := packs.View(ctx, time.Now())
+	if err != nil {
+		return nil, err
+	}
+	sound := map[string]int64{}
+	for _, p := range view.Packs {
+		if p.Node == s.o.Node && !s.archive.WrotePack(p) && p.Time > s.started.UnixMilli() {
+			return nil, s.declareConflict(fmt.Errorf("another node named %s writes to it", p.Node))
+		}
+		if p.Damage == nil {
+			sound[p.Key()] = p.Size
+		}
+	}
+	s.update(func() {
+		for _, p := range uploaded {
+			if sound[p.Key()] != p.Size && s.chores[regrouping].err == nil { // or it may have deleted it
+				s.lostPack = loss{time.Now(), p.Key() + " is lost or damaged"}
+			}
+		}
+		if view.Doubt > s.doubt {
+			for _, d := range s.databases {
+				d.wantPlan()
+			}
+		}
+		s.doubt = view.Doubt
+	})
+	return view, nil
+}
+
+func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {
+	var own []*backup.Pack
+	s.update(func() {
+		if s.regroupDue() {
+			own = s.uploaded
+		}
+	})
+	if len(own) == 0 {
+		return s.regroupAbandoned(ctx, view)
+	}
+	if err := s.spool.Regroup(ctx, own); err != nil {
+		return err
+	}
+	for _, p := range own {
+		s.spool.Drop(p)
+	}
+	s.update(func() {
+		s.uploaded = slices.Clone(s.uploaded[len(own):])
+		s.spooled.add(-1, own...)
+	})
+	s.tidyNow.ring() // to see what is left
+	return nil
+}
+
+// regroupAbandoned regroups the first packs of one run whose process has gone.
+func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView) error {
+	last := map[string]int64{}
+	for _, p := range view.Packs {
+		last[p.Run] = p.Time
+	}
+	var adopted []*backup.Pack
+	defer func() {
+		for _, p := range adopted {
+			s.spool.Drop(p)
+		}
+	}()
+	room := min(regroupBytes, s.o.SpoolLimit/2)
+	for _, p := range view.Packs {
+		if s.archive.WrotePack(p) || time.Since(time.UnixMilli(last[p.Run])) < abandonedAfter {
+			continue
+		}
+		if room <= 0 || len(adopted) > 0 && adopted[0].Run != p.Run || len(adopted) == 0 && !s.o.Source.Steward() {
+			break
+		}
+		p, err := s.spool.Adopt(ctx, p)
+		if errors.Is(err, store.ErrNotFound) { // another steward is at it
+			return nil
+		} else if err != nil {
+			return err
+		}
+		adopted, room = append(adopted, p), room-p.Size
+	}
+	return s.spool.Regroup(ctx, adopted)
+}

@@ -1,0 +1,249 @@
+package saver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+const (
+	// MaxLag is how long a write may stay unsaved before the backup is [Behind].
+	MaxLag = 5 * time.Minute
+	// A report has the key read if that was not done within freshFor. It waits reportWait for that, and for
+	// the databases that the node has just begun to lead. A read that takes silentAfter counts as failed.
+	freshFor, reportWait, silentAfter = 2 * time.Second, 1500 * time.Millisecond, 5 * time.Second
+)
+
+// State is the verdict on a backup.
+type State string
+
+// The states, each worse than the one before.
+const (
+	Off State = "off"
+	OK  State = "ok"
+	// Behind: the store cannot be reached, or a database is not saved up to MaxLag ago.
+	Behind State = "behind"
+	// Unknown: no node answers for some database.
+	Unknown State = "unknown"
+	// Failing: the store refuses or the key is unreadable, or within the last day an object was lost or a
+	// history got a gap.
+	Failing State = "failing"
+	// Conflict: the archive has the writes of another cluster, and this one has stopped saving.
+	Conflict State = "conflict"
+)
+
+// States lists them in that order.
+var States = []State{Off, OK, Behind, Unknown, Failing, Conflict}
+
+// Compare orders states by how bad they are.
+func (s State) Compare(other State) int {
+	return cmp.Compare(slices.Index(States, s), slices.Index(States, other))
+}
+
+// A Problem is one reason why a backup is not OK.
+type Problem struct {
+	State   State  `json:"state"`
+	Message string `json:"message"`
+}
+
+// A Report is a node's account of the databases that it leads.
+type Report struct {
+	// Revisions has that of each, the cluster's own included, by group.
+	Revisions map[uint64]uint64
+	// Lag is the age of the oldest write that may be unsaved. Behind counts the databases for which that
+	// is more than MaxLag, or is not known.
+	Lag    time.Duration
+	Behind int
+	Gaps   int
+	Bytes  int64
+	// Unverified counts those that have yet to be read back since [Saver.Verify].
+	Unverified int
+	// Stalled says that it cannot use the archive now.
+	Stalled  bool
+	Problems []Problem
+}
+
+// A chore is work that is not for one database.
+type chore int
+
+const (
+	readingKey chore = iota
+	spooling
+	uploading
+	listingPacks
+	regrouping
+	markingEnds
+	readingBack
+	numChores
+)
+
+var choreNames = [numChores]string{
+	"reading the archive's key", "spooling a pack", "uploading a pack", "listing the packs", "regrouping packs",
+	"marking a deletion", "reading objects back",
+}
+
+// An attempt is the last at some work.
+type attempt struct {
+	began, ended time.Time
+	err          error
+	failures     int // in a row
+}
+
+// end reports whether it failed.
+func (a *attempt) end(err error) bool {
+	if a.ended, a.err, a.failures = time.Now(), err, a.failures+1; err == nil {
+		a.failures = 0
+	}
+	return err != nil
+}
+
+// state is OK after one failure that may pass. Any election causes some.
+func (a *attempt) state() State {
+	for _, lasting := range []error{backup.ErrKey, store.ErrRefused, store.ErrURL, disk.ErrUnknownFormat} {
+		if errors.Is(a.err, lasting) {
+			return Failing
+		}
+	}
+	if a.failures > 1 {
+		return Behind
+	}
+	return OK
+}
+
+// attempt does a chore, and records and returns how that ended.
+func (s *Saver) attempt(c chore, do func() error) error {
+	a := &s.chores[c]
+	s.mu.Lock()
+	a.began = time.Now()
+	s.mu.Unlock()
+	err := do()
+	s.update(func() {
+		was := a.state()
+		if a.end(err); errors.Is(err, context.Canceled) {
+			return
+		}
+		if now := a.state(); now != was && now != OK {
+			s.o.Log.Warn("backup is failing, and will be tried again", "job", choreNames[c], "error", err)
+		} else if now != was {
+			s.o.Log.Info("backup works again", "job", choreNames[c])
+		}
+	})
+	return err
+}
+
+// Report looks at the node's databases anew, and wakes none.
+func (s *Saver) Report(ctx context.Context) Report {
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, reportWait)
+	defer cancel()
+	stale := func(c chore) bool { return asked.Sub(s.chores[c].ended) > freshFor }
+	s.update(func() {
+		if stale(readingKey) {
+			s.checkKeyNow.ring()
+		}
+	})
+	s.await(ctx, func() bool { return !stale(readingKey) })
+	if s.Archive() != nil {
+		s.scan()
+	}
+	s.await(ctx, func() bool {
+		for _, d := range s.databases {
+			if time.Since(d.savedAt()) > MaxLag && time.Since(d.since) < handoverTime && s.mayWrite() {
+				return false
+			}
+		}
+		return true
+	})
+	r := Report{Revisions: map[uint64]uint64{}}
+	if s.Archive() == nil {
+		for _, replica := range s.o.Source.Replicas() {
+			if replica.Current {
+				r.Revisions[replica.Group], r.Behind, r.Lag = replica.Revision, r.Behind+1, time.Since(s.started)
+			}
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reportChores(&r)
+	r.Stalled = len(r.Problems) > 0 && (!s.mayWrite() || s.chores[readingBack].failures > 1)
+	s.reportDatabases(&r)
+	return r
+}
+
+func (r *Report) note(state State, format string, args ...any) {
+	if state != OK {
+		r.Problems = append(r.Problems, Problem{state, fmt.Sprintf(format, args...)})
+	}
+}
+
+func (s *Saver) reportChores(r *Report) {
+	if s.conflict != nil {
+		r.note(Conflict, "the archive is not this cluster's alone: %v", s.conflict)
+	}
+	for c, a := range s.chores {
+		r.note(a.state(), "%s: %v", choreNames[c], a.err)
+	}
+	if a := s.chores[readingKey]; a.began.After(a.ended) && time.Since(a.began) > silentAfter {
+		r.note(Behind, "the store has not answered for %v", time.Since(a.began).Round(time.Second))
+	}
+	if time.Since(s.lostPack.at) < day {
+		r.note(Failing, "%s", s.lostPack.what)
+	} else if s.doubt != 0 {
+		r.note(Failing, "a pack from before %s is lost or damaged", time.UnixMilli(s.doubt).UTC().Format(time.RFC3339))
+	}
+}
+
+// reportDatabases names one database for each kind of problem, so that a report stays small.
+func (s *Saver) reportDatabases(r *Report) {
+	type kind struct {
+		count int
+		first Problem
+	}
+	var lost, gapped, failing kind
+	note := func(k *kind, state State, d *database, what any) {
+		if k.count++; k.count == 1 || state.Compare(k.first.State) > 0 {
+			k.first = Problem{state, fmt.Sprintf("%s: %v", cmp.Or(d.Name, "the cluster's lists"), what)}
+		}
+	}
+	for _, d := range s.databases {
+		r.Revisions[d.Group], r.Gaps, r.Bytes = d.Revision, r.Gaps+d.gaps, r.Bytes+d.bytes
+		lag := time.Since(d.savedAt())
+		if errors.Is(s.chores[readingKey].err, backup.ErrKey) { // all that was saved is useless
+			lag = math.MaxInt64
+		}
+		if lag > MaxLag {
+			r.Behind++
+		}
+		r.Lag = max(r.Lag, min(lag, time.Since(s.archive.Started)))
+		if d.verifiedAt.Before(s.verifyFrom) && d.since.Before(s.verifyFrom) {
+			r.Unverified++
+		}
+		if time.Since(d.lost.at) < day {
+			note(&lost, Failing, d, d.lost.what)
+		}
+		if time.Since(d.gapAt) < day {
+			note(&gapped, Failing, d, "its history has a gap before "+d.gapAt.UTC().Format(time.RFC3339))
+		}
+		if state := d.failure.state(); state != OK {
+			note(&failing, state, d, d.failure.err)
+		}
+	}
+	for _, k := range []kind{lost, gapped, failing} {
+		if k.count > 1 {
+			r.note(k.first.State, "%s, and the like for %d more", k.first.Message, k.count-1)
+		} else if k.count == 1 {
+			r.Problems = append(r.Problems, k.first)
+		}
+	}
+	if r.Behind > 0 {
+		r.note(Behind, "%d of its databases are not known to be saved up to %v ago", r.Behind, MaxLag)
+	}
+}

@@ -1,0 +1,258 @@
+// Package saver keeps an archive level with the databases that one node leads, and says how far it has got.
+//
+// Committed changes are copied into a buffer, and every few seconds become one pack for all databases.
+// Each database's chain is found in the archive when the node begins to lead it, and is extended by
+// acknowledged uploads after that. Whatever a chain lacks, for any reason, is mended in one way: from the
+// log, or if that is gone by a new base. So buffers and spools may drop what they like, and
+//
+//  1. the store never delays a write, and never holds the log;
+//  2. every acknowledged write is saved, counted in the lag, or inside a listed gap;
+//  3. a database that has not changed is not woken, and nothing is uploaded for it.
+package saver
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
+)
+
+const (
+	packEvery  = 5 * time.Second
+	bufferSize = 32 << 20
+	// watchEvery is how often the key and the packs are looked at, and retryAfter how soon failed work is
+	// tried again.
+	watchEvery, retryAfter = time.Minute, time.Second
+	// lastPackTime is how long a stop waits for the last packs to go up.
+	lastPackTime = 3 * time.Second
+
+	// A base takes a snapshot, a part's memory and the disk's time, so few go at once.
+	planners, baseWriters = 8, 2
+)
+
+// A Replica is what a node has of one database.
+type Replica struct {
+	backup.Database
+	// Current says that the node leads it, and so must save it. Otherwise its Position is zero.
+	Current bool
+	commit.Position
+	// Revision changes whenever its document may have.
+	Revision uint64
+	// Founding says that it is as old as its database.
+	Founding bool
+}
+
+// A Snapshot is a pinned file.
+type Snapshot interface {
+	backup.File
+	Close()
+}
+
+// A Source is the node. Only Confirm may wake a tenant's database.
+type Source interface {
+	Replicas() []Replica
+	// Tap has the changes that the node applies as a leader put into a buffer, or with nil no longer.
+	Tap(*commit.Buffer)
+	Pin(ctx context.Context, group uint64) (Snapshot, commit.Position, error)
+	// ReadChanges is multiraft.Engine.ReadChanges.
+	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
+	// Confirm returns nil once the node has shown that it leads a group, and has all that was committed.
+	Confirm(ctx context.Context, group uint64) error
+	// Document returns a *backup.Settings or a *backup.List, no older than the last call to Replicas.
+	Document(ctx context.Context, db backup.Database) (any, error)
+	// Ended reports whether the directory no longer has a database.
+	Ended(ctx context.Context, db backup.Database) (bool, error)
+
+	// Near reports whether another node may have led this one's databases.
+	Near(node string) bool
+	// Steward reports whether this node should regroup the packs that those have left behind.
+	Steward() bool
+}
+
+// Options describe a node and its archive.
+type Options struct {
+	Archive store.Location
+	Secret  *auth.Secret // nil on an insecure cluster
+	Node    string
+	Source  Source
+	// SpoolDir is an empty directory, which takes up to SpoolLimit bytes through SpoolWriter.
+	SpoolDir    string
+	SpoolLimit  int64
+	SpoolWriter func(*os.File) io.Writer
+	Log         *slog.Logger
+}
+
+// A Saver is safe for concurrent use.
+type Saver struct {
+	o       Options
+	started time.Time
+	buffer  *commit.Buffer
+	// These are set once, before opened is closed.
+	archive *backup.Archive
+	spool   *backup.Spool
+	opened  chan struct{}
+
+	packNow, checkKeyNow, tidyNow bell
+
+	largeMend chan struct{} // admits one at a time
+	scanning  sync.Mutex    // orders scans, so that none replaces a later one
+
+	mu sync.Mutex
+	// changed is broadcast whenever there may be other work, or some has ended.
+	changed   *sync.Cond
+	changes   uint64               // counts those times
+	databases map[uint64]*database // those that it leads
+	replicas  map[uint64]presence
+	departed  []backup.Database // the replicas that have gone, and may have been deleted
+	scannedAt time.Time
+	packedAt  time.Time
+	packs     *backup.Packs
+	queue     []*queued      // in the spool, and not yet in the archive
+	uploaded  []*backup.Pack // in both
+	spooled   amount
+	chores    [numChores]attempt
+	// verifyFrom is when an operator last asked for everything to be read back.
+	verifyFrom time.Time
+	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.
+	lostPack loss
+	doubt    int64
+	conflict error
+}
+
+// New returns a saver, which does nothing until Run.
+func New(o Options) *Saver {
+	s := &Saver{
+		o: o, started: time.Now(), opened: make(chan struct{}), databases: map[uint64]*database{},
+		packNow: make(bell, 1), checkKeyNow: make(bell, 1), tidyNow: make(bell, 1),
+		largeMend: make(chan struct{}, 1),
+	}
+	s.changed, s.buffer = sync.NewCond(&s.mu), commit.NewBuffer(bufferSize, s.packNow.ring)
+	return s
+}
+
+// Run saves until ctx ends. It then gives the last packs a moment, and waits for no store that hangs.
+func (s *Saver) Run(ctx context.Context) {
+	s.o.Source.Tap(s.buffer)
+	defer s.o.Source.Tap(nil)
+	lasting, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer s.broadcast()
+	defer stop()
+	go s.watchKey(lasting)
+	select {
+	case <-s.opened:
+	case <-ctx.Done():
+		return
+	}
+	go s.uploadPacks(lasting)
+	go s.tidy(ctx)
+	go s.readBack(ctx)
+	go s.markEnds(ctx)
+	light, bases := &crew{next: (*database).nextLightJob}, &crew{next: (*database).nextBaseJob}
+	for range planners {
+		go s.work(ctx, light)
+	}
+	for range baseWriters {
+		go s.work(ctx, bases)
+	}
+	for s.pack(); s.packNow.wait(ctx, packEvery); {
+		s.pack()
+	}
+	s.pack()
+	last, cancel := context.WithTimeout(lasting, lastPackTime)
+	defer cancel()
+	s.await(last, func() bool { return len(s.queue) == 0 || !s.mayWrite() })
+}
+
+// Archive returns the archive, or nil while it has not been opened.
+func (s *Saver) Archive() *backup.Archive {
+	select {
+	case <-s.opened:
+		return s.archive
+	default:
+		return nil
+	}
+}
+
+// watchKey opens the archive, and keeps making sure that it still could. Nothing is written meanwhile: the
+// bucket may have been emptied, or the directory may not be the one that other nodes see.
+func (s *Saver) watchKey(ctx context.Context) {
+	for {
+		pause := watchEvery
+		if s.attempt(readingKey, func() error { return s.readKey(ctx) }) != nil {
+			pause = retryAfter
+		}
+		if !s.checkKeyNow.wait(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (s *Saver) readKey(ctx context.Context) (err error) {
+	if s.archive != nil {
+		return s.archive.CheckKey(ctx, s.o.Secret)
+	}
+	if s.archive, err = backup.Open(ctx, s.o.Archive, s.o.Secret); err != nil {
+		return err
+	}
+	s.spool = s.archive.Spool(s.o.Node, s.o.SpoolDir, s.o.SpoolWriter)
+	s.packs = s.archive.Packs(s.o.Source.Near)
+	close(s.opened)
+	return nil
+}
+
+// mayWrite needs s.mu.
+func (s *Saver) mayWrite() bool { return s.chores[readingKey].err == nil && s.conflict == nil }
+
+// await waits until ready, which runs under s.mu, returns true. It returns false if ctx ends first.
+func (s *Saver) await(ctx context.Context, ready func() bool) bool {
+	defer context.AfterFunc(ctx, s.broadcast)()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ctx.Err() == nil {
+		if ready() {
+			return true
+		}
+		s.changed.Wait()
+	}
+	return false
+}
+
+// update runs change under s.mu, and has all who wait look again.
+func (s *Saver) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	s.changes++
+	s.changed.Broadcast()
+}
+
+func (s *Saver) broadcast() { s.update(func() {}) }
+
+// A bell wakes one loop early. Rings that come while it works count as one.
+type bell chan struct{}
+
+func (b bell) ring() {
+	select {
+	case b <- struct{}{}:
+	default:
+	}
+}
+
+// wait returns when the bell rings or d has passed, and false if ctx has ended instead.
+func (b bell) wait(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-b:
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func sleep(ctx context.Context, d time.Duration) bool { return bell(nil).wait(ctx, d) }

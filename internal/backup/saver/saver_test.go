@@ -1,0 +1,243 @@
+package saver
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+)
+
+func (w *world) objects(kind string) []string { return storetest.Files(w.t, w.dir, kind) }
+
+// With the log at hand no state is lost. Without it each is restored rightly, or else a gap is reported.
+func TestRandomFaults(t *testing.T) {
+	for seed := range uint64(12) {
+		freesLog := seed%2 == 1
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, seed, 3, 4)
+				var endOutage func()
+				for range 300 {
+					switch g, dice := w.groups[w.rng.IntN(len(w.groups))], w.rng.IntN(100); {
+					case dice < 50:
+						w.write(g, 1+w.rng.IntN(3000))
+					case dice < 55:
+						w.write(g, 100_000)
+					case dice < 65:
+						w.elect(g, w.rng.IntN(len(w.nodes)))
+					case dice < 70:
+						w.crash(w.rng.IntN(len(w.nodes)))
+					case dice < 75 && endOutage == nil:
+						synctest.Wait()
+						endOutage = w.outage()
+					case dice < 80 && endOutage != nil:
+						endOutage()
+						endOutage = nil
+					case dice < 84 && freesLog:
+						w.freeLog(g)
+					case dice == 99:
+						time.Sleep(40 * time.Minute)
+					default:
+						time.Sleep(time.Duration(w.rng.IntN(8000)) * time.Millisecond)
+					}
+				}
+				if endOutage != nil {
+					endOutage()
+				}
+				for _, pause := range []time.Duration{time.Minute, 4 * time.Hour} {
+					time.Sleep(pause)
+					synctest.Wait()
+					missing := 0
+					for _, g := range w.groups {
+						missing += w.audit(g)
+					}
+					if state, r := w.state(); missing > 0 && (!freesLog || r.Gaps == 0 || state != Failing) ||
+						!freesLog && state != OK || r.Lag > packEvery {
+						t.Fatalf("%d states are missing, and the backup is %s: %+v", missing, state, r)
+					}
+				}
+				if packs := w.objects("/packs/"); len(packs) > 0 {
+					t.Errorf("%d packs were never regrouped", len(packs))
+				}
+			})
+		})
+	}
+}
+
+func TestOneUploadForAllDatabasesAndOneLogForEach(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 20)
+		for range 6 {
+			for _, g := range w.groups[:10] {
+				w.write(g, 100)
+			}
+			time.Sleep(packEvery)
+		}
+		count := func() [3]int {
+			synctest.Wait()
+			return [3]int{len(w.objects(".base")), len(w.objects("/packs/")), len(w.objects(".log"))}
+		}
+		if got := count(); got != [3]int{20, 6, 0} {
+			t.Errorf("bases, packs and logs: %v", got)
+		}
+		for _, g := range w.groups {
+			w.elect(g, 0)
+		}
+		time.Sleep(regroupAfter + 2*watchEvery)
+		if got := count(); got != [3]int{20, 0, 10} || w.pins != 20 {
+			t.Errorf("after an hour, bases, packs and logs: %v, from %d snapshots", got, w.pins)
+		}
+		if left, _ := os.ReadDir(w.nodes[0].spool); len(left) > 0 {
+			t.Errorf("%d packs are left in the spool", len(left))
+		}
+		time.Sleep(oldestChange)
+		if got := count(); got != [3]int{30, 0, 10} {
+			t.Errorf("after a week, bases, packs and logs: %v", got)
+		}
+		for range 15 {
+			w.write(w.groups[0], 100_000)
+			time.Sleep(packEvery)
+		}
+		if got := count(); got[0] != 31 {
+			t.Errorf("after logs of %d bytes there are %d bases", minLogs, got[0])
+		}
+		if w.want(OK); w.audit(w.groups[0]) > 0 {
+			t.Error("a new base has left a gap")
+		}
+	})
+}
+
+func TestWhatIsGoneFromTheLogIsAListedGapForADay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		g := w.groups[0]
+		w.write(g, 100)
+		time.Sleep(packEvery)
+		w.write(g, 100)
+		w.write(g, 100)
+		w.freeLog(g)
+		w.crash(0)
+		time.Sleep(time.Minute)
+		if r := w.want(Failing); r.Gaps != 1 || w.audit(g) != 2 {
+			t.Errorf("%+v, and %d states are missing", r, w.audit(g))
+		}
+		w.crash(1)
+		time.Sleep(day - 2*time.Minute)
+		w.want(Failing)
+		time.Sleep(2 * time.Minute)
+		if r := w.want(OK); r.Gaps != 1 {
+			t.Errorf("%+v", r)
+		}
+	})
+}
+
+func TestTheLagGrowsByItselfAndAFullSpoolLosesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		g, end := w.groups[0], w.outage()
+		for range 20 { // twice what the spool takes
+			w.write(g, 100_000)
+			time.Sleep(packEvery)
+		}
+		if r := w.want(Failing); r.Lag < 20*packEvery || w.nodes[0].spooled.bytes > 1<<20+110_000 {
+			t.Errorf("%+v, with %d bytes spooled", r, w.nodes[0].spooled.bytes)
+		}
+		w.mu.Lock()
+		w.stuck = true
+		w.mu.Unlock()
+		end()
+		time.Sleep(MaxLag)
+		if r := w.want(Behind); r.Lag < MaxLag {
+			t.Errorf("%+v", r)
+		}
+	})
+}
+
+func TestDamageIsFoundUnasked(t *testing.T) {
+	for name, damage := range storetest.Damages {
+		for _, kind := range []string{".base", ".log", ".doc"} {
+			t.Run(name+kind, func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, 0, 1, 1)
+					g := w.groups[0]
+					w.write(g, 3000)
+					time.Sleep(2 * regroupAfter)
+					w.want(OK)
+					damage(t, w.objects(kind)[0])
+					time.Sleep(day)
+					w.want(Failing)
+					w.crash(0)
+					time.Sleep(time.Minute)
+					w.want(Failing)
+					w.audit(g)
+					h, err := w.archive.History(t.Context(), g.Database, new(backup.PackView))
+					must(t, err)
+					_, err = w.archive.Settings(t.Context(), h)
+					must(t, err)
+					time.Sleep(day)
+					w.want(OK)
+				})
+			})
+		}
+	}
+}
+
+func TestADeadNodesDamagedPackIsNoticed(t *testing.T) {
+	for name, damage := range storetest.Damages {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := newWorld(t, 0, 2, 1)
+				g := w.groups[0]
+				for range 3 {
+					w.write(g, 3000)
+					time.Sleep(packEvery)
+				}
+				w.freeLog(g)
+				w.crash(0)
+				time.Sleep(time.Minute)
+				w.want(OK)
+				damage(t, w.objects("/packs/")[1])
+				if w.restorable(w.archive.Packs(nil), g, backup.At{}, g.at.File) {
+					t.Error("a restore went past the damage")
+				}
+				time.Sleep(abandonedAfter + time.Hour)
+				w.want(Failing)
+				if missing := w.audit(g); missing != 2 {
+					t.Errorf("%d states are missing", missing)
+				}
+			})
+		})
+	}
+}
+
+func TestACloneIsAConflictForBoth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		original := w.nodes[0]
+		w.start(0)
+		time.Sleep(time.Minute)
+		w.want(Conflict) // it finds a base of its own term that it has not written
+		w.write(w.groups[0], 100)
+		time.Sleep(time.Minute)
+		if packs := w.objects("/packs/"); len(packs) > 0 {
+			t.Errorf("it has written %v", packs)
+		}
+
+		// In a later term it is not told from a restart, until the two see each other's packs.
+		w.elect(w.groups[0], 0)
+		w.start(0)
+		time.Sleep(time.Second)
+		w.write(w.groups[0], 100)
+		time.Sleep(2 * time.Minute)
+		if !slices.ContainsFunc(original.Report(t.Context()).Problems, func(p Problem) bool { return p.State == Conflict }) {
+			t.Error("the original has not noticed")
+		}
+	})
+}

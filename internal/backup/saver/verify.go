@@ -1,0 +1,98 @@
+package saver
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+)
+
+// Unasked, a node reads chains back at readBackRate bytes a second, and none more often than daily. That
+// goes through 40 GB in a week. Downloads may be charged for, which is why it is no faster.
+const readBackRate = 64 << 10
+
+// Verify has everything that the latest states depend on read back now. See [Report.Unverified].
+func (s *Saver) Verify() {
+	a := s.Archive()
+	s.update(func() {
+		if s.verifyFrom = time.Now(); a != nil {
+			s.packs = a.Packs(s.o.Source.Near) // which has no footers yet
+		}
+		for _, d := range s.databases {
+			d.wantPlan()
+		}
+	})
+	s.tidyNow.ring()
+}
+
+// readBack finds the damage that no listing shows. It does not mark a database busy, since it takes long.
+func (s *Saver) readBack(ctx context.Context) {
+	var next time.Time // when the reads so far have been paid for
+	for {
+		var d *database
+		var since time.Time
+		if !s.await(ctx, func() bool {
+			d, since = s.nextToVerify(time.Now().After(next)), s.verifyFrom
+			return d != nil
+		}) {
+			return
+		}
+		began := time.Now()
+		if s.attempt(readingBack, func() error {
+			size, err := s.verify(ctx, d, since)
+			next = time.Now().Add(time.Second + time.Duration(size/readBackRate)*time.Second)
+			return err
+		}) != nil {
+			sleep(ctx, retryAfter)
+			continue
+		}
+		s.update(func() { d.verifiedAt = began })
+	}
+}
+
+func (s *Saver) nextToVerify(unasked bool) (oldest *database) {
+	for _, d := range s.databases {
+		due := d.verifiedAt.Before(s.verifyFrom) && d.since.Before(s.verifyFrom) ||
+			unasked && time.Since(d.verifiedAt) > day && time.Since(d.since) > time.Hour
+		if due && d.plan.wantedAt.IsZero() && s.mayWrite() && (oldest == nil || d.verifiedAt.Before(oldest.verifiedAt)) {
+			oldest = d
+		}
+	}
+	return oldest
+}
+
+// verify reads a database's last chain and document, and returns their size.
+func (s *Saver) verify(ctx context.Context, d *database, since time.Time) (size int64, _ error) {
+	h, err := s.history(ctx, d.Database, since)
+	if err != nil {
+		return 0, err
+	}
+	for _, o := range slices.Concat(h.LastChain(), h.Documents[max(len(h.Documents)-1, 0):]) {
+		if o.LostAt != 0 {
+			continue
+		}
+		size += o.Size
+		switch err := s.archive.Check(ctx, o); {
+		case o.Packed() && errors.Is(err, store.ErrNotFound): // it has been regrouped, or its node will tell
+		case errors.Is(err, backup.ErrDamaged):
+			if err := s.noteLoss(ctx, d, o, err); err != nil {
+				return size, err
+			}
+			s.update(func() {
+				if d.wantPlan(); o.Kind != backup.Document && d.base == soundBase {
+					d.base = brokenOff
+				}
+				if o.Packed() {
+					s.lostPack = d.lost
+				}
+			})
+			s.tidyNow.ring()
+		case err != nil:
+			return size, err
+		}
+	}
+	return size, nil
+}

@@ -1,0 +1,298 @@
+package saver
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// A world has real savers, deltas and files, on a simulated clock and a model of replication.
+type world struct {
+	t       *testing.T
+	rng     *rand.Rand
+	dir     string
+	archive *backup.Archive
+
+	mu     sync.Mutex
+	groups []*group
+	nodes  []*node
+	pins   int
+	stuck  bool // no file or log can be read
+}
+
+// A group is one database, which every node has.
+type group struct {
+	backup.Database
+	store  *pages.Store
+	head   *pages.Head
+	leader int
+	at     commit.Position
+	// changes are all that there have been. The log has those after checkpoint.
+	changes    []commit.Change
+	checkpoint commit.Position
+}
+
+type node struct {
+	*world
+	*Saver
+	number int
+	buffer *commit.Buffer
+	spool  string
+	dead   bool
+	stop   func()
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newWorld must run in a bubble of package synctest.
+func newWorld(t *testing.T, seed uint64, nodes, groups int) *world {
+	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir()}
+	bucket, err := store.Parse("file://" + w.dir)
+	must(t, err)
+	w.archive, err = backup.Create(t.Context(), bucket, nil)
+	must(t, err)
+	fs := disk.NewMem(nil)
+	pool := pages.NewPool(fs, pages.Options{})
+	for i := range groups {
+		name := fmt.Sprint("db", i)
+		must(t, fs.MkdirAll(name))
+		stage, err := pool.Stage(name)
+		must(t, err)
+		version, err := stage.Finish()
+		must(t, err)
+		must(t, pool.Install(name, name, version))
+		g := &group{Database: backup.Database{Name: name, Group: uint64(i + 1)}, store: pool.Store(name, name, pages.Position{})}
+		g.head = g.store.Head()
+		w.groups = append(w.groups, g)
+		w.elect(g, i%nodes)
+	}
+	w.nodes = make([]*node, nodes)
+	for i := range nodes {
+		w.start(i)
+	}
+	time.Sleep(time.Second)
+	return w
+}
+
+func (w *world) start(number int) *node {
+	n := &node{world: w, number: number, spool: w.t.TempDir()}
+	n.Saver = New(Options{
+		Archive: w.archive.Location(), Node: fmt.Sprint("n", number), Source: (*nodeSource)(n), Log: slog.New(slog.DiscardHandler),
+		SpoolDir: n.spool, SpoolLimit: 1 << 20, SpoolWriter: func(f *os.File) io.Writer { return f },
+	})
+	ctx, cancel := context.WithCancel(w.t.Context())
+	done := make(chan struct{})
+	n.stop = func() { cancel(); <-done }
+	w.t.Cleanup(n.stop)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.nodes[number] = n
+	go func() { n.Run(ctx); close(done) }()
+	return n
+}
+
+// crash loses a node's buffer and spool, passes its databases on, and starts it again.
+func (w *world) crash(number int) {
+	n := w.nodes[number]
+	w.mu.Lock()
+	n.dead = true
+	w.mu.Unlock()
+	must(w.t, os.Rename(n.spool, filepath.Join(w.t.TempDir(), "lost")))
+	n.stop()
+	for _, g := range w.groups {
+		if g.leader == number {
+			w.elect(g, (number+1)%len(w.nodes))
+		}
+	}
+	w.start(number)
+}
+
+func (w *world) elect(g *group, leader int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	g.leader, g.at.Term, g.at.Index = leader, g.at.Term+1, g.at.Index+1
+}
+
+// write changes some bytes, and lets a moment pass on either side.
+func (w *world) write(g *group, size int) {
+	time.Sleep(time.Millisecond)
+	defer time.Sleep(time.Millisecond)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	data := make([]byte, size)
+	for i := range data {
+		data[i] = byte(w.rng.Uint32())
+	}
+	_, err := g.head.WriteAt(data, w.rng.Int64N(20_000))
+	must(w.t, err)
+	from, c := g.at.File, commit.Change{Delta: bytes.Clone(g.head.Seal())}
+	g.store.Commit(g.at.Index+1, c.Delta)
+	g.at.Index, g.at.Time, g.at.File = g.at.Index+1, time.Now().UnixMilli(), g.store.Version()
+	c.Position = g.at
+	g.changes = append(g.changes, c)
+	if b := w.nodes[g.leader].buffer; b != nil {
+		b.Add(g.Group, g.Name, from, c)
+	}
+}
+
+func (w *world) freeLog(g *group) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	g.checkpoint = g.at
+}
+
+// outage takes the store away until the result is called.
+func (w *world) outage() (end func()) {
+	must(w.t, os.Rename(w.dir, w.dir+".away"))
+	return func() { must(w.t, os.Rename(w.dir+".away", w.dir)) }
+}
+
+// state returns the worst of the nodes' states, and their reports summed up.
+func (w *world) state() (worst State, sum Report) {
+	worst = OK
+	for _, n := range w.nodes {
+		r := n.Report(w.t.Context())
+		sum.Lag, sum.Gaps, sum.Problems = max(sum.Lag, r.Lag), sum.Gaps+r.Gaps, append(sum.Problems, r.Problems...)
+	}
+	for _, p := range sum.Problems {
+		if p.State.Compare(worst) > 0 {
+			worst = p.State
+		}
+	}
+	return worst, sum
+}
+
+func (w *world) want(state State) Report {
+	w.t.Helper()
+	got, r := w.state()
+	if got != state {
+		w.t.Fatalf("the backup is %s, want %s: %+v", got, state, r)
+	}
+	return r
+}
+
+// restorable reports whether a state can be restored, and fails the test if it is restored wrongly.
+func (w *world) restorable(packs *backup.Packs, g *group, at backup.At, want pages.Version) bool {
+	w.t.Helper()
+	f, err := disk.NewMem(nil).Open("file", disk.Create)
+	must(w.t, err)
+	if _, err = packs.Restore(w.t.Context(), g.Database, at, time.Time{}, f); errors.As(err, new(*backup.Gap)) {
+		return false
+	}
+	must(w.t, err)
+	if got, _ := pages.Measure(f); got != want {
+		w.t.Fatalf("%s at %+v is %+v, want %+v", g.Name, at, got, want)
+	}
+	return true
+}
+
+// audit restores every state that a database has had, by time and by bookmark, and counts those that cannot be.
+func (w *world) audit(g *group) (missing int) {
+	w.t.Helper()
+	packs := w.archive.Packs(nil)
+	for _, c := range g.changes {
+		byTime := w.restorable(packs, g, backup.At{Time: time.UnixMilli(c.Time)}, c.File)
+		if !w.restorable(packs, g, backup.At{Bookmark: backup.Bookmark{Group: g.Group, Index: c.Index}}, c.File) || !byTime {
+			missing++
+		}
+	}
+	if !w.restorable(packs, g, backup.At{}, g.at.File) {
+		w.t.Fatalf("the latest state of %s cannot be restored", g.Name)
+	}
+	return missing
+}
+
+// nodeSource is a node as its saver sees it.
+type nodeSource node
+
+var errNotLeader = errors.New("not the leader")
+
+func (n *nodeSource) lock() (unlock func()) {
+	n.world.mu.Lock()
+	return n.world.mu.Unlock
+}
+
+func (n *nodeSource) leads(g *group) bool { return g.leader == n.number && !n.dead }
+
+func (n *nodeSource) Replicas() (replicas []Replica) {
+	defer n.lock()()
+	for _, g := range n.groups {
+		r := Replica{Database: g.Database, Current: n.leads(g)}
+		if r.Current {
+			r.Position = g.at
+			r.Time = time.Now().UnixMilli()
+		}
+		replicas = append(replicas, r)
+	}
+	return replicas
+}
+
+func (n *nodeSource) Tap(b *commit.Buffer) {
+	defer n.lock()()
+	n.buffer = b
+}
+
+func (n *nodeSource) Pin(_ context.Context, id uint64) (Snapshot, commit.Position, error) {
+	defer n.lock()()
+	g := n.groups[id-1]
+	if !n.leads(g) || n.stuck {
+		return nil, g.at, errNotLeader
+	}
+	at := g.at
+	at.Time, n.pins = time.Now().UnixMilli(), n.pins+1
+	return g.store.Pin(), at, nil
+}
+
+func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*commit.Run, error) {
+	defer n.lock()()
+	g := n.groups[id-1]
+	if !n.leads(g) || n.stuck {
+		return nil, errNotLeader
+	}
+	run := commit.NewRun(id, g.Name, commit.Position{Index: after})
+	if after < g.checkpoint.Index {
+		run = commit.NewRun(id, g.Name, g.checkpoint)
+	}
+	for _, c := range g.changes {
+		if c.Index > run.From.Index {
+			run.Add(c)
+		}
+	}
+	return run, nil
+}
+
+func (n *nodeSource) Confirm(_ context.Context, id uint64) error {
+	defer n.lock()()
+	if !n.leads(n.groups[id-1]) {
+		return errNotLeader
+	}
+	return nil
+}
+
+func (n *nodeSource) Document(_ context.Context, db backup.Database) (any, error) {
+	return &backup.Settings{Name: db.Name}, nil
+}
+
+func (n *nodeSource) Ended(context.Context, backup.Database) (bool, error) { return false, nil }
+func (n *nodeSource) Near(string) bool                                     { return true }
+func (n *nodeSource) Steward() bool                                        { return n.number == 0 }

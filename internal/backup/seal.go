@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hkdf"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// All that goes into the bucket is sealed:
+//
+//	salt (32 bytes), then pieces: length and last-bit (4 bytes), AES-256-GCM(S2(up to 1 MiB))
+//
+// The key comes from the archive's, the salt and a label that says what the bytes are, so one object
+// cannot pass for another. A piece's nonce is its number and its header, so pieces cannot be
+// reordered, and a stream that is cut between two is not taken for whole.
+const (
+	saltSize, headerSize = 32, 4
+	pieceSize            = 1 << 20
+	lastPiece            = 1 << 31
+)
+
+// A key seals and opens streams.
+type key []byte
+
+func (k key) derive(salt []byte, label string) cipher.AEAD {
+	// None of these fails with a key of this size.
+	derived, _ := hkdf.Key(sha256.New, k, salt, label, 32)
+	block, _ := aes.NewCipher(derived)
+	aead, _ := cipher.NewGCM(block)
+	return aead
+}
+
+func nonce(number uint64, header []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(nil, number), header...)
+}
+
+// pieces is a stream that is made piece by piece.
+type pieces struct {
+	next   func(number uint64) (piece []byte, last bool, err error)
+	number uint64
+	unread []byte
+	err    error
+}
+
+func (s *pieces) Read(p []byte) (int, error) {
+	for len(s.unread) == 0 {
+		if s.err != nil {
+			return 0, s.err
+		}
+		var last bool
+		if s.unread, last, s.err = s.next(s.number); last && s.err == nil {
+			s.err = io.EOF
+		}
+		s.number++
+	}
+	n := copy(p, s.unread)
+	s.unread = s.unread[n:]
+	return n, nil
+}
+
+// seal returns the sealed form of plain, which must have exactly size bytes.
+func (k key) seal(label string, plain io.Reader, size int64) io.Reader {
+	salt := make([]byte, saltSize)
+	rand.Read(salt)
+	aead, in := k.derive(salt, label), make([]byte, min(size, pieceSize))
+	out := make([]byte, headerSize+s2.MaxEncodedLen(len(in))+aead.Overhead())
+	return &pieces{unread: salt, next: func(number uint64) ([]byte, bool, error) {
+		in := in[:min(size, pieceSize)]
+		if _, err := io.ReadFull(plain, in); err != nil {
+			return nil, false, fmt.Errorf("reading what is to be saved: %w", err)
+		}
+		packed := s2.Encode(out[headerSize:], in)
+		header := uint32(len(packed) + aead.Overhead())
+		if size -= int64(len(in)); size == 0 {
+			header |= lastPiece
+		}
+		binary.BigEndian.PutUint32(out, header)
+		return aead.Seal(out[:headerSize], nonce(number, out[:headerSize]), packed, nil), size == 0, nil
+	}}
+}
+
+// open undoes seal. It passes on no byte that is not authentic, and ends in io.EOF only if the stream
+// is whole and nothing follows it. It fails with [ErrDamaged], or with sealed's own error.
+func (k key) open(label string, sealed io.Reader) io.Reader {
+	var aead cipher.AEAD
+	var in, out []byte
+	return &pieces{next: func(number uint64) (_ []byte, last bool, err error) {
+		if number == 0 {
+			salt := make([]byte, saltSize)
+			if err := fill(sealed, salt); err != nil {
+				return nil, false, err
+			}
+			aead = k.derive(salt, label)
+		}
+		header := make([]byte, headerSize)
+		if err := fill(sealed, header); err != nil {
+			return nil, false, err
+		}
+		length := int(binary.BigEndian.Uint32(header) &^ lastPiece)
+		if length > s2.MaxEncodedLen(pieceSize)+aead.Overhead() {
+			return nil, false, errAltered
+		}
+		in = slices.Grow(in[:0], length)[:length]
+		if err := fill(sealed, in); err != nil {
+			return nil, false, err
+		}
+		if in, err = aead.Open(in[:0], nonce(number, header), in, nil); err == nil {
+			out, err = s2.Decode(out[:cap(out)], in)
+		}
+		if err != nil {
+			return nil, false, errAltered
+		}
+		if last = binary.BigEndian.Uint32(header)&lastPiece != 0; last {
+			if err := fill(sealed, header[:1]); err == nil {
+				return nil, false, errAltered
+			} else if !errors.Is(err, errCutShort) {
+				return nil, false, err
+			}
+		}
+		return out, last, nil
+	}}
+}
+
+var (
+	errAltered  = fmt.Errorf("%w: it has been altered", ErrDamaged)
+	errCutShort = fmt.Errorf("%w: it has been cut short", ErrDamaged)
+)
+
+// fill differs from io.ReadFull in telling a short object from a connection that broke, which net/http
+// reports as io.ErrUnexpectedEOF.
+func fill(r io.Reader, p []byte) error {
+	for len(p) > 0 {
+		n, err := r.Read(p)
+		if p = p[n:]; len(p) > 0 && err == io.EOF {
+			return errCutShort
+		} else if len(p) > 0 && err != nil {
+			return err
+		}
+	}
+	return nil
+}

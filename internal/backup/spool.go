@@ -1,0 +1,182 @@
+package backup
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
+)
+
+// regroupsAtOnce bounds the logs that are being uploaded, each of which may take a part's memory.
+const regroupsAtOnce = 4
+
+// A Spool keeps a node's packs on its disk, from when they are made until they are regrouped. Nothing in
+// it is synced or outlives the process: a crash leaves holes in chains, which leaders mend.
+type Spool struct {
+	archive *Archive
+	node    string
+	dir     string
+	writer  func(*os.File) io.Writer
+	seq     uint64 // belongs to the caller of Add
+}
+
+// Spool returns one that keeps its files in dir, and fills each through a writer that may refuse.
+func (a *Archive) Spool(node, dir string, writer func(*os.File) io.Writer) *Spool {
+	return &Spool{archive: a, node: node, dir: dir, writer: writer}
+}
+
+func (s *Spool) path(p *Pack) string { return filepath.Join(s.dir, filepath.Base(p.Key())) }
+
+func (s *Spool) write(p *Pack, fill func(io.Writer) error) error {
+	f, err := os.OpenFile(s.path(p), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	var size counter
+	w := bufio.NewWriterSize(io.MultiWriter(s.writer(f), &size), 256<<10)
+	if err = cmp.Or(fill(w), w.Flush(), f.Close()); err != nil {
+		os.Remove(f.Name())
+	}
+	p.Size = int64(size)
+	return err
+}
+
+// Add makes the next pack.
+func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
+	a := s.archive
+	p := &Pack{Node: s.node, Run: a.run, Seq: s.seq + 1, Time: time.Now().UnixMilli()}
+	for _, r := range runs {
+		p.sections = append(p.sections, a.sectionOf(r))
+	}
+	err := s.write(p, func(w io.Writer) error {
+		return a.writePack(w, p.Key(), p.sections, func(i int) (io.Reader, error) {
+			return a.key.seal(p.sections[i].label(), runs[i].Reader(), runs[i].Size), nil
+		})
+	})
+	if err == nil {
+		s.seq++
+	}
+	return p, err
+}
+
+// Upload sends a pack to the archive.
+func (s *Spool) Upload(ctx context.Context, p *Pack) error {
+	f, err := os.Open(s.path(p))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return s.archive.store.Put(ctx, p.Key(), f)
+}
+
+// Adopt downloads a pack of a [PackView] that its own process has not regrouped.
+func (s *Spool) Adopt(ctx context.Context, p *Pack) (*Pack, error) {
+	r, err := s.archive.store.Get(ctx, p.Key(), 0, store.Rest)
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	adopted := *p
+	return &adopted, s.write(&adopted, func(w io.Writer) error {
+		_, err := io.Copy(w, r)
+		return err
+	})
+}
+
+// Drop removes the spool's copy of a pack.
+func (s *Spool) Drop(p *Pack) { os.Remove(s.path(p)) }
+
+// A part is a section of a spooled pack.
+type part struct {
+	section
+	pack *Pack
+}
+
+// Regroup moves the sections of some spooled packs, which must be in order, into a log for each unbroken
+// run of each database. Only then does it delete those packs from the archive. It may be repeated.
+func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
+	byGroup := map[uint64][]part{}
+	for _, p := range packs {
+		for _, section := range p.sections {
+			byGroup[section.Group] = append(byGroup[section.Group], part{section, p})
+		}
+	}
+	g, uploading := errgroup.WithContext(ctx)
+	g.SetLimit(regroupsAtOnce)
+	for _, parts := range byGroup {
+		g.Go(func() error { return s.regroup(uploading, parts) })
+	}
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	for _, p := range packs {
+		if err := s.archive.store.Delete(ctx, p.Key()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Spool) regroup(ctx context.Context, parts []part) error {
+	slices.SortStableFunc(parts, func(a, b part) int { return cmp.Compare(a.From.Index, b.From.Index) })
+	var run []part
+	for _, p := range parts {
+		switch err := s.authenticate(ctx, p); {
+		case errors.Is(err, ErrDamaged):
+			err = s.archive.noteLoss(ctx, tenantPrefix(p.Name, p.Group), p.object(p.pack.Key()), err)
+			if err != nil {
+				return err
+			}
+			continue
+		case err != nil:
+			return err
+		}
+		if len(run) > 0 && run[len(run)-1].To.Content != p.From.Content {
+			if err := s.upload(ctx, run); err != nil {
+				return err
+			}
+			run = nil
+		}
+		run = append(run, p)
+	}
+	return s.upload(ctx, run)
+}
+
+// authenticate keeps a section that has rotted from spoiling the log of its neighbours.
+func (s *Spool) authenticate(ctx context.Context, p part) error {
+	f, err := os.Open(s.path(p.pack))
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	err = discard(s.archive.key.open(p.label(), io.NewSectionReader(f, p.Offset, p.Size)))
+	return cmp.Or(ctx.Err(), blame(p.pack.Key(), err))
+}
+
+func (s *Spool) upload(ctx context.Context, run []part) error {
+	if len(run) == 0 {
+		return nil
+	}
+	sections := make([]section, len(run))
+	for i, p := range run {
+		sections[i] = p.section
+	}
+	var f *os.File
+	defer func() { f.Close() }()
+	_, err := s.archive.putLog(ctx, sections, func(i int) (_ io.Reader, err error) {
+		f.Close()
+		f, err = os.Open(s.path(run[i].pack))
+		return io.NewSectionReader(f, run[i].Offset, run[i].Size), err
+	})
+	return err
+}
