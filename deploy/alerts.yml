@@ -61,6 +61,18 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A migration has failed; flotilla status names it"}
 
+      - alert: FlotillaBackupFailing
+        expr: max(flotilla_status_findings{kind=~"backup_failing|backup_conflict"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The backup is refused, or has lost something; flotilla backup status says what"}
+
+      - alert: FlotillaBackupBehind
+        expr: max(flotilla_status_findings{kind=~"backup_behind|backup_unknown"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Some writes are not known to be in the backup; flotilla backup status says why"}
+
       - alert: FlotillaReplicasDamaged
         # increase() misses what a node finds between its start and its first scrape.
         expr: |

@@ -50,6 +50,27 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Nodes answer, but none of those that hold the root database"}
 
+  - name: the bucket is cut off, and comes back without its key
+    interval: 1m
+    input_series:
+      - series: flotilla_status_findings{instance="n1", kind="backup_behind"}
+        values: 0 1x7 0x3
+      - series: flotilla_status_findings{instance="n1", kind="backup_failing"}
+        values: 0x8 1x3
+    alert_rule_test:
+      - {alertname: FlotillaBackupBehind, eval_time: 4m}
+      - {alertname: FlotillaBackupFailing, eval_time: 7m}
+      - alertname: FlotillaBackupBehind
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Some writes are not known to be in the backup; flotilla backup status says why"}
+      - alertname: FlotillaBackupFailing
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The backup is refused, or has lost something; flotilla backup status says what"}
+
   - name: a disk fills
     interval: 1m
     input_series:

@@ -77,6 +77,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 		newDBCommand(),
 		newSQLCommand(),
 		newMigrateCommand(),
+		newBackupCommand(),
 		newStatusCommand(),
 		newClusterCommand(),
 		newNodeCommand(),

@@ -23,8 +23,8 @@ func newStatusCommand() *cobra.Command {
 		Long: `Shows what the web console shows, and wakes no tenant's database.
 
 The cluster is healthy if every database in the directory is accounted for and could take a write,
-also with any one more node or zone stopped, and no migration has failed. Otherwise this says why
-not and what to do, and exits with 3. Warnings do not change the exit code.`,
+also with any one more node or zone stopped, no migration has failed, and the backup is off or ok.
+Otherwise this says why not and what to do, and exits with 3. Warnings do not change the exit code.`,
 		Example: "  flotilla status\n  watch flotilla status",
 		Args:    cobra.NoArgs,
 	}
@@ -97,6 +97,7 @@ func (s status) print(w io.Writer) error {
 	fmt.Fprintf(w, "%s\n%s on %s, %s requests/s, p99 %.1f ms.\n", s.headline(),
 		databases, plural(len(s.Nodes), "node"), formatCount(s.Rate), s.P99)
 	s.printVersions(w)
+	fmt.Fprintln(w, backupLine(s.Backup))
 	s.printWork(w)
 	printFindings(w, "Problem", s.Problems)
 	printFindings(w, "Warning", s.Warnings)

@@ -29,6 +29,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/socket"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine"
 )
@@ -42,6 +43,8 @@ type Options struct {
 	Secret  *auth.Secret // nil on an insecure cluster
 	Ready   func() bool  // whether the node can serve or forward; nil means always
 
+	// Backup may be nil, and then has no endpoints.
+	Backup *restore.Backup
 	// Routes are further administrative endpoints, by http.ServeMux pattern.
 	Routes map[string]Endpoint
 	// Console serves / and /console/, to anyone.

@@ -41,7 +41,11 @@ func (s *Server) routes() *http.ServeMux {
 	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
 	guard("GET /v1/databases/{database}/export", throttle(a.export))
 	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))
-	for pattern, endpoint := range a.endpoints() {
+	endpoints := a.endpoints()
+	if s.o.Backup != nil {
+		backups{s.o.Backup}.addTo(endpoints, a)
+	}
+	for pattern, endpoint := range endpoints {
 		guard(pattern, throttle(serveJSON(endpoint)))
 	}
 	for pattern, endpoint := range s.o.Routes {

@@ -32,6 +32,11 @@ var (
 		[]string{"kind"}, nil)
 	versionDesc = prometheus.NewDesc("flotilla_cluster_version",
 		"The cluster's version, as this node knows it.", nil, nil)
+	backupOnDesc  = prometheus.NewDesc("flotilla_backup_on", "1 unless backup is off.", nil, nil)
+	backupLagDesc = prometheus.NewDesc("flotilla_backup_lag_seconds",
+		"The age of the oldest acknowledged write that may not be in the backup.", nil, nil)
+	backupBytesDesc = prometheus.NewDesc("flotilla_backup_bytes",
+		"The size of the backup of the databases that exist.", nil, nil)
 	upkeepDesc = prometheus.NewDesc("flotilla_cluster_upkeep_failures",
 		"Kinds of work on the cluster that keep failing at this node.", nil, nil)
 )
@@ -43,6 +48,7 @@ type statusCollector struct {
 
 	mu        sync.Mutex
 	verdict   health.Verdict
+	backup    health.Backup
 	at        time.Time     // when it was asked for
 	asking    chan struct{} // closed once the next is in; nil if none is being asked for
 	scrapedAt time.Time
@@ -55,6 +61,9 @@ func (*statusCollector) Describe(out chan<- *prometheus.Desc) {
 	out <- levelDesc
 	out <- findingsDesc
 	out <- upkeepDesc
+	out <- backupOnDesc
+	out <- backupLagDesc
+	out <- backupBytesDesc
 	out <- versionDesc
 }
 
@@ -82,6 +91,16 @@ func (s *statusCollector) Collect(out chan<- prometheus.Metric) {
 	for _, kind := range health.Kinds() {
 		gauge(findingsDesc, counts[kind], kind)
 	}
+	s.mu.Lock()
+	backup := s.backup
+	s.mu.Unlock()
+	if backup.State == "off" {
+		gauge(backupOnDesc, 0)
+		return
+	}
+	gauge(backupOnDesc, 1)
+	gauge(backupBytesDesc, int(backup.Bytes))
+	out <- prometheus.MustNewConstMetric(backupLagDesc, prometheus.GaugeValue, backup.Lag)
 }
 
 // latest returns a verdict that is recent, if there is one or one comes soon.
@@ -126,7 +145,7 @@ func (s *statusCollector) refresh() {
 	overview, err := s.status.Overview(ctx)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.verdict, s.at = overview.Verdict, began; err != nil {
+	if s.verdict, s.backup, s.at = overview.Verdict, overview.Backup, began; err != nil {
 		s.at = time.Time{} // the metrics vanish, which is an alert of its own
 	}
 	close(s.asking)

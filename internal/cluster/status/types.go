@@ -52,6 +52,8 @@ type Overview struct {
 	Incomplete bool `json:"incomplete"`
 	Estimated  int  `json:"estimated"`
 
+	Backup health.Backup `json:"backup"`
+
 	Activity
 	Nodes   []NodeOverview        `json:"nodes"`
 	Busiest []survey.BusyDatabase `json:"busiest"`

@@ -40,6 +40,7 @@ type Topology struct {
 	Founding string `json:"founding,omitempty"`
 	// Migrations changes with the released migrations, so that no cell has to poll the root for them.
 	Migrations uint64 `json:"migrations,omitempty"`
+	Backup     Backup `json:"backup,omitzero"`
 }
 
 // State is what an operator has decided about a node. Whether it is alive is not recorded.

@@ -103,6 +103,10 @@ function showFigures() {
   $("#databases").textContent =
     (overview.estimated > 0 ? "≈ " : overview.incomplete ? "≥ " : "") + count(overview.databases);
   $("#awake").textContent = `${plural(sum("replicas"), "replica")}, ${count(sum("awake"))} awake`;
+  const { state, lag, bytes: saved } = overview.backup;
+  const figures = state === "off" ? "" : `: ${count(lag)} s of lag, ${bytes(saved)}`;
+  $("#backup").textContent = `Backup ${state}${figures}`;
+  $("#backup").className = state === "off" || state === "ok" ? "quiet" : "warn";
   drawChart($("#rate-chart"), samples.map((sample) => sample.rate));
   drawChart($("#p99-chart"), samples.map((sample) => sample.p99));
 }

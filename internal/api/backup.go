@@ -1,0 +1,166 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/restore"
+)
+
+// backups translates between HTTP and a node's part in the backup.
+type backups struct{ *restore.Backup }
+
+// addTo adds its endpoints, and has its say in two others.
+func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
+	for pattern, serve := range map[string]Endpoint{
+		"GET /v1/backup":                        b.status,
+		"PUT /v1/backup":                        b.start,
+		"DELETE /v1/backup":                     b.stop,
+		"POST /v1/backup/verify":                b.verify,
+		"POST /v1/backup/recover":               b.recover,
+		"GET /v1/backup/recover":                b.recovery,
+		"GET /v1/databases/{database}/history":  b.history,
+		"POST /v1/databases/{database}/fork":    b.fork,
+		"POST /v1/databases/{database}/restore": b.undelete,
+	} {
+		endpoints[pattern] = a.inTime(explainGap(serve))
+	}
+	const listing, deleting = "GET /v1/databases", "DELETE /v1/databases/{database}"
+	list, remove := endpoints[listing], endpoints[deleting]
+	endpoints[listing] = func(r *http.Request) (int, any, error) {
+		if !asks(r, "deleted") {
+			return list(r)
+		}
+		deleted, err := b.Deleted(r.Context())
+		return http.StatusOK, map[string]any{"databases": deleted, "next": ""}, err
+	}
+	endpoints[deleting] = func(r *http.Request) (int, any, error) {
+		if asks(r, "erase") { // a plain deletion must not pass for it
+			return 0, nil, fmt.Errorf("%w: nothing was deleted, since a database cannot be erased from a backup yet",
+				cluster.ErrRefused)
+		}
+		b.AwaitSaved(r.Context(), r.PathValue("database")) // no log will be left to mend its chain from
+		return remove(r)
+	}
+}
+
+func asks(r *http.Request, flag string) bool {
+	params := r.URL.Query()
+	return params.Has(flag) && params.Get(flag) != "0" && params.Get(flag) != "false"
+}
+
+// explainGap answers NOT_RESTORABLE, with the nearest points as fields too.
+func explainGap(serve Endpoint) Endpoint {
+	return func(r *http.Request) (int, any, error) {
+		status, body, err := serve(r)
+		if !errors.Is(err, backup.ErrNotRestorable) {
+			return status, body, err
+		}
+		p := admission.Reason{Status: http.StatusConflict, Code: "NOT_RESTORABLE"}.Because("%v", err)
+		answer := map[string]any{"code": p.Code, "message": p.Message, "error": p.Message}
+		if gap, ok := errors.AsType[*backup.Gap](err); ok {
+			answer["before"], answer["after"] = gap.Before, gap.After
+		}
+		return p.Status, answer, nil
+	}
+}
+
+// decodeStrictly takes an empty body for an empty object. A misspelt "at" must not pass for the latest state.
+func decodeStrictly(r *http.Request, into any) error {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil && err != io.EOF {
+		return fmt.Errorf("%w request body: %w", cluster.ErrInvalid, err)
+	}
+	return nil
+}
+
+func (b backups) status(r *http.Request) (int, any, error) {
+	if err := b.Check(); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusOK, b.Status(r.Context()), nil
+}
+
+func (b backups) start(r *http.Request) (int, any, error) {
+	var q struct{ URL, Keep string }
+	if err := decodeStrictly(r, &q); err != nil {
+		return 0, nil, err
+	}
+	keep, err := time.ParseDuration(q.Keep)
+	if days, notDays := model.ParseDuration(q.Keep); notDays == nil {
+		keep, err = time.Duration(days), nil
+	}
+	if q.Keep != "" && (err != nil || keep <= 0) {
+		return 0, nil, fmt.Errorf("%w keep: %q is not a duration such as 30d", cluster.ErrInvalid, q.Keep)
+	}
+	if err := b.Start(r.Context(), q.URL, keep); err != nil {
+		return 0, nil, err
+	}
+	return b.status(r)
+}
+
+func (b backups) stop(r *http.Request) (int, any, error) {
+	if err := b.Stop(r.Context()); err != nil {
+		return 0, nil, err
+	}
+	return b.status(r)
+}
+
+func (b backups) verify(r *http.Request) (int, any, error) {
+	if err := b.Verify(r.Context()); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusAccepted, b.Status(r.Context()), nil
+}
+
+func (b backups) recover(r *http.Request) (int, any, error) {
+	var q struct{ From, At string }
+	if err := decodeStrictly(r, &q); err != nil {
+		return 0, nil, err
+	}
+	recovery, err := b.Recover(r.Context(), q.From, q.At)
+	return http.StatusAccepted, recovery, err
+}
+
+func (b backups) recovery(r *http.Request) (int, any, error) {
+	recovery, err := b.Recovery(r.Context())
+	return http.StatusOK, recovery, err
+}
+
+func (b backups) history(r *http.Request) (int, any, error) {
+	history, err := b.History(r.Context(), r.PathValue("database"))
+	return http.StatusOK, history, err
+}
+
+func (b backups) fork(r *http.Request) (int, any, error) {
+	var c restore.Copy
+	if err := decodeStrictly(r, &c); err != nil {
+		return 0, nil, err
+	}
+	restored, err := b.Fork(r.Context(), r.PathValue("database"), c)
+	return http.StatusCreated, restored, err
+}
+
+func (b backups) undelete(r *http.Request) (int, any, error) {
+	var c restore.Copy
+	if err := decodeStrictly(r, &c); err != nil {
+		return 0, nil, err
+	}
+	if name := r.PathValue("database"); c.Name == "" {
+		c.Name = name
+	} else if c.Name != name {
+		return 0, nil, fmt.Errorf("%w name: only a fork gets another", cluster.ErrInvalid)
+	}
+	restored, err := b.Undelete(r.Context(), c)
+	return http.StatusOK, restored, err
+}

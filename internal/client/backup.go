@@ -1,0 +1,77 @@
+package client
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/restore"
+)
+
+const backupPath = "/v1/backup"
+
+// BackupStatus returns the verdict on the backup.
+func (c *Client) BackupStatus(ctx context.Context) (s restore.Status, err error) {
+	err = c.call(ctx, http.MethodGet, backupPath, nil, &s)
+	return s, err
+}
+
+// StartBackup starts or changes the backup. A keep of zero leaves that as it is.
+func (c *Client) StartBackup(ctx context.Context, url string, keep time.Duration) (s restore.Status, err error) {
+	in := map[string]string{"url": url}
+	if keep != 0 {
+		in["keep"] = keep.String()
+	}
+	err = c.promptly(ctx, exchange{method: http.MethodPut, path: backupPath, lengthy: true}, in, &s)
+	return s, err
+}
+
+// StopBackup turns the backup off.
+func (c *Client) StopBackup(ctx context.Context) (s restore.Status, err error) {
+	err = c.promptly(ctx, exchange{method: http.MethodDelete, path: backupPath}, nil, &s)
+	return s, err
+}
+
+// VerifyBackup has the nodes begin to read the backup back.
+func (c *Client) VerifyBackup(ctx context.Context) error {
+	return c.callAs(ctx, inspection(backupPath+"/verify"), nil, nil)
+}
+
+// Recover begins a recovery, or joins the same one if it is running.
+func (c *Client) Recover(ctx context.Context, from, at string) (r restore.Recovery, err error) {
+	x := exchange{method: http.MethodPost, path: backupPath + "/recover", lengthy: true}
+	err = c.callAs(ctx, x, map[string]string{"from": from, "at": at}, &r)
+	return r, err
+}
+
+// Recovery returns how far the last recovery has got.
+func (c *Client) Recovery(ctx context.Context) (r restore.Recovery, err error) {
+	err = c.call(ctx, http.MethodGet, backupPath+"/recover", nil, &r)
+	return r, err
+}
+
+// History returns what can be restored of a name.
+func (c *Client) History(ctx context.Context, name string) (h restore.History, err error) {
+	err = c.call(ctx, http.MethodGet, databasePath(name)+"/history", nil, &h)
+	return h, err
+}
+
+// Fork makes a new database from a state of another.
+func (c *Client) Fork(ctx context.Context, source string, to restore.Copy) (r restore.Restored, err error) {
+	err = c.callAs(ctx, exchange{method: http.MethodPost, path: databasePath(source) + "/fork", lengthy: true}, to, &r)
+	return r, err
+}
+
+// Undelete brings a deleted database back from the backup.
+func (c *Client) Undelete(ctx context.Context, db restore.Copy) (r restore.Restored, err error) {
+	err = c.callAs(ctx, exchange{method: http.MethodPost, path: databasePath(db.Name) + "/restore", lengthy: true}, db, &r)
+	return r, err
+}
+
+// Deleted returns the databases that can be undeleted.
+func (c *Client) Deleted(ctx context.Context) ([]backup.End, error) {
+	var list struct{ Databases []backup.End }
+	err := c.call(ctx, http.MethodGet, "/v1/databases?deleted=1", nil, &list)
+	return list.Databases, err
+}

@@ -1,0 +1,254 @@
+package restore
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// A Copy asks for a new database with a state that another has had.
+type Copy struct {
+	Name string `json:"name"`
+	At   string `json:"at"`
+	// Migrate allows a state that lacks some of the cluster's migrations, which it then gets.
+	Migrate bool `json:"migrate"`
+}
+
+// Restored says which state a new database has. A fork of the present has no bookmark.
+type Restored struct {
+	Name string `json:"name"`
+	backup.Mark
+}
+
+// unreadable gives an error of the archive its outcome. Nothing has changed in the cluster.
+func unreadable(err error) error {
+	switch {
+	case err == nil, errors.Is(err, backup.ErrNotRestorable):
+		return err
+	case errors.Is(err, backup.ErrNoDatabase):
+		return fmt.Errorf("%v, so it is %w", err, outcome.ErrNotFound)
+	case errors.Is(err, backup.ErrDamaged), errors.Is(err, disk.ErrUnknownFormat):
+		return fmt.Errorf("%w: %v", outcome.ErrRefused, err)
+	}
+	return fmt.Errorf("%w: reading the backup: %v", outcome.ErrNotApplied, err)
+}
+
+func taken(e directory.Entry) bool { return e.State == directory.Live }
+
+// check refuses at once what would be refused after a long download.
+func (b *Backup) check(ctx context.Context, c Copy) (backup.At, error) {
+	at, err := parseAt(c.At)
+	if err != nil {
+		return at, err
+	}
+	switch _, err := b.o.Groups.Locate(ctx, c.Name); {
+	case err == nil:
+		return at, fmt.Errorf("database %q %w", c.Name, outcome.ErrExists)
+	case !errors.Is(err, outcome.ErrNotFound):
+		return at, err
+	}
+	return at, nil
+}
+
+func parseAt(text string) (backup.At, error) {
+	at, err := backup.ParseAt(text)
+	if err != nil {
+		return at, fmt.Errorf("%w at: %w", outcome.ErrInvalid, err)
+	}
+	if ahead := time.Until(at.Time); ahead > time.Second {
+		return at, fmt.Errorf("%w at: %s is %v in the future; is its zone right?", outcome.ErrInvalid, text,
+			ahead.Round(time.Second))
+	}
+	return at, nil
+}
+
+// Fork makes a new database, with the limits of another and its own tokens. One of the present needs no backup.
+func (b *Backup) Fork(ctx context.Context, source string, c Copy) (Restored, error) {
+	at, err := b.check(ctx, c)
+	if err != nil {
+		return Restored{}, err
+	}
+	if at.Latest() {
+		return b.forkPresent(ctx, source, c)
+	}
+	return b.copyPast(ctx, source, at, c)
+}
+
+// Undelete is Fork from the last database to have had the name, which must be free.
+func (b *Backup) Undelete(ctx context.Context, c Copy) (Restored, error) {
+	at, err := b.check(ctx, c)
+	if errors.Is(err, outcome.ErrExists) {
+		err = fmt.Errorf("%w: %q exists, and a database cannot be restored in place yet; fork it with "+
+			"`flotilla db fork %[2]s OTHER --at`, or delete it and undelete it", outcome.ErrRefused, c.Name)
+	}
+	if err != nil {
+		return Restored{}, err
+	}
+	return b.copyPast(ctx, c.Name, at, c)
+}
+
+func (b *Backup) forkPresent(ctx context.Context, source string, c Copy) (Restored, error) {
+	restored := Restored{c.Name, backup.Mark{Time: time.Now().UTC()}}
+	r, err := b.o.Groups.Locate(ctx, source)
+	if err != nil {
+		return restored, err
+	}
+	config, _, err := b.o.Groups.Confirm(ctx, r)
+	if err != nil {
+		return restored, fmt.Errorf("%w: %v", outcome.ErrNotApplied, err)
+	}
+	return restored, b.withFile(ctx, func(f *scratch) error {
+		export, _, err := b.o.Tenants.Export(ctx, tenants.Ref{Name: source, ID: r.Group})
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(io.NewOffsetWriter(f, 0), export)
+		if export.Close(); err != nil {
+			return fmt.Errorf("%w: copying %q: %v", outcome.ErrNotApplied, source, err)
+		}
+		return b.createCopy(ctx, c, f, config.Settings)
+	})
+}
+
+func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Copy) (restored Restored, _ error) {
+	a, err := b.open(ctx)
+	if err != nil {
+		return restored, err
+	}
+	h, since, err := b.historyUpTo(ctx, a, source, at)
+	if err != nil {
+		return restored, err
+	}
+	settings, err := a.settings(ctx, h)
+	if err != nil && !errors.Is(err, backup.ErrDamaged) { // which costs only the limit
+		return restored, unreadable(err)
+	}
+	err = b.withFile(ctx, func(f *scratch) error {
+		reached, err := a.packs.Restore(ctx, h.Database, at, since, f)
+		if err != nil {
+			return unreadable(err)
+		}
+		restored = Restored{c.Name, h.Mark(reached)}
+		return b.createCopy(ctx, c, f, settings)
+	})
+	return restored, err
+}
+
+// historyUpTo makes sure that the archive has all of a database's writes up to a state. Alone it cannot tell
+// a database that was idle from one whose last writes are still on their way.
+func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at backup.At) (
+	_ *backup.History, since time.Time, _ error) {
+	var now saved
+	r, err := b.o.Groups.Locate(ctx, name)
+	switch {
+	case err != nil && !errors.Is(err, outcome.ErrNotFound):
+		return nil, since, err
+	case err == nil && !at.Time.IsZero():
+		now = b.awaitSaved(ctx, r, at.Time)
+	}
+	choose := func() (*backup.History, error) {
+		since = time.Now()
+		view, err := a.packs.View(ctx, since)
+		if err != nil {
+			return nil, err
+		}
+		return a.Choose(ctx, name, at, view)
+	}
+	h, err := choose()
+	if errors.Is(err, backup.ErrNoDatabase) || err == nil && h.Group != r.Group && !h.Passes(at) {
+		if err := b.tellAll(ctx, callFlush); err != nil { // it has no leader to ask any more
+			return nil, since, err
+		}
+		h, err = choose()
+	}
+	if err != nil {
+		return nil, since, unreadable(err)
+	}
+	if h.Group == r.Group && !h.Passes(at) && !at.Time.IsZero() && !(now.Enough && h.Newest().Reaches(now.Head)) {
+		return nil, since, h.Unsaved()
+	}
+	return h, since, nil
+}
+
+func (a *reader) settings(ctx context.Context, h *backup.History) (multiraft.Settings, error) {
+	saved, err := a.Settings(ctx, h)
+	if err != nil {
+		return multiraft.Settings{}, err
+	}
+	return decodeSettings(saved)
+}
+
+// createCopy makes a database with the limit of some settings, and tokens of its own.
+func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, like multiraft.Settings) error {
+	pending, err := b.o.Migrations.Pending(ctx, c.Name, f.path)
+	if err != nil {
+		return err
+	}
+	if len(pending) > 0 && !c.Migrate {
+		return fmt.Errorf("%w: that state lacks migrations that the cluster would run on it (%s); add --migrate to "+
+			"allow that, or first `flotilla migrate --hold %s`", outcome.ErrRefused, strings.Join(pending, ", "), c.Name)
+	}
+	if err := b.create(ctx, c.Name, f, multiraft.Settings{MaxSize: like.MaxSize}); err != nil {
+		return err
+	}
+	b.o.Migrations.CatchUp(ctx, c.Name)
+	b.AwaitSaved(ctx, c.Name) // or for a moment the backup would have only an earlier database of the name
+	return nil
+}
+
+func (b *Backup) create(ctx context.Context, name string, f *scratch, settings multiraft.Settings) error {
+	size, err := f.Size()
+	if err != nil {
+		return unreadable(err)
+	}
+	var file io.Reader
+	if size > 0 {
+		file = io.NewSectionReader(f, 0, size)
+	}
+	return b.o.Tenants.CreateFrom(ctx, tenants.Ref{Name: name}, file, settings)
+}
+
+// A scratch is a temporary file that leaves the tenants their room on the disk.
+type scratch struct {
+	disk.File
+	path string
+	room io.Writer
+}
+
+func (s *scratch) WriteAt(p []byte, off int64) (int, error) {
+	if _, err := s.room.Write(p); err != nil {
+		return 0, err
+	}
+	return s.File.WriteAt(p, off)
+}
+
+func (b *Backup) withFile(ctx context.Context, use func(*scratch) error) error {
+	if err := b.restores.Take(ctx); err != nil {
+		return err
+	}
+	defer b.restores.Free()
+	temp, err := disk.NewOS(b.o.TempDir)
+	if err != nil {
+		return unreadable(err)
+	}
+	name := "restore-" + rand.Text()
+	f, err := temp.Open(name, disk.Create)
+	if err != nil {
+		return unreadable(err)
+	}
+	defer temp.RemoveAll(name)
+	defer f.Close()
+	return use(&scratch{f, filepath.Join(b.o.TempDir, name), b.space.Spool(io.Discard)})
+}

@@ -1,0 +1,136 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
+)
+
+// savePatience is how long a database's last writes are waited for. They take one upload.
+const savePatience = 3 * time.Second
+
+// want asks a leader to save a database up to a time, or with none up to the present.
+type want struct {
+	Group uint64
+	Time  time.Time
+}
+
+// saved is how far it has got.
+type saved struct {
+	Time   time.Time
+	Head   backup.Point
+	Enough bool
+}
+
+func (b *Backup) savedHere(ctx context.Context, w want) (saved, error) {
+	if w.Time.IsZero() {
+		w.Time = time.Now()
+	}
+	ctx, cancel := context.WithTimeout(ctx, savePatience)
+	defer cancel()
+	if s := b.saving.Load(); s != nil {
+		if at, head, ok := s.SavedAt(ctx, w.Group, w.Time); ok {
+			return saved{at, head, !at.Before(w.Time) && head != backup.Point{}}, nil
+		}
+	}
+	if status, ok := b.Host.Status(w.Group); !ok || !status.Leading {
+		return saved{}, &multiraft.NotLeaderError{Leader: status.Leader}
+	}
+	return saved{}, nil
+}
+
+// awaitSaved is zero if the database has no leader.
+func (b *Backup) awaitSaved(ctx context.Context, r route.Route, upTo time.Time) saved {
+	ctx, cancel := context.WithTimeout(ctx, savePatience+time.Second)
+	defer cancel()
+	answer, _, _ := remote.AtLeader(ctx, b.o.Groups, r, callSaved, want{r.Group, upTo})
+	return answer
+}
+
+// AwaitSaved gives a database's writes so far a moment to be saved, if backup is on.
+func (b *Backup) AwaitSaved(ctx context.Context, name string) {
+	if b.Check() == nil && b.View().Backup.Archive != "" {
+		if r, err := b.o.Groups.Locate(ctx, name); err == nil {
+			b.awaitSaved(ctx, r, time.Time{})
+		}
+	}
+}
+
+// History is what can be restored of a name.
+type History struct {
+	// Bookmark is the latest state that is saved.
+	Bookmark string `json:"bookmark"`
+	// Saved is a time before which every acknowledged write is in the archive.
+	Saved time.Time `json:"saved"`
+	// Ranges are in order, and include those of earlier databases of the name.
+	Ranges []Range `json:"ranges"`
+}
+
+// A Range is a time of which every state can be restored.
+type Range struct {
+	From backup.Mark `json:"from"`
+	To   backup.Mark `json:"to"`
+}
+
+// History first has the database's latest writes saved, if that can be done at once.
+func (b *Backup) History(ctx context.Context, name string) (History, error) {
+	history := History{Ranges: []Range{}}
+	a, err := b.open(ctx)
+	if err != nil {
+		return history, err
+	}
+	var now saved
+	r, missing := b.o.Groups.Locate(ctx, name)
+	if missing == nil {
+		now = b.awaitSaved(ctx, r, time.Time{})
+	} else if !errors.Is(missing, outcome.ErrNotFound) {
+		return history, missing
+	}
+	view, err := a.packs.View(ctx, time.Now())
+	if err != nil {
+		return history, unreadable(err)
+	}
+	all, err := a.Histories(ctx, name, view)
+	if err != nil || len(all) == 0 {
+		return history, errors.Join(unreadable(err), missing)
+	}
+	for _, h := range all {
+		for _, saved := range h.Ranges() {
+			if h.Group == r.Group && saved.To.Reaches(now.Head) && now.Head != (backup.Point{}) {
+				saved.To.Time = max(saved.To.Time, now.Time.UnixMilli())
+			}
+			to := h.Mark(saved.To)
+			history.Ranges = append(history.Ranges, Range{h.Mark(saved.From), to})
+			if h.Group == r.Group || missing != nil {
+				history.Bookmark, history.Saved = to.Bookmark, to.Time
+			}
+		}
+	}
+	return history, nil
+}
+
+// Deleted returns the databases that can be undeleted: the last of each name that is free.
+func (b *Backup) Deleted(ctx context.Context) ([]backup.End, error) {
+	a, err := b.open(ctx)
+	if err != nil {
+		return nil, err
+	}
+	b.tellAll(ctx, callFlush) // for those of the last seconds, if the store allows
+	ends, err := a.Ends(ctx)
+	if err != nil {
+		return nil, unreadable(err)
+	}
+	names := make([]string, len(ends))
+	for i, e := range ends {
+		names[i] = e.Name
+	}
+	rows := b.Directory().GetMany(ctx, names)
+	return slices.DeleteFunc(ends, func(e backup.End) bool { return taken(rows[e.Name]) }), nil
+}

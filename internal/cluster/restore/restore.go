@@ -1,0 +1,229 @@
+// Package restore is backup as the cluster sees it: it runs each node's saver on the archive that the
+// topology names, judges all their reports together, and makes databases from an archive.
+//
+// It stands on top of the control plane, like the migrations. Nothing in the cluster waits for it.
+package restore
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/space"
+	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+const (
+	callProbe    rpc.Method[string, rpc.None]    = "backup-probe"
+	callReport   rpc.Method[inquiry, report]     = "backup-report"
+	callVerify   rpc.Method[rpc.None, rpc.None]  = "backup-verify"
+	callFlush    rpc.Method[rpc.None, rpc.None]  = "backup-flush"
+	callRecovery rpc.Method[rpc.None, *Recovery] = "backup-recovery"
+	// callSaved must reach the group's leader.
+	callSaved rpc.Method[want, saved] = "backup-saved"
+)
+
+const (
+	// spoolShare is the part of a node's disk that packs may take while the store is away.
+	spoolShare = 8
+	// nodesAtOnce bounds the calls of one question to all nodes.
+	nodesAtOnce = 64
+	// maxRestores bounds the files that a node rebuilds at once; more queue.
+	maxRestores = 8
+)
+
+// Host is what backup needs of a *host.Host, beyond what all of the control plane does.
+type Host interface {
+	Committed() []multiraft.Committed
+	Tap(*commit.Buffer)
+	PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error)
+	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
+}
+
+// Migrations is what it needs of a *migrate.Migrator.
+type Migrations interface {
+	// Save returns the migrations and holds, for the methods that install them.
+	Save(ctx context.Context) (json.RawMessage, error)
+	InstallHolds(ctx context.Context, saved json.RawMessage) error
+	InstallMigrations(ctx context.Context, saved json.RawMessage) error
+	// Pending returns the migrations that a file would get under a name.
+	Pending(ctx context.Context, name, path string) ([]string, error)
+	CatchUp(ctx context.Context, name string)
+}
+
+// Options are the parts of a node that backup works through.
+type Options struct {
+	Members    *members.Members
+	Groups     *remote.Groups
+	Tenants    *tenants.Tenants
+	Host       Host
+	Migrations Migrations
+	Secret     *auth.Secret // nil on an insecure cluster
+	// TempDir lies in DataDir, and is emptied at each start.
+	DataDir, TempDir string
+}
+
+// Backup is one node's part. It is safe for concurrent use.
+type Backup struct {
+	*members.Members
+	o        Options
+	space    *space.Space
+	restores work.Slots
+
+	changed work.Bell
+	saving  atomic.Pointer[saving] // nil while backup is off
+	sums    sync.Map               // the last shardSum of each shard that the node has led, by group
+	reader  atomic.Pointer[reader]
+
+	recoveries chan func(context.Context) // to Run, which outlives the request
+	recovery   atomic.Pointer[recovery]   // the last that this node began
+}
+
+// saving is a node's work on one archive.
+type saving struct {
+	*saver.Saver
+	archive string
+	source  *source
+}
+
+// New must precede the start of the cluster's parts.
+func New(o Options) *Backup {
+	b := &Backup{
+		Members: o.Members, o: o, space: space.New(o.Members.Env), restores: make(work.Slots, maxRestores),
+		changed: work.NewBell(), recoveries: make(chan func(context.Context), 1),
+	}
+	b.Subscribe(members.Events{Changed: func(_, _ *members.View) { b.changed.Ring() }})
+	callProbe.Handle(b.Peers, b.probe)
+	callReport.Handle(b.Peers, b.report)
+	callSaved.Handle(b.Peers, b.savedHere)
+	callVerify.Handle(b.Peers, b.withSaver(func(_ context.Context, s *saving) error {
+		s.Verify()
+		return nil
+	}))
+	callFlush.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.Flush(ctx) }))
+	callRecovery.Handle(b.Peers, func(context.Context, rpc.None) (*Recovery, error) {
+		return b.recovery.Load().progress(), nil
+	})
+	return b
+}
+
+func (b *Backup) withSaver(do func(context.Context, *saving) error) func(context.Context, rpc.None) (rpc.None, error) {
+	return func(ctx context.Context, _ rpc.None) (none rpc.None, err error) {
+		if s := b.saving.Load(); s != nil {
+			err = do(ctx, s)
+		}
+		return none, err
+	}
+}
+
+// Run saves the databases that this node leads, whenever backup is on, until ctx ends.
+func (b *Backup) Run(ctx context.Context) {
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	wg.Go(func() {
+		for {
+			select {
+			case run := <-b.recoveries:
+				run(ctx)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	for !b.Served() && b.changed.Wait(ctx, 100*time.Millisecond) {
+	}
+	for ctx.Err() == nil {
+		pause := work.Forever
+		if archive := b.View().Backup.Archive; archive != "" {
+			err := b.save(ctx, archive)
+			if b.Upkeep.Note("starting the backup", err); err == nil {
+				continue
+			}
+			pause = time.Second
+		}
+		b.changed.Wait(ctx, pause)
+	}
+}
+
+// save runs a saver for as long as the topology names its archive.
+func (b *Backup) save(ctx context.Context, archive string) error {
+	location, err := store.Parse(archive)
+	if err != nil {
+		return err
+	}
+	_, total, err := b.FS.Space()
+	if err != nil {
+		return err
+	}
+	spool, err := os.MkdirTemp(b.o.TempDir, "spool-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(spool)
+	s := &saving{archive: archive, source: &source{Backup: b}}
+	s.Saver = saver.New(saver.Options{
+		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: s.source, Log: b.Log,
+		SpoolDir: spool, SpoolLimit: total / spoolShare,
+		SpoolWriter: func(f *os.File) io.Writer { return b.space.Spool(disk.Filler(f)) },
+	})
+	b.saving.Store(s)
+	defer b.saving.Store(nil)
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer stop()
+		for b.View().Backup.Archive == archive && b.changed.Wait(ctx, work.Forever) {
+		}
+	}()
+	s.Run(ctx)
+	return nil
+}
+
+// askAll puts a question to every node that is not known to be down, and returns the outcomes by node.
+func askAll[Q, A any](ctx context.Context, b *Backup, m rpc.Method[Q, A], q Q, patience time.Duration) (
+	answers map[string]A, failures map[string]error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var mu sync.Mutex
+	answers, failures = map[string]A{}, map[string]error{}
+	work.Each(b.upNodes(), nodesAtOnce, func(_ int, node string) {
+		answer, err := m.Call(ctx, b.Peers, node, q)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			failures[node] = err
+		} else {
+			answers[node] = answer
+		}
+	})
+	return answers, failures
+}
+
+func (b *Backup) upNodes() (nodes []string) {
+	for _, n := range b.View().Members() {
+		if !b.Down(n.Name) {
+			nodes = append(nodes, n.Name)
+		}
+	}
+	return nodes
+}
+
+// A reader is an archive that is open for restores, with the footers of all nodes' packs.
+type reader struct {
+	*backup.Archive
+	packs *backup.Packs
+}

@@ -1,0 +1,138 @@
+package restore
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+)
+
+// The parts of the root's list.
+const migrationsPart = "migrations"
+
+// source is the node as its saver sees it. The root and the shards are saved like tenants, by their
+// leaders and when they change, but as lists and not as files.
+type source struct {
+	*Backup
+
+	mu       sync.Mutex
+	settings map[uint64]multiraft.Settings // of the tenants that it led at the last look
+}
+
+func (s *source) Replicas() (replicas []saver.Replica) {
+	v, settings := s.View(), map[uint64]multiraft.Settings{}
+	for _, c := range s.o.Host.Committed() {
+		r := saver.Replica{
+			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
+			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0,
+		}
+		if c.Config.System() {
+			shard, isShard := shardOf(v.Topology, c.Group)
+			r.Name, r.Revision = "", c.File.Sum+shard.To
+			r.Current = c.Current && (isShard || c.Group == v.Root.Group)
+		} else if c.Current {
+			c.Config.Settings.NotBefore = max(c.Config.Settings.NotBefore, v.Floor)
+			settings[c.Group] = c.Config.Settings
+		}
+		replicas = append(replicas, r)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.settings = settings
+	return replicas
+}
+
+func shardOf(t *topology.Topology, group uint64) (topology.Shard, bool) {
+	for _, s := range t.Shards {
+		if s.Group == group {
+			return s, true
+		}
+	}
+	return topology.Shard{}, false
+}
+
+func (s *source) Tap(buffer *commit.Buffer) { s.o.Host.Tap(buffer) }
+
+func (s *source) Pin(ctx context.Context, group uint64) (saver.Snapshot, commit.Position, error) {
+	pinned, err := s.o.Host.PinCommitted(ctx, group)
+	return pinned.Snapshot, pinned.At, err
+}
+
+func (s *source) ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error) {
+	return s.o.Host.ReadChanges(ctx, group, after, most)
+}
+
+func (s *source) Confirm(ctx context.Context, group uint64) error {
+	_, err := s.Host.Confirm(ctx, group)
+	return err
+}
+
+func (s *source) Document(ctx context.Context, db backup.Database) (any, error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	if db.Group == s.View().Root.Group {
+		return s.rootList(ctx)
+	}
+	if shard, ok := shardOf(s.View().Topology, db.Group); ok {
+		entries, err := s.Directory().Locations(ctx, shard)
+		list := &backup.List{From: shard.From, To: shard.To}
+		for _, e := range entries {
+			list.Databases = append(list.Databases,
+				backup.Listed{Database: backup.Database{Name: e.Name, Group: e.Group}, Hash: topology.Hash(e.Name)})
+		}
+		return list, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	settings, ok := s.settings[db.Group]
+	if !ok {
+		return nil, &multiraft.NotLeaderError{}
+	}
+	return &backup.Settings{Name: db.Name, Config: (&multiraft.Config{Settings: settings}).Append(nil)}, nil
+}
+
+// decodeSettings undoes Document.
+func decodeSettings(saved backup.Settings) (multiraft.Settings, error) {
+	d := codec.NewDecoder(saved.Config)
+	config := membership.Decode(&d)
+	if err := d.Err(); err != nil {
+		return config.Settings, fmt.Errorf("the settings of %q: %w", saved.Name, err)
+	}
+	// These place a group among those of its own cluster.
+	config.Settings.Serial, config.Settings.Origin = 0, membership.Origin{}
+	return config.Settings, nil
+}
+
+func (s *source) rootList(ctx context.Context) (*backup.List, error) {
+	migrations, err := s.o.Migrations.Save(ctx)
+	return &backup.List{Parts: map[string]json.RawMessage{migrationsPart: migrations}}, err
+}
+
+func (s *source) Ended(ctx context.Context, db backup.Database) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	e, err := s.Directory().Get(ctx, db.Name)
+	return err == nil && (e.Group != db.Group || e.State != directory.Live), err
+}
+
+// Near leaves out the nodes of other cells. What they had of a database that has moved here is mended.
+func (s *source) Near(node string) bool {
+	v := s.View()
+	n := v.Node(node)
+	return n == nil || n.State == topology.Removed || n.Cell == v.Self.Cell
+}
+
+func (s *source) Steward() bool {
+	_, ok := s.Members.Steward()
+	return ok
+}

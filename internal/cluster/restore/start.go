@@ -1,0 +1,204 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+)
+
+// DefaultKeep is how long history is to be kept, unless the operator says.
+const DefaultKeep = 30 * 24 * time.Hour
+
+var errOff = fmt.Errorf("%w: backup is off; `flotilla backup start` turns it on", outcome.ErrRefused)
+
+// Start has the cluster save to a bucket, once every node that is up has shown that it can. It goes on
+// with the archive that it has there, unless that can no longer be opened or is in conflict. A keep of
+// zero leaves it as it is.
+func (b *Backup) Start(ctx context.Context, url string, keep time.Duration) error {
+	if err := b.Check(); err != nil {
+		return err
+	}
+	bucket, err := store.Parse(url)
+	if err != nil {
+		return refusal(err)
+	}
+	if _, err := b.ReadRoot(ctx); err != nil {
+		return err
+	}
+	old := b.View().Backup
+	archive, fresh, err := b.archiveIn(ctx, bucket, old.Archive)
+	if err != nil {
+		return refusal(err)
+	}
+	next := topology.Backup{Archive: archive.Location().String(), Keep: DefaultKeep}
+	if keep > 0 {
+		next.Keep = keep
+	} else if old.Keep > 0 {
+		next.Keep = old.Keep
+	}
+	if err = b.probeAll(ctx, next.Archive); err == nil {
+		err = b.set(ctx, old, next)
+	}
+	if fresh && err != nil && !errors.Is(err, outcome.ErrUnknown) {
+		cleaning, cancel := context.WithTimeout(context.WithoutCancel(ctx), env.Patience)
+		defer cancel()
+		archive.Abandon(cleaning) // at worst a key is left, of an archive with nothing in it
+	}
+	return err
+}
+
+// refusal is for an error of a store, before anything has changed in the cluster.
+func refusal(err error) error {
+	switch {
+	case errors.Is(err, store.ErrURL):
+		return fmt.Errorf("%w %w", outcome.ErrInvalid, err)
+	case errors.Is(err, backup.ErrKey), errors.Is(err, outcome.ErrRefused):
+		return fmt.Errorf("%w: %w", outcome.ErrRefused, err)
+	}
+	return fmt.Errorf("%w: the store cannot be used: %v; check the URL, and the node's credentials and network",
+		outcome.ErrRefused, err)
+}
+
+func (b *Backup) archiveIn(ctx context.Context, bucket store.Location, current string) (
+	_ *backup.Archive, fresh bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*env.Patience)
+	defer cancel()
+	if at, err := store.Parse(current); err == nil {
+		if parent, _ := at.Split(); parent == bucket && b.Status(ctx).State != saver.Conflict {
+			if a, err := backup.Open(ctx, at, b.o.Secret); !errors.Is(err, backup.ErrKey) {
+				return a, false, err
+			}
+		}
+	}
+	if dir := bucket.Directory(); dir != "" {
+		if err := b.checkOutside(dir); err != nil {
+			return nil, false, err
+		}
+		// Only the last part is made, so that a slip in the rest of the path is noticed.
+		if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
+			return nil, false, err
+		}
+	}
+	a, err := backup.Create(ctx, bucket, b.o.Secret)
+	return a, true, err
+}
+
+// checkOutside refuses a directory that would be lost with the node's own, and would keep it from starting.
+func (b *Backup) checkOutside(dir string) error {
+	data, err := os.Stat(b.o.DataDir)
+	for ; err == nil && dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+		if info, err := os.Stat(dir); err == nil && os.SameFile(info, data) {
+			return fmt.Errorf("%w: the directory lies in the data directory of %s", outcome.ErrRefused, b.Self.Name)
+		}
+	}
+	return err
+}
+
+func (b *Backup) probeAll(ctx context.Context, archive string) error {
+	_, failures := askAll(ctx, b, callProbe, archive, 2*env.Patience)
+	for _, node := range slices.Sorted(maps.Keys(failures)) {
+		if err := failures[node]; !errors.Is(err, rpc.ErrUnreachable) {
+			return fmt.Errorf("%w: %s cannot use the store: %v; every node needs its own credentials, or "+
+				"the same directory mounted", outcome.ErrRefused, node, err)
+		}
+	}
+	return nil
+}
+
+func (b *Backup) probe(ctx context.Context, archive string) (none rpc.None, _ error) {
+	at, err := store.Parse(archive)
+	if err == nil && at.Directory() != "" {
+		err = b.checkOutside(at.Directory())
+	}
+	if err != nil {
+		return none, err
+	}
+	a, err := backup.Open(ctx, at, b.o.Secret)
+	if err != nil {
+		return none, err
+	}
+	return none, a.Probe(ctx)
+}
+
+// Stop turns backup off. The archive stays as it is, and a later start begins another.
+func (b *Backup) Stop(ctx context.Context) error {
+	if err := b.Check(); err != nil {
+		return err
+	}
+	if _, err := b.ReadRoot(ctx); err != nil {
+		return err
+	}
+	return b.set(ctx, b.View().Backup, topology.Backup{})
+}
+
+func (b *Backup) set(ctx context.Context, old, next topology.Backup) error {
+	err := b.Amend(ctx, func(t *topology.Topology) error {
+		if t.Backup != old && t.Backup != next {
+			return fmt.Errorf("%w: another request has just changed the backup", outcome.ErrRefused)
+		}
+		t.Backup = next
+		return nil
+	})
+	if err == nil {
+		b.Spread(ctx, b.upNodes()) // a node that misses it shows in the status until it has heard
+	}
+	return err
+}
+
+// Verify has every node read back what the latest states depend on. See [Status.Unverified].
+func (b *Backup) Verify(ctx context.Context) error {
+	if _, err := b.open(ctx); err != nil {
+		return err
+	}
+	return b.tellAll(ctx, callVerify)
+}
+
+// tellAll fails unless every node that is up has carried out a call which changes no database.
+func (b *Backup) tellAll(ctx context.Context, m rpc.Method[rpc.None, rpc.None]) error {
+	_, failures := askAll(ctx, b, m, rpc.None{}, env.Patience)
+	for node, err := range failures {
+		if !errors.Is(err, rpc.ErrUnreachable) {
+			return fmt.Errorf("%w: %s: %v", outcome.ErrNotApplied, node, err)
+		}
+	}
+	return nil
+}
+
+// open returns the cluster's own archive.
+func (b *Backup) open(ctx context.Context) (*reader, error) {
+	if err := b.Check(); err != nil {
+		return nil, err
+	}
+	url := b.View().Backup.Archive
+	if url == "" {
+		return nil, errOff
+	}
+	if r := b.reader.Load(); r != nil && r.Location().String() == url {
+		return r, nil
+	}
+	at, err := store.Parse(url)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	a, err := backup.Open(ctx, at, b.o.Secret)
+	if err != nil {
+		return nil, refusal(err)
+	}
+	r := &reader{a, a.Packs(nil)}
+	b.reader.Store(r)
+	return r, nil
+}

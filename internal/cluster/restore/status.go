@@ -1,0 +1,246 @@
+package restore
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/health"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+)
+
+const (
+	// reportPatience outlasts a report that waits for a store which hangs.
+	reportPatience = 3 * time.Second
+	// settleTime outlasts a handover.
+	settleTime  = 200 * time.Millisecond
+	maxProblems = 10
+)
+
+// notYet is what a backup does not do, and that its operator might take for granted.
+var notYet = []string{
+	"Nothing expires, whatever --keep says: the archive grows until you start a new one and delete it.",
+	"Nothing is drilled: objects are read back and authenticated, but no restore is tried unasked.",
+	"Nothing is erased: a deleted database stays in the archive.",
+}
+
+// Status is the verdict on the backup, and its figures.
+type Status struct {
+	State saver.State `json:"state"`
+	// URL is the operator's, and Archive that of the cluster's part of it.
+	URL     string `json:"url,omitempty"`
+	Archive string `json:"archive,omitempty"`
+	Keep    string `json:"keep,omitempty"`
+	// Lag is the age, in seconds, of the oldest acknowledged write that may be unsaved.
+	Lag float64 `json:"lag"`
+	// Behind counts the databases for which that is over five minutes, or is not known.
+	Behind int `json:"behind"`
+	Gaps   int `json:"gaps"`
+	// Bytes is the size of what is saved of the databases that exist.
+	Bytes int64 `json:"bytes"`
+	// Drills counts the trial restores that have passed. None is made yet.
+	Drills int `json:"drills"`
+	// Unverified counts the databases that have yet to be read back since the last request to verify.
+	Unverified int `json:"unverified"`
+	// Stalled says that some node cannot use the archive now.
+	Stalled bool `json:"stalled"`
+	// Problems are why it is not ok, the worst first.
+	Problems []saver.Problem `json:"problems"`
+	NotYet   []string        `json:"not_yet,omitempty"`
+}
+
+// An inquiry asks for a node's report, and tells it of the caller's topology.
+type inquiry struct {
+	From    string
+	Version uint64
+	// Groups asks for all that the node leads. Otherwise only the cluster's own are listed.
+	Groups bool
+}
+
+type report struct {
+	saver.Report
+	Archive string
+	// Led sums up the tenants that the node leads, and Listed those that its shards list.
+	Led, Listed health.Checksum
+}
+
+// A shardSum is the checksum of a shard's databases, as long as the shard has a revision.
+type shardSum struct {
+	health.Checksum
+	revision uint64
+}
+
+func (b *Backup) report(ctx context.Context, q inquiry) (r report, _ error) {
+	if err := b.Check(); err != nil {
+		return r, err
+	}
+	b.Offered(q.From, q.Version)
+	v, s := b.View(), b.saving.Load()
+	if s == nil {
+		return r, fmt.Errorf("%w: it has not begun to save", outcome.ErrNotApplied)
+	}
+	r.Report, r.Archive = s.Report(ctx), s.archive
+	for group, revision := range r.Revisions {
+		if shard, ok := shardOf(v.Topology, group); ok {
+			sum := b.sum(ctx, shard, revision)
+			r.Listed.Count, r.Listed.Sum = r.Listed.Count+sum.Count, r.Listed.Sum+sum.Sum
+		} else if group != v.Root.Group {
+			r.Led.Count, r.Led.Sum = r.Led.Count+1, r.Led.Sum+int64(group&health.IDMask)
+			if !q.Groups {
+				delete(r.Revisions, group)
+			}
+		}
+	}
+	return r, nil
+}
+
+// sum leaves a shard asleep unless it has changed. If it cannot be read, the result matches nothing.
+func (b *Backup) sum(ctx context.Context, shard topology.Shard, revision uint64) health.Checksum {
+	if last, ok := b.sums.Load(shard.Group); ok && last.(shardSum).revision == revision {
+		return last.(shardSum).Checksum
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	count, sum, err := b.Directory().Sum(ctx, shard, health.IDMask)
+	if err != nil {
+		return health.Checksum{Sum: -1}
+	}
+	b.sums.Store(shard.Group, shardSum{health.Checksum{Count: count, Sum: sum}, revision})
+	return health.Checksum{Count: count, Sum: sum}
+}
+
+func (b *Backup) reports(ctx context.Context, t *topology.Topology, groups bool) map[string]report {
+	reports, _ := askAll(ctx, b, callReport, inquiry{b.Self.Name, t.Version, groups}, reportPatience)
+	maps.DeleteFunc(reports, func(_ string, r report) bool { return r.Archive != t.Backup.Archive })
+	return reports
+}
+
+// Status asks every node, and wakes no tenant's database. The node must be a member.
+func (b *Backup) Status(ctx context.Context) Status {
+	t := b.View().Topology
+	s := Status{State: saver.Off, Problems: []saver.Problem{}}
+	if t.Backup.Archive == "" {
+		return s
+	}
+	at, _ := store.Parse(t.Backup.Archive)
+	bucket, _ := at.Split()
+	s.State, s.URL, s.Archive, s.NotYet = saver.OK, bucket.String(), t.Backup.Archive, notYet
+	s.Keep = model.Duration(t.Backup.Keep).String()
+
+	reports := b.reports(ctx, t, false)
+	if !accounts(t, reports) {
+		var unaccounted []string
+		if reports, unaccounted = b.accountForEach(ctx, t); len(unaccounted) > 0 {
+			s.Behind += len(unaccounted)
+			s.Problems = append(s.Problems, saver.Problem{State: saver.Unknown, Message: fmt.Sprintf(
+				"no node answers for %d of the databases, such as %s", len(unaccounted), unaccounted[0])})
+		}
+	}
+	for _, node := range slices.Sorted(maps.Keys(reports)) {
+		r := reports[node]
+		s.Lag = max(s.Lag, r.Lag.Round(time.Millisecond).Seconds())
+		s.Behind, s.Gaps, s.Bytes = s.Behind+r.Behind, s.Gaps+r.Gaps, s.Bytes+r.Bytes
+		s.Unverified, s.Stalled = s.Unverified+r.Unverified, s.Stalled || r.Stalled
+		for _, p := range r.Problems {
+			s.Problems = append(s.Problems, saver.Problem{State: p.State, Message: node + ": " + p.Message})
+		}
+	}
+	slices.SortStableFunc(s.Problems, func(a, b saver.Problem) int { return b.State.Compare(a.State) })
+	if s.Problems = s.Problems[:min(len(s.Problems), maxProblems)]; len(s.Problems) > 0 {
+		s.State = s.Problems[0].State
+	}
+	return s
+}
+
+// Health is Status for the verdict on the cluster.
+func (b *Backup) Health(ctx context.Context) health.Backup { return b.Status(ctx).Health() }
+
+// Health returns its part in the verdict on the cluster.
+func (s Status) Health() health.Backup {
+	h := health.Backup{State: string(s.State), Lag: s.Lag, Behind: s.Behind, Gaps: s.Gaps, Bytes: s.Bytes}
+	for _, p := range s.Problems {
+		h.Problems = append(h.Problems, p.Message)
+	}
+	return h
+}
+
+// systems returns the databases that are saved as lists.
+func systems(t *topology.Topology) []directory.Entry {
+	all := []directory.Entry{{Name: topology.RootName, Group: t.Root.Group}}
+	for i, s := range t.Shards {
+		all = append(all, directory.Entry{Name: topology.ShardName(i), Group: s.Group})
+	}
+	return all
+}
+
+// dropLed leaves the databases that no report has.
+func dropLed(all []directory.Entry, reports map[string]report) []directory.Entry {
+	led := map[uint64]uint64{}
+	for _, r := range reports {
+		maps.Copy(led, r.Revisions)
+	}
+	return slices.DeleteFunc(all, func(e directory.Entry) bool {
+		_, ok := led[e.Group]
+		return ok
+	})
+}
+
+// accounts reports whether the nodes lead exactly the databases that the directory lists.
+func accounts(t *topology.Topology, reports map[string]report) bool {
+	var rest health.Checksum
+	for _, r := range reports {
+		rest.Count, rest.Sum = rest.Count+r.Listed.Count-r.Led.Count, rest.Sum+r.Listed.Sum-r.Led.Sum
+	}
+	return rest == health.Checksum{} && len(dropLed(systems(t), reports)) == 0
+}
+
+// accountForEach names the databases that nobody saves. Nodes answer at different moments, so one that
+// is handed over or deleted may seem to be among them, and they are looked at again.
+func (b *Backup) accountForEach(ctx context.Context, t *topology.Topology) (map[string]report, []string) {
+	reading, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	lists, unread := make([][]directory.Entry, len(t.Shards)), make([]string, len(t.Shards))
+	work.Each(t.Shards, nodesAtOnce, func(i int, s topology.Shard) {
+		var err error
+		if lists[i], err = b.Directory().Locations(reading, s); err != nil {
+			unread[i] = "those of " + topology.ShardName(i)
+		}
+	})
+	unread = slices.DeleteFunc(unread, func(name string) bool { return name == "" })
+	reports := b.reports(ctx, t, true)
+	missing := dropLed(slices.Concat(append(lists, systems(t))...), reports)
+	if len(missing) > 0 && len(unread) == 0 && work.Sleep(ctx, settleTime) {
+		reports = b.reports(ctx, t, true)
+		missing = b.stillListed(ctx, dropLed(missing, reports))
+	}
+	names := make([]string, len(missing))
+	for i, e := range missing {
+		names[i] = e.Name
+	}
+	return reports, append(names, unread...)
+}
+
+func (b *Backup) stillListed(ctx context.Context, entries []directory.Entry) []directory.Entry {
+	ctx, cancel := context.WithTimeout(ctx, reportPatience)
+	defer cancel()
+	var names []string
+	for _, e := range entries {
+		if !topology.IsSystem(e.Name) {
+			names = append(names, e.Name)
+		}
+	}
+	now := b.Directory().GetMany(ctx, names)
+	return slices.DeleteFunc(entries, func(e directory.Entry) bool {
+		row, read := now[e.Name]
+		return read && (row.Group != e.Group || row.State != directory.Live)
+	})
+}

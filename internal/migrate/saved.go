@@ -1,0 +1,161 @@
+package migrate
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// savedCatalog is the catalog as a backup keeps it, and so is part of format.Archive.
+type savedCatalog struct {
+	Migrations []savedMigration `json:"migrations"`
+	Held       []string         `json:"held"`
+}
+
+type savedMigration struct {
+	ID    int64  `json:"id"`
+	Name  string `json:"name"`
+	Stage stage  `json:"stage"`
+	SQL   string `json:"sql"`
+	// Tried and Chosen are its rows in those tables, as JSON arrays of names.
+	Tried  json.RawMessage `json:"tried"`
+	Chosen json.RawMessage `json:"chosen"`
+}
+
+// Save returns the migrations and the holds, for a recovery to install in another cluster.
+func (m *Migrator) Save(ctx context.Context) (json.RawMessage, error) {
+	saved, err := m.readSaved(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for some := range slices.Chunk(saved.Migrations, scriptsAtOnce) {
+		ids := make([]int64, len(some))
+		for i := range some {
+			ids[i] = some[i].ID
+		}
+		rows, err := readScripts(ctx, m.cluster.Root, ids)
+		if err != nil {
+			return nil, err
+		} else if len(rows) < len(ids) {
+			return nil, fmt.Errorf("%w: a migration has just been replaced", cluster.ErrNotApplied)
+		}
+		for _, row := range rows {
+			some[slices.Index(ids, row[0].Int)].SQL = row[2].Text()
+		}
+	}
+	return json.Marshal(saved)
+}
+
+// readSaved leaves out the SQL.
+func (m *Migrator) readSaved(ctx context.Context) (saved savedCatalog, _ error) {
+	read := func(chosen string) ([]hrana.Result, error) {
+		return m.cluster.Root(ctx, hrana.SQL(listHolds), hrana.SQL(`SELECT id, name, stage,
+			(SELECT json_group_array(database) FROM trials WHERE migration = id), `+chosen+`
+			FROM migrations ORDER BY id`))
+	}
+	results, err := read(`(SELECT json_group_array(database) FROM chosen WHERE migration = id)`)
+	if lacksTable(err) { // a catalog gets that table only with its next change
+		results, err = read(`'[]'`)
+	}
+	if lacksTable(err) {
+		return saved, nil
+	} else if err != nil {
+		return saved, systemsql.Harmless(err)
+	}
+	for _, row := range results[0].Rows {
+		saved.Held = append(saved.Held, row[0].Text())
+	}
+	for _, row := range results[1].Rows {
+		saved.Migrations = append(saved.Migrations, savedMigration{
+			ID: row[0].Int, Name: row[1].Text(), Stage: stage(row[2].Text()),
+			Tried: json.RawMessage(row[3].Text()), Chosen: json.RawMessage(row[4].Text()),
+		})
+	}
+	return saved, nil
+}
+
+// toInstall returns a saved catalog, less the migrations that an earlier try has installed. It refuses if
+// the cluster has others of its own in their place.
+func (m *Migrator) toInstall(ctx context.Context, text json.RawMessage) (saved savedCatalog, begun bool, _ error) {
+	if err := json.Unmarshal(text, &saved); err != nil {
+		return saved, false, fmt.Errorf("%w: the saved migrations cannot be read: %v", cluster.ErrRefused, err)
+	}
+	own, err := m.readSaved(ctx)
+	if err != nil {
+		return saved, false, err
+	}
+	shared := min(len(own.Migrations), len(saved.Migrations))
+	for i, has := range own.Migrations[:shared] {
+		if has.ID != saved.Migrations[i].ID && has.Name != saved.Migrations[i].Name {
+			return saved, false, fmt.Errorf("%w: this cluster has migration %q where the backup has %q; recover "+
+				"into a cluster with no migrations", cluster.ErrRefused, has.Name, saved.Migrations[i].Name)
+		}
+	}
+	begun = shared > 0 && own.Migrations[0].ID == saved.Migrations[0].ID
+	saved.Migrations = saved.Migrations[shared:]
+	return saved, begun, nil
+}
+
+// InstallHolds adds the holds that Save has returned, unless its migrations have been installed already.
+func (m *Migrator) InstallHolds(ctx context.Context, text json.RawMessage) error {
+	saved, begun, err := m.toInstall(ctx, text)
+	if err != nil || begun || len(saved.Held) == 0 {
+		return err
+	}
+	names, _ := json.Marshal(saved.Held)
+	if _, err := m.write(ctx, hrana.SQL(`INSERT OR IGNORE INTO holds SELECT value FROM json_each(?)`, string(names))); err != nil {
+		return err
+	}
+	return m.updateCopies(ctx, "")
+}
+
+// InstallMigrations adds the migrations that Save has returned, each at its stage. It may be repeated.
+func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage) error {
+	saved, _, err := m.toInstall(ctx, text)
+	if err != nil || len(saved.Migrations) == 0 {
+		return err
+	}
+	for _, s := range saved.Migrations {
+		const id = `(SELECT id FROM migrations WHERE name = ?1)`
+		_, err := m.write(ctx,
+			hrana.SQL(`INSERT OR IGNORE INTO migrations (id, name, stage, sql)
+				SELECT max(?, coalesce(max(id), 0) + 1), ?, ?, ? FROM migrations`, s.ID, s.Name, string(s.Stage), s.SQL),
+			hrana.SQL(`INSERT OR IGNORE INTO trials SELECT `+id+`, value, '' || random() FROM json_each(?2)`,
+				s.Name, string(s.Tried)),
+			hrana.SQL(`INSERT OR IGNORE INTO chosen SELECT `+id+`, value FROM json_each(?2)`, s.Name, string(s.Chosen)))
+		if err != nil {
+			return err
+		}
+	}
+	return m.updateCopies(ctx, "")
+}
+
+// Pending returns the released migrations that a file, which has been a database, would get under a name.
+func (m *Migrator) Pending(ctx context.Context, name, path string) (pending []string, _ error) {
+	c, err := m.catalog(ctx)
+	if err != nil || c.holds(name) || len(c.released()) == 0 {
+		return nil, err
+	}
+	var ledger map[string]string
+	info, err := os.Stat(path)
+	if err == nil && info.Size() > 0 {
+		err = database.EditImport(path, func(file *sqlite.Conn) (err error) {
+			ledger, err = ledgerOf(file)
+			return err
+		})
+	}
+	for _, r := range c.released() {
+		if ledger[r.name] == "" {
+			pending = append(pending, r.name)
+		}
+	}
+	return pending, systemsql.Harmless(err)
+}

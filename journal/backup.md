@@ -1,0 +1,46 @@
+# Backup: one upload a node, and the bucket's listing as the only index
+
+Each node uploads, every five seconds, one pack of the changes that it has applied as a leader. Hourly it regroups them into a log for each database.
+A leader finds its database's chain by listing the bucket, and mends whatever that lacks in one way: from its Raft log, or else with a new base.
+
+**The problem.** Replicas faithfully repeat a wrong `DELETE`. The only way back was the last export: eight commands, a day's writes lost, and new tokens.
+A lost site took everything. An upload for each database, as tools for a single SQLite file make, would be 80 requests a second from 400 busy firms, and
+1,200 from all 6,000.
+
+## Choices
+
+| Question | Chosen | Instead of, and why |
+|---|---|---|
+| Who knows what is saved | The names of the objects | A coordinator with indexes. It would be one more thing to rescue, and cells have none. Listings are slower, so a leader lists once when it takes over, and then counts its own uploads |
+| What a pack holds | Whole changes, joined by the file's version (package `commit`) | Raft's entries verbatim, joined by index, as first designed. An election adds an entry, so each rolling restart would have uploaded something for each of 6,000 idle databases, and an empty entry that was missed would have been a gap |
+| What if the buffer, the spool or the process fails | Nothing is promised: the leader sees that the chain has not reached its state, and mends | A durable spool. It would need syncs beside the log's, and a recovery of its own, and a dead node's spool is out of reach anyway. So the spool lives in `tmp/`. The price: a restart while the bucket is away can leave a gap, which is listed |
+| Settings | A small object of their own | A field of the base. A revocation must be saved in seconds, and must not cost 200 MB |
+| Names, migrations, holds | The root and each shard are saved like tenants, by their leaders, when their file changes | A steward that writes a list daily. This way they have a lag, are read back and are accounted for by the same code, nothing polls the directory, and a split needs no special case |
+| Whether a deletion waits for the bucket | For four seconds at most, before the tombstone | Keeping the replicas until the tombstone is saved. That lets a bucket that is away hold the disks, and touches the rule for what may be destroyed. The price: what is written in that moment, or is unsaved then, cannot be undeleted |
+| Several archives at one URL | Refuse, and list them | Take the newest. That would be a rehearsal's, or a recovery's that was cut short |
+| Whether a recovery starts a backup | No | A new archive at once, as first designed. A rehearsal would then write into the real bucket, and would need credentials that may |
+| S3's credentials | The environment, or static keys in the shared file | minio-go's chain. Its reader of that file also runs programs and signs in over the network, and its roles ask a metadata address. For the same reason there is no default endpoint |
+| A first step of hourly bases alone | Skipped | It needed its own interval, its own meaning of "behind", and left nearly every time in a gap. With mending, bases are only what a chain starts from |
+
+The rescue count was dropped from names and bookmarks, since a rescue now makes a new group. A time finds the group that had the name then.
+
+A fork of a state that lacks a migration is refused unless `--migrate` or a hold says what to do, because the migration may be the very mistake.
+
+## Never looking healthy when it is not
+
+- The lag is worked out when somebody asks, from the last time at which the chain was seen to reach the database's state. A stuck uploader ages by itself.
+- The databases that the nodes answer for are compared with the directory by checksum, and one by one if that differs. One that nobody leads makes the state `unknown`.
+- A status has the key read again if that is two seconds old. Otherwise an emptied bucket would have looked well for a minute, and for ever on an idle cluster with a cached key.
+- A listing cannot show a flipped bit, so chains are also read back, at 64 KiB/s a node: downloads may be charged for. `backup verify` is the same at full speed.
+- A loss is noted in the bucket, so that neither a restart nor a restore overlooks it. A mended pack is the exception: only the process remembers that.
+- A restore that cannot reach the newest object fails, and names the last point that it can give. Packs are numbered, so a hole among them puts every history that ends before it in doubt.
+
+What cannot be seen from the bucket alone: the loss of a node's very last pack, or of a database's last log, while no leader runs. A restore then gives an earlier
+state, and says which. A second record of each head would close that, at one more upload a node.
+
+## What was wrong at first
+
+- The index of footers kept an object for every section, by group. With 300 databases active on each of five nodes, an hour of packs would have taken about 280 MB
+  on each. It now scans the footers, and a node regroups early at 65,536 sections.
+- `io.ReadFull` reports a short object and a connection that broke alike, so a cut network would have been noted as damage.
+- A repeated recovery found every name taken and exited 0, although the first had reported a gap.
