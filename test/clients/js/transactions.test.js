@@ -94,7 +94,8 @@ test("serverless: BEGIN frees a connection whose COMMIT and ROLLBACK were lost",
   assert.deepEqual(await rows(), ["next", "after"]);
 });
 
-test("serverless: a lost call and a change of leader", async () => {
+test("serverless: a lost call and a change of leader", async (t) => {
+  t.after(cluster.restartKilled);
   const { name, authToken, rows } = await setUp();
   const db = connect({ url: `${process.env.FLOTILLA_URL}/db/${name}`, authToken });
   await db.exec(`BEGIN; ${insert("earlier")}`);
@@ -210,7 +211,7 @@ for (const scheme of ["http", "ws"]) {
 }
 
 // A BEGIN that waits behind a busy transaction is refused after 15 s. All of these share that wait.
-test("what is sent behind a refused BEGIN does not run", async () => {
+test("what is sent behind a refused BEGIN does not run", async (t) => {
   const { url, authToken, other, rows } = await setUp();
   const holder = await other.transaction("write");
   await holder.execute("SELECT 1");
@@ -228,22 +229,22 @@ test("what is sent behind a refused BEGIN does not run", async () => {
       return batch.execute();
     },
   ];
-  const cases = clients.flatMap((client) => beginnings.map(async (begin) => {
+  /** @type {Promise<unknown>[]} */
+  const rest = [];
+  const refusals = clients.flatMap((client) => beginnings.map(async (begin) => {
     const stream = client.openStream();
     const begun = assert.rejects(begin(stream, "storeSql" in stream ? stream : client));
-    await sleep(14_000);
-    // A read is not refused for the lock, so it shows whether what follows BEGIN is run.
-    const rest = Promise.allSettled([stream.query("SELECT 1"), stream.run(insert("blind")), stream.run("ROLLBACK")]);
+    await sleep(1000); // so that the rest is not part of the same call
+    rest.push(Promise.allSettled([stream.run(insert("blind")), stream.run("ROLLBACK")]));
     await begun;
-    assert.equal((await rest)[0].status, "rejected");
   }));
   const waits = connect({ url, authToken });
-  const sound = assert.rejects(waits.exec("BEGIN IMMEDIATE"), /NOT_APPLIED/).then(() => waits.all("SELECT 1"));
-  const all = Promise.all([...cases, sound]);
+  refusals.push(assert.rejects(waits.exec("BEGIN IMMEDIATE"), /NOT_APPLIED/));
   const busy = setInterval(() => holder.execute("SELECT 1"), 1000);
-  await all.finally(() => {
-    clearInterval(busy);
-    for (const client of [holder, ...clients]) client.close();
-  });
-  assert.deepEqual(await rows(), []);
+  t.after(() => clients.forEach((client) => client.close()));
+  await Promise.all(refusals).finally(() => clearInterval(busy));
+  await holder.rollback(); // nothing else keeps the rest from running now
+  await Promise.all(rest);
+  await waits.run(insert("sound"));
+  assert.deepEqual(await rows(), ["sound"]);
 });
