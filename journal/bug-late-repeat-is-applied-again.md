@@ -1,6 +1,6 @@
 # A write that is repeated very late is applied again
 
-Status: open
+Status: fixed
 
 **How it showed.** A call with an `Idempotency-Key` was repeated after `--key-lifetime`, and applied a second time. The
 README says at most once. By the same rule a `COMMIT` that is repeated that late may get `OUTCOME_UNKNOWN` for good,
@@ -21,8 +21,9 @@ up something that the interface promises:
 | Read the date in keys that have one, such as a UUIDv7, and refuse those older than the records | A client whose clock is behind loses its new writes, and one that is ahead does that to all others. Other keys gain nothing |
 | Have the cluster issue keys | Clients choose them, and need no call before a write |
 
-The interface promises a key for `--key-lifetime`, and that holds.
+**Fix.** The proof says that there must be a horizon, not that it must be ten minutes. A client that retries after an outage or from a queue needs
+hours. So [a fingerprint of each key is kept for a day more](spent-keys.md), and the README promises 24 hours.
 
-**Test.** `database.TestAKeyedWriteIsAppliedOnceHoweverLateItsRepeat`.
+**Test.** `database.TestAKeyProtectsForADay`, `spent.TestABusyFirmsDay` and `security.TestAKeyOutlivesItsResultWhichThenNobodySees`.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -38,3 +38,5 @@ time, so an idle database does no work and keeps its last few.
 **Edges.** A call that changed no byte recorded no key, which [was wrong](one-outcome.md). A database at its size limit still takes the
 key's row, or a keyed `DELETE` could not make room. A key on a call that does not open and close its
 own stream is a bad request: ignoring it would be unsafe, since the router runs keyed calls again.
+
+**After the ten minutes** a key is [kept for a day without its result](spent-keys.md).

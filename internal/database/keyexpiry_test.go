@@ -344,8 +344,8 @@ func TestANewLeaderLoadsNothingOfABusyFirmsDay(t *testing.T) {
 // Each write also retires an earlier one's row. Use -benchtime 100000x.
 func BenchmarkKeyedWrites(b *testing.B) {
 	for _, rate := range []int{0, 1, 100} {
-		file := busyDay(b, rate)
 		b.Run(fmt.Sprint("rate=", rate), func(b *testing.B) {
+			file := busyDay(b, rate)
 			h := newFake(b, Options{KeyLifetime: 100 * time.Millisecond, IdleTimeout: time.Hour})
 			h.install(1, file)
 			h.set(func() { h.lazy = true })

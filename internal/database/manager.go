@@ -40,7 +40,7 @@ type Options struct {
 	// RecordTerms returns nil once no rescue would bring back what a group has overwritten. It may block,
 	// and may be nil.
 	RecordTerms func(group uint64) error
-	// KeyLifetime is how long idempotency keys last at least (10 minutes).
+	// KeyLifetime is how long the results of idempotency keys last (10 minutes).
 	KeyLifetime time.Duration
 	// TempDir takes the files of large sorts and of VACUUM (the system's). It must exist.
 	TempDir string
