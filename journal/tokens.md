@@ -58,3 +58,25 @@ forgotten, and from those of another cluster with the same secret. The clock use
 Epochs begin at 2⁶⁰, above any clock's reading, so those of earlier releases stay valid and are never drawn again. A step is a share of the room that
 is left, so a name cannot run out: after 40 million revocations steps still reach 2³². What we lost is that epochs no longer order two
 databases of one name when the directory has forgotten the first.
+
+## Revoking one token
+
+An admin token read a database after `db revoke`, and no command ended it. It is made without the cluster, so it can carry no epoch.
+
+| Option | Why not |
+|---|---|
+| An epoch for admin tokens, in the root | The first admin token must exist before the cluster does. And one leak would end every operator's token |
+| A table in the root, read for each request | `db rescue` needs an admin token just when the root is lost |
+| A database's revoked tokens in its own group | An id does not say which database, and admin tokens need a second way anyhow |
+| **A list in the topology** | Chosen. Every node already has that on its disk, a joining node gets it first, and a rescue of the root starts from the newest copy |
+
+The price is that the list is written whole, so it is bounded. An id now ends in its token's expiry, so that its entry can be dropped. That would let a clock
+that is ahead bring a token back. So the list keeps the latest expiry that it has dropped, which revokes all tokens that expire no later, and it drops
+nothing while it has under 1,000 entries. A wrong clock can then only refuse too much, and only in a cluster with that many revocations.
+
+**A node that was away** has an old list for a moment after it returns. To refuse all tokens until it has read the root would stop every database
+with the root. Instead each call takes a hash of its token's id to the leader, which checks again: 8 bytes and one lookup. No leader sees an
+administrative request, so before one a node asks its cell, if it has not in the last 5 s. The first version did not ask peers that it took for
+dead. `security.TestANodeThatMissedARevocationServesNothingToItsToken` failed with that: a node that wakes from a pause takes them all for dead.
+
+Ids of earlier releases have no expiry in them, which marks those tokens. One special id, `earlier-admin`, ends all admin tokens with that mark.

@@ -1,14 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/client"
 )
 
 func newSecretCommand() *cobra.Command {
@@ -26,9 +27,9 @@ An existing file is never overwritten.`,
 
 func newTokenCommand() *cobra.Command {
 	var (
-		secretFile string
-		admin      bool
-		ttl        time.Duration
+		secretFile    string
+		admin, asJSON bool
+		ttl           time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "token --secret-file FILE --admin",
@@ -55,8 +56,8 @@ A token for one database comes from 'flotilla db token'.`,
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), token)
-			return err
+			r := remote{json: asJSON, out: cmd.OutOrStdout()}
+			return r.report(client.IssuedToken{Token: token, ID: auth.IDOf(token)}, "%s", token)
 		},
 	}
 	flags := cmd.Flags()
@@ -65,10 +66,36 @@ A token for one database comes from 'flotilla db token'.`,
 	// without saying so. Give it for operators. See journal/tokens.md.
 	flags.BoolVar(&admin, "admin", false, "allow administration, and SQL on every database")
 	flags.DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
+	// For scripts, and to note the id. Off because most want the token alone. It has no gain to measure.
+	flags.BoolVar(&asJSON, "json", false, "print the token and its id as JSON")
 	// These two remain so that the error can name the command that has replaced them.
 	flags.String("db", "", "")
 	flags.Bool("read-only", false, "")
 	cobra.CheckErr(errors.Join(flags.MarkHidden("db"), flags.MarkHidden("read-only")))
+	cmd.AddCommand(newTokenRevokeCommand())
+	return cmd
+}
+
+func newTokenRevokeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke (ID | TOKEN | " + auth.EarlierAdmin + ")",
+		Short: "Revoke one token, of any kind",
+		Long: `Ends one token at every node within 10 seconds. Tokens that were made with it stay good.
+'` + auth.EarlierAdmin + `' ends all admin tokens of releases that could not revoke them.`,
+		Example: `  flotilla token revoke "$LEAKED_TOKEN"`,
+		Args:    cobra.ExactArgs(1),
+	}
+	r := newRemote(cmd)
+	cmd.RunE = r.run(func(ctx context.Context, args []string) error {
+		id, ok := auth.ParseID(cmp.Or(auth.IDOf(args[0]), args[0]))
+		if !ok {
+			return usageErrorf("that is neither a token nor the id of one")
+		}
+		if err := r.RevokeToken(ctx, id); err != nil {
+			return err
+		}
+		return r.report(map[string]string{"id": id}, "Revoked %s.", id)
+	})
 	return cmd
 }
 

@@ -37,6 +37,7 @@ type Cluster interface {
 	Export(ctx context.Context, db cluster.Ref) (io.ReadCloser, int64, error)
 	Verify(ctx context.Context, name string) (cluster.Verification, error)
 	Revoke(ctx context.Context, db cluster.Ref) error
+	RevokeToken(ctx context.Context, id string) error
 	TokenEpoch(ctx context.Context, name string) (int64, error)
 	SetMaxSize(ctx context.Context, db cluster.Ref, size int64) error
 

@@ -41,6 +41,7 @@ func (s *Server) routes() *http.ServeMux {
 	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
 	guard("GET /v1/databases/{database}/export", throttle(a.export))
 	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))
+	guard("DELETE /v1/tokens/{id}", throttle(serveJSON(s.revokeToken)))
 	endpoints := a.endpoints()
 	if s.o.Backup != nil {
 		backups{s.o.Backup}.addTo(endpoints, a)

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,11 +15,25 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 )
 
+var errInsecure = fmt.Errorf("%w: an insecure cluster has no tokens, and asks for none", cluster.ErrRefused)
+
+// revokeToken ends one token. Admin tokens are made without the cluster, which so cannot know whether
+// a well-formed id is any token's.
+func (s *Server) revokeToken(r *http.Request) (int, any, error) {
+	if s.o.Secret == nil {
+		return 0, nil, errInsecure
+	}
+	id, ok := auth.ParseID(r.PathValue("id"))
+	if !ok { // it may be a token, and is not repeated
+		return 0, nil, fmt.Errorf(`a token with such an id, as in its claim "jti", is %w`, cluster.ErrNotFound)
+	}
+	return http.StatusOK, map[string]string{"id": id}, s.o.Cluster.RevokeToken(r.Context(), id)
+}
+
 // issueToken makes a token that is bound to a database as it is now.
 func (s *Server) issueToken(r *http.Request) (int, any, error) {
 	if s.o.Secret == nil {
-		return 0, nil, fmt.Errorf("%w: an insecure cluster has no tokens, and asks for none",
-			cluster.ErrRefused)
+		return 0, nil, errInsecure
 	}
 	var wish struct {
 		TTL      json.RawMessage `json:"ttl"`
@@ -40,14 +53,12 @@ func (s *Server) issueToken(r *http.Request) (int, any, error) {
 		return 0, nil, fmt.Errorf(`%w body: %v; send {"ttl": "24h", "read_only": false}`,
 			cluster.ErrInvalid, err)
 	}
-	claims := auth.Claims{
-		ID: rand.Text(), Database: r.PathValue("database"), ReadOnly: wish.ReadOnly,
-	}
+	claims := auth.Claims{Database: r.PathValue("database"), ReadOnly: wish.ReadOnly}
 	if claims.Epoch, err = s.o.Cluster.TokenEpoch(r.Context(), claims.Database); err != nil {
 		return 0, nil, err
 	}
 	token, err := s.o.Secret.Sign(claims, ttl)
-	return http.StatusCreated, map[string]string{"token": token, "id": claims.ID}, err
+	return http.StatusCreated, map[string]string{"token": token, "id": auth.IDOf(token)}, err
 }
 
 // parseTTL reads a duration such as 90m, 24h or 30d, or a number of seconds.

@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -31,6 +30,7 @@ var (
 // Claims say what a token allows: one database, or administration.
 type Claims struct {
 	ID       string // tells this token from all others
+	Digest   Digest // of ID
 	Database string
 	ReadOnly bool
 	Admin    bool
@@ -79,19 +79,16 @@ func (p *payload) UnmarshalJSON(text []byte) error {
 // DefaultTTL is how long a token lasts unless its maker says otherwise.
 const DefaultTTL = 24 * time.Hour
 
-// Sign returns a JWT that expires ttl from now, rounded up to a second. It ignores c.ExpiresAt,
-// and draws an ID if c has none.
+// Sign returns a JWT with a new id, which expires ttl from now, rounded up to a second. It ignores
+// those two in c.
 func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) {
 	now := time.Now()
-	if c.ID == "" {
-		c.ID = rand.Text()
-	}
 	if !c.wellFormed() {
 		return "", errors.New("a token is either for one epoch of one database or for full administration")
 	}
 	expiry := now.Add(ttl).Add(time.Second - 1)
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
-		RegisteredClaims: jwt.RegisteredClaims{ID: c.ID, ExpiresAt: jwt.NewNumericDate(expiry)},
+		RegisteredClaims: jwt.RegisteredClaims{ID: newID(expiry.Unix()), ExpiresAt: jwt.NewNumericDate(expiry)},
 		Database:         c.Database,
 		ReadOnly:         c.ReadOnly,
 		Admin:            c.Admin,
@@ -126,7 +123,7 @@ func NewVerifier(s *Secret) *Verifier {
 }
 
 // Verify returns the claims of a genuine token that has not expired. It keeps no reference to
-// token. Revocation is the database's to check, against Epoch.
+// token. Revocation is for [Revocations] and the database to check.
 func (v *Verifier) Verify(token string) (Claims, error) {
 	if len(token) > maxTokenSize {
 		return Claims{}, ErrInvalid
@@ -166,6 +163,7 @@ func (v *Verifier) parse(token string) (Claims, error) {
 	}
 	c := Claims{
 		ID:        p.ID,
+		Digest:    digestOf(p.ID),
 		Database:  p.Database,
 		ReadOnly:  p.ReadOnly,
 		Admin:     p.Admin,

@@ -1,6 +1,9 @@
 package database
 
-import "github.com/flotilla-db/flotilla/internal/multiraft"
+import (
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
 
 // Kind is the Hrana endpoint that a call came to. The values travel between nodes.
 type Kind uint8
@@ -33,6 +36,8 @@ type Call struct {
 	// Epoch is the database's when the caller's token was made, and any other revokes the token.
 	// Zero, for administrators and insecure clusters, skips that check.
 	Epoch int64
+	// Token is checked again by the leader, in case the node that took the call has missed its revocation.
+	Token auth.Digest
 	// System marks Flotilla's own SQL, which may write the reserved libsql_flotilla_* tables.
 	System bool
 	Stage  Stage

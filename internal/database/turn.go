@@ -173,7 +173,7 @@ func (t *tenant) refuseToken(j *job, settings multiraft.Settings) (_ Reply, bad 
 	switch {
 	case j.Epoch != 0 && t.m.options.Revocations.Floor() == auth.UnknownFloor:
 		return refusal(multiraft.ErrNoQuorum), true
-	case j.revoked(t.cutoff(settings)):
+	case j.revoked(t.cutoff(settings)), t.m.options.Revocations.Lists(j.Token):
 		return Reply{Status: Unauthorized, Message: "the token has been revoked"}, true
 	}
 	return Reply{}, false

@@ -51,7 +51,7 @@ const (
 	// Frame is what one engine sends another in a round.
 	Frame = 10
 	// Call is a forwarded call and its reply.
-	Call = 2
+	Call = 3
 	// ControlPrefix begins the path of each call of the control plane. A node that does not know
 	// it answers 404.
 	ControlPrefix = "/cluster/v1/"

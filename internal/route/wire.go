@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/transport"
@@ -70,6 +71,7 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	c := &m.call
 	b = le.AppendUint64(append(b, format.Call, kindCall), m.id)
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.Epoch))
+	b = le.AppendUint64(b, uint64(c.Token))
 	b = append(b, byte(c.Kind), byte(c.Stage),
 		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem))
 	if b = appendText(appendText(b, c.Key), m.onward); c.Stage == database.Visiting {
@@ -158,8 +160,8 @@ func (d *decoder) kind() byte {
 
 func (d *decoder) call() (m callMessage) {
 	c := &m.call
-	m.id, c.Group, c.Epoch, c.Kind = d.u64(), d.u64(), int64(d.u64()), database.Kind(d.u8())
-	c.Stage = database.Stage(d.u8())
+	m.id, c.Group, c.Epoch, c.Token = d.u64(), d.u64(), int64(d.u64()), auth.Digest(d.u64())
+	c.Kind, c.Stage = database.Kind(d.u8()), database.Stage(d.u8())
 	flags := d.u8()
 	c.ReadOnly, c.System = flags&flagReadOnly != 0, flags&flagSystem != 0
 	c.Key, m.onward = d.text(), d.text()

@@ -1,7 +1,10 @@
 package admission
 
 import (
+	"context"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -14,6 +17,7 @@ type Grant struct {
 	readOnly  bool
 	epoch     int64 // 0 for an administrator
 	expiresAt int64 // set with epoch
+	token     auth.Digest
 }
 
 const tokenCommands = "`flotilla db token NAME`, or for administration `flotilla token --admin`"
@@ -49,21 +53,47 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 	case p != nil:
 		return Grant{}, p
 	case claims.Admin:
-		return Grant{Database: name, readOnly: claims.ReadOnly}, nil
+		return Grant{Database: name, token: claims.Digest}, nil
 	case claims.Database != name:
 		return Grant{}, Forbidden.Because(
 			"the token is for another database; make one with `flotilla db token %s`", name)
 	}
-	return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt}, nil
+	return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt, claims.Digest}, nil
 }
 
 // AuthorizeAdmin checks a token for administration.
 func (g *Controller) AuthorizeAdmin(token string) *Problem {
 	claims, p := g.verify(token)
-	if p == nil && (!claims.Admin || claims.ReadOnly) {
+	switch {
+	case p != nil || !g.Secure():
+		return p
+	case !claims.Admin:
 		return Forbidden.Because("this needs an admin token, from `flotilla token --admin`")
 	}
+	g.learnRevocations()
+	_, p = g.verify(token)
 	return p
+}
+
+// learningLife is how long a node that has asked its cell may be unaware of a revocation.
+const learningLife = 5 * time.Second
+
+type learning struct {
+	mu       sync.Mutex
+	began    time.Time // the last asking
+	answered bool
+}
+
+// learnRevocations makes up for a restart, a pause or a partition. No leader checks an administrative
+// request again, as it does SQL.
+func (g *Controller) learnRevocations() {
+	l, arrived := &g.learning, time.Now()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.began.Before(arrived) && (!l.answered || arrived.Sub(l.began) > learningLife) {
+		l.began = time.Now()
+		l.answered = g.cluster.LearnRevocations(context.Background())
+	}
 }
 
 func (g *Controller) verify(token string) (auth.Claims, *Problem) {
@@ -76,6 +106,9 @@ func (g *Controller) verify(token string) (auth.Claims, *Problem) {
 			"no token was sent; make one with %s, and send it as a Bearer token", tokenCommands)
 	}
 	claims, err := g.verifier.Verify(token)
+	if err == nil && g.revocations.Ends(claims) {
+		err = auth.ErrRevoked
+	}
 	if err != nil {
 		g.metrics.badTokens.Inc()
 		return auth.Claims{}, Unauthorized.Because("%v; make a new one with %s", err, tokenCommands)

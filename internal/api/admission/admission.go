@@ -8,6 +8,7 @@ package admission
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
@@ -28,6 +29,8 @@ type Router interface {
 type Cluster interface {
 	HTTPAddress(node string) string
 	Observe(latency time.Duration)
+	KnownRevocations() *auth.Revocations
+	LearnRevocations(context.Context) (answered bool)
 }
 
 // Options configures a Controller.
@@ -51,11 +54,13 @@ const (
 
 // Controller is safe for concurrent use.
 type Controller struct {
-	router   Router
-	cluster  Cluster
-	verifier *auth.Verifier
-	maxBody  int64
-	metrics  metrics
+	router      Router
+	cluster     Cluster
+	verifier    *auth.Verifier
+	revocations *auth.Revocations
+	learning    learning
+	maxBody     int64
+	metrics     metrics
 
 	budget    budget // for large bodies that wait for their answer and replies for their reader
 	sockets   budget // for what sockets hold beyond their allowances
@@ -72,6 +77,9 @@ func New(o Options) *Controller {
 		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
 		budget:   newBudget(limit, limit/3),
 		sockets:  newBudget(limit, limit/3),
+	}
+	if g.Secure() {
+		g.revocations = o.Cluster.KnownRevocations()
 	}
 	g.budget.node, g.sockets.node = o.Memory, o.Memory
 	g.metrics = newMetrics(o.Registerer, &g.budget, &g.sockets)
@@ -116,7 +124,7 @@ func (g *Controller) Submit(x *Exchange, done func(database.Reply)) {
 func (x *Exchange) call() database.Call {
 	return database.Call{
 		Kind: x.Kind, Body: x.Body, Key: x.Key,
-		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch,
+		ReadOnly: x.Grant.readOnly, Epoch: x.Grant.epoch, Token: x.Grant.token,
 	}
 }
 

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 )
@@ -39,6 +40,9 @@ type fixture struct {
 	secure   bool
 	held     chan func()
 }
+
+func (*fixture) KnownRevocations() *auth.Revocations   { return new(auth.Revocations) }
+func (*fixture) LearnRevocations(context.Context) bool { return true }
 
 func (*fixture) HTTPAddress(node string) string { return node + ":80" }
 func (*fixture) Observe(time.Duration)          {}

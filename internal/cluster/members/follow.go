@@ -157,20 +157,21 @@ func (m *Members) refresh(ctx context.Context) bool {
 	return err == nil
 }
 
-// Pull adopts another node's topology, if it answers and that is newer.
-func (m *Members) Pull(ctx context.Context, node string) {
+// Pull adopts another node's topology if that is newer, and reports whether it has seen it.
+func (m *Members) Pull(ctx context.Context, node string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
 	encoded, err := callTopology.Call(ctx, m.Peers, node, rpc.None{})
 	if err != nil {
-		return // the next exchange offers it again
+		return false // the next exchange offers it again
 	}
 	t, err := m.decode(encoded)
 	if err != nil {
 		m.Log.Error("cannot use a peer's topology", "peer", node, "error", err)
-		return
+		return false
 	}
 	m.Adopt(t)
+	return true
 }
 
 // offer names a node that has a version of the topology.

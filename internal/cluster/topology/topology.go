@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/format"
 )
 
@@ -34,6 +35,8 @@ type Topology struct {
 	Rescues int `json:"rescues,omitempty"`
 	// Floor is the least epoch of every database's tokens. Only an earlier release raised it.
 	Floor int64 `json:"floor,omitempty"`
+	// Revoked are the tokens that were revoked one by one.
+	Revoked auth.Revoked `json:"revoked,omitzero"`
 	// Disowned are the identities that operators have gone on without. They never vote again.
 	Disowned []Identity `json:"disowned,omitempty"`
 	// Founding is a digest of the --init that the cluster was founded with. Older ones have none.

@@ -1,0 +1,49 @@
+package auth
+
+import (
+	"crypto/rand"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"github.com/golang-jwt/jwt/v5"
+)
+
+// EarlierAdmin stands for the ids of all admin tokens of earlier releases. Nobody has a list of those.
+const EarlierAdmin = "earlier-admin"
+
+// An id is random text, a dash and the token's expiry in Unix seconds, which says how long its
+// revocation must be kept. Those of earlier releases are only the text.
+var idSyntax = regexp.MustCompile(`^[A-Z2-7]{26}(-[1-9][0-9]{0,11})?$`)
+
+func newID(expiry int64) string { return fmt.Sprintf("%.26s-%d", rand.Text(), expiry) }
+
+// never is the expiry of an id that has none.
+const never = math.MaxInt64
+
+func expiryOf(id string) int64 {
+	_, seconds, _ := strings.Cut(id, "-")
+	if expiry, err := strconv.ParseInt(seconds, 10, 64); err == nil {
+		return expiry
+	}
+	return never
+}
+
+// ParseID returns an id as tokens spell it, and whether any can have it.
+func ParseID(text string) (id string, ok bool) {
+	if id = strings.ToUpper(strings.TrimSpace(text)); strings.EqualFold(id, EarlierAdmin) {
+		return EarlierAdmin, true
+	}
+	return id, idSyntax.MatchString(id)
+}
+
+// IDOf returns the id in a token, which it does not verify, or "".
+func IDOf(token string) string {
+	var claims jwt.RegisteredClaims
+	if _, _, err := jwt.NewParser().ParseUnverified(strings.TrimSpace(token), &claims); err != nil {
+		return ""
+	}
+	return claims.ID
+}
