@@ -47,7 +47,24 @@ func TestInterface(t *testing.T) {
 	t.Run("a migration that fails", cl.checkFailedMigration)
 	t.Run("arguments are not logged", cl.checkArguments)
 	t.Run("SIGTERM closes sockets", cl.checkGoingAway)
-	t.Run("without the directory", cl.checkWithoutDirectory)
+	t.Run("without the directory, lost in turn", func(t *testing.T) {
+		var killed []*node
+		cl.checkWithoutDirectory(t, func(others, _ []*node) {
+			for _, n := range others {
+				time.Sleep(3 * time.Second)
+				cl.cluster.kill(n)
+			}
+			killed = others
+		})
+		cl.cluster.start(killed...)
+		cl.cluster.settle()
+	})
+	t.Run("without the directory", func(t *testing.T) {
+		cl.checkWithoutDirectory(t, func(others, left []*node) {
+			cl.cluster.kill(others...)
+			cl.confirmAfterSilence("acme", left...)
+		})
+	})
 }
 
 func (cl *client) checkSQL(t *testing.T) {
@@ -164,12 +181,12 @@ func (cl *client) checkGoingAway(t *testing.T) {
 }
 
 // checkWithoutDirectory leaves two nodes of five, which are a majority of one database alone.
-func (cl *client) checkWithoutDirectory(t *testing.T) {
+func (cl *client) checkWithoutDirectory(t *testing.T, lose func(others, left []*node)) {
 	c, left := cl.cluster, cl.holders("acme")[:2]
 	for _, n := range left {
 		cl.at(n).answer("acme", "", "SELECT 1")
 	}
-	c.kill(slices.DeleteFunc(c.nodes(), func(n *node) bool { return slices.Contains(left, n) })...)
+	lose(slices.DeleteFunc(c.nodes(), func(n *node) bool { return slices.Contains(left, n) }), left)
 	for i, n := range left {
 		c.await("acme to take a write at "+n.name, func() bool {
 			write, _ := cl.at(n).run("acme", "", fmt.Sprintf("UPDATE t SET x = %d", i+2))

@@ -77,7 +77,7 @@ func TestSmallClusters(t *testing.T) {
 				}
 				c.start(c.nodes()...)
 				if founders == 3 {
-					cl.confirmAfterSilence("acme", n)
+					cl.confirmAfterSilence("acme", slices.DeleteFunc(c.nodes(), func(m *node) bool { return m == n })...)
 				}
 				c.settle()
 			}
@@ -89,20 +89,19 @@ func TestSmallClusters(t *testing.T) {
 	}
 }
 
-// confirmAfterSilence is for three nodes that have started, one of them on an empty disk. The other two
-// cannot be told from old copies, and must not answer until an operator has confirmed them.
-func (cl *client) confirmAfterSilence(db string, emptied *node) {
+// confirmAfterSilence is for nodes that too few others can vouch for. They must not answer until an
+// operator has confirmed them.
+func (cl *client) confirmAfterSilence(db string, waiting ...*node) {
 	c := cl.cluster
-	c.awaitPage("/healthz", c.nodes()...)
+	c.awaitPage("/healthz", waiting...)
 	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if call, _ := cl.run(db, "", "SELECT x FROM t"); call.Outcome == ok {
-			c.t.Fatalf("VIOLATION %s was read before any confirmation", db)
+		for _, n := range waiting {
+			if call, _ := cl.at(n).run(db, "", "SELECT x FROM t"); call.Outcome == ok {
+				c.t.Fatalf("VIOLATION %s read %s before any confirmation", n.name, db)
+			}
 		}
 	}
-	for _, n := range c.nodes() {
-		if n == emptied {
-			continue
-		}
+	for _, n := range waiting {
 		if out, err := c.cli(n, "node", "confirm", n.name).CombinedOutput(); err != nil {
 			c.t.Fatalf("VIOLATION confirming %s: %v: %s", n.name, err, out)
 		}
