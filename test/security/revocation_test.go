@@ -90,7 +90,7 @@ func TestATokenOpensOnlyTheDatabaseThatItWasMadeFor(t *testing.T) {
 			n.Wipe()
 			n.Start()
 		}
-		c.WaitReady()
+		c.Init()
 		c.Eventually("the import", func() error { return n.Create("victim", file) })
 		for _, token := range old {
 			expectRead(t, c, token, "victim", 401)
