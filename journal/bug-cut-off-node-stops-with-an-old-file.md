@@ -30,6 +30,10 @@ The last node of a cluster has nobody to ask, so each node tells its ends as it 
 | A goodbye that arrives after the signal, as an answer | A paused node reads old goodbyes after its signal. So an answer repeats a number that was drawn after it |
 | **Answers from a majority, or else an answer or a goodbye from every voter** | Chosen |
 
+The first version also wanted evidence for databases that were deleted while the node was away, and `faults.TestStopIsCleanThoughTheNodeHasMissedDeletions`
+failed. So a peer lists all its replicas, and a file is excused once a majority of its voters' disks have none. The engine cannot tell that from a database
+that has left all of those nodes, so it also has the directory asked at once.
+
 What remains: every other voter says goodbye, and then a majority starts again while this node hears nothing of them. To it, that is a cluster that
 was stopped one by one, which must exit 0.
 

@@ -21,6 +21,9 @@ const (
 	leavingPeerWait = 20 * time.Second
 	// flapWait is how long such a peer may be out of reach. Nodes that are short of CPU often are.
 	flapWait = 1500 * time.Millisecond
+
+	// maxNamed bounds the warnings about single files.
+	maxNamed = 20
 )
 
 // stop is the progress of [Engine.Shutdown].
@@ -231,6 +234,19 @@ func (g *group) waitedInVain(leftAt time.Duration) bool {
 		hasMoreToTell(leader) && inTouch(leader)
 }
 
+// whyBehind says why the file may lack writes as its node ceases to log, or "".
+func (g *group) whyBehind(leftAt time.Duration) string {
+	switch {
+	case g.movedAway():
+		return "its replica is moving away; use the files of the other nodes"
+	case g.unproven():
+		return "too few other replicas have confirmed that it has them"
+	case g.waitedInVain(leftAt):
+		return "this node has not heard of its last commits in time"
+	}
+	return ""
+}
+
 // drain takes the node out of its groups, and has the files written.
 func (e *Engine) drain() {
 	if e.loop.Drain(); e.Err() != nil {
@@ -242,11 +258,11 @@ func (e *Engine) drain() {
 			continue
 		}
 		inDoubt += bit(g.log.Commit() < min(g.atStop.last, g.log.Last()) || e.receiver.Has(g.id))
-		if g.movedAway() {
-			e.loop.Logger.Warn("a replica is moving away, and its file here may lack the latest writes; "+
-				"use those of the other nodes", "database", g.config.Name)
+		if why := g.whyBehind(e.stop.leftAt); why != "" {
+			if e.stop.behind++; e.stop.behind <= maxNamed {
+				e.loop.Logger.Warn("a file here may lack the latest writes", "database", g.config.Name, "why", why)
+			}
 		}
-		e.stop.behind += bit(g.movedAway() || g.unproven() || g.waitedInVain(e.stop.leftAt))
 	}
 	if inDoubt > 0 {
 		e.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+

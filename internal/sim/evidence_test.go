@@ -110,3 +110,19 @@ func TestGoodbyesOfNodesThatHaveReturnedAreForgotten(t *testing.T) {
 		s.mend(s.c, s.a, s.b)
 	})
 }
+
+// c was cut off while its replica was replaced, and is told nothing but the answers to its question.
+func TestStopOfAReplicaThatWasReplacedUnawaresIsNotClean(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.awaitSilence()
+		for _, n := range []*node{s.a, s.b, s.d} {
+			s.link(n, s.c).drops = containing("Msg", "Removed", "Offer")
+		}
+		s.writeAfterRemoving()
+		s.terminate(s.c)
+		s.expectUnfinished(s.c)
+		for _, n := range s.nodes {
+			s.link(n, s.c).drops = nil
+		}
+	})
+}

@@ -90,13 +90,19 @@ func (f facts) check(t *testing.T, c *harness.Cluster) {
 	}
 	copies := copiesSetAside(t, n)
 	for _, want := range f.SetAside {
-		if !slices.Contains(copies, want) {
+		if f.lostItsMajority(want.Name) && !slices.Contains(copies, want) {
 			t.Errorf("%+v is not among the copies that are set aside, %+v", want, copies)
 		}
 	}
 	if t.Failed() {
 		t.FailNow()
 	}
+}
+
+// lostItsMajority reports whether both lost nodes had the database, so that it was rescued. The copies of
+// any other may go, since its own group has replaced them or was deleted.
+func (f facts) lostItsMajority(name string) bool {
+	return len(slices.DeleteFunc(slices.Clone(f.SetAside), func(c setAside) bool { return c.Name != name })) > 1
 }
 
 // goOn changes each kind of thing that the release has stored.
