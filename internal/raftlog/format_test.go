@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 func contents(mem *disk.Mem) map[string]string {
@@ -35,6 +36,10 @@ func TestUnknownFormatIsRefusedUntouched(t *testing.T) {
 		"one in the last batch, where a torn write could be": func(l *Log, _ *disk.Mem) {
 			l.appendRecord(100, 0)
 			check(l.flush())
+		},
+		"the number of a later format": func(l *Log, _ *disk.Mem) {
+			l.appendRecord(recordFormat, 0, format.Log+1)
+			check(l.Close())
 		},
 		"a record with fewer fields": func(l *Log, _ *disk.Mem) {
 			l.appendRecord(recordState, 0, 1)
@@ -78,5 +83,22 @@ func TestUnknownFormatIsRefusedUntouched(t *testing.T) {
 				t.Error("the files have changed")
 			}
 		})
+	}
+}
+
+// An earlier build refuses the log only for as long as it meets the record.
+func TestTheFormatOutlastsTheSegmentThatItWasWrittenTo(t *testing.T) {
+	mem := newMem()
+	l := must(Open(mem, "log", tiny))
+	l.Upgrade()
+	s := l.Create(1, Base{}, State{})
+	for l.segments.first.Load() < 10*l.segments.size {
+		appendOne(s, 1000)
+		checkpoint(s)
+		round(l, 0)
+	}
+	check(l.Close())
+	if got := must(Open(mem, "log", tiny)).Meta(formatKey); len(got) != 1 || got[0] != format.Log {
+		t.Errorf("the format is %v", got)
 	}
 }

@@ -86,6 +86,7 @@ var faults = []action{
 		return true
 	}},
 	{"wipe", (*world).wipe},
+	{"disk named as lost", (*world).giveUp},
 	{"rollback", (*world).rollBack},
 	{"rollback with keepers away", (*world).rollBackUnseen},
 	{"flipped bit in a log", (*world).rotLog},

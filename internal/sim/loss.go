@@ -119,6 +119,22 @@ func (w *world) wipe() bool {
 	return true
 }
 
+// giveUp is wipe, with an operator who tells those that are up that the disk is lost.
+func (w *world) giveUp() bool {
+	n := w.victim()
+	if w.sheltered != nil || n.real != nil || !w.mayLose(n, w.databases...) {
+		return false
+	}
+	lost := n.incarnation
+	n.replaceDisk(disk.NewMem(w.rng))
+	n.backup = nil
+	for _, other := range w.nodes {
+		other.call(func(p *process) { p.engine.Disown(n.name, lost, func(error) {}) })
+	}
+	w.repair(n.boot)
+	return true
+}
+
 // loseLog leaves a node its files, which are then of no known version.
 func (w *world) loseLog() bool {
 	n := w.victim()

@@ -172,7 +172,7 @@ var plants = []plant{
 	},
 	{
 		name: "list changes at once", caught: lie, scenario: "ListChangesOnlyWithTheOldKeepers", edits: []edit{
-			{"multiraft/identity/list.go", "s.suffices(k.list) && s.suffices(next)", "true"},
+			{"multiraft/identity/list.go", " || !s.suffices(k.list) || !s.suffices(next)", ""},
 			{"multiraft/identity/list.go", "s.change(next, k.list)", "s.change(next, nil)"},
 		},
 	},

@@ -12,6 +12,8 @@ const (
 	hurryFor = 250 * time.Millisecond
 	// shortFor is how long too few keepers may be present before the node says so.
 	shortFor = time.Second
+	// stuckFor is how long a keeper may seem present and keep nothing, as one does that crashes again and again.
+	stuckFor = 5 * time.Second
 )
 
 // keepers is how far this node's promises count.
@@ -33,6 +35,8 @@ type keepers struct {
 	unsent bool
 	// Until hurryUntil, this node and its followers want each position as soon as it is synced.
 	hurryUntil time.Duration
+	// movedAt is when counted last rose, or nobody waited for it to.
+	movedAt time.Duration
 	// enoughAt is when enough keepers were last present, and short says that this is too long ago.
 	enoughAt time.Duration
 	short    bool
@@ -49,6 +53,12 @@ func (k keeper) runs() bool { return k.incarnation == k.Incarnation() || k.incar
 
 func (k keeper) present() bool { return k.runs() && k.Presence != Away }
 
+// serves reports whether a keeper can be counted on.
+func (s *Self) serves(k keeper) bool {
+	stuck := s.keepers.counted < s.keepers.wanted && s.loop.Since(s.keepers.movedAt) > stuckFor
+	return k.present() && !s.givenUp(k) && !(stuck && k.kept <= s.keepers.counted)
+}
+
 // width is the w of the rule, for a list of so many keepers.
 func width(keepers int) int {
 	if keepers >= 3 {
@@ -62,10 +72,8 @@ func (s *Self) need(l list) int {
 	return min(width(len(l)), l.count(func(k keeper) bool { return !s.givenUp(k) }))
 }
 
-// suffices reports whether enough of a list are present.
-func (s *Self) suffices(l list) bool {
-	return l.count(func(k keeper) bool { return k.present() && !s.givenUp(k) }) >= s.need(l)
-}
+// suffices reports whether enough of a list can be counted on.
+func (s *Self) suffices(l list) bool { return l.count(s.serves) >= s.need(l) }
 
 // reached returns the last position that enough of a list have on disk, and the last request that
 // enough have echoed.
@@ -104,7 +112,7 @@ func (s *Self) count() {
 		}
 	}
 	if k.echoed = max(k.echoed, echoed); kept > k.counted {
-		k.counted = kept
+		k.counted, k.movedAt = kept, s.loop.Now()
 		for _, p := range s.peers {
 			p.ping = p.ping || p.hurries && p.Presence != Away
 		}
@@ -145,7 +153,10 @@ func (p *Peer) Counted() uint64 { return p.counted }
 
 // Want asks the keepers to sync the node's position now. Otherwise they do with their next write or tick.
 func (s *Self) Want() {
-	if k := &s.keepers; k.wanted < s.history.Position {
+	if k := &s.keepers; s.Admitted() && k.wanted < s.history.Position {
+		if k.counted >= k.wanted {
+			k.movedAt = s.loop.Now()
+		}
 		k.wanted = s.history.Position
 		for _, p := range s.peers {
 			p.ping = p.ping || s.awaits(p)
@@ -169,7 +180,7 @@ func (s *Self) awaits(p *Peer) bool {
 	if !p.listed || k.counted >= k.wanted || p.kept >= k.wanted || p.Presence == Away {
 		return false
 	}
-	roomy := func(k keeper) bool { return k.present() && k.Presence != Scarce }
+	roomy := func(k keeper) bool { return s.serves(k) && k.Presence != Scarce }
 	return p.Presence != Scarce || k.list.count(roomy) < s.need(k.list) || k.before.count(roomy) < s.need(k.before)
 }
 
@@ -216,7 +227,7 @@ func (s *Self) tickKeepers() {
 func (s *Self) lacking() (away list) {
 	for _, l := range []list{s.keepers.before, s.keepers.list} {
 		for _, k := range l {
-			if !s.suffices(l) && !k.present() && !s.givenUp(k) && !slices.Contains(away, k) {
+			if !s.suffices(l) && !s.serves(k) && !s.givenUp(k) && !slices.Contains(away, k) {
 				away = append(away, k)
 			}
 		}

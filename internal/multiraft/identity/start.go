@@ -157,7 +157,7 @@ func (s *Self) Confirm() {
 // giveUpWaiting goes on with the keepers that are present, if they are too few for the rule.
 func (s *Self) giveUpWaiting() {
 	if k := &s.keepers; !s.suffices(k.list) {
-		s.change(slices.DeleteFunc(slices.Clone(k.list), func(k keeper) bool { return !k.present() }), nil)
+		s.change(slices.DeleteFunc(slices.Clone(k.list), func(k keeper) bool { return !s.serves(k) }), nil)
 	} else if !s.suffices(k.before) {
 		s.change(k.list, nil)
 	}
