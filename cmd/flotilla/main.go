@@ -162,6 +162,9 @@ func exitCode(err error) int {
 	return exitFailure
 }
 
+// notFromEnvironment annotates a flag that only the command line sets.
+const notFromEnvironment = "not-from-environment"
+
 // bindEnvironment gives each flag that the command line left out the value of its FLOTILLA_*
 // variable, if that is not empty.
 func bindEnvironment(flags *pflag.FlagSet) error {
@@ -169,7 +172,7 @@ func bindEnvironment(flags *pflag.FlagSet) error {
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "FLOTILLA_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
 		value := os.Getenv(name)
-		if f.Changed || value == "" {
+		if f.Changed || value == "" || f.Annotations[notFromEnvironment] != nil {
 			return
 		}
 		if err := flags.Set(f.Name, value); err != nil {

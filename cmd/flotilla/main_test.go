@@ -83,7 +83,8 @@ func TestFlagsOverrideTheEnvironment(t *testing.T) {
 	if _, output := runCommand(t, "token", "--admin"); !strings.Contains(output, "FLOTILLA_TTL") {
 		t.Errorf("a bad variable is not named: %s", output)
 	}
-	if code, output := runCommand(t, "token", "--admin", "--ttl", "1h"); code != 0 {
+	t.Setenv("FLOTILLA_JSON", "true")
+	if code, output := runCommand(t, "token", "--admin", "--ttl", "1h"); code != 0 || output[0] == '{' {
 		t.Errorf("exit code %d: %s", code, output)
 	}
 }

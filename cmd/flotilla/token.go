@@ -68,6 +68,8 @@ A token for one database comes from 'flotilla db token'.`,
 	flags.DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	// For scripts, and to note the id. Off because most want the token alone. It has no gain to measure.
 	flags.BoolVar(&asJSON, "json", false, "print the token and its id as JSON")
+	// A script that has set FLOTILLA_JSON still takes this command's output for the token.
+	cobra.CheckErr(flags.SetAnnotation("json", notFromEnvironment, []string{}))
 	// These two remain so that the error can name the command that has replaced them.
 	flags.String("db", "", "")
 	flags.Bool("read-only", false, "")

@@ -190,10 +190,24 @@ func TestNoSQLReadsAStoredResult(t *testing.T) {
 	(&client{h: h, call: Call{Key: "small", ReadOnly: true}}).expect("IDEMPOTENCY_MISMATCH ok", repeat...)
 }
 
-func (h *fakeHost) exportErased() []byte {
+func (h *fakeHost) exportErased() []byte { return h.exportWith(h.m.EraseExpiredResults) }
+
+func TestAFileFromABackupHasNoOldResult(t *testing.T) {
+	for age, want := range map[time.Duration]string{time.Minute: "ok ok", time.Hour: tooLate} {
+		file := withRow(t, func(r keyRecord) []byte {
+			r.wall -= uint64(age.Milliseconds())
+			return r.appendHeader(nil)
+		}).exportWith(EraseOldResults)
+		h := newFake(t, Options{KeyLifetime: 2 * time.Hour})
+		h.install(1, file)
+		h.keyed("k").expect(want, insertTwo, closeStream)
+		h.expect("0", count)
+	}
+}
+
+func (h *fakeHost) exportWith(edit func(*sqlite.Conn) error) []byte {
 	h.expect("ok", closeStream)
-	source, err := sqlite.Export(h.tb.Context(), inMemory(h.export()), FileOptions(h.tb.TempDir()),
-		h.m.EraseExpiredResults)
+	source, err := sqlite.Export(h.tb.Context(), inMemory(h.export()), FileOptions(h.tb.TempDir()), edit)
 	if err != nil {
 		h.tb.Fatal(err)
 	}
@@ -330,7 +344,7 @@ func TestANewLeaderLoadsNothingOfABusyFirmsDay(t *testing.T) {
 	h := newFake(t, Options{})
 	h.install(1, busyDay(t, rate))
 	h.expect("ok", closeStream)
-	// The fingerprints alone are 78 MB. Most of what is allocated is the hashes of the file's pages.
+	// The fingerprints alone are 78 MB.
 	if _, allocated := h.firstWrite("new"); allocated > 2<<20 {
 		t.Errorf("the first write has allocated %d bytes", allocated)
 	}

@@ -2,6 +2,7 @@ package database
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -25,6 +26,13 @@ func (m *Manager) EraseExpiredResults(conn *sqlite.Conn) error {
 		after, err = k.eraseBatch(after)
 	}
 	return err
+}
+
+// EraseOldResults is the same for a file that is exported without a node, as from a backup. It goes by
+// the default lifetime.
+func EraseOldResults(conn *sqlite.Conn) error {
+	m := &Manager{options: Options{KeyLifetime: defaultKeyLifetime}, born: time.Now()}
+	return m.EraseExpiredResults(conn)
 }
 
 // eraseBatch returns the last row that it has dealt with. A record keeps its size, so SQLite

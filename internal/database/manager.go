@@ -85,9 +85,11 @@ const defaultMaxMemory = 512 << 20
 // DefaultMaxTransactionTime is the default of [Options.MaxTransactionTime].
 const DefaultMaxTransactionTime = 5 * time.Minute
 
+const defaultKeyLifetime = 10 * time.Minute
+
 func (o Options) withDefaults() Options {
 	o.Revocations = cmp.Or(o.Revocations, new(auth.Revocations))
-	o.KeyLifetime = cmp.Or(o.KeyLifetime, 10*time.Minute)
+	o.KeyLifetime = cmp.Or(o.KeyLifetime, defaultKeyLifetime)
 	o.Workers = cmp.Or(o.Workers, defaultWorkers())
 	o.MaxSize = cmp.Or(o.MaxSize, 4<<30)
 	o.MaxResultSize = cmp.Or(o.MaxResultSize, 32<<20)
