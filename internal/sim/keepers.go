@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
 // A node may wait for keepers that never come. The operator who ends such a wait never lies: a disk that
@@ -161,25 +164,73 @@ func (w *world) mayRestore(n *node) bool {
 	})
 }
 
-// rollBackUnseen restores a copy of a node's disk just as any of its keepers fail.
+// rollBackUnseen restores a copy of a node's disk just as any of its keepers fail. Half the time it takes the
+// worst order: some are cut off, the copy is made, and those that have heard of the node since then fail.
 func (w *world) rollBackUnseen() bool {
-	n := w.victim()
+	n, some := w.victim(), w.someNodes(w.rng.IntN(len(w.nodes)+1))
+	if w.sheltered != nil || w.oneIn(2) {
+		n.planBackup()
+		return w.restoreWithout(n, some)
+	}
+	for _, other := range some {
+		w.cut(other, w.nodes...)
+	}
+	n.backup = n.disk.Clone()
+	w.after(w.aroundMillis(20, 300, 2000), func() {
+		for _, other := range some {
+			w.mend(other, some...)
+			w.mend(other, n)
+		}
+		rest := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return slices.Contains(some, other) })
+		if w.now < w.calmAt && w.restoreWithout(n, rest) {
+			w.mark("restored beside those that know nothing")
+		}
+		w.repair(func() {
+			for _, other := range some {
+				w.mend(other, w.nodes...)
+			}
+		})
+	})
+	return false
+}
+
+// restoreWithout gives a node its backup, if that is within the budget, and has some others fail.
+func (w *world) restoreWithout(n *node, silent []*node) bool {
 	keeperless := w.strangers && w.replicas == 1
-	if n.planBackup(); n.backup == nil || w.sheltered != nil || n.real != nil || keeperless ||
+	if n.backup == nil || w.sheltered != nil || n.real != nil || keeperless ||
 		!w.mayRestore(n) || !w.mayLose(n, w.databases...) {
 		return false
 	}
-	for _, other := range w.someNodes(w.rng.IntN(len(w.nodes) + 1)) {
-		if w.oneIn(2) {
+	for _, other := range silent {
+		switch {
+		case other == n:
+		case w.oneIn(2):
 			w.outage(other, w.oneIn(2))
-		} else {
+		default:
 			w.cut(other, w.nodes...)
 			w.repair(func() { w.mend(other, w.nodes...) })
 		}
 	}
 	n.restore(n.backup.Clone())
+	n.withinBudget = true
 	n.boot()
 	return true
+}
+
+// checkAdmission sees the header of each frame that a node sends. It holds the rule itself to account,
+// and need not wait for a client to be misled: a disk that lacks a position which has counted never serves.
+func (n *node) checkAdmission(h *wire.Header) {
+	disk, serves := h.Sender.Incarnation, h.Flags&wire.FlagStarting == 0
+	if d := codec.NewDecoder(h.Declaration); n.withinBudget && len(witness.DecodeDeclaration(&d).Keepers) > 0 &&
+		h.Sender.Position < n.counted[disk] {
+		n.old = disk
+		n.w.mark("restored disk lacks a promise")
+	}
+	if serves && n.old == disk {
+		n.w.failf("identity: %s serves from a disk that lacks a promise", n.name)
+	}
+	n.withinBudget, n.checked = false, n.checked || serves
+	n.counted[disk] = max(n.counted[disk], h.Counted)
 }
 
 // crashKeepers has all other nodes lose what they have seen of n and not yet written down.

@@ -157,7 +157,7 @@ func (n *node) removeLog() {
 func (n *node) replaceDisk(mem *disk.Mem) {
 	n.crash(true)
 	n.disk, n.forgetful, n.full, n.checked = mem, true, false, false
-	n.served, n.robbed = nil, nil
+	n.served, n.robbed, n.withinBudget, n.old = nil, nil, false, 0
 	n.w.reckonLosses()
 }
 

@@ -26,13 +26,15 @@ type edit struct{ file, old, new string }
 const lie = "durability|linearizability|refusal|order|atomicity"
 
 var (
+	// The keepers' echo would hide a bug in the quorum check, unless both have it.
+	noEcho    = edit{"multiraft/proposals.go", "case p.echo != 0 &&", "case false &&"}
 	readJoins = []edit{{
 		"multiraft/proposals.go", "p.index, p.check, check = l.lastUnit, l.checks.asked+1, true", `
 		p.index, p.check = l.lastUnit, l.checks.asked
 		if l.checks.confirmed == l.checks.asked {
 			p.check, check = l.checks.asked+1, true
 		}`,
-	}}
+	}, noEcho}
 	voteUnsaved = []edit{{
 		"multiraft/step.go", " || hard.Vote != before.Vote", "",
 	}}
@@ -63,7 +65,7 @@ var plants = []plant{
 	}},
 	{
 		name: "read without quorum", caught: lie, scenario: "DeposedLeaderShowsNothing",
-		edits: []edit{{"multiraft/proposals.go", "p.check > l.checks.confirmed", "false"}},
+		edits: []edit{{"multiraft/proposals.go", "p.check > l.checks.confirmed", "false"}, noEcho},
 	},
 	{name: "wiped node votes", caught: lie, scenario: "WipedNodeDoesNotVote", edits: []edit{
 		{"multiraft/members.go", "return m.peer.Incarnation() == m.Incarnation", "return true"},
@@ -123,9 +125,11 @@ var plants = []plant{
 	{name: "copy purged without proof", caught: "proof: .* removes set-aside/", edits: []edit{
 		{"multiraft/files/aside.go", " && c.Replaced(kept.Replica)", ""},
 	}},
-	{name: "files set aside without their log", caught: "salvage: no disk", edits: []edit{
-		{"multiraft/datadir/aside.go", "d.fs.Rename(Log, log)", "d.fs.RemoveAll(Log)"},
-	}},
+	{
+		name: "files set aside without their log", caught: "salvage: no disk|has lost write",
+		scenario: "DiskThatFailsAMarkSetsItsReplicasAside",
+		edits:    []edit{{"multiraft/datadir/aside.go", "d.fs.Rename(Log, log)", "d.fs.RemoveAll(Log)"}},
+	},
 	{
 		name: "faulty file gives up entries that no other has applied", caught: "salvage: no disk",
 		scenario: "UnusableFilesKeepTheirEntriesUnderPressure", edits: []edit{
@@ -163,7 +167,7 @@ var plants = []plant{
 		name: "one more keeper may be silent", caught: lie, scenario: "StartWaitsForAllButOneKeeper",
 		edits: []edit{{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"}},
 	},
-	{name: "one more keeper may be silent, by chance", caught: lie, edits: []edit{
+	{name: "one more keeper may be silent, by chance", caught: "lacks a promise", edits: []edit{
 		{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"},
 	}},
 	{
@@ -186,7 +190,7 @@ var plants = []plant{
 	},
 	{
 		name: "read without an echo", caught: "a minority answered", scenario: "TwoOfFiveThatAreFencedAnswerNothing",
-		edits: []edit{{"multiraft/proposals.go", "case p.echo != 0 &&", "case false &&"}},
+		edits: []edit{noEcho},
 	},
 	{
 		name: "marks are not passed on", caught: "scenario|" + lie, scenario: "DiskThatKeptRunningFailsAMark",

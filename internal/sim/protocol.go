@@ -65,7 +65,7 @@ func (p *process) checkSent(to *node, encoded []byte) {
 		frame.Header.Flags&wire.FlagStarting == 0 {
 		real.superseded = true
 	}
-	n.checked = n.checked || frame.Header.Flags&wire.FlagStarting == 0
+	n.checkAdmission(&frame.Header)
 	for _, it := range frame.Items {
 		switch body := it.Body.(type) {
 		case wire.RaftMessage:

@@ -105,6 +105,7 @@ var rareEvents = []string{
 	"started on an old disk", "over a thousand starts", "call met a lasting error",
 	"stopped by a lasting error", "a job panicked", "panic contained", "frame not understood",
 	"frame refused by a full queue", "stopped by an unknown format", "operator ended a wait", "operator retired a disk",
+	"restored beside those that know nothing", "restored disk lacks a promise",
 	"start refused for an unknown format", "replica set aside", "copy purged with proof",
 	"progress beside a replica in trouble", "faults destroyed every copy of a write",
 	"follower skipped entries", "disk lost beside a replica without a file", "doomed group went on",

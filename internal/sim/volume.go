@@ -20,6 +20,10 @@ type volume struct {
 	forgetful   bool
 	// checked says that it has been admitted since it was last replaced.
 	checked bool
+	// withinBudget says that it has just been restored as the rule allows, and has yet to say where it stands.
+	// old is its incarnation, if that turned out to be before a position that had counted.
+	withinBudget bool
+	old          uint64
 	// logRotted is set once a bit has flipped in its log, and so perhaps in its backup.
 	logRotted bool
 	// served are the replicas that have spoken to their groups.
@@ -45,7 +49,7 @@ func (n *node) unmount(standIn *disk.Mem) {
 	n.makeRoom()
 	n.real = &unmounted{volume: n.volume}
 	n.disk, n.forgetful, n.checked = standIn, true, false
-	n.served, n.robbed = nil, nil
+	n.served, n.robbed, n.withinBudget, n.old = nil, nil, false, 0
 	for _, db := range n.w.databases {
 		db.hurt = true
 	}
