@@ -32,12 +32,12 @@ func init() {
 			legacy_alter_table optimize query_only quick_check recursive_triggers table_info table_list
 			table_xinfo user_version wal_checkpoint`,
 		pragmaTuning: `auto_vacuum automatic_index cache_size cache_spill cell_size_check checkpoint_fullfsync
-			default_cache_size encoding fullfsync page_size read_uncommitted synchronous temp_store trusted_schema`,
+			default_cache_size fullfsync page_size read_uncommitted synchronous temp_store trusted_schema`,
 		pragmaAnswering: `analysis_limit busy_timeout journal_mode journal_size_limit locking_mode mmap_size
 			secure_delete threads wal_autocheckpoint`,
 		pragmaOff: `case_sensitive_like count_changes empty_result_callbacks full_column_names
 			reverse_unordered_selects writable_schema`,
-		pragmaFixed: `collation_list compile_options data_version database_list freelist_count function_list max_page_count
+		pragmaFixed: `collation_list compile_options data_version database_list encoding freelist_count function_list max_page_count
 			module_list page_count pragma_list schema_version short_column_names`,
 		pragmaIdle:    `shrink_memory`,
 		pragmaRefused: `data_store_directory hard_heap_limit soft_heap_limit temp_store_directory`,
@@ -62,6 +62,7 @@ func judgePragma(name, argument string, hasArgument bool) (refusal string, skip 
 	case rule == pragmaFree || !hasArgument:
 		return "", false
 	case rule == pragmaOff && slices.Contains([]string{"0", "OFF", "NO", "FALSE"}, sqltext.Upper(argument)),
+		name == "encoding" && slices.Contains([]string{"UTF-8", "UTF8"}, sqltext.Upper(argument)),
 		rule == pragmaTuning, rule == pragmaAnswering:
 		return "", true
 	}

@@ -32,7 +32,7 @@ func TestHarmlessPragmasAreTakenAndChangeNothing(t *testing.T) {
 		"PRAGMA cache_size = 1": "", "PRAGMA cache_spill = on": "", "PRAGMA page_size = 512; VACUUM": "",
 		"PRAGMA auto_vacuum = 1; VACUUM": "", "PRAGMA temp_store = MEMORY": "", "PRAGMA case_sensitive_like = False": "",
 		"PRAGMA writable_schema = 0": "", "PRAGMA wal_checkpoint(TRUNCATE)": "0 -1 -1",
-		"PRAGMA no_such_thing": "", "PRAGMA no_such_thing = 1": "",
+		"PRAGMA encoding = 'utf-8'": "", "PRAGMA no_such_thing": "", "PRAGMA no_such_thing = 1": "",
 	} {
 		expect(t, c, sql, want)
 		expect(t, c, settings, before)
@@ -46,7 +46,8 @@ func TestPragmasThatWouldMisleadAreRefused(t *testing.T) {
 	for _, sql := range []string{
 		"PRAGMA data_version", "PRAGMA main.DATA_VERSION", "SELECT * FROM pragma_data_version",
 		"CREATE VIEW v AS SELECT * FROM pragma_data_version(); SELECT * FROM v",
-		"PRAGMA max_page_count = 1", "PRAGMA count_changes = 1", "PRAGMA writable_schema = RESET",
+		"PRAGMA max_page_count = 1", "PRAGMA count_changes = 1", "PRAGMA encoding = 'UTF-16'",
+		"PRAGMA writable_schema = RESET",
 	} {
 		expect(t, c, sql, "SQLITE_AUTH")
 	}
