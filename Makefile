@@ -1,10 +1,17 @@
-# `make test` is the whole check, and installs what it needs. `make build` and `make demo`
-# need only Go and a C compiler.
+# `make test` is the whole check, and `make quick` the part that finds most in a few minutes. Both
+# install what they need. `make build` and `make demo` need only Go and a C compiler.
+
+CORES := $(shell nproc)
+# With cores to spare, the checks that start no cluster run side by side.
+SIDE_BY_SIDE ?= $(shell echo $$(( $(CORES) < 16 ? 1 : 4 )))
+# The tests of sim and of database run one after another, so several processes share them out.
+SIM_SHARDS      ?= $(shell echo $$(( ($(CORES) + 1) / 2 )))
+DATABASE_SHARDS ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 
 # The tests under test/ start whole clusters, so they get about eight cores to a package.
-CLUSTERS ?= $(shell echo $$(( ($$(nproc) + 7) / 8 )))
+CLUSTERS ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 # Each node reserves up to 320 MB for its log, so the disk bounds a package's tests at once.
-AT_ONCE  ?= $(shell n=$$(nproc); echo $$(( n < 4 ? n : 4 )))
+AT_ONCE  ?= $(shell echo $$(( $(CORES) < 4 ? $(CORES) : 4 )))
 SOAK     ?= 30m
 FUZZTIME ?= 30s
 
@@ -17,8 +24,7 @@ export GOFLAGS := $(shell go env GOFLAGS) -tags=$(TAGS)
 # Where scripts/install-deps.sh puts a newer Node.js if the system's is too old.
 export PATH := $(CURDIR)/bin/node/node_modules/.bin:$(PATH)
 
-.PHONY: build demo test deps lint unit race cluster soak fuzz clean
-.NOTPARALLEL:
+.PHONY: build demo quick test deps lint unit sim race race-database cluster soak fuzz clean
 
 build:
 	go build -trimpath -o "$(BINARY)" ./cmd/flotilla
@@ -26,7 +32,17 @@ build:
 demo: build
 	"$(BINARY)" dev --demo
 
-test: deps lint unit race cluster
+SLOW = ^($(shell grep ^Test scripts/slow-tests.txt | paste -sd '|'))$$
+
+quick: deps
+	go vet ./...
+	@go test -skip '$(SLOW)' $$(go list ./... | grep -v -e /test/ -e /sim$$ -e /simulation$$)
+	@scripts/shard.sh $(CORES) ./internal/sim -skip '$(SLOW)' -takes 1 -seeds 100 -histories 5
+	go test ./test/layout
+
+test: deps
+	$(MAKE) -j $(SIDE_BY_SIDE) --output-sync=target lint unit sim race-database race
+	$(MAKE) cluster
 
 deps:
 	scripts/install-deps.sh
@@ -42,12 +58,19 @@ lint:
 		else echo "govulncheck SKIPPED: its database cannot be reached"; fi
 
 unit:
-	go test -timeout 20m $$(go list ./... | grep -v /test/)
+	go test -timeout 20m $$(go list ./... | grep -v -e /test/ -e /sim$$)
+
+# It depends on no clock, so it yields to the tests that do.
+sim:
+	nice -n 19 scripts/shard.sh $(SIM_SHARDS) ./internal/sim -timeout 40m
 
 # A simulation has one goroutine, and would take a quarter of an hour to show no race. That of
 # the control plane has many, but is too slow as well: give it -race by hand, with -run Faults.
 race:
-	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v -e /sim$$ -e /simulation$$)
+	go test -timeout 30m -race $$(go list ./cmd/... ./internal/... | grep -v -e /sim$$ -e /simulation$$ -e /database$$)
+
+race-database:
+	scripts/shard.sh $(DATABASE_SHARDS) ./internal/database -timeout 30m -race
 
 # Never cached: these depend on a binary and on packages that `go test` cannot see.
 cluster:

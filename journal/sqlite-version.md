@@ -43,5 +43,6 @@ change of version: **a file that another SQLite wrote last is checked before its
 | Check first, then `REINDEX` | A sound table costs a read, and one changed header |
 | Rows that an `UPDATE` would change are written anew, without triggers | Otherwise the next `UPDATE` of another column converts `-0.0`, or recomputes a `STORED` column, behind the back of its indexes. `REINDEX` alone missed those |
 
-Calls wait while their database is checked. A table whose rows would now break a `UNIQUE` index, or a repair beyond the limits of one call, is left as it was, and
+Calls wait while their database is checked: on three nodes that d1d15c9 had filled, a table of 500,000 rows and 100 MB with a spoiled index held up
+the first for 1.0 s (one run), and the replicas were identical afterwards. A table whose rows would now break a `UNIQUE` index, or a repair beyond the limits of one call, is left as it was, and
 logged as an error with the remedy. An import repairs only files of 3.55.0, so in those it takes damage under such an index for that version's doing.
