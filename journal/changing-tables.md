@@ -46,11 +46,28 @@ The second half of a split file of drizzle-kit's starts with `ON`, and lost 202 
 | Drop without foreign keys wherever a copy seems to exist | A wrong guess leaves orphans in silence. Refusing on a wrong guess costs a `DELETE` |
 | **Cascade only after an `ON` that changed nothing, with no table made since, and no copy in sight** | Chosen. Every rebuild makes a table before it drops one |
 
-A table that is made while no child has rows does not count, so a script that sets up its own tables still works. A copy is a later table with all of the columns, or with most
-of them and as many rows. That covers a client that opens each stream with `ON`. It misses a copy that differs more, or is a child itself, if an `ON` comes between it and the drop.
-`flotilla migrate` [reads the whole file](migration-tools.md), and need not guess.
+A table that is made while no child has rows does not count, so a script that sets up its own tables still works. `flotilla migrate` [reads the whole file](migration-tools.md) as well.
 
 The error used to advise the PRAGMA alone, which the native client forgets between calls. It now names three ways that need no stream, and `knex.test.js` follows each.
+
+## What counts as a copy
+
+A client may open each stream with `ON`, and a rebuild may be split over files, so the copy must be recognized by itself. At first it was a later table with most of the columns
+and as many rows. A rebuild that renamed the columns, or left out rows, or gave the table a key to itself, then still emptied the child.
+
+| Option | Outcome |
+|---|---|
+| Any later table | Nearly every `ON` and `DROP` would be refused |
+| Note which table was filled from which | Misses rows that went through the client, and needs a record in every database |
+| Cascade, and keep the rows in case the name is taken again | Keeps what was deleted |
+| **A later table that holds one of the keys, in any column** | Chosen. A rebuild that keeps no key leaves no child its parent |
+
+A later table with most of the columns counts even while it is empty. An earlier table, or a descendant, counts only if it has most of the columns and holds a key.
+
+**Cost.** Integer keys coincide, so a later table that has nothing to do with the dropped one often stops a drop that d1d15c9 let cascade. Nothing tells the two apart until the next
+statement. The error names that table, and a `DELETE` ahead of the drop does what was meant. Such a drop reads the later tables once for each column, at worst.
+
+**What remains** is what SQLite does on request, with foreign keys on: a `DELETE` on a stream cascades, and so does `ON` and `DROP` while the only copy is in the client's memory.
 
 ## ALTER COLUMN
 

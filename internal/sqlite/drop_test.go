@@ -21,9 +21,10 @@ func inSessions(c *Conn, script string) (result string) {
 
 func family(t *testing.T, action string) *Conn {
 	c := open(t, new(memFile))
-	expect(t, c, `CREATE TABLE p(id INTEGER PRIMARY KEY, name); INSERT INTO p VALUES (1, 'a');
+	expect(t, c, `CREATE TABLE other(id INTEGER PRIMARY KEY, x); INSERT INTO other VALUES (1, 1);
+		CREATE TABLE earlier(id, name);
+		CREATE TABLE p(id INTEGER PRIMARY KEY, name); INSERT INTO p VALUES (1, 'a');
 		CREATE TABLE c(id INTEGER PRIMARY KEY, p DEFAULT NULL REFERENCES p ON DELETE `+action+`);
-		CREATE TABLE other(id INTEGER PRIMARY KEY, x); INSERT INTO other VALUES (1, 1);
 		INSERT INTO c VALUES (1, 1); CREATE TRIGGER g DELETE ON p BEGIN DELETE FROM c; END`, "")
 	return c
 }
@@ -53,6 +54,22 @@ func TestNoRebuildReachesTheChildren(t *testing.T) {
 
 			on + copies + "INSERT INTO x VALUES (2, 'b', 0) |" + on + swaps: refused,
 
+			differs + on + swaps:                                                  refused,
+			differs + "|" + on + "BEGIN;" + swaps:                                 refused,
+			differs + off + on + on + swaps:                                       refused,
+			"CREATE TABLE x(id, name);" + on + swaps:                              refused,
+			"CREATE TABLE x AS SELECT CAST(id AS TEXT) AS k FROM p;" + on + swaps: refused,
+
+			// The copy gains a key to the table whose name it will have.
+			"CREATE TABLE x(k PRIMARY KEY, up REFERENCES p); INSERT INTO x(k) VALUES (1);" + on + swaps: refused,
+			"CREATE TABLE x(id, name, up REFERENCES p); INSERT INTO x VALUES (1, 'a', 1);" + on + swaps: refused,
+			"ALTER TABLE p ADD up REFERENCES p; CREATE TABLE x(k PRIMARY KEY, boss REFERENCES p);" +
+				"INSERT INTO x VALUES (1, 1);" + on + swaps: refused,
+
+			"ALTER TABLE p RENAME TO old; CREATE TABLE p AS SELECT id AS k FROM old |" + on +
+				"DROP TABLE old": refused,
+			"DELETE FROM earlier; INSERT INTO earlier SELECT * FROM p |" + on + "DROP TABLE p": refused,
+
 			off + "BEGIN;" + differs + swaps + "COMMIT": "",
 			named(differs + "|" + on + swaps):           "",
 			named(off + on + differs + swaps):           "",
@@ -72,6 +89,10 @@ func TestADropThatIsAskedForStillCascades(t *testing.T) {
 		on + "DROP TABLE p",
 		on + "CREATE INDEX i ON other(x); BEGIN; DROP TABLE p; COMMIT",
 		"CREATE TABLE y(a);" + on + "DROP TABLE p",
+		"CREATE TABLE y(a); INSERT INTO y VALUES (2), ('b');" + on + "DROP TABLE p",
+		"CREATE TABLE y(a REFERENCES c ON DELETE CASCADE); INSERT INTO y VALUES (1);" + on + "DROP TABLE p",
+		"CREATE TABLE y(id INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO y DEFAULT VALUES;" +
+			"DELETE FROM y; ANALYZE;" + on + "DROP TABLE p",
 		"DELETE FROM p | DROP TABLE p",
 	} {
 		c := family(t, "CASCADE")

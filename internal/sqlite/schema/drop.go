@@ -1,7 +1,7 @@
 package schema
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,8 +16,8 @@ import (
 //
 // A drop therefore reaches other tables only if it was asked for, and cannot be part of a rebuild:
 //   - The session has set foreign_keys to ON while they were on, which has no other effect.
-//   - It has made no table since, while there were rows to lose. Every rebuild makes one.
-//   - No copy of the table stands ready, as one that another session has made.
+//   - It has made no table since, while there were rows to lose.
+//   - No other table may be a copy of it, as one that another session has made: see copies.go.
 //
 // See journal/changing-tables.md.
 
@@ -33,12 +33,17 @@ func (c DB) GuardDrop(table string, chosen bool) (restore func(), _ error) {
 	case rebuilt:
 		return c.SetOption(EnforceForeignKeys, false), nil
 	}
+	var copied string
 	if chosen {
-		if copied, err := c.hasCopy(table); err != nil || !copied {
+		var err error
+		if copied, err = c.copyOf(table); err != nil || copied == "" {
 			return func() {}, err
 		}
 	}
 	if err := c.checkDrop(table); err != nil {
+		if e, ok := errors.AsType[*result.Error](err); ok && e.Code == result.CodeConstraint && chosen {
+			e.Message += fmt.Sprintf(". The PRAGMA is not enough, since %s may be its copy", copied)
+		}
 		return nil, err
 	}
 	// The drop itself fires no trigger, but the action of a key from the table to itself would.
@@ -54,41 +59,6 @@ func (c DB) HasChildRows() (filled bool, _ error) {
 		filled, err = c.exists("SELECT 1 FROM main." + sqltext.Quoted(children[i]))
 	}
 	return filled, err
-}
-
-// hasCopy reports whether a later table may be a copy of this one.
-func (c DB) hasCopy(table string) (found bool, _ error) {
-	var later []string
-	err := c.Query("SELECT name FROM sqlite_schema WHERE lower(type) = 'table' AND rootpage > 0 "+
-		"AND rowid > (SELECT rowid FROM sqlite_schema"+thatTable+")",
-		func(row result.Row) { later = append(later, row.Text(0)) }, table)
-	for i := 0; err == nil && !found && i < len(later); i++ {
-		found, err = c.resembles(later[i], table)
-	}
-	return found, err
-}
-
-// resembles reports whether other has all of a table's several columns, or most of its columns and as
-// many rows. A mere child does not count.
-func (c DB) resembles(other, table string) (bool, error) {
-	ours, err1 := c.columns(table)
-	theirs, err2 := c.columns(other)
-	keys, err3 := c.foreignKeysOf(other)
-	isOurs := func(name string) bool {
-		return slices.ContainsFunc(ours, func(c column) bool { return sqltext.SameName(c.name, name) })
-	}
-	shared := len(slices.DeleteFunc(theirs, func(c column) bool { return !isOurs(c.name) }))
-	isChild := slices.ContainsFunc(keys, func(k foreignKey) bool {
-		return sqltext.SameName(k.parent, table) && (!isOurs(k.column) || len(ours) == 1)
-	})
-	switch err := cmp.Or(err1, err2, err3); {
-	case err != nil || isChild || 2*shared <= len(ours):
-		return false, err
-	case shared == len(ours) && shared > 1:
-		return true, nil
-	}
-	return c.exists(fmt.Sprintf("SELECT 1 WHERE (SELECT count(*) FROM main.%s) = "+
-		"(SELECT count(*) FROM main.%s)", sqltext.Quoted(other), sqltext.Quoted(table)))
 }
 
 // wouldCascade has advice that needs no stream, since some clients keep none between calls.
@@ -162,9 +132,7 @@ func (c DB) checkDependents(table string, tables []string) error {
 			if !isTable(k.parent) || !acts(action) {
 				continue
 			}
-			found, err := c.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE %s NOT NULL",
-				sqltext.Quoted(child), sqltext.Quoted(k.column)))
-			if found {
+			if used, err := c.isUsed(child, k); used {
 				return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(wouldCascade, table, action, child)}
 			} else if err != nil {
 				return err
@@ -172,4 +140,10 @@ func (c DB) checkDependents(table string, tables []string) error {
 		}
 	}
 	return nil
+}
+
+// isUsed reports whether any row of a table refers to another by this key.
+func (c DB) isUsed(table string, k foreignKey) (bool, error) {
+	return c.exists(fmt.Sprintf("SELECT 1 FROM main.%s WHERE %s NOT NULL",
+		sqltext.Quoted(table), sqltext.Quoted(k.column)))
 }
