@@ -20,6 +20,8 @@ unchecked. Damage to one of them leaves them at odds, and is refused. `trailer.T
 A wrong guess: that an edited file could always lose its last page if that began with our magic. SQLite may grow into that page and free it again without writing it.
 It is then part of the database, and stays.
 
+At first only the file's last page was looked at, so one byte more or less made a damaged export pass for a file from elsewhere. The page that follows the database is now looked at too.
+
 **Cost.** 4 KiB a file, and one pass of SHA-256 at each end: 0.18 to 0.20 s for 196 MiB with OpenSSL, beside an export of 0.34 to 0.51 s over loopback, on three shared CPUs.
 An export is no longer byte for byte the replica's file.
 

@@ -140,6 +140,23 @@ func read(file io.ReaderAt, size int64) (h header, page []byte, err error) {
 	return h, page, nil
 }
 
+// checkEnd fails if the database is followed by its trailer, and the file does not end with that. It
+// has then been cut or added to, which must not make it pass for one from elsewhere.
+func (h *header) checkEnd(file io.ReaderAt, size int64) error {
+	if h.size() == 0 || size <= h.size() || size == h.size()+h.pageSize() {
+		return nil
+	}
+	own := append([]byte(magic), h.counter()...)
+	start := make([]byte, min(int64(len(own)), size-h.size()))
+	if _, err := file.ReadAt(start, h.size()); err != nil && err != io.EOF {
+		return err
+	}
+	if bytes.HasPrefix(own, start) {
+		return ErrDamaged
+	}
+	return nil
+}
+
 // Without returns how much of a file is its database, which is what an export would have of it.
 func Without(file io.ReaderAt, size int64) (int64, error) {
 	h, _, err := read(file, size)
@@ -153,7 +170,10 @@ func Without(file io.ReaderAt, size int64) (int64, error) {
 // elsewhere has none, and that of a file which SQLite has written to since shows nothing.
 func Check(file io.ReaderAt, size int64) (int64, error) {
 	h, page, err := read(file, size)
-	if page == nil {
+	if err == nil {
+		err = h.checkEnd(file, size)
+	}
+	if page == nil || err != nil {
 		return size, err
 	}
 	size -= int64(len(page))

@@ -61,6 +61,20 @@ func TestNoChangedByteOfAnExportGivesAnotherDatabase(t *testing.T) {
 	}
 }
 
+func TestAnExportThatIsCutOrAddedToIsDamaged(t *testing.T) {
+	file, _ := stock(t, nil, "PRAGMA page_size = 512;"+books)
+	damaged := bytes.Replace(export(t, file), []byte("pay 100"), []byte("pay 900"), 1)
+	longer := append(damaged, make([]byte, 2048)...)
+	for size := len(file) + 1; size <= len(longer); size++ {
+		if _, err := check(longer[:size]); !errors.Is(err, ErrDamaged) {
+			t.Fatalf("with %d bytes after the database: %v", size-len(file), err)
+		}
+	}
+	if _, err := check(bytes.Repeat(export(t, file), 2)); !errors.Is(err, ErrDamaged) {
+		t.Error("exported twice into one file:", err)
+	}
+}
+
 func TestSQLiteReadsAndEditsAnExport(t *testing.T) {
 	for _, setup := range []string{"", "PRAGMA page_size = 65536;", "PRAGMA auto_vacuum = FULL;"} {
 		file, _ := stock(t, nil, setup+books)
