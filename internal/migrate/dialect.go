@@ -35,7 +35,9 @@ var (
 	}
 	dbmateMarker = regexp.MustCompile(`(?i)^--\s*migrate\s*:\s*(up|down)(\s.*)?$`)
 	outsideOne   = regexp.MustCompile(`(?i)\b(notransaction|transaction:false)\b`)
-	breakpoint   = regexp.MustCompile(`--> statement-breakpoint\s*$`)
+	breakpoint   = regexp.MustCompile(`(^|;)\s*--> statement-breakpoint|--> statement-breakpoint\s*$`)
+	// dbmate refuses a file whose undo half is marked so.
+	misspeltDown = regexp.MustCompile(`(?i)^--[-\s]*migrate(\s*:|[-_\s]*down\W*$)`)
 	swallowed    = regexp.MustCompile(`(^|[\r;])\s*--[^\r]*\r\s*\S`)
 	// The undo halves of Play, MyBatis, tern and several Node.js runners, whose files are refused.
 	otherDown = regexp.MustCompile(`(?i)^(--|#)[-\s]*` +
@@ -44,6 +46,9 @@ var (
 
 // prismaEmpty is all that Prisma writes when a schema has not changed.
 const prismaEmpty = "-- This is an empty migration."
+
+// drizzleCustom starts a file that drizzle-kit leaves to a person. One statement needs no breakpoint.
+const drizzleCustom = "-- Custom SQL migration file, put you"
 
 // A section is SQL that its tool runs in one go.
 type section struct {
@@ -140,6 +145,10 @@ func (r *lineReader) read(line string, number int) error {
 		if r.expands && r.half != downMarker && strings.Contains(line, "$") {
 			return errors.New("goose would put in an environment variable; write its value instead")
 		}
+		if r.half == upMarker && !r.dropsReturns && misspeltDown.MatchString(strings.TrimSpace(line)) {
+			return fmt.Errorf("%.60q is not -- migrate:down, so what follows would run too",
+				strings.TrimSpace(line))
+		}
 		r.readSQL(line, number)
 	}
 	return err
@@ -152,8 +161,9 @@ func (r *lineReader) readSQL(line string, number int) {
 	if r.doubtfulLine == 0 && otherDown.MatchString(strings.TrimSpace(line)) {
 		r.doubtfulLine, r.doubtfulAt = number, r.text.Len()
 	}
-	if at := breakpoint.FindStringIndex(line); at != nil {
-		r.byTool, line = true, line[:at[0]]+statementEnd
+	r.byTool = r.byTool || number == 1 && strings.HasPrefix(line, drizzleCustom)
+	if breakpoint.MatchString(line) {
+		r.byTool, line = true, breakpoint.ReplaceAllLiteralString(line, statementEnd)
 	} else if text, found := strings.CutSuffix(line, "\r\n"); found && r.dropsReturns {
 		line = text + "\n"
 	}

@@ -31,6 +31,11 @@ func TestOnlyTheUpwardHalfRuns(t *testing.T) {
 		"-- + migrate the rows\n-- down we go\n" + up + "-- Down\n-- " + down: "up",
 		prismaEmpty: "1",
 
+		"SELECT 'a';--> statement-breakpoint SELECT 'b'; --> statement-breakpoint " + up: "a b up",
+		"-- migrate:up\n" + up + "-- migrate:down;\n" + down:                             "is not -- migrate:down",
+		"-- migrate:up\n" + up + "-- migrate down\n" + down:                              "is not -- migrate:down",
+		"-- migrate:up\n-- migrate the rows\n" + up:                                      "up",
+
 		"-- +goose Up\n-- +goose StatementBegin\nSELECT 'up'\n-- +goose StatementEnd\n" + up: "up up",
 		"-- +goose NO TRANSACTION\n-- +goose Up\nBEGIN;\n" + up + "COMMIT;\n":                "up",
 		"-- +goose Up\n-- +goose ENVSUB ON\n" + up + "-- +goose ENVSUB OFF\nSELECT '$';\n":   "up $",
@@ -90,6 +95,7 @@ func TestNoMigrationThatRebuildsReachesTheChildren(t *testing.T) {
 	const aside = "ALTER TABLE b RENAME TO old;\nCREATE TABLE b (k INTEGER PRIMARY KEY);\n" +
 		"INSERT INTO b SELECT * FROM old;\nDROP TABLE old;\n"
 	const defers = "PRAGMA defer_foreign_keys=ON;\n"
+	const empties, refills = "CREATE TABLE x AS SELECT * FROM b; DELETE FROM [b];", "INSERT INTO b SELECT * FROM x;"
 	for sql, applied := range map[string]bool{
 		off + a + on + b:            true,
 		on + b:                      true,
@@ -105,6 +111,19 @@ func TestNoMigrationThatRebuildsReachesTheChildren(t *testing.T) {
 		"CREATE TABLE x AS SELECT * FROM b; DROP TABLE b; CREATE TABLE b (k INTEGER PRIMARY KEY);" +
 			"INSERT INTO b SELECT * FROM x": true,
 		"-- +goose Up\nPRAGMA legacy_alter_table = ON;\n" + aside: true,
+
+		empties + refills:                       false,
+		on + empties + refills + "DROP TABLE x": false,
+		empties + "DROP TABLE b; CREATE TABLE b (k INTEGER PRIMARY KEY);" + refills: false,
+		off + empties + refills:              true,
+		"-- +goose Up\n" + empties + refills: true,
+		"CREATE TABLE y AS SELECT * FROM child; DELETE FROM child;" + empties + refills +
+			"INSERT INTO child SELECT * FROM y": true,
+		"DELETE FROM none; INSERT INTO none SELECT * FROM a; UPDATE none SET n = 2": true,
+		drizzleCustom + "r code below! --\nREPLACE INTO b SELECT * FROM b;":         true,
+
+		"CREATE TABLE x AS SELECT * FROM b; DROP TABLE b; CREATE TABLE b (k INTEGER PRIMARY KEY);" +
+			refills + "DROP TABLE x": true,
 
 		on + aside:                    false,
 		"-- +goose Up\n" + aside:      false,

@@ -268,18 +268,22 @@ func (p *parser) add(statement string, drop dropKind) error {
 		}
 	}
 	p.hasPragma = p.hasPragma || strings.HasPrefix(outline, "PRAGMA")
-	p.statements = append(p.statements, statement)
+	if drop == refilledDelete && p.foreignKeys != keysOff {
+		p.statements = append(p.statements, guardRefill(p.name, emptiedBy(words), statement)...)
+	} else {
+		p.statements = append(p.statements, statement)
+	}
 	return nil
 }
 
 // needs returns the setting for a statement whose effect depends on it.
 func (p *parser) needs(statement string, words []string, drop dropKind) enforcement {
 	switch {
-	case p.setting == keysOff || p.rebuilds && (drop == replacingDrop || onlyInserts(statement)):
+	case p.setting == keysOff || p.rebuilds && (drop == replacingDrop || drop == scratchDrop || onlyInserts(statement)):
 		return keysOff
 	case words[0] != "DROP":
 		return keysOn
-	case drop != finalDrop:
+	case drop != finalDrop && drop != scratchDrop:
 		return keysOnGuarded
 	}
 	return p.setting

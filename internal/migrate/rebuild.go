@@ -1,8 +1,10 @@
 package migrate
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -10,7 +12,7 @@ import (
 // A node sees one statement at a time, and must guess whether a DROP TABLE is part of a rebuild.
 // A migration is read whole, so there it is known.
 
-// A dropKind says what becomes of the name of a table that is dropped.
+// A dropKind says what becomes of a table that is dropped or emptied.
 type dropKind int
 
 const (
@@ -19,27 +21,41 @@ const (
 	replacingDrop
 	// asideDrop is of a table that the file has renamed, to put another in its place.
 	asideDrop
+	// scratchDrop is of a table that the file has made, as to hold another's rows meanwhile.
+	scratchDrop
+	// refilledDelete empties a table that the file then fills from another, or replaces by another.
+	refilledDelete
 )
 
-// classifyDrops returns the kind of each statement. That of one which is no drop means nothing.
+// classifyDrops returns the kind of each statement. That of one which neither drops nor empties a
+// table means nothing.
 func classifyDrops(statements []string) []dropKind {
 	kinds := make([]dropKind, len(statements))
-	droppedAt, renamed := map[string][]int{}, map[string]bool{}
+	droppedAt, emptiedAt := map[string][]int{}, map[string][]int{}
+	origins := map[string]dropKind{} // what a drop of each name would be
 	for i, statement := range statements {
 		words := sqlite.Outline(statement, 12)
-		var taken string
+		var taken, filled string
 		switch to := slices.Index(words, "RENAME") + 1; {
 		case starts(words, "DROP", "TABLE"):
 			name := tableName(words[2:])
-			if droppedAt[name] = append(droppedAt[name], i); renamed[name] {
-				kinds[i] = asideDrop
-			}
+			droppedAt[name], kinds[i] = append(droppedAt[name], i), origins[name]
 		case starts(words, "CREATE", "TABLE"):
-			taken = tableName(words[2:])
+			if taken = tableName(words[2:]); !starts(words[2:], "IF", "NOT") {
+				origins[taken] = scratchDrop
+			}
 		case starts(words, "ALTER", "TABLE") && to > 0 && starts(words[to:], "TO"):
 			taken = tableName(words[to+1:])
-			renamed[taken] = true
+			origins[taken], filled = asideDrop, taken
+		case emptiedBy(words) != "":
+			emptiedAt[emptiedBy(words)] = append(emptiedAt[emptiedBy(words)], i)
+		case len(emptiedAt) > 0:
+			filled = copiedInto(statement)
 		}
+		for _, at := range emptiedAt[filled] {
+			kinds[at] = refilledDelete
+		}
+		delete(emptiedAt, filled)
 		for _, at := range droppedAt[taken] {
 			kinds[at] = replacingDrop
 		}
@@ -47,6 +63,45 @@ func classifyDrops(statements []string) []dropKind {
 	}
 	return kinds
 }
+
+// emptiedBy returns the table of a DELETE that has no condition.
+func emptiedBy(words []string) string {
+	if !starts(words, "DELETE", "FROM") || slices.Contains(words, "WHERE") {
+		return ""
+	}
+	return tableName(words[2:])
+}
+
+// copiedInto returns the table of an INSERT that takes its rows from a table.
+func copiedInto(statement string) string {
+	words := sqlite.Outline(statement, math.MaxInt)
+	into := slices.Index(words, "INTO")
+	if into < 0 || words[0] == "CREATE" || !slices.Contains(words, "FROM") {
+		return ""
+	}
+	return tableName(words[into+1:])
+}
+
+// guardRefill surrounds the DELETE that empties a table, so that it fails if the table has a child
+// with an action and rows have changed elsewhere. Meanwhile the migration's row keeps the count.
+func guardRefill(migration, table, statement string) []string {
+	const (
+		before = `UPDATE libsql_flotilla_migrations SET applied_at = total_changes() + 1 WHERE name = '%s'`
+		after  = `UPDATE libsql_flotilla_migrations SET applied_at = iif(
+			total_changes() - changes() > applied_at + 0 AND EXISTS (
+				SELECT 1 FROM sqlite_schema AS s, pragma_foreign_key_list(s.name) AS k
+				WHERE s.type = 'table' AND s.rootpage > 0 AND k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
+				AND upper(k."table") = '%[2]s' AND upper(s.name) != '%[2]s'
+			), NULL, datetime('now')) WHERE name = '%[1]s'`
+	)
+	return []string{
+		fmt.Sprintf(before, migration), statement,
+		fmt.Sprintf(after, migration, strings.ReplaceAll(table, "'", "''")),
+	}
+}
+
+// refillRefused ends the error of guardRefill.
+const refillRefused = "libsql_flotilla_migrations.applied_at"
 
 func starts(words []string, prefix ...string) bool {
 	return slices.Equal(words[:min(len(words), len(prefix))], prefix)
