@@ -336,6 +336,15 @@ func (c *cluster) cli(at *node, args ...string) *exec.Cmd {
 	return exec.Command(c.binary, append(args, "--url", at.url, "--token", c.admin)...)
 }
 
+func (c *cluster) confirm(nodes ...*node) {
+	c.rec.event("confirm", nodes)
+	for _, n := range nodes {
+		if out, err := c.cli(n, "node", "confirm", n.name).CombinedOutput(); err != nil {
+			c.t.Fatalf("VIOLATION confirming %s: %v: %s", n.name, err, out)
+		}
+	}
+}
+
 func (c *cluster) token(args ...string) string {
 	return c.run(c.binary, append([]string{"token", "--secret-file", c.secret}, args...)...)
 }

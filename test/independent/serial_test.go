@@ -101,11 +101,7 @@ func (cl *client) confirmAfterSilence(db string, waiting ...*node) {
 			}
 		}
 	}
-	for _, n := range waiting {
-		if out, err := c.cli(n, "node", "confirm", n.name).CombinedOutput(); err != nil {
-			c.t.Fatalf("VIOLATION confirming %s: %v: %s", n.name, err, out)
-		}
-	}
+	c.confirm(waiting...)
 }
 
 // startCrowd adds a crowd and echoes to a load. What it returns is for when the load has stopped.
