@@ -62,4 +62,22 @@ While the directory has no majority, such a `COMMIT` gets `OUTCOME_UNKNOWN`.
 
 ## What it costs
 
-A read of the directory for each creation, and two more passes over each rescued file.
+Two disks of three were emptied, and `db rescue --all` was run. All nodes shared five CPUs and one disk, on a machine that was busy with other work.
+Three runs each, in turn:
+
+| | d1d15c9 | Now |
+|---|---|---|
+| 1,000 empty databases: the command | 1.0 to 1.3 s | 12.7 to 16.4 s |
+| Until status is healthy | 2.3 to 3.5 s | 12.7 to 16.5 s |
+| 10 databases of 50 MB: the command | 0.1 to 0.3 s | 0.8 to 3.4 s |
+| Until status is healthy | 1.5 to 3.3 s | 1.9 to 4.0 s |
+| Creating the 1,000, with a table each | 2.4 to 3.4 s | 3.0 to 4.2 s |
+
+So a rescue takes about 15 ms a database, which is twelve times what it did. The likely cause, not profiled, is that a node sets copies aside and purges them one at a time, each with several syncs.
+The last row also has the cost of keepers. At first repair chose every successor's nodes anew, and 3,000 databases were whole 34 s after the command; a successor now goes straight back to its
+predecessor's nodes if all of them are there.
+
+## What the random faults found
+
+Two of 400 seeds did not come to rest. In both a database was without a majority after `--all` had answered. That happens if a creation founds its replicas, loses two of them, and is
+listed just after the rescue has passed its name. The old test had an excuse that covered this. `--all` now abandons such reservations first.

@@ -27,6 +27,8 @@ type output struct {
 	fs    disk.FS
 	work  string // where its files are until they have their paths
 	files atomic.Int64
+	// temporary says that they get none, and need not outlive a crash.
+	temporary bool
 }
 
 // newOutput removes what an interrupted run has left, and refuses a directory that holds more.

@@ -139,6 +139,9 @@ func (s *salvager) end(c *Copy, f disk.File, size int64) error {
 		c.Integrity = verdict(err == nil)
 		c.fault(err)
 	}
+	if s.out.temporary {
+		return nil
+	}
 	// The operator may wipe the node next, and a power loss must not then take the only copy.
 	return f.Sync()
 }

@@ -38,7 +38,8 @@ type shelved struct {
 // NewShelf reads the data directory at the root of data, and makes its temporary files in a folder of that.
 func NewShelf(data disk.FS, temp string) *Shelf {
 	return &Shelf{
-		salvager: salvager{from: data, out: &output{fs: data, work: temp}}, sets: map[string]*shelved{},
+		salvager: salvager{from: data, out: &output{fs: data, work: temp, temporary: true}},
+		sets:     map[string]*shelved{},
 	}
 }
 

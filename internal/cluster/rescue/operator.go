@@ -26,7 +26,7 @@ const (
 	callGather  rpc.Method[gathering, []source]                      = "gather"
 	callFound   rpc.Method[founding, successor]                      = "found-successor"
 	callRoot    rpc.Method[rootChange, rpc.None]                     = "change-root"
-	callDiscard rpc.Method[successor, rpc.None]                      = "discard-source"
+	callSettle  rpc.Method[successor, rpc.None]                      = "settle-successor"
 )
 
 // Parts are the others that an Operator works through.
@@ -70,7 +70,7 @@ func (op *Operator) Serve() {
 	callGather.Handle(op.Peers, op.gatherHere)
 	callFound.Handle(op.Peers, op.foundHere)
 	callRoot.Handle(op.Peers, op.changeRootHere)
-	callDiscard.Handle(op.Peers, op.discardHere)
+	callSettle.Handle(op.Peers, op.settleHere)
 	callConfirm.Handle(op.Peers, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
 		return rpc.None{}, op.Host.ConfirmDisk(ctx)
 	})

@@ -160,6 +160,8 @@ type successor struct {
 	Node  string
 	// Spent is the ID of the copy that it was made from, if it has all that is in that.
 	Spent string
+	// Want is where the old group's replicas were meant to be. It is empty if that left no copy.
+	Want []string
 }
 
 // found makes a successor from the first of some sources that turns out to be sound.
@@ -209,7 +211,7 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 		given := c.Settings
 		c.Settings = s.Config.Settings
 		c.Settings.NotBefore, c.Settings.Serial, c.Settings.Origin = given.NotBefore, given.Serial, end
-		if end.Index == s.LastIndex {
+		if next.Want = s.Config.Want; end.Index == s.LastIndex {
 			next.Spent = q.Copy
 		}
 		return op.Host.Found(ctx, q.Group, c, file, true)
@@ -217,10 +219,25 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 	return next, err
 }
 
-// discardHere deletes the copy that a listed successor was made from, or the disk would hold it twice.
-func (op *Operator) discardHere(ctx context.Context, next successor) (rpc.None, error) {
+// settleHere finishes a successor that is listed. It deletes the copy that this was made from, or the disk
+// would hold it twice. If the old group's nodes are all there, it sends it back to them, which is quicker
+// than the balancer's choosing for each group anew.
+func (op *Operator) settleHere(ctx context.Context, next successor) (_ rpc.None, err error) {
 	if _, ok := op.Host.Status(next.Group); !ok {
 		return rpc.None{}, multiraft.ErrNoGroup
 	}
-	return rpc.None{}, op.Host.Purge(ctx, next.Spent)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), gatherPatience)
+	defer cancel()
+	v := op.members.View()
+	away := func(node string) bool {
+		n := v.Node(node)
+		return n == nil || n.State != topology.Active || n.Lost || op.Down(node)
+	}
+	if slices.Contains(next.Want, op.Self.Name) && !slices.ContainsFunc(next.Want, away) {
+		err = op.Host.Place(ctx, next.Group, next.Want)
+	}
+	if next.Spent != "" {
+		err = errors.Join(err, op.Host.Purge(ctx, next.Spent))
+	}
+	return rpc.None{}, err
 }

@@ -50,9 +50,8 @@ func (r *rescue) succeed(ctx context.Context, p *target) (node string, _ error) 
 		return "", fmt.Errorf("%w: rescue %q again: %v", outcome.ErrUnknown, p.name, err)
 	}
 	r.Log.Warn("rescued a database from one copy", "database", p.name, "peer", next.Node)
-	if next.Spent != "" {
-		remote.Tell(ctx, r.groups, callDiscard, next, []string{next.Node}) // or else it stays set aside
-	}
+	// If this is lost, the source stays set aside, and repair chooses the nodes.
+	remote.Tell(ctx, r.groups, callSettle, next, []string{next.Node})
 	return next.Node, nil
 }
 
@@ -121,7 +120,7 @@ func (r *rescue) succeedShard(ctx context.Context, p *target, sources []source) 
 	if err != nil {
 		return next, err
 	}
-	system, empty := topology.System{Group: next.Group, Nodes: []string{next.Node}, Cell: v.Self.Cell}, next.Spent == ""
+	system, empty := topology.System{Group: next.Group, Nodes: []string{next.Node}, Cell: v.Self.Cell}, next.Want == nil
 	if old := v.ByGroup[p.Group]; old != nil && !empty {
 		system.Cell = old.Cell
 	}

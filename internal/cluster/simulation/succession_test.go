@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -84,7 +85,7 @@ func TestARescueMayBeCutShortAtAnyCall(t *testing.T) {
 					w.detains = func(path string) bool {
 						if !slices.ContainsFunc([]string{
 							"/fence", "/gather", "/found-successor", "/change-root", "/follow", "/recall",
-							"/publish", "/discard-source",
+							"/publish", "/settle-successor",
 						}, func(method string) bool { return strings.HasSuffix(path, method) }) {
 							return false
 						}
@@ -309,4 +310,34 @@ func TestARescueSaysWhomItCouldNotFence(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Two of its nodes are lost after it has been founded, and the directory hears of it after the rescue.
+func TestNoCreationLeavesADatabaseWithoutAMajorityAfterARescue(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		w.slowSQL.Store(new(func(body []byte) time.Duration {
+			if bytes.Contains(body, []byte("SET state = 2, nodes")) {
+				return 4 * time.Second
+			}
+			return 0
+		}))
+		p := w.running(w.machines[0])
+		created := background(func() error { _, err := p.node.Create(p.ctx, acme, nil); return err })
+		time.Sleep(100 * time.Millisecond)
+		e, err := p.node.Fleet().Directory().Get(p.ctx, "acme")
+		must(t, err)
+		lost := slices.DeleteFunc(slices.Clone(w.config(e.Group).Want), func(n string) bool { return n == p.name })[:2]
+		w.killNamed(lost)
+		time.Sleep(time.Second)
+		must(t, w.rescueAllVia(p, lost))
+		if err := created(); !errors.Is(err, cluster.ErrUnknown) {
+			t.Errorf("the creation says: %v", err)
+		}
+		time.Sleep(time.Minute)
+		if status := p.write("acme"); status != database.NoGroup {
+			t.Errorf("a write got %v", status)
+		}
+	})
 }
