@@ -506,8 +506,8 @@ func (s *storm) revokeAndPowerOff(n []*node) {
 			return c.Outcome == ok || c.Code == already
 		})
 	}
-	insist("PUT", gone, "", s.load.names.seed, "ALREADY_EXISTS")
-	insist("PUT", kept, "", s.load.names.seed, "ALREADY_EXISTS")
+	insist("PUT", gone, unmigrated, s.load.names.seed, "ALREADY_EXISTS")
+	insist("PUT", kept, unmigrated, s.load.names.seed, "ALREADY_EXISTS")
 	token := s.issue(kept)
 	insist("DELETE", gone, "", nil, "NOT_FOUND")
 	insist("POST", kept, "/revoke", nil, "")

@@ -12,6 +12,9 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
+// unmigrated is what the import of a file with tables must say, once the cluster has migrations.
+const unmigrated = "?applied_through=none"
+
 const (
 	namePrefix   = "name-"
 	blankMark    = "MARK-00000000000"
@@ -47,7 +50,7 @@ func (n *names) step() {
 	case 0, 1:
 		c.Kind, c.Put = "create", mark
 		file := bytes.Replace(n.seed, []byte(blankMark), []byte(mark), 1)
-		n.send(c, "PUT", "/v1/databases/"+c.DB, n.cluster.admin, "", file)
+		n.send(c, "PUT", "/v1/databases/"+c.DB+unmigrated, n.cluster.admin, "", file)
 		n.rec.add(c)
 	case 2:
 		c.Kind = "delete"
