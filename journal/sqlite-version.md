@@ -23,7 +23,7 @@ So we take 3.54.1, with the two `quirks.go` under `sqlite`:
 | Fault | Way around | Cost |
 |---|---|---|
 | `secure-delete` | The option is taken, and turned off again: after the statement, at an import, and by the repair below. [Deleted words are hidden otherwise](erasure.md) | They stay in the replicas' files until FTS5 merges them away |
-| `IN` | The subquery is wrapped in `SELECT * FROM (...)` | A second compilation. A view keeps the wrapped text. A view or trigger that already exists, or is imported, is not rewritten |
+| `IN` | The subquery is wrapped in `SELECT * FROM (...)` | A second compilation. A view or trigger keeps the wrapped text, which an import and the repair give it too |
 | The deferred key | An unused `WITH` goes before the statement, which turns SQLite's raw copy off | Such a copy goes row by row while foreign keys are on. In a trigger the refusal remains |
 | Partial indexes | The import and the repair count their entries themselves | One more scan. A tenant's own `integrity_check` does not |
 

@@ -2,9 +2,12 @@ package sqlite
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
 func TestARowIsFoundInAPageOfDistinctOnes(t *testing.T) {
@@ -21,6 +24,19 @@ func TestARowIsFoundInAPageOfDistinctOnes(t *testing.T) {
 	} {
 		expect(t, c, sql, want)
 	}
+}
+
+func TestAViewFromAnotherSQLiteFindsItToo(t *testing.T) {
+	_, read := stock(t, `CREATE TABLE t(a, b); CREATE INDEX i ON t(a); CREATE TABLE u(x, y);
+		INSERT INTO u VALUES (1, 1), (1, 2), (2, 1), (2, 2), (3, 1); INSERT INTO t SELECT * FROM u;
+		CREATE VIEW v AS SELECT * FROM t WHERE (a, b) IN (SELECT DISTINCT x, y FROM u LIMIT 2 OFFSET 2)`)
+	imported, upgraded := &memFile{data: read()}, &memFile{data: asForeign(read())}
+	_, err := schema.Repair(open(t, upgraded).Schema())
+	if err = cmp.Or(err, Verify(imported, Options{MemoryLimit: 64 << 20}, 0)); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, open(t, imported), "SELECT * FROM v;"+integrity, "2 1 2 2 'ok'")
+	expect(t, open(t, upgraded), "SELECT * FROM v;"+integrity, "2 1 2 2 'ok'")
 }
 
 func TestACopiedParentSatisfiesADeferredKey(t *testing.T) {

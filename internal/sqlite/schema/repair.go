@@ -43,7 +43,8 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 		}
 	}
 	secure, err := deletingSecurely(c, objects)
-	if err != nil || len(tables)+len(secure) == 0 {
+	wrapped := needingWraps(objects)
+	if err != nil || len(tables)+len(secure)+len(wrapped) == 0 {
 		return nil, err
 	}
 	defer c.SetOption(FireTriggers, false)()
@@ -62,7 +63,8 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 			}
 		}
 		version, err := c.number("PRAGMA user_version") // set again, to have the header written
-		return cmp.Or(err, stopDeletingSecurely(c, secure), c.runAll(fmt.Sprint("PRAGMA user_version = ", version)))
+		return cmp.Or(err, stopDeletingSecurely(c, secure), c.storeDefinitions(wrapped),
+			c.runAll(fmt.Sprint("PRAGMA user_version = ", version)))
 	})
 	return repaired, err
 }

@@ -38,14 +38,14 @@ var ErrSlowCheck = &result.Error{Code: result.CodeInterrupt, Message: "one of it
 func Verify(c DB, foreign bool) (mend func(DB) error, _ error) {
 	v := &verifier{DB: c, harmless: map[uint64]bool{}, twinned: map[string]string{},
 		withForms: map[string][]string{}, foreign: foreign}
-	if err := v.verify(); err != nil || len(v.doubtful)+len(v.withForms)+len(v.virtuals) == 0 {
+	if err := v.verify(); err != nil || len(v.doubtful)+len(v.withForms)+len(v.virtuals)+len(v.wrapped) == 0 {
 		return nil, err
 	}
 	return func(c DB) error {
 		if err := v.reindex(c); err != nil {
 			return err
 		}
-		return KeepSecureDeleteOff(c)
+		return cmp.Or(KeepSecureDeleteOff(c), c.storeDefinitions(v.wrapped))
 	}, nil
 }
 
@@ -83,6 +83,7 @@ type verifier struct {
 	// The ordinary tables, by whether checking their indexes runs expressions.
 	plain, computed []string
 	virtuals        []Object
+	wrapped         []Object        // see needingWraps
 	harmless        map[uint64]bool // hashes of the complaints that are no sign of damage
 	ambiguous       []string        // indexes that may have meant something else for older rows
 	foreign         bool            // another version of SQLite wrote the file last
@@ -187,6 +188,7 @@ func (v *verifier) simplify() error {
 	if err != nil {
 		return err
 	}
+	v.wrapped = needingWraps(objects)
 	edits := map[string]string{} // from a table's name to its definition, if it keeps one
 	for _, o := range objects {
 		switch {
