@@ -23,7 +23,7 @@ writer waits, and for five minutes at most.
 
 - an HTTP proxy is in between, or the calls come from an address at which HAProxy runs;
 - the connection is cut without a word, and the node still takes it for open;
-- the last answer was over 3 KiB of rows, which the client may leave unread by closing;
+- the last call was a `get()` or `all()`, after which a sound client may close too, and either the next goes to another node or its host has read over 3 KiB of rows in one within a minute;
 - the next write reaches another node before the news does, or the first node has died.
 
 **What was tried.** No server can fix that. Take two applications that run `BEGIN` and write a row. The first then loses a `COMMIT` and a `ROLLBACK`

@@ -39,6 +39,10 @@ A guess at the URL could send a token elsewhere, or in the clear. So plain HTTP 
 The second, third, fourth and last are kept. The cap of five minutes bounds what is left. It holds for every client, since any busy transaction can keep a database's other
 writers out for good. It is five times what loading a dump of 100,000 rows took, and has a flag.
 
+`get()` leaves a cursor's rows unread, and the client may then close its connection. The first guess was that it never does so after an answer of under 3 KiB. A test
+that failed once showed otherwise: with large and small cursors mixed, 0.2 to 0.5% of sound transactions were refused, each after a small one, and none of over 12,000 with small ones
+alone. Distrusting only the connection that had carried a large one did not help. So a cursor binds nothing for a minute after its host has read a large one, and none of 12,981 was refused. Why the client does this is not known.
+
 Statements that were prepared early could be made to work through `base_url`. But that would move sound programs to a guessed URL, and still need the refusal where there is none.
 
 ## A refused BEGIN

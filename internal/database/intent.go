@@ -124,6 +124,8 @@ func (s *stream) intent(p *hrana.Pipeline, before Belief) Intent {
 				if step.Cond.Holds(outcomes, !i.After.open) {
 					i.add(ahead.verb(&step.Stmt), ahead.uncheckedText(&step.Stmt))
 					outcome = hrana.Succeeded
+				} else {
+					i.add(sqlite.Other, nil)
 				}
 				outcomes = append(outcomes, outcome)
 			}

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -151,17 +152,18 @@ func (cl *client) runTwins(id int, few repertoire, pause time.Duration, more fun
 // must still be alike.
 func (w *twin) play(script []request, apart bool) (sure bool) {
 	w.scripts++
-	want, err := runStock(w.path, script)
-	if err != nil {
-		w.cluster.t.Error(err)
-		return false
-	}
 	calls, key := [][]request{script}, ""
 	overSocket := apart && w.IntN(2) == 0
 	if apart && !overSocket {
 		calls = slices.Collect(slices.Chunk(script, 1))
 	} else if !apart && w.IntN(2) == 0 {
 		key = fmt.Sprint(w.prefix, w.scripts)
+	}
+
+	want, err := runStockWith(w.path, script, loneRequest(script, calls[len(calls)-1], overSocket))
+	if err != nil {
+		w.cluster.t.Error(err)
+		return false
 	}
 
 	var baton string
@@ -190,6 +192,21 @@ func (w *twin) play(script []request, apart bool) (sure bool) {
 		return false
 	}
 	return true
+}
+
+// loneRequest returns where the script has the only statement of its last call, which closes the stream,
+// or else -1. On a socket each request is a call, and only the first can have opened its stream.
+func loneRequest(script, last []request, overSocket bool) int {
+	lone, statements := -1, 0
+	for i, r := range last {
+		if r.kind != "get_autocommit" {
+			lone, statements = len(script)-len(last)+i, statements+len(r.steps)
+		}
+	}
+	if statements != 1 || overSocket && len(script) > 1 {
+		return -1
+	}
+	return lone
 }
 
 // insist sends a call again for as long as the documents say that this is safe.
@@ -412,6 +429,9 @@ func differ(script []request, want, got []string) string {
 	}
 	got = append(got, make([]string, len(want))...)
 	for i := range want {
+		if want[i] == beginsInVain && strings.HasPrefix(got[i], beginsInVain) {
+			continue
+		}
 		if got[i] != want[i] && (want[i] != anyError || !strings.HasPrefix(got[i], "error ")) {
 			return fmt.Sprintf("%s gives %.300q, and in SQLite %.300q, after %s",
 				steps[i], got[i], want[i], strings.Join(steps[:i], "; "))
@@ -420,26 +440,45 @@ func differ(script []request, want, got []string) string {
 	return ""
 }
 
-const anyError = "any error"
+const (
+	anyError     = "any error"
+	beginsInVain = "error SQLITE_MISUSE: this call begins a transaction and closes its stream"
+)
 
-// A stock is one connection of stock SQLite, with the one difference that docs/clients.md names:
-// after a rollback that the client did not ask for, statements fail until it sends ROLLBACK.
+var beginning = regexp.MustCompile(`(?i)^(BEGIN|SAVEPOINT)\b`)
+
+// A stock is one connection of stock SQLite, with the two differences that docs/clients.md names:
+// after a rollback that the client did not ask for, statements fail until it sends ROLLBACK; and a call
+// that only begins a transaction and closes its stream is refused.
 type stock struct {
 	*sqlite3.SQLiteConn
 	lost bool
+	lone *statement // the only one of the call that closes the stream
 }
 
-func runStock(path string, script []request) (answers []string, err error) {
+func runStock(path string, script []request) ([]string, error) { return runStockWith(path, script, -1) }
+
+// runStockWith takes the result of loneRequest.
+func runStockWith(path string, script []request, lone int) (answers []string, err error) {
 	conn, err := (&sqlite3.SQLiteDriver{}).Open(path + "?_fk=1&_sync=0&_journal=MEMORY")
 	if err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	return (&stock{SQLiteConn: conn.(*sqlite3.SQLiteConn)}).run(script)
+	db := &stock{SQLiteConn: conn.(*sqlite3.SQLiteConn)}
+	if lone >= 0 {
+		db.lone = &script[lone].steps[0]
+	}
+	return db.run(script)
 }
 
 func (db *stock) run(script []request) (answers []string, err error) {
 	for _, r := range script {
+		if len(r.steps) == 1 && &r.steps[0] == db.lone && db.AutoCommit() && !db.lost &&
+			beginning.MatchString(db.lone.sql) {
+			answers = append(answers, beginsInVain)
+			continue
+		}
 		switch r.kind {
 		case "schema":
 			_, err = db.Exec(r.steps[0].sql, nil)

@@ -28,8 +28,12 @@ const (
 	closeLast = `,{"type":"close"}]}`
 	// bindingSign precedes, in a baton, the connection that it was sent on.
 	bindingSign = "."
-	// The client closes its connection if it leaves rows unread that did not arrive with the first.
-	maxBoundCursor = 3 << 10
+	// The client may close its connection if it leaves rows unread. It has been seen to do so after a small
+	// cursor too, but only if it also reads some that are larger than this.
+	largeCursor = 3 << 10
+	// Unless told to add a header, HAProxy passes the client's bytes on unchanged, and closes the connections
+	// of its pool in the middle of sound transactions. Only its health checks give it away.
+	healthCheck = "GET /readyz HTTP/1.0"
 )
 
 const closesTransaction = "this statement was not run, since the client would close its stream in the " +
@@ -39,14 +43,14 @@ const closesTransaction = "this statement was not run, since the client would cl
 type directConn struct {
 	id    string
 	grant admission.Grant
-	baton []byte // the last that it has carried, if that is in a transaction
+	baton []byte // the last that it has carried, if that is in a transaction and no cursor's
 }
 
 // Opened is told of each connection, with its first bytes. Nearly every proxy changes their case or order.
 func (t *Tracker) Opened(conn net.Conn, first []byte) {
 	head, _, _ := bytes.Cut(first, []byte("\r\n\r\n"))
 	named := bytes.Index(head, []byte("\r\nx-libsql-client-version: libsql-remote-"))
-	if t.checkers.isHAProxy(conn, head) || named < 0 || bytes.Index(head, []byte("\r\nhost: ")) < named {
+	if t.haproxies.has(conn, bytes.HasPrefix(head, []byte(healthCheck))) || named < 0 || bytes.Index(head, []byte("\r\nhost: ")) < named {
 		return
 	}
 	c := &directConn{id: t.nodeTag() + rand.Text()}
@@ -93,14 +97,16 @@ func (t *Tracker) unbind(baton []byte) []byte {
 func (t *Tracker) bind(v Visit, response []byte) []byte {
 	cursor := v.Exchange.Kind == database.Cursor
 	baton := hrana.BatonOf(response, cursor)
-	if !database.InTransaction(baton) || cursor && len(response) > maxBoundCursor ||
-		!hasOnlyOwnHeaders(v.Request) || t.o.Draining.Load() {
+	if v.Conn == nil || cursor && t.largeReaders.has(v.Conn, len(response) > largeCursor) ||
+		!database.InTransaction(baton) || !hasOnlyOwnHeaders(v.Request) || t.o.Draining.Load() {
 		baton = nil
 	}
 	t.mu.Lock()
 	c := t.direct[v.Conn]
 	if c != nil {
-		c.grant, c.baton = v.Exchange.Grant, baton
+		if c.grant, c.baton = v.Exchange.Grant, baton; cursor {
+			c.baton = nil // behind a balancer, its large ones may all have gone to other nodes
+		}
 	}
 	t.mu.Unlock()
 	if c == nil || baton == nil {

@@ -28,8 +28,8 @@ type Options struct {
 
 // A Tracker follows the clients of one node. It is safe for concurrent use.
 type Tracker struct {
-	o        Options
-	checkers checkers
+	o                       Options
+	haproxies, largeReaders recentHosts // see healthCheck and largeCursor
 
 	mu     sync.Mutex
 	direct map[net.Conn]*directConn // the open ones

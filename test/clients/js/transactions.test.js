@@ -120,6 +120,26 @@ test("serverless: only transactions are refused where the node cannot tell its U
   assert.deepEqual(await rows(), ["batch", "script", "alone"]);
 });
 
+// These come before any large result, after which a close that follows a cursor proves nothing.
+for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
+  test(`native, ${route}: no write joins a transaction whose COMMIT and ROLLBACK were lost`, async () => {
+    const { url, authToken, rows } = await setUp(route);
+    const db = new Database(url, { authToken });
+    const lastCalls = [() => db.exec(insert("earlier")), () => db.prepare(insert("earlier")).run(), () => {}];
+    if (route === "direct") lastCalls.push(() => db.prepare("SELECT 1").get());
+    for (const last of lastCalls) {
+      loseEnds(true);
+      assert.throws(db.transaction(last));
+      loseEnds(false);
+      if (route === "balancer") await sleep(1000); // the node that saw the connection close tells the leader
+      assert.throws(() => db.exec(insert("later")), /NOT_APPLIED/);
+      db.exec("ROLLBACK");
+    }
+    db.exec(insert("after"));
+    assert.deepEqual(await rows(), ["after"]);
+  });
+}
+
 for (const route of /** @type {Route[]} */ ([...open, "hiding proxy"])) {
   test(`native, ${route}: no sound transaction is refused`, async () => {
     const { url, authToken, rows } = await setUp(route);
@@ -133,23 +153,6 @@ for (const route of /** @type {Route[]} */ ([...open, "hiding proxy"])) {
       })();
     }
     assert.equal((await rows()).length, 100);
-  });
-}
-
-for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
-  test(`native, ${route}: no write joins a transaction whose COMMIT and ROLLBACK were lost`, async () => {
-    const { url, authToken, rows } = await setUp(route);
-    const db = new Database(url, { authToken });
-    for (const last of [() => db.exec(insert("earlier")), () => db.prepare("SELECT 1").get(), () => {}]) {
-      loseEnds(true);
-      assert.throws(db.transaction(last));
-      loseEnds(false);
-      if (route === "balancer") await sleep(1000); // the node that saw the connection close tells the leader
-      assert.throws(() => db.exec(insert("later")), /NOT_APPLIED/);
-      db.exec("ROLLBACK");
-    }
-    db.exec(insert("after"));
-    assert.deepEqual(await rows(), ["after"]);
   });
 }
 
