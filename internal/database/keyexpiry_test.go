@@ -237,7 +237,7 @@ func TestAnIdleDatabaseGivesNoExpiredResultAway(t *testing.T) {
 			"PRAGMA page_size = 65536; PRAGMA encoding = 'utf-16';"} {
 			t.Run(name, func(t *testing.T) {
 				t.Parallel()
-				h := newFake(t, Options{KeyLifetime: c.lifetime})
+				h := newFake(t, Options{KeyLifetime: c.lifetime, IdleTimeout: time.Hour})
 				h.install(1, foreignFile(t, setup+"CREATE TABLE t(a); INSERT INTO t VALUES (1)"))
 				repeat := deleteSecrets(h)
 				c.wait(h)
