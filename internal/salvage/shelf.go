@@ -19,7 +19,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
-// logKept is how long a set's log stays in memory. That of a node which retired serves all its copies.
+// logKept is how long the log of a node that has retired stays in memory, where it serves all its copies.
+// That of a single copy is not kept, since there may be thousands.
 const logKept = 5 * time.Minute
 
 // A Shelf reads the copies that a running node has set aside, for a rescue. It is safe for concurrent use.
@@ -32,7 +33,8 @@ type Shelf struct {
 
 // shelved is the log of one set.
 type shelved struct {
-	read func() (map[string]replica, error) // by directory
+	read   func() (map[string]replica, error) // by directory
+	expiry *time.Timer
 }
 
 // NewShelf reads the data directory at the root of data, and makes its temporary files in a folder of that.
@@ -106,11 +108,12 @@ func (s *Shelf) find(c multiraft.SetAsideCopy) (replica, error) {
 	for range 2 {
 		set := s.set(root)
 		replicas, err := set.read()
-		if r, ok := replicas[dir]; ok {
-			return r, nil
+		r, ok := replicas[dir]
+		if !ok || len(replicas) == 1 {
+			s.forget(root, set)
 		}
-		if s.forget(root, set); err != nil {
-			return replica{}, err
+		if ok || err != nil {
+			return r, err
 		}
 	}
 	return replica{}, fmt.Errorf("%w: %w", multiraft.ErrDamaged, errUnnamed)
@@ -121,9 +124,9 @@ func (s *Shelf) set(root string) *shelved {
 	defer s.mu.Unlock()
 	set := s.sets[root]
 	if set == nil {
-		set = &shelved{sync.OnceValues(func() (map[string]replica, error) { return s.readSet(root) })}
+		set = &shelved{read: sync.OnceValues(func() (map[string]replica, error) { return s.readSet(root) })}
 		s.sets[root] = set
-		time.AfterFunc(logKept, func() { s.forget(root, set) })
+		set.expiry = time.AfterFunc(logKept, func() { s.forget(root, set) })
 	}
 	return set
 }
@@ -131,7 +134,7 @@ func (s *Shelf) set(root string) *shelved {
 func (s *Shelf) forget(root string, set *shelved) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.sets[root] == set {
+	if set.expiry.Stop(); s.sets[root] == set {
 		delete(s.sets, root)
 	}
 }

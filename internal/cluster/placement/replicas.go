@@ -197,7 +197,7 @@ func (g *Group) voterAtHome(rng *rand.Rand) *Node {
 }
 
 // away reports whether g belongs in another cell than Self's, and is not on its way anywhere. One that
-// was rescued in a cell with too few nodes left goes on wanting the lost ones.
+// is in a cell with too few nodes left goes on wanting the lost ones.
 func (v *View) away(g *Group) bool { return g.Home != 0 && g.Home != v.Self.Cell && !g.Progressing() }
 
 // fits reports whether n may take a replica of g that could also stay where it is.

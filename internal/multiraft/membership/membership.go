@@ -65,7 +65,8 @@ type Config struct {
 	Terms []TermStart `json:",omitempty"`
 }
 
-// Rescue is the moment at which an operator made one replica the whole group.
+// Rescue is the moment at which an earlier release made one replica the whole group. Nothing does that any
+// more, but such groups live on, and so may the replicas that they left behind.
 type Rescue struct {
 	// Every replica with an id below Below, apart from Survivor, is from before. The group may lack
 	// writes that those had, so nothing that it commits is proof against them.
