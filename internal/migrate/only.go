@@ -55,17 +55,22 @@ func choosing(s Migration, only []string) hrana.Statement {
 		string(list), s.Name, s.SQL)
 }
 
-// chooseMore gives further databases a migration that the cluster has already.
+// chooseMore gives further databases a migration that the cluster has already. One whose trial has yet
+// to begin, behind another that is paused, is paused for that.
 func (m *Migrator) chooseMore(ctx context.Context, r record, only []string) error {
 	if only == nil || r.stage == released {
 		return nil
-	} else if r.stage != paused {
+	}
+	list, _ := json.Marshal(only)
+	chose, err := m.change(ctx,
+		hrana.SQL(`UPDATE migrations SET stage = 'paused' WHERE id = ?1 AND stage = 'trial'
+			AND EXISTS (SELECT 1 FROM migrations WHERE id < ?1 AND stage = 'paused')`, r.id),
+		hrana.SQL(`INSERT OR REPLACE INTO chosen SELECT ?1, value FROM json_each(?2)
+			WHERE (SELECT stage FROM migrations WHERE id = ?1) = 'paused'`, r.id, string(list)))
+	if err == nil && !chose {
 		return fmt.Errorf("%w: migration %q is already on its way to every database",
 			cluster.ErrRefused, r.name)
 	}
-	list, _ := json.Marshal(only)
-	_, err := m.change(ctx, hrana.SQL(`INSERT OR IGNORE INTO chosen SELECT ?1, value FROM json_each(?2)
-		WHERE (SELECT stage FROM migrations WHERE id = ?1) = 'paused'`, r.id, string(list)))
 	return err
 }
 

@@ -1,0 +1,39 @@
+package migrate
+
+import "testing"
+
+func TestChosenDatabasesGetAMigrationThatWaitsBehindAPause(t *testing.T) {
+	f := startFleet(t)
+	for _, name := range []string{"acme", "globex", "initech"} {
+		f.create(name, table)
+	}
+	first, second := Submission{Migration{"1", insert}, ""}, Submission{Migration{"2", insert}, "1"}
+	must(0, f.Submit(t.Context(), first, "acme"))
+	must(0, f.Submit(t.Context(), second))
+	f.work()
+	for _, s := range []Submission{first, second} {
+		if err := f.Submit(t.Context(), s, "globex"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if s := f.work(); s.State != StatePaused || s.OnlyDone != 1 {
+		t.Errorf("%+v", s)
+	}
+	for name, want := range map[string]string{"acme": "1", "globex": "1 1", "initech": ""} {
+		if got := f.query(name, "SELECT '' || n FROM t"); got != want {
+			t.Errorf("%s has %q, and not %q", name, got, want)
+		}
+	}
+}
+
+func TestAMigrationOnTrialCannotBeKeptToSomeDatabases(t *testing.T) {
+	f := startFleet(t)
+	f.create("acme", table)
+	must(0, f.submit("1", insert))
+	if f.Submit(t.Context(), Submission{Migration: Migration{"1", insert}}, "acme") == nil {
+		t.Error("it was accepted")
+	}
+	if s := f.work(); s.State != StateDone {
+		t.Errorf("%+v", s)
+	}
+}
