@@ -4,14 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
 var (
-	// remotePath matches a URL, also one whose slashes were cleaned, and scp's user@host:path.
-	remotePath = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]*:/|(?i:file):|[\w.-]+@[A-Za-z][\w.-]*:)`)
+	// remotePath matches a URL, also one that has lost slashes or that a script has put behind a
+	// directory, and scp's user@host:path.
+	remotePath = regexp.MustCompile(`^\s*([A-Za-z][A-Za-z0-9+.-]*:/|(?i:file|s3|gs|sftp|arn):|` +
+		`[\w.-]+@[A-Za-z][\w.-]*:)|[A-Za-z][A-Za-z0-9+.-]*://`)
 	takesPaths = regexp.MustCompile(`DIR|FILE|\.json`) // in a command's usage line
 	takesURLs  = regexp.MustCompile(`\bURL\b`)
 	pathFlag   = regexp.MustCompile(`^(data|out|binary|tls-cert|tls-key|(.*-)?(dir|file))$`)
@@ -22,7 +25,7 @@ var (
 func refuseURLs(cmd *cobra.Command, args []string) error {
 	var errs []error
 	check := func(what, value string) {
-		if scheme := remotePath.FindString(value); scheme != "" {
+		if scheme := remotePath.FindString(value); scheme != "" && !strings.HasPrefix(value, "./") {
 			// The rest may hold a password.
 			errs = append(errs, fmt.Errorf("%s takes a path on this machine, and %q is the start of "+
 				"a URL; copy to or from there with another program, or write ./ ahead of a local name",

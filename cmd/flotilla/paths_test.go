@@ -25,6 +25,7 @@ func TestNoCommandTakesAURLForAPath(t *testing.T) {
 	} {
 		for _, url := range []string{
 			"s3://bucket/tonight", "GS://b", "https://host/a.db", "s3:/bucket", "file:a.db", "me@host:x",
+			"s3:bucket/x", `S3:\\bucket`, "arn:aws:s3:::bucket", "/backups/s3://bucket",
 		} {
 			if line := strings.ReplaceAll(line, "PATH", url); !refuses(line) {
 				t.Fatalf("%q was not refused", line)
