@@ -178,13 +178,16 @@ func TestNoSQLReadsAStoredResult(t *testing.T) {
 			}
 		}
 		// Neither side may get the statement that the other has compiled.
-		for range 2 {
-			call.Body = hrana.Steps(hrana.SQL(selectKey, 1))
-			if reply := <-h.submit(call); !bytes.Contains(reply.Body, []byte(`[[{"type":"null"},`)) {
-				t.Errorf("a %s gets %.300s", name, reply.Body)
-			}
-			h.keyed("small").expect(secret+" ok", repeat...)
+		call.Body = hrana.Steps(hrana.SQL(selectKey, 1))
+		for _, order := range [][]bool{{true, false}, {false, true}} {
 			h.depose(nil, false)
+			for _, leader := range order {
+				if leader {
+					h.keyed("small").expect(secret+" ok", repeat...)
+				} else if reply := <-h.submit(call); !bytes.Contains(reply.Body, []byte(`[[{"type":"null"},`)) {
+					t.Errorf("a %s gets %.300s", name, reply.Body)
+				}
+			}
 		}
 	}
 	(&client{h: h, call: Call{Key: "small", ReadOnly: true}}).expect("IDEMPOTENCY_MISMATCH ok", repeat...)
