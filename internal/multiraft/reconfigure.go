@@ -32,7 +32,7 @@ func (g *group) setConfig(c Config) {
 		next[i].Member = m
 		if m.Node != g.n.name {
 			next[i].peer = g.n.peers.Get(m.Node)
-		} else if m.Incarnation != g.n.peers.Incarnation() {
+		} else if m.Incarnation != g.n.identity.Incarnation() {
 			next[i].peer = peers.Former
 		}
 		if known := g.members.find(m.Replica); known != nil {

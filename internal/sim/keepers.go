@@ -71,7 +71,7 @@ type company struct {
 	lonely        bool
 	// stranded are those that may have been its only keeper, and have not been there since to record another.
 	stranded [maxNodes]bool
-	// confirmed says that an operator has shortened its list.
+	// confirmed says that an operator has shortened its list, or given up a disk on it.
 	confirmed bool
 	// leftAs was its incarnation when its last process ended. leftWith counts the peers with which it had
 	// been in steady touch, and leftWithout are those that it had long done without.
@@ -167,49 +167,61 @@ func (w *world) mayRestore(n *node) bool {
 // rollBackUnseen restores a copy of a node's disk just as any of its keepers fail. Half the time it takes the
 // worst order: some are cut off, the copy is made, and those that have heard of the node since then fail.
 func (w *world) rollBackUnseen() bool {
-	n, some := w.victim(), w.someNodes(w.rng.IntN(len(w.nodes)+1))
+	n := w.victim()
 	if w.sheltered != nil || w.oneIn(2) {
 		n.planBackup()
-		return w.restoreWithout(n, some)
+		return w.restoreWithout(n, w.someNodes(w.rng.IntN(len(w.nodes)+1)), 0)
 	}
-	for _, other := range some {
-		w.cut(other, w.nodes...)
+	others := slices.DeleteFunc(w.someNodes(len(w.nodes)), func(other *node) bool { return other == n })
+	informed := 1 + len(w.nodes)/4
+	ignorant := others[informed:]
+	for _, other := range ignorant {
+		w.cut(other, n)
 	}
-	n.backup = n.disk.Clone()
-	w.after(w.aroundMillis(20, 300, 2000), func() {
-		for _, other := range some {
-			w.mend(other, some...)
-			w.mend(other, n)
-		}
-		rest := slices.DeleteFunc(slices.Clone(w.nodes), func(other *node) bool { return slices.Contains(some, other) })
-		if w.now < w.calmAt && w.restoreWithout(n, rest) {
+	n.takeBackup()
+	w.after(w.aroundMillis(50, 500, 2000), func() {
+		if w.now < w.calmAt && w.restoreWithout(n, others[:informed], 2*time.Second) {
 			w.mark("restored beside those that know nothing")
 		}
-		w.repair(func() {
-			for _, other := range some {
-				w.mend(other, w.nodes...)
-			}
-		})
+		if w.now < w.calmAt {
+			w.mend(n, ignorant...)
+		}
 	})
 	return false
 }
 
-// restoreWithout gives a node its backup, if that is within the budget, and has some others fail.
-func (w *world) restoreWithout(n *node, silent []*node) bool {
-	keeperless := w.strangers && w.replicas == 1
-	if n.backup == nil || w.sheltered != nil || n.real != nil || keeperless ||
+// takeBackup copies the node's disk, unless it is a sole voter's that has no keeper yet. That is a cluster
+// of one, whose restore nobody can notice.
+func (n *node) takeBackup() {
+	if n.w.replicas > 1 || n.hasKeepers {
+		n.backup = n.disk.Clone()
+	}
+}
+
+// restoreWithout gives a node its backup, if that is within the budget, and has some others fail for
+// at least some time.
+func (w *world) restoreWithout(n *node, silent []*node, least time.Duration) bool {
+	if n.backup == nil || w.sheltered != nil || n.real != nil ||
 		!w.mayRestore(n) || !w.mayLose(n, w.databases...) {
 		return false
 	}
+	era := w.era
 	for _, other := range silent {
+		undo := other.boot
 		switch {
 		case other == n:
+			continue
 		case w.oneIn(2):
-			w.outage(other, w.oneIn(2))
+			other.crash(w.oneIn(2))
 		default:
 			w.cut(other, w.nodes...)
-			w.repair(func() { w.mend(other, w.nodes...) })
+			undo = func() { w.mend(other, w.nodes...) }
 		}
+		w.after(least, func() {
+			if w.era == era {
+				w.repair(undo)
+			}
+		})
 	}
 	n.restore(n.backup.Clone())
 	n.withinBudget = true
@@ -221,7 +233,8 @@ func (w *world) restoreWithout(n *node, silent []*node) bool {
 // and need not wait for a client to be misled: a disk that lacks a position which has counted never serves.
 func (n *node) checkAdmission(h *wire.Header) {
 	disk, serves := h.Sender.Incarnation, h.Flags&wire.FlagStarting == 0
-	if d := codec.NewDecoder(h.Declaration); n.withinBudget && len(witness.DecodeDeclaration(&d).Keepers) > 0 &&
+	d := codec.NewDecoder(h.Declaration)
+	if n.hasKeepers = len(witness.DecodeDeclaration(&d).Keepers) > 0; n.withinBudget && n.hasKeepers &&
 		h.Sender.Position < n.counted[disk] {
 		n.old = disk
 		n.w.mark("restored disk lacks a promise")

@@ -129,6 +129,7 @@ func (w *world) giveUp() bool {
 	n.replaceDisk(disk.NewMem(w.rng))
 	n.backup = nil
 	for _, other := range w.nodes {
+		other.confirmed = true
 		other.call(func(p *process) { p.engine.Disown(n.name, lost, func(error) {}) })
 	}
 	w.repair(n.boot)
@@ -157,7 +158,7 @@ func (n *node) removeLog() {
 func (n *node) replaceDisk(mem *disk.Mem) {
 	n.crash(true)
 	n.disk, n.forgetful, n.full, n.checked = mem, true, false, false
-	n.served, n.robbed, n.withinBudget, n.old = nil, nil, false, 0
+	n.served, n.robbed, n.withinBudget, n.hasKeepers, n.old = nil, nil, false, false, 0
 	n.w.reckonLosses()
 }
 
@@ -202,7 +203,7 @@ func (w *world) rollBack() bool {
 
 func (n *node) planBackup() {
 	if w := n.w; n.backup == nil || w.oneIn(3) {
-		w.after(w.around(500*time.Millisecond), func() { n.backup = n.disk.Clone() })
+		w.after(w.around(500*time.Millisecond), n.takeBackup)
 	}
 }
 

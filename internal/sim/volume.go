@@ -24,6 +24,8 @@ type volume struct {
 	// old is its incarnation, if that turned out to be before a position that had counted.
 	withinBudget bool
 	old          uint64
+	// hasKeepers says that its last frame listed some.
+	hasKeepers bool
 	// logRotted is set once a bit has flipped in its log, and so perhaps in its backup.
 	logRotted bool
 	// served are the replicas that have spoken to their groups.
@@ -49,7 +51,7 @@ func (n *node) unmount(standIn *disk.Mem) {
 	n.makeRoom()
 	n.real = &unmounted{volume: n.volume}
 	n.disk, n.forgetful, n.checked = standIn, true, false
-	n.served, n.robbed, n.withinBudget, n.old = nil, nil, false, 0
+	n.served, n.robbed, n.withinBudget, n.hasKeepers, n.old = nil, nil, false, false, 0
 	for _, db := range n.w.databases {
 		db.hurt = true
 	}

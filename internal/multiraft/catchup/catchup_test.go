@@ -42,8 +42,9 @@ func (e *end) SetMeta(string, []byte)              {}
 
 func newEnd(t *testing.T) (*end, Options) {
 	e := &end{Node: filestest.New(t)}
-	e.table = peers.NewTable(e.Loop.Loop, identity.New(e.Loop.Loop, e.Check), e, 1<<20)
-	e.Check(e.table.Boot(e, nil))
+	self := identity.New(e.Loop.Loop, e.Check)
+	e.table = peers.NewTable(e.Loop.Loop, self, e, 1<<20)
+	e.Check(self.Boot(e, nil))
 	e.table.Watch([]string{"other"})
 	e.peer = e.table.Get("other")
 	return e, Options{

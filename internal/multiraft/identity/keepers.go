@@ -23,6 +23,8 @@ type keepers struct {
 	// list is the one that the node declares. Until before has kept the position changedAt, before is in force.
 	list, before list
 	changedAt    uint64
+	// needed says that the node has had a replica since it started.
+	needed bool
 	// proposed is the next list, once all on it that are present have echoed the request proposedAt.
 	proposed   list
 	proposedAt uint64

@@ -83,7 +83,7 @@ func (s *Self) change(next, before list) {
 // Enlist is called with the other members of a replica that the node is being given. If it has no
 // keeper yet they are among its first, so that no snapshot has the replica and nobody to ask.
 func (s *Self) Enlist(members []Disk) {
-	if len(s.keepers.list)+len(s.keepers.before) > 0 {
+	if s.keepers.needed = true; len(s.keepers.list)+len(s.keepers.before) > 0 {
 		return
 	}
 	first, _ := s.candidates()
@@ -146,9 +146,8 @@ func (s *Self) candidates() (fit, away list) {
 func (s *Self) review() {
 	k, now := &s.keepers, s.loop.Now()
 	next, away := s.candidates()
-	if len(k.list) == 0 && len(next) < s.mates() && s.JustAdmitted(askFor) &&
-		!slices.ContainsFunc(s.peers, func(p *Peer) bool { return len(p.replicas) > 0 }) {
-		return // a new node would depend on the first peer that it happens to hear
+	if len(k.list) == 0 && len(next) < s.mates() && (len(next) < 3 || s.JustAdmitted(askFor)) && !k.needed {
+		return // a new node has promised nothing, and would depend on the first peers that it happens to hear
 	}
 	large := len(k.list) > 3 || s.mates() > 3
 	slices.SortStableFunc(away, func(a, b keeper) int { return cmp.Compare(b.presentAt, a.presentAt) })
@@ -181,7 +180,7 @@ func (s *Self) review() {
 // Loaded is called once the node's replicas have been mentioned. A log from before there were keepers
 // gets as its list one disk of each node that shares a group, or failing those of each that it has met.
 func (s *Self) Loaded(hasReplicas bool) {
-	if !s.start.unlisted {
+	if s.keepers.needed = hasReplicas; !s.start.unlisted {
 		return
 	}
 	var sharing, met list

@@ -64,7 +64,7 @@ func TestRetiringNodeSendsNothing(t *testing.T) {
 	p := newPair(t)
 	sent := p.loseFrom("a")
 	p.a.other.Send(item(1, 0))
-	p.a.Table.Retire()
+	p.a.Retire()
 	if p.run(pingEvery); len(*sent) > 0 {
 		t.Error(*sent)
 	}

@@ -44,6 +44,7 @@ type frame struct {
 // node is one boot of a node.
 type node struct {
 	*Table
+	*identity.Self
 	pair  *pair
 	name  string
 	disk  store
@@ -101,7 +102,8 @@ func newPair(t *testing.T) *pair {
 
 func (p *pair) boot(name string, disk store) *node {
 	n := &node{pair: p, name: name, disk: disk, activity: Working}
-	n.Table = NewTable(p.loop.Loop, identity.New(p.loop.Loop, func(error) { n.Retire() }), n, maxFrame)
+	n.Self = identity.New(p.loop.Loop, func(error) { n.Retire() })
+	n.Table = NewTable(p.loop.Loop, n.Self, n, maxFrame)
 	if err := n.Boot(disk, nil); err != nil {
 		p.t.Fatal(err)
 	}
@@ -126,7 +128,7 @@ func (p *pair) deliver(f frame) {
 	if to.paused {
 		return
 	}
-	if !to.Hear(to.other, &f.Header) {
+	if !to.Table.Hear(to.other, &f.Header) {
 		return
 	}
 	if to.Asked(to.other.Peer, &f.Header) {
@@ -159,7 +161,7 @@ func (p *pair) run(d time.Duration) {
 		p.loop.Pass(loop.Tick)
 		for _, n := range []*node{p.a, p.b} {
 			if !n.paused {
-				n.Tick()
+				n.Table.Tick()
 				n.Self.Tick(false)
 				n.BeforeSeal(false)
 				n.AfterSync()
@@ -235,7 +237,7 @@ func TestOwnPauseIsNotTheSilenceOfOthers(t *testing.T) {
 	p := newPair(t)
 	p.a.Excuse(p.loop.Now() + time.Minute)
 	p.loop.Pass(time.Minute)
-	p.a.Tick()
+	p.a.Table.Tick()
 	p.wantB(Up, "after a pause")
 }
 
