@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -16,6 +19,11 @@ func (s *site) token(name string) string {
 	var issued struct{ Token string }
 	s.must(s.node().Admin(http.MethodPost, "/v1/databases/"+name+"/tokens", struct{}{}, &issued))
 	return issued.Token
+}
+
+func (s *site) revoke(token string) {
+	s.t.Helper()
+	s.must(s.node().Admin(http.MethodDelete, "/v1/tokens/"+auth.IDOf(token), nil, nil))
 }
 
 func (s *site) wantAccess(name, token string, granted bool) {
@@ -112,7 +120,8 @@ func TestRecoveryAfterEveryNodeIsLost(t *testing.T) {
 	good, old := s.token("acme"), s.token("revoked")
 	s.awaitSaved()
 	s.want(0, "", "db revoke revoked")
-	renewed := s.token("revoked")
+	renewed, leaked := s.token("revoked"), s.token("acme")
+	s.revoke(leaked)
 	s.must(s.node().Delete("deleted"))
 	s.must(s.node().Delete("reborn"))
 	s.must(s.node().Create("reborn", nil)) // which refuses the migration, for want of the table
@@ -130,6 +139,7 @@ func TestRecoveryAfterEveryNodeIsLost(t *testing.T) {
 	s.wantRows("held", 0)
 	s.wantLimit("acme", 50<<20)
 	s.wantAccess("acme", good, true)
+	s.wantAccess("acme", leaked, false)
 	s.wantAccess("revoked", old, false)
 	s.wantAccess("revoked", renewed, true)
 	if _, err := s.node().Describe("deleted"); harness.Status(err) != http.StatusNotFound {
@@ -149,6 +159,61 @@ func TestRecoveryAfterEveryNodeIsLost(t *testing.T) {
 	s.wantRows("held", 1)
 	if now := len(storetest.Files(t, s.bucket.Dir, "")); now != objects {
 		t.Errorf("the archive went from %d objects to %d", objects, now)
+	}
+}
+
+func TestNoRecoveryRevivesAToken(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme", "rekeyed")
+	good, leaked, old := s.token("acme"), s.token("acme"), s.token("rekeyed")
+	s.start()
+	before, lists := now(), storetest.Files(t, s.bucket.Dir, "/lists/")
+	s.revoke(leaked)
+	s.want(0, "", "db revoke rekeyed")
+	s.exec("acme", insert)
+	s.awaitSaved()
+
+	s = s.destroy()
+	s.want(0, "Recovered 2 of 2", "backup recover --at "+before, "--from", s.bucket.URL)
+	s.wantRows("acme", 0)
+	s.wantAccess("acme", good, true)
+	s.wantAccess("acme", leaked, false)
+	s.wantAccess("rekeyed", old, false)
+
+	s = s.destroy()
+	for _, path := range storetest.Files(t, s.bucket.Dir, "/lists/") {
+		if !slices.Contains(lists, path) {
+			storetest.Damages["corrupt"](t, path)
+		}
+	}
+	s.want(3, "every database needs new tokens", "backup recover --from", s.bucket.URL)
+	s.wantRows("acme", 1)
+	s.wantAccess("acme", leaked, false)
+}
+
+func TestARecoveryResumesAfterItsNodeDies(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	names := make([]string, 100)
+	for i := range names {
+		names[i] = fmt.Sprint("firm", i)
+		s.create(names[i])
+		s.exec(names[i], insert)
+	}
+	s.start()
+	s = s.destroy()
+	n, recovery := s.Nodes[0], struct{ Done int }{}
+	s.must(n.Admin(http.MethodPost, "/v1/backup/recover", map[string]string{"from": s.bucket.URL}, nil))
+	for recovery.Done == 0 {
+		s.must(n.Admin(http.MethodGet, "/v1/backup/recover", nil, &recovery))
+	}
+	n.Kill()
+	n.Start()
+	s.WaitReady()
+	s.want(0, "had been recovered already", "backup recover --from", s.bucket.URL)
+	for _, name := range names {
+		s.wantRows(name, 1)
 	}
 }
 

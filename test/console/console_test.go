@@ -96,6 +96,7 @@ func TestConsole(t *testing.T) {
 	p.fill("#token", c.Token+"\r")
 	p.sees("#verdict", "Nothing at risk")
 	p.sees("#databases", "3")
+	p.sees("#backup", "Backup off")
 	p.sees("#work", "Migration notes done: 3 of 3")
 	p.sees("#awake", "9 replicas, 0 awake") // although the page keeps asking
 

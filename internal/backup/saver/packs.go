@@ -9,6 +9,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
 )
 
 const (
@@ -43,19 +44,15 @@ func (s *Saver) pack() {
 	q := &queued{began: time.Now(), seen: map[*database]sighting{}}
 	s.scan()
 	seen := map[*database]sighting{}
-	var full bool
-	s.update(func() {
-		for _, d := range s.databases {
-			seen[d] = d.now
-		}
-		full = s.spooled.bytes >= s.o.SpoolLimit || s.spooled.sections >= maxSections || s.conflict != nil
-	})
+	s.mu.Lock()
+	for _, d := range s.databases {
+		seen[d] = d.now
+	}
+	s.mu.Unlock()
 	runs := s.buffer.Take()
 	err := s.attempt(spooling, func() (err error) {
-		if len(runs) > 0 && full {
-			return errors.New("the spool is full, so changes are left to the log")
-		} else if len(runs) > 0 {
-			q.Pack, err = s.spool.Add(runs)
+		if len(runs) > 0 {
+			q.Pack, err = s.spoolRuns(runs)
 		}
 		return err
 	})
@@ -78,6 +75,22 @@ func (s *Saver) pack() {
 			}
 		}
 	})
+}
+
+func (s *Saver) spoolRuns(runs []*commit.Run) (*backup.Pack, error) {
+	spare := s.o.Spare()
+	s.mu.Lock()
+	s.spoolLimit = min(s.o.SpoolLimit, (spare+s.spooled.bytes)/2)
+	full, conflict := s.spooled.bytes >= s.spoolLimit || s.spooled.sections >= maxSections, s.conflict != nil
+	s.mu.Unlock()
+	switch {
+	case conflict:
+		return nil, nil
+	case full:
+		s.tidyNow.ring()
+		return nil, errors.New("it has no room, so changes are saved from the log while that has them")
+	}
+	return s.spool.Add(runs)
 }
 
 // uploadPacks sends them in order, so that a missing one can be told from one that is late.
@@ -116,7 +129,7 @@ func (s *Saver) uploadPacks(ctx context.Context) {
 func (s *Saver) regroupDue() bool {
 	var size amount
 	size.add(1, s.uploaded...)
-	return size.bytes > 0 && (size.bytes >= min(regroupBytes, s.o.SpoolLimit/2) || size.sections >= regroupSections ||
+	return size.bytes > 0 && (size.bytes >= min(regroupBytes, s.spoolLimit/2) || size.sections >= regroupSections ||
 		time.Since(time.UnixMilli(s.uploaded[0].Time)) >= regroupAfter ||
 		s.uploaded[0].Time <= s.lostPack.at.UnixMilli()) // the spool still has it
 }

@@ -82,9 +82,11 @@ type Options struct {
 	Secret  *auth.Secret // nil on an insecure cluster
 	Node    string
 	Source  Source
-	// SpoolDir is an empty directory, which takes up to SpoolLimit bytes through SpoolWriter.
+	// SpoolDir is an empty directory, which takes up to SpoolLimit bytes through SpoolWriter. It never takes
+	// more than it leaves Spare for the tenants.
 	SpoolDir    string
 	SpoolLimit  int64
+	Spare       func() int64
 	SpoolWriter func(*os.File) io.Writer
 	Log         *slog.Logger
 }
@@ -106,18 +108,19 @@ type Saver struct {
 
 	mu sync.Mutex
 	// changed is broadcast whenever there may be other work, or some has ended.
-	changed   *sync.Cond
-	changes   uint64               // counts those times
-	databases map[uint64]*database // those that it leads
-	replicas  map[uint64]presence
-	departed  []backup.Database // the replicas that have gone, and may have been deleted
-	scannedAt time.Time
-	packedAt  time.Time
-	packs     *backup.Packs
-	queue     []*queued      // in the spool, and not yet in the archive
-	uploaded  []*backup.Pack // in both
-	spooled   amount
-	chores    [numChores]attempt
+	changed    *sync.Cond
+	changes    uint64               // counts those times
+	databases  map[uint64]*database // those that it leads
+	replicas   map[uint64]presence
+	departed   []backup.Database // the replicas that have gone, and may have been deleted
+	scannedAt  time.Time
+	packedAt   time.Time
+	packs      *backup.Packs
+	queue      []*queued      // in the spool, and not yet in the archive
+	uploaded   []*backup.Pack // in both
+	spooled    amount
+	spoolLimit int64 // as of the last pack
+	chores     [numChores]attempt
 	// verifyFrom is when an operator last asked for everything to be read back.
 	verifyFrom time.Time
 	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.
@@ -129,7 +132,7 @@ type Saver struct {
 // New returns a saver, which does nothing until Run.
 func New(o Options) *Saver {
 	s := &Saver{
-		o: o, started: time.Now(), opened: make(chan struct{}), databases: map[uint64]*database{},
+		o: o, started: time.Now(), spoolLimit: o.SpoolLimit, opened: make(chan struct{}), databases: map[uint64]*database{},
 		packNow: make(bell, 1), checkKeyNow: make(bell, 1), tidyNow: make(bell, 1),
 		largeMend: make(chan struct{}, 1),
 	}

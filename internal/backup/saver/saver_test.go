@@ -159,6 +159,22 @@ func TestTheLagGrowsByItselfAndAFullSpoolLosesNothing(t *testing.T) {
 	})
 }
 
+func TestAFullDiskIsLeftToTheTenants(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		w.mu.Lock()
+		w.spare = 0
+		w.mu.Unlock()
+		for range 3 {
+			w.write(w.groups[0], 100)
+			time.Sleep(packEvery)
+		}
+		if r := w.want(Behind); len(w.objects("/packs/")) > 0 || r.Lag > packEvery || w.audit(w.groups[0]) > 0 {
+			t.Errorf("it should have saved all from the log: %+v", r)
+		}
+	})
+}
+
 func TestDamageIsFoundUnasked(t *testing.T) {
 	for name, damage := range storetest.Damages {
 		for _, kind := range []string{".base", ".log", ".doc"} {

@@ -32,7 +32,8 @@ type world struct {
 	groups []*group
 	nodes  []*node
 	pins   int
-	stuck  bool // no file or log can be read
+	spare  int64 // on each disk
+	stuck  bool  // no file or log can be read
 }
 
 // A group is one database, which every node has.
@@ -66,7 +67,7 @@ func must(t *testing.T, err error) {
 
 // newWorld must run in a bubble of package synctest.
 func newWorld(t *testing.T, seed uint64, nodes, groups int) *world {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir()}
+	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), spare: 1 << 40}
 	bucket, err := store.Parse("file://" + w.dir)
 	must(t, err)
 	w.archive, err = backup.Create(t.Context(), bucket, nil)
@@ -98,7 +99,8 @@ func (w *world) start(number int) *node {
 	n := &node{world: w, number: number, spool: w.t.TempDir()}
 	n.Saver = New(Options{
 		Archive: w.archive.Location(), Node: fmt.Sprint("n", number), Source: (*nodeSource)(n), Log: slog.New(slog.DiscardHandler),
-		SpoolDir: n.spool, SpoolLimit: 1 << 20, SpoolWriter: func(f *os.File) io.Writer { return f },
+		SpoolDir: n.spool, SpoolLimit: 1 << 20, Spare: (*nodeSource)(n).spare,
+		SpoolWriter: func(f *os.File) io.Writer { return f },
 	})
 	ctx, cancel := context.WithCancel(w.t.Context())
 	done := make(chan struct{})
@@ -230,6 +232,11 @@ var errNotLeader = errors.New("not the leader")
 func (n *nodeSource) lock() (unlock func()) {
 	n.world.mu.Lock()
 	return n.world.mu.Unlock
+}
+
+func (n *nodeSource) spare() int64 {
+	defer n.lock()()
+	return n.world.spare
 }
 
 func (n *nodeSource) leads(g *group) bool { return g.leader == n.number && !n.dead }

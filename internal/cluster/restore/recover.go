@@ -11,11 +11,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
@@ -61,6 +64,8 @@ type recovery struct {
 	listed  time.Time // since when the view of the packs may date
 	parts   map[string]json.RawMessage
 	results []Recovered
+	// keepsTokens is false if it is not known which were revoked.
+	keepsTokens bool
 	// earlier has the gaps that the last run has met, by name. A repeat must not look more complete.
 	earlier map[string]string
 
@@ -172,10 +177,34 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 			r.From, r.from.Started.Format(time.RFC3339))
 	}
 	if r.parts = rootParts(lists); r.parts == nil {
-		r.note("the list of migrations, holds and revoked tokens is lost; hold, migrate and revoke again")
-		return lists, nil
+		r.note("the list of migrations and holds is lost; hold and migrate again")
+	} else if err := r.o.Migrations.InstallHolds(ctx, r.parts[migrationsPart]); err != nil {
+		return nil, err
 	}
-	return lists, r.o.Migrations.InstallHolds(ctx, r.parts[migrationsPart])
+	return lists, r.installRevocations(ctx, lists)
+}
+
+// installRevocations takes the latest, even for an earlier time, so that no token comes back to life.
+func (r *recovery) installRevocations(ctx context.Context, lists []*backup.List) (err error) {
+	if !r.at.Latest() {
+		if lists, err = r.from.Lists(ctx, time.Time{}); err != nil && !errors.Is(err, backup.ErrDamaged) {
+			return unreadable(err)
+		}
+	}
+	var revoked auth.Revoked
+	if json.Unmarshal(rootParts(lists)[revokedPart], &revoked) != nil {
+		r.note("the list of revoked tokens is lost, so every database needs new tokens; revoke any admin token again")
+		return nil
+	}
+	err = r.Amend(ctx, func(t *topology.Topology) error {
+		t.Revoked = t.Revoked.Union(revoked)
+		return nil
+	})
+	if err == nil {
+		err = systemsql.Harmless(r.Spread(ctx, r.upNodes()))
+	}
+	r.keepsTokens = true
+	return err
 }
 
 func rootParts(lists []*backup.List) map[string]json.RawMessage {
@@ -244,12 +273,15 @@ func (r *recovery) recoverOne(ctx context.Context, db backup.Database) (result R
 	} else if err != nil {
 		return result, unreadable(err)
 	}
+	if !r.keepsTokens {
+		settings.NotBefore = 0
+	}
 	reading, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	switch e, err := r.Directory().Get(reading, db.Name); {
 	case err != nil:
 		return result, err
-	case taken(e) && e.NotBefore != settings.NotBefore && result.Problem == "":
+	case taken(e) && e.NotBefore != settings.NotBefore && settings.NotBefore != 0:
 		// Only a recovery gives a database the epoch that another has had.
 		result.Problem = "left alone: the name is taken by another database, or by one whose tokens were revoked since"
 		return result, nil
@@ -258,7 +290,7 @@ func (r *recovery) recoverOne(ctx context.Context, db backup.Database) (result R
 			result.Problem = endsEarly
 		}
 		return result, nil
-	case e.NotBefore >= settings.NotBefore && result.Problem == "":
+	case e.NotBefore >= settings.NotBefore && settings.NotBefore != 0:
 		result.Problem = "it needs new tokens, since the name has been used in this cluster"
 	}
 	err = r.withFile(ctx, func(f *scratch) error { return r.rebuild(ctx, db, f, settings, &result) })

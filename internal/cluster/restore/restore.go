@@ -50,6 +50,7 @@ const (
 // Host is what backup needs of a *host.Host, beyond what all of the control plane does.
 type Host interface {
 	Committed() []multiraft.Committed
+	SpareDisk() int64
 	Tap(*commit.Buffer)
 	PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error)
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
@@ -178,7 +179,7 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 	s := &saving{archive: archive, source: &source{Backup: b}}
 	s.Saver = saver.New(saver.Options{
 		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: s.source, Log: b.Log,
-		SpoolDir: spool, SpoolLimit: total / spoolShare,
+		SpoolDir: spool, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk,
 		SpoolWriter: func(f *os.File) io.Writer { return b.space.Spool(disk.Filler(f)) },
 	})
 	b.saving.Store(s)

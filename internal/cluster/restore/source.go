@@ -18,7 +18,7 @@ import (
 )
 
 // The parts of the root's list.
-const migrationsPart = "migrations"
+const migrationsPart, revokedPart = "migrations", "revoked"
 
 // source is the node as its saver sees it. The root and the shards are saved like tenants, by their
 // leaders and when they change, but as lists and not as files.
@@ -115,7 +115,14 @@ func decodeSettings(saved backup.Settings) (multiraft.Settings, error) {
 
 func (s *source) rootList(ctx context.Context) (*backup.List, error) {
 	migrations, err := s.o.Migrations.Save(ctx)
-	return &backup.List{Parts: map[string]json.RawMessage{migrationsPart: migrations}}, err
+	if err == nil {
+		_, err = s.ReadRoot(ctx) // the view may be older than the root's file
+	}
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := json.Marshal(s.View().Revoked)
+	return &backup.List{Parts: map[string]json.RawMessage{migrationsPart: migrations, revokedPart: revoked}}, err
 }
 
 func (s *source) Ended(ctx context.Context, db backup.Database) (bool, error) {
