@@ -128,8 +128,10 @@ func backupLine(b health.Backup) string {
 		return "Backup is off; `flotilla backup start` turns it on."
 	case saver.OK:
 		return fmt.Sprintf("Backup is ok: every write older than %.1f s is saved, in %s.", b.Lag, formatBytes(b.Bytes))
+	case saver.Unknown, saver.Conflict:
+		return fmt.Sprintf("Backup state: %s.", b.State)
 	}
-	return fmt.Sprintf("Backup state: %s, with a lag of at least %.1f s.", b.State, b.Lag)
+	return fmt.Sprintf("Backup state: %s, with a lag of %.1f s.", b.State, b.Lag)
 }
 
 func printBackup(w io.Writer, s restore.Status) {

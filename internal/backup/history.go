@@ -13,8 +13,9 @@ import (
 type History struct {
 	Database
 	Bases, Logs, Documents []Object
-	// Doubt is [PackView.Doubt].
-	Doubt int64
+	// These are those of the [PackView].
+	Doubt   int64
+	Partial bool
 }
 
 // History lists a database's objects. The view of the packs comes first, so that a section which is
@@ -38,7 +39,7 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 			byKey[o.Key] = o
 		}
 	}
-	h := &History{Database: db, Logs: packs.logs(db.Group), Doubt: packs.Doubt}
+	h := &History{Database: db, Logs: packs.logs(db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
 	kinds := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents}
 	for _, o := range byKey {
 		objects := kinds[o.Kind]

@@ -36,8 +36,8 @@ func (s *section) label() string {
 }
 
 // object returns it as a part of a database's history.
-func (s *section) object(pack string) Object {
-	return Object{Kind: Log, From: s.From, To: s.To, Key: pack, Size: s.Size, section: s}
+func (s *section) object(p *Pack) Object {
+	return Object{Kind: Log, From: s.From, To: s.To, Key: p.Key(), Size: s.Size, random: p.Run, section: s}
 }
 
 func (a *Archive) sectionOf(r *commit.Run) section {

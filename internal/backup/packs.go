@@ -42,9 +42,8 @@ func (p *Pack) Sections() int { return len(p.sections) }
 
 // Logs calls visit with each of its sections.
 func (p *Pack) Logs(visit func(group uint64, o Object)) {
-	key := p.Key()
 	for i := range p.sections {
-		visit(p.sections[i].Group, p.sections[i].object(key))
+		visit(p.sections[i].Group, p.sections[i].object(p))
 	}
 }
 
@@ -68,7 +67,9 @@ func (a *Archive) ListPacks(ctx context.Context, node string) (packs []*Pack, _ 
 // Packs remembers the footers of the packs that are in an archive. It is safe for concurrent use.
 type Packs struct {
 	archive *Archive
-	nodes   func(node string) bool
+	// Either filter may be nil.
+	nodes  func(node string) bool
+	groups func(group uint64) bool
 
 	mu     sync.Mutex // held while it is refreshed
 	listed time.Time
@@ -82,6 +83,8 @@ type PackView struct {
 	// Doubt, unless it is zero, says that a pack is missing or unreadable. Any database whose history
 	// ends before that time, in Unix milliseconds, may have had a later change in it.
 	Doubt int64
+	// Partial says that some nodes' packs were left out.
+	Partial bool
 }
 
 // logs returns a group's sections. An index of them would take more memory than the footers do.
@@ -89,7 +92,7 @@ func (v *PackView) logs(group uint64) (logs []Object) {
 	for _, p := range v.Packs {
 		for i := range p.sections {
 			if s := &p.sections[i]; s.Group == group {
-				logs = append(logs, s.object(p.Key()))
+				logs = append(logs, s.object(p))
 			}
 		}
 	}
@@ -99,6 +102,12 @@ func (v *PackView) logs(group uint64) (logs []Object) {
 // Packs returns an index of the packs of the nodes that a filter admits, or with nil of all.
 func (a *Archive) Packs(nodes func(node string) bool) *Packs {
 	return &Packs{archive: a, nodes: nodes, view: new(PackView)}
+}
+
+// PacksFor returns an index of all nodes' packs that takes little memory, since it has only the sections
+// of some groups. Those may change, so each of its views reads every footer anew.
+func (a *Archive) PacksFor(groups func(group uint64) bool) *Packs {
+	return &Packs{archive: a, groups: groups, view: new(PackView)}
 }
 
 // View returns a view that was begun no earlier than some time, so callers can share one.
@@ -127,7 +136,9 @@ func (ps *Packs) read(ctx context.Context) (*PackView, error) {
 		return nil, err
 	}
 	for _, node := range nodes {
-		if node.Prefix && (ps.nodes == nil || ps.nodes(node.Name)) {
+		if ps.nodes != nil && !ps.nodes(node.Name) {
+			v.Partial = true
+		} else if node.Prefix {
 			packs, err := ps.archive.ListPacks(ctx, node.Name)
 			if err != nil {
 				return nil, err
@@ -155,7 +166,7 @@ func (ps *Packs) readFooters(ctx context.Context, packs []*Pack) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(readsAtOnce)
 	for _, p := range packs {
-		if old := known[p.Key()]; old != nil && old.Size == p.Size && old.sections != nil {
+		if old := known[p.Key()]; old != nil && old.Size == p.Size && old.sections != nil && ps.groups == nil {
 			p.sections = old.sections
 			continue
 		}
@@ -164,6 +175,9 @@ func (ps *Packs) readFooters(ctx context.Context, packs []*Pack) error {
 			case errors.Is(err, store.ErrNotFound): // it has been regrouped since the listing
 			case errors.Is(err, ErrDamaged):
 				p.Damage = err
+			case err == nil && ps.groups != nil:
+				others := func(s section) bool { return !ps.groups(s.Group) }
+				p.sections = append([]section(nil), slices.DeleteFunc(p.sections, others)...)
 			default:
 				return err
 			}

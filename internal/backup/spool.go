@@ -133,7 +133,7 @@ func (s *Spool) regroup(ctx context.Context, parts []part) error {
 	for _, p := range parts {
 		switch err := s.authenticate(ctx, p); {
 		case errors.Is(err, ErrDamaged):
-			err = s.archive.noteLoss(ctx, tenantPrefix(p.Name, p.Group), p.object(p.pack.Key()), err)
+			err = s.archive.noteLoss(ctx, tenantPrefix(p.Name, p.Group), p.object(p.pack), err)
 			if err != nil {
 				return err
 			}

@@ -76,39 +76,30 @@ func (e *Engine) PinCommitted(id uint64) (Pinned, error) {
 }
 
 // ReadChanges reads from a current replica's log the changes that follow an entry, as far as most bytes of
-// entries complete them. The run may be empty, and does not know the file that it starts from. If those
-// entries are gone, it starts at the last checkpoint instead, and does know.
+// entries complete them. If those entries are gone, it starts at the last checkpoint instead. The run may be
+// empty. Its From has the file's version at a checkpoint or after a change of one piece, and otherwise none.
 func (e *Engine) ReadChanges(id, after uint64, most int, done func(*commit.Run, error)) {
 	g, at, err := e.current(id)
 	if err != nil {
 		done(nil, err)
 		return
 	}
-	run := commit.NewRun(id, g.config.Name, commit.Position{Index: after})
-	read := g.log.Read(after+1, at.Index+1, most)
-	if base := g.log.Base(); read == nil && base > after {
-		run = commit.NewRun(id, g.config.Name, commit.Position{Index: base, File: g.file.BaseVersion()})
+	from, base := commit.Position{Index: after}, g.log.Base()
+	read := g.log.Read(after, at.Index+1, most)
+	if read == nil && base != after {
+		read = g.log.Read(after+1, at.Index+1, most)
+	}
+	if read == nil && base >= after {
+		from = commit.Position{Index: base, File: g.file.BaseVersion()}
 		read = g.log.Read(base+1, at.Index+1, most)
 	}
+	run := commit.NewRun(id, g.config.Name, from)
 	if read == nil {
 		done(run, nil)
 		return
 	}
 	e.loop.Go(func() error {
 		stored, err := read.Run()
-		var assembler entries.Assembler
-		for _, entry := range entries.FromLog(stored) {
-			unit, _, bad := assembler.Add(entry)
-			if bad == nil && len(unit.First) > 0 {
-				var c commit.Change
-				if c, bad = unit.Change(entry); bad == nil {
-					run.Add(c)
-				}
-			}
-			if bad != nil {
-				return errors.Join(bad, err)
-			}
-		}
-		return err
+		return errors.Join(err, entries.AddTo(run, entries.FromLog(stored)))
 	}, func(err error) { done(run, err) })
 }

@@ -152,6 +152,9 @@ func TestAClusterThatIsRolledBackLeavesTheArchiveAlone(t *testing.T) {
 	for range 30 {
 		s.exec("acme", insert)
 	}
+	harness.Stop(s.Nodes...) // it is now further than the archive
+	startAll()
+	s.wantAlarm("conflict")
 	s.wantExport("acme", 20)
 
 	s.start()

@@ -69,6 +69,8 @@ type plan struct {
 	// wantedAt is zero unless another is wanted, which must then find all up to known.
 	wantedAt time.Time
 	known    backup.Point
+	// lastResort says that the log cannot mend the chain.
+	lastResort bool
 }
 
 // baseState says whether a chain can be continued.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 const (
@@ -91,25 +92,30 @@ func (s *Saver) history(ctx context.Context, db backup.Database, since time.Time
 
 // plan finds what the archive has of a database, and whether it has lost any of it.
 func (s *Saver) plan(ctx context.Context, d *database, was database) error {
+	whole := func(h *backup.History) bool {
+		chain := h.LastChain()
+		return was.plan.known.Index == 0 || chain != nil && chain.End().Reaches(was.plan.known)
+	}
 	h, err := s.history(ctx, was.Database, was.plan.wantedAt)
+	if err == nil && h.Partial && (was.plan.lastResort || !whole(h) || len(h.Ranges()) > 1) {
+		h, err = s.farPacks.History(ctx, was.Database, was.plan.wantedAt)
+	}
 	if err != nil {
 		return err
 	}
 	if err := s.checkOwnership(ctx, h, was); err != nil {
 		return err
 	}
-	chain := h.LastChain()
-	whole := was.plan.known.Index == 0 || chain != nil && chain.End().Reaches(was.plan.known)
-	if lost, ok := vanished(h, was, whole); ok {
+	if lost, ok := vanished(h, was, whole(h)); ok {
 		if err := s.noteLoss(ctx, d, lost, errors.New("an object has vanished from the archive")); err != nil {
 			return err
 		}
 	}
 	s.update(func() {
-		if d.plan = (plan{doneAt: time.Now()}); !whole {
+		if d.plan = (plan{doneAt: time.Now()}); !whole(h) {
 			d.head, d.fileSavedAt = backup.Point{}, time.Time{}
 		}
-		d.adopt(h, chain)
+		d.adopt(h)
 	})
 	return nil
 }
@@ -131,7 +137,7 @@ func (s *Saver) noteLoss(ctx context.Context, d *database, o backup.Object, caus
 }
 
 // adopt takes a history for the truth, but for what has been acknowledged since it was listed.
-func (d *database) adopt(h *backup.History, chain backup.Chain) {
+func (d *database) adopt(h *backup.History) {
 	d.bytes, d.logged, d.gaps, d.gapAt = 0, 0, 0, time.Time{}
 	for _, o := range h.All() {
 		if d.bytes += o.Size; o.LostAt > 0 && d.lost.at.Add(time.Second).Before(time.UnixMilli(o.LostAt)) {
@@ -146,6 +152,7 @@ func (d *database) adopt(h *backup.History, chain backup.Chain) {
 	} else if last := h.Documents[n-1]; last.Key != d.document.Key {
 		d.document, d.documented = last, nil
 	}
+	chain := h.LastChain()
 	if chain == nil {
 		d.base = noBase
 		return
@@ -166,11 +173,13 @@ func (d *database) adopt(h *backup.History, chain backup.Chain) {
 // checkOwnership looks for states that the database's group has never committed. They come from a clone
 // of the cluster, or from before all its disks were rolled back, and must not be mixed with its own.
 func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was database) error {
+	// A term has one leader, but in time a steward may regroup its packs.
+	mayBeRegrouped := func(o backup.Object) bool { return o.Kind == backup.Log && !o.Packed() && !was.plan.doneAt.IsZero() }
 	foreign := func(now backup.Point) func(backup.Object) bool {
 		return func(o backup.Object) bool {
 			return o.To.Index > now.Index || o.To.Term > now.Term ||
 				o.Kind != backup.Document && o.To.Index == now.Index && o.To.Content != now.Content ||
-				o.Kind != backup.Log && o.To.Term == now.Term && !s.archive.Wrote(o) && o.LostAt == 0
+				o.To.Term == now.Term && !s.archive.Wrote(o) && o.LostAt == 0 && !mayBeRegrouped(o)
 		}
 	}
 	if !slices.ContainsFunc(h.All(), foreign(was.now.Point)) {
@@ -200,9 +209,13 @@ func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was datab
 
 func (s *Saver) declareConflict(why error) error {
 	s.o.Log.Error("another cluster has written to the backup's archive; nothing more is saved", "error", why)
-	s.update(func() { s.conflict = why })
+	s.Halt(why)
+	s.o.Source.Conflict(why)
 	return why
 }
+
+// Halt has it write nothing more, since the archive is in conflict.
+func (s *Saver) Halt(why error) { s.update(func() { s.conflict = why }) }
 
 // saveDocument uploads a database's document, unless the archive has the same.
 func (s *Saver) saveDocument(ctx context.Context, d *database, was database) error {
@@ -292,9 +305,15 @@ func (s *Saver) mend(ctx context.Context, d *database, was database) error {
 		defer func() { <-s.largeMend }()
 		run, err = s.o.Source.ReadChanges(ctx, was.Group, was.head.Index, largeMendBytes)
 	}
+	if err == nil && run.From.Index == was.head.Index && run.From.File != (pages.Version{}) &&
+		s.archive.Point(run.From).Content != was.head.Content {
+		return s.declareConflict(fmt.Errorf("it has another state of group %016x at index %d than this cluster "+
+			"has committed", was.Group, was.head.Index))
+	}
 	if err != nil || run.Size == 0 || !joins(run) {
 		s.update(func() {
-			if d.wantPlan(); time.Since(d.since) < handoverTime {
+			d.wantPlan()
+			if d.plan.lastResort = true; time.Since(d.since) < handoverTime {
 				d.resumeAt = time.Now().Add(retryAfter)
 			} else if time.Since(was.plan.doneAt) < 2*packEvery { // it has just looked for other nodes' packs
 				d.base = brokenOff

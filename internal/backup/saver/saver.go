@@ -69,8 +69,10 @@ type Source interface {
 	Document(ctx context.Context, db backup.Database) (any, error)
 	// Ended reports whether the directory no longer has a database.
 	Ended(ctx context.Context, db backup.Database) (bool, error)
+	// Conflict is told that the archive has another cluster's writes. It does not block.
+	Conflict(why error)
 
-	// Near reports whether another node may have led this one's databases.
+	// Near reports whether another node usually shares databases with this one.
 	Near(node string) bool
 	// Steward reports whether this node should regroup the packs that those have left behind.
 	Steward() bool
@@ -97,9 +99,10 @@ type Saver struct {
 	started time.Time
 	buffer  *commit.Buffer
 	// These are set once, before opened is closed.
-	archive *backup.Archive
-	spool   *backup.Spool
-	opened  chan struct{}
+	archive  *backup.Archive
+	spool    *backup.Spool
+	farPacks *backup.Packs // for the databases that may have come from another cell
+	opened   chan struct{}
 
 	packNow, checkKeyNow, tidyNow bell
 
@@ -206,6 +209,11 @@ func (s *Saver) readKey(ctx context.Context) (err error) {
 	}
 	s.spool = s.archive.Spool(s.o.Node, s.o.SpoolDir, s.o.SpoolWriter)
 	s.packs = s.archive.Packs(s.o.Source.Near)
+	s.farPacks = s.archive.PacksFor(func(group uint64) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return s.databases[group] != nil
+	})
 	close(s.opened)
 	return nil
 }

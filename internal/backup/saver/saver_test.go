@@ -22,6 +22,9 @@ func TestRandomFaults(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, seed, 3, 4)
+				w.mu.Lock()
+				w.cells = seed%4 == 0
+				w.mu.Unlock()
 				var endOutage func()
 				for range 300 {
 					switch g, dice := w.groups[w.rng.IntN(len(w.groups))], w.rng.IntN(100); {
@@ -134,6 +137,27 @@ func TestWhatIsGoneFromTheLogIsAListedGapForADay(t *testing.T) {
 		if r := w.want(OK); r.Gaps != 1 {
 			t.Errorf("%+v", r)
 		}
+	})
+}
+
+func TestAMoveToAnotherCellIsNoGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 2, 1)
+		g := w.groups[0]
+		w.mu.Lock()
+		w.cells = true
+		w.mu.Unlock()
+		w.write(g, 100)
+		w.freeLog(g)
+		w.elect(g, 1)
+		w.write(g, 100)
+		time.Sleep(time.Minute)
+		if w.want(OK); w.audit(g) > 0 || w.pins != 1 {
+			t.Errorf("it took %d bases", w.pins)
+		}
+		w.nodes[1].Verify()
+		time.Sleep(time.Minute)
+		w.want(OK)
 	})
 }
 
@@ -254,6 +278,24 @@ func TestACloneIsAConflictForBoth(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if !slices.ContainsFunc(original.Report(t.Context()).Problems, func(p Problem) bool { return p.State == Conflict }) {
 			t.Error("the original has not noticed")
+		}
+	})
+}
+
+// By the time that it looks, the cluster is further than the archive, and in a later term.
+func TestAnotherHistoryIsNotContinued(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		g := w.groups[0]
+		w.write(g, 100)
+		w.nodes[0].stop()
+		w.write(g, 100)
+		g.changes[0].File.Sum++
+		w.elect(g, 0)
+		w.start(0)
+		time.Sleep(time.Minute)
+		if w.want(Conflict); len(w.objects(".log")) > 0 {
+			t.Error("it has mended the other history with its own changes")
 		}
 	})
 }

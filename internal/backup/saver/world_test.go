@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -33,6 +34,7 @@ type world struct {
 	nodes  []*node
 	pins   int
 	spare  int64 // on each disk
+	cells  bool  // each node is a cell of its own
 	stuck  bool  // no file or log can be read
 }
 
@@ -239,6 +241,11 @@ func (n *nodeSource) spare() int64 {
 	return n.world.spare
 }
 
+func (n *nodeSource) Near(node string) bool {
+	defer n.lock()()
+	return !n.cells || node == n.o.Node
+}
+
 func (n *nodeSource) leads(g *group) bool { return g.leader == n.number && !n.dead }
 
 func (n *nodeSource) Replicas() (replicas []Replica) {
@@ -277,6 +284,9 @@ func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*c
 		return nil, errNotLeader
 	}
 	run := commit.NewRun(id, g.Name, commit.Position{Index: after})
+	if i := slices.IndexFunc(g.changes, func(c commit.Change) bool { return c.Index == after }); i >= 0 {
+		run = commit.NewRun(id, g.Name, g.changes[i].Position)
+	}
 	if after < g.checkpoint.Index {
 		run = commit.NewRun(id, g.Name, g.checkpoint)
 	}
@@ -301,5 +311,8 @@ func (n *nodeSource) Document(_ context.Context, db backup.Database) (any, error
 }
 
 func (n *nodeSource) Ended(context.Context, backup.Database) (bool, error) { return false, nil }
-func (n *nodeSource) Near(string) bool                                     { return true }
-func (n *nodeSource) Steward() bool                                        { return n.number == 0 }
+func (n *nodeSource) Conflict(error)                                       {}
+func (n *nodeSource) Steward() bool {
+	defer n.lock()()
+	return n.cells || n.number == 0
+}

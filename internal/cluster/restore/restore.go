@@ -7,6 +7,8 @@ package restore
 import (
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -22,6 +24,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/space"
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -99,7 +102,6 @@ type Backup struct {
 type saving struct {
 	*saver.Saver
 	archive string
-	source  *source
 }
 
 // New must precede the start of the cluster's parts.
@@ -150,8 +152,8 @@ func (b *Backup) Run(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		pause := work.Forever
-		if archive := b.View().Backup.Archive; archive != "" {
-			err := b.save(ctx, archive)
+		if to := b.View().Backup; to.Archive != "" && to.Conflict == "" {
+			err := b.save(ctx, to.Archive)
 			if b.Upkeep.Note("starting the backup", err); err == nil {
 				continue
 			}
@@ -176,22 +178,45 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 		return err
 	}
 	defer os.RemoveAll(spool)
-	s := &saving{archive: archive, source: &source{Backup: b}}
+	s, from := &saving{archive: archive}, &source{Backup: b, conflict: make(chan error, 1)}
 	s.Saver = saver.New(saver.Options{
-		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: s.source, Log: b.Log,
+		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: from, Log: b.Log,
 		SpoolDir: spool, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk,
 		SpoolWriter: func(f *os.File) io.Writer { return b.space.Spool(disk.Filler(f)) },
 	})
 	b.saving.Store(s)
 	defer b.saving.Store(nil)
 	ctx, stop := context.WithCancel(ctx)
+	go b.recordConflict(ctx, archive, from.conflict)
 	go func() {
 		defer stop()
-		for b.View().Backup.Archive == archive && b.changed.Wait(ctx, work.Forever) {
+		for to := b.View().Backup; to.Archive == archive; to = b.View().Backup {
+			if to.Conflict != "" {
+				s.Halt(errors.New(to.Conflict))
+			}
+			if to.Conflict != "" || !b.changed.Wait(ctx, work.Forever) {
+				return
+			}
 		}
 	}()
 	s.Run(ctx)
 	return nil
+}
+
+// recordConflict stops the other nodes too, and for good. The signs of a conflict fade as the cluster goes on.
+func (b *Backup) recordConflict(ctx context.Context, archive string, found <-chan error) {
+	select {
+	case <-ctx.Done():
+	case why := <-found:
+		for b.Amend(ctx, func(t *topology.Topology) error {
+			if t.Backup.Archive == archive && t.Backup.Conflict == "" {
+				t.Backup.Conflict = fmt.Sprintf("%s: %v", b.Self.Name, why)
+			}
+			return nil
+		}) != nil && work.Sleep(ctx, time.Second) {
+		}
+		b.Spread(context.WithoutCancel(ctx), b.upNodes())
+	}
 }
 
 // askAll puts a question to every node that is not known to be down, and returns the outcomes by node.

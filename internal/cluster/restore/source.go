@@ -24,6 +24,7 @@ const migrationsPart, revokedPart = "migrations", "revoked"
 // leaders and when they change, but as lists and not as files.
 type source struct {
 	*Backup
+	conflict chan error // has room for the first
 
 	mu       sync.Mutex
 	settings map[uint64]multiraft.Settings // of the tenants that it led at the last look
@@ -132,7 +133,14 @@ func (s *source) Ended(ctx context.Context, db backup.Database) (bool, error) {
 	return err == nil && (e.Group != db.Group || e.State != directory.Live), err
 }
 
-// Near leaves out the nodes of other cells. What they had of a database that has moved here is mended.
+func (s *source) Conflict(why error) {
+	select {
+	case s.conflict <- why:
+	default:
+	}
+}
+
+// Near leaves out the nodes of other cells.
 func (s *source) Near(node string) bool {
 	v := s.View()
 	n := v.Node(node)

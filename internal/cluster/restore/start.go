@@ -147,10 +147,14 @@ func (b *Backup) Stop(ctx context.Context) error {
 
 func (b *Backup) set(ctx context.Context, old, next topology.Backup) error {
 	err := b.Amend(ctx, func(t *topology.Topology) error {
-		if t.Backup != old && t.Backup != next {
+		switch t.Backup.Archive {
+		case next.Archive:
+			t.Backup.Keep = next.Keep
+		case old.Archive:
+			t.Backup = next
+		default:
 			return fmt.Errorf("%w: another request has just changed the backup", outcome.ErrRefused)
 		}
-		t.Backup = next
 		return nil
 	})
 	if err == nil {

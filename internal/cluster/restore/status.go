@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -135,6 +136,11 @@ func (b *Backup) Status(ctx context.Context) Status {
 	bucket, _ := at.Split()
 	s.State, s.URL, s.Archive, s.NotYet = saver.OK, bucket.String(), t.Backup.Archive, notYet
 	s.Keep = model.Duration(t.Backup.Keep).String()
+	if t.Backup.Conflict != "" {
+		s.State, s.Stalled = saver.Conflict, true
+		s.Problems = append(s.Problems, saver.Problem{State: s.State, Message: "the archive is not this cluster's alone, says " + t.Backup.Conflict})
+		return s
+	}
 
 	reports := b.reports(ctx, t, false)
 	if !accounts(t, reports) {
@@ -147,7 +153,7 @@ func (b *Backup) Status(ctx context.Context) Status {
 	}
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		r := reports[node]
-		s.Lag = max(s.Lag, r.Lag.Round(time.Millisecond).Seconds())
+		s.Lag = max(s.Lag, math.Ceil(r.Lag.Seconds()*1000)/1000)
 		s.Behind, s.Gaps, s.Bytes = s.Behind+r.Behind, s.Gaps+r.Gaps, s.Bytes+r.Bytes
 		s.Unverified, s.Stalled = s.Unverified+r.Unverified, s.Stalled || r.Stalled
 		for _, p := range r.Problems {
