@@ -18,7 +18,8 @@ const (
 	// MaxLag is how long a write may stay unsaved before the backup is [Behind].
 	MaxLag = 5 * time.Minute
 	// A report has the key read if that was not done within freshFor. It waits reportWait for that, and for
-	// the databases that the node has just begun to lead. A read that takes silentAfter counts as failed.
+	// the databases that the node has just begun to lead, which count as unsaved since their last saved
+	// change until they are planned and mended. A read that takes silentAfter counts as failed.
 	freshFor, reportWait, silentAfter = 2 * time.Second, 1500 * time.Millisecond, 5 * time.Second
 )
 
@@ -156,7 +157,7 @@ func (s *Saver) Report(ctx context.Context) Report {
 	}
 	s.await(ctx, func() bool {
 		for _, d := range s.databases {
-			if time.Since(d.savedAt()) > MaxLag && time.Since(d.since) < handoverTime && s.mayWrite() {
+			if time.Since(d.savedAt()) > 2*packEvery && time.Since(d.since) < handoverTime && s.mayWrite() {
 				return false
 			}
 		}
