@@ -35,6 +35,7 @@ func (l *logFlags) open(cmd *cobra.Command, node string) (*slog.Logger, error) {
 	}
 	logger := slog.New(handler).With("node", node)
 	queue.TellDrops(logger)
+	slog.SetDefault(logger) // or libraries would write to standard error themselves
 	cmd.Root().SetErr(queue)
 	return logger, nil
 }
