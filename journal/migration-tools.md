@@ -31,7 +31,8 @@ with foreign keys off, it runs so. If it also updates or deletes, it may rely on
 Emptying a table and filling it again from a copy is a rebuild too, and at first it cascaded, with exit 0. Turning foreign keys off for it was tried and dropped: a file that
 counts on the cascade, and fills the child again as well, would have doubled the child's rows. Refusing the file outright would have stopped `DELETE FROM summary; INSERT INTO
 summary SELECT ...`, which has no children. So such a `DELETE` is watched, by `total_changes()`, and a database where it reached a child refuses the file. A trigger's
-changes count too, if the table has such a child. Dropping the file's own scratch table does not keep foreign keys on.
+changes count too, if the table has such a child. A `DELETE` in a file that neither copies nor fills the table cascades, as it says.
+Dropping the file's own scratch table does not keep foreign keys on.
 
 With foreign keys off, a `DELETE` that was meant to cascade leaves orphans. The tool would commit those. We count violations before and after, and the database
 refuses a file that adds any. Demanding none at all would have refused every data migration on a database that came with orphans, as files from goose's world can.

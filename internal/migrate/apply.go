@@ -77,8 +77,8 @@ func asRefusal(err error) error {
 	case strings.HasSuffix(e.Message, foreignKeysBroken):
 		return refusal("rows violate foreign keys after it; see PRAGMA foreign_key_check. Nothing " +
 			"cascades in a file that turns them off, rebuilds a table or has another tool's marks")
-	case strings.HasSuffix(e.Message, refillRefused):
-		return refusal("it empties a table and fills it again, which would cascade to the table's " +
+	case strings.Contains(e.Message, refillRefused):
+		return refusal("it empties a table as a rebuild would, and that would cascade to the table's " +
 			"children. To keep them, start the file with PRAGMA foreign_keys = OFF. To let them go, " +
 			"give the DELETE a WHERE")
 	default:

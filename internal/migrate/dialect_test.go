@@ -112,6 +112,8 @@ func TestNoMigrationThatRebuildsReachesTheChildren(t *testing.T) {
 			"INSERT INTO b SELECT * FROM x": true,
 		"-- +goose Up\nPRAGMA legacy_alter_table = ON;\n" + aside: true,
 
+		empties: false, // a later file may fill it
+		"CREATE TABLE x (id); INSERT INTO x SELECT id FROM main.b; DELETE FROM b": false,
 		empties + refills:                       false,
 		on + empties + refills + "DROP TABLE x": false,
 		empties + "DROP TABLE b; CREATE TABLE b (k INTEGER PRIMARY KEY);" + refills: false,
@@ -223,5 +225,16 @@ func TestDirectoriesOfOtherTools(t *testing.T) {
 			err != nil && !strings.Contains(strings.ReplaceAll(err.Error(), dir, ""), want) {
 			t.Errorf("%s: %q, %v", files, names, err)
 		}
+	}
+}
+
+func TestWatchingADeleteLeavesNoTrace(t *testing.T) {
+	f := startFleet(t)
+	f.create("acme", "CREATE TABLE t AS VALUES (1), (2), (3)")
+	must(0, f.submit("1", "CREATE TABLE x AS SELECT * FROM t; DELETE FROM t; INSERT INTO t VALUES (changes())"))
+	f.work()
+	const both = "SELECT column1 || ' ' || length(applied_at) FROM t, libsql_flotilla_migrations"
+	if got := f.query("acme", both); got != "3 19" {
+		t.Errorf("got %q", got)
 	}
 }

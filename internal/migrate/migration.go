@@ -223,6 +223,9 @@ func (p *parser) addAll(statements []string) error {
 		for i := 0; err == nil && i < len(statements); i++ {
 			err = p.add(statements[i], drops[i])
 		}
+		if slices.Contains(drops, refilledDelete) && p.foreignKeys != keysOff {
+			p.statements = append(p.statements, fmt.Sprintf(endGuards, p.name))
+		}
 		return err
 	}
 	if attempt := *p; slices.Contains(drops, replacingDrop) {

@@ -23,7 +23,8 @@ const (
 	asideDrop
 	// scratchDrop is of a table that the file has made, as to hold another's rows meanwhile.
 	scratchDrop
-	// refilledDelete empties a table that the file then fills from another, or replaces by another.
+	// refilledDelete empties a table that the file has copied to a new one, or then fills from
+	// another, or replaces by another.
 	refilledDelete
 )
 
@@ -33,6 +34,7 @@ func classifyDrops(statements []string) []dropKind {
 	kinds := make([]dropKind, len(statements))
 	droppedAt, emptiedAt := map[string][]int{}, map[string][]int{}
 	origins := map[string]dropKind{} // what a drop of each name would be
+	copied := map[string]bool{}
 	for i, statement := range statements {
 		words := sqlite.Outline(statement, 12)
 		var taken, filled string
@@ -44,13 +46,19 @@ func classifyDrops(statements []string) []dropKind {
 			if taken = tableName(words[2:]); !starts(words[2:], "IF", "NOT") {
 				origins[taken] = scratchDrop
 			}
+			copied[sourceOf(statement)] = true
 		case starts(words, "ALTER", "TABLE") && to > 0 && starts(words[to:], "TO"):
 			taken = tableName(words[to+1:])
 			origins[taken], filled = asideDrop, taken
 		case emptiedBy(words) != "":
-			emptiedAt[emptiedBy(words)] = append(emptiedAt[emptiedBy(words)], i)
-		case len(emptiedAt) > 0:
-			filled = copiedInto(statement)
+			name := emptiedBy(words)
+			if emptiedAt[name] = append(emptiedAt[name], i); copied[name] {
+				kinds[i] = refilledDelete
+			}
+		default:
+			if filled = copiedInto(statement); origins[filled] == scratchDrop {
+				copied[sourceOf(statement)] = true
+			}
 		}
 		for _, at := range emptiedAt[filled] {
 			kinds[at] = refilledDelete
@@ -76,23 +84,33 @@ func emptiedBy(words []string) string {
 func copiedInto(statement string) string {
 	words := sqlite.Outline(statement, math.MaxInt)
 	into := slices.Index(words, "INTO")
-	if into < 0 || words[0] == "CREATE" || !slices.Contains(words, "FROM") {
+	if into < 0 || words[0] == "CREATE" || sourceOf(statement) == "" {
 		return ""
 	}
 	return tableName(words[into+1:])
 }
 
+// sourceOf returns the first table that a statement selects from.
+func sourceOf(statement string) string {
+	words := sqlite.Outline(statement, math.MaxInt)
+	if from := slices.Index(words, "FROM"); from >= 0 {
+		return tableName(words[from+1:])
+	}
+	return ""
+}
+
 // guardRefill surrounds the DELETE that empties a table, so that it fails if the table has a child
-// with an action and rows have changed elsewhere. Meanwhile the migration's row keeps the count.
+// with an action and rows have changed elsewhere. The migration's row keeps the count until
+// endGuards. The check is a query, which leaves changes() to the file, and fails by a bad JSON path.
 func guardRefill(migration, table, statement string) []string {
 	const (
 		before = `UPDATE libsql_flotilla_migrations SET applied_at = total_changes() + 1 WHERE name = '%s'`
-		after  = `UPDATE libsql_flotilla_migrations SET applied_at = iif(
-			total_changes() - changes() > applied_at + 0 AND EXISTS (
+		after  = `SELECT json_extract('{}', '` + refillRefused + `' || name) FROM libsql_flotilla_migrations
+			WHERE name = '%[1]s' AND total_changes() - changes() > applied_at + 0 AND EXISTS (
 				SELECT 1 FROM sqlite_schema AS s, pragma_foreign_key_list(s.name) AS k
 				WHERE s.type = 'table' AND s.rootpage > 0 AND k.on_delete NOT IN ('NO ACTION', 'RESTRICT')
 				AND upper(k."table") = '%[2]s' AND upper(s.name) != '%[2]s'
-			), NULL, datetime('now')) WHERE name = '%[1]s'`
+			)`
 	)
 	return []string{
 		fmt.Sprintf(before, migration), statement,
@@ -100,8 +118,10 @@ func guardRefill(migration, table, statement string) []string {
 	}
 }
 
-// refillRefused ends the error of guardRefill.
-const refillRefused = "libsql_flotilla_migrations.applied_at"
+const (
+	refillRefused = "libsql_flotilla_refill" // in the error of guardRefill
+	endGuards     = `UPDATE libsql_flotilla_migrations SET applied_at = datetime('now') WHERE name = '%s'`
+)
 
 func starts(words []string, prefix ...string) bool {
 	return slices.Equal(words[:min(len(words), len(prefix))], prefix)
