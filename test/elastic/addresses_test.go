@@ -141,6 +141,10 @@ func TestAnEmptiedFounderReturnsAfterTheFoundersHaveMovedOneByOne(t *testing.T) 
 			return err
 		})
 	}
+	// A disk that is lost while another of three nodes is still starting would take an operator.
+	f.Eventually("all three vote", func() error {
+		return f.command(f.Nodes[2], "status --token "+f.Token, 0)
+	})
 	moved[0].process.Kill()
 	moved[0].process.Wait()
 	moved[0].start(t, f, t.TempDir(), lists[0]...)
