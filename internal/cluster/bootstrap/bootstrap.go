@@ -64,7 +64,7 @@ func New(m *members.Members, g *remote.Groups, founders map[string]string,
 
 // Serve answers other nodes from now on.
 func (b *Bootstrap) Serve() {
-	b.invitations.since = time.Now()
+	b.invitations.listen()
 	callGreet.Handle(b.Peers, b.greeted)
 	callKnows.Handle(b.Peers, b.knows)
 	callInit.Handle(b.Peers, b.lead)

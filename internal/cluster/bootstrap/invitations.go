@@ -27,11 +27,16 @@ const (
 
 // invitations is what a node without a cluster has heard from members of one.
 type invitations struct {
-	since time.Time // when it began to listen
+	mu    sync.Mutex
+	since time.Time // when it began to listen, or zero
+	from  string    // the peer address of the last to invite it
+	at    time.Time
+}
 
-	mu   sync.Mutex
-	from string // the peer address of the last to invite it
-	at   time.Time
+func (in *invitations) listen() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.since = time.Now()
 }
 
 func (in *invitations) note(from string) {
@@ -52,7 +57,9 @@ func (in *invitations) latest() string {
 
 // none reports whether a cluster that counts this node as a member would have said so by now.
 func (in *invitations) none() bool {
-	return time.Since(in.since) > inviteWait && in.latest() == ""
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return !in.since.IsZero() && time.Since(in.since) > inviteWait && time.Since(in.at) > inviteLasts
 }
 
 // InviteMates runs for as long as the node is a member, and costs nothing while all mates are up.
