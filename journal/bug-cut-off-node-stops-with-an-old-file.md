@@ -40,6 +40,10 @@ was stopped one by one, which must exit 0.
 **Test.** `sim.TestStopOfANodeThatWasCutOffIsNotClean`, `sim.TestNodesThatStopOneByOneAreAllClean`, `faults.TestStopIsCleanOnlyOnEvidence`, and those above.
 
 **Cost.** A node whose peers were killed exits 75, after waiting 3 s, though its files may well be complete. So does the last to stop when one
-node is dead and the others were stopped one by one.
+node is dead and the others were stopped one by one. With 6,000 small databases on five nodes that shared four busy CPUs, every healthy stop
+exited 0: one by one each took 0.9 to 4.4 s, and all together 1.3 and 1.9 s (one run, with `-sleepers 6000`).
+
+One node of a healthy cluster exited 75 once, for one database, just after a creation and a migration. The log did not yet name the database. About 150
+more stops of single nodes after such changes, and 30 of whole clusters, did not show it again, and the cause is not known. A stop now says which files it doubts, and why.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -28,4 +28,5 @@ directory. No format differs between the two, so the first real gate will need a
 
 `upgrade.TestReleasedDataOpensInPlace` opens what d1d15c9 itself wrote. The fixtures hold that build's own answers beside its files, so the test
 compares with those and not with what we remember of it. With the default log, the two archives took 5.6 MB, nearly all of it compressed zeros;
-with `--log-limit 16MiB` they take 1.1. Run `test/upgrade/testdata/record.sh` for each release.
+with `--log-limit 16MiB` they take 1.1. By hand, d1d15c9 exited 65 and changed no byte or time of a directory that this build had
+made, stopped, crashed on or only waited on. Run `test/upgrade/testdata/record.sh` for each release.

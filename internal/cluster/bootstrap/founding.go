@@ -148,7 +148,8 @@ func (b *Bootstrap) canvass(ctx context.Context) (map[string]greeting, error) {
 		case !ok && silence != nil:
 			return nil, missing(name, silence)
 		case !ok:
-			return nil, fmt.Errorf("%w: the node at %s is not %s", outcome.ErrNotApplied, b.founders[name], name)
+			return nil, fmt.Errorf("%w: the node at %s is not %s", outcome.ErrNotApplied,
+				b.founders[name], name)
 		case !maps.Equal(g.Founders, b.founders):
 			return nil, otherList(name)
 		case !g.Uninvited && len(b.founders) >= 3: // a cluster for trials has only its founders
