@@ -126,3 +126,33 @@ func TestStopOfAReplicaThatWasReplacedUnawaresIsNotClean(t *testing.T) {
 		}
 	})
 }
+
+// b and c have logged b's demotion and not applied it, so they take themselves for half of the voters.
+// a and d are a majority of the three that are left.
+func TestStopBehindACutInTheMiddleOfAMoveIsNotClean(t *testing.T) {
+	reached := 0
+	t.Cleanup(func() {
+		if reached == 0 {
+			t.Error("no seed was cut at the right moment")
+		}
+	})
+	performAmongFive(t, func(s *scene) {
+		s.restUnder(s.a)
+		s.move(s.a, s.a, s.c, s.d)
+		s.until("b and c to have the demotion", func() bool {
+			b, c := s.status(s.b), s.status(s.c)
+			return s.voters(s.b) == 4 && s.voters(s.c) == 4 && min(b.LastIndex, c.LastIndex) > b.Config.Index
+		})
+		s.run(1500 * time.Microsecond)
+		s.cut(s.b, s.a, s.d, s.nodes[4])
+		s.cut(s.c, s.a, s.d, s.nodes[4])
+		if s.run(time.Second); s.voters(s.a) == 3 && s.voters(s.c) == 4 {
+			reached++
+			s.writeAtOneOf(s.a, s.d)
+			s.expectUnfinished(s.c)
+		}
+		for _, n := range s.nodes {
+			s.mend(n, s.nodes...)
+		}
+	})
+}

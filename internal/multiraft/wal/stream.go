@@ -112,11 +112,6 @@ func (s *Stream) Age() int64 { return s.stored.Age() }
 // Bytes returns the size of the entries in [lo, hi) that are on disk or on their way there.
 func (s *Stream) Bytes(lo, hi uint64) int64 { return s.stored.Bytes(lo, hi) }
 
-// IsWrite reports whether an entry is on disk, and has data for the file.
-func (s *Stream) IsWrite(index uint64) bool {
-	return s.Bytes(index, index+1) > 0 && pb.EntryType(s.stored.Type(index)) == pb.EntryNormal
-}
-
 // TailBytes returns the size of those in memory.
 func (s *Stream) TailBytes() int { return s.tail.Bytes() }
 
