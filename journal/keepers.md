@@ -59,8 +59,9 @@ Keepers sync a position with their next write, or after one or two ticks. They a
 
 COSTS
 
-In availability: among three nodes, a restart within 10 s of another machine's loss waits for `node confirm`. A pair that is left when three of five, or two of four, fail at once
-stops until one returns or is named as lost. Neither can be helped: the disks are those of a restore that loses writes.
+In availability: among three nodes, a restart within 10 s of another machine's loss waits for `node confirm`. A pair that is left when three of five, or two of four, fail
+stops until one returns or is named as lost, unless it had been one of three for some seconds. A cell that is down to three can have one of two things, never both: a pair that may commit, or a start
+with one keeper silent. With both, the disks of an honest restart are those of a restore that loses writes.
 
 In space: with a voter away, each batch takes the others a second block of log. In the simulator's logs of 256 KiB that turned them over twice as fast, which a few scenarios noticed.
 
@@ -72,7 +73,7 @@ Any list is safe, so these were chosen by what stalled.
 |---|---|
 | Drop a keeper at once | With one of four dead for good, the next failure would stop the rest |
 | First have all that stay echo a request | Two of five lost power, and a third restarted 0.1 s later. Only its death was known yet, so a node dropped the one keeper that came back |
-| Down to two only after 1 s, among five | Machines that lose power together do not die in the same millisecond, and a list of two lets none be silent |
+| Down to two only after 10 s, among five | A list of two lets none be silent. It was 1 s at first, so that a pair could outlast three failures in quick succession. Then one dead machine needed an operator if two others had lost power 2 s before the rest, or had been cut off for 5 s |
 | Down to one only after 10 s | Its next pause stops the node |
 | A new node waits for three before its first list | It listed the first peer that it heard, which then died |
 | A new disk is not listed while most of its node's replicas are on another | The real volume may be mounted over it |

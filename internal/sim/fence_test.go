@@ -51,7 +51,7 @@ func TestNodesThatWereDownToAPairAreNotCalledFenced(t *testing.T) {
 		rest := s.nodes[2:]
 		for _, n := range rest {
 			s.cut(n, s.a, s.b)
-			s.run(5 * time.Second)
+			s.run(droppedAfter)
 		}
 		s.check(!s.fence(s.a, rest...), "a is called fenced")
 		s.writeAtOneOf(s.a, s.b)

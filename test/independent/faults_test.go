@@ -24,8 +24,7 @@ type fault struct {
 	inflict   func(s *storm, n []*node) // n is the members, shuffled
 }
 
-const shortFaults = "kill,pause,one-way,rollback,partition,power-all,wipe-and-vote,term,replace," +
-	"wipe-and-tempt-one"
+const shortFaults = "kill,pause,one-way,rollback,partition,power-all,wipe-and-vote,term,replace"
 
 var faults = []fault{
 	{"kill", false, func(s *storm, n []*node) { s.outage(s.kill, n[:1]) }},
@@ -73,16 +72,9 @@ var faults = []fault{
 	}},
 	{"wipe", false, func(s *storm, n []*node) { s.kill(n[0]); s.wipe(n[0]); s.start(n[0]) }},
 	{"wipe-and-kill", false, func(s *storm, n []*node) { s.wipeAnd(s.kill, n) }},
-	{"wipe-and-vote", false, func(s *storm, n []*node) {
-		s.temptToVote(n, s.wipe, nil)
-		s.confirmWaiting(n[3:])
-	}},
-	{"wipe-and-tempt-one", false, func(s *storm, n []*node) { // four go on, so none needs an operator
-		s.tempt(n[0], n[1:2], n[2:], s.wipe, nil)
-	}},
+	{"wipe-and-vote", false, func(s *storm, n []*node) { s.temptToVote(n, s.wipe, nil) }},
 	{"wipe-alone", false, func(s *storm, n []*node) {
 		s.temptToVote(n, func(n *node) { s.wipe(n); s.runAlone(n) }, s.kill)
-		s.confirmWaiting(n[3:])
 	}},
 	{"rollback", false, func(s *storm, n []*node) {
 		s.backUp(n[0])
@@ -113,7 +105,6 @@ var faults = []fault{
 		s.start(n[0])
 		s.settle()
 		s.temptToVote(n, s.restore, s.kill)
-		s.confirmWaiting(n[3:])
 	}},
 	{"rot-files", false, func(s *storm, n []*node) {
 		defer s.excuseDamage(s.rec.now())
@@ -297,11 +288,7 @@ func (s *storm) wipeAnd(stop func(...*node), n []*node) {
 // temptToVote lets two nodes fall behind, and then leaves them alone with a third that forgot.
 // Were it to vote, they would be a majority that lacks acknowledged writes.
 func (s *storm) temptToVote(n []*node, forget func(*node), restartStale func(...*node)) {
-	s.tempt(n[0], n[1:3], n[3:], forget, restartStale)
-}
-
-func (s *storm) tempt(forgetful *node, stale, current []*node, forget func(*node),
-	restartStale func(...*node)) {
+	forgetful, stale, current := n[0], n[1:3], n[3:]
 	s.net.cut(stale, append([]*node{forgetful}, current...))
 	s.hold()
 	s.hold()
@@ -320,18 +307,6 @@ func (s *storm) tempt(forgetful *node, stale, current []*node, forget func(*node
 	s.hold()
 	s.hold()
 	s.start(current...)
-}
-
-// confirmWaiting is for nodes that were two of only three in touch, and have restarted as the third lost
-// its disk. docs/operations.md has an operator confirm them, once status asks for that.
-func (s *storm) confirmWaiting(nodes []*node) {
-	for _, n := range nodes {
-		s.await(n.name+" to ask for an operator", func() bool {
-			out, _ := s.cli(n, "status", "--timeout", "20s").CombinedOutput()
-			return strings.Contains(string(out), "flotilla node confirm "+n.name)
-		})
-	}
-	s.confirm(nodes...)
 }
 
 // runAlone lets a stopped node run for a while where it can reach nobody.

@@ -50,8 +50,8 @@ func TestInterface(t *testing.T) {
 	t.Run("without the directory, lost in turn", func(t *testing.T) {
 		var killed []*node
 		cl.checkWithoutDirectory(t, func(others, _ []*node) {
-			for _, n := range others {
-				time.Sleep(3 * time.Second)
+			for i, n := range others {
+				time.Sleep([]time.Duration{3, 3, 13}[i] * time.Second) // three wait 10 s for a fourth
 				cl.cluster.kill(n)
 			}
 			killed = others

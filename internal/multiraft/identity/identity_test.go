@@ -176,7 +176,7 @@ func TestAListShrinksStepByStepAndGrowsAtOnce(t *testing.T) {
 		down     string
 		after    time.Duration
 		from, to string
-	}{{"e", 0, "bcde", "bcd"}, {"d", pairAfter, "bcd", "bc"}, {"c", loneAfter, "bc", "b"}} {
+	}{{"e", 0, "bcde", "bcd"}, {"d", shortAfter, "bcd", "bc"}, {"c", shortAfter, "bc", "b"}} {
 		c.nodes[step.down].down = true
 		c.run(step.after - 2*loop.Tick)
 		c.wantKeepers(a, step.from)

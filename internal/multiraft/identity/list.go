@@ -9,15 +9,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 )
 
-// A keeper that is away is dropped at once, so that the node is ready for the next failure. But a short
-// list has its price.
-const (
-	// pairAfter is how long a keeper must be away before a list goes down to two, in a cell of five or
-	// more. That lets none be silent at a start, so nodes that lose power together must not write one.
-	pairAfter = time.Second
-	// loneAfter is the same for one. Its next pause then stops the node.
-	loneAfter = 10 * time.Second
-)
+// shortAfter is how long a keeper must be away before a list goes down to one, or in a cell of five or more
+// to two. Otherwise it is dropped at once, so that the node is ready for the next failure. But a list of two
+// lets none be silent at a start, so nodes that restart or lose power at about the same time must not write
+// one. With a list of one, that keeper's next pause stops the node.
+const shortAfter = 10 * time.Second
 
 // list is some keepers, each on another node.
 type list []keeper
@@ -152,8 +148,8 @@ func (s *Self) review() {
 	large := len(k.list) > 3 || s.mates() > 3
 	slices.SortStableFunc(away, func(a, b keeper) int { return cmp.Compare(b.presentAt, a.presentAt) })
 	for _, late := range away {
-		if since := now - late.presentAt; len(next) == 0 ||
-			len(next) == 1 && since < loneAfter || len(next) == 2 && since < pairAfter && large {
+		short := len(next) == 1 || len(next) == 2 && large
+		if len(next) == 0 || short && now-late.presentAt < shortAfter {
 			next = append(next, late)
 		}
 	}
