@@ -207,7 +207,7 @@ func TestWriteIsNotProposedOnTheRoomOfOneThatCannotCatchUp(t *testing.T) {
 			}
 			s.check(s.status(s.a).Size <= size, "a write was taken that no follower has room for")
 			if s.status(s.a).Size < size {
-				break // one has truncated the file, and c may have room for what is left
+				break // one has truncated the file, so its old size no longer says what b has room for
 			}
 		}
 	})

@@ -26,15 +26,13 @@ type edit struct{ file, old, new string }
 const lie = "durability|linearizability|refusal|order|atomicity"
 
 var (
-	// The keepers' echo would hide a bug in the quorum check, unless both have it.
-	noEcho    = edit{"multiraft/proposals.go", "case p.echo != 0 &&", "case false &&"}
 	readJoins = []edit{{
 		"multiraft/proposals.go", "p.index, p.check, check = l.lastUnit, l.checks.asked+1, true", `
 		p.index, p.check = l.lastUnit, l.checks.asked
 		if l.checks.confirmed == l.checks.asked {
 			p.check, check = l.checks.asked+1, true
 		}`,
-	}, noEcho}
+	}}
 	voteUnsaved = []edit{{
 		"multiraft/step.go", " || hard.Vote != before.Vote", "",
 	}}
@@ -64,8 +62,8 @@ var plants = []plant{
 		{"multiraft/proposals.go", "case leading && p.index <= commit:", "case leading:"},
 	}},
 	{
-		name: "read without quorum", caught: lie, scenario: "DeposedLeaderShowsNothing",
-		edits: []edit{{"multiraft/proposals.go", "p.check > l.checks.confirmed", "false"}, noEcho},
+		name: "read without quorum", caught: lie, scenario: "DeposedLeaderWithKeepersShowsNothing",
+		edits: []edit{{"multiraft/proposals.go", "p.check > l.checks.confirmed", "false"}},
 	},
 	{name: "wiped node votes", caught: lie, scenario: "WipedNodeDoesNotVote", edits: []edit{
 		{"multiraft/members.go", "return m.peer.Incarnation() == m.Incarnation", "return true"},
@@ -94,7 +92,7 @@ var plants = []plant{
 	{name: "read joins an earlier quorum check", caught: "quorum: .* answered", edits: readJoins},
 	{
 		name: "read joins an earlier quorum check, and is stale", caught: lie,
-		scenario: "LateAnswersConfirmNoLaterRead", edits: readJoins,
+		scenario: "LateAnswersConfirmNoLaterReadThatKeepersEcho", edits: readJoins,
 	},
 	{name: "vote saved only with a term", caught: "vote .* not on its disk", edits: voteUnsaved},
 	{
@@ -190,7 +188,7 @@ var plants = []plant{
 	},
 	{
 		name: "read without an echo", caught: "a minority answered", scenario: "TwoOfFiveThatAreFencedAnswerNothing",
-		edits: []edit{noEcho},
+		edits: []edit{{"multiraft/proposals.go", "case p.echo != 0 &&", "case false &&"}},
 	},
 	{
 		name: "marks are not passed on", caught: "scenario|" + lie, scenario: "DiskThatKeptRunningFailsAMark",
