@@ -21,11 +21,11 @@ type Mark struct {
 
 // Mark returns a point of the database for users.
 func (db Database) Mark(p Point) Mark {
-	return Mark{Bookmark{db.Group, p.Index}.String(), time.UnixMilli(p.Time).UTC()}
+	return Mark{Bookmark{db.Group, p.Index}.String(), time.UnixMicro(p.Time).UTC()}
 }
 
 func (m Mark) String() string {
-	return fmt.Sprintf("%s (%s)", m.Bookmark, m.Time.Format("2006-01-02T15:04:05.000Z07:00"))
+	return fmt.Sprintf("%s (%s)", m.Bookmark, m.Time.Format("2006-01-02T15:04:05.000000Z07:00"))
 }
 
 // At is the state that a restore is to give: the latest if it is zero, else that of a bookmark, or the
@@ -63,7 +63,7 @@ func (at At) limits() (index uint64, time int64) {
 	case at.Time.IsZero():
 		return at.Bookmark.Index, math.MaxInt64
 	}
-	return math.MaxUint64, at.Time.UnixMilli()
+	return math.MaxUint64, at.Time.UnixMicro()
 }
 
 // includes reports whether a point is no later than the state.

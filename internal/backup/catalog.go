@@ -33,7 +33,7 @@ type List struct {
 	// The root has Parts, such as the migrations, which only their owners understand.
 	Parts map[string]json.RawMessage `json:"parts,omitempty"`
 
-	// Time is when it was saved, in Unix milliseconds.
+	// Time is when it was saved, in Unix microseconds.
 	Time int64 `json:"-"`
 }
 
@@ -108,7 +108,7 @@ type End struct {
 // PutEnd marks a database that the directory no longer has.
 func (a *Archive) PutEnd(ctx context.Context, db Database) error {
 	return a.putJSON(ctx, fmt.Sprintf("deleted/%x-%016x-%d-%s", a.nameDigest(db.Name), db.Group,
-		time.Now().UnixMilli(), random(4)), db)
+		time.Now().UnixMicro(), random(4)), db)
 }
 
 // ends returns each group's first mark, without its Name.
@@ -120,9 +120,9 @@ func (a *Archive) ends(ctx context.Context) (map[uint64]End, error) {
 		var name []byte
 		var at int64
 		_, err := fmt.Sscanf(strings.ReplaceAll(item.Name, "-", " "), "%x %x %d", &name, &e.Group, &at)
-		if first, ok := ends[e.Group]; err == nil && (!ok || at < first.Time.UnixMilli()) {
+		if first, ok := ends[e.Group]; err == nil && (!ok || at < first.Time.UnixMicro()) {
 			copy(e.name[:], name)
-			e.Time = time.UnixMilli(at).UTC()
+			e.Time = time.UnixMicro(at).UTC()
 			ends[e.Group] = e
 		}
 	}
@@ -215,7 +215,7 @@ func (a *Archive) Census(ctx context.Context, lists []*List, by time.Time) (dbs 
 	}
 	ended := func(group uint64, after int64) bool {
 		e, ok := ends[group]
-		return ok && e.Time.UnixMilli() >= after && (by.IsZero() || !e.Time.After(by))
+		return ok && e.Time.UnixMicro() >= after && (by.IsZero() || !e.Time.After(by))
 	}
 	seen := map[digest]bool{}
 	for i, l := range lists {

@@ -43,10 +43,10 @@ func TestNamesOfObjects(t *testing.T) {
 
 func TestATimeIsRestoredOnlyWhereNothingIsMissing(t *testing.T) {
 	point := func(index, content uint64) Point {
-		return Point{Index: index, Time: int64(index) * 1000, Content: content}
+		return Point{Index: index, Time: int64(index) * 1e6, Content: content}
 	}
 	idleUntil := point(30, 3)
-	idleUntil.Time = 35_000
+	idleUntil.Time = 35e6
 	h := &History{
 		Database: Database{"acme", 1},
 		Bases:    []Object{{Key: "first", To: point(10, 1)}, {Key: "second", From: idleUntil, To: point(50, 5)}},
@@ -74,7 +74,7 @@ func TestATimeIsRestoredOnlyWhereNothingIsMissing(t *testing.T) {
 		check(At{Bookmark: Bookmark{1, index}}, want)
 	}
 	check(At{}, "second")
-	h.Doubt = 61_000
+	h.Doubt = 61e6
 	check(At{}, "gap")
 	check(At{Time: time.Unix(55, 0)}, "second")
 	h.Doubt, h.Logs[3].LostAt = 0, 1

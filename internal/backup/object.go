@@ -38,7 +38,7 @@ func (a *Archive) prefix(db Database) string {
 type Point struct {
 	// Term and Index are those of an entry at which the database had the state.
 	Term, Index uint64
-	// Time is a moment at which it had it, in Unix milliseconds by its leader's clock.
+	// Time is a moment at which it had it, in Unix microseconds by its leader's clock.
 	Time int64
 	// Content stands for its bytes. Entries that change none, as of an election, leave it as it is.
 	Content uint64
@@ -77,7 +77,7 @@ type Object struct {
 	// Key is where it lies in the archive.
 	Key  string
 	Size int64
-	// LostAt is when it was found to be lost or damaged, in Unix milliseconds, or zero.
+	// LostAt is when it was found to be lost or damaged, in Unix microseconds, or zero.
 	LostAt int64
 
 	random string
@@ -169,5 +169,5 @@ func (a *Archive) noteLoss(ctx context.Context, prefix string, o Object, cause e
 	if o.Key == "" || o.Packed() {
 		o = a.newObject(prefix, o.Kind, o.From, o.To)
 	}
-	return a.putJSON(ctx, fmt.Sprintf("%s.%d.%s", o.Key, time.Now().UnixMilli(), loss), cause.Error())
+	return a.putJSON(ctx, fmt.Sprintf("%s.%d.%s", o.Key, time.Now().UnixMicro(), loss), cause.Error())
 }

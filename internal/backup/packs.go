@@ -25,7 +25,7 @@ type Pack struct {
 	// Run tells the node's lives apart, and Seq counts the packs of one.
 	Run string
 	Seq uint64
-	// Time is when it was made, in Unix milliseconds.
+	// Time is when it was made, in Unix microseconds.
 	Time int64
 	Size int64
 	// Damage says why its footer cannot be read, if it cannot.
@@ -81,7 +81,7 @@ type PackView struct {
 	// Packs are by node, and each run's in order.
 	Packs []*Pack
 	// Doubt, unless it is zero, says that a pack is missing or unreadable. Any database whose history
-	// ends before that time, in Unix milliseconds, may have had a later change in it.
+	// ends before that time, in Unix microseconds, may have had a later change in it.
 	Doubt int64
 	// Partial says that some nodes' packs were left out.
 	Partial bool

@@ -54,7 +54,7 @@ func (s *Spool) write(p *Pack, fill func(io.Writer) error) error {
 // Add makes the next pack.
 func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
 	a := s.archive
-	p := &Pack{Node: s.node, Run: a.run, Seq: s.seq + 1, Time: time.Now().UnixMilli()}
+	p := &Pack{Node: s.node, Run: a.run, Seq: s.seq + 1, Time: time.Now().UnixMicro()}
 	for _, r := range runs {
 		p.sections = append(p.sections, a.sectionOf(r))
 	}

@@ -2,6 +2,7 @@ package commit
 
 import (
 	"sync"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
@@ -24,8 +25,12 @@ func NewBuffer(limit int64, halfFull func()) *Buffer {
 	return &Buffer{limit: limit, halfFull: halfFull, latest: map[uint64]*Run{}}
 }
 
-// Add takes a change that was made to the file from.
+// Add takes a change that was made to the file from. One without a Time has not been acknowledged yet, and
+// gets the present, which therefore lies between its request and its answer.
 func (b *Buffer) Add(group uint64, name string, from pages.Version, c Change) {
+	if c.Time == 0 {
+		c.Time = time.Now().UnixMicro()
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.size >= b.limit {

@@ -19,7 +19,8 @@ import (
 // A Position is an entry of a group's log, and the file as that leaves it.
 type Position struct {
 	Term, Index uint64
-	// Time is the leader's clock as it proposed the entry, in Unix milliseconds, or zero.
+	// Time is a leader's clock as it applied the entry, in Unix microseconds, or zero. For one that is read
+	// from a log it is the entry's own stamp: the millisecond in which the round that proposed it began.
 	Time int64
 	File pages.Version
 }

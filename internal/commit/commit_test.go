@@ -70,6 +70,7 @@ func TestABufferShowsWhatItHasDropped(t *testing.T) {
 // BenchmarkBuffer is what backup costs the engine's loop for a posting, at a node's share of month end.
 func BenchmarkBuffer(b *testing.B) {
 	c, buffer := changes(b, 560)[0], NewBuffer(32<<20, func() {})
+	c.Time = 0
 	for i := uint64(0); b.Loop(); i++ {
 		if buffer.Add(i%80, "acme", c.File, c); i%15_000 == 0 {
 			buffer.Take()

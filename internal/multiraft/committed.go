@@ -28,7 +28,7 @@ func (g *group) committed() Committed {
 	if c.Current = g.lead.established() && g.members.quorum((*member).reachable) &&
 		g.file.Readable(g.log.Applied()) && !g.file.Unpublished(); c.Current {
 		c.Position = commit.Position{
-			Term: g.lead.term, Index: g.file.Whole(), Time: g.n.loop.Wall().UnixMilli(), File: g.file.Version(),
+			Term: g.lead.term, Index: g.file.Whole(), Time: g.n.loop.Wall().UnixMicro(), File: g.file.Version(),
 		}
 	}
 	return c

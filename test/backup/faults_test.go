@@ -35,8 +35,8 @@ func (w *writer) run(ctx context.Context, nodes []*harness.Node) {
 	}
 }
 
-// bounds returns the rows that the database must and may have had at a time. Entries' stamps are those of
-// their round, in whole milliseconds, so they may be a little earlier than their request.
+// bounds returns the rows that the database must and may have had at a time. A change that was mended has
+// the stamp of its round, in whole milliseconds, which may be a little earlier than its request.
 func (w *writer) bounds(at time.Time) (least, most int) {
 	before := func(times []time.Time, t time.Time) int {
 		return sort.Search(len(times), func(i int) bool { return times[i].After(t) })
@@ -120,5 +120,22 @@ func TestLargeWritesLeaveNoGap(t *testing.T) {
 	}
 	for i, at := range times {
 		s.wantExport("acme", 41*(i+1), "--at", at)
+	}
+}
+
+// A script notes the time, and makes its mistake within the same millisecond.
+func TestATimeSeparatesTheWritesBeforeItFromThoseAfter(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	times := make([]string, 30)
+	for i := range times {
+		times[i] = time.Now().Format(time.RFC3339Nano)
+		s.exec("acme", insert)
+	}
+	s.awaitSaved()
+	for rows, at := range times {
+		s.wantExport("acme", rows, "--at", at)
 	}
 }

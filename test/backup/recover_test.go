@@ -127,13 +127,13 @@ func TestRecoveryAfterEveryNodeIsLost(t *testing.T) {
 	s.must(s.node().Create("reborn", nil)) // which refuses the migration, for want of the table
 	s.exec("acme", insert)
 	s.awaitSaved()
-	objects := len(storetest.Files(t, s.bucket.Dir, ""))
 
 	stranger := &site{harness.Start(t, harness.Options{Nodes: 1, Secure: true}), t, s.bucket}
 	stranger.want(1, "use the secret file of the cluster that wrote it", "backup recover --from", s.bucket.URL)
 	stranger.Nodes[0].Kill()
 
 	s = s.destroy()
+	objects := len(storetest.Files(t, s.bucket.Dir, ""))
 	s.want(0, "Recovered 4 of 4 databases", "backup recover --from", s.bucket.URL)
 	s.wantRows("acme", 2)
 	s.wantRows("held", 0)

@@ -126,7 +126,7 @@ func (d *database) extend(logs ...backup.Object) {
 			break
 		}
 		d.head = d.ahead[i].To
-		d.savedUpTo(time.UnixMilli(d.head.Time))
+		d.savedUpTo(time.UnixMicro(d.head.Time))
 	}
 	d.ahead = slices.DeleteFunc(d.ahead, func(o backup.Object) bool { return o.To.Index <= d.head.Index })
 	d.credit(d.now)

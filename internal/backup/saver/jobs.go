@@ -126,7 +126,7 @@ func vanished(h *backup.History, was database, whole bool) (backup.Object, bool)
 		func(o backup.Object) bool { return o.Key == doc.Key }) {
 		return doc, true
 	}
-	noted := slices.ContainsFunc(h.All(), func(o backup.Object) bool { return o.LostAt >= was.plan.doneAt.UnixMilli() })
+	noted := slices.ContainsFunc(h.All(), func(o backup.Object) bool { return o.LostAt >= was.plan.doneAt.UnixMicro() })
 	return backup.Object{Kind: backup.Log, To: was.plan.known}, !whole && !noted
 }
 
@@ -140,12 +140,12 @@ func (s *Saver) noteLoss(ctx context.Context, d *database, o backup.Object, caus
 func (d *database) adopt(h *backup.History) {
 	d.bytes, d.logged, d.gaps, d.gapAt = 0, 0, 0, time.Time{}
 	for _, o := range h.All() {
-		if d.bytes += o.Size; o.LostAt > 0 && d.lost.at.Add(time.Second).Before(time.UnixMilli(o.LostAt)) {
-			d.lost = loss{time.UnixMilli(o.LostAt), o.Key + " is lost or damaged"}
+		if d.bytes += o.Size; o.LostAt > 0 && d.lost.at.Add(time.Second).Before(time.UnixMicro(o.LostAt)) {
+			d.lost = loss{time.UnixMicro(o.LostAt), o.Key + " is lost or damaged"}
 		}
 	}
 	if ranges := h.Ranges(); len(ranges) > 1 {
-		d.gaps, d.gapAt = len(ranges)-1, time.UnixMilli(ranges[len(ranges)-1].From.Time)
+		d.gaps, d.gapAt = len(ranges)-1, time.UnixMicro(ranges[len(ranges)-1].From.Time)
 	}
 	if n := len(h.Documents); n == 0 || h.Documents[n-1].LostAt != 0 {
 		d.document, d.documented = backup.Object{}, nil
@@ -163,10 +163,10 @@ func (d *database) adopt(h *backup.History) {
 	for _, o := range chain[1:] {
 		d.logged += o.Size
 	}
-	if d.baseAt = time.UnixMilli(chain[0].To.Time); chain.End().Index > d.head.Index {
+	if d.baseAt = time.UnixMicro(chain[0].To.Time); chain.End().Index > d.head.Index {
 		d.head = chain.End()
 	}
-	d.savedUpTo(time.UnixMilli(d.head.Time))
+	d.savedUpTo(time.UnixMicro(d.head.Time))
 	d.extend()
 }
 
@@ -228,7 +228,7 @@ func (s *Saver) saveDocument(ctx context.Context, d *database, was database) err
 		return err
 	}
 	o, at := was.document, was.now.Point
-	if at.Content, at.Time = s.archive.Digest(text), time.Now().UnixMilli(); o.Key == "" || o.To.Content != at.Content {
+	if at.Content, at.Time = s.archive.Digest(text), time.Now().UnixMicro(); o.Key == "" || o.To.Content != at.Content {
 		if list, ok := document.(*backup.List); ok && o.Key != "" {
 			if err := s.markUnlisted(ctx, o, list); err != nil {
 				return err
@@ -343,9 +343,10 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 	}
 	defer context.AfterFunc(ctx, file.Close)() // the store may hang for longer than the node lives
 	defer file.Close()
+	position.Time = time.Now().UnixMicro() // no earlier than any change in it
 	from, to := was.head, s.archive.Point(position)
 	if was.base != noBase {
-		from.Time = max(from.Time, was.fileSavedAt.UnixMilli())
+		from.Time = max(from.Time, was.fileSavedAt.UnixMicro())
 	}
 	o, err := s.archive.PutBase(ctx, was.Database, from, to, file)
 	if err != nil {

@@ -130,8 +130,8 @@ func (s *Saver) regroupDue() bool {
 	var size amount
 	size.add(1, s.uploaded...)
 	return size.bytes > 0 && (size.bytes >= min(regroupBytes, s.spoolLimit/2) || size.sections >= regroupSections ||
-		time.Since(time.UnixMilli(s.uploaded[0].Time)) >= regroupAfter ||
-		s.uploaded[0].Time <= s.lostPack.at.UnixMilli()) // the spool still has it
+		time.Since(time.UnixMicro(s.uploaded[0].Time)) >= regroupAfter ||
+		s.uploaded[0].Time <= s.lostPack.at.UnixMicro()) // the spool still has it
 }
 
 // tidy watches the packs that are in the archive, and regroups them.
@@ -164,7 +164,7 @@ func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 	}
 	sound := map[string]int64{}
 	for _, p := range view.Packs {
-		if p.Node == s.o.Node && !s.archive.WrotePack(p) && p.Time > s.started.UnixMilli() {
+		if p.Node == s.o.Node && !s.archive.WrotePack(p) && p.Time > s.started.UnixMicro() {
 			return nil, s.declareConflict(fmt.Errorf("another node named %s writes to it", p.Node))
 		}
 		if p.Damage == nil {
@@ -225,7 +225,7 @@ func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView) err
 	}()
 	room := min(regroupBytes, s.o.SpoolLimit/2)
 	for _, p := range view.Packs {
-		if s.archive.WrotePack(p) || time.Since(time.UnixMilli(last[p.Run])) < abandonedAfter {
+		if s.archive.WrotePack(p) || time.Since(time.UnixMicro(last[p.Run])) < abandonedAfter {
 			continue
 		}
 		if room <= 0 || len(adopted) > 0 && adopted[0].Run != p.Run || len(adopted) == 0 && !s.o.Source.Steward() {

@@ -198,7 +198,7 @@ func (s *Saver) reportChores(r *Report) {
 	if time.Since(s.lostPack.at) < day {
 		r.note(Failing, "%s", s.lostPack.what)
 	} else if s.doubt != 0 {
-		r.note(Failing, "a pack from before %s is lost or damaged", time.UnixMilli(s.doubt).UTC().Format(time.RFC3339))
+		r.note(Failing, "a pack from before %s is lost or damaged", time.UnixMicro(s.doubt).UTC().Format(time.RFC3339))
 	}
 }
 

@@ -151,7 +151,7 @@ func (w *world) write(g *group, size int) {
 	must(w.t, err)
 	from, c := g.at.File, commit.Change{Delta: bytes.Clone(g.head.Seal())}
 	g.store.Commit(g.at.Index+1, c.Delta)
-	g.at.Index, g.at.Time, g.at.File = g.at.Index+1, time.Now().UnixMilli(), g.store.Version()
+	g.at.Index, g.at.Time, g.at.File = g.at.Index+1, time.Now().UnixMicro(), g.store.Version()
 	c.Position = g.at
 	g.changes = append(g.changes, c)
 	if b := w.nodes[g.leader].buffer; b != nil {
@@ -215,7 +215,7 @@ func (w *world) audit(g *group) (missing int) {
 	w.t.Helper()
 	packs := w.archive.Packs(nil)
 	for _, c := range g.changes {
-		byTime := w.restorable(packs, g, backup.At{Time: time.UnixMilli(c.Time)}, c.File)
+		byTime := w.restorable(packs, g, backup.At{Time: time.UnixMicro(c.Time)}, c.File)
 		if !w.restorable(packs, g, backup.At{Bookmark: backup.Bookmark{Group: g.Group, Index: c.Index}}, c.File) || !byTime {
 			missing++
 		}
@@ -254,7 +254,7 @@ func (n *nodeSource) Replicas() (replicas []Replica) {
 		r := Replica{Database: g.Database, Current: n.leads(g)}
 		if r.Current {
 			r.Position = g.at
-			r.Time = time.Now().UnixMilli()
+			r.Time = time.Now().UnixMicro()
 		}
 		replicas = append(replicas, r)
 	}
@@ -273,7 +273,7 @@ func (n *nodeSource) Pin(_ context.Context, id uint64) (Snapshot, commit.Positio
 		return nil, g.at, errNotLeader
 	}
 	at := g.at
-	at.Time, n.pins = time.Now().UnixMilli(), n.pins+1
+	at.Time, n.pins = time.Now().UnixMicro(), n.pins+1
 	return g.store.Pin(), at, nil
 }
 

@@ -13,7 +13,7 @@ func (u Unit) Change(last *pb.Entry) (c commit.Change, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.Term, c.Index, c.Time, c.Delta, c.Rest = last.GetTerm(), last.GetIndex(), p.wall, u.First, u.Rest
+	c.Term, c.Index, c.Time, c.Delta, c.Rest = last.GetTerm(), last.GetIndex(), p.wall*1000, u.First, u.Rest
 	c.File, err = pages.VersionAfter(u.First, u.Rest)
 	return c, err
 }

@@ -18,6 +18,9 @@ func (f *File) tell(unit entries.Unit, last *pb.Entry) {
 		return
 	}
 	if change, err := unit.Change(last); err == nil {
+		if change.Term == f.log.Hard().Term { // an earlier leader's may have been acknowledged long ago
+			change.Time = 0
+		}
 		f.s.tap.Add(f.group, f.owner.Config().Name, f.Version(), change)
 	}
 }
