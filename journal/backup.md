@@ -38,9 +38,45 @@ A fork of a state that lacks a migration is refused unless `--migrate` or a hold
 What cannot be seen from the bucket alone: the loss of a node's very last pack, or of a database's last log, while no leader runs. A restore then gives an earlier
 state, and says which. A second record of each head would close that, at one more upload a node.
 
+## Measured
+
+All on three CPUs of a machine that others were using, with versitygw on loopback and `flotilla bench month-end --scale 0.05`. None is of reference nodes, or at 15,000/s.
+
+One node on one CPU, 80 busy databases, 3,000 postings a second, which is a node's share of the leaders' work at month end. Runs of 15 s, in turn:
+
+| | Off | On | Off | On | Off | On |
+|---|---|---|---|---|---|---|
+| CPU a write, µs | 183 | 192 | 177 | 177 | 191 | 204 |
+| p99, ms | 9.5 | 17.8 | 11.0 | 12.7 | 22.3 | 15.9 |
+
+The aim was 6 µs, and p99 within 10%. These runs neither show nor rule that out. Copying a change into the buffer, which is all that the engine's loop does, takes 0.27 µs (`BenchmarkBuffer`).
+
+Three nodes on two CPUs, 1,200 databases of which 240 were busy, 4,000 postings a second, runs of 30 s. The S3 server shared the generator's CPU, and the status was polled only while backup was on:
+
+| | On | Off | On | Off | On |
+|---|---|---|---|---|---|
+| CPU a write, µs | 427 | 429 | 429 | 430 | 424 |
+| p99, ms | 46 | 35 | 66 | 45 | 77 |
+
+So p99 was worse in each. Whether that is the burst of sealing a pack, or the server's share of the generator's CPU and of the disk, is not known. Packs took 487 bytes a posting, and the lag was at most 5.4 s in 35 samples.
+The first save of those databases, 274 to 377 MiB, took 7 to 9 s, and their recovery 16 s. A fork of 196 MiB took 4.6 s, and its export 1.5 s.
+
+With 600 databases at 3,000/s and a log of only 128 MiB, a kill, a pause, a rolling restart and a kill of all nodes left no gap: 859 mends, and no base beyond the first 600.
+A cluster recovered from that bucket passed the audit of its balances.
+
+An earlier experiment, on 25,482 postings at a quarter of month end's size, had found 581 bytes of entries a posting, 471 once compressed and sealed, for 1.6 µs. That is what made it cheap enough to upload each change twice,
+and so to regroup instead of keeping an index.
+
 ## What was wrong at first
 
 - The index of footers kept an object for every section, by group. With 300 databases active on each of five nodes, an hour of packs would have taken about 280 MB
   on each. It now scans the footers, and a node regroups early at 65,536 sections.
 - `io.ReadFull` reports a short object and a connection that broke alike, so a cut network would have been noted as damage.
+- A leader read only its own cell's packs, on the guess that mending would cover the rest. But a database that has just moved has no old log, so four of 24 showed false gaps when
+  a cluster grew to two cells. Before it reports a gap or a loss, a leader now reads every node's footers, and keeps only its own databases' sections.
+- A conflict was known only to the process that found it. A rolled-back cluster that had gone past its archive would, after a restart, have continued the other history by index, and said `ok` of a chain that does not add up.
+  The conflict is now in the topology, and a mend compares the state that it starts from.
+- A database that had been idle for 100 s showed as 100 s of lag for a moment after it changed leaders. A report now waits up to 1.5 s for such databases to be planned.
+- Changes had their entry's stamp, which is the millisecond in which its round began. A script that noted the time and then deleted its rows got a fork without them.
+  The buffer now stamps a change in microseconds as the leader applies it, which is after the request and before the answer. Only mended changes keep the entry's stamp.
 - A repeated recovery found every name taken and exited 0, although the first had reported a gap.

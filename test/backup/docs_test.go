@@ -63,6 +63,7 @@ func TestEveryCommandOfTheManual(t *testing.T) {
 	wantEntries("acme")
 	follow("Replacing an archive")
 	s.awaitSaved()
+	follow("Cost")
 	if follow("HTTP"); len(sections) > 0 {
 		t.Errorf("a section was not followed: %.30q", sections[0])
 	}

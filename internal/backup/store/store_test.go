@@ -3,8 +3,13 @@ package store
 import (
 	"bytes"
 	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"io"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -151,5 +156,24 @@ func TestFaultsEndInErrors(t *testing.T) {
 		if err == nil || errors.Is(err, ErrRefused) != (fault == storetest.Full) {
 			t.Errorf("fault %d: %v", fault, err)
 		}
+	}
+}
+
+func TestTLS(t *testing.T) {
+	plain, _ := url.Parse(storetest.Start(t).Endpoint)
+	server := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(plain))
+	defer server.Close()
+	data := make([]byte, partSize+1)
+	put := func() error {
+		return open(t, "s3://books?region=us-east-1&endpoint="+server.URL).Put(t.Context(), "a", bytes.NewReader(data))
+	}
+	if err := put(); !errors.As(err, new(x509.UnknownAuthorityError)) {
+		t.Errorf("with a certificate that nobody has signed: %v", err)
+	}
+	authority := filepath.Join(t.TempDir(), "ca.pem")
+	os.WriteFile(authority, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600)
+	t.Setenv("SSL_CERT_FILE", authority)
+	if err := put(); err != nil {
+		t.Error(err)
 	}
 }
