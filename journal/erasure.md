@@ -44,5 +44,9 @@ byte for byte, and its first byte comes after one pass. An export of an export i
 FTS5's own `secure-delete` would erase at once. But FTS4 has none, it makes the index unreadable to SQLite before 3.42, and [in our version it is faulty](sqlite-version.md).
 A merge after each deletion costs as much as the index. So the raw columns are refused. Showing NULL instead would have let a dump through SQL succeed, with a broken index in it.
 
+An export first ran `'optimize'` once. Random orders of deletions and merges showed that this can leave deleted words: FTS5 keeps its marks of deletion while an empty level lies above,
+never merges a lone segment, and may only finish a merge that was under way. `'rebuild'` cannot serve a table whose content is elsewhere. So the export optimizes twice, and then, if the segment is
+not at the top, edits the index's list of segments so that it is merged once more (`schema/merge.go`).
+
 **What remains.** The nodes' own disks keep deleted rows in free pages, full-text indexes and the log. A full-text table whose content is elsewhere, or nowhere, forgets a row only when it is told to.
 A token that can write can keep anything, as with a trigger.

@@ -3,7 +3,6 @@ package sqlite
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -99,10 +98,7 @@ func (e exporter) rewrite() error {
 	for i := 0; err == nil && i < len(objects); i++ {
 		switch o := objects[i]; {
 		case o.Module() == "FTS3" || o.Module() == "FTS4" || o.Module() == "FTS5":
-			err = e.with(func(c *Conn) error {
-				return c.runAll("PRAGMA cache_spill = ON", "BEGIN",
-					fmt.Sprintf("INSERT INTO main.%s(%[1]s) VALUES ('optimize')", sqltext.Quoted(o.Name)), "COMMIT")
-			})
+			err = e.with(func(c *Conn) error { return schema.MergeFullText(c.Schema(), o) })
 		case strings.HasPrefix(o.Module(), "RTREE"):
 			err = e.with(func(c *Conn) error { return schema.ClearNodes(c.Schema(), o) })
 		case o.Type == "table" && o.Module() == "" && schema.HasEditedJSON(o, objects):

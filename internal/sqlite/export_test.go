@@ -102,6 +102,48 @@ func TestAFullTextIndexGivesNoDeletedWordAway(t *testing.T) {
 	}
 }
 
+func TestNoOrderOfMergesLeavesADeletedWordInAnExport(t *testing.T) {
+	for _, definition := range []string{"fts5(a)", "fts5(a, detail=none)", "fts5(a, content='', contentless_delete=1)", "fts4(a)"} {
+		merges := []string{"(f) VALUES ('optimize')", "(f) VALUES ('merge=1,2')"}
+		if strings.HasPrefix(definition, "fts5") {
+			merges = append(merges[:1], "(f, rank) VALUES ('merge', 1)", "(f, rank) VALUES ('merge', -1)", "(f, rank) VALUES ('pgsz', 64)")
+		}
+		for seed := range uint64(100) {
+			file, random := new(memFile), rand.New(rand.NewPCG(seed, 0))
+			c := open(t, file, "CREATE VIRTUAL TABLE f USING "+definition)
+			kept := 0
+			for i := range 1 + random.IntN(60) {
+				switch random.IntN(4) {
+				case 0:
+					run(t, c, fmt.Sprintf("INSERT INTO f(rowid, a) VALUES (%d, '%c%[1]dsecret')", 2*i+1, 'a'+random.IntN(26)))
+				case 1:
+					run(t, c, fmt.Sprintf("INSERT INTO f(rowid, a) VALUES (%d, 'kept k%[1]d')", 2*i+2))
+					kept++
+				case 2:
+					run(t, c, "DELETE FROM f WHERE rowid % 2")
+				default:
+					run(t, c, "INSERT INTO f"+merges[random.IntN(len(merges))])
+				}
+			}
+			run(t, c, "DELETE FROM f WHERE rowid % 2")
+			export := exported(t, file.data)
+			if bytes.Contains(export, []byte("secret")) || !bytes.Equal(exported(t, export), export) {
+				t.Errorf("%s, seed %d: the word is exported, or a second export differs", definition, seed)
+			}
+			expect(t, open(t, &memFile{data: export}), "SELECT count(*) FROM f WHERE f MATCH 'kept';"+integrity, fmt.Sprint(kept, " 'ok'"))
+		}
+	}
+}
+
+func TestAForeignKeyKeepsNoDeletedWordInAnExport(t *testing.T) {
+	file := new(memFile)
+	open(t, file, "CREATE VIRTUAL TABLE f USING fts5(a)", "INSERT INTO f VALUES ('secret')", "DELETE FROM f",
+		"CREATE TABLE child(x REFERENCES f_idx(term))")
+	if bytes.Contains(exported(t, file.data), []byte("secret")) {
+		t.Error("it is exported")
+	}
+}
+
 func TestOnlyAVirtualTablesRawIndexIsHidden(t *testing.T) {
 	c := open(t, new(memFile), "CREATE VIRTUAL TABLE f USING fts5(a)", "CREATE TABLE sensor_data(block)")
 	expect(t, c, "INSERT INTO sensor_data VALUES (7); UPDATE sensor_data SET block = block + 1; SELECT * FROM sensor_data", "8")
