@@ -18,7 +18,7 @@ with an ordinary column or a virtual one, which any version can do. To compute t
 This version's own SQL can leave a difference only in a column that sees whether a value came from `json()`, or [is computed from JSONB](bug-jsonb-has-more-than-one-form.md). So that its exports import, such a column is not
 compared if the header says that this version wrote the file last. It could have no index, and now can have no foreign key either: an `UPDATE` of another
 column made its row an orphan. A table that has no room for a copy of each stored column, within SQLite's 2,000, is believed on the same terms.
-Files of SQLite 3.55.0 are [repaired first](sqlite-version.md).
+Files of SQLite 3.55.0 are [repaired first](sqlite-version.md). That leaves the calculated values which no index reads, so those are believed on the same terms.
 
 **Test.** `sqlite.TestAStoredColumnThatWasComputedOtherwiseIsRefused`, `TestWhateverThisVersionStoredIsTaken`, `TestNoForeignKeySeesThatAColumnCameFromJSON`,
 and `database.TestAStoredAmountThatWouldChangeIsNotImported`, which tries both remedies.

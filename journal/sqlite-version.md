@@ -18,17 +18,20 @@ only as an unpatched module. That has three recent versions. Each was compiled b
 its source differs from 3.54.1 in some hundreds of functions, so the table is surely not complete. But its one fault happens inside a statement,
 to computed values too, where no check of SQL can see it, and it spoils stored data. Watching the rows that are written needs a hook which
 only a further build tag brings, and with a generated column cannot tell the bad value from the smallest integer. The next four faults can each be avoided from outside.
-So we take 3.54.1, with the two `quirks.go` under `sqlite`:
+So we take 3.54.1, with the files named `quirks` under `sqlite`:
 
 | Fault | Way around | Cost |
 |---|---|---|
 | `secure-delete` | The option is taken, and turned off again: after the statement, at an import, and by the repair below. [Deleted words are hidden otherwise](erasure.md) | They stay in the replicas' files until FTS5 merges them away |
 | `IN` | The subquery is wrapped in `SELECT * FROM (...)` | A second compilation. A view or trigger keeps the wrapped text, which an import and the repair give it too |
 | The deferred key | An unused `WITH` goes before the statement, which turns SQLite's raw copy off | Such a copy goes row by row while foreign keys are on. In a trigger the refusal remains |
+| `log(B, X)` | A function of ours gives the right answer, as 3.55.0 did | Stock SQLite before 3.55.0 disagrees with an exported index on a base below one |
 | Partial indexes | The import and the repair count their entries themselves | One more scan. A tenant's own `integrity_check` does not |
 
-The functions of the sixth row answer as stock 3.54.1 does. Replacing them would make stock SQLite disagree with our indexes.
-**Move on to the first release after 3.55.0 that passes `repair_test.go`,** and delete both `quirks.go`.
+7,505 results of both builds were compared: 107 expressions over 70 values, and 15 more over 100,000 amounts. They differed only for `log(B, X)`, `json_error_position()`, the text `'Inf'`
+as a number, and the sixth row's `round` and `substr`. Only `log` was wrong for ordinary values, and then for every row: an upgrade turned such a `STORED` column into NULL, or with `NOT NULL`
+left a table that took no insert and an export that did not import. The others answer as stock 3.54.1 does.
+**Move on to the first release after 3.55.0 that passes `repair_test.go`,** and delete those files.
 
 ## The repair
 
@@ -39,9 +42,10 @@ change of version: **a file that another SQLite wrote last is checked before its
 |---|---|
 | The mark is the version in SQLite's own header | The first write here changes it, so nothing new is stored, and it travels with exports. A table of our own would have meant a write to every database |
 | The leader does it when a database is first used, as an ordinary commit | A sweep would wake all 6,000. One that nobody uses gives no wrong answer, and its export is repaired on the way out |
-| Only tables whose definitions allow a difference are read | That takes a drifting function, or a numeric column in an expression that does more than compare. `lower(email)` and `WHERE paid = 0` do not count. Other databases cost a look at the header and, until their first write, one at the schema |
+| Only tables whose definitions allow a difference are read | That takes arithmetic, a function that is not known to be steady, or a numeric column in an expression that does more than compare. A list of the drifting functions came first, and missed two. `lower(email)` and `WHERE paid = 0` do not count. Other databases cost a look at the header and, until their first write, one at the schema |
 | Check first, then `REINDEX` | A sound table costs a read, and one changed header |
 | Rows that an `UPDATE` would change are written anew, without triggers | Otherwise the next `UPDATE` of another column converts `-0.0`, or recomputes a `STORED` column, behind the back of its indexes. `REINDEX` alone missed those |
+| But a calculated `STORED` value that no index or key reads stays | At first all were computed anew, which changed data unasked. Now one changes only with its row, as in stock SQLite. Its export imports, and `CREATE INDEX` is refused while it would hold such a value. Under an index that exists it must change, or its row would be lost from that |
 
 Calls wait while their database is checked: on three nodes that d1d15c9 had filled, a table of 500,000 rows and 100 MB with a spoiled index held up
 the first for 1.0 s (one run), and the replicas were identical afterwards. A table whose rows would now break a `UNIQUE` index, or a repair beyond the limits of one call, is left as it was, and

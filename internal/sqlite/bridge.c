@@ -173,6 +173,7 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	if (!rc) rc = fl_install_counters(c);
 	if (!rc && !c->built_in_jsonb) rc = fl_install_jsonb(db);
 	if (!rc) rc = fl_install_options(db);
+	if (!rc) rc = fl_install_quirks(db);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;

@@ -122,6 +122,7 @@ void fl_release_memory(void);
 int fl_install_vfs(void);
 int fl_install_jsonb(sqlite3 *db);
 int fl_install_options(sqlite3 *db);
+int fl_install_quirks(sqlite3 *db);
 void fl_repay(fl_conn *c);
 void fl_set_used(fl_conn *c, int64_t used);
 int64_t fl_memory_in_use(void);

@@ -20,10 +20,10 @@ func (s *Stmt) define(args []Value) (bool, error) {
 		if err := c.noteCreation(s.sql); err != nil {
 			return false, err
 		}
-		if hasForms, err := checks.CheckCreation(s.created, s.sql); err != nil {
+		if readsStale, err := checks.CheckCreation(s.created, s.sql); err != nil {
 			return false, err
-		} else if hasForms {
-			return false, checks.CreateOverForms(s.created, s.sql, s.run)
+		} else if readsStale {
+			return false, checks.CreateOverStale(s.created, s.sql, s.run)
 		}
 	}
 	return s.start(args)

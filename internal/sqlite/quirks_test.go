@@ -26,6 +26,13 @@ func TestARowIsFoundInAPageOfDistinctOnes(t *testing.T) {
 	}
 }
 
+func TestALogarithmTakesABaseBelowOne(t *testing.T) {
+	needFullBuild(t)
+	c := open(t, new(memFile), "CREATE TABLE t(a, g AS (log(0.5, a)) STORED NOT NULL UNIQUE)", "INSERT INTO t VALUES ('8')")
+	expect(t, c, "SELECT log(0.5, 4), log(1, 4), log(0, 4)", "-2.0 NULL NULL")
+	expect(t, c, "SELECT g, log(2, 1), log(2, -1), log(2, '12abc'), log(NULL, 1), log(100) FROM t", "-3.0 0.0 NULL NULL NULL 2.0")
+}
+
 func TestAViewFromAnotherSQLiteFindsItToo(t *testing.T) {
 	_, read := stock(t, `CREATE TABLE t(a, b); CREATE INDEX i ON t(a); CREATE TABLE u(x, y);
 		INSERT INTO u VALUES (1, 1), (1, 2), (2, 1), (2, 2), (3, 1); INSERT INTO t SELECT * FROM u;

@@ -2,6 +2,7 @@ package sqlite
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"os"
 	"slices"
@@ -70,6 +71,7 @@ func TestARepairReadsNoTableThatCannotBeAffected(t *testing.T) {
 		"(n) WHERE n > 0 AND (e IS NULL OR n NOT IN (1, 2))": false,
 
 		"(n || '')": true, `("lower"(N))`: true, "(date(e))": true, "(w)": true, "(e) WHERE n LIKE '0%'": true,
+		"(e + 0)": true, "(-e)": true, "(json_error_position(e))": true, "([lower](n))": true,
 	} {
 		made := new(memFile)
 		open(t, made, "CREATE TABLE t(n INT, e TEXT, v AS (upper(e)), w AS (n + 1))", "CREATE INDEX i ON t"+index,
@@ -80,6 +82,39 @@ func TestARepairReadsNoTableThatCannotBeAffected(t *testing.T) {
 		if err != nil || len(repaired) > 0 || file.read > 20<<10 != affected ||
 			bytes.Equal(file.data, made.data) == affected {
 			t.Errorf("%s: read %d bytes: %v, %v", index, file.read, repaired, err)
+		}
+	}
+}
+
+// The other SQLite is played by another expression of the same length.
+func TestARepairKeepsTheStoredValuesThatNoIndexReads(t *testing.T) {
+	for _, definition := range []string{
+		"t(a, b, g AS (round(a, 1)) STORED)", "t(a PRIMARY KEY, b, f AS (round(a, 1)), g REAL AS (f) STORED NOT NULL) WITHOUT ROWID",
+	} {
+		file := new(memFile)
+		open(t, file, "CREATE TABLE "+definition, "CREATE INDEX i ON t(-a)", "INSERT INTO t(a) VALUES (2.31)")
+		file = &memFile{data: bytes.Replace(file.data, []byte("a, 1"), []byte("a, 0"), 1)}
+		binary.BigEndian.PutUint32(file.data[96:], versionOfFirstRelease)
+		imported := &memFile{data: exported(t, file.data)}
+		_, err := schema.Repair(open(t, file).Schema())
+		if err = cmp.Or(err, Verify(imported, Options{MemoryLimit: 64 << 20}, time.Minute)); err != nil {
+			t.Fatal(err)
+		}
+		for _, file := range []*memFile{file, imported} {
+			c := open(t, file)
+			expect(t, c, "SELECT g FROM t", "2.3")
+			expect(t, c, "CREATE INDEX j ON t(g)", "SQLITE_ERROR")
+			expect(t, c, "UPDATE t SET b = 1; CREATE INDEX j ON t(g); SELECT g FROM t;"+integrity, "2.0 'ok'")
+		}
+	}
+}
+
+func TestAFileWhoseIndexHoldsAStaleValueDoesNotImport(t *testing.T) {
+	for _, definition := range []string{"STORED UNIQUE)", "STORED); CREATE INDEX i ON t(a) WHERE g > 2"} {
+		file := new(memFile)
+		expect(t, open(t, file), "CREATE TABLE t(a, g AS (round(a, 1)) "+definition+"; INSERT INTO t VALUES (2.31)", "")
+		if err := verified(file.data); err != nil || verified(bytes.Replace(file.data, []byte("a, 1"), []byte("a, 0"), 1)) == nil {
+			t.Errorf("%s: the sound file gives %v, or the other is taken", definition, err)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 		for _, table := range tables {
 			changed := false
 			err := c.Atomically(func() (err error) {
-				changed, err = repairTable(c, table)
+				changed, err = repairTable(c, table, table.indexesIn(objects))
 				return err
 			})
 			if e, ok := err.(*result.Error); err != nil && (!ok || e.Code != result.CodeError && e.Code != result.CodeConstraint) {
@@ -69,9 +69,6 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 	return repaired, err
 }
 
-// seldomDrifting differ only for -0.0 and an empty blob, which is too rare for an import to excuse damage by.
-var seldomDrifting = []string{"ABS", "SUBSTR", "SUBSTRING"}
-
 // mayDrift reports whether a table has an index or a stored column that two versions could compute differently.
 func mayDrift(c DB, table Object, schema []Object) (bool, error) {
 	expressions := slices.DeleteFunc(keptExpressions(table, table.indexesIn(schema)), onlyCompares)
@@ -85,12 +82,11 @@ func mayDrift(c DB, table Object, schema []Object) (bool, error) {
 	}
 	return slices.ContainsFunc(expressions, func(sql string) bool {
 		for w := sqltext.Words(sql); len(w) > 0; {
-			name := sqltext.Upper(w.Name())
-			if numeric[name] || name != "|" && callsDrifting(name, w) || slices.Contains(seldomDrifting, name) {
+			if numeric[sqltext.Upper(w.Name())] {
 				return true
 			}
 		}
-		return false
+		return calculates(sql)
 	}), err
 }
 
@@ -126,23 +122,6 @@ func keptExpressions(table Object, indexes []Object) (list []string) {
 	return list
 }
 
-// onlyCompares reports whether an expression has nothing but names, values, comparisons and logic.
-func onlyCompares(sql string) bool {
-	for w := sqltext.Words(sql); len(w) > 0; {
-		if slices.ContainsFunc([]string{"AND", "OR", "NOT", "IN"}, w.Take) {
-			continue
-		} else if w.Take("LIKE") || w.Take("GLOB") {
-			return false
-		}
-		first := w.Next()[0]
-		if called := sqltext.IsWordByte(first) || strings.IndexByte("\"`]", first) >= 0; called && w.TakeByte('(') ||
-			strings.IndexByte("|+-*/%", first) >= 0 {
-			return false
-		}
-	}
-	return true
-}
-
 type affinity uint8
 
 const (
@@ -169,7 +148,7 @@ func affinityOf(declType string) affinity {
 
 // repairTable rebuilds a table's indexes if one disagrees with its rows. It then writes anew the
 // rows that any UPDATE would change, which would not tell the indexes unless it named every column.
-func repairTable(c DB, table Object) (changed bool, _ error) {
+func repairTable(c DB, table Object, indexes []Object) (changed bool, _ error) {
 	complaint, err := indexComplaint(c, table.Name)
 	if changed = complaint != "" || err != nil; changed {
 		if err = unlessItsOwn(err); err == nil { // a virtual column may fail that no index needs
@@ -180,7 +159,7 @@ func repairTable(c DB, table Object) (changed bool, _ error) {
 		return changed, err
 	}
 	columns, err := c.columns(table.Name)
-	all, stale := staleRows(table, columns)
+	all, stale := staleRows(table, indexes, columns)
 	if err != nil || stale == "" {
 		return changed, err
 	}
@@ -193,10 +172,12 @@ func repairTable(c DB, table Object) (changed bool, _ error) {
 	})
 }
 
-// staleRows returns an assignment of each column to itself, and the condition of the rows that need it.
-func staleRows(table Object, columns []column) (assignments, condition string) {
+// staleRows returns an assignment of each column to itself, and the condition of the rows that need it. A STORED
+// value that was right in its day is replaced only if an index or a key would otherwise lose its row.
+func staleRows(table Object, indexes []Object, columns []column) (assignments, condition string) {
 	var all, stale []string
 	generated := generatedColumns(table.SQL)
+	unindexed := generated.unreadBy(indexesAndKeys(table, indexes))
 	for _, c := range columns {
 		name := sqltext.Quoted(c.name)
 		if c.kind == ordinaryColumn {
@@ -205,7 +186,10 @@ func staleRows(table Object, columns []column) (assignments, condition string) {
 		if c.kind != virtualColumn && affinityOf(c.declType) == numericAffinity { // 3.55.0 kept -0.0
 			stale = append(stale, fmt.Sprintf("(typeof(%s) = 'real' AND +%[1]s = 0)", name))
 		}
-		if c.kind == storedColumn && !generated.dependsOnSubtype(c.name) && !generated.dependsOnForm(c.name) {
+		if c.kind != storedColumn || unindexed[sqltext.Upper(c.name)] != "" && generated.mayBeStale(c.name) {
+			continue
+		}
+		if !generated.dependsOnSubtype(c.name) && !generated.dependsOnForm(c.name) {
 			expression := generated[sqltext.Upper(c.name)]
 			stale = append(stale, fmt.Sprintf("(%s COLLATE BINARY IS NOT +(%s) OR +%[1]s = %[3]s AND typeof(%[1]s) <> typeof(%[2]s))",
 				name, expression, "-9223372036854775808"))

@@ -13,8 +13,8 @@ import (
 
 // Every UPDATE computes all of a row's stored columns anew. Unless it sets one of their sources, it
 // takes them for unchanged, and attends to none of their indexes and constraints. So a file is taken
-// only if its stored columns have the values that this SQLite computes, which another version's
-// may not: 3.40 rounds 2.675 up. No statement here can part them afterwards: see reindexStale.
+// from another version only if its stored columns have the values that this SQLite computes: 3.40
+// rounds 2.675 up. No statement here can part them afterwards: see reindexStale.
 //
 // To compare them, each gets a twin: a virtual column of the same type and expression, in a
 // transaction that is never committed.
@@ -43,8 +43,8 @@ func (v *verifier) checkStored() error {
 }
 
 // addTwins prepares checkStored for a table. A file that this version of SQLite wrote last is believed where
-// its SQL can have left no way to compare: a column that sees a subtype or the form of JSONB, on
-// which no index or key can depend but as checkStoredForms allows, and a table that has no room for more columns.
+// its SQL can have left no way to compare: a column that sees a subtype or may be stale, on
+// which no index or key can depend but as checkStale allows, and a table that has no room for more columns.
 func (v *verifier) addTwins(table Object, columns []column) error {
 	sql, definitions := table.SQL, sqltext.Items(table.SQL)
 	room := v.Limit(ColumnCount, -1) - len(columns)
@@ -57,7 +57,7 @@ func (v *verifier) addTwins(table Object, columns []column) error {
 		if generated == nil {
 			generated, hash = generatedColumns(table.SQL), maphash.String(complaintSeed, table.SQL)
 		}
-		if !v.foreign && (room == 0 || generated.dependsOnSubtype(c.name) || generated.dependsOnForm(c.name)) {
+		if !v.foreign && (room == 0 || generated.dependsOnSubtype(c.name) || generated.mayBeStale(c.name)) {
 			continue
 		}
 		t := twin{table.Name, c.name, fmt.Sprintf("%x %d", hash, i)}

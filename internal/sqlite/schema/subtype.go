@@ -206,8 +206,8 @@ func (t indexedTable) exposed(sql string) (function, column string) {
 }
 
 // CheckCreation is checkSubtypes for a statement that makes a table, or an index on one. It reports
-// whether that is an index that reads storedForms.
-func (c DB) CheckCreation(table, sql string) (hasForms bool, _ error) {
+// whether that is an index that reads staleColumns.
+func (c DB) CheckCreation(table, sql string) (readsStale bool, _ error) {
 	if w := sqltext.Words(sql); w.Take("CREATE") && w.Take("TABLE") {
 		return false, cmp.Or(checkSubtypes(sql), checkEditedJSON(sql, indexesAndKeys(Object{SQL: sql}, nil)))
 	}
@@ -218,7 +218,7 @@ func (c DB) CheckCreation(table, sql string) (hasForms bool, _ error) {
 	if err != nil {
 		return false, err
 	}
-	return len(storedForms(definition, sql)) > 0,
+	return len(staleColumns(definition, sql)) > 0,
 		cmp.Or(checkSubtypes(definition, sql), checkEditedJSON(definition, []string{sql}))
 }
 

@@ -37,8 +37,8 @@ var ErrSlowCheck = &result.Error{Code: result.CodeInterrupt, Message: "one of it
 // then be given a connection that can write, and rebuilds the indexes that were not seen to agree with their table.
 func Verify(c DB, foreign bool) (mend func(DB) error, _ error) {
 	v := &verifier{DB: c, harmless: map[uint64]bool{}, twinned: map[string]string{},
-		withForms: map[string][]string{}, foreign: foreign}
-	if err := v.verify(); err != nil || len(v.doubtful)+len(v.withForms)+len(v.virtuals)+len(v.wrapped) == 0 {
+		withStale: map[string][]string{}, foreign: foreign}
+	if err := v.verify(); err != nil || len(v.doubtful)+len(v.withStale)+len(v.virtuals)+len(v.wrapped) == 0 {
 		return nil, err
 	}
 	return func(c DB) error {
@@ -55,9 +55,9 @@ func (v *verifier) reindex(c DB) (err error) {
 	for i := 0; err == nil && i < len(v.doubtful); i++ {
 		err = c.runAll("REINDEX main." + sqltext.Quoted(v.doubtful[i]))
 	}
-	for table, indexes := range v.withForms {
+	for table, indexes := range v.withStale {
 		if err == nil {
-			err = c.checkStoredForms(table, indexes...)
+			err = c.checkStale(table, indexes...)
 		}
 	}
 	return err
@@ -89,7 +89,7 @@ type verifier struct {
 	foreign         bool            // another version of SQLite wrote the file last
 	doubtful        []string        // tables whose indexes were not seen to agree with them
 
-	withForms map[string][]string // from a table's name to its indexesAndKeys, if they read storedForms
+	withStale map[string][]string // from a table's name to its indexesAndKeys, if they read staleColumns
 
 	twins   []twin
 	twinned map[string]string // from a table's name to its definition with those
@@ -310,8 +310,8 @@ func (v *verifier) sortIndexes(table Object, schema []Object, added []column, am
 			v.ambiguous = append(v.ambiguous, x.name)
 		}
 	}
-	if list := indexesAndKeys(table, created); len(storedForms(table.SQL, list...)) > 0 {
-		v.withForms[table.Name] = list
+	if list := indexesAndKeys(table, created); len(staleColumns(table.SQL, list...)) > 0 {
+		v.withStale[table.Name] = list
 	}
 	return computed, nameSubtypes(table, created)
 }
