@@ -137,6 +137,9 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	// Its statements come as a batch, get_autocommit, and perhaps close.
 	if work, closes := bytes.CutSuffix(body, []byte(`,{"type":"get_autocommit"}`+closeLast)); closes {
 		r = t.doClosing(x, baton, body, work)
+		if r.Problem == nil {
+			r.Body = leaveWithStream(r.Body)
+		}
 	} else {
 		r = t.send(x, database.Native, body)
 	}
@@ -169,6 +172,17 @@ func (t *Tracker) doClosing(x *admission.Exchange, baton, body, work []byte) adm
 	cause := firstError(r.Body)
 	r.Body = hrana.Extend(r.Body, baton, func(w *hrana.Writer) { w.Fail(cause.Code, cause.Message) })
 	return r
+}
+
+// leaveWithStream has a response say that no transaction is open, if it closes its stream. The client asks
+// before the close, which rolls back a script that failed ahead of its COMMIT, and goes by that answer later.
+func leaveWithStream(response []byte) []byte {
+	const open, closed = `"is_autocommit":false`, `"is_autocommit":true`
+	at := bytes.LastIndex(response, []byte(open))
+	if at < 0 || hrana.BatonOf(response, false) != nil {
+		return response
+	}
+	return slices.Replace(response, at, at+len(open), []byte(closed)...)
 }
 
 func failAndStay(baton []byte, code, message string) []byte {

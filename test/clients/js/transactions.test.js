@@ -185,6 +185,18 @@ test("native: a COMMIT that fails leaves its transaction open, as in SQLite", as
   assert.deepEqual(await rows(), ["COMMIT"]);
 });
 
+test("native: a script that fails ahead of its COMMIT leaves the client in no transaction", async () => {
+  const { url, authToken, rows } = await setUp("proxy");
+  const db = new Database(url, { authToken });
+  assert.throws(() => db.exec(`BEGIN; ${insert("lost")}; INSERT INTO missing VALUES (1); COMMIT`), /no such table/);
+  assert.equal(db.inTransaction, false);
+  db.exec("BEGIN");
+  assert.throws(() => db.exec(`${insert("lost")}; INSERT OR ROLLBACK INTO parent VALUES (1), (1); COMMIT`), /UNIQUE/);
+  assert.equal(db.inTransaction, false);
+  db.exec(insert("alone"));
+  assert.deepEqual(await rows(), ["alone"]);
+});
+
 test("native: infinity is an error, and its write is undone", async () => {
   const { url, authToken, other, rows } = await setUp("proxy");
   const db = new Database(url, { authToken });
