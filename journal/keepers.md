@@ -35,7 +35,7 @@ as soon as any of six clauses was weakened, or two disks were restored. The simu
 - "One restore at a time" means more than it seems. A keeper that is restored forgets what it kept, and nobody notices, since keeping is no promise of its own. So after one
   restore all nodes must have been in touch for a moment before the next. And under 4, two voters that are both restored to before an entry, within the 150 ms or so until their
   positions are kept anyway, lose it. Both are several restores together.
-- A snapshot with an empty list has nobody to ask. So the batch that gives a node its first replica also lists that replica's other members (`Enlist`). What is left is the cluster of one.
+- A snapshot with an empty list has nobody to ask. So the batch that gives a node its first replica also lists that replica's other members (`Enlist`). A list that an operator has emptied is filled with them again at a start. What is left is the cluster of one.
 - The first design dropped disks that an operator names as lost, and took *w* from what was left. Three keepers less one then needed one, while a snapshot still let one be
   silent. Now a promise needs *w* or all that are left.
 - An operator's word on a running node shortens its list without the old one. An older snapshot is then protected only once the skipped keepers have heard from the node again.
@@ -57,7 +57,24 @@ Keepers sync a position with their next write, or after one or two ticks. They a
 
 ## What it costs
 
-COSTS
+Five nodes on one CPU each, 500 small databases, syncs padded to 2 ms, 10,000 writes/s from `flotilla bench month-end`, in turn with the other build. Other work kept the machine's
+load above 50, so the runs differ more among themselves than the builds do. Each cell has three runs, in order. Every audit passed.
+
+| | d1d15c9 | With keepers, and the day's other changes |
+|---|---|---|
+| Steady, p50 in ms | 17.0, 7.7, 9.7 | 9.3, 11.6, 12.8 |
+| Steady, p99 | 46, 23, 28 | 35, 30, 46 |
+| Steady, CPU µs a write | 326, 337, 318 | 382, 369, 323 |
+| A node killed for 10 s, p50 of the phase | 9.4, 8.8, 18.4 | 11.1, 11.6, 14.6 |
+| A node paused for 10 s, p50 of the phase | 9.7, 8.4, 20.1 | 11.3, 11.3, 24.4 |
+| One client, p50 | 4.2, 4.2, 4.0 | 5.0, 5.2, 5.0 |
+
+| This rule alone | The commit before | With it |
+|---|---|---|
+| Steady, p50 | 14.5, 9.0, 10.9 | 11.1, 13.4, 10.6 |
+| Steady, CPU µs a write | 300, 332, 322 | 342, 313, 305 |
+
+So a write takes 1 to 3 ms longer, and the rule's CPU is within the noise. Month end on reference nodes was not run for this entry.
 
 In availability: among three nodes, a restart within 10 s of another machine's loss waits for `node confirm`. A pair that is left when three of five, or two of four, fail
 stops until one returns or is named as lost, unless it had been one of three for some seconds. A cell that is down to three can have one of two things, never both: a pair that may commit, or a start
@@ -99,6 +116,8 @@ boot must echo anyway. A disk fails a mark if it has seen the confirmed one beyo
 
 - Marking the silent disks by name, as first planned, needs each to remember which marks it has passed. Storing the mark with the position needs nothing.
 - To confirm one restored node while all others are down would have retired all of them. So a mark outranks an objection only once another disk has kept it.
+- A mark that one node had heard of, and that never counted, retired three nodes once its disk had been restored to before it. So a mark binds only after the keepers have it, and nothing
+  that follows counts until they have that news too.
 - The failing disk sets aside all its replicas, not only those that forked. If most of a cell fails a mark, databases need a rescue. Nothing is destroyed.
 - At first those copies were purged as soon as their groups had replaced them. A test found that.
 
@@ -107,7 +126,8 @@ The comparison of committed entries in `fork.go` stays, for restores beyond the 
 ## Fencing
 
 A read waits for an echo from *w* keepers, which costs no sync, and shares its frames with the quorum check. So a disk answers nothing and shortens no list without *w* of its keepers, or all three
-voters. Once all but *w*−1 of its newest list have durably refused it, it is fenced. A newer list that none of them has seen cannot be in force.
+voters. Once all but *w*−1 of its newest list have durably refused it, it is fenced. A newer list that none of them has seen cannot be in force. A refusal is only as durable as its disk: one that is
+restored, and then reaches only the lost nodes, keeps for them again.
 
 ## Stored data
 

@@ -185,6 +185,62 @@ func TestOldDiskThatIsConfirmedAloneCostsNoOther(t *testing.T) {
 	})
 }
 
+// b is confirmed in good faith, and only d hears of that. Then b is restored to before it, which loses nothing.
+func TestMarkThatNeverCountedRetiresNobody(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		d, e := s.nodes[3], s.nodes[4]
+		s.restUnder(s.a)
+		s.b.crash(true)
+		snapshot := s.b.disk.Clone()
+		s.cut(s.b, s.a, e)
+		s.b.boot()
+		s.run(3 * time.Second)
+		s.cut(s.b, s.c)
+		s.cut(d, s.a, s.c, e)
+		s.vouchFor(s.b)
+		s.run(300 * time.Millisecond)
+		d.crash(true)
+		s.restore(s.b, snapshot)
+		s.heal(s.a, s.b, s.c, e)
+		for _, n := range s.nodes {
+			s.mend(n, s.nodes...)
+		}
+		s.run(3 * time.Second)
+		for range 20 {
+			s.writeAtOneOf(s.a, s.b, s.c)
+		}
+		s.run(time.Second)
+		s.heal(s.nodes...)
+		s.run(10 * time.Second)
+		for _, n := range s.nodes {
+			s.check(n == s.b || len(n.identities) == 1, n.name+" has retired")
+		}
+	})
+}
+
+// b is confirmed with nobody in reach, so its snapshot lists no keeper.
+func TestSnapshotWithoutKeepersAsksThoseThatShareAGroup(t *testing.T) {
+	enactAmong(t, 3, func(s *scene) {
+		s.cut(s.c, s.a, s.b)
+		s.a.crash(true)
+		s.restart(s.b)
+		s.run(2 * time.Second)
+		s.vouchFor(s.b)
+		s.run(time.Minute)
+		snapshot := s.b.disk.Clone()
+		s.a.boot()
+		s.vouchFor(s.a)
+		s.writeAtOneOf(s.a, s.b)
+		s.run(time.Minute)
+		s.writeAtOneOf(s.a, s.b)
+		s.a.crash(true)
+		s.restore(s.b, snapshot)
+		s.heal(s.b, s.c)
+		s.mend(s.b, s.c)
+		s.staysUnavailable(s.b, s.c)
+	})
+}
+
 // dangle leaves a down with a write that it has sent to nobody.
 func (s *scene) dangle() {
 	s.cut(s.a, s.b, s.c)

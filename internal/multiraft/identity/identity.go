@@ -71,6 +71,8 @@ type Self struct {
 	start   start
 	keepers keepers
 	marks   []witness.Mark
+	// sharedAt is the position at which the last of them was declared to be shared, in this boot.
+	sharedAt uint64
 
 	byName map[string]*Peer
 	peers  []*Peer
@@ -234,7 +236,7 @@ func (s *Self) BeforeSeal(aboutGroups bool) {
 func (s *Self) AfterSync() {
 	// Not the whole standing: its incarnation is read off the loop.
 	s.history.Boot, s.history.Position, s.declared = s.sealed.Boot, s.sealed.Position, s.sealedDeclared
-	hurried := s.loop.Now() < s.keepers.hurryUntil || s.keepers.before != nil
+	hurried := s.loop.Now() < s.keepers.hurryUntil || s.keepers.before != nil || s.keepers.counted < s.sharedAt
 	for _, p := range s.peers {
 		p.ping = p.ping || p.waits && p.durable != p.sealed
 		p.durable, hurried = p.sealed, hurried || p.hurries && p.Presence != Away

@@ -113,6 +113,7 @@ func (s *Self) count() {
 			s.unsaved = true
 		}
 	}
+	kept = s.shareMarks(kept)
 	if k.echoed = max(k.echoed, echoed); kept > k.counted {
 		k.counted, k.movedAt = kept, s.loop.Now()
 		for _, p := range s.peers {
@@ -128,7 +129,6 @@ func (s *Self) hearKeeper(p *Peer, h *wire.Header) {
 		p.echoed = max(p.echoed, h.Echoed)
 	}
 	if p.kept != kept || p.echoed != echoed {
-		s.shareMarks(p)
 		if s.count(); k.proposed != nil && s.Admitted() {
 			s.review()
 		}

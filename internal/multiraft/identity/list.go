@@ -175,8 +175,9 @@ func (s *Self) review() {
 
 // Loaded is called once the node's replicas have been mentioned. A log from before there were keepers
 // gets as its list one disk of each node that shares a group, or failing those of each that it has met.
+// One whose list an operator has emptied gets the former.
 func (s *Self) Loaded(hasReplicas bool) {
-	if s.keepers.needed = hasReplicas; !s.start.unlisted {
+	if s.keepers.needed = hasReplicas; len(s.keepers.list) > 0 {
 		return
 	}
 	var sharing, met list
@@ -189,12 +190,15 @@ func (s *Self) Loaded(hasReplicas bool) {
 		case k.incarnation == 0 || s.givenUp(k):
 		case len(p.replicas) > 0:
 			sharing = append(sharing, k)
-		case hasReplicas:
+		case hasReplicas && s.start.unlisted:
 			met = append(met, k)
 		}
 	}
 	if sharing == nil {
 		sharing = met
 	}
-	s.change(sharing, nil)
+	if sharing != nil || s.start.unlisted {
+		s.start.unlisted = true
+		s.change(sharing, nil)
+	}
 }

@@ -34,14 +34,25 @@ func hasMark(marks []witness.Mark, m witness.Mark) bool {
 	return slices.ContainsFunc(marks, func(other witness.Mark) bool { return other.Standing == m.Standing })
 }
 
-// shareMarks notes which of them a peer has kept.
-func (s *Self) shareMarks(p *Peer) {
+// shareMarks takes the last position that the keepers have, and returns the last that may count.
+//
+// A mark is shared, and so binds others, only once the keepers have it. Or this disk could be restored to
+// before it unnoticed, and one node that had heard of it would retire all the rest. Nothing that follows a
+// mark counts until they have that news too.
+func (s *Self) shareMarks(kept uint64) uint64 {
+	if len(s.marks) == 0 || s.need(s.keepers.list) == 0 {
+		return kept
+	}
 	for i := range s.marks {
-		if m := &s.marks[i]; !m.Shared && p.kept > m.Position {
-			m.Shared, s.changed = true, true
+		if m := &s.marks[i]; !m.Shared && kept > m.Position {
+			m.Shared, s.changed, s.sharedAt = true, true, s.sealed.Position+1
 			s.recheck(func(other *Peer) bool { return !other.checked })
 		}
 	}
+	if kept < s.sharedAt {
+		return 0
+	}
+	return kept
 }
 
 // outranks reports whether an objection must pass this disk's marks before it counts. Until another disk
@@ -61,16 +72,13 @@ func (s *Self) recheck(which func(*Peer) bool) {
 
 // heldMarks returns those that a disk must pass before this node listens to it.
 func (s *Self) heldMarks() (marks []witness.Mark) {
-	for _, m := range s.marks {
-		if m.Shared {
-			marks = append(marks, m)
-		}
-	}
+	marks = slices.Clone(s.marks)
 	for _, p := range s.peers {
 		for _, incarnation := range slices.Sorted(maps.Keys(p.declared)) {
 			marks = append(marks, p.declared[incarnation].Marks...)
 		}
 	}
+	marks = slices.DeleteFunc(marks, func(m witness.Mark) bool { return !m.Shared })
 	return marks
 }
 

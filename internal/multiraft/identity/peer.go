@@ -271,7 +271,7 @@ func (s *Self) note(p *Peer, h *wire.Header) bool {
 			return false
 		}
 		p.declared[sender], p.redeclared = declaration{told, h.Declaration}, true
-		if slices.ContainsFunc(told.Marks, func(m witness.Mark) bool { return !hasMark(known.Marks, m) }) {
+		if slices.ContainsFunc(told.Marks, func(m witness.Mark) bool { return m.Shared && !slices.Contains(known.Marks, m) }) {
 			s.recheck(func(other *Peer) bool { return other != p })
 		}
 	}

@@ -29,8 +29,8 @@ const (
 type start struct {
 	state      state
 	admittedAt time.Duration
-	// strict says that no keeper may be silent. So does unlisted, which is said of a log from before there
-	// were keepers: any one peer may alone know of its promises.
+	// strict says that no keeper may be silent. So does unlisted, which is said of a log that had no list
+	// when it was opened: any one peer may alone know of its promises.
 	strict, unlisted bool
 	// unvouched says that the directory is a copy, and that no peer which knew the original has answered.
 	unvouched bool
