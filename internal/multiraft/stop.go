@@ -142,6 +142,10 @@ func (e *Engine) tickStop() {
 		if g.state != running || !e.serving() {
 			continue
 		}
+		if g.unproven() && g.outlived() {
+			g.setAside("the nodes of its other replicas have none any more", nil)
+			continue
+		}
 		g.hurryRemovals()
 		listening = listening || g.unproven()
 		if g.members.quorum(g.mayAnswer) {

@@ -156,3 +156,22 @@ func TestStopBehindACutInTheMiddleOfAMoveIsNotClean(t *testing.T) {
 		}
 	})
 }
+
+// The database has left all three nodes, and c hears only that a and b have no replica.
+func TestStopLeavesNoFileOfADatabaseThatHasMovedOn(t *testing.T) {
+	eachTake(t, func(seed uint64) {
+		performSeedAmong(t, seed, 6, func(s *scene) {
+			s.awaitSilence()
+			s.cut(s.c, s.nodes...)
+			s.writeAfterRemoving()
+			s.move(s.a, s.nodes[3:]...)
+			s.insist("a and b keep their replicas", func() {
+				s.resolveDoubt(s.a, s.db)
+				s.resolveDoubt(s.b, s.db)
+			}, func() bool { return s.status(s.a).Replica+s.status(s.b).Replica == 0 })
+			s.check(s.status(s.c).Replica != 0, "c has given its replica up already")
+			s.mend(s.c, s.nodes...)
+			s.leavesNoOldFile(s.c)
+		})
+	})
+}
