@@ -9,9 +9,12 @@ import (
 	"slices"
 	"strings"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
@@ -189,7 +192,9 @@ func (s *salvager) replayOf(r replica, files []pages.Found) (_ replay, source st
 			start = at
 		}
 	}
-	return replay{salvager: s, replica: r, start: start, fed: start.Index, whole: start.Index}, source
+	return replay{
+		salvager: s, replica: r, start: start, fed: start.Index, whole: start.Index, config: r.base.Config,
+	}, source
 }
 
 // readBytes bounds one read of the log.
@@ -204,6 +209,8 @@ type replay struct {
 	fed, whole uint64
 	unit       entries.Assembler
 	ahead      []raftlog.Entry // those after fed that have been read
+	// config is as of fed, or later. The base has only what the replica had applied.
+	config membership.Config
 }
 
 // build makes c the state at an index, or as near to it as the log allows.
@@ -286,7 +293,11 @@ func (r *replay) next(upTo uint64) (entries.Unit, error) {
 				return entries.Unit{}, lacks(r.fed+1, upTo, err)
 			}
 		}
-		delta, _, err := r.unit.Add(entries.FromLog(r.ahead[:1])[0])
+		entry := entries.FromLog(r.ahead[:1])[0]
+		delta, _, err := r.unit.Add(entry)
+		if err == nil && entry.GetType() != pb.EntryNormal {
+			err = r.reconfigure(entry)
+		}
 		if err != nil {
 			return entries.Unit{}, lacks(r.fed+1, upTo, err)
 		}
@@ -298,6 +309,14 @@ func (r *replay) next(upTo uint64) (entries.Unit, error) {
 		}
 	}
 	return entries.Unit{}, nil
+}
+
+func (r *replay) reconfigure(entry *pb.Entry) error {
+	next, _, err := membership.FromEntry(entry)
+	if err == nil && next.Index >= r.config.Index {
+		r.config, r.config.Index = next, entry.GetIndex()
+	}
+	return err
 }
 
 func (r *replay) read() ([]raftlog.Entry, error) {

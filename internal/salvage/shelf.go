@@ -61,11 +61,11 @@ func (s *Shelf) Describe(c multiraft.SetAsideCopy) (multiraft.Status, error) {
 	return status, nil
 }
 
-// Rebuild lends use the database as a copy's log leaves it, and says at which entry that is. It stops
-// before any entry that the group's committed history rules out. The error is multiraft.ErrDamaged
-// unless the file passes its checksum.
+// Rebuild lends use the database and its settings as a copy's log leaves them. Their Origin says at which
+// entry that is. It stops before any entry that the group's committed history rules out. The error is
+// multiraft.ErrDamaged unless the file passes its checksum.
 func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
-	use func(file *io.SectionReader, end membership.Origin) error) error {
+	use func(file *io.SectionReader, settings multiraft.Settings) error) error {
 	r, err := s.find(c)
 	if err != nil {
 		return err
@@ -94,12 +94,14 @@ func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart
 	} else if !rebuilt.Sound() {
 		return fmt.Errorf("%w: %s", multiraft.ErrDamaged, strings.Join(rebuilt.Problems, "; "))
 	}
+	settings := replay.config.Settings
+	settings.Origin = end
 	f, err := s.from.Open(rebuilt.temp, disk.Existing)
 	if err != nil {
 		return err
 	}
 	defer f.Close() // it is only read
-	return use(io.NewSectionReader(f, 0, rebuilt.Size), end)
+	return use(io.NewSectionReader(f, 0, rebuilt.Size), settings)
 }
 
 func (s *Shelf) find(c multiraft.SetAsideCopy) (replica, error) {

@@ -7,9 +7,13 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
 func (d *db) setAside() (*Shelf, datadir.Copy) {
@@ -19,8 +23,8 @@ func (d *db) setAside() (*Shelf, datadir.Copy) {
 }
 
 func rebuilt(s *Shelf, c datadir.Copy, history ...membership.TermStart) (content []byte, at uint64, _ error) {
-	err := s.Rebuild(c, history, func(file *io.SectionReader, end membership.Origin) error {
-		content, at = must(io.ReadAll(file)), end.Index
+	err := s.Rebuild(c, history, func(file *io.SectionReader, settings multiraft.Settings) error {
+		content, at = must(io.ReadAll(file)), settings.Origin.Index
 		return nil
 	})
 	return content, at, err
@@ -44,6 +48,28 @@ func TestARescueKeepsEveryWriteThatIsNotRuledOut(t *testing.T) {
 	}
 	if left := must(d.mem.List("tmp")); len(left) > 0 {
 		t.Errorf("%v are left", left)
+	}
+}
+
+// The limit may have been acknowledged, just like a write that the replica does not know to be committed.
+func TestARescueKeepsSettingsThatAreOnlyInTheLog(t *testing.T) {
+	d := newNode(1).create(1, "acme", 30000)
+	next := d.base.Config.Clone()
+	next.Settings.MaxSize, next.Settings.MaxSizeVersion = 1<<20, 1
+	at := d.commit(d.write()) + 1
+	d.stream.Append([]raftlog.Entry{{
+		Index: at, Term: d.term, Type: uint8(pb.EntryConfChangeV2),
+		Data: must(proto.Marshal(&pb.ConfChangeV2{Context: next.Append(nil)})),
+	}})
+	s, c := d.setAside()
+	for start, want := range map[uint64]int64{at: 0, at + 1: 1 << 20} {
+		history := []membership.TermStart{{Index: start, Before: d.term, Term: d.term + 1}}
+		check(s.Rebuild(c, history, func(_ *io.SectionReader, settings multiraft.Settings) error {
+			if settings.MaxSize != want {
+				t.Errorf("with the next term from %d, it has %+v", start, settings)
+			}
+			return nil
+		}))
 	}
 }
 

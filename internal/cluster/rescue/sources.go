@@ -36,7 +36,7 @@ const (
 type Shelf interface {
 	Describe(multiraft.SetAsideCopy) (multiraft.Status, error)
 	Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart,
-		use func(file *io.SectionReader, end membership.Origin) error) error
+		use func(file *io.SectionReader, settings multiraft.Settings) error) error
 }
 
 // A source is a copy that a group might go on from.
@@ -207,11 +207,10 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 	if stats := op.Host.Stats(); !c.System() && space.Spare(&stats, stats.DiskFree) < 2*s.Size {
 		return next, fmt.Errorf("%w: %s needs room for two more copies of it", multiraft.ErrDiskFull, op.Self.Name)
 	}
-	err = op.shelf.Rebuild(copies[i], q.History, func(file *io.SectionReader, end membership.Origin) error {
-		given := c.Settings
-		c.Settings = s.Config.Settings
-		c.Settings.NotBefore, c.Settings.Serial, c.Settings.Origin = given.NotBefore, given.Serial, end
-		if next.Want = s.Config.Want; end.Index == s.LastIndex {
+	err = op.shelf.Rebuild(copies[i], q.History, func(file *io.SectionReader, settings multiraft.Settings) error {
+		settings.NotBefore, settings.Serial = c.Settings.NotBefore, c.Settings.Serial
+		c.Settings = settings
+		if next.Want = s.Config.Want; settings.Origin.Index == s.LastIndex {
 			next.Spent = q.Copy
 		}
 		return op.Host.Found(ctx, q.Group, c, file, true)
