@@ -79,7 +79,10 @@ const (
 )
 
 // unfit reports what inquiries cannot show, such as a node that answers while its disk is stuck.
-func (r *Router) unfit(p *contact) bool { return r.host.Peer(p.name) == multiraft.PeerDown }
+func (r *Router) unfit(p *contact) bool {
+	state := r.host.Peer(p.name)
+	return state == multiraft.PeerDown || state == multiraft.PeerUnknown && slices.Contains(r.lost, p.name)
+}
 
 func (r *Router) reach(c *call, p *contact, now time.Duration) distance {
 	if r.unfit(p) {

@@ -119,6 +119,7 @@ type Router struct {
 	lookups   lookups
 	contacts  map[string]*contact
 	paused    []*call
+	lost      []string // see SetLost
 
 	sweeper  *time.Timer
 	sweepDue time.Duration // zero if the sweeper is not set
@@ -217,6 +218,14 @@ func (r *Router) ForgetWhere(match func(name string) bool) {
 			r.forget(name)
 		}
 	}
+}
+
+// SetLost names the nodes that an operator has given up. They may still run, and serve groups that have been
+// replaced. So they get no call until the engine hears them, which it does only on another disk.
+func (r *Router) SetLost(nodes []string) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.lost = nodes
 }
 
 // Drain turns other nodes' calls away from now on, and waits until no call is in flight, from this

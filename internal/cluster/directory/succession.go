@@ -46,6 +46,20 @@ func (d *Directory) Succeed(ctx context.Context, old uint64, next Entry) (Entry,
 		forgetTerms(old))
 }
 
+// Succeeded returns the groups from which rescues have passed a name on, and any of other names with its hash.
+// It reads all of the shard's deletions.
+func (d *Directory) Succeeded(ctx context.Context, name string) (groups []uint64, _ error) {
+	results, err := d.OnShardOf(ctx, name,
+		hrana.SQL(`SELECT id FROM deletions WHERE hash = ? AND mark = ?`, topology.Hash(name), Rescued))
+	if err != nil {
+		return nil, systemsql.Harmless(err)
+	}
+	for _, row := range results[0].Rows {
+		groups = append(groups, uint64(row[0].Int))
+	}
+	return groups, nil
+}
+
 // A replica that was cut off may hold entries that its group has since overwritten. A rescue from it
 // must leave out those of which a client was told so, and finds here where later terms began.
 var termsSchema = hrana.SQL(`CREATE TABLE IF NOT EXISTS terms (key TEXT PRIMARY KEY, hash INTEGER NOT NULL,

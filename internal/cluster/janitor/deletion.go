@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/proof"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
@@ -23,6 +25,9 @@ import (
 type burial struct {
 	Group     uint64
 	Tombstone *multiraft.Config // nil if it had no replica left to commit one
+	// Predecessors are the groups that rescues made it from. Copies of those are still set aside, and a shard
+	// that is rebuilt must not take them for a database that it has missed.
+	Predecessors []uint64
 }
 
 // Bury frees the name of a group that is deleted. With its tombstone, it also destroys its replicas.
@@ -38,6 +43,10 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	if tombstone != nil { // a rebuilt shard may have missed a revocation
 		epoch = tombstone.Settings.NotBefore
 	}
+	b, err := j.burialOf(ctx, name, r.Group, tombstone)
+	if err != nil {
+		return directory.Entry{}, err
+	}
 	e, err := j.directory.Free(ctx, name, r.Group, tombstone, epoch, mark)
 	if err != nil {
 		return e, err
@@ -48,19 +57,42 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	}
 	v := j.members.View()
 	cell := topology.Names(v.Cell(v.CellFor(name))) // which remembers it
-	remote.Tell(ctx, j.groups, callBury, burial{r.Group, tombstone}, topology.Union(r.Nodes, cell))
+	remote.Tell(ctx, j.groups, callBury, b, topology.Union(r.Nodes, cell))
 	return e, nil
+}
+
+func (j *Janitor) burialOf(ctx context.Context, name string, group uint64, tombstone *multiraft.Config) (
+	b burial, err error) {
+	b = burial{Group: group, Tombstone: tombstone}
+	if tombstone == nil || tombstone.Settings.Origin.Group != 0 {
+		b.Predecessors, err = j.directory.Succeeded(ctx, name)
+	}
+	return b, err
+}
+
+// deletions returns what a node must remember of a burial. A group that has lost its name without a tombstone
+// has ended however often it was rescued in place.
+func (b burial) deletions() (all []record.Deletion) {
+	ended := b.Predecessors
+	if b.Tombstone == nil {
+		ended = append(slices.Clip(ended), b.Group)
+	} else if origin := b.Tombstone.Settings.Origin.Group; origin != 0 {
+		ended = append(slices.Clip(ended), origin) // which a rebuilt shard may not know of
+	}
+	for _, group := range ended {
+		all = append(all, record.Deletion{Group: group, Rescues: math.MaxUint64})
+	}
+	if b.Tombstone != nil {
+		all = append(all, record.Deletion{Group: b.Group, Rescues: b.Tombstone.Rescue.Count})
+	}
+	return all
 }
 
 // buryHere serves a burial.
 func (j *Janitor) buryHere(ctx context.Context, b burial) (rpc.None, error) {
-	if b.Tombstone == nil {
-		j.memory.remember(ctx, b.Group, math.MaxUint64) // its name is free, however often it was rescued
-		return rpc.None{}, nil
-	}
-	j.memory.remember(ctx, b.Group, b.Tombstone.Rescue.Count)
+	j.memory.remember(ctx, b.deletions())
 	s, ok := j.Host.Status(b.Group)
-	if !ok {
+	if !ok || b.Tombstone == nil {
 		return rpc.None{}, nil
 	}
 	if proof.ByTombstone(b.Tombstone, &s.Config, s.Replica) != proof.Destroy {

@@ -50,13 +50,15 @@ func (j *Janitor) loadMemory() {
 
 // remember waits for the disk. The replica that is destroyed next may be this node's only other
 // trace of the deletion, and the power may fail as soon as that is answered.
-func (m *memory) remember(ctx context.Context, group, rescues uint64) {
+func (m *memory) remember(ctx context.Context, news []record.Deletion) {
 	m.mu.Lock()
-	if !slices.ContainsFunc(m.all, func(d record.Deletion) bool {
-		return d.Group == group && d.Rescues >= rescues
-	}) {
-		m.all = append(m.all[max(0, len(m.all)+1-record.MaxDeletions):],
-			record.Deletion{Number: m.next(), Group: group, Rescues: rescues})
+	for _, d := range news {
+		if !slices.ContainsFunc(m.all, func(known record.Deletion) bool {
+			return known.Group == d.Group && known.Rescues >= d.Rescues
+		}) {
+			d.Number = m.next()
+			m.all = append(m.all[max(0, len(m.all)+1-record.MaxDeletions):], d)
+		}
 	}
 	saved := m.saved
 	m.mu.Unlock()

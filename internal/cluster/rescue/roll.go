@@ -131,6 +131,10 @@ func (r *rescue) giveUp(ctx context.Context, rootServes bool) error {
 			return nil
 		})
 	}
+	if err == nil && rootServes && len(r.lost) > 0 {
+		// Nodes of other cells have routes to the lost ones, and must stop using them before a successor serves.
+		err = r.members.Spread(ctx, r.roll.Answering())
+	}
 	if err != nil {
 		return fmt.Errorf("%w: run the rescue again: %v", outcome.ErrUnknown, err)
 	}

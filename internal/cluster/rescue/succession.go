@@ -112,7 +112,7 @@ func (r *rescue) systemFounding(name string) founding {
 
 func (r *rescue) succeedShard(ctx context.Context, p *target, sources []source) (successor, error) {
 	v := r.members.View()
-	i := slices.IndexFunc(v.Shards, func(s topology.Shard) bool { return s.Group == p.Group })
+	i := v.ShardIndex(p.Group)
 	if i < 0 {
 		sources = nil // an heir starts again, since its parent keeps the rows until the split has ended
 	}
@@ -133,7 +133,9 @@ func (r *rescue) succeedShard(ctx context.Context, p *target, sources []source) 
 		if t.System(next.Group) != nil {
 			return nil // an earlier attempt has committed
 		}
-		if t.System(p.Group) == nil || i >= 0 && !slices.ContainsFunc(t.Shards, v.Shards[i].SameSpan) {
+		// A split may have ended meanwhile, which narrows a shard, and makes one of its heir.
+		now := t.ShardIndex(p.Group)
+		if t.System(p.Group) == nil || (now < 0) != (i < 0) || i >= 0 && !t.Shards[now].SameSpan(v.Shards[i]) {
 			return members.ErrOvertaken
 		}
 		t.ReplaceShard(p.Group, system)

@@ -53,6 +53,11 @@ func (t *Topology) ShardFor(name string) Shard {
 	return t.Shards[sort.Search(len(t.Shards), func(i int) bool { return h < t.Shards[i].To })]
 }
 
+// ShardIndex returns the place of the shard with a group id, or -1, as for an heir.
+func (t *Topology) ShardIndex(group uint64) int {
+	return slices.IndexFunc(t.Shards, func(s Shard) bool { return s.Group == group })
+}
+
 // CellFor returns the cell in which the database of a name belongs.
 func (t *Topology) CellFor(name string) int {
 	s := t.ShardFor(name)

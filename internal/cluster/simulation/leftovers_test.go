@@ -1,0 +1,123 @@
+package simulation
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/database"
+)
+
+// rescueLeavingACopy has a database lose its majority without losing a node, so that its rescue leaves a
+// copy set aside on one of them.
+func (w *world) rescueLeavingACopy(name string, keeper *machine) {
+	w.t.Helper()
+	p := w.running(keeper)
+	r, err := p.node.Lookup(p.ctx, name)
+	must(w.t, err)
+	others := slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == keeper })
+	w.placeOn(r.Group, keeper.name, others[0].name, others[1].name)
+	w.locked(func() {
+		w.setAside(keeper, keeper.replicas[r.Group], retirement)
+		delete(others[1].replicas, r.Group)
+	})
+	_, err = p.node.Rescue(p.ctx, cluster.Ref{Name: name}, others[0].name, nil)
+	must(w.t, err)
+	w.eventually("it has three replicas again", w.replicated)
+}
+
+// The shard's survivors have missed all from the first rescue on. They have heard of the deletion, but that
+// was of another group.
+func TestACopyThatARescueLeftBehindBringsNoDeletedDatabaseBack(t *testing.T) {
+	t.Parallel()
+	for rescues := 1; rescues <= 2; rescues++ {
+		simulate(t, 1, 5, func(w *world) {
+			w.settle()
+			left, shard := w.machines[3:], w.topology().ShardFor("acme").Group
+			p := w.running(left[0])
+			p.create("acme")
+			time.Sleep(5 * time.Second)
+			w.locked(func() { left[0].replicas[shard].slow, left[1].replicas[shard].slow = true, true })
+			for range rescues {
+				w.rescueLeavingACopy("acme", left[0])
+			}
+			must(t, p.node.Delete(p.ctx, acme))
+			lost := w.killAllBut(left)
+			time.Sleep(5 * time.Second)
+			must(t, w.rescueAll(lost))
+			if status := p.write("acme"); status != database.NoGroup {
+				t.Errorf("after %d rescues and a deletion, a write got %v", rescues, status)
+			}
+		})
+	}
+}
+
+// Nodes that could not be fenced serve on, and a node of another cell has a route to them. It does not
+// watch them, and the part of the directory that gave it the route has not been replaced.
+func TestNoOtherCellSendsCallsToNodesThatAreLost(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 14, func(w *world) {
+		w.settle()
+		top, name := w.topology(), ""
+		for i := 0; name == "" || top.CellFor(name) != top.Root.Cell; i++ {
+			name = fmt.Sprint("db-", i)
+		}
+		home := w.cell(top.Root.Cell)
+		far := w.running(w.machines[slices.IndexFunc(w.machines, func(m *machine) bool { return !slices.Contains(home, m) })])
+		group := far.create(name)
+		w.settle()
+		if far.write(name) != database.OK {
+			t.Fatal("it takes no write")
+		}
+		nodes := w.config(group).Want
+		via, lost := w.running(w.byName[nodes[2]]), nodes[:2]
+		w.killNamed(lost)
+		time.Sleep(5 * time.Second)
+		_, err := via.node.Rescue(via.ctx, cluster.Ref{Name: name}, "", lost)
+		must(t, err)
+
+		w.kill(home...) // so that nobody tells the two
+		before := read(far, func() int { return len(w.groups[group].log) })
+		for _, node := range lost {
+			w.locked(func() { w.byName[node].retired, w.unfenced = false, true })
+			w.start(w.byName[node])
+		}
+		time.Sleep(5 * time.Second)
+		if status := far.write(name); status == database.OK {
+			t.Errorf("the old group has taken %d writes", read(far, func() int { return len(w.groups[group].log) })-before)
+		}
+	})
+}
+
+// The heir is lost once it has its rows, and the split's last commit arrives in the middle of the rescue.
+func TestNoEmptyHeirTakesThePlaceOfOneWhoseSplitHasEnded(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		names := w.fill(100)
+		s := w.awaitSplit()
+		p := w.running(w.machines[0])
+		w.killNamed(s.Heir.Nodes)
+		var ended atomic.Bool
+		w.slowSQL.Store(new(func(body []byte) time.Duration {
+			replaces := bytes.Contains(body, []byte("UPDATE topology")) &&
+				!bytes.Contains(body, fmt.Append(nil, s.Heir.Group))
+			if replaces && !ended.Swap(true) {
+				must(t, w.running(w.machines[1]).node.Fleet().Amend(p.ctx, func(t *topology.Topology) error {
+					t.Inherit(s.Heir.Group)
+					return nil
+				}))
+			}
+			return 0
+		}))
+		p.rescueAll(s.Heir.Nodes, names)
+		if !ended.Load() {
+			t.Error("the split has not ended")
+		}
+	})
+}
