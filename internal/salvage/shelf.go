@@ -74,12 +74,7 @@ func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	end := membership.Origin{Group: c.Group, Index: r.committed()}
-	for known := (membership.Lineage{Terms: history}); end.Index < r.stream.Last(); end.Index++ {
-		if term, _ := r.stream.Term(end.Index + 1); known.Contradicts(membership.Lineage{}, end.Index+1, term) {
-			break
-		}
-	}
+	end := membership.Origin{Group: c.Group, Index: r.lastAllowed(history)}
 	end.Term, _ = r.stream.Term(end.Index)
 
 	var rebuilt Copy
@@ -102,6 +97,23 @@ func (s *Shelf) Rebuild(c multiraft.SetAsideCopy, history []membership.TermStart
 	}
 	defer f.Close() // it is only read
 	return use(io.NewSectionReader(f, 0, rebuilt.Size), settings)
+}
+
+// lastAllowed returns the last entry that a group cannot have overwritten before the latest of some terms.
+// A leader remembers only a few, so an entry of a term whose end is not among them is left out too.
+func (r replica) lastAllowed(history []membership.TermStart) uint64 {
+	known, last := membership.Lineage{Terms: history}, r.committed()
+	for index := last + 1; index <= r.stream.Last(); index++ {
+		term, _ := r.stream.Term(index)
+		if known.Contradicts(membership.Lineage{}, index, term) {
+			break
+		}
+		ended := slices.ContainsFunc(history, func(s membership.TermStart) bool { return s.Term > term })
+		if !ended || slices.ContainsFunc(history, func(s membership.TermStart) bool { return s.Before == term }) {
+			last = index
+		}
+	}
+	return last
 }
 
 func (s *Shelf) find(c multiraft.SetAsideCopy) (replica, error) {

@@ -46,6 +46,14 @@ func TestARescueKeepsEveryWriteThatIsNotRuledOut(t *testing.T) {
 			t.Errorf("with the next term from %d, it ends at %d and not %d: %v", start, at, want, err)
 		}
 	}
+	// The leader that refused a repeated COMMIT had forgotten where the next term began.
+	much := membership.TermStart{Index: last + 20, Before: d.term + 8, Term: d.term + 9}
+	if _, at, err := rebuilt(s, c, much); err != nil || at != committed {
+		t.Errorf("with only a much later term known, it ends at %d and not %d: %v", at, committed, err)
+	}
+	if _, at, err := rebuilt(s, c); err != nil || at != last {
+		t.Errorf("with no term known, it ends at %d and not %d: %v", at, last, err)
+	}
 	if left := must(d.mem.List("tmp")); len(left) > 0 {
 		t.Errorf("%v are left", left)
 	}
