@@ -163,6 +163,13 @@ func TestNoShardIsRebuiltUntilEveryNodeHasAnswered(t *testing.T) {
 	for _, name := range shards {
 		f.expect(rescue(via, name, survivor, lost...), http.StatusConflict, "--lost "+away.Name)
 	}
+	f.must(forEach(f.databases, func(name string) error {
+		err := via.Create(name, nil)
+		if status := harness.Status(err); status != http.StatusServiceUnavailable && status != http.StatusConflict {
+			return fmt.Errorf("creating %s again: %v", name, err)
+		}
+		return nil
+	}))
 
 	away.Start()
 	away.WaitReady()
@@ -171,12 +178,16 @@ func TestNoShardIsRebuiltUntilEveryNodeHasAnswered(t *testing.T) {
 	}
 	away.Kill()
 	f.awaitDown(via, away)
-	f.must(forEach(f.databases, func(name string) error {
-		if via.Create(name, nil) == nil {
-			return fmt.Errorf("%s exists, and was created again", name)
-		}
-		return nil
-	}))
+	for _, name := range f.databases {
+		f.Eventually(name+" is known to exist", func() error {
+			err := via.Create(name, nil)
+			if harness.Status(err) == http.StatusServiceUnavailable {
+				return err
+			}
+			f.expect(err, http.StatusConflict, "exists")
+			return nil
+		})
+	}
 	f.Eventually("names are given out without it", func() error { return via.Create("late", nil) })
 }
 
@@ -196,8 +207,10 @@ func TestLostNodesThatReturnOutOfReachDestroyNothing(t *testing.T) {
 	}
 	f.awaitDown(lost[0], survivor)
 	for _, n := range lost {
-		if _, err := n.Exec(name, "SELECT * FROM rows"); err == nil {
-			t.Fatalf("%s answers by itself", n)
+		for _, sql := range []string{"SELECT * FROM rows", "INSERT OR REPLACE INTO rows VALUES (-1, 0)"} {
+			if _, err := n.Exec(name, sql); err == nil {
+				t.Fatalf("%s answers %s by itself", n, sql)
+			}
 		}
 	}
 	for _, n := range lost {

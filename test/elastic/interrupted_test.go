@@ -61,3 +61,35 @@ func TestRescuesThatAreKilledLoseNothing(t *testing.T) {
 	f.databases = kept
 	f.audit()
 }
+
+func TestARescueOnAFullDiskSaysSoAndLosesNothing(t *testing.T) {
+	t.Parallel()
+	harness.NeedRoot(t)
+	f := startFleet(t, harness.Options{DiskSize: 256 << 20, Flags: []string{"--log-limit", "32MiB"}}, 4)
+	survivor, lost := f.Nodes[0], f.Nodes[1:]
+	for _, name := range f.databases {
+		_, err := survivor.Exec(name, "INSERT INTO rows VALUES (-1, randomblob(4000000))")
+		f.must(err)
+		f.insert(survivor, name)
+	}
+	f.audit()
+	harness.Kill(lost...)
+	f.awaitDown(survivor, lost...)
+	const line = "db rescue --all --accept-data-loss --lost n2,n3"
+	for _, step := range []struct {
+		free int64
+		says string
+	}{{0, "the disk is nearly full"}, {20 << 20, "needs room for two more copies"}} {
+		survivor.FillDisk(step.free)
+		time.Sleep(2 * time.Second) // it looks at its disk once a second
+		f.must(f.command(survivor, line, 3, step.says))
+		survivor.FreeDisk()
+	}
+	survivor.Kill()
+	survivor.Start()
+	f.Eventually("all are rescued", func() error { return f.command(survivor, line, 0) })
+	for _, n := range lost {
+		n.Start()
+	}
+	f.audit()
+}

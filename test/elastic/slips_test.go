@@ -228,3 +228,33 @@ func TestAForgottenNameIsNotGivenAway(t *testing.T) {
 	}))
 	f.audit()
 }
+
+// Nothing is lost as long as the volumes can be mounted again.
+func TestARescueThatIsRefusedGivesNoVolumeUp(t *testing.T) {
+	t.Parallel()
+	f := startFleet(t, harness.Options{}, 2)
+	name, via, unmounted := f.databases[0], f.Nodes[0], f.Nodes[1:]
+	f.insert(via, name)
+	f.audit()
+	volumes := map[*harness.Node]string{}
+	harness.Kill(unmounted...)
+	for _, n := range unmounted {
+		volumes[n] = n.Copy()
+		n.Wipe()
+		n.Start()
+	}
+	f.WaitReady()
+	if _, err := via.Exec(name, "INSERT INTO rows VALUES (-1, 0)"); err == nil { // for which it lacks its keepers
+		t.Fatal("one disk has taken a write")
+	}
+	for _, name := range []string{"typo", name, systems[1]} {
+		f.expect(rescue(via, name, via), http.StatusConflict, "_root has no majority")
+	}
+	harness.Kill(unmounted...)
+	for _, n := range unmounted {
+		n.Restore(volumes[n])
+		n.Start()
+	}
+	f.insert(via, name)
+	f.audit()
+}

@@ -42,8 +42,8 @@ func (op *Operator) Unfenced(ctx context.Context, lost []string) string {
 		return ""
 	}
 	return fmt.Sprintf("Could not fence %s: too few nodes are left to refuse them. Keep those machines "+
-		"switched off. If they run where they reach no other node, they can acknowledge writes, which are "+
-		"then set aside.", strings.Join(open, ", "))
+		"switched off. If they run where they reach no other node of their cell, they can serve old data, and "+
+		"acknowledge writes which are then set aside.", strings.Join(open, ", "))
 }
 
 // refusals returns, for each of some disks that have been given up, the word of those nodes that answer.

@@ -35,10 +35,8 @@ type rescue struct {
 
 func beginRescue(ctx context.Context, op *Operator, lost []string) (_ *rescue, err error) {
 	r := &rescue{Operator: op, lost: lost, rolledAt: time.Now()}
-	if r.roll, err = takeRoll(ctx, op, lost); err != nil {
-		return nil, err
-	}
-	return r, r.freeRunning(ctx)
+	r.roll, err = takeRoll(ctx, op, lost)
+	return r, err
 }
 
 // checkRoll refuses to act on a roll that is no longer true. While the call was held up, by a cut or

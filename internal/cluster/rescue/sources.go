@@ -28,6 +28,8 @@ const (
 	// sourcesAtOnce bounds the copies that a node rebuilds at once; more queue. Each is on its disk three
 	// times for a moment: set aside, as a temporary file, and as the new replica.
 	sourcesAtOnce = 4
+	// sealRoom is the least that the log of a copy takes.
+	sealRoom = 256 << 10
 	// gatherPatience allows for a node that must first read the whole log of an identity that has retired.
 	gatherPatience = 12 * env.Patience
 )
@@ -62,7 +64,7 @@ func (r *rescue) gather(ctx context.Context, nodes []string, q gathering) (all [
 	err := work.Parallel(nodes, 64, func(_ int, node string) error {
 		sources, err := callGather.Call(ctx, r.Peers, node, q)
 		if err != nil {
-			return fmt.Errorf("%s cannot say what it has set aside: %v", node, err)
+			return fmt.Errorf("%s cannot set its replica aside, or say what it has set aside: %v", node, err)
 		}
 		mu.Lock()
 		defer mu.Unlock()
@@ -103,6 +105,9 @@ func (op *Operator) seal(ctx context.Context, group uint64) error {
 		s, ok := op.Host.Status(group)
 		if !ok {
 			return nil
+		}
+		if op.Host.Stats().DiskFree < sealRoom { // the engine would try until there is room
+			return multiraft.ErrDiskFull
 		}
 		err := op.Host.SetAside(ctx, group, s.Replica, janitor.AsideRescued)
 		if !errors.Is(err, multiraft.ErrNotApplied) || !work.Sleep(ctx, 20*time.Millisecond) {

@@ -85,9 +85,11 @@ func (r *rescue) retireWaiting(ctx context.Context, nodes []string) error {
 		return fmt.Errorf("%w: %s waited for disks that are gone, so %w", outcome.ErrUnknown, r.Self.Name,
 			ErrRestarting)
 	}
+	// One that is still stopping shows no wait, and all its replicas.
 	away := func(node string) bool {
 		n := r.roll.Nodes[node]
-		return n.Presence != proof.Answering || len(r.roll.Awaited[node]) > 0
+		return n.Presence != proof.Answering || n.Incarnation == before[node].Incarnation ||
+			len(r.roll.Awaited[node]) > 0
 	}
 	for err == nil && slices.ContainsFunc(nodes, away) {
 		work.Sleep(asking, lastWord)
@@ -114,13 +116,18 @@ func (op *Operator) retireHere(_ context.Context, incarnation uint64) (rpc.None,
 	return rpc.None{}, nil
 }
 
-// freeRunning gives up the keepers that are gone, if nodes that have kept running can commit nothing without
-// them. Those nodes were checked when they started, so their replicas are as good as ever.
-func (r *rescue) freeRunning(ctx context.Context) error {
-	r.missing = distinct(slices.DeleteFunc(slices.Clone(r.roll.Needed), func(id topology.Identity) bool {
+// goneKeepers returns the disks that are gone, and without which nodes that have kept running can commit
+// nothing. Those nodes were checked when they started, so their replicas are as good as ever.
+func (r *rescue) goneKeepers() []topology.Identity {
+	return slices.DeleteFunc(slices.Clone(r.roll.Needed), func(id topology.Identity) bool {
 		return r.answers(id) || r.roll.Nodes[id.Node].Presence == proof.Silent
-	}))
-	if len(r.missing) == 0 || len(r.silent()) > 0 {
+	})
+}
+
+// freeRunning gives some of those up, so that the root and the directory answer. One may be a volume that is
+// only not mounted, so this must follow every refusal that needs neither.
+func (r *rescue) freeRunning(ctx context.Context, keepers []topology.Identity) error {
+	if r.missing = distinct(keepers); len(r.missing) == 0 || len(r.silent()) > 0 {
 		return nil
 	}
 	return r.giveUp(ctx, r.requireSystems(r.members.View().Root.Group) == nil)
