@@ -81,3 +81,29 @@ predecessor's nodes if all of them are there.
 
 Two of 400 seeds did not come to rest. In both a database was without a majority after `--all` had answered. That happens if a creation founds its replicas, loses two of them, and is
 listed just after the rescue has passed its name. The old test had an excuse that covered this. `--all` now abandons such reservations first.
+
+## What a second reading found
+
+Each has a test that fails without its fix. The first two and the sixth showed on real processes, and the rest in the model or in a test of `salvage`.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A rescue of a misspelt name cost every database its majority | Each call began by giving up the keepers that running nodes lacked, even volumes that were only not mounted | That follows every refusal that needs no directory. A removal gives up only the nodes that it names |
+| "`_root` needs no rescue", and then nothing else could be | A node that is retiring shows all its replicas and no wait | The rescue waits for its new incarnation |
+| A deleted database came back, though every node remembered the deletion | They remembered the successor's id, and a copy of its predecessor was still set aside | A burial names the predecessors too |
+| Another cell's clients went on using the old group | Routes never expire, and nodes of other cells are not watched | No call goes to a node that is named as lost, until the engine hears it on a new disk |
+| A shard became an empty database, for good | Its split ended while the rescue was replacing it as an heir | The swap checks that it is still an heir |
+| A rescue on a disk with no free block waited two minutes | The engine tries to set a replica aside until it can | It is refused at once |
+| An acknowledged size limit was lost | Settings came from what the copy had applied, and the file from all that it had logged | Both come from the log |
+| A refused `COMMIT` came back after more than eight elections | The start that ruled it out was no longer among those recorded | Entries of a term whose end is unknown are left out, and the copy is kept |
+
+Three things were left, and [the guarantees](../docs/guarantees.md#what-no-rescue-can-know) name them.
+
+- **A fence is a promise that a restore can undo.** With one of the three refusing disks restored, and in reach of the two lost nodes only, those answered in ten seeds of ten.
+  Letting no unchecked disk keep for others would not be enough, since the disk that succeeds it has forgotten as well.
+- **Deletions are remembered within a bound.** Keeping each for as long as any node has a copy would need a node that was away to say what it holds.
+- **The root is not rebuilt from the shards' copies** of the holds and the released migrations, and no rescue reads the backup.
+
+Seven histories were run on five processes with twelve writers, creations and deletions, and two rescues at once. Two or three nodes were killed, paused or cut off
+and later returned, beside survivors that waited or were restored. Of about 33,700 acknowledged writes 68 were lost, all within a second or so of a restore or the loss beside it. No refused write
+appeared, and no name was wrong.

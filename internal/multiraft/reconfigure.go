@@ -1,15 +1,11 @@
 package multiraft
 
 import (
-	"fmt"
 	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
@@ -180,13 +176,9 @@ func (l *leader) proposeConfig(next Config, kind pb.ConfChangeType, replica uint
 }
 
 func (g *group) applyConfig(entry *pb.Entry) {
-	var change pb.ConfChangeV2
-	err := proto.Unmarshal(entry.Data, &change)
-	d := codec.NewDecoder(change.Context)
-	next := membership.Decode(&d)
-	if err != nil || d.Err() != nil || entry.GetType() != pb.EntryConfChangeV2 {
-		// The log and the link have vouched for these bytes.
-		panic(fmt.Errorf("the configuration in entry %d is %w", entry.GetIndex(), disk.ErrUnknownFormat))
+	next, change, err := membership.FromEntry(entry)
+	if err != nil {
+		panic(err) // the log and the link have vouched for these bytes
 	}
 	if next.Index != g.config.Index {
 		return // a copied file or a rescue has brought a later configuration
@@ -200,7 +192,7 @@ func (g *group) applyConfig(entry *pb.Entry) {
 		}
 	}
 	g.setConfig(next)
-	g.raft.ApplyConfChange(&change)
+	g.raft.ApplyConfChange(change)
 	g.file.SaveRecord()
 	g.n.files.PurgeReplaced(g.id, &g.config)
 	g.wake()
