@@ -36,6 +36,8 @@ as soon as any of six clauses was weakened, or two disks were restored. The simu
   restore all nodes must have been in touch for a moment before the next. And under 4, two voters that are both restored to before an entry, within the 150 ms or so until their
   positions are kept anyway, lose it. Both are several restores together.
 - A snapshot with an empty list has nobody to ask. So the batch that gives a node its first replica also lists that replica's other members (`Enlist`). A list that an operator has emptied is filled with them again at a start. What is left is the cluster of one.
+- A keeper remembered 8 disks of each node, besides those that shared a group with it. After more empty ones it had no objection left, and a restore lost a write. It now remembers 64,
+  at about 25 bytes each in every batch, and once those are used it does not answer the start of a disk that it knows nothing of.
 - The first design dropped disks that an operator names as lost, and took *w* from what was left. Three keepers less one then needed one, while a snapshot still let one be
   silent. Now a promise needs *w* or all that are left.
 - An operator's word on a running node shortens its list without the old one. An older snapshot is then protected only once the skipped keepers have heard from the node again.

@@ -213,7 +213,7 @@ func (s *Self) Hear(p *Peer, h *wire.Header) bool {
 	if s.Addressed(h) && !s.answer(p, h, checked) {
 		return false
 	}
-	if !checked || h.Boot != p.boot && (!echoes || h.Vouched != s.remembered(p, sender)) {
+	if !checked || h.Boot != p.boot && (!echoes || h.Vouched != s.remembered(p, sender) || s.cannotJudge(p, h)) {
 		s.challenge(p, h)
 		return false
 	}
@@ -231,6 +231,14 @@ func (s *Self) Hear(p *Peer, h *wire.Header) bool {
 		s.hearKeeper(p, h)
 	}
 	return true
+}
+
+// cannotJudge reports whether a frame is from a start whose evidence this node may have dropped, to make
+// room for later disks. It then stays silent, since an answer would pass for no objection.
+func (s *Self) cannotJudge(p *Peer, h *wire.Header) bool {
+	sender := h.Sender.Incarnation
+	return h.Flags&wire.FlagStarting != 0 && h.Sender.Position > 0 && s.remembered(p, sender).Position == 0 &&
+		(p.record.MayHaveDropped(sender) || s.former.MayHaveDropped(sender))
 }
 
 // Addressed reports whether a frame is meant for this incarnation.
@@ -275,7 +283,8 @@ func (s *Self) note(p *Peer, h *wire.Header) bool {
 			s.recheck(func(other *Peer) bool { return other != p })
 		}
 	}
-	if p.record.Note(h.Sender, func(i uint64) bool { return p.replicas[i] > 0 }) || p.redeclared {
+	needed := func(i uint64) bool { return p.replicas[i] > 0 || slices.Contains(s.keepers.list, keeper{p, i}) }
+	if p.record.Note(h.Sender, needed) || p.redeclared {
 		if !p.unsaved {
 			p.unsavedAt = s.loop.Now()
 		}

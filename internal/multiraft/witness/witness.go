@@ -25,8 +25,8 @@ import (
 const (
 	// maxHistory bounds the boots that a node remembers. Only those that synced something count.
 	maxHistory = 1024
-	// maxIncarnations bounds those that a witness remembers of a node, besides any that hold replicas.
-	maxIncarnations = 8
+	// maxIncarnations bounds those that a witness remembers of a node, besides any that it needs.
+	maxIncarnations = 64
 )
 
 // Standing is a point in the life of a node's log.
@@ -134,6 +134,11 @@ func (r *Record) Incarnations() (all []uint64) {
 		all = append(all, s.Incarnation)
 	}
 	return all
+}
+
+// MayHaveDropped reports whether the record may once have had an incarnation that it lacks.
+func (r *Record) MayHaveDropped(incarnation uint64) bool {
+	return len(r.seen) >= maxIncarnations && !slices.Contains(r.Incarnations(), incarnation)
 }
 
 // Note takes a standing from a boot that is believed, and reports whether it was news. The evidence
