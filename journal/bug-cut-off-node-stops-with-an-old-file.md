@@ -33,7 +33,7 @@ The last node of a cluster has nobody to ask, so each node tells its ends as it 
 The first version also wanted evidence for databases that were deleted while the node was away, and `faults.TestStopIsCleanThoughTheNodeHasMissedDeletions`
 failed. So a peer lists all its replicas, and a file was excused once a majority of its voters' disks had none. But the engine cannot tell that from a database
 that has left all of those nodes, whose old file then stayed beside exit code 0. Now the stop sets such a replica aside, which needs no proof
-(`sim.TestStopLeavesNoFileOfADatabaseThatHasMovedOn`).
+(`sim.TestStopLeavesNoFileOfADatabaseThatHasMovedOn`). At first that also hit databases that were created after the peers had answered, which `faults.TestRestoredImage` found.
 
 It also let a file do without a change of members that was logged and not applied. But after that change other voters are a majority, and two of four that
 were cut off in the middle of a move vouched for each other (`sim.TestStopBehindACutInTheMiddleOfAMoveIsNotClean`). Such an entry now counts as a write.

@@ -175,3 +175,16 @@ func TestStopLeavesNoFileOfADatabaseThatHasMovedOn(t *testing.T) {
 		})
 	})
 }
+
+// a and b have answered before the database was created, so all its writes are from after the signal.
+func TestStopKeepsADatabaseThatWasCreatedDuringIt(t *testing.T) {
+	perform(t, func(s *scene) {
+		s.terminate(s.c)
+		late := s.create(s.b, s.c, s.a)
+		s.shutDown(s.c)
+		s.awaitStop(s.c)
+		s.c.boot()
+		_, has := s.c.status(late)
+		s.check(has && s.c.stats().SetAside == 0, "c has set its replica aside")
+	})
+}
