@@ -46,6 +46,7 @@ func (w *world) awaitSoundMajority(db *database, without *node) (written bool) {
 	sound := func() bool {
 		return db.founded && !db.dying && !db.gone && w.hasSoundMajority(db, without)
 	}
+	w.drainBacklog(db)
 	owed := sound()
 	w.insist(db.name+" takes no write, though it has a sound majority", func() {
 		owed = sound()
