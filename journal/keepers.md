@@ -41,6 +41,8 @@ as soon as any of six clauses was weakened, or two disks were restored. The simu
 - The first design dropped disks that an operator names as lost, and took *w* from what was left. Three keepers less one then needed one, while a snapshot still let one be
   silent. Now a promise needs *w* or all that are left.
 - An operator's word on a running node shortens its list without the old one. An older snapshot is then protected only once the skipped keepers have heard from the node again.
+  Real processes showed it: two of five were confirmed and took writes, one then failed, the other was restored, and the three that returned served stale reads with it. To them that is a power loss
+  which one machine did not survive. Closing it means that `node confirm` never takes a list below *w*, so that such a pair needs a rescue. That was not built.
 - A disk that retires as old goes on answering and keeping through its successor. The record was a file, so a third log on that directory would have answered for what only
   the second had kept. It is now moved into the first log that follows, and deleted.
 
