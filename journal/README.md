@@ -8,6 +8,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [shared-log.md](shared-log.md): one log for all groups, and telling a torn tail from damage.
 - [damage.md](damage.md): what counts as damage, and what the log can lose and go on.
 - [salvage.md](salvage.md): plain files from whatever is left.
+- [backup.md](backup.md): one upload a node, and the bucket's listing as the only index.
 - [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
 - [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
 - [hot-file.md](hot-file.md): checkpoints that write the changing pages side by side, and deltas that copy.
@@ -17,6 +18,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [recovery.md](recovery.md): why a replica that is behind catches up outside Raft.
 - [returning.md](returning.md): pacing a node's return, restart and rebuilding under load.
 - [identity.md](identity.md): noticing a disk that went back in time.
+- [keepers.md](keepers.md): why a promise counts only once other disks have its position, which replaced that guess.
 - [namesakes.md](namesakes.md): two processes with one node's name.
 - [half-a-directory.md](half-a-directory.md): a log and files from different times, and who may give entries up.
 - [whose-disk.md](whose-disk.md): old logs, second foundings, volumes that are not mounted, and names that a rescue forgot.
@@ -27,6 +29,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 **SQL**
 
 - [sqlite-binding.md](sqlite-binding.md): getting SQLite into the binary, and the traps in its sandbox.
+- [sqlite-version.md](sqlite-version.md): which release has the fewest faults, and repairing what another wrote.
+- [erasure.md](erasure.md): keeping deleted rows out of reads and exports.
 - [counters.md](counters.md): `changes()` for each stream, through SQLite's public interface.
 - [changing-tables.md](changing-tables.md): `ALTER COLUMN`, and the rows that drizzle-kit lost.
 - [schema-limits.md](schema-limits.md): no statement may leave a database that cannot be opened.
@@ -34,8 +38,11 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [fast-lane.md](fast-lane.md): one worker for short calls, and how long ones leave it.
 - [long-reads.md](long-reads.md): sharing what is left of the CPU among reports, and where they run.
 - [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
+- [spent-keys.md](spent-keys.md): three layouts for a day of keys on disk.
 - [one-outcome.md](one-outcome.md): recording errors and commits, so that no retry is misled.
 - [migrations.md](migrations.md): reaching every database once, and missing none.
+- [migration-tools.md](migration-tools.md): applying other tools' files as they do.
+- [moving-in.md](moving-in.md): databases that have had migrations elsewhere.
 - [late-requests.md](late-requests.md): a deletion that outlives its database, and a write that outlives its token.
 - [undoing-migrations.md](undoing-migrations.md): withdrawing and holding, and what one transaction cannot honour.
 
@@ -44,10 +51,13 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [front-door.md](front-door.md): why the commonest request bypasses `net/http`.
 - [decoding-calls.md](decoding-calls.md): recognising a call's shape instead of parsing it.
 - [forwarding.md](forwarding.md): telling a slow call from a lost one.
+- [client-transactions.md](client-transactions.md): keeping statements within their client's transaction.
+- [unreadable-results.md](unreadable-results.md): a result that a client cannot read never hides a commit.
 - [tokens.md](tokens.md): binding a token to one database, through restores, rescues and wrong clocks.
 - [browsers.md](browsers.md): keeping web pages out of an insecure cluster, and other clients in.
 - [websocket.md](websocket.md): why a socket ends at the node that accepted it.
 - [exports.md](exports.md): a manifest, and what an import may call a success.
+- [export-checksum.md](export-checksum.md): a checksum that travels inside the file.
 - [commands.md](commands.md): timeouts, lost answers, and SQL that arrives as it was given.
 
 **The cluster**
@@ -57,6 +67,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [disk-space.md](disk-space.md): counting what a disk has been promised, and who may use the reserve.
 - [directory.md](directory.md): names, and creates and deletes that survive a crash.
 - [proof.md](proof.md): what may be destroyed, rescued or removed, and on whose word.
+- [rescue.md](rescue.md): why a rescue makes a new group, and a directory is rebuilt once.
+- [cluster-version.md](cluster-version.md): upgrades that can be undone until an operator says otherwise.
 - [balancing.md](balancing.md): repair and balance without a planner.
 - [cells.md](cells.md): how nodes are grouped, and what broke at each size.
 - [cells-alone.md](cells-alone.md): a name's hash decides its cell, and how a cell splits without moving.
@@ -90,6 +102,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [promises.md](promises.md): the fixed list of promises, and [what checks of it found](promises-checked.md).
 - [limits.md](limits.md): limits that break no promise.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes below cost in all.
+- [cost-of-keepers.md](cost-of-keepers.md): what those since d1d15c9 cost at month end.
 
 ## Bugs
 
@@ -100,42 +113,48 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 - [Bulk work that begins at once has small writes refused for some seconds](bug-bulk-work-that-begins-at-once.md)
 - [Bulk writers that read, or have waited, pass for small ones](bug-bulk-writers-escape-their-line.md)
-- [A node that was cut off exits 0 with files that lack writes](bug-cut-off-node-stops-with-an-old-file.md)
 - [A leader whose file has rotted keeps its database down, though the other two could go on](bug-damaged-leader-stands-in-the-way.md)
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
-- [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
-- [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
-- [With one node dead, a disk that had no free block makes restarted nodes wait](bug-full-disk-leaves-no-witness.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
 - [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
+- [Behind a proxy, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
+- [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
+- [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
+- [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
+- [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
+- [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
+- [A short read that is starved waits a minute, and is then told to do less](bug-starved-read-is-called-too-long.md)
+- [An open read-only transaction keeps a deleted database's space for half a minute](bug-transaction-keeps-a-deleted-databases-space.md)
+- [Two logs that lose more than entries' data stop every database that the two nodes share](bug-unreadable-batches-in-two-logs.md)
+- [Some of SQLite is refused](bug-promise2-parts-of-sqlite-are-refused.md)
+
+**Fixed since d1d15c9**
+
+- [A node that was cut off exits 0 with files that lack writes](bug-cut-off-node-stops-with-an-old-file.md)
+- [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
+- [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
+- [With one node dead, a disk that had no free block makes restarted nodes wait](bug-full-disk-leaves-no-witness.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [A log that can be neither checkpointed nor spilled grows past its limit](bug-log-that-cannot-be-freed-keeps-growing.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
-- [Behind a proxy, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [Text just below the smallest integer can leave an index on an expression behind](bug-number-below-all-integers-leaves-its-index.md)
-- [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
-- [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
 - [After a rescue of the directory, a deleted database may return](bug-rescued-directory-forgets.md)
 - [A restored volume that is away during a rescue can undo a revocation for a moment](bug-restored-volume-is-away-during-a-rescue.md)
 - [A restored volume that looks just like a restart is believed](bug-restored-volume-looks-like-a-restart.md)
 - [After the end of a wait, a deleted database can take its name from a later one that has lost its majority](bug-revived-database-ousts-a-lone-successor.md)
 - [After a rescue that ends a wait, a deleted database can serve for some seconds](bug-revived-database-serves-for-some-seconds.md)
 - [A write that is running outlasts a revocation by a rescue](bug-running-write-outlasts-a-rescues-revocation.md)
-- [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
-- [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
-- [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
 - [After an old disk has been believed, the last copy of a lost write can be overwritten](bug-some-forks-go-unnoticed.md)
-- [A short read that is starved waits a minute, and is then told to do less](bug-starved-read-is-called-too-long.md)
 - [Stock SQLite finds rows missing from an index on JSONB of an edited text](bug-stock-sqlite-disagrees-with-an-index-on-edited-json.md)
 - [A token that is dated beyond any time that the cluster knows outlives a revocation](bug-token-dated-beyond-the-cluster.md)
-- [An open read-only transaction keeps a deleted database's space for half a minute](bug-transaction-keeps-a-deleted-databases-space.md)
-- [Two logs that lose more than entries' data stop every database that the two nodes share](bug-unreadable-batches-in-two-logs.md)
 - [A database that was deleted without its replicas can return after 100,000 more deletions](bug-very-old-deletion-is-forgotten.md)
 - [The log of a node that waits for a witness grows past its limit if an entry in it has rotted](bug-waiting-node-outgrows-a-rotted-log.md)
-- [Some of SQLite is refused](bug-promise2-parts-of-sqlite-are-refused.md)
 - [A transaction whose repeated COMMIT was told NOT_APPLIED can appear after a rescue](bug-wrong15-repeated-commit-and-rescue.md)
+- ["Healthy" beside a failed migration or a cell in one zone, and a silent cell counted as nothing](bug-healthy-beside-trouble.md)
+- [A node died or stalled with the reader of its log](bug-node-depends-on-its-logs-reader.md)
+- [Tokens travelled unencrypted by default](bug-tokens-travel-in-the-clear.md)
 
 **Fixed: lost data**
 
