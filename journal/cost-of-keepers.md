@@ -27,5 +27,5 @@ A pause's worst ten seconds look worse too. Neither build holds 150 ms through e
 What this does not show:
 
 - **CPU at saturation.** A node spends spare CPU on answering sooner, so equal figures at 15,000/s rule out only a large cost.
-- **Keys that expire.** No run lasted the ten minutes after which a key's fingerprint moves to disk, which [costs 10 to 35 µs for each keyed write](spent-keys.md).
+- **Keys that expire.** No run lasted the ten minutes after which a key's fingerprint moves to disk, which [costs 10 to 30 µs for each keyed write](spent-keys.md).
 - **Full size,** and any commit after ca43be3.
