@@ -44,6 +44,7 @@ change of version: **a file that another SQLite wrote last is checked before its
 | The leader does it when a database is first used, as an ordinary commit | A sweep would wake all 6,000. One that nobody uses gives no wrong answer, and its export is repaired on the way out |
 | Only tables whose definitions allow a difference are read | That takes arithmetic, a function that is not known to be steady, or a numeric column in an expression that does more than compare. A list of the drifting functions came first, and missed two. `lower(email)` and `WHERE paid = 0` do not count. Other databases cost a look at the header and, until their first write, one at the schema |
 | Check first, then `REINDEX` | A sound table costs a read, and one changed header |
+| On a full disk that header is left out | To insist on it kept a sound database from being read, and checked it again without end. One that needs repair waits for room, and says so |
 | Rows that an `UPDATE` would change are written anew, without triggers | Otherwise the next `UPDATE` of another column converts `-0.0`, or recomputes a `STORED` column, behind the back of its indexes. `REINDEX` alone missed those |
 | But a calculated `STORED` value that no index or key reads stays | At first all were computed anew, which changed data unasked. Now one changes only with its row, as in stock SQLite. Its export imports, and `CREATE INDEX` is refused while it would hold such a value. Under an index that exists it must change, or its row would be lost from that |
 

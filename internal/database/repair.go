@@ -1,13 +1,24 @@
 package database
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+)
+
+// A repairState is what a leadership knows of a file that another SQLite may have written last.
+type repairState uint8
+
+const (
+	unchecked repairState = iota
+	repairDue             // and could not be committed
+	checked
 )
 
 // repair comes before a leadership's first call, so only databases that are in use are ever looked
@@ -17,18 +28,27 @@ import (
 // It reports false if the node cannot take that on now. No call may run then, or its write would
 // make the file look repaired.
 func (t *tenant) repair(x *executor) (ready bool) {
-	if t.repaired || !sqlite.IsForeign(t.head) {
-		t.repaired = true
+	if t.repairState == checked || !sqlite.IsForeign(t.head) {
+		t.repairState = checked
 		return true
+	}
+	if t.repairState == repairDue {
+		if refused := t.leadership.Admit(true); refused != nil {
+			t.refuseAll(refusal(refused))
+			return false
+		}
 	}
 	t.head.BeforeWaiting(x.beforeWaiting)
 	t.head.Mark()
 	t.settings, t.waitedForMemory = t.leadership.Settings(), 0
-	tables, err := t.runRepair(x)
-	if refused := t.leadership.AdmitSize(t.head.Unsealed()); err == nil && refused != nil {
-		t.undo()
-		t.refuseAll(refusal(refused))
-		return false
+	size := t.head.Size()
+	tables, changes, err := t.runRepair(x)
+	if refused := t.admitRepair(size); err == nil && refused != nil {
+		if t.undo(); changes { // or else only the header would have said that the file is sound
+			t.repairState = repairDue
+			t.refuseAll(refusal(refused))
+			return false
+		}
 	}
 	log := t.m.options.Logger
 	if err != nil {
@@ -57,22 +77,37 @@ func (t *tenant) repair(x *executor) (ready bool) {
 	if delta := t.head.Seal(); delta != nil {
 		t.leadership.Commit(delta, func(error) { buffers.Free(delta) })
 	}
-	t.repaired = true
+	t.repairState = checked
 	return true
 }
 
-func (t *tenant) runRepair(x *executor) ([]schema.Repaired, error) {
+// admitRepair says whether what has been written to a file of this size may be committed.
+func (t *tenant) admitRepair(size int64) error {
+	admit := t.leadership.AdmitInPlace
+	if t.head.Size() > size {
+		admit = func() error { return t.leadership.Admit(true) }
+	}
+	return cmp.Or(admit(), t.leadership.AdmitSize(t.head.Unsealed()))
+}
+
+// runRepair also reports whether it has changed more than the header.
+func (t *tenant) runRepair(x *executor) (_ []schema.Repaired, changes bool, _ error) {
 	if err := t.connect(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	conn := t.conn
 	x.running.Store(conn)
 	defer x.running.Store(nil)
 	if x.stopped.Load() {
-		return nil, sqlite.ErrInterrupted
+		return nil, false, sqlite.ErrInterrupted
 	}
 	defer conn.Unreserve()
 	conn.SetAccess(sqlite.System)
 	conn.StartClock(DefaultImportCheckTime + time.Duration(t.head.Size())*importTimePerByte)
-	return schema.Repair(conn.Schema())
+	changes, err := schema.MeetsFaults(conn.Schema())
+	if err != nil {
+		return nil, false, err
+	}
+	tables, err := schema.Repair(conn.Schema())
+	return tables, changes || slices.ContainsFunc(tables, func(r schema.Repaired) bool { return r.Err == nil }), err
 }

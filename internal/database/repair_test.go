@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 func TestADatabaseIsRepairedOnceBeforeItsFirstCall(t *testing.T) {
@@ -24,6 +26,30 @@ func TestADatabaseIsRepairedOnceBeforeItsFirstCall(t *testing.T) {
 	reader.expect("ok", integrity)
 	if n := commits() - before; n != 1 {
 		t.Errorf("%d commits", n)
+	}
+}
+
+func TestAFullDiskHoldsUpOnlyADatabaseThatNeedsRepair(t *testing.T) {
+	needFullBuild(t)
+	spoiled, err := os.ReadFile("../sqlite/testdata/by-3.55.0.db")
+	if err != nil {
+		t.Fatal(err)
+	}
+	sound := foreignFile(t, "CREATE TABLE t(a INT); CREATE INDEX i ON t(-a); INSERT INTO t VALUES (1)")
+	copy(sound[96:100], spoiled[96:]) // the version that wrote it last
+	for want, file := range map[string][]byte{"ok": sound, "not_applied": spoiled} {
+		h := newFake(t, Options{})
+		h.install(1, file)
+		var before uint64
+		h.set(func() { h.writeErr, before = multiraft.ErrDiskFull, h.groups[1].index })
+		h.expect(want, integrity)
+		h.expect(want, integrity)
+		h.set(func() {
+			if h.writeErr = nil; h.groups[1].index != before {
+				t.Error("it has written to a full disk")
+			}
+		})
+		h.expect("ok ok", "CREATE TABLE more(a)", integrity)
 	}
 }
 

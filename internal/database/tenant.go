@@ -81,21 +81,21 @@ type tenant struct {
 	onSnapshots                    map[uint64]*reader // the transactions that readers have, by id
 
 	// The rest belongs to the worker whose turn it is, but for the loan.
-	loan       loan
-	queue      queue[*job]
-	waiting    writers // behind txn; they go first once it ends
-	held       []*job  // run in this turn
-	asking     bool    // for a leadership
-	askedAt    time.Duration
-	leadership leadership
-	head       *pages.Head // nil with leadership
-	repaired   bool        // see repair
-	broken     bool        // head has failed
-	panicked   bool        // and nothing may be committed from it
-	ranBulk    bool        // the last call that it ran, at ranAt, was bulk work
-	ranAt      time.Duration
-	bulkUntil  time.Duration // see bulkMemory
-	settings   multiraft.Settings
+	loan        loan
+	queue       queue[*job]
+	waiting     writers // behind txn; they go first once it ends
+	held        []*job  // run in this turn
+	asking      bool    // for a leadership
+	askedAt     time.Duration
+	leadership  leadership
+	head        *pages.Head // nil with leadership
+	repairState repairState
+	broken      bool // head has failed
+	panicked    bool // and nothing may be committed from it
+	ranBulk     bool // the last call that it ran, at ranAt, was bulk work
+	ranAt       time.Duration
+	bulkUntil   time.Duration // see bulkMemory
+	settings    multiraft.Settings
 	// waitedForMemory is how long the call that is running has.
 	waitedForMemory time.Duration
 	// keptOthersOut is for how long, up to lookedAt, others have waited for the memory of txn.
@@ -275,7 +275,7 @@ func (t *tenant) accept(g *grant) {
 		return
 	}
 	t.leadership, t.head, t.broken, t.panicked = g.leadership, g.leadership.Head(), false, false
-	t.repaired = false
+	t.repairState = unchecked
 	t.head.WaitWith(t.awaitMemory)
 }
 

@@ -13,6 +13,16 @@ import (
 // ../quirks_test.go. Delete them with the move to a release that has none of them, and not the fault of
 // 3.55.0 either: see journal/sqlite-version.md.
 
+// MeetsFaults reports whether a file has definitions or options that Repair must change for their sake.
+func MeetsFaults(c DB) (bool, error) {
+	objects, err := c.Objects()
+	if err != nil {
+		return false, err
+	}
+	secure, err := deletingSecurely(c, objects)
+	return len(secure)+len(needingWraps(objects)) > 0, err
+}
+
 // mentionsDistinct is quicker than taking every statement apart.
 func mentionsDistinct(sql []byte) bool {
 	const word = "distinct"
