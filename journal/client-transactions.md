@@ -35,7 +35,7 @@ A guess at the URL could send a token elsewhere, or in the clear. So plain HTTP 
 | Take a request without proxy headers for direct | Wrong for a proxy that adds none and closes connections. So the case and order of the headers must be the client's own |
 | That alone | HAProxy 2.6 changes neither, and closes idle connections: it refused 0 of 300 quick transactions, and 2 of 2 that paused for 11 s |
 | Overlook a close after 4 s of quiet | A wrong guess: HAProxy also closes recent ones. 1 of 3 with a pause of 3 s was still refused, and direct clients lost protection |
-| Know HAProxy by its health checks | None refused of 300 quick transactions, 6 with a pause of 3 s and 2 of 11 s. One that checks nothing and adds no header can still cost a sound transaction a `NOT_APPLIED`. `deploy/haproxy.cfg` now adds a header too |
+| Know HAProxy by its health checks | None refused of 300 quick transactions, 6 with a pause of 3 s and 2 of 11 s. One that makes no HTTP check and adds no header still costs sound transactions a `NOT_APPLIED`: 29 of 462 where they left large results unread. `deploy/haproxy.cfg` now adds a header too |
 
 The second, third, fourth and last are kept. The cap of five minutes bounds what is left. It holds for every client, since any busy transaction can keep a database's other
 writers out for good. It is five times what loading a dump of 100,000 rows took, and has a flag.

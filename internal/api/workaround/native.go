@@ -32,8 +32,8 @@ const (
 	// cursor too, but only if it also reads some that are larger than this.
 	largeCursor = 3 << 10
 	// Unless told to add a header, HAProxy passes the client's bytes on unchanged, and closes the connections
-	// of its pool in the middle of sound transactions. Only its health checks give it away.
-	healthCheck = "GET /readyz HTTP/1.0"
+	// of its pool in the middle of sound transactions. Only its health checks give it away, whatever their path.
+	healthCheck = " HTTP/1.0"
 )
 
 const closesTransaction = "this statement was not run, since the client would close its stream in the " +
@@ -49,8 +49,9 @@ type directConn struct {
 // Opened is told of each connection, with its first bytes. Nearly every proxy changes their case or order.
 func (t *Tracker) Opened(conn net.Conn, first []byte) {
 	head, _, _ := bytes.Cut(first, []byte("\r\n\r\n"))
+	request, _, _ := bytes.Cut(head, []byte("\r\n"))
 	named := bytes.Index(head, []byte("\r\nx-libsql-client-version: libsql-remote-"))
-	if t.haproxies.has(conn, bytes.HasPrefix(head, []byte(healthCheck))) || named < 0 || bytes.Index(head, []byte("\r\nhost: ")) < named {
+	if t.haproxies.has(conn, bytes.HasSuffix(request, []byte(healthCheck))) || named < 0 || bytes.Index(head, []byte("\r\nhost: ")) < named {
 		return
 	}
 	c := &directConn{id: t.nodeTag() + rand.Text()}

@@ -26,6 +26,8 @@ func TestOnlyTheClientsOwnConnectionIsDirect(t *testing.T) {
 		{"10.0.0.1", "GET /readyz HTTP/1.1\r\nHost: x\r\n\r\n", false},
 		{"10.0.0.2", "GET /readyz HTTP/1.0\r\n\r\n", false},
 		{"10.0.0.2", own, false},
+		{"10.0.0.3", "OPTIONS / HTTP/1.0\r\ncontent-length: 0\r\n\r\n", false},
+		{"10.0.0.3", own, false},
 		{"10.0.0.1", own, true},
 	} {
 		conn := &connFrom{host: c.host}
