@@ -50,4 +50,5 @@ change of version: **a file that another SQLite wrote last is checked before its
 
 Calls wait while their database is checked: on three nodes that d1d15c9 had filled, a table of 500,000 rows and 100 MB with a spoiled index held up
 the first for 1.0 s (one run), and the replicas were identical afterwards. A table whose rows would now break a `UNIQUE` index, or a repair beyond the limits of one call, is left as it was, and
-logged as an error with the remedy. An import repairs only files of 3.55.0, so in those it takes damage under such an index for that version's doing.
+logged as an error with the remedy. A partial index whose condition is a bare column, `WHERE flag`, is not checked, though the text `'Inf'` there was true and is now false. Its export names `REINDEX` at an import.
+An import repairs only files of 3.55.0, so in those it takes damage under such an index for that version's doing.
