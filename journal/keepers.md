@@ -35,14 +35,14 @@ as soon as any of six clauses was weakened, or two disks were restored. The simu
 - "One restore at a time" means more than it seems. A keeper that is restored forgets what it kept, and nobody notices, since keeping is no promise of its own. So after one
   restore all nodes must have been in touch for a moment before the next. And under 4, two voters that are both restored to before an entry, within the 150 ms or so until their
   positions are kept anyway, lose it. Both are several restores together.
-- A snapshot with an empty list has nobody to ask. So the batch that gives a node its first replica also lists that replica's other members (`Enlist`). A list that an operator has emptied is filled with them again at a start. What is left is the cluster of one.
+- A snapshot with an empty list has nobody to ask. So the batch that gives a node its first replica also lists that replica's other members (`Enlist`). A list whose disks were all named as lost is filled with them again at a start. What is left is the cluster of one.
 - A keeper remembered 8 disks of each node, besides those that shared a group with it. After more empty ones it had no objection left, and a restore lost a write. It now remembers 64,
   at about 25 bytes each in every batch, and once those are used it does not answer the start of a disk that it knows nothing of.
 - The first design dropped disks that an operator names as lost, and took *w* from what was left. Three keepers less one then needed one, while a snapshot still let one be
   silent. Now a promise needs *w* or all that are left.
-- An operator's word on a running node shortens its list without the old one. An older snapshot is then protected only once the skipped keepers have heard from the node again.
-  Real processes showed it: two of five were confirmed and took writes, one then failed, the other was restored, and the three that returned served stale reads with it. To them that is a power loss
-  which one machine did not survive. Closing it means that `node confirm` never takes a list below *w*, so that such a pair needs a rescue. That was not built.
+- At first `node confirm` also shortened a list of which too few were present. Real processes lost 27 acknowledged writes to that: two of five were confirmed and took writes, one then failed, the other
+  was restored, and the three that returned knew nothing. In another run the restored disk passed with those three, which then failed its mark and retired. Every snapshot counts on *w* of its list, so a
+  confirmation now only skips a start's check. A list goes below *w* only when disks are named as lost, which retires them if they return.
 - A disk that retires as old goes on answering and keeping through its successor. The record was a file, so a third log on that directory would have answered for what only
   the second had kept. It is now moved into the first log that follows, and deleted.
 
@@ -104,12 +104,12 @@ Any list is safe, so these were chosen by what stalled.
 A node without enough keepers says so in its frames, and counts as unfit to lead. Otherwise a leader that reaches one follower, and nobody else, would hold a group that it cannot commit in.
 
 The prototype stalled in 13 of 300 seeds. The same stall shows here in about one seed of ten: a destroyed disk was on a list that had no keeper to spare. That is the wait described
-above. The simulated operator ends it only if every awaited disk is destroyed, retires a disk that may be old instead of confirming it, and does nothing if the node had three keepers
+above. The simulated operator ends it only if every awaited disk is destroyed, retires a disk that may be old instead of confirming it, names destroyed keepers of a running node as lost, and does nothing if the node had three keepers
 and waits for one. Of the prototype's four failing tests:
 
 - An unfinished unit found no leader because of the second row above.
 - Logs that all fill: the leader synced its followers' positions on ticks and they did not sync its, so its log filled first, and it handed over. A position now waits a tick for a write to take it along.
-- A confirmation just after a start: the prototype dropped the skipped keeper at once, which left a list of one. A confirmation now changes a list only if too few are present.
+- A confirmation just after a start: the prototype dropped the skipped keeper at once, which left a list of one. A confirmation now changes no list.
 - A full disk and a dead machine: the full node had won the election, and the test asked only the other. A replica on a full disk now campaigns last.
 
 ## Marks

@@ -12,7 +12,7 @@ import (
 )
 
 // A node may wait for keepers that never come. The operator who ends such a wait never lies: a disk that
-// may be old is retired, not confirmed. Every other wait must end by itself.
+// may be old is retired, not confirmed, and only one that is destroyed is named as lost. Every other wait must end by itself.
 
 // confirmWaits has an operator look at some nodes so often, for as long as while says so. A wait is
 // ended only if each disk that it is for is destroyed, or on a node that is hopeless.
@@ -29,15 +29,36 @@ func (w *world) confirmWaits(every time.Duration, while func() bool, hopeless []
 				case stats.Unchecked && n.mayBeOld():
 					w.mark("operator retired a disk")
 					p.engine.Retire("the operator cannot vouch for it")
-				default:
+				case stats.Unchecked:
 					w.mark("operator ended a wait")
-					n.confirmed = true
-					p.engine.ConfirmDisk()
+					_ = p.engine.ConfirmDisk()
+				default:
+					p.nameAsLost(stats.Awaited)
 				}
 			})
 		}
 		w.confirmWaits(every, while, hopeless, nodes...)
 	})
+}
+
+// nameAsLost ends the wait of a running node for keepers that are destroyed. One that is only sick must come
+// back, which is up to whoever has left it so.
+func (p *process) nameAsLost(awaited []multiraft.PeerDisk) {
+	n, w := p.node, p.node.w
+	for _, d := range awaited {
+		if at := w.node(d.Node); !at.hasDisk(d.Incarnation) {
+			w.mark("operator named a keeper as lost")
+			n.confirmed, at.backup = true, nil
+			p.engine.Disown(d.Node, d.Incarnation, func(error) {})
+		} else if at == w.sick && n != at && len(awaited) == 1 {
+			w.mark("operator brought a keeper back")
+			w.after(0, func() { w.healAllBut(nil) })
+		}
+	}
+}
+
+func (n *node) hasDisk(incarnation uint64) bool {
+	return n.incarnation == incarnation || n.real != nil && n.real.incarnation == incarnation
 }
 
 // mayBeOld reports whether the node's disk may lack a promise that has counted.
@@ -49,8 +70,7 @@ func (n *node) waitsInVain(stats multiraft.Stats, hopeless []*node) bool {
 	}
 	return len(stats.Awaited) > 0 && !slices.ContainsFunc(stats.Awaited, func(d multiraft.PeerDisk) bool {
 		at := n.w.node(d.Node)
-		exists := at.incarnation == d.Incarnation || at.real != nil && at.real.incarnation == d.Incarnation
-		return exists && !slices.Contains(hopeless, at)
+		return at.hasDisk(d.Incarnation) && !slices.Contains(hopeless, at)
 	})
 }
 
@@ -71,7 +91,7 @@ type company struct {
 	lonely        bool
 	// stranded are those that may have been its only keeper, and have not been there since to record another.
 	stranded [maxNodes]bool
-	// confirmed says that an operator has shortened its list, or given up a disk on it.
+	// confirmed says that an operator has given up a disk on its list.
 	confirmed bool
 	// leftAs was its incarnation when its last process ended. leftWith counts the peers with which it had
 	// been in steady touch, and leftWithout are those that it had long done without.
@@ -148,7 +168,7 @@ func (n *node) mayWaitFor(sick *node, starting bool) bool {
 		return n.leftAs != n.incarnation || n.forgetful || n.stranded[sick.index] ||
 			n.leftWith < 3 && !n.leftWithout[sick.index]
 	}
-	return n.lonely || n.confirmed || w.replicas == 2
+	return n.lonely || n.confirmed || w.replicas <= 2 // its first list may have had one
 }
 
 // mayRestore reports whether a restore of the node's disk is within the budget: since any other was

@@ -141,7 +141,7 @@ func TestMajorityGoesOnAfterALevelFollowerHasSkipped(t *testing.T) {
 				s.heal(s.c)
 			}
 			s.confirm(s.b)
-			s.confirm(s.c)
+			s.fence(s.a, s.b, s.c) // it was c's only keeper
 			s.awaitRead(s.b)
 			s.settle()
 		})

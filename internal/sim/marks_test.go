@@ -23,7 +23,6 @@ func (s *scene) checkKept(n *node, v *version) {
 // vouchFor has an operator confirm disks, whether or not that is true.
 func (s *scene) vouchFor(nodes ...*node) {
 	for _, n := range nodes {
-		n.confirmed = true
 		n.call(func(p *process) { p.engine.ConfirmDisk() })
 	}
 }
@@ -218,8 +217,8 @@ func TestMarkThatNeverCountedRetiresNobody(t *testing.T) {
 	})
 }
 
-// b is confirmed with nobody in reach, so its snapshot lists no keeper.
-func TestSnapshotWithoutKeepersAsksThoseThatShareAGroup(t *testing.T) {
+// b is confirmed with nobody in reach, and snapshotted then.
+func TestSnapshotOfADiskThatWasConfirmedAloneIsCaught(t *testing.T) {
 	enactAmong(t, 3, func(s *scene) {
 		s.cut(s.c, s.a, s.b)
 		s.a.crash(true)
@@ -239,6 +238,39 @@ func TestSnapshotWithoutKeepersAsksThoseThatShareAGroup(t *testing.T) {
 		s.mend(s.b, s.c)
 		s.staysUnavailable(s.b, s.c)
 	})
+}
+
+// Three of five are away, and the operator confirms the other two, as they run or as they start. If that
+// let them commit, a snapshot of b would later pass with the three, which know nothing.
+func TestConfirmationLetsNoPairGoOn(t *testing.T) {
+	for _, nodes := range []int{4, 5} {
+		for _, restarted := range []bool{false, true} {
+			enactAmong(t, nodes, func(s *scene) {
+				rest := s.nodes[2:]
+				defer s.keepIdentities(rest...)()
+				for _, n := range rest {
+					n.crash(true)
+				}
+				snapshot := s.b.disk.Clone()
+				if restarted {
+					s.restart(s.a, s.b)
+				}
+				for range 2 {
+					s.vouchFor(s.a, s.b)
+					s.staysUnavailable(s.a, s.b)
+				}
+				s.expect(s.operate(s.a, func(e *multiraft.Engine, done func(error)) { done(e.ConfirmDisk()) }),
+					multiraft.ErrUnkept)
+				s.a.crash(true)
+				s.restore(s.b, snapshot)
+				s.heal(s.nodes[1:]...)
+				s.writeAtOneOf(s.b, s.c)
+				s.a.boot()
+				s.run(10 * time.Second)
+				s.check(len(s.a.identities) == 1, "a has retired")
+			})
+		}
+	}
 }
 
 // dangle leaves a down with a write that it has sent to nobody.
@@ -342,8 +374,8 @@ func TestForkBeyondTheBudgetIsNoticedAndKept(t *testing.T) {
 		s.move(s.leaderOf(s.a, s.b), s.nodes...)
 		s.makeLeader(d)
 		s.mend(s.c, d)
-		s.run(2 * time.Second)
-		s.vouchFor(s.c)
+		s.fence(s.a, s.c)
+		s.fence(s.b, s.c)
 		s.begin(d, s.db, call{write: true})
 		s.run(20 * time.Second)
 		s.check(s.c.stats().Forked > 0, "c gives no warning")

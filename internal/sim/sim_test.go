@@ -104,7 +104,7 @@ var rareEvents = []string{
 	"promise compared with the disk", "one cause on several nodes", "real disk came back",
 	"started on an old disk", "over a thousand starts", "call met a lasting error",
 	"stopped by a lasting error", "a job panicked", "panic contained", "frame not understood",
-	"frame refused by a full queue", "stopped by an unknown format", "operator ended a wait", "operator retired a disk",
+	"frame refused by a full queue", "stopped by an unknown format", "operator ended a wait", "operator retired a disk", "operator named a keeper as lost",
 	"restored beside those that know nothing", "restored disk lacks a promise",
 	"start refused for an unknown format", "replica set aside", "copy purged with proof",
 	"progress beside a replica in trouble", "faults destroyed every copy of a write",

@@ -37,6 +37,8 @@ type world struct {
 	// calmAt is when the storm ends, and stricken the node where its climax was, if it had one.
 	calmAt   time.Duration
 	stricken *node
+	// sick is the node, if any, without which the rest must go on just now.
+	sick *node
 	// moves are the calls that ask for a database to be placed.
 	moves []*trip
 	// era counts the times that everything was healed. Repairs from before then are void.

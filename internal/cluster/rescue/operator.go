@@ -72,6 +72,6 @@ func (op *Operator) Serve() {
 	callRoot.Handle(op.Peers, op.changeRootHere)
 	callSettle.Handle(op.Peers, op.settleHere)
 	callConfirm.Handle(op.Peers, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
-		return rpc.None{}, op.Host.ConfirmDisk(ctx)
+		return rpc.None{}, op.confirmHere(ctx)
 	})
 }

@@ -203,8 +203,14 @@ func TestAKeeperThatAnswersButKeepsNothingIsNamed(t *testing.T) {
 	if c.run(stuckFor + 2*shortFor); nodesOf(a.Awaited()) != "cd" {
 		t.Fatalf("it awaits %v", a.Awaited())
 	}
-	if a.Confirm(); a.Counted() < position {
-		t.Error("an operator's word does not end the wait")
+	if a.Confirm(); a.Counted() >= position {
+		t.Error("a confirmation has let it go on with one keeper of three")
+	}
+	for _, lost := range a.Awaited() {
+		a.Disown("a", a.Peer(lost.Node), lost.Incarnation)
+	}
+	if a.Counted() < position {
+		t.Error("naming them as lost does not end the wait")
 	}
 }
 

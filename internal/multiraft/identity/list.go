@@ -175,7 +175,7 @@ func (s *Self) review() {
 
 // Loaded is called once the node's replicas have been mentioned. A log from before there were keepers
 // gets as its list one disk of each node that shares a group, or failing those of each that it has met.
-// One whose list an operator has emptied gets the former.
+// One whose keepers were all named as lost gets the former.
 func (s *Self) Loaded(hasReplicas bool) {
 	if s.keepers.needed = hasReplicas; len(s.keepers.list) > 0 {
 		return

@@ -66,7 +66,6 @@ func (s *Self) decide() {
 	if unchecked {
 		s.loop.Logger.Warn("an operator has confirmed that this node's disk is its latest")
 		s.mark()
-		s.giveUpWaiting()
 	}
 	for _, p := range s.peers {
 		p.ping = p.ping || p.Presence != Away
@@ -140,28 +139,15 @@ func (s *Self) BeStrict() { s.start.strict = true }
 // peer to ask, it waits for an operator.
 func (s *Self) Distrust() { s.start.strict, s.start.unvouched = true, true }
 
-// Confirm is an operator's word that this disk is the node's latest. It ends any wait. A node that has
+// Confirm is an operator's word that this disk is the node's latest. It ends a start's wait. A node that has
 // only just started goes on asking for the usual time.
+//
+// It never shortens the list. Every older snapshot counts on w of that list to know what came after.
 func (s *Self) Confirm() {
-	switch {
-	case s.start.state < admitted:
+	if s.start.state < admitted {
 		s.start.confirmed = true
 		s.decide()
-	case s.Unkept():
-		s.loop.Logger.Warn("an operator has let this node go on without its keepers")
-		s.giveUpWaiting()
-		s.count()
 	}
-}
-
-// giveUpWaiting goes on with the keepers that are present, if they are too few for the rule.
-func (s *Self) giveUpWaiting() {
-	if k := &s.keepers; !s.suffices(k.list) {
-		s.change(slices.DeleteFunc(slices.Clone(k.list), func(k keeper) bool { return !s.serves(k) }), nil)
-	} else if !s.suffices(k.before) {
-		s.change(k.list, nil)
-	}
-	s.keepers.short = false
 }
 
 // Retire ends the disk's right to vote for good.
