@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // rescueLeavingACopy has a database lose its majority without losing a node, so that its rescue leaves a
@@ -120,4 +122,25 @@ func TestNoEmptyHeirTakesThePlaceOfOneWhoseSplitHasEnded(t *testing.T) {
 			t.Error("the split has not ended")
 		}
 	})
+}
+
+// An earlier release rescued groups in place, and so could undo a deletion that a node still remembers.
+func TestARebuiltShardSparesADatabaseThatWasRescuedInPlaceSinceItsDeletion(t *testing.T) {
+	t.Parallel()
+	for rescuesByThen, want := range []database.Status{database.OK, database.NoGroup} {
+		simulate(t, 1, 5, func(w *world) {
+			group := w.any().create("acme")
+			w.settle()
+			w.locked(func() { w.groups[group].reconfigure(func(c *multiraft.Config) { c.Rescue.Count = 1 }) })
+			left, lost := w.loseDirectory(group)
+			w.kill(left[0])
+			<-left[0].last.ended
+			must(t, record.WriteDeletions(left[0].fs, []record.Deletion{{Group: group, Rescues: uint64(rescuesByThen)}}))
+			w.start(left[0])
+			time.Sleep(5 * time.Second)
+			if status := w.rescueDirectory(left[1], lost).write("acme"); status != want {
+				t.Errorf("deleted after %d rescues of 1, a write got %v", rescuesByThen, status)
+			}
+		})
+	}
 }
