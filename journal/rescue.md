@@ -73,7 +73,8 @@ Three runs each, in turn:
 | Until status is healthy | 1.5 to 3.3 s | 1.9 to 4.0 s |
 | Creating the 1,000, with a table each | 2.4 to 3.4 s | 3.0 to 4.2 s |
 
-So a rescue takes about 15 ms a database, which is twelve times what it did. The likely cause, not profiled, is that a node sets copies aside and purges them one at a time, each with several syncs.
+So a rescue takes about 15 ms a database, which is twelve times what it did. A node sets copies aside and purges them one at a time. In two later runs of 15.9 and 17.0 s,
+setting aside took 12.1 and 12.8 s, and purging 2.5 and 2.7 s. The survivor made 16 syncs of a directory and 27 of a file for each database. Setting many aside as one set would share those, and is not built.
 The last row also has the cost of keepers. At first repair chose every successor's nodes anew, and 3,000 databases were whole 34 s after the command; a successor now goes straight back to its
 predecessor's nodes if all of them are there.
 
@@ -84,7 +85,7 @@ listed just after the rescue has passed its name. The old test had an excuse tha
 
 ## What a second reading found
 
-Each has a test that fails without its fix. The first two and the sixth showed on real processes, and the rest in the model or in a test of `salvage`.
+Each has a test that fails without its fix. All but the third, fifth, seventh, eighth and ninth also showed on real processes.
 
 | Fault | Cause | Now |
 |---|---|---|
@@ -96,6 +97,8 @@ Each has a test that fails without its fix. The first two and the sixth showed o
 | A rescue on a disk with no free block waited two minutes | The engine tries to set a replica aside until it can | It is refused at once |
 | An acknowledged size limit was lost | Settings came from what the copy had applied, and the file from all that it had logged | Both come from the log |
 | A refused `COMMIT` came back after more than eight elections | The start that ruled it out was no longer among those recorded | Entries of a term whose end is unknown are left out, and the copy is kept |
+| `--all` advised naming live nodes as lost | They retired together with the node that served it, which was back first | That node retires last |
+| The same advice, just after a power cut | A node that is starting held the question until it knew whether it would wait. It counts as down, so the call was given up after 1 s | It answers at once, and is asked again |
 
 Three things were left, and [the guarantees](../docs/guarantees.md#what-no-rescue-can-know) name them.
 
@@ -105,5 +108,5 @@ Three things were left, and [the guarantees](../docs/guarantees.md#what-no-rescu
 - **The root is not rebuilt from the shards' copies** of the holds and the released migrations, and no rescue reads the backup.
 
 Seven histories were run on five processes with twelve writers, creations and deletions, and two rescues at once. Two or three nodes were killed, paused or cut off
-and later returned, beside survivors that waited or were restored. Of about 33,700 acknowledged writes 68 were lost, all within a second or so of a restore or the loss beside it. No refused write
-appeared, and no name was wrong.
+and later returned, beside survivors that waited or were restored. Of about 33,700 acknowledged writes 68 were lost, all in the two histories with a restore, and within about a second of it.
+No refused write appeared, and no name was wrong.

@@ -229,7 +229,9 @@ func TestARescueGoesOnFromNodesThatWait(t *testing.T) {
 	for _, n := range left {
 		n.Start()
 	}
-	f.awaitDown(left[0], lost...)
+	for _, n := range left { // a rescue is rightly refused while one of them does not listen yet
+		f.awaitDown(n, lost...)
+	}
 	f.must(f.command(left[0], "db rescue --all --accept-data-loss --lost n1,n2", 0, "Rescued 30 of 30", "starts again"))
 	f.audit()
 	f.must(f.command(left[1], "db describe --json "+f.databases[0], 0, fmt.Sprint(7<<20)))

@@ -73,8 +73,8 @@ func (g *Groups) Serve(born func(group uint64)) {
 		}
 		return s, nil
 	})
-	callHoldings.Handle(g.Peers, func(ctx context.Context, q Selection) (holdings, error) {
-		a, err := holdingsOf(ctx, g.Host, q)
+	callHoldings.Handle(g.Peers, func(_ context.Context, q Selection) (holdings, error) {
+		a, err := holdingsOf(g.Host, q)
 		if v := g.members.View(); v != nil {
 			a.Version = v.Version
 		}

@@ -74,6 +74,16 @@ func (r *rescue) retireWaiting(ctx context.Context, nodes []string) error {
 		return err
 	}
 	r.Log.Warn("retiring nodes that wait for disks which are gone", "peers", strings.Join(nodes, ","))
+	// This node goes last, or the repeated call could find the others still starting, and refuse.
+	others := slices.DeleteFunc(slices.Clone(nodes), func(node string) bool { return node == r.Self.Name })
+	if err := r.retireOthers(ctx, others); err != nil || len(others) == len(nodes) {
+		return err
+	}
+	r.retireSoon(r.roll.Nodes[r.Self.Name].Incarnation)
+	return fmt.Errorf("%w: %s waited for disks that are gone, so %w", outcome.ErrUnknown, r.Self.Name, ErrRestarting)
+}
+
+func (r *rescue) retireOthers(ctx context.Context, nodes []string) error {
 	before := r.roll.Nodes
 	asking, cancel := context.WithTimeout(ctx, returnPatience)
 	defer cancel()
@@ -81,10 +91,6 @@ func (r *rescue) retireWaiting(ctx context.Context, nodes []string) error {
 		_, err := callRetire.Call(asking, r.Peers, node, before[node].Incarnation)
 		return err
 	})
-	if err == nil && slices.Contains(nodes, r.Self.Name) {
-		return fmt.Errorf("%w: %s waited for disks that are gone, so %w", outcome.ErrUnknown, r.Self.Name,
-			ErrRestarting)
-	}
 	// One that is still stopping shows no wait, and all its replicas.
 	away := func(node string) bool {
 		n := r.roll.Nodes[node]
@@ -103,8 +109,13 @@ func (r *rescue) retireWaiting(ctx context.Context, nodes []string) error {
 	return nil
 }
 
-// retireHere gives up an identity of this node, if that still waits a moment later.
 func (op *Operator) retireHere(_ context.Context, incarnation uint64) (rpc.None, error) {
+	op.retireSoon(incarnation)
+	return rpc.None{}, nil
+}
+
+// retireSoon gives up an identity of this node, if that still waits a moment later.
+func (op *Operator) retireSoon(incarnation uint64) {
 	time.AfterFunc(lastWord, func() {
 		ctx, cancel := context.WithTimeout(context.Background(), env.Patience)
 		defer cancel()
@@ -113,7 +124,6 @@ func (op *Operator) retireHere(_ context.Context, incarnation uint64) (rpc.None,
 			_ = op.Host.Retire(ctx, "it waited for disks that are gone, and a rescue went on without them")
 		}
 	})
-	return rpc.None{}, nil
 }
 
 // goneKeepers returns the disks that are gone, and without which nodes that have kept running can commit

@@ -90,6 +90,34 @@ func TestARescueRetiresAWaitingNodeAndKeepsRevocations(t *testing.T) {
 	}
 }
 
+// Its command repeats the call as soon as that node is back, and must then find the others too.
+func TestTheNodeThatServesARescueRetiresLast(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		x := w.restore(func(*process) {})
+		w.locked(func() { x.stale.awaited, x.restored.startsIn = x.restored.awaited, 10*time.Second })
+		if err := w.rescueAllVia(x.startBoth(), x.lost); !errors.Is(err, cluster.ErrRestarting) {
+			t.Fatal(err)
+		}
+		time.Sleep(2 * time.Second)
+		if err := w.rescueAllVia(w.running(x.stale), x.lost); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(10 * time.Second)
+	})
+}
+
+// Until it knows whether it must wait, its peers take it for down.
+func TestANodeThatIsStartingIsNotTakenForSilent(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		x := w.restore(func(*process) {})
+		p := x.startBoth()
+		w.locked(func() { x.restored.asksUntil = time.Now().Add(1500 * time.Millisecond) })
+		must(t, w.rescueAllVia(p, x.lost))
+	})
+}
+
 // One node remembers a deletion that the directory and a majority of the replicas lack.
 func TestADeletedDatabaseTakesNoWriteJustAfterARescueBesideAWait(t *testing.T) {
 	t.Parallel()

@@ -94,6 +94,8 @@ type machine struct {
 	awaited []multiraft.PeerDisk
 	// asksUntil is when it begins to say so.
 	asksUntil time.Time
+	// startsIn is how long it is down when it retires.
+	startsIn time.Duration
 
 	cost cost
 }
