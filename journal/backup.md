@@ -80,3 +80,8 @@ and so to regroup instead of keeping an index.
 - Changes had their entry's stamp, which is the millisecond in which its round began. A script that noted the time and then deleted its rows got a fork without them.
   The buffer now stamps a change in microseconds as the leader applies it, which is after the request and before the answer. Only mended changes keep the entry's stamp.
 - A repeated recovery found every name taken and exited 0, although the first had reported a gap.
+- A time chose the last database of the name that had been *saved* by then. Between a namesake's creation and its first save, which is five seconds or a whole outage of the bucket,
+  a fork had the deleted database's rows, and a recovery left new databases out and exited 0. A document's name now has the time at which its replica was founded. If the saving process
+  did not see that, all times after the predecessor's last change are refused. The saver's scans were too coarse for this: they would put the five seconds before each creation in doubt.
+- A recovery of a time before a rescue took the old group's settings, and so revived tokens that were revoked after it.
+- A recovery that was repeated with another time took the first one's databases for its own. The topology now has the time.

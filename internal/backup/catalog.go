@@ -187,8 +187,35 @@ func (h *History) began() int64 {
 	return slices.MinFunc(h.All(), func(a, b Object) int { return cmp.Compare(a.To.Time, b.To.Time) }).To.Time
 }
 
-// Choose returns the database that a name stands for in some state: the bookmark's, or else the last
-// one to have had the name by then.
+// mayHaveBegun reports whether the database may have existed in a state. It is first saved seconds after
+// its creation, or hours if the store is away.
+func (h *History) mayHaveBegun(at At) bool {
+	founded := int64(0)
+	for _, o := range h.Documents {
+		founded = max(founded, o.From.Time)
+	}
+	return at.includes(Point{Time: min(founded, h.began())})
+}
+
+// Holder returns which of a name's databases, in the order of [Archive.Histories], had it at a time. It
+// fails with a [Gap] if that may be one that had not been saved yet.
+func Holder(all []*History, at At) (int, error) {
+	i := 0
+	for i+1 < len(all) && at.includes(Point{Time: all[i+1].began()}) {
+		i++
+	}
+	if i+1 == len(all) || all[i].Passes(at) || !all[i+1].mayHaveBegun(at) {
+		return i, nil
+	}
+	gap := all[i].Unsaved()
+	gap.Cause = errors.New("by then the name may have passed to another database, which was saved only later")
+	if ranges := all[i+1].Ranges(); len(ranges) > 0 {
+		gap.After = new(all[i+1].Mark(ranges[0].From))
+	}
+	return i, gap
+}
+
+// Choose returns the database that a name stands for in some state: the bookmark's, or else its [Holder].
 func (a *Archive) Choose(ctx context.Context, name string, at At, packs *PackView) (*History, error) {
 	all, err := a.Histories(ctx, name, packs)
 	if err != nil {
@@ -197,8 +224,12 @@ func (a *Archive) Choose(ctx context.Context, name string, at At, packs *PackVie
 	if len(all) == 0 {
 		return nil, fmt.Errorf("database %q %w", name, ErrNoDatabase)
 	}
-	for i, h := range slices.Backward(all) {
-		if h.Group == at.Bookmark.Group || at.Bookmark.Group == 0 && (i == 0 || at.includes(Point{Time: h.began()})) {
+	if at.Bookmark.Group == 0 {
+		i, err := Holder(all, at)
+		return all[i], err
+	}
+	for _, h := range all {
+		if h.Group == at.Bookmark.Group {
 			return h, nil
 		}
 	}
@@ -239,7 +270,7 @@ func (a *Archive) Census(ctx context.Context, lists []*List, by time.Time) (dbs 
 		if err != nil {
 			return nil, 0, err
 		}
-		all = slices.DeleteFunc(all, func(h *History) bool { return !At{Time: by}.includes(Point{Time: h.began()}) })
+		all = slices.DeleteFunc(all, func(h *History) bool { return !h.mayHaveBegun(At{Time: by}) })
 		if len(all) == 0 || ended(all[len(all)-1].Group, 0) {
 			continue
 		}

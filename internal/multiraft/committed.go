@@ -14,6 +14,9 @@ import (
 type Committed struct {
 	Group  uint64
 	Config Config
+	// Founded is a time before which nobody could use the group, in Unix microseconds. It is zero unless this
+	// process has founded the replica.
+	Founded int64
 	// Current says that it leads a published group, reaches a majority, and has in its file all that was
 	// ever acknowledged, as far as it can tell without asking. Otherwise its Position is zero.
 	Current bool
@@ -21,7 +24,7 @@ type Committed struct {
 }
 
 func (g *group) committed() Committed {
-	c := Committed{Group: g.id, Config: g.config}
+	c := Committed{Group: g.id, Config: g.config, Founded: g.founded}
 	if g.lead == nil || g.state != running || !g.n.serving() || g.config.Deleted {
 		return c
 	}

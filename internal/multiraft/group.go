@@ -84,6 +84,8 @@ type group struct {
 	// may next raise Events.Doubt.
 	activeAt, doubtAt time.Duration
 	atStop            atStop
+	// founded is [Committed.Founded].
+	founded int64
 }
 
 // addGroup returns a replica that has neither a log nor a file yet.

@@ -234,7 +234,7 @@ func (s *Saver) saveDocument(ctx context.Context, d *database, was database) err
 				return err
 			}
 		}
-		if o, err = s.archive.PutDocument(ctx, was.Database, at, text); err != nil {
+		if o, err = s.archive.PutDocument(ctx, was.Database, was.Founded, at, text); err != nil {
 			return err
 		}
 	}

@@ -47,6 +47,8 @@ type Replica struct {
 	Revision uint64
 	// Founding says that it is as old as its database.
 	Founding bool
+	// Founded is a time before which its database did not exist, in Unix microseconds, or zero.
+	Founded int64
 }
 
 // A Snapshot is a pinned file.

@@ -56,7 +56,7 @@ type Recovered struct {
 	Problem string `json:"problem,omitempty"`
 }
 
-// A recovery keeps nothing that a repeat would need: a database is done once its name is taken.
+// A recovery keeps only its time for a repeat: a database is done once its name is taken.
 type recovery struct {
 	*Backup
 	from    *reader
@@ -144,7 +144,7 @@ func (b *Backup) Recover(ctx context.Context, from, atText string) (*Recovery, e
 	case last.State == Running && last.From != r.From:
 		return nil, fmt.Errorf("%w: a recovery from %s is running", outcome.ErrRefused, last.From)
 	case last.State == Running:
-		return last, nil
+		return last, r.checkMoment(b.View().Topology)
 	case last.From == r.From:
 		r.earlier = map[string]string{}
 		for _, db := range last.Databases {
@@ -176,12 +176,41 @@ func (r *recovery) prepare(ctx context.Context) ([]*backup.List, error) {
 		return nil, fmt.Errorf("%w: nothing had been saved by then in %s, which was started at %s", outcome.ErrRefused,
 			r.From, r.from.Started.Format(time.RFC3339))
 	}
+	if err := r.Amend(ctx, r.recordMoment); err != nil {
+		return nil, err
+	}
 	if r.parts = rootParts(lists); r.parts == nil {
 		r.note("the list of migrations and holds is lost; hold and migrate again")
 	} else if err := r.o.Migrations.InstallHolds(ctx, r.parts[migrationsPart]); err != nil {
 		return nil, err
 	}
 	return lists, r.installRevocations(ctx, lists)
+}
+
+func (r *recovery) moment() topology.Recovered {
+	_, archive := r.from.Location().Split()
+	m := topology.Recovered{Archive: archive}
+	if !r.at.Latest() {
+		m.At = r.at.Time.UTC().Format(time.RFC3339Nano)
+	}
+	return m
+}
+
+// checkMoment refuses to resume with another time. What the first run has made would pass for that time's.
+func (r *recovery) checkMoment(t *topology.Topology) error {
+	if first, now := t.Recovered, r.moment(); first.Archive == now.Archive && first.At != now.At {
+		return fmt.Errorf("%w: this cluster has begun to recover that archive at %s; ask for the same to resume, "+
+			"or start an empty cluster for another time", outcome.ErrRefused, cmp.Or(first.At, "its latest state"))
+	}
+	return nil
+}
+
+func (r *recovery) recordMoment(t *topology.Topology) error {
+	err := r.checkMoment(t)
+	if err == nil {
+		t.Recovered = r.moment()
+	}
+	return err
 }
 
 // installRevocations takes the latest, even for an earlier time, so that no token comes back to life.
@@ -263,11 +292,11 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 
 func (r *recovery) recoverOne(ctx context.Context, db backup.Database) (result Recovered, _ error) {
 	result.Name = db.Name
-	h, err := r.from.packs.History(ctx, db, r.listed)
+	h, later, err := r.holder(ctx, db)
 	if err != nil {
 		return result, unreadable(err)
 	}
-	settings, err := r.from.settings(ctx, h)
+	settings, err := r.latestSettings(ctx, h, later)
 	if errors.Is(err, backup.ErrDamaged) {
 		result.Problem = "its settings are lost, so it needs new tokens and its limit"
 	} else if err != nil {
@@ -293,8 +322,46 @@ func (r *recovery) recoverOne(ctx context.Context, db backup.Database) (result R
 	case e.NotBefore >= settings.NotBefore && settings.NotBefore != 0:
 		result.Problem = "it needs new tokens, since the name has been used in this cluster"
 	}
-	err = r.withFile(ctx, func(f *scratch) error { return r.rebuild(ctx, db, f, settings, &result) })
+	err = r.withFile(ctx, func(f *scratch) error { return r.rebuild(ctx, h.Database, f, settings, &result) })
 	return result, err
+}
+
+// holder returns the database that had a listed one's name at the recovery's time, and those that have had it
+// since. A list is saved later than what it tells of.
+func (r *recovery) holder(ctx context.Context, db backup.Database) (_ *backup.History, later []*backup.History, _ error) {
+	view, err := r.from.packs.View(ctx, r.listed)
+	if err != nil {
+		return nil, nil, err
+	}
+	if !r.at.Latest() {
+		all, err := r.from.Histories(ctx, db.Name, view)
+		if err != nil {
+			return nil, nil, err
+		}
+		if listed := slices.IndexFunc(all, func(h *backup.History) bool { return h.Group == db.Group }); listed >= 0 {
+			i, err := backup.Holder(all[listed:], r.at)
+			return all[listed+i], all[listed+i+1:], err
+		}
+	}
+	h, err := r.from.History(ctx, db, view)
+	return h, nil, err
+}
+
+// latestSettings follows a database through its rescues. Each makes a new group, and revocations go on there.
+func (r *recovery) latestSettings(ctx context.Context, h *backup.History, later []*backup.History) (
+	multiraft.Settings, error) {
+	for _, next := range later {
+		settings, err := r.from.settings(ctx, next)
+		if err != nil {
+			return multiraft.Settings{}, err
+		} else if settings.Origin.Group == 0 { // another database has taken the name
+			break
+		} else if settings.Origin.Group != h.Group { // the group between them was never saved
+			return multiraft.Settings{}, backup.ErrDamaged
+		}
+		h = next
+	}
+	return r.from.settings(ctx, h)
 }
 
 // rebuild settles for the last state before a gap, and says so.

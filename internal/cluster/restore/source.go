@@ -35,7 +35,7 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 	for _, c := range s.o.Host.Committed() {
 		r := saver.Replica{
 			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
-			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0,
+			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0, Founded: c.Founded,
 		}
 		if c.Config.System() {
 			shard, isShard := shardOf(v.Topology, c.Group)
@@ -109,8 +109,6 @@ func decodeSettings(saved backup.Settings) (multiraft.Settings, error) {
 	if err := d.Err(); err != nil {
 		return config.Settings, fmt.Errorf("the settings of %q: %w", saved.Name, err)
 	}
-	// These place a group among those of its own cluster.
-	config.Settings.Serial, config.Settings.Origin = 0, membership.Origin{}
 	return config.Settings, nil
 }
 

@@ -10,3 +10,11 @@ type Backup struct {
 	// Conflict, unless empty, says how a node has found another cluster's writes there. No node saves then.
 	Conflict string `json:"conflict,omitempty"`
 }
+
+// Recovered is the last recovery that was begun in the cluster.
+type Recovered struct {
+	// Archive is a name, since one may be reached by several URLs.
+	Archive string `json:"archive"`
+	// At is a time in UTC, or empty for the latest state.
+	At string `json:"at,omitempty"`
+}

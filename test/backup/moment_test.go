@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+func TestATimeNeverLeadsToAnEarlierDatabaseOfTheName(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.exec("acme", insert, insert, insert)
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	first := now()
+	s.must(s.node().Delete("acme"))
+	s.create("acme", "newcomer")
+	second := now()
+	s.create("latecomer")
+	s.bucket.Set(storetest.None)
+	s.awaitSaved()
+	s.wantExport("acme", 3, "--at", first)
+	s.want(1, "NOT_RESTORABLE", "db fork acme other --at", second)
+
+	s = s.destroy()
+	out := s.want(3, "Recovered 0 of 2", "backup recover --at "+second, "--from", s.bucket.URL)
+	if !strings.Contains(out, "acme: missing") || !strings.Contains(out, "newcomer: missing") {
+		t.Errorf("it does not name what it lacks:\n%s", out)
+	}
+}
+
+func TestARecoveryIsNotResumedWithAnotherTime(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.exec("acme", insert)
+	s.start()
+	before := now()
+	s.exec("acme", "DELETE FROM t")
+	s.awaitSaved()
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --from", s.bucket.URL)
+	harness.Stop(s.Nodes...)
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.WaitReady()
+	s.want(1, "start an empty cluster", "backup recover --at "+before, "--from", s.bucket.URL)
+	s.want(0, "had been recovered already", "backup recover --from", s.bucket.URL)
+}
+
+func TestARecoveryToBeforeARescueRevivesNoToken(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.exec("acme", insert)
+	s.start()
+	before, leaked := now(), s.token("acme")
+	s.exec("acme", insert)
+	s.awaitSaved()
+	harness.Kill(s.Nodes[1:]...)
+	for _, n := range s.Nodes[1:] {
+		n.Wipe()
+	}
+	s.want(0, "", "db rescue --all --accept-data-loss --lost", s.Nodes[1].Name+","+s.Nodes[2].Name)
+	s.want(0, "", "db revoke acme")
+	renewed := s.token("acme")
+	s.awaitSaved()
+	s.wantExport("acme", 2)
+
+	s = s.destroy()
+	s.want(0, "Recovered 1 of 1", "backup recover --at "+before, "--from", s.bucket.URL)
+	s.wantRows("acme", 1)
+	s.wantAccess("acme", leaked, false)
+	s.wantAccess("acme", renewed, true)
+}
