@@ -38,6 +38,9 @@ A fork of a state that lacks a migration is refused unless `--migrate` or a hold
 What cannot be seen from the bucket alone: the loss of a node's very last pack, or of a database's last log, while no leader runs. A restore then gives an earlier
 state, and says which. A second record of each head would close that, at one more upload a node.
 
+Nor can changes that undo each other byte for byte, such as a flag that is set and cleared, be seen to be missing, since chains are joined by content. If those are all that a dead leader had not saved,
+nothing is mended, and a time between them gives the state around them. Closing that needs a count of changes in the file's version.
+
 ## Measured
 
 All on three CPUs of a machine that others were using, with versitygw on loopback and `flotilla bench month-end --scale 0.05`. None is of reference nodes, or at 15,000/s.
@@ -83,5 +86,7 @@ and so to regroup instead of keeping an index.
 - A time chose the last database of the name that had been *saved* by then. Between a namesake's creation and its first save, which is five seconds or a whole outage of the bucket,
   a fork had the deleted database's rows, and a recovery left new databases out and exited 0. A document's name now has the time at which its replica was founded. If the saving process
   did not see that, all times after the predecessor's last change are refused. The saver's scans were too coarse for this: they would put the five seconds before each creation in doubt.
+- A group that a rescue had replaced was taken to have been idle since its last pack, although its leader had died with up to five seconds unsaved. Four of four exports lacked a row that the rescued
+  databases had. The same name now has the content that the rescue began with, and the times after the last pack are refused if that differs.
 - A recovery of a time before a rescue took the old group's settings, and so revived tokens that were revoked after it.
 - A recovery that was repeated with another time took the first one's databases for its own. The topology now has the time.

@@ -190,25 +190,38 @@ func (h *History) began() int64 {
 // mayHaveBegun reports whether the database may have existed in a state. It is first saved seconds after
 // its creation, or hours if the store is away.
 func (h *History) mayHaveBegun(at At) bool {
-	founded := int64(0)
+	return at.includes(Point{Time: min(h.founding().Time, h.began())})
+}
+
+// founding is zero if no node that saved the database had seen it founded.
+func (h *History) founding() Point {
 	for _, o := range h.Documents {
-		founded = max(founded, o.From.Time)
+		if o.From.Time != 0 {
+			return o.From
+		}
 	}
-	return at.includes(Point{Time: min(founded, h.began())})
+	return Point{}
 }
 
 // Holder returns which of a name's databases, in the order of [Archive.Histories], had it at a time. It
-// fails with a [Gap] if that may be one that had not been saved yet.
+// fails with a [Gap] if that may be one that had not been saved yet, or one whose last writes never were.
 func Holder(all []*History, at At) (int, error) {
 	i := 0
 	for i+1 < len(all) && at.includes(Point{Time: all[i+1].began()}) {
 		i++
 	}
-	if i+1 == len(all) || all[i].Passes(at) || !all[i+1].mayHaveBegun(at) {
+	if i+1 == len(all) || all[i].Passes(at) {
 		return i, nil
 	}
 	gap := all[i].Unsaved()
-	gap.Cause = errors.New("by then the name may have passed to another database, which was saved only later")
+	switch rescued := all[i+1].founding().Content; {
+	case all[i+1].mayHaveBegun(at):
+		gap.Cause = errors.New("by then it may have been rescued or replaced, which was saved only later")
+	case rescued != 0 && rescued != all[i].Newest().Content:
+		gap.Cause = errors.New("it was rescued from another state than the last that was saved")
+	default:
+		return i, nil
+	}
 	if ranges := all[i+1].Ranges(); len(ranges) > 0 {
 		gap.After = new(all[i+1].Mark(ranges[0].From))
 	}

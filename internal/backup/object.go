@@ -73,7 +73,8 @@ type Object struct {
 	Kind Kind
 	// A log holds every change after From, up to To. A base holds only To. Its From is the last state
 	// that was saved before, at the last moment at which that is known to have lasted, or zero. A
-	// document's From has only a Time before which the database did not exist, or zero.
+	// document's From is zero, or has a Time before which the database did not exist, and for a rescued one
+	// the Content that it began with.
 	From, To Point
 	// Key is where it lies in the archive.
 	Key  string
@@ -141,9 +142,8 @@ func (a *Archive) PutBase(ctx context.Context, db Database, from, to Point, f Fi
 }
 
 // PutDocument saves a document, whose Digest must be the Content of at.
-func (a *Archive) PutDocument(ctx context.Context, db Database, founded int64, at Point, doc []byte) (
-	o Object, err error) {
-	o = a.newObject(a.prefix(db), Document, Point{Time: founded}, at)
+func (a *Archive) PutDocument(ctx context.Context, db Database, founding, at Point, doc []byte) (o Object, err error) {
+	o = a.newObject(a.prefix(db), Document, founding, at)
 	o.Size, err = a.put(ctx, o.Key, o.Key, bytes.NewReader(doc), int64(len(doc)))
 	return o, err
 }

@@ -14,9 +14,9 @@ import (
 type Committed struct {
 	Group  uint64
 	Config Config
-	// Founded is a time before which nobody could use the group, in Unix microseconds. It is zero unless this
+	// Founded has the group's first File, and a Time before which nobody could use it. It is nil unless this
 	// process has founded the replica.
-	Founded int64
+	Founded *commit.Position
 	// Current says that it leads a published group, reaches a majority, and has in its file all that was
 	// ever acknowledged, as far as it can tell without asking. Otherwise its Position is zero.
 	Current bool

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
@@ -85,7 +86,7 @@ type group struct {
 	activeAt, doubtAt time.Duration
 	atStop            atStop
 	// founded is [Committed.Founded].
-	founded int64
+	founded *commit.Position
 }
 
 // addGroup returns a replica that has neither a log nor a file yet.

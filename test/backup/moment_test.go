@@ -15,10 +15,13 @@ func TestATimeNeverLeadsToAnEarlierDatabaseOfTheName(t *testing.T) {
 	s.exec("acme", insert, insert, insert)
 	s.start()
 	s.bucket.Set(storetest.Cut)
+	s.awaitState("behind")
 	first := now()
 	s.must(s.node().Delete("acme"))
 	s.create("acme", "newcomer")
 	second := now()
+	s.exec("acme", insert)
+	s.exec("newcomer", insert)
 	s.create("latecomer")
 	s.bucket.Set(storetest.None)
 	s.awaitSaved()
@@ -76,4 +79,36 @@ func TestARecoveryToBeforeARescueRevivesNoToken(t *testing.T) {
 	s.wantRows("acme", 1)
 	s.wantAccess("acme", leaked, false)
 	s.wantAccess("acme", renewed, true)
+}
+
+func TestWritesThatOnlyARescueHasKeptAreNotPassedOver(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("busy", "idle")
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	s.awaitState("behind")
+	s.exec("busy", insert)
+	at := now()
+	s.Eventually("every replica has the write", func() error { return s.node().Verify("busy") })
+	harness.Kill(s.Nodes...) // and with them the spools
+	s.Nodes[0].Start()
+	s.bucket.Set(storetest.None)
+	s.Eventually("both are rescued", func() error {
+		if code, out := s.try("db rescue --all --accept-data-loss --lost", s.Nodes[1].Name+","+s.Nodes[2].Name); code != 0 {
+			return &harness.Error{Message: out}
+		}
+		return nil
+	})
+	s.awaitSaved()
+	s.wantRows("busy", 1)
+	if rows, refusal := s.export("busy", "--at", at); !strings.Contains(refusal, "rescued from another state") {
+		t.Errorf("the export has %d rows of 1: %s", rows, refusal)
+	}
+	s.wantExport("idle", 0, "--at", at)
+
+	out := s.destroy().want(3, "Recovered 2 of 2", "backup recover --at "+at, "--from", s.bucket.URL)
+	if !strings.Contains(out, "it ends before a gap") || strings.Contains(out, "idle") {
+		t.Errorf("want a gap in busy alone:\n%s", out)
+	}
 }

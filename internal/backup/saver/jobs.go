@@ -234,7 +234,7 @@ func (s *Saver) saveDocument(ctx context.Context, d *database, was database) err
 				return err
 			}
 		}
-		if o, err = s.archive.PutDocument(ctx, was.Database, was.Founded, at, text); err != nil {
+		if o, err = s.archive.PutDocument(ctx, was.Database, s.founding(was.Replica), at, text); err != nil {
 			return err
 		}
 	}
@@ -246,6 +246,17 @@ func (s *Saver) saveDocument(ctx context.Context, d *database, was database) err
 		d.credit(d.now)
 	})
 	return nil
+}
+
+// founding returns the From of a database's documents.
+func (s *Saver) founding(r Replica) backup.Point {
+	switch {
+	case r.Founded == nil:
+		return backup.Point{}
+	case r.Rescued:
+		return s.archive.Point(*r.Founded)
+	}
+	return backup.Point{Time: r.Founded.Time}
 }
 
 // markUnlisted marks the end of each database that the last list had and the next has not.

@@ -47,8 +47,9 @@ type Replica struct {
 	Revision uint64
 	// Founding says that it is as old as its database.
 	Founding bool
-	// Founded is a time before which its database did not exist, in Unix microseconds, or zero.
-	Founded int64
+	// Founded is multiraft.Committed.Founded, and Rescued says that its first file was another group's.
+	Founded *commit.Position
+	Rescued bool
 }
 
 // A Snapshot is a pinned file.

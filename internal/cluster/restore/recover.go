@@ -293,6 +293,12 @@ func (r *recovery) recoverAll(ctx context.Context, lists []*backup.List) error {
 func (r *recovery) recoverOne(ctx context.Context, db backup.Database) (result Recovered, _ error) {
 	result.Name = db.Name
 	h, later, err := r.holder(ctx, db)
+	if gap, ok := errors.AsType[*backup.Gap](err); ok {
+		// Before a rescue it was at least the same database.
+		if next, failed := r.from.settings(ctx, later[0]); failed == nil && next.Origin.Group == h.Group {
+			result.Problem, err = fmt.Sprintf("%s: %v", endsEarly, gap.Cause), nil
+		}
+	}
 	if err != nil {
 		return result, unreadable(err)
 	}
@@ -327,7 +333,7 @@ func (r *recovery) recoverOne(ctx context.Context, db backup.Database) (result R
 }
 
 // holder returns the database that had a listed one's name at the recovery's time, and those that have had it
-// since. A list is saved later than what it tells of.
+// since, also with the gap of [backup.Holder]. A list is saved later than what it tells of.
 func (r *recovery) holder(ctx context.Context, db backup.Database) (_ *backup.History, later []*backup.History, _ error) {
 	view, err := r.from.packs.View(ctx, r.listed)
 	if err != nil {

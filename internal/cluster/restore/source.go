@@ -35,7 +35,8 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 	for _, c := range s.o.Host.Committed() {
 		r := saver.Replica{
 			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
-			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0, Founded: c.Founded,
+			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0,
+			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0,
 		}
 		if c.Config.System() {
 			shard, isShard := shardOf(v.Topology, c.Group)
