@@ -47,24 +47,8 @@ func TestInterface(t *testing.T) {
 	t.Run("a migration that fails", cl.checkFailedMigration)
 	t.Run("arguments are not logged", cl.checkArguments)
 	t.Run("SIGTERM closes sockets", cl.checkGoingAway)
-	t.Run("without the directory, lost in turn", func(t *testing.T) {
-		var killed []*node
-		cl.checkWithoutDirectory(t, func(others, _ []*node) {
-			for i, n := range others {
-				time.Sleep([]time.Duration{3, 3, 13}[i] * time.Second) // three wait 10 s for a fourth
-				cl.cluster.kill(n)
-			}
-			killed = others
-		})
-		cl.cluster.start(killed...)
-		cl.cluster.settle()
-	})
-	t.Run("without the directory", func(t *testing.T) {
-		cl.checkWithoutDirectory(t, func(others, left []*node) {
-			cl.cluster.kill(others...)
-			cl.confirmAfterSilence("acme", left...)
-		})
-	})
+	t.Run("without the directory, lost in turn", cl.checkWithoutDirectory)
+	t.Run("without the directory, lost at once", cl.checkPairWaits)
 }
 
 func (cl *client) checkSQL(t *testing.T) {
@@ -180,23 +164,59 @@ func (cl *client) checkGoingAway(t *testing.T) {
 	c.settle()
 }
 
-// checkWithoutDirectory leaves two nodes of five, which are a majority of one database alone.
-func (cl *client) checkWithoutDirectory(t *testing.T, lose func(others, left []*node)) {
-	c, left := cl.cluster, cl.holders("acme")[:2]
+// pairOfHolders returns two nodes that have acme and know its route, and the rest.
+func (cl *client) pairOfHolders() (left, others []*node) {
+	left = cl.holders("acme")[:2]
 	for _, n := range left {
 		cl.at(n).answer("acme", "", "SELECT 1")
 	}
-	lose(slices.DeleteFunc(c.nodes(), func(n *node) bool { return slices.Contains(left, n) }), left)
-	for i, n := range left {
-		c.await("acme to take a write at "+n.name, func() bool {
+	return left, slices.DeleteFunc(cl.cluster.nodes(), func(n *node) bool { return slices.Contains(left, n) })
+}
+
+// checkPairWaits kills three of five at once. The others are a majority of one database, but answer nothing
+// until a third is back, whatever an operator confirms.
+func (cl *client) checkPairWaits(t *testing.T) {
+	c := cl.cluster
+	left, others := cl.pairOfHolders()
+	c.kill(others...)
+	cl.expectSilence("acme", left...)
+	for _, n := range left {
+		_ = c.cli(n, "node", "confirm", n.name).Run() // refused by one that has missed its keepers
+	}
+	cl.expectSilence("acme", left...)
+	cl.checkNoDirectory(t, left[0])
+	c.start(others[0])
+	cl.awaitWritesAt(left)
+}
+
+// checkWithoutDirectory leaves two nodes of five, which are a majority of one database alone.
+func (cl *client) checkWithoutDirectory(t *testing.T) {
+	c := cl.cluster
+	left, others := cl.pairOfHolders()
+	for i, n := range others {
+		time.Sleep([]time.Duration{3, 3, 13}[i] * time.Second) // three wait 10 s for a fourth
+		c.kill(n)
+	}
+	cl.awaitWritesAt(left)
+	cl.checkNoDirectory(t, left[0])
+	c.start(others...)
+	c.settle()
+}
+
+func (cl *client) awaitWritesAt(nodes []*node) {
+	for i, n := range nodes {
+		cl.cluster.await("acme to take a write at "+n.name, func() bool {
 			write, _ := cl.at(n).run("acme", "", fmt.Sprintf("UPDATE t SET x = %d", i+2))
 			return write.Outcome == ok
 		})
 	}
-	if unsure, _ := cl.at(left[0]).run("unmade", "", "SELECT 1"); unsure.Code != "NOT_APPLIED" {
+}
+
+func (cl *client) checkNoDirectory(t *testing.T, n *node) {
+	if unsure, _ := cl.at(n).run("unmade", "", "SELECT 1"); unsure.Code != "NOT_APPLIED" {
 		t.Errorf("VIOLATION a node that cannot know of a name answers %s", unsure.Received)
 	}
-	if created := cl.at(left[0]).admin("PUT", "/v1/databases/late", nil); created.Outcome == ok {
+	if created := cl.at(n).admin("PUT", "/v1/databases/late", nil); created.Outcome == ok {
 		t.Error("VIOLATION two nodes created a database")
 	}
 }

@@ -92,16 +92,20 @@ func TestSmallClusters(t *testing.T) {
 // confirmAfterSilence is for nodes that too few others can vouch for. They must not answer until an
 // operator has confirmed them.
 func (cl *client) confirmAfterSilence(db string, waiting ...*node) {
+	cl.expectSilence(db, waiting...)
+	cl.cluster.confirm(waiting...)
+}
+
+func (cl *client) expectSilence(db string, waiting ...*node) {
 	c := cl.cluster
 	c.awaitPage("/healthz", waiting...)
 	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 		for _, n := range waiting {
 			if call, _ := cl.at(n).run(db, "", "SELECT x FROM t"); call.Outcome == ok {
-				c.t.Fatalf("VIOLATION %s read %s before any confirmation", n.name, db)
+				c.t.Fatalf("VIOLATION %s read %s while it had to wait", n.name, db)
 			}
 		}
 	}
-	c.confirm(waiting...)
 }
 
 // startCrowd adds a crowd and echoes to a load. What it returns is for when the load has stopped.
