@@ -58,8 +58,7 @@ func TestDatabasesCreatedWithoutTwoVolumesOutliveTheirReturn(t *testing.T) {
 	f.audit()
 }
 
-// Nothing tells the founders that this is not their first day. Then the volumes are mounted one by
-// one, and two nodes are overlooked.
+// Nothing tells the founders that this is not their first day.
 func TestFoundersWithoutTheirVolumesWaitForThem(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, harness.Options{}, 3)
@@ -91,6 +90,7 @@ func TestFoundersWithoutTheirVolumesWaitForThem(t *testing.T) {
 	f.audit()
 }
 
+// An operator founds a second cluster. Then the volumes are mounted one by one, and two nodes are overlooked.
 func TestTheRealClusterReturnsAfterASecondFounding(t *testing.T) {
 	t.Parallel()
 	f := startFleet(t, harness.Options{Nodes: 5}, 10)
