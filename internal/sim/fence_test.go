@@ -156,3 +156,23 @@ func TestRefusedWriteIsNotRescuedFromAFollower(t *testing.T) {
 		s.mend(e, s.nodes...)
 	})
 }
+
+// The lost pair lacks one keeper, and the restored disk has forgotten that it refused them.
+func TestARestoredKeeperDoesNotEndAFence(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		s.restUnder(s.a)
+		rest := s.nodes[2:]
+		s.cut(s.a, rest...)
+		s.cut(s.b, rest...)
+		snapshot := s.c.disk.Clone()
+		s.check(s.fence(s.a, rest...) && s.fence(s.b, rest...), "they are not called fenced")
+		s.run(5 * time.Second)
+		s.c.crash(true)
+		s.restore(s.c, snapshot)
+		s.cut(s.c, s.nodes[3:]...)
+		s.mend(s.c, s.a, s.b)
+		s.c.boot()
+		s.staysUnavailable(s.a, s.b)
+		s.staysUnavailable(s.a, s.b)
+	})
+}
