@@ -120,6 +120,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
 - [Behind a proxy, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
+- [A restored node ends the fence around nodes that were named as lost](bug-restored-keeper-ends-a-fence.md)
 - [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
 - [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
 - [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+
+	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // fence has some nodes refuse the disk that another runs on, and reports whether that stops it for good.
@@ -159,7 +162,8 @@ func TestRefusedWriteIsNotRescuedFromAFollower(t *testing.T) {
 
 // The lost pair lacks one keeper, and the restored disk has forgotten that it refused them.
 func TestARestoredKeeperDoesNotEndAFence(t *testing.T) {
-	enactAmong(t, 5, func(s *scene) {
+	var broken error
+	err := cell(0, 5, false).enact(func(s *scene) {
 		s.restUnder(s.a)
 		rest := s.nodes[2:]
 		s.cut(s.a, rest...)
@@ -172,7 +176,15 @@ func TestARestoredKeeperDoesNotEndAFence(t *testing.T) {
 		s.cut(s.c, s.nodes[3:]...)
 		s.mend(s.c, s.a, s.b)
 		s.c.boot()
-		s.staysUnavailable(s.a, s.b)
-		s.staysUnavailable(s.a, s.b)
+		for end := s.now + 20*time.Second; s.now < end && broken == nil; s.run(200 * time.Millisecond) {
+			answer := s.begin(pick(s.rng, s.a, s.b), s.db, call{write: true})
+			if s.runUntil(3*time.Second, func() bool { return *answer != errUnanswered }); *answer == nil {
+				broken = errors.New("the lost nodes acknowledge a write")
+			}
+		}
 	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.Expect(t, "restored-keeper-ends-a-fence", broken)
 }

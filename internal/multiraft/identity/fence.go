@@ -6,10 +6,6 @@ import "slices"
 // all three voters, answers no read without an echo from w, and cannot shorten its list without w. So it
 // is fenced once all but w-1 of its newest list refuse it. A list that none of those has seen has not
 // taken effect.
-//
-// A disk that is restored forgets its refusals. So a refusal moves its position, which makes the snapshot
-// old, and until a start has been checked the disk keeps and echoes for no peer that needs two keepers. A peer
-// that needs one gains nothing by it: alone it has no majority, and two that are lost keep each other.
 
 // Refusal is a disk's word that it will never listen to a lost one again.
 type Refusal struct {
@@ -36,7 +32,6 @@ func Fenced(refusals []Refusal) bool {
 // Disown records that an operator has named a peer's incarnation as lost. It is never listened to again,
 // and is told to retire. The refusal holds once the next batch is durable. own is this node's name.
 func (s *Self) Disown(own string, p *Peer, incarnation uint64) Refusal {
-	s.refused = s.refused || !p.Disowned(incarnation)
 	p.record.Disown(incarnation)
 	p.unsaved, s.unsaved = true, true
 	s.count()

@@ -81,8 +81,6 @@ type Self struct {
 	// changed says that the declaration has, and unsaved that some peer's record has. keeping says that
 	// a peer waits for the latter to be synced.
 	changed, unsaved, keeping bool
-	// refused says that a disk has been disowned since the position last moved.
-	refused bool
 	// scarce says that the log has no room for each step of the peers' standings.
 	scarce bool
 }
@@ -208,8 +206,7 @@ func (s *Self) Urgent() bool { return s.keeping || s.changed && s.Admitted() }
 // would keep each other writing for ever. Nor does any before the node is admitted: it has promised
 // nothing yet, and an old copy of a disk must leave no trace that would tell against the real one.
 func (s *Self) BeforeSeal(aboutGroups bool) {
-	if s.sealed = s.history.Standing; (aboutGroups || s.changed || s.refused) && s.Admitted() {
-		s.refused = false
+	if s.sealed = s.history.Standing; (aboutGroups || s.changed) && s.Admitted() {
 		var first bool
 		if s.sealed, first = s.history.Next(s.boot); first {
 			s.store.SetMeta(metaHistory, s.history.EncodeEarlier())
