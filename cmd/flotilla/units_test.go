@@ -63,6 +63,9 @@ func TestSystemdAcceptsAStopThatWasCutShort(t *testing.T) {
 	if code <= 1 || !strings.Contains(string(unit), fmt.Sprintf("\nSuccessExitStatus=%d\n", code)) {
 		t.Errorf("it exits %d, which is not a code of its own that the unit accepts", code)
 	}
+	if retired := exitCode(nodeExit(node.ErrRetiredInStop)); retired != code {
+		t.Errorf("a node that retires as it stops exits %d, not %d", retired, code)
+	}
 }
 
 func TestSystemdDoesNotStartWithoutTheVolume(t *testing.T) {

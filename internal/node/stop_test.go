@@ -32,7 +32,7 @@ func TestNodeThatRetiresWhileItStopsSaysSo(t *testing.T) {
 			go n.host.Disown(t.Context(), n.Name, n.host.Incarnation())
 		}
 	}), nil))
-	if err := n.run(ctx); !errors.Is(err, errRetiredInStop) {
+	if err := n.run(ctx); !errors.Is(err, ErrRetiredInStop) {
 		t.Fatalf("the stop ended with %v", err)
 	}
 }
