@@ -126,6 +126,9 @@ The database may have been deleted since. Only an insecure cluster's backup need
 				return err
 			}
 			state, _ := backup.ParseAt(at)
+			if err := state.CheckPast(); err != nil {
+				return fmt.Errorf("--at: %w", err)
+			}
 			var mark backup.Mark
 			size, err := exports.Write(path, overwrite, func(w io.Writer) (err error) {
 				mark, err = exportState(ctx, a, name, state, filepath.Dir(path), w)

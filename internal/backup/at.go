@@ -52,6 +52,14 @@ func ParseAt(text string) (at At, err error) {
 	return At{Time: t}, nil
 }
 
+// CheckPast refuses a time that has yet to come, which would pass for the latest state.
+func (at At) CheckPast() error {
+	if ahead := time.Until(at.Time); ahead > time.Second {
+		return fmt.Errorf("%s is %v in the future; is its zone right?", at.Time.Format(time.RFC3339), ahead.Round(time.Second))
+	}
+	return nil
+}
+
 // Latest reports whether it asks for the latest state.
 func (at At) Latest() bool { return at.Bookmark.Group == 0 && at.Time.IsZero() }
 

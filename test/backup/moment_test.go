@@ -26,6 +26,9 @@ func TestATimeNeverLeadsToAnEarlierDatabaseOfTheName(t *testing.T) {
 	s.bucket.Set(storetest.None)
 	s.awaitSaved()
 	s.wantExport("acme", 3, "--at", first)
+	if rows, refusal := s.export("acme", "--at", "2999-01-01T00:00:00Z"); !strings.Contains(refusal, "in the future") {
+		t.Errorf("an export of a time to come has %d rows: %s", rows, refusal)
+	}
 	s.want(1, "NOT_RESTORABLE", "db fork acme other --at", second)
 
 	s = s.destroy()

@@ -64,12 +64,11 @@ func (b *Backup) check(ctx context.Context, c Copy) (backup.At, error) {
 
 func parseAt(text string) (backup.At, error) {
 	at, err := backup.ParseAt(text)
+	if err == nil {
+		err = at.CheckPast()
+	}
 	if err != nil {
 		return at, fmt.Errorf("%w at: %w", outcome.ErrInvalid, err)
-	}
-	if ahead := time.Until(at.Time); ahead > time.Second {
-		return at, fmt.Errorf("%w at: %s is %v in the future; is its zone right?", outcome.ErrInvalid, text,
-			ahead.Round(time.Second))
 	}
 	return at, nil
 }
