@@ -154,6 +154,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [The log of a node that waits for a witness grows past its limit if an entry in it has rotted](bug-waiting-node-outgrows-a-rotted-log.md)
 - [A transaction whose repeated COMMIT was told NOT_APPLIED can appear after a rescue](bug-wrong15-repeated-commit-and-rescue.md)
 - ["Healthy" beside a failed migration or a cell in one zone, and a silent cell counted as nothing](bug-healthy-beside-trouble.md)
+- [One start in forty touched 1.5 GB](bug-a-start-touches-its-whole-heap.md)
 - [A node died or stalled with the reader of its log](bug-node-depends-on-its-logs-reader.md)
 - [Tokens travelled unencrypted by default](bug-tokens-travel-in-the-clear.md)
 

@@ -4,7 +4,9 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,9 +49,13 @@ func restartTuned() {
 // now and then, so most accesses would otherwise miss the TLB, which is dear in a virtual machine.
 //
 // Go has no switch for this. But it keeps the addresses of an allocation that has been freed, and
-// the kernel keeps the advice. The memory is never touched.
+// the kernel keeps the advice. A builder's memory is not cleared. That of make is, all of it, if
+// the heap has used any of its pages before.
 func adviseHugeHeap() {
 	const reach = 1536 << 20
-	_ = unix.Madvise(make([]byte, reach), unix.MADV_HUGEPAGE)
+	var b strings.Builder
+	b.Grow(reach)
+	b.WriteByte(0) // an empty string need not point into it
+	_ = unix.Madvise(unsafe.Slice(unsafe.StringData(b.String()), reach), unix.MADV_HUGEPAGE)
 	debug.FreeOSMemory()
 }
