@@ -165,8 +165,8 @@ var plants = []plant{
 		name: "one more keeper may be silent", caught: lie, scenario: "StartWaitsForAllButOneKeeper",
 		edits: []edit{{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"}},
 	},
-	{name: "any keeper may be silent", caught: "lacks a promise", edits: []edit{
-		{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= len(l)"},
+	{name: "one more keeper may be silent, by chance", caught: "lacks a promise", edits: []edit{
+		{"multiraft/identity/start.go", "len(silent) < width(len(l))", "len(silent) <= width(len(l))"},
 	}},
 	{
 		name: "keeper does not sync", caught: lie, scenario: "KeeperKeepsOnlyWhatItHasSynced",

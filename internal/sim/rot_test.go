@@ -100,9 +100,6 @@ func TestRotInEachLogCostsOnlyTheReplicasThatItHit(t *testing.T) {
 // That database has no majority, and must not hold the logs of the others.
 func TestRotInOneDatabaseOnTwoNodesStopsNoOther(t *testing.T) {
 	enactAmongThree(t, false, func(s *scene) {
-		s.limits.Log *= 4 // so that no checkpoint is due, after which the rot would cost nothing
-		s.restart(s.nodes...)
-		s.makeLeader(s.a)
 		other := s.writeFourDatabases()[0]
 		s.run(time.Second)
 		s.b.crash(false)

@@ -16,14 +16,15 @@ func (w *world) objects(kind string) []string { return storetest.Files(w.t, w.di
 
 // With the log at hand no state is lost. Without it each is restored rightly, or else a gap is reported.
 func TestRandomFaults(t *testing.T) {
-	for seed := range uint64(12) {
+	for run := range uint64(15) {
+		seed := run % 12
 		freesLog := seed%2 == 1
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Run(fmt.Sprint(run), func(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, seed, 3, 4)
 				w.mu.Lock()
-				w.cells = seed%4 == 0
+				w.cells = run >= 12
 				w.mu.Unlock()
 				var endOutage func()
 				for range 300 {
