@@ -12,6 +12,9 @@ which it could never take.
 
 **Test.** `sim.TestWriteIsNotProposedOnTheRoomOfOneThatCannotCatchUp`. No write ended as unknown in 10 more such runs.
 
+**A second cause.** The size that was last offered is too small once a truncated file has grown again. The test failed in 3 seeds of 150 for that, and was for a while made to stop
+at a truncation, which hid the bug. The file's growth since the offer now counts too, the test runs to its end again, and 150 of 150 pass.
+
 **Cost.** Such a database does not grow until one of the two has room, where a skip used to let some through. Entries that make a file far larger than
 they are count only with their own size, so a follower that lacks those can still be counted.
 

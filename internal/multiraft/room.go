@@ -103,7 +103,8 @@ func (l *leader) findRoom(p *proposal) verdict {
 // cannotCatchUp reports whether a follower's room for growth is of no use, since it has none for what
 // comes before. If no other follower is at work it counts all the same, and may have to skip.
 func (g *group) cannotCatchUp(m *member) bool {
-	return m.recovery > 0 && !m.damaged && space.Footprint(m.recovery) > space.RoomBehind(m.peer.Usage().Credit) &&
+	lacks := m.recovery + max(0, g.file.Size()-m.offeredSize)
+	return m.recovery > 0 && !m.damaged && space.Footprint(lacks) > space.RoomBehind(m.peer.Usage().Credit) &&
 		g.members.quorum(func(other *member) bool { return other != m && other.working() })
 }
 

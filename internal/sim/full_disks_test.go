@@ -206,9 +206,6 @@ func TestWriteIsNotProposedOnTheRoomOfOneThatCannotCatchUp(t *testing.T) {
 				s.expectNoRoom(err)
 			}
 			s.check(s.status(s.a).Size <= size, "a write was taken that no follower has room for")
-			if s.status(s.a).Size < size {
-				break // one has truncated the file, so its old size no longer says what b has room for
-			}
 		}
 	})
 }
