@@ -90,3 +90,14 @@ and so to regroup instead of keeping an index.
   databases had. The same name now has the content that the rescue began with, and the times after the last pack are refused if that differs.
 - A recovery of a time before a rescue took the old group's settings, and so revived tokens that were revoked after it.
 - A recovery that was repeated with another time took the first one's databases for its own. The topology now has the time.
+
+## What is still wrong
+
+| Fault | How to see it | A way to mend it |
+|---|---|---|
+| Chains are joined by content, so changes that undo each other look like an idle database | Cut the bucket off, change a row and change it back, and kill the node. A fork of a time between has the earlier state | Put the last change's index into a file's version. That changes the format |
+| An undelete is short without a word, if the deletion went ahead unsaved | Cut the bucket off, insert, kill and restart, delete, and undelete once the bucket is back | Keep the failure to save in the end mark, and give a gap |
+| The state is `ok` for up to a day with no base | Remove every base. Only a node's own packs are watched each minute | |
+| A database that moves while the bucket is away can get a gap | Seen once, of 37 s. Presumably its new leader had no old log | Mend from the followers' logs |
+
+Of 120 forks at random moments, under kills, pauses and a cut, hung and full bucket, 115 matched the clients' history and 5 were refused.

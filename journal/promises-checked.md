@@ -122,6 +122,30 @@ While names change cells, a lookup then outlasts a call's 3 s, and the call gets
 for two minutes, where 66 are allowed. The cause is not established, and 24 runs under load did not repeat it. The balancer holds leaders back for minutes
 [after a disk has been behind](bug-slow-disks-still-bring-elections.md), and from nodes that have refused calls; either would fit. The test has not been changed.
 
+## With keepers
+
+The outside recorder and judge were adapted to `cluster init` and `db token`, and given block-level restores among three, four and five real processes, under load and beside other faults, with default flags.
+They catch d1d15c9. On 316f3ce they found no stale read and no lost write. Rescues, the upgrade, backup, cells, clocks and the stock clients were not part of these runs.
+
+| Found | Outcome |
+|---|---|
+| Five nodes needed an operator for one dead machine, if two had lost power 2.5 s before the rest | Mended: a list goes down to two only after 10 s |
+| Two of five were confirmed and took writes. One died, the other was restored, and the three that returned served stale reads and lost 27 acknowledged writes | Mended: a confirmation never shortens a list |
+| The price of that: among three, one node is away for 10 s, and a second loses its disk. When the first returns, all is down until `db rescue --all --accept-data-loss`, which then rescues and loses nothing | Open. It needs a way to give up one disk that does not speak of losing data |
+| A restore while another node runs on an empty directory in place of its volume left three to six databases without a majority, in two runs | Open, and probably two lost disks at once; that is not proved. The restored node was admitted, and retired later. Databases that could not be read were not checked for lost writes |
+| After restores, one set-aside copy of a database that was long deleted often stays | Open, and not looked into. It takes a purge |
+
+Seeds 72,000,000 to 72,049,999 of the simulator pass on 316f3ce. The scenarios pass their usual ten seeds there, but with `-takes 60` four fail, none with a wrong answer:
+
+| Scenario | Seeds | Says |
+|---|---|---|
+| `TestFollowerSkipsIfTheOneFurtherBehindCannot` | 16, 34, 50 | The database cannot be read |
+| `TestRecoveryDoesNotFillTheDisk` | 34, 50 | A copy began that does not fit |
+| `TestFullDisksWithFullLogsTakeTheDirectorysWrite` | 48 | Its set-up: the log does not fill |
+| `TestStopBesideARottedReplicaIsNotCleanWithoutTheLastWrite` | 58 | Its set-up: the file is level |
+
+Their causes were not sought.
+
 ## The simulator
 
 On 90d2960, the simulator passed 50,000 fresh seeds, from 5,100,000 on.
