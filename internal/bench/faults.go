@@ -147,8 +147,21 @@ func (s *stage) timeFailover(led wards, avoid string, began time.Time) {
 
 func (s *stage) timeReturn(cured time.Time) {
 	s.awaitLevel(cured)
+	s.countCopies(cured)
 	s.awaitEven("leaders", cured, time.Minute, func(n driver.Node) int { return n.Leaders })
 	s.sleep(leadOut)
+}
+
+// countCopies reports what replicas have pulled since a moment, and how fast.
+func (s *stage) countCopies(since time.Time) {
+	const mib = 1 << 20
+	took, copied := time.Since(since), 0.0
+	s.sleep(time.Second) // for the meter
+	for second := int(since.Sub(s.start) / time.Second); second <= s.second(); second++ {
+		copied += s.stream.Peek(second).Usage.Copied / mib
+	}
+	s.figure("  copied", copied, "MiB")
+	s.figure("  that is", copied/took.Seconds(), "MiB/s")
 }
 
 func (s *stage) ledBy(node string, firms []*ledger.Firm) (led []*ledger.Firm) {
@@ -245,6 +258,9 @@ func rebuild(s *stage) {
 func rolling(s *stage) {
 	s.sleep(leadIn)
 	for _, n := range s.flotilla.Local.Nodes {
+		if s.ctx.Err() != nil {
+			return // nothing has waited for the last node, so two would be down at once
+		}
 		began := s.event("%s gets SIGTERM", n.Name)
 		s.check(n.StopSlowly())
 		s.took(n.Name+" exited after", time.Since(began))

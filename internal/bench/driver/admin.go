@@ -328,6 +328,7 @@ func (d *Driver) Usage(ctx context.Context, url string) (u report.Usage, err err
 		"flotilla_log_bytes":                &u.LogBytes,
 		"flotilla_elections_total":          &u.Elections,
 		"flotilla_handovers_total":          &u.Handovers,
+		"flotilla_recovered_bytes_total":    &u.Copied,
 		"flotilla_recovery_bytes":           &u.RecoveryBytes,
 	}
 	for line := range strings.Lines(string(page)) {

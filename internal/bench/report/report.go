@@ -114,6 +114,9 @@ type Summary struct {
 	Unknown      int64   `json:"unknown"`
 	Dropped      int64   `json:"dropped"`
 	Excluded     int64   `json:"excluded"`
+	// HoldsAfter is the seconds from the first event until p99 holds in every 10 s window, through all
+	// later events. It is nil if it never does.
+	HoldsAfter *int `json:"holds_after_s"`
 
 	CPUPerWrite    float64 `json:"cpu_us_per_write"`     // over all nodes
 	DiskPerWrite   float64 `json:"disk_bytes_per_write"` // over all nodes
@@ -158,6 +161,7 @@ func (p *Phase) Summarize() {
 	s.WorstWindow, _ = windows(p.Seconds, window)
 	s.Held = s.WorstWindow < Limit || p.Name == Steady && t.worst() < Limit
 	s.Held = s.Held && p.Error == ""
+	s.HoldsAfter = p.holdsAfter()
 	p.Summary = s
 	for i := range p.Seconds {
 		second := &p.Seconds[i]
@@ -172,6 +176,17 @@ func (p *Phase) Summarize() {
 		e.Worst, e.WindowsHoldAfter = windows(span, window)
 		_, e.SecondsHoldAfter = windows(span, 1)
 	}
+}
+
+func (p *Phase) holdsAfter() *int {
+	span := p.Seconds
+	if len(p.Events) > 0 {
+		span = span[min(p.Events[0].Second, len(span)):]
+	}
+	if _, from := windows(span, window); from < len(span) {
+		return &from
+	}
+	return nil
 }
 
 const window = 10 // seconds

@@ -55,6 +55,18 @@ func TestAFaultIsJudgedByEveryWindow(t *testing.T) {
 	}
 }
 
+func TestWindowsSpanAFaultAndItsCure(t *testing.T) {
+	p := phase("kill", 60, map[int]int64{29: 60, 30: 60})
+	p.Events = []Event{{Second: 5}, {Second: 30}}
+	p.Summarize()
+	if after := p.Summary.HoldsAfter; after == nil || *after != 25 || p.Events[0].WindowsHoldAfter != 0 {
+		t.Errorf("the windows that hold both bad seconds were missed:\n%s", p.Details())
+	}
+	if p = phase("kill", 60, map[int]int64{59: 200}); p.Summary.HoldsAfter != nil {
+		t.Errorf("it holds after %d s, though the last window fails", *p.Summary.HoldsAfter)
+	}
+}
+
 func TestMergeThroughFiles(t *testing.T) {
 	load := func(part int, refused int64) *Report {
 		r := &Report{Part: part, Parts: 2, Audit: Audit{Complete: true, Databases: 3},

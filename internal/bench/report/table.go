@@ -21,12 +21,12 @@ func (r *Report) Table() string {
 			map[bool]string{true: "yes", false: "NO"}[s.Held])
 	}
 	fmt.Fprintln(w, "\nphase\trate\tCPU µs/write\tdisk B/write\tentries/sync\telections\t"+
-		"hand-overs\tworst node: CPU %\tsyncs/s\tmemory MB\tlog MB\tfiles\t")
+		"hand-overs\tcopied MB\tworst node: CPU %\tsyncs/s\tmemory MB\tlog MB\tfiles\t")
 	for _, p := range r.Phases {
 		s, u := p.Summary, p.Summary.Usage
-		fmt.Fprintf(w, "%s\t%s\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t\n",
+		fmt.Fprintf(w, "%s\t%s\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.1f\t%.0f\t%.0f\t%.0f\t%.0f\t\n",
 			p.Name, Count(p.Rate), s.CPUPerWrite, s.DiskPerWrite, s.EntriesPerSync, u.Elections,
-			u.Handovers, s.NodeCPU, s.NodeSyncs, u.Memory/1e6, u.LogBytes/1e6, u.OpenFiles)
+			u.Handovers, u.Copied/1e6, s.NodeCPU, s.NodeSyncs, u.Memory/1e6, u.LogBytes/1e6, u.OpenFiles)
 	}
 	r.machineTable(w)
 	w.Flush()
@@ -53,6 +53,9 @@ func (p *Phase) Details() string {
 		fmt.Fprintf(&b, "  at %d s, %s: worst 10 s p99 %v ms; "+
 			"p99 holds in every 10 s %s, in every second %s\n",
 			e.Second, e.What, e.Worst, from(e.WindowsHoldAfter), from(e.SecondsHoldAfter))
+	}
+	if after := p.Summary.HoldsAfter; after != nil && len(p.Events) > 1 {
+		fmt.Fprintf(&b, "  through all of that, p99 holds in every 10 s from +%d s\n", *after)
 	}
 	for _, f := range p.Figures {
 		value := strings.TrimSuffix(fmt.Sprintf("%.1f", f.Value), ".0")

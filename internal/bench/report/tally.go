@@ -133,6 +133,7 @@ type Usage struct {
 	DiskBytes float64 `json:"disk_bytes"`
 	Elections float64 `json:"elections"`
 	Handovers float64 `json:"handovers"`
+	Copied    float64 `json:"copied_bytes"` // to replicas that were catching up
 	// Gauges, of which the highest at any one node is kept.
 	Memory        float64 `json:"memory_bytes"`
 	OpenFiles     float64 `json:"open_files"`
@@ -165,6 +166,7 @@ func (u *Usage) addCounters(other Usage, sign float64) {
 	u.DiskBytes += sign * other.DiskBytes
 	u.Elections += sign * other.Elections
 	u.Handovers += sign * other.Handovers
+	u.Copied += sign * other.Copied
 }
 
 // A Second holds the requests that were due in one second of a phase, whenever they ended.
