@@ -429,6 +429,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A WebSocket denied a transaction that had committed](bug-socket-forgets-a-commit-in-doubt.md)
 - [Over a WebSocket, long SQL that is not ASCII failed with `SQL_NOT_FOUND`](bug-socket-store-too-small.md)
 - [A healthy cluster spilled acknowledged writes, and its log passed the limit](bug-sound-followers-spill.md)
+- [Evening out the leaders ended an open transaction](bug-balancing-ends-a-transaction.md)
 - [A stop that had left nothing out exited 75](bug-sound-stop-exits-75.md)
 - [A stalled split stopped migrations, hints and janitors for the names that were not moving](bug-stalled-split-stops-the-other-half.md)
 - [A removal or rescue during an ordinary restart could revoke all tokens](bug-starting-node-passes-for-a-waiting-one.md)

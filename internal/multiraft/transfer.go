@@ -31,6 +31,8 @@ type transfer struct {
 	// successor is the replica that it is to go to, since then.
 	successor uint64
 	since     time.Duration
+	// optional marks one that only evens the nodes out, which is not worth a tenant's transaction.
+	optional bool
 	// bridgeAt is when the followers may next be asked to take over for a cut link.
 	bridgeAt time.Duration
 }
@@ -45,12 +47,15 @@ const (
 
 func (l *leader) transferring() bool { return l.transfer.phase == begun }
 
-// Transfer asks a group that this node leads to hand leadership to another, if that is quick.
+// Transfer asks a group that this node leads to hand leadership to another, if that is quick
+// and ends no transaction.
 func (e *Engine) Transfer(group uint64, node string) {
 	if g := e.groups[group]; g != nil && g.lead != nil && e.serving() {
 		defer g.contain()
-		if m := g.config.MemberAt(node); m != nil && g.members.find(m.Replica).roomy() {
+		if m := g.config.MemberAt(node); m != nil && g.members.find(m.Replica).roomy() &&
+			g.lead.transfer.phase == noTransfer {
 			g.lead.startTransfer(m.Replica)
+			g.lead.transfer.optional = true
 			g.lead.tickTransfer()
 		}
 	}
@@ -101,7 +106,7 @@ func (e *Engine) HandOver() (left bool) {
 
 func (l *leader) startTransfer(successor uint64) {
 	if t := &l.transfer; t.phase == noTransfer && successor != 0 {
-		t.phase, t.successor, t.since = intended, successor, l.g.now()
+		t.phase, t.successor, t.since, t.optional = intended, successor, l.g.now(), false
 		l.g.wake()
 	}
 }
@@ -174,11 +179,12 @@ func (l *leader) tickTransfer() bool {
 		fit = fit || m.Replica == t.successor && l.fitToLead(m, progress)
 	})
 	patient, proposing := g.now()-t.since < transferPatience, g.proposals.unproposed > 0
+	held := l.proposer != nil && l.proposer.held.Load()
 	switch {
-	case !fit || proposing && !patient:
+	case !fit || !patient && (proposing || held && t.optional):
 		t.phase = noTransfer
 		return false
-	case proposing || patient && l.proposer != nil && l.proposer.held.Load():
+	case proposing || patient && held:
 		return true
 	}
 	l.endProposer()
