@@ -11,7 +11,7 @@ memory was short, checkpoints went to the files with the most to free, and the o
 alone had failed twice.
 
 **Fix.** The log may grow only so fast that each file's turn comes before the log is full behind it, at the speed at which this
-disk has been doing checkpoints (`multiraft/files/forecast.go`). Checkpoints that are late by that rule first stop giving way to
+disk has been doing checkpoints (`replica/files/forecast.go`). Checkpoints that are late by that rule first stop giving way to
 clients, and writes are refused only if they are still late after 10 s. The disk goes to the oldest files or to those that free
 memory, whichever is the reason for more refusals. The last sixteenth of the memory for deltas is spent on a trickle of writes.
 

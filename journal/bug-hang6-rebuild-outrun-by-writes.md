@@ -12,7 +12,7 @@ the leader's whole budget for repair (`cluster/keeper`). And once the leader sen
 still pulled, each piece made Raft ignore the append that it overlapped and reject the 8 MiB behind that, until the link
 carried little else.
 
-**Fix.** The leader judges each follower that pulls (`multiraft/catchup/retention.go`). One that has all it lacked at
+**Fix.** The leader judges each follower that pulls (`replica/catchup/retention.go`). One that has all it lacked at
 first must lack at most half as much, and must not need the file again. If not, the database takes only half as many
 bytes as the follower pulls, and no more during a copy than memory can keep, until the follower is level. Status names
 the database. The bytes of a move count against the budget for 10 s only. A follower cuts an append down to what

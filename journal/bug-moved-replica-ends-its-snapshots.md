@@ -10,7 +10,7 @@ every node could be reached. So did one whose node was paused while writes outra
 **Cause.** The replica's file was closed before it was deleted, and that ended all its snapshots.
 
 **Fix.** Those for SQL, [read or not](bug-moved-replica-ends-an-unread-snapshot.md), keep the deleted file open, and go on. It counts among the files that snapshots keep (`pages/holdings.go`,
-`multiraft/files/lifecycle.go`). Their calls still pass the leader, so a deleted database answers none. At first [a full disk](bug-full-disk-ends-snapshots-of-a-removed-replica.md) still ended them.
+`replica/files/lifecycle.go`). Their calls still pass the leader, so a deleted database answers none. At first [a full disk](bug-full-disk-ends-snapshots-of-a-removed-replica.md) still ended them.
 
 **Test.** `files.TestAQueryOutlastsItsFile` and `pages.TestASnapshotOfADiscardedStoreIsCountedAndGivesWay`.
 

@@ -3,7 +3,7 @@ package multiraft
 import (
 	"errors"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
 // Refusals. After any of these, nothing was changed.

@@ -11,12 +11,12 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
 // doubtEvery is how often a replica asks whether its group still exists.

@@ -6,8 +6,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 // The proposal was made in term 2, and would be entry 3.

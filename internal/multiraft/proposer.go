@@ -3,10 +3,10 @@ package multiraft
 import (
 	"sync/atomic"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/catchup"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
-	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/replica/catchup"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 const (

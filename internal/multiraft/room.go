@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 // A delta is proposed only if its leader and a majority have room for it. It could not be taken back

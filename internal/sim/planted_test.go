@@ -36,7 +36,7 @@ var (
 	voteUnsaved = []edit{{
 		"multiraft/step.go", " || hard.Vote != before.Vote", "",
 	}}
-	blankSupplied = []edit{{"multiraft/catchup/sender.go", "(request.Blank,", "(false,"}}
+	blankSupplied = []edit{{"replica/catchup/sender.go", "(request.Blank,", "(false,"}}
 )
 
 var plants = []plant{
@@ -121,7 +121,7 @@ var plants = []plant{
 		edits:    []edit{{"multiraft/engine.go", " && body.Replaced {", " && (body.Replaced || true) {"}},
 	},
 	{name: "copy purged without proof", caught: "proof: .* removes set-aside/", edits: []edit{
-		{"multiraft/files/aside.go", " && c.Replaced(kept.Replica)", ""},
+		{"replica/files/aside.go", " && c.Replaced(kept.Replica)", ""},
 	}},
 	{
 		name: "files set aside without their log", caught: "salvage: no disk|has lost write",
@@ -131,14 +131,14 @@ var plants = []plant{
 	{
 		name: "faulty file gives up entries that no other has applied", caught: "salvage: no disk",
 		scenario: "UnusableFilesKeepTheirEntriesUnderPressure", edits: []edit{
-			{"multiraft/files/scheduler.go", "f.loss.superseded > f.log.Base()", "f.log.Age() > 0"},
-			{"multiraft/files/faults.go", "index := f.loss.superseded;", "index := f.log.Applied();"},
+			{"replica/files/scheduler.go", "f.loss.superseded > f.log.Base()", "f.log.Age() > 0"},
+			{"replica/files/faults.go", "index := f.loss.superseded;", "index := f.log.Applied();"},
 		},
 	},
 	{
 		name: "broken replica holds the log", caught: "db2 takes no write",
 		scenario: "ReplicaInTroubleDoesNotHoldTheLog",
-		edits:    []edit{{"multiraft/files/scheduler.go", "== Ended && age == 0:", "== Ended:"}},
+		edits:    []edit{{"replica/files/scheduler.go", "== Ended && age == 0:", "== Ended:"}},
 	},
 	{name: "start waits for a dead node", caught: "takes no write", edits: []edit{
 		{"multiraft/identity/start.go", "len(silent) < width(len(l)) &&", "len(silent) == 0 &&"},

@@ -18,7 +18,7 @@ const (
 )
 
 // layers lists the packages under internal/, top first. A package may import only those after
-// it. Subpackages stand with their parent, and tests may import anything.
+// it. Subpackages stand with their parent unless "parent/..." is listed, and tests may import anything.
 var layers = []string{
 	"node",
 	"bench",
@@ -36,6 +36,8 @@ var layers = []string{
 	"salvage",
 	"host",
 	"multiraft",
+	"replica",
+	"multiraft/...",
 	"commit",
 	"hrana",
 	"sqlite",
@@ -55,13 +57,19 @@ var layers = []string{
 
 // forbidden lists imports that would point down and still be wrong.
 var forbidden = map[string][]string{
-	"multiraft": {"hrana", "sqlite", "transport", "machine"},         // no SQL, and no real world
-	"bench":     {"api", "cluster", "database", "host", "multiraft"}, // it sees what a client sees
+	"multiraft":     outsideTheEngine,
+	"replica":       outsideTheEngine,
+	"multiraft/...": outsideTheEngine,
+	// The benchmark sees what a client sees.
+	"bench": {"api", "cluster", "database", "host", "multiraft", "replica", "multiraft/..."},
 }
+
+// outsideTheEngine is SQL and the real world.
+var outsideTheEngine = []string{"hrana", "sqlite", "transport", "machine"}
 
 func TestImportsPointDown(t *testing.T) {
 	for path, pkg := range packages(t) {
-		from := top(path)
+		from := layer(path)
 		if !slices.Contains(layers, from) {
 			t.Errorf("%s has no place in layers", path)
 			continue
@@ -71,7 +79,7 @@ func TestImportsPointDown(t *testing.T) {
 			if !ok {
 				continue
 			}
-			to := top(rest)
+			to := layer(rest)
 			if slices.Index(layers, to) < slices.Index(layers, from) ||
 				slices.Contains(forbidden[from], to) {
 				t.Errorf("%s must not import %s", path, rest)
@@ -82,7 +90,7 @@ func TestImportsPointDown(t *testing.T) {
 
 func TestOnlySQLiteUsesCgo(t *testing.T) {
 	for path, pkg := range packages(t) {
-		if len(pkg.CgoFiles) > 0 && top(path) != "sqlite" {
+		if len(pkg.CgoFiles) > 0 && layer(path) != "sqlite" {
 			t.Errorf("%s uses cgo in %v", path, pkg.CgoFiles)
 		}
 	}
@@ -103,8 +111,12 @@ func TestEveryPackageIsDescribed(t *testing.T) {
 	}
 }
 
-func top(path string) string {
-	first, _, _ := strings.Cut(path, "/")
+// layer returns the name under which a package stands in layers.
+func layer(path string) string {
+	first, _, nested := strings.Cut(path, "/")
+	if parts := first + "/..."; nested && slices.Contains(layers, parts) {
+		return parts
+	}
 	return first
 }
 

@@ -14,10 +14,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
-	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 const (

@@ -15,15 +15,15 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
-	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 // The node's limits are small, so that tests reach them soon.

@@ -12,12 +12,12 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/identity"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 const chunk = filestest.Chunk

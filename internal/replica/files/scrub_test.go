@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 // newSceneToScrub has a file that takes several steps to check, and ends inside a block.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop/looptest"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 // A slowScene has 160 quiet files that have each been written once, and a busy one. Its disk ends

@@ -12,9 +12,9 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 const block = 4096

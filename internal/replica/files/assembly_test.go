@@ -5,7 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 // The leader of the unit that is furthest never sends its last piece.

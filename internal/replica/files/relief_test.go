@@ -3,8 +3,8 @@ package files_test
 import (
 	"testing"
 
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 // The disk ends one job at a time, and some other file always wants the place for its memory's sake.

@@ -7,13 +7,13 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
 // Leader is a replica that is asked for what another lacks. It may have stopped leading.

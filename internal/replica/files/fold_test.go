@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files/filestest"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
+	"github.com/flotilla-db/flotilla/internal/replica/files/filestest"
 )
 
 func newLargeScene(t *testing.T, blocks int) *scene {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
 func TestFaultyFileComesBackWithAllThatCameMeanwhile(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/space"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 // A copy becomes a replica's file in three steps, so that a crash leaves the old one or the new one:

@@ -6,7 +6,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
-	"github.com/flotilla-db/flotilla/internal/multiraft/space"
+	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 // A file keeps its account with package space: it is promised room as entries enter the log, or are

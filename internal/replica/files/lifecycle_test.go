@@ -12,9 +12,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
-	"github.com/flotilla-db/flotilla/internal/multiraft/files"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
+	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
 // finish starts something that ends the replica, and waits for it to be done.
