@@ -67,7 +67,28 @@ A later table with most of the columns counts even while it is empty. An earlier
 **Cost.** Integer keys coincide, so a later table that has nothing to do with the dropped one often stops a drop that d1d15c9 let cascade. Nothing tells the two apart until the next
 statement. The error names that table, and a `DELETE` ahead of the drop does what was meant. Such a drop reads the later tables once for each column, at worst.
 
-**What remains** is what SQLite does on request, with foreign keys on: a `DELETE` on a stream cascades, and so does `ON` and `DROP` while the only copy is in the client's memory.
+**What remains** is what SQLite does on request: `ON` and `DROP` cascades while the only copy is in the client's memory.
+
+## A table that is refilled
+
+`PRAGMA foreign_keys = OFF`, `DELETE FROM parent` and `INSERT` emptied the children whenever that PRAGMA missed: inside a transaction, as in every `batch()`, or on a stream of its own, as in every `execute()`.
+
+| Option | Outcome |
+|---|---|
+| Honour an `OFF` inside a transaction | SQLite documents the opposite, and a program that works on a file would get orphans here |
+| Refuse that PRAGMA | Knex and Rails send it in transactions that are sound |
+| Refuse every cascade after it | Also those of a stream that deletes one row much later, and means it |
+| Refuse to empty a table that has a copy, with no regard to the PRAGMA | Archiving rows and then deleting them is right, and a copy in the client's memory is missed |
+| Refuse the `DELETE` at once | A loader of fixtures empties all tables, in any order |
+| **Refuse the commit, if emptying a table has cost a child rows that the client did not give up itself** | Chosen. Outside a transaction that is the `DELETE` |
+
+Emptying is a `DELETE` without a condition, or with Prisma's `1=1`. On the stream whose `OFF` was ignored, any `DELETE` or `REPLACE` counts while another table has most of the columns and one of the keys.
+
+An `OFF` whose stream closes before it has written is remembered by the database for ten minutes, or until an `ON`, a write under an `OFF` that worked, or a refused drop, whose error advises the `DELETE`.
+In the leader's memory alone a failover would have lost it, so it is a row among the idempotency keys. That makes such a PRAGMA a write. It never waits for the lock or for space, though, and is then kept in memory only.
+
+**Cost.** For those minutes another client's `DELETE` of a whole parent is refused too, unless its stream has said `ON`.
+**What remains** cannot be told from a sound program: a `DELETE` with a condition and no copy in sight, or on another stream, and a refill whose `OFF` has expired or was taken back by another client's `ON`.
 
 ## ALTER COLUMN
 

@@ -34,8 +34,9 @@ const (
 	choseForeignKeys
 	hasHome
 	needsSnapshot
-	firstSwitch // of sqlite.Switches
-	knownFlags  = firstSwitch<<len(sqlite.SwitchNames) - 1
+	firstSwitch    // of sqlite.Switches
+	ignoredKeysOff = firstSwitch << len(sqlite.SwitchNames)
+	knownFlags     = ignoredKeysOff<<1 - 1
 )
 
 var batonEncoding = base64.RawURLEncoding.Strict()
@@ -117,6 +118,9 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 	if s.session.DeferForeignKeys {
 		flags |= deferForeignKeys
 	}
+	if s.session.IgnoredKeysOff {
+		flags |= ignoredKeysOff
+	}
 	if s.home != "" {
 		flags |= hasHome
 	}
@@ -183,7 +187,8 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	s.session.NoForeignKeys = flags&noForeignKeys != 0
 	s.session.ChoseForeignKeys = flags&choseForeignKeys != 0
 	s.session.DeferForeignKeys = flags&deferForeignKeys != 0
-	s.session.Switches = sqlite.Switches(flags / firstSwitch)
+	s.session.IgnoredKeysOff = flags&ignoredKeysOff != 0
+	s.session.Switches = sqlite.Switches(flags % ignoredKeysOff / firstSwitch)
 	s.step = step{txn: uint64(next()), number: uint64(next()), commitRow: next()}
 	s.ended, s.needsSnapshot = ending(next()), flags&needsSnapshot != 0
 	nextText := func() (text string) {

@@ -218,6 +218,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	}
 	x.out.Reset(x.buffer, x.call.Kind == Cursor)
 	conn.Enter(x.stream.session)
+	conn.SetElsewhere(x)
 	conn.StartClock(x.m.options.MaxCallTime)
 	conn.SetImpatient(c.canDivert)
 	x.setAccess()

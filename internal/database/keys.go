@@ -17,11 +17,13 @@ import (
 // A keyTable is the leader's view of the table that keyrow.go describes. It lives as long as the
 // connection, and reads the table only once it is asked something.
 type keyTable struct {
-	m       *Manager
-	head    *pages.Head // needed only if conn may be in a tenant's transaction
-	conn    *sqlite.Conn
-	maxSize int64        // of the database, as conn has it
-	spare   *sqlite.Conn // see query
+	m          *Manager
+	head       *pages.Head // needed only if conn may be in a tenant's transaction
+	conn       *sqlite.Conn
+	maxSize    int64             // of the database, as conn has it
+	spare      *sqlite.Conn      // see query
+	onSpare    bool              // until closeSpare, also outside a transaction
+	unrecorded *unrecordedPragma // needed only if conn runs tenants' writes
 
 	opened   bool // the next three are known, and spent can be used
 	exists   bool
@@ -54,7 +56,7 @@ var errKeyRecord = &sqlite.Error{Code: "SQLITE_CORRUPT", Message: "its record is
 // error could roll it back.
 func (k *keyTable) query(sql string, row func(*sqlite.Stmt), args ...sqlite.Value) (err error) {
 	conn := k.conn
-	if !conn.Autocommit() {
+	if !conn.Autocommit() || k.onSpare {
 		if k.spare == nil {
 			readOnly := struct{ sqlite.Source }{k.head}
 			if k.spare, err = sqlite.Open(readOnly, k.m.options.forWriter()); err != nil {
@@ -74,7 +76,7 @@ func (k *keyTable) query(sql string, row func(*sqlite.Stmt), args ...sqlite.Valu
 
 // closeSpare must come before the head next changes.
 func (k *keyTable) closeSpare() {
-	if k.spare != nil {
+	if k.onSpare = false; k.spare != nil {
 		k.spare.Close()
 		k.spare = nil
 	}

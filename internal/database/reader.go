@@ -255,7 +255,11 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 	}
 	first := r.first
 	r.first = step{}
-	return x.run(r.conn, conditions{txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
+	response, txn, err := x.run(r.conn, conditions{txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
+	if err == nil {
+		r.t.strayPragma.note(r.t.m, x.wordForOthers())
+	}
+	return response, txn, err
 }
 
 // park keeps a reader for the next call of its transaction, which must be keptFor unless that is nil.

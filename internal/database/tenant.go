@@ -61,6 +61,7 @@ type tenant struct {
 	heldBytes counter // what its jobs have borrowed
 
 	readersPool sqlite.Pool
+	strayPragma unrecordedPragma
 
 	// Guarded by Manager.mu.
 	state                          tenantState

@@ -108,6 +108,7 @@ static int on_commit(void *arg) {
 	fl_conn *c = arg;
 	if (!c->stopped && c->read_only) c->stopped = FL_READ_ONLY;
 	if (!c->stopped && c->rolled_back) c->stopped = FL_ROLLED_BACK;
+	if (!c->stopped && c->must_not_commit) c->stopped = FL_MUST_NOT_COMMIT;
 	if (!c->stopped) c->commits++;
 	return c->stopped;
 }

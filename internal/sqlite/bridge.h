@@ -21,7 +21,8 @@ typedef struct {
 
 // Why the progress handler, the commit hook or the allocator stopped a statement.
 enum {
-	FL_RUNNING, FL_DEADLINE, FL_IMPATIENT, FL_INTERRUPTED, FL_READ_ONLY, FL_ROLLED_BACK, FL_NO_MEMORY
+	FL_RUNNING, FL_DEADLINE, FL_IMPATIENT, FL_INTERRUPTED, FL_READ_ONLY, FL_ROLLED_BACK, FL_NO_MEMORY,
+	FL_MUST_NOT_COMMIT
 };
 
 // The allocations that some work has made and not freed, or the first so many.
@@ -64,6 +65,7 @@ typedef struct {
 	int64_t paced_at;
 	int64_t paused;
 	int read_only;
+	int must_not_commit; // see refill.go
 	int interrupted; // the only field that other threads write
 
 	// The statement that is running, or ran last.

@@ -75,6 +75,7 @@ type Conn struct {
 
 	access      Access
 	guard       guard
+	refill      refillGuard
 	foreignKeys bool
 	chosen      bool // the session has set foreign_keys
 	flagsSet    bool // since Leave
@@ -321,6 +322,8 @@ type Session struct {
 	NoForeignKeys   bool
 	// ChoseForeignKeys says that NoForeignKeys was asked for, whichever it is.
 	ChoseForeignKeys bool
+	// IgnoredKeysOff says that its last PRAGMA foreign_keys was an OFF inside a transaction.
+	IgnoredKeysOff bool
 	// DeferForeignKeys is for the next transaction. Once that has begun, the connection keeps it.
 	DeferForeignKeys bool
 	Switches         Switches
@@ -336,7 +339,7 @@ func (c *Conn) Enter(s Session) {
 		c.setOption(enforceForeignKeys, c.foreignKeys)
 		c.forgetStatements() // which may now fire other triggers, and the guard must see those
 	}
-	c.chosen = s.ChoseForeignKeys
+	c.chosen, c.refill.ignored, c.refill.word = s.ChoseForeignKeys, s.IgnoredKeysOff, NoWord
 	c.setSwitches(s.Switches)
 	if s.DeferForeignKeys {
 		c.fault = cmp.Or(c.fault, c.configureWith("PRAGMA defer_foreign_keys = ON"))
@@ -359,6 +362,7 @@ func (c *Conn) Leave() Session {
 		TotalChanges:     int64(c.c.total_changes),
 		NoForeignKeys:    !c.foreignKeys,
 		ChoseForeignKeys: c.chosen,
+		IgnoredKeysOff:   c.refill.ignored,
 		Switches:         c.switches,
 	}
 	// This flag lasts until the next transaction ends, which could be another session's.

@@ -40,10 +40,12 @@ func (s *Stmt) dropTable() error {
 	if c.option(enforceForeignKeys) {
 		restore, err := c.Schema().GuardDrop(s.dropped, c.chosen)
 		if err != nil {
+			c.refill.word = KeysOn // as the error tells it
 			return err
 		}
 		defer restore()
 	}
+	c.refill.giveUp(s.dropped)
 	if c.ownChanges() == 0 { // deleting no rows would leave no sign
 		if err := c.adoptChanges(min(c.Changes(), 1)); err != nil {
 			return err

@@ -73,6 +73,8 @@ func (c *Conn) explain(rc C.int) *Error {
 		return ErrInterrupted
 	case c.c.stopped == C.FL_READ_ONLY:
 		return ErrReadOnly
+	case c.c.stopped == C.FL_MUST_NOT_COMMIT && c.refill.loss != nil:
+		return c.refill.loss
 	case c.c.stopped == C.FL_ROLLED_BACK:
 		return errRolledBack
 	case c.c.stopped == C.FL_NO_MEMORY || rc == C.SQLITE_NOMEM:

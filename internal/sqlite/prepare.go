@@ -158,6 +158,8 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		s.verb, s.sql = setting, string(sql)
 	} else if verb == define && c.guard.created != "" {
 		s.created, s.sql = c.guard.created, string(sql)
+	} else if verb == Change {
+		s.removal = schema.ParseRemoval(sql)
 	} else if verb == Savepoint {
 		w := sqltext.Words(sqltext.SkipEmpty(sql))
 		w.Take("SAVEPOINT")

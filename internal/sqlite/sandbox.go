@@ -135,11 +135,11 @@ func (c *Conn) admitPragma(name string, argument *C.char) bool {
 	case skip && pragmaRules[name] == pragmaAnswering:
 		c.guard.instead = "PRAGMA " + name
 	}
-	return !skip && (argument == nil || c.admitSetting(name))
+	return !skip && (argument == nil || c.admitSetting(name, C.GoString(argument)))
 }
 
 // admitSetting is given each PRAGMA that has an argument, and reports whether to compile it.
-func (c *Conn) admitSetting(name string) bool {
+func (c *Conn) admitSetting(name, argument string) bool {
 	defers := sqltext.SameName(name, "defer_foreign_keys")
 	switch {
 	case !sqltext.SameName(name, "foreign_keys") && !defers && !isSwitch(name):
@@ -150,6 +150,9 @@ func (c *Conn) admitSetting(name string) bool {
 		c.guard.switched = true
 	default:
 		c.flagsSet, c.deferring = true, c.deferring || defers
+		if !defers {
+			c.refill.hear(argument, !c.Autocommit())
+		}
 		if !defers && c.Autocommit() { // or else it is ignored
 			c.chosen = c.option(enforceForeignKeys) // to put the default back is no choice
 		}

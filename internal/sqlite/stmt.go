@@ -46,6 +46,7 @@ type Stmt struct {
 	altered    string          // the table, of one of SQLite's own ALTER TABLEs
 	created    string          // the table, of a CREATE TABLE or CREATE INDEX
 	alteration *schema.Alteration
+	removal    schema.Removal
 	footprint  []prefetch.Span // of s
 	verb       Verb
 	params     int
@@ -110,8 +111,20 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 	if c.access == ReadOnly && !s.readOnly && !s.IsExplain() {
 		return false, ErrReadOnly
 	}
+	if len(c.refill.stakes) > 0 && c.Autocommit() {
+		c.refill.stakes = nil
+	}
 	switch s.verb {
+	case Commit, MayEnd:
+		if len(c.refill.stakes) > 0 && !s.rollsBack {
+			return c.refill.end(s)
+		}
 	case Change:
+		if s.removal.Table != "" {
+			if err := c.refill.admit(c, s.removal); err != nil {
+				return false, err
+			}
+		}
 		if s.counts {
 			if err := c.adoptChanges(c.Changes()); err != nil {
 				return false, err

@@ -1,0 +1,106 @@
+package sqlite
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+)
+
+// A table can also be rebuilt in place: PRAGMA foreign_keys = OFF, DELETE, INSERT. That PRAGMA does
+// nothing inside a transaction, or for another stream. So while a client takes foreign keys to be off and
+// they are on, nothing commits that has emptied a table and so cost another its rows. A transaction is
+// judged at its end, since it may go on to empty the children too. See journal/changing-tables.md.
+
+// A KeysWord is the last that a session has said, or been told, of foreign keys since Enter.
+type KeysWord uint8
+
+// The words.
+const (
+	NoWord KeysWord = iota
+	KeysOff
+	KeysOn
+)
+
+type refillGuard struct {
+	word      KeysWord
+	ignored   bool // see Session.IgnoredKeysOff
+	elsewhere Elsewhere
+	stakes    []schema.Stake // that the open transaction must keep
+	loss      *Error         // why its commit is refused
+}
+
+// Elsewhere knows of a database's other sessions.
+type Elsewhere interface {
+	// KeysOffElsewhere reports whether the client may take foreign keys to be off for the PRAGMA of one
+	// of those. It must not use the connection.
+	KeysOffElsewhere() (bool, error)
+}
+
+// SetElsewhere applies to the statements that follow.
+func (c *Conn) SetElsewhere(e Elsewhere) { c.refill.elsewhere = e }
+
+// KeysWord returns the session's.
+func (c *Conn) KeysWord() KeysWord { return c.refill.word }
+
+// hear takes the argument of PRAGMA foreign_keys as SQLite does.
+func (g *refillGuard) hear(argument string, inTransaction bool) {
+	number := strings.TrimLeft(argument, "0")
+	on := number != "" && number[0] >= '1' && number[0] <= '9' ||
+		slices.Contains([]string{"ON", "YES", "TRUE"}, sqltext.Upper(argument))
+	if g.word, g.ignored = KeysOff, inTransaction && !on; on {
+		g.word = KeysOn
+	}
+}
+
+// giveUp forgets the stakes of a table that its client empties or drops.
+func (g *refillGuard) giveUp(table string) {
+	g.stakes = slices.DeleteFunc(g.stakes, func(s schema.Stake) bool { return sqltext.SameName(s.Child, table) })
+}
+
+// admit comes before a removal runs.
+func (g *refillGuard) admit(c *Conn, r schema.Removal) error {
+	if r.All {
+		g.giveUp(r.Table)
+	}
+	if suspect, err := g.suspects(c, r); !suspect {
+		return err
+	}
+	stakes, err := c.Schema().Stakes(r.Table)
+	if len(stakes) > 0 && c.Autocommit() {
+		return stakes[0].Loss()
+	}
+	for _, s := range stakes {
+		if !slices.ContainsFunc(g.stakes, s.SameKey) {
+			g.stakes = append(g.stakes, s)
+		}
+	}
+	return err
+}
+
+// suspects reports whether a removal seems to be a refill's, whose client takes foreign keys to be off.
+func (g *refillGuard) suspects(c *Conn, r schema.Removal) (bool, error) {
+	switch {
+	case !g.ignored && !r.All, c.access == System, !c.option(enforceForeignKeys):
+		return false, nil
+	case !r.All:
+		return c.Schema().HasLookalike(r.Table)
+	case g.ignored:
+		return true, nil
+	case c.chosen || g.word == KeysOn || g.elsewhere == nil:
+		return false, nil
+	}
+	return g.elsewhere.KeysOffElsewhere()
+}
+
+// end runs a statement that may commit a transaction which has stakes.
+func (g *refillGuard) end(s *Stmt) (bool, error) {
+	c := s.conn
+	lost := slices.IndexFunc(g.stakes, func(s schema.Stake) bool { return !c.Schema().Kept(s) })
+	if lost >= 0 {
+		g.loss, c.c.must_not_commit = g.stakes[lost].Loss(), 1
+		defer func() { g.loss, c.c.must_not_commit = nil, 0 }()
+	}
+	return s.start(nil)
+}

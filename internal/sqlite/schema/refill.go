@@ -1,0 +1,99 @@
+package schema
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+)
+
+// A Removal is a DELETE or a REPLACE. The zero value is any other statement.
+type Removal struct {
+	Table string
+	All   bool // it is a DELETE without a condition
+}
+
+// ParseRemoval reads a statement that SQLite has compiled.
+func ParseRemoval(sql []byte) (r Removal) {
+	w := sqltext.Words(sqltext.SkipEmpty(sql))
+	deletes := w.Take("DELETE") && w.Take("FROM")
+	if !deletes && (w.Take("INSERT") && !w.Take("OR") || !w.Take("REPLACE") || !w.Take("INTO")) {
+		return r
+	}
+	if r.Table = w.Name(); w.TakeByte('.') {
+		r.Table = w.Name()
+	}
+	if w.Take("AS") {
+		w.Next()
+	}
+	// Prisma's way to say that there is no condition.
+	if p := w; p.Take("WHERE") && p.Take("1") && p.TakeByte('=') && p.Take("1") {
+		w = p
+	}
+	r.All = deletes && (w.Ended() || w.Take("RETURNING"))
+	return r
+}
+
+// A Stake is the rows that a foreign key would delete or change if their parents went.
+type Stake struct {
+	Child string
+	key   foreignKey
+	rows  int64
+}
+
+// SameKey reports whether two stakes differ at most in when they were counted.
+func (s Stake) SameKey(other Stake) bool { return s.Child == other.Child && s.key == other.key }
+
+// Stakes returns those that other tables have in this one.
+func (c DB) Stakes(table string) (stakes []Stake, _ error) {
+	tables, err := c.tables()
+	for i := 0; err == nil && i < len(tables); i++ {
+		var keys []foreignKey
+		keys, err = c.foreignKeysOf(tables[i])
+		for _, k := range keys {
+			if !sqltext.SameName(k.parent, table) || sqltext.SameName(tables[i], table) || !acts(k.onDelete) {
+				continue
+			}
+			s := Stake{Child: tables[i], key: k}
+			if s.rows, err = c.referring(s); err != nil {
+				return nil, err
+			} else if s.rows > 0 {
+				stakes = append(stakes, s)
+			}
+		}
+	}
+	return stakes, err
+}
+
+func (c DB) referring(s Stake) (int64, error) {
+	return c.number(fmt.Sprintf("SELECT count(t.%s) FROM main.%s AS t",
+		sqltext.Quoted(s.key.column), sqltext.Quoted(s.Child)))
+}
+
+// Kept reports whether the child certainly has as many such rows as it had.
+func (c DB) Kept(s Stake) bool {
+	rows, err := c.referring(s)
+	return err == nil && rows >= s.rows
+}
+
+// Loss is the error for emptying the parent, if its client takes foreign keys to be off.
+func (s Stake) Loss() *result.Error {
+	return &result.Error{Code: result.CodeConstraint, Message: fmt.Sprintf(
+		"emptying %[1]s would %[2]s the rows of %[3]s that refer to it, since PRAGMA foreign_keys = OFF has "+
+			"no effect inside a transaction or on another stream. To keep them, send it in the same call, ahead "+
+			"of any BEGIN. To let them go, empty %[3]s first, or send PRAGMA foreign_keys = ON first",
+		s.key.parent, s.key.onDelete, s.Child)}
+}
+
+// HasLookalike reports whether another table has most of this one's columns, and one of its keys.
+func (c DB) HasLookalike(table string) (found bool, _ error) {
+	all, err := c.relatives()
+	at := slices.IndexFunc(all, func(r relative) bool { return sqltext.SameName(r.name, table) })
+	for i := 0; at >= 0 && err == nil && !found && i < len(all); i++ {
+		if i != at && all[at].resembles(all[i]) && !all[i].refersTo(table) {
+			found, err = c.holdsKey(all[i], all[at], all[at].referredBy(all))
+		}
+	}
+	return found, err
+}
