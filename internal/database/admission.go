@@ -82,12 +82,6 @@ func (m *Manager) Overloads() uint64 {
 	return m.overloads
 }
 
-// expectedDelay is how long the calls that are queued now would keep another one waiting.
-func (t *tenant) expectedDelay(lag time.Duration) time.Duration {
-	queued := len(t.inbox) + t.backlog
-	return lag * time.Duration((queued+callsPerTurn-1)/callsPerTurn)
-}
-
 // HasBaton guesses, without decoding it, whether a call continues a stream.
 func HasBaton(body []byte) bool {
 	_, rest, found := bytes.Cut(body, []byte(`baton"`)) // a quote first would match all along the way
@@ -95,8 +89,9 @@ func HasBaton(body []byte) bool {
 }
 
 func (m *Manager) open(group uint64, now time.Duration) *tenant {
-	t := &tenant{m: m, group: group, usedAt: now}
-	t.readersPool.Size, t.readersPool.Within = m.options.pool.Size/readersShare, m.options.pool
+	t := &tenant{m: m, group: group, slot: slot{usedAt: now}, debts: debts{m: m}}
+	t.snapshots.t = t
+	t.snapshots.pool.Size, t.snapshots.pool.Within = m.options.pool.Size/readersShare, m.options.pool
 	m.tenants[group] = t
 	m.residence.book(t, minFootprint)
 	m.metrics.openings.Inc()

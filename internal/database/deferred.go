@@ -44,7 +44,7 @@ func (t *tenant) moveToReader(x *executor, j *job, locks bool) {
 	}
 	r.txn, r.first, r.leadership = txn, first, t.leadership
 	t.m.mu.Lock()
-	t.enrol(r, id)
+	t.snapshots.enrol(r, id)
 	t.m.mu.Unlock()
 	if locks {
 		t.setTransaction(&transaction{step: step{txn: rand.Uint64() | 1}, idleFrom: t.m.now(), standsFor: r})
@@ -73,7 +73,7 @@ func (t *tenant) dropStandIn() {
 // continueOnReader reports whether it has dealt with a call whose transaction is on a reader.
 // Otherwise the transaction, if there is one, is now on the writer or lost.
 func (t *tenant) continueOnReader(x *executor, j *job) bool {
-	r, taken := t.unpark(&x.stream, j)
+	r, taken := t.snapshots.unpark(&x.stream, j)
 	if r == nil && x.stream.needsSnapshot {
 		t.takeSnapshot(j, x.stream.step)
 		return true
@@ -91,7 +91,7 @@ func (t *tenant) continueOnReader(x *executor, j *job) bool {
 		return true
 	case r.leadership != t.leadership:
 	case t.txn != nil && !locked:
-		if t.park(r, j) {
+		if t.snapshots.park(r, j) {
 			t.waiting.push(j, x.pipeline.Closes())
 			return true
 		}

@@ -71,7 +71,7 @@ func TestAWriteAfterALongReadNeedsTheDatabaseUnchanged(t *testing.T) {
 	a.expect("ok", "COMMIT")
 	a = h.reporting()
 	a.expect("ok ok 1,2,3", "COMMIT", sequence(insertThree), all)
-	h.await("no reader is left", func() bool { return h.m.readers.Load() == 0 && len(h.m.tenants[1].onSnapshots) == 0 })
+	h.await("no reader is left", func() bool { return h.m.readers.Load() == 0 && len(h.m.tenants[1].snapshots.byTxn) == 0 })
 }
 
 func TestAWriteAfterALongReadWaitsForAnOpenTransaction(t *testing.T) {

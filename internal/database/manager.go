@@ -223,7 +223,7 @@ func (m *Manager) sweep() {
 	m.mu.Lock()
 	for _, t := range m.tenants {
 		t.considerOvertaking(now)
-		if t.inTransaction || t.awaitsGrant || len(t.onSnapshots) > 0 || t.idle(now) {
+		if t.inTransaction || t.awaitsGrant || len(t.snapshots.byTxn) > 0 || t.idle(now) {
 			m.schedule(t, now)
 		}
 	}

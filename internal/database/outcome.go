@@ -96,7 +96,7 @@ func (t *tenant) recordAlone(j *job, result []byte) {
 		t.answer(j, refusal(err))
 		return
 	}
-	if !t.mayHold(j, result) {
+	if !t.debts.mayHold(j, result) {
 		t.answer(j, notApplied(noMemory))
 		return
 	}

@@ -119,7 +119,7 @@ func (t *tenant) overtake() {
 				if err != nil {
 					o.answer(Reply{Status: NotLeader})
 				} else {
-					t.startOvertaker(o, at)
+					o.start(at)
 				}
 			})
 		}
@@ -131,7 +131,7 @@ func (t *tenant) overtakerFor(x *executor, j *job) (o overtaker, ok bool) {
 	if j.staysInLine || j.System || j.needsWriter || j.wrote {
 		return o, false
 	}
-	if o.reader = t.newReader(); o.reader == nil {
+	if o.reader = t.snapshots.newReader(); o.reader == nil {
 		return o, false
 	}
 	t.panics(func() {
@@ -159,15 +159,15 @@ func (o overtaker) answer(r Reply) {
 	o.reader.t.answer(o.job, r)
 }
 
-// startOvertaker is the part of dispatch that needs no turn. What it cannot decide goes back in line.
-func (t *tenant) startOvertaker(o overtaker, at multiraft.Commit) {
-	j, s := o.job, &o.stream
+// start is the part of dispatch that needs no turn. What it cannot decide goes back in line.
+func (o overtaker) start(at multiraft.Commit) {
+	t, j, s := o.reader.t, o.job, &o.stream
 	j.admitted, j.recorded = true, s.step.commitRow != 0
 	if t.refer(s, j) {
 		o.reader.close()
 		return
 	}
-	r, taken := t.unpark(s, j)
+	r, taken := t.snapshots.unpark(s, j)
 	switch {
 	case taken:
 		o.reader.close()
@@ -176,10 +176,10 @@ func (t *tenant) startOvertaker(o overtaker, at multiraft.Commit) {
 	case r != nil || s.step.txn != 0 && !s.needsSnapshot:
 		j.staysInLine = true
 	default:
-		if o.reader.snapshot = t.pinAt(at); o.reader.snapshot == nil {
+		if o.reader.snapshot = t.snapshots.pinAt(at); o.reader.snapshot == nil {
 			break
 		}
-		if s.needsSnapshot && !t.beginOn(o.reader, s.step) {
+		if s.needsSnapshot && !t.snapshots.beginOn(o.reader, s.step) {
 			j.staysInLine = true
 			break
 		}

@@ -233,7 +233,7 @@ func TestReadsArePatientWithATurnWhileTheWholeNodeIsSlow(t *testing.T) {
 			if slow {
 				slowDown(m)
 			}
-			waited := &tenant{m: m, state: running, turnBegan: now - lasted}
+			waited := &tenant{m: m, slot: slot{state: running, turnBegan: now - lasted}}
 			waited.loan.Lock() // for good: only the decision is wanted
 			waited.considerOvertaking(now)
 			return waited.overtaking

@@ -48,7 +48,7 @@ type reader struct {
 	unlocked   atomic.Bool
 
 	// Guarded by Manager.mu.
-	id     uint64 // of its transaction, once it is in tenant.onSnapshots
+	id     uint64 // of its transaction, once it is in snapshots.byTxn
 	parked bool   // between two calls
 	// keptFor is a call that has taken the transaction's step, and has yet to be run. Any other would
 	// go on, or commit, without it.
@@ -57,19 +57,9 @@ type reader struct {
 	lost bool
 }
 
-// newReader returns nil if the database has had its share. The turn's commit gives it its snapshot.
-func (t *tenant) newReader() *reader {
-	if t.readers.Load() >= maxOpenReaders-t.m.readers.Load() {
-		return nil
-	}
-	t.readers.Add(1)
-	t.m.readers.Add(1)
-	return &reader{t: t}
-}
-
 // divert gives a call a reader, which starts when the turn has committed. It reports whether it could.
 func (t *tenant) divert(j *job) bool {
-	if j.reader = t.newReader(); j.reader == nil {
+	if j.reader = t.snapshots.newReader(); j.reader == nil {
 		t.answer(j, notApplied("too many long reads and read-only transactions are open; retry"))
 		return false
 	}
@@ -81,23 +71,10 @@ func (t *tenant) divert(j *job) bool {
 func (t *tenant) takeSnapshot(j *job, s step) {
 	if err := t.leadership.Admit(false); err != nil {
 		t.answer(j, refusal(err))
-	} else if t.divert(j) && !t.beginOn(j.reader, s) {
+	} else if t.divert(j) && !t.snapshots.beginOn(j.reader, s) {
 		j.reader.close()
 		j.reader = nil // so it comes again
 	}
-}
-
-// beginOn gives a new reader a read-only transaction that has had no statement. It reports false if a
-// repeat of its call has just given that to another: reads that overtake run beside the turn, and each other.
-func (t *tenant) beginOn(r *reader, s step) bool {
-	t.m.mu.Lock()
-	defer t.m.mu.Unlock()
-	if t.onSnapshots[s.txn] != nil {
-		return false
-	}
-	r.txn = &transaction{step: s, readOnly: true, onlyBegun: true}
-	t.enrol(r, s.txn)
-	return true
 }
 
 func (r *reader) close() {
@@ -108,10 +85,10 @@ func (r *reader) close() {
 	}
 	r.unlock()
 	t.m.mu.Lock()
-	delete(t.onSnapshots, r.id)
+	delete(t.snapshots.byTxn, r.id)
 	t.m.mu.Unlock()
 	t.m.readers.Add(-1)
-	t.readers.Add(-1)
+	t.snapshots.open.Add(-1)
 }
 
 func (r *reader) disconnect() {
@@ -119,7 +96,7 @@ func (r *reader) disconnect() {
 		r.conn.Close()
 		r.conn = nil
 	}
-	r.t.forgetBetween(&r.kept)
+	r.t.debts.forgetBetween(&r.kept)
 }
 
 // start does not block.
@@ -149,7 +126,7 @@ func (r *reader) serve(x *executor, j *job) {
 		response, err = j.failure(e), nil
 	}
 	if err == nil && j.recordsKey() && !onlyRead {
-		if err = sqlite.ErrNoMemory; t.mayHold(j, response) {
+		if err = sqlite.ErrNoMemory; t.debts.mayHold(j, response) {
 			j.unrecorded, err = response, errNeedsWriter
 		}
 	}
@@ -188,12 +165,12 @@ func (r *reader) runAndPark(x *executor, j *job) ([]byte, error) {
 		r.disconnect()
 		txn, keptFor = r.txn, j
 	} else if txn != nil && r.conn.Memory() > maxIdleReader {
-		if r.conn.Shrink(); !j.System && !t.keepBetween(&r.kept, r.conn, maxIdleReader) {
+		if r.conn.Shrink(); !j.System && !t.debts.keepBetween(&r.kept, r.conn, maxIdleReader) {
 			txn, err = nil, sqlite.ErrNoMemory
 		}
 	}
 	r.txn = txn
-	parked = txn != nil && t.park(r, keptFor)
+	parked = txn != nil && t.snapshots.park(r, keptFor)
 	return response, err
 }
 
@@ -235,7 +212,7 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 	o := &r.t.m.options
 	if r.conn == nil {
 		r.conn, err = sqlite.Open(r.snapshot, sqlite.Options{
-			MemoryLimit: o.MaxMemory / 4, Pool: &r.t.readersPool,
+			MemoryLimit: o.MaxMemory / 4, Pool: &r.t.snapshots.pool,
 			CacheSize: readerCacheSize, TempDir: o.TempDir,
 			TempSpace: o.TempSpace,
 		})
@@ -260,58 +237,4 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 		r.t.strayPragma.note(r.t.m, x.wordForOthers())
 	}
 	return response, txn, err
-}
-
-// park keeps a reader for the next call of its transaction, which must be keptFor unless that is nil.
-func (t *tenant) park(r *reader, keptFor *job) bool {
-	t.m.mu.Lock()
-	defer t.m.mu.Unlock()
-	if t.m.closed {
-		return false
-	}
-	t.enrol(r, r.txn.step.txn)
-	r.parked, r.keptFor = true, keptFor
-	return true
-}
-
-// enrol lets the calls of a transaction find its reader. The caller holds Manager.mu.
-func (t *tenant) enrol(r *reader, txn uint64) {
-	if t.onSnapshots == nil {
-		t.onSnapshots = map[uint64]*reader{}
-	}
-	delete(t.onSnapshots, r.id)
-	r.id, t.onSnapshots[txn] = txn, r
-}
-
-// unpark returns the reader that has a stream's transaction, if any has, and takes it if it is waiting
-// for this very call. Otherwise the call will be told that the transaction is lost.
-func (t *tenant) unpark(s *stream, j *job) (r *reader, taken bool) {
-	if s.step.txn == 0 {
-		return nil, false
-	}
-	t.m.mu.Lock()
-	defer t.m.mu.Unlock()
-	if r = t.onSnapshots[s.step.txn]; r == nil {
-		return nil, false
-	}
-	due := r.parked && r.txn.step == s.step && (r.keptFor == nil || r.keptFor == j)
-	if mayWrite := s.step.commitRow != 0; mayWrite && (!due || s.mark != unmarked) {
-		r.lost = true
-	}
-	if !due || r.lost {
-		return r, false
-	}
-	r.parked = false
-	return r, true
-}
-
-// unparkAbandoned takes the readers that should be closed. The caller holds Manager.mu.
-func (t *tenant) unparkAbandoned(now time.Duration) (abandoned []*reader) {
-	for _, r := range t.onSnapshots {
-		if r.parked && (t.m.closed || r.lost || now-r.txn.idleFrom > t.m.options.maxIdle()) {
-			r.parked = false
-			abandoned = append(abandoned, r)
-		}
-	}
-	return abandoned
 }

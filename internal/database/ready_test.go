@@ -33,7 +33,7 @@ func TestSmallCallsPassBulkWork(t *testing.T) {
 
 func TestBulkWorkIsNotStarved(t *testing.T) {
 	var q readyQueue
-	bulk, small := &tenant{bulky: true}, &tenant{}
+	bulk, small := &tenant{slot: slot{bulky: true}}, &tenant{}
 	q.bulk.push(bulk, bulk)
 	q.small.push(small, small, small)
 	for i, want := range []*tenant{bulk, small, bulk, small, small} {

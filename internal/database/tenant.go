@@ -11,44 +11,6 @@ import (
 
 type counter = atomic.Int64
 
-// A job is a call from Submit to its reply.
-type job struct {
-	Call
-	done    func(Reply)
-	arrived time.Duration
-
-	admitted    bool       // by a leader that a majority has confirmed since it arrived
-	needsWriter bool       // it writes, or leaves a transaction open that may
-	staysInLine bool       // it cannot overtake, or has run and cannot do so again
-	unrecorded  []byte     // the result from a reader, which only the writer can record under its key
-	ended       ending     // of its baton's transaction, if that was looked up
-	cutoff      int64      // from before its token was checked, since the floor can rise while it runs
-	termsOf     leadership // under which the group's terms were last recorded for it
-
-	held     bool // for dispatchSafely
-	answered atomic.Bool
-
-	// While it waits for the commit that ends its turn, it has a response, a reader that will make
-	// one, or both: then the reader takes the transaction that the call began. With neither
-	// it waits only to be admitted.
-	response []byte
-	borrowed int64 // for that or unrecorded, until the job is answered
-	wrote    bool
-	recorded bool // see Reply.Recorded
-	reader   *reader
-	sharer   leadership // set if a follower may take the reader's place
-}
-
-type tenantState uint8
-
-const (
-	resting    tenantState = iota
-	coalescing             // in coalescer.tenants
-	ready                  // in Manager.ready
-	running                // in a turn
-	rerun                  // in a turn, and due another
-)
-
 // A tenant is a database that is in use.
 type tenant struct {
 	m     *Manager
@@ -56,30 +18,12 @@ type tenant struct {
 
 	calls     counter // unanswered
 	callBytes counter
-	readers   counter // open ones, running or parked
-	between   counter // its part of Manager.between
-	heldBytes counter // what its jobs have borrowed
 
-	readersPool sqlite.Pool
+	snapshots   snapshots
+	debts       debts
 	strayPragma unrecordedPragma
 
-	// Guarded by Manager.mu.
-	state                          tenantState
-	readyAt                        time.Duration
-	usedAt                         time.Duration
-	coalesceFrom                   time.Duration // when the first of the calls that coalesce arrived
-	overlapUntil, interactiveUntil time.Duration
-	footprint                      int64 // see residence
-	turnBegan                      time.Duration
-	overtaking                     bool   // a goroutine is about to
-	inbox                          []*job // for the next turn
-	grant                          *grant // for the next turn
-	backlog                        int    // queue.len() as the last turn left it
-	diskCost                       diskCost
-	awaitsGrant                    bool               // asking, and with calls, as the last turn left it
-	bulky                          bool               // ranBulk as the last turn left it
-	inTransaction                  bool               // txn != nil as the last turn left it
-	onSnapshots                    map[uint64]*reader // the transactions that readers have, by id
+	slot
 
 	// The rest belongs to the worker whose turn it is, but for the loan.
 	loan        loan
@@ -110,28 +54,6 @@ type tenant struct {
 	conn *sqlite.Conn
 	keys *keyTable
 	txn  *transaction
-	// kept is txn's part of between.
-	kept int64
-}
-
-// A grant is the host's answer to Lead.
-type grant struct {
-	leadership leadership
-	err        error
-}
-
-// schedule sees to it that t gets a turn that begins after now. The caller holds mu.
-func (m *Manager) schedule(t *tenant, now time.Duration) {
-	switch t.state {
-	case resting, coalescing:
-		if m.ready.len() == 0 {
-			m.caughtUp = now
-		}
-		t.state, t.readyAt = ready, now
-		m.ready.lineOf(t).push(t)
-	case running:
-		t.state = rerun
-	}
 }
 
 // notify applies a change for t's next turn, and asks for that turn. It does neither, and returns
@@ -159,7 +81,7 @@ func (t *tenant) requeue(j *job) {
 
 // unused needs Manager.mu.
 func (t *tenant) unused() bool {
-	return t.calls.Load() == 0 && t.readers.Load() == 0 && !t.inTransaction
+	return t.calls.Load() == 0 && t.snapshots.open.Load() == 0 && !t.inTransaction
 }
 
 // takeTurn is called with Manager.mu held, and releases it while the turn runs.
@@ -178,7 +100,7 @@ func (t *tenant) takeTurn(x *executor) {
 	if t.grant = nil; granted != nil && granted.err == nil {
 		m.noteLeadership(now)
 	}
-	abandoned := t.unparkAbandoned(now)
+	abandoned := t.snapshots.unparkAbandoned(now)
 	maxWait := m.disk.maxWait(t.diskCost, now, m.options.maxWait())
 	queued, diskWaits, oldest := t.queue.len(), x.diskWaits, now
 	if queued > 0 {
@@ -236,57 +158,6 @@ func (t *tenant) takeTurn(x *executor) {
 	m.evict(now)
 }
 
-// grantWait is how long a call waits for a leadership. An election or a hand-over has ended by then,
-// one way or the other. A replay may take longer than clients wait, and they would not learn that
-// their calls never ran.
-const grantWait = 3 * time.Second
-
-// refuseOverdue leaves the request to the host standing, so that the replay is still hurried.
-func (t *tenant) refuseOverdue(now time.Duration) {
-	if now-t.askedAt < grantWait {
-		return
-	}
-	overdue := func(j *job) bool { return !j.System && now-j.arrived >= grantWait }
-	for t.waiting.len() > 0 && overdue(t.waiting.peek()) {
-		t.answer(t.waiting.pop(), notApplied(notReady))
-	}
-	for range t.queue.len() {
-		if j := t.queue.pop(); overdue(j) {
-			t.answer(j, notApplied(notReady))
-		} else {
-			t.queue.push(j)
-		}
-	}
-}
-
-func (t *tenant) ask(now time.Duration) {
-	t.asking, t.askedAt = true, now
-	lost := func() { t.notify(func() {}) }
-	t.m.host.Lead(t.group, lost, func(granted leadership, err error) {
-		if !t.notify(func() { t.grant = &grant{granted, err} }) && err == nil {
-			granted.Release()
-		}
-	})
-}
-
-func (t *tenant) accept(g *grant) {
-	t.asking = false
-	if g.err != nil {
-		t.refuseAll(refusal(g.err))
-		return
-	}
-	t.leadership, t.head, t.broken, t.panicked = g.leadership, g.leadership.Head(), false, false
-	t.repairState = unchecked
-	t.head.WaitWith(t.awaitMemory)
-}
-
-// releaseLeadership ends the leadership, and with it all that was made from its head.
-func (t *tenant) releaseLeadership() {
-	t.disconnect()
-	t.leadership.Release()
-	t.leadership, t.head = nil, nil
-}
-
 func (t *tenant) refuseAll(r Reply) {
 	for t.waiting.len() > 0 {
 		t.answer(t.waiting.pop(), r)
@@ -302,7 +173,7 @@ func (t *tenant) answer(j *job, r Reply) {
 	if j.answered.Swap(true) {
 		return
 	}
-	t.repayHeld(j)
+	t.debts.repayHeld(j)
 	t.m.metrics.calls[r.Status].Inc()
 	t.m.callBytes.Add(-int64(len(j.Body)))
 	t.callBytes.Add(-int64(len(j.Body)))

@@ -179,35 +179,9 @@ func (t *tenant) refuseToken(j *job, settings multiraft.Settings) (_ Reply, bad 
 	return Reply{}, false
 }
 
-// freeHeld is the largest response that waits for its commit without a loan. Turns go on while a
-// commit takes its time, so thousands may be waiting.
-const freeHeld = 16 << 10
-
-// mayHold reports whether the node has lent the room for a response, which must else be undone. The loan
-// lasts until the job is answered, and serves for any later response that is no larger.
-func (t *tenant) mayHold(j *job, response []byte) bool {
-	more := int64(len(response)) - j.borrowed
-	if len(response) <= freeHeld || more <= 0 || j.System {
-		return true
-	}
-	if !t.m.options.pool.Node.Borrow(t.heldBytes.Load(), more) {
-		return false
-	}
-	j.borrowed += more
-	t.heldBytes.Add(more)
-	return true
-}
-
-func (t *tenant) repayHeld(j *job) {
-	if j.borrowed > 0 {
-		t.m.options.pool.Node.Repay(j.borrowed)
-		t.heldBytes.Add(-j.borrowed)
-	}
-}
-
 // holdOr is hold for a call that has changed nothing. Without room for its response it gets that status.
 func (t *tenant) holdOr(j *job, response []byte, status Status) {
-	if t.mayHold(j, response) {
+	if t.debts.mayHold(j, response) {
 		t.hold(j, response)
 	} else {
 		t.answer(j, Reply{Status: status, Message: noMemory})
@@ -283,7 +257,7 @@ func (t *tenant) release(j *job, err error) {
 			j.reader.start(j)
 		}
 		return
-	case j.reader != nil && (err != nil || !t.park(j.reader, nil)):
+	case j.reader != nil && (err != nil || !t.snapshots.park(j.reader, nil)):
 		j.reader.close()
 	}
 	switch {

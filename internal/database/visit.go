@@ -1,11 +1,6 @@
 package database
 
-import (
-	"time"
-
-	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/pages"
-)
+import "time"
 
 // A transaction on a snapshot stays where it is when leadership moves. Its baton names that node, and
 // the new leader, once it has admitted a call, refers it there.
@@ -61,37 +56,21 @@ func (t *tenant) readerFor(x *executor, j *job) *reader {
 	if x.load(j) != nil {
 		return nil
 	}
-	if r, taken := t.unpark(&x.stream, j); taken {
+	if r, taken := t.snapshots.unpark(&x.stream, j); taken {
 		return r
 	}
 	if 2*uint64(t.m.reads.Len()) >= j.Referral.Backlog {
 		return nil
 	}
-	snapshot := t.pinAt(j.Referral.At)
+	snapshot := t.snapshots.pinAt(j.Referral.At)
 	if snapshot == nil {
 		return nil
 	}
-	r := t.newReader()
+	r := t.snapshots.newReader()
 	if r == nil {
 		snapshot.Close()
 		return nil
 	}
 	r.snapshot = snapshot
 	return r
-}
-
-// pinAt returns a snapshot of this node's replica that has a commit, or nil if it cannot soon.
-func (t *tenant) pinAt(at multiraft.Commit) (snapshot *pages.Snapshot) {
-	for range catchUpTries {
-		done := make(chan error, 1)
-		t.m.host.PinAt(t.group, at, func(s *pages.Snapshot, err error) {
-			snapshot = s
-			done <- err
-		})
-		if <-done != multiraft.ErrBehind {
-			break
-		}
-		time.Sleep(catchUpPause)
-	}
-	return snapshot
 }

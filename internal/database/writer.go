@@ -94,7 +94,7 @@ func (t *tenant) setTransaction(txn *transaction) {
 		t.refusals, t.retriedUntil = t.m.options.pool.Node.Refusals(), 0
 	}
 	if t.txn = txn; txn == nil {
-		t.forgetBetween(&t.kept)
+		t.debts.forgetBetween(&t.debts.ofWriter)
 	}
 }
 
@@ -121,7 +121,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	j.staysInLine = j.staysInLine || t.txn != nil || txn != nil
 	switch {
 	case err != nil:
-	case !t.mayHold(j, response), txn != nil && !j.System && !t.keepBetween(&t.kept, t.conn, freeBetween):
+	case !t.debts.mayHold(j, response), txn != nil && !j.System && !t.debts.keepBetween(&t.debts.ofWriter, t.conn, freeBetween):
 		err = sqlite.ErrNoMemory
 	case x.commitUnrecorded:
 		err = t.keys.recordCommit(s, j.Body, response)
@@ -186,7 +186,7 @@ func (t *tenant) keepOpen(txn *transaction, j *job, savepoints bool) {
 	began := txn != nil && txn.step.number == 0
 	if began && txn.readOnly && !savepoints {
 		// It followed a write in its call. On a snapshot of this moment it holds up nobody.
-		if j.reader = t.newReader(); j.reader != nil {
+		if j.reader = t.snapshots.newReader(); j.reader != nil {
 			j.reader.txn, txn = txn, nil
 			t.conn.Rollback()
 			t.commit()

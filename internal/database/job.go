@@ -1,0 +1,34 @@
+package database
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A job is a call from Submit to its reply.
+type job struct {
+	Call
+	done    func(Reply)
+	arrived time.Duration
+
+	admitted    bool       // by a leader that a majority has confirmed since it arrived
+	needsWriter bool       // it writes, or leaves a transaction open that may
+	staysInLine bool       // it cannot overtake, or has run and cannot do so again
+	unrecorded  []byte     // the result from a reader, which only the writer can record under its key
+	ended       ending     // of its baton's transaction, if that was looked up
+	cutoff      int64      // from before its token was checked, since the floor can rise while it runs
+	termsOf     leadership // under which the group's terms were last recorded for it
+
+	held     bool // for dispatchSafely
+	answered atomic.Bool
+
+	// While it waits for the commit that ends its turn, it has a response, a reader that will make
+	// one, or both: then the reader takes the transaction that the call began. With neither
+	// it waits only to be admitted.
+	response []byte
+	borrowed int64 // for that or unrecorded, until the job is answered
+	wrote    bool
+	recorded bool // see Reply.Recorded
+	reader   *reader
+	sharer   leadership // set if a follower may take the reader's place
+}
