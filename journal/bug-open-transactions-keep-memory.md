@@ -9,7 +9,7 @@ names of savepoints.
 **Cause.** A connection's first 4 MiB come from no pool, and the books of open databases skip one that is in a transaction.
 
 **Fix.** What a transaction keeps of those 4 MiB between two calls is counted, beyond 512 KiB on the writer and 1 MiB on a snapshot
-(`database/between.go`). All together may have a sixth of the node's memory, and one database's snapshots a quarter of that. The call that
+(`database/debts.go`). All together may have a sixth of the node's memory, and one database's snapshots a quarter of that. The call that
 would keep more is undone, and gets `NOT_APPLIED`. The 1,200 then peaked at 1,051 MiB.
 
 **Test.** `database.TestTransactionsThatWaitForTheirClientsAreBoundedTogether`.
