@@ -1,4 +1,4 @@
-# Behind a proxy, the native `libsql` package can stay in its transaction
+# Where its connections leave no trace, the native `libsql` package can stay in its transaction
 
 Status: open
 
@@ -18,22 +18,43 @@ Its reads are those of the transaction too:
 later writes as part of the transaction, and no `COMMIT`. They succeed for as long as it lives: until it has been idle for 30 s, or 5 s if a
 writer waits, and for five minutes at most.
 
-**What is mended.** A transaction ends when the client's own connection closes, so that later writes are refused
-([client-transactions.md](client-transactions.md)). What remains are the cases in which a node sees no such thing, or cannot tell it from a sound client's:
+## What is mended
 
-- an HTTP proxy is in between, or the calls come from an address at which HAProxy runs;
-- the connection is cut without a word, and the node still takes it for open;
-- the last call was a `get()` or `all()`, after which a sound client may close too, and either the next goes to another node or its host has read over 3 KiB of rows in one within a minute;
-- the next write reaches another node before the news does, or the first node has died.
+A failed call costs the client the connection that it was sent on, and that is its only trace. So a baton names the connection that carried it.
+When it comes back on another, at whichever node, the node of the first is asked what became of that (`api/workaround/binding.go`).
 
-**What was tried.** No server can fix that. Take two applications that run `BEGIN` and write a row. The first then loses a `COMMIT` and a `ROLLBACK`
-on the way, and writes a second row. The second just writes that row. The server gets the same calls from both, with the same headers and,
-but for the random baton, the same bytes: the test compares them. For the second, that write must succeed and must not be committed, since a
-`ROLLBACK` may follow. For the first, that very answer is the bug.
+| The first connection | The transaction |
+|---|---|
+| Has closed | Is refused, but see the last two cases below |
+| Its node does not answer within 5 s | Is refused |
+| Looks open, and the call came on a new one | Is refused, since the client would have taken the first. If that has ever had rows unread, the pool may have dialled a spare. Then the node ends its half, and goes on only if the client closes the other in good order: a reset or silence refuses |
+| Looks open, and the call came on a used one, or the first has served another stream since | Goes on: the client has a pool of several |
+
+Before, a half-open connection passed for a sound one, and another node learnt of a close only if the news was quicker than the next call.
+
+Sound clients changed connections in a few of a hundred transactions, and we had not known why. `get()` returns at the first row, and the HTTP library
+waits for a connection to be back in its pool only when a body is read to its end. So the next call can find the pool empty, and dials. A cursor's last line
+now has no newline, and the `step_end` behind a lone row is left out unless it reports changes. The client then cannot have that row before the end.
+A read of at most one row, of any size, is thereby as safe as a write.
+
+## What remains, and why
+
+In each case, a sound program gives the nodes the same bytes on the same connections. Take two applications that run `BEGIN` and a statement.
+The first then loses a `COMMIT` and a `ROLLBACK`, and writes a row. The second just writes that row. For the second, the write must succeed
+and must not be committed, since a `ROLLBACK` may follow. For the first, that very answer is the bug.
+
+| Case | Why the two look alike |
+|---|---|
+| An HTTP proxy is in between, or the calls come from an address at which HAProxy runs | The connections are the proxy's. The test compares the calls: they differ only in the random baton |
+| The last answer came from a node that was stopping | It has told both to close their connection |
+| The last answer was a read of several rows and over 3 KiB | A sound `get()` closes that connection itself, and a sound `iterate()` leaves it blocked. The lost calls go on new ones, which never reach a node |
+| It was a smaller read of several rows, or a write that returns rows, and its connection was seen to close | The pool of a client that leaves rows unread drops such a connection now and then. So that is forgiven if the client's address has been seen to leave some within a minute, or if the next call goes to another node, which cannot know that |
+| The client had spare connections, and the first was cut without a word | With three or more, the later write can come on a used one. And a TCP proxy that has lost the client may still answer a node's close with its own |
 
 | Option | Why not |
 |---|---|
 | End a transaction whenever its TCP connection changes | It refused 5 of 200 sound transactions over TCP, and all 200 behind a pooling proxy |
+| Test the first connection at every change | That ends it. The pool would never have a spare, and a pool without one drops connections: 0.2 to 0.5% of sound transactions were refused in that state |
 | End a transaction that gets a second `BEGIN` | It does nothing for writes that come first. And in SQLite that error leaves the transaction as it was, which other applications rely on |
 | A shorter idle time | The next write can come at once |
 | Refuse this client's interactive transactions | `db.transaction()` is one, and the package is promised to work unchanged |
@@ -43,5 +64,6 @@ still true after its transaction has failed, and a new `Database` is free of it.
 [`native-lost-commit.mjs`](../test/clients/js/native-lost-commit.mjs) shows it against any server, for a report to its makers, which has not been sent.
 
 **Test.** `clients.TestTheNativeClientsWritesAreCommittedAfterABrokenConnection` and `TestTheNativeClientsBugHasAReproduction`.
+`native-connections.test.js` has what is mended.
 
 **Found by.** A tester of the clients.

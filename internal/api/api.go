@@ -30,6 +30,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine"
 )
@@ -53,6 +54,8 @@ type Options struct {
 	Hosts []string
 	// Node is this node's name, and PublicURL what precedes /db/ in its clients' URLs, if that is known.
 	Node, PublicURL string
+	// Peers reaches the other nodes, if there are any.
+	Peers *rpc.Peers
 
 	// CertFile and KeyFile turn on TLS. They are read again when they change.
 	CertFile, KeyFile string
@@ -127,6 +130,7 @@ func New(o Options) (*Server, error) {
 	})
 	s.tracker = workaround.New(workaround.Options{
 		Controller: s.controller, Node: o.Node, PublicURL: o.PublicURL, TLS: s.tls != nil, Draining: &s.draining,
+		Peers: o.Peers, IsMember: func(node string) bool { return o.Cluster.HTTPAddress(node) != "" },
 	})
 	s.sockets = socket.NewServer(s.controller, socket.Options{
 		Share: min(max(s.o.MaxConnections/3, 1), maxSockets), PingInterval: o.PingInterval,

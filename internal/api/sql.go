@@ -121,7 +121,7 @@ type connKey struct{}
 func (s *Server) connState(conn net.Conn, state http.ConnState) {
 	fastpath.ConnState(conn, state)
 	if state == http.StateClosed || state == http.StateHijacked {
-		s.tracker.Closed(conn)
+		s.tracker.Closed(conn, fastpath.ClosedByClient(conn))
 	}
 }
 

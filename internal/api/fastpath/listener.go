@@ -6,8 +6,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -231,6 +233,8 @@ type passedConn struct {
 	idlers   *idlers
 	unread   []byte
 	release  func()
+	ending   sync.Once
+	eof      atomic.Bool
 
 	inHead atomic.Bool // net/http is reading a request's head
 	lines  int         // of that head, so far
@@ -249,6 +253,8 @@ func (c *passedConn) trust(trusted bool) {
 
 func (c *passedConn) pending() []byte { return c.unread }
 
+func (c *passedConn) atEOF() bool { return c.eof.Load() }
+
 func (c *passedConn) setState(state http.ConnState) {
 	c.idlers.set(c, state == http.StateIdle)
 	expected := state == http.StateNew || state == http.StateIdle
@@ -261,6 +267,9 @@ func (c *passedConn) setState(state http.ConnState) {
 func (c *passedConn) Read(p []byte) (n int, err error) {
 	if len(c.unread) == 0 {
 		n, err = c.socket.readThrough(c.Conn, p)
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.ending.Do(func() { c.eof.Store(err == io.EOF) }) // after a reset, further reads give EOF too
+		}
 	} else if n = copy(p, c.unread); n < len(c.unread) {
 		c.unread = c.unread[n:]
 	} else {

@@ -61,3 +61,10 @@ func Unread(conn net.Conn) []byte {
 	}
 	return nil
 }
+
+// ClosedByClient reports whether a connection from a Listener has been read to its end, which one that
+// was reset has not.
+func ClosedByClient(conn net.Conn) bool {
+	c, ok := conn.(interface{ atEOF() bool })
+	return ok && c.atEOF()
+}

@@ -34,7 +34,7 @@ func TestOnlyTheClientsOwnConnectionIsDirect(t *testing.T) {
 		if tracker.Opened(conn, []byte(c.first)); (tracker.direct[conn] != nil) != c.direct {
 			t.Errorf("from %s, %q: direct is not %v", c.host, c.first, c.direct)
 		}
-		if tracker.Closed(conn); len(tracker.direct)+len(tracker.ids) > 0 {
+		if tracker.Closed(conn, true); len(tracker.direct)+len(tracker.byID) > 0 {
 			t.Error("a closed connection is kept")
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
@@ -24,21 +25,30 @@ type Options struct {
 	PublicURL  string // under which clients reach it, or ""
 	TLS        bool
 	Draining   *atomic.Bool
+	// Peers reaches the nodes for which IsMember holds. A node that is alone needs neither.
+	Peers    *rpc.Peers
+	IsMember func(node string) bool
 }
 
 // A Tracker follows the clients of one node. It is safe for concurrent use.
 type Tracker struct {
-	o                       Options
-	haproxies, largeReaders recentHosts // see healthCheck and largeCursor
+	o         Options
+	haproxies recentHosts // see healthCheck
+	// skimmers have left a connection with rows unread. Their pools may close one after a few rows too.
+	skimmers recentHosts
 
 	mu     sync.Mutex
 	direct map[net.Conn]*directConn // the open ones
-	ids    map[string]bool          // of those
+	byID   map[string]*directConn
 }
 
 // New makes a Tracker.
 func New(o Options) *Tracker {
-	return &Tracker{o: o, direct: map[net.Conn]*directConn{}, ids: map[string]bool{}}
+	t := &Tracker{o: o, direct: map[net.Conn]*directConn{}, byID: map[string]*directConn{}}
+	if o.Peers != nil {
+		askFate.Handle(o.Peers, t.fate)
+	}
+	return t
 }
 
 // A Visit is one call that has come over HTTP.

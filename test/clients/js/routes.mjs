@@ -5,7 +5,10 @@ import http from "node:http";
 import net from "node:net";
 import { Worker, isMainThread, parentPort, workerData } from "node:worker_threads";
 
-/** @typedef {"direct" | "balancer" | "proxy" | "mute proxy" | "closing proxy" | "hiding proxy"} Route */
+/**
+ * @typedef {"direct" | "balancer" | "proxy" | "mute proxy" | "closing proxy" | "hiding proxy" |
+ *   "half-open, silent" | "half-open, reset" | "half-open, closed" | "half-open balancer"} Route
+ */
 
 /** While this is 1, COMMIT and ROLLBACK are lost. A call with the text 'dropped' always is. @type {Int32Array} */
 const losesEnds = isMainThread ? new Int32Array(new SharedArrayBuffer(4)) : workerData;
@@ -25,16 +28,29 @@ export async function startRoutes() {
 const isLost = (bytes) =>
   bytes.includes("'dropped'") || (Atomics.load(losesEnds, 0) === 1 && /COMMIT|ROLLBACK/.test(String(bytes)));
 
-/** Passes bytes on unchanged, each connection to the next node. @param {URL[]} nodes */
-function passBytes(nodes) {
+/**
+ * Passes bytes on unchanged, each connection to the next node.
+ * @param {URL[]} nodes
+ * @param {(back: net.Socket) => void} [abandon] If given, the node is not told that a connection has lost
+ *   a call, and this is what meets it when it ends that connection itself.
+ */
+function passBytes(nodes, abandon) {
   let turn = 0;
   return net.createServer({ noDelay: true }, (front) => {
     const { hostname: host, port } = nodes[turn++ % nodes.length];
-    const back = net.connect({ host, port: Number(port), noDelay: true });
-    const end = () => [front, back].forEach((socket) => socket.destroy());
-    front.on("data", (bytes) => (isLost(bytes) ? end() : back.write(bytes)));
+    const back = net.connect({ host, port: Number(port), noDelay: true, allowHalfOpen: true });
+    let ends = [front, back];
+    const end = () => ends.forEach((socket) => socket.destroy());
+    front.on("data", (bytes) => {
+      if (!isLost(bytes)) return void back.write(bytes);
+      if (abandon) {
+        ends = [front];
+        back.unpipe(front).on("end", () => abandon(back)).resume();
+      }
+      end();
+    });
     back.pipe(front);
-    for (const socket of [front, back]) socket.on("error", end).on("close", end);
+    for (const socket of ends) socket.on("error", end).on("close", end);
   });
 }
 
@@ -68,6 +84,10 @@ if (!isMainThread) {
   const servers = {
     direct: passBytes(nodes.slice(0, 1)),
     balancer: passBytes(nodes),
+    "half-open, silent": passBytes(nodes.slice(1, 2), () => {}),
+    "half-open, reset": passBytes(nodes.slice(1, 2), (back) => back.resetAndDestroy()),
+    "half-open, closed": passBytes(nodes.slice(1, 2), (back) => back.end()),
+    "half-open balancer": passBytes(nodes, (back) => back.resetAndDestroy()),
     proxy: passRequests(nodes, pool, () => ({ ...client, "x-forwarded-proto": "http" })),
     "mute proxy": passRequests(nodes, pool, () => ({})),
     "closing proxy": passRequests(nodes.slice(0, 1), new http.Agent({ keepAlive: false }), () => ({})),

@@ -1,0 +1,54 @@
+package workaround
+
+import (
+	"context"
+	"strings"
+	"testing"
+)
+
+func TestTheClientMustReadToTheEndUnlessThereAreSeveralRows(t *testing.T) {
+	const (
+		head    = `{"baton":"b","base_url":null}` + "\n"
+		begin   = `{"type":"step_begin","step":0,"cols":[]}` + "\n"
+		row     = `{"type":"row","row":[]}` + "\n"
+		end     = `{"type":"step_end","affected_row_count":0,"last_insert_rowid":"0"}` + "\n"
+		changed = `{"type":"step_end","affected_row_count":1,"last_insert_rowid":"7"}` + "\n"
+		failed  = `{"type":"step_error","step":0,"error":{}}` + "\n"
+	)
+	for _, c := range []struct {
+		kept, dropped string
+		left          unread
+	}{
+		{head + failed, "", noRows},
+		{head + begin + end, "", noRows},
+		{head + begin + row, end, noRows},
+		{head + failed + begin + end, "", fewRows},
+		{head + begin + row + changed, "", fewRows},
+		{head + begin + row + row + end, "", fewRows},
+		{head + begin + strings.Repeat(row, 200) + end, "", manyRows},
+	} {
+		got, left := readToTheEnd([]byte(c.kept + c.dropped))
+		if string(got)+"\n" != c.kept || left != c.left {
+			t.Errorf("%q became %q, and leaves %d", c.kept+c.dropped, got, left)
+		}
+	}
+}
+
+func TestAMoveNeedsAReason(t *testing.T) {
+	for name, c := range map[string]struct {
+		conn  directConn
+		fresh bool
+		want  fate
+	}{
+		"a new connection beside an idle one":  {directConn{calls: 3}, true, lost},
+		"another of the pool":                  {directConn{calls: 3}, false, held},
+		"another stream has taken the old one": {directConn{calls: 4}, true, held},
+		"the answer to its baton was lost":     {directConn{calls: 4, taken: 3}, false, lost},
+	} {
+		tracker := New(Options{})
+		tracker.byID["old"] = &c.conn
+		if got := tracker.ask(context.Background(), move{binding{Conn: "old", Call: 3}, c.fresh}); got != c.want {
+			t.Errorf("%s: %d, want %d", name, got, c.want)
+		}
+	}
+}
