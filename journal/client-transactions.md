@@ -6,7 +6,7 @@ to be beyond any server. Reading the clients' source, and logging what they send
 | Breach | What the server can see | What it does |
 |---|---|---|
 | The serverless client forgets its baton after a failed call | It keeps its last `base_url` | That URL has the baton. A call that comes there without one follows a gap |
-| The native client stays in a transaction whose `COMMIT` and `ROLLBACK` were lost | Its connection has closed | Ends the transaction. [Not behind a proxy](bug-native-client-stays-in-its-transaction.md) |
+| The native client stays in a transaction whose `COMMIT` and `ROLLBACK` were lost | It has lost a connection | Ends the transaction. [Not always](bug-native-client-stays-in-its-transaction.md) |
 | It closes its stream with any statement that was prepared before `BEGIN`. Of three inserts in a `db.transaction()`, with no fault, the first was lost and two committed | A `close` in a transaction, with no `COMMIT` | Refuses the statement, and the `close` |
 | It closes its stream with a `COMMIT` that a deferred foreign key fails, and still believes in the transaction. The next write outlived a `ROLLBACK` | The transaction is open after the call | Keeps the stream, and gives the `close` that error, which alone makes the client keep its baton |
 | It asks whether a transaction is open just before it closes its stream. After `exec("BEGIN; …; COMMIT")` had failed halfway, `inTransaction` stayed true while writes committed alone | The stream closes | Answers that none is open. To keep it open would lose the writes of programs that go on without a `ROLLBACK` |
@@ -42,7 +42,8 @@ writers out for good. It is five times what loading a dump of 100,000 rows took,
 
 `get()` leaves a cursor's rows unread, and the client may then close its connection. The first guess was that it never does so after an answer of under 3 KiB. A test
 that failed once showed otherwise: with large and small cursors mixed, 0.2 to 0.5% of sound transactions were refused, each after a small one, and none of over 12,000 with small ones
-alone. Distrusting only the connection that had carried a large one did not help. So a cursor binds nothing for a minute after its host has read a large one, and none of 12,981 was refused. Why the client does this is not known.
+alone. Distrusting only the connection that had carried a large one did not help. Forgiving every such close for a minute after the host had read a large one left none of 12,981 refused.
+[The bug's entry](bug-native-client-stays-in-its-transaction.md) has the narrower rule that followed.
 
 Refusing the `run()` of a statement that was prepared early breaks no program that worked: with one row or several, d1d15c9 lost the first and failed the `COMMIT`. Its `get()` and `all()`, and a
 prepared `BEGIN`, `COMMIT` or `ROLLBACK`, worked and still do. Such statements could be made to work through `base_url`. But that would move sound programs to a guessed URL, and still need the refusal where there is none.
