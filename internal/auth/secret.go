@@ -33,6 +33,8 @@ const peerName = "peer.flotilla.invalid"
 type Secret struct {
 	root []byte
 	peer tls.Certificate
+	// other is trusted as well while the secret is being changed. It signs nothing.
+	other *Secret
 }
 
 // WriteSecret makes a new secret file that only its owner can read. It never overwrites one.
@@ -80,14 +82,28 @@ func (s *Secret) Key(purpose string) []byte {
 	return key
 }
 
+// Accepting returns s, made to trust what another secret signs too.
+func (s *Secret) Accepting(other *Secret) *Secret { return &Secret{s.root, s.peer, other} }
+
+// OtherKey is [Secret.Key] of the secret that s accepts besides itself, or nil.
+func (s *Secret) OtherKey(purpose string) []byte {
+	if s.other == nil {
+		return nil
+	}
+	return s.other.Key(purpose)
+}
+
 // String keeps the secret out of logs and error messages.
 func (s *Secret) String() string { return "(secret)" }
 
 // PeerTLS returns the configuration for both ends of a connection between nodes: TLS 1.3, in
-// which each end proves that it holds the secret.
+// which each end proves that it holds a secret that the other trusts.
 func (s *Secret) PeerTLS() *tls.Config {
 	trusted := x509.NewCertPool()
 	trusted.AddCert(s.peer.Leaf)
+	if s.other != nil {
+		trusted.AddCert(s.other.peer.Leaf)
+	}
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{s.peer},

@@ -27,13 +27,15 @@ var (
 	ErrExpired = errors.New("the token has expired")
 )
 
-// Claims say what a token allows: one database, or administration.
+// Claims say what a token allows: one database, all of administration, or one scope of it.
 type Claims struct {
 	ID       string // tells this token from all others
 	Digest   Digest // of ID
 	Database string
 	ReadOnly bool
 	Admin    bool
+	Scope    Scope
+	Subject  string // who holds it, for the audit log
 	// ExpiresAt is in Unix microseconds.
 	ExpiresAt int64
 	// Epoch is the database's when the cluster made the token, which is good only while that stays
@@ -42,33 +44,34 @@ type Claims struct {
 }
 
 func (c Claims) wellFormed() bool {
-	if c.Admin {
-		return c.Database == "" && !c.ReadOnly && c.Epoch == 0
+	if c.Admin || c.Scope != "" {
+		return (c.Scope == "" || !c.Admin && c.Scope.known()) && c.Database == "" && !c.ReadOnly && c.Epoch == 0
 	}
 	return c.Database != "" && c.Epoch > 0
 }
 
-// payload is Claims as JWT spells them. Of the registered claims it has only jti and exp.
+// payload is Claims as JWT spells them. Of the registered claims it has only jti, sub and exp.
 type payload struct {
 	jwt.RegisteredClaims
 	Database     string `json:"db,omitempty"`
 	ReadOnly     bool   `json:"ro,omitempty"`
 	Admin        bool   `json:"admin,omitempty"`
+	Scope        Scope  `json:"scope,omitempty"`
 	IssuedMicros int64  `json:"iat_us"` // for people; nothing is judged by it
 	Epoch        int64  `json:"epoch,omitempty"`
 }
 
 // knownClaims are all that a token may have. Any other may be meant to narrow its rights.
-var knownClaims = []string{"jti", "exp", "db", "ro", "admin", "iat_us", "epoch"}
+var knownClaims = []string{"jti", "sub", "exp", "db", "ro", "admin", "scope", "iat_us", "epoch"}
 
-// UnmarshalJSON refuses claims that are not known.
+// UnmarshalJSON refuses claims that are not known, or empty.
 func (p *payload) UnmarshalJSON(text []byte) error {
 	var claims map[string]json.RawMessage
 	if err := json.Unmarshal(text, &claims); err != nil {
 		return err
 	}
-	for name := range claims {
-		if !slices.Contains(knownClaims, name) {
+	for name, value := range claims {
+		if !slices.Contains(knownClaims, name) || string(value) == "null" || string(value) == `""` {
 			return ErrInvalid
 		}
 	}
@@ -84,22 +87,25 @@ const DefaultTTL = 24 * time.Hour
 func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) {
 	now := time.Now()
 	if !c.wellFormed() {
-		return "", errors.New("a token is either for one epoch of one database or for full administration")
+		return "", errors.New("a token is for one epoch of one database, for one scope, or for full administration")
 	}
 	expiry := now.Add(ttl).Add(time.Second - 1)
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
-		RegisteredClaims: jwt.RegisteredClaims{ID: newID(expiry.Unix()), ExpiresAt: jwt.NewNumericDate(expiry)},
-		Database:         c.Database,
-		ReadOnly:         c.ReadOnly,
-		Admin:            c.Admin,
-		IssuedMicros:     now.UnixMicro(),
-		Epoch:            c.Epoch,
+		RegisteredClaims: jwt.RegisteredClaims{
+			ID: newID(expiry.Unix()), Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(expiry),
+		},
+		Database:     c.Database,
+		ReadOnly:     c.ReadOnly,
+		Admin:        c.Admin,
+		Scope:        c.Scope,
+		IssuedMicros: now.UnixMicro(),
+		Epoch:        c.Epoch,
 	}).SignedString(s.Key(tokenPurpose))
 }
 
 // A Verifier checks tokens and remembers the good ones. It is safe for concurrent use.
 type Verifier struct {
-	key    []byte
+	keys   jwt.VerificationKeySet
 	parser *jwt.Parser
 	now    func() time.Time
 
@@ -110,8 +116,12 @@ type Verifier struct {
 
 // NewVerifier returns a Verifier of the tokens that s signs.
 func NewVerifier(s *Secret) *Verifier {
+	keys := jwt.VerificationKeySet{Keys: []jwt.VerificationKey{s.Key(tokenPurpose)}}
+	if other := s.OtherKey(tokenPurpose); other != nil {
+		keys.Keys = append(keys.Keys, other)
+	}
 	return &Verifier{
-		key: s.Key(tokenPurpose),
+		keys: keys,
 		parser: jwt.NewParser(
 			jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}),
 			jwt.WithStrictDecoding(),
@@ -156,7 +166,7 @@ func (v *Verifier) Verify(token string) (Claims, error) {
 
 func (v *Verifier) parse(token string) (Claims, error) {
 	var p payload
-	key := func(*jwt.Token) (any, error) { return v.key, nil }
+	key := func(*jwt.Token) (any, error) { return v.keys, nil }
 	_, err := v.parser.ParseWithClaims(token, &p, key)
 	if err != nil || p.ExpiresAt == nil {
 		return Claims{}, ErrInvalid
@@ -167,6 +177,8 @@ func (v *Verifier) parse(token string) (Claims, error) {
 		Database:  p.Database,
 		ReadOnly:  p.ReadOnly,
 		Admin:     p.Admin,
+		Scope:     p.Scope,
+		Subject:   p.Subject,
 		ExpiresAt: p.ExpiresAt.UnixMicro(),
 		Epoch:     p.Epoch,
 	}

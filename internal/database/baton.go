@@ -93,8 +93,17 @@ func TransactionGoesOn(baton []byte) bool {
 }
 
 type batonCodec struct {
-	key []byte
-	mac hash.Hash // made on first use
+	key   []byte
+	mac   hash.Hash   // made on first use
+	other *batonCodec // whose batons are taken too, or nil
+}
+
+func (o *Options) batonCodec() batonCodec {
+	c := batonCodec{key: o.BatonKey}
+	if o.OtherBatonKey != nil {
+		c.other = &batonCodec{key: o.OtherBatonKey}
+	}
+	return c
 }
 
 func (c *batonCodec) sign(payload []byte, group uint64) []byte {
@@ -150,7 +159,8 @@ func (c *batonCodec) encode(s *stream, group uint64) []byte {
 // decode reads a baton into s. A nil baton opens a new stream.
 func (c *batonCodec) decode(s *stream, baton []byte, group uint64) error {
 	return readBaton(s, baton, func(payload, signature []byte) bool {
-		return hmac.Equal(signature, c.sign(payload, group))
+		return hmac.Equal(signature, c.sign(payload, group)) ||
+			c.other != nil && hmac.Equal(signature, c.other.sign(payload, group))
 	})
 }
 

@@ -87,7 +87,7 @@ type executor struct {
 
 // newExecutor needs mu. The caller removes the executor from m.executors when it is done.
 func (m *Manager) newExecutor() *executor {
-	x := &executor{m: m, batons: batonCodec{key: m.options.BatonKey}}
+	x := &executor{m: m, batons: m.options.batonCodec()}
 	x.pipeline.Room = x.borrow
 	x.stopped.Store(m.closed)
 	m.executors[x] = struct{}{}

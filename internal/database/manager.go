@@ -33,8 +33,8 @@ import (
 type Options struct {
 	// Node is this node's name.
 	Node string
-	// BatonKey signs batons. It must be the same on every node.
-	BatonKey []byte
+	// BatonKey signs batons. Every node must have it, if only as OtherBatonKey, which may be nil.
+	BatonKey, OtherBatonKey []byte
 	// Revocations has the floor under the epochs of tokens (none).
 	Revocations *auth.Revocations
 	// RecordTerms returns nil once no rescue would bring back what a group has overwritten. It may block,
