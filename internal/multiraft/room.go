@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -60,24 +61,35 @@ func (g *group) passingBytes(p *proposal) int64 {
 }
 
 // findRoom decides about a delta that is next to be proposed. It is called until it has.
-func (l *leader) findRoom(p *proposal) verdict {
-	g := l.g
+func (l *leader) findRoom(p *proposal) (v verdict) {
 	size, _ := pages.SizeAfter(p.rest)
 	if l.room.of == p {
-		return l.awaitRoom(p, size)
+		v = l.awaitRoom(p, size)
+	} else {
+		v = l.seekRoom(p, size)
 	}
+	if v == granted {
+		l.size = size
+	}
+	return v
+}
+
+func (l *leader) seekRoom(p *proposal, size int64) verdict {
+	g := l.g
 	growth := g.file.Growth(size)
 	use, logBytes := g.use(growth > 0), g.passingBytes(p)
-	need := growth + logBytes
 	// What cannot be checkpointed is spilled, and that too has a bound.
-	if use != space.System && g.overspilled() || !g.n.space.Fits(use, need) {
+	if use != space.System && g.overspilled() || !g.n.space.Fits(use, growth+logBytes) {
 		return denied
 	}
+	// After a delta that shrank the file, a follower may have given back space that this node still has.
+	growth = max(growth, space.Footprint(size-cmp.Or(l.size, g.file.Size())))
+	need, grows := growth+logBytes, g.use(growth > 0) == space.Growth
 	// Without a majority at work nothing commits, and what was last heard has to do.
 	cutOff := !g.members.quorum((*member).healthy)
 	onCredit := need == 0 || g.members.quorum(func(m *member) bool {
 		return m.peer == nil || (cutOff || m.working()) && g.n.onCredit+need <= m.peer.Usage().Credit &&
-			(use != space.Growth || !m.peer.View().Full && !g.cannotCatchUp(m))
+			(!grows || !m.peer.View().Full && !g.cannotCatchUp(m))
 	})
 	if onCredit && max(p.size, logBytes) <= int64(g.n.limits.Piece) {
 		g.file.Promise(size)
@@ -89,7 +101,7 @@ func (l *leader) findRoom(p *proposal) verdict {
 		g.n.onCredit += need
 		return granted
 	}
-	l.room = roomRequest{of: p, id: g.n.loop.Rand.Uint64() | 1, askedAt: -time.Hour, grows: use == space.Growth}
+	l.room = roomRequest{of: p, id: g.n.loop.Rand.Uint64() | 1, askedAt: -time.Hour, grows: grows}
 	for i := range g.members {
 		if m := &g.members[i]; l.room.grows && g.cannotCatchUp(m) {
 			m.room = denied
@@ -134,7 +146,7 @@ func (l *leader) awaitRoom(p *proposal, size int64) verdict {
 		return denied
 	}
 	r.askedAt = g.now()
-	g.broadcast(wire.RoomRequest{ID: r.id, Size: size, Bytes: logBytes, Grows: grows})
+	g.broadcast(wire.RoomRequest{ID: r.id, Size: size, Bytes: logBytes, Grows: grows || r.grows})
 	return undecided
 }
 

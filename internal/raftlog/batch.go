@@ -69,19 +69,35 @@ type Batch struct {
 	data     []byte // without the padding, for which it has the capacity
 	entries  []entryRef
 	valuable bool
-	trim     int64 // once the batch is durable, the log before this position is not needed
+	trim     int64  // once the batch is durable, the log before this position is not needed
+	draft    uint64 // its number, if it is only a draft
 }
 
-// Seal closes the open batch and returns it, or nil if it is empty. The previous one must be Done.
+// Seal returns the changes since the last call, or nil if there are none. The previous Batch must be Done.
 func (l *Log) Seal() *Batch {
-	if len(l.open) == 0 {
+	if !l.changed {
 		return nil
 	}
 	assert(l.writing == nil, "a batch is still being written")
-	b := &Batch{l.segments, l.openAt, l.open, l.openEntries, l.valuable, l.spans[0].start}
-	l.writing = b
-	l.open, l.openEntries, l.spare, l.valuable = l.spare.data, l.spare.entries, Batch{}, false
-	l.startBatch(b.pos + int64(b.Size()))
+	pos, b := l.openAt, l.sealDraft()
+	if b == nil {
+		b = l.closeBatch()
+	}
+	b.segments, b.pos, b.valuable, b.trim = l.segments, pos, l.valuable, l.spans[0].start
+	l.writing, l.changed, l.valuable = b, false, false
+	return b
+}
+
+// closeBatch returns the open batch, and opens the next.
+func (l *Log) closeBatch() *Batch {
+	l.valuable = l.valuable || len(l.drafts.durable) > headerSize
+	if l.drafts.allowed = l.drafts.wanted; l.drafts.allowed {
+		l.reserve(1)
+		l.open = append(l.open, recordDrafts)
+	}
+	b := &Batch{data: l.open, entries: l.openEntries}
+	l.open, l.openEntries, l.spare = l.spare.data, l.spare.entries, Batch{}
+	l.startBatch(l.openAt + int64(b.Size()))
 	return b
 }
 
@@ -97,6 +113,10 @@ func (b *Batch) Write() error {
 	padded := b.data[:b.Size()]
 	clear(padded[len(b.data):])
 	records := b.data[headerSize:]
+	if b.draft != 0 {
+		header{b.pos, int64(len(b.data)), xxh3.Hash(records), b.draft}.put(padded, b.segments.id)
+		return b.segments.writeDraft(padded, b.draft)
+	}
 	outline := hashOutline(xxh3.New(), records, b.pos+headerSize, b.entries).Sum64()
 	header{b.pos, int64(len(b.data)), xxh3.Hash(records), outline}.put(padded, b.segments.id)
 	return b.segments.write(padded, b.pos)
@@ -105,8 +125,12 @@ func (b *Batch) Write() error {
 // Done tells the log that b's Write succeeded.
 func (l *Log) Done(b *Batch) {
 	assert(l.writing == b, "not the batch being written")
-	l.writing, l.synced, l.exposed = nil, b.pos+int64(b.Size()), b.valuable
-	l.trimmed, l.idleCalls = b.trim, 0
+	l.writing, l.exposed, l.trimmed, l.idleCalls = nil, b.valuable, b.trim, 0
+	if b.draft != 0 {
+		l.drafts.durable = b.data
+		return
+	}
+	l.synced, l.drafts.durable = b.pos+int64(b.Size()), nil
 	if cap(b.data) <= maxKeptBuffer {
 		l.spare = Batch{data: b.data[:0], entries: b.entries[:0]}
 	}
@@ -120,5 +144,5 @@ func (l *Log) reserve(n int) {
 		copy(grown, l.open)
 		l.open = grown
 	}
-	l.open = l.open[:used]
+	l.open, l.changed = l.open[:used], true
 }

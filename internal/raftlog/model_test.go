@@ -350,7 +350,9 @@ func damageClosedLogs(t *testing.T, step func(*trial), damage func(*trial, *disk
 }
 
 func (tr *trial) damage(mem *disk.Mem) string {
-	files := slices.DeleteFunc(mem.Files(), func(name string) bool { return isSpill(path.Base(name)) })
+	files := slices.DeleteFunc(mem.Files(), func(name string) bool {
+		return isSpill(path.Base(name)) || path.Base(name) == slotsName
+	})
 	i, size := tr.rng.IntN(len(files)), tr.options.SegmentSize
 	block := tr.rng.Int64N(size/blockSize) * blockSize
 	remove := func(files []string) {

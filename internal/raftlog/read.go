@@ -14,7 +14,8 @@ const (
 // Read must be run.
 type Read struct {
 	segments *segments
-	spill    *spillFile // if set, the entries are in this file
+	spill    *spillFile  // if set, the entries are in this file
+	drafted  draftReader // without its source
 	group    uint64
 	first    uint64
 	entries  []entryRef
@@ -38,6 +39,8 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 		return nil
 	}
 	r := &Read{segments: s.log.segments, group: s.group, first: lo}
+	r.drafted = draftReader{from: s.log.synced, draft: s.log.drafts.durable}
+	durable := r.drafted.from + int64(len(r.drafted.draft))
 	refs, size := s.entries[lo-s.first:hi-s.first], 0
 	if f := s.spill; f.has(lo) {
 		r.spill, refs = f, f.entries[lo-f.first:min(hi, f.last+1)-f.first]
@@ -45,7 +48,7 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 		refs = refs[:f.first-lo] // the segments' copy of what follows may have rotted
 	}
 	for i, e := range refs {
-		if size += int(e.size); r.spill == nil && e.pos >= s.log.synced ||
+		if size += int(e.size); r.spill == nil && e.pos >= durable ||
 			i > 0 && size > maxBytes {
 			refs = refs[:i]
 			break
@@ -68,6 +71,9 @@ func (r *Read) Run() ([]Entry, error) {
 	var files source = &reader{segments: r.segments}
 	if r.spill != nil {
 		files = &spillReader{fs: r.segments.fs, name: r.segments.spillPath(r.spill.id)}
+	} else if r.drafted.draft != nil {
+		r.drafted.source = files
+		files = r.drafted
 	}
 	defer files.close()
 

@@ -91,7 +91,7 @@ func (l *Log) Maintain(keep int64) *Chore {
 	}
 	l.trim(keep, maxVisits)
 
-	if l.exposed && l.writing == nil && len(l.open) == 0 {
+	if l.exposed && l.writing == nil && !l.changed {
 		if l.idleCalls++; l.idleCalls >= idleCallsBeforeTrailer {
 			l.appendTrailer()
 		}

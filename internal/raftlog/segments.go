@@ -81,7 +81,7 @@ func findSegments(fs disk.FS, dir string, size int64) (s *segments, names []stri
 	case s.end.Load() > 0:
 	case strange != "":
 		return nil, nil, fmt.Errorf("%s is %w", path.Join(dir, strange), disk.ErrUnknownFormat)
-	case slices.ContainsFunc(names, isSpill):
+	case slices.ContainsFunc(names, isSpill), slices.Contains(names, slotsName):
 		damage = fmt.Errorf("%w: all segments are missing", ErrDamaged)
 	}
 	return s, names, damage
@@ -125,7 +125,9 @@ func isSegment(name string) bool {
 }
 
 // Makes reports whether a log makes files of that name.
-func Makes(name string) bool { return isSegment(name) || isSpill(name) || name == tempName }
+func Makes(name string) bool {
+	return isSegment(name) || isSpill(name) || name == tempName || name == slotsName
+}
 
 // adopt appends a segment that was found.
 func (s *segments) adopt(name string) error {

@@ -102,7 +102,16 @@ func (s *Stream) Bytes(lo, hi uint64) int64 {
 
 // Age returns how far the log has grown since the oldest entry that the stream needs of it, or zero
 // if there is none. The stream keeps that much of the log from being freed.
-func (s *Stream) Age() int64 { return s.log.end() - s.oldestNeeded() }
+//
+// A span is freed whole, and one large batch can make it most of the log. A log that is full does
+// not grow, so there the streams of the oldest span count from its start.
+func (s *Stream) Age() int64 {
+	l, oldest := s.log, s.oldestNeeded()
+	if l.Full(0) && l.vacated+1 < len(l.spans) && oldest < l.spans[l.vacated+1].start {
+		oldest = l.neededFrom()
+	}
+	return l.end() - oldest
+}
 
 // oldestNeeded returns the position of the first entry that is above the base and not spilled, or
 // else the end of the log.

@@ -235,6 +235,13 @@ func isSegment(name string) bool {
 func (w *world) forgeRecord(mem *disk.Mem) *disk.Mem {
 	const key, headerSize = "a record of a later build", 40
 	forged := w.editLog(mem, datadir.Log, func(log *raftlog.Log) bool {
+		log.Conserve(false)
+		log.SetMeta("none", nil)
+		open := log.Seal() // it may have records from before
+		if err := open.Write(); err != nil {
+			w.failf("bug: forging a record: %v", err)
+		}
+		log.Done(open)
 		log.SetMeta(key, []byte{1})
 		return true
 	})
