@@ -120,7 +120,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
 - [Behind a proxy, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
-- [A restored node ends the fence around nodes that were named as lost](bug-restored-keeper-ends-a-fence.md)
 - [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
 - [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
 - [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
@@ -138,6 +137,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [With one node dead, a disk that had no free block makes restarted nodes wait](bug-full-disk-leaves-no-witness.md)
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
+- [A restored node ends the fence around nodes that were named as lost](bug-restored-keeper-ends-a-fence.md)
 - [A log that can be neither checkpointed nor spilled grows past its limit](bug-log-that-cannot-be-freed-keeps-growing.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
 - [Text just below the smallest integer can leave an index on an expression behind](bug-number-below-all-integers-leaves-its-index.md)

@@ -1,13 +1,10 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // fence has some nodes refuse the disk that another runs on, and reports whether that stops it for good.
@@ -143,16 +140,16 @@ func TestRefusedWriteIsNotRescuedFromAFollower(t *testing.T) {
 		s.addNode("e")
 		s.run(time.Second)
 		e := s.node("e")
-		s.db = s.create(s.b, s.c, s.d, e, s.a)
+		s.db = s.create(s.b, s.c, s.nodes[3], e, s.a)
 		s.fileSize = 200
-		s.cut(s.a, s.b, s.c, s.d)
-		s.cut(e, s.b, s.c, s.d)
+		s.cut(s.a, s.b, s.c, s.nodes[3])
+		s.cut(e, s.b, s.c, s.nodes[3])
 		answer := s.begin(s.a, s.db, call{write: true})
 		s.run(50 * time.Millisecond)
 		v := s.db.versions[len(s.db.versions)-1]
 		s.cut(e, s.a)
-		s.writeAtOneOf(s.b, s.c, s.d)
-		s.mend(s.a, s.b, s.c, s.d)
+		s.writeAtOneOf(s.b, s.c, s.nodes[3])
+		s.mend(s.a, s.b, s.c, s.nodes[3])
 		s.finish(answer)
 		s.checkKept(e, v)
 		s.checkNotToBeRescued(e, v)
@@ -160,31 +157,55 @@ func TestRefusedWriteIsNotRescuedFromAFollower(t *testing.T) {
 	})
 }
 
+// fenceAAndB cuts those two off, has all others refuse them, and reports whether both are called fenced.
+// c then forgets that: it is restored, and reaches only them.
+func (s *scene) fenceAAndB(beforeRestore time.Duration) (fenced bool) {
+	rest := s.nodes[2:]
+	s.cut(s.a, rest...)
+	s.cut(s.b, rest...)
+	snapshot := s.c.disk.Clone()
+	fenced = s.fence(s.a, rest...)
+	fenced = s.fence(s.b, rest...) && fenced
+	s.run(beforeRestore)
+	s.c.crash(true)
+	s.restore(s.c, snapshot)
+	s.cut(s.c, s.nodes[3:]...)
+	s.mend(s.c, s.a, s.b)
+	return fenced
+}
+
 // The lost pair lacks one keeper, and the restored disk has forgotten that it refused them.
 func TestARestoredKeeperDoesNotEndAFence(t *testing.T) {
-	var broken error
-	err := cell(0, 5, false).enact(func(s *scene) {
-		s.restUnder(s.a)
-		rest := s.nodes[2:]
-		s.cut(s.a, rest...)
-		s.cut(s.b, rest...)
-		snapshot := s.c.disk.Clone()
-		s.check(s.fence(s.a, rest...) && s.fence(s.b, rest...), "they are not called fenced")
-		s.run(5 * time.Second)
-		s.c.crash(true)
-		s.restore(s.c, snapshot)
-		s.cut(s.c, s.nodes[3:]...)
-		s.mend(s.c, s.a, s.b)
-		s.c.boot()
-		for end := s.now + 20*time.Second; s.now < end && broken == nil; s.run(200 * time.Millisecond) {
-			answer := s.begin(pick(s.rng, s.a, s.b), s.db, call{write: true})
-			if s.runUntil(3*time.Second, func() bool { return *answer != errUnanswered }); *answer == nil {
-				broken = errors.New("the lost nodes acknowledge a write")
-			}
-		}
-	})
-	if err != nil {
-		t.Fatal(err)
+	for _, after := range []time.Duration{0, 5 * time.Second} {
+		enactAmong(t, 5, func(s *scene) {
+			s.restUnder(s.a)
+			s.check(s.fenceAAndB(after), "they are not called fenced")
+			s.c.boot()
+			s.staysUnavailable(s.a, s.b)
+			s.staysUnavailable(s.a, s.b)
+		})
 	}
-	knownbug.Expect(t, "restored-keeper-ends-a-fence", broken)
+}
+
+// Only d could object to a restore of c, and a start goes on with one keeper silent.
+func TestTwoOfFourAreNotCalledFenced(t *testing.T) {
+	enactAmong(t, 4, func(s *scene) {
+		s.restUnder(s.a)
+		s.cut(s.a, s.b, s.c, s.nodes[3])
+		s.check(!s.fence(s.a, s.c, s.nodes[3]), "a is called fenced, although b and a restored c could keep it")
+		s.check(s.fence(s.a, s.b, s.c, s.nodes[3]), "a is not called fenced")
+	})
+}
+
+// Nobody could tell c's disk from one that has never refused a.
+func TestARefusalThatIsNotKeptFencesNobody(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		s.restUnder(s.a)
+		s.cut(s.a, s.nodes[1:]...)
+		s.cut(s.c, s.b, s.nodes[3], s.nodes[4])
+		s.check(!s.fence(s.a, s.nodes[2:]...), "a is called fenced")
+		s.mend(s.c, s.nodes[3:]...)
+		s.run(time.Second)
+		s.check(s.fence(s.a, s.nodes[2:]...), "a is not called fenced")
+	})
 }

@@ -1,11 +1,23 @@
 package identity
 
-import "slices"
+import (
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+)
+
+// keepWithin is how long a refusal waits for the keepers of the disk that makes it.
+const keepWithin = 3 * time.Second
 
 // A disk that an operator names as lost may still run. But it commits nothing without w of its keepers or
 // all three voters, answers no read without an echo from w, and cannot shorten its list without w. So it
 // is fenced once all but w-1 of its newest list refuse it. A list that none of those has seen has not
 // taken effect.
+//
+// A disk that is restored forgets its refusals. So a refusal moves its position, which makes the snapshot
+// old, and until a start has been checked the disk keeps and echoes for no peer that needs two keepers. A peer
+// that needs one gains nothing by it: alone it has no majority, and two that are lost keep each other.
 
 // Refusal is a disk's word that it will never listen to a lost one again.
 type Refusal struct {
@@ -14,24 +26,37 @@ type Refusal struct {
 	// Keepers is the lost disk's list as of Position, the last that it was seen at.
 	Position uint64
 	Keepers  []Disk
+	// Unkept says that the refusing disk's own keepers do not have it, so that a restore could pass unnoticed.
+	Unkept bool
 }
 
-// Fenced reports whether some refusals of one disk show that it can never answer again.
+// Fenced reports whether some refusals of one disk show that it can never answer again, even if one of
+// the disks that refuse it is restored.
 func Fenced(refusals []Refusal) bool {
 	var newest Refusal
-	var refusing []Disk
+	var refusing, unkept []Disk
 	for _, r := range refusals {
 		if refusing = append(refusing, r.By...); r.Position >= newest.Position && r.Keepers != nil {
 			newest = r
 		}
+		if r.Unkept {
+			unkept = append(unkept, r.By...)
+		}
 	}
 	open := slices.DeleteFunc(slices.Clone(newest.Keepers), func(d Disk) bool { return slices.Contains(refusing, d) })
-	return len(open) < width(len(newest.Keepers))
+	if len(open) == 0 {
+		return len(newest.Keepers) > 0
+	}
+	// It has one keeper left, and one that forgets would be the second. That one's start may go on with
+	// any one disk silent, so two others must be there to object.
+	return len(open) == 1 && len(newest.Keepers) > 3 &&
+		!slices.ContainsFunc(newest.Keepers, func(d Disk) bool { return slices.Contains(unkept, d) })
 }
 
 // Disown records that an operator has named a peer's incarnation as lost. It is never listened to again,
 // and is told to retire. The refusal holds once the next batch is durable. own is this node's name.
 func (s *Self) Disown(own string, p *Peer, incarnation uint64) Refusal {
+	s.refused = s.refused || !p.Disowned(incarnation)
 	p.record.Disown(incarnation)
 	p.unsaved, s.unsaved = true, true
 	s.count()
@@ -44,6 +69,36 @@ func (s *Self) Disown(own string, p *Peer, incarnation uint64) Refusal {
 		r.By = append(r.By, Disk{Node: own, Incarnation: former})
 	}
 	return r
+}
+
+// A refusalWait ends when a position counts, or at a time.
+type refusalWait struct {
+	position uint64
+	until    time.Duration
+	done     func(kept bool)
+}
+
+// WhenKept calls done once the refusals that are durable count, or when they have not for a while.
+func (s *Self) WhenKept(done func(kept bool)) {
+	if !s.Admitted() {
+		done(false) // they have moved no position
+		return
+	}
+	position := s.sealed.Position + codec.Bit(s.refused)
+	s.refusals = append(s.refusals, refusalWait{position, s.loop.Now() + keepWithin, done})
+}
+
+func (s *Self) tickRefusals() {
+	for len(s.refusals) > 0 {
+		w := s.refusals[0]
+		kept := s.keepers.counted >= w.position
+		if !kept && s.loop.Now() < w.until {
+			s.Want()
+			return
+		}
+		s.refusals = s.refusals[1:]
+		w.done(kept)
+	}
 }
 
 // Disowned reports whether an operator has named one of a peer's incarnations as lost.

@@ -81,6 +81,9 @@ type Self struct {
 	// changed says that the declaration has, and unsaved that some peer's record has. keeping says that
 	// a peer waits for the latter to be synced.
 	changed, unsaved, keeping bool
+	// refused says that a disk has been disowned since the position last moved.
+	refused  bool
+	refusals []refusalWait
 	// scarce says that the log has no room for each step of the peers' standings.
 	scarce bool
 }
@@ -195,7 +198,9 @@ func (s *Self) SetScarce(scarce bool) {
 }
 
 // Busy reports whether something waits for the next tick.
-func (s *Self) Busy() bool { return s.unsaved || s.Pending() || s.keepers.proposed != nil }
+func (s *Self) Busy() bool {
+	return s.unsaved || s.Pending() || s.keepers.proposed != nil || len(s.refusals) > 0
+}
 
 // Urgent reports whether something cannot wait for the write of the log that it brings.
 func (s *Self) Urgent() bool { return s.keeping || s.changed && s.Admitted() }
@@ -206,7 +211,8 @@ func (s *Self) Urgent() bool { return s.keeping || s.changed && s.Admitted() }
 // would keep each other writing for ever. Nor does any before the node is admitted: it has promised
 // nothing yet, and an old copy of a disk must leave no trace that would tell against the real one.
 func (s *Self) BeforeSeal(aboutGroups bool) {
-	if s.sealed = s.history.Standing; (aboutGroups || s.changed) && s.Admitted() {
+	if s.sealed = s.history.Standing; (aboutGroups || s.changed || s.refused) && s.Admitted() {
+		s.refused = false
 		var first bool
 		if s.sealed, first = s.history.Next(s.boot); first {
 			s.store.SetMeta(metaHistory, s.history.EncodeEarlier())

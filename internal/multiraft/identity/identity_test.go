@@ -296,11 +296,12 @@ func TestFencedGoesByTheNewestList(t *testing.T) {
 		want            bool
 	}{
 		{"cde", "bcde", "bcde", true}, {"cd", "bcde", "bcde", false}, {"cde", "bcde", "bc", false},
-		{"cde", "bc", "bcd", true}, {"bc", "bc", "bc", true}, {"cde", "", "", false},
+		{"cde", "bc", "bcde", true}, {"cde", "bc", "bcd", false}, {"bcd", "bc", "bcd", true},
+		{"bc", "bc", "bc", true}, {"cde", "", "", false},
 	} {
 		var refusals []Refusal
 		for _, by := range disks(test.by) {
-			refusals = append(refusals, Refusal{[]Disk{by}, 1, disks(test.old)})
+			refusals = append(refusals, Refusal{By: []Disk{by}, Position: 1, Keepers: disks(test.old)})
 		}
 		refusals[0].Position, refusals[0].Keepers = 2, disks(test.newest)
 		if Fenced(refusals) != test.want {

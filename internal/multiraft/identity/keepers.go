@@ -218,6 +218,7 @@ func (s *Self) tickKeepers() {
 	if s.count(); s.suffices(k.list) && s.suffices(k.before) {
 		k.enoughAt = s.loop.Now()
 	}
+	s.tickRefusals()
 	k.short = s.loop.Since(k.enoughAt) > shortFor
 	for _, p := range s.peers {
 		behind := p.toldPosition < s.history.Position || k.echoed < k.asked && p.echoed < k.asked

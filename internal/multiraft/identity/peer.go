@@ -324,6 +324,9 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	if to == p.durable.Incarnation {
 		h.Kept = p.durable.Position
 	}
+	if !s.Admitted() && width(len(p.declared[to].Keepers)) > 1 { // see fence.go
+		h.Kept, h.Echoed = 0, 0
+	}
 	if to != p.Incarnation() || !p.checked {
 		h.Marks = s.heldMarks()
 	}
