@@ -126,7 +126,7 @@ for two minutes, where 66 are allowed. The cause is not established, and 24 runs
 
 The outside recorder and judge were adapted to `cluster init` and `db token`, and given block-level restores among three, four and five real processes, under load and beside other faults, with default flags.
 They catch d1d15c9. On 316f3ce there were 21 runs, with 480,076 calls, 1,097 faults and 210 restores. Nineteen held, and one is in the table below.
-**The other, among five nodes, had three violations whose kind is unknown: its record was deleted before it was read.** Six repeats with its seed held, which explains nothing, since timing varies.
+**The other, among five nodes, had three violations whose kind is unknown: its record was deleted before it was read.** 175 later runs point to [a restore beside a stand-in directory](restore-beside-a-stand-in.md).
 No record that was read shows a stale read or a lost write, nor do those of 276 restores on the commit before. Rescues, the upgrade, backup, cells, clocks and the stock clients were not part of these runs.
 
 | Found | Outcome |
@@ -134,7 +134,7 @@ No record that was read shows a stale read or a lost write, nor do those of 276 
 | Five nodes needed an operator for one dead machine, if two had lost power 2.5 s before the rest | Mended: a list goes down to two only after 10 s |
 | Two of five were confirmed and took writes. One died, the other was restored, and the three that returned served stale reads and lost 27 acknowledged writes | Mended: a confirmation never shortens a list |
 | The price of that: among three, one node is away for 10 s, and a second loses its disk. When the first returns, all is down until `db rescue --all --accept-data-loss`, which then rescues and loses nothing | Open. It needs a way to give up one disk that does not speak of losing data |
-| A restore while another node runs on an empty directory in place of its volume left three to six databases without a majority, once on each commit | Open, and probably two lost disks at once; that is not proved. The restored node was admitted, and retired later. Databases that could not be read were not checked for lost writes |
+| A restore while another node runs on an empty directory in place of its volume left three to six databases without a majority, once on each commit | [Two lost disks at once](restore-beside-a-stand-in.md). A rescue loses nothing |
 | After restores, one set-aside copy of a database that was long deleted often stays | Open, and not looked into. It takes a purge |
 
 Seeds 72,000,000 to 72,049,999 of the simulator pass on 316f3ce. The scenarios pass their usual ten seeds there, but with `-takes 60` four fail, none with a wrong answer:
