@@ -11,8 +11,6 @@ number, where it is only if that number is below 128. So it kept the old entry o
 **Fix.** SQLite 3.55.0, from `mattn/go-sqlite3` 1.14.58, which mends that and other faults of the option. Of random histories on a
 plain connection, 73 of 240 spoiled their index under the old version, and none of 231 under the new.
 
-We have since [gone back to 3.54.1](sqlite-version.md), and keep the option off.
-
 **Test.** `database.TestASearchFindsNoRowThatWasSecurelyDeleted`.
 
 **Cost.** This SQLite refuses every new index on a table that holds a virtual table's data, where Flotilla refused only unique ones.

@@ -41,7 +41,7 @@ byte for byte, and its first byte comes after one pass. An export of an export i
 
 ## Full-text indexes
 
-FTS5's own `secure-delete` would erase at once. But FTS4 has none, it makes the index unreadable to SQLite before 3.42, and [in our version it is faulty](sqlite-version.md).
+FTS5's own `secure-delete` would erase at once. But FTS4 has none, and it makes the index unreadable to SQLite before 3.42.
 A merge after each deletion costs as much as the index. So the raw columns are refused. Showing NULL instead would have let a dump through SQL succeed, with a broken index in it.
 
 An export first ran `'optimize'` once. Random orders of deletions and merges showed that this can leave deleted words: FTS5 keeps its marks of deletion while an empty level lies above,

@@ -104,10 +104,6 @@ func (t *tenant) runRepair(x *executor) (_ []schema.Repaired, changes bool, _ er
 	defer conn.Unreserve()
 	conn.SetAccess(sqlite.System)
 	conn.StartClock(DefaultImportCheckTime + time.Duration(t.head.Size())*importTimePerByte)
-	changes, err := schema.MeetsFaults(conn.Schema())
-	if err != nil {
-		return nil, false, err
-	}
 	tables, err := schema.Repair(conn.Schema())
-	return tables, changes || slices.ContainsFunc(tables, func(r schema.Repaired) bool { return r.Err == nil }), err
+	return tables, slices.ContainsFunc(tables, func(r schema.Repaired) bool { return r.Err == nil }), err
 }

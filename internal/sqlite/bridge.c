@@ -113,7 +113,11 @@ static int on_commit(void *arg) {
 	return c->stopped;
 }
 
-static void on_rollback(void *arg) { ((fl_conn *)arg)->rolled_back = 1; }
+static void on_rollback(void *arg) {
+	fl_conn *c = arg;
+	c->rolled_back = 1;
+	c->rollbacks++;
+}
 
 // may_be_hidden spares the reads of all other columns a call to Go: see hidden.go and private.go.
 static int may_be_hidden(const char *table, const char *column) {
@@ -174,7 +178,7 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	if (!rc) rc = fl_install_counters(c);
 	if (!rc && !c->built_in_jsonb) rc = fl_install_jsonb(db);
 	if (!rc) rc = fl_install_options(db);
-	if (!rc) rc = fl_install_quirks(db);
+	if (!rc) rc = fl_install_alarm(c);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;

@@ -70,10 +70,12 @@ typedef struct {
 
 	// The statement that is running, or ran last.
 	uint64_t commits; // write transactions so far, even those that changed nothing
+	uint64_t rollbacks; // of transactions, and to savepoints
 	sqlite3_stmt *running;
 	int wrote;       // it has written to the main file
 	int rolled_back; // the whole transaction, on purpose or not
 	int stopped;
+	int saw_smallest; // see smallest.go
 	int counting; // it is an INSERT, UPDATE or DELETE
 	int64_t changes_before; // SQLite's own counters when it began
 	int64_t total_before;
@@ -124,7 +126,7 @@ void fl_release_memory(void);
 int fl_install_vfs(void);
 int fl_install_jsonb(sqlite3 *db);
 int fl_install_options(sqlite3 *db);
-int fl_install_quirks(sqlite3 *db);
+int fl_install_alarm(fl_conn *c);
 void fl_repay(fl_conn *c);
 void fl_set_used(fl_conn *c, int64_t used);
 int64_t fl_memory_in_use(void);

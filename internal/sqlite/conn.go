@@ -75,6 +75,7 @@ type Conn struct {
 
 	access      Access
 	guard       guard
+	watchlist   watchlist
 	refill      refillGuard
 	foreignKeys bool
 	chosen      bool // the session has set foreign_keys

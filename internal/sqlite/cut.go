@@ -17,6 +17,7 @@ func (c *Conn) reopen() {
 	foreignKeys, guard, why := c.c.foreign_keys != 0, c.guard, c.c.stopped
 	C.fl_discard(c.c)
 	c.reopened++
+	c.watchlist.forget()
 	clear(c.statements)
 	c.statements = c.statements[:0]
 	for handle := range c.temps {

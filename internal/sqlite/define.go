@@ -9,6 +9,9 @@ import (
 // define runs a CREATE, ALTER or DROP with the checks that go with it.
 func (s *Stmt) define(args []Value) (bool, error) {
 	c, checks := s.conn, s.conn.Schema()
+	if err := c.unwatch(); err != nil {
+		return false, err
+	}
 	switch {
 	case s.alteration != nil:
 		return false, checks.AlterColumn(s.alteration)
@@ -38,6 +41,10 @@ func (s *Stmt) run() error {
 func (s *Stmt) dropTable() error {
 	c := s.conn
 	if c.option(enforceForeignKeys) {
+		defer c.watchlist.forget()
+		if err := s.watch(); err != nil { // the rows of its children may change
+			return err
+		}
 		restore, err := c.Schema().GuardDrop(s.dropped, c.chosen)
 		if err != nil {
 			c.refill.word = KeysOn // as the error tells it

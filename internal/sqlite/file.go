@@ -85,7 +85,11 @@ func goWrite(handle C.uintptr_t, p unsafe.Pointer, size C.int, offset C.int64_t)
 	if f.file == nil {
 		return f.failed(ErrReadOnly, C.SQLITE_IOERR_WRITE)
 	}
-	_, err := f.file.WriteAt(unsafe.Slice((*byte)(p), size), int64(offset))
+	page := unsafe.Slice((*byte)(p), size)
+	if offset == 0 && f == &f.conn.main {
+		sign(page)
+	}
+	_, err := f.file.WriteAt(page, int64(offset))
 	return f.failed(err, C.SQLITE_IOERR_WRITE)
 }
 

@@ -130,10 +130,10 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 	} else if verb != BeginReadOnly {
 		sql, rest = sql[:used], sql[used:]
 	}
-	other := avoidFaults(sql, verb, c.option(enforceForeignKeys))
+	var other []byte
 	if c.guard.instead != "" && !s.IsExplain() {
 		other = []byte(c.guard.instead)
-	} else if other == nil && c.guard.isSuspect() {
+	} else if c.guard.isSuspect() {
 		other = sql // what was seen may have been a virtual table that connected, as it will not again
 	}
 	if other != nil {
@@ -149,6 +149,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		}
 	}
 	s.verb, s.dropped, s.altered, s.counts = verb, c.guard.dropped, c.guard.altered, c.guard.counts
+	s.writes = c.guard.writes
 	// The authorizer is not told a table's new name, nor what a foreign key refers to.
 	if c.guard.defines && !s.system && sqltext.MentionsReserved(sql) {
 		s.Release()

@@ -37,7 +37,7 @@ func TestWhatAnotherSQLiteSpoiledIsRepaired(t *testing.T) {
 	file := writtenByFirstRelease(t)
 	repaired, err := schema.Repair(open(t, file).Schema())
 	want := []schema.Repaired{
-		{Table: "updated"}, {Table: "partial"}, {Table: "generated"}, {Table: "stored"}, {Table: "zero"}, {Table: "rounded"},
+		{Table: "updated"}, {Table: "partial"}, {Table: "generated"}, {Table: "stored"},
 	}
 	if err != nil || !slices.Equal(repaired, want) || IsForeign(file) {
 		t.Errorf("%v, %v, still foreign: %v", repaired, err, IsForeign(file))
@@ -54,6 +54,25 @@ func TestAnImportOrAnExportRepairsItToo(t *testing.T) {
 	expectRepaired(t, file)
 }
 
+func TestAFileOfSQLite3541IsRepairedToo(t *testing.T) {
+	data, err := os.ReadFile("testdata/by-3.54.1.db")
+	if err != nil {
+		t.Fatal(err)
+	}
+	upgraded, imported := &memFile{data: slices.Clone(data)}, &memFile{data: slices.Clone(data)}
+	repaired, err := schema.Repair(open(t, upgraded).Schema())
+	if err = cmp.Or(err, Verify(imported, Options{MemoryLimit: 64 << 20}, time.Minute)); err != nil || len(repaired) != 6 {
+		t.Fatal(repaired, err)
+	}
+	for _, file := range []*memFile{upgraded, imported, {data: exported(t, data)}} {
+		c := open(t, file)
+		expect(t, c, integrity+"; SELECT count(*) FROM flagged INDEXED BY flagged_b WHERE a", "'ok' 2")
+		for _, r := range repaired {
+			expect(t, c, "UPDATE "+r.Table+" SET b = 1; SELECT changes();"+integrity, "2 'ok'")
+		}
+	}
+}
+
 // A countingFile counts the bytes that are read.
 type countingFile struct {
 	*memFile
@@ -67,11 +86,14 @@ func (f *countingFile) ReadAt(p []byte, offset int64) (int, error) {
 
 func TestARepairReadsNoTableThatCannotBeAffected(t *testing.T) {
 	for index, affected := range map[string]bool{
-		"(n, e)": false, "(n, lower(e))": false, "(e || 'x')": false, "(e ->> 'k')": false, "(v)": false,
-		"(n) WHERE n > 0 AND (e IS NULL OR n NOT IN (1, 2))": false,
+		"(n, e)": false, "(n, lower(e))": false, "(e || 'x')": false, "(v)": false,
+		"(n) WHERE n > 0 AND (e IS NULL OR n NOT IN (1, 2))":      false,
+		"(n) WHERE NOT (e NOT BETWEEN 1 AND 2) AND e IS NOT NULL": false, "(n) WHERE e = TRUE": false,
 
 		"(n || '')": true, `("lower"(N))`: true, "(date(e))": true, "(w)": true, "(e) WHERE n LIKE '0%'": true,
-		"(e + 0)": true, "(-e)": true, "(json_error_position(e))": true, "([lower](n))": true,
+		"(e + 0)": true, "(-e)": true, "(json_error_position(e))": true, "([lower](n))": true, "(e ->> 'k')": true,
+		"(n) WHERE e": true, "(n) WHERE (v)": true, "(n) WHERE n > 0 AND NOT e": true, "(n) WHERE e IS NOT (true)": true,
+		"(n) WHERE coalesce(e, n = 1)": true, "(e OR e = 1)": true, "(CASE WHEN e THEN 1 END = 1)": true, "(lower(NOT e))": true,
 	} {
 		made := new(memFile)
 		open(t, made, "CREATE TABLE t(n INT, e TEXT, v AS (upper(e)), w AS (n + 1))", "CREATE INDEX i ON t"+index,
@@ -129,19 +151,4 @@ func TestATableThatCannotBeRepairedHoldsUpNoOther(t *testing.T) {
 		t.Errorf("%v, %v", repaired, err)
 	}
 	expect(t, c, "SELECT count(*) FROM t; PRAGMA integrity_check(u)", "2 'ok'")
-}
-
-func TestANumberBelowAllIntegersStaysInItsIndex(t *testing.T) {
-	for _, definition := range []string{
-		"t(a INT, b); CREATE INDEX i ON t(a || '')", "t(a NUMERIC, b, g AS (a || '') UNIQUE)",
-		"t(a INT, b, g AS (typeof(a)) STORED); CREATE INDEX i ON t(g)", "t(a TEXT, b, g INT AS (a) STORED)",
-	} {
-		file := new(memFile)
-		c := open(t, file)
-		expect(t, c, "CREATE TABLE "+definition+"; INSERT INTO t(a) VALUES ('-9223372036854775809');"+integrity, "'ok'")
-		expect(t, c, "UPDATE t SET b = 1;"+integrity, "'ok'")
-		if err := verified(file.data); err != nil {
-			t.Errorf("%s: %v", definition, err)
-		}
-	}
 }

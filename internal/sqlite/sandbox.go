@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"runtime/cgo"
+	"slices"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
@@ -49,6 +50,7 @@ type sighting struct {
 	defines     bool     // a table is created or altered
 	counts      bool     // one of its triggers or views calls changes()
 	asksVersion bool     // see dataVersionRefusal
+	writes      []string // the tenant's tables that it inserts into or updates, by triggers and keys too
 	suspects    []string // see admitRead
 	instead     string   // the SQL that answers this PRAGMA
 	refusal     string
@@ -109,6 +111,9 @@ func (c *Conn) observe(action C.int, arg1, arg2 *C.char, inTrigger bool) {
 			c.redefine()
 		}
 	case C.SQLITE_INSERT, C.SQLITE_UPDATE:
+		if c.guard.compiling && !sqltext.IsReserved(name) && !slices.Contains(c.guard.writes, name) {
+			c.guard.writes = append(c.guard.writes, name)
+		}
 		if sqltext.HasPrefixFold(name, "sqlite_stat") { // loaded with the schema
 			c.redefine()
 		} else if !c.guard.compiling && strings.HasSuffix(name, "_config") {

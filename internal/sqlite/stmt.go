@@ -37,27 +37,29 @@ type Stmt struct {
 	// may have changed, which Start finds out.
 	Memo []byte
 
-	conn       *Conn
-	s          *C.sqlite3_stmt // see handle
-	reopened   int             // the connection's count when s was compiled
-	sql        string          // if it is cached or a setting, or has created
-	savepoint  string          // the name, of a Savepoint, as it was written
-	dropped    string          // the table, of a DROP TABLE
-	altered    string          // the table, of one of SQLite's own ALTER TABLEs
-	created    string          // the table, of a CREATE TABLE or CREATE INDEX
-	alteration *schema.Alteration
-	removal    schema.Removal
-	footprint  []prefetch.Span // of s
-	verb       Verb
-	params     int
-	recompiled C.int
-	readOnly   bool
-	rollsBack  bool // on purpose
-	counts     bool // see counters.go
-	system     bool
-	private    bool // compiled by QueryPrivate
-	cached     bool
-	running    bool // it has a current row
+	conn         *Conn
+	s            *C.sqlite3_stmt // see handle
+	reopened     int             // the connection's count when s was compiled
+	sql          string          // if it is cached or a setting, or has created
+	savepoint    string          // the name, of a Savepoint, as it was written
+	dropped      string          // the table, of a DROP TABLE
+	altered      string          // the table, of one of SQLite's own ALTER TABLEs
+	created      string          // the table, of a CREATE TABLE or CREATE INDEX
+	alteration   *schema.Alteration
+	removal      schema.Removal
+	footprint    []prefetch.Span // of s
+	writes       []string        // see sighting
+	watchedUntil int             // the edition of the watchlist that no longer has those
+	verb         Verb
+	params       int
+	recompiled   C.int
+	readOnly     bool
+	rollsBack    bool // on purpose
+	counts       bool // see counters.go
+	system       bool
+	private      bool // compiled by QueryPrivate
+	cached       bool
+	running      bool // it has a current row
 }
 
 // Verb classifies the statement.
@@ -120,6 +122,9 @@ func (s *Stmt) Start(args []Value) (bool, error) {
 			return c.refill.end(s)
 		}
 	case Change:
+		if err := s.watch(); err != nil {
+			return false, err
+		}
 		if s.removal.Table != "" {
 			if err := c.refill.admit(c, s.removal); err != nil {
 				return false, err
@@ -191,6 +196,16 @@ func (s *Stmt) Next() (bool, error) {
 }
 
 func (s *Stmt) stepped(rc C.int) (bool, error) {
+	more, err := s.outcome(rc)
+	if c := s.conn; s.rollsBack {
+		c.c.rollbacks++
+	} else if c.c.saw_smallest != 0 && !more && len(s.writes) > 0 {
+		err = s.settle(err)
+	}
+	return more, err
+}
+
+func (s *Stmt) outcome(rc C.int) (bool, error) {
 	s.running = rc == C.SQLITE_ROW
 	switch {
 	case !s.running && rc != C.SQLITE_DONE:
@@ -198,8 +213,6 @@ func (s *Stmt) stepped(rc C.int) (bool, error) {
 	case s.conn.c.rolled_back != 0 && !s.rollsBack:
 		s.abort()
 		return false, errRolledBack
-	case s.conn.guard.configures && !s.running && s.verb == Change:
-		return false, schema.KeepSecureDeleteOff(s.conn.Schema())
 	}
 	return s.running, nil
 }

@@ -1,34 +1,12 @@
 package sqlite
 
-// #include "bridge.h"
-import "C"
 import (
 	"cmp"
-	"encoding/binary"
 	"io"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
-
-// versionOfFirstRelease is the SQLite of d1d15c9, whose exports must import.
-const versionOfFirstRelease = 3_055_000
-
-// writtenBy returns the version of SQLite that was the last to write a file, or zero.
-func writtenBy(source Source) uint32 {
-	const versionOffset = 96
-	var version [4]byte
-	if _, err := source.ReadAt(version[:], versionOffset); err != nil {
-		return 0
-	}
-	return binary.BigEndian.Uint32(version[:])
-}
-
-// IsForeign reports whether another version of SQLite was the last to write a file.
-func IsForeign(source Source) bool {
-	version := writtenBy(source)
-	return version != 0 && version != uint32(C.sqlite3_libversion_number())
-}
 
 // Verify checks a database for damage, and that a connection with these options could have
 // committed its schema and its stored columns. If it is a File, the indexes that were not seen to
@@ -42,7 +20,7 @@ func Verify(source Source, o Options, limit time.Duration) error {
 		return err
 	}
 	foreign := IsForeign(source)
-	if file, writable := source.(File); writable && writtenBy(source) == versionOfFirstRelease {
+	if file, writable := source.(File); writable && isOfEarlierRelease(source) {
 		if err := repairFile(file, o, limit); err != nil {
 			return err
 		}

@@ -33,6 +33,11 @@ func calculates(sql string) bool {
 	return false
 }
 
+// parsesJSON reports whether an expression may. Versions differ in the corners of JSON5.
+func parsesJSON(sql string) bool {
+	return strings.Contains(sql, "->") || strings.Contains(sqltext.Upper(sql), "JSON") && !onlyCompares(sql)
+}
+
 func isName(first byte) bool {
 	return sqltext.IsWordByte(first) || strings.IndexByte("\"`[", first) >= 0
 }
@@ -55,7 +60,11 @@ func onlyCompares(sql string) bool {
 // sources returns the expression of a generated column, and those of the columns that it reads.
 func (t indexedTable) sources(column string) []string {
 	t = maps.Clone(t)
-	list := t.takeExpressions(nil, sqltext.Quoted(column))
+	return t.takeSources(t.takeExpressions(nil, sqltext.Quoted(column)))
+}
+
+// takeSources appends the expressions of the generated columns that a list reads, also through others.
+func (t indexedTable) takeSources(list []string) []string {
 	for i := 0; i < len(list); i++ {
 		list = t.takeExpressions(list, list[i])
 	}

@@ -11,8 +11,8 @@ import (
 )
 
 // An index on an expression, or a stored column, keeps what the SQLite of its day computed. Another
-// version may compute otherwise, and 3.55.0 did not always agree with itself: it took the real
-// number -2^63 for an integer the second time that it wrote a row.
+// version may compute otherwise, and 3.55.0 without the triggers of smallest.go does not always
+// agree with itself.
 //
 // A file's header names the version that wrote it last. So one that is repaired before its first
 // write here needs no other record of that. See journal/sqlite-version.md.
@@ -36,16 +36,14 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 		if o.Type != "table" || o.virtual {
 			continue
 		}
-		if exposed, err := mayDrift(c, o, objects); err != nil {
+		if exposed, err := mayDrift(c, o, o.indexesIn(objects)); err != nil {
 			return nil, err
 		} else if exposed {
 			tables = append(tables, o)
 		}
 	}
-	secure, err := deletingSecurely(c, objects)
-	wrapped := needingWraps(objects)
-	if err != nil || len(tables)+len(secure)+len(wrapped) == 0 {
-		return nil, err
+	if len(tables) == 0 {
+		return nil, nil
 	}
 	defer c.SetOption(FireTriggers, false)()
 	defer c.SetOption(EnforceForeignKeys, false)()
@@ -63,31 +61,31 @@ func Repair(c DB) (repaired []Repaired, _ error) {
 			}
 		}
 		version, err := c.number("PRAGMA user_version") // set again, to have the header written
-		return cmp.Or(err, stopDeletingSecurely(c, secure), c.storeDefinitions(wrapped),
-			c.runAll(fmt.Sprint("PRAGMA user_version = ", version)))
+		return cmp.Or(err, c.runAll(fmt.Sprint("PRAGMA user_version = ", version)))
 	})
 	return repaired, err
 }
 
 // mayDrift reports whether a table has an index or a stored column that two versions could compute differently.
-func mayDrift(c DB, table Object, schema []Object) (bool, error) {
-	expressions := slices.DeleteFunc(keptExpressions(table, table.indexesIn(schema)), onlyCompares)
-	if len(expressions) == 0 {
-		return false, nil
+func mayDrift(c DB, table Object, indexes []Object) (bool, error) {
+	if slices.ContainsFunc(indexes, func(x Object) bool { return testsValue(conditionOf(x.SQL), true) }) ||
+		slices.ContainsFunc(keptExpressions(table, indexes), func(sql string) bool {
+			return calculates(sql) || parsesJSON(sql) || testsValue(sql, false)
+		}) {
+		return true, nil
 	}
-	columns, err := c.columns(table.Name)
-	numeric := map[string]bool{}
-	for _, column := range columns {
-		numeric[sqltext.Upper(column.name)] = affinityOf(column.declType) >= numericAffinity
-	}
-	return slices.ContainsFunc(expressions, func(sql string) bool {
-		for w := sqltext.Words(sql); len(w) > 0; {
-			if numeric[sqltext.Upper(w.Name())] {
-				return true
-			}
+	inputs, err := c.numericInputs(table, indexes)
+	return len(inputs) > 0, err
+}
+
+// conditionOf returns the WHERE of a CREATE INDEX, or "".
+func conditionOf(index string) string {
+	for w := sqltext.Words(index); len(w) > 0; w.Next() {
+		if w.Take("WHERE") {
+			return w.Item(len(index)).Of(index)
 		}
-		return calculates(sql)
-	}), err
+	}
+	return ""
 }
 
 // indexesIn returns those of a table's indexes that CREATE INDEX has made.
@@ -116,10 +114,7 @@ func keptExpressions(table Object, indexes []Object) (list []string) {
 		}
 		list = append(list, conditionOf(index.SQL))
 	}
-	for i := 0; i < len(list); i++ {
-		list = generated.takeExpressions(list, list[i])
-	}
-	return list
+	return generated.takeSources(list)
 }
 
 type affinity uint8
@@ -149,12 +144,7 @@ func affinityOf(declType string) affinity {
 // repairTable rebuilds a table's indexes if one disagrees with its rows. It then writes anew the
 // rows that any UPDATE would change, which would not tell the indexes unless it named every column.
 func repairTable(c DB, table Object, indexes []Object) (changed bool, _ error) {
-	complaint, err := indexComplaint(c, table.Name)
-	if changed = complaint != "" || err != nil; changed {
-		if err = unlessItsOwn(err); err == nil { // a virtual column may fail that no index needs
-			err = c.runAll("REINDEX main." + sqltext.Quoted(table.Name))
-		}
-	}
+	changed, err := reindexIfSpoiled(c, table.Name)
 	if err != nil {
 		return changed, err
 	}
@@ -167,9 +157,23 @@ func repairTable(c DB, table Object, indexes []Object) (changed bool, _ error) {
 	if found, err := c.exists("SELECT 1 FROM " + name + " NOT INDEXED WHERE " + stale); !found {
 		return changed, err
 	}
-	return true, c.WithoutChecks(func() error {
+	err = c.WithoutChecks(func() error {
 		return c.runAll("UPDATE OR ABORT " + name + " NOT INDEXED SET " + all + " WHERE " + stale)
 	})
+	if err == nil { // a stored column may have computed the smallest integer anew
+		_, err = reindexIfSpoiled(c, table.Name)
+	}
+	return true, err
+}
+
+func reindexIfSpoiled(c DB, table string) (spoiled bool, _ error) {
+	complaint, err := indexComplaint(c, table)
+	if spoiled = complaint != "" || err != nil; spoiled {
+		if err = unlessItsOwn(err); err == nil { // a virtual column may fail that no index needs
+			err = c.runAll("REINDEX main." + sqltext.Quoted(table))
+		}
+	}
+	return spoiled, err
 }
 
 // staleRows returns an assignment of each column to itself, and the condition of the rows that need it. A STORED
@@ -183,8 +187,8 @@ func staleRows(table Object, indexes []Object, columns []column) (assignments, c
 		if c.kind == ordinaryColumn {
 			all = append(all, name+" = "+name)
 		}
-		if c.kind != virtualColumn && affinityOf(c.declType) == numericAffinity { // 3.55.0 kept -0.0
-			stale = append(stale, fmt.Sprintf("(typeof(%s) = 'real' AND +%[1]s = 0)", name))
+		if c.kind != virtualColumn && affinityOf(c.declType) == numericAffinity {
+			stale = append(stale, fmt.Sprintf("(typeof(%s) = 'real' AND +%[1]s = %s)", name, smallest))
 		}
 		if c.kind != storedColumn || unindexed[sqltext.Upper(c.name)] != "" && generated.mayBeStale(c.name) {
 			continue
@@ -192,7 +196,7 @@ func staleRows(table Object, indexes []Object, columns []column) (assignments, c
 		if !generated.dependsOnSubtype(c.name) && !generated.dependsOnForm(c.name) {
 			expression := generated[sqltext.Upper(c.name)]
 			stale = append(stale, fmt.Sprintf("(%s COLLATE BINARY IS NOT +(%s) OR +%[1]s = %[3]s AND typeof(%[1]s) <> typeof(%[2]s))",
-				name, expression, "-9223372036854775808"))
+				name, expression, smallest))
 		}
 	}
 	if len(stale) == 0 {
@@ -210,8 +214,5 @@ func indexComplaint(c DB, table string) (complaint string, _ error) {
 			}
 		})
 	})
-	if err != nil || complaint != "" {
-		return complaint, err
-	}
-	return surplusComplaint(c, table)
+	return complaint, err
 }

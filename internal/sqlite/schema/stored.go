@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"hash/maphash"
+	"math"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite/result"
@@ -96,6 +97,9 @@ func (v *verifier) compareTwin(t twin) error {
 	err := v.Query(fmt.Sprintf("SELECT %s, %s FROM main.%s NOT INDEXED",
 		sqltext.Quoted(t.stored), sqltext.Quoted(t.virtual), sqltext.Quoted(t.table)), func(row result.Row) {
 		has, gets := row.Column(0), row.Column(1)
+		if has.Int == math.MinInt64 && gets.Float == math.MinInt64 {
+			return // only a stored column is converted twice: see smallest.go
+		}
 		if refusal == nil && (has.Type != gets.Type || has.Int != gets.Int || has.Float != gets.Float ||
 			!bytes.Equal(has.Bytes, gets.Bytes)) {
 			refusal = t.refusal(fmt.Sprintf("holds %s, which any UPDATE of its row would change to %s",

@@ -38,15 +38,10 @@ var ErrSlowCheck = &result.Error{Code: result.CodeInterrupt, Message: "one of it
 func Verify(c DB, foreign bool) (mend func(DB) error, _ error) {
 	v := &verifier{DB: c, harmless: map[uint64]bool{}, twinned: map[string]string{},
 		withStale: map[string][]string{}, foreign: foreign}
-	if err := v.verify(); err != nil || len(v.doubtful)+len(v.withStale)+len(v.virtuals)+len(v.wrapped) == 0 {
+	if err := v.verify(); err != nil || len(v.doubtful)+len(v.withStale) == 0 {
 		return nil, err
 	}
-	return func(c DB) error {
-		if err := v.reindex(c); err != nil {
-			return err
-		}
-		return cmp.Or(KeepSecureDeleteOff(c), c.storeDefinitions(v.wrapped))
-	}, nil
+	return v.reindex, nil
 }
 
 // reindex fails if a table's rows break a unique index, or the expression of one, or if an index then
@@ -83,7 +78,6 @@ type verifier struct {
 	// The ordinary tables, by whether checking their indexes runs expressions.
 	plain, computed []string
 	virtuals        []Object
-	wrapped         []Object        // see needingWraps
 	harmless        map[uint64]bool // hashes of the complaints that are no sign of damage
 	ambiguous       []string        // indexes that may have meant something else for older rows
 	foreign         bool            // another version of SQLite wrote the file last
@@ -156,12 +150,6 @@ func (v *verifier) compare(tables []string) (large []string, _ error) {
 				strings.Contains(complaint, "imprecise")
 		}
 		damage, err := v.check("integrity_check", sqltext.Quoted(table), harmless)
-		if damage == nil && err == nil {
-			var complaint string
-			if complaint, err = surplusComplaint(v.DB, table); complaint != "" && !harmless(complaint) {
-				damage = damaged(complaint)
-			}
-		}
 		e, _ := err.(*result.Error)
 		switch {
 		case damage != nil:
@@ -188,7 +176,6 @@ func (v *verifier) simplify() error {
 	if err != nil {
 		return err
 	}
-	v.wrapped = needingWraps(objects)
 	edits := map[string]string{} // from a table's name to its definition, if it keeps one
 	for _, o := range objects {
 		switch {

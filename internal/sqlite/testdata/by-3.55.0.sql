@@ -1,5 +1,5 @@
--- by-3.55.0.db is what SQLite 3.55.0 makes of this. Every table but plain and sound is left such that
--- it fails PRAGMA integrity_check under 3.54.1, at once or after an UPDATE of b.
+-- by-3.55.0.db is what SQLite 3.55.0 makes of this. The tables with a number below all integers
+-- fail PRAGMA integrity_check, at once or after an UPDATE of b. Under 3.54.1, so do zero and rounded.
 PRAGMA page_size = 512;
 
 CREATE TABLE plain(id INTEGER PRIMARY KEY, a INT, b, email TEXT);

@@ -10,6 +10,36 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
+// These are faults of SQLite 3.54.1, which no version that we move to may have.
+
+func TestAFailedStatementLeavesNothingInItsTransaction(t *testing.T) {
+	for failing, definition := range map[string]string{
+		"INSERT INTO t VALUES (3, 3), (4, 'x')":    "t(id INT, a INT) STRICT",
+		"UPDATE t SET a = iif(id = 1, 5, 'x')":     "t(id INT, a INT) STRICT",
+		"INSERT OR REPLACE INTO t VALUES (1, 'x')": "t(id, a); CREATE INDEX i ON t(a ->> 0); CREATE UNIQUE INDEX u ON t(id)",
+	} {
+		c := open(t, new(memFile))
+		if ask(c, "CREATE TABLE "+definition+"; INSERT INTO t VALUES (1, 1), (2, 2); BEGIN;"+failing) == "" {
+			t.Errorf("%s does not fail", failing)
+		}
+		expect(t, c, "COMMIT; SELECT * FROM t", "1 1 2 2")
+	}
+}
+
+func TestSQLiteAnswersRightly(t *testing.T) {
+	for sql, want := range map[string]string{
+		"CREATE TRIGGER r BEFORE UPDATE ON t BEGIN INSERT INTO log VALUES (new.g); END;" +
+			"UPDATE t SET a = 5 WHERE id = 1; SELECT * FROM log": "7",
+		"SELECT EXISTS (SELECT DISTINCT b FROM t LIMIT 1 OFFSET 1)":                                     "0",
+		"SELECT count(*) FROM t GROUP BY b HAVING typeof(b) = 'integer'":                                "2",
+		"INSERT INTO t VALUES (1, '5', 0) ON CONFLICT DO UPDATE SET b = typeof(excluded.a) RETURNING b": "'integer'",
+		"SELECT round(0.49999999999999994), substr(x'', 1)":                                             "0.0 x''",
+	} {
+		expect(t, open(t, new(memFile), "CREATE TABLE t(id INTEGER PRIMARY KEY, a INT, b, g AS (a + b))", "CREATE TABLE log(g)",
+			"INSERT INTO t VALUES (1, 1, 2), (2, 1, 2.0)"), sql, want)
+	}
+}
+
 func TestARowIsFoundInAPageOfDistinctOnes(t *testing.T) {
 	c := open(t, new(memFile), "CREATE TABLE t(a, b)", "CREATE INDEX i ON t(a)", "CREATE TABLE u(x, y)",
 		"INSERT INTO u VALUES (1, 1), (1, 2), (2, 1), (2, 2), (3, 1)", "INSERT INTO t SELECT * FROM u")
@@ -50,6 +80,8 @@ func TestACopiedParentSatisfiesADeferredKey(t *testing.T) {
 	c := open(t, new(memFile), "CREATE TABLE p(id INTEGER PRIMARY KEY)", "CREATE TABLE s(id INTEGER PRIMARY KEY)",
 		"CREATE TABLE c(p REFERENCES p DEFERRABLE INITIALLY DEFERRED)", "INSERT INTO s VALUES (1)")
 	expect(t, c, "BEGIN; INSERT INTO c VALUES (1); INSERT INTO p SELECT * FROM s; SELECT changes(); COMMIT", "1")
+	expect(t, c, "UPDATE s SET id = 2; CREATE TRIGGER r AFTER INSERT ON c BEGIN INSERT INTO p SELECT * FROM s; END;"+
+		"BEGIN; INSERT INTO c VALUES (2); COMMIT", "")
 }
 
 func TestSecureDeleteSpoilsNoFullTextIndex(t *testing.T) {
