@@ -95,6 +95,43 @@ func TestGoodbyeOfANodeThatMayHaveReturnedIsNoEvidence(t *testing.T) {
 	}
 }
 
+// They may also have stopped again, and the cut have healed, by the time of c's signal.
+func TestGoodbyesOfAllWhoThenReturnUnheardAreNoEvidence(t *testing.T) {
+	for _, ending := range []string{"still cut off", "healed", "paused"} {
+		t.Run(ending, func(t *testing.T) {
+			perform(t, func(s *scene) {
+				others := []*node{s.a, s.b}
+				s.awaitSilence()
+				for _, n := range others {
+					s.shutDown(n)
+					s.awaitStop(n)
+				}
+				s.run(time.Second)
+				s.cut(s.c, others...)
+				s.c.paused = ending == "paused"
+				for _, n := range others {
+					n.boot()
+				}
+				s.run(2 * time.Second)
+				for _, n := range others {
+					n.call(func(p *process) { p.engine.ConfirmDisk() })
+				}
+				s.writeAtOneOf(others...)
+				if ending != "still cut off" {
+					s.a.crash(false)
+					s.b.crash(false)
+					s.mend(s.c, others...)
+					s.c.resume()
+					s.run(2 * time.Second)
+				}
+				s.expectUnfinished(s.c)
+				s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+				s.mend(s.c, others...)
+			})
+		})
+	}
+}
+
 func TestGoodbyesOfNodesThatHaveReturnedAreForgotten(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.awaitSilence()

@@ -119,6 +119,9 @@ func (w *world) deliver(from, to *node, sent packet, delay time.Duration) {
 		if watch := w.link(from, to).watch; watch != nil {
 			watch(frame.String())
 		}
+		if back := w.link(to, from); to.process == nil && !back.cut && !back.clogged {
+			from.call(func(p *process) { p.engine.Vacant(to.name) })
+		}
 		to.call(func(p *process) {
 			if w.trace != nil {
 				w.tracef("%s>%s %v", from.name, to.name, frame)

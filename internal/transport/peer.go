@@ -110,7 +110,7 @@ func (p *peer) run() {
 	)
 	for {
 		s, err := p.connect(backoff)
-		if err == nil {
+		if p.t.noteDial(p.name, err); err == nil {
 			opened := time.Now()
 			err = s.run()
 			if complaint = ""; time.Since(opened) > maxBackoff {

@@ -95,6 +95,7 @@ type Transport struct {
 	cluster  atomic.Pointer[string]
 	roster   atomic.Pointer[Roster]
 	handlers [channelCount]atomic.Pointer[func(from string, msg []byte)]
+	onVacant atomic.Pointer[func(node string)]
 
 	leaving context.Context // cancelled when Close begins: deliver what is queued, then hang up
 	leave   context.CancelFunc
@@ -270,10 +271,10 @@ func (t *Transport) Close() error {
 	t.senders.Wait()
 	late.Stop()
 	t.stop()
-	err := t.listener.Close()
+	t.Vacate()
 	t.control.close()
 	t.others.Wait()
-	return err
+	return nil
 }
 
 // lookup returns nil for a node whose address is unknown, and for all once Close has begun.

@@ -1,0 +1,47 @@
+package peers
+
+import "time"
+
+// Silence does not show that a node has stopped: it may go on behind a cut. A dial that its machine turns
+// away does, for that moment. So a peer is accounted for while frames or such refusals follow each other
+// closely, and one that has been since its last frame cannot have served unknown to this node.
+
+const (
+	// maxGap is less than a node listens at its port before it starts without the answer of one that
+	// shares a group with it.
+	maxGap = 1400 * time.Millisecond
+	// staleFor is how long after a gap frames may arrive that were sent during it.
+	staleFor = 500 * time.Millisecond
+)
+
+// trail is how well the current boot of a peer is accounted for.
+type trail struct {
+	// frameAt is when it was last heard, and seenAt when it was last heard or found vacant.
+	frameAt, seenAt time.Duration
+	// freshFrom is when its frames ceased to be from a gap.
+	freshFrom time.Duration
+	vacant    bool
+}
+
+func (t *trail) note(now time.Duration, vacant bool) {
+	if now-t.seenAt > maxGap {
+		t.freshFrom = now + staleFor
+	}
+	if t.seenAt, t.vacant = now, vacant; !vacant {
+		t.frameAt = now
+	}
+}
+
+// Vacant reports that a node's machine has just said that nothing listens at its address.
+func (t *Table) Vacant(node string) {
+	if p := t.byName[node]; p != nil {
+		p.trail.note(t.loop.Now(), true)
+	}
+}
+
+// Departed reports whether this node was in touch with a peer until that stopped, and knows that it has
+// not served since.
+func (t *Table) Departed(p *Peer) bool {
+	return p.Boot() != 0 && p.trail.vacant && p.trail.frameAt >= p.trail.freshFrom &&
+		t.loop.Since(p.trail.seenAt) <= maxGap
+}
