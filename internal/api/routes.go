@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -93,10 +94,28 @@ func (s *Server) serveUnknown(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// recovery lists the requests that a node serves even if it is out of touch, and may have missed a
+// revocation: those that show that it is, and those that end it.
+var recovery = []string{
+	"GET /v1/status", "GET /metrics", "POST /v1/cluster/init", "POST /v1/nodes/{node}/confirm",
+	"POST /v1/rescue", "POST /v1/databases/{name}/rescue", "GET /v1/databases/{name}/id", "GET /v1/deadline",
+}
+
+func (s *Server) authorizeAdmin(r *http.Request) *admission.Problem {
+	token := admission.Bearer(r.Header.Get("Authorization"))
+	if slices.Contains(recovery, r.Pattern) {
+		return s.controller.AuthorizeRecovery(token)
+	}
+	if err := s.o.Cluster.Joined(); err != nil && s.controller.Secure() {
+		return cmp.Or(s.controller.AuthorizeRecovery(token), problemOf(err)) // which says what to do
+	}
+	return s.controller.AuthorizeAdmin(token)
+}
+
 // adminOnly checks the token, and the name in a pattern's {database}.
 func (s *Server) adminOnly(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		p := s.controller.AuthorizeAdmin(admission.Bearer(r.Header.Get("Authorization")))
+		p := s.authorizeAdmin(r)
 		if name := r.PathValue("database"); p == nil && name != "" {
 			p = admission.CheckName(name)
 		}

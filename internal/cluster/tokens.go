@@ -3,6 +3,8 @@ package cluster
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,16 +17,20 @@ import (
 // The tokens that were revoked one by one are a list in the topology, so every node has it on its
 // disk and can judge an admin token while the root is lost. A node learns of a new entry in three ways:
 //
-//  1. The node that has committed it tells all others before it answers.
+//  1. The node that has committed it tells all others, and succeeds only if most of every cell have recorded it.
 //  2. One that missed that reads the root when it starts or has lost a peer, and hears of newer versions
 //     with its cell's reports. Until then a database's leader refuses the token's SQL in its place.
-//  3. Before an administrative request it asks its cell, unless it has lately.
+//  3. Before an administrative request it asks its cell, unless it has lately. Half of the cell include one
+//     that has recorded the entry. With fewer, and without the root, it cannot tell what has been revoked.
 
 const (
 	// spreadPatience bounds the wait for nodes that may be dead.
 	spreadPatience = 3 * time.Second
 	// pullPatience bounds what a silent node adds to an administrative request.
 	pullPatience = time.Second
+	// maxUnaware is how many nodes of a cell may miss a revocation. Three could be each other's keepers
+	// behind a cut, and go on running SQL.
+	maxUnaware = 2
 )
 
 // RevokeToken ends the token with an id, whether or not there is one. It may be repeated.
@@ -45,41 +51,74 @@ func (c *Cluster) RevokeToken(ctx context.Context, id string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
 	defer cancel()
-	work.Each(c.members.View().Members(), 256, func(_ int, n topology.Node) {
-		if !c.env.Down(n.Name) {
-			c.members.Spread(ctx, []string{n.Name}) // those that fail catch up by themselves
+	return c.spreadRevocation(ctx)
+}
+
+func (c *Cluster) spreadRevocation(ctx context.Context) error {
+	v := c.members.View()
+	var mu sync.Mutex
+	size, unaware := map[int]int{}, map[int][]string{}
+	work.Each(v.Members(), 256, func(_ int, n topology.Node) {
+		recorded := !c.env.Down(n.Name) && c.members.Entrust(ctx, n.Name) == nil
+		if n.Lost {
+			return
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if size[n.Cell]++; !recorded {
+			unaware[n.Cell] = append(unaware[n.Cell], n.Name)
 		}
 	})
+	var lacking []string
+	for cell, nodes := range unaware {
+		if len(nodes) > maxUnaware || 2*len(nodes) >= size[cell] {
+			lacking = append(lacking, nodes...)
+		}
+	}
+	if slices.Sort(lacking); lacking != nil {
+		return fmt.Errorf("%w: the revocation is committed, but has not reached %s, where the token may "+
+			"still work until they are back in touch", ErrUnknown, strings.Join(lacking, ", "))
+	}
 	return nil
 }
 
 // KnownRevocations returns what this node judges tokens by. It follows the topology.
 func (c *Cluster) KnownRevocations() *auth.Revocations { return c.env.Revocations }
 
-// LearnRevocations asks the cell for its topology, and reports whether any node has answered. It waits
-// for those that seem to be down only if no other has: to a node that wakes from a pause, all do.
-func (c *Cluster) LearnRevocations(ctx context.Context) (answered bool) {
-	v := c.members.View()
-	if v == nil {
+// LearnRevocations asks the cell for its topology, or failing that the root. It reports whether the node
+// then knows of every revocation that had succeeded before the call.
+func (c *Cluster) LearnRevocations(ctx context.Context) (current bool) {
+	if c.members.View() == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, pullPatience)
 	defer cancel()
-	var seen atomic.Bool
+	v, departed := c.members.View(), c.env.Host.Departed()
+	mates := slices.DeleteFunc(slices.Clone(v.Mates), v.GivenUp)
+	// This node counts too. So do those that it has seen stop, which have told it what they knew.
+	var lacking atomic.Int64
+	lacking.Store(int64(len(mates) / 2))
 	var up, down sync.WaitGroup
-	for _, mate := range v.Mates {
+	for _, mate := range mates {
 		group := &up
 		if c.env.Down(mate) {
 			group = &down
 		}
 		group.Go(func() {
-			if c.members.Pull(ctx, mate) {
-				seen.Store(true)
+			if slices.Contains(departed, mate) || c.members.Pull(ctx, mate) {
+				lacking.Add(-1)
 			}
 		})
 	}
-	if up.Wait(); !seen.Load() {
-		down.Wait()
+	if up.Wait(); lacking.Load() <= 0 {
+		return true
 	}
-	return seen.Load()
+	// To a node that wakes from a pause, all seem to be down.
+	root := make(chan error, 1)
+	go func() {
+		_, err := c.members.ReadRoot(ctx)
+		root <- err
+	}()
+	down.Wait()
+	return lacking.Load() <= 0 || <-root == nil
 }

@@ -61,39 +61,57 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 	return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt, claims.Digest}, nil
 }
 
-// AuthorizeAdmin checks a token for administration.
+// AuthorizeAdmin checks a token for administration. A node that cannot tell what has been revoked refuses all.
 func (g *Controller) AuthorizeAdmin(token string) *Problem {
+	current, p := g.checkAdmin(token)
+	if p == nil && !current {
+		return NotApplied.Because("this node reaches neither half of its cell nor the root, so it cannot tell " +
+			"whether the token has been revoked; use another node. `flotilla status`, `flotilla node confirm` " +
+			"and `flotilla db rescue` still work here")
+	}
+	return p
+}
+
+// AuthorizeRecovery checks a token for what an operator needs to get a node back in touch. That goes by
+// the revocations which the node has been able to learn of.
+func (g *Controller) AuthorizeRecovery(token string) *Problem {
+	_, p := g.checkAdmin(token)
+	return p
+}
+
+func (g *Controller) checkAdmin(token string) (current bool, _ *Problem) {
 	claims, p := g.verify(token)
 	switch {
 	case p != nil || !g.Secure():
-		return p
+		return true, p
 	case !claims.Admin:
-		return Forbidden.Because("this needs an admin token, from `flotilla token --admin`")
+		return true, Forbidden.Because("this needs an admin token, from `flotilla token --admin`")
 	}
-	g.learnRevocations()
+	current = g.learnRevocations()
 	_, p = g.verify(token)
-	return p
+	return current, p
 }
 
 // learningLife is how long a node that has asked its cell may be unaware of a revocation.
 const learningLife = 5 * time.Second
 
 type learning struct {
-	mu       sync.Mutex
-	began    time.Time // the last asking
-	answered bool
+	mu      sync.Mutex
+	began   time.Time // the last asking
+	current bool
 }
 
 // learnRevocations makes up for a restart, a pause or a partition. No leader checks an administrative
 // request again, as it does SQL.
-func (g *Controller) learnRevocations() {
+func (g *Controller) learnRevocations() (current bool) {
 	l, arrived := &g.learning, time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.began.Before(arrived) && (!l.answered || arrived.Sub(l.began) > learningLife) {
+	if l.began.Before(arrived) && (!l.current || arrived.Sub(l.began) > learningLife) {
 		l.began = time.Now()
-		l.answered = g.cluster.LearnRevocations(context.Background())
+		l.current = g.cluster.LearnRevocations(context.Background())
 	}
+	return l.current
 }
 
 func (g *Controller) verify(token string) (auth.Claims, *Problem) {

@@ -178,13 +178,20 @@ func (m *Members) Pull(ctx context.Context, node string) bool {
 type offer struct {
 	Node    string
 	Version uint64
+	Durably bool `json:",omitempty"` // it is to be on the receiver's disk before that answers
+}
+
+// Entrust returns nil once a node, which may be this one, has on its disk this one's version or a later one.
+func (m *Members) Entrust(ctx context.Context, node string) error {
+	_, err := callFollow.Call(ctx, m.Peers, node, offer{m.Self.Name, m.View().Version, true})
+	return err
 }
 
 // Spread returns nil once some nodes have all adopted this one's version, or a later one.
 func (m *Members) Spread(ctx context.Context, nodes []string) error {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
-	ours := offer{m.Self.Name, m.View().Version}
+	ours := offer{Node: m.Self.Name, Version: m.View().Version}
 	return work.Parallel(nodes, 64, func(_ int, node string) error {
 		_, err := callFollow.Call(ctx, m.Peers, node, ours)
 		return err
@@ -204,6 +211,9 @@ func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
 	}
 	if m.View().Version < o.Version {
 		return rpc.None{}, fmt.Errorf("%s cannot fetch the topology from %s", m.Self.Name, o.Node)
+	}
+	if o.Durably {
+		return rpc.None{}, m.save()
 	}
 	return rpc.None{}, nil
 }

@@ -78,7 +78,7 @@ func (m *Members) Upgrade(ctx context.Context) (u Upgraded, _ error) {
 	v := m.View()
 	u = Upgraded{asked.ClusterVersion, v.ClusterVersion}
 	return u, work.Parallel(nodes, 64, func(_ int, node string) error {
-		if _, err := callRecord.Call(ctx, m.Peers, node, offer{m.Self.Name, v.Version}); err != nil {
+		if _, err := callRecord.Call(ctx, m.Peers, node, offer{Node: m.Self.Name, Version: v.Version}); err != nil {
 			return fmt.Errorf("%w: the cluster is at version %d, but %s may not have recorded that: %v",
 				outcome.ErrUnknown, v.ClusterVersion, node, err)
 		}

@@ -1,0 +1,30 @@
+# A node that restarted alone served a token that was revoked while it was down
+
+Status: fixed
+
+**How it showed.** A node was killed, an admin token was revoked, and the other nodes were killed. The first node started again, and answered `/v1/nodes` to that token.
+It would also have given it a heap profile, and purged its set-aside copies.
+
+**Cause.** Before an administrative request a node asked its cell for revocations, and went ahead whether or not anyone answered. One answer also counted as enough, though it might
+come from another node that had been away. And a revocation answered 200 however few nodes it had reached.
+
+**Fix.** Two quorums that meet. A revocation succeeds once more than half of every cell, and all but two of it, have it on disk. Otherwise it stays committed, and its answer
+is `OUTCOME_UNKNOWN` with the names of the nodes. A node serves an administrative request only if, in the last 5 s, it has heard from half of its cell or read the root.
+Otherwise it answers 503. Nodes that were named as lost count on neither side. A mate that this node [has seen stop](bug-goodbyes-outlive-a-restart.md) counts as heard,
+so the survivor of a crash of all the others still lists its nodes and databases. SQL needed no change: a leader answers only with the echo of two keepers, which two nodes behind a cut do not have.
+
+**The way in.** A node that is out of touch cannot tell a revoked token from the operator's: in one history the token was revoked behind the cut, in the other those machines
+are dead, and the node sees the same in both. The guide's recovery is run with an ordinary admin token at just such a node. So `status`, `/metrics`, `cluster init`,
+`node confirm` and `db rescue` go by the revocations that the node can learn of (`recovery` in `api/routes.go`).
+
+| Option for those | Why not |
+|---|---|
+| Ask for a token that is under 10 s old, which proves the secret | It would close this, but every scraper and every script that follows the guide would stop working just when a majority is lost. And a clock would decide |
+| Take them from loopback only | Behind a proxy on the machine, every request comes from there |
+
+**Test.** `security.TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked`.
+
+**Cost.** A node that is cut off, or has restarted without half of its cell, refuses `node list`, `set-aside list` and profiles to good tokens too. A revocation
+does not answer 200 while a cell is down.
+
+**Found by.** A review.

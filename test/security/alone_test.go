@@ -1,0 +1,52 @@
+package security
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// The two hear each other, and neither has heard of the revocation.
+func TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked(t *testing.T) {
+	c := harness.Start(t, harness.Options{Nodes: 5, Secure: true})
+	away, others, leaked := c.Nodes[:2], c.Nodes[2:], newAdmin(t, c)
+	for _, n := range away {
+		n.Kill()
+	}
+	c.Eventually("the revocation", func() error {
+		return others[0].Admin("DELETE", "/v1/tokens/"+leaked.ID, nil, nil)
+	})
+	for _, n := range others {
+		n.Kill()
+	}
+	for _, n := range away {
+		n.Start()
+		c.Eventually("an operator sees its status", func() error { return n.Admin("GET", "/v1/status", nil, nil) })
+		for _, request := range []string{
+			"GET /v1/nodes", "GET /v1/cells", "GET /v1/set-aside", "DELETE /v1/set-aside/n1/1",
+			"GET /v1/databases?state=unavailable", "GET /v1/backup", "GET /debug/pprof/heap",
+		} {
+			method, path, _ := strings.Cut(request, " ")
+			if err := as(n, leaked.Token).Admin(method, path, nil, new([]byte)); harness.Status(err) != 503 {
+				t.Errorf("%s at %s: %v", request, n, err)
+			}
+		}
+	}
+	c.Eventually("a confirmation", func() error {
+		return away[0].Admin("POST", "/v1/nodes/"+away[0].Name+"/confirm", nil, nil)
+	})
+
+	others[0].Start()
+	c.Eventually("the node tells the tokens apart", func() error {
+		err := as(away[0], leaked.Token).Admin("GET", "/v1/cells", nil, nil)
+		if err == nil {
+			t.Error("the revoked token was served")
+		}
+		if harness.Status(err) != 401 {
+			return fmt.Errorf("the revoked one got %v", err)
+		}
+		return away[0].Admin("GET", "/v1/cells", nil, nil)
+	})
+}
