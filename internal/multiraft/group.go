@@ -84,7 +84,7 @@ type group struct {
 	// activeAt is when the group last had a request or an entry from a client, and doubtAt when it
 	// may next raise Events.Doubt.
 	activeAt, doubtAt time.Duration
-	atStop            atStop
+	final             final
 	// founded is [Committed.Founded].
 	founded *commit.Position
 }
@@ -92,7 +92,7 @@ type group struct {
 // addGroup returns a replica that has neither a log nor a file yet.
 func (n *node) addGroup(id, replica uint64) *group {
 	g := &group{n: n, id: id, replica: replica, activeAt: -time.Hour}
-	g.follower.g, g.requests.g, g.proposals.g = g, g, g
+	g.follower.g, g.requests.g, g.proposals.g, g.final.g = g, g, g, g
 	n.groups[id] = g
 	n.all.Add(g)
 	return g

@@ -40,8 +40,12 @@ type stop struct {
 	behind int
 }
 
-// atStop is a replica's last entry and its term when its node began to stop.
-type atStop struct{ last, term uint64 }
+// final is one replica's part in a stop: what it waits for, and whether its file is then complete.
+type final struct {
+	g *group
+	// last and term are its last entry and its term when the node began to stop.
+	last, term uint64
+}
 
 // Shutdown stops serving, writes all committed entries into their files and then calls done.
 func (e *Engine) Shutdown(done func()) {
@@ -50,25 +54,27 @@ func (e *Engine) Shutdown(done func()) {
 	}
 	e.Leave()
 	e.closing, e.stop.since = true, e.loop.Now()
-	e.all.Each((*group).close)
+	e.all.Each(func(g *group) { g.final.begin() })
 	e.tickStop()
 }
 
-// close ends the calls that have not been proposed.
-func (g *group) close() {
+// begin ends the calls that have not been proposed.
+func (f *final) begin() {
+	g := f.g
 	defer g.contain()
 	if g.requests.fail(&NotLeaderError{}); g.state != running {
 		return
 	}
-	if g.atStop.last, g.atStop.term = g.log.Last(), g.log.Hard().Term; g.lead != nil {
+	if f.last, f.term = g.log.Last(), g.log.Hard().Term; g.lead != nil {
 		g.lead.endProposer()
 	}
-	g.hurryElection()
+	f.hurryElection()
 }
 
 // hurryElection ends a backoff, which could outlast the stop's wait, if the file needs a leader.
-func (g *group) hurryElection() {
-	if g.lead == nil && g.follower.believed() == nil && g.undecided(g.atStop.last, g.atStop.term) {
+func (f *final) hurryElection() {
+	g := f.g
+	if g.lead == nil && g.follower.believed() == nil && f.undecided(f.last, f.term) {
 		g.follower.election.StartOver()
 		g.wake()
 	}
@@ -78,43 +84,46 @@ func (g *group) hurryElection() {
 // entry that it has, or that another voter has, or before a term that has found no leader.
 // A new group that has had none as far as it knows is left to the other replicas, since this one does
 // not campaign for a while.
-func (g *group) undecided(last, term uint64) bool {
+func (f *final) undecided(last, term uint64) bool {
+	g := f.g
 	committedIn, _ := g.log.StoredTerm(g.log.Commit())
-	return g.log.Commit() < min(last, g.log.Last()) || g.trails() ||
+	return g.log.Commit() < min(last, g.log.Last()) || f.trails() ||
 		committedIn < term && g.log.Last() > 1 && g.lead == nil && g.follower.believed() == nil
 }
 
 // isMissing reports whether a replica's node has said that it has none. If a majority has, the group
 // was deleted or has moved away unknown to this replica, and there is nothing to wait for.
-func (g *group) isMissing(m *member) bool { return m.absent || g.lead == nil && m.denied }
+func (f *final) isMissing(m *member) bool { return m.absent || f.g.lead == nil && m.denied }
 
-func (g *group) answers(m *member) bool { return m.healthy() && !g.isMissing(m) }
+func (f *final) answers(m *member) bool { return m.healthy() && !f.isMissing(m) }
 
 // mayAnswer reports whether a stop can still hear from a replica. One that is stopping too is likely
 // to be back from a stalled disk or a moment out of reach, unless it has ceased to serve.
-func (g *group) mayAnswer(m *member) bool {
-	return g.answers(m) || m.peer != nil && !g.isMissing(m) && m.held() &&
+func (f *final) mayAnswer(m *member) bool {
+	return f.answers(m) || m.peer != nil && !f.isMissing(m) && m.held() &&
 		!m.peer.Says(wire.FlagStarting) && m.peer.Says(wire.FlagLeaving) &&
-		(m.reachable() || g.now()-m.peer.ViewSince() < flapWait)
+		(m.reachable() || f.g.now()-m.peer.ViewSince() < flapWait)
 }
 
 // outgoing reports whether only its removal is left of a replica's move. From then on it is sent no
 // entries, so that it cannot tell a quiet group from one that has gone on without it.
-func (g *group) outgoing(m *member) bool {
-	return (m == nil || m.Learner && !g.wants(m.Node)) && !g.config.Deleted
+func (f *final) outgoing(m *member) bool {
+	return (m == nil || m.Learner && !f.g.wants(m.Node)) && !f.g.config.Deleted
 }
 
 // movedAway reports whether this replica is outgoing, and has a file that would pass for a tenant's.
-func (g *group) movedAway() bool {
-	return g.outgoing(g.members.find(g.replica)) && !g.config.System() && !g.file.Unusable()
+func (f *final) movedAway() bool {
+	g := f.g
+	return f.outgoing(g.members.find(g.replica)) && !g.config.System() && !g.file.Unusable()
 }
 
 // hurryRemovals has the files of removed replicas go before their nodes stop. Both sides speak, since
 // a replica may have missed its demotion, and a new leader knows nothing of earlier removals.
-func (g *group) hurryRemovals() {
+func (f *final) hurryRemovals() {
+	g := f.g
 	if g.lead != nil {
 		g.lead.notifyEvicted()
-	} else if g.movedAway() {
+	} else if f.movedAway() {
 		g.broadcast(wire.Probe{})
 	}
 }
@@ -142,20 +151,20 @@ func (e *Engine) tickStop() {
 		if g.state != running || !e.serving() {
 			continue
 		}
-		if g.unproven() && g.outlived() {
+		if g.final.unproven() && g.final.outlived() {
 			g.setAside("the nodes of its other replicas have none any more", nil)
 			continue
 		}
-		g.hurryRemovals()
-		listening = listening || g.unproven()
-		if g.members.quorum(g.mayAnswer) {
+		g.final.hurryRemovals()
+		listening = listening || g.final.unproven()
+		if g.members.quorum(g.final.mayAnswer) {
 			// A replica that is undecided may yet come to lead, and have news for the others.
 			telling = telling || g.lead != nil && g.lead.hasNews() ||
-				g.undecided(g.atStop.last, g.log.Hard().Term)
-			listening = listening || g.log.Applied() < min(g.atStop.last, g.log.Last()) || g.movedAway()
+				g.final.undecided(g.final.last, g.log.Hard().Term)
+			listening = listening || g.log.Applied() < min(g.final.last, g.log.Last()) || g.final.movedAway()
 		}
 		peerLeaving = peerLeaving || g.members.any(func(m *member) bool {
-			return hasMoreToTell(m.peer) && (m.reachable() || g.mayAnswer(m))
+			return hasMoreToTell(m.peer) && (m.reachable() || g.final.mayAnswer(m))
 		})
 	}
 	waited := e.loop.Since(e.stop.since)
@@ -195,7 +204,7 @@ func (e *Engine) markLeftBehind() {
 		for _, ms := range []members{g.members, g.lead.evicted} {
 			for i := range ms {
 				m := &ms[i]
-				if m.lacks(g.log.Commit()) && (!m.Learner || g.outgoing(m)) && !m.absent && m.held() {
+				if m.lacks(g.log.Commit()) && (!m.Learner || g.final.outgoing(m)) && !m.absent && m.held() {
 					m.peer.LeaveBehind(true)
 				}
 			}
@@ -211,13 +220,14 @@ func (m *member) lacks(index uint64) bool {
 // hasNews reports whether a follower has yet to hear of a commit, made or to come, or of its removal.
 func (l *leader) hasNews() bool {
 	g := l.g
-	return g.proposals.unproposed > 0 || g.log.Applied() < l.last || l.evicted.any(g.mayAnswer) ||
-		g.members.any(func(m *member) bool { return (m.lacks(l.last) || g.outgoing(m)) && g.mayAnswer(m) })
+	return g.proposals.unproposed > 0 || g.log.Applied() < l.last || l.evicted.any(g.final.mayAnswer) ||
+		g.members.any(func(m *member) bool { return (m.lacks(l.last) || g.final.outgoing(m)) && g.final.mayAnswer(m) })
 }
 
 // waitedInVain reports whether the stop of a node that began to leave then has not heard all that it
 // should have. Of a peer that was out of reach before, nothing is expected.
-func (g *group) waitedInVain(leftAt time.Duration) bool {
+func (f *final) waitedInVain(leftAt time.Duration) bool {
+	g := f.g
 	if g.file.Unusable() {
 		return false
 	}
@@ -234,18 +244,18 @@ func (g *group) waitedInVain(leftAt time.Duration) bool {
 		})
 	}
 	leader := g.follower.leader.peer
-	return g.undecided(g.atStop.last, g.atStop.term) && g.members.quorum(g.answers) ||
+	return f.undecided(f.last, f.term) && g.members.quorum(f.answers) ||
 		hasMoreToTell(leader) && inTouch(leader)
 }
 
 // whyBehind says why the file may lack writes as its node ceases to log, or "".
-func (g *group) whyBehind(leftAt time.Duration) string {
+func (f *final) whyBehind(leftAt time.Duration) string {
 	switch {
-	case g.movedAway():
+	case f.movedAway():
 		return "its replica is moving away; use the files of the other nodes"
-	case g.unproven():
+	case f.unproven():
 		return "too few other replicas have confirmed that it has them"
-	case g.waitedInVain(leftAt):
+	case f.waitedInVain(leftAt):
 		return "this node has not heard of its last commits in time"
 	}
 	return ""
@@ -261,8 +271,8 @@ func (e *Engine) drain() {
 		if g.state != running {
 			continue
 		}
-		inDoubt += bit(g.log.Commit() < min(g.atStop.last, g.log.Last()) || e.receiver.Has(g.id))
-		if why := g.whyBehind(e.stop.leftAt); why != "" {
+		inDoubt += bit(g.log.Commit() < min(g.final.last, g.log.Last()) || e.receiver.Has(g.id))
+		if why := g.final.whyBehind(e.stop.leftAt); why != "" {
 			if e.stop.behind++; e.stop.behind <= maxNamed {
 				e.loop.Logger.Warn("a file here may lack the latest writes", "database", g.config.Name, "why", why)
 			}
