@@ -12,11 +12,11 @@ A lost site took everything. An upload for each database, as tools for a single 
 | Question | Chosen | Instead of, and why |
 |---|---|---|
 | Who knows what is saved | The names of the objects | A coordinator with indexes. It would be one more thing to rescue, and cells have none. Listings are slower, so a leader lists once when it takes over, and then counts its own uploads |
-| What a pack holds | Whole changes, joined by the file's version (package `commit`) | Raft's entries verbatim, joined by index, as first designed. An election adds an entry, so each rolling restart would have uploaded something for each of 6,000 idle databases, and an empty entry that was missed would have been a gap |
+| What a pack holds | Whole changes, each joined to the change before it (package `commit`) | Raft's entries verbatim, joined by index, as first designed. An election adds an entry, so each rolling restart would have uploaded something for each of 6,000 idle databases, and an empty entry that was missed would have been a gap |
 | What if the buffer, the spool or the process fails | Nothing is promised: the leader sees that the chain has not reached its state, and mends | A durable spool. It would need syncs beside the log's, and a recovery of its own, and a dead node's spool is out of reach anyway. So the spool lives in `tmp/`. The price: a restart while the bucket is away can leave a gap, which is listed |
 | Settings | A small object of their own | A field of the base. A revocation must be saved in seconds, and must not cost 200 MB |
 | Names, migrations, holds | The root and each shard are saved like tenants, by their leaders, when their file changes | A steward that writes a list daily. This way they have a lag, are read back and are accounted for by the same code, nothing polls the directory, and a split needs no special case |
-| Whether a deletion waits for the bucket | For four seconds at most, before the tombstone | Keeping the replicas until the tombstone is saved. That lets a bucket that is away hold the disks, and touches the rule for what may be destroyed. The price: what is written in that moment, or is unsaved then, cannot be undeleted |
+| Whether a deletion waits for the bucket | For four seconds at most, before the tombstone | Keeping the replicas until the tombstone is saved. That lets a bucket that is away hold the disks, and touches the rule for what may be destroyed. The price: what is written in that moment, or is unsaved then, cannot be undeleted, and the undelete says so |
 | Several archives at one URL | Refuse, and list them | Take the newest. That would be a rehearsal's, or a recovery's that was cut short |
 | Whether a recovery starts a backup | No | A new archive at once, as first designed. A rehearsal would then write into the real bucket, and would need credentials that may |
 | S3's credentials | The environment, or static keys in the shared file | minio-go's chain. Its reader of that file also runs programs and signs in over the network, and its roles ask a metadata address. For the same reason there is no default endpoint |
@@ -37,9 +37,6 @@ A fork of a state that lacks a migration is refused unless `--migrate` or a hold
 
 What cannot be seen from the bucket alone: the loss of a node's very last pack, or of a database's last log, while no leader runs. A restore then gives an earlier
 state, and says which. A second record of each head would close that, at one more upload a node.
-
-Nor can changes that undo each other byte for byte, such as a flag that is set and cleared, be seen to be missing, since chains are joined by content. If those are all that a dead leader had not saved,
-nothing is mended, and a time between them gives the state around them. Closing that needs a count of changes in the file's version.
 
 ## Measured
 
@@ -91,13 +88,15 @@ and so to regroup instead of keeping an index.
 - A recovery of a time before a rescue took the old group's settings, and so revived tokens that were revoked after it.
 - A recovery that was repeated with another time took the first one's databases for its own. The topology now has the time.
 
-## What is still wrong
+## What a check from outside found
 
-| Fault | How to see it | A way to mend it |
+| Fault | Mended by | Not by |
 |---|---|---|
-| Chains are joined by content, so changes that undo each other look like an idle database | Cut the bucket off, change a row and change it back, and kill the node. A fork of a time between has the earlier state | Put the last change's index into a file's version. That changes the format |
-| An undelete is short without a word, if the deletion went ahead unsaved | Cut the bucket off, insert, kill and restart, delete, and undelete once the bucket is back | Keep the failure to save in the end mark, and give a gap |
-| The state is `ok` for up to a day with no base | Remove every base. Only a node's own packs are watched each minute | |
-| A database that moves while the bucket is away can get a gap | Seen once, of 37 s. Presumably its new leader had no old log | Mend from the followers' logs |
+| Chains were joined by content, so unsaved changes that undid each other looked like an idle database, and a time between them gave the earlier state | Every replica knows the index of its file's last change. It is in the base record, travels with a copy, and is part of each point in the archive | SQLite's change counter, which exclusive locking leaves alone, and which would put page 1 into every delta. Nor by taking the log's base as a bound: that moves past elections, so each restart would make false gaps |
+| An undelete was short without a word if the deletion had gone ahead unsaved | Each replica that is destroyed for a tombstone writes its last state to the archive. A history that does not reach that, or has ended without one, is refused past its last point | A flag in the directory. It would miss writes between the wait and the tombstone, and call every deletion during an outage unsaved |
+| The state was `ok` for up to a day with every base removed | Each chain is listed hourly, a status lists eight more on each node, and one loss has all listed. The oldest base is remembered too | Listing all each minute: 100 requests a second for 6,000 databases |
+| A database that moved while the bucket was away got a gap of 37 s | Any replica mends from its log when the leader asks. The wait for other nodes' packs now counts from the bucket's return | |
 
-Of 120 forks at random moments, under kills, pauses and a cut, hung and full bucket, 115 matched the clients' history and 5 were refused.
+Changes from before a replica began to record its last one are still joined by content. A gap remains, and is listed, if a node dies while the bucket is away and every log is freed before it returns.
+
+Before those repairs, of 120 forks at random moments, under kills, pauses and a cut, hung and full bucket, 115 matched the clients' history and 5 were refused.

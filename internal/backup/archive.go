@@ -4,7 +4,7 @@
 //
 //	ARCHIVE/key-N                     that key, sealed under the cluster's secret
 //	ARCHIVE/packs/NODE/RUN-SEQ-TIME   a few seconds of the changes to all databases that a node leads
-//	ARCHIVE/db/HMAC(NAME)/GROUP/      a database's bases, its changes once regrouped, and its settings
+//	ARCHIVE/db/HMAC(NAME)/GROUP/      a database's bases, its changes once regrouped, its settings and its end
 //	ARCHIVE/lists/GROUP/              what one of the cluster's own databases says: names, migrations
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
 //
@@ -123,7 +123,7 @@ func (a *Archive) readKey(ctx context.Context, secret *auth.Secret) (doc keyDocu
 			a.location.Join(keyName))
 	case err != nil:
 		return doc, err
-	case doc.Format != format.Archive:
+	case doc.Format > format.Archive:
 		return doc, fmt.Errorf("%w: %s is %w", ErrKey, a.location, disk.ErrUnknownFormat)
 	}
 	return doc, nil

@@ -105,10 +105,14 @@ type End struct {
 	key  string
 }
 
-// PutEnd marks a database that the directory no longer has.
-func (a *Archive) PutEnd(ctx context.Context, db Database) error {
+// PutEnd marks a database that the directory no longer has. Its last state is zero unless it is known.
+func (a *Archive) PutEnd(ctx context.Context, db Database, last Point) error {
+	last.Time = time.Now().UnixMicro()
+	if err := a.putJSON(ctx, a.newObject(a.prefix(db), Final, Point{}, last).Key, db); err != nil {
+		return err
+	}
 	return a.putJSON(ctx, fmt.Sprintf("deleted/%x-%016x-%d-%s", a.nameDigest(db.Name), db.Group,
-		time.Now().UnixMicro(), random(4)), db)
+		last.Time, random(4)), db)
 }
 
 // ends returns each group's first mark, without its Name.
@@ -210,16 +214,20 @@ func Holder(all []*History, at At) (int, error) {
 	for i+1 < len(all) && at.includes(Point{Time: all[i+1].began()}) {
 		i++
 	}
-	if i+1 == len(all) || all[i].Passes(at) {
+	open := len(all[i].Finals) > 0 && !all[i].EndKnown()
+	if all[i].Passes(at) || i+1 == len(all) && !open {
 		return i, nil
 	}
-	gap := all[i].Unsaved()
+	gap := all[i].EndedUnsaved()
+	if i+1 == len(all) {
+		return i, gap
+	}
 	switch rescued := all[i+1].founding().Content; {
 	case all[i+1].mayHaveBegun(at):
 		gap.Cause = errors.New("by then it may have been rescued or replaced, which was saved only later")
 	case rescued != 0 && rescued != all[i].Newest().Content:
 		gap.Cause = errors.New("it was rescued from another state than the last that was saved")
-	default:
+	case rescued != 0 || !open:
 		return i, nil
 	}
 	if ranges := all[i+1].Ranges(); len(ranges) > 0 {

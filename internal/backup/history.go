@@ -12,7 +12,7 @@ import (
 // A History is what an archive lists of one database. Each kind of object is in order.
 type History struct {
 	Database
-	Bases, Logs, Documents []Object
+	Bases, Logs, Documents, Finals []Object
 	// These are those of the [PackView].
 	Doubt   int64
 	Partial bool
@@ -40,7 +40,7 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 		}
 	}
 	h := &History{Database: db, Logs: packs.logs(db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
-	kinds := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents}
+	kinds := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents, Final: &h.Finals}
 	for _, o := range byKey {
 		objects := kinds[o.Kind]
 		if objects == nil { // it may hold later changes
@@ -61,11 +61,16 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 }
 
 // All returns every object.
-func (h *History) All() []Object { return slices.Concat(h.Bases, h.Logs, h.Documents) }
+func (h *History) All() []Object { return slices.Concat(h.Bases, h.Logs, h.Documents, h.Finals) }
+
+// EndKnown reports whether the database was deleted, and the archive knows what its last state was.
+func (h *History) EndKnown() bool {
+	return slices.ContainsFunc(h.Finals, func(o Object) bool { return o.To.Index != 0 })
+}
 
 // Continues reports whether a log takes a history further that has got to a point.
 func (o Object) Continues(p Point) bool {
-	return o.To.Index > p.Index && (o.From.Index < p.Index || o.From.Content == p.Content)
+	return o.To.Index > p.Index && (o.From.Index < p.Index || p.Lasts(o.From))
 }
 
 // A Chain is a base and the logs that continue it.
@@ -101,6 +106,11 @@ func (h *History) Newest() (newest Point) {
 			newest = o.To
 		}
 	}
+	for _, o := range h.Finals {
+		if !newest.Reaches(o.To) {
+			newest = o.To
+		}
+	}
 	return newest
 }
 
@@ -114,7 +124,7 @@ func (h *History) Ranges() (ranges []Range) {
 			continue
 		}
 		if len(ranges) == 0 || !ranges[len(ranges)-1].To.Reaches(base.To) {
-			if n := len(ranges); n > 0 && base.From.Content == ranges[n-1].To.Content {
+			if n := len(ranges); n > 0 && ranges[n-1].To.Lasts(base.From) {
 				ranges[n-1].To.Time = max(ranges[n-1].To.Time, base.From.Time)
 			}
 			ranges = append(ranges, Range{From: base.To})

@@ -26,7 +26,7 @@ func TestParseAt(t *testing.T) {
 // Objects that are in buckets must keep their meaning.
 func TestNamesOfObjects(t *testing.T) {
 	const key = "db/ab/01/000000000120-3-1801414800000-00000000000000ff_000000000100-2-0-00000000000000aa_0123456789abcdef.log"
-	want := Object{Kind: Log, Key: key, random: "0123456789abcdef", From: Point{2, 100, 0, 0xaa}, To: Point{3, 120, 1801414800000, 0xff}}
+	want := Object{Kind: Log, Key: key, random: "0123456789abcdef", From: Point{2, 100, 0, 0xaa, 0}, To: Point{3, 120, 1801414800000, 0xff, 0}}
 	if got, ok := parseObject(key); !ok || got != want {
 		t.Errorf("got %+v", got)
 	}

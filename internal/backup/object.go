@@ -42,15 +42,20 @@ type Point struct {
 	Time int64
 	// Content stands for its bytes. Entries that change none, as of an election, leave it as it is.
 	Content uint64
+	// Changed is that of a [commit.Position]. Archives of the first format lack it.
+	Changed uint64
 }
 
+// Lasts reports whether the database has had no change between p and another point.
+func (p Point) Lasts(to Point) bool { return p.Content == to.Content && to.Changed <= p.Index }
+
 // Reaches reports whether a history that has got to p has all the changes up to other.
-func (p Point) Reaches(other Point) bool { return p.Index >= other.Index || p.Content == other.Content }
+func (p Point) Reaches(other Point) bool { return p.Index >= other.Index || p.Lasts(other) }
 
 // Point returns a position as the archive writes it.
 func (a *Archive) Point(p commit.Position) Point {
 	version, _ := binary.Append(nil, binary.BigEndian, [2]uint64{uint64(p.File.Size), p.File.Sum})
-	return Point{p.Term, p.Index, p.Time, binary.BigEndian.Uint64(a.digest("file", version))}
+	return Point{p.Term, p.Index, p.Time, binary.BigEndian.Uint64(a.digest("file", version)), p.Changed}
 }
 
 // Kind says what an object holds. It ends the object's name.
@@ -63,6 +68,9 @@ const (
 	Log Kind = "log"
 	// A Document is a tenant's settings, or the [List] of one of the cluster's own databases.
 	Document Kind = "doc"
+	// A Final says that the directory no longer has the database. Its To is the last state, if a replica that
+	// had applied the deletion has written it, and otherwise has only a Time.
+	Final Kind = "end"
 	// A loss is a note that another object was found to be lost or damaged. It has that one's name,
 	// and then the time.
 	loss Kind = "lost"
@@ -93,11 +101,17 @@ func (o Object) Packed() bool { return o.section != nil }
 // Names sort by index. Numbers are decimal, but for the contents.
 const pointLayout = "%012d-%d-%d-%016x"
 
-func (p Point) text() string { return fmt.Sprintf(pointLayout, p.Index, p.Term, p.Time, p.Content) }
+func (p Point) text() string {
+	text := fmt.Sprintf(pointLayout, p.Index, p.Term, p.Time, p.Content)
+	if p.Changed != 0 {
+		text += fmt.Sprint("-", p.Changed)
+	}
+	return text
+}
 
 func parsePoint(text string) (p Point, ok bool) {
-	_, err := fmt.Sscanf(text, "%d-%d-%d-%x", &p.Index, &p.Term, &p.Time, &p.Content)
-	return p, err == nil && p.text() == text
+	fmt.Sscanf(text, "%d-%d-%d-%x-%d", &p.Index, &p.Term, &p.Time, &p.Content, &p.Changed)
+	return p, p.text() == text
 }
 
 func (a *Archive) newObject(prefix string, kind Kind, from, to Point) Object {

@@ -21,6 +21,8 @@ const (
 	lengthSize = 4
 	// footerGuess is how much of an object's end is read in the hope that it has the footer.
 	footerGuess = 32 << 10
+	// footerMark begins a footer, and makes its length odd. One of the first format has no mark.
+	footerMark = 2
 )
 
 // A section holds one [commit.Run]. This is also its form in a footer, in big-endian order.
@@ -57,7 +59,7 @@ func (a *Archive) writePack(w io.Writer, key string, sections []section, sealed 
 		}
 		sections[i].Offset, offset = offset, offset+sections[i].Size
 	}
-	footer, _ := binary.Append(nil, binary.BigEndian, sections) // its fields have fixed sizes
+	footer, _ := binary.Append([]byte{footerMark}, binary.BigEndian, sections) // its fields have fixed sizes
 	length, err := io.Copy(w, a.key.seal(key, bytes.NewReader(footer), int64(len(footer))))
 	if err != nil {
 		return err
@@ -117,11 +119,35 @@ func (a *Archive) readFooter(ctx context.Context, key string, size int64) ([]sec
 	if err != nil {
 		return nil, blame(key, err)
 	}
-	sections := make([]section, len(footer)/binary.Size(section{}))
-	if n, err := binary.Decode(footer, binary.BigEndian, sections); err != nil || n != len(footer) {
+	sections, ok := decodeFooter(footer)
+	if !ok {
 		return nil, fmt.Errorf("%s is %w", key, disk.ErrUnknownFormat)
 	}
 	return sections, nil
+}
+
+func decodeFooter(footer []byte) (sections []section, ok bool) {
+	if len(footer)%2 == 1 {
+		sections, ok = decodeAll[section](footer[1:])
+		return sections, ok && footer[0] == footerMark
+	}
+	first, ok := decodeAll[struct {
+		Name         digest
+		Group        uint64
+		From, To     [4]uint64
+		Offset, Size int64
+	}](footer)
+	point := func(p [4]uint64) Point { return Point{Term: p[0], Index: p[1], Time: int64(p[2]), Content: p[3]} }
+	for _, s := range first {
+		sections = append(sections, section{s.Name, s.Group, point(s.From), point(s.To), s.Offset, s.Size})
+	}
+	return sections, ok
+}
+
+func decodeAll[T any](data []byte) ([]T, bool) {
+	all := make([]T, len(data)/binary.Size(new(T)))
+	n, err := binary.Decode(data, binary.BigEndian, all)
+	return all, err == nil && n == len(data)
 }
 
 // readLog passes each of a log's runs that ends after an index to use, which must read all of it.

@@ -33,6 +33,9 @@ func (h *History) chainTo(at At) (Chain, *Gap) {
 	if !at.within(end) {
 		// A database that has not changed since leaves no trace, so the last state stands for later times.
 		if later >= 0 || at.Bookmark.Group != 0 || !end.Reaches(h.Newest()) {
+			if later < 0 && h.EndKnown() && !end.Reaches(h.Newest()) {
+				gap.Cause = errors.New("it had later writes when it was deleted")
+			}
 			return nil, gap
 		}
 		if end.Time < h.Doubt {
@@ -66,6 +69,13 @@ func (h *History) Unsaved() *Gap {
 	if ranges := h.Ranges(); len(ranges) > 0 {
 		gap.Before = new(h.Mark(ranges[len(ranges)-1].To))
 	}
+	return gap
+}
+
+// EndedUnsaved is Unsaved for a database that has ended, but not in a state that is known.
+func (h *History) EndedUnsaved() *Gap {
+	gap := h.Unsaved()
+	gap.Cause = errors.New("it was deleted before its last writes were known to be saved")
 	return gap
 }
 

@@ -141,7 +141,7 @@ func (s *Spool) regroup(ctx context.Context, parts []part) error {
 		case err != nil:
 			return err
 		}
-		if len(run) > 0 && run[len(run)-1].To.Content != p.From.Content {
+		if len(run) > 0 && !run[len(run)-1].To.Lasts(p.From) {
 			if err := s.upload(ctx, run); err != nil {
 				return err
 			}

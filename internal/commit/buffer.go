@@ -3,12 +3,10 @@ package commit
 import (
 	"sync"
 	"time"
-
-	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 // A Buffer takes changes from the engine's loop to a consumer, and never makes the loop wait for that.
-// Once it has reached its limit it drops them, which the consumer sees from the versions.
+// Once it has reached its limit it drops them, which the consumer sees from the positions.
 type Buffer struct {
 	limit    int64
 	halfFull func()
@@ -17,6 +15,7 @@ type Buffer struct {
 	runs   []*Run
 	latest map[uint64]*Run // by group
 	size   int64
+	ends   []End
 }
 
 // NewBuffer returns a buffer of about limit bytes, which one large change may exceed. It calls halfFull,
@@ -25,9 +24,9 @@ func NewBuffer(limit int64, halfFull func()) *Buffer {
 	return &Buffer{limit: limit, halfFull: halfFull, latest: map[uint64]*Run{}}
 }
 
-// Add takes a change that was made to the file from. One without a Time has not been acknowledged yet, and
+// Add takes a change that was made to the File and Changed of from. One without a Time has not been acknowledged yet, and
 // gets the present, which therefore lies between its request and its answer.
-func (b *Buffer) Add(group uint64, name string, from pages.Version, c Change) {
+func (b *Buffer) Add(group uint64, name string, from Position, c Change) {
 	if c.Time == 0 {
 		c.Time = time.Now().UnixMicro()
 	}
@@ -37,8 +36,8 @@ func (b *Buffer) Add(group uint64, name string, from pages.Version, c Change) {
 		return
 	}
 	r := b.latest[group]
-	if r == nil || r.To.File != from {
-		r = NewRun(group, name, Position{Index: c.Index - 1, File: from})
+	if r == nil || r.To.Changed != from.Changed {
+		r = NewRun(group, name, Position{Index: c.Index - 1, File: from.File, Changed: from.Changed})
 		b.runs, b.latest[group] = append(b.runs, r), r
 	}
 	before := r.Size
@@ -55,4 +54,31 @@ func (b *Buffer) Take() []*Run {
 	runs := b.runs
 	b.runs, b.latest, b.size = nil, make(map[uint64]*Run, len(runs)), 0
 	return runs
+}
+
+// An End is the last state of a database whose deletion has committed.
+type End struct {
+	Group uint64
+	Name  string
+	Position
+}
+
+// maxEnds bounds those that wait for a consumer. More are dropped.
+const maxEnds = 1 << 16
+
+// AddEnd takes one from a replica that is about to be destroyed.
+func (b *Buffer) AddEnd(e End) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.ends) < maxEnds {
+		b.ends = append(b.ends, e)
+	}
+}
+
+// TakeEnds returns those that have come since it was last called.
+func (b *Buffer) TakeEnds() (ends []End) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	ends, b.ends = b.ends, nil
+	return ends
 }

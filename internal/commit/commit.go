@@ -1,8 +1,8 @@
 // Package commit is a committed change to a database, as its consumers see it: whole, and without the
 // entries that carried it or those that changed no byte.
 //
-// Changes are joined by the versions of the file, and not by their indexes. So an election, which
-// takes an index, leaves nothing for a consumer to keep.
+// A change is joined to the one before it, and not to the entry before it. So an election, which takes an
+// index, leaves nothing for a consumer to keep.
 package commit
 
 import (
@@ -23,6 +23,9 @@ type Position struct {
 	// from a log it is the entry's own stamp: the millisecond in which the round that proposed it began.
 	Time int64
 	File pages.Version
+	// Changed is the index of the last change up to here. File alone would hide changes that undo each
+	// other. It is zero if there has been none since the group was founded, or none that was recorded.
+	Changed uint64
 }
 
 // A Change is all that one call has committed.
@@ -107,7 +110,7 @@ func decodeChange(r *bufio.Reader) (c Change, err error) {
 			return c, err
 		}
 	}
-	c.Time, c.Delta = int64(time), make([]byte, size)
+	c.Time, c.Changed, c.Delta = int64(time), c.Index, make([]byte, size)
 	if _, err = io.ReadFull(r, c.Delta); err == nil {
 		c.File, err = pages.VersionAfter(c.Delta, nil)
 	}

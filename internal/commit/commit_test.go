@@ -25,7 +25,7 @@ func changes(t testing.TB, sizes ...int) (all []Change) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		all = append(all, Change{Position: Position{2, uint64(10 + i), int64(1000 + i), file}, Delta: delta})
+		all = append(all, Change{Position: Position{2, uint64(10 + i), int64(1000 + i), file, uint64(10 + i)}, Delta: delta})
 	}
 	return all
 }
@@ -58,7 +58,7 @@ func TestABufferShowsWhatItHasDropped(t *testing.T) {
 	c, hurried := changes(t, 100, 100, 100, 100, 1000, 100), 0
 	b := NewBuffer(1000, func() { hurried++ })
 	for _, i := range []int{1, 3, 4, 5} { // it misses one, and has no room for the last
-		b.Add(1, "acme", c[i-1].File, c[i])
+		b.Add(1, "acme", c[i-1].Position, c[i])
 	}
 	runs := b.Take()
 	if len(runs) != 2 || runs[0].To != c[1].Position || runs[1].From.File != c[2].File || runs[1].To != c[4].Position ||
@@ -72,7 +72,7 @@ func BenchmarkBuffer(b *testing.B) {
 	c, buffer := changes(b, 560)[0], NewBuffer(32<<20, func() {})
 	c.Time = 0
 	for i := uint64(0); b.Loop(); i++ {
-		if buffer.Add(i%80, "acme", c.File, c); i%15_000 == 0 {
+		if buffer.Add(i%80, "acme", c.Position, c); i%15_000 == 0 {
 			buffer.Take()
 		}
 	}

@@ -12,8 +12,9 @@ const (
 	// Log is the rules by which a log is written. It is in a record that a build from before 3 refuses,
 	// since that would make promises without keepers.
 	Log = 3
-	// Base is the record of a replica's file in the log.
-	Base = 2
+	// Base is the record of a replica's file in the log. BaseWithoutChange lacks the file's last change.
+	Base              = 3
+	BaseWithoutChange = 2
 	// Witness is the records of a node's own boots, and of how far it has seen its peers get.
 	Witness = 2
 	// Declaration is a disk's keepers and marks, which are sent too.
@@ -49,7 +50,7 @@ const (
 	// Link is the greeting and the framing of a connection between peers.
 	Link = 2
 	// Frame is what one engine sends another in a round.
-	Frame = 10
+	Frame = 11
 	// Call is a forwarded call and its reply.
 	Call = 3
 	// ControlPrefix begins the path of each call of the control plane. A node that does not know
@@ -63,6 +64,7 @@ const (
 	Baton = 2
 	// ExportManifest is the list of a directory of exported files.
 	ExportManifest = 1
-	// Archive is a backup: its keys, names and objects, and the encoding of a commit.Run.
-	Archive = 1
+	// Archive is a backup: its keys, names and objects, and the encoding of a commit.Run. The points of
+	// the first lack their last change, and a build adds today's objects to an archive of either.
+	Archive = 2
 )

@@ -30,9 +30,8 @@ func (g *group) committed() Committed {
 	}
 	if c.Current = g.lead.established() && g.members.quorum((*member).reachable) &&
 		g.file.Readable(g.log.Applied()) && !g.file.Unpublished(); c.Current {
-		c.Position = commit.Position{
-			Term: g.lead.term, Index: g.file.Whole(), Time: g.n.loop.Wall().UnixMicro(), File: g.file.Version(),
-		}
+		c.Position = g.file.Position()
+		c.Term, c.Time = g.lead.term, g.n.loop.Wall().UnixMicro()
 	}
 	return c
 }
@@ -78,23 +77,27 @@ func (e *Engine) PinCommitted(id uint64) (Pinned, error) {
 	return Pinned{snapshot, at}, nil
 }
 
-// ReadChanges reads from a current replica's log the changes that follow an entry, as far as most bytes of
+// ReadChanges reads from any replica's log the applied changes that follow an entry, as far as most bytes of
 // entries complete them. If those entries are gone, it starts at the last checkpoint instead. The run may be
 // empty. Its From has the file's version at a checkpoint or after a change of one piece, and otherwise none.
 func (e *Engine) ReadChanges(id, after uint64, most int, done func(*commit.Run, error)) {
-	g, at, err := e.current(id)
+	g, err := e.find(id)
+	if err == nil && (g.state != running || !e.serving() || g.file.Unusable()) {
+		err = ErrDamaged
+	}
 	if err != nil {
 		done(nil, err)
 		return
 	}
+	end := g.log.Applied() + 1
 	from, base := commit.Position{Index: after}, g.log.Base()
-	read := g.log.Read(after, at.Index+1, most)
+	read := g.log.Read(after, end, most)
 	if read == nil && base != after {
-		read = g.log.Read(after+1, at.Index+1, most)
+		read = g.log.Read(after+1, end, most)
 	}
 	if read == nil && base >= after {
-		from = commit.Position{Index: base, File: g.file.BaseVersion()}
-		read = g.log.Read(base+1, at.Index+1, most)
+		from = g.file.BasePosition()
+		read = g.log.Read(base+1, end, most)
 	}
 	run := commit.NewRun(id, g.config.Name, from)
 	if read == nil {

@@ -12,9 +12,9 @@ const (
 	// A base follows logs of twice the file's size, but of minLogs at least, and any change that is
 	// oldestChange old. So a restore reads at most three times the file.
 	minLogs, oldestChange = 1 << 20, 7 * day
-	// planAgain is how often a chain is looked for anew, and planAgainInGap how often while a gap is
-	// recent: the packs of a node that was cut off may yet close it.
-	planAgain, planAgainInGap = day, 5 * time.Minute
+	// planAgainInGap is how often a chain is looked for anew while a gap is recent: the packs of a node
+	// that was cut off may yet close it.
+	planAgainInGap = 5 * time.Minute
 	// maxAhead bounds the runs that are remembered beyond a hole. The next plan finds any others.
 	maxAhead = 16
 )
@@ -37,6 +37,8 @@ type database struct {
 	// baseAt is the time of the chain's base, and logged the bytes that continue it.
 	baseAt time.Time
 	logged int64
+	// first is the oldest base that is not known to be lost. No listing would show that it is missing.
+	first backup.Object
 
 	// document is the last that was saved. It was current at the revision documented.
 	document   backup.Object
@@ -114,7 +116,7 @@ func (d *database) savedAt() time.Time {
 func (d *database) extend(logs ...backup.Object) {
 	for _, o := range logs {
 		d.bytes, d.logged = d.bytes+o.Size, d.logged+o.Size
-		if n := len(d.ahead) - 1; n >= 0 && o.From.Content == d.ahead[n].To.Content {
+		if n := len(d.ahead) - 1; n >= 0 && d.ahead[n].To.Lasts(o.From) && o.Continues(d.ahead[n].To) {
 			d.ahead[n].To = o.To
 		} else if len(d.ahead) < maxAhead {
 			d.ahead = append(d.ahead, o)
@@ -158,11 +160,7 @@ func (d *database) settle(seen sighting) {
 }
 
 func (d *database) nextLightJob(now time.Time) job {
-	every := planAgain
-	if now.Sub(d.gapAt) < day {
-		every = planAgainInGap
-	}
-	if now.Sub(d.plan.doneAt) > every {
+	if now.Sub(d.gapAt) < day && now.Sub(d.plan.doneAt) > planAgainInGap {
 		d.wantPlan()
 	}
 	switch {
@@ -207,7 +205,7 @@ func (s *Saver) scan() {
 		}
 		for group, p := range s.replicas {
 			if _, stays := present[group]; !stays && p.led.Name != "" {
-				s.departed = append(s.departed, p.led)
+				s.departed = append(s.departed, departure{Database: p.led})
 			}
 		}
 		s.databases, s.replicas, s.scannedAt = led, present, at
@@ -222,7 +220,7 @@ type presence struct {
 
 func (s *Saver) see(r Replica, at, began time.Time) *database {
 	d := s.databases[r.Group]
-	seen := sighting{backup.Point{Term: r.Term, Index: r.Index, Time: r.Time}, at}
+	seen := sighting{backup.Point{Term: r.Term, Index: r.Index, Time: r.Time, Changed: r.Changed}, at}
 	if d != nil && d.File == r.File {
 		seen.Content = d.now.Content
 	} else {

@@ -9,16 +9,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
-	"github.com/flotilla-db/flotilla/internal/commit"
-	"github.com/flotilla-db/flotilla/internal/pages"
-)
-
-const (
-	// A mend reads mendBytes of the log. If no change ends within those, one mend at a time reads
-	// enough for the largest.
-	mendBytes, largeMendBytes = 4 << 20, 320 << 20
-	// handoverTime is how long the last leader's last pack is waited for, before a hole counts as a gap.
-	handoverTime = 3 * packEvery
 )
 
 // A job works on one database, given a copy of it as the job began. No other runs on it meanwhile.
@@ -122,17 +112,26 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 
 // vanished returns what a history lacks that the node has known to be in it, and that has no note yet.
 func vanished(h *backup.History, was database, whole bool) (backup.Object, bool) {
-	if doc := was.document; doc.Key != "" && !slices.ContainsFunc(h.Documents,
-		func(o backup.Object) bool { return o.Key == doc.Key }) {
-		return doc, true
+	for _, known := range []backup.Object{was.document, was.first} {
+		if known.Key != "" && !slices.ContainsFunc(h.All(), func(o backup.Object) bool { return o.Key == known.Key }) {
+			return known, true
+		}
 	}
 	noted := slices.ContainsFunc(h.All(), func(o backup.Object) bool { return o.LostAt >= was.plan.doneAt.UnixMicro() })
 	return backup.Object{Kind: backup.Log, To: was.plan.known}, !whole && !noted
 }
 
 func (s *Saver) noteLoss(ctx context.Context, d *database, o backup.Object, cause error) error {
+	if err := s.archive.CheckKey(ctx, s.o.Secret); err != nil { // the whole archive may be gone
+		return err
+	}
 	s.o.Log.Error("the backup has lost an object", "group", d.Group, "error", cause)
-	s.update(func() { d.lost = loss{time.Now(), cause.Error()} })
+	s.update(func() {
+		if d.lost = (loss{time.Now(), cause.Error()}); time.Since(s.alarmedAt) > watchEvery {
+			s.alarmedAt = time.Now()
+			s.planOldest(len(s.databases)) // what has lost one object may have lost more
+		}
+	})
 	return s.archive.NoteLoss(ctx, d.Database, o, cause)
 }
 
@@ -154,9 +153,10 @@ func (d *database) adopt(h *backup.History) {
 	}
 	chain := h.LastChain()
 	if chain == nil {
-		d.base = noBase
+		d.base, d.first = noBase, backup.Object{}
 		return
 	}
+	d.first = h.Bases[slices.IndexFunc(h.Bases, func(o backup.Object) bool { return o.LostAt == 0 })]
 	if d.base == noBase {
 		d.base = soundBase
 	}
@@ -173,7 +173,7 @@ func (d *database) adopt(h *backup.History) {
 // checkOwnership looks for states that the database's group has never committed. They come from a clone
 // of the cluster, or from before all its disks were rolled back, and must not be mixed with its own.
 func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was database) error {
-	// A term has one leader, but in time a steward may regroup its packs.
+	// A term has one leader, but a follower may mend for it, and in time a steward may regroup its packs.
 	mayBeRegrouped := func(o backup.Object) bool { return o.Kind == backup.Log && !o.Packed() && !was.plan.doneAt.IsZero() }
 	foreign := func(now backup.Point) func(backup.Object) bool {
 		return func(o backup.Object) bool {
@@ -259,92 +259,6 @@ func (s *Saver) founding(r Replica) backup.Point {
 	return backup.Point{Time: r.Founded.Time}
 }
 
-// markUnlisted marks the end of each database that the last list had and the next has not.
-func (s *Saver) markUnlisted(ctx context.Context, last backup.Object, next *backup.List) error {
-	var old backup.List
-	if err := s.archive.Read(ctx, last, &old); err != nil && !errors.Is(err, backup.ErrDamaged) {
-		return err
-	}
-	listed := map[uint64]bool{}
-	for _, db := range next.Databases {
-		listed[db.Group] = true
-	}
-	for _, db := range old.Databases {
-		if next.Covers(db) && !listed[db.Group] {
-			if err := s.archive.PutEnd(ctx, db.Database); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// markEnds marks the databases that were deleted while the node led them. One that lived between two
-// lists would otherwise come back with a recovery.
-func (s *Saver) markEnds(ctx context.Context) {
-	var db backup.Database
-	for s.await(ctx, func() bool {
-		if len(s.departed) == 0 || !s.mayWrite() {
-			return false
-		}
-		db = s.departed[0]
-		return true
-	}) {
-		err := s.attempt(markingEnds, func() error {
-			ended, err := s.o.Source.Ended(ctx, db)
-			if ended {
-				err = s.archive.PutEnd(ctx, db)
-			}
-			return err
-		})
-		if err != nil {
-			sleep(ctx, retryAfter)
-		} else {
-			s.update(func() { s.departed = s.departed[1:] })
-		}
-	}
-}
-
-// mend sends from the log what a chain lacks, or else orders a base.
-func (s *Saver) mend(ctx context.Context, d *database, was database) error {
-	joins := func(run *commit.Run) bool {
-		return run.From.Index == was.head.Index || s.archive.Point(run.From).Content == was.head.Content
-	}
-	run, err := s.o.Source.ReadChanges(ctx, was.Group, was.head.Index, mendBytes)
-	if err == nil && run.Size == 0 && joins(run) {
-		s.largeMend <- struct{}{}
-		defer func() { <-s.largeMend }()
-		run, err = s.o.Source.ReadChanges(ctx, was.Group, was.head.Index, largeMendBytes)
-	}
-	if err == nil && run.From.Index == was.head.Index && run.From.File != (pages.Version{}) &&
-		s.archive.Point(run.From).Content != was.head.Content {
-		return s.declareConflict(fmt.Errorf("it has another state of group %016x at index %d than this cluster "+
-			"has committed", was.Group, was.head.Index))
-	}
-	if err != nil || run.Size == 0 || !joins(run) {
-		s.update(func() {
-			d.wantPlan()
-			if d.plan.lastResort = true; time.Since(d.since) < handoverTime {
-				d.resumeAt = time.Now().Add(retryAfter)
-			} else if time.Since(was.plan.doneAt) < 2*packEvery { // it has just looked for other nodes' packs
-				d.base = brokenOff
-			}
-		})
-		return nil
-	}
-	from := was.head
-	from.Index = run.From.Index
-	o, err := s.archive.PutLog(ctx, from, run)
-	if err == nil {
-		s.update(func() {
-			d.ahead = slices.Insert(d.ahead, 0, o)
-			d.bytes, d.logged = d.bytes+o.Size, d.logged+o.Size
-			d.extend()
-		})
-	}
-	return err
-}
-
 // saveBase uploads a database's file.
 func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 	pinnedAt := time.Now()
@@ -365,6 +279,9 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 	}
 	s.update(func() {
 		d.base, d.baseAt, d.logged, d.bytes = soundBase, pinnedAt, 0, d.bytes+o.Size
+		if d.first.Key == "" {
+			d.first = o
+		}
 		if to.Index > d.head.Index {
 			d.head = to
 		}

@@ -50,6 +50,7 @@ func (s *Saver) pack() {
 	}
 	s.mu.Unlock()
 	runs := s.buffer.Take()
+	s.takeEnds()
 	err := s.attempt(spooling, func() (err error) {
 		if len(runs) > 0 {
 			q.Pack, err = s.spoolRuns(runs)
@@ -178,10 +179,9 @@ func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 			}
 		}
 		if view.Doubt > s.doubt {
-			for _, d := range s.databases {
-				d.wantPlan()
-			}
+			s.planOldest(len(s.databases))
 		}
+		s.planInTurn()
 		s.doubt = view.Doubt
 	})
 	return view, nil

@@ -17,7 +17,7 @@ import (
 const (
 	// MaxLag is how long a write may stay unsaved before the backup is [Behind].
 	MaxLag = 5 * time.Minute
-	// A report has the key read if that was not done within freshFor. It waits reportWait for that, and for
+	// A report has the key read, and some chains looked for, if that was not done within freshFor. It waits reportWait for that, and for
 	// the databases that the node has just begun to lead, which count as unsaved since their last saved
 	// change until they are planned and mended. A read that takes silentAfter counts as failed.
 	freshFor, reportWait, silentAfter = 2 * time.Second, 1500 * time.Millisecond, 5 * time.Second
@@ -150,6 +150,10 @@ func (s *Saver) Report(ctx context.Context) Report {
 		if stale(readingKey) {
 			s.checkKeyNow.ring()
 		}
+		if asked.Sub(s.sampledAt) > freshFor {
+			s.sampledAt = asked
+			s.planOldest(reportSample)
+		}
 	})
 	s.await(ctx, func() bool { return !stale(readingKey) })
 	if s.Archive() != nil {
@@ -157,7 +161,8 @@ func (s *Saver) Report(ctx context.Context) Report {
 	}
 	s.await(ctx, func() bool {
 		for _, d := range s.databases {
-			if time.Since(d.savedAt()) > 2*packEvery && time.Since(d.since) < handoverTime && s.mayWrite() {
+			fresh := time.Since(d.savedAt()) > 2*packEvery && time.Since(d.since) < handoverTime
+			if (fresh || !d.plan.wantedAt.IsZero()) && s.mayWrite() {
 				return false
 			}
 		}

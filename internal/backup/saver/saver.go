@@ -2,8 +2,8 @@
 //
 // Committed changes are copied into a buffer, and every few seconds become one pack for all databases.
 // Each database's chain is found in the archive when the node begins to lead it, and is extended by
-// acknowledged uploads after that. Whatever a chain lacks, for any reason, is mended in one way: from the
-// log, or if that is gone by a new base. So buffers and spools may drop what they like, and
+// acknowledged uploads after that. Whatever a chain lacks, for any reason, is mended in one way: from a
+// replica's log, or if that is gone by a new base. So buffers and spools may drop what they like, and
 //
 //  1. the store never delays a write, and never holds the log;
 //  2. every acknowledged write is saved, counted in the lag, or inside a listed gap;
@@ -66,6 +66,8 @@ type Source interface {
 	Pin(ctx context.Context, group uint64) (Snapshot, commit.Position, error)
 	// ReadChanges is multiraft.Engine.ReadChanges.
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
+	// MendElsewhere calls [Saver.MendFrom] at the nodes of a group's other replicas, until one has a log.
+	MendElsewhere(ctx context.Context, group uint64, head backup.Point) *backup.Object
 	// Confirm returns nil once the node has shown that it leads a group, and has all that was committed.
 	Confirm(ctx context.Context, group uint64) error
 	// Document returns a *backup.Settings or a *backup.List, no older than the last call to Replicas.
@@ -114,19 +116,23 @@ type Saver struct {
 
 	mu sync.Mutex
 	// changed is broadcast whenever there may be other work, or some has ended.
-	changed    *sync.Cond
-	changes    uint64               // counts those times
-	databases  map[uint64]*database // those that it leads
-	replicas   map[uint64]presence
-	departed   []backup.Database // the replicas that have gone, and may have been deleted
-	scannedAt  time.Time
-	packedAt   time.Time
-	packs      *backup.Packs
-	queue      []*queued      // in the spool, and not yet in the archive
-	uploaded   []*backup.Pack // in both
-	spooled    amount
-	spoolLimit int64 // as of the last pack
-	chores     [numChores]attempt
+	changed     *sync.Cond
+	changes     uint64               // counts those times
+	databases   map[uint64]*database // those that it leads
+	replicas    map[uint64]presence
+	departed    []departure
+	awayAt      time.Time // when the key last could not be read
+	plannedUpTo time.Time // see planInTurn
+	alarmedAt   time.Time // when a loss last had every chain looked for
+	sampledAt   time.Time // when a report last had some looked for
+	scannedAt   time.Time
+	packedAt    time.Time
+	packs       *backup.Packs
+	queue       []*queued      // in the spool, and not yet in the archive
+	uploaded    []*backup.Pack // in both
+	spooled     amount
+	spoolLimit  int64 // as of the last pack
+	chores      [numChores]attempt
 	// verifyFrom is when an operator last asked for everything to be read back.
 	verifyFrom time.Time
 	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.
@@ -138,7 +144,8 @@ type Saver struct {
 // New returns a saver, which does nothing until Run.
 func New(o Options) *Saver {
 	s := &Saver{
-		o: o, started: time.Now(), spoolLimit: o.SpoolLimit, opened: make(chan struct{}), databases: map[uint64]*database{},
+		o: o, started: time.Now(), plannedUpTo: time.Now(),
+		spoolLimit: o.SpoolLimit, opened: make(chan struct{}), databases: map[uint64]*database{},
 		packNow: make(bell, 1), checkKeyNow: make(bell, 1), tidyNow: make(bell, 1),
 		largeMend: make(chan struct{}, 1),
 	}
@@ -195,6 +202,7 @@ func (s *Saver) watchKey(ctx context.Context) {
 	for {
 		pause := watchEvery
 		if s.attempt(readingKey, func() error { return s.readKey(ctx) }) != nil {
+			s.update(func() { s.awayAt = time.Now() })
 			pause = retryAfter
 		}
 		if !s.checkKeyNow.wait(ctx, pause) {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -299,4 +300,85 @@ func TestAnotherHistoryIsNotContinued(t *testing.T) {
 			t.Error("it has mended the other history with its own changes")
 		}
 	})
+}
+
+func TestChangesThatUndoEachOtherAreNotPassedOver(t *testing.T) {
+	for _, c := range []struct {
+		logFreed, writtenAfter bool
+	}{{false, false}, {false, true}, {true, false}, {true, true}} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, 2, 1)
+			g := w.groups[0]
+			w.writeAt(g, []byte("a"), 0)
+			time.Sleep(packEvery)
+			w.writeAt(g, []byte("b"), 0)
+			w.writeAt(g, []byte("a"), 0)
+			if c.logFreed {
+				w.freeLog(g)
+			}
+			if w.crash(0); c.writtenAfter {
+				w.write(g, 100)
+			}
+			time.Sleep(time.Minute)
+			if _, r := w.state(); (w.audit(g) > 0) != c.logFreed || (r.Gaps > 0) != c.logFreed {
+				t.Errorf("%+v: %d states are missing: %+v", c, w.audit(g), r)
+			}
+		})
+	}
+}
+
+func TestAMoveDuringAnOutageIsMendedByAFollower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 3, 1)
+		g, end := w.groups[0], w.outage()
+		w.write(g, 100)
+		w.write(g, 100)
+		w.mu.Lock()
+		g.moved = true
+		w.mu.Unlock()
+		w.freeLog(g)
+		w.crash(0)
+		w.write(g, 100)
+		time.Sleep(time.Minute)
+		end()
+		time.Sleep(2 * time.Minute)
+		if w.want(OK); w.audit(g) > 0 {
+			t.Error("states are missing")
+		}
+	})
+}
+
+func TestTheNextReportShowsThatEveryBaseIsGone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 5*reportSample)
+		w.want(OK)
+		for _, base := range w.objects(".base") {
+			must(t, os.Remove(base))
+		}
+		time.Sleep(freshFor + time.Second)
+		w.want(Failing)
+		time.Sleep(packEvery)
+		for _, g := range w.groups {
+			w.audit(g)
+		}
+	})
+}
+
+func TestAnyOneBaseIsMissedWithinAnHour(t *testing.T) {
+	for _, which := range []int{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, 1, 100)
+			for range 15 {
+				w.write(w.groups[0], 100_000)
+				time.Sleep(packEvery)
+			}
+			bases := slices.DeleteFunc(w.objects(".base"), func(path string) bool { return !strings.Contains(path, "/0000000000000001/") })
+			for _, base := range bases[:which+1] {
+				must(t, os.Remove(base))
+			}
+			if time.Sleep(planAgain); len(w.objects(".lost")) == 0 {
+				t.Errorf("the loss of %d bases of %d is not noted", which+1, len(bases))
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package saver
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +15,26 @@ import (
 // goes through 40 GB in a week. Downloads may be charged for, which is why it is no faster.
 const readBackRate = 64 << 10
 
+// Every chain is looked for anew within planAgain, some each minute, and reportSample more for a report.
+// Each takes a listing, which may be charged for.
+const planAgain, reportSample = time.Hour, 8
+
+// planInTurn needs s.mu.
+func (s *Saver) planInTurn() {
+	each := planAgain / time.Duration(max(len(s.databases), 1))
+	due := time.Since(s.plannedUpTo) / each
+	s.plannedUpTo = s.plannedUpTo.Add(due * each)
+	s.planOldest(int(due))
+}
+
+// planOldest has the chains looked for anew that have gone longest without. It needs s.mu.
+func (s *Saver) planOldest(count int) {
+	all := slices.SortedFunc(maps.Values(s.databases), func(a, b *database) int { return a.plan.doneAt.Compare(b.plan.doneAt) })
+	for _, d := range all[:min(count, len(all))] {
+		d.wantPlan()
+	}
+}
+
 // Verify has everything that the latest states depend on read back now. See [Report.Unverified].
 func (s *Saver) Verify() {
 	a := s.Archive()
@@ -21,9 +42,7 @@ func (s *Saver) Verify() {
 		if s.verifyFrom = time.Now(); a != nil {
 			s.packs = a.Packs(s.o.Source.Near) // which has no footers yet
 		}
-		for _, d := range s.databases {
-			d.wantPlan()
-		}
+		s.planOldest(len(s.databases))
 	})
 	s.tidyNow.ring()
 }

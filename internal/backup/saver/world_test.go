@@ -48,6 +48,8 @@ type group struct {
 	// changes are all that there have been. The log has those after checkpoint.
 	changes    []commit.Change
 	checkpoint commit.Position
+	// moved says that only its leader's log is so short.
+	moved bool
 }
 
 type node struct {
@@ -139,19 +141,24 @@ func (w *world) elect(g *group, leader int) {
 
 // write changes some bytes, and lets a moment pass on either side.
 func (w *world) write(g *group, size int) {
-	time.Sleep(time.Millisecond)
-	defer time.Sleep(time.Millisecond)
-	w.mu.Lock()
-	defer w.mu.Unlock()
 	data := make([]byte, size)
 	for i := range data {
 		data[i] = byte(w.rng.Uint32())
 	}
-	_, err := g.head.WriteAt(data, w.rng.Int64N(20_000))
+	w.writeAt(g, data, w.rng.Int64N(20_000))
+}
+
+func (w *world) writeAt(g *group, data []byte, offset int64) {
+	time.Sleep(time.Millisecond)
+	defer time.Sleep(time.Millisecond)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_, err := g.head.WriteAt(data, offset)
 	must(w.t, err)
-	from, c := g.at.File, commit.Change{Delta: bytes.Clone(g.head.Seal())}
+	from, c := g.at, commit.Change{Delta: bytes.Clone(g.head.Seal())}
 	g.store.Commit(g.at.Index+1, c.Delta)
 	g.at.Index, g.at.Time, g.at.File = g.at.Index+1, time.Now().UnixMicro(), g.store.Version()
+	g.at.Changed = g.at.Index
 	c.Position = g.at
 	g.changes = append(g.changes, c)
 	if b := w.nodes[g.leader].buffer; b != nil {
@@ -280,14 +287,14 @@ func (n *nodeSource) Pin(_ context.Context, id uint64) (Snapshot, commit.Positio
 func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*commit.Run, error) {
 	defer n.lock()()
 	g := n.groups[id-1]
-	if !n.leads(g) || n.stuck {
+	if n.dead || n.stuck {
 		return nil, errNotLeader
 	}
 	run := commit.NewRun(id, g.Name, commit.Position{Index: after})
 	if i := slices.IndexFunc(g.changes, func(c commit.Change) bool { return c.Index == after }); i >= 0 {
 		run = commit.NewRun(id, g.Name, g.changes[i].Position)
 	}
-	if after < g.checkpoint.Index {
+	if after < g.checkpoint.Index && (!g.moved || n.leads(g)) {
 		run = commit.NewRun(id, g.Name, g.checkpoint)
 	}
 	for _, c := range g.changes {
@@ -296,6 +303,16 @@ func (n *nodeSource) ReadChanges(_ context.Context, id, after uint64, _ int) (*c
 		}
 	}
 	return run, nil
+}
+
+func (n *nodeSource) MendElsewhere(ctx context.Context, id uint64, head backup.Point) *backup.Object {
+	unlock := n.lock()
+	other := n.nodes[(n.number+1)%len(n.nodes)]
+	unlock()
+	if o, err := other.MendFrom(ctx, id, head); err == nil {
+		return o
+	}
+	return nil
 }
 
 func (n *nodeSource) Confirm(_ context.Context, id uint64) error {

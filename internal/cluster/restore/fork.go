@@ -175,6 +175,9 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 	if err != nil {
 		return nil, since, unreadable(err)
 	}
+	if h.Group != r.Group && !h.Passes(at) && len(h.Finals) == 0 && r.Group == 0 { // its mark is on its way
+		return nil, since, h.EndedUnsaved()
+	}
 	if h.Group == r.Group && !h.Passes(at) && !at.Time.IsZero() && !(now.Enough && h.Newest().Reaches(now.Head)) {
 		return nil, since, h.Unsaved()
 	}

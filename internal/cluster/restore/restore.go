@@ -32,11 +32,12 @@ import (
 )
 
 const (
-	callProbe    rpc.Method[string, rpc.None]    = "backup-probe"
-	callReport   rpc.Method[inquiry, report]     = "backup-report"
-	callVerify   rpc.Method[rpc.None, rpc.None]  = "backup-verify"
-	callFlush    rpc.Method[rpc.None, rpc.None]  = "backup-flush"
-	callRecovery rpc.Method[rpc.None, *Recovery] = "backup-recovery"
+	callProbe    rpc.Method[string, rpc.None]     = "backup-probe"
+	callReport   rpc.Method[inquiry, report]      = "backup-report"
+	callVerify   rpc.Method[rpc.None, rpc.None]   = "backup-verify"
+	callFlush    rpc.Method[rpc.None, rpc.None]   = "backup-flush"
+	callRecovery rpc.Method[rpc.None, *Recovery]  = "backup-recovery"
+	callMend     rpc.Method[hole, *backup.Object] = "backup-mend"
 	// callSaved must reach the group's leader.
 	callSaved rpc.Method[want, saved] = "backup-saved"
 )
@@ -114,6 +115,7 @@ func New(o Options) *Backup {
 	callProbe.Handle(b.Peers, b.probe)
 	callReport.Handle(b.Peers, b.report)
 	callSaved.Handle(b.Peers, b.savedHere)
+	callMend.Handle(b.Peers, b.mendHere)
 	callVerify.Handle(b.Peers, b.withSaver(func(_ context.Context, s *saving) error {
 		s.Verify()
 		return nil
@@ -178,7 +180,7 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 		return err
 	}
 	defer os.RemoveAll(spool)
-	s, from := &saving{archive: archive}, &source{Backup: b, conflict: make(chan error, 1)}
+	s, from := &saving{archive: archive}, &source{Backup: b, archive: archive, conflict: make(chan error, 1)}
 	s.Saver = saver.New(saver.Options{
 		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: from, Log: b.Log,
 		SpoolDir: spool, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk,

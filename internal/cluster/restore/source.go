@@ -24,6 +24,7 @@ const migrationsPart, revokedPart = "migrations", "revoked"
 // leaders and when they change, but as lists and not as files.
 type source struct {
 	*Backup
+	archive  string
 	conflict chan error // has room for the first
 
 	mu       sync.Mutex
@@ -72,6 +73,35 @@ func (s *source) Pin(ctx context.Context, group uint64) (saver.Snapshot, commit.
 
 func (s *source) ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error) {
 	return s.o.Host.ReadChanges(ctx, group, after, most)
+}
+
+// A hole follows the head of a group's chain.
+type hole struct {
+	Archive string
+	Group   uint64
+	Head    backup.Point
+}
+
+func (s *source) MendElsewhere(ctx context.Context, group uint64, head backup.Point) *backup.Object {
+	status, _ := s.Host.Status(group)
+	for _, node := range status.Config.Nodes() {
+		if node == s.Self.Name || s.Down(node) {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, env.Patience)
+		o, err := callMend.Call(asking, s.Peers, node, hole{s.archive, group, head})
+		if cancel(); err == nil && o != nil {
+			return o
+		}
+	}
+	return nil
+}
+
+func (b *Backup) mendHere(ctx context.Context, h hole) (*backup.Object, error) {
+	if s := b.saving.Load(); s != nil && s.archive == h.Archive {
+		return s.MendFrom(ctx, h.Group, h.Head)
+	}
+	return nil, nil
 }
 
 func (s *source) Confirm(ctx context.Context, group uint64) error {

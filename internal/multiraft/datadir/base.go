@@ -18,6 +18,8 @@ type Base struct {
 	// A Forgone file counts as Damaged, but is whole, and stands at the base.
 	Forgone bool
 	Version pages.Version
+	// Changed is the last entry up to the base that changed the file, or zero if none is known to have.
+	Changed uint64
 	// Unfolded is zero if the file is plain, and else about the bytes that it has beside name.db.
 	Unfolded int64
 	// Config may be from an entry after the base.
@@ -36,19 +38,25 @@ func (b Base) Encode() []byte {
 	flags := baseDamaged*codec.Bit(b.Damaged) | baseUnpublished*codec.Bit(b.Unpublished) |
 		baseForgone*codec.Bit(b.Forgone)
 	record := codec.AppendUints(nil, format.Base, b.Replica, uint64(b.Generation), flags,
-		uint64(b.Unfolded))
+		uint64(b.Unfolded), b.Changed)
 	return b.Config.Append(codec.AppendVersion(record, b.Version))
 }
 
 // DecodeBase reads what Encode wrote.
 func DecodeBase(record []byte) (Base, error) {
 	d := codec.NewDecoder(record)
-	d.ExpectFormat(format.Base)
+	version := d.Uint()
+	if version != format.Base && version != format.BaseWithoutChange {
+		return Base{}, codec.ErrVersion
+	}
 	b := Base{Replica: d.Uint(), Generation: uint32(d.Uint())}
 	flags := d.Uint()
 	b.Damaged, b.Unpublished = flags&baseDamaged != 0, flags&baseUnpublished != 0
 	b.Forgone = flags&baseForgone != 0
-	b.Unfolded, b.Version, b.Config = d.Int(), d.Version(), membership.Decode(&d)
+	if b.Unfolded = d.Int(); version == format.Base {
+		b.Changed = d.Uint()
+	}
+	b.Version, b.Config = d.Version(), membership.Decode(&d)
 	if d.Err() != nil || len(d.Rest()) > 0 || flags >= baseUnknown {
 		return Base{}, codec.ErrVersion // the log has vouched for these bytes
 	}

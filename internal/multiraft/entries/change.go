@@ -14,6 +14,7 @@ func (u Unit) Change(last *pb.Entry) (c commit.Change, err error) {
 		return c, err
 	}
 	c.Term, c.Index, c.Time, c.Delta, c.Rest = last.GetTerm(), last.GetIndex(), p.wall*1000, u.First, u.Rest
+	c.Changed = c.Index
 	c.File, err = pages.VersionAfter(u.First, u.Rest)
 	return c, err
 }

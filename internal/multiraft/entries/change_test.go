@@ -41,7 +41,7 @@ func TestARunMayStartAfterAnyWholeUnit(t *testing.T) {
 			changes++
 		}
 		if err != nil || run.From.File != want.from || changes != want.changes ||
-			run.To != (commit.Position{Term: 1, Index: 5, Time: 5000, File: end}) {
+			run.To != (commit.Position{Term: 1, Index: 5, Time: 5000, File: end, Changed: 5}) {
 			t.Errorf("after %d: %d changes in %+v: %v", after, changes, run, err)
 		}
 	}

@@ -167,7 +167,7 @@ func (s *Sender) startTransfer(l Leader, to *laggard, request wire.Pull, answer 
 		snapshot, index := file.Pin()
 		term, _ := l.Log().StoredTerm(index)
 		t := &transfer{id: request.ID, from: l, to: to, snapshot: snapshot, file: wire.FileCopy{
-			Index: index, Term: term, Version: snapshot.Version(), Config: *l.Config(),
+			Index: index, Term: term, Version: snapshot.Version(), Config: *l.Config(), Changed: file.Changed(),
 		}}
 		s.transfers = append(s.transfers, t)
 		to.after, to.goal, to.cost, to.copying = index, index, t.file.Version.Size, true

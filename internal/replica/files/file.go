@@ -146,6 +146,8 @@ type generation struct {
 	// that it has beside that, or at least one.
 	version  pages.Version
 	unfolded int64
+	// baseChanged is the last entry up to the log's base that changed the file.
+	baseChanged uint64
 	// cold says that its hot file has not been read or written since the node started.
 	cold bool
 
@@ -501,6 +503,9 @@ func (f *File) checkpoint() {
 				index = f.whole
 			}
 		}
+		if index > f.log.Base() {
+			f.baseChanged = max(f.baseChanged, min(lastDelta, index))
+		}
 		if f.asked = index; !out.Partial {
 			f.asked = max(index, upTo)
 		}
@@ -558,7 +563,7 @@ func (f *File) setUnfolded(bytes int64) {
 func (f *File) record() []byte {
 	return datadir.Base{
 		Replica: f.replica, Generation: f.id, Version: f.version, Unfolded: f.unfolded, Config: *f.owner.Config(),
-		Damaged: f.state == damaged, Forgone: f.Forgone(), Unpublished: f.unpublished,
+		Damaged: f.state == damaged, Forgone: f.Forgone(), Unpublished: f.unpublished, Changed: f.baseChanged,
 	}.Encode()
 }
 

@@ -51,7 +51,7 @@ func (s *Scheduler) NewFile(group, replica uint64, log *wal.Stream, owner Owner)
 func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, owner Owner) *File {
 	f := s.NewFile(group, base.Replica, log, owner)
 	f.generation = newGeneration(base.Generation, log.Base(), base.Version)
-	f.unpublished = base.Unpublished
+	f.unpublished, f.baseChanged = base.Unpublished, base.Changed
 	s.all.Add(f)
 	f.setUnfolded(base.Unfolded)
 	f.cold = base.Unfolded > minWarmed
@@ -155,6 +155,9 @@ func (s *Scheduler) tidy(dirs []string, claims map[string]datadir.Claim) {
 
 // Copy is a file in step 1.
 type Copy struct {
+	// Changed is [File.Changed] of its original.
+	Changed uint64
+
 	s          *Scheduler
 	dir        string
 	generation uint32
@@ -238,6 +241,7 @@ func (c *Copy) Discard() {
 func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func()) {
 	f.closeForGood()
 	old, g := f.generation, newGeneration(c.generation, index, c.version)
+	g.baseChanged = c.Changed
 	if old != nil {
 		f.setUnfolded(0)
 		old.become(obsolete)
@@ -290,6 +294,7 @@ func (f *File) Publish(done func()) {
 // Destroy removes the file and its stream. The replica must have ended. done is called once no
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
+	f.tellEnd()
 	f.closeForGood()
 	f.setUnfolded(0)
 	f.become(obsolete)

@@ -21,8 +21,23 @@ func (f *File) tell(unit entries.Unit, last *pb.Entry) {
 		if change.Term == f.log.Hard().Term { // an earlier leader's may have been acknowledged long ago
 			change.Time = 0
 		}
-		f.s.tap.Add(f.group, f.owner.Config().Name, f.Version(), change)
+		f.s.tap.Add(f.group, f.owner.Config().Name, commit.Position{File: f.Version(), Changed: f.Changed()}, change)
 	}
+}
+
+// tellEnd comes just before the file is destroyed.
+func (f *File) tellEnd() {
+	if c := f.owner.Config(); f.s.tap != nil && c.Deleted && !c.System() && f.Readable(f.log.Applied()) {
+		f.s.tap.AddEnd(commit.End{Group: f.group, Name: c.Name, Position: f.Position()})
+	}
+}
+
+// Changed returns the last entry up to [File.Whole] that changed the file.
+func (f *File) Changed() uint64 { return max(f.baseChanged, f.lastDelta) }
+
+// Position returns that of a readable file, without a term or a time.
+func (f *File) Position() commit.Position {
+	return commit.Position{Index: f.Whole(), File: f.Version(), Changed: f.Changed()}
 }
 
 // Version returns that of a readable file, as of [File.Whole]. It does not open the file.
@@ -33,5 +48,7 @@ func (f *File) Version() pages.Version {
 	return f.version
 }
 
-// BaseVersion returns that of the file as of the log's base.
-func (f *File) BaseVersion() pages.Version { return f.version }
+// BasePosition is Position as of the log's base.
+func (f *File) BasePosition() commit.Position {
+	return commit.Position{Index: f.log.Base(), File: f.version, Changed: f.baseChanged}
+}

@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// restart ends every node in some way, and starts it again.
+func (s *site) restart(end func(...*harness.Node)) {
+	end(s.Nodes...)
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	s.WaitReady()
+}
+
+func TestUnsavedChangesThatUndoEachOther(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.exec("acme", "INSERT INTO t VALUES (1, 'b')")
+	s.start()
+	setAndClear := func(end func(...*harness.Node)) (between string) {
+		s.exec("acme", "UPDATE t SET pad = 'a'")
+		s.bookmark("acme")
+		s.bucket.Set(storetest.Cut)
+		s.exec("acme", "UPDATE t SET pad = 'c'")
+		between = now()
+		s.exec("acme", "UPDATE t SET pad = 'a'")
+		s.restart(end)
+		s.bucket.Set(storetest.None)
+		s.exec("acme", "UPDATE t SET pad = 'b'")
+		return between
+	}
+	at := setAndClear(harness.Kill)
+	s.awaitSaved()
+	s.want(0, "", "db fork acme mended --at", at)
+	if got := s.exec("mended", "SELECT pad FROM t")[0][0]; got != "c" {
+		t.Errorf("the fork has %v", got)
+	}
+	at = setAndClear(harness.Stop) // which may free the log
+	if s.await("level", func(st status) bool { return st.Gaps > 0 || st.State == "ok" && st.Lag < 1 }).Gaps > 0 {
+		s.want(1, "NOT_RESTORABLE", "db fork acme stopped --at", at)
+	} else if s.want(0, "", "db fork acme stopped --at", at); s.exec("stopped", "SELECT pad FROM t")[0][0] != "c" {
+		t.Error("the fork has another state")
+	}
+}
+
+func TestAnUndeleteIsNeverShortUnasked(t *testing.T) {
+	for name, forgotten := range map[string]bool{"its end is known": false, "its end is forgotten": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, 1)
+			s.create("acme")
+			s.start()
+			saved := s.bookmark("acme")
+			s.bucket.Set(storetest.Cut)
+			s.exec("acme", insert)
+			s.restart(harness.Kill)
+			s.must(s.node().Delete("acme"))
+			if forgotten {
+				s.restart(harness.Kill)
+			}
+			s.bucket.Set(storetest.None)
+			s.awaitSaved()
+			s.want(1, "the last that it has is "+saved, "db undelete acme")
+			if rows, refusal := s.export("acme"); !strings.Contains(refusal, "was deleted") {
+				t.Errorf("the export has %d rows of 1: %s", rows, refusal)
+			}
+			s.want(0, "Undeleted", "db undelete acme --at", saved)
+		})
+	}
+}
