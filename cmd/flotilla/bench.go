@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/bench"
 	"github.com/flotilla-db/flotilla/internal/bench/driver"
 	"github.com/flotilla-db/flotilla/internal/bench/report"
@@ -27,6 +28,9 @@ func newBenchCommand() *cobra.Command {
 	return cmd
 }
 
+// ownBucket is the value of --backup if it names no URL.
+const ownBucket = "directory"
+
 // monthEnd is the command line of a benchmark run.
 type monthEnd struct {
 	config bench.Config
@@ -39,6 +43,7 @@ type monthEnd struct {
 	hardware   local.HardwareFlags
 	slowSync   time.Duration
 	serveFlags string
+	backup     string
 	keep, stay bool
 }
 
@@ -87,6 +92,8 @@ func (m *monthEnd) settle(f *pflag.FlagSet) (err error) {
 		return errors.New("nodes given by --urls have their own memory and disks")
 	case m.driver.URLs != nil && m.nodes.Zones > 0:
 		return errors.New("nodes given by --urls have their own zones and security")
+	case m.driver.URLs != nil && m.backup == ownBucket:
+		return errors.New("nodes given by --urls need --backup=URL")
 	case m.driver.URLs != nil:
 		return m.config.Check(bench.Elsewhere)
 	case h.OwnDisk() && m.keep:
@@ -116,6 +123,10 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 	// ones should compare. Turn it on to size a real cluster. It gains no speed:
 	// journal/front-door.md has what TLS costs the client port.
 	f.BoolVar(&m.nodes.Secure, "secure", false, "use a secret, a token per database, and HTTPS")
+	// Includes what backup costs. Off because the bucket takes as much room as the databases, and the first
+	// save takes minutes. Turn it on to size a real cluster. It gains no speed: see journal/backup.md.
+	f.StringVar(&m.backup, "backup", "", "turn backup on, to a directory beside the nodes' or with --backup=`URL` to that")
+	f.Lookup("backup").NoOptDefVal = ownBucket
 	f.IntVar(&m.nodes.Zones, "zones", 0, "deal the nodes out to so many zones")
 	f.DurationVar(&m.slowSync, "slow-sync", 0, "serialise each node's syncs and pad them to this")
 	m.hardware.Bind(f)
@@ -169,6 +180,11 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	if o.Dir = filepath.Join(o.Dir, "flotilla-bench"); !m.keep {
 		o.Dir += fmt.Sprint("-", os.Getpid())
 	}
+	if m.backup == ownBucket {
+		if m.backup, err = store.DirectoryURL(filepath.Join(o.Dir, "backup")); err != nil {
+			return err
+		}
+	}
 	system.Notes = o.Conditions()
 	if system.Local, err = startNodes(ctx, o, w); err != nil {
 		return err
@@ -192,7 +208,7 @@ func (m *monthEnd) runLocal(ctx context.Context, w io.Writer) (err error) {
 	case result != nil && result.Audit.Failed > 0 && !o.Hardware.OwnDisk():
 		return fmt.Errorf("%w\nThe nodes' data and logs are in %s", err, o.Dir)
 	}
-	err = errors.Join(err, system.Local.Each((*local.Node).Wipe))
+	err = errors.Join(err, system.Local.Each((*local.Node).Wipe), os.RemoveAll(filepath.Join(o.Dir, "backup")))
 	return fmt.Errorf("%w\nThe nodes' logs are in %s", err, o.Dir)
 }
 
@@ -202,6 +218,7 @@ func (m *monthEnd) run(ctx context.Context, system *bench.Flotilla, w io.Writer,
 		return nil, err
 	}
 	defer system.Close()
+	system.BackupURL = m.backup
 	if system.Seeds = m.config.Seeds; m.driver.Routing != driver.AnyNode {
 		system.Notes = append(system.Notes, "routed by "+m.driver.Routing)
 	}

@@ -83,8 +83,12 @@ func Run(ctx context.Context, c Config, system System, w io.Writer) (*report.Rep
 	err = r.progress.count("Creating databases", len(r.firms), func(created func()) error {
 		return system.Create(ctx, r.firms, created)
 	})
+	var backup *backupWatch
 	if err == nil {
-		err = r.play(ctx, steps)
+		backup, err = r.startBackup(ctx)
+	}
+	if err == nil {
+		err = errors.Join(r.play(ctx, steps), backup.finish(ctx, r.report))
 	}
 	if err == nil {
 		err = r.progress.count("Auditing databases", len(r.firms), func(audited func()) error {

@@ -23,7 +23,9 @@ type Flotilla struct {
 	Local *local.Cluster // nil if somebody else runs the nodes
 	Spare local.CPUs     // the generator's, which local nodes borrow while nothing is measured
 	Seeds string         // the directory that keeps seed files between runs
-	Notes []string       // what must be said beside a figure
+	// BackupURL names a bucket to save to once the databases exist, or is empty.
+	BackupURL string
+	Notes     []string // what must be said beside a figure
 }
 
 // Conditions implements System.

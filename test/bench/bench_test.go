@@ -56,6 +56,18 @@ func TestSecureRunsOnKeptData(t *testing.T) {
 	}
 }
 
+func TestARunWithBackup(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	if err := flotilla(t, monthEnd+"--nodes 3 --backup --duration 2s --dir %s --seeds %[1]s --out %[1]s/report", dir); err != nil {
+		t.Fatal(err)
+	}
+	wantAudited(t, filepath.Join(dir, "report"))
+	if text, _ := os.ReadFile(filepath.Join(dir, "report.txt")); !strings.Contains(string(text), "backup on") {
+		t.Errorf("the report does not say so:\n%s", text)
+	}
+}
+
 func TestGeneratorsMerge(t *testing.T) {
 	t.Parallel()
 	var urls []string

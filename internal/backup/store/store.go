@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/url"
 	"path"
+	"path/filepath"
 	"strings"
 )
 
@@ -70,6 +71,12 @@ func Parse(text string) (Location, error) {
 	}
 	u.Path, u.RawPath, u.RawQuery = path.Clean("/"+u.Path), "", u.Query().Encode()
 	return Location{*u}, nil
+}
+
+// DirectoryURL returns the URL of a directory, whose path may be relative.
+func DirectoryURL(dir string) (string, error) {
+	dir, err := filepath.Abs(dir)
+	return (&url.URL{Scheme: "file", Path: dir}).String(), err
 }
 
 func badURL(why string, args ...any) error {
