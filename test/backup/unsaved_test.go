@@ -59,7 +59,7 @@ func TestAnUndeleteIsNeverShortUnasked(t *testing.T) {
 			saved := s.bookmark("acme")
 			s.bucket.Set(storetest.Cut)
 			s.exec("acme", insert)
-			s.restart(harness.Kill)
+			s.restart(harness.Stop)
 			s.must(s.node().Delete("acme"))
 			if forgotten {
 				s.restart(harness.Kill)
