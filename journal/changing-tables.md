@@ -82,13 +82,14 @@ statement. The error names that table, and a `DELETE` ahead of the drop does wha
 | Refuse the `DELETE` at once | A loader of fixtures empties all tables, in any order |
 | **Refuse the commit, if emptying a table has cost a child rows that the client did not give up itself** | Chosen. Outside a transaction that is the `DELETE` |
 
-Emptying is a `DELETE` without a condition, or with Prisma's `1=1`. On the stream whose `OFF` was ignored, any `DELETE` or `REPLACE` counts while another table has most of the columns and one of the keys.
+Emptying is a `DELETE` without a condition, or with Prisma's `1=1`. On the stream whose `OFF` was ignored, any `DELETE` or `REPLACE` counts if it reads a table that has most of the columns and one of the keys.
+At first it was enough that such a table existed. The comparison with stock SQLite in `test/independent` then had a sound transaction refused.
 
 An `OFF` whose stream closes before it has written is remembered by the database for ten minutes, or until an `ON`, a write under an `OFF` that worked, or a refused drop, whose error advises the `DELETE`.
 In the leader's memory alone a failover would have lost it, so it is a row among the idempotency keys. That makes such a PRAGMA a write. It never waits for the lock or for space, though, and is then kept in memory only.
 
 **Cost.** For those minutes another client's `DELETE` of a whole parent is refused too, unless its stream has said `ON`.
-**What remains** cannot be told from a sound program: a `DELETE` with a condition and no copy in sight, or on another stream, and a refill whose `OFF` has expired or was taken back by another client's `ON`.
+**What remains** cannot be told from a sound program: a `DELETE` with a condition that reads no copy, or is on another stream, and a refill whose `OFF` has expired or was taken back by another client's `ON`.
 
 ## ALTER COLUMN
 

@@ -85,7 +85,7 @@ func (g *refillGuard) suspects(c *Conn, r schema.Removal) (bool, error) {
 	case !g.ignored && !r.All, c.access == System, !c.option(enforceForeignKeys):
 		return false, nil
 	case !r.All:
-		return c.Schema().HasLookalike(r.Table)
+		return c.Schema().ReadsCopy(r)
 	case g.ignored:
 		return true, nil
 	case c.chosen || g.word == KeysOn || g.elsewhere == nil:

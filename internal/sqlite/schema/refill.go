@@ -10,8 +10,9 @@ import (
 
 // A Removal is a DELETE or a REPLACE. The zero value is any other statement.
 type Removal struct {
-	Table string
-	All   bool // it is a DELETE without a condition
+	Table   string
+	All     bool     // it is a DELETE without a condition
+	Sources []string // what else it reads FROM
 }
 
 // ParseRemoval reads a statement that SQLite has compiled.
@@ -21,10 +22,7 @@ func ParseRemoval(sql []byte) (r Removal) {
 	if !deletes && (w.Take("INSERT") && !w.Take("OR") || !w.Take("REPLACE") || !w.Take("INTO")) {
 		return r
 	}
-	if r.Table = w.Name(); w.TakeByte('.') {
-		r.Table = w.Name()
-	}
-	if w.Take("AS") {
+	if r.Table = tableOf(&w); w.Take("AS") {
 		w.Next()
 	}
 	// Prisma's way to say that there is no condition.
@@ -32,7 +30,25 @@ func ParseRemoval(sql []byte) (r Removal) {
 		w = p
 	}
 	r.All = deletes && (w.Ended() || w.Take("RETURNING"))
+	for !w.Ended() && len(r.Sources) < maxSources {
+		if w.Take("FROM") {
+			r.Sources = append(r.Sources, tableOf(&w))
+		} else {
+			w.Next()
+		}
+	}
 	return r
+}
+
+const maxSources = 8
+
+// tableOf reads [schema.]name.
+func tableOf(w *sqltext.Words) string {
+	name := w.Name()
+	if w.TakeByte('.') {
+		return w.Name()
+	}
+	return name
 }
 
 // A Stake is the rows that a foreign key would delete or change if their parents went.
@@ -86,12 +102,17 @@ func (s Stake) Loss() *result.Error {
 		s.key.parent, s.key.onDelete, s.Child)}
 }
 
-// HasLookalike reports whether another table has most of this one's columns, and one of its keys.
-func (c DB) HasLookalike(table string) (found bool, _ error) {
+// ReadsCopy reports whether one of a removal's sources has most of its table's columns, and one of its keys.
+func (c DB) ReadsCopy(r Removal) (found bool, _ error) {
+	if len(r.Sources) == 0 {
+		return false, nil
+	}
+	table := r.Table
 	all, err := c.relatives()
 	at := slices.IndexFunc(all, func(r relative) bool { return sqltext.SameName(r.name, table) })
 	for i := 0; at >= 0 && err == nil && !found && i < len(all); i++ {
-		if i != at && all[at].resembles(all[i]) && !all[i].refersTo(table) {
+		read := slices.ContainsFunc(r.Sources, func(name string) bool { return sqltext.SameName(name, all[i].name) })
+		if read && i != at && all[at].resembles(all[i]) && !all[i].refersTo(table) {
 			found, err = c.holdsKey(all[i], all[at], all[at].referredBy(all))
 		}
 	}
