@@ -62,7 +62,7 @@ func (t *tenant) dispatchSafely(x *executor, j *job) {
 // distrustHead follows a panic that may have been the head's. The turn's earlier calls are in that
 // head too, so they will be sent to look for another.
 func (t *tenant) distrustHead() {
-	t.broken, t.panicked = true, true
+	t.headState = headSuspect
 	t.panics(t.disconnect)
 }
 

@@ -58,7 +58,7 @@ func (t *tenant) repair(x *executor) (ready bool) {
 			t.refuseAll(refused)
 			return false
 		} else if !lasting && !errors.Is(err, pages.ErrTooLarge) {
-			t.broken = true
+			t.headState = max(t.headState, headFailed)
 			t.refuseAll(Reply{Status: NotLeader})
 			return false
 		}

@@ -35,8 +35,7 @@ type tenant struct {
 	leadership  leadership
 	head        *pages.Head // nil with leadership
 	repairState repairState
-	broken      bool // head has failed
-	panicked    bool // and nothing may be committed from it
+	headState   headState
 	ranBulk     bool // the last call that it ran, at ranAt, was bulk work
 	ranAt       time.Duration
 	bulkUntil   time.Duration // see bulkMemory
@@ -115,7 +114,7 @@ func (t *tenant) takeTurn(x *executor) {
 		if granted != nil {
 			t.accept(granted)
 		}
-		if t.leadership != nil && (closed || idle || t.broken || t.leadership.Lost()) {
+		if t.leadership != nil && (closed || idle || t.headState != headSound || t.leadership.Lost()) {
 			t.releaseLeadership()
 		}
 		switch {
@@ -141,7 +140,7 @@ func (t *tenant) takeTurn(x *executor) {
 	m.disk.noteTurn(&t.diskCost, now, turnReport{
 		calls: queued - t.queue.len(), misses: x.diskWaits - diskWaits, queued: now - oldest, took: m.now() - now,
 	})
-	again := t.state == rerun || t.leadership != nil && (t.broken || t.hasRunnable())
+	again := t.state == rerun || t.leadership != nil && (t.headState != headSound || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	t.awaitsGrant = t.asking && t.queue.len()+t.waiting.len() > 0
 	t.bulky = t.ranBulk

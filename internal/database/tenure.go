@@ -2,6 +2,15 @@ package database
 
 import "time"
 
+// A headState says what a leadership's head is still good for. It only ever rises, until the next grant.
+type headState uint8
+
+const (
+	headSound   headState = iota
+	headFailed            // it can take no further call, but what it has may be committed
+	headSuspect           // nothing may be committed from it, since it has met a panic
+)
+
 // A grant is the host's answer to Lead.
 type grant struct {
 	leadership leadership
@@ -47,7 +56,7 @@ func (t *tenant) accept(g *grant) {
 		t.refuseAll(refusal(g.err))
 		return
 	}
-	t.leadership, t.head, t.broken, t.panicked = g.leadership, g.leadership.Head(), false, false
+	t.leadership, t.head, t.headState = g.leadership, g.leadership.Head(), headSound
 	t.repairState = unchecked
 	t.head.WaitWith(t.awaitMemory)
 }

@@ -22,7 +22,7 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 	}
 	t.dropStandIn()
 	t.expireTransaction(start)
-	for now := start; t.hasRunnable() && !t.broken; {
+	for now := start; t.hasRunnable() && t.headState == headSound; {
 		if now-start > turnTime || t.head.Unsealed() > turnBytes {
 			break
 		}
@@ -201,7 +201,7 @@ func (t *tenant) commit() {
 		return
 	}
 	held := t.held
-	if t.panicked {
+	if t.headState == headSuspect {
 		t.held = nil
 		t.releaseAll(held, multiraft.ErrNotApplied)
 		return

@@ -236,7 +236,7 @@ func (t *tenant) abandon(j *job, err error) {
 	if !errors.Is(err, pages.ErrClosed) && err != sqlite.ErrInterrupted {
 		t.m.options.Logger.Warn("cannot use a replica", "group", t.group, "error", err)
 	}
-	t.broken = true
+	t.headState = max(t.headState, headFailed)
 	t.answer(j, Reply{Status: NotLeader})
 }
 
