@@ -16,6 +16,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
+	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
@@ -44,8 +45,8 @@ type Cluster interface {
 	Deadline(ahead time.Duration) string
 	CheckDeadline(ctx context.Context, deadline string) error
 
-	Rescue(ctx context.Context, db cluster.Ref, node string, lost []string) (string, error)
-	RescueAll(ctx context.Context, after string, lost []string) (cluster.RescuePage, error)
+	Rescue(ctx context.Context, db cluster.Ref, node string, lost []string, o ...rescue.Option) (string, error)
+	RescueAll(ctx context.Context, after string, lost []string, o ...rescue.Option) (cluster.RescuePage, error)
 	Unfenced(ctx context.Context, lost []string) string
 	SetAside(ctx context.Context) (cluster.SetAsideCopies, error)
 	Purge(ctx context.Context, node, id string, last bool) error

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/rescue"
 )
 
 // decodeExactly refuses unknown fields. In these requests a misspelt one would change the meaning.
@@ -19,12 +20,25 @@ func decodeExactly(r *http.Request, v any, form string) error {
 	return nil
 }
 
+// givenUp is what a rescue is to go on without.
+type givenUp struct {
+	Lost          []string
+	WithoutBackup bool `json:"without_backup"`
+}
+
+func (g givenUp) options() []rescue.Option {
+	if g.WithoutBackup {
+		return []rescue.Option{rescue.WithoutBackup}
+	}
+	return nil
+}
+
 func (a admin) rescue(r *http.Request) (int, any, error) {
 	var q struct {
 		Node string
-		Lost []string
+		givenUp
 	}
-	if err := decodeExactly(r, &q, `{"node": NAME, "lost": [NAME, ...]}`); err != nil {
+	if err := decodeExactly(r, &q, `{"node": NAME, "lost": [NAME, ...], "without_backup": true}`); err != nil {
 		return 0, nil, err
 	}
 	db, err := cluster.ParseRef(r.PathValue("name"), r.URL.RawQuery)
@@ -35,7 +49,7 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	o := cluster.RescueOutcome{Name: db.Name}
-	if o.Node, err = a.cluster.Rescue(r.Context(), db, q.Node, q.Lost); err == nil {
+	if o.Node, err = a.cluster.Rescue(r.Context(), db, q.Node, q.Lost, q.options()...); err == nil {
 		o.Warning = a.cluster.Unfenced(r.Context(), q.Lost)
 	}
 	return http.StatusOK, o, err
@@ -44,15 +58,15 @@ func (a admin) rescue(r *http.Request) (int, any, error) {
 func (a admin) rescueAll(r *http.Request) (int, any, error) {
 	var q struct {
 		After string
-		Lost  []string
+		givenUp
 	}
-	if err := decodeExactly(r, &q, `{"after": NEXT, "lost": [NAME, ...]}`); err != nil {
+	if err := decodeExactly(r, &q, `{"after": NEXT, "lost": [NAME, ...], "without_backup": true}`); err != nil {
 		return 0, nil, err
 	}
 	if err := a.checkDeadline(r); err != nil {
 		return 0, nil, err
 	}
-	page, err := a.cluster.RescueAll(r.Context(), q.After, q.Lost)
+	page, err := a.cluster.RescueAll(r.Context(), q.After, q.Lost, q.options()...)
 	if err == nil && page.Next == "" {
 		page.Warning = a.cluster.Unfenced(r.Context(), q.Lost)
 	}

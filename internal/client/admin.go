@@ -252,9 +252,22 @@ func (c *Client) SetMaxSize(ctx context.Context, db cluster.Ref, size int64) err
 	return c.promptly(ctx, exchange{method: http.MethodPatch, path: refPath(db, "")}, body, nil)
 }
 
+// GivenUp is what a rescue is to go on without.
+type GivenUp struct {
+	// Lost names the nodes that are gone for good.
+	Lost   []string `json:"lost"`
+	Backup bool     `json:"without_backup,omitempty"`
+}
+
+type rescueRequest struct {
+	GivenUp
+	Node  string `json:"node,omitempty"`
+	After string `json:"after,omitempty"`
+}
+
 // Rescue rebuilds a database that has lost its majority from the replica on node, or from the best
-// if that is empty. Lost names the nodes that are gone for good.
-func (c *Client) Rescue(ctx context.Context, name, node string, lost []string) (
+// if that is empty.
+func (c *Client) Rescue(ctx context.Context, name, node string, without GivenUp) (
 	o cluster.RescueOutcome, err error) {
 	db := cluster.Ref{Name: name}
 	if cluster.ValidName(name) { // the names of Flotilla's own never pass on
@@ -266,15 +279,15 @@ func (c *Client) Rescue(ctx context.Context, name, node string, lost []string) (
 		}
 	}
 	x := exchange{method: http.MethodPost, path: refPath(db, "/rescue"), lengthy: true}
-	err = c.promptly(ctx, x, map[string]any{"node": node, "lost": lost}, &o)
+	err = c.promptly(ctx, x, rescueRequest{GivenUp: without, Node: node}, &o)
 	return o, err
 }
 
 // RescueAll rescues the databases that need it on the page that follows after.
-func (c *Client) RescueAll(ctx context.Context, after string, lost []string) (
+func (c *Client) RescueAll(ctx context.Context, after string, without GivenUp) (
 	page cluster.RescuePage, err error) {
 	x := exchange{method: http.MethodPost, path: "/v1/rescue", lengthy: true}
-	err = c.promptly(ctx, x, map[string]any{"after": after, "lost": lost}, &page)
+	err = c.promptly(ctx, x, rescueRequest{GivenUp: without, After: after}, &page)
 	return page, err
 }
 

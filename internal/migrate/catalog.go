@@ -26,6 +26,7 @@ var createCatalog = []hrana.Statement{
 		migration INTEGER, database TEXT, mark TEXT NOT NULL, PRIMARY KEY (migration, database)
 	) WITHOUT ROWID`),
 	hrana.SQL(createChosen),
+	hrana.SQL(createSerial),
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS holds (name TEXT PRIMARY KEY) WITHOUT ROWID`),
 	// A name's version is random, and new with each hold and each release. It outlasts the hold.
 	hrana.SQL(`CREATE TABLE IF NOT EXISTS hold_versions (
@@ -56,6 +57,8 @@ type catalog struct {
 	version   int64         // rises with each change; zero if no shard has a copy
 }
 
+func (c *catalog) empty() bool { return len(c.history)+len(c.withdrawn)+len(c.held) == 0 }
+
 func (c *catalog) holds(database string) bool {
 	_, found := slices.BinarySearch(c.held, database)
 	return found
@@ -80,7 +83,7 @@ func errWithdrawn(name string) error {
 
 // catalog reads the catalog, linearizably. It fetches only the SQL that it has not seen.
 func (m *Migrator) catalog(ctx context.Context) (*catalog, error) {
-	results, err := m.cluster.Root(ctx,
+	results, err := m.root(ctx,
 		hrana.SQL(`SELECT id, stage, name, (SELECT count(*) FROM trials
 				WHERE migration = id AND (stage != 'released' OR database = ''))
 			FROM migrations ORDER BY id`),
@@ -118,7 +121,7 @@ func (m *Migrator) catalog(ctx context.Context) (*catalog, error) {
 		}
 	}
 	for ids := range slices.Chunk(unseen, scriptsAtOnce) {
-		if err := m.fetchScripts(ctx, m.cluster.Root, ids); err != nil {
+		if err := m.fetchScripts(ctx, m.root, ids); err != nil {
 			return nil, err
 		}
 	}
@@ -162,8 +165,8 @@ func (m *Migrator) change(ctx context.Context, stmts ...hrana.Statement) (bool, 
 
 // write is the only way in which the catalog changes.
 func (m *Migrator) write(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
-	return m.cluster.Root(ctx,
-		slices.Concat(createCatalog, []hrana.Statement{hrana.SQL(raiseVersion)}, stmts)...)
+	return m.root(ctx,
+		slices.Concat(createCatalog, []hrana.Statement{hrana.SQL(raiseVersion), hrana.SQL(raiseSerial)}, stmts)...)
 }
 
 // restage moves a migration from one stage to another, if it is still in the first. One with
@@ -263,7 +266,7 @@ func (m *Migrator) idFloor(ctx context.Context) (int64, error) {
 // that have it keep it, and later migrations go on without it. It may be repeated.
 func (m *Migrator) Withdraw(ctx context.Context, name string) error {
 	// It goes by the id, so that a write which arrives late spares a correction of the same name.
-	results, err := m.cluster.Root(ctx, hrana.SQL(`SELECT id FROM migrations WHERE name = ?`, name))
+	results, err := m.root(ctx, hrana.SQL(`SELECT id FROM migrations WHERE name = ?`, name))
 	if lacksTable(err) || err == nil && len(results[0].Rows) == 0 {
 		return fmt.Errorf("migration %q %w", name, cluster.ErrNotFound)
 	} else if err != nil {

@@ -20,7 +20,7 @@ import (
 //  1. A copy may allow less than the root, but never more once a change has been answered. So a
 //     withdrawal, a hold or a correction counts only once the shards have it.
 //  2. A copy has the root's version, and none replaces a later one.
-//  3. A rescue may take the root or a shard back in time, so a copy from before one is void.
+//  3. A rescue may take the root or a shard back in time, so a copy from before one allows nothing.
 //  4. A new shard has no copy. Whoever gives it one has read the root since it came to be, and so
 //     knows of every change that was answered without it.
 
@@ -49,10 +49,18 @@ var createCopy = []hrana.Statement{
 type copyDocument struct {
 	Released []int64
 	Held     []string
+	// Restrictions are for a root that is rescued. They may be later than the rest.
+	Restrictions restrictions
 }
 
 // A transact runs one transaction on the root or on a shard.
 type transact func(context.Context, ...hrana.Statement) ([]hrana.Result, error)
+
+func (m *Migrator) onShard(s topology.Shard) transact {
+	return func(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
+		return m.cluster.Directory().OnShard(ctx, s, stmts...)
+	}
+}
 
 // copiesState changes whenever some shard may need another copy.
 func copiesState(rescues int, version int64, shards []topology.Shard) string {
@@ -76,7 +84,7 @@ func (m *Migrator) updateCopies(ctx context.Context, database string) error {
 			})
 		}
 		c, err := m.catalog(ctx)
-		if err != nil || c.version == 0 && (m.cluster.Size() <= oneHome || len(c.history) == 0) {
+		if err != nil || c.version == 0 && (m.cluster.Size() <= oneHome || c.empty()) {
 			return err
 		}
 		if c.version == 0 {
@@ -128,7 +136,7 @@ func (m *Migrator) updateCopy(ctx context.Context, s topology.Shard, rescues int
 	}
 	lacking := slices.DeleteFunc(h.ids(), func(id int64) bool { return has[id] })
 	for ids := range slices.Chunk(lacking, scriptsAtOnce) {
-		rows, err := readScripts(ctx, m.cluster.Root, ids)
+		rows, err := readScripts(ctx, m.root, ids)
 		if err != nil {
 			return err
 		} else if len(rows) < len(ids) {
@@ -143,7 +151,11 @@ func (m *Migrator) updateCopy(ctx context.Context, s topology.Shard, rescues int
 			return err
 		}
 	}
-	document, _ := json.Marshal(copyDocument{h.ids(), c.held})
+	forbidden, err := queryRestrictions(ctx, m.root, readRestrictions)
+	if err != nil {
+		return systemsql.Harmless(err)
+	}
+	document, _ := json.Marshal(copyDocument{h.ids(), c.held, forbidden})
 	results, err = names.OnShard(ctx, s, hrana.SQL(`INSERT INTO catalog_copy VALUES (1, ?1, ?2, ?3)
 		ON CONFLICT DO UPDATE SET rescues = ?1, version = ?2, document = ?3
 		WHERE (rescues, version) < (?1, ?2)`, rescues, c.version, string(document)),
@@ -216,10 +228,7 @@ func (m *Migrator) readCopy(ctx context.Context, shard transact) (*catalog, erro
 // sweepByCopies is sweep for when the root does not answer.
 func (m *Migrator) sweepByCopies(ctx context.Context, cell int) {
 	for _, s := range m.cluster.Directory().InCell(cell).Shards() {
-		c, err := m.readCopy(ctx, func(ctx context.Context, stmts ...hrana.Statement) (
-			[]hrana.Result, error) {
-			return m.cluster.Directory().OnShard(ctx, s, stmts...)
-		})
+		c, err := m.readCopy(ctx, m.onShard(s))
 		for after, more := "", true; err == nil && more && len(c.history) > 0; {
 			after, more, err = m.visitPage(ctx, m.cluster.Directory().InShard(s), c.history, after,
 				pageSize)

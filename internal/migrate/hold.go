@@ -39,7 +39,7 @@ func (m *Migrator) HoldState(ctx context.Context, database string) (HoldState, e
 
 func (m *Migrator) readHold(ctx context.Context, database string) (version string, held bool,
 	_ error) {
-	results, err := m.cluster.Root(ctx, hrana.SQL(readHold, database))
+	results, err := m.root(ctx, hrana.SQL(readHold, database))
 	if lacksTable(err) {
 		return "0", false, nil
 	} else if err != nil {

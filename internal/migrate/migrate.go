@@ -92,6 +92,8 @@ type Migrator struct {
 	scripts sync.Map // of the migrations in force that have been read, by id
 	shared  sharedRead
 	copied  atomic.Value // the copiesState that this node has last brought about
+	// completed is the count of rescues at which the root was last found to have its restrictions.
+	completed atomic.Int64
 	// catchUps bounds the new databases being migrated; more wait.
 	catchUps *semaphore.Weighted
 }

@@ -81,7 +81,7 @@ func (m *Migrator) choice(ctx context.Context, h history) (choice, error) {
 	if !slices.ContainsFunc(h, func(r record) bool { return r.stage == paused }) {
 		return nil, nil
 	}
-	results, err := m.cluster.Root(ctx, hrana.SQL(`SELECT database, migration FROM chosen`))
+	results, err := m.root(ctx, hrana.SQL(`SELECT database, migration FROM chosen`))
 	if lacksTable(err) {
 		return nil, nil
 	} else if err != nil {

@@ -18,6 +18,8 @@ import (
 type savedCatalog struct {
 	Migrations []savedMigration `json:"migrations"`
 	Held       []string         `json:"held"`
+	// Restrictions are for a rescue of the root.
+	Restrictions restrictions `json:"restrictions,omitzero"`
 }
 
 type savedMigration struct {
@@ -41,7 +43,7 @@ func (m *Migrator) Save(ctx context.Context) (json.RawMessage, error) {
 		for i := range some {
 			ids[i] = some[i].ID
 		}
-		rows, err := readScripts(ctx, m.cluster.Root, ids)
+		rows, err := readScripts(ctx, m.root, ids)
 		if err != nil {
 			return nil, err
 		} else if len(rows) < len(ids) {
@@ -51,13 +53,16 @@ func (m *Migrator) Save(ctx context.Context) (json.RawMessage, error) {
 			some[slices.Index(ids, row[0].Int)].SQL = row[2].Text()
 		}
 	}
+	if saved.Restrictions, err = queryRestrictions(ctx, m.root, readRestrictions); err != nil {
+		return nil, systemsql.Harmless(err)
+	}
 	return json.Marshal(saved)
 }
 
 // readSaved leaves out the SQL.
 func (m *Migrator) readSaved(ctx context.Context) (saved savedCatalog, _ error) {
 	read := func(chosen string) ([]hrana.Result, error) {
-		return m.cluster.Root(ctx, hrana.SQL(listHolds), hrana.SQL(`SELECT id, name, stage,
+		return m.root(ctx, hrana.SQL(listHolds), hrana.SQL(`SELECT id, name, stage,
 			(SELECT json_group_array(database) FROM trials WHERE migration = id), `+chosen+`
 			FROM migrations ORDER BY id`))
 	}

@@ -43,7 +43,7 @@ func (m *Migrator) settle(ctx context.Context, c *catalog, r record) bool {
 		return false
 	}
 	results, err := within(ctx, func(ctx context.Context) ([]hrana.Result, error) {
-		return m.cluster.Root(ctx,
+		return m.root(ctx,
 			hrana.SQL(`SELECT database, mark FROM trials WHERE migration = ?`, r.id))
 	})
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 )
 
 // The survivor of a shard may have missed a deletion, and so may a replica of the database. The other
-// replicas are destroyed by then, and can say nothing. So every node of a cell remembers its latest
+// replicas are destroyed by then, and can say nothing. So every node of a cell remembers its
 // deletions, and a rescue that rebuilds a shard asks them all.
 
 const callRecall rpc.Method[[]uint64, []record.Deletion] = "recall"
@@ -22,42 +22,29 @@ const callRecall rpc.Method[[]uint64, []record.Deletion] = "recall"
 // savePatience bounds the wait for the disk, so that one which hangs stops no deletion.
 const savePatience = time.Second
 
-// memory holds the deletions that this node has heard of.
+// memory holds the latest deletions that this node has heard of. Its file has them all.
 type memory struct {
 	changed work.Bell
-	unsaved uint64 // the first number that is not on disk; it is keepMemory's own
 
-	mu    sync.Mutex
-	all   []record.Deletion // oldest first
-	saved work.Bell         // is closed when the next write has ended
+	mu      sync.Mutex
+	latest  []record.Deletion // oldest first; they spare the file repeats
+	unsaved int               // how many of the last of those are not on disk
+	saved   work.Bell         // is closed when the next write has ended
 }
 
-func (m *memory) next() uint64 {
-	if len(m.all) == 0 {
-		return 0
-	}
-	return m.all[len(m.all)-1].Number + 1
-}
-
-func (j *Janitor) loadMemory() {
-	m := &j.memory
-	var err error
-	if m.all, err = record.ReadDeletions(j.FS); err != nil {
-		j.Log.Warn("could not read the latest deletions", "error", err)
-	}
-	m.changed, m.saved, m.unsaved = work.NewBell(), work.NewBell(), m.next()
-}
+// loadMemory leaves the file to keepMemory, so that its length delays no start.
+func (j *Janitor) loadMemory() { j.memory.changed, j.memory.saved = work.NewBell(), work.NewBell() }
 
 // remember waits for the disk. The replica that is destroyed next may be this node's only other
 // trace of the deletion, and the power may fail as soon as that is answered.
 func (m *memory) remember(ctx context.Context, news []record.Deletion) {
 	m.mu.Lock()
 	for _, d := range news {
-		if !slices.ContainsFunc(m.all, func(known record.Deletion) bool {
+		if !slices.ContainsFunc(m.latest, func(known record.Deletion) bool {
 			return known.Group == d.Group && known.Rescues >= d.Rescues
 		}) {
-			d.Number = m.next()
-			m.all = append(m.all[max(0, len(m.all)+1-record.MaxDeletions):], d)
+			m.latest = append(m.latest, d)
+			m.unsaved++
 		}
 	}
 	saved := m.saved
@@ -66,53 +53,77 @@ func (m *memory) remember(ctx context.Context, news []record.Deletion) {
 	saved.Wait(ctx, savePatience)
 }
 
-// selected returns the deletions for which a condition holds.
-func (m *memory) selected(condition func(record.Deletion) bool) []record.Deletion {
+func (m *memory) pending() []record.Deletion {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(m.all), func(d record.Deletion) bool { return !condition(d) })
+	return slices.Clone(m.latest[len(m.latest)-m.unsaved:])
 }
 
 // keepMemory writes what is remembered to the disk, until ctx ends. What fails is tried again.
 func (j *Janitor) keepMemory(ctx context.Context) {
+	const job = "recording the latest deletions"
 	m := &j.memory
-	if err := record.ReserveDeletions(j.FS); err != nil {
-		j.Log.Warn("could not reserve room for the latest deletions", "error", err)
+	var next uint64 // the first number that is free
+	for {
+		err := record.ScanDeletions(j.FS, func(d record.Deletion) { next = max(next, d.Number+1) })
+		if j.Upkeep.Note(job, err); err == nil {
+			break
+		} else if !work.Sleep(ctx, savePatience) {
+			return
+		}
 	}
-	for running, pause := true, work.Forever; running; {
+	for running, pause, reserveAt := true, work.Forever, next; running; {
+		if next >= reserveAt {
+			if err := record.ReserveDeletions(j.FS, next); err != nil {
+				j.Log.Warn("could not reserve room for the latest deletions", "error", err)
+			}
+			reserveAt = next + record.SpareDeletions/8
+		}
 		running = m.changed.Wait(ctx, pause)
 		m.mu.Lock()
 		saved := m.saved
 		m.saved = work.NewBell()
 		m.mu.Unlock()
 		pause = work.Forever
-		err := j.saveMemory()
-		if j.Upkeep.Note("recording the latest deletions", err); err != nil {
+		var err error
+		next, err = j.saveMemory(next)
+		if j.Upkeep.Note(job, err); err != nil {
 			pause = savePatience
 		}
 		close(saved)
 	}
 }
 
-func (j *Janitor) saveMemory() error {
+// saveMemory takes the first number that is free, and returns it.
+func (j *Janitor) saveMemory(next uint64) (uint64, error) {
 	m := &j.memory
-	news := m.selected(func(d record.Deletion) bool { return d.Number >= m.unsaved })
+	news := m.pending()
 	if len(news) == 0 {
-		return nil
+		return next, nil
+	}
+	for i := range news {
+		news[i].Number = next + uint64(i)
 	}
 	if err := record.WriteDeletions(j.FS, news); err != nil {
-		return err
+		return next, err
 	}
-	m.unsaved = news[len(news)-1].Number + 1
-	return nil
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.unsaved -= len(news)
+	m.latest = m.latest[max(0, len(m.latest)-m.unsaved-record.SpareDeletions):]
+	return next + uint64(len(news)), nil
 }
 
 func (j *Janitor) recallHere(_ context.Context, groups []uint64) ([]record.Deletion, error) {
-	slices.Sort(groups)
-	return j.memory.selected(func(d record.Deletion) bool {
-		_, found := slices.BinarySearch(groups, d.Group)
-		return found
-	}), nil
+	if len(groups) == 0 {
+		return nil, nil
+	}
+	// First, since they may be saved meanwhile.
+	unsaved := slices.DeleteFunc(j.memory.pending(), func(d record.Deletion) bool {
+		return !slices.Contains(groups, d.Group)
+	})
+	saved, err := record.ReadDeletions(j.FS, groups...)
+	return append(saved, unsaved...), err
 }
 
 // Recall returns what some nodes remember of the deletions of some groups. It fails unless all answer.

@@ -5,20 +5,23 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
 	"io/fs"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// DeletionsFile holds the latest deletions that the node has heard of. It is a ring of slots, each
-// with a checksum, so a torn write or rot can lose some but make none up.
+// DeletionsFile holds every deletion that the node has heard of, in 32 MB for a million. None makes way, since
+// a disk that is restored may bring back a copy of any age. Each has a slot with a checksum, so a torn write
+// or rot can lose some but make none up. Readers take the slots in any order.
 const DeletionsFile = "deletions"
 
 const (
-	// MaxDeletions is how many it holds.
-	MaxDeletions = 4096
-	slotSize     = 32
+	// SpareDeletions is how many more it keeps room for, since databases are deleted most of all when the
+	// disk is full.
+	SpareDeletions = 4096
+	slotSize       = 32
 )
 
 // A Deletion says that a group has committed its tombstone.
@@ -33,24 +36,46 @@ func (d Deletion) encode() []byte {
 	return binary.LittleEndian.AppendUint64(b, uint64(crc32.ChecksumIEEE(b)))
 }
 
-// ReadDeletions returns those that are intact, oldest first.
-func ReadDeletions(fsys disk.FS) (all []Deletion, _ error) {
-	b, err := disk.ReadFile(fsys, DeletionsFile)
+// ScanDeletions visits those that are intact.
+func ScanDeletions(fsys disk.FS, visit func(Deletion)) error {
+	f, err := fsys.Open(DeletionsFile, disk.Existing)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil
+	} else if err != nil {
+		return err
 	}
-	for slot := range slices.Chunk(b, slotSize) {
-		var d Deletion
-		if _, err := binary.Decode(slot, binary.LittleEndian, &d); err == nil &&
-			slices.Equal(d.encode(), slot) {
-			all = append(all, d)
+	defer f.Close() // it is only read
+	b := make([]byte, SpareDeletions*slotSize)
+	for at := int64(0); err == nil; at += int64(len(b)) {
+		var n int
+		n, err = f.ReadAt(b, at)
+		for slot := range slices.Chunk(b[:n], slotSize) {
+			var d Deletion
+			if _, err := binary.Decode(slot, binary.LittleEndian, &d); err == nil &&
+				slices.Equal(d.encode(), slot) {
+				visit(d)
+			}
 		}
 	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
+
+// ReadDeletions returns those that are intact, oldest first: all, or those of some groups.
+func ReadDeletions(fsys disk.FS, groups ...uint64) (all []Deletion, _ error) {
+	groups = slices.Sorted(slices.Values(groups))
+	err := ScanDeletions(fsys, func(d Deletion) {
+		if _, found := slices.BinarySearch(groups, d.Group); found || len(groups) == 0 {
+			all = append(all, d)
+		}
+	})
 	slices.SortFunc(all, func(a, b Deletion) int { return cmp.Compare(a.Number, b.Number) })
 	return all, err
 }
 
-// WriteDeletions puts some in the place of the oldest. It syncs them, since the power cut that
+// WriteDeletions puts some into the slots of their numbers. It syncs them, since the power cut that
 // takes the other nodes for good may take this one for a while.
 func WriteDeletions(fsys disk.FS, news []Deletion) error {
 	f, err := fsys.Open(DeletionsFile, disk.Create)
@@ -58,19 +83,18 @@ func WriteDeletions(fsys disk.FS, news []Deletion) error {
 		return err
 	}
 	for _, d := range news {
-		if _, err = f.WriteAt(d.encode(), int64(d.Number%MaxDeletions)*slotSize); err != nil {
+		if _, err = f.WriteAt(d.encode(), int64(d.Number)*slotSize); err != nil {
 			break
 		}
 	}
 	return errors.Join(err, f.Sync(), f.Close(), fsys.SyncDir("."))
 }
 
-// ReserveDeletions takes the room for all of them, since databases are deleted most of all when the
-// disk is full.
-func ReserveDeletions(fsys disk.FS) error {
+// ReserveDeletions takes the room for SpareDeletions from a number on.
+func ReserveDeletions(fsys disk.FS, next uint64) error {
 	f, err := fsys.Open(DeletionsFile, disk.Create)
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Allocate(MaxDeletions*slotSize), f.Close())
+	return errors.Join(f.Allocate(int64(next+SpareDeletions)*slotSize), f.Close())
 }

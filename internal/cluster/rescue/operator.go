@@ -49,6 +49,7 @@ type Operator struct {
 	shelf     Shelf
 	janitor   *janitor.Janitor
 	status    *status.Status
+	archive   Archive // nil in tests without one
 
 	rebuilds work.Slots
 	recorded [4096]atomic.Pointer[groupTerm] // the last that RecordTerms has, by group

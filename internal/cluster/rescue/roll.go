@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
@@ -31,10 +32,16 @@ type rescue struct {
 	rolledAt time.Time
 	// missing are the identities that it goes on without.
 	missing []topology.Identity
+	// savedOf asks the backup, and is nil if that is left out. archiveFailed is its first failure.
+	savedOf       func(ctx context.Context, name string, group uint64) (Saved, error)
+	archiveFailed atomic.Pointer[error]
 }
 
-func beginRescue(ctx context.Context, op *Operator, lost []string) (_ *rescue, err error) {
+func beginRescue(ctx context.Context, op *Operator, lost []string, options ...Option) (_ *rescue, err error) {
 	r := &rescue{Operator: op, lost: lost, rolledAt: time.Now()}
+	if op.archive != nil && !slices.Contains(options, WithoutBackup) {
+		r.savedOf = op.archive.Consult()
+	}
 	r.roll, err = takeRoll(ctx, op, lost)
 	return r, err
 }

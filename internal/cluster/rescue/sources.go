@@ -157,6 +157,7 @@ type founding struct {
 	// Copy is the ID of the set-aside copy that it begins as. Without one it is empty.
 	Copy    string
 	History []membership.TermStart
+	Saved   Saved
 }
 
 // A successor is a group that has been founded, and may not be listed yet.
@@ -171,7 +172,7 @@ type successor struct {
 
 // found makes a successor from the first of some sources that turns out to be sound.
 func (r *rescue) found(ctx context.Context, p *target, sources []source, q founding) (successor, error) {
-	q.Config.Settings.Origin.Group = p.Group
+	q.Config.Settings.Origin.Group, q.Saved = p.Group, p.saved
 	for _, s := range sources {
 		q.Group, q.Copy = remote.NewID(), s.ID
 		next, err := callFound.Call(ctx, r.Peers, s.Node, q)
@@ -214,8 +215,14 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 	}
 	err = op.shelf.Rebuild(copies[i], q.History, func(file *io.SectionReader, settings multiraft.Settings) error {
 		settings.NotBefore, settings.Serial = c.Settings.NotBefore, c.Settings.Serial
-		c.Settings = settings
-		if next.Want = s.Config.Want; settings.Origin.Index == s.LastIndex {
+		if q.Saved.MaxSizeVersion > settings.MaxSizeVersion {
+			settings.MaxSize, settings.MaxSizeVersion = q.Saved.MaxSize, q.Saved.MaxSizeVersion
+		}
+		c.Settings, next.Want = settings, s.Config.Want
+		if done, err := op.foundFromArchive(ctx, q, c); done {
+			return err
+		}
+		if settings.Origin.Index == s.LastIndex {
 			next.Spent = q.Copy
 		}
 		return op.Host.Found(ctx, q.Group, c, file, true)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
@@ -163,6 +164,7 @@ type rootChange struct {
 	Root    topology.System
 	Missing []topology.Identity
 	Lost    []string
+	Revoked auth.Revoked // as the backup has them
 }
 
 // chair returns the node that decides between successors of the root, which cannot record its own. It is
@@ -180,7 +182,11 @@ func (r *rescue) succeedRoot(ctx context.Context, p *target, sources []source) (
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*env.Patience)
 	defer cancel()
 	root := topology.System{Group: next.Group, Nodes: []string{next.Node}, Cell: r.members.View().Root.Cell}
-	if _, err := callRoot.Call(ctx, r.Peers, r.chair(), rootChange{p.Group, root, r.missing, r.lost}); err != nil {
+	if err := r.markRoot(ctx, root, p.saved.Restrictions); err != nil {
+		return next, err
+	}
+	change := rootChange{p.Group, root, r.missing, r.lost, p.saved.Revoked}
+	if _, err := callRoot.Call(ctx, r.Peers, r.chair(), change); err != nil {
 		return next, err
 	}
 	r.members.Pull(ctx, r.chair())
@@ -190,6 +196,7 @@ func (r *rescue) succeedRoot(ctx context.Context, p *target, sources []source) (
 func (op *Operator) changeRootHere(ctx context.Context, q rootChange) (rpc.None, error) {
 	return rpc.None{}, op.members.ReplaceRoot(ctx, q.Old, q.Root, func(t *topology.Topology) {
 		t.GiveUp(q.Missing, q.Lost)
+		t.Revoked = t.Revoked.Union(q.Revoked)
 		t.CountRescue()
 	})
 }

@@ -1,0 +1,123 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster/env"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+)
+
+// The backup may have what only the lost nodes knew. So a rescue treats it like one more node: it goes on
+// from the backup's state if that is the furthest, and is refused while the backup is silent, unless the
+// operator gives it up.
+
+// archivePatience bounds what is asked of the backup about one group, apart from its file.
+const archivePatience = 6 * env.Patience
+
+// RootMark is a table that the root has from its rescue until package migrate has dealt with that. Its
+// column saved has [Saved.Restrictions].
+const RootMark = "rescued"
+
+// An Option changes one rescue.
+type Option int
+
+// WithoutBackup has a rescue go by the nodes alone.
+const WithoutBackup Option = 1
+
+// Archive is what a rescue needs of the backup.
+type Archive interface {
+	// Consult returns a function that says what had been saved of the root or a tenant by the call, or later.
+	Consult() func(ctx context.Context, name string, group uint64) (Saved, error)
+	// Fetch lends use a tenant's file at an entry. The error is multiraft.ErrDamaged if that is lost for good.
+	Fetch(ctx context.Context, name string, at membership.Origin, use func(*io.SectionReader) error) error
+}
+
+// Saved is what the backup knows of a group. It is zero while backup is off.
+type Saved struct {
+	// At is a tenant's last state that can be restored. Its Group is another if the directory has
+	// forgotten an earlier rescue.
+	At             membership.Origin
+	MaxSize        int64
+	MaxSizeVersion uint64
+	Deleted        bool
+
+	// Revoked and Restrictions are the root's.
+	Revoked      auth.Revoked
+	Restrictions string
+}
+
+// UseArchive must precede the first rescue.
+func (op *Operator) UseArchive(a Archive) { op.archive = a }
+
+// consult notes what the backup has of a group, and frees the name of one that it knows to be deleted.
+func (r *rescue) consult(ctx context.Context, p *target) (err error) {
+	if r.savedOf == nil || topology.IsSystem(p.name) && p.name != topology.RootName {
+		return nil
+	}
+	if failed := r.archiveFailed.Load(); failed != nil {
+		return *failed // or each database would wait in turn
+	}
+	asking, cancel := context.WithTimeout(ctx, archivePatience)
+	defer cancel()
+	if p.saved, err = r.savedOf(asking, p.name, p.Group); err != nil {
+		err := fmt.Errorf("%w: the backup may have later changes, and cannot be read (%v); mend that, "+
+			"or give them up with --without-backup", outcome.ErrRefused, err)
+		r.archiveFailed.Store(&err)
+		return err
+	}
+	if r.from != "" {
+		p.saved.At = membership.Origin{}
+	}
+	if !p.saved.Deleted {
+		return nil
+	}
+	r.Log.Warn("the backup knows that a database was deleted, so it is not rescued", "database", p.name)
+	_, err = r.janitor.Bury(ctx, p.name, p.Route, nil, "")
+	return cmp.Or(systemsql.Harmless(err), outcome.NoDatabase(p.name))
+}
+
+// passes reports whether the backup has an entry that a copy lacks, given the copy's last.
+func (s *Saved) passes(last membership.Origin) bool {
+	return s.At.Group != 0 && (s.At.Group != last.Group ||
+		cmp.Or(cmp.Compare(s.At.Term, last.Term), cmp.Compare(s.At.Index, last.Index)) > 0)
+}
+
+// foundFromArchive founds a successor from the backup, if that has got further than the copy that c is from.
+func (op *Operator) foundFromArchive(ctx context.Context, q founding, c multiraft.Config) (done bool, _ error) {
+	if !q.Saved.passes(c.Settings.Origin) {
+		return false, nil
+	}
+	if q.Saved.At.Group == c.Settings.Origin.Group {
+		c.Settings.Origin = q.Saved.At
+	}
+	err := op.archive.Fetch(ctx, c.Name, q.Saved.At, func(file *io.SectionReader) error {
+		return op.Host.Found(ctx, q.Group, c, file, true)
+	})
+	if errors.Is(err, multiraft.ErrDamaged) {
+		op.Log.Warn("a rescue passes over the backup, which is damaged", "database", c.Name, "error", err)
+		return false, nil
+	} else if err == nil {
+		op.Log.Info("a rescue goes on from the backup, which had got further", "database", c.Name)
+	}
+	return true, err
+}
+
+// markRoot must precede the first use of a root's successor.
+func (r *rescue) markRoot(ctx context.Context, root topology.System, saved string) error {
+	return systemsql.Retry(ctx, func() error {
+		_, err := r.members.Open(root).Transaction(ctx,
+			hrana.SQL(`CREATE TABLE IF NOT EXISTS `+RootMark+` (saved TEXT NOT NULL)`),
+			hrana.SQL(`INSERT INTO `+RootMark+` VALUES (?)`, saved))
+		return err
+	})
+}

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+const rescueAll = "db rescue --all --lost n2,n3 --accept-data-loss"
+
+// leaveBehind makes changes that the backup gets and the first node misses, and then leaves only that node.
+func (s *site) leaveBehind(change func()) {
+	s.t.Helper()
+	s.Nodes[0].Stop()
+	change()
+	s.awaitSaved()
+	harness.Kill(s.Nodes[1:]...)
+	s.Nodes[0].Start()
+}
+
+// awaitOutput repeats a command until it prints a text.
+func (s *site) awaitOutput(text, words string) {
+	s.t.Helper()
+	s.Eventually(words+" says "+text, func() error {
+		if _, out := s.try(words); !strings.Contains(out, text) {
+			return errors.New(out)
+		}
+		return nil
+	})
+}
+
+func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme", "gone")
+	s.want(0, "", "migrate", s.migration("001_bad", "CREATE TABLE bad (n)"))
+	token := s.NewToken("--admin")
+	s.start()
+	s.leaveBehind(func() {
+		s.exec("acme", insert, insert, insert)
+		s.want(0, "", "db limit acme 50MiB")
+		s.want(0, "", "migrate --hold acme")
+		s.want(0, "", "migrate --withdraw 001_bad")
+		s.revoke(token)
+		s.must(s.node().Delete("gone"))
+		s.awaitOutput("gone", "db list --deleted")
+	})
+	s.awaitOutput("Rescued 1 of", rescueAll)
+
+	s.wantRows("acme", 3)
+	s.wantLimit("acme", 50<<20)
+	if _, err := s.node().Exec("gone", "SELECT 1"); harness.Status(err) != http.StatusNotFound {
+		t.Errorf("a database that was deleted: %v", err)
+	}
+	err := harness.Client{URL: s.node().URL, Token: token}.Admin(http.MethodGet, "/v1/databases", nil, nil)
+	if harness.Status(err) != http.StatusUnauthorized {
+		t.Errorf("a token that was revoked: %v", err)
+	}
+	if _, out := s.try("migrate"); !strings.Contains(out, "withdrawn") || !strings.Contains(out, "acme") {
+		t.Errorf("the withdrawal or the hold is forgotten:\n%s", out)
+	}
+}
+
+func TestARescueGoesOnWithoutASilentBackupOnlyIfTold(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	s.create("acme")
+	s.start()
+	s.leaveBehind(func() { s.exec("acme", insert) })
+	s.bucket.Set(storetest.Cut)
+	s.awaitOutput("--without-backup", rescueAll)
+	s.awaitOutput("Rescued 1 of", rescueAll+" --without-backup")
+	s.wantRows("acme", 0)
+}
