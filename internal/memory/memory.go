@@ -1,4 +1,4 @@
-// Package memory is the node's one account of memory: Go's heap and SQLite's together.
+// Package memory is the node's one account of memory: Go's heap, its arena and SQLite's together.
 //
 // It has three entries. What clients can ask for at will is lent, before it is taken. Committed changes
 // that are in no file yet are pending. All the rest is measured, so nothing can be left out: the log's
@@ -12,6 +12,8 @@ package memory
 import (
 	"math"
 	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/offheap"
 )
 
 // The marks, in parts of the node's memory.
@@ -35,6 +37,7 @@ const (
 
 // An Account is safe for concurrent use. The nil Account has room for everything.
 type Account struct {
+	arena               *offheap.Arena
 	part, most, least   int64
 	lent, pending, rest atomic.Int64
 	refused             atomic.Bool
@@ -45,7 +48,15 @@ type Account struct {
 func NewAccount(node int64) *Account {
 	part := node / parts
 	least := max(leastParts*part, min(largestRead, node/4))
-	return &Account{part: part, most: max(mostParts*part, least), least: least}
+	return &Account{arena: offheap.NewArena(), part: part, most: max(mostParts*part, least), least: least}
+}
+
+// Arena returns where the node keeps what is pending, and its cached pages. The nil Account makes a checked one.
+func (a *Account) Arena() *offheap.Arena {
+	if a == nil {
+		return offheap.Checked()
+	}
+	return a.arena
 }
 
 // Borrow lends more to somebody who holds so much already, if there is room.

@@ -15,13 +15,15 @@ import (
 // A collection takes a busy node's one CPU for some 60 ms, and shows in p99. So the heap may grow
 // well beyond what is live while that is affordable, and only a little when it is not.
 const (
-	maxRoom              = 640 << 20 // and the heap stays within three eighths of the node's memory
+	maxRoom              = 640 << 20 // and with the arena it stays within three eighths of the node's memory
 	minGrowth, maxGrowth = 15, 150   // percent
 	// A node that has just got busy would collect several times a second. So a small heap may grow
 	// by busyRoom, if that is no more than busyGrowth percent.
 	busyRoom, busyGrowth = 128 << 20, 400
 	// leastRoom is for garbage, and for the runtime's own memory, when there is none to spare.
 	leastRoom = 96 << 20
+	// maxSpare is what the arena may keep of the memory that has been freed.
+	maxSpare = 96 << 20
 
 	memoryPeriod = time.Second
 	// Nobody is refused for long by a measurement that is older than this.
@@ -33,21 +35,24 @@ const (
 	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
 )
 
-// growthFor returns by what percentage the heap may grow before the next collection.
-func growthFor(live int64, idle bool) int {
-	affordableHeap := machine.Memory() / 8 * 3
-	room := min(affordableHeap-live, live*maxGrowth/100, maxRoom)
+// growthFor returns by what percentage the heap may grow before the next collection. What is in the
+// arena takes room from it, and also shows how hard the node works.
+func growthFor(live, inArena int64, idle bool) int {
+	used := live + inArena
+	affordable := machine.Memory()/8*3 - used
+	room := min(affordable, used*maxGrowth/100, maxRoom)
 	if !idle {
-		room = max(room, min(busyRoom, affordableHeap-live))
+		room = max(room, min(busyRoom, affordable, used*busyGrowth/100))
 	}
-	return int(min(max(room*100/live, minGrowth), busyGrowth))
+	return int(max(room, used*minGrowth/100) * 100 / live)
 }
 
 // ceilingFor returns the size at which the heap is collected whatever its percentage. Its garbage gets
-// what SQLite leaves of the account's ceiling, and if that is nothing, just enough to go on.
-func ceilingFor(live, inSQLite int64) int64 {
-	wanted := max(machine.Memory()/2, live+live/4+busyRoom)
-	return max(min(wanted, machine.Account.Ceiling()-inSQLite), live+live/16+leastRoom)
+// what the arena and SQLite leave of the account's ceiling, and if that is nothing, just enough to go on.
+func ceilingFor(live, inArena, inSQLite int64) int64 {
+	used := live + inArena
+	wanted := max(machine.Memory()/2, used+used/4+busyRoom)
+	return max(min(wanted, machine.Account.Ceiling()-inSQLite)-inArena, live+live/16+leastRoom)
 }
 
 // afterCollections signals the end of each collection, until ctx ends.
@@ -77,23 +82,27 @@ func governMemory(ctx context.Context) {
 	afterCollections(ctx, collected)
 	var allocated, cycles uint64
 	var ceiling int64
+	arena := machine.Account.Arena()
 	var idle, measured time.Duration
 	growth, releaseAt := 0, idleAfter
 	for ticked := true; ; {
 		runtimemetrics.Read(samples)
-		live, stacks := int64(max(samples[0].Value.Uint64(), 1)), int64(samples[2].Value.Uint64())
-		inSQLite := sqlite.MemoryInUse()
+		live, stacks := int64(max(samples[0].Value.Uint64(), 1<<20)), int64(samples[2].Value.Uint64())
+		if arena.Spare() > maxSpare {
+			arena.Trim()
+		}
+		inSQLite, inArena := sqlite.MemoryInUse(), arena.InUse()+arena.Spare()
 		// What is live is known only of the last collection, and the other entries move on.
 		if cycle := samples[3].Value.Uint64(); cycle != cycles {
 			cycles, measured = cycle, 0
-			machine.Account.Measured(live + stacks + inSQLite)
+			machine.Account.Measured(live + stacks + inSQLite + arena.InUse())
 		}
-		if next := ceilingFor(live+stacks, inSQLite); next != ceiling && limits {
+		if next := ceilingFor(live+stacks, inArena, inSQLite); next != ceiling && limits {
 			ceiling = next
 			debug.SetMemoryLimit(ceiling)
 		}
 		if ticked {
-			if next := growthFor(live, idle > 0); next != growth && paces {
+			if next := growthFor(live, inArena, idle > 0); next != growth && paces {
 				growth = next
 				debug.SetGCPercent(growth)
 			}
@@ -105,6 +114,7 @@ func governMemory(ctx context.Context) {
 				releaseAt *= 4
 				debug.FreeOSMemory()
 				sqlite.ReleaseMemory()
+				arena.Trim()
 			} else if measured >= measureAfter && machine.Account.Doubted() {
 				runtime.GC()
 			}

@@ -60,11 +60,12 @@ func (s *Store) Head() *Head {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := &Head{store: s, sealed: s.version, seals: s.deltas, mark: 1}
-	h.init(s.pool)
+	h.pool = s.pool
 	if s.head != nil || s.closed.Load() {
 		h.closed.Store(true)
 		return h
 	}
+	h.init(s)
 	s.head, h.inherited = h, s.pending.clone()
 	h.size, h.marked.size = h.sealed.Size, h.sealed.Size
 	return h
@@ -98,7 +99,7 @@ func (h *Head) unlock() {
 func (h *Head) reap() {
 	if h.closed.Load() && h.mu.TryLock() {
 		h.forgetReplay()
-		h.inherited = queue{}
+		h.inherited.release()
 		h.forgetUndo()
 		h.free()
 		h.mu.Unlock()
@@ -255,7 +256,7 @@ func (h *Head) write(no int64, at int, p []byte) error {
 	}
 	f := h.pool.frames.get()
 	if len(p) < blockSize {
-		*f.data = *old
+		f.data = *old
 	}
 	copy(f.data[at:], p)
 	if b == nil {
@@ -294,16 +295,16 @@ func (h *Head) replace(b *block, f *frame) {
 		h.uncache(b)
 		b.dirty, b.sealed = true, b.now
 		if len(h.dirty) >= h.pool.options.MaxOldImages && !b.held && b.now != nil {
-			h.pool.frames.release(b.now)
+			h.release(b.now)
 			b.sealed = unread
 		}
 		h.dirty = append(h.dirty, b)
 	case b.mark != h.mark:
 		h.undo = append(h.undo, undo{b, b.now})
 	default:
-		h.pool.frames.release(b.now)
+		h.release(b.now)
 	}
-	b.now, b.hint, b.mark = f, f.address(), h.mark
+	b.now, b.mark = f, h.mark
 }
 
 // load returns a block, from the file if need be. It may return nil for a block of zeros.
@@ -316,7 +317,7 @@ func (h *Head) load(no int64) (*block, error) {
 		return nil, nil
 	}
 	f := h.pool.frames.get()
-	hash, err := h.fetch(no, f.data)
+	hash, err := h.fetch(no, &f.data)
 	if h.closed.Load() {
 		err = ErrClosed // the checkpoint may have another leader's deltas
 	}
@@ -426,7 +427,7 @@ func (h *Head) setMark() {
 
 func (h *Head) forgetUndo() {
 	for _, u := range h.undo {
-		h.pool.frames.release(u.was)
+		h.release(u.was)
 	}
 	clear(h.undo)
 	h.undo = h.undo[:0]
@@ -442,7 +443,7 @@ func (h *Head) Undo() {
 		u.block.now, h.undo[i].was = u.was, u.block.now
 	}
 	for _, b := range h.dirty[h.markDirty:] {
-		h.pool.frames.release(b.now)
+		h.release(b.now)
 		b.now, b.sealed, b.dirty = b.sealed, nil, false
 		h.keep(b)
 	}

@@ -370,7 +370,7 @@ func (m *model) finish() {
 		out, foldErr := r.store.Fold()
 		must(m.t, errors.Join(err, foldErr))
 		r.store.Close()
-		if n := r.pool.frames.inUse; n != 0 || r.pool.open.Len() != 0 || r.mem.OpenFiles() != 0 || !out.Plain {
+		if n := r.pool.frames.inUse; n != 0 || r.pool.OffHeap() != 0 || r.pool.open.Len() != 0 || r.mem.OpenFiles() != 0 || !out.Plain {
 			m.t.Fatalf("%d frames and %d files leaked, and it is at %v", n, r.mem.OpenFiles(), out)
 		}
 		if names, _ := r.mem.List("a/b"); slices.Contains(names, hotName) || slices.Contains(names, tempName) {

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/offheap"
 )
 
 // This file is for reading a stopped node's replicas, whatever state they are in.
@@ -132,7 +133,7 @@ const patchBytes = 8 << 20
 // NewPatcher starts from a file that holds a checkpoint, and takes the deltas after that.
 func NewPatcher(f disk.File, at Position) *Patcher {
 	p := &Patcher{file: f, size: at.Version.Size}
-	p.replay.frames = new(frames)
+	p.replay.frames = &frames{arena: offheap.Checked()}
 	p.replay.plan.reset(at)
 	return p
 }

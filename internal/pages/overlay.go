@@ -3,6 +3,7 @@ package pages
 import (
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/offheap"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
@@ -17,14 +18,13 @@ const (
 	maxPrefetchedBuckets = 512
 )
 
-// A block is a head's record of one block. It is cached, and may be dropped at any time, exactly
-// when it is neither dirty nor held.
+// A block is a head's record of one block, outside Go's heap. It is cached, and may be dropped at any
+// time, exactly when it is neither dirty nor held.
 type block struct {
 	no   int64
-	now  *frame  // what the head shows
-	hint uintptr // where its image is likely to be, which saves waiting for the frame
-	hash uint64  // as of the last Seal
-	next *block  // in its bucket of the table
+	now  *frame // what the head shows
+	hash uint64 // as of the last Seal
+	next *block // in its bucket of the table
 
 	sealed *frame // while dirty: as of the last Seal
 	mark   uint64 // equals Head.mark if Undo already knows how to restore it
@@ -37,15 +37,20 @@ type block struct {
 	older, newer *block // in the cache; nil otherwise
 }
 
+// A batch of records is allocated together, and freed with its overlay.
+type batch [2 * minCached]block
+
 // An overlay is the blocks that a head has in memory.
 type overlay struct {
-	pool   *Pool
-	blocks table
-	dirty  []*block // in order of first write
-	held   []*block
-	cache  block // sentinel of a ring: cache.newer is the oldest block
-	cached int
-	spare  []*block // unused records, which like frames are made many at a time
+	pool    *Pool
+	holding *holding // of the snapshots that may pin its frames
+	blocks  table
+	dirty   []*block // in order of first write
+	held    []*block
+	cache   *block // sentinel of a ring: cache.newer is the oldest block
+	cached  int
+	batches []*batch
+	spare   *block // the unused records, chained by next
 
 	// A visit lasts from one Prefetch to the next. These are only hints: records and images may
 	// have gone to other blocks meanwhile.
@@ -54,31 +59,44 @@ type overlay struct {
 	expected []prefetch.Span // images that are not asked for yet, the next one last
 }
 
-func (o *overlay) init(pool *Pool) {
-	o.pool = pool
-	o.cache.older, o.cache.newer = &o.cache, &o.cache
+func (o *overlay) init(s *Store) {
+	o.pool, o.holding = s.pool, &s.holding
+	o.cache = o.newRecord()
+	o.cache.older, o.cache.newer = o.cache, o.cache
+}
+
+func (o *overlay) newRecord() *block {
+	if o.spare == nil {
+		records := offheap.New[batch](o.pool.arena)
+		o.batches = append(o.batches, records)
+		for i := range records {
+			records[i].next, o.spare = o.spare, &records[i]
+		}
+	}
+	b := o.spare
+	o.spare = b.next
+	return b
 }
 
 // add records a block that the caller will make dirty or cache.
 func (o *overlay) add(no int64, f *frame, hash uint64) *block {
-	if len(o.spare) == 0 {
-		records := make([]block, min(max(o.blocks.len/2, minCached), 256))
-		for i := range records {
-			o.spare = append(o.spare, &records[i])
-		}
-	}
-	n := len(o.spare) - 1
-	b := o.spare[n]
-	o.spare = o.spare[:n]
-	*b = block{no: no, now: f, hint: f.address(), hash: hash, usedIn: o.visit}
+	b := o.newRecord()
+	*b = block{no: no, now: f, hash: hash, usedIn: o.visit}
 	o.blocks.add(b)
 	return b
 }
 
 func (o *overlay) drop(b *block) {
-	o.pool.frames.release(b.now)
+	o.release(b.now)
 	o.blocks.remove(b)
-	b.now, o.spare = nil, append(o.spare, b)
+	b.now, b.next, o.spare = nil, o.spare, b
+}
+
+// release gives up a frame. If snapshots keep it, it now counts as theirs.
+func (o *overlay) release(f *frame) {
+	if o.pool.frames.release(f) > 0 {
+		o.holding.images.Add(1)
+	}
 }
 
 // keep caches a block if nothing else keeps it, and drops others to make room.
@@ -114,8 +132,7 @@ func (o *overlay) refresh(b *block) {
 	if away := o.visit - b.usedIn; away == 1 && len(o.regular) < maxRegular {
 		o.regular = append(o.regular, b)
 	} else if away > 1 {
-		prefetch.Value(b.now)
-		b.imageSpan().Fetch()
+		b.now.span().Fetch()
 	}
 	b.usedIn = o.visit
 	if b.older != nil {
@@ -123,8 +140,6 @@ func (o *overlay) refresh(b *block) {
 		o.link(b)
 	}
 }
-
-func (b *block) imageSpan() prefetch.Span { return prefetch.Span{Addr: b.hint, Size: blockSize} }
 
 // prefetch begins a visit. It asks for the way to each regular block, one step of all at a time.
 func (o *overlay) prefetch() {
@@ -138,8 +153,7 @@ func (o *overlay) prefetch() {
 	o.expected = o.expected[:0]
 	for _, b := range slices.Backward(o.regular) {
 		prefetch.Value(o.blocks.bucket(b.no))
-		prefetch.Value(b.now)
-		o.expected = append(o.expected, b.imageSpan())
+		o.expected = append(o.expected, b.now.span())
 	}
 	o.visit, o.regular = o.visit+1, o.regular[:0]
 	o.prefetchImage()
@@ -156,7 +170,7 @@ func (o *overlay) prefetchImage() {
 }
 
 func (o *overlay) link(b *block) {
-	b.older, b.newer = o.cache.older, &o.cache
+	b.older, b.newer = o.cache.older, o.cache
 	b.older.newer, b.newer.older = b, b
 }
 
@@ -182,8 +196,11 @@ func (o *overlay) releaseThrough(seal uint64) {
 // free gives back all memory.
 func (o *overlay) free() {
 	for b := range o.blocks.all {
-		o.pool.frames.release(b.now)
-		o.pool.frames.release(b.sealed)
+		o.release(b.now)
+		o.release(b.sealed)
+	}
+	for _, records := range o.batches {
+		offheap.Delete(o.pool.arena, records)
 	}
 	o.pool.cached.Add(-int64(o.cached) * blockSize)
 	*o = overlay{pool: o.pool}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/memory"
+	"github.com/flotilla-db/flotilla/internal/offheap"
 )
 
 // Options bound what all the replicas of a node use together. Zero means the default.
@@ -33,7 +34,8 @@ type Options struct {
 	// MaxWriteBytes bounds the memory of all large writes but one, until they are in a checkpoint
 	// (256 MiB).
 	MaxWriteBytes int64
-	// Node, if set, lends that memory. When it has none, large writes go one at a time.
+	// Node, if set, lends that memory. When it has none, large writes go one at a time. Frames and
+	// pending deltas are in its arena.
 	Node *memory.Account
 	// Pacer keeps the work on files out of the way of what is more urgent. By default nothing does.
 	Pacer Pacer
@@ -65,6 +67,7 @@ func (FlatOut) Await(read func() error) error { return read() }
 type Pool struct {
 	fs         disk.FS
 	options    Options
+	arena      *offheap.Arena
 	frames     frames
 	cached     atomic.Int64 // bytes in heads' caches
 	replayed   atomic.Int64 // bytes that the replays of snapshots for copying keep
@@ -85,7 +88,8 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	if o.Pacer == nil {
 		o.Pacer = FlatOut{}
 	}
-	p := &Pool{fs: fs, options: o}
+	p := &Pool{fs: fs, options: o, arena: o.Node.Arena()}
+	p.frames.arena = p.arena
 	p.account.size, p.account.node = cmp.Or(o.MaxWriteBytes, 256<<20), o.Node
 	p.account.open = map[*claim]struct{}{}
 	p.account.free = int(min(p.account.size/freeShare, maxFree))
@@ -94,6 +98,9 @@ func NewPool(fs disk.FS, o Options) *Pool {
 	p.rereadRoom.Store(cmp.Or(o.MaxRereadBytes, 64<<20))
 	return p
 }
+
+// OffHeap returns the bytes of its arena that are in use. With no Options.Node, none are once all is closed.
+func (p *Pool) OffHeap() int64 { return p.arena.InUse() }
 
 // hold returns a store's latest checkpoint, which may not be open yet. The caller must release it.
 func (p *Pool) hold(s *Store) *checkpoint {

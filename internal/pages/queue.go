@@ -3,7 +3,12 @@ package pages
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"slices"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/flotilla-db/flotilla/internal/offheap"
 )
 
 // A commit is a delta, and the index of the entry that completed it.
@@ -34,27 +39,34 @@ func (c commit) size() int64 {
 }
 
 const (
-	minChunk, maxChunk = 512, 64 << 10
+	minChunk, maxChunk = offheap.MinSize, offheap.MaxSize
 	// MaxCopied is the largest delta that is worth a copy.
 	MaxCopied = maxChunk / 2
 )
 
-// A queue is commits in order. They wait for minutes, and as objects of their own would keep the
-// garbage collector busy, so small ones are packed into chunks. No byte changes once it is in, so a
-// clone of the queue stays as it was.
+// A queue is commits in order. They wait for minutes, so small ones are packed into chunks outside Go's
+// heap. No byte changes once it is in, so a clone of the queue stays as it was.
+//
+// A chunk is freed by the last queue that drops or releases it. So every clone must be released, and a
+// commit, or a plan that has it, may be used only while the queue that it came from still has it.
 type queue struct {
+	arena  *offheap.Arena
 	chunks []chunk
 	// Those up to dropped may still be in the first chunk.
 	dropped, last uint64
 	weight        int64
 }
 
-// A chunk is one large commit, or else many of: index(varint) length(varint) delta.
+// A chunk is one large commit, or else a count of references(4) and many of: index(varint) length(varint) delta.
 type chunk struct {
 	packed []byte
 	large  *commit
 	last   uint64
 }
+
+const chunkHeader = 4
+
+func (k *chunk) refs() *atomic.Int32 { return (*atomic.Int32)(unsafe.Pointer(&k.packed[0])) }
 
 func (q *queue) add(c commit) {
 	q.last, q.weight = c.index, q.weight+c.weight()
@@ -65,8 +77,10 @@ func (q *queue) add(c commit) {
 	need, n := 2*binary.MaxVarintLen64+len(c.delta), len(q.chunks)
 	if n == 0 || cap(q.chunks[n-1].packed)-len(q.chunks[n-1].packed) < need {
 		// A quiet store gets small chunks, since its last stays partly empty.
-		size := max(need, int(min(max(q.weight/4, minChunk), maxChunk)))
-		q.chunks, n = append(q.chunks, chunk{packed: slices.Grow([]byte(nil), size)}), n+1
+		size := max(chunkHeader+need, int(min(max(q.weight/6, minChunk), maxChunk)))
+		packed := q.arena.Alloc(1 << bits.Len(uint(size-1)))
+		q.chunks, n = append(q.chunks, chunk{packed: packed[:chunkHeader]}), n+1
+		q.chunks[n-1].refs().Store(1)
 	}
 	k := &q.chunks[n-1]
 	k.packed = binary.AppendUvarint(binary.AppendUvarint(k.packed, c.index), uint64(len(c.delta)))
@@ -88,8 +102,16 @@ func (q *queue) size() (bytes int64) {
 func (q *queue) clone() queue {
 	clone := *q
 	clone.chunks = slices.Clone(q.chunks)
+	for _, k := range q.chunks {
+		if k.packed != nil {
+			k.refs().Add(1)
+		}
+	}
 	return clone
 }
+
+// release forgets all commits. It may be repeated.
+func (q *queue) release() { q.drop(q.last, 0) }
 
 // through yields the commits up to an index.
 func (q *queue) through(index uint64) iter.Seq[commit] {
@@ -98,7 +120,7 @@ func (q *queue) through(index uint64) iter.Seq[commit] {
 			if k.large != nil && (k.last > index || !yield(*k.large)) {
 				return
 			}
-			for rest := k.packed; len(rest) > 0; {
+			for rest := k.packed[min(chunkHeader, len(k.packed)):]; len(rest) > 0; {
 				at, n := binary.Uvarint(rest)
 				length, m := binary.Uvarint(rest[n:])
 				delta := rest[n+m:][:length:length]
@@ -112,7 +134,12 @@ func (q *queue) through(index uint64) iter.Seq[commit] {
 
 // drop forgets the commits up to an index, which weigh so much.
 func (q *queue) drop(index uint64, weight int64) {
-	q.chunks = slices.DeleteFunc(q.chunks, func(k chunk) bool { return k.last <= index })
+	q.chunks = slices.DeleteFunc(q.chunks, func(k chunk) bool {
+		if k.last <= index && k.packed != nil && k.refs().Add(-1) <= 0 {
+			q.arena.Free(k.packed)
+		}
+		return k.last <= index
+	})
 	if q.dropped, q.weight = index, q.weight-weight; q.empty() {
 		q.chunks = nil
 	}

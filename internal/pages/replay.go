@@ -1,6 +1,7 @@
 package pages
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/flotilla-db/flotilla/internal/prefetch"
@@ -30,6 +31,8 @@ type replay struct {
 type progress struct {
 	image *frame
 	keys  []key
+	// outside takes the place of image for a block that is in no exchange.
+	outside *[blockSize]byte
 }
 
 // A loader fills a block as it was before a plan, unchecked.
@@ -92,7 +95,7 @@ func (r *replay) make(no int64, block *[blockSize]byte, load loader) error {
 		if err := load(no, block); err != nil {
 			return err
 		}
-		return r.advance(&progress{&frame{data: block}, r.keysOf(no)}, uint32(len(r.patches)), load)
+		return r.advance(&progress{outside: block, keys: r.keysOf(no)}, uint32(len(r.patches)), load)
 	}
 	if r.forgotten.has(no) {
 		r.free() // its partners are past the exchanges that it would need again
@@ -102,7 +105,7 @@ func (r *replay) make(no int64, block *[blockSize]byte, load loader) error {
 		err = r.advance(p, uint32(len(r.patches)), load)
 	}
 	if err == nil {
-		*block = *p.image.data
+		*block = p.image.data
 	}
 	return err
 }
@@ -111,8 +114,8 @@ func (r *replay) begin(no int64, load loader) (*progress, error) {
 	if p := r.begun[no]; p != nil {
 		return p, nil
 	}
-	p := &progress{r.frames.get(), r.keysOf(no)}
-	if err := load(no, p.image.data); err != nil {
+	p := &progress{image: r.frames.get(), keys: r.keysOf(no)}
+	if err := load(no, &p.image.data); err != nil {
 		r.frames.release(p.image)
 		return nil, err
 	}
@@ -133,7 +136,7 @@ func (r *replay) advance(p *progress, until uint32, load loader) error {
 		if r.pacer != nil {
 			r.pacer.Yield()
 		}
-		at, block := p.keys[0].position(), p.image.data
+		at, block := p.keys[0].position(), cmp.Or(p.outside, p.image.bytes())
 		patch := &r.patches[at]
 		if patch.partner != at {
 			if err := r.exchange(at, load); err != nil {
@@ -176,11 +179,11 @@ func (r *replay) exchange(first uint32, load loader) error {
 		p := r.begun[no]
 		was := p.image
 		defer r.frames.release(was)
-		old[i], p.image, p.keys = oldBlock{no, was.data}, r.frames.get(), p.keys[1:]
-		*p.image.data = *was.data
+		old[i], p.image, p.keys = oldBlock{no, &was.data}, r.frames.get(), p.keys[1:]
+		p.image.data = was.data
 	}
 	for i, at := range positions {
-		if err := r.patches[at].apply(r.begun[old[i].no].image.data, old[i].image, old); err != nil {
+		if err := r.patches[at].apply(&r.begun[old[i].no].image.data, old[i].image, old); err != nil {
 			return err
 		}
 	}

@@ -52,7 +52,7 @@ func (h *Head) Seal() []byte {
 	delta := h.encode(w, header{h.sealed, rewritten})
 	workspaces.Put(w) // not after a panic, or its edits would go into another database's delta
 	for _, b := range h.dirty {
-		h.pool.frames.release(b.sealed)
+		h.release(b.sealed)
 		if !b.held {
 			h.held = append(h.held, b)
 		}
@@ -72,7 +72,7 @@ func (b *block) hashNow() uint64 {
 	if b.now == nil {
 		return 0
 	}
-	return hashBlock(b.no, b.now.data)
+	return hashBlock(b.no, &b.now.data)
 }
 
 func (h *Head) encode(w *workspace, head header) []byte {
@@ -131,11 +131,11 @@ func (h *Head) Pin() *Snapshot {
 		v.images = make([]image, 0, len(h.held)+len(h.dirty))
 		for _, b := range h.dirty {
 			v.version.Sum ^= b.hash ^ b.hashNow()
-			v.images = append(v.images, image{b.no, b.now.pin(&s.holding)})
+			v.images = append(v.images, image{b.no, b.now.pin()})
 		}
 		for _, b := range h.held {
 			if !b.dirty {
-				v.images = append(v.images, image{b.no, b.now.pin(&s.holding)})
+				v.images = append(v.images, image{b.no, b.now.pin()})
 			}
 		}
 	}

@@ -134,7 +134,7 @@ func (v *Snapshot) readPart(p []byte, no int64, at int) (int, error) {
 	frames := &v.store.pool.frames
 	whole := frames.get()
 	defer frames.release(whole)
-	if err := v.readBlock(no, whole.data); err != nil {
+	if err := v.readBlock(no, &whole.data); err != nil {
 		return 0, err
 	}
 	return copy(p, whole.data[at:]), nil
@@ -251,7 +251,9 @@ func (v *Snapshot) free() {
 	pool := v.store.pool
 	pool.holdings.remove(v)
 	for _, i := range v.images {
-		pool.frames.unpin(i.frame)
+		if pool.frames.release(i.frame) == 0 {
+			v.store.holding.images.Add(-1)
+		}
 	}
 	if v.replay != nil {
 		v.replay.free()
@@ -260,5 +262,6 @@ func (v *Snapshot) free() {
 		pool.replayed.Add(-v.kept)
 	}
 	pool.release(v.from)
-	v.from, v.pending, v.images, v.replay, v.kept = nil, queue{}, nil, nil, 0
+	v.pending.release()
+	v.from, v.images, v.replay, v.kept = nil, nil, nil, 0
 }

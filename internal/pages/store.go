@@ -60,7 +60,8 @@ type Store struct {
 // Store returns the store of dir/name.db, which the log last knew to be durable at a position. A
 // directory holds one store. Files are opened on first use, and created then if the version is empty.
 func (p *Pool) Store(dir, name string, at Position) *Store {
-	return &Store{pool: p, dir: dir, name: name, committed: math.MaxUint64, base: at, version: at.Version}
+	return &Store{pool: p, dir: dir, name: name, committed: math.MaxUint64, base: at, version: at.Version,
+		pending: queue{arena: p.arena}}
 }
 
 // Expect names the last entry that the log knows to be committed. A checkpoint beyond it is
@@ -78,6 +79,9 @@ func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 	h, _, err := parseHeader(c.delta)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.closed.Load() {
+		return // nobody would free it
+	}
 	if s.version = h.version; s.report(err) != nil {
 		s.version.Size = blockSize // or a reader would take it for empty, and never see the error
 	}
@@ -180,6 +184,7 @@ func (s *Store) Close() {
 	s.mu.Lock()
 	head, unsure := s.head, s.unsureFrom
 	s.unsureFrom = nil
+	s.pending.release()
 	s.mu.Unlock()
 	if head != nil {
 		head.Close()

@@ -8,8 +8,10 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"unsafe"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/memory"
 )
 
 // TestTermsOverlapCheckpoints does at once, on real files, what TestModel does in turn: heads come
@@ -18,7 +20,7 @@ func TestTermsOverlapCheckpoints(t *testing.T) {
 	for seed := range uint64(2) {
 		fs, err := disk.NewOS(t.TempDir())
 		must(t, err)
-		pool := NewPool(fs, Options{MaxCacheBytes: 1, MaxOpenStores: 1})
+		pool := NewPool(fs, Options{MaxCacheBytes: 1, MaxOpenStores: 1, Node: []*memory.Account{nil, memory.NewAccount(1 << 30)}[seed%2]})
 		var stores sync.WaitGroup
 		// Two stores take each other's descriptor, frames and chunks.
 		for i, dir := range []string{"a", "b"} {
@@ -27,7 +29,7 @@ func TestTermsOverlapCheckpoints(t *testing.T) {
 			stores.Go(s.run)
 		}
 		stores.Wait()
-		if n := pool.frames.inUse; n != 0 || pool.open.Len() != 0 {
+		if n := pool.frames.inUse; n != 0 || pool.open.Len() != 0 || pool.OffHeap() != int64(len(pool.frames.warm))*int64(unsafe.Sizeof(frame{})) {
 			t.Fatalf("%d frames and %d files leaked", n, pool.open.Len())
 		}
 	}

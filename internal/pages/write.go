@@ -77,6 +77,10 @@ func (s *Store) checkpoint(upTo uint64, caching Caching) (Outcome, error) {
 		pending, reached := s.pending.clone(), s.base
 		w.head = s.head
 		s.mu.Unlock()
+		defer pending.release()
+		if s.closed.Load() {
+			return ErrClosed // and its deltas may be gone
+		}
 		taken, err := w.take(&pending, upTo, &reached)
 		if err != nil {
 			return err

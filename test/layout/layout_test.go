@@ -48,6 +48,7 @@ var layers = []string{
 	"disk",
 	"machine",
 	"memory",
+	"offheap",
 	"buffers",
 	"prefetch",
 	"logging",
