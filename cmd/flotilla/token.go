@@ -27,15 +27,15 @@ An existing file is never overwritten.`,
 
 func newTokenCommand() *cobra.Command {
 	var (
-		secretFile    string
-		admin, asJSON bool
-		ttl           time.Duration
+		secretFile, subject string
+		admin, asJSON       bool
+		ttl                 time.Duration
 	)
 	cmd := &cobra.Command{
 		Use:   "token --secret-file FILE --admin",
 		Short: "Make a token for administration",
 		Long: `Signs an admin token with the cluster's secret, without contacting the cluster.
-A token for one database comes from 'flotilla db token'.`,
+A token for one database comes from 'flotilla db token', and a narrow one from 'flotilla token create'.`,
 		Example: "  export FLOTILLA_TOKEN=$(flotilla token --secret-file secret --admin)",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -48,11 +48,15 @@ A token for one database comes from 'flotilla db token'.`,
 			case ttl <= 0:
 				return usageErrorf("--ttl must be positive")
 			}
+			claims, err := auth.Scoped("admin", subject)
+			if err != nil {
+				return usageErrorf("%v", err)
+			}
 			secret, err := auth.LoadSecret(secretFile)
 			if err != nil {
 				return err
 			}
-			token, err := secret.Sign(auth.Claims{Admin: true}, ttl)
+			token, err := secret.Sign(claims, ttl)
 			if err != nil {
 				return err
 			}
@@ -65,6 +69,7 @@ A token for one database comes from 'flotilla db token'.`,
 	// It has no gain to measure, and is off so that nobody makes a token that opens everything
 	// without saying so. Give it for operators. See journal/tokens.md.
 	flags.BoolVar(&admin, "admin", false, "allow administration, and SQL on every database")
+	flags.StringVar(&subject, "subject", "", subjectUsage)
 	flags.DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	// For scripts, and to note the id. Off because most want the token alone. It has no gain to measure.
 	flags.BoolVar(&asJSON, "json", false, "print the token and its id as JSON")
@@ -74,7 +79,44 @@ A token for one database comes from 'flotilla db token'.`,
 	flags.String("db", "", "")
 	flags.Bool("read-only", false, "")
 	cobra.CheckErr(errors.Join(flags.MarkHidden("db"), flags.MarkHidden("read-only")))
-	cmd.AddCommand(newTokenRevokeCommand())
+	cmd.AddCommand(newTokenCreateCommand(), newTokenRevokeCommand())
+	return cmd
+}
+
+const subjectUsage = "the `name` of whoever will hold the token, for the audit log"
+
+func newTokenCreateCommand() *cobra.Command {
+	var scope, subject string
+	var ttl time.Duration
+	cmd := &cobra.Command{
+		Use:   "create --scope SCOPE --subject NAME",
+		Short: "Have the cluster make a token for a service or a person",
+		Long: `Makes a token that allows one scope:
+
+  metrics     read /metrics
+  observe     that, and look at the cluster and its databases, but at no rows
+  provision   create and describe databases, and make tokens for any of them
+  admin       everything`,
+		Example: "  flotilla token create --scope metrics --subject prometheus --ttl 365d",
+		Args:    cobra.NoArgs,
+	}
+	r := newRemote(cmd)
+	cmd.RunE = r.run(func(ctx context.Context, _ []string) error {
+		if scope == "" || subject == "" {
+			return usageErrorf("--scope and --subject are required")
+		}
+		if _, err := auth.Scoped(scope, subject); err != nil {
+			return usageErrorf("%v", err)
+		}
+		made, err := r.CreateToken(ctx, scope, subject, ttl)
+		if err != nil {
+			return err
+		}
+		return r.report(made, "%s", made.Token)
+	})
+	cmd.Flags().StringVar(&scope, "scope", "", "metrics, observe, provision or admin")
+	cmd.Flags().StringVar(&subject, "subject", "", subjectUsage)
+	cmd.Flags().DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	return cmd
 }
 

@@ -125,7 +125,7 @@ func New(o Options) (*Server, error) {
 		verifier = auth.NewVerifier(o.Secret)
 	}
 	s.controller = admission.New(admission.Options{
-		Router: o.Router, Cluster: o.Cluster, Verifier: verifier,
+		Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Logger: o.Logger,
 		MaxBody: o.MaxBody, Budget: o.Budget, Memory: machine.Account, Registerer: o.Registerer,
 	})
 	s.tracker = workaround.New(workaround.Options{

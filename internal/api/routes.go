@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -34,7 +33,7 @@ func (s *Server) routes() *http.ServeMux {
 		mux.Handle("GET /console/", s.o.Console)
 	}
 
-	guard := func(pattern string, h http.HandlerFunc) { mux.Handle(pattern, s.adminOnly(h)) }
+	guard := func(pattern string, h http.HandlerFunc) { mux.Handle(pattern, s.guarded(h)) }
 	a := admin{cluster: s.o.Cluster, scheme: "http"}
 	if s.o.CertFile != "" {
 		a.scheme = "https"
@@ -42,6 +41,7 @@ func (s *Server) routes() *http.ServeMux {
 	guard("PUT /v1/databases/{database}", a.create) // the cluster has queues for these
 	guard("GET /v1/databases/{database}/export", throttle(a.export))
 	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))
+	guard("POST /v1/tokens", throttle(serveJSON(s.createToken)))
 	guard("DELETE /v1/tokens/{id}", throttle(serveJSON(s.revokeToken)))
 	endpoints := a.endpoints()
 	if s.o.Backup != nil {
@@ -91,40 +91,6 @@ func (s *Server) serveUnknown(w http.ResponseWriter, r *http.Request) {
 	default:
 		fail(w, r, admission.NotFound.Because("no such path; SQL is under /db/NAME/ and "+
 			"administration under /v1/"))
-	}
-}
-
-// recovery lists the requests that a node serves even if it is out of touch, and may have missed a
-// revocation: those that show that it is, and those that end it.
-var recovery = []string{
-	"GET /v1/status", "GET /metrics", "POST /v1/cluster/init", "POST /v1/nodes/{node}/confirm",
-	"POST /v1/rescue", "POST /v1/databases/{name}/rescue", "GET /v1/databases/{name}/id", "GET /v1/deadline",
-}
-
-func (s *Server) authorizeAdmin(r *http.Request) *admission.Problem {
-	token := admission.Bearer(r.Header.Get("Authorization"))
-	if slices.Contains(recovery, r.Pattern) {
-		return s.controller.AuthorizeRecovery(token)
-	}
-	if err := s.o.Cluster.Joined(); err != nil && s.controller.Secure() {
-		return cmp.Or(s.controller.AuthorizeRecovery(token), problemOf(err)) // which says what to do
-	}
-	return s.controller.AuthorizeAdmin(token)
-}
-
-// adminOnly checks the token, and the name in a pattern's {database}.
-func (s *Server) adminOnly(next http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		p := s.authorizeAdmin(r)
-		if name := r.PathValue("database"); p == nil && name != "" {
-			p = admission.CheckName(name)
-		}
-		if p != nil {
-			fail(w, r, p)
-			return
-		}
-		trust(r, true)
-		next(w, r)
 	}
 }
 

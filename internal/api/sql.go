@@ -76,7 +76,7 @@ func (s *Server) serveCall(
 	case p == nil:
 		visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
 		if c := connOf(r); c != nil {
-			visit.Conn = c.Conn
+			visit.Conn, x.From = c.Conn, c.RemoteAddr()
 		}
 		response, client = s.tracker.Do(visit)
 	case p.Code == admission.NotApplied.Code:

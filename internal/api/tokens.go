@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -35,20 +37,11 @@ func (s *Server) issueToken(r *http.Request) (int, any, error) {
 	if s.o.Secret == nil {
 		return 0, nil, errInsecure
 	}
-	var wish struct {
-		TTL      json.RawMessage `json:"ttl"`
-		ReadOnly bool            `json:"read_only"`
-	}
-	decoder := json.NewDecoder(r.Body)
-	decoder.DisallowUnknownFields() // a misspelt read_only must not yield a token that writes
-	err := decoder.Decode(&wish)
-	if err == io.EOF {
-		err = nil
-	}
-	ttl := auth.DefaultTTL
-	if err == nil && wish.TTL != nil {
-		ttl, err = parseTTL(strings.Trim(string(wish.TTL), `"`))
-	}
+	wish := struct {
+		TTL      lifetime `json:"ttl"`
+		ReadOnly bool     `json:"read_only"`
+	}{TTL: lifetime(auth.DefaultTTL)}
+	err := decodeWish(r, &wish)
 	if err != nil {
 		return 0, nil, fmt.Errorf(`%w body: %v; send {"ttl": "24h", "read_only": false}`,
 			cluster.ErrInvalid, err)
@@ -57,8 +50,59 @@ func (s *Server) issueToken(r *http.Request) (int, any, error) {
 	if claims.Epoch, err = s.o.Cluster.TokenEpoch(r.Context(), claims.Database); err != nil {
 		return 0, nil, err
 	}
-	token, err := s.o.Secret.Sign(claims, ttl)
-	return http.StatusCreated, map[string]string{"token": token, "id": auth.IDOf(token)}, err
+	return s.sign(r, claims, wish.TTL)
+}
+
+// createToken makes a token for a scope.
+func (s *Server) createToken(r *http.Request) (int, any, error) {
+	if s.o.Secret == nil {
+		return 0, nil, errInsecure
+	}
+	wish := struct {
+		Scope   string   `json:"scope"`
+		Subject string   `json:"subject"`
+		TTL     lifetime `json:"ttl"`
+	}{TTL: lifetime(auth.DefaultTTL)}
+	var claims auth.Claims
+	err := decodeWish(r, &wish)
+	if err == nil {
+		claims, err = auth.Scoped(wish.Scope, wish.Subject)
+	}
+	if err == nil && claims.Subject == "" {
+		err = errors.New("a subject must say who will hold the token")
+	}
+	if err != nil {
+		return 0, nil, fmt.Errorf(`%w body: %v; send {"scope": "metrics", "subject": "prometheus", "ttl": "90d"}`,
+			cluster.ErrInvalid, err)
+	}
+	defer annotate(r, "scope", cmp.Or(claims.Scope, "admin"), "for", claims.Subject)
+	return s.sign(r, claims, wish.TTL)
+}
+
+func (s *Server) sign(r *http.Request, claims auth.Claims, ttl lifetime) (int, any, error) {
+	token, err := s.o.Secret.Sign(claims, time.Duration(ttl))
+	id := auth.IDOf(token)
+	annotate(r, "made", id)
+	return http.StatusCreated, map[string]string{"token": token, "id": id}, err
+}
+
+// decodeWish reads a body that may be empty.
+func decodeWish(r *http.Request, wish any) error {
+	decoder := json.NewDecoder(r.Body)
+	decoder.DisallowUnknownFields() // a misspelt read_only must not yield a token that writes
+	if err := decoder.Decode(wish); err != io.EOF {
+		return err
+	}
+	return nil
+}
+
+// A lifetime is a duration that JSON gives as for parseTTL.
+type lifetime time.Duration
+
+func (l *lifetime) UnmarshalJSON(text []byte) error {
+	ttl, err := parseTTL(strings.Trim(string(text), `"`))
+	*l = lifetime(ttl)
+	return err
 }
 
 // parseTTL reads a duration such as 90m, 24h or 30d, or a number of seconds.

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ type Grant struct {
 	epoch     int64 // 0 for an administrator
 	expiresAt int64 // set with epoch
 	token     auth.Digest
+	admin     Holder // of an admin token
 }
 
 const tokenCommands = "`flotilla db token NAME`, or for administration `flotilla token --admin`"
@@ -53,43 +55,34 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 	case p != nil:
 		return Grant{}, p
 	case claims.Admin:
-		return Grant{Database: name, token: claims.Digest}, nil
+		return Grant{Database: name, token: claims.Digest, admin: holderOf(claims)}, nil
+	case claims.Scope != "":
+		return Grant{}, Forbidden.Because(
+			"the scope %s runs no SQL; make a token with `flotilla db token %s`", claims.Scope, name)
 	case claims.Database != name:
 		return Grant{}, Forbidden.Because(
 			"the token is for another database; make one with `flotilla db token %s`", name)
 	}
-	return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt, claims.Digest}, nil
+	return Grant{name, claims.ReadOnly, claims.Epoch, claims.ExpiresAt, claims.Digest, Holder{}}, nil
 }
 
-// AuthorizeAdmin checks a token for administration. A node that cannot tell what has been revoked refuses all.
-func (g *Controller) AuthorizeAdmin(token string) *Problem {
-	current, p := g.checkAdmin(token)
-	if p == nil && !current {
-		return NotApplied.Because("this node reaches neither half of its cell nor the root, so it cannot tell " +
-			"whether the token has been revoked; use another node. `flotilla status`, `flotilla node confirm` " +
-			"and `flotilla db rescue` still work here")
-	}
-	return p
-}
-
-// AuthorizeRecovery checks a token for what an operator needs to get a node back in touch. That goes by
-// the revocations which the node has been able to learn of.
-func (g *Controller) AuthorizeRecovery(token string) *Problem {
-	_, p := g.checkAdmin(token)
-	return p
-}
-
-func (g *Controller) checkAdmin(token string) (current bool, _ *Problem) {
+// AuthorizeAdmin checks a token for a request that is open to admin tokens and to some scopes. It names
+// the holder of any token that is good, whatever for. Unless current, the node may have missed its revocation.
+func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope) (_ Holder, current bool, _ *Problem) {
 	claims, p := g.verify(token)
 	switch {
 	case p != nil || !g.Secure():
-		return true, p
-	case !claims.Admin:
-		return true, Forbidden.Because("this needs an admin token, from `flotilla token --admin`")
+		return Holder{}, true, p
+	case !claims.Admin && !slices.Contains(scopes, claims.Scope):
+		needs := "this needs an admin token, from `flotilla token --admin`"
+		for _, scope := range scopes {
+			needs += ", or the scope " + string(scope)
+		}
+		return holderOf(claims), true, Forbidden.Because("%s", needs)
 	}
 	current = g.learnRevocations()
-	_, p = g.verify(token)
-	return current, p
+	claims, p = g.verify(token)
+	return holderOf(claims), current, p
 }
 
 // learningLife is how long a node that has asked its cell may be unaware of a revocation.

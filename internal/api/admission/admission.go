@@ -9,6 +9,8 @@ package admission
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -42,6 +44,7 @@ type Options struct {
 	Budget     int64           // of each of the two budgets; 0 means DefaultBudget
 	Memory     *memory.Account // lends to both
 	Registerer prometheus.Registerer
+	Logger     *slog.Logger // takes the audit lines
 }
 
 // The default limits, in bytes.
@@ -61,6 +64,7 @@ type Controller struct {
 	learning    learning
 	maxBody     int64
 	metrics     metrics
+	log         *slog.Logger
 
 	budget    budget // for large bodies that wait for their answer and replies for their reader
 	sockets   budget // for what sockets hold beyond their allowances
@@ -74,6 +78,7 @@ func New(o Options) *Controller {
 		router:   o.Router,
 		cluster:  o.Cluster,
 		verifier: o.Verifier,
+		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
 		maxBody:  cmp.Or(o.MaxBody, DefaultMaxBody),
 		budget:   newBudget(limit, limit/3),
 		sockets:  newBudget(limit, limit/3),
@@ -92,6 +97,7 @@ type Exchange struct {
 	Kind  database.Kind
 	Key   string // the Idempotency-Key, if any
 	Body  []byte
+	From  fmt.Stringer // the client's address; nil if the node calls on its own
 
 	start time.Time
 }
@@ -168,6 +174,7 @@ func (g *Controller) Answer(x *Exchange, reply database.Reply) Response {
 	g.cluster.Observe(latency)
 	g.metrics.latency.Observe(latency.Seconds())
 	g.metrics.calls[outcome].Inc()
+	g.auditSQL(x, outcome)
 	return r
 }
 

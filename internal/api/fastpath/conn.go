@@ -160,6 +160,7 @@ func (c *conn) call(l *loop, r request) {
 	}
 	c.exchange = admission.Exchange{
 		Grant: grant, Kind: r.kind, Key: string(r.key), Body: buffers.Clone(r.body),
+		From: c.socket.RemoteAddr(),
 	}
 	g.Submit(&c.exchange, c.done)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -38,6 +39,7 @@ type conn struct {
 	ws       *websocket.Conn
 	client   Client
 	database string
+	from     *netip.AddrPort
 	account  *admission.Account
 
 	slots chan struct{} // one for each request in flight
@@ -58,9 +60,9 @@ type outgoing struct {
 	written chan struct{}    // closed then, if there is one
 }
 
-func newConn(s *Server, ws *websocket.Conn, database string, client Client) *conn {
+func newConn(s *Server, ws *websocket.Conn, database string, client Client, from netip.AddrPort) *conn {
 	return &conn{
-		server: s, ws: ws, client: client, database: database,
+		server: s, ws: ws, client: client, database: database, from: &from,
 		account: s.controller.NewAccount(),
 		slots:   make(chan struct{}, maxInFlight),
 		out:     make(chan outgoing, maxInFlight),

@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -96,7 +97,8 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string,
 	}
 	s.open.Inc()
 	defer s.open.Dec()
-	newConn(s, ws, database, client).serve()
+	from, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http wrote it
+	newConn(s, ws, database, client, from).serve()
 	return nil
 }
 

@@ -256,7 +256,7 @@ func (s *stream) beginBody() []byte {
 
 func (s *stream) do(body []byte) admission.Response {
 	return s.conn.server.controller.Do(&admission.Exchange{
-		Grant: s.grant, Kind: database.Socket, Body: body,
+		Grant: s.grant, Kind: database.Socket, Body: body, From: s.conn.from,
 	})
 }
 
