@@ -96,12 +96,12 @@ const noSecret = "none"
 // checkSecret refuses a member's directory to a node with another secret than it last had, or with
 // none. That node would serve the databases to whoever holds the other secret, or to anyone. The
 // operator who means it names the old one, so that the flag does no harm if it is left in place.
-func checkSecret(fsys disk.FS, r record.Record, fingerprint, replaces string, log *slog.Logger) error {
+func checkSecret(fsys disk.FS, r record.Record, fingerprint string, replaces []string, log *slog.Logger) error {
 	if r.Topology == nil || r.Secret == fingerprint {
 		return nil
 	}
 	old := cmp.Or(r.Secret, noSecret)
-	if replaces != old {
+	if !slices.Contains(replaces, old) {
 		had := "another secret"
 		if fingerprint == "" {
 			had = "a secret, and --insecure would open its databases to anyone"
@@ -109,7 +109,8 @@ func checkSecret(fsys disk.FS, r record.Record, fingerprint, replaces string, lo
 			had = "no secret"
 		}
 		return fmt.Errorf("the data directory belongs to a cluster with %s; nothing was changed. "+
-			"To change the secret of all nodes, start each with --replaces-secret %s", had, old)
+			"To change the secret node by node, see docs/security.md. To change it while all are stopped, "+
+			"start each with --replaces-secret %s", had, old)
 	}
 	log.Warn("changing the data directory's secret", "from", old, "to", cmp.Or(fingerprint, noSecret))
 	r.Secret = fingerprint
