@@ -7,8 +7,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
-// Committed is [multiraft.Engine.Committed].
-func (h *Host) Committed() []multiraft.Committed { return look(h, h.engine.Committed) }
+// Committed is [multiraft.Engine.Committed] for every replica.
+func (h *Host) Committed() []multiraft.Committed { return list(h, h.groupIDs(), h.engine.Committed) }
 
 // Tap is [multiraft.Engine.Tap]. It does not wait.
 func (h *Host) Tap(buffer *commit.Buffer) { h.post(func() { h.engine.Tap(buffer) }) }

@@ -36,13 +36,12 @@ func (g *group) committed() Committed {
 	return c
 }
 
-// Committed describes every replica.
-func (e *Engine) Committed() []Committed {
-	all := make([]Committed, e.all.Len())
-	for i, g := range e.all.Members() {
-		all[i] = g.committed()
+// Committed describes a group's replica, if the node has one.
+func (e *Engine) Committed(id uint64) (Committed, bool) {
+	if g := e.groups[id]; g != nil {
+		return g.committed(), true
 	}
-	return all
+	return Committed{}, false
 }
 
 // Tap is [files.Scheduler.Tap].

@@ -41,7 +41,7 @@ func (e *Engine) refuse(lost PeerDisk, done func(Refusal, error)) {
 func (e *Engine) disown(node string, incarnation uint64) Refusal {
 	p := e.peers.Get(node)
 	refusal := e.identity.Disown(e.name, p.Peer, incarnation)
-	if e.tally.changed(); p.Incarnation() == incarnation {
+	if e.viewChanged(p, p.View()); p.Incarnation() == incarnation {
 		e.peers.Silence(p)
 	}
 	return refusal

@@ -58,6 +58,9 @@ type group struct {
 	slots       struct{ all, touched, awake loop.Slot }
 	// reminded says that the group is in the run queue's backlog.
 	reminded bool
+	tallied  tallied
+	// viewChanges is [sweep.changes] as of the last news of a peer that it was told.
+	viewChanges uint32
 	// rot is why it cannot read its entries, if so. See rot.go.
 	rot error
 
@@ -91,10 +94,11 @@ type group struct {
 
 // addGroup returns a replica that has neither a log nor a file yet.
 func (n *node) addGroup(id, replica uint64) *group {
-	g := &group{n: n, id: id, replica: replica, activeAt: -time.Hour}
+	g := &group{n: n, id: id, replica: replica, activeAt: -time.Hour, viewChanges: n.sweep.changes}
 	g.follower.g, g.requests.g, g.proposals.g, g.final.g = g, g, g, g
 	n.groups[id] = g
 	n.all.Add(g)
+	n.tally.changed(g)
 	return g
 }
 
@@ -118,6 +122,7 @@ func (g *group) become(next state) bool {
 func (g *group) halt(next state, why error) {
 	g.become(next)
 	g.resign(why)
+	g.n.tally.changed(g)
 	g.n.queue.touched.Remove(g)
 	g.n.queue.awake.Remove(g)
 }
@@ -156,7 +161,6 @@ func (g *group) fail(cause any) {
 // breakDown takes the replica out of service, and leaves its file and its entries as they are.
 func (g *group) breakDown() {
 	g.halt(broken, &NotLeaderError{})
-	g.n.tally.changed()
 	g.n.receiver.Cancel(g.id)
 	g.file.Abandon()
 	g.broadcast(wire.Absent{Ended: true})
@@ -269,6 +273,7 @@ func (g *group) receiveAbsent(replica uint64, answer wire.Absent) {
 	// If it is not, it will say so again in answer to the leader.
 	if g.lead != nil && !answer.ToCandidate && (!m.absent || answer.Ended != m.ended) {
 		m.absent, m.ended, m.check = true, answer.Ended, 0
+		g.n.tally.changed(g)
 		g.lead.tick()
 		g.wake()
 	}
@@ -301,8 +306,9 @@ func (g *group) tick() {
 }
 
 // peerChanged lets the group react to a new view of a peer.
-func (g *group) peerChanged(p *peers.Peer, was peers.View) {
+func (g *group) peerChanged(news peerNews) {
 	defer g.contain()
+	p := news.peer
 	mentioned := g.follower.leader.peer == p || g.wants(p.Name()) ||
 		slices.ContainsFunc(g.members, func(m member) bool { return m.peer == p })
 	switch {
@@ -311,8 +317,8 @@ func (g *group) peerChanged(p *peers.Peer, was peers.View) {
 		g.broadcast(wire.Absent{})
 	case g.state != running || !mentioned:
 	case g.lead != nil:
-		g.lead.peerChanged(p, was)
+		g.lead.peerChanged(news)
 	default:
-		g.follower.peerChanged(p, was)
+		g.follower.peerChanged(news)
 	}
 }

@@ -40,7 +40,7 @@ func (g *group) setConfig(c Config) {
 	g.n.mention(&c, +1)
 	c.Terms = g.config.Terms // another replica's may tell of entries that this one lacks
 	g.config, g.members = c, next
-	g.n.tally.changed()
+	g.n.tally.changed(g)
 }
 
 func (n *node) mention(c *Config, count int) {

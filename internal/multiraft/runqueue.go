@@ -56,6 +56,7 @@ func (q *runQueue) drainBacklog(now time.Duration, busy bool) {
 func (g *group) touch() {
 	if g.state == running {
 		g.n.queue.touched.Add(g)
+		g.n.tally.stir(g)
 	}
 }
 
@@ -63,6 +64,7 @@ func (g *group) touch() {
 func (g *group) wake() {
 	if g.state == running {
 		g.n.queue.awake.Add(g)
+		g.n.tally.stir(g)
 	}
 }
 

@@ -24,6 +24,7 @@ type process struct {
 	disk     *disk.Mem
 	engine   *multiraft.Engine
 	bootedAt time.Duration
+	books    books
 
 	inbox []func()
 	// roundAt is when the next round is due, or zero.
@@ -227,6 +228,7 @@ func (p *process) round() {
 	e.Round()
 	p.inRound = false
 	p.noteCompany()
+	p.checkBooks()
 	for _, db := range w.databases {
 		if s, ok := e.Status(db.id); p.alive() {
 			if db.fileless[n.index] = s.Damaged; ok {

@@ -51,11 +51,7 @@ func (l Local) Answer(q Question) *Answer {
 	for _, group := range q.Groups {
 		asked[group] = true
 	}
-	var zones []string
-	for _, n := range l.Topology.Members() {
-		zones = append(zones, n.Zone)
-	}
-	l.zoned = health.Zoned(zones)
+	l.findZones()
 	for i := range l.Replicas {
 		s := &l.Replicas[i]
 		hash, tenant := topology.Hash(s.Config.Name), !topology.IsSystem(s.Config.Name)
@@ -68,15 +64,31 @@ func (l Local) Answer(q Question) *Answer {
 			follows := !s.Leading && s.Leader != "" && !l.Down(s.Leader)
 			a.Replicas = append(a.Replicas, l.describe(s, !follows))
 		case q.Tally && !s.Config.Deleted:
-			from := l.Topology.ShardFor(s.Config.Name).From
-			if a.Tallies[from] == nil {
-				a.Tallies[from] = new(health.Tally)
-			}
-			r, self := l.describe(s, s.Leading), s.Config.Member(s.Replica)
-			a.Tallies[from].Note(&r, self != nil && !self.Learner, l.Topology.Replicas)
+			r := l.describe(s, s.Leading)
+			a.tallyOf(l.Topology.ShardFor(s.Config.Name).From).Note(&r, votes(s), l.Topology.Replicas)
 		}
 	}
 	return a
+}
+
+func (a *Answer) tallyOf(shard uint64) *health.Tally {
+	if a.Tallies[shard] == nil {
+		a.Tallies[shard] = new(health.Tally)
+	}
+	return a.Tallies[shard]
+}
+
+func (l *Local) findZones() {
+	var zones []string
+	for _, n := range l.Topology.Members() {
+		zones = append(zones, n.Zone)
+	}
+	l.zoned = health.Zoned(zones)
+}
+
+func votes(s *multiraft.Status) bool {
+	self := s.Config.Member(s.Replica)
+	return self != nil && !self.Learner
 }
 
 func (l Local) describe(s *multiraft.Status, withVoters bool) health.Replica {

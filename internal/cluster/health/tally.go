@@ -9,7 +9,11 @@ type Checksum struct{ Count, Sum int64 }
 // IDMask selects the bits of a group id that a Checksum adds up.
 const IDMask = 1<<32 - 1
 
-func (c *Checksum) add(other Checksum, times int64) {
+// ChecksumOf returns that of one database.
+func ChecksumOf(group uint64) Checksum { return Checksum{1, int64(group & IDMask)} }
+
+// Add puts a set in so many times, or with -1 takes it out.
+func (c *Checksum) Add(other Checksum, times int64) {
 	c.Count, c.Sum = c.Count+times*other.Count, c.Sum+times*other.Sum
 }
 
@@ -64,32 +68,57 @@ type Tally struct {
 	Behind      int `json:",omitempty"`
 }
 
-// Note counts a replica. voting says that it takes itself for a voter.
-func (t *Tally) Note(r *Replica, voting bool, copies int) {
-	id := Checksum{1, int64(r.Group & IDMask)}
-	if voting && (r.Fault == Sound || r.Fault == Behind) {
-		t.Unconfirmed.add(id, -1)
-	}
-	if voting && r.Fault == Behind {
-		t.Behind++
+// Part is what a replica adds to a Tally, apart from its id.
+type Part struct {
+	// Condition is empty unless it leads.
+	Condition      Condition
+	Moving, Behind bool
+	Unconfirmed    int64
+}
+
+// Part returns the replica's. voting says that it takes itself for a voter.
+func (r *Replica) Part(voting bool, copies int) Part {
+	p := Part{Behind: voting && r.Fault == Behind}
+	if voting && r.Fault == Sound || p.Behind {
+		p.Unconfirmed--
 	}
 	if !r.Leading {
-		return
+		return p
 	}
-	t.Led.add(id, 1)
-	t.Counts.Note(r.Believed(copies), r.Moving)
+	p.Condition, p.Moving = r.Believed(copies), r.Moving
 	for _, v := range r.Voters {
 		if v.Fault != Absent {
-			t.Unconfirmed.add(id, 1)
+			p.Unconfirmed++
 		}
+	}
+	return p
+}
+
+// Note counts a replica.
+func (t *Tally) Note(r *Replica, voting bool, copies int) {
+	t.NoteAll(r.Part(voting, copies), ChecksumOf(r.Group))
+}
+
+// NoteAll counts the replicas of some databases, which all have the same part.
+func (t *Tally) NoteAll(p Part, databases Checksum) {
+	n := int(databases.Count)
+	if t.Unconfirmed.Add(databases, p.Unconfirmed); p.Behind {
+		t.Behind += n
+	}
+	if p.Moving {
+		t.Counts.Moving += n
+	}
+	if p.Condition != "" {
+		t.Led.Add(databases, 1)
+		t.Counts.addTo(p.Condition, n)
 	}
 }
 
 // Add counts another node's replicas too.
 func (t *Tally) Add(other Tally) {
-	t.Led.add(other.Led, 1)
+	t.Led.Add(other.Led, 1)
 	t.Counts.Add(other.Counts)
-	t.Unconfirmed.add(other.Unconfirmed, 1)
+	t.Unconfirmed.Add(other.Unconfirmed, 1)
 	t.Behind += other.Behind
 }
 

@@ -8,6 +8,7 @@ package janitor
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -133,11 +134,11 @@ func (j *Janitor) tidy(ctx context.Context) {
 		if !sweep && len(chores) == 0 {
 			continue
 		}
-		replicas := slices.DeleteFunc(j.Host.Groups(), func(s multiraft.Status) bool {
-			_, due := chores[s.Group]
-			return !due && !sweep
-		})
-		if sweep {
+		var replicas []multiraft.Status
+		if !sweep {
+			replicas = j.Host.Statuses(slices.Collect(maps.Keys(chores)))
+		} else {
+			replicas = j.Host.Groups()
 			j.review() // the engine sets copies aside too
 			j.reclaimReservations(ctx)
 		}

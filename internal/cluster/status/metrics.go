@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// A verdict is used again for verdictFresh, so that scrapes cannot make much work.
-	verdictFresh = 2 * time.Second
+	// A verdict is used again for verdictFresh, so that scrapes cannot make much work. While the cell is busy
+	// that is busyVerdictFresh: during a failover each verdict lists every database, on CPUs that clients need.
+	verdictFresh, busyVerdictFresh = 2 * time.Second, 7 * time.Second
 	// A scrape waits verdictWait for a new one, or longestWait if the last is no longer recent.
 	verdictWait, longestWait = time.Second, 3 * time.Second
 	// How long a verdict is recent, from when it was asked for. Trouble makes verdicts slow.
@@ -105,9 +106,13 @@ func (s *statusCollector) Collect(out chan<- prometheus.Metric) {
 
 // latest returns a verdict that is recent, if there is one or one comes soon.
 func (s *statusCollector) latest() (health.Verdict, bool) {
+	fresh := verdictFresh
+	if s.status.Host.Stats().Busy {
+		fresh = busyVerdictFresh
+	}
 	s.mu.Lock()
 	s.scrapedAt = time.Now()
-	if time.Since(s.at) > verdictFresh {
+	if time.Since(s.at) > fresh {
 		s.ask()
 	}
 	asking := s.asking

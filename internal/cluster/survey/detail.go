@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/account"
@@ -17,7 +18,7 @@ import (
 // busiest is how many of the busiest databases a report names.
 const busiest = 10
 
-// detail is the part of a report that costs a scan of the node's groups.
+// detail is the part of a report that is about the node's replicas.
 type detail struct {
 	account.Answer
 	// These are of the tenants that the node minds, and come with a tally.
@@ -28,35 +29,103 @@ type detail struct {
 // AskTally asks for the sums from which the cluster's status is made.
 var AskTally = &account.Question{Tally: true}
 
+// books are the sums of the node's tenants, as of the last tally. The next looks only at what has changed.
+type books struct {
+	mu    sync.Mutex
+	basis basis
+	sums  *account.Sums
+	// apart are the groups that are not in the sums: the system databases, and those whose followers are awaited.
+	apart map[uint64]bool
+}
+
+// basis is all that the sums depend on besides the replicas.
+type basis struct {
+	topology               *topology.Topology
+	down                   string
+	cramped, systemCramped bool
+}
+
 func (sv *Survey) detail(v *members.View, stats *multiraft.Stats, q account.Question) *detail {
-	groups := heard(sv.Host.Groups)
+	down := slices.DeleteFunc(topology.Names(v.Nodes), func(node string) bool { return !sv.Down(node) })
 	local := account.Local{
-		Name: sv.Self.Name, Topology: v.Topology, Replicas: groups, Down: sv.Down,
+		Name: sv.Self.Name, Topology: v.Topology,
+		Down:          func(node string) bool { return slices.Contains(down, node) },
 		Cramped:       stats.DiskFull || stats.LogStuck,
 		SystemCramped: stats.DiskFree <= stats.DiskPromised || stats.LogStuck,
 	}
-	d, shares := &detail{Answer: *local.Answer(q)}, map[string]placement.Share{}
-	if !q.Tally {
-		return d
+	if q.Tally {
+		return sv.tally(local, basis{v.Topology, strings.Join(down, " "), local.Cramped, local.SystemCramped})
 	}
-	for i := range groups {
-		s := &groups[i]
-		if s.Config.Deleted || topology.IsSystem(s.Config.Name) || !sv.Minds(s) {
-			continue
-		}
-		// Members, not Want: a replica takes no room until it has arrived.
-		nodes := slices.Sorted(slices.Values(s.Config.Nodes()))
-		key := strings.Join(nodes, " ")
-		shares[key] = placement.Share{
-			Nodes: nodes, Bytes: shares[key].Bytes + placement.Footprint(s.Size),
-		}
-		if s.Leading && s.Load >= 0.05 {
-			d.Busiest = append(d.Busiest,
-				BusyDatabase{Name: s.Config.Name, Leader: sv.Self.Name, Rate: s.Load, Size: s.Size})
+	if len(q.Spans) > 0 {
+		local.Replicas = sv.awaitFollowers(sv.Host.Groups())
+	} else {
+		local.Replicas = sv.awaitFollowers(sv.Host.Statuses(q.Groups))
+	}
+	return &detail{Answer: *local.Answer(q)}
+}
+
+func (sv *Survey) tally(local account.Local, on basis) *detail {
+	d, shares := &detail{Answer: *local.Answer(*AskTally)}, map[string]placement.Share{}
+	apart, late := sv.updateBooks(local, on, d, shares), account.NewSums(local)
+	for _, s := range sv.awaitFollowers(sv.Host.Statuses(apart)) {
+		if topology.IsSystem(s.Config.Name) {
+			local.Replicas = append(local.Replicas, s)
+		} else if !s.Config.Deleted {
+			sv.count(&s, late, d)
 		}
 	}
+	late.AddTo(&d.Answer, shares)
+	d.Replicas = local.Answer(*AskTally).Replicas
 	d.Shares, d.Busiest = slices.Collect(maps.Values(shares)), KeepBusiest(d.Busiest)
 	return d
+}
+
+// updateBooks brings them up to date and adds them to d and the shares. It returns the groups that they leave out.
+func (sv *Survey) updateBooks(local account.Local, on basis, d *detail, shares map[string]placement.Share) []uint64 {
+	b := &sv.books
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	groups, every := sv.Host.Changed(on != b.basis)
+	if every {
+		b.basis, b.sums, b.apart = on, account.NewSums(local), map[uint64]bool{}
+	}
+	sv.Host.EachStatus(groups, func(group uint64, s *multiraft.Status) {
+		delete(b.apart, group)
+		switch {
+		case s != nil && (s.Unheard || topology.IsSystem(s.Config.Name)):
+			b.apart[group] = true
+			fallthrough
+		case s == nil || s.Config.Deleted:
+			b.sums.Remove(group)
+		default:
+			sv.count(s, b.sums, d)
+		}
+	})
+	b.sums.AddTo(&d.Answer, shares)
+	return slices.Collect(maps.Keys(b.apart))
+}
+
+// count takes a tenant's replica. One with any load has always changed.
+func (sv *Survey) count(s *multiraft.Status, sums *account.Sums, d *detail) {
+	if sums.Set(s, sv.Minds(s)); s.Leading && s.Load >= 0.05 {
+		d.Busiest = append(d.Busiest, BusyDatabase{Name: s.Config.Name, Leader: sv.Self.Name, Rate: s.Load, Size: s.Size})
+	}
+}
+
+// awaitFollowers is [heard] for statuses that have been read. It reads again only those that it waits for.
+func (sv *Survey) awaitFollowers(first []multiraft.Status) []multiraft.Status {
+	var unheard []uint64
+	return heard(func() []multiraft.Status {
+		if unheard != nil {
+			return sv.Host.Statuses(unheard)
+		}
+		for i := range first {
+			if first[i].Unheard {
+				unheard = append(unheard, first[i].Group)
+			}
+		}
+		return first
+	})
 }
 
 // heard returns the replicas' statuses, after a moment's wait for followers to answer leaders that

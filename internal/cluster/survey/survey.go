@@ -39,6 +39,7 @@ type Survey struct {
 	census  atomic.Pointer[census]
 	traffic traffic.Meter
 	penalty penalty
+	books   books
 
 	asking work.Slots // held while asking; those who wait then use the answers
 
@@ -86,7 +87,7 @@ const (
 type inquiry struct {
 	From    string
 	Version uint64
-	// Detail, if set, is an operator's question. It costs a scan of the node's groups.
+	// Detail, if set, is an operator's question.
 	Detail *account.Question `json:",omitempty"`
 }
 

@@ -1,0 +1,83 @@
+package host
+
+import (
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// groupsPerRound is how many groups one caller has the loop describe at a time, which takes about 0.2 ms.
+const groupsPerRound = 256
+
+// describe reads some groups on the loop, over as many rounds as that takes. visit is called off the loop,
+// with a value that it must not keep, or with nil for a group that has no replica here.
+func describe[T any](h *Host, groups []uint64, read func(uint64) (T, bool), visit func(uint64, *T)) {
+	size := min(len(groups), groupsPerRound)
+	values, found := make([]T, size), make([]bool, size)
+	for some := range slices.Chunk(groups, groupsPerRound) {
+		running := look(h, func() bool {
+			for i, group := range some {
+				values[i], found[i] = read(group)
+			}
+			return true
+		})
+		for i, group := range some {
+			if running && found[i] {
+				visit(group, &values[i])
+			} else {
+				visit(group, nil)
+			}
+		}
+	}
+}
+
+// list returns what read says of those of the groups that have a replica here. If the host stops
+// meanwhile it returns none, since a part might pass for the whole.
+func list[T any](h *Host, groups []uint64, read func(uint64) (T, bool)) []T {
+	values := make([]T, 0, len(groups))
+	describe(h, groups, read, func(_ uint64, value *T) {
+		if value != nil {
+			values = append(values, *value)
+		}
+	})
+	if h.Err() != nil {
+		return nil
+	}
+	return values
+}
+
+func (h *Host) groupIDs() []uint64 {
+	if groups := look(h, h.engine.GroupIDs); groups != nil {
+		return slices.Collect(groups)
+	}
+	return nil
+}
+
+// Statuses returns those of some groups, as far as they have a replica here. They may be of different rounds.
+func (h *Host) Statuses(groups []uint64) []multiraft.Status { return list(h, groups, h.engine.Status) }
+
+// Groups is Statuses for all the replicas that the node has when it is called.
+func (h *Host) Groups() []multiraft.Status { return h.Statuses(h.groupIDs()) }
+
+// Changed returns the groups whose status may have changed since the last call. With all, or if it
+// cannot tell, it returns every group, and says so. There can be only one caller.
+func (h *Host) Changed(all bool) (groups []uint64, every bool) {
+	type changed struct {
+		groups   []uint64
+		complete bool
+	}
+	c := look(h, func() (c changed) {
+		c.groups, c.complete = h.engine.TakeChanged()
+		return c
+	})
+	if all || !c.complete {
+		return h.groupIDs(), true
+	}
+	return c.groups, false
+}
+
+// EachStatus is Statuses without the list. visit gets nil for a group without a replica, and must not keep
+// the pointer.
+func (h *Host) EachStatus(groups []uint64, visit func(group uint64, s *multiraft.Status)) {
+	describe(h, groups, h.engine.Status, visit)
+}
