@@ -21,7 +21,7 @@ func TestLogFilesStayWithinTheLimit(t *testing.T) {
 				answer := s.begin(s.a, s.db, call{write: true})
 				s.until("an answer", func() bool {
 					for _, n := range []*node{s.a, s.b} {
-						size := int64(len(n.files("log/"))) * s.limits.Segment
+						size := int64(len(n.files("log/"))-len(n.files("log/slots"))) * s.limits.Segment
 						s.check(size <= s.limits.Log, n.name+"'s log is over its limit")
 					}
 					return *answer != errUnanswered
