@@ -12,6 +12,8 @@ const (
 	// Log is the rules by which a log is written. It is in a record that a build from before 3 refuses,
 	// since that would make promises without keepers.
 	Log = 3
+	// LogOutline is the log's cache for quick starts. A build ignores any but its own.
+	LogOutline = 1
 	// Base is the record of a replica's file in the log. BaseWithoutChange lacks the file's last change.
 	Base              = 3
 	BaseWithoutChange = 2

@@ -53,12 +53,7 @@ func parseHeader(b []byte, pos int64, id uint64) (header, bool) {
 
 // hashOutline adds b to a hash, without the data of the entries in it. b begins at start.
 func hashOutline(hash *xxh3.Hasher, b []byte, start int64, entries []entryRef) *xxh3.Hasher {
-	var from int64
-	for _, e := range entries {
-		_, _ = hash.Write(b[from : e.pos+crcSize-start]) // cannot fail
-		from = e.end() - start
-	}
-	_, _ = hash.Write(b[from:])
+	outlineOf(b, start, entries, func(part []byte) { _, _ = hash.Write(part) }) // which cannot fail
 	return hash
 }
 
@@ -131,6 +126,8 @@ func (l *Log) Done(b *Batch) {
 		return
 	}
 	l.synced, l.drafts.durable = b.pos+int64(b.Size()), nil
+	h, _ := parseHeader(b.data, b.pos, l.segments.id)
+	l.noteOutline(h, b.data[headerSize:], b.entries)
 	if cap(b.data) <= maxKeptBuffer {
 		l.spare = Batch{data: b.data[:0], entries: b.entries[:0]}
 	}

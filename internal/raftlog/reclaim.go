@@ -199,6 +199,7 @@ type Chore struct {
 	free     int64        // segments that end at or before this position are not needed
 	tail     int64        // the start of the segment after the one being filled
 	spills   []*spillFile // still to be deleted
+	outlines []outlineFile
 	evict    bool
 	err      error
 }
@@ -227,12 +228,16 @@ func (l *Log) nextChore() *Chore {
 		return nil
 	}
 	spills := l.takeDeletable()
+	outlines := l.outlines.ready
+	if l.outlines.ready = nil; l.starved {
+		outlines = nil
+	}
 	evict := l.evictIn == 1
 	l.evictIn = max(l.evictIn-1, 0)
-	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills) == 0 && !evict {
+	if files.first.Load()+files.size > free && (!short || l.retryIn > 0) && len(spills)+len(outlines) == 0 && !evict {
 		return nil
 	}
-	l.chore = &Chore{segments: files, free: free, tail: tail, spills: spills, evict: evict}
+	l.chore = &Chore{segments: files, free: free, tail: tail, spills: spills, outlines: outlines, evict: evict}
 	return l.chore
 }
 
@@ -255,6 +260,9 @@ func (c *Chore) Run() error {
 	}
 	if c.err = freeing; freeing == nil {
 		c.err = files.extend(files.within(c.tail + reserveSegments*files.size))
+	}
+	if c.err == nil {
+		c.err = files.saveOutlines(c.outlines)
 	}
 	if c.err = cmp.Or(c.err, deleting); isFull(c.err) {
 		return nil

@@ -100,14 +100,16 @@ func (s *scanner) header(pos int64) (header, bool, error) {
 	return h, ok, nil
 }
 
-// findHeader returns the position of the first header at or after pos.
-func (s *scanner) findHeader(pos int64) (int64, bool, error) {
-	for ; pos < s.end; pos += blockSize {
+// findHeader returns the position of the first header at or after from. With briefly, it looks only at the
+// first window of each later segment.
+func (s *scanner) findHeader(from int64, briefly bool) (int64, bool, error) {
+	for pos, size := from, s.segments.size; pos < s.end; pos += blockSize {
 		if _, ok, err := s.header(pos); ok || err != nil {
 			return pos, ok, err
 		}
-		if size := s.segments.size; pos%size == 0 && !s.has(pos) {
-			pos += size - blockSize
+		seenEnough := briefly && s.segments.startOf(pos) > from && pos%size+blockSize >= scanWindow
+		if seenEnough || pos%size == 0 && !s.has(pos) {
+			pos += size - pos%size - blockSize
 		}
 	}
 	return 0, false, nil

@@ -36,6 +36,8 @@ type segments struct {
 	size int64
 	// maxSize bounds end-first, unless a batch needs more. It is a multiple of size.
 	maxSize int64
+	// outlineDir is [Options.Outlines].
+	outlineDir string
 
 	naming     sync.Mutex // held, over I/O, to change first or end
 	first, end atomic.Int64

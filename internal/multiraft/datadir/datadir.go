@@ -33,6 +33,10 @@ const (
 	// Witnessed says how far the identity that retired last had seen its peers get.
 	Witnessed = "witnessed"
 
+	// Outlines is the log's cache for quick starts. It is among the temporary files, so that a build which
+	// does not know it deletes it.
+	Outlines = "tmp/outlines"
+
 	replicaFormat = "%016x-%d-%08x"
 )
 
