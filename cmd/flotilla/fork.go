@@ -28,7 +28,9 @@ may have been deleted since. Only --at needs a backup.`,
 		Args:    cobra.ExactArgs(2),
 		RunE: r.run(func(ctx context.Context, args []string) error {
 			c.Name = args[1]
+			stop := r.showFetching(ctx, args[0])
 			fork, err := r.Fork(ctx, args[0], c)
+			stop()
 			if err != nil {
 				return err
 			}
@@ -56,7 +58,9 @@ func dbUndelete(r *remote) *cobra.Command {
 				return r.listDeleted(ctx)
 			}
 			c.Name = args[0]
-			restored, err := r.Undelete(ctx, c)
+			stop := r.showFetching(ctx, c.Name)
+			restored, err := r.Restore(ctx, restore.Rewind{Copy: c, OnlyDeleted: true})
+			stop()
 			if err != nil {
 				return err
 			}

@@ -30,7 +30,8 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		"GET /v1/backup/recover":                b.recovery,
 		"GET /v1/databases/{database}/history":  b.history,
 		"POST /v1/databases/{database}/fork":    b.fork,
-		"POST /v1/databases/{database}/restore": b.undelete,
+		"POST /v1/databases/{database}/restore": b.restore,
+		"GET /v1/backup/restores":               b.progress,
 	} {
 		endpoints[pattern] = a.inTime(explainGap(serve))
 	}
@@ -151,8 +152,13 @@ func (b backups) fork(r *http.Request) (int, any, error) {
 	return http.StatusCreated, restored, err
 }
 
-func (b backups) undelete(r *http.Request) (int, any, error) {
-	var c restore.Copy
+func (b backups) progress(r *http.Request) (int, any, error) {
+	restores, err := b.Progress(r.Context())
+	return http.StatusOK, map[string]any{"restores": restores}, err
+}
+
+func (b backups) restore(r *http.Request) (int, any, error) {
+	var c restore.Rewind
 	if err := decodeStrictly(r, &c); err != nil {
 		return 0, nil, err
 	}
@@ -161,6 +167,6 @@ func (b backups) undelete(r *http.Request) (int, any, error) {
 	} else if c.Name != name {
 		return 0, nil, fmt.Errorf("%w name: only a fork gets another", cluster.ErrInvalid)
 	}
-	restored, err := b.Undelete(r.Context(), c)
+	restored, err := b.Restore(r.Context(), c)
 	return http.StatusOK, restored, err
 }

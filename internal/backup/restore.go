@@ -81,7 +81,7 @@ func (h *History) EndedUnsaved() *Gap {
 
 // Restore makes a file the database as it was in some state, and returns that. It looks for a way round
 // any object that turns out to be damaged, and fails with a [Gap] if there is none. The view of the packs
-// may date from since.
+// may date from since. If the file is a [Meter], it is told of the progress.
 func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Time, f disk.File) (Point, error) {
 	h, err := ps.History(ctx, db, since)
 	if err != nil {
@@ -102,7 +102,7 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 			gap.Cause = cmp.Or(cause, gap.Cause)
 			return Point{}, gap
 		}
-		r := replay{archive: ps.archive, file: f, target: at}
+		r := replay{archive: ps.archive.metered(f, chain), file: f, target: at}
 		err := r.run(ctx, chain)
 		if !errors.Is(err, ErrDamaged) {
 			return r.reached, err

@@ -63,8 +63,15 @@ func (c *Client) Fork(ctx context.Context, source string, to restore.Copy) (r re
 	return r, err
 }
 
-// Undelete brings a deleted database back from the backup.
-func (c *Client) Undelete(ctx context.Context, db restore.Copy) (r restore.Restored, err error) {
+// RestoreProgress returns how far the forks and restores that are running have got.
+func (c *Client) RestoreProgress(ctx context.Context) ([]restore.Progress, error) {
+	var list struct{ Restores []restore.Progress }
+	err := c.call(ctx, http.MethodGet, backupPath+"/restores", nil, &list)
+	return list.Restores, err
+}
+
+// Restore takes a database back to a state, or undeletes it.
+func (c *Client) Restore(ctx context.Context, db restore.Rewind) (r restore.Rewound, err error) {
 	err = c.callAs(ctx, exchange{method: http.MethodPost, path: databasePath(db.Name) + "/restore", lengthy: true}, db, &r)
 	return r, err
 }

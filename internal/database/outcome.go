@@ -28,7 +28,8 @@ func (t *tenant) replayKey(j *job) bool {
 	case m == noResult:
 		j.recorded = true
 		t.holdOr(j, Failure(j.Call, hrana.CodeKeyExpired, "an earlier call had this key, and its result "+
-			"is no longer kept. This one was not run; look in the database for what that one did"), Unknown)
+			"is no longer kept, or the database has been restored to before it. "+
+			"This one was not run; look in the database for what that one did"), Unknown)
 	case m == sameBody && !j.ReadOnly: // the result is a writer's, and may hold rows that it deleted
 		t.replay(j, result)
 	case m != noRow:

@@ -158,8 +158,13 @@ func (m *Migrator) apply(ctx context.Context, db directory.Entry, s script,
 		}
 		steps, _ := transaction(s)
 		n := 1 + slices.IndexFunc(steps, func(s hrana.Statement) bool { return s.SQL == takeLock })
-		failure := asRefusal(
-			m.cluster.ExecIf(ctx, db, steps[:n], allowed, append(steps[n:], hrana.SQL("COMMIT"))))
+		steps = slices.Insert(append(steps, hrana.SQL("COMMIT")), n, hrana.SQL("SELECT 1"), hrana.SQL("SELECT 1"))
+		failure := asRefusal(m.cluster.ExecIf(ctx, db, steps[:n], func() error {
+			if err := m.noteBookmark(ctx, db, s.name, steps[n:]); err != nil {
+				return err
+			}
+			return allowed()
+		}, steps[n:]))
 		if _, refused := failure.(refusal); !refused {
 			return failure
 		}

@@ -47,11 +47,12 @@ func call[T any](e *Engine, id uint64, need need, current bool, done func(T, err
 	}
 }
 
-// Lead asks for a proposer, ending any that the group has. lost is called if the engine ends it.
+// Lead asks for a proposer, ending any that the group has but that of [Engine.Seize].
+// lost is called if the engine ends it.
 func (e *Engine) Lead(id uint64, lost func(), done func(*Proposer, error)) {
 	if g := e.groups[id]; g != nil {
 		g.file.Publish(func() {}) // the quorum may depend on a copy of the file
-		if g.lead != nil {
+		if g.lead != nil && !g.requests.seized() {
 			g.lead.endProposer()
 		}
 	}

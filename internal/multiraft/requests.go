@@ -18,6 +18,8 @@ const (
 type requests struct {
 	g       *group
 	waiting []request
+	// sole is the last proposer that [Engine.Seize] has granted.
+	sole *Proposer
 }
 
 type request struct {
@@ -126,6 +128,9 @@ func (rs *requests) met(r request) bool {
 	case needCopy, needFile:
 		met = g.file.Readable(applied)
 	case needHead:
+		if rs.seized() {
+			return false
+		}
 		met = g.file.Readable(g.lead.lastUnit) && g.proposals.unproposed == 0
 	}
 	if !met {

@@ -85,13 +85,9 @@ func (b *Backup) Fork(ctx context.Context, source string, c Copy) (Restored, err
 	return b.copyPast(ctx, source, at, c)
 }
 
-// Undelete is Fork from the last database to have had the name, which must be free.
-func (b *Backup) Undelete(ctx context.Context, c Copy) (Restored, error) {
+// undelete is Fork from the last database to have had the name, which must be free.
+func (b *Backup) undelete(ctx context.Context, c Copy) (Restored, error) {
 	at, err := b.check(ctx, c)
-	if errors.Is(err, outcome.ErrExists) {
-		err = fmt.Errorf("%w: %q exists, and a database cannot be restored in place yet; fork it with "+
-			"`flotilla db fork %[2]s OTHER --at`, or delete it and undelete it", outcome.ErrRefused, c.Name)
-	}
 	if err != nil {
 		return Restored{}, err
 	}
@@ -135,11 +131,11 @@ func (b *Backup) copyPast(ctx context.Context, source string, at backup.At, c Co
 		return restored, unreadable(err)
 	}
 	err = b.withFile(ctx, func(f *scratch) error {
-		reached, err := a.packs.Restore(ctx, h.Database, at, since, f)
+		reached, err := b.fetch(ctx, a, h.Database, at, since, f)
 		if err != nil {
-			return unreadable(err)
+			return err
 		}
-		restored = Restored{c.Name, h.Mark(reached)}
+		restored = Restored{c.Name, reached}
 		return b.createCopy(ctx, c, f, settings)
 	})
 	return restored, err
@@ -192,8 +188,8 @@ func (a *reader) settings(ctx context.Context, h *backup.History) (multiraft.Set
 	return decodeSettings(saved)
 }
 
-// createCopy makes a database with the limit of some settings, and tokens of its own.
-func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, like multiraft.Settings) error {
+// checkMigrations refuses a state that would get a migration unasked, which may be the very mistake.
+func (b *Backup) checkMigrations(ctx context.Context, c Copy, f *scratch) error {
 	pending, err := b.o.Migrations.Pending(ctx, c.Name, f.path)
 	if err != nil {
 		return err
@@ -201,6 +197,14 @@ func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, like multir
 	if len(pending) > 0 && !c.Migrate {
 		return fmt.Errorf("%w: that state lacks migrations that the cluster would run on it (%s); add --migrate to "+
 			"allow that, or first `flotilla migrate --hold %s`", outcome.ErrRefused, strings.Join(pending, ", "), c.Name)
+	}
+	return nil
+}
+
+// createCopy makes a database with the limit of some settings, and tokens of its own.
+func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, like multiraft.Settings) error {
+	if err := b.checkMigrations(ctx, c, f); err != nil {
+		return err
 	}
 	if err := b.create(ctx, c.Name, f, multiraft.Settings{MaxSize: like.MaxSize}); err != nil {
 		return err

@@ -19,6 +19,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
@@ -38,8 +39,11 @@ const (
 	callFlush    rpc.Method[rpc.None, rpc.None]   = "backup-flush"
 	callRecovery rpc.Method[rpc.None, *Recovery]  = "backup-recovery"
 	callMend     rpc.Method[hole, *backup.Object] = "backup-mend"
-	// callSaved must reach the group's leader.
-	callSaved rpc.Method[want, saved] = "backup-saved"
+	callProgress rpc.Method[rpc.None, []Progress] = "backup-progress"
+	// These must reach the group's leader.
+	callSaved   rpc.Method[want, saved]       = "backup-saved"
+	callOrder   rpc.Method[order, orderState] = "backup-restore"
+	callApplied rpc.Method[uint64, uint64]    = "backup-applied"
 )
 
 const (
@@ -55,6 +59,7 @@ const (
 type Host interface {
 	Committed() []multiraft.Committed
 	SpareDisk() int64
+	Seize(ctx context.Context, group uint64) (*multiraft.Proposer, error)
 	Tap(*commit.Buffer)
 	PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error)
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
@@ -69,6 +74,10 @@ type Migrations interface {
 	// Pending returns the migrations that a file would get under a name.
 	Pending(ctx context.Context, name, path string) ([]string, error)
 	CatchUp(ctx context.Context, name string)
+	// These are for undoing a migration.
+	UseBookmarks(func(context.Context, directory.Entry) (string, error))
+	Before(ctx context.Context, name, migration string) (bookmark string, _ error)
+	Restored(ctx context.Context, name string) error
 }
 
 // Options are the parts of a node that backup works through.
@@ -95,6 +104,9 @@ type Backup struct {
 	sums    sync.Map               // the last shardSum of each shard that the node has led, by group
 	reader  atomic.Pointer[reader]
 
+	downloads sync.Map // a set of *download
+	tasks     sync.Map // each *task, by the ID of its order
+
 	recoveries chan func(context.Context) // to Run, which outlives the request
 	recovery   atomic.Pointer[recovery]   // the last that this node began
 }
@@ -116,6 +128,10 @@ func New(o Options) *Backup {
 	callReport.Handle(b.Peers, b.report)
 	callSaved.Handle(b.Peers, b.savedHere)
 	callMend.Handle(b.Peers, b.mendHere)
+	callOrder.Handle(b.Peers, b.orderHere)
+	callApplied.Handle(b.Peers, b.appliedHere)
+	callProgress.Handle(b.Peers, b.progressHere)
+	o.Migrations.UseBookmarks(b.bookmark)
 	callVerify.Handle(b.Peers, b.withSaver(func(_ context.Context, s *saving) error {
 		s.Verify()
 		return nil

@@ -1,0 +1,235 @@
+package restore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// This file is the leader's side of a restore in place:
+//
+//  1. It rebuilds the state in a temporary file, while the database goes on serving.
+//  2. It seizes the group's proposer. Open transactions end, and calls wait.
+//  3. It has all that was committed saved. That is the bookmark for an undo.
+//  4. It gives the file the database's idempotency keys and a receipt, and commits the difference as one delta.
+//
+// Nothing but that commit is stored, so a crash at any step leaves the old state or the new.
+
+const (
+	// An order is answered within answerAfter, ended or not. It is dropped if nobody asks for abandonAfter.
+	answerAfter, abandonAfter = 2 * time.Second, 15 * time.Second
+	memoryPatience            = 10 * time.Second
+)
+
+// A task is an order that this node works on.
+type task struct {
+	abandon *time.Timer
+	done    chan struct{}
+	result  Rewound
+	err     error
+}
+
+// errElsewhere ends a task whose node no longer leads, or does not know whether it has committed.
+var errElsewhere = errors.New("the order must be given again")
+
+func (b *Backup) orderHere(ctx context.Context, o order) (orderState, error) {
+	if status, _ := b.Host.Status(o.Group); !status.Leading {
+		if _, err := b.Host.Confirm(ctx, o.Group); err != nil {
+			return orderState{}, err
+		}
+	}
+	working, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	fresh := &task{done: make(chan struct{})}
+	fresh.abandon = time.AfterFunc(abandonAfter, func() {
+		cancel()
+		b.tasks.CompareAndDelete(o.ID, fresh)
+	})
+	stored, known := b.tasks.LoadOrStore(o.ID, fresh)
+	t := stored.(*task)
+	if t.abandon.Reset(abandonAfter); !known {
+		go func() {
+			defer close(t.done)
+			t.result, t.err = b.carryOut(working, o)
+		}()
+	}
+	select {
+	case <-t.done:
+	case <-time.After(answerAfter):
+		return orderState{}, nil
+	}
+	if t.err == errElsewhere {
+		b.tasks.CompareAndDelete(o.ID, t)
+		return orderState{}, t.err
+	}
+	return ended(t.result, t.err), nil
+}
+
+func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error) {
+	defer sqlite.Contain(&err)
+	present, err := b.Host.Export(ctx, o.Group)
+	if err != nil {
+		return done, errElsewhere
+	}
+	last, err := b.readReceipt(present, o.Group)
+	if present.Close(); err != nil {
+		return done, errElsewhere
+	}
+	if done, settled := o.settledBy(last); settled {
+		return done, nil
+	} else if o.Undo && last.Undo == "" {
+		return done, fmt.Errorf("%w: %q has not been restored, so there is nothing to undo", outcome.ErrRefused, o.Name)
+	} else if o.Undo {
+		o.At = last.Undo
+	}
+	at, _ := backup.ParseAt(o.At)
+	a, err := b.open(ctx)
+	if err != nil {
+		return done, err
+	}
+	h, since, err := b.historyUpTo(ctx, a, o.Name, at)
+	if err != nil {
+		return done, err
+	}
+	err = b.withFile(ctx, func(f *scratch) (err error) {
+		next := receipt{Group: o.Group, Order: o.ID, Migration: o.BeforeMigration, Undone: o.Undo}
+		if next.Mark, err = b.fetch(ctx, a, h.Database, at, since, f); err != nil {
+			return err
+		}
+		o.At = next.Bookmark
+		var settled bool
+		if done, settled = o.settledBy(last); settled {
+			return nil
+		}
+		if err := b.checkMigrations(ctx, o.Copy, f); err != nil {
+			return err
+		}
+		if o.DryRun {
+			done = b.foresee(ctx, o, at, next.Mark)
+			return nil
+		}
+		done, err = b.overwrite(ctx, o, f, next)
+		return err
+	})
+	return done, err
+}
+
+// settledBy reports whether the last restore leaves nothing to do. It knows a time once At is its bookmark.
+func (o order) settledBy(last receipt) (Rewound, bool) {
+	done := last.answer(o.Name)
+	switch {
+	case last.Order == o.ID:
+		return done, true
+	case o.Undo && o.BeforeMigration != "" && last.Migration != o.BeforeMigration:
+		done = receipt{}.answer(o.Name)
+		done.Unchanged = "its last restore, if any, was not to before " + o.BeforeMigration
+	case o.Again:
+	case o.Undo && last.Undone:
+		done.Unchanged = "its last restore has been undone already; --again takes that back in its turn"
+	case !o.Undo && o.BeforeMigration == "" && last.Bookmark == o.At:
+		done.Unchanged = "it has been restored to that state already; --again takes back the writes since, too"
+	}
+	return done, done.Unchanged != ""
+}
+
+// foresee counts entries, of which a few may be elections.
+func (b *Backup) foresee(ctx context.Context, o order, asked backup.At, reached backup.Mark) Rewound {
+	now, _ := b.savedHere(ctx, want{Group: o.Group})
+	at, _ := backup.ParseAt(reached.Bookmark)
+	kept := at.Bookmark.Index
+	if at.Bookmark.Group != o.Group {
+		kept = 0
+	} else if o.BeforeMigration != "" && !o.Undo {
+		kept = asked.Bookmark.Index + 1
+	}
+	return Rewound{Restored: Restored{o.Name, reached}, Commits: max(now.Head.Changed, kept) - kept}
+}
+
+// overwrite is steps 2 to 4.
+func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, next receipt) (Rewound, error) {
+	// If the store is away, this fails before any call has had to wait.
+	if _, err := b.saveForUndo(ctx, o); err != nil {
+		return Rewound{}, err
+	}
+	proposer, err := b.o.Host.Seize(ctx, o.Group)
+	if err != nil {
+		return Rewound{}, errElsewhere
+	}
+	defer proposer.GiveBack()
+	head := proposer.Head()
+	last, err := b.readReceipt(head, o.Group)
+	if err != nil {
+		return Rewound{}, errElsewhere
+	}
+	if done, settled := o.settledBy(last); settled { // by a request that ran beside this one
+		return done, nil
+	}
+	if next.Undo, err = b.saveForUndo(ctx, o); err != nil {
+		return Rewound{}, err
+	}
+	waiting, cancel := context.WithTimeout(ctx, memoryPatience)
+	defer cancel()
+	head.WaitWith(func(wake <-chan struct{}) bool {
+		select {
+		case <-wake:
+		case <-waiting.Done():
+		}
+		return waiting.Err() == nil
+	})
+	if err = b.writeReceipt(f, head, next); err == nil {
+		err = commitFile(ctx, proposer, f)
+	}
+	switch {
+	case err == nil:
+		return next.answer(o.Name), nil
+	case errors.Is(err, pages.ErrTooLarge):
+		return Rewound{}, fmt.Errorf("%w: that state differs by more than the 256 MiB that one write may change; "+
+			"delete %q and undelete it with --at, which needs new tokens", outcome.ErrRefused, o.Name)
+	case errors.Is(err, multiraft.ErrUnknown), proposer.Lost() && !errors.Is(err, multiraft.ErrDiskFull):
+		return Rewound{}, errElsewhere
+	}
+	return Rewound{}, fmt.Errorf("%w: restoring %q: %v", outcome.ErrNotApplied, o.Name, err)
+}
+
+func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ error) {
+	const attempts = 5
+	for range attempts {
+		if now, err := b.savedHere(ctx, want{Group: o.Group}); err != nil {
+			return "", errElsewhere
+		} else if now.Enough {
+			return backup.Bookmark{Group: o.Group, Index: now.Head.Index}.String(), nil
+		}
+	}
+	return "", fmt.Errorf("%w: the latest writes to %q cannot be saved now, so a restore could not be undone; "+
+		"see `flotilla backup status`", outcome.ErrNotApplied, o.Name)
+}
+
+func commitFile(ctx context.Context, proposer *multiraft.Proposer, f *scratch) error {
+	head := proposer.Head()
+	size, err := f.Size()
+	if err = cmp.Or(err, proposer.Admit(true)); err == nil {
+		err = backup.Overwrite(ctx, head, io.NewSectionReader(f, 0, size))
+	}
+	if err = cmp.Or(err, proposer.AdmitSize(head.Unsealed())); err != nil {
+		return err
+	}
+	delta, committed := head.Seal(), make(chan error, 1)
+	if delta == nil { // it has a new receipt, so the head is closed
+		return pages.ErrClosed
+	}
+	proposer.Commit(delta, func(err error) { committed <- err })
+	select {
+	case err := <-committed:
+		return err
+	case <-ctx.Done():
+		return multiraft.ErrUnknown
+	}
+}

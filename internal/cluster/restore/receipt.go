@@ -1,0 +1,82 @@
+package restore
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"strings"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// receiptTable has one row, the last receipt as JSON.
+const receiptTable = sqlite.ReservedPrefix + "_restored"
+
+// A receipt is what a restore in place leaves in its database, in the same commit.
+type receipt struct {
+	// Group tells it from one that came with a fork or an import.
+	Group uint64 `json:"group,string"`
+	Order string `json:"order"`
+	backup.Mark
+	Undo      string `json:"undo"`
+	Migration string `json:"migration,omitempty"`
+	Undone    bool   `json:"undone,omitempty"`
+}
+
+func (r receipt) answer(name string) Rewound {
+	return Rewound{Restored: Restored{name, r.Mark}, Undo: r.Undo}
+}
+
+// inspect reads a database, and hides from SQLite that a head could be written.
+func (b *Backup) inspect(db sqlite.Source, read func(*sqlite.Conn) error) error {
+	if db.Size() == 0 {
+		db = bytes.NewReader(sqlite.EmptyDatabase())
+	}
+	conn, err := sqlite.Open(struct{ sqlite.Source }{db}, database.FileOptions(b.o.TempDir))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	conn.SetAccess(sqlite.System)
+	conn.StartClock(0)
+	err = read(conn)
+	return cmp.Or(conn.Fault(), err)
+}
+
+// readReceipt is zero if the group has never been restored.
+func (b *Backup) readReceipt(db sqlite.Source, group uint64) (r receipt, err error) {
+	err = b.inspect(db, func(conn *sqlite.Conn) error {
+		err := conn.Query("SELECT receipt FROM "+receiptTable, nil, func(row *sqlite.Stmt) {
+			if json.Unmarshal(row.Column(0).Bytes, &r) != nil || r.Group != group {
+				r = receipt{}
+			}
+		})
+		if err != nil && strings.Contains(err.Error(), "no such") {
+			return nil
+		}
+		return err
+	})
+	return r, err
+}
+
+// writeReceipt also gives the file the keys of the database that it is to replace.
+func (b *Backup) writeReceipt(f *scratch, replaced sqlite.Source, r receipt) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return b.inspect(replaced, func(now *sqlite.Conn) error {
+		return database.EditImport(f.path, func(file *sqlite.Conn) error {
+			return errors.Join(
+				file.Query("BEGIN", nil, nil),
+				database.CarryKeys(now, file),
+				file.Query("CREATE TABLE IF NOT EXISTS "+receiptTable+" (receipt TEXT)", nil, nil),
+				file.Query("REPLACE INTO "+receiptTable+" (rowid, receipt) VALUES (1, ?)",
+					[]sqlite.Value{{Type: sqlite.Text, Bytes: text}}, nil),
+				file.Query("COMMIT", nil, nil))
+		})
+	})
+}

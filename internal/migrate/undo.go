@@ -1,0 +1,91 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/cluster"
+	"github.com/flotilla-db/flotilla/internal/cluster/directory"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// While backup is on, a migration records in its own transaction the bookmark of the state that it found.
+const (
+	createBookmarks = `CREATE TABLE IF NOT EXISTS libsql_flotilla_before (
+	migration TEXT PRIMARY KEY, bookmark TEXT NOT NULL
+) WITHOUT ROWID`
+	writeBookmark = `REPLACE INTO libsql_flotilla_before VALUES (?, ?)`
+	readBookmark  = `SELECT bookmark FROM libsql_flotilla_before WHERE migration = ?`
+)
+
+// UseBookmarks names what returns the bookmark of a database whose write lock is held, or nothing. It must
+// precede any other use.
+func (m *Migrator) UseBookmarks(of func(context.Context, directory.Entry) (string, error)) {
+	m.bookmark = of
+}
+
+// arriving is the key of a context in which a new database is migrated. It has never been in use without
+// those migrations, so to undo one would only empty it.
+type arriving struct{}
+
+// noteBookmark fills in two steps of a migration's transaction, once that has the write lock.
+func (m *Migrator) noteBookmark(ctx context.Context, db directory.Entry, migration string, steps []hrana.Statement) error {
+	if m.bookmark == nil || ctx.Value(arriving{}) != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lockedPatience)
+	defer cancel()
+	bookmark, err := m.bookmark(ctx, db)
+	if bookmark != "" {
+		steps[0], steps[1] = hrana.SQL(createBookmarks), hrana.SQL(writeBookmark, migration, bookmark)
+	}
+	return systemsql.Harmless(err)
+}
+
+// Before returns the bookmark of the state that a migration found, or nothing if the database lacks it.
+func (m *Migrator) Before(ctx context.Context, database, migration string) (string, error) {
+	applied, err := m.Applied(ctx, database)
+	if err != nil {
+		return "", err
+	}
+	if !slices.Contains(applied, migration) {
+		c, err := m.shared.get(ctx)
+		if err == nil && c.index(migration) < 0 && !slices.Contains(c.withdrawn, migration) {
+			err = fmt.Errorf("migration %q %w", migration, cluster.ErrNotFound)
+		}
+		return "", err
+	}
+	db, err := m.find(ctx, database)
+	if err != nil {
+		return "", err
+	}
+	results, err := m.exec(ctx, db, hrana.SQL(readBookmark, migration))
+	if lacksTable(err) || err == nil && len(results[0].Rows) == 0 {
+		return "", fmt.Errorf("%w: %q was created with %s, or got it while backup was off, so it has no saved state "+
+			"from before", cluster.ErrRefused, database, migration)
+	} else if err != nil {
+		return "", systemsql.Harmless(err)
+	}
+	return results[0].Rows[0][0].Text(), nil
+}
+
+// Restored has the directory forget how far a database has got, and then gives it any migrations that it lacks.
+func (m *Migrator) Restored(ctx context.Context, database string) error {
+	for range 3 {
+		db, err := m.find(ctx, database)
+		if err != nil {
+			return err
+		}
+		db.Schema = directory.Schema{}
+		m.cluster.Directory().NoteSchemas(ctx, []directory.Entry{db})
+		// Only the next note can stem from a visit before the restore.
+		if now, err := m.find(ctx, database); err == nil && (now.Noted > db.Noted+1 || now.Noted > db.Noted && now.Schema == db.Schema) {
+			m.CatchUp(ctx, database)
+			return nil
+		}
+	}
+	return errors.New("the directory does not take the change")
+}
