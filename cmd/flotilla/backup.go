@@ -18,7 +18,8 @@ func newBackupCommand() *cobra.Command {
 	cmd := newGroupCommand("backup", "Save every database to a bucket, and get them back",
 		"  flotilla backup start 's3://books/prod?endpoint=https://s3.example.com'\n  flotilla backup status")
 	r := newRemote(cmd)
-	cmd.AddCommand(backupStart(r), backupStop(r), backupStatus(r), backupVerify(r), backupRecover(r), backupExport(r))
+	cmd.AddCommand(backupStart(r), backupStop(r), backupStatus(r), backupVerify(r), backupDrill(r), backupRekey(r),
+		backupRecover(r), backupExport(r))
 	return cmd
 }
 
@@ -43,7 +44,7 @@ Each node takes its credentials from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
 			return r.report(s, "Saving to %s.\n`flotilla backup status` says ok once every database is saved.", s.Archive)
 		}),
 	}
-	cmd.Flags().DurationVar(&keep, "keep", 0, "how long history must be kept, at first 30d; nothing expires yet")
+	cmd.Flags().DurationVar(&keep, "keep", 0, "how long history must be kept, at first 30d")
 	return cmd
 }
 
@@ -89,22 +90,54 @@ func backupVerify(r *remote) *cobra.Command {
 otherwise do slowly. What is damaged is saved again. Ends like 'flotilla backup status'.`,
 		Example: "  flotilla backup verify",
 		Args:    cobra.NoArgs,
+		RunE:    r.run(func(ctx context.Context, _ []string) error { return r.readBack(ctx, "Verifying", r.VerifyBackup) }),
+	}
+}
+
+func backupDrill(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:   "drill",
+		Short: "Restore every database on trial, and check it",
+		Long: `Is 'flotilla backup verify', and also has each database rebuilt from the bucket alone in a temporary file, and
+checked by SQLite. The nodes do that monthly by themselves. No database is changed.`,
+		Example: "  flotilla backup drill",
+		Args:    cobra.NoArgs,
+		RunE:    r.run(func(ctx context.Context, _ []string) error { return r.readBack(ctx, "Drilling", r.DrillBackup) }),
+	}
+}
+
+func (r *remote) readBack(ctx context.Context, label string, begin func(context.Context) error) error {
+	if err := begin(ctx); err != nil {
+		return err
+	}
+	var s restore.Status
+	bar, total := newProgress(r.errs), 0
+	err := poll(ctx, func() (done bool, err error) {
+		s, err = r.BackupStatus(ctx)
+		total = max(total, s.Unverified)
+		bar.show(label, total-s.Unverified, total)
+		return err == nil && (s.Unverified == 0 || s.Stalled), err
+	})
+	if bar.clear(); err != nil {
+		return err
+	}
+	return r.showBackup(s)
+}
+
+func backupRekey(r *remote) *cobra.Command {
+	return &cobra.Command{
+		Use:   "rekey",
+		Short: "Seal the backup under the cluster's new secret",
+		Long: `Run it while the nodes have the new secret as --secret-file, and the old one as --other-secret-file. From then
+on only the new one opens the archive, with all its history.`,
+		Example: "  flotilla backup rekey",
+		Args:    cobra.NoArgs,
 		RunE: r.run(func(ctx context.Context, _ []string) error {
-			if err := r.VerifyBackup(ctx); err != nil {
+			s, err := r.RekeyBackup(ctx)
+			if err != nil {
 				return err
 			}
-			var s restore.Status
-			bar, total := newProgress(r.errs), 0
-			err := poll(ctx, func() (done bool, err error) {
-				s, err = r.BackupStatus(ctx)
-				total = max(total, s.Unverified)
-				bar.show("Verifying", total-s.Unverified, total)
-				return err == nil && (s.Unverified == 0 || s.Stalled), err
-			})
-			if bar.clear(); err != nil {
-				return err
-			}
-			return r.showBackup(s)
+			return r.report(s, "Only the node's --secret-file now opens %s. Keep a copy of it elsewhere.", s.Archive)
 		}),
 	}
 }
@@ -139,7 +172,8 @@ func printBackup(w io.Writer, s restore.Status) {
 	if s.State == saver.Off {
 		return
 	}
-	fmt.Fprintf(w, "Archive: %s\n%s behind, %s.\n", printable(s.Archive), plural(s.Behind, "database"), plural(s.Gaps, "gap"))
+	fmt.Fprintf(w, "Archive: %s\n%s behind, %s, %s passed. History is kept for %s.\n", printable(s.Archive),
+		plural(s.Behind, "database"), plural(s.Gaps, "gap"), plural(s.Drills, "drill"), s.Keep)
 	if s.Unverified > 0 {
 		fmt.Fprintf(w, "%s to be verified.\n", plural(s.Unverified, "database"))
 	}
@@ -149,9 +183,5 @@ func printBackup(w io.Writer, s restore.Status) {
 			fmt.Fprintf(w, "  - %s\n", printable(p.Message))
 		}
 		fmt.Fprintf(w, "  %s\n", health.BackupAdvice(string(s.State)))
-	}
-	fmt.Fprintln(w, "\nNot done yet:")
-	for _, line := range s.NotYet {
-		fmt.Fprintf(w, "  - %s\n", line)
 	}
 }

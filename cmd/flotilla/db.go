@@ -16,7 +16,7 @@ func newDBCommand() *cobra.Command {
 	cmd := newGroupCommand("db", "Create, inspect, copy and delete databases",
 		"  flotilla db create acme\n  flotilla db export --all backup/")
 	r := newRemote(cmd)
-	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r), dbRestore(r), dbUndelete(r))
+	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r), dbRestore(r), dbUndelete(r), dbErase(r))
 	for _, sub := range []*cobra.Command{
 		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), dbRescue(r),
 		dbToken(r), dbFork(r), dbHistory(r),

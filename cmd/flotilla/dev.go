@@ -15,12 +15,14 @@ import (
 	"github.com/flotilla-db/flotilla/internal/bench"
 	"github.com/flotilla-db/flotilla/internal/bench/driver"
 	"github.com/flotilla-db/flotilla/internal/bench/ledger"
+	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/local"
 )
 
 func newDevCommand() *cobra.Command {
 	var o local.Options
 	var demo bool
+	var bucket string
 	cmd := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on this machine, without authentication",
@@ -29,7 +31,7 @@ Kill a node to see the others carry on. The data is deleted at the end, unless y
 		Example: "  flotilla dev --demo\n  flotilla dev --nodes 3 --data flotilla-data",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			err := runDev(cmd.Context(), o, demo, cmd.OutOrStdout())
+			err := runDev(cmd.Context(), o, demo, bucket, cmd.OutOrStdout())
 			if errors.Is(err, context.Canceled) {
 				return nil
 			}
@@ -42,11 +44,12 @@ Kill a node to see the others carry on. The data is deleted at the end, unless y
 	// Turn it on for a first look. It has no gain to measure. See journal/benchmark.md.
 	f.BoolVar(&demo, "demo", false, "first run a month end sized to this machine, and audit it")
 	f.StringVar(&o.Dir, "data", "", "directory that keeps the data between runs")
+	f.StringVar(&bucket, "backup", ownBucket, "where to save: a directory beside the nodes', a `URL`, or off")
 	f.IntVar(&o.Port, "port", 8080, "HTTP port of the first node, the others following; 0 for any")
 	return cmd
 }
 
-func runDev(ctx context.Context, o local.Options, demo bool, w io.Writer) (err error) {
+func runDev(ctx context.Context, o local.Options, demo bool, bucket string, w io.Writer) (err error) {
 	if o.Dir == "" {
 		if o.Dir, err = os.MkdirTemp("", "flotilla-dev"); err != nil {
 			return err
@@ -65,10 +68,23 @@ func runDev(ctx context.Context, o local.Options, demo bool, w io.Writer) (err e
 			err = stopErr
 		}
 	}()
+	admin, err := client.New(nodes.Nodes[0].URL, client.Options{})
+	if err != nil {
+		return err
+	}
+	saving, err := startDevBackup(ctx, admin, bucket, o.Dir, w)
+	if err != nil {
+		return err
+	}
 	snippet := firstQuery
 	if demo {
 		if err := runDemo(ctx, nodes, o.Conditions(), w); err != nil {
 			return err
+		}
+		if saving {
+			if err := demoRestore(ctx, admin, w); err != nil {
+				return err
+			}
 		}
 		snippet = demoQuery
 	}

@@ -26,6 +26,8 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		"PUT /v1/backup":                        b.start,
 		"DELETE /v1/backup":                     b.stop,
 		"POST /v1/backup/verify":                b.verify,
+		"POST /v1/backup/drill":                 b.drill,
+		"POST /v1/backup/rekey":                 b.rekey,
 		"POST /v1/backup/recover":               b.recover,
 		"GET /v1/backup/recover":                b.recovery,
 		"GET /v1/databases/{database}/history":  b.history,
@@ -45,9 +47,8 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		return http.StatusOK, map[string]any{"databases": deleted, "next": ""}, err
 	}
 	endpoints[deleting] = func(r *http.Request) (int, any, error) {
-		if asks(r, "erase") { // a plain deletion must not pass for it
-			return 0, nil, fmt.Errorf("%w: nothing was deleted, since a database cannot be erased from a backup yet",
-				cluster.ErrRefused)
+		if asks(r, "erase") {
+			return b.erase(r, remove)
 		}
 		b.AwaitSaved(r.Context(), r.PathValue("database")) // no log will be left to mend its chain from
 		return remove(r)
@@ -122,6 +123,32 @@ func (b backups) verify(r *http.Request) (int, any, error) {
 		return 0, nil, err
 	}
 	return http.StatusAccepted, b.Status(r.Context()), nil
+}
+
+func (b backups) drill(r *http.Request) (int, any, error) {
+	if err := b.Drill(r.Context()); err != nil {
+		return 0, nil, err
+	}
+	return http.StatusAccepted, b.Status(r.Context()), nil
+}
+
+func (b backups) rekey(r *http.Request) (int, any, error) {
+	if err := b.Rekey(r.Context()); err != nil {
+		return 0, nil, err
+	}
+	return b.status(r)
+}
+
+func (b backups) erase(r *http.Request, remove Endpoint) (int, any, error) {
+	packs, err := b.Erase(r.Context(), r.PathValue("database"), func() error {
+		_, _, err := remove(r)
+		return err
+	})
+	status := http.StatusOK
+	if packs > 0 {
+		status = http.StatusAccepted
+	}
+	return status, map[string]any{"erased": packs == 0, "packs": packs}, err
 }
 
 func (b backups) recover(r *http.Request) (int, any, error) {

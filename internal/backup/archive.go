@@ -7,6 +7,7 @@
 //	ARCHIVE/db/HMAC(NAME)/GROUP/      a database's bases, its changes once regrouped, its settings and its end
 //	ARCHIVE/lists/GROUP/              what one of the cluster's own databases says: names, migrations
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
+//	ARCHIVE/erased/HMAC(NAME)-GROUP-  marks that nothing of one is to be kept
 //
 // The listing is the only index: an object's name says which part of a history it holds. So nobody
 // coordinates the nodes that write, and these rules suffice:
@@ -14,6 +15,7 @@
 //  1. Only committed states are uploaded.
 //  2. No object is overwritten: each name has a random part. Overlaps are harmless.
 //  3. A restore is byte for byte a committed state, or fails. It never takes an earlier one unasked.
+//  4. Erasure aside, no object is deleted that a state within the retention needs.
 package backup
 
 import (
@@ -57,26 +59,8 @@ type Archive struct {
 	Started time.Time
 }
 
-// keyDocument is what key-N holds.
-type keyDocument struct {
-	Format  int       `json:"format"`
-	Key     []byte    `json:"key"`
-	Started time.Time `json:"started"`
-}
-
-// keyName is the only one that is written so far. A higher number is for the same key under another secret.
-const keyName = "key-1"
-
 // An archive's name begins with its start, for people who look into the bucket.
 var archiveName = regexp.MustCompile(`^\d{8}T\d{6}Z-[0-9a-f]{12}$`)
-
-// outerKey is fixed for an insecure cluster, whose secret is nil.
-func outerKey(secret *auth.Secret) key {
-	if secret == nil {
-		return key("an insecure cluster has no secret")
-	}
-	return secret.Key("backup")
-}
 
 func random(size int) string {
 	b := make([]byte, size)
@@ -112,27 +96,6 @@ func Open(ctx context.Context, at store.Location, secret *auth.Secret) (*Archive
 	}
 	a.key, a.Started = doc.Key, doc.Started
 	return a, nil
-}
-
-func (a *Archive) readKey(ctx context.Context, secret *auth.Secret) (doc keyDocument, _ error) {
-	switch err := (&Archive{store: a.store, key: outerKey(secret)}).getJSON(ctx, keyName, &doc); {
-	case errors.Is(err, store.ErrNotFound):
-		return doc, fmt.Errorf("%w: %s is missing from %s", ErrKey, keyName, a.location)
-	case errors.Is(err, ErrDamaged):
-		return doc, fmt.Errorf("%w: it was written under another secret, or %s is damaged", ErrKey,
-			a.location.Join(keyName))
-	case err != nil:
-		return doc, err
-	case doc.Format > format.Archive:
-		return doc, fmt.Errorf("%w: %s is %w", ErrKey, a.location, disk.ErrUnknownFormat)
-	}
-	return doc, nil
-}
-
-// CheckKey fails unless the archive could be opened anew. Without its key, all else in it is useless.
-func (a *Archive) CheckKey(ctx context.Context, secret *auth.Secret) error {
-	_, err := a.readKey(ctx, secret)
-	return err
 }
 
 // Find opens the archive that a URL names: itself, or the only one in a bucket that opens with the
@@ -183,17 +146,19 @@ func Find(ctx context.Context, from store.Location, secret *auth.Secret, except 
 // Location returns where the archive itself lies.
 func (a *Archive) Location() store.Location { return a.location }
 
-// Probe fails unless this process may write, list, read and delete in the archive.
-func (a *Archive) Probe(ctx context.Context) error {
+// Probe fails unless this process may write, list, read and delete in the archive. It returns the store's time.
+func (a *Archive) Probe(ctx context.Context) (now time.Time, _ error) {
 	name := "probe-" + random(8)
 	if err := a.putJSON(ctx, name, name); err != nil {
-		return err
+		return now, err
 	}
 	items, err := a.store.List(ctx, "")
-	if err == nil && !slices.ContainsFunc(items, func(i store.Item) bool { return i.Name == name }) {
+	if i := slices.IndexFunc(items, func(i store.Item) bool { return i.Name == name }); i >= 0 {
+		now = items[i].Stored
+	} else if err == nil {
 		err = fmt.Errorf("%w: an object that was just written is not listed", store.ErrRefused)
 	}
-	return errors.Join(err, a.getJSON(ctx, name, new(string)), a.store.Delete(ctx, name))
+	return now, errors.Join(err, a.getJSON(ctx, name, new(string)), a.store.Delete(ctx, name))
 }
 
 // Abandon removes an archive in which nothing has been saved.

@@ -101,8 +101,9 @@ type End struct {
 	Database
 	Time time.Time `json:"deleted"`
 
-	name digest
-	key  string
+	name   digest
+	key    string
+	stored time.Time
 }
 
 // PutEnd marks a database that the directory no longer has. Its last state is zero unless it is known.
@@ -111,31 +112,52 @@ func (a *Archive) PutEnd(ctx context.Context, db Database, last Point) error {
 	if err := a.putJSON(ctx, a.newObject(a.prefix(db), Final, Point{}, last).Key, db); err != nil {
 		return err
 	}
-	return a.putJSON(ctx, fmt.Sprintf("deleted/%x-%016x-%d-%s", a.nameDigest(db.Name), db.Group,
-		last.Time, random(4)), db)
+	return a.putMark(ctx, deleted, db, db)
 }
 
-// ends returns each group's first mark, without its Name.
-func (a *Archive) ends(ctx context.Context) (map[uint64]End, error) {
-	items, err := a.store.List(ctx, "deleted/")
-	ends := map[uint64]End{}
+// The prefixes of marks.
+const deleted, erased = "deleted/", "erased/"
+
+func (a *Archive) putMark(ctx context.Context, prefix string, db Database, content any) error {
+	return a.putJSON(ctx, fmt.Sprintf("%s%x-%016x-%d-%s", prefix, a.nameDigest(db.Name), db.Group,
+		time.Now().UnixMicro(), random(4)), content)
+}
+
+// marks returns those under a prefix, without their Name.
+func (a *Archive) marks(ctx context.Context, prefix string) (marks []End, _ error) {
+	items, err := a.store.List(ctx, prefix)
 	for _, item := range items {
-		e := End{key: "deleted/" + item.Name}
+		e := End{key: prefix + item.Name, stored: item.Stored}
 		var name []byte
 		var at int64
-		_, err := fmt.Sscanf(strings.ReplaceAll(item.Name, "-", " "), "%x %x %d", &name, &e.Group, &at)
-		if first, ok := ends[e.Group]; err == nil && (!ok || at < first.Time.UnixMicro()) {
+		if _, err := fmt.Sscanf(strings.ReplaceAll(item.Name, "-", " "), "%x %x %d", &name, &e.Group, &at); err == nil {
 			copy(e.name[:], name)
 			e.Time = time.UnixMicro(at).UTC()
+			marks = append(marks, e)
+		}
+	}
+	return marks, err
+}
+
+// ends returns the first mark of each group that has ended, and the groups that are erased, which have none.
+func (a *Archive) ends(ctx context.Context) (map[uint64]End, map[uint64]bool, error) {
+	marks, err := a.marks(ctx, deleted)
+	if err != nil {
+		return nil, nil, err
+	}
+	erased, err := a.Erased(ctx)
+	ends := map[uint64]End{}
+	for _, e := range marks {
+		if first, ok := ends[e.Group]; !erased[e.Group] && (!ok || e.Time.Before(first.Time)) {
 			ends[e.Group] = e
 		}
 	}
-	return ends, err
+	return ends, erased, err
 }
 
 // Ends returns the last database to have ended under each name, in order of name.
 func (a *Archive) Ends(ctx context.Context) ([]End, error) {
-	all, err := a.ends(ctx)
+	all, _, err := a.ends(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -261,13 +283,13 @@ func (a *Archive) Choose(ctx context.Context, name string, at At, packs *PackVie
 // those that the lists have, and those that were saved too lately for that, less those that had ended. It
 // also counts the databases whose name cannot be told.
 func (a *Archive) Census(ctx context.Context, lists []*List, by time.Time) (dbs []Database, nameless int, _ error) {
-	ends, err := a.ends(ctx)
+	ends, erased, err := a.ends(ctx)
 	if err != nil {
 		return nil, 0, err
 	}
 	ended := func(group uint64, after int64) bool {
 		e, ok := ends[group]
-		return ok && e.Time.UnixMicro() >= after && (by.IsZero() || !e.Time.After(by))
+		return erased[group] || ok && e.Time.UnixMicro() >= after && (by.IsZero() || !e.Time.After(by))
 	}
 	seen := map[digest]bool{}
 	for i, l := range lists {

@@ -12,7 +12,7 @@ import (
 // A History is what an archive lists of one database. Each kind of object is in order.
 type History struct {
 	Database
-	Bases, Logs, Documents, Finals []Object
+	Bases, Logs, Documents, Finals, Drills []Object
 	// These are those of the [PackView].
 	Doubt   int64
 	Partial bool
@@ -33,14 +33,15 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 	for _, item := range items {
 		if o, ok := parseObject(prefix + item.Name); ok {
 			if o.LostAt == 0 {
-				o.Size = item.Size
+				o.Size, o.stored = item.Size, item.Stored
 			}
 			o.Size, o.LostAt = max(o.Size, byKey[o.Key].Size), max(o.LostAt, byKey[o.Key].LostAt)
 			byKey[o.Key] = o
 		}
 	}
 	h := &History{Database: db, Logs: packs.logs(db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
-	kinds := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents, Final: &h.Finals}
+	kinds := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents, Final: &h.Finals,
+		Passed: &h.Drills, Failed: &h.Drills}
 	for _, o := range byKey {
 		objects := kinds[o.Kind]
 		if objects == nil { // it may hold later changes
@@ -53,6 +54,7 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 	}
 	slices.SortFunc(h.Bases, byEnd)
 	slices.SortFunc(h.Documents, byEnd)
+	slices.SortFunc(h.Drills, byEnd)
 	// Of two logs that start together the longer is first, and a regrouped one before a pack's.
 	slices.SortFunc(h.Logs, func(a, b Object) int {
 		return cmp.Or(cmp.Compare(a.From.Index, b.From.Index), byEnd(b, a), cmp.Compare(a.Key, b.Key))
@@ -60,7 +62,7 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 	return h, nil
 }
 
-// All returns every object.
+// All returns every object but the Drills.
 func (h *History) All() []Object { return slices.Concat(h.Bases, h.Logs, h.Documents, h.Finals) }
 
 // EndKnown reports whether the database was deleted, and the archive knows what its last state was.

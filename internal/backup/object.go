@@ -71,6 +71,8 @@ const (
 	// A Final says that the directory no longer has the database. Its To is the last state, if a replica that
 	// had applied the deletion has written it, and otherwise has only a Time.
 	Final Kind = "end"
+	// These say how a trial restore ended. Their To has only its Time.
+	Passed, Failed Kind = "passed", "failed"
 	// A loss is a note that another object was found to be lost or damaged. It has that one's name,
 	// and then the time.
 	loss Kind = "lost"
@@ -91,6 +93,7 @@ type Object struct {
 	LostAt int64
 
 	random string
+	stored time.Time
 	// section is set if it is only a part of the pack at Key.
 	section *section
 }
@@ -185,5 +188,20 @@ func (a *Archive) noteLoss(ctx context.Context, prefix string, o Object, cause e
 	if o.Key == "" || o.Packed() {
 		o = a.newObject(prefix, o.Kind, o.From, o.To)
 	}
-	return a.putJSON(ctx, fmt.Sprintf("%s.%d.%s", o.Key, time.Now().UnixMicro(), loss), cause.Error())
+	return a.putJSON(ctx, lossKey(o.Key, time.Now().UnixMicro()), cause.Error())
+}
+
+func lossKey(key string, at int64) string { return fmt.Sprintf("%s.%d.%s", key, at, loss) }
+
+// PutDrill records how a trial restore has ended, in the place of a history's earlier results.
+func (a *Archive) PutDrill(ctx context.Context, h *History, failure error) (Object, error) {
+	kind := Passed
+	if failure != nil {
+		kind = Failed
+	}
+	o := a.newObject(a.prefix(h.Database), kind, Point{}, Point{Time: time.Now().UnixMicro()})
+	if err := a.putJSON(ctx, o.Key, fmt.Sprint(failure)); err != nil {
+		return o, err
+	}
+	return o, a.deleteObjects(ctx, h.Drills)
 }

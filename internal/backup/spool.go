@@ -103,8 +103,16 @@ type part struct {
 }
 
 // Regroup moves the sections of some spooled packs, which must be in order, into a log for each unbroken
-// run of each database. Only then does it delete those packs from the archive. It may be repeated.
+// run of each database that is not erased.
+// Only then does it delete those packs from the archive. It may be repeated.
 func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
+	if len(packs) == 0 {
+		return nil
+	}
+	erased, err := s.archive.Erased(ctx)
+	if err != nil {
+		return err
+	}
 	byGroup := map[uint64][]part{}
 	for _, p := range packs {
 		for _, section := range p.sections {
@@ -113,8 +121,10 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	}
 	g, uploading := errgroup.WithContext(ctx)
 	g.SetLimit(regroupsAtOnce)
-	for _, parts := range byGroup {
-		g.Go(func() error { return s.regroup(uploading, parts) })
+	for group, parts := range byGroup {
+		if !erased[group] {
+			g.Go(func() error { return s.regroup(uploading, parts) })
+		}
 	}
 	if err := g.Wait(); err != nil {
 		return err

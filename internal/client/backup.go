@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 )
 
@@ -36,6 +38,17 @@ func (c *Client) StopBackup(ctx context.Context) (s restore.Status, err error) {
 // VerifyBackup has the nodes begin to read the backup back.
 func (c *Client) VerifyBackup(ctx context.Context) error {
 	return c.callAs(ctx, inspection(backupPath+"/verify"), nil, nil)
+}
+
+// DrillBackup is VerifyBackup, and has them restore and check each database too.
+func (c *Client) DrillBackup(ctx context.Context) error {
+	return c.callAs(ctx, inspection(backupPath+"/drill"), nil, nil)
+}
+
+// RekeyBackup has the archive's key sealed under the secret that the node signs with.
+func (c *Client) RekeyBackup(ctx context.Context) (s restore.Status, err error) {
+	err = c.callAs(ctx, exchange{method: http.MethodPost, path: backupPath + "/rekey", lengthy: true}, nil, &s)
+	return s, err
 }
 
 // Recover begins a recovery, or joins the same one if it is running.
@@ -74,6 +87,14 @@ func (c *Client) RestoreProgress(ctx context.Context) ([]restore.Progress, error
 func (c *Client) Restore(ctx context.Context, db restore.Rewind) (r restore.Rewound, err error) {
 	err = c.callAs(ctx, exchange{method: http.MethodPost, path: databasePath(db.Name) + "/restore", lengthy: true}, db, &r)
 	return r, err
+}
+
+// Erase deletes a database and removes it from the backup. It reports whether that is complete.
+func (c *Client) Erase(ctx context.Context, db cluster.Ref) (bool, error) {
+	var answer struct{ Erased bool }
+	path := fmt.Sprintf("%s?erase=1&id=%d", databasePath(db.Name), db.ID)
+	err := c.callAs(ctx, exchange{method: http.MethodDelete, path: path, lengthy: true}, nil, &answer)
+	return answer.Erased, err
 }
 
 // Deleted returns the databases that can be undeleted.

@@ -91,9 +91,6 @@ func TestForkAndUndelete(t *testing.T) {
 	s.wantRows("old", 2)
 
 	s.want(1, "cannot be restored in place", "db undelete acme")
-	if err := s.node().Admin(http.MethodDelete, "/v1/databases/acme?erase=1", nil, nil); harness.Code(err) != "REFUSED" {
-		t.Errorf("an erasure: %v", err)
-	}
 	s.exec("acme", insert)
 	s.must(s.node().Delete("acme")) // at once
 	s.want(0, "acme", "db undelete")

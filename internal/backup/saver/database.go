@@ -52,6 +52,12 @@ type database struct {
 	gapAt      time.Time // when the last one ended
 	lost       loss
 	verifiedAt time.Time
+	// drill is the result of the last, and began when it was first saved, in Unix microseconds.
+	drill backup.Object
+	began int64
+	// expired says that a sweep is due.
+	expired bool
+	sweptAt time.Time
 
 	busy     bool // with a job
 	failure  attempt
@@ -181,6 +187,9 @@ func (d *database) nextBaseJob(now time.Time) job {
 	if d.base != soundBase || d.logged > max(2*d.File.Size, minLogs) ||
 		d.logged > 0 && now.Sub(d.baseAt) > oldestChange {
 		return (*Saver).saveBase
+	}
+	if d.expired {
+		return (*Saver).sweep
 	}
 	return nil
 }

@@ -73,11 +73,10 @@ func (s *Saver) pick(c *crew) (best *database, do job) {
 	return best, do
 }
 
-func (s *Saver) history(ctx context.Context, db backup.Database, since time.Time) (*backup.History, error) {
+func (s *Saver) nearPacks() *backup.Packs {
 	s.mu.Lock()
-	packs := s.packs
-	s.mu.Unlock()
-	return packs.History(ctx, db, since)
+	defer s.mu.Unlock()
+	return s.packs
 }
 
 // plan finds what the archive has of a database, and whether it has lost any of it.
@@ -86,7 +85,7 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 		chain := h.LastChain()
 		return was.plan.known.Index == 0 || chain != nil && chain.End().Reaches(was.plan.known)
 	}
-	h, err := s.history(ctx, was.Database, was.plan.wantedAt)
+	h, err := s.nearPacks().History(ctx, was.Database, was.plan.wantedAt)
 	if err == nil && h.Partial && (was.plan.lastResort || !whole(h) || len(h.Ranges()) > 1) {
 		h, err = s.farPacks.History(ctx, was.Database, was.plan.wantedAt)
 	}
@@ -95,6 +94,11 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 	}
 	if err := s.checkOwnership(ctx, h, was); err != nil {
 		return err
+	}
+	keep := s.o.Source.Keep()
+	expired, kept := h.Expired(backup.LikelyHorizon(keep))
+	if kept.Key != "" && kept.To.Index >= was.first.To.Index {
+		was.first = kept // what lay before may have been swept
 	}
 	if lost, ok := vanished(h, was, whole(h)); ok {
 		if err := s.noteLoss(ctx, d, lost, errors.New("an object has vanished from the archive")); err != nil {
@@ -106,6 +110,7 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 			d.head, d.fileSavedAt = backup.Point{}, time.Time{}
 		}
 		d.adopt(h)
+		d.expired = len(expired) > 0 && time.Since(d.sweptAt) > min(day, keep)
 	})
 	return nil
 }
@@ -150,6 +155,12 @@ func (d *database) adopt(h *backup.History) {
 		d.document, d.documented = backup.Object{}, nil
 	} else if last := h.Documents[n-1]; last.Key != d.document.Key {
 		d.document, d.documented = last, nil
+	}
+	if n := len(h.Drills); n > 0 && h.Drills[n-1].To.Time > d.drill.To.Time {
+		d.drill = h.Drills[n-1]
+	}
+	if d.began = d.since.UnixMicro(); len(h.Documents) > 0 {
+		d.began = h.Documents[0].To.Time
 	}
 	chain := h.LastChain()
 	if chain == nil {

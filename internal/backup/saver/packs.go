@@ -135,6 +135,9 @@ func (s *Saver) regroupDue() bool {
 		s.uploaded[0].Time <= s.lostPack.at.UnixMicro()) // the spool still has it
 }
 
+// Tidy has the packs looked at now, as after an erasure.
+func (s *Saver) Tidy() { s.tidyNow.ring() }
+
 // tidy watches the packs that are in the archive, and regroups them.
 func (s *Saver) tidy(ctx context.Context) {
 	for s.await(ctx, s.mayWrite) {
@@ -188,14 +191,21 @@ func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 }
 
 func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {
+	var erased map[uint64]bool
+	if len(view.Packs) > 0 {
+		var err error
+		if erased, err = s.archive.Erased(ctx); err != nil {
+			return err
+		}
+	}
 	var own []*backup.Pack
 	s.update(func() {
-		if s.regroupDue() {
+		if s.regroupDue() || slices.ContainsFunc(s.uploaded, func(p *backup.Pack) bool { return p.Holds(erased) }) {
 			own = s.uploaded
 		}
 	})
 	if len(own) == 0 {
-		return s.regroupAbandoned(ctx, view)
+		return s.regroupAbandoned(ctx, view, erased)
 	}
 	if err := s.spool.Regroup(ctx, own); err != nil {
 		return err
@@ -211,11 +221,12 @@ func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {
 	return nil
 }
 
-// regroupAbandoned regroups the first packs of one run whose process has gone.
-func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView) error {
-	last := map[string]int64{}
+// regroupAbandoned regroups the first packs of one run whose process has gone. A node knows that of its
+// own earlier runs, and so need not keep an erasure waiting for those.
+func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView, erased map[uint64]bool) error {
+	last, urgent := map[string]int64{}, map[string]bool{}
 	for _, p := range view.Packs {
-		last[p.Run] = p.Time
+		last[p.Run], urgent[p.Run] = p.Time, urgent[p.Run] || p.Node == s.o.Node && p.Holds(erased)
 	}
 	var adopted []*backup.Pack
 	defer func() {
@@ -225,11 +236,14 @@ func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView) err
 	}()
 	room := min(regroupBytes, s.o.SpoolLimit/2)
 	for _, p := range view.Packs {
-		if s.archive.WrotePack(p) || time.Since(time.UnixMicro(last[p.Run])) < abandonedAfter {
+		if s.archive.WrotePack(p) || !urgent[p.Run] && time.Since(time.UnixMicro(last[p.Run])) < abandonedAfter {
 			continue
 		}
-		if room <= 0 || len(adopted) > 0 && adopted[0].Run != p.Run || len(adopted) == 0 && !s.o.Source.Steward() {
+		if room <= 0 || len(adopted) > 0 && adopted[0].Run != p.Run {
 			break
+		}
+		if len(adopted) == 0 && !urgent[p.Run] && !s.o.Source.Steward() {
+			continue
 		}
 		p, err := s.spool.Adopt(ctx, p)
 		if errors.Is(err, store.ErrNotFound) { // another steward is at it
@@ -239,5 +253,9 @@ func (s *Saver) regroupAbandoned(ctx context.Context, view *backup.PackView) err
 		}
 		adopted, room = append(adopted, p), room-p.Size
 	}
-	return s.spool.Regroup(ctx, adopted)
+	err := s.spool.Regroup(ctx, adopted)
+	if err == nil && len(adopted) > 0 {
+		s.tidyNow.ring() // there may be more
+	}
+	return err
 }

@@ -35,7 +35,7 @@ const (
 	// Unknown: no node answers for some database.
 	Unknown State = "unknown"
 	// Failing: the store refuses or the key is unreadable, or within the last day an object was lost or a
-	// history got a gap.
+	// history got a gap, or a trial restore has failed or is overdue.
 	Failing State = "failing"
 	// Conflict: the archive has the writes of another cluster, and this one has stopped saving.
 	Conflict State = "conflict"
@@ -65,6 +65,8 @@ type Report struct {
 	Behind int
 	Gaps   int
 	Bytes  int64
+	// Drills counts those whose last trial restore has passed.
+	Drills int
 	// Unverified counts those that have yet to be read back since [Saver.Verify].
 	Unverified int
 	// Stalled says that it cannot use the archive now.
@@ -83,12 +85,13 @@ const (
 	regrouping
 	markingEnds
 	readingBack
+	sweeping
 	numChores
 )
 
 var choreNames = [numChores]string{
 	"reading the archive's key", "spooling a pack", "uploading a pack", "listing the packs", "regrouping packs",
-	"marking a deletion", "reading objects back",
+	"marking a deletion", "reading objects back", "deleting what has expired",
 }
 
 // An attempt is the last at some work.
@@ -213,7 +216,7 @@ func (s *Saver) reportDatabases(r *Report) {
 		count int
 		first Problem
 	}
-	var lost, gapped, failing kind
+	var lost, gapped, undrilled, failing kind
 	note := func(k *kind, state State, d *database, what any) {
 		if k.count++; k.count == 1 || state.Compare(k.first.State) > 0 {
 			k.first = Problem{state, fmt.Sprintf("%s: %v", cmp.Or(d.Name, "the cluster's lists"), what)}
@@ -238,11 +241,19 @@ func (s *Saver) reportDatabases(r *Report) {
 		if time.Since(d.gapAt) < day {
 			note(&gapped, Failing, d, "its history has a gap before "+d.gapAt.UTC().Format(time.RFC3339))
 		}
+		switch {
+		case d.drill.Kind == backup.Failed:
+			note(&undrilled, Failing, d, "its last trial restore has failed; see the node's log")
+		case d.undrilledFor() > drillOverdue:
+			note(&undrilled, Failing, d, "its trial restore is overdue")
+		case d.drill.Kind == backup.Passed:
+			r.Drills++
+		}
 		if state := d.failure.state(); state != OK {
 			note(&failing, state, d, d.failure.err)
 		}
 	}
-	for _, k := range []kind{lost, gapped, failing} {
+	for _, k := range []kind{lost, gapped, undrilled, failing} {
 		if k.count > 1 {
 			r.note(k.first.State, "%s, and the like for %d more", k.first.Message, k.count-1)
 		} else if k.count == 1 {

@@ -22,6 +22,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 const (
@@ -74,6 +75,10 @@ type Source interface {
 	Document(ctx context.Context, db backup.Database) (any, error)
 	// Ended reports whether the directory no longer has a database.
 	Ended(ctx context.Context, db backup.Database) (bool, error)
+	// Keep returns for how long history must be kept.
+	Keep() time.Duration
+	// Drill has a temporary file filled, and checks it. It fails with fill's error, [ErrUnsound] or its own.
+	Drill(ctx context.Context, fill func(disk.File) error) error
 	// Conflict is told that the archive has another cluster's writes. It does not block.
 	Conflict(why error)
 
@@ -133,8 +138,8 @@ type Saver struct {
 	spooled     amount
 	spoolLimit  int64 // as of the last pack
 	chores      [numChores]attempt
-	// verifyFrom is when an operator last asked for everything to be read back.
-	verifyFrom time.Time
+	// verifyFrom is when an operator last asked for everything to be read back, and drillFrom restored too.
+	verifyFrom, drillFrom time.Time
 	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.
 	lostPack loss
 	doubt    int64
@@ -170,6 +175,7 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.tidy(ctx)
 	go s.readBack(ctx)
 	go s.markEnds(ctx)
+	go s.sweepRest(ctx)
 	light, bases := &crew{next: (*database).nextLightJob}, &crew{next: (*database).nextBaseJob}
 	for range planners {
 		go s.work(ctx, light)

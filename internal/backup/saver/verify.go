@@ -36,11 +36,19 @@ func (s *Saver) planOldest(count int) {
 }
 
 // Verify has everything that the latest states depend on read back now. See [Report.Unverified].
-func (s *Saver) Verify() {
+func (s *Saver) Verify() { s.verifyAll(false) }
+
+// Drill is Verify, and has those states restored and checked too.
+func (s *Saver) Drill() { s.verifyAll(true) }
+
+func (s *Saver) verifyAll(drill bool) {
 	a := s.Archive()
 	s.update(func() {
 		if s.verifyFrom = time.Now(); a != nil {
 			s.packs = a.Packs(s.o.Source.Near) // which has no footers yet
+		}
+		if drill {
+			s.drillFrom = s.verifyFrom
 		}
 		s.planOldest(len(s.databases))
 	})
@@ -53,16 +61,22 @@ func (s *Saver) readBack(ctx context.Context) {
 	for {
 		var d *database
 		var since time.Time
+		var drill bool
 		if !s.await(ctx, func() bool {
 			d, since = s.nextToVerify(time.Now().After(next)), s.verifyFrom
+			drill = d != nil && (d.drillDue() || d.verifiedAt.Before(s.drillFrom) && d.since.Before(s.drillFrom))
 			return d != nil
 		}) {
 			return
 		}
 		began := time.Now()
 		if s.attempt(readingBack, func() error {
-			size, err := s.verify(ctx, d, since)
-			next = time.Now().Add(time.Second + time.Duration(size/readBackRate)*time.Second)
+			size, err := s.verify(ctx, d, since, drill)
+			rate := int64(readBackRate)
+			if drill {
+				rate = drillRate
+			}
+			next = time.Now().Add(time.Second + time.Duration(size/rate)*time.Second)
 			return err
 		}) != nil {
 			sleep(ctx, retryAfter)
@@ -75,17 +89,41 @@ func (s *Saver) readBack(ctx context.Context) {
 func (s *Saver) nextToVerify(unasked bool) (oldest *database) {
 	for _, d := range s.databases {
 		due := d.verifiedAt.Before(s.verifyFrom) && d.since.Before(s.verifyFrom) ||
-			unasked && time.Since(d.verifiedAt) > day && time.Since(d.since) > time.Hour
-		if due && d.plan.wantedAt.IsZero() && s.mayWrite() && (oldest == nil || d.verifiedAt.Before(oldest.verifiedAt)) {
+			unasked && (time.Since(d.verifiedAt) > day || d.drillDue()) && time.Since(d.since) > time.Hour
+		if due && d.plan.wantedAt.IsZero() && s.mayWrite() && (oldest == nil || d.verifiesBefore(oldest)) {
 			oldest = d
 		}
 	}
 	return oldest
 }
 
-// verify reads a database's last chain and document, and returns their size.
-func (s *Saver) verify(ctx context.Context, d *database, since time.Time) (size int64, _ error) {
-	h, err := s.history(ctx, d.Database, since)
+func (d *database) verifiesBefore(other *database) bool {
+	if d.drillDue() != other.drillDue() {
+		return d.drillDue()
+	}
+	return d.verifiedAt.Before(other.verifiedAt)
+}
+
+// noteDamage has a database saved again, one of whose objects cannot be read.
+func (s *Saver) noteDamage(ctx context.Context, d *database, o backup.Object, cause error) error {
+	if err := s.noteLoss(ctx, d, o, cause); err != nil {
+		return err
+	}
+	s.update(func() {
+		if d.wantPlan(); o.Kind != backup.Document && d.base == soundBase {
+			d.base = brokenOff
+		}
+		if o.Packed() {
+			s.lostPack = d.lost
+		}
+	})
+	s.tidyNow.ring()
+	return nil
+}
+
+// verify reads a database's last chain and document, and returns their size. A drill alone would go round damage.
+func (s *Saver) verify(ctx context.Context, d *database, since time.Time, drill bool) (size int64, _ error) {
+	h, err := s.nearPacks().History(ctx, d.Database, since)
 	if err != nil {
 		return 0, err
 	}
@@ -97,21 +135,16 @@ func (s *Saver) verify(ctx context.Context, d *database, since time.Time) (size 
 		switch err := s.archive.Check(ctx, o); {
 		case o.Packed() && errors.Is(err, store.ErrNotFound): // it has been regrouped, or its node will tell
 		case errors.Is(err, backup.ErrDamaged):
-			if err := s.noteLoss(ctx, d, o, err); err != nil {
+			if err := s.noteDamage(ctx, d, o, err); err != nil {
 				return size, err
 			}
-			s.update(func() {
-				if d.wantPlan(); o.Kind != backup.Document && d.base == soundBase {
-					d.base = brokenOff
-				}
-				if o.Packed() {
-					s.lostPack = d.lost
-				}
-			})
-			s.tidyNow.ring()
+			drill = false // its failure is known, and it is due again once there is a new base
 		case err != nil:
 			return size, err
 		}
 	}
-	return size, nil
+	if drill {
+		err = s.drill(ctx, d, h, since)
+	}
+	return size, err
 }

@@ -29,13 +29,16 @@ type world struct {
 	dir     string
 	archive *backup.Archive
 
-	mu     sync.Mutex
-	groups []*group
-	nodes  []*node
-	pins   int
-	spare  int64 // on each disk
-	cells  bool  // each node is a cell of its own
-	stuck  bool  // no file or log can be read
+	mu      sync.Mutex
+	groups  []*group
+	nodes   []*node
+	pins    int
+	keep    time.Duration
+	unsound bool  // every drill finds that
+	ended   bool  // the directory has no database
+	spare   int64 // on each disk
+	cells   bool  // each node is a cell of its own
+	stuck   bool  // no file or log can be read
 }
 
 // A group is one database, which every node has.
@@ -71,7 +74,7 @@ func must(t *testing.T, err error) {
 
 // newWorld must run in a bubble of package synctest.
 func newWorld(t *testing.T, seed uint64, nodes, groups int) *world {
-	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), spare: 1 << 40}
+	w := &world{t: t, rng: rand.New(rand.NewPCG(seed, 0)), dir: t.TempDir(), spare: 1 << 40, keep: 30 * day}
 	bucket, err := store.Parse("file://" + w.dir)
 	must(t, err)
 	w.archive, err = backup.Create(t.Context(), bucket, nil)
@@ -327,8 +330,27 @@ func (n *nodeSource) Document(_ context.Context, db backup.Database) (any, error
 	return &backup.Settings{Name: db.Name}, nil
 }
 
-func (n *nodeSource) Ended(context.Context, backup.Database) (bool, error) { return false, nil }
-func (n *nodeSource) Conflict(error)                                       {}
+func (n *nodeSource) Keep() time.Duration {
+	defer n.lock()()
+	return n.keep
+}
+
+func (n *nodeSource) Drill(_ context.Context, fill func(disk.File) error) error {
+	f, _ := disk.NewMem(nil).Open("file", disk.Create)
+	err := fill(f)
+	defer n.lock()()
+	if n.unsound {
+		return ErrUnsound
+	}
+	return err
+}
+
+func (n *nodeSource) Ended(context.Context, backup.Database) (bool, error) {
+	defer n.lock()()
+	return n.ended, nil
+}
+
+func (n *nodeSource) Conflict(error) {}
 func (n *nodeSource) Steward() bool {
 	defer n.lock()()
 	return n.cells || n.number == 0

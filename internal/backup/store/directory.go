@@ -12,12 +12,14 @@ import (
 	"path/filepath"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
-// unfinished ends the name of a file that is being written.
-const unfinished = ".tmp"
+// unfinished ends the name of a file that is being written. After abandonedAfter without a write it is
+// what a crash has left, and a listing removes it.
+const unfinished, abandonedAfter = ".tmp", 24 * time.Hour
 
 // A directory is a store of one file an object. It never makes its own root, so that a volume that
 // is not mounted is an error, and not a backup on the node's own disk.
@@ -66,19 +68,27 @@ func (d directory) List(_ context.Context, prefix string) (items []Item, _ error
 	}
 	for _, e := range entries {
 		switch info, err := e.Info(); {
+		case err == nil && strings.HasSuffix(e.Name(), unfinished) && time.Since(info.ModTime()) > abandonedAfter:
+			os.Remove(d.path(prefix + e.Name())) // a reader may lack the right
 		case strings.HasSuffix(e.Name(), unfinished), errors.Is(err, fs.ErrNotExist):
 		case err != nil:
 			return nil, d.explain(err)
 		default:
-			items = append(items, Item{e.Name(), info.Size(), e.IsDir()})
+			items = append(items, Item{e.Name(), info.Size(), e.IsDir(), info.ModTime()})
 		}
 	}
 	return items, nil
 }
 
 func (d directory) Delete(_ context.Context, key string) error {
-	if err := d.explain(os.Remove(d.path(key))); !errors.Is(err, ErrNotFound) {
+	if err := d.explain(os.Remove(d.path(key))); err != nil && !errors.Is(err, ErrNotFound) {
 		return err
+	}
+	// With its last object goes a prefix.
+	for dir := path.Dir(key); dir != "."; dir = path.Dir(dir) {
+		if os.Remove(d.path(dir)) != nil {
+			break
+		}
 	}
 	return nil
 }

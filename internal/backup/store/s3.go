@@ -125,7 +125,7 @@ func (s *s3) List(ctx context.Context, prefix string) (items []Item, _ error) {
 			return nil, explainS3(o.Err)
 		}
 		if name, isPrefix := strings.CutSuffix(strings.TrimPrefix(o.Key, prefix), "/"); name != "" {
-			items = append(items, Item{name, o.Size, isPrefix})
+			items = append(items, Item{name, o.Size, isPrefix, o.LastModified})
 		}
 	}
 	return items, ctx.Err() // the iterator ends early without a word

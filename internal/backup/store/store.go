@@ -11,6 +11,7 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"time"
 )
 
 var (
@@ -44,6 +45,8 @@ type Item struct {
 	Name   string // without the prefix that was listed, and without a slash
 	Size   int64
 	Prefix bool
+	// Stored is when an object was written, by the store's clock.
+	Stored time.Time
 }
 
 // A Location is a parsed URL: s3://BUCKET/PREFIX?endpoint=URL&region=NAME, or file:///DIRECTORY.

@@ -80,7 +80,7 @@ func TestBothStoresBehaveAlike(t *testing.T) {
 			items, err := s.List(ctx, "a/")
 			slices.SortFunc(items, func(a, b Item) int { return strings.Compare(a.Name, b.Name) })
 			if err != nil || len(items) != 2 || items[0].Name != "b" || !items[0].Prefix ||
-				items[1] != (Item{"small", 10, false}) {
+				items[1] != (Item{"small", 10, false, items[1].Stored}) || time.Since(items[1].Stored).Abs() > time.Hour {
 				t.Errorf("listed %v: %v", items, err)
 			}
 			if items, err := s.List(ctx, "none/"); err != nil || len(items) > 0 {

@@ -36,6 +36,8 @@ const (
 	callProbe    rpc.Method[string, rpc.None]     = "backup-probe"
 	callReport   rpc.Method[inquiry, report]      = "backup-report"
 	callVerify   rpc.Method[rpc.None, rpc.None]   = "backup-verify"
+	callDrill    rpc.Method[rpc.None, rpc.None]   = "backup-drill"
+	callTidy     rpc.Method[rpc.None, rpc.None]   = "backup-tidy"
 	callFlush    rpc.Method[rpc.None, rpc.None]   = "backup-flush"
 	callRecovery rpc.Method[rpc.None, *Recovery]  = "backup-recovery"
 	callMend     rpc.Method[hole, *backup.Object] = "backup-mend"
@@ -132,10 +134,14 @@ func New(o Options) *Backup {
 	callApplied.Handle(b.Peers, b.appliedHere)
 	callProgress.Handle(b.Peers, b.progressHere)
 	o.Migrations.UseBookmarks(b.bookmark)
-	callVerify.Handle(b.Peers, b.withSaver(func(_ context.Context, s *saving) error {
-		s.Verify()
-		return nil
-	}))
+	for call, tell := range map[rpc.Method[rpc.None, rpc.None]]func(*saver.Saver){
+		callVerify: (*saver.Saver).Verify, callDrill: (*saver.Saver).Drill, callTidy: (*saver.Saver).Tidy,
+	} {
+		call.Handle(b.Peers, b.withSaver(func(_ context.Context, s *saving) error {
+			tell(s.Saver)
+			return nil
+		}))
+	}
 	callFlush.Handle(b.Peers, b.withSaver(func(ctx context.Context, s *saving) error { return s.Flush(ctx) }))
 	callRecovery.Handle(b.Peers, func(context.Context, rpc.None) (*Recovery, error) {
 		return b.recovery.Load().progress(), nil

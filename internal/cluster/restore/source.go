@@ -1,10 +1,13 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"sync"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/backup/saver"
@@ -12,9 +15,11 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
 // The parts of the root's list.
@@ -155,11 +160,38 @@ func (s *source) rootList(ctx context.Context) (*backup.List, error) {
 	return &backup.List{Parts: map[string]json.RawMessage{migrationsPart: migrations, revokedPart: revoked}}, err
 }
 
-func (s *source) Ended(ctx context.Context, db backup.Database) (bool, error) {
+// Ended reports whether the directory no longer has a database.
+func (b *Backup) Ended(ctx context.Context, db backup.Database) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
-	e, err := s.Directory().Get(ctx, db.Name)
+	e, err := b.Directory().Get(ctx, db.Name)
 	return err == nil && (e.Group != db.Group || e.State != directory.Live), err
+}
+
+func (s *source) Keep() time.Duration { return cmp.Or(s.View().Backup.Keep, DefaultKeep) }
+
+func (s *source) Drill(ctx context.Context, fill func(disk.File) error) error {
+	return s.withFile(ctx, func(f *scratch) error {
+		if err := fill(f); err != nil {
+			return err
+		}
+		size, err := f.Size()
+		if err != nil {
+			return err
+		}
+		var verdict string
+		err = s.inspect(io.NewSectionReader(f, 0, size), func(conn *sqlite.Conn) error {
+			defer context.AfterFunc(ctx, conn.Interrupt)()
+			return conn.Query("PRAGMA integrity_check(1)", nil, func(row *sqlite.Stmt) { verdict = string(row.Column(0).Bytes) })
+		})
+		if e, ok := err.(*sqlite.Error); ok && e != sqlite.ErrInterrupted {
+			verdict, err = e.Message, nil
+		}
+		if err == nil && verdict != "ok" {
+			err = fmt.Errorf("%w: %.200s", saver.ErrUnsound, verdict)
+		}
+		return err
+	})
 }
 
 func (s *source) Conflict(why error) {

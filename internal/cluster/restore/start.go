@@ -131,7 +131,8 @@ func (b *Backup) probe(ctx context.Context, archive string) (none rpc.None, _ er
 	if err != nil {
 		return none, err
 	}
-	return none, a.Probe(ctx)
+	_, err = a.Probe(ctx)
+	return none, err
 }
 
 // Stop turns backup off. The archive stays as it is, and a later start begins another.
@@ -169,6 +170,27 @@ func (b *Backup) Verify(ctx context.Context) error {
 		return err
 	}
 	return b.tellAll(ctx, callVerify)
+}
+
+// Drill is Verify, and has each database restored and checked too.
+func (b *Backup) Drill(ctx context.Context) error {
+	if _, err := b.open(ctx); err != nil {
+		return err
+	}
+	return b.tellAll(ctx, callDrill)
+}
+
+// Rekey seals the archive's key under the secret that this node signs with, and under no other. Every node
+// that can talk to this one accepts that secret.
+func (b *Backup) Rekey(ctx context.Context) error {
+	a, err := b.open(ctx)
+	if err != nil {
+		return err
+	}
+	if err := a.Rekey(ctx, b.o.Secret); err != nil {
+		return fmt.Errorf("%w: keep both secrets, and repeat the request: %v", outcome.ErrUnknown, err)
+	}
+	return nil
 }
 
 // tellAll fails unless every node that is up has carried out a call which changes no database.

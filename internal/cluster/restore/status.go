@@ -27,13 +27,6 @@ const (
 	maxProblems = 10
 )
 
-// notYet is what a backup does not do, and that its operator might take for granted.
-var notYet = []string{
-	"Nothing expires, whatever --keep says: the archive grows until you start a new one and delete it.",
-	"Nothing is drilled: objects are read back and authenticated, but no restore is tried unasked.",
-	"Nothing is erased: a deleted database stays in the archive.",
-}
-
 // Status is the verdict on the backup, and its figures.
 type Status struct {
 	State saver.State `json:"state"`
@@ -48,7 +41,7 @@ type Status struct {
 	Gaps   int `json:"gaps"`
 	// Bytes is the size of what is saved of the databases that exist.
 	Bytes int64 `json:"bytes"`
-	// Drills counts the trial restores that have passed. None is made yet.
+	// Drills counts the databases whose last trial restore has passed.
 	Drills int `json:"drills"`
 	// Unverified counts the databases that have yet to be read back since the last request to verify.
 	Unverified int `json:"unverified"`
@@ -56,7 +49,6 @@ type Status struct {
 	Stalled bool `json:"stalled"`
 	// Problems are why it is not ok, the worst first.
 	Problems []saver.Problem `json:"problems"`
-	NotYet   []string        `json:"not_yet,omitempty"`
 }
 
 // An inquiry asks for a node's report, and tells it of the caller's topology.
@@ -134,7 +126,7 @@ func (b *Backup) Status(ctx context.Context) Status {
 	}
 	at, _ := store.Parse(t.Backup.Archive)
 	bucket, _ := at.Split()
-	s.State, s.URL, s.Archive, s.NotYet = saver.OK, bucket.String(), t.Backup.Archive, notYet
+	s.State, s.URL, s.Archive = saver.OK, bucket.String(), t.Backup.Archive
 	s.Keep = model.Duration(t.Backup.Keep).String()
 	if t.Backup.Conflict != "" {
 		s.State, s.Stalled = saver.Conflict, true
@@ -155,6 +147,7 @@ func (b *Backup) Status(ctx context.Context) Status {
 		r := reports[node]
 		s.Lag = max(s.Lag, math.Ceil(r.Lag.Seconds()*1000)/1000)
 		s.Behind, s.Gaps, s.Bytes = s.Behind+r.Behind, s.Gaps+r.Gaps, s.Bytes+r.Bytes
+		s.Drills += r.Drills
 		s.Unverified, s.Stalled = s.Unverified+r.Unverified, s.Stalled || r.Stalled
 		for _, p := range r.Problems {
 			s.Problems = append(s.Problems, saver.Problem{State: p.State, Message: node + ": " + p.Message})

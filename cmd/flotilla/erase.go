@@ -1,0 +1,50 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/cluster"
+)
+
+func dbErase(r *remote) *cobra.Command {
+	var yes bool
+	cmd := &cobra.Command{
+		Use:   "erase NAME",
+		Short: "Delete a database, and all its history in the backup",
+		Long: `Removes every database that has had the name from the archive, also if it was deleted before, and waits until
+nothing is left. Forks, exports, older archives and a bucket's old versions of objects are not covered.`,
+		Example: "  flotilla db erase acme --yes",
+		Args:    cobra.ExactArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			name := args[0]
+			db, err := r.Identify(ctx, name)
+			if client.NotFound(err) {
+				db = cluster.Ref{Name: name, ID: 1} // which spares one that is created meanwhile
+			} else if err != nil {
+				return err
+			}
+			if !yes {
+				if err := r.confirm(ctx, "This destroys all data in "+name+", and its backup.", name); err != nil {
+					return err
+				}
+			}
+			notice := time.AfterFunc(time.Minute, func() {
+				fmt.Fprintln(r.errs, "Some packs still have its changes. Those of a node that is down take two hours, "+
+					"with or without this command.")
+			})
+			defer notice.Stop()
+			if err := poll(ctx, func() (bool, error) { return r.Erase(ctx, db) }); err != nil {
+				return err
+			}
+			return r.report(named{name}, "Erased %s.", name)
+		}),
+	}
+	// As for `db delete`.
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask; needed without a terminal")
+	return cmd
+}

@@ -1,0 +1,159 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A Horizon is the start of the history that must be kept. What lies before it does so both by this node's
+// clock and by the store's, so that no single wrong clock deletes anything.
+type Horizon struct{ own, store time.Time }
+
+// Horizon returns that of a retention.
+func (a *Archive) Horizon(ctx context.Context, keep time.Duration) (Horizon, error) {
+	now, err := a.Probe(ctx)
+	return Horizon{time.Now().Add(-keep), now.Add(-keep)}, err
+}
+
+// LikelyHorizon takes no request, and goes by this node's clock alone. Nothing may be deleted by it.
+func LikelyHorizon(keep time.Duration) Horizon {
+	return Horizon{time.Now().Add(-keep), time.UnixMicro(math.MaxInt64)}
+}
+
+func (z Horizon) passed(stamped, stored time.Time) bool {
+	return stamped.Before(z.own) && stored.Before(z.store)
+}
+
+// lastPassed returns the newest of some objects that is not known to be lost and lies before the horizon, or 0.
+func (z Horizon) lastPassed(objects []Object) int {
+	for i, o := range slices.Backward(objects) {
+		if o.LostAt == 0 && z.passed(time.UnixMicro(o.To.Time), o.stored) {
+			return i
+		}
+	}
+	return 0
+}
+
+// Expired returns the objects that no state after a horizon needs, and the base that takes their place. If
+// they are deleted in order, what is left never has a gap that it had not before.
+func (h *History) Expired(z Horizon) (expired []Object, kept Object) {
+	if len(h.Bases) == 0 {
+		return nil, kept
+	}
+	i := z.lastPassed(h.Bases)
+	if kept = h.Bases[i]; kept.LostAt != 0 || !z.passed(time.UnixMicro(kept.To.Time), kept.stored) {
+		return nil, Object{}
+	}
+	expired = slices.Clone(h.Bases[:i])
+	for _, o := range h.Logs {
+		if o.To.Index <= kept.To.Index && !o.Packed() {
+			expired = append(expired, o)
+		}
+	}
+	return expired, kept
+}
+
+// Sweep deletes what has expired of a database. It first reads the base that is to be the oldest, and returns
+// that, since it may turn out to be [ErrDamaged].
+func (a *Archive) Sweep(ctx context.Context, db Database, keep time.Duration) (kept Object, _ error) {
+	z, err := a.Horizon(ctx, keep)
+	if err != nil {
+		return kept, err
+	}
+	h, err := a.History(ctx, db, new(PackView))
+	if err != nil {
+		return kept, err
+	}
+	expired, kept := h.Expired(z)
+	if len(expired) > 0 && expired[0].Kind == Base {
+		if err := a.Check(ctx, kept); err != nil {
+			return kept, err
+		}
+	}
+	return kept, a.deleteObjects(ctx, expired)
+}
+
+// SweepRest deletes what has expired and has no leader to sweep it: databases that have ended, if gone agrees,
+// superseded lists, and whatever has come in late of those that are erased.
+func (a *Archive) SweepRest(ctx context.Context, keep time.Duration, gone func(context.Context, Database) (bool, error)) error {
+	z, err := a.Horizon(ctx, keep)
+	if err != nil {
+		return err
+	}
+	return errors.Join(a.sweepEnded(ctx, z, gone), a.sweepErased(ctx, z), a.sweepLists(ctx, z))
+}
+
+func (a *Archive) sweepEnded(ctx context.Context, z Horizon, gone func(context.Context, Database) (bool, error)) error {
+	marks, err := a.marks(ctx, deleted)
+	for _, e := range marks {
+		if !z.passed(e.Time, e.stored) {
+			continue
+		}
+		failed := a.getJSON(ctx, e.key, &e.Database)
+		var ended bool
+		if failed == nil {
+			ended, failed = gone(ctx, e.Database)
+		}
+		if ended {
+			failed = a.deleteGroup(ctx, e, e.key)
+		}
+		err = cmp.Or(err, failed)
+	}
+	return err
+}
+
+func (a *Archive) sweepLists(ctx context.Context, z Horizon) error {
+	groups, err := a.subgroups(ctx, "lists/")
+	for _, group := range groups {
+		h, failed := a.History(ctx, Database{Group: group}, new(PackView))
+		if failed == nil {
+			failed = a.deleteObjects(ctx, h.Documents[:z.lastPassed(h.Documents)])
+		}
+		err = cmp.Or(err, failed)
+	}
+	return err
+}
+
+// deleteGroup deletes a marked database, and then some other keys. Its bases go first, so that what an
+// interruption leaves cannot pass for a history that ends earlier.
+func (a *Archive) deleteGroup(ctx context.Context, e End, then ...string) error {
+	prefix := tenantPrefix(e.name, e.Group)
+	items, err := a.store.List(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	var bases, rest []string
+	for _, item := range items {
+		if key := prefix + item.Name; strings.HasSuffix(key, string(Base)) {
+			bases = append(bases, key)
+		} else {
+			rest = append(rest, key)
+		}
+	}
+	return a.delete(ctx, slices.Concat(bases, rest, then)...)
+}
+
+func (a *Archive) deleteObjects(ctx context.Context, objects []Object) error {
+	var keys []string
+	for _, o := range objects {
+		if keys = append(keys, o.Key); o.LostAt != 0 {
+			keys = append(keys, lossKey(o.Key, o.LostAt))
+		}
+	}
+	return a.delete(ctx, keys...)
+}
+
+// delete goes in order.
+func (a *Archive) delete(ctx context.Context, keys ...string) error {
+	for _, key := range keys {
+		if err := a.store.Delete(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
