@@ -9,6 +9,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [damage.md](damage.md): what counts as damage, and what the log can lose and go on.
 - [salvage.md](salvage.md): plain files from whatever is left.
 - [backup.md](backup.md): one upload a node, and the bucket's listing as the only index.
+- [restore-in-place.md](restore-in-place.md): a restore is one write, and needs no fence.
 - [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
 - [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
 - [hot-file.md](hot-file.md): checkpoints that write the changing pages side by side, and deltas that copy.

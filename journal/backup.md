@@ -21,8 +21,11 @@ A lost site took everything. An upload for each database, as tools for a single 
 | Whether a recovery starts a backup | No | A new archive at once, as first designed. A rehearsal would then write into the real bucket, and would need credentials that may |
 | S3's credentials | The environment, or static keys in the shared file | minio-go's chain. Its reader of that file also runs programs and signs in over the network, and its roles ask a metadata address. For the same reason there is no default endpoint |
 | A first step of hourly bases alone | Skipped | It needed its own interval, its own meaning of "behind", and left nearly every time in a gap. With mending, bases are only what a chain starts from |
+| What a sweep trusts | The node's clock and the store's must both say that a base has expired, and the base that becomes the oldest is read first | One clock. A node that jumps a month ahead would delete all history |
+| How an erasure reaches packs | A mark, which makes their nodes regroup at once and leave the database out | A key for each database. Losing one small object would then lose a tenant |
+| Where a drill's result is kept | As an object beside the bases | The leader's memory. Every restart would drill everything again, or forget a failure |
 
-The rescue count was dropped from names and bookmarks, since a rescue now makes a new group. A time finds the group that had the name then.
+[A restore in place](restore-in-place.md) has its own entry. The rescue count was dropped from names and bookmarks, since a rescue now makes a new group. A time finds the group that had the name then.
 
 A fork of a state that lacks a migration is refused unless `--migrate` or a hold says what to do, because the migration may be the very mistake.
 

@@ -35,7 +35,7 @@ func withoutResult(row []sqlite.Value) {
 func carry(from, to *sqlite.Conn, table, create, columns, upsert string, width int, edit func([]sqlite.Value)) (err error) {
 	run := func(conn *sqlite.Conn, sql string, row func(*sqlite.Stmt), args ...sqlite.Value) {
 		if err == nil {
-			failed := conn.Query(sql, args, row)
+			failed := conn.QueryPrivate(sql, args, row)
 			err = cmp.Or(err, failed)
 		}
 	}

@@ -96,6 +96,7 @@ type Migrator struct {
 	completed atomic.Int64
 	// catchUps bounds the new databases being migrated; more wait.
 	catchUps *semaphore.Weighted
+	bookmark func(context.Context, directory.Entry) (string, error) // may be nil
 }
 
 // New returns a Migrator, which does nothing in the background until Run.
@@ -332,6 +333,7 @@ func within[T any](ctx context.Context, step func(context.Context) (T, error)) (
 // CatchUp gives a database that was just created or imported every released migration, so that
 // its first user finds the current schema. If it cannot, the next sweep does.
 func (m *Migrator) CatchUp(ctx context.Context, database string) {
+	ctx = context.WithValue(ctx, arriving{}, true)
 	err := m.catchUp(ctx, database, false)
 	if err != nil && m.catchUp(ctx, database, true) != nil {
 		m.log.Warn("a new database has to wait for its migrations", "database", database,

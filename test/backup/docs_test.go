@@ -45,7 +45,7 @@ func TestEveryCommandOfTheManual(t *testing.T) {
 	s.exec("acme", "CREATE TABLE entries (n)", "INSERT INTO entries VALUES (1), (2)")
 	follow("Starting")
 	s.awaitSaved()
-	if out := follow("Knowing that it works"); strings.Count(out, "Backup is ok") != 2 {
+	if out := follow("Knowing that it works"); strings.Count(out, "Backup is ok") != 3 || !strings.Contains(out, "1 drill passed") {
 		t.Errorf("it printed:\n%s", out)
 	}
 	s.exec("acme", "INSERT INTO entries VALUES (3)")

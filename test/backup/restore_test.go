@@ -2,9 +2,12 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -97,6 +100,31 @@ func TestAMigrationIsUndoneAcrossTheFleet(t *testing.T) {
 	s.want(0, "Restored 0 databases", undo+"--all --undo")
 	s.wantRows("a", 1)
 	s.wantRows("held", 2)
+}
+
+func TestUndoingAMigrationAsDocumented(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme", "deleted", "replaced")
+	s.start()
+	s.exec("acme", insert)
+	s.exec("replaced", insert, insert)
+	s.want(0, "", "migrate", s.migration("002_drafts", "DROP TABLE IF EXISTS t"))
+	manual, err := os.ReadFile("../../docs/migrations.md")
+	s.must(err)
+	_, section, _ := strings.Cut(string(manual), "## Undoing a bad migration")
+	section, _, _ = strings.Cut(section, "\n## ")
+	steps := regexp.MustCompile(`(?m)^ {7}flotilla ([^&\n]*)`).FindAllStringSubmatch(section, -1)
+	for i, step := range steps {
+		s.want(0, "", step[1])
+		if s.want(0, "", step[1]); i == 0 {
+			s.must(errors.Join(s.node().Delete("deleted"), s.node().Delete("replaced")))
+			s.create("replaced")
+		}
+	}
+	s.wantRows("acme", 1)
+	s.wantRows("replaced", 0)
+	s.want(1, "not found", "db describe deleted")
 }
 
 // The power is cut at each step in package sim. Here the processes are real.

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -68,64 +67,11 @@ func newLossyProxy(t *testing.T, n *harness.Node) *lossyProxy {
 // loseAnswer loses the answer to the nth request from now.
 func (p *lossyProxy) loseAnswer(n int) { p.countdown.Store(int32(n)) }
 
-func (p *lossyProxy) lost() bool { return p.countdown.Load() <= 0 }
-
 func stock(t *testing.T, path, sql string) string {
 	t.Helper()
 	text, err := exec.Command("sqlite3", path, sql).Output()
 	must(t, err)
 	return strings.TrimSpace(string(text))
-}
-
-// The procedure is followed once for each request that it makes, with that one's answer lost.
-func TestRestoringOneDatabaseAsDocumented(t *testing.T) {
-	n := harness.Start(t, harness.Options{}).Nodes[0]
-	o, proxy, dir := operator{t, n}, newLossyProxy(t, n), t.TempDir()
-	holds := func(name, want string) bool {
-		rows, err := n.Exec(name, "SELECT group_concat(memo) FROM entries")
-		return err == nil && fmt.Sprint(rows[0][0][0]) == want
-	}
-	o.want(0, line("db create acme"))
-	o.want(0, line("sql acme", "CREATE TABLE entries (memo); INSERT INTO entries VALUES ('old')"))
-	if out, ok := follow(t, dir, n.URL, procedure(t, "operations.md", "Exports")[0]); !ok {
-		t.Fatal(out)
-	}
-	steps := procedure(t, "operations.md", "Restoring one database")
-	doneIf := []string{"\x00", `"acme" not found`, `"acme-check" not found`}
-	const mistake = "DELETE FROM entries; INSERT INTO entries VALUES ('new')"
-
-	// The live database outlasts a step that is taken too early.
-	o.want(0, line("sql acme", mistake))
-	for _, step := range steps[1:] {
-		if out, ok := follow(t, dir, n.URL, step); ok || !holds("acme", "new") {
-			t.Fatalf("out of turn, this ran:\n%s%s", step, out)
-		}
-	}
-
-	for nth := 1; nth == 1 || proxy.lost(); nth++ {
-		o.want(0, line("sql acme", mistake))
-		proxy.loseAnswer(nth)
-		for i, step := range steps {
-			out, ok := follow(t, dir, proxy.URL, step)
-			if !holds("acme", "new") && !holds("acme", "old") && !holds("acme-check", "old") {
-				t.Fatalf("with answer %d lost, step %d left no database:\n%s", nth, i+1, out)
-			}
-			if !ok {
-				out, ok = follow(t, dir, proxy.URL, step)
-			}
-			if !ok && !strings.Contains(out, doneIf[i]) {
-				t.Fatalf("with answer %d lost, step %d cannot be repeated:\n%s", nth, i+1, out)
-			}
-		}
-		saved, _ := filepath.Glob(filepath.Join(dir, "acme-replaced-*.db"))
-		if !holds("acme", "old") || holds("acme-check", "old") || len(saved) == 0 ||
-			stock(t, saved[0], "SELECT memo FROM entries") != "new" {
-			t.Fatalf("with answer %d lost, the procedure did not have its effect", nth)
-		}
-		for _, path := range saved {
-			must(t, os.Remove(path))
-		}
-	}
 }
 
 func TestRestoringAClusterAsDocumented(t *testing.T) {

@@ -28,7 +28,7 @@ func (s *Saver) sweep(ctx context.Context, d *database, was database) error {
 
 // sweepRest runs on every node, since any may become the steward.
 func (s *Saver) sweepRest(ctx context.Context) {
-	for last := time.Now(); sleep(ctx, min(watchEvery, max(packEvery, s.o.Source.Keep()))) && s.await(ctx, s.mayWrite); {
+	for last := time.Now(); sleep(ctx, packEvery) && s.await(ctx, s.mayWrite); {
 		keep := s.o.Source.Keep()
 		if time.Since(last) >= min(sweepRestEvery, keep) && s.attempt(sweeping, func() error {
 			if !s.o.Source.Steward() {

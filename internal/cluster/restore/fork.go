@@ -150,7 +150,7 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 	switch {
 	case err != nil && !errors.Is(err, outcome.ErrNotFound):
 		return nil, since, err
-	case err == nil && !at.Time.IsZero():
+	case err == nil && (!at.Time.IsZero() || at.Bookmark.Group == r.Group):
 		now = b.awaitSaved(ctx, r, at.Time)
 	}
 	choose := func() (*backup.History, error) {

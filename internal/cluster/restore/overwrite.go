@@ -200,7 +200,7 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, next receip
 }
 
 func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ error) {
-	const attempts = 5
+	const attempts = 3
 	for range attempts {
 		if now, err := b.savedHere(ctx, want{Group: o.Group}); err != nil {
 			return "", errElsewhere
@@ -209,7 +209,7 @@ func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ e
 		}
 	}
 	return "", fmt.Errorf("%w: the latest writes to %q cannot be saved now, so a restore could not be undone; "+
-		"see `flotilla backup status`", outcome.ErrNotApplied, o.Name)
+		"see `flotilla backup status`", outcome.ErrRefused, o.Name)
 }
 
 func commitFile(ctx context.Context, proposer *multiraft.Proposer, f *scratch) error {

@@ -1,0 +1,26 @@
+# A restore in place is one write
+
+The leader rebuilds the earlier state in a temporary file while the database goes on serving. It then takes the group's proposer, has the present saved, and commits
+the blocks that differ as one delta.
+
+**The problem.** The way back from a wrong `DELETE` was to delete and undelete, which voids the tokens. Undoing a migration was a shell script of 45 lines over exports,
+with the applications stopped.
+
+| Option | For | Against |
+|---|---|---|
+| **One delta** | Raft makes it atomic. Nothing new is replicated, and exports, salvage, rescues and bases cannot meet half a restore | It has the limit of any write, 256 MiB changed, and takes that memory |
+| A replicated fence, and then 4 MiB at a time, as first designed | No limit. A prototype on one replica wrote 1,992 blocks of a 52 MB file in 0.3 s | Each reader of a file must know of fences, and so must the archive. A new leader needs the bucket before the database serves again, so an outage of the bucket becomes one of the tenant |
+| A successor group, as a rescue makes | No limit | The id changes, and every replica is copied whole |
+
+Firms' databases are at most 200 MB, so the limit does not reach them, and it will rise with that of other writes. Only the first option was built.
+
+**What keeps other calls out** is only in the leader's memory (`Engine.Seize`). If the leader changes, the node that took the request asks the next, which begins again.
+A receipt in the database, written by the same delta, tells it whether its predecessor had committed. The receipt also holds the bookmark for `--undo`, and makes a repeat harmless.
+
+**Keys are not rewound.** Otherwise a client's late repeat would apply a call that the operator has just taken back. The present keys are copied into the temporary file, and those that it lacked lose their results.
+So a restored file is byte for byte the earlier state only in the tenant's own tables.
+
+**The state before a migration** is a bookmark that the migration writes in its own transaction, taken while it holds the write lock. The ledger's time would not do: it is in seconds, and a busy firm has 200 postings in one.
+A database that is migrated as it is created gets no bookmark, since going back would empty it.
+
+`--again`, `--undo`, `--all`, `--dry-run` and `--migrate` are off unless given, since each can discard or rerun something.
