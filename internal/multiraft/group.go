@@ -58,6 +58,8 @@ type group struct {
 	slots       struct{ all, touched, awake loop.Slot }
 	// reminded says that the group is in the run queue's backlog.
 	reminded bool
+	// napUntil is when a group that is awake next needs a tick, unless it is woken before.
+	napUntil time.Duration
 	tallied  tallied
 	// viewChanges is [sweep.changes] as of the last news of a peer that it was told.
 	viewChanges uint32
@@ -281,6 +283,9 @@ func (g *group) receiveAbsent(replica uint64, answer wire.Absent) {
 
 // tick is called while the group is awake, and lets it sleep once a tick can no longer help it.
 func (g *group) tick() {
+	if g.now() < g.napUntil && !g.n.leaving {
+		return
+	}
 	defer g.contain()
 	g.requests.expire()
 	g.proposals.expire()

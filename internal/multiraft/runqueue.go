@@ -63,6 +63,7 @@ func (g *group) touch() {
 // wake has it ticked.
 func (g *group) wake() {
 	if g.state == running {
+		g.napUntil = 0
 		g.n.queue.awake.Add(g)
 		g.n.tally.stir(g)
 	}
@@ -85,9 +86,8 @@ func (g *group) remind(delay time.Duration) {
 // attend wakes a busy group at once, and any other in its turn.
 func (g *group) attend() {
 	switch {
-	case g.active():
+	case g.active() || g.n.queue.awake.Has(g):
 		g.wake()
-	case g.n.queue.awake.Has(g):
 	case g.n.load.CellBusy():
 		g.remind(headStart)
 	default:
