@@ -90,6 +90,33 @@ type call struct {
 	finished bool
 	reply    database.Reply
 	next     *call
+	ranHere  func(database.Reply) // takes the reply of the local Databases
+}
+
+// newCall uses the memory of one that has finished, if it can.
+func (r *Router) newCall(name string, dc *database.Call, done func(database.Reply)) *call {
+	c, _ := r.spare.Get().(*call)
+	if c == nil {
+		c = new(call)
+		c.ranHere = r.settler(c)
+	}
+	c.Call, c.name, c.done = *dc, name, done
+	return c
+}
+
+func (r *Router) settler(c *call) func(database.Reply) {
+	return func(reply database.Reply) {
+		r.mu.Lock()
+		defer r.unlock()
+		r.settle(c, reply)
+	}
+}
+
+// handBack ends a call that is finished, and in none of its places any more.
+func (r *Router) handBack(c *call) {
+	c.done(c.reply)
+	*c = call{ranHere: c.ranHere}
+	r.spare.Put(c)
 }
 
 // repeatable reports whether the call can be sent again without knowing how it fared.

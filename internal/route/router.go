@@ -104,6 +104,7 @@ type Router struct {
 	keyTrust  time.Duration // how long after a call arrived its key is sure to be remembered
 	stopped   context.Context
 	stop      context.CancelFunc
+	spare     sync.Pool // of calls
 
 	// mu guards all below, and every call, place and contact. Release it with unlock.
 	mu               sync.Mutex
@@ -166,7 +167,7 @@ func (r *Router) SetDirectory(d Directory) {
 // any goroutine, and must not block. Its status is OK, NoGroup (no database has the name),
 // NotApplied, Unknown, BadRequest or Unauthorized, and its Leader is the node that ran the call.
 func (r *Router) Submit(name string, dc database.Call, done func(database.Reply)) {
-	c := &call{Call: dc, name: name, done: done}
+	c := r.newCall(name, &dc, done)
 	now := r.now()
 	r.mu.Lock()
 	defer r.unlock()
@@ -178,7 +179,7 @@ func (r *Router) Submit(name string, dc database.Call, done func(database.Reply)
 // SubmitTo is Submit for a database that is not in the directory. It answers NoGroup if every
 // listed node lacks a replica, and Deleted if any knows that the database was deleted.
 func (r *Router) SubmitTo(route Route, dc database.Call, done func(database.Reply)) {
-	c := &call{Call: dc, done: done}
+	c := r.newCall("", &dc, done)
 	now := r.now()
 	r.mu.Lock()
 	defer r.unlock()
@@ -317,13 +318,9 @@ func (r *Router) unlock() {
 		c := next
 		next, c.next = c.next, nil
 		if c.finished {
-			c.done(c.reply)
+			r.handBack(c)
 			continue
 		}
-		r.databases.Submit(c.Call, func(reply database.Reply) {
-			r.mu.Lock()
-			defer r.unlock()
-			r.settle(c, reply)
-		})
+		r.databases.Submit(c.Call, c.ranHere)
 	}
 }

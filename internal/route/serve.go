@@ -49,7 +49,9 @@ func (r *Router) serve(from string, m callMessage) {
 	}
 	closed := r.draining || r.closed
 	if !closed && m.onward != "" {
-		r.passOn(&call{Call: m.call, relayed: true, target: m.onward, done: done})
+		c := r.newCall("", &m.call, done)
+		c.relayed, c.target = true, m.onward
+		r.passOn(c)
 	}
 	r.unlock()
 
