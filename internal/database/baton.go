@@ -10,6 +10,7 @@ import (
 	"hash"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -94,8 +95,9 @@ func TransactionGoesOn(baton []byte) bool {
 
 type batonCodec struct {
 	key   []byte
-	mac   hash.Hash   // made on first use
-	other *batonCodec // whose batons are taken too, or nil
+	mac   hash.Hash         // made on first use
+	sum   [sha256.Size]byte // what sign returns, until it is called again
+	other *batonCodec       // whose batons are taken too, or nil
 }
 
 func (o *Options) batonCodec() batonCodec {
@@ -111,9 +113,9 @@ func (c *batonCodec) sign(payload []byte, group uint64) []byte {
 		c.mac = hmac.New(sha256.New, c.key)
 	}
 	c.mac.Reset()
-	c.mac.Write(binary.BigEndian.AppendUint64(nil, group))
+	c.mac.Write(binary.BigEndian.AppendUint64(c.sum[:0], group))
 	c.mac.Write(payload)
-	return c.mac.Sum(nil)[:signatureSize]
+	return c.mac.Sum(c.sum[:0])[:signatureSize]
 }
 
 func (c *batonCodec) encode(s *stream, group uint64) []byte {
@@ -217,7 +219,7 @@ func readBaton(s *stream, baton []byte, signed func(payload, signature []byte) b
 	}
 	for valid && len(b) > 0 {
 		id, size := next(), next()
-		if size < 0 || size > int64(len(b)) || s.store(int32(id), b[:size]) != nil {
+		if size < 0 || size > int64(len(b)) || !utf8.Valid(b[:size]) || s.store(int32(id), b[:size]) != nil {
 			return errBaton
 		}
 		b = b[size:]

@@ -51,8 +51,9 @@ type executor struct {
 	stopped atomic.Bool
 	// beforeWaiting is called, on the executor's thread, when a head must go to the disk.
 	beforeWaiting func()
-	diskWaits     int    // counts those
-	lastGroup     uint64 // whose turn it ran last
+	thread        *thread // nil unless it takes turns
+	diskWaits     int     // counts those
+	lastGroup     uint64  // whose turn it ran last
 
 	// Set by load.
 	call     *Call
@@ -67,7 +68,7 @@ type executor struct {
 	mask        error         // if set, it stands for every error of the call: see [Call.maskErrors]
 	halt        error         // why the call cannot go on
 	started     time.Duration // if it has a transaction or a key, or is of Kind Socket
-	workedFrom  time.Duration // the same by its thread's clock, if it has a key
+	workedFrom  time.Duration // the same by its thread's clock, if it has a key, or a little less
 	ranSQL      bool
 	lone        *hrana.Stmt // the call's only statement or script, if it closes its stream too
 	offClock    bool        // a request may have been dealt with, and SQLite not looked at the clock
@@ -211,7 +212,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 		x.started = x.m.now()
 	}
 	if x.call.Key != "" {
-		x.workedFrom = threadTime(thisThread)
+		x.workedFrom = x.thread.timeWithin(x.m.options.MaxCallTime/256, x.started)
 	}
 	if x.stopped.Load() {
 		x.halt = sqlite.ErrInterrupted

@@ -113,7 +113,7 @@ func (m *Manager) workUntilIdle(w *worker, x *executor) bool {
 	defer thread.release()
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	w.thread = thread
+	w.thread, x.thread = thread, thread
 	for m.ready.len() > 0 && (m.closed || slices.Contains(s.active, w)) {
 		w.turn = newTurn
 		m.ready.pop(m.now()).takeTurn(x)

@@ -205,7 +205,7 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 	x.out.BeginStmt(s.Memo)
 	width := 0
 	if more {
-		width = s.ColumnCount()
+		width = s.Width()
 	}
 	for ; more; more, err = s.Next() {
 		if stmt.WantRows {
@@ -305,7 +305,7 @@ func (x *executor) arguments(s *sqlite.Stmt, stmt hrana.Stmt) ([]sqlite.Value, e
 	if stmt.TooManyArgs {
 		return nil, invalidArgs("a statement can have at most %d arguments", hrana.MaxArgs)
 	}
-	cut := func(v hrana.Value) bool { return v.Type == hrana.Text && !utf8.Valid(v.Bytes) }
+	cut := func(v hrana.Value) bool { return v.Type == hrana.Text && hrana.HadHalfAPair(v.Bytes) }
 	if slices.ContainsFunc(stmt.Args, cut) ||
 		slices.ContainsFunc(stmt.NamedArgs, func(a hrana.NamedArg) bool { return cut(a.Value) }) {
 		return nil, errNotUnicode

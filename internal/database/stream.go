@@ -3,7 +3,6 @@ package database
 import (
 	"iter"
 	"slices"
-	"unicode/utf8"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -134,7 +133,7 @@ func (s *stream) find(id int32) int {
 }
 
 func (s *stream) text(stmt *hrana.Stmt) ([]byte, error) {
-	if !utf8.Valid(stmt.SQL) {
+	if hrana.HadHalfAPair(stmt.SQL) {
 		return nil, errNotUnicode
 	} else if stmt.SQL != nil {
 		return stmt.SQL, nil
@@ -194,10 +193,11 @@ func (s *stream) store(id int32, text []byte) error {
 		return errSQLExists
 	case len(s.stored) >= maxStoredTexts || s.storedBytes+len(text) > limit:
 		return errSQLStoreFull
-	case !utf8.Valid(text):
+	case hrana.HadHalfAPair(text):
 		return errNotUnicode
 	}
-	s.stored = append(s.stored, storedSQL{id, text, sqlite.VerbOf(text), sqlite.LoneVerbOf(text)})
+	verb, lone := sqlite.VerbsOf(text)
+	s.stored = append(s.stored, storedSQL{id, text, verb, lone})
 	s.storedBytes += len(text)
 	return nil
 }

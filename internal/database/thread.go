@@ -23,6 +23,8 @@ const thisThread = 0
 // A thread is an operating system thread that one goroutine has to itself.
 type thread struct {
 	id int
+	// Its goroutine last found at readAt that it had worked so long.
+	worked, readAt time.Duration
 
 	mu            sync.Mutex
 	lowered       bool
@@ -32,6 +34,18 @@ type thread struct {
 func lockThread() *thread {
 	runtime.LockOSThread()
 	return &thread{id: threadID()}
+}
+
+// timeWithin returns the processor time of the caller's thread, as of up to slack ago, since to read it
+// costs a system call. t is nil if the caller does not keep one.
+func (t *thread) timeWithin(slack, now time.Duration) time.Duration {
+	if t == nil {
+		return threadTime(thisThread)
+	}
+	if t.readAt == 0 || now-t.readAt > slack {
+		t.worked, t.readAt = threadTime(thisThread), now
+	}
+	return t.worked
 }
 
 // lowerIfBusy lowers the thread's priority once it has worked for graceTime from now on.

@@ -392,6 +392,10 @@ func (p *Pipeline) scalar(t ValueType, token []byte) Value {
 		v.Int, err = strconv.ParseInt(string(text), 10, 64)
 		p.require(err == nil, "an integer value must be a 64-bit decimal in a string")
 	case Float:
+		if n, whole := wholeNumber(token); whole { // JavaScript's clients send all numbers as floats
+			v.Float = float64(n)
+			break
+		}
 		// Out of range is how JSON spells infinity.
 		v.Float, err = strconv.ParseFloat(string(token), 64)
 		p.require(err == nil || errors.Is(err, strconv.ErrRange), "a float value must be a number")
@@ -404,6 +408,25 @@ func (p *Pipeline) scalar(t ValueType, token []byte) Value {
 	}
 	return v
 }
+
+// wholeNumber reads an integer other than zero, whose sign would be lost, that a float holds exactly.
+func wholeNumber(token []byte) (n int64, ok bool) {
+	const maxDigits = 15
+	digits, negative := bytes.CutPrefix(token, []byte("-"))
+	for i, c := range digits {
+		if c-'0' > 9 || i == maxDigits {
+			return 0, false
+		}
+		n = 10*n + int64(c-'0')
+	}
+	if negative {
+		n = -n
+	}
+	return n, n != 0
+}
+
+// HadHalfAPair reports whether a decoded text had half of a surrogate pair. All others are UTF-8.
+func HadHalfAPair(text []byte) bool { return len(text) == 1 && text[0] == notUnicode }
 
 // blob decodes base64, which some clients pad and some do not.
 func (p *Pipeline) blob(encoded []byte) (blob []byte, err error) {

@@ -95,10 +95,10 @@ func appendEscaped[S string | []byte](b []byte, s S) []byte {
 	const hex = "0123456789abcdef"
 	start := 0
 	for i := 0; i < len(s); i++ {
-		c := s[i]
-		if c >= ' ' && c < utf8.RuneSelf && c != '"' && c != '\\' {
-			continue
+		if i += plainPrefix(s[i:]); i == len(s) {
+			break
 		}
+		c := s[i]
 		if c >= utf8.RuneSelf {
 			_, size := utf8.DecodeRuneInString(string(s[i:min(i+utf8.UTFMax, len(s))]))
 			if size > 1 {
@@ -120,6 +120,22 @@ func appendEscaped[S string | []byte](b []byte, s S) []byte {
 	}
 	return append(b, s[start:]...)
 }
+
+// plainPrefix returns how much of s is ASCII that stands for itself in a JSON string.
+func plainPrefix[S string | []byte](s S) int {
+	n := 0
+	for n < len(s) && isPlain[s[n]] {
+		n++
+	}
+	return n
+}
+
+var isPlain = func() (table [256]bool) {
+	for c := ' '; c < utf8.RuneSelf; c++ {
+		table[c] = c != '"' && c != '\\'
+	}
+	return table
+}()
 
 // separate appends the comma that goes before any element of an array but the first.
 func separate(b []byte) []byte {

@@ -118,6 +118,8 @@ func (s *scanner) raw() []byte {
 	return b
 }
 
+const notUnicode = 0xff
+
 // unquote returns the content of a valid JSON string, and any other token as it is. Half of a
 // surrogate pair gives a text that is not UTF-8, for its statement to refuse. Stock clients send
 // those, and one of them would leave its transaction unawares if the whole call were refused.
@@ -129,7 +131,7 @@ func unquote(token []byte) (text []byte, isString bool) {
 		return token[1 : len(token)-1], true
 	}
 	if !IsUnicode(token) {
-		return []byte{0xff}, true
+		return []byte{notUnicode}, true
 	}
 	var d jx.Decoder
 	d.ResetBytes(token)

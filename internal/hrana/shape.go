@@ -62,14 +62,43 @@ func (p *Pipeline) fill(s *shape, body []byte) bool {
 		if !ok {
 			return false
 		}
-		p.s.reset(rest)
-		token := p.s.raw()
+		token := plainToken(rest)
+		if token == nil {
+			p.s.reset(rest)
+			token = p.s.raw()
+		}
 		if *h.value = p.scalar(h.value.Type, token); p.s.err != nil {
 			return false
 		}
 		body = rest[offset(rest, token)+len(token):]
 	}
 	return len(body) == 0
+}
+
+// plainToken returns the string without escapes, or the integer that ends an object, with which text
+// begins. For anything else it returns nil.
+func plainToken(text []byte) []byte {
+	if len(text) < 2 {
+		return nil
+	}
+	if text[0] == '"' {
+		if end := 1 + plainPrefix(text[1:]); end < len(text) && text[end] == '"' {
+			return text[:end+1]
+		}
+		return nil
+	}
+	first := 0
+	if text[0] == '-' {
+		first++
+	}
+	end := first
+	for end < len(text) && text[end]-'0' <= 9 {
+		end++
+	}
+	if end == first || text[first] == '0' || end < len(text) && text[end] != '}' {
+		return nil
+	}
+	return text[:end]
 }
 
 // learn is told of each valid body that had no known shape, just after p has decoded it.

@@ -160,6 +160,11 @@ func (w *Writer) beginEntry(name string) {
 
 // BeginRow starts a row of the current statement.
 func (w *Writer) BeginRow() {
+	// Left to append, which adds a quarter, a large response would be copied four times over.
+	const large = 64 << 10
+	if n := len(w.buf); n > large && cap(w.buf)-n < n/32 {
+		w.buf = append(make([]byte, 0, 2*n), w.buf...)
+	}
 	if w.cursor {
 		w.put(`{"type":"row","row":[`)
 	} else {

@@ -334,7 +334,7 @@ static int bind(sqlite3_stmt *s, const uint8_t *p, int count) {
 }
 
 static int load_row(fl_conn *c, sqlite3_stmt *s) {
-	int count = sqlite3_column_count(s);
+	int count = c->row_width = sqlite3_column_count(s);
 	if (count > c->row_capacity) {
 		fl_value *row = realloc(c->row, count * sizeof(fl_value));
 		if (!row) {

@@ -83,7 +83,7 @@ typedef struct {
 	int autocommit;
 	int foreign_keys; // whether they were enforced when it began: VACUUM turns them off on its way
 	fl_value *row;
-	int row_capacity;
+	int row_width, row_capacity;
 
 	fl_footprint *noting; // while it opens or compiles
 } fl_conn;

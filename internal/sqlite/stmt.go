@@ -97,6 +97,9 @@ func (s *Stmt) ParamName(i int) string {
 // ColumnCount returns the number of columns of the result.
 func (s *Stmt) ColumnCount() int { return int(C.sqlite3_column_count(s.handle())) }
 
+// Width is ColumnCount for a statement that has a current row.
+func (s *Stmt) Width() int { return int(s.conn.c.row_width) }
+
 // ColumnName returns the name of a column of the result, and its declared type if it has one.
 func (s *Stmt) ColumnName(i int) (name, declType string) {
 	return C.GoString(C.sqlite3_column_name(s.handle(), C.int(i))),

@@ -34,11 +34,17 @@ func OnlyRollsBack(sql []byte) bool { return LoneVerbOf(sql) == Rollback }
 
 // LoneVerbOf is VerbOf, but a Commit or a Rollback that another statement follows is Other.
 func LoneVerbOf(sql []byte) Verb {
+	_, lone := VerbsOf(sql)
+	return lone
+}
+
+// VerbsOf is VerbOf and LoneVerbOf in one.
+func VerbsOf(sql []byte) (verb, lone Verb) {
 	verb, rest := classify(sql)
-	if len(sqltext.SkipEmpty(rest)) > 0 {
-		return Other
+	if len(rest) > 0 && len(sqltext.SkipEmpty(rest)) > 0 {
+		return verb, Other
 	}
-	return verb
+	return verb, verb
 }
 
 // classify also returns what follows a BeginReadOnly, a Commit or a Rollback.

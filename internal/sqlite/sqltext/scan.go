@@ -83,6 +83,10 @@ func parameterLength(sql []byte) (n int, closed bool) {
 
 // Take passes over the next token if it is this keyword.
 func (w *Words) Take(keyword string) bool {
+	return len(*w) > 0 && (*w)[0]|0x20 == keyword[0]|0x20 && w.take(keyword)
+}
+
+func (w *Words) take(keyword string) bool {
 	sql, n := *w, len(keyword)
 	if len(sql) < n || !bytes.EqualFold(sql[:n], []byte(keyword)) ||
 		len(sql) > n && IsWordByte(sql[n]) {
@@ -138,6 +142,8 @@ func SkipComments(sql []byte) (_ []byte, open bool) {
 	for len(sql) > 0 {
 		n := 1
 		switch {
+		case sql[0]|0x20-'a' <= 'z'-'a':
+			return sql, open
 		case isSpace(sql[0]) && sql[0] != '\v': // which can only continue white space
 			for n < len(sql) && isSpace(sql[n]) {
 				n++
