@@ -1,23 +1,28 @@
 package database
 
 import (
-	"slices"
+	"bytes"
+	"math"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// A turn costs much the same for one call as for several: cold caches, a diff, and an entry in
-// three logs. So while the CPU is short, a busy database's first call waits a moment for
-// others. That spends latency where it buys capacity, and none on a node that has CPU to spare.
+// A turn costs much the same for one call as for several: cold caches, a diff, and an entry in three
+// logs. And it costs less among many others than between other kinds of work. So while the CPU is short,
+// the busy databases' calls wait for one burst of turns. That spends latency where it buys capacity, and
+// none on a node that has CPU to spare. Calls that do not wait go ahead of a burst. See journal/bursts.md.
 const (
-	// That wait grows from nothing to maxCoalesce as the share of the CPU that is in use grows
-	// from coalesceFrom to coalesceFully. Coalescing lowers that share in turn. Longer rounds
-	// buy the same for less latency, so package pace begins sooner.
-	maxCoalesce                 = 50 * time.Millisecond
-	coalesceFrom, coalesceFully = 0.85, 0.96
+	// Bursts grow from minCoalesce to maxCoalesce apart as the share of the CPU that is in use grows from
+	// coalesceFrom to coalesceFully. They lower that share in turn. Package pace begins sooner, or shorter
+	// rounds would spend what bursts save.
+	minCoalesce, maxCoalesce    = 4 * time.Millisecond, 50 * time.Millisecond
+	coalesceFrom, coalesceFully = 0.84, 0.94
+	// A read's client often has nine more to send. So it has a turn to itself, until bursts are this far apart.
+	readsCoalesceFrom = 30 * time.Millisecond
 	// fullTurn calls need not wait for more.
-	fullTurn = 12
+	fullTurn = 16
 	// Only a database whose calls have overlapped within overlapMemory coalesces them. A client
 	// that waits for each reply would gain nothing. Nor would transactions, which cannot share a turn.
 	overlapMemory = 2 * time.Second
@@ -27,8 +32,10 @@ const (
 
 // coalescer is guarded by Manager.mu.
 type coalescer struct {
-	tenants  []*tenant // some may have had their turn for another reason
-	interval time.Duration
+	// Each tenant that has gathered calls is in one of these at least. Some may have had their turn since.
+	next, burst queue[*tenant]
+	burstAt     time.Duration // when the last began
+	interval    time.Duration
 
 	// usage is the recent share of the CPU, or of the workers' or the rounds' time if that is higher.
 	usage            float64
@@ -39,37 +46,73 @@ type coalescer struct {
 }
 
 // enqueue sees to it that t gets a turn for a call that has just arrived. The caller holds mu.
-func (m *Manager) enqueue(t *tenant, now time.Duration) {
+func (m *Manager) enqueue(t *tenant, j *job) {
+	g, now := &m.coalescer, j.arrived
 	if t.calls.Load() > 1 {
 		t.overlapUntil = now + overlapMemory
 	}
 	if t.inTransaction {
 		t.interactiveUntil = now + overlapMemory
 	}
-	worthwhile := m.coalescer.interval > 0 && now < t.overlapUntil && now >= t.interactiveUntil &&
-		len(t.inbox) < fullTurn
-	switch {
-	case worthwhile && t.state == resting:
-		t.state, t.coalesceFrom = coalescing, now
-		m.coalescer.tenants = append(m.coalescer.tenants, t)
-	case !worthwhile || t.state != coalescing:
+	worthwhile := g.interval > 0 && now < t.overlapUntil && now >= t.interactiveUntil &&
+		(t.state == resting || len(t.gathered) > 0)
+	if worthwhile && g.interval < readsCoalesceFrom && j.seemsToRead() {
+		t.inbox = append(t.inbox, j)
+		m.schedule(t, now)
+		return
+	}
+	switch t.gathered = append(t.gathered, j); {
+	case !worthwhile || len(t.gathered) >= fullTurn:
+		m.scheduleGathered(t, now)
+	case len(t.gathered) == 1:
+		g.next.push(t)
+	}
+}
+
+// seemsToRead guesses, without decoding it, whether a call begins with a query.
+func (c *Call) seemsToRead() bool {
+	const searched, blank = 512, ` "\rnt` // with JSON's escapes for white space
+	_, sql, _ := bytes.Cut(c.Body[:min(len(c.Body), searched)], []byte(`"sql":`))
+	w := sqltext.Words(bytes.TrimLeft(sql, blank))
+	return w.Take("SELECT") || w.Take("WITH")
+}
+
+func (m *Manager) scheduleGathered(t *tenant, now time.Duration) {
+	if len(t.gathered) > 0 {
+		t.inbox = append(t.inbox, t.gathered...)
+		clear(t.gathered)
+		t.gathered = t.gathered[:0]
 		m.schedule(t, now)
 	}
 }
 
-// endCoalescing schedules the tenants that have waited long enough. The caller holds mu.
+// feed goes on with the burst until so many databases are ready, and reports whether any is.
+func (m *Manager) feed(ready int, now time.Duration) bool {
+	for burst := &m.coalescer.burst; burst.len() > 0 && m.ready.len() < ready; {
+		m.scheduleGathered(burst.pop(), now)
+	}
+	return m.ready.len() > 0
+}
+
+// beginBurst lets nothing go ahead of the last one any more.
+func (m *Manager) beginBurst(now time.Duration) {
+	g := &m.coalescer
+	m.feed(math.MaxInt, now)
+	g.burst, g.next, g.burstAt = g.next, g.burst, now
+}
+
+// endCoalescing begins a burst if one is due, and gives each worker a part. The caller holds mu.
 func (m *Manager) endCoalescing(now time.Duration) {
 	g := &m.coalescer
 	g.measure(now, m.options.Workers, m.host.LoopShare())
-	g.tenants = slices.DeleteFunc(g.tenants, func(t *tenant) bool {
-		if t.state == coalescing && now >= t.coalesceFrom+g.interval {
-			m.schedule(t, now)
-		}
-		return t.state != coalescing
-	})
-	if len(g.tenants) > 0 {
-		m.reminder.Reset(roundWait)
+	switch wait := g.burstAt + g.interval - now; {
+	case g.next.len()+g.burst.len() == 0:
+	case wait > 0:
+		m.reminder.Reset(wait)
+	default:
+		m.beginBurst(now)
 	}
+	m.feed(m.options.Workers*turnsPerWorker, now)
 }
 
 func (g *coalescer) measure(now time.Duration, workers int, loopShare float64) {
@@ -84,6 +127,9 @@ func (g *coalescer) measure(now time.Duration, workers int, loopShare float64) {
 	g.turns, g.lateTurns = 0, 0
 	g.usage += (min(1, busy) - g.usage) / 4
 	g.measuredAt, g.inTurns = now, 0
-	shortage := (g.usage - coalesceFrom) / (coalesceFully - coalesceFrom)
-	g.interval = time.Duration(min(max(shortage, 0), 1) * float64(maxCoalesce))
+	g.interval = 0
+	if shortage := (g.usage - coalesceFrom) / (coalesceFully - coalesceFrom); shortage > 0 {
+		growth := math.Pow(float64(maxCoalesce)/float64(minCoalesce), min(shortage, 1))
+		g.interval = time.Duration(float64(minCoalesce) * growth)
+	}
 }

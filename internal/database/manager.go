@@ -205,8 +205,7 @@ func (m *Manager) Submit(c Call, done func(Reply)) {
 		m.mu.Unlock()
 		return
 	}
-	t.inbox = append(t.inbox, j)
-	m.enqueue(t, now)
+	m.enqueue(t, j)
 	t.considerOvertaking(now)
 	if t.inTransaction && HasBaton(c.Body) {
 		m.host.Hurry()
@@ -249,6 +248,7 @@ func (m *Manager) Close() {
 			x.interrupt()
 		}
 		for _, t := range m.tenants {
+			m.scheduleGathered(t, m.now())
 			m.schedule(t, m.now())
 		}
 		m.stopWorkers()

@@ -114,9 +114,9 @@ func (m *Manager) workUntilIdle(w *worker, x *executor) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.thread, x.thread = thread, thread
-	for m.ready.len() > 0 && (m.closed || slices.Contains(s.active, w)) {
+	for now := m.now(); m.feed(1, now) && (m.closed || slices.Contains(s.active, w)); now = m.now() {
 		w.turn = newTurn
-		m.ready.pop(m.now()).takeTurn(x)
+		m.ready.pop(now).takeTurn(x)
 		w.turn = noTurn
 	}
 	switch {

@@ -70,39 +70,6 @@ func TestATurnThatWaitsForTheDiskIsDetached(t *testing.T) {
 	}
 }
 
-func TestCallsCoalesceFromTheFirstUntilATurnIsFull(t *testing.T) {
-	h := withTable(t, Options{IdleTimeout: time.Hour})
-	h.freeze()
-	stateAfter := func(calls int, change func(*tenant)) (state tenantState) {
-		for range calls {
-			h.client().send(all)
-		}
-		h.await("it can be seen", func() bool {
-			change(h.m.tenants[1])
-			h.m.endCoalescing(h.m.now())
-			state = h.m.tenants[1].state
-			return true
-		})
-		return state
-	}
-	short := func(t *tenant) {
-		t.overlapUntil = time.Hour
-		h.m.coalescer.interval, h.m.coalescer.measuredAt = time.Minute, time.Hour
-	}
-	for _, waited := range []bool{false, true} {
-		if stateAfter(0, short); stateAfter(fullTurn-1, short) != coalescing {
-			t.Fatal("the calls did not coalesce")
-		}
-		if waited && stateAfter(0, func(t *tenant) { t.coalesceFrom -= time.Minute }) != ready ||
-			!waited && stateAfter(1, short) != ready {
-			t.Fatal("the calls go on coalescing")
-		}
-		h.set(func() { h.frozen = false })
-		h.await("they are answered", func() bool { return h.m.tenants[1].unused() })
-		h.freeze()
-	}
-}
-
 func TestSeveralWorkersKeepEachDatabaseInOrderAndPassLongTurns(t *testing.T) {
 	const workers, databases, calls = 4, 24, 50
 	h := newFake(t, Options{Workers: workers, IdleTimeout: time.Hour, MaxCallTime: time.Hour})

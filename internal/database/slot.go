@@ -5,11 +5,10 @@ import "time"
 type tenantState uint8
 
 const (
-	resting    tenantState = iota
-	coalescing             // in coalescer.tenants
-	ready                  // in Manager.ready
-	running                // in a turn
-	rerun                  // in a turn, and due another
+	resting tenantState = iota
+	ready               // in Manager.ready
+	running             // in a turn
+	rerun               // in a turn, and due another
 )
 
 // A slot is all that the scheduler knows of a tenant: nothing of streams or SQL. It is guarded by Manager.mu.
@@ -17,12 +16,12 @@ type slot struct {
 	state                          tenantState
 	readyAt                        time.Duration
 	usedAt                         time.Duration
-	coalesceFrom                   time.Duration // when the first of the calls that coalesce arrived
 	overlapUntil, interactiveUntil time.Duration
 	footprint                      int64 // see residence
 	turnBegan                      time.Duration
 	overtaking                     bool   // a goroutine is about to
 	inbox                          []*job // for the next turn
+	gathered                       []*job // for the next burst; fewer than fullTurn
 	grant                          *grant // for the next turn
 	backlog                        int    // queue.len() as the last turn left it
 	diskCost                       diskCost
@@ -34,7 +33,7 @@ type slot struct {
 // schedule sees to it that t gets a turn that begins after now. The caller holds mu.
 func (m *Manager) schedule(t *tenant, now time.Duration) {
 	switch t.state {
-	case resting, coalescing:
+	case resting:
 		if m.ready.len() == 0 {
 			m.caughtUp = now
 		}
