@@ -55,6 +55,9 @@ func (g *group) deliver(m *pb.Message) {
 	self, position := g.n.identity, g.n.identity.Standing().Position
 	switch kind := m.GetType(); {
 	case m.GetReject():
+	case kind == pb.MsgStorageAppendResp && g.log.Applied() == g.log.Commit():
+		_ = g.raft.Step(m) // no entry waits for this to be applied, so Raft will have nothing to say
+		return
 	case (kind == pb.MsgVote || kind == pb.MsgVoteResp) && self.Counted() < position:
 		self.Want()
 		g.n.promises.votes = append(g.n.promises.votes, heldVote{g, g.raft, m, position})
