@@ -45,6 +45,7 @@ type contact struct {
 	inquired time.Duration    // when we last inquired
 	silent   time.Duration    // when we made the oldest unanswered inquiry; zero if none
 	fitAt    time.Duration    // when it was last found fit, with calls pending
+	givenUp  bool             // it is unfit, and the calls that waited for it have been told
 	via      *contact         // a node that could reach it when we could not
 
 	serving map[uint64]struct{} // its calls that are running here
@@ -248,6 +249,20 @@ func (r *Router) watch(p *contact, now time.Duration) {
 	}
 }
 
+// giveUp has the calls that wait for a silent leader go on as soon as it counts as down. Its followers no
+// longer turn them away, so they can all be there when the election ends, and not a turn behind the first.
+func (r *Router) giveUp(p *contact, now time.Duration) {
+	was := p.givenUp
+	if p.givenUp = r.unfit(p); was || !p.givenUp {
+		return
+	}
+	for _, c := range r.paused {
+		if c.place != nil && c.place.leader == p.name {
+			c.place.search, c.passes, c.wake = search{}, 0, now
+		}
+	}
+}
+
 // sweepBy makes sure that sweep runs no later than due.
 func (r *Router) sweepBy(now, due time.Duration) {
 	if r.sweepDue == 0 || due < r.sweepDue {
@@ -265,6 +280,9 @@ func (r *Router) sweep() {
 	for _, p := range r.contacts {
 		if len(p.pending) > 0 {
 			r.watch(p, now)
+		}
+		if len(r.paused) > 0 || p.givenUp {
+			r.giveUp(p, now)
 		}
 	}
 	r.expireLookups(now)
