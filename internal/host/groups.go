@@ -34,9 +34,12 @@ func describe[T any](h *Host, groups []uint64, read func(uint64) (T, bool), visi
 // list returns what read says of those of the groups that have a replica here. If the host stops
 // meanwhile it returns none, since a part might pass for the whole.
 func list[T any](h *Host, groups []uint64, read func(uint64) (T, bool)) []T {
-	values := make([]T, 0, len(groups))
+	return appendWhere(make([]T, 0, len(groups)), h, groups, read, func(*T) bool { return true })
+}
+
+func appendWhere[T any](values []T, h *Host, groups []uint64, read func(uint64) (T, bool), keep func(*T) bool) []T {
 	describe(h, groups, read, func(_ uint64, value *T) {
-		if value != nil {
+		if value != nil && keep(value) {
 			values = append(values, *value)
 		}
 	})
@@ -58,6 +61,11 @@ func (h *Host) Statuses(groups []uint64) []multiraft.Status { return list(h, gro
 
 // Groups is Statuses for all the replicas that the node has when it is called.
 func (h *Host) Groups() []multiraft.Status { return h.Statuses(h.groupIDs()) }
+
+// GroupsWhere is Groups for those that keep chooses, and takes no memory for the others.
+func (h *Host) GroupsWhere(keep func(*multiraft.Status) bool) []multiraft.Status {
+	return appendWhere(nil, h, h.groupIDs(), h.engine.Status, keep)
+}
 
 // Changed returns the groups whose status may have changed since the last call. With all, or if it
 // cannot tell, it returns every group, and says so. There can be only one caller.

@@ -159,9 +159,7 @@ func (j *Janitor) tidy(ctx context.Context) {
 func (j *Janitor) Settle(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, settleTime)
 	defer cancel()
-	unsettled := slices.DeleteFunc(j.Host.Groups(), func(s multiraft.Status) bool {
-		return !s.Unpublished && !s.Config.Deleted
-	})
+	unsettled := j.Host.GroupsWhere(func(s *multiraft.Status) bool { return s.Unpublished || s.Config.Deleted })
 	if len(unsettled) > 0 && j.members.Served() {
 		j.audit(ctx, unsettled, nil)
 	}

@@ -31,6 +31,8 @@ const (
 	// happens to it. Asking every idleRound was a fifth of an idle node's CPU.
 	dozeAfter = 15 * time.Second
 	dozeRound = 15 * time.Second
+	// restPerReplica follows a look at the groups, so that those take a few percent of the CPU at most.
+	restPerReplica = 20 * time.Microsecond
 	// gossipEvery is how often a node compares its topology with that of another cell.
 	gossipEvery = 10 * time.Second
 	// shunFor is how long a cell that took no databases is left alone. Asking it may take seconds.
@@ -69,7 +71,8 @@ type Keeper struct {
 
 	rand    *rand.Rand
 	timing  timing
-	settled string // the situation in which the last look found nothing to do
+	rest    time.Duration // what the last round has earned
+	settled string        // the situation in which the last look found nothing to do
 
 	// What the last round saw of this node, when it ran, and when the situation last changed.
 	own              ownState
@@ -121,7 +124,8 @@ func (k *Keeper) Run(ctx context.Context) {
 			pause = busyRound
 		}
 		// The jitter keeps a cell's nodes from all acting on the same figures.
-		work.Sleep(ctx, 50*time.Millisecond)
+		work.Sleep(ctx, max(50*time.Millisecond, k.rest))
+		k.rest = 0
 		k.wake.Wait(ctx, pause*3/4+rand.N(pause/2))
 	}
 }
@@ -154,7 +158,8 @@ type round struct {
 
 	calm, shed bool
 
-	statuses []multiraft.Status
+	named    map[string]bool    // the nodes that share a group with this one
+	statuses []multiraft.Status // of the groups that it minds
 	byID     map[uint64]*multiraft.Status
 	groups   []*placement.Group // those that this node minds
 	// budget is what remains of the allowance for moves.
@@ -304,13 +309,20 @@ func (r *round) pace() placement.Budget {
 
 // look describes the groups that this node minds.
 func (r *round) look() {
-	r.statuses, r.byID = r.Host.Groups(), map[uint64]*multiraft.Status{}
+	r.byID, r.named = map[uint64]*multiraft.Status{}, map[string]bool{}
+	r.statuses = r.Host.GroupsWhere(func(s *multiraft.Status) bool {
+		for _, m := range s.Config.Members {
+			r.named[m.Node] = true
+		}
+		r.rest += restPerReplica
+		return r.Minds(s)
+	})
 	for i := range r.statuses {
 		s := &r.statuses[i]
 		system := r.view.ByGroup[s.Group]
 		// A rescue's successor that may never be listed must stay as unused as it is.
 		pending := s.Unpublished && s.Config.Settings.Origin.Group != 0
-		if s.Config.Deleted || pending || !r.Minds(s) || system == nil && topology.IsSystem(s.Config.Name) {
+		if s.Config.Deleted || pending || system == nil && topology.IsSystem(s.Config.Name) {
 			continue
 		}
 		g := &placement.Group{
@@ -348,16 +360,11 @@ func (r *round) home(name string) int {
 // holders returns the nodes that hold replicas. One that is out of reach counts for as long as any
 // database in reach names it, or else until it has been given up for dead.
 func (r *round) holders() []string {
-	named := map[string]bool{}
+	named := r.named
 	for node, report := range r.reports {
 		named[node] = named[node] || report.Stats.Replicas > 0
 		for wanted := range report.Census.Wanted {
 			named[wanted] = true
-		}
-	}
-	for i := range r.statuses {
-		for _, m := range r.statuses[i].Config.Members {
-			named[m.Node] = true
 		}
 	}
 	for _, system := range r.view.ByGroup {
