@@ -28,6 +28,8 @@ type promises struct {
 	followers [][]heldAck
 	// reads are the groups that wait for an echo.
 	reads []heldRead
+	// hedges wait for a time instead of a position.
+	hedges []hedge
 	// ack is lent to Raft, which keeps no acknowledgement.
 	ack *pb.Message
 }
@@ -219,6 +221,7 @@ func (n *node) releasePromises(ticked bool) {
 	ps, counted := &n.promises, n.identity.Counted()
 	release(&ps.votes, counted, ticked)
 	release(&ps.reads, n.identity.Echoed(), ticked)
+	release(&ps.hedges, uint64(n.loop.Now()), false)
 	release(&ps.own, counted, ticked)
 	overdue := func(queue []heldAck) bool { return len(queue) > 0 && n.loop.Since(queue[0].since) > shortcutWait }
 	for i := range ps.followers {
