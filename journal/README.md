@@ -54,6 +54,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [forwarding.md](forwarding.md): telling a slow call from a lost one.
 - [client-transactions.md](client-transactions.md): keeping statements within their client's transaction.
 - [unreadable-results.md](unreadable-results.md): a result that a client cannot read never hides a commit.
+- [dumps.md](dumps.md): importing SQL from sqlite3, D1 and Python.
+- [credentials.md](credentials.md): scopes, the audit log, and changing the secret under load.
 - [tokens.md](tokens.md): binding a token to one database, through restores, rescues and wrong clocks.
 - [browsers.md](browsers.md): keeping web pages out of an insecure cluster, and other clients in.
 - [websocket.md](websocket.md): why a socket ends at the node that accepted it.

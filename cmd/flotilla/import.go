@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -16,6 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/client"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/exports"
+	"github.com/flotilla-db/flotilla/internal/exports/dump"
 	"github.com/flotilla-db/flotilla/internal/migrate"
 	"github.com/flotilla-db/flotilla/internal/salvage"
 )
@@ -35,11 +37,13 @@ func dbImport(r *remote) *cobra.Command {
 	im := &importer{remote: r}
 	cmd := &cobra.Command{
 		Use:   "import (NAME FILE | DIR)",
-		Short: "Create databases from plain SQLite files",
-		Long: `Creates a database from a SQLite file that no program has open. Given a directory, it
-creates a database NAME from each NAME.db in it. Files from 'db export --all' are checked against
-their manifest. A database that was held from migrations when it was exported or salvaged is held
-again.
+		Short: "Create databases from SQLite files or dumps",
+		Long: `Creates a database from a SQLite file that no program has open, or from a dump in SQL, which
+needs room for the database in the temporary directory.
+
+Given a directory, it creates a database NAME from each NAME.db in it. Files from 'db export --all'
+are checked against their manifest. A database that was held from migrations when it was exported
+or salvaged is held again.
 
 A database gets the cluster's migrations that its file lacks. So a file from elsewhere, which has
 no record of them, needs --applied-through with the last that it has had, or none.
@@ -79,6 +83,21 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 		return err
 	}
 	defer source.Close()
+	if d := dump.Recognize(io.NewSectionReader(source, 0, source.Size())); d != nil {
+		dir, err := os.MkdirTemp("", "flotilla-import-")
+		if err != nil {
+			return err
+		}
+		defer os.RemoveAll(dir)
+		loaded := filepath.Join(dir, "dump"+exports.Suffix)
+		if err := d.Load(ctx, loaded); err != nil {
+			return fmt.Errorf("%s: %w; nothing was imported", path, err)
+		}
+		if source, err = exports.Open(loaded, nil); err != nil {
+			return err
+		}
+		defer source.Close()
+	}
 	if err := im.findSalvage(source.Dir()); err != nil {
 		return err
 	}

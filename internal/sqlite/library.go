@@ -16,6 +16,9 @@ import (
 	_ "github.com/mattn/go-sqlite3"
 )
 
+// Initialize sets SQLite up for this package. A process that also uses the stock driver must call it first.
+func Initialize() error { return initialize() }
+
 // CheckBuild returns an error if SQLite was compiled without parts that databases may use.
 func CheckBuild() error {
 	if !compiledWith("ENABLE_FTS5") || !compiledWith("ENABLE_MATH_FUNCTIONS") {

@@ -1,0 +1,139 @@
+// Package dump turns SQL, as sqlite3's .dump, D1's export and Python's iterdump write it, into a SQLite file.
+// It runs on the operator's machine, where the statements can reach no file but the one that they make.
+package dump
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/mattn/go-sqlite3"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// A Dump is SQL that has yet to be read.
+type Dump struct {
+	text *bufio.Reader
+	// crlf says that its lines end as on Windows. Those inside its strings were then converted too.
+	crlf bool
+}
+
+// Recognize returns nil unless r begins like a dump.
+func Recognize(r io.Reader) *Dump {
+	const headSize = 256 << 10
+	// PowerShell's > writes UTF-16.
+	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), headSize)
+	head, _ := text.Peek(headSize)
+	first := sqlite.Outline(string(head), 1)
+	if len(first) == 0 || !slices.Contains([]string{"PRAGMA", "BEGIN", "CREATE", "DROP", "INSERT"}, first[0]) {
+		return nil
+	}
+	_, end := sqlite.Cut(head)
+	line, _, _ := bytes.Cut(head[end:], newline)
+	return &Dump{text, bytes.HasSuffix(line, []byte("\r"))}
+}
+
+var newline = []byte("\n")
+
+// Load runs the dump into a new file. After an error, that file is of no use.
+func (d *Dump) Load(ctx context.Context, path string) (err error) {
+	if err := sqlite.Initialize(); err != nil {
+		return err
+	}
+	opened, err := new(sqlite3.SQLiteDriver).Open(path + "?_sync=OFF&_journal=MEMORY&_locking=EXCLUSIVE&_fk=0")
+	if err != nil {
+		return err
+	}
+	conn := opened.(*sqlite3.SQLiteConn)
+	defer func() { err = errors.Join(err, conn.Close()) }()
+	conn.RegisterAuthorizer(func(action int, _, _, _ string) int {
+		if action == sqlite3.SQLITE_ATTACH {
+			return sqlite3.SQLITE_DENY
+		}
+		return sqlite3.SQLITE_OK
+	})
+	lines := &splitter{next: 1}
+	statements := bufio.NewScanner(filling{d.text})
+	statements.Buffer(nil, math.MaxInt32)
+	statements.Split(lines.split)
+	for err == nil && statements.Scan() {
+		if err = ctx.Err(); err == nil {
+			err = d.run(conn, statements.Text())
+		}
+	}
+	if err = errors.Join(err, statements.Err()); err != nil {
+		return fmt.Errorf("line %d: %w", lines.current, err)
+	}
+	if !conn.AutoCommit() {
+		return errors.New("it ends without COMMIT, as a dump does that was cut short")
+	}
+	if made, err := os.Stat(path); err != nil || made.Size() == 0 {
+		return cmp.Or(err, errors.New("it creates nothing; for an empty database, use 'flotilla db create'"))
+	}
+	return nil
+}
+
+// unneeded matches errors about SQLite's own tables that hold none of the data. D1 empties the counters even
+// if no table has one, and sqlite_stat4 exists only in some builds.
+var unneeded = regexp.MustCompile(`^no such table: sqlite_(sequence|stat4)$`)
+
+func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
+	if d.crlf {
+		sql = strings.ReplaceAll(sql, "\r\n", "\n")
+	}
+	switch {
+	case strings.ContainsRune(sql, 0):
+		return errors.New("it has a NUL byte, so the file is damaged")
+	case sqlite.VerbOf([]byte(sql)) == sqlite.Rollback:
+		return errors.New("it rolls back, as sqlite3's dump of a damaged database does; try its .recover")
+	}
+	_, err := conn.Exec(sql, nil)
+	if err == nil {
+		return nil
+	}
+	if table := unneeded.FindStringSubmatch(err.Error()); table != nil &&
+		(table[1] == "stat4" || sqlite.Outline(sql, 1)[0] == "DELETE") {
+		return nil
+	}
+	return err
+}
+
+// A splitter finds statements, and counts lines.
+type splitter struct{ current, next int }
+
+func (s *splitter) split(text []byte, atEOF bool) (advance int, statement []byte, _ error) {
+	start, end := sqlite.Cut(text)
+	s.current = s.next + bytes.Count(text[:start], newline)
+	if end > 0 {
+		s.next += bytes.Count(text[:end], newline)
+		return end, text[start:end], nil
+	}
+	if atEOF && start < len(text) {
+		return 0, nil, errors.New("its last statement has no semicolon, as in a dump that was cut short")
+	}
+	return 0, nil, nil
+}
+
+// filling reads all that it is asked for. A long statement is scanned anew after each read, so small ones
+// would take quadratic time.
+type filling struct{ io.Reader }
+
+func (f filling) Read(p []byte) (int, error) {
+	n, err := io.ReadFull(f.Reader, p)
+	if err == io.ErrUnexpectedEOF {
+		err = io.EOF
+	}
+	return n, err
+}

@@ -1,0 +1,21 @@
+# Importing a dump
+
+**The problem.** D1 exports only SQL, and many people keep dumps. Through `flotilla sql`, one of 12 MB took 44 s, and most did not load at all: they
+set `writable_schema`, put children before their parents, or hold Flotilla's own tables.
+
+| Option | Why not |
+|---|---|
+| Let tenants' SQL do those things | `writable_schema` would undo the sandbox |
+| Run the dump at a node, outside the sandbox | Unbounded work from a stranger's file, beside other tenants |
+| Rewrite the dump | Each virtual table's shadow tables would need code of ours |
+
+**Chosen.** The command runs the dump in the SQLite that it is linked with, and imports the file. The node checks that as it does any other. The dump may attach no other file.
+
+**Measured.** A dump of 104 MB, with 500,000 rows and one blob of 20 MB, into three nodes on a busy machine: 7.6, 7.0 and 6.9 s. `sqlite3` 3.53 followed by
+a file's import took 6.5, 5.5 and 5.0 s, alternately with those.
+
+**Line ends.** Python writes a string's CR LF as it is, so turning each into LF would change data. Leaving all would change it too, once an editor has converted the file.
+So the end of the first statement's line decides.
+
+**Not done.** A dump without a transaction, as D1's is, cannot be told from one that was cut between two statements. Its shape was tested, but no file from D1 itself.
+`flotilla sql` still refuses what it did.

@@ -1,0 +1,10 @@
+BEGIN TRANSACTION;
+CREATE TABLE child (parent REFERENCES parent, scan);
+INSERT INTO "child" VALUES(1,X'00FF');
+CREATE TABLE parent (id INTEGER PRIMARY KEY AUTOINCREMENT, note);
+INSERT INTO "parent" VALUES(1,'zwölf;
+it''s');
+CREATE TRIGGER noted AFTER INSERT ON parent BEGIN INSERT INTO child VALUES (new.id, x'00ff'); END;
+DELETE FROM "sqlite_sequence";
+INSERT INTO "sqlite_sequence" VALUES('parent',2);
+COMMIT;
