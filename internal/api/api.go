@@ -33,12 +33,15 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 // Options configures a Server. Router and Cluster are required; zero means the default elsewhere.
 type Options struct {
 	// Pace is the node's. Without one, each request is read as it comes.
-	Pace    *pace.Pace
+	Pace *pace.Pace
+	// Lend, if set, is offered the service that reads the port.
+	Lend    func(*poll.Service)
 	Router  admission.Router
 	Cluster Cluster
 	Secret  *auth.Secret // nil on an insecure cluster
@@ -177,6 +180,7 @@ func (s *Server) openFastPath(l net.Listener) (_ *fastpath.Listener, err error) 
 	s.fastPath, err = fastpath.Open(l, fastpath.Options{
 		Controller: s.controller, TLS: s.tls, Logger: s.o.Logger, Draining: &s.draining,
 		Pace:           cmp.Or(s.o.Pace, new(pace.Pace)),
+		Lend:           s.o.Lend,
 		MaxConnections: s.o.MaxConnections,
 		HeaderTimeout:  headerTimeout,
 		IdleTimeout:    idleTimeout,

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/host/pace"
-	"github.com/flotilla-db/flotilla/internal/machine/timer"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 // A demand is a set of reasons for a round. Each stage of a round takes its own as it begins, so what
@@ -16,27 +16,26 @@ const (
 	forInbox demand = 1 << iota
 	forSQL
 	forFlush
+	forSockets
 	// urgent makes the other reasons so.
 	urgent
+	// deaf is no reason, but says that none could bring the round forward.
+	deaf
 )
-
-// A wait of up to preciseWait is for the pace or for the log, and a client feels any excess. A longer
-// one is for a tick, and is nearly always cut short, which is cheaper with the runtime's timer.
-const preciseWait = 5 * time.Millisecond
 
 // An alarm wakes the loop for its next round. Any goroutine may call raise, and the loop the rest.
 type alarm struct {
 	pace   *pace.Pace
 	demand atomic.Uint32
-	raised chan struct{}
-
-	precise  *timer.Timer
-	coarse   *time.Timer
-	coarseAt time.Time
+	waiter *poll.Waiter
+	// hurriedAt is when a round was last urgent. What sockets hold may be so too, which nobody can know
+	// before they are read.
+	hurriedAt time.Time
 }
 
-func newAlarm(p *pace.Pace) *alarm {
-	return &alarm{pace: p, raised: make(chan struct{}, 1), precise: timer.New(), coarse: time.NewTimer(0)}
+func newAlarm(p *pace.Pace) (*alarm, error) {
+	waiter, err := poll.NewWaiter()
+	return &alarm{pace: p, waiter: waiter}, err
 }
 
 func (a *alarm) raise(d demand) {
@@ -45,10 +44,7 @@ func (a *alarm) raise(d demand) {
 	}
 	// Only the first reason, and the first urgency, can bring the round forward.
 	if was := a.demand.Or(d); was&^urgent == 0 || d&^was&urgent != 0 {
-		select {
-		case a.raised <- struct{}{}:
-		default:
-		}
+		a.waiter.Ring()
 	}
 }
 
@@ -57,7 +53,7 @@ func (a *alarm) take(d demand) { a.demand.And(^d) }
 // due returns when the round after the one that began then should begin. The engine has the deadline.
 func (a *alarm) due(began, deadline time.Time) time.Time {
 	d := a.demand.Load()
-	if d&^urgent != 0 {
+	if d&^(urgent|deaf) != 0 {
 		return began.Add(a.pace.Round(d&urgent != 0))
 	}
 	if paced := began.Add(a.pace.Round(false)); paced.After(deadline) {
@@ -66,26 +62,32 @@ func (a *alarm) due(began, deadline time.Time) time.Time {
 	return deadline
 }
 
-// wait returns when that round is due.
-func (a *alarm) wait(began, deadline time.Time) {
+// begin takes the urgency of the round that begins now.
+func (a *alarm) begin(now time.Time) {
+	if a.demand.And(^urgent)&urgent != 0 {
+		a.hurriedAt = now
+	}
+}
+
+// wait returns when that round is due. News in one of the sets is a reason for it.
+func (a *alarm) wait(began, deadline time.Time, sets []*poll.Set) {
 	for {
-		due := a.due(began, deadline)
-		switch wait := time.Until(due); {
-		case wait <= 0:
+		now, due := time.Now(), a.due(began, deadline)
+		paced := began.Add(a.pace.Round(now.Sub(a.hurriedAt) < pace.UrgentFor))
+		switch {
+		case !now.Before(due):
 			return
-		case wait <= preciseWait:
-			a.precise.Set(due)
-		case !due.Equal(a.coarseAt):
-			a.coarseAt = due
-			a.coarse.Reset(wait)
-		}
-		select {
-		case <-a.raised:
-		case <-a.precise.C:
-		case <-a.coarse.C:
-			a.coarseAt = time.Time{}
+		case now.Before(paced):
+			if paced.Before(due) {
+				due = paced
+			}
+			a.demand.Or(deaf)
+			a.waiter.Wait(due)
+			a.take(deaf)
+		case a.waiter.Wait(due, sets...):
+			return
 		}
 	}
 }
 
-func (a *alarm) close() { a.precise.Close() }
+func (a *alarm) close() { a.waiter.Close() }

@@ -10,7 +10,10 @@ import (
 func TestARoundIsDueByWhatIsStillWanted(t *testing.T) {
 	var p pace.Pace
 	p.Note(1, 0, time.Second)
-	a := newAlarm(&p)
+	a, err := newAlarm(&p)
+	if err != nil {
+		t.Fatal(err)
+	}
 	defer a.close()
 	began := time.Now()
 	deadline := began.Add(time.Hour)
@@ -32,5 +35,5 @@ func TestARoundIsDueByWhatIsStillWanted(t *testing.T) {
 	}
 	a.take(forInbox)
 	go a.raise(forFlush)
-	a.wait(began, deadline)
+	a.wait(began, deadline, nil)
 }

@@ -60,7 +60,8 @@ func newControl(t *Transport) *control {
 	}
 	c.pool = &http.Transport{
 		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
-			return t.dial(ctx, addr, keepAlive)
+			conn, _, err := t.dial(ctx, addr, keepAlive)
+			return conn, err
 		},
 		MaxIdleConns:        128,
 		MaxIdleConnsPerHost: 32,

@@ -23,10 +23,11 @@ type peer struct {
 	t    *Transport
 	name string
 
-	flushed chan struct{} // there is something to write
-	retire  chan struct{} // there are too many links
-	dirty   atomic.Bool   // listed in Transport.dirty
-	used    atomic.Int64  // when it last wrote, in Unix nanoseconds
+	flushed chan struct{}          // there is something to write
+	retire  chan struct{}          // there are too many links
+	dirty   atomic.Bool            // listed in Transport.dirty
+	link    atomic.Pointer[sender] // the latest
+	used    atomic.Int64           // when it last wrote, in Unix nanoseconds
 
 	mu      sync.Mutex
 	addr    string
@@ -149,7 +150,7 @@ func (p *peer) connect(wait time.Duration) (*sender, error) {
 		case <-ctx.Done():
 		}
 	}
-	conn, err := p.t.dial(ctx, addr, linkKeepAlive)
+	conn, out, err := p.t.dial(ctx, addr, linkKeepAlive)
 	var ours, theirs hello
 	if err == nil {
 		ours = p.t.hello(p.name)
@@ -161,7 +162,7 @@ func (p *peer) connect(wait time.Duration) (*sender, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.down = false
-	return newSender(p, forFrames(conn), ours, theirs), nil
+	return newSender(p, forFrames(conn), out, ours, theirs), nil
 }
 
 // greet closes conn if it fails.

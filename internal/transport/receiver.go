@@ -10,6 +10,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 var errLeft = errors.New("the peer shut down")
@@ -43,7 +45,8 @@ func (t *Transport) serve(raw *net.TCPConn) {
 
 	var r *receiver
 	var conn *sniffed
-	protected, err := t.protect(raw)
+	socket := &poll.Conn{Conn: raw}
+	protected, err := t.protect(socket)
 	if err == nil {
 		conn, err = sniff(protected)
 	}
@@ -64,6 +67,7 @@ func (t *Transport) serve(raw *net.TCPConn) {
 		t.control.adopt(conn)
 	default:
 		raw.SetKeepAliveConfig(linkKeepAlive)
+		r.socket = socket
 		r.run()
 	}
 }
@@ -143,9 +147,11 @@ func (t *Transport) welcome(conn *sniffed) (*receiver, error) {
 		theirs: theirs,
 		conn:   forFrames(conn.Conn),
 		frames: frameReader{from: forFrames(conn.Conn)},
+		bulk:   joiner{partial: map[uint64]partialMessage{}, limit: t.limits.queued},
+		ending: make(chan error, 1),
 		done:   make(chan struct{}),
 	}
-	if r.frame, err = r.frames.next(); err != nil {
+	if r.first, err = r.frames.next(); err != nil {
 		return nil, err
 	}
 	p := t.peerNamed(theirs.From)
@@ -190,11 +196,29 @@ type receiver struct {
 	t      *Transport
 	from   string
 	theirs hello // as the link was opened
-	conn   net.Conn
-	frames frameReader
-	frame  frame         // read, not yet delivered
+	first  frame
+	ending chan error    // why the link ends: nil if the peer closed it because it was idle
 	done   chan struct{} // closed once it has delivered its last message and reported any break
+
+	// While the intake has it, these belong to its turns.
+	socket     *poll.Conn
+	conn       net.Conn // the socket, or TLS over it
+	state      linkState
+	frames     frameReader
+	assemblers [channelCount]assembler
+	bulk       joiner
 }
+
+type linkState uint8
+
+const (
+	drained linkState = iota // until its socket has news
+	due
+	over
+)
+
+// turnBytes is how much a turn delivers of one link, and a frame more.
+const turnBytes = 1 << 20
 
 func (r *receiver) run() {
 	t := r.t
@@ -203,12 +227,12 @@ func (r *receiver) run() {
 	t.inbound[r.from] = r
 	t.mu.Unlock()
 	if previous != nil { // one link at a time keeps the messages in order
-		previous.conn.Close()
+		previous.end(net.ErrClosed)
 		<-previous.done
 	}
 
-	err := r.deliver()
-	r.conn.Close()
+	err := r.receive()
+	r.socket.Close()
 	if err != nil {
 		t.broke(r.from, err)
 	}
@@ -221,44 +245,78 @@ func (r *receiver) run() {
 	}
 }
 
-// deliver returns nil if the peer closed the link because it was idle.
-func (r *receiver) deliver() (err error) {
-	var assemblers [channelCount]assembler
-	bulk := joiner{partial: map[uint64]partialMessage{}, limit: r.t.limits.queued}
-	for ; err == nil; r.frame, err = r.frames.next() {
-		if err := r.t.meet(r.theirs); err != nil {
+// receive leaves the link to the intake until it ends.
+func (r *receiver) receive() error {
+	if r.deliver(r.first) != over {
+		if err := r.t.intake.add(r); err != nil {
 			return err
 		}
-		for ch, slice := range r.frame.slices {
-			handler := r.t.handlers[ch].Load()
-			handle := func(msg []byte) {
-				if handler != nil {
-					(*handler)(r.from, msg)
-				}
-			}
-			var badPart error
-			err := assemblers[ch].feed(slice, func(msg []byte) {
-				if Channel(ch) != Bulk {
-					handle(msg)
-				} else if badPart == nil {
-					badPart = bulk.feed(msg, handle)
-				}
-			})
-			if err = cmp.Or(err, badPart); err != nil {
-				return err
-			}
-		}
-		flags := r.frame.flags
-		if flags != 0 {
-			// If this fails, so does the next read.
-			r.conn.Write([]byte{byte(flags)})
-		}
+		defer r.t.intake.remove(r)
+		defer context.AfterFunc(r.t.stopped, func() { r.end(net.ErrClosed) })()
+	}
+	return <-r.ending
+}
+
+func (r *receiver) end(why error) linkState {
+	select {
+	case r.ending <- why:
+	default:
+	}
+	return over
+}
+
+// read delivers what has arrived.
+func (r *receiver) read() linkState {
+	for taken := 0; taken < turnBytes; {
+		f, err := r.frames.next()
 		switch {
-		case flags&flagIdle != 0:
-			return nil
-		case flags&flagLeaving != 0:
-			return errLeft
+		case err == poll.ErrWouldBlock:
+			return drained
+		case err != nil:
+			return r.end(err)
+		case r.deliver(f) == over:
+			return over
+		}
+		taken += frameHeader
+		for _, slice := range f.slices {
+			taken += len(slice)
 		}
 	}
-	return err
+	return due
+}
+
+func (r *receiver) deliver(f frame) linkState {
+	if err := r.t.meet(r.theirs); err != nil {
+		return r.end(err)
+	}
+	for ch, slice := range f.slices {
+		handler := r.t.handlers[ch].Load()
+		handle := func(msg []byte) {
+			if handler != nil {
+				(*handler)(r.from, msg)
+			}
+		}
+		var badPart error
+		err := r.assemblers[ch].feed(slice, func(msg []byte) {
+			if Channel(ch) != Bulk {
+				handle(msg)
+			} else if badPart == nil {
+				badPart = r.bulk.feed(msg, handle)
+			}
+		})
+		if err = cmp.Or(err, badPart); err != nil {
+			return r.end(err)
+		}
+	}
+	if f.flags != 0 {
+		// If this fails, so does the next read, or the peer gives the link up.
+		r.conn.Write([]byte{byte(f.flags)})
+	}
+	switch {
+	case f.flags&flagIdle != 0:
+		return r.end(nil)
+	case f.flags&flagLeaving != 0:
+		return r.end(errLeft)
+	}
+	return due
 }

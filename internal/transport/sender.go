@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -19,19 +20,23 @@ import (
 type sender struct {
 	*peer
 	conn         net.Conn
-	ours, theirs hello // as the link was opened
+	ours, theirs hello   // as the link was opened
+	outlet       *outlet // below conn
 
+	// writing guards the next four. Only while run waits for work, with all written, does it let go.
+	writing sync.Mutex
 	taken   [channelCount][]byte // swapped with the peer's queue
 	written [channelCount]int    // how much of taken has been put into frames
 	buf     []byte
-
 	probed  time.Time
+
 	probing atomic.Bool // a probe is unanswered, and the read deadline is set
 	ended   chan error  // why watch returned
 }
 
-func newSender(p *peer, conn net.Conn, ours, theirs hello) *sender {
-	return &sender{peer: p, conn: conn, ours: ours, theirs: theirs, ended: make(chan error, 1)}
+func newSender(p *peer, conn net.Conn, out *outlet, ours, theirs hello) *sender {
+	out.framed = true
+	return &sender{peer: p, conn: conn, outlet: out, ours: ours, theirs: theirs, ended: make(chan error, 1)}
 }
 
 // run returns nil if the link was closed in good order, with nothing lost.
@@ -39,6 +44,9 @@ func (s *sender) run() error {
 	defer s.conn.Close()
 	defer context.AfterFunc(s.t.stopped, func() { s.conn.Close() })()
 	s.t.others.Go(s.watch)
+	s.writing.Lock() // for good, once the link has ended
+	s.link.Store(s)
+	defer s.link.Store(nil)
 
 	// The first frame makes this link replace the last one at the other end.
 	if err := s.write(frame{}); err != nil {
@@ -47,37 +55,70 @@ func (s *sender) run() error {
 	idle := time.NewTicker(s.t.limits.idle)
 	defer idle.Stop()
 	for {
-		if s.t.cardFor(s.name).Yours != s.ours.Card.Yours {
+		if s.outdated() {
 			// The peer must hear of that before what is queued, which waits for the next link.
 			return s.lastFrame(flagIdle)
 		}
 		if err := s.drain(); err != nil {
 			return err
 		}
-		select {
-		case <-s.flushed:
-		case err := <-s.ended:
+		s.writing.Unlock()
+		last, err := s.await(idle.C)
+		s.writing.Lock()
+		if err != nil {
 			return err
-		case <-s.retire:
-			return s.hangUp(flagIdle)
-		case <-s.t.leaving.Done():
-			return s.hangUp(flagLeaving)
-		case <-idle.C:
-			if time.Since(time.Unix(0, s.used.Load())) >= s.t.limits.idle {
-				return s.hangUp(flagIdle)
-			}
+		} else if last != 0 {
+			return s.hangUp(last)
 		}
 	}
 }
 
+func (s *sender) outdated() bool { return s.t.cardFor(s.name).Yours != s.ours.Card.Yours }
+
+// await returns when there may be work, with the flag of the last frame if the link is to end.
+func (s *sender) await(idle <-chan time.Time) (last uint32, err error) {
+	select {
+	case <-s.flushed:
+	case err = <-s.ended:
+	case <-s.retire:
+		last = flagIdle
+	case <-s.t.leaving.Done():
+		last = flagLeaving
+	case <-idle:
+		if time.Since(time.Unix(0, s.used.Load())) >= s.t.limits.idle {
+			last = flagIdle
+		}
+	}
+	return last, err
+}
+
+// writeNow sends a frame on the caller's goroutine, and reports whether that leaves run nothing to do.
+func (s *sender) writeNow() bool {
+	if !s.writing.TryLock() {
+		return false
+	}
+	defer s.writing.Unlock()
+	if s.outdated() || !s.outlet.drained() {
+		return false
+	}
+	f, size, more := s.nextFrame()
+	if size > 0 && s.write(f) != nil {
+		s.conn.Close() // which watch reports
+	}
+	return !more && s.outlet.drained()
+}
+
 // drain writes frames until one has taken all that was queued.
 func (s *sender) drain() error {
-	for {
-		f, size, more := s.nextFrame()
-		if size == 0 {
+	for more := true; ; {
+		if err := s.outlet.drain(s.t.limits.silence); err != nil || !more {
+			return err
+		}
+		f, size, rest := s.nextFrame()
+		if more = rest; size == 0 {
 			return nil
 		}
-		if err := s.write(f); err != nil || !more {
+		if err := s.write(f); err != nil {
 			return err
 		}
 	}
@@ -110,14 +151,12 @@ func (s *sender) write(f frame) error {
 	}
 	now := time.Now()
 	s.used.Store(now.UnixNano())
-	deadline := now.Add(s.t.limits.silence)
 	if now.Sub(s.probed) >= s.t.limits.probe && !s.probing.Swap(true) {
 		f.flags |= flagProbe
 		s.probed = now
-		s.conn.SetReadDeadline(deadline)
+		s.conn.SetReadDeadline(now.Add(s.t.limits.silence))
 	}
 	s.buf = f.encode(s.buf)
-	s.conn.SetWriteDeadline(deadline)
 	_, err := s.conn.Write(s.buf)
 	s.t.metrics.frames.Inc()
 	s.t.metrics.sent.Add(float64(len(s.buf)))
@@ -153,7 +192,7 @@ func (s *sender) hangUp(flag uint32) error {
 // lastFrame waits for the other end to confirm that it has read everything, so that the next link's
 // messages cannot overtake this one's.
 func (s *sender) lastFrame(flag uint32) error {
-	if err := s.write(frame{flags: flag}); err != nil {
+	if err := cmp.Or(s.write(frame{flags: flag}), s.outlet.drain(s.t.limits.silence)); err != nil {
 		return err
 	}
 	select {

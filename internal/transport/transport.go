@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 // A Channel is an ordered stream of messages. A large message delays only its own channel.
@@ -91,6 +93,7 @@ type Transport struct {
 	metrics         metrics
 	listener        net.Listener
 	control         *control
+	intake          intake
 
 	cluster  atomic.Pointer[string]
 	roster   atomic.Pointer[Roster]
@@ -142,6 +145,12 @@ func listen(o Options, l limits) (*Transport, error) {
 	if t.log == nil {
 		t.log = slog.New(slog.DiscardHandler)
 	}
+	t.intake.receivers = map[int]*receiver{}
+	if t.intake.service, err = poll.NewService(&t.intake); err != nil {
+		listener.Close()
+		return nil, err
+	}
+	t.intake.service.Start(intakePeriod)
 	t.leaving, t.leave = context.WithCancel(context.Background())
 	t.stopped, t.stop = context.WithCancel(context.Background())
 	t.metrics = newMetrics(t, o.Registerer)
@@ -191,8 +200,8 @@ func (t *Transport) Address(node string) string {
 	return p.addr
 }
 
-// Handle sets the receiver of a channel's messages; until then they are dropped. It runs on the
-// reading goroutine of the sender's link, and msg is valid only during the call.
+// Handle sets the receiver of a channel's messages; until then they are dropped. It runs in the
+// turns of [Transport.Intake], and msg is valid only during the call.
 func (t *Transport) Handle(ch Channel, handler func(from string, msg []byte)) {
 	t.handlers[ch].Store(&handler)
 }
@@ -245,15 +254,18 @@ func (t *Transport) send(node string, ch Channel, owner uint64, parts [][]byte) 
 	return queued
 }
 
-// Flush starts to write all that Send has queued. It never blocks.
+// Flush writes what Send has queued, or leaves it to the link's goroutine. It never blocks.
 func (t *Transport) Flush() {
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, p := range t.dirty {
-		p.dirty.Store(false)
-		signal(p.flushed)
-	}
+	dirty := append(make([]*peer, 0, 16), t.dirty...)
 	t.dirty = t.dirty[:0]
+	t.mu.Unlock()
+	for _, p := range dirty {
+		p.dirty.Store(false)
+		if s := p.link.Load(); s == nil || !s.writeNow() {
+			signal(p.flushed)
+		}
+	}
 }
 
 // Close delivers what is queued, if that takes less than a second, and then closes every
@@ -274,6 +286,7 @@ func (t *Transport) Close() error {
 	t.Vacate()
 	t.control.close()
 	t.others.Wait()
+	t.intake.service.Close()
 	return nil
 }
 
@@ -329,23 +342,24 @@ func (t *Transport) broke(node string, cause error) {
 
 // dial connects to a peer port, through TLS if the cluster uses it.
 func (t *Transport) dial(ctx context.Context, addr string, k net.KeepAliveConfig) (
-	net.Conn, error) {
+	net.Conn, *outlet, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.limits.handshake)
 	defer cancel()
 	dialer := net.Dialer{KeepAliveConfig: k}
-	conn, err := dialer.DialContext(ctx, "tcp", addr)
+	raw, err := dialer.DialContext(ctx, "tcp", addr)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	conn := &outlet{Conn: raw}
 	if t.tls == nil {
-		return &checkedConn{Conn: conn}, nil
+		return &checkedConn{Conn: conn}, conn, nil
 	}
 	secured, err := secure(ctx, conn, t.tls, tls.Client)
 	if err != nil {
 		conn.Close()
-		return nil, err
+		return nil, nil, err
 	}
-	return secured, nil
+	return secured, conn, nil
 }
 
 // keepAlive ends a connection whose other end vanished while we were only waiting to read.

@@ -13,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 // writeChunk is the most of one response that a turn writes, so that others need not wait.
@@ -67,9 +68,9 @@ func (c *conn) resume(l *loop) error {
 			c.reply = reply
 			l.post(c)
 		}
-		l.conns[int32(c.socket.fd)] = c
+		l.conns[c.socket.FD()] = c
 		c.state, c.entered, c.deadline = idle, l.now, l.now.Add(l.fastPath.o.HeaderTimeout)
-		if err := l.poller.add(c.socket.fd); err != nil {
+		if err := l.service.Add(&c.socket.Conn); err != nil {
 			return err
 		}
 	case calling:
@@ -112,7 +113,7 @@ func (c *conn) read(l *loop) error {
 	for more := 0; err == nil && n < len(l.in); n += more {
 		more, err = c.socket.readThrough(c.stream, l.in[n:])
 	}
-	if err == errWouldBlock {
+	if err == poll.ErrWouldBlock {
 		err = nil
 	}
 	if n == 0 {
@@ -133,7 +134,7 @@ func (c *conn) read(l *loop) error {
 	case errShortBody:
 		c.deadline = c.began.Add(admission.TransferTime(0))
 	default:
-		if len(c.socket.backlog) > 0 {
+		if !c.socket.Flushed() {
 			return errDone // only a client that provokes TLS and never reads gets here
 		}
 		err = errForeign
@@ -196,7 +197,7 @@ func (c *conn) respond(l *loop, r admission.Response) error {
 }
 
 func (c *conn) write(l *loop) error {
-	if err := c.socket.flush(); err != nil || len(c.socket.backlog) > 0 {
+	if err := c.socket.Flush(); err != nil || !c.socket.Flushed() {
 		return err
 	}
 	if len(c.unsent) > 0 {

@@ -15,12 +15,12 @@ func (d *Listener) handshake(raw net.Conn, st *standing) {
 	ctx, cancel := context.WithTimeout(d.closing, d.o.HeaderTimeout)
 	defer cancel()
 	polite := &politeConn{Conn: raw, turns: d.crypto, standing: st}
-	s := &socket{Conn: polite}
+	s := newSocket(polite)
 	secured := tls.Server(s, d.o.TLS)
 	err := secured.HandshakeContext(ctx)
 	polite.yield()
 	if err == nil {
-		s.Conn = raw
+		s.Conn.Conn = raw
 		st.renew()
 		d.enter(&conn{socket: s, stream: secured, standing: st})
 		return

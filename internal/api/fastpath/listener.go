@@ -13,10 +13,11 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 // A Listener serves one listener.
@@ -55,6 +56,9 @@ func Open(l net.Listener, o Options) (*Listener, error) {
 	var err error
 	if d.loop, err = startLoop(d); err != nil {
 		return nil, err
+	}
+	if o.Lend != nil {
+		o.Lend(d.loop.service)
 	}
 	d.feeders.Go(d.accept)
 	d.feeders.Go(d.admit)
@@ -106,6 +110,7 @@ func (d *Listener) Shutdown(ctx context.Context) error {
 		<-d.loop.ended
 		err = cmp.Or(err, ctx.Err())
 	}
+	d.loop.service.Close()
 	for {
 		select {
 		case conn := <-d.passed:
@@ -141,13 +146,9 @@ const maxUnsent = 32 << 10
 
 // limitUnsent applies to the connections that l accepts, which inherit it.
 func limitUnsent(l net.Listener) {
-	if owner, ok := l.(syscall.Conn); ok {
-		if raw, err := owner.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { // a kernel without it serves as well
-				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
-			})
-		}
-	}
+	_ = poll.Control(l, func(fd int) { // a kernel without it serves as well
+		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent)
+	})
 }
 
 // admit starts to read from connections in the order of their arrival, as there is room.
@@ -166,7 +167,7 @@ func (d *Listener) admit() {
 		} else if st := d.strangers.add(cost, interrupt(raw)); d.o.TLS != nil {
 			d.feeders.Go(func() { d.handshake(raw, st) })
 		} else {
-			s := &socket{Conn: raw}
+			s := newSocket(raw)
 			d.enter(&conn{socket: s, stream: s, standing: st})
 		}
 	}
@@ -205,10 +206,10 @@ func (d *Listener) release() { <-d.slots }
 func (d *Listener) enter(c *conn) {
 	var err error
 	c.standing.hand(func() func() {
-		if err = c.socket.detach(); err != nil {
-			return interrupt(c.socket.Conn)
+		if err = c.socket.Detach(); err != nil {
+			return interrupt(c.socket.ordinary())
 		}
-		fd := c.socket.fd
+		fd := c.socket.FD()
 		return func() { unix.Shutdown(fd, unix.SHUT_RDWR) }
 	})
 	if err != nil {

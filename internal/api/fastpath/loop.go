@@ -9,16 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
-
-	"github.com/flotilla-db/flotilla/internal/machine/timer"
+	"github.com/flotilla-db/flotilla/internal/host/pace"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 const (
 	// While rounds are paced the loop rests between turns too, so that one waking serves many requests.
 	turnsPerRound = 4
-	// After a step of a transaction, more are expected for this long.
-	urgentFor = 20 * time.Millisecond
 
 	sweepEvery = time.Second // for connections past their deadline
 
@@ -35,12 +32,12 @@ const (
 	aborting        // close them all now
 )
 
-// A loop serves every connection that has not been passed on. Its goroutine owns all its fields
+// A loop serves every connection that has not been passed on. Its turns own all its fields
 // but the last few, and all connections that are not waiting for their call.
 type loop struct {
 	fastPath *Listener
-	poller   *poller
-	conns    map[int32]*conn // by descriptor
+	service  *poll.Service
+	conns    map[int]*conn // by descriptor
 
 	now   time.Time // as of this turn
 	swept time.Time
@@ -55,30 +52,23 @@ type loop struct {
 	posted []*conn // new, or answered, or with more to write; each at most once
 
 	phase atomic.Int32
-	wake  chan struct{}
-	ended chan struct{}
+	ended chan struct{} // closed once it has stopped, and has no connection
+	end   func()
 }
 
 func startLoop(d *Listener) (l *loop, err error) {
 	l = &loop{
 		fastPath: d,
-		conns:    map[int32]*conn{},
+		conns:    map[int]*conn{},
 		in:       make([]byte, maxRequest),
-		wake:     make(chan struct{}, 1),
 		ended:    make(chan struct{}),
 	}
-	if l.poller, err = newPoller(l.ring); err != nil {
+	l.end = sync.OnceFunc(func() { close(l.ended) })
+	if l.service, err = poll.NewService(l); err != nil {
 		return nil, err
 	}
-	go l.run()
+	l.service.Start(sweepEvery)
 	return l, nil
-}
-
-func (l *loop) ring() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
 }
 
 // post has the next turn attend to a connection. Any goroutine may call it.
@@ -88,58 +78,44 @@ func (l *loop) post(c *conn) {
 	first := len(l.posted) == 1
 	l.mu.Unlock()
 	if first {
-		l.ring()
+		l.service.Ring()
 	}
 }
 
 func (l *loop) stop(p phase) {
 	l.phase.Store(p)
-	l.ring()
+	l.service.Reclaim()
 }
 
-func (l *loop) run() {
-	defer close(l.ended)
-	defer l.poller.close()
-	sweep := time.NewTicker(sweepEvery)
-	defer sweep.Stop()
-	precise := timer.New()
-	defer precise.Close()
-	var restUntil time.Time
-	for {
-		phase := l.phase.Load() // first, so that the turn sees all that was posted before
-		worked, behind := l.turn()
-		due := phase != serving || l.now.Sub(l.swept) >= sweepEvery
-		if due && !behind || phase == aborting { // unread news may be a request that came in time
-			l.sweep(phase)
-		}
-		rest := l.fastPath.o.Pace.Round(l.now.Sub(l.continued) < urgentFor) / turnsPerRound
-		switch {
-		case phase != serving && len(l.conns) == 0:
-			return
-		case behind:
-		case worked && rest > 0:
-			// Replies come in batches, and are written at once. Requests are read along with them.
-			if now := time.Now(); !restUntil.After(now) {
-				restUntil = now.Add(rest)
-				precise.Set(restUntil)
-			}
-			select {
-			case <-l.wake:
-			case <-precise.C:
-			}
-		default:
-			l.poller.arm()
-			select {
-			case <-l.wake:
-			case <-sweep.C:
-			}
+// Turn writes the responses that are ready and reads the requests that have come.
+func (l *loop) Turn(news []poll.Event) (more bool) {
+	phase := l.phase.Load() // first, so that the turn sees all that was posted before
+	for _, event := range news {
+		l.conns[event.FD].socket.Note(event)
+	}
+	l.Output()
+	for _, event := range news {
+		if c := l.conns[event.FD]; c != nil {
+			l.attend(c, (*conn).advance)
 		}
 	}
+	due := phase != serving || l.now.Sub(l.swept) >= sweepEvery
+	if due && len(news) < poll.MaxNews || phase == aborting { // unread news may be a request that came in time
+		l.sweep(phase)
+	}
+	if phase != serving && len(l.conns) == 0 {
+		l.end()
+	}
+	return false
 }
 
-// turn writes the responses that are ready and reads the requests that have come. It reports
-// whether there were any, and whether more are known to wait.
-func (l *loop) turn() (worked, behind bool) {
+// Rest lets requests gather. Replies come in batches, and end it.
+func (l *loop) Rest() time.Duration {
+	return l.fastPath.o.Pace.Round(l.now.Sub(l.continued) < pace.UrgentFor) / turnsPerRound
+}
+
+// Output attends to the connections that were posted.
+func (l *loop) Output() {
 	now := time.Now()
 	if now.Unix() != l.now.Unix() {
 		l.date = now.UTC().AppendFormat(l.date[:0], http.TimeFormat)
@@ -155,16 +131,6 @@ func (l *loop) turn() (worked, behind bool) {
 	}
 	clear(posted)
 	l.spare = posted
-
-	news := l.poller.news()
-	for _, event := range news {
-		c := l.conns[event.Fd]
-		const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-		c.socket.hungUp = c.socket.hungUp || event.Events&ended != 0
-		c.socket.readable = c.socket.readable || event.Events&(unix.EPOLLIN|ended) != 0
-		l.attend(c, (*conn).advance)
-	}
-	return len(posted)+len(news) > 0, len(news) == len(l.poller.events)
 }
 
 // attend takes one step with a connection. As with net/http, a panic costs that connection only.
@@ -206,14 +172,14 @@ func (l *loop) sweep(p phase) {
 func (l *loop) forget(c *conn) {
 	c.state = gone
 	c.hold.Release()
-	l.poller.remove(c.socket.fd)
-	delete(l.conns, int32(c.socket.fd))
+	l.service.Remove(&c.socket.Conn)
+	delete(l.conns, c.socket.FD())
 }
 
 func (l *loop) drop(c *conn) {
 	l.forget(c)
 	c.standing.leave()
-	unix.Close(c.socket.fd)
+	c.socket.Close()
 	l.fastPath.release()
 }
 
@@ -221,10 +187,10 @@ func (l *loop) pass(c *conn) {
 	l.forget(c)
 	var err error
 	c.standing.hand(func() func() {
-		if err = c.socket.attach(); err != nil {
+		if err = c.socket.Attach(); err != nil {
 			return nil
 		}
-		return interrupt(c.socket.Conn)
+		return interrupt(c.socket.ordinary())
 	})
 	if err != nil {
 		l.fastPath.release()

@@ -19,15 +19,18 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
-// Options configure a Listener. Only TLS and StrangerBudget may be left out.
+// Options configure a Listener. Only TLS, Lend and StrangerBudget may be left out.
 type Options struct {
 	Controller *admission.Controller
 	TLS        *tls.Config
 	Logger     *slog.Logger
 	// Pace says how long requests may be left to gather, so that one waking serves many.
 	Pace *pace.Pace
+	// Lend is offered the service that reads requests and writes responses.
+	Lend func(*poll.Service)
 	// Draining, once true, makes every response ask its client to close the connection.
 	Draining *atomic.Bool
 

@@ -9,26 +9,28 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/flotilla-db/flotilla/internal/host/pace"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 func TestTheKernelKeepsLittleForAClientThatDoesNotRead(t *testing.T) {
 	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	accepted := make(chan int, 1)
+	accepted := make(chan net.Conn, 1)
 	d := must(Open(spy{l.(*net.TCPListener), accepted}, Options{MaxConnections: 2, Pace: new(pace.Pace)}))
 	defer d.Shutdown(t.Context())
 	defer must(net.Dial("tcp", l.Addr().String())).Close()
-	fd := <-accepted
-	defer unix.Close(fd)
-	must((&socket{fd: fd}).send(large))
-	if unsent := must(unix.IoctlGetInt(fd, unix.SIOCOUTQNSD)); unsent > 256<<10 {
+	taken := newSocket(<-accepted)
+	defer taken.Close()
+	must(poll.TrySend(taken.ordinary(), large))
+	must(0, taken.Detach())
+	if unsent := must(unix.IoctlGetInt(taken.FD(), unix.SIOCOUTQNSD)); unsent > 256<<10 {
 		t.Errorf("it keeps %d KiB", unsent>>10)
 	}
 }
 
-// A spy takes the descriptor of a connection for itself.
+// A spy takes a connection for itself.
 type spy struct {
 	*net.TCPListener
-	accepted chan int
+	accepted chan net.Conn
 }
 
 func (s spy) Accept() (net.Conn, error) {
@@ -36,10 +38,6 @@ func (s spy) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	taken := socket{Conn: conn}
-	if err := taken.detach(); err != nil {
-		return nil, err
-	}
-	s.accepted <- taken.fd
+	s.accepted <- conn
 	return s.TCPListener.Accept()
 }

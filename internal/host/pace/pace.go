@@ -14,6 +14,9 @@ import (
 // Window is how often a Pace should be told the CPU's use.
 const Window = 50 * time.Millisecond
 
+// UrgentFor is how long after a step of a transaction more are expected.
+const UrgentFor = 20 * time.Millisecond
+
 const (
 	// Rounds grow from shortest to longest as the CPU's use grows from paceFrom to paceFully. A shorter
 	// wait costs as much to time as it saves.

@@ -1,0 +1,60 @@
+package host
+
+import (
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
+)
+
+// oneLoopCPUs is how many a node may have for its rounds to serve its sockets too. That spares a switch
+// of threads at every step of a call. With more, the one goroutine would be what the node is short of.
+const oneLoopCPUs = 2
+
+// sockets are the services whose turns the rounds take. Apart from reading, the loop owns them.
+type sockets struct {
+	services []*poll.Service
+	sets     []*poll.Set // theirs
+	reading  atomic.Bool
+}
+
+// Serve has the rounds take a service's turns, if that pays on this node, until the host stops or the
+// service is reclaimed.
+func (h *Host) Serve(s *poll.Service) {
+	if machine.CPUs() <= oneLoopCPUs && os.Getenv("K_LEND") != "0" || os.Getenv("K_LEND") == "1" {
+		h.borrow(s)
+	}
+}
+
+func (h *Host) borrow(s *poll.Service) {
+	h.post(func() {
+		if h.engine.Err() == nil {
+			h.sockets.services = append(h.sockets.services, s)
+			s.Lend(func() { h.alarm.raise(forSockets) }, h.FlushSoon)
+		}
+	})
+}
+
+func (s *sockets) read() {
+	s.reading.Store(true)
+	s.services = slices.DeleteFunc(s.services, func(service *poll.Service) bool { return !service.Turn() })
+	s.reading.Store(false)
+	s.sets = s.sets[:0]
+	for _, service := range s.services {
+		s.sets = append(s.sets, service.Set)
+	}
+}
+
+func (s *sockets) write() {
+	for _, service := range s.services {
+		service.Output()
+	}
+}
+
+func (s *sockets) giveBack() {
+	for _, service := range s.services {
+		service.Reclaim()
+	}
+}
