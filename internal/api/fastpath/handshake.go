@@ -8,13 +8,64 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
+	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/flotilla-db/flotilla/internal/host/pace"
+	"github.com/flotilla-db/flotilla/internal/machine"
 )
+
+// A client that finds no idle connection opens one. A handshake costs as much as several calls, so a node
+// that does all it is asked answers later, is asked for more, and never recovers. So handshakes get the CPU
+// that calls leave, and leastShare of it at least. The connections that a node has then work its clients'
+// queues off, and they stop asking. journal/connection-storms.md has the measurements.
+const (
+	leastShare = 0.2
+	// openingCost is about what a connection takes of the CPU besides its handshake's turns.
+	openingCost = 100 * time.Microsecond
+	// maxDebt is how far handshakes may be ahead of their share.
+	maxDebt = 5 * time.Millisecond
+)
+
+// handshakes shares the CPU out.
+type handshakes struct {
+	pace  *pace.Pace
+	turns chan struct{} // one for each that is computing
+
+	mu     sync.Mutex
+	paidAt time.Time // when their share will have covered what they have used
+}
+
+func (h *handshakes) charge(used time.Duration) (debt time.Duration) {
+	share := (1 - (1-leastShare)*h.pace.Shortage()) * machine.CPUs()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	now := time.Now()
+	debt = max(h.paidAt.Sub(now), 0) + time.Duration(float64(used)/share)
+	h.paidAt = now.Add(debt)
+	return debt
+}
+
+// awaitShare returns when another may begin. Those that have begun never wait for their share: their
+// clients may already have sent a call.
+func (h *handshakes) awaitShare(ctx context.Context) {
+	if debt := h.charge(openingCost); debt > maxDebt {
+		select {
+		case <-time.After(debt - maxDebt/2):
+		case <-ctx.Done():
+		}
+	}
+	h.turns <- struct{}{} // behind all that have begun
+	<-h.turns
+}
 
 func (d *Listener) handshake(raw net.Conn, st *standing) {
 	ctx, cancel := context.WithTimeout(d.closing, d.o.HeaderTimeout)
 	defer cancel()
-	polite := &politeConn{Conn: raw, turns: d.crypto, standing: st}
+	polite := &politeConn{Conn: raw, all: &d.handshakes, standing: st}
 	s := newSocket(polite)
 	secured := tls.Server(s, d.o.TLS)
 	err := secured.HandshakeContext(ctx)
@@ -40,8 +91,9 @@ func (d *Listener) handshake(raw net.Conn, st *standing) {
 // them. A turn lasts from a read to the next read or write, so a slow client never holds one.
 type politeConn struct {
 	net.Conn
-	turns    chan struct{}
+	all      *handshakes
 	holding  bool
+	since    time.Duration // of its thread's time
 	standing *standing
 }
 
@@ -51,11 +103,12 @@ func (c *politeConn) Read(p []byte) (int, error) {
 	if err == nil {
 		c.standing.waiting.Store(true)
 		began := time.Now()
-		c.turns <- struct{}{}
+		c.all.turns <- struct{}{}
 		if time.Since(began) > strangerGrace/10 {
 			c.standing.renew()
 		}
-		c.holding = true
+		runtime.LockOSThread()
+		c.holding, c.since = true, threadTime()
 	}
 	return n, err
 }
@@ -69,7 +122,15 @@ func (c *politeConn) Write(p []byte) (int, error) {
 func (c *politeConn) yield() {
 	if c.holding {
 		c.holding = false
-		<-c.turns
+		c.all.charge(threadTime() - c.since)
+		runtime.UnlockOSThread()
+		<-c.all.turns
 		c.standing.waiting.Store(false)
 	}
+}
+
+func threadTime() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // every kernel has that clock
+	return time.Duration(used.Nano())
 }

@@ -22,16 +22,16 @@ import (
 
 // A Listener serves one listener.
 type Listener struct {
-	o         Options
-	listener  net.Listener
-	loop      *loop
-	slots     chan struct{} // one for each open connection
-	strangers strangers
-	idlers    idlers
-	arrived   chan net.Conn    // not yet read from; never full, since each holds a slot
-	passed    chan *passedConn // to net/http; never full, since each holds a slot
-	crypto    chan struct{}    // one for each handshake that is computing
-	failed    chan error       // of the listener
+	o          Options
+	listener   net.Listener
+	loop       *loop
+	slots      chan struct{} // one for each open connection
+	strangers  strangers
+	idlers     idlers
+	lobby      lobby
+	passed     chan *passedConn // to net/http; never full, since each holds a slot
+	handshakes handshakes
+	failed     chan error // of the listener
 
 	closing context.Context
 	close   context.CancelFunc
@@ -45,11 +45,11 @@ func Open(l net.Listener, o Options) (*Listener, error) {
 		o:        o,
 		listener: l,
 		slots:    make(chan struct{}, o.MaxConnections),
-		arrived:  make(chan net.Conn, o.MaxConnections),
 		passed:   make(chan *passedConn, o.MaxConnections),
-		crypto:   make(chan struct{}, 1+runtime.NumCPU()/4),
 		failed:   make(chan error, 1),
 	}
+	d.lobby.arrived.L = &d.lobby.mu
+	d.handshakes = handshakes{pace: o.Pace, turns: make(chan struct{}, 1+runtime.NumCPU()/4)}
 	d.strangers.budget = cmp.Or(o.StrangerBudget, defaultStrangerBudget)
 	d.idlers.since = map[*passedConn]time.Time{}
 	d.closing, d.close = context.WithCancel(context.Background())
@@ -124,7 +124,7 @@ func (d *Listener) Shutdown(ctx context.Context) error {
 // accept does not wait for room among the strangers. The kernel's backlog would fill, and who gets
 // into it is then a matter of luck, which favours those who try most often.
 func (d *Listener) accept() {
-	defer close(d.arrived)
+	defer d.lobby.close()
 	for d.awaitSlot() {
 		raw, err := d.listener.Accept()
 		switch {
@@ -135,7 +135,7 @@ func (d *Listener) accept() {
 			d.release()
 			time.Sleep(50 * time.Millisecond)
 		default:
-			d.arrived <- raw
+			d.lobby.add(raw)
 		}
 	}
 }
@@ -151,7 +151,7 @@ func limitUnsent(l net.Listener) {
 	})
 }
 
-// admit starts to read from connections in the order of their arrival, as there is room.
+// admit starts to read from connections as there is room, and time for their handshakes.
 func (d *Listener) admit() {
 	cost := plainCost
 	if d.o.TLS != nil {
@@ -160,11 +160,15 @@ func (d *Listener) admit() {
 	// Newcomers must leave room for going on to net/http, or all would wait until they were evicted.
 	spare := d.strangers.budget / 8
 	room := func() bool { return len(d.passed) < maxQueued && d.strangers.fit(cost+spare) }
-	for raw := range d.arrived {
-		if !await(d.closing, room) {
+	for secure := d.o.TLS != nil; d.lobby.await(); {
+		if secure {
+			d.handshakes.awaitShare(d.closing)
+		}
+		admitted := await(d.closing, room)
+		if raw := d.lobby.take(); !admitted || secure && hungUp(raw) {
 			raw.Close()
 			d.release()
-		} else if st := d.strangers.add(cost, interrupt(raw)); d.o.TLS != nil {
+		} else if st := d.strangers.add(cost, interrupt(raw)); secure {
 			d.feeders.Go(func() { d.handshake(raw, st) })
 		} else {
 			s := newSocket(raw)

@@ -258,7 +258,7 @@ func TestIdleConnectionsMakeRoomForNewOnes(t *testing.T) {
 
 func TestStalledHandshakesKeepNobodyFromTheirTurn(t *testing.T) {
 	bothWays(t, Options{}, func(f *fixture) {
-		for range 2 * cap(f.fastPath.crypto) {
+		for range 2 * cap(f.fastPath.handshakes.turns) {
 			conn := must(net.Dial("tcp", f.fastPath.Addr().String()))
 			defer conn.Close()
 			io.WriteString(conn, "\x16\x03\x01")

@@ -30,11 +30,12 @@ const (
 	unpacedCost = 1.4
 )
 
-// A Pace starts as that of an idle node. One goroutine may call Note and Needed, and any may call Round.
+// A Pace starts as that of an idle node. One goroutine may call Note and Needed, and any the rest.
 type Pace struct {
 	usage      float64
 	foreground float64 // the part of it that is not long reads'
 	round      atomic.Int64
+	shortage   atomic.Uint64 // a float64
 }
 
 // Note takes the shares of the CPU that were in use in the time that has elapsed since the last call.
@@ -43,14 +44,16 @@ func (p *Pace) Note(foreground, background float64, elapsed time.Duration) {
 	weight := min(float64(elapsed)/float64(memory), 1)
 	p.usage += (foreground + background - p.usage) * weight
 	p.foreground += (foreground - p.foreground) * weight
+	p.shortage.Store(math.Float64bits(min(max((p.usage-paceFrom)/(paceFully-paceFrom), 0), 1)))
 	var round float64
 	if p.usage > paceFrom {
-		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.shortage())
+		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.Shortage())
 	}
 	p.round.Store(int64(math.Round(round)))
 }
 
-func (p *Pace) shortage() float64 { return min(max((p.usage-paceFrom)/(paceFully-paceFrom), 0), 1) }
+// Shortage is zero while there is CPU to spare, and one when there is none.
+func (p *Pace) Shortage() float64 { return math.Float64frombits(p.shortage.Load()) }
 
 // Round returns the least time from the start of one round to that of the next.
 //
@@ -65,4 +68,4 @@ func (p *Pace) Round(urgent bool) time.Duration {
 
 // Needed estimates the share of the CPU that would be in use with the longest rounds. Work in the
 // background may count on the rest, since short rounds give it up as soon as it is wanted.
-func (p *Pace) Needed() float64 { return p.foreground / (1 + (unpacedCost-1)*(1-p.shortage())) }
+func (p *Pace) Needed() float64 { return p.foreground / (1 + (unpacedCost-1)*(1-p.Shortage())) }
