@@ -56,10 +56,12 @@ func (r *run) phase(ctx context.Context, st step) *report.Phase {
 func (s *stage) perform() {
 	main, beside := s.flows()
 	s.check(s.system.Machines().Limit())
+	expected := s.result.Rate / float64(s.Parts)
 	if s.before != nil {
 		s.before(s)
+		expected = 0 // clients that have been quiet have no pools either
 	}
-	s.check(s.system.Prepare(s.ctx, main.Firms, s.result.Rate/float64(s.Parts)))
+	s.check(s.system.Prepare(s.ctx, main.Firms, expected))
 	if s.step.quiet && !s.rested && s.next.IsZero() {
 		s.progress.status("Waiting for the cluster to go quiet")
 		s.sleep(min(fallAsleep, s.length))
