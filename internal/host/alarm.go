@@ -69,8 +69,8 @@ func (a *alarm) begin(now time.Time) {
 	}
 }
 
-// wait returns when that round is due. News in one of the sets is a reason for it.
-func (a *alarm) wait(began, deadline time.Time, sets []*poll.Set) {
+// wait returns when that round is due. A source's news is a reason for it.
+func (a *alarm) wait(began, deadline time.Time, sources []poll.Source) {
 	for {
 		now, due := time.Now(), a.due(began, deadline)
 		paced := began.Add(a.pace.Round(now.Sub(a.hurriedAt) < pace.UrgentFor))
@@ -84,7 +84,7 @@ func (a *alarm) wait(began, deadline time.Time, sets []*poll.Set) {
 			a.demand.Or(deaf)
 			a.waiter.Wait(due)
 			a.take(deaf)
-		case a.waiter.Wait(due, sets...):
+		case a.waiter.Wait(due, sources...):
 			return
 		}
 	}

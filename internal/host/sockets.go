@@ -1,7 +1,6 @@
 package host
 
 import (
-	"os"
 	"slices"
 	"sync/atomic"
 
@@ -16,14 +15,13 @@ const oneLoopCPUs = 2
 // sockets are the services whose turns the rounds take. Apart from reading, the loop owns them.
 type sockets struct {
 	services []*poll.Service
-	sets     []*poll.Set // theirs
 	reading  atomic.Bool
 }
 
 // Serve has the rounds take a service's turns, if that pays on this node, until the host stops or the
 // service is reclaimed.
 func (h *Host) Serve(s *poll.Service) {
-	if machine.CPUs() <= oneLoopCPUs && os.Getenv("K_LEND") != "0" || os.Getenv("K_LEND") == "1" {
+	if machine.CPUs() <= oneLoopCPUs {
 		h.borrow(s)
 	}
 }
@@ -41,10 +39,13 @@ func (s *sockets) read() {
 	s.reading.Store(true)
 	s.services = slices.DeleteFunc(s.services, func(service *poll.Service) bool { return !service.Turn() })
 	s.reading.Store(false)
-	s.sets = s.sets[:0]
+}
+
+func (s *sockets) appendSets(sources []poll.Source) []poll.Source {
 	for _, service := range s.services {
-		s.sets = append(s.sets, service.Set)
+		sources = append(sources, service.Set)
 	}
+	return sources
 }
 
 func (s *sockets) write() {

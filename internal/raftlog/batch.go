@@ -105,16 +105,10 @@ func (b *Batch) Entries() int { return len(b.entries) }
 // Write makes the batch durable. disk.ErrSync ends the log. After any other error, such as a full
 // disk when it needs a new segment, it may be called again.
 func (b *Batch) Write() error {
-	padded := b.data[:b.Size()]
-	clear(padded[len(b.data):])
-	records := b.data[headerSize:]
 	if b.draft != 0 {
-		header{b.pos, int64(len(b.data)), xxh3.Hash(records), b.draft}.put(padded, b.segments.id)
-		return b.segments.writeDraft(padded, b.draft)
+		return b.segments.writeDraft(b.stamp(), b.draft)
 	}
-	outline := hashOutline(xxh3.New(), records, b.pos+headerSize, b.entries).Sum64()
-	header{b.pos, int64(len(b.data)), xxh3.Hash(records), outline}.put(padded, b.segments.id)
-	return b.segments.write(padded, b.pos)
+	return b.segments.write(b.stamp(), b.pos)
 }
 
 // Done tells the log that b's Write succeeded.

@@ -28,6 +28,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
+	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
 var large = bytes.Repeat([]byte("0123456789abcde"), 1<<20)
@@ -66,10 +67,13 @@ func (f *fixture) Submit(name string, c database.Call, done func(database.Reply)
 func bothWays(t *testing.T, o Options, test func(*fixture)) {
 	certified := httptest.NewTLSServer(nil)
 	certified.Close()
-	for name, config := range map[string]*tls.Config{"plain": nil, "tls": certified.TLS} {
+	for name, config := range map[string]*tls.Config{"plain": nil, "tls": certified.TLS, "lent": certified.TLS} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			o := o
+			if name == "lent" {
+				o.Lend = borrow
+			}
 			f := &fixture{T: t, secure: config != nil, held: make(chan func(), 1)}
 			o.Controller, o.TLS = admission.New(admission.Options{Router: f, Cluster: f}), config
 			o.Logger, o.Draining = slog.New(slog.DiscardHandler), new(atomic.Bool)
@@ -86,6 +90,19 @@ func bothWays(t *testing.T, o Options, test func(*fixture)) {
 			test(f)
 		})
 	}
+}
+
+// borrow takes a service's turns as a small node's rounds do.
+func borrow(s *poll.Service) {
+	w := must(poll.NewWaiter())
+	s.Lend(w.Ring, w.Ring)
+	go func() {
+		defer w.Close()
+		for s.Turn() {
+			s.Output()
+			w.Wait(time.Now().Add(sweepEvery/4), s.Set)
+		}
+	}()
 }
 
 func must[T any](v T, err error) T {

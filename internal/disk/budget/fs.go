@@ -68,10 +68,22 @@ func (f *meteredFile) WriteAt(p []byte, off int64) (int, error) {
 }
 
 func (f *meteredFile) Sync() error {
+	f.chargeSync()
+	return f.File.Sync()
+}
+
+func (f *meteredFile) Lend(size int) (fd uintptr, ok bool) {
+	if fd, ok = disk.Lend(f.File, size); ok {
+		f.charge(int64(size))
+		f.chargeSync()
+	}
+	return fd, ok
+}
+
+func (f *meteredFile) chargeSync() {
 	if f.direct {
 		f.budget.Charge(1, 0)
 	} else {
 		f.budget.Charge(journalOperations, journalBytes)
 	}
-	return f.File.Sync()
 }

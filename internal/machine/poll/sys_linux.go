@@ -2,7 +2,6 @@ package poll
 
 import (
 	"os"
-	"runtime"
 	"time"
 	"unsafe"
 
@@ -64,8 +63,6 @@ func newTimer() (timer, error) {
 	return timer(fd), os.NewSyscallError("timerfd_create", err)
 }
 
-var knobWait = os.Getenv("K_WAIT")
-
 // sleep polls fds, of which the timer may use spare.
 func (t timer) sleep(fds []unix.PollFd, spare *unix.PollFd, wait time.Duration) {
 	spec := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(wait))}
@@ -76,14 +73,7 @@ func (t timer) sleep(fds []unix.PollFd, spare *unix.PollFd, wait time.Duration) 
 			*spare, timeout = readable(int(t)), nil
 		}
 	}
-	switch knobWait {
-	case "block":
-		waitFor(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&fds[0])), uintptr(len(fds)), uintptr(unsafe.Pointer(timeout)), 0)
-		return
-	case "yield":
-		runtime.Gosched()
-	}
-	_, _ = unix.Ppoll(fds, timeout, nil) // if interrupted, it has returned early
+	ppoll(&fds[0], len(fds), timeout)
 }
 
 func (t timer) close() { unix.Close(int(t)) }

@@ -51,14 +51,24 @@ func (w *Waiter) Ring() {
 	_, _ = write(w.bell[1], []byte{0}) // if the pipe is full, it has rung
 }
 
-// Wait returns at due or on a ring, or reports that one of the sets has news. It may return early.
-func (w *Waiter) Wait(due time.Time, sets ...*Set) (news bool) {
+// A Source can have news: a [Set], or an [FD].
+type Source interface {
+	appendTo([]unix.PollFd) []unix.PollFd
+}
+
+// An FD has news while it is readable.
+type FD int
+
+func (fd FD) appendTo(fds []unix.PollFd) []unix.PollFd { return append(fds, readable(int(fd))) }
+
+// Wait returns at due or on a ring, or reports that a source has news. It may return early.
+func (w *Waiter) Wait(due time.Time, sources ...Source) (news bool) {
 	defer w.state.Store(awake)
 	if !w.state.CompareAndSwap(awake, asleep) {
 		return false
 	}
 	w.fds = append(w.fds[:0], readable(w.bell[0]), readable(-1))
-	for _, s := range sets {
+	for _, s := range sources {
 		w.fds = s.appendTo(w.fds)
 	}
 	w.timer.sleep(w.fds, &w.fds[1], max(time.Until(due), 1))

@@ -87,15 +87,37 @@ func (l *Loop) Go(work func() error, done func(error)) {
 			}
 		}()
 		err = work()
-	}, func() {
-		if errors.Is(err, disk.ErrSync) || errors.Is(err, disk.ErrUnknownFormat) ||
-			errors.Is(err, disk.ErrReplaced) {
-			l.Stop(err)
+	}, func() { l.finish(err, done) })
+}
+
+func (l *Loop) finish(err error, done func(error)) {
+	if errors.Is(err, disk.ErrSync) || errors.Is(err, disk.ErrUnknownFormat) ||
+		errors.Is(err, disk.ErrReplaced) {
+		l.Stop(err)
+	}
+	if l.err == nil {
+		done(err)
+	}
+}
+
+// A Syncer is an Env that has a cheaper way than Go to write and sync a piece.
+type Syncer interface {
+	// Sync is [disk.Syncer.Start], with done run on the loop.
+	Sync(p disk.Piece, done func(error)) bool
+}
+
+// Sync is Go for work that would only write and sync p.
+func (l *Loop) Sync(p disk.Piece, work func() error, done func(error)) {
+	syncer, ok := l.env.(Syncer)
+	if !ok || !syncer.Sync(p, func(err error) {
+		if err == disk.ErrUnwritten && l.err == nil {
+			l.Go(work, done)
+		} else {
+			l.finish(err, done)
 		}
-		if l.err == nil {
-			done(err)
-		}
-	})
+	}) {
+		l.Go(work, done)
+	}
 }
 
 // Drain tells the parts to finish what they owe to the disk, and to start nothing else.

@@ -1,0 +1,12 @@
+//go:build !linux || !(amd64 || arm64)
+
+package disk
+
+// A Syncer takes no Piece on these systems.
+type Syncer struct{}
+
+func NewSyncer() (*Syncer, error)             { return new(Syncer), nil }
+func (*Syncer) Start(Piece, func(error)) bool { return false }
+func (*Syncer) FD() int                       { return -1 }
+func (*Syncer) Finish()                       {}
+func (*Syncer) Close()                        {}
