@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"io"
+	"net"
 	"syscall"
 )
 
@@ -26,6 +27,6 @@ func (t *Transport) Vacate() {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, r := range t.inbound {
-		go r.conn.Close() // under TLS that writes, and may wait
+		r.end(net.ErrClosed)
 	}
 }
