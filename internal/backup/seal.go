@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 )
@@ -45,15 +46,21 @@ func nonce(number uint64, header []byte) []byte {
 
 // pieces is a stream that is made piece by piece.
 type pieces struct {
-	next   func(number uint64) (piece []byte, last bool, err error)
-	number uint64
-	unread []byte
-	err    error
+	next func(number uint64) (piece []byte, last bool, err error)
+	// release, if it is set, is called once all has been read.
+	release func()
+	number  uint64
+	unread  []byte
+	err     error
 }
 
 func (s *pieces) Read(p []byte) (int, error) {
 	for len(s.unread) == 0 {
 		if s.err != nil {
+			if s.release != nil {
+				s.release()
+				s.release = nil
+			}
 			return 0, s.err
 		}
 		var last bool
@@ -67,14 +74,26 @@ func (s *pieces) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// A room is the memory for one piece. A pack has hundreds of streams, which would each leave that as garbage.
+type room struct{ plain, sealed []byte }
+
+var rooms = sync.Pool{New: func() any { return new(room) }}
+
+func (r *room) release() { rooms.Put(r) }
+
+func sized(b *[]byte, size int) []byte {
+	*b = slices.Grow((*b)[:0], size)[:size]
+	return *b
+}
+
 // seal returns the sealed form of plain, which must have exactly size bytes.
 func (k key) seal(label string, plain io.Reader, size int64) io.Reader {
 	salt := make([]byte, saltSize)
 	rand.Read(salt)
-	aead, in := k.derive(salt, label), make([]byte, min(size, pieceSize))
-	out := make([]byte, headerSize+s2.MaxEncodedLen(len(in))+aead.Overhead())
-	return &pieces{unread: salt, next: func(number uint64) ([]byte, bool, error) {
-		in := in[:min(size, pieceSize)]
+	aead, room := k.derive(salt, label), rooms.Get().(*room)
+	return &pieces{unread: salt, release: room.release, next: func(number uint64) ([]byte, bool, error) {
+		in := sized(&room.plain, int(min(size, pieceSize)))
+		out := sized(&room.sealed, headerSize+s2.MaxEncodedLen(len(in))+aead.Overhead())
 		if _, err := io.ReadFull(plain, in); err != nil {
 			return nil, false, fmt.Errorf("reading what is to be saved: %w", err)
 		}
@@ -92,8 +111,8 @@ func (k key) seal(label string, plain io.Reader, size int64) io.Reader {
 // is whole and nothing follows it. It fails with [ErrDamaged], or with sealed's own error.
 func (k key) open(label string, sealed io.Reader) io.Reader {
 	var aead cipher.AEAD
-	var in, out []byte
-	return &pieces{next: func(number uint64) (_ []byte, last bool, err error) {
+	room := rooms.Get().(*room)
+	return &pieces{release: room.release, next: func(number uint64) (_ []byte, last bool, err error) {
 		if number == 0 {
 			salt := make([]byte, saltSize)
 			if err := fill(sealed, salt); err != nil {
@@ -109,12 +128,12 @@ func (k key) open(label string, sealed io.Reader) io.Reader {
 		if length > s2.MaxEncodedLen(pieceSize)+aead.Overhead() {
 			return nil, false, errAltered
 		}
-		in = slices.Grow(in[:0], length)[:length]
+		in := sized(&room.sealed, length)
 		if err := fill(sealed, in); err != nil {
 			return nil, false, err
 		}
 		if in, err = aead.Open(in[:0], nonce(number, header), in, nil); err == nil {
-			out, err = s2.Decode(out[:cap(out)], in)
+			room.plain, err = s2.Decode(room.plain[:cap(room.plain)], in)
 		}
 		if err != nil {
 			return nil, false, errAltered
@@ -126,7 +145,7 @@ func (k key) open(label string, sealed io.Reader) io.Reader {
 				return nil, false, err
 			}
 		}
-		return out, last, nil
+		return room.plain, last, nil
 	}}
 }
 

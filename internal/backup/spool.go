@@ -1,13 +1,10 @@
 package backup
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -15,6 +12,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup/store"
 	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 // regroupsAtOnce bounds the logs that are being uploaded, each of which may take a part's memory.
@@ -25,30 +23,13 @@ const regroupsAtOnce = 4
 type Spool struct {
 	archive *Archive
 	node    string
-	dir     string
-	writer  func(*os.File) io.Writer
-	seq     uint64 // belongs to the caller of Add
+	SpoolDisk
+	seq uint64 // belongs to the caller of Add
 }
 
-// Spool returns one that keeps its files in dir, and fills each through a writer that may refuse.
-func (a *Archive) Spool(node, dir string, writer func(*os.File) io.Writer) *Spool {
-	return &Spool{archive: a, node: node, dir: dir, writer: writer}
-}
-
-func (s *Spool) path(p *Pack) string { return filepath.Join(s.dir, filepath.Base(p.Key())) }
-
-func (s *Spool) write(p *Pack, fill func(io.Writer) error) error {
-	f, err := os.OpenFile(s.path(p), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	var size counter
-	w := bufio.NewWriterSize(io.MultiWriter(s.writer(f), &size), 256<<10)
-	if err = cmp.Or(fill(w), w.Flush(), f.Close()); err != nil {
-		os.Remove(f.Name())
-	}
-	p.Size = int64(size)
-	return err
+// Spool returns one that has no packs yet.
+func (a *Archive) Spool(node string, on SpoolDisk) *Spool {
+	return &Spool{archive: a, node: node, SpoolDisk: on}
 }
 
 // Add makes the next pack.
@@ -71,12 +52,13 @@ func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
 
 // Upload sends a pack to the archive.
 func (s *Spool) Upload(ctx context.Context, p *Pack) error {
-	f, err := os.Open(s.path(p))
+	f, err := s.open(p, disk.Existing)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	return s.archive.store.Put(ctx, p.Key(), f)
+	defer f.Evict(p.Size) // it is not read again for minutes, and the tenants have a use for the memory
+	return s.archive.store.Put(ctx, p.Key(), f.reader(0, p.Size))
 }
 
 // Adopt downloads a pack of a [PackView] that its own process has not regrouped.
@@ -94,7 +76,7 @@ func (s *Spool) Adopt(ctx context.Context, p *Pack) (*Pack, error) {
 }
 
 // Drop removes the spool's copy of a pack.
-func (s *Spool) Drop(p *Pack) { os.Remove(s.path(p)) }
+func (s *Spool) Drop(p *Pack) { s.FS.RemoveAll(s.path(p)) }
 
 // A part is a section of a spooled pack.
 type part struct {
@@ -164,12 +146,12 @@ func (s *Spool) regroup(ctx context.Context, parts []part) error {
 
 // authenticate keeps a section that has rotted from spoiling the log of its neighbours.
 func (s *Spool) authenticate(ctx context.Context, p part) error {
-	f, err := os.Open(s.path(p.pack))
+	f, err := s.open(p.pack, disk.Existing)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	err = discard(s.archive.key.open(p.label(), io.NewSectionReader(f, p.Offset, p.Size)))
+	err = discard(s.archive.key.open(p.label(), f.reader(p.Offset, p.Size)))
 	return cmp.Or(ctx.Err(), blame(p.pack.Key(), err))
 }
 
@@ -181,12 +163,16 @@ func (s *Spool) upload(ctx context.Context, run []part) error {
 	for i, p := range run {
 		sections[i] = p.section
 	}
-	var f *os.File
-	defer func() { f.Close() }()
-	_, err := s.archive.putLog(ctx, sections, func(i int) (_ io.Reader, err error) {
-		f.Close()
-		f, err = os.Open(s.path(run[i].pack))
-		return io.NewSectionReader(f, run[i].Offset, run[i].Size), err
+	closeLast := func() error { return nil }
+	defer func() { closeLast() }()
+	_, err := s.archive.putLog(ctx, sections, func(i int) (io.Reader, error) {
+		f, err := s.open(run[i].pack, disk.Existing)
+		if err != nil {
+			return nil, err
+		}
+		closeLast()
+		closeLast = f.Close
+		return f.reader(run[i].Offset, run[i].Size), nil
 	})
 	return err
 }

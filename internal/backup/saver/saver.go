@@ -12,9 +12,7 @@ package saver
 
 import (
 	"context"
-	"io"
 	"log/slog"
-	"os"
 	"sync"
 	"time"
 
@@ -94,13 +92,12 @@ type Options struct {
 	Secret  *auth.Secret // nil on an insecure cluster
 	Node    string
 	Source  Source
-	// SpoolDir is an empty directory, which takes up to SpoolLimit bytes through SpoolWriter. It never takes
+	// Spool has an empty directory, which takes up to SpoolLimit bytes. It never takes
 	// more than it leaves Spare for the tenants.
-	SpoolDir    string
-	SpoolLimit  int64
-	Spare       func() int64
-	SpoolWriter func(*os.File) io.Writer
-	Log         *slog.Logger
+	Spool      backup.SpoolDisk
+	SpoolLimit int64
+	Spare      func() int64
+	Log        *slog.Logger
 }
 
 // A Saver is safe for concurrent use.
@@ -224,7 +221,7 @@ func (s *Saver) readKey(ctx context.Context) (err error) {
 	if s.archive, err = backup.Open(ctx, s.o.Archive, s.o.Secret); err != nil {
 		return err
 	}
-	s.spool = s.archive.Spool(s.o.Node, s.o.SpoolDir, s.o.SpoolWriter)
+	s.spool = s.archive.Spool(s.o.Node, s.o.Spool)
 	s.packs = s.archive.Packs(s.o.Source.Near)
 	s.farPacks = s.archive.PacksFor(func(group uint64) bool {
 		s.mu.Lock()

@@ -104,10 +104,12 @@ func newWorld(t *testing.T, seed uint64, nodes, groups int) *world {
 
 func (w *world) start(number int) *node {
 	n := &node{world: w, number: number, spool: w.t.TempDir()}
+	spool, err := disk.NewOS(n.spool)
+	must(w.t, err)
 	n.Saver = New(Options{
 		Archive: w.archive.Location(), Node: fmt.Sprint("n", number), Source: (*nodeSource)(n), Log: slog.New(slog.DiscardHandler),
-		SpoolDir: n.spool, SpoolLimit: 1 << 20, Spare: (*nodeSource)(n).spare,
-		SpoolWriter: func(f *os.File) io.Writer { return f },
+		SpoolLimit: 1 << 20, Spare: (*nodeSource)(n).spare,
+		Spool: backup.SpoolDisk{FS: spool, Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
 	})
 	ctx, cancel := context.WithCancel(w.t.Context())
 	done := make(chan struct{})

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -89,19 +92,60 @@ func openS3(u *url.URL) (Store, error) {
 	return s, nil
 }
 
+// A part is up to partSize bytes of an object. Its checksum is taken as they come, at their reader's pace,
+// where minio-go would take it in one burst.
+type part struct {
+	bytes.Buffer
+	md5 string
+}
+
+var parts = sync.Pool{New: func() any { return new(part) }}
+
+func (p *part) fill(r io.Reader) (last bool, _ error) {
+	p.Reset()
+	sum := md5.New()
+	size, err := p.ReadFrom(io.TeeReader(io.LimitReader(r, partSize), sum))
+	p.md5 = base64.StdEncoding.EncodeToString(sum.Sum(nil))
+	return size < partSize, err
+}
+
 func (s *s3) Put(ctx context.Context, key string, r io.Reader) error {
-	// An object of one part takes one request, instead of three.
-	var first bytes.Buffer
-	size, err := io.CopyN(&first, r, partSize)
-	body := io.Reader(bytes.NewReader(first.Bytes()))
-	if err == nil {
-		size, body = -1, io.MultiReader(body, r)
-	} else if err != io.EOF {
+	p := parts.Get().(*part)
+	last, err := p.fill(r)
+	if err == nil && last { // an object of one part takes one request, instead of three
+		_, err = s.client.PutObject(ctx, s.bucket, s.prefix+key, bytes.NewReader(p.Bytes()), int64(p.Len()), p.md5, "",
+			minio.PutObjectOptions{DisableContentSha256: true})
+	} else if err == nil {
+		err = s.putParts(ctx, s.prefix+key, p, r)
+	}
+	if err == nil { // or else a connection may still be reading it
+		parts.Put(p)
+	}
+	return explainS3(err)
+}
+
+// putParts uploads a part that is full, and then the rest.
+func (s *s3) putParts(ctx context.Context, key string, p *part, rest io.Reader) error {
+	id, err := s.client.NewMultipartUpload(ctx, s.bucket, key, minio.PutObjectOptions{})
+	if err != nil {
 		return err
 	}
-	_, err = s.client.Client.PutObject(ctx, s.bucket, s.prefix+key, body, size,
-		minio.PutObjectOptions{PartSize: partSize, SendContentMd5: true, DisableContentSha256: true})
-	return explainS3(err)
+	var done []minio.CompletePart
+	for err == nil && p.Len() > 0 {
+		var stored minio.ObjectPart
+		stored, err = s.client.PutObjectPart(ctx, s.bucket, key, id, len(done)+1, bytes.NewReader(p.Bytes()), int64(p.Len()),
+			minio.PutObjectPartOptions{Md5Base64: p.md5, DisableContentSha256: true})
+		if done = append(done, minio.CompletePart{PartNumber: len(done) + 1, ETag: stored.ETag}); err == nil {
+			_, err = p.fill(rest)
+		}
+	}
+	if err == nil {
+		_, err = s.client.CompleteMultipartUpload(ctx, s.bucket, key, id, done, minio.PutObjectOptions{})
+	}
+	if err != nil {
+		s.client.AbortMultipartUpload(ctx, s.bucket, key, id) // or else the bucket's lifecycle rule does
+	}
+	return err
 }
 
 func (s *s3) Get(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {

@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -30,6 +29,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 const (
@@ -61,6 +61,7 @@ const (
 type Host interface {
 	Committed() []multiraft.Committed
 	SpareDisk() int64
+	InBackground(disk.FS) (disk.FS, pages.Pacer)
 	Seize(ctx context.Context, group uint64) (*multiraft.Proposer, error)
 	Tap(*commit.Buffer)
 	PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error)
@@ -202,11 +203,15 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 		return err
 	}
 	defer os.RemoveAll(spool)
+	on := backup.SpoolDisk{Guard: b.space.Spool}
+	if on.FS, err = disk.NewOS(spool); err != nil {
+		return err
+	}
+	on.FS, on.Pacer = b.o.Host.InBackground(on.FS)
 	s, from := &saving{archive: archive}, &source{Backup: b, archive: archive, conflict: make(chan error, 1)}
 	s.Saver = saver.New(saver.Options{
 		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: from, Log: b.Log,
-		SpoolDir: spool, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk,
-		SpoolWriter: func(f *os.File) io.Writer { return b.space.Spool(disk.Filler(f)) },
+		Spool: on, SpoolLimit: total / spoolShare, Spare: b.o.Host.SpareDisk,
 	})
 	b.saving.Store(s)
 	defer b.saving.Store(nil)
