@@ -79,7 +79,9 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 			return nil, err
 		}
 		docs := slices.DeleteFunc(h.Documents, func(o Object) bool { return !At{Time: by}.includes(o.To) })
-		if len(docs) == 0 {
+		if len(docs) == 0 && len(h.Finals) > 0 {
+			return nil, fmt.Errorf("%w: that time has expired, and with it the databases that were deleted since", ErrNotRestorable)
+		} else if len(docs) == 0 {
 			continue
 		}
 		last := docs[len(docs)-1]
@@ -295,9 +297,19 @@ func (a *Archive) Census(ctx context.Context, lists []*List, by time.Time) (dbs 
 	for i, l := range lists {
 		for _, db := range l.Databases {
 			// A shard that has been split, or rescued, leaves its last list behind.
-			if !slices.ContainsFunc(lists[:i], func(newer *List) bool { return newer.Covers(db) }) && !ended(db.Group, l.Time) {
-				dbs, seen[a.nameDigest(db.Name)] = append(dbs, db.Database), true
+			if erased[db.Group] || slices.ContainsFunc(lists[:i], func(newer *List) bool { return newer.Covers(db) }) {
+				continue
 			}
+			if ended(db.Group, l.Time) { // by a deletion, or by a rescue whose new group may not be saved yet
+				all, err := a.Histories(ctx, db.Name, new(PackView))
+				if err != nil {
+					return nil, 0, err
+				}
+				if n := len(all); n > 0 && (all[n-1].Group != db.Group || all[n-1].EndKnown()) {
+					continue
+				}
+			}
+			dbs, seen[a.nameDigest(db.Name)] = append(dbs, db.Database), true
 		}
 	}
 	items, err := a.store.List(ctx, "db/")

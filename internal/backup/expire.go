@@ -111,6 +111,9 @@ func (a *Archive) sweepLists(ctx context.Context, z Horizon) error {
 	groups, err := a.subgroups(ctx, "lists/")
 	for _, group := range groups {
 		h, failed := a.History(ctx, Database{Group: group}, new(PackView))
+		if failed == nil && z.lastPassed(h.Documents) > 0 && len(h.Finals) == 0 { // see Lists
+			failed = a.putJSON(ctx, a.newObject(a.prefix(h.Database), Final, Point{}, Point{Time: time.Now().UnixMicro()}).Key, "")
+		}
 		if failed == nil {
 			failed = a.deleteObjects(ctx, h.Documents[:z.lastPassed(h.Documents)])
 		}

@@ -69,7 +69,8 @@ const (
 	// A Document is a tenant's settings, or the [List] of one of the cluster's own databases.
 	Document Kind = "doc"
 	// A Final says that the directory no longer has the database. Its To is the last state, if a replica that
-	// had applied the deletion has written it, and otherwise has only a Time.
+	// had applied the deletion has written it, and otherwise has only a Time. Among lists it says that the
+	// earliest have expired.
 	Final Kind = "end"
 	// These say how a trial restore ended. Their To has only its Time.
 	Passed, Failed Kind = "passed", "failed"

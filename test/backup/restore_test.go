@@ -66,6 +66,11 @@ func TestARestoreKeepsTokensAndKeysAndCanBeUndone(t *testing.T) {
 	s.must(s.node().Verify("acme"))
 	s.awaitSaved()
 	s.wantExport("acme", 1)
+
+	s.must(s.node().Delete("acme"))
+	s.create("acme")
+	s.awaitSaved()
+	s.want(1, "another database had the name", "db restore acme --at", before)
 }
 
 func TestAMigrationIsUndoneAcrossTheFleet(t *testing.T) {

@@ -3,6 +3,7 @@ package backup
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -72,5 +73,26 @@ func TestAnUndeleteIsNeverShortUnasked(t *testing.T) {
 			}
 			s.want(0, "Undeleted", "db undelete acme --at", saved)
 		})
+	}
+}
+
+// Their followers soon checkpoint databases that have fallen idle.
+func TestAKillLeavesNoGapInDatabasesThatWereWrittenOnce(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 3)
+	names := strings.Fields("a b c d e f g h i")
+	s.create(names...)
+	s.start()
+	for _, name := range names {
+		s.exec(name, insert)
+		s.bookmark(name) // so that the next pack is five seconds away
+	}
+	for _, name := range names {
+		s.exec(name, insert)
+	}
+	s.Nodes[0].Kill()
+	time.Sleep(6 * time.Second) // in which no status makes the savers look sooner
+	if st := s.await("level", func(st status) bool { return st.Gaps > 0 || st.State == "ok" && st.Lag < 5 }); st.Gaps > 0 {
+		t.Fatalf("%+v", st)
 	}
 }

@@ -104,6 +104,11 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 		if next.Mark, err = b.fetch(ctx, a, h.Database, at, since, f); err != nil {
 			return err
 		}
+		if status, _ := b.Host.Status(o.Group); !at.Time.IsZero() && h.Group != o.Group &&
+			h.Group != status.Config.Settings.Origin.Group {
+			return fmt.Errorf("%w: another database had the name %q then, perhaps another customer's; to take its "+
+				"data all the same, give --at %s", outcome.ErrRefused, o.Name, next.Bookmark)
+		}
 		o.At = next.Bookmark
 		var settled bool
 		if done, settled = o.settledBy(last); settled {

@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+)
+
+func TestACensusLeavesNoDatabaseOutUnawares(t *testing.T) {
+	ctx := t.Context()
+	bucket, err := store.Parse("file://" + t.TempDir())
+	must(t, err)
+	a, err := Create(ctx, bucket, nil)
+	must(t, err)
+	deleted, rescued := Database{"deleted", 1}, Database{"rescued", 2}
+	list, err := json.Marshal(List{To: 1, Databases: []Listed{{Database: deleted}, {Database: rescued}}})
+	must(t, err)
+	for second := range int64(2) {
+		_, err = a.PutDocument(ctx, Database{Group: 3}, Point{}, Point{Time: (second + 1) * 1e6}, list)
+		must(t, err)
+	}
+	must(t, errors.Join(a.PutEnd(ctx, deleted, Point{Index: 9}), a.PutEnd(ctx, rescued, Point{})))
+	must(t, a.sweepLists(ctx, LikelyHorizon(0)))
+	lists, err := a.Lists(ctx, time.Time{})
+	must(t, err)
+	if dbs, _, err := a.Census(ctx, lists, time.Time{}); err != nil || !slices.Equal(dbs, []Database{rescued}) {
+		t.Errorf("the census has %v: %v", dbs, err)
+	}
+	if _, err := a.Lists(ctx, time.Unix(1, 0)); !errors.Is(err, ErrNotRestorable) {
+		t.Errorf("the lists of a time that has expired: %v", err)
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,376 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/saver"
+	"github.com/flotilla-db/flotilla/internal/backup/store"
+	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
+
+// A backedScene gives each process a real saver. Those have goroutines, so the scene runs in a bubble of
+// package synctest, and they take turns with it. Their order is not drawn from the seed.
+type backedScene struct {
+	*scene
+	t       *testing.T
+	bucket  string
+	archive *backup.Archive
+	// turn is held by the scene, except while time passes for the savers.
+	turn   sync.Mutex
+	savers map[*node]*simSaver
+}
+
+// A simSaver is also its own [saver.Source].
+type simSaver struct {
+	*saver.Saver
+	s    *backedScene
+	p    *process
+	kill func()
+}
+
+func performBacked(t *testing.T, script func(*backedScene)) {
+	eachTake(t, func(seed uint64) {
+		synctest.Test(t, func(t *testing.T) {
+			parallel.Store(t, true) // which a bubble cannot be
+			performSeed(t, seed, func(s *scene) {
+				b := &backedScene{scene: s, t: t, bucket: t.TempDir(), savers: map[*node]*simSaver{}}
+				at, err := store.Parse("file://" + b.bucket)
+				s.expect(err, nil)
+				b.archive, err = backup.Create(t.Context(), at, nil)
+				s.expect(err, nil)
+				s.limits.Segment, s.limits.Log = 1<<20, 8<<20 // so that entries outlast a checkpoint, as on real nodes
+				s.restart(s.nodes...)
+				s.awaitWrite(s.db)
+				s.makeLeader(s.a)
+				b.turn.Lock()
+				defer func() {
+					for _, saver := range b.savers {
+						saver.kill()
+					}
+					b.turn.Unlock()
+					time.Sleep(time.Minute)
+				}()
+				b.pass(time.Second)
+				script(b)
+			})
+		})
+	})
+}
+
+// pass lets time pass for the scene and its savers alike.
+func (s *backedScene) pass(d time.Duration) {
+	const step = 50 * time.Millisecond
+	for ; d > 0 && s.err == nil; d -= step {
+		for _, n := range s.nodes {
+			if old := s.savers[n]; old != nil && old.p != n.process {
+				old.kill()
+				delete(s.savers, n)
+			}
+			if s.savers[n] == nil && n.process != nil {
+				s.startSaver(n)
+			}
+		}
+		s.run(step)
+		s.turn.Unlock()
+		time.Sleep(step)
+		s.turn.Lock()
+	}
+}
+
+func (s *backedScene) startSaver(n *node) {
+	ctx, kill := context.WithCancel(s.t.Context())
+	source := &simSaver{s: s, p: n.process, kill: kill}
+	source.Saver = saver.New(saver.Options{
+		Archive: s.archive.Location(), Node: n.name, Source: source, Log: slog.New(slog.DiscardHandler),
+		Spool:      backup.SpoolDisk{FS: disk.NewMem(nil), Pacer: pages.FlatOut{}, Guard: func(w io.Writer) io.Writer { return w }},
+		SpoolLimit: 1 << 20, Spare: func() int64 {
+			if ctx.Err() != nil { // a process that is killed makes no last pack
+				return 0
+			}
+			return 1 << 30
+		},
+	})
+	s.savers[n] = source
+	go source.Run(ctx)
+}
+
+// on runs f in the savers' turn, unless the process has died.
+func (v *simSaver) on(f func(*multiraft.Engine) error) error {
+	v.s.turn.Lock()
+	defer v.s.turn.Unlock()
+	if !v.p.alive() {
+		return errDown
+	}
+	return f(v.p.engine)
+}
+
+// ask is on for a call that is answered later.
+func (v *simSaver) ask(ctx context.Context, start func(*multiraft.Engine, func(error))) error {
+	answer := make(chan error, 1)
+	if err := v.on(func(e *multiraft.Engine) error {
+		v.p.Post(func() { start(e, func(err error) { answer <- err }) })
+		return nil
+	}); err != nil {
+		return err
+	}
+	select {
+	case err := <-answer:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (v *simSaver) Replicas() (all []saver.Replica) {
+	v.on(func(e *multiraft.Engine) error {
+		if c, ok := e.Committed(v.s.db.id); ok {
+			all = append(all, saver.Replica{
+				Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
+			})
+		}
+		return nil
+	})
+	return all
+}
+
+func (v *simSaver) Tap(b *commit.Buffer) {
+	v.on(func(e *multiraft.Engine) error { e.Tap(b); return nil })
+}
+
+func (v *simSaver) Pin(_ context.Context, group uint64) (saver.Snapshot, commit.Position, error) {
+	var pinned multiraft.Pinned
+	err := v.on(func(e *multiraft.Engine) (err error) { pinned, err = e.PinCommitted(group); return err })
+	return inTurn{pinned.Snapshot, v}, pinned.At, err
+}
+
+// inTurn reads a simulated disk only while the scene stands still.
+type inTurn struct {
+	*pages.Snapshot
+	v *simSaver
+}
+
+func (f inTurn) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = f.v.on(func(*multiraft.Engine) (err error) { n, err = f.Snapshot.ReadAt(p, offset); return err })
+	return n, err
+}
+
+func (f inTurn) Close() { f.v.on(func(*multiraft.Engine) error { f.Snapshot.Close(); return nil }) }
+
+func (v *simSaver) ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error) {
+	var run *commit.Run
+	if err := v.ask(ctx, func(e *multiraft.Engine, done func(error)) {
+		e.ReadChanges(group, after, most, func(r *commit.Run, err error) { run = r; done(err) })
+	}); err != nil {
+		return nil, err
+	}
+	return run, nil
+}
+
+func (v *simSaver) MendElsewhere(ctx context.Context, group uint64, head backup.Point) *backup.Object {
+	var others []*simSaver
+	v.on(func(*multiraft.Engine) error { others = slices.Collect(maps.Values(v.s.savers)); return nil })
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for _, other := range others {
+		if o, err := other.MendFrom(ctx, group, head); o != nil && err == nil {
+			return o
+		}
+	}
+	return nil
+}
+
+func (v *simSaver) Confirm(ctx context.Context, group uint64) error {
+	return v.ask(ctx, func(e *multiraft.Engine, done func(error)) {
+		e.Confirm(group, func(_ multiraft.Config, err error) { done(err) })
+	})
+}
+
+func (v *simSaver) Document(_ context.Context, db backup.Database) (any, error) {
+	return &backup.Settings{Name: db.Name}, nil
+}
+
+func (v *simSaver) Conflict(why error)                                   { v.s.t.Error(why) }
+func (v *simSaver) Ended(context.Context, backup.Database) (bool, error) { return false, nil }
+func (v *simSaver) Keep() time.Duration                                  { return time.Hour }
+func (v *simSaver) Drill(context.Context, func(disk.File) error) error   { return errors.ErrUnsupported }
+func (v *simSaver) Near(string) bool                                     { return true }
+func (v *simSaver) Steward() bool                                        { return false }
+
+// restore returns the version that the archive gives for an entry, or nil for a gap.
+func (s *backedScene) restore(index uint64) *version {
+	f, _ := disk.NewMem(nil).Open("file", disk.Create)
+	at := backup.At{Bookmark: backup.Bookmark{Group: s.db.id, Index: index}}
+	_, err := s.archive.Packs(nil).Restore(s.t.Context(), backup.Database{Name: s.db.name, Group: s.db.id}, at, time.Time{}, f)
+	if errors.As(err, new(*backup.Gap)) {
+		return nil
+	}
+	s.expect(err, nil)
+	size, _ := f.Size()
+	v, _ := s.db.identify(io.NewSectionReader(f, 0, size), 0, size)
+	return v
+}
+
+func TestEveryAcknowledgedWriteIsRestoredRightlyOrInAListedGap(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		acknowledged, last, away := map[uint64]*version{}, uint64(0), false
+		toggleOutage := func() {
+			from, to := s.bucket, s.bucket+".away"
+			if away = !away; !away {
+				from, to = to, from
+			}
+			s.expect(os.Rename(from, to), nil)
+		}
+		write := func() (leader *node) {
+			s.awaitWrite(s.db)
+			s.until("a leader that has applied it", func() bool {
+				for _, n := range s.nodes {
+					if p, err := n.process.engine.PinCommitted(s.db.id); err == nil {
+						if v, _ := s.db.identify(p, 0, 0); v != nil && v.extends(s.db.tip) {
+							leader, last, acknowledged[p.At.Index] = n, p.At.Index, v
+						}
+						p.Close()
+					}
+				}
+				return leader != nil
+			})
+			return leader
+		}
+		for range 25 {
+			switch leader := write(); {
+			case s.err != nil:
+				return
+			case s.oneIn(4):
+				leader.crash(s.oneIn(2))
+				leader.boot()
+			case s.oneIn(4):
+				to := names(s.someNodes(3))
+				s.operate(leader, func(e *multiraft.Engine, done func(error)) { e.Place(s.db.id, to, done) })
+			case s.oneIn(6) || away:
+				toggleOutage()
+			}
+			s.pass(s.aroundMillis(100, 3000))
+		}
+		if away {
+			toggleOutage()
+		}
+		s.pass(40 * time.Second)
+		write()
+		s.pass(10 * time.Second)
+		missing, gaps := 0, 0
+		for index, want := range acknowledged {
+			if got := s.restore(index); got == nil && index != last {
+				missing++
+			} else if got != want {
+				s.failf("backup: entry %d is restored as %v, and was %v", index, got, want)
+			}
+		}
+		s.turn.Unlock()
+		for _, saver := range s.savers {
+			gaps += saver.Report(s.t.Context()).Gaps
+		}
+		s.turn.Lock()
+		s.t.Logf("%d of %d states are missing, in %d gaps", missing, len(acknowledged), gaps)
+		s.check(missing == 0 || gaps > 0, "states are missing, and no gap is listed")
+	})
+}
+
+func TestAnIdleDatabaseGetsNoGapFromElectionsRestartsAndMoves(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.expect(s.write(s.a), nil)
+		s.pass(10 * time.Second)
+		s.move(s.a, s.a, s.b, s.d)
+		for _, n := range []*node{s.d, s.b, s.d} {
+			s.pass(20 * time.Second)
+			s.restart(s.nodes...)
+			s.insist("no read succeeds", func() { s.request(s.db, call{}) }, func() bool {
+				return slices.ContainsFunc(s.nodes, func(n *node) bool { return s.status(n).Leading })
+			})
+			s.makeLeader(n)
+		}
+		s.pass(30 * time.Second)
+		h, err := s.archive.Packs(nil).History(s.t.Context(), backup.Database{Name: s.db.name, Group: s.db.id}, time.Time{})
+		if s.expect(err, nil); len(h.Bases) != 1 || len(h.Logs) != 1 {
+			s.failf("backup: it has %d bases and %d logs", len(h.Bases), len(h.Logs))
+		}
+		pinned, err := s.d.process.engine.PinCommitted(s.db.id)
+		if s.expect(err, nil); err == nil {
+			s.check(pinned.At.Changed == h.Newest().Index, "the moved replica does not know its last change")
+			pinned.Close()
+		}
+	})
+}
+
+// restoreInPlace does what a leader does for a restore, to a file that differs in every block.
+func (s *scene) restoreInPlace(n *node, size int, seized func()) *error {
+	answer := errUnanswered
+	n.call(func(p *process) {
+		p.engine.Seize(s.db.id, func(t *multiraft.Proposer, err error) {
+			if err != nil {
+				answer = err
+				return
+			}
+			seized()
+			s.after(5*time.Millisecond, func() {
+				if !p.alive() {
+					return
+				}
+				began := s.db.moment()
+				parent, err := s.db.identify(t.Head(), 0, 1<<30)
+				s.expect(err, nil)
+				v := s.db.derive(parent, s.noise(size))
+				s.expect(backup.Overwrite(context.Background(), t.Head(), io.NewSectionReader(bytes.NewReader(v.content), 0, int64(size))), nil)
+				t.Commit(t.Head().Seal(), func(err error) {
+					(&session{p: p, db: s.db}).judge(call{write: true}, v, began, err)
+					answer = err
+					t.GiveBack()
+				})
+			})
+		})
+	})
+	return &answer
+}
+
+// Each cut comes one event of the simulation later than the last, until a restore ends before it.
+func TestAPowerCutAtEachStepOfARestoreLeavesNoMixture(t *testing.T) {
+	inParallel(t)
+	for _, size := range []int{5000, 24_000} {
+		for step, finished := 0, false; !finished && !t.Failed(); step++ {
+			performSeed(t, 0, func(s *scene) {
+				answer, events := s.restoreInPlace(s.a, size, func() {}), 0
+				s.runUntil(patience, func() bool { events++; return events > step || *answer != errUnanswered })
+				finished = *answer != errUnanswered
+				for _, n := range s.nodes[:1+step%2*2] {
+					n.crash(true)
+					n.boot()
+				}
+				s.check(!finished || *answer == nil && step > 10, "the restore has failed")
+			})
+		}
+	}
+}
+
+func TestCallsWaitForARestore(t *testing.T) {
+	perform(t, func(s *scene) {
+		var write *error
+		restore := s.restoreInPlace(s.a, 5000, func() { write = s.begin(s.a, s.db, call{write: true}) })
+		s.expect(s.finish(restore), nil)
+		s.expect(*write, errUnanswered)
+		s.run(200 * time.Millisecond)
+		s.expect(*write, nil)
+	})
+}
