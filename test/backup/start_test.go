@@ -50,7 +50,7 @@ func TestAStartThatCannotWorkIsRefused(t *testing.T) {
 	if s.want(0, `"keep": "1w"`, "backup start --json --keep 7d", s.bucket.URL); s.awaitState("ok").Archive != archive {
 		t.Error("a second start began another archive")
 	}
-	s.want(0, "Nothing expires", "backup status")
+	s.want(0, "History is kept for 1w", "backup status")
 	restart("revoked since")
 	s.awaitState("failing")
 	s.want(3, "SignatureDoesNotMatch", "status")
