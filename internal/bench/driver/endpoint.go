@@ -2,6 +2,7 @@ package driver
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"io"
@@ -20,11 +21,12 @@ import (
 )
 
 const (
-	callTimeout   = 10 * time.Second // then the outcome is unknown
-	reportTimeout = time.Minute
-	dialTimeout   = time.Second
-	queueTimeout  = time.Second // a call that has no connection by then is dropped
-	queueLimit    = 50_000      // and so is one that finds so many others waiting
+	callTimeout      = 10 * time.Second // then the outcome is unknown
+	reportTimeout    = time.Minute
+	dialTimeout      = time.Second
+	handshakeTimeout = 10 * time.Second // as in net/http and Node.js's fetch
+	queueTimeout     = time.Second      // a call that has no connection by then is dropped
+	queueLimit       = 50_000           // and so is one that finds so many others waiting
 )
 
 // A request is a call, or one of its several requests, on its way to a connection.
@@ -174,12 +176,12 @@ func (e *endpoint) warm(connections int) {
 
 // dial makes a connection that is already counted in e.open.
 func (e *endpoint) dial() {
-	dialer := &net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	dial := dialer.Dial
-	if e.secure {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: e.driver.o.TLS}).Dial
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", e.address)
+	if err == nil && e.secure {
+		socket, err = e.handshake(socket)
 	}
-	socket, err := dial("tcp", e.address)
 	if err != nil {
 		e.mu.Lock()
 		e.open--
@@ -188,6 +190,20 @@ func (e *endpoint) dial() {
 		return
 	}
 	go e.serve(&conn{Conn: socket})
+}
+
+func (e *endpoint) handshake(socket net.Conn) (net.Conn, error) {
+	config := cmp.Or(e.driver.o.TLS.Clone(), new(tls.Config))
+	host, _, _ := net.SplitHostPort(e.address)
+	config.ServerName = cmp.Or(config.ServerName, host)
+	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)
+	defer cancel()
+	secured := tls.Client(socket, config)
+	err := secured.HandshakeContext(ctx)
+	if err != nil {
+		socket.Close()
+	}
+	return secured, err
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
