@@ -28,9 +28,9 @@ type alarm struct {
 	pace   *pace.Pace
 	demand atomic.Uint32
 	waiter *poll.Waiter
-	// hurriedAt is when a round was last urgent. What sockets hold may be so too, which nobody can know
-	// before they are read.
-	hurriedAt time.Time
+	// All rounds are urgent until hurryUntil. Nobody can know whether what sockets hold is, before they
+	// are read.
+	hurryUntil time.Time
 }
 
 func newAlarm(p *pace.Pace) (*alarm, error) {
@@ -54,7 +54,7 @@ func (a *alarm) take(d demand) { a.demand.And(^d) }
 func (a *alarm) due(began, deadline time.Time) time.Time {
 	d := a.demand.Load()
 	if d&^(urgent|deaf) != 0 {
-		return began.Add(a.pace.Round(d&urgent != 0))
+		return began.Add(a.pace.Round(d&urgent != 0 || began.Before(a.hurryUntil)))
 	}
 	if paced := began.Add(a.pace.Round(false)); paced.After(deadline) {
 		return paced
@@ -65,7 +65,13 @@ func (a *alarm) due(began, deadline time.Time) time.Time {
 // begin takes the urgency of the round that begins now.
 func (a *alarm) begin(now time.Time) {
 	if a.demand.And(^urgent)&urgent != 0 {
-		a.hurriedAt = now
+		a.hurry(now.Add(pace.UrgentFor))
+	}
+}
+
+func (a *alarm) hurry(until time.Time) {
+	if until.After(a.hurryUntil) {
+		a.hurryUntil = until
 	}
 }
 
@@ -73,7 +79,7 @@ func (a *alarm) begin(now time.Time) {
 func (a *alarm) wait(began, deadline time.Time, sources []poll.Source) {
 	for {
 		now, due := time.Now(), a.due(began, deadline)
-		paced := began.Add(a.pace.Round(now.Sub(a.hurriedAt) < pace.UrgentFor))
+		paced := began.Add(a.pace.Round(began.Before(a.hurryUntil)))
 		switch {
 		case !now.Before(due):
 			return

@@ -21,12 +21,9 @@ type sockets struct {
 // Serve has the rounds take a service's turns, if that pays on this node, until the host stops or the
 // service is reclaimed.
 func (h *Host) Serve(s *poll.Service) {
-	if machine.CPUs() <= oneLoopCPUs {
-		h.borrow(s)
+	if machine.CPUs() > oneLoopCPUs {
+		return
 	}
-}
-
-func (h *Host) borrow(s *poll.Service) {
 	h.post(func() {
 		if h.engine.Err() == nil {
 			h.sockets.services = append(h.sockets.services, s)
@@ -35,7 +32,9 @@ func (h *Host) borrow(s *poll.Service) {
 	})
 }
 
-func (s *sockets) read() {
+func (h *Host) readSockets() {
+	s := &h.sockets
+	h.alarm.take(forSockets)
 	s.reading.Store(true)
 	s.services = slices.DeleteFunc(s.services, func(service *poll.Service) bool { return !service.Turn() })
 	s.reading.Store(false)
