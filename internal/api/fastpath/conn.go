@@ -10,6 +10,8 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -18,6 +20,10 @@ import (
 
 // writeChunk is the most of one response that a turn writes, so that others need not wait.
 const writeChunk = 128 << 10
+
+// After a response that took delayedACK, Linux no longer expects one to carry its acknowledgement, and
+// would send a packet for that as the next request is read.
+const delayedACK = 40 * time.Millisecond
 
 // errDone ends a connection in good order.
 var errDone = errors.New("the last response is written")
@@ -193,6 +199,9 @@ func (c *conn) respond(l *loop, r admission.Response) error {
 	n := min(len(body), writeChunk)
 	l.out, c.unsent = append(append(b, "\r\n\r\n"...), body[:n]...), body[n:]
 	_, err := c.stream.Write(l.out)
+	if l.now.Sub(c.began) >= delayedACK {
+		_ = unix.SetsockoptInt(c.socket.FD(), unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0) // it only saves a packet
+	}
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -17,6 +18,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
@@ -24,7 +26,8 @@ import (
 type Listener struct {
 	o          Options
 	listener   net.Listener
-	loop       *loop
+	loops      []*loop
+	entered    atomic.Uint32 // deals connections out to them
 	slots      chan struct{} // one for each open connection
 	strangers  strangers
 	idlers     idlers
@@ -37,6 +40,9 @@ type Listener struct {
 	close   context.CancelFunc
 	feeders sync.WaitGroup // the goroutines that bring connections to the loop
 }
+
+// cpusPerLoop leaves each loop room: the port takes a fifth of a busy node's time.
+const cpusPerLoop = 3
 
 // Open starts to serve l.
 func Open(l net.Listener, o Options) (*Listener, error) {
@@ -53,12 +59,14 @@ func Open(l net.Listener, o Options) (*Listener, error) {
 	d.strangers.budget = cmp.Or(o.StrangerBudget, defaultStrangerBudget)
 	d.idlers.since = map[*passedConn]time.Time{}
 	d.closing, d.close = context.WithCancel(context.Background())
-	var err error
-	if d.loop, err = startLoop(d); err != nil {
-		return nil, err
-	}
-	if o.Lend != nil {
-		o.Lend(d.loop.service)
+	for range int(math.Ceil(machine.CPUs() / cpusPerLoop)) {
+		l, err := startLoop(d)
+		if err != nil {
+			return nil, errors.Join(err, d.Shutdown(context.Background()))
+		}
+		if d.loops = append(d.loops, l); o.Lend != nil {
+			o.Lend(l.service)
+		}
 	}
 	d.feeders.Go(d.accept)
 	d.feeders.Go(d.admit)
@@ -102,15 +110,19 @@ func (d *Listener) Close() error {
 func (d *Listener) Shutdown(ctx context.Context) error {
 	err := d.Close()
 	d.feeders.Wait()
-	d.loop.stop(finishing)
-	select {
-	case <-d.loop.ended:
-	case <-ctx.Done():
-		d.loop.stop(aborting)
-		<-d.loop.ended
-		err = cmp.Or(err, ctx.Err())
+	for _, l := range d.loops {
+		l.stop(finishing)
 	}
-	d.loop.service.Close()
+	for _, l := range d.loops {
+		select {
+		case <-l.ended:
+		case <-ctx.Done():
+			l.stop(aborting)
+			<-l.ended
+			err = cmp.Or(err, ctx.Err())
+		}
+		l.service.Close()
+	}
 	for {
 		select {
 		case conn := <-d.passed:
@@ -220,7 +232,7 @@ func (d *Listener) enter(c *conn) {
 		d.pass(c)
 		return
 	}
-	d.loop.post(c)
+	d.loops[d.entered.Add(1)%uint32(len(d.loops))].post(c)
 }
 
 func (d *Listener) pass(c *conn) {

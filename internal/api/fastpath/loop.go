@@ -32,7 +32,7 @@ const (
 	aborting        // close them all now
 )
 
-// A loop serves every connection that has not been passed on. Its turns own all its fields
+// A loop serves its share of the connections that have not been passed on. Its turns own all its fields
 // but the last few, and all connections that are not waiting for their call.
 type loop struct {
 	fastPath *Listener

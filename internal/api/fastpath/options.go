@@ -1,7 +1,7 @@
 // Package fastpath owns the client port's connections, and serves the one request that is nearly all
 // of a busy node's traffic: a small, plainly written POST to a database's pipeline.
 //
-// One goroutine serves all such requests, with one read and one write each, and under load it
+// A loop serves each such request with one read and one write, and under load it
 // works in turns instead of waking for every packet. journal/front-door.md has the measurements.
 //
 // It is not an HTTP server. It never rejects or reinterprets a request: at the first byte that it
