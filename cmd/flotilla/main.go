@@ -99,6 +99,7 @@ func main() {
 	// The first signal cancels the command's context and asks for a clean stop.
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	if serving {
+		ctx = withRestartSignal(ctx)
 		context.AfterFunc(ctx, stop) // the second kills, which a node takes as any crash
 	} else {
 		exitOnSecondSignal()

@@ -261,8 +261,8 @@ func rolling(s *stage) {
 		if s.ctx.Err() != nil {
 			return // nothing has waited for the last node, so two would be down at once
 		}
-		began := s.event("%s gets SIGTERM", n.Name)
-		s.check(n.StopSlowly())
+		began := s.event("%s gets SIGUSR1", n.Name)
+		s.check(n.StopForRestart())
 		s.took(n.Name+" exited after", time.Since(began))
 		s.check(n.Start())
 		s.check(n.AwaitReady(s.ctx))

@@ -65,7 +65,7 @@ var scenarios = map[string]scenario{
 	"slow-sync":  fault("let each of one node's syncs take 200 ms", slowSync),
 	"slow-disk":  fault("let one node's disk take 5 writes a second", slowDisk),
 	"stall-disk": fault("let it take 1 a second", stallDisk),
-	"rolling":    fault("SIGTERM and restart each node in turn", rolling),
+	"rolling":    fault("restart each node in turn", rolling),
 	"kill-all":   fault("kill every node, and start them again", killAll),
 	"grow":       fault("add a node, wait until it has its share, drain and remove it", grow),
 	"power":      powerFault("cut a node's power, and boot it after the duration", power),

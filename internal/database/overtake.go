@@ -43,7 +43,7 @@ type overtaker struct {
 
 // considerOvertaking needs Manager.mu.
 func (t *tenant) considerOvertaking(now time.Duration) {
-	if t.state < running || t.overtaking {
+	if t.state < running || t.overtaking || t.takingOver(now) { // a snapshot would replay it all again
 		return
 	}
 	m, patience := t.m, t.m.options.readPatience

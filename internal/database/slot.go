@@ -18,7 +18,7 @@ type slot struct {
 	usedAt                         time.Duration
 	overlapUntil, interactiveUntil time.Duration
 	footprint                      int64 // see residence
-	turnBegan                      time.Duration
+	turnBegan, takeOverEnd         time.Duration
 	overtaking                     bool   // a goroutine is about to
 	inbox                          []*job // for the next turn
 	gathered                       []*job // for the next burst; fewer than fullTurn

@@ -98,6 +98,7 @@ func (t *tenant) takeTurn(x *executor) {
 	granted, closed, idle := t.grant, m.closed, t.idle(now)
 	if t.grant = nil; granted != nil && granted.err == nil {
 		m.noteLeadership(now)
+		t.beginTakeOver(granted.leadership.Head(), now)
 	}
 	abandoned := t.snapshots.unparkAbandoned(now)
 	maxWait := m.disk.maxWait(t.diskCost, now, m.options.maxWait())

@@ -1,6 +1,10 @@
 package database
 
-import "time"
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/pages"
+)
 
 // A headState says what a leadership's head is still good for. It only ever rises, until the next grant.
 type headState uint8
@@ -67,3 +71,16 @@ func (t *tenant) releaseLeadership() {
 	t.leadership.Release()
 	t.leadership, t.head = nil, nil
 }
+
+// A new leader that inherits more than minInherited of deltas replays them in its first turns, and reads
+// its keys. That is the node's work, so for takeOverTime a long turn is not taken for a slow query.
+const minInherited, takeOverTime = 64 << 10, time.Second
+
+// beginTakeOver and takingOver need Manager.mu.
+func (t *tenant) beginTakeOver(head *pages.Head, now time.Duration) {
+	if head.Inherited() > minInherited {
+		t.takeOverEnd = now + takeOverTime
+	}
+}
+
+func (t *tenant) takingOver(now time.Duration) bool { return now < t.takeOverEnd }

@@ -224,22 +224,32 @@ func (n *Node) running() bool {
 }
 
 // Stop sends SIGTERM, and fails unless the node exits cleanly within a minute.
-func (n *Node) Stop() error { return n.stop(time.Minute) }
+func (n *Node) Stop() error { return n.stop(syscall.SIGTERM, time.Minute) }
 
 // StopSlowly is Stop for a node that may have gigabytes to write to a slow disk.
-func (n *Node) StopSlowly() error { return n.stop(10 * time.Minute) }
+func (n *Node) StopSlowly() error { return n.stop(syscall.SIGTERM, 10*time.Minute) }
 
-func (n *Node) stop(limit time.Duration) error {
+// StopForRestart sends SIGUSR1, and fails unless the node soon exits as it then should.
+func (n *Node) StopForRestart() error {
+	const filesNotPlain = 75
+	err := n.stop(syscall.SIGUSR1, time.Minute)
+	if err != nil && n.process.cmd.ProcessState.ExitCode() == filesNotPlain {
+		return nil
+	}
+	return err
+}
+
+func (n *Node) stop(signal syscall.Signal, limit time.Duration) error {
 	if !n.running() {
 		return nil
 	}
 	n.process.doomed.Store(true)
-	err := n.process.cmd.Process.Signal(syscall.SIGTERM)
+	err := n.process.cmd.Process.Signal(signal)
 	select {
 	case <-n.process.exited:
 		return n.process.err
 	case <-time.After(limit):
-		return errors.Join(fmt.Errorf("%s ignored SIGTERM", n.Name), err, n.Kill())
+		return errors.Join(fmt.Errorf("%s ignored the signal to stop", n.Name), err, n.Kill())
 	}
 }
 

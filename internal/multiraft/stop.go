@@ -38,6 +38,9 @@ type stop struct {
 	toldAt time.Duration
 	// behind counts the files that it has waited for in vain.
 	behind int
+	// restart says that it is to write no file: see restart.go.
+	restart bool
+	pace    handOverPace
 }
 
 // final is one replica's part in a stop: what it waits for, and whether its file is then complete.
@@ -140,6 +143,7 @@ func (e *Engine) tickStop() {
 	}
 	if e.loop.Draining() {
 		e.sayGoodbye()
+		e.tickRestart()
 		return
 	}
 	if !e.identity.Admitted() && !e.stopping() && !e.identity.Waiting() {
@@ -266,6 +270,22 @@ func (e *Engine) drain() {
 	if e.loop.Drain(); e.Err() != nil {
 		return
 	}
+	resign := func(g *group) { g.resign(&NotLeaderError{}) }
+	if e.stop.restart {
+		e.files.Halt()
+	} else {
+		e.judgeFiles()
+	}
+	e.queue.awake.Each(resign)
+	e.eachDirty(resign)
+	e.receiver.CancelAll()
+	e.files.Drain()
+	e.beginGoodbye()
+	e.sayGoodbye()
+}
+
+// judgeFiles counts and names those that may lack writes.
+func (e *Engine) judgeFiles() {
 	inDoubt := 0
 	for _, g := range e.all.Members() {
 		if g.state != running {
@@ -282,17 +302,13 @@ func (e *Engine) drain() {
 		e.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+
 			"heard in time; `flotilla salvage` finds all that its log has", "databases", inDoubt)
 	}
-	resign := func(g *group) { g.resign(&NotLeaderError{}) }
-	e.queue.awake.Each(resign)
-	e.eachDirty(resign)
-	e.receiver.CancelAll()
-	e.files.Drain()
-	e.beginGoodbye()
-	e.sayGoodbye()
 }
 
 // Unfinished returns an error if a shutdown has left files that it could not bring up to date.
 func (e *Engine) Unfinished() error {
+	if e.stop.restart {
+		return ErrRestart
+	}
 	if e.loop.Draining() && e.identity.Waiting() {
 		return fmt.Errorf("%w (the node was still waiting for its peers, so they are as it found them)",
 			ErrFilesBehind)

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
@@ -76,11 +77,12 @@ func (e *Engine) Leave() {
 // are spread over a few seconds.
 func (e *Engine) HandOver() (left bool) {
 	const atOnce = 256
-	awake := e.queue.awake.Len()
-	busy, quiet := math.MaxInt, atOnce-awake
+	pace := &e.stop.pace
+	busy, quiet := math.MaxInt, atOnce-e.queue.awake.Len()
 	if e.load.CellBusy() {
-		busy, quiet = 1+awake/256, 8+e.all.Len()/512
+		busy, quiet = pace.take(e.loop.Since(e.stop.leftAt)), 8+e.all.Len()/512
 	}
+	pace.left = 0
 	for _, g := range e.all.Members() {
 		l := g.lead
 		if l == nil {
@@ -89,6 +91,7 @@ func (e *Engine) HandOver() (left bool) {
 		quota := &quiet
 		if g.active() {
 			quota = &busy
+			pace.left++
 		}
 		if left && *quota <= 0 {
 			continue
@@ -102,6 +105,23 @@ func (e *Engine) HandOver() (left bool) {
 		}
 	}
 	return left
+}
+
+// handOverPace spreads a leaving node's busy groups over handOverTime, at leastHandOvers a second or more.
+type handOverPace struct {
+	left   int
+	credit float64
+	at     time.Duration
+}
+
+const handOverTime, leastHandOvers = 4 * time.Second, 20
+
+// take returns how many may start, so long after the node began to leave.
+func (p *handOverPace) take(elapsed time.Duration) int {
+	perSecond := max(leastHandOvers, float64(p.left)/max(handOverTime-p.at, loop.Tick).Seconds())
+	whole, rest := math.Modf(p.credit + perSecond*(elapsed-p.at).Seconds())
+	p.credit, p.at = rest, elapsed
+	return int(whole)
 }
 
 func (l *leader) startTransfer(successor uint64) {
@@ -118,13 +138,13 @@ func (l *leader) fitToLead(m *member, progress tracker.Progress) bool {
 }
 
 // bestSuccessor returns a follower that is fit to lead, or zero. It prefers those that are to
-// stay, then those with a sound disk, and under load then those that run fewer calls.
+// stay, then those with a sound disk, then warm ones, and under load then those that run fewer calls.
 func (l *leader) bestSuccessor() (best uint64) {
 	g := l.g
 	bestScore, busy := 0, g.n.load.CellBusy()
 	l.eachFollower(func(m *member, progress tracker.Progress) {
 		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(4*bit(g.wants(m.Node))+2*bit(m.soundDisk())+
-			bit(!m.peer.Says(wire.FlagStrained)))
+			bit(!m.peer.Says(wire.FlagStrained|wire.FlagCold)))
 		if busy {
 			// Not by CPU: a node with more calls gathers them for longer, and looks little busier.
 			score += 3 * int(30_000-min(m.peer.Usage().Calls, 30_000))

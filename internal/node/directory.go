@@ -129,7 +129,7 @@ func emptyTempDir(fsys disk.FS) error {
 		return fsys.MkdirAll(tempDir)
 	}
 	for _, name := range names {
-		if name != disk.LostAndFound {
+		if name != disk.LostAndFound && path.Join(tempDir, name) != datadir.Outlines {
 			err = errors.Join(err, fsys.RemoveAll(path.Join(tempDir, name)))
 		}
 	}

@@ -210,3 +210,10 @@ func (r *replay) free() {
 	r.begun = nil
 	r.forgotten.reset()
 }
+
+// Inherited returns the bytes of the deltas that were pending when the head opened.
+func (h *Head) Inherited() int64 {
+	defer h.unlock()
+	h.lock()
+	return h.inherited.weight
+}

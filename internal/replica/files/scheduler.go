@@ -117,6 +117,9 @@ type Scheduler struct {
 	hotBytes int64
 	// dirtyBytes and dirtyHot are the sizes of the dirty files, and of their hot files.
 	dirtyBytes, dirtyHot int64
+	unready              int
+	// halted says that no further job may start.
+	halted bool
 	// maxCached is the size of the largest hot file that a follower keeps in the page cache.
 	maxCached int64
 	// jobs counts those that run, by kind.
@@ -230,6 +233,9 @@ func (s *Scheduler) Cold() (n int) {
 	return n
 }
 
+// Unready counts the files that the last survey found yet to be replayed or warmed since the start.
+func (s *Scheduler) Unready() int { return s.unready }
+
 // Unwritable counts the files that a stop has left without committed entries, or not plain.
 func (s *Scheduler) Unwritable() (n int) {
 	for _, f := range s.Dirty() {
@@ -292,9 +298,15 @@ func (s *Scheduler) Drain() {
 	s.changed = true
 }
 
+// Halt leaves the files as they are, for the next start to replay.
+func (s *Scheduler) Halt() { s.halted = true }
+
 // Run starts the round's jobs. While the loop drains, it reports whether the last has ended.
 // Nothing else writes into a file, so the caller holds it back for as long as it doubts the log.
 func (s *Scheduler) Run(ticked bool) (drained bool) {
+	if s.halted {
+		return false
+	}
 	if first := s.atFirstRun; first != nil {
 		s.atFirstRun = nil
 		first()
@@ -370,7 +382,7 @@ func (s *Scheduler) survey() {
 		clear(*q)
 		*q = (*q)[:0]
 	}
-	s.stuck, s.dirtyBytes, s.dirtyHot = nil, 0, 0
+	s.stuck, s.dirtyBytes, s.dirtyHot, s.unready = nil, 0, 0, 0
 	var owed int64
 	s.dirty.Each(func(f *File) { owed = max(owed, s.inspect(f)) })
 	s.log.SetOwed(owed)
@@ -413,6 +425,9 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 	}
 	f.settle()
 	s.dirtyBytes, s.dirtyHot = s.dirtyBytes+f.size, s.dirtyHot+f.unfolded
+	if f.running() && (f.state == recovering || f.job == warmJob || f.wantsWarming()) {
+		s.unready++
+	}
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
 	inTheWay := f.log.Urgency() >= wal.Old || s.log.Starved()
 	switch {

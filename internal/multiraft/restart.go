@@ -1,0 +1,43 @@
+package multiraft
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+)
+
+// A node that is about to start again stops as any other, but writes no file. A fold takes minutes, and
+// scatters the very pages that the node needs first when it is back. Instead it replays its log then, and
+// until it has, it says that it is cold and is given leaderships last.
+
+// A node is cold while more than coldFiles of its files are, or within coldStart of its start any.
+const coldFiles, coldStart = 16, time.Minute
+
+// ErrRestart is the end of such a stop.
+var ErrRestart = errors.New("stopped for a restart, so the databases are not plain files; " +
+	"nothing is lost, and the next start or `flotilla salvage` finishes them")
+
+// PrepareRestart makes [Engine.Shutdown] such a stop. It reports whether the node should serve on for
+// now, because a peer that would take its leaderships is cold.
+func (e *Engine) PrepareRestart() (wait bool) {
+	e.stop.restart = true
+	return e.load.CellBusy() && slices.ContainsFunc(e.peers.All(), func(p *peers.Peer) bool {
+		return p.View().Reachable && p.Says(wire.FlagCold) && !p.Says(wire.FlagLeaving)
+	})
+}
+
+func (e *Engine) cold() bool {
+	files := e.files.Unready()
+	return files > coldFiles || files > 0 && e.loop.Now() < coldStart
+}
+
+// tickRestart ends the stop once the log is at rest.
+func (e *Engine) tickRestart() {
+	if e.stop.restart && len(e.ends.unanswered) == 0 && e.wal.Settled() {
+		e.loop.Stop(ErrStopped)
+		e.stop.done()
+	}
+}
