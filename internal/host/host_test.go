@@ -85,6 +85,9 @@ func (c *cluster) start(n *node) {
 	check(c.t, err)
 	n.host.Subscribe(multiraft.Events{Broken: func(_ uint64, err error) { c.t.Error(err) }})
 	n.host.Start(func() {})
+	if n.name != "n1" {
+		n.host.BorrowLinks()
+	}
 }
 
 func (c *cluster) stop(n *node) {

@@ -21,9 +21,12 @@ type sockets struct {
 // Serve has the rounds take a service's turns, if that pays on this node, until the host stops or the
 // service is reclaimed.
 func (h *Host) Serve(s *poll.Service) {
-	if machine.CPUs() > oneLoopCPUs {
-		return
+	if machine.CPUs() <= oneLoopCPUs {
+		h.borrow(s)
 	}
+}
+
+func (h *Host) borrow(s *poll.Service) {
 	h.post(func() {
 		if h.engine.Err() == nil {
 			h.sockets.services = append(h.sockets.services, s)
