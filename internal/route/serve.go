@@ -9,7 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
-// receive runs on the reading goroutine of the sender's link.
+// receive may run on the engine's loop, and so must never wait for it.
 func (r *Router) receive(from string, msg []byte) {
 	d := newDecoder(msg)
 	switch kind := d.kind(); kind {
