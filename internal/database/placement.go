@@ -2,8 +2,10 @@ package database
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -44,6 +46,14 @@ func (x *executor) seemsToBegin() (open bool) {
 		open = verb == sqlite.Begin || open && verb != sqlite.Commit
 	}
 	return open
+}
+
+// onlyBegan reports whether the call has a BEGIN, and nothing else that looks at the database.
+func (x *executor) onlyBegan() bool {
+	i := x.stream.intent(&x.pipeline, Belief{})
+	return i.Statements == 1 && i.Begins() && !slices.ContainsFunc(x.pipeline.Requests, func(r hrana.Request) bool {
+		return r.Type == hrana.Describe || r.Type == hrana.CloseSQL // after which an id may mean another text
+	})
 }
 
 // end decides what becomes of a transaction that is still open, and updates the stream.

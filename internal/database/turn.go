@@ -214,7 +214,11 @@ func (t *tenant) commit() {
 		return
 	}
 	t.held = nil
+	made := t.m.now()
 	t.leadership.Commit(delta, func(err error) {
+		if err == nil {
+			t.waiting.confirmedTo.Store(int64(made))
+		}
 		buffers.Free(delta)
 		t.releaseAll(held, err)
 	})

@@ -152,7 +152,11 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	if err == nil {
 		// Even a call that sees nothing new waits for the majority: only the present leader knows
 		// that its token has not been revoked, nor the database deleted.
-		j.wrote = wrote
+		if j.wrote = wrote; t.waiting.confirmed(j) && txn != nil && !txn.readOnly && s.txn == 0 && x.onlyBegan() {
+			t.keepOpen(txn, j, x.savepoints)
+			t.answer(j, Reply{Status: OK, Body: response})
+			return
+		}
 		t.hold(j, response)
 		t.keepOpen(txn, j, x.savepoints)
 		return

@@ -16,7 +16,13 @@ type writers struct {
 	lasting     queue[*job]
 	lastTimeout time.Duration // of a transaction
 	lifoUntil   time.Duration
+	confirmedTo counter // when the last commit that has succeeded was made
 }
+
+// confirmed reports whether a majority has confirmed the leader since a call arrived, as the calls of the
+// transaction that it waited for have it do. A BEGIN shows nothing of the database, so it then need not
+// also wait, holding the lock, until that transaction is durable.
+func (w *writers) confirmed(j *job) bool { return j.arrived < time.Duration(w.confirmedTo.Load()) }
 
 func (w *writers) len() int { return w.closing.len() + w.lasting.len() }
 
