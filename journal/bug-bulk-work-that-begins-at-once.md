@@ -1,6 +1,6 @@
 # Bulk work that begins at once has small writes refused for some seconds
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [bulk writes that crowd out small ones](bug-bulk-writes-crowd-out-small-ones.md).
 
@@ -13,6 +13,8 @@ ones, and goes into the log however little room is left. Its first small write a
 at most a second for each database that does bulk work. And a large write that follows a small one is a first one again.
 
 **What was tried.** [Small writes are no longer rationed](bug-small-writes-are-rationed-for-bulk-work.md) for bulk work, which ended the refusals before and after
-the log is full. Left to try: on a node that is nearly full, run every write, and undo it once it proves large. That costs a connection for each refusal.
+the log is full.
 
-**Test.** `database.TestSmallCallsPassTheFirstBulkWorkOfOthers`, for the line.
+**Fix.** [A write is charged once its size is known](charging-writes.md), and an open database's first call is never refused for the length of the line.
+
+**Test.** `database.TestAWriteIsJudgedByItsOwnSize`, `TestSmallCallsPassBulkWork`, `load.TestLargeWritesStopAtTheRoomAndThenTrickle`.

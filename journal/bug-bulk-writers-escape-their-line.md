@@ -1,6 +1,6 @@
 # Bulk writers that read, or have waited, pass for small ones
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [small writes that were rationed](bug-small-writes-are-rationed-for-bulk-work.md).
 
@@ -15,7 +15,6 @@ and had none refused. But a database with one large write in 12 s had 102 of its
 short of CPU, a busy database with a few large writes took none for over 36 s, and refusals took 30 s. That showed in 3 of 4 such runs, and in none of 7
 without the two rules. It is worse than this bug, so both rules were undone.
 
-Left to try: judge each write by its size once it has run, as for [bulk work that begins at once](bug-bulk-work-that-begins-at-once.md).
+**Fix.** [A write is charged once its size is known](charging-writes.md). The line is chosen for each call, and a read neither stands with the bulk work nor hides it.
 
-**Test.** `database.TestAReadDoesNotHideBulkWork` and `TestABulkWriterThatHasWaitedIsNotSparedAsASmallOne`, which are expected to fail. A fix must also pass
-`TestOneLargeWriteDoesNotKeepReadsWithTheBulkWork`.
+**Test.** `database.TestOnlyWritesThatFollowBulkWorkStandInItsLine`, `TestSmallWritesAreNotRationedForWhatBulkWorkHasDone`.

@@ -1,6 +1,6 @@
 # With full logs on disks without a free block, a deletion makes no room
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [a full log that left no witness](bug-full-log-leaves-no-witness.md). The build before that fix does the same.
 
@@ -11,9 +11,12 @@ and repeats got the same. Writes resumed when the other program's files were rem
 **Cause.** A deleted database's files go only once the directory has freed its name. That is a write, and a log that is over 15/16 full refuses every write, also a system
 database's (`multiraft/proposer.go`). What idle nodes write took the logs over that mark, and only a checkpoint could free them.
 
-**What was tried.** Nothing was built. Left to try: let system databases write into such a log. That draws on the two files that are
-[kept for restarts](bug-restart-with-no-free-block.md), and followers would have to take those writes too.
+**Fix.** System databases have a slice of the log: one file beyond the mark at which it is full, and on a disk without a free block all but a quarter of what is
+[kept for restarts](bug-restart-with-no-free-block.md). Followers take those writes too. With that alone the write still failed in most seeds, since it made the directory's file larger.
+So within the slice a system database's growth, up to half the reserve a write, waits in the log for the room that the deletion makes.
 
-**Test.** `sim.TestFullDisksWithFullLogsTakeTheDirectorysWrite`, which is expected to fail.
+A leader now also refuses tenants' writes while a majority's logs are full and cannot be freed. In 1 seed of 60 the followers' logs filled first, and each write ended as unknown.
+
+**Test.** `sim.TestFullDisksWithFullLogsTakeTheDirectorysWrite`. It has not been repeated with real processes.
 
 **Cost.** None known.

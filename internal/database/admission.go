@@ -25,7 +25,7 @@ const (
 	// shedDelay. Those that send most are refused first, and a quiet one never.
 	shedDelay    = 80 * time.Millisecond
 	callsPerTurn = 16 // roughly
-	// When databases wait this long for a turn, none in their line may add any.
+	// When databases wait this long for a turn, one that is open may add only its first.
 	maxLag = time.Second
 )
 
@@ -36,7 +36,8 @@ func (m *Manager) admit(c *Call, now time.Duration) (*tenant, Reply) {
 	}
 	t := m.tenants[c.Group]
 	lag := m.ready.lag(t, now)
-	if lag > maxLag || t == nil && !c.System && m.residence.full(len(m.tenants)) {
+	quiet := t != nil && t.calls.Load() == 0
+	if lag > maxLag && !quiet || t == nil && !c.System && m.residence.full(len(m.tenants)) {
 		return nil, m.shed()
 	}
 	if t == nil {

@@ -217,8 +217,8 @@ func (h *fakeHost) depose(err error, apply bool) {
 	}
 }
 
-func (t *fakeLeadership) Ration() error { return nil }
-func (t *fakeLeadership) Tight() bool   { return false }
+func (t *fakeLeadership) Ration() error    { return nil }
+func (t *fakeLeadership) Charge(int) error { return nil }
 
 func (h *fakeHost) PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error)) {
 	h.mu.Lock()

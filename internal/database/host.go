@@ -26,7 +26,7 @@ type leadership interface {
 	AdmitInPlace() error
 	AdmitSize(bytes int) error
 	Ration() error
-	Tight() bool
+	Charge(bytes int) error
 	Commit(delta []byte, done func(error))
 	Confirm(done func(error))
 	Count(calls int)

@@ -52,27 +52,6 @@ func TestWhateverEarlierVersionsMadeCanBeImported(t *testing.T) {
 	}
 }
 
-// A database is known to do bulk work only once it has. Until then it stands in the line of the small calls.
-func TestSmallCallsPassTheFirstBulkWorkOfOthers(t *testing.T) {
-	h := withSmallAccount(t, Options{IdleTimeout: time.Hour})
-	h.freeze()
-	h.atRest(func(t *tenant) { t.bulky = false }) // a busy machine may have made it slow
-	bulk := h.client().send(bulkWrite)
-	var broken error
-	h.await("the bulk work has waited for long", func() bool {
-		m, now := h.m, h.m.now()
-		m.schedule(m.tenants[1], now)
-		m.tenants[2].bulky = false
-		if small, refused := m.admit(&Call{Group: 2}, now+2*maxLag); small == nil {
-			broken = errors.New(refused.Message)
-		}
-		return true
-	})
-	h.set(func() { h.frozen = false })
-	<-bulk
-	knownbug.Expect(t, "bulk-work-that-begins-at-once", broken)
-}
-
 // Left alone, the function takes minutes. A read that happens to be moved to a snapshot before it
 // gets there holds up nobody, so there are several tries.
 func TestASlowFunctionInAReadHoldsUpNoWriter(t *testing.T) {

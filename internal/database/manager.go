@@ -139,7 +139,6 @@ type Manager struct {
 	callBytes  counter // bodies of unanswered calls
 	readers    counter // open ones
 	between    counter // see keepBetween
-	bulky      counter // the tenants with ranBulk
 	written    written
 
 	mu       sync.Mutex

@@ -19,7 +19,7 @@ import (
 // While the node is short of CPU or its disk is behind, every turn is slow, and as many of those as there
 // are reads would stop it altogether. Reads then have so many times the patience, and so they do as soon
 // as a crowd of turns is slow, which comes before the node refuses anything.
-const shortagePatience = 30
+const shortagePatience, crowd = 30, 8
 
 // A loan of the tenant's queue, waiting and held lasts while its worker runs a call's SQL. Whoever has
 // the lock meanwhile may change them, and use the leadership. It is taken before Manager.mu.

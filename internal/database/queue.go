@@ -12,6 +12,8 @@ func (q *queue[T]) len() int { return len(q.items) - q.head }
 
 func (q *queue[T]) push(items ...T) { q.items = append(q.items, items...) }
 
+func (q *queue[T]) pushFront(item T) { q.items = slices.Insert(q.items, q.head, item) }
+
 func (q *queue[T]) peek() T { return q.items[q.head] }
 
 // first returns the next n items, or all if there are fewer.

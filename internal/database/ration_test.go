@@ -68,7 +68,8 @@ func TestSmallWritesAreNotRationedForWhatBulkWorkHasDone(t *testing.T) {
 			t.leadership = rationedLeadership{t.leadership, &rationedHost{}}
 		}
 		h.expect("ok", small)
-		bulky.expect("not_applied", small)
+		bulky.expect("ok", small)
+		bulky.expect("not_applied", megabytes(1))
 
 		// Once they are much of the load themselves, they are.
 		taken := 0

@@ -26,7 +26,7 @@ type slot struct {
 	backlog                        int    // queue.len() as the last turn left it
 	diskCost                       diskCost
 	awaitsGrant                    bool // asking, and with calls, as the last turn left it
-	bulky                          bool // ranBulk as the last turn left it
+	bulky                          bool // yielding() as the last turn left it
 	inTransaction                  bool // txn != nil as the last turn left it
 }
 

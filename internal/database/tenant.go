@@ -36,9 +36,7 @@ type tenant struct {
 	head        *pages.Head // nil with leadership
 	repairState repairState
 	headState   headState
-	ranBulk     bool // the last call that it ran, at ranAt, was bulk work
-	ranAt       time.Duration
-	bulkUntil   time.Duration // see bulkMemory
+	bulk        bulkAccount
 	settings    multiraft.Settings
 	// waitedForMemory is how long the call that is running has.
 	waitedForMemory time.Duration
@@ -144,7 +142,7 @@ func (t *tenant) takeTurn(x *executor) {
 	again := t.state == rerun || t.leadership != nil && (t.headState != headSound || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	t.awaitsGrant = t.asking && t.queue.len()+t.waiting.len() > 0
-	t.bulky = t.ranBulk
+	t.bulky = t.yielding()
 	if t.txn == nil && m.tenants[t.group] == t { // what a transaction takes has its own limit
 		m.residence.book(t, t.measure())
 	}
@@ -152,7 +150,6 @@ func (t *tenant) takeTurn(x *executor) {
 		m.schedule(t, m.now())
 	} else if t.leadership == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
 		delete(m.tenants, t.group)
-		t.noteCall(now, false, 0)
 		m.residence.book(t, 0)
 	}
 	m.evict(now)

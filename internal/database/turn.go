@@ -44,7 +44,9 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 			t.noteCall(now, t.conn == nil || changed > bulkBytes ||
 				now-began > bulkTime && x.diskWaits == diskWaits, changed)
 		}
-		x.reset()
+		if x.reset(); t.yielding() {
+			break
+		}
 	}
 	t.commit()
 	// Its pages would be as cold by its next turn, and the head has them too. A transaction
@@ -127,6 +129,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 
 	writeRefusal := t.leadership.AdmitInPlace()
 	if writeRefusal == nil && t.txn == nil && x.seemsToWrite() {
+		if t.yield(j) {
+			return
+		}
 		writeRefusal = t.ration(j)
 	}
 	if writeRefusal != nil {

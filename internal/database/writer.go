@@ -146,8 +146,10 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	if err == nil && t.head.Size() > size && t.leadership.Admit(true) == multiraft.ErrDiskFull {
 		err, writeRefusal = errNeedsWriter, multiraft.ErrDiskFull
 	}
-	if tooLarge := t.leadership.AdmitSize(t.head.Unsealed()); err == nil && wrote && tooLarge != nil {
-		err, writeRefusal = errNeedsWriter, tooLarge
+	if err == nil && wrote {
+		if tooLarge := t.charge(j, t.head.Unsealed()-before); tooLarge != nil {
+			err, writeRefusal = errNeedsWriter, tooLarge
+		}
 	}
 	if err == nil {
 		// Even a call that sees nothing new waits for the majority: only the present leader knows

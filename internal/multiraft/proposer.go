@@ -31,8 +31,8 @@ type Proposer struct {
 	// progress says whether a call has begun since the last Commit.
 	progress atomic.Int32
 	// The engine keeps these current for Admit.
-	noQuorum, noRoom, fewFiles, backlogged, outruns, owes atomic.Bool
-	settings                                              atomic.Pointer[Settings]
+	noQuorum, noRoom, noLogRoom, fewFiles, backlogged, outruns, owes atomic.Bool
+	settings                                                         atomic.Pointer[Settings]
 }
 
 // The values of [Proposer.progress].
@@ -86,10 +86,18 @@ func (t *Proposer) Admit(write bool) error {
 		return ErrOutruns
 	case write && !t.system && (t.noRoom.Load() || t.group.n.space.Full()):
 		return ErrDiskFull
-	case t.backlogged.Load() || write && t.group.n.ration.None():
+	case t.backlogged.Load() || write && t.logsFull():
 		return ErrOverloaded
 	}
 	return nil
+}
+
+// logsFull reports whether this node takes no write of the group's, or a majority could not log one.
+func (t *Proposer) logsFull() bool {
+	if t.system {
+		return t.group.n.systemShut.Load()
+	}
+	return t.group.n.ration.None() || t.noLogRoom.Load()
 }
 
 // AdmitInPlace is Admit for a write that will be undone if it makes the file any larger. A full disk
@@ -97,7 +105,7 @@ func (t *Proposer) Admit(write bool) error {
 func (t *Proposer) AdmitInPlace() error {
 	err := t.Admit(true)
 	if n := t.group.n; err == ErrDiskFull && n.space.Level() != space.Exhausted {
-		if n.ration.None() {
+		if t.logsFull() {
 			return ErrOverloaded
 		}
 		return t.Admit(false)
@@ -123,8 +131,13 @@ func (t *Proposer) Ration() error {
 	return nil
 }
 
-// Tight reports whether the node is near to rationing writes, or does.
-func (t *Proposer) Tight() bool { return t.group.n.tight.Load() }
+// Charge says whether a call that has turned out to change much may be kept, or must be undone.
+func (t *Proposer) Charge(bytes int) error {
+	if !t.system && !t.group.n.ration.Charge(bytes) {
+		return ErrOverloaded
+	}
+	return nil
+}
 
 // Commit proposes a delta. Every one sealed on the head must be passed here, in order. done is
 // called on the loop, in the same order: with nil once the delta is durable on a majority, which
@@ -217,7 +230,8 @@ func (l *leader) updateAdmission() {
 	t.noQuorum.Store(!g.members.quorum((*member).reachable))
 	t.fewFiles.Store(l.overspills())
 	t.outruns.Store(l.retention.Refuses(g.now()))
-	if t.owes.Store(l.retention.RefusesLarge(g.now())); t.outruns.Load() || t.owes.Load() {
+	t.noLogRoom.Store(!g.members.quorum(hasLogRoom))
+	if t.owes.Store(l.retention.RefusesLarge(g.now())); t.outruns.Load() || t.owes.Load() || t.noLogRoom.Load() {
 		g.remind(catchup.OfferEvery) // the wait may run out, and refused writes do not wake the group
 	}
 	t.noRoom.Store(!g.members.quorum((*member).roomy))

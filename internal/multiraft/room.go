@@ -60,6 +60,12 @@ func (g *group) passingBytes(p *proposal) int64 {
 	return p.size + pages.Rewrites(p.rest)
 }
 
+// needsOnlyTheLog reports whether a write may go ahead although its file has no room to grow. That is
+// for the cluster's own databases, since a deletion frees space only after it has been written there.
+func (g *group) needsOnlyTheLog(growth int64) bool {
+	return g.config.System() && growth <= g.n.limits.Reserve/2 && g.n.wal.RoomForSystem()
+}
+
 // findRoom decides about a delta that is next to be proposed. It is called until it has.
 func (l *leader) findRoom(p *proposal) (v verdict) {
 	size, _ := pages.SizeAfter(p.rest)
@@ -78,6 +84,10 @@ func (l *leader) seekRoom(p *proposal, size int64) verdict {
 	g := l.g
 	growth := g.file.Growth(size)
 	use, logBytes := g.use(growth > 0), g.passingBytes(p)
+	if g.needsOnlyTheLog(growth) {
+		g.file.Promise(size)
+		return granted
+	}
 	// What cannot be checkpointed is spilled, and that too has a bound.
 	if use != space.System && g.overspilled() || !g.n.space.Fits(use, growth+logBytes) {
 		return denied
@@ -194,7 +204,7 @@ func (g *group) acceptGrowth(m *pb.Message) bool {
 		growth += int64(entries.DataBytes(m.Entries))
 	case growth == 0 || g.file.Damaged(): // that one never grows
 		return true
-	case g.n.space.Fits(use, growth) || g.n.space.Overdraw(growth):
+	case g.needsOnlyTheLog(growth) || g.n.space.Fits(use, growth) || g.n.space.Overdraw(growth):
 		g.file.PromiseFor(m.Entries)
 		return true
 	}
@@ -208,4 +218,9 @@ func (g *group) acceptGrowth(m *pb.Message) bool {
 func (g *group) exhaustsLog(m *pb.Message) bool {
 	isWrite := func(e *pb.Entry) bool { return e.GetType() == pb.EntryNormal && len(e.Data) > 0 }
 	return g.n.wal.Exhausts(m.Entries) && !g.config.System() && slices.ContainsFunc(m.Entries, isWrite)
+}
+
+// hasLogRoom reports whether a replica's log takes entries, or will once its checkpoints are done.
+func hasLogRoom(m *member) bool {
+	return m.peer == nil || !m.peer.Says(wire.FlagScarce) || m.peer.Says(wire.FlagJammed|wire.FlagFull)
 }

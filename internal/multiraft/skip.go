@@ -43,13 +43,16 @@ func (g *group) receiveNoRoom(from uint64, news wire.NoRoom) {
 	if m.noRoomAt, m.noRoomAfter = now, news.Last; news.MaySkip {
 		m.maySkipAt = now
 	}
-	helps := func(other *member) bool { return other.takesEntries(now) }
-	if g.log.Commit() == l.last || g.members.quorum(helps) || !g.members.quorum((*member).present) {
+	if g.log.Commit() == l.last || !g.members.quorum((*member).present) {
 		l.stall = stall{}
 		return
 	}
 	if l.stall.commit != g.log.Commit() {
 		l.stall = stall{commit: g.log.Commit(), since: now}
+	}
+	// The time counts meanwhile: one whose copies fail again and again seems to help during each.
+	if g.members.quorum(func(other *member) bool { return other.takesEntries(now) }) {
+		return
 	}
 	// One that cannot skip must not keep the other from being asked.
 	maySkip := func(m *member) bool { return m.maySkipAt != 0 && now-m.maySkipAt < skipAfter }

@@ -4,12 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // fillLog has a write until n's log is full, and keeps n from freeing it.
@@ -119,7 +119,6 @@ func TestRottedLogOfAWaitingNodeStaysWithinItsLimit(t *testing.T) {
 
 // A deletion gives its space back only once the directory, a system database, has taken a write.
 func TestFullDisksWithFullLogsTakeTheDirectorysWrite(t *testing.T) {
-	var broken error
 	performAmongThree(t, false, func(s *scene) {
 		directory := s.foundAs("_db", s.nodes)
 		s.until("the founding", func() bool { return directory.founded })
@@ -129,23 +128,22 @@ func TestFullDisksWithFullLogsTakeTheDirectorysWrite(t *testing.T) {
 				return cmp.Or(failWritesToFiles(op, name), failSpills(op, name))
 			}
 		}
-		s.insist("the log does not fill", func() {
-			s.finish(s.begin(s.a, s.db, call{write: true, size: 8 << 10}))
-		}, func() bool { return s.a.stats().Admitted == 0 })
+		var last error
+		s.insist("the logs do not fill", func() {
+			last = s.finish(s.begin(s.a, s.db, call{write: true, size: 8 << 10}))
+		}, func() bool { return errors.Is(last, multiraft.ErrOverloaded) })
 		for _, n := range s.nodes {
 			s.keepFull(n)
 		}
 		s.run(30 * time.Second)
-		for _, n := range s.nodes {
-			err := s.finish(s.begin(n, directory, call{write: true, size: 1}))
-			if errors.Is(err, multiraft.ErrOverloaded) {
-				broken = err
-			}
+		for range 5 { // a deletion takes several
+			s.check(slices.ContainsFunc(s.nodes, func(n *node) bool {
+				return s.finish(s.begin(n, directory, call{write: true, size: 1})) == nil
+			}), "the directory takes no write")
 		}
 		for _, n := range s.nodes {
 			n.trap = nil
 			n.makeRoom()
 		}
 	})
-	knownbug.Expect(t, "full-log-keeps-a-deletion-from-making-room", broken)
 }

@@ -108,7 +108,10 @@ func TestRecoveryDoesNotFillTheDisk(t *testing.T) {
 		s.expect(s.finish(s.grow(s.a, s.db, 100<<10)), nil)
 		s.leave(80<<10, s.d)
 		s.move(s.a, s.a, s.b, s.d)
-		s.run(5 * time.Second)
+		for range 500 { // its log gives space back, with which the copy would fit
+			s.d.fill(s.limits.Reserve + 80<<10)
+			s.run(10 * time.Millisecond)
+		}
 		stats := s.d.process.engine.Stats()
 		s.check(stats.RecoveredBytes == 0 && !stats.DiskFull, "d began a copy that does not fit")
 		s.check(slices.ContainsFunc(stats.Failures, func(line string) bool {

@@ -230,8 +230,10 @@ func TestStopBesideARottedReplicaIsNotCleanWithoutTheLastWrite(t *testing.T) {
 		s.rotEntry(s.b, s.db)
 		s.expect(s.finish(s.grow(s.a, s.db, 10)), nil)
 		s.a.crash(false)
+		s.link(s.a, s.c).drops = containing("commit") // the news of it may be on its way
 		s.bootAsBefore(s.b)
 		s.run(2 * time.Second)
+		s.link(s.a, s.c).drops = nil
 		s.b.call(func(p *process) { p.engine.ConfirmDisk() })
 		s.run(5 * time.Second)
 		s.expectUnfinished(s.c)

@@ -24,6 +24,8 @@ type Ration struct {
 	now     atomic.Int64
 	// until is when it is forgotten that some share was refused.
 	until atomic.Int64
+	// room is the bytes that large writes may still take, and paidAt when one may be taken even without.
+	room, paidAt atomic.Int64
 }
 
 // A Share is one group's account with a Ration. It belongs to one goroutine at a time.
@@ -58,5 +60,22 @@ func (r *Ration) Admit(s *Share) bool {
 		return false
 	}
 	s.credit, s.takenAt = max(s.credit-1, 0), now
+	return true
+}
+
+// SetRoom says how much may be written before the share would fall.
+func (r *Ration) SetRoom(bytes int64) { r.room.Store(bytes) }
+
+// Charge reports whether a large write may be kept, now that its size is known, and counts it. Large
+// writes stop where rationing would begin, so that the rest is left to small ones. The last may overdraw.
+// Without room they go on at a trickle, or small writes could keep them out for ever.
+func (r *Ration) Charge(bytes int) bool {
+	const trickle, shortest, longest = 4 << 20, time.Second, 10 * time.Second
+	now := r.now.Load()
+	if r.room.Load() <= 0 && now < r.paidAt.Load() {
+		return false
+	}
+	r.room.Add(-int64(bytes))
+	r.paidAt.Store(now + int64(min(max(time.Duration(bytes)*time.Second/trickle, shortest), longest)))
 	return true
 }

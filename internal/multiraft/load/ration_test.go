@@ -52,3 +52,20 @@ func TestASmallShareHoldsForAGroupOfMiddlingLoad(t *testing.T) {
 		t.Errorf("at a share of 4%%, %d of 1,000 writes were taken", taken)
 	}
 }
+
+func TestLargeWritesStopAtTheRoomAndThenTrickle(t *testing.T) {
+	var r Ration
+	r.SetRoom(12 << 20)
+	taken := func(now time.Duration) (n int) {
+		r.Set(now, 1)
+		for range 150 {
+			if r.Charge(5 << 20) {
+				n++
+			}
+		}
+		return n
+	}
+	if atOnce, soon, later := taken(0), taken(time.Second), taken(2*time.Second); atOnce != 3 || soon != 0 || later != 1 {
+		t.Errorf("%d were taken at once, %d after a second and %d after two", atOnce, soon, later)
+	}
+}

@@ -41,7 +41,7 @@ const (
 
 	// These marks are shares of the capacity.
 
-	// From tightAt on, bulk work should leave the rest to small writes.
+	// From tightAt on, the oldest files are checkpointed before those that hold most memory.
 	tightAt = 11.0 / 16
 	// From rationAt on, the node refuses a growing share of its writes, unless they are few. A disk that
 	// is too slow for its load has begun long before: see files/forecast.go.
@@ -194,6 +194,16 @@ func (w *Writer) Exhausts(added []*pb.Entry) bool {
 	return w.cannotGrow() &&
 		w.log.Left() < int64(w.budget.incoming+entries.DataBytes(added))+w.keptForStarts()*3/4
 }
+
+// RoomForSystem reports whether the cluster's own databases may be written, through which space is freed.
+// They get one file beyond a full log, and all but the last quarter of what is kept for starts.
+func (w *Writer) RoomForSystem() bool {
+	return w.log.Buffered() <= maxUnsynced && !w.log.Full(-int(w.log.SegmentSize())) &&
+		(!w.cannotGrow() || w.log.Left() > w.keptForStarts()/4)
+}
+
+// RoomForBulk returns how far the log may grow before writes are rationed.
+func (w *Writer) RoomForBulk() int64 { return w.budget.share(rationAt) - w.budget.owed }
 
 func (w *Writer) short() bool { return w.log.Full(0) || w.owedShare() > shortAt }
 

@@ -1,0 +1,98 @@
+package database
+
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// Nobody knows the size of a write until it has run. So that is when it is charged: a large one is kept
+// only if the node has room for it, and is otherwise undone. Only its place in the line is a guess.
+const (
+	// A call is bulk work if it changes over bulkBytes, takes over bulkTime without the disk's doing, or has
+	// to be undone. A worker loses some milliseconds to each before it is detached, so behind a hundred of
+	// them a small call would wait for a second.
+	bulkBytes, bulkTime = 256 << 10, 250 * time.Millisecond
+	// A write within bulkMemory of bulk work is taken for more of it, unless a small write came between.
+	bulkMemory = 10 * time.Second
+	// A large write that was undone is a debt, which its database pays off at debtRate bytes a second
+	// before it may write again. That bounds the CPU that retries waste.
+	debtRate = 4 << 20
+	// A node rations writes by their number. While bulk work makes over bulkRatio times the bytes of all
+	// other writes, refusing those would gain nothing.
+	bulkRatio = 8
+)
+
+// written has the bytes that calls have changed in the last few seconds.
+type written struct{ bulk, small counter }
+
+// fade is called at each sweep.
+func (w *written) fade() {
+	w.bulk.Add(-w.bulk.Load() / 16)
+	w.small.Add(-w.small.Load() / 16)
+}
+
+// bulkAccount is a database's part. It belongs to the turn, as do the methods below.
+type bulkAccount struct {
+	likelyUntil, debtUntil time.Duration
+	// yielded is the call for which it last went to the line of the bulk work.
+	yielded *job
+}
+
+// noteCall follows a call that has run. A read changes nothing in the account.
+func (t *tenant) noteCall(now time.Duration, bulk bool, changed int) {
+	if bulk {
+		t.bulk.likelyUntil = now + bulkMemory
+		t.m.written.bulk.Add(int64(changed))
+	} else if changed > 0 {
+		t.bulk.likelyUntil = 0
+		t.m.written.small.Add(int64(changed))
+	}
+}
+
+// yield puts a call that seems to write back, to end the turn, if it belongs in the line of the bulk work.
+// Not if that would let those pass it that have waited for a transaction.
+func (t *tenant) yield(j *job) bool {
+	if j.arrived >= t.bulk.likelyUntil || j.System || t.waiting.len() > 0 || t.bulk.yielded == j {
+		t.bulk.yielded = nil
+		return false
+	}
+	t.bulk.yielded = j
+	t.queue.pushFront(j)
+	return true
+}
+
+// yielding reports whether such a call is the next.
+func (t *tenant) yielding() bool { return t.queue.len() > 0 && t.queue.peek() == t.bulk.yielded }
+
+// ration says whether it is the turn of a call that seems to write.
+func (t *tenant) ration(j *job) error {
+	if t.bulk.debtUntil > j.arrived && t.bulk.debtUntil > t.m.now() {
+		return multiraft.ErrOverloaded
+	}
+	err, w := t.leadership.Ration(), &t.m.written
+	if err == nil {
+		j.rationed = true
+	} else if w.bulk.Load() > bulkRatio*w.small.Load() {
+		return nil
+	}
+	return err
+}
+
+// charge says whether a call that has changed so much may be kept.
+func (t *tenant) charge(j *job, changed int) error {
+	if err := t.leadership.AdmitSize(t.head.Unsealed()); err != nil || changed <= bulkBytes {
+		return err
+	}
+	var err error
+	if !j.rationed && t.txn == nil {
+		err = t.leadership.Ration()
+	}
+	if err == nil {
+		err = t.leadership.Charge(changed)
+	}
+	if err != nil {
+		t.bulk.debtUntil = t.m.now() + min(time.Duration(changed)*time.Second/debtRate, bulkMemory)
+	}
+	return err
+}
