@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"strings"
 	"testing"
 	"time"
 )
@@ -162,37 +161,4 @@ func TestANodeRemembersForAWhileThatItsDiskWasBehind(t *testing.T) {
 		s.run(3 * time.Minute)
 		s.check(!s.d.stats().Lagged, "it is never forgotten")
 	})
-}
-
-func TestABusyCellDoesWithoutItsOneSlowDisk(t *testing.T) {
-	script := func(s *scene) {
-		s.limits.Log = 4 << 20
-		s.restart(s.nodes...)
-		s.awaitPeers()
-		var busy []*database
-		for s.fileSize = 200; len(busy) < 20; {
-			busy = append(busy, s.create(s.b, s.c, s.a))
-		}
-		post := func(length time.Duration) {
-			for end := s.now + length; s.now < end && s.err == nil; s.run(100 * time.Millisecond) {
-				for _, db := range busy {
-					s.grow(s.a, db, 1)
-				}
-			}
-		}
-		s.c.diskDelay = 300 * time.Millisecond
-		post(5 * time.Second)
-		sent := 0
-		s.link(s.a, s.c).watch = func(frame string) { sent += strings.Count(frame, "Msg") }
-		post(2 * time.Second)
-		if sent > len(busy) {
-			s.failf("the slow node was sent %d messages", sent)
-		}
-		s.b.crash(false)
-		s.awaitWrite(busy[0])
-		s.c.diskDelay = 0
-	}
-	for seed := range (*takes + 3) / 4 {
-		performSeedAmong(t, seed, 5, script)
-	}
 }

@@ -44,9 +44,6 @@ func (w *Writer) Labours() bool { return w.health.Labours() }
 // Failing is [health.Disk.Failing].
 func (w *Writer) Failing() bool { return w.health.Failing(w.loop.Now(), w.wait(), w.short()) }
 
-// Lags reports whether it is failing by its syncs alone.
-func (w *Writer) Lags() bool { return w.health.Failing(w.loop.Now(), w.wait(), false) }
-
 // Stuck is [health.Disk.Stuck].
 func (w *Writer) Stuck() bool { return w.health.Stuck(w.loop.Now(), w.short()) }
 
