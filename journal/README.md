@@ -114,13 +114,10 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 **Open**, and so among the README's [known issues](../README.md#known-issues)
 
-- [Bulk work that begins at once has small writes refused for some seconds](bug-bulk-work-that-begins-at-once.md)
-- [Bulk writers that read, or have waited, pass for small ones](bug-bulk-writers-escape-their-line.md)
 - [A leader whose file has rotted keeps its database down, though the other two could go on](bug-damaged-leader-stands-in-the-way.md)
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
-- [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
 - [Behind a proxy, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
 - [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
@@ -141,6 +138,9 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [With one node dead, the last of the others to stop waits for it](bug-last-node-to-stop-waits-for-a-dead-one.md)
 - [A write that is repeated very late is applied again](bug-late-repeat-is-applied-again.md)
 - [A restored node ends the fence around nodes that were named as lost](bug-restored-keeper-ends-a-fence.md)
+- [Bulk work that begins at once has small writes refused for some seconds](bug-bulk-work-that-begins-at-once.md)
+- [Bulk writers that read, or have waited, pass for small ones](bug-bulk-writers-escape-their-line.md)
+- [With full logs on disks without a free block, a deletion makes no room](bug-full-log-keeps-a-deletion-from-making-room.md)
 - [A log that can be neither checkpointed nor spilled grows past its limit](bug-log-that-cannot-be-freed-keeps-growing.md)
 - [Nodes that a rescue named as lost can still acknowledge writes](bug-lost-nodes-that-still-run.md)
 - [Text just below the smallest integer can leave an index on an expression behind](bug-number-below-all-integers-leaves-its-index.md)
