@@ -166,7 +166,8 @@ func CellOf(v *members.View, cell int, reports map[string]*Report) []*placement.
 		}
 		if r := reports[n.Name]; r != nil {
 			n.Up = true
-			n.Shy = r.Stopping || len(r.Deaf(reports)) > 0 || r.noBetterOff(reports)
+			// Load counts the calls that are run, so the node that refuses most would look the idlest.
+			n.Shy = r.Refusing || r.Stopping || len(r.Deaf(reports)) > 0 || r.noBetterOff(reports)
 			n.Disk, n.Room = placement.GradeDisk(r.Free, r.Total), space.RoomOf(&r.Stats, r.Free,
 				r.Total)
 			if r.Stats.DiskFull {

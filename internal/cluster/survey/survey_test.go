@@ -14,17 +14,27 @@ import (
 )
 
 // sheds reports whether the first of three nodes, which leads all the load, gives the second a part.
-func sheds(disks [3]multiraft.Stats) bool {
+func sheds(disks [3]multiraft.Stats, refusing ...string) bool {
 	view, reports := &members.View{Topology: new(topology.Topology)}, map[string]*Report{}
 	for i, node := range []string{"a", "b", "c"} {
 		view.Nodes = append(view.Nodes, topology.Node{Name: node, Cell: 1, State: topology.Active})
 		reports[node] = &Report{Node: node, Stats: disks[i], Census: new(census)}
+	}
+	for _, node := range refusing {
+		reports[node].Refusing = true
 	}
 	reports["a"].Stats.Load = 3000
 	cell := CellOf(view, 1, reports)
 	balancer := placement.View{Self: cell[0], Cell: cell}
 	busy := []*placement.Group{{Leading: true, Load: 100, Voters: cell[:2]}}
 	return len(balancer.Shed(busy, 1)) > 0
+}
+
+func TestANodeThatRefusesCallsIsGivenNoLeaders(t *testing.T) {
+	var sound [3]multiraft.Stats
+	if alone, all := sheds(sound, "a"), sheds(sound, "a", "b", "c"); !alone || all {
+		t.Errorf("a leader moves if one node refuses calls: %v; if all do: %v", alone, all)
+	}
 }
 
 func TestAStrainedNodeIsGivenNoLeadersWhileAMateIsSwamped(t *testing.T) {
