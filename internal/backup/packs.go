@@ -50,13 +50,22 @@ func (p *Pack) Logs(visit func(group uint64, o Object)) {
 // WrotePack reports whether a pack was written through this handle.
 func (a *Archive) WrotePack(p *Pack) bool { return p.Run == a.run }
 
+// parsePack returns nil for a name that is no pack's.
+func parsePack(node, name string) *Pack {
+	p := &Pack{Node: node}
+	fmt.Sscanf(strings.ReplaceAll(name, "-", " "), "%s %d %d", &p.Run, &p.Seq, &p.Time)
+	if path.Base(p.Key()) != name {
+		return nil
+	}
+	return p
+}
+
 // ListPacks returns a node's packs without their footers, each run's in order.
 func (a *Archive) ListPacks(ctx context.Context, node string) (packs []*Pack, _ error) {
 	items, err := a.store.List(ctx, "packs/"+node+"/")
 	for _, item := range items {
-		p := &Pack{Node: node, Size: item.Size}
-		fmt.Sscanf(strings.ReplaceAll(item.Name, "-", " "), "%s %d %d", &p.Run, &p.Seq, &p.Time)
-		if path.Base(p.Key()) == item.Name {
+		if p := parsePack(node, item.Name); p != nil {
+			p.Size = item.Size
 			packs = append(packs, p)
 		}
 	}

@@ -19,7 +19,7 @@ import (
 const regroupsAtOnce = 4
 
 // A Spool keeps a node's packs on its disk, from when they are made until they are regrouped. Nothing in
-// it is synced or outlives the process: a crash leaves holes in chains, which leaders mend.
+// it is synced: a crash may leave holes in chains, which leaders mend.
 type Spool struct {
 	archive *Archive
 	node    string

@@ -47,7 +47,7 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 		s.want(0, "", "migrate --withdraw 001_bad")
 		s.revoke(token)
 		s.must(s.node().Delete("gone"))
-		s.awaitOutput("gone", "db list --deleted")
+		s.awaitOutput("gone", "db undelete")
 	})
 	s.awaitOutput("Rescued 1 of", rescueAll)
 

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +18,36 @@ func (s *site) restart(end func(...*harness.Node)) {
 		n.Start()
 	}
 	s.WaitReady()
+}
+
+func (s *site) stopAndLoseSpools(nodes ...*harness.Node) {
+	harness.Stop(nodes...)
+	for _, n := range nodes {
+		s.must(os.RemoveAll(filepath.Join(n.Dir, "tmp", "spool")))
+	}
+}
+
+// The database is deleted, so that no log is left to mend it from.
+func TestRestartsDuringAnOutageLoseNothing(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	s.bucket.Set(storetest.Cut)
+	for range 3 {
+		s.awaitState("behind")
+		s.exec("acme", insert)
+		s.restart(harness.Stop)
+	}
+	s.awaitState("behind")
+	s.must(s.node().Delete("acme"))
+	spooled := storetest.Files(t, s.Nodes[0].Dir, "-0000000001-")
+	s.must(os.WriteFile(strings.Replace(spooled[0], "-0000000001-", "-0000000009-", 1), []byte("torn by a crash"), 0o600))
+	s.bucket.Set(storetest.None)
+	s.awaitSaved()
+	s.want(0, "Undeleted", "db undelete acme")
+	s.wantRows("acme", 3)
+	s.want(0, "Backup is ok", "backup verify")
 }
 
 func TestUnsavedChangesThatUndoEachOther(t *testing.T) {
@@ -42,7 +74,7 @@ func TestUnsavedChangesThatUndoEachOther(t *testing.T) {
 	if got := s.exec("mended", "SELECT pad FROM t")[0][0]; got != "c" {
 		t.Errorf("the fork has %v", got)
 	}
-	at = setAndClear(harness.Stop) // which may free the log
+	at = setAndClear(s.stopAndLoseSpools) // which may free the log
 	if s.await("level", func(st status) bool { return st.Gaps > 0 || st.State == "ok" && st.Lag < 1 }).Gaps > 0 {
 		s.want(1, "NOT_RESTORABLE", "db fork acme stopped --at", at)
 	} else if s.want(0, "", "db fork acme stopped --at", at); s.exec("stopped", "SELECT pad FROM t")[0][0] != "c" {
@@ -60,7 +92,7 @@ func TestAnUndeleteIsNeverShortUnasked(t *testing.T) {
 			saved := s.bookmark("acme")
 			s.bucket.Set(storetest.Cut)
 			s.exec("acme", insert)
-			s.restart(harness.Stop)
+			s.restart(s.stopAndLoseSpools)
 			s.must(s.node().Delete("acme"))
 			if forgotten {
 				s.restart(harness.Kill)

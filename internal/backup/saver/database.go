@@ -200,6 +200,7 @@ func (s *Saver) scan() {
 	defer s.scanning.Unlock()
 	at := time.Now()
 	replicas := s.o.Source.Replicas()
+	defer s.takeEnds()
 	s.update(func() {
 		led, present := map[uint64]*database{}, make(map[uint64]presence, len(replicas))
 		for _, r := range replicas {

@@ -50,7 +50,6 @@ func (s *Saver) pack() {
 	}
 	s.mu.Unlock()
 	runs := s.buffer.Take()
-	s.takeEnds()
 	err := s.attempt(spooling, func() (err error) {
 		if len(runs) > 0 {
 			q.Pack, err = s.spoolRuns(runs)
@@ -96,6 +95,10 @@ func (s *Saver) spoolRuns(runs []*commit.Run) (*backup.Pack, error) {
 
 // uploadPacks sends them in order, so that a missing one can be told from one that is late.
 func (s *Saver) uploadPacks(ctx context.Context) {
+	for s.await(ctx, s.mayWrite) && s.attempt(resending, func() error { return s.spool.SendLeftovers(ctx) }) != nil {
+		s.checkKeyNow.ring()
+		sleep(ctx, retryAfter)
+	}
 	var q *queued
 	for s.await(ctx, func() bool {
 		if len(s.queue) > 0 {

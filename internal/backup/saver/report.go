@@ -80,6 +80,7 @@ type chore int
 const (
 	readingKey chore = iota
 	spooling
+	resending
 	uploading
 	listingPacks
 	regrouping
@@ -90,7 +91,8 @@ const (
 )
 
 var choreNames = [numChores]string{
-	"reading the archive's key", "spooling a pack", "uploading a pack", "listing the packs", "regrouping packs",
+	"reading the archive's key", "spooling a pack", "uploading the packs from before a restart",
+	"uploading a pack", "listing the packs", "regrouping packs",
 	"marking a deletion", "reading objects back", "deleting what has expired",
 }
 
@@ -169,7 +171,7 @@ func (s *Saver) Report(ctx context.Context) Report {
 				return false
 			}
 		}
-		return true
+		return len(s.departed) == 0 || !s.mayWrite()
 	})
 	r := Report{Revisions: map[uint64]uint64{}}
 	if s.Archive() == nil {

@@ -12,6 +12,7 @@ package saver
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -162,6 +163,10 @@ func (s *Saver) Run(ctx context.Context) {
 	lasting, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer s.broadcast()
 	defer stop()
+	if a, err := backup.Reopen(ctx, s.o.Archive, s.o.Secret, s.o.Spool); err == nil {
+		s.update(func() { s.chores[readingKey].err = errUnread })
+		s.open(a)
+	}
 	go s.watchKey(lasting)
 	select {
 	case <-s.opened:
@@ -199,6 +204,8 @@ func (s *Saver) Archive() *backup.Archive {
 	}
 }
 
+var errUnread = errors.New("it has not been read yet")
+
 // watchKey opens the archive, and keeps making sure that it still could. Nothing is written meanwhile: the
 // bucket may have been emptied, or the directory may not be the one that other nodes see.
 func (s *Saver) watchKey(ctx context.Context) {
@@ -214,14 +221,22 @@ func (s *Saver) watchKey(ctx context.Context) {
 	}
 }
 
-func (s *Saver) readKey(ctx context.Context) (err error) {
+func (s *Saver) readKey(ctx context.Context) error {
 	if s.archive != nil {
 		return s.archive.CheckKey(ctx, s.o.Secret)
 	}
-	if s.archive, err = backup.Open(ctx, s.o.Archive, s.o.Secret); err != nil {
-		return err
+	a, err := backup.Open(ctx, s.o.Archive, s.o.Secret)
+	if err == nil {
+		s.open(a)
 	}
-	s.spool = s.archive.Spool(s.o.Node, s.o.Spool)
+	return err
+}
+
+func (s *Saver) open(a *backup.Archive) {
+	s.archive, s.spool = a, a.Spool(s.o.Node, s.o.Spool)
+	if err := s.spool.KeepKey(s.o.Secret); err != nil {
+		s.o.Log.Warn("cannot keep the backup's key, so a restart while its store is away would leave a gap", "error", err)
+	}
 	s.packs = s.archive.Packs(s.o.Source.Near)
 	s.farPacks = s.archive.PacksFor(func(group uint64) bool {
 		s.mu.Lock()
@@ -229,7 +244,6 @@ func (s *Saver) readKey(ctx context.Context) (err error) {
 		return s.databases[group] != nil
 	})
 	close(s.opened)
-	return nil
 }
 
 // mayWrite needs s.mu.

@@ -3,6 +3,7 @@ package saver
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -98,7 +99,7 @@ func TestOneUploadForAllDatabasesAndOneLogForEach(t *testing.T) {
 		if got := count(); got != [3]int{20, 0, 10} || w.pins != 20 {
 			t.Errorf("after an hour, bases, packs and logs: %v, from %d snapshots", got, w.pins)
 		}
-		if left, _ := os.ReadDir(w.nodes[0].spool); len(left) > 0 {
+		if left, _ := filepath.Glob(w.nodes[0].spool + "/*-*-*"); len(left) > 0 {
 			t.Errorf("%d packs are left in the spool", len(left))
 		}
 		time.Sleep(oldestChange)

@@ -41,7 +41,9 @@ func (s *Saver) Flush(ctx context.Context) error {
 		if packed.Before(asked) {
 			packed = s.packedAt
 		}
-		flushed = packed.After(asked) && len(s.departed) == 0 && (len(s.queue) == 0 || s.queue[0].began.After(packed))
+		resent := !s.chores[resending].ended.IsZero() && s.chores[resending].err == nil
+		flushed = resent && packed.After(asked) && len(s.departed) == 0 &&
+			(len(s.queue) == 0 || s.queue[0].began.After(packed))
 		return flushed || !s.mayWrite()
 	})
 	if !flushed {

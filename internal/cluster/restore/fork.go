@@ -162,7 +162,7 @@ func (b *Backup) historyUpTo(ctx context.Context, a *reader, name string, at bac
 		return a.Choose(ctx, name, at, view)
 	}
 	h, err := choose()
-	if errors.Is(err, backup.ErrNoDatabase) || err == nil && h.Group != r.Group && !h.Passes(at) {
+	if errors.Is(err, backup.ErrNoDatabase) || h != nil && h.Group != r.Group && !h.Passes(at) {
 		if err := b.tellAll(ctx, callFlush); err != nil { // it has no leader to ask any more
 			return nil, since, err
 		}

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,9 @@ const (
 	maxRestores = 8
 )
 
+// SpoolDir lies in a node's directory of temporary files, and is the only thing there that outlasts a restart.
+const SpoolDir = "spool"
+
 // Host is what backup needs of a *host.Host, beyond what all of the control plane does.
 type Host interface {
 	Committed() []multiraft.Committed
@@ -91,7 +95,7 @@ type Options struct {
 	Host       Host
 	Migrations Migrations
 	Secret     *auth.Secret // nil on an insecure cluster
-	// TempDir lies in DataDir, and is emptied at each start.
+	// TempDir lies in DataDir, and is emptied at each start but for SpoolDir.
 	DataDir, TempDir string
 }
 
@@ -183,9 +187,22 @@ func (b *Backup) Run(ctx context.Context) {
 				continue
 			}
 			pause = time.Second
+		} else {
+			b.Upkeep.Note("starting the backup", b.dropSpools(""))
 		}
 		b.changed.Wait(ctx, pause)
 	}
+}
+
+// dropSpools removes those of all archives but one.
+func (b *Backup) dropSpools(except string) (err error) {
+	spools, _ := os.ReadDir(filepath.Join(b.o.TempDir, SpoolDir))
+	for _, spool := range spools {
+		if spool.Name() != except {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(b.o.TempDir, SpoolDir, spool.Name())))
+		}
+	}
+	return err
 }
 
 // save runs a saver for as long as the topology names its archive.
@@ -198,11 +215,11 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 	if err != nil {
 		return err
 	}
-	spool, err := os.MkdirTemp(b.o.TempDir, "spool-")
-	if err != nil {
+	_, name := location.Split()
+	spool := filepath.Join(b.o.TempDir, SpoolDir, name)
+	if err := errors.Join(b.dropSpools(name), os.MkdirAll(spool, 0o700)); err != nil {
 		return err
 	}
-	defer os.RemoveAll(spool)
 	on := backup.SpoolDisk{Guard: b.space.Spool}
 	if on.FS, err = disk.NewOS(spool); err != nil {
 		return err
