@@ -7,6 +7,7 @@ import (
 	"io"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/backup/store"
@@ -34,7 +35,7 @@ func (s spoolStore) Get(_ context.Context, key string, offset, length int64) (io
 	return struct {
 		io.Reader
 		io.Closer
-	}{pacedFile{f, s.on.Pacer}.reader(offset, length), f}, nil
+	}{pacedFile{f, s.on.Pacer, time.Now().Add(packPatience)}.reader(offset, length), f}, nil
 }
 
 // KeepKey leaves the archive's key in the spool, sealed as in the store, for [Reopen].
@@ -85,7 +86,7 @@ func (s *Spool) SendLeftovers(ctx context.Context) error {
 
 // check authenticates all of a spooled pack, and gives it its Size.
 func (s *Spool) check(ctx context.Context, p *Pack) error {
-	f, err := s.open(p, disk.Existing)
+	f, err := s.FS.Open(s.path(p), disk.Existing)
 	if err != nil {
 		return err
 	}

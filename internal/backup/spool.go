@@ -52,7 +52,7 @@ func (s *Spool) Add(runs []*commit.Run) (*Pack, error) {
 
 // Upload sends a pack to the archive.
 func (s *Spool) Upload(ctx context.Context, p *Pack) error {
-	f, err := s.open(p, disk.Existing)
+	f, err := s.open(p, disk.Existing, time.Now().Add(packPatience))
 	if err != nil {
 		return err
 	}
@@ -81,7 +81,8 @@ func (s *Spool) Drop(p *Pack) { s.FS.RemoveAll(s.path(p)) }
 // A part is a section of a spooled pack.
 type part struct {
 	section
-	pack *Pack
+	pack  *Pack
+	until time.Time // its reading gives way
 }
 
 // Regroup moves the sections of some spooled packs, which must be in order, into a log for each unbroken
@@ -95,10 +96,10 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 	if err != nil {
 		return err
 	}
-	byGroup := map[uint64][]part{}
+	byGroup, until := map[uint64][]part{}, time.Now().Add(regroupPatience)
 	for _, p := range packs {
 		for _, section := range p.sections {
-			byGroup[section.Group] = append(byGroup[section.Group], part{section, p})
+			byGroup[section.Group] = append(byGroup[section.Group], part{section, p, until})
 		}
 	}
 	g, uploading := errgroup.WithContext(ctx)
@@ -146,7 +147,7 @@ func (s *Spool) regroup(ctx context.Context, parts []part) error {
 
 // authenticate keeps a section that has rotted from spoiling the log of its neighbours.
 func (s *Spool) authenticate(ctx context.Context, p part) error {
-	f, err := s.open(p.pack, disk.Existing)
+	f, err := s.open(p.pack, disk.Existing, p.until)
 	if err != nil {
 		return err
 	}
@@ -166,7 +167,7 @@ func (s *Spool) upload(ctx context.Context, run []part) error {
 	closeLast := func() error { return nil }
 	defer func() { closeLast() }()
 	_, err := s.archive.putLog(ctx, sections, func(i int) (io.Reader, error) {
-		f, err := s.open(run[i].pack, disk.Existing)
+		f, err := s.open(run[i].pack, disk.Existing, run[i].until)
 		if err != nil {
 			return nil, err
 		}

@@ -5,32 +5,41 @@ import (
 	"cmp"
 	"io"
 	"path"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 // slice is how much of a pack is written or read in one turn.
 const slice = 256 << 10
 
+// The writing or sending of a pack gives way for packPatience, and a regrouping for regroupPatience. The rest is
+// done flat out, or a node that has no slack would fall ever further behind.
+const packPatience, regroupPatience = time.Second, 2 * time.Minute
+
+// A Pacer runs a slice of work in its turn, as a budget.Budget does.
+type Pacer interface {
+	Occupy(work func() error) error
+}
+
 // A SpoolDisk is where a [Spool] keeps its files. Each slice of them waits for the Pacer, and so does the work of
 // sealing or sending it. Done in one go, a pack would take a node's CPU from its clients for tens of milliseconds.
 type SpoolDisk struct {
 	FS    disk.FS
-	Pacer pages.Pacer
+	Pacer Pacer
 	// Guard returns a writer that may refuse, for want of room.
 	Guard func(io.Writer) io.Writer
 }
 
 func (s SpoolDisk) path(p *Pack) string { return path.Base(p.Key()) }
 
-func (s SpoolDisk) open(p *Pack, mode disk.Mode) (pacedFile, error) {
+func (s SpoolDisk) open(p *Pack, mode disk.Mode, until time.Time) (pacedFile, error) {
 	f, err := s.FS.Open(s.path(p), mode|disk.Scattered)
-	return pacedFile{f, s.Pacer}, err
+	return pacedFile{f, s.Pacer, until}, err
 }
 
 func (s SpoolDisk) write(p *Pack, fill func(io.Writer) error) error {
-	f, err := s.open(p, disk.Create)
+	f, err := s.open(p, disk.Create, time.Now().Add(packPatience))
 	if err != nil {
 		return err
 	}
@@ -45,11 +54,17 @@ func (s SpoolDisk) write(p *Pack, fill func(io.Writer) error) error {
 
 type pacedFile struct {
 	disk.File
-	pacer pages.Pacer
+	pacer Pacer
+	until time.Time
 }
+
+func (f pacedFile) late() bool { return time.Now().After(f.until) }
 
 // WriteAt leaves the kernel no backlog, which it would write out in the log's way.
 func (f pacedFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	if f.late() {
+		return f.File.WriteAt(p, offset)
+	}
 	err = f.pacer.Occupy(func() (err error) {
 		if n, err = f.File.WriteAt(p, offset); err == nil && n == slice {
 			err = f.WriteBack(offset, slice)
@@ -60,6 +75,9 @@ func (f pacedFile) WriteAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f pacedFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	if f.late() {
+		return f.File.ReadAt(p, offset)
+	}
 	err = f.pacer.Occupy(func() (err error) {
 		n, err = f.File.ReadAt(p, offset)
 		return err

@@ -1,11 +1,8 @@
 package host
 
 import (
-	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/disk/budget"
 )
 
-// InBackground charges other files on the node's disk to its budget, and returns what work on them must wait for.
-func (h *Host) InBackground(fs disk.FS) (disk.FS, pages.Pacer) {
-	return h.slack.disk.Meter(fs), &h.slack
-}
+// DiskBudget returns that of the node's disk, for others who use it.
+func (h *Host) DiskBudget() *budget.Budget { return h.slack.disk }

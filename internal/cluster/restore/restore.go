@@ -29,8 +29,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/disk/budget"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 const (
@@ -65,7 +65,7 @@ const SpoolDir = "spool"
 type Host interface {
 	Committed() []multiraft.Committed
 	SpareDisk() int64
-	InBackground(disk.FS) (disk.FS, pages.Pacer)
+	DiskBudget() *budget.Budget
 	Seize(ctx context.Context, group uint64) (*multiraft.Proposer, error)
 	Tap(*commit.Buffer)
 	PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error)
@@ -224,7 +224,7 @@ func (b *Backup) save(ctx context.Context, archive string) error {
 	if on.FS, err = disk.NewOS(spool); err != nil {
 		return err
 	}
-	on.FS, on.Pacer = b.o.Host.InBackground(on.FS)
+	on.FS, on.Pacer = b.o.Host.DiskBudget().Meter(on.FS), b.o.Host.DiskBudget()
 	s, from := &saving{archive: archive}, &source{Backup: b, archive: archive, conflict: make(chan error, 1)}
 	s.Saver = saver.New(saver.Options{
 		Archive: location, Secret: b.o.Secret, Node: b.Self.Name, Source: from, Log: b.Log,
