@@ -13,7 +13,7 @@ A lost site took everything. An upload for each database, as tools for a single 
 |---|---|---|
 | Who knows what is saved | The names of the objects | A coordinator with indexes. It would be one more thing to rescue, and cells have none. Listings are slower, so a leader lists once when it takes over, and then counts its own uploads |
 | What a pack holds | Whole changes, each joined to the change before it (package `commit`) | Raft's entries verbatim, joined by index, as first designed. An election adds an entry, so each rolling restart would have uploaded something for each of 6,000 idle databases, and an empty entry that was missed would have been a gap |
-| What if the buffer, the spool or the process fails | Nothing is promised: the leader sees that the chain has not reached its state, and mends | A durable spool. It would need syncs beside the log's, and a recovery of its own, and a dead node's spool is out of reach anyway. So the spool lives in `tmp/`. The price: a restart while the bucket is away can leave a gap, which is listed |
+| What if the buffer, the spool or the process fails | Nothing is promised: the leader sees that the chain has not reached its state, and mends | A durable spool. It would need syncs beside the log's, and a dead node's spool is out of reach anyway. So a start only sends what it finds there and can authenticate |
 | Settings | A small object of their own | A field of the base. A revocation must be saved in seconds, and must not cost 200 MB |
 | Names, migrations, holds | The root and each shard are saved like tenants, by their leaders, when their file changes | A steward that writes a list daily. This way they have a lag, are read back and are accounted for by the same code, nothing polls the directory, and a split needs no special case |
 | Whether a deletion waits for the bucket | For four seconds at most, before the tombstone | Keeping the replicas until the tombstone is saved. That lets a bucket that is away hold the disks, and touches the rule for what may be destroyed. The price: what is written in that moment, or is unsaved then, cannot be undeleted, and the undelete says so |
@@ -98,7 +98,7 @@ and so to regroup instead of keeping an index.
 | Chains were joined by content, so unsaved changes that undid each other looked like an idle database, and a time between them gave the earlier state | Every replica knows the index of its file's last change. It is in the base record, travels with a copy, and is part of each point in the archive | SQLite's change counter, which exclusive locking leaves alone, and which would put page 1 into every delta. Nor by taking the log's base as a bound: that moves past elections, so each restart would make false gaps |
 | An undelete was short without a word if the deletion had gone ahead unsaved | Each replica that is destroyed for a tombstone writes its last state to the archive. A history that does not reach that, or has ended without one, is refused past its last point | A flag in the directory. It would miss writes between the wait and the tombstone, and call every deletion during an outage unsaved |
 | The state was `ok` for up to a day with every base removed | Each chain is listed hourly, a status lists eight more on each node, and one loss has all listed. The oldest base is remembered too | Listing all each minute: 100 requests a second for 6,000 databases |
-| A database that moved while the bucket was away got a gap of 37 s | Any replica mends from its log when the leader asks. The wait for other nodes' packs now counts from the bucket's return | |
+| A database that moved while the bucket was away got a gap of 37 s | Any replica mends from its log when the leader asks. The wait for other nodes' packs now counts from the bucket's return. The spool, with the sealed key, outlasts a restart | |
 
 Changes from before a replica began to record its last one are still joined by content. A gap remains, and is listed, if a node dies while the bucket is away and every log is freed before it returns.
 

@@ -24,3 +24,8 @@ So a restored file is byte for byte the earlier state only in the tenant's own t
 A database that is migrated as it is created gets no bookmark, since going back would empty it.
 
 `--again`, `--undo`, `--all`, `--dry-run` and `--migrate` are off unless given, since each can discard or rerun something.
+
+## Measured
+
+With a directory in memory as the bucket, on a machine that others were using, once each. Three nodes on two CPUs restored a database that had been emptied and vacuumed, so that every block differed:
+20 MB in 0.3 s, and 200 MB in 2.5 s. Five nodes on ten CPUs undid a migration in 4,262 of 6,000 small databases (874 MB in all) in 65 s, where the run was stopped, and recovered all 6,000 in 16 s.

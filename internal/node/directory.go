@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
+	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -122,14 +123,14 @@ func notOurs(name string) error {
 		"nothing was changed. Move it away, or give --data a directory of its own", name)
 }
 
-// emptyTempDir removes what an earlier run has left, and touches nothing if that is nothing.
+// emptyTempDir removes what an earlier run has left but the backup's spool, and touches nothing if that is nothing.
 func emptyTempDir(fsys disk.FS) error {
 	names, err := fsys.List(tempDir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fsys.MkdirAll(tempDir)
 	}
 	for _, name := range names {
-		if name != disk.LostAndFound && path.Join(tempDir, name) != datadir.Outlines {
+		if name != disk.LostAndFound && name != restore.SpoolDir && path.Join(tempDir, name) != datadir.Outlines {
 			err = errors.Join(err, fsys.RemoveAll(path.Join(tempDir, name)))
 		}
 	}
