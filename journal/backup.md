@@ -43,7 +43,7 @@ state, and says which. A second record of each head would close that, at one mor
 
 ## Measured
 
-All on three CPUs of a machine that others were using, with versitygw on loopback and `flotilla bench month-end --scale 0.05`. None is of reference nodes, or at 15,000/s.
+The first runs were on three CPUs of a machine that others were using, with versitygw on loopback and `flotilla bench month-end --scale 0.05`.
 
 One node on one CPU, 80 busy databases, 3,000 postings a second, which is a node's share of the leaders' work at month end. Runs of 15 s, in turn:
 
@@ -66,6 +66,23 @@ The first save of those databases, 274 to 377 MiB, took 7 to 9 s, and their reco
 
 With 600 databases at 3,000/s and a log of only 128 MiB, a kill, a pause, a rolling restart and a kill of all nodes left no gap: 859 mends, and no base beyond the first 600.
 A cluster recovered from that bucket passed the audit of its balances.
+
+### The burst of a pack
+
+A pack was sealed, written and summed in one go. It now goes through the disk's budget in slices of 256 KiB, each written back at once, with its MD5 taken on the way and its buffers reused. These were not measured apart.
+One node on one CPU at 3,000 postings a second, data in memory, versitygw on other CPUs, runs of 15 s in turn on a machine that others were using:
+
+| | Off | In one go | In slices |
+|---|---|---|---|
+| CPU a write, µs | 197, 179, 186 | 195, 178, 180 | 195, 177, 188 |
+| p99, ms | 10.8, 9.7, 11.7 | 21.8, 8.4, 12.2 | 11.1, 8.6, 19.2 |
+
+The noise is larger than any difference, and the middle column is of an older build in other ways too. Its profile, with a directory as the store, put backup at about 3% of the CPU: 1.0% for packs, 0.9% for the copy on the loop, and the rest for uploads and statuses.
+
+Five reference nodes at 15,000/s (`--scale 0.1`, a directory in memory) were run once each way, and not without backup, so the aim of p99 within 10% is still not shown. In one go they missed 150 ms over 50 s.
+In slices, on a later build, p99 was 66 ms over 30 s. The lag was at most 5.2 s in the first, and 19 s through an overload and a kill that followed the second. No run was long enough to regroup.
+
+The slices first also waited for the gaps between rounds, as checkpoints do. A saturated node has none, and its lag grew to 30 s in 30 s. They now give way for a second at most, and the same run lags by 3.5 s.
 
 An earlier experiment, on 25,482 postings at a quarter of month end's size, had found 581 bytes of entries a posting, 471 once compressed and sealed, for 1.6 µs. That is what made it cheap enough to upload each change twice,
 and so to regroup instead of keeping an index.
