@@ -38,8 +38,8 @@ that has left all of those nodes, whose old file then stayed beside exit code 0.
 It also let a file do without a change of members that was logged and not applied. But after that change other voters are a majority, and two of four that
 were cut off in the middle of a move vouched for each other (`sim.TestStopBehindACutInTheMiddleOfAMoveIsNotClean`). Such an entry now counts as a write.
 
-What remains: a database that has left all of a node's fellow voters while it was away keeps an old file there, if the directory does not say so in time. And: every other voter says goodbye, and then a majority starts again while this node hears nothing of them. To it, that is a cluster that
-was stopped one by one, which must exit 0.
+What remains: a database that has left all of a node's fellow voters while it was away keeps an old file there, if the directory does not say so in time.
+Goodbyes of nodes that had all started again unheard were [a bug of their own](bug-goodbyes-outlive-a-restart.md).
 
 **Test.** `sim.TestStopOfANodeThatWasCutOffIsNotClean`, `sim.TestNodesThatStopOneByOneAreAllClean`, `faults.TestStopIsCleanOnlyOnEvidence`, and those above.
 

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 )
 
 // A failover lasts until the survivor with the most new work has done it. Left to a hash, that one may
 // get three times what another does. So each busy leader names the follower that is to campaign first,
-// its heir, in every append. That guides only the order of campaigns.
+// its heir, as the RejectHint of every append. That guides only the order of campaigns.
 
 // heirsEvery is how often a node shares its load out anew.
 const heirsEvery = 2 * time.Second
@@ -41,7 +43,8 @@ func (n *node) nameHeirs() {
 		var heir *member
 		for i := range e.g.members {
 			m := &e.g.members[i]
-			fit := m.peer != nil && !m.Learner && m.working() && !m.damaged && m.soundDisk()
+			fit := m.peer != nil && !m.Learner && m.working() && !m.damaged && m.soundDisk() &&
+				!m.peer.Says(wire.FlagCold|wire.FlagLeaving)
 			if fit && (heir == nil || calls[m.peer.Index()] < calls[heir.peer.Index()]) {
 				heir = m
 			}
