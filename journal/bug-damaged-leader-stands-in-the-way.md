@@ -1,6 +1,6 @@
 # A leader whose file has rotted keeps its database down, though the other two could go on
 
-Status: open
+Status: fixed
 
 **Found by.** A developer, while writing a script for [a false alarm of the simulator's](bug-simulator-misses-a-split-write.md).
 
@@ -11,7 +11,7 @@ was being repaired. Once A's node was stopped, the other two went on, with every
 **Cause.** B has the only sound file, and lacks the last entries. A has freed those, and so declines each of B's requests. C still has them, but only a leader sends entries,
 and a leader hands over only to a follower that is level and not damaged (`leader.fitToLead`). B is not the one, and C is not the other.
 
-**What was tried.** No fix was built. Left to try: a leader without a file that has to decline a sound follower hands over to a damaged one whose log begins earlier.
-It must first learn where that log begins, which no message tells, or else the two could pass the leadership back and forth. What a rescue does in this state was not tried.
+**Fix.** A leader without a file says so as it declines, and the follower [asks the other replicas](repair-by-pages.md). A hand-over to the replica with the longer log was weighed.
+It needs a message that tells where each log begins, or two damaged replicas could pass the leadership back and forth.
 
-**Test.** `sim.TestDamagedLeaderMakesWayForTheLogThatIsNeeded`, which is expected to fail. It also shows that stopping the leader's node ends the wait.
+**Test.** `sim.TestDamagedLeaderMakesWayForTheLogThatIsNeeded`.

@@ -1,6 +1,6 @@
 # A replica that missed a little never catches up, if its disk cannot hold the database twice
 
-Status: open
+Status: fixed
 
 **Found by.** The outside check of the promises.
 
@@ -11,7 +11,6 @@ Nothing was lost, and with a second node killed the database still took a write 
 **Cause.** Once the leader's log has dropped the entries, it can [send only the whole file](recovery.md). The receiver keeps its old file until the new one is complete,
 and refuses a copy that would not leave the reserve.
 
-**What was tried.** Nothing was built. To delete the old file first gives up a copy that may turn out to be the last. To send only the pages that differ takes a new message,
-and a way to install them that survives a crash.
+**Fix.** [Only the pages that differ travel, and are staged](repair-by-pages.md). To delete the old file first would give up a copy that may turn out to be the last.
 
-**Test.** `sim.TestReplicaThatMissedLittleCatchesUpInLittleRoom`, which is expected to fail. It also shows that the replica catches up once it is given room.
+**Test.** `sim.TestReplicaThatMissedLittleCatchesUpInLittleRoom`, `TestARottenPageIsRepairedInLittleRoom`.

@@ -48,6 +48,9 @@ func (c *checkpoint) load() error {
 	s := c.store
 	// Nothing can replace a checkpoint that is not open, so this stands still.
 	at := s.position()
+	if err := s.pool.CompleteRepair(s.dir, s.name, at); err != nil {
+		return err
+	}
 	data, err := s.openData(at.Version)
 	if err != nil {
 		return err

@@ -56,6 +56,9 @@ func Measure(f disk.File) (v Version, err error) {
 // findManifest returns the manifest in force in a store's directory, and the file that it begins. Like a
 // store, it passes over a hot file that is older than the log says.
 func findManifest(fsys disk.FS, dir string, logged Position) (*manifest, disk.File, error) {
+	if m, f, err := findRepair(fsys, dir, logged); !errors.Is(err, fs.ErrNotExist) {
+		return m, f, err
+	}
 	m, hot, err := openManifest(fsys, path.Join(dir, hotName))
 	if errors.Is(err, fs.ErrNotExist) {
 		return openManifest(fsys, path.Join(dir, hashesName))

@@ -145,7 +145,7 @@ func (p *Pool) Install(dir, name string, v Version) error {
 	return p.fs.SyncDir(dir)
 }
 
-// Check reports whether the file in dir, named or still staged, and its manifest can be opened.
+// Check reports whether the file in dir, named or about to be, and its manifest can be opened.
 func (p *Pool) Check(dir, name string) error {
 	open := func(file string) error {
 		f, err := p.fs.Open(file, disk.Existing)
@@ -155,7 +155,7 @@ func (p *Pool) Check(dir, name string) error {
 		return f.Close()
 	}
 	err := open(dataPath(dir, name))
-	if errors.Is(err, fs.ErrNotExist) && open(path.Join(dir, stagedName)) == nil {
+	if errors.Is(err, fs.ErrNotExist) && (open(path.Join(dir, stagedName)) == nil || open(path.Join(dir, repairName)) == nil) {
 		err = nil
 	}
 	if err != nil {

@@ -262,6 +262,9 @@ func (w *writer) publish(caching Caching) (_ *checkpoint, err error) {
 			_ = fsys.RemoveAll(temp) // or the next one will
 		}
 	}()
+	if err := fsys.RemoveAll(path.Join(s.dir, repairName)); err != nil { // it never came into force
+		return nil, err
+	}
 	// It is opened by name again, so that a file which has been removed is missed.
 	if next.data.File, err = fsys.Open(dataPath(s.dir, s.name), disk.Scattered); err != nil {
 		return nil, err
@@ -397,10 +400,10 @@ func (w *writer) trim() (plain bool, _ error) {
 	return plain && err == nil, err
 }
 
-// removeLeftovers removes what a crash has left of a checkpoint, and a hot file that is out of date.
+// removeLeftovers removes what a crash has left of a checkpoint or a repair, and a hot file that is out of date.
 func (w *writer) removeLeftovers() error {
 	s := w.store
-	err := s.pool.fs.RemoveAll(path.Join(s.dir, tempName))
+	err := errors.Join(s.pool.fs.RemoveAll(path.Join(s.dir, tempName)), s.pool.fs.RemoveAll(path.Join(s.dir, repairName)))
 	if err == nil && w.from.hot.File == nil && len(s.unsure) == 0 {
 		err = s.pool.fs.RemoveAll(path.Join(s.dir, hotName))
 	}

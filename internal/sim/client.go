@@ -384,5 +384,8 @@ func (s *session) finish(c call, err error) {
 	} else {
 		s.db.w.tracef("%s turns %s away: %v", s.p.node.name, s.db.name, err)
 	}
+	if err == multiraft.ErrDiskFull { // before the call began, which is what a database tells its client
+		err = errors.Join(err, multiraft.ErrNotApplied)
+	}
 	c.done(err)
 }

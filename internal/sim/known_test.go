@@ -2,8 +2,6 @@ package sim
 
 import (
 	"errors"
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -53,27 +51,3 @@ func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
 	}))
 }
 
-// c has room for what it has missed many times over, but not for a second copy of the file.
-func TestReplicaThatMissedLittleCatchesUpInLittleRoom(t *testing.T) {
-	var broken error
-	enactAmongThree(t, false, func(s *scene) {
-		other := s.create(s.a, s.b, s.c)
-		s.fileSize = 600 << 10
-		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
-		s.run(10 * time.Second)
-		s.c.crash(false)
-		s.expect(s.finish(s.grow(s.a, s.db, 1)), nil)
-		missed := s.status(s.a).Applied
-		s.fileSize = 200
-		s.turnLogOver(other)
-		s.c.fill(s.limits.Reserve + 200<<10)
-		s.c.boot()
-		if s.run(time.Minute); s.status(s.c).Applied < missed {
-			broken = fmt.Errorf("c is still behind after a minute: %v", s.c.stats().Failures)
-			s.check(strings.Contains(broken.Error(), "a replica needs"), broken.Error())
-		}
-		s.c.makeRoom()
-		s.until("c to catch up", func() bool { return s.status(s.c).Applied >= missed })
-	})
-	knownbug.Expect(t, "replica-needs-room-for-a-second-copy", broken)
-}

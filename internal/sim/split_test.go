@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // splitAWrite has a, whose file has rotted unseen, commit a write with c, which has skipped. b is down.
@@ -71,20 +69,17 @@ func TestAuditWantsBothHalvesOfASplitWrite(t *testing.T) {
 
 // a has checkpointed the write before it finds the rot. So only c can give it to b, but a leads.
 func TestDamagedLeaderMakesWayForTheLogThatIsNeeded(t *testing.T) {
-	knownbug.Expect(t, "damaged-leader-stands-in-the-way", firstBreach(t, func(s *scene) (broken error) {
+	perform(t, func(s *scene) {
 		s.splitAWrite()
 		s.run(10 * time.Second)
 		s.c.makeRoom() // the transfer to c meets the rot
 		s.until("a to find the rot", func() bool { return s.status(s.a).Damaged })
 		s.b.boot()
-		if s.run(time.Minute); !s.written(s.db) {
-			broken = errors.New("all nodes are up and one file is sound, but no write is taken")
-			s.check(s.status(s.a).Leading && !s.status(s.b).Damaged, "it waits for something else")
-		}
+		s.run(time.Minute)
+		s.check(s.written(s.db), "all nodes are up and one file is sound, but no write is taken")
 		s.terminate(s.a)
 		s.shutDown(s.a)
 		s.until("a to stop", func() bool { return s.a.process == nil })
 		s.awaitWrite(s.db)
-		return broken
-	}))
+	})
 }

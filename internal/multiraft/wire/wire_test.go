@@ -10,6 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 func (f *Frame) encode() []byte {
@@ -32,10 +33,11 @@ func FuzzDecode(f *testing.F) {
 	for _, body := range []Body{
 		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9, Kept: 7, Commit: 8},
 		Pull{ID: 1, After: 5, Blank: true}, LogPiece{ID: 1, Message: app},
-		Decline{1}, Committed{3, 2, 1}, Bridge{2}, RoomRequest{1, 2, 3, true}, RoomReply{1, true},
+		Decline{1, true}, Committed{3, 2, 1}, Bridge{2}, RoomRequest{1, 2, 3, true}, RoomReply{1, true},
 		NoRoom{4, true}, SaveCommit{5}, CommitSaved{5}, NoFile{}, Skip{1, 2, 3, 4, config, true},
 		Answer{7}, AskEnds{5}, Ends{5, []End{{1, 2, 3, 4}}}, Farewell{},
-		Removed{true, config.Lineage()}, Offer{Lineage: config.Lineage()}, Pull{Most: 4},
+		Removed{true, config.Lineage()}, Offer{Lineage: config.Lineage()}, Offer{File: true},
+		Pull{Most: 4, Term: 2, Hashes: true}, Pull{Ranges: []pages.Range{{Offset: 1, Length: 2}, {Offset: 8, Length: 1}}},
 		Absent{Ended: true},
 		FilePiece{ID: 1, Copy: FileCopy{Index: 4, Config: config}, Data: []byte("page")},
 	} {

@@ -1,11 +1,13 @@
 // Package catchup owns both ends of a recovery, by which a replica that its leader cannot bring
-// level from memory gets entries from the leader's disk, or a copy of its file.
+// level from memory gets entries from another's disk, or the pages of its file.
 //
 // The leader only offers. The replica's node decides when, because it alone knows how many others
 // are waiting. It pulls a piece at a time, so nothing piles up anywhere:
 //
 //	offer → queue → pull → piece of the log → ... → level
-//	                    ↘ piece of the file → ... → install → pull the log
+//	                    ↘ hashes → pages that differ → ... → install → pull the log
+//
+// The leader supplies them if it can, and else any other replica.
 package catchup
 
 import (
@@ -17,6 +19,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
 	"github.com/flotilla-db/flotilla/internal/multiraft/rate"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
@@ -82,6 +85,7 @@ type Replicas interface {
 type Follower interface {
 	Log() *wal.Stream
 	File() *files.File
+	Config() *membership.Config
 	// Append passes a leader's append on to Raft, and reports whether there is room for more.
 	Append(from *peers.Peer, m *pb.Message) bool
 }
@@ -100,8 +104,12 @@ const (
 type recovery struct {
 	group, replica uint64
 	// The leader that last offered it.
-	leader   uint64
+	leader uint64
+	// supplier is the replica that it pulls from, on peer.
+	supplier uint64
 	peer     *peers.Peer
+	// leaderAt is the leader's node, and term its term.
+	leaderAt *peers.Peer
 	term     uint64
 	priority wire.Priority
 	left     int64
@@ -122,10 +130,11 @@ type recovery struct {
 	// after is the last entry pulled.
 	after uint64
 
-	// While a file arrives: its description, its place, and how much of it is there.
-	file   *wire.FileCopy
-	copy   *files.Copy
-	offset int64
+	// expectsFile says that entries will probably not do, and whole that no page is to be kept.
+	expectsFile, whole bool
+	// room is what a repair was last found to need.
+	room int64
+	arrival
 }
 
 // source is a peer as the sender of recoveries. Each is drawn on at its own pace, so that the
@@ -250,7 +259,7 @@ func (rc *Receiver) Offer(p *peers.Peer, it wire.Item, o wire.Offer) {
 		}
 	}
 	r.replica, r.leader, r.peer, r.term, r.left = it.To, it.From, p, o.Term, o.Bytes
-	r.system = o.System
+	r.supplier, r.leaderAt, r.system, r.expectsFile = it.From, p, o.System, o.File
 }
 
 // Run sends the round's pulls.
@@ -316,7 +325,7 @@ func (rc *Receiver) giveUp(r *recovery, running int) {
 
 // park ends a recovery, but keeps what the next one of its group can use.
 func (rc *Receiver) park(r *recovery) {
-	if r.copy != nil || r.needsFile {
+	if r.file != nil && r.copy != nil || r.needsFile {
 		kept := *r
 		kept.deadline, r.copy = rc.o.Loop.Now()+transferWait, nil
 		rc.parked = append(rc.parked, &kept)
@@ -337,12 +346,12 @@ func (rc *Receiver) resume(r *recovery) bool {
 	}
 	old := rc.parked[at]
 	rc.parked = slices.Delete(rc.parked, at, at+1)
-	if old.copy == nil || old.replica != r.replica || old.leader != r.leader || old.term != r.term {
-		r.needsFile = old.needsFile
+	if old.file == nil || old.replica != r.replica || old.supplier != r.supplier || old.term != r.term {
+		r.needsFile, r.room = old.needsFile, old.room
 		old.discardCopy()
 		return false
 	}
-	r.id, r.file, r.copy, r.offset, r.left = old.id, old.file, old.copy, old.offset, old.left
+	r.id, r.arrival, r.left = old.id, old.arrival, old.left
 	r.slow = true
 	return true
 }
@@ -391,8 +400,7 @@ func (rc *Receiver) start(class wire.Priority) bool {
 				continue
 			}
 			if !rc.resume(r) {
-				// Entries that a majority waits for are judged one by one, as any others.
-				if class != wire.PriorityEndangered && !rc.fits(r, r.left) {
+				if !rc.mayFit(r, class) {
 					continue
 				}
 				r.id = rc.o.Loop.Rand.Uint64() | 1
@@ -405,6 +413,18 @@ func (rc *Receiver) start(class wire.Priority) bool {
 	return false
 }
 
+// mayFit is fits for a recovery that is about to start.
+func (rc *Receiver) mayFit(r *recovery, class wire.Priority) bool {
+	if r.expectsFile && rc.repairable(r) {
+		if r.room > 2*r.left { // the database has shrunk
+			r.room = 0
+		}
+		return rc.repairFits(r, max(r.room, 1))
+	}
+	// Entries that a majority waits for are judged one by one, as any others.
+	return class == wire.PriorityEndangered || rc.fits(r, space.Footprint(r.left))
+}
+
 // fits reports whether the disk has room for so many bytes of a recovery, and ends it if not. One
 // that stops every database's writes would do more harm than good, unless its own can answer nothing.
 func (rc *Receiver) fits(r *recovery, bytes int64) bool {
@@ -414,21 +434,25 @@ func (rc *Receiver) fits(r *recovery, bytes int64) bool {
 	} else if r.priority == wire.PriorityEndangered {
 		use = space.Needed
 	}
-	if bytes = space.Footprint(bytes); rc.o.Space.Fits(use, bytes) {
+	if rc.o.Space.Fits(use, bytes) {
 		return true
 	}
 	rc.o.Loop.Fail("finding room for a recovery", space.Lack("a replica", bytes, rc.o.Space.Room(use)))
 	if f := rc.replicas.Follower(r.group); f != nil && r.priority == wire.PriorityEndangered {
 		news := wire.NoRoom{Last: f.Log().Last(), MaySkip: f.File().Dispensable()}
-		r.peer.Send(wire.Item{Group: r.group, From: r.replica, To: r.leader, Body: news})
+		r.leaderAt.Send(wire.Item{Group: r.group, From: r.replica, To: r.leader, Body: news})
 	}
 	rc.end(r)
 	return false
 }
 
 func (rc *Receiver) pull(r *recovery) {
+	if r.copy == nil && (r.expectsFile || r.needsFile) && rc.repairable(r) {
+		rc.survey(r)
+		return
+	}
 	f := rc.replicas.Follower(r.group)
-	request := wire.Pull{ID: r.id, NeedFile: true, Blank: f == nil, Offset: r.offset}
+	request := wire.Pull{ID: r.id, NeedFile: true, Blank: f == nil, Offset: r.offset, Term: r.term, Hashes: r.step == hashesOnly}
 	if f != nil && r.file == nil {
 		// Committed entries are the only ones that are sure to match the leader's.
 		request.After, request.NeedFile = max(r.after, f.Log().Commit()), f.File().Unusable()
@@ -444,7 +468,10 @@ func (rc *Receiver) pull(r *recovery) {
 	r.phase, r.pulledAt, r.deadline = pulling, now, now+from.gauge.wait()
 	r.halvings, r.silenced = from.gauge.halvings, false
 	request.Most = int64(rc.o.Chunk >> r.halvings)
-	r.peer.Send(wire.Item{Group: r.group, From: r.replica, To: r.leader, Body: request})
+	if r.step == lackingPages {
+		request.Ranges = r.copy.Wanted(request.Most)
+	}
+	r.peer.Send(wire.Item{Group: r.group, From: r.replica, To: r.supplier, Body: request})
 }
 
 func (rc *Receiver) charge(r *recovery, bytes int) {
@@ -468,9 +495,26 @@ func (rc *Receiver) answered(group, id uint64) *recovery {
 
 // Decline takes a sender's refusal.
 func (rc *Receiver) Decline(group uint64, d wire.Decline) {
-	if r := rc.answered(group, d.ID); r != nil {
+	if r := rc.answered(group, d.ID); r != nil && !(d.Lacking && rc.askAnother(r)) {
 		rc.end(r)
 	}
+}
+
+// askAnother turns to the next replica in reach, and reports whether there is one.
+func (rc *Receiver) askAnother(r *recovery) bool {
+	f := rc.replicas.Follower(r.group)
+	if f == nil {
+		return false // only a leader can tell that a new replica is still wanted
+	}
+	for _, m := range f.Config().Members {
+		asked := m.Replica == r.leader || r.supplier != r.leader && m.Replica <= r.supplier
+		if p := rc.o.Peers.Find(m.Node); p != nil && p.View().Reachable && !asked && m.Replica != r.replica {
+			r.supplier, r.peer = m.Replica, p
+			r.startOver()
+			return true
+		}
+	}
+	return false
 }
 
 // LogPiece takes entries for a replica that the node has.
@@ -479,10 +523,15 @@ func (rc *Receiver) LogPiece(group uint64, p *peers.Peer, piece wire.LogPiece) {
 	if r == nil || r.file != nil {
 		return
 	}
+	r.expectsFile = false
+	r.discardCopy()
 	// Entries can make a file far larger than they are.
 	if _, ok := entries.DemandOf(m.Entries); ok && r.priority != wire.PriorityEndangered &&
-		!rc.fits(r, rc.replicas.Follower(group).File().Lacks(m.Entries)) {
+		!rc.fits(r, space.Footprint(rc.replicas.Follower(group).File().Lacks(m.Entries))) {
 		return
+	}
+	if r.supplier != r.leader { // which could have sent the same: see Sender.standIn
+		p, m.From = r.leaderAt, new(r.leader)
 	}
 	room := rc.replicas.Follower(group).Append(p, m)
 	rc.charge(r, entries.DataBytes(m.Entries))
@@ -493,59 +542,6 @@ func (rc *Receiver) LogPiece(group uint64, p *peers.Peer, piece wire.LogPiece) {
 	if piece.Left == 0 || m.GetTerm() != r.term || !room {
 		rc.end(r)
 	}
-}
-
-// FilePiece takes a part of a file.
-func (rc *Receiver) FilePiece(group uint64, piece wire.FilePiece) {
-	r := rc.answered(group, piece.ID)
-	if r == nil || piece.Offset != r.offset {
-		return
-	}
-	if r.file != nil && r.file.Index != piece.Copy.Index {
-		rc.end(r) // a repeated pull has pinned another file, which would answer every further one
-		return
-	}
-	if r.file == nil {
-		// Others have started since the offer was judged, and the file may have grown.
-		size := piece.Copy.Version.Size
-		if !rc.fits(r, size) {
-			return
-		}
-		r.file, r.copy = &piece.Copy, rc.o.Files.NewCopy(r.group, r.replica, size)
-		rc.pace.Pay(rc.o.Chunk) // however small it is, it takes syncs
-	}
-	rc.charge(r, len(piece.Data))
-	r.offset += int64(len(piece.Data))
-	r.left, r.phase = r.file.Version.Size-r.offset, storing
-	last := r.left <= 0
-	r.copy.Write(piece.Data, last, func(err error) {
-		switch {
-		case err != nil:
-			rc.o.Loop.Fail("receiving a database's file", err)
-			rc.end(r)
-		case r.phase == finished || last && !rc.install(r):
-			rc.end(r)
-		case !last:
-			r.phase = due
-		}
-	})
-}
-
-// install hands a complete copy over, and goes on to the entries that follow it.
-func (rc *Receiver) install(r *recovery) bool {
-	c := r.copy
-	r.copy = nil // a recovery that ends meanwhile must not discard what has become a replica's file
-	installing := c.Version() == r.file.Version &&
-		rc.replicas.Install(r.group, r.replica, *r.file, c, func() {
-			if r.phase != finished {
-				r.file, r.offset, r.after, r.phase, r.needsFile = nil, 0, 0, due, false
-				r.id += 2 // or a late piece of this file would pass for the start of another
-			}
-		})
-	if !installing {
-		r.copy = c
-	}
-	return installing
 }
 
 // end frees a recovery's slot, whether it succeeded or not. If the replica is not level yet, its
@@ -559,9 +555,9 @@ func (rc *Receiver) end(r *recovery) {
 	r.discardCopy()
 }
 
-func (r *recovery) discardCopy() {
-	if r.copy != nil {
-		r.copy.Discard()
-		r.copy = nil
-	}
+// startOver has the next pull begin anew.
+func (r *recovery) startOver() {
+	r.discardCopy()
+	r.phase = due
+	r.id += 2 // or a late piece would pass for the first
 }

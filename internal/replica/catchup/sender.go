@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"io"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
-// Leader is a replica that is asked for what another lacks. It may have stopped leading.
+// Leader is a replica that is asked for what another lacks. It may not lead.
 type Leader interface {
 	Log() *wal.Stream
 	File() *files.File
@@ -40,7 +41,7 @@ type transfer struct {
 	file     wire.FileCopy
 	snapshot *pages.Snapshot
 	pulledAt time.Duration
-	// sent says that its last piece has left. That may be lost, so it lasts until the follower goes on.
+	// sent says that its last piece may have left. That may be lost, so it lasts until the follower goes on.
 	sent bool
 }
 
@@ -63,6 +64,11 @@ func (s *Sender) Cost(l Leader, after uint64, needsFile bool) int64 {
 		return l.Log().Bytes(after+1, l.Log().Last()+1)
 	}
 	return l.File().Size()
+}
+
+// SendsFile reports whether that would be the file, or some of its pages.
+func (s *Sender) SendsFile(l Leader, after uint64, needsFile bool) bool {
+	return (needsFile || !s.logIsCheaper(l, after)) && (!l.File().Unusable() || l.File().Forgone())
 }
 
 // logIsCheaper reports whether a replica that has the entries up to after should be sent the rest,
@@ -94,12 +100,31 @@ func (s *Sender) Pull(l Leader, p *peers.Peer, it wire.Item, request wire.Pull) 
 	switch {
 	case at >= 0 && request.NeedFile:
 		s.sendFile(s.transfers[at], request, answer)
-	case l.Retention() == nil || l.Config().Member(it.From) == nil || request.Offset != 0:
+	case l.Config().Member(it.From) == nil || request.Offset != 0:
 		answer(wire.Decline{ID: request.ID})
+	case l.Retention() == nil:
+		s.standIn(l, it, request, answer)
 	case (!request.NeedFile || entriesWillDo) && s.logIsCheaper(l, request.After):
 		s.sendLog(l, s.judge(l, it.From, request), it, request, answer)
 	default:
 		s.startTransfer(l, s.judge(l, it.From, request), request, answer)
+	}
+}
+
+// standIn answers for a leader that lacks what is wanted. It sends only what was committed by that
+// leader's term, and so is part of that leader's history.
+func (s *Sender) standIn(l Leader, it wire.Item, request wire.Pull, answer func(wire.Body)) {
+	log, file, to := l.Log(), l.File(), &laggard{replica: it.From}
+	hasFile := file.Readable(log.Applied()) && !file.Unpublished() || file.Forgone()
+	switch {
+	case request.Blank || request.Term != log.Hard().Term:
+		answer(wire.Decline{ID: request.ID})
+	case !request.NeedFile && request.After < log.Applied() && s.logIsCheaper(l, request.After):
+		s.sendLog(l, to, it, request, answer)
+	case hasFile && len(s.transfers) < maxTransfers:
+		s.sendFile(s.pin(l, to, request.ID), request, answer)
+	default:
+		answer(wire.Decline{ID: request.ID, Lacking: true})
 	}
 }
 
@@ -108,23 +133,30 @@ func (s *Sender) sendLog(l Leader, to *laggard, it wire.Item, request wire.Pull,
 	answer func(wire.Body)) {
 	log, retention, next := l.Log(), l.Retention(), request.After+1
 	afterTerm, _ := log.Term(request.After)
+	last := log.Last
+	if retention == nil {
+		last = log.Applied
+	}
+	term := log.Hard().Term
 	send := func(sent []*pb.Entry) {
 		m := wire.NewMessage(pb.MsgApp, it.To, it.From, log.Hard().Term)
 		*m.Index, *m.LogTerm, *m.Commit = request.After, afterTerm, log.Commit()
 		m.Entries = sent
 		piece := wire.LogPiece{ID: request.ID, Message: wire.RaftMessage{Message: m}}
-		if rest := next + uint64(len(sent)); rest <= log.Last() {
-			piece.Left = 1 + log.Bytes(rest, log.Last()+1)
+		if rest := next + uint64(len(sent)); rest <= last() {
+			piece.Left = 1 + log.Bytes(rest, last()+1)
 		}
 		answer(piece)
 		s.earn(to, entries.DataBytes(sent), 0)
-		l.Sent(it.From)
+		if retention != nil {
+			l.Sent(it.From)
+		}
 	}
 	if next >= log.FirstInMemory() {
-		send(log.Slice(next, log.Last()+1, uint64(s.most(request))))
+		send(log.Slice(next, last()+1, uint64(s.most(request))))
 		return
 	}
-	read := log.Read(next, log.Last()+1, s.most(request))
+	read := log.Read(next, last()+1, s.most(request))
 	if read == nil {
 		answer(wire.Decline{ID: request.ID})
 		return
@@ -140,7 +172,7 @@ func (s *Sender) sendLog(l Leader, to *laggard, it wire.Item, request wire.Pull,
 			s.o.Loop.Fail("reading the log for a follower", err)
 			log.Forget(log.Base())
 		}
-		if err != nil || l.Retention() != retention {
+		if err != nil || l.Retention() != retention || log.Hard().Term != term {
 			answer(wire.Decline{ID: request.ID})
 		} else {
 			send(entries.FromLog(stored))
@@ -156,7 +188,7 @@ func (s *Sender) startTransfer(l Leader, to *laggard, request wire.Pull, answer 
 	}
 	forgone := file.Forgone() && !request.Blank
 	if file.Unpublished() || file.Unusable() && !forgone || len(s.transfers) >= maxTransfers {
-		answer(wire.Decline{ID: request.ID})
+		answer(wire.Decline{ID: request.ID, Lacking: file.Unusable()})
 		return
 	}
 	start := func(err error) {
@@ -164,14 +196,7 @@ func (s *Sender) startTransfer(l Leader, to *laggard, request wire.Pull, answer 
 			answer(wire.Decline{ID: request.ID})
 			return
 		}
-		snapshot, index := file.Pin()
-		term, _ := l.Log().StoredTerm(index)
-		t := &transfer{id: request.ID, from: l, to: to, snapshot: snapshot, file: wire.FileCopy{
-			Index: index, Term: term, Version: snapshot.Version(), Config: *l.Config(), Changed: file.Changed(),
-		}}
-		s.transfers = append(s.transfers, t)
-		to.after, to.goal, to.cost, to.copying = index, index, t.file.Version.Size, true
-		s.sendFile(t, request, answer)
+		s.sendFile(s.pin(l, to, request.ID), request, answer)
 	}
 	if forgone {
 		start(nil) // it will get no further
@@ -182,6 +207,17 @@ func (s *Sender) startTransfer(l Leader, to *laggard, request wire.Pull, answer 
 	l.AwaitFile(request.Blank, start)
 }
 
+func (s *Sender) pin(l Leader, to *laggard, id uint64) *transfer {
+	snapshot, index := l.File().Pin()
+	term, _ := l.Log().StoredTerm(index)
+	t := &transfer{id: id, from: l, to: to, snapshot: snapshot, file: wire.FileCopy{
+		Index: index, Term: term, Version: snapshot.Version(), Config: *l.Config(), Changed: l.File().Changed(),
+	}}
+	s.transfers = append(s.transfers, t)
+	to.after, to.goal, to.cost, to.copying = index, index, t.file.Version.Size, true
+	return t
+}
+
 // most returns the size of the piece that answers a pull.
 func (s *Sender) most(request wire.Pull) int {
 	if request.Most <= 0 {
@@ -190,20 +226,44 @@ func (s *Sender) most(request wire.Pull) int {
 	return int(min(request.Most, int64(s.o.Chunk)))
 }
 
+// read fills data with some ranges of the file, which has zeros past its end.
+func (t *transfer) read(data []byte, ranges []pages.Range) error {
+	for _, r := range ranges {
+		if _, err := t.snapshot.ReadAt(data[:r.Length], r.Offset); err != nil && err != io.EOF {
+			return err
+		}
+		data = data[r.Length:]
+	}
+	return nil
+}
+
 func (s *Sender) sendFile(t *transfer, request wire.Pull, answer func(wire.Body)) {
 	size, offset, now := t.file.Version.Size, request.Offset, s.o.Loop.Now()
-	if offset < 0 || offset > size {
-		return
+	most, ranges := int64(s.most(request)), request.Ranges
+	switch {
+	case request.Hashes:
+		most = max(most-most%pages.HashSize, pages.HashSize)
+		ranges = []pages.Range{{Offset: offset, Length: t.file.Version.HashesSize() - offset}}
+	case ranges == nil:
+		ranges = []pages.Range{{Offset: offset, Length: size - offset}}
+	}
+	var length int64
+	for i, r := range ranges {
+		if r.Offset < 0 || r.Length < 0 {
+			return
+		}
+		ranges[i].Length = min(r.Length, most-length)
+		length += ranges[i].Length
 	}
 	t.pulledAt = now
 	t.to.advance(now)
-	data := make([]byte, min(size-offset, int64(s.most(request))))
+	data := make([]byte, length)
 	s.earn(t.to, len(data), size)
 	s.o.Loop.Go(func() error {
-		if n, err := t.snapshot.ReadAt(data, offset); n < len(data) {
-			return err
+		if request.Hashes {
+			return t.snapshot.ReadHashes(data, offset)
 		}
-		return nil
+		return t.read(data, ranges)
 	}, func(err error) {
 		if err != nil {
 			t.to.unreadable = true
@@ -211,8 +271,8 @@ func (s *Sender) sendFile(t *transfer, request wire.Pull, answer func(wire.Body)
 			s.end(func(other *transfer) bool { return other == t })
 			return
 		}
-		answer(wire.FilePiece{ID: t.id, Copy: t.file, Offset: offset, Data: data})
-		t.sent = t.sent || offset+int64(len(data)) == size
+		answer(wire.FilePiece{ID: t.id, Copy: t.file, Offset: offset, Hashes: request.Hashes, Data: data})
+		t.sent = t.sent || request.Hashes || offset+int64(len(data)) == size
 	})
 }
 

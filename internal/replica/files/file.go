@@ -107,6 +107,7 @@ const (
 	retryJob
 	warmJob
 	scrubJob
+	repairJob
 	checkpointJob
 	foldJob
 )
@@ -138,6 +139,8 @@ type generation struct {
 	forgone bool
 	// A quarantined file is damaged, and has lost its name for that.
 	quarantined bool
+	// An unrepairable file has had a repair fail, and so needs a whole copy.
+	unrepairable bool
 	// An unpublished file is still under its temporary name, and has no store.
 	unpublished bool
 	// store is nil only while the file is exactly as it was checkpointed.

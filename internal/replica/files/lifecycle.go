@@ -2,24 +2,21 @@ package files
 
 import (
 	"errors"
-	"io"
 	"io/fs"
 	"maps"
 	"slices"
 	"strings"
 
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
-	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 // A copy becomes a replica's file in three steps, so that a crash leaves the old one or the new one:
 //
-//  1. It is synced under a temporary name, in a directory of its own.
-//  2. A base record that names the directory is synced. This is the moment of change.
+//  1. It is synced under a temporary name, in a directory of its own unless it is a repair (repair.go).
+//  2. A base record that names the directory and the version is synced. This is the moment of change.
 //  3. It is renamed. Whoever opens it after a crash finishes this.
 //
 // A new group's first file skips step 3 until it is published, since its creation may yet fail.
@@ -153,101 +150,28 @@ func (s *Scheduler) tidy(dirs []string, claims map[string]datadir.Claim) {
 	})
 }
 
-// Copy is a file in step 1.
-type Copy struct {
-	// Changed is [File.Changed] of its original.
-	Changed uint64
-
-	s          *Scheduler
-	dir        string
-	generation uint32
-	stage      *pages.Stage
-	version    pages.Version
-	claim      *space.Claim
-	// writing is set during a Write, and unwanted once the copy has been discarded.
-	writing, unwanted bool
-}
-
-// NewCopy returns an empty copy for a replica, and promises it the space for a file of that size.
-func (s *Scheduler) NewCopy(group, replica uint64, size int64) *Copy {
-	generation := s.loop.Rand.Uint32()
-	return &Copy{
-		s: s, dir: datadir.Replica(group, replica, generation), generation: generation,
-		claim: s.space.Claim(space.Footprint(size)),
-	}
-}
-
-// Version returns the version of a copy that is complete.
-func (c *Copy) Version() pages.Version { return c.version }
-
-// Fill makes the copy of all that content has. If that is nil, it stays empty.
-func (c *Copy) Fill(content io.Reader, done func(error)) {
-	c.s.loop.Go(func() error {
-		if content == nil {
-			return nil
-		}
-		stage, err := c.s.pool.Stage(c.dir)
-		if err != nil {
-			return err
-		}
-		if _, err = io.CopyBuffer(io.MultiWriter(stage, c.claim), content, make([]byte, 256<<10)); err == nil {
-			c.version, err = stage.Finish()
-		}
-		if err != nil && !errors.Is(err, disk.ErrSync) { // which nothing may hide
-			stage.Abort()
-		}
-		return err
-	}, done)
-}
-
-// Write appends to the copy, and completes it if that was the last. One may run at a time.
-func (c *Copy) Write(data []byte, last bool, done func(error)) {
-	c.writing = true
-	c.s.loop.Go(func() (err error) {
-		if c.stage == nil {
-			if c.stage, err = c.s.pool.Stage(c.dir); err != nil {
-				return err
-			}
-		}
-		if _, err = io.MultiWriter(c.stage, c.claim).Write(data); err == nil && last {
-			c.version, err = c.stage.Finish()
-		}
-		return err
-	}, func(err error) {
-		if c.writing = false; c.unwanted {
-			c.Discard()
-		}
-		done(err)
-	})
-}
-
-// Discard removes a copy that will not be installed. That needs no success: the next start removes
-// what is only staged.
-func (c *Copy) Discard() {
-	if c.unwanted = true; c.writing {
-		return
-	}
-	c.claim.Release()
-	c.s.housekeep(func() error {
-		if c.stage != nil {
-			c.stage.Abort()
-		}
-		return c.s.fs.RemoveAll(c.dir)
-	}, func(error) {})
-}
-
 // Install takes steps 2 and 3 for a complete copy of the group's file as of a committed entry. The
 // replica must be suspended until done is called.
 func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func()) {
-	f.closeForGood()
+	if c.repair != nil {
+		f.Close()
+	} else {
+		f.closeForGood()
+	}
 	old, g := f.generation, newGeneration(c.generation, index, c.version)
 	g.baseChanged = c.Changed
 	if old != nil {
 		f.setUnfolded(0)
 		old.become(obsolete)
-		f.discard(old)
 	}
 	f.generation, g.unpublished = g, unpublished
+	if r := c.repair; r != nil {
+		f.setUnfolded(r.Hot())
+		r.Close()
+		r.release()
+	} else if old != nil {
+		f.discard(old)
+	}
 	f.s.all.Add(f)
 	f.log.Restore(raftlog.Base{Index: index, Term: term, Data: f.record()})
 	c.claim.Release()
@@ -255,19 +179,27 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	f.settle()
 	f.promiseTail()
 	f.s.log.WhenSynced(func() {
-		if unpublished || g.state == obsolete {
+		switch {
+		case unpublished || g.state == obsolete:
 			done()
-		} else {
-			f.rename(g, done)
+		case c.repair != nil:
+			c.repair.complete(g, pages.Position{Index: index, Version: c.version}, done)
+		default:
+			f.rename(g, f.s.naming(f, g), done)
 		}
 	})
 }
 
-// rename takes step 3. If that fails, the first use of the file tries again.
-func (f *File) rename(g *generation, done func()) {
+// naming returns the work of step 3 for a whole copy.
+func (s *Scheduler) naming(f *File, g *generation) func() error {
 	dir, name, version := f.dir(g), f.owner.Config().Name, g.version
+	return func() error { return s.pool.Install(dir, name, version) }
+}
+
+// rename takes step 3. If that fails, the first use of the file tries again.
+func (f *File) rename(g *generation, work func() error, done func()) {
 	g.users++
-	f.s.housekeep(func() error { return f.s.pool.Install(dir, name, version) }, func(err error) {
+	f.s.housekeep(work, func(err error) {
 		defer f.owner.Contain()
 		if g.release(); err != nil {
 			f.s.loop.Fail("naming a database's file", err)
@@ -283,7 +215,7 @@ func (f *File) Publish(done func()) {
 		return
 	}
 	f.unpublished = false
-	f.rename(f.generation, func() {
+	f.rename(f.generation, f.s.naming(f, f.generation), func() {
 		if f.running() {
 			f.SaveRecord()
 		}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"fmt"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
+)
+
+// missLittle has c miss one small write to a large file, for longer than the log lasts. It leaves c down,
+// and returns whether c has that write.
+func (s *scene) missLittle() (level func() bool) {
+	other := s.create(s.a, s.b, s.c)
+	s.fileSize = 600 << 10
+	s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+	s.run(10 * time.Second)
+	s.c.crash(false)
+	s.expect(s.finish(s.grow(s.a, s.db, 1)), nil)
+	missed := s.status(s.a).Applied
+	s.fileSize = 200
+	s.turnLogOver(other)
+	return func() bool { return s.status(s.c).Applied >= missed }
+}
+
+// c has room for what it has missed many times over, but not for a second copy of the file.
+func TestReplicaThatMissedLittleCatchesUpInLittleRoom(t *testing.T) {
+	enactAmongThree(t, false, func(s *scene) {
+		level := s.missLittle()
+		s.c.fill(s.limits.Reserve + 200<<10)
+		s.c.boot()
+		s.run(time.Minute)
+		s.check(level(), fmt.Sprint("c is still behind after a minute: ", s.c.stats().Failures))
+		s.check(s.c.stats().RecoveredBytes < 60<<10, fmt.Sprint("c was sent ", s.c.stats().RecoveredBytes))
+	})
+}
+
+// The end of each scene compares all files with the committed history.
+func TestARepairSurvivesACrashAtEachCallToTheDisk(t *testing.T) {
+	for call, struck := 0, true; struck && !t.Failed(); call++ {
+		performSeed(t, uint64(call), func(s *scene) {
+			level, left, begun := s.missLittle(), call, false
+			struck = false
+			s.c.trap = func(op disk.Op, name string) error {
+				begun = begun || op == disk.OpOpen && path.Base(name) == "checkpoint.tmp"
+				if begun && !struck && !level() || begun && !struck && strings.HasSuffix(name, "/repair") {
+					if left--; left < 0 {
+						struck = true
+						s.c.process.strike()
+					}
+				}
+				return nil
+			}
+			s.c.boot()
+			s.until("c to crash or catch up", func() bool { return struck || level() })
+			s.run(time.Second)
+			s.c.trap = nil
+			s.c.crash(true)
+			s.c.boot()
+			s.until("c to catch up", level)
+			s.check(!s.status(s.c).Damaged, "c's file is damaged")
+			s.check(struck || call > 10, "no repair was interrupted")
+		})
+	}
+}
+
+func TestARottenPageIsRepairedInLittleRoom(t *testing.T) {
+	enactAmongThree(t, false, func(s *scene) {
+		s.fileSize = 600 << 10
+		s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
+		s.run(10 * time.Second)
+		s.mayLose(s.a, s.db)
+		s.db.rotten[s.a.index] = true
+		for _, name := range s.a.files(s.db.dir()) {
+			if strings.HasSuffix(name, ".db") {
+				s.expect(s.a.disk.FlipBit(name, 8*(300<<10)), nil)
+			}
+		}
+		s.a.fill(s.limits.Reserve + 200<<10)
+		s.move(s.a, s.nodes...) // the transfer to d meets the rot
+		s.until("a to find the rot", func() bool { return s.status(s.a).Damaged })
+		s.until("a to be repaired", func() bool { return !s.status(s.a).Damaged })
+		s.check(s.a.stats().RecoveredBytes < 60<<10, fmt.Sprint("a was sent ", s.a.stats().RecoveredBytes))
+	})
+}
