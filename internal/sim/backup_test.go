@@ -63,7 +63,8 @@ func performBacked(t *testing.T, script func(*backedScene)) {
 						saver.kill()
 					}
 					b.turn.Unlock()
-					time.Sleep(time.Minute)
+					time.Sleep(time.Minute) // in which they end
+					b.turn.Lock()
 				}()
 				b.pass(time.Second)
 				script(b)
