@@ -27,3 +27,5 @@ the runs with a kill were ended before their audit.
 | p99 of the worst 10 s | 270, 216, 212 | 137, 160, 75 |
 | Pause: the last busy database writes | 2,210, 1,020, 930 | 849, 752, 732 |
 | p99 holds in every second | never, from 2 s, never | from 1 s, each time |
+
+The shorter silence caused no election when 105,000 writes/s were offered for 110 s, and 58,000 acknowledged (`2385ff1`, shared machine, one run, audited).

@@ -32,6 +32,11 @@ func TestTheSurvivorsOfALeaderGetEqualSharesOfItsBusyGroups(t *testing.T) {
 	c.nodes["b"].LinkBroke("a")
 	c.nodes["c"].LinkBroke("a")
 	c.run(2 * time.Second)
+	for id, g := range a.groups {
+		if heir := g.members.find(g.lead.heir); heir == nil || c.nodes[heir.Node].groups[id].lead == nil {
+			t.Errorf("group %d is not led by its heir, replica %d", id, g.lead.heir)
+		}
+	}
 	for _, name := range []string{"b", "c"} {
 		if led := c.nodes[name].Stats().Leaders; led != groups/2 {
 			t.Errorf("%s leads %d of %d", name, led, groups)
