@@ -11,7 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/machine"
+	"github.com/flotilla-db/flotilla/internal/memory"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 const ledger = `
@@ -78,14 +81,7 @@ func posting(rng *rand.Rand, groups int) Call {
 // of 20 MB, half of the calls keyed. Patching the files is not counted. The longer a round, the
 // more calls share a turn.
 func BenchmarkPosting(b *testing.B) {
-	h := newFake(b, Options{IdleTimeout: time.Hour})
-	file := foreignFile(b, ledger)
-	for group := range uint64(ledgers) {
-		h.install(group+1, file)
-	}
-	h.set(func() { h.lazy = true })
-	rng := rand.New(rand.NewPCG(1, 2))
-	h.post(rng, ledgers*400, 40)
+	h, rng := monthEnd(b, 0)
 	for _, round := range []int{40, 400} {
 		b.Run(fmt.Sprint("round=", round), func(b *testing.B) {
 			h.set(func() { h.deltaBytes = 0 })
@@ -97,8 +93,37 @@ func BenchmarkPosting(b *testing.B) {
 	}
 }
 
-// After each stretch of postings a few files are patched, each once in about 100 postings.
-const ledgers, stretch, flushesPerStretch = 80, 400, 4
+// BenchmarkLongPosting has keys expire for about its second half. 3,600,000 postings are what a node leads
+// in twenty minutes of month end.
+func BenchmarkLongPosting(b *testing.B) {
+	h, rng := monthEnd(b, time.Duration(b.N)*25*time.Microsecond)
+	b.ReportMetric(0, "ns/op")
+	for quarter := range 4 {
+		cpu := h.post(rng, b.N/4, 40)
+		b.ReportMetric(cpu.Seconds()*4e6/float64(b.N), fmt.Sprint("cpu-µs/op-quarter", quarter+1))
+	}
+	c := h.client()
+	b.Log("free pages of one database:", c.read(c.send("PRAGMA freelist_count")))
+}
+
+func monthEnd(b *testing.B, keyLifetime time.Duration) (*fakeHost, *rand.Rand) {
+	h := newFake(b, Options{IdleTimeout: time.Hour, KeyLifetime: keyLifetime})
+	fs, err := disk.NewOS(b.TempDir())
+	if err != nil {
+		b.Fatal(err)
+	}
+	h.set(func() { h.lazy, h.pool = true, pages.NewPool(fs, pages.Options{Node: memory.NewAccount(3 << 30)}) })
+	file := foreignFile(b, ledger)
+	for group := range uint64(ledgers) {
+		h.install(group+1, file)
+	}
+	rng := rand.New(rand.NewPCG(1, 2))
+	h.post(rng, ledgers*400, 40)
+	return h, rng
+}
+
+// After a stretch of postings a file may be patched, each once in about 2,000 of its own: a minute of month end.
+const ledgers, stretch, stretchesPerFlush = 80, 400, 5
 
 // post runs postings, and returns the processor time that they took.
 func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration) {
@@ -132,7 +157,7 @@ func (h *fakeHost) post(rng *rand.Rand, postings, round int) (cpu time.Duration)
 		}
 		cpu += machine.CPUTime() - start
 		h.set(func() {
-			for range flushesPerStretch {
+			if rng.IntN(stretchesPerFlush) == 0 {
 				h.flush(h.groups[1+rng.Uint64N(ledgers)])
 			}
 		})

@@ -101,7 +101,9 @@ func (h *Head) reap() {
 		h.forgetReplay()
 		h.inherited.release()
 		h.forgetUndo()
-		h.free()
+		if h.loans.active == 0 {
+			h.free()
+		}
 		h.mu.Unlock()
 	}
 }
@@ -247,11 +249,7 @@ func (h *Head) write(no int64, at int, p []byte) error {
 	if string(old[at:at+len(p)]) == string(p) {
 		return nil
 	}
-	cost := maxRecord
-	if b != nil && b.dirty && b.now != nil {
-		cost = 1
-	}
-	if err := h.charge(cost); err != nil {
+	if b, err = h.change(b, no); err != nil {
 		return err
 	}
 	f := h.pool.frames.get()
@@ -259,11 +257,20 @@ func (h *Head) write(no int64, at int, p []byte) error {
 		f.data = *old
 	}
 	copy(f.data[at:], p)
-	if b == nil {
-		b = h.add(no, nil, 0)
-	}
 	h.replace(b, f)
 	return nil
+}
+
+// change charges for a block that the caller will replace, and records it if load has returned nil.
+func (h *Head) change(b *block, no int64) (*block, error) {
+	cost := maxRecord
+	if b != nil && b.dirty && b.now != nil {
+		cost = 1
+	}
+	if err := h.charge(cost); err != nil || b != nil {
+		return b, err
+	}
+	return h.add(no, nil, 0), nil
 }
 
 // erase makes a block all zeros without reading it.
@@ -290,7 +297,7 @@ func (h *Head) erase(no int64) error {
 
 // replace gives a block a new image. The old one goes to whichever of Seal and Undo needs it.
 func (h *Head) replace(b *block, f *frame) {
-	switch {
+	switch h.detach(b); {
 	case !b.dirty:
 		h.uncache(b)
 		b.dirty, b.sealed = true, b.now
@@ -440,9 +447,11 @@ func (h *Head) Undo() {
 		return
 	}
 	for i, u := range h.undo {
+		h.detach(u.block)
 		u.block.now, h.undo[i].was = u.was, u.block.now
 	}
 	for _, b := range h.dirty[h.markDirty:] {
+		h.detach(b)
 		h.release(b.now)
 		b.now, b.sealed, b.dirty = b.sealed, nil, false
 		h.keep(b)

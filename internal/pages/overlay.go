@@ -30,8 +30,10 @@ type block struct {
 	mark   uint64 // equals Head.mark if Undo already knows how to restore it
 	seal   uint64 // the last that changed it
 
-	dirty  bool   // written since the last Seal
-	held   bool   // no checkpoint has seal
+	dirty  bool // written since the last Seal
+	held   bool // no checkpoint has seal
+	lent   bool // to slot: see lend.go
+	slot   uint8
 	usedIn uint32 // the last visit that used it
 
 	older, newer *block // in the cache; nil otherwise
@@ -49,6 +51,7 @@ type overlay struct {
 	held    []*block
 	cache   *block // sentinel of a ring: cache.newer is the oldest block
 	cached  int
+	loans   loans
 	batches []*batch
 	spare   *block // the unused records, chained by next
 
@@ -111,11 +114,23 @@ func (o *overlay) keep(b *block) {
 	o.link(b)
 	o.cached++
 	o.pool.cached.Add(blockSize)
-	for o.cached > maxCached ||
-		o.cached > minCached && o.pool.cached.Load() > o.pool.options.MaxCacheBytes {
-		oldest := o.cache.newer
-		o.uncache(oldest)
-		o.drop(oldest)
+	o.evict()
+}
+
+func (o *overlay) crowded() bool {
+	return o.cached > maxCached || o.cached > minCached && o.pool.cached.Load() > o.pool.options.MaxCacheBytes
+}
+
+// evict drops cached blocks while there are too many, but not the newest, nor any that are lent.
+func (o *overlay) evict() {
+	for o.crowded() && o.cache.newer != o.cache.older {
+		if oldest := o.cache.newer; oldest.lent {
+			oldest.unlink()
+			oldest.older, oldest.newer = oldest, oldest // it still counts, and endLoan puts it back
+		} else {
+			o.uncache(oldest)
+			o.drop(oldest)
+		}
 	}
 }
 
@@ -129,16 +144,21 @@ func (o *overlay) uncache(b *block) {
 
 // refresh notes that a block is in use, and makes it the last to be dropped.
 func (o *overlay) refresh(b *block) {
-	if away := o.visit - b.usedIn; away == 1 && len(o.regular) < maxRegular {
-		o.regular = append(o.regular, b)
-	} else if away > 1 {
+	if !b.lent && o.visit != b.usedIn && (o.loans.of != nil || o.visit-b.usedIn > 1) {
 		b.now.span().Fetch()
 	}
-	b.usedIn = o.visit
+	o.noteUse(b)
 	if b.older != nil {
 		b.unlink()
 		o.link(b)
 	}
+}
+
+func (o *overlay) noteUse(b *block) {
+	if o.visit-b.usedIn == 1 && len(o.regular) < maxRegular {
+		o.regular = append(o.regular, b)
+	}
+	b.usedIn = o.visit
 }
 
 // prefetch begins a visit. It asks for the way to each regular block, one step of all at a time.
@@ -147,6 +167,11 @@ func (o *overlay) prefetch() {
 		prefetch.Value(b)
 	}
 	prefetch.Value(o.cache.newer) // the next to be dropped
+	if o.loans.of != nil {        // the writer has the images, and asks for them itself
+		prefetch.Value(o.loans.of)
+		o.visit, o.regular = o.visit+1, o.regular[:0]
+		return
+	}
 	if len(o.blocks.buckets) <= maxPrefetchedBuckets {
 		prefetch.Slice(o.blocks.buckets)
 	}

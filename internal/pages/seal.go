@@ -131,11 +131,11 @@ func (h *Head) Pin() *Snapshot {
 		v.images = make([]image, 0, len(h.held)+len(h.dirty))
 		for _, b := range h.dirty {
 			v.version.Sum ^= b.hash ^ b.hashNow()
-			v.images = append(v.images, image{b.no, b.now.pin()})
+			v.images = append(v.images, image{b.no, h.own(b).pin()})
 		}
 		for _, b := range h.held {
 			if !b.dirty {
-				v.images = append(v.images, image{b.no, b.now.pin()})
+				v.images = append(v.images, image{b.no, h.own(b).pin()})
 			}
 		}
 	}

@@ -26,6 +26,7 @@ enum {
 	SQLITE_IOERR_WRITE = 778,
 	SQLITE_IOERR_TRUNCATE = 1546,
 	SQLITE_IOERR_FSTAT = 1802,
+	SQLITE_IOERR_NOMEM = 3082,
 };
 
 // Types of values.
@@ -82,6 +83,9 @@ enum {
 	SQLITE_CONFIG_GETMUTEX = 11,
 	SQLITE_CONFIG_LOOKASIDE = 13,
 	SQLITE_CONFIG_URI = 17,
+	SQLITE_CONFIG_PCACHE2 = 18,
+	SQLITE_CONFIG_GETPCACHE2 = 19,
+	SQLITE_CONFIG_STMTJRNL_SPILL = 26,
 };
 
 // Settings of a connection.
@@ -119,7 +123,10 @@ enum {
 enum {
 	SQLITE_OPEN_READWRITE = 2,
 	SQLITE_FCNTL_OVERWRITE = 0xb,
+	SQLITE_FCNTL_PRAGMA = 0xe,
+	SQLITE_FCNTL_SYNC = 0x15,
 	SQLITE_OPEN_MAIN_DB = 0x100,
+	SQLITE_OPEN_MAIN_JOURNAL = 0x800,
 	SQLITE_IOCAP_POWERSAFE_OVERWRITE = 0x1000,
 	SQLITE_OPEN_NOMUTEX = 0x8000,
 };
@@ -144,6 +151,7 @@ typedef struct sqlite3_file sqlite3_file;
 typedef struct sqlite3_index_info sqlite3_index_info;
 typedef struct sqlite3_module sqlite3_module;
 typedef struct sqlite3_mutex sqlite3_mutex;
+typedef struct sqlite3_pcache sqlite3_pcache;
 typedef struct sqlite3_stmt sqlite3_stmt;
 typedef struct sqlite3_str sqlite3_str;
 typedef struct sqlite3_value sqlite3_value;
@@ -200,6 +208,27 @@ typedef struct sqlite3_mem_methods {
 	void *pAppData;
 } sqlite3_mem_methods;
 
+typedef struct sqlite3_pcache_page {
+	void *pBuf;
+	void *pExtra;
+} sqlite3_pcache_page;
+
+typedef struct sqlite3_pcache_methods2 {
+	int iVersion;
+	void *pArg;
+	int (*xInit)(void *);
+	void (*xShutdown)(void *);
+	sqlite3_pcache *(*xCreate)(int, int, int);
+	void (*xCachesize)(sqlite3_pcache *, int);
+	int (*xPagecount)(sqlite3_pcache *);
+	sqlite3_pcache_page *(*xFetch)(sqlite3_pcache *, unsigned, int);
+	void (*xUnpin)(sqlite3_pcache *, sqlite3_pcache_page *, int);
+	void (*xRekey)(sqlite3_pcache *, sqlite3_pcache_page *, unsigned, unsigned);
+	void (*xTruncate)(sqlite3_pcache *, unsigned);
+	void (*xDestroy)(sqlite3_pcache *);
+	void (*xShrink)(sqlite3_pcache *);
+} sqlite3_pcache_methods2;
+
 typedef struct sqlite3_mutex_methods {
 	int (*xMutexInit)(void);
 	int (*xMutexEnd)(void);
@@ -248,6 +277,7 @@ int sqlite3_compileoption_used(const char *option);
 const char *sqlite3_compileoption_get(int n);
 const char *sqlite3_errstr(int rc);
 void *sqlite3_malloc(int size);
+void *sqlite3_realloc(void *p, int size);
 void sqlite3_free(void *);
 sqlite3_mutex *sqlite3_mutex_alloc(int kind);
 sqlite3_vfs *sqlite3_vfs_find(const char *name);

@@ -6,7 +6,7 @@
 #include <time.h>
 
 #include "_cgo_export.h"
-#include "bridge.h"
+#include "lent.h"
 
 // The progress handler runs every TICK instructions.
 #define TICK 100
@@ -41,6 +41,7 @@ int fl_init(void) {
 	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_LOOKASIDE, 0, 0); // a thread's spares are warmer
 	if (!rc) rc = fl_install_allocator();
 	if (!rc) rc = fl_install_cutter();
+	if (!rc) rc = fl_install_cache();
 	if (!rc) rc = sqlite3_initialize();
 	return rc ? rc : fl_install_vfs();
 }
@@ -199,6 +200,7 @@ void fl_close(fl_conn *c) {
 void fl_discard(fl_conn *c) {
 	fl_free_blocks(c);
 	c->db = 0;
+	c->lent = 0;
 	c->running = 0;
 	c->cut = c->stopped = 0;
 	fl_set_used(c, 0);

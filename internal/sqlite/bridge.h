@@ -41,6 +41,8 @@ typedef struct {
 	int cut; // db is in no state to be used: see cut.c
 	uintptr_t self; // handles of the Go connection and of its main file
 	uintptr_t file;
+	struct fl_lent *lent; // the cache of that file, if it is a Lender
+	int borrows;          // and may be asked for pages
 	int built_in_jsonb; // see jsonb.c
 
 	// The session, which outlives connections.

@@ -1,6 +1,6 @@
 package sqlite
 
-// #include "bridge.h"
+// #include "lent.h"
 import "C"
 
 import (
@@ -67,8 +67,17 @@ func (c *Conn) forgetStatements() {
 }
 
 // DropPages frees the cached pages, but for those that an open transaction has changed. The next
-// connection on this thread gets their memory while it is still in the processor's cache.
-func (c *Conn) DropPages() { C.fl_drop_pages(c.c) }
+// connection on this thread gets their memory while it is still in the processor's cache. Pages that
+// are lent stay, unless the Lender wants them.
+func (c *Conn) DropPages() {
+	l := c.c.lent
+	if l != nil {
+		c.giveBack(c.lender.Wanted(uint64(regularSlots(l))))
+	}
+	if l == nil || l.has_rest != 0 {
+		C.fl_drop_pages(c.c)
+	}
+}
 
 // Prefetch is worth calling after a pause. It readies the connection, and the statements that were
 // used since it was last called.
@@ -80,6 +89,10 @@ func (c *Conn) Prefetch() {
 		if e.recent {
 			prefetch.Value(e.stmt)
 		}
+	}
+	if c.c.lent != nil {
+		slotTable(c.c.lent).Fetch()
+		defer beginVisit(c.c.lent)
 	}
 	prefetch.Spans(c.footprint)
 	for _, e := range c.statements {

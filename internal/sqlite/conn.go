@@ -59,6 +59,7 @@ type Conn struct {
 	closing sync.Mutex // keeps Interrupt from a freed c
 
 	main      openFile
+	lender    Lender // the same, if it lends its pages
 	pool      *Pool
 	borrowed  int64 // from that, by Borrow
 	account   Account
@@ -122,6 +123,7 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 	}
 	c.main = openFile{conn: c, source: source}
 	c.main.file, _ = source.(File)
+	c.lender = lenderOf(source)
 	c.c.self = C.uintptr_t(cgo.NewHandle(c))
 	c.c.file = C.uintptr_t(cgo.NewHandle(&c.main))
 	c.c.memory_limit, c.c.stack_limit = C.int64_t(o.MemoryLimit), C.int64_t(stack)
@@ -134,6 +136,7 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 
 func (c *Conn) open() error {
 	var made C.fl_footprint
+	c.c.borrows = cBool(c.lender != nil)
 	if rc := C.fl_open(c.c, &made); rc != C.SQLITE_OK {
 		return c.error(rc)
 	}
@@ -152,11 +155,11 @@ func (c *Conn) configure(o Options) error {
 	// the pages that change anyway. Export sees to the free ones: see journal/erasure.md.
 	settings := fmt.Sprintf(`
 		PRAGMA locking_mode = EXCLUSIVE;
-		PRAGMA journal_mode = MEMORY;
+		%s
 		PRAGMA synchronous = OFF;
 		PRAGMA secure_delete = FAST;
 		PRAGMA cache_size = %d;
-		PRAGMA cache_spill = OFF;`, -o.CacheSize/1024)
+		PRAGMA cache_spill = OFF;`, c.journalMode(), -o.CacheSize/1024)
 	err := c.configureWith(settings)
 	c.settings = settings
 	return err
@@ -190,6 +193,7 @@ func (c *Conn) Close() {
 	c.c = nil
 	c.closing.Unlock()
 	C.fl_close(conn)
+	c.endLoans()
 	if c.account != nil {
 		c.account.Unreserve()
 	}

@@ -16,6 +16,7 @@ import (
 func (c *Conn) reopen() {
 	foreignKeys, guard, why := c.c.foreign_keys != 0, c.guard, c.c.stopped
 	C.fl_discard(c.c)
+	c.endLoans()
 	c.reopened++
 	c.watchlist.forget()
 	clear(c.statements)

@@ -137,6 +137,8 @@ func (c *Conn) admitPragma(name string, argument *C.char) bool {
 		c.guard.asksVersion = true
 	case name == "compile_options" && argument == nil: // see options.c
 		c.guard.instead = "SELECT * FROM pragma_compile_options"
+	case name == "journal_mode": // see Conn.journalMode. The answer of vfs.c has no name.
+		c.guard.instead = "SELECT 'memory' AS journal_mode"
 	case skip && pragmaRules[name] == pragmaAnswering:
 		c.guard.instead = "PRAGMA " + name
 	}

@@ -17,10 +17,14 @@ func (c *Conn) vacuum(start func() (bool, error)) (more bool, err error) {
 	if !c.Autocommit() {
 		return start() // which SQLite refuses
 	}
+	resume := c.stopBorrowing()
 	if err = c.writeThrough(true); err == nil {
 		more, err = start()
 	}
 	c.fault = cmp.Or(c.fault, c.writeThrough(false))
+	if c.fault == nil {
+		c.fault = resume()
+	}
 	return more, cmp.Or(err, c.fault)
 }
 

@@ -1,11 +1,11 @@
-// A VFS that can open two things only: the connection's own File, and nameless temporary files.
+// A VFS that can open two things only, beside journal.c: the connection's own File, and nameless temporary files.
 // Both are read and written in Go. Nobody shares them and nothing here is durable, so locking and
 // syncing do nothing.
 
 #include <string.h>
 
 #include "_cgo_export.h"
-#include "bridge.h"
+#include "lent.h"
 
 typedef struct {
 	sqlite3_file base;
@@ -14,6 +14,8 @@ typedef struct {
 } go_file;
 
 static int is_main(go_file *f) { return f->handle == f->conn->file; }
+
+static fl_lent *lent_of(go_file *f) { return is_main(f) ? f->conn->lent : 0; }
 
 static int file_close(sqlite3_file *file) {
 	FL_SHIELD;
@@ -26,6 +28,7 @@ static int file_read(sqlite3_file *file, void *p, int size, sqlite3_int64 offset
 	FL_SHIELD;
 	go_file *f = (go_file *)file;
 	fl_before_read(f->conn);
+	if (lent_of(f) && fl_is_lent(lent_of(f), p, offset)) return SQLITE_OK;
 	return goRead(f->handle, p, size, offset);
 }
 
@@ -33,6 +36,7 @@ static int file_write(sqlite3_file *file, const void *p, int size, sqlite3_int64
 	FL_SHIELD;
 	go_file *f = (go_file *)file;
 	f->conn->wrote |= is_main(f);
+	if (lent_of(f) && fl_write_lent(lent_of(f), p, offset)) return SQLITE_OK;
 	return goWrite(f->handle, (void *)p, size, offset);
 }
 
@@ -62,6 +66,13 @@ static int file_control(sqlite3_file *file, int op, void *arg) {
 	go_file *f = (go_file *)file;
 	// From here on a VACUUM changes pages that it cannot restore: see vacuum.go.
 	f->conn->wrote |= op == SQLITE_FCNTL_OVERWRITE && is_main(f);
+	if (op == SQLITE_FCNTL_SYNC && lent_of(f)) return fl_commit_lent(lent_of(f));
+	char **pragma = arg; // its answer, its name and its argument
+	if (op == SQLITE_FCNTL_PRAGMA && lent_of(f) && !pragma[2] && !sqlite3_stricmp(pragma[1], "journal_mode")) {
+		if (!(pragma[0] = sqlite3_malloc(sizeof "memory"))) return SQLITE_NOMEM;
+		strcpy(pragma[0], "memory"); // see Conn.journalMode
+		return SQLITE_OK;
+	}
 	return SQLITE_NOTFOUND;
 }
 
@@ -90,13 +101,16 @@ static int vfs_open(sqlite3_vfs *vfs, const char *name, sqlite3_file *file, int 
 	go_file *f = (go_file *)file;
 	fl_conn *c = fl_current;
 	*f = (go_file){.conn = c};
-	if (!name) {
+	if (out) *out = flags;
+	if (flags & SQLITE_OPEN_MAIN_JOURNAL && c->lent) {
+		fl_open_journal(c, file);
+		return SQLITE_OK;
+	} else if (!name) {
 		f->handle = goOpenTemp(c->self);
 	} else if (flags & SQLITE_OPEN_MAIN_DB && !c->db) {
 		f->handle = c->file;
 	}
 	if (!f->handle) return SQLITE_CANTOPEN;
-	if (out) *out = flags;
 	file->pMethods = &file_methods;
 	return SQLITE_OK;
 }
