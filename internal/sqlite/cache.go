@@ -74,7 +74,7 @@ func (c *Conn) DropPages() {
 	if l != nil {
 		c.giveBack(c.lender.Wanted(uint64(regularSlots(l))))
 	}
-	if l == nil && pageMode != "stock" || l != nil && l.has_rest != 0 {
+	if l == nil || l.has_rest != 0 {
 		C.fl_drop_pages(c.c)
 	}
 }

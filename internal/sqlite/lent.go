@@ -36,11 +36,6 @@ type Lender interface {
 func lenderOf(source Source) Lender {
 	const pageSizeOffset, autoVacuumOffset = 16, 52
 	lender, _ := source.(Lender)
-	if lender != nil && pageMode == "keep" {
-		lender = &keeper{File: lender}
-	} else if pageMode != "" {
-		return nil
-	}
 	if lender == nil || source.Size() == 0 {
 		return lender
 	}
