@@ -64,7 +64,8 @@ const minShifted = 12
 // shifted writes a stretch of changed bytes, as a copy as far as its end has only been shifted.
 func (w *runWriter) shifted(old, now *[blockSize]byte, start, end int) {
 	for _, shift := range shifts {
-		if end-start < minShifted || end+shift < minShifted || end+shift > blockSize {
+		if end-start < minShifted || end+shift < minShifted || end+shift > blockSize ||
+			le.Uint64(now[end-8:]) != le.Uint64(old[end+shift-8:]) {
 			continue
 		}
 		if n := commonSuffix(now[start:end], old[:end+shift]); n >= minShifted {
@@ -96,7 +97,7 @@ const (
 	// minForeign is the least that is copied from another block, which ties the two together.
 	minForeign = 16
 	// dictionaryStride is the distance between the words of a block that can be found.
-	dictionaryStride = 4
+	dictionaryStride = 8
 	dictionaryBits   = 13
 )
 
@@ -158,8 +159,9 @@ func (e *encoder) addSource(d *edit) {
 	if e.sources = append(e.sources, d); d.old == &zeros {
 		return
 	}
-	for at := 0; at+8 <= blockSize; at += dictionaryStride {
-		*e.slot(le.Uint64(d.old[at:])) = uint32(d.exchange)*blockSize + uint32(at)
+	old, first := d.old, uint32(d.exchange)*blockSize
+	for at := 0; at <= blockSize-8; at += dictionaryStride {
+		*e.slot(le.Uint64(old[at : at+8])) = first + uint32(at)
 	}
 }
 

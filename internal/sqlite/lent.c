@@ -191,6 +191,7 @@ int fl_commit_lent(fl_lent *l) {
 	fl_slots written = l->written;
 	l->written = 0;
 	l->shared |= written;
+	l->changed |= written;
 	return written ? goAdopt(l->conn->self, written) : SQLITE_OK;
 }
 

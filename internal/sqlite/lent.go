@@ -100,11 +100,15 @@ func (c *Conn) stopBorrowing() (resume func() error) {
 
 func regularSlots(l *C.fl_lent) C.fl_slots { return l.used & l.used_before & l.borrowed }
 
-// beginVisit expects the pages that the last two visits had in common.
+// beginVisit expects the pages that the last two visits had in common. Of those that were only read, little is needed.
 func beginVisit(l *C.fl_lent) {
-	l.expected = regularSlots(l)
+	regular := regularSlots(l)
+	l.expected, l.changed = regular&l.changed, 0
 	l.used, l.used_before = 0, l.used
-	eachSlot(l.expected, func(slot int) { prefetch.Value(&l.slots[slot]) })
+	eachSlot(regular, func(slot int) {
+		prefetch.Value(&l.slots[slot])
+		prefetch.Span{Addr: uintptr(l.image[slot]), Size: 128}.Fetch()
+	})
 }
 
 // slotTable returns the part of a cache that every fetch reads.

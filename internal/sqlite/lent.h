@@ -30,6 +30,7 @@ typedef struct fl_lent {
 
 	// These only save time. A visit lasts from one Conn.Prefetch to the next.
 	fl_slots used, used_before; // by this visit, and by the last
+	fl_slots changed;           // by this visit
 	fl_slots expected;          // and not prefetched yet
 	fl_slots spared;            // by the hand, once
 	unsigned hand;
