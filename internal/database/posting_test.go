@@ -103,7 +103,7 @@ func BenchmarkLongPosting(b *testing.B) {
 		b.ReportMetric(cpu.Seconds()*4e6/float64(b.N), fmt.Sprint("cpu-µs/op-quarter", quarter+1))
 	}
 	c := h.client()
-	b.Log("free pages of one database:", c.read(c.send("PRAGMA freelist_count")))
+	b.Log("keys that have expired in one database:", c.read(c.send("SELECT min(rowid) - 1 FROM libsql_flotilla_keys")))
 }
 
 func monthEnd(b *testing.B, keyLifetime time.Duration) (*fakeHost, *rand.Rand) {
