@@ -22,11 +22,10 @@ type checker struct {
 	next int
 }
 
-func (c *checker) take(size int) []byte {
+func (c *checker) keep(b []byte) []byte {
 	if c.live == nil {
 		c.live = map[*byte]bool{}
 	}
-	b := bytes.Repeat([]byte{unwritten}, size)[:size:size]
 	c.live[&b[0]] = true
 	return b
 }
@@ -38,6 +37,7 @@ func (c *checker) giveBack(b []byte) {
 		panic("offheap: memory was written after it was freed")
 	}
 	delete(c.live, &b[0])
+	clear(b) // by words, or the collector might see half a pointer
 	b[0] = poison
 	for n := 1; n < len(b); n *= 2 {
 		copy(b[n:], b[:n])

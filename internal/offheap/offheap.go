@@ -5,6 +5,7 @@
 package offheap
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 	"unsafe"
@@ -36,7 +37,7 @@ func (a *Arena) Alloc(size int) []byte {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !a.mapped {
-		return a.checker.take(size)
+		return a.checker.keep(bytes.Repeat([]byte{unwritten}, size)[:size:size])
 	}
 	return a.take(size)
 }
@@ -56,15 +57,22 @@ func (a *Arena) Free(b []byte) {
 // New returns a zero value. While the collector runs it looks at each pointer that is overwritten, so
 // none may be arbitrary.
 func New[T any](a *Arena) (p *T) {
-	b := a.Alloc(int(unsafe.Sizeof(*p)))
-	clear(b)
-	return (*T)(unsafe.Pointer(&b[0]))
+	if a.mapped {
+		p = (*T)(unsafe.Pointer(&a.Alloc(int(unsafe.Sizeof(*p)))[0]))
+		clear(bytesOf(p))
+		return p
+	}
+	p = new(T) // nor may any outlive what it points to, so the collector must know of them
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.inUse.Add(int64(len(a.checker.keep(bytesOf(p)))))
+	return p
 }
 
 // Delete frees what New has returned.
-func Delete[T any](a *Arena, p *T) {
-	a.Free(unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p)))
-}
+func Delete[T any](a *Arena, p *T) { a.Free(bytesOf(p)) }
+
+func bytesOf[T any](p *T) []byte { return unsafe.Slice((*byte)(unsafe.Pointer(p)), unsafe.Sizeof(*p)) }
 
 // InUse returns the bytes that have not been freed.
 func (a *Arena) InUse() int64 { return a.inUse.Load() }
