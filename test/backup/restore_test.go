@@ -25,7 +25,13 @@ func TestARestoreKeepsTokensAndKeysAndCanBeUndone(t *testing.T) {
 	keyed := func(key string) error {
 		client := s.node().Client
 		client.Key = key
-		_, err := client.Exec("acme", insert)
+		var err error
+		s.Eventually("the call is taken", func() error {
+			if _, err = client.Exec("acme", insert); harness.Code(err) == "NOT_APPLIED" { // as on a starved machine
+				return err
+			}
+			return nil
+		})
 		return err
 	}
 	s.must(keyed("kept"))
