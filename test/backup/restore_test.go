@@ -22,12 +22,12 @@ func TestARestoreKeepsTokensAndKeysAndCanBeUndone(t *testing.T) {
 	s := newSite(t, 3)
 	s.create("acme")
 	s.start()
-	keyed := func(key string) error {
+	keyed := func(key string, more ...string) error {
 		client := s.node().Client
 		client.Key = key
 		var err error
 		s.Eventually("the call is taken", func() error {
-			if _, err = client.Exec("acme", insert); harness.Code(err) == "NOT_APPLIED" { // as on a starved machine
+			if _, err = client.Exec("acme", append(more, insert)...); harness.Code(err) == "NOT_APPLIED" { // as on a starved machine
 				return err
 			}
 			return nil
@@ -37,7 +37,7 @@ func TestARestoreKeepsTokensAndKeysAndCanBeUndone(t *testing.T) {
 	s.must(keyed("kept"))
 	token, before := s.token("acme"), now()
 	s.must(keyed("undone"))
-	s.exec("acme", insert, "CREATE TABLE later AS SELECT randomblob(1 << 20)")
+	s.must(keyed("large", "CREATE TABLE later AS SELECT randomblob(1 << 20)"))
 
 	s.want(1, "REFUSED", "db restore acme")
 	s.want(1, "REFUSED", "db undelete acme --at", before)
