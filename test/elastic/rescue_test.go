@@ -181,8 +181,10 @@ func TestTwoOfFiveThatAreNamedAsLostAnswerNothing(t *testing.T) {
 	lost := f.lastingHomes()[name][:2]
 	rest := f.Others(lost...)
 	for _, n := range lost {
-		_, err := n.Exec(name, "SELECT 1") // so that it has the route
+		_, err := n.Exec(name, "SELECT 1") // so that it has the route, while the directory still has its leader
 		f.must(err)
+	}
+	for _, n := range lost {
 		for _, other := range rest {
 			f.Cut(n, other)
 			f.Cut(other, n)
