@@ -98,6 +98,7 @@ func (t *tenant) takeTurn(x *executor) {
 		m.noteLeadership(now)
 		t.beginTakeOver(granted.leadership.Head(), now)
 	}
+	x.thread.takingOver.Store(t.takingOver(now))
 	abandoned := t.snapshots.unparkAbandoned(now)
 	maxWait := m.disk.maxWait(t.diskCost, now, m.options.maxWait())
 	queued, diskWaits, oldest := t.queue.len(), x.diskWaits, now

@@ -3,6 +3,7 @@ package database
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const (
 	// graceTime is processor time. Short work that merely had to wait, for the disk or for the
 	// processor, must not be starved as well.
 	graceTime = 5 * time.Millisecond
+	// takeOverGrace is the same for a new leader's first turns: see takeOverTime.
+	takeOverGrace = 100 * time.Millisecond
 )
 
 // thisThread is an id for the thread that uses it.
@@ -22,7 +25,8 @@ const thisThread = 0
 
 // A thread is an operating system thread that one goroutine has to itself.
 type thread struct {
-	id int
+	takingOver atomic.Bool
+	id         int
 	// Its goroutine last found at readAt that it had worked so long.
 	worked, readAt time.Duration
 
@@ -59,7 +63,7 @@ func (t *thread) lowerIfBusy(niceness int) {
 		defer t.mu.Unlock()
 		switch {
 		case t.cancellations != cancellations:
-		case threadTime(t.id)-start < graceTime:
+		case threadTime(t.id)-start < graceTime, t.takingOver.Load() && threadTime(t.id)-start < takeOverGrace:
 			time.AfterFunc(graceTime, check)
 		default:
 			t.lowered = true
