@@ -29,3 +29,4 @@ the runs with a kill were ended before their audit.
 | p99 holds in every second | never, from 2 s, never | from 1 s, each time |
 
 The shorter silence caused no election when 105,000 writes/s were offered for 110 s, and 58,000 acknowledged (`2385ff1`, shared machine, one run, audited).
+On that build, once each: the busy databases of a node that was cut off wrote again after 775 ms, and with one link cut p99 held from 1 s on.
