@@ -1,6 +1,9 @@
 package catchup
 
 import (
+	"errors"
+	"syscall"
+
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/replica/files"
@@ -135,7 +138,11 @@ func (rc *Receiver) stored(r *recovery, last bool) func(error) {
 		case r.phase == finished:
 		case err != nil:
 			rc.o.Loop.Fail("receiving a database's file", err)
-			rc.end(r)
+			if errors.Is(err, syscall.ENOSPC) {
+				rc.endForRoom(r)
+			} else {
+				rc.end(r)
+			}
 		case !last:
 			r.phase = due
 		case !rc.install(r):

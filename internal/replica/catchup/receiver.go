@@ -438,12 +438,17 @@ func (rc *Receiver) fits(r *recovery, bytes int64) bool {
 		return true
 	}
 	rc.o.Loop.Fail("finding room for a recovery", space.Lack("a replica", bytes, rc.o.Space.Room(use)))
+	rc.endForRoom(r)
+	return false
+}
+
+// endForRoom ends a recovery that the disk cannot take. A leader that waits for it must not count on it.
+func (rc *Receiver) endForRoom(r *recovery) {
 	if f := rc.replicas.Follower(r.group); f != nil && r.priority == wire.PriorityEndangered {
 		news := wire.NoRoom{Last: f.Log().Last(), MaySkip: f.File().Dispensable()}
 		r.leaderAt.Send(wire.Item{Group: r.group, From: r.replica, To: r.leader, Body: news})
 	}
 	rc.end(r)
-	return false
 }
 
 func (rc *Receiver) pull(r *recovery) {
