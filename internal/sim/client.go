@@ -188,7 +188,9 @@ func (s *session) release() {
 // run starts a call, or returns why it did not.
 func (s *session) run(c call) error {
 	w, db, t := s.db.w, s.db, s.proposer
-	if err := cmp.Or(t.Admit(c.write), t.AdmitSize(c.size)); err != nil {
+	if err := cmp.Or(t.Admit(c.write), t.AdmitSize(c.size)); err == multiraft.ErrDiskFull {
+		return errNotAdmitted
+	} else if err != nil {
 		return err
 	}
 	s.served++
@@ -364,12 +366,16 @@ func (w *world) noise(size int) []byte {
 	return data
 }
 
+// errNotAdmitted is what a database tells its client of a call that a full disk kept from beginning.
+var errNotAdmitted = errors.Join(multiraft.ErrDiskFull, multiraft.ErrNotApplied)
+
 var outcomes = map[error]string{
 	nil:                     "acknowledged",
 	multiraft.ErrNotApplied: "not applied",
 	multiraft.ErrUnknown:    "unknown",
 	multiraft.ErrNoQuorum:   "refused: no quorum",
 	multiraft.ErrDiskFull:   "refused: disk full",
+	errNotAdmitted:          "refused: disk full",
 	multiraft.ErrOverloaded: "refused: overloaded",
 	multiraft.ErrDeleted:    "refused: deleted",
 }
@@ -383,9 +389,6 @@ func (s *session) finish(c call, err error) {
 		s.db.w.mark(kind + outcome)
 	} else {
 		s.db.w.tracef("%s turns %s away: %v", s.p.node.name, s.db.name, err)
-	}
-	if err == multiraft.ErrDiskFull { // before the call began, which is what a database tells its client
-		err = errors.Join(err, multiraft.ErrNotApplied)
 	}
 	c.done(err)
 }

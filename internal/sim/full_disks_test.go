@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // c has some room, but is too far behind to catch up in it. b lacks nothing but the first entry of a
@@ -204,7 +203,7 @@ func TestWriteIsNotProposedOnTheRoomOfOneThatCannotCatchUp(t *testing.T) {
 		s.fileSize += 30 << 10
 		for range 20 { // some make the file larger
 			if err := s.finish(s.grow(s.a, s.db, 100)); err != nil {
-				s.expect(err, multiraft.ErrDiskFull) // before it runs, once c is full too
+				s.expectNoRoom(err)
 			}
 			s.check(s.status(s.a).Size <= size, "a write was taken that no follower has room for")
 		}
