@@ -1,0 +1,51 @@
+# Clients that open connections all at once
+
+A busy node gives TLS handshakes only what calls leave of its CPU, and a fifth at least. It serves the newest and the oldest
+waiting connection by turns, and spends nothing on a client that has hung up.
+
+## The problem
+
+A secure cluster that was started at 15,000 writes/s acknowledged 2,000 to 4,700 a second for 6 to 16 s. In one such start the clients
+opened 65,000 connections in 7 s, and handshakes took 63% of the nodes' CPU. On reference nodes with empty caches it did not recover in 25 s.
+Any failure does the same, since it makes answers late.
+
+It is a loop with three parts.
+
+1. An HTTP/1.1 client that finds no idle connection opens one. So while answers are late, every call asks for a handshake: 3,300 a second at each node.
+2. A handshake costs more than a write. A node that does them all has no CPU for the calls that would free a connection.
+3. Handshakes waited in one queue, in order. Once that was longer than the clients' patience, the node signed for clients that had left, and they dialled again.
+   The second half of a handshake queued behind all first halves, although its client had already sent a call.
+
+The third part is why an earlier attempt, a rest between handshakes, made things worse: it only lengthened the queue.
+
+## What was chosen
+
+| Rule | Why |
+|---|---|
+| New handshakes wait for their share of the CPU, which falls as the [pace](rounds.md) finds it short | Some 200 connections carry a node's load. With those it works the clients' queues off, and they stop asking |
+| They wait before they begin, and one that has begun never waits for the share | It then holds a descriptor and no more, and a call that was sent is read at once |
+| The share is counted in the thread's own time | An RSA key costs several times what an ECDSA key does, and the clock would also count time that others had the CPU |
+| A connection whose client has closed is dropped unread | That takes one system call |
+| Newest and oldest go by turns | In order, a health check with a short timeout always fails. Newest first, a flood could starve a client for good |
+
+Not done: dropping the post-quantum key exchange, which is half of a handshake's time, since that is the client's choice of protection.
+Resumption was already on. In TLS 1.3 it spares only the signature.
+
+## The generator
+
+It was worse than real clients in one way. It gave a handshake up after a second, and then sent every call that waited at that node to another, and
+dropped it after four such moves. Go's and Node.js's clients wait ten seconds, and so it now does. It was also kinder than they are: it opened its pools before
+the phases `begin` and `cold`. It now opens one connection to each node.
+
+It still dials for every call that finds no idle connection. Its own key shares then take all its CPU for about a second.
+
+## Results
+
+`flotilla bench month-end --secure --scale 0.1 --databases 600 --phases cold`, in memory at 15,000/s, on ten CPUs of a machine that others kept busy.
+The rules were not timed one by one.
+
+| | p99 holds in every second from | Calls dropped or refused |
+|---|---|---|
+| Before, with pools opened beforehand | 6 s | 18,636 |
+| The server's rules, with no pools | 3, 3, 3 and 4 s | 20,664; 15,207; 17,071; 23,211 |
+| And the generator waits ten seconds | 2 and 2 s | 1,296; 0 |
