@@ -309,8 +309,9 @@ func (r *receiver) deliver(f frame) linkState {
 		}
 	}
 	if f.flags != 0 {
-		// If this fails, so does the next read, or the peer gives the link up.
-		r.conn.Write([]byte{byte(f.flags)})
+		// Last, since it lets the peer dial the next link, which would end this one as broken. If it fails,
+		// so does the next read, or the peer gives the link up.
+		defer r.conn.Write([]byte{byte(f.flags)})
 	}
 	switch {
 	case f.flags&flagIdle != 0:
