@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,14 +30,30 @@ func errorReply(code string) string {
 const readReply = `{"results":[{"response":{"result":{"rows":` +
 	`[[{"type":"integer","value":"7"}]]}}}]}`
 
+// deadURL refuses connections. Its port stays bound, or another process might listen there.
+func deadURL(t *testing.T) string {
+	fd, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { syscall.Close(fd) })
+	if err := syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
+		t.Fatal(err)
+	}
+	address, _ := syscall.Getsockname(fd)
+	return fmt.Sprint("http://127.0.0.1:", address.(*syscall.SockaddrInet4).Port)
+}
+
 func start(t *testing.T, handlers ...http.HandlerFunc) *Driver {
 	o := Options{Routing: AnyNode, Connections: 4, Probe: time.Hour}
 	for _, handler := range handlers {
+		if handler == nil {
+			o.URLs = append(o.URLs, deadURL(t))
+			continue
+		}
 		server := httptest.NewServer(handler)
 		t.Cleanup(server.Close)
-		if o.URLs = append(o.URLs, server.URL); handler == nil {
-			server.Close()
-		}
+		o.URLs = append(o.URLs, server.URL)
 	}
 	d, err := New(o)
 	if err != nil {
