@@ -2,9 +2,7 @@ package driver
 
 import (
 	"bufio"
-	"cmp"
 	"context"
-	"crypto/tls"
 	"io"
 	"net"
 	"net/http"
@@ -21,12 +19,11 @@ import (
 )
 
 const (
-	callTimeout      = 10 * time.Second // then the outcome is unknown
-	reportTimeout    = time.Minute
-	dialTimeout      = time.Second
-	handshakeTimeout = 10 * time.Second // as in net/http and Node.js's fetch
-	queueTimeout     = time.Second      // a call that has no connection by then is dropped
-	queueLimit       = 50_000           // and so is one that finds so many others waiting
+	callTimeout   = 10 * time.Second // then the outcome is unknown
+	reportTimeout = time.Minute
+	dialTimeout   = time.Second
+	queueTimeout  = time.Second // a call that has no connection by then is dropped
+	queueLimit    = 50_000      // and so is one that finds so many others waiting
 )
 
 // A request is a call, or one of its several requests, on its way to a connection.
@@ -190,20 +187,6 @@ func (e *endpoint) dial() {
 		return
 	}
 	go e.serve(&conn{Conn: socket})
-}
-
-func (e *endpoint) handshake(socket net.Conn) (net.Conn, error) {
-	config := cmp.Or(e.driver.o.TLS.Clone(), new(tls.Config))
-	host, _, _ := net.SplitHostPort(e.address)
-	config.ServerName = cmp.Or(config.ServerName, host)
-	ctx, cancel := context.WithTimeout(e.ctx, handshakeTimeout)
-	defer cancel()
-	secured := tls.Client(socket, config)
-	err := secured.HandshakeContext(ctx)
-	if err != nil {
-		socket.Close()
-	}
-	return secured, err
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
