@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -24,6 +25,9 @@ import (
 // queues off, and they stop asking. journal/connection-storms.md has the measurements.
 const (
 	leastShare = 0.2
+	// That holds for the first enough handshakes within about recentFor, and then falls. Further
+	// connections would only move calls from the clients' queues to the node's.
+	enough, recentFor = 400, 10 * time.Second
 	// openingCost is about what a connection takes of the CPU besides its handshake's turns.
 	openingCost = 100 * time.Microsecond
 	// maxDebt is how far handshakes may be ahead of their share.
@@ -35,23 +39,34 @@ type handshakes struct {
 	pace  *pace.Pace
 	turns chan struct{} // one for each that is computing
 
-	mu     sync.Mutex
-	paidAt time.Time // when their share will have covered what they have used
+	mu        sync.Mutex
+	paidAt    time.Time // when their share will have covered what they have used
+	recent    float64   // how many have begun, as of countedAt
+	countedAt time.Time
 }
 
 func (h *handshakes) charge(used time.Duration) (debt time.Duration) {
-	share := (1 - (1-leastShare)*h.pace.Shortage()) * machine.CPUs()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	least := leastShare * min(1, enough*machine.CPUs()/h.recent)
+	share := math.Pow(least, h.pace.Shortage()) * machine.CPUs()
 	now := time.Now()
 	debt = max(h.paidAt.Sub(now), 0) + time.Duration(float64(used)/share)
 	h.paidAt = now.Add(debt)
 	return debt
 }
 
+func (h *handshakes) count(now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.recent = 1 + h.recent*math.Exp(-now.Sub(h.countedAt).Seconds()/recentFor.Seconds())
+	h.countedAt = now
+}
+
 // awaitShare returns when another may begin. Those that have begun never wait for their share: their
 // clients may already have sent a call.
 func (h *handshakes) awaitShare(ctx context.Context) {
+	h.count(time.Now())
 	if debt := h.charge(openingCost); debt > maxDebt {
 		select {
 		case <-time.After(debt - maxDebt/2):

@@ -93,4 +93,10 @@ func TestHandshakesGetOnlyAShareOfABusyNode(t *testing.T) {
 	if h.awaitShare(t.Context()); time.Since(began) < 4*used {
 		t.Errorf("a busy node has them wait %v", time.Since(began))
 	}
+	for range int(4 * enough * machine.CPUs()) {
+		h.count(began)
+	}
+	if debt := h.charge(all); debt < 19*used {
+		t.Errorf("after a crowd of them, they wait %v", debt)
+	}
 }
