@@ -8,9 +8,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
-// oneLoopCPUs is how many a node may have for its rounds to serve its sockets too. That spares a switch
-// of threads at every step of a call. With more, the one goroutine would be what the node is short of.
-const oneLoopCPUs = 2
+// Up to so many CPUs, the rounds serve the client port and the links too. That spares a switch of threads
+// at every step of a call. With more, the one goroutine would be what the node is short of.
+const portCPUs, linkCPUs = 2, 4
 
 // sockets are the services whose turns the rounds take. Apart from reading, the loop owns them.
 type sockets struct {
@@ -18,10 +18,10 @@ type sockets struct {
 	reading  atomic.Bool
 }
 
-// Serve has the rounds take a service's turns, if that pays on this node, until the host stops or the
+// Serve has the rounds take the client port's turns, if that pays on this node, until the host stops or the
 // service is reclaimed.
 func (h *Host) Serve(s *poll.Service) {
-	if machine.CPUs() <= oneLoopCPUs {
+	if machine.CPUs() <= portCPUs {
 		h.borrow(s)
 	}
 }
