@@ -1,6 +1,6 @@
 # Clients that open connections all at once
 
-A busy node gives TLS handshakes only what calls leave of its CPU, and a fifth at least. It serves the newest and the oldest
+A busy node gives TLS handshakes only what calls leave of its CPU, and a fifth at least for the first few hundred. It serves the newest and the oldest
 waiting connection by turns, and spends nothing on a client that has hung up.
 
 ## The problem
@@ -23,6 +23,7 @@ The third part is why an earlier attempt, a rest between handshakes, made things
 | Rule | Why |
 |---|---|
 | New handshakes wait for their share of the CPU, which falls as the [pace](rounds.md) finds it short | Some 200 connections carry a node's load. With those it works the clients' queues off, and they stop asking |
+| The least share falls after 400 handshakes in some ten seconds | Clients keep the dials that they no longer need. At a fifth, those kept a node near its limit beyond it for seconds |
 | They wait before they begin, and one that has begun never waits for the share | It then holds a descriptor and no more, and a call that was sent is read at once |
 | The share is counted in the thread's own time | An RSA key costs several times what an ECDSA key does, and the clock would also count time that others had the CPU |
 | A connection whose client has closed is dropped unread | That takes one system call |
@@ -33,11 +34,13 @@ Resumption was already on. In TLS 1.3 it spares only the signature.
 
 ## The generator
 
-It was worse than real clients in one way. It gave a handshake up after a second, and then sent every call that waited at that node to another, and
+It was worse than real clients in two ways. It gave a handshake up after a second, and then sent every call that waited at that node to another, and
 dropped it after four such moves. Go's and Node.js's clients wait ten seconds, and so it now does. It was also kinder than they are: it opened its pools before
 the phases `begin` and `cold`. It now opens one connection to each node.
 
-It still dials for every call that finds no idle connection. Its own key shares then take all its CPU for about a second.
+The other showed when a step from 1,000 to 15,000/s still had only 7,000 to 11,000 a second acknowledged, in three runs of three. In a smaller
+copy of that the nodes were partly idle: the generator made thousands of key shares at once, and its calls left half a second late. Real clients have a machine each.
+It now makes them on a quarter of its CPUs. It still dials for every call that finds no idle connection.
 
 ## Results
 
@@ -47,5 +50,7 @@ The rules were not timed one by one.
 | | p99 holds in every second from | Calls dropped or refused |
 |---|---|---|
 | Before, with pools opened beforehand | 6 s | 18,636 |
-| The server's rules, with no pools | 3, 3, 3 and 4 s | 20,664; 15,207; 17,071; 23,211 |
+| The server's rules with a fixed least share, and no pools | 3, 3, 3 and 4 s | 20,664; 15,207; 17,071; 23,211 |
 | And the generator waits ten seconds | 2 and 2 s | 1,296; 0 |
+| And the least share falls | Not read; p99 of the first 4 s was 635 ms | 0 |
+| And the generator's key shares take turns | Not read; 487 and 354 ms | 0; 0 |

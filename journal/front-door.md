@@ -57,7 +57,7 @@ node. For 1,500 at once (RSA-2048) at a one-CPU node, beside one client that wri
 | All runnable at once | 1,218, 984, 839 ms | 2.7 s |
 | In turns | 39, 24, 28 ms | 2.9 s |
 
-## What is left
+## Since then
 
-One loop serves the whole port. By these figures that caps a node near 70,000 requests/s, however
-many CPUs it has.
+[The rounds serve the port](polled-loop.md) on a small node, and a large one has several loops. Taking turns was
+[not enough for handshakes](connection-storms.md).
