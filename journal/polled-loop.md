@@ -78,7 +78,7 @@ The same load on five nodes of four CPUs, 4 s at each rate, alternately. The por
 | Their own goroutine | 167, 159, 159 | 207, 60, 75 | 436, 153, 713 | 631, 750, 799 |
 | **The rounds** | 155, 158, 149 | 75, 97, 51 | 169, 144, 92 | 305, 610, 127 |
 
-Just after each of the latter, nodes of one CPU held 30,000, 30,000 and 45,000/s. So four held 3.7, 4.3 and 3.3 times as much. Two, three and more than four CPUs were not measured.
+Just after each of the latter, nodes of one CPU held 30,000, 30,000 and 45,000/s, the last after missing 35,000. So four held 3.7, 4.3 and 3.3 times as much. Two, three and more than four CPUs were not measured.
 
 ## What is left
 
