@@ -42,6 +42,18 @@ func (p *plan) reset(from Position) {
 	p.exchanging.reset()
 }
 
+// reserve makes room for the patches of a queue's small deltas. To grow into that would allocate
+// five times as much.
+func (p *plan) reserve(q *queue) {
+	const perPatch, most = 48, 1 << 18
+	bytes := 0
+	for _, k := range q.chunks {
+		bytes += len(k.packed)
+	}
+	n := min(bytes/perPatch, most)
+	p.patches, p.keys = slices.Grow(p.patches, n), slices.Grow(p.keys, n)
+}
+
 // memory returns what it takes, beside the deltas themselves.
 func (p *plan) memory() int64 {
 	const patchSize, keySize = int64(unsafe.Sizeof(patch{})), int64(unsafe.Sizeof(key(0)))

@@ -41,6 +41,7 @@ type loader func(no int64, block *[blockSize]byte) error
 // start plans the way from a checkpoint through all the deltas in a queue, which follows base.
 func (r *replay) start(c *checkpoint, base Position, q *queue) error {
 	r.reset(c)
+	r.reserve(q)
 	met := c.index <= base.Index
 	for commit := range q.through(q.last) {
 		if commit.index <= c.index { // rule 3

@@ -167,6 +167,11 @@ func (s *Store) Warm() error {
 	}
 	buffer := make([]byte, spanBlocks*blockSize)
 	for slot := 0; slot < len(c.manifest.hot) && !s.closed.Load(); slot += spanBlocks {
+		// After a restart without a reboot, most of it is still there.
+		last := min(slot+spanBlocks, len(c.manifest.hot)) - 1
+		if c.hot.ReadCached(buffer[:blockSize], c.slotOffset(last)) {
+			continue
+		}
 		read := func() error { return readPadded(c.hot, buffer, c.slotOffset(slot)) }
 		if err := s.pool.options.Pacer.Occupy(read); err != nil {
 			return err

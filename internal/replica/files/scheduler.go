@@ -316,7 +316,10 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 		return false
 	}
 	s.changed, s.awaitedSync = false, 0
-	s.hurried.Each(s.hurry)
+	// Each needs the log from its base on. So with the youngest first, some serve long before all is read.
+	for _, f := range slices.SortedStableFunc(slices.Values(s.hurried.Members()), byAge) {
+		s.hurry(f)
+	}
 	// A node that is stopping must see the last of its work first.
 	surveyed := ticked && s.loop.Now() >= s.surveyAt || s.loop.Draining() && s.candidates() == 0
 	if surveyed {
@@ -358,6 +361,8 @@ func (s *Scheduler) rushing() bool { return s.loop.Draining() || s.log.Starved()
 
 // impatient reports whether writes will soon be refused for want of checkpoints, or already are.
 func (s *Scheduler) impatient() bool { return s.memory.impatient() || s.forecast.late || s.taken < 1 }
+
+func byAge(a, b *File) int { return cmp.Compare(a.log.Age(), b.log.Age()) }
 
 // hurry takes the next step towards a file that a request is waiting for.
 func (s *Scheduler) hurry(f *File) {
@@ -684,6 +689,9 @@ func (s *Scheduler) noteCheckpoint(took time.Duration) {
 // somebody does wait for, but not so long that the log fills.
 func (s *Scheduler) mayReplay(f *File) bool {
 	s.load.Earn(&s.replayPace, replayRate*float64(s.limits.Chunk), s.load.Usage())
+	if s.jobs[replayJob] > 0 && s.load.CellBusy() && !s.rushing() && !s.impatient() && !s.log.Tight() {
+		return false // several would outnumber the rounds, on the CPU and in the disk's queue
+	}
 	return s.rushing() || f.log.Urgency() >= wal.Due ||
 		s.replayPace.HasCredit() && (s.hurried.Len() == 0 || s.working() == 0)
 }
