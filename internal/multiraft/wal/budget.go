@@ -23,7 +23,7 @@ import (
 // A base moves without a checkpoint only if the entries did not change the file, if a copy replaces
 // the file, or if the file is unusable and a majority with usable ones has those entries.
 //
-// A restart reads all of the log, so ages are measured against a span that is at most maxSpan, even if
+// A restart replays all that streams need, so ages are measured against a span that is at most maxSpan, even if
 // the log's capacity is more. These are the marks, as shares of the span.
 const (
 	// maxSpan leaves the oldest stream an age that a cloud's default volume reads in seven seconds.
