@@ -24,3 +24,30 @@ A transaction with more than 64 pages has the rest in SQLite's own cache. So hav
 **Test.** `sqlite.TestLentPagesGiveTheSameBytesAsSQLitesOwn` gives random SQL to a head and to a plain file, with savepoints, failures, snapshots, checkpoints and undos between, and compares every byte.
 One difference is allowed: with any journal that stays open, an empty `ROLLBACK TO` has the next commit raise the header's change counter.
 In all tests, a shared frame is also checked against its hash when its sharing ends.
+
+## Measured
+
+`database.BenchmarkLongPosting`: 3,600,000 postings to 80 databases, which is what a node leads in twenty minutes, with keys expiring in the second half.
+Each alternative ran at the same time as lending, on another CPU of a busy machine. Figures are µs of the leader's CPU a posting.
+
+| Alternative | Its runs | Lending beside it |
+|---|---|---|
+| Every page is copied in each turn, as before | 66.6 | 58.8 |
+| The pages stay in SQLite's own cache, which takes one line | 75.9 | 62.0 |
+| Copies stay in slots that are prefetched, and the head shares nothing | 64.5, 66.8, 68.6 | 60.4, 60.0, 57.2 |
+
+The alternatives are 2ea391b, and 26af298 removes them. The simplest is slower than doing nothing, presumably because two cold copies of each page are then touched.
+Lending gains 8 µs here, where the prototype gained 17 of 113 on a slower machine. Expired keys leave a growing ledger few free pages, since it takes them again at once.
+
+These were switched on and off within one process, 500 times, and are good to about half a microsecond.
+
+| Change | µs |
+|---|---|
+| **Prefetch whole only the pages that the last turn changed** | -1.0 |
+| Prefetch all of those at the start of the turn, instead of one at each fetch | +1.1 |
+| Return slots a dozen at a time, and prefetch the free ones | +0.3 |
+| **Index every eighth byte for moved bytes, not every fourth** | -0.4, and deltas as large |
+| Every sixteenth | -0.5, and deltas 0.7% larger |
+
+What remains is mostly waiting for memory: the random leaf of an index, and the eight pages that change. Sealing is about 5 µs, as its floor was estimated.
+In the wide shape, where a checkpoint covers few writes, checkpoints take 7% of a node and queueing 1.6%. Neither was changed.
