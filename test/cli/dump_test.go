@@ -62,6 +62,9 @@ func TestDumpsImport(t *testing.T) {
 	own, err := exec.Command("sqlite3", exported, ".dump").Output()
 	must(t, err)
 	loadBooks("own", string(own))
+	loadBooks("recovered", ".dbconfig defensive off\n"+current)
+	load("schema", "CREATE TABLE t (a INTEGER PRIMARY KEY AUTOINCREMENT);\nCREATE TABLE sqlite_sequence(name,seq);\n"+
+		"CREATE TABLE sqlite_stat1(tbl,idx,stat);\n", 0, "Imported")
 
 	other := filepath.Join(dir, "other.db")
 	for dump, says := range map[string]string{

@@ -35,6 +35,10 @@ func Recognize(r io.Reader) *Dump {
 	const headSize = 256 << 10
 	// PowerShell's > writes UTF-16.
 	text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), headSize)
+	const forTheShell = ".dbconfig defensive off" // with which .recover begins
+	if start, _ := text.Peek(len(forTheShell)); string(start) == forTheShell {
+		text.Discard(len(start))
+	}
 	head, _ := text.Peek(headSize)
 	first := sqlite.Outline(string(head), 1)
 	if len(first) == 0 || !slices.Contains([]string{"PRAGMA", "BEGIN", "CREATE", "DROP", "INSERT"}, first[0]) {
@@ -89,6 +93,9 @@ func (d *Dump) Load(ctx context.Context, path string) (err error) {
 // if no table has one, and sqlite_stat4 exists only in some builds.
 var unneeded = regexp.MustCompile(`^no such table: sqlite_(sequence|stat4)$`)
 
+// ownTable matches the refusal to create a table that SQLite makes when it needs it. .schema lists those.
+var ownTable = regexp.MustCompile(`^object name reserved for internal use: sqlite_(sequence|stat[14])$`)
+
 func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 	if d.crlf {
 		sql = strings.ReplaceAll(sql, "\r\n", "\n")
@@ -100,7 +107,7 @@ func (d *Dump) run(conn *sqlite3.SQLiteConn, sql string) error {
 		return errors.New("it rolls back, as sqlite3's dump of a damaged database does; try its .recover")
 	}
 	_, err := conn.Exec(sql, nil)
-	if err == nil {
+	if err == nil || ownTable.MatchString(err.Error()) {
 		return nil
 	}
 	if table := unneeded.FindStringSubmatch(err.Error()); table != nil &&
