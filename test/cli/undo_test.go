@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/test/harness"
@@ -49,6 +50,47 @@ func (b books) wantMemos(want map[string]string) {
 }
 
 const badMigration = "UPDATE entries SET memo = 'spoilt'"
+
+// Each request of each step has its answer lost in turn. A withdrawal is for good, so the rounds differ in
+// the migration's number.
+func TestAnUndoMayLoseAnyAnswer(t *testing.T) {
+	t.Parallel() // it mostly waits
+	bucket := t.TempDir() // which must outlast the cluster
+	c := harness.Start(t, harness.Options{Secure: true})
+	b := openBooks(t, c)
+	proxy := newLossyProxy(t, b.node)
+	b.want(0, line("db create acme"))
+	b.want(0, line("backup start", "file://"+bucket))
+	for round, lost := 1, true; lost; round++ {
+		c.Eventually("all is saved", func() error {
+			return harness.Command(t, "backup", "status", "--url", b.node.URL, "--token", c.Token).Run()
+		})
+		bad := fmt.Sprintf("%03d_drafts", round+1)
+		run := func(step string) (string, bool) {
+			return follow(t, b.dir, proxy.URL, "export FLOTILLA_TOKEN="+c.Token+"\n"+strings.ReplaceAll(step, "002_drafts", bad))
+		}
+		b.migrate(0, bad, badMigration)
+		steps := procedure(t, "migrations.md", "Undoing a bad migration")
+		lost = false
+		for i, step := range steps {
+			proxy.loseAnswer(round)
+			out, ok := run(step)
+			lost = lost || proxy.countdown.Load() <= 0
+			if proxy.loseAnswer(0); !ok {
+				out, ok = run(step)
+			}
+			if !ok {
+				t.Fatalf("with answer %d lost, step %d cannot be repeated:\n%s", round, i+1, out)
+			}
+		}
+		b.want(0, line("sql acme", "INSERT INTO entries VALUES ('new')"))
+		if out, ok := run(steps[len(steps)-1]); !ok { // a late repeat takes nothing away
+			t.Fatal(out)
+		}
+		b.wantMemos(map[string]string{"acme": "old,new"})
+		b.want(0, line("sql acme", "DELETE FROM entries WHERE memo = 'new'"))
+	}
+}
 
 func TestHoldingADatabaseAsDocumented(t *testing.T) {
 	t.Parallel() // it mostly waits
