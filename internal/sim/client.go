@@ -305,6 +305,11 @@ func (s *session) change(parent *version, size int) (*version, error) {
 		_, err := head.WriteAt(data, int64(at))
 		errs = append(errs, err)
 	}
+	if size == stampOnly {
+		v := s.db.derive(parent, content)
+		write(content[:stampSize], 0)
+		return v, errors.Join(errs...)
+	}
 	if size == everyBlock {
 		for at := 2048; at < len(content); at += 4096 {
 			content[at]++
@@ -356,6 +361,9 @@ const movedBytes = 600
 
 // everyBlock is the size of a write that changes one byte of each, as an UPDATE of a column does.
 const everyBlock = -1
+
+// stampOnly is the size of a write that is sure to be small. Any other may also cut the file short.
+const stampOnly = -2
 
 func (w *world) noise(size int) []byte {
 	data, state := make([]byte, size), w.rng.Uint32()

@@ -18,7 +18,7 @@ func (s *scene) missLittle() (level func() bool) {
 	s.expect(s.finish(s.grow(s.a, s.db, s.fileSize)), nil)
 	s.run(10 * time.Second)
 	s.c.crash(false)
-	s.expect(s.finish(s.grow(s.a, s.db, 1)), nil)
+	s.expect(s.finish(s.grow(s.a, s.db, stampOnly)), nil)
 	missed := s.status(s.a).Applied
 	s.fileSize = 200
 	s.turnLogOver(other)
