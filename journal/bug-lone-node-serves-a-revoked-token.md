@@ -10,8 +10,11 @@ come from another node that had been away. And a revocation answered 200 however
 
 **Fix.** Two quorums that meet. A revocation succeeds once more than half of every cell, and all but two of it, have it on disk. Otherwise it stays committed, and its answer
 is `OUTCOME_UNKNOWN` with the names of the nodes. A node serves an administrative request only if, in the last 5 s, it has heard from half of its cell or read the root.
-Otherwise it answers 503. Nodes that were named as lost count on neither side. A mate that this node [has seen stop](bug-goodbyes-outlive-a-restart.md) counts as heard,
-so the survivor of a crash of all the others still lists its nodes and databases. SQL needed no change: a leader answers only with the echo of two keepers, which two nodes behind a cut do not have.
+Otherwise it answers 503. Nodes that were named as lost count on neither side. SQL needed no change: a leader answers only with the echo of two keepers, which two nodes behind a cut do not have.
+
+**The survivor.** At first a mate that the node [had seen stop](bug-goodbyes-outlive-a-restart.md) counted as heard, as if it had told all it knew. That was wrong. A node was paused for 1 s,
+the other two revoked a token with 200 and were killed, and 11 s later it gave that token a heap profile, in two runs of two. A firewall that rejects dials would look the same.
+Now such mates count only for requests that just look, so the survivor of a crash of all the others still lists its nodes and databases, by the revocations that it knows.
 
 **The way in.** A node that is out of touch cannot tell a revoked token from the operator's: in one history the token was revoked behind the cut, in the other those machines
 are dead, and the node sees the same in both. The guide's recovery is run with an ordinary admin token at just such a node. So `status`, `/metrics`, `cluster init`,
@@ -22,7 +25,7 @@ are dead, and the node sees the same in both. The guide's recovery is run with a
 | Ask for a token that is under 10 s old, which proves the secret | It would close this, but every scraper and every script that follows the guide would stop working just when a majority is lost. And a clock would decide |
 | Take them from loopback only | Behind a proxy on the machine, every request comes from there |
 
-**Test.** `security.TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked`.
+**Test.** `security.TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked`, `security.TestASurvivorDoesNoActForATokenThatMayBeRevoked`.
 
 **Cost.** A node that is cut off, or has restarted without half of its cell, refuses `node list`, `set-aside list` and profiles to good tokens too. A revocation
 does not answer 200 while a cell is down.

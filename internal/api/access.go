@@ -36,14 +36,14 @@ var recovery = []string{
 
 func (s *Server) authorizeAdmin(r *http.Request) (admission.Holder, *admission.Problem) {
 	token := admission.Bearer(r.Header.Get("Authorization"))
-	who, current, p := s.controller.AuthorizeAdmin(token, scopesFor(r.Pattern))
+	who, aware, p := s.controller.AuthorizeAdmin(token, scopesFor(r.Pattern))
 	if p != nil || !s.controller.Secure() || slices.Contains(recovery, r.Pattern) {
 		return who, p
 	}
 	if err := s.o.Cluster.Joined(); err != nil {
 		return who, problemOf(err) // which says what to do
 	}
-	if !current {
+	if aware == auth.OutOfTouch || aware == auth.Survivor && isAct(r) {
 		p = admission.NotApplied.Because("this node reaches neither half of its cell nor the root, so it cannot tell " +
 			"whether the token has been revoked; use another node. `flotilla status`, `flotilla node confirm` " +
 			"and `flotilla db rescue` still work here")

@@ -35,8 +35,8 @@ type fakeCluster struct {
 	err   error // of Delete
 }
 
-func (*fakeCluster) KnownRevocations() *auth.Revocations   { return new(auth.Revocations) }
-func (*fakeCluster) LearnRevocations(context.Context) bool { return true }
+func (*fakeCluster) KnownRevocations() *auth.Revocations             { return new(auth.Revocations) }
+func (*fakeCluster) LearnRevocations(context.Context) auth.Awareness { return auth.Current }
 
 func (*fakeCluster) HTTPAddress(node string) string { return node + ":8080" }
 func (*fakeCluster) Observe(time.Duration)          {}

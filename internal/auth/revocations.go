@@ -62,6 +62,18 @@ func digestOf(id string) Digest { return Digest(xxh3.HashString(id)) | 1 }
 // UnknownFloor is the floor of a node that has yet to learn it.
 const UnknownFloor = -1
 
+// Awareness is how sure a node is that it has missed no revocation.
+type Awareness uint8
+
+const (
+	// OutOfTouch may have missed any.
+	OutOfTouch Awareness = iota
+	// Survivor has seen the others stop, and may have missed their last.
+	Survivor
+	// Current has missed none.
+	Current
+)
+
 // Revocations is what one node knows of the revocations that concern the whole cluster. The zero
 // value knows of none. It is safe for concurrent use.
 type Revocations struct {

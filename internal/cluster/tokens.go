@@ -87,31 +87,35 @@ func (c *Cluster) KnownRevocations() *auth.Revocations { return c.env.Revocation
 
 // LearnRevocations asks the cell for its topology, or failing that the root. It reports whether the node
 // then knows of every revocation that had succeeded before the call.
-func (c *Cluster) LearnRevocations(ctx context.Context) (current bool) {
+func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 	if c.members.View() == nil {
-		return false
+		return auth.OutOfTouch
 	}
 	ctx, cancel := context.WithTimeout(ctx, pullPatience)
 	defer cancel()
 	v, departed := c.members.View(), c.env.Host.Departed()
 	mates := slices.DeleteFunc(slices.Clone(v.Mates), v.GivenUp)
-	// This node counts too. So do those that it has seen stop, which have told it what they knew.
 	var lacking atomic.Int64
-	lacking.Store(int64(len(mates) / 2))
+	lacking.Store(int64(len(mates) / 2)) // this node counts too
+	var stopped int64
 	var up, down sync.WaitGroup
 	for _, mate := range mates {
+		if slices.Contains(departed, mate) {
+			stopped++
+			continue
+		}
 		group := &up
 		if c.env.Down(mate) {
 			group = &down
 		}
 		group.Go(func() {
-			if slices.Contains(departed, mate) || c.members.Pull(ctx, mate) {
+			if c.members.Pull(ctx, mate) {
 				lacking.Add(-1)
 			}
 		})
 	}
 	if up.Wait(); lacking.Load() <= 0 {
-		return true
+		return auth.Current
 	}
 	// To a node that wakes from a pause, all seem to be down.
 	root := make(chan error, 1)
@@ -119,6 +123,11 @@ func (c *Cluster) LearnRevocations(ctx context.Context) (current bool) {
 		_, err := c.members.ReadRoot(ctx)
 		root <- err
 	}()
-	down.Wait()
-	return lacking.Load() <= 0 || <-root == nil
+	switch down.Wait(); {
+	case lacking.Load() <= 0 || <-root == nil:
+		return auth.Current
+	case lacking.Load() <= stopped:
+		return auth.Survivor
+	}
+	return auth.OutOfTouch
 }

@@ -50,3 +50,15 @@ func TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked(t *testing
 		return away[0].Admin("GET", "/v1/cells", nil, nil)
 	})
 }
+
+// The others may have revoked a token in their last second, while this node was paused.
+func TestASurvivorDoesNoActForATokenThatMayBeRevoked(t *testing.T) {
+	c := harness.Start(t, harness.Options{Nodes: 3, Secure: true})
+	harness.Kill(c.Nodes[1:]...)
+	c.Eventually("it refuses a profile", func() error {
+		if err := c.Nodes[0].Admin("GET", "/debug/pprof/heap", nil, new([]byte)); harness.Status(err) != 503 {
+			return fmt.Errorf("it answered %v", err)
+		}
+		return nil
+	})
+}

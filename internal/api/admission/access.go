@@ -67,44 +67,44 @@ func (g *Controller) Authorize(name, token string) (Grant, *Problem) {
 }
 
 // AuthorizeAdmin checks a token for a request that is open to admin tokens and to some scopes. It names
-// the holder of any token that is good, whatever for. Unless current, the node may have missed its revocation.
-func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope) (_ Holder, current bool, _ *Problem) {
+// the holder of any token that is good, whatever for. The node may have missed its revocation.
+func (g *Controller) AuthorizeAdmin(token string, scopes []auth.Scope) (Holder, auth.Awareness, *Problem) {
 	claims, p := g.verify(token)
 	switch {
 	case p != nil || !g.Secure():
-		return Holder{}, true, p
+		return Holder{}, auth.Current, p
 	case !claims.Admin && !slices.Contains(scopes, claims.Scope):
 		needs := "this needs an admin token, from `flotilla token --admin`"
 		for _, scope := range scopes {
 			needs += ", or the scope " + string(scope)
 		}
-		return holderOf(claims), true, Forbidden.Because("%s", needs)
+		return holderOf(claims), auth.Current, Forbidden.Because("%s", needs)
 	}
-	current = g.learnRevocations()
+	aware := g.learnRevocations()
 	claims, p = g.verify(token)
-	return holderOf(claims), current, p
+	return holderOf(claims), aware, p
 }
 
 // learningLife is how long a node that has asked its cell may be unaware of a revocation.
 const learningLife = 5 * time.Second
 
 type learning struct {
-	mu      sync.Mutex
-	began   time.Time // the last asking
-	current bool
+	mu    sync.Mutex
+	began time.Time // the last asking
+	aware auth.Awareness
 }
 
 // learnRevocations makes up for a restart, a pause or a partition. No leader checks an administrative
 // request again, as it does SQL.
-func (g *Controller) learnRevocations() (current bool) {
+func (g *Controller) learnRevocations() auth.Awareness {
 	l, arrived := &g.learning, time.Now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.began.Before(arrived) && (!l.current || arrived.Sub(l.began) > learningLife) {
+	if l.began.Before(arrived) && (l.aware != auth.Current || arrived.Sub(l.began) > learningLife) {
 		l.began = time.Now()
-		l.current = g.cluster.LearnRevocations(context.Background())
+		l.aware = g.cluster.LearnRevocations(context.Background())
 	}
-	return l.current
+	return l.aware
 }
 
 func (g *Controller) verify(token string) (auth.Claims, *Problem) {

@@ -32,7 +32,7 @@ type Cluster interface {
 	HTTPAddress(node string) string
 	Observe(latency time.Duration)
 	KnownRevocations() *auth.Revocations
-	LearnRevocations(context.Context) (answered bool)
+	LearnRevocations(context.Context) auth.Awareness
 }
 
 // Options configures a Controller.

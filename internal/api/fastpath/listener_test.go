@@ -42,8 +42,8 @@ type fixture struct {
 	held     chan func()
 }
 
-func (*fixture) KnownRevocations() *auth.Revocations   { return new(auth.Revocations) }
-func (*fixture) LearnRevocations(context.Context) bool { return true }
+func (*fixture) KnownRevocations() *auth.Revocations             { return new(auth.Revocations) }
+func (*fixture) LearnRevocations(context.Context) auth.Awareness { return auth.Current }
 
 func (*fixture) HTTPAddress(node string) string { return node + ":80" }
 func (*fixture) Observe(time.Duration)          {}
