@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
 type stats = multiraft.Stats
@@ -58,8 +59,8 @@ var metrics = []metric{
 		func(s *stats) float64 { return s.RecoveryLeft.Seconds() }),
 	gauge("log_bytes", "Size of the shared log.", func(s *stats) int64 { return s.LogBytes }),
 	gauge("log_disk_bytes", "Size of the log's files, spare ones included.",
-		func(s *stats) int64 { return s.LogDiskBytes }),
-	gauge("log_limit_bytes", "The bound on those.", func(s *stats) int64 { return s.LogLimit }),
+		func(s *stats) int64 { return s.LogDiskBytes + raftlog.SlotsSize }),
+	gauge("log_limit_bytes", "The bound on those.", func(s *stats) int64 { return s.LogLimit + raftlog.SlotsSize }),
 	gauge("log_spilled_bytes", "Unfinished writes that were moved out of the shared log.",
 		func(s *stats) int64 { return s.SpilledBytes }),
 	gauge("pending_bytes", "Committed changes that are not yet in their files.",

@@ -65,3 +65,17 @@ func TestWorkThatEndsWhileTheHostOpens(t *testing.T) {
 	check(t, err)
 	_ = h.Close() // which complains of the missing file
 }
+
+func TestTheLogsLimitHasRoomForItsSlots(t *testing.T) {
+	dir := t.TempDir()
+	fs, err := disk.NewOS(dir)
+	check(t, err)
+	n, c := &node{name: "n0", addr: "127.0.0.1:0", fs: fs}, &cluster{t: t}
+	c.start(n)
+	defer c.stop(n)
+	slots, err := os.Stat(filepath.Join(dir, "log", "slots"))
+	check(t, err)
+	if most := n.host.Stats().LogLimit + slots.Size(); most > 32<<20 {
+		t.Errorf("log/ may grow to %d bytes", most)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/flotilla-db/flotilla/internal/memory"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
 // Limits bound an engine's disk and memory. A zero field takes its default. Small values make
@@ -13,7 +14,7 @@ type Limits struct {
 	// reclamation are paced to stay well below. The default is an eighth of the disk, and at most
 	// 4 GiB.
 	Log int64
-	// Segment is the size of one log file.
+	// Segment is the size of one log file. If it is set, Log bounds only those, and not the slots.
 	Segment int64
 	// Memory is what the whole node has, if that is known. It only sets defaults.
 	Memory int64
@@ -46,7 +47,9 @@ type Limits struct {
 
 func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Log = cmp.Or(l.Log, min(max(diskSize/8, 16<<20), 4<<30))
-	l.Segment = cmp.Or(l.Segment, min(max(l.Log/32, 256<<10), 64<<20))
+	if l.Segment == 0 {
+		l.Segment, l.Log = min(max(l.Log/32, 256<<10), 64<<20), max(l.Log-raftlog.SlotsSize, 1)
+	}
 	// The rest of the process takes about this much.
 	spare := l.Memory - min(l.Memory*3/4, 512<<20)
 	l.Pending = cmp.Or(l.Pending, min(spare*3/8, 4<<30), 256<<20)

@@ -28,6 +28,9 @@ import (
 // at all, however long the log stays full.
 const slotsName = "slots"
 
+// SlotsSize is the size of that file, which [Options.MaxSize] does not include.
+const SlotsSize = 2 * blockSize
+
 // drafts is the state of the slots.
 type drafts struct {
 	// usable says that the file exists, and number is that of the newest draft in it.
@@ -62,7 +65,7 @@ func (l *Log) MakeSlots() error {
 		return nil
 	}
 	// Both get a draft of no batch, so that from now on one of them is always intact.
-	files, both := l.segments, make([]byte, 2*blockSize)
+	files, both := l.segments, make([]byte, SlotsSize)
 	for number := range uint64(2) {
 		header{nowhere, headerSize, xxh3.Hash(nil), number}.put(both[number*blockSize:], files.id)
 	}
@@ -103,7 +106,7 @@ func (s *segments) newestSlot(present []string) (newest slot, err error) {
 		return newest, nil
 	}
 	both, err := disk.ReadFile(s.fs, s.slotsPath())
-	if err != nil || len(both) != 2*blockSize {
+	if err != nil || len(both) != SlotsSize {
 		return newest, err
 	}
 	for block := range slices.Chunk(both, blockSize) {
