@@ -135,6 +135,13 @@ func TestAWriteThatCommitsAfterTheLastRestartIsExpectedInTheFiles(t *testing.T) 
 	}
 }
 
+// In this seed, a replica follows a leader that its configuration does not name yet, and that one dies.
+func TestTheLossOfALeaderThatIsNoKnownMemberIsNoticed(t *testing.T) {
+	if err := Run(73060179, nil).Err; err != nil {
+		t.Error(err)
+	}
+}
+
 // TestSoak runs seeds that nobody has tried yet.
 func TestSoak(t *testing.T) {
 	duration, err := time.ParseDuration(os.Getenv("FLOTILLA_SOAK"))

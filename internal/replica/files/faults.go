@@ -135,6 +135,7 @@ func (f *File) withdraw(next state) {
 	}
 	f.Close()
 	f.rewind(f.log.Base())
+	f.owner.Progressed()
 	f.Watch()
 }
 

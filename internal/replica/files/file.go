@@ -45,7 +45,7 @@ type Owner interface {
 	// Replacing reports whether another copy of the file is on its way.
 	Replacing() bool
 
-	// Progressed reports that the file has got further.
+	// Progressed reports that the file has got further, or has been set back.
 	Progressed()
 	// Unusable reports that the file is about to go out of use, and Usable that it is back.
 	Unusable()
