@@ -104,7 +104,7 @@ func (b *Backup) History(ctx context.Context, name string) (History, error) {
 	for _, h := range all {
 		for _, saved := range h.Ranges() {
 			if h.Group == r.Group && saved.To.Reaches(now.Head) && now.Head != (backup.Point{}) {
-				saved.To.Time = max(saved.To.Time, now.Time.UnixMilli())
+				saved.To.Time = max(saved.To.Time, now.Time.UnixMicro())
 			}
 			to := h.Mark(saved.To)
 			history.Ranges = append(history.Ranges, Range{h.Mark(saved.From), to})
