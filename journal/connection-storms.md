@@ -54,3 +54,19 @@ The rules were not timed one by one.
 | And the generator waits ten seconds | 2 and 2 s | 1,296; 0 |
 | And the least share falls | Not read; p99 of the first 4 s was 635 ms | 0 |
 | And the generator's key shares take turns | Not read; 487 and 354 ms | 0; 0 |
+
+All of it together, on a quiet 32-core machine with three clusters side by side and 400 databases: four secure starts at 15,000/s held from 4, 4, 3 and 3 s on.
+In the first, some calls were dropped or refused. The first two had the host keep their CPUs waiting. Two more starts have no figures, since their run passed its time limit.
+After a node was paused, p99 held from 1 s on, twice.
+
+## What TLS still costs
+
+There too, 10 s at each rate, three pairs side by side, all audited:
+
+| | p99 at 30,000/s, ms | At 35,000/s | µs a write at 30,000/s | Most acknowledged a second |
+|---|---|---|---|---|
+| Insecure | 204, 103, 88 | 256, 186, 129 | 154, 149, 147 | 42,200; 42,700; 44,200 |
+| Secure | 590, 188, 151 | missed, 234, 209 | 162, 157, 153 | 38,800; 37,700; 38,700 |
+
+So a write costs 5% more, and the most that gets through is 8 to 12% less. But the secure cluster held none of these rates, and so its highest is not shown to be within a tenth.
+Each step in the rate makes the pools grow, and we think that the handshakes which follow are the rest of the gap. A run that is long enough to outlast them was not made.
