@@ -50,4 +50,3 @@ func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
 		return errors.New("a database with a majority cannot be read until its follower has room")
 	}))
 }
-

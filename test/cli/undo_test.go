@@ -54,7 +54,7 @@ const badMigration = "UPDATE entries SET memo = 'spoilt'"
 // Each request of each step has its answer lost in turn. A withdrawal is for good, so the rounds differ in
 // the migration's number.
 func TestAnUndoMayLoseAnyAnswer(t *testing.T) {
-	t.Parallel() // it mostly waits
+	t.Parallel()          // it mostly waits
 	bucket := t.TempDir() // which must outlast the cluster
 	c := harness.Start(t, harness.Options{Secure: true})
 	b := openBooks(t, c)

@@ -53,7 +53,9 @@ func (m *memory) admits() float64 {
 }
 
 // RoomForBulk returns how much more memory deltas may take before writes are rationed.
-func (s *Scheduler) RoomForBulk() int64 { return int64((7.0/8 - s.memory.load()) * float64(s.memory.hard)) }
+func (s *Scheduler) RoomForBulk() int64 {
+	return int64((7.0/8 - s.memory.load()) * float64(s.memory.hard))
+}
 
 // ramp is that share without the trickle. It is negative while that uses up the last of the memory.
 func (m *memory) ramp() float64 { return min(15-16*m.load(), 1) }
