@@ -15,7 +15,7 @@ import (
 // A collection takes a busy node's one CPU for some 60 ms, and shows in p99. So the heap may grow
 // well beyond what is live while that is affordable, and only a little when it is not.
 const (
-	maxRoom              = 640 << 20 // and with the arena it stays within three eighths of the node's memory
+	maxRoom              = 640 << 20 // and with the arena and SQLite it stays within two fifths of the node's memory
 	minGrowth, maxGrowth = 15, 150   // percent
 	// A node that has just got busy would collect several times a second. So a small heap may grow
 	// by busyRoom, if that is no more than busyGrowth percent.
@@ -35,11 +35,11 @@ const (
 	idleAfter, idleUntil = 4 * time.Second, 2 * time.Minute
 )
 
-// growthFor returns by what percentage the heap may grow before the next collection. What is in the
-// arena takes room from it, and also shows how hard the node works.
-func growthFor(live, inArena int64, idle bool) int {
-	used := live + inArena
-	affordable := machine.Memory()/8*3 - used
+// growthFor returns by what percentage the heap may grow before the next collection. The arena and
+// SQLite are outside it. They take room from it, and also show how hard the node works.
+func growthFor(live, outside int64, idle bool) int {
+	used := live + outside
+	affordable := machine.Memory()/5*2 - used
 	room := min(affordable, used*maxGrowth/100, maxRoom)
 	if !idle {
 		room = max(room, min(busyRoom, affordable, used*busyGrowth/100))
@@ -51,7 +51,7 @@ func growthFor(live, inArena int64, idle bool) int {
 // what the arena and SQLite leave of the account's ceiling, and if that is nothing, just enough to go on.
 func ceilingFor(live, inArena, inSQLite int64) int64 {
 	used := live + inArena
-	wanted := max(machine.Memory()/2, used+used/4+busyRoom)
+	wanted := max(machine.Memory()/16*7-inSQLite, used+used/4+busyRoom)
 	return max(min(wanted, machine.Account.Ceiling()-inSQLite)-inArena, live+live/16+leastRoom)
 }
 
@@ -102,7 +102,7 @@ func governMemory(ctx context.Context) {
 			debug.SetMemoryLimit(ceiling)
 		}
 		if ticked {
-			if next := growthFor(live, inArena, idle > 0); next != growth && paces {
+			if next := growthFor(live, inArena+inSQLite, idle > 0); next != growth && paces {
 				growth = next
 				debug.SetGCPercent(growth)
 			}
