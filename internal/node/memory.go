@@ -80,9 +80,6 @@ func governMemory(ctx context.Context) {
 	ticker, collected := time.NewTicker(memoryPeriod), make(chan struct{}, 1)
 	defer ticker.Stop()
 	afterCollections(ctx, collected)
-	if paces && runtime.NumCPU() == 1 {
-		go collectGently(ctx)
-	}
 	var allocated, cycles uint64
 	var ceiling int64
 	arena := machine.Account.Arena()
