@@ -20,10 +20,12 @@ import (
 
 // A fakeHost leads every group alone, on real files, and commits when it is told to.
 type fakeHost struct {
-	tb   testing.TB
-	m    *Manager
-	pool *pages.Pool
-	kick chan struct{}
+	rounds func() // starts a goroutine that takes them over
+	runs   counter
+	tb     testing.TB
+	m      *Manager
+	pool   *pages.Pool
+	kick   chan struct{}
 
 	mu         sync.Mutex
 	groups     map[uint64]*fakeGroup
@@ -81,16 +83,20 @@ func newFakeOn(tb testing.TB, fs disk.FS, o Options) *fakeHost {
 	h.m = newManager(h, o)
 	stop := make(chan struct{})
 	var loop sync.WaitGroup
-	loop.Go(func() {
-		for {
-			select {
-			case <-h.kick:
-				h.round()
-			case <-stop:
-				return
+	h.rounds = func() {
+		number := h.runs.Add(1)
+		loop.Go(func() {
+			for h.runs.Load() == number {
+				select {
+				case <-h.kick:
+					h.round(number)
+				case <-stop:
+					return
+				}
 			}
-		}
-	})
+		})
+	}
+	h.rounds()
 	tb.Cleanup(func() {
 		h.m.Close()
 		close(stop)
@@ -116,6 +122,7 @@ func (h *fakeHost) Kick() {
 	}
 }
 
+func (h *fakeHost) Resume()            { h.rounds(); h.Kick() }
 func (h *fakeHost) Hurry()             {}
 func (h *fakeHost) LoopShare() float64 { return 0 }
 
@@ -131,7 +138,7 @@ func (h *fakeHost) set(change func()) {
 	h.Kick()
 }
 
-func (h *fakeHost) round() {
+func (h *fakeHost) round(number int64) {
 	h.mu.Lock()
 	frozen := h.frozen
 	h.inRound = !frozen
@@ -141,10 +148,12 @@ func (h *fakeHost) round() {
 	}
 	defer func() {
 		h.mu.Lock()
-		h.inRound = false
+		h.inRound = h.inRound && h.runs.Load() != number
 		h.mu.Unlock()
 	}()
-	h.m.RunRound()
+	if h.m.RunRound(); h.runs.Load() != number {
+		return
+	}
 	h.mu.Lock()
 	var commits []fakeCommit
 	if !h.paused {

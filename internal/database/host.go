@@ -14,6 +14,7 @@ type engine interface {
 	PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error))
 	Kick()
 	Hurry()
+	Resume()
 	LoopShare() float64
 }
 

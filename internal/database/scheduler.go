@@ -34,11 +34,13 @@ type scheduler struct {
 	detached int           // turns that still run on a worker that is no longer active
 	standby  []*worker     // asleep, the warmest last
 	lookedAt time.Duration
+	inline   inline
 }
 
 type worker struct {
-	wake   chan struct{} // it is active, or the Manager is closed
-	thread *thread       // while it is in a turn
+	wake   chan struct{} // it is active, or the Manager is closed; closed to end its goroutine
+	x      *executor
+	thread *thread // while it is in a turn
 	turn   turnAge
 }
 
@@ -76,12 +78,13 @@ func (m *Manager) wakeWorkers() {
 			s.active, s.standby = append(s.active, s.standby[n]), s.standby[:n]
 			continue
 		}
-		w, x := &worker{wake: make(chan struct{}, 1)}, m.newExecutor()
+		x := m.newExecutor()
+		w := &worker{wake: make(chan struct{}, 1), x: x}
 		s.active, x.beforeWaiting = append(s.active, w), func() {
 			x.diskWaits++
 			m.beforeDiskWait(w)
 		}
-		m.goroutines.Go(func() { m.work(w, x) })
+		m.goroutines.Go(func() { m.work(w) })
 	}
 }
 
@@ -90,6 +93,7 @@ func (m *Manager) stopWorkers() {
 	s := &m.scheduler
 	// Every active one may be in a statement that cannot be interrupted.
 	s.active = nil
+	m.freeRounds()
 	m.wakeWorkers()
 	for _, w := range s.standby {
 		w.wake <- struct{}{}
@@ -97,27 +101,34 @@ func (m *Manager) stopWorkers() {
 	s.standby = nil
 }
 
-func (m *Manager) work(w *worker, x *executor) {
-	for m.workUntilIdle(w, x) {
-		<-w.wake
+func (m *Manager) work(w *worker) {
+	for awake := true; awake && m.workUntilIdle(w); {
+		_, awake = <-w.wake
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	delete(m.executors, x)
+	delete(m.executors, w.x)
 }
 
 // workUntilIdle reports whether the worker has gone on standby, or else must end. It has a thread of its
 // own only meanwhile, so that it can be woken on the round's, which spares the kernel two switches.
-func (m *Manager) workUntilIdle(w *worker, x *executor) bool {
-	thread, s := lockThread(), &m.scheduler
+func (m *Manager) workUntilIdle(w *worker) bool {
+	thread, s, x := lockThread(), &m.scheduler, w.x
 	defer thread.release()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.thread, x.thread = thread, thread
-	for now := m.now(); m.feed(1, now) && (m.closed || slices.Contains(s.active, w)); now = m.now() {
+	for now := m.now(); m.feed(1, now) && (m.closed || slices.Contains(s.active, w)); {
 		w.turn = newTurn
 		m.ready.pop(now).takeTurn(x)
-		w.turn = noTurn
+		w.turn, now = noTurn, m.now()
+		if s.inline.worker == w && now > s.inline.until {
+			m.host.Kick()
+			break
+		}
+	}
+	if s.inline.worker == w {
+		s.inline.worker = nil
 	}
 	switch {
 	case m.closed:
@@ -139,6 +150,7 @@ func (m *Manager) workUntilIdle(w *worker, x *executor) bool {
 func (m *Manager) detach(w *worker) {
 	m.scheduler.deactivate(w)
 	m.scheduler.detached++
+	m.freeRounds()
 	w.thread.lowerIfBusy(writerNiceness)
 	m.wakeWorkers()
 }
@@ -163,13 +175,20 @@ func (s *scheduler) signalIdle() {
 	}
 }
 
-// RunRound has the workers run what is queued. The host calls it at the start of each round, from one
-// goroutine. A lone worker shares its CPU with the round, which therefore waits for it, for a few
-// milliseconds at most. Several work beside the rounds, and what they commit leaves with a later one.
+// RunRound has the workers run what is queued. The host calls it at the start of each round. A lone worker
+// shares its CPU with the round, which therefore does its work or waits for it, for a few milliseconds
+// at most. Several work beside the rounds, and what they commit leaves with a later one.
 func (m *Manager) RunRound() {
 	m.mu.Lock()
 	s, now := &m.scheduler, m.now()
 	m.endCoalescing(now)
+	if w := m.borrowWorker(now); w != nil {
+		m.mu.Unlock()
+		if !m.workUntilIdle(w) {
+			close(w.wake)
+		}
+		return
+	}
 	if !m.closed {
 		m.look(now)
 		m.wakeWorkers()
