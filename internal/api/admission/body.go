@@ -3,6 +3,7 @@ package admission
 import (
 	"bytes"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -40,7 +41,7 @@ func (g *Controller) ReadBody(grant Grant, r io.Reader, size int64) ([]byte, Hol
 // readUnsized reserves the most that the body could need as soon as it proves not to be small.
 // Reserving bit by bit could leave many readers each waiting for the others' share.
 func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Problem) {
-	body, err := io.ReadAll(io.LimitReader(r, min(Small, g.maxBody)+1))
+	body, err := readSmall(io.LimitReader(r, min(Small, g.maxBody)+1))
 	var hold Hold
 	if err == nil && len(body) > Small {
 		var p *Problem
@@ -60,6 +61,17 @@ func (g *Controller) readUnsized(grant Grant, r io.Reader) ([]byte, Hold, *Probl
 	}
 	hold.Shrink(int64(len(body)))
 	return body, hold, nil
+}
+
+var scratch = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// readSmall is io.ReadAll with one allocation of the right size.
+func readSmall(r io.Reader) ([]byte, error) {
+	b := scratch.Get().(*bytes.Buffer)
+	defer scratch.Put(b)
+	b.Reset()
+	_, err := b.ReadFrom(r)
+	return bytes.Clone(b.Bytes()), err
 }
 
 func (g *Controller) reserve(grant Grant, size int64) (Hold, *Problem) {

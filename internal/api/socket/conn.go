@@ -81,7 +81,7 @@ func protocolError(reason string) error {
 	return &violation{websocket.StatusProtocolError, reason}
 }
 
-func (c *conn) serve() {
+func (c *conn) serve(k *cork) {
 	ctx, cancel := context.WithCancel(c.server.aborted)
 	defer cancel()
 	defer c.server.unseat(c)
@@ -89,7 +89,7 @@ func (c *conn) serve() {
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		c.write()
+		c.write(k)
 	}()
 	go c.watch(ctx)
 
@@ -229,11 +229,12 @@ func (c *conn) send(message []byte, holds ...admission.Hold) {
 	c.out <- outgoing{message: message, holds: holds}
 }
 
-func (c *conn) write() {
+func (c *conn) write(k *cork) {
 	deadline := time.AfterFunc(time.Hour, func() { _ = c.ws.CloseNow() })
 	deadline.Stop()
 	for m := range c.out {
 		deadline.Reset(admission.TransferTime(int64(len(m.message))))
+		k.holding.Store(len(c.out) > 0 && m.written == nil)
 		if c.ws.Write(context.Background(), websocket.MessageText, m.message) != nil {
 			c.broken.Store(true)
 			_ = c.ws.CloseNow()

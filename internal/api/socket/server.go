@@ -91,14 +91,15 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string,
 	options := websocket.AcceptOptions{
 		Subprotocols: subprotocols, InsecureSkipVerify: s.controller.Secure(),
 	}
-	ws, err := websocket.Accept(w, r, &options)
+	cork := &cork{ResponseWriter: w}
+	ws, err := websocket.Accept(cork, r, &options)
 	if err != nil {
 		return nil // Accept has answered
 	}
 	s.open.Inc()
 	defer s.open.Dec()
 	from, _ := netip.ParseAddrPort(r.RemoteAddr) // net/http wrote it
-	newConn(s, ws, database, client, from).serve()
+	newConn(s, ws, database, client, from).serve(cork)
 	return nil
 }
 

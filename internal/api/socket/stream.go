@@ -231,7 +231,11 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 // socket, so the leader gets it just before each request and forgets it just after. The last
 // request asks whether a transaction is open.
 func (s *stream) pipeline(jobs []*job) (body []byte, requests int) {
-	body = s.beginBody()
+	size := 0
+	for _, j := range jobs {
+		size += j.size() + perStored*len(j.stored) + 1
+	}
+	body = s.beginBody(size)
 	for _, j := range jobs {
 		for _, store := range j.stored {
 			body = append(append(body, store...), ',')
@@ -246,8 +250,11 @@ func (s *stream) pipeline(jobs []*job) (body []byte, requests int) {
 	return append(body, `{"type":"get_autocommit"}]}`...), requests + 1
 }
 
-func (s *stream) beginBody() []byte {
-	body := append(make([]byte, 0, 1024), '{')
+// What a call has beside its requests and its baton is under perCall bytes, and perStored for each text.
+const perCall, perStored = 64, 48
+
+func (s *stream) beginBody(size int) []byte {
+	body := append(make([]byte, 0, size+len(s.baton)+perCall), '{')
 	if s.baton != nil {
 		body = append(hrana.AppendString(append(body, `"baton":`...), s.baton), ',')
 	}
@@ -274,7 +281,7 @@ func (s *stream) setInTransaction(open bool) {
 // the call is lost, the leader rolls back once the transaction has been idle for long enough.
 func (s *stream) close() {
 	if s.inTransaction && s.baton != nil {
-		response := s.do(append(s.beginBody(), `{"type":"close"}]}`...))
+		response := s.do(append(s.beginBody(0), `{"type":"close"}]}`...))
 		response.Hold.Release()
 	}
 	s.setInTransaction(false)

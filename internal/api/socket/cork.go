@@ -1,0 +1,40 @@
+package socket
+
+import (
+	"bufio"
+	"net"
+	"net/http"
+	"sync/atomic"
+)
+
+// maxCorked is how much a cork holds back at most.
+const maxCorked = 2 << 10
+
+// A cork lets answers that are ready together leave in one write, as those to a statement and to the closing
+// of its stream nearly always are. The library flushes each message, and writes are a socket's largest cost.
+type cork struct {
+	http.ResponseWriter
+	out     *bufio.Writer // the library's lock on writing guards it
+	holding atomic.Bool   // another message is certain to follow at once
+}
+
+// Hijack gives the library a connection whose writes pass the cork.
+func (k *cork) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffered, err := http.NewResponseController(k.ResponseWriter).Hijack()
+	if err == nil {
+		err = buffered.Flush()
+		k.out = bufio.NewWriterSize(conn, maxCorked)
+		buffered.Writer.Reset(corked{k})
+	}
+	return conn, buffered, err
+}
+
+type corked struct{ k *cork }
+
+func (c corked) Write(b []byte) (int, error) {
+	n, err := c.k.out.Write(b)
+	if err == nil && !c.k.holding.Load() {
+		err = c.k.out.Flush()
+	}
+	return n, err
+}
