@@ -1,0 +1,24 @@
+# What bounds interactive transactions
+
+An ORM's posting is eight calls. Each is forwarded, and each [waits for a majority](bug-administrator-reads-a-deleted-database.md). Five one-CPU nodes hold 4,500 a second, and **7,500 is missed**.
+All runs are in memory, with 400 databases at a tenth of the size, 4 to 6 s a rate, on a machine that others kept busy.
+
+## The cause is twofold
+
+**CPU.** At 7,500/s there are 667 µs for a transaction, and near 6,000/s it took 760: the sockets' system calls 223, Raft and the engine 140, SQLite 105, `database` and the binding 80, pages 45.
+The same statements cost SQLite 21 µs in a batch. Here each runs alone, in a round of a few calls, with cold code and data.
+
+**The lock.** The busiest firm gets one transaction in 127, and holds its lock through seven trips to the client, seven confirmations and the commit before its own. Longer rounds would save CPU,
+and lengthen each of those 28 hops. So at 6,000/s the busy firms' queues grew while the nodes were 15% idle.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Confirm only a transaction's first statement | It once held 7,000/s, and lets a revoked token read at a deposed leader |
+| Take the lock at the first statement | `BEGIN IMMEDIATE` would no longer keep others out |
+| Confirm all of a node's groups by one counter of terms | Saves a fifth of the CPU, by a way around Raft. Not built |
+| Run a read beside a transaction without a snapshot | Those took about 20 µs a transaction. Not built |
+| **Answer a `BEGIN` at once if the leader was confirmed while it waited for the lock** | Chosen. It shows nothing of the database, so it need not wait for the last commit |
+
+With that, p99 at 4,500/s was 60 and 77 ms against 82, and at 6,000/s 1,638 and 178 against 2,163.
