@@ -29,3 +29,18 @@ Two more rules came from reading, and were not timed by themselves:
   the node has no CPU for that, and reads wait too. A read is known by the first word of its first statement, since the call is not decoded yet.
 - A burst can last 25 ms. It has a line of its own, which a worker takes from only when nothing else is ready. What is left when the next is due joins the ordinary line,
   so it cannot starve, and overload shows there as before.
+
+## Turns on the round's goroutine
+
+With one CPU, each round woke a worker and waited for it: two switches, a timer, and often a second thread that woke to find nothing. Now the round takes the turns itself, for 2 ms at most.
+A turn that waits for the disk, or is still running after 4 ms, keeps that goroutine, and the rounds go on on a new one (`database/inline.go`). The runtime's share of an interactive transaction was 19 µs afterwards.
+
+With bursts and the polled loop, as above but 4 s a rate:
+
+| | 1,000/s | 15,000/s | 40,000/s |
+|---|---|---|---|
+| A worker | 3.3, 6.3; 6.0; 1,274 | 10.2, 35; 82; 269 | 83, 553; 602; 120 |
+| The round's goroutine | 3.3, 6.1; 6.2; 1,379 | 6.0, 27; 37; 257 | 46, 365; 326; 116 |
+| A worker again | 3.4, 5.8; 6.3; 1,345 | 7.7, 38; 57; 269 | 88, 301; 684; 123 |
+
+It did not help interactive transactions, and may cost them something. Beyond what they hold, at 5,500 and 6,000/s, p99 was 1,343, 819, 1,810 and 1,794 ms against 2,097, 119, 635 and 395.

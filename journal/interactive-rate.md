@@ -22,3 +22,6 @@ and lengthen each of those 28 hops. So at 6,000/s the busy firms' queues grew wh
 | **Answer a `BEGIN` at once if the leader was confirmed while it waited for the lock** | Chosen. It shows nothing of the database, so it need not wait for the last commit |
 
 With that, p99 at 4,500/s was 60 and 77 ms against 82, and at 6,000/s 1,638 and 178 against 2,163.
+
+Urgent rounds that wait a fortieth of the pace, and not an eighth, gave a p99 of 225 and 301 ms at 5,500/s, against 1,343 and 819. A third build ranged from 119 to 2,097 in the same minutes,
+so that is the next thing to try on a quiet machine.
