@@ -1,6 +1,6 @@
 # Rounds that follow the spare CPU
 
-Rounds are immediate until 74% of the CPU is in use, and grow to 4 ms at 92%. Calls coalesce only from 85%.
+Rounds are immediate until 74% of the CPU is in use, and grow to 4 ms at 92%. Calls coalesce [only later](bursts.md).
 The log keeps to 350 syncs a second by itself. A transaction waits for a majority twice, and its calls ask for urgent rounds.
 A node with several CPUs runs turns beside the rounds. [The single loop](polled-loop.md) came later.
 
