@@ -284,6 +284,11 @@ func (s *Saver) saveBase(ctx context.Context, d *database, was database) error {
 	if was.base != noBase {
 		from.Time = max(from.Time, was.fileSavedAt.UnixMicro())
 	}
+	if was.base == soundBase {
+		if err := s.saveChangesUpTo(ctx, d, to); err != nil {
+			return err
+		}
+	}
 	o, err := s.archive.PutBase(ctx, was.Database, from, to, file)
 	if err != nil {
 		return err

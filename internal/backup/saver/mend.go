@@ -19,21 +19,15 @@ const (
 	handoverTime = 3 * packEvery
 )
 
-// mend has what a chain lacks sent from any replica's log, or else orders a base. The node's own log is
-// the shortest if the database has just moved here.
+// mend has what a chain lacks sent from any replica's log, or else orders a base.
 func (s *Saver) mend(ctx context.Context, d *database, was database) error {
-	o, err := s.MendFrom(ctx, was.Group, was.head)
+	o, err := s.mendFromAny(ctx, was.Group, was.head)
 	if err != nil {
 		return err
 	}
-	if o == nil {
-		o = s.o.Source.MendElsewhere(ctx, was.Group, was.head)
-	}
 	s.update(func() {
 		if o != nil {
-			d.ahead = slices.Insert(d.ahead, 0, *o)
-			d.bytes, d.logged = d.bytes+o.Size, d.logged+o.Size
-			d.extend()
+			d.mended(*o)
 			return
 		}
 		d.wantPlan()
@@ -43,6 +37,44 @@ func (s *Saver) mend(ctx context.Context, d *database, was database) error {
 			d.base = brokenOff
 		}
 	})
+	return nil
+}
+
+// mendFromAny is MendFrom on any replica. The node's own log is the shortest if the database has just moved here.
+func (s *Saver) mendFromAny(ctx context.Context, group uint64, head backup.Point) (*backup.Object, error) {
+	o, err := s.MendFrom(ctx, group, head)
+	if err == nil && o == nil {
+		o = s.o.Source.MendElsewhere(ctx, group, head)
+	}
+	return o, err
+}
+
+func (d *database) mended(o backup.Object) {
+	d.ahead = slices.Insert(d.ahead, 0, o)
+	d.bytes, d.logged = d.bytes+o.Size, d.logged+o.Size
+	d.extend()
+}
+
+// saveChangesUpTo brings a chain to the point of its next base, as far as the buffer and the log allow. That must
+// come first: only the newest base's chain is mended, so a crash would leave a gap before it for good.
+func (s *Saver) saveChangesUpTo(ctx context.Context, d *database, to backup.Point) error {
+	head := func() backup.Point {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return d.head
+	}
+	if !head().Reaches(to) {
+		if err := s.Flush(ctx); err != nil {
+			return err
+		}
+	}
+	for from := head(); !from.Reaches(to); from = head() {
+		o, err := s.mendFromAny(ctx, d.Group, from)
+		if err != nil || o == nil || !o.Continues(from) {
+			return err
+		}
+		s.update(func() { d.mended(*o) })
+	}
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (s *Saver) Flush(ctx context.Context) error {
 	var packed time.Time // when the first pack was begun that is late enough
 	var flushed bool
 	s.await(ctx, func() bool {
-		if packed.Before(asked) {
+		if !packed.After(asked) {
 			packed = s.packedAt
 		}
 		resent := !s.chores[resending].ended.IsZero() && s.chores[resending].err == nil
