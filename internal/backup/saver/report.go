@@ -234,7 +234,7 @@ func (s *Saver) reportDatabases(r *Report) {
 			r.Behind++
 		}
 		r.Lag = max(r.Lag, min(lag, time.Since(s.archive.Started)))
-		if d.verifiedAt.Before(s.verifyFrom) && d.since.Before(s.verifyFrom) {
+		if d.awaits(s.verifyFrom) {
 			r.Unverified++
 		}
 		if time.Since(d.lost.at) < day {

@@ -35,26 +35,6 @@ func (s *Saver) planOldest(count int) {
 	}
 }
 
-// Verify has everything that the latest states depend on read back now. See [Report.Unverified].
-func (s *Saver) Verify() { s.verifyAll(false) }
-
-// Drill is Verify, and has those states restored and checked too.
-func (s *Saver) Drill() { s.verifyAll(true) }
-
-func (s *Saver) verifyAll(drill bool) {
-	a := s.Archive()
-	s.update(func() {
-		if s.verifyFrom = time.Now(); a != nil {
-			s.packs = a.Packs(s.o.Source.Near) // which has no footers yet
-		}
-		if drill {
-			s.drillFrom = s.verifyFrom
-		}
-		s.planOldest(len(s.databases))
-	})
-	s.tidyNow.ring()
-}
-
 // readBack finds the damage that no listing shows. It does not mark a database busy, since it takes long.
 func (s *Saver) readBack(ctx context.Context) {
 	var next time.Time // when the reads so far have been paid for
@@ -64,7 +44,7 @@ func (s *Saver) readBack(ctx context.Context) {
 		var drill bool
 		if !s.await(ctx, func() bool {
 			d, since = s.nextToVerify(time.Now().After(next)), s.verifyFrom
-			drill = d != nil && (d.drillDue() || d.verifiedAt.Before(s.drillFrom) && d.since.Before(s.drillFrom))
+			drill = d != nil && (d.drillDue() || d.awaits(s.drillFrom))
 			return d != nil
 		}) {
 			return
@@ -88,7 +68,7 @@ func (s *Saver) readBack(ctx context.Context) {
 
 func (s *Saver) nextToVerify(unasked bool) (oldest *database) {
 	for _, d := range s.databases {
-		due := d.verifiedAt.Before(s.verifyFrom) && d.since.Before(s.verifyFrom) ||
+		due := d.awaits(s.verifyFrom) ||
 			unasked && (time.Since(d.verifiedAt) > day || d.drillDue()) && time.Since(d.since) > time.Hour
 		if due && d.plan.wantedAt.IsZero() && s.mayWrite() && (oldest == nil || d.verifiesBefore(oldest)) {
 			oldest = d

@@ -56,12 +56,14 @@ type inquiry struct {
 	From    string
 	Version uint64
 	// Groups asks for all that the node leads. Otherwise only the cluster's own are listed.
-	Groups bool
+	Groups   bool
+	Requests saver.Requests
 }
 
 type report struct {
 	saver.Report
-	Archive string
+	Archive  string
+	Requests saver.Requests
 	// Led sums up the tenants that the node leads, and Listed those that its shards list.
 	Led, Listed health.Checksum
 }
@@ -81,7 +83,8 @@ func (b *Backup) report(ctx context.Context, q inquiry) (r report, _ error) {
 	if s == nil {
 		return r, fmt.Errorf("%w: it has not begun to save", outcome.ErrNotApplied)
 	}
-	r.Report, r.Archive = s.Report(ctx), s.archive
+	s.Join(q.Requests)
+	r.Requests, r.Report, r.Archive = s.Requests(), s.Report(ctx), s.archive
 	for group, revision := range r.Revisions {
 		if shard, ok := shardOf(v.Topology, group); ok {
 			sum := b.sum(ctx, shard, revision)
@@ -112,9 +115,30 @@ func (b *Backup) sum(ctx context.Context, shard topology.Shard, revision uint64)
 }
 
 func (b *Backup) reports(ctx context.Context, t *topology.Topology, groups bool) map[string]report {
-	reports, _ := askAll(ctx, b, callReport, inquiry{b.Self.Name, t.Version, groups}, reportPatience)
+	q, s := inquiry{From: b.Self.Name, Version: t.Version, Groups: groups}, b.saving.Load()
+	if s != nil {
+		q.Requests = s.Requests()
+	}
+	reports, _ := askAll(ctx, b, callReport, q, reportPatience)
 	maps.DeleteFunc(reports, func(_ string, r report) bool { return r.Archive != t.Backup.Archive })
 	return reports
+}
+
+// unaware counts the databases of the nodes that have missed a request to verify or drill. The next inquiry tells them.
+func (b *Backup) unaware(reports map[string]report) (databases int) {
+	var latest saver.Requests
+	for _, r := range reports {
+		latest = latest.With(r.Requests)
+	}
+	if s := b.saving.Load(); s != nil {
+		s.Join(latest)
+	}
+	for _, r := range reports {
+		if r.Requests.With(latest) != r.Requests {
+			databases += int(r.Led.Count)
+		}
+	}
+	return databases
 }
 
 // Status asks every node, and wakes no tenant's database. The node must be a member.
@@ -143,6 +167,7 @@ func (b *Backup) Status(ctx context.Context) Status {
 				"no node answers for %d of the databases, such as %s", len(unaccounted), unaccounted[0])})
 		}
 	}
+	s.Unverified = b.unaware(reports)
 	for _, node := range slices.Sorted(maps.Keys(reports)) {
 		r := reports[node]
 		s.Lag = max(s.Lag, math.Ceil(r.Lag.Seconds()*1000)/1000)
