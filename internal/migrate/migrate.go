@@ -333,7 +333,11 @@ func within[T any](ctx context.Context, step func(context.Context) (T, error)) (
 // CatchUp gives a database that was just created or imported every released migration, so that
 // its first user finds the current schema. If it cannot, the next sweep does.
 func (m *Migrator) CatchUp(ctx context.Context, database string) {
-	ctx = context.WithValue(ctx, arriving{}, true)
+	m.bringLevel(context.WithValue(ctx, arriving{}, true), database)
+}
+
+// bringLevel is CatchUp for any database.
+func (m *Migrator) bringLevel(ctx context.Context, database string) {
 	err := m.catchUp(ctx, database, false)
 	if err != nil && m.catchUp(ctx, database, true) != nil {
 		m.log.Warn("a new database has to wait for its migrations", "database", database,

@@ -83,7 +83,7 @@ func (m *Migrator) Restored(ctx context.Context, database string) error {
 		m.cluster.Directory().NoteSchemas(ctx, []directory.Entry{db})
 		// Only the next note can stem from a visit before the restore.
 		if now, err := m.find(ctx, database); err == nil && (now.Noted > db.Noted+1 || now.Noted > db.Noted && now.Schema == db.Schema) {
-			m.CatchUp(ctx, database)
+			m.bringLevel(ctx, database)
 			return nil
 		}
 	}

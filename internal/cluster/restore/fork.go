@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -189,21 +190,24 @@ func (a *reader) settings(ctx context.Context, h *backup.History) (multiraft.Set
 }
 
 // checkMigrations refuses a state that would get a migration unasked, which may be the very mistake.
-func (b *Backup) checkMigrations(ctx context.Context, c Copy, f *scratch) error {
-	pending, err := b.o.Migrations.Pending(ctx, c.Name, f.path)
+func (b *Backup) checkMigrations(ctx context.Context, q Rewind, f *scratch) error {
+	pending, err := b.o.Migrations.Pending(ctx, q.Name, f.path)
 	if err != nil {
 		return err
 	}
-	if len(pending) > 0 && !c.Migrate {
-		return fmt.Errorf("%w: that state lacks migrations that the cluster would run on it (%s); add --migrate to "+
-			"allow that, or first `flotilla migrate --hold %s`", outcome.ErrRefused, strings.Join(pending, ", "), c.Name)
+	advice := "add --migrate to allow that, or first"
+	if !q.Undo && slices.Contains(pending, q.BeforeMigration) { // it would only lose the writes since
+		advice = fmt.Sprintf("first `flotilla migrate --withdraw %s` or", q.BeforeMigration)
+	} else if len(pending) == 0 || q.Migrate {
+		return nil
 	}
-	return nil
+	return fmt.Errorf("%w: that state lacks migrations that the cluster would run on it (%s); %s `flotilla migrate --hold %s`",
+		outcome.ErrRefused, strings.Join(pending, ", "), advice, q.Name)
 }
 
 // createCopy makes a database with the limit of some settings, and tokens of its own.
 func (b *Backup) createCopy(ctx context.Context, c Copy, f *scratch, like multiraft.Settings) error {
-	if err := b.checkMigrations(ctx, c, f); err != nil {
+	if err := b.checkMigrations(ctx, Rewind{Copy: c}, f); err != nil {
 		return err
 	}
 	if err := b.create(ctx, c.Name, f, multiraft.Settings{MaxSize: like.MaxSize}); err != nil {

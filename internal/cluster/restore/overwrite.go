@@ -23,6 +23,9 @@ import (
 //  4. It gives the file the database's idempotency keys and a receipt, and commits the difference as one delta.
 //
 // Nothing but that commit is stored, so a crash at any step leaves the old state or the new.
+//
+// An order outlives a request that is interrupted. So that it cannot undo that request's repeat or correction, a
+// leader carries out a group's orders in the order of their arrival, and none commits once another has overtaken it.
 
 const (
 	// An order is answered within answerAfter, ended or not. It is dropped if nobody asks for abandonAfter.
@@ -38,7 +41,7 @@ type task struct {
 	err     error
 }
 
-// errElsewhere ends a task whose node no longer leads, or does not know whether it has committed.
+// errElsewhere ends a task whose node no longer leads, that has been overtaken, or that may or may not have committed.
 var errElsewhere = errors.New("the order must be given again")
 
 func (b *Backup) orderHere(ctx context.Context, o order) (orderState, error) {
@@ -56,8 +59,13 @@ func (b *Backup) orderHere(ctx context.Context, o order) (orderState, error) {
 	stored, known := b.tasks.LoadOrStore(o.ID, fresh)
 	t := stored.(*task)
 	if t.abandon.Reset(abandonAfter); !known {
+		earlier, queued := b.lastTasks.Swap(o.Group, t)
 		go func() {
 			defer close(t.done)
+			defer b.lastTasks.CompareAndDelete(o.Group, t)
+			if queued {
+				<-earlier.(*task).done
+			}
 			t.result, t.err = b.carryOut(working, o)
 		}()
 	}
@@ -114,14 +122,14 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 		if done, settled = o.settledBy(last); settled {
 			return nil
 		}
-		if err := b.checkMigrations(ctx, o.Copy, f); err != nil {
+		if err := b.checkMigrations(ctx, o.Rewind, f); err != nil {
 			return err
 		}
 		if o.DryRun {
 			done = b.foresee(ctx, o, at, next.Mark)
 			return nil
 		}
-		done, err = b.overwrite(ctx, o, f, next)
+		done, err = b.overwrite(ctx, o, f, last, next)
 		return err
 	})
 	return done, err
@@ -139,7 +147,7 @@ func (o order) settledBy(last receipt) (Rewound, bool) {
 	case o.Again:
 	case o.Undo && last.Undone:
 		done.Unchanged = "its last restore has been undone already; --again takes that back in its turn"
-	case !o.Undo && o.BeforeMigration == "" && last.Bookmark == o.At:
+	case !o.Undo && last.Bookmark == o.At:
 		done.Unchanged = "it has been restored to that state already; --again takes back the writes since, too"
 	}
 	return done, done.Unchanged != ""
@@ -158,8 +166,8 @@ func (b *Backup) foresee(ctx context.Context, o order, asked backup.At, reached 
 	return Rewound{Restored: Restored{o.Name, reached}, Commits: max(now.Head.Changed, kept) - kept}
 }
 
-// overwrite is steps 2 to 4.
-func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, next receipt) (Rewound, error) {
+// overwrite is steps 2 to 4, given the receipt that step 1 went by.
+func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next receipt) (Rewound, error) {
 	// If the store is away, this fails before any call has had to wait.
 	if _, err := b.saveForUndo(ctx, o); err != nil {
 		return Rewound{}, err
@@ -170,12 +178,8 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, next receip
 	}
 	defer proposer.GiveBack()
 	head := proposer.Head()
-	last, err := b.readReceipt(head, o.Group)
-	if err != nil {
+	if now, err := b.readReceipt(head, o.Group); err != nil || now.Order != last.Order { // another has led meanwhile
 		return Rewound{}, errElsewhere
-	}
-	if done, settled := o.settledBy(last); settled { // by a request that ran beside this one
-		return done, nil
 	}
 	if next.Undo, err = b.saveForUndo(ctx, o); err != nil {
 		return Rewound{}, err
@@ -196,12 +200,22 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, next receip
 	case err == nil:
 		return next.answer(o.Name), nil
 	case errors.Is(err, pages.ErrTooLarge):
-		return Rewound{}, fmt.Errorf("%w: that state differs by more than the 256 MiB that one write may change; "+
-			"delete %q and undelete it with --at, which needs new tokens", outcome.ErrRefused, o.Name)
+		return Rewound{}, fmt.Errorf("%w: that state differs by more than the 256 MiB that one write may change, "+
+			"so nothing has changed; %s", outcome.ErrRefused, o.detour())
 	case errors.Is(err, multiraft.ErrUnknown), proposer.Lost() && !errors.Is(err, multiraft.ErrDiskFull):
 		return Rewound{}, errElsewhere
 	}
 	return Rewound{}, fmt.Errorf("%w: restoring %q: %v", outcome.ErrNotApplied, o.Name, err)
+}
+
+// detour says how to get the same state as a new database. At must be its bookmark.
+func (o order) detour() string {
+	flags := "--at " + o.At
+	if o.Migrate {
+		flags += " --migrate"
+	}
+	return fmt.Sprintf("run `flotilla db delete %s` and `flotilla db undelete %[1]s %s`, "+
+		"and then make new tokens", o.Name, flags)
 }
 
 func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ error) {

@@ -113,6 +113,7 @@ type Backup struct {
 
 	downloads sync.Map // a set of *download
 	tasks     sync.Map // each *task, by the ID of its order
+	lastTasks sync.Map // the last *task of each group, until it ends
 
 	recoveries chan func(context.Context) // to Run, which outlives the request
 	recovery   atomic.Pointer[recovery]   // the last that this node began
