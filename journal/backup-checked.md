@@ -1,0 +1,49 @@
+# Backup, checked from outside
+
+The promises of [the manual](../docs/backup.md) and of the design were listed first, and tried on real processes with versitygw and with a directory, on two CPUs of a busy machine.
+Most of the faults below were then suspected from reading the code, and shown with real processes before they were mended. The gap was found by chance, in the run for retention.
+
+## What was wrong
+
+| Fault | Cause | Now |
+|---|---|---|
+| After an undo of a migration was interrupted and resumed, `--undo` said "Restored" and did not bring the writes back | The leader goes on with an order for 15 s after its request has ended. Both orders committed, and the second's receipt pointed at the first's result | A leader carries out a database's orders in turn, and a repeat is known by its state for migrations too |
+| A restore to a wrong state, interrupted, committed after its correction had succeeded, and took an acknowledged write with it | The same; the larger download ended last | The same. An order that finds another receipt than it began with starts again, if anyone still asks. That is for a leader that was replaced meanwhile, and has no test of its own |
+| One kill, with a sound bucket, left a gap of 0.13 s and the state `failing` | A base went up before the pack with the changes that led to it. The next leader mends only the newest base's chain | Those changes go first, from the buffer or any replica's log. It can cost an early pack for each base |
+| A drill ended `ok` after 6 of 9 databases | It left out those whose leader had changed since the request | A request covers what a node takes over in the next hour, and nodes pass it on with the status. So a move within that hour costs a second reading |
+| `--before-migration` advised `--migrate` for a migration that was not withdrawn. That dropped the writes since, and ran it again | One check served all restores | It is refused, and says to withdraw |
+| A migration that ran after a restore in place could not be undone | It was run as for a new database, which gets no bookmark | It gets one |
+| An idle database's history ended at its last write | Milliseconds were compared with microseconds | It reaches the present |
+| The refusal over 256 MiB said to undelete "with `--at`", and after `--before-migration` or `--undo` nobody knew the bookmark | | It gives both commands whole, and a test runs them |
+
+For the overlapping orders, letting the later cancel the earlier was rejected: two live requests would cancel each other for ever.
+For the gap, mending older chains would need the log to outlast the crash, and the order of uploads does not.
+
+## What held
+
+| Promise | Trial |
+|---|---|
+| Restores and forks are exact through faults | Five nodes, 70 s of kills, pauses, cuts, wipes and power losses of one node and of all. Six databases had a keyed writer and an interactive one, and each row named the row before it. Among 6,083 writes, 181 restores and undos went to random moments. Every write followed a row that the record allowed, and so did the ends of 90 forks at random moments |
+| Keys stay spent, tokens stay as they are | Of 917 repeated keys none was applied again: 702 whose rows were taken back got `IDEMPOTENCY_EXPIRED`. A revoked token stayed revoked. Open transactions ended, but a read-only one kept its snapshot |
+| Recovery | With every node wiped, all 96 databases came back with their last rows, and the writers' tokens worked |
+| Undoing a migration | 80 databases, interrupted six times with a kill between, resumed, and taken back |
+| A bucket that is cut off, hung or full | One after the other, with a rolling restart, a kill of all and a power loss of all. Never `ok` when asked, and afterwards 60 of 60 moments were right |
+| Retention | With `--keep 12s` for 75 s, under kills, 65 of 65 states of ten seconds before were right |
+| A new secret | By the manual's steps, the old one then opens nothing. A `rekey` in the wrong step gives `failing` after the last, and going back a step mends it |
+| Archives of e15158e | Recovered, and continued in place after a kill of all nodes: 30 of 30 moments, a restore, a drill, an erasure and a `rekey`. A database that it had deleted must be asked for by its bookmark. Its nodes do not talk to today's, so that upgrade does not roll |
+| Damage | Each object of a small archive was removed, and then corrupted, before a recovery. That was right or did not exit with 0, but for the first limit below |
+| The interface, the demo and the console | Each request, field and command is there. The metrics and the console, in Chromium, show the state |
+
+## Limits that remain
+
+- **The loss of the newest object of its kind looks like lag**, once no node is left that knows of it. Without the last pack a recovery lacked a write, without the last list a migration, and without
+  a database's last settings a revoked token worked again. Each time it exited with 0. The listing is the only index, and is then just what it was before that upload. A second copy would
+  survive one such loss and not two; none was built. A running cluster looks for these objects within the hour.
+- A deleted database has no leader, so nobody verifies its objects. Their damage shows at the undelete.
+- `--dry-run` does not foresee the refusal over 256 MiB.
+- The design's fence does not exist: see [restore-in-place.md](restore-in-place.md).
+
+## Not checked
+
+The bars at month end and with 6,000 databases; an outage of ten minutes; cells, rescues and `conflict`; truncated objects, beyond the existing tests; the hourly, daily and monthly work on real clocks;
+wrong clocks; the alerts in a real Prometheus; databases over 300 MB; any S3 service but versitygw.
