@@ -16,6 +16,11 @@ Otherwise it answers 503. Nodes that were named as lost count on neither side. S
 the other two revoked a token with 200 and were killed, and 11 s later it gave that token a heap profile, in two runs of two. A firewall that rejects dials would look the same.
 Now such mates count only for requests that just look, so the survivor of a crash of all the others still lists its nodes and databases, by the revocations that it knows.
 
+**The disk that forgot.** Two quorums meet in one node, whose disk may since have been emptied or restored. [The outside check](promises-checked.md) had one of three away during a revocation,
+restored a second, and kept the third down: the two served the revoked admin token. Now a node counts towards the half only if it has read the root since it started. Otherwise an act needs the whole cell,
+and a look goes by what is known, as at a survivor. Asking whether the engine has admitted the disk would not do, since it admits an empty one.
+Outside the root's cell few nodes ever read the root, so there one more than half is enough, which allows for one such disk.
+
 **The way in.** A node that is out of touch cannot tell a revoked token from the operator's: in one history the token was revoked behind the cut, in the other those machines
 are dead, and the node sees the same in both. The guide's recovery is run with an ordinary admin token at just such a node. So `status`, `/metrics`, `cluster init`,
 `node confirm` and `db rescue` go by the revocations that the node can learn of (`recovery` in `api/routes.go`).
@@ -25,7 +30,8 @@ are dead, and the node sees the same in both. The guide's recovery is run with a
 | Ask for a token that is under 10 s old, which proves the secret | It would close this, but every scraper and every script that follows the guide would stop working just when a majority is lost. And a clock would decide |
 | Take them from loopback only | Behind a proxy on the machine, every request comes from there |
 
-**Test.** `security.TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked`, `security.TestASurvivorDoesNoActForATokenThatMayBeRevoked`.
+**Test.** `security.TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked`, `security.TestASurvivorDoesNoActForATokenThatMayBeRevoked`,
+`security.TestADiskThatForgotARevocationIsNoWitness`.
 
 **Cost.** A node that is cut off, or has restarted without half of its cell, refuses `node list`, `set-aside list` and profiles to good tokens too. A revocation
 does not answer 200 while a cell is down.

@@ -22,6 +22,7 @@ import (
 //     with its cell's reports. Until then a database's leader refuses the token's SQL in its place.
 //  3. Before an administrative request it asks its cell, unless it has lately. Half of the cell include one
 //     that has recorded the entry. With fewer, and without the root, it cannot tell what has been revoked.
+//     That one may have lost the entry with its disk, so it takes more unless all of them have read the root since they started.
 
 const (
 	// spreadPatience bounds the wait for nodes that may be dead.
@@ -95,8 +96,21 @@ func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 	defer cancel()
 	v, departed := c.members.View(), c.env.Host.Departed()
 	mates := slices.DeleteFunc(slices.Clone(v.Mates), v.GivenUp)
-	var lacking atomic.Int64
-	lacking.Store(int64(len(mates) / 2)) // this node counts too
+	half, more := int64(len(mates)/2+1), int64(len(mates)+1) // this node counts too
+	if v.Self.Cell != v.Root.Cell {
+		more = min(more, half+1) // few nodes there ever read the root, and they must do without it
+	}
+	var heard, informed atomic.Int64
+	hear := func(node string) {
+		knows := c.members.Informed(ctx, node)
+		if node == v.Self.Name || c.members.Pull(ctx, node) {
+			if heard.Add(1); knows {
+				informed.Add(1)
+			}
+		}
+	}
+	sure := func() bool { return informed.Load() >= half || heard.Load() >= more }
+	hear(v.Self.Name)
 	var stopped int64
 	var up, down sync.WaitGroup
 	for _, mate := range mates {
@@ -108,13 +122,9 @@ func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 		if c.env.Down(mate) {
 			group = &down
 		}
-		group.Go(func() {
-			if c.members.Pull(ctx, mate) {
-				lacking.Add(-1)
-			}
-		})
+		group.Go(func() { hear(mate) })
 	}
-	if up.Wait(); lacking.Load() <= 0 {
+	if up.Wait(); sure() {
 		return auth.Current
 	}
 	// To a node that wakes from a pause, all seem to be down.
@@ -124,9 +134,9 @@ func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 		root <- err
 	}()
 	switch down.Wait(); {
-	case lacking.Load() <= 0 || <-root == nil:
+	case sure() || <-root == nil:
 		return auth.Current
-	case lacking.Load() <= stopped:
+	case heard.Load()+stopped >= half:
 		return auth.Survivor
 	}
 	return auth.OutOfTouch

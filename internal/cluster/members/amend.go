@@ -32,6 +32,7 @@ func (m *Members) ReadRoot(ctx context.Context) (version uint64, err error) {
 			return 0, fmt.Errorf("%w: this node was removed from the cluster", outcome.ErrRefused)
 		}
 	}
+	m.informed.Store(true)
 	return uint64(row[0].Int), nil
 }
 

@@ -174,6 +174,13 @@ func (m *Members) Pull(ctx context.Context, node string) bool {
 	return true
 }
 
+// Informed reports whether a node, which may be this one, has read the root since it started. Until then it
+// may lack a version that it once recorded, since its disk may have been emptied or restored.
+func (m *Members) Informed(ctx context.Context, node string) bool {
+	informed, err := callInformed.Call(ctx, m.Peers, node, rpc.None{})
+	return informed && err == nil
+}
+
 // offer names a node that has a version of the topology.
 type offer struct {
 	Node    string
