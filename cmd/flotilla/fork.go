@@ -102,9 +102,13 @@ Every moment within a range can be restored. Between two ranges lies a gap, or a
 			if r.json {
 				return printJSON(r.out, h)
 			}
-			if h.Bookmark == "" {
+			switch {
+			case h.Saved.IsZero():
 				fmt.Fprintf(r.out, "%s has not been saved yet.\n", args[0])
-			} else {
+			case h.Bookmark == "":
+				fmt.Fprintf(r.out, "%s is saved only up to %s, so the present has no bookmark. Ask again, or see `flotilla backup status`.\n",
+					args[0], h.Saved.Format(time.RFC3339))
+			default:
 				fmt.Fprintf(r.out, "%s is saved up to %s, at bookmark %s.\n", args[0], h.Saved.Format(time.RFC3339), h.Bookmark)
 			}
 			t := newTable(r.out, "FROM", "TO")

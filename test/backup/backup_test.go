@@ -186,7 +186,13 @@ func (s *site) wantExport(name string, want int, flags ...string) {
 func (s *site) bookmark(name string) string {
 	s.t.Helper()
 	var history struct{ Bookmark string }
-	s.must(json.Unmarshal([]byte(s.want(0, "", "db history --json", name)), &history))
+	s.Eventually("the present has a bookmark", func() error {
+		s.must(json.Unmarshal([]byte(s.want(0, "", "db history --json", name)), &history))
+		if history.Bookmark == "" {
+			return fmt.Errorf("%s has none", name)
+		}
+		return nil
+	})
 	return history.Bookmark
 }
 

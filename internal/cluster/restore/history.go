@@ -65,7 +65,7 @@ func (b *Backup) AwaitSaved(ctx context.Context, name string) {
 
 // History is what can be restored of a name.
 type History struct {
-	// Bookmark is the latest state that is saved.
+	// Bookmark names the present, and is empty unless that is saved. A deleted database has its last saved state.
 	Bookmark string `json:"bookmark"`
 	// Saved is a time before which every acknowledged write is in the archive.
 	Saved time.Time `json:"saved"`
@@ -109,7 +109,10 @@ func (b *Backup) History(ctx context.Context, name string) (History, error) {
 			to := h.Mark(saved.To)
 			history.Ranges = append(history.Ranges, Range{h.Mark(saved.From), to})
 			if h.Group == r.Group || missing != nil {
-				history.Bookmark, history.Saved = to.Bookmark, to.Time
+				history.Saved = to.Time
+				if missing != nil || now.Enough && saved.To.Reaches(now.Head) {
+					history.Bookmark = to.Bookmark
+				}
 			}
 		}
 	}
