@@ -207,7 +207,10 @@ func (d *Dir) FinishRetiring(now time.Time) error {
 	if begun {
 		_, err = fmt.Sscan(number, &set)
 	} else if set, err = d.nextSet(); err == nil {
-		err = d.MarkRetired(fmt.Sprint(reason, "\x00", set))
+		// A power loss must not bring back a purged set of that number.
+		if err = d.fs.SyncDir(SetAside); err == nil || errors.Is(err, fs.ErrNotExist) {
+			err = d.MarkRetired(fmt.Sprint(reason, "\x00", set))
+		}
 	}
 	if err == nil {
 		err = d.retireInto(set, reason, now)

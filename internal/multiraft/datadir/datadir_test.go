@@ -233,3 +233,18 @@ func TestThoseLeftBehindKnowNothingOfASurvivorsCopy(t *testing.T) {
 		t.Errorf("%+v", copies)
 	}
 }
+
+// The new set takes the number of the one that was purged, which a power loss must not bring back.
+func TestRetiringJustAfterAPurge(t *testing.T) {
+	retire := func(mem *disk.Mem) error {
+		return errors.Join(open(mem).MarkRetired("why"), open(mem).FinishRetiring(now))
+	}
+	interrupt(t, func(mem *disk.Mem) error {
+		check(t, retire(mem))
+		populate(t, mem)
+		for group := range uint64(3) {
+			check(t, open(mem).Purge(Copy{set: 1, dir: Replica(group+1, 1, 0)}))
+		}
+		return nil
+	}, retire, func(mem *disk.Mem) { check(t, open(mem).FinishRetiring(now)) })
+}
