@@ -18,6 +18,9 @@ The simulator showed it in 10 seeds of 10. It takes one restore, so it is within
 that is the same as one dead machine and a restart, which must need no operator. So no rule can fence them. The fault was that the rescue said that it had. It now warns "Could not fence", as for two of three.
 One lost node of four is fenced once all three others refuse it.
 
+**The cell of three.** The first fix called a node fenced as soon as all its keepers refused it, kept or not. But of two keepers it needs only one. With the two cut off from each other
+as they refused, and one then restored, it answered again in 3 seeds of 10 (`sim.TestOneOfThreeIsNotFencedByRefusalsThatAreNotKept`).
+
 **What was tried first.**
 
 | Variant | This history | The other scenarios |

@@ -209,3 +209,16 @@ func TestARefusalThatIsNotKeptFencesNobody(t *testing.T) {
 		s.check(s.fence(s.a, s.nodes[2:]...), "a is not called fenced")
 	})
 }
+
+// Among three, a and a restored c are a majority, and keep each other.
+func TestOneOfThreeIsNotFencedByRefusalsThatAreNotKept(t *testing.T) {
+	enactAmong(t, 3, func(s *scene) {
+		s.restUnder(s.a)
+		s.cut(s.a, s.b, s.c)
+		s.cut(s.b, s.c)
+		s.check(!s.fence(s.a, s.b, s.c), "a is called fenced")
+		s.mend(s.b, s.c)
+		s.run(time.Second)
+		s.check(s.fence(s.a, s.b, s.c), "a is not called fenced")
+	})
+}

@@ -44,13 +44,14 @@ func Fenced(refusals []Refusal) bool {
 		}
 	}
 	open := slices.DeleteFunc(slices.Clone(newest.Keepers), func(d Disk) bool { return slices.Contains(refusing, d) })
+	kept := !slices.ContainsFunc(newest.Keepers, func(d Disk) bool { return slices.Contains(unkept, d) })
 	if len(open) == 0 {
-		return len(newest.Keepers) > 0
+		// Of two keepers it needs only one, so each must be able to object to the other's restore.
+		return len(newest.Keepers) > 0 && (kept || len(newest.Keepers) != 2)
 	}
 	// It has one keeper left, and one that forgets would be the second. That one's start may go on with
 	// any one disk silent, so two others must be there to object.
-	return len(open) == 1 && len(newest.Keepers) > 3 &&
-		!slices.ContainsFunc(newest.Keepers, func(d Disk) bool { return slices.Contains(unkept, d) })
+	return len(open) == 1 && len(newest.Keepers) > 3 && kept
 }
 
 // Disown records that an operator has named a peer's incarnation as lost. It is never listened to again,
