@@ -87,6 +87,7 @@ At first it was enough that such a table existed. The comparison with stock SQLi
 
 An `OFF` whose stream closes before it has written is remembered by the database for ten minutes, or until an `ON`, a write under an `OFF` that worked, or a refused drop, whose error advises the `DELETE`.
 In the leader's memory alone a failover would have lost it, so it is a row among the idempotency keys. That makes such a PRAGMA a write. It never waits for the lock or for space, though, and is then kept in memory only.
+One inside a transaction counts only if that commits: at first a call that was rolled back changed the file, which `test/independent` caught.
 
 **Cost.** For those minutes another client's `DELETE` of a whole parent is refused too, unless its stream has said `ON`.
 **What remains** cannot be told from a sound program: a `DELETE` with a condition that reads no copy, or is on another stream, and a refill whose `OFF` has expired or was taken back by another client's `ON`.

@@ -37,6 +37,7 @@ func TestARefillThatTakesForeignKeysToBeOffKeepsTheChildren(t *testing.T) {
 			{"BEGIN;" + off + empty + fill + "DELETE FROM c; COMMIT", letsGo}, // as fixtures are loaded
 			{"BEGIN;" + off + on + empty + "COMMIT", letsGo},
 			{copies + empty + fill, letsGo},
+			{"BEGIN;" + off + "|" + empty, letsGo},
 			{off + "|DELETE FROM c|" + empty, letsGo},
 			{off + "|DELETE FROM p WHERE id = 1", letsGo},
 			{off + "|" + on + empty, letsGo},

@@ -25,7 +25,8 @@ const (
 
 type refillGuard struct {
 	word      KeysWord
-	ignored   bool // see Session.IgnoredKeysOff
+	wordAfter uint64 // it counts for others once there have been so many commits
+	ignored   bool   // see Session.IgnoredKeysOff
 	elsewhere Elsewhere
 	stakes    []schema.Stake // that the open transaction must keep
 	loss      *Error         // why its commit is refused
@@ -41,11 +42,20 @@ type Elsewhere interface {
 // SetElsewhere applies to the statements that follow.
 func (c *Conn) SetElsewhere(e Elsewhere) { c.refill.elsewhere = e }
 
-// KeysWord returns the session's.
-func (c *Conn) KeysWord() KeysWord { return c.refill.word }
+// KeysWord returns the session's, unless it was said in a transaction that has not committed.
+func (c *Conn) KeysWord() KeysWord {
+	if c.Commits() < c.refill.wordAfter {
+		return NoWord
+	}
+	return c.refill.word
+}
 
 // hear takes the argument of PRAGMA foreign_keys as SQLite does.
-func (g *refillGuard) hear(argument string, inTransaction bool) {
+func (g *refillGuard) hear(c *Conn, argument string) {
+	inTransaction := !c.Autocommit()
+	if g.wordAfter = c.Commits(); inTransaction {
+		g.wordAfter++
+	}
 	number := strings.TrimLeft(argument, "0")
 	on := number != "" && number[0] >= '1' && number[0] <= '9' ||
 		slices.Contains([]string{"ON", "YES", "TRUE"}, sqltext.Upper(argument))

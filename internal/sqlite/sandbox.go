@@ -158,7 +158,7 @@ func (c *Conn) admitSetting(name, argument string) bool {
 	default:
 		c.flagsSet, c.deferring = true, c.deferring || defers
 		if !defers {
-			c.refill.hear(argument, !c.Autocommit())
+			c.refill.hear(c, argument)
 		}
 		if !defers && c.Autocommit() { // or else it is ignored
 			c.chosen = c.option(enforceForeignKeys) // to put the default back is no choice
