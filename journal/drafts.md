@@ -41,3 +41,6 @@ A full log used to creep past its limit, and that had hidden two faults.
 ## Limits
 
 Each start still takes about 12 bytes for every earlier one, and each election about 40. A log from an earlier build whose disk lacks the 8 KiB goes on without slots until a start finds room.
+
+At first the slots came on top of `--log-limit`, which broke its promise by 8 KiB. They now count within it, and that costs a node one segment of at least 32. The simulator names its own segments and keeps them all:
+with one fewer, 25 seeds of 127 never fell silent. In the one that we traced, an idle log with segments of two blocks recycled them without end. A real segment has at least 64.

@@ -30,7 +30,7 @@ These were weighed on paper.
 
 - **A change that reached no remaining disk and not the bucket.** The survivors are then byte for byte what they would be had it never been made, and in that
   history the rescue has to work. In up to five nodes all hold `_root`, so its furthest survivor has all that any node knows.
-- **A database with no copy on any node is not rescued.** Deleting and undeleting it gets it from the bucket, with new tokens.
+- **A database with no copy on any node is not rescued.** Deleting it, and undeleting it with `--at` its last bookmark, gets it from the bucket, with new tokens.
 - **An archive in `conflict` is not read**, since it has another history. Damaged objects count as never saved.
 - **A mark in the bucket does not say why a database ended.** If a rescue replaced it, and both the directory's record of that and the successor were lost before
   it was first saved, the next rescue takes it for deleted. Its copies are set aside, and `db undelete` brings it back.
