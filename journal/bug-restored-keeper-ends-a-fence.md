@@ -34,3 +34,10 @@ That test passes 800 of 800 since starts and keeping have [room of their own](dr
 **Test.** `sim.TestARestoredKeeperDoesNotEndAFence`, `sim.TestARefusalThatIsNotKeptFencesNobody`, `sim.TestTwoOfFourAreNotCalledFenced`.
 
 **Cost.** A rescue waits up to 3 s for a node whose keepers are away.
+
+When three of five fail at once, the pair no longer goes on as soon as one returns. That one has two silent keepers, so it takes a second, or `node confirm` for the first.
+`independent.TestInterface` showed this, by waiting two minutes for a write. No rule avoids it: the three have the same disks and messages as in the history above, with the snapshot taken at the cut.
+
+**Who applies the second clause.** At first the starting disk withheld its word, going by the list that the peer declared. That had two faults. The declared list may be one of two while one of four is still in force, and the unchecked disk
+then put it in force (`identity.TestAnUncheckedKeeperPutsNoShorterListInForce`). And the peer took the disk for a keeper that serves: it logged that its wait was over, and 6 s later asked for that running node to be started
+(`identity.TestAPairSaysThatItWaitsUntilAThirdIsAdmitted`). Now the node that counts leaves such a disk out, list by list, and its message says which node to confirm.

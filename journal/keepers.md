@@ -81,7 +81,7 @@ load above 50, so the runs differ more among themselves than the builds do. Each
 So a write takes 1 to 3 ms longer, and the rule's CPU is within the noise. Month end on reference nodes was not run for this entry.
 
 In availability: among three nodes, a restart within 10 s of another machine's loss waits for `node confirm`. A pair that is left when three of five, or two of four, fail
-stops until one returns or is named as lost, unless it had been one of three for some seconds. A cell that is down to three can have one of two things, never both: a pair that may commit, or a start
+stops until one has returned and passed its own start, or is named as lost, unless it had been one of three for some seconds. A cell that is down to three can have one of two things, never both: a pair that may commit, or a start
 with one keeper silent. With both, the disks of an honest restart are those of a restore that loses writes.
 
 In space: with a voter away, each batch takes the others a second block of log. In the simulator's logs of 256 KiB that turned them over twice as fast, which a few scenarios noticed.

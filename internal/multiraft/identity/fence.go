@@ -16,7 +16,7 @@ const keepWithin = 3 * time.Second
 // taken effect.
 //
 // A disk that is restored forgets its refusals. So a refusal moves its position, which makes the snapshot
-// old, and until a start has been checked the disk keeps and echoes for no peer that needs two keepers. A peer
+// old, and until a start has been checked the disk's word counts for no list that needs two keepers. A peer
 // that needs one gains nothing by it: alone it has no majority, and two that are lost keep each other.
 
 // Refusal is a disk's word that it will never listen to a lost one again.

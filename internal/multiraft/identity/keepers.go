@@ -55,10 +55,13 @@ func (k keeper) runs() bool { return k.incarnation == k.Incarnation() || k.incar
 
 func (k keeper) present() bool { return k.runs() && k.Presence != Away }
 
-// serves reports whether a keeper can be counted on.
-func (s *Self) serves(k keeper) bool {
+// heeds reports whether a keeper's word counts towards a list: see fence.go.
+func (l list) heeds(k keeper) bool { return k.runs() && (k.admitted || width(len(l)) == 1) }
+
+// serves reports whether one of a list can be counted on.
+func (s *Self) serves(l list, k keeper) bool {
 	stuck := s.keepers.counted < s.keepers.wanted && s.loop.Since(s.keepers.movedAt) > stuckFor
-	return k.present() && !s.givenUp(k) && !(stuck && k.kept <= s.keepers.counted)
+	return k.present() && l.heeds(k) && !s.givenUp(k) && !(stuck && k.kept <= s.keepers.counted)
 }
 
 // width is the w of the rule, for a list of so many keepers.
@@ -75,7 +78,9 @@ func (s *Self) need(l list) int {
 }
 
 // suffices reports whether enough of a list can be counted on.
-func (s *Self) suffices(l list) bool { return l.count(s.serves) >= s.need(l) }
+func (s *Self) suffices(l list) bool {
+	return l.count(func(k keeper) bool { return s.serves(l, k) }) >= s.need(l)
+}
 
 // reached returns the last position that enough of a list have on disk, and the last request that
 // enough have echoed.
@@ -87,7 +92,7 @@ func (s *Self) reached(l list) (kept, echoed uint64) {
 		if s.givenUp(k) {
 			continue
 		}
-		if left++; k.runs() {
+		if left++; l.heeds(k) {
 			rank(&keptBy, k.kept)
 			rank(&echoedBy, k.echoed)
 		}
@@ -124,11 +129,12 @@ func (s *Self) count() {
 
 // hearKeeper takes a header's part in all this, for both directions.
 func (s *Self) hearKeeper(p *Peer, h *wire.Header) {
-	k, kept, echoed := &s.keepers, p.kept, p.echoed
+	k, kept, echoed, wasAdmitted := &s.keepers, p.kept, p.echoed, p.admitted
+	p.admitted = p.admitted || h.Flags&wire.FlagStarting == 0 // a node that stops sets the flag again
 	if p.kept, p.counted = max(p.kept, h.Kept), max(p.counted, h.Counted); h.Echoed <= k.asked && h.Echoed > s.boot>>1 {
 		p.echoed = max(p.echoed, h.Echoed)
 	}
-	if p.kept != kept || p.echoed != echoed {
+	if p.kept != kept || p.echoed != echoed || p.admitted != wasAdmitted {
 		if s.count(); k.proposed != nil && s.Admitted() {
 			s.review()
 		}
@@ -182,8 +188,10 @@ func (s *Self) awaits(p *Peer) bool {
 	if !p.listed || k.counted >= k.wanted || p.kept >= k.wanted || p.Presence == Away {
 		return false
 	}
-	roomy := func(k keeper) bool { return s.serves(k) && k.Presence != Scarce }
-	return p.Presence != Scarce || k.list.count(roomy) < s.need(k.list) || k.before.count(roomy) < s.need(k.before)
+	fewHaveRoom := func(l list) bool {
+		return l.count(func(k keeper) bool { return s.serves(l, k) && k.Presence != Scarce }) < s.need(l)
+	}
+	return p.Presence != Scarce || fewHaveRoom(k.list) || fewHaveRoom(k.before)
 }
 
 // AskEcho asks the keepers to show that they still listen to this node, and returns the value that
@@ -230,7 +238,7 @@ func (s *Self) tickKeepers() {
 func (s *Self) lacking() (away list) {
 	for _, l := range []list{s.keepers.before, s.keepers.list} {
 		for _, k := range l {
-			if !s.suffices(l) && !s.serves(k) && !s.givenUp(k) && !slices.Contains(away, k) {
+			if !s.suffices(l) && !s.serves(l, k) && !s.givenUp(k) && !slices.Contains(away, k) {
 				away = append(away, k)
 			}
 		}

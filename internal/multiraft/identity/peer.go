@@ -78,6 +78,8 @@ type session struct {
 	former uint64
 	// checked says that it has passed every mark that this node holds.
 	checked bool
+	// admitted says that its own start is over.
+	admitted bool
 	// kept is this node's position on its disk, and echoed the last of this node's requests that it has had.
 	kept, echoed uint64
 	// counted is its own last position that counts, and asked its last request for an echo.
@@ -312,7 +314,8 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	k := &s.keepers
 	h := wire.Header{
 		Flags: wire.FlagDisowned.If(s.refuses(p, to)) | wire.FlagAsking.If(s.asks(p, to)) |
-			wire.FlagHurry.If(s.loop.Now() < k.hurryUntil) | wire.FlagUnkept.If(s.Unkept()),
+			wire.FlagHurry.If(s.loop.Now() < k.hurryUntil) | wire.FlagUnkept.If(s.Unkept()) |
+			wire.FlagStarting.If(!s.Admitted()),
 		Boot: s.boot, Sender: s.history.Standing, Declaration: s.declared, Former: s.former.Current().Incarnation,
 		Remembered: s.remembered(p, to), Nonce: p.nonce, Vouched: p.vouched, Echo: p.echo,
 		Counted: k.counted, Asked: k.asked,
@@ -323,9 +326,6 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	}
 	if to == p.durable.Incarnation {
 		h.Kept = p.durable.Position
-	}
-	if !s.Admitted() && width(len(p.declared[to].Keepers)) > 1 { // see fence.go
-		h.Kept, h.Echoed = 0, 0
 	}
 	if to != p.Incarnation() || !p.checked {
 		h.Marks = s.heldMarks()
