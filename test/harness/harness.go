@@ -37,6 +37,8 @@ type Options struct {
 	// XFS formats them with that instead, which needs 300 MiB or more. The test is skipped on a
 	// machine that cannot make and mount one.
 	XFS bool
+	// OneCPU confines each node to a CPU. Only so small a node serves its sockets in its rounds.
+	OneCPU bool
 }
 
 // A Cluster is a set of nodes that ends with the test.

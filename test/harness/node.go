@@ -96,6 +96,9 @@ func (n *Node) Start() {
 	fmt.Fprintf(log, "---- started at %s\n", time.Now().Format(time.StampMilli))
 	p := &process{cmd: Command(c.t, append(n.args, n.Flags...)...), done: make(chan struct{})}
 	p.cmd.Path = cmp.Or(n.Binary, p.cmd.Path)
+	if c.options.OneCPU {
+		c.must(confine(p.cmd))
+	}
 	p.cmd.Stdout, p.cmd.Stderr = log, cmp.Or(n.Stderr, log)
 	closeProxy := func() {}
 	if c.options.Proxy {
