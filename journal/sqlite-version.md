@@ -42,6 +42,8 @@ followed by the repair below, of that table, in the same call. The number then i
 
 **What it costs.** Each statement that writes -2^63 to such a column reads its whole table. An earlier trial of such triggers made 200,000 inserts in one statement 2.3 to 2.8 times as slow.
 They show in `sqlite_temp_schema`. Until the statement ends, its own triggers could still miss that row through the index.
+Like any trigger, they have SQLite gather a statement's rows before it writes the first. So a statement that depends on the order of its own writes, which SQLite leaves open,
+may differ from stock: an `UPDATE` that reads rows which it has changed, or `last_insert_rowid()` in an `INSERT` of several rows.
 **Move on to the first release that passes `smallest_test.go` without the triggers,** and delete the files named `smallest`.
 
 ## The repair
