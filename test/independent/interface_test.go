@@ -49,6 +49,7 @@ func TestInterface(t *testing.T) {
 	t.Run("SIGTERM closes sockets", cl.checkGoingAway)
 	t.Run("without the directory, lost in turn", cl.checkWithoutDirectory)
 	t.Run("without the directory, lost at once", cl.checkPairWaits)
+	t.Run("lost at once, and one is confirmed", cl.checkConfirmedThird)
 }
 
 func (cl *client) checkSQL(t *testing.T) {
@@ -174,7 +175,7 @@ func (cl *client) pairOfHolders() (left, others []*node) {
 }
 
 // checkPairWaits kills three of five at once. The others are a majority of one database, but answer nothing
-// until a third is back, whatever an operator confirms.
+// until a third is back and has passed its own start, even if an operator confirms them.
 func (cl *client) checkPairWaits(t *testing.T) {
 	c := cl.cluster
 	left, others := cl.pairOfHolders()
@@ -186,6 +187,27 @@ func (cl *client) checkPairWaits(t *testing.T) {
 	cl.expectSilence("acme", left...)
 	cl.checkNoDirectory(t, left[0])
 	c.start(others[0])
+	c.awaitPage("/healthz", others[0])
+	cl.expectSilence("acme", left...) // it may be restored, and have forgotten that it fenced them
+	c.start(others[1])
+	cl.awaitWritesAt(left)
+	c.start(others[2])
+	c.settle()
+}
+
+// checkConfirmedThird has only one of the three return, with an operator's word for its disk.
+func (cl *client) checkConfirmedThird(t *testing.T) {
+	c := cl.cluster
+	left, others := cl.pairOfHolders()
+	c.kill(others...)
+	cl.expectSilence("acme", left...)
+	c.start(others[0])
+	c.awaitPage("/healthz", others[0])
+	c.await("the pair to say whom to confirm", func() bool {
+		out, _ := c.cli(left[0], "node", "confirm", left[0].name).CombinedOutput()
+		return bytes.Contains(out, []byte("flotilla node confirm "+others[0].name))
+	})
+	c.confirm(others[0])
 	cl.awaitWritesAt(left)
 }
 
