@@ -30,3 +30,7 @@ sign in six of nine pairs, so up to 1 µs may be real.
 differed: `DROP TABLE` can run a hidden `DELETE`, which sets the count to zero, and on a connection whose count was
 zero already that left no sign. So a drop sets the count first too. A virtual table's own statement that changes no
 row could hide in the same way. No history showed that, and SQLite documents only the three verbs as setting it.
+
+**A second one.** In 16 of 150 histories `total_changes()` fell short. A full-text table writes its index at the next savepoint, and SQLite counts those rows.
+When that savepoint was one of ours, around a change of the schema, they were left out with the rest of our own work. They are now counted.
+Two of the histories still differ, in `last_insert_rowid()`. In the one that we read, stock SQLite's changes without an `INSERT` and ours does not.

@@ -89,6 +89,12 @@ type twin struct {
 	failed  bool // one of its statements has
 }
 
+// In these histories a transaction writes to a full-text table, and then changes the schema.
+func TestTotalChangesCountsWhatAFullTextTableWritesLate(t *testing.T) {
+	compareWithStock(t, 7)
+	compareWithStock(t, 32)
+}
+
 func compareWithStock(t *testing.T, seed uint64) {
 	rng, h := rand.New(rand.NewPCG(seed, 0)), newFake(t, Options{})
 	h.keyed("k").expect("ok ok", sequence(twinSchema), closeStream)

@@ -63,10 +63,12 @@ func (c *Conn) number(query string) (n int64, err error) {
 
 // atomically makes what work does one statement: it takes effect wholly or not at all.
 func (c *Conn) atomically(work func() error) error {
-	alone := c.Autocommit()
+	alone, total := c.Autocommit(), C.sqlite3_total_changes64(c.c.db)
 	if err := c.runAll("SAVEPOINT atomically"); err != nil {
 		return err
 	}
+	// A savepoint makes full-text tables write what the session has left pending.
+	c.c.total_changes += C.int64_t(C.sqlite3_total_changes64(c.c.db) - total)
 	err := work()
 	if err == nil {
 		err = c.runAll("RELEASE atomically")
