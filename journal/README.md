@@ -26,6 +26,12 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [self-repair.md](self-repair.md): why repair gives nothing up without proof, and how a real disk comes back.
 - [stuck-groups.md](stuck-groups.md): a follower without room, files that stay unusable, and records that only grew.
 - [engine-parts.md](engine-parts.md): splitting the engine into parts that own their state.
+- [drafts.md](drafts.md): drafts: a full log still starts, votes and keeps.
+- [quick-starts.md](quick-starts.md): a start reads outlines, not the log.
+- [repair-by-pages.md](repair-by-pages.md): a replica is repaired by the pages that differ.
+- [restore-beside-a-stand-in.md](restore-beside-a-stand-in.md): a restore beside a directory that stands in for a volume.
+- [charging-writes.md](charging-writes.md): charging a write once its size is known.
+- [heirs.md](heirs.md): who succeeds a busy leader, and how soon.
 
 **SQL**
 
@@ -77,6 +83,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [cells-alone.md](cells-alone.md): a name's hash decides its cell, and how a cell splits without moving.
 - [cluster-parts.md](cluster-parts.md): the control plane as parts, and its simulation.
 - [administrative-crowds.md](administrative-crowds.md): why administrative calls take turns.
+- [what-a-rescue-can-know.md](what-a-rescue-can-know.md): a rescue keeps whatever a remaining disk or the backup knows.
+- [restarts-under-load.md](restarts-under-load.md): restarts and take-overs at month end.
 
 **Speed**
 
@@ -94,6 +102,15 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
 - [benchmark-shapes.md](benchmark-shapes.md): checking transactions and reports under load.
 - [reference-nodes.md](reference-nodes.md): a cloud's disk and a small machine's memory, on one large machine.
+- [polled-loop.md](polled-loop.md): one polled loop.
+- [connection-storms.md](connection-storms.md): clients that open connections all at once.
+- [bursts.md](bursts.md): turns in bursts.
+- [executor-cost.md](executor-cost.md): what a call costs around SQLite.
+- [interactive-rate.md](interactive-rate.md): what bounds interactive transactions.
+- [off-heap.md](off-heap.md): deltas and pages outside the heap.
+- [one-copy.md](one-copy.md): one copy of each page.
+- [what-changed.md](what-changed.md): the loop's work follows what changed.
+- [slow-disk-and-overload.md](slow-disk-and-overload.md): one slow disk, and three times the load.
 
 **Testing**
 
@@ -106,6 +123,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [limits.md](limits.md): limits that break no promise.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes below cost in all.
 - [cost-of-keepers.md](cost-of-keepers.md): what those since d1d15c9 cost at month end.
+- [backup-checked.md](backup-checked.md): backup, checked from outside.
 
 ## Bugs
 
@@ -114,13 +132,11 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 **Open**, and so among the README's [known issues](../README.md#known-issues)
 
-- [A leader whose file has rotted keeps its database down, though the other two could go on](bug-damaged-leader-stands-in-the-way.md)
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
-- [Behind a proxy, the native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
+- [The native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
-- [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
 - [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
 - [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
 - [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
@@ -131,6 +147,11 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 **Fixed since d1d15c9**
 
+- [A leader whose file has rotted keeps its database down, though the other two could go on](bug-damaged-leader-stands-in-the-way.md)
+- [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
+- [Evening out the leaders ended an open transaction](bug-balancing-ends-a-transaction.md)
+- [A stop exited 0 on the goodbyes of nodes that had started again](bug-goodbyes-outlive-a-restart.md)
+- [A node that restarted alone served a token that was revoked while it was down](bug-lone-node-serves-a-revoked-token.md)
 - [A node that was cut off exits 0 with files that lack writes](bug-cut-off-node-stops-with-an-old-file.md)
 - [A clock that was ahead makes later revocations refuse new tokens](bug-fast-clocks-push-revocations-ahead.md)
 - [If every founder starts without its volume, they found a new and empty cluster](bug-founders-without-volumes.md)
@@ -432,7 +453,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 - [A WebSocket denied a transaction that had committed](bug-socket-forgets-a-commit-in-doubt.md)
 - [Over a WebSocket, long SQL that is not ASCII failed with `SQL_NOT_FOUND`](bug-socket-store-too-small.md)
 - [A healthy cluster spilled acknowledged writes, and its log passed the limit](bug-sound-followers-spill.md)
-- [Evening out the leaders ended an open transaction](bug-balancing-ends-a-transaction.md)
 - [A stop that had left nothing out exited 75](bug-sound-stop-exits-75.md)
 - [A stalled split stopped migrations, hints and janitors for the names that were not moving](bug-stalled-split-stops-the-other-half.md)
 - [A removal or rescue during an ordinary restart could revoke all tokens](bug-starting-node-passes-for-a-waiting-one.md)
