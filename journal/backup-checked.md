@@ -13,6 +13,8 @@ Most of the faults below were then suspected from reading the code, and shown wi
 | A drill ended `ok` after 6 of 9 databases | It left out those whose leader had changed since the request | A request covers what a node takes over in the next hour, and nodes pass it on with the status. So a move within that hour costs a second reading |
 | `--before-migration` advised `--migrate` for a migration that was not withdrawn. That dropped the writes since, and ran it again | One check served all restores | It is refused, and says to withdraw |
 | A migration that ran after a restore in place could not be undone | It was run as for a new database, which gets no bookmark | It gets one |
+| After an interrupted restore with `--migrate`, the database lacked a migration while `flotilla migrate` exited with 0 | The request told the directory, and the order had outlived it | The leader does. If it dies just then too, the command must be repeated, as the manual says |
+| A resumed undo said that a database "was created with" the migration, in 2 of 10 starved runs of the first fault's test | The interrupted order committed between the reads of the ledger and of the bookmark | The ledger is read again before that refusal |
 | An idle database's history ended at its last write | Milliseconds were compared with microseconds | It reaches the present |
 | The refusal over 256 MiB said to undelete "with `--at`", and after `--before-migration` or `--undo` nobody knew the bookmark | | It gives both commands whole, and a test runs them |
 
@@ -23,12 +25,12 @@ For the gap, mending older chains would need the log to outlast the crash, and t
 
 | Promise | Trial |
 |---|---|
-| Restores and forks are exact through faults | Five nodes, 70 s of kills, pauses, cuts, wipes and power losses of one node and of all. Six databases had a keyed writer and an interactive one, and each row named the row before it. Among 6,083 writes, 181 restores and undos went to random moments. Every write followed a row that the record allowed, and so did the ends of 90 forks at random moments |
+| Restores and forks are exact through faults | Five nodes, 70 s of kills, pauses, cuts, wipes and power losses of one node and of all. Six databases had a keyed writer and an interactive one, and each row named the row before it. Among 6,083 writes, 181 restores and undos went to random moments. Every write followed a row that the record allowed, and so did the ends of 90 forks at random moments. After the fixes it held on a directory too, with larger rows and 247 restores |
 | Keys stay spent, tokens stay as they are | Of 917 repeated keys none was applied again: 702 whose rows were taken back got `IDEMPOTENCY_EXPIRED`. A revoked token stayed revoked. Open transactions ended, but a read-only one kept its snapshot |
 | Recovery | With every node wiped, all 96 databases came back with their last rows, and the writers' tokens worked |
 | Undoing a migration | 80 databases, interrupted six times with a kill between, resumed, and taken back |
 | A bucket that is cut off, hung or full | One after the other, with a rolling restart, a kill of all and a power loss of all. Never `ok` when asked, and afterwards 60 of 60 moments were right |
-| Retention | With `--keep 12s` for 75 s, under kills, 65 of 65 states of ten seconds before were right |
+| Retention | With `--keep 12s` for 75 s, under kills, 88 of 88 states of ten seconds before were right, while the first 50 s were swept. A sweep waits for a look at the chain, so the run must keep asking for the status |
 | A new secret | By the manual's steps, the old one then opens nothing. A `rekey` in the wrong step gives `failing` after the last, and going back a step mends it |
 | Archives of e15158e | Recovered, and continued in place after a kill of all nodes: 30 of 30 moments, a restore, a drill, an erasure and a `rekey`. A database that it had deleted must be asked for by its bookmark. Its nodes do not talk to today's, so that upgrade does not roll |
 | Damage | Each object of a small archive was removed, and then corrupted, before a recovery. That was right or did not exit with 0, but for the first limit below |

@@ -64,6 +64,10 @@ func (m *Migrator) Before(ctx context.Context, database, migration string) (stri
 	}
 	results, err := m.exec(ctx, db, hrana.SQL(readBookmark, migration))
 	if lacksTable(err) || err == nil && len(results[0].Rows) == 0 {
+		// An earlier request may have restored it between the two reads.
+		if applied, err = m.Applied(ctx, database); err != nil || !slices.Contains(applied, migration) {
+			return "", err
+		}
 		return "", fmt.Errorf("%w: %q was created with %s, or got it while backup was off, so it has no saved state "+
 			"from before", cluster.ErrRefused, database, migration)
 	} else if err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
 )
@@ -64,4 +65,28 @@ func TestAnInterruptedRestoreDoesNotOvertakeItsCorrection(t *testing.T) {
 	s.exec("acme", insert)
 	s.awaitNoRestores()
 	s.wantRows("acme", 2)
+}
+
+func TestAnInterruptedRestoreIsNotTakenToHaveItsMigrations(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.create("acme")
+	s.start()
+	before, dir := s.bookmark("acme"), s.migration("002_row", insert)
+	s.want(0, "", "migrate", dir)
+	s.exec("acme", insert)
+	s.awaitSaved()
+	var interrupted time.Time
+	s.Eventually("it is restored and migrated", func() error {
+		rows := s.exec("acme", "SELECT count(*) FROM t")[0][0].(int64)
+		if rows == 2 && time.Since(interrupted) > 20*time.Second { // a slow leader drops the order
+			s.interrupt("db restore acme --migrate --at " + before)
+			interrupted = time.Now()
+		}
+		if rows != 1 {
+			code, out := s.try("migrate", dir)
+			return fmt.Errorf("it has %d rows, and migrate exits with %d: %s", rows, code, out)
+		}
+		return nil
+	})
 }

@@ -66,7 +66,10 @@ func (b *Backup) orderHere(ctx context.Context, o order) (orderState, error) {
 			if queued {
 				<-earlier.(*task).done
 			}
-			t.result, t.err = b.carryOut(working, o)
+			if t.result, t.err = b.carryOut(working, o); t.err == nil {
+				t.abandon.Reset(abandonAfter)
+				t.err = b.tellDirectory(working, o.Rewind) // here, since the request may have ended
+			}
 		}()
 	}
 	select {

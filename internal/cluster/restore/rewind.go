@@ -83,17 +83,21 @@ func (b *Backup) Restore(ctx context.Context, q Rewind) (done Rewound, err error
 		done.Unchanged = "it does not have " + q.BeforeMigration
 	}
 	if q.At != "" || q.Undo {
-		done, err = b.follow(ctx, r, order{q, rand.Text(), r.Group})
+		return b.follow(ctx, r, order{q, rand.Text(), r.Group})
 	}
-	if err != nil || q.DryRun {
-		return done, err
+	return done, b.tellDirectory(ctx, q)
+}
+
+// tellDirectory follows a restore. A repeat does it too, in case the first ended just before.
+func (b *Backup) tellDirectory(ctx context.Context, q Rewind) error {
+	if q.DryRun {
+		return nil
 	}
-	// A repeat does this too, in case the first request ended just here.
 	if err := b.o.Migrations.Restored(ctx, q.Name); err != nil {
-		return done, fmt.Errorf("%w: %q is restored, but the directory may not know which migrations it has; "+
+		return fmt.Errorf("%w: %q is restored, but the directory may not know which migrations it has; "+
 			"repeat the request: %v", outcome.ErrUnknown, q.Name, err)
 	}
-	return done, nil
+	return nil
 }
 
 // An order is a Rewind for a group's leader. Its ID tells a resumption from another request.
@@ -115,6 +119,7 @@ type orderState struct {
 
 var failureKinds = []error{
 	outcome.ErrNotApplied, backup.ErrNotRestorable, outcome.ErrRefused, outcome.ErrNotFound, outcome.ErrInvalid,
+	outcome.ErrUnknown,
 }
 
 func ended(result Rewound, err error) orderState {
