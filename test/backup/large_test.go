@@ -6,8 +6,8 @@ import (
 	"testing"
 )
 
+// It writes about a gigabyte, so it runs alone and leaves other tests their disk.
 func TestARestoreThatIsTooLargeNamesCommandsThatWork(t *testing.T) {
-	t.Parallel()
 	s := newSite(t, 1)
 	s.create("acme")
 	const rows = 33
