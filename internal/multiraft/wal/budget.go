@@ -26,8 +26,8 @@ import (
 // A restart replays all that streams need, so ages are measured against a span that is at most maxSpan, even if
 // the log's capacity is more. These are the marks, as shares of the span.
 const (
-	// maxSpan leaves the oldest stream an age that a cloud's default volume reads in seven seconds.
-	maxSpan = 1200 << 20
+	// maxSpan leaves the oldest stream an age that a cloud's default volume reads in three or four seconds.
+	maxSpan = 600 << 20
 
 	// oldAt: a base that can move without I/O moves, and a stream that cannot be checkpointed spills.
 	oldAt = 1.0 / 4
