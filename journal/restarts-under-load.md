@@ -49,5 +49,26 @@ Other changes landed between the columns. The audit passed in the last column, a
 | Written by the busiest disk, of which the log is 7 | 16, 18 MB/s | 25 MB/s |
 | CPU for a write | 275, 260 µs | 274 µs |
 
-The short span is better in both faults. But its writes to files should double at full size, and again at 30,000/s, to about 85 MB/s of the disk's 131. Neither that nor the wide shape was measured, so the default stays.
-The next thing to try is a span of about 90 s of the log's growth, between 600 and 1,200 MiB. That would halve it at 15,000/s, and change nothing at 30,000.
+Those single runs favoured the short span, so both ends were compared on a quiet 32-core machine: 4cce721, and the same with a span of 600 MiB.
+The log's capacity, and so what a lagging follower can be sent, was the same. Reference nodes, secure, at half size; three pairs, each side by side, all audited.
+Each ran 115 s at 15,000/s, a kill of 10 s, and 45 s at 30,000/s. The first pair was slower on both sides.
+
+| Times in ms | 1,200 MiB | **600 MiB** |
+|---|---|---|
+| The last 40 s at 15,000/s: p99 | 79, 45, 46 | 72, 39, 39 |
+| kB to disk for a write, then | 5.3, 5.3, 5.5 | 7.9, 8.0, 8.2 |
+| Kill: busy databases write again | 852, 522, 558 | 534, 428, 643 |
+| p99 of the 10 s away, the first second included | 254, 160, 166 | 229, 185, 182 |
+| Worst 10 s after the return | 200, 142, 182 | 262, 136, 118 |
+| Seconds from the return until every second holds | 40, 21, 24 | 18, 2, 3 |
+| Memory around the kill, MB | 1,622, 1,594, 1,510 | 1,444, 1,428, 1,457 |
+| 30,000/s: p99 | ∞, 157, 152 | 434, 140, 119 |
+| Refused then | 35,732, 0, 39 | 12,910, 55, 0 |
+| Share of the disk's bytes then, % | 22, 26, 27 | 25, 31, 30 |
+
+**The span is now 600 MiB.** It writes half as much again, for the same CPU. It gains a calm return, less memory and a lower tail at 30,000/s.
+We had expected it to mend the kill itself, and it does not.
+
+The wide shape (half size, secure, one run each, on a crowded machine) did not tell them apart. Neither held 10,000/s, with p99 of 1,278 ms for the long span and 545 for the short.
+At 15,000/s both ran out of CPU and fell into elections, the long span in its second minute and the short in its first, and neither recovered under that load.
+They wrote the same, 5.2 to 6.5 kB a write. Both runs were ended before their audits. The two spans were not compared at full size, where files take more of the disk.
