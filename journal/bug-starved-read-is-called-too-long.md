@@ -15,3 +15,8 @@ whether it worked for that time, and gets `NOT_APPLIED` if it did not.
 whose earlier statements may have committed if it has no key.
 
 **Test.** `database.TestAStarvedReadIsNotCalledTooLong`, which is expected to fail. It starves the read with a slow disk, which shows the same answer, and does not judge the wait.
+
+**It can stop the whole node too.** A collection stops the world, and waits for a reader's thread that gets no CPU. One node shared its CPU with eight busy programs, and was made to
+collect twice a second during scans of 18 MB. `/healthz` then waited for up to 1.7, 0.8 and 2.0 s. With readers at niceness 10 in place of 19 that was 0.3 and 0.2 s, and with no lowering about 0.1 s.
+What niceness 10 would cost the postings has not been measured, so it is not changed. `backup.TestNobodySeesAMixtureWhileRestoresAreInterrupted` failed once on two crowded CPUs,
+when a node was silent for over 3 s. This may be why.
