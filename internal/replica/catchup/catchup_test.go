@@ -162,6 +162,7 @@ func (k *link) pass(from, to *end) {
 	for _, encoded := range from.sent {
 		frame, err := wire.Decode(encoded)
 		to.Check(err)
+		frame.Header.Flags &^= wire.FlagStarting // these ends go through no start
 		to.table.Hear(to.peer, &frame.Header)
 		for _, sent := range frame.Items {
 			for _, it := range k.carry(sent) {
