@@ -148,6 +148,45 @@ Seeds 72,000,000 to 72,049,999 of the simulator pass on 316f3ce. The scenarios p
 
 Their causes were not sought.
 
+## After the log, the pages and the loop were rewritten
+
+The same recorder and judge got faults for these new promises, from someone who had written none of that code. In most runs a node gets one, two or three CPUs at each start, so that
+[the polled loop](polled-loop.md) and the other meet in one cluster. Some runs use TLS, and some have 100 busy databases and pauses of 300 to 1,000 ms.
+
+| Id | Promise | Fault |
+|---|---|---|
+| N1 | SIGUSR1 exits 75 soon and loses nothing, and exit 0 of a stop beside it stays true | One node, several in turn, or all, with power loss during and after; goodbyes of nodes that have since returned |
+| N2 | A node that was away for longer than the log lasts [is repaired](repair-by-pages.md) | The power of that node, of another or of all is cut as the file `repair` appears |
+| N3 | Reads and restarts work on full disks, and writes resume | Disks filled, at times to the last block, and then repeated power loss |
+| N4 | A revocation by id holds at every node within 10 s | Probes in each run; a minority that missed it returns when all who know are gone |
+| N5 | A good token works, and `observe` cannot export | Probes in each run |
+| N6, N7 | A fork is the state at its time; a bookmark names the present | Each fork is judged as a read at that time |
+
+| Commit | Runs | Held | Faults | Restored disks | Acknowledged writes | Checked reads |
+|---|---|---|---|---|---|---|
+| 612fe9f | 21 | 16 | 479 | 17 | 74,409 | 163,578 |
+| 701852c | 24 | 24 | 395 | 9 | 66,566 | 133,497 |
+| 9e6a968 | 32 | 32 | 765 | 73 | 194,988 | 362,250 |
+| b0ab080 | 27 | 27 | 526 | 11 | 101,541 | 213,522 |
+
+No record shows a lost write, or a stale answer to SQL. The five runs that failed had these causes:
+
+| Promise | Found | Outcome |
+|---|---|---|
+| N7 | Just after a power loss, `db history` gave a bookmark of 8 s before, whose fork lacked five acknowledged rows | Mended: it gives none unless the present is saved (`backup.TestABookmarkIsNeverOfThePast`). An error was rejected, since the ranges are wanted just when a database is down |
+| N4 | A restored or emptied disk, or peers that had died, [vouched for a revoked token](bug-lone-node-serves-a-revoked-token.md) | Mended for acts. **Such a node still lets that token look**, and the guide now says so |
+| N2 | A log of 16 MiB under 16 MB/s lasts less than the 5 s between packs. Power losses then left gaps in three histories, with the store healthy, so status stayed at risk | Not mended. The gaps were listed, and the guide now names this cause. Later runs of repair have no backup |
+| D38 | [A restore beside a stand-in directory](restore-beside-a-stand-in.md) cost three databases their majority, so those could not be checked for lost writes | Known, and left |
+
+The judge changed twice, and another reader accepted both changes.
+
+- Among three nodes it excused a wait whenever a node logged one, so the server could excuse itself. Now only a start in the 3 s before the fault does.
+- Since 612fe9f it allows a revoked `observe` token to list the nodes while over half of them are dead, or have started since the last write. Revoked admin tokens are tried with an act, and
+  a database's with SQL. Neither has an excuse.
+
+Cells had one run, which held. Not covered: rescues that lose data, restores in place, erasure, S3, the change of secret, the audit log, dumps, the upgrade, clocks, the stock clients, and any promise of speed.
+The fastest run took about 1,200 writes a second.
+
 ## The simulator
 
 On 90d2960, the simulator passed 50,000 fresh seeds, from 5,100,000 on.
