@@ -85,6 +85,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [administrative-crowds.md](administrative-crowds.md): why administrative calls take turns.
 - [what-a-rescue-can-know.md](what-a-rescue-can-know.md): a rescue keeps whatever a remaining disk or the backup knows.
 - [restarts-under-load.md](restarts-under-load.md): restarts and take-overs at month end.
+- [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
 
 **Speed**
 

@@ -71,4 +71,4 @@ We had expected it to mend the kill itself, and it does not.
 
 The wide shape (half size, secure, one run each, on a crowded machine) did not tell them apart. Neither held 10,000/s, with p99 of 1,278 ms for the long span and 545 for the short.
 At 15,000/s both ran out of CPU and fell into elections, the long span in its second minute and the short in its first, and neither recovered under that load.
-They wrote the same, 5.2 to 6.5 kB a write. Both runs were ended before their audits. The two spans were not compared at full size, where files take more of the disk.
+They wrote the same, 5.2 to 6.5 kB a write. Both runs were ended before their audits. The two spans were not compared at full size, where the short one [took up to 80% of the disk's bytes](twice-the-rush.md#full-size-once).
