@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -183,6 +184,9 @@ func Loopback() string {
 
 // FreeAddress returns a HOST:PORT that no node of the cluster has, or has had.
 func (c *Cluster) FreeAddress() string {
+	// A child that was forked meanwhile would keep the port until it had started its program.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	for {
 		l, err := net.Listen("tcp", c.ip+":0")
 		c.must(err)
