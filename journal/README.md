@@ -133,7 +133,6 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 **Open**, and so among the README's [known issues](../README.md#known-issues)
 
-- [A snapshot that was found to be old is admitted once its only witness has been restored](bug-retired-snapshot-returns.md)
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
@@ -149,6 +148,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 **Fixed since d1d15c9**
 
+- [A snapshot that was found to be old was admitted once its only witness had been restored](bug-retired-snapshot-returns.md)
 - [A leader whose file has rotted keeps its database down, though the other two could go on](bug-damaged-leader-stands-in-the-way.md)
 - [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)
 - [Evening out the leaders ended an open transaction](bug-balancing-ends-a-transaction.md)

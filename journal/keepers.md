@@ -34,7 +34,7 @@ as soon as any of six clauses was weakened, or two disks were restored. The simu
 
 - "One restore at a time" means more than it seems. A keeper that is restored forgets what it kept, and nobody notices, since keeping is no promise of its own. So after one
   restore all nodes must have been in touch for a moment before the next. And under 4, two voters that are both restored to before an entry, within the 150 ms or so until their
-  positions are kept anyway, lose it. Both are several restores together.
+  positions are kept anyway, lose it. Both are several restores together. A disk that no longer runs cannot renew the evidence, so [its successor does](bug-retired-snapshot-returns.md).
 - A snapshot with an empty list has nobody to ask. So the batch that gives a node its first replica also lists that replica's other members (`Enlist`). A list whose disks were all named as lost is filled with them again at a start. What is left is the cluster of one.
 - A keeper remembered 8 disks of each node, besides those that shared a group with it. After more empty ones it had no objection left, and a restore lost a write. It now remembers 64,
   at about 25 bytes each in every batch, and once those are used it does not answer the start of a disk that it knows nothing of.

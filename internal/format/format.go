@@ -19,8 +19,9 @@ const (
 	BaseWithoutChange = 2
 	// Witness is the records of a node's own boots, and of how far it has seen its peers get.
 	Witness = 2
-	// Declaration is a disk's keepers and marks, which are sent too.
-	Declaration = 1
+	// Declaration is a disk's keepers, marks and predecessors, which are sent too.
+	Declaration                    = 2
+	DeclarationWithoutPredecessors = 1
 	// Manifest is the last byte of the tag that begins a replica's files hot and hashes.
 	Manifest = 4
 )
@@ -52,7 +53,7 @@ const (
 	// Link is the greeting and the framing of a connection between peers.
 	Link = 2
 	// Frame is what one engine sends another in a round.
-	Frame = 11
+	Frame = 12
 	// Call is a forwarded call and its reply.
 	Call = 3
 	// ControlPrefix begins the path of each call of the control plane. A node that does not know

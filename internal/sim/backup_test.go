@@ -303,6 +303,7 @@ func TestAnIdleDatabaseGetsNoGapFromElectionsRestartsAndMoves(t *testing.T) {
 			})
 			s.makeLeader(n)
 		}
+		s.restUnder(s.d) // a split vote may have unseated it
 		s.pass(30 * time.Second)
 		h, err := s.archive.Packs(nil).History(s.t.Context(), backup.Database{Name: s.db.name, Group: s.db.id}, time.Time{})
 		if s.expect(err, nil); len(h.Bases) != 1 || len(h.Logs) != 1 {

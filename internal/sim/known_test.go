@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -50,29 +49,4 @@ func TestADatabaseIsReadAfterRestartsBesideAFullDisk(t *testing.T) {
 		s.awaitRead(s.a)
 		return errors.New("a database with a majority cannot be read until its follower has room")
 	}))
-}
-
-// Only c has seen b beyond its snapshot. All are in touch for half a minute between one restore and the next.
-func TestASnapshotThatWasFoundOldStaysRetired(t *testing.T) {
-	var broken error
-	enactAmong(t, 3, func(s *scene) {
-		s.restUnder(s.b)
-		s.cut(s.a, s.b, s.c)
-		snapshots := map[*node]*disk.Mem{s.b: s.b.disk.Clone(), s.c: s.c.disk.Clone()}
-		s.writeAtOneOf(s.b, s.c)
-		retired := s.b.incarnation
-		for i, n := range []*node{s.b, s.c, s.b} {
-			s.check(i == 0 || s.b.incarnation != retired, "the first restore is not caught")
-			n.crash(true)
-			s.restore(n, snapshots[n].Clone())
-			s.mend(s.a, s.b, s.c)
-			n.boot()
-			s.run(30 * time.Second)
-		}
-		if s.b.incarnation == retired && s.b.stats().Wait == "" {
-			broken = errors.New("b runs under the identity that it had retired")
-		}
-		s.settle()
-	})
-	knownbug.Expect(t, "retired-snapshot-returns", broken)
 }

@@ -15,7 +15,8 @@
 // changes, and any choice is safe. journal/keepers.md has the whole argument, and its limits.
 //
 // peer.go is the exchange of standings that package witness describes, marks.go what follows an
-// operator's word, and fence.go how a disk that is named as lost is kept from answering.
+// operator's word, predecessors.go who speaks for a disk that was replaced, and fence.go
+// how a disk that is named as lost is kept from answering.
 package identity
 
 import (
@@ -67,6 +68,8 @@ type Self struct {
 	boot           uint64
 	// former is what the incarnation before this one had seen, if it retired with [ErrOld].
 	former witness.Record
+	// predecessors is how far the peers have seen the node's other disks get.
+	predecessors witness.Sightings
 
 	start   start
 	keepers keepers
@@ -127,9 +130,11 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 	}
 	for _, key := range store.MetaKeys() {
 		if node, ok := strings.CutPrefix(key, metaWitness); ok {
-			if err := s.Peer(node).load(store); err != nil {
+			p := s.Peer(node)
+			if err := p.load(store); err != nil {
 				return fmt.Errorf("reading what the node remembers of %s: %w", node, err)
 			}
+			p.untold = s.untold(p, p.Incarnation())
 		}
 	}
 	if err := s.loadKeepers(); err != nil {
@@ -142,7 +147,7 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 // saveKeepers puts the declaration in the open batch, with the list that it is to replace.
 func (s *Self) saveKeepers() (declaration []byte) {
 	k := &s.keepers
-	declaration = witness.Declaration{Keepers: k.list.disks(), Marks: s.marks}.Append(nil)
+	declaration = witness.Declaration{Keepers: k.list.disks(), Marks: s.marks, Predecessors: s.predecessors}.Append(nil)
 	s.store.SetMeta(metaKeepers, witness.AppendDisks(codec.AppendUints(declaration, k.changedAt), k.before.disks()))
 	return declaration
 }
@@ -156,7 +161,7 @@ func (s *Self) loadKeepers() error {
 	}
 	d := codec.NewDecoder(stored)
 	declaration, changedAt, before := witness.DecodeDeclaration(&d), d.Uint(), witness.DecodeDisks(&d)
-	s.marks, s.declared = declaration.Marks, declaration.Append(nil)
+	s.marks, s.predecessors, s.declared = declaration.Marks, declaration.Predecessors, declaration.Append(nil)
 	s.setLists(s.listOf(declaration.Keepers), s.listOf(before), changedAt)
 	return d.Err()
 }

@@ -43,6 +43,8 @@ type Peer struct {
 	// record has its standings, and declared what each incarnation had declared at that standing.
 	record   witness.Record
 	declared map[uint64]declaration
+	// untold is [Self.untold] for the incarnation that was heard last.
+	untold witness.Sightings
 	// unsaved says that the log has had an older record since unsavedAt, and redeclared that declared differs too.
 	unsaved, redeclared bool
 	unsavedAt           time.Duration
@@ -230,6 +232,7 @@ func (s *Self) Hear(p *Peer, h *wire.Header) bool {
 		return false
 	}
 	if s.Addressed(h) {
+		s.learn(h.Seen)
 		s.hearKeeper(p, h)
 	}
 	return true
@@ -255,7 +258,7 @@ func (s *Self) answer(p *Peer, h *wire.Header, checked bool) bool {
 		s.challenge(p, h)
 	case slices.ContainsFunc(h.Marks, s.fails):
 		s.retire(fmt.Errorf("%w, says %s", errMarked, p.name))
-	case s.Knows(h.Remembered):
+	case s.Knows(h.Remembered) && !slices.ContainsFunc(h.Seen, s.lacks):
 		if h.Nonce != p.echo || h.Remembered.Boot != s.boot && h.Remembered != p.vouched {
 			p.Ping() // the peer waits for this before it listens
 		}
@@ -272,6 +275,7 @@ func (s *Self) answer(p *Peer, h *wire.Header, checked bool) bool {
 // note records a peer's standing and its declaration, and reports whether it could read that.
 func (s *Self) note(p *Peer, h *wire.Header) bool {
 	sender := h.Sender.Incarnation
+	news := sender != p.Incarnation()
 	if known := p.declared[sender]; !bytes.Equal(known.encoded, h.Declaration) &&
 		h.Sender.Position >= p.record.Of(sender).Position {
 		d := codec.NewDecoder(h.Declaration)
@@ -280,7 +284,7 @@ func (s *Self) note(p *Peer, h *wire.Header) bool {
 			s.loop.Fail("reading a peer's frame", fmt.Errorf("from %s: %w", p.name, d.Err()))
 			return false
 		}
-		p.declared[sender], p.redeclared = declaration{told, h.Declaration}, true
+		p.declared[sender], p.redeclared, news = declaration{told, h.Declaration}, true, true
 		if slices.ContainsFunc(told.Marks, func(m witness.Mark) bool { return m.Shared && !slices.Contains(known.Marks, m) }) {
 			s.recheck(func(other *Peer) bool { return other != p })
 		}
@@ -291,6 +295,9 @@ func (s *Self) note(p *Peer, h *wire.Header) bool {
 			p.unsavedAt = s.loop.Now()
 		}
 		p.unsaved, s.unsaved = true, true
+	}
+	if news {
+		p.untold = s.untold(p, sender)
 	}
 	return true
 }
@@ -323,6 +330,9 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 	if k.unsent = false; to == p.Incarnation() {
 		h.Flags |= wire.FlagKeep.If(s.awaits(p))
 		h.Echoed, p.toldPosition, p.toldCounted = p.asked, h.Sender.Position, h.Counted
+		h.Seen = p.untold
+	} else {
+		h.Seen = s.untold(p, to)
 	}
 	if to == p.durable.Incarnation {
 		h.Kept = p.durable.Position

@@ -29,6 +29,7 @@ func FuzzDecode(f *testing.F) {
 	config.Terms = []membership.TermStart{{Index: 2, Before: 1, Term: 70}}
 	header := Header{Flags: FlagBusy, Vouched: witness.Standing{Boot: 5}, Usage: Usage{50, 9, 7, 300}}
 	header.Declaration, header.Marks = []byte{1, 0, 0}, []witness.Mark{{Standing: header.Vouched, Shared: true}}
+	header.Seen = witness.Sightings{{Incarnation: 3, Boot: 4, Position: 5}}
 	header.Former, header.Kept, header.Counted, header.Asked, header.Echoed = 1, 2, 3, 4, 5
 	for _, body := range []Body{
 		app, Absent{}, Removed{}, Probe{}, Stranded{}, Led{1}, Offer{Term: 2, Bytes: 9, Kept: 7, Commit: 8},

@@ -25,17 +25,23 @@ type Declaration struct {
 	Keepers []Disk
 	// Marks are its own, oldest first.
 	Marks []Mark
+	// Predecessors is how far the node's other disks have been seen to get.
+	Predecessors Sightings
 }
 
 // Append encodes the declaration.
 func (c Declaration) Append(b []byte) []byte {
-	return AppendMarks(AppendDisks(codec.AppendUints(b, format.Declaration), c.Keepers), c.Marks)
+	return c.Predecessors.Append(AppendMarks(AppendDisks(codec.AppendUints(b, format.Declaration), c.Keepers), c.Marks))
 }
 
 // DecodeDeclaration reads what Append wrote.
 func DecodeDeclaration(d *codec.Decoder) Declaration {
+	if old := *d; old.Uint() == format.DeclarationWithoutPredecessors {
+		*d = old
+		return Declaration{Keepers: DecodeDisks(d), Marks: DecodeMarks(d)}
+	}
 	d.ExpectFormat(format.Declaration)
-	return Declaration{DecodeDisks(d), DecodeMarks(d)}
+	return Declaration{DecodeDisks(d), DecodeMarks(d), DecodeSightings(d)}
 }
 
 // AppendDisks encodes a list of them.
