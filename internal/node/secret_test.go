@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/client"
+	"github.com/flotilla-db/flotilla/internal/machine/porttest"
 )
 
 // found runs a cluster of one until it exists.
@@ -32,13 +32,7 @@ func found(t *testing.T, dir, secret string) {
 
 // loneFounder returns the command line of an insecure cluster of one.
 func loneFounder(t *testing.T, dir string) Config {
-	var addresses [2]string
-	for i := range addresses {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		defer l.Close()
-		addresses[i] = l.Addr().String()
-	}
+	addresses := [2]string{porttest.Reserve(t, "127.0.0.1"), porttest.Reserve(t, "127.0.0.1")}
 	return Config{
 		Name: "n1", Data: dir, HTTP: addresses[0], Peer: addresses[1], Init: []string{"n1=" + addresses[1]},
 		Insecure: true, LogLimit: 8 << 20, Logger: slog.New(slog.DiscardHandler),

@@ -17,7 +17,7 @@ func TestAFreeAddressIsFreeWhileOtherTestsStartPrograms(t *testing.T) {
 		})
 	}
 	for range 1000 {
-		c := &Cluster{t: t, ip: Loopback(), ports: map[string]bool{}}
+		c := &Cluster{t: t, ip: Loopback()}
 		l, err := net.Listen("tcp", c.FreeAddress())
 		c.must(err)
 		c.must(l.Close())

@@ -9,17 +9,17 @@ package harness
 import (
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/flotilla-db/flotilla/internal/machine/porttest"
 )
 
 // Patience bounds every wait. It is there to end a hung test, not to measure anything.
@@ -52,7 +52,6 @@ type Cluster struct {
 	options Options
 	dir     string
 	ip      string // a loopback address of its own, so that nobody takes a dead node's port
-	ports   map[string]bool
 	network *network
 }
 
@@ -79,7 +78,7 @@ func Prepare(t testing.TB, o Options) *Cluster {
 	if o.Nodes == 0 {
 		o.Nodes = 3
 	}
-	c := &Cluster{t: t, options: o, dir: t.TempDir(), ports: map[string]bool{}}
+	c := &Cluster{t: t, options: o, dir: t.TempDir()}
 	c.ip, c.network = Loopback(), newNetwork()
 	t.Cleanup(c.close)
 	if o.Secure {
@@ -183,21 +182,7 @@ func Loopback() string {
 }
 
 // FreeAddress returns a HOST:PORT that no node of the cluster has, or has had.
-func (c *Cluster) FreeAddress() string {
-	// A child that was forked meanwhile would keep the port until it had started its program.
-	syscall.ForkLock.RLock()
-	defer syscall.ForkLock.RUnlock()
-	for {
-		l, err := net.Listen("tcp", c.ip+":0")
-		c.must(err)
-		addr := l.Addr().String()
-		c.must(l.Close())
-		if !c.ports[addr] {
-			c.ports[addr] = true
-			return addr
-		}
-	}
-}
+func (c *Cluster) FreeAddress() string { return porttest.Reserve(c.t, c.ip) }
 
 func (c *Cluster) close() {
 	for _, n := range c.Nodes {

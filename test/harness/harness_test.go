@@ -31,7 +31,7 @@ func TestDiallerIsFound(t *testing.T) {
 // If a power loss kept unsynced data, the tests that use it would prove nothing.
 func TestPowerLossDropsWhatWasNotSynced(t *testing.T) {
 	NeedRoot(t)
-	c := &Cluster{t: t, dir: t.TempDir(), ip: "127.0.0.1", ports: map[string]bool{}}
+	c := &Cluster{t: t, dir: t.TempDir(), ip: "127.0.0.1"}
 	c.options.DiskSize, c.network = 64<<20, newNetwork()
 	t.Cleanup(c.close)
 	n := c.addNode()

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/machine/porttest"
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
@@ -149,15 +150,11 @@ func certify(certFile, keyFile string) *http.Client {
 	return &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}}}
 }
 
-func freeAddress() string {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
-	defer l.Close()
-	return l.Addr().String()
-}
+func freeAddress(t *testing.T) string { return porttest.Reserve(t, "127.0.0.1") }
 
 func TestClientPortTakesOnlyTLSAndFollowsItsCertificate(t *testing.T) {
 	c := start(t)
-	dir, addr := t.TempDir(), freeAddress()
+	dir, addr := t.TempDir(), freeAddress(t)
 	certFile, keyFile := filepath.Join(dir, "cert"), filepath.Join(dir, "key")
 	first := certify(certFile, keyFile)
 	node := harness.Command(t, "serve", "--name", "tls", "--data", filepath.Join(dir, "data"),
@@ -199,9 +196,9 @@ func TestClientPortTakesOnlyTLSAndFollowsItsCertificate(t *testing.T) {
 }
 
 func TestServeNeedsASecretOrToBeToldOtherwise(t *testing.T) {
-	peer := freeAddress()
+	peer := freeAddress(t)
 	out, err := harness.Command(t, "serve", "--name", "n", "--data", t.TempDir(),
-		"--http", freeAddress(), "--peer", peer, "--init", "n="+peer).CombinedOutput()
+		"--http", freeAddress(t), "--peer", peer, "--init", "n="+peer).CombinedOutput()
 	if err == nil || !bytes.Contains(out, []byte("insecure")) {
 		t.Fatalf("%v: %s", err, out)
 	}

@@ -2,11 +2,9 @@
 package storetest
 
 import (
-	"fmt"
 	"io"
 	"io/fs"
 	"log"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -19,6 +17,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/machine/porttest"
 )
 
 // The only credentials that a [Bucket] takes.
@@ -78,11 +78,7 @@ func Start(t testing.TB) *Bucket {
 func serve(t testing.TB, root string) (address string) {
 	module, err := exec.Command("go", "env", "GOMOD").Output()
 	must(t, err)
-	// On an address of its own, nobody takes the port before the server does.
-	l, err := net.Listen("tcp", fmt.Sprintf("127.252.%d.%d:0", rand.IntN(250), 1+rand.IntN(250)))
-	must(t, err)
-	address = l.Addr().String()
-	l.Close()
+	address = porttest.Reserve(t, "127.0.0.1")
 	server := exec.Command(filepath.Join(filepath.Dir(string(module)), "bin", "versitygw"),
 		"--port", address, "--access", AccessKey, "--secret", SecretKey, "--keep-alive", "--quiet",
 		"posix", "--sidecar", t.TempDir(), root)
