@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 )
@@ -190,8 +191,7 @@ type offer struct {
 
 // Entrust returns nil once a node, which may be this one, has on its disk this one's version or a later one.
 func (m *Members) Entrust(ctx context.Context, node string) error {
-	_, err := callFollow.Call(ctx, m.Peers, node, offer{m.Self.Name, m.View().Version, true})
-	return err
+	return m.offerTo(ctx, node, offer{m.Self.Name, m.View().Version, true})
 }
 
 // Spread returns nil once some nodes have all adopted this one's version, or a later one.
@@ -199,19 +199,23 @@ func (m *Members) Spread(ctx context.Context, nodes []string) error {
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
 	ours := offer{Node: m.Self.Name, Version: m.View().Version}
-	return work.Parallel(nodes, 64, func(_ int, node string) error {
-		_, err := callFollow.Call(ctx, m.Peers, node, ours)
+	return work.Parallel(nodes, 64, func(_ int, node string) error { return m.offerTo(ctx, node, ours) })
+}
+
+// offerTo waits for an emptied node that is about to join, since it might do so with an earlier version.
+// That node cannot do the waiting: it counts as down until it has joined, so a long call to it is given up.
+func (m *Members) offerTo(ctx context.Context, node string, o offer) error {
+	joining, cancel := context.WithTimeout(ctx, env.Patience/2)
+	defer cancel()
+	return systemsql.Retry(joining, func() error {
+		_, err := callFollow.Call(ctx, m.Peers, node, o)
 		return err
 	})
 }
 
 func (m *Members) follow(ctx context.Context, o offer) (rpc.None, error) {
-	// An emptied node may be just about to join, and might do so with an earlier version.
-	for until := time.Now().Add(env.Patience / 2); m.View() == nil; {
-		if time.Now().After(until) || !work.Sleep(ctx, 50*time.Millisecond) {
-			return rpc.None{}, fmt.Errorf("%w: %s has not joined its cluster yet",
-				outcome.ErrNotApplied, m.Self.Name)
-		}
+	if m.View() == nil {
+		return rpc.None{}, fmt.Errorf("%w: %s has not joined its cluster yet", outcome.ErrNotApplied, m.Self.Name)
 	}
 	if m.View().Version < o.Version {
 		m.Pull(ctx, o.Node)
