@@ -22,18 +22,25 @@ and a look goes by what is known, as at a survivor. Asking whether the engine ha
 Outside the root's cell few nodes ever read the root, so there one more than half is enough, which allows for one such disk.
 
 **The way in.** A node that is out of touch cannot tell a revoked token from the operator's: in one history the token was revoked behind the cut, in the other those machines
-are dead, and the node sees the same in both. The guide's recovery is run with an ordinary admin token at just such a node. So `status`, `/metrics`, `cluster init`,
-`node confirm` and `db rescue` go by the revocations that the node can learn of (`recovery` in `api/routes.go`).
+are dead, and the node sees the same in both. The guide's recovery is run with an ordinary admin token at just such a node. At first `status`, `/metrics`, `cluster init`,
+`node confirm` and `db rescue` went by the revocations that the node could learn of, so a token whose revocation had answered 200 could still start a rescue.
+
+Now the two quorums meet for those too. A token that a node made has an id that says so, needs half of the cell to be used, and most of it to be revoked. One that was signed with the
+secret needs one node to be used for recovery, and therefore all of them to be revoked. What is said above of survivors holds only for the second kind.
+One case has no fix: a node that is out of touch and whose disk was emptied or restored from before the revocation of such a token. It is bit for bit a node
+from before the revocation, which has to take that token for `cluster init` or `node confirm`.
 
 | Option for those | Why not |
 |---|---|
+| Take no token, and have the command answer a challenge with the secret | It closes that case too. But d1d15c9's guide rescues with `FLOTILLA_TOKEN` alone and gives Prometheus such a token, and the console would need the secret in a browser |
+| Have every revocation reach every node | One dead machine would keep any leaked token's revocation from succeeding |
 | Ask for a token that is under 10 s old, which proves the secret | It would close this, but every scraper and every script that follows the guide would stop working just when a majority is lost. And a clock would decide |
 | Take them from loopback only | Behind a proxy on the machine, every request comes from there |
 
 **Test.** `security.TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked`, `security.TestASurvivorDoesNoActForATokenThatMayBeRevoked`,
-`security.TestADiskThatForgotARevocationIsNoWitness`.
+`security.TestADiskThatForgotARevocationIsNoWitness`, `security.TestTheSecretsOwnTokenIsRevokedOnlyOnceEveryNodeKnows`.
 
 **Cost.** A node that is cut off, or has restarted without half of its cell, refuses `node list`, `set-aside list` and profiles to good tokens too. A revocation
-does not answer 200 while a cell is down.
+does not answer 200 while a cell is down, nor that of a token signed with the secret while any node is. A scraper with the scope `metrics` gets 503 from a node that is out of touch.
 
 **Found by.** A review.

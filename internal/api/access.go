@@ -27,26 +27,33 @@ func scopesFor(pattern string) []auth.Scope {
 	return nil
 }
 
-// recovery lists the requests that a node serves even if it is out of touch, and may have missed a
-// revocation: those that show that it is, and those that end it.
+// recovery lists the requests that a node serves even if it is out of touch: those that show that it is, and
+// those that end it. They then need a token that is not [auth.Issued], whose revocation must reach every node.
 var recovery = []string{
 	"GET /v1/status", "GET /metrics", "POST /v1/cluster/init", "POST /v1/nodes/{node}/confirm",
 	"POST /v1/rescue", "POST /v1/databases/{name}/rescue", "GET /v1/databases/{name}/id", "GET /v1/deadline",
 }
 
+const outOfTouch = "this node reaches neither half of its cell nor the root, so it cannot tell whether the token " +
+	"has been revoked; use another node. `flotilla status`, `flotilla node confirm` and `flotilla db rescue` still work here"
+
 func (s *Server) authorizeAdmin(r *http.Request) (admission.Holder, *admission.Problem) {
 	token := admission.Bearer(r.Header.Get("Authorization"))
 	who, aware, p := s.controller.AuthorizeAdmin(token, scopesFor(r.Pattern))
-	if p != nil || !s.controller.Secure() || slices.Contains(recovery, r.Pattern) {
+	if p != nil || !s.controller.Secure() {
+		return who, p
+	}
+	if aware != auth.Current && auth.Issued(who.TokenID) {
+		return who, admission.NotApplied.Because(outOfTouch + ", with a token from `flotilla token --admin`")
+	}
+	if slices.Contains(recovery, r.Pattern) {
 		return who, p
 	}
 	if err := s.o.Cluster.Joined(); err != nil {
 		return who, problemOf(err) // which says what to do
 	}
 	if aware == auth.OutOfTouch || aware == auth.Survivor && isAct(r) {
-		p = admission.NotApplied.Because("this node reaches neither half of its cell nor the root, so it cannot tell " +
-			"whether the token has been revoked; use another node. `flotilla status`, `flotilla node confirm` " +
-			"and `flotilla db rescue` still work here")
+		p = admission.NotApplied.Because(outOfTouch)
 	}
 	return who, p
 }

@@ -80,7 +80,7 @@ func (s *Server) createToken(r *http.Request) (int, any, error) {
 }
 
 func (s *Server) sign(r *http.Request, claims auth.Claims, ttl lifetime) (int, any, error) {
-	token, err := s.o.Secret.Sign(claims, time.Duration(ttl))
+	token, err := s.o.Secret.Issue(claims, time.Duration(ttl))
 	id := auth.IDOf(token)
 	annotate(r, "made", id)
 	return http.StatusCreated, map[string]string{"token": token, "id": id}, err

@@ -20,6 +20,13 @@ var idSyntax = regexp.MustCompile(`^[A-Z2-7]{26}(-[1-9][0-9]{0,11})?$`)
 
 func newID(expiry int64) string { return fmt.Sprintf("%.26s-%d", rand.Text(), expiry) }
 
+// issuedMark begins the id of a token that a node has made. It is in the id, since a revocation has nothing else.
+const issuedMark = "ISSUED"
+
+// Issued reports whether a node made the token with this id. Any other was signed by someone who had the
+// secret, and is the way into a cluster that is not founded yet or has lost its majority.
+func Issued(id string) bool { return strings.HasPrefix(id, issuedMark) }
+
 // never is the expiry of an id that has none.
 const never = math.MaxInt64
 

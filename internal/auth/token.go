@@ -84,7 +84,14 @@ const DefaultTTL = 24 * time.Hour
 
 // Sign returns a JWT with a new id, which expires ttl from now, rounded up to a second. It ignores
 // those two in c.
-func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) {
+func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) { return s.sign(c, ttl, "") }
+
+// Issue is Sign for a node that has been asked for a token: see [Issued].
+func (s *Secret) Issue(c Claims, ttl time.Duration) (string, error) {
+	return s.sign(c, ttl, issuedMark)
+}
+
+func (s *Secret) sign(c Claims, ttl time.Duration, mark string) (string, error) {
 	now := time.Now()
 	if !c.wellFormed() {
 		return "", errors.New("a token is for one epoch of one database, for one scope, or for full administration")
@@ -92,7 +99,7 @@ func (s *Secret) Sign(c Claims, ttl time.Duration) (string, error) {
 	expiry := now.Add(ttl).Add(time.Second - 1)
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
 		RegisteredClaims: jwt.RegisteredClaims{
-			ID: newID(expiry.Unix()), Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(expiry),
+			ID: mark + newID(expiry.Unix())[len(mark):], Subject: c.Subject, ExpiresAt: jwt.NewNumericDate(expiry),
 		},
 		Database:     c.Database,
 		ReadOnly:     c.ReadOnly,

@@ -23,6 +23,9 @@ import (
 //  3. Before an administrative request it asks its cell, unless it has lately. Half of the cell include one
 //     that has recorded the entry. With fewer, and without the root, it cannot tell what has been revoked.
 //     That one may have lost the entry with its disk, so it takes more unless all of them have read the root since they started.
+//
+// A node that cannot tell takes no token that is [auth.Issued]. It must take the others, or nobody could rescue it.
+// So their revocation succeeds only if every node has recorded it.
 
 const (
 	// spreadPatience bounds the wait for nodes that may be dead.
@@ -52,10 +55,10 @@ func (c *Cluster) RevokeToken(ctx context.Context, id string) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, spreadPatience)
 	defer cancel()
-	return c.spreadRevocation(ctx)
+	return c.spreadRevocation(ctx, id)
 }
 
-func (c *Cluster) spreadRevocation(ctx context.Context) error {
+func (c *Cluster) spreadRevocation(ctx context.Context, id string) error {
 	v := c.members.View()
 	var mu sync.Mutex
 	size, unaware := map[int]int{}, map[int][]string{}
@@ -72,7 +75,7 @@ func (c *Cluster) spreadRevocation(ctx context.Context) error {
 	})
 	var lacking []string
 	for cell, nodes := range unaware {
-		if len(nodes) > maxUnaware || 2*len(nodes) >= size[cell] {
+		if !auth.Issued(id) || len(nodes) > maxUnaware || 2*len(nodes) >= size[cell] {
 			lacking = append(lacking, nodes...)
 		}
 	}

@@ -23,6 +23,12 @@ func newAdmin(t *testing.T, c *harness.Cluster) (admin issued) {
 	return admin
 }
 
+// issueAdmin has the cluster make an admin token.
+func issueAdmin(t *testing.T, c *harness.Cluster) (made issued) {
+	admin(t, c.Nodes[0], "POST /v1/tokens", map[string]string{"scope": "admin", "subject": "operator"}, &made)
+	return made
+}
+
 func revoke(t *testing.T, n *harness.Node, what string) {
 	t.Helper()
 	out, err := harness.Command(t, "token", "revoke", what, "--url", n.URL, "--token", n.Token).CombinedOutput()
@@ -106,7 +112,7 @@ func TestANodeThatMissedARevocationServesNothingToItsToken(t *testing.T) {
 	for name, fault := range map[string][2]func(){
 		"killed": {away.Kill, away.Start}, "paused": {away.Pause, away.Resume},
 	} {
-		leaked := newAdmin(t, c)
+		leaked := issueAdmin(t, c)
 		expectAdmin(t, c, leaked.Token, 200)
 		fault[0]()
 		c.Eventually("the revocation", func() error {

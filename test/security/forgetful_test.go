@@ -14,7 +14,7 @@ func TestADiskThatForgotARevocationIsNoWitness(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := harness.Start(t, harness.Options{Nodes: 3, Secure: true})
-			absent, forgetful, witness, leaked := c.Nodes[0], c.Nodes[1], c.Nodes[2], newAdmin(t, c)
+			absent, forgetful, witness, leaked := c.Nodes[0], c.Nodes[1], c.Nodes[2], issueAdmin(t, c)
 			old := forgetful.Copy()
 			absent.Kill()
 			c.Eventually("the revocation", func() error {
@@ -26,9 +26,7 @@ func TestADiskThatForgotARevocationIsNoWitness(t *testing.T) {
 			forgetful.Start()
 			for _, n := range c.Nodes[:2] {
 				c.Eventually("the two hear each other", func() error { return n.Admin("GET", "/v1/nodes", nil, nil) })
-				if err := as(n, leaked.Token).Admin("GET", "/debug/pprof/heap", nil, new([]byte)); harness.Status(err) != 503 {
-					t.Errorf("a profile for the revoked token at %s: %v", n, err)
-				}
+				expectNothingServed(t, n, leaked.Token)
 			}
 		})
 	}
