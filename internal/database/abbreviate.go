@@ -6,15 +6,15 @@ package database
 // This table is a disk format: add to its end, and change nothing. Responses may drift from it,
 // which costs only space. Of two phrases that start alike, the earlier is tried first.
 var phrases = [...]string{
-	`"},{"cols":[],"rows":[],"affected_row_count":1,"last_insert_rowid":"`,
-	`"},{"cols":[],"rows":[],"affected_row_count":0,"last_insert_rowid":"`,
+	`"},{"cols":[],"rows":[],"affected_row_count":1,` + wroteOne + `"last_insert_rowid":"`,
+	`"},{"cols":[],"rows":[],"affected_row_count":0,` + wroteNone + `"last_insert_rowid":"`,
 	`"},null],"step_errors":[`,
 	`"}],"step_errors":[`,
 	`{"type":"ok","response":{"type":"store_sql"}},`,
 	`{"type":"ok","response":{"type":"batch","result":{"step_results":[`,
 	`{"type":"ok","response":{"type":"execute","result":`,
 	`{"type":"ok","response":{"type":"close"}}],"baton":null,"base_url":null}`,
-	`{"cols":[],"rows":[],"affected_row_count":0,"last_insert_rowid":"`,
+	`{"cols":[],"rows":[],"affected_row_count":0,` + wroteNone + `"last_insert_rowid":"`,
 	`{"cols":[],"rows":[],"affected_row_count":`,
 	`{"results":[`,
 	`{"cols":[`,
@@ -31,6 +31,12 @@ var phrases = [...]string{
 	`,"last_insert_rowid":"`,
 	`,"decltype":`,
 }
+
+// The statistics of most writes. A build that gives none has the same phrases without them, so each reads the other's.
+const (
+	wroteNone = `"rows_read":0,"rows_written":0,"query_duration_ms":0,`
+	wroteOne  = `"rows_read":0,"rows_written":1,"query_duration_ms":0,`
+)
 
 // startingWith lists the phrases by their first byte.
 var startingWith = func() (index [256][]byte) {

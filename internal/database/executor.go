@@ -47,6 +47,7 @@ const (
 type executor struct {
 	m       *Manager
 	batons  batonCodec
+	watch   watch
 	running atomic.Pointer[sqlite.Conn]
 	stopped atomic.Bool
 	// beforeWaiting is called, on the executor's thread, when a head must go to the disk.
@@ -54,9 +55,11 @@ type executor struct {
 	thread        *thread // nil unless it takes turns
 	diskWaits     int     // counts those
 	lastGroup     uint64  // whose turn it ran last
+	billed        bool    // that turn has had a client's call
 
 	// Set by load.
 	call     *Call
+	bill     *bill
 	pipeline hrana.Pipeline
 	stream   stream
 	borrowed int64 // from the node, for pipeline
@@ -116,10 +119,12 @@ var errKeyOnStream = errors.New(
 // load decodes a call and its baton. Its error is the call's fault, unless it is a shortage.
 func (x *executor) load(j *job) error {
 	x.repay()
-	x.call = &j.Call
+	x.call, x.bill = &j.Call, &j.bill
 	if err := decode(&x.pipeline, x.call); err != nil {
 		return err
 	}
+	j.bill.due = !j.System && len(x.pipeline.Requests) > 0
+	x.billed = x.billed || j.bill.due
 	if j.Key != "" && (x.pipeline.Baton != nil || !x.pipeline.Closes()) {
 		return errKeyOnStream
 	}
@@ -150,7 +155,7 @@ func (x *executor) repay() {
 
 // reset lets go of the call.
 func (x *executor) reset() {
-	x.call, x.conn, x.lone = nil, nil, nil
+	x.call, x.bill, x.conn, x.lone = nil, nil, nil, nil
 	x.pipeline.Release()
 	x.repay()
 	x.stream.reset()
@@ -158,17 +163,16 @@ func (x *executor) reset() {
 
 // run runs the loaded call, and returns its response and the transaction that it leaves open.
 // After an error none is open, but the call may have committed others to the connection's file.
-func (x *executor) run(conn *sqlite.Conn, c conditions) (_ []byte, _ *transaction, err error) {
+func (x *executor) run(t *tenant, j *job, conn *sqlite.Conn, c conditions) (_ []byte, _ *transaction, err error) {
 	defer sqlite.Contain(&err)
 	defer conn.Repay()
 	x.running.Store(conn)
 	x.begin(conn, c)
-	for i := 0; i < len(x.pipeline.Requests) && x.halt == nil; i++ {
-		x.request(&x.pipeline.Requests[i])
-	}
-	x.onlyRead = x.onlyRead && conn.Commits() == x.commits
-	txn := x.end()
+	txn, ended := x.runRequests(t, j)
 	x.running.Store(nil)
+	if _, bug := errors.AsType[*sqlite.Panic](conn.Fault()); ended != nil && !bug {
+		return nil, nil, ended
+	}
 	if err := conn.Fault(); x.starved(err) {
 		return nil, nil, errStarved
 	} else if err != nil {
@@ -198,11 +202,23 @@ func (x *executor) run(conn *sqlite.Conn, c conditions) (_ []byte, _ *transactio
 	return buffers.Clone(response), txn, nil
 }
 
+// runRequests has an error only if an operator has ended the call.
+func (x *executor) runRequests(t *tenant, j *job) (txn *transaction, ended error) {
+	x.show(t, j)
+	defer func() { ended = x.hide(txn) }()
+	for i := 0; i < len(x.pipeline.Requests) && x.halt == nil; i++ {
+		x.request(&x.pipeline.Requests[i])
+	}
+	x.onlyRead = x.onlyRead && x.conn.Commits() == x.commits
+	return x.end(), nil
+}
+
 func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.conn, x.conditions = conn, c
 	x.streamState, x.halt = stateOf(c.txn), nil
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
 	x.onlyRead, x.commitUnrecorded = true, false
+	x.bill.rowsWritten, x.bill.rowsReturned = 0, 0
 	x.offClock, x.mask = false, x.call.maskErrors(&x.pipeline)
 	x.lone = loneBeforeClose(&x.pipeline)
 	if c.txn == nil && x.stream.step.txn != 0 {

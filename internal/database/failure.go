@@ -68,6 +68,8 @@ func shortage(err error) (Reply, bool) {
 		return notApplied(noTempSpace), true
 	case err == errStarved:
 		return notApplied(noTime), true
+	case err == errSuspended:
+		return notApplied(err.Error()), true
 	case err == errUnbegun:
 		return notApplied(Unbegun), true
 	}

@@ -10,6 +10,7 @@ type job struct {
 	Call
 	done    func(Reply)
 	arrived time.Duration
+	bill    bill
 
 	admitted    bool       // by a leader that a majority has confirmed since it arrived
 	rationed    bool       // the node's ration has let it through; any other call must ask if it proves large

@@ -69,6 +69,9 @@ type Options struct {
 	IdleTimeout time.Duration
 	// OpenMemory bounds what open databases keep between their calls (a twelfth of the machine's).
 	OpenMemory int64
+	// OnSlow is told of each statement that has taken SlowStatement or longer (never). It must not block.
+	OnSlow        func(Activity)
+	SlowStatement time.Duration
 
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -153,7 +156,8 @@ type Manager struct {
 	coalescer     coalescer
 	scheduler     scheduler
 	executors     map[*executor]struct{}
-	sweeping      bool // a sweep is scheduled
+	usage         map[uint64]Usage // by group, until it is taken
+	sweeping      bool             // a sweep is scheduled
 	closed        bool
 }
 
@@ -171,6 +175,7 @@ func newManager(h engine, o Options) *Manager {
 		closing:    make(chan struct{}),
 		scheduler:  scheduler{idle: make(chan struct{}, 1)},
 		tenants:    map[uint64]*tenant{},
+		usage:      map[uint64]Usage{},
 		executors:  map[*executor]struct{}{},
 	}
 	m.roundTimer.Stop()

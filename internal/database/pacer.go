@@ -13,6 +13,7 @@ type pacer struct {
 	read    *timeshare.Read
 	thread  *thread
 	metrics *metrics
+	meter   *meter
 	onLong  func()
 	lowered bool
 	clock   time.Duration // the thread's, when it was last read
@@ -23,6 +24,7 @@ func (p *pacer) lap() time.Duration {
 	before := p.clock
 	p.clock = threadTime(p.thread.id)
 	used := p.clock - before
+	p.meter.cpu.Add(int64(used))
 	if p.metrics.readTime.Add(used.Seconds()); p.lowered {
 		machine.NoteBackground(used)
 	}

@@ -189,7 +189,7 @@ func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transacti
 	if err != nil {
 		return nil, nil, err
 	}
-	p := &pacer{read: read, metrics: r.t.m.metrics, onLong: r.unlock}
+	p := &pacer{read: read, metrics: r.t.m.metrics, meter: &r.t.meter, onLong: r.unlock}
 	defer r.snapshot.ForQuery(p.wait)()
 	done := make(chan time.Duration)
 	go func() {
@@ -232,7 +232,7 @@ func (r *reader) run(x *executor, j *job, p *pacer) (_ []byte, _ *transaction, e
 	}
 	first := r.first
 	r.first = step{}
-	response, txn, err := x.run(r.conn, conditions{txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
+	response, txn, err := x.run(r.t, j, r.conn, conditions{txn: r.txn, first: first, ended: j.ended, noWrites: true, pinned: true})
 	if err == nil {
 		r.t.strayPragma.note(r.t.m, x.wordForOthers())
 	}

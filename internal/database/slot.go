@@ -25,9 +25,10 @@ type slot struct {
 	grant                          *grant // for the next turn
 	backlog                        int    // queue.len() as the last turn left it
 	diskCost                       diskCost
-	awaitsGrant                    bool // asking, and with calls, as the last turn left it
-	bulky                          bool // yielding() as the last turn left it
-	inTransaction                  bool // txn != nil as the last turn left it
+	awaitsGrant                    bool         // asking, and with calls, as the last turn left it
+	bulky                          bool         // yielding() as the last turn left it
+	inTransaction                  bool         // txn != nil as the last turn left it
+	shownTxn                       *transaction // that one, for operators
 }
 
 // schedule sees to it that t gets a turn that begins after now. The caller holds mu.

@@ -39,6 +39,7 @@ func (x *executor) statement(stmt *hrana.Stmt) error {
 	if err := x.checkClock(); err != nil {
 		return err
 	}
+	x.beginStatement(sql)
 	inTxn := !x.conn.Autocommit()
 	s, err := x.conn.Prepare(sql)
 	if err != nil {
@@ -111,6 +112,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 	if x.beginsInVain(stmt) && isOneStatement(sql) {
 		return ErrBeginsInVain
 	}
+	x.beginStatement(sql)
 	for script := sqlite.NewScript(sql); err == nil && script.More(); {
 		if x.stream.ended != notEnded {
 			if err := x.stream.recover(script.Verb()); err != nil {
@@ -129,7 +131,10 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 		var s *sqlite.Stmt
 		if s, err = x.conn.PrepareNext(&script); err == nil {
 			x.note(s)
-			err = s.Exec()
+			before := s.TotalChanges()
+			if err = s.Exec(); err == nil && s.Verb() == sqlite.Change {
+				x.bill.rowsWritten += s.TotalChanges() - before
+			}
 		}
 		err = x.settle(verb, inTxn, err)
 	}
@@ -192,6 +197,8 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 		return err
 	}
 	var more bool
+	var returned, affected, written int64
+	before := s.TotalChanges()
 	if err = x.memorize(s); err == nil {
 		more, err = s.Start(args)
 	}
@@ -212,6 +219,7 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 			if err := x.row(s, width); err != nil {
 				return err
 			}
+			returned++
 		}
 		if err := x.coverResponse(); err != nil {
 			return err
@@ -220,11 +228,10 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 	if err != nil {
 		return err
 	}
-	var affected int64
 	if s.Verb() == sqlite.Change {
-		affected = x.conn.Changes()
+		affected, written = x.conn.Changes(), s.TotalChanges()-before
 	}
-	x.out.EndStmt(affected, x.conn.LastInsertRowID())
+	x.out.EndStmtWith(affected, x.conn.LastInsertRowID(), x.measure(returned, s.Scanned(), written))
 	return nil
 }
 

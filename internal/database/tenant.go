@@ -22,6 +22,9 @@ type tenant struct {
 	snapshots   snapshots
 	debts       debts
 	strayPragma unrecordedPragma
+	meter       meter
+	cancelled   atomic.Uint64 // the id of a transaction that must lose the write lock
+	suspended   suspendedAt
 
 	slot
 
@@ -122,7 +125,7 @@ func (t *tenant) takeTurn(x *executor) {
 			t.refuseAll(Reply{Status: NotLeader})
 		case t.leadership != nil:
 			if t.repair(x) {
-				t.runTurn(x, now, maxWait)
+				t.meteredTurn(x, now, maxWait)
 			}
 		case t.asking:
 			t.refuseOverdue(now)
@@ -143,7 +146,7 @@ func (t *tenant) takeTurn(x *executor) {
 	again := t.state == rerun || t.leadership != nil && (t.headState != headSound || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	t.awaitsGrant = t.asking && t.queue.len()+t.waiting.len() > 0
-	t.bulky = t.yielding()
+	t.bulky, t.shownTxn, t.meter.hadTurn = t.yielding(), t.txn, t.meter.hadTurn || queued > 0
 	if t.txn == nil && m.tenants[t.group] == t { // what a transaction takes has its own limit
 		m.residence.book(t, t.measure())
 	}
@@ -151,6 +154,7 @@ func (t *tenant) takeTurn(x *executor) {
 		m.schedule(t, m.now())
 	} else if t.leadership == nil && !t.asking && t.unused() && m.tenants[t.group] == t {
 		delete(m.tenants, t.group)
+		m.readMeter(t)
 		m.residence.book(t, 0)
 	}
 	m.evict(now)
@@ -171,7 +175,9 @@ func (t *tenant) answer(j *job, r Reply) {
 	if j.answered.Swap(true) {
 		return
 	}
-	t.debts.repayHeld(j)
+	if t.debts.repayHeld(j); r.Status == OK {
+		t.meter.charge(j.bill)
+	}
 	t.m.metrics.calls[r.Status].Inc()
 	t.m.callBytes.Add(-int64(len(j.Body)))
 	t.callBytes.Add(-int64(len(j.Body)))

@@ -7,6 +7,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/buffers"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/prefetch"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -21,6 +22,7 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 		t.prefetch()
 	}
 	t.dropStandIn()
+	t.dropEndedTransaction()
 	t.expireTransaction(start)
 	for now := start; t.hasRunnable() && t.headState == headSound; {
 		if now-start > turnTime || t.head.Unsealed() > turnBytes {
@@ -117,7 +119,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		return
 	}
 	if t.txn != nil && t.txn.step.txn == s.txn {
-		revoked := t.txn.cutoff != 0 && t.txn.cutoff != t.cutoff(t.settings)
+		revoked := t.txn.cutoff != 0 && t.txn.cutoff != t.cutoff(t.settings) || t.mayNotWrite(j)
 		if t.txn.step == s && x.stream.mark == unmarked && !revoked {
 			// A transaction was admitted when it began. Refusing it now would only prolong it.
 			t.write(x, j, nil)
@@ -128,6 +130,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	}
 
 	writeRefusal := t.leadership.AdmitInPlace()
+	if t.mayNotWrite(j) {
+		writeRefusal = errSuspended
+	}
 	if writeRefusal == nil && t.txn == nil && x.seemsToWrite() {
 		if t.yield(j) {
 			return
@@ -180,6 +185,8 @@ func (t *tenant) refuseToken(j *job, settings multiraft.Settings) (_ Reply, bad 
 		return refusal(multiraft.ErrNoQuorum), true
 	case j.revoked(t.cutoff(settings)), t.m.options.Revocations.Lists(j.Token):
 		return Reply{Status: Unauthorized, Message: "the token has been revoked"}, true
+	case settings.Suspension == membership.Suspended && !j.exempt():
+		return refusal(errSuspended), true
 	}
 	return Reply{}, false
 }

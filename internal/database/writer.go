@@ -15,6 +15,7 @@ const cacheSize = 256 << 10
 
 // A transaction is one that a stream has left open on the tenant's connection.
 type transaction struct {
+	origin
 	step      step // what the baton of its next call must say
 	readOnly  bool
 	onlyBegun bool // it has had no statement
@@ -109,7 +110,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	s := x.stream.step
 	refused := writeRefusal != nil || j.ReadOnly // whatever it would write
 	t.loan.set(true)
-	response, txn, err := x.run(t.conn, conditions{
+	response, txn, err := x.run(t, j, t.conn, conditions{
 		txn:       t.txn,
 		ended:     j.ended,
 		keys:      t.keys,

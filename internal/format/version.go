@@ -12,9 +12,15 @@ type Version int
 const (
 	// First is the version of every cluster that has never been upgraded.
 	First Version = iota + 1
+	// Second allows:
+	//   - MembershipWithSuspension.
+	Second
 
 	next
 )
+
+// MembershipWithSuspension is the format of the configuration of a group that has ever been suspended.
+const MembershipWithSuspension = 7
 
 // Range is the versions at which a build can serve.
 type Range struct {

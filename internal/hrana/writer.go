@@ -3,6 +3,7 @@ package hrana
 import (
 	"slices"
 	"strconv"
+	"time"
 )
 
 // Writer encodes the response to a pipeline or a cursor call. The same calls produce either:
@@ -202,14 +203,37 @@ func AppendEntry(b, line []byte) []byte {
 	return append(append(append(b, `{"type":"row","row":`...), line...), '}')
 }
 
-// EndStmt completes the result of a statement that succeeded.
+// Stats are what a statement has taken. A cursor's entries have no place for them.
+type Stats struct {
+	RowsRead, RowsWritten int64
+	Duration              time.Duration
+}
+
+func (s Stats) append(b []byte) []byte {
+	b = strconv.AppendInt(append(b, `,"rows_read":`...), s.RowsRead, 10)
+	b = strconv.AppendInt(append(b, `,"rows_written":`...), s.RowsWritten, 10)
+	if b = append(b, `,"query_duration_ms":`...); s.Duration == 0 {
+		return append(b, '0')
+	}
+	return strconv.AppendFloat(b, float64(s.Duration.Microseconds())/1000, 'f', -1, 64)
+}
+
+// EndStmt is EndStmtWith for a statement that took nothing.
 func (w *Writer) EndStmt(affectedRows, lastInsertRowID int64) {
+	w.EndStmtWith(affectedRows, lastInsertRowID, Stats{})
+}
+
+// EndStmtWith completes the result of a statement that succeeded.
+func (w *Writer) EndStmtWith(affectedRows, lastInsertRowID int64, stats Stats) {
 	if w.cursor {
 		w.put(`{"type":"step_end"`)
 	} else {
 		w.put("]")
 	}
 	b := strconv.AppendInt(append(w.buf, `,"affected_row_count":`...), affectedRows, 10)
+	if !w.cursor {
+		b = stats.append(b)
+	}
 	b = strconv.AppendInt(append(b, `,"last_insert_rowid":"`...), lastInsertRowID, 10)
 	if w.buf = append(b, `"}`...); w.cursor {
 		w.put("\n")

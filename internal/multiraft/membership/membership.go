@@ -31,6 +31,9 @@ type Settings struct {
 	MaxSizeVersion uint64
 	// NotBefore revokes the tokens issued before it, in Unix microseconds.
 	NotBefore int64
+	// Suspension is set by operators, and SuspensionVersion is to it what MaxSizeVersion is to MaxSize.
+	Suspension        Suspension `json:",omitempty"`
+	SuspensionVersion uint32     `json:",omitempty"`
 
 	// Serial is higher for a later group of the same name. It is fixed at founding, like Origin, and is
 	// zero in a group from before there were serials.
@@ -38,6 +41,16 @@ type Settings struct {
 	// Origin is zero unless a rescue has made the group.
 	Origin Origin
 }
+
+// Suspension says which of its clients' calls a database refuses. The values are stored.
+type Suspension uint8
+
+// The kinds of suspension.
+const (
+	NotSuspended Suspension = iota
+	WritesSuspended
+	Suspended
+)
 
 // Origin is the group that another succeeds, and the last of its entries that the successor has.
 type Origin struct{ Group, Term, Index uint64 }
@@ -183,7 +196,9 @@ func (c *Config) ConfState() *pb.ConfState {
 // Append encodes the Config.
 func (c *Config) Append(b []byte) []byte {
 	version := uint64(format.Membership)
-	if c.Settings.Serial != 0 || c.Settings.Origin != (Origin{}) {
+	if c.Settings.SuspensionVersion != 0 {
+		version = format.MembershipWithSuspension
+	} else if c.Settings.Serial != 0 || c.Settings.Origin != (Origin{}) {
 		version = format.MembershipWithOrigin
 	} else if len(c.Terms) > 0 {
 		version = format.MembershipWithTerms
@@ -207,13 +222,16 @@ func (c *Config) Append(b []byte) []byte {
 	if s := &c.Settings; version >= format.MembershipWithOrigin {
 		b = codec.AppendUints(b, s.Serial, s.Origin.Group, s.Origin.Term, s.Origin.Index)
 	}
+	if s := &c.Settings; version >= format.MembershipWithSuspension {
+		b = codec.AppendUints(b, uint64(s.Suspension), uint64(s.SuspensionVersion))
+	}
 	return b
 }
 
 // Decode reads what Append wrote.
 func Decode(d *codec.Decoder) Config {
 	version := d.Uint()
-	if version < format.Membership || version > format.MembershipWithOrigin {
+	if version < format.Membership || version > format.MembershipWithSuspension {
 		d.Fail(codec.ErrVersion)
 	}
 	c := Config{Index: d.Uint(), NextReplica: d.Uint(), Deleted: d.Bool()}
@@ -232,6 +250,9 @@ func Decode(d *codec.Decoder) Config {
 	}
 	if version >= format.MembershipWithOrigin {
 		c.Settings.Serial, c.Settings.Origin = d.Uint(), Origin{d.Uint(), d.Uint(), d.Uint()}
+	}
+	if version >= format.MembershipWithSuspension {
+		c.Settings.Suspension, c.Settings.SuspensionVersion = Suspension(d.Uint()), uint32(d.Uint())
 	}
 	return c
 }

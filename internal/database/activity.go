@@ -1,0 +1,205 @@
+package database
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// maxShownSQL bounds the text that is kept or shown of a statement.
+const maxShownSQL = 2000
+
+var errCancelled = &sqlite.Error{Code: sqlite.CodeInterrupt,
+	Message: "an operator cancelled the call; it has been undone, with its transaction"}
+
+// An Activity is a call that is running, or a transaction that is open.
+type Activity struct {
+	// ID stays the same for all of a transaction.
+	ID, Group uint64
+	// SQL is the start of its latest statement, without the arguments.
+	SQL string
+	// Age counts from the start of its transaction, or else of its call.
+	Age           time.Duration
+	InTransaction bool
+	// Idle says that the transaction waits for its client.
+	Idle bool
+}
+
+// A watch is what other goroutines may know of an executor's call. Only the executor's own
+// writes to it, but for id and ended.
+type watch struct {
+	sync.Mutex
+	conn  *sqlite.Conn // nil between calls, when the rest means nothing
+	call  *Call
+	txn   *transaction // that the call continues
+	id    uint64       // of txn; otherwise zero until the call is listed
+	write bool         // it may
+	sql   []byte       // points into the call
+	// began is when the call did, and lap when its latest statement began or ended.
+	began, lap time.Duration
+	timing     bool  // a statement has begun and not ended
+	ended      error // by an operator
+}
+
+// An origin is what a transaction shows between its calls.
+type origin struct {
+	began  time.Duration
+	sql    string
+	system bool
+	exempt bool // see [Call.exempt]
+}
+
+// show makes a call visible, and halts it if it was ended on its way here.
+func (x *executor) show(t *tenant, j *job) {
+	w, now := &x.watch, x.m.now()
+	w.Lock()
+	defer w.Unlock()
+	w.conn, w.call, w.txn, w.write = x.conn, x.call, x.txn, !x.noWrites && !x.call.ReadOnly
+	w.id, w.began, w.lap, w.ended = 0, now, now, nil
+	if x.txn != nil {
+		w.id = x.txn.step.txn
+	}
+	if w.id != 0 && w.id == t.cancelled.Load() {
+		w.ended = errCancelled
+	} else if t.suspended.ends(j, w.write) {
+		w.ended = errSuspended
+	}
+	if w.ended != nil {
+		x.halt = w.ended
+	}
+}
+
+// hide ends what show began. After an error the connection is good only for closing.
+func (x *executor) hide(open *transaction) error {
+	w := &x.watch
+	x.endStatement()
+	w.Lock()
+	defer w.Unlock()
+	if open != nil {
+		open.origin = origin{began: w.began, system: w.call.System, exempt: w.call.exempt()}
+		if w.txn != nil && w.txn.step.txn == open.step.txn {
+			open.origin = w.txn.origin
+		}
+		if w.sql != nil {
+			open.sql = string(w.sql)
+		}
+	}
+	w.conn, w.call, w.txn, w.sql = nil, nil, nil, nil
+	return w.ended
+}
+
+func (x *executor) beginStatement(sql []byte) {
+	w := &x.watch
+	x.endStatement()
+	w.Lock()
+	w.sql, w.timing = sql[:min(len(sql), maxShownSQL)], true
+	w.Unlock()
+}
+
+// endStatement returns how long the statement has taken, if one has begun, and reports a slow one.
+func (x *executor) endStatement() time.Duration {
+	w, o := &x.watch, &x.m.options
+	if !w.timing {
+		return 0
+	}
+	now := x.m.now()
+	took := now - w.lap
+	if w.lap, w.timing = now, false; o.SlowStatement > 0 && took >= o.SlowStatement && !w.call.System {
+		o.OnSlow(Activity{Group: w.call.Group, SQL: string(w.sql), Age: took})
+	}
+	return took
+}
+
+// end needs the lock, and a call.
+func (w *watch) end(why error) {
+	w.ended = why
+	w.conn.Interrupt()
+}
+
+// eachCall visits the clients' calls that are running, under their locks. The caller holds mu.
+func (m *Manager) eachCall(visit func(*watch)) {
+	for x := range m.executors {
+		w := &x.watch
+		if w.Lock(); w.conn != nil && !w.call.System && w.ended == nil {
+			visit(w)
+		}
+		w.Unlock()
+	}
+}
+
+// eachTransaction visits the clients' transactions as their last calls left them. r is nil for the one
+// that has the write lock. The caller holds Manager.mu.
+func (t *tenant) eachTransaction(visit func(txn *transaction, r *reader)) {
+	if txn := t.shownTxn; txn != nil && txn.standsFor == nil && !txn.system && txn.step.txn != t.cancelled.Load() {
+		visit(txn, nil)
+	}
+	for _, r := range t.snapshots.byTxn {
+		if r.parked && !r.lost && !r.txn.system {
+			visit(r.txn, r)
+		}
+	}
+}
+
+// cancelTransaction has the next turn roll a transaction back. The caller holds Manager.mu, and kicks the host.
+func (t *tenant) cancelTransaction(txn *transaction, r *reader) {
+	if r != nil {
+		r.lost = true
+	} else {
+		t.cancelled.Store(txn.step.txn)
+	}
+	t.m.schedule(t, t.m.now())
+}
+
+// Activities returns this node's open transactions, and its calls that have run for some time.
+func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	running := map[uint64]bool{}
+	m.eachCall(func(w *watch) {
+		a := Activity{Group: w.call.Group, Age: m.now() - w.began, InTransaction: w.txn != nil}
+		switch {
+		case a.InTransaction:
+			a.Age = m.now() - w.txn.began
+		case a.Age < longerThan:
+			return
+		case w.id == 0:
+			w.id = rand.Uint64() | 1
+		}
+		a.ID, a.SQL, running[w.id] = w.id, string(w.sql), true
+		found = append(found, a)
+	})
+	for _, t := range m.tenants {
+		t.eachTransaction(func(txn *transaction, _ *reader) {
+			if id := txn.step.txn; !running[id] {
+				running[id] = true
+				found = append(found, Activity{id, t.group, txn.sql, m.now() - txn.began, true, true})
+			}
+		})
+	}
+	return found
+}
+
+// Cancel undoes the [Activity] with an id, and reports whether there was one.
+func (m *Manager) Cancel(id uint64) (found bool) {
+	defer m.host.Kick()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// In this order, so that a call which begins meanwhile is caught by one or the other.
+	for _, t := range m.tenants {
+		t.eachTransaction(func(txn *transaction, r *reader) {
+			if txn.step.txn == id {
+				t.cancelTransaction(txn, r)
+				found = true
+			}
+		})
+	}
+	m.eachCall(func(w *watch) {
+		if w.id == id && id != 0 {
+			w.end(errCancelled)
+			found = true
+		}
+	})
+	return found
+}

@@ -1,0 +1,86 @@
+package database
+
+import (
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// Usage is what clients' calls to a database have taken. Flotilla's own calls count for nothing.
+type Usage struct {
+	// Calls are those that got a response, and the rows are those of their statements that succeeded.
+	Calls, RowsWritten, RowsReturned int64
+	// CPU includes calls that failed, or had to be run again.
+	CPU time.Duration
+}
+
+// Plus returns the sum.
+func (u Usage) Plus(v Usage) Usage {
+	return Usage{u.Calls + v.Calls, u.RowsWritten + v.RowsWritten, u.RowsReturned + v.RowsReturned, u.CPU + v.CPU}
+}
+
+// A meter has an open database's Usage since it was last taken. Any goroutine may add to it.
+type meter struct {
+	calls, rowsWritten, rowsReturned, cpu counter
+	// hadTurn says that the database's size may have changed. It is guarded by Manager.mu.
+	hadTurn bool
+}
+
+// A bill is what the latest run of a call will add to the meter, if the call gets its response.
+type bill struct {
+	due                       bool
+	rowsWritten, rowsReturned int64
+}
+
+func (m *meter) charge(b bill) {
+	if b.due {
+		m.calls.Add(1)
+		m.rowsWritten.Add(b.rowsWritten)
+		m.rowsReturned.Add(b.rowsReturned)
+	}
+}
+
+// meterSlack lets the reading of a thread's clock that ends one turn begin the next.
+const meterSlack = 10 * time.Microsecond
+
+// meteredTurn is runTurn, and charges the processor's time unless no client's call was in it.
+func (t *tenant) meteredTurn(x *executor, start, maxWait time.Duration) {
+	from := x.thread.timeWithin(meterSlack, start)
+	x.billed = false
+	if t.runTurn(x, start, maxWait); x.billed {
+		t.meter.cpu.Add(int64(x.thread.timeWithin(-1, t.m.now()) - from))
+	}
+}
+
+// readMeter moves a database's usage to the Manager's. The caller holds mu.
+func (m *Manager) readMeter(t *tenant) {
+	c := &t.meter
+	u := Usage{c.calls.Swap(0), c.rowsWritten.Swap(0), c.rowsReturned.Swap(0), time.Duration(c.cpu.Swap(0))}
+	if u != (Usage{}) || c.hadTurn {
+		m.usage[t.group], c.hadTurn = m.usage[t.group].Plus(u), t.calls.Load() > 0
+	}
+}
+
+// TakeUsage returns, by group, what has been used at this node since the last call. A database
+// whose size may have changed is there even if it has used nothing.
+func (m *Manager) TakeUsage() map[uint64]Usage {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, t := range m.tenants {
+		m.readMeter(t)
+	}
+	taken := m.usage
+	m.usage = map[uint64]Usage{}
+	return taken
+}
+
+// measure ends a statement that has succeeded.
+func (x *executor) measure(returned, scanned, written int64) hrana.Stats {
+	x.bill.rowsReturned += returned
+	x.bill.rowsWritten += written
+	took := x.endStatement()
+	if returned == 0 {
+		took = took.Truncate(time.Millisecond) // so that a write's result has a short form: see phrases
+	}
+	return hrana.Stats{RowsRead: max(returned, scanned), RowsWritten: written, Duration: took}
+}

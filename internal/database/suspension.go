@@ -1,0 +1,60 @@
+package database
+
+import (
+	"errors"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+)
+
+// A suspension is one of the group's settings, so each leader refuses new calls by itself.
+// [Manager.EndCalls] deals with those that were let in before.
+
+var errSuspended = errors.New("an operator has suspended the database, or its writes; `flotilla db resume` ends that")
+
+// exempt reports whether no suspension applies to the caller. An insecure cluster has no administrators.
+func (c *Call) exempt() bool { return c.System || c.Epoch == 0 && c.Token != 0 }
+
+// mayNotWrite reports whether a suspension keeps a call of this turn from writing.
+func (t *tenant) mayNotWrite(j *job) bool {
+	return t.settings.Suspension != membership.NotSuspended && !j.exempt()
+}
+
+// dropEndedTransaction rolls back the transaction that has the write lock, if an operator wants that.
+func (t *tenant) dropEndedTransaction() {
+	if txn := t.txn; txn != nil && txn.standsFor == nil &&
+		(txn.step.txn == t.cancelled.Load() || t.settings.Suspension != membership.NotSuspended && !txn.exempt) {
+		t.disconnect()
+	}
+}
+
+// suspendedAt has the times, by the Manager's clock, at which calls were last ended.
+type suspendedAt struct{ all, writes counter }
+
+func (s *suspendedAt) ends(j *job, write bool) bool {
+	arrived := int64(j.arrived)
+	return (arrived < s.all.Load() || write && arrived < s.writes.Load()) && !j.exempt()
+}
+
+// EndCalls undoes the calls and transactions at this node that a suspension forbids, once it is committed.
+func (m *Manager) EndCalls(group uint64, s membership.Suspension) {
+	defer m.host.Kick()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	t, all := m.tenants[group], s == membership.Suspended
+	if t == nil || s == membership.NotSuspended {
+		return
+	}
+	if t.suspended.writes.Store(int64(m.now())); all {
+		t.suspended.all.Store(int64(m.now()))
+	}
+	t.eachTransaction(func(txn *transaction, r *reader) {
+		if !txn.exempt && (all || r == nil) {
+			t.cancelTransaction(txn, r)
+		}
+	})
+	m.eachCall(func(w *watch) {
+		if w.call.Group == group && !w.call.exempt() && (all || w.write) {
+			w.end(errSuspended)
+		}
+	})
+}

@@ -1,0 +1,17 @@
+package sqltext
+
+import "testing"
+
+func TestRedactLeavesNoValue(t *testing.T) {
+	for sql, want := range map[string]string{
+		"":                                     "",
+		"SELECT a1 FROM t WHERE b = 'it''s'":   "SELECT a1 FROM t WHERE b = ?",
+		"VALUES (1.5e3, x'ff', 0x1f, ?2, :n)":  "VALUES (?, ?, ?, ?2, :n)",
+		"/* ann */ SELECT\n\t\"a b\" -- ann\n": `SELECT "a b"`,
+		"INSERT INTO t.u VALUES ('cut off":     "INSERT INTO t.u VALUES (?",
+	} {
+		if got := Redact(sql); got != want {
+			t.Errorf("%q became %q", sql, got)
+		}
+	}
+}
