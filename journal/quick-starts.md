@@ -19,3 +19,8 @@ The time still grows with the log, by its outlines. A log of 4 GiB, and what the
 
 **A wrong turn.** The search for a later header first looked only at the start of each further segment, always. One batch can be longer than that, so a flipped bit could have passed
 for a torn write, and a sound log for a damaged one. The search is now brief only where there is no header at all, and the newest outline has been replayed.
+
+**That was still wrong.** The newest outline on the disk need not be the log's last: it is saved a moment later, and not at all on a full disk. If the header of a batch
+rotted that reached over 256 KiB into the next segment, no header was in sight, and the log opened without that batch and all after it (`TestRottenHeaderOfALongBatchIsNotTheEnd`).
+Only the file `standing` and the keepers stood between that and a loss. Now a segment is left early only on evidence that the log never got there: a header from before
+the file was recycled. Segments that were never written are read whole, which costs the disk nothing.

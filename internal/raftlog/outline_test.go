@@ -3,8 +3,10 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -123,6 +125,53 @@ func TestDamageBehindOutlinesIsFound(t *testing.T) {
 		if !errors.Is(err, ErrDamaged) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+// The outline of a segment is saved a moment after its batches, or never if the disk is full. A long batch
+// whose header has rotted is then all that can be seen at the start of the next segment.
+func TestRottenHeaderOfALongBatchIsNotTheEnd(t *testing.T) {
+	for _, recycled := range []bool{false, true} {
+		for _, size := range []int{3 << 19, 7 << 19} {
+			mem, l := longLog(12)
+			if recycled {
+				checkpoint(l.streams[1])
+				grow(l, 6, 30_000)
+			}
+			round(l, 0)
+			long := l.openAt
+			for _, size := range []int{size, 100, 100} {
+				appendOne(l.streams[1], size)
+				check(l.flush())
+			}
+			check(mem.FlipBit(l.segments.path(long), long%outlined.SegmentSize*8))
+			if got, err := Open(mem, "log", outlined); err == nil {
+				t.Errorf("recycled %v, %d bytes: the log ends at entry %d, not %d",
+					recycled, size, got.streams[1].Last(), l.streams[1].Last())
+			} else if !errors.Is(err, ErrDamaged) {
+				t.Error(err)
+			}
+		}
+	}
+}
+
+func TestOpenReadsLittleOfRecycledSegments(t *testing.T) {
+	mem, l := longLog(2)
+	for range 20 {
+		checkpoint(l.streams[1])
+		grow(l, 3, 30_000)
+	}
+	round(l, 0)
+	reads := map[string]int{}
+	mem.SetFault(func(op disk.Op, name string) error {
+		if op == disk.OpRead && isSegment(path.Base(name)) && name > l.segments.path(l.openAt) {
+			reads[name]++
+		}
+		return nil
+	})
+	must(Open(mem, "log", outlined))
+	if len(reads) < reserveSegments || slices.Max(slices.Collect(maps.Values(reads))) > 2 {
+		t.Fatal(reads)
 	}
 }
 

@@ -100,14 +100,23 @@ func (s *scanner) header(pos int64) (header, bool, error) {
 	return h, ok, nil
 }
 
-// findHeader returns the position of the first header at or after from. With briefly, it looks only at the
-// first window of each later segment.
+// findHeader returns the position of the first header at or after from. With briefly, it leaves a later
+// segment once it has seen a window of it, and a header from before the file was recycled: the log has not
+// got that far. Nothing else shows that, since the middle of a long batch can look like anything.
 func (s *scanner) findHeader(from int64, briefly bool) (int64, bool, error) {
+	unreached := int64(nowhere) // the last segment that had such a header
 	for pos, size := from, s.segments.size; pos < s.end; pos += blockSize {
-		if _, ok, err := s.header(pos); ok || err != nil {
-			return pos, ok, err
+		b, err := s.peek(pos, headerSize)
+		if err != nil {
+			return 0, false, err
 		}
-		seenEnough := briefly && s.segments.startOf(pos) > from && pos%size+blockSize >= scanWindow
+		if h, ours := parseHeader(b, int64(le.Uint64(b)), s.segments.id); ours && h.pos == pos {
+			return pos, true, nil
+		} else if ours && h.pos < pos && (pos-h.pos)%size == 0 {
+			unreached = s.segments.startOf(pos)
+		}
+		seenEnough := briefly && unreached > from && unreached == s.segments.startOf(pos) &&
+			pos%size+blockSize >= scanWindow
 		if seenEnough || pos%size == 0 && !s.has(pos) {
 			pos += size - pos%size - blockSize
 		}
