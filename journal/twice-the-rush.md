@@ -34,6 +34,16 @@ Only the new build had the pause. All six audits passed. Times are in ms, and âˆ
 **30,000/s did not hold here:** the busiest node used 95 to 98% of its CPU. It did for 45 s, in two runs of three on another such machine, when [the spans were compared](restarts-under-load.md#the-logs-span).
 One kill of three held throughout. Those earlier kills came after 115 s of load, took 428 to 643 ms, and none held.
 
+## In memory
+
+The same two builds at half size with the data in memory, three pairs side by side, audited, in phases of under a minute.
+
+| | d1d15c9 | 38b6ab0 |
+|---|---|---|
+| Highest rate that held | 25,000; 25,000; 25,000 | 30,000; 35,000; 35,000 |
+| p50 at 1,000/s | 2.3 | 3.2 to 3.3 |
+| p50 at 15,000/s | 14.5, 11.1, 11.5 | 12.3, 6.4, 6.4 |
+
 ## Full size, once
 
 4cce721 with the span of 600 MiB, insecure, on a crowded machine. The run was ended before its audit finished, so these are only hints.
