@@ -16,6 +16,9 @@ Once 96 MiB of it are free, or the node is idle, free pages go back to the kerne
 | A frame | One head or replay | Each snapshot that has pinned it has a reference |
 | A head's records | That head, until it closes | None |
 
+The arena outlives an engine that retires. That engine used to leave behind its warm frames, the files pinned for digests that had not begun, and those being copied
+to a peer. Closing it now frees them, and the simulator fails any run in which a closed engine has anything left that no caller holds.
+
 Every test and the simulator get a checked arena, and so does a node under the race detector, which cannot see mapped memory. It never uses memory twice,
 overwrites what is freed, and panics at a second free or a later write. The model and stress tests end by finding it empty.
 In a node a second free panics too, unless the slot has been taken again. A block that is made from deltas is checked against its hash before anybody sees it.

@@ -43,9 +43,10 @@ const maxWarm = 256
 type frames struct {
 	arena *offheap.Arena
 
-	mu    sync.Mutex
-	warm  []*frame // the most recently used last
-	inUse int
+	mu     sync.Mutex
+	warm   []*frame // the most recently used last
+	inUse  int
+	closed bool // none is kept any more
 }
 
 // get returns a frame with one reference and arbitrary contents.
@@ -78,7 +79,7 @@ func (fs *frames) release(f *frame) (left int32) {
 
 func (fs *frames) recycle(f *frame) {
 	fs.mu.Lock()
-	keep := len(fs.warm) < maxWarm && !fs.arena.Checks()
+	keep := len(fs.warm) < maxWarm && !fs.closed && !fs.arena.Checks()
 	if fs.inUse--; keep {
 		fs.warm = append(fs.warm, f)
 	}
@@ -86,4 +87,13 @@ func (fs *frames) recycle(f *frame) {
 	if !keep {
 		offheap.Delete(fs.arena, f)
 	}
+}
+
+func (fs *frames) close() {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, f := range fs.warm {
+		offheap.Delete(fs.arena, f)
+	}
+	fs.warm, fs.closed = nil, true
 }

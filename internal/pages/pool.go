@@ -102,6 +102,10 @@ func NewPool(fs disk.FS, o Options) *Pool {
 // OffHeap returns the bytes of its arena that are in use. With no Options.Node, none are once all is closed.
 func (p *Pool) OffHeap() int64 { return p.arena.InUse() }
 
+// Close frees what the pool keeps for reuse, since the arena may outlive it. What is still open may be
+// closed later.
+func (p *Pool) Close() { p.frames.close() }
+
 // hold returns a store's latest checkpoint, which may not be open yet. The caller must release it.
 func (p *Pool) hold(s *Store) *checkpoint {
 	p.mu.Lock()

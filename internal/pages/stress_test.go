@@ -32,6 +32,11 @@ func TestTermsOverlapCheckpoints(t *testing.T) {
 		if n := pool.frames.inUse; n != 0 || pool.open.Len() != 0 || pool.OffHeap() != int64(len(pool.frames.warm))*int64(unsafe.Sizeof(frame{})) {
 			t.Fatalf("%d frames and %d files leaked", n, pool.open.Len())
 		}
+		late := pool.frames.get()
+		pool.Close()
+		if pool.frames.release(late); pool.OffHeap() != 0 {
+			t.Fatalf("a closed pool keeps %d bytes", pool.OffHeap())
+		}
 	}
 }
 

@@ -155,7 +155,12 @@ func (v *simSaver) Tap(b *commit.Buffer) {
 
 func (v *simSaver) Pin(_ context.Context, group uint64) (saver.Snapshot, commit.Position, error) {
 	var pinned multiraft.Pinned
-	err := v.on(func(e *multiraft.Engine) (err error) { pinned, err = e.PinCommitted(group); return err })
+	err := v.on(func(e *multiraft.Engine) (err error) {
+		if pinned, err = e.PinCommitted(group); err == nil {
+			v.p.snapshots++
+		}
+		return err
+	})
 	return inTurn{pinned.Snapshot, v}, pinned.At, err
 }
 
@@ -170,7 +175,9 @@ func (f inTurn) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
-func (f inTurn) Close() { f.v.on(func(*multiraft.Engine) error { f.Snapshot.Close(); return nil }) }
+func (f inTurn) Close() {
+	f.v.on(func(*multiraft.Engine) error { f.Snapshot.Close(); f.v.p.snapshots--; return nil })
+}
 
 func (v *simSaver) ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error) {
 	var run *commit.Run

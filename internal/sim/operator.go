@@ -170,13 +170,15 @@ func (w *world) revoke(db *database) {
 func (w *world) export(db *database) {
 	w.atLeader(db, "export", func(e *multiraft.Engine, done func(error)) {
 		began := db.moment()
+		p := w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.process != nil && n.process.engine == e })].process
 		e.Export(db.id, func(snapshot *pages.Snapshot, err error) {
 			if done(err); err != nil {
 				return
 			}
+			p.snapshots++
 			w.after(w.around(500*time.Millisecond), func() {
 				defer snapshot.Close()
-				if !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.runs(e) }) {
+				if p.snapshots--; !p.node.runs(e) {
 					return
 				}
 				if v, err := db.identify(snapshot, 0, snapshot.Size()); err == nil {

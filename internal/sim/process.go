@@ -38,6 +38,8 @@ type process struct {
 	// unanswered holds the calls into the engine whose callback is still to come.
 	unanswered []*question
 
+	// snapshots counts those that the engine has handed out, and that are still open.
+	snapshots int
 	// blankPulls are the recoveries that it was asked to supply to a node without a replica.
 	blankPulls map[uint64]inquiry
 	// readingSince is when a call began a read that hangs, or zero.
@@ -304,6 +306,10 @@ func (p *process) exit() {
 		w.mark("stopped by an unknown format")
 	default:
 		w.failf("identity: %s stopped for no good reason: %v", n.name, errors.Join(why, err))
+	}
+	// After a retirement the process goes on, with the same arena.
+	if left := p.engine.Stats().OffHeapBytes; left != 0 && p.snapshots == 0 && len(p.panicked) == 0 {
+		w.failf("bound: the closed engine of %s has not freed %d bytes", n.name, left)
 	}
 	// What a failed sync did not write is gone, whatever the cache says.
 	n.bury(p, p.syncFailed || p.wreck != nil)

@@ -115,6 +115,19 @@ func (q *Queue) Expire(now time.Duration) {
 	}
 }
 
+// Close gives up on every mark whose hash has not begun, and unpins its file.
+func (q *Queue) Close() {
+	for _, d := range q.list {
+		if d.file != nil {
+			d.file.Close()
+			d.file, d.reached = nil, false
+		}
+		if !d.reached && !d.over {
+			d.finish(ErrMissed)
+		}
+	}
+}
+
 func (q *Queue) add(now time.Duration, m Mark) *digest {
 	if len(q.list) >= maxDigests {
 		oldest := slices.IndexFunc(q.list, func(d *digest) bool { return d.over })

@@ -82,6 +82,20 @@ func TestFewAreHashedAtOnce(t *testing.T) {
 	}
 }
 
+func TestCloseUnpinsWhatWaits(t *testing.T) {
+	r := newRig()
+	for index := range uint64(jobs + 3) {
+		r.reach(index)
+	}
+	r.await(jobs+2, false)
+	r.await(jobs+9, true)
+	r.Close()
+	r.expect(t, ErrMissed, ErrMissed)
+	if r.open != jobs {
+		t.Errorf("%d files are pinned for %d jobs", r.open, jobs)
+	}
+}
+
 func TestWaitRunsOut(t *testing.T) {
 	r := newRig()
 	r.await(1, false)

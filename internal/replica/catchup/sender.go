@@ -285,6 +285,9 @@ func (s *Sender) Tick() {
 // Cancel ends those from one replica.
 func (s *Sender) Cancel(l Leader) { s.end(func(t *transfer) bool { return t.from == l }) }
 
+// Close ends them all.
+func (s *Sender) Close() { s.end(func(*transfer) bool { return true }) }
+
 func (s *Sender) end(ends func(*transfer) bool) {
 	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
 		if !ends(t) {

@@ -796,3 +796,12 @@ func (f *File) cost() float64 {
 	const hotShare, readPerPending = 4, 64
 	return float64(fixedCost + 2*f.unfolded + min(max(f.size-hotShare*f.unfolded, 0), readPerPending*f.pending))
 }
+
+// Close frees the memory that belongs to no one file. The process may go on, with another engine.
+func (s *Scheduler) Close() {
+	s.digests.Close()
+	s.pool.Close()
+}
+
+// OffHeap is [pages.Pool.OffHeap].
+func (s *Scheduler) OffHeap() int64 { return s.pool.OffHeap() }
