@@ -10,6 +10,9 @@ import (
 // maxCorked is how much a cork holds back at most.
 const maxCorked = 2 << 10
 
+// closeFrame is the first byte of one. The library writes no message after it, so it cannot wait for any.
+const closeFrame = 0x88
+
 // A cork lets answers that are ready together leave in one write, as those to a statement and to the closing
 // of its stream nearly always are. The library flushes each message, and writes are a socket's largest cost.
 type cork struct {
@@ -33,7 +36,7 @@ type corked struct{ k *cork }
 
 func (c corked) Write(b []byte) (int, error) {
 	n, err := c.k.out.Write(b)
-	if err == nil && !c.k.holding.Load() {
+	if err == nil && (!c.k.holding.Load() || n > 0 && b[0] == closeFrame) {
 		err = c.k.out.Flush()
 	}
 	return n, err
