@@ -132,7 +132,7 @@ func New(o Options) (*Server, error) {
 		MaxBody: o.MaxBody, Budget: o.Budget, Memory: machine.Account, Registerer: o.Registerer,
 	})
 	s.tracker = workaround.New(workaround.Options{
-		Controller: s.controller, Node: o.Node, PublicURL: o.PublicURL, TLS: s.tls != nil, Draining: &s.draining,
+		Controller: s.controller, Node: o.Node, PublicURL: o.PublicURL, TLS: s.tls != nil,
 		Peers: o.Peers, IsMember: func(node string) bool { return o.Cluster.HTTPAddress(node) != "" },
 	})
 	s.sockets = socket.NewServer(s.controller, socket.Options{
@@ -217,6 +217,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 	}
 	sockets := make(chan error, 1)
 	go func() { sockets <- s.sockets.Shutdown(ctx) }()
+	s.tracker.Drain(ctx)
 	err := s.http.Shutdown(ctx)
 	if err != nil {
 		_ = s.http.Close()

@@ -72,9 +72,9 @@ func (s *Server) serveCall(
 	x := &admission.Exchange{Grant: grant, Kind: kind, Key: r.Header.Get("Idempotency-Key"), Body: body}
 	var response admission.Response
 	var client database.Client
+	visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
 	switch trust(r, p == nil); {
 	case p == nil:
-		visit := workaround.Visit{Request: r, URLBaton: urlBaton, Exchange: x}
 		if c := connOf(r); c != nil {
 			visit.Conn, x.From = c.Conn, c.RemoteAddr()
 		}
@@ -100,7 +100,7 @@ func (s *Server) serveCall(
 		trust(r, false) // the token may be revoked, or its database gone
 		fail(w, r, response.Problem)
 	} else {
-		respond(w, http.StatusOK, response.Body)
+		respond(s.tracker.Writer(w, visit, client), http.StatusOK, response.Body)
 	}
 }
 

@@ -7,8 +7,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 func TestJavaScript(t *testing.T) {
@@ -71,7 +75,23 @@ func runScript(t *testing.T, c cluster, file string) {
 	offer("POST /leader/{name}", func(r *http.Request) string {
 		return c.leader(r.PathValue("name")).HTTP
 	})
+	var stopping *harness.Node
+	offer("POST /begin-stop/{index}", func(r *http.Request) string {
+		index, _ := strconv.Atoi(r.PathValue("index"))
+		stopping = c.Nodes[index]
+		stopping.ExpectExit()
+		check(t, syscall.Kill(stopping.PID(), syscall.SIGTERM))
+		for ready := true; ready; {
+			response, err := http.Head("http://" + stopping.HTTP + "/readyz")
+			ready = err == nil && response.StatusCode == http.StatusOK
+		}
+		return ""
+	})
 	offer("POST /restart", func(*http.Request) string {
+		if stopping != nil {
+			stopping.Wait()
+			stopping = nil
+		}
 		c.restartKilled()
 		return ""
 	})

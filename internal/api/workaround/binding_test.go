@@ -40,10 +40,12 @@ func TestAMoveNeedsAReason(t *testing.T) {
 		fresh bool
 		want  fate
 	}{
-		"a new connection beside an idle one":  {directConn{calls: 3}, true, lost},
-		"another of the pool":                  {directConn{calls: 3}, false, held},
-		"another stream has taken the old one": {directConn{calls: 4}, true, held},
-		"the answer to its baton was lost":     {directConn{calls: 4, taken: 3}, false, lost},
+		"a new connection beside an idle one":      {directConn{calls: 3}, true, lost},
+		"a spare, beside one that does not answer": {directConn{calls: 3}, false, lost},
+		"another of a pool that streams share":     {directConn{calls: 3, shared: true}, false, held},
+		"amid many rows":                           {directConn{calls: 3, last: answer{left: manyRows}}, true, held},
+		"another stream has taken the old one":     {directConn{calls: 4}, true, held},
+		"the answer to its baton was lost":         {directConn{calls: 4, taken: 3}, false, lost},
 	} {
 		tracker := New(Options{})
 		tracker.byID["old"] = &c.conn

@@ -22,7 +22,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 	x := v.Exchange
 	body := x.Body
 	baton, rest, _ := cutBaton(body)
-	if bare := t.unbind(v, baton); !bytes.Equal(bare, baton) {
+	if bare := t.unbind(v, baton, rest); !bytes.Equal(bare, baton) {
 		baton, body = bare, withBaton(bare, rest)
 	}
 	// Its statements come as a batch, get_autocommit, and perhaps close.
@@ -35,7 +35,7 @@ func (t *Tracker) doNative(v Visit) (r admission.Response) {
 		r = t.send(x, database.Native, body)
 	}
 	if r.Problem == nil {
-		r.Body = t.bind(v, r.Body)
+		r.Body = t.bind(v, rest, r.Body)
 	}
 	return r
 }

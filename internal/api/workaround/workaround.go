@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
@@ -24,7 +23,6 @@ type Options struct {
 	Node       string // this node's name
 	PublicURL  string // under which clients reach it, or ""
 	TLS        bool
-	Draining   *atomic.Bool
 	// Peers reaches the nodes for which IsMember holds. A node that is alone needs neither.
 	Peers    *rpc.Peers
 	IsMember func(node string) bool
@@ -33,9 +31,11 @@ type Options struct {
 // A Tracker follows the clients of one node. It is safe for concurrent use.
 type Tracker struct {
 	o         Options
-	haproxies recentHosts // see healthCheck
+	haproxies recent[host] // see healthCheck
 	// skimmers have left a connection with rows unread. Their pools may close one after a few rows too.
-	skimmers recentHosts
+	skimmers recent[host]
+	skimmed  recent[statement] // whose rows a client has left unread
+	released recent[string]    // the ids of connections that their clients have closed by choice
 
 	mu     sync.Mutex
 	direct map[net.Conn]*directConn // the open ones

@@ -26,6 +26,8 @@ export const token = (name, { readOnly = false } = {}) =>
 export const killLeader = (name) => call("POST", `${control}/kill-leader/${name}`);
 export const leaderAddress = (name) => call("POST", `${control}/leader/${name}`);
 export const pauseFollowers = (name) => call("POST", `${control}/pause-followers/${name}`);
+/** Returns once a node fails its health check. @param {number} index */
+export const beginStop = (index) => call("POST", `${control}/begin-stop/${index}`);
 export const resumePaused = () => call("POST", `${control}/resume`);
 export const restartKilled = () => call("POST", `${control}/restart`);
 

@@ -41,15 +41,42 @@ const few = {
   "a few rows after many": (db) => [2000, 5].forEach((n) => assert.equal(db.prepare(numbers(n)).all().length, n)),
   "a returned row": (db) => db.prepare(`${insert("earlier")} RETURNING a`).all(),
 };
+/** @type {Record<string, (db: Native) => unknown>} */
+const many = { "many rows": (db) => assert.equal(db.prepare(numbers(3000)).all().length, 3000) };
+/** @type {Record<string, (db: Native) => unknown>} */
+const partial = {
+  get: (db) => db.prepare(numbers(4000)).get(),
+  "get of a few": (db) => db.prepare(numbers(4)).get(),
+  iterate: (db) => {
+    for (const { i } of db.prepare(numbers(4001)).iterate()) if (i % 2000 === 1) db.exec("DELETE FROM t WHERE 0");
+  },
+  "slow iterate": (db) => {
+    for (const { i } of db.prepare(numbers(1000)).iterate()) {
+      if (i !== 1) continue;
+      Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 400);
+      db.exec("DELETE FROM t WHERE 0");
+    }
+  },
+};
+
+/** Loses the end of a transaction, and checks that nothing joins it. @param {Native} db @param {string} name */
+function loseEnd(db, name) {
+  loseEnds(true);
+  for (const end of ["COMMIT", "ROLLBACK"]) assert.throws(() => db.exec(end));
+  loseEnds(false);
+  assert.throws(() => db.exec(insert("later")), /NOT_APPLIED/, name);
+  assert.throws(() => db.prepare("SELECT a FROM t").all(), /NOT_APPLIED/, name);
+  db.exec("ROLLBACK");
+}
 
 /** @type {[Route, Record<string, (db: Native) => unknown>][]} */
 const cases = [
-  ["direct", { ...whole, ...few }],
-  ["balancer", whole],
+  ["direct", { ...whole, ...few, ...many }],
+  ["balancer", { ...whole, ...few, ...many }],
   ["half-open, silent", { ...whole, ...few }],
-  ["half-open, reset", { ...whole, ...few }],
+  ["half-open, reset", { ...whole, ...few, ...many }],
   ["half-open, closed", whole],
-  ["half-open balancer", { ...whole, ...few }],
+  ["half-open balancer", { ...whole, ...few, ...many }],
 ];
 for (const [route, lastCalls] of cases) {
   test(`${route}: nothing joins a transaction whose end was lost`, async () => {
@@ -58,12 +85,7 @@ for (const [route, lastCalls] of cases) {
       const db = open(routes[route]);
       db.exec("BEGIN");
       last(db);
-      loseEnds(true);
-      for (const end of ["COMMIT", "ROLLBACK"]) assert.throws(() => db.exec(end));
-      loseEnds(false);
-      assert.throws(() => db.exec(insert("later")), /NOT_APPLIED/, name);
-      assert.throws(() => db.prepare("SELECT a FROM t").all(), /NOT_APPLIED/, name);
-      db.exec("ROLLBACK");
+      loseEnd(db, name);
       db.exec(insert(name));
     }
     assert.deepEqual(await rows(), Object.keys(lastCalls));
@@ -80,6 +102,50 @@ for (const route of /** @type {Route[]} */ (["direct", "balancer"])) {
     assert.equal((await rows()).length, 3 * 20);
   });
 }
+
+for (const route of /** @type {Route[]} */ (["half-open, reset", "half-open balancer"])) {
+  test(`${route}: nothing joins a transaction over a spare connection`, async () => {
+    const db = (await setUp()).open(routes[route]);
+    const cursors = Array.from({ length: 5 }, () => db.prepare(numbers(20000)).iterate());
+    for (const cursor of cursors) assert.equal([...cursor].length, 20000);
+    db.exec(`BEGIN; ${insert("earlier")}`);
+    loseEnd(db, route);
+  });
+}
+
+test("a transaction that leaves rows unread commits, at worst when it is tried again", async (t) => {
+  const { open, rows } = await setUp();
+  const origins = [`http://${String(process.env.NODES).split(",")[0]}`, routes.balancer];
+  for (const db of origins.map(open)) {
+    for (const [name, read] of Object.entries(partial)) {
+      for (let attempt = 1; ; attempt++) {
+        try {
+          db.transaction(() => [read(db), db.exec(insert(name))])();
+          break;
+        } catch (error) {
+          t.diagnostic(`${name} was refused`);
+          if (attempt === 5 || !cluster.mentions(error, "NOT_APPLIED")) throw error;
+        }
+      }
+    }
+  }
+  assert.deepEqual(await rows(), origins.flatMap(() => Object.keys(partial)));
+});
+
+test("nothing joins a transaction that began at a stopping node", async (t) => {
+  t.after(cluster.restartKilled);
+  const { name, open } = await setUp();
+  const [first] = String(process.env.NODES).split(",");
+  const leadsAtFirst = (await cluster.leaderAddress(name)) === first;
+  const db = open(routes[leadsAtFirst ? "second, then the others" : "first, then the others"]);
+  await cluster.beginStop(leadsAtFirst ? 1 : 0);
+  try {
+    db.exec(`BEGIN; ${insert("earlier")}`);
+  } catch {
+    return t.skip("the node had stopped already");
+  }
+  loseEnd(db, name);
+});
 
 test("nothing joins a transaction whose connection's node has died", async (t) => {
   t.after(cluster.restartKilled);

@@ -7,7 +7,8 @@ import { Worker, isMainThread, parentPort, workerData } from "node:worker_thread
 
 /**
  * @typedef {"direct" | "balancer" | "proxy" | "mute proxy" | "closing proxy" | "hiding proxy" |
- *   "half-open, silent" | "half-open, reset" | "half-open, closed" | "half-open balancer"} Route
+ *   "half-open, silent" | "half-open, reset" | "half-open, closed" | "half-open balancer" |
+ *   "first, then the others" | "second, then the others"} Route
  */
 
 /** While this is 1, COMMIT and ROLLBACK are lost. A call with the text 'dropped' always is. @type {Int32Array} */
@@ -84,6 +85,8 @@ if (!isMainThread) {
   const servers = {
     direct: passBytes(nodes.slice(0, 1)),
     balancer: passBytes(nodes),
+    "first, then the others": passBytes(nodes),
+    "second, then the others": passBytes(nodes.slice(1)),
     "half-open, silent": passBytes(nodes.slice(1, 2), () => {}),
     "half-open, reset": passBytes(nodes.slice(1, 2), (back) => back.resetAndDestroy()),
     "half-open, closed": passBytes(nodes.slice(1, 2), (back) => back.end()),
