@@ -21,22 +21,33 @@ writer waits, and for five minutes at most.
 ## What is mended
 
 A failed call costs the client the connection that it was sent on, and that is its only trace. So a baton names the connection that carried it.
-When it comes back on another, at whichever node, the node of the first is asked what became of that (`api/workaround/binding.go`).
+When it comes back on another, at whichever node, the node of the first is asked what became of that (`api/workaround/fate.go`).
 
 | The first connection | The transaction |
 |---|---|
-| Has closed | Is refused, but see the last two cases below |
-| Its node does not answer within 5 s | Is refused |
-| Looks open, and the call came on a new one | Is refused, since the client would have taken the first. If that has ever had rows unread, the pool may have dialled a spare. Then the node ends its half, and goes on only if the client closes the other in good order: a reset or silence refuses |
-| Looks open, and the call came on a used one, or the first has served another stream since | Goes on: the client has a pool of several |
+| Has closed, or its node does not answer within 5 s | Is refused, unless the client closed it over rows that it did not want |
+| Looks open, has never had rows unread, and the call came on a new one | Is refused, since the client would have taken the first |
+| Looks open otherwise, as with spare connections | The node ends its half, and goes on only if the client closes the other in good order: a reset or silence refuses. After many rows the client may have stopped reading, so its host's acknowledgement will do |
+| Serves other streams too, which only a Rust program's does | Goes on |
+
+A node that stops asks this client to close its connection only between transactions, and waits up to 5 s for open ones.
+
+`all()` and `get()` send the same bytes, and after many rows (over 3 KiB) a sound `get()` closes its connection. So the last byte of such an answer
+waits (`answer.go`): 100 ms the first time on a connection and 10 ms later, plus the client's last gap between calls. A connection that ends before that byte
+was given up by choice, and one that ends after it refuses. A slower `get()` is thus refused wrongly. Its application rolls back at once, which a stuck one never does,
+and the node then forgives that statement from that host for a minute, so that the retry succeeds.
 
 Before, a half-open connection passed for a sound one, and another node learnt of a close only if the news was quicker than the next call.
 
 Sound clients changed connections in a few of a hundred transactions, and we had not known why. `get()` returns at the first row, and the HTTP library
 waits for a connection to be back in its pool only when a body is read to its end. So the next call can find the pool empty, and dials. A cursor's last line
 now has no newline, and the `step_end` behind a lone row is left out unless it reports changes. The client then cannot have that row before the end.
-A read of at most one row, of any size, is thereby as safe as a write. None of 8,920 sound transactions was refused, directly or through a TCP balancer,
-with one row, few and many.
+A read of at most one row, of any size, is thereby as safe as a write.
+
+| Sound transactions, directly and through a TCP balancer; one run each on two busy CPUs | When many rows, a stop and spares were trusted | Now |
+|---|---|---|
+| Refused, all after a `get()` of five rows | 2 of 10,000 | 1 of 10,200 |
+| With an `all()` of 300 rows | 11 ms | 25 ms |
 
 ## What remains, and why
 
@@ -47,15 +58,13 @@ and must not be committed, since a `ROLLBACK` may follow. For the first, that ve
 | Case | Why the two look alike |
 |---|---|
 | An HTTP proxy is in between, or the calls come from an address at which HAProxy runs | The connections are the proxy's. The test compares the calls: they differ only in the random baton |
-| The last answer came from a node that was stopping | It has told both to close their connection |
-| The last answer was a read of several rows and over 3 KiB | A sound `get()` closes that connection itself, and a sound `iterate()` leaves it blocked. The lost calls go on new ones, which never reach a node |
-| It was a smaller read of several rows, or a write that returns rows, and its connection was seen to close | The pool of a client that leaves rows unread drops such a connection now and then. So that is forgiven if the client's address has been seen to leave some within a minute, or if the next call goes to another node, which cannot know that |
-| The client had spare connections, and the first was cut without a word | With three or more, the later write can come on a used one. And a TCP proxy that has lost the client may still answer a node's close with its own |
+| A TCP proxy is in between, and hides that it has lost the client | It answers the node's probe in the client's place. Or it closes in good order after a few rows, as the pool of a client that leaves rows unread does now and then. Without a proxy that close proves that nothing was lost, since it comes behind all that was sent |
+| The application had left rows of its last read unread, as `get()` and an unfinished `iterate()` do | The client then dials for its next call, and a dial that fails reaches no node. To refuse here would refuse every such transaction at every attempt, and they worked under d1d15c9. A pool that several Rust streams share dials for the same reason |
 
 | Option | Why not |
 |---|---|
 | End a transaction whenever its TCP connection changes | It refused 5 of 200 sound transactions over TCP, and all 200 behind a pooling proxy |
-| Test the first connection at every change | That ends it. The pool would never have a spare, and a pool without one drops connections: 0.2 to 0.5% of sound transactions were refused in that state |
+| Keep a second, idle connection as a witness, through a `base_url` that the client pools apart | Each `get()` uses one up, and to make another the client must dial within the transaction |
 | End a transaction that gets a second `BEGIN` | It does nothing for writes that come first. And in SQLite that error leaves the transaction as it was, which other applications rely on |
 | A shorter idle time | The next write can come at once |
 | Refuse this client's interactive transactions | `db.transaction()` is one, and the package is promised to work unchanged |
