@@ -12,22 +12,27 @@ took silence after a goodbye for a node that is still down, because the last nod
 |---|---|
 | Count no goodbye | The last three nodes of five exit 75 after every orderly stop |
 | Let a goodbye expire | An operator may take an hour between two nodes |
-| Make it a promise: its sender does not serve again until the nodes that stayed have heard so | The last node to stop would have to start before the others serve, so one machine that stays dead takes the cell down. And `node confirm`, which ends that wait, brings the wrong exit back |
+| Make every goodbye a promise: its sender does not serve again until the nodes that stayed have heard so | The last node to stop would have to start before the others serve, so one machine that stays dead takes the cell down. And `node confirm`, which ends that wait, brings the wrong exit back |
 | Dial each such peer once after the signal | The peers may have come and gone again behind a cut that has healed |
-| **Watch the peer's address from its last frame on** | Chosen |
+| Watch the peer's address from its last frame on, and believe refused dials | The second fix. A firewall that rejects dials sends the same. Among five, two nodes stopped, started again behind one with no operator's help and took a write, and the third voter exited 0 |
+| **Ask the peer's keepers** | Chosen |
 
-**Fix.** A cut is silent, but a machine on which no node runs turns a dial away. The transport already dials a lost peer ten times a second, and now reports
-those refusals. A node listens for at least 1.5 s before it starts without the answer of one that shares a group with it. So if a peer's frames, and then the refusals,
-have followed each other within 1.4 s, it has not served unheard (`peers/departure.go`). Only then does its goodbye stand in for an answer. One gap ends that for good,
-whether a cut or this node's own pause made it. A node that still writes its files answers for itself, and closes its port as soon as it no longer can.
+**Fix.** A refusal is no evidence. But [a start](keepers.md) needs answers from all but *w*−1 of its keepers, so a node has not served again while *w* of them have not heard from it.
+Each answer to a stopping node now lists the peers whose goodbye is the last that its sender has heard of them. A goodbye counts on the word of *w* of its sender's keepers, the stopping
+node among them (`multiraft/goodbyes.go`). No clock is in that, and no start waits any longer for it.
 
-**What it rests on.** That a refusal comes from the peer's machine, and that the peer comes back at its address or tells of its new one. A firewall or proxy that turns dials away
-on behalf of a node that runs forges the one sign there is: the stopping node then receives, packet for packet, what it does when its peers are stopped, and that must exit 0.
-So a goodbye still counts only if every voter vouches, and such a firewall during a rolling restart gives 75.
+The very last node of four or more is one keeper short. Take two histories: the others stay stopped, or they all start again behind a rejecting firewall and take a write. It receives the same packets in both.
+So either it exits 75 after every orderly stop, or the second history must not happen. We chose the latter, for the one node that it takes. A node that stops with SIGTERM while just one peer stays, and that one answers,
+syncs a *pledge*: it ends no start, its own or another's, until it has heard from that peer again (`identity/pledge.go`). Its last list then stays true, and is the second keeper's word.
 
-**Test.** `sim.TestGoodbyesOfAllWhoThenReturnUnheardAreNoEvidence`. `sim.TestNodesThatStopOneByOneAreAllClean` and `faults.TestStopIsCleanOnlyOnEvidence` hold unchanged.
+**What it rests on.** `node confirm` starts a node without its keepers, and so does a restore from before the pledge. Nothing can tell the stopping node of that. So refused dials are still watched, only to doubt:
+a peer that was out of sight for 1.4 s does not count. What is left needs a rejecting firewall, and an operator who confirms nodes while the one that they wait for runs behind it. No design that lets the last node exit 0, and lets an operator end a wait, can close that.
 
-**Cost.** If each machine is switched off as soon as its node has stopped, the nodes that stop after a majority exit 75. So does one that was paused for 1.4 s meanwhile.
-Nodes that are stopped together need no goodbye.
+**Test.** `sim.TestRefusedDialsAreNoEvidenceThatPeersAreStillStopped`, `sim.TestNodesThatReturnBehindAFirewallWaitForTheLastToStop`, `sim.TestFiveNodesThatStopInAnyGroupsAreAllClean`, `sim.TestGoodbyesOfAllWhoThenReturnUnheardAreNoEvidence`.
+`sim.TestNodesThatStopOneByOneAreAllClean` and `faults.TestStopIsCleanOnlyOnEvidence` hold unchanged.
+
+**Cost.** If all nodes but one are stopped with SIGTERM, and that one never returns on any disk, the next start needs `node confirm`. Among three, or with over 10 s between the stops, it already did.
+The simulator's operator now ends that wait too. Kills, power losses, SIGUSR1 and a stop of all at once pledge nothing.
+If each machine is switched off as soon as its node has stopped, the nodes that stop after a majority exit 75. So does one that was paused for 1.4 s meanwhile.
 
 **Found by.** A review of what the first fix had left.

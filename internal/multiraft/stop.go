@@ -280,7 +280,7 @@ func (e *Engine) drain() {
 	e.eachDirty(resign)
 	e.receiver.CancelAll()
 	e.files.Drain()
-	e.beginGoodbye()
+	e.beginGoodbye(e.stop.restart)
 	e.sayGoodbye()
 }
 

@@ -132,6 +132,93 @@ func TestGoodbyesOfAllWhoThenReturnUnheardAreNoEvidence(t *testing.T) {
 	}
 }
 
+// firewall cuts a node off, so that its peers look like machines on which nothing listens.
+func (s *scene) firewall(n *node) {
+	s.cut(n, s.nodes...)
+	for _, other := range s.nodes {
+		s.link(n, other).rejects, s.link(other, n).rejects = true, true
+	}
+}
+
+func (s *scene) stopInTurn(pause time.Duration, nodes ...*node) {
+	for _, n := range nodes {
+		s.terminate(n)
+		s.shutDown(n)
+		s.awaitExit(n)
+		s.run(pause)
+	}
+}
+
+// a and b need no operator for their starts, since only one of their keepers is silent.
+func TestRefusedDialsAreNoEvidenceThatPeersAreStillStopped(t *testing.T) {
+	performAmongFive(t, func(s *scene) {
+		s.awaitSilence()
+		s.stopInTurn(0, s.a, s.b)
+		s.firewall(s.c)
+		s.a.boot()
+		s.b.boot()
+		s.writeAtOneOf(s.a, s.b)
+		s.terminate(s.c)
+		s.expectUnfinished(s.c)
+		s.check(s.plainFile(s.c) != s.db.tip, "c's file is level")
+		s.mend(s.c, s.nodes...)
+	})
+}
+
+// c cannot tell this from a cluster that is stopped one by one, so the others must not go on without it.
+func TestNodesThatReturnBehindAFirewallWaitForTheLastToStop(t *testing.T) {
+	performAmongFive(t, func(s *scene) {
+		others := []*node{s.a, s.b, s.d, s.nodes[4]}
+		s.rng.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		s.awaitSilence()
+		s.stopInTurn(0, others...)
+		s.firewall(s.c)
+		for _, n := range others {
+			n.boot()
+		}
+		s.run(20 * time.Second)
+		for _, n := range others {
+			s.check(len(n.stats().Awaited) > 0, n.name+" has started without c")
+		}
+		s.terminate(s.c)
+		s.shutDown(s.c)
+		s.awaitStop(s.c)
+
+		others[3].call(func(p *process) { p.engine.ConfirmDisk() })
+		s.writeAtOneOf(s.a, s.b)
+		s.mend(s.c, s.nodes...)
+	})
+}
+
+func TestFiveNodesThatStopInAnyGroupsAreAllClean(t *testing.T) {
+	for seed := range 6 * *takes {
+		performSeedAmong(t, seed, 5, func(s *scene) {
+			for range 2 {
+				s.writeAtOneOf(s.a, s.b, s.c)
+				nodes := s.someNodes(len(s.nodes))
+				for len(nodes) > 0 {
+					some := nodes[:min(len(nodes), pick(s.rng, 1, 1, 2, 4))]
+					for _, n := range some {
+						n.call(func(p *process) {
+							p.engine.Leave()
+							p.engine.HandOver()
+						})
+					}
+					s.terminate(some...)
+					s.shutDown(some...)
+					s.awaitExit(some...)
+					s.run(pick(s.rng, 0, 100*time.Millisecond, 15*time.Second))
+					nodes = nodes[len(some):]
+				}
+				for _, n := range s.nodes {
+					n.boot()
+				}
+				s.awaitPeers()
+			}
+		})
+	}
+}
+
 func TestGoodbyesOfNodesThatHaveReturnedAreForgotten(t *testing.T) {
 	perform(t, func(s *scene) {
 		s.awaitSilence()

@@ -98,6 +98,10 @@ type company struct {
 	leftAs      uint64
 	leftWith    int
 	leftWithout [maxNodes]bool
+	// outlivedBy is the only node that was not stopping when this one stopped, until they have met again.
+	outlivedBy *node
+	// saysLeaving is from its last frame.
+	saysLeaving bool
 }
 
 func (p *process) noteCompany() {
@@ -112,6 +116,11 @@ func (p *process) noteCompany() {
 			fit++
 		}
 	}
+	if p.stopping {
+		n.noteStopping()
+	} else if n.outlivedBy != nil && n.upSince[n.outlivedBy.index] != 0 && now-n.upSince[n.outlivedBy.index] > steadyFor {
+		n.outlivedBy = nil
+	}
 	if fit >= 2 {
 		n.accompaniedAt = now
 	}
@@ -122,6 +131,15 @@ func (p *process) noteCompany() {
 	}
 	for i, since := range n.upSince {
 		n.stranded[i] = n.stranded[i] && !(fit >= 2 && since != 0 && now-since > steadyFor)
+	}
+}
+
+func (n *node) noteStopping() {
+	staying := slices.DeleteFunc(slices.Clone(n.w.nodes), func(peer *node) bool {
+		return peer.process == nil || peer.process.stopping || peer.saysLeaving
+	})
+	if len(staying) == 1 {
+		n.outlivedBy = staying[0]
 	}
 }
 
@@ -157,15 +175,15 @@ func (n *node) noteLeaving() {
 }
 
 // mayWaitFor reports whether more has happened than that one machine is sick or one disk lost, which needs no operator.
-// A start may wait if the node had fewer than three keepers, and had not yet dropped that one. A node
-// that runs may if it was once left with one.
+// A start may wait if the node had fewer than three keepers, and had not yet dropped that one, or if all
+// but that one had been stopped. A node that runs may if it was once left with one.
 func (n *node) mayWaitFor(sick *node, starting bool) bool {
 	w := n.w
 	switch {
 	case w.strangers || w.strict || n.copies > 0:
 		return true
 	case starting:
-		return n.leftAs != n.incarnation || n.forgetful || n.stranded[sick.index] ||
+		return n.leftAs != n.incarnation || n.forgetful || n.stranded[sick.index] || n.outlivedBy == sick ||
 			n.leftWith < 3 && !n.leftWithout[sick.index]
 	}
 	return n.lonely || n.confirmed || w.replicas <= 2 // its first list may have had one

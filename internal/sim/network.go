@@ -23,6 +23,8 @@ type link struct {
 	// A cut link loses frames. A clogged one holds them back, as TCP would, until it is mended.
 	cut, clogged bool
 	held         []packet
+	// rejects has a cut link turn dials away, as a firewall may.
+	rejects bool
 	// rate is the bytes that it carries in a second. Zero is any number.
 	rate int
 	// busyUntil is when the last frame arrives. Only a delayed one does not wait its turn.
@@ -62,6 +64,8 @@ func (w *world) send(from, to *node, parts [][]byte) {
 	switch l := w.link(from, to); {
 	case len(frame.data) > w.largestFrame:
 		w.failf("bounds: %s sent a frame of %d bytes", from.name, len(frame.data))
+	case l.cut && l.rejects:
+		w.after(w.latency, func() { from.call(func(p *process) { p.engine.Vacant(to.name) }) })
 	case l.cut:
 	case l.queued(w.now)+len(frame.data) > w.linkQueue:
 		w.marks["frame refused by a full queue"]++
@@ -113,6 +117,7 @@ func (w *world) deliver(from, to *node, sent packet, delay time.Duration) {
 			w.failf("wire: %s sent a frame that does not decode: %v", from.name, err)
 			return
 		}
+		from.saysLeaving = frame.Header.Flags&wire.FlagLeaving != 0
 		if drops := w.link(from, to).drops; drops != nil && drops(frame.String()) {
 			return
 		}

@@ -177,6 +177,7 @@ func (s *Self) review() {
 // gets as its list one disk of each node that shares a group, or failing those of each that it has met.
 // One whose keepers were all named as lost gets the former.
 func (s *Self) Loaded(hasReplicas bool) {
+	s.loadPledge()
 	if s.keepers.needed = hasReplicas; len(s.keepers.list) > 0 {
 		return
 	}

@@ -36,6 +36,7 @@ type start struct {
 	unvouched bool
 	// confirmed is an operator's word that the disk is the node's latest.
 	confirmed bool
+	pledge    pledge
 }
 
 // decide is the table of whether this disk may vote. The first row that applies holds.
@@ -44,7 +45,7 @@ type start struct {
 //	1. A peer has seen it further on, or says that it is lost    retired     retired
 //	2. It fails a mark                                           retired     retired
 //	3. It is a copy that nobody vouches for                      asking      waiting
-//	4. More keepers are silent than may be                       asking      waiting
+//	4. More keepers are silent than may be, or one is pledged to asking      waiting
 //	5. Some other keeper, or a node that shares a group, is      asking      admitted
 //	6. All have answered                                         admitted    admitted
 //
@@ -63,7 +64,7 @@ func (s *Self) decide() {
 		return
 	}
 	st.state, st.admittedAt, s.keepers.enoughAt = admitted, s.loop.Now(), s.loop.Now()
-	if unchecked {
+	if s.endPledge(); unchecked {
 		s.loop.Logger.Warn("an operator has confirmed that this node's disk is its latest")
 		s.mark()
 	}
@@ -77,8 +78,12 @@ func (p *Peer) unheard() bool { return (p.listed || len(p.replicas) > 0) && len(
 
 // silent returns the keepers that have not answered, if they are enough to have kept a promise among
 // themselves. Those that an operator has given up count: what they alone knew was still promised.
+// The node that a pledge waits for comes before them all.
 func (s *Self) silent() (silent list) {
 	st, l := &s.start, s.keepers.list
+	if pledgedTo := st.pledge.awaited(); pledgedTo != nil {
+		return pledgedTo
+	}
 	for _, k := range l {
 		if !slices.Contains(k.answered, k.incarnation) && !(st.unlisted && s.givenUp(k)) {
 			silent = append(silent, k)
@@ -113,7 +118,7 @@ func (s *Self) asks(p *Peer, incarnation uint64) bool {
 
 // Asked reports whether a frame that was listened to is from a node that is due a [wire.Answer].
 func (s *Self) Asked(p *Peer, h *wire.Header) bool {
-	if h.Flags&wire.FlagAsking == 0 || s.loop.Now() < p.answerAt {
+	if h.Flags&wire.FlagAsking == 0 || s.loop.Now() < p.answerAt || s.start.pledge.bars(p) {
 		return false
 	}
 	p.answerAt = s.loop.Now() + answerEvery

@@ -2,9 +2,8 @@ package peers
 
 import "time"
 
-// Silence does not show that a node has stopped: it may go on behind a cut. A dial that its machine turns
-// away does, for that moment. So a peer is accounted for while frames or such refusals follow each other
-// closely, and one that has been since its last frame cannot have served unknown to this node.
+// A peer stays in sight while its frames, and then refused dials, follow each other closely. A refusal is no
+// evidence that it has stopped, since a firewall sends the same. But a gap is a reason to doubt it.
 
 const (
 	// maxGap is less than a node listens at its port before it starts without the answer of one that
@@ -39,8 +38,8 @@ func (t *Table) Vacant(node string) {
 	}
 }
 
-// Departed reports whether this node was in touch with a peer until that stopped, and knows that it has
-// not served since.
+// Departed reports whether this node was in touch with a peer until that stopped, and every dial has been
+// refused since.
 func (t *Table) Departed(p *Peer) bool {
 	return p.Boot() != 0 && p.trail.vacant && p.trail.frameAt >= p.trail.freshFrom &&
 		t.loop.Since(p.trail.seenAt) <= maxGap
