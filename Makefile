@@ -17,7 +17,7 @@ FUZZTIME ?= 30s
 
 # The one build. Every go command below gets these tags, which choose SQLite's optional parts, and
 # the Dockerfile and the process tests call `make build`.
-TAGS   = sqlite_fts5,sqlite_math_functions,sqlite_dbstat
+TAGS   = sqlite_fts5,sqlite_math_functions,sqlite_dbstat,sqlite_preupdate_hook
 BINARY = bin/flotilla
 export GOFLAGS := $(shell go env GOFLAGS) -tags=$(TAGS)
 

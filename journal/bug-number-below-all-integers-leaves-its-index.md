@@ -13,7 +13,7 @@ It needs text that rounds to -2^63 and is not that integer, and an index or a st
 An earlier SQLite kept the real number -2^63 as it was, even if it came as a number, so a row that one wrote is at the same risk.
 An index on the column itself is not affected.
 
-**Fix.** [Temporary triggers that notice the number, and a repair after its statement](sqlite-version.md). The conversion happens inside a statement, and to values that it computes too, so no check of SQL or
+**Fix.** [Hooks that notice the number, and a repair after its statement](sqlite-version.md). The conversion happens inside a statement, and to values that it computes too, so no check of SQL or
 of arguments can see it, and we keep no patched copy of SQLite. These came first:
 
 | Tried | Outcome |

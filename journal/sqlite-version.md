@@ -30,25 +30,27 @@ The conversion happens inside a statement, to computed values too, so only the r
 
 | Way to see them | Why not |
 |---|---|
-| The hook before each update | It needs a third build tag, and a build with two must serve |
-| The hook after each update | It has no values, and passes over tables `WITHOUT ROWID` |
 | The pages of a commit | Too late for the rest of the transaction, and the integer's eight bytes are common in free space |
 | A trigger that refuses the number | With a generated column it sees only the smallest integer, which is a sound value |
-| **A temporary trigger that only raises an alarm** | Chosen |
+| A temporary trigger that only raises an alarm | It was in 4e004ad, **and gave wrong answers**. Any trigger has SQLite gather a statement's rows before it writes the first. Three rows of `last_insert_rowid()` were stored as 0, 0, 0, and an `UPDATE` went in another order |
+| Reading the written rows after the statement | It misses a number that the same statement overwrites, whose entry stays in a partial index |
+| The hook before each update alone | It needs a further build tag, and a build with two must serve |
+| The hook after each update alone | It has no values, and passes over tables `WITHOUT ROWID` |
+| **Both hooks** | Chosen. Neither changes a statement's program |
 
-A connection looks at a table's definition when it first writes to it. Only if an index or a stored column does more than compare a numeric column does the table get
-two triggers (`sqlite/smallest.go`). They are dropped before any change of the schema, so they stop no `DROP COLUMN`. A statement that has raised the alarm is
+A connection looks at a table's definition when it first writes to it. It is watched only if an index or a stored column does more than compare a numeric column (`sqlite/smallest.go`).
+The hook after each update reads the row back by its rowid. SQLite's documents forbid a statement there, but its source calls the hook when the row is complete, as it would a trigger.
+For a table `WITHOUT ROWID`, the hook before each update shows the values. A statement that has written the number is
 followed by the repair below, of that table, in the same call. The number then is the smallest integer, which equals it. If the repair fails, as on a `UNIQUE` index, so does the call.
 
-**What it costs.** Each statement that writes -2^63 to such a column reads its whole table. An earlier trial of such triggers made 200,000 inserts in one statement 2.3 to 2.8 times as slow.
-They show in `sqlite_temp_schema`. Until the statement ends, its own triggers could still miss that row through the index.
-Like any trigger, they have SQLite gather a statement's rows before it writes the first. So a statement that depends on the order of its own writes, which SQLite leaves open,
-may differ from stock: an `UPDATE` that reads rows which it has changed, or `last_insert_rowid()` in an `INSERT` of several rows.
-**Move on to the first release that passes `smallest_test.go` without the triggers,** and delete the files named `smallest`.
+**What it costs.** Each statement that writes -2^63 to such a column reads its whole table. 10,000 inserts in one statement took 27 ms by rowid and 20 by values, against 13 unwatched (one run, on a busy machine).
+Where no hook can see the rows, every statement that writes such a table reads all of it: for a table `WITHOUT ROWID` in a build that lacks `make build`'s tag `sqlite_preupdate_hook`, and for one whose columns hide all three names of the rowid.
+Until the statement ends, its own triggers could still miss that row through the index.
+**Move on to the first release that passes `smallest_test.go` without the watch,** and delete the files named `smallest`. The module has none after 1.14.58 yet.
 
 ## The repair
 
-Two things can be wrong in a file: what 3.55.0 without those triggers spoiled, and what another version computed otherwise. One rule covers both, and any later
+Two things can be wrong in a file: what 3.55.0 without that watch spoiled, and what another version computed otherwise. One rule covers both, and any later
 change of version: **a file that another SQLite wrote last is checked before its first call** (`schema.Repair`, `database/repair.go`).
 
 | Choice | Why |

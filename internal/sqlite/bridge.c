@@ -140,6 +140,8 @@ static int on_authorize(
 	case SQLITE_TRANSACTION:
 	case SQLITE_SAVEPOINT:
 		return SQLITE_OK;
+	case SQLITE_INSERT:
+		if (((fl_conn *)arg)->running) fl_expect_flush(arg);
 	}
 	FL_SHIELD;
 	uintptr_t self = ((fl_conn *)arg)->self;
@@ -179,7 +181,6 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	if (!rc) rc = fl_install_counters(c);
 	if (!rc && !c->built_in_jsonb) rc = fl_install_jsonb(db);
 	if (!rc) rc = fl_install_options(db);
-	if (!rc) rc = fl_install_alarm(c);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;
@@ -403,7 +404,9 @@ int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count) {
 	if (rc) {
 		sqlite3_clear_bindings(s);
 	} else {
-		rc = step(c, s);
+		if (c->watched) fl_watch(c, 1);
+		rc = step(c, s); // the first makes all of a statement's changes
+		if (c->watched && !c->cut) fl_watch(c, 0);
 	}
 	if (!c->cut) c->recompiled = sqlite3_stmt_status(s, SQLITE_STMTSTATUS_REPREPARE, 0);
 	fl_current = 0;

@@ -10,6 +10,10 @@
 
 #include "api.h"
 
+#ifndef FL_SEES_VALUES // see smallest_hook.go
+#define FL_SEES_VALUES 0
+#endif
+
 // A value of the current row. Text and blobs point into SQLite's memory until the next step.
 typedef struct {
 	int type;
@@ -77,10 +81,12 @@ typedef struct {
 	int wrote;       // it has written to the main file
 	int rolled_back; // the whole transaction, on purpose or not
 	int stopped;
-	int saw_smallest; // see smallest.go
+	int watched, saw_smallest; // see smallest.go
 	int counting; // it is an INSERT, UPDATE or DELETE
 	int64_t changes_before; // SQLite's own counters when it began
 	int64_t total_before;
+	int traced; // see fl_expect_flush
+	int64_t rowid_before_flush;
 	int recompiled; // how often SQLite has compiled it again
 	int autocommit;
 	int foreign_keys; // whether they were enforced when it began: VACUUM turns them off on its way
@@ -128,12 +134,13 @@ void fl_release_memory(void);
 int fl_install_vfs(void);
 int fl_install_jsonb(sqlite3 *db);
 int fl_install_options(sqlite3 *db);
-int fl_install_alarm(fl_conn *c);
+void fl_watch(fl_conn *c, int on);
 void fl_repay(fl_conn *c);
 void fl_set_used(fl_conn *c, int64_t used);
 int64_t fl_memory_in_use(void);
 int fl_starve(fl_conn *c);
 int fl_install_counters(fl_conn *c);
+void fl_expect_flush(fl_conn *c);
 void fl_load_counters(fl_conn *c);
 void fl_save_counters(fl_conn *c, sqlite3_stmt *s);
 

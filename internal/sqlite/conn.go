@@ -187,6 +187,7 @@ func (c *Conn) configureWith(pragmas string) error {
 // Close rolls back any open transaction and frees the connection.
 func (c *Conn) Close() {
 	c.forgetStatements()
+	c.watchlist.forget()
 	self, file := cgo.Handle(c.c.self), cgo.Handle(c.c.file)
 	c.closing.Lock()
 	conn := c.c

@@ -9,9 +9,7 @@ import (
 // define runs a CREATE, ALTER or DROP with the checks that go with it.
 func (s *Stmt) define(args []Value) (bool, error) {
 	c, checks := s.conn, s.conn.Schema()
-	if err := c.unwatch(); err != nil {
-		return false, err
-	}
+	c.watchlist.forget()
 	switch {
 	case s.alteration != nil:
 		return false, checks.AlterColumn(s.alteration)

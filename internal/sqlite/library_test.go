@@ -46,7 +46,7 @@ func TestTheDeclarationsAgreeWithTheModule(t *testing.T) {
 		}
 		return found
 	}
-	source.WriteString("#include <stddef.h>\n#include \"sqlite3-binding.h\"\n")
+	source.WriteString("#include <stddef.h>\n#define SQLITE_ENABLE_PREUPDATE_HOOK\n#include \"sqlite3-binding.h\"\n")
 	for _, constant := range all(`(SQLITE_\w+) = (\w+)`, string(header)) {
 		check("%s == %s", constant[1], constant[2])
 	}

@@ -1,12 +1,44 @@
-// The function that the triggers of schema/smallest.go call.
+// The hooks that look for the number of schema/smallest.go in the rows that a statement writes.
 
+#include "_cgo_export.h"
 #include "bridge.h"
 
-static void sql_alarm(sqlite3_context *ctx, int argc, sqlite3_value **argv) {
-	((fl_conn *)sqlite3_user_data(ctx))->saw_smallest = 1;
+static sqlite3_stmt *probe_of(fl_conn *c, const char *table) {
+	FL_SHIELD;
+	return goProbe(c->self, (char *)table);
 }
 
-int fl_install_alarm(fl_conn *c) {
-	int flags = SQLITE_UTF8 | SQLITE_DIRECTONLY; // which allows temporary triggers, and no others
-	return sqlite3_create_function(c->db, "libsql_flotilla_saw_smallest", 0, flags, c, sql_alarm, 0, 0);
+// SQLite's documents forbid statements in this hook. But OP_Insert calls it last, when the row and its index
+// entries are written and its cursor is marked stale, so a read is as safe here as in a function or a trigger.
+static void after_write(void *arg, int op, const char *schema, const char *table, sqlite3_int64 rowid) {
+	fl_conn *c = arg;
+	sqlite3_stmt *probe = op == SQLITE_DELETE || c->saw_smallest ? 0 : probe_of(c, table);
+	if (!probe) return;
+	sqlite3_bind_int64(probe, 1, rowid);
+	c->saw_smallest = sqlite3_step(probe) != SQLITE_DONE;
+	sqlite3_reset(probe);
+}
+
+#if FL_SEES_VALUES
+static void before_write(
+	void *arg, sqlite3 *db, int op, const char *schema, const char *table, sqlite3_int64 from, sqlite3_int64 to
+) {
+	if (op == SQLITE_DELETE || to) return; // a table WITHOUT ROWID is given zero
+	for (int i = 0; i < sqlite3_preupdate_count(db); i++) {
+		sqlite3_value *v;
+		if (sqlite3_preupdate_new(db, i, &v)) continue; // a virtual column
+		int type = sqlite3_value_type(v);
+		if ((type == SQLITE_INTEGER || type == SQLITE_FLOAT) && sqlite3_value_double(v) == (double)INT64_MIN) {
+			((fl_conn *)arg)->saw_smallest = 1;
+		}
+	}
+}
+#endif
+
+// fl_watch sets or removes the hooks. They are not left on, since the second makes DELETE go row by row.
+void fl_watch(fl_conn *c, int on) {
+	sqlite3_update_hook(c->db, on ? after_write : 0, c);
+#if FL_SEES_VALUES
+	sqlite3_preupdate_hook(c->db, on ? before_write : 0, c);
+#endif
 }

@@ -5,22 +5,66 @@ import "C"
 
 import (
 	"cmp"
+	"runtime/cgo"
 	"slices"
+
+	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
-// A watchlist says which tables have the temporary triggers of schema/smallest.go. A table is looked at
+// A watchlist says in which tables smallest.c looks for the number of schema/smallest.go. A table is looked at
 // when a statement first writes it, and again once its definition may have changed.
 type watchlist struct {
-	watched   map[string]bool // of the tables that have been looked at
-	edition   int             // rises whenever that is emptied
-	any       bool            // there have been triggers, which a rollback may bring back
-	tentative bool            // a rollback could undo a trigger, or a definition that was looked at
-	rollbacks C.uint64_t      // the connection's count when that was last checked
+	tables    map[string]watchedTable
+	edition   int        // rises whenever that is emptied
+	tentative bool       // a rollback could undo a definition that was looked at
+	rollbacks C.uint64_t // the connection's count when that was last checked
+}
+
+type watchedTable struct {
+	how   schema.Watch
+	probe *Stmt // if ByRowID
 }
 
 func (w *watchlist) forget() {
-	w.watched, w.tentative = nil, false
+	for _, table := range w.tables {
+		if table.probe != nil {
+			table.probe.Release()
+		}
+	}
+	w.tables, w.tentative = nil, false
 	w.edition++
+}
+
+func (w *watchlist) find(c *Conn, name string) (table watchedTable, err error) {
+	table, known := w.tables[name]
+	if known {
+		return table, nil
+	}
+	var probe string
+	if table.how, probe, err = c.Schema().Watch(name); err == nil && table.how == schema.ByRowID {
+		defer func(was guard) { c.guard = was }(c.guard)
+		c.guard.off = true
+		table.probe, _, err = c.prepare([]byte(probe))
+	}
+	if err != nil {
+		return table, err
+	}
+	if table.how == schema.ByValues && C.FL_SEES_VALUES == 0 {
+		table.how = schema.Blindly
+	}
+	if w.tables == nil {
+		w.tables = map[string]watchedTable{}
+	}
+	w.tables[name], w.tentative = table, w.tentative || c.guard.defined
+	return table, nil
+}
+
+//export goProbe
+func goProbe(conn C.uintptr_t, table *C.char) *C.sqlite3_stmt {
+	if probe := cgo.Handle(conn).Value().(*Conn).watchlist.tables[C.GoString(table)].probe; probe != nil {
+		return probe.s
+	}
+	return nil
 }
 
 // watch comes before each run of a statement that writes rows.
@@ -34,39 +78,28 @@ func (s *Stmt) watch() error {
 	if s.watchedUntil > w.edition || s.IsExplain() {
 		return nil
 	}
-	for _, table := range s.writes {
-		if _, known := w.watched[table]; known {
-			continue
-		}
-		needed, err := c.Schema().Watch(table)
-		if w.any = w.any || needed; err != nil {
+	s.watched = schema.Unwatched
+	for _, name := range s.writes {
+		table, err := w.find(c, name)
+		if err != nil {
 			return err
 		}
-		if w.watched == nil {
-			w.watched = map[string]bool{}
-		}
-		w.watched[table], w.tentative = needed, w.tentative || needed || c.guard.defined
+		s.watched = max(s.watched, table.how)
 	}
 	s.watchedUntil = w.edition + 1
 	return nil
 }
 
-// unwatch comes before a change of the schema, which the triggers could stand in the way of.
-func (c *Conn) unwatch() error {
-	if c.watchlist.forget(); !c.watchlist.any {
-		return nil
-	}
-	return c.Schema().Unwatch()
-}
-
-// settle follows a statement whose triggers have raised the alarm, even one that has failed: with OR FAIL
+// settle follows a statement that may have written the number, even one that has failed: with OR FAIL
 // its rows stay. It may have committed, so a failure to settle is a Fault.
 func (s *Stmt) settle(outcome error) error {
 	c := s.conn
 	if c.fault == nil && c.c.rolled_back == 0 {
 		defer c.SetImpatient(c.c.impatient != 0)
 		c.SetImpatient(false)
-		tables := slices.DeleteFunc(slices.Clone(s.writes), func(table string) bool { return !c.watchlist.watched[table] })
+		tables := slices.DeleteFunc(slices.Clone(s.writes), func(name string) bool {
+			return c.watchlist.tables[name].how == schema.Unwatched
+		})
 		err := c.Schema().Settle(tables)
 		c.fault = cmp.Or(c.fault, err)
 	}

@@ -14,6 +14,10 @@ func TestANumberBelowAllIntegersStaysInItsIndex(t *testing.T) {
 		"t(a INT, b, g AS (typeof(a)) STORED); CREATE INDEX i ON t(g)", "t(a TEXT, b, g INT AS (a) STORED)",
 		"t(a INT, b); CREATE INDEX i ON t(b) WHERE typeof(a) = 'real'",
 		"t(k PRIMARY KEY DEFAULT 1, a INT, b, g AS (a + 1) STORED UNIQUE) WITHOUT ROWID",
+		"t(v AS (b), a INT, b, k PRIMARY KEY DEFAULT 1) WITHOUT ROWID; CREATE INDEX i ON t(a || '')",
+		"t(k PRIMARY KEY DEFAULT 1, a TEXT, b, f INT AS (a) CHECK (f NOT IN (1, 2, 3)), g AS (f || '') UNIQUE) WITHOUT ROWID",
+		"t(k PRIMARY KEY DEFAULT 1, a TEXT, b, f INT AS (a) CHECK (f NOT IN (1, 2, 3))) WITHOUT ROWID; CREATE INDEX i ON t(f || '')",
+		"t(rowid, a INT, b); CREATE INDEX i ON t(a || '')", "t(rowid, oid, _rowid_, a INT, b); CREATE INDEX i ON t(a || '')",
 		"t(a INT, b, f AS (a), g AS (f || '')); CREATE INDEX i ON t(g)",
 		"t(a TEXT, b, f INT AS (a) STORED, g AS (f || '')); CREATE INDEX i ON t(g)",
 	} {
@@ -35,7 +39,7 @@ func TestANumberBelowAllIntegersStaysInItsIndex(t *testing.T) {
 	}
 }
 
-// The triggers come and go with definitions, and rollbacks undo both.
+// The watch comes and goes with definitions, and rollbacks undo both.
 func TestTheWatchForThatNumberFollowsTheSchema(t *testing.T) {
 	statements := []string{
 		"INSERT INTO t(a, p) VALUES (" + below + ", 1)", "UPDATE t SET b = random()", "UPDATE t SET a = " + below,
@@ -65,5 +69,48 @@ func TestThatNumberCannotSlipPastAUniqueIndex(t *testing.T) {
 	c := open(t, new(memFile), "CREATE TABLE t(a INT, g AS (a || '') UNIQUE)", "INSERT INTO t VALUES (-9223372036854775808)")
 	if expect(t, c, "INSERT INTO t VALUES ("+below+")", "SQLITE_CONSTRAINT"); c.Fault() == nil {
 		t.Error("its caller is not told to undo what was committed")
+	}
+}
+
+// A table that is watched must answer as one that is not, whose statements are stock SQLite's.
+func TestTheWatchChangesNoStatementThatReadsItsOwnWrites(t *testing.T) {
+	const rows = "INSERT INTO t(k, a, b) VALUES (1, 1, 30), (2, 2, 20), (3, 3, 10);"
+	for _, kind := range []string{"", "WITHOUT ROWID"} {
+		for _, sql := range []string{
+			"INSERT INTO t(k, a) VALUES (1, last_insert_rowid()), (2, last_insert_rowid()), (3, last_insert_rowid())",
+			rows + "UPDATE t SET a = (SELECT sum(a) FROM t u WHERE u.k <= t.k)",
+			rows + "UPDATE t SET a = (SELECT sum(a) FROM t u WHERE u.k <> t.k) WHERE b > 0",
+			rows + "CREATE UNIQUE INDEX i ON t(a); UPDATE OR IGNORE t SET a = 7 WHERE b > 0",
+			rows + "SELECT count(*) FROM sqlite_temp_schema",
+		} {
+			answer := func(expression string) string {
+				c := open(t, new(memFile), "CREATE TABLE t(k INTEGER PRIMARY KEY, a INT, b UNIQUE, g AS ("+expression+") STORED)"+kind)
+				return ask(c, sql+"; SELECT k, a, changes(), total_changes() FROM t ORDER BY k")
+			}
+			if got, want := answer("a + 1"), answer("1"); got != want || strings.Contains(want, "SQLITE_") {
+				t.Errorf("%s %s: got %s, want %s", kind, sql, got, want)
+			}
+		}
+	}
+}
+
+func TestThatNumberIsSeenThoughItsStatementOverwritesIt(t *testing.T) {
+	for _, kind := range []string{"", "WITHOUT ROWID"} {
+		c := open(t, new(memFile), "CREATE TABLE t(k INTEGER PRIMARY KEY, a INT, g AS (typeof(a)))"+kind,
+			"CREATE INDEX i ON t(k) WHERE g = 'real'")
+		expect(t, c, "INSERT INTO t VALUES (1, "+below+"), (1, 5) ON CONFLICT DO UPDATE SET a = 5;"+integrity, "'ok'")
+	}
+}
+
+func BenchmarkWatchedInsert(b *testing.B) {
+	for name, definition := range map[string]string{
+		"unwatched": "(1) STORED)", "by rowid": "(a + 1) STORED)", "by values": "(a + 1) STORED) WITHOUT ROWID",
+	} {
+		b.Run(name, func(b *testing.B) {
+			c := open(b, new(memFile), "CREATE TABLE t(a INTEGER PRIMARY KEY, g AS "+definition)
+			for b.Loop() {
+				ask(c, "WITH n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n LIMIT 10000) INSERT INTO t SELECT i FROM n; DELETE FROM t")
+			}
+		})
 	}
 }

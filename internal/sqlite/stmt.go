@@ -50,6 +50,7 @@ type Stmt struct {
 	footprint    []prefetch.Span // of s
 	writes       []string        // see sighting
 	watchedUntil int             // the edition of the watchlist that no longer has those
+	watched      schema.Watch    // the costliest way that one of those needs
 	verb         Verb
 	params       int
 	recompiled   C.int
@@ -166,6 +167,7 @@ func (s *Stmt) start(args []Value) (bool, error) {
 		c.args = packed
 	}
 	c.guard.refusal, c.c.counting = "", cBool(s.verb == Change)
+	c.c.watched = cBool(s.watched != schema.Unwatched)
 	rc := C.fl_start(c.c, s.s, (*C.uint8_t)(unsafe.SliceData(packed)), C.int(len(args)))
 	if s.recompiled != c.c.recompiled {
 		s.recompiled, s.Memo = c.c.recompiled, nil
@@ -202,7 +204,7 @@ func (s *Stmt) stepped(rc C.int) (bool, error) {
 	more, err := s.outcome(rc)
 	if c := s.conn; s.rollsBack {
 		c.c.rollbacks++
-	} else if c.c.saw_smallest != 0 && !more && len(s.writes) > 0 {
+	} else if !more && (s.watched == schema.Blindly || s.watched != schema.Unwatched && c.c.saw_smallest != 0) {
 		err = s.settle(err)
 	}
 	return more, err

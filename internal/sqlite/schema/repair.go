@@ -11,7 +11,7 @@ import (
 )
 
 // An index on an expression, or a stored column, keeps what the SQLite of its day computed. Another
-// version may compute otherwise, and 3.55.0 without the triggers of smallest.go does not always
+// version may compute otherwise, and 3.55.0 without the watch of smallest.go does not always
 // agree with itself.
 //
 // A file's header names the version that wrote it last. So one that is repaired before its first

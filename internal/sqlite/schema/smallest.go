@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,42 +11,49 @@ import (
 
 // In a numeric column, SQLite 3.55.0 turns a text just below the smallest integer into the real number
 // -2^63, and that number into an integer whenever it converts the row again. It tells no index or stored
-// column of the second step. So temporary triggers watch the columns in which it would matter, and a
+// column of the second step. So a connection watches the columns in which it would matter, and a
 // statement that has written the number there is followed by a repair. See journal/sqlite-version.md.
 
 const smallest = "-9223372036854775808"
 
-// alarm is the function that the triggers call: see ../smallest.c.
-const alarm = sqltext.ReservedPrefix + "_saw_smallest"
+// A Watch is how a connection learns that the number was written to a table. None is a trigger, since that
+// would have SQLite gather a statement's rows before it writes the first, which statements can tell.
+type Watch uint8
 
-// Watch gives a table its triggers, and reports whether it needs any.
-func (c DB) Watch(name string) (needed bool, _ error) {
+// The ways to watch, cheapest first.
+const (
+	Unwatched Watch = iota // the number does no harm there
+	ByValues               // SQLite shows the stored values of each row
+	ByRowID                // a probe reads each row back
+	Blindly                // every statement may have written it
+)
+
+// Watch says how a table must be watched. A probe takes a rowid, and returns a row if the number is there.
+func (c DB) Watch(name string) (_ Watch, probe string, _ error) {
 	table, indexes, err := c.tableWithIndexes(name)
 	if err != nil {
-		return false, err
+		return Unwatched, "", err
 	}
-	columns, err := c.numericInputs(table, indexes)
-	if len(columns) == 0 {
-		return false, err
+	inputs, err := c.numericInputs(table, indexes)
+	if len(inputs) == 0 {
+		return Unwatched, "", err
 	}
-	for i, column := range columns {
-		columns[i] = "new." + sqltext.Quoted(column)
+	keyed := false
+	err = c.Query("PRAGMA main.index_info("+sqltext.Quoted(table.Name)+")", func(result.Row) { keyed = true })
+	if keyed || err != nil { // only a table WITHOUT ROWID passes for an index
+		return ByValues, "", err
 	}
-	trigger := func(event string) string {
-		return fmt.Sprintf("CREATE TEMP TRIGGER IF NOT EXISTS %s AFTER %s ON main.%s WHEN %s IN (%s) BEGIN SELECT %s(); END",
-			sqltext.Quoted(sqltext.ReservedPrefix+"_"+event+"_"+table.Name), event, sqltext.Quoted(table.Name),
-			smallest, strings.Join(columns, ", "), alarm)
+	columns, err := c.columns(table.Name)
+	for _, rowid := range []string{"rowid", "oid", "_rowid_"} {
+		if !slices.ContainsFunc(columns, func(c column) bool { return sqltext.SameName(c.name, rowid) }) {
+			for i, input := range inputs {
+				inputs[i] = sqltext.Quoted(input)
+			}
+			return ByRowID, fmt.Sprintf("SELECT 1 FROM main.%s NOT INDEXED WHERE %s = ? AND %s IN (%s)",
+				sqltext.Quoted(table.Name), rowid, smallest, strings.Join(inputs, ", ")), err
+		}
 	}
-	return true, c.runAll(trigger("insert"), trigger("update"))
-}
-
-// Unwatch drops the triggers of all tables.
-func (c DB) Unwatch() error {
-	var drops []string
-	err := c.Query("SELECT name FROM temp.sqlite_schema WHERE type = 'trigger'", func(row result.Row) {
-		drops = append(drops, "DROP TRIGGER temp."+sqltext.Quoted(row.Text(0)))
-	})
-	return cmp.Or(err, c.runAll(drops...))
+	return Blindly, "", err
 }
 
 // Settle repairs tables to which the number may have been written. It reads all of each.

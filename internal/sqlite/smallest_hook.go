@@ -1,0 +1,6 @@
+//go:build sqlite_preupdate_hook
+
+package sqlite
+
+// #cgo CFLAGS: -DFL_SEES_VALUES=1
+import "C"
