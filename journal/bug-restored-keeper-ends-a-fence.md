@@ -41,3 +41,24 @@ When three of five fail at once, the pair no longer goes on as soon as one retur
 **Who applies the second clause.** At first the starting disk withheld its word, going by the list that the peer declared. That had two faults. The declared list may be one of two while one of four is still in force, and the unchecked disk
 then put it in force (`identity.TestAnUncheckedKeeperPutsNoShorterListInForce`). And the peer took the disk for a keeper that serves: it logged that its wait was over, and 6 s later asked for that running node to be started
 (`identity.TestAPairSaysThatItWaitsUntilAThirdIsAdmitted`). Now the node that counts leaves such a disk out, list by list, and its message says which node to confirm.
+
+## Two more ways, both wrongly called fenced
+
+Each took one restore, and had the lost pair answer in 10 seeds of 10 after the rescue had given no warning. The first was a lead from reading, and the second came from checking its proof.
+
+| History | Why the rule failed | Now |
+|---|---|---|
+| Five nodes. C has dropped E, and lists the lost pair and D. It is restored, and reaches only the pair | With two keepers given up, D alone kept the refusal. But the snapshot lets one keeper be silent, so the pair admitted it | A disk that is left with fewer than *w* keepers records which peers have seen nothing later. Its refusals of those count as not kept, also after its list has changed and it has restarted |
+| Four nodes. The lost two had dropped each other, so each lists C and D. They find each other again, and a restored C that still waits | A list of two heeds an unchecked disk. The argument was that lost nodes keep each other anyway, which these did not | A list of one or two is fenced only if no other node is named as lost |
+
+A refusal that is not kept now fences nobody, unless it is the only one. It used to pass if all of a long list refused, but an admitted snapshot is a third voter, and three voters need no keeper.
+
+The tests are `sim.TestARefusalThatOneKeeperHasFencesNoPair` and `TestAPairWithShortListsIsNotFenced`. The fix makes the rescue's warning true. It does not stop these pairs.
+
+**Why half of a cell cannot be stopped.** Two of four that are cut off at once answer nothing: each lacks a second keeper. They answer only if the operator leaves them running in spite of the warning, and
+
+1. they lost sight of the other two one after the other. That is two machines dying in turn, after which a database with its majority must go on. No message tells the two histories apart, so no rule can. Or
+2. one of the others is restored and reaches only them. That is a dead machine beside a restart.
+
+A start could refuse the second by letting none of a list of three be silent. Then a cluster of four would need `node confirm` after a power loss that one machine does not survive, and so would five after a second death.
+The first would remain, and with it the warning and the duty to switch the machines off. So that was not built.

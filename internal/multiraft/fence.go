@@ -17,7 +17,7 @@ func (e *Engine) Fence(lost PeerDisk, done func(Refusal, error)) {
 			return
 		}
 		e.identity.WhenKept(func(kept bool) {
-			r.Unkept = !kept
+			r.Unkept = r.Unkept || !kept
 			done(r, nil)
 		})
 	})
@@ -48,4 +48,5 @@ func (e *Engine) disown(node string, incarnation uint64) Refusal {
 }
 
 // Fenced reports whether some nodes' refusals of one lost disk show that it can never answer again.
-func Fenced(refusals []Refusal) bool { return identity.Fenced(refusals) }
+// lost is how many nodes have been named as lost at once.
+func Fenced(refusals []Refusal, lost int) bool { return identity.Fenced(refusals, lost) }

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -20,7 +22,8 @@ func (s *scene) fence(lost *node, by ...*node) bool {
 				})
 		}), nil)
 	}
-	return multiraft.Fenced(refusals)
+	named := slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return !n.forgetful })
+	return multiraft.Fenced(refusals, len(named))
 }
 
 // a and b are a majority of their group, and run all along. What the others say to them is lost, or
@@ -167,11 +170,15 @@ func (s *scene) fenceAAndB(beforeRestore time.Duration) (fenced bool) {
 	fenced = s.fence(s.a, rest...)
 	fenced = s.fence(s.b, rest...) && fenced
 	s.run(beforeRestore)
+	s.restoreCBesideThem(snapshot)
+	return fenced
+}
+
+func (s *scene) restoreCBesideThem(snapshot *disk.Mem) {
 	s.c.crash(true)
 	s.restore(s.c, snapshot)
 	s.cut(s.c, s.nodes[3:]...)
 	s.mend(s.c, s.a, s.b)
-	return fenced
 }
 
 // The lost pair lacks one keeper, and the restored disk has forgotten that it refused them.
@@ -221,4 +228,50 @@ func TestOneOfThreeIsNotFencedByRefusalsThatAreNotKept(t *testing.T) {
 		s.run(time.Second)
 		s.check(s.fence(s.a, s.b, s.c), "a is not called fenced")
 	})
+}
+
+// c had dropped e, so only d could object to its restore. a and b have not, and would take c's word.
+func TestARefusalThatOneKeeperHasFencesNoPair(t *testing.T) {
+	enactAmong(t, 5, func(s *scene) {
+		rest, e := s.nodes[2:], s.nodes[4]
+		s.restUnder(s.a)
+		s.cut(s.c, e)
+		s.run(droppedAfter)
+		s.cut(s.a, rest...)
+		s.cut(s.b, rest...)
+		snapshot := s.c.disk.Clone()
+		s.fence(s.a, rest...)
+		s.fence(s.b, rest...)
+		s.mend(s.c, e)
+		s.run(droppedAfter)
+		s.restart(s.c)
+		s.run(droppedAfter)
+		s.holdsIfFenced(snapshot)
+	})
+}
+
+// a and b had dropped each other, so each needs one keeper, which may be a disk that is not checked.
+func TestAPairWithShortListsIsNotFenced(t *testing.T) {
+	enactAmong(t, 4, func(s *scene) {
+		rest := s.nodes[2:]
+		s.restUnder(s.a)
+		s.cut(s.a, s.b)
+		s.run(droppedAfter)
+		s.cut(s.a, rest...)
+		s.cut(s.b, rest...)
+		snapshot := s.c.disk.Clone()
+		s.fence(s.a, rest...)
+		s.fence(s.b, rest...)
+		s.mend(s.a, s.b)
+		s.holdsIfFenced(snapshot)
+	})
+}
+
+// holdsIfFenced asks the others about a and b again. If they are called fenced, a restore of c must not change that.
+func (s *scene) holdsIfFenced(snapshot *disk.Mem) {
+	if rest := s.nodes[2:]; s.fence(s.a, rest...) || s.fence(s.b, rest...) {
+		s.restoreCBesideThem(snapshot)
+		s.c.boot()
+		s.staysUnavailable(s.a, s.b)
+	}
 }

@@ -31,7 +31,7 @@ func (op *Operator) Unfenced(ctx context.Context, lost []string) string {
 			// No node has the list of a disk that it has not heard since this release, or at all.
 			known := slices.ContainsFunc(refusals[i], func(r multiraft.Refusal) bool { return r.Keepers != nil })
 			if id.Node == node && known {
-				if fenced = multiraft.Fenced(refusals[i]); !fenced {
+				if fenced = multiraft.Fenced(refusals[i], len(lost)); !fenced {
 					break
 				}
 			}

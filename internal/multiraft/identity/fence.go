@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
 // keepWithin is how long a refusal waits for the keepers of the disk that makes it.
@@ -17,7 +19,7 @@ const keepWithin = 3 * time.Second
 //
 // A disk that is restored forgets its refusals. So a refusal moves its position, which makes the snapshot
 // old, and until a start has been checked the disk's word counts for no list that needs two keepers. A peer
-// that needs one gains nothing by it: alone it has no majority, and two that are lost keep each other.
+// that needs one gains nothing by it if it is the only one that is lost, since it then has no majority.
 
 // Refusal is a disk's word that it will never listen to a lost one again.
 type Refusal struct {
@@ -26,13 +28,14 @@ type Refusal struct {
 	// Keepers is the lost disk's list as of Position, the last that it was seen at.
 	Position uint64
 	Keepers  []Disk
-	// Unkept says that the refusing disk's own keepers do not have it, so that a restore could pass unnoticed.
+	// Unkept says that the refusing disk's own keepers do not have it, or that a restore could pass unnoticed
+	// all the same: see exposure.
 	Unkept bool
 }
 
 // Fenced reports whether some refusals of one disk show that it can never answer again, even if one of
-// the disks that refuse it is restored.
-func Fenced(refusals []Refusal) bool {
+// the disks that refuse it is restored. lost is how many nodes have been named as lost at once.
+func Fenced(refusals []Refusal, lost int) bool {
 	var newest Refusal
 	var refusing, unkept []Disk
 	for _, r := range refusals {
@@ -45,25 +48,81 @@ func Fenced(refusals []Refusal) bool {
 	}
 	open := slices.DeleteFunc(slices.Clone(newest.Keepers), func(d Disk) bool { return slices.Contains(refusing, d) })
 	kept := !slices.ContainsFunc(newest.Keepers, func(d Disk) bool { return slices.Contains(unkept, d) })
-	if len(open) == 0 {
-		// Of two keepers it needs only one, so each must be able to object to the other's restore.
-		return len(newest.Keepers) > 0 && (kept || len(newest.Keepers) != 2)
+	switch {
+	case !kept && len(refusals) > 1: // to restore the only disk that knows is beyond any rule
+		return false
+	case width(len(newest.Keepers)) < 2:
+		return len(newest.Keepers) > 0 && len(open) == 0 && lost == 1
+	case len(open) == 0:
+		return true
 	}
 	// It has one keeper left, and one that forgets would be the second. That one's start may go on with
 	// any one disk silent, so two others must be there to object.
-	return len(open) == 1 && len(newest.Keepers) > 3 && kept
+	return len(open) == 1 && len(newest.Keepers) > 3
+}
+
+// metaExposure is the record of an exposure.
+const metaExposure = "exposure"
+
+// An exposure begins when so many keepers are given up that fewer than w are left. What those few keep
+// then counts, but a start may find them all silent. So the disks that were given up could admit a snapshot
+// from just before, which has forgotten every refusal since.
+type exposure struct {
+	// to are the disks that would listen to such a snapshot: they have kept nothing past position.
+	position uint64
+	to       list
+}
+
+func (s *Self) loadExposure() error {
+	stored := s.store.Meta(metaExposure)
+	if stored == nil {
+		return nil
+	}
+	d := codec.NewDecoder(stored)
+	d.ExpectFormat(format.Witness)
+	s.keepers.exposure = exposure{d.Uint(), s.listOf(witness.DecodeDisks(&d))}
+	return d.Err()
+}
+
+func (s *Self) saveExposure() {
+	e := &s.keepers.exposure
+	s.store.SetMeta(metaExposure, witness.AppendDisks(codec.AppendUints(nil, format.Witness, e.position), e.to.disks()))
+}
+
+// giveUp is called when an operator has let the node go on without some more keepers.
+func (s *Self) giveUp() {
+	k := &s.keepers
+	if tooFew := func(l list) bool { return s.need(l) < width(len(l)) }; tooFew(k.list) || tooFew(k.before) {
+		k.exposure = exposure{position: s.sealed.Position}
+		for _, p := range s.peers {
+			k.exposure.to = append(k.exposure.to, keeper{p, p.Incarnation()})
+		}
+		s.saveExposure()
+	}
+	s.count()
+}
+
+// endExposure is called when a peer has kept more.
+func (s *Self) endExposure(p *Peer) {
+	e := &s.keepers.exposure
+	if i := slices.Index(e.to, keeper{p, p.Incarnation()}); i >= 0 && p.kept > e.position {
+		e.to = slices.Delete(e.to, i, i+1)
+		s.saveExposure()
+	}
 }
 
 // Disown records that an operator has named a peer's incarnation as lost. It is never listened to again,
 // and is told to retire. The refusal holds once the next batch is durable. own is this node's name.
 func (s *Self) Disown(own string, p *Peer, incarnation uint64) Refusal {
-	s.refused = s.refused || !p.Disowned(incarnation)
-	p.record.Disown(incarnation)
-	p.unsaved, s.unsaved = true, true
-	s.count()
+	if p.unsaved, s.unsaved = true, true; !p.Disowned(incarnation) {
+		s.refused = true
+		p.record.Disown(incarnation)
+		s.giveUp()
+	}
 	r := Refusal{
 		By:       []Disk{{Node: own, Incarnation: s.Incarnation()}},
 		Position: p.record.Of(incarnation).Position, Keepers: p.declared[incarnation].Keepers,
+		Unkept: slices.Contains(s.keepers.exposure.to, keeper{p, incarnation}),
 	}
 	// What the former incarnation saw came without a list, so it stands in only once this one has seen more.
 	if former := s.former.Current().Incarnation; former != 0 && r.Position >= s.former.Of(incarnation).Position {
@@ -112,10 +171,15 @@ func (s *Self) refuses(p *Peer, incarnation uint64) bool {
 // Forgo names the nodes that have been removed from the cluster.
 func (s *Self) Forgo(nodes []string) {
 	s.removed = nodes
+	more := false
 	for _, p := range s.peers {
+		was := p.removed
 		p.removed = slices.Contains(nodes, p.name)
+		more = more || p.removed && !was
 	}
-	s.count()
+	if more {
+		s.giveUp()
+	}
 }
 
 // givenUp reports whether an operator has let a running node go on without a keeper.

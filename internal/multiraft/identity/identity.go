@@ -137,7 +137,7 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 			p.untold = s.untold(p, p.Incarnation())
 		}
 	}
-	if err := s.loadKeepers(); err != nil {
+	if err := errors.Join(s.loadKeepers(), s.loadExposure()); err != nil {
 		return fmt.Errorf("reading the node's keepers: %w", err)
 	}
 	s.sealed, s.sealedDeclared = s.history.Standing, s.declared

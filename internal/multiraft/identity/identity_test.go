@@ -304,7 +304,7 @@ func TestFencedGoesByTheNewestList(t *testing.T) {
 			refusals = append(refusals, Refusal{By: []Disk{by}, Position: 1, Keepers: disks(test.old)})
 		}
 		refusals[0].Position, refusals[0].Keepers = 2, disks(test.newest)
-		if Fenced(refusals) != test.want {
+		if Fenced(refusals, 1) != test.want {
 			t.Errorf("%+v", test)
 		}
 	}

@@ -42,6 +42,8 @@ type keepers struct {
 	// enoughAt is when enough keepers were last present, and short says that this is too long ago.
 	enoughAt time.Duration
 	short    bool
+
+	exposure exposure
 }
 
 // keeper is a disk on a list.
@@ -135,6 +137,7 @@ func (s *Self) hearKeeper(p *Peer, h *wire.Header) {
 		p.echoed = max(p.echoed, h.Echoed)
 	}
 	if p.kept != kept || p.echoed != echoed || p.admitted != wasAdmitted {
+		s.endExposure(p)
 		if s.count(); k.proposed != nil && s.Admitted() {
 			s.review()
 		}
