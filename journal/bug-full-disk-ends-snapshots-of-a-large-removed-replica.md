@@ -1,6 +1,6 @@
 # A full disk ends reports of a large database whose replica has moved or been replaced
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the fix for [a full disk that ends reports of a removed replica](bug-full-disk-ends-snapshots-of-a-removed-replica.md).
 
@@ -11,9 +11,9 @@ Nothing is lost or read wrongly. But it was promised that such a transaction is 
 **Cause.** The snapshot keeps the replica's deleted file. A full disk needs that room back, and the file does not fit into what is left of the snapshots' 128 MiB of memory.
 A smaller one may not either, beside other databases' snapshots, or with one copy for each checkpoint that is still read.
 
-**What was tried.** Nothing more was built. To leave the file on a full disk would let one tenant's transaction stop the writes of all others, and more memory only moves
-the limit. Left to try: hand the snapshot to a node that has room.
+**Fix.** The replica had that room before it left, so its snapshots get a lease on it (`files/lease.go`). They still move into memory if they fit. Otherwise they stay on the disk for up to five minutes, which is five times
+what a report may take. A lease without an end would let one tenant's transaction stop the writes of all others.
 
-**Test.** `pages.TestALargeSnapshotOutlastsItsReplicaOnAFullDisk`, which is expected to fail.
+**Test.** `pages.TestALargeSnapshotOutlastsItsReplicaOnAFullDisk`, `files.TestAMovedReplicaKeepsItsRoomForATransactionForSomeMinutes`.
 
-**Cost.** None known.
+**Cost.** Moving a large database off a full disk frees its room only when its transactions have ended, or after those five minutes.

@@ -1,6 +1,6 @@
 # An open read-only transaction keeps a deleted database's space for half a minute
 
-Status: open
+Status: fixed
 
 **Found by.** A tester of the core.
 
@@ -11,10 +11,9 @@ The other two nodes had their space back, so writes went on. Commit 31ebb87 does
 **Cause.** A snapshot holds its files until it is closed, and a transaction's is closed only after it has been idle for 30 s. Nothing tells it of the deletion.
 It gives way sooner only if the file is larger than the room that the disk has above half of its reserve.
 
-**What was tried.** Nothing was built. To end all snapshots of a deleted database would also end the long reads that
-[are said to run to their end](../docs/guarantees.md#3-reads-are-linearizable). Left to try: end only the transactions that are between two calls, which takes word
-of the deletion from the engine to `database`, also on a node that no longer has a replica.
+**Fix.** A deleted database takes no further call. So its snapshots are ended as soon as no call is reading them (`files/lease.go`), and long reads still run to their end.
+The snapshot itself knows whether a call has it, so no word has to reach `database`. A node whose replica had moved away before the deletion hears of none, and keeps the file for the 30 s.
 
-**Test.** `files.TestADeletedDatabaseGivesItsSpaceBackBesideAnIdleTransaction`, which is expected to fail.
+**Test.** `files.TestADeletedDatabaseGivesItsSpaceBackBesideAnIdleTransaction`.
 
 **Cost.** None known.

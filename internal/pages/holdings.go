@@ -47,6 +47,8 @@ type holding struct {
 	// every checkpoint has it in memory. moved is the part of past that those copies take.
 	discarded bool
 	moved     int64
+	// leased says that no snapshot is ended for the disk that it keeps.
+	leased bool
 }
 
 // A place is where one of a checkpoint's files is kept. It is guarded by holdings.mu.
@@ -212,9 +214,15 @@ func (a *holdings) surplus() *Snapshot {
 	if disk > a.maxDisk.Load() {
 		memory, disk = a.leaveDisk(memory, disk)
 	}
+	for _, h := range a.stores {
+		if h.leased {
+			disk -= h.disk
+		}
+	}
 	switch {
-	case disk > a.maxDisk.Load():
-		return slices.MaxFunc(a.stores, inTheWayOfRoom).snapshots[0]
+	case disk > max(a.maxDisk.Load(), 0):
+		unleased := slices.DeleteFunc(slices.Clone(a.stores), func(h *holding) bool { return h.leased })
+		return slices.MaxFunc(unleased, inTheWayOfRoom).snapshots[0]
 	case memory <= a.maxMemory:
 		return nil
 	}
@@ -280,6 +288,28 @@ func (h *holding) leaveData(room int64) bool {
 	}
 	h.recount()
 	return true
+}
+
+// Lease says whether the store's snapshots may keep files on a disk that has no room for them, if memory
+// has none either. It may follow Close.
+func (s *Store) Lease(leased bool) {
+	a := &s.pool.holdings
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	s.holding.leased = leased
+}
+
+// EndIdle ends the store's snapshots that no query is reading. It may follow Close.
+func (s *Store) EndIdle() {
+	a := &s.pool.holdings
+	a.mu.Lock()
+	snapshots := slices.Clone(s.holding.snapshots)
+	a.mu.Unlock()
+	for _, v := range snapshots {
+		if !v.queried.Load() {
+			v.expire()
+		}
+	}
 }
 
 // LimitReplaced sets how much of the disk snapshots may keep in files that have been replaced. It

@@ -39,9 +39,11 @@ func (v *Snapshot) ForQuery(waiter Waiter) (done func()) {
 	}
 	q := &query{pacer: pool.options.Pacer, waiter: waiter, rereads: rereads{left: &pool.rereadRoom}}
 	v.query = q
+	v.queried.Store(true)
 	return func() {
 		q.rereads.drop()
 		v.query = nil
+		v.queried.Store(false)
 	}
 }
 

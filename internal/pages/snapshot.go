@@ -22,6 +22,7 @@ type Snapshot struct {
 	share   share
 	// outlasts says that it may be read although its store is closed.
 	outlasts atomic.Bool
+	queried  atomic.Bool // query != nil
 
 	mu sync.Mutex // held over reads, so Close only ever tries it
 	// from is nil once all is freed.

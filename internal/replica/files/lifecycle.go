@@ -242,6 +242,7 @@ func (f *File) Destroy(done func()) {
 func (f *File) closeForGood() {
 	if f.generation != nil && f.store != nil {
 		f.store.Discard()
+		f.s.lease(f.store, f.owner.Config().Deleted)
 	}
 	f.Close()
 }
