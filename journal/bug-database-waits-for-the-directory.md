@@ -1,6 +1,6 @@
 # A database with a majority is refused while the directory has none
 
-Status: open
+Status: fixed, as far as any design can
 
 **How it showed.** With three of nine nodes down, a restarted node refused 22 of 32 databases that had a majority. It
 costs time only.
@@ -17,8 +17,9 @@ No rule can mend that. The four see exactly what they would see if the three had
 the directory's majority shows that nobody else has had it. [Nodes that were named as lost](bug-lost-nodes-that-still-run.md) do such harm
 already with the routes that they have cached, or with a majority of the directory; the lookup added to it.
 
-**Test.** `simulation.TestADatabaseWithAMajorityNeedsNoDirectory` and `TestMostOfACellFindsADatabaseWithoutTheDirectory`, which are expected to
-fail. A fix must also pass `TestMostOfACellDoesNotFindADatabaseThatTheRestHasDeleted` and
-`TestNoDatabaseThatWasDeletedWithoutATombstoneIsFoundInItsCell`.
+**Decision.** Without proof, a node waits. That is now [a stated limit](limits.md), and no code has changed.
+
+**Test.** `simulation.TestADatabaseWithAMajorityWaitsForTheDirectory` and `TestMostOfACellRefusesADatabaseWithoutTheDirectory` require the refusal, and the first that it ends.
+`TestMostOfACellDoesNotFindADatabaseThatTheRestHasDeleted` and `TestNoDatabaseThatWasDeletedWithoutATombstoneIsFoundInItsCell` show what serving would cost.
 
 **Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

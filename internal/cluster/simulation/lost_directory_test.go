@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
-	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
 // loseDirectory kills three of five nodes, but not the two that it returns. Those have a majority of
@@ -31,19 +29,23 @@ func (w *world) killAllBut(left []*machine) (killed []string) {
 	return killed
 }
 
-func TestADatabaseWithAMajorityNeedsNoDirectory(t *testing.T) {
+// The other three may have rescued or deleted it, and only the directory's majority can show that they have not.
+func TestADatabaseWithAMajorityWaitsForTheDirectory(t *testing.T) {
 	t.Parallel()
 	simulate(t, 1, 5, func(w *world) {
 		group := w.any().create("acme")
 		w.settle()
-		left, _ := w.loseDirectory(group)
+		left, lost := w.loseDirectory(group)
 		w.kill(left...)
 		w.start(left...)
 		time.Sleep(20 * time.Second)
-		var broken error
-		if status := w.running(left[0]).write("acme"); status != database.OK {
-			broken = fmt.Errorf("a write at one of two live replicas got %v", status)
+		if status := w.running(left[0]).write("acme"); status != database.NotApplied {
+			w.t.Errorf("a write at one of two live replicas got %v", status)
 		}
-		knownbug.Expect(w.t, "database-waits-for-the-directory", broken)
+		w.start(w.byName[lost[0]])
+		time.Sleep(20 * time.Second)
+		if status := w.running(left[0]).write("acme"); status != database.OK {
+			w.t.Errorf("once the directory had a majority, a write got %v", status)
+		}
 	})
 }
