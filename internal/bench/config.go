@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,7 +27,7 @@ type Config struct {
 	Rates    []int
 	Duration time.Duration
 	WarmUp   time.Duration
-	Phases   []string // each NAME[@RATE][/DURATION]
+	Phases   []string // each [TIMESx]NAME[@RATE][/DURATION]
 	Part     int      // this generator's number, from 0
 	Parts    int
 	Own      []int  // the ranks of this generator's busy firms; empty: they are dealt out
@@ -66,7 +67,7 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 		"writes per second; a steady phase runs at each, other phases at the first")
 	f.DurationVar(&c.Duration, "duration", c.Duration, "length of a steady phase")
 	f.DurationVar(&c.WarmUp, "warm-up", c.WarmUp, "length of the load before the first phase")
-	f.StringSliceVar(&c.Phases, "phases", c.Phases, "what to run, each as NAME[@RATE][/DURATION]")
+	f.StringSliceVar(&c.Phases, "phases", c.Phases, "what to run, each as [TIMESx]NAME[@RATE][/DURATION]")
 	f.StringVar(&c.Preset, "shape", "", "vary the month end: wide, ordinary-day, large, cold, "+
 		"interactive, one-interactive, reports, pages, reads or zoned")
 	f.StringVar(&c.Load, "load", c.Load,
@@ -208,14 +209,21 @@ func (c *Config) plan() (steps []step, err error) {
 		return nil, errors.New("--load must be batches, transactions or reads")
 	}
 	for _, text := range c.Phases {
-		more, err := c.parsePhase(text)
+		times, phase := 1, text
+		if m := repeated.FindStringSubmatch(text); m != nil {
+			times, _ = strconv.Atoi(m[1])
+			phase = m[2]
+		}
+		more, err := c.parsePhase(phase)
 		if err != nil {
 			return nil, fmt.Errorf("phase %q: %w", text, err)
 		}
-		steps = append(steps, more...)
+		steps = append(steps, slices.Repeat(more, times)...)
 	}
 	return steps, nil
 }
+
+var repeated = regexp.MustCompile(`^([1-9][0-9]{0,2})x(.*)`)
 
 func (c *Config) parsePhase(text string) (steps []step, err error) {
 	text, length, hasLength := strings.Cut(text, "/")

@@ -89,7 +89,7 @@ func (s *stage) suffer(o outage) {
 	s.stream.Readmit(cured)
 	s.check(undo())
 	s.check(n.AwaitReady(s.ctx))
-	s.took("ready after", time.Since(cured))
+	s.took(readyAfter, time.Since(cured))
 	s.timeReturn(cured)
 }
 
@@ -138,7 +138,7 @@ func (s *stage) wards(node string) wards {
 func (s *stage) timeFailover(led wards, avoid string, began time.Time) {
 	woken := make(chan time.Duration)
 	go func() { woken <- s.probe(led.wokenAtOnce, avoid, began) }()
-	s.took("the busy databases that it led all took a write after", s.probe(led.busy, avoid, began))
+	s.took(busyWroteAfter, s.probe(led.busy, avoid, began))
 	s.took("sleeping ones, woken at once, after", <-woken)
 	s.sleep(time.Until(began.Add(min(3*time.Second, s.length/2))))
 	s.took("sleeping ones then all took their first within",
@@ -161,7 +161,7 @@ func (s *stage) countCopies(since time.Time) {
 		copied += s.stream.Peek(second).Usage.Copied / mib
 	}
 	s.figure("  copied", copied, "MiB")
-	s.figure("  that is", copied/took.Seconds(), "MiB/s")
+	s.figure(copiedAt, copied/took.Seconds(), "MiB/s")
 }
 
 func (s *stage) ledBy(node string, firms []*ledger.Firm) (led []*ledger.Firm) {
@@ -266,7 +266,7 @@ func rolling(s *stage) {
 		s.took(n.Name+" exited after", time.Since(began))
 		s.check(n.Start())
 		s.check(n.AwaitReady(s.ctx))
-		s.took("ready after", time.Since(began))
+		s.took(readyAfter, time.Since(began))
 		s.awaitLevel(began)
 	}
 	s.sleep(leadOut)
@@ -288,7 +288,7 @@ func (s *stage) sufferAll(what, cure string, inflict, undo func(*local.Node) err
 	s.sleep(time.Second)
 	began := s.event("%s", cure)
 	s.check(nodes.Each(undo))
-	s.took("a write was acknowledged after", s.probe(s.busy[len(s.busy)-1:], "", began))
+	s.took(anyWroteAfter, s.probe(s.busy[len(s.busy)-1:], "", began))
 	s.took("every busy database had taken one after", s.probe(s.busy, "", began))
 	s.sleep(time.Until(began.Add(s.length + leadOut)))
 }

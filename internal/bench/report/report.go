@@ -64,6 +64,7 @@ type Phase struct {
 	Name    string           `json:"name"`
 	Rate    float64          `json:"rate"` // per second, from all generators
 	Mix     Mix              `json:"mix,omitzero"`
+	Bar     *Bar             `json:"bar,omitempty"`
 	Summary Summary          `json:"summary"`
 	Stall   Millis           `json:"longest_stall_ms"` // of any firm's acknowledgements
 	Error   string           `json:"error,omitempty"`  // why the scenario did not go as written
@@ -117,6 +118,8 @@ type Summary struct {
 	// HoldsAfter is the seconds from the first event until p99 holds in every 10 s window, through all
 	// later events. It is nil if it never does.
 	HoldsAfter *int `json:"holds_after_s"`
+	// Findings compare the phase with its bar, if it has one.
+	Findings []Finding `json:"findings,omitempty"`
 
 	CPUPerWrite    float64 `json:"cpu_us_per_write"`     // over all nodes
 	DiskPerWrite   float64 `json:"disk_bytes_per_write"` // over all nodes
@@ -163,6 +166,7 @@ func (p *Phase) Summarize() {
 	s.Held = s.Held && p.Error == ""
 	s.HoldsAfter = p.holdsAfter()
 	p.Summary = s
+	p.Summary.Findings = p.judge()
 	for i := range p.Seconds {
 		second := &p.Seconds[i]
 		counted := second.Counted(p.Mix)

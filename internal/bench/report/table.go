@@ -36,6 +36,7 @@ func (r *Report) Table() string {
 				p.Name, Count(p.Rate), p.Mix, p.Summary.P50, p.Summary.P99, details)
 		}
 	}
+	r.writeVerdicts(&b)
 	fmt.Fprintf(&b, "\n%s\n%s\n", r.auditText(), r.Headline())
 	return b.String()
 }
@@ -56,6 +57,12 @@ func (p *Phase) Details() string {
 	}
 	if after := p.Summary.HoldsAfter; after != nil && len(p.Events) > 1 {
 		fmt.Fprintf(&b, "  through all of that, p99 holds in every 10 s from +%d s\n", *after)
+	}
+	if spikes := p.spikes(); spikes != "" && p.Bar != nil {
+		fmt.Fprintln(&b, "  seconds whose p99 did not hold:", spikes)
+	}
+	if p.Bar != nil {
+		fmt.Fprintln(&b, "  against its bar:", p.verdict())
 	}
 	for _, f := range p.Figures {
 		value := strings.TrimSuffix(fmt.Sprintf("%.1f", f.Value), ".0")

@@ -1,0 +1,33 @@
+package bench
+
+import "github.com/flotilla-db/flotilla/internal/bench/report"
+
+// The figures that a bar limits.
+const (
+	busyWroteAfter = "the busy databases that it led all took a write after"
+	readyAfter     = "ready after"
+	anyWroteAfter  = "a write was acknowledged after"
+	copiedAt       = "  that is"
+)
+
+var (
+	silence  = &report.Bar{HoldsFrom: 2, Figures: []report.Bound{{Name: busyWroteAfter, Short: "writes", AtMost: 1000}}}
+	nuisance = &report.Bar{HoldsFrom: 2}
+)
+
+// bars are what month end must meet through each fault, as docs/benchmark.md words them.
+var bars = map[string]*report.Bar{
+	"kill": {HoldsFrom: 1, Figures: []report.Bound{
+		{Name: busyWroteAfter, Short: "writes", AtMost: 400}, {Name: readyAfter, Short: "ready", AtMost: 3000},
+	}},
+	"pause":      silence,
+	"isolate":    silence,
+	"rolling":    {None: []report.Mishap{report.Refused, report.Unknown}},
+	"wipe":       {Event: 1, Figures: []report.Bound{{Name: copiedAt, Short: "copies", AtLeast: 50}}},
+	"slow-sync":  nuisance,
+	"slow-disk":  nuisance,
+	"stall-disk": nuisance,
+	"cut":        nuisance,
+	"begin":      {HoldsFrom: 10, None: []report.Mishap{report.Refused}},
+	"power-all":  {Event: 1, HoldsFrom: 20, Figures: []report.Bound{{Name: anyWroteAfter, Short: "a write", AtMost: 6000}}},
+}
