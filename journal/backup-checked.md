@@ -33,16 +33,34 @@ For the gap, mending older chains would need the log to outlast the crash, and t
 | Retention | With `--keep 12s` for 75 s, under kills, 88 of 88 states of ten seconds before were right, while the first 50 s were swept. A sweep waits for a look at the chain, so the run must keep asking for the status |
 | A new secret | By the manual's steps, the old one then opens nothing. A `rekey` in the wrong step gives `failing` after the last, and going back a step mends it |
 | Archives of e15158e | Recovered, and continued in place after a kill of all nodes: 30 of 30 moments, a restore, a drill, an erasure and a `rekey`. A database that it had deleted must be asked for by its bookmark. Its nodes do not talk to today's, so that upgrade does not roll |
-| Damage | Each object of a small archive was removed, and then corrupted, before a recovery. That was right or did not exit with 0, but for the first limit below |
+| Damage | Each object of a small archive was removed, and then corrupted, before a recovery. That was right or did not exit with 0, but for the loss of the newest, below |
 | The interface, the demo and the console | Each request, field and command is there. The metrics and the console, in Chromium, show the state |
+
+## The loss of the newest object
+
+Once no node was left that knew of it, the loss of the newest object of its kind looked like lag: the listing is the only index, and was just what it had been before that upload.
+Without the last pack a recovery lacked a write, without the last list a migration, and without a database's last settings a revoked token worked again. Each time it exited with 0.
+Reading the code for the fix showed four more ways to the same end: a run's *first* pack, whose loss leaves no hole in the numbering; the only mark of a deletion; a rescued root's old list,
+which stood in for a damaged new one; and a revocation that was acknowledged up to five seconds before it was saved.
+
+| Option | |
+|---|---|
+| Each object names the one before | Says nothing of the newest |
+| One head object that is overwritten | Needs a single writer, and its own loss is the same problem |
+| Everything twice | Doubles 37 GB an hour |
+| **A marker after each upload** | Chosen. It doubles the requests that write, and adds a listing for each node's packs. A pack's marker is its footer, 120 bytes a database, so a loss is blamed on just the databases that it hit. A document's is a full copy, so tokens go on working |
+
+An upload counts as saved only after its marker, and a marker is deleted before its object. So a marker alone proves a loss, and a crash proves none. Leaders and stewards add the markers that a crash or an earlier build has left out.
+Earlier builds also leave markers behind when they regroup, so a missing base or log counts only if the history does not reach as far without it. `TestTheLossOfAnyOneObjectIsHarmlessOrShows` removes each object in turn.
+
+A revocation now waits for the archive. It cannot depend on it, since a leaked token must be revocable while the bucket is away, so after four seconds it answers with a warning.
+If every node is then lost before the bucket returns, nothing that survives knows of it, and no design could: hence the warning at the time, and a reminder from `recover`.
+
+Stewards now verify deleted databases, and `--dry-run` measures the difference as the restore would.
 
 ## Limits that remain
 
-- **The loss of the newest object of its kind looks like lag**, once no node is left that knows of it. Without the last pack a recovery lacked a write, without the last list a migration, and without
-  a database's last settings a revoked token worked again. Each time it exited with 0. The listing is the only index, and is then just what it was before that upload. A second copy would
-  survive one such loss and not two; none was built. A running cluster looks for these objects within the hour.
-- A deleted database has no leader, so nobody verifies its objects. Their damage shows at the undelete.
-- `--dry-run` does not foresee the refusal over 256 MiB.
+- An object that is lost together with its marker, as when a whole bucket is rolled back, still looks like lag. The points that a recovery reports are true all the same.
 - The design's fence does not exist: see [restore-in-place.md](restore-in-place.md).
 
 ## Not checked

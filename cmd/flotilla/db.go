@@ -211,10 +211,11 @@ func dbRevoke(r *remote) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := r.Revoke(ctx, db); err != nil {
+			done, err := r.Revoke(ctx, db)
+			if err != nil {
 				return err
 			}
-			return r.report(named{args[0]}, "Revoked the tokens of %s.", args[0])
+			return r.reportRevoked(done, "the tokens of "+args[0])
 		}),
 	}
 }

@@ -97,7 +97,8 @@ func (r *remote) showRecovery(recovery restore.Recovery) error {
 		text += fmt.Sprintf("\n%s had been recovered already.", plural(present, "database"))
 	}
 	if made > 0 {
-		text += "\nThe last state saved is from " + newest.Format(time.RFC3339) + "."
+		text += "\nThe last state saved is from " + newest.Format(time.RFC3339) + "." +
+			"\nRepeat any revocation that was answered with a warning, and any deletion since then."
 	}
 	for _, problem := range problems {
 		text += "\n  - " + printable(problem)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -135,12 +136,20 @@ func newTokenRevokeCommand() *cobra.Command {
 		if !ok {
 			return usageErrorf("that is neither a token nor the id of one")
 		}
-		if err := r.RevokeToken(ctx, id); err != nil {
+		done, err := r.RevokeToken(ctx, id)
+		if err != nil {
 			return err
 		}
-		return r.report(map[string]string{"id": id}, "Revoked %s.", id)
+		return r.reportRevoked(done, id)
 	})
 	return cmd
+}
+
+func (r *remote) reportRevoked(done client.Revoked, what string) error {
+	if done.Warning != "" {
+		fmt.Fprintf(r.errs, "Warning: %s.\n", printable(done.Warning))
+	}
+	return r.report(done, "Revoked %s.", what)
 }
 
 func dbToken(r *remote) *cobra.Command {

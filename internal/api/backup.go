@@ -19,7 +19,7 @@ import (
 // backups translates between HTTP and a node's part in the backup.
 type backups struct{ *restore.Backup }
 
-// addTo adds its endpoints, and has its say in two others.
+// addTo adds its endpoints, and has its say in some others.
 func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 	for pattern, serve := range map[string]Endpoint{
 		"GET /v1/backup":                        b.status,
@@ -52,6 +52,23 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		}
 		b.AwaitSaved(r.Context(), r.PathValue("database")) // no log will be left to mend its chain from
 		return remove(r)
+	}
+	for _, pattern := range []string{"DELETE /v1/tokens/{id}", "POST /v1/databases/{database}/revoke"} {
+		endpoints[pattern] = b.thenSave(endpoints[pattern])
+	}
+}
+
+// thenSave is for requests that take access away. It answers once the archive has the change, or else with a warning.
+func (b backups) thenSave(serve Endpoint) Endpoint {
+	return func(r *http.Request) (int, any, error) {
+		status, answer, err := serve(r)
+		if err != nil || b.AwaitSaved(r.Context(), r.PathValue("database")) {
+			return status, answer, err
+		}
+		fields := map[string]any{"warning": "this is in force, but not in the backup yet, so a recovery would undo it " +
+			"until `flotilla backup status` is ok again"}
+		text, err := json.Marshal(answer)
+		return status, fields, errors.Join(err, json.Unmarshal(text, &fields))
 	}
 }
 

@@ -42,8 +42,8 @@ func (s *Server) routes() *http.ServeMux {
 	guard("GET /v1/databases/{database}/export", throttle(a.export))
 	guard("POST /v1/databases/{database}/tokens", throttle(serveJSON(s.issueToken)))
 	guard("POST /v1/tokens", throttle(serveJSON(s.createToken)))
-	guard("DELETE /v1/tokens/{id}", throttle(serveJSON(s.revokeToken)))
 	endpoints := a.endpoints()
+	endpoints["DELETE /v1/tokens/{id}"] = s.revokeToken
 	if s.o.Backup != nil {
 		backups{s.o.Backup}.addTo(endpoints, a)
 	}

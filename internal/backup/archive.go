@@ -4,6 +4,7 @@
 //
 //	ARCHIVE/key-N                     that key, sealed under the cluster's secret
 //	ARCHIVE/packs/NODE/RUN-SEQ-TIME   a few seconds of the changes to all databases that a node leads
+//	ARCHIVE/footers/NODE/RUN-SEQ-TIME that pack's marker, which shows if it is lost (marker.go)
 //	ARCHIVE/db/HMAC(NAME)/GROUP/      a database's bases, its changes once regrouped, its settings and its end
 //	ARCHIVE/lists/GROUP/              what one of the cluster's own databases says: names, migrations
 //	ARCHIVE/deleted/HMAC(NAME)-GROUP- marks that a database has ended
@@ -16,6 +17,7 @@
 //  2. No object is overwritten: each name has a random part. Overlaps are harmless.
 //  3. A restore is byte for byte a committed state, or fails. It never takes an earlier one unasked.
 //  4. Erasure aside, no object is deleted that a state within the retention needs.
+//  5. The loss of any one object is harmless, or shows in the listing.
 package backup
 
 import (

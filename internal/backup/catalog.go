@@ -46,12 +46,15 @@ type Listed struct {
 // Covers reports whether the list would have a database.
 func (l *List) Covers(db Listed) bool { return l.From <= db.Hash && db.Hash < l.To }
 
-// Read decodes a document into a [Settings] or a [List].
+// Read decodes a document, or else the copy in its marker, into a [Settings] or a [List].
 func (a *Archive) Read(ctx context.Context, o Object, document any) error {
-	if o.LostAt != 0 {
-		return blame(o.Key, ErrDamaged)
+	err := a.getJSON(ctx, o.Key, document)
+	if errors.Is(err, ErrDamaged) {
+		if second := a.getJSON(ctx, markerKey(o.Key), document); !errors.Is(second, ErrDamaged) {
+			return second
+		}
 	}
-	return a.getJSON(ctx, o.Key, document)
+	return err
 }
 
 // subgroups returns the groups that have objects under a prefix.
@@ -67,18 +70,21 @@ func (a *Archive) subgroups(ctx context.Context, prefix string) (groups []uint64
 
 // Lists returns the last list that each of the cluster's own databases had saved by a time, or by now if
 // that is zero. The newest is first. With ErrDamaged come those that could be read.
+//
+// A rescued root leaves its last list behind. If the one that is damaged may be its successor's, that is left out too.
 func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ error) {
 	groups, err := a.subgroups(ctx, "lists/")
 	if err != nil {
 		return nil, err
 	}
 	var damage error
+	var rootLost int64
 	for _, group := range groups {
 		h, err := a.History(ctx, Database{Group: group}, new(PackView))
 		if err != nil {
 			return nil, err
 		}
-		docs := slices.DeleteFunc(h.Documents, func(o Object) bool { return !At{Time: by}.includes(o.To) })
+		docs := slices.DeleteFunc(slices.Clone(h.Documents), func(o Object) bool { return !At{Time: by}.includes(o.To) })
 		if len(docs) == 0 && len(h.Finals) > 0 {
 			return nil, fmt.Errorf("%w: that time has expired, and with it the databases that were deleted since", ErrNotRestorable)
 		} else if len(docs) == 0 {
@@ -87,15 +93,28 @@ func (a *Archive) Lists(ctx context.Context, by time.Time) (lists []*List, _ err
 		last := docs[len(docs)-1]
 		l := &List{Time: last.To.Time}
 		if err := a.Read(ctx, last, l); errors.Is(err, ErrDamaged) {
-			damage = err
+			if damage = err; !a.listsShard(ctx, h) {
+				rootLost = max(rootLost, l.Time)
+			}
 		} else if err != nil {
 			return nil, err
 		} else {
 			lists = append(lists, l)
 		}
 	}
+	lists = slices.DeleteFunc(lists, func(l *List) bool { return l.Parts != nil && l.Time < rootLost })
 	slices.SortFunc(lists, func(a, b *List) int { return cmp.Compare(b.Time, a.Time) })
 	return lists, damage
+}
+
+// listsShard reports whether any of a history's lists shows that they are a shard's.
+func (a *Archive) listsShard(ctx context.Context, h *History) bool {
+	for _, o := range h.Documents {
+		if l := new(List); a.Read(ctx, o, l) == nil {
+			return l.Parts == nil
+		}
+	}
+	return false
 }
 
 // An End is the time by which a database had been deleted, or replaced by a rescue.
@@ -111,7 +130,7 @@ type End struct {
 // PutEnd marks a database that the directory no longer has. Its last state is zero unless it is known.
 func (a *Archive) PutEnd(ctx context.Context, db Database, last Point) error {
 	last.Time = time.Now().UnixMicro()
-	if err := a.putJSON(ctx, a.newObject(a.prefix(db), Final, Point{}, last).Key, db); err != nil {
+	if err := a.putFinal(ctx, db, last); err != nil {
 		return err
 	}
 	return a.putMark(ctx, deleted, db, db)
@@ -330,6 +349,9 @@ func (a *Archive) Census(ctx context.Context, lists []*List, by time.Time) (dbs 
 			continue
 		}
 		h := all[len(all)-1]
+		if slices.ContainsFunc(h.Finals, func(o Object) bool { return At{Time: by}.includes(o.To) }) {
+			continue // its mark is lost
+		}
 		if settings, err := a.Settings(ctx, h); errors.Is(err, ErrDamaged) {
 			nameless++
 		} else if err != nil {

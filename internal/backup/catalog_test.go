@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,5 +40,40 @@ func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// The root was rescued, and a token revoked after that. Its old list must not stand in for the new one.
+func TestAnEarlierRootDoesNotSayWhatIsRevoked(t *testing.T) {
+	ctx := t.Context()
+	bucket, err := store.Parse("file://" + t.TempDir())
+	must(t, err)
+	a, err := Create(ctx, bucket, nil)
+	must(t, err)
+	var last Object
+	for group := range uint64(2) {
+		last, err = a.PutDocument(ctx, Database{Group: group + 1}, Point{}, Point{Time: int64(group + 1)}, []byte(`{"parts":{"a":1}}`))
+		must(t, err)
+	}
+	must(t, a.store.Delete(ctx, last.Key))
+	must(t, a.store.Put(ctx, markerKey(last.Key), strings.NewReader("rot")))
+	if lists, err := a.Lists(ctx, time.Time{}); len(lists) > 0 || !errors.Is(err, ErrDamaged) {
+		t.Errorf("got %d lists, and %v", len(lists), err)
+	}
+}
+
+func TestADeletionOutlastsTheLossOfItsMark(t *testing.T) {
+	ctx := t.Context()
+	bucket, err := store.Parse("file://" + t.TempDir())
+	must(t, err)
+	a, err := Create(ctx, bucket, nil)
+	must(t, err)
+	db := Database{"brief", 1}
+	_, err = a.PutDocument(ctx, db, Point{}, Point{Time: 1}, []byte(`{"name":"brief"}`))
+	must(t, errors.Join(err, a.PutEnd(ctx, db, Point{Index: 9})))
+	marks, err := a.marks(ctx, deleted)
+	must(t, errors.Join(err, a.store.Delete(ctx, marks[0].key)))
+	if dbs, _, err := a.Census(ctx, nil, time.Time{}); err != nil || len(dbs) > 0 {
+		t.Errorf("the census has %v: %v", dbs, err)
 	}
 }

@@ -112,7 +112,7 @@ func (a *Archive) sweepLists(ctx context.Context, z Horizon) error {
 	for _, group := range groups {
 		h, failed := a.History(ctx, Database{Group: group}, new(PackView))
 		if failed == nil && z.lastPassed(h.Documents) > 0 && len(h.Finals) == 0 { // see Lists
-			failed = a.putJSON(ctx, a.newObject(a.prefix(h.Database), Final, Point{}, Point{Time: time.Now().UnixMicro()}).Key, "")
+			failed = a.putFinal(ctx, h.Database, Point{Time: time.Now().UnixMicro()})
 		}
 		if failed == nil {
 			failed = a.deleteObjects(ctx, h.Documents[:z.lastPassed(h.Documents)])
@@ -144,7 +144,7 @@ func (a *Archive) deleteGroup(ctx context.Context, e End, then ...string) error 
 func (a *Archive) deleteObjects(ctx context.Context, objects []Object) error {
 	var keys []string
 	for _, o := range objects {
-		if keys = append(keys, o.Key); o.LostAt != 0 {
+		if keys = append(keys, markerKey(o.Key), o.Key); o.LostAt != 0 {
 			keys = append(keys, lossKey(o.Key, o.LostAt))
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -29,7 +30,7 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 	if err != nil {
 		return nil, err
 	}
-	byKey := map[string]Object{}
+	byKey, markers := map[string]Object{}, map[string]Object{}
 	for _, item := range items {
 		if o, ok := parseObject(prefix + item.Name); ok {
 			if o.LostAt == 0 {
@@ -37,18 +38,37 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 			}
 			o.Size, o.LostAt = max(o.Size, byKey[o.Key].Size), max(o.LostAt, byKey[o.Key].LostAt)
 			byKey[o.Key] = o
+		} else if o, ok := parseMarker(prefix, item.Name); ok {
+			o.stored = item.Stored
+			markers[o.Key] = o
 		}
 	}
-	h := &History{Database: db, Logs: packs.logs(db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
-	kinds := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents, Final: &h.Finals,
-		Passed: &h.Drills, Failed: &h.Drills}
+	h := &History{Database: db, Logs: sectionsOf(packs.Packs, db.Group), Doubt: packs.Doubt, Partial: packs.Partial}
 	for _, o := range byKey {
-		objects := kinds[o.Kind]
-		if objects == nil { // it may hold later changes
-			return nil, fmt.Errorf("%s is %w", o.Key, disk.ErrUnknownFormat)
+		_, o.marked = markers[o.Key]
+		delete(markers, o.Key)
+		if err := h.add(o); err != nil {
+			return nil, err
 		}
-		*objects = append(*objects, o)
 	}
+	h.sort()
+	if unlisted := slices.AppendSeq(sectionsOf(packs.Missing, db.Group), maps.Values(markers)); len(unlisted) > 0 {
+		return h, a.addVanished(ctx, h, unlisted)
+	}
+	return h, nil
+}
+
+func (h *History) add(o Object) error {
+	objects := map[Kind]*[]Object{Base: &h.Bases, Log: &h.Logs, Document: &h.Documents, Final: &h.Finals,
+		Passed: &h.Drills, Failed: &h.Drills}[o.Kind]
+	if objects == nil { // it may hold later changes
+		return fmt.Errorf("%s is %w", o.Key, disk.ErrUnknownFormat)
+	}
+	*objects = append(*objects, o)
+	return nil
+}
+
+func (h *History) sort() {
 	byEnd := func(a, b Object) int {
 		return cmp.Or(cmp.Compare(a.To.Index, b.To.Index), cmp.Compare(a.To.Time, b.To.Time))
 	}
@@ -59,7 +79,11 @@ func (a *Archive) history(ctx context.Context, prefix string, db Database, packs
 	slices.SortFunc(h.Logs, func(a, b Object) int {
 		return cmp.Or(cmp.Compare(a.From.Index, b.From.Index), byEnd(b, a), cmp.Compare(a.Key, b.Key))
 	})
-	return h, nil
+}
+
+// Latest returns what the latest state is restored from: the last chain, and the last document.
+func (h *History) Latest() []Object {
+	return slices.Concat(h.LastChain(), h.Documents[max(len(h.Documents)-1, 0):])
 }
 
 // All returns every object but the Drills.

@@ -84,7 +84,7 @@ func (s *Spool) SendLeftovers(ctx context.Context) error {
 	return err
 }
 
-// check authenticates all of a spooled pack, and gives it its Size.
+// check authenticates all of a spooled pack, and gives it its Size and sections.
 func (s *Spool) check(ctx context.Context, p *Pack) error {
 	f, err := s.FS.Open(s.path(p), disk.Existing)
 	if err != nil {
@@ -95,5 +95,8 @@ func (s *Spool) check(ctx context.Context, p *Pack) error {
 		return err
 	}
 	local := &Archive{key: s.archive.key, store: spoolStore{on: s.SpoolDisk}}
+	if p.sections, err = local.readFooter(ctx, p.Key(), p.Size); err != nil {
+		return err
+	}
 	return local.Check(ctx, Object{Kind: Log, Key: p.Key(), Size: p.Size})
 }

@@ -92,9 +92,12 @@ type Object struct {
 	Size int64
 	// LostAt is when it was found to be lost or damaged, in Unix microseconds, or zero.
 	LostAt int64
+	// Unnoted says that only its marker shows the loss. LostAt is then when it was saved.
+	Unnoted bool
 
 	random string
 	stored time.Time
+	marked bool
 	// section is set if it is only a part of the pack at Key.
 	section *section
 }
@@ -156,6 +159,9 @@ func (a *Archive) PutBase(ctx context.Context, db Database, from, to Point, f Fi
 	o = a.newObject(a.prefix(db), Base, from, to)
 	size := f.Version().Size
 	o.Size, err = a.put(ctx, o.Key, o.Key, io.NewSectionReader(f, 0, size), size)
+	if err == nil {
+		err = a.putMarker(ctx, o, nil)
+	}
 	return o, err
 }
 
@@ -163,6 +169,9 @@ func (a *Archive) PutBase(ctx context.Context, db Database, from, to Point, f Fi
 func (a *Archive) PutDocument(ctx context.Context, db Database, founding, at Point, doc []byte) (o Object, err error) {
 	o = a.newObject(a.prefix(db), Document, founding, at)
 	o.Size, err = a.put(ctx, o.Key, o.Key, bytes.NewReader(doc), int64(len(doc)))
+	if err == nil {
+		err = a.putMarker(ctx, o, doc)
+	}
 	return o, err
 }
 

@@ -59,6 +59,10 @@ func (a *Archive) writePack(w io.Writer, key string, sections []section, sealed 
 		}
 		sections[i].Offset, offset = offset, offset+sections[i].Size
 	}
+	return a.writeFooter(w, key, sections)
+}
+
+func (a *Archive) writeFooter(w io.Writer, key string, sections []section) error {
 	footer, _ := binary.Append([]byte{footerMark}, binary.BigEndian, sections) // its fields have fixed sizes
 	length, err := io.Copy(w, a.key.seal(key, bytes.NewReader(footer), int64(len(footer))))
 	if err != nil {
@@ -82,7 +86,9 @@ func (a *Archive) putLog(ctx context.Context, sections []section, sealed func(i 
 	err := a.store.Put(ctx, o.Key, r)
 	r.Close()
 	<-written
-	o.Size = int64(size)
+	if o.Size = int64(size); err == nil {
+		err = a.putMarker(ctx, o, nil)
+	}
 	return o, err
 }
 

@@ -30,6 +30,8 @@ type Pack struct {
 	Size int64
 	// Damage says why its footer cannot be read, if it cannot.
 	Damage error
+	// Marked says that a [PackView] has found its marker.
+	Marked bool
 
 	sections []section
 }
@@ -89,6 +91,8 @@ type Packs struct {
 type PackView struct {
 	// Packs are by node, and each run's in order.
 	Packs []*Pack
+	// Missing are those of which only the marker is left.
+	Missing []*Pack
 	// Doubt, unless it is zero, says that a pack is missing or unreadable. Any database whose history
 	// ends before that time, in Unix microseconds, may have had a later change in it.
 	Doubt int64
@@ -96,9 +100,9 @@ type PackView struct {
 	Partial bool
 }
 
-// logs returns a group's sections. An index of them would take more memory than the footers do.
-func (v *PackView) logs(group uint64) (logs []Object) {
-	for _, p := range v.Packs {
+// sectionsOf returns a group's. An index of them would take more memory than the footers do.
+func sectionsOf(packs []*Pack, group uint64) (logs []Object) {
+	for _, p := range packs {
 		for i := range p.sections {
 			if s := &p.sections[i]; s.Group == group {
 				logs = append(logs, s.object(p))
@@ -140,19 +144,28 @@ func (ps *Packs) View(ctx context.Context, since time.Time) (*PackView, error) {
 
 func (ps *Packs) read(ctx context.Context) (*PackView, error) {
 	v := new(PackView)
-	nodes, err := ps.archive.store.List(ctx, "packs/")
+	nodes, err := ps.archive.packNodes(ctx)
 	if err != nil {
 		return nil, err
 	}
 	for _, node := range nodes {
-		if ps.nodes != nil && !ps.nodes(node.Name) {
+		if ps.nodes != nil && !ps.nodes(node) {
 			v.Partial = true
-		} else if node.Prefix {
-			packs, err := ps.archive.ListPacks(ctx, node.Name)
-			if err != nil {
-				return nil, err
-			}
-			v.Packs = append(v.Packs, packs...)
+			continue
+		}
+		packs, err := ps.archive.ListPacks(ctx, node)
+		if err != nil {
+			return nil, err
+		}
+		missing, err := ps.archive.missingPacks(ctx, node, packs)
+		if err != nil {
+			return nil, err
+		}
+		v.Packs, v.Missing = append(v.Packs, packs...), append(v.Missing, missing...)
+	}
+	for _, p := range v.Missing {
+		if p.Damage != nil {
+			v.Doubt = max(v.Doubt, p.Time)
 		}
 	}
 	if err := ps.readFooters(ctx, v.Packs); err != nil {

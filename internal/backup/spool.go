@@ -58,7 +58,10 @@ func (s *Spool) Upload(ctx context.Context, p *Pack) error {
 	}
 	defer f.Close()
 	defer f.Evict(p.Size) // it is not read again for minutes, and the tenants have a use for the memory
-	return s.archive.store.Put(ctx, p.Key(), f.reader(0, p.Size))
+	if err := s.archive.store.Put(ctx, p.Key(), f.reader(0, p.Size)); err != nil {
+		return err
+	}
+	return s.archive.MarkPack(ctx, p)
 }
 
 // Adopt downloads a pack of a [PackView] that its own process has not regrouped.
@@ -113,7 +116,7 @@ func (s *Spool) Regroup(ctx context.Context, packs []*Pack) error {
 		return err
 	}
 	for _, p := range packs {
-		if err := s.archive.store.Delete(ctx, p.Key()); err != nil {
+		if err := s.archive.delete(ctx, p.markerKey(), p.Key()); err != nil {
 			return err
 		}
 	}

@@ -222,14 +222,16 @@ func (c *Client) Delete(ctx context.Context, db cluster.Ref) error {
 }
 
 // Revoke ends every token issued so far for a database.
-func (c *Client) Revoke(ctx context.Context, db cluster.Ref) error {
-	return c.conditionally(ctx, databasePath(db.Name)+"/id", func(v version) error {
+func (c *Client) Revoke(ctx context.Context, db cluster.Ref) (Revoked, error) {
+	done := Revoked{Name: db.Name}
+	err := c.conditionally(ctx, databasePath(db.Name)+"/id", func(v version) error {
 		if db.ID != 0 {
 			v.ID = fmt.Sprint(db.ID)
 		}
 		query := v.query() + "&cutoff=" + url.QueryEscape(v.Cutoff)
-		return c.call(ctx, http.MethodPost, databasePath(db.Name)+"/revoke"+query, nil, nil)
+		return c.call(ctx, http.MethodPost, databasePath(db.Name)+"/revoke"+query, nil, &done)
 	})
+	return done, err
 }
 
 // IssuedToken is a token that the cluster has made.

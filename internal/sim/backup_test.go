@@ -342,7 +342,9 @@ func (s *scene) restoreInPlace(n *node, size int, seized func()) *error {
 				parent, err := s.db.identify(t.Head(), 0, 1<<30)
 				s.expect(err, nil)
 				v := s.db.derive(parent, s.noise(size))
-				s.expect(backup.Overwrite(context.Background(), t.Head(), io.NewSectionReader(bytes.NewReader(v.content), 0, int64(size))), nil)
+				before := t.Head().Pin().ForCopying()
+				defer before.Close()
+				s.expect(backup.Overwrite(context.Background(), t.Head(), before, io.NewSectionReader(bytes.NewReader(v.content), 0, int64(size))), nil)
 				t.Commit(t.Head().Seal(), func(err error) {
 					(&session{p: p, db: s.db}).judge(call{write: true}, v, began, err)
 					answer = err

@@ -23,6 +23,7 @@ func TestARestoreThatIsTooLargeNamesCommandsThatWork(t *testing.T) {
 	s.want(0, "", "migrate --withdraw 002_drafts")
 	s.awaitSaved()
 
+	s.want(1, "256 MiB", "db restore acme --before-migration 002_drafts --dry-run")
 	refusal := s.want(1, "256 MiB", "db restore acme --before-migration 002_drafts")
 	s.exec("acme", insert)
 	s.wantRows("acme", 1)

@@ -105,6 +105,9 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 			return err
 		}
 	}
+	if err := s.archive.Mark(ctx, h); err != nil {
+		return err
+	}
 	s.update(func() {
 		if d.plan = (plan{doneAt: time.Now()}); !whole(h) {
 			d.head, d.fileSavedAt = backup.Point{}, time.Time{}
@@ -117,6 +120,11 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 
 // vanished returns what a history lacks that the node has known to be in it, and that has no note yet.
 func vanished(h *backup.History, was database, whole bool) (backup.Object, bool) {
+	for _, o := range h.All() {
+		if o.Unnoted && (o.Kind != backup.Document || o.Key == h.Documents[len(h.Documents)-1].Key) {
+			return o, true
+		}
+	}
 	for _, known := range []backup.Object{was.document, was.first} {
 		if known.Key != "" && !slices.ContainsFunc(h.All(), func(o backup.Object) bool { return o.Key == known.Key }) {
 			return known, true

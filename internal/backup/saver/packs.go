@@ -1,6 +1,7 @@
 package saver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -184,13 +185,34 @@ func (s *Saver) inspectPacks(ctx context.Context) (*backup.PackView, error) {
 				s.lostPack = loss{time.Now(), p.Key() + " is lost or damaged"}
 			}
 		}
-		if view.Doubt > s.doubt {
+		if view.Doubt > s.doubt || len(view.Missing) > s.missing {
 			s.planOldest(len(s.databases))
 		}
 		s.planInTurn()
-		s.doubt = view.Doubt
+		s.doubt, s.missing = view.Doubt, len(view.Missing)
 	})
-	return view, nil
+	return view, s.tendMarkers(ctx, view)
+}
+
+// tendMarkers has a steward mark the packs whose node died before it could, or whose marker is lost.
+func (s *Saver) tendMarkers(ctx context.Context, view *backup.PackView) error {
+	if !s.o.Source.Steward() {
+		return nil
+	}
+	// A pack is also unmarked for a moment as it comes and as it goes.
+	before := s.unmarked
+	s.unmarked = map[string]time.Time{}
+	for _, p := range view.Packs {
+		if p.Marked || p.Sections() == 0 {
+			continue
+		}
+		if since := cmp.Or(before[p.Key()], time.Now()); time.Since(since) < packEvery {
+			s.unmarked[p.Key()] = since
+		} else if err := s.archive.MarkPack(ctx, p); err != nil {
+			return err
+		}
+	}
+	return s.archive.ForgetMissing(ctx, view)
 }
 
 func (s *Saver) regroup(ctx context.Context, view *backup.PackView) error {

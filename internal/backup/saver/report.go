@@ -67,7 +67,7 @@ type Report struct {
 	Bytes  int64
 	// Drills counts those whose last trial restore has passed.
 	Drills int
-	// Unverified counts those that have yet to be read back since [Saver.Verify].
+	// Unverified counts those that have yet to be read back since [Saver.Verify]. All deleted ones count as one.
 	Unverified int
 	// Stalled says that it cannot use the archive now.
 	Stalled  bool
@@ -86,6 +86,7 @@ const (
 	regrouping
 	markingEnds
 	readingBack
+	readingDeleted
 	sweeping
 	numChores
 )
@@ -93,7 +94,7 @@ const (
 var choreNames = [numChores]string{
 	"reading the archive's key", "spooling a pack", "uploading the packs from before a restart",
 	"uploading a pack", "listing the packs", "regrouping packs",
-	"marking a deletion", "reading objects back", "deleting what has expired",
+	"marking a deletion", "reading objects back", "reading deleted databases back", "deleting what has expired",
 }
 
 // An attempt is the last at some work.
@@ -184,7 +185,7 @@ func (s *Saver) Report(ctx context.Context) Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reportChores(&r)
-	r.Stalled = len(r.Problems) > 0 && (!s.mayWrite() || s.chores[readingBack].failures > 1)
+	r.Stalled = len(r.Problems) > 0 && (!s.mayWrite() || max(s.chores[readingBack].failures, s.chores[readingDeleted].failures) > 1)
 	s.reportDatabases(&r)
 	return r
 }
@@ -204,6 +205,12 @@ func (s *Saver) reportChores(r *Report) {
 	}
 	if a := s.chores[readingKey]; a.began.After(a.ended) && time.Since(a.began) > silentAfter {
 		r.note(Behind, "the store has not answered for %v", time.Since(a.began).Round(time.Second))
+	}
+	if s.deleted.verifiedAt.Before(s.verifyFrom) {
+		r.Unverified++
+	}
+	if time.Since(s.deleted.lost.at) < day {
+		r.note(Failing, "%s", s.deleted.lost.what)
 	}
 	if time.Since(s.lostPack.at) < day {
 		r.note(Failing, "%s", s.lostPack.what)

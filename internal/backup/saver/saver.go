@@ -114,8 +114,9 @@ type Saver struct {
 
 	packNow, checkKeyNow, tidyNow bell
 
-	largeMend chan struct{} // admits one at a time
-	scanning  sync.Mutex    // orders scans, so that none replaces a later one
+	unmarked  map[string]time.Time // since when tidy has seen packs without a marker
+	largeMend chan struct{}        // admits one at a time
+	scanning  sync.Mutex           // orders scans, so that none replaces a later one
 
 	mu sync.Mutex
 	// changed is broadcast whenever there may be other work, or some has ended.
@@ -141,6 +142,8 @@ type Saver struct {
 	// lostPack is the last sign that one was lost or damaged, and doubt the last backup.PackView.Doubt.
 	lostPack loss
 	doubt    int64
+	missing  int // of that view's packs
+	deleted  deleted
 	conflict error
 }
 
@@ -176,6 +179,7 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.uploadPacks(lasting)
 	go s.tidy(ctx)
 	go s.readBack(ctx)
+	go s.readBackDeleted(ctx)
 	go s.markEnds(ctx)
 	go s.sweepRest(ctx)
 	light, bases := &crew{next: (*database).nextLightJob}, &crew{next: (*database).nextBaseJob}

@@ -107,7 +107,7 @@ func (s *Saver) verify(ctx context.Context, d *database, since time.Time, drill 
 	if err != nil {
 		return 0, err
 	}
-	for _, o := range slices.Concat(h.LastChain(), h.Documents[max(len(h.Documents)-1, 0):]) {
+	for _, o := range h.Latest() {
 		if o.LostAt != 0 {
 			continue
 		}

@@ -20,6 +20,8 @@ const savePatience = 3 * time.Second
 type want struct {
 	Group uint64
 	Time  time.Time
+	// Confirm has it first show that it has all that was acknowledged, which wakes the database.
+	Confirm bool
 }
 
 // saved is how far it has got.
@@ -30,14 +32,19 @@ type saved struct {
 }
 
 func (b *Backup) savedHere(ctx context.Context, w want) (saved, error) {
+	ctx, cancel := context.WithTimeout(ctx, savePatience)
+	defer cancel()
+	if w.Confirm {
+		if _, err := b.Host.Confirm(ctx, w.Group); err != nil {
+			return saved{}, err
+		}
+	}
 	if w.Time.IsZero() {
 		w.Time = time.Now()
 	}
-	ctx, cancel := context.WithTimeout(ctx, savePatience)
-	defer cancel()
 	if s := b.saving.Load(); s != nil {
 		if at, head, ok := s.SavedAt(ctx, w.Group, w.Time); ok {
-			return saved{at, head, !at.Before(w.Time) && head != backup.Point{}}, nil
+			return saved{at, head, !at.Before(w.Time) && (head != backup.Point{} || w.Group == b.View().Root.Group)}, nil
 		}
 	}
 	if status, ok := b.Host.Status(w.Group); !ok || !status.Leading {
@@ -48,19 +55,27 @@ func (b *Backup) savedHere(ctx context.Context, w want) (saved, error) {
 
 // awaitSaved is zero if the database has no leader.
 func (b *Backup) awaitSaved(ctx context.Context, r route.Route, upTo time.Time) saved {
+	return b.askSaved(ctx, r, want{Group: r.Group, Time: upTo})
+}
+
+func (b *Backup) askSaved(ctx context.Context, r route.Route, w want) saved {
 	ctx, cancel := context.WithTimeout(ctx, savePatience+time.Second)
 	defer cancel()
-	answer, _, _ := remote.AtLeader(ctx, b.o.Groups, r, callSaved, want{r.Group, upTo})
+	answer, _, _ := remote.AtLeader(ctx, b.o.Groups, r, callSaved, w)
 	return answer
 }
 
-// AwaitSaved gives a database's writes so far a moment to be saved, if backup is on.
-func (b *Backup) AwaitSaved(ctx context.Context, name string) {
-	if b.Check() == nil && b.View().Backup.Archive != "" {
-		if r, err := b.o.Groups.Locate(ctx, name); err == nil {
-			b.awaitSaved(ctx, r, time.Time{})
-		}
+// AwaitSaved gives a database's writes and settings so far a moment to be saved, or with no name the cluster's
+// own. It returns false if backup is on, and they are not known to be.
+func (b *Backup) AwaitSaved(ctx context.Context, name string) bool {
+	if b.Check() != nil || b.View().Backup.Archive == "" {
+		return true
 	}
+	r, err := route.Route{Group: b.View().Root.Group, Nodes: b.View().Root.Nodes}, error(nil)
+	if name != "" {
+		r, err = b.o.Groups.Locate(ctx, name)
+	}
+	return err == nil && b.askSaved(ctx, r, want{Group: r.Group, Confirm: true}).Enough
 }
 
 // History is what can be restored of a name.

@@ -130,7 +130,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 		}
 		if o.DryRun {
 			done = b.foresee(ctx, o, at, next.Mark)
-			return nil
+			return b.foreseeSize(ctx, o, f)
 		}
 		done, err = b.overwrite(ctx, o, f, last, next)
 		return err
@@ -169,6 +169,35 @@ func (b *Backup) foresee(ctx context.Context, o order, asked backup.At, reached 
 	return Rewound{Restored: Restored{o.Name, reached}, Commits: max(now.Head.Changed, kept) - kept}
 }
 
+// foreseeSize returns the refusal that a restore would meet for its size, if any.
+func (b *Backup) foreseeSize(ctx context.Context, o order, f *scratch) error {
+	present, err := b.Host.Export(ctx, o.Group)
+	if err != nil {
+		return errElsewhere
+	}
+	defer present.Close()
+	var size int64
+	if err = b.writeReceipt(f, present, receipt{}); err == nil {
+		size, err = f.Size()
+	}
+	if err == nil {
+		err = backup.Overwrite(ctx, pages.NewEstimate(present.Size()), present, io.NewSectionReader(f, 0, size))
+	}
+	return o.failure(err)
+}
+
+// failure explains an error that has left the database as it was.
+func (o order) failure(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, pages.ErrTooLarge):
+		return fmt.Errorf("%w: that state differs by more than the 256 MiB that one write may change, "+
+			"so nothing has changed; %s", outcome.ErrRefused, o.detour())
+	}
+	return fmt.Errorf("%w: restoring %q: %v", outcome.ErrNotApplied, o.Name, err)
+}
+
 // overwrite is steps 2 to 4, given the receipt that step 1 went by.
 func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next receipt) (Rewound, error) {
 	// If the store is away, this fails before any call has had to wait.
@@ -202,13 +231,10 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next 
 	switch {
 	case err == nil:
 		return next.answer(o.Name), nil
-	case errors.Is(err, pages.ErrTooLarge):
-		return Rewound{}, fmt.Errorf("%w: that state differs by more than the 256 MiB that one write may change, "+
-			"so nothing has changed; %s", outcome.ErrRefused, o.detour())
 	case errors.Is(err, multiraft.ErrUnknown), proposer.Lost() && !errors.Is(err, multiraft.ErrDiskFull):
 		return Rewound{}, errElsewhere
 	}
-	return Rewound{}, fmt.Errorf("%w: restoring %q: %v", outcome.ErrNotApplied, o.Name, err)
+	return Rewound{}, o.failure(err)
 }
 
 // detour says how to get the same state as a new database. At must be its bookmark.
@@ -238,7 +264,9 @@ func commitFile(ctx context.Context, proposer *multiraft.Proposer, f *scratch) e
 	head := proposer.Head()
 	size, err := f.Size()
 	if err = cmp.Or(err, proposer.Admit(true)); err == nil {
-		err = backup.Overwrite(ctx, head, io.NewSectionReader(f, 0, size))
+		before := head.Pin().ForCopying() // which reads in long runs, and leaves the cache alone
+		err = backup.Overwrite(ctx, head, before, io.NewSectionReader(f, 0, size))
+		before.Close()
 	}
 	if err = cmp.Or(err, proposer.AdmitSize(head.Unsealed())); err != nil {
 		return err

@@ -1,0 +1,105 @@
+package saver
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/backup/store/storetest"
+)
+
+// With no node left to notice, each object in turn is taken away. restorable fails the test on an earlier state.
+func TestTheLossOfAnyOneObjectIsHarmlessOrShows(t *testing.T) {
+	for _, markersLost := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, 0, 1, 5)
+			w.write(w.groups[0], 100) // ends in a regrouped log
+			time.Sleep(regroupAfter + 2*watchEvery)
+			w.write(w.groups[1], 100) // in a log that mends its chain
+			w.write(w.groups[2], 100) // in a base after a gap
+			w.freeLog(w.groups[2])
+			w.crash(0)
+			time.Sleep(time.Minute)
+			w.write(w.groups[3], 100) // in a run's first pack
+			time.Sleep(2 * packEvery)
+			w.write(w.groups[4], 100) // and in its last
+			time.Sleep(2 * packEvery)
+			if markersLost { // or written by a build that made none
+				for _, path := range append(w.objects("/marker-"), w.objects("/footers/")...) {
+					must(t, os.Remove(path))
+				}
+				w.nodes[0].Verify()
+				time.Sleep(3 * watchEvery)
+			}
+			w.nodes[0].stop()
+
+			for _, path := range w.objects("") {
+				must(t, os.Rename(path, w.dir+"/aside"))
+				for _, g := range w.groups {
+					harmless := strings.Contains(path, "/marker-") || strings.Contains(path, "/footers/")
+					if !w.restorable(w.archive.Packs(nil), g, backup.At{}, g.at.File) && harmless {
+						t.Errorf("%s cannot be restored without %s", g.Name, path)
+					}
+					h, err := w.archive.History(t.Context(), g.Database, new(backup.PackView))
+					must(t, err)
+					if _, err := w.archive.Settings(t.Context(), h); err != nil {
+						t.Errorf("the settings of %s without %s: %v", g.Name, path, err)
+					}
+				}
+				must(t, os.Rename(w.dir+"/aside", path))
+			}
+		})
+	}
+}
+
+func TestMarkersThatAnEarlierBuildLeavesBehindAreNoLoss(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 1, 1)
+		w.write(w.groups[0], 100)
+		time.Sleep(2 * packEvery)
+		path := w.objects("/footers/")[0]
+		marker, err := os.ReadFile(path)
+		must(t, errors.Join(err, os.WriteFile(path+".tmp", nil, 0o600))) // which keeps its directory
+		time.Sleep(regroupAfter + 2*watchEvery)
+		must(t, os.WriteFile(path, marker, 0o600))
+		time.Sleep(2 * watchEvery)
+		if w.want(OK); w.audit(w.groups[0]) > 0 {
+			t.Error("states are missing")
+		}
+		if time.Sleep(day); len(w.objects("/footers/")) > 0 {
+			t.Error("the marker stays for ever")
+		}
+	})
+}
+
+func TestADeletedDatabaseIsVerifiedToo(t *testing.T) {
+	for name, damage := range storetest.Damages {
+		for _, asked := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, asked), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					w := newWorld(t, 0, 1, 1)
+					g := w.groups[0]
+					w.set(func() { w.groups, w.ended = nil, true })
+					must(t, w.archive.PutEnd(t.Context(), g.Database, w.archive.Point(g.at)))
+					w.nodes[0].Verify()
+					time.Sleep(time.Minute)
+					w.want(OK)
+					if damage(t, w.objects(".base")[0]); asked {
+						w.nodes[0].Verify()
+					} else {
+						time.Sleep(day)
+					}
+					time.Sleep(time.Minute)
+					if r := w.want(Failing); !strings.Contains(r.Problems[0].Message, `deleted database "db0"`) {
+						t.Errorf("the problem is %v", r.Problems)
+					}
+				})
+			})
+		}
+	}
+}
