@@ -31,3 +31,10 @@ var bars = map[string]*report.Bar{
 	"begin":      {HoldsFrom: 10, None: []report.Mishap{report.Refused}},
 	"power-all":  {Event: 1, HoldsFrom: 20, Figures: []report.Bound{{Name: anyWroteAfter, Short: "a write", AtMost: 6000}}},
 }
+
+func (c *Config) bar(phase string) *report.Bar {
+	if phase == "kill" && shapes[c.Preset].wide {
+		return nuisance
+	}
+	return bars[phase]
+}
