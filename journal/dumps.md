@@ -18,4 +18,12 @@ a file's import took 6.5, 5.5 and 5.0 s, alternately with those.
 So the end of the first statement's line decides.
 
 **Not done.** A dump without a transaction, as D1's is, cannot be told from one that was cut between two statements. Its shape was tested, but no file from D1 itself.
-`flotilla sql` still refuses what it did.
+
+## Through `flotilla sql`
+
+There the database exists, and the token may be a tenant's, so only a tenant's SQL will do. A script that begins as a dump does, and only creates and fills
+objects that the database lacks, is loaded into a local file too. That file is then read out as plain statements, in one transaction, with 256 KiB of rows to
+an `INSERT`. A virtual table gets its rows through its own interface, so no code knows its shadow tables. Statistics are gathered anew, and old keys are left out.
+
+Any other script runs as it is written, as it always has. So does a dump that this way would change: one with a contentless full-text table, with a record
+of migrations, or with orphans while it does not turn foreign keys off. If that then fails, the error gives the reason and names `db import`.

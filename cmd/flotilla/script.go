@@ -70,6 +70,10 @@ func (s *shell) runScript(ctx context.Context, script []byte) error {
 	if err != nil {
 		return err
 	}
+	return s.runSteps(ctx, steps)
+}
+
+func (s *shell) runSteps(ctx context.Context, steps []scriptStep) error {
 	settled := 0 // steps before the open transaction, or all so far if there is none
 	var open []savepoint
 	for i, step := range steps {

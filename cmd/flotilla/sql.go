@@ -26,7 +26,8 @@ func newSQLCommand() *cobra.Command {
 		Use:   "sql (NAME [SQL] | --all SQL)",
 		Short: "Run SQL on one database, or a read on all of them",
 		Long: `Runs the SQL that is given, or piped in, once it has read all of it. It stops at
-the first error, and says what was committed. With no SQL, it is a shell; type .help there.
+the first error, and says what was committed. A dump that is piped in loads whole or not at all.
+With no SQL, it is a shell; type .help there.
 
 With --all, it runs one read on every database and prints the rows after their database's name.
 Databases that fail are named on standard error, and the exit code is then 3.`,
@@ -64,7 +65,7 @@ Databases that fail are named on standard error, and the exit code is then 3.`,
 		if err != nil {
 			return err
 		}
-		return s.runScript(ctx, script)
+		return s.runPiped(ctx, script)
 	})
 	flags := cmd.Flags()
 	// Asks every database with one command; the time saved was not measured. Off because it wakes

@@ -14,16 +14,26 @@ import (
 
 // The programs that the files in testdata/dumps are named for made them from books.sql. For sqlite3 it also
 // had a full-text table, an R-tree and statistics.
+func readDump(t *testing.T, name string) string {
+	text, err := os.ReadFile(filepath.Join("testdata/dumps", name))
+	must(t, err)
+	return string(text)
+}
+
+// D1's dump differs from Python's in having this for a transaction.
+var asD1 = strings.NewReplacer("BEGIN TRANSACTION", "PRAGMA defer_foreign_keys=TRUE", "COMMIT;", "").Replace
+
+const (
+	readBooks = `SELECT concat_ws('/', (SELECT group_concat(hex(note)) FROM parent),
+		(SELECT group_concat(hex(scan)) FROM child), (SELECT group_concat(seq) FROM sqlite_sequence), '.')`
+	dumpedBooks = "7A77C3B66C663B0D0A69742773/00FF/2/."
+)
+
 func TestDumpsImport(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{})
 	n, dir := c.Nodes[0], t.TempDir()
 	o := operator{t, n}
-	read := func(name string) string {
-		text, err := os.ReadFile(filepath.Join("testdata/dumps", name))
-		must(t, err)
-		return string(text)
-	}
 	load := func(name, dump string, code int, says string) {
 		t.Helper()
 		write(t, dir, "dump", dump)
@@ -36,11 +46,9 @@ func TestDumpsImport(t *testing.T) {
 	loadBooks := func(name, dump string) {
 		t.Helper()
 		load(name, dump, 0, "Imported")
-		expect(name, `SELECT concat_ws('/', (SELECT group_concat(hex(note)) FROM parent),
-			(SELECT group_concat(hex(scan)) FROM child), (SELECT group_concat(seq) FROM sqlite_sequence), '.')`,
-			"7A77C3B66C663B0D0A69742773/00FF/2/.")
+		expect(name, readBooks, dumpedBooks)
 	}
-	current, python := read("sqlite-3.53.sql"), read("python-3.11.sql")
+	current, python := readDump(t, "sqlite-3.53.sql"), readDump(t, "python-3.11.sql")
 	windows := strings.ReplaceAll(python, "\n", "\r\n")
 	wide, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
 	must(t, err)
@@ -50,9 +58,7 @@ func TestDumpsImport(t *testing.T) {
 	loadBooks("python", python)
 	loadBooks("notepad", "\ufeff-- books\r\n"+windows)
 	loadBooks("powershell", wide)
-	// D1's differs from Python's in having this for a transaction.
-	loadBooks("d1", strings.NewReplacer("BEGIN TRANSACTION", "PRAGMA defer_foreign_keys=TRUE", "COMMIT;", "").
-		Replace(python))
+	loadBooks("d1", asD1(python))
 
 	keyed, exported := n.Client, filepath.Join(dir, "own.db")
 	keyed.Key = "a key"
@@ -85,4 +91,54 @@ func TestDumpsImport(t *testing.T) {
 	if _, err := n.Describe("bad"); harness.Status(err) != 404 {
 		t.Errorf("a bad dump left a database: %v", err)
 	}
+}
+
+func TestDumpsLoadThroughSQL(t *testing.T) {
+	t.Parallel()
+	n := harness.Start(t, harness.Options{}).Nodes[0]
+	o := operator{t, n}
+	load := func(name, dump, query, want string) {
+		t.Helper()
+		must(t, n.Create(name, nil))
+		o.pipe(dump, 0, line("sql", name))
+		o.want(0, line("sql", name, query), want)
+	}
+	sqlite3 := func(args ...string) string {
+		dump, err := exec.Command("sqlite3", append(args, ".dump --preserve-rowids")...).Output()
+		must(t, err)
+		return string(dump)
+	}
+	python := readDump(t, "python-3.11.sql")
+	for name, dump := range map[string]string{
+		"current": readDump(t, "sqlite-3.53.sql"), "python": python, "d1": asD1(python),
+		"notepad": "\ufeff" + strings.ReplaceAll(python, "\n", "\r\n"),
+	} {
+		load(name, dump, readBooks, dumpedBooks)
+	}
+	o.want(0, line("sql current", "SELECT text || b FROM memos('late'), spans WHERE a > 1"), "paid late3.0")
+
+	keyed, exported := n.Client, filepath.Join(t.TempDir(), "own.db")
+	keyed.Key = "a key"
+	_, err := keyed.Exec("python", "CREATE TABLE more (a)")
+	must(t, err)
+	o.want(0, line("db export python", exported))
+	load("own", sqlite3(exported), readBooks, dumpedBooks)
+
+	load("odd", sqlite3(":memory:", `CREATE TABLE t (a, at DATETIME, twice AS (a || a));
+		CREATE TABLE w (k PRIMARY KEY CHECK (k REGEXP '^\d')) WITHOUT ROWID;
+		CREATE VIRTUAL TABLE f USING fts5(a, content=t);
+		INSERT INTO t (rowid, a, at) VALUES (7, 'word', '2027-01-01'), (8, '', 1), (9, 0.5, NULL), (10, 1e999, x'');
+		INSERT INTO f (f) VALUES ('rebuild'); INSERT INTO f (f, rank) VALUES ('rank', 'bm25(0)');
+		INSERT INTO w SELECT value FROM generate_series(1, 100000)`),
+		`SELECT (SELECT group_concat(rowid || quote(twice) || quote(at)) FROM t) || (SELECT sum(k) FROM w) ||
+			(SELECT '/' || rowid || '/' || (rank = 0) FROM f('word'))`,
+		"7'wordword''2027-01-01',8''1,9'0.50.5'NULL,10'InfInf'X''5000050000/7/1")
+
+	// These run as they are written.
+	o.pipe(python, 1, line("sql python"), "child exists", "Rolled back")
+	o.pipe("BEGIN TRANSACTION; CREATE TABLE c (p REFERENCES parent); INSERT INTO c VALUES (5); COMMIT;", 1,
+		line("sql python"), "FOREIGN KEY", "db import")
+	o.pipe("BEGIN TRANSACTION; CREATE TABLE c (p); INSERT INTO c VALUES (41) RETURNING p + 1; COMMIT;", 0,
+		line("sql python"), "42")
+	o.pipe("BEGIN TRANSACTION; CREATE TABLE cut (a);", 1, line("sql python"), "ended inside a transaction")
 }

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"database/sql"
 	"errors"
 	"fmt"
 	"io"
@@ -21,6 +22,8 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/pattern"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // A Dump is SQL that has yet to be read.
@@ -44,10 +47,45 @@ func Recognize(r io.Reader) *Dump {
 	if len(first) == 0 || !slices.Contains([]string{"PRAGMA", "BEGIN", "CREATE", "DROP", "INSERT"}, first[0]) {
 		return nil
 	}
-	_, end := sqlite.Cut(head)
-	line, _, _ := bytes.Cut(head[end:], newline)
-	return &Dump{text, bytes.HasSuffix(line, []byte("\r"))}
+	return &Dump{text, HasCRLF(head)}
 }
+
+// HasCRLF reports whether the lines of a script end as on Windows, by that of its first statement.
+func HasCRLF(script []byte) bool {
+	_, end := sqlite.Cut(script)
+	line, _, _ := bytes.Cut(script[end:], newline)
+	return end > 0 && bytes.HasSuffix(line, []byte("\r"))
+}
+
+// Queries reports whether an INSERT or a CREATE TABLE reads or returns rows, as none in a dump does.
+func Queries(statement string) bool {
+	w := sqltext.Words(statement)
+	if !w.Take("INSERT") && !(w.Take("CREATE") && w.Take("TABLE")) {
+		return false
+	}
+	for ; len(w) > 0; w.Next() {
+		if w.Take("SELECT") || w.Take("RETURNING") {
+			return true
+		}
+	}
+	return false
+}
+
+const driverName = "flotilla-dump"
+
+// driver is stock SQLite with the nodes' REGEXP, which a CHECK or an index may need.
+var driver = &sqlite3.SQLiteDriver{ConnectHook: func(conn *sqlite3.SQLiteConn) error {
+	return conn.RegisterFunc("regexp", func(expr string, value any) (any, error) {
+		if blob, ok := value.([]byte); ok && blob == nil {
+			return nil, nil // so the driver gives NULL
+		} else if ok {
+			value = string(blob)
+		}
+		return pattern.Match(expr, fmt.Sprint(value), func() bool { return false })
+	}, true)
+}}
+
+func init() { sql.Register(driverName, driver) }
 
 var newline = []byte("\n")
 
@@ -56,7 +94,7 @@ func (d *Dump) Load(ctx context.Context, path string) (err error) {
 	if err := sqlite.Initialize(); err != nil {
 		return err
 	}
-	opened, err := new(sqlite3.SQLiteDriver).Open(path + "?_sync=OFF&_journal=MEMORY&_locking=EXCLUSIVE&_fk=0")
+	opened, err := driver.Open(path + "?_sync=OFF&_journal=MEMORY&_locking=EXCLUSIVE&_fk=0")
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,117 @@
+// Package pattern matches tenants' regular expressions, for REGEXP, in bounded memory and in time that is
+// linear in the text. A long match can be stopped.
+package pattern
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"regexp/syntax"
+	"strings"
+	"sync"
+)
+
+const (
+	maxLength = 5000 // in bytes, as for LIKE
+	// A size is about a count of instructions, each of which takes some 100 bytes during a match.
+	maxSize       = 20_000
+	maxCachedSize = 5 * maxSize
+	overhead      = 20 // the size of an empty expression
+	// stride is the work between two chances to stop, as characters times size: under a millisecond.
+	stride = 1 << 15
+)
+
+var errTooLarge = fmt.Errorf("REGEXP: the pattern is over %d bytes, or repeats too much", maxLength)
+
+type compiled struct {
+	*regexp.Regexp
+	size int
+}
+
+// The cache is emptied when it is full.
+var cache = struct {
+	sync.RWMutex
+	byText map[string]compiled
+	size   int
+}{byText: map[string]compiled{}}
+
+// Match reports whether text has a match of expr, and keeps neither. During long work it calls stop, and
+// once that has returned true, the result means nothing.
+func Match(expr, text string, stop func() bool) (bool, error) {
+	c, err := compile(expr)
+	if err != nil {
+		return false, err
+	}
+	if len(text)*c.size <= stride {
+		return c.MatchString(text), nil
+	}
+	return c.MatchReader(&stoppable{text: strings.NewReader(text), cost: c.size, stop: stop}), nil
+}
+
+func compile(expr string) (compiled, error) {
+	cache.RLock()
+	c, ok := cache.byText[expr]
+	cache.RUnlock()
+	if ok {
+		return c, nil
+	}
+	if len(expr) > maxLength {
+		return c, errTooLarge
+	}
+	expr = strings.Clone(expr)
+	tree, err := syntax.Parse(expr, syntax.Perl)
+	if e, ok := errors.AsType[*syntax.Error](err); ok {
+		return c, fmt.Errorf("REGEXP: %s: %.60q. The syntax is RE2's, without look-around or back-references", e.Code, e.Expr)
+	} else if err != nil {
+		return c, err
+	}
+	if c.size = overhead + sizeOf(tree, 1); c.size > maxSize {
+		return c, errTooLarge
+	}
+	if c.Regexp, err = regexp.Compile(expr); err != nil {
+		return c, err
+	}
+	cache.Lock()
+	defer cache.Unlock()
+	if cache.size += c.size + len(expr); cache.size > maxCachedSize {
+		clear(cache.byText)
+		cache.size = c.size + len(expr)
+	}
+	cache.byText[expr] = c
+	return c, nil
+}
+
+// sizeOf is for an expression that is repeated so many times.
+func sizeOf(tree *syntax.Regexp, copies int) int {
+	size := copies
+	switch tree.Op {
+	case syntax.OpLiteral:
+		size *= len(tree.Rune)
+	case syntax.OpCharClass:
+		size *= 1 + len(tree.Rune)/20 // an anchored expression has the ranges once for each copy
+	case syntax.OpRepeat:
+		copies *= max(tree.Min, tree.Max, 1) // the parser keeps that within 1,000
+	}
+	for _, sub := range tree.Sub {
+		size += sizeOf(sub, copies)
+	}
+	return size
+}
+
+// A stoppable is a text that ends early if it is told to.
+type stoppable struct {
+	text       *strings.Reader
+	cost, work int
+	stop       func() bool
+}
+
+func (s *stoppable) ReadRune() (rune, int, error) {
+	if s.work += s.cost; s.work > stride {
+		if s.stop() {
+			return 0, 0, io.EOF
+		}
+		s.work = 0
+	}
+	return s.text.ReadRune()
+}
