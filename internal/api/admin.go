@@ -56,6 +56,7 @@ type Cluster interface {
 	Upgrade(ctx context.Context) (cluster.Upgraded, error)
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
+	CellNodes(database string) []string
 	Cells() ([]cluster.Cell, error)
 	Drain(ctx context.Context, node string) error
 	ConfirmDisk(ctx context.Context, node string) error
@@ -161,6 +162,7 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 	var created struct {
 		Name       string   `json:"name"`
 		URL        string   `json:"url"`
+		NodeURL    string   `json:"node_url"`             // in the database's cell
 		Migrations []string `json:"migrations,omitempty"` // that an import ran
 	}
 	if file == nil {
@@ -169,7 +171,10 @@ func (a admin) create(w http.ResponseWriter, r *http.Request) {
 		address, created.Migrations, err = a.cluster.Import(r.Context(), db, file, past)
 	}
 	best := url.URL{Scheme: a.scheme, Host: address, Path: "/db/" + db.Name + "/"}
-	created.Name, created.URL = db.Name, best.String()
+	created.Name, created.URL, created.NodeURL = db.Name, best.String(), best.String()
+	if origin := sharedOrigin(r); origin != "" {
+		created.URL = origin + best.Path
+	}
 	finish(w, r, http.StatusCreated, created, err)
 }
 

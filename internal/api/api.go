@@ -26,6 +26,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/api/fastpath"
+	"github.com/flotilla-db/flotilla/internal/api/resend"
 	"github.com/flotilla-db/flotilla/internal/api/socket"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
@@ -137,7 +138,7 @@ func New(o Options) (*Server, error) {
 	})
 	s.sockets = socket.NewServer(s.controller, socket.Options{
 		Share: min(max(s.o.MaxConnections/3, 1), maxSockets), PingInterval: o.PingInterval,
-		Registerer: o.Registerer, Logger: s.o.Logger,
+		Resends: resend.New(o.Peers, o.Cluster.CellNodes), Registerer: o.Registerer, Logger: s.o.Logger,
 	})
 	s.mux = s.routes()
 	s.http = &http.Server{

@@ -45,7 +45,7 @@ func (s *Server) serveDatabase(w http.ResponseWriter, r *http.Request, path stri
 		fail(w, r, lostName())
 	default:
 		fail(w, r, admission.NotFound.Because("a database answers POST v2/pipeline, v3/pipeline and "+
-			"v3/cursor in JSON, and WebSocket with hrana2 or hrana3"))
+			"v3/cursor in JSON, and WebSocket with hrana1, hrana2 or hrana3"))
 	}
 }
 
@@ -112,6 +112,7 @@ const callsBeforeReconnect = 200
 // clientConn is what the context of a request says of its connection.
 type clientConn struct {
 	net.Conn
+	server  *Server
 	calls   int
 	trusted bool // by the present request
 }
@@ -127,13 +128,23 @@ func (s *Server) connState(conn net.Conn, state http.ConnState) {
 
 func (s *Server) withConn(ctx context.Context, conn net.Conn) context.Context {
 	s.tracker.Opened(conn, fastpath.Unread(conn))
-	return context.WithValue(ctx, connKey{}, &clientConn{Conn: conn})
+	return context.WithValue(ctx, connKey{}, &clientConn{Conn: conn, server: s})
 }
 
 // connOf returns nil for a request that did not come through Serve.
 func connOf(r *http.Request) *clientConn {
 	c, _ := r.Context().Value(connKey{}).(*clientConn)
 	return c
+}
+
+// sharedOrigin returns what precedes /db/ in the URL of the balancer that a request came through, or "".
+func sharedOrigin(r *http.Request) string {
+	c := connOf(r)
+	if c == nil {
+		return ""
+	}
+	s := c.server
+	return s.tracker.SharedOrigin(workaround.Visit{Request: r, Conn: c.Conn}, s.o.Cluster.HTTPAddress(s.o.Node))
 }
 
 // trust is [fastpath.Trust] for a request's connection.
@@ -157,6 +168,16 @@ func (s socketClient) Drop() {
 	if s.conn != nil {
 		s.conn.Close()
 	}
+}
+
+func (s socketClient) Acknowledged() bool {
+	if s.conn != nil {
+		if socket, ok := s.conn.Conn.(workaround.TCPConn); ok {
+			_, acknowledged, _ := socket.Backlog()
+			return acknowledged
+		}
+	}
+	return true
 }
 
 // belongsOnFastPath counts a call, and reports whether its client had better connect anew.

@@ -49,6 +49,11 @@ type conn struct {
 	transactions atomic.Int32 // streams that may be inside one
 	broken       atomic.Bool  // no answer can reach the client, so no request should start
 
+	hrana1      bool
+	spoiled     atomic.Bool   // it is about to be closed, and runs no more requests
+	ended       chan struct{} // closed when no more can be read
+	saidGoodbye bool          // the client has closed it as the protocol asks; set before ended
+
 	token  atomic.Pointer[string] // of the last hello; nil before
 	heard  atomic.Int64           // how many messages have come
 	seated bool                   // guarded by the server's mutex
@@ -63,6 +68,7 @@ type outgoing struct {
 func newConn(s *Server, ws *websocket.Conn, database string, client Client, from netip.AddrPort) *conn {
 	return &conn{
 		server: s, ws: ws, client: client, database: database, from: &from,
+		hrana1: ws.Subprotocol() == hrana1, ended: make(chan struct{}),
 		account: s.controller.NewAccount(),
 		slots:   make(chan struct{}, maxInFlight),
 		out:     make(chan outgoing, maxInFlight),
@@ -102,6 +108,8 @@ func (c *conn) serve(k *cork) {
 	if !violated {
 		c.broken.Store(true)
 	}
+	c.saidGoodbye = websocket.CloseStatus(err) == websocket.StatusNormalClosure
+	close(c.ended)
 	c.runners.Wait()
 	close(c.out)
 	session.close()
@@ -271,12 +279,13 @@ func (c *conn) watch(ctx context.Context) {
 }
 
 // ping drops a client that shows no sign of life. While it has requests in flight the socket may
-// not be read, nor its pong seen; the writer's deadline then does the same.
+// not be read, nor its pong seen; the writer's deadline then does the same. The Go driver
+// reads nothing between its calls, so there the ping only has TCP find out.
 func (c *conn) ping(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, max(c.server.o.PingInterval, helloTimeout))
 	defer cancel()
 	heard, busy := c.heard.Load(), len(c.slots) > 0
-	if c.ws.Ping(ctx) != nil && !busy && c.heard.Load() == heard {
+	if c.ws.Ping(ctx) != nil && !c.hrana1 && !busy && c.heard.Load() == heard {
 		c.client.Drop()
 	}
 }

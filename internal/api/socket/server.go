@@ -23,16 +23,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/api/resend"
 )
 
-// hrana1 is left out on purpose. Its one remaining user is the Go client, under which
-// database/sql sends a write again when the socket breaks before the answer.
-var subprotocols = []string{"hrana3", "hrana2"}
+var subprotocols = []string{"hrana3", "hrana2", hrana1}
 
 // Options configure a Server.
 type Options struct {
 	Share        int           // how many sockets one database may have
 	PingInterval time.Duration // 0 means defaultPingInterval
+	Resends      *resend.Guard
 	Registerer   prometheus.Registerer
 	Logger       *slog.Logger
 }
@@ -43,6 +43,8 @@ type Client interface {
 	Trust(bool)
 	// Drop closes it at once.
 	Drop()
+	// Acknowledged reports whether the other end has received all that was written, as far as TCP tells.
+	Acknowledged() bool
 }
 
 // Server accepts sockets, and drains them at the end.
@@ -80,8 +82,7 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string,
 		return p
 	}
 	if !offersSubprotocol(r) {
-		return admission.BadRequest.Because("offer the WebSocket subprotocol hrana3 or hrana2; " +
-			"a client that has only hrana1 should use an http:// or https:// URL")
+		return admission.BadRequest.Because("offer the WebSocket subprotocol hrana3, hrana2 or hrana1")
 	}
 	if !s.admit() {
 		return admission.NotApplied.Because("this node is shutting down; connect to another")

@@ -23,6 +23,7 @@ type job struct {
 	// refused is why it has no grant. It still takes its turn, which ends its stream's transaction.
 	refused  *admission.Problem
 	answered bool
+	alone    bool          // it shares no call
 	written  chan struct{} // if set, it is closed once the answer has been written
 	crossed  bool          // it may have been sent before its client knew that the stream's BEGIN was refused
 }
@@ -66,6 +67,7 @@ type stream struct {
 func (s *stream) enqueue(j *job) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	j.alone = s.conn.hrana1
 	s.queue = append(s.queue, j)
 	if !s.running {
 		s.running = true
@@ -90,7 +92,7 @@ func (s *stream) run() {
 			j.hold.Release()
 		}
 		s.reply.Release()
-		if written := jobs[len(jobs)-1].written; written != nil {
+		if written := jobs[len(jobs)-1].written; written != nil && !s.conn.hrana1 {
 			<-written
 			s.markCrossed()
 		}
@@ -115,7 +117,7 @@ func (s *stream) next() []*job {
 	for size := first.size(); first.needsLeader() && s.opening.state == notRefused && n < len(s.queue); n++ {
 		j := s.queue[n]
 		if size += j.size(); size > admission.Small || j.Type != hrana.MsgOnStream ||
-			j.grant != first.grant {
+			j.grant != first.grant || j.alone {
 			break
 		}
 	}
@@ -145,8 +147,10 @@ func (s *stream) local(j *job) {
 // The ones that the leader deferred go back to the front of the queue.
 func (s *stream) call(list *[]*job) {
 	jobs := *list
-	answers := s.withhold(jobs)
-	if answers == nil {
+	var answers []hrana.RawAnswer
+	if s.conn.hrana1 {
+		answers = append(answers, s.askForGo(jobs[0]))
+	} else if answers = s.withhold(jobs); answers == nil {
 		answers = s.ask(jobs)
 	}
 	if n := slices.IndexFunc(answers, deferred); n > 0 {
@@ -262,6 +266,9 @@ func (s *stream) beginBody(size int) []byte {
 }
 
 func (s *stream) do(body []byte) admission.Response {
+	if s.conn.hrana1 {
+		body = database.GoDriver.Sign(body)
+	}
 	return s.conn.server.controller.Do(&admission.Exchange{
 		Grant: s.grant, Kind: database.Socket, Body: body, From: s.conn.from,
 	})
@@ -277,13 +284,17 @@ func (s *stream) setInTransaction(open bool) {
 	s.inTransaction = open
 }
 
-// close rolls back an open transaction; outside one the baton is all there is of the stream. If
-// the call is lost, the leader rolls back once the transaction has been idle for long enough.
 func (s *stream) close() {
+	s.rollBack()
+	s.room.Release()
+}
+
+// rollBack ends an open transaction; outside one the baton is all there is of the stream. If
+// the call is lost, the leader rolls back once the transaction has been idle for long enough.
+func (s *stream) rollBack() {
 	if s.inTransaction && s.baton != nil {
 		response := s.do(append(s.beginBody(0), `{"type":"close"}]}`...))
 		response.Hold.Release()
 	}
 	s.setInTransaction(false)
-	s.room.Release()
 }

@@ -53,7 +53,7 @@ func (t *Tracker) fate(ctx context.Context, m move) (fate, error) {
 	// A client that holds an idle connection answers its end by closing it. If it has stopped reading rows,
 	// only its host acknowledges the end. A host that has forgotten the connection resets it, and one that
 	// cannot be reached does none of these.
-	socket, ok := c.Conn.(tcpConn)
+	socket, ok := c.Conn.(TCPConn)
 	if !ok {
 		return lost, nil
 	}
@@ -76,8 +76,8 @@ func (t *Tracker) fate(ctx context.Context, m move) (fate, error) {
 	}
 }
 
-// A tcpConn is a connection as package fastpath gives it.
-type tcpConn interface {
+// A TCPConn is a connection as package fastpath gives it.
+type TCPConn interface {
 	CloseWrite() error
 	Backlog() (unsent int, acknowledged bool, err error)
 }

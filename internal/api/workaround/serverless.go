@@ -111,6 +111,17 @@ func (t *Tracker) origin(v Visit) string {
 	return ""
 }
 
+// SharedOrigin returns what precedes /db/ in a URL that does not depend on this node, or "" if a request shows none.
+// own is the node's address for clients.
+func (t *Tracker) SharedOrigin(v Visit, own string) string {
+	origin := t.origin(v)
+	if _, host, _ := strings.Cut(origin, "://"); t.o.PublicURL == "" &&
+		(host == own || v.Conn != nil && host == v.Conn.LocalAddr().String()) {
+		return ""
+	}
+	return origin
+}
+
 func showsProxy(r *http.Request) bool {
 	return !r.ProtoAtLeast(1, 1) || slices.ContainsFunc(
 		[]string{"Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-Ip"},

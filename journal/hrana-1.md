@@ -1,0 +1,25 @@
+# Hrana 1, for the Go driver
+
+**The problem.** The Go driver's WebSocket offers only `hrana1`, which we refused, so all twelve of its suite's cases failed. The protocol is a subset of
+what we had. The reason to refuse was `database/sql`. The driver reports any failed read as a bad connection, and the pool then sends the statement again
+on another. So a node's death could apply a write twice, and report one success. Reading the driver showed a second fault: after a failed `COMMIT` its
+connection goes back to the pool, still in the transaction, and later writes would join that.
+
+| Option | Why not |
+|---|---|
+| Accept it, and warn | A doubled write under default settings |
+| Accept only reads and transactions | Safe, but the suite's cases write outside one, as most programs do |
+| An idempotency key from the statement's bytes | Two deliberate increments would count as one |
+| Remember unanswered writes at the leader | The node that dies may be the leader too |
+| Record them in the database | A second commit for each write, to say that its answer has arrived |
+
+**Chosen.** A write outside a transaction is first noted, in memory, at a majority of the database's cell (`api/resend`). An equal write that meets the note asks
+the first one's node. It goes on if that client answers a ping, has sent more, or has had its answer acknowledged by TCP for 50 ms. Otherwise it gets `OUTCOME_UNKNOWN`,
+which the pool does not retry. A socket whose `BEGIN`, `COMMIT` or `ROLLBACK` has failed is rolled back and closed.
+
+**What it costs.** A round of calls within the cell for each such write, and a wait of some 100 ms if an equal one has just been answered on a socket that is now idle.
+A program that exits without `Close` looks like a broken socket: its last write is refused once if it comes again within 5 s.
+
+**What it cannot see.** A proxy that acknowledges an answer, loses it, and keeps the node's side open. And notes end after ten minutes, or with the processes that hold them,
+so a restart of most of a cell forgets them. The pool gives up at its first failed dial, so that matters only if the client hears of the break after the nodes are back.
+HTTP has none of this, and stays the advice.

@@ -1,0 +1,148 @@
+package clients
+
+import (
+	"bytes"
+	"database/sql"
+	"fmt"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tursodatabase/libsql-client-go/libsql"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+// A tcpBalancer gives each connection to the next node that accepts it.
+type tcpBalancer struct {
+	nodes []*harness.Node
+	turn  atomic.Int64
+	// If losing is set, the next result is held back, and its node sent to lost. After a value on cut,
+	// its connection ends.
+	losing atomic.Bool
+	lost   chan *harness.Node
+	cut    chan struct{}
+}
+
+func (b *tcpBalancer) pass(front net.Conn) {
+	defer front.Close()
+	var n *harness.Node
+	var back net.Conn
+	for i := 0; back == nil; i++ {
+		if i == 2*len(b.nodes) {
+			return
+		}
+		n = b.nodes[int(b.turn.Add(1))%len(b.nodes)]
+		back, _ = net.Dial("tcp", n.HTTP)
+	}
+	defer back.Close()
+	go func() {
+		_, _ = io.Copy(back, front)
+		back.Close()
+	}()
+	for buffer := make([]byte, 32<<10); ; {
+		size, err := back.Read(buffer)
+		if bytes.Contains(buffer[:size], []byte("affected_row_count")) && b.losing.CompareAndSwap(true, false) {
+			b.lost <- n
+			<-b.cut
+			return
+		}
+		if _, failed := front.Write(buffer[:size]); failed != nil || err != nil {
+			return
+		}
+	}
+}
+
+func TestGoOverWebSocket(t *testing.T) {
+	c := startCluster(t)
+	overHTTP := open(t, c, "acme")
+	b := &tcpBalancer{nodes: c.Nodes, lost: make(chan *harness.Node), cut: make(chan struct{})}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer listener.Close()
+	go func() {
+		for front, err := listener.Accept(); err == nil; front, err = listener.Accept() {
+			go b.pass(front)
+		}
+	}()
+	connector, err := libsql.NewConnector(fmt.Sprintf("ws://%s/db/acme/", listener.Addr()),
+		libsql.WithAuthToken(c.token("acme", false)))
+	check(t, err)
+	db := sql.OpenDB(connector)
+	defer db.Close()
+	exec := func(sql string, args ...any) error {
+		_, err := db.Exec(sql, args...)
+		return err
+	}
+	insert := func(ref string) error { return exec("INSERT INTO lines VALUES (?, 1)", ref) }
+	fails := func(code string, err error) error {
+		if err == nil || !strings.Contains(err.Error(), code) {
+			return fmt.Errorf("got %v, want %s", err, code)
+		}
+		return nil
+	}
+
+	c.Eventually("a transaction", func() error { return post(db, "posted") })
+	c.Eventually("infinity is refused", func() error {
+		return fails("SQLITE_MISMATCH", db.QueryRow("SELECT 1e999").Scan(new(float64)))
+	})
+	c.Eventually("a COMMIT fails", func() error {
+		tx, err := db.Begin()
+		if err != nil {
+			return err
+		}
+		_, _ = tx.Exec("CREATE TABLE tree (id INTEGER PRIMARY KEY, up REFERENCES tree DEFERRABLE INITIALLY DEFERRED)")
+		_, _ = tx.Exec("INSERT INTO tree VALUES (1, 2)")
+		return fails("SQLITE_CONSTRAINT", tx.Commit())
+	})
+	c.Eventually("a write after that", func() error { return insert("later") })
+	if lines := countLines(t, overHTTP); lines["posted"] == 0 || lines["later"] == 0 {
+		t.Fatalf("acknowledged writes are missing from %v", lines)
+	}
+
+	var done, failed atomic.Int64
+	var workers sync.WaitGroup
+	for range 4 {
+		workers.Go(func() {
+			for range 25 {
+				if err := insert("equal"); err == nil {
+					done.Add(1)
+				} else if failed.Add(1); strings.Contains(err.Error(), "an equal statement") {
+					t.Errorf("a sound write was taken for a repeat: %v", err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	if n := int64(countLines(t, overHTTP)["equal"]); n < done.Load() || n > done.Load()+failed.Load() {
+		t.Errorf("%d equal writes were done and %d failed, and there are %d rows", done.Load(), failed.Load(), n)
+	}
+
+	for fault, do := range map[string]func(*harness.Node){"cut": func(*harness.Node) {}, "kill": (*harness.Node).Kill} {
+		told, ref := make(chan error), fault
+		c.Eventually("a write commits unheard", func() error {
+			ref += "'"
+			b.losing.Store(true)
+			go func() { told <- insert(ref) }()
+			select {
+			case err := <-told:
+				return err
+			case n := <-b.lost:
+				do(n)
+				b.cut <- struct{}{}
+				return nil
+			}
+		})
+		check(t, fails("OUTCOME_UNKNOWN", <-told))
+		c.restartKilled()
+		var n int
+		c.Eventually("a count", func() error { return db.QueryRow("SELECT count(*) FROM lines WHERE ref = ?", ref).Scan(&n) })
+		if n != 1 {
+			t.Errorf("after a %s, the write was applied %d times", fault, n)
+		}
+		c.Eventually("the application's own repeat", func() error { return insert(ref) })
+	}
+}
