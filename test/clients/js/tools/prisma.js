@@ -1,10 +1,7 @@
 // Usage: node prisma.js VERSION DIR FILE. It has Prisma's schema engine write the migration to
-// VERSION of a schema into DIR, and apply DIR to a SQLite file. The engine is the WebAssembly build,
-// since the command line would download a native one.
+// VERSION of a schema into DIR, and apply DIR to a SQLite file.
 import { mkdirSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
-import { PrismaLibSql } from "@prisma/adapter-libsql";
-import { bindMigrationAwareSqlAdapterFactory } from "@prisma/driver-adapter-utils";
-import * as bindings from "@prisma/schema-engine-wasm/schema_engine_bg";
+import { filters, startEngine } from "./prisma-engine.js";
 
 const [version, dir, file] = process.argv.slice(2);
 
@@ -39,16 +36,7 @@ const schema = (version) => ({
   ],
 });
 
-const wasm = new URL("schema_engine_bg.wasm", import.meta.resolve("@prisma/schema-engine-wasm"));
-const { instance } = await WebAssembly.instantiate(readFileSync(wasm), {
-  "./schema_engine_bg.js": bindings,
-});
-bindings.__wbg_set_wasm(instance.exports);
-instance.exports.__wbindgen_start();
-const adapter = bindMigrationAwareSqlAdapterFactory(new PrismaLibSql({ url: `file:${file}` }));
-const engine = await bindings.SchemaEngine.new({}, () => {}, adapter);
-
-const filters = { externalTables: [], externalEnums: [] };
+const engine = await startEngine(file);
 /** @type {(version: number) => object} */
 const target = (version) =>
   version < 1 ? { tag: "empty" } : { tag: "schemaDatamodel", ...schema(version) };
