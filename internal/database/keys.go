@@ -108,33 +108,40 @@ func (k *keyTable) loadIndex() error {
 		return err
 	}
 	index := map[uint64]int64{}
-	for id := int64(0); err == nil && id < k.last; id |= spanMask {
-		after := id
-		id = k.last
-		err = k.query(nextKey, func(row *sqlite.Stmt) { id = row.Column(0).Int }, sqlite.Int(after))
-		if after == 0 {
-			expected := min(k.last-id, k.head.Size()/minKeyRow, maxImportedKeys)
-			index = make(map[uint64]int64, expected)
-		}
-		if err == nil {
-			err = k.indexSpan(index, id)
-		}
-	}
+	err = k.eachKey(func(rows int64) {
+		index = make(map[uint64]int64, min(rows, k.head.Size()/minKeyRow, maxImportedKeys))
+	}, func(hash uint64, id int64) { index[hash] = id })
 	if err == nil {
 		k.index = index
 	}
 	return err
 }
 
-// indexSpan adds the keys from a row to the end of its span to the index.
-func (k *keyTable) indexSpan(index map[uint64]int64, first int64) error {
+// eachKey visits the keys of an open table, oldest first. Before the first, it says how many there may be.
+func (k *keyTable) eachKey(expect func(rows int64), visit func(hash uint64, id int64)) (err error) {
+	for id := int64(0); err == nil && id < k.last; id |= spanMask {
+		after := id
+		id = k.last
+		err = k.query(nextKey, func(row *sqlite.Stmt) { id = row.Column(0).Int }, sqlite.Int(after))
+		if after == 0 {
+			expect(k.last - id)
+		}
+		if err == nil {
+			err = k.eachKeyOfSpan(id, visit)
+		}
+	}
+	return err
+}
+
+// eachKeyOfSpan visits those from a row to the end of its span.
+func (k *keyTable) eachKeyOfSpan(first int64, visit func(hash uint64, id int64)) error {
 	end, summarised := first|spanMask, false
 	err := k.query(selectKey, func(row *sqlite.Stmt) {
 		var hashes []byte
 		hashes, summarised = parseSummary(row.Column(0).Bytes)
 		for id := end - int64(len(hashes)/8); id < end; id, hashes = id+1, hashes[8:] {
 			if id >= first { // the others have expired
-				index[binary.LittleEndian.Uint64(hashes)] = id
+				visit(binary.LittleEndian.Uint64(hashes), id)
 			}
 		}
 	}, sqlite.Int(end))
@@ -142,7 +149,7 @@ func (k *keyTable) indexSpan(index map[uint64]int64, first int64) error {
 		return err
 	}
 	return k.query(scanKeys, func(row *sqlite.Stmt) {
-		index[uint64(row.Column(1).Int)] = row.Column(0).Int
+		visit(uint64(row.Column(1).Int), row.Column(0).Int)
 	}, sqlite.Int(first), sqlite.Int(end))
 }
 
