@@ -1,6 +1,6 @@
 // Package sharding keeps each cell's share of the names in step with its share of the nodes. It
-// carries out the handovers that the topology asks for, and moves no database: the keepers do that
-// once a name has another cell.
+// carries out the handovers and the exchanges of nodes that the topology asks for, and moves no database:
+// the keepers do that once a name or a node has another cell.
 package sharding
 
 import (
@@ -68,7 +68,7 @@ func (b *Balancer) Run(ctx context.Context) {
 		err := b.finishSplits(ctx)
 		if slices.Equal(before.Nodes, v.Nodes) {
 			// A split that is stuck must not hold up other cells.
-			err = errors.Join(err, b.handOver(ctx, b.members.View()))
+			err = errors.Join(err, b.mendZones(ctx), b.handOver(ctx, b.members.View()))
 		}
 		if ctx.Err() != nil || errors.Is(err, members.ErrOvertaken) {
 			continue
@@ -82,7 +82,7 @@ func (b *Balancer) Run(ctx context.Context) {
 // hasWork is asked at all of the root's nodes, since any may come to lead it without a new version.
 func hasWork(v *members.View) bool {
 	_, due := v.NextHandover(nil)
-	return due || len(splitting(v)) > 0
+	return due || len(splitting(v)) > 0 || len(v.Clone().MendZones(nil)) > 0
 }
 
 func splitting(v *members.View) []topology.Shard {

@@ -78,6 +78,7 @@ type world struct {
 // A machine outlives its processes.
 type machine struct {
 	name, address string
+	zone          string
 	side          int // of a cut in the network
 	changed       time.Time
 	process       *process // nil while it is down
@@ -137,13 +138,18 @@ type message struct {
 
 // simulate runs a scenario in a world whose founders are ready.
 func simulate(t *testing.T, seed uint64, founders int, scenario func(*world)) {
+	simulateIn(t, seed, make([]string, founders), scenario)
+}
+
+// simulateIn is simulate with a founder in each of some zones.
+func simulateIn(t *testing.T, seed uint64, zones []string, scenario func(*world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{
 			t: t, began: time.Now(), rand: rand.New(rand.NewPCG(seed, 0)),
 			byName: map[string]*machine{}, groups: map[uint64]*group{},
 		}
 		defer w.close()
-		first := w.running(w.add(founders)[0])
+		first := w.running(w.addIn(zones...)[0])
 		if _, err := first.node.Init(first.ctx); err != nil {
 			t.Fatal(err)
 		}
@@ -178,18 +184,21 @@ func (w *world) locked(f func()) {
 }
 
 // add starts new machines. The first call's are the founders.
-func (w *world) add(count int) []*machine {
+func (w *world) add(count int) []*machine { return w.addIn(make([]string, count)...) }
+
+// addIn is add with a machine in each of some zones.
+func (w *world) addIn(zones ...string) []*machine {
 	first := len(w.machines)
 	w.locked(func() {
-		for range count {
+		for _, zone := range zones {
 			name := fmt.Sprintf("n%04d", len(w.byName)/2)
-			m := &machine{name: name, address: name + ":1", cost: cost{peers: map[string]bool{}}}
+			m := &machine{name: name, address: name + ":1", zone: zone, cost: cost{peers: map[string]bool{}}}
 			w.format(m)
 			w.machines, w.byName[name], w.byName[m.address] = append(w.machines, m), m, m
 		}
 	})
 	if first == 0 {
-		w.founders = count
+		w.founders = len(zones)
 	}
 	w.start(w.machines[first:]...)
 	return w.machines[first:]
@@ -223,7 +232,7 @@ func (w *world) startOne(m *machine) {
 		w.t.Fatal(err)
 	}
 	o := cluster.Options{
-		Name: m.name, HTTP: m.name, DeadAfter: deadAfter, FS: m.fs, Record: saved.Topology,
+		Name: m.name, Zone: m.zone, HTTP: m.name, DeadAfter: deadAfter, FS: m.fs, Record: saved.Topology,
 		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
 	}
 	o.Wall = func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load()) * time.Microsecond) }

@@ -80,26 +80,23 @@ func (t *Topology) sizes() (cells []int, size map[int]int) {
 	return slices.Sorted(maps.Keys(size)), size
 }
 
-// cellFor picks a newcomer's cell: one with room that most lacks its zone, else the largest, which
-// is then closest to splitting.
+// cellFor picks a newcomer's cell: one with room that most lacks its zone, else the largest, which is then
+// closest to splitting. While the zones would not do for one more cell, all are filled to the brim first.
 func (t *Topology) cellFor(zone string) int {
-	cells, size := t.sizes()
-	if len(cells) == 0 {
+	l := t.layout()
+	if len(l) == 0 {
 		return 1
 	}
-	inZone := map[int]int{}
-	for _, n := range t.Nodes {
-		if n.State == Active && n.Zone == zone {
-			inZone[n.Cell]++
-		}
+	open := l.below(MaxCell)
+	if possible := l.mix().with(zone, 1).soundCells(); possible != len(l) {
+		open = slices.DeleteFunc(open, func(cell int) bool {
+			return len(l[cell]) >= roomy && (possible == 0 || mixOf(l[cell]).gain(zone, 1) == 0)
+		})
 	}
-	open := slices.DeleteFunc(slices.Clone(cells), func(c int) bool { return size[c] >= roomy })
 	if len(open) == 0 {
-		return slices.MaxFunc(cells, func(a, b int) int { return size[a] - size[b] })
+		return slices.MaxFunc(l.cells(), func(a, b int) int { return len(l[a]) - len(l[b]) })
 	}
-	return slices.MinFunc(open, func(a, b int) int {
-		return cmp.Or(inZone[a]-inZone[b], size[a]-size[b])
-	})
+	return l.neediest(open, zone)
 }
 
 // regroup restores the bounds on cell sizes after one node came or went. It moves only labels.
@@ -113,38 +110,59 @@ func (t *Topology) regroup() {
 		t.split(largest, slices.Max(cells)+1)
 	case size[smallest] >= MinCell || len(cells) == 1:
 	case size[largest] > MinCell:
-		t.byZone(largest)[0].Cell = smallest
+		t.lend(smallest)
 	default: // every other cell has exactly MinCell nodes, so the two fit in one
-		for i := range t.Nodes {
-			if t.Nodes[i].Cell == smallest {
-				t.Nodes[i].Cell = largest
+		t.merge(smallest, largest)
+	}
+}
+
+// lend gives a cell the node that does most for the zones of both cells, from the largest that has one.
+func (t *Topology) lend(to int) {
+	l := t.layout()
+	var best *Node
+	var top []int
+	for _, cell := range l.cells() {
+		for _, n := range l[cell] {
+			own := mixOf(l[cell])
+			merit := []int{mixOf(l[to]).gain(n.Zone, 1) + own.gain(n.Zone, -1), len(l[cell]), own[n.Zone]}
+			if len(l[cell]) > MinCell && (best == nil || slices.Compare(merit, top) > 0) {
+				best, top = n, merit
 			}
 		}
 	}
-	t.adoptOrphans(largest)
+	best.Cell = to
+}
+
+// merge gives all that is left of a cell to another.
+func (t *Topology) merge(cell, into int) {
+	for i := range t.Nodes {
+		if t.Nodes[i].Cell == cell {
+			t.Nodes[i].Cell = into
+		}
+	}
+	for _, s := range t.Systems() {
+		if s.Cell == cell {
+			s.Cell = into
+		}
+	}
 }
 
 // split makes the nodes that joined last a cell of their own. They hold the upper half of the cell's
-// databases already, so little has to move. But if either half would lack a zone that a database
-// needs, the nodes are dealt out alternately.
+// databases already, so little has to move. But if that would spread the zones worse, the nodes are
+// dealt out alternately.
 func (t *Topology) split(cell, sibling int) {
-	nodes, late := t.byZone(cell), t.Latecomers(cell)
-	zones := func(keep func(*Node) bool) int {
-		seen := map[string]bool{}
-		for _, n := range nodes {
-			if keep(n) {
-				seen[n.Zone] = true
-			}
-		}
-		return min(len(seen), t.Replicas)
+	nodes := t.layout()[cell]
+	stay, leave := nodes[len(nodes)-MinCell:], nodes[:len(nodes)-MinCell]
+	var dealt [2][]*Node
+	byZone := func(a, b *Node) int { return cmp.Or(cmp.Compare(a.Zone, b.Zone), a.Joined-b.Joined) }
+	for i, n := range slices.SortedFunc(slices.Values(nodes), byZone) {
+		dealt[i%2] = append(dealt[i%2], n)
 	}
-	isLate := func(n *Node) bool { return slices.Contains(late, n.Name) }
-	all := zones(func(*Node) bool { return true })
-	byAge := zones(isLate) == all && zones(func(n *Node) bool { return !isLate(n) }) == all
-	for i, n := range nodes {
-		if byAge && isLate(n) || !byAge && i%2 == 1 {
-			n.Cell = sibling
-		}
+	if mixOf(dealt[0]).spread()+mixOf(dealt[1]).spread() > mixOf(stay).spread()+mixOf(leave).spread() {
+		leave = dealt[1]
+	}
+	for _, n := range leave {
+		n.Cell = sibling
 	}
 }
 
@@ -154,30 +172,4 @@ func (t *Topology) Latecomers(cell int) []string {
 	nodes := t.filter(func(n Node) bool { return n.State == Active && n.Cell == cell })
 	slices.SortFunc(nodes, func(a, b Node) int { return a.Joined - b.Joined })
 	return Names(nodes[min(len(nodes), MinCell):])
-}
-
-// byZone returns a cell's active nodes, those of its most common zone first.
-func (t *Topology) byZone(cell int) []*Node {
-	var nodes []*Node
-	count := map[string]int{}
-	for i := range t.Nodes {
-		if n := &t.Nodes[i]; n.Cell == cell && n.State == Active {
-			nodes = append(nodes, n)
-			count[n.Zone]++
-		}
-	}
-	slices.SortStableFunc(nodes, func(a, b *Node) int {
-		return cmp.Or(count[b.Zone]-count[a.Zone], cmp.Compare(a.Zone, b.Zone))
-	})
-	return nodes
-}
-
-// adoptOrphans gives the system databases of cells that have no members left to another.
-func (t *Topology) adoptOrphans(heir int) {
-	cells := t.Cells()
-	for _, s := range t.Systems() {
-		if _, ok := slices.BinarySearch(cells, s.Cell); !ok {
-			s.Cell = heir
-		}
-	}
 }

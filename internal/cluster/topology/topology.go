@@ -100,6 +100,7 @@ func New(cluster string, founders []Node) *Topology {
 	for _, n := range founders {
 		t.add(n)
 	}
+	t.MendZones(nil)
 	return t
 }
 
