@@ -19,7 +19,7 @@ func newDBCommand() *cobra.Command {
 	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r), dbRestore(r), dbUndelete(r), dbErase(r))
 	for _, sub := range []*cobra.Command{
 		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), dbRescue(r),
-		dbToken(r), dbFork(r), dbHistory(r),
+		dbToken(r), dbFork(r), dbHistory(r), dbMove(r),
 	} {
 		sub.ValidArgsFunction = r.complete(r.databaseNames)
 		cmd.AddCommand(sub)

@@ -24,6 +24,7 @@ import (
 // Cluster is what the API needs of a *cluster.Cluster.
 type Cluster interface {
 	admission.Cluster
+	Cells
 
 	Identify(ctx context.Context, name string) (cluster.Ref, error)
 	Create(ctx context.Context, db cluster.Ref, file io.Reader) (address string, err error)
@@ -57,7 +58,6 @@ type Cluster interface {
 
 	Nodes(ctx context.Context) ([]cluster.Node, error)
 	CellNodes(database string) []string
-	Cells() ([]cluster.Cell, error)
 	Drain(ctx context.Context, node string) error
 	ConfirmDisk(ctx context.Context, node string) error
 	Remove(ctx context.Context, node string, lost []string) error
@@ -92,7 +92,10 @@ func (a admin) endpoints() map[string]Endpoint {
 		"POST /v1/cluster/init":    wholeCluster(a.cluster.Init),
 		"POST /v1/cluster/upgrade": a.inTime(wholeCluster(a.cluster.Upgrade)),
 
-		"GET /v1/cells":                 a.cells,
+		"GET /v1/cells":                  a.cells,
+		"POST /v1/cells/{cell}/weight":   a.inTime(a.weigh),
+		"POST /v1/databases/{name}/move": a.inTime(a.move),
+
 		"GET /v1/nodes":                 a.nodes,
 		"POST /v1/nodes/{node}/drain":   a.drain,
 		"POST /v1/nodes/{node}/confirm": a.confirm,
@@ -275,11 +278,6 @@ func (a admin) confirm(r *http.Request) (int, any, error) {
 func (a admin) nodes(r *http.Request) (int, any, error) {
 	nodes, err := a.cluster.Nodes(r.Context())
 	return http.StatusOK, map[string]any{"nodes": nodes}, err
-}
-
-func (a admin) cells(*http.Request) (int, any, error) {
-	cells, err := a.cluster.Cells()
-	return http.StatusOK, map[string]any{"cells": cells}, err
 }
 
 func (a admin) status(r *http.Request) (int, any, error) {

@@ -62,6 +62,7 @@ type Transport interface {
 type Options struct {
 	Name string
 	Zone string
+	Cell int    // the one to join, unless it is zero
 	HTTP string // where clients reach this node
 
 	// Founders maps the founders' names to their peer addresses; Seeds are peer addresses of
@@ -119,7 +120,7 @@ func New(o Options) *Cluster {
 	sound, failed := context.WithCancelCause(context.Background())
 	e := &env.Env{
 		Self: topology.Node{
-			Name: o.Name, Zone: o.Zone, HTTP: o.HTTP, Peer: o.Transport.Advertised(),
+			Name: o.Name, Zone: o.Zone, Cell: o.Cell, HTTP: o.HTTP, Peer: o.Transport.Advertised(),
 			Init: topology.Digest(o.Founders),
 		},
 		Host: o.Host, Router: o.Router, Addresses: o.Transport, FS: disk.OnFailedSync(o.FS, failed),
@@ -244,6 +245,16 @@ func (c *Cluster) Init(ctx context.Context) (Founded, error) { return c.bootstra
 
 // Upgrade is [members.Members.Upgrade].
 func (c *Cluster) Upgrade(ctx context.Context) (Upgraded, error) { return c.members.Upgrade(ctx) }
+
+// WeighCell is [sharding.Balancer.WeighCell].
+func (c *Cluster) WeighCell(ctx context.Context, cell int, weight float64) error {
+	return c.balancer.WeighCell(ctx, cell, weight)
+}
+
+// MoveToCell is [sharding.Balancer.MoveToCell].
+func (c *Cluster) MoveToCell(ctx context.Context, name string, cell int) error {
+	return c.balancer.MoveToCell(ctx, name, cell)
+}
 
 // Joined says what the node waits for, until it has been a working member.
 func (c *Cluster) Joined() error { return c.members.Check() }

@@ -8,6 +8,7 @@ package keeper
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -266,6 +267,9 @@ func (r *round) situation() string {
 		r.Keeper.events.Load())
 	for _, n := range r.Cell {
 		fmt.Fprintln(&b, n.Name, n.Up, n.Leaving, n.Shy, n.Disk, n.Replicas, n.Leaders)
+		if len(r.view.Shares) > 1 { // the census has bytes, and must be taken again as the room shrinks
+			fmt.Fprintln(&b, int(4*math.Log2(float64(n.Room+1))))
+		}
 	}
 	dead := 0
 	for name := range r.Keeper.timing.downSince {

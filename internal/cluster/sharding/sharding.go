@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
@@ -22,7 +23,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// Balancer works only on the node that leads the root.
+// Balancer hands names over only on the node that leads the root.
 type Balancer struct {
 	*env.Env
 	members   *members.Members
@@ -52,6 +53,9 @@ const (
 // Run does the work whenever this node leads the root, until ctx ends.
 func (b *Balancer) Run(ctx context.Context) {
 	const job = "sharing the names among the cells"
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watching.Go(func() { b.watchPressure(ctx) })
 	for pause := time.Duration(0); b.wake.Wait(ctx, pause); {
 		before := b.members.View()
 		if !work.Sleep(ctx, lull) {

@@ -62,6 +62,9 @@ type world struct {
 	byName   map[string]*machine // and by address
 	groups   map[uint64]*group
 	history  []string
+	// sizes and loads are of the databases that have any, by name.
+	sizes map[string]int64
+	loads map[string]float64
 	// beforeTombstone, if set, holds up deletions until it is closed.
 	beforeTombstone chan struct{}
 	// loses, if set, says whether a control call fails to arrive.
@@ -115,6 +118,7 @@ type process struct {
 	stop    func()
 	ended   chan struct{}
 	revoked auth.Revocations
+	refused atomic.Uint64
 	node    *cluster.Cluster
 	router  *route.Router
 	mux     *http.ServeMux
@@ -232,8 +236,8 @@ func (w *world) startOne(m *machine) {
 		w.t.Fatal(err)
 	}
 	o := cluster.Options{
-		Name: m.name, Zone: m.zone, HTTP: m.name, DeadAfter: deadAfter, FS: m.fs, Record: saved.Topology,
-		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
+		Name: m.name, Zone: m.zone, HTTP: m.name, DeadAfter: deadAfter, FS: sizedDisk{m.fs, p}, Record: saved.Topology,
+		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: p.overloads,
 	}
 	o.Wall = func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load()) * time.Microsecond) }
 	o.Revocations = &p.revoked

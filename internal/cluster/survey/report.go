@@ -6,6 +6,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/account"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/placement"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/traffic"
 	"github.com/flotilla-db/flotilla/internal/format"
@@ -73,11 +74,15 @@ type census struct {
 	Databases, Unavailable int
 	// Wanted counts the replicas that those databases want on each node.
 	Wanted map[string]int
+	// Bytes is what those take on each node, and Moving counts the databases that are not at rest in this cell.
+	// Both are left out in a cluster of one cell.
+	Bytes  map[string]int64 `json:",omitempty"`
+	Moving int              `json:",omitempty"`
 }
 
 // TakeCensus counts the node's groups for its reports from now on.
 func (sv *Survey) TakeCensus(groups []multiraft.Status) {
-	count := &census{Wanted: map[string]int{}}
+	count, v := &census{Wanted: map[string]int{}, Bytes: map[string]int64{}}, sv.members.View()
 	for i := range groups {
 		s := &groups[i]
 		if s.Config.Deleted || topology.IsSystem(s.Config.Name) || !sv.Minds(s) {
@@ -86,6 +91,14 @@ func (sv *Survey) TakeCensus(groups []multiraft.Status) {
 		count.Databases++
 		for _, node := range s.Config.Want {
 			count.Wanted[node]++
+		}
+		if len(v.Shares) > 1 {
+			for _, m := range s.Config.Members {
+				count.Bytes[m.Node] += placement.Footprint(s.Size)
+			}
+			if !s.Config.Placed() || v.CellFor(s.Config.Name) != v.Self.Cell {
+				count.Moving++
+			}
 		}
 		if voters, up := sv.Voters(s); 2*up <= len(voters) {
 			count.Unavailable++

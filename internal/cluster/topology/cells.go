@@ -21,7 +21,7 @@ const (
 // ErrNoNode reports a name that is not a member's.
 var ErrNoNode = errors.New("no such node")
 
-// Join adds a node, or records a member's new addresses and zone.
+// Join adds a node, to its Cell if it names one, or records a member's new addresses and zone.
 func (t *Topology) Join(n Node) error {
 	if old := t.Node(n.Name); old != nil && old.State != Removed {
 		old.Peer, old.HTTP, old.Zone, old.Init = n.Peer, n.HTTP, n.Zone, n.Init
@@ -31,12 +31,20 @@ func (t *Topology) Join(n Node) error {
 		return errors.New("a cluster with fewer than three founders is for trials and takes " +
 			"no more nodes; found a larger one and import the databases")
 	}
+	if n.Cell != 0 {
+		if err := t.checkCell(n.Cell); err != nil {
+			return fmt.Errorf("--cell: %w", err)
+		}
+	}
 	t.add(n)
 	return nil
 }
 
 func (t *Topology) add(n Node) {
-	n.Cell, n.State, n.Joined = t.cellFor(n.Zone), Active, 0
+	if n.State, n.Joined = Active, 0; n.Cell == 0 {
+		n.Cell = t.cellFor(n.Zone)
+	}
+	t.relieve(n.Cell)
 	for _, other := range t.Nodes {
 		n.Joined = max(n.Joined, other.Joined+1)
 	}
@@ -80,12 +88,16 @@ func (t *Topology) sizes() (cells []int, size map[int]int) {
 	return slices.Sorted(maps.Keys(size)), size
 }
 
-// cellFor picks a newcomer's cell: one with room that most lacks its zone, else the largest, which is then
-// closest to splitting. While the zones would not do for one more cell, all are filled to the brim first.
+// cellFor picks a newcomer's cell: one that is pressed, else one with room that most lacks its zone, else the
+// largest, which is then closest to splitting.
+// While the zones would not do for one more cell, all are filled to the brim first.
 func (t *Topology) cellFor(zone string) int {
 	l := t.layout()
 	if len(l) == 0 {
 		return 1
+	}
+	if needy := t.needy(); len(needy) > 0 {
+		return l.neediest(needy, zone)
 	}
 	open := l.below(MaxCell)
 	if possible := l.mix().with(zone, 1).soundCells(); possible != len(l) {
@@ -145,6 +157,7 @@ func (t *Topology) merge(cell, into int) {
 			s.Cell = into
 		}
 	}
+	t.forget(cell)
 }
 
 // split makes the nodes that joined last a cell of their own. They hold the upper half of the cell's
@@ -164,6 +177,7 @@ func (t *Topology) split(cell, sibling int) {
 	for _, n := range leave {
 		n.Cell = sibling
 	}
+	t.tune(sibling, t.TuningOf(cell).Weight, Easy)
 }
 
 // Latecomers returns a cell's active nodes but for the MinCell that joined first. They are the

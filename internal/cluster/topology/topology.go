@@ -31,6 +31,9 @@ type Topology struct {
 	Nodes    []Node  `json:"nodes"`  // sorted by name
 	Root     System  `json:"root"`   // the database that holds this document
 	Shards   []Shard `json:"shards"` // in order; their spans cover every hash once
+	// Tunings are by cell, and Pins has the cells to which operators have moved names.
+	Tunings map[int]Tuning `json:"tunings,omitempty"`
+	Pins    map[string]int `json:"pins,omitempty"`
 	// Rescues counts the rescues of system databases, after which nodes check their replicas.
 	Rescues int `json:"rescues,omitempty"`
 	// Floor is the least epoch of every database's tokens. Only an earlier release raised it.
@@ -145,7 +148,7 @@ var ErrFormat = errors.New("unknown topology format")
 // Allows reports whether every node reads what a version has brought, so that it may be written.
 func (t *Topology) Allows(v format.Version) bool { return t.ClusterVersion >= v }
 
-// Clone returns a copy that may be edited. Lists of nodes in it are replaced, never modified.
+// Clone returns a copy that may be edited. Its maps and lists of names are replaced, never modified.
 func (t *Topology) Clone() *Topology {
 	c := *t
 	c.Nodes = slices.Clone(t.Nodes)

@@ -5,6 +5,7 @@ package traffic
 import (
 	"math"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,9 +16,11 @@ import (
 // Rates are a node's figures over the last second or two, for operators.
 type Rates struct {
 	Requests, P99         float64 // a second; milliseconds
-	CPU                   float64
+	CPU, CPUShare         float64 // in cores; of all that the node may use
 	Syncs, EntriesPerSync float64
 }
+
+var cpus = sync.OnceValue(machine.CPUs)
 
 // Meter turns counters into rates. The zero value is ready.
 type Meter struct {
@@ -62,6 +65,7 @@ func (m *Meter) Sample(now time.Time, stats multiraft.Stats) {
 		Syncs:          syncs / seconds,
 		EntriesPerSync: float64(stats.LogEntries-m.stats.LogEntries) / max(syncs, 1),
 	}
+	r.CPUShare = r.CPU / cpus()
 	requests, p99 := m.drain()
 	r.Requests, r.P99 = float64(requests)/seconds, p99
 	m.at, m.cpu, m.stats = now, cpu, stats
