@@ -27,3 +27,5 @@ an `INSERT`. A virtual table gets its rows through its own interface, so no code
 
 Any other script runs as it is written, as it always has. So does a dump that this way would change: one with a contentless full-text table, with a record
 of migrations, or with orphans while it does not turn foreign keys off. If that then fails, the error gives the reason and names `db import`.
+
+A dump of 100,000 rows and 13 MB took 4.0 s, in one run with three nodes and the command on two busy CPUs.

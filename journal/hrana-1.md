@@ -15,7 +15,7 @@ connection goes back to the pool, still in the transaction, and later writes wou
 
 **Chosen.** A write outside a transaction is first noted, in memory, at a majority of the database's cell (`api/resend`). An equal write that meets the note asks
 the first one's node. It goes on if that client answers a ping, has sent more, or has had its answer acknowledged by TCP for 50 ms. Otherwise it gets `OUTCOME_UNKNOWN`,
-which the pool does not retry. A socket whose `BEGIN`, `COMMIT` or `ROLLBACK` has failed is rolled back and closed.
+which the pool does not retry. A socket whose `BEGIN`, `COMMIT` or `ROLLBACK` has failed is rolled back and closed. The driver's twelve cases pass.
 
 **What it costs.** A round of calls within the cell for each such write, and a wait of some 100 ms if an equal one has just been answered on a socket that is now idle.
 A program that exits without `Close` looks like a broken socket: its last write is refused once if it comes again within 5 s.

@@ -49,8 +49,9 @@ type conn struct {
 	transactions atomic.Int32 // streams that may be inside one
 	broken       atomic.Bool  // no answer can reach the client, so no request should start
 
-	hrana1      bool
-	spoiled     atomic.Bool   // it is about to be closed, and runs no more requests
+	hrana1 bool
+	// Once spoiled is set, no more requests run. It is closed when the socket has been.
+	spoiled     atomic.Pointer[chan struct{}]
 	ended       chan struct{} // closed when no more can be read
 	saidGoodbye bool          // the client has closed it as the protocol asks; set before ended
 

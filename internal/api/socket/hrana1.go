@@ -34,8 +34,8 @@ const (
 
 // askForGo is ask for one job of Hrana 1.
 func (s *stream) askForGo(j *job) hrana.RawAnswer {
-	if s.conn.spoiled.Load() {
-		<-s.conn.ended // the driver takes that for a bad connection, and goes to another
+	if closed := s.conn.spoiled.Load(); closed != nil {
+		<-*closed // the driver takes that for a bad connection, and goes to another
 		return failure(hrana.CodeNotApplied, spoiledSocket)
 	}
 	jobs := []*job{j}
@@ -50,9 +50,10 @@ func (s *stream) askForGo(j *job) hrana.RawAnswer {
 	ends := intent.First == sqlite.Commit || intent.First == sqlite.Rollback
 	if s.lost || ends && s.inTransaction || s.opening.state != notRefused {
 		s.opening = opening{}
-		s.conn.spoiled.Store(true)
-		written := j.watchWriting()
+		written, closed := j.watchWriting(), make(chan struct{})
+		s.conn.spoiled.Store(&closed)
 		go func() {
+			defer close(closed)
 			<-written
 			s.conn.close(websocket.StatusTryAgainLater, spoiledSocket)
 		}()
