@@ -90,7 +90,7 @@ func (e *Engine) PinAt(id uint64, at Commit) (*pages.Snapshot, error) {
 // Mark commits an entry at which every replica hashes its file, and returns its index.
 func (e *Engine) Mark(id uint64, done func(uint64, error)) {
 	call(e, id, needFile, false, done, func(g *group) {
-		if !g.lead.proposePiece(entries.Mark, 0, nil) {
+		if !g.lead.proposePiece(entries.Mark, 0, nil, nil) {
 			done(0, &NotLeaderError{})
 			return
 		}

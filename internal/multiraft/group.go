@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/load"
 	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/peers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
 	"github.com/flotilla-db/flotilla/internal/replica/files"
@@ -85,6 +86,7 @@ type group struct {
 	follower  follower
 	requests  requests
 	proposals proposals
+	receipts  receipts.Chain
 
 	// activeAt is when the group last had a request or an entry from a client, and doubtAt when it
 	// may next raise Events.Doubt.

@@ -21,10 +21,13 @@ const (
 // where it is proposed. Its methods may be called off the loop.
 type Proposer struct {
 	group  *group
+	leader *leader
 	head   *pages.Head
 	share  load.Share
 	onLost func()
 	system bool
+	// enclosed belongs to whoever calls Commit.
+	enclosed []byte
 
 	lost, held atomic.Bool
 	calls      atomic.Int64
@@ -52,7 +55,7 @@ func (t *Proposer) lingers() bool {
 func (l *leader) startProposer(lost func()) *Proposer {
 	g := l.g
 	l.endProposer()
-	t := &Proposer{group: g, head: g.file.Head(), onLost: lost, system: g.config.System()}
+	t := &Proposer{group: g, leader: l, head: g.file.Head(), onLost: lost, system: g.config.System()}
 	if t.system {
 		t.head.Exempt()
 	}
@@ -149,13 +152,15 @@ func (t *Proposer) Charge(bytes int) error {
 // and a majority has acknowledged this leader after the call, and otherwise ErrNotApplied.
 func (t *Proposer) Commit(delta []byte, done func(error)) {
 	t.progress.Store(noCall)
-	t.submit(delta, done)
+	receipts := t.enclosed
+	t.enclosed = nil
+	t.submit(delta, receipts, done)
 }
 
 // Confirm is Commit with a nil delta, for reads that go past a call which is still under way.
-func (t *Proposer) Confirm(done func(error)) { t.submit(nil, done) }
+func (t *Proposer) Confirm(done func(error)) { t.submit(nil, nil, done) }
 
-func (t *Proposer) submit(delta []byte, done func(error)) {
+func (t *Proposer) submit(delta, receipts []byte, done func(error)) {
 	g := t.group
 	g.n.loop.Post(func() {
 		if g.lead == nil || g.lead.proposer != t {
@@ -167,7 +172,7 @@ func (t *Proposer) submit(delta []byte, done func(error)) {
 		if g.lead.retention.Wrote(g.now(), len(delta), g.n.limits.Chunk) {
 			g.lead.updateAdmission()
 		}
-		g.proposals.add(delta, done)
+		g.proposals.add(delta, done).receipts = receipts
 	})
 }
 

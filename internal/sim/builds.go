@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
@@ -61,7 +62,10 @@ func (v novelty) offsetIn(kind pb.EntryType, data []byte) int {
 		return 1
 	}
 	d := codec.NewDecoder(data)
-	_, role, number, _ := d.Uint(), d.Uint(), d.Uint(), d.Uint()
+	version, role, number, _ := d.Uint(), d.Uint(), d.Uint(), d.Uint()
+	if version&^novelBit == format.EntryWithReceipts {
+		d.View()
+	}
 	if entries.Kind(role&^novelBit) == entries.Mark || number > 0 || len(d.Rest()) == 0 {
 		return -1
 	}

@@ -20,6 +20,8 @@ type call struct {
 	size int
 	// done gets nil for success. It is not called if the node dies first.
 	done func(error)
+	// instead, if set, is all that it does at the leader.
+	instead func(*session, call)
 }
 
 // session stands in for the SQL layer: it runs one process's calls to one database on a proposer.
@@ -52,7 +54,7 @@ func (w *world) randomCalls() {
 // request routes a call, whose done may be nil.
 func (w *world) request(db *database, c call) {
 	w.route(db, func(n *node, done func(error)) {
-		n.submit(db, call{c.write, c.size, done})
+		n.submit(db, call{c.write, c.size, done, c.instead})
 	}, c.done)
 }
 
@@ -194,6 +196,10 @@ func (s *session) run(c call) error {
 		return err
 	}
 	s.served++
+	if c.instead != nil {
+		c.instead(s, c)
+		return nil
+	}
 	asked := s.p.inquire(db)
 	began, revoked := db.moment(), t.Settings().NotBefore
 	from := w.rng.Int64N(int64(w.fileSize))
@@ -217,6 +223,9 @@ func (s *session) run(c call) error {
 		w.delicate(s.p.node, "delicate: write in flight")
 	}
 	w.tracef("%s runs %s: %v, writing: %v", s.p.node.name, db.name, v, c.write)
+	if c.write && w.inquires {
+		s.encloseReceipt(v, began)
+	}
 	s.commit(t, delta, func(err error) {
 		if err == nil && !c.write && !s.p.heardQuorum(asked) {
 			w.failf("quorum: %s answered a read of %s on its own word", s.p.node.name, db.name)

@@ -1,0 +1,27 @@
+package sim
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+var inquirySeeds = flag.Uint64("inquiry-seeds", 60, "how many seeds TestInquiriesTellTheTruth runs")
+
+func TestInquiriesTellTheTruth(t *testing.T) {
+	applied, absent := 0, 0
+	for seed := range *inquirySeeds {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		s := drawSettings(rng)
+		s.inquires, s.storm = true, min(s.storm, 4*time.Second)
+		result := newWorld(rng, s, nil).weather()
+		if result.Err != nil {
+			t.Errorf("seed %d: %v", seed, result.Err)
+		}
+		applied, absent = applied+result.Marks["inquiry: applied"], absent+result.Marks["inquiry: absent"]
+	}
+	if t.Log(applied, "applied,", absent, "absent"); applied == 0 || absent == 0 {
+		t.Error("an outcome was never reached")
+	}
+}
