@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 // A failover lasts until the survivor with the most new work has done it. Left to a hash, that one may
@@ -55,3 +56,6 @@ func (n *node) nameHeirs() {
 		}
 	}
 }
+
+// RehearseWith is [files.Scheduler.RehearseWith].
+func (n *node) RehearseWith(read func(*pages.Snapshot)) { n.files.RehearseWith(read) }

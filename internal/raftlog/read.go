@@ -23,7 +23,14 @@ type Read struct {
 	// With pastRot, entries that fail their checksums are returned as they are, and listed in rotten.
 	pastRot bool
 	rotten  []uint64
+	inTurn  Pace
 }
+
+// A Pace runs a read from the disk when its turn has come.
+type Pace func(read func() error) error
+
+// InBackground has each read that misses the page cache wait its turn.
+func (r *Read) InBackground(inTurn Pace) { r.inTurn = inTurn }
 
 // A source is where a Read finds its entries.
 type source interface {
@@ -68,7 +75,7 @@ func (s *Stream) Read(lo, hi uint64, maxBytes int) *Read {
 // With an error come the entries before it.
 func (r *Read) Run() ([]Entry, error) {
 	defer r.finished.Store(true)
-	var files source = &reader{segments: r.segments}
+	var files source = &reader{segments: r.segments, inTurn: r.inTurn}
 	if r.spill != nil {
 		files = &spillReader{fs: r.segments.fs, name: r.segments.spillPath(r.spill.id)}
 	} else if r.drafted.draft != nil {
@@ -93,6 +100,11 @@ func (r *Read) appendRun(entries []Entry, files source, refs []entryRef) ([]Entr
 	if err := files.readAt(buf, start); err != nil {
 		return entries, err
 	}
+	return r.appendEntries(entries, buf, start, refs)
+}
+
+// appendEntries takes them from a buffer that has the bytes from start on.
+func (r *Read) appendEntries(entries []Entry, buf []byte, start int64, refs []entryRef) ([]Entry, error) {
 	for _, e := range refs {
 		index := r.first + uint64(len(entries))
 		data := slices.Clip(buf[e.pos-start+crcSize : e.end()-start])

@@ -292,6 +292,7 @@ func (c *cursor) close() error {
 // does its own reading ahead, since the kernel's can put megabytes in front of a write.
 type reader struct {
 	segments *segments
+	inTurn   Pace // may be nil
 	cursor
 }
 
@@ -308,9 +309,17 @@ func (r *reader) readAt(buf []byte, pos int64) error {
 		part := buf[:min(int64(len(buf)), size-pos%size)]
 		if off := pos % size; !f.ReadCached(part, off) {
 			start, end := off&^(readAround-1), (off+int64(len(part))+readAround-1)&^(readAround-1)
-			// A log that is being read in one place soon will be in the next.
-			f.Prefetch(start, min(end+readAround, size)-start)
-			if err := readPart(f, part, off); err != nil {
+			fetch := func() error {
+				// A log that is being read in one place soon will be in the next.
+				f.Prefetch(start, min(end+readAround, size)-start)
+				return readPart(f, part, off)
+			}
+			if r.inTurn == nil {
+				err = fetch()
+			} else {
+				err = r.inTurn(fetch)
+			}
+			if err != nil {
 				return fmt.Errorf("%s: %w", r.segments.path(pos), err)
 			}
 		}

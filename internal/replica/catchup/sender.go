@@ -161,6 +161,7 @@ func (s *Sender) sendLog(l Leader, to *laggard, it wire.Item, request wire.Pull,
 		answer(wire.Decline{ID: request.ID})
 		return
 	}
+	read.InBackground(s.o.Files.InBackground)
 	var stored []raftlog.Entry
 	s.o.Loop.Go(func() (err error) {
 		stored, err = read.Run()

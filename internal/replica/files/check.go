@@ -11,7 +11,7 @@ const checksAtOnce = 256
 func (s *Scheduler) Checking() bool { return len(s.unchecked) > 0 || s.checking }
 
 func (s *Scheduler) checkNext() {
-	if s.checking || len(s.unchecked) == 0 || s.loop.Draining() {
+	if s.checking || len(s.unchecked) == 0 || s.loop.Draining() || s.settling() {
 		return
 	}
 	type check struct {

@@ -104,6 +104,7 @@ type job uint8
 const (
 	noJob job = iota
 	replayJob
+	passJob // belongs to no one file
 	retryJob
 	warmJob
 	scrubJob
@@ -151,8 +152,7 @@ type generation struct {
 	unfolded int64
 	// baseChanged is the last entry up to the log's base that changed the file.
 	baseChanged uint64
-	// cold says that its hot file has not been read or written since the node started.
-	cold bool
+	warmth      warmth
 
 	// fed is the last entry taken in, and whole the last of them that is not inside a unit.
 	fed, whole uint64
@@ -444,18 +444,9 @@ func (f *File) replay() {
 		})
 		return
 	}
-	feed := func(missed []*pb.Entry) {
-		s.replayPace.Pay(entries.DataBytes(missed))
-		f.PromiseFor(missed)
-		for _, entry := range missed {
-			if entry.GetIndex() == f.fed+1 {
-				f.feed(entry)
-			}
-		}
-	}
 	next, end, batch := f.fed+1, f.log.Applied()+1, replayChunks*s.limits.Chunk
 	if next >= f.log.FirstInMemory() {
-		feed(f.log.Slice(next, end, uint64(batch)))
+		feedMissed(f, f.log.Slice(next, end, uint64(batch)))
 		s.changed = true
 		f.owner.Progressed()
 		return
@@ -465,12 +456,15 @@ func (f *File) replay() {
 		s.awaitLog() // they are being written again
 		return
 	}
+	if !f.owner.Awaited() {
+		read.InBackground(s.InBackground)
+	}
 	var stored []raftlog.Entry
 	f.run(replayJob, func() (err error) {
 		stored, err = read.Run()
 		return err
 	}, func() {
-		feed(entries.FromLog(stored))
+		feedMissed(f, entries.FromLog(stored))
 		s.replays = append(s.replays, candidate{file: f}) // there may be more
 	})
 }
@@ -521,12 +515,6 @@ func (f *File) checkpoint() {
 	})
 }
 
-// warm readies a follower's file for leading, which would otherwise begin with a miss for each page.
-func (f *File) warm() {
-	f.cold = false // even if it fails: that only costs time
-	f.run(warmJob, f.open().Warm, func() {})
-}
-
 // fold makes the checkpoint a plain file.
 func (f *File) fold() {
 	if f.s.loop.Draining() {
@@ -546,7 +534,7 @@ func (f *File) fold() {
 
 // wrote takes the outcome of a checkpoint or a fold, after which the file is durable up to an index.
 func (f *File) wrote(index uint64, out pages.Outcome) {
-	f.version, f.failures, f.cold = out.Version, 0, false
+	f.version, f.failures, f.warmth = out.Version, 0, f.s.warmthAfterWrite(f)
 	if f.setUnfolded(0); !out.Plain {
 		f.setUnfolded(max(out.Hot, 1))
 	}

@@ -41,14 +41,13 @@ const (
 	minCycle, spareGap, spareShare = 45 * time.Second, 250 * time.Millisecond, 4
 	// fixedCost is what the syncs and names of a checkpoint cost the disk, as so many bytes would.
 	fixedCost = 1 << 20
-	// A hot file of less than minWarmed is quick to read when it is needed.
-	minWarmed = 256 << 10
 
 	// A replay reads replayChunks times Limits.Chunk at once, and while clients are busy about
 	// replayRate times that a second: 56 MiB/s by default.
 	replayChunks, replayRate = 4, 112
-	// surveyRate bounds the dirty files that are looked at per tick, on average.
-	surveyRate = 512
+	// surveyRate bounds the dirty files that are looked at per tick, on average. calmSurveyRate does
+	// while clients are busy and nothing presses.
+	surveyRate, calmSurveyRate = 512, 96
 )
 
 var errUnreadable = errors.New("a page failed its hash")
@@ -99,6 +98,8 @@ type Scheduler struct {
 	assembly assembly
 	aside    aside
 	scrubber scrubber
+	pass     pass
+	rehearse func(*pages.Snapshot)
 	forecast forecast
 	// taken is the share of writes that the node takes, as far as checkpoints decide that.
 	taken float64
@@ -223,16 +224,6 @@ func (s *Scheduler) Replaying() (n int) {
 	return n
 }
 
-// Cold counts the busy files whose hot pages have yet to be read, after a start.
-func (s *Scheduler) Cold() (n int) {
-	for _, f := range s.Dirty() {
-		if f.wantsWarming() {
-			n++
-		}
-	}
-	return n
-}
-
 // Unready counts the files that the last survey found yet to be replayed or warmed since the start.
 func (s *Scheduler) Unready() int { return s.unready }
 
@@ -326,6 +317,7 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 		s.survey()
 	}
 	candidates := s.candidates()
+	s.continuePass()
 	s.startJobs()
 	s.spillNext()
 	s.scrubNext()
@@ -353,7 +345,7 @@ func (s *Scheduler) working() (n int) {
 }
 
 func (s *Scheduler) candidates() int {
-	return len(s.replays) + len(s.reliefs) + len(s.checkpoints) + len(s.spares) + len(s.folds)
+	return len(s.replays) + len(s.pass.files) + len(s.reliefs) + len(s.checkpoints) + len(s.spares) + len(s.folds)
 }
 
 // rushing reports whether no checkpoint can wait.
@@ -371,6 +363,7 @@ func (s *Scheduler) hurry(f *File) {
 	case !f.running() || !f.owner.Awaited():
 		s.hurried.Remove(f)
 	case !f.workable() || s.working() >= urgentJobs:
+	case !f.recovered() && len(s.pass.files) > 0 && s.jobs[replayJob] > 0: // the pass is quicker for the rest
 	case f.recovered(), f.behind() && !f.tooLarge():
 		f.replay()
 	case (f.behind() || f.probed()) && f.mayCheckpoint():
@@ -381,7 +374,6 @@ func (s *Scheduler) hurry(f *File) {
 // survey looks at every dirty file, and ranks those that need work.
 func (s *Scheduler) survey() {
 	now := s.loop.Now()
-	s.surveyAt = now + loop.Tick*time.Duration(s.dirty.Len()/surveyRate)
 	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.warms}
 	for _, q := range queues {
 		clear(*q)
@@ -391,6 +383,7 @@ func (s *Scheduler) survey() {
 	var owed int64
 	s.dirty.Each(func(f *File) { owed = max(owed, s.inspect(f)) })
 	s.log.SetOwed(owed)
+	s.planPass()
 	s.surveyFolds()
 	s.shareCache()
 	for _, q := range queues {
@@ -398,6 +391,11 @@ func (s *Scheduler) survey() {
 	}
 	s.planCycle()
 	s.planGrowth(owed)
+	pause := loop.Tick * time.Duration(s.dirty.Len()/surveyRate)
+	if s.Patience() > 0 && s.unready+len(s.replays)+len(s.reliefs) == 0 {
+		pause = max(pause, min(loop.Tick*time.Duration(s.dirty.Len()/calmSurveyRate), time.Second))
+	}
+	s.surveyAt = now + pause
 }
 
 // planCycle finds out whether the oldest file must begin now, for each to be done before it is due.
@@ -430,7 +428,7 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 	}
 	f.settle()
 	s.dirtyBytes, s.dirtyHot = s.dirtyBytes+f.size, s.dirtyHot+f.unfolded
-	if f.running() && (f.state == recovering || f.job == warmJob || f.wantsWarming()) {
+	if f.running() && (f.state == recovering || s.isCold(f)) {
 		s.unready++
 	}
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
@@ -493,7 +491,7 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if f.wantsReplay() {
 		s.replays = append(s.replays, candidate{f, float64(s.replayRank(f))})
 	}
-	if f.wantsWarming() {
+	if s.wantsWarming(f) {
 		s.warms = append(s.warms, candidate{f, float64(f.pending)})
 	}
 	if f.wantsRelief() {
@@ -654,18 +652,6 @@ func (s *Scheduler) startDue(limit int) bool {
 	return f != nil
 }
 
-// startWarming waits for the replays, which need the page cache for the log.
-func (s *Scheduler) startWarming(limit int) bool {
-	if len(s.replays)+s.jobs[replayJob] > 0 || s.jobs[warmJob] >= limit-1 {
-		return false
-	}
-	f := s.next(&s.warms, limit, (*File).wantsWarming)
-	if f != nil {
-		f.warm()
-	}
-	return f != nil
-}
-
 // startSpare starts one that nothing needs yet.
 func (s *Scheduler) startSpare(limit int) bool {
 	if s.jobs[checkpointJob] >= limit-1 ||
@@ -688,12 +674,18 @@ func (s *Scheduler) noteCheckpoint(took time.Duration) {
 // mayReplay reports whether a replay that nobody waits for may start. It yields to those that
 // somebody does wait for, but not so long that the log fills.
 func (s *Scheduler) mayReplay(f *File) bool {
-	s.load.Earn(&s.replayPace, replayRate*float64(s.limits.Chunk), s.load.Usage())
+	if s.earnReplay(); s.settling() {
+		return false
+	}
 	if s.jobs[replayJob] > 0 && s.load.CellBusy() && !s.rushing() && !s.impatient() && !s.log.Tight() {
 		return false // several would outnumber the rounds, on the CPU and in the disk's queue
 	}
 	return s.rushing() || f.log.Urgency() >= wal.Due ||
 		s.replayPace.HasCredit() && (s.hurried.Len() == 0 || s.working() == 0)
+}
+
+func (s *Scheduler) earnReplay() {
+	s.load.Earn(&s.replayPace, replayRate*float64(s.limits.Chunk), s.load.Usage())
 }
 
 // replayRank orders replays: first to free the log, then those that clients may want, then by age.
@@ -765,11 +757,6 @@ func (f *File) reliefRank() float64 {
 		return math.Inf(1)
 	}
 	return float64(f.footprint) * float64(f.log.Age()) / f.cost()
-}
-
-func (f *File) wantsWarming() bool {
-	return f.cold && f.state == sound && f.changedSinceBase() && f.s.load.CellBusy() &&
-		!f.s.loop.Draining() && f.s.caching(f) >= pages.CacheHot
 }
 
 func (f *File) wantsFold() bool {
