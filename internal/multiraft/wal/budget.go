@@ -23,11 +23,17 @@ import (
 // A base moves without a checkpoint only if the entries did not change the file, if a copy replaces
 // the file, or if the file is unusable and a majority with usable ones has those entries.
 //
-// A restart replays all that streams need, so ages are measured against a span that is at most maxSpan, even if
-// the log's capacity is more. These are the marks, as shares of the span.
+// A restart replays all that streams need, so ages are measured against a span that may be much less than the
+// log's capacity. These are the marks, as shares of the span.
 const (
-	// maxSpan leaves the oldest stream an age that a cloud's default volume reads in three or four seconds.
-	maxSpan = 600 << 20
+	// minSpan leaves the oldest stream an age that a cloud's default volume reads in three or four seconds. But
+	// a checkpoint writes much the same however many entries it has, so a log that grows faster would spend
+	// the disk on them. The span is then what it grows in spanTime, up to maxSpan. It shrinks by spanDecay a
+	// second, or the files would all come due at once.
+	minSpan, maxSpan, spanDecay = 600 << 20, 1200 << 20, 4 << 20
+	spanTime                    = 80 * time.Second
+	// spanWindow is how long the log's growth is measured for.
+	spanWindow = 8 * time.Second
 
 	// oldAt: a base that can move without I/O moves, and a stream that cannot be checkpointed spills.
 	oldAt = 1.0 / 4
@@ -78,6 +84,7 @@ const (
 
 type budget struct {
 	capacity int64
+	span     span
 	// owed is the age of the oldest entry that was last seen waiting for a checkpoint.
 	owed int64
 	// incoming is the entries that Raft has been handed in this round, and the log not yet.
@@ -93,7 +100,25 @@ func (w *Writer) Capacity() int64 { return w.budget.capacity }
 
 func (b *budget) share(of float64) int64 { return int64(of * float64(b.capacity)) }
 
-func (b *budget) age(mark float64) int64 { return int64(mark * float64(min(b.capacity, maxSpan))) }
+func (b *budget) age(mark float64) int64 {
+	return int64(mark * float64(min(b.capacity, minSpan+b.span.extra)))
+}
+
+// span is how far that is beyond minSpan, and how far it should be.
+type span struct {
+	extra, wanted int64
+	// The log had grown by logged when the window began.
+	logged       int64
+	windowAt, at time.Duration
+}
+
+func (s *span) note(now time.Duration, logged int64) {
+	if elapsed := now - s.windowAt; elapsed >= spanWindow {
+		grows := int64(float64(logged-s.logged) * float64(spanTime) / float64(elapsed))
+		s.wanted, s.logged, s.windowAt = min(max(grows, minSpan), maxSpan)-minSpan, logged, now
+	}
+	s.extra, s.at = max(s.wanted, s.extra-int64(spanDecay*(now-s.at).Seconds())), now
+}
 
 // Urgency returns how badly the log needs the stream to let go.
 func (s *Stream) Urgency() Urgency {
@@ -149,7 +174,10 @@ func (w *Writer) SpillsFull() bool { return w.log.SpilledSize() >= w.budget.capa
 func (w *Writer) Cycle() int64 { return w.budget.age(dueAt) }
 
 // SetOwed records the age of the oldest entry that waits for a checkpoint.
-func (w *Writer) SetOwed(age int64) { w.budget.owed = age }
+func (w *Writer) SetOwed(age int64) {
+	w.budget.owed = age
+	w.budget.span.note(w.loop.Now(), w.totals.Bytes)
+}
 
 func (w *Writer) owedShare() float64 { return float64(w.budget.owed) / float64(w.budget.capacity) }
 
