@@ -21,11 +21,13 @@ var ErrRestart = errors.New("stopped for a restart, so the databases are not pla
 	"nothing is lost, and the next start or `flotilla salvage` finishes them")
 
 // PrepareRestart makes [Engine.Shutdown] such a stop. It reports whether the node should serve on for
-// now, because a peer that would take its leaderships is cold.
+// now, because a peer that would take its leaderships is cold, or has yet to get its own back. It shares only
+// half of them with that one, so the rest would go to three nodes that already do the work of four.
 func (e *Engine) PrepareRestart() (wait bool) {
 	e.stop.restart = true
 	return e.load.CellBusy() && slices.ContainsFunc(e.peers.All(), func(p *peers.Peer) bool {
-		return p.View().Reachable && p.Says(wire.FlagCold) && !p.Says(wire.FlagLeaving)
+		idle := p.Mate && e.loop.Since(p.ViewSince()) < coldStart && 4*p.Usage().Calls < 3*e.load.Usage().Calls
+		return p.View().Reachable && (p.Says(wire.FlagCold) || idle) && !p.Says(wire.FlagLeaving)
 	})
 }
 

@@ -41,7 +41,7 @@ func (r *round) act(ctx context.Context) bool {
 	if len(transfers) == 0 && r.shed {
 		transfers, why = r.Shed(r.groups, maxTransfers), "load"
 	}
-	if len(transfers) == 0 && r.calm {
+	if len(transfers) == 0 && r.calm && !r.pressed() {
 		transfers, why = r.Level(r.groups, maxTransfers), "count"
 	}
 	if len(transfers) > 0 {
@@ -53,6 +53,13 @@ func (r *round) act(ctx context.Context) bool {
 		r.timing.didShed(time.Now())
 	}
 	return uneven || len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
+}
+
+// pressed reports whether a busy cell has better use for its CPU than to even out the quiet leaders: it is a
+// node short, or this node is about to shed load.
+func (r *round) pressed() bool {
+	short := slices.ContainsFunc(r.Cell, func(n *placement.Node) bool { return !n.Up && !n.Leaving })
+	return r.busy() && (short || !r.shed && r.Overloaded())
 }
 
 // censusLags reports whether many groups have changed leaders since the nodes counted them. Some
