@@ -154,9 +154,8 @@ func (share passShare) feed() {
 	}
 	if f.workable() && f.behind() && !f.recovered() && f.fed+1 >= f.log.FirstInMemory() && f.mayFeed() {
 		f.replay() // by the next survey, those would have left memory too
-	} else if !f.behind() {
-		f.owner.Progressed()
 	}
+	f.owner.Progressed()
 }
 
 // feedMissed gives a file those of some entries that it does not have yet.
