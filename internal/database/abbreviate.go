@@ -30,6 +30,7 @@ var phrases = [...]string{
 	`],"affected_row_count":`,
 	`,"last_insert_rowid":"`,
 	`,"decltype":`,
+	"\n", // which ends each line of a cursor
 }
 
 // The statistics of most writes. A build that gives none has the same phrases without them, so each reads the other's.

@@ -3,6 +3,7 @@ package database
 import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 )
 
 // Kind is the Hrana endpoint that a call came to. The values travel between nodes.
@@ -43,7 +44,12 @@ type Call struct {
 	Stage  Stage
 	// Referral is for a Visiting call that is in no transaction.
 	Referral Referral
+	// Ticket, unless it is zero, names this attempt at the call, so that its outcome can be found out.
+	Ticket receipts.Ticket
 }
+
+// HasTicket reports whether it has.
+func (c *Call) HasTicket() bool { return c.Ticket.Serial != 0 }
 
 // A Referral lets any replica run a long read.
 type Referral struct {
@@ -68,6 +74,9 @@ const (
 	// Late is Last for a read that a follower has refused. It may have waited there for as long as a
 	// refusal may take, so the leader decides at once.
 	Late
+	// Inquiring runs nothing, and asks the leader about the attempt that had the Ticket. OK brings that
+	// attempt's response, and Void proves that it will never be applied. Other replies say nothing of it.
+	Inquiring
 )
 
 // revoked reports whether a database at this epoch refuses the caller's token.
@@ -101,11 +110,13 @@ const (
 	// Referred asks to visit the node that Leader names, which has the call's transaction, or if it
 	// names none then the other replicas, with the Referral.
 	Referred
+	// Void means that the call's ticket is good no more. One that is made from Position may be.
+	Void
 )
 
 var statusNames = [...]string{
 	"ok", "not_leader", "no_group", "deleted", "not_applied", "unknown", "bad_request",
-	"unauthorized", "referred",
+	"unauthorized", "referred", "void",
 }
 
 func (s Status) String() string {
@@ -126,5 +137,7 @@ type Reply struct {
 	// effect any more. It is the result stored under the call's key, or comes from the leader that
 	// has the call's transaction or knows how it ended.
 	Recorded bool
+	// Position is the leader's, if the call has a ticket and has had a turn.
+	Position receipts.Position
 	Referral Referral
 }

@@ -31,7 +31,7 @@ func newMetrics(m *Manager, r prometheus.Registerer) *metrics {
 			"Pages that a turn needed and the page cache lacked."),
 		openings:  counter("flotilla_sql_openings_total", "Times that a database was opened for a call."),
 		evictions: counter("flotilla_sql_evictions_total", "Databases closed to make room for others."),
-		replays:   counter("flotilla_sql_replays_total", "Calls answered by an idempotency key."),
+		replays:   counter("flotilla_sql_replays_total", "Calls answered by an idempotency key or a receipt."),
 		timeouts: counter("flotilla_sql_transaction_timeouts_total",
 			"Transactions rolled back for sitting idle."),
 

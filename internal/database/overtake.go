@@ -128,7 +128,7 @@ func (t *tenant) overtake() {
 
 // overtakerFor reports whether a call may overtake now, and then forgets what its turn has made of it.
 func (t *tenant) overtakerFor(x *executor, j *job) (o overtaker, ok bool) {
-	if j.staysInLine || j.System || j.needsWriter || j.wrote {
+	if j.staysInLine || j.System || j.needsWriter || j.wrote || j.Stage == Inquiring {
 		return o, false
 	}
 	if o.reader = t.snapshots.newReader(); o.reader == nil {

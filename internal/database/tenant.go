@@ -182,5 +182,6 @@ func (t *tenant) answer(j *job, r Reply) {
 	t.m.callBytes.Add(-int64(len(j.Body)))
 	t.callBytes.Add(-int64(len(j.Body)))
 	t.calls.Add(-1)
+	r.Position = j.position
 	t.panics(func() { j.done(r) })
 }

@@ -59,7 +59,7 @@ type call struct {
 	excused time.Duration // of its age, which a leader spent on it before being deposed
 	place   *place        // nil until the name is resolved
 
-	// doubt is set once an attempt may have been applied, or may yet be. It is never cleared.
+	// doubt is set once an attempt may have been applied, or may yet be. Only an inquiry clears it.
 	doubt bool
 	// relayed marks another node's call, which we pass on once and whose outcome we do not judge.
 	relayed bool
@@ -124,6 +124,9 @@ func (c *call) repeatable() bool {
 	return !c.relayed && (c.ReadOnly || c.Stage == database.Visiting || c.Key != "" || c.OnlyCommits())
 }
 
+// traceable reports whether a leader can be asked how it fared.
+func (c *call) traceable() bool { return !c.relayed && c.HasTicket() }
+
 func (r *Router) admit(c *call, now time.Duration) bool {
 	c.arrived = now
 	full := r.calls >= maxCalls || r.calls > 0 && r.bytes+len(c.Body) > maxBytes
@@ -156,7 +159,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 			return
 		}
 		c.target, c.relay, c.sent = node, "", now
-		if node == r.name {
+		if r.issueTicket(c, now); node == r.name {
 			r.later(c)
 			return
 		}
@@ -297,13 +300,12 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		}
 		return
 	}
+	c.place.notePosition(reply.Position, c.target)
 	switch reply.Status {
 	case database.Referred:
 		r.beginVisits(c, reply)
 	case database.NotLeader:
-		if took := r.now() - c.sent; took > longRun && c.excused == 0 {
-			c.excused = took
-		}
+		c.excuse(r.now())
 		c.refusal = cmp.Or(reply.Message, c.refusal)
 		r.redirect(c, reply.Leader)
 	case database.NoGroup:
@@ -320,21 +322,44 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		return
 	case database.Unknown:
 		c.doubt = !c.ReadOnly
-		if !c.repeatable() {
+		switch {
+		case c.repeatable():
+		case c.traceable():
+			c.Stage = database.Inquiring
+			c.excuse(r.now())
+		default:
 			r.finish(c, reply)
 			return
 		}
 		c.asked = append(c.asked, c.target)
-	default:
-		if reply.Leader = c.target; c.relay != "" {
-			r.contact(c.target).via = r.contact(c.relay)
+	case database.Void:
+		if c.Stage == database.Inquiring {
+			c.Stage, c.doubt = database.First, false
 		}
+		c.asked, c.absent, c.refusal = c.asked[:0], 0, ""
+		r.reached(c)
+	default:
+		reply.Leader = c.target
 		r.finish(c, reply)
-		r.found(c.place, c.target)
+		r.reached(c)
 		return
 	}
 	r.metrics.retries.Inc()
 	r.advance(c, r.now())
+}
+
+func (c *call) excuse(now time.Duration) {
+	if took := now - c.sent; took > longRun && c.excused == 0 {
+		c.excused = took
+	}
+}
+
+// reached notes that the target leads, and the way there.
+func (r *Router) reached(c *call) {
+	if c.relay != "" {
+		r.contact(c.target).via = r.contact(c.relay)
+	}
+	r.found(c.place, c.target)
 }
 
 // redirect notes that the target did not run the call, and whom it named instead.

@@ -236,7 +236,7 @@ func (r *Router) watch(p *contact, now time.Duration) {
 	case silence >= abandonAfter || now-p.fitAt >= unfitFor:
 		r.abandon(p, func(*call) bool { return true })
 	case silence >= repeatAfter || r.unfit(p):
-		r.abandon(p, func(c *call) bool { return c.repeatable() && r.hasTime(c, now) })
+		r.abandon(p, func(c *call) bool { return (c.traceable() || c.repeatable()) && r.hasTime(c, now) })
 	}
 	if now-p.inquired < inquireAfter {
 		return

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 )
 
 const (
@@ -26,12 +27,14 @@ const (
 // discovery of a new leader serves the rest. It never expires: a database that has a leader keeps
 // working while the directory has none.
 type place struct {
-	group     uint64
-	nodes     []string
-	leader    string
-	search    search
-	refreshed time.Duration
-	stale     bool // the name may no longer mean this group
+	group      uint64
+	nodes      []string
+	leader     string
+	position   receipts.Position // the latest that a leader has told,
+	positionOf string            // and that leader
+	search     search
+	refreshed  time.Duration
+	stale      bool // the name may no longer mean this group
 }
 
 func (p *place) setNodes(nodes []string) {

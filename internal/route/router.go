@@ -3,7 +3,8 @@
 // It owns one promise: a call takes effect at most once, and NotApplied is proof. So a call is run
 // again only if every earlier attempt was provably not applied, or if it is read-only, has an
 // idempotency key or only commits an interactive transaction. Once an attempt has gone unanswered,
-// the call ends either in a recorded result or in Unknown. settle, in call.go, is the whole rule.
+// the call ends either in a recorded result or in Unknown, unless a leader proves that attempt void
+// (ticket.go). settle, in call.go, is the whole rule.
 //
 // Routes and leaders are hints. A wrong one costs a hop, because only a leader runs anything,
 // or lets another node run it (visit.go).
@@ -26,6 +27,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -112,7 +114,8 @@ type Router struct {
 	calls            int // admitted and not finished
 	background       int // those of them that Drain does not wait for
 	bytes            int
-	lastID           uint64 // starts at random, so that a reply to an earlier run matches nothing
+	lastID           uint64      // starts at random, so that a reply to an earlier run matches nothing
+	lastTicket       receipts.ID // its serial is zero until UseTickets
 
 	directory Directory
 	names     cache[string]
@@ -135,16 +138,17 @@ type Router struct {
 // New returns a Router, which at once serves the calls that other nodes forward.
 func New(o Options) *Router {
 	r := &Router{
-		name:      o.Name,
-		host:      o.Host,
-		databases: o.Databases,
-		transport: o.Transport,
-		log:       cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
-		epoch:     time.Now().Add(-time.Hour), // so that the zero time is long ago
-		keyTrust:  cmp.Or(o.KeyLifetime, time.Minute) / 2,
-		lastID:    rand.Uint64(),
-		lookups:   lookups{byName: map[string]*lookup{}},
-		contacts:  map[string]*contact{},
+		name:       o.Name,
+		host:       o.Host,
+		databases:  o.Databases,
+		transport:  o.Transport,
+		log:        cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),
+		epoch:      time.Now().Add(-time.Hour), // so that the zero time is long ago
+		keyTrust:   cmp.Or(o.KeyLifetime, time.Minute) / 2,
+		lastID:     rand.Uint64(),
+		lastTicket: receipts.ID{Origin: rand.Uint64()},
+		lookups:    lookups{byName: map[string]*lookup{}},
+		contacts:   map[string]*contact{},
 	}
 	r.stopped, r.stop = context.WithCancel(context.Background())
 	r.metrics = newMetrics(r, o.Registerer)

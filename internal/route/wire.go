@@ -7,17 +7,19 @@ import (
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/format"
+	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
 // Messages on transport.Calls and Bulk. Numbers are little-endian, and text is a uvarint length and
 // bytes.
 //
-//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | [referral] | body
-//	reply  | version | kind | id u64 | Status | flags | leader | message | [referral] | body
+//	call   | version | kind | id u64 | group u64 | issued u64 | Kind | Stage | flags | key | onward | [referral] | [ticket] | body
+//	reply  | version | kind | id u64 | Status | flags | leader | message | [referral] | [position] | body
 //	others | version | kind | stamp u64 | id u64 ...
 //
 // A Visiting call and a Referred reply have a referral: index u64 | rescue u64 | backlog u64.
+// Flags announce a ticket, origin u64 | serial u64 | position, and a position, term u64 | index u64.
 const (
 	kindCall        = iota + 1
 	kindReply       // to a call
@@ -45,6 +47,8 @@ const (
 	flagReadOnly = 1 << iota
 	flagSystem
 	flagRecorded
+	flagTicket
+	flagPosition
 )
 
 var le = binary.LittleEndian
@@ -73,9 +77,12 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 	b = le.AppendUint64(le.AppendUint64(b, c.Group), uint64(c.Epoch))
 	b = le.AppendUint64(b, uint64(c.Token))
 	b = append(b, byte(c.Kind), byte(c.Stage),
-		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem))
+		flag(c.ReadOnly, flagReadOnly)|flag(c.System, flagSystem)|flag(c.HasTicket(), flagTicket))
 	if b = appendText(appendText(b, c.Key), m.onward); c.Stage == database.Visiting {
 		b = appendReferral(b, c.Referral)
+	}
+	if c.HasTicket() {
+		b = appendPosition(le.AppendUint64(le.AppendUint64(b, c.Ticket.Origin), c.Ticket.Serial), c.Ticket.Position)
 	}
 	return b
 }
@@ -83,11 +90,18 @@ func (m *callMessage) appendHeader(b []byte) []byte {
 // appendHeader appends all but the body.
 func (m *replyMessage) appendHeader(b []byte) []byte {
 	b = le.AppendUint64(append(b, format.Call, kindReply), m.id)
-	b = append(b, byte(m.reply.Status), flag(m.reply.Recorded, flagRecorded))
+	b = append(b, byte(m.reply.Status), flag(m.reply.Recorded, flagRecorded)|flag(m.reply.Position.Term != 0, flagPosition))
 	if b = appendText(appendText(b, m.reply.Leader), m.reply.Message); m.reply.Status == database.Referred {
 		b = appendReferral(b, m.reply.Referral)
 	}
+	if m.reply.Position.Term != 0 {
+		b = appendPosition(b, m.reply.Position)
+	}
 	return b
+}
+
+func appendPosition(b []byte, p receipts.Position) []byte {
+	return le.AppendUint64(le.AppendUint64(b, p.Term), p.Index)
 }
 
 func appendReferral(b []byte, r database.Referral) []byte {
@@ -153,6 +167,10 @@ func (d *decoder) referral() (r database.Referral) {
 	return r
 }
 
+func (d *decoder) position() receipts.Position {
+	return receipts.Position{Term: d.u64(), Index: d.u64()}
+}
+
 func (d *decoder) kind() byte {
 	d.require(d.u8() == format.Call)
 	return d.u8()
@@ -168,9 +186,12 @@ func (d *decoder) call() (m callMessage) {
 	if c.Stage == database.Visiting {
 		c.Referral = d.referral()
 	}
+	if flags&flagTicket != 0 {
+		c.Ticket = receipts.Ticket{ID: receipts.ID{Origin: d.u64(), Serial: d.u64()}, Position: d.position()}
+	}
 	c.Body = d.rest
-	d.require(c.Kind <= database.Socket && c.Stage <= database.Late &&
-		flags&^(flagReadOnly|flagSystem) == 0)
+	d.require(c.Kind <= database.Socket && c.Stage <= database.Inquiring &&
+		flags&^(flagReadOnly|flagSystem|flagTicket) == 0)
 	return m
 }
 
@@ -182,8 +203,11 @@ func (d *decoder) reply() (m replyMessage) {
 	if m.reply.Status == database.Referred {
 		m.reply.Referral = d.referral()
 	}
+	if flags&flagPosition != 0 {
+		m.reply.Position = d.position()
+	}
 	m.reply.Body = d.rest
-	d.require(m.reply.Status <= database.Referred && flags&^flagRecorded == 0)
+	d.require(m.reply.Status <= database.Void && flags&^(flagRecorded|flagPosition) == 0)
 	return m
 }
 
