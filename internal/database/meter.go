@@ -40,16 +40,27 @@ func (m *meter) charge(b bill) {
 	}
 }
 
-// meterSlack lets the reading of a thread's clock that ends one turn begin the next.
-const meterSlack = 10 * time.Microsecond
+// A thread's clock costs a system call. So a turn of under shortTurn is taken to have worked throughout, and
+// so is the thread from its last reading to the start of a longer one, if that is under meterSlack.
+const (
+	shortTurn  = 300 * time.Microsecond
+	meterSlack = time.Millisecond
+)
 
 // meteredTurn is runTurn, and charges the processor's time unless no client's call was in it.
 func (t *tenant) meteredTurn(x *executor, start, maxWait time.Duration) {
 	from := x.thread.timeWithin(meterSlack, start)
+	from += start - x.thread.readAt
 	x.billed = false
-	if t.runTurn(x, start, maxWait); x.billed {
-		t.meter.cpu.Add(int64(x.thread.timeWithin(-1, t.m.now()) - from))
+	if t.runTurn(x, start, maxWait); !x.billed {
+		return
 	}
+	now := t.m.now()
+	worked := now - start
+	if worked > shortTurn {
+		worked = max(x.thread.timeWithin(0, now)-from, 0)
+	}
+	t.meter.cpu.Add(int64(worked))
 }
 
 // readMeter moves a database's usage to the Manager's. The caller holds mu.
