@@ -19,7 +19,7 @@ func newDBCommand() *cobra.Command {
 	cmd.AddCommand(dbCreate(r), dbList(r), dbImport(r), dbRestore(r), dbUndelete(r), dbErase(r))
 	for _, sub := range []*cobra.Command{
 		dbDescribe(r), dbExport(r), dbVerify(r), dbDelete(r), dbRevoke(r), dbLimit(r), dbRescue(r),
-		dbToken(r), dbFork(r), dbHistory(r), dbMove(r),
+		dbToken(r), dbFork(r), dbHistory(r), dbMove(r), dbUsage(r), dbSuspend(r), dbResume(r),
 	} {
 		sub.ValidArgsFunction = r.complete(r.databaseNames)
 		cmd.AddCommand(sub)
@@ -49,20 +49,28 @@ func dbCreate(r *remote) *cobra.Command {
 }
 
 func dbList(r *remote) *cobra.Command {
-	var state string
+	var state, sort string
+	var top int
 	cmd := &cobra.Command{
 		Use:     "list",
 		Short:   "List the databases, without waking them",
-		Example: "  flotilla db list\n  flotilla db list --state unavailable",
+		Example: "  flotilla db list\n  flotilla db list --state unavailable\n  flotilla db list --sort cpu --top 10",
 		Args:    cobra.NoArgs,
 		RunE: r.run(func(ctx context.Context, _ []string) error {
-			if state != "" {
+			switch {
+			case top < 0 || top > 0 && sort == "" || sort != "" && state != "":
+				return usageErrorf("give either --state, or --sort and perhaps a positive --top")
+			case sort != "":
+				return r.listRanked(ctx, sort, top)
+			case state != "":
 				return r.listTroubled(ctx, health.State(state))
 			}
 			return r.listAvailable(ctx)
 		}),
 	}
 	cmd.Flags().StringVar(&state, "state", "", "list only those in a `state`: unavailable or at_risk")
+	cmd.Flags().StringVar(&sort, "sort", "", "rank by a `measure`: size, or the calls or cpu of today and yesterday")
+	cmd.Flags().IntVar(&top, "top", 0, "with --sort, list only the first `N`")
 	return cmd
 }
 
@@ -111,6 +119,11 @@ func dbDescribe(r *remote) *cobra.Command {
 			size := formatBytes(d.Size)
 			if d.MaxSize > 0 {
 				size += " of at most " + formatBytes(d.MaxSize)
+			}
+			if d.WritesOnly {
+				size += "  WRITES SUSPENDED"
+			} else if d.Suspended {
+				size += "  SUSPENDED"
 			}
 			fmt.Fprintf(r.out, "%s  %s  %s\n\n", d.Name, size, r.URL(d.Name))
 			t := newTable(r.out, "NODE", "ROLE", "APPLIED")

@@ -76,6 +76,7 @@ change that was under way may have been made. 'flotilla serve --help' has a node
 		// Talking to a cluster.
 		newDBCommand(),
 		newSQLCommand(),
+		newQueryCommand(),
 		newMigrateCommand(),
 		newBackupCommand(),
 		newStatusCommand(),

@@ -146,10 +146,15 @@ func newTokenRevokeCommand() *cobra.Command {
 }
 
 func (r *remote) reportRevoked(done client.Revoked, what string) error {
+	return r.reportTakenAway(done, "Revoked "+what)
+}
+
+// reportTakenAway is for a command that takes access away, which the backup may not have yet.
+func (r *remote) reportTakenAway(done client.Revoked, what string) error {
 	if done.Warning != "" {
 		fmt.Fprintf(r.errs, "Warning: %s.\n", printable(done.Warning))
 	}
-	return r.report(done, "Revoked %s.", what)
+	return r.report(done, "%s.", what)
 }
 
 func dbToken(r *remote) *cobra.Command {

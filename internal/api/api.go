@@ -30,8 +30,10 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/socket"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/cluster/activity"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
@@ -50,6 +52,9 @@ type Options struct {
 
 	// Backup may be nil, and then has no endpoints.
 	Backup *restore.Backup
+	// Usage and Activity may both be nil, likewise.
+	Usage    *usage.Ledger
+	Activity *activity.Monitor
 	// Routes are further administrative endpoints, by http.ServeMux pattern.
 	Routes map[string]Endpoint
 	// Console serves / and /console/, to anyone.

@@ -53,8 +53,12 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 		b.AwaitSaved(r.Context(), r.PathValue("database")) // no log will be left to mend its chain from
 		return remove(r)
 	}
-	for _, pattern := range []string{"DELETE /v1/tokens/{id}", "POST /v1/databases/{database}/revoke"} {
-		endpoints[pattern] = b.thenSave(endpoints[pattern])
+	for _, pattern := range []string{
+		"DELETE /v1/tokens/{id}", "POST /v1/databases/{database}/revoke", "POST /v1/databases/{database}/suspend",
+	} {
+		if serve := endpoints[pattern]; serve != nil {
+			endpoints[pattern] = b.thenSave(serve)
+		}
 	}
 }
 

@@ -31,11 +31,12 @@ const (
 	// Entry is the header of an ordinary log entry, and Delta the changes to pages that it carries.
 	Entry = 1
 	Delta = 2
-	// Membership is a group's configuration. It is MembershipWithTerms if it records terms, and
-	// MembershipWithOrigin if it has a serial or an origin.
-	Membership           = 4
-	MembershipWithTerms  = 5
-	MembershipWithOrigin = 6
+	// Membership is a group's configuration. It is MembershipWithTerms if it records terms,
+	// MembershipWithOrigin if it has a serial or an origin, and MembershipWithSuspension if it has ever had one.
+	Membership               = 4
+	MembershipWithTerms      = 5
+	MembershipWithOrigin     = 6
+	MembershipWithSuspension = 7
 	// KeyRow and KeySummary begin the two kinds of row in a database's table of idempotency keys.
 	// UndatedKeyRow is what KeyRow was before it had the time of day, and ErasedKeyRow what an
 	// export leaves of either once its result has expired.

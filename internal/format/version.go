@@ -19,9 +19,6 @@ const (
 	next
 )
 
-// MembershipWithSuspension is the format of the configuration of a group that has ever been suspended.
-const MembershipWithSuspension = 7
-
 // Range is the versions at which a build can serve.
 type Range struct {
 	Oldest Version `json:"oldest"`

@@ -13,6 +13,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
+	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
@@ -25,7 +26,7 @@ var (
 	// missing here keeps it from starting again.
 	ownFiles = []string{
 		record.File, record.File + ".tmp", datadir.Retiring, datadir.Retiring + ".tmp", datadir.Standing,
-		datadir.Witnessed, datadir.Witnessed + ".tmp", record.DeletionsFile,
+		datadir.Witnessed, datadir.Witnessed + ".tmp", record.DeletionsFile, usage.File, usage.File + ".tmp",
 	}
 	// ownDirs are the directories, each with a test for the names in it.
 	ownDirs = map[string]func(name string) bool{

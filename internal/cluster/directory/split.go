@@ -29,6 +29,11 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 	if _, err := d.step(ctx, *s.Heir, schema...); err != nil {
 		return err
 	}
+	// Nobody waits for this, which may be most of the shard. Only its last days still change.
+	lastDay, err := d.copyUsage(ctx, s, 0)
+	if err != nil {
+		return err
+	}
 	span, err := d.step(ctx, s.System, serialSchema, termsSchema, shrinkSpan(s.Cut),
 		hrana.SQL(`SELECT not_before, `+lastSerial+` FROM span`))
 	if err != nil {
@@ -41,6 +46,9 @@ func (d *Directory) CopyToHeir(ctx context.Context, s topology.Shard) error {
 		return err
 	}
 	if err := d.copyTable(ctx, s, "terms", "key", ""); err != nil {
+		return err
+	}
+	if _, err := d.copyUsage(ctx, s, lastDay-1); err != nil {
 		return err
 	}
 	last := span[3].Rows[0]

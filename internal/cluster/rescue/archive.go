@@ -46,10 +46,12 @@ type Archive interface {
 type Saved struct {
 	// At is a tenant's last state that can be restored. Its Group is another if the directory has
 	// forgotten an earlier rescue.
-	At             membership.Origin
-	MaxSize        int64
-	MaxSizeVersion uint64
-	Deleted        bool
+	At                membership.Origin
+	MaxSize           int64
+	MaxSizeVersion    uint64
+	Suspension        membership.Suspension
+	SuspensionVersion uint32
+	Deleted           bool
 
 	// Revoked and Restrictions are the root's.
 	Revoked      auth.Revoked

@@ -215,6 +215,9 @@ func (op *Operator) foundHere(ctx context.Context, q founding) (successor, error
 	}
 	err = op.shelf.Rebuild(copies[i], q.History, func(file *io.SectionReader, settings multiraft.Settings) error {
 		settings.NotBefore, settings.Serial = c.Settings.NotBefore, c.Settings.Serial
+		if q.Saved.SuspensionVersion > settings.SuspensionVersion {
+			settings.Suspension, settings.SuspensionVersion = q.Saved.Suspension, q.Saved.SuspensionVersion
+		}
 		if q.Saved.MaxSizeVersion > settings.MaxSizeVersion {
 			settings.MaxSize, settings.MaxSizeVersion = q.Saved.MaxSize, q.Saved.MaxSizeVersion
 		}

@@ -86,6 +86,7 @@ func (c *consultation) tenant(ctx context.Context, a *reader, name string, group
 			break
 		}
 		last, saved.MaxSize, saved.MaxSizeVersion = i, settings.MaxSize, settings.MaxSizeVersion
+		saved.Suspension, saved.SuspensionVersion = settings.Suspension, settings.SuspensionVersion
 		if ranges := h.Ranges(); len(ranges) > 0 {
 			to := ranges[len(ranges)-1].To
 			saved.At = membership.Origin{Group: h.Group, Term: to.Term, Index: to.Index}

@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
@@ -38,6 +39,8 @@ func (t *Tenants) Describe(ctx context.Context, name string) (Database, error) {
 		return Database{}, t.janitor.Deleted(ctx, name, r, multiraft.ErrDeleted)
 	}
 	d := Database{Name: name, ID: r.Group, Size: best.Size, MaxSize: best.Config.Settings.MaxSize}
+	suspension := best.Config.Settings.Suspension
+	d.Suspended, d.WritesOnly = suspension != membership.NotSuspended, suspension == membership.WritesSuspended
 	nodes := best.Config.Nodes()
 	if len(nodes) == 0 {
 		nodes = r.Nodes

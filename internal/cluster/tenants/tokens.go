@@ -9,6 +9,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
@@ -90,7 +91,7 @@ func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
 				outcome.ErrUnknown, name, err)
 		}
 	}
-	if err := t.awaitWrites(ctx, e); err != nil {
+	if err := AwaitWrites(ctx, t.groups, e); err != nil {
 		return fmt.Errorf("%w: the tokens of %q are revoked, but a write that had begun may yet "+
 			"commit; revoke them again: %v", outcome.ErrUnknown, name, err)
 	}
@@ -101,14 +102,14 @@ func (t *Tenants) Revoke(ctx context.Context, db Ref) error {
 	return nil
 }
 
-// awaitWrites waits until every write that a database has begun is committed or lost. The leader
+// AwaitWrites waits until every write that a database has begun is committed or lost. The leader
 // checks a token only as a call begins, but it answers a read of Flotilla's own only after all earlier
 // writes. A client's may overtake them.
-func (t *Tenants) awaitWrites(ctx context.Context, db directory.Entry) error {
+func AwaitWrites(ctx context.Context, groups *remote.Groups, db directory.Entry) error {
 	ctx, cancel := context.WithTimeout(ctx, writePatience)
 	defer cancel()
 	return systemsql.Retry(ctx, func() error {
-		_, err := t.groups.Exec(ctx, db, hrana.SQL("SELECT 1"))
+		_, err := groups.Exec(ctx, db, hrana.SQL("SELECT 1"))
 		return err
 	})
 }

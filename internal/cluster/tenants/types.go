@@ -33,6 +33,9 @@ type Database struct {
 	MaxSize  int64     `json:"max_size,omitempty"`
 	Cell     int       `json:"cell"`
 	Replicas []Replica `json:"replicas"`
+	// Suspended says that it refuses its clients' calls, or with WritesOnly their writes.
+	Suspended  bool `json:"suspended,omitempty"`
+	WritesOnly bool `json:"writes_only,omitempty"`
 }
 
 // The roles of a [Replica].

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/usage"
+)
+
+func dbUsage(r *remote) *cobra.Command {
+	var days usage.Range
+	cmd := &cobra.Command{
+		Use:   "usage [NAME]",
+		Short: "Show what a database has used, or each of them",
+		Long: `Shows size, calls, rows and processor time, without waking any database.
+The totals are of the last 90 days. With --from or --to there is a line for each day, in UTC.`,
+		Example: "  flotilla db usage acme\n  flotilla db usage --from 2027-01-01 --to 2027-01-31 --json",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: r.run(func(ctx context.Context, args []string) error {
+			if len(args) == 0 {
+				page, err := r.AllUsage(ctx, days)
+				if err != nil {
+					return err
+				}
+				return r.printUsage(page, page)
+			}
+			report, err := r.Usage(ctx, args[0], days)
+			if err != nil {
+				return err
+			}
+			return r.printUsage(report, usage.Page{Databases: []usage.Report{report}, SilentNodes: report.SilentNodes})
+		}),
+	}
+	cmd.Flags().StringVar(&days.From, "from", "", "the first `day`, as in 2027-01-01")
+	cmd.Flags().StringVar(&days.To, "to", "", "the last `day`")
+	return cmd
+}
+
+func (r *remote) listRanked(ctx context.Context, by string, top int) error {
+	if !slices.Contains([]string{"size", "calls", "cpu"}, strings.ToLower(by)) {
+		return usageErrorf("--sort takes size, calls or cpu")
+	}
+	page, err := r.Rank(ctx, by, top)
+	if err != nil {
+		return err
+	}
+	return r.printUsage(page, page)
+}
+
+// printUsage prints value if JSON was asked for, and otherwise the page.
+func (r *remote) printUsage(value any, page usage.Page) (err error) {
+	if r.json {
+		err = printJSON(r.out, value)
+	} else {
+		err = r.usageTable(page.Databases)
+	}
+	if len(page.SilentNodes) > 0 {
+		fmt.Fprintf(r.errs, "The last minute's counts of %s may be missing.\n", strings.Join(page.SilentNodes, ", "))
+	}
+	if err == nil && len(page.MissingCells) > 0 {
+		err = exitError{exitPartial, fmt.Errorf("the databases of cells %v are missing", page.MissingCells)}
+	} else if err == nil && page.Incomplete {
+		err = exitError{exitPartial, errors.New("some sizes are not known yet, and those databases come last; try again")}
+	}
+	return err
+}
+
+func (r *remote) usageTable(reports []usage.Report) error {
+	t := newTable(r.out, "NAME", "SIZE", "CALLS", "ROWS WRITTEN", "ROWS RETURNED", "CPU")
+	add := func(label string, f usage.Figures) {
+		t.add(label, formatBytes(f.Size), formatCount(f.Calls), formatCount(f.RowsWritten),
+			formatCount(f.RowsReturned), fmt.Sprintf("%.3fs", f.CPUSeconds))
+	}
+	for _, report := range reports {
+		add(report.Name, report.Figures)
+		for _, day := range report.Days {
+			add("  "+day.Day, day.Figures)
+		}
+	}
+	return t.flush()
+}
