@@ -1,12 +1,10 @@
-// The half of the page that looks at one database, which the URL's fragment names.
+// Finding a database, and querying the one that is open.
 
-import { $, bytes, call, cell, databaseLink, el, emptyRow, plural } from "./shared.js";
+import { $, bytes, call, cell, databaseLink, el, emptyRow, onNavigation, opened, plural } from "./shared.js";
 import { Stream } from "./stream.js";
 
 const MATCHES_SHOWN = 10;
 const ROWS_SHOWN = 200;
-
-const opened = () => encodeURIComponent(location.hash.slice(1));
 
 // The directory is in order of name, so a search is one page that starts just before the prefix.
 async function search(prefix) {
@@ -28,29 +26,13 @@ $("#search").oninput = async () => {
   $("#busiest").hidden = !!prefix;
 };
 
-async function open() {
-  const name = opened();
-  $("#database").hidden = !name;
-  $("#nothing-open").hidden = !!name;
+function open() {
   $("#writes").checked = false;
   stream?.close();
-  stream = new Stream(name, call);
+  stream = new Stream(opened(), call);
   showTransaction();
-  for (const part of ["#database-note", "#replicas", "#query-note", "#result"]) {
-    $(part).replaceChildren();
-  }
-  if (!name) return;
-  $("#database-name").textContent = name;
-  const database = await call(`v1/databases/${name}`).catch((error) => error);
-  if (name !== opened()) return;
-  $("#database-note").textContent = database.message ?? bytes(database.size);
-  $("#replicas").replaceChildren(...(database.replicas ?? []).map(replicaChip));
-}
-
-function replicaChip({ node, role, applied, damaged }) {
-  const tone = damaged ? "bad" : { leader: "good", unreachable: "bad", learner: "warn" }[role];
-  return el("li", { className: tone ?? "quiet", title: `Applied through entry ${applied}` },
-    `${node} ${role}${damaged ? ", damaged" : ""}`);
+  $("#query-note").replaceChildren();
+  $("#result").replaceChildren();
 }
 
 let stream;
@@ -60,9 +42,8 @@ function showTransaction() {
   $("#writes").disabled = stream.inTransaction;
 }
 
-addEventListener("hashchange", open);
+onNavigation(open);
 addEventListener("beforeunload", (event) => stream.inTransaction && event.preventDefault());
-open();
 
 function valueCell({ type, value, base64 }) {
   if (type === "null") return el("td", { className: "quiet" }, "NULL");

@@ -1,7 +1,7 @@
-// The live half of the page. What it is sent does not grow with the number of databases.
+// The verdict and the overview. What it is sent does not grow with the number of databases.
 
 import {
-  $, bytes, call, cell, count, databaseLink, el, emptyRow, numberCell, plural, signedOut,
+  $, bytes, call, cell, count, databaseLink, el, emptyRow, every, listLink, numberCell, plural, signedOut,
 } from "./shared.js";
 
 const CHART_POINTS = 60;
@@ -14,17 +14,6 @@ let migrations = [];
 let recoveryPeak = 0; // the most replicas that the current recovery has had to do
 let allNodes = false;
 let findingsShown;
-
-// every calls refresh, one call at a time, while someone is looking. An answer that takes
-// long costs the nodes much, so it is asked for less often.
-async function every(interval, refresh) {
-  while (!signedOut()) {
-    const began = performance.now();
-    if (!document.hidden) await refresh();
-    const pause = Math.min(Math.max(10 * (performance.now() - began), interval), 5000);
-    await new Promise((resolve) => setTimeout(resolve, pause));
-  }
-}
 
 every(1000, async () => {
   try {
@@ -82,6 +71,21 @@ function showVerdict() {
   showFindings([...problems, ...warnings]);
 }
 
+/** @type {(finding: {kind: string, state: string, summary: string}) => string} the list of what it counts */
+function listOf({ kind, state, summary }) {
+  if (kind.includes("backup")) return "backup";
+  if (kind.includes("migration")) return "failures";
+  if (kind.includes("aside") || kind.includes("fork")) return "set-aside";
+  return /^[\d,]+ databases?\b/.test(summary) && state !== "healthy" ? `troubled?state=${state}` : "nodes";
+}
+
+// replaceLinks is replaceChildren, unless nothing would change or a click has begun.
+/** @type {(parent: Element, ...children: (Node | string)[]) => void} */
+function replaceLinks(parent, ...children) {
+  const next = el(parent.tagName, {}, ...children);
+  if (next.innerHTML !== parent.innerHTML && !parent.matches(":has(a:active)")) parent.replaceChildren(...next.childNodes);
+}
+
 function showFindings(findings) {
   const shown = JSON.stringify(findings);
   if (shown === findingsShown) return; // or a command could not be selected and copied
@@ -89,7 +93,7 @@ function showFindings(findings) {
   const withCode = (text) => text.split("`").map((part, i) => (i % 2 ? el("code", {}, part) : part));
   $("#findings").hidden = findings.length === 0;
   $("#findings").replaceChildren(...findings.map((f) => el("li", {},
-    el("strong", { className: f.state === "unavailable" ? "bad" : "warn" }, f.summary),
+    listLink(listOf(f), el("strong", { className: f.state === "unavailable" ? "bad" : "warn" }, f.summary)),
     f.details ? ` (${f.details.join("; ")}). ` : ". ",
     el("span", { className: "quiet" }, ...withCode(f.advice)))));
 }
@@ -102,7 +106,7 @@ function showFigures() {
   $("#p99").textContent = overview.p99_ms > 0 ? `${overview.p99_ms.toFixed(1)} ms` : "–";
   $("#databases").textContent =
     (overview.estimated > 0 ? "≈ " : overview.incomplete ? "≥ " : "") + count(overview.databases);
-  $("#awake").textContent = `${plural(sum("replicas"), "replica")}, ${count(sum("awake"))} awake`;
+  replaceLinks($("#awake"), listLink("nodes", `${plural(sum("replicas"), "replica")}, ${count(sum("awake"))} awake`));
   const { state, lag, bytes: saved } = overview.backup;
   const figures = state === "off" ? "" : `: ${count(lag)} s of lag, ${bytes(saved)}`;
   $("#backup").textContent = `Backup ${state}${figures}`;
@@ -130,16 +134,16 @@ function showWork() {
   if (recovering > 0) {
     const time = seconds > 0 ? `, about ${count(seconds)} s` : "";
     const text = `Recovering ${plural(recovering, "replica")}: ${bytes(left)}${time} to go`;
-    work.push(task(text, recoveryPeak - recovering, recoveryPeak));
+    work.push(task(listLink("troubled?state=at_risk", text), recoveryPeak - recovering, recoveryPeak));
   }
-  if (moving > 0) work.push(el("p", {}, `Moving ${plural(moving, "database")}`));
+  if (moving > 0) work.push(el("p", {}, listLink("moving", `Moving ${plural(moving, "database")}`)));
   const m = migrations.find((m) => m.state !== "done") ?? migrations.at(-1);
   if (m) {
     const failed = m.failed > 0 ? `, ${count(m.failed)} failed` : "";
     const text = `Migration ${m.name} ${m.state}: ${count(m.done)} of ${count(m.total)}${failed}`;
-    work.push(task(text, m.done, m.total, failed ? "warn" : ""));
+    work.push(task(listLink(failed ? "failures" : "migrations", text), m.done, m.total, failed ? "warn" : ""));
   }
-  $("#work").replaceChildren(...work);
+  replaceLinks($("#work"), ...work);
 }
 
 function showNodes() {
@@ -150,7 +154,7 @@ function showNodes() {
     const urgency = (node) => (node.state === "up" ? node.cpu : 1000);
     nodes = nodes.toSorted((a, b) => urgency(b) - urgency(a)).slice(0, NODES_SHOWN);
   }
-  $("#nodes tbody").replaceChildren(...nodes.map(nodeRow));
+  replaceLinks($("#nodes tbody"), ...nodes.map(nodeRow));
   $("#all-nodes").hidden = !crowded;
   $("#all-nodes").textContent = allNodes ? "Show fewer" : `Show all ${overview.nodes.length}`;
 }
@@ -173,7 +177,9 @@ function nodeRow(node) {
     cell(el("progress", { value: node.cpu }), `${count(100 * node.cpu)}%`),
     ...[
       count(node.load), node.entries_per_sync > 0 ? node.entries_per_sync.toFixed(1) : "–",
-      count(node.leaders), count(node.replicas), bytes(node.log_bytes), bytes(node.disk_free),
+      listLink(`databases?node=${node.name}&leading`, count(node.leaders)),
+      listLink(`databases?node=${node.name}`, count(node.replicas)),
+      bytes(node.log_bytes), bytes(node.disk_free),
     ].map(numberCell));
   return row;
 }

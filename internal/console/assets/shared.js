@@ -1,4 +1,4 @@
-// What both halves of the page use: the API, the token, and building elements.
+// What all pages use: the API, the token, the address, and building elements.
 
 export const $ = (selector) => document.querySelector(selector);
 
@@ -13,7 +13,60 @@ export const cell = (...children) => el("td", {}, ...children);
 export const numberCell = (text) => el("td", { className: "n" }, text);
 export const databaseLink = (name) => el("a", { href: `#${name}` }, name);
 export const emptyRow = (text) =>
-  el("tr", {}, el("td", { className: "quiet", colSpan: 3 }, text));
+  el("tr", {}, el("td", { className: "quiet prose", colSpan: 9 }, text));
+
+/** @type {(list: string, ...children: (Node | string)[]) => HTMLElement} */
+export const listLink = (list, ...children) => el("a", { href: `#/${list}` }, ...children);
+
+/**
+ * A column of a table: its heading, what it shows of an item, and the class of its cells.
+ * @typedef {[string, (item: any) => Node | string, string?]} Column
+ */
+
+/** @type {(columns: Column[], items: any[], ifNone: string) => HTMLElement[]} */
+export function tableRows(columns, items, ifNone) {
+  if (items.length === 0) return [emptyRow(ifNone)];
+  const row = (tag, content) =>
+    el("tr", {}, ...columns.map((column) => el(tag, { className: column[2] ?? "" }, content(column))));
+  return [row("th", ([heading]) => heading), ...items.map((item) => row("td", ([, show]) => show(item)))];
+}
+
+/** @type {Column[]} */
+export const USAGE_COLUMNS = [
+  ["Size", (u) => bytes(u.size), "n"],
+  ["Calls", (u) => count(u.calls), "n"],
+  ["Rows written", (u) => count(u.rows_written), "n"],
+  ["Rows returned", (u) => count(u.rows_returned), "n"],
+  ["CPU", (u) => `${u.cpu_seconds.toFixed(2)} s`, "n"],
+];
+
+// The URL's fragment is empty for the overview, /KIND?PARAMETERS for a list, or a database's name.
+/** @type {() => "overview" | "list" | "database"} */
+export const page = () => (!location.hash ? "overview" : location.hash[1] === "/" ? "list" : "database");
+
+/** @type {() => string} the open database, if any, as part of a URL */
+export const opened = () => (page() === "database" ? encodeURIComponent(location.hash.slice(1)) : "");
+
+/** @param {() => unknown} show is called now, and whenever the address changes */
+export function onNavigation(show) {
+  addEventListener("hashchange", show);
+  show();
+}
+
+onNavigation(() => {
+  for (const part of document.querySelectorAll("[data-page]")) part.hidden = part.dataset.page !== page();
+});
+
+// every calls refresh, one call at a time, while someone is looking. An answer that takes
+// long costs the nodes much, so it is asked for less often.
+export async function every(interval, refresh) {
+  while (!signedOut()) {
+    const began = performance.now();
+    if (!document.hidden) await refresh();
+    const pause = Math.min(Math.max(10 * (performance.now() - began), interval), 5000);
+    await new Promise((resolve) => setTimeout(resolve, pause));
+  }
+}
 
 export const count = (n) => Math.round(n).toLocaleString("en-US");
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
@@ -27,10 +80,10 @@ export function bytes(n) {
 
 // call sends a GET, or with a body a POST. It throws an Error with the node's message, which is
 // marked refused if the request is known to have changed nothing.
-export async function call(path, { body, timeout = 10_000 } = {}) {
+export async function call(path, { body, method = body ? "POST" : "GET", timeout = 10_000 } = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
-    method: body ? "POST" : "GET",
+    method,
     body: JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     redirect: "error",
@@ -38,7 +91,9 @@ export async function call(path, { body, timeout = 10_000 } = {}) {
   });
   const reply = await response.json();
   if (response.ok) return reply;
-  if (response.status === 401 || response.status === 403) askForToken(token ? reply.message : "");
+  // A token that may look stays, although it may do no more.
+  const useless = response.status === 401 || (response.status === 403 && path === "v1/status");
+  if (useless) askForToken(token ? reply.message : "");
   const refused = response.status < 500 || reply.code === "NOT_APPLIED";
   throw Object.assign(new Error(reply.message), { refused });
 }

@@ -1,0 +1,135 @@
+// The lists behind the overview's counts. Each is read when it is opened, a page at a time.
+
+import {
+  $, USAGE_COLUMNS, bytes, call, count, databaseLink, listLink, onNavigation, page, plural, tableRows,
+} from "./shared.js";
+
+const PAGE_SIZE = 100;
+const ORDERS = { name: "Name", size: "Size", calls: "Calls", cpu: "CPU" };
+
+/**
+ * @typedef {object} List
+ * @property {string} title
+ * @property {string} path of its first page, with a query
+ * @property {(reply: any) => any[]} items
+ * @property {import("./shared.js").Column[]} columns
+ * @property {(reply: any) => string} [note]
+ * @property {number} [pageSize]
+ * @property {string} [order] one of ORDERS, if it can be sorted
+ */
+
+/** @type {import("./shared.js").Column[]} */
+const PLACE_COLUMNS = [["Database", (d) => databaseLink(d.name)], ["Nodes", (d) => d.nodes?.join(" ") ?? ""]];
+
+/** @type {Record<string, (params: URLSearchParams) => List | Promise<List>>} */
+const LISTS = {
+  databases(params) {
+    const columns = [...PLACE_COLUMNS, ...USAGE_COLUMNS];
+    const lately = () => "Calls, rows and CPU are those of today and yesterday, in UTC.";
+    const node = params.get("node");
+    if (node) {
+      const leading = params.has("leading");
+      return {
+        title: leading ? `Databases that ${node} leads` : `Databases on ${node}`, columns, note: lately,
+        path: `v1/databases?node=${encodeURIComponent(node)}`,
+        items: (reply) => reply.databases.filter((d) => !leading || d.leader === node),
+      };
+    }
+    const order = params.get("sort") ?? "name";
+    return {
+      title: "Databases", columns, order, items: (reply) => reply.databases,
+      path: order === "name" ? "v1/usage?" : `v1/databases?sort=${encodeURIComponent(order)}`,
+      note: order === "name" ? () => "Calls, rows and CPU are those of the last 90 days." : lately,
+    };
+  },
+  troubled: (params) => ({
+    title: `Databases that are ${params.get("state")?.replace("_", " ")}`,
+    path: `v1/databases?state=${encodeURIComponent(params.get("state"))}`,
+    items: (reply) => reply.databases,
+    columns: [...PLACE_COLUMNS, ["Condition", (d) => d.condition.replaceAll("_", " ")]],
+  }),
+  moving: () => ({
+    title: "Databases that are moving", path: "v1/usage?", pageSize: 10_000, columns: PLACE_COLUMNS,
+    items: (reply) => reply.databases.filter((d) => d.moving),
+  }),
+  nodes: () => ({
+    title: "Nodes", path: "v1/status?", items: (reply) => reply.nodes,
+    columns: [
+      ["Node", (n) => n.name], ["State", (n) => n.state], ["Cell", (n) => String(n.cell)], ["Zone", (n) => n.zone],
+      ["Address", (n) => n.http], ["Version", (n) => n.version ?? ""],
+      ["Leaders", (n) => listLink(`databases?node=${n.name}&leading`, count(n.leaders)), "n"],
+      ["Replicas", (n) => listLink(`databases?node=${n.name}`, count(n.replicas)), "n"],
+      ["Awake", (n) => count(n.awake), "n"],
+    ],
+  }),
+  migrations: () => ({
+    title: "Migrations", path: "v1/migrations?", items: (reply) => reply.migrations,
+    columns: [
+      ["Migration", (m) => m.name], ["State", (m) => m.state],
+      ["Done", (m) => `${count(m.done)} of ${count(m.total)}`, "n"],
+      ["Failed", (m) => listLink("failures", count(m.failed)), "n"],
+    ],
+  }),
+  async failures() {
+    const last = (await call("v1/migrations")).migrations.at(-1); // whose list has those of the earlier ones
+    return {
+      title: "Databases that refused a migration", items: (reply) => reply.failures,
+      path: `v1/migrations/${encodeURIComponent(last?.name)}/failures?`,
+      columns: [
+        ["Database", (f) => databaseLink(f.database)], ["Migration", (f) => f.migration],
+        ["Error", (f) => f.message, "prose"],
+      ],
+    };
+  },
+  backup: () => ({
+    title: "Problems of the backup", path: "v1/backup?", items: (reply) => reply.problems,
+    columns: [["State", (p) => p.state], ["Problem", (p) => p.message, "prose"]],
+    note: (b) => (b.state === "off" ? "The backup is off."
+      : `${bytes(b.bytes)} in ${b.url}, ${count(b.lag)} s of lag, ${plural(b.behind, "database")} behind.`),
+  }),
+  "set-aside": () => ({
+    title: "Copies that are set aside", path: "v1/set-aside?", items: (reply) => reply.copies,
+    columns: [
+      ["Database", (c) => databaseLink(c.name)], ["Node", (c) => c.node], ["Id", (c) => c.id],
+      ["Size", (c) => bytes(c.size), "n"], ["Reason", (c) => c.reason, "prose"],
+    ],
+  }),
+};
+
+let visit = 0; // tells the latest navigation from those whose answers are still coming
+
+/** @type {(text: string, tone?: string) => void} */
+function note(text, tone = "quiet") {
+  Object.assign($("#list-note"), { textContent: text, className: tone });
+}
+
+/** @type {(list: List, shown: any[], after: string, ours: number) => Promise<void>} */
+async function showPage(list, shown, after, ours) {
+  $("#list-more").hidden = true;
+  const path = `${list.path}&limit=${list.pageSize ?? PAGE_SIZE}&after=${encodeURIComponent(after)}`;
+  const reply = await call(path, { timeout: 60_000 }).catch((error) => error);
+  if (ours !== visit) return;
+  if (reply instanceof Error) return note(reply.message, "bad");
+  const items = [...shown, ...(list.items(reply) ?? [])];
+  $("#list-table").replaceChildren(...tableRows(list.columns, items, "None."));
+  if (reply.incomplete || reply.silent_nodes) note("Some nodes did not answer, so this may be incomplete.", "warn");
+  else note(list.note?.(reply) ?? "");
+  $("#list-more").hidden = !reply.next;
+  $("#list-more").onclick = () => showPage(list, items, reply.next, ours);
+}
+
+onNavigation(async () => {
+  const ours = ++visit;
+  if (page() !== "list") return;
+  for (const part of ["#list-title", "#list-orders", "#list-table"]) $(part).replaceChildren();
+  const [kind, query] = location.hash.slice(2).split("?");
+  if (!Object.hasOwn(LISTS, kind)) return note("There is no such list.", "bad");
+  note("Loading…");
+  const list = await Promise.resolve(LISTS[kind](new URLSearchParams(query))).catch((error) => error);
+  if (ours !== visit) return;
+  if (list instanceof Error) return note(list.message, "bad");
+  $("#list-title").textContent = list.title;
+  $("#list-orders").replaceChildren(...Object.entries(list.order ? ORDERS : {}).map(([order, label]) =>
+    Object.assign(listLink(`databases?sort=${order}`, label), { ariaCurrent: order === list.order ? "page" : null })));
+  await showPage(list, [], "", ours);
+});
