@@ -213,16 +213,12 @@ func (a admin) export(w http.ResponseWriter, r *http.Request) {
 }
 
 func (a admin) list(r *http.Request) (int, any, error) {
-	params, limit := r.URL.Query(), defaultPage
-	if text := params.Get("limit"); text != "" {
-		n, err := strconv.Atoi(text)
-		if err != nil || n < 1 {
-			return 0, nil, fmt.Errorf("%w: limit must be a positive number", cluster.ErrInvalid)
-		}
-		limit = min(n, maxPage)
+	params := r.URL.Query()
+	limit, err := limitOf(params, defaultPage)
+	if err != nil {
+		return 0, nil, err
 	}
 	var page cluster.DatabasePage
-	var err error
 	switch state := health.State(params.Get("state")); state {
 	case "":
 		list := a.cluster.List

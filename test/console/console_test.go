@@ -130,6 +130,7 @@ func TestConsole(t *testing.T) {
 	run("ROLLBACK", " changed in ")
 	run("DELETE FROM notes", "1 row changed")
 
+	p.click("#home")
 	c.Node("n3").Kill()
 	p.sees("#verdict", "n3 down · 3 databases short of a replica")
 	p.sees("#node-n3", "down")
