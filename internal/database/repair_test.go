@@ -57,7 +57,7 @@ func TestAnImportNamesTheTablesThatCannotBeUsed(t *testing.T) {
 	const edit = "PRAGMA writable_schema = 1; UPDATE sqlite_schema SET sql = replace(sql, 'nocase', 'german');"
 	for sql, want := range map[string]string{
 		"CREATE TABLE u(id DEFAULT (uuid4()))":                                      "u (unknown function: uuid4())",
-		"CREATE TABLE u(e CHECK (e REGEXP '@'))":                                    "REGEXP",
+		"CREATE TABLE u(e CHECK (sha3(e) > ''))":                                    "sha3",
 		"CREATE TABLE u(a COLLATE nocase);" + edit:                                  "u (no such collation sequence: german)",
 		"CREATE VIEW v AS SELECT vector('[1]')":                                     "v (no such function: vector)",
 		"CREATE TABLE u(a); CREATE TRIGGER g DELETE ON u BEGIN SELECT audit(); END": "u (no such function: audit)",

@@ -35,6 +35,7 @@ enum {
 	SQLITE_FLOAT = 2,
 	SQLITE_TEXT = 3,
 	SQLITE_BLOB = 4,
+	SQLITE_NULL = 5,
 };
 
 // The authorizer's answers.

@@ -85,7 +85,8 @@ int fl_overdue(fl_conn *c) {
 	return elapsed > c->time_limit ? FL_DEADLINE : 0;
 }
 
-static int on_progress(void *arg) {
+// fl_progress is the progress handler. A function that works for long calls it too.
+int fl_progress(void *arg) {
 	fl_conn *c = arg;
 	// SQLite asks once more after it has committed, and would report the commit as interrupted.
 	// But a statement can also commit on its way, through another that it runs.
@@ -155,7 +156,7 @@ static int confine(fl_conn *c) {
 	sqlite3_limit(db, SQLITE_LIMIT_ATTACHED, 1); // for VACUUM
 	sqlite3_limit(db, SQLITE_LIMIT_WORKER_THREADS, 0);
 	sqlite3_limit(db, SQLITE_LIMIT_LIKE_PATTERN_LENGTH, 5000);
-	sqlite3_progress_handler(db, TICK, on_progress, c);
+	sqlite3_progress_handler(db, TICK, fl_progress, c);
 	sqlite3_commit_hook(db, on_commit, c);
 	sqlite3_rollback_hook(db, on_rollback, c);
 
@@ -181,6 +182,7 @@ int fl_open(fl_conn *c, fl_footprint *made) {
 	if (!rc) rc = fl_install_counters(c);
 	if (!rc && !c->built_in_jsonb) rc = fl_install_jsonb(db);
 	if (!rc) rc = fl_install_options(db);
+	if (!rc) rc = fl_install_regexp(c);
 	if (!rc) rc = confine(c);
 	fl_current = 0;
 	return rc;
@@ -236,7 +238,7 @@ int fl_write_through(fl_conn *c, int on) {
 				 : "PRAGMA journal_mode = MEMORY; PRAGMA cache_spill = OFF";
 	int rc = sqlite3_exec(c->db, pragmas, differs, on ? "off" : "memory", 0);
 	sqlite3_db_config(c->db, SQLITE_DBCONFIG_DEFENSIVE, 1, NULL);
-	sqlite3_progress_handler(c->db, TICK, on_progress, c);
+	sqlite3_progress_handler(c->db, TICK, fl_progress, c);
 	fl_current = 0;
 	return rc;
 }
@@ -265,7 +267,7 @@ static void begin(fl_conn *c, sqlite3_stmt *s) {
 
 int fl_check_clock(fl_conn *c) {
 	begin(c, 0);
-	if (!on_progress(c) && out_of_patience(c)) c->stopped = FL_IMPATIENT;
+	if (!fl_progress(c) && out_of_patience(c)) c->stopped = FL_IMPATIENT;
 	if (!c->stopped && c->paced) pace(c);
 	return c->stopped;
 }
@@ -288,7 +290,7 @@ fl_prepared fl_prepare(fl_conn *c, const char *sql, int size, fl_footprint *made
 	fl_prepared p = {0};
 	compilation x = {.db = c->db, .sql = sql, .tail = sql, .size = size};
 	c->noting = made;
-	p.rc = on_progress(c) ? SQLITE_INTERRUPT : fl_cuttable(c, compile, &x);
+	p.rc = fl_progress(c) ? SQLITE_INTERRUPT : fl_cuttable(c, compile, &x);
 	c->noting = 0;
 	p.stmt = x.stmt;
 	p.used = x.tail - sql;
@@ -400,7 +402,7 @@ int fl_start(fl_conn *c, sqlite3_stmt *s, const uint8_t *args, int count) {
 	fl_enter(c);
 	begin(c, s);
 	fl_load_counters(c);
-	int rc = on_progress(c) ? SQLITE_INTERRUPT : bind(s, args, count);
+	int rc = fl_progress(c) ? SQLITE_INTERRUPT : bind(s, args, count);
 	if (rc) {
 		sqlite3_clear_bindings(s);
 	} else {

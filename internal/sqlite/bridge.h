@@ -128,12 +128,14 @@ void fl_disown_blocks(fl_conn *c);
 
 void fl_enter(fl_conn *c);
 void fl_before_read(fl_conn *c);
+int fl_progress(void *conn);
 int fl_too_deep(void);
 int fl_install_allocator(void);
 void fl_release_memory(void);
 int fl_install_vfs(void);
 int fl_install_jsonb(sqlite3 *db);
 int fl_install_options(sqlite3 *db);
+int fl_install_regexp(fl_conn *c);
 void fl_watch(fl_conn *c, int on);
 void fl_repay(fl_conn *c);
 void fl_set_used(fl_conn *c, int64_t used);

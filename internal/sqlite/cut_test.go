@@ -28,6 +28,7 @@ var uninterruptible = map[string]string{
 	"replace": "SELECT replace(" + zeros + ", hex(zeroblob(2000000)) || '1', '')",
 	"like":    "SELECT " + longLike,
 	"glob":    "SELECT " + zeros + " GLOB '*' || hex(zeroblob(2400)) || '1'",
+	"regexp":  "SELECT " + zeros + " REGEXP '(0?){1000}1'",
 	"trim":    "SELECT trim(" + zeros + ", printf('%.100000c0', 'x'))",
 	"unhex":   "SELECT unhex(printf('%.4000000c', 'x'), printf('%.1000000cx', 'y'))",
 	"json":    "SELECT json_patch(j, j) FROM (SELECT " + numbers + " j)",

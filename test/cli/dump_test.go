@@ -125,7 +125,7 @@ func TestDumpsLoadThroughSQL(t *testing.T) {
 	load("own", sqlite3(exported), readBooks, dumpedBooks)
 
 	load("odd", sqlite3(":memory:", `CREATE TABLE t (a, at DATETIME, twice AS (a || a));
-		CREATE TABLE w (k PRIMARY KEY) WITHOUT ROWID;
+		CREATE TABLE w (k PRIMARY KEY CHECK (k REGEXP '^\d')) WITHOUT ROWID;
 		CREATE VIRTUAL TABLE f USING fts5(a, content=t);
 		INSERT INTO t (rowid, a, at) VALUES (7, 'word', '2027-01-01'), (8, '', 1), (9, 0.5, NULL), (10, 1e999, x'');
 		INSERT INTO f (f) VALUES ('rebuild'); INSERT INTO f (f, rank) VALUES ('rank', 'bm25(0)');
