@@ -1,8 +1,10 @@
 package database
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -45,10 +47,27 @@ type watch struct {
 
 // An origin is what a transaction shows between its calls.
 type origin struct {
+	fate   *fate // nil until a call has left it open
 	began  time.Duration
 	sql    string
 	system bool
 	exempt bool // see [Call.exempt]
+}
+
+// A fate is shared by all steps of a transaction. It goes to whoever ends that first: the client, or an operator.
+type fate struct{ atomic.Int32 }
+
+const (
+	undecided = iota
+	endedByClient
+	endedByOperator
+)
+
+func (f *fate) is(state int32) bool { return f != nil && f.Load() == state }
+
+// decide reports whether the transaction has that fate now.
+func (f *fate) decide(state int32) bool {
+	return f == nil || f.CompareAndSwap(undecided, state) || f.is(state)
 }
 
 // show makes a call visible, and halts it if it was ended on its way here.
@@ -61,7 +80,7 @@ func (x *executor) show(t *tenant, j *job) {
 	if x.txn != nil {
 		w.id = x.txn.step.txn
 	}
-	if w.id != 0 && w.id == t.cancelled.Load() {
+	if x.txn != nil && x.txn.fate.is(endedByOperator) {
 		w.ended = errCancelled
 	} else if t.suspended.ends(j, w.write) {
 		w.ended = errSuspended
@@ -77,10 +96,15 @@ func (x *executor) hide(open *transaction) error {
 	x.endStatement()
 	w.Lock()
 	defer w.Unlock()
+	goesOn := open != nil && w.txn != nil && w.txn.step.txn == open.step.txn
+	if w.txn != nil && !goesOn && x.halt == nil && !w.txn.fate.decide(endedByClient) {
+		w.ended = cmp.Or(w.ended, error(errCancelled))
+	}
 	if open != nil {
-		open.origin = origin{began: w.began, system: w.call.System, exempt: w.call.exempt()}
-		if w.txn != nil && w.txn.step.txn == open.step.txn {
+		if goesOn && w.txn.fate != nil {
 			open.origin = w.txn.origin
+		} else {
+			open.origin = origin{fate: new(fate), began: w.began, system: w.call.System, exempt: w.call.exempt()}
 		}
 		if w.sql != nil {
 			open.sql = string(w.sql)
@@ -132,24 +156,24 @@ func (m *Manager) eachCall(visit func(*watch)) {
 // eachTransaction visits the clients' transactions as their last calls left them. r is nil for the one
 // that has the write lock. The caller holds Manager.mu.
 func (t *tenant) eachTransaction(visit func(txn *transaction, r *reader)) {
-	if txn := t.shownTxn; txn != nil && txn.standsFor == nil && !txn.system && txn.step.txn != t.cancelled.Load() {
+	if txn := t.shownTxn; txn != nil && !txn.system && txn.fate.is(undecided) {
 		visit(txn, nil)
 	}
 	for _, r := range t.snapshots.byTxn {
-		if r.parked && !r.lost && !r.txn.system {
+		if r.parked && !r.lost && !r.txn.system && r.txn.fate.is(undecided) {
 			visit(r.txn, r)
 		}
 	}
 }
 
-// cancelTransaction has the next turn roll a transaction back. The caller holds Manager.mu, and kicks the host.
-func (t *tenant) cancelTransaction(txn *transaction, r *reader) {
+// cancelTransaction has the next turn roll a transaction back, unless its client has just ended it.
+// The caller holds Manager.mu, and kicks the host.
+func (t *tenant) cancelTransaction(txn *transaction, r *reader) bool {
 	if r != nil {
 		r.lost = true
-	} else {
-		t.cancelled.Store(txn.step.txn)
 	}
 	t.m.schedule(t, t.m.now())
+	return txn.fate.decide(endedByOperator)
 }
 
 // Activities returns this node's open transactions, and its calls that have run for some time.
@@ -160,7 +184,7 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 	m.eachCall(func(w *watch) {
 		a := Activity{Group: w.call.Group, Age: m.now() - w.began, InTransaction: w.txn != nil}
 		switch {
-		case a.InTransaction:
+		case a.InTransaction && w.txn.fate != nil:
 			a.Age = m.now() - w.txn.began
 		case a.Age < longerThan:
 			return
@@ -189,8 +213,7 @@ func (m *Manager) Cancel(id uint64) (found bool) {
 	// In this order, so that a call which begins meanwhile is caught by one or the other.
 	for _, t := range m.tenants {
 		t.eachTransaction(func(txn *transaction, r *reader) {
-			if txn.step.txn == id {
-				t.cancelTransaction(txn, r)
+			if txn.step.txn == id && t.cancelTransaction(txn, r) {
 				found = true
 			}
 		})

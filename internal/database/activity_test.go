@@ -1,8 +1,13 @@
 package database
 
 import (
+	"context"
 	"encoding/json"
+	"fmt"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,6 +85,37 @@ func TestACancelledTransactionCannotCommit(t *testing.T) {
 	}
 }
 
+// The turn that has committed it is still running, and so has not yet told anyone.
+func TestATransactionThatHasCommittedIsNotCancelled(t *testing.T) {
+	reached, goOn := make(chan bool), make(chan bool)
+	h := withTable(t, Options{})
+	c := h.client()
+	c.expect("ok ok", "BEGIN", "INSERT INTO t VALUES (2)")
+	open := h.awaitActivity("INSERT INTO t VALUES (2)", true)
+	h.await("it rests", func() bool {
+		tenant := h.m.tenants[1]
+		if tenant.state == resting {
+			tenant.leadership = slowToCommit{tenant.leadership, sync.OnceFunc(func() { close(reached); <-goOn })}
+		}
+		return tenant.state == resting
+	})
+	reply := c.send("COMMIT")
+	if <-reached; h.m.Cancel(open.ID) {
+		t.Error("it was said to be cancelled")
+	}
+	close(goOn)
+	c.check(reply, "ok")
+	h.expect("1,2", all)
+}
+
+type slowToCommit struct {
+	leadership
+	wait func()
+}
+
+// Count comes just before a turn's commit.
+func (s slowToCommit) Count(int) { s.wait() }
+
 func TestASuspensionEndsCallsAndSparesAdministrators(t *testing.T) {
 	for suspension, read := range map[membership.Suspension]string{
 		membership.Suspended: "not_applied", membership.WritesSuspended: "1,5",
@@ -107,6 +143,46 @@ func TestASuspensionEndsCallsAndSparesAdministrators(t *testing.T) {
 		open.expect("NOT_APPLIED", "COMMIT")
 		h.expect("1,5,6", all)
 	}
+}
+
+func TestUnderCancellationsAndSuspensionsExactlyTheAcknowledgedWritesStay(t *testing.T) {
+	h := withTable(t, Options{})
+	var acknowledged atomic.Int64
+	var operator, clients sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	operator.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			time.Sleep(200 * time.Microsecond)
+			for _, a := range h.m.Activities(0) {
+				h.m.Cancel(a.ID)
+			}
+			if i%8 == 0 {
+				h.suspend(membership.Suspension(1 + i/8%2))
+				h.suspend(membership.NotSuspended)
+			}
+		}
+	})
+	const half = "INSERT INTO t VALUES (NULL)"
+	for _, calls := range [][][]string{
+		{{"BEGIN"}, {half}, {half}, {"COMMIT"}},
+		{{"BEGIN", counted + "SELECT 1 FROM (SELECT i FROM n LIMIT 9000) WHERE i < 0"}, {half}, {half, "COMMIT"}},
+		{{half, half, closeStream}},
+	} {
+		clients.Go(func() {
+			for range 300 {
+				c := h.client()
+				fails := func(call []string) bool { return strings.Trim(c.read(c.send(call...)), "ok ") != "" }
+				if !slices.ContainsFunc(calls, fails) {
+					acknowledged.Add(2)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	stop()
+	operator.Wait()
+	t.Log(acknowledged.Load()/2, "of 900 were acknowledged")
+	h.expect(fmt.Sprint(acknowledged.Load()), "SELECT count(*) FROM t WHERE a ISNULL")
 }
 
 func TestOnlyAWholeSuspensionEndsARead(t *testing.T) {

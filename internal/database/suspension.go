@@ -22,7 +22,7 @@ func (t *tenant) mayNotWrite(j *job) bool {
 // dropEndedTransaction rolls back the transaction that has the write lock, if an operator wants that.
 func (t *tenant) dropEndedTransaction() {
 	if txn := t.txn; txn != nil && txn.standsFor == nil &&
-		(txn.step.txn == t.cancelled.Load() || t.settings.Suspension != membership.NotSuspended && !txn.exempt) {
+		(txn.fate.is(endedByOperator) || t.settings.Suspension != membership.NotSuspended && !txn.exempt) {
 		t.disconnect()
 	}
 }
@@ -31,7 +31,7 @@ func (t *tenant) dropEndedTransaction() {
 type suspendedAt struct{ all, writes counter }
 
 func (s *suspendedAt) ends(j *job, write bool) bool {
-	arrived := int64(j.arrived)
+	arrived := int64(max(j.arrived, 0)) // zero stands for never
 	return (arrived < s.all.Load() || write && arrived < s.writes.Load()) && !j.exempt()
 }
 

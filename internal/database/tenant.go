@@ -23,7 +23,6 @@ type tenant struct {
 	debts       debts
 	strayPragma unrecordedPragma
 	meter       meter
-	cancelled   atomic.Uint64 // the id of a transaction that must lose the write lock
 	suspended   suspendedAt
 
 	slot
