@@ -15,6 +15,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -41,12 +42,14 @@ type fakeHost struct {
 	settings   multiraft.Settings
 	lazy       bool // files are not patched after each commit
 	deltaBytes int
+	receipts   receipts.Store
 }
 
 type fakeGroup struct {
-	store      *pages.Store
-	index      uint64
-	leadership *fakeLeadership
+	store       *pages.Store
+	index, term uint64
+	chain       receipts.Chain
+	leadership  *fakeLeadership
 }
 
 type fakeLeadership struct {
@@ -56,12 +59,17 @@ type fakeLeadership struct {
 	onLost func()
 	lost   bool
 	held   bool
+
+	term     uint64
+	fence    receipts.Fence
+	enclosed []byte
 }
 
 type fakeCommit struct {
 	leadership *fakeLeadership
 	delta      []byte
 	done       func(error)
+	receipts   []byte
 }
 
 func newFake(tb testing.TB, o Options) *fakeHost {
@@ -171,6 +179,7 @@ func (h *fakeHost) round(number int64) {
 func (h *fakeHost) apply(c fakeCommit) {
 	if g := c.leadership.group; c.delta != nil {
 		g.index++
+		h.receipts.Note(&g.chain, g.index, c.receipts)
 		h.deltaBytes += len(c.delta)
 		if g.store.Commit(g.index, bytes.Clone(c.delta)); !h.lazy {
 			h.flush(g)
@@ -202,7 +211,8 @@ func (h *fakeHost) Lead(group uint64, lost func(), done func(leadership, error))
 	if !h.lazy {
 		h.flush(g)
 	}
-	t := &fakeLeadership{h: h, group: g, head: g.store.Head(), onLost: lost}
+	g.term++
+	t := &fakeLeadership{h: h, term: g.term, group: g, head: g.store.Head(), onLost: lost}
 	g.leadership = t
 	h.mu.Unlock()
 	done(t, nil)
@@ -290,7 +300,7 @@ func (t *fakeLeadership) Commit(delta []byte, done func(error)) {
 	var lost bool
 	t.h.set(func() {
 		if lost = t.lost; !lost {
-			t.h.commits = append(t.h.commits, fakeCommit{t, delta, done})
+			t.h.commits = append(t.h.commits, fakeCommit{t, delta, done, t.enclosed})
 		}
 	})
 	if lost {

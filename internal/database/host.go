@@ -5,6 +5,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
@@ -30,6 +31,10 @@ type leadership interface {
 	Charge(bytes int) error
 	Commit(delta []byte, done func(error))
 	Confirm(done func(error))
+	Position() receipts.Position
+	Honours(receipts.Ticket) bool
+	Enclose(list []byte)
+	Inquire(receipts.Ticket, func(receipts.Outcome, []byte, error))
 	Count(calls int)
 	Announce() multiraft.Commit
 	Hold(bool)

@@ -96,6 +96,9 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		t.answer(j, r)
 		return
 	}
+	if t.checkTicket(j) {
+		return
+	}
 	if err := x.load(j); err != nil {
 		if err == errBaton && t.confirmFirst(j) {
 			return
@@ -226,12 +229,14 @@ func (t *tenant) commit() {
 		return
 	}
 	t.held = nil
-	made := t.m.now()
+	made, receipts := t.m.now(), receiptsOf(held)
+	t.leadership.Enclose(receipts)
 	t.leadership.Commit(delta, func(err error) {
 		if err == nil {
 			t.waiting.confirmedTo.Store(int64(made))
 		}
 		buffers.Free(delta)
+		buffers.Free(receipts)
 		t.releaseAll(held, err)
 	})
 }

@@ -14,6 +14,7 @@ const (
 	First Version = iota + 1
 	// Second allows:
 	//   - MembershipWithSuspension.
+	//   - EntryWithReceipts, and the tickets of forwarded calls.
 	Second
 
 	next
