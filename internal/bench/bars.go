@@ -22,7 +22,7 @@ var bars = map[string]*report.Bar{
 	}},
 	"pause":      silence,
 	"isolate":    silence,
-	"rolling":    {None: []report.Mishap{report.Refused, report.Unknown}},
+	"rolling":    {None: []report.Mishap{report.Refused, report.Dropped, report.Unknown}},
 	"wipe":       {Event: 1, Figures: []report.Bound{{Name: copiedAt, Short: "copies", AtLeast: 50}}},
 	"slow-sync":  nuisance,
 	"slow-disk":  nuisance,

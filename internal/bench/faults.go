@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -180,8 +181,16 @@ func (s *stage) ledBy(node string, firms []*ledger.Firm) (led []*ledger.Firm) {
 
 // probe returns how long after since the last of the firms had a new posting acknowledged. The
 // load alone would not tell: the least busy firm posts only a few times a second.
-func (s *stage) probe(firms []*ledger.Firm, avoid string, since time.Time) (longest time.Duration) {
-	const every, patience = 100 * time.Millisecond, time.Minute
+func (s *stage) probe(firms []*ledger.Firm, avoid string, since time.Time) time.Duration {
+	_, longest := s.probeEach(firms, avoid, since)
+	return longest
+}
+
+// probeEach also returns when the first had. Each firm is tried ten times a second, or less often if that would
+// be a load of its own.
+func (s *stage) probeEach(firms []*ledger.Firm, avoid string, since time.Time) (shortest, longest time.Duration) {
+	const patience = time.Minute
+	every := min(max(100, time.Duration(len(firms))), 500) * time.Millisecond
 	var mu sync.Mutex
 	var wg sync.WaitGroup
 	for _, f := range firms {
@@ -190,7 +199,8 @@ func (s *stage) probe(firms []*ledger.Firm, avoid string, since time.Time) (long
 			acknowledged()
 			mu.Lock()
 			defer mu.Unlock()
-			longest = max(longest, time.Since(since))
+			longest = time.Since(since)
+			shortest = cmp.Or(shortest, longest)
 		})
 		attempt := func() {
 			if s.post(load.Call{Firm: f, Avoid: avoid}) {
@@ -206,7 +216,7 @@ func (s *stage) probe(firms []*ledger.Firm, avoid string, since time.Time) (long
 		})
 	}
 	wg.Wait()
-	return longest
+	return shortest, longest
 }
 
 // awaitLevel waits until every node is up, and no replica is missing or catching up.
@@ -288,8 +298,10 @@ func (s *stage) sufferAll(what, cure string, inflict, undo func(*local.Node) err
 	s.sleep(time.Second)
 	began := s.event("%s", cure)
 	s.check(nodes.Each(undo))
-	s.took(anyWroteAfter, s.probe(s.busy[len(s.busy)-1:], "", began))
-	s.took("every busy database had taken one after", s.probe(s.busy, "", began))
+	s.took("all processes had been started after", time.Since(began))
+	first, last := s.probeEach(s.busy, "", began)
+	s.took(anyWroteAfter, first)
+	s.took("every busy database had taken one after", last)
 	s.sleep(time.Until(began.Add(s.length + leadOut)))
 }
 

@@ -21,13 +21,16 @@ type Bar struct {
 type Mishap string
 
 const (
-	Refused   Mishap = "refused" // or dropped
+	Refused   Mishap = "refused"
+	Dropped   Mishap = "dropped"
 	Unknown   Mishap = "unknown"
 	Elections Mishap = "elections"
 )
 
 func (s *Summary) count(m Mishap) int64 {
-	return map[Mishap]int64{Refused: s.Refused + s.Dropped, Unknown: s.Unknown, Elections: int64(s.Usage.Elections)}[m]
+	return map[Mishap]int64{
+		Refused: s.Refused, Dropped: s.Dropped, Unknown: s.Unknown, Elections: int64(s.Usage.Elections),
+	}[m]
 }
 
 // A Bound limits the [Figure] with a name, which a verdict calls Short. Times are in ms.
@@ -61,9 +64,10 @@ func (p *Phase) judge() (findings []Finding) {
 		held = Finding{fmt.Sprintf("worst 10 s from +%d s %v ms", p.Bar.HoldsFrom, worst), worst < Limit}
 	}
 	findings = append(findings, held)
-	for _, m := range p.Bar.None {
-		n := p.Summary.count(m)
-		findings = append(findings, Finding{fmt.Sprint(m, " ", n), n == 0})
+	for _, m := range []Mishap{Refused, Dropped, Unknown, Elections} {
+		if n, barred := p.Summary.count(m), slices.Contains(p.Bar.None, m); barred || n > 0 {
+			findings = append(findings, Finding{fmt.Sprint(m, " ", n), n == 0 || !barred})
+		}
 	}
 	return findings
 }
