@@ -15,6 +15,9 @@ const (
 	bulkBytes, bulkTime = 256 << 10, 250 * time.Millisecond
 	// A write within bulkMemory of bulk work is taken for more of it, unless a small write came between.
 	bulkMemory = 10 * time.Second
+	// A read that is stuck in one function keeps the writer for a fifth of a second before it is moved. So
+	// for stuckMemory, the database's other reads begin on a snapshot.
+	stuckMemory = 30 * time.Second
 	// A large write that was undone is a debt, which its database pays off at debtRate bytes a second
 	// before it may write again. That bounds the CPU that retries waste.
 	debtRate = 4 << 20
@@ -34,7 +37,7 @@ func (w *written) fade() {
 
 // bulkAccount is a database's part. It belongs to the turn, as do the methods below.
 type bulkAccount struct {
-	likelyUntil, debtUntil time.Duration
+	likelyUntil, debtUntil, stuckUntil time.Duration
 	// yielded is the call for which it last went to the line of the bulk work.
 	yielded *job
 }
@@ -64,6 +67,12 @@ func (t *tenant) yield(j *job) bool {
 
 // yielding reports whether such a call is the next.
 func (t *tenant) yielding() bool { return t.queue.len() > 0 && t.queue.peek() == t.bulk.yielded }
+
+// mayGetStuck reports whether a call is a read that should not begin on the writer.
+func (t *tenant) mayGetStuck(x *executor, j *job) bool {
+	return j.arrived < t.bulk.stuckUntil && !j.needsWriter && !j.System && !x.seemsToBegin() &&
+		(j.ReadOnly || !x.seemsToWrite())
+}
 
 // ration says whether it is the turn of a call that seems to write.
 func (t *tenant) ration(j *job) error {

@@ -25,6 +25,9 @@ func (t *tenant) moveToReader(x *executor, j *job, locks bool) {
 	if j.sharer = nil; x.shareable() {
 		j.sharer = t.leadership
 	}
+	if x.stuck {
+		t.bulk.stuckUntil = t.m.now() + stuckMemory
+	}
 	txn, first := t.txn, step{}
 	if txn == nil && x.leftOpen && t.conn != nil && !x.pipeline.Closes() {
 		var err error

@@ -18,7 +18,7 @@ var (
 	errNeedsWriter = errors.New("the call needs to write")
 )
 
-// errStarved ends a keyed call that has spent its time limit waiting for the processor or the disk.
+// errStarved ends a call that has spent its time limit waiting for the processor or the disk.
 var errStarved = errors.New("the call ran out of time while it waited")
 
 // conditions are what the place where a call runs allows it.
@@ -70,8 +70,8 @@ type executor struct {
 	conn        *sqlite.Conn
 	mask        error         // if set, it stands for every error of the call: see [Call.maskErrors]
 	halt        error         // why the call cannot go on
-	started     time.Duration // if it has a transaction or a key, or is of Kind Socket
-	workedFrom  time.Duration // the same by its thread's clock, if it has a key, or a little less
+	started     time.Duration // if it has a transaction, is of Kind Socket, or may be starved
+	workedFrom  time.Duration // the same by its thread's clock, if it may be starved, or a little less
 	ranSQL      bool
 	lone        *hrana.Stmt // the call's only statement or script, if it closes its stream too
 	offClock    bool        // a request may have been dealt with, and SQLite not looked at the clock
@@ -80,6 +80,7 @@ type executor struct {
 
 	// Also set by run, for its caller.
 	onlyRead         bool // all of it succeeded, and no run of it could have written
+	stuck            bool // it was diverted from inside one function
 	leftOpen         bool // it was diverted in a transaction that may write
 	commitUnrecorded bool // it committed txn and closed its stream, so its response is final
 
@@ -217,17 +218,18 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.conn, x.conditions = conn, c
 	x.streamState, x.halt = stateOf(c.txn), nil
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
-	x.onlyRead, x.commitUnrecorded = true, false
+	x.onlyRead, x.commitUnrecorded, x.stuck = true, false, false
 	x.bill.rowsWritten, x.bill.rowsReturned = 0, 0
 	x.offClock, x.mask = false, x.call.maskErrors(&x.pipeline)
 	x.lone = loneBeforeClose(&x.pipeline)
 	if c.txn == nil && x.stream.step.txn != 0 {
 		x.stream.ended = cmp.Or(c.ended, lost)
 	}
-	if c.txn != nil || x.call.Kind == Socket || x.call.Key != "" {
+	timed := x.call.Key != "" || c.pinned
+	if c.txn != nil || x.call.Kind == Socket || timed {
 		x.started = x.m.now()
 	}
-	if x.call.Key != "" {
+	if timed {
 		x.workedFrom = x.thread.timeWithin(x.m.options.MaxCallTime/256, x.started)
 	}
 	if x.stopped.Load() {
@@ -242,13 +244,18 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 }
 
 // starved reports whether err is a time limit that a keyed call might keep on a quieter node, having
-// worked for under three quarters of it. Recorded, that error would answer every retry.
+// worked for under three quarters of it. Recorded, that error would answer every retry. Any other
+// read on a snapshot must have worked for under a sixteenth, which is less than a busy node leaves it.
 func (x *executor) starved(err error) bool {
-	if err != sqlite.ErrTimeLimit || x.call.Key == "" {
+	if err != sqlite.ErrTimeLimit || x.call.Key == "" && !x.pinned {
 		return false
 	}
 	had := min(x.m.now()-x.started, x.m.options.MaxCallTime)
-	return threadTime(thisThread)-x.workedFrom < had/4*3
+	enough := had / 4 * 3
+	if x.call.Key == "" {
+		enough = had / 16
+	}
+	return threadTime(thisThread)-x.workedFrom < enough
 }
 
 // endTransaction follows the statement that ended the transaction which the call came to continue.

@@ -48,3 +48,46 @@ func TestASlowFunctionAfterACommitKeepsTheTimeLimit(t *testing.T) {
 	h.expect("2", "SELECT count(*) FROM four_segdir")
 	h.expect("ok", "INSERT INTO four(four) VALUES ('integrity-check')")
 }
+
+// Left alone, the function takes minutes. It ends with the test.
+func TestASlowFunctionInAReadHoldsUpNoWriter(t *testing.T) {
+	const slow = "SELECT instr(hex(zeroblob(4000000)), hex(zeroblob(2000000)) || '1')"
+	for _, test := range []struct {
+		readOnly    bool
+		before, sql []string
+	}{
+		{true, nil, []string{slow}},
+		{false, nil, []string{"BEGIN READONLY", slow}},
+		{false, nil, []string{"BEGIN", slow}},
+		{false, []string{"BEGIN", all}, []string{slow}},
+	} {
+		t.Run("", func(t *testing.T) {
+			h := withTable(t, Options{MaxCallTime: time.Hour, TransactionTimeout: time.Hour})
+			reader := &client{h: h, call: Call{ReadOnly: test.readOnly}}
+			if test.before != nil {
+				reader.expect("ok 1", test.before...)
+			}
+			reply := reader.send(test.sql...)
+			if h.expect("ok", "UPDATE t SET a = a + 1"); len(reply) > 0 {
+				t.Errorf("%+v ended first, with %s", test, reader.read(reply))
+			}
+			h.expect("2", all)
+		})
+	}
+}
+
+// The function takes a second or so.
+func TestATransactionOutlastsTheMoveOfASlowFunction(t *testing.T) {
+	const slow = "SELECT instr(hex(zeroblob(200000)), hex(zeroblob(100000)) || '1')"
+	h := withTable(t, Options{MaxCallTime: time.Hour, TransactionTimeout: time.Hour, crowded: always(true)})
+	c := h.client()
+	c.expect("ok 1", "BEGIN", all)
+	c.expect("0", slow)
+	c.expect("ok", "UPDATE t SET a = 2")
+	h.expect("1", all)
+	c.expect("ok", "COMMIT")
+	h.expect("2", all)
+	h.expect("ok 3", "WITH u AS (SELECT 3) UPDATE t SET a = (SELECT * FROM u)", all)
+}
+
+func always(answer bool) func() bool { return func() bool { return answer } }

@@ -1,14 +1,10 @@
 package database
 
 import (
-	"errors"
 	"fmt"
-	"math/rand/v2"
 	"regexp"
 	"testing"
-	"time"
 
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/test/knownbug"
 )
 
@@ -50,43 +46,4 @@ func TestWhateverEarlierVersionsMadeCanBeImported(t *testing.T) {
 			t.Errorf("after %s: %v", c.remedy, err)
 		}
 	}
-}
-
-// Left alone, the function takes minutes. A read that happens to be moved to a snapshot before it
-// gets there holds up nobody, so there are several tries.
-func TestASlowFunctionInAReadHoldsUpNoWriter(t *testing.T) {
-	const slow = "SELECT instr(hex(zeroblob(4000000)), hex(zeroblob(2000000)) || '1')"
-	const limit = 2 * time.Second
-	h := withTable(t, Options{MaxCallTime: limit})
-	var broken error
-	for try := 0; try < 20 && broken == nil; try++ {
-		reader, began := &client{h: h, call: Call{ReadOnly: true}}, time.Now()
-		reply := reader.send(slow)
-		writer := h.client()
-		writer.read(writer.send("UPDATE t SET a = a + 1"))
-		if took := time.Since(began); took >= limit {
-			broken = fmt.Errorf("the write waited for %v, until the read's time was up", took)
-		}
-		<-reply
-	}
-	knownbug.Expect(t, "slow-function-holds-up-writers", broken)
-}
-
-// The read needs a millisecond of work. A slow disk stands in for the CPU that it does not get.
-func TestAStarvedReadIsNotCalledTooLong(t *testing.T) {
-	fs := &sluggishFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
-	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
-	h.expect("ok", "CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 300")
-	h.atRest(func(*tenant) { h.m.options.MaxCallTime = 100 * time.Millisecond })
-	fs.delay.Store(int64(250 * time.Millisecond))
-	reader := h.client()
-	got := reader.read(reader.send("SELECT sum(i) FROM u"))
-	fs.delay.Store(0)
-	var broken error
-	if got == "SQLITE_INTERRUPT" {
-		broken = errors.New("a read that only waited is told to do less at once")
-	} else if got != "not_applied" && got != "45150" {
-		t.Fatalf("the read got %s", got)
-	}
-	knownbug.Expect(t, "starved-read-is-called-too-long", broken)
 }

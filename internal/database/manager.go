@@ -81,6 +81,7 @@ type Options struct {
 	betweenMemory int64
 	// readPatience is how long a turn may keep reads waiting before the next call or sweep ends that.
 	readPatience time.Duration
+	crowded      func() bool
 }
 
 const defaultMaxMemory = 512 << 20
@@ -105,6 +106,9 @@ func (o Options) withDefaults() Options {
 	o.pool = cmp.Or(o.pool, sqlite.ProcessPool)
 	o.betweenMemory = cmp.Or(o.betweenMemory, machine.Memory()/betweenShare)
 	o.readPatience = cmp.Or(o.readPatience, 100*time.Millisecond)
+	if o.crowded == nil {
+		o.crowded = machine.Crowded
+	}
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return o
 }

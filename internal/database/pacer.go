@@ -2,11 +2,15 @@ package database
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/timeshare"
 	"github.com/flotilla-db/flotilla/internal/machine"
 )
+
+// errTooLow ends a run on a thread that other programs have begun to starve, and that cannot be raised.
+var errTooLow = errors.New("the read needs another thread")
 
 // A pacer holds a reader's thread to what the scheduler allows it.
 type pacer struct {
@@ -15,8 +19,11 @@ type pacer struct {
 	metrics *metrics
 	meter   *meter
 	onLong  func()
-	lowered bool
-	clock   time.Duration // the thread's, when it was last read
+	options *Options
+	// mayRestart says that the call needs nothing of its connection.
+	mayRestart bool
+	lowered    bool
+	clock      time.Duration // the thread's, when it was last read
 }
 
 // lap returns the processor time used since the last lap.
@@ -32,11 +39,14 @@ func (p *pacer) lap() time.Duration {
 }
 
 func (p *pacer) pace() error {
-	used := p.lap()
+	used, niceness := p.lap(), p.options.niceness(readerNiceness)
+	if p.mayRestart && p.thread.lowerThan(niceness) {
+		return errTooLow
+	}
 	if !p.lowered && !p.read.Quick(used) {
 		p.onLong()
 		p.lowered = true
-		p.thread.lower(readerNiceness)
+		p.thread.lower(niceness)
 	}
 	return p.read.Yield(used)
 }

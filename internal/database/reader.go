@@ -190,17 +190,26 @@ func (r *reader) runInTurn(x *executor, j *job) (response []byte, txn *transacti
 		return nil, nil, err
 	}
 	p := &pacer{read: read, metrics: r.t.m.metrics, meter: &r.t.meter, onLong: r.unlock}
+	p.options, p.mayRestart = &r.t.m.options, r.txn == nil
 	defer r.snapshot.ForQuery(p.wait)()
-	done := make(chan time.Duration)
-	go func() {
-		p.thread = lockThread()
+	done, first := make(chan time.Duration), r.first
+	run := func() {
+		p.thread, p.lowered = lockThread(), false
 		defer p.thread.release()
-		p.thread.lowerIfBusy(readerNiceness) // one long function would never call pace
+		p.thread.lowerIfBusy(p.options.niceness(readerNiceness)) // one long function would never call pace
 		p.clock = threadTime(p.thread.id)
 		response, txn, err = r.run(x, j, p)
 		done <- p.lap()
-	}()
-	read.Leave(<-done)
+	}
+	go run()
+	used := <-done
+	if err == errTooLow {
+		r.disconnect()
+		r.first, p.mayRestart = first, false
+		go run()
+		used += <-done
+	}
+	read.Leave(used)
 	return response, txn, err
 }
 

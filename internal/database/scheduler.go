@@ -151,7 +151,7 @@ func (m *Manager) detach(w *worker) {
 	m.scheduler.deactivate(w)
 	m.scheduler.detached++
 	m.freeRounds()
-	w.thread.lowerIfBusy(writerNiceness)
+	w.thread.lowerIfBusy(m.options.niceness(writerNiceness))
 	m.wakeWorkers()
 }
 

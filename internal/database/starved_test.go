@@ -52,3 +52,15 @@ func TestATimeLimitThatWasSpentWaitingIsNotRecordedUnderTheKey(t *testing.T) {
 		h.keyed("k").expect(want, sql, closeStream)
 	}
 }
+
+// The read needs a millisecond of work. A slow disk stands in for the CPU that it does not get.
+func TestAStarvedReadIsNotCalledTooLong(t *testing.T) {
+	fs := &sluggishFS{FS: disk.NewMem(rand.New(rand.NewPCG(1, 2)))}
+	h := newFakeOn(t, fs, Options{IdleTimeout: time.Hour})
+	h.expect("ok", "CREATE TABLE u AS "+counted+"SELECT i, randomblob(900) FROM n LIMIT 300")
+	h.atRest(func(*tenant) { h.m.options.MaxCallTime = time.Second })
+	fs.delay.Store(int64(250 * time.Millisecond))
+	h.expect("not_applied", "SELECT sum(i) FROM u")
+	fs.delay.Store(0)
+	h.expect("45150", "SELECT sum(i) FROM u")
+}

@@ -161,6 +161,12 @@ func (x *executor) settle(verb sqlite.Verb, wasInTxn bool, err error) error {
 		x.halt = x.conn.Fault()
 	case err == sqlite.ErrImpatient:
 		x.halt = errNeedsReader
+	case err == sqlite.ErrStuck:
+		x.halt, x.stuck = errNeedsReader, true
+		if wasInTxn { // which has not written, and moves with the call
+			x.conn.StartClock(0)
+			x.halt = cmp.Or(x.conn.Query("BEGIN", nil, nil), x.halt)
+		}
 	case x.starved(err):
 		x.halt = errStarved
 	case err == sqlite.ErrInterrupted:

@@ -12,6 +12,10 @@ import (
 const (
 	writerNiceness = 10
 	readerNiceness = 19
+	// The whole node waits for such a thread when it holds a lock, or when the collector stops the world.
+	// That is brief if only the node's own threads go before it. Other programs would go on starving it, so
+	// beside them no thread is lowered by more than crowdedNiceness, which leaves it a third of a share.
+	crowdedNiceness = 5
 
 	// graceTime is processor time. Short work that merely had to wait, for the disk or for the
 	// processor, must not be starved as well.
@@ -19,6 +23,14 @@ const (
 	// takeOverGrace is the same for a new leader's first turns: see takeOverTime.
 	takeOverGrace = 100 * time.Millisecond
 )
+
+// niceness returns the one to use in place of the usual.
+func (o *Options) niceness(usual int) int {
+	if o.crowded() {
+		return crowdedNiceness
+	}
+	return usual
+}
 
 // thisThread is an id for the thread that uses it.
 const thisThread = 0
@@ -31,7 +43,7 @@ type thread struct {
 	worked, readAt time.Duration
 
 	mu            sync.Mutex
-	lowered       bool
+	niceness      int // zero until it is lowered
 	cancellations int // each voids the checks that were started before it
 }
 
@@ -66,7 +78,7 @@ func (t *thread) lowerIfBusy(niceness int) {
 		case threadTime(t.id)-start < graceTime, t.takingOver.Load() && threadTime(t.id)-start < takeOverGrace:
 			time.AfterFunc(graceTime, check)
 		default:
-			t.lowered = true
+			t.niceness = max(t.niceness, niceness)
 			setNiceness(t.id, niceness)
 		}
 	}
@@ -77,8 +89,15 @@ func (t *thread) lowerIfBusy(niceness int) {
 func (t *thread) lower(niceness int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lowered = true
+	t.niceness = max(t.niceness, niceness)
 	setNiceness(t.id, niceness)
+}
+
+// lowerThan reports whether the thread has been given more than some niceness.
+func (t *thread) lowerThan(niceness int) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.niceness > niceness
 }
 
 // cancelLowering calls lowerIfBusy off, and reports whether that was in time.
@@ -86,7 +105,7 @@ func (t *thread) cancelLowering() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.cancellations++
-	return !t.lowered
+	return t.niceness == 0
 }
 
 // release is the last thing that the goroutine does. Only a privileged process can raise a

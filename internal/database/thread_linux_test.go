@@ -3,6 +3,7 @@ package database
 import (
 	"os"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,12 +31,12 @@ func TestOnlyAThreadThatWorksIsLowered(t *testing.T) {
 	<-done
 }
 
-// loweredWork returns the most processor time that a thread of the lowest priority has had.
-func loweredWork() (most time.Duration) {
+// loweredWork returns the most processor time that a thread of some niceness has had.
+func loweredWork(niceness int) (most time.Duration) {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		id, _ := strconv.Atoi(thread.Name())
-		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, id); err == nil && 20-priority == readerNiceness {
+		if priority, err := unix.Getpriority(unix.PRIO_PROCESS, id); err == nil && 20-priority == niceness {
 			most = max(most, threadTime(id))
 		}
 	}
@@ -43,13 +44,13 @@ func loweredWork() (most time.Duration) {
 }
 
 func TestAReadIsLoweredInsideOneLongFunction(t *testing.T) {
-	h := withTable(t, Options{MaxCallTime: time.Hour})
+	h := withTable(t, Options{MaxCallTime: time.Hour, crowded: always(false)})
 	for size := 50_000; size < 500_000; size *= 2 {
 		a := h.client()
 		a.expect("ok 1", "BEGIN READONLY", all)
 		reply := a.send("SELECT instr(hex(zeroblob(" + strconv.Itoa(size) + ")), hex(zeroblob(25000)) || '1')")
 		for first := time.Duration(0); len(reply) == 0; time.Sleep(time.Millisecond) {
-			if work := loweredWork(); first == 0 {
+			if work := loweredWork(readerNiceness); first == 0 {
 				first = work
 			} else if work > first+10*time.Millisecond {
 				a.check(reply, "0")
@@ -58,4 +59,21 @@ func TestAReadIsLoweredInsideOneLongFunction(t *testing.T) {
 		}
 	}
 	t.Error("the function ran at normal priority")
+}
+
+func TestAReadLeavesTheLowestPriorityWhenOtherProgramsCrowdTheNode(t *testing.T) {
+	if priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0); 20-priority >= crowdedNiceness {
+		t.Skip("the test itself runs at a low priority")
+	}
+	var crowded atomic.Bool
+	h := withTable(t, Options{MaxCallTime: time.Hour, crowded: crowded.Load})
+	h.client().send(counted + "SELECT count(*) FROM n")
+	for _, step := range [][2]int{{readerNiceness, crowdedNiceness}, {crowdedNiceness, readerNiceness}} {
+		for began := time.Now(); loweredWork(step[0]) == 0 || loweredWork(step[1]) > 0; time.Sleep(time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("the read does not run at niceness %d alone", step[0])
+			}
+		}
+		crowded.Store(true)
+	}
 }

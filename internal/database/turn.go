@@ -154,6 +154,8 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	case s.commitRow != 0 && t.recordsTermsFirst(x, j):
 	case t.txn == nil && j.unrecorded != nil:
 		t.recordAlone(j, j.unrecorded)
+	case t.txn == nil && t.mayGetStuck(x, j):
+		t.divert(j)
 	case t.txn == nil:
 		t.write(x, j, writeRefusal)
 	case j.needsWriter || x.seemsToWrite() || x.seemsToBegin():

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ const (
 	availableEvery = time.Second
 	// leastAvailable is a floor, since the scheduler would give the process more if it asked.
 	leastAvailable = 0.7
+	// crowdedFor is how long it is remembered that the process could not have that much.
+	crowdedFor = time.Minute
 	// tick is the unit of /proc/stat, which is the same on all Linux machines.
 	tick = 10 * time.Millisecond
 )
@@ -25,6 +28,14 @@ var availability struct {
 	at         time.Time
 	used, idle time.Duration
 	cpus       float64
+	crowdedAt  atomic.Pointer[time.Time]
+}
+
+// Crowded reports whether other programs have lately taken much of the process's processors, as far as a
+// [Meter] has seen. It takes no lock.
+func Crowded() bool {
+	at := availability.crowdedAt.Load()
+	return at != nil && time.Since(*at) < crowdedFor
 }
 
 // available returns how much of [CPUs] the process could lately have had: what it used, and what was idle.
@@ -40,7 +51,12 @@ func available() float64 {
 	stat, _ := os.ReadFile("/proc/stat")
 	idle, known := idleTime(string(stat), allowedCPUs())
 	if a.cpus = CPUs(); known && !a.at.IsZero() {
-		a.cpus = min(a.cpus, max(a.cpus*leastAvailable, float64(used-a.used+idle-a.idle)/float64(elapsed)))
+		could := float64(used-a.used+idle-a.idle) / float64(elapsed)
+		if least := a.cpus * leastAvailable; could < least {
+			could = least
+			a.crowdedAt.Store(new(time.Now()))
+		}
+		a.cpus = min(a.cpus, could)
 	}
 	a.at, a.used, a.idle = time.Now(), used, idle
 	return a.cpus

@@ -21,6 +21,9 @@
 #define PACE_NANOS 1000000
 #define PACE_TICKS 16
 
+// Until it has worked for a quarter of its time limit, it has at least LEAST_WAIT.
+#define LEAST_WAIT 5000000000
+
 #define MAX_LENGTH (64 << 20) // of a string, a blob, a row or a statement
 
 #ifndef CLOCK_MONOTONIC_COARSE
@@ -74,6 +77,7 @@ void fl_before_read(fl_conn *c) {
 	if (c->stopped || !c->running) return;
 	if (c->paced) pace(c);
 	if (out_of_patience(c)) c->stopped = FL_IMPATIENT;
+	if (!c->stopped && c->paced) c->stopped = fl_overdue(c);
 	if (c->stopped) sqlite3_interrupt(c->db);
 }
 
@@ -82,7 +86,10 @@ int fl_overdue(fl_conn *c) {
 	if (__atomic_load_n(&c->interrupted, __ATOMIC_RELAXED)) return FL_INTERRUPTED;
 	if (!c->time_limit || !c->ticks) return 0;
 	int64_t elapsed = fl_nanos(CLOCK_MONOTONIC_COARSE) - c->started - c->paused;
-	return elapsed > c->time_limit ? FL_DEADLINE : 0;
+	if (elapsed <= c->time_limit) return 0;
+	if (c->impatient && !c->wrote) return FL_IMPATIENT; // it has waited, not worked
+	int starved = c->paced && fl_nanos(CLOCK_THREAD_CPUTIME_ID) - c->metered_from < c->time_limit / 4;
+	return starved && elapsed < LEAST_WAIT ? 0 : FL_DEADLINE;
 }
 
 // fl_progress is the progress handler. A function that works for long calls it too.
@@ -92,7 +99,10 @@ int fl_progress(void *arg) {
 	// But a statement can also commit on its way, through another that it runs.
 	if (c->wrote && !sqlite3_stmt_busy(c->running)) return 0;
 	if (c->stopped) return 1;
-	if (c->ticks++ == 0) c->started = fl_nanos(CLOCK_MONOTONIC_COARSE);
+	if (c->ticks++ == 0) {
+		c->started = fl_nanos(CLOCK_MONOTONIC_COARSE);
+		if (c->paced) c->metered_from = fl_nanos(CLOCK_THREAD_CPUTIME_ID);
+	}
 	int why = fl_overdue(c);
 	if (why) {
 		c->stopped = why;

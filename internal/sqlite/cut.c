@@ -1,7 +1,7 @@
 // SQLite looks for an interruption only where its program jumps. One function, a long expression or
 // a virtual table can work for hours in between. So a call into SQLite that goes on after its
-// connection's time is up, or after an interruption, is cut short: a signal makes its thread jump
-// out. Nothing can be done with SQLite's connection then, so cut.go frees it and opens another.
+// connection's time or patience is up, or after an interruption, is cut short: a signal makes its thread
+// jump out. Nothing can be done with SQLite's connection then, so cut.go frees it and opens another.
 //
 // That is safe because the jump leaves behind nothing but the connection's own memory, which
 // memory.c has a list of. It is never made
@@ -57,6 +57,7 @@ void fl_look(void) {
 	call *k = self.call;
 	if (!k || is_ending(k->conn)) return;
 	int why = fl_overdue(k->conn);
+	if (!why && k->conn->impatient && k->conn->running && !k->conn->wrote) why = FL_IMPATIENT;
 	int64_t worked = fl_nanos(CLOCK_THREAD_CPUTIME_ID);
 	if (!why || !k->late_since) {
 		k->late_since = why ? worked : 0;

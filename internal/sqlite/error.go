@@ -21,6 +21,9 @@ var (
 	ErrInterrupted = &Error{Code: CodeInterrupt, Message: "the statement was interrupted"}
 	ErrReadOnly    = &Error{Code: "SQLITE_READONLY", Message: "attempt to write with read-only access"}
 
+	// ErrStuck is ErrImpatient for a statement that had to be cut short, with its transaction: see cut.c.
+	ErrStuck = &Error{Code: CodeInterrupt, Message: "the statement is a long one"}
+
 	ErrNoStatement    = &Error{Code: "SQL_NO_STATEMENT", Message: "the SQL text holds no statement"}
 	ErrManyStatements = &Error{Code: "SQL_MANY_STATEMENTS", Message: "the SQL text holds more than one statement"}
 )
@@ -41,7 +44,9 @@ var codeNames = [...]string{
 // Fault: SQLite's name for that would blame the statement.
 func (c *Conn) error(rc C.int) error {
 	if c.c.cut != 0 {
-		c.reopen()
+		if c.reopen(); c.fault == nil && c.c.stopped == C.FL_IMPATIENT {
+			return ErrStuck
+		}
 	}
 	if c.fault != nil {
 		return c.fault
