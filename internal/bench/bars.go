@@ -8,11 +8,16 @@ const (
 	readyAfter     = "ready after"
 	anyWroteAfter  = "a write was acknowledged after"
 	copiedAt       = "  that is"
+	ofHighestRate  = "that is, of the highest rate"
 )
 
 var (
 	silence  = &report.Bar{HoldsFrom: 2, Figures: []report.Bound{{Name: busyWroteAfter, Short: "writes", AtMost: 1000}}}
 	nuisance = &report.Bar{HoldsFrom: 2}
+	crush    = &report.Bar{
+		Event: 1, HoldsFrom: 3, None: []report.Mishap{report.Elections},
+		Figures: []report.Bound{{Name: ofHighestRate, Short: "acknowledges", AtLeast: 85}},
+	}
 )
 
 // bars are what month end must meet through each fault, as docs/benchmark.md words them.
@@ -29,6 +34,8 @@ var bars = map[string]*report.Bar{
 	"stall-disk": nuisance,
 	"cut":        nuisance,
 	"begin":      {HoldsFrom: 10, None: []report.Mishap{report.Refused}},
+	"overload":   crush,
+	"stampede":   crush,
 	"power-all":  {Event: 1, HoldsFrom: 20, Figures: []report.Bound{{Name: anyWroteAfter, Short: "a write", AtMost: 6000}}},
 }
 

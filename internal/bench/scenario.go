@@ -132,8 +132,8 @@ func overload(factor float64) func(*stage) {
 			acknowledged += float64(s.stream.Peek(second).Completed) / float64(to-from)
 		}
 		s.figure("acknowledged under overload", acknowledged, "writes/s")
-		s.figure("that is, of the highest rate", 100*acknowledged/highest, "%")
-		s.sleep(leadOut)
+		s.figure(ofHighestRate, 100*acknowledged/highest, "%")
+		s.sleep(leadIn + leadOut)
 	}
 }
 
