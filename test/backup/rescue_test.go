@@ -38,11 +38,14 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 	s := newSite(t, 3)
 	s.create("acme", "gone")
 	s.want(0, "", "migrate", s.migration("001_bad", "CREATE TABLE bad (n)"))
-	token := s.NewToken("--admin")
+	var issued struct{ Token string }
+	s.must(s.node().Admin(http.MethodPost, "/v1/tokens", map[string]string{"scope": "admin", "subject": "operator"}, &issued))
+	token := issued.Token
 	s.start()
 	s.leaveBehind(func() {
 		s.exec("acme", insert, insert, insert)
 		s.want(0, "", "db limit acme 50MiB")
+		s.want(0, "", "db suspend acme --writes-only")
 		s.want(0, "", "migrate --hold acme")
 		s.want(0, "", "migrate --withdraw 001_bad")
 		s.revoke(token)
@@ -53,6 +56,7 @@ func TestARescueKeepsWhatOnlyTheBackupKnows(t *testing.T) {
 
 	s.wantRows("acme", 3)
 	s.wantLimit("acme", 50<<20)
+	s.awaitOutput("WRITES SUSPENDED", "db describe acme")
 	if _, err := s.node().Exec("gone", "SELECT 1"); harness.Status(err) != http.StatusNotFound {
 		t.Errorf("a database that was deleted: %v", err)
 	}
