@@ -40,11 +40,15 @@ SQLite has no count of rows read. Its scan status has one, which in an earlier e
 An index on each measure would be rewritten every minute for a question that is asked a few times a day. So each shard reads all of its names, on a snapshot, and returns its best.
 With a million active databases in one shard, that took 0.9 s by size and 1.2 s by CPU (`directory.TestAShardRanksAMillionDatabases`, two cores of the same machine).
 
+With 6,000 databases on three nodes that shared two cores, the first ten by size or CPU took 0.02 to 0.07 s, and the usage of all 0.24 s. No more than two replicas at a node were awake afterwards.
+After a call to each of the 6,000, the same ranking, which first has their tallies written, took 0.19 s.
+
 No node lists its replicas for this. It reports the sizes of the databases that had a call, and a ranking asks for those that the directory lacks.
 
 ## Cancelling
 
 A call shows itself in its executor, under a lock that only an operator ever contends for. A cancelled call is undone whole, even if it had finished by then, so a 200 means that nothing of it commits.
+At first an idle transaction was cancelled as its database's last turn had left it, which gave a 200 for one that the running turn had just committed. Now its client and the operator race for one word.
 Its error is recorded under its key, or a client's retry would start the runaway again. A suspension's refusal is not recorded, so the same key works after it.
 
 ## Where a suspension is kept

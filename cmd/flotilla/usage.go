@@ -14,6 +14,7 @@ import (
 
 func dbUsage(r *remote) *cobra.Command {
 	var days usage.Range
+	var deleted bool
 	cmd := &cobra.Command{
 		Use:   "usage [NAME]",
 		Short: "Show what a database has used, or each of them",
@@ -23,11 +24,13 @@ The totals are of the last 90 days. With --from or --to there is a line for each
 		Args:    cobra.MaximumNArgs(1),
 		RunE: r.run(func(ctx context.Context, args []string) error {
 			if len(args) == 0 {
-				page, err := r.AllUsage(ctx, days)
+				page, err := r.AllUsage(ctx, days, deleted)
 				if err != nil {
 					return err
 				}
 				return r.printUsage(page, page)
+			} else if deleted {
+				return usageErrorf("--deleted lists them all, and takes no name")
 			}
 			report, err := r.Usage(ctx, args[0], days)
 			if err != nil {
@@ -38,6 +41,9 @@ The totals are of the last 90 days. With --from or --to there is a line for each
 	}
 	cmd.Flags().StringVar(&days.From, "from", "", "the first `day`, as in 2027-01-01")
 	cmd.Flags().StringVar(&days.To, "to", "", "the last `day`")
+	// For a customer's last bill. Off because it reads every day of every database. It has no gain
+	// to measure. See journal/see-and-stop.md.
+	cmd.Flags().BoolVar(&deleted, "deleted", false, "list the databases that have been deleted instead")
 	return cmd
 }
 

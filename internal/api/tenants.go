@@ -74,7 +74,11 @@ func (o oversight) allUsage(r *http.Request) (int, any, error) {
 	if days != (usage.Range{}) {
 		limit = min(limit, defaultPage) // each has up to 90 days
 	}
-	page, err := o.o.Usage.List(r.Context(), days, params.Get("after"), limit)
+	list := o.o.Usage.List
+	if deleted, _ := strconv.ParseBool(params.Get("deleted")); deleted {
+		list = o.o.Usage.Deleted
+	}
+	page, err := list(r.Context(), days, params.Get("after"), limit)
 	return http.StatusOK, page, err
 }
 

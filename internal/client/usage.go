@@ -20,9 +20,11 @@ func (c *Client) Usage(ctx context.Context, name string, days usage.Range) (repo
 	return report, err
 }
 
-// AllUsage returns what each database has used, in order of name.
-func (c *Client) AllUsage(ctx context.Context, days usage.Range) (usage.Page, error) {
-	return c.usagePages(ctx, "/v1/usage", rangeQuery(days), 0)
+// AllUsage returns what each database has used, or each that has been deleted.
+func (c *Client) AllUsage(ctx context.Context, days usage.Range, deleted bool) (usage.Page, error) {
+	params := rangeQuery(days)
+	params.Set("deleted", strconv.FormatBool(deleted))
+	return c.usagePages(ctx, "/v1/usage", params, 0)
 }
 
 // Rank returns the databases with the most size, calls or cpu: so many, or all for zero.

@@ -23,7 +23,7 @@ var (
 	errTransactionLost = &sqlite.Error{Code: hrana.CodeNotApplied,
 		Message: "the stream's transaction has ended and changed nothing: it sat idle for too " +
 			"long, it outlasted --max-transaction-time, it kept memory that others needed, its token was revoked, " +
-			"its leader changed, one of its calls failed, this baton was used before, or it " +
+			"an operator ended it, its leader changed, one of its calls failed, this baton was used before, or it " +
 			"wrote after a long read during which the database changed (BEGIN IMMEDIATE prevents that). " +
 			"Send ROLLBACK or close the stream, and start over"}
 	errCommitted = &sqlite.Error{Code: "TRANSACTION_COMMITTED",

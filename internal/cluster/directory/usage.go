@@ -181,9 +181,9 @@ func (d *Directory) readEach(ctx context.Context, query func(topology.Shard) hra
 // Usage returns the sums of the tallies of each database that has any in a period: one for each day, in
 // order, or else one for all days.
 func (d *Directory) Usage(ctx context.Context, databases []Score, p Period, daily bool) (sums []Tally, _ error) {
-	groups := "name"
+	groups := "name, u.id"
 	if daily {
-		groups = "name, day"
+		groups += ", day"
 	}
 	for some := range slices.Chunk(databases, batch) {
 		found, err := d.readEach(ctx, func(s topology.Shard) hrana.Statement {
@@ -253,6 +253,22 @@ func (d *Directory) Unsized(ctx context.Context, limit int) ([]Score, error) {
 			WHERE state = 2 AND `+within(s)+` AND name NOT IN (SELECT name FROM sizes) LIMIT ?`, limit)
 	})
 	return scores(found), err
+}
+
+// Departed returns, in order of id, the first limit deleted databases after an id that were used in a period,
+// and whether there are more. Each shard reads all of that period.
+func (d *Directory) Departed(ctx context.Context, p Period, after uint64, limit int) ([]Score, bool, error) {
+	found, err := d.readEach(ctx, func(s topology.Shard) hrana.Statement {
+		// A tally that is written after a rescue repeats what the successor has taken over.
+		return hrana.SQL(`SELECT DISTINCT name, id, '', 0 FROM usage u
+			WHERE `+p.condition()+` AND id > ? AND `+within(s)+`
+			AND NOT EXISTS (SELECT 1 FROM databases WHERE name = u.name AND id = u.id AND state != 0)
+			AND NOT EXISTS (SELECT 1 FROM deletions WHERE id = u.id AND mark = ?)
+			ORDER BY id LIMIT ?`, after, Rescued, limit+1)
+	})
+	departed := scores(found)
+	slices.SortFunc(departed, func(a, b Score) int { return cmp.Compare(a.Group, b.Group) })
+	return departed[:min(limit, len(departed))], len(departed) > limit, err
 }
 
 // copyUsage copies the heir's part of a shard's usage from a day on, and returns the last day that it found.

@@ -65,6 +65,11 @@ func TestUsageCountsOnceAndFollowsARescueButNoNamesake(t *testing.T) {
 	must(n.Free(ctx, "acme", 2, nil, 1, "mark"))
 	n.create("acme", 3)
 	expect("a namesake", always, 0)
+	n.record(tally(101, "acme", 3, 1, 1))
+	departed, more, err := n.Departed(ctx, always, 0, 5)
+	if sums := must(n.Usage(ctx, must(departed, err), always, false)); more || len(sums) != 1 || sums[0].Calls != 115 {
+		t.Errorf("the deleted ones have used %+v", sums)
+	}
 }
 
 func TestAClockThatIsAheadCostsOneDayOfUsage(t *testing.T) {

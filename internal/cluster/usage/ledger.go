@@ -87,7 +87,8 @@ func New(m *members.Members, take func() map[uint64]database.Usage) *Ledger {
 
 // Run collects and writes until ctx ends, and then saves what is left.
 func (l *Ledger) Run(ctx context.Context) {
-	for due, saved := time.Now().Add(flushEvery), true; work.Sleep(ctx, collectEvery); {
+	first := flushEvery - rand.N(flushEvery/2) // so that nodes which start together do not write together
+	for due, saved := time.Now().Add(first), true; work.Sleep(ctx, collectEvery); {
 		if time.Now().Before(due) {
 			l.collect()
 			continue

@@ -157,6 +157,29 @@ func (l *Ledger) List(ctx context.Context, r Range, after string, limit int) (pa
 	return l.fill(ctx, page, entries, more, p, r != Range{})
 }
 
+// Deleted is List for the databases that were used and have since been deleted, in order of id.
+func (l *Ledger) Deleted(ctx context.Context, r Range, after string, limit int) (page Page, _ error) {
+	p, err := r.period()
+	id, badID := strconv.ParseUint(cmp.Or(after, "0"), 10, 63)
+	if badID != nil {
+		err = errPlace
+	}
+	if err := cmp.Or(err, l.members.Check()); err != nil {
+		return page, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*env.Patience)
+	defer cancel()
+	page.SilentNodes = l.flushEverywhere(ctx)
+	listed, more, err := l.directory.Departed(ctx, p, id, limit)
+	if err != nil {
+		return page, err
+	} else if more {
+		page.Next = fmt.Sprint(listed[len(listed)-1].Group)
+	}
+	page.Databases, err = l.reports(ctx, listed, nil, p, r != Range{})
+	return page, err
+}
+
 // lately is today and yesterday.
 func (l *Ledger) lately() directory.Period {
 	return directory.Period{From: directory.DayOf(l.Wall()) - 1, To: math.MaxInt32}
@@ -208,6 +231,12 @@ func (l *Ledger) Rank(ctx context.Context, by directory.Measure, r Range, after 
 		page.Incomplete = by == directory.BySize && !l.sizeAll(ctx)
 	}
 	ranked, more, err := l.directory.Rank(ctx, by, p, last, limit)
+	sizes := l.sizes(ctx, ranked)
+	// A node that crashed may not have told the last sizes. To correct them on a later page would move names between pages.
+	if by == directory.BySize && after == "" && l.correct(ctx, ranked, sizes) > 0 {
+		ranked, more, err = l.directory.Rank(ctx, by, p, last, limit)
+		sizes = l.sizes(ctx, ranked)
+	}
 	if err != nil {
 		return page, err
 	}
@@ -215,15 +244,13 @@ func (l *Ledger) Rank(ctx context.Context, by directory.Measure, r Range, after 
 		last = ranked[len(ranked)-1]
 		page.Next = fmt.Sprintf("%d.%s", last.Value, last.Name)
 	}
-	sizes := l.sizes(ctx, ranked)
 	if page.Databases, err = l.reports(ctx, ranked, sizes, p, false); by == directory.BySize {
-		if after == "" && !more { // a node that crashed may not have told the last; between pages it would move names
-			l.correct(ctx, ranked, sizes)
-		}
 		slices.SortStableFunc(page.Databases, func(a, b Report) int { return cmp.Compare(b.Size, a.Size) })
 	}
 	return page, err
 }
+
+var errPlace = fmt.Errorf(`%w: in this list, after takes the "next" of the page before`, outcome.ErrInvalid)
 
 // parsePlace reads the Next of a ranked Page.
 func parsePlace(after string) (directory.Score, error) {
@@ -233,7 +260,7 @@ func parsePlace(after string) (directory.Score, error) {
 	number, name, _ := strings.Cut(after, ".")
 	value, err := strconv.ParseInt(number, 10, 64)
 	if err != nil || name == "" {
-		return directory.Score{}, fmt.Errorf(`%w: with sort, after takes the "next" of the page before`, outcome.ErrInvalid)
+		return directory.Score{}, errPlace
 	}
 	return directory.Score{Name: name, Value: value}, nil
 }

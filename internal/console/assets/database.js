@@ -66,9 +66,11 @@ $("#go-back").onclick = () => $("#question").close();
 function actionButtons({ name, id, suspended, writes_only: writesOnly }) {
   const note = (textContent, className) => name === opened() && Object.assign($("#action-note"), { textContent, className });
   // The id keeps a page that has long been open from acting on a later database of the name.
-  const send = (path, body = {}, method = "POST") => {
+  const send = async (path, body = {}, method = "POST") => {
     note("Working…", "quiet");
-    return call(`v1/databases/${name}${path}?id=${id}`, { body, method, timeout: 600_000 });
+    const reply = await call(`v1/databases/${name}${path}?id=${id}`, { body, method, timeout: 600_000 });
+    if (reply.warning) throw new Error(`Warning: ${reply.warning}.`);
+    return reply;
   };
   const confirm = (title, warning) => ask(title, `${warning} Type ${name} to go on.`, name);
   const button = (key, label, act, tone = "") => el("button", {
@@ -97,6 +99,13 @@ function actionButtons({ name, id, suspended, writes_only: writesOnly }) {
       const copy = await ask("Fork", "The name for a copy of the database as it is now.");
       return send("/fork", { name: copy }).then(() => `Created ${copy}.`);
     }),
+    button("restore", "Restore", async () => {
+      const at = await ask("Restore", "The time to go back to, as in 2027-01-31T09:30:00Z, or a bookmark.");
+      await confirm("Restore", `This undoes all writes since ${at}.`);
+      const { time } = await send("/restore", { at });
+      showTables();
+      return `Restored to ${moment(time)}. flotilla db restore --undo takes that back.`;
+    }, "bad"),
     button("revoke", "Revoke tokens", async () => {
       await confirm("Revoke tokens", "Every token made for it so far stops working.");
       return send("/revoke").then(() => "Its tokens are revoked.");
@@ -120,6 +129,15 @@ async function describe() {
   $("#actions").replaceChildren(...(database.id ? actionButtons(database) : []));
 }
 
+function showTables() {
+  const name = opened();
+  for (const [table, load] of Object.entries(name ? TABLES : {})) {
+    $(table).replaceChildren(emptyRow("Loading…"));
+    load(name).catch((error) => [emptyRow(error.message)])
+      .then((rows) => name === opened() && $(table).replaceChildren(...rows));
+  }
+}
+
 onNavigation(() => {
   const name = opened();
   $("#question").close();
@@ -127,9 +145,5 @@ onNavigation(() => {
   if (!name) return;
   $("#database-name").textContent = name;
   describe();
-  for (const [table, load] of Object.entries(TABLES)) {
-    $(table).replaceChildren(emptyRow("Loading…"));
-    load(name).catch((error) => [emptyRow(error.message)])
-      .then((rows) => name === opened() && $(table).replaceChildren(...rows));
-  }
+  showTables();
 });

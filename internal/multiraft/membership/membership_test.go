@@ -47,6 +47,7 @@ func TestRoundTrip(t *testing.T) {
 	c.Rescue = Rescue{Below: 4, Survivor: 1}
 	for _, c.Settings = range []Settings{
 		{MaxSize: 1 << 30, MaxSizeVersion: 7, NotBefore: 99},
+		{Suspension: WritesSuspended, SuspensionVersion: 3},
 		{NotBefore: 99, Serial: 5, Origin: Origin{Group: 8, Term: 2, Index: 40}},
 	} {
 		d := codec.NewDecoder(c.Append(nil))
