@@ -67,3 +67,8 @@ Stewards now verify deleted databases, and `--dry-run` measures the difference a
 
 The bars at month end and with 6,000 databases; an outage of ten minutes; cells, rescues and `conflict`; truncated objects, beyond the existing tests; the hourly, daily and monthly work on real clocks;
 wrong clocks; the alerts in a real Prometheus; databases over 300 MB; any S3 service but versitygw.
+
+## A false conflict
+
+The simulator later showed a leader declare a conflict, and so stop all saving, over a log of its own term that it had not written. Any replica may mend a chain, even at the request of the leader before.
+Such a log is now taken for the leader's own if it bears a stamp from the life of its process (`TestAFollowersMendIsNoConflictForANewLeader`).

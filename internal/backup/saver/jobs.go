@@ -192,8 +192,12 @@ func (d *database) adopt(h *backup.History) {
 // checkOwnership looks for states that the database's group has never committed. They come from a clone
 // of the cluster, or from before all its disks were rolled back, and must not be mixed with its own.
 func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was database) error {
-	// A term has one leader, but a follower may mend for it, and in time a steward may regroup its packs.
-	mayBeRegrouped := func(o backup.Object) bool { return o.Kind == backup.Log && !o.Packed() && !was.plan.doneAt.IsZero() }
+	// A term has one leader, but any replica may mend a chain with its changes, even for the leader before. In time a
+	// steward may regroup its packs. Either way they bear this process's stamps.
+	born := was.now.Time - (was.now.at.Sub(s.started) + watchEvery).Microseconds()
+	mayBeRegrouped := func(o backup.Object) bool {
+		return o.Kind == backup.Log && !o.Packed() && (o.To.Time >= born || !was.plan.doneAt.IsZero())
+	}
 	foreign := func(now backup.Point) func(backup.Object) bool {
 		return func(o backup.Object) bool {
 			return o.To.Index > now.Index || o.To.Term > now.Term ||
@@ -221,7 +225,7 @@ func (s *Saver) checkOwnership(ctx context.Context, h *backup.History, was datab
 	}
 	if now, suspect := look(); suspect {
 		return s.declareConflict(fmt.Errorf("it has states of group %016x that this cluster, at index %d, "+
-			"has not committed", was.Group, now.Index))
+			"has not committed, such as %s", was.Group, now.Index, h.All()[slices.IndexFunc(h.All(), foreign(now))].Key))
 	}
 	return nil
 }

@@ -103,3 +103,19 @@ func TestADeletedDatabaseIsVerifiedToo(t *testing.T) {
 		}
 	}
 }
+
+// The last leader has asked a follower to mend its chain, and that has sent the new leader's changes too.
+func TestAFollowersMendIsNoConflictForANewLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, 0, 3, 1)
+		g := w.groups[0]
+		head := w.archive.Point(g.at)
+		w.elect(g, 1)
+		w.write(g, 100)
+		if o, err := w.nodes[2].MendFrom(t.Context(), g.Group, head); o == nil || err != nil {
+			t.Fatal("nothing was mended:", err)
+		}
+		time.Sleep(time.Minute)
+		w.want(OK)
+	})
+}
