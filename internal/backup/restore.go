@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
 var errDoubt = errors.New("a pack that may have held later changes is lost or damaged")
@@ -104,7 +105,9 @@ func (ps *Packs) Restore(ctx context.Context, db Database, at At, since time.Tim
 		}
 		r := replay{archive: ps.archive.metered(f, chain), file: f, target: at}
 		err := r.run(ctx, chain)
-		if !errors.Is(err, ErrDamaged) {
+		if err == nil {
+			return r.reached, trailer.Cut(f) // a large write may have been under way
+		} else if !errors.Is(err, ErrDamaged) {
 			return r.reached, err
 		}
 		damaged[r.reading.id()], cause = true, err

@@ -204,7 +204,7 @@ func (s *Stream) call(ctx context.Context, requests ...request) ([]hrana.Answer,
 	if err != nil {
 		return nil, err
 	}
-	reply, err := s.client.fetch(ctx, exchange{method: http.MethodPost, path: s.path}, body)
+	reply, err := s.client.fetch(ctx, exchange{method: http.MethodPost, path: s.path, lengthy: true}, body)
 	if err != nil {
 		return nil, err
 	}

@@ -47,6 +47,13 @@ func (b *Buffer) Add(group uint64, name string, from Position, c Change) {
 	}
 }
 
+// HalfFull reports whether it waits to be emptied.
+func (b *Buffer) HalfFull() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.size >= b.limit/2
+}
+
 // Take empties the buffer. Each group's runs are in order.
 func (b *Buffer) Take() []*Run {
 	b.mu.Lock()

@@ -64,7 +64,7 @@ func shortage(err error) (Reply, bool) {
 	switch {
 	case errors.Is(err, sqlite.ErrNoMemory), errors.Is(err, pages.ErrNoMemory), err == hrana.ErrNoRoom:
 		return notApplied(noMemory), true
-	case errors.Is(err, sqlite.ErrTempFile):
+	case errors.Is(err, sqlite.ErrTempFile), errors.Is(err, pages.ErrScratch):
 		return notApplied(noTempSpace), true
 	case err == errStarved:
 		return notApplied(noTime), true

@@ -27,6 +27,7 @@ type leadership interface {
 	Admit(write bool) error
 	AdmitInPlace() error
 	AdmitSize(bytes int) error
+	AdmitStaged(bytes int) error
 	Ration() error
 	Charge(bytes int) error
 	Commit(delta []byte, done func(error))

@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/staged"
 	"github.com/flotilla-db/flotilla/internal/database/timeshare"
 	"github.com/flotilla-db/flotilla/internal/host"
 	"github.com/flotilla-db/flotilla/internal/machine"
@@ -56,6 +57,8 @@ type Options struct {
 	MaxResultSize int
 	// MaxMemory bounds a connection, changed pages included (512 MiB; readers get a quarter).
 	MaxMemory int64
+	// MayStage reports whether the cluster's version allows writes that are too large for one delta (never).
+	MayStage func() bool
 	// MaxCallTime bounds the statements of one call together (30 s).
 	MaxCallTime time.Duration
 	// TransactionTimeout is how long a transaction may sit idle while a writer waits for it
@@ -79,6 +82,9 @@ type Options struct {
 	// Tests have small ones.
 	pool          *sqlite.Pool
 	betweenMemory int64
+	// A database of largeDatabase bytes is ready for those. It stages any write of more than spillAfter.
+	largeDatabase int64
+	spillAfter    int
 	// readPatience is how long a turn may keep reads waiting before the next call or sweep ends that.
 	readPatience time.Duration
 	crowded      func() bool
@@ -109,6 +115,10 @@ func (o Options) withDefaults() Options {
 	if o.crowded == nil {
 		o.crowded = machine.Crowded
 	}
+	o.largeDatabase, o.spillAfter = cmp.Or(o.largeDatabase, staged.LargeDatabase), cmp.Or(o.spillAfter, 64<<20)
+	if o.MayStage == nil {
+		o.MayStage = func() bool { return false }
+	}
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	return o
 }
@@ -132,6 +142,8 @@ const (
 
 // A Manager serves all databases of one node. It is safe for concurrent use.
 type Manager struct {
+	outgrownAt sync.Map // by group: see large.go
+
 	host    engine
 	options Options
 	metrics *metrics

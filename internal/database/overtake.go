@@ -97,10 +97,14 @@ func (t *tenant) overtake() {
 		return true
 	}
 	t.held = slices.DeleteFunc(t.held, take)
-	t.queue.deleteFunc(take)
+	takeOrRefuse := func(j *job) bool { return take(j) || t.refuseLate(j, now) }
+	t.queue.deleteFunc(takeOrRefuse)
+	for t.waiting.len() > 0 && t.refuseLate(t.waiting.peek(), now) {
+		t.waiting.pop()
+	}
 	t.expireUnrecorded(now)
 	looked := len(inbox)
-	inbox = slices.DeleteFunc(inbox, take)
+	inbox = slices.DeleteFunc(inbox, takeOrRefuse)
 	m.mu.Lock()
 	t.inbox, t.backlog = slices.Replace(t.inbox, 0, looked, inbox...), t.queue.len()
 	m.mu.Unlock()

@@ -23,6 +23,7 @@ type tenant struct {
 	debts       debts
 	strayPragma unrecordedPragma
 	meter       meter
+	large       large
 	suspended   suspendedAt
 
 	slot
@@ -114,7 +115,7 @@ func (t *tenant) takeTurn(x *executor) {
 	}
 	if t.panics(func() {
 		if granted != nil {
-			t.accept(granted)
+			t.accept(granted, now)
 		}
 		if t.leadership != nil && (closed || idle || t.headState != headSound || t.leadership.Lost()) {
 			t.releaseLeadership()
@@ -128,7 +129,7 @@ func (t *tenant) takeTurn(x *executor) {
 			}
 		case t.asking:
 			t.refuseOverdue(now)
-		case t.queue.len()+t.waiting.len() > 0:
+		case t.queue.len()+t.waiting.len() > 0 || t.large.untidy:
 			t.ask(now)
 		}
 	}) {

@@ -45,7 +45,7 @@ func (t *tenant) refuseOverdue(now time.Duration) {
 }
 
 func (t *tenant) ask(now time.Duration) {
-	t.asking, t.askedAt = true, now
+	t.asking, t.askedAt, t.large.untidy = true, now, false
 	lost := func() { t.notify(func() {}) }
 	t.m.host.Lead(t.group, lost, func(granted leadership, err error) {
 		if !t.notify(func() { t.grant = &grant{granted, err} }) && err == nil {
@@ -54,7 +54,7 @@ func (t *tenant) ask(now time.Duration) {
 	})
 }
 
-func (t *tenant) accept(g *grant) {
+func (t *tenant) accept(g *grant, now time.Duration) {
 	t.asking = false
 	if g.err != nil {
 		t.refuseAll(refusal(g.err))
@@ -63,6 +63,7 @@ func (t *tenant) accept(g *grant) {
 	t.leadership, t.head, t.headState = g.leadership, g.leadership.Head(), headSound
 	t.repairState = unchecked
 	t.head.WaitWith(t.awaitMemory)
+	t.tidy(now)
 }
 
 // releaseLeadership ends the leadership, and with it all that was made from its head.

@@ -246,7 +246,7 @@ func (t *tenant) commit() {
 // seal returns the turn's delta, and gives its readers their snapshots.
 func (t *tenant) seal() (delta []byte, panicked error) {
 	defer sqlite.Contain(&panicked)
-	delta = t.head.Seal()
+	delta = t.sealHead()
 	for _, j := range t.held {
 		if j.reader == nil {
 			continue

@@ -39,11 +39,20 @@ func (o *Options) forWriter() sqlite.Options {
 // connect makes sure that the tenant has its connection.
 func (t *tenant) connect() error {
 	o := &t.m.options
+	file := sqlite.File(t.head)
+	if f := t.large.file; f != nil && f.Spilled() && t.txn == nil {
+		t.disconnect()
+	}
+	if t.outgrowsConnection() {
+		t.disconnect()
+		file = t.newStagedFile()
+	}
 	if t.conn == nil {
 		options := o.forWriter()
-		options.Account = t.head
-		conn, err := sqlite.Open(t.head, options)
+		options.Account = writeAccount{t.head, t}
+		conn, err := sqlite.Open(file, options)
 		if err != nil {
+			t.large.file = nil
 			return err
 		}
 		t.conn, t.keys = conn, &keyTable{m: t.m, head: t.head, conn: conn, unrecorded: &t.strayPragma}
@@ -83,6 +92,11 @@ func (t *tenant) disconnect() {
 	conn := t.conn
 	t.conn, t.keys = nil, nil // first, so that not even a panic has it closed twice
 	defer t.setTransaction(nil)
+	if f := t.large.file; f != nil {
+		t.large.file = nil
+		f.Close()
+		f.End()
+	}
 	if conn != nil {
 		conn.Close()
 	}
@@ -110,7 +124,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	s := x.stream.step
 	refused := writeRefusal != nil || j.ReadOnly // whatever it would write
 	t.loan.set(true)
-	response, txn, err := x.run(t, j, t.conn, conditions{
+	response, txn, err := t.runOnWriter(x, j, conditions{
 		txn:       t.txn,
 		ended:     j.ended,
 		keys:      t.keys,
@@ -142,7 +156,12 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 			err = t.keys.recordPragma(word)
 		}
 	}
-	wrote := t.head.Unsealed() != before
+	large := t.wroteLarge()
+	if large && err == nil {
+		t.commitLarge(x, j, response)
+		return
+	}
+	wrote := large || t.head.Unsealed() != before
 	// The engine would refuse it too, but with the rest of the turn.
 	if err == nil && t.head.Size() > size && t.leadership.Admit(true) == multiraft.ErrDiskFull {
 		err, writeRefusal = errNeedsWriter, multiraft.ErrDiskFull
@@ -218,9 +237,11 @@ func (t *tenant) fail(j *job, err error) {
 		t.answer(j, bugOutcomeUnknown)
 		return
 	}
-	t.undo()
+	if t.undo(); t.runsAgain(j, err) {
+		return
+	}
 	if errors.Is(err, pages.ErrTooLarge) {
-		err = &sqlite.Error{Code: "SQLITE_TOOBIG", Message: err.Error() + "; split it up"}
+		err = &sqlite.Error{Code: "SQLITE_TOOBIG", Message: err.Error() + "; split it up, or run `flotilla cluster upgrade`"}
 	}
 	switch e, ok := statementError(err); {
 	case !ok:

@@ -13,6 +13,7 @@ const (
 	// First is the version of every cluster that has never been upgraded.
 	First Version = iota + 1
 	// Second allows:
+	//   - StagedDelta.
 	//   - MembershipWithSuspension.
 	//   - EntryWithReceipts, and the tickets of forwarded calls.
 	Second

@@ -156,6 +156,9 @@ func (m *Migrator) apply(ctx context.Context, db directory.Entry, s script,
 		if s.invalid != nil {
 			return refusal(s.invalid.Error())
 		}
+		if err := m.vacuum(ctx, db, s); err != nil {
+			return err
+		}
 		steps, _ := transaction(s)
 		n := 1 + slices.IndexFunc(steps, func(s hrana.Statement) bool { return s.SQL == takeLock })
 		steps = slices.Insert(append(steps, hrana.SQL("COMMIT")), n, hrana.SQL("SELECT 1"), hrana.SQL("SELECT 1"))

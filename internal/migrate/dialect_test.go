@@ -47,7 +47,7 @@ func TestOnlyTheUpwardHalfRuns(t *testing.T) {
 		"-- migrate:down\n" + down:                                       "no mark for the other",
 		"-- +goose Up\nBEGIN;\n" + up + "COMMIT;\n":                      "cannot hold BEGIN",
 		"-- migrate:up transaction:false\nBEGIN;\n" + up:                 "does not commit",
-		"-- migrate:up transaction:false\nVACUUM;\n":                     "cannot hold VACUUM",
+		"-- migrate:up transaction:false\nSELECT 1; VACUUM;\n":           "cannot hold VACUUM",
 		"-- Up\n" + up + "-- Down\n" + down:                              "line 3 looks like",
 		up + "-- //@UNDO\n" + down:                                       "line 2 looks like",
 		up + "---- create above / drop below ----\n" + down:              "line 2 looks like",

@@ -44,9 +44,10 @@ const (
 	// sweepInterval is how long a database that was unavailable, or whose creator died before
 	// CatchUp, waits for the next try.
 	sweepInterval = 3 * time.Second
-	// patience bounds one step of the job, and visitPatience the migrating of one database.
+	// patience bounds one step of the job, and visitPatience the migrating of one database, which may be of gigabytes.
+	// The router gives up much sooner on a leader that has fallen silent.
 	patience      = 5 * time.Second
-	visitPatience = 2 * time.Minute
+	visitPatience = time.Hour
 	// lockedPatience bounds how long a database's writers wait for a reading of the catalog.
 	lockedPatience = 500 * time.Millisecond
 	// trialPatience does the same for a write to it, and is less than a transaction may stay idle.

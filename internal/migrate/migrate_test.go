@@ -28,6 +28,8 @@ func TestCheckRefusesWhatCouldEscapeTheTransaction(t *testing.T) {
 		"DROP TABLE a;/**/commit":          false,
 		"DROP TABLE a;\uFEFFCOMMIT":        false,
 		"DROP TABLE a; rollback":           false,
+		"vacuum;":                          true,
+		"VACUUM INTO 'x'":                  false,
 		"DROP TABLE a; VACUUM":             false,
 		"DROP TABLE a; /* open":            false,
 		"SELECT 'open":                     false,

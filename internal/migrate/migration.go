@@ -93,6 +93,7 @@ type script struct {
 	foreignKeys enforcement
 	saysOff     bool  // it turns foreign keys off itself
 	hasPragma   bool  // among its statements
+	vacuums     bool  // and does nothing else
 	invalid     error // why no further database may get it: see stored
 	// copied says that it is from a shard's copy, which then also says whether it may run.
 	copied bool
@@ -168,7 +169,7 @@ func (p *parser) parse(m Migration) error {
 	}
 	switch {
 	case len(p.statements) > 0:
-	case file.byTool || strings.Contains(m.SQL, prismaEmpty):
+	case p.vacuums || file.byTool || strings.Contains(m.SQL, prismaEmpty):
 		p.statements = []string{"SELECT 1"}
 	default:
 		return errors.New("it holds no statement")
@@ -218,6 +219,9 @@ func (u upward) statements() (all []string, _ error) {
 
 // addAll first reads a file that replaces a table as one that needs no action of a foreign key.
 func (p *parser) addAll(statements []string) error {
+	if p.vacuums = len(statements) == 1 && isVacuum(statements[0]); p.vacuums {
+		return nil
+	}
 	drops := classifyDrops(statements)
 	addEach := func(p *parser) (err error) {
 		for i := 0; err == nil && i < len(statements); i++ {
@@ -242,7 +246,7 @@ func (p *parser) add(statement string, drop dropKind) error {
 	outline := strings.Join(words, " ")
 	action, savepoint := sqlite.SavepointOf(statement)
 	if verb := controlsTransaction.FindString(outline); verb != "" && action == sqlite.NoSavepoint {
-		return errors.New("it already runs in a transaction, so it cannot hold " + verb)
+		return errors.New("it already runs in a transaction, so it cannot hold " + verb + adviceFor(verb))
 	}
 	// It runs in the same call as the ledger's statements, and so with their rights.
 	if sqlite.MentionsReserved([]byte(statement)) {

@@ -45,7 +45,10 @@ func (e *Engine) Committed(id uint64) (Committed, bool) {
 }
 
 // Tap is [files.Scheduler.Tap].
-func (e *Engine) Tap(buffer *commit.Buffer) { e.files.Tap(buffer) }
+func (e *Engine) Tap(buffer *commit.Buffer) {
+	e.tap.Store(buffer)
+	e.files.Tap(buffer)
+}
 
 // current returns a replica that is [Committed.Current].
 func (e *Engine) current(id uint64) (*group, commit.Position, error) {

@@ -345,13 +345,14 @@ func (h *Head) Exempt() { h.exempt = true }
 // MemoryWanted reports whether some write waits for memory.
 func (p *Pool) MemoryWanted() bool { return p.account.wanted.Load() }
 
-// OwesMemory reports whether a checkpoint would free some of the account, and that is short.
+// OwesMemory reports whether a checkpoint would free some of the account, and that is short, or much that
+// has been staged.
 func (s *Store) OwesMemory() bool {
 	s.mu.Lock()
-	h := s.head
+	h, due := s.head, s.dueAt > s.base.Index
 	s.mu.Unlock()
-	if h == nil {
-		return false
+	if h == nil || due {
+		return due
 	}
 	a := &s.pool.account
 	a.mu.Lock()

@@ -23,6 +23,8 @@ type patch struct {
 	no uint32
 	// partner is the position of the next patch in its exchange, which makes a ring, or else its own.
 	partner uint32
+	// staged is the block that takes this one's place, or zero: see staging.go.
+	staged uint32
 	// fresh says that the block starts from zeros, since the version before did not have it.
 	fresh bool
 }
@@ -79,7 +81,7 @@ func (p *plan) add(c commit) error {
 		p.append(noRuns, no, true)
 	}
 	var rings [maxExchanging]uint32 // a position in each, plus one
-	exchanging := 0
+	exchanging, firstPatch := 0, len(p.patches)
 	records := pieces{first, c.rest}
 	for no := int64(0); records.more(); no++ {
 		skipped, r, err := records.next()
@@ -103,6 +105,11 @@ func (p *plan) add(c commit) error {
 		rings[number] = at + 1
 		p.exchanging.add(no)
 	}
+	if c.moves() {
+		if err := p.markMoves(firstPatch, h, had); err != nil {
+			return err
+		}
+	}
 	p.to, p.highest = Position{c.index, h.version}, max(p.highest, end)
 	return nil
 }
@@ -110,7 +117,7 @@ func (p *plan) add(c commit) error {
 func (p *plan) append(r record, no int64, fresh bool) uint32 {
 	at := uint32(len(p.patches))
 	p.keys = append(p.keys, key(no)<<32|key(at))
-	p.patches = append(p.patches, patch{r, uint32(no), at, fresh})
+	p.patches = append(p.patches, patch{r, uint32(no), at, 0, fresh})
 	p.changed.add(no)
 	return at
 }

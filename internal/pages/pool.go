@@ -72,6 +72,7 @@ type Pool struct {
 	cached     atomic.Int64 // bytes in heads' caches
 	replayed   atomic.Int64 // bytes that the replays of snapshots for copying keep
 	rereadRoom atomic.Int64
+	scratches  atomic.Int64 // numbers their files
 	holdings   holdings
 	account    account
 

@@ -28,7 +28,12 @@ func newCommit(index uint64, delta []byte, rest [][]byte) commit {
 }
 
 // weight is the memory that it takes, and for a large one the work that it makes for a checkpoint.
-func (c commit) weight() int64 { return max(c.size(), Rewrites(c.delta)) }
+func (c commit) weight() int64 {
+	if c.moves() {
+		return planPerMove * c.size()
+	}
+	return max(c.size(), Rewrites(c.delta))
+}
 
 func (c commit) size() int64 {
 	size := len(c.delta)

@@ -93,10 +93,13 @@ func (r *replay) read(c *checkpoint, no int64, block *[blockSize]byte, load load
 // make fills a block as the plan leaves it, unchecked.
 func (r *replay) make(no int64, block *[blockSize]byte, load loader) error {
 	if !r.exchanging.has(no) {
-		if err := load(no, block); err != nil {
-			return err
+		keys := r.keysOf(no)
+		if !r.replaced(keys) {
+			if err := load(no, block); err != nil {
+				return err
+			}
 		}
-		return r.advance(&progress{outside: block, keys: r.keysOf(no)}, uint32(len(r.patches)), load)
+		return r.advance(&progress{outside: block, keys: keys}, uint32(len(r.patches)), load)
 	}
 	if r.forgotten.has(no) {
 		r.free() // its partners are past the exchanges that it would need again
@@ -147,6 +150,10 @@ func (r *replay) advance(p *progress, until uint32, load loader) error {
 		}
 		if patch.fresh {
 			clear(block[:])
+		} else if patch.staged != 0 {
+			if err := r.readStaged(at, block, load); err != nil {
+				return err
+			}
 		}
 		var old *[blockSize]byte
 		if patch.copies() {

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
+	"github.com/flotilla-db/flotilla/internal/format"
 )
 
 // A Position is a version of a database, and an index of the log at which it has that version.
@@ -42,6 +43,9 @@ type Store struct {
 	// These count the deltas that were ever committed, and those of them that are no longer pending.
 	deltas, landed uint64
 	head           *Head
+	// A checkpoint is due once it can include the entry dueAt. staged counts the bytes of staged deltas since.
+	dueAt  uint64
+	staged int64
 
 	// Guarded by Pool.mu. latest is nil while nobody has a use for it, and older ones all have holders.
 	latest *checkpoint
@@ -85,7 +89,9 @@ func (s *Store) Commit(index uint64, delta []byte, rest ...[]byte) {
 	if s.version = h.version; s.report(err) != nil {
 		s.version.Size = blockSize // or a reader would take it for empty, and never see the error
 	}
-	s.pending.add(c)
+	if s.pending.add(c); c.delta[0] == format.StagedDelta {
+		s.noteStaged(c)
+	}
 	s.deltas++
 	s.pendingBytes.Store(s.pending.weight)
 }

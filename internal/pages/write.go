@@ -537,7 +537,7 @@ const maxGap = 10
 // fetch is the writer's [onMiss]. It brings in, with a block, others that it is going to need.
 func (w *writer) fetch(no int64, from *source, off int64, read func() error) error {
 	return w.occupy(func() error {
-		if from == &w.from.hot {
+		if from == &w.from.hot || !w.changed.has(no) { // the latter was staged
 			const span = spanBlocks * blockSize
 			from.Prefetch(off-off%span, span)
 			return read()

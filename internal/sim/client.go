@@ -205,8 +205,18 @@ func (s *session) run(c call) error {
 	from := w.rng.Int64N(int64(w.fileSize))
 	v, err := db.identify(t.Head(), from, from+pick[int64](w.rng, 100, 100, 1<<30))
 	var delta []byte
-	if err == nil && c.write {
-		v, err = s.change(v, c.size)
+	switch {
+	case err != nil:
+	case t.Head().Size() > int64(len(v.content)) && t.AdmitInPlace() == nil:
+		if err = s.tidy(c, v); err == nil {
+			return nil
+		}
+	case s.stages(c, v):
+		if err = s.stage(c, v, began); err == nil {
+			return nil
+		}
+	case c.write:
+		v, err = s.change(t.Head(), v, c.size)
 		delta = t.Head().Seal()
 	}
 	if err != nil {
@@ -249,6 +259,8 @@ func (s *session) excuses(err error) bool {
 	callFailed := s.p.faulty[s.db] != nil || s.p.hasPanicked(s.db)
 	if errors.Is(err, pages.ErrDamaged) {
 		return rot
+	} else if errors.Is(err, pages.ErrScratch) {
+		return true // the write is given up, whatever the disk has done to its temporary file
 	}
 	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
 		isAny(err, s.p.faulty[s.db]) ||
@@ -301,8 +313,8 @@ func (s *session) judge(c call, v *version, began moment, err error) {
 	}
 }
 
-// change makes a random write on the head, and returns the version that the head then shows.
-func (s *session) change(parent *version, size int) (*version, error) {
+// change makes a random write on the head or its draft, and returns the version which that then shows.
+func (s *session) change(file target, parent *version, size int) (*version, error) {
 	w, head := s.db.w, s.proposer.Head()
 	content := bytes.Clone(parent.content)
 	resize := func(size int) {
@@ -311,7 +323,7 @@ func (s *session) change(parent *version, size int) (*version, error) {
 	}
 	var errs []error
 	write := func(data []byte, at int) {
-		_, err := head.WriteAt(data, int64(at))
+		_, err := file.WriteAt(data, int64(at))
 		errs = append(errs, err)
 	}
 	if size == stampOnly {
@@ -330,13 +342,13 @@ func (s *session) change(parent *version, size int) (*version, error) {
 		write(content[:stampSize], 0)
 		return v, errors.Join(errs...)
 	}
-	if w.oneIn(10) { // a transaction that rolls back
+	if w.oneIn(10) && file == target(head) { // a transaction that rolls back
 		write(w.noise(w.writeSize), w.rng.IntN(w.fileSize))
 		head.Undo()
 	}
 	if w.oneIn(15) {
 		resize(w.rng.IntN(w.fileSize))
-		errs = append(errs, head.Truncate(int64(len(content))))
+		errs = append(errs, file.Truncate(int64(len(content))))
 	}
 	if size == 0 && parent.depth%3 == 0 && len(content) > 2*movedBytes {
 		// Bytes change places, as in a B-tree, so that the delta copies and must be applied only once.

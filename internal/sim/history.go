@@ -25,6 +25,8 @@ type version struct {
 	content      []byte
 
 	refused, unknown bool
+	// stagedOn says that a write has begun to stage its blocks after it.
+	stagedOn bool
 }
 
 // extends reports whether v has all the writes of other.
@@ -145,7 +147,7 @@ func (db *database) identify(f file, from, to int64) (*version, error) {
 	}
 	if i := binary.LittleEndian.Uint64(stamp[:]); i < uint64(len(db.versions)) {
 		v := db.versions[i]
-		if int64(len(v.content)) == f.Size() && bytes.Equal(v.content[from:to], content) {
+		if own := int64(len(v.content)); v.fits(f.Size()) && bytes.HasPrefix(content, v.content[min(from, own):min(to, own)]) {
 			return v, nil
 		}
 	}

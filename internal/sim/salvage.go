@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -27,6 +26,8 @@ type find struct {
 	version *version
 	// index and term are those of the copy's last entry.
 	index, term uint64
+	// content has what was staged too.
+	content string
 }
 
 // disks returns every disk that exists.
@@ -53,7 +54,7 @@ func (db *database) versionOf(content []byte) *version {
 	var stamp [stampSize]byte
 	copy(stamp[:], content)
 	i := binary.LittleEndian.Uint64(stamp[:])
-	if i < uint64(len(db.versions)) && bytes.Equal(db.versions[i].content, content) {
+	if i < uint64(len(db.versions)) && db.versions[i].isIn(content) {
 		return db.versions[i]
 	}
 	return nil
@@ -290,7 +291,7 @@ func (w *world) salvage(mem *disk.Mem) (finds []find) {
 		}
 		content, _ := disk.ReadFile(out, c.Path)
 		if v := w.databases[id.group-1].versionOf(content); v != nil {
-			finds = append(finds, find{id, v, c.Index, c.Term})
+			finds = append(finds, find{id, v, c.Index, c.Term, string(content)})
 		} else if c.Sound() {
 			w.failf("salvage: %s, made of %s, has bytes that no write made", c.Path, c.Source)
 		}

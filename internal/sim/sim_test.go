@@ -3,6 +3,7 @@ package sim
 import (
 	"flag"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"regexp"
@@ -44,6 +45,10 @@ type tally struct {
 
 // runSeeds runs seeds on all processors for as long as more says so.
 func runSeeds(t *testing.T, from uint64, more func(seed uint64) bool) *tally {
+	return runSeedsWith(t, Run, from, more)
+}
+
+func runSeedsWith(t *testing.T, run func(uint64, io.Writer) Result, from uint64, more func(seed uint64) bool) *tally {
 	sum := &tally{times: map[string]int{}, reached: map[string]int{}}
 	var taken atomic.Uint64
 	var workers sync.WaitGroup
@@ -51,7 +56,7 @@ func runSeeds(t *testing.T, from uint64, more func(seed uint64) bool) *tally {
 		workers.Go(func() {
 			for {
 				seed := from + taken.Add(1) - 1
-				if !more(seed) || !sum.add(t, seed, Run(seed, nil)) {
+				if !more(seed) || !sum.add(t, seed, run(seed, nil)) {
 					return
 				}
 			}

@@ -58,7 +58,7 @@ func (db *database) continued(f find, stream *raftlog.Stream) *version {
 		return nil
 	}
 	defer file.Close()
-	_, written := file.WriteAt(f.version.content, 0)
+	_, written := file.WriteAt([]byte(f.content), 0)
 	start, err := pages.Measure(file)
 	if errors.Join(written, err) != nil {
 		return nil

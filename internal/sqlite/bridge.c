@@ -121,7 +121,7 @@ static int on_commit(void *arg) {
 	if (!c->stopped && c->read_only) c->stopped = FL_READ_ONLY;
 	if (!c->stopped && c->rolled_back) c->stopped = FL_ROLLED_BACK;
 	if (!c->stopped && c->must_not_commit) c->stopped = FL_MUST_NOT_COMMIT;
-	if (!c->stopped) c->commits++;
+	if (!c->stopped) c->commits++, c->committing = 1;
 	return c->stopped;
 }
 
@@ -271,7 +271,7 @@ fl_metadata fl_column_metadata(fl_conn *c, const char *table, const char *column
 // begin forgets the last statement.
 static void begin(fl_conn *c, sqlite3_stmt *s) {
 	c->running = s;
-	c->wrote = c->rolled_back = c->stopped = 0;
+	c->wrote = c->committing = c->rolled_back = c->stopped = 0;
 	c->foreign_keys = fl_option(c, SQLITE_DBCONFIG_ENABLE_FKEY, -1);
 }
 

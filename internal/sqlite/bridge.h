@@ -47,6 +47,7 @@ typedef struct {
 	uintptr_t file;
 	struct fl_lent *lent; // the cache of that file, if it is a Lender
 	int borrows;          // and may be asked for pages
+	int spills;           // its File is a Spiller, and so no Lender
 	int built_in_jsonb; // see jsonb.c
 
 	// The session, which outlives connections.
@@ -78,7 +79,8 @@ typedef struct {
 	uint64_t commits; // write transactions so far, even those that changed nothing
 	uint64_t rollbacks; // of transactions, and to savepoints
 	sqlite3_stmt *running;
-	int wrote;       // it has written to the main file
+	int wrote;       // it has written to the main file, and not just spilled
+	int committing;  // it has begun to commit
 	int rolled_back; // the whole transaction, on purpose or not
 	int stopped;
 	int watched, saw_smallest; // see smallest.go

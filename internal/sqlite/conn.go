@@ -2,7 +2,8 @@
 //
 // A Conn runs SQL from untrusted tenants on one File, and can reach nothing else: no other
 // database, no extension, no setting that bears on storage. It keeps to its limits on memory and
-// time. It writes to its File only while it commits, so a rollback leaves no trace there.
+// time. It writes to its File only while it commits, so a rollback leaves no trace there,
+// unless that is a Spiller.
 package sqlite
 
 // #include <stdlib.h>
@@ -60,6 +61,7 @@ type Conn struct {
 
 	main      openFile
 	lender    Lender // the same, if it lends its pages
+	spilling  spilling
 	pool      *Pool
 	borrowed  int64 // from that, by Borrow
 	account   Account
@@ -124,6 +126,7 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 	c.main = openFile{conn: c, source: source}
 	c.main.file, _ = source.(File)
 	c.lender = lenderOf(source)
+	c.spilling.Spiller, _ = source.(Spiller)
 	c.c.self = C.uintptr_t(cgo.NewHandle(c))
 	c.c.file = C.uintptr_t(cgo.NewHandle(&c.main))
 	c.c.memory_limit, c.c.stack_limit = C.int64_t(o.MemoryLimit), C.int64_t(stack)
@@ -136,7 +139,7 @@ func connect(source Source, o Options, stack int64) (*Conn, error) {
 
 func (c *Conn) open() error {
 	var made C.fl_footprint
-	c.c.borrows = cBool(c.lender != nil)
+	c.c.borrows, c.c.spills = cBool(c.lender != nil), cBool(c.spilling.Spiller != nil)
 	if rc := C.fl_open(c.c, &made); rc != C.SQLITE_OK {
 		return c.error(rc)
 	}
@@ -159,7 +162,7 @@ func (c *Conn) configure(o Options) error {
 		PRAGMA synchronous = OFF;
 		PRAGMA secure_delete = FAST;
 		PRAGMA cache_size = %d;
-		PRAGMA cache_spill = OFF;`, c.journalMode(), -o.CacheSize/1024)
+		PRAGMA cache_spill = OFF;`, c.journalMode(), -o.CacheSize/1024) + c.spilling.pragmas()
 	err := c.configureWith(settings)
 	c.settings = settings
 	return err
@@ -389,7 +392,7 @@ func (c *Conn) Leave() Session {
 		err := c.reloadSchema()
 		c.fault, c.guard.configures = cmp.Or(c.fault, err), false
 	}
-	c.flagsSet = false
+	c.flagsSet, c.spilling.spilled = false, c.spilling.spilled && !c.Autocommit()
 	c.guard.sighting, c.notUndone = sighting{}, nil // whose texts can be long, and are in no account
 	return s
 }

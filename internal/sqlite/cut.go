@@ -30,7 +30,7 @@ func (c *Conn) reopen() {
 	interrupted := atomic.SwapInt32(c.interrupted(), 0)
 	resume := c.pauseClock()
 	err := c.open()
-	if err == nil && c.settings != "" && c.c.wrote == 0 {
+	if err == nil && c.settings != "" && c.c.wrote == 0 && !c.spilling.spilled {
 		err = c.configureWith(c.settings + c.sizeLimit + c.switches.pragmasFrom(0))
 	}
 	if err == nil {

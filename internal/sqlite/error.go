@@ -43,6 +43,7 @@ var codeNames = [...]string{
 // error explains the result code of the last call. It returns an *Error, unless the connection has a
 // Fault: SQLite's name for that would blame the statement.
 func (c *Conn) error(rc C.int) error {
+	stranded := c.spilling.strands(rc, c.c.cut != 0)
 	if c.c.cut != 0 {
 		if c.reopen(); c.fault == nil && c.c.stopped == C.FL_IMPATIENT {
 			return ErrStuck
@@ -55,7 +56,7 @@ func (c *Conn) error(rc C.int) error {
 	// Only OR FAIL commits and then reports an error on purpose.
 	if c.c.wrote != 0 && rc == C.SQLITE_CONSTRAINT {
 		c.notUndone = err
-	} else if c.c.wrote != 0 {
+	} else if c.c.wrote != 0 || stranded {
 		c.fault = err
 	}
 	return err

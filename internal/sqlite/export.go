@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 	"github.com/flotilla-db/flotilla/internal/sqlite/scrub"
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
+	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
 // An Exported is a database as it may leave the cluster.
@@ -24,7 +25,8 @@ type Exported struct {
 // temporary file, and source is not changed. Nor is it by edits, which run first. See journal/erasure.md.
 func Export(ctx context.Context, source Source, o Options, edits ...func(*Conn) error) (
 	_ Exported, err error) {
-	file := newOverlay(source, o)
+	size, _ := trailer.DatabaseSize(source, source.Size())
+	file := newOverlay(io.NewSectionReader(source, 0, size), o)
 	defer func() {
 		if err != nil {
 			file.Close()

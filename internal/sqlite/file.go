@@ -82,8 +82,8 @@ func goRead(handle C.uintptr_t, p unsafe.Pointer, size C.int, offset C.int64_t) 
 func goWrite(handle C.uintptr_t, p unsafe.Pointer, size C.int, offset C.int64_t) (rc C.int) {
 	f := fileOf(handle)
 	defer f.conn.contain(&rc, C.SQLITE_IOERR_WRITE)
-	if f.file == nil {
-		return f.failed(ErrReadOnly, C.SQLITE_IOERR_WRITE)
+	if err := f.beforeWrite(); err != nil {
+		return f.failed(err, C.SQLITE_IOERR_WRITE)
 	}
 	page := unsafe.Slice((*byte)(p), size)
 	if offset == 0 && f == &f.conn.main {
@@ -97,8 +97,8 @@ func goWrite(handle C.uintptr_t, p unsafe.Pointer, size C.int, offset C.int64_t)
 func goTruncate(handle C.uintptr_t, size C.int64_t) (rc C.int) {
 	f := fileOf(handle)
 	defer f.conn.contain(&rc, C.SQLITE_IOERR_TRUNCATE)
-	if f.file == nil {
-		return f.failed(ErrReadOnly, C.SQLITE_IOERR_TRUNCATE)
+	if err := f.beforeWrite(); err != nil {
+		return f.failed(err, C.SQLITE_IOERR_TRUNCATE)
 	}
 	return f.failed(f.file.Truncate(int64(size)), C.SQLITE_IOERR_TRUNCATE)
 }
@@ -114,12 +114,15 @@ func goSize(handle C.uintptr_t, size *C.int64_t) (rc C.int) {
 //export goOpenTemp
 func goOpenTemp(conn C.uintptr_t) C.uintptr_t {
 	c := cgo.Handle(conn).Value().(*Conn)
-	f, err := namelessFile(c.tempDir)
-	if err != nil {
+	temp := &tempFile{conn: c, most: maxTempBytes}
+	if c.spilling.Spiller != nil { // which has two journals besides
+		temp.TempFile, temp.most = c.spilling.Temp(), maxTempBytes+3*c.spilling.Size()
+	} else if f, err := namelessFile(c.tempDir); err == nil {
+		temp.TempFile, temp.space = f, c.tempSpace
+	} else {
 		c.tempFailed(err)
 		return 0
 	}
-	temp := &tempFile{File: f, conn: c}
 	handle := C.uintptr_t(cgo.NewHandle(&openFile{conn: c, source: temp, file: temp}))
 	if c.temps == nil {
 		c.temps = map[C.uintptr_t]struct{}{}
@@ -159,8 +162,8 @@ type TempSpace struct {
 // NewTempSpace lets them take as many bytes as room says at the time.
 func NewTempSpace(room func() int64) *TempSpace { return &TempSpace{room: room} }
 
-// take gives back bytes that are negative. A nil space has room for all.
-func (s *TempSpace) take(bytes int64) bool {
+// Take reports whether there is room for so many bytes more. It gives back bytes that are negative. A nil space has room for all.
+func (s *TempSpace) Take(bytes int64) bool {
 	if s == nil || bytes == 0 || s.used.Add(bytes) <= s.room() || bytes < 0 {
 		return true
 	}
@@ -170,18 +173,20 @@ func (s *TempSpace) take(bytes int64) bool {
 
 // A tempFile has no name, so it vanishes when it is closed or the process dies.
 type tempFile struct {
-	*os.File
-	conn *Conn
-	size int64
+	TempFile
+	conn  *Conn
+	space *TempSpace
+	// most bounds all those of its connection together.
+	size, most int64
 }
 
 func (t *tempFile) Size() int64 { return t.size }
 
 func (t *tempFile) resize(size int64) error {
-	if t.conn.tempBytes+size-t.size > maxTempBytes {
+	if t.conn.tempBytes+size-t.size > t.most {
 		return errTempFull
 	}
-	if !t.conn.tempSpace.take(size - t.size) {
+	if !t.space.Take(size - t.size) {
 		return syscall.ENOSPC
 	}
 	t.conn.tempBytes += size - t.size
@@ -193,14 +198,14 @@ func (t *tempFile) WriteAt(p []byte, offset int64) (int, error) {
 	if err := t.resize(max(t.size, offset+int64(len(p)))); err != nil {
 		return 0, err
 	}
-	return t.File.WriteAt(p, offset)
+	return t.TempFile.WriteAt(p, offset)
 }
 
 func (t *tempFile) Truncate(size int64) error {
 	if err := t.resize(size); err != nil {
 		return err
 	}
-	return t.File.Truncate(size)
+	return t.TempFile.Truncate(size)
 }
 
 // EmptyDatabase returns a SQLite file with no tables (https://sqlite.org/fileformat2.html).

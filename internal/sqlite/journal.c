@@ -40,6 +40,7 @@ static int journal_close(sqlite3_file *file) {
 }
 
 static int journal_truncate(sqlite3_file *file, sqlite3_int64 size) {
+	fl_empty_subjournal(lent_of(file)->subjournal);
 	return size ? SQLITE_IOERR_TRUNCATE : journal_close(file);
 }
 

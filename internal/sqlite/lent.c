@@ -168,7 +168,7 @@ int fl_install_cache(void) {
 		1, stock.pArg, stock.xInit, stock.xShutdown, cache_create, cache_limit, cache_count,
 		cache_fetch, cache_unpin, cache_rekey, cache_truncate, cache_destroy, cache_shrink,
 	};
-	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_STMTJRNL_SPILL, -1); // as with its own journal in memory
+	if (!rc) rc = sqlite3_config(SQLITE_CONFIG_STMTJRNL_SPILL, 4 * (4 + FL_PAGE)); // see subjournal.c
 	return rc ? rc : sqlite3_config(SQLITE_CONFIG_PCACHE2, &methods);
 }
 

@@ -20,6 +20,7 @@ typedef struct fl_lent {
 	sqlite3_pcache *rest; // SQLite's own cache, for the pages that are in no slot
 	int has_rest;         // which may hold some
 	struct fl_journal *journal;
+	struct fl_subjournal *subjournal;
 	const uint8_t *header; // the first page, once this transaction has journalled it
 
 	fl_slots borrowed;
@@ -49,5 +50,9 @@ void fl_end_changes(fl_lent *l);
 
 void fl_open_journal(fl_conn *c, sqlite3_file *file);
 void fl_spend_journal(fl_lent *l);
+
+enum { FL_FILE_SIZE = 32 }; // of any sqlite3_file here
+void fl_open_subjournal(fl_conn *c, sqlite3_file *file);
+void fl_empty_subjournal(struct fl_subjournal *j);
 
 #endif

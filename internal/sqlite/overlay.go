@@ -98,7 +98,7 @@ func (o *overlay) copyUp(block int64) (err error) {
 			return err
 		}
 	}
-	if !o.space.take(overlayBlock) {
+	if !o.space.Take(overlayBlock) {
 		return syscall.ENOSPC
 	}
 	o.written[block] = true
@@ -110,7 +110,7 @@ func (o *overlay) Close() error {
 	if o.temp == nil {
 		return nil
 	}
-	o.space.take(-overlayBlock * int64(len(o.written)))
+	o.space.Take(-overlayBlock * int64(len(o.written)))
 	temp := o.temp
 	o.temp, o.written = nil, nil
 	return temp.Close()

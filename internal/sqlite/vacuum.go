@@ -23,7 +23,7 @@ func (c *Conn) vacuum(start func() (bool, error)) (more bool, err error) {
 	}
 	c.fault = cmp.Or(c.fault, c.writeThrough(false))
 	if c.fault == nil {
-		c.fault = resume()
+		c.fault = cmp.Or(resume(), resumeSpilling(c))
 	}
 	return more, cmp.Or(err, c.fault)
 }

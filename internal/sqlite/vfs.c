@@ -12,8 +12,12 @@ typedef struct {
 	fl_conn *conn;
 	uintptr_t handle;
 } go_file;
+_Static_assert(sizeof(go_file) <= FL_FILE_SIZE, "the VFS has too little room for it");
 
 static int is_main(go_file *f) { return f->handle == f->conn->file; }
+
+// is_commit says of a write that it is not one of a temporary file, nor one that a rollback takes back.
+static int is_commit(go_file *f) { return is_main(f) && (!f->conn->spills || f->conn->committing); }
 
 static fl_lent *lent_of(go_file *f) { return is_main(f) ? f->conn->lent : 0; }
 
@@ -35,7 +39,7 @@ static int file_read(sqlite3_file *file, void *p, int size, sqlite3_int64 offset
 static int file_write(sqlite3_file *file, const void *p, int size, sqlite3_int64 offset) {
 	FL_SHIELD;
 	go_file *f = (go_file *)file;
-	f->conn->wrote |= is_main(f);
+	f->conn->wrote |= is_commit(f);
 	if (lent_of(f) && fl_write_lent(lent_of(f), p, offset)) return SQLITE_OK;
 	return goWrite(f->handle, (void *)p, size, offset);
 }
@@ -43,7 +47,7 @@ static int file_write(sqlite3_file *file, const void *p, int size, sqlite3_int64
 static int file_truncate(sqlite3_file *file, sqlite3_int64 size) {
 	FL_SHIELD;
 	go_file *f = (go_file *)file;
-	f->conn->wrote |= is_main(f);
+	f->conn->wrote |= is_commit(f);
 	return goTruncate(f->handle, size);
 }
 
@@ -105,7 +109,10 @@ static int vfs_open(sqlite3_vfs *vfs, const char *name, sqlite3_file *file, int 
 	if (flags & SQLITE_OPEN_MAIN_JOURNAL && c->lent) {
 		fl_open_journal(c, file);
 		return SQLITE_OK;
-	} else if (!name) {
+	} else if (flags & SQLITE_OPEN_SUBJOURNAL && c->lent && !c->lent->subjournal) {
+		fl_open_subjournal(c, file);
+		return SQLITE_OK;
+	} else if (!name || (flags & SQLITE_OPEN_MAIN_JOURNAL && c->spills)) {
 		f->handle = goOpenTemp(c->self);
 	} else if (flags & SQLITE_OPEN_MAIN_DB && !c->db) {
 		f->handle = c->file;
@@ -130,7 +137,7 @@ static int vfs_full_name(sqlite3_vfs *vfs, const char *name, int size, char *out
 int fl_install_vfs(void) {
 	static sqlite3_vfs vfs = {
 		.iVersion = 2,
-		.szOsFile = sizeof(go_file),
+		.szOsFile = FL_FILE_SIZE,
 		.mxPathname = 64,
 		.zName = "flotilla",
 		.xOpen = vfs_open,

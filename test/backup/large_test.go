@@ -2,12 +2,11 @@ package backup
 
 import (
 	"fmt"
-	"regexp"
 	"testing"
 )
 
 // It writes about a gigabyte, so it runs alone and leaves other tests their disk.
-func TestARestoreThatIsTooLargeNamesCommandsThatWork(t *testing.T) {
+func TestARestoreMayChangeMoreThanOneDeltaHolds(t *testing.T) {
 	s := newSite(t, 1)
 	s.create("acme")
 	const rows = 33
@@ -23,15 +22,20 @@ func TestARestoreThatIsTooLargeNamesCommandsThatWork(t *testing.T) {
 	s.want(0, "", "migrate --withdraw 002_drafts")
 	s.awaitSaved()
 
-	s.want(1, "256 MiB", "db restore acme --before-migration 002_drafts --dry-run")
-	refusal := s.want(1, "256 MiB", "db restore acme --before-migration 002_drafts")
+	before := s.bookmark("acme")
+	s.want(0, "", "db restore acme --before-migration 002_drafts --dry-run")
+	s.wantRows("acme", 0)
+	s.want(0, "Restored", "db restore acme --before-migration 002_drafts")
+	restored := s.bookmark("acme")
 	s.exec("acme", insert)
-	s.wantRows("acme", 1)
-	commands := regexp.MustCompile("`flotilla (.*?)`").FindAllStringSubmatch(refusal, -1)
-	if len(commands) != 2 {
-		t.Fatal(refusal)
+	s.wantRows("acme", rows+1)
+	if st := s.awaitSaved(); st.Gaps != 0 {
+		t.Errorf("the history has a gap: %+v", st)
 	}
-	s.want(0, "Deleted", commands[0][1], "--yes")
-	s.want(0, "Undeleted", commands[1][1])
-	s.wantRows("acme", rows)
+	s.wantExport("acme", rows, "--at", restored)
+
+	// Half way there, it was as before.
+	var group, from, to uint64
+	fmt.Sscanf(before+" "+restored, "%x-%d %x-%d", &group, &from, &group, &to)
+	s.wantExport("acme", 0, "--at", fmt.Sprintf("%016x-%d", group, (from+to)/2))
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/database/staged"
+	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -171,6 +173,9 @@ func (b *Backup) foresee(ctx context.Context, o order, asked backup.At, reached 
 
 // foreseeSize returns the refusal that a restore would meet for its size, if any.
 func (b *Backup) foreseeSize(ctx context.Context, o order, f *scratch) error {
+	if b.Allows(format.Second) {
+		return nil
+	}
 	present, err := b.Host.Export(ctx, o.Group)
 	if err != nil {
 		return errElsewhere
@@ -193,7 +198,7 @@ func (o order) failure(err error) error {
 		return nil
 	case errors.Is(err, pages.ErrTooLarge):
 		return fmt.Errorf("%w: that state differs by more than the 256 MiB that one write may change, "+
-			"so nothing has changed; %s", outcome.ErrRefused, o.detour())
+			"so nothing has changed; raise the cluster's version, or %s", outcome.ErrRefused, o.detour())
 	}
 	return fmt.Errorf("%w: restoring %q: %v", outcome.ErrNotApplied, o.Name, err)
 }
@@ -226,7 +231,7 @@ func (b *Backup) overwrite(ctx context.Context, o order, f *scratch, last, next 
 		return waiting.Err() == nil
 	})
 	if err = b.writeReceipt(f, head, next); err == nil {
-		err = commitFile(ctx, proposer, f)
+		err = b.commitFile(ctx, proposer, f)
 	}
 	switch {
 	case err == nil:
@@ -260,18 +265,38 @@ func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ e
 		"see `flotilla backup status`", outcome.ErrRefused, o.Name)
 }
 
-func commitFile(ctx context.Context, proposer *multiraft.Proposer, f *scratch) error {
+// difference returns the delta that makes a proposer's head the same as a file. If either is large, it stages the rest.
+func (b *Backup) difference(ctx context.Context, proposer *multiraft.Proposer, f *io.SectionReader) ([]byte, error) {
 	head := proposer.Head()
-	size, err := f.Size()
-	if err = cmp.Or(err, proposer.Admit(true)); err == nil {
-		before := head.Pin().ForCopying() // which reads in long runs, and leaves the cache alone
-		err = backup.Overwrite(ctx, head, before, io.NewSectionReader(f, 0, size))
-		before.Close()
+	large := max(head.Size(), f.Size()) >= staged.LargeDatabase && b.Allows(format.Second) && staged.Prepare(proposer)
+	before := head.Pin().ForCopying() // which reads in long runs, and leaves the cache alone
+	defer before.Close()
+	if !large {
+		err := backup.Overwrite(ctx, head, before, f)
+		if err = cmp.Or(err, proposer.AdmitSize(head.Unsealed())); err != nil {
+			return nil, err
+		}
+		return head.Seal(), nil
 	}
-	if err = cmp.Or(err, proposer.AdmitSize(head.Unsealed())); err != nil {
+	draft := head.Draft(sqlite.NewTempSpace(b.o.Host.SpareDisk).Take)
+	defer draft.Close()
+	if err := backup.Overwrite(ctx, draft, before, f); err != nil {
+		return nil, err
+	}
+	before.Close()
+	return staged.Send(proposer, draft, ctx.Err)
+}
+
+func (b *Backup) commitFile(ctx context.Context, proposer *multiraft.Proposer, f *scratch) error {
+	size, err := f.Size()
+	if err = cmp.Or(err, proposer.Admit(true)); err != nil {
 		return err
 	}
-	delta, committed := head.Seal(), make(chan error, 1)
+	delta, err := b.difference(ctx, proposer, io.NewSectionReader(f, 0, size))
+	if err != nil {
+		return err
+	}
+	committed := make(chan error, 1)
 	if delta == nil { // it has a new receipt, so the head is closed
 		return pages.ErrClosed
 	}

@@ -1,0 +1,34 @@
+# Writes that are larger than memory
+
+**Problem.** A call could change 256 MiB, since its pages were in memory three times, though a database may have 4 GiB. At 1.6 GiB an index, `VACUUM` and `DROP COLUMN` all failed.
+
+## Replicating one
+
+| Option | |
+|---|---|
+| One unit of many pieces, assembled on the disk | Holds the shared log for its whole length, which may be more than the log's size |
+| A side file that one entry names | The first design. It needs a transfer, a rule for acknowledgements, collection of orphans, and answers for a file that rots or is missing: in catching up, salvage, setting aside and rescue. Backup needs a base at exactly that entry |
+| A redo journal in the file, copied home by ordinary deltas | No new format, but the file is no database until the copy ends |
+| **Stage in the file's own tail, then move** | Chosen |
+
+SQLite goes by the page count in the header, and never reads what follows. So ordinary deltas append the new pages there, and a last one of 11 bytes a page says which old pages they replace.
+The argument for safety is short, since Raft, the log, checkpoints, catching up, salvage and backup see only deltas, as before:
+
+1. Each staging delta leaves every byte of the old file as it was. So every state before the last delta is the old database, to any reader, stock SQLite included.
+2. The last delta is one unit, and takes effect whole or not at all.
+3. It follows the others in one log. So whoever has acknowledged it has them, in its log or its file.
+
+Added pages are staged where they belong, so an index needs almost no move. The price is that a rewritten page is written four times (log, tail, hot file, fold), against three with a side file, and that backup uploads it as a change and again as a base.
+A header that states no page count, as in an empty file, would let SQLite see the tail: `staged.Prepare` rules that out.
+
+## Running one
+
+Making every connection able to spill would have cost small writes their borrowed pages ([one-copy.md](one-copy.md)). Always running an overflowing call again would not serve interactive transactions, and migrations are such.
+So a database of 224 MiB or more gets a connection that can spill, and a smaller one runs the call again on such a connection.
+
+SQLite has one setting, for the whole process, of when a statement journal goes to a file, and it is also the size of that journal's allocations. It was "never", and a second `UPDATE` of every row in one transaction ran out of memory.
+It is now four pages, and small databases get a file in memory (`subjournal.c`), so that a full disk does not stop their `DELETE`s.
+
+## Checked
+
+`sim.TestStagedSeeds` stages a quarter of the writes, a block or two at a time, under all the simulator's faults. It passed 4,300 seeds, and runs 60. `test/large` has the runs on real nodes.
