@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"fmt"
+	"runtime"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -31,6 +33,8 @@ const (
 	fallAsleep = 15 * time.Second
 	// interval separates phases on a shared schedule. Every call ends within it.
 	interval = 15 * time.Second
+	// faultGCPercent lets the generator go about two minutes without a collection.
+	faultGCPercent = 1200
 )
 
 func (r *run) phase(ctx context.Context, st step) *report.Phase {
@@ -67,6 +71,12 @@ func (s *stage) perform() {
 		s.sleep(min(fallAsleep, s.length))
 	}
 	s.rested = s.step.quiet
+	if s.result.Bar != nil {
+		// With thousands of connections a collection makes calls late for half a second, and the handshakes
+		// that follow a fault would bring one about just then.
+		defer debug.SetGCPercent(debug.SetGCPercent(faultGCPercent))
+		runtime.GC()
+	}
 	s.sleep(time.Until(s.next.Add(-time.Second)))
 	meter := &meter{stage: s, last: map[string]report.Usage{}}
 	meter.read()
