@@ -74,6 +74,10 @@ func (r *round) censusLags() bool {
 	return changed > 8+databases/100
 }
 
+// gentleShedTime takes the place of shedTime while nothing is refused. For its first seconds a busy database costs
+// its new leader three times the usual CPU, and a node that has returned gets them from all others at once.
+const gentleShedTime = 12 * time.Second
+
 func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {
 	load, least := busyLoad/5.0, idlePause // so that a little load takes little time
 	for _, t := range transfers {
@@ -82,9 +86,13 @@ func (r *round) transfer(ctx context.Context, transfers []placement.Transfer) {
 	if r.busy() {
 		least = quietPause
 	}
+	over := shedTime
+	if r.busy() && !r.reports[r.Self.Name].Refusing {
+		over = gentleShedTime
+	}
 	for _, t := range transfers {
 		r.Host.Transfer(t.Group.ID, t.To.Name)
-		share := time.Duration(t.Group.Load / load * float64(shedTime))
+		share := time.Duration(t.Group.Load / load * float64(over))
 		if !work.Sleep(ctx, min(max(share, least), maxPause)) || r.outdated(ctx) {
 			return
 		}
