@@ -50,6 +50,7 @@ type conn struct {
 	socket   *socket
 	stream   net.Conn // the socket, or TLS over it
 	standing *standing
+	secured  secured
 
 	state    state
 	deadline time.Time // for leaving the state, unless a post is due

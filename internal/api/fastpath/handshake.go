@@ -88,7 +88,7 @@ func (d *Listener) handshake(raw net.Conn, st *standing) {
 	if err == nil {
 		s.Conn.Conn = raw
 		st.renew()
-		d.enter(&conn{socket: s, stream: secured, standing: st})
+		d.enter(&conn{socket: s, stream: secured, standing: st, secured: locate(secured)})
 		return
 	}
 	if e, ok := errors.AsType[tls.RecordHeaderError](err); ok && e.Conn != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
+	"github.com/flotilla-db/flotilla/internal/prefetch"
 )
 
 const (
@@ -47,6 +48,7 @@ type loop struct {
 	in        []byte // scratch for a request that arrives whole
 	out       []byte // scratch for a response
 	spare     []*conn
+	stirred   []*conn // scratch for those that have news
 
 	mu     sync.Mutex
 	posted []*conn // new, or answered, or with more to write; each at most once
@@ -91,14 +93,16 @@ func (l *loop) stop(p phase) {
 func (l *loop) Turn(news []poll.Event) (more bool) {
 	phase := l.phase.Load() // first, so that the turn sees all that was posted before
 	for _, event := range news {
-		l.conns[event.FD].socket.Note(event)
+		c := l.conns[event.FD]
+		prefetch.Value(c)
+		l.stirred = append(l.stirred, c)
+	}
+	for i, c := range l.stirred {
+		c.socket.Note(news[i])
 	}
 	l.Output()
-	for _, event := range news {
-		if c := l.conns[event.FD]; c != nil {
-			l.attend(c, (*conn).advance)
-		}
-	}
+	l.attendAll(l.stirred, (*conn).advance)
+	l.stirred = l.stirred[:0]
 	due := phase != serving || l.now.Sub(l.swept) >= sweepEvery
 	if due && len(news) < poll.MaxNews || phase == aborting { // unread news may be a request that came in time
 		l.sweep(phase)
@@ -126,10 +130,7 @@ func (l *loop) Output() {
 	posted := l.posted
 	l.posted = l.spare[:0]
 	l.mu.Unlock()
-	for _, c := range posted {
-		l.attend(c, (*conn).resume)
-	}
-	clear(posted)
+	l.attendAll(posted, (*conn).resume)
 	l.spare = posted
 }
 
