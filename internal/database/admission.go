@@ -83,8 +83,13 @@ func (m *Manager) Overloads() uint64 {
 	return m.overloads
 }
 
-// HasBaton guesses, without decoding it, whether a call continues a stream.
+// HasBaton guesses, without decoding it, whether a call continues a stream. The baton is one of two fields,
+// so unless the last is a string, it is near the start.
 func HasBaton(body []byte) bool {
+	const start = 192
+	if len(body) > start && !bytes.HasSuffix(bytes.TrimRight(body, "} \t\r\n"), []byte(`"`)) {
+		body = body[:start]
+	}
 	_, rest, found := bytes.Cut(body, []byte(`baton"`)) // a quote first would match all along the way
 	return found && bytes.HasPrefix(bytes.TrimLeft(rest, ": \t\r\n"), []byte(`"`))
 }

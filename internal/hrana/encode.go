@@ -2,7 +2,9 @@ package hrana
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -123,7 +125,15 @@ func appendEscaped[S string | []byte](b []byte, s S) []byte {
 
 // plainPrefix returns how much of s is ASCII that stands for itself in a JSON string.
 func plainPrefix[S string | []byte](s S) int {
+	const ones, signs = 0x0101010101010101, 0x8080808080808080
 	n := 0
+	for ; n+8 <= len(s); n += 8 {
+		// A byte's sign is set if it is not ASCII, or by the borrow if it is below a space, a quote or a backslash.
+		w := binary.LittleEndian.Uint64([]byte(s[n : n+8]))
+		if odd := (w | (w - ' '*ones) | (w ^ '"'*ones - ones) | (w ^ '\\'*ones - ones)) & signs; odd != 0 {
+			return n + bits.TrailingZeros64(odd)/8
+		}
+	}
 	for n < len(s) && isPlain[s[n]] {
 		n++
 	}
