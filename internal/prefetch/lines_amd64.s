@@ -8,7 +8,7 @@ TEXT ·lines(SB), NOSPLIT, $0-16
 	ANDQ $-64, AX
 
 next:
-	PREFETCHT1 (AX) // the second level takes more requests at once than the first
+	PREFETCHT0 (AX) // on an EPYC, a hint for the second level saves far less
 	ADDQ       $64, AX
 	CMPQ       AX, BX
 	JB         next
