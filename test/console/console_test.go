@@ -4,6 +4,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -50,13 +51,28 @@ func (p page) do(steps ...chromedp.Action[chromedp.Void]) {
 	}
 }
 
-func (p page) click(css chromedp.CSS) { p.t.Helper(); p.do(chromedp.Click(css)) }
+// use waits until an element e is visible and enabled, and runs a script on it. It is one evaluation, so the
+// page cannot replace the element in between.
+func (p page) use(css, script string) {
+	p.t.Helper()
+	attempt := fmt.Sprintf(
+		`(e => !!e?.checkVisibility() && !e.disabled && (%s, true))(document.querySelector(%q))`, script, css)
+	p.cluster.Eventually(css+" can be used", func() error {
+		used, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](attempt))
+		if err == nil && !used {
+			return errors.New("it is missing, hidden or disabled")
+		}
+		return err
+	})
+}
+
+func (p page) click(css string) { p.t.Helper(); p.use(css, "e.click()") }
 
 // fill types into a field, over what it held.
-func (p page) fill(css chromedp.CSS, text string) {
+func (p page) fill(css, text string) {
 	p.t.Helper()
-	selectAll := fmt.Sprintf("document.querySelector(%q).select()", css)
-	p.do(chromedp.Focus(css), chromedp.Evaluate[chromedp.Void](selectAll), chromedp.KeyEvent(text))
+	p.use(css, "e.focus(), e.select()")
+	p.do(chromedp.KeyEvent(text))
 }
 
 // sees waits until an element is visible and shows a text.
@@ -135,6 +151,10 @@ func TestConsole(t *testing.T) {
 	p.sees("#verdict", "n3 down · 3 databases short of a replica")
 	p.sees("#node-n3", "down")
 	p.sees("#findings", "flotilla db list --state at_risk")
+	p.click(`#findings a[href$="at_risk"]`)
+	p.sees("#list-table", "bolton")
+	p.screenshot("at-risk")
+	p.click("#home")
 	c.Node("n2").Kill()
 	p.sees("#verdict", "3 databases without a majority")
 	c.Node("n2").Start()

@@ -1,0 +1,140 @@
+// Package tenants tests how operators see what tenants use and run, and stop them, on real nodes.
+package tenants
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/test/harness"
+)
+
+type report struct {
+	Name, Day    string
+	Size, Calls  int64
+	RowsWritten  int64   `json:"rows_written"`
+	RowsReturned int64   `json:"rows_returned"`
+	CPU          float64 `json:"cpu_seconds"`
+	Days         []report
+	SilentNodes  []string `json:"silent_nodes"`
+}
+
+// command runs one with --json at a node until it succeeds.
+func command(t *testing.T, c *harness.Cluster, n *harness.Node, answer any, args ...string) {
+	t.Helper()
+	c.Eventually(fmt.Sprint(args), func() error {
+		out, err := harness.Command(t, append(args, "--json", "--url", n.URL, "--token", c.Token)...).Output()
+		if err != nil {
+			return err
+		}
+		return json.Unmarshal(out, answer)
+	})
+}
+
+// exec repeats statements until they succeed, and returns how often their outcome was unknown.
+func exec(c *harness.Cluster, client harness.Client, name string, statements ...string) (doubts int64) {
+	c.Eventually(fmt.Sprint(statements), func() error {
+		_, err := client.Exec(name, statements...)
+		if err != nil && !harness.Refused(err) {
+			doubts++
+		}
+		return err
+	})
+	return doubts
+}
+
+func create(c *harness.Cluster, names ...string) {
+	for _, name := range names {
+		c.Eventually(name+" is created", func() error {
+			if err := c.Nodes[0].Create(name, nil); harness.Status(err) != 409 {
+				return err
+			}
+			return nil
+		})
+	}
+}
+
+func TestUsageSurvivesRestartsAndRanksDatabases(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Nodes: 3})
+	n := c.Nodes[0]
+	create(c, "big", "busy", "idle", "slow")
+	var calls, doubts int64
+	work := func(at *harness.Node) {
+		for range 10 {
+			doubts += exec(c, at.Client, "busy", "CREATE TABLE IF NOT EXISTS t(a)", "INSERT INTO t VALUES (1), (2)", "VALUES (1), (2), (3)")
+			calls++
+		}
+	}
+	expect := func(when string) {
+		t.Helper()
+		c.Eventually("the usage is whole "+when, func() error {
+			var got report
+			if err := n.Admin("GET", "/v1/databases/busy/usage", nil, &got); err != nil || got.SilentNodes != nil {
+				return fmt.Errorf("%v, %+v", err, got)
+			}
+			if got.Calls < calls || got.Calls > calls+doubts || got.RowsWritten != 2*got.Calls ||
+				got.RowsReturned != 3*got.Calls || got.CPU <= 0 || got.Size == 0 {
+				t.Fatalf("%s: %+v, after %d calls and %d in doubt", when, got, calls, doubts)
+			}
+			return nil
+		})
+	}
+	work(n)
+	expect("at once")
+	harness.Kill(c.Nodes...)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	exec(c, n.Client, "big", "CREATE TABLE IF NOT EXISTS t AS SELECT zeroblob(100000)")
+	exec(c, n.Client, "slow", counted+"SELECT max(i) FROM (SELECT i FROM n LIMIT 3000000)")
+	for _, other := range c.Nodes { // whichever leads
+		work(other)
+		other.Terminate()
+		other.Start()
+		other.WaitReady()
+	}
+	work(n)
+	harness.Stop(c.Nodes...)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	expect("after restarts")
+
+	for by, first := range map[string]string{"size": "big", "calls": "busy", "cpu": "slow"} {
+		var list struct{ Databases []report }
+		command(t, c, n, &list, "db", "list", "--sort", by)
+		if d := list.Databases; len(d) != 4 || d[0].Name != first {
+			t.Errorf("by %s: %+v", by, d)
+		}
+	}
+	var all, none struct{ Databases []report }
+	command(t, c, n, &all, "db", "usage", "--from", "2020-01-01")
+	command(t, c, n, &none, "db", "usage", "--to", "2020-01-01")
+	if d := all.Databases; len(d) != 4 || d[0].Size < 100000 || len(d[1].Days) == 0 || d[2].Calls != 0 ||
+		slices.ContainsFunc(none.Databases, func(r report) bool { return r.Calls > 0 }) {
+		t.Errorf("since 2020: %+v; until then: %+v", all, none)
+	}
+	c.Eventually("it is deleted", func() error {
+		if err := n.Delete("busy"); harness.Status(err) != 404 {
+			return err
+		}
+		return nil
+	})
+	var gone struct{ Databases []report }
+	if command(t, c, n, &gone, "db", "usage", "--deleted"); len(gone.Databases) != 1 || gone.Databases[0].Calls < calls {
+		t.Errorf("the deleted ones: %+v", gone)
+	}
+	for path, want := range map[string]int{
+		"/v1/usage?from=yesterday": 400, "/v1/usage?from=2021-01-01&to=2020-01-01": 400, "/v1/databases?sort=age": 400,
+		"/v1/databases?sort=cpu&after=busy": 400, "/v1/databases/nobody/usage": 404, "/v1/databases?node=n9": 404,
+	} {
+		c.Eventually(path+" is refused", func() error {
+			if err := n.Admin("GET", path, nil, nil); harness.Status(err) != want {
+				return fmt.Errorf("got %v", err)
+			}
+			return nil
+		})
+	}
+}
