@@ -216,6 +216,37 @@ func TestSilenceIsNoticedAsSoonAsPingsAllow(t *testing.T) {
 	}
 }
 
+func TestOnlyAStallMakesANodeMorePatient(t *testing.T) {
+	const stall = busySilentAfter + 4*loop.Tick
+	for name, c := range map[string]struct {
+		silence, since time.Duration
+		broke          bool
+		next           State
+	}{
+		"a stall":          {silence: stall, since: time.Second, next: Up},
+		"a stall long ago": {silence: stall, since: 30 * time.Second, next: Down},
+		"a broken link":    {silence: stall, since: time.Second, broke: true, next: Down},
+		"an outage":        {silence: 2 * maxStall, since: time.Second, next: Down},
+	} {
+		p := newPair(t)
+		p.b.activity, p.b.flags = Busy, wire.FlagBusy
+		p.run(time.Second)
+		if p.b.paused = true; c.broke {
+			p.a.LinkBroke("b")
+		}
+		p.run(c.silence)
+		p.wantB(Down, name)
+		p.b.paused = false
+		p.run(c.since)
+		p.wantUp()
+		p.b.paused = true
+		p.run(stall)
+		p.wantB(c.next, "silent again after "+name)
+		p.run(2 * maxStall)
+		p.wantB(Down, "silent for long after "+name)
+	}
+}
+
 func TestPeerThatCannotHearIsDown(t *testing.T) {
 	p := newPair(t)
 	p.loseFrom("a")
