@@ -40,6 +40,8 @@ type Stream struct {
 	first      uint64     // the index of entries[0]
 	termBefore uint64     // the term of entry first-1
 	entries    []entryRef // positions ascend, because an append replaces all that follows it
+	// The entries from latestFrom on, unless that is zero, are of latestTerm. That spares Term a cache miss.
+	latestFrom, latestTerm uint64
 	// spill, if set, has some of the entries, and at least one above the base. Their positions here
 	// may have been freed, and are nowhere after a restart.
 	spill *spillFile
@@ -84,6 +86,8 @@ func (s *Stream) Term(i uint64) (uint64, bool) {
 		return s.termBefore, true
 	case i < s.first || i > s.Last():
 		return 0, false
+	case s.latestFrom != 0 && i >= s.latestFrom:
+		return s.latestTerm, true
 	}
 	return s.entries[i-s.first].term, true
 }
@@ -138,6 +142,11 @@ func (s *Stream) Append(es []Entry) {
 	s.entries = s.entries[:es[0].Index-s.first]
 	if s.cutSpill(es[0].Index); s.spillSpent() {
 		s.setSpill(nil)
+	}
+	for _, e := range es {
+		if e.Term != s.latestTerm || s.latestFrom == 0 || e.Index < s.latestFrom {
+			s.latestFrom, s.latestTerm = e.Index, e.Term
+		}
 	}
 	s.log.appendEntries(s, es)
 	s.log.list(s)
