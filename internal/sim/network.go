@@ -143,6 +143,7 @@ func (w *world) deliver(from, to *node, sent packet, delay time.Duration) {
 			p.provokePanic(frame)
 			p.noteReceived(frame)
 			p.engine.Receive(from.name, frame)
+			frame.Free()
 		})
 	})
 }

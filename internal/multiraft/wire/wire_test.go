@@ -42,7 +42,7 @@ func FuzzDecode(f *testing.F) {
 		Absent{Ended: true},
 		FilePiece{ID: 1, Copy: FileCopy{Index: 4, Config: config}, Data: []byte("page")},
 	} {
-		encoded := (&Frame{header, []Item{{9, 1, 2, body}}}).encode()
+		encoded := (&Frame{Header: header, Items: []Item{{9, 1, 2, body}}}).encode()
 		if frame, err := Decode(encoded); err != nil || !bytes.Equal(frame.encode(), encoded) {
 			f.Fatalf("%T does not survive the wire: %v", body, err)
 		}
