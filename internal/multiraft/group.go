@@ -59,8 +59,7 @@ type group struct {
 	slots       struct{ all, touched, awake loop.Slot }
 	// reminded says that the group is in the run queue's backlog.
 	reminded bool
-	// napUntil is when a group that is awake next needs a tick, unless it is woken before.
-	napUntil time.Duration
+	nap      nap
 	tallied  tallied
 	// viewChanges is [sweep.changes] as of the last news of a peer that it was told.
 	viewChanges uint32
@@ -285,9 +284,10 @@ func (g *group) receiveAbsent(replica uint64, answer wire.Absent) {
 
 // tick is called while the group is awake, and lets it sleep once a tick can no longer help it.
 func (g *group) tick() {
-	if g.now() < g.napUntil && !g.n.leaving {
+	if g.now() < g.nap.until && !g.n.leaving {
 		return
 	}
+	g.nap = nap{}
 	defer g.contain()
 	g.requests.expire()
 	g.proposals.expire()

@@ -63,7 +63,7 @@ func (g *group) touch() {
 // wake has it ticked.
 func (g *group) wake() {
 	if g.state == running {
-		g.napUntil = 0
+		g.nap = nap{}
 		g.n.queue.awake.Add(g)
 		g.n.tally.stir(g)
 	}
