@@ -133,7 +133,7 @@ function showTables() {
   const name = opened();
   for (const [table, load] of Object.entries(name ? TABLES : {})) {
     $(table).replaceChildren(emptyRow("Loading…"));
-    load(name).catch((error) => [emptyRow(error.message)])
+    load(name).catch((error) => [emptyRow(error.message.replace(/^[A-Z_]+: |`/g, ""))])
       .then((rows) => name === opened() && $(table).replaceChildren(...rows));
   }
 }
