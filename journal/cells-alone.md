@@ -22,8 +22,7 @@ Grown node by node to 1,000, with a handover after each, a cluster has 1,307 sha
 average, and 1.77 at most. Grown at once, 1,000 simulated nodes have 288 shards in 143 cells. Shards never merge; none is cut narrower than an eighth of a node's share.
 
 Shares are of hashes, not of counted databases. That needs no figures from anyone and works for an empty cluster, but a small cluster's cells
-now differ by chance, where they used to be levelled by count. A tenant that is too large for its cell has no remedy yet. A shard one hash wide, which
-the balancer leaves alone, would be one.
+now differ by chance, where they used to be levelled by count. [Weights and pins](relief.md) came later.
 
 ## Splitting without moving
 
@@ -43,7 +42,7 @@ in a larger cluster the sixth and seventh node of a cell need more replicas than
 ## Migrations, and the root
 
 One node of each cell takes a released migration through that cell. It learns of one from a number in the topology, since polling would give the root's
-leader a link to every cell. A creation still reads the catalog at the root, because a new database must be judged by a reading from after its creation.
+leader a link to every cell. A creation [then](thousand-nodes.md) still read the catalog at the root, because a new database must be judged by a reading from after its creation.
 But a node used to rest 3 ms for each node of the cluster between reads, even with the root idle. It now rests for eight times as long as the read took, if that is less.
 
 ## What failed
@@ -56,6 +55,5 @@ With the model corrected, the simulation showed that the root stayed behind in t
 
 - A node that takes calls for any database links to every node, up to the transport's 1,024. Sending them through one node of each cell, with the
   router's relay, would make that the number of cells.
-- A new topology travels whole. Every move of a shard's replicas makes one.
-- The root's leader hears from every node that creates a database, and a founder from every node that starts.
+- Every move of a shard's replicas makes a new version of the topology, though [only the change travels](thousand-nodes.md).
 - A split whose heir loses all its replicas has no rescue.

@@ -139,7 +139,7 @@ func New(o Options) *Cluster {
 	c := &Cluster{sound: sound, env: e, members: m, groups: remote.New(m), space: space.New(e)}
 	c.bootstrap = bootstrap.New(m, c.groups, o.Founders, o.Seeds)
 	c.survey = survey.New(m, o.Overloads)
-	c.hints = hints.New(m)
+	c.hints = hints.New(m, c.groups)
 	c.Copies = setaside.New(m, c.groups)
 	c.janitor = janitor.New(m, c.groups, c.hints, c.Copies.Review)
 	c.keeper = keeper.New(m, c.survey, c.hints, c.janitor.SweepSoon,
@@ -179,7 +179,7 @@ func (c *Cluster) run(ctx context.Context) error {
 	c.env.Peers.ServeRelay()
 	c.groups.Serve(c.janitor.CheckLater)
 	for _, part := range []interface{ Serve() }{
-		c.members, c.space, c.survey, c.janitor, c.Copies, c.Tenants, c.Operator, c.bootstrap,
+		c.members, c.space, c.survey, c.hints, c.janitor, c.Copies, c.Tenants, c.Operator, c.bootstrap,
 	} {
 		part.Serve()
 	}

@@ -55,6 +55,7 @@ type catalog struct {
 	held      []string      // names of databases, sorted
 	tried     map[int64]int // for each migration of the history, the rows in trials that count
 	version   int64         // rises with each change; zero if no shard has a copy
+	complete  bool          // it is a copy that lacks no released migration
 }
 
 func (c *catalog) empty() bool { return len(c.history)+len(c.withdrawn)+len(c.held) == 0 }
@@ -172,6 +173,11 @@ func (m *Migrator) write(ctx context.Context, stmts ...hrana.Statement) ([]hrana
 // restage moves a migration from one stage to another, if it is still in the first. One with
 // chosen databases gets no trial on others.
 func (m *Migrator) restage(ctx context.Context, id int64, from, to stage) error {
+	if to == released { // no copy may pass for complete without it
+		if err := m.updateCopies(ctx, ""); err != nil {
+			return systemsql.Harmless(err)
+		}
+	}
 	_, err := m.change(ctx, hrana.SQL(`UPDATE migrations SET stage = ?1 WHERE id = ?2 AND stage = ?3
 		AND (?1 != 'trial' OR id NOT IN (SELECT migration FROM chosen))`, string(to), id, string(from)),
 		hrana.SQL(dropEndedTrials), hrana.SQL(dropEndedChoices))

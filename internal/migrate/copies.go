@@ -23,10 +23,15 @@ import (
 //  3. A rescue may take the root or a shard back in time, so a copy from before one allows nothing.
 //  4. A new shard has no copy. Whoever gives it one has read the root since it came to be, and so
 //     knows of every change that was answered without it.
+//  5. A copy says whether it is complete: nothing was waiting to be released when it was made. No migration is
+//     released until every shard has a copy from after its submission. So a complete copy lacks none, and among
+//     several cells a new database goes by it without asking the root.
 
 const (
 	// oneHome is the most nodes of which all hold the root. Copies are of no use until there are more.
 	oneHome = 5
+	// oneCell is the most nodes among which every creation asks the root.
+	oneCell = topology.MaxCell
 	// shardsAtOnce bounds the shards that are being given a copy.
 	shardsAtOnce = 32
 
@@ -49,6 +54,7 @@ var createCopy = []hrana.Statement{
 type copyDocument struct {
 	Released []int64
 	Held     []string
+	Complete bool `json:",omitempty"`
 	// Restrictions are for a root that is rescued. They may be later than the rest.
 	Restrictions restrictions
 }
@@ -74,17 +80,20 @@ func copiesState(rescues int, version int64, shards []topology.Shard) string {
 // updateCopies returns nil once every shard has the catalog as it was at the call, or a later one.
 // Given the name of a database, it deals only with the shard of that.
 func (m *Migrator) updateCopies(ctx context.Context, database string) error {
+	hash := topology.Hash(database)
+	return m.updateCopiesIn(ctx, func(s topology.Shard, _ int, _ int64) bool {
+		return database == "" || s.From <= hash && hash < s.To
+	})
+}
+
+// updateCopiesIn is updateCopies for the shards that are due one, given the count of rescues and the root's version.
+func (m *Migrator) updateCopiesIn(ctx context.Context, due func(topology.Shard, int, int64) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return systemsql.Retry(ctx, func() error {
 		rescues, shards := m.cluster.Rescues(), m.cluster.Directory().Shards() // before the root
-		if hash := topology.Hash(database); database != "" {
-			shards = slices.DeleteFunc(slices.Clone(shards), func(s topology.Shard) bool {
-				return hash < s.From || hash >= s.To
-			})
-		}
 		c, err := m.catalog(ctx)
-		if err != nil || c.version == 0 && (m.cluster.Size() <= oneHome || c.empty()) {
+		if err != nil || c.version == 0 && (m.cluster.Size() <= oneHome || c.empty() && m.cluster.Size() <= oneCell) {
 			return err
 		}
 		if c.version == 0 {
@@ -96,6 +105,7 @@ func (m *Migrator) updateCopies(ctx context.Context, database string) error {
 				return err
 			}
 		}
+		shards = slices.DeleteFunc(slices.Clone(shards), func(s topology.Shard) bool { return !due(s, rescues, c.version) })
 		state := copiesState(rescues, c.version, shards)
 		if m.copied.Load() == state {
 			return nil
@@ -155,7 +165,7 @@ func (m *Migrator) updateCopy(ctx context.Context, s topology.Shard, rescues int
 	if err != nil {
 		return systemsql.Harmless(err)
 	}
-	document, _ := json.Marshal(copyDocument{h.ids(), c.held, forbidden})
+	document, _ := json.Marshal(copyDocument{h.ids(), c.held, len(h) == len(c.history), forbidden})
 	results, err = names.OnShard(ctx, s, hrana.SQL(`INSERT INTO catalog_copy VALUES (1, ?1, ?2, ?3)
 		ON CONFLICT DO UPDATE SET rescues = ?1, version = ?2, document = ?3
 		WHERE (rescues, version) < (?1, ?2)`, rescues, c.version, string(document)),
@@ -172,7 +182,7 @@ func (m *Migrator) keepCopies(ctx context.Context) {
 	for work.Sleep(ctx, tick) {
 		var err error
 		if index, ok := m.cluster.Coordinator(); ok && index != doneAt {
-			if err = m.updateCopies(ctx, ""); err == nil {
+			if err = m.updateOutdatedCopies(ctx); err == nil {
 				doneAt = index
 			} else {
 				work.Sleep(ctx, sweepInterval)
@@ -180,6 +190,42 @@ func (m *Migrator) keepCopies(ctx context.Context) {
 		}
 		m.cluster.NoteUpkeep("copying the migrations to the directory", err)
 	}
+}
+
+// updateOutdatedCopies is updateCopies for the shards that the root does not list as up to date. Otherwise
+// each new shard, and each new coordinator, would bring a call to every cell.
+func (m *Migrator) updateOutdatedCopies(ctx context.Context) error {
+	if m.cluster.Size() <= oneCell {
+		return m.updateCopies(ctx, "")
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	listed := map[string]bool{}
+	if results, err := m.root(ctx, hrana.SQL(`SELECT copy FROM copies`)); err == nil {
+		for _, row := range results[0].Rows {
+			listed[row[0].Text()] = true
+		}
+	} else if !lacksTable(err) {
+		return err
+	}
+	var made []string
+	var prefix string // of the copies that are up to date
+	err := m.updateCopiesIn(ctx, func(s topology.Shard, rescues int, version int64) bool {
+		prefix = fmt.Sprint(rescues, "/", version, "/")
+		name := fmt.Sprint(prefix, s.Group)
+		if !listed[name] {
+			made = append(made, name)
+		}
+		return !listed[name]
+	})
+	if err != nil || made == nil {
+		return err
+	}
+	names, _ := json.Marshal(made)
+	_, err = m.root(ctx, hrana.SQL(`CREATE TABLE IF NOT EXISTS copies (copy TEXT PRIMARY KEY) WITHOUT ROWID`),
+		hrana.SQL(`INSERT OR IGNORE INTO copies SELECT value FROM json_each(?)`, string(names)),
+		hrana.SQL(`DELETE FROM copies WHERE instr(copy, ?) != 1`, prefix))
+	return err
 }
 
 var errNoCopy = errors.New("the directory has no copy of the migrations that is in force")
@@ -206,7 +252,7 @@ func (m *Migrator) readCopy(ctx context.Context, shard transact) (*catalog, erro
 	if err := json.Unmarshal(results[0].Rows[0][1].Bytes, &document); err != nil {
 		return nil, err
 	}
-	c := &catalog{held: document.Held}
+	c := &catalog{held: document.Held, complete: document.Complete}
 	for i, id := range document.Released {
 		s, ok := m.scripts.Load(id)
 		if !ok {

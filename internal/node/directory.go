@@ -27,6 +27,7 @@ var (
 	ownFiles = []string{
 		record.File, record.File + ".tmp", datadir.Retiring, datadir.Retiring + ".tmp", datadir.Standing,
 		datadir.Witnessed, datadir.Witnessed + ".tmp", record.DeletionsFile, usage.File, usage.File + ".tmp",
+		record.ChangesFile, record.ChangesFile + ".tmp",
 	}
 	// ownDirs are the directories, each with a test for the names in it.
 	ownDirs = map[string]func(name string) bool{

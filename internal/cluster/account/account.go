@@ -4,7 +4,8 @@
 //
 //  1. For each shard of the directory, a checksum of the databases that it lists is compared with
 //     the nodes' tallies. If they agree, the leaders' counts are the truth.
-//  2. Otherwise the shard's databases are listed, and judged one by one by all their replicas.
+//  2. Otherwise the shard's databases are listed, and judged one by one by all their replicas. Only the
+//     cells that have anything of the shard are asked.
 //  3. Nodes answer at different moments, so a handover or a deletion can look like trouble. If few
 //     databases are in trouble, they are looked at again.
 package account
@@ -91,6 +92,7 @@ type Database struct {
 
 	moving, deleted bool
 	applied         uint64
+	holders         []string // the nodes that have a replica, or by some replica's word should
 }
 
 // Count accounts for all databases, given the nodes' answers to a Question for their Tally.
@@ -147,7 +149,7 @@ func (a *Accountant) take(ctx context.Context, t *topology.Topology, tallies Ans
 			result.Counts.Add(s.tally.Counts)
 		}
 	}
-	result.Judged = a.judgeEach(ctx, t, silent, slices.DeleteFunc(slices.Clone(shards),
+	result.Judged = a.judgeEach(ctx, t, silent, tallies, slices.DeleteFunc(slices.Clone(shards),
 		func(s *shard) bool { return s.agreed }))
 	for _, d := range result.Judged {
 		result.Counts.Note(d.Condition, d.moving)
@@ -216,21 +218,25 @@ func (a *Accountant) checksum(ctx context.Context, s *shard) (_ health.Checksum,
 // judgeEach judges the databases of some shards. The directory was read before the nodes are asked,
 // so a database that it lists has had its replicas made. For a shard that could not be read, the
 // replicas in reach stand in.
-func (a *Accountant) judgeEach(ctx context.Context, t *topology.Topology, silent []int,
+func (a *Accountant) judgeEach(ctx context.Context, t *topology.Topology, silent []int, tallies Answers,
 	shards []*shard) (databases []*Database) {
 	if len(shards) == 0 {
 		return nil
 	}
-	q := Question{Except: silent}
+	var q Question
 	var unread []Span
+	concerned := scope{t, map[int]bool{}}
 	for _, s := range shards {
+		concerned.addShard(s.Shard, tallies)
 		if q.Spans = append(q.Spans, Span{s.From, s.To}); s.unread != nil {
 			unread = append(unread, Span{s.From, s.To})
 		}
 		for _, e := range s.listed {
 			databases = append(databases, &Database{Entry: e})
+			concerned.add(e.Nodes...)
 		}
 	}
+	q.Except = concerned.others(silent)
 	answers := a.ask(ctx, q)
 	databases = append(databases, heldIn(unread, answers)...)
 	judge(t, databases, answers)
@@ -276,6 +282,9 @@ func judge(t *topology.Topology, databases []*Database, answers Answers) {
 			var best health.Replica
 			d.Condition, best = health.Judge(found, t.Replicas)
 			d.moving, d.deleted, d.applied = best.Moving, best.Deleted, best.Applied
+			if !d.led() {
+				d.holders = holdersOf(found)
+			}
 		case slices.ContainsFunc(d.Nodes, silent):
 			d.Condition = health.NoMajority
 		default:
@@ -287,7 +296,7 @@ func judge(t *topology.Topology, databases []*Database, answers Answers) {
 // lookAgain judges the databases that are in trouble a second time, if they are few.
 func (a *Accountant) lookAgain(ctx context.Context, t *topology.Topology, silent []int,
 	all []*Database) {
-	q := Question{Except: silent}
+	var q Question
 	var suspects []*Database
 	for _, d := range all {
 		if !d.led() && !d.deleted {
@@ -302,6 +311,11 @@ func (a *Accountant) lookAgain(ctx context.Context, t *topology.Topology, silent
 	case <-ctx.Done():
 		return
 	}
+	concerned := scope{t, map[int]bool{}}
+	for _, d := range suspects {
+		concerned.add(slices.Concat(d.Nodes, d.holders)...)
+	}
+	q.Except = concerned.others(silent)
 	judge(t, suspects, a.ask(ctx, q))
 
 	// One that has no majority left may have been deleted since the directory was read.

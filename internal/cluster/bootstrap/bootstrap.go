@@ -33,6 +33,10 @@ const (
 	callKnows  rpc.Method[greeting, string]   = "knows"
 )
 
+// manyNodes is the most that all greet their seeds at each start. In a larger cluster, a node greets those of
+// other cells only if no other member answers it.
+const manyNodes = 32
+
 // Bootstrap is safe for concurrent use.
 type Bootstrap struct {
 	*env.Env
@@ -209,8 +213,21 @@ func (b *Bootstrap) resume(ctx context.Context) error {
 		return n.Cell == ours.Self.Cell || slices.Contains(seeds, n.Peer)
 	})
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	asked := slices.Concat(seeds, topology.Names(others[:min(len(others), 3)]))
+	asked, distant := topology.Names(others[:min(len(others), 3)]), []string(nil)
+	for _, seed := range seeds {
+		if len(ours.Nodes) > manyNodes && slices.ContainsFunc(ours.Nodes, func(n topology.Node) bool {
+			return n.Peer == seed && n.Cell != ours.Self.Cell
+		}) {
+			distant = append(distant, seed)
+		} else {
+			asked = append(asked, seed)
+		}
+	}
 	answers, _ := b.greet(ctx, asked, time.Second)
+	if !slices.ContainsFunc(answers, func(g greeting) bool { return g.Cluster == ours.Cluster }) {
+		more, _ := b.greet(ctx, distant, time.Second)
+		answers = append(answers, more...)
+	}
 	for _, g := range answers {
 		if g.Cluster != "" && g.Cluster != ours.Cluster {
 			foreign++

@@ -190,7 +190,8 @@ var (
 	errNoAnswer = fmt.Errorf("%w: the directory does not answer", systemsql.ErrNotApplied)
 )
 
-// try runs a transaction on a shard once, and checks that the shard answers for the hash last.
+// try runs a transaction on a shard once, and checks that the shard answers for the hash last. If not, the
+// results come with errMoved.
 func (d *Directory) try(ctx context.Context, s topology.Shard, last uint64,
 	stmts []hrana.Statement) ([]hrana.Result, error) {
 	results, err := d.cluster.Open(s.System).Transaction(ctx,
@@ -200,7 +201,7 @@ func (d *Directory) try(ctx context.Context, s topology.Shard, last uint64,
 	}
 	if span := results[0].Rows; len(span) == 0 || uint64(span[0][0].Int) <= last {
 		d.cluster.Outdated()
-		return nil, errMoved
+		return results[1:], errMoved
 	}
 	return results[1:], nil
 }
@@ -239,6 +240,21 @@ func entryOf(name string, row hrana.Result) Entry {
 // Get returns a name's row. A name that was never used, or not for long, is Gone with Group 0.
 func (d *Directory) Get(ctx context.Context, name string) (Entry, error) {
 	e, err := d.change(ctx, name)
+	return e, systemsql.Harmless(err)
+}
+
+// Find is Get for a caller that may as well go by a cache. So it takes a Live row from a shard that has
+// begun to hand it over, and no call on a database waits for a split.
+func (d *Directory) Find(ctx context.Context, name string) (e Entry, err error) {
+	err = systemsql.Retry(ctx, func() error {
+		results, err := d.try(ctx, d.cluster.Topology().ShardFor(name), topology.Hash(name), []hrana.Statement{readRow(name)})
+		if results != nil {
+			if e = entryOf(name, results[0]); e.State == Live {
+				return nil
+			}
+		}
+		return err
+	})
 	return e, systemsql.Harmless(err)
 }
 

@@ -15,16 +15,21 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/survey"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
 )
+
+const callHint rpc.Method[[]directory.Entry, map[uint64][]string] = "hint-systems"
 
 // Hints is safe for concurrent use.
 type Hints struct {
 	*env.Env
 	members   *members.Members
+	groups    *remote.Groups
 	directory *directory.Directory
 
 	mu      sync.Mutex
@@ -33,12 +38,15 @@ type Hints struct {
 }
 
 // New returns a writer of hints, which writes none in the background until Run.
-func New(m *members.Members) *Hints {
+func New(m *members.Members, g *remote.Groups) *Hints {
 	return &Hints{
-		Env: m.Env, members: m, directory: m.Directory(),
+		Env: m.Env, members: m, groups: g, directory: m.Directory(),
 		pending: map[uint64]directory.Entry{}, wake: work.NewBell(),
 	}
 }
+
+// Serve answers other nodes from now on.
+func (h *Hints) Serve() { callHint.Handle(h.Peers, h.hintSystems) }
 
 // Add queues the hint for a replica's group. It does not block.
 func (h *Hints) Add(s multiraft.Status) {
@@ -135,8 +143,32 @@ func (h *Hints) swapHints(ctx context.Context, entries []directory.Entry) map[ui
 	if len(systems) == 0 {
 		return before
 	}
+	root := h.members.View().Root
+	old, leader, err := remote.AtLeader(ctx, h.groups, route.Route{Group: root.Group, Nodes: root.Nodes}, callHint, systems)
+	if err != nil {
+		h.members.Suspect() // the root may have moved
+		return before
+	}
+	h.members.Pull(ctx, leader)
+	for _, e := range systems {
+		before[e.Group] = old[e.Group]
+	}
+	return before
+}
+
+// hintSystems runs at the root's leader, where the hints of all cells share commits. If each cell wrote its
+// own, all would send the whole topology and only one would succeed.
+func (h *Hints) hintSystems(ctx context.Context, systems []directory.Entry) (map[uint64][]string, error) {
+	if !h.members.Served() {
+		return nil, multiraft.ErrNotApplied
+	}
+	if s, _ := h.Host.Status(h.members.View().Root.Group); !s.Leading {
+		if _, err := h.Host.Confirm(ctx, h.members.View().Root.Group); err != nil { // which has one elected
+			return nil, err
+		}
+	}
 	old := map[uint64][]string{}
-	err := h.members.Amend(ctx, func(t *topology.Topology) error {
+	err := h.members.Amend(context.WithoutCancel(ctx), func(t *topology.Topology) error {
 		for _, e := range systems {
 			s := t.System(e.Group)
 			if s != nil && e.NodesAt >= s.Index && !topology.SameSet(s.Nodes, e.Nodes) {
@@ -145,10 +177,5 @@ func (h *Hints) swapHints(ctx context.Context, entries []directory.Entry) map[ui
 		}
 		return nil
 	})
-	if err == nil {
-		for _, e := range systems {
-			before[e.Group] = old[e.Group]
-		}
-	}
-	return before
+	return old, err
 }

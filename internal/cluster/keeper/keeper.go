@@ -34,8 +34,6 @@ const (
 	dozeRound = 15 * time.Second
 	// restPerReplica follows a look at the groups, so that those take a few percent of the CPU at most.
 	restPerReplica = 20 * time.Microsecond
-	// gossipEvery is how often a node compares its topology with that of another cell.
-	gossipEvery = 10 * time.Second
 	// shunFor is how long a cell that took no databases is left alone. Asking it may take seconds.
 	shunFor = 10 * time.Second
 
@@ -69,6 +67,8 @@ type Keeper struct {
 	events atomic.Uint64
 	// holders are the nodes that hold replicas, as far as this one can tell; none if it cannot.
 	holders atomic.Pointer[[]string]
+	// abroad says that at the last look, some group that it minds had a node or its home in another cell.
+	abroad atomic.Bool
 
 	rand    *rand.Rand
 	timing  timing
@@ -79,8 +79,6 @@ type Keeper struct {
 	own              ownState
 	ranAt, changedAt time.Time
 
-	gossipedAt time.Time
-	gossipedIn uint64 // the version of the topology then
 	// refusals holds the cells that would take no databases, and why.
 	refusals map[int]refusal
 
@@ -97,10 +95,22 @@ func New(m *members.Members, sv *survey.Survey, h *hints.Hints, sweep func(),
 	}
 	k.holders.Store(new([]string))
 	m.Subscribe(members.Events{
-		Changed:   func(_, _ *members.View) { k.wake.Ring() },
+		Changed: func(old, v *members.View) {
+			if old == nil || k.concern(old) != k.concern(v) {
+				k.wake.Ring()
+			}
+		},
 		Suspected: k.Rouse,
 	})
 	return k
+}
+
+// concern stands for as much of a view as this node's groups depend on.
+func (k *Keeper) concern(v *members.View) string {
+	if k.abroad.Load() {
+		return fmt.Sprint(v.Version)
+	}
+	return v.Locality()
 }
 
 // Holders returns the nodes of the cell that hold replicas.
@@ -133,13 +143,13 @@ func (k *Keeper) Run(ctx context.Context) {
 
 // ownState is what a node knows of its situation without asking anyone.
 type ownState struct {
-	view              *members.View
+	view              string
 	events            uint64
 	replicas, leaders int
 }
 
 func (k *Keeper) mayDoze(now time.Time, stats multiraft.Stats) bool {
-	own := ownState{k.members.View(), k.events.Load(), stats.Replicas, stats.Leaders}
+	own := ownState{k.concern(k.members.View()), k.events.Load(), stats.Replicas, stats.Leaders}
 	if own == k.own && stats.Load < 1 && len(k.timing.downSince) == 0 &&
 		now.Sub(k.changedAt) > dozeAfter && now.Sub(k.ranAt) < dozeRound {
 		return true
@@ -188,7 +198,6 @@ func (k *Keeper) runRound(ctx context.Context) bool {
 	}
 	r.assess()
 	r.updatePenalty()
-	r.gossip(ctx)
 
 	situation := r.situation()
 	if situation == k.settled && !r.shed {
@@ -263,7 +272,7 @@ func (r *round) node(name string) *placement.Node {
 func (r *round) situation() string {
 	var b strings.Builder
 	own := r.reports[r.Self.Name]
-	fmt.Fprintln(&b, r.view.Version, r.calm, own.Replicas, own.Systems, own.Stats.Leaders,
+	fmt.Fprintln(&b, r.concern(r.view), r.calm, own.Replicas, own.Systems, own.Stats.Leaders,
 		r.Keeper.events.Load())
 	for _, n := range r.Cell {
 		fmt.Fprintln(&b, n.Name, n.Up, n.Leaving, n.Shy, n.Disk, n.Replicas, n.Leaders)
@@ -279,21 +288,6 @@ func (r *round) situation() string {
 	}
 	fmt.Fprintln(&b, dead)
 	return b.String()
-}
-
-// gossip exchanges versions of the topology with a node of another cell: now and then, and at once
-// when there is a new one to pass on.
-func (r *round) gossip(ctx context.Context) {
-	if r.view.Version == r.gossipedIn && r.now.Sub(r.gossipedAt) < gossipEvery {
-		return
-	}
-	r.gossipedAt, r.gossipedIn = r.now, r.view.Version
-	others := slices.DeleteFunc(r.view.Members(), func(n topology.Node) bool {
-		return n.Cell == r.Self.Cell
-	})
-	if len(others) > 0 {
-		r.survey.Inquire(ctx, others[r.Rand.IntN(len(others))].Name, nil)
-	}
 }
 
 func (r *round) busy() bool {
@@ -321,6 +315,7 @@ func (r *round) look() {
 		r.rest += restPerReplica
 		return r.Minds(s)
 	})
+	abroad := false
 	for i := range r.statuses {
 		s := &r.statuses[i]
 		system := r.view.ByGroup[s.Group]
@@ -346,8 +341,9 @@ func (r *round) look() {
 				g.Voters = append(g.Voters, r.node(m.Node))
 			}
 		}
-		r.groups, r.byID[s.Group] = append(r.groups, g), s
+		r.groups, r.byID[s.Group], abroad = append(r.groups, g), s, abroad || g.Home != r.Self.Cell
 	}
+	r.abroad.Store(abroad || len(r.nodes) > len(r.Cell))
 	r.allowance = r.pace()
 	r.budget = r.timing.remaining(r.now, r.allowance, r.groups)
 }

@@ -1,7 +1,6 @@
 package members
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -81,10 +80,9 @@ func (m *Members) tryToAmend(ctx context.Context, batch []*amendment) error {
 	for _, a := range batch {
 		a.err = a.edit(t)
 	}
-	if bytes.Equal(t.Encode(), base.encoded) {
+	if !t.Succeed(base.Topology) {
 		return nil
 	}
-	t.Version++
 	results, err := m.Open(t.Root).Steps(ctx, hrana.SQL(
 		`UPDATE topology SET version = ?, document = ? WHERE version = ?`,
 		t.Version, string(t.Encode()), version))

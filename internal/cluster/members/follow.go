@@ -2,6 +2,7 @@ package members
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -45,8 +46,11 @@ func (m *Members) Adopt(t *topology.Topology) {
 
 // Run fetches newer versions and records them, until the node is removed.
 func (m *Members) Run(ctx context.Context) error {
+	go m.gossip(ctx)
 	recorded := m.restored
 	var honoured []topology.Identity
+	var rootIndex uint64
+	var last *View
 	for pause := work.Forever; m.wake.Wait(ctx, pause); {
 		pause = work.Forever
 		if err := m.unreadable.Load(); err != nil {
@@ -85,14 +89,24 @@ func (m *Members) Run(ctx context.Context) error {
 		if v.Self.Lost && m.Served() && m.Amend(ctx, m.selfFound) != nil {
 			pause = time.Second
 		}
-		// Outside the root's cell one node asks for all, and its reports tell the others.
-		_, steward := m.Steward()
-		if (steward || v.Self.Cell == v.Root.Cell) && m.unsure.Swap(false) && !m.refresh(ctx) {
+		// Only the root's cell asks it, and reports tell the others. A death in another cell is not noticed
+		// here, so the root's leader looks whenever the root has changed.
+		near := v.Self.Cell == v.Root.Cell || slices.Contains(v.Root.Nodes, m.Self.Name)
+		if near && len(v.Shares) > 1 {
+			if s, ok := m.Host.Status(v.Root.Group); ok && s.Leading && s.Applied != rootIndex {
+				rootIndex = s.Applied
+				m.unsure.Store(true)
+			}
+			pause = min(pause, time.Second)
+		}
+		if near && m.unsure.Swap(false) && !m.refresh(ctx) {
 			m.unsure.Store(true)
 			pause = time.Second
 		}
-		// While a large cluster forms, versions come by the hundred. Take only a few a second.
-		work.Sleep(ctx, time.Duration(len(v.Nodes))*time.Millisecond)
+		if v != last {
+			work.Sleep(ctx, v.rest())
+		}
+		last = v
 	}
 	return ctx.Err()
 }
@@ -105,7 +119,7 @@ func (m *Members) save() error {
 }
 
 func (m *Members) write(t *topology.Topology) error {
-	return record.Write(m.FS, record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t})
+	return m.record.Write(m.FS, record.Record{Node: m.Self.Name, Secret: m.secret, Topology: t})
 }
 
 // HonourLosses disowns at this node what has been given up. That fails only if the engine is
@@ -162,17 +176,47 @@ func (m *Members) refresh(ctx context.Context) bool {
 func (m *Members) Pull(ctx context.Context, node string) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	encoded, err := callTopology.Call(ctx, m.Peers, node, rpc.None{})
-	if err != nil {
-		return false // the next exchange offers it again
+	v := m.View()
+	u, err := callTopology.Call(ctx, m.Peers, node, v.Version)
+	if err == nil && u.Changes != nil {
+		if t, err := v.With(u.Changes); err == nil {
+			if slices.Contains(v.Mates, node) {
+				m.fromMate.Store(t.Version)
+			}
+			m.Adopt(t)
+			return true
+		}
+		u, err = callTopology.Call(ctx, m.Peers, node, 0)
 	}
-	t, err := m.decode(encoded)
+	if err != nil || u.Whole == nil {
+		return err == nil // else the next exchange offers it again
+	}
+	t, err := m.decode(u.Whole)
 	if err != nil {
 		m.Log.Error("cannot use a peer's topology", "peer", node, "error", err)
 		return false
 	}
 	m.Adopt(t)
 	return true
+}
+
+// An update is empty for a node that is not behind.
+type update struct {
+	Changes *topology.Changes `json:",omitempty"`
+	Whole   json.RawMessage   `json:",omitempty"`
+}
+
+// updateFrom returns what a node lacks that has some version, which is zero if it is of no use.
+func (m *Members) updateFrom(_ context.Context, version uint64) (update, error) {
+	switch v := m.View(); {
+	case v == nil:
+		return update{}, m.Check()
+	case version == 0:
+		return update{Whole: v.encoded()}, nil
+	case version < v.Version:
+		return update{Changes: v.After(version)}, nil
+	}
+	return update{}, nil
 }
 
 // Informed reports whether a node, which may be this one, has read the root since it started. Until then it

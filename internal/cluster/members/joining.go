@@ -89,7 +89,7 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 		n.Init = old.Init // it announces another once it is back
 	}
 	if member && m.listed(v.Topology, n) {
-		return v.encoded, nil
+		return v.encoded(), nil
 	}
 	err := m.Amend(ctx, func(t *topology.Topology) error {
 		old := t.Node(n.Name)
@@ -106,5 +106,5 @@ func (m *Members) admit(ctx context.Context, q joining) (json.RawMessage, error)
 		!m.View().GivenUp(n.Name) {
 		m.Log.Info("a node joined", "peer", n.Name, "cell", m.View().Node(n.Name).Cell)
 	}
-	return m.View().encoded, err
+	return m.View().encoded(), err
 }

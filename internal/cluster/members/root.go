@@ -55,6 +55,7 @@ func (m *Members) ReplaceRoot(ctx context.Context, old uint64, root topology.Sys
 	t.Root = root
 	edit(t)
 	t.Outrun()
+	t.Succeed(base)
 	if err := m.WriteRoot(ctx, t); err != nil {
 		return err
 	}

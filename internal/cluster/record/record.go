@@ -72,7 +72,7 @@ func Read(fsys disk.FS, node string, log *slog.Logger) (Record, error) {
 	if err != nil {
 		return Record{}, fmt.Errorf("%s is intact, but %w: %w", File, disk.ErrUnknownFormat, err)
 	}
-	return Record{r.Node, r.Secret, t}, nil
+	return Record{r.Node, r.Secret, withChanges(fsys, t)}, nil
 }
 
 // Write is durable when it returns. For the first founder that is the moment of founding:

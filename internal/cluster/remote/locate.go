@@ -34,12 +34,23 @@ func (g *Groups) Locate(ctx context.Context, name string) (route.Route, error) {
 
 // Entry is Locate for the whole of the tenant's row.
 func (g *Groups) Entry(ctx context.Context, name string) (directory.Entry, error) {
+	return g.entry(ctx, name, g.directory.Get)
+}
+
+// Find is Locate for the router's cache. While the name changes shards, the route may be a deleted database's.
+func (g *Groups) Find(ctx context.Context, name string) (route.Route, error) {
+	e, err := g.entry(ctx, name, g.directory.Find)
+	return route.Route{Group: e.Group, Nodes: e.Nodes}, err
+}
+
+func (g *Groups) entry(ctx context.Context, name string, read func(context.Context, string) (directory.Entry, error)) (
+	directory.Entry, error) {
 	if err := g.CheckName(name); err != nil {
 		return directory.Entry{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, env.Patience)
 	defer cancel()
-	e, err := g.directory.Get(ctx, name)
+	e, err := read(ctx, name)
 	if err != nil {
 		return directory.Entry{}, err
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
+	hardware "github.com/flotilla-db/flotilla/internal/machine"
 )
 
 var large = flag.Int("nodes", 100, "the size of the cluster that is compared with one of 50")
@@ -76,10 +77,13 @@ func (w *world) settle() {
 // costs takes a cluster through its life.
 func costs(t *testing.T, nodes int) (readings []reading) {
 	simulate(t, 1, 5, func(w *world) {
-		w.add(nodes - 5)
+		began, cpu := time.Now(), hardware.CPUTime()
+		w.awaitReady(w.add(nodes - 5))
+		w.eventually("the cluster has formed", w.atRest)
+		t.Logf("%d nodes have %d cells and %d shards, after %v, %d versions and %v of the process's CPU", nodes,
+			len(w.topology().Cells()), len(w.topology().Shards), time.Since(began), w.topology().Version,
+			(hardware.CPUTime() - cpu).Round(time.Second))
 		w.settle()
-		t.Logf("%d nodes have %d cells and %d shards", nodes, len(w.topology().Cells()),
-			len(w.topology().Shards))
 		phase := func(name string, among []*machine, run func()) {
 			readings = append(readings, w.measure(name, 30*time.Second, among, run))
 			w.settle()
@@ -87,6 +91,7 @@ func costs(t *testing.T, nodes int) (readings []reading) {
 		var names []string
 		phase("filling", w.machines, func() { names = w.fill(perNode * nodes) })
 		phase("idle", w.machines, func() {})
+		phase("status", w.machines, func() { p := w.any(); p.node.Overview(p.ctx) })
 		phase("cold start", w.machines, func() { w.kill(w.machines...); w.start(w.machines...) })
 
 		top := w.topology()
@@ -124,11 +129,16 @@ func TestANodeCostsTheSameInALargerCluster(t *testing.T) {
 	for i := range min(len(small), len(big)) {
 		t.Logf("%-10s links, calls, bytes: mean %.0f against %.0f; highest %.0f against %.0f",
 			big[i].phase, big[i].mean, small[i].mean, big[i].worst, small[i].worst)
+		if big[i].phase != "status" && big[i].worst[0] > 0.8*float64(*large) {
+			t.Errorf("%s: some node hears from nearly all", big[i].phase)
+		}
 		for j, what := range []string{"links", "calls", "bytes"} {
-			// A new topology goes to every node whole, and grows with the cluster.
-			if big[i].mean[j] > 1.5*small[i].mean[j] && (big[i].phase != "join" || what != "bytes") {
-				t.Errorf("%s, %s: %.0f against %.0f", big[i].phase, what, big[i].mean[j],
-					small[i].mean[j])
+			if big[i].mean[j] > 1.5*small[i].mean[j] {
+				t.Errorf("%s, %s: %.0f against %.0f", big[i].phase, what, big[i].mean[j], small[i].mean[j])
+			}
+			// The node that is asked for the status hears from every cell.
+			if *large > 100 && big[i].phase != "status" && big[i].worst[j] > 2*small[i].worst[j] {
+				t.Errorf("%s, the busiest node's %s: %.0f against %.0f", big[i].phase, what, big[i].worst[j], small[i].worst[j])
 			}
 		}
 	}

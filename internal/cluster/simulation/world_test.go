@@ -69,6 +69,8 @@ type world struct {
 	beforeTombstone chan struct{}
 	// loses, if set, says whether a control call fails to arrive.
 	loses func(from, to *machine) bool
+	// observes, if set, is told of each control call that arrives.
+	observes func(from, to *machine, path string)
 	// detains, if set, says whether a control call is kept on its way while its caller gives up.
 	// Each function in detained delivers one.
 	detains  func(path string) bool
@@ -132,6 +134,7 @@ type process struct {
 	events  multiraft.Events
 	watched []string
 	shares  map[string]bool // nodes with which it has had a group
+	named   map[string]bool // those, and any that its groups have wanted
 }
 
 type message struct {
@@ -226,7 +229,7 @@ func (w *world) start(machines ...*machine) {
 func (w *world) startOne(m *machine) {
 	p := &process{
 		machine: m, w: w, ended: make(chan struct{}), mux: http.NewServeMux(),
-		inbox: make(chan message, 4096), called: map[*process]bool{}, shares: map[string]bool{},
+		inbox: make(chan message, 4096), called: map[*process]bool{}, shares: map[string]bool{}, named: map[string]bool{},
 	}
 	p.ctx, p.stop = context.WithCancel(context.Background())
 	log := slog.New(slog.NewTextHandler(historian{w, m.name},
@@ -344,6 +347,9 @@ func (w *world) changed(m *machine) {
 // watches reports whether a node is in the process's cell, or is named by one of its replicas. As in
 // the engine, either is enough.
 func (p *process) watches(node string) bool {
+	if !p.named[node] { // which spares a thousand nodes most of the search
+		return slices.Contains(p.watched, node)
+	}
 	for _, r := range p.replicas {
 		if r.config.MemberAt(node) != nil || slices.Contains(r.config.Want, node) {
 			return true
@@ -447,7 +453,9 @@ func (p *process) RoundTrip(r *http.Request) (*http.Response, error) {
 		reached = to != nil && to.alive() && p.alive() && p.side == to.side &&
 			(calls == 0 || w.loses == nil || !w.loses(p.machine, to.machine))
 		if reached {
-			charge(p.machine, to.machine, calls, bytes)
+			if charge(p.machine, to.machine, calls, bytes); calls > 0 && w.observes != nil {
+				w.observes(p.machine, to.machine, r.URL.Path)
+			}
 		}
 	}
 	if reach(1, int(r.ContentLength)); !reached {

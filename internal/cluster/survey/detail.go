@@ -40,7 +40,8 @@ type books struct {
 
 // basis is all that the sums depend on besides the replicas.
 type basis struct {
-	topology               *topology.Topology
+	nodes                  *topology.Node // the first; versions that change no node share the list
+	shards                 int            // which only ever split
 	down                   string
 	cramped, systemCramped bool
 }
@@ -54,7 +55,7 @@ func (sv *Survey) detail(v *members.View, stats *multiraft.Stats, q account.Ques
 		SystemCramped: stats.DiskFree <= stats.DiskPromised || stats.LogStuck,
 	}
 	if q.Tally {
-		return sv.tally(local, basis{v.Topology, strings.Join(down, " "), local.Cramped, local.SystemCramped})
+		return sv.tally(local, basis{&v.Nodes[0], len(v.Shards), strings.Join(down, " "), local.Cramped, local.SystemCramped})
 	}
 	if len(q.Spans) > 0 {
 		local.Replicas = sv.awaitFollowers(sv.Host.Groups())

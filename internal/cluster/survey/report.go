@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/account"
-	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/placement"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/traffic"
@@ -131,7 +130,7 @@ func (sv *Survey) report(detail *account.Question) *Report {
 	r.Down = slices.DeleteFunc(slices.Clone(v.Mates), func(mate string) bool {
 		return !sv.Down(mate)
 	})
-	for _, group := range sv.systemReplicas(v) {
+	for _, group := range v.Hosted {
 		if s, ok := sv.Host.Status(group); ok {
 			r.Systems++
 			r.Replicas = max(0, r.Replicas-1)
@@ -144,14 +143,4 @@ func (sv *Survey) report(detail *account.Question) *Report {
 		r.Detail = sv.detail(v, &r.Stats, *detail)
 	}
 	return r
-}
-
-// systemReplicas returns the system groups that v places on this node.
-func (sv *Survey) systemReplicas(v *members.View) (groups []uint64) {
-	for group, s := range v.ByGroup {
-		if slices.Contains(s.Nodes, sv.Self.Name) {
-			groups = append(groups, group)
-		}
-	}
-	return groups
 }

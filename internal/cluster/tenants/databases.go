@@ -19,7 +19,7 @@ import (
 
 // Lookup implements [route.Directory].
 func (t *Tenants) Lookup(ctx context.Context, name string) (route.Route, error) {
-	r, err := t.groups.Locate(ctx, name)
+	r, err := t.groups.Find(ctx, name)
 	if errors.Is(err, outcome.ErrNotFound) || errors.Is(err, outcome.ErrInvalid) {
 		return r, route.ErrNotFound
 	}

@@ -3,6 +3,7 @@ package topology
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 )
 
@@ -210,6 +211,10 @@ func (t *Topology) NextHandover(silent []int) (Handover, bool) {
 	amount := min(from.surplus(), to.want())
 	if level := (from.Has*to.Fair - to.Has*from.Fair) / (from.Fair + to.Fair); len(takers) <= 3 {
 		amount = min(amount, level) // with few cells, the next join would not use the overshoot
+	}
+	if other := func(cell int) bool { return cell != taker && shares[cell].Has == 0 }; slices.ContainsFunc(takers, other) {
+		// A shard is split once at a time. So among many new cells, each takes the shares of half of the rest too.
+		amount = max(amount, to.Fair*math.Floor(from.surplus()/to.Fair/2))
 	}
 	amount = max(amount, from.least)
 	h := Handover{Shard: top[giver], Cut: top[giver].From, Cell: taker}

@@ -183,7 +183,7 @@ func (t *Topology) split(cell, sibling int) {
 // Latecomers returns a cell's active nodes but for the MinCell that joined first. They are the
 // beginning of the cell that will split from it.
 func (t *Topology) Latecomers(cell int) []string {
-	nodes := t.filter(func(n Node) bool { return n.State == Active && n.Cell == cell })
+	nodes := t.filter(func(n *Node) bool { return n.State == Active && n.Cell == cell })
 	slices.SortFunc(nodes, func(a, b Node) int { return a.Joined - b.Joined })
 	return Names(nodes[min(len(nodes), MinCell):])
 }

@@ -35,8 +35,9 @@ type Shard struct {
 	From uint64 `json:"from"`
 	To   uint64 `json:"to"`
 	// Heir, while the shard is being split, is the database that will hold the hashes from Cut on.
-	Heir *System `json:"heir,omitempty"`
-	Cut  uint64  `json:"cut,omitempty"`
+	Heir    *System `json:"heir,omitempty"`
+	Cut     uint64  `json:"cut,omitempty"`
+	Changed uint64  `json:"changed,omitempty"` // a version
 }
 
 // SameSpan reports whether two shards are one group, with the same hashes.
@@ -48,8 +49,9 @@ func (s Shard) SameSpan(other Shard) bool {
 func Hash(name string) uint64 { return xxh3.HashString(name) % hashes }
 
 // ShardFor returns the shard that holds a name.
-func (t *Topology) ShardFor(name string) Shard {
-	h := Hash(name)
+func (t *Topology) ShardFor(name string) Shard { return t.shardAt(Hash(name)) }
+
+func (t *Topology) shardAt(h uint64) Shard {
 	return t.Shards[sort.Search(len(t.Shards), func(i int) bool { return h < t.Shards[i].To })]
 }
 

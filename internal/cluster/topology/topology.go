@@ -14,6 +14,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
+	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/format"
@@ -24,6 +26,8 @@ type Topology struct {
 	Format  int    `json:"format"`
 	Cluster string `json:"cluster"`
 	Version uint64 `json:"version"`
+	// Changed is the last version to have changed anything but Nodes and Shards: see changes.go.
+	Changed uint64 `json:"changed,omitempty"`
 	// ClusterVersion says which formats the nodes may write. It only rises.
 	ClusterVersion format.Version `json:"cluster_version"`
 	// Replicas is how many copies every tenant has: three, or fewer in a cluster for trials.
@@ -74,7 +78,8 @@ type Node struct {
 	// Lost is set when an operator names the node as lost. Only the node itself can clear it.
 	Lost bool `json:"lost,omitempty"`
 	// Init is the [Digest] of the --init that it last ran with, by which it is known on an empty disk.
-	Init string `json:"init,omitempty"`
+	Init    string `json:"init,omitempty"`
+	Changed uint64 `json:"changed,omitempty"` // a version
 }
 
 // Digest stands for a list of founders and their addresses. It is empty for an empty one.
@@ -119,17 +124,24 @@ func Decode(b []byte) (*Topology, error) {
 	if err := json.Unmarshal(b, t); err != nil {
 		return nil, fmt.Errorf("reading the topology: %w", err)
 	}
+	if err := t.check(); err != nil {
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *Topology) check() error {
 	if t.Format != format.Topology {
-		return nil, fmt.Errorf("%w: %d", ErrFormat, t.Format)
+		return fmt.Errorf("%w: %d", ErrFormat, t.Format)
 	}
 	if reads := format.Readable(); !reads.Has(t.ClusterVersion) {
-		return nil, fmt.Errorf("%w: the cluster is at version %d, and this build reads %v. "+
+		return fmt.Errorf("%w: the cluster is at version %d, and this build reads %v. "+
 			"Start the node with a build for which 'flotilla version' lists %[2]d", ErrFormat, t.ClusterVersion, reads)
 	}
 	end := uint64(0)
 	for _, s := range t.Shards {
 		if s.From != end || s.To <= s.From || s.Heir != nil && (s.Cut <= s.From || s.Cut >= s.To) {
-			return nil, errors.New("the topology's shards overlap or leave a gap")
+			return errors.New("the topology's shards overlap or leave a gap")
 		}
 		end = s.To
 	}
@@ -137,9 +149,9 @@ func Decode(b []byte) (*Topology, error) {
 		return cmp.Compare(a.Name, b.Name)
 	})
 	if end != hashes || !sorted || t.Cluster == "" || t.Replicas < 1 {
-		return nil, errors.New("the topology is incomplete")
+		return errors.New("the topology is incomplete")
 	}
-	return t, nil
+	return nil
 }
 
 // ErrFormat reports a document written by a version of Flotilla that this one does not know.
@@ -170,31 +182,29 @@ func (t *Topology) Node(name string) *Node {
 }
 
 func (t *Topology) search(name string) (int, bool) {
-	return slices.BinarySearchFunc(t.Nodes, name, func(n Node, name string) int {
-		return cmp.Compare(n.Name, name)
-	})
+	return sort.Find(len(t.Nodes), func(i int) int { return strings.Compare(name, t.Nodes[i].Name) })
 }
 
 // Members returns the nodes that have not been removed.
 func (t *Topology) Members() []Node {
-	return t.filter(func(n Node) bool { return n.State != Removed })
+	return t.filter(func(n *Node) bool { return n.State != Removed })
 }
 
 // Active returns the nodes that may be given replicas.
 func (t *Topology) Active() []Node {
-	return t.filter(func(n Node) bool { return n.State == Active })
+	return t.filter(func(n *Node) bool { return n.State == Active })
 }
 
 // Cell returns the members of a cell.
 func (t *Topology) Cell(cell int) []Node {
-	return t.filter(func(n Node) bool { return n.State != Removed && n.Cell == cell })
+	return t.filter(func(n *Node) bool { return n.State != Removed && n.Cell == cell })
 }
 
-func (t *Topology) filter(keep func(Node) bool) []Node {
+func (t *Topology) filter(keep func(*Node) bool) []Node {
 	var nodes []Node
-	for _, n := range t.Nodes {
-		if keep(n) {
-			nodes = append(nodes, n)
+	for i := range t.Nodes {
+		if keep(&t.Nodes[i]) {
+			nodes = append(nodes, t.Nodes[i])
 		}
 	}
 	return nodes
