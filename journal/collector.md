@@ -59,10 +59,29 @@ suspect the host, but did not show it. Freed slices count as live until two coll
 
 A kill at 15,000/s held (`5f22e22`: worst 97 away, 127 returning). One at 22,000/s did not (0.5% refused). Every audit passed.
 
+## Gentler: one processor while marking
+
+A node of one CPU has three Go processors, and Go marks on each that is idle. So for 100 to 270 ms the rounds had a third of the CPU. The kernel cannot be told
+to favour them, since Go marks on whichever thread is free. Now the node starts each collection itself, a little before Go would, with `GOMAXPROCS(1)` until it ends.
+Marking then takes a quarter of the CPU for four times its length, which longer rounds and bursts can nearly make up.
+
+[The first try](off-heap.md#tried-gentler-marking) was taken back for want of a clear gain beside a test suite. This time the nodes had CPUs of their own, and it was switched
+every 4 s under one load of 32,000/s, secure, in memory, not audited:
+
+| p99 of each phase, ms | |
+|---|---|
+| Three processors | 168, 120, 241, 181 |
+| One | 109, 103, 82, 95 |
+
+While a long read runs, Go collects in its own way, since that read would keep the only processor from the rounds. One processor *all the time* gained nothing:
+switching fell by 2 to 3 µs a write, and the total was 253 µs against 245 in the wide shape, and 138 against 137 at 30,000/s.
+
+**The ceiling.** Go returns memory promptly only above its limit, so a busy node ends up at that limit plus some 70 MB. With 7/16 of 3 GiB that was 1,474 to 1,505 MB.
+Beyond it the garbage was allowed a quarter of the arena too, which gave 1,578 MB at full size. The limit is now 5/12, and the garbage's least room depends on the heap alone.
+
 ## Not done
 
 - **A larger heap.** A busy node's already grows to 850 MB of the 900 that it may have. Letting a young heap grow faster would, by the
   trace of one start, spare about one collection.
-- **Gentler marking.** Go marks on whichever thread is free, so the kernel cannot be told to favour the others.
 - **Avoiding Raft's copy**, by proposing a placeholder and swapping the data in. A mistake would commit an empty entry for a write.
 - **Dropping a sleeping leader's `RawNode`**, a third of the objects. Raft can only restart as a follower.

@@ -59,4 +59,4 @@ It was switched on in every other phase of one run, on a busy machine.
 | Five reference nodes, 15,000/s, beside a whole test suite | 582, 481, 442 | 214, 465, 481 |
 
 Neither run's audit finished. a6d3669 takes it back: the gain is not shown on five nodes, and a long read on a thread of low priority could hold the only processor.
-It is the first thing to try again on a quiet machine, with the shape `reports` too.
+It has since [come back](collector.md#gentler-one-processor-while-marking).

@@ -50,8 +50,7 @@ func growthFor(live, outside int64, idle bool) int {
 // ceilingFor returns the size at which the heap is collected whatever its percentage. Its garbage gets
 // what the arena and SQLite leave of the account's ceiling, and if that is nothing, just enough to go on.
 func ceilingFor(live, inArena, inSQLite int64) int64 {
-	used := live + inArena
-	wanted := max(machine.Memory()/16*7-inSQLite, used+used/4+busyRoom)
+	wanted := max(machine.Memory()/12*5-inSQLite, inArena+live+live/4+busyRoom)
 	return max(min(wanted, machine.Account.Ceiling()-inSQLite)-inArena, live+live/16+leastRoom)
 }
 
@@ -80,6 +79,9 @@ func governMemory(ctx context.Context) {
 	ticker, collected := time.NewTicker(memoryPeriod), make(chan struct{}, 1)
 	defer ticker.Stop()
 	afterCollections(ctx, collected)
+	if paces && machine.CPUs() <= 1 {
+		go collectGently(ctx)
+	}
 	var allocated, cycles uint64
 	var ceiling int64
 	arena := machine.Account.Arena()
