@@ -127,3 +127,26 @@ and the flags given. Where both builds ran, they alternated. The new one also ha
 Both builds failed the reads at 120,000/s, when the generator was running late too. The highest rate of writes has not been shown to be higher than before: near it,
 both do the same work, and the new one's CPU per write was between 2% lower and 9% higher. The descending search ends a rate after one bad second,
 and offers the next at once; the new build's cost stayed at 160 to 220 µs a write through those seconds.
+
+## Longer rounds as a last resort
+
+Frames, switches of threads and the log's write cost much the same in any round, about 20 µs of a write at 30,000/s. Rounds of 8 ms cut the wide shape's CPU by a tenth against 4 ms.
+But at 30,000/s they made the node refuse calls and sleep, since a round ran SQL for only 2 ms. So a round now runs SQL until its time is used, and grows from 4 to 7 ms between 92 and 97% of the CPU.
+
+A prototype, with 4 ms of SQL in each round and the growth between 90 and 95%, ran beside the same build without it: half size, in memory, on a 32-core machine that three clusters shared, not audited.
+
+| Acknowledged, thousands a second | Of 35,000 | Of 40,000 | Of 45,000 |
+|---|---|---|---|
+| Up to 4 ms | 32.1, 30.9, 32.9 | 33.5, 38.2, 32.8 | 34.0, 33.9, 30.0 |
+| Up to 7 ms | 34.1, 34.5, 33.0 | 37.2, 38.7, 33.9 | 37.8, 39.0, 33.0 |
+
+At a rate that holds anyway it only costs. These are phases of 4 s under one load of 32,000/s, at a tenth of the size:
+
+| | p50, ms | p99 |
+|---|---|---|
+| As before | 30, 31, 31, 31 | 138, 95, 76, 119 |
+| SQL until the round's time is used | 38, 33, 32, 35 | 109, 103, 82, 95 |
+| And longer from 90% | 47, 37, 39, 36 | 147, 82, 90, 102 |
+| From 85% | 47, 39, 51, 45 | 119, 115, 191, 97 |
+
+So it begins later than either.

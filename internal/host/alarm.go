@@ -50,11 +50,17 @@ func (a *alarm) raise(d demand) {
 
 func (a *alarm) take(d demand) { a.demand.And(^d) }
 
+func (a *alarm) raised(d demand) bool { return a.demand.Load()&d != 0 }
+
+// paced returns the earliest time for the round after the one that began then.
+func (a *alarm) paced(began time.Time) time.Time {
+	return began.Add(a.pace.Round(a.raised(urgent) || began.Before(a.hurryUntil)))
+}
+
 // due returns when the round after the one that began then should begin. The engine has the deadline.
 func (a *alarm) due(began, deadline time.Time) time.Time {
-	d := a.demand.Load()
-	if d&^(urgent|deaf) != 0 {
-		return began.Add(a.pace.Round(d&urgent != 0 || began.Before(a.hurryUntil)))
+	if a.raised(^(urgent | deaf)) {
+		return a.paced(began)
 	}
 	if paced := began.Add(a.pace.Round(false)); paced.After(deadline) {
 		return paced

@@ -22,6 +22,9 @@ const (
 	// wait costs as much to time as it saves.
 	shortest, longest   = 300 * time.Microsecond, 4 * time.Millisecond
 	paceFrom, paceFully = 0.74, 0.92
+	// If that is not enough, they grow by up to overtime until overtimeFully. Each millisecond of it adds
+	// some five to a write, so it is not spent for long reads, nor taken from transactions.
+	overtime, overtimeFully = 3 * time.Millisecond, 0.97
 	// memory is roughly how long a measurement counts. One collection should not slow the pace.
 	memory = 4 * Window
 	// An urgent round waits for one part in urgentShare of the time.
@@ -35,6 +38,7 @@ type Pace struct {
 	usage      float64
 	foreground float64 // the part of it that is not long reads'
 	round      atomic.Int64
+	overtime   atomic.Int64
 	shortage   atomic.Uint64 // a float64
 }
 
@@ -44,13 +48,17 @@ func (p *Pace) Note(foreground, background float64, elapsed time.Duration) {
 	weight := min(float64(elapsed)/float64(memory), 1)
 	p.usage += (foreground + background - p.usage) * weight
 	p.foreground += (foreground - p.foreground) * weight
-	p.shortage.Store(math.Float64bits(min(max((p.usage-paceFrom)/(paceFully-paceFrom), 0), 1)))
+	p.shortage.Store(math.Float64bits(ramp(p.usage, paceFrom, paceFully)))
 	var round float64
 	if p.usage > paceFrom {
 		round = float64(shortest) * math.Pow(float64(longest)/float64(shortest), p.Shortage())
 	}
 	p.round.Store(int64(math.Round(round)))
+	p.overtime.Store(int64(float64(overtime) * ramp(p.foreground, paceFully, overtimeFully)))
 }
+
+// ramp rises from zero to one between two shares.
+func ramp(share, from, to float64) float64 { return min(max((share-from)/(to-from), 0), 1) }
 
 // Shortage is zero while there is CPU to spare, and one when there is none.
 func (p *Pace) Shortage() float64 { return math.Float64frombits(p.shortage.Load()) }
@@ -63,7 +71,7 @@ func (p *Pace) Round(urgent bool) time.Duration {
 	if urgent {
 		return time.Duration(p.round.Load() / urgentShare)
 	}
-	return time.Duration(p.round.Load())
+	return time.Duration(p.round.Load() + p.overtime.Load())
 }
 
 // Needed estimates the share of the CPU that would be in use with the longest rounds. Work in the

@@ -15,8 +15,11 @@ func TestRoundsGrowWithTheShortageOfCPU(t *testing.T) {
 	if got := settled(0.6).Round(false); got != 0 {
 		t.Errorf("a node with CPU to spare waits %v", got)
 	}
-	if got := settled(1).Round(false); got != longest {
-		t.Errorf("a node with none waits %v", got)
+	if got := settled(paceFully).Round(false); got != longest {
+		t.Errorf("a node with little waits %v", got)
+	}
+	if p := settled(1); p.Round(false) != longest+overtime || p.Round(true) != longest/urgentShare {
+		t.Errorf("a node with none waits %v, and %v if urgent", p.Round(false), p.Round(true))
 	}
 	var last time.Duration
 	for share := paceFrom + 0.01; share < paceFully; share += 0.01 {
