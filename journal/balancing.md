@@ -39,6 +39,10 @@ With all busy databases led by one of five nodes, no node led over 30% of the lo
 (six runs of `TestBusyLeadersAreSpread`, three shared CPUs). One earlier run on starved CPUs took 53 s,
 when gaps under 100 commits a second were ignored; that floor is now 25.
 
+At 30,000 writes a second a quarter is too much: by the profile it is a tenth of a node's CPU, and the busiest node decides what the cell holds. The gap that is left alone now
+shrinks with the load, as chance does: six times the root of the mean, between 6% and a quarter. That is 10% at month end and 7% at twice that. In one run at 32,000/s it made 50 hand-overs in the
+first 21 s, and none in the next 72. Its gain was not measured by itself.
+
 ## Idle cost
 
 A round looks at groups only if the cell's reports have changed. With 60,000 replicas a node, idle CPU

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -88,7 +89,9 @@ const trifle = 25
 // it should shed some.
 func (v *View) Overloaded() bool {
 	s := v.weigh(load)
-	return s.excess() > 0.05*s.mean && s.gap() > max(trifle, 0.25*s.mean)
+	// The more calls there are, the less of a gap is chance, and the nearer the busiest node is to its limit.
+	tolerated := min(0.25*s.mean, max(0.06*s.mean, 6*math.Sqrt(s.mean)))
+	return s.excess() > tolerated/5 && s.gap() > max(trifle, tolerated)
 }
 
 // Shed returns up to limit transfers of busy groups that bring Self's load down to the mean.
