@@ -145,7 +145,11 @@ func (l *leader) bestSuccessor() (best uint64) {
 	l.eachFollower(func(m *member, progress tracker.Progress) {
 		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(4*bit(g.wants(m.Node))+2*bit(m.soundDisk())+
 			bit(!m.peer.Says(wire.FlagStrained|wire.FlagCold)))
-		if busy {
+		switch {
+		case busy && m.Replica == l.heir && g.n.wal.Failing():
+			// All busy groups leave in one tick, before any peer's figure has moved.
+			score += 3 * 30_000
+		case busy:
 			// Not by CPU: a node with more calls gathers them for longer, and looks little busier.
 			score += 3 * int(30_000-min(m.peer.Usage().Calls, 30_000))
 		}
