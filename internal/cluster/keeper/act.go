@@ -58,7 +58,7 @@ func (r *round) act(ctx context.Context) bool {
 // pressed reports whether a busy cell has better use for its CPU than to even out the quiet leaders: it is a
 // node short, or this node is about to shed load.
 func (r *round) pressed() bool {
-	short := slices.ContainsFunc(r.Cell, func(n *placement.Node) bool { return !n.Up && !n.Leaving })
+	short := slices.ContainsFunc(r.Cell, func(n *placement.Node) bool { return (!n.Up || n.Shy) && !n.Leaving })
 	return r.busy() && (short || !r.shed && r.Overloaded())
 }
 

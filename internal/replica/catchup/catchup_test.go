@@ -407,7 +407,7 @@ func TestSlots(t *testing.T) {
 		{false, [3]int{0, 0, 50}, [3]int{0, 0, slots}},
 		{false, [3]int{0, 50, 50}, [3]int{0, slots - 1, 1}},
 		{true, [3]int{0, 0, 50}, [3]int{0, 0, peerSlots}},
-		{true, [3]int{0, 50, 50}, [3]int{0, busySlots, 1}},
+		{true, [3]int{0, 50, 50}, [3]int{0, busySlots, peerSlots - busySlots}},
 		{true, [3]int{50, 50, 50}, [3]int{2 * slots, 0, 0}},
 	} {
 		k, group := newLink(t), uint64(0)
@@ -566,5 +566,20 @@ func TestARepeatedPullThatPinsTwoFilesDoesNotStallARecovery(t *testing.T) {
 	k.run(transferWait + time.Second)
 	if dirs, _ := k.to.Disk.List(datadir.Replicas); len(dirs) != 1 || !k.sender.Idle() {
 		t.Errorf("%d transfers and %v are left", len(k.sender.transfers), dirs)
+	}
+}
+
+func TestTheLargestBusyGroupsGoFirst(t *testing.T) {
+	k := newLink(t)
+	k.to.Busy = true
+	const groups = 20
+	for group := range uint64(groups) {
+		k.receiver.Offer(k.receiver.o.Peers.All()[0], wire.Item{Group: group + 1, From: 1, To: 2},
+			wire.Offer{Term: 1, Priority: wire.PriorityBusy, Bytes: int64(group * 7 % groups)})
+	}
+	k.run(time.Second)
+	small := func(r *recovery) bool { return r.left < groups-busySlots }
+	if running := k.receiver.running; len(running) != busySlots || slices.ContainsFunc(running, small) {
+		t.Errorf("%d run, and not the largest", len(running))
 	}
 }

@@ -38,15 +38,18 @@ const (
 	// slots is how many recoveries run at once. Groups without a quorum may double it. Each pull
 	// that goes unanswered takes one away, down to minSlots: the link may be too slow for so many.
 	// Each recovery whose pulls were all answered within quickPull gives one back.
-	slots, minSlots = 16, 2
+	slots, minSlots = 24, 2
 	quickPull       = pullWait / 3
 	// While clients are busy, one peer serves at most peerSlots of them, and busySlots of busy
 	// groups. Those are best done one after another, since they fall behind while they wait.
-	peerSlots, busySlots = 4, 2
+	peerSlots, busySlots = 6, 3
 	// While clients are busy, a node pulls about peerRate chunks a second from one peer, and
 	// pullRate from all together: 12 and 48 MiB/s by default. A node that was away gains on its
 	// leaders only by what it pulls beyond what they write.
 	peerRate, pullRate = 24, 96
+	// A byte of a file counts for fileWeight of peerRate. The peer reads it as it lies, and must pick
+	// entries out of five times as much log.
+	fileWeight = 0.4
 
 	// maxTransfers bounds the files that a node sends at once. More pulls are declined.
 	maxTransfers = 64
@@ -252,14 +255,23 @@ func (rc *Receiver) Offer(p *peers.Peer, it wire.Item, o wire.Offer) {
 	if r.peer != p || o.Priority < r.priority {
 		r.priority = o.Priority
 		waiting := &rc.source(p).waiting[r.priority]
-		if rc.parkedAt(r.group) >= 0 { // its sender will not wait for long
-			*waiting = slices.Insert(*waiting, 0, r)
-		} else {
-			*waiting = append(*waiting, r)
-		}
+		*waiting = slices.Insert(*waiting, rc.placeAmong(*waiting, it.Group, o), r)
 	}
 	r.replica, r.leader, r.peer, r.term, r.left = it.To, it.From, p, o.Term, o.Bytes
 	r.supplier, r.leaderAt, r.system, r.expectsFile = it.From, p, o.System, o.File
+}
+
+// placeAmong returns where an offer goes among those that wait. Of busy groups the largest go first, or
+// one of them would be left to run alone at the end.
+func (rc *Receiver) placeAmong(waiting []*recovery, group uint64, o wire.Offer) int {
+	if rc.parkedAt(group) >= 0 {
+		return 0 // its sender will not wait for long
+	}
+	at := len(waiting)
+	for o.Priority == wire.PriorityBusy && at > 0 && waiting[at-1].left < o.Bytes && rc.parkedAt(waiting[at-1].group) < 0 {
+		at--
+	}
+	return at
 }
 
 // Run sends the round's pulls.
@@ -303,8 +315,10 @@ func (rc *Receiver) Run() {
 	}
 	for rc.start(wire.PriorityBusy) {
 	}
+	// Under load they also take the slots that busy ones may not. Small files cost the disk operations and
+	// large ones bytes, so both kinds are done sooner side by side.
 	busyOnesWait := func(s *source) bool { return len(s.waiting[wire.PriorityBusy]) > 0 }
-	for !slices.ContainsFunc(rc.sources, busyOnesWait) && rc.start(wire.PriorityQuiet) {
+	for (o.Load.CellBusy() || !slices.ContainsFunc(rc.sources, busyOnesWait)) && rc.start(wire.PriorityQuiet) {
 	}
 }
 
@@ -484,7 +498,11 @@ func (rc *Receiver) charge(r *recovery, bytes int) {
 		rc.source(r.peer).gauge.answered(rc.o.Loop.Now(), rc.o.Loop.Since(r.pulledAt), r.halvings)
 	}
 	rc.pace.Pay(bytes)
-	rc.source(r.peer).pace.Pay(bytes)
+	if supplier := &rc.source(r.peer).pace; r.file != nil {
+		supplier.Pay(int(fileWeight * float64(bytes)))
+	} else {
+		supplier.Pay(bytes)
+	}
 	rc.pulled += uint64(bytes)
 	rc.speed.Add(rc.o.Loop.Now(), float64(bytes))
 }

@@ -45,6 +45,9 @@ const (
 	// A replay reads replayChunks times Limits.Chunk at once, and while clients are busy about
 	// replayRate times that a second: 56 MiB/s by default.
 	replayChunks, replayRate = 4, 112
+	// followerPatience is the most that a node has while it runs no calls, as when it has just returned. Its
+	// disk then keeps to the budget, but hardly rests.
+	followerPatience = 0.1
 	// surveyRate bounds the dirty files that are looked at per tick, on average. calmSurveyRate does
 	// while clients are busy and nothing presses.
 	surveyRate, calmSurveyRate = 512, 96
@@ -248,6 +251,9 @@ func (s *Scheduler) Patience() float64 {
 	if s.hurried.Len() > 0 || s.rushing() || !s.load.CellBusy() || s.impatient() ||
 		s.pool.MemoryWanted() {
 		return 0
+	}
+	if s.load.Usage().Calls == 0 {
+		return min(s.log.Patience(), followerPatience)
 	}
 	return s.log.Patience()
 }
