@@ -33,7 +33,8 @@ When it comes back on another, at whichever node, the node of the first is asked
 A node that stops asks this client to close its connection only between transactions, and waits up to 5 s for open ones.
 
 `all()` and `get()` send the same bytes, and after many rows (over 3 KiB) a sound `get()` closes its connection. So the last byte of such an answer
-waits (`answer.go`): 100 ms the first time on a connection and 10 ms later, plus the client's last gap between calls. A connection that ends before that byte
+waits (`answer.go`): a second until the node has once seen that host read many rows to their end, then 100 ms the first time on a connection and 10 ms later,
+plus the client's last gap between calls. (With 100 ms from the start, a sound `get()` was refused on a machine with a load of 130.) A connection that ends before that byte
 was given up by choice, and one that ends after it refuses. A slower `get()` is thus refused wrongly. Its application rolls back at once, which a stuck one never does,
 and the node then forgives that statement from that host for a minute, so that the retry succeeds.
 

@@ -16,6 +16,10 @@ import (
 const (
 	// skimTime is how long it waits, beyond the time that the client has last taken between two calls.
 	skimTime = 100 * time.Millisecond
+	// firstSkimTime is the same until a host has been seen to read many rows to their end, which counts for
+	// readerFor. A client that leaves them never waits, so it costs nothing to allow for one that is starved.
+	firstSkimTime = time.Second
+	readerFor     = 30 * 24 * time.Hour
 	// briefSkimTime is the same on a connection whose client has been seen to read many rows to their end.
 	briefSkimTime = 10 * time.Millisecond
 	maxTurnaround = 250 * time.Millisecond
@@ -71,8 +75,10 @@ func (t *Tracker) Writer(w http.ResponseWriter, v Visit, client database.Client)
 	case c.last.left != manyRows:
 	case c.readsAll:
 		b.pause = c.turnaround + briefSkimTime
-	default:
+	case t.readers.has(hostOf(c), false):
 		b.pause = c.turnaround + skimTime
+	default:
+		b.pause = c.turnaround + firstSkimTime
 	}
 	return b
 }

@@ -188,7 +188,9 @@ func (t *Tracker) begin(c *directConn, call []byte, stays bool) {
 		t.skimmed.has(c.doubted, true)
 	}
 	c.shared = c.shared || !stays && c.last.bound && c.last.left != manyRows
-	c.readsAll = c.readsAll || c.last.left == manyRows
+	if c.last.left == manyRows {
+		c.readsAll = t.readers.has(hostOf(c), true)
+	}
 	c.turnaround = min(time.Since(c.last.sentAt), maxTurnaround)
 	c.calls, c.baton, c.last, c.doubted = c.calls+1, nil, answer{}, 0
 }

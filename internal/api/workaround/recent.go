@@ -1,6 +1,7 @@
 package workaround
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"time"
@@ -12,8 +13,9 @@ const (
 	maxRecent = 4096
 )
 
-// recent is what has been seen within recentFor.
+// recent is what has been seen lately.
 type recent[K comparable] struct {
+	lasts        time.Duration // recentFor if zero
 	mu           sync.Mutex
 	newer, older map[K]time.Time
 }
@@ -28,7 +30,7 @@ func (r *recent[K]) has(key K, seen bool) bool {
 		}
 		r.newer[key] = time.Now()
 	}
-	return min(time.Since(r.newer[key]), time.Since(r.older[key])) < recentFor
+	return min(time.Since(r.newer[key]), time.Since(r.older[key])) < cmp.Or(r.lasts, recentFor)
 }
 
 // A host is a client's address, without the port.

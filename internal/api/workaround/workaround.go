@@ -34,6 +34,7 @@ type Tracker struct {
 	haproxies recent[host] // see healthCheck
 	// skimmers have left a connection with rows unread. Their pools may close one after a few rows too.
 	skimmers recent[host]
+	readers  recent[host]      // have read many rows to their end
 	skimmed  recent[statement] // whose rows a client has left unread
 	released recent[string]    // the ids of connections that their clients have closed by choice
 
@@ -45,6 +46,7 @@ type Tracker struct {
 // New makes a Tracker.
 func New(o Options) *Tracker {
 	t := &Tracker{o: o, direct: map[net.Conn]*directConn{}, byID: map[string]*directConn{}}
+	t.readers.lasts = readerFor
 	if o.Peers != nil {
 		askFate.Handle(o.Peers, t.fate)
 	}
