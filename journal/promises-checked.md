@@ -116,11 +116,13 @@ shares of memory, and another's damaged file by the import. The third failed to 
 On bbb2ee4 the code under `test/` passed with the race detector. The nodes that it started were built without.
 
 `elastic.TestCellsSplitAndMerge` fails now and then if it is starved: with three clusters of 17 nodes on four CPUs, once in 15 runs on bbb2ee4 and once in 6 on later code.
-While names change cells, a lookup then outlasts a call's 3 s, and the call gets `NOT_APPLIED`. It has not been changed.
+While names change cells, a lookup then outlasts a call's 3 s, and the call gets `NOT_APPLIED`. [Lookups no longer wait](thousand-nodes.md#no-call-waits-for-a-split).
 
 `elastic.TestGrowAndShrink` failed once on a32878e, in a `make test` that shared its machine and disk with the check above and with the simulator. One node kept 69 leaders
 for two minutes, where 66 are allowed. The cause is not established, and 24 runs under load did not repeat it. The balancer holds leaders back for minutes
 [after a disk has been behind](bug-slow-disks-still-bring-elections.md), and from nodes that have refused calls; either would fit. The test has not been changed.
+Later, 40 simulated runs with noisy loads and five real ones with slow syncs and pauses did not repeat it either. One of those did refuse three calls. At so low a load, one refusal was enough to make a
+node's load count 14% more for minutes, so that now takes five a second. Whether it was the cause is still not known.
 
 ## With keepers
 

@@ -24,6 +24,7 @@ A join alone would not have helped: a cell of eight is due 8/7 of the names of a
 | Full | 76 | 66 | 63, after three steps |
 | Hot | 54; 57 | 47 | 53, after one step |
 
+On ten real nodes with disks of 256 MiB, none of a full cell's 42 databases could grow. The eleventh node joined that cell, and 20 s later all could.
 Among 994 nodes, each of three joins in a row took more than 7% off the pressed cell (`topology.TestOneNodeRelievesAPressedCellAmongAThousand`).
 
 **Limits.** Shards never merge, so each name that was ever moved leaves two. A cell sheds ranges, not its heaviest tenants; `db move` is for those. Heat has been tried only in the simulation.

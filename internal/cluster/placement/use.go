@@ -11,7 +11,7 @@ func DiskUse(cell []*Node, bytes map[string]int64, replicas int) (use float64) {
 			all = space{all.used + bytes[n.Name], all.room + n.Room}
 		}
 	}
-	if len(zones) != replicas {
+	if len(zones) != replicas && len(zones) > 0 {
 		zones = map[string]space{"": all}
 	}
 	for _, s := range zones {

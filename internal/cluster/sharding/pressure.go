@@ -39,16 +39,17 @@ type reading struct {
 	moving    bool
 }
 
-// read returns false unless all of this node's cell has reported. The rest of a cell that is short of a
-// node are busier, but only until it is back.
-func read(v *members.View, reports map[string]*survey.Report) (r reading, ok bool) {
+// read sums up this node's cell. One that is short of a node may well be full, and then needs the next that
+// joins. But it gives no names away, since the node may be back soon.
+func read(v *members.View, reports map[string]*survey.Report) (r reading) {
 	share, bytes := v.Shares[v.Self.Cell], map[string]int64{}
 	r.shape, r.moving = fmt.Sprint(v.Self.Cell, v.Mates, share.Ranges), share.Crowded()
 	cell := survey.CellOf(v, v.Self.Cell, reports)
 	for _, n := range cell {
 		report := reports[n.Name]
 		if report == nil {
-			return r, false
+			r.moving = true
+			continue
 		}
 		for node, size := range report.Census.Bytes {
 			bytes[node] += size
@@ -63,7 +64,7 @@ func read(v *members.View, reports map[string]*survey.Report) (r reading, ok boo
 		}
 	}
 	r.disk, r.cpu = placement.DiskUse(cell, bytes, v.Replicas)/diskLimit, r.cpu/float64(len(cell))/(cpuLimit-cpuFloor)
-	return r, true
+	return r
 }
 
 // grade turns a use into a pressure, given the last.
@@ -107,17 +108,13 @@ func (g *gauge) note(now time.Time, r reading, recorded topology.Pressure) (p to
 func (b *Balancer) watchPressure(ctx context.Context) {
 	var g gauge
 	for work.Sleep(ctx, survey.Interval) {
-		var r reading
 		v := b.members.View()
 		cell, ok := b.members.Steward()
-		if ok = ok && cell == v.Self.Cell && !v.Removed() && len(v.Shares) > 1; ok {
-			r, ok = read(v, b.survey.Refresh(ctx, reportsLast))
-		}
-		if !ok {
+		if !ok || cell != v.Self.Cell || v.Removed() || len(v.Shares) == 1 {
 			g = gauge{}
 			continue
 		}
-		was := v.TuningOf(cell)
+		r, was := read(v, b.survey.Refresh(ctx, reportsLast)), v.TuningOf(cell)
 		p, shed := g.note(time.Now(), r, was.Pressure)
 		if shed = shed && v.Clone().Shed(cell); p == was.Pressure && !shed {
 			continue

@@ -113,6 +113,24 @@ func TestAFullOrHotCellIsRelieved(t *testing.T) {
 	}
 }
 
+func TestACellThatARepairHasFilledGetsTheNextNode(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		names := slices.DeleteFunc(w.fill(260), func(name string) bool { return w.topology().CellFor(name) != 2 })
+		w.locked(func() {
+			w.sizes = map[string]int64{}
+			for _, name := range names[:105] {
+				w.sizes[name] = heavySize
+			}
+		})
+		w.kill(w.cell(2)[4])
+		w.awaitPressure(true)
+		if w.awaitReady(w.add(1)); len(w.cell(2)) != 6 {
+			t.Error("the new node has joined the other cell")
+		}
+	})
+}
+
 func TestWeightsAndMovesBesideFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds/3; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {

@@ -10,8 +10,9 @@ import (
 // mate does not counts its load for more and more, until balancing has taken enough of it. When all
 // are overloaded nothing moves: elections would only add to the work.
 const (
-	// A node is refusing when it turns away more than this share of its calls.
-	refusingShare = 0.01
+	// A node is refusing when it turns away more than this share of its calls, and more than fewRefusals
+	// a second. While a disk stalls there are few calls, and a handful must not skew the cell for minutes.
+	refusingShare, fewRefusals = 0.01, 5
 	// penaltyGrowth is slow beside loadLasts and loadSettles, during which it goes on growing.
 	penaltyGrowth = 0.07 // a second
 	maxPenalty    = 3
@@ -40,7 +41,7 @@ func (h *penalty) update(now time.Time, refused uint64, load float64, relief boo
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	elapsed := now.Sub(h.at)
-	h.refusing = float64(refused-h.refused) > refusingShare*load*elapsed.Seconds()
+	h.refusing = float64(refused-h.refused) > max(refusingShare*load, fewRefusals)*elapsed.Seconds()
 	h.at, h.refused = now, refused
 	if h.refusing && relief {
 		growth := 1 + penaltyGrowth*min(elapsed, Interval).Seconds()

@@ -35,3 +35,13 @@ func TestPenaltyGrowsOnlyWhileAMateCouldHelp(t *testing.T) {
 		t.Errorf("an hour later %v is left", extra)
 	}
 }
+
+func TestAHandfulOfRefusalsAtALowLoadBringsNoPenalty(t *testing.T) {
+	var h penalty
+	for second := range int64(10) {
+		h.update(time.Unix(1e9+second, 0), uint64(2*second), 40, true)
+	}
+	if extra, refusing := h.read(); extra != 0 || refusing {
+		t.Errorf("it is %v, and refusing is %v", extra, refusing)
+	}
+}
