@@ -339,18 +339,13 @@ func (m *Migrator) CatchUp(ctx context.Context, database string) {
 
 // bringLevel is CatchUp for any database.
 func (m *Migrator) bringLevel(ctx context.Context, database string) {
-	err := m.catchUp(ctx, database, false)
-	if err != nil && m.catchUp(ctx, database, true) != nil {
+	c, err := m.readingFor(ctx, database)
+	if err != nil {
 		m.log.Warn("a new database has to wait for its migrations", "database", database,
 			"error", err)
 	}
-}
-
-// catchUp goes by the root or by a copy, and fails only if it cannot read that.
-func (m *Migrator) catchUp(ctx context.Context, database string, copied bool) error {
-	c, err := m.reading(ctx, database, copied)
 	if err != nil || len(c.released()) == 0 || m.catchUps.Acquire(ctx, 1) != nil {
-		return err
+		return
 	}
 	defer m.catchUps.Release(1)
 	entry, err := within(ctx, func(ctx context.Context) (directory.Entry, error) {
@@ -359,7 +354,24 @@ func (m *Migrator) catchUp(ctx context.Context, database string, copied bool) er
 	if err == nil {
 		m.visitAll(ctx, c.released(), []directory.Entry{entry})
 	}
-	return nil
+}
+
+// readingFor returns all that has been released to a database: from its shard's copy if that is sure to
+// have it, or else from the root. Without the root, any copy has to do.
+func (m *Migrator) readingFor(ctx context.Context, database string) (*catalog, error) {
+	if m.cluster.Size() > oneCell {
+		// The end of a hold reaches the copies only later.
+		if c, err := m.copyFor(ctx, database); err == nil && c.complete && !c.holds(database) {
+			return c, nil
+		}
+	}
+	c, err := m.shared.get(ctx)
+	if err != nil {
+		if c, noCopy := m.copyFor(ctx, database); noCopy == nil {
+			return c, nil
+		}
+	}
+	return c, err
 }
 
 // retry has the databases that refused a migration of h tried again.

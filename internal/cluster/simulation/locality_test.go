@@ -12,6 +12,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/migrate"
 )
 
 // delaySQL holds up the calls that have some text in them, and counts them.
@@ -49,6 +51,37 @@ func TestNoCallWaitsForASplit(t *testing.T) {
 		}
 		w.slowSQL.Store(nil)
 		w.settle()
+	})
+}
+
+func TestANewDatabaseGetsEveryReleasedMigrationWithoutTheRoot(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		c := w.migrateCell()
+		readings := w.delaySQL("FROM catalog_version", 0)
+		for range 20 {
+			c.create(c.newName(), "ab")
+		}
+		if readings.Load() >= 10 { // the coordinator has a few of its own
+			t.Errorf("the root's catalog was read %d times", readings.Load())
+		}
+
+		// The copies are slow to hear of the next.
+		must(t, c.Withdraw(c.p.ctx, "b"))
+		w.delaySQL("INSERT INTO catalog_copy", 2*time.Second)
+		must(t, c.Submit(c.p.ctx, migrate.Submission{Migration: migrate.Migration{Name: "c", SQL: "CREATE TABLE IF NOT EXISTS b(n)"}}))
+		for ; ; time.Sleep(10 * time.Millisecond) {
+			rows, err := c.p.node.Fleet().Root(c.p.ctx, hrana.SQL(`SELECT 1 FROM migrations WHERE name = 'c' AND stage = 'released'`))
+			if must(t, err); len(rows[0].Rows) > 0 {
+				break
+			}
+		}
+		c.create(c.newName(), "ab")
+
+		name := c.newName()
+		w.eventually("it is held", func() error { return c.Hold(c.p.ctx, name, "") })
+		must(t, c.Release(c.p.ctx, name, ""))
+		c.create(name, "ab")
 	})
 }
 
