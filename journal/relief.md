@@ -22,7 +22,7 @@ A join alone would not have helped: a cell of eight is due 8/7 of the names of a
 | | Before | With one new node | With none |
 |---|---|---|---|
 | Full | 76 | 66 | 63, after three steps |
-| Hot | 54; 57 | 47 | 53, after one step |
+| Hot | 54 | 47 | 45, after three steps |
 
 On ten real nodes with disks of 256 MiB, none of a full cell's 42 databases could grow. The eleventh node joined that cell, and 20 s later all could.
 Among 994 nodes, each of three joins in a row took more than 7% off the pressed cell (`topology.TestOneNodeRelievesAPressedCellAmongAThousand`).

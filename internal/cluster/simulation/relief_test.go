@@ -9,12 +9,13 @@ import (
 
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/disk"
+	hardware "github.com/flotilla-db/flotilla/internal/machine"
 )
 
 const (
 	// A heavy database has heavySize bytes or takes heavyLoad calls a second. A node has diskSize and can lead capacity.
 	heavySize, diskSize = 1 << 30, 100 << 30
-	heavyLoad, capacity = 100, 1750
+	heavyLoad, capacity = 100, 1850
 )
 
 // sizedDisk is a machine's disk, with its replicas on it.
@@ -36,13 +37,19 @@ func (d sizedDisk) Space() (free, total int64, _ error) {
 	return max(free, 0), diskSize, nil
 }
 
-// overloads counts the calls that a node has refused, which is many whenever it leads more than it can.
-func (p *process) overloads() uint64 {
-	if p.Stats().Load > capacity {
-		return p.refused.Add(capacity)
+// cpuClock returns the CPU time of a node that is fully busy at its capacity.
+func (p *process) cpuClock() func() time.Duration {
+	at, used := time.Now(), time.Duration(0)
+	return func() time.Duration {
+		if read(p, func() bool { return p.w.loads != nil }) {
+			used += time.Duration(float64(time.Since(at)) * cpus * p.Stats().Load / capacity)
+		}
+		at = time.Now()
+		return used
 	}
-	return p.refused.Load()
 }
+
+var cpus = hardware.CPUs()
 
 // burden gives cell 2 so many heavy databases, and returns how many of their replicas it has for each node.
 func (w *world) burden(count int, full bool) (perNode func() int) {
@@ -91,7 +98,7 @@ func TestAFullOrHotCellIsRelieved(t *testing.T) {
 		full         bool
 	}{
 		{"full, by one node", 178, 1, true}, {"hot, by one node", 126, 1, false},
-		{"full, by the other cells", 178, 0, true}, {"hot, by the other cells", 133, 0, false},
+		{"full, by the other cells", 178, 0, true}, {"hot, by the other cells", 126, 0, false},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()

@@ -120,7 +120,6 @@ type process struct {
 	stop    func()
 	ended   chan struct{}
 	revoked auth.Revocations
-	refused atomic.Uint64
 	node    *cluster.Cluster
 	router  *route.Router
 	mux     *http.ServeMux
@@ -240,7 +239,7 @@ func (w *world) startOne(m *machine) {
 	}
 	o := cluster.Options{
 		Name: m.name, Zone: m.zone, HTTP: m.name, DeadAfter: deadAfter, FS: sizedDisk{m.fs, p}, Record: saved.Topology,
-		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: p.overloads,
+		Host: p, Shelf: p, Transport: p, Logger: log, Overloads: func() uint64 { return 0 },
 	}
 	o.Wall = func() time.Time { return time.Now().Add(time.Duration(m.ahead.Load()) * time.Microsecond) }
 	o.Revocations = &p.revoked
@@ -257,6 +256,7 @@ func (w *world) startOne(m *machine) {
 	p.router = route.New(route.Options{Name: m.name, Host: p, Databases: p, Transport: p})
 	o.Router = p.router
 	p.node = cluster.New(o)
+	p.node.SetCPUClock(p.cpuClock())
 	p.router.SetDirectory(p.node)
 	migrator := migrate.New(p.node.Fleet(), log)
 	p.node.OnCreate(migrator.CatchUp)

@@ -24,6 +24,9 @@ var cpus = sync.OnceValue(machine.CPUs)
 
 // Meter turns counters into rates. The zero value is ready.
 type Meter struct {
+	// CPUTime, if set, stands in for the process's.
+	CPUTime func() time.Duration
+
 	// latencies counts requests by microseconds, in eight buckets to each doubling.
 	latencies [64 * 8]atomic.Uint32
 	latest    atomic.Pointer[Rates]
@@ -59,6 +62,9 @@ func (m *Meter) Sample(now time.Time, stats multiraft.Stats) {
 		return
 	}
 	cpu := machine.CPUTime()
+	if m.CPUTime != nil {
+		cpu = m.CPUTime()
+	}
 	syncs := float64(stats.LogSyncs - m.stats.LogSyncs)
 	r := &Rates{
 		CPU:            (cpu - m.cpu).Seconds() / seconds,
