@@ -35,7 +35,9 @@ row could hide in the same way. No history showed that, and SQLite documents onl
 When that savepoint was one of ours, around a change of the schema, they were left out with the rest of our own work. They are now counted.
 
 **Where stock SQLite is wrong.** Histories 76 and 101 differ in `last_insert_rowid()`: stock's falls to zero at an `ALTER TABLE`. FTS3 and FTS4 write their index at each savepoint,
-by running `INSERT INTO docs(docs) VALUES('flush')`, and do not restore the rowid as they do at a commit and as SQLite's documents say. We were right there only by luck, since the savepoint was ours.
-After a `SAVEPOINT`, or in any statement that may have to be undone alone, we answered zero too: in a transaction that had written to such a table, an `INSERT` of several rows stored 0 for its parent's id.
-Now a statement that compiles an `INSERT` while it runs is traced, and the rowid is put back when the flush ends (`sqlite.TestAFullTextTableLeavesTheLastRowID`). FTS5 has no such fault.
-The comparison with stock corrects that one value. With more than its default seeds, it still differs at our documented refusals.
+by running `INSERT INTO docs(docs) VALUES('flush')`, and do not restore the rowid as they do at a commit and as SQLite's documents say. We are right there, but only because that savepoint is ours.
+After a `SAVEPOINT`, or in any statement that may have to be undone alone, we answer zero as stock does: in a transaction that has written to such a table, an `INSERT` of several rows stores 0 for its parent's id.
+FTS5 has no such fault, and `RETURNING` is not affected.
+
+f13d00f mended it, by tracing the hidden `INSERT` and putting the rowid back. Every comparison with stock SQLite then failed now and then, and its reference needed the same mending.
+That was undone: the promise is stock SQLite's answers, and a reference that we correct checks less. Unlike [the number below all integers](sqlite-version.md), this fault damages no file.

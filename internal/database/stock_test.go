@@ -85,9 +85,8 @@ var (
 type twin struct {
 	*client
 	conn    *stock.SQLiteConn
-	aborted bool  // an error has ended its transaction, and it has not yet sent ROLLBACK
-	failed  bool  // one of its statements has
-	rowid   int64 // what a zero from stock's last_insert_rowid() stands for
+	aborted bool // an error has ended its transaction, and it has not yet sent ROLLBACK
+	failed  bool // one of its statements has
 }
 
 // In these histories a transaction writes to a full-text table, and then changes the schema.
@@ -158,27 +157,7 @@ func newTwin(h *fakeHost, path string) *twin {
 		h.tb.Fatal(err)
 	}
 	h.tb.Cleanup(func() { conn.Close() })
-	w := &twin{client: h.client(), conn: conn.(*stock.SQLiteConn)}
-	w.conn.RegisterUpdateHook(func(op int, _, _ string, rowid int64) {
-		if op == stock.SQLITE_INSERT && rowid == 0 {
-			w.rowid = 0
-		}
-	})
-	if err := w.conn.RegisterFunc("last_insert_rowid", w.lastRowID, false); err != nil {
-		h.tb.Fatal(err)
-	}
-	return w
-}
-
-// lastRowID is stock SQLite's, but falls to zero only if such a row is inserted. FTS4 zeroes it at
-// savepoints, against SQLite's documents: see journal/counters.md.
-func (w *twin) lastRowID() int64 {
-	result, err := w.conn.Exec("SELECT 1", nil)
-	if err != nil {
-		panic(err)
-	}
-	id, _ := result.LastInsertId()
-	return cmp.Or(id, w.rowid)
+	return &twin{client: h.client(), conn: conn.(*stock.SQLiteConn)}
 }
 
 // ask returns each statement's rows, or the message of its error.
@@ -230,7 +209,6 @@ func (w *twin) askStock(call []string) string {
 }
 
 func (w *twin) query(sql string) (string, error) {
-	w.rowid = w.lastRowID()
 	rows, err := w.conn.Query(sql, nil)
 	if err != nil {
 		return "", err

@@ -151,8 +151,6 @@ static int on_authorize(
 	case SQLITE_TRANSACTION:
 	case SQLITE_SAVEPOINT:
 		return SQLITE_OK;
-	case SQLITE_INSERT:
-		if (((fl_conn *)arg)->running) fl_expect_flush(arg);
 	}
 	FL_SHIELD;
 	uintptr_t self = ((fl_conn *)arg)->self;
