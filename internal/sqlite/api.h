@@ -137,6 +137,7 @@ enum {
 enum {
 	SQLITE_MUTEX_STATIC_MAIN = 2,
 	SQLITE_TXN_WRITE = 2,
+	SQLITE_STMTSTATUS_FULLSCAN_STEP = 1,
 	SQLITE_STMTSTATUS_REPREPARE = 5,
 	SQLITE_STMTSTATUS_RUN = 6,
 	SQLITE_DBSTATUS_DEFERRED_FKS = 10,
@@ -361,9 +362,6 @@ int sqlite3_clear_bindings(sqlite3_stmt *);
 int sqlite3_column_count(sqlite3_stmt *);
 const char *sqlite3_column_name(sqlite3_stmt *, int);
 const char *sqlite3_column_decltype(sqlite3_stmt *, int);
-int sqlite3_column_type(sqlite3_stmt *, int);
-sqlite3_int64 sqlite3_column_int64(sqlite3_stmt *, int);
-double sqlite3_column_double(sqlite3_stmt *, int);
 const unsigned char *sqlite3_column_text(sqlite3_stmt *, int);
 const void *sqlite3_column_blob(sqlite3_stmt *, int);
 int sqlite3_column_bytes(sqlite3_stmt *, int);
@@ -375,6 +373,7 @@ void *sqlite3_user_data(sqlite3_context *);
 int sqlite3_value_type(sqlite3_value *);
 int sqlite3_value_numeric_type(sqlite3_value *);
 int sqlite3_value_int(sqlite3_value *);
+sqlite3_int64 sqlite3_value_int64(sqlite3_value *);
 double sqlite3_value_double(sqlite3_value *);
 const void *sqlite3_value_blob(sqlite3_value *);
 const unsigned char *sqlite3_value_text(sqlite3_value *);

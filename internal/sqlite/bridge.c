@@ -359,19 +359,20 @@ static int load_row(fl_conn *c, sqlite3_stmt *s) {
 	}
 	for (int i = 0; i < count; i++) {
 		fl_value *v = &c->row[i];
-		switch (v->type = sqlite3_column_type(s, i)) {
+		sqlite3_value *column = sqlite3_column_value(s, i); // which needs no protection on one thread
+		switch (v->type = sqlite3_value_type(column)) {
 		case SQLITE_INTEGER:
-			v->integer = sqlite3_column_int64(s, i);
+			v->integer = sqlite3_value_int64(column);
 			break;
 		case SQLITE_FLOAT:
-			v->real = sqlite3_column_double(s, i);
+			v->real = sqlite3_value_double(column);
 			break;
 		case SQLITE_TEXT:
 		case SQLITE_BLOB:
 			v->bytes = v->type == SQLITE_TEXT ? sqlite3_column_text(s, i)
 			                                  : sqlite3_column_blob(s, i);
 			if (!v->bytes && sqlite3_errcode(c->db) == SQLITE_NOMEM) return SQLITE_NOMEM;
-			v->size = sqlite3_column_bytes(s, i);
+			v->size = sqlite3_value_bytes(column);
 			break;
 		}
 	}
@@ -388,6 +389,7 @@ static void finish(fl_conn *c, sqlite3_stmt *s) {
 	sqlite3_reset(s);
 	sqlite3_clear_bindings(s);
 	fl_save_counters(c, s);
+	c->scan_steps = sqlite3_stmt_status(s, SQLITE_STMTSTATUS_FULLSCAN_STEP, 1);
 	c->autocommit = sqlite3_get_autocommit(c->db);
 	if (c->memory_borrowed) fl_repay(c);
 }

@@ -87,6 +87,7 @@ typedef struct {
 	int counting; // it is an INSERT, UPDATE or DELETE
 	int64_t changes_before; // SQLite's own counters when it began
 	int64_t total_before;
+	uint32_t scan_steps; // once it has ended
 	int recompiled; // how often SQLite has compiled it again
 	int autocommit;
 	int foreign_keys; // whether they were enforced when it began: VACUUM turns them off on its way
