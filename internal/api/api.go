@@ -34,6 +34,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
+	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/host/pace"
 	"github.com/flotilla-db/flotilla/internal/machine"
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
@@ -65,6 +66,8 @@ type Options struct {
 	Node, PublicURL string
 	// Peers reaches the other nodes, if there are any.
 	Peers *rpc.Peers
+	// Data is the node's directory. Without one, nothing outlasts the Server.
+	Data disk.FS
 
 	// CertFile and KeyFile turn on TLS. They are read again when they change.
 	CertFile, KeyFile string
@@ -141,9 +144,16 @@ func New(o Options) (*Server, error) {
 		Controller: s.controller, Node: o.Node, PublicURL: o.PublicURL, TLS: s.tls != nil,
 		Peers: o.Peers, IsMember: func(node string) bool { return o.Cluster.HTTPAddress(node) != "" },
 	})
+	if o.Data == nil {
+		o.Data = disk.NewMem(nil)
+	}
+	resends, err := resend.New(o.Data, o.Peers, o.Cluster.CellNodes)
+	if err != nil {
+		return nil, err
+	}
 	s.sockets = socket.NewServer(s.controller, socket.Options{
 		Share: min(max(s.o.MaxConnections/3, 1), maxSockets), PingInterval: o.PingInterval,
-		Resends: resend.New(o.Peers, o.Cluster.CellNodes), Registerer: o.Registerer, Logger: s.o.Logger,
+		Resends: resends, Registerer: o.Registerer, Logger: s.o.Logger,
 	})
 	s.mux = s.routes()
 	s.http = &http.Server{

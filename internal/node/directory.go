@@ -11,6 +11,7 @@ import (
 	"slices"
 	"syscall"
 
+	"github.com/flotilla-db/flotilla/internal/api/resend"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/cluster/restore"
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
@@ -32,6 +33,7 @@ var (
 	// ownDirs are the directories, each with a test for the names in it.
 	ownDirs = map[string]func(name string) bool{
 		datadir.Log:      raftlog.Makes,
+		resend.Dir:       resend.Makes,
 		datadir.Replicas: datadir.IsReplica,
 		datadir.SetAside: regexp.MustCompile(`^[0-9]+$`).MatchString,
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
 
 const (
@@ -59,6 +60,7 @@ const (
 
 // A Guard is one node's part. It is safe for concurrent use.
 type Guard struct {
+	fs    disk.FS
 	peers *rpc.Peers
 	cell  func(database string) []string
 
@@ -68,22 +70,25 @@ type Guard struct {
 	notes map[string]map[note]*time.Timer   // by database; none is empty
 }
 
-// New makes a Guard. cell gives the names of the nodes in a database's cell. A node that is alone needs
-// neither argument.
-func New(peers *rpc.Peers, cell func(database string) []string) *Guard {
+// New makes a Guard that keeps its notes in a data directory. cell gives the names of the nodes in a
+// database's cell. A node that is alone needs neither that nor peers.
+func New(fsys disk.FS, peers *rpc.Peers, cell func(database string) []string) (*Guard, error) {
 	g := &Guard{
-		peers: peers, cell: cell, last: id{Process: rand.Text()},
+		fs: fsys, peers: peers, cell: cell, last: id{Node: "-", Process: rand.Text()},
 		own: map[id]func(context.Context) bool{}, notes: map[string]map[note]*time.Timer{},
 	}
+	if err := g.load(); err != nil {
+		return nil, err
+	}
 	if peers == nil {
-		g.cell = func(string) []string { return []string{""} }
-		return g
+		g.cell = func(string) []string { return []string{g.last.Node} }
+		return g, nil
 	}
 	g.last.Node = peers.Self
 	callNote.Handle(peers, g.note)
 	callErase.Handle(peers, g.erase)
 	callReaches.Handle(peers, g.reaches)
-	return g
+	return g, nil
 }
 
 // A Write is one that has been noted, or refused.
@@ -172,24 +177,38 @@ func call[Q, A any](g *Guard, node string, m rpc.Method[Q, A], local func(contex
 
 func (g *Guard) note(_ context.Context, n note) (equals []id, _ error) {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	notes := g.notes[n.Database]
-	if len(notes) >= maxNotes {
+	if len(g.notes[n.Database]) >= maxNotes {
+		g.mu.Unlock()
 		return nil, ErrUnnoted
-	} else if notes == nil {
-		notes = map[note]*time.Timer{}
-		g.notes[n.Database] = notes
 	}
-	for other := range notes {
+	for other := range g.notes[n.Database] {
 		if other.Digest == n.Digest && other != n {
 			equals = append(equals, other.ID)
 		}
 	}
-	notes[n] = time.AfterFunc(Lifetime, func() { _, _ = g.erase(context.Background(), erasure{n.Database, []id{n.ID}}) })
-	return equals, nil
+	g.remember(n)
+	g.mu.Unlock()
+	return equals, n.save(g.fs)
 }
 
-func (g *Guard) erase(_ context.Context, e erasure) (rpc.None, error) {
+// remember needs mu.
+func (g *Guard) remember(n note) {
+	if g.notes[n.Database] == nil {
+		g.notes[n.Database] = map[note]*time.Timer{}
+	}
+	g.notes[n.Database][n] = time.AfterFunc(Lifetime, func() {
+		_, _ = g.erase(context.Background(), erasure{n.Database, []id{n.ID}})
+	})
+}
+
+func (g *Guard) erase(_ context.Context, e erasure) (_ rpc.None, err error) {
+	for _, n := range g.forget(e) {
+		err = errors.Join(err, g.fs.RemoveAll(n.path()))
+	}
+	return rpc.None{}, err
+}
+
+func (g *Guard) forget(e erasure) (forgotten []note) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	notes := g.notes[e.Database]
@@ -197,12 +216,13 @@ func (g *Guard) erase(_ context.Context, e erasure) (rpc.None, error) {
 		if slices.Contains(e.IDs, n.ID) {
 			expiry.Stop()
 			delete(notes, n)
+			forgotten = append(forgotten, n)
 		}
 	}
 	if len(notes) == 0 {
 		delete(g.notes, e.Database)
 	}
-	return rpc.None{}, nil
+	return forgotten
 }
 
 func (g *Guard) reaches(ctx context.Context, i id) (bool, error) {

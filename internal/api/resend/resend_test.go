@@ -2,14 +2,38 @@ package resend
 
 import (
 	"context"
+	"math/rand/v2"
 	"strconv"
 	"testing"
 	"testing/synctest"
+
+	"github.com/flotilla-db/flotilla/internal/disk"
 )
+
+func start(t *testing.T, fsys disk.FS) *Guard {
+	g, err := New(fsys, nil, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+func TestANoteOutlastsAPowerLoss(t *testing.T) {
+	for seed := range uint64(20) {
+		fsys := disk.NewMem(rand.New(rand.NewPCG(seed, 1)))
+		if _, err := start(t, fsys).Begin("acme", []byte("x"), nil); err != nil {
+			t.Fatal(err)
+		}
+		fsys.PowerLoss()
+		if _, err := start(t, fsys).Begin("acme", []byte("x"), nil); err != ErrRepeat {
+			t.Errorf("seed %d: the repeat got %v", seed, err)
+		}
+	}
+}
 
 func TestALostWriteCostsOneRefusalThatIsHeard(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := New(nil, nil)
+		g := start(t, disk.NewMem(nil))
 		begin := func(database, request string, reaches bool, want error) *Write {
 			t.Helper()
 			synctest.Wait()
