@@ -1,4 +1,4 @@
-# Writes that are larger than memory
+# Writes and results that are larger than memory
 
 **Problem.** A call could change 256 MiB, since its pages were in memory three times, though a database may have 4 GiB. At 1.6 GiB an index, `VACUUM` and `DROP COLUMN` all failed.
 
@@ -28,6 +28,12 @@ So a database of 224 MiB or more gets a connection that can spill, and a smaller
 
 SQLite has one setting, for the whole process, of when a statement journal goes to a file, and it is also the size of that journal's allocations. It was "never", and a second `UPDATE` of every row in one transaction ran out of memory.
 It is now four pages, and small databases get a file in memory (`subjournal.c`), so that a full disk does not stop their `DELETE`s.
+
+## Results
+
+A cursor's first line has its baton, which is known only when the call has ended, and no row may be shown before its commit. To suspend a statement between fetches would therefore serve only plain reads,
+and would let a slow client hold a snapshot and a thread. So the statement runs to its end, its further rows go to a compressed temporary file, and the response names that. The node that has the client downloads it as it would an export.
+The router and its messages did not change. The price is the wait for the first row.
 
 ## Checked
 

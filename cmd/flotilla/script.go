@@ -80,11 +80,11 @@ func (s *shell) runSteps(ctx context.Context, steps []scriptStep) error {
 		var printErr error
 		if step.sql == "" {
 			printErr = step.dot(ctx, s)
-		} else if result, err := s.stream.Execute(ctx, step.sql); err != nil {
+		} else if _, printed, err := s.query(ctx, step.sql); err != nil {
 			return stopped(steps, settled, i, err)
 		} else {
 			open = followRollbacks(steps[:i+1], settled, open)
-			printErr = s.print(result)
+			printErr = printed.err
 		}
 		if !s.stream.InTransaction() {
 			settled, open = i+1, nil

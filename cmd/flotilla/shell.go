@@ -14,7 +14,6 @@ import (
 	"github.com/peterh/liner"
 
 	"github.com/flotilla-db/flotilla/internal/client"
-	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
@@ -182,7 +181,7 @@ func (s *session) execute(ctx context.Context, sql string) error {
 			"if you mean U+FFFD, write char(65533)")
 	}
 	began := time.Now()
-	result, err := s.stream.Execute(ctx, sql)
+	result, printed, err := s.query(ctx, sql)
 	s.beginFailed = begins && err != nil
 	if client.Uncertain(err) && s.stream.InTransaction() && startsWith(sql, "COMMIT", "END") {
 		return fmt.Errorf("%w\ntype COMMIT; again to find out", err)
@@ -192,25 +191,13 @@ func (s *session) execute(ctx context.Context, sql string) error {
 	}
 	took := time.Since(began).Round(100 * time.Microsecond)
 	summary := "ok"
-	if len(result.Cols) > 0 {
-		summary = plural(len(result.Rows), "row")
+	if printed.rows != nil {
+		summary = plural(printed.count, "row")
 	} else if result.AffectedRows > 0 {
 		summary = plural(int(result.AffectedRows), "row") + " changed"
 	}
-	err = s.print(result)
 	fmt.Fprintf(s.out, "(%s, %s)\n", summary, took)
-	return err
-}
-
-func (s *shell) print(result hrana.Result) error {
-	if len(result.Cols) == 0 {
-		return nil
-	}
-	rows := s.format(s.out, columnNames(result))
-	for _, row := range result.Rows {
-		rows.write(row)
-	}
-	return rows.flush()
+	return printed.err
 }
 
 type dotCommand func(context.Context, *shell) error

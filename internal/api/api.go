@@ -68,6 +68,8 @@ type Options struct {
 	Peers *rpc.Peers
 	// Data is the node's directory. Without one, nothing outlasts the Server.
 	Data disk.FS
+	// Spool may be zero, if no cursor is ever too large for its response.
+	Spool Spool
 
 	// CertFile and KeyFile turn on TLS. They are read again when they change.
 	CertFile, KeyFile string
@@ -136,8 +138,9 @@ func New(o Options) (*Server, error) {
 	if o.Secret != nil {
 		verifier = auth.NewVerifier(o.Secret)
 	}
+	s.serveSpool()
 	s.controller = admission.New(admission.Options{
-		Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Logger: o.Logger,
+		Fetch: s.fetchSpooled, Router: o.Router, Cluster: o.Cluster, Verifier: verifier, Logger: o.Logger,
 		MaxBody: o.MaxBody, Budget: o.Budget, Memory: machine.Account, Registerer: o.Registerer,
 	})
 	s.tracker = workaround.New(workaround.Options{

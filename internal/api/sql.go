@@ -13,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/api/fastpath"
 	"github.com/flotilla-db/flotilla/internal/api/workaround"
 	"github.com/flotilla-db/flotilla/internal/database"
+	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
 // serveDatabase answers a request for /db/{path}.
@@ -99,6 +100,8 @@ func (s *Server) serveCall(
 	if response.Problem != nil {
 		trust(r, false) // the token may be revoked, or its database gone
 		fail(w, r, response.Problem)
+	} else if kind == database.Cursor && hrana.HasSpooled(response.Body) {
+		s.streamCursor(w, s.tracker.Writer(w, visit, client), r, response.Body)
 	} else {
 		respond(s.tracker.Writer(w, visit, client), http.StatusOK, response.Body)
 	}

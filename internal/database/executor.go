@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
+	"github.com/flotilla-db/flotilla/internal/database/spool"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
@@ -23,13 +24,14 @@ var errStarved = errors.New("the call ran out of time while it waited")
 
 // conditions are what the place where a call runs allows it.
 type conditions struct {
-	txn       *transaction // open on the connection; the call is its next step
-	first     step         // for a movable transaction that the call leaves open on a snapshot
-	ended     ending       // of the baton's transaction, if that is not txn; by default, lost
-	keys      *keyTable    // nil on a snapshot
-	noWrites  bool         // a write ends the call with errNeedsWriter
-	canDivert bool         // a long read ends the call with errNeedsReader
-	pinned    bool         // the connection shows a snapshot
+	source    scratchSource // what the connection is on
+	txn       *transaction  // open on the connection; the call is its next step
+	first     step          // for a movable transaction that the call leaves open on a snapshot
+	ended     ending        // of the baton's transaction, if that is not txn; by default, lost
+	keys      *keyTable     // nil on a snapshot
+	noWrites  bool          // a write ends the call with errNeedsWriter
+	canDivert bool          // a long read ends the call with errNeedsReader
+	pinned    bool          // the connection shows a snapshot
 }
 
 // maxKeptResponse is the largest buffer that an executor keeps for the next call.
@@ -88,6 +90,10 @@ type executor struct {
 	buffer   []byte
 	args     []sqlite.Value
 	outcomes []hrana.Outcome
+
+	// The call's files of rows, and how much it has written to them: see cursor.go.
+	spooled      []*spool.File
+	spooledBytes int64
 }
 
 // newExecutor needs mu. The caller removes the executor from m.executors when it is done.
@@ -165,6 +171,7 @@ func (x *executor) reset() {
 // run runs the loaded call, and returns its response and the transaction that it leaves open.
 // After an error none is open, but the call may have committed others to the connection's file.
 func (x *executor) run(t *tenant, j *job, conn *sqlite.Conn, c conditions) (_ []byte, _ *transaction, err error) {
+	defer x.endSpooling(&err)
 	defer sqlite.Contain(&err)
 	defer conn.Repay()
 	x.running.Store(conn)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/flotilla-db/flotilla/internal/database/spool"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -64,6 +65,8 @@ func shortage(err error) (Reply, bool) {
 	switch {
 	case errors.Is(err, sqlite.ErrNoMemory), errors.Is(err, pages.ErrNoMemory), err == hrana.ErrNoRoom:
 		return notApplied(noMemory), true
+	case errors.Is(err, spool.ErrTooMany):
+		return notApplied(spool.ErrTooMany.Error() + "; retry after a pause"), true
 	case errors.Is(err, sqlite.ErrTempFile), errors.Is(err, pages.ErrScratch):
 		return notApplied(noTempSpace), true
 	case err == errStarved:

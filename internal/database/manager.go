@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/flotilla-db/flotilla/internal/auth"
+	"github.com/flotilla-db/flotilla/internal/database/spool"
 	"github.com/flotilla-db/flotilla/internal/database/staged"
 	"github.com/flotilla-db/flotilla/internal/database/timeshare"
 	"github.com/flotilla-db/flotilla/internal/host"
@@ -57,7 +58,8 @@ type Options struct {
 	MaxResultSize int
 	// MaxMemory bounds a connection, changed pages included (512 MiB; readers get a quarter).
 	MaxMemory int64
-	// MayStage reports whether the cluster's version allows writes that are too large for one delta (never).
+	// MayStage reports whether the cluster's version allows writes that are too large for one delta, and
+	// cursors that are too large for one response (never).
 	MayStage func() bool
 	// MaxCallTime bounds the statements of one call together (30 s).
 	MaxCallTime time.Duration
@@ -143,6 +145,7 @@ const (
 // A Manager serves all databases of one node. It is safe for concurrent use.
 type Manager struct {
 	outgrownAt sync.Map // by group: see large.go
+	spool      spool.Files
 
 	host    engine
 	options Options

@@ -222,8 +222,10 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 	}
 	for ; more; more, err = s.Next() {
 		if stmt.WantRows {
-			if err := x.row(s, width); err != nil {
+			if ended, err := x.rowOrRest(s, width); err != nil {
 				return err
+			} else if ended {
+				break
 			}
 			returned++
 		}

@@ -125,6 +125,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	refused := writeRefusal != nil || j.ReadOnly // whatever it would write
 	t.loan.set(true)
 	response, txn, err := t.runOnWriter(x, j, conditions{
+		source:    t.head,
 		txn:       t.txn,
 		ended:     j.ended,
 		keys:      t.keys,

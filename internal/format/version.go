@@ -13,7 +13,7 @@ const (
 	// First is the version of every cluster that has never been upgraded.
 	First Version = iota + 1
 	// Second allows:
-	//   - StagedDelta.
+	//   - StagedDelta, and spooled rows in the response to a cursor.
 	//   - MembershipWithSuspension.
 	//   - EntryWithReceipts, and the tickets of forwarded calls.
 	Second

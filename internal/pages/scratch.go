@@ -34,6 +34,9 @@ type Scratch struct {
 // Scratch returns an empty one, on the disk that has the head's files.
 func (h *Head) Scratch(room Room) *Scratch { return &Scratch{pool: h.store.pool, room: room} }
 
+// Scratch is [Head.Scratch] for a snapshot.
+func (v *Snapshot) Scratch(room Room) *Scratch { return &Scratch{pool: v.store.pool, room: room} }
+
 // Size returns its size.
 func (s *Scratch) Size() int64 { return s.size }
 

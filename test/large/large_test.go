@@ -1,5 +1,5 @@
-// Package large looks after a database of gigabytes on real nodes, beside a neighbour that writes. It takes minutes, and
-// ten times the database of the disk, so it runs only if FLOTILLA_SOAK_LARGE gives a size in MiB.
+// Package large tries results and writes that are larger than memory on real nodes. The writes take minutes, and ten
+// times their database of the disk, so those tests run only if FLOTILLA_SOAK_LARGE gives a size in MiB.
 package large
 
 import (
@@ -156,6 +156,7 @@ func TestMaintenance(t *testing.T) {
 		f.must(os.WriteFile(filepath.Join(dir, fmt.Sprintf("00%d_step.sql", i+1)), []byte(sql+";"), 0o600))
 		f.timed("migration: "+sql, "migrate", dir)
 	}
+	f.timed("CSV", "sql", "big", "--format", "csv", "SELECT * FROM t")
 	f.timed("export", "db", "export", "big", "-")
 	if n := f.n(); n != 5 {
 		t.Errorf("n is %d", n)

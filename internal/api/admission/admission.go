@@ -37,6 +37,7 @@ type Cluster interface {
 
 // Options configures a Controller.
 type Options struct {
+	Fetch      Fetcher
 	Router     Router
 	Cluster    Cluster
 	Verifier   *auth.Verifier  // nil lets everyone do everything
@@ -57,6 +58,7 @@ const (
 
 // Controller is safe for concurrent use.
 type Controller struct {
+	fetch       Fetcher
 	router      Router
 	cluster     Cluster
 	verifier    *auth.Verifier
@@ -75,7 +77,7 @@ type Controller struct {
 func New(o Options) *Controller {
 	limit := cmp.Or(o.Budget, DefaultBudget)
 	g := &Controller{
-		router:   o.Router,
+		fetch: o.Fetch, router: o.Router,
 		cluster:  o.Cluster,
 		verifier: o.Verifier,
 		log:      cmp.Or(o.Logger, slog.New(slog.DiscardHandler)),

@@ -2,20 +2,22 @@ package socket
 
 import (
 	"bytes"
+	"context"
+	"io"
 	"strconv"
 
 	"github.com/flotilla-db/flotilla/internal/api/admission"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
-// cursor holds the whole result of a batch, which the client fetches in parts. Nothing may be
-// shown before the batch has committed, so there is nothing to gain by asking the leader for less.
+// cursor holds the result of a batch, which the client fetches in parts. Nothing may be shown before
+// the batch has committed, so all of it is here, or else waits in a file at the node that ran it.
 type cursor struct {
 	id     int32
 	stream *stream
 
 	// These belong to the stream's goroutine.
-	entries []byte // not yet fetched, one to a line
+	entries admission.Entries
 	holds   []admission.Hold
 }
 
@@ -35,9 +37,14 @@ func (c *cursor) fill(raw hrana.RawAnswer, holds ...admission.Hold) hrana.RawAns
 	} else {
 		writeBatch(&w, batch)
 	}
-	_, c.entries, _ = bytes.Cut(w.Finish(nil), []byte("\n")) // the first line is for HTTP
+	_, lines, _ := bytes.Cut(w.Finish(nil), []byte("\n")) // the first line is for HTTP
+	c.entries = *admission.ReadEntries(context.Background(), lines, c.openSpooled)
 	c.holds = holds
 	return ok("open_cursor")
+}
+
+func (c *cursor) openSpooled(ctx context.Context, rows hrana.Spooled) (io.ReadCloser, error) {
+	return c.stream.conn.server.controller.Fetch(ctx, rows)
 }
 
 func writeBatch(w *hrana.Writer, batch hrana.Answer) {
@@ -62,20 +69,18 @@ func writeBatch(w *hrana.Writer, batch hrana.Answer) {
 // fetch returns at most maxCount entries, and stops early once they are no longer small.
 func (c *cursor) fetch(maxCount uint32) hrana.RawAnswer {
 	b := []byte(`{"type":"fetch_cursor","entries":[`)
-	for n := uint32(0); n < maxCount && len(c.entries) > 0 && len(b) < admission.Small; n++ {
+	for n := uint32(0); n < maxCount && !c.entries.Done() && len(b) < admission.Small; n++ {
 		if n > 0 {
 			b = append(b, ',')
 		}
-		var entry []byte
-		entry, c.entries, _ = bytes.Cut(c.entries, []byte("\n"))
-		b = hrana.AppendEntry(b, entry)
+		b = hrana.AppendEntry(b, bytes.TrimSuffix(c.entries.Next(), []byte("\n")))
 	}
-	b = strconv.AppendBool(append(b, `],"done":`...), len(c.entries) == 0)
+	b = strconv.AppendBool(append(b, `],"done":`...), c.entries.Done())
 	return hrana.RawAnswer{Response: append(b, '}')}
 }
 
 // close returns what the cursor held, which must outlast the answers to its fetches.
 func (c *cursor) close() []admission.Hold {
-	c.entries = nil
+	c.entries.Close()
 	return c.holds
 }

@@ -41,12 +41,12 @@ func TestACursorTakesAboutWhatItsReplyIsCountedFor(t *testing.T) {
 	runtime.ReadMemStats(&before)
 	c.fill(answers[0])
 	runtime.ReadMemStats(&after)
-	if took := int(after.TotalAlloc - before.TotalAlloc); took > 3*len(reply) || len(c.entries) > len(reply)+1000 {
-		t.Errorf("for a reply of %d bytes it took %d, and keeps %d", len(reply), took, len(c.entries))
+	if took := int(after.TotalAlloc - before.TotalAlloc); took > 3*len(reply) || c.entries.Len() > len(reply)+1000 {
+		t.Errorf("for a reply of %d bytes it took %d, and keeps %d", len(reply), took, c.entries.Len())
 	}
 
 	var got [][]byte
-	for len(c.entries) > 0 {
+	for c.entries.Len() > 0 {
 		part := bytes.TrimPrefix(c.fetch(7).Response, []byte(`{"type":"fetch_cursor","entries":[`))
 		got = append(got, part[:bytes.LastIndex(part, []byte(`],"done"`))])
 	}

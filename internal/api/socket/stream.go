@@ -200,6 +200,9 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 	}
 	s.grant = jobs[0].grant
 	body, requests := s.pipeline(jobs)
+	if jobs[0].Type == hrana.MsgOpenCursor { // which is alone, since its stream takes no other request
+		body = database.MarkCursor(body)
+	}
 	response := s.do(body)
 	if response.Problem != nil {
 		return refuse(response.Problem)

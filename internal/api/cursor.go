@@ -1,0 +1,55 @@
+package api
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net/http"
+
+	"github.com/flotilla-db/flotilla/internal/api/admission"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+const callSpooled rpc.Download[string] = "spooled-rows"
+
+// Spool has the rows of this node's cursors that were too many for their responses.
+type Spool struct {
+	Open func(id string) (io.ReadCloser, int64, error)
+	// Mates returns the nodes through which one that is out of reach may be asked.
+	Mates func() []string
+}
+
+// serveSpool lets the other nodes fetch those.
+func (s *Server) serveSpool() {
+	if s.o.Peers != nil && s.o.Spool.Open != nil {
+		callSpooled.Handle(s.o.Peers, func(_ context.Context, id string) (io.ReadCloser, int64, error) { return s.o.Spool.Open(id) })
+	}
+}
+
+func (s *Server) fetchSpooled(ctx context.Context, rows hrana.Spooled) (file io.ReadCloser, err error) {
+	if rows.Node == s.o.Node {
+		file, _, err = s.o.Spool.Open(rows.ID)
+	} else {
+		file, _, err = callSpooled.CallAround(ctx, s.o.Peers, rows.Node, s.o.Spool.Mates(), rows.ID)
+	}
+	return file, err
+}
+
+// streamCursor sends a response that has spooled rows, for as long as the client keeps reading. Only its last line goes
+// through last, which takes any write for the end of the response.
+func (s *Server) streamCursor(w, last http.ResponseWriter, r *http.Request, body []byte) {
+	entries := admission.ReadEntries(r.Context(), body, s.fetchSpooled)
+	defer entries.Close()
+	w.Header()["Content-Type"] = contentTypeJSON
+	out := bufio.NewWriterSize(&transfer{w: w}, 64<<10)
+	line := entries.Next()
+	for ; !entries.Done(); line = entries.Next() {
+		if _, err := out.Write(line); err != nil {
+			return
+		}
+	}
+	if out.Flush() == nil {
+		_, _ = (&transfer{w: last}).Write(line)
+	}
+}

@@ -1,0 +1,113 @@
+package database
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+// Once a cursor's response is nearly full, further rows go to package spool. These are multiples of Options.MaxResultSize.
+const (
+	// maxSpooled bounds those of one call, which a query that never ends would otherwise fill the disk with.
+	maxSpooled = 256
+	// Each spooledPerLimit of them gives the call its time again.
+	spooledPerLimit = 4
+)
+
+var errCursorTooLarge = &sqlite.Error{Code: errResultTooLarge.Code,
+	Message: "the cursor's rows would pass their limit; ask for them in several parts. " +
+		"A statement that writes has been undone, with its transaction"}
+
+// cursorMark ends the body of a Socket call whose batch opens a cursor.
+const cursorMark = `,"cursor":true}`
+
+// MarkCursor says so of a body.
+func MarkCursor(body []byte) []byte { return append(body[:len(body)-1], cursorMark...) }
+
+// A scratchSource is a head or a snapshot.
+type scratchSource interface {
+	Scratch(pages.Room) *pages.Scratch
+}
+
+// OpenSpooled is [spool.Files.Open] for the ID of a [hrana.Spooled].
+func (m *Manager) OpenSpooled(id string) (io.ReadCloser, int64, error) { return m.spool.Open(id) }
+
+// maySpool needs the cluster's version, since the node that has the client must know what to do.
+func (x *executor) maySpool() bool {
+	c := x.call
+	return (c.Kind == Cursor || c.Kind == Socket && bytes.HasSuffix(c.Body, []byte(cursorMark))) && x.m.options.MayStage()
+}
+
+// rowOrRest writes the current row. If it spools that, it goes on to the last, and says so.
+func (x *executor) rowOrRest(s *sqlite.Stmt, width int) (ended bool, err error) {
+	before, limit := x.out.Len(), x.m.options.MaxResultSize
+	if err = x.row(s, width); (err == errResultTooLarge || err == nil && x.out.Len() > limit-limit/8) && x.maySpool() {
+		x.out.DropRow(before)
+		return true, x.spoolRest(s, width)
+	}
+	return false, err
+}
+
+func (x *executor) spoolRest(s *sqlite.Stmt, width int) error {
+	o := &x.m.options
+	file, err := x.m.spool.Create(x.call.Group, x.source.Scratch(o.TempSpace.Take))
+	if err != nil {
+		return x.spoolFailed(err)
+	}
+	x.spooled = append(x.spooled, file)
+	if err = x.rowsTo(file, s, width); err == nil {
+		err = x.spoolFailed(file.Flush())
+	}
+	if err != nil {
+		x.spooled = x.spooled[:len(x.spooled)-1]
+		file.Close()
+		return err
+	}
+	x.out.Spooled(hrana.Spooled{ID: file.ID, Node: o.Node})
+	return nil
+}
+
+// spoolFailed halts the call for any error of its file, which is no result of the statement.
+func (x *executor) spoolFailed(err error) error {
+	if err != nil {
+		x.halt = fmt.Errorf("%w: %w", sqlite.ErrTempFile, err)
+	}
+	return x.halt
+}
+
+// rowsTo writes the current row and all further ones as the entries of a cursor.
+func (x *executor) rowsTo(w io.Writer, s *sqlite.Stmt, width int) (err error) {
+	o, response := &x.m.options, x.out
+	defer func() { x.out = response }()
+	x.out = hrana.Writer{}
+	x.out.Reset(nil, true)
+	for more := true; more; more, err = s.Next() {
+		if err := x.row(s, width); err != nil {
+			return err
+		}
+		n, err := w.Write(x.out.TakeRows())
+		if x.spooledBytes += int64(n); err != nil || x.spooledBytes > maxSpooled*int64(o.MaxResultSize) {
+			return cmp.Or(x.spoolFailed(err), error(errCursorTooLarge))
+		}
+		x.conn.Excuse(o.MaxCallTime / spooledPerLimit * time.Duration(n) / time.Duration(o.MaxResultSize))
+	}
+	return err
+}
+
+// endSpooling offers the call's files, or closes them if it has no response.
+func (x *executor) endSpooling(failure *error) {
+	for _, file := range x.spooled {
+		if *failure == nil {
+			file.Offer()
+		} else {
+			file.Close()
+		}
+	}
+	x.spooled, x.spooledBytes = nil, 0
+}

@@ -1,0 +1,53 @@
+package database
+
+import (
+	"bytes"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/database/spool"
+	"github.com/flotilla-db/flotilla/internal/hrana"
+	"github.com/flotilla-db/flotilla/internal/sqlite"
+)
+
+func TestACursorSpoolsWithinItsLimits(t *testing.T) {
+	const endless = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n) "
+	room, upgraded := new(counter), new(counter)
+	space := sqlite.NewTempSpace(room.Load)
+	h := withTable(t, Options{MaxResultSize: 16 << 10, TempSpace: space, MayStage: func() bool { return upgraded.Load() != 0 }})
+	expect := func(sql string, wantRows int, wantEnd string) {
+		t.Helper()
+		reply := <-h.submit(Call{Kind: Cursor, Body: []byte(`{"batch":{"steps":[{"stmt":{"sql":` + quote(endless+sql) + `}}]}}`)})
+		rows, end := bytes.Count(reply.Body, []byte(`"row":`)), reply.Status.String()
+		for line := range bytes.Lines(reply.Body) {
+			if spooled, ok := hrana.ParseSpooled(line); ok {
+				file, _, err := h.m.OpenSpooled(spooled.ID)
+				if err != nil {
+					t.Fatal(err)
+				}
+				text, _ := io.ReadAll(spool.Expand(file))
+				rows += bytes.Count(text, []byte(`"row":`))
+				file.Close()
+			}
+			end = string(line)
+		}
+		if rows != wantRows || !strings.Contains(end, wantEnd) {
+			t.Errorf("%s: got %d rows, and %s", sql, rows, end)
+		}
+		if !space.Take(room.Load()) || !space.Take(-room.Load()) {
+			t.Errorf("%s has kept some space", sql)
+		}
+	}
+	room.Store(1 << 30)
+	expect("SELECT i FROM n LIMIT 1000", 0, "RESPONSE_TOO_LARGE")
+	upgraded.Store(1)
+	expect("SELECT randomblob(100) FROM n LIMIT 10000", 10000, "step_end")
+	expect("SELECT randomblob(9000) FROM n LIMIT 10", 10, "step_end")
+	expect("SELECT randomblob(100) FROM n", 0, "RESPONSE_TOO_LARGE")
+	expect("SELECT iif(i < 9000, randomblob(100), json('x' || i)) FROM n", 0, "malformed JSON")
+	expect("INSERT INTO t SELECT i + 1 FROM n LIMIT 5000 RETURNING a", 5000, "step_end")
+	room.Store(1)
+	expect("INSERT INTO t SELECT -i FROM n LIMIT 5000 RETURNING randomblob(200)", 0, NotApplied.String())
+	h.expect("5001", "SELECT count(*) FROM t")
+}

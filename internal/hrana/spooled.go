@@ -1,0 +1,84 @@
+package hrana
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+)
+
+// A Spooled stands, among the rows of a cursor, for all further rows of their step. Those wait in a file at a node. The
+// node that has the client puts them in its place, so no client ever sees one.
+type Spooled struct {
+	ID   string `json:"spooled"`
+	Node string `json:"node"`
+}
+
+// Spooled adds one in the place of a row.
+func (w *Writer) Spooled(s Spooled) {
+	text, _ := json.Marshal(s) // it has only strings
+	if w.cursor {
+		w.buf = append(append(w.buf, text...), '\n')
+	} else {
+		w.buf = append(separate(w.buf), text...)
+	}
+}
+
+// ParseSpooled reports whether a line of a cursor is one.
+func ParseSpooled(line []byte) (s Spooled, ok bool) {
+	ok = bytes.HasPrefix(line, []byte(`{"spooled":`)) && json.Unmarshal(line, &s) == nil
+	return s, ok
+}
+
+// HasSpooled reports whether some line of a cursor but the first is one.
+func HasSpooled(lines []byte) bool { return bytes.Contains(lines, []byte("\n"+`{"spooled":`)) }
+
+// DropRow takes back a row, given the Len before it.
+func (w *Writer) DropRow(before int) { w.buf = w.buf[:before-len(w.stepErrors)] }
+
+// TakeRows empties a cursor that has only rows. They stay valid until the next is begun.
+func (w *Writer) TakeRows() (rows []byte) {
+	rows, w.buf = w.buf, w.buf[:0]
+	return rows
+}
+
+// An Entry is a decoded line of a cursor.
+type Entry struct {
+	// Type is empty for the first line, which has only the Baton.
+	Type  string
+	Baton string
+	Cols  []Col
+	Row   []Value
+	Err   *Error
+}
+
+// An EntryParser decodes the lines of a cursor. The zero value is ready.
+type EntryParser struct{ p responseParser }
+
+// Parse returns an entry whose Row points into the line, and is valid until the next call.
+func (ep *EntryParser) Parse(line []byte) (e Entry, _ error) {
+	p, result := &ep.p, Result{}
+	p.reset(line)
+	for key := range p.s.fields {
+		switch string(key) {
+		case "type":
+			e.Type = string(p.s.string())
+		case "baton":
+			e.Baton = string(p.s.string())
+		case "error":
+			e.Err = p.error()
+		case "cols":
+			p.resultField(&result, key)
+		case "row":
+			for range p.s.elements {
+				p.appendValue()
+			}
+		default:
+			p.s.skip()
+		}
+	}
+	if err := p.s.finish(); err != nil {
+		return Entry{}, fmt.Errorf("hrana: reading a cursor: %w", err)
+	}
+	e.Cols, e.Row = result.Cols, p.args
+	return e, nil
+}
