@@ -66,7 +66,8 @@ func (b backups) addTo(endpoints map[string]Endpoint, a admin) {
 func (b backups) thenSave(serve Endpoint) Endpoint {
 	return func(r *http.Request) (int, any, error) {
 		status, answer, err := serve(r)
-		if err != nil || b.AwaitSaved(r.Context(), r.PathValue("database")) {
+		mayBeInForce := err == nil || errors.Is(err, cluster.ErrUnknown)
+		if !mayBeInForce || b.AwaitSaved(r.Context(), r.PathValue("database")) || err != nil {
 			return status, answer, err
 		}
 		fields := map[string]any{"warning": "this is in force, but not in the backup yet, so a recovery would undo it " +

@@ -102,10 +102,10 @@ func (s *Staging) Left() int64 {
 }
 
 // Ahead reports whether the next delta should wait for a checkpoint.
-func (s *Staging) Ahead() bool {
-	store := s.draft.head.store
-	return store.Pending() > maxStagedMemory && store.OwesMemory()
-}
+func (s *Staging) Ahead() bool { return s.draft.head.store.StagedAhead() }
+
+// StagedAhead reports whether staged deltas take so much memory that no more should come before a checkpoint.
+func (s *Store) StagedAhead() bool { return s.Pending() > maxStagedMemory && s.OwesMemory() }
 
 // Next returns a delta that stages about so many bytes, of those that are Left. After an error it can be called again.
 func (s *Staging) Next(bytes int) ([]byte, error) {

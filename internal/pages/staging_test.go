@@ -146,3 +146,15 @@ func TestOneCallCanRewriteALargeDatabase(t *testing.T) {
 	_, err := d.WriteAt(randomBlocks(1), 1<<30)
 	must(t, err)
 }
+
+func TestStagingWaitsForItsCheckpoints(t *testing.T) {
+	s := install(t, NewPool(disk.NewMem(newRand()), Options{}), "d", nil)
+	defer s.Close()
+	step := append(stagedHeader(header{}, 0), make([]byte, 1<<20)...) // which is never applied
+	for staged := int64(1 << 20); staged < 2*maxStagedMemory; staged += 1 << 20 {
+		s.Commit(uint64(staged), step)
+		if s.OwesMemory() != (staged >= stagedMemory) || s.StagedAhead() != (staged >= maxStagedMemory) {
+			t.Fatalf("after %d MiB a checkpoint is due: %v, and awaited: %v", staged>>20, s.OwesMemory(), s.StagedAhead())
+		}
+	}
+}

@@ -18,8 +18,9 @@ const (
 	LargeDatabase = 224 << 20
 	// stepBytes fits in two entries. One step is in flight at a time, so other databases' writes wait for no more.
 	stepBytes = 500 << 10
-	// A step that the node has no room for is tried again after pause, for as long as patience.
-	pause, patience = 10 * time.Millisecond, 2 * time.Minute
+	// A step that the node has no room for is tried again after pause, for as long as patience. That must outlast the
+	// checkpoint of the write before, on a busy disk.
+	pause, patience = 10 * time.Millisecond, 10 * time.Minute
 )
 
 // A Proposer is what it needs of a multiraft.Proposer.

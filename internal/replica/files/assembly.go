@@ -35,7 +35,11 @@ func (f *File) mayGoFirst() bool {
 		!(a.first.behind() && a.first.running() && a.first.failures == 0)
 }
 
+// mayAssemble also leaves the steps of a staged unit in the log, if the file's disk is slower than its leader's.
 func (f *File) mayAssemble() bool {
+	if f.store != nil && f.store.StagedAhead() {
+		return false
+	}
 	return !f.unit.InUnit() || !f.s.assemblyFull() || f.mayGoFirst() || f.s.loop.Draining()
 }
 
