@@ -17,7 +17,7 @@ const (
 	// The node is overloaded once no turn has begun within promptLag for burstTime. A shorter
 	// hitch, such as a collection or a busy disk, is better waited out than refused.
 	promptLag = 20 * time.Millisecond
-	burstTime = 400 * time.Millisecond
+	burstTime = 800 * time.Millisecond
 	// So is beginning to lead many databases, after a failover or on a cold node. Each one before
 	// the node is overloaded puts that off until warmUpTime later.
 	warmUpTime = 600 * time.Millisecond
