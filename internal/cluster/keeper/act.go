@@ -49,10 +49,24 @@ func (r *round) act(ctx context.Context) bool {
 			"first_to", transfers[0].To.Name)
 		r.transfer(ctx, transfers)
 	}
+	if len(moves)+len(transfers) == 0 && r.supplies() {
+		r.rest = max(r.rest, supplierRest)
+	}
 	if r.shed {
 		r.timing.didShed(time.Now())
 	}
 	return uneven || len(moves) > 0 || len(transfers) > 0 || r.budget != r.allowance
+}
+
+// supplierRest follows a look that finds nothing to do while a node is being refilled. Groups then change
+// all the time, and to keep looking at them cost as much as the copying.
+const supplierRest = 2 * time.Second
+
+// supplies reports whether a node of a busy cell will be catching up for longer than that.
+func (r *round) supplies() bool {
+	return r.busy() && slices.ContainsFunc(slices.Collect(maps.Values(r.reports)), func(report *survey.Report) bool {
+		return report.Stats.Recovering > maxMoves*len(r.Cell) && report.Stats.RecoveryLeft > 2*supplierRest
+	})
 }
 
 // pressed reports whether a busy cell has better use for its CPU than to even out the quiet leaders: it is a
