@@ -583,3 +583,20 @@ func TestTheLargestBusyGroupsGoFirst(t *testing.T) {
 		t.Errorf("%d run, and not the largest", len(running))
 	}
 }
+
+// The follower has got as far as the log went at its first pull, and lacks as much again.
+func TestWritesAreHeldOnlyForAFollowerThatFailsTwiceToGain(t *testing.T) {
+	k := newLink(t)
+	l := k.found(1, 64*chunk, true)
+	for pull, want := range []bool{false, false, true} {
+		after := l.Log().Last()
+		l.write(8, chunk/2)
+		f := k.sender.judge(l, 1, wire.Pull{After: after})
+		if f.outrun != want {
+			t.Fatalf("after pull %d, writes are held: %v", pull, f.outrun)
+		}
+		if kept := k.sender.Retain(l.retention, l.Log().Last(), 0); pull > 0 && kept != after {
+			t.Errorf("after pull %d, entries are kept from %d and not %d", pull, kept, after)
+		}
+	}
+}

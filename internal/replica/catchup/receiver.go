@@ -47,6 +47,8 @@ const (
 	// pullRate from all together: 12 and 48 MiB/s by default. A node that was away gains on its
 	// leaders only by what it pulls beyond what they write.
 	peerRate, pullRate = 24, 96
+	// For welcomeTime after its start it pulls little, since all its clients are connecting anew.
+	welcomeTime = 3 * time.Second
 	// A byte of a file counts for fileWeight of peerRate. The peer reads it as it lies, and must pick
 	// entries out of five times as much log.
 	fileWeight = 0.4
@@ -281,7 +283,7 @@ func (rc *Receiver) Run() {
 		return
 	}
 	o, base := &rc.o, pullRate
-	if o.Log.NearlyFull() {
+	if o.Log.NearlyFull() || o.Loop.Now() < welcomeTime {
 		base /= 16
 	}
 	o.Load.Earn(&rc.pace, float64(base*o.Chunk), o.Load.Usage())

@@ -33,6 +33,10 @@ type laggard struct {
 	// end: a pinned file is given up when too much of it has been rewritten.
 	copying, unreadable bool
 
+	// chasing says that it has once failed to gain on the writes. Entries are slow to find in the log, so
+	// it gets one more try while the new ones are kept.
+	chasing bool
+
 	outrun bool
 	// patience is how long it is waited for after each sign of progress, while it is outrun.
 	patience time.Duration
@@ -85,7 +89,7 @@ func (f *laggard) holds(now time.Duration) bool { return f.outrun && now < f.unt
 func (f *laggard) advance(now time.Duration) {
 	if f.outrun {
 		f.until = now + f.patience
-	} else if f.copying || now < f.until {
+	} else if f.copying || f.chasing || now < f.until {
 		f.until = now + pullWait
 	}
 }
@@ -134,7 +138,10 @@ func (s *Sender) judge(l Leader, replica uint64, request wire.Pull) *laggard {
 		}
 		s.hold(l, f)
 	case reached && cost > max(f.cost/2, int64(s.o.Chunk)):
-		s.hold(l, f)
+		if f.chasing || f.copying || cost > int64(s.kept()/4) {
+			s.hold(l, f)
+		}
+		f.chasing = true
 	case f.copying && !hasAllSent:
 		f.outrun = false // it has a trouble of its own, which fewer writes would not mend
 	}

@@ -50,6 +50,9 @@ type Sender struct {
 	o         Options
 	transfers []*transfer
 	held      []heldGroup
+	// spare are the buffers of pieces that have been sent. Left to the collector, they would be most of the
+	// node's garbage.
+	spare [][]byte
 }
 
 // NewSender returns one that is sending nothing.
@@ -230,9 +233,11 @@ func (s *Sender) most(request wire.Pull) int {
 // read fills data with some ranges of the file, which has zeros past its end.
 func (t *transfer) read(data []byte, ranges []pages.Range) error {
 	for _, r := range ranges {
-		if _, err := t.snapshot.ReadAt(data[:r.Length], r.Offset); err != nil && err != io.EOF {
+		n, err := t.snapshot.ReadAt(data[:r.Length], r.Offset)
+		if err != nil && err != io.EOF {
 			return err
 		}
+		clear(data[n:r.Length])
 		data = data[r.Length:]
 	}
 	return nil
@@ -258,7 +263,7 @@ func (s *Sender) sendFile(t *transfer, request wire.Pull, answer func(wire.Body)
 	}
 	t.pulledAt = now
 	t.to.advance(now)
-	data := make([]byte, length)
+	data := s.buffer()[:length]
 	s.earn(t.to, len(data), size)
 	s.o.Loop.Go(func() error {
 		if request.Hashes {
@@ -266,6 +271,7 @@ func (s *Sender) sendFile(t *transfer, request wire.Pull, answer func(wire.Body)
 		}
 		return t.read(data, ranges)
 	}, func(err error) {
+		defer func() { s.spare = append(s.spare, data) }()
 		if err != nil {
 			t.to.unreadable = true
 			answer(wire.Decline{ID: t.id})
@@ -277,9 +283,21 @@ func (s *Sender) sendFile(t *transfer, request wire.Pull, answer func(wire.Body)
 	})
 }
 
+func (s *Sender) buffer() []byte {
+	last := len(s.spare) - 1
+	if last < 0 {
+		return make([]byte, max(s.o.Chunk, pages.HashSize))
+	}
+	b := s.spare[last]
+	s.spare = s.spare[:last]
+	return b
+}
+
 // Tick ends the transfers that nobody pulls any more.
 func (s *Sender) Tick() {
-	s.dropReleased()
+	if s.dropReleased(); s.Idle() {
+		s.spare = nil
+	}
 	s.end(func(t *transfer) bool { return s.o.Loop.Since(t.pulledAt) > transferWait })
 }
 
