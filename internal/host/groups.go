@@ -6,8 +6,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
-// groupsPerRound is how many groups one caller has the loop describe at a time, which takes about 0.2 ms.
-const groupsPerRound = 256
+// groupsPerRound is how many groups one caller has the loop describe at a time, which takes about 0.5 ms.
+const groupsPerRound = 512
 
 // describe reads some groups on the loop, over as many rounds as that takes. visit is called off the loop,
 // with a value that it must not keep, or with nil for a group that has no replica here.

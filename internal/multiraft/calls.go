@@ -15,7 +15,7 @@ import (
 
 // find returns a group's replica, or why there is none to call.
 func (e *Engine) find(id uint64) (*group, error) {
-	switch g := e.groups[id]; {
+	switch g := e.group(id); {
 	case e.stopping():
 		return nil, &NotLeaderError{}
 	case g == nil:
@@ -50,7 +50,7 @@ func call[T any](e *Engine, id uint64, need need, current bool, done func(T, err
 // Lead asks for a proposer, ending any that the group has but that of [Engine.Seize].
 // lost is called if the engine ends it.
 func (e *Engine) Lead(id uint64, lost func(), done func(*Proposer, error)) {
-	if g := e.groups[id]; g != nil {
+	if g := e.group(id); g != nil {
 		g.file.Publish(func() {}) // the quorum may depend on a copy of the file
 		if g.lead != nil && !g.requests.seized() {
 			g.lead.endProposer()
@@ -101,7 +101,7 @@ func (e *Engine) Mark(id uint64, done func(uint64, error)) {
 
 // Digest returns the SHA-256 of this replica's file at a recent mark.
 func (e *Engine) Digest(id, index uint64, done func([sha256.Size]byte, error)) {
-	g := e.groups[id]
+	g := e.group(id)
 	if g == nil {
 		done(digest.Sum{}, ErrNoGroup)
 		return

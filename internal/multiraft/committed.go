@@ -41,6 +41,9 @@ func (e *Engine) Committed(id uint64) (Committed, bool) {
 	if g := e.groups[id]; g != nil {
 		return g.committed(), true
 	}
+	if d := e.dormancy.byGroup[id]; d != nil {
+		return d.committed(e.node), true
+	}
 	return Committed{}, false
 }
 

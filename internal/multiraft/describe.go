@@ -20,6 +20,9 @@ func (e *Engine) String() string {
 	for _, g := range e.all.Members() {
 		describe(&b, g)
 	}
+	for _, d := range e.dormancy.all.Members() {
+		fmt.Fprintf(&b, "\n  dormant: %+v, %+v", d.status(e.node), d.lead)
+	}
 	return b.String()
 }
 

@@ -23,6 +23,8 @@ type cell struct {
 	cut   map[string]bool
 	// observe is called after every round.
 	observe func()
+	// loaded is [Limits.Loaded] for the nodes that boot.
+	loaded int
 }
 
 type testNode struct {
@@ -68,7 +70,7 @@ func (c *cell) check(err error) {
 func (c *cell) boot(name string, mem *disk.Mem) {
 	c.boots++
 	n := &testNode{cell: c, disk: mem}
-	limits := Limits{Log: 1 << 20, Segment: 32 << 10}
+	limits := Limits{Log: 1 << 20, Segment: 32 << 10, Loaded: c.loaded}
 	var err error
 	n.Engine, err = OpenEngine(Options{Name: name, FS: mem, Limits: limits, Rand: looptest.Rand(c.boots)},
 		n, looptest.Epoch)

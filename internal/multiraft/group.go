@@ -30,7 +30,7 @@ const (
 	running state = iota
 	// restarting waits for the log to record a new file or a rescue.
 	restarting
-	// stopped went down with its node.
+	// stopped went down with its node, or has become dormant and gets another group when it is loaded.
 	stopped
 	// broken hit a bug, or rot in its entries. It answers as if it were absent, so that its group
 	// replaces it.

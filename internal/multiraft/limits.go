@@ -39,6 +39,8 @@ type Limits struct {
 	Tail int
 	// Kept is the memory for those, in all groups together.
 	Kept int64
+	// Loaded is how many replicas stay whole in memory. Beyond it, those at rest become dormant.
+	Loaded int
 	// Descriptors is how many files the whole node may have open, if that is known.
 	Descriptors int
 	// Reserve is the disk space that tenants' databases may not grow into. Package space says who may.
@@ -60,6 +62,7 @@ func (l Limits) withDefaults(diskSize int64) Limits {
 	l.Frame = cmp.Or(l.Frame, 4<<20)
 	l.Tail = cmp.Or(l.Tail, 64)
 	l.Kept = cmp.Or(l.Kept, min(l.Memory/48, 256<<20), 64<<20)
+	l.Loaded = cmp.Or(l.Loaded, 16<<10)
 	l.Reserve = cmp.Or(l.Reserve, min(diskSize/16, 1<<30))
 	return l
 }

@@ -25,12 +25,7 @@ func (g *group) settled() bool { return g.config.Placed() && !g.members.any((*me
 func (g *group) setConfig(c Config) {
 	next := make(members, len(c.Members))
 	for i, m := range c.Members {
-		next[i].Member = m
-		if m.Node != g.n.name {
-			next[i].peer = g.n.peers.Get(m.Node)
-		} else if m.Incarnation != g.n.identity.Incarnation() {
-			next[i].peer = peers.Former
-		}
+		next[i].Member, next[i].peer = m, g.n.holder(m)
 		if known := g.members.find(m.Replica); known != nil {
 			next[i].followerState = known.followerState
 			next[i].noFileAt, next[i].denied = known.noFileAt, known.denied
@@ -41,6 +36,16 @@ func (g *group) setConfig(c Config) {
 	c.Terms = g.config.Terms // another replica's may tell of entries that this one lacks
 	g.config, g.members = c, next
 	g.n.tally.changed(g)
+}
+
+// holder returns a member's [member.peer].
+func (n *node) holder(m Member) *peers.Peer {
+	if m.Node != n.name {
+		return n.peers.Get(m.Node)
+	} else if m.Incarnation != n.identity.Incarnation() {
+		return peers.Former
+	}
+	return nil
 }
 
 func (n *node) mention(c *Config, count int) {

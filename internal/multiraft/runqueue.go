@@ -9,6 +9,8 @@ import (
 const (
 	// The backlog wakes this many groups per tick, on a busy cluster and on a quiet one.
 	backlogBusy, backlogQuiet = 10, 100
+	// With more than manyAwake groups awake, the cell cannot keep up with the faster pace.
+	manyAwake = 4096
 	// headStart lets the busy groups deal with a change in a peer before the quiet ones begin to.
 	headStart = 500 * time.Millisecond
 )
@@ -26,8 +28,8 @@ type runQueue struct {
 }
 
 type reminder struct {
-	g  *group
-	at time.Duration
+	group uint64
+	at    time.Duration
 }
 
 func newRunQueue() runQueue {
@@ -39,16 +41,30 @@ func newRunQueue() runQueue {
 
 func (q *runQueue) idle() bool { return q.awake.Len()+len(q.backlog) == 0 }
 
-func (q *runQueue) drainBacklog(now time.Duration, busy bool) {
-	turns := backlogQuiet
-	if busy {
+func (q *runQueue) drainBacklog(n *node) {
+	now, turns := n.loop.Now(), backlogQuiet
+	if n.load.CellBusy() || q.awake.Len() > manyAwake {
 		turns = backlogBusy
 	}
-	for ; turns > 0 && len(q.backlog) > 0 && q.backlog[0].at <= now; turns-- {
-		g := q.backlog[0].g
-		q.backlog[0], g.reminded = reminder{}, false
-		q.backlog = q.backlog[1:]
-		g.wake()
+	for visits := visitsPerTick; min(turns, visits, len(q.backlog)) > 0 && q.backlog[0].at <= now; visits-- {
+		id := q.backlog[0].group
+		if q.backlog = q.backlog[1:]; len(q.backlog) == 0 {
+			q.backlog = nil
+		}
+		if d := n.dormancy.byGroup[id]; d != nil && d.led() {
+			d.reminded = false // its leader has come back meanwhile
+		} else if g := n.group(id); g != nil {
+			g.reminded = false
+			g.wake()
+			turns--
+		}
+	}
+}
+
+// remind puts a group in the backlog, unless it is listed.
+func (q *runQueue) remind(group uint64, listed *bool, at time.Duration) {
+	if !*listed {
+		*listed, q.backlog = true, append(q.backlog, reminder{group, at})
 	}
 }
 
@@ -76,12 +92,7 @@ func (g *group) rouse() {
 }
 
 // remind wakes it after the delay, once those before it in the backlog have had their turn.
-func (g *group) remind(delay time.Duration) {
-	if q := &g.n.queue; !g.reminded {
-		g.reminded = true
-		q.backlog = append(q.backlog, reminder{g, g.now() + delay})
-	}
-}
+func (g *group) remind(delay time.Duration) { g.n.queue.remind(g.id, &g.reminded, g.now()+delay) }
 
 // attend wakes a busy group at once, and any other in its turn.
 func (g *group) attend() {

@@ -150,7 +150,8 @@ func (e *Engine) tickStop() {
 		e.stop.since = e.loop.Now() // it hears nothing until its start is over, which is soon
 		return
 	}
-	var telling, listening, peerLeaving bool
+	var telling, peerLeaving bool
+	listening := e.dormancy.review(e.loop.Since(e.stop.since) > commitWait/2)
 	for _, g := range e.all.Members() {
 		if g.state != running || !e.serving() {
 			continue
@@ -286,7 +287,7 @@ func (e *Engine) drain() {
 
 // judgeFiles counts and names those that may lack writes.
 func (e *Engine) judgeFiles() {
-	inDoubt := 0
+	inDoubt, unproven := 0, e.dormancy.finish()
 	for _, g := range e.all.Members() {
 		if g.state != running {
 			continue
@@ -298,7 +299,7 @@ func (e *Engine) judgeFiles() {
 			}
 		}
 	}
-	if inDoubt > 0 {
+	if e.stop.behind += unproven; inDoubt > 0 {
 		e.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+
 			"heard in time; `flotilla salvage` finds all that its log has", "databases", inDoubt)
 	}

@@ -26,11 +26,13 @@ type sweep struct {
 	// news has at most one piece for each peer.
 	news []peerNews
 	// left is how many of all groups it has yet to pass. It goes from last to first, so that a removal
-	// cannot make it miss one.
-	left int
+	// cannot make it miss one. leftDormant is the same for the dormant replicas, which come after.
+	left, leftDormant int
 	// changes counts those of any peer's view. A group that has the same count has heard of them all.
 	changes uint32
 }
+
+func (s *sweep) going() bool { return s.left+s.leftDormant > 0 }
 
 // viewChanged tells the groups that are in use, and starts the sweep over.
 func (n *node) viewChanged(p *peers.Peer, was peers.View) {
@@ -42,7 +44,7 @@ func (n *node) viewChanged(p *peers.Peer, was peers.View) {
 	} else {
 		s.news = append(s.news, latest)
 	}
-	s.changes, s.left = s.changes+1, n.all.Len()
+	s.changes, s.left, s.leftDormant = s.changes+1, n.all.Len(), n.dormancy.all.Len()
 	tell := func(g *group) {
 		if g.viewChanges+1 == s.changes {
 			s.tell(g, latest)
@@ -73,12 +75,16 @@ func (s *sweep) tell(g *group, news ...peerNews) {
 // sweepOn tells the next groups. A stop looks at every group anyway, and goes by what they have heard.
 func (n *node) sweepOn() {
 	s := &n.sweep
-	for told := 0; s.left > 0 && (told < sweptPerRound || n.closing); told++ {
-		if s.left--; s.left < n.all.Len() {
+	for told := 0; s.going() && (told < sweptPerRound || n.closing); told++ {
+		if s.left == 0 {
+			if s.leftDormant--; s.leftDormant < n.dormancy.all.Len() {
+				n.dormancy.all.Members()[s.leftDormant].hear(n)
+			}
+		} else if s.left--; s.left < n.all.Len() {
 			s.tell(n.all.Members()[s.left], s.news...)
 		}
 	}
-	if s.left == 0 {
+	if !s.going() {
 		s.news = s.news[:0]
 	}
 }

@@ -45,14 +45,17 @@ const (
 const negligibleLoad = 0.001
 
 // stir notes that a group's status may have changed.
-func (t *tally) stir(g *group) {
-	if g.tallied.stirredUntil == t.period+1 {
+func (t *tally) stir(g *group) { t.list(g.n, g.id, &g.tallied) }
+
+// list is stir for a replica that need not be loaded.
+func (t *tally) list(n *node, group uint64, part *tallied) {
+	if part.stirredUntil == t.period+1 {
 		return
 	}
-	if len(t.stirred) > 2*g.n.all.Len()+1024 {
+	if len(t.stirred) > 2*(n.all.Len()+n.dormancy.all.Len())+1024 {
 		t.stirred, t.complete = t.stirred[:0], false
 	}
-	g.tallied.stirredUntil, t.stirred = t.period+1, append(t.stirred, g.id)
+	part.stirredUntil, t.stirred = t.period+1, append(t.stirred, group)
 }
 
 // changed notes that its traits may have too.
@@ -81,10 +84,14 @@ func (t *tally) count(g *group) {
 		has[leaderless] = g.lead == nil && g.follower.believed() == nil
 		has[atRisk] = g.lead != nil && g.members.workingVoters() < len(g.config.Want)
 	}
-	for trait, had := range g.tallied.counted {
+	t.set(&g.tallied, has)
+}
+
+func (t *tally) set(part *tallied, has [traits]bool) {
+	for trait, had := range part.counted {
 		t.census[trait] += bit(has[trait]) - bit(had)
 	}
-	g.tallied.counted = has
+	part.counted = has
 }
 
 func (ms members) workingVoters() (n int) {
@@ -119,10 +126,15 @@ func (t *tally) load() (sum float64) {
 
 // GroupIDs returns the groups that have a replica here now. The result may be read off the loop.
 func (e *Engine) GroupIDs() iter.Seq[uint64] {
-	groups := slices.Clone(e.all.Members())
+	groups, dormants := slices.Clone(e.all.Members()), slices.Clone(e.dormancy.all.Members())
 	return func(yield func(uint64) bool) {
 		for _, g := range groups {
 			if !yield(g.id) {
+				return
+			}
+		}
+		for _, d := range dormants {
+			if !yield(d.stored.Group()) {
 				return
 			}
 		}

@@ -51,7 +51,7 @@ func (l *leader) transferring() bool { return l.transfer.phase == begun }
 // Transfer asks a group that this node leads to hand leadership to another, if that is quick
 // and ends no transaction.
 func (e *Engine) Transfer(group uint64, node string) {
-	if g := e.groups[group]; g != nil && g.lead != nil && e.serving() {
+	if g := e.group(group); g != nil && g.lead != nil && e.serving() {
 		defer g.contain()
 		if m := g.config.MemberAt(node); m != nil && g.members.find(m.Replica).roomy() &&
 			g.lead.transfer.phase == noTransfer {

@@ -238,11 +238,15 @@ func Decode(d *codec.Decoder) Config {
 	c.Settings = Settings{MaxSize: d.Int(), MaxSizeVersion: d.Uint(), NotBefore: d.Int()}
 	c.Rescue = Rescue{Below: d.Uint(), Survivor: d.Uint(), Count: d.Uint()}
 	c.Name = d.Text()
-	for range d.Count() {
+	members := d.Count()
+	c.Members = slices.Grow(c.Members, members)
+	for range members {
 		m := Member{Replica: d.Uint(), Incarnation: d.Uint(), Learner: d.Bool(), Node: d.Text()}
 		c.Members = append(c.Members, m)
 	}
-	for range d.Count() {
+	wanted := d.Count()
+	c.Want = slices.Grow(c.Want, wanted)
+	for range wanted {
 		c.Want = append(c.Want, d.Text())
 	}
 	if version >= format.MembershipWithTerms {

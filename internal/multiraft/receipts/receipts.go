@@ -81,6 +81,9 @@ func (f *Fence) Add(id ID) bool {
 	return f.ids[id]
 }
 
+// Empty reports whether none was added.
+func (f *Fence) Empty() bool { return !f.any.Load() }
+
 // Has reports whether the attempt was added.
 func (f *Fence) Has(id ID) bool {
 	if !f.any.Load() {

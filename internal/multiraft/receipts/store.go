@@ -42,6 +42,12 @@ type Chain struct {
 // Applied returns the last entry that was noted. Unlike the rest, any goroutine may call it.
 func (c *Chain) Applied() uint64 { return c.applied.Load() }
 
+// CopyFrom makes c go on where another chain is.
+func (c *Chain) CopyFrom(other *Chain) {
+	c.applied.Store(other.applied.Load())
+	c.last, c.missed = other.last, other.missed
+}
+
 // Note takes the receipts, if any, of a committed entry. The entries that a replica skips count as unknown.
 func (s *Store) Note(c *Chain, index uint64, list []byte) {
 	defer c.applied.Store(index)

@@ -56,9 +56,7 @@ func (w *Writer) NewStream(group uint64, owner Owner) *Stream {
 // LoadStream returns a stream that the log had when it was opened, and does its own I/O. All that
 // is committed counts as applied, up to the first change of configuration after configIndex.
 func (w *Writer) LoadStream(stored *raftlog.Stream, owner Owner, configIndex uint64) (*Stream, error) {
-	s := w.NewStream(stored.Group(), owner)
-	s.stored, s.hard = stored, stored.State()
-	s.durableCommit, s.applied = s.hard.Commit, s.hard.Commit
+	s := w.ResumeStream(stored, owner)
 	for i := max(s.Base(), configIndex) + 1; i <= s.applied; i++ {
 		if pb.EntryType(stored.Type(i)) != pb.EntryNormal {
 			s.applied = i - 1
@@ -74,6 +72,23 @@ func (w *Writer) LoadStream(stored *raftlog.Stream, owner Owner, configIndex uin
 		next += uint64(len(read))
 	}
 	return s, nil
+}
+
+// AtRest reports whether [Stream.Stored] has all that there is to know, so that the Stream can be dropped.
+func (s *Stream) AtRest() bool {
+	return s.Base() == s.Last() && s.durableCommit == s.Last() && s.hard == s.stored.State() &&
+		s.tail.Len()+s.held == 0 && s.Saved()
+}
+
+// Stored returns its part of the shared log, which only the Stream may change.
+func (s *Stream) Stored() *raftlog.Stream { return s.stored }
+
+// ResumeStream returns a Stream in the place of one that was dropped at rest.
+func (w *Writer) ResumeStream(stored *raftlog.Stream, owner Owner) *Stream {
+	s := w.NewStream(stored.Group(), owner)
+	s.stored, s.hard = stored, stored.State()
+	s.durableCommit, s.applied = s.hard.Commit, s.hard.Commit
+	return s
 }
 
 // Hard returns the term, the vote and the commit index, which need not be durable yet.

@@ -8,12 +8,15 @@ package files
 const checksAtOnce = 256
 
 // Checking reports whether some files have not been opened since the start.
-func (s *Scheduler) Checking() bool { return len(s.unchecked) > 0 || s.checking }
+func (s *Scheduler) Checking() bool {
+	return len(s.unchecked)+len(s.dormant.unchecked) > 0 || s.checking
+}
 
 func (s *Scheduler) checkNext() {
-	if s.checking || len(s.unchecked) == 0 || s.loop.Draining() || s.settling() {
+	if s.checking || !s.Checking() || s.loop.Draining() || s.settling() {
 		return
 	}
+	s.dormant.loadSome(&s.dormant.unchecked, &s.unchecked, checksAtOnce)
 	type check struct {
 		f         *File
 		g         *generation
@@ -23,7 +26,7 @@ func (s *Scheduler) checkNext() {
 	var checks []check
 	n := min(len(s.unchecked), checksAtOnce)
 	for _, f := range s.unchecked[:n:n] {
-		switch {
+		switch f = s.current(f); {
 		case !f.wantsCheck():
 		case s.loop.Now() < f.retryAt:
 			s.unchecked = append(s.unchecked, f)
@@ -46,7 +49,9 @@ func (s *Scheduler) checkNext() {
 	}, func(error) {
 		s.checking = false
 		for _, c := range checks {
-			if c.f.generation == c.g && c.f.wantsCheck() {
+			if c.f.unloaded && c.err != nil {
+				s.unchecked = append(s.unchecked, c.f)
+			} else if c.f.generation == c.g && c.f.wantsCheck() {
 				c.f.checked(c.err)
 			}
 		}

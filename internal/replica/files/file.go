@@ -124,6 +124,8 @@ type File struct {
 	account                                       space.Account
 	// pieces is its part of assembly.bytes.
 	pieces int64
+	// unloaded says that its replica has become dormant. It gets another File when it is loaded.
+	unloaded bool
 	// generation is nil until the first is installed.
 	*generation
 }

@@ -71,11 +71,15 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	return f
 }
 
-// Reconcile makes the directories agree with the files that were loaded and with the keys of the
+// Reconcile makes the directories agree with the files, loaded or not, and with the keys of the
 // log's node-wide records. It does its own I/O. Directories that the log does not want are left to
 // the first [Scheduler.Run], since the log may yet turn out to be an old one.
-func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
-	claims, ends := map[string]datadir.Claim{}, map[string]datadir.End{}
+func (s *Scheduler) Reconcile(loaded []*File, keys []string, unloaded ...Unloaded) error {
+	count := len(loaded) + len(unloaded)
+	claims, ends := make(map[string]datadir.Claim, count), make(map[string]datadir.End, count)
+	for _, u := range unloaded {
+		claims[u.Dir], ends[u.Dir] = datadir.Current, u.End
+	}
 	for _, key := range keys {
 		if dir, ok := strings.CutPrefix(key, metaObsolete); ok {
 			claims[dir] = datadir.Obsolete
@@ -100,6 +104,13 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string) error {
 	if s.aside.add(copies...); len(copies) > 0 {
 		s.loop.Logger.Warn("this node has copies of databases that are set aside",
 			"copies", len(copies), "latest", copies[len(copies)-1].Reason)
+	}
+	for _, u := range unloaded {
+		if s.aside.groups[u.Group] > 0 || !u.Empty && !present[u.Dir] {
+			loaded = append(loaded, s.dormant.File(u.Group))
+		} else if !u.Empty {
+			s.dormant.unchecked = append(s.dormant.unchecked, u.Group)
+		}
 	}
 	for _, f := range loaded {
 		s.PurgeReplaced(f.group, f.owner.Config())

@@ -101,6 +101,7 @@ type Scheduler struct {
 	assembly assembly
 	aside    aside
 	scrubber scrubber
+	dormant  dormants
 	pass     pass
 	rehearse func(*pages.Snapshot)
 	forecast forecast
@@ -111,7 +112,7 @@ type Scheduler struct {
 	// tap is nil unless somebody consumes the changes of the files that lead.
 	tap *commit.Buffer
 
-	// all has the files of the node's replicas.
+	// all has the files of the replicas that are loaded.
 	all loop.Set[*File]
 	// dirty files have entries beyond their checkpoint, or are open. A request waits for a hurried
 	// one. A quiet file is in neither set.
@@ -212,7 +213,9 @@ func (s *Scheduler) Admits() float64 { return min(s.memory.admits(), s.logAdmits
 func (s *Scheduler) NoteTaken(share float64) { s.taken = share }
 
 // Unfolded counts the files that are not plain, and the bytes that they have beside their name.db.
-func (s *Scheduler) Unfolded() (files int, bytes int64) { return s.unfolded.Len(), s.hotBytes }
+func (s *Scheduler) Unfolded() (files int, bytes int64) {
+	return s.unfolded.Len() + s.dormant.unfolded, s.hotBytes
+}
 
 // DamageFound counts the files that were found damaged since the start.
 func (s *Scheduler) DamageFound() uint64 { return s.damageFound }

@@ -34,6 +34,8 @@ type scrubber struct {
 	left     []*File
 	offset   int64
 	failures int
+	// dormant are the groups whose files follow those.
+	dormant []uint64
 
 	beganAt, stepAt time.Duration
 }
@@ -50,13 +52,21 @@ func (s *Scheduler) scrubNext() {
 		s.hurried.Len() > 0 || s.rushing() || s.memory.impatient() || s.log.Patience() == 0 {
 		return
 	}
-	if sc.left == nil {
+	if sc.left == nil && sc.dormant == nil {
 		// In no fixed order, or a node that restarts often would never reach the last.
 		sc.left, sc.beganAt = slices.Clone(s.all.Members()), now
 		s.loop.Rand.Shuffle(len(sc.left), func(i, j int) { sc.left[i], sc.left[j] = sc.left[j], sc.left[i] })
+		if s.dormant.Dormancy != nil {
+			groups := s.dormant.WithContent()
+			s.loop.Rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+			sc.dormant = groups
+		}
 	}
-	for ; len(sc.left) > 0; sc.nextFile() {
-		if f := sc.left[len(sc.left)-1]; f.wantsScrub() {
+	for ; ; sc.nextFile() {
+		if s.dormant.loadSome(&sc.dormant, &sc.left, 1); len(sc.left) == 0 {
+			break
+		}
+		if f := s.current(sc.left[len(sc.left)-1]); f.wantsScrub() {
 			if f.users == 0 { // or else a job has it, which will end soon
 				f.scrub()
 			}
