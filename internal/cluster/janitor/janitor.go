@@ -112,9 +112,8 @@ const (
 	sweepDelay = 3 * time.Second
 	// sweepGap keeps a flapping peer from costing more than a few milliseconds a second.
 	sweepGap = 20 * time.Second
-	// All of a cell sweep when one of it returns, which is when they have least to spare. So under
-	// load a sweep is spread over sweepTime.
-	sweepTime = 15 * time.Second
+	// turn is the pause before each batch of checks.
+	turn = 500 * time.Millisecond
 	// settleTime is how long a node that is stopping waits for the directory.
 	settleTime = 2 * time.Second
 )
@@ -126,32 +125,33 @@ func (j *Janitor) Doubt(group uint64) { j.schedule(group, 500*time.Millisecond, 
 func (j *Janitor) CheckLater(group uint64) { j.schedule(group, probation, false) }
 
 func (j *Janitor) tidy(ctx context.Context) {
-	for j.wake.Wait(ctx, work.Forever) && work.Sleep(ctx, 500*time.Millisecond) {
-		chores, sweep, more := j.chores.take(time.Now())
-		if more {
-			j.wake.Ring()
-		}
-		if !sweep && len(chores) == 0 {
-			continue
-		}
-		var replicas []multiraft.Status
-		if !sweep {
-			replicas = j.Host.Statuses(slices.Collect(maps.Keys(chores)))
-		} else {
-			replicas = j.Host.Groups()
+	var sweep sweep
+	for j.wake.Wait(ctx, work.Forever) && work.Sleep(ctx, turn) {
+		chores, due, more := j.chores.take(time.Now())
+		if sweep.mayBegin(due) {
+			sweep.begin(j.replicas())
 			j.review() // the engine sets copies aside too
 			j.reclaimReservations(ctx)
 		}
-		if sweep && j.Host.Stats().Busy {
-			j.chores.spread(time.Now(), replicas)
-			j.wake.Ring()
-			replicas = slices.DeleteFunc(replicas, func(s multiraft.Status) bool {
-				_, due := chores[s.Group]
-				return !due
-			})
+		groups := slices.Collect(maps.Keys(chores))
+		if sweep.pending() {
+			groups = slices.Compact(slices.Sorted(slices.Values(append(groups, sweep.next(j.Host.Stats().Busy)...))))
 		}
-		j.audit(ctx, replicas, chores)
+		if more || sweep.pending() {
+			j.wake.Ring()
+		}
+		if len(groups) > 0 {
+			j.audit(ctx, j.Host.Statuses(groups), chores)
+		}
 	}
+}
+
+func (j *Janitor) replicas() (groups []uint64) {
+	j.Host.GroupsWhere(func(s *multiraft.Status) bool {
+		groups = append(groups, s.Group)
+		return false
+	})
+	return groups
 }
 
 // Settle is the janitor's last word before the node stops, about the replicas whose creation or

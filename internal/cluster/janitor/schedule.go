@@ -40,18 +40,6 @@ func (sc *schedule) add(now time.Time, group uint64, delay time.Duration, doubte
 	sc.due[group] = next
 }
 
-// spread turns a sweep into chores. Those that are already due at some time stay so.
-func (sc *schedule) spread(now time.Time, replicas []multiraft.Status) {
-	sc.mu.Lock()
-	defer sc.mu.Unlock()
-	for i, s := range replicas {
-		if _, ok := sc.due[s.Group]; !ok {
-			delay := sweepTime * time.Duration(i) / time.Duration(len(replicas))
-			sc.due[s.Group] = chore{at: now.Add(delay)}
-		}
-	}
-}
-
 func (sc *schedule) sweepSoon(now time.Time) {
 	sc.mu.Lock()
 	defer sc.mu.Unlock()

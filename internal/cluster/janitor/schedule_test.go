@@ -14,7 +14,7 @@ func TestAChoreKeepsItsEarliestTimeAndItsDoubt(t *testing.T) {
 	sc := newSchedule()
 	sc.add(epoch, 1, time.Second, true)
 	sc.add(epoch, 1, probation, false)
-	sc.spread(epoch.Add(time.Hour), []multiraft.Status{{Group: 1}})
+	sc.add(epoch.Add(time.Hour), 1, 0, false)
 	if chores, _, more := sc.take(epoch); len(chores) > 0 || !more {
 		t.Fatalf("%v is due at once", chores)
 	}
