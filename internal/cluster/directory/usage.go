@@ -148,7 +148,7 @@ func (d *Directory) RecordSizes(ctx context.Context, sizes []Score) (recorded []
 // readUsage runs a query on a shard. The schema is not sent with it, which would keep a long one from running on a snapshot.
 func (d *Directory) readUsage(ctx context.Context, s topology.Shard, query hrana.Statement) (hrana.Result, error) {
 	results, err := d.OnShard(ctx, s, query)
-	if lacksUsage(err) {
+	if lacksTable(err) {
 		if _, err = d.OnShard(ctx, s, usageSchema...); err == nil {
 			results, err = d.OnShard(ctx, s, query)
 		}
@@ -277,7 +277,7 @@ func (d *Directory) copyUsage(ctx context.Context, s topology.Shard, from Day) (
 		results, err := d.step(ctx, s.System, hrana.SQL(`SELECT * FROM usage
 			WHERE (day, name, id, tally) > (?, ?, ?, ?) AND hash >= ? AND hash < ? ORDER BY 1, 2, 3, 4 LIMIT ?`,
 			int64(last.Day), last.Name, last.Group, int64(last.ID), s.Cut, s.To, batch))
-		if lacksUsage(err) {
+		if lacksTable(err) {
 			return from, nil
 		} else if err != nil || len(results[0].Rows) == 0 {
 			return last.Day, err
@@ -290,8 +290,8 @@ func (d *Directory) copyUsage(ctx context.Context, s topology.Shard, from Day) (
 	}
 }
 
-// lacksUsage reports whether a query has failed for want of usageSchema.
-func lacksUsage(err error) bool {
+// lacksTable reports whether a statement has failed for want of a table that comes with its first use.
+func lacksTable(err error) bool {
 	e, ok := errors.AsType[*hrana.Error](err)
 	return ok && strings.Contains(e.Message, "no such table")
 }
