@@ -195,7 +195,7 @@ func (c *Cluster) run(ctx context.Context) error {
 		c.members.Begin()
 		wg.Go(func() { stop(c.bootstrap.InviteMates(ctx)) })
 		for _, part := range []interface{ Run(context.Context) }{
-			c.keeper, c.janitor, c.Copies, c.hints, c.balancer,
+			c.survey, c.keeper, c.janitor, c.Copies, c.hints, c.balancer,
 		} {
 			wg.Go(func() { part.Run(ctx) })
 		}
@@ -309,6 +309,9 @@ func (f Fleet) Size() int { return len(f.View().Nodes) }
 
 // Rescues returns how often system databases have been rescued, once this node is a member.
 func (f Fleet) Rescues() int { return f.View().Rescues }
+
+// Replicas returns how many this node holds.
+func (f Fleet) Replicas() int { return f.Members.Host.Stats().Replicas }
 
 // Announce tells all cells that the released migrations have changed, by a number that stands for
 // them. A cluster of one cell has nobody to tell.

@@ -34,6 +34,8 @@ const (
 	// settleTime outlasts a handover. More than maxSuspects in trouble are no coincidence.
 	settleTime, maxSuspects = 100 * time.Millisecond, 512
 	shardsAtOnce            = 32
+	// A shard of more than maxListed databases is not listed just because some are electing leaders.
+	maxListed = 2048
 )
 
 // Directory is what an Accountant needs of a *directory.Directory.
@@ -192,8 +194,12 @@ func (a *Accountant) read(ctx context.Context, s *shard, tallies Answers, names 
 		return err
 	}
 	s.count = listed.Count
+	accounts := s.tally.Accounts(listed)
+	if counts, ok := s.tally.Estimate(listed); ok && !accounts && listed.Count > maxListed {
+		s.tally.Counts, accounts = counts, true
+	}
 	troubled := s.tally.Counts.In(health.AtRisk, health.Unavailable) > 0
-	if s.agreed = s.tally.Accounts(listed) && !(names && troubled); !s.agreed {
+	if s.agreed = accounts && !(names && troubled); !s.agreed {
 		s.listed, err = a.directory.Locations(ctx, s.Shard)
 	}
 	return err

@@ -25,6 +25,12 @@ type Span struct{ From, To uint64 }
 
 func (s Span) has(hash uint64) bool { return s.From <= hash && hash < s.To }
 
+// Concerns reports whether a replica is among those that the question asks for by its name or its group.
+func (q Question) Concerns(s *multiraft.Status) bool {
+	hash := topology.Hash(s.Config.Name)
+	return slices.Contains(q.Groups, s.Group) || slices.ContainsFunc(q.Spans, func(span Span) bool { return span.has(hash) })
+}
+
 // Answer is one node's.
 type Answer struct {
 	// Tallies is keyed by where each shard of the directory begins.
@@ -64,8 +70,9 @@ func (l Local) Answer(q Question) *Answer {
 			follows := !s.Leading && s.Leader != "" && !l.Down(s.Leader)
 			a.Replicas = append(a.Replicas, l.describe(s, !follows))
 		case q.Tally && !s.Config.Deleted:
-			r := l.describe(s, s.Leading)
-			a.tallyOf(l.Topology.ShardFor(s.Config.Name).From).Note(&r, votes(s), l.Topology.Replicas)
+			tally, r := a.tallyOf(l.Topology.ShardFor(s.Config.Name).From), l.describe(s, true)
+			tally.Note(&r, votes(s), l.Topology.Replicas)
+			tally.Roll.NoteAll(r, l.Name, l.Topology.Replicas, health.ChecksumOf(s.Group))
 		}
 	}
 	return a

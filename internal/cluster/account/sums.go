@@ -1,7 +1,9 @@
 package account
 
 import (
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/health"
@@ -15,18 +17,14 @@ type Sums struct {
 	local Local
 	// Replicas that add the same are of one class, so that little need be remembered of each.
 	classes  []class
-	numbers  map[classKey]int
+	numbers  map[string]int // by key
 	replicas map[uint64]member
-}
-
-type classKey struct {
-	shard uint64
-	part  health.Part
-	nodes string // the members' names, if this node minds the database
+	buffer   []byte
 }
 
 type class struct {
-	classKey
+	example   multiraft.Status
+	minded    bool
 	databases health.Checksum
 	bytes     int64
 }
@@ -39,25 +37,53 @@ type member struct {
 // NewSums returns those of no replica.
 func NewSums(l Local) *Sums {
 	l.findZones()
-	return &Sums{local: l, numbers: map[classKey]int{}, replicas: map[uint64]member{}}
+	return &Sums{local: l, numbers: map[string]int{}, replicas: map[uint64]member{}}
+}
+
+// Rebase makes them hold for another Local with the same shards, without a look at any replica.
+func (sums *Sums) Rebase(l Local, minds func(*multiraft.Status) bool) {
+	l.findZones()
+	sums.local = l
+	clear(sums.numbers)
+	for i := range sums.classes {
+		c := &sums.classes[i]
+		c.minded = minds(&c.example)
+		sums.numbers[string(sums.key(&c.example, c.minded))] = i
+	}
+}
+
+func (sums *Sums) shard(s *multiraft.Status) uint64 {
+	return sums.local.Topology.ShardFor(s.Config.Name).From
+}
+
+// key has all of a status that the sums depend on. It is valid until the next call.
+func (sums *Sums) key(s *multiraft.Status, minded bool) []byte {
+	k := binary.AppendUvarint(sums.buffer[:0], sums.shard(s))
+	note := func(node string, facts ...bool) {
+		k = append(append(k, node...), ' ')
+		for _, fact := range facts {
+			k = strconv.AppendBool(k, fact)
+		}
+	}
+	note(s.Leader, minded, s.Leading, s.Damaged, s.Config.Placed(), votes(s))
+	for _, m := range s.Config.Members {
+		note(m.Node, m.Learner, slices.Contains(s.Lost, m.Node), slices.Contains(s.Behind, m.Node))
+	}
+	sums.buffer = k
+	return k
 }
 
 // Set counts a tenant's replica, in the place of what was counted of its group. With minded, it also
 // counts towards the shares.
 func (sums *Sums) Set(s *multiraft.Status, minded bool) {
-	sums.Remove(s.Group)
-	t, r := sums.local.Topology, sums.local.describe(s, s.Leading)
-	key := classKey{shard: t.ShardFor(s.Config.Name).From, part: r.Part(votes(s), t.Replicas)}
-	if minded {
-		// Members, not Want: a replica takes no room until it has arrived.
-		nodes := s.Config.Nodes()
-		slices.Sort(nodes)
-		key.nodes = strings.Join(nodes, " ")
+	if old, ok := sums.replicas[s.Group]; ok {
+		sums.add(s.Group, old, -1)
 	}
-	number, known := sums.numbers[key]
+	key := sums.key(s, minded)
+	number, known := sums.numbers[string(key)]
 	if !known {
 		number = len(sums.classes)
-		sums.numbers[key], sums.classes = number, append(sums.classes, class{classKey: key})
+		sums.numbers[string(key)], sums.classes = number, append(sums.classes, class{example: *s, minded: minded})
 	}
 	m := member{number, placement.Footprint(s.Size)}
 	sums.replicas[s.Group] = m
@@ -84,8 +110,15 @@ func (sums *Sums) AddTo(a *Answer, shares map[string]placement.Share) {
 		if c.databases.Count == 0 {
 			continue
 		}
-		if a.tallyOf(c.shard).NoteAll(c.part, c.databases); c.nodes != "" {
-			shares[c.nodes] = placement.Share{Nodes: strings.Fields(c.nodes), Bytes: shares[c.nodes].Bytes + c.bytes}
+		s, copies := &c.example, sums.local.Topology.Replicas
+		tally, r := a.tallyOf(sums.shard(s)), sums.local.describe(s, true)
+		tally.NoteAll(r.Part(votes(s), copies), c.databases)
+		tally.Roll.NoteAll(r, sums.local.Name, copies, c.databases)
+		if c.minded {
+			// Members, not Want: a replica takes no room until it has arrived.
+			nodes := slices.Sorted(slices.Values(s.Config.Nodes()))
+			names := strings.Join(nodes, " ")
+			shares[names] = placement.Share{Nodes: nodes, Bytes: shares[names].Bytes + c.bytes}
 		}
 	}
 }

@@ -65,7 +65,8 @@ type Tally struct {
 	// Unconfirmed are the voters that leaders count on, less those that say that they are sound or
 	// only behind. Behind counts the latter.
 	Unconfirmed Checksum
-	Behind      int `json:",omitempty"`
+	Behind      int  `json:",omitempty"`
+	Roll        Roll `json:",omitzero"`
 }
 
 // Part is what a replica adds to a Tally, apart from its id.
@@ -120,6 +121,7 @@ func (t *Tally) Add(other Tally) {
 	t.Counts.Add(other.Counts)
 	t.Unconfirmed.Add(other.Unconfirmed, 1)
 	t.Behind += other.Behind
+	t.Roll.add(other.Roll)
 }
 
 // Accounts reports whether Counts is the truth about the listed databases: each has exactly one

@@ -8,6 +8,7 @@ package keeper
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -72,6 +73,7 @@ type Keeper struct {
 
 	rand    *rand.Rand
 	timing  timing
+	sample  *sample
 	rest    time.Duration // what the last round has earned
 	settled string        // the situation in which the last look found nothing to do
 
@@ -169,7 +171,7 @@ type round struct {
 
 	calm, shed bool
 
-	named    map[string]bool    // the nodes that share a group with this one
+	sawAll   bool               // it has drawn a new sample
 	statuses []multiraft.Status // of the groups that it minds
 	byID     map[uint64]*multiraft.Status
 	groups   []*placement.Group // those that this node minds
@@ -207,10 +209,10 @@ func (k *Keeper) runRound(ctx context.Context) bool {
 	r.look()
 	k.holders.Store(new(r.holders()))
 	working := r.act(ctx)
-	k.survey.TakeCensus(r.statuses)
+	k.survey.TakeCensus(r.sample.others, r.statuses)
 	k.Upkeep.Note("moving replicas", r.failure)
 	// Room can appear with no change in the situation, so after a failure every round looks.
-	if k.settled = situation; working || r.failure != nil {
+	if k.settled = situation; working || r.failure != nil || !r.sawAll {
 		k.settled = ""
 	}
 	return working
@@ -307,14 +309,8 @@ func (r *round) pace() placement.Budget {
 
 // look describes the groups that this node minds.
 func (r *round) look() {
-	r.byID, r.named = map[uint64]*multiraft.Status{}, map[string]bool{}
-	r.statuses = r.Host.GroupsWhere(func(s *multiraft.Status) bool {
-		for _, m := range s.Config.Members {
-			r.named[m.Node] = true
-		}
-		r.rest += restPerReplica
-		return r.Minds(s)
-	})
+	r.byID = map[uint64]*multiraft.Status{}
+	r.statuses, r.sawAll = r.readSample()
 	abroad := false
 	for i := range r.statuses {
 		s := &r.statuses[i]
@@ -360,7 +356,7 @@ func (r *round) home(name string) int {
 // holders returns the nodes that hold replicas. One that is out of reach counts for as long as any
 // database in reach names it, or else until it has been given up for dead.
 func (r *round) holders() []string {
-	named := r.named
+	named := maps.Clone(r.sample.named)
 	for node, report := range r.reports {
 		named[node] = named[node] || report.Stats.Replicas > 0
 		for wanted := range report.Census.Wanted {

@@ -80,9 +80,10 @@ func (s *Space) reserve(_ context.Context, c Claim) (refused []uint64, _ error) 
 		return nil, err
 	}
 	// Replicas that have arrived count twice until now. Finding them costs a scan.
-	for _, arrived := range s.Host.Groups() {
+	s.Host.GroupsWhere(func(arrived *multiraft.Status) bool {
 		s.promised.Release(arrived.Group)
-	}
+		return false
+	})
 	return try(refused)
 }
 

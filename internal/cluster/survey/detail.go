@@ -2,6 +2,7 @@ package survey
 
 import (
 	"cmp"
+	"context"
 	"maps"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
 	"github.com/flotilla-db/flotilla/internal/cluster/placement"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -46,7 +48,7 @@ type basis struct {
 	cramped, systemCramped bool
 }
 
-func (sv *Survey) detail(v *members.View, stats *multiraft.Stats, q account.Question) *detail {
+func (sv *Survey) local(v *members.View, stats *multiraft.Stats) (account.Local, basis) {
 	down := slices.DeleteFunc(topology.Names(v.Nodes), func(node string) bool { return !sv.Down(node) })
 	local := account.Local{
 		Name: sv.Self.Name, Topology: v.Topology,
@@ -54,11 +56,29 @@ func (sv *Survey) detail(v *members.View, stats *multiraft.Stats, q account.Ques
 		Cramped:       stats.DiskFull || stats.LogStuck,
 		SystemCramped: stats.DiskFree <= stats.DiskPromised || stats.LogStuck,
 	}
+	return local, basis{&v.Nodes[0], len(v.Shards), strings.Join(down, " "), local.Cramped, local.SystemCramped}
+}
+
+// Run keeps the books up until ctx ends, on a node with so many replicas that a tally could not catch up in time.
+func (sv *Survey) Run(ctx context.Context) {
+	const many, seldom = 16 << 10, 5 * Interval
+	for pause := Interval; work.Sleep(ctx, pause); {
+		v, stats := sv.members.View(), sv.Host.Stats()
+		if pause = seldom; v != nil && stats.Replicas > many {
+			local, on := sv.local(v, &stats)
+			sv.updateBooks(local, on, &detail{Answer: *local.Answer(*AskTally)}, map[string]placement.Share{})
+			pause = Interval
+		}
+	}
+}
+
+func (sv *Survey) detail(v *members.View, stats *multiraft.Stats, q account.Question) *detail {
+	local, on := sv.local(v, stats)
 	if q.Tally {
-		return sv.tally(local, basis{&v.Nodes[0], len(v.Shards), strings.Join(down, " "), local.Cramped, local.SystemCramped})
+		return sv.tally(local, on)
 	}
 	if len(q.Spans) > 0 {
-		local.Replicas = sv.awaitFollowers(sv.Host.Groups())
+		local.Replicas = sv.awaitFollowers(sv.Host.GroupsWhere(q.Concerns))
 	} else {
 		local.Replicas = sv.awaitFollowers(sv.Host.Statuses(q.Groups))
 	}
@@ -86,9 +106,12 @@ func (sv *Survey) updateBooks(local account.Local, on basis, d *detail, shares m
 	b := &sv.books
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	groups, every := sv.Host.Changed(on != b.basis)
+	groups, every := sv.Host.Changed(on.shards != b.basis.shards)
 	if every {
 		b.basis, b.sums, b.apart = on, account.NewSums(local), map[uint64]bool{}
+	} else if on != b.basis {
+		b.basis = on
+		b.sums.Rebase(local, sv.Minds)
 	}
 	sv.Host.EachStatus(groups, func(group uint64, s *multiraft.Status) {
 		delete(b.apart, group)

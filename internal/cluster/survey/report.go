@@ -2,6 +2,7 @@ package survey
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/account"
@@ -29,7 +30,7 @@ type Report struct {
 	Systems           int // replicas of system databases
 	Stats             multiraft.Stats
 	Free, Total       int64
-	Census            *census
+	Census            *Census
 	Rates             traffic.Rates
 	Failures          []string `json:",omitempty"` // of the cluster's upkeep at this node
 	Detail            *detail  `json:",omitempty"`
@@ -68,8 +69,8 @@ func (r *Report) Displaces(all map[string]*Report) bool {
 	return false
 }
 
-// census counts the tenants that one node minds, so the censuses of a cell add up.
-type census struct {
+// Census counts the tenants that one node minds, so the censuses of a cell add up.
+type Census struct {
 	Databases, Unavailable int
 	// Wanted counts the replicas that those databases want on each node.
 	Wanted map[string]int
@@ -79,31 +80,40 @@ type census struct {
 	Moving int              `json:",omitempty"`
 }
 
-// TakeCensus counts the node's groups for its reports from now on.
-func (sv *Survey) TakeCensus(groups []multiraft.Status) {
-	count, v := &census{Wanted: map[string]int{}, Bytes: map[string]int64{}}, sv.members.View()
+// NewCensus returns that of no group.
+func NewCensus() *Census { return &Census{Wanted: map[string]int{}, Bytes: map[string]int64{}} }
+
+// TakeCensus counts the node's groups for its reports from now on. Some have been counted already.
+func (sv *Survey) TakeCensus(counted *Census, groups []multiraft.Status) {
+	count := new(*counted)
+	count.Wanted, count.Bytes = maps.Clone(counted.Wanted), maps.Clone(counted.Bytes)
 	for i := range groups {
-		s := &groups[i]
-		if s.Config.Deleted || topology.IsSystem(s.Config.Name) || !sv.Minds(s) {
-			continue
-		}
-		count.Databases++
-		for _, node := range s.Config.Want {
-			count.Wanted[node]++
-		}
-		if len(v.Shares) > 1 {
-			for _, m := range s.Config.Members {
-				count.Bytes[m.Node] += placement.Footprint(s.Size)
-			}
-			if !s.Config.Placed() || v.CellFor(s.Config.Name) != v.Self.Cell {
-				count.Moving++
-			}
-		}
-		if voters, up := sv.Voters(s); 2*up <= len(voters) {
-			count.Unavailable++
-		}
+		sv.Count(count, &groups[i])
 	}
 	sv.census.Store(count)
+}
+
+// Count adds a group to a census, if it is a tenant that this node minds.
+func (sv *Survey) Count(count *Census, s *multiraft.Status) {
+	if s.Config.Deleted || topology.IsSystem(s.Config.Name) || !sv.Minds(s) {
+		return
+	}
+	v := sv.members.View()
+	count.Databases++
+	for _, node := range s.Config.Want {
+		count.Wanted[node]++
+	}
+	if len(v.Shares) > 1 {
+		for _, m := range s.Config.Members {
+			count.Bytes[m.Node] += placement.Footprint(s.Size)
+		}
+		if !s.Config.Placed() || v.CellFor(s.Config.Name) != v.Self.Cell {
+			count.Moving++
+		}
+	}
+	if voters, up := sv.Voters(s); 2*up <= len(voters) {
+		count.Unavailable++
+	}
 }
 
 func (sv *Survey) answerInquiry(_ context.Context, q inquiry) (*Report, error) {

@@ -36,7 +36,7 @@ type Survey struct {
 	members   *members.Members
 	overloads func() uint64
 
-	census  atomic.Pointer[census]
+	census  atomic.Pointer[Census]
 	traffic traffic.Meter
 	penalty penalty
 	books   books
@@ -56,7 +56,7 @@ func New(m *members.Members, overloads func() uint64) *Survey {
 	sv := &Survey{
 		Env: m.Env, members: m, overloads: overloads, asking: make(work.Slots, 1), rand: env.NewRand(),
 	}
-	sv.census.Store(new(census))
+	sv.census.Store(new(Census))
 	return sv
 }
 

@@ -18,7 +18,7 @@ func sheds(disks [3]multiraft.Stats, refusing ...string) bool {
 	view, reports := &members.View{Topology: new(topology.Topology)}, map[string]*Report{}
 	for i, node := range []string{"a", "b", "c"} {
 		view.Nodes = append(view.Nodes, topology.Node{Name: node, Cell: 1, State: topology.Active})
-		reports[node] = &Report{Node: node, Stats: disks[i], Census: new(census)}
+		reports[node] = &Report{Node: node, Stats: disks[i], Census: new(Census)}
 	}
 	for _, node := range refusing {
 		reports[node].Refusing = true
