@@ -39,6 +39,9 @@ const (
 	visitsAtOnce  = 16
 	// pageSize bounds the visits that are repeated if a steward dies.
 	pageSize = 500
+	// A large fleet would take hours at that pace. So with each speedUpEvery visits of a sweep, those three grow by
+	// as much again, up to maxSpeed times.
+	speedUpEvery, maxSpeed = 8000, 8
 
 	tick = 500 * time.Millisecond
 	// sweepInterval is how long a database that was unavailable, or whose creator died before
@@ -72,6 +75,8 @@ type Cluster interface {
 	Entry(ctx context.Context, name string) (directory.Entry, error)
 	// Size returns how many nodes the cluster has.
 	Size() int
+	// Replicas returns how many this node holds.
+	Replicas() int
 	// Rescues returns how often the root or the directory has been rescued.
 	Rescues() int
 	// Coordinator reports whether this node is, most likely, the one that runs the job. If so,
@@ -129,7 +134,7 @@ func (m *Migrator) Run(ctx context.Context) {
 			continue
 		}
 		h, err := source.released(ctx, m)
-		if len(h) > 0 && (h.lastID() != sweptTo || time.Since(sweptAt) > sweepInterval) {
+		if len(h) > 0 && (h.lastID() != sweptTo || time.Since(sweptAt) > m.sweepPause()) {
 			if err = m.sweep(ctx, cell, h); err != nil {
 				source.announced = 0 // it may be out of date
 			}
@@ -143,6 +148,12 @@ func (m *Migrator) Run(ctx context.Context) {
 			sweptByCopiesAt = time.Now()
 		}
 	}
+}
+
+// sweepPause is sweepInterval, or longer in a large cell: a sweep that finds nothing has read every name.
+func (m *Migrator) sweepPause() time.Duration {
+	const perReplica = 100 * time.Microsecond
+	return max(sweepInterval, time.Duration(m.cluster.Replicas())*perReplica)
 }
 
 // source is what a steward remembers so as not to read the root, which would keep it awake.
@@ -254,11 +265,13 @@ func (m *Migrator) trial(ctx context.Context, c *catalog, h history) (stage, err
 // sweep visits once each database of a cell that is behind h, for as long as that is this node's task.
 func (m *Migrator) sweep(ctx context.Context, cell int, h history) (err error) {
 	names := m.cluster.Directory().InCell(cell)
-	for after, more := "", true; more && err == nil; {
+	for after, more, visited := "", true, 0; more && err == nil; {
 		if now, ok := m.cluster.Steward(); !ok || now != cell {
 			break
 		}
-		after, more, err = m.visitPage(ctx, names, h, after, pageSize)
+		size := pageSize * min(1+visited/speedUpEvery, maxSpeed)
+		after, more, err = m.visitPage(ctx, names, h, after, size)
+		visited += size
 	}
 	return err
 }
@@ -303,10 +316,11 @@ func (m *Migrator) reading(ctx context.Context, database string, copied bool) (*
 // behind, and so is found again.
 func (m *Migrator) visitAll(ctx context.Context, h history, entries []directory.Entry) {
 	var visits errgroup.Group
-	visits.SetLimit(visitsAtOnce)
+	speed := max(1, (len(entries)+pageSize-1)/pageSize)
+	visits.SetLimit(speed * visitsAtOnce)
 	pace := time.Tick(visitInterval)
 	for i := range entries {
-		if i > 0 {
+		if i > 0 && i%speed == 0 {
 			<-pace
 		}
 		visits.Go(func() error {
