@@ -82,7 +82,11 @@ var plants = []plant{
 	}},
 	{
 		name: "rolled-back node votes", caught: lie, scenario: "RolledBackNodeDoesNotVote",
-		edits: []edit{{"multiraft/identity/peer.go", "case s.Knows(h.Remembered):", "case true:"}},
+		edits: []edit{{"multiraft/identity/peer.go", "case s.Knows(h.Remembered) && ", "case "}},
+	},
+	{
+		name: "nobody speaks for a replaced disk", caught: "lacks a promise", scenario: "ASnapshotOfADiskThatWasReplacedIsFoundOld",
+		edits: []edit{{"multiraft/identity/peer.go", "s.learn(h.Seen)", ""}},
 	},
 	{
 		name: "vote request before its term is durable", caught: "not on b's disk",
