@@ -76,6 +76,9 @@ every 4 s under one load of 32,000/s, secure, in memory, not audited:
 While a long read runs, Go collects in its own way, since that read would keep the only processor from the rounds. One processor *all the time* gained nothing:
 switching fell by 2 to 3 µs a write, and the total was 253 µs against 245 in the wide shape, and 138 against 137 at 30,000/s.
 
+Telling the pace of a collection as it begins, so that rounds grow at once, gained nothing. In the wide shape on reference nodes, with all five made to collect together in each of twenty
+phases of 3 s, p99 was 105 to 194 ms with it (median 156), and 121 to 233 without (161).
+
 **The ceiling.** Go returns memory promptly only above its limit, so a busy node ends up at that limit plus some 70 MB. With 7/16 of 3 GiB that was 1,474 to 1,505 MB.
 Beyond it the garbage was allowed a quarter of the arena too, which gave 1,578 MB at full size. The limit is now 5/12, and the garbage's least room depends on the heap alone.
 

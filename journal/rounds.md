@@ -150,3 +150,5 @@ At a rate that holds anyway it only costs. These are phases of 4 s under one loa
 | From 85% | 47, 39, 51, 45 | 119, 115, 191, 97 |
 
 So it begins later than either.
+
+The timer that watches a round's turn wakes two threads every 4 ms. Every 16 ms saved only 0.5 µs a write at 30,000/s, so it stays as it was.
