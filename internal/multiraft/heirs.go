@@ -11,10 +11,17 @@ import (
 
 // A failover lasts until the survivor with the most new work has done it. Left to a hash, that one may
 // get three times what another does. So each busy leader names the follower that is to campaign first,
-// its heir, as the RejectHint of every append. That guides only the order of campaigns.
+// its heir, as the RejectHint of every append. That guides the order of campaigns and of hand-overs, and has
+// its file stand by.
 
-// heirsEvery is how often a node shares its load out anew.
-const heirsEvery = 2 * time.Second
+const (
+	// heirsEvery is how often a node shares its load out anew.
+	heirsEvery = 2 * time.Second
+	// A survivor's own calls count for ownWeight of those that it inherits, which come with a backlog.
+	ownWeight = 0.5
+	// An heir has work invested, and stays unless another would gain heirsSlack of the node's load.
+	heirsSlack = 1.0 / 16
+)
 
 // nameHeirs gives each leader that takes calls the heir that would leave the survivors most even.
 func (n *node) nameHeirs() {
@@ -38,24 +45,43 @@ func (n *node) nameHeirs() {
 
 	calls := make([]float64, len(n.peers.All()))
 	for i, p := range n.peers.All() {
-		calls[i] = float64(p.Usage().Calls)
+		calls[i] = ownWeight * float64(p.Usage().Calls)
 	}
 	for _, e := range estates {
-		var heir *member
-		for i := range e.g.members {
-			m := &e.g.members[i]
-			fit := m.peer != nil && !m.Learner && m.working() && !m.damaged && m.soundDisk() &&
-				!m.peer.Says(wire.FlagCold|wire.FlagLeaving)
-			if fit && (heir == nil || calls[m.peer.Index()] < calls[heir.peer.Index()]) {
-				heir = m
-			}
-		}
-		if e.heir = 0; heir != nil {
-			e.heir = heir.Replica
-			calls[heir.peer.Index()] += e.calls
+		if m := e.g.members.find(e.heir); m != nil && m.fitHeir() {
+			calls[m.peer.Index()] += e.calls
+		} else {
+			e.heir = 0
 		}
 	}
+	for _, e := range estates {
+		var best *member
+		for i := range e.g.members {
+			if m := &e.g.members[i]; m.fitHeir() && (best == nil || calls[m.peer.Index()] < calls[best.peer.Index()]) {
+				best = m
+			}
+		}
+		if best == nil {
+			continue
+		}
+		if heir := e.g.members.find(e.heir); heir != nil {
+			if calls[heir.peer.Index()]-calls[best.peer.Index()] <= e.calls+total*heirsSlack {
+				continue
+			}
+			calls[heir.peer.Index()] -= e.calls
+		}
+		e.heir = best.Replica
+		calls[best.peer.Index()] += e.calls
+	}
 }
+
+func (m *member) fitHeir() bool {
+	return m.peer != nil && !m.Learner && m.working() && !m.damaged && m.soundDisk() &&
+		!m.peer.Says(wire.FlagCold|wire.FlagLeaving)
+}
+
+// Heir implements [files.Owner].
+func (r replica) Heir() bool { return r.g.lead == nil && r.g.follower.heir == r.g.replica }
 
 // RehearseWith is [files.Scheduler.RehearseWith].
 func (n *node) RehearseWith(read func(*pages.Snapshot)) { n.files.RehearseWith(read) }

@@ -152,6 +152,9 @@ func (l *leader) bestSuccessor() (best uint64) {
 		case busy:
 			// Not by CPU: a node with more calls gathers them for longer, and looks little busier.
 			score += 3 * int(30_000-min(m.peer.Usage().Calls, 30_000))
+			if m.Replica == l.heir && g.n.leaving { // the shares are even already, and it stands by
+				score += 5000
+			}
 		}
 		if l.fitToLead(m, progress) && score > bestScore {
 			best, bestScore = m.Replica, score

@@ -34,7 +34,7 @@ type Head struct {
 	// inherited is the deltas that were pending when it opened. They are replayed for each block
 	// that is read, so that a new leader need not wait for a checkpoint.
 	inherited queue
-	replay    *replay // of those, made on first use
+	replay    *replay // of those, made on first use unless the store stood by
 
 	mark      uint64 // numbers the spans that Undo can drop
 	marked    extent
@@ -67,6 +67,7 @@ func (s *Store) Head() *Head {
 	}
 	h.init(s)
 	s.head, h.inherited = h, s.pending.clone()
+	h.replay, s.standby = s.standby, nil
 	h.size, h.marked.size = h.sealed.Size, h.sealed.Size
 	return h
 }
@@ -389,6 +390,10 @@ func (h *Head) open() (*checkpoint, error) {
 		r := new(replay)
 		if err = r.start(c, base, h.inheritedAfter(base)); err == nil {
 			h.replay = r
+		}
+	} else if err == nil && h.replay.to.Index < h.inherited.last {
+		if err = h.replay.extend(c, &h.inherited); err != nil {
+			h.forgetReplay()
 		}
 	}
 	if err != nil {

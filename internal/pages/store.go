@@ -18,7 +18,7 @@ type Position struct {
 
 // A Store is one replica's latest checkpoint, and the committed deltas that follow it.
 //
-// Checkpoint, Fold, Warm and Retry wait for the disk, and must be called one at a time. All other methods
+// Checkpoint, Fold, Warm, StandBy and Retry wait for the disk, and must be called one at a time. All other methods
 // are quick, and may be called from anywhere at any time.
 type Store struct {
 	pool      *Pool
@@ -26,7 +26,7 @@ type Store struct {
 	committed uint64 // see Expect
 
 	pendingBytes atomic.Int64
-	heldBlocks   atomic.Int64 // by the open head
+	heldBlocks   atomic.Int64 // by the open head, or the standby
 	reached      atomic.Int64 // see Reached
 	snapshots    atomic.Int32 // that are open
 	read         atomic.Bool  // by a snapshot of the head, since the last checkpoint
@@ -43,6 +43,7 @@ type Store struct {
 	// These count the deltas that were ever committed, and those of them that are no longer pending.
 	deltas, landed uint64
 	head           *Head
+	standby        *replay // nil while there is a head: see standby.go
 	// A checkpoint is due once it can include the entry dueAt. staged counts the bytes of staged deltas since.
 	dueAt  uint64
 	staged int64
@@ -195,6 +196,7 @@ func (s *Store) Close() {
 	s.mu.Lock()
 	head, unsure := s.head, s.unsureFrom
 	s.unsureFrom = nil
+	s.endStandby()
 	s.pending.release()
 	s.mu.Unlock()
 	if head != nil {

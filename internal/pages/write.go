@@ -366,6 +366,7 @@ func (w *writer) finish(next *checkpoint, reached Position, taken tally) {
 		w.from, s.unsure, s.unsureFrom = next, nil, nil
 	}
 	s.base, s.landed = reached, s.landed+taken.deltas
+	s.endStandby()
 	s.pending.drop(reached.Index, taken.weight)
 	s.pendingBytes.Store(s.pending.weight)
 	head, landed := s.head, s.landed

@@ -78,6 +78,15 @@ func takeOver(b *testing.B, rows, postings int) {
 
 	head.Close()
 	began = time.Now()
+	check(store.StandBy())
+	b.ReportMetric(float64(time.Since(began).Nanoseconds())/float64(postings), "standby-ns/posting")
+	began = time.Now()
+	head = store.Head()
+	post(1)
+	b.ReportMetric(float64(time.Since(began).Microseconds()), "first-after-standby-µs")
+
+	head.Close()
+	began = time.Now()
 	_, err = store.Checkpoint(index, pages.CacheAll)
 	check(err)
 	b.ReportMetric(float64(time.Since(began).Nanoseconds())/float64(postings), "checkpoint-ns/posting")

@@ -31,6 +31,8 @@ import (
 type Owner interface {
 	Config() *membership.Config
 	Role() Role
+	// Heir reports whether it is the follower that would lead next.
+	Heir() bool
 	// ActiveAt returns when a client last used it.
 	ActiveAt() time.Duration
 	// Awaited reports whether a request waits for work on the file.
@@ -107,6 +109,7 @@ const (
 	passJob // belongs to no one file
 	retryJob
 	warmJob
+	standbyJob
 	scrubJob
 	repairJob
 	checkpointJob
@@ -171,6 +174,8 @@ type generation struct {
 	size, pending int64
 	// footprint adds what the leader's head holds for them, as of the last feed or checkpoint.
 	footprint int64
+	// stoodBy is how much was pending when it last stood by.
+	stoodBy int64
 
 	job job
 	// users counts the job and any renames. afterwards is called once there are none.
@@ -362,6 +367,9 @@ func (f *File) measure() {
 		pending, footprint, f.size = f.store.Pending(), f.store.Footprint(), f.store.Size()
 	}
 	f.s.memory.change(pending-f.pending, f.footprint, footprint)
+	if pending < f.pending {
+		f.stoodBy = 0
+	}
 	f.pending, f.footprint = pending, footprint
 }
 

@@ -116,3 +116,18 @@ func TestBusyFollowerRehearsesAfterACheckpointThatEmptiesItsCache(t *testing.T) 
 		t.Error("it has not read the checkpoint, or counts as cold")
 	}
 }
+
+func TestBusyHeirStandsByUnlessItsCPUIsShort(t *testing.T) {
+	for cpu, stands := range map[float64]bool{0.5: true, 0.99: false} {
+		s := newScene(t)
+		s.Busy = true
+		s.Load.NoteCPU(cpu)
+		for range 70 {
+			s.r.Commit(s.h.Write(1000))
+		}
+		s.Round()
+		if got := s.Files.Footprint() > s.Files.Pending(); got != stands {
+			t.Errorf("at %v of the CPU, %d bytes hold %d of deltas", cpu, s.Files.Footprint(), s.Files.Pending())
+		}
+	}
+}

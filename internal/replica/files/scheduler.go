@@ -145,7 +145,7 @@ type Scheduler struct {
 	awaitedSync uint64
 
 	// The last survey's findings. Each is checked again when its turn comes.
-	replays, reliefs, checkpoints, spares, warms, folds queue
+	replays, reliefs, checkpoints, spares, warms, standbys, folds queue
 	// stuck lists the files that it found holding the log back to no purpose. One at a time is
 	// spilling.
 	stuck                     []*File
@@ -383,7 +383,7 @@ func (s *Scheduler) hurry(f *File) {
 // survey looks at every dirty file, and ranks those that need work.
 func (s *Scheduler) survey() {
 	now := s.loop.Now()
-	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.warms}
+	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.warms, &s.standbys}
 	for _, q := range queues {
 		clear(*q)
 		*q = (*q)[:0]
@@ -503,6 +503,9 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if s.wantsWarming(f) {
 		s.warms = append(s.warms, candidate{f, float64(f.pending)})
 	}
+	if s.wantsStandby(f) {
+		s.standbys = append(s.standbys, candidate{f, float64(f.pending - f.stoodBy)})
+	}
 	if f.wantsRelief() {
 		s.reliefs = append(s.reliefs, candidate{f, f.reliefRank()})
 	}
@@ -603,7 +606,7 @@ func (s *Scheduler) startJobs() {
 				started = true
 			}
 		}
-		started = s.startDue(limit) || s.startWarming(limit) || s.startSpare(limit) || started
+		started = s.startDue(limit) || s.startWarming(limit) || s.startStandby(limit) || s.startSpare(limit) || started
 		if n := len(s.replays); n == 0 || !s.mayReplay(s.replays[n-1].file) {
 			continue
 		}

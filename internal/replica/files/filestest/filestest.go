@@ -223,6 +223,7 @@ func (r *Replica) File() *files.File                  { return r.file }
 func (r *Replica) Config() *membership.Config         { return &r.Membership }
 func (r *Replica) Role() files.Role                   { return r.Acts }
 func (r *Replica) ActiveAt() time.Duration            { return -time.Hour }
+func (r *Replica) Heir() bool                         { return r.Acts == files.Follower }
 func (r *Replica) Awaited() bool                      { return r.Wanted }
 func (r *Replica) InUse() bool                        { return false }
 func (r *Replica) Sleep() bool                        { return r.log.Last() == r.log.Base() }
