@@ -20,9 +20,17 @@ const (
 	overhead      = 20 // the size of an empty expression
 	// stride is the work between two chances to stop, as characters times size: under a millisecond.
 	stride = 1 << 15
+	// To ignore case, the parser visits each character of a range, which takes up to 4 ms and cannot be stopped.
+	maxWideRanges = 20
 )
 
-var errTooLarge = fmt.Errorf("REGEXP: the pattern is over %d bytes, or repeats too much", maxLength)
+var (
+	errTooLarge = fmt.Errorf("REGEXP: the pattern is over %d bytes, or repeats too much", maxLength)
+	errTooWide  = fmt.Errorf("REGEXP: a pattern that ignores case can have %d ranges that end beyond U+07FF", maxWideRanges)
+
+	ignoresCase = regexp.MustCompile(`\(\?[msU]*i`)
+	wideRange   = regexp.MustCompile(`-(\\x\{|[^\x00-\x{7ff}])`)
+)
 
 type compiled struct {
 	*regexp.Regexp
@@ -59,6 +67,9 @@ func compile(expr string) (compiled, error) {
 	if len(expr) > maxLength {
 		return c, errTooLarge
 	}
+	if ignoresCase.MatchString(expr) && len(wideRange.FindAllStringIndex(expr, -1)) > maxWideRanges {
+		return c, errTooWide
+	}
 	expr = strings.Clone(expr)
 	tree, err := syntax.Parse(expr, syntax.Perl)
 	if e, ok := errors.AsType[*syntax.Error](err); ok {
@@ -69,7 +80,8 @@ func compile(expr string) (compiled, error) {
 	if c.size = overhead + sizeOf(tree, 1); c.size > maxSize {
 		return c, errTooLarge
 	}
-	if c.Regexp, err = regexp.Compile(expr); err != nil {
+	// An expression that begins with ^ would get a one-pass program, whose making takes up to the cube of its size.
+	if c.Regexp, err = regexp.Compile("()" + expr); err != nil {
 		return c, err
 	}
 	cache.Lock()
@@ -89,7 +101,7 @@ func sizeOf(tree *syntax.Regexp, copies int) int {
 	case syntax.OpLiteral:
 		size *= len(tree.Rune)
 	case syntax.OpCharClass:
-		size *= 1 + len(tree.Rune)/20 // an anchored expression has the ranges once for each copy
+		size *= 1 + len(tree.Rune)/20
 	case syntax.OpRepeat:
 		copies *= max(tree.Min, tree.Max, 1) // the parser keeps that within 1,000
 	}

@@ -1,0 +1,47 @@
+package pattern
+
+import (
+	"regexp"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+func never() bool { return false }
+
+func TestAnAnchoredPatternCompilesInLittleMemory(t *testing.T) {
+	expr := "^"
+	for r := range rune(490) {
+		expr += string(0x100+r) + "?"
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	found, err := Match(expr+"$", "\u0101\u0105", never)
+	runtime.ReadMemStats(&after)
+	if bytes := after.TotalAlloc - before.TotalAlloc; !found || err != nil || bytes > 8<<20 {
+		t.Errorf("found %v with error %v, and allocated %d bytes", found, err, bytes)
+	}
+}
+
+func TestOnlyFewWideRangesMayIgnoreCase(t *testing.T) {
+	for _, wide := range []string{"B-\U0001e942", `B-\x{1e942}`} {
+		few, many := strings.Repeat(wide, maxWideRanges), strings.Repeat(wide, maxWideRanges+1)
+		for expr, want := range map[string]error{
+			"(?i)[" + few + "]": nil, "[" + many + "]": nil, "(?i)[" + many + "]": errTooWide, "(?si:[" + many + "])": errTooWide,
+		} {
+			if found, err := Match(expr, "c", never); err != want || found != (want == nil) {
+				t.Errorf("%s: found %v with error %v, want error %v", expr, found, err, want)
+			}
+		}
+	}
+}
+
+func TestAnswersAreThoseOfThePatternAsWritten(t *testing.T) {
+	for _, expr := range []string{"", "^a$", "^a|b$", "|a", `\Qa(`, "(?i)^A", "(?m)^b", "{a", "{,2}", "(?:)*b", "(?i)(?-i)a"} {
+		for _, text := range []string{"", "a", "ba", "a\nb", "a(", "{a", "{,2}", strings.Repeat("a", stride) + "b"} {
+			if found, err := Match(expr, text, never); err != nil || found != regexp.MustCompile(expr).MatchString(text) {
+				t.Errorf("%q in %.9q: found %v with error %v", expr, text, found, err)
+			}
+		}
+	}
+}
