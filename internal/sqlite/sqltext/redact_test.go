@@ -9,6 +9,10 @@ func TestRedactLeavesNoValue(t *testing.T) {
 		"VALUES (1.5e3, x'ff', 0x1f, ?2, :n)":  "VALUES (?, ?, ?, ?2, :n)",
 		"/* ann */ SELECT\n\t\"a b\" -- ann\n": `SELECT "a b"`,
 		"INSERT INTO t.u VALUES ('cut off":     "INSERT INTO t.u VALUES (?",
+
+		`UPDATE "t" SET "a" = "ann" WHERE "b" = "t"."c"`: `UPDATE "t" SET "a" = ? WHERE "b" = "t"."c"`,
+		`INSERT INTO t ("a") VALUES ("ann"), (f("b`:      `INSERT INTO t ("a") VALUES (?), (f(?`,
+		`"a" in ("ann", "bo") OR ("b" like "cy%")`:       `"a" in (?, ?) OR ("b" like ?)`,
 	} {
 		if got := Redact(sql); got != want {
 			t.Errorf("%q became %q", sql, got)
