@@ -25,7 +25,7 @@ There the database exists, and the token may be a tenant's, so only a tenant's S
 objects that the database lacks, is loaded into a local file too. That file is then read out as plain statements, in one transaction, with 256 KiB of rows to
 an `INSERT`. A virtual table gets its rows through its own interface, so no code knows its shadow tables. Statistics are gathered anew, and old keys are left out.
 
-Any other script runs as it is written, as it always has. So does a dump that this way would change: one with a contentless full-text table, with a record
+Any other script runs as it is written, as it always has. So does a dump that this way would change: one with a contentless full-text table or an index that differs from its content, with a record
 of migrations, or with orphans while it does not turn foreign keys off. If that then fails, the error gives the reason and names `db import`.
 
 A dump of 100,000 rows and 13 MB took 4.0 s, in one run with three nodes and the command on two busy CPUs.

@@ -141,4 +141,17 @@ func TestDumpsLoadThroughSQL(t *testing.T) {
 	o.pipe("BEGIN TRANSACTION; CREATE TABLE c (p); INSERT INTO c VALUES (41) RETURNING p + 1; COMMIT;", 0,
 		line("sql python"), "42")
 	o.pipe("BEGIN TRANSACTION; CREATE TABLE cut (a);", 1, line("sql python"), "ended inside a transaction")
+	load("upsert", `BEGIN TRANSACTION; CREATE TABLE p (id PRIMARY KEY); CREATE TABLE c (p REFERENCES p ON UPDATE CASCADE);
+		INSERT INTO p VALUES (1); INSERT INTO c VALUES (1); INSERT INTO p VALUES (1) ON CONFLICT DO UPDATE SET id = 42;
+		INSERT INTO p VALUES (1); COMMIT;`, "SELECT p FROM c", "42")
+	o.pipe("BEGIN TRANSACTION; CREATE TABLE n (id INTEGER PRIMARY KEY AUTOINCREMENT); DELETE FROM sqlite_sequence WHERE seq; COMMIT;",
+		0, line("sql python"))
+	o.want(0, line("sql python", "SELECT count(*) || ' counters' FROM sqlite_sequence"), "0 counters")
+	for _, module := range []string{"fts4", "fts5"} {
+		partial := `CREATE TABLE t (a); INSERT INTO t VALUES ('open'), ('private');
+			CREATE VIRTUAL TABLE f USING ` + module + `(a, content=t); INSERT INTO f (rowid, a) VALUES (1, 'open');`
+		o.pipe(sqlite3(":memory:", partial), 1, line("sql python"), "differs from its content", "db import")
+		load(module, sqlite3(":memory:", partial+"INSERT INTO f (rowid, a) VALUES (2, 'private');"),
+			"SELECT 40 + rowid FROM f WHERE f MATCH 'private'", "42")
+	}
 }

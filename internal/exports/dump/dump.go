@@ -57,18 +57,17 @@ func HasCRLF(script []byte) bool {
 	return end > 0 && bytes.HasSuffix(line, []byte("\r"))
 }
 
-// Queries reports whether an INSERT or a CREATE TABLE reads or returns rows, as none in a dump does.
+// Queries reports whether an INSERT, a DELETE or a CREATE TABLE reads, updates or returns rows, as none in a dump does.
 func Queries(statement string) bool {
-	w := sqltext.Words(statement)
-	if !w.Take("INSERT") && !(w.Take("CREATE") && w.Take("TABLE")) {
-		return false
+	has := func(keyword string) bool { return sqltext.HasKeyword(statement, keyword) }
+	switch w := sqltext.Words(statement); {
+	case w.Take("INSERT"):
+		return has("SELECT") || has("RETURNING") || has("UPDATE")
+	case w.Take("DELETE"):
+		return has("WHERE") || has("RETURNING")
+	default:
+		return w.Take("CREATE") && w.Take("TABLE") && has("SELECT")
 	}
-	for ; len(w) > 0; w.Next() {
-		if w.Take("SELECT") || w.Take("RETURNING") {
-			return true
-		}
-	}
-	return false
 }
 
 const driverName = "flotilla-dump"

@@ -59,10 +59,38 @@ func OpenReplay(ctx context.Context, path string) (*Replay, error) {
 			}
 			return nil
 		})
+	if err == nil {
+		err = r.checkIndexes(ctx)
+	}
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return r, nil
+}
+
+// indexesAnother reports whether it is a full-text table whose text is elsewhere. A replay rebuilds those.
+func (o object) indexesAnother() bool { return o.hasShadows && contentOption.MatchString(o.sql) }
+
+// checkIndexes fails if a rebuild would change what a search finds, as when rows were left out on purpose.
+func (r *Replay) checkIndexes(ctx context.Context) error {
+	for _, o := range r.objects {
+		if !o.indexesAnother() {
+			continue
+		}
+		check := "INSERT INTO %s (%[1]s) VALUES ('integrity-check')"
+		if r.isFTS5(ctx, o) {
+			check = "INSERT INTO %s (%[1]s, rank) VALUES ('integrity-check', 1)"
+		}
+		if _, err := r.db.ExecContext(ctx, fmt.Sprintf(check, sqltext.Quoted(o.name))); err != nil {
+			return fmt.Errorf("the full-text index %s differs from its content", o.name)
+		}
+	}
+	return nil
+}
+
+func (r *Replay) isFTS5(ctx context.Context, o object) bool {
+	settings := o.name + "_config"
+	return o.hasShadows && !r.Creates(settings) && r.HasRows(ctx, settings)
 }
 
 // Close closes the file.
@@ -100,7 +128,7 @@ func (r *Replay) Run(ctx context.Context, run func(sql string) error) error {
 		if err := r.copySettings(ctx, o, run); err != nil {
 			return err
 		}
-		if o.hasShadows && contentOption.MatchString(o.sql) {
+		if o.indexesAnother() {
 			last = append(last, fmt.Sprintf("INSERT INTO %s (%[1]s) VALUES ('rebuild')", sqltext.Quoted(o.name)))
 		} else if o.kind == "table" || o.hasShadows {
 			if err := r.copyRows(ctx, o, run); err != nil {
@@ -131,12 +159,11 @@ func (r *Replay) Run(ctx context.Context, run func(sql string) error) error {
 
 // copySettings is for those of an FTS5 table, such as its rank.
 func (r *Replay) copySettings(ctx context.Context, o object, run func(sql string) error) error {
-	settings := o.name + "_config"
-	if !o.hasShadows || r.Creates(settings) || !r.HasRows(ctx, settings) {
+	if !r.isFTS5(ctx, o) {
 		return nil
 	}
 	var key, value string
-	return r.each(ctx, "SELECT quote(k), quote(v) FROM "+sqltext.Quoted(settings)+" WHERE k <> 'version'",
+	return r.each(ctx, "SELECT quote(k), quote(v) FROM "+sqltext.Quoted(o.name+"_config")+" WHERE k <> 'version'",
 		[]any{&key, &value}, func() error {
 			return run(fmt.Sprintf("INSERT INTO %s (%[1]s, rank) VALUES (%s, %s)", sqltext.Quoted(o.name), key, value))
 		})
