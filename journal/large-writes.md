@@ -27,7 +27,7 @@ Making every connection able to spill would have cost small writes their borrowe
 So a database of 224 MiB or more gets a connection that can spill, and a smaller one runs the call again on such a connection.
 
 SQLite has one setting, for the whole process, of when a statement journal goes to a file, and it is also the size of that journal's allocations. It was "never", and a second `UPDATE` of every row in one transaction ran out of memory.
-It is now four pages, and small databases get a file in memory (`subjournal.c`), so that a full disk does not stop their `DELETE`s.
+It is now four pages, and small databases get a file in memory (`subjournal.c`), so that a full disk does not stop their `DELETE`s. In four alternating runs a posting took 62 to 68 µs with that, and 68 to 78 without: no cost that the noise would show.
 
 ## Results
 
@@ -37,4 +37,22 @@ The router and its messages did not change. The price is the wait for the first 
 
 ## Checked
 
-`sim.TestStagedSeeds` stages a quarter of the writes, a block or two at a time, under all the simulator's faults. It passed 4,300 seeds, and runs 60. `test/large` has the runs on real nodes.
+`sim.TestStagedSeeds` stages a quarter of the writes, a block or two at a time, under all the simulator's faults. It passed 4,300 seeds, and runs 60.
+In `test/large`, three nodes on ext4 images lost power eight times, the leader alone or all, at a quarter, three quarters and the end of staging an `UPDATE` of 226 MiB, and just after its answer.
+The first six left nothing and the last two all, the replicas agreed each time, and the backup had no gap.
+
+The runs below are single ones, on two CPUs of a busy machine, with a log of 256 MiB. The neighbour wrote every 10 ms, and none of its writes failed. Its p99 beside nothing was 5 to 10 ms.
+
+| | 1.9 GiB, one node, tmpfs: time, peak memory, neighbour's p99 | 400 MiB, three nodes, a disk: time, neighbour's p99 |
+|---|---|---|
+| `INSERT` of all rows | 28 s, 546 MiB, 9 ms | 17 s, 18 ms |
+| `UPDATE` of all | 27 s, 322 MiB, 9 ms | 12 s, 21 ms |
+| `CREATE INDEX` | 26 s, 345 MiB, 13 ms | 4 s, 13 ms |
+| `DROP COLUMN` | 28 s, 273 MiB, 10 ms | 13 s, 23 ms |
+| `VACUUM` | 46 s, 490 MiB, 13 ms | 5 s, 24 ms |
+| The last four as migrations | 28 to 31 s, up to 515 MiB and 16 ms | Without `VACUUM`, and with two `UPDATE`s: 5 to 17 s, up to 23 ms |
+| Export | 22 s, 97 MiB, 16 ms | |
+
+Of the three nodes none passed 752 MiB, which the `INSERT`'s first attempt took. `flotilla sql` printed 1.04 GB of CSV in 53 s at the leader and 59 s through another node, the first row after 16 s, in 44 MiB; the nodes peaked at 223 and 116 MiB.
+
+Not measured: 2 GiB on three nodes, a cloud's disk, and any of it at month end. A write of up to 256 MiB to a small database still goes as one delta: with that small log, one of 226 MiB had 147 of the neighbour's 709 writes refused.

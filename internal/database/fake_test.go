@@ -42,7 +42,9 @@ type fakeHost struct {
 	settings   multiraft.Settings
 	lazy       bool // files are not patched after each commit
 	deltaBytes int
-	receipts   receipts.Store
+
+	holdsStaging bool // no step of a large write is admitted
+	receipts     receipts.Store
 }
 
 type fakeGroup struct {

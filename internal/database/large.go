@@ -134,7 +134,7 @@ func (t *tenant) commitLarge(x *executor, j *job, response []byte) {
 	last, err := t.send(x, j, draft)
 	if err != nil {
 		t.large.untidy, t.large.tidyAt = true, 0
-		t.answer(j, notStaged(err))
+		t.failStaged(j, err)
 		return
 	}
 	t.headState, t.large.last, j.wrote = headFailed, last, true
@@ -158,7 +158,21 @@ func (t *tenant) send(x *executor, j *job, draft *pages.Draft) ([]byte, error) {
 	})
 }
 
-// notStaged answers a call whose last delta was never proposed.
+// failStaged is [tenant.fail] for a call whose last delta was never proposed. The head is closed, so it takes the
+// next leadership to record a failure under the call's key.
+func (t *tenant) failStaged(j *job, err error) {
+	switch e, ok := statementError(err); {
+	case !ok:
+		t.answer(j, notStaged(err))
+	case j.recordsKey():
+		j.unrecorded, j.needsWriter, j.arrived = j.failure(e), true, t.m.now()
+		t.queue.pushFront(j)
+	default:
+		t.answer(j, Reply{Status: OK, Body: j.failure(e), Recorded: j.recorded})
+	}
+}
+
+// notStaged is the answer if that is the node's doing.
 func notStaged(err error) Reply {
 	if r, ok := shortage(err); ok {
 		return r

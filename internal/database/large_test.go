@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
@@ -11,7 +12,14 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/trailer"
 )
 
-func (t *fakeLeadership) AdmitStaged(int) error { return t.Admit(true) }
+func (t *fakeLeadership) AdmitStaged(int) (err error) {
+	t.h.set(func() {
+		if t.h.holdsStaging {
+			err = multiraft.ErrOverloaded
+		}
+	})
+	return cmp.Or(t.Admit(true), err)
+}
 
 const (
 	fillLarge = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 30000) " +
@@ -109,6 +117,8 @@ func TestALargeWriteWithoutTemporarySpaceIsNotApplied(t *testing.T) {
 	if h.expectLarge(30000); !space.Take(8 << 20) {
 		t.Error("it has kept some of the space")
 	}
+	h.expect("ok ok", "DELETE FROM big WHERE id <= 2000", closeStream) // which is how a tenant makes room
+	h.expectLarge(28000)
 }
 
 // The leader is deposed with one of the steps in flight, which may commit all the same.
@@ -146,18 +156,27 @@ func TestALargeWriteIsAllOrNothingAtEveryStep(t *testing.T) {
 }
 
 func TestWhileAWriteIsStagedReadsGoOnAndAnOperatorCanEndIt(t *testing.T) {
+	cancelStaging(t, "")
+	cancelStaging(t, "key")
+}
+
+func cancelStaging(t *testing.T, key string) {
 	h := withLargeTable(t, Options{readPatience: time.Millisecond})
 	h.set(func() { h.paused = true })
-	reply := h.client().send(updateLarge, closeStream)
+	c := h.client()
+	c.call.Key = key
+	reply := c.send(updateLarge, closeStream)
 	h.awaitCommits(1)
-	h.set(func() { h.paused, h.writeErr = false, multiraft.ErrOverloaded })
+	h.set(func() { h.paused, h.holdsStaging = false, true })
 	h.await("something is staged", func() bool { return h.tail() > 0 })
 	h.expect("30000 ok", sumLarge, closeStream)
 	running := h.m.Activities(0)
 	if len(running) != 1 || !h.m.Cancel(running[0].ID) {
 		t.Fatalf("cannot cancel %v", running)
 	}
-	h.client().check(reply, NotApplied.String())
-	h.set(func() { h.writeErr = nil })
-	h.expect("30000", sumLarge)
+	h.set(func() { h.holdsStaging = false })
+	if c.check(reply, "SQLITE_INTERRUPT ok"); key != "" {
+		c.expect("SQLITE_INTERRUPT ok", updateLarge, closeStream)
+	}
+	h.expectLarge(30000)
 }

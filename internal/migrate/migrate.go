@@ -50,7 +50,7 @@ const (
 	// patience bounds one step of the job, and visitPatience the migrating of one database, which may be of gigabytes.
 	// The router gives up much sooner on a leader that has fallen silent.
 	patience      = 5 * time.Second
-	visitPatience = time.Hour
+	visitPatience = 15 * time.Minute
 	// lockedPatience bounds how long a database's writers wait for a reading of the catalog.
 	lockedPatience = 500 * time.Millisecond
 	// trialPatience does the same for a write to it, and is less than a transaction may stay idle.

@@ -11,7 +11,7 @@ import (
 const (
 	// scratchDir is emptied at each start.
 	scratchDir = "tmp"
-	// A scratch file stays in memory up to scratchMemory, as the journal of a small transaction does.
+	// scratchMemory is what a scratch file may have in memory at least, and keeps once it is emptied.
 	scratchMemory = 256 << 10
 )
 
@@ -21,6 +21,9 @@ type Room func(bytes int64) bool
 // A Scratch is a temporary file without a name. Gigabytes of it leave the kernel no backlog, since it grows at the
 // pace of background work. It belongs to one goroutine at a time, and must be closed.
 type Scratch struct {
+	// Memory is the size up to which it needs no disk.
+	Memory int64
+
 	pool *Pool
 	room Room
 	size int64
@@ -82,7 +85,7 @@ func (s *Scratch) WriteAt(p []byte, off int64) (int, error) {
 
 // Truncate sets its size.
 func (s *Scratch) Truncate(size int64) error {
-	if size == 0 && s.file != nil {
+	if size == 0 && (s.file != nil || cap(s.small) > scratchMemory) {
 		return s.Close()
 	}
 	if err := s.resize(size); err != nil || s.file == nil {
@@ -93,7 +96,7 @@ func (s *Scratch) Truncate(size int64) error {
 }
 
 func (s *Scratch) resize(size int64) error {
-	if s.file == nil && size <= scratchMemory {
+	if s.file == nil && size <= max(s.Memory, scratchMemory) {
 		kept := min(size, s.size)
 		s.small, s.size = append(s.small[:kept], make([]byte, size-kept)...), size
 		return nil
@@ -138,6 +141,6 @@ func (s *Scratch) create() error {
 func (s *Scratch) Close() error {
 	closeFiles(s.file)
 	s.room(-s.taken)
-	*s = Scratch{pool: s.pool, room: s.room}
+	*s = Scratch{Memory: s.Memory, pool: s.pool, room: s.room}
 	return nil
 }

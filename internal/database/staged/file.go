@@ -64,8 +64,12 @@ func (f *File) Close() {
 // SpillAfter implements sqlite.Spiller.
 func (f *File) SpillAfter() int { return f.Memory }
 
-// Temp implements sqlite.Spiller.
-func (f *File) Temp() sqlite.TempFile { return f.Head.Scratch(f.Room) }
+// Temp implements sqlite.Spiller. The journal of an ordinary write neither waits for the disk, nor needs room on it.
+func (f *File) Temp() sqlite.TempFile {
+	s := f.Head.Scratch(f.Room)
+	s.Memory = 4 << 20
+	return s
+}
 
 // BeforeWrite implements sqlite.Spiller.
 func (f *File) BeforeWrite(commits bool) error {
