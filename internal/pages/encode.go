@@ -98,7 +98,9 @@ const (
 	minForeign = 16
 	// dictionaryStride is the distance between the words of a block that can be found.
 	dictionaryStride = 8
-	dictionaryBits   = 13
+	dictionaryBits   = 12
+	// A slot has the number of a word among the sources' blocks, and above placeBits more bits of its hash.
+	placeBits = 15
 )
 
 // An encoder makes the records of a few edits at a time, and finds the bytes that they have moved.
@@ -130,9 +132,25 @@ func (e *encoder) addWhole(no int64, hash uint64, now *[blockSize]byte) {
 	e.runs = w.out
 }
 
-func (e *encoder) slot(word uint64) *uint32 {
-	return &e.dictionary[word*0x9e3779b97f4a7c15>>(64-dictionaryBits)]
+func (e *encoder) slot(word uint64) (_ *uint32, tag uint32) {
+	hash := word * 0x9e3779b97f4a7c15
+	return &e.dictionary[hash>>(64-dictionaryBits)], uint32(hash>>(32-dictionaryBits)) >> placeBits << placeBits
 }
+
+// candidate passes the words that are certainly new. It returns where the next begins, and its place if it has one.
+func (e *encoder) candidate(d *edit, at, literal int) (int, int) {
+	for now, old := d.now, d.old; uint(at) <= blockSize-8; at += stepAfter(at - literal) {
+		next := le.Uint64(now[at : at+8])
+		slot, tag := e.slot(next)
+		if place := *slot ^ tag; place < 1<<placeBits || next == 0 || next == le.Uint64(old[at:at+8]) {
+			return at, int(place%(1<<placeBits)) * dictionaryStride
+		}
+	}
+	return blockSize, 0
+}
+
+// stepAfter passes new bytes, such as those of a blob, ever faster. An odd step meets every offset.
+func stepAfter(unmatched int) int { return 1 + unmatched>>6<<1 }
 
 // findMoves encodes the large edits again, where copying makes them shorter.
 func (e *encoder) findMoves() {
@@ -161,7 +179,8 @@ func (e *encoder) addSource(d *edit) {
 	}
 	old, first := d.old, uint32(d.exchange)*blockSize
 	for at := 0; at <= blockSize-8; at += dictionaryStride {
-		*e.slot(le.Uint64(old[at : at+8])) = first + uint32(at)
+		slot, tag := e.slot(le.Uint64(old[at : at+8]))
+		*slot = tag | (first+uint32(at))/dictionaryStride
 	}
 }
 
@@ -186,7 +205,10 @@ func interior(block *[blockSize]byte) bool { return block[0] == 2 || block[0] ==
 func (e *encoder) search(w *runWriter, d *edit) (used uint64) {
 	now, current := d.now, d
 	literal := 0 // where the bytes begin that nothing has matched yet
-	for at := 0; at+8 <= blockSize; {
+	for at, found := 0, 0; ; {
+		if at, found = e.candidate(d, at, literal); at == blockSize {
+			break
+		}
 		next := le.Uint64(now[at:])
 		switch {
 		case next == le.Uint64(d.old[at:]):
@@ -202,7 +224,6 @@ func (e *encoder) search(w *runWriter, d *edit) (used uint64) {
 			literal = at
 			continue
 		}
-		found := int(*e.slot(next))
 		source, from := found/blockSize, found%blockSize
 		if source < len(e.sources) && next == le.Uint64(e.sources[source].old[from:]) {
 			s := e.sources[source]
@@ -221,8 +242,7 @@ func (e *encoder) search(w *runWriter, d *edit) (used uint64) {
 				continue
 			}
 		}
-		// New bytes, such as those of a blob, are passed ever faster. An odd step meets every offset.
-		at += 1 + (at-literal)/64*2
+		at += stepAfter(at - literal) // as candidate does, so that a slot left from another delta changes nothing
 	}
 	if string(now[literal:]) != string(d.old[literal:]) {
 		w.literal(now, literal, blockSize)

@@ -133,10 +133,7 @@ func (r *replay) begin(no int64, load loader) (*progress, error) {
 // advance gives a block its patches before a position.
 func (r *replay) advance(p *progress, until uint32, load loader) error {
 	for len(p.keys) > 0 && p.keys[0].position() < until {
-		if len(p.keys) > 4 { // a block's patches are far apart, and have waited for minutes
-			prefetch.Value(&r.patches[p.keys[4].position()])
-			prefetch.Value(&r.patches[p.keys[2].position()].record[0])
-		}
+		r.prefetch(p.keys)
 		if r.pacer != nil {
 			r.pacer.Yield()
 		}
@@ -157,7 +154,8 @@ func (r *replay) advance(p *progress, until uint32, load loader) error {
 		}
 		var old *[blockSize]byte
 		if patch.copies() {
-			r.old, old = *block, &r.old
+			old = &r.old
+			copy(old[:], block[:])
 		}
 		if err := patch.apply(block, old, nil); err != nil {
 			return err
@@ -165,6 +163,18 @@ func (r *replay) advance(p *progress, until uint32, load loader) error {
 		p.keys = p.keys[1:]
 	}
 	return nil
+}
+
+// prefetch asks for the patches that follow some keys, which are far apart and have waited for minutes. Most blocks
+// have one or two, so it looks on into the next ones, which a checkpoint will make next.
+func (r *replay) prefetch(keys []key) {
+	const recordsAhead, mostOfRecord = 6, 256
+	ahead := r.keys[cap(r.keys)-cap(keys):]
+	if len(ahead) > 2*recordsAhead {
+		prefetch.Value(&r.patches[ahead[2*recordsAhead].position()])
+		next := r.patches[ahead[recordsAhead].position()].record
+		prefetch.Slice(next[:min(len(next), mostOfRecord)])
+	}
 }
 
 // exchange applies the patch at a position, which is next for its block, and all its partners.
