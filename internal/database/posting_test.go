@@ -106,13 +106,18 @@ func BenchmarkLongPosting(b *testing.B) {
 	b.Log("keys that have expired in one database:", c.read(c.send("SELECT min(rowid) - 1 FROM libsql_flotilla_keys")))
 }
 
-func monthEnd(b *testing.B, keyLifetime time.Duration) (*fakeHost, *rand.Rand) {
-	h := newFake(b, Options{IdleTimeout: time.Hour, KeyLifetime: keyLifetime})
-	fs, err := disk.NewOS(b.TempDir())
+// useRealMemory spares a benchmark the checks that tests make of each page.
+func (h *fakeHost) useRealMemory() {
+	fs, err := disk.NewOS(h.tb.TempDir())
 	if err != nil {
-		b.Fatal(err)
+		h.tb.Fatal(err)
 	}
 	h.set(func() { h.lazy, h.pool = true, pages.NewPool(fs, pages.Options{Node: memory.NewAccount(3 << 30)}) })
+}
+
+func monthEnd(b *testing.B, keyLifetime time.Duration) (*fakeHost, *rand.Rand) {
+	h := newFake(b, Options{IdleTimeout: time.Hour, KeyLifetime: keyLifetime})
+	h.useRealMemory()
 	file := foreignFile(b, ledger)
 	for group := range uint64(ledgers) {
 		h.install(group+1, file)
@@ -203,6 +208,25 @@ func BenchmarkOpening(b *testing.B) {
 			rng, start := rand.New(rand.NewPCG(1, 2)), machine.CPUTime()
 			for b.Loop() {
 				if r := <-h.submit(posting(rng, groups)); r.Status != OK {
+					b.Fatal(r)
+				}
+			}
+			b.ReportMetric((machine.CPUTime()-start).Seconds()*1e6/float64(b.N), "cpu-µs/op")
+		})
+	}
+}
+
+// BenchmarkRead is the leader's share of a query, from JSON to JSON.
+func BenchmarkRead(b *testing.B) {
+	h := newFake(b, Options{IdleTimeout: time.Hour})
+	h.useRealMemory()
+	h.install(1, foreignFile(b, ledger))
+	for _, rows := range []int{1, 50, 50_000} {
+		b.Run(fmt.Sprint("rows=", rows), func(b *testing.B) {
+			call := Call{Body: body("", fmt.Sprint("SELECT *, id / 7.0 FROM entries LIMIT ", rows), closeStream)}
+			start := machine.CPUTime()
+			for b.Loop() {
+				if r := <-h.submit(call); len(r.Body) < 100*rows {
 					b.Fatal(r)
 				}
 			}

@@ -59,6 +59,10 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 }
 
 func (t *tenant) prefetch() {
+	prefetch.Value(t)
+	prefetch.Value(t.keys)
+	prefetch.Value(t.head)
+	prefetch.Value(t.conn)
 	next := t.queue.first(fullTurn)
 	for _, j := range next {
 		prefetch.Value(j)

@@ -110,12 +110,11 @@ func (c *Conn) Prefetch() {
 	}
 }
 
-// spansOf returns the parts of a footprint that are worth a prefetch. The smallest are mostly
-// names, and of the largest little is read.
+// spansOf returns the parts of a footprint that are worth a prefetch. Of the largest little is read.
 func spansOf(made *C.fl_footprint) (spans []prefetch.Span) {
-	const smallest, largest = 96, 4096
+	const largest = 4096
 	for _, a := range made.at[:made.count] {
-		if a.size >= smallest && a.size <= largest {
+		if a.size <= largest {
 			spans = append(spans, prefetch.Span{Addr: uintptr(a.address), Size: uintptr(a.size)})
 		}
 	}

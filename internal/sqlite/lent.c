@@ -76,7 +76,7 @@ static int borrow(fl_lent *l, uint32_t no) {
 }
 
 static void prefetch_image(fl_lent *l, int i) {
-	for (int at = 0; at <= FL_PAGE; at += 64) __builtin_prefetch((char *)l->image[i] + at, 0, 2);
+	for (int at = 0; at <= FL_PAGE; at += 64) __builtin_prefetch((char *)l->image[i] + at);
 	l->expected &= ~BIT(i);
 }
 
