@@ -208,7 +208,7 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 		return refuse(response.Problem)
 	}
 	s.reply = response.Hold
-	baton, results, err := hrana.SplitResponse(response.Body)
+	baton, results, err := split(response.Body, jobs)
 	for response.Brief && len(results) > 0 && len(results) < requests {
 		results = append(results, results[0])
 	}
@@ -232,6 +232,14 @@ func (s *stream) ask(jobs []*job) []hrana.RawAnswer {
 		answers[i], results = results[len(j.stored)], results[2*len(j.stored)+1:]
 	}
 	return answers
+}
+
+// split takes apart the response to a [stream.pipeline].
+func split(body []byte, jobs []*job) (baton []byte, _ []hrana.RawAnswer, _ error) {
+	if stored := len(jobs[0].stored); len(jobs) == 1 {
+		return hrana.SplitAround(body, stored, stored+1)
+	}
+	return hrana.SplitResponse(body)
 }
 
 // pipeline returns the body of the call, and how many requests it has. Stored SQL belongs to the
