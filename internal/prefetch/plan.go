@@ -23,6 +23,8 @@ const (
 type Plan[T any] struct {
 	steps []*step // by depth
 	root  step
+	// values keeps all that a Fetch reaches alive, and in the heap, where nothing moves.
+	values []*T
 }
 
 // A step leads from an object to one that a field of it refers to.
@@ -31,7 +33,8 @@ type step struct {
 	depth        int
 	offset, size uintptr // of the field, and of what it points to or has as elements
 	part         part
-	at           [width]unsafe.Pointer
+	// at is where it has led. As pointers, these took a quarter of the time of a node's write barriers.
+	at [width]uintptr
 }
 
 // part says what a step asks for.
@@ -90,20 +93,19 @@ func (p *Plan[T]) intern(s step) *step {
 
 // Fetch asks for all that the plan reaches from the values, of which any may be nil.
 func (p *Plan[T]) Fetch(values []*T) {
+	p.values = values
 	for some := range slices.Chunk(values, width) {
 		for i, v := range some {
 			Value(v)
-			p.root.at[i] = unsafe.Pointer(v)
+			p.root.at[i] = uintptr(unsafe.Pointer(v))
 		}
 		for _, s := range p.steps {
-			for i, object := range s.from.at[:len(some)] {
-				s.at[i] = s.fetch(object)
+			for i := range some {
+				s.at[i] = uintptr(s.fetch(*(*unsafe.Pointer)(unsafe.Pointer(&s.from.at[i]))))
 			}
 		}
-		for _, s := range p.steps { // or they would keep that alive
-			s.from.at, s.at = [width]unsafe.Pointer{}, [width]unsafe.Pointer{}
-		}
 	}
+	p.values = nil
 }
 
 func (s *step) fetch(object unsafe.Pointer) unsafe.Pointer {

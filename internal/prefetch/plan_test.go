@@ -29,10 +29,8 @@ func TestPlanFollowsPointersAndSlices(t *testing.T) {
 			t.Errorf("%s leads to %p, not %p: %v", path, at, want, err)
 		}
 		p.Fetch(append(make([]*tree, width), root, first))
-		for _, s := range p.steps {
-			if s.at[0] != nil || s.from.at[0] != nil {
-				t.Errorf("%s keeps memory alive", path)
-			}
+		if got := p.steps[len(p.steps)-1].at[0]; got != uintptr(at) || p.values != nil {
+			t.Errorf("%s among others leads to %x, and keeps %v alive", path, got, p.values)
 		}
 	}
 }
