@@ -79,6 +79,19 @@ switching fell by 2 to 3 µs a write, and the total was 253 µs against 245 in t
 Telling the pace of a collection as it begins, so that rounds grow at once, gained nothing. In the wide shape on reference nodes, with all five made to collect together in each of twenty
 phases of 3 s, p99 was 105 to 194 ms with it (median 156), and 121 to 233 without (161).
 
+**In the wide shape collections are still nearly all of the tail.** In one run of 52 s on reference nodes, most seconds had a p99 of 25 to 90 ms, and each of the seven over 200 had a collection at one node or more.
+A profile by twentieths of a second shows why. Beside the collector's quarter, write barriers take another 10 to 20%, for 400 ms, from a node that has a fifth to spare. Both are mostly cache misses
+in finding a pointer's span. Followers' work goes on, so the whole shortfall lands on the queue of turns. These did not help, with each node made to collect once in each phase of 4 s:
+
+| p99 of each phase, ms | |
+|---|---|
+| As built | 135, 241, 97, 251 |
+| SQL gets at least as much of each round as the rest | 109, 330, 313, 371 |
+| Rounds stop for the first 50 ms of marking | 188, 198, 232, 483 |
+| Rounds stop for all of it, 97 to 130 ms | 225, 208, 213, 200 |
+
+What would help is fewer pointers in active groups and open databases, and we found no one large source.
+
 **The ceiling.** Go returns memory promptly only above its limit, so a busy node ends up at that limit plus some 70 MB. With 7/16 of 3 GiB that was 1,474 to 1,505 MB.
 Beyond it the garbage was allowed a quarter of the arena too, which gave 1,578 MB at full size. The limit is now 5/12, and the garbage's least room depends on the heap alone.
 
