@@ -600,3 +600,22 @@ func TestWritesAreHeldOnlyForAFollowerThatFailsTwiceToGain(t *testing.T) {
 		}
 	}
 }
+
+// The entries are a fraction of the file, but lie among forty times as much of another group's.
+func TestPagesAreSentInPlaceOfEntriesThatLieFarApart(t *testing.T) {
+	for writes, wantFile := range map[int]bool{40: false, 120: true} {
+		k := newLink(t)
+		k.sender.o.Chunk = 1 << 10
+		l, other := k.found(1, 2*chunk, true), k.found(2, chunk, false)
+		for range writes {
+			k.from.Log.NoteLag()
+			l.write(1, 20)
+			other.write(1, 3<<10)
+		}
+		k.run(loop.Tick)
+		k.recover()
+		if k.wantLevel(); (k.filePieces > 0) != wantFile || l.Log().First() > 2 {
+			t.Errorf("%d writes: %d pieces of the file, and the log begins at %d", writes, k.filePieces, l.Log().First())
+		}
+	}
+}

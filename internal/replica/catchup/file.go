@@ -107,7 +107,7 @@ func (rc *Receiver) accept(r *recovery, piece wire.FilePiece) bool {
 		r.copy = rc.o.Files.NewCopy(r.group, r.replica, size)
 	}
 	r.file = &piece.Copy
-	rc.pace.Pay(rc.o.Chunk) // however small it is, it takes syncs
+	rc.pace.Pay(rc.o.Chunk / 2) // however small it is, it takes syncs
 	return true
 }
 

@@ -17,6 +17,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
+// cachedChunks is the stretch of the log that the page cache is counted on to keep: 128 MiB by default.
+const cachedChunks = 256
+
 // Leader is a replica that is asked for what another lacks. It may not lead.
 type Leader interface {
 	Log() *wal.Stream
@@ -63,7 +66,7 @@ func (s *Sender) Idle() bool { return len(s.transfers) == 0 }
 
 // Cost returns the bytes that a replica with the entries up to after would be sent.
 func (s *Sender) Cost(l Leader, after uint64, needsFile bool) int64 {
-	if !needsFile && s.logIsCheaper(l, after) {
+	if !needsFile && s.logIsCheaper(l, after) && !s.scattered(l, after) {
 		return l.Log().Bytes(after+1, l.Log().Last()+1)
 	}
 	return l.File().Size()
@@ -71,7 +74,8 @@ func (s *Sender) Cost(l Leader, after uint64, needsFile bool) int64 {
 
 // SendsFile reports whether that would be the file, or some of its pages.
 func (s *Sender) SendsFile(l Leader, after uint64, needsFile bool) bool {
-	return (needsFile || !s.logIsCheaper(l, after)) && (!l.File().Unusable() || l.File().Forgone())
+	return (needsFile || !s.logIsCheaper(l, after) || s.scattered(l, after)) &&
+		(!l.File().Unusable() || l.File().Forgone())
 }
 
 // logIsCheaper reports whether a replica that has the entries up to after should be sent the rest,
@@ -82,8 +86,26 @@ func (s *Sender) logIsCheaper(l Leader, after uint64) bool {
 	if after+1 < log.First() || after > log.Last() {
 		return false
 	}
-	inFile, cost := file.Whole(), file.Size()+min(fileCost, s.o.Log.Capacity()/16)
+	inFile, cost := file.Whole(), s.costOf(file)
 	return file.Unusable() || inFile <= after || log.Bytes(after+1, inFile+1) <= cost
+}
+
+func (s *Sender) costOf(file *files.File) int64 {
+	return file.Size() + min(fileCost, s.o.Log.Capacity()/16)
+}
+
+// scattered reports whether the entries that follow after would take more reading than the whole file. A
+// node that returns asks for the same stretch of the log for each of its groups. That is read only once
+// if the page cache can keep it, and otherwise more slowly than the log grows.
+func (s *Sender) scattered(l Leader, after uint64) bool {
+	log, file, chunk := l.Log(), l.File(), int64(s.o.Chunk)
+	last := min(file.Whole(), log.FirstInMemory()-1)
+	if last <= after || file.Unusable() || file.Unpublished() {
+		return false
+	}
+	from, begins := log.Position(after + 1)
+	to, ends := log.Position(last)
+	return begins && ends && to-from > cachedChunks*chunk && min(to-from, int64(last-after)*chunk) > s.costOf(file)
 }
 
 // Pull answers a pull.
@@ -107,7 +129,7 @@ func (s *Sender) Pull(l Leader, p *peers.Peer, it wire.Item, request wire.Pull) 
 		answer(wire.Decline{ID: request.ID})
 	case l.Retention() == nil:
 		s.standIn(l, it, request, answer)
-	case (!request.NeedFile || entriesWillDo) && s.logIsCheaper(l, request.After):
+	case (!request.NeedFile && !s.scattered(l, request.After) || entriesWillDo) && s.logIsCheaper(l, request.After):
 		s.sendLog(l, s.judge(l, it.From, request), it, request, answer)
 	default:
 		s.startTransfer(l, s.judge(l, it.From, request), request, answer)
