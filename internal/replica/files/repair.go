@@ -32,7 +32,7 @@ func (s *Scheduler) Repairable(f *File) bool {
 func (s *Scheduler) NewRepair(f *File, done func(error)) *Copy {
 	own := f.workable() && f.crampedAt == 0
 	switch {
-	case f.users > 0:
+	case f.users > 0, s.settling():
 		return nil
 	case own && f.wantsReplay():
 		f.replay()
