@@ -605,7 +605,7 @@ func TestWritesAreHeldOnlyForAFollowerThatFailsTwiceToGain(t *testing.T) {
 func TestPagesAreSentInPlaceOfEntriesThatLieFarApart(t *testing.T) {
 	for writes, wantFile := range map[int]bool{40: false, 120: true} {
 		k := newLink(t)
-		k.sender.o.Chunk = 1 << 10
+		k.sender.cachedLog = 256 << 10
 		l, other := k.found(1, 2*chunk, true), k.found(2, chunk, false)
 		for range writes {
 			k.from.Log.NoteLag()

@@ -17,8 +17,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/replica/files"
 )
 
-// cachedChunks is the stretch of the log that the page cache is counted on to keep: 128 MiB by default.
-const cachedChunks = 256
+// cachedLog is the stretch of the log that the page cache is counted on to keep.
+const cachedLog = 128 << 20
 
 // Leader is a replica that is asked for what another lacks. It may not lead.
 type Leader interface {
@@ -53,13 +53,14 @@ type Sender struct {
 	o         Options
 	transfers []*transfer
 	held      []heldGroup
+	cachedLog int64 // less in tests
 	// spare are the buffers of pieces that have been sent. Left to the collector, they would be most of the
 	// node's garbage.
 	spare [][]byte
 }
 
 // NewSender returns one that is sending nothing.
-func NewSender(o Options) *Sender { return &Sender{o: o} }
+func NewSender(o Options) *Sender { return &Sender{o: o, cachedLog: cachedLog} }
 
 // Idle reports whether no file is being sent.
 func (s *Sender) Idle() bool { return len(s.transfers) == 0 }
@@ -105,7 +106,7 @@ func (s *Sender) scattered(l Leader, after uint64) bool {
 	}
 	from, begins := log.Position(after + 1)
 	to, ends := log.Position(last)
-	return begins && ends && to-from > cachedChunks*chunk && min(to-from, int64(last-after)*chunk) > s.costOf(file)
+	return begins && ends && to-from > s.cachedLog && min(to-from, int64(last-after)*chunk) > s.costOf(file)
 }
 
 // Pull answers a pull.
