@@ -16,7 +16,7 @@ alone, finds its file unusable, and goes down again. A and C return, and C skips
 ten takes of ten. Today it goes on. A and C see the same in both histories, so no record can tell them apart, and the change was not kept.
 
 Not tried: to answer reads before the new leader has committed an entry, if all earlier writes in its log are known to be committed. That gives no file up.
-But Raft confirms no read until then, so it needs a quorum check of our own.
+But Raft confirms no read until then, so it needs a quorum check of our own, and no answer so far rests on anything but Raft.
 
 **Test.** `sim.TestADatabaseIsReadAfterRestartsBesideAFullDisk`, which is expected to fail. A fix must also pass `sim.TestNoFollowerSkipsWhileAnAbsentOneHasNoFile` and
 `sim.TestNoFollowerSkipsOnWhatItHeardBeforeARestart`.

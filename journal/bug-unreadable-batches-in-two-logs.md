@@ -11,6 +11,7 @@ Rot in the very last batch of a node that crashed counts as such damage too, eve
 
 **What was tried.** Damage that the log can place now costs one replica. For the rest, letting the other replicas go on would let one vote that
 has forgotten, so they do not. It would take another format, in which each batch lists the groups of the one before.
+A list alone would not do: nearly every batch also has the node's standing and what it has witnessed, and at month end the entries of about fifty groups.
 
 **Test.** `sim.TestLossOfPartsOfTwoLogsStopsNoThirdDatabase`, which is expected to fail.
 

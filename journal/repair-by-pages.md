@@ -33,7 +33,7 @@ and the changed pages were not counted apart from what was sent.
 
 The higher pace allowed 32 MiB/s from a peer and 112 in all, in place of 12 and 48, and three busy databases at once from each. It was not kept: it missed the aim of 50 MiB/s
 and left p99 no margin. So the pace is not the only limit. The receiver's disk was at 38% of its bytes. A guess, not confirmed: each recovery reads, sends and writes one piece at
-a time, and each of 3,600 files takes several syncs.
+a time, and each of 3,600 files takes several syncs. [Later runs](returning-under-load.md) bore that out.
 
 A return from the log is as before. At d1d15c9 suppliers read 1.1 GB to send 231 MB. They read the log in pieces of 256 KiB through the page cache, and about a fifth of
 it belongs to groups that they lead and the absent node has, so that is probably each byte once. Reading less would mean keeping those entries apart as they are written.

@@ -17,7 +17,7 @@ Three alternating runs at 15,000 writes/s on a quiet 32-core machine, three clus
 | Holds from | never, 0 s, 0 s | 0 s, 0 s, 0 s |
 
 It gained nothing, and it leaves databases on two replicas, so 1bbd75b took it out. The median is 40 to 50 ms either way, which suggests that the tail comes from four nodes doing the work of five.
-In three of the five runs that were not starved, the stalled disk's phase also had 150 to 706 refusals. Their cause was not found.
+In three of the five runs that were not starved, the stalled disk's phase also had 150 to 706 refusals. Their causes were [found later](returning-under-load.md#a-slow-or-stalled-disk).
 
 ## Overload
 
