@@ -20,6 +20,9 @@ const (
 	spooledPerLimit = 4
 )
 
+// maxSpooledSteps is less than a database's share of files, or a call could be told to retry for ever.
+const maxSpooledSteps = 16
+
 var errCursorTooLarge = &sqlite.Error{Code: errResultTooLarge.Code,
 	Message: "the cursor's rows would pass their limit; ask for them in several parts. " +
 		"A statement that writes has been undone, with its transaction"}
@@ -47,7 +50,10 @@ func (x *executor) maySpool() bool {
 // rowOrRest writes the current row. If it spools that, it goes on to the last, and says so.
 func (x *executor) rowOrRest(s *sqlite.Stmt, width int) (ended bool, err error) {
 	before, limit := x.out.Len(), x.m.options.MaxResultSize
-	if err = x.row(s, width); (err == errResultTooLarge || err == nil && x.out.Len() > limit-limit/8) && x.maySpool() {
+	err = x.row(s, width)
+	// The last eighth is left for further steps. Small ones stay there, so a result that fits takes few files.
+	crowds := err == nil && x.out.Len() > limit-limit/8 && x.out.Len()-x.out.Settled() > limit/64
+	if (crowds || err == errResultTooLarge) && len(x.spooled) < maxSpooledSteps && x.maySpool() {
 		x.out.DropRow(before)
 		return true, x.spoolRest(s, width)
 	}

@@ -51,3 +51,12 @@ func TestACursorSpoolsWithinItsLimits(t *testing.T) {
 	expect("INSERT INTO t SELECT -i FROM n LIMIT 5000 RETURNING randomblob(200)", 0, NotApplied.String())
 	h.expect("5001", "SELECT count(*) FROM t")
 }
+
+func TestSmallStepsAfterALargeOneTakeNoFiles(t *testing.T) {
+	h := withTable(t, Options{MaxResultSize: 1 << 20, MayStage: func() bool { return true }})
+	steps := `{"stmt":{"sql":"SELECT printf('%900000d', 1)"}}` + strings.Repeat(`,{"stmt":{"sql":"SELECT printf('%1000d', 1)"}}`, 100)
+	reply := <-h.submit(Call{Kind: Cursor, Body: []byte(`{"batch":{"steps":[` + steps + `]}}`)})
+	if rows := bytes.Count(reply.Body, []byte(`"row":`)); rows != 101 {
+		t.Errorf("got %d rows: %v %s", rows, reply.Status, reply.Message)
+	}
+}

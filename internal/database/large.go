@@ -149,7 +149,7 @@ func (t *tenant) send(x *executor, j *job, draft *pages.Draft) ([]byte, error) {
 	defer x.hide(nil)
 	x.beginStatement([]byte("COMMIT"))
 	return staged.Send(t.leadership, draft, func() error {
-		if x.stopped.Load() {
+		if t.m.spool.Keep(t.group); x.stopped.Load() {
 			return multiraft.ErrStopped
 		}
 		x.watch.Lock()

@@ -45,6 +45,7 @@ type File struct {
 	files   *Files
 	group   uint64
 	scratch *pages.Scratch
+	expiry  *time.Timer
 }
 
 // Create begins a file of a database's.
@@ -59,7 +60,7 @@ func (fs *Files) Create(group uint64, scratch *pages.Scratch) (*File, error) {
 	fs.count++
 	fs.byGroup[group]++
 	w := s2.NewWriter(io.NewOffsetWriter(scratch, 0), s2.WriterConcurrency(1), s2.WriterBlockSize(blockSize))
-	return &File{rand.Text(), w, fs, group, scratch}, nil
+	return &File{ID: rand.Text(), Writer: w, files: fs, group: group, scratch: scratch}, nil
 }
 
 // Offer hands a file that has been flushed over, for [Files.Open].
@@ -68,11 +69,22 @@ func (f *File) Offer() {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	f.Writer, fs.waiting[f.ID] = nil, f
-	time.AfterFunc(unclaimedFor, func() {
+	f.expiry = time.AfterFunc(unclaimedFor, func() {
 		if unclaimed, _, err := fs.Open(f.ID); err == nil {
 			unclaimed.Close()
 		}
 	})
+}
+
+// Keep starts the wait of a database's files over, since their call has yet to be answered.
+func (fs *Files) Keep(group uint64) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, f := range fs.waiting {
+		if f.group == group {
+			f.expiry.Reset(unclaimedFor)
+		}
+	}
 }
 
 // Close removes it.
