@@ -23,5 +23,15 @@ and lengthen each of those 28 hops. So at 6,000/s the busy firms' queues grew wh
 
 With that, p99 at 4,500/s was 60 and 77 ms against 82, and at 6,000/s 1,638 and 178 against 2,163.
 
-Urgent rounds that wait a fortieth of the pace, and not an eighth, gave a p99 of 225 and 301 ms at 5,500/s, against 1,343 and 819. A third build ranged from 119 to 2,097 in the same minutes,
-so that is the next thing to try on a quiet machine.
+## How long an urgent round waits
+
+One cluster ran each share of the pace in turn, three times for 6 s, and passed its audit.
+
+| ms | A quarter | An eighth, as before | **A fortieth** |
+|---|---|---|---|
+| 5,000 transactions/s: p50 | 49, 50, 38 | 20, 36, 34 | 15, 22, 23 |
+| p99 | 954, 512, 365 | 92, 285, 264 | 65, 161, 132 |
+| 25,000 batches/s beside one database's transactions: their p99 | | 83, 70, 60 | 79, 54, 55 |
+
+So the lock bounds the rate before the CPU does, and short rounds cost the batches nothing that shows. None held 6,500/s.
+That one database served only about 30 transactions a second with either share, and they queued for 1.3 to 2.5 s. A likely cause is that each hop waits for up to 2 ms of another node's burst.

@@ -22,5 +22,7 @@ or proves the attempt void, and then the call starts afresh. So no call ever has
 | One ring of 8 MiB for all groups | Quiet groups cost nothing. It remembers the highest serial that it has dropped, so a stale ticket still gets a proof |
 | A replica that skipped entries says that it does not know | It has them only as a file. Reading the log instead would cover a restart, and was not built |
 
+**Cost.** 0.3 ± 1.2 µs of a write's 160, at 22,000/s with half of the writes keyed, [switched within one run](cost-of-a-write.md#measuring-a-microsecond-on-a-busy-machine).
+
 **Tests.** `sim.TestInquiriesTellTheTruth` holds the cluster to each answer through the simulator's faults: 3,000 seeds gave 52,874 "applied" and 210 "absent", and none was false.
 `faults.TestWritesInFlightOutliveTheirLeader` kills a leader under eight clients. With tickets off it found no kill without an unknown outcome in two minutes.

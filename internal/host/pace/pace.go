@@ -28,7 +28,7 @@ const (
 	// memory is roughly how long a measurement counts. One collection should not slow the pace.
 	memory = 4 * Window
 	// An urgent round waits for one part in urgentShare of the time.
-	urgentShare = 8
+	urgentShare = 40
 	// Rounds that do not wait at all use so many times the CPU of the longest.
 	unpacedCost = 1.4
 )
