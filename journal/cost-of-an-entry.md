@@ -53,6 +53,9 @@ By the time an acknowledgement comes, a few milliseconds of SQL have emptied the
 A node allocated 13 kB a write, over a third of it in Raft's messages, where every field is a pointer. Raft's maps, which a plan cannot follow, cost a leader some 5 µs. No single function of the rest is over 2 µs.
 Short of a path around Raft, only fewer entries would help, and that takes a second of latency in this shape.
 
+Calls of the native and serverless clients still go through `net/http`, for 20 to 33 µs more. The guard on the native client's transactions counts every call of a connection from its first bytes,
+so serving only its plain calls on the fast path would mislead that guard. Moving it there whole was not tried.
+
 ## Elections that fed themselves
 
 On a crowded machine the wide shape once fell into elections for as long as the load lasted. We reproduced the flapping, though not its lasting: with four busy loops on each node's CPU for 6 s,

@@ -42,7 +42,7 @@ In the first the host kept the CPUs waiting.
 | CPU, µs a write | 374, 319, 322 | 325, 318, 316 | 290, 278, 277 |
 | Memory, MB | 1,495, 1,379, 1,475 | 1,538, 1,535, 1,523 | 1,502, 1,504, 1,505 |
 
-**So the wide shape still misses 150 ms, and the guess that pages made marking slow was mostly wrong.** The live heap is now 120 to 165 MB, and is collected every 10 s. But on a busy machine
+**So the wide shape still missed 150 ms, and the guess that pages made marking slow was mostly wrong.** The live heap is now 120 to 165 MB, and is collected every 10 s. But on a busy machine
 marking still took 135 to 160 ms of CPU. What is left is half a million small objects of Raft groups, entries, statements and connections. Marking takes half of the CPU for 300 ms,
 from a node that needs four fifths. Five seconds without a spike have a p99 of 30 to 60 ms.
 

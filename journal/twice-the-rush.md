@@ -57,6 +57,29 @@ The same two builds at half size with the data in memory, three pairs side by si
 
 Memory reached 1,578 MB. At this size and these rates the short span leaves the disk little room, and the long one was not run beside it. That comparison is the next to make.
 
+## At 7d1c63f, once
+
+With [cheaper entries](cost-of-an-entry.md), [gentler marking](collector.md#gentler-one-processor-while-marking), longer rounds and a span that follows the log. Two clusters ran side by side on 32 cores,
+whose host kept them waiting for 56 CPU seconds in six minutes. All three audits passed. Each group of rows is one run, in this order.
+
+| | Acknowledged a second | p50 | p99 | Worst 10 s | Refused | µs a write | MB |
+|---|---|---|---|---|---|---|---|
+| **Full size**, reference, secure: 15,000/s for 30 s | 15,036 | 37 | 97 | 110 | 0 | 286 | 1,403 |
+| 30,000/s for 50 s | 29,805 | 120 | 709 | 885 | 86 | 159 | 1,438 |
+| The next 50 s, with 45 elections | 27,227 | 414 | ∞ | ∞ | 134,347 | 181 | 1,425 |
+| The next 50 s | 29,399 | 155 | ∞ | ∞ | 29,911 | 163 | 1,424 |
+| **Wide**, reference, `--scale 0.1`: 15,000/s for 50 s | 14,978 | 26 | 116 | 177 | 0 | 278 | 1,397 |
+| The next 50 s | 14,989 | 21 | 81 | 118 | 0 | 275 | 1,485 |
+| **In memory**, half size, nodes of 10 GiB: 15,000/s for 10 s | 14,991 | 7 | 24 | 24 | 0 | 263 | 838 |
+| 30,000/s for 20 s | 29,901 | 59 | 289 | 381 | 962 | 155 | 1,283 |
+| 35,000/s for 30 s | 34,914 | 52 | 204 | 317 | 421 | 133 | 1,571 |
+| 40,000/s for 30 s | 39,701 | 55 | 512 | ∞ | 7,338 | 117 | 1,743 |
+| 45,000/s for 15 s | 43,749 | 69 | ∞ | ∞ | 14,292 | 111 | 1,743 |
+
+The wide shape holds at that size, though not in every ten seconds. **Full size does not hold 30,000/s.** The busiest node was at 97 to 100% of its CPU. The first node's disk, the only one
+looked at, was at 49 to 62% of its bytes, so the longer span has given it room. But it read 520 to 1,070 times a second, and as often at 15,000/s. Our guess is that leaders' pages no longer fit the page cache.
+The garbage's room, up to 640 MiB, comes out of that cache, so a smaller one is the first thing to try.
+
 ## What this does not show
 
 - The phases are far shorter than the ten minutes that [the rules](../docs/benchmark.md#the-rules) ask of a published figure. No key expired, and backup was off.
