@@ -10,6 +10,11 @@ so Raft's frames are not counted:
 
 ![The busiest node's links, calls and bytes](plots/thousand-nodes.svg)
 
+A second run formed in 48 s of CPU. Its worst ratio was 20 links against 14, while filling.
+
+**Status is not flat.** Each node answers one question from its running sums, and only cells with trouble are asked more. But the answer lists every node, so the one that is asked hears from every cell, and reads
+each shard that has changed or that it has not read for a minute: 299 links and 2.3 MB among 1,000, against 22 and 0.15 MB among 50. Shard leaders could send their checksums with their sums, which would halve the links.
+
 ## What each change gave
 
 | Change | Before | After |
