@@ -18,3 +18,6 @@ func Transitions() (all [][2]string) {
 
 // Pieces returns the memory of the file's unfinished unit.
 func (f *File) Pieces() int64 { return f.unit.Bytes() }
+
+// LimitDirty sets [Limits.Dirty].
+func (s *Scheduler) LimitDirty(files int) { s.limits.Dirty = files }

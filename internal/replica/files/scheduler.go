@@ -39,6 +39,9 @@ const (
 	// A disk with time to spare also checkpoints idle files, and those that have waited for minCycle. While
 	// clients are writing, they go one at a time, at most one in spareGap, and take a spareShare of the time.
 	minCycle, spareGap, spareShare = 45 * time.Second, 250 * time.Millisecond, 4
+	// That holds for up to manyDirty files. Each keeps its replica loaded, in some 7 KB however little has
+	// changed, and a migration leaves a thousand a second.
+	manyDirty = 8192
 	// fixedCost is what the syncs and names of a checkpoint cost the disk, as so many bytes would.
 	fixedCost = 1 << 20
 
@@ -64,6 +67,8 @@ type Limits struct {
 	Cache int64
 	// Chunk is the unit in which replay is paced.
 	Chunk int
+	// Dirty, if set, is the count of files that takes the place of manyDirty.
+	Dirty int
 }
 
 // Node is the node that a [Scheduler] works for.
@@ -666,8 +671,9 @@ func (s *Scheduler) startDue(limit int) bool {
 
 // startSpare starts one that nothing needs yet.
 func (s *Scheduler) startSpare(limit int) bool {
+	leisurely := s.load.Writing() && s.dirty.Len() <= cmp.Or(s.limits.Dirty, manyDirty)
 	if s.jobs[checkpointJob] >= limit-1 ||
-		s.load.Writing() && (s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.loop.Now() < s.spareAt) {
+		leisurely && (s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.loop.Now() < s.spareAt) {
 		return false
 	}
 	f := s.next(&s.spares, limit, (*File).mayCheckpoint)
