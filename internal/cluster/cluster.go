@@ -310,8 +310,11 @@ func (f Fleet) Size() int { return len(f.View().Nodes) }
 // Rescues returns how often system databases have been rescued, once this node is a member.
 func (f Fleet) Rescues() int { return f.View().Rescues }
 
-// Replicas returns how many this node holds.
-func (f Fleet) Replicas() int { return f.Members.Host.Stats().Replicas }
+// Replicas returns how many this node holds, and how many of those are idle and wait for a checkpoint.
+func (f Fleet) Replicas() (held, unsaved int) {
+	s := f.Members.Host.Stats()
+	return s.Replicas, s.Unsaved
+}
 
 // Announce tells all cells that the released migrations have changed, by a number that stands for
 // them. A cluster of one cell has nobody to tell.

@@ -139,7 +139,7 @@ func (f *fleet) Topology() *topology.Topology           { return f.top }
 func (f *fleet) Outdated()                              {}
 func (f *fleet) Directory() *directory.Directory        { return f.names }
 func (f *fleet) Size() int                              { return 1 }
-func (f *fleet) Replicas() int                          { return 0 }
+func (f *fleet) Replicas() (int, int)                   { return 0, 0 }
 func (f *fleet) Rescues() int                           { return f.top.Rescues }
 func (f *fleet) Coordinator() (uint64, bool)            { return 1, true }
 func (f *fleet) Steward() (int, bool)                   { return 1, true }

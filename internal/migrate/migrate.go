@@ -27,6 +27,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/systemsql"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 )
 
@@ -42,6 +43,9 @@ const (
 	// A large fleet would take hours at that pace. So with each speedUpEvery visits of a sweep, those three grow by
 	// as much again, up to maxSpeed times.
 	speedUpEvery, maxSpeed = 8000, 8
+	// Each visit leaves replicas that take memory until their checkpoint. While this node has more than maxUnsaved,
+	// pages are of the first size, with diskPause between them.
+	maxUnsaved, diskPause = 8000, 2 * time.Second
 
 	tick = 500 * time.Millisecond
 	// sweepInterval is how long a database that was unavailable, or whose creator died before
@@ -75,8 +79,8 @@ type Cluster interface {
 	Entry(ctx context.Context, name string) (directory.Entry, error)
 	// Size returns how many nodes the cluster has.
 	Size() int
-	// Replicas returns how many this node holds.
-	Replicas() int
+	// Replicas returns how many this node holds, and how many of those are idle and wait for a checkpoint.
+	Replicas() (held, unsaved int)
 	// Rescues returns how often the root or the directory has been rescued.
 	Rescues() int
 	// Coordinator reports whether this node is, most likely, the one that runs the job. If so,
@@ -153,7 +157,8 @@ func (m *Migrator) Run(ctx context.Context) {
 // sweepPause is sweepInterval, or longer in a large cell: a sweep that finds nothing has read every name.
 func (m *Migrator) sweepPause() time.Duration {
 	const perReplica = 100 * time.Microsecond
-	return max(sweepInterval, time.Duration(m.cluster.Replicas())*perReplica)
+	held, _ := m.cluster.Replicas()
+	return max(sweepInterval, time.Duration(held)*perReplica)
 }
 
 // source is what a steward remembers so as not to read the root, which would keep it awake.
@@ -270,6 +275,9 @@ func (m *Migrator) sweep(ctx context.Context, cell int, h history) (err error) {
 			break
 		}
 		size := pageSize * min(1+visited/speedUpEvery, maxSpeed)
+		if _, unsaved := m.cluster.Replicas(); unsaved > maxUnsaved && work.Sleep(ctx, diskPause) {
+			size = pageSize
+		}
 		after, more, err = m.visitPage(ctx, names, h, after, size)
 		visited += size
 	}

@@ -235,6 +235,9 @@ func (s *Scheduler) Replaying() (n int) {
 	return n
 }
 
+// Idle counts the files that nothing writes any more, and that wait for a checkpoint.
+func (s *Scheduler) Idle() int { return len(s.spares) }
+
 // Unready counts the files that the last survey found yet to be replayed or warmed since the start.
 func (s *Scheduler) Unready() int { return s.unready }
 
@@ -257,7 +260,7 @@ func (s *Scheduler) CanFreeLog() bool {
 // somebody waits for that work or a bound is near.
 func (s *Scheduler) Patience() float64 {
 	if s.hurried.Len() > 0 || s.rushing() || !s.load.CellBusy() || s.impatient() ||
-		s.pool.MemoryWanted() {
+		s.pool.MemoryWanted() || s.piledUp() {
 		return 0
 	}
 	if s.load.Usage().Calls == 0 {
@@ -596,7 +599,7 @@ func (s *Scheduler) rest(f *File, idle bool) {
 // startJobs works through the survey's findings, as far as the limits allow.
 func (s *Scheduler) startJobs() {
 	limit := backgroundJobs
-	if s.rushing() || !s.load.CellBusy() || s.impatient() {
+	if s.rushing() || !s.load.CellBusy() || s.impatient() || s.piledUp() {
 		limit = urgentJobs - 1
 	}
 	for started := true; started; {
@@ -634,6 +637,7 @@ func (s *Scheduler) mayRelieve() bool {
 func (s *Scheduler) next(q *queue, limit int, wants func(*File) bool) *File {
 	for len(*q) > 0 && s.working() < limit {
 		f := (*q)[len(*q)-1].file
+		(*q)[len(*q)-1].file = nil // or it would keep all of a replica that has become dormant
 		if *q = (*q)[:len(*q)-1]; f.workable() && wants(f) {
 			return f
 		}
@@ -669,9 +673,14 @@ func (s *Scheduler) startDue(limit int) bool {
 	return f != nil
 }
 
+// piledUp reports whether so many files are dirty that checkpoints hurry for that alone.
+func (s *Scheduler) piledUp() bool {
+	return s.dirty.Len() > cmp.Or(s.limits.Dirty, manyDirty) && len(s.spares) > 0
+}
+
 // startSpare starts one that nothing needs yet.
 func (s *Scheduler) startSpare(limit int) bool {
-	leisurely := s.load.Writing() && s.dirty.Len() <= cmp.Or(s.limits.Dirty, manyDirty)
+	leisurely := s.load.Writing() && !s.piledUp()
 	if s.jobs[checkpointJob] >= limit-1 ||
 		leisurely && (s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.loop.Now() < s.spareAt) {
 		return false
