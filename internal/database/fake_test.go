@@ -133,6 +133,7 @@ func (h *fakeHost) Kick() {
 }
 
 func (h *fakeHost) Resume()            { h.rounds(); h.Kick() }
+func (h *fakeHost) Interactive() bool  { return false }
 func (h *fakeHost) Hurry()             {}
 func (h *fakeHost) LoopShare() float64 { return 0 }
 

@@ -15,6 +15,7 @@ type engine interface {
 	PinAt(group uint64, at multiraft.Commit, done func(*pages.Snapshot, error))
 	Kick()
 	Hurry()
+	Interactive() bool
 	Resume()
 	LoopShare() float64
 }

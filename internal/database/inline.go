@@ -6,14 +6,22 @@ import "time"
 // goroutine takes the turns, with the buffers of a worker that sleeps. A turn cannot leave its goroutine.
 // So if one waits for the disk or goes on for long, it is the rounds that leave, for a new one.
 
-// inlineTime is how long a round begins turns. No socket is read meanwhile.
-const inlineTime = 2 * time.Millisecond
+// inlineTime is how long a round begins turns. No socket is read meanwhile. A transaction holds its lock
+// through some fifty such waits at various nodes, so beside one it is briefInlineTime, unless turns are running late.
+const inlineTime, briefInlineTime = 2 * time.Millisecond, 200 * time.Microsecond
+
+func (m *Manager) inlineTimeAt(now time.Duration) time.Duration {
+	if now-m.caughtUp < promptLag && m.host.Interactive() {
+		return briefInlineTime
+	}
+	return inlineTime
+}
 
 // inline is guarded by Manager.mu.
 type inline struct {
-	worker  *worker // the only active one, while the rounds wait for their goroutine to do its work
-	until   time.Duration
-	watched bool // watchInline is due
+	worker       *worker // the only active one, while the rounds wait for their goroutine to do its work
+	began, until time.Duration
+	watched      bool // watchInline is due
 }
 
 // borrowWorker returns an active worker whose goroutine stays asleep, if the round should take the turns.
@@ -28,7 +36,7 @@ func (m *Manager) borrowWorker(now time.Duration) *worker {
 	if !s.inline.watched {
 		time.AfterFunc(roundWait, m.watchInline)
 	}
-	s.inline = inline{worker: w, until: now + inlineTime, watched: true}
+	s.inline = inline{worker: w, began: now, until: now + m.inlineTimeAt(now), watched: true}
 	return w
 }
 
@@ -37,7 +45,7 @@ func (m *Manager) watchInline() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	in := &m.scheduler.inline
-	left := in.until + roundWait - inlineTime - m.now()
+	left := in.began + roundWait - m.now()
 	if left <= 0 {
 		m.freeRounds()
 	}

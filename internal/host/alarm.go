@@ -31,6 +31,8 @@ type alarm struct {
 	// All rounds are urgent until hurryUntil. Nobody can know whether what sockets hold is, before they
 	// are read.
 	hurryUntil time.Time
+	// urgentAt is when a round last began that a transaction had asked for.
+	urgentAt time.Time
 }
 
 func newAlarm(p *pace.Pace) (*alarm, error) {
@@ -71,9 +73,16 @@ func (a *alarm) due(began, deadline time.Time) time.Time {
 // begin takes the urgency of the round that begins now.
 func (a *alarm) begin(now time.Time) {
 	if a.demand.And(^urgent)&urgent != 0 {
+		a.urgentAt = now
 		a.hurry(now.Add(pace.UrgentFor))
 	}
 }
+
+// interactiveFor is longer than the gaps between the steps of a busy database's transactions that one node sees.
+const interactiveFor = 250 * time.Millisecond
+
+// Interactive reports whether steps of transactions have lately passed through this node. Only runSQL may ask.
+func (h *Host) Interactive() bool { return time.Since(h.alarm.urgentAt) < interactiveFor }
 
 func (a *alarm) hurry(until time.Time) {
 	if until.After(a.hurryUntil) {
