@@ -58,4 +58,5 @@ Three nodes on that machine, 64 clients that each wait for their answer (two for
 | 50,000 rows, 10 MB | 63,000 | 84,000 | 59,000 |
 
 A fifth of the socket's own samples were in checking the leader's JSON again, to find where an answer ends. A lone answer is now cut out from both ends (`hrana.SplitAround`): 4 µs for 200 rows, against 46.
+Afterwards a socket's four figures were 204, 147, 167 and 60,000, and a pipeline's 113, 96, 115 and 87,000, so the last row is mostly noise.
 The rest of the gap is three goroutines and a write for each call, where the fast path has one loop.

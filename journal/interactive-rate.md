@@ -34,4 +34,15 @@ One cluster ran each share of the pace in turn, three times for 6 s, and passed 
 | 25,000 batches/s beside one database's transactions: their p99 | | 83, 70, 60 | 79, 54, 55 |
 
 So the lock bounds the rate before the CPU does, and short rounds cost the batches nothing that shows. None held 6,500/s.
-That one database served only about 30 transactions a second with either share, and they queued for 1.3 to 2.5 s. A likely cause is that each hop waits for up to 2 ms of another node's burst.
+That one database served only about 30 transactions a second with either share, and they queued for 1.3 to 2.5 s.
+
+## Beside a rush of batches
+
+Each hop waited for up to 2 ms of some node's turns, during which that reads no socket. The same method, with 20 transactions/s in one database beside 25,000 batches/s:
+
+| A round begins turns for | 2 ms | 0.5 ms | **0.2 ms** |
+|---|---|---|---|
+| The transactions' p50, ms | 1,597, 860, 1,098 | 74, 233, 237 | 59, 67, 103 |
+| The batches' p99 | 96, 53, 57 | 64, 72, 107 | 70, 75, 54 |
+
+So a node that has lately seen a step of a transaction takes 0.2 ms, unless its turns are running late. With that rule the transactions' p50 was 218 and 64 ms, and 182 beside 32,000 batches/s.

@@ -24,5 +24,7 @@ or proves the attempt void, and then the call starts afresh. So no call ever has
 
 **Cost.** 0.3 ± 1.2 µs of a write's 160, at 22,000/s with half of the writes keyed, [switched within one run](cost-of-a-write.md#measuring-a-microsecond-on-a-busy-machine).
 
+Two kills at 15,000/s, in memory and at a tenth of the size, left no call unknown or refused. That run was ended before its audit.
+
 **Tests.** `sim.TestInquiriesTellTheTruth` holds the cluster to each answer through the simulator's faults: 3,000 seeds gave 52,874 "applied" and 210 "absent", and none was false.
 `faults.TestWritesInFlightOutliveTheirLeader` kills a leader under eight clients. With tickets off it found no kill without an unknown outcome in two minutes.
