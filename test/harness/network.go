@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -102,7 +103,12 @@ func (w *network) serve(n *Node) (stop func(), err error) {
 			go w.carry(in, n)
 		}
 	}()
-	return func() { listener.Close() }, nil
+	socket, err := listener.(*net.TCPListener).SyscallConn()
+	return func() {
+		// Closing is not enough: the socket would go on listening in a child that is being forked.
+		socket.Control(func(fd uintptr) { syscall.Shutdown(int(fd), syscall.SHUT_RD) })
+		listener.Close()
+	}, err
 }
 
 func (w *network) carry(in net.Conn, to *Node) {
