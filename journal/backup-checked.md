@@ -10,6 +10,7 @@ Most of the faults below were then suspected from reading the code, and shown wi
 | After an undo of a migration was interrupted and resumed, `--undo` said "Restored" and did not bring the writes back | The leader goes on with an order for 15 s after its request has ended. Both orders committed, and the second's receipt pointed at the first's result | A leader carries out a database's orders in turn, and a repeat is known by its state for migrations too |
 | A restore to a wrong state, interrupted, committed after its correction had succeeded, and took an acknowledged write with it | The same; the larger download ended last | The same. An order that finds another receipt than it began with starts again, if anyone still asks. That is for a leader that was replaced meanwhile, and has no test of its own |
 | One kill, with a sound bucket, left a gap of 0.13 s and the state `failing` | A base went up before the pack with the changes that led to it. The next leader mends only the newest base's chain | Those changes go first, from the buffer or any replica's log. It can cost an early pack for each base |
+| Moves between cells, with a sound bucket, left the note of a lost object and the state `failing` | The view of other cells' packs has only the databases that the node leads, and one had left while it was read | A plan that outlasts its leadership is dropped |
 | A drill ended `ok` after 6 of 9 databases | It left out those whose leader had changed since the request | A request covers what a node takes over in the next hour, and nodes pass it on with the status. So a move within that hour costs a second reading |
 | `--before-migration` advised `--migrate` for a migration that was not withdrawn. That dropped the writes since, and ran it again | One check served all restores | It is refused, and says to withdraw |
 | A migration that ran after a restore in place could not be undone | It was run as for a new database, which gets no bookmark | It gets one |

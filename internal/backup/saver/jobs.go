@@ -89,7 +89,7 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 	if err == nil && h.Partial && (was.plan.lastResort || !whole(h) || len(h.Ranges()) > 1) {
 		h, err = s.farPacks.History(ctx, was.Database, was.plan.wantedAt)
 	}
-	if err != nil {
+	if err != nil || !s.stillLeads(d) { // farPacks has left it out from the moment that it did not
 		return err
 	}
 	if err := s.checkOwnership(ctx, h, was); err != nil {
@@ -116,6 +116,13 @@ func (s *Saver) plan(ctx context.Context, d *database, was database) error {
 		d.expired = len(expired) > 0 && time.Since(d.sweptAt) > min(day, keep)
 	})
 	return nil
+}
+
+// stillLeads reports whether every scan has found a database led since its first.
+func (s *Saver) stillLeads(d *database) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.databases[d.Group] == d
 }
 
 // vanished returns what a history lacks that the node has known to be in it, and that has no note yet.
