@@ -4,9 +4,12 @@
 [ran out of CPU](reference-nodes.md) before d1d15c9. Their cores are slower, and a packet or a sync costs them more than loopback and a modelled disk do,
 which one machine cannot show. Does the present code hold there, what is its highest rate, where does its CPU go, and do a kill and a pause look as they do on one machine?
 
-**The answer, from one run of 8185521.** It holds 15,000/s for ten minutes with a p99 of 95 ms, where the bar is 100. Its highest rate is 20,000/s. Neither fault met its bar.
+## A first run, without the memory limit
 
-Each server was a virtual machine of two AMD EPYC cores. The node was pinned to one, and had 3 GiB with its page cache; the other core carried the network's tunnel,
+The script wrote its limit where version 2 of control groups has it. These machines have version 1, so it made a plain file, and the nodes had all 8 GB.
+**So this run of 8185521 does not answer for the reference limits.** It held 15,000/s for ten minutes with a p99 of 95 ms, where the bar is 100. Its highest rate was 20,000/s. Neither fault met its bar.
+
+Each server was a virtual machine of two AMD EPYC cores. The node was pinned to one; the other core carried the network's tunnel,
 whose round trip is 2 ms. Disks were capped at 3,000 operations and 125 MiB a second, with no latency added. The hosts took 1.5 to 2.8% of each node's core, and
 such machines differ in speed by up to two to one. The generator had six cores of its own. The cluster was secure, at full size, with backup off, and the phases followed each other:
 
@@ -34,6 +37,6 @@ The audit of 15.3 million postings passed.
 | Ready | 0.85 s (bar 3) | |
 
 - **Four such nodes have no slack.** With one away, p99 lay between 124 and 161 ms in each 5 s after the first.
-- **Memory passed its bar of 1.5 GB** in every phase but the first. At rest afterwards a node had 290 to 410 MB.
+- **Memory** is that of nodes which sized themselves for 8 GB. At rest afterwards a node had 290 to 410 MB.
 - **The disk is not the limit.** In 19 s at 15,000/s each did 700 to 1,200 operations and 23 to 30 MiB a second, reads and writes together.
 - **No one cost stands out.** In 15 s of profile at 15,000/s, SQLite with its calls back took 24%, the sockets' system calls 10%, copying and prefetching 4% each, replay 3.6% and allocation 3%.
