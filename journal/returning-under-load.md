@@ -14,7 +14,8 @@ A traced build logged every node's figures each second, and the generator each r
 | A file's byte counts 0.4 of an entry's; small files go beside large ones | 73 | 34 | 1,974 | 658 | not finished |
 | Three large and three small from each peer; the largest first; no rests on the empty node's disk | 48 | 52 | 709 | 99 | not finished |
 | The same, on another machine beside two more clusters | 63 | 47 | 467 | 0 | passed |
-| Little is pulled in the first 3 s; keepers rest; buffers are used again; refusals begin later ([plot](plots/wipe.svg)) | 49 | 45 | 209 | 0 | not finished |
+| Little is pulled in the first 3 s; keepers rest; buffers are used again; refusals begin later | 49 | 45 | 209 | 0 | not finished |
+| A small file is charged half as much to the pace ([plot](plots/wipe.svg)) | 61 | 47 | 162 | 0 | passed |
 
 | Cause | How it showed |
 |---|---|
@@ -24,7 +25,10 @@ A traced build logged every node's figures each second, and the generator each r
 | Copying began while every client was connecting anew | 864 and 983 ms in the node's first two seconds, and 157 afterwards. The wait costs about 3 MiB/s at this size |
 | Each finished copy changes a configuration, so every keeper looked at all its groups three times a second | The control plane and its scans took 7.6% of a supplier's CPU, and about 3% afterwards |
 
-What remains are single seconds of 160 to 400 ms, in which one of the four serving nodes has no idle CPU. Where we had a profile of such a second, it showed a collection or a burst of page faults.
+**Both aims are still missed, narrowly, and full size has not been run.** The last run copied 55 to 80 MiB/s for half of its time. For 10 s the empty node's disk budget had halved, after slices that took over 30 ms.
+And the last 12 s went at 25 to 40 MiB/s, probably because most of what was left had one leader: only a leader supplies a new replica.
+
+The windows that miss have single seconds of 160 to 400 ms, in which one of the four serving nodes has no idle CPU. Where we had a profile of such a second, it showed a collection or a burst of page faults.
 The empty node is still given no leaders until it is nearly level. That would relieve the others, but slow the copying, and was not tried.
 
 ## A long absence
