@@ -3,6 +3,7 @@ package database
 import (
 	"bytes"
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -123,7 +124,9 @@ func TestAPostingsResponseIsSmallWhenAbbreviated(t *testing.T) {
 	r := <-h.submit(Call{Body: hrana.Steps(hrana.SQL("BEGIN"),
 		hrana.SQL("INSERT INTO t VALUES (2)"), hrana.SQL("INSERT INTO t VALUES (3)"),
 		hrana.SQL("COMMIT"))})
-	if short := abbreviate(nil, r.Body); len(short) > 20 {
+	// On a busy machine a statement can take whole milliseconds. A fraction must never show.
+	prompt := regexp.MustCompile(`("query_duration_ms":)\d+,`).ReplaceAll(r.Body, []byte("${1}0,"))
+	if short := abbreviate(nil, prompt); len(short) > 20 {
 		t.Errorf("%d bytes: %q", len(short), short)
 	}
 }

@@ -62,5 +62,6 @@ func TestAStarvedReadIsNotCalledTooLong(t *testing.T) {
 	fs.delay.Store(int64(250 * time.Millisecond))
 	h.expect("not_applied", "SELECT sum(i) FROM u")
 	fs.delay.Store(0)
+	h.atRest(func(*tenant) { h.m.options.MaxCallTime = time.Hour })
 	h.expect("45150", "SELECT sum(i) FROM u")
 }

@@ -259,11 +259,10 @@ func (s *session) excuses(err error) bool {
 	callFailed := s.p.faulty[s.db] != nil || s.p.hasPanicked(s.db)
 	if errors.Is(err, pages.ErrDamaged) {
 		return rot
-	} else if errors.Is(err, pages.ErrScratch) {
-		return true // the write is given up, whatever the disk has done to its temporary file
 	}
 	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
 		isAny(err, s.p.faulty[s.db]) ||
+		errors.Is(err, pages.ErrScratch) && isAny(err, s.p.shared) ||
 		errors.Is(err, syscall.ENOENT) && s.db.fileLost[s.p.node.index] ||
 		errors.Is(err, pages.ErrStale) && s.db.hotLost[s.p.node.index] ||
 		errors.Is(err, pages.ErrClosed) && (rot || outdated || callFailed) ||

@@ -75,7 +75,14 @@ func TestARunawayTenantIsFoundAndStoppedInTheConsole(t *testing.T) {
 	p.sees("#usage", "Rows written")
 	p.sees("#database-running", "WITH RECURSIVE")
 	p.screenshot("database")
-	p.click("#database-running button")
+	c.Eventually("it is cancelled", func() error { // the page may show a run that has just timed out
+		if len(ended) > 0 {
+			return nil
+		}
+		p.do(chromedp.Evaluate[chromedp.Void](
+			`void (e => e?.checkVisibility() && e.click())(document.querySelector("#database-running button"))`))
+		return errors.New("it runs")
+	})
 	if err := <-ended; harness.Code(err) != "SQLITE_INTERRUPT" {
 		t.Errorf("the query ended with %v", err)
 	}

@@ -32,6 +32,23 @@ func command(t *testing.T, c *harness.Cluster, n *harness.Node, answer any, args
 	})
 }
 
+// list runs a command that lists usage, until no node was too slow to have its part in the answer.
+func list(t *testing.T, c *harness.Cluster, args ...string) (databases []report) {
+	t.Helper()
+	c.Eventually("the list is whole", func() error {
+		var page struct {
+			Databases   []report
+			SilentNodes []string `json:"silent_nodes"`
+		}
+		if command(t, c, c.Nodes[0], &page, args...); page.SilentNodes != nil {
+			return fmt.Errorf("%+v", page)
+		}
+		databases = page.Databases
+		return nil
+	})
+	return databases
+}
+
 // exec repeats statements until they succeed, and returns how often their outcome was unknown.
 func exec(c *harness.Cluster, client harness.Client, name string, statements ...string) (doubts int64) {
 	c.Eventually(fmt.Sprint(statements), func() error {
@@ -71,11 +88,11 @@ func TestUsageSurvivesRestartsAndRanksDatabases(t *testing.T) {
 		t.Helper()
 		c.Eventually("the usage is whole "+when, func() error {
 			var got report
-			if err := n.Admin("GET", "/v1/databases/busy/usage", nil, &got); err != nil || got.SilentNodes != nil {
+			if err := n.Admin("GET", "/v1/databases/busy/usage", nil, &got); err != nil || got.SilentNodes != nil || got.Size == 0 {
 				return fmt.Errorf("%v, %+v", err, got)
 			}
 			if got.Calls < calls || got.Calls > calls+doubts || got.RowsWritten != 2*got.Calls ||
-				got.RowsReturned != 3*got.Calls || got.CPU <= 0 || got.Size == 0 {
+				got.RowsReturned != 3*got.Calls || got.CPU <= 0 {
 				t.Fatalf("%s: %+v, after %d calls and %d in doubt", when, got, calls, doubts)
 			}
 			return nil
@@ -103,17 +120,13 @@ func TestUsageSurvivesRestartsAndRanksDatabases(t *testing.T) {
 	expect("after restarts")
 
 	for by, first := range map[string]string{"size": "big", "calls": "busy", "cpu": "slow"} {
-		var list struct{ Databases []report }
-		command(t, c, n, &list, "db", "list", "--sort", by)
-		if d := list.Databases; len(d) != 4 || d[0].Name != first {
+		if d := list(t, c, "db", "list", "--sort", by); len(d) != 4 || d[0].Name != first {
 			t.Errorf("by %s: %+v", by, d)
 		}
 	}
-	var all, none struct{ Databases []report }
-	command(t, c, n, &all, "db", "usage", "--from", "2020-01-01")
-	command(t, c, n, &none, "db", "usage", "--to", "2020-01-01")
-	if d := all.Databases; len(d) != 4 || d[0].Size < 100000 || len(d[1].Days) == 0 || d[2].Calls != 0 ||
-		slices.ContainsFunc(none.Databases, func(r report) bool { return r.Calls > 0 }) {
+	all, none := list(t, c, "db", "usage", "--from", "2020-01-01"), list(t, c, "db", "usage", "--to", "2020-01-01")
+	if len(all) != 4 || all[0].Size < 100000 || len(all[1].Days) == 0 || all[2].Calls != 0 ||
+		slices.ContainsFunc(none, func(r report) bool { return r.Calls > 0 }) {
 		t.Errorf("since 2020: %+v; until then: %+v", all, none)
 	}
 	c.Eventually("it is deleted", func() error {
@@ -122,8 +135,7 @@ func TestUsageSurvivesRestartsAndRanksDatabases(t *testing.T) {
 		}
 		return nil
 	})
-	var gone struct{ Databases []report }
-	if command(t, c, n, &gone, "db", "usage", "--deleted"); len(gone.Databases) != 1 || gone.Databases[0].Calls < calls {
+	if gone := list(t, c, "db", "usage", "--deleted"); len(gone) != 1 || gone[0].Calls < calls {
 		t.Errorf("the deleted ones: %+v", gone)
 	}
 	for path, want := range map[string]int{
