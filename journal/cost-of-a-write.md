@@ -1,6 +1,6 @@
 # Where a write's CPU goes, and what prefetching can still save
 
-**Problem.** 30,000 writes/s leave five CPUs 167 µs for each, and a write took 155. The floor is about 50. The changes here save about 8, so that gap stays.
+**Problem.** 30,000 writes/s leave five CPUs 167 µs for each, and a write took 155. The floor is about 50. The gains of the changes here add up to about 10, so that gap stays.
 
 ## The profile
 
@@ -42,6 +42,9 @@ Each figure is from one such run.
 The second had been [chosen on another processor](cold-memory.md), and the first was not timed there.
 
 Not timed by themselves, with what their functions had in the profile: tags in the dictionary of moved bytes (2.9 µs), a search for the baton only where it can be (0.6), and counting scanned rows without a crossing (0.3).
+
+**Short rounds for everyone.** At 30,000/s, in turn on one cluster, the [rounds that transactions get](interactive-rate.md) took p50 from 34, 30 and 31 ms to 25, 22 and 24.
+But p99 was 100, 86 and 88 against 84, 79 and 205, and a write took 7 µs more. Not kept.
 
 **Not built.** One SQLite transaction for a whole turn would save about half of the 8 µs that journalling, copying and adopting pages take, but a failed call would run its turn again.
 Abbreviated replies between nodes would save about 1.
