@@ -32,6 +32,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [restore-beside-a-stand-in.md](restore-beside-a-stand-in.md): a restore beside a directory that stands in for a volume.
 - [charging-writes.md](charging-writes.md): charging a write once its size is known.
 - [heirs.md](heirs.md): who succeeds a busy leader, and how soon.
+- [returning-under-load.md](returning-under-load.md): slow disks, long absences, empty nodes and overload at month end.
 
 **SQL**
 
@@ -52,6 +53,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [moving-in.md](moving-in.md): databases that have had migrations elsewhere.
 - [late-requests.md](late-requests.md): a deletion that outlives its database, and a write that outlives its token.
 - [undoing-migrations.md](undoing-migrations.md): withdrawing and holding, and what one transaction cannot honour.
+- [large-writes.md](large-writes.md): writes and results that are larger than memory.
+- [see-and-stop.md](see-and-stop.md): counting, ranking, cancelling and suspending a tenant's work.
 
 **Clients**
 
@@ -68,6 +71,8 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [exports.md](exports.md): a manifest, and what an import may call a success.
 - [export-checksum.md](export-checksum.md): a checksum that travels inside the file.
 - [commands.md](commands.md): timeouts, lost answers, and SQL that arrives as it was given.
+- [receipts.md](receipts.md): a forwarded call without a key outlives its leader.
+- [hrana-1.md](hrana-1.md): the Go driver's WebSocket, which repeats writes unasked.
 
 **The cluster**
 
@@ -86,6 +91,10 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [what-a-rescue-can-know.md](what-a-rescue-can-know.md): a rescue keeps whatever a remaining disk or the backup knows.
 - [restarts-under-load.md](restarts-under-load.md): restarts and take-overs at month end.
 - [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
+- [zones.md](zones.md): cells that mend their own zones.
+- [relief.md](relief.md): relieving a full or hot cell.
+- [thousand-nodes.md](thousand-nodes.md): a thousand simulated nodes that cost no more each than fifty.
+- [a-million-databases.md](a-million-databases.md): dormant replicas, and what still grows.
 
 **Speed**
 
@@ -112,6 +121,10 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [one-copy.md](one-copy.md): one copy of each page.
 - [what-changed.md](what-changed.md): the loop's work follows what changed.
 - [slow-disk-and-overload.md](slow-disk-and-overload.md): one slow disk, and three times the load.
+- [cost-of-a-write.md](cost-of-a-write.md): where a write's CPU goes, and timing a microsecond on a busy machine.
+- [cost-of-an-entry.md](cost-of-an-entry.md): the engine, Raft and the log when every database is busy.
+- [five-slower-machines.md](five-slower-machines.md): month end, a kill and a pause on separate machines.
+- [earlier-performance.md](earlier-performance.md): the runs of earlier versions, PostgreSQL's among them.
 
 **Testing**
 
@@ -131,23 +144,25 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 One file for each: how it showed, its cause, the fix, its test and what it cost. A number in a file's name is from the list of bugs that
 were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
-**Open**, and so among the README's [known issues](../README.md#known-issues)
+**Open**, and so among the [known issues](../docs/known-issues.md)
 
-- [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
-- [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
 - [With one node down and a second full, restarts can leave a database unreadable](bug-full-follower-waits-for-an-absent-one.md)
 - [The native `libsql` package can stay in its transaction](bug-native-client-stays-in-its-transaction.md)
 - [A database that an earlier version spoiled exports, but does not import](bug-old-databases-that-do-not-import.md)
 - [After disks that were far too slow have recovered, some calls are still refused](bug-slow-disks-still-bring-elections.md)
-- [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
 - [Large writes can take a small log past its limit, with no fault](bug-small-log-spills-without-a-fault.md)
-- [A short read that is starved waits a minute, and is then told to do less](bug-starved-read-is-called-too-long.md)
-- [An open read-only transaction keeps a deleted database's space for half a minute](bug-transaction-keeps-a-deleted-databases-space.md)
 - [Two logs that lose more than entries' data stop every database that the two nodes share](bug-unreadable-batches-in-two-logs.md)
 - [Some of SQLite is refused](bug-promise2-parts-of-sqlite-are-refused.md)
 
 **Fixed since d1d15c9**
 
+- [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
+- [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
+- [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
+- [A short read that is starved waits a minute, and is then told to do less](bug-starved-read-is-called-too-long.md)
+- [An open read-only transaction keeps a deleted database's space for half a minute](bug-transaction-keeps-a-deleted-databases-space.md)
+- [A founder that was made late was left out, though its database had no majority without it](bug-late-founder-stays-absent.md)
+- [A rescue gave up on a node that was about to join](bug-rescue-gives-up-on-a-joining-node.md)
 - [A snapshot that was found to be old was admitted once its only witness had been restored](bug-retired-snapshot-returns.md)
 - [A leader whose file has rotted keeps its database down, though the other two could go on](bug-damaged-leader-stands-in-the-way.md)
 - [A replica that missed a little never catches up, if its disk cannot hold the database twice](bug-replica-needs-room-for-a-second-copy.md)

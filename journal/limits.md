@@ -1,7 +1,7 @@
 # Limits that break no promise
 
-The documents state many limits. Each that takes a promise back is a bug, and is among the README's
-[known issues](../README.md#known-issues) until it is fixed. These look as if they might, and do not. They were judged by reading,
+The documents state many limits. Each that takes a promise back is a bug, and is among the
+[known issues](../docs/known-issues.md) until it is fixed. These look as if they might, and do not. They were judged by reading,
 unless a row says otherwise.
 
 | The limit | Why it is no breach |
@@ -35,4 +35,4 @@ unless a row says otherwise.
 | With foreign keys off, `ALTER COLUMN` can leave orphans | So can any statement, in SQLite too |
 | The id of a free name can get 409 after 50,000 other names of its shard were freed | The request changes nothing, and works with a new id |
 | The checksums are 64 bits wide, data at rest is not encrypted, and an admin token cannot be revoked | Nothing more is promised: nodes may fail but do not lie, and whoever has a disk or the secret is trusted |
-| 15,000 writes a second were missed on rented machines, and no cluster of 1,000 has run | These are misses of speed and size, with no wrong answer. The README has them under "Not done, or missed" |
+| 15,000 writes a second were missed on rented machines, and no cluster of 1,000 has run | These are misses of speed and size, with no wrong answer. [The manual](../docs/performance.md) has the current ones |

@@ -20,7 +20,7 @@ There were three causes. We found them by reading the code, fixed them together,
 5 s measured, and 86 to 109 ms in the next four such windows. The lanes missed 1,000 to 3,000 pages a second, and
 the disk served 30,000 to 50,000 reads. Then the disk under all five stopped for 0.75 s, which showed another
 fault: three nodes each took its own disk for the failing one, and gave their leaders to the other two.
-[docs/performance.md](../docs/performance.md) has the runs after that was mended.
+[earlier-performance.md](earlier-performance.md) has the runs after that was mended.
 
 The budgets for pending deltas and for the heap now shrink on a node with less than 3 GB. That has not been
 measured.

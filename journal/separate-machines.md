@@ -52,7 +52,7 @@ By `--phases outage` at 15,000/s, on fresh data after a warm-up of 30 s. The sam
 turn, for 30 s. *Powered off* is cut off, killed, and later reconnected and started. A cell gives the sets A, B and C, in ms
 unless it says otherwise, and what misses its bar is bold. The three audits covered 17 million postings.
 
-![A node of set A is killed at 15,000/s, and returns](../docs/plots/separate.svg)
+![A node of set A is killed at 15,000/s, and returns](plots/separate.svg)
 
 | | Killed | Frozen | Cut off | Powered off |
 |---|---|---|---|---|
@@ -185,7 +185,7 @@ just after a restart, had 20% refused, nearly all at the slowest machine.
 
 **A thousand machines were asked for twice, and could not be had. Nothing is claimed about them.**
 
-![Rate and idle cost against cluster size](../docs/plots/scale.svg)
+![Rate and idle cost against cluster size](plots/scale.svg)
 
 ### One core each
 

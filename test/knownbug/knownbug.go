@@ -12,7 +12,7 @@ func Expect(t testing.TB, bug string, broken error) {
 	t.Helper()
 	if broken == nil {
 		t.Errorf("the open bug %s did not show. If it is fixed, make this an ordinary test, and "+
-			"update journal/bug-%[1]s.md and the known issues in the README", bug)
+			"update journal/bug-%[1]s.md and docs/known-issues.md", bug)
 		return
 	}
 	t.Logf("expected failure, see journal/bug-%s.md: %v", bug, broken)
