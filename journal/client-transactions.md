@@ -72,3 +72,24 @@ A batch of `@libsql/client` stays on the fast path, and gains a few comparisons 
 
 No difference shows through that noise. The native and serverless clients' calls now all go through `net/http`, as their cursors did; that cost was not measured.
 The upstream suites pass the same cases as before: 140 and 139 of `libsql-client-ts`, and 90 and 88 of `hrana-client-ts`, over HTTP and WebSocket.
+
+## The upstream suites
+
+Run by hand against three nodes, at one of them, with `URL` set to a database's URL. The counts leave
+out the files that only parse URLs and settings (32 and 11 cases, which pass).
+
+| Suite | Over | Pass | Fail | Skip | Its reference server passes |
+|---|---|---|---|---|---|
+| tursodatabase/libsql-client-ts `889a2ec`, `SERVER=test_v2` | HTTP | 140 | 0 | 12 | 140 |
+| | WebSocket | 139 | 6 | 7 | |
+| libsql/hrana-client-ts `94184cc`, `VERSION=3` | HTTP | 90 | 2 | 2 | 92 |
+| | WebSocket | 88 | 2 | 4 | |
+
+- The six *network errors* cases send dot-commands that ask the reference server to drop the
+  connection. To Flotilla they are syntax errors.
+- *concurrent streams are separate* sends `BEGIN` on two streams, and waits for the second before it
+  goes on with the first. Here the second queues. Letting both begin would mean that one of them
+  could later fail with `SQLITE_BUSY`.
+- *getAutocommit()* expects a stream to be in autocommit mode after `INSERT OR ROLLBACK` has failed.
+  Flotilla reports a transaction until the client rolls back, since that is how long it refuses the
+  stream's statements.

@@ -83,4 +83,4 @@ The largest costs are these.
 ## Formats
 
 Frames between nodes, the groups' configurations and the topology have all changed. A node refuses the data directory and the peers of 31ebb87,
-so a cluster is [carried over](../docs/operations.md#from-a-build-with-other-formats) by export and import.
+so a cluster is [carried over](../CHANGELOG.md#from-a-build-with-other-formats) by export and import.
