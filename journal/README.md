@@ -111,6 +111,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [timer-slack.md](timer-slack.md): the Go runtime's monitor thread on one CPU.
 - [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
 - [benchmark-shapes.md](benchmark-shapes.md): checking transactions and reports under load.
+- [benchmark-method.md](benchmark-method.md): what each shape sends, and what each figure counts.
 - [reference-nodes.md](reference-nodes.md): a cloud's disk and a small machine's memory, on one large machine.
 - [polled-loop.md](polled-loop.md): one polled loop.
 - [connection-storms.md](connection-storms.md): clients that open connections all at once.

@@ -128,3 +128,19 @@ disk's budget. The time on a real disk has not been measured.
 
 The variant without reads on followers has no commit of its own. It is 2168b66 with `backlog == 0` changed to `backlog >= 0` in
 `internal/database/visit.go`, so that no read is referred. The two have not been compared on reference nodes.
+
+## The schedule, in short
+
+Its first 0.7 ms run among the writes, and are thrown away. It then waits until a majority has confirmed the leader, and starts
+again on a thread of its own.
+
+| It has had | It runs |
+|---|---|
+| Under 2 ms of CPU | At once, at normal priority |
+| Under 64 ms | At the lowest priority, one after another. These get three quarters of what is left |
+| More | At the lowest priority, in turns of 32 ms |
+
+Within each row, the database that has used least in the last few seconds goes first, but a report of the second row that has waited 1.2 s
+is not passed again. A report that waits for the disk lets
+another run. From a cold cache it reads 256 KiB at a time, ahead of itself, out of the same budget as checkpoints.
+It keeps pages that it reads twice; all reports together may use a 48th of the node's memory for that.

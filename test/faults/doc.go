@@ -1,5 +1,5 @@
 // Package faults runs real processes under load while things fail, and judges what the clients
-// saw. docs/guarantees.md says which test guards which promise.
+// saw. test/README.md says which test guards which promise.
 //
 // Every test has the same shape. A trial starts a cluster and keeps clients busy on hundreds of
 // databases; the test does its damage; then the trial requires that every database recovers with no
