@@ -90,6 +90,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [administrative-crowds.md](administrative-crowds.md): why administrative calls take turns.
 - [what-a-rescue-can-know.md](what-a-rescue-can-know.md): a rescue keeps whatever a remaining disk or the backup knows.
 - [restarts-under-load.md](restarts-under-load.md): restarts and take-overs at month end.
+- [failures-at-month-end.md](failures-at-month-end.md): each fault against its bar, the cause of each spike, and a follower that is cheap to promote.
 - [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
 - [zones.md](zones.md): cells that mend their own zones.
 - [relief.md](relief.md): relieving a full or hot cell.

@@ -1,5 +1,7 @@
 # Restarts and take-overs at month end
 
+The traces, and what followed from them, are in [a later entry](failures-at-month-end.md).
+
 **The problem.** Every fault broke p99. An earlier experiment on d1d15c9 traced two causes. A new leader replays minutes of deltas, which was taken for a slow query: one turn needed 22 ms of CPU and took 1,311.
 And a stop folded the hot files, took over 30 s, and left a cold node, which was then given the most leaders. That rolling restart refused 3,793 calls.
 
