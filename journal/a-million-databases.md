@@ -70,7 +70,13 @@ anonymous memory. All three runs were cut off after eight minutes, which is why 
 | The next 200 first writes: median; slowest, ms | | | | 83; 482 | 167; 1,416 | |
 
 **The migration misses its bar.** 100,000 took just over 150 s on six crowded CPUs, at 3.3 to 4.3 ms of CPU each over all nodes, and in that run nodes took each other for down 24
-times. Five CPUs would need 11 to 14 minutes for a million if they did nothing else. Most of it is opening the database, compiling, and the collector.
+times. Five CPUs would need 11 to 14 minutes for a million if they did nothing else. The largest parts are SQLite and the collector.
+With urgent checkpoints and the slowing down (f621766), 45,000 took 59 s on a CPU a node, with no node taken for down, 462 MB a node, and about 11,000 files
+open at the end. That run is too small to show that the pile stays bounded.
+
+**Under load**, only at 116,000 databases, on a CPU a node of a crowded machine: 400 busy ones, at a tenth of their size, kept 15,000 writes/s through a kill. But p99 by 5 s was
+410, 203, 144, 244, 170, 113 and 92 ms, and had been 194 ms before the kill, so the bar of 150 ms was missed. The slowest of 200 first writes took 717 ms, and status 0.3 s. The run
+was cut off before its audit. While the node caught up afterwards, on shared CPUs, two calls for status took 1.4 and **13 s**; the cause was not found.
 
 **A wrong guess**: that filling would be quick once nothing grew. The profile of a creation is flat: six HTTP calls between nodes, three transactions on the directory,
 three directories and an election. On a less crowded machine one CPU a node gave 1,160 to 1,390 a second. Sending foundings and publications in batches is the
