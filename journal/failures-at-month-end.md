@@ -43,7 +43,7 @@ Traced at half size, unless said otherwise. Each figure is of one run, and other
 | 1 to 3 s after each return in a rolling restart, 160 to 800 ms | Handshakes. In the worst, three nodes' pools grew at once, by 1,900 connections a second. The nodes answered within 320 ms, so calls probably waited for connections | **Remains** |
 | Empty caches: the first 6 s | Each node misses the cache 2,000 times a second, and its rounds, which share the CPU with dozens of waiting turns, take up to 200 ms | **Remains** |
 | A power loss: the first write | Mounting ext4 took 5.3 s, before any process ran. Then 0.7 s to open, and 3 s for handshakes and to read the log at the disk's limit | **Remains.** Before the pass it was 9.6 s, for one chosen firm |
-| The wide shape, from 50 s of load on | Not found. It began about when the first checkpoints are due, and the cluster then took half the load until the run was ended. On a quieter machine that shape held without a fault | **Remains** |
+| The wide shape, from 50 s of load on | Deltas and held pages reached 800 MB. Elections followed, and a node then spent half its time in collections, two a second, probably at its heap's ceiling. It did not recover. With no standby among so many files, a second run broke down only after 120 s, while the benchmark asked who leads each database. On a quieter machine that shape held without a fault | **Remains** |
 
 ## A follower that is cheap to promote
 
@@ -57,7 +57,7 @@ The first posting to a database with 12,000 pending ones applied 74,000 of its 9
 | **The heir keeps the plan, and the blocks with 24 patches or more** (`pages/standby.go`) | Chosen |
 
 In `BenchmarkTakeOver`, on a busy machine and with the processor's caches warm, that first posting took 20, 49 and 23 ms, and after standing by 0.7, 0.7 and 0.9. Standing by costs 2.6 to 3.6 µs a posting when done in one go,
-which the checkpoint does not get back. It stops above 90% of the CPU, and when memory for deltas is short. Its gain in a whole kill was not measured by itself.
+which the checkpoint does not get back. It stops above 90% of the CPU, when memory for deltas is short, and among more than 2,048 busy files. Its gain in a whole kill was not measured by itself.
 
 An heir now stays the same unless the shares are uneven, and a node that stops hands over to its heirs. A node that has returned is nobody's heir yet, so what it is given back still starts cold.
 

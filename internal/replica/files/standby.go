@@ -5,10 +5,13 @@ package files
 // date whenever its deltas have grown by minStandbyStep, and by one part in standbyShare.
 const minStandbyStep, standbyShare = 64 << 10, 6
 
+// Among more than maxStandbyAmong busy files, each has too few deltas to be worth the memory.
+const maxStandbyAmong = 2048
+
 func (s *Scheduler) wantsStandby(f *File) bool {
 	return f.pending-f.stoodBy > max(minStandbyStep, f.stoodBy/standbyShare) && f.state == sound && !f.behind() &&
 		f.warmth != cold && f.owner.Heir() && s.memory.pressure < s.memory.soft*5/8 && !s.load.Short() &&
-		!s.memory.tooLarge(f.footprint+f.pending/2) && s.Patience() > 0
+		!s.memory.tooLarge(f.footprint+f.pending/2) && s.Patience() > 0 && s.dirty.Len() <= maxStandbyAmong
 }
 
 // startStandby has a place of its own among the jobs. It is brief, and would wait long for a checkpoint's.
