@@ -17,7 +17,7 @@ Most of the faults below were then suspected from reading the code, and shown wi
 | After an interrupted restore with `--migrate`, the database lacked a migration while `flotilla migrate` exited with 0 | The request told the directory, and the order had outlived it | The leader does. If it dies just then too, the command must be repeated, as the manual says |
 | A resumed undo said that a database "was created with" the migration, in 2 of 10 starved runs of the first fault's test | The interrupted order committed between the reads of the ledger and of the bookmark | The ledger is read again before that refusal |
 | An idle database's history ended at its last write | Milliseconds were compared with microseconds | It reaches the present |
-| The refusal over 256 MiB said to undelete "with `--at`", and after `--before-migration` or `--undo` nobody knew the bookmark | | It gives both commands whole, and a test runs them |
+| The refusal over 256 MiB said to undelete "with `--at`", and after `--before-migration` or `--undo` nobody knew the bookmark | | It gives both commands whole. Only a cluster at version 1 still refuses, and no test runs them there |
 
 For the overlapping orders, letting the later cancel the earlier was rejected: two live requests would cancel each other for ever.
 For the gap, mending older chains would need the log to outlast the crash, and the order of uploads does not.

@@ -27,7 +27,7 @@ are dead, and the node sees the same in both. The guide's recovery is run with a
 
 Now the two quorums meet for those too. A token that a node made has an id that says so, needs half of the cell to be used, and most of it to be revoked. One that was signed with the
 secret needs one node to be used for recovery, and therefore all of them to be revoked. What is said above of survivors holds only for the second kind.
-One case has no fix: a node that is out of touch and whose disk was emptied or restored from before the revocation of such a token. It is bit for bit a node
+One case remains by choice, since it has no fix while recovery takes a plain token: a node that is out of touch and whose disk was emptied or restored from before the revocation of such a token. It is bit for bit a node
 from before the revocation, which has to take that token for `cluster init` or `node confirm`.
 
 | Option for those | Why not |

@@ -20,8 +20,8 @@ which the pool does not retry. A socket whose `BEGIN`, `COMMIT` or `ROLLBACK` ha
 **What it costs.** A round of calls within the cell and a sync at each node for each such write, and a wait of some 100 ms if an equal one has just been answered on a socket that is now idle.
 A program that exits without `Close` looks like a broken socket: its last write is refused once if it comes again within 5 s.
 
-**What it cannot see.** A proxy that acknowledges an answer, loses it, and keeps the node's side open. And notes end after ten minutes, where Go's keep-alive finds a break within three.
-HTTP has none of this, and stays the advice.
+**What it cannot see.** A proxy that acknowledges an answer, loses it, and keeps the node's side open. Or one that closes that side, and tells the client over 5 s later: the note of an answer that TCP has acknowledged lasts no longer. Other notes end after ten minutes, where Go's keep-alive finds a break within three.
+These are the price of a choice, since refusing writes outside a transaction would close them all. HTTP has none of this, and stays the advice.
 
 **A wrong guess.** The notes were first kept in memory, since the pool gives up at its first failed dial. But after a power loss of all nodes nothing
 tells the client until a machine is back and resets its connection. Its repeat can then find a cluster that is up and has forgotten. A note is now an empty file.
