@@ -98,18 +98,15 @@ func parseDay(text string, open directory.Day) (directory.Day, error) {
 	return 0, fmt.Errorf("%w day %.40q: write it like 2027-01-31", outcome.ErrInvalid, text)
 }
 
-// flushAt has some nodes write what they have counted, and returns those that did not.
-func (l *Ledger) flushAt(ctx context.Context, nodes []string, group uint64) []string {
+// flushEverywhere has all nodes write what they have counted, and returns those that did not.
+func (l *Ledger) flushEverywhere(ctx context.Context, group uint64) []string {
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
-	return work.Failing(slices.Compact(slices.Sorted(slices.Values(nodes))), fanOut, func(_ int, node string) error {
+	nodes := slices.Sorted(slices.Values(topology.Names(l.members.View().Members())))
+	return work.Failing(nodes, fanOut, func(_ int, node string) error {
 		_, err := callFlush.Call(ctx, l.Peers, node, group)
 		return err
 	})
-}
-
-func (l *Ledger) flushEverywhere(ctx context.Context) []string {
-	return l.flushAt(ctx, topology.Names(l.members.View().Members()), EveryGroup)
 }
 
 // Of returns one database's usage.
@@ -124,8 +121,8 @@ func (l *Ledger) Of(ctx context.Context, name string, r Range) (Report, error) {
 	if err != nil || e.State != directory.Live {
 		return Report{}, cmp.Or(err, outcome.NoDatabase(name))
 	}
-	v, listed := l.members.View(), unranked([]directory.Entry{e})
-	silent := l.flushAt(ctx, append(topology.Names(v.Cell(v.ShardFor(name).Cell)), e.Nodes...), e.Group)
+	listed := unranked([]directory.Entry{e})
+	silent := l.flushEverywhere(ctx, e.Group) // it may just have come from any cell
 	reports, err := l.reports(ctx, listed, l.sizes(ctx, listed), p, r != Range{})
 	if err != nil {
 		return Report{}, err
@@ -143,7 +140,7 @@ func (l *Ledger) List(ctx context.Context, r Range, after string, limit int) (pa
 	ctx, cancel := context.WithTimeout(ctx, 3*env.Patience)
 	defer cancel()
 	if after == "" {
-		page.SilentNodes = l.flushEverywhere(ctx)
+		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
 	}
 	entries, more, missing, err := l.directory.ListAvailable(ctx, after, limit)
 	if err != nil {
@@ -169,7 +166,7 @@ func (l *Ledger) Deleted(ctx context.Context, r Range, after string, limit int) 
 	}
 	ctx, cancel := context.WithTimeout(ctx, 4*env.Patience)
 	defer cancel()
-	page.SilentNodes = l.flushEverywhere(ctx)
+	page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
 	listed, more, err := l.directory.Departed(ctx, p, id, limit)
 	if err != nil {
 		return page, err
@@ -227,7 +224,7 @@ func (l *Ledger) Rank(ctx context.Context, by directory.Measure, r Range, after 
 	ctx, cancel := context.WithTimeout(ctx, 4*env.Patience)
 	defer cancel()
 	if after == "" {
-		page.SilentNodes = l.flushEverywhere(ctx)
+		page.SilentNodes = l.flushEverywhere(ctx, EveryGroup)
 		page.Incomplete = by == directory.BySize && !l.sizeAll(ctx)
 	}
 	ranked, more, err := l.directory.Rank(ctx, by, p, last, limit)
