@@ -27,6 +27,8 @@ type Activity struct {
 	InTransaction bool
 	// Idle says that the transaction waits for its client.
 	Idle bool
+	// Origin is set if its sender could make the call write elsewhere.
+	Origin Origin
 }
 
 // A watch is what other goroutines may know of an executor's call. Only the executor's own
@@ -191,6 +193,9 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 		case w.id == 0:
 			w.id = rand.Uint64() | 1
 		}
+		if !a.InTransaction && !w.call.ReadOnly {
+			a.Origin = w.call.Origin
+		}
 		a.ID, a.SQL, running[w.id] = w.id, string(w.sql), true
 		found = append(found, a)
 	})
@@ -198,7 +203,7 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 		t.eachTransaction(func(txn *transaction, _ *reader) {
 			if id := txn.step.txn; !running[id] {
 				running[id] = true
-				found = append(found, Activity{id, t.group, txn.sql, m.now() - txn.began, true, true})
+				found = append(found, Activity{id, t.group, txn.sql, m.now() - txn.began, true, true, Origin{}})
 			}
 		})
 	}

@@ -46,6 +46,13 @@ type Call struct {
 	Referral Referral
 	// Ticket, unless it is zero, names this attempt at the call, so that its outcome can be found out.
 	Ticket receipts.Ticket
+	Origin Origin
+}
+
+// An Origin is the node that has sent an attempt at a call here, which may be this one, and its number for that.
+type Origin struct {
+	Node    string
+	Attempt uint64
 }
 
 // HasTicket reports whether it has.

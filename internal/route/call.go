@@ -65,6 +65,7 @@ type call struct {
 	relayed bool
 	// background marks one of Flotilla's own that was begun after Drain, which does not wait for it.
 	background bool
+	final      bool // see [Router.MakeFinal]
 
 	// The latest attempt.
 	target string // the node asked to run it
@@ -160,6 +161,8 @@ func (r *Router) advance(c *call, now time.Duration) {
 		}
 		c.target, c.relay, c.sent = node, "", now
 		if r.issueTicket(c, now); node == r.name {
+			r.lastID++
+			c.Origin = database.Origin{Node: node, Attempt: r.lastID}
 			r.later(c)
 			return
 		}
@@ -294,6 +297,9 @@ func (r *Router) settle(c *call, reply database.Reply) {
 		r.finish(c, reply)
 		return
 	}
+	if i := slices.Index(r.finalHere, c.Origin.Attempt); i >= 0 {
+		c.final, r.finalHere = true, slices.Delete(r.finalHere, i, i+1)
+	}
 	if c.Stage == database.Visiting {
 		if !r.settleVisit(c, reply) {
 			r.advance(c, r.now())
@@ -399,6 +405,8 @@ func (r *Router) expire(c *call, now time.Duration) bool {
 	switch {
 	case r.closed:
 		r.refuse(c, "this node is shutting down")
+	case c.final:
+		r.refuse(c, "an operator cancelled the call")
 	case !r.hasTime(c, now):
 		r.refuse(c, cmp.Or(c.why, "the database's leader did not answer"))
 	default:

@@ -115,6 +115,7 @@ type Router struct {
 	background       int // those of them that Drain does not wait for
 	bytes            int
 	lastID           uint64      // starts at random, so that a reply to an earlier run matches nothing
+	finalHere        []uint64    // attempts at this node; see MakeFinal
 	lastTicket       receipts.ID // its serial is zero until UseTickets
 
 	directory Directory

@@ -41,7 +41,7 @@ func (r *Router) receive(from string, msg []byte) {
 func (r *Router) serve(from string, m callMessage) {
 	r.mu.Lock()
 	p, id, group, body := r.contact(from), m.id, m.call.Group, m.call.Body
-	p.serving[id] = struct{}{}
+	p.serving[id], m.call.Origin = struct{}{}, database.Origin{Node: from, Attempt: id}
 	done := func(reply database.Reply) {
 		r.answer(p, id, group, reply, len(body) > maxSmall)
 		buffers.Free(body)

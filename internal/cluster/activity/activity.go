@@ -6,20 +6,18 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
-	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/remote"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
+	"github.com/flotilla-db/flotilla/internal/route"
 )
 
 const (
@@ -32,7 +30,6 @@ const (
 	fanOut       = 256
 
 	callQueries rpc.Method[rpc.None, []Query] = "queries"
-	callCancel  rpc.Method[uint64, bool]      = "cancel-query"
 )
 
 // The states of a [Query].
@@ -66,19 +63,21 @@ type Monitor struct {
 	members   *members.Members
 	groups    *remote.Groups
 	databases *database.Manager
+	router    *route.Router
 
 	slow     chan database.Activity
 	unlogged atomic.Int64 // slow statements for which that had no room
 }
 
 // New returns a Monitor, which answers other nodes from now on.
-func New(members *members.Members, groups *remote.Groups, databases *database.Manager) *Monitor {
+func New(members *members.Members, groups *remote.Groups, databases *database.Manager, router *route.Router) *Monitor {
 	m := &Monitor{
-		Env: members.Env, members: members, groups: groups, databases: databases,
+		Env: members.Env, members: members, groups: groups, databases: databases, router: router,
 		slow: make(chan database.Activity, slowBacklog),
 	}
 	callQueries.Handle(m.Peers, m.queriesHere)
-	callCancel.Handle(m.Peers, func(_ context.Context, id uint64) (bool, error) { return databases.Cancel(id), nil })
+	callCancel.Handle(m.Peers, m.cancelHere)
+	callMakeFinal.Handle(m.Peers, m.makeFinalHere)
 	callSuspend.Handle(m.Peers, m.suspendHere)
 	callEndCalls.Handle(m.Peers, m.endCallsHere)
 	return m
@@ -129,25 +128,4 @@ func (m *Monitor) Queries(ctx context.Context) (List, error) {
 		return err
 	})
 	return List{oldest(slices.Concat(found...)), silent}, nil
-}
-
-// Cancel undoes a [Query]. Once it has returned nil, nothing of that call or transaction commits.
-func (m *Monitor) Cancel(ctx context.Context, id string) error {
-	if err := m.members.Check(); err != nil {
-		return err
-	}
-	gone := fmt.Errorf("query %.90q, which may have ended, is %w", id, outcome.ErrNotFound)
-	digits, node, _ := strings.Cut(id, "-")
-	number, err := strconv.ParseUint(digits, 16, 64)
-	if err != nil || !slices.Contains(topology.Names(m.members.View().Members()), node) {
-		return gone
-	}
-	ctx, cancel := context.WithTimeout(ctx, env.Patience)
-	defer cancel()
-	if found, err := callCancel.Call(ctx, m.Peers, node, number); err != nil {
-		return fmt.Errorf("%w: %v", outcome.ErrUnknown, err)
-	} else if !found {
-		return gone
-	}
-	return nil
 }

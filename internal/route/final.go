@@ -1,0 +1,26 @@
+package route
+
+import "github.com/flotilla-db/flotilla/internal/database"
+
+// MakeFinal sees that no attempt follows one that this node has sent to a node, which may be itself. An
+// operator is about to cancel it, and it would run again if that answer were lost with its leader.
+//
+// It reports false if it is too late for that. If the call was only passed on here, the same is still to be
+// done at the origin that it returns.
+func (r *Router) MakeFinal(node string, attempt uint64) (_ database.Origin, ok bool) {
+	r.mu.Lock()
+	defer r.unlock()
+	if node == r.name { // such an attempt is never given up while it runs
+		r.finalHere = append(r.finalHere, attempt)
+		return database.Origin{}, true
+	}
+	c := r.contact(node).pending[attempt]
+	switch {
+	case c == nil:
+		return database.Origin{}, false
+	case c.relayed:
+		return c.Origin, true
+	}
+	c.final = true
+	return database.Origin{}, true
+}
