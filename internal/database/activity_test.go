@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 )
 
@@ -241,5 +242,17 @@ func TestStatisticsTakeNoRoomUnderAKey(t *testing.T) {
 	step := `"},{"cols":[],"rows":[],"affected_row_count":1,"rows_read":0,"rows_written":1,"query_duration_ms":0,"last_insert_rowid":"7`
 	if short := abbreviate(nil, []byte(strings.Repeat(step, 5))); len(short) != 10 {
 		t.Errorf("%q", short)
+	}
+}
+
+func TestADeposedLeaderRefusesNothingForASuspensionThatMayHaveEnded(t *testing.T) {
+	for _, suspension := range []membership.Suspension{membership.Suspended, membership.WritesSuspended} {
+		h := withTable(t, Options{})
+		h.suspend(suspension)
+		h.set(func() { h.paused = true })
+		reply := h.client().send("INSERT INTO t VALUES (2)")
+		h.await("it is answered or waits", func() bool { return len(reply)+len(h.commits) > 0 })
+		h.depose(multiraft.ErrNotApplied, false)
+		h.client().check(reply, "not_leader")
 	}
 }

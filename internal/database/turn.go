@@ -90,9 +90,9 @@ func (t *tenant) next(now time.Duration) *job {
 
 // dispatch decides where a call runs.
 func (t *tenant) dispatch(x *executor, j *job) {
-	// A leader that has been deposed would refuse a token from after a revocation that it has missed, and
-	// the tokens and batons of the name's next database.
-	if j.newerThan(t.cutoff(t.settings)) && t.confirmFirst(j) {
+	// A leader that has been deposed would refuse a token from after a revocation that it has missed,
+	// the tokens and batons of the name's next database, and calls from after the end of a suspension.
+	if (j.newerThan(t.cutoff(t.settings)) || t.mayNotWrite(j)) && t.confirmFirst(j) {
 		return
 	}
 	j.cutoff = t.cutoff(t.settings)
