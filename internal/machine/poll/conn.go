@@ -70,12 +70,20 @@ func TrySend(conn net.Conn, p []byte) (n int, err error) {
 }
 
 // Attach gives the descriptor back. It closes it if that fails.
-func (c *Conn) Attach() (err error) {
+func (c *Conn) Attach() error {
 	file := os.NewFile(uintptr(c.fd), "socket")
 	defer file.Close()
 	c.detached = false
-	c.Conn, err = net.FileConn(file)
-	return err
+	conn, err := net.FileConn(file)
+	if err != nil {
+		return err
+	}
+	if conn.RemoteAddr() == nil { // a reset takes it away, and users of a net.Conn count on one
+		conn.Close()
+		return unix.ECONNRESET
+	}
+	c.Conn = conn
+	return nil
 }
 
 // FD returns the descriptor of a detached Conn.

@@ -2,6 +2,7 @@ package poll
 
 import (
 	"net"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -92,5 +93,22 @@ func TestAServiceGoesOnWhileItsBorrowerIsHeldUp(t *testing.T) {
 		if say(i); <-heard != i {
 			t.Fatal("it heard something else")
 		}
+	}
+}
+
+func TestAConnectionThatWasResetKeepsItsAddress(t *testing.T) {
+	port := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer port.Close()
+	client := must(net.Dial("tcp", port.Addr().String())).(*net.TCPConn)
+	c := &Conn{Conn: must(port.Accept())}
+	defer c.Close()
+	must(0, c.Detach())
+	must(0, client.SetLinger(0))
+	must(0, client.Close())
+	for err := error(nil); err == nil; {
+		_, err = syscall.Getpeername(c.FD())
+	}
+	if err := c.Attach(); c.RemoteAddr() == nil {
+		t.Errorf("it has none after Attach, which returned %v", err)
 	}
 }
