@@ -14,14 +14,18 @@ connection goes back to the pool, still in the transaction, and later writes wou
 | Record them in the database | A second commit for each write, to say that its answer has arrived |
 
 **Chosen.** A write outside a transaction is first noted, on disk, at a majority of the database's cell (`api/resend`). An equal write that meets the note asks
-the first one's node. It goes on if that client answers a ping, has sent more, or has had its answer acknowledged by TCP for 50 ms. Otherwise it gets `OUTCOME_UNKNOWN`,
+the first one's node. It goes on if that client answers a ping, has sent more, or has confirmed its answer. Otherwise it gets `OUTCOME_UNKNOWN`,
 which the pool does not retry. A socket whose `BEGIN`, `COMMIT` or `ROLLBACK` has failed is rolled back and closed. The driver's twelve cases pass.
 
-**What it costs.** A round of calls within the cell and a sync at each node for each such write, and a wait of some 100 ms if an equal one has just been answered on a socket that is now idle.
-A program that exits without `Close` looks like a broken socket: its last write is refused once if it comes again within 5 s.
+The driver reads nothing between its calls, so a ping after the answer stays unread. The answer is therefore sent as a fragment, a ping and an empty last fragment.
+The last two leave in one write, and the pong confirms the answer from end to end.
 
-**What it cannot see.** A proxy that acknowledges an answer, loses it, and keeps the node's side open. Or one that closes that side, and tells the client over 5 s later: the note of an answer that TCP has acknowledged lasts no longer. Other notes end after ten minutes, where Go's keep-alive finds a break within three.
-These are the price of a choice, since refusing writes outside a transaction would close them all. HTTP has none of this, and stays the advice.
+**What it costs.** A round of calls within the cell and a sync at each node for each such write.
+
+**What it cannot see.** A break that parts the ping from the two bytes behind it, and still lets the pong through. And notes end after ten minutes, where Go's keep-alive finds a break within three.
+These are the price of a choice, since refusing writes outside a transaction would close both. HTTP has none of this, and stays the advice.
+
+**What failed.** At first an answer counted as delivered once TCP had acknowledged it for 50 ms. A proxy that acknowledged it, lost it and kept the node's side open then had the write applied twice.
 
 **A wrong guess.** The notes were first kept in memory, since the pool gives up at its first failed dial. But after a power loss of all nodes nothing
 tells the client until a machine is back and resets its connection. Its repeat can then find a cluster that is up and has forgotten. A note is now an empty file.

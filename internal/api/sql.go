@@ -173,16 +173,6 @@ func (s socketClient) Drop() {
 	}
 }
 
-func (s socketClient) Acknowledged() bool {
-	if s.conn != nil {
-		if socket, ok := s.conn.Conn.(workaround.TCPConn); ok {
-			_, acknowledged, _ := socket.Backlog()
-			return acknowledged
-		}
-	}
-	return true
-}
-
 // belongsOnFastPath counts a call, and reports whether its client had better connect anew.
 func belongsOnFastPath(r *http.Request) bool {
 	c := connOf(r)

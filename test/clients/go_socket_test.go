@@ -25,6 +25,9 @@ type tcpBalancer struct {
 	losing atomic.Bool
 	lost   chan *harness.Node
 	cut    chan struct{}
+	// If hiding is set then, the node's side stays open until over is closed.
+	hiding atomic.Bool
+	over   <-chan struct{}
 }
 
 func (b *tcpBalancer) pass(front net.Conn) {
@@ -39,15 +42,21 @@ func (b *tcpBalancer) pass(front net.Conn) {
 		back, _ = net.Dial("tcp", n.HTTP)
 	}
 	defer back.Close()
+	var hidden atomic.Bool
 	go func() {
-		_, _ = io.Copy(back, front)
-		back.Close()
+		if _, _ = io.Copy(back, front); !hidden.Load() {
+			back.Close()
+		}
 	}()
 	for buffer := make([]byte, 32<<10); ; {
 		size, err := back.Read(buffer)
 		if bytes.Contains(buffer[:size], []byte("affected_row_count")) && b.losing.CompareAndSwap(true, false) {
 			b.lost <- n
 			<-b.cut
+			if hidden.Store(b.hiding.Swap(false)); hidden.Load() {
+				front.Close()
+				<-b.over
+			}
 			return
 		}
 		if _, failed := front.Write(buffer[:size]); failed != nil || err != nil {
@@ -59,7 +68,7 @@ func (b *tcpBalancer) pass(front net.Conn) {
 func TestGoOverWebSocket(t *testing.T) {
 	c := startCluster(t)
 	overHTTP := open(t, c, "acme")
-	b := &tcpBalancer{nodes: c.Nodes, lost: make(chan *harness.Node), cut: make(chan struct{})}
+	b := &tcpBalancer{nodes: c.Nodes, lost: make(chan *harness.Node), cut: make(chan struct{}), over: t.Context().Done()}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
 	defer listener.Close()
@@ -121,7 +130,10 @@ func TestGoOverWebSocket(t *testing.T) {
 		t.Errorf("%d equal writes were done and %d failed, and there are %d rows", done.Load(), failed.Load(), n)
 	}
 
-	for fault, do := range map[string]func(*harness.Node){"cut": func(*harness.Node) {}, "kill": (*harness.Node).Kill} {
+	for fault, do := range map[string]func(*harness.Node){
+		"cut": func(*harness.Node) {}, "kill": (*harness.Node).Kill,
+		"hidden cut": func(*harness.Node) { b.hiding.Store(true) },
+	} {
 		told, ref := make(chan error), fault
 		c.Eventually("a write commits unheard", func() error {
 			ref += "'"

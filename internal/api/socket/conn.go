@@ -37,6 +37,7 @@ const (
 type conn struct {
 	server   *Server
 	ws       *websocket.Conn
+	cork     *cork // set by serve
 	client   Client
 	database string
 	from     *netip.AddrPort
@@ -61,9 +62,10 @@ type conn struct {
 }
 
 type outgoing struct {
-	message []byte
-	holds   []admission.Hold // released once the message is written
-	written chan struct{}    // closed then, if there is one
+	message  []byte
+	holds    []admission.Hold // released once the message is written
+	written  chan struct{}    // closed then, if there is one
+	delivery *delivery        // if set, the client is to confirm the message
 }
 
 func newConn(s *Server, ws *websocket.Conn, database string, client Client, from netip.AddrPort) *conn {
@@ -89,6 +91,7 @@ func protocolError(reason string) error {
 }
 
 func (c *conn) serve(k *cork) {
+	c.cork = k
 	ctx, cancel := context.WithCancel(c.server.aborted)
 	defer cancel()
 	defer c.server.unseat(c)
@@ -244,7 +247,13 @@ func (c *conn) write(k *cork) {
 	for m := range c.out {
 		deadline.Reset(admission.TransferTime(int64(len(m.message))))
 		k.holding.Store(len(c.out) > 0 && m.written == nil)
-		if c.ws.Write(context.Background(), websocket.MessageText, m.message) != nil {
+		var err error
+		if m.delivery != nil {
+			err = m.delivery.send(m.message)
+		} else {
+			err = c.ws.Write(context.Background(), websocket.MessageText, m.message)
+		}
+		if err != nil {
 			c.broken.Store(true)
 			_ = c.ws.CloseNow()
 		}

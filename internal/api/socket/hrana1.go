@@ -3,7 +3,6 @@ package socket
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/coder/websocket"
 
@@ -22,14 +21,6 @@ const (
 	hrana1 = "hrana1"
 	// The driver breaks its socket at a message of over 16 MiB.
 	maxHrana1Answer = 16<<20 - 1<<10
-
-	// The driver answers no ping between its calls, so only TCP tells that it has an answer. A proxy in
-	// between acknowledges that first, and has proxyTime to report that it could not pass it on.
-	proxyTime = 50 * time.Millisecond
-	// followTime is how long a break still counts after the acknowledgement.
-	followTime = time.Second
-	// resendTime is how soon a client that has been told of a break sends its statement again.
-	resendTime = 5 * time.Second
 )
 
 // askForGo is ask for one job of Hrana 1.
@@ -80,64 +71,75 @@ func (s *stream) guard(j *job) error {
 	d := &delivery{conn: s.conn, heard: s.conn.heard.Load()}
 	write, err := s.conn.server.o.Resends.Begin(s.conn.database, j.Request, d.reaches)
 	written := j.watchWriting()
+	j.delivery = d
 	go func() {
 		<-written
-		switch answered := d.follow(); {
-		case answered || err != nil:
-			write.End(answered)
-		case d.acknowledged.Load() != nil:
-			time.AfterFunc(resendTime, func() { write.End(false) })
-		default:
-			time.AfterFunc(resend.Lifetime, func() { write.End(false) })
+		ctx, cancel := context.WithTimeout(context.Background(), resend.Lifetime)
+		defer cancel()
+		answered := d.await(ctx)
+		if !answered && err == nil {
+			<-ctx.Done()
 		}
+		write.End(answered)
 	}()
 	return err
 }
 
 // A delivery is the way of one answer to its client.
 type delivery struct {
-	conn         *conn
-	heard        int64                     // the socket's messages, up to the request
-	acknowledged atomic.Pointer[time.Time] // when TCP was seen to have delivered it
+	conn  *conn
+	heard int64 // the socket's messages, up to the request
 }
 
-// outcome reports false unless the answer has arrived, or was acknowledged so long ago, or never will be.
-func (d *delivery) outcome(ago time.Duration) (arrived, known bool) {
-	if d.conn.heard.Load() > d.heard {
+// send writes an answer with a ping just ahead of its last, empty fragment, in the same write. The driver
+// reads nothing between its calls, so that is the last moment at which it can show that it has the answer.
+// TCP's acknowledgement would not do, since a proxy gives it too.
+func (d *delivery) send(message []byte) error {
+	w, err := d.conn.ws.Writer(context.Background(), websocket.MessageText)
+	if err == nil {
+		_, err = w.Write(message)
+	}
+	if err != nil {
+		return err
+	}
+	d.conn.cork.mark.Store(d.heard)
+	return w.Close()
+}
+
+// outcome reports false unless the answer has arrived, or never will.
+func (d *delivery) outcome() (arrived, known bool) {
+	if d.conn.cork.confirmed.Load() >= d.heard || d.conn.heard.Load() > d.heard {
 		return true, true
 	}
 	select {
 	case <-d.conn.ended:
-		return d.conn.saidGoodbye, true
+		return d.conn.saidGoodbye || d.conn.cork.confirmed.Load() >= d.heard, true
 	default:
+		return false, false
 	}
-	at := d.acknowledged.Load()
-	arrived = at != nil && time.Since(*at) >= ago
-	return arrived, arrived
 }
 
-// follow waits for the outcome of an answer that has been written.
-func (d *delivery) follow() (arrived bool) {
-	await(context.Background(), func() (known bool) {
-		if d.acknowledged.Load() == nil && d.conn.client.Acknowledged() {
-			d.acknowledged.Store(new(time.Now()))
-		}
-		arrived, known = d.outcome(followTime)
+func (d *delivery) await(ctx context.Context) (arrived bool) {
+	await(ctx, func() (known bool) {
+		arrived, known = d.outcome()
 		return known
 	})
 	return arrived
 }
 
 // reaches reports whether the client has the answer, or shows that it is waiting.
-func (d *delivery) reaches(ctx context.Context) (arrived bool) {
-	if arrived, known := d.outcome(proxyTime); known {
+func (d *delivery) reaches(ctx context.Context) bool {
+	if arrived, known := d.outcome(); known {
 		return arrived
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var waits atomic.Bool
-	go func() { waits.Store(d.conn.roundTrip()) }()
-	await(ctx, func() (known bool) {
-		arrived, known = d.outcome(proxyTime)
-		return known || waits.Load()
-	})
-	return arrived || waits.Load()
+	go func() {
+		if d.conn.roundTrip() {
+			waits.Store(true)
+			cancel()
+		}
+	}()
+	return d.await(ctx) || waits.Load()
 }

@@ -43,8 +43,6 @@ type Client interface {
 	Trust(bool)
 	// Drop closes it at once.
 	Drop()
-	// Acknowledged reports whether the other end has received all that was written, as far as TCP tells.
-	Acknowledged() bool
 }
 
 // Server accepts sockets, and drains them at the end.
@@ -93,6 +91,7 @@ func (s *Server) Serve(w http.ResponseWriter, r *http.Request, database string,
 		Subprotocols: subprotocols, InsecureSkipVerify: s.controller.Secure(),
 	}
 	cork := &cork{ResponseWriter: w}
+	options.OnPongReceived = cork.notePong
 	ws, err := websocket.Accept(cork, r, &options)
 	if err != nil {
 		return nil // Accept has answered

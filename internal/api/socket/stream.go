@@ -25,6 +25,7 @@ type job struct {
 	answered bool
 	alone    bool          // it shares no call
 	written  chan struct{} // if set, it is closed once the answer has been written
+	delivery *delivery     // see [outgoing]
 	crossed  bool          // it may have been sent before its client knew that the stream's BEGIN was refused
 }
 
@@ -100,7 +101,7 @@ func (s *stream) run() {
 }
 
 func (s *stream) answer(j *job, a hrana.RawAnswer, holds ...admission.Hold) {
-	s.conn.out <- outgoing{a.Message(j.RequestID), append(holds, j.room), j.written}
+	s.conn.out <- outgoing{a.Message(j.RequestID), append(holds, j.room), j.written, j.delivery}
 	j.answered = true
 }
 
