@@ -23,3 +23,10 @@ func TestStagedSeeds(t *testing.T) {
 		}
 	}
 }
+
+// A follower's disk stalls before a large entry, and its group sleeps before the answer is overdue.
+func TestAFollowerThatFallsBehindASleepingGroupIsReported(t *testing.T) {
+	if err := RunStaged(113, nil).Err; err != nil {
+		t.Fatal(err)
+	}
+}
