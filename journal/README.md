@@ -158,6 +158,8 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 **Fixed since d1d15c9**
 
+- [A connection that its client had reset killed the node](bug-reset-connection-kills-its-node.md)
+- [A cancelled call ran again at the next leader](bug-cancelled-call-runs-again.md)
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](bug-full-disk-ends-snapshots-of-a-large-removed-replica.md)
 - [A read with one slow function holds up its database's writes for 30 s](bug-slow-function-holds-up-writers.md)
