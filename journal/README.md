@@ -95,6 +95,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [zones.md](zones.md): cells that mend their own zones.
 - [relief.md](relief.md): relieving a full or hot cell.
 - [thousand-nodes.md](thousand-nodes.md): a thousand simulated nodes that cost no more each than fifty.
+- [a-hundred-machines.md](a-hundred-machines.md): whether a hundred machines keep the rate per node of five.
 - [a-million-databases.md](a-million-databases.md): dormant replicas, and what still grows.
 
 **Speed**
