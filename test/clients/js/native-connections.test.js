@@ -120,11 +120,20 @@ test("a transaction that leaves rows unread commits, at worst when it is tried a
     for (const [name, read] of Object.entries(partial)) {
       for (let attempt = 1; ; attempt++) {
         try {
-          db.transaction(() => [read(db), db.exec(insert(name))])();
+          db.exec("BEGIN");
+          read(db);
+          db.exec(insert(name));
+          db.exec("COMMIT");
           break;
         } catch (error) {
           t.diagnostic(`${name} was refused`);
           if (attempt === 5 || !cluster.mentions(error, "NOT_APPLIED")) throw error;
+        }
+        // After a refused COMMIT this fails too, and db.transaction() would throw that error in its place.
+        try {
+          db.exec("ROLLBACK");
+        } catch (error) {
+          assert.match(String(error), /no transaction is active/);
         }
       }
     }
