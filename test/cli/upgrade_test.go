@@ -30,7 +30,7 @@ func TestAnUpgradeGetsPastAMigrationThatIsNowRefused(t *testing.T) {
 	old.want(0, line("db delete acme --yes"))
 	old.want(0, line("db import acme", file))
 
-	steps := procedure(t, "operations.md", "From a build with other formats")
+	steps := procedure(t, "../CHANGELOG.md", "From a build with other formats")
 	if out, ok := follow(t, old.dir, old.node.URL, steps[0]); !ok {
 		t.Fatal(out)
 	}
