@@ -1,6 +1,6 @@
 # Separate machines
 
-Every run on more than one machine, the failed ones too. The latest come first.
+The earlier runs on more than one machine, the failed ones too, latest first. Later code ran on [five](five-slower-machines.md) and on [a hundred](a-hundred-machines.md).
 
 **The latest five-machine runs, of ab5452b, drew faster machines than those of aa1fadb.** On the same machines,
 [the old code and the new](#before-and-after-on-the-same-machines) differed little. So the slower machines' misses are not known to be mended.
