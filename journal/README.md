@@ -136,7 +136,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [independent-check.md](independent-check.md): every promise, checked from outside.
 - [break-in.md](break-in.md): attacks made from the documents alone, and the few that worked.
 - [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
-- [promises.md](promises.md): the fixed list of promises, and [what checks of it found](promises-checked.md).
+- [promises.md](promises.md): the fixed list of promises, and [what checks of it found](promises-checked.md), also [of the newest](promises-checked-again.md).
 - [limits.md](limits.md): limits that break no promise.
 - [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes below cost in all.
 - [cost-of-keepers.md](cost-of-keepers.md): what those since d1d15c9 cost at month end.
