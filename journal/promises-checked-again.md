@@ -11,6 +11,7 @@ and disk, and the judge reads only what clients sent and got. It catches each of
 | 7d0a4ea | 22 | 1, on usage | 286 | 84,355 | 101,474 |
 | 19d29c0 | 22 | 1, on majorities | 290 | 71,615 | 85,807 |
 
+The first row leaves out runs that were cut short, and two whose output was overwritten, of which one failed on usage.
 No run showed a lost or doubled write, or a stale read. The last failure has the marks of [a restore beside a stand-in](restore-beside-a-stand-in.md).
 Its two databases without a majority could not be read, so their writes were not checked.
 
