@@ -159,6 +159,7 @@ were known at 31ebb87. [bugs.md](bugs.md) has the earlier ones.
 
 **Fixed since d1d15c9**
 
+- [Leaders stayed uneven after the load had evened out](bug-leaders-stay-uneven.md)
 - [A connection that its client had reset killed the node](bug-reset-connection-kills-its-node.md)
 - [A cancelled call ran again at the next leader](bug-cancelled-call-runs-again.md)
 - [A database with a majority is refused while the directory has none](bug-database-waits-for-the-directory.md)

@@ -35,6 +35,8 @@ const (
 	dozeRound = 15 * time.Second
 	// restPerReplica follows a look at the groups, so that those take a few percent of the CPU at most.
 	restPerReplica = 20 * time.Microsecond
+	// levelAgain is how soon a node that could not even out its leaders tries again, with the loads of then.
+	levelAgain = 5 * time.Second
 	// shunFor is how long a cell that took no databases is left alone. Asking it may take seconds.
 	shunFor = 10 * time.Second
 
@@ -270,7 +272,7 @@ func (r *round) node(name string) *placement.Node {
 	return n
 }
 
-// situation sums up all that planning depends on, but for load.
+// situation sums up all that planning depends on. The load always changes, so where it matters the time stands for it.
 func (r *round) situation() string {
 	var b strings.Builder
 	own := r.reports[r.Self.Name]
@@ -289,6 +291,9 @@ func (r *round) situation() string {
 		}
 	}
 	fmt.Fprintln(&b, dead)
+	if own.Stats.Load >= 1 && r.LeadsTooMany() && !r.pressed() {
+		fmt.Fprintln(&b, r.now.Truncate(levelAgain).Unix())
+	}
 	return b.String()
 }
 

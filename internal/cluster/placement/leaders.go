@@ -115,14 +115,20 @@ func (v *View) Shed(groups []*Group, limit int) []Transfer {
 	return transfers
 }
 
+// LeadsTooMany reports whether Self leads so many more groups than another node that it should hand some over.
+func (v *View) LeadsTooMany() bool {
+	s := v.weigh(leaders)
+	return s.excess() > 0 && s.gap() > max(2, 0.06*s.mean)
+}
+
 // Level returns up to limit transfers that even out the number of leaders. It hands a busy group
 // only to a node that stays less loaded than Self, or within a trifle of every node, so it never
 // undoes the work of Shed.
 func (v *View) Level(groups []*Group, limit int) []Transfer {
-	s := v.weigh(leaders)
-	if s.excess() <= 0 || s.gap() <= max(2, 0.06*s.mean) {
+	if !v.LeadsTooMany() {
 		return nil
 	}
+	s := v.weigh(leaders)
 	groups = v.movable(groups)
 	slices.SortStableFunc(groups, func(a, b *Group) int { return before(a.quiet(), b.quiet()) })
 	if transfers := v.level(s, groups, limit); len(transfers) > 0 {
