@@ -92,6 +92,7 @@ speaks of the code as it was then. [docs/](../docs) says what holds now.
 - [restarts-under-load.md](restarts-under-load.md): restarts and take-overs at month end.
 - [failures-at-month-end.md](failures-at-month-end.md): each fault against its bar, the cause of each spike, and a follower that is cheap to promote.
 - [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
+- [bars-at-full-size.md](bars-at-full-size.md): the bars for speed and faults, at full size on a quiet machine.
 - [zones.md](zones.md): cells that mend their own zones.
 - [relief.md](relief.md): relieving a full or hot cell.
 - [thousand-nodes.md](thousand-nodes.md): a thousand simulated nodes that cost no more each than fifty.
