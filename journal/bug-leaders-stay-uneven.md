@@ -10,6 +10,7 @@ The failed run did not log its decisions, so it is only consistent with this cau
 
 **Fix.** A node that has load and leads too many looks again every 5 s, unless its cell is busy and a node short. To look in every round would cost a scan of its groups each time.
 
-**Test.** `simulation.TestLeadersEvenOutOnceAHotDatabaseHasCooled`.
+**Test.** `simulation.TestLeadersEvenOutOnceAHotDatabaseHasCooled`. Run side by side on a crowded machine, the unchanged process test failed once in 13 runs of the old build,
+and took 57 s in another. The new one passed 40 of 40, in 9 to 26 s.
 
 **Found by.** `make test`.
