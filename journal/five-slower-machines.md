@@ -22,6 +22,8 @@ The generator had six cores of its own. The cluster was secure, at full size, wi
 | A node killed for 30 s | 14,111 | 324, infinite | 282 |
 | A node paused for 30 s | 13,820 | 375, infinite | 294 |
 | 20,000/s | 18,094 | 373, infinite | 246 |
+| 25,000/s | 18,472 | 1,212, infinite | 245 |
+| 30,000/s | 20,936 | 1,262, infinite | 222 |
 
 | | Killed | Paused, before the cluster had got over the kill |
 |---|---|---|
