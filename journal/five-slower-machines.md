@@ -7,7 +7,9 @@ which one machine cannot show. Does the present code hold there, what is its hig
 ## The answer: with 3 GiB, these machines do not hold 15,000/s
 
 One run of 81eea0e. **p99 over ten minutes was 958 ms, where the bar is 100. After either fault the cluster stayed overloaded for minutes.** No lower rate was tried, so its highest is not known.
-The figures are from the run's log, and are not audited.
+The ten minutes had 44,935 refusals and 51 elections. Memory peaked at 1,687 MB, and the audit of 17.9 million postings passed.
+
+![The run with 3 GiB](plots/five-machines-of-3-gib.svg)
 
 Each server was a virtual machine of two AMD EPYC cores. The node was pinned to one; the other carried the network's tunnel, whose round trip is 2 ms.
 A control group limited the node and its page cache to 3 GiB, and was full before the load began. After the import, disks were capped at 3,000 operations and 125 MiB a second, with no latency added.
