@@ -114,17 +114,17 @@ func (m *monthEnd) flags(f *pflag.FlagSet) {
 	f.StringVar(&m.nodes.Binary, "binary", "", "flotilla program for the nodes (default: this one)")
 	f.StringVar(&m.nodes.Dir, "dir", ".", "directory in which the nodes' own is made")
 	// Saves the import, which took 42 s at full size on tmpfs. Off because a run then depends on the
-	// one before, and leaves its data. Turn it on for a series. See journal/benchmark.md.
+	// one before, and leaves its data. Turn it on for a series. See journal/decisions/benchmark.md.
 	f.BoolVar(&m.keep, "keep", false, "keep the nodes' data, and use what an earlier run kept")
 	// Lets one look at the nodes after a run that went wrong. Off because the command then does not
-	// end. It has no gain to measure. See journal/benchmark.md.
+	// end. It has no gain to measure. See journal/decisions/benchmark.md.
 	f.BoolVar(&m.stay, "stay", false, "leave the nodes running after the report, until interrupted")
 	// Includes what tokens and TLS cost. Off because the recorded runs are mostly without, and new
 	// ones should compare. Turn it on to size a real cluster. It gains no speed:
-	// journal/front-door.md has what TLS costs the client port.
+	// journal/decisions/front-door.md has what TLS costs the client port.
 	f.BoolVar(&m.nodes.Secure, "secure", false, "use a secret, a token per database, and HTTPS")
 	// Includes what backup costs. Off because the bucket takes as much room as the databases, and the first
-	// save takes minutes. Turn it on to size a real cluster. It gains no speed: see journal/backup.md.
+	// save takes minutes. Turn it on to size a real cluster. It gains no speed: see journal/decisions/backup.md.
 	f.StringVar(&m.backup, "backup", "", "turn backup on, to a directory beside the nodes' or with --backup=`URL` to that")
 	f.Lookup("backup").NoOptDefVal = ownBucket
 	f.IntVar(&m.nodes.Zones, "zones", 0, "deal the nodes out to so many zones")
@@ -287,7 +287,7 @@ func newCurveCommand() *cobra.Command {
 		},
 	}
 	// Another plot, with no gain to measure. Off because it needs runs that were made with --active:
-	// give it for those. See journal/open-databases.md.
+	// give it for those. See journal/decisions/open-databases.md.
 	cmd.Flags().BoolVar(&active, "active", false,
 		"plot the highest rate against the number of active databases instead")
 	return cmd

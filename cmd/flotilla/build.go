@@ -15,7 +15,7 @@ const partialBuildFlag = "partial-build"
 // refusingPartialBuild keeps a node from leading databases whose tables or indexes it cannot use.
 func refusingPartialBuild(serve *cobra.Command) *cobra.Command {
 	// Lets `go run ./cmd/flotilla dev` work. Off because such a node fails every statement that
-	// needs FTS5 or a mathematical function. Only dev turns it on. See journal/sqlite-binding.md.
+	// needs FTS5 or a mathematical function. Only dev turns it on. See journal/decisions/sqlite-binding.md.
 	allowed := serve.Flags().Bool(partialBuildFlag, false, "run although parts of SQLite are missing")
 	serve.Flags().Lookup(partialBuildFlag).Hidden = true
 	serve.PreRunE = func(*cobra.Command, []string) error {

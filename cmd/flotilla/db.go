@@ -208,7 +208,7 @@ func dbDelete(r *remote) *cobra.Command {
 		}),
 	}
 	// For scripts. Off because a deletion cannot be undone. It has no gain to measure. See
-	// journal/commands.md.
+	// journal/decisions/commands.md.
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask; needed without a terminal")
 	return cmd
 }

@@ -41,7 +41,7 @@ Kill a node to see the others carry on. The data is deleted at the end, unless y
 	f := cmd.Flags()
 	f.IntVar(&o.Nodes, "nodes", 5, "number of nodes")
 	// Shows the cluster under load, and is off because that takes time and leaves its databases.
-	// Turn it on for a first look. It has no gain to measure. See journal/benchmark.md.
+	// Turn it on for a first look. It has no gain to measure. See journal/decisions/benchmark.md.
 	f.BoolVar(&demo, "demo", false, "first run a month end sized to this machine, and audit it")
 	f.StringVar(&o.Dir, "data", "", "directory that keeps the data between runs")
 	f.StringVar(&bucket, "backup", ownBucket, "where to save: a directory beside the nodes', a `URL`, or off")

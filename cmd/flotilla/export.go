@@ -47,7 +47,7 @@ resumes it. After that, a new export needs a new directory.`,
 	}
 	// --all makes a backup with a manifest, and is off because it reads every database. --overwrite
 	// saves removing FILE first, and is off because that may be the only backup: give it if there is
-	// another. Neither gain was measured. See journal/exports.md.
+	// another. Neither gain was measured. See journal/decisions/exports.md.
 	cmd.Flags().BoolVar(&all, "all", false, "export every database")
 	cmd.Flags().BoolVar(&overwrite, "overwrite", false, "replace FILE if it exists")
 	cmd.Flags().IntVar(&parallel, "parallel", 8, "databases to copy at once")

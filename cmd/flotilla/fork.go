@@ -13,7 +13,7 @@ import (
 func copyFlags(cmd *cobra.Command, c *restore.Copy) {
 	atFlag(cmd, &c.At, atUsage)
 	// Lets an old state be used with today's schema. It is off because the migration may be what did the
-	// damage: give it when the copy is for the application. It has no gain to measure. See journal/backup.md.
+	// damage: give it when the copy is for the application. It has no gain to measure. See journal/decisions/backup.md.
 	cmd.Flags().BoolVar(&c.Migrate, "migrate", false, "allow a state that lacks migrations, and run them")
 }
 

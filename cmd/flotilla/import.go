@@ -66,11 +66,11 @@ docs/operations.md shows how to put an export in place of a live database.`,
 	flags.IntVar(&im.parallel, "parallel", 16, "databases to copy at once")
 	// Lets an import resume past databases that have changed since, and saves comparing them, which
 	// was not measured. Off because a name that is taken by other data would pass for imported. Turn
-	// it on if they were migrated or written to after arrival. See journal/exports.md.
+	// it on if they were migrated or written to after arrival. See journal/decisions/exports.md.
 	flags.BoolVar(&im.skipExisting, "skip-existing", false,
 		"pass over databases that exist, whatever they hold")
 	// Recovers what there is; it has no gain to measure. Off because a partial restore would pass
-	// for a whole one. Turn it on when no complete set is left. See journal/exports.md.
+	// for a whole one. Turn it on when no complete set is left. See journal/decisions/exports.md.
 	flags.BoolVar(&im.incomplete, "incomplete", false,
 		"import an export that was not finished, or a salvage that lacks databases or holds")
 	cmd.PreRunE = func(*cobra.Command, []string) error { return refuseEmpty(cmd, "applied-through") }

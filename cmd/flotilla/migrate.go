@@ -67,16 +67,16 @@ func newMigrateCommand() *cobra.Command {
 	cmd.RunE = m.remote.run(m.run)
 	flags := cmd.Flags()
 	// Finds the databases that would fail, and is off because it migrates none. Run it before each
-	// release. It has no gain to measure. See journal/migrations.md.
+	// release. It has no gain to measure. See journal/decisions/migrations.md.
 	flags.BoolVar(&m.dryRun, "dry-run", false, "run the files on every database, and roll back")
 	// These two let a job go on. They are off because it stopped for a person to look: give them
-	// once the cause is mended or accepted. They have no gain to measure. See journal/migrations.md.
+	// once the cause is mended or accepted. They have no gain to measure. See journal/decisions/migrations.md.
 	flags.BoolVar(&m.retry, "retry", false, "try again on the databases that failed")
 	flags.BoolVar(&m.resume, "resume", false, "let a paused migration go on to the other databases")
 	flags.StringSliceVar(&m.skip, "skip", nil,
 		"count as applied the migration that this `database` failed, then retry")
 	// Frees the terminal, and is off because exit 0 then says only that the job began. Give it if
-	// something else watches the job. It has no gain to measure. See journal/migrations.md.
+	// something else watches the job. It has no gain to measure. See journal/decisions/migrations.md.
 	flags.BoolVar(&m.detach, "detach", false, "start the job and do not wait for it")
 	flags.DurationVar(&m.stallTimeout, "stall-timeout", 5*time.Minute,
 		"stop waiting when the job has reached no database for this long; 0 waits for ever")

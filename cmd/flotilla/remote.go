@@ -46,7 +46,7 @@ func newRemote(cmd *cobra.Command) *remote {
 	flags.DurationVar(&r.timeout, "timeout", client.DefaultTimeout,
 		"give up on a node that is silent for this long")
 	// Bounds a whole command, and has no gain to measure. Off because no one limit suits both a
-	// status and a large import. Set it in scripts that have a deadline. See journal/commands.md.
+	// status and a large import. Set it in scripts that have a deadline. See journal/decisions/commands.md.
 	flags.DurationVar(&r.maxTime, "max-time", 0,
 		"give up after this long in all, even if the cluster answers")
 	// For scripts. Off because people read the output. It has no gain to measure, and no journal

@@ -52,7 +52,7 @@ with 3, and names them, if some databases could not be restored.`,
 	f := cmd.Flags()
 	f.StringVar(&q.BeforeMigration, "before-migration", "", "go back to just before this `migration`, which must be withdrawn")
 	f.StringSliceVar(&only, "only", nil, "restore the databases of these `names`")
-	// These choose what is done, and so are off and have no gain to measure. See journal/restore-in-place.md.
+	// These choose what is done, and so are off and have no gain to measure. See journal/decisions/restore-in-place.md.
 	f.BoolVar(&all, "all", false, "restore every database")
 	f.BoolVar(&q.Undo, "undo", false, "go back to what the last restore replaced")
 	f.BoolVar(&q.Again, "again", false, "restore even if the last restore was to the same state")

@@ -77,7 +77,7 @@ It exits 0 only if everything was salvaged and is sound, and otherwise 3.`,
 	}
 	// --choose takes each database from the node that had most, and is off because it needs the
 	// outputs of earlier salvages: give it after salvaging every node. --json is for scripts, and
-	// off because people read the report. Neither has a gain to measure. See journal/salvage.md.
+	// off because people read the report. Neither has a gain to measure. See journal/decisions/salvage.md.
 	cmd.Flags().BoolVar(&choose, "choose", false, "choose among the outputs of earlier salvages")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print the report as JSON")
 	return cmd

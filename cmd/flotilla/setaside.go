@@ -126,7 +126,7 @@ replica of three, may be its last. It is kept, and the command exits 3, unless y
 	filter.bind(cmd)
 	// These free more disk, or with less typing; how much was not measured. They are off because a
 	// purge cannot be undone. Give --all once every copy has been looked at, --last-copies once the
-	// data is salvaged or not wanted, and --yes in scripts. See journal/proof.md.
+	// data is salvaged or not wanted, and --yes in scripts. See journal/decisions/proof.md.
 	cmd.Flags().BoolVar(&all, "all", false, "purge the copies of every database")
 	cmd.Flags().BoolVar(&last, "last-copies", false, "also those that may be a database's last")
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")

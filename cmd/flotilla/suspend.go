@@ -30,7 +30,7 @@ Its data and its tokens stay. Admin tokens, migrations and backups still work.`,
 		}),
 	}
 	// Lets a tenant go on reading its data, as while a bill is unpaid. Off because a runaway is
-	// most often a read. It has no gain to measure. See journal/see-and-stop.md.
+	// most often a read. It has no gain to measure. See journal/decisions/see-and-stop.md.
 	cmd.Flags().BoolVar(&writesOnly, "writes-only", false, "go on serving reads")
 	return cmd
 }

@@ -68,7 +68,7 @@ A token for one database comes from 'flotilla db token', and a narrow one from '
 	flags := cmd.Flags()
 	flags.StringVar(&secretFile, "secret-file", "", "the cluster's secret `file`")
 	// It has no gain to measure, and is off so that nobody makes a token that opens everything
-	// without saying so. Give it for operators. See journal/tokens.md.
+	// without saying so. Give it for operators. See journal/decisions/tokens.md.
 	flags.BoolVar(&admin, "admin", false, "allow administration, and SQL on every database")
 	flags.StringVar(&subject, "subject", "", subjectUsage)
 	flags.DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
@@ -176,7 +176,7 @@ It opens no later database of that name, and 'flotilla db revoke' ends it.`,
 		}),
 	}
 	// Limits the harm of a token that leaks, and has no gain to measure. Off because most
-	// applications write: give it for reports. See journal/tokens.md.
+	// applications write: give it for reports. See journal/decisions/tokens.md.
 	cmd.Flags().BoolVar(&readOnly, "read-only", false, "allow no writes")
 	cmd.Flags().DurationVar(&ttl, "ttl", auth.DefaultTTL, "time until the token expires")
 	return cmd

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tuneProcess asks the kernel for what suits a node (journal/speed.md). None of it matters to
+// tuneProcess asks the kernel for what suits a node (journal/decisions/speed.md). None of it matters to
 // correctness, so whatever fails is done without.
 func tuneProcess() {
 	restartTuned()
@@ -37,7 +37,7 @@ func restartTuned() {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	// Go's monitor thread naps for 20 µs at a time, and on a small node each waking interrupts the
-	// real work (journal/timer-slack.md).
+	// real work (journal/decisions/timer-slack.md).
 	current, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
 	if runtime.NumCPU() <= 2 && current == int(defaultSlack) {
 		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)

@@ -42,7 +42,7 @@ The totals are of the last 90 days. With --from or --to there is a line for each
 	cmd.Flags().StringVar(&days.From, "from", "", "the first `day`, as in 2027-01-01")
 	cmd.Flags().StringVar(&days.To, "to", "", "the last `day`")
 	// For a customer's last bill. Off because it reads every day of every database. It has no gain
-	// to measure. See journal/see-and-stop.md.
+	// to measure. See journal/decisions/see-and-stop.md.
 	cmd.Flags().BoolVar(&deleted, "deleted", false, "list the databases that have been deleted instead")
 	return cmd
 }

@@ -7,7 +7,7 @@ import (
 
 // Go has no priorities: the round that sends a node's pings and commits its writes waits behind
 // every goroutine that is ready to run. So only a few administrative calls may be ready at once.
-// See journal/administrative-crowds.md.
+// See journal/decisions/administrative-crowds.md.
 const (
 	turnsAtOnce = 4
 	// A call that has taken turnLength is waiting, for an election or a disk, and lets the next one

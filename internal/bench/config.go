@@ -78,7 +78,7 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.IntSliceVar(&c.Reports, "reports", nil, "reports per second, beside the load")
 	// Measures reports as clients that wrap them in a transaction send them. It gains no speed. Off
 	// because such a report never goes to a follower. Turn it on if your client does so. See
-	// journal/long-reads.md, which has the figures.
+	// journal/decisions/long-reads.md, which has the figures.
 	f.BoolVar(&c.Deferred, "deferred", false, "run each report inside BEGIN DEFERRED")
 	f.IntSliceVar(&c.Active, "active", nil, "give all the load to so many of the busy databases")
 	f.IntVar(&c.Databases, "databases", c.Databases, "number of databases")

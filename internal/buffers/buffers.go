@@ -1,7 +1,7 @@
 // Package buffers owns the memory of small byte slices between two uses.
 //
 // Half of what a busy node would allocate is the bytes of calls, replies and entries, and each
-// collection delays hundreds of calls (journal/collector.md). Freeing is optional: what is not
+// collection delays hundreds of calls (journal/decisions/collector.md). Freeing is optional: what is not
 // freed is left to the collector. So only an owner that is certain should free.
 package buffers
 

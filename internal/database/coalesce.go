@@ -12,7 +12,7 @@ import (
 // A turn costs much the same for one call as for several: cold caches, a diff, and an entry in three
 // logs. And it costs less among many others than between other kinds of work. So while the CPU is short,
 // the busy databases' calls wait for one burst of turns. That spends latency where it buys capacity, and
-// none on a node that has CPU to spare. Calls that do not wait go ahead of a burst. See journal/bursts.md.
+// none on a node that has CPU to spare. Calls that do not wait go ahead of a burst. See journal/decisions/bursts.md.
 const (
 	// Bursts grow from minCoalesce to maxCoalesce apart as the share of the CPU that is in use grows from
 	// coalesceFrom to coalesceFully. They lower that share in turn. Package pace begins sooner, or shorter

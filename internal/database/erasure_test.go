@@ -11,7 +11,7 @@ import (
 const fortyMegabytes = "CREATE TABLE big(id INTEGER PRIMARY KEY, k, body); CREATE INDEX big_k ON big(k);" +
 	counted + "INSERT INTO big SELECT i, random(), randomblob(180) FROM n LIMIT 200000"
 
-// The figures of these two are in journal/erasure.md.
+// The figures of these two are in journal/decisions/erasure.md.
 func BenchmarkLargeDelete(b *testing.B) {
 	for name, sql := range map[string]string{
 		"older half": "DELETE FROM big WHERE id <= 100000", "every tenth": "DELETE FROM big WHERE id % 10 = 0",

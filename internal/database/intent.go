@@ -10,7 +10,7 @@ import (
 
 // A statement must never run outside the transaction that its client believes it to be in. Where no
 // transaction exists to hold that belief against, because the call that was to begin it was refused or
-// closed its stream, it is read from the text of the statements. See journal/client-transactions.md.
+// closed its stream, it is read from the text of the statements. See journal/decisions/client-transactions.md.
 
 // Unbegun is the message for a statement that was sent behind a BEGIN which was refused.
 const Unbegun = "this stream's BEGIN or SAVEPOINT was refused, and this may have been meant for its " +

@@ -55,7 +55,7 @@ func (c *Call) hangsUpLate(s step, open *transaction) bool {
 }
 
 // readsInfinity is false for the clients that reject a whole response for a 1e999. No other spelling
-// gives them an infinite number: see journal/unreadable-results.md.
+// gives them an infinite number: see journal/decisions/unreadable-results.md.
 func (c Client) readsInfinity() bool { return c != GoDriver && c != Native }
 
 // mayBeSentBlindly reports whether the client may have sent more on the call's stream without waiting

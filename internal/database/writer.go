@@ -10,7 +10,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite"
 )
 
-// cacheSize need only serve one turn, and a miss costs little: see journal/cold-memory.md.
+// cacheSize need only serve one turn, and a miss costs little: see journal/decisions/cold-memory.md.
 const cacheSize = 256 << 10
 
 // A transaction is one that a stream has left open on the tenant's connection.

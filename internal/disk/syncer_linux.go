@@ -12,7 +12,7 @@ import (
 
 // A Syncer writes and syncs one [Piece] at a time, on a thread that the Go scheduler never deals with. A
 // goroutine would have it wake two or three other threads for each. io_uring saves no more, is forbidden
-// in most containers, and can write after its process has died: see journal/polled-loop.md.
+// in most containers, and can write after its process has died: see journal/decisions/polled-loop.md.
 //
 // One goroutine may use it.
 type Syncer struct {

@@ -11,7 +11,7 @@ import (
 
 // A thread in a system call keeps its Go processor until the runtime's monitor has seen it there
 // twice. A small node has two processors, so a sync of the log and one read that misses the
-// cache could leave its CPU idle for that long, and its monitor is made to look seldom (journal/timer-slack.md).
+// cache could leave its CPU idle for that long, and its monitor is made to look seldom (journal/decisions/timer-slack.md).
 //
 // The runtime has a way to give the processor up at once. It is not exported, but the runtime
 // promises to keep it (go.dev/issue/67401).

@@ -67,7 +67,7 @@ func (c *HardwareFlags) Bind(f *pflag.FlagSet) {
 	h := &c.given
 	// Shows what a fast disk hides: month end once stalled for 40 s at these limits, and no run
 	// without them had shown it. Off because it needs root, and keeps the disks in memory. Turn it
-	// on for any figure that is to hold in a cloud. See journal/reference-nodes.md.
+	// on for any figure that is to hold in a cloud. See journal/decisions/reference-nodes.md.
 	f.BoolVar(&c.reference, "reference", false,
 		"reference nodes: --memory 3GiB --disk-operations 3000 --disk-bytes 125MiB "+
 			"--disk-read-latency 0.7ms --disk-write-latency 1ms, unless those are given")

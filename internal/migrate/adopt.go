@@ -19,7 +19,7 @@ import (
 
 // A database from elsewhere may have had any of the migrations, and has no ledger to say so. Only
 // the operator knows, and adopting it writes that into a new ledger. An empty ledger says "none".
-// See journal/moving-in.md.
+// See journal/decisions/moving-in.md.
 
 // NoMigration is what an operator says of a database that has had none.
 const NoMigration = "none"

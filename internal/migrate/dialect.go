@@ -9,7 +9,7 @@ import (
 
 // Other tools steer a file by comments, which SQLite would pass over. Like those tools, this file
 // reads them line by line, and so also inside a string. It takes more spellings than they do,
-// since one that it missed would run an undo half. See journal/migration-tools.md.
+// since one that it missed would run an undo half. See journal/decisions/migration-tools.md.
 
 // A marker is a comment that means something to a tool.
 type marker int

@@ -10,7 +10,7 @@ import (
 // A sleeping replica takes over 3 KB in some thirty objects, all of which the garbage collector visits. So a
 // node keeps only [Limits.Loaded] of them, and the others are dormant (dormant.go), in a fifth of that.
 // Whoever looks a group up gets it loaded, with no I/O, and no peer or caller can tell the difference.
-// See journal/a-million-databases.md.
+// See journal/decisions/a-million-databases.md.
 
 const (
 	// A tick looks at this many loaded replicas, and at as many dormant ones. It is several times what the

@@ -9,7 +9,7 @@ import (
 
 // Between two steps a group's thirty objects leave the processor's caches, and to come upon them one by one
 // takes longer than all else that is done for an entry. So a round asks for them beforehand. That changes
-// nothing but the time that it takes: see journal/cost-of-an-entry.md.
+// nothing but the time that it takes: see journal/measurements/cost-of-an-entry.md.
 
 // maxWarmed groups fit the processor's cache, beside the work on them.
 const maxWarmed = 128

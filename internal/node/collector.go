@@ -13,7 +13,7 @@ import (
 // A node has more Go processors than CPUs, so that a statement or a system call holds nobody up. But Go marks
 // on every processor that is idle, and on one CPU those threads take most of it from the calls. With a single
 // processor Go takes a quarter, and what is really idle. So such a node starts each collection itself, just
-// before Go would, and has one processor meanwhile. See journal/collector.md.
+// before Go would, and has one processor meanwhile. See journal/decisions/collector.md.
 const (
 	collectorPeriod = 100 * time.Millisecond
 	// A smaller heap is marked before many calls have queued.

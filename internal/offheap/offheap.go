@@ -1,7 +1,7 @@
 // Package offheap owns memory that the garbage collector neither visits nor frees.
 //
 // Every allocation has one owner, which frees it once, after its last use. It may hold pointers to other
-// allocations, and none into Go's heap. A checked arena holds tests to that: see journal/off-heap.md.
+// allocations, and none into Go's heap. A checked arena holds tests to that: see journal/decisions/off-heap.md.
 package offheap
 
 import (

@@ -2,7 +2,7 @@
 //
 // A node comes to each database only every few tens of milliseconds, and by then its memory has
 // left the caches. Following a pointer into such memory takes some twenty times as long as fetching
-// it together with others (journal/cold-memory.md).
+// it together with others (journal/decisions/cold-memory.md).
 //
 // A prefetch reads nothing that the program can see. It cannot fault or race, so any address will
 // do, even nil, and a wrong guess costs only time.

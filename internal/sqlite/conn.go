@@ -155,7 +155,7 @@ func (c *Conn) closeFor(err error) error {
 
 func (c *Conn) configure(o Options) error {
 	// Without spilling, changed pages stay in the cache until COMMIT. FAST erases a deleted row from
-	// the pages that change anyway. Export sees to the free ones: see journal/erasure.md.
+	// the pages that change anyway. Export sees to the free ones: see journal/decisions/erasure.md.
 	settings := fmt.Sprintf(`
 		PRAGMA locking_mode = EXCLUSIVE;
 		%s

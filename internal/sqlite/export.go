@@ -22,7 +22,7 @@ type Exported struct {
 
 // Export returns a database with the same rows as source, and nothing of those that were deleted. Its
 // indexes are such that stock SQLite agrees with them. What it has to rewrite for that goes to a
-// temporary file, and source is not changed. Nor is it by edits, which run first. See journal/erasure.md.
+// temporary file, and source is not changed. Nor is it by edits, which run first. See journal/decisions/erasure.md.
 func Export(ctx context.Context, source Source, o Options, edits ...func(*Conn) error) (
 	_ Exported, err error) {
 	size, _ := trailer.DatabaseSize(source, source.Size())

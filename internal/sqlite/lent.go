@@ -16,7 +16,7 @@ const lentPageSize = C.FL_PAGE
 
 // A Lender is a File that lets SQLite work in its own memory, so that a page is copied only once for each
 // transaction that changes it, and never to be read. The connection has 64 slots, and a set of them has a bit for
-// each. What is lent to a slot stays where it is until that is returned, or borrows again. See journal/one-copy.md.
+// each. What is lent to a slot stays where it is until that is returned, or borrows again. See journal/decisions/one-copy.md.
 type Lender interface {
 	File
 	// Lend returns a page, counting from zero, which the two then share. If that is nil, it must be read.

@@ -2,7 +2,7 @@ package sqlite
 
 // SQLite itself is compiled by github.com/mattn/go-sqlite3, whose Go code no node uses. Build tags
 // choose its optional parts, and the Makefile sets them. api.h declares what is called here.
-// journal/sqlite-binding.md says what else was tried.
+// journal/decisions/sqlite-binding.md says what else was tried.
 
 // #cgo LDFLAGS: -lm
 // #include <stdlib.h>

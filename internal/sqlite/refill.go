@@ -11,7 +11,7 @@ import (
 // A table can also be rebuilt in place: PRAGMA foreign_keys = OFF, DELETE, INSERT. That PRAGMA does
 // nothing inside a transaction, or for another stream. So while a client takes foreign keys to be off and
 // they are on, nothing commits that has emptied a table and so cost another its rows. A transaction is
-// judged at its end, since it may go on to empty the children too. See journal/changing-tables.md.
+// judged at its end, since it may go on to empty the children too. See journal/decisions/changing-tables.md.
 
 // A KeysWord is the last that a session has said, or been told, of foreign keys since Enter.
 type KeysWord uint8

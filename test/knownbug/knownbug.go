@@ -4,7 +4,7 @@ package knownbug
 import "testing"
 
 // Expect takes the result of checking a promise that an open bug breaks. The bug is named like its
-// file in the journal, without "bug-" and ".md". The test passes while the promise is broken, and
+// file in journal/bugs, without ".md". The test passes while the promise is broken, and
 // fails once it holds, so that a bug that has gone does not stay among the known issues.
 //
 // Trouble in setting the check up must fail the test in the usual way, and not arrive here.
@@ -12,8 +12,8 @@ func Expect(t testing.TB, bug string, broken error) {
 	t.Helper()
 	if broken == nil {
 		t.Errorf("the open bug %s did not show. If it is fixed, make this an ordinary test, and "+
-			"update journal/bug-%[1]s.md and docs/known-issues.md", bug)
+			"update journal/bugs/%[1]s.md and docs/known-issues.md", bug)
 		return
 	}
-	t.Logf("expected failure, see journal/bug-%s.md: %v", bug, broken)
+	t.Logf("expected failure, see journal/bugs/%s.md: %v", bug, broken)
 }

@@ -49,7 +49,7 @@ func listedBugs(t *testing.T) map[string]bool {
 		t.Fatal("docs/known-issues.md has no section of open bugs")
 	}
 	section, _, _ = strings.Cut(section, "\n## ")
-	link := regexp.MustCompile(`\(\.\./journal/bug-([\w-]+)\.md\)`)
+	link := regexp.MustCompile(`\(\.\./journal/bugs/([\w-]+)\.md\)`)
 	bugs := map[string]bool{}
 	for _, bullet := range strings.Split(section, "\n- ")[1:] {
 		switch match := link.FindStringSubmatch(bullet); {
@@ -65,7 +65,7 @@ func listedBugs(t *testing.T) map[string]bool {
 }
 
 func openBugs(t *testing.T) map[string]bool {
-	paths, err := filepath.Glob(repository + "/journal/bug-*.md")
+	paths, err := filepath.Glob(repository + "/journal/bugs/*.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -73,11 +73,14 @@ func openBugs(t *testing.T) map[string]bool {
 	bugs := map[string]bool{}
 	for _, path := range paths {
 		name := filepath.Base(path)
+		if name == "README.md" || name == "earlier.md" { // lists of many bugs
+			continue
+		}
 		switch lines := status.FindAllStringSubmatch(readFile(t, path), -1); {
 		case len(lines) != 1:
-			t.Errorf(`journal/%s needs one line "Status: open" or "Status: fixed"`, name)
+			t.Errorf(`journal/bugs/%s needs one line "Status: open" or "Status: fixed"`, name)
 		case lines[0][1] == "open":
-			bugs[strings.TrimSuffix(strings.TrimPrefix(name, "bug-"), ".md")] = true
+			bugs[strings.TrimSuffix(name, ".md")] = true
 		}
 	}
 	return bugs

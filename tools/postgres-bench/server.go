@@ -42,7 +42,7 @@ shared_buffers = 400MB
 maintenance_work_mem = 256MB
 max_parallel_maintenance_workers = 0
 `
-	// serving keeps every promise that Flotilla makes; journal/benchmark.md explains the rest.
+	// serving keeps every promise that Flotilla makes; journal/decisions/benchmark.md explains the rest.
 	serving = `
 fsync = on
 synchronous_commit = on

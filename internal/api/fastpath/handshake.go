@@ -22,7 +22,7 @@ import (
 // A client that finds no idle connection opens one. A handshake costs as much as several calls, so a node
 // that does all it is asked answers later, is asked for more, and never recovers. So handshakes get the CPU
 // that calls leave, and leastShare of it at least. The connections that a node has then work its clients'
-// queues off, and they stop asking. journal/connection-storms.md has the measurements.
+// queues off, and they stop asking. journal/decisions/connection-storms.md has the measurements.
 const (
 	leastShare = 0.2
 	// That holds for the first enough handshakes within about recentFor, and then falls. Further

@@ -2,7 +2,7 @@
 // of a busy node's traffic: a small, plainly written POST to a database's pipeline.
 //
 // A loop serves each such request with one read and one write, and under load it
-// works in turns instead of waking for every packet. journal/front-door.md has the measurements.
+// works in turns instead of waking for every packet. journal/decisions/front-door.md has the measurements.
 //
 // It is not an HTTP server. It never rejects or reinterprets a request: at the first byte that it
 // does not fully understand, the connection passes to net/http, with that request unread. A Listener

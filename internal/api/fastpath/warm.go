@@ -11,7 +11,7 @@ import (
 
 // A busy node has thousands of connections, and each is cold whenever its turn comes. To read or write one
 // follows a dozen pointers, most of them within crypto/tls. So a turn asks for each connection's memory while
-// it serves the one before. See journal/cost-of-a-write.md.
+// it serves the one before. See journal/measurements/cost-of-a-write.md.
 
 // secured is where crypto/tls has a connection's state. That is found by the names of its fields, so another
 // release of Go may leave some of it unknown, which costs only time.

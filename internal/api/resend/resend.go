@@ -4,7 +4,7 @@
 // So a write is noted at a majority of its database's cell before it runs, until its client has the answer.
 // One that meets the note of an equal write asks that write's node whether the answer reaches the client.
 // If not, or if the node is gone, it is refused. Each such note costs at least one refusal, so no more writes
-// run than clients were told of as done or in doubt. See journal/hrana-1.md.
+// run than clients were told of as done or in doubt. See journal/decisions/hrana-1.md.
 package resend
 
 import (

@@ -20,7 +20,7 @@ import (
 // connection. So a baton names the connection that has carried it, if that is the client's own, and its
 // transaction goes on over another only if the client has not lost the first.
 //
-// journal/bug-native-client-stays-in-its-transaction.md has the cases that leave no such trace.
+// journal/bugs/native-client-stays-in-its-transaction.md has the cases that leave no such trace.
 
 const (
 	// bindingSign precedes, in a baton, its binding.

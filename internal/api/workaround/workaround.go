@@ -3,7 +3,7 @@
 // workarounds that need neither are in database/workarounds.go.
 //
 // Each call of such a client gets a [Visit], which may change it, answer it, and change its response.
-// No other call pays for any of this. journal/client-transactions.md has the options and their numbers.
+// No other call pays for any of this. journal/decisions/client-transactions.md has the options and their numbers.
 package workaround
 
 import (

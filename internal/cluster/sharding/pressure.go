@@ -13,7 +13,7 @@ import (
 )
 
 // Each cell's steward judges it by the reports that its nodes exchange anyway, and writes to the topology
-// only when the verdict changes. journal/relief.md has the reasons for these figures.
+// only when the verdict changes. journal/decisions/relief.md has the reasons for these figures.
 const (
 	// A cell is pressed from diskLimit of its space, which is just before five nodes could not rebuild one
 	// of them, and from cpuLimit of its CPUs. It is tight from tightFrom of the way to either.

@@ -8,7 +8,7 @@ import (
 
 // A cell outlasts any one zone if MinCell of its nodes have at most perZone in each: then a shard keeps three
 // of its five replicas, a tenant two of three, and every node two keepers. Such a cell is sound.
-// journal/zones.md shows that the steps below make every cell sound whenever any division of the nodes can.
+// journal/decisions/zones.md shows that the steps below make every cell sound whenever any division of the nodes can.
 const perZone = 2
 
 // A mix counts nodes by zone.

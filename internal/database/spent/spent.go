@@ -7,7 +7,7 @@
 // about a page of them, unsorted. New ones join the root. A full root is emptied into its children,
 // then the fullest of those if it is full, and so on down. A fingerprint is thus somewhere on the path
 // that its bits spell, and a call that adds some writes at most one set of children for each level.
-// journal/spent-keys.md compares this with other layouts.
+// journal/decisions/spent-keys.md compares this with other layouts.
 package spent
 
 import (

@@ -1,6 +1,6 @@
 // Package staged is the leader's side of a write that is too large for memory. SQLite makes it in a [File], whose pages
 // go to the disk, and [Send] then replicates those a few at a time, past the end of the database. None has any effect
-// until one last delta moves them all into place: see pages/staging.go, and journal/large-writes.md.
+// until one last delta moves them all into place: see pages/staging.go, and journal/decisions/large-writes.md.
 package staged
 
 import (

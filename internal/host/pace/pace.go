@@ -2,7 +2,7 @@
 //
 // A round costs much the same for one call as for fifty. So a node with CPU to spare does everything
 // at once, and one that is short of it lets work gather between rounds. The wait grows with the share
-// of the CPU that is in use, and lowers that share in turn. journal/rounds.md has the measurements.
+// of the CPU that is in use, and lowers that share in turn. journal/decisions/rounds.md has the measurements.
 package pace
 
 import (

@@ -6,7 +6,7 @@
 //	ext4 → loop device → a file served through FUSE → the server process's memory
 //
 // The server is a second copy of the running program. It takes everything down when the process
-// that made the volume closes it or dies. journal/reference-nodes.md has the reasons.
+// that made the volume closes it or dies. journal/decisions/reference-nodes.md has the reasons.
 package volume
 
 import (

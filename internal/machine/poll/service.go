@@ -1,5 +1,5 @@
 // Package poll lets one goroutine serve many sockets in turns, where the Go runtime would wake a thread
-// for each packet. journal/polled-loop.md has the measurements.
+// for each packet. journal/decisions/polled-loop.md has the measurements.
 //
 // A [Conn] is a socket that never blocks, a [Set] says which have news, and a [Waiter] sleeps until
 // there is some. A [Service] joins the three, and can be lent to a loop that has other work too.

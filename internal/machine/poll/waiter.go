@@ -18,7 +18,7 @@ const (
 
 // A Waiter puts one goroutine to sleep, on its own thread. The runtime's timers cannot keep the waits
 // between rounds: they round up to a millisecond, and a small node has the kernel add up to two more
-// (journal/timer-slack.md).
+// (journal/decisions/timer-slack.md).
 type Waiter struct {
 	state atomic.Int32
 	timer timer

@@ -12,7 +12,7 @@
 //
 // Take any snapshot, and the first promise after it that counted. It was kept by w of the list in that
 // snapshot, and at most w-1 may be silent, so one of them objects. Time decides only when a list
-// changes, and any choice is safe. journal/keepers.md has the whole argument, and its limits.
+// changes, and any choice is safe. journal/decisions/keepers.md has the whole argument, and its limits.
 //
 // peer.go is the exchange of standings that package witness describes, marks.go what follows an
 // operator's word, predecessors.go who speaks for a disk that was replaced, and fence.go

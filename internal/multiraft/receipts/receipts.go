@@ -9,7 +9,7 @@
 //  3. It has seen every entry after the ticket's index, has forgotten no receipt as new as the ticket, and has none for it.
 //
 // A serial comes from a clock only so that those of different nodes are alike. A wrong clock costs proofs, and
-// makes no false one. See journal/receipts.md.
+// makes no false one. See journal/decisions/receipts.md.
 package receipts
 
 import (

@@ -10,7 +10,7 @@ import (
 
 // A rebuild may change a table's name, its columns and most of its rows. What it must keep, if the
 // children are to have parents afterwards, is the keys. So any later table that holds one of those
-// may be a copy, unless it is plainly a descendant. See journal/changing-tables.md.
+// may be a copy, unless it is plainly a descendant. See journal/decisions/changing-tables.md.
 
 // A relative is a table with what tells a copy from a descendant.
 type relative struct {

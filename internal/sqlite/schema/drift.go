@@ -10,7 +10,7 @@ import (
 )
 
 // This file tells from its text whether two versions of SQLite could compute an expression differently.
-// It lists what has been compared and found the same, and doubts the rest: see journal/sqlite-version.md.
+// It lists what has been compared and found the same, and doubts the rest: see journal/decisions/sqlite-version.md.
 
 // steadyWords may precede a parenthesis.
 var steadyWords = []string{

@@ -19,7 +19,7 @@ import (
 //   - It has made no table since, while there were rows to lose.
 //   - No other table may be a copy of it, as one that another session has made: see copies.go.
 //
-// See journal/changing-tables.md.
+// See journal/decisions/changing-tables.md.
 
 // rebuildPrefix starts the name of a copy that is certain to take its table's place.
 const rebuildPrefix = "__new_"

@@ -15,7 +15,7 @@ import (
 // agree with itself.
 //
 // A file's header names the version that wrote it last. So one that is repaired before its first
-// write here needs no other record of that. See journal/sqlite-version.md.
+// write here needs no other record of that. See journal/decisions/sqlite-version.md.
 
 // A Repaired says what Repair did to a table that needed it.
 type Repaired struct {

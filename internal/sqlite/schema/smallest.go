@@ -12,7 +12,7 @@ import (
 // In a numeric column, SQLite 3.55.0 turns a text just below the smallest integer into the real number
 // -2^63, and that number into an integer whenever it converts the row again. It tells no index or stored
 // column of the second step. So a connection watches the columns in which it would matter, and a
-// statement that has written the number there is followed by a repair. See journal/sqlite-version.md.
+// statement that has written the number there is followed by a repair. See journal/decisions/sqlite-version.md.
 
 const smallest = "-9223372036854775808"
 

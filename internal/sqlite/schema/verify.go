@@ -15,7 +15,7 @@ import (
 // PRAGMA integrity_check does not tell damage from what ordinary SQL leaves behind: a CHECK that
 // held when its row was written, a generated column that fails on older rows, a full-text index
 // that is behind its content. It also runs the file's expressions, which can take for
-// ever. So the check that a file must pass runs none of them. See journal/imports.md.
+// ever. So the check that a file must pass runs none of them. See journal/decisions/imports.md.
 
 // Indexes on expressions are then compared with their tables, first within these limits, under which
 // no call of a function takes long. The tables that pass them follow, on a shorter clock.

@@ -7,7 +7,7 @@
 //
 // So the checksum goes wherever the file does, and can be computed while the file is sent. SQLite
 // raises the change counter whenever it writes, which tells an edited file from a damaged one.
-// See journal/export-checksum.md.
+// See journal/decisions/export-checksum.md.
 package trailer
 
 import (

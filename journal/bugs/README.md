@@ -1,0 +1,365 @@
+# Bugs
+
+One file for each: how it showed, its cause, the fix, its test and what it cost. A number in a file's name is from the list of bugs that
+were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
+
+**Open**, and so among the [known issues](../../docs/known-issues.md)
+
+- [With one node down and a second full, restarts can leave a database unreadable](full-follower-waits-for-an-absent-one.md)
+- [The native `libsql` package can stay in its transaction](native-client-stays-in-its-transaction.md)
+- [A database that an earlier version spoiled exports, but does not import](old-databases-that-do-not-import.md)
+- [After disks that were far too slow have recovered, some calls are still refused](slow-disks-still-bring-elections.md)
+- [Large writes can take a small log past its limit, with no fault](small-log-spills-without-a-fault.md)
+- [Two logs that lose more than entries' data stop every database that the two nodes share](unreadable-batches-in-two-logs.md)
+- [Some of SQLite is refused](promise2-parts-of-sqlite-are-refused.md)
+
+**Fixed since d1d15c9**
+
+- [Leaders stayed uneven after the load had evened out](leaders-stay-uneven.md)
+- [A connection that its client had reset killed the node](reset-connection-kills-its-node.md)
+- [A cancelled call ran again at the next leader](cancelled-call-runs-again.md)
+- [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
+- [A full disk ends reports of a large database whose replica has moved or been replaced](full-disk-ends-snapshots-of-a-large-removed-replica.md)
+- [A read with one slow function holds up its database's writes for 30 s](slow-function-holds-up-writers.md)
+- [A short read that is starved waits a minute, and is then told to do less](starved-read-is-called-too-long.md)
+- [An open read-only transaction keeps a deleted database's space for half a minute](transaction-keeps-a-deleted-databases-space.md)
+- [A founder that was made late was left out, though its database had no majority without it](late-founder-stays-absent.md)
+- [A rescue gave up on a node that was about to join](rescue-gives-up-on-a-joining-node.md)
+- [A snapshot that was found to be old was admitted once its only witness had been restored](retired-snapshot-returns.md)
+- [A leader whose file has rotted keeps its database down, though the other two could go on](damaged-leader-stands-in-the-way.md)
+- [A replica that missed a little never catches up, if its disk cannot hold the database twice](replica-needs-room-for-a-second-copy.md)
+- [Evening out the leaders ended an open transaction](balancing-ends-a-transaction.md)
+- [A stop exited 0 on the goodbyes of nodes that had started again](goodbyes-outlive-a-restart.md)
+- [A node that restarted alone served a token that was revoked while it was down](lone-node-serves-a-revoked-token.md)
+- [A node that was cut off exits 0 with files that lack writes](cut-off-node-stops-with-an-old-file.md)
+- [A clock that was ahead makes later revocations refuse new tokens](fast-clocks-push-revocations-ahead.md)
+- [If every founder starts without its volume, they found a new and empty cluster](founders-without-volumes.md)
+- [With one node dead, a disk that had no free block makes restarted nodes wait](full-disk-leaves-no-witness.md)
+- [With one node dead, the last of the others to stop waits for it](last-node-to-stop-waits-for-a-dead-one.md)
+- [A write that is repeated very late is applied again](late-repeat-is-applied-again.md)
+- [A restored node ends the fence around nodes that were named as lost](restored-keeper-ends-a-fence.md)
+- [Bulk work that begins at once has small writes refused for some seconds](bulk-work-that-begins-at-once.md)
+- [Bulk writers that read, or have waited, pass for small ones](bulk-writers-escape-their-line.md)
+- [With full logs on disks without a free block, a deletion makes no room](full-log-keeps-a-deletion-from-making-room.md)
+- [A log that can be neither checkpointed nor spilled grows past its limit](log-that-cannot-be-freed-keeps-growing.md)
+- [Nodes that a rescue named as lost can still acknowledge writes](lost-nodes-that-still-run.md)
+- [Text just below the smallest integer can leave an index on an expression behind](number-below-all-integers-leaves-its-index.md)
+- [After a rescue of the directory, a deleted database may return](rescued-directory-forgets.md)
+- [A restored volume that is away during a rescue can undo a revocation for a moment](restored-volume-is-away-during-a-rescue.md)
+- [A restored volume that looks just like a restart is believed](restored-volume-looks-like-a-restart.md)
+- [After the end of a wait, a deleted database can take its name from a later one that has lost its majority](revived-database-ousts-a-lone-successor.md)
+- [After a rescue that ends a wait, a deleted database can serve for some seconds](revived-database-serves-for-some-seconds.md)
+- [A write that is running outlasts a revocation by a rescue](running-write-outlasts-a-rescues-revocation.md)
+- [After an old disk has been believed, the last copy of a lost write can be overwritten](some-forks-go-unnoticed.md)
+- [Stock SQLite finds rows missing from an index on JSONB of an edited text](stock-sqlite-disagrees-with-an-index-on-edited-json.md)
+- [A token that is dated beyond any time that the cluster knows outlives a revocation](token-dated-beyond-the-cluster.md)
+- [A database that was deleted without its replicas can return after 100,000 more deletions](very-old-deletion-is-forgotten.md)
+- [The log of a node that waits for a witness grows past its limit if an entry in it has rotted](waiting-node-outgrows-a-rotted-log.md)
+- [A transaction whose repeated COMMIT was told NOT_APPLIED can appear after a rescue](wrong15-repeated-commit-and-rescue.md)
+- ["Healthy" beside a failed migration or a cell in one zone, and a silent cell counted as nothing](healthy-beside-trouble.md)
+- [One start in forty touched 1.5 GB](a-start-touches-its-whole-heap.md)
+- [A node died or stalled with the reader of its log](node-depends-on-its-logs-reader.md)
+- [Tokens travelled unencrypted by default](tokens-travel-in-the-clear.md)
+
+**Fixed: lost data**
+
+- [A node on an old disk voted if its witnesses were away](loss1-old-disk-votes-without-a-witness.md)
+- [An empty directory passed for the witness of an old disk](loss2-empty-directory-passed-for-a-witness.md)
+- [An old disk voted though all its witnesses answered](loss3-witness-forgets-the-last-write.md)
+- [A majority was stuck for good behind a replica that had no usable file](loss4-stuck-behind-a-replica-without-a-file.md)
+- [A replica with an unusable file gave up entries that only one other disk had](loss5-entries-given-up-too-early.md)
+- [A migration emptied a child table in every database](loss6-migration-drop-cascades.md)
+- [A full-text index was committed corrupt after a statement ran out of memory](loss7-fts5-after-out-of-memory.md)
+- [An unclosed bracket in ALTER COLUMN dropped the next column](loss8-alter-column-drops-a-column.md)
+- [Rot in idle replicas went unseen until no copy was left](loss9-idle-rot.md)
+- [A confirmed size limit was undone by an earlier attempt that arrived late](loss10-size-limit-undone.md)
+- [A rescue could choose only a deleted database, and not the live one of its name](loss11-rescue-prefers-the-deleted-namesake.md)
+- [After a rescue of the directory, an imported database's name was given to a new one](loss12-imported-name-given-away.md)
+- [Without TLS, a bit that flipped between nodes was committed or exported](loss13-flipped-bit-between-nodes.md)
+- [Founders of a new cluster joined another one](loss14-founders-join-a-strange-cluster.md)
+- [A database's only voter was rolled back in silence](loss15-sole-voter-is-rolled-back.md)
+
+**Fixed: wrong answers**
+
+- [A repeated COMMIT succeeded for a write that was never applied](wrong1-repeated-commit-on-a-snapshot.md)
+- [The advice to send COMMIT again could commit half a transaction](wrong2-lone-commit-after-a-lost-call.md)
+- [Rows came under the column names of a schema that was rolled back](wrong3-stale-column-names.md)
+- [A named ROLLBACK was taken for something else](wrong4-named-rollback.md)
+- [ALTER COLUMN committed rows that break other constraints](wrong5-alter-column-breaks-constraints.md)
+- [A node's shortage of memory was called the statement's error, and recorded under its key](wrong6-shortage-called-the-statements-error.md)
+- [The cluster's own export could not be imported](wrong7-own-export-is-refused.md)
+- [A paused migration was said to have changed nothing, though a database took it](wrong8-paused-migration-changed-a-database.md)
+- [`migrate` exited 0 while rescued databases lacked the file](wrong9-migration-misses-rescued-databases.md)
+- [The deletion that deleted a database answered 404, and two could both succeed](wrong10-deletion-answers-404.md)
+- [Salvage called a rolled-back log sound](wrong11-salvage-trusts-an-old-log.md)
+- [With a cell silent, the metric said healthy for three minutes](wrong12-silent-cell-under-healthy.md)
+- [After a clean stop of a whole cluster, some files lacked acknowledged writes](wrong13-clean-stop-leaves-writes-out.md)
+- [A stop that `--stop-timeout` cut short exited 0](wrong14-stop-cut-short-exits-0.md)
+- [A write that was told NOT_APPLIED could appear after a rescue](wrong15-refused-write-after-a-rescue.md)
+- [A read-only transaction missed a write that was acknowledged before its first statement](wrong16-snapshot-taken-at-begin.md)
+- [A request was carried out after its deadline, if the clock was set back](wrong17-deadline-with-a-clock-set-back.md)
+- [Once migrations added up to 32 MiB, new databases got no schema](wrong18-long-history-of-migrations.md)
+
+**Fixed: tokens that worked when they should not**
+
+- [The repeat of an interrupted revocation was told that it was done](access1-repeated-revocation.md)
+- [With clocks that were behind, a revocation revoked nothing](access2-revocation-with-slow-clocks.md)
+- [A revoked token read on in its transaction, at a deposed leader](access3-revoked-token-reads-in-its-transaction.md)
+- [A revoked token held all of a node's connections, and memory with each](access4-dead-token-holds-sockets.md)
+
+**Fixed: crashes**
+
+- [Many large writes at once could kill a node](crash1-large-writes-at-once.md)
+- [Two statements crashed one leader after another](crash2-panic-in-a-call.md)
+- [A stranger with no token could take all of a node's memory](crash3-strangers-take-memory.md)
+- [A plain build crashed on one CREATE VIRTUAL TABLE](crash4-plain-build-mixes-two-sqlites.md)
+- [One tenant could exhaust a node's memory in five ways that no limit counted](crash5-one-tenant-exhausts-memory.md)
+- [One tenant's open read transactions can kill a node](crash6-snapshots-keep-memory.md)
+- [One erased sector kept a node from starting](crash7-erased-sector.md)
+- [A follower whose disk hung kept a message for each read](crash8-answers-pile-up-behind-a-hung-disk.md)
+- [Requests about migrations panicked on a node that was still joining](crash9-requests-to-a-node-that-is-joining.md)
+- [One migration killed a node that led 2,000 databases](crash10-entries-of-open-databases.md)
+- [A node kept up to 4 MiB for each peer that had ever been removed](crash11-buffers-of-removed-peers.md)
+
+**Fixed: one tenant stopping others**
+
+- [One slow SQL function could stop its database for hours](tenant1-function-cannot-be-stopped.md)
+- [Reads that were stuck inside a function took a node's CPU at normal priority](tenant2-stuck-reads-take-the-cpu.md)
+- [A megabyte of stored semicolons was scanned for every step](tenant3-stored-sql-escapes-the-clock.md)
+- [Open read transactions can fill a node's disk](tenant4-snapshots-keep-hot-files.md)
+- [Large sorts can fill a node's disk](tenant5-sorts-fill-the-disk.md)
+- [One tenant's read transactions can stop the export and repair of others](tenant6-snapshots-share-one-budget.md)
+- [One tenant's idle reads took the memory that all connections share](tenant7-idle-reads-take-sqlites-memory.md)
+- [Large results delayed or dropped everybody's answers](tenant8-large-results-block-replies.md)
+- [A crafted import could hold a CPU and its name long after its time limit](tenant9-import-outlasts-its-limit.md)
+
+**Fixed: hangs**
+
+- [On XFS, a database larger than the free space stopped every write](hang1-allocation-on-xfs.md)
+- [A checkpoint that had no room was tried in the same way for ever, and held the log](hang2-checkpoint-without-room.md)
+- [A node with a slightly slow disk is given more load](hang3-balancer-loads-the-slow-node.md)
+- [When all disks are too slow, leaders go round and round](hang4-leaders-go-round-slow-disks.md)
+- [A disk that is far too slow for its load comes to stop nearly all writes](hang5-slow-disk-stops-all-writes.md)
+- [A database that is written faster than it can be copied is never rebuilt](hang6-rebuild-outrun-by-writes.md)
+- [Behind a slow link, a rebuild never ended](hang7-rebuild-on-a-slow-link.md)
+- [A quiet leader whose disk hung kept its databases](hang8-quiet-leader-with-a-hung-disk.md)
+- [One hung disk and one full disk stopped even reads](hang9-hung-disk-beside-a-full-one.md)
+- [After a pause during a join, status stayed at risk and a drain never ended](hang10-deposed-leader-asks-itself.md)
+- [A paused peer held a transfer, and with it a node's stop, for ever](hang11-paused-peer-in-a-transfer.md)
+- [One stale DNS answer broke administration for good](hang12-stale-dns-answer.md)
+- [Nodes that had all moved never met, if the network came up late](hang13-nodes-that-all-moved.md)
+- [Damage to the logs of two nodes stopped databases that it did not touch](hang14-log-damage-retires-the-node.md)
+- [Two voters that were to leave handed the leadership to each other at every tick](hang15-leadership-goes-round.md)
+- [A sleeping leader never told its follower of a late commit](hang16-late-commit-not-told.md)
+- [One cut link blocked export, revoke and delete](hang17-cut-link-blocks-administration.md)
+- [`db create` waited up to a minute while another cell was down](hang18-create-waits-for-another-cell.md)
+- [After a power loss, writes end as unknown where a refusal would do](hang19-calls-wait-for-replay.md)
+
+**Fixed: documents that said what was not so**
+
+- [A read could wait for another stream's statement](promise1-reads-wait-for-a-statement.md)
+- [EXPLAIN of a write rolled back a transaction that had written to an R-tree](promise2-explain-interrupts-transaction.md)
+- [The Dockerfile's build failed for want of sqlite3.h](promise3-dockerfile-lacks-headers.md)
+- [A follower's refusal ended a report that the leader could have run](promise4-followers-refusal-ends-a-report.md)
+- [The systemd unit started without its volume, and a lost cell does not always return as it was](promise4-unit-starts-without-its-mount.md)
+
+**Fixed: found while those were being fixed**
+
+- [After a `ROLLBACK` in doubt, the rest of the next transaction committed by itself](abandoned-mark-frees-the-next-transaction.md)
+- [ADD COLUMN took a definition that VACUUM could not make again](added-column-breaks-vacuum.md)
+- [An administrator's open transaction could go on reading a deleted database](administrator-reads-a-deleted-database.md)
+- [A migration's ALTER COLUMN checked foreign keys that its file had turned off](alter-column-ignores-foreign-keys-off.md)
+- [ALTER COLUMN left a contentless full-text index with the old words](alter-column-leaves-a-contentless-index-behind.md)
+- [The benchmark's audit fails a sound database whose query ran out of time](audit-gives-up-on-a-slow-query.md)
+- [One byte that is not UTF-8 stopped migrations, the shell's `.schema`, and `EXPLAIN`](bad-text-stops-more-than-queries.md)
+- [Among slow disks, the balancer swamps the one that has just caught up](balancer-swamps-a-disk-that-caught-up.md)
+- [After a `ROLLBACK` in doubt, half of an atomic batch was committed](batch-loses-its-begin.md)
+- [A blank machine that joined under a removed node's name was taken for that node](blank-machine-is-taken-for-the-removed-node.md)
+- [A brief refusal ends a socket's stream, with an unknown outcome](brief-refusal-ends-a-stream.md)
+- [Many databases' large writes have another's small ones refused](bulk-writes-crowd-out-small-ones.md)
+- [A busy node refuses a large call with an HTTP error, which a client leaves its transaction for](busy-node-refuses-without-the-baton.md)
+- [A node that had been confirmed waited again for a longer log](confirmed-node-waits-again.md)
+- [Waiting transactions keep long names, in no account](connections-keep-long-names.md)
+- [One token's connections kill a node](connections-with-a-token-kill-a-node.md)
+- [Two seeds of the control plane's simulation failed through its model](control-plane-model-false-alarms.md)
+- [After a crash of all nodes with clocks behind, a revoked token worked](crash-forgets-the-time.md)
+- [Each crash in a row put a node's time another 10 s ahead](crashes-add-up-to-a-later-time.md)
+- [No index could be made on a large table with many STORED columns from JSONB](create-index-computes-all-stored-jsonb.md)
+- [In a cell of three, the two ends of a cut link created no database](creation-across-a-cut-link.md)
+- [A socket's cursor takes many times what it is counted for](cursors-take-more-than-they-count-for.md)
+- [A running node behind one cut link was removed as dead](cut-link-passes-for-a-dead-node.md)
+- [A node with a damaged replica could crash as it started](damaged-replica-crashes-the-start.md)
+- [Large calls with many arguments kill a node](decoded-calls-are-in-no-account.md)
+- [Survivors forgot the deletions of their last second, and a rescue revived those databases](deletion-forgotten-in-a-power-cut.md)
+- [A node with a full disk forgot deletions, and a rescue revived those databases](deletion-forgotten-on-a-full-disk.md)
+- [A deposed leader called a good token revoked](deposed-leader-refuses-a-good-token.md)
+- [A database without a majority was described as having a leader](described-leader-has-no-majority.md)
+- [A node that was drained at once lost its last requests](drained-node-falls-silent.md)
+- [DROP TABLE changed another table's rows in spite of its guard](drop-table-reaches-others-by-a-detour.md)
+- [A dry run passed an ALTER COLUMN that the real run refused](dry-run-skips-alter-columns-check.md)
+- [On a WebSocket, a transaction committed without a statement that had met an expired token](expired-token-leaves-a-gap.md)
+- [After an export, a full disk still ended reports and read-only transactions](export-ends-snapshots-on-a-full-disk.md)
+- [Clearing up after a failed sync could hide it](failed-sync-hidden-by-clean-up.md)
+- [A failed sync of the recorded time did not end the node](failed-sync-of-the-time-is-ignored.md)
+- [After a rescue of the directory, a database that had a majority got 404](false-404-after-a-rescue.md)
+- [After a shard had dropped rows of freed names, the first creation of a new name got 409](false-409-for-a-new-name.md)
+- [A transaction misses a revocation by a rescue that comes during its call](floor-that-rises-during-a-call.md)
+- [A follower that had skipped into a large write was sent a file that it could not use, for ever](follower-skips-into-a-unit.md)
+- [Of two followers without room, only the one that could not skip was asked to](follower-that-cannot-skip-is-the-only-one-asked.md)
+- [The last copy of a lost write was overwritten unless the old disk owned up](fork-unnoticed-without-the-old-disks-word.md)
+- [Replicas whose committed histories differed were not noticed](forked-histories-go-unnoticed.md)
+- [A founding that was cut short never ended](founding-waits-for-witnesses.md)
+- [A full-text table with `secure-delete` went on finding deleted rows](fts5-secure-delete-keeps-rows.md)
+- [A full disk ends reports whose replica has moved or been replaced](full-disk-ends-snapshots-of-a-removed-replica.md)
+- [A full disk ends reports and read-only transactions](full-disk-ends-snapshots.md)
+- [A node whose log was full at a power loss waited for a dead one](full-log-leaves-no-witness.md)
+- [A full response refused its batch's `ROLLBACK`, and later writes were lost](full-response-refuses-its-rollback.md)
+- [With the Go driver, the rest of a transaction committed by itself](go-driver-commits-the-rest.md)
+- [With the Go driver, the rest of a transaction committed by itself after a text with a `COMMIT`](go-text-with-a-commit-frees-its-transaction.md)
+- [A good token commits what a revoked one has written](good-token-commits-a-revoked-write.md)
+- [After half a surrogate pair, the rest of a transaction committed by itself](half-a-pair-ends-a-transaction-unseen.md)
+- [A rescue that was held up gave up nodes that had returned](held-up-rescue-gives-up-running-nodes.md)
+- [Idle connections shut newcomers out](idle-connections-shut-newcomers-out.md)
+- [An import gave up on an index that was very slow to check](import-gives-up-on-slow-expressions.md)
+- [An import did not check an index whose name the schema spells in two cases](import-misses-an-index-named-in-another-case.md)
+- [An import missed damage in some full-text tables](import-misses-damage-in-some-full-text-tables.md)
+- [An import did not notice damage under some indexes](import-misses-damage-in-some-indexes.md)
+- [An import refused, or kept, index entries that another SQLite had computed otherwise](import-of-another-sqlites-index.md)
+- [An import took a file whose virtual table was too damaged to open](import-takes-a-virtual-table-that-does-not-open.md)
+- [An index on a STORED column that another SQLite computed lost rows](imported-stored-column-drifts.md)
+- [An UPDATE left the index on a STORED column behind](index-on-a-stored-column-falls-behind.md)
+- [An index on `jsonb_extract()` of an object or an array missed rows](index-on-an-extracted-object.md)
+- [An index on json_array(a) missed rows that came from json()](index-on-json-misses-rows.md)
+- [An import of many databases that is interrupted can omit `OUTCOME_UNKNOWN`](interrupted-import-omits-outcome-unknown.md)
+- [A rescue of the root that was cut short was never recorded](interrupted-rescue-of-the-root.md)
+- [An index on `jsonb(a)` missed rows, and a `STORED` one kept an export from importing](jsonb-has-more-than-one-form.md)
+- [The kernel keeps megabytes for each client that does not read](kernel-keeps-what-clients-do-not-read.md)
+- [One tenant's large results can delay or drop another's large ones](large-messages-share-a-queue.md)
+- [A write from the moment after a snapshot lost its last copy](last-write-of-a-fork-is-overwritten.md)
+- [A rescue, a release, a withdrawal, a correction or a drain that came late undid a later change](late-calls-undo-later-ones.md)
+- [A copy that took long to make outlived its database](late-copy-outlives-its-database.md)
+- [A withdrawal that was late on its way from the client withdrew a correction](late-withdrawal-hits-a-correction.md)
+- [A leader whose disk hangs on reads alone keeps its databases](leader-whose-reads-hang.md)
+- [A migration that renamed a table under `legacy_alter_table` emptied another](legacy-rename-ignores-foreign-keys-off.md)
+- [After a rescue of the directory, lists left a database out, and a migration was done without it](lists-omit-a-forgotten-database.md)
+- [After a rescue of the root, a new migration could count as done without running](migration-ids-follow-the-clock.md)
+- [A replica that moved still ended a read-only transaction whose files were closed](moved-replica-ends-a-snapshot-of-closed-files.md)
+- [A replica that moved still ended a read-only transaction that began after a write](moved-replica-ends-an-unread-snapshot.md)
+- [A replica that moved, or caught up by a copy, ended its reports and read-only transactions](moved-replica-ends-its-snapshots.md)
+- [After a failed call, `@tursodatabase/serverless` ran the rest of a transaction outside it](serverless-client-leaves-its-transaction.md)
+- [The native client showed no code for a cursor that failed as a whole](native-client-loses-the-code.md)
+- [A neighbour's read-only transactions ended those of a small database](neighbours-files-end-small-snapshots.md)
+- [On a full disk, a neighbour's large snapshot ended a small one](neighbours-files-in-memory-end-snapshots.md)
+- [A new database had no schema while the root's cell was down](new-database-lacks-migrations.md)
+- [For a second after a change of leader, status could say "Healthy" too early](new-leader-trusts-a-follower.md)
+- [A new voter could lack entries that another replica had given up](new-voter-lacks-what-was-given-up.md)
+- [The documented upgrade did not work from 31ebb87](no-way-to-upgrade.md)
+- [A node that ran without its volume was called drained](node-without-its-volume-is-called-drained.md)
+- [A virtual column that was NOT NULL read as NULL](not-null-column-reads-null.md)
+- [An old disk that had served nothing cost another node its replica](old-disk-owns-up-to-nothing.md)
+- [An old disk voted twice in one term](old-disk-voted-twice-in-a-term.md)
+- [The databases' open files ignored the process's limit](open-files-ignore-the-limit.md)
+- [A very large open transaction keeps other databases' large writes out](open-transaction-keeps-large-writes-out.md)
+- [Many open transactions could kill a node](open-transactions-keep-memory.md)
+- [On a slow node, every read overtakes](overtakers-swamp-a-slow-node.md)
+- [A panic in a turn's commit ended the process](panic-in-a-commit-ends-the-node.md)
+- [A parked transaction keeps other databases' large reads out](parked-transaction-keeps-reads-out.md)
+- [After a rescue, a purge leaves a database one file, which may have rotted unseen](purge-trusts-a-rescued-replica.md)
+- [A disk quota that was used up ended the node](quota-ends-the-node.md)
+- [Behind a very slow link, a rebuild never ends](rebuild-on-a-very-slow-link.md)
+- [After a slow disk has recovered, checkpoints keep their lowest pace](recovered-disk-keeps-its-lowest-pace.md)
+- [A rescue that was refused had an old disk believed](refused-rescue-ends-a-wait.md)
+- [After a refused `ROLLBACK`, a connection failed every statement for good](refused-rollback-leaves-a-stream-stuck.md)
+- [Refusing a call that was full of colons took five seconds of CPU](refusing-colons-takes-seconds.md)
+- [After a `ROLLBACK` in doubt, `RELEASE` denied a transaction that had committed](release-forgets-a-commit-in-doubt.md)
+- [In Hrana 2, a transaction that `RELEASE` had committed was said to be rolled back](released-transaction-is-denied.md)
+- [A remembered deletion revoked the tokens of the name's next database](remembered-deletion-revokes-the-next-database.md)
+- [The only replica with a database's last writes could be removed or purged](removal-trusts-a-damaged-majority.md)
+- [A removal or a purge left the last writes on one replica, whose file had rotted unseen](removal-trusts-a-lagging-majority.md)
+- [Beside a damaged replica, a removal or a purge leaves a database one file, which may have rotted unseen](removal-trusts-one-sound-file.md)
+- [A removed machine that starts out of reach acts as a member for a moment](removed-machine-is-a-member-for-a-moment.md)
+- [A removed machine overwrote the topology with its old one](removed-machine-overwrites-the-topology.md)
+- [A removed machine took its name back from the node that had been given it](removed-machine-takes-its-name-back.md)
+- [A removed node that held only set-aside copies exited 0](removed-node-hides-its-copies.md)
+- [RENAME COLUMN made a column that was computed from itself](renamed-column-is-computed-from-itself.md)
+- [A full-text table that was renamed to one of its columns was lost, and its export refused](renamed-full-text-table-does-not-open.md)
+- [A repeated pull could stall a replica's recovery for good](repeated-pull-stalls-a-recovery.md)
+- [The repeat that finished a rescue of the root said that it was refused](repeated-rescue-of-the-root-is-refused.md)
+- [Repeats of a call that overtook together left snapshots open for ever](repeats-that-overtake-leak-snapshots.md)
+- [Repeats of a keyed call with a large result kill a node](repeats-wait-for-their-commit-in-no-account.md)
+- [A replica that its group had replaced was shown as a follower](replaced-replica-is-shown-as-a-follower.md)
+- [A rescue of everything exited 0 beside a database without a majority](rescue-of-all-misses-a-forgotten-database.md)
+- [A rescue of the root that had worked was reported as unknown, and its repeat refused](rescue-overtakes-a-joining-node.md)
+- [A rescue passed over a database whose leader was damaged, and exited 0](rescue-passes-over-a-damaged-leader.md)
+- [A rescue revived deleted databases while the node that remembered their deletion was down](rescue-skips-a-silent-witness.md)
+- [A rescue that lets a restored node go on could undo a revocation](rescue-that-ends-a-wait-undoes-revocations.md)
+- [A node could not restart on a disk with no free block](restart-with-no-free-block.md)
+- [A restarted leader exited 0 without a write that it had acknowledged](restarted-leader-exits-0.md)
+- [A restored node that was down during a rescue could undo a revocation for a moment](restored-node-is-down-during-a-rescue.md)
+- [The results of running calls could kill a node](results-of-running-calls.md)
+- [Results that wait for a slow commit are in no account](results-wait-for-their-commit-in-no-account.md)
+- [After the end of a wait, a deleted database could take its name back from a later one](revived-database-ousts-its-successor.md)
+- [A revoked token keeps its connections with OPTIONS *](revoked-token-keeps-its-connections.md)
+- [In a transaction that has ended, what follows a ROLLBACK succeeds without running](rollback-hides-a-second-statement.md)
+- [Two stock clients reported a refusal for a transaction that had committed](rollback-masks-a-commit.md)
+- [Salvage left out a rescued database, for a deletion that only the lost nodes knew](salvage-believes-a-lost-deletion.md)
+- [Salvage left out the last write of a replica that had given up its file](salvage-of-a-forgone-file.md)
+- [Salvage left out the last write of a replica whose file had rotted](salvage-omits-a-damaged-replicas-last-write.md)
+- [Salvage passed over a damaged replica whose log had replaced the bad page](salvage-passes-over-a-healed-copy.md)
+- [Salvage took the first file of a failed creation for a database](salvage-takes-a-failed-creation.md)
+- [Salvage took a half-received file for a database](salvage-takes-a-half-received-file.md)
+- [A read-only token kills a node with savepoints on a socket](savepoints-fill-a-sockets-batons.md)
+- [A second hello kills an insecure node](second-hello-kills-an-insecure-node.md)
+- [A second rescue of the root that was cut short was never recorded](second-rescue-of-the-root-goes-unrecorded.md)
+- [A command that gets two signals ends without a word, though its write is applied](second-signal-says-nothing.md)
+- [A test of a shard's rescue depended on where databases were placed](shard-rescue-test-depends-on-placement.md)
+- [Filling several shares of memory at once kills a node](shares-of-memory-exceed-the-node.md)
+- [The shell committed a transaction without a statement that it had not sent](shell-commits-without-a-withheld-statement.md)
+- [The shell and the console forgot that a transaction might have committed](shell-forgets-a-commit-in-doubt.md)
+- [A node whose removal a rescue had undone stayed silent for ever](silent-node-misses-a-rescue.md)
+- [The simulator excused faults that hid losses, and raised false alarms](simulator-excuses-and-false-alarms.md)
+- [The simulator did not expect a write that committed after its last restart](simulator-misses-a-last-write.md)
+- [The simulator took a write for lost that was in one disk's file and another's log](simulator-misses-a-split-write.md)
+- [The simulator took a file of hashes for the last of a replica](simulator-takes-hashes-for-a-copy.md)
+- [The simulator wanted a warning before the failed call had returned](simulator-wants-a-warning-too-soon.md)
+- [A follower gave up its file although an absent replica had none](skip-leaves-one-file.md)
+- [A follower that gave up its file for room could leave only one that was of use](skip-leaves-one-usable-file.md)
+- [A call that queues for a slow disk is refused only after a second](slow-disk-refuses-after-a-second.md)
+- [One follower behind a slow link stopped all writes after a large one](slow-follower-stops-small-writes.md)
+- [A node with a slow disk hands all its leaders to disks that are just as slow](slow-leader-swamps-equal-disks.md)
+- [A split of a shard that took over a minute began again for ever](slow-split-starts-over.md)
+- [Small writes are rationed for what bulk work has done](small-writes-are-rationed-for-bulk-work.md)
+- [A WebSocket denied a transaction that had committed](socket-forgets-a-commit-in-doubt.md)
+- [Over a WebSocket, long SQL that is not ASCII failed with `SQL_NOT_FOUND`](socket-store-too-small.md)
+- [A healthy cluster spilled acknowledged writes, and its log passed the limit](sound-followers-spill.md)
+- [A stop that had left nothing out exited 75](sound-stop-exits-75.md)
+- [A stalled split stopped migrations, hints and janitors for the names that were not moving](stalled-split-stops-the-other-half.md)
+- [A removal or rescue during an ordinary restart could revoke all tokens](starting-node-passes-for-a-waiting-one.md)
+- [A node that was stopped just after its start exited 0 without a write that it had acknowledged](stop-before-admission-exits-0.md)
+- [Beside a rotted replica, a follower exited 0 without a write that it had helped to acknowledge](stop-beside-a-rotted-replica-exits-0.md)
+- [A follower whose peers had died exited 0 with files that lacked writes](stop-beside-dead-peers-exits-0.md)
+- [A cluster that stops while replicas move can exit 0 and leave an old file behind](stop-during-a-move-leaves-an-old-file.md)
+- [A stop exited 0 beside a file that had gone out of use](stop-exits-0-beside-a-file-out-of-use.md)
+- [A stop exited 75 for a deleted database, or for an election that nobody held](stop-waits-for-a-deleted-database.md)
+- [A stop with no client waited for its own background calls](stop-waits-for-its-own-upkeep.md)
+- [A node that knew it was behind exited 0 with old files](stop-while-catching-up-exits-0.md)
+- [After a `ROLLBACK` in doubt, stored SQL got `TRANSACTION_COMMITTED` for good](stored-sql-stays-in-an-abandoned-transaction.md)
+- [After an outage, a connection said `TRANSACTION_COMMITTED` of transactions that never ran](stream-stays-in-an-ended-transaction.md)
+- [An index was refused for a string that spelt the name of a JSONB column](string-is-taken-for-a-jsonb-column.md)
+- [Text that is not UTF-8 was changed without a word](text-that-is-not-utf8-is-changed.md)
+- [A time limit that a call had spent waiting was recorded under its key](time-limit-of-a-busy-node-is-recorded.md)
+- [A surviving tombstone revoked the tokens of the name's next database](tombstone-revokes-the-next-database.md)
+- [An open transaction keeps most of what a busy node lends](transaction-keeps-a-busy-nodes-loans.md)
+- [Several open transactions kept most of what a busy node lends](transactions-keep-a-busy-nodes-loans-together.md)
+- [With all disks full, a database could be neither read nor deleted, for good](two-followers-without-room.md)
+- [Two writers shared the temporary file of `cluster.json`](two-writers-of-the-record.md)
+- [Undoing a migration gave a database the export of an earlier one of its name](undo-restores-a-namesake.md)
+- [Undoing a migration brought back a database that had been deleted meanwhile](undo-revives-a-deleted-database.md)
+- [One tenant kills a node by not reading its refusals](unread-refusals-kill-a-node.md)
+- [No rescue ended a wait of the root while its last rescue was unrecorded](unrecorded-rescue-keeps-a-wait.md)
+- [A restarted replica can wait unseen for a longer log whose node cannot win](unseen-wait-for-a-longer-log.md)
+- [On a slow disk, urgent checkpoints get a tenth of it](urgent-checkpoints-starve.md)
+- [The log of a node that waited for a witness grew past its limit](waiting-node-outgrows-its-log.md)
+- [A witness that had lost its log vouched for an old disk](witness-without-its-log-vouched.md)
+- [A write was proposed on the room of a follower that could not catch up](write-proposed-on-useless-room.md)
+- [On XFS, a copy on its way in took space that was promised to others](xfs-takes-promised-space.md)

@@ -1,0 +1,25 @@
+# A database with a majority is refused while the directory has none
+
+Status: fixed, as far as any design can
+
+**How it showed.** With three of nine nodes down, a restarted node refused 22 of 32 databases that had a majority. It
+costs time only.
+
+**Cause.** A node looks a name up in the directory when it first meets it (`route/directory.go`), even if it has a
+replica of that database.
+
+**What was tried.** A node asked the cell's nodes what they hold, and served a published database with a majority if more than half of the
+cell answered and none had heard of a name being freed without a tombstone. That mended the case above, and was undone because it lost writes.
+Four nodes of seven were cut off and named as lost. The other three had a majority of the directory, rescued a database and deleted it. One of the
+four restarted, found the database among them, and acknowledged a write to it. Without that lookup it refuses.
+
+No rule can mend that. The four see exactly what they would see if the three had merely died, so whatever serves the one case serves the other. Only
+the directory's majority shows that nobody else has had it. [Nodes that were named as lost](lost-nodes-that-still-run.md) do such harm
+already with the routes that they have cached, or with a majority of the directory; the lookup added to it.
+
+**Decision.** Without proof, a node waits. That is now [a stated limit](../measurements/limits.md), and no code has changed.
+
+**Test.** `simulation.TestADatabaseWithAMajorityWaitsForTheDirectory` and `TestMostOfACellRefusesADatabaseWithoutTheDirectory` require the refusal, and the first that it ends.
+`TestMostOfACellDoesNotFindADatabaseThatTheRestHasDeleted` and `TestNoDatabaseThatWasDeletedWithoutATombstoneIsFoundInItsCell` show what serving would cost.
+
+**Found by.** Those who mended or checked the bugs of 31ebb87; which of them was not recorded.

@@ -1,0 +1,123 @@
+# Decisions
+
+One file for each: the problem, every option with its numbers, and what failed.
+
+**Replication and storage**
+
+- [shared-log.md](shared-log.md): one log for all groups, and telling a torn tail from damage.
+- [damage.md](damage.md): what counts as damage, and what the log can lose and go on.
+- [salvage.md](salvage.md): plain files from whatever is left.
+- [backup.md](backup.md): one upload a node, and the bucket's listing as the only index.
+- [restore-in-place.md](restore-in-place.md): a restore is one write, and needs no fence.
+- [page-deltas.md](page-deltas.md): diffing, hashing and flushing pages.
+- [lazy-files.md](lazy-files.md): when a database's file is written, and trusted again after a crash.
+- [hot-file.md](hot-file.md): checkpoints that write the changing pages side by side, and deltas that copy.
+- [disk-budget.md](disk-budget.md): pacing a disk whose limits are unknown, cold starts and slow disks.
+- [elections.md](elections.md): finding a dead leader without ticking its followers.
+- [failover.md](failover.md): what a dead node, a cut link or a bad disk cost under load, and why.
+- [recovery.md](recovery.md): why a replica that is behind catches up outside Raft.
+- [returning.md](returning.md): pacing a node's return, restart and rebuilding under load.
+- [identity.md](identity.md): noticing a disk that went back in time.
+- [keepers.md](keepers.md): why a promise counts only once other disks have its position, which replaced that guess.
+- [namesakes.md](namesakes.md): two processes with one node's name.
+- [half-a-directory.md](half-a-directory.md): a log and files from different times, and who may give entries up.
+- [whose-disk.md](whose-disk.md): old logs, second foundings, volumes that are not mounted, and names that a rescue forgot.
+- [self-repair.md](self-repair.md): why repair gives nothing up without proof, and how a real disk comes back.
+- [stuck-groups.md](stuck-groups.md): a follower without room, files that stay unusable, and records that only grew.
+- [engine-parts.md](engine-parts.md): splitting the engine into parts that own their state.
+- [drafts.md](drafts.md): drafts: a full log still starts, votes and keeps.
+- [quick-starts.md](quick-starts.md): a start reads outlines, not the log.
+- [repair-by-pages.md](repair-by-pages.md): a replica is repaired by the pages that differ.
+- [restore-beside-a-stand-in.md](restore-beside-a-stand-in.md): a restore beside a directory that stands in for a volume.
+- [charging-writes.md](charging-writes.md): charging a write once its size is known.
+- [heirs.md](heirs.md): who succeeds a busy leader, and how soon.
+- [returning-under-load.md](returning-under-load.md): slow disks, long absences, empty nodes and overload at month end.
+
+**SQL**
+
+- [sqlite-binding.md](sqlite-binding.md): getting SQLite into the binary, and the traps in its sandbox.
+- [sqlite-version.md](sqlite-version.md): which release has the fewest faults, and repairing what another wrote.
+- [erasure.md](erasure.md): keeping deleted rows out of reads and exports.
+- [counters.md](counters.md): `changes()` for each stream, through SQLite's public interface.
+- [changing-tables.md](changing-tables.md): `ALTER COLUMN`, and the rows that drizzle-kit lost.
+- [schema-limits.md](schema-limits.md): no statement may leave a database that cannot be opened.
+- [imports.md](imports.md): telling damage from what ordinary SQL leaves behind.
+- [fast-lane.md](fast-lane.md): one worker for short calls, and how long ones leave it.
+- [long-reads.md](long-reads.md): sharing what is left of the CPU among reports, and where they run.
+- [idempotency-keys.md](idempotency-keys.md): keys that survive exactly what their writes survive.
+- [spent-keys.md](spent-keys.md): three layouts for a day of keys on disk.
+- [one-outcome.md](one-outcome.md): recording errors and commits, so that no retry is misled.
+- [migrations.md](migrations.md): reaching every database once, and missing none.
+- [migration-tools.md](migration-tools.md): applying other tools' files as they do.
+- [moving-in.md](moving-in.md): databases that have had migrations elsewhere.
+- [late-requests.md](late-requests.md): a deletion that outlives its database, and a write that outlives its token.
+- [undoing-migrations.md](undoing-migrations.md): withdrawing and holding, and what one transaction cannot honour.
+- [large-writes.md](large-writes.md): writes and results that are larger than memory.
+- [see-and-stop.md](see-and-stop.md): counting, ranking, cancelling and suspending a tenant's work.
+
+**Clients**
+
+- [front-door.md](front-door.md): why the commonest request bypasses `net/http`.
+- [decoding-calls.md](decoding-calls.md): recognising a call's shape instead of parsing it.
+- [forwarding.md](forwarding.md): telling a slow call from a lost one.
+- [client-transactions.md](client-transactions.md): keeping statements within their client's transaction.
+- [unreadable-results.md](unreadable-results.md): a result that a client cannot read never hides a commit.
+- [dumps.md](dumps.md): importing SQL from sqlite3, D1 and Python.
+- [credentials.md](credentials.md): scopes, the audit log, and changing the secret under load.
+- [tokens.md](tokens.md): binding a token to one database, through restores, rescues and wrong clocks.
+- [browsers.md](browsers.md): keeping web pages out of an insecure cluster, and other clients in.
+- [websocket.md](websocket.md): why a socket ends at the node that accepted it.
+- [exports.md](exports.md): a manifest, and what an import may call a success.
+- [export-checksum.md](export-checksum.md): a checksum that travels inside the file.
+- [commands.md](commands.md): timeouts, lost answers, and SQL that arrives as it was given.
+- [receipts.md](receipts.md): a forwarded call without a key outlives its leader.
+- [hrana-1.md](hrana-1.md): the Go driver's WebSocket, which repeats writes unasked.
+
+**The cluster**
+
+- [founding.md](founding.md): one command line that founds, restarts and rejoins.
+- [status.md](status.md): accounting for every database without waking one, and room for repair.
+- [disk-space.md](disk-space.md): counting what a disk has been promised, and who may use the reserve.
+- [directory.md](directory.md): names, and creates and deletes that survive a crash.
+- [proof.md](proof.md): what may be destroyed, rescued or removed, and on whose word.
+- [rescue.md](rescue.md): why a rescue makes a new group, and a directory is rebuilt once.
+- [cluster-version.md](cluster-version.md): upgrades that can be undone until an operator says otherwise.
+- [balancing.md](balancing.md): repair and balance without a planner.
+- [cells.md](cells.md): how nodes are grouped, and what broke at each size.
+- [cells-alone.md](cells-alone.md): a name's hash decides its cell, and how a cell splits without moving.
+- [cluster-parts.md](cluster-parts.md): the control plane as parts, and its simulation.
+- [administrative-crowds.md](administrative-crowds.md): why administrative calls take turns.
+- [what-a-rescue-can-know.md](what-a-rescue-can-know.md): a rescue keeps whatever a remaining disk or the backup knows.
+- [restarts-under-load.md](restarts-under-load.md): restarts and take-overs at month end.
+- [zones.md](zones.md): cells that mend their own zones.
+- [relief.md](relief.md): relieving a full or hot cell.
+- [thousand-nodes.md](thousand-nodes.md): a thousand simulated nodes that cost no more each than fifty.
+- [a-million-databases.md](a-million-databases.md): dormant replicas, and what still grows.
+
+**Speed**
+
+- [speed.md](speed.md): where the whole system's time went, and what won it back.
+- [rounds.md](rounds.md): pacing by the spare CPU, quick transactions, several workers, and no single loop.
+- [open-databases.md](open-databases.md): thousands of active databases, bounded by memory.
+- [tail-latency.md](tail-latency.md): why p99 was missed with CPU to spare.
+- [collector.md](collector.md): recycling calls and entries, for fewer garbage collections.
+- [sharing-the-disk.md](sharing-the-disk.md): keeping checkpoints, the kernel and a restart out of the log's way.
+- [little-memory.md](little-memory.md): data that does not fit the page cache.
+- [vacuum.md](vacuum.md): the copies that a VACUUM held, and which could go.
+- [cold-memory.md](cold-memory.md): prefetching, and one copy of each page.
+- [timer-slack.md](timer-slack.md): the Go runtime's monitor thread on one CPU.
+- [benchmark.md](benchmark.md): a generator that does not flatter, and an audit that scales.
+- [benchmark-shapes.md](benchmark-shapes.md): checking transactions and reports under load.
+- [reference-nodes.md](reference-nodes.md): a cloud's disk and a small machine's memory, on one large machine.
+- [polled-loop.md](polled-loop.md): one polled loop.
+- [connection-storms.md](connection-storms.md): clients that open connections all at once.
+- [bursts.md](bursts.md): turns in bursts.
+- [off-heap.md](off-heap.md): deltas and pages outside the heap.
+- [one-copy.md](one-copy.md): one copy of each page.
+- [what-changed.md](what-changed.md): the loop's work follows what changed.
+- [slow-disk-and-overload.md](slow-disk-and-overload.md): one slow disk, and three times the load.
+
+**Testing**
+
+- [simulator.md](simulator.md): a whole cluster from one seed.
+- [fault-tests.md](fault-tests.md): real processes under load while things fail.

@@ -1,0 +1,24 @@
+# Measurements
+
+Runs and checks, each with its commit and method. [docs/performance.md](../../docs/performance.md) has the figures that hold now.
+
+- [failures-at-month-end.md](failures-at-month-end.md): each fault against its bar, the cause of each spike, and a follower that is cheap to promote.
+- [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
+- [bars-at-full-size.md](bars-at-full-size.md): the bars for speed and faults, at full size on a quiet machine.
+- [a-hundred-machines.md](a-hundred-machines.md): whether a hundred machines keep the rate per node of five.
+- [posting-cost.md](posting-cost.md): what one write costs its leader.
+- [benchmark-method.md](benchmark-method.md): what each shape sends, and what each figure counts.
+- [executor-cost.md](executor-cost.md): what a call costs around SQLite.
+- [interactive-rate.md](interactive-rate.md): what bounds interactive transactions.
+- [cost-of-a-write.md](cost-of-a-write.md): where a write's CPU goes, and timing a microsecond on a busy machine.
+- [cost-of-an-entry.md](cost-of-an-entry.md): the engine, Raft and the log when every database is busy.
+- [five-slower-machines.md](five-slower-machines.md): month end, a kill and a pause on separate machines.
+- [earlier-performance.md](earlier-performance.md): the runs of earlier versions, PostgreSQL's among them.
+- [independent-check.md](independent-check.md): every promise, checked from outside.
+- [break-in.md](break-in.md): attacks made from the documents alone, and the few that worked.
+- [separate-machines.md](separate-machines.md): what showed only with a machine to each node.
+- [promises.md](promises.md): the fixed list of promises, and [what checks of it found](promises-checked.md), also [of the newest](promises-checked-again.md).
+- [limits.md](limits.md): limits that break no promise.
+- [cost-of-the-fixes.md](cost-of-the-fixes.md): what the fixes below cost in all.
+- [cost-of-keepers.md](cost-of-keepers.md): what those since d1d15c9 cost at month end.
+- [backup-checked.md](backup-checked.md): backup, checked from outside.
