@@ -20,7 +20,7 @@ var (
 	}
 )
 
-// bars are what month end must meet through each fault, as docs/benchmark.md words them.
+// bars are what month end must meet through each fault, as README.md words them.
 var bars = map[string]*report.Bar{
 	"kill": {HoldsFrom: 1, Figures: []report.Bound{
 		{Name: busyWroteAfter, Short: "writes", AtMost: 400}, {Name: readyAfter, Short: "ready", AtMost: 3000},

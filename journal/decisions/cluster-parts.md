@@ -7,7 +7,7 @@ The model knows the truth about every group, and fails a run when a replica is d
 **The problem.** `Cluster` had about 140 methods in 29 files, and any could change any field. It is the code that deletes replicas, and only
 tests of real processes ran it: a few dozen schedules, in three minutes.
 
-**The parts** are in [the architecture](../../docs/architecture.md#the-control-plane). The code was moved by a script, function by function, and changed afterwards.
+**The parts** are in [the architecture](../../internal/README.md#the-control-plane). The code was moved by a script, function by function, and changed afterwards.
 A part calls only those made before it. The few calls the other way are functions that it is handed, such as the janitor's sweep.
 
 | Option | Why |

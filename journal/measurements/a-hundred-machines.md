@@ -53,7 +53,7 @@ Those held 2,000 to 3,400 with HAProxy, and 2,400 to 4,800 without; four held th
 ## The method
 
 The machines were virtual, with AMD EPYC cores, uncapped disks and a round trip of 2 ms. The node was pinned to one core, of which the hosts took a median of 1 to 10%, and at times 41%. Security was off.
-Each node had 1,000 databases, 80 of them busy, at `--scale 0.01`. Each machine's generator drove busy firms of its own cell (`--own`), on a [shared schedule](../../docs/benchmark.md#other-machines).
+Each node had 1,000 databases, 80 of them busy, at `--scale 0.01`. Each machine's generator drove busy firms of its own cell (`--own`), on a [shared schedule](../../internal/bench/README.md#other-machines).
 
 Each also had its own HAProxy, with `deploy/haproxy.cfg` and the whole map. To spare the tunnel, it checked the health of its own cell only, and sent requests that name no database to its own node.
 So the postings of one proxy all went to one cell, which flatters the map. "Any node" gave each generator all hundred URLs.

@@ -98,7 +98,7 @@ func TestOnlySQLiteUsesCgo(t *testing.T) {
 }
 
 func TestEveryPackageIsDescribed(t *testing.T) {
-	architecture, err := os.ReadFile("../../docs/architecture.md")
+	described, err := os.ReadFile("../../internal/README.md")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -106,8 +106,8 @@ func TestEveryPackageIsDescribed(t *testing.T) {
 		if !strings.HasPrefix(pkg.Doc, "Package "+pkg.Name+" ") {
 			t.Errorf("%s does not open with what it owns", path)
 		}
-		if !strings.Contains(string(architecture), "`"+pkg.Name+"`") {
-			t.Errorf("docs/architecture.md does not mention %s", path)
+		if !strings.Contains(string(described), "`"+pkg.Name+"`") {
+			t.Errorf("internal/README.md does not mention %s", path)
 		}
 	}
 }
