@@ -116,7 +116,8 @@ func (d *Driver) exchange(ctx context.Context, method, path string, in io.Reader
 	}
 	body, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
 	err = fmt.Errorf("%s %s: %w", method, path, statusError{resp.StatusCode, string(body)})
-	if hasStatus(err, http.StatusServiceUnavailable) || hasStatus(err, http.StatusGatewayTimeout) {
+	switch resp.StatusCode {
+	case http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
 		return transient{err}
 	}
 	return err

@@ -99,7 +99,7 @@ func parse(status int, body []byte) (resp hrana.Response, _ ledger.Outcome, err 
 	case http.StatusOK:
 	case http.StatusServiceUnavailable:
 		return resp, ledger.Refused, nil
-	case http.StatusGatewayTimeout:
+	case http.StatusBadGateway, http.StatusGatewayTimeout: // a proxy may have passed the call on
 		return resp, ledger.Unknown, nil
 	default:
 		return resp, ledger.Wrong, fmt.Errorf("HTTP %d: %s", status, body)
