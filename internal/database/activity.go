@@ -36,11 +36,13 @@ type Activity struct {
 type watch struct {
 	sync.Mutex
 	conn  *sqlite.Conn // nil between calls, when the rest means nothing
-	call  *Call
+	call  *job
 	txn   *transaction // that the call continues
 	id    uint64       // of txn; otherwise zero until the call is listed
 	write bool         // it may
-	sql   []byte       // points into the call
+	// sender is the call's origin, if another attempt at the call could write whatever becomes of txn.
+	sender Origin
+	sql    []byte // points into the call
 	// began is when the call did, and lap when its latest statement began or ended.
 	began, lap time.Duration
 	timing     bool  // a statement has begun and not ended
@@ -77,8 +79,11 @@ func (x *executor) show(t *tenant, j *job) {
 	w, now := &x.watch, x.m.now()
 	w.Lock()
 	defer w.Unlock()
-	w.conn, w.call, w.txn, w.write = x.conn, x.call, x.txn, !x.noWrites && !x.call.ReadOnly
-	w.id, w.began, w.lap, w.ended = 0, now, now, nil
+	w.conn, w.call, w.txn, w.write = x.conn, j, x.txn, !x.noWrites && !x.call.ReadOnly
+	w.id, w.began, w.lap, w.ended, w.sender = 0, now, now, nil, Origin{}
+	if !j.ReadOnly && (x.txn == nil || hasSeveralStatements(&x.pipeline)) {
+		w.sender = j.Origin
+	}
 	if x.txn != nil {
 		w.id = x.txn.step.txn
 	}
@@ -184,7 +189,7 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 	defer m.mu.Unlock()
 	running := map[uint64]bool{}
 	m.eachCall(func(w *watch) {
-		a := Activity{Group: w.call.Group, Age: m.now() - w.began, InTransaction: w.txn != nil}
+		a := Activity{Group: w.call.Group, Age: m.now() - w.began, InTransaction: w.txn != nil, Origin: w.sender}
 		switch {
 		case a.InTransaction && w.txn.fate != nil:
 			a.Age = m.now() - w.txn.began
@@ -192,9 +197,6 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 			return
 		case w.id == 0:
 			w.id = rand.Uint64() | 1
-		}
-		if !a.InTransaction && !w.call.ReadOnly {
-			a.Origin = w.call.Origin
 		}
 		a.ID, a.SQL, running[w.id] = w.id, string(w.sql), true
 		found = append(found, a)
@@ -207,27 +209,5 @@ func (m *Manager) Activities(longerThan time.Duration) (found []Activity) {
 			}
 		})
 	}
-	return found
-}
-
-// Cancel undoes the [Activity] with an id, and reports whether there was one.
-func (m *Manager) Cancel(id uint64) (found bool) {
-	defer m.host.Kick()
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	// In this order, so that a call which begins meanwhile is caught by one or the other.
-	for _, t := range m.tenants {
-		t.eachTransaction(func(txn *transaction, r *reader) {
-			if txn.step.txn == id && t.cancelTransaction(txn, r) {
-				found = true
-			}
-		})
-	}
-	m.eachCall(func(w *watch) {
-		if w.id == id && id != 0 {
-			w.end(errCancelled)
-			found = true
-		}
-	})
 	return found
 }

@@ -30,11 +30,13 @@ func (h *fakeHost) awaitActivity(sql string, idle bool) Activity {
 	}
 }
 
-func (h *fakeHost) cancel(a Activity) {
+func (h *fakeHost) cancel(a Activity) *Cancellation {
 	h.tb.Helper()
-	if !h.m.Cancel(a.ID) {
+	c := h.m.Cancel(a.ID)
+	if c == nil {
 		h.tb.Fatalf("%+v was not found", a)
 	}
+	return c
 }
 
 func (h *fakeHost) suspend(s membership.Suspension) {
@@ -59,7 +61,7 @@ func TestACancelledCallIsUndoneAndNotRunAgain(t *testing.T) {
 	writer.expect("SQLITE_INTERRUPT SQLITE_INTERRUPT ok", requests...)
 	h.client().check(behind, "ok")
 	h.expect("1,3", all)
-	if h.m.Cancel(a.ID) || h.m.Cancel(0) {
+	if h.m.Cancel(a.ID) != nil || h.m.Cancel(0) != nil {
 		t.Error("what has ended was cancelled")
 	}
 }
@@ -101,7 +103,7 @@ func TestATransactionThatHasCommittedIsNotCancelled(t *testing.T) {
 		return tenant.state == resting
 	})
 	reply := c.send("COMMIT")
-	if <-reached; h.m.Cancel(open.ID) {
+	if <-reached; h.m.Cancel(open.ID) != nil {
 		t.Error("it was said to be cancelled")
 	}
 	close(goOn)

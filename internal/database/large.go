@@ -1,6 +1,7 @@
 package database
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -142,11 +143,11 @@ func (t *tenant) commitLarge(x *executor, j *job, response []byte) {
 	t.commit()
 }
 
-func (t *tenant) send(x *executor, j *job, draft *pages.Draft) ([]byte, error) {
+func (t *tenant) send(x *executor, j *job, draft *pages.Draft) (_ []byte, err error) {
 	t.loan.set(true)
 	defer t.loan.set(false)
 	x.show(t, j)
-	defer x.hide(nil)
+	defer func() { err = cmp.Or(x.hide(nil), err) }()
 	x.beginStatement([]byte("COMMIT"))
 	return staged.Send(t.leadership, draft, func() error {
 		if t.m.spool.Keep(t.group); x.stopped.Load() {

@@ -171,7 +171,7 @@ func cancelStaging(t *testing.T, key string) {
 	h.await("something is staged", func() bool { return h.tail() > 0 })
 	h.expect("30000 ok", sumLarge, closeStream)
 	running := h.m.Activities(0)
-	if len(running) != 1 || !h.m.Cancel(running[0].ID) {
+	if len(running) != 1 || h.m.Cancel(running[0].ID) == nil {
 		t.Fatalf("cannot cancel %v", running)
 	}
 	h.set(func() { h.holdsStaging = false })

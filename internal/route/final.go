@@ -7,6 +7,9 @@ import "github.com/flotilla-db/flotilla/internal/database"
 //
 // It reports false if it is too late for that. If the call was only passed on here, the same is still to be
 // done at the origin that it returns.
+//
+// It says nothing of earlier attempts. A call with a key may have one in doubt, at this node or by its client at
+// another, so only its leader can tell that it is over: see [database.Cancellation.IsFinal].
 func (r *Router) MakeFinal(node string, attempt uint64) (_ database.Origin, ok bool) {
 	r.mu.Lock()
 	defer r.unlock()

@@ -29,3 +29,14 @@ func TestACancelledCallDoesNotRunAtTheNextLeader(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelledCallWithAnAttemptInDoubtStaysUnknown(t *testing.T) {
+	withTickets(t, func(w *world) {
+		w.nodes["a"].script = func(database.Call) database.Reply { return database.Reply{Status: database.Unknown} }
+		w.nodes["b"].script = func(c database.Call) database.Reply {
+			w.nodes["x"].MakeFinal("b", c.Origin.Attempt)
+			return database.Reply{Status: database.NotLeader}
+		}
+		w.submit("x", "db", database.Call{Body: []byte("write"), Key: "key"}).is(database.Unknown)
+	})
+}

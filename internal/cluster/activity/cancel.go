@@ -18,6 +18,9 @@ import (
 const (
 	callCancel    rpc.Method[uint64, bool]      = "cancel-query"
 	callMakeFinal rpc.Method[attempt, rpc.None] = "make-final"
+
+	// stepPatience bounds each of a leader's two waits, so that its answer is in time.
+	stepPatience = env.Patience * 2 / 5
 )
 
 // An attempt is named by where its sender has sent it, and the sender's number.
@@ -26,7 +29,8 @@ type attempt struct {
 	Number uint64
 }
 
-// Cancel undoes a [Query]. Once it has returned nil, nothing of that call or transaction commits.
+// Cancel undoes a [Query]. Once it has returned nil, nothing of that call or transaction has committed or will,
+// nor a repeat under its key.
 func (m *Monitor) Cancel(ctx context.Context, id string) error {
 	if err := m.members.Check(); err != nil {
 		return err
@@ -49,21 +53,26 @@ func (m *Monitor) Cancel(ctx context.Context, id string) error {
 
 // cancelHere first keeps the node that took the call from sending it to the next leader.
 func (m *Monitor) cancelHere(ctx context.Context, id uint64) (bool, error) {
-	var err error
+	var last database.Origin
 	for _, a := range m.databases.Activities(longCall) {
-		if a.ID == id {
-			err = m.makeFinal(ctx, a.Origin)
+		if a.ID == id && m.makeFinal(ctx, a.Origin) == nil {
+			last = a.Origin
 		}
 	}
-	found := m.databases.Cancel(id)
-	if found && err != nil {
-		return false, fmt.Errorf("%s has stopped the call, but the node that took it may run it again: %v", m.Self.Name, err)
+	c := m.databases.Cancel(id)
+	if c == nil {
+		return false, nil
 	}
-	return found, nil
+	ctx, cancel := context.WithTimeout(ctx, stepPatience)
+	defer cancel()
+	if !c.IsFinal(ctx, last) {
+		return false, fmt.Errorf("%s has stopped the call, but another attempt at it may have committed, or may yet", m.Self.Name)
+	}
+	return true, nil
 }
 
 func (m *Monitor) makeFinal(ctx context.Context, o database.Origin) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, env.Patience/2)
+	ctx, cancel := context.WithTimeout(ctx, stepPatience)
 	defer cancel()
 	switch a := (attempt{m.Self.Name, o.Attempt}); o.Node {
 	case "":

@@ -1,0 +1,95 @@
+package database
+
+import (
+	"context"
+
+	"github.com/flotilla-db/flotilla/internal/hrana"
+)
+
+// A Cancellation has ended a transaction, or one attempt at a call.
+type Cancellation struct {
+	sender Origin
+	answer chan cancelledAnswer // nil if no other attempt could write
+}
+
+// A cancelledAnswer is what a cancelled attempt was answered.
+type cancelledAnswer uint8
+
+const (
+	// otherAnswer asks for a repeat, or is the result of another attempt.
+	otherAnswer cancelledAnswer = iota
+	interrupted
+	// interruptionRecorded is committed under the call's key, and so is the answer to every attempt.
+	interruptionRecorded
+)
+
+// Cancel undoes the [Activity] with an id. It returns nil if there is none.
+func (m *Manager) Cancel(id uint64) (c *Cancellation) {
+	defer m.host.Kick()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	// In this order, so that a call which begins meanwhile is caught by one or the other.
+	for _, t := range m.tenants {
+		t.eachTransaction(func(txn *transaction, r *reader) {
+			if txn.step.txn == id && t.cancelTransaction(txn, r) {
+				c = new(Cancellation)
+			}
+		})
+	}
+	m.eachCall(func(w *watch) {
+		if w.id == id && id != 0 {
+			if c = (&Cancellation{sender: w.sender}); w.sender != (Origin{}) {
+				c.follow(w.call)
+			}
+			w.end(errCancelled)
+		}
+	})
+	return c
+}
+
+// follow needs the lock of the watch that shows the job, which cannot be answered meanwhile.
+func (c *Cancellation) follow(j *job) {
+	done := j.done
+	c.answer = make(chan cancelledAnswer, 1)
+	j.done = func(r Reply) {
+		switch {
+		case r.Status == OK && !j.recordsKey():
+			c.answer <- interrupted
+		case r.Status == OK && j.wrote: // all that it can still write is its failure
+			c.answer <- interruptionRecorded
+		default:
+			c.answer <- otherAnswer
+		}
+		done(r)
+	}
+}
+
+// IsFinal waits until it can tell that no attempt at the call has committed or will. last is an attempt whose
+// sender has promised to make no other. It may be called once.
+func (c *Cancellation) IsFinal(ctx context.Context, last Origin) bool {
+	if c.answer == nil {
+		return true
+	}
+	select {
+	case a := <-c.answer:
+		return a == interruptionRecorded || a == interrupted && c.sender == last
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// hasSeveralStatements reports whether a call could end its transaction and then write outside it.
+func hasSeveralStatements(p *hrana.Pipeline) bool {
+	n := 0
+	for i := range p.Requests {
+		switch r := &p.Requests[i]; r.Type {
+		case hrana.Sequence:
+			return true
+		case hrana.Execute:
+			n++
+		case hrana.Batch:
+			n += len(r.Steps)
+		}
+	}
+	return n > 1
+}

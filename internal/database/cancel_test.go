@@ -1,0 +1,70 @@
+package database
+
+import (
+	"context"
+	"testing"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+var forwarder = Origin{Node: "x", Attempt: 7}
+
+func (h *fakeHost) forwarded(key string) *client {
+	return &client{h: h, call: Call{Key: key, Origin: forwarder}}
+}
+
+func TestACancellationIsNotFinalIfItsLeaderIsLostFirst(t *testing.T) {
+	for key, answer := range map[string]string{"k": "unknown", "": "not_leader"} {
+		h := withTable(t, Options{})
+		c := h.forwarded(key)
+		reply := c.send(runaway, closeStream)
+		a := h.awaitActivity(runaway, false)
+		h.set(func() { h.paused = true })
+		cancellation := h.cancel(a)
+		h.awaitCommits(1)
+		impatient, stop := context.WithCancel(t.Context())
+		if stop(); cancellation.IsFinal(impatient, forwarder) {
+			t.Errorf("with key %q, it was final before a majority had it", key)
+		}
+		h.depose(multiraft.ErrUnknown, false)
+		if c.check(reply, answer); cancellation.IsFinal(t.Context(), forwarder) {
+			t.Errorf("with key %q, it was final although a repeat would run", key)
+		}
+	}
+}
+
+func TestACancellationIsFinalOnceRecordedOrOfTheLastAttempt(t *testing.T) {
+	for _, test := range []struct {
+		key   string
+		last  Origin
+		final bool
+	}{{"k", Origin{}, true}, {"", forwarder, true}, {"", Origin{}, false}} {
+		h := withTable(t, Options{})
+		h.forwarded(test.key).send(runaway, closeStream)
+		if h.cancel(h.awaitActivity(runaway, false)).IsFinal(t.Context(), test.last) != test.final {
+			t.Errorf("%+v does not hold", test)
+		}
+	}
+}
+
+func TestACancellationIsNotFinalIfAnotherAttemptHasTakenTheKey(t *testing.T) {
+	h := withTable(t, Options{})
+	h.forwarded("k").send(endless, closeStream)
+	a := h.awaitActivity(endless, false)
+	h.keyed("k").expect("ok ok", "INSERT INTO t VALUES (2)", closeStream)
+	if a = h.awaitActivity(a.SQL, false); h.cancel(a).IsFinal(t.Context(), forwarder) {
+		t.Error("it was final, although a write under its key has committed")
+	}
+}
+
+func TestOnlyACallThatCouldOutliveItsTransactionNeedsItsSender(t *testing.T) {
+	for final, requests := range map[bool][]string{true: {runaway}, false: {runaway, "ROLLBACK", "INSERT INTO t VALUES (2)"}} {
+		h := withTable(t, Options{})
+		c := h.forwarded("")
+		c.expect("ok", "BEGIN IMMEDIATE")
+		c.send(requests...)
+		if h.cancel(h.awaitActivity(runaway, false)).IsFinal(t.Context(), Origin{}) != final {
+			t.Errorf("for %q, final is not %v", requests, final)
+		}
+	}
+}
