@@ -108,7 +108,7 @@ func (c *Client) ImportWith(ctx context.Context, name string, file io.ReaderAt, 
 		params.Set("id", v.ID)
 		return retry(ctx, false, func() error {
 			answer.Reset()
-			return c.send(ctx, exchange{
+			return c.node.send(ctx, exchange{
 				method: http.MethodPut, path: path + "?" + params.Encode(), lengthy: size > 0,
 				body: io.NewSectionReader(file, 0, size), size: size, out: &answer,
 			})
@@ -122,7 +122,7 @@ func (c *Client) ImportWith(ctx context.Context, name string, file io.ReaderAt, 
 // Export writes a snapshot of a database to w. After an error, w may hold part of one.
 func (c *Client) Export(ctx context.Context, db cluster.Ref, w io.Writer) error {
 	return retry(ctx, true, func() error {
-		return c.send(ctx, exchange{
+		return c.node.send(ctx, exchange{
 			method: http.MethodGet, path: refPath(db, "/export"), lengthy: true,
 			out: w, mediaType: "application/vnd.sqlite3", sized: true,
 		})

@@ -58,7 +58,7 @@ func (s *Stream) cursor(ctx context.Context, sql string, rows Rows) error {
 	lines, w := io.Pipe()
 	defer lines.Close()
 	go func() {
-		w.CloseWithError(s.client.send(ctx, exchange{
+		w.CloseWithError(s.client.node.send(ctx, exchange{
 			method: http.MethodPost, path: strings.TrimSuffix(s.path, "pipeline") + "cursor",
 			body: bytes.NewReader(body), size: int64(len(body)), out: w, lengthy: true,
 		}))

@@ -37,7 +37,7 @@ func (c *Client) Read(ctx context.Context, database, sql string) (result hrana.R
 	body := hrana.Steps(hrana.SQL("BEGIN TRANSACTION READONLY"), hrana.SQL(sql))
 	err = retry(ctx, true, func() error {
 		x := exchange{method: http.MethodPost, path: pipelinePath(database), readOnly: true}
-		reply, err := c.fetch(ctx, x, body)
+		reply, err := c.node.fetch(ctx, x, body)
 		if err != nil {
 			return err
 		}
@@ -204,7 +204,7 @@ func (s *Stream) call(ctx context.Context, requests ...request) ([]hrana.Answer,
 	if err != nil {
 		return nil, err
 	}
-	reply, err := s.client.fetch(ctx, exchange{method: http.MethodPost, path: s.path, lengthy: true}, body)
+	reply, err := s.client.node.fetch(ctx, exchange{method: http.MethodPost, path: s.path, lengthy: true}, body)
 	if err != nil {
 		return nil, err
 	}
@@ -220,4 +220,4 @@ func (s *Stream) call(ctx context.Context, requests ...request) ([]hrana.Answer,
 }
 
 // URL returns the address that libSQL's clients need for a database.
-func (c *Client) URL(database string) string { return c.base + "/db/" + database + "/" }
+func (c *Client) URL(database string) string { return c.node.base + "/db/" + database + "/" }

@@ -23,33 +23,33 @@ type watchdog struct {
 }
 
 // watch returns the context for one request.
-func (c *Client) watch(ctx context.Context, lengthy bool) (context.Context, *watchdog) {
+func (t *transport) watch(ctx context.Context, lengthy bool) (context.Context, *watchdog) {
 	w := &watchdog{began: time.Now()}
 	ctx, w.cancel = context.WithCancelCause(ctx)
 	go func() {
-		for wait := c.timeout; ; {
+		for wait := t.timeout; ; {
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(wait):
 			}
 			switch silent := w.silence(); {
-			case silent < c.timeout:
-				wait = c.timeout - silent
-			case lengthy && silent/lengthyTimeouts < c.timeout && c.alive(ctx):
-				wait = c.timeout
+			case silent < t.timeout:
+				wait = t.timeout - silent
+			case lengthy && silent/lengthyTimeouts < t.timeout && t.alive(ctx):
+				wait = t.timeout
 			default:
-				w.cancel(fmt.Errorf("%w after %v", ErrTimeout, silent.Round(c.timeout)))
+				w.cancel(fmt.Errorf("%w after %v", ErrTimeout, silent.Round(t.timeout)))
 			}
 		}
 	}()
 	return ctx, w
 }
 
-func (c *Client) alive(ctx context.Context) bool {
+func (t *transport) alive(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	return c.send(ctx, exchange{method: http.MethodGet, path: "/healthz", out: io.Discard}) == nil
+	return t.send(ctx, exchange{method: http.MethodGet, path: "/healthz", out: io.Discard}) == nil
 }
 
 func (w *watchdog) stop() { w.cancel(nil) }
