@@ -203,7 +203,7 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 				reading, cancel := context.WithTimeout(ctx, lockedPatience)
 				defer cancel()
 				// A shared read may not be due yet.
-				c, err := m.permit(reading, db.Name, next, m.catalog)
+				c, err := m.permit(reading, db.Name, next, m.store.read)
 				if err == nil && (next.stage != released || c.tried[next.id] > 0) {
 					err = m.noteTrial(ctx, db.Name, next, rand.Text())
 				}
@@ -226,7 +226,7 @@ func (m *Migrator) visit(ctx context.Context, db directory.Entry, h history) (
 func (m *Migrator) permit(ctx context.Context, database string, r record,
 	read func(context.Context) (*catalog, error)) (c *catalog, err error) {
 	if r.copied {
-		c, err = m.copyFor(ctx, database)
+		c, err = m.store.copyFor(ctx, database)
 	} else if c = m.shared.recent(); c == nil {
 		c, err = read(ctx)
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/cluster"
@@ -82,9 +84,18 @@ func errWithdrawn(name string) error {
 		"another name", cluster.ErrRefused, name)
 }
 
-// catalog reads the catalog, linearizably. It fetches only the SQL that it has not seen.
-func (m *Migrator) catalog(ctx context.Context) (*catalog, error) {
-	results, err := m.root(ctx,
+// A catalogStore reads and changes the catalog in the root, and keeps the shards' copies of it (copies.go).
+type catalogStore struct {
+	cluster Cluster
+	scripts sync.Map     // of the migrations in force that have been read, by id
+	copied  atomic.Value // the copiesState that this node has last brought about
+	// completed is the count of rescues at which the root was last found to have its restrictions.
+	completed atomic.Int64
+}
+
+// read reads the catalog, linearizably. It fetches only the SQL that it has not seen.
+func (cs *catalogStore) read(ctx context.Context) (*catalog, error) {
+	results, err := cs.root(ctx,
 		hrana.SQL(`SELECT id, stage, name, (SELECT count(*) FROM trials
 				WHERE migration = id AND (stage != 'released' OR database = ''))
 			FROM migrations ORDER BY id`),
@@ -103,7 +114,7 @@ func (m *Migrator) catalog(ctx context.Context) (*catalog, error) {
 			c.withdrawn = append(c.withdrawn, name)
 			continue
 		}
-		if s, ok := m.scripts.Load(r.id); ok {
+		if s, ok := cs.scripts.Load(r.id); ok {
 			r.script = s.(script)
 		} else {
 			unseen = append(unseen, r.id)
@@ -116,24 +127,24 @@ func (m *Migrator) catalog(ctx context.Context) (*catalog, error) {
 	if len(unseen) == 0 {
 		return c, nil
 	}
-	for id := range m.scripts.Range {
+	for id := range cs.scripts.Range {
 		if _, inForce := c.tried[id.(int64)]; !inForce && id.(int64) < c.lastID() {
-			m.scripts.Delete(id)
+			cs.scripts.Delete(id)
 		}
 	}
 	for ids := range slices.Chunk(unseen, scriptsAtOnce) {
-		if err := m.fetchScripts(ctx, m.root, ids); err != nil {
+		if err := cs.fetchScripts(ctx, cs.root, ids); err != nil {
 			return nil, err
 		}
 	}
-	return m.catalog(ctx) // any may have been replaced meanwhile
+	return cs.read(ctx) // any may have been replaced meanwhile
 }
 
-// fetchScripts adds to m.scripts those of some migrations that still exist.
-func (m *Migrator) fetchScripts(ctx context.Context, from transact, ids []int64) error {
+// fetchScripts adds to cs.scripts those of some migrations that still exist.
+func (cs *catalogStore) fetchScripts(ctx context.Context, from transact, ids []int64) error {
 	rows, err := readScripts(ctx, from, ids)
 	for _, row := range rows {
-		m.scripts.Store(row[0].Int, Migration{row[1].Text(), row[2].Text()}.stored())
+		cs.scripts.Store(row[0].Int, Migration{row[1].Text(), row[2].Text()}.stored())
 	}
 	return err
 }
@@ -149,8 +160,8 @@ func readScripts(ctx context.Context, from transact, ids []int64) ([][]hrana.Val
 }
 
 // historyTo returns the history up to and including a migration.
-func (m *Migrator) historyTo(ctx context.Context, name string) (history, error) {
-	c, err := m.catalog(ctx)
+func (cs *catalogStore) historyTo(ctx context.Context, name string) (history, error) {
+	c, err := cs.read(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -159,26 +170,26 @@ func (m *Migrator) historyTo(ctx context.Context, name string) (history, error) 
 
 // change runs statements on the catalog in one transaction, and returns whether the last changed
 // a row.
-func (m *Migrator) change(ctx context.Context, stmts ...hrana.Statement) (bool, error) {
-	results, err := m.write(ctx, stmts...)
+func (cs *catalogStore) change(ctx context.Context, stmts ...hrana.Statement) (bool, error) {
+	results, err := cs.write(ctx, stmts...)
 	return err == nil && results[len(results)-1].AffectedRows > 0, err
 }
 
 // write is the only way in which the catalog changes.
-func (m *Migrator) write(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
-	return m.root(ctx,
+func (cs *catalogStore) write(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
+	return cs.root(ctx,
 		slices.Concat(createCatalog, []hrana.Statement{hrana.SQL(raiseVersion), hrana.SQL(raiseSerial)}, stmts)...)
 }
 
 // restage moves a migration from one stage to another, if it is still in the first. One with
 // chosen databases gets no trial on others.
-func (m *Migrator) restage(ctx context.Context, id int64, from, to stage) error {
+func (cs *catalogStore) restage(ctx context.Context, id int64, from, to stage) error {
 	if to == released { // no copy may pass for complete without it
-		if err := m.updateCopies(ctx, ""); err != nil {
+		if err := cs.updateCopies(ctx, ""); err != nil {
 			return systemsql.Harmless(err)
 		}
 	}
-	_, err := m.change(ctx, hrana.SQL(`UPDATE migrations SET stage = ?1 WHERE id = ?2 AND stage = ?3
+	_, err := cs.change(ctx, hrana.SQL(`UPDATE migrations SET stage = ?1 WHERE id = ?2 AND stage = ?3
 		AND (?1 != 'trial' OR id NOT IN (SELECT migration FROM chosen))`, string(to), id, string(from)),
 		hrana.SQL(dropEndedTrials), hrana.SQL(dropEndedChoices))
 	return err
@@ -187,7 +198,7 @@ func (m *Migrator) restage(ctx context.Context, id int64, from, to stage) error 
 // Submit stores a migration for the cluster to apply: to every database, or else only to some until
 // it is resumed. Submitting it again can only add to those.
 func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) error {
-	c, err := m.catalog(ctx)
+	c, err := m.store.read(ctx)
 	if err != nil {
 		return err
 	}
@@ -249,7 +260,7 @@ func (m *Migrator) Submit(ctx context.Context, s Submission, only ...string) err
 	if only != nil { // if this changes a row, the migration is there
 		steps = append(steps, choosing(s.Migration, only))
 	}
-	inserted, err := m.change(ctx, steps...)
+	inserted, err := m.store.change(ctx, steps...)
 	if err == nil && !inserted {
 		return m.Submit(ctx, s, only...) // another got in first, or an earlier try of this one did
 	}
@@ -272,13 +283,13 @@ func (m *Migrator) idFloor(ctx context.Context) (int64, error) {
 // that have it keep it, and later migrations go on without it. It may be repeated.
 func (m *Migrator) Withdraw(ctx context.Context, name string) error {
 	// It goes by the id, so that a write which arrives late spares a correction of the same name.
-	results, err := m.root(ctx, hrana.SQL(`SELECT id FROM migrations WHERE name = ?`, name))
+	results, err := m.store.root(ctx, hrana.SQL(`SELECT id FROM migrations WHERE name = ?`, name))
 	if lacksTable(err) || err == nil && len(results[0].Rows) == 0 {
 		return fmt.Errorf("migration %q %w", name, cluster.ErrNotFound)
 	} else if err != nil {
 		return systemsql.Harmless(err)
 	}
-	found, err := m.change(ctx, hrana.SQL(`UPDATE migrations SET stage = ? WHERE id = ?`,
+	found, err := m.store.change(ctx, hrana.SQL(`UPDATE migrations SET stage = ? WHERE id = ?`,
 		string(withdrawn), results[0].Rows[0][0].Int))
 	if err != nil {
 		return err
@@ -287,7 +298,7 @@ func (m *Migrator) Withdraw(ctx context.Context, name string) error {
 		return fmt.Errorf("%w: migration %q has just been replaced", cluster.ErrNotApplied, name)
 	}
 	m.log.Warn("withdrew a migration", "migration", name)
-	if err := m.updateCopies(ctx, ""); err != nil {
+	if err := m.store.updateCopies(ctx, ""); err != nil {
 		return fmt.Errorf("%w: migration %q is withdrawn, but may still run in a cell that is cut "+
 			"off from the root; withdraw it again: %v", cluster.ErrUnknown, name, err)
 	}

@@ -62,9 +62,9 @@ type copyDocument struct {
 // A transact runs one transaction on the root or on a shard.
 type transact func(context.Context, ...hrana.Statement) ([]hrana.Result, error)
 
-func (m *Migrator) onShard(s topology.Shard) transact {
+func (cs *catalogStore) onShard(s topology.Shard) transact {
 	return func(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
-		return m.cluster.Directory().OnShard(ctx, s, stmts...)
+		return cs.cluster.Directory().OnShard(ctx, s, stmts...)
 	}
 }
 
@@ -79,45 +79,45 @@ func copiesState(rescues int, version int64, shards []topology.Shard) string {
 
 // updateCopies returns nil once every shard has the catalog as it was at the call, or a later one.
 // Given the name of a database, it deals only with the shard of that.
-func (m *Migrator) updateCopies(ctx context.Context, database string) error {
+func (cs *catalogStore) updateCopies(ctx context.Context, database string) error {
 	hash := topology.Hash(database)
-	return m.updateCopiesIn(ctx, func(s topology.Shard, _ int, _ int64) bool {
+	return cs.updateCopiesIn(ctx, func(s topology.Shard, _ int, _ int64) bool {
 		return database == "" || s.From <= hash && hash < s.To
 	})
 }
 
 // updateCopiesIn is updateCopies for the shards that are due one, given the count of rescues and the root's version.
-func (m *Migrator) updateCopiesIn(ctx context.Context, due func(topology.Shard, int, int64) bool) error {
+func (cs *catalogStore) updateCopiesIn(ctx context.Context, due func(topology.Shard, int, int64) bool) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	return systemsql.Retry(ctx, func() error {
-		rescues, shards := m.cluster.Rescues(), m.cluster.Directory().Shards() // before the root
-		c, err := m.catalog(ctx)
-		if err != nil || c.version == 0 && (m.cluster.Size() <= oneHome || c.empty() && m.cluster.Size() <= oneCell) {
+		rescues, shards := cs.cluster.Rescues(), cs.cluster.Directory().Shards() // before the root
+		c, err := cs.read(ctx)
+		if err != nil || c.version == 0 && (cs.cluster.Size() <= oneHome || c.empty() && cs.cluster.Size() <= oneCell) {
 			return err
 		}
 		if c.version == 0 {
-			if _, err := m.change(ctx,
+			if _, err := cs.change(ctx,
 				hrana.SQL(`INSERT OR IGNORE INTO catalog_version VALUES (1, 1)`)); err != nil {
 				return err
 			}
-			if c, err = m.catalog(ctx); err != nil {
+			if c, err = cs.read(ctx); err != nil {
 				return err
 			}
 		}
 		shards = slices.DeleteFunc(slices.Clone(shards), func(s topology.Shard) bool { return !due(s, rescues, c.version) })
 		state := copiesState(rescues, c.version, shards)
-		if m.copied.Load() == state {
+		if cs.copied.Load() == state {
 			return nil
 		}
 		err = work.Parallel(shards, shardsAtOnce, func(_ int, s topology.Shard) error {
-			if err := m.updateCopy(ctx, s, rescues, c); err != nil {
+			if err := cs.updateCopy(ctx, s, rescues, c); err != nil {
 				return fmt.Errorf("the directory in cell %d: %w", s.Cell, err)
 			}
 			return nil
 		})
 		if err == nil {
-			m.copied.Store(state)
+			cs.copied.Store(state)
 		}
 		return err
 	})
@@ -125,8 +125,8 @@ func (m *Migrator) updateCopiesIn(ctx context.Context, due func(topology.Shard, 
 
 var errCopyAhead = fmt.Errorf("%w: the migrations have just changed", cluster.ErrNotApplied)
 
-func (m *Migrator) updateCopy(ctx context.Context, s topology.Shard, rescues int, c *catalog) error {
-	names := m.cluster.Directory()
+func (cs *catalogStore) updateCopy(ctx context.Context, s topology.Shard, rescues int, c *catalog) error {
+	names := cs.cluster.Directory()
 	current := func(r hrana.Result) bool {
 		return len(r.Rows) > 0 && r.Rows[0][0].Int == int64(rescues) && r.Rows[0][1].Int == c.version
 	}
@@ -146,7 +146,7 @@ func (m *Migrator) updateCopy(ctx context.Context, s topology.Shard, rescues int
 	}
 	lacking := slices.DeleteFunc(h.ids(), func(id int64) bool { return has[id] })
 	for ids := range slices.Chunk(lacking, scriptsAtOnce) {
-		rows, err := readScripts(ctx, m.root, ids)
+		rows, err := readScripts(ctx, cs.root, ids)
 		if err != nil {
 			return err
 		} else if len(rows) < len(ids) {
@@ -161,7 +161,7 @@ func (m *Migrator) updateCopy(ctx context.Context, s topology.Shard, rescues int
 			return err
 		}
 	}
-	forbidden, err := queryRestrictions(ctx, m.root, readRestrictions)
+	forbidden, err := queryRestrictions(ctx, cs.root, readRestrictions)
 	if err != nil {
 		return systemsql.Harmless(err)
 	}
@@ -177,31 +177,31 @@ func (m *Migrator) updateCopy(ctx context.Context, s topology.Shard, rescues int
 }
 
 // keepCopies has the coordinator pass on releases, and the changes of nodes that died half way.
-func (m *Migrator) keepCopies(ctx context.Context) {
+func (cs *catalogStore) keepCopies(ctx context.Context) {
 	var doneAt uint64 // an index of the root, which also has the list of shards
 	for work.Sleep(ctx, tick) {
 		var err error
-		if index, ok := m.cluster.Coordinator(); ok && index != doneAt {
-			if err = m.updateOutdatedCopies(ctx); err == nil {
+		if index, ok := cs.cluster.Coordinator(); ok && index != doneAt {
+			if err = cs.updateOutdatedCopies(ctx); err == nil {
 				doneAt = index
 			} else {
 				work.Sleep(ctx, sweepInterval)
 			}
 		}
-		m.cluster.NoteUpkeep("copying the migrations to the directory", err)
+		cs.cluster.NoteUpkeep("copying the migrations to the directory", err)
 	}
 }
 
 // updateOutdatedCopies is updateCopies for the shards that the root does not list as up to date. Otherwise
 // each new shard, and each new coordinator, would bring a call to every cell.
-func (m *Migrator) updateOutdatedCopies(ctx context.Context) error {
-	if m.cluster.Size() <= oneCell {
-		return m.updateCopies(ctx, "")
+func (cs *catalogStore) updateOutdatedCopies(ctx context.Context) error {
+	if cs.cluster.Size() <= oneCell {
+		return cs.updateCopies(ctx, "")
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*patience)
 	defer cancel()
 	listed := map[string]bool{}
-	if results, err := m.root(ctx, hrana.SQL(`SELECT copy FROM copies`)); err == nil {
+	if results, err := cs.root(ctx, hrana.SQL(`SELECT copy FROM copies`)); err == nil {
 		for _, row := range results[0].Rows {
 			listed[row[0].Text()] = true
 		}
@@ -210,7 +210,7 @@ func (m *Migrator) updateOutdatedCopies(ctx context.Context) error {
 	}
 	var made []string
 	var prefix string // of the copies that are up to date
-	err := m.updateCopiesIn(ctx, func(s topology.Shard, rescues int, version int64) bool {
+	err := cs.updateCopiesIn(ctx, func(s topology.Shard, rescues int, version int64) bool {
 		prefix = fmt.Sprint(rescues, "/", version, "/")
 		name := fmt.Sprint(prefix, s.Group)
 		if !listed[name] {
@@ -222,7 +222,7 @@ func (m *Migrator) updateOutdatedCopies(ctx context.Context) error {
 		return err
 	}
 	names, _ := json.Marshal(made)
-	_, err = m.root(ctx, hrana.SQL(`CREATE TABLE IF NOT EXISTS copies (copy TEXT PRIMARY KEY) WITHOUT ROWID`),
+	_, err = cs.root(ctx, hrana.SQL(`CREATE TABLE IF NOT EXISTS copies (copy TEXT PRIMARY KEY) WITHOUT ROWID`),
 		hrana.SQL(`INSERT OR IGNORE INTO copies SELECT value FROM json_each(?)`, string(names)),
 		hrana.SQL(`DELETE FROM copies WHERE instr(copy, ?) != 1`, prefix))
 	return err
@@ -231,13 +231,13 @@ func (m *Migrator) updateOutdatedCopies(ctx context.Context) error {
 var errNoCopy = errors.New("the directory has no copy of the migrations that is in force")
 
 // copyFor reads, linearizably, the copy in the shard of a database.
-func (m *Migrator) copyFor(ctx context.Context, database string) (*catalog, error) {
-	return m.readCopy(ctx, func(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
-		return m.cluster.Directory().OnShardOf(ctx, database, stmts...)
+func (cs *catalogStore) copyFor(ctx context.Context, database string) (*catalog, error) {
+	return cs.readCopy(ctx, func(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
+		return cs.cluster.Directory().OnShardOf(ctx, database, stmts...)
 	})
 }
 
-func (m *Migrator) readCopy(ctx context.Context, shard transact) (*catalog, error) {
+func (cs *catalogStore) readCopy(ctx context.Context, shard transact) (*catalog, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	results, err := shard(ctx, hrana.SQL(`SELECT rescues, document FROM catalog_copy`))
@@ -245,7 +245,7 @@ func (m *Migrator) readCopy(ctx context.Context, shard transact) (*catalog, erro
 		return nil, systemsql.Harmless(err)
 	}
 	if err != nil || len(results[0].Rows) == 0 ||
-		results[0].Rows[0][0].Int != int64(m.cluster.Rescues()) {
+		results[0].Rows[0][0].Int != int64(cs.cluster.Rescues()) {
 		return nil, errNoCopy
 	}
 	var document copyDocument
@@ -254,13 +254,13 @@ func (m *Migrator) readCopy(ctx context.Context, shard transact) (*catalog, erro
 	}
 	c := &catalog{held: document.Held, complete: document.Complete}
 	for i, id := range document.Released {
-		s, ok := m.scripts.Load(id)
+		s, ok := cs.scripts.Load(id)
 		if !ok {
 			ids := document.Released[i:min(i+scriptsAtOnce, len(document.Released))]
-			if err := m.fetchScripts(ctx, shard, ids); err != nil {
+			if err := cs.fetchScripts(ctx, shard, ids); err != nil {
 				return nil, err
 			}
-			if s, ok = m.scripts.Load(id); !ok {
+			if s, ok = cs.scripts.Load(id); !ok {
 				return nil, errNoCopy
 			}
 		}
@@ -274,7 +274,7 @@ func (m *Migrator) readCopy(ctx context.Context, shard transact) (*catalog, erro
 // sweepByCopies is sweep for when the root does not answer.
 func (m *Migrator) sweepByCopies(ctx context.Context, cell int) {
 	for _, s := range m.cluster.Directory().InCell(cell).Shards() {
-		c, err := m.readCopy(ctx, m.onShard(s))
+		c, err := m.store.readCopy(ctx, m.store.onShard(s))
 		for after, more := "", true; err == nil && more && len(c.history) > 0; {
 			after, more, err = m.visitPage(ctx, m.cluster.Directory().InShard(s), c.history, after,
 				pageSize)

@@ -217,7 +217,7 @@ func TestALateCorrectionSparesAMigrationThatHasSinceRun(t *testing.T) {
 		t.Fatal(err)
 	}
 	must(f.Exec(ctx, must(f.find(ctx, "odd")), hrana.SQL(table)))
-	must(0, f.retry(ctx, must(f.historyTo(ctx, "1"))))
+	must(0, f.retry(ctx, must(f.store.historyTo(ctx, "1"))))
 	f.work()
 	if f.detained(); !f.listing().Has(Migration{"1", insert}) {
 		t.Error("it was replaced")
@@ -271,12 +271,12 @@ func TestALateResumeOrRetryUndoesNoLaterChange(t *testing.T) {
 		f.create("odd", noTable)
 		must(0, f.submit("1", insert))
 		f.work()
-		h := must(f.historyTo(ctx, "1"))
+		h := must(f.store.historyTo(ctx, "1"))
 		must(0, change(f, h))
 		must(new(source).released(ctx, f.Migrator)) // so that the correction is paused too
-		before := must(f.catalog(ctx))
+		before := must(f.store.read(ctx))
 		must(0, errors.Join(f.retry(ctx, h), f.resume(ctx, h)))
-		if after := must(f.catalog(ctx)); !reflect.DeepEqual(after, before) {
+		if after := must(f.store.read(ctx)); !reflect.DeepEqual(after, before) {
 			t.Errorf("after %s, %+v has become %+v", name, before, after)
 		}
 	}
@@ -301,7 +301,7 @@ func TestANodeThatStartsReadsALongHistory(t *testing.T) {
 	for i := range 12 {
 		must(0, f.submit(fmt.Sprint(i), sql))
 	}
-	if c, err := New(f, quiet).catalog(t.Context()); err != nil || len(c.history) != 12 {
+	if c, err := New(f, quiet).store.read(t.Context()); err != nil || len(c.history) != 12 {
 		t.Fatal(err)
 	}
 }
@@ -340,7 +340,7 @@ func TestARetryThatIsHalfDoneIsNotSaidToBeUnapplied(t *testing.T) {
 	f.create("odd", noTable)
 	must(0, f.submit("1", insert))
 	f.work()
-	err := New(refusesWrites{f}, quiet).retry(ctx, must(f.historyTo(ctx, "1")))
+	err := New(refusesWrites{f}, quiet).retry(ctx, must(f.store.historyTo(ctx, "1")))
 	if f.listing().Status("1").Failed != 0 {
 		t.Fatal("its first half was not done")
 	}

@@ -9,7 +9,7 @@ import (
 // Failed returns the migrations in force that a database has refused, or that their trial has
 // paused. Either keeps later migrations from some databases until an operator acts.
 func (m *Migrator) Failed(ctx context.Context) (failed []health.Migration, _ error) {
-	c, err := m.catalog(ctx)
+	c, err := m.store.read(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -39,7 +39,7 @@ func (m *Migrator) HoldState(ctx context.Context, database string) (HoldState, e
 
 func (m *Migrator) readHold(ctx context.Context, database string) (version string, held bool,
 	_ error) {
-	results, err := m.root(ctx, hrana.SQL(readHold, database))
+	results, err := m.store.root(ctx, hrana.SQL(readHold, database))
 	if lacksTable(err) {
 		return "0", false, nil
 	} else if err != nil {
@@ -60,7 +60,7 @@ func (m *Migrator) Hold(ctx context.Context, database, id string) error {
 		return fmt.Errorf("%w: %d databases are held already; release some, or withdraw the "+
 			"migration", cluster.ErrRefused, maxHolds)
 	}
-	if err := m.updateCopies(ctx, database); err != nil {
+	if err := m.store.updateCopies(ctx, database); err != nil {
 		return fmt.Errorf("%w: %q is held, but its cell has not heard so; hold it again: %v",
 			cluster.ErrUnknown, database, err)
 	}
@@ -98,7 +98,7 @@ func (m *Migrator) changeHold(ctx context.Context, database, id, sql string) (he
 		return false, stale
 	}
 	version := rand.Text()
-	results, err := m.write(ctx,
+	results, err := m.store.write(ctx,
 		hrana.SQL(`REPLACE INTO hold_versions SELECT ?1, ?2 WHERE ?3 = `+holdVersion,
 			database, version, old),
 		hrana.SQL(sql, database, version),

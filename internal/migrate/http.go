@@ -109,7 +109,7 @@ func (m *Migrator) serveHoldState(r *http.Request) (int, any, error) {
 }
 
 func (m *Migrator) serveList(r *http.Request) (int, any, error) {
-	c, err := m.catalog(r.Context())
+	c, err := m.store.read(r.Context())
 	if err != nil {
 		return 0, nil, err
 	}
@@ -163,7 +163,7 @@ func (m *Migrator) serveAdopt(r *http.Request) (int, any, error) {
 
 func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {
 	name := r.PathValue("name")
-	c, err := m.catalog(r.Context())
+	c, err := m.store.read(r.Context())
 	if err != nil {
 		return 0, nil, err
 	}
@@ -182,7 +182,7 @@ func (m *Migrator) serveStatus(r *http.Request) (int, any, error) {
 func (m *Migrator) report(ctx context.Context, c *catalog, h history) ([]Status, error) {
 	statuses, err := m.statuses(ctx, c, h)
 	if err == nil && len(h.released()) > 0 && (c.version != 0 || m.cluster.Size() > oneHome) {
-		err = systemsql.Harmless(m.updateCopies(ctx, ""))
+		err = systemsql.Harmless(m.store.updateCopies(ctx, ""))
 	}
 	return statuses, err
 }
@@ -195,7 +195,7 @@ func (m *Migrator) historyFor(r *http.Request) (history, error) {
 	if err != nil {
 		return nil, err
 	}
-	h, err := m.historyTo(r.Context(), name)
+	h, err := m.store.historyTo(r.Context(), name)
 	if err == nil && checksum != "" && checksum != h[len(h)-1].checksum {
 		return nil, fmt.Errorf("%w: migration %q has been replaced", cluster.ErrRefused, name)
 	}
@@ -234,7 +234,7 @@ type FailurePage struct {
 }
 
 func (m *Migrator) serveFailures(r *http.Request) (int, any, error) {
-	h, err := m.historyTo(r.Context(), r.PathValue("name"))
+	h, err := m.store.historyTo(r.Context(), r.PathValue("name"))
 	if err != nil {
 		return 0, nil, err
 	}

@@ -17,7 +17,6 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -99,11 +98,8 @@ type Cluster interface {
 type Migrator struct {
 	cluster Cluster
 	log     *slog.Logger
-	scripts sync.Map // of the migrations in force that have been read, by id
+	store   catalogStore
 	shared  sharedRead
-	copied  atomic.Value // the copiesState that this node has last brought about
-	// completed is the count of rescues at which the root was last found to have its restrictions.
-	completed atomic.Int64
 	// catchUps bounds the new databases being migrated; more wait.
 	catchUps *semaphore.Weighted
 	bookmark func(context.Context, directory.Entry) (string, error) // may be nil
@@ -111,8 +107,8 @@ type Migrator struct {
 
 // New returns a Migrator, which does nothing in the background until Run.
 func New(c Cluster, log *slog.Logger) *Migrator {
-	m := &Migrator{cluster: c, log: log, catchUps: semaphore.NewWeighted(2 * visitsAtOnce)}
-	m.shared.read = m.catalog
+	m := &Migrator{cluster: c, log: log, store: catalogStore{cluster: c}, catchUps: semaphore.NewWeighted(2 * visitsAtOnce)}
+	m.shared.read = m.store.read
 	m.shared.gap = func(took time.Duration) time.Duration { return gap(c.Size(), took) }
 	return m
 }
@@ -122,7 +118,7 @@ func (m *Migrator) Run(ctx context.Context) {
 	const job = "running migrations"
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { m.keepCopies(ctx) }) // apart, since a cell that is down holds it up
+	wg.Go(func() { m.store.keepCopies(ctx) }) // apart, since a cell that is down holds it up
 	var source source
 	var sweptTo int64
 	var sweptAt, sweptByCopiesAt time.Time
@@ -210,7 +206,7 @@ func (h history) fingerprint() uint64 {
 // the number of all.
 func (m *Migrator) runTrials(ctx context.Context) (_ history, all int, _ error) {
 	for {
-		c, err := within(ctx, m.catalog)
+		c, err := within(ctx, m.store.read)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -225,7 +221,7 @@ func (m *Migrator) runTrials(ctx context.Context) (_ history, all int, _ error) 
 		verdict, err := m.trial(ctx, c, h[:next+1])
 		if err == nil && verdict != onTrial {
 			_, err = within(ctx, func(ctx context.Context) (any, error) {
-				return nil, m.restage(ctx, h[next].id, onTrial, verdict)
+				return nil, m.store.restage(ctx, h[next].id, onTrial, verdict)
 			})
 		}
 		if err != nil || verdict == onTrial {
@@ -315,7 +311,7 @@ func (m *Migrator) visitPage(ctx context.Context, names *directory.Directory, h 
 // reading returns the catalog from no earlier than the call, as far as it concerns a database.
 func (m *Migrator) reading(ctx context.Context, database string, copied bool) (*catalog, error) {
 	if copied {
-		return m.copyFor(ctx, database)
+		return m.store.copyFor(ctx, database)
 	}
 	return m.shared.get(ctx)
 }
@@ -383,13 +379,13 @@ func (m *Migrator) bringLevel(ctx context.Context, database string) {
 func (m *Migrator) readingFor(ctx context.Context, database string) (*catalog, error) {
 	if m.cluster.Size() > oneCell {
 		// The end of a hold reaches the copies only later.
-		if c, err := m.copyFor(ctx, database); err == nil && c.complete && !c.holds(database) {
+		if c, err := m.store.copyFor(ctx, database); err == nil && c.complete && !c.holds(database) {
 			return c, nil
 		}
 	}
 	c, err := m.shared.get(ctx)
 	if err != nil {
-		if c, noCopy := m.copyFor(ctx, database); noCopy == nil {
+		if c, noCopy := m.store.copyFor(ctx, database); noCopy == nil {
 			return c, nil
 		}
 	}
@@ -400,7 +396,7 @@ func (m *Migrator) readingFor(ctx context.Context, database string) (*catalog, e
 func (m *Migrator) retry(ctx context.Context, h history) error {
 	err := m.cluster.Directory().ForgetRefusals(ctx, h.ids())
 	if next := len(h.released()); err == nil && next < len(h) {
-		err = m.restage(ctx, h[next].id, paused, onTrial)
+		err = m.store.restage(ctx, h[next].id, paused, onTrial)
 	}
 	if err != nil {
 		// Some shards may have done their part, whatever the step that failed says.
@@ -412,7 +408,7 @@ func (m *Migrator) retry(ctx context.Context, h history) error {
 
 // resume releases the last migration of h although it failed its trial.
 func (m *Migrator) resume(ctx context.Context, h history) error {
-	return m.restage(ctx, h.lastID(), paused, released)
+	return m.store.restage(ctx, h.lastID(), paused, released)
 }
 
 // skip records in a database that it has had the last migration of h, which it refused, without

@@ -62,7 +62,7 @@ func (m *Migrator) chooseMore(ctx context.Context, r record, only []string) erro
 		return nil
 	}
 	list, _ := json.Marshal(only)
-	chose, err := m.change(ctx,
+	chose, err := m.store.change(ctx,
 		hrana.SQL(`UPDATE migrations SET stage = 'paused' WHERE id = ?1 AND stage = 'trial'
 			AND EXISTS (SELECT 1 FROM migrations WHERE id < ?1 AND stage = 'paused')`, r.id),
 		hrana.SQL(`INSERT OR REPLACE INTO chosen SELECT ?1, value FROM json_each(?2)
@@ -81,7 +81,7 @@ func (m *Migrator) choice(ctx context.Context, h history) (choice, error) {
 	if !slices.ContainsFunc(h, func(r record) bool { return r.stage == paused }) {
 		return nil, nil
 	}
-	results, err := m.root(ctx, hrana.SQL(`SELECT database, migration FROM chosen`))
+	results, err := m.store.root(ctx, hrana.SQL(`SELECT database, migration FROM chosen`))
 	if lacksTable(err) {
 		return nil, nil
 	} else if err != nil {

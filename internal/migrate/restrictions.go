@@ -43,34 +43,34 @@ const (
 )
 
 // root is the only way to the root database.
-func (m *Migrator) root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
-	if err := m.cluster.Check(); err != nil {
+func (cs *catalogStore) root(ctx context.Context, stmts ...hrana.Statement) ([]hrana.Result, error) {
+	if err := cs.cluster.Check(); err != nil {
 		return nil, err
 	}
-	rescues := int64(m.cluster.Rescues())
-	if m.completed.Load() != rescues {
-		if err := m.completeRescue(ctx, rescues); err != nil {
+	rescues := int64(cs.cluster.Rescues())
+	if cs.completed.Load() != rescues {
+		if err := cs.completeRescue(ctx, rescues); err != nil {
 			return nil, fmt.Errorf("%w: after a rescue, migrations wait until the root and all of the "+
 				"directory have answered: %v", cluster.ErrNotApplied, err)
 		}
-		m.completed.Store(rescues)
+		cs.completed.Store(rescues)
 	}
-	results, err := m.cluster.Root(ctx, stmts...)
-	if int64(m.cluster.Rescues()) != rescues {
+	results, err := cs.cluster.Root(ctx, stmts...)
+	if int64(cs.cluster.Rescues()) != rescues {
 		return nil, fmt.Errorf("%w: a rescue has come between", cluster.ErrUnknown)
 	}
 	return results, err
 }
 
 // completeRescue gives the root the latest restrictions, if it still has the mark of its rescue.
-func (m *Migrator) completeRescue(ctx context.Context, rescues int64) error {
+func (cs *catalogStore) completeRescue(ctx context.Context, rescues int64) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	results, err := m.cluster.Root(ctx, hrana.SQL(`SELECT `+isRescued))
+	results, err := cs.cluster.Root(ctx, hrana.SQL(`SELECT `+isRescued))
 	if err != nil || results[0].Rows[0][0].Int == 0 {
 		return err
 	}
-	latest, err := m.latestRestrictions(ctx)
+	latest, err := cs.latestRestrictions(ctx)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,7 @@ func (m *Migrator) completeRescue(ctx context.Context, rescues int64) error {
 	ifLater := func(sql, rest string) hrana.Statement {
 		return hrana.SQL(sql+` ?1 ->> 'serial' > `+lastSerial+rest, string(document))
 	}
-	_, err = m.cluster.Root(ctx, append(slices.Clone(createCatalog),
+	_, err = cs.cluster.Root(ctx, append(slices.Clone(createCatalog),
 		hrana.SQL(`DROP TABLE `+rescue.RootMark),
 		ifLater(`DELETE FROM holds WHERE`, ``),
 		ifLater(`INSERT INTO holds SELECT value FROM json_each(?1, '$.held') WHERE`, ``),
@@ -96,16 +96,16 @@ func (m *Migrator) completeRescue(ctx context.Context, rescues int64) error {
 }
 
 // latestRestrictions fails unless every shard answers.
-func (m *Migrator) latestRestrictions(ctx context.Context) (restrictions, error) {
-	saved, err := queryRestrictions(ctx, m.cluster.Root,
+func (cs *catalogStore) latestRestrictions(ctx context.Context) (restrictions, error) {
+	saved, err := queryRestrictions(ctx, cs.cluster.Root,
 		`SELECT saved FROM `+rescue.RootMark+` WHERE saved != '' ORDER BY saved ->> 'serial' DESC`)
 	if err != nil {
 		return saved, err
 	}
-	shards := m.cluster.Directory().Shards()
+	shards := cs.cluster.Directory().Shards()
 	copied := make([]restrictions, len(shards))
 	err = work.Parallel(shards, shardsAtOnce, func(i int, s topology.Shard) (err error) {
-		copied[i], err = queryRestrictions(ctx, m.onShard(s),
+		copied[i], err = queryRestrictions(ctx, cs.onShard(s),
 			`SELECT coalesce(document -> 'Restrictions', '{}') FROM catalog_copy`)
 		return err
 	})

@@ -33,7 +33,7 @@ func TestARescuedRootTakesBackWhatTheDirectoryKnowsToBeForbidden(t *testing.T) {
 	f.Migrator = New(large{f}, quiet)
 	want := func(when string, held ...string) {
 		t.Helper()
-		c := must(f.catalog(ctx))
+		c := must(f.store.read(ctx))
 		if !slices.Equal(c.held, held) || !slices.Equal(c.withdrawn, []string{"2", "3"}) || len(c.history) != 1 {
 			t.Fatalf("%s: %q are held, %q withdrawn, and %d in force", when, c.held, c.withdrawn, len(c.history))
 		}

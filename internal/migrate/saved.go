@@ -43,7 +43,7 @@ func (m *Migrator) Save(ctx context.Context) (json.RawMessage, error) {
 		for i := range some {
 			ids[i] = some[i].ID
 		}
-		rows, err := readScripts(ctx, m.root, ids)
+		rows, err := readScripts(ctx, m.store.root, ids)
 		if err != nil {
 			return nil, err
 		} else if len(rows) < len(ids) {
@@ -53,7 +53,7 @@ func (m *Migrator) Save(ctx context.Context) (json.RawMessage, error) {
 			some[slices.Index(ids, row[0].Int)].SQL = row[2].Text()
 		}
 	}
-	if saved.Restrictions, err = queryRestrictions(ctx, m.root, readRestrictions); err != nil {
+	if saved.Restrictions, err = queryRestrictions(ctx, m.store.root, readRestrictions); err != nil {
 		return nil, systemsql.Harmless(err)
 	}
 	return json.Marshal(saved)
@@ -62,7 +62,7 @@ func (m *Migrator) Save(ctx context.Context) (json.RawMessage, error) {
 // readSaved leaves out the SQL.
 func (m *Migrator) readSaved(ctx context.Context) (saved savedCatalog, _ error) {
 	read := func(chosen string) ([]hrana.Result, error) {
-		return m.root(ctx, hrana.SQL(listHolds), hrana.SQL(`SELECT id, name, stage,
+		return m.store.root(ctx, hrana.SQL(listHolds), hrana.SQL(`SELECT id, name, stage,
 			(SELECT json_group_array(database) FROM trials WHERE migration = id), `+chosen+`
 			FROM migrations ORDER BY id`))
 	}
@@ -116,10 +116,10 @@ func (m *Migrator) InstallHolds(ctx context.Context, text json.RawMessage) error
 		return err
 	}
 	names, _ := json.Marshal(saved.Held)
-	if _, err := m.write(ctx, hrana.SQL(`INSERT OR IGNORE INTO holds SELECT value FROM json_each(?)`, string(names))); err != nil {
+	if _, err := m.store.write(ctx, hrana.SQL(`INSERT OR IGNORE INTO holds SELECT value FROM json_each(?)`, string(names))); err != nil {
 		return err
 	}
-	return m.updateCopies(ctx, "")
+	return m.store.updateCopies(ctx, "")
 }
 
 // InstallMigrations adds the migrations that Save has returned, each at its stage. It may be repeated.
@@ -130,7 +130,7 @@ func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage) 
 	}
 	for _, s := range saved.Migrations {
 		const id = `(SELECT id FROM migrations WHERE name = ?1)`
-		_, err := m.write(ctx,
+		_, err := m.store.write(ctx,
 			hrana.SQL(`INSERT OR IGNORE INTO migrations (id, name, stage, sql)
 				SELECT max(?, coalesce(max(id), 0) + 1), ?, ?, ? FROM migrations`, s.ID, s.Name, string(s.Stage), s.SQL),
 			hrana.SQL(`INSERT OR IGNORE INTO trials SELECT `+id+`, value, '' || random() FROM json_each(?2)`,
@@ -140,12 +140,12 @@ func (m *Migrator) InstallMigrations(ctx context.Context, text json.RawMessage) 
 			return err
 		}
 	}
-	return m.updateCopies(ctx, "")
+	return m.store.updateCopies(ctx, "")
 }
 
 // Pending returns the released migrations that a file, which has been a database, would get under a name.
 func (m *Migrator) Pending(ctx context.Context, name, path string) (pending []string, _ error) {
-	c, err := m.catalog(ctx)
+	c, err := m.store.read(ctx)
 	if err != nil || c.holds(name) || len(c.released()) == 0 {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ const dropEndedTrials = `DELETE FROM trials WHERE migration NOT IN
 func (m *Migrator) noteTrial(ctx context.Context, database string, r record, mark string) error {
 	ctx, cancel := context.WithTimeout(ctx, trialPatience)
 	defer cancel()
-	noted, err := m.change(ctx, hrana.SQL(`REPLACE INTO trials
+	noted, err := m.store.change(ctx, hrana.SQL(`REPLACE INTO trials
 		SELECT id, ?, ? FROM migrations WHERE id = ? AND stage != 'withdrawn'`,
 		database, mark, r.id))
 	if err == nil && !noted {
@@ -43,7 +43,7 @@ func (m *Migrator) settle(ctx context.Context, c *catalog, r record) bool {
 		return false
 	}
 	results, err := within(ctx, func(ctx context.Context) ([]hrana.Result, error) {
-		return m.root(ctx,
+		return m.store.root(ctx,
 			hrana.SQL(`SELECT database, mark FROM trials WHERE migration = ?`, r.id))
 	})
 	if err != nil {
@@ -61,7 +61,7 @@ func (m *Migrator) settle(ctx context.Context, c *catalog, r record) bool {
 			return
 		}
 		// With another mark, it has been tried again since it answered.
-		dropped, _ := m.change(ctx, hrana.SQL(`DELETE FROM trials
+		dropped, _ := m.store.change(ctx, hrana.SQL(`DELETE FROM trials
 			WHERE migration = ? AND database = ? AND mark = ?`, r.id, row[0].Text(), row[1].Text()))
 		if dropped {
 			shortened.Store(true)
@@ -92,16 +92,16 @@ func (m *Migrator) hasTaken(ctx context.Context, db directory.Entry, r record) (
 // directory's word each has refused it or is held, so they are seldom many. Any that takes it later
 // is listed, for as long as the row without a database has the mark: no copy has it meanwhile.
 func (m *Migrator) checkUntaken(ctx context.Context, r record, mark string) (err error) {
-	if _, err := m.change(ctx, hrana.SQL(dropEndedTrials),
+	if _, err := m.store.change(ctx, hrana.SQL(dropEndedTrials),
 		hrana.SQL(`REPLACE INTO trials VALUES (?, '', ?)`, r.id, mark)); err != nil {
 		return systemsql.Harmless(err)
 	}
 	defer func() {
 		if err != nil { // should this fail, each run of the migration costs a write to the root
-			m.change(ctx, hrana.SQL(dropEndedTrials))
+			m.store.change(ctx, hrana.SQL(dropEndedTrials))
 		}
 	}()
-	if err := m.updateCopies(ctx, ""); err != nil {
+	if err := m.store.updateCopies(ctx, ""); err != nil {
 		return systemsql.Harmless(err)
 	}
 	outlastReadings()
