@@ -82,7 +82,7 @@ var plants = []plant{
 	}},
 	{
 		name: "rolled-back node votes", caught: lie, scenario: "RolledBackNodeDoesNotVote",
-		edits: []edit{{"multiraft/identity/peer.go", "case s.Knows(h.Remembered) && ", "case "}},
+		edits: []edit{{"multiraft/identity/peer.go", "case s.vouches(p, h) && ", "case "}},
 	},
 	{
 		name: "nobody speaks for a replaced disk", caught: "lacks a promise", scenario: "ASnapshotOfADiskThatWasReplacedIsFoundOld",

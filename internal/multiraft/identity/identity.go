@@ -15,8 +15,8 @@
 // changes, and any choice is safe. journal/decisions/keepers.md has the whole argument, and its limits.
 //
 // peer.go is the exchange of standings that package witness describes, marks.go what follows an
-// operator's word, predecessors.go who speaks for a disk that was replaced, and fence.go
-// how a disk that is named as lost is kept from answering.
+// operator's word, predecessors.go who speaks for a disk that was replaced, standin.go what that one may
+// object to if it returns, and fence.go how a disk that is named as lost is kept from answering.
 package identity
 
 import (
@@ -66,6 +66,8 @@ type Self struct {
 	sealed         witness.Standing
 	sealedDeclared []byte
 	boot           uint64
+	// skipTo is a position that the next one must exceed.
+	skipTo uint64
 	// former is what the incarnation before this one had seen, if it retired with [ErrOld].
 	former witness.Record
 	// predecessors is how far the peers have seen the node's other disks get.
@@ -140,7 +142,7 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 	if err := errors.Join(s.loadKeepers(), s.loadExposure()); err != nil {
 		return fmt.Errorf("reading the node's keepers: %w", err)
 	}
-	s.sealed, s.sealedDeclared = s.history.Standing, s.declared
+	s.sealed, s.sealedDeclared, s.start.history = s.history.Standing, s.declared, s.history
 	return nil
 }
 
@@ -219,7 +221,7 @@ func (s *Self) BeforeSeal(aboutGroups bool) {
 	if s.sealed = s.history.Standing; (aboutGroups || s.changed || s.refused) && s.Admitted() {
 		s.refused = false
 		var first bool
-		if s.sealed, first = s.history.Next(s.boot); first {
+		if s.sealed, first = s.history.Next(s.boot, s.skipTo); first {
 			s.store.SetMeta(metaHistory, s.history.EncodeEarlier())
 		}
 		if s.store.SetMeta(metaStanding, s.sealed.Append(nil)); s.changed {

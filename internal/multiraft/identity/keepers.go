@@ -133,7 +133,10 @@ func (s *Self) count() {
 func (s *Self) hearKeeper(p *Peer, h *wire.Header) {
 	k, kept, echoed, wasAdmitted := &s.keepers, p.kept, p.echoed, p.admitted
 	p.admitted = p.admitted || h.Flags&wire.FlagStarting == 0 // a node that stops sets the flag again
-	if p.kept, p.counted = max(p.kept, h.Kept), max(p.counted, h.Counted); h.Echoed <= k.asked && h.Echoed > s.boot>>1 {
+	if h.Kept > p.overruled.Position {
+		p.kept = max(p.kept, h.Kept)
+	}
+	if p.counted = max(p.counted, h.Counted); h.Echoed <= k.asked && h.Echoed > s.boot>>1 {
 		p.echoed = max(p.echoed, h.Echoed)
 	}
 	if p.kept != kept || p.echoed != echoed || p.admitted != wasAdmitted {

@@ -60,6 +60,8 @@ type Peer struct {
 	// vouched is its memory of this node, found true, and echo its nonce for this node.
 	vouched witness.Standing
 	echo    uint64
+	// overruled is its memory of positions that this log has lost, and that never counted.
+	overruled witness.Standing
 	session
 
 	// answered are its incarnations that have answered this node's start, or been answered for.
@@ -258,13 +260,13 @@ func (s *Self) answer(p *Peer, h *wire.Header, checked bool) bool {
 		s.challenge(p, h)
 	case slices.ContainsFunc(h.Marks, s.fails):
 		s.retire(fmt.Errorf("%w, says %s", errMarked, p.name))
-	case s.Knows(h.Remembered) && !slices.ContainsFunc(h.Seen, s.lacks):
+	case s.vouches(p, h) && !slices.ContainsFunc(h.Seen, s.lacks):
 		if h.Nonce != p.echo || h.Remembered.Boot != s.boot && h.Remembered != p.vouched {
 			p.Ping() // the peer waits for this before it listens
 		}
 		p.vouched, p.echo = h.Remembered, h.Nonce
 		return true
-	case !checked && s.outranks():
+	case !checked && s.outranks(), !slices.ContainsFunc(h.Seen, s.lacks) && s.overrule(p, h):
 		s.challenge(p, h)
 	default:
 		s.retire(fmt.Errorf("%w: %s has seen it further on", ErrOld, p.name))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/wire"
+	"github.com/flotilla-db/flotilla/internal/multiraft/witness"
 )
 
 const (
@@ -37,6 +38,10 @@ type start struct {
 	// confirmed is an operator's word that the disk is the node's latest.
 	confirmed bool
 	pledge    pledge
+	// history is the log's when it was opened.
+	history witness.History
+	// silenced is the one peer whose objection counts as silence: see standin.go.
+	silenced *Peer
 }
 
 // decide is the table of whether this disk may vote. The first row that applies holds.
@@ -50,7 +55,8 @@ type start struct {
 //	6. All have answered                                         admitted    admitted
 //
 // An operator's word turns waiting into admitted, and leaves a mark. The first two rows are in
-// [Self.answer], since they hold for as long as the node runs.
+// [Self.answer], since they hold for as long as the node runs. In the first, a volume that returns
+// in the place of its stand-in counts as silent, wherever one keeper may be.
 func (s *Self) decide() {
 	st, overdue := &s.start, s.loop.Now() >= askFor
 	unchecked := st.unvouched || len(s.silent()) > 0

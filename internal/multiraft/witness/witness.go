@@ -66,17 +66,24 @@ func (h *History) Knows(s Standing) bool {
 	return s.Position <= h.pruned || reaches(h.Standing) || slices.ContainsFunc(h.earlier, reaches)
 }
 
-// Next returns the standing that a boot's next batch has. If that is its first, the last boot is
-// counted among the earlier ones, and first says that they must be stored with it. The caller sets
-// Standing once the batch is durable.
-func (h *History) Next(boot uint64) (next Standing, first bool) {
+// PartedFrom reports whether the log has gone on from before a standing that it does not know. A snapshot
+// that has only just been restored has not.
+func (h *History) PartedFrom(s Standing) bool {
+	ended := slices.ContainsFunc(h.earlier, func(end Standing) bool { return end.Boot == s.Boot })
+	return !h.Knows(s) && (ended || h.Position >= s.Position)
+}
+
+// Next returns the standing that a boot's next batch has, which is beyond the position after. If that is
+// its first, the last boot is counted among the earlier ones, and first says that they must be stored
+// with it. The caller sets Standing once the batch is durable.
+func (h *History) Next(boot, after uint64) (next Standing, first bool) {
 	if first = h.Boot != boot; first && h.Position > 0 {
 		if len(h.earlier) == maxHistory {
 			h.pruned, h.earlier = h.earlier[0].Position, h.earlier[1:]
 		}
 		h.earlier = append(h.earlier, h.Standing)
 	}
-	return Standing{h.Incarnation, boot, h.Position + 1}, first
+	return Standing{h.Incarnation, boot, max(h.Position, after) + 1}, first
 }
 
 // EncodeEarlier encodes the earlier boots.

@@ -12,7 +12,7 @@ func work(t *testing.T, h History, boot uint64, batches int) History {
 		t.Fatal(err)
 	}
 	for range batches {
-		next.Standing, _ = next.Next(boot)
+		next.Standing, _ = next.Next(boot, 0)
 	}
 	return next
 }
