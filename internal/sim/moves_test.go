@@ -103,3 +103,21 @@ func TestStrandedLeaderGivesWay(t *testing.T) {
 		s.writeAtOneOf(s.b, s.d)
 	})
 }
+
+// So goes a part of the directory that is handed to another cell before it has grown to five.
+func TestALearnerThatIsDroppedFromAGrowingGroupLeavesNothingToPurge(t *testing.T) {
+	performAmongFive(t, func(s *scene) {
+		s.link(s.d, s.a).drops = containing("MsgAppResp")
+		s.move(s.a, s.a, s.b, s.c, s.d)
+		s.until("d to learn", func() bool { return s.status(s.d).Applied > 0 })
+		e := s.nodes[4]
+		e.crash(true)
+		s.run(time.Second)
+		s.move(s.a, s.a, s.b, s.c, e)
+		s.until("d to be dropped", func() bool { return s.status(s.d).Replica == 0 })
+		s.run(time.Second)
+		s.link(s.d, s.a).drops = nil
+		s.check(s.voters(s.a) == 3, "the group has grown")
+		s.check(len(s.d.process.engine.SetAsideCopies()) == 0, "d has set its replica aside")
+	})
+}

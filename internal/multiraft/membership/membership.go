@@ -144,10 +144,13 @@ func (c *Config) Removed(replica uint64) bool {
 	return replica < c.NextReplica && c.Member(replica) == nil
 }
 
+// enoughVoters outlast the loss of any one disk. A system group begins with as many, and grows to more.
+const enoughVoters = 3
+
 // Replaced reports whether a committed Config is proof that a replica is no longer needed: the group
-// itself has removed it, and has all the voters that it wants.
+// itself has removed it, and has enough voters or all that it wants.
 func (c *Config) Replaced(replica uint64) bool {
-	return c.Removed(replica) && c.Descends(replica) && c.Voters() >= len(c.Want)
+	return c.Removed(replica) && c.Descends(replica) && c.Voters() >= min(len(c.Want), enoughVoters)
 }
 
 // Descends reports whether the group has all that was ever committed with a replica's help. It has,
