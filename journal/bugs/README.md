@@ -15,6 +15,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since d1d15c9**
 
+- [A part of the directory set replicas aside, though no disk was lost](growing-group-sets-a-replica-aside.md)
 - [Leaders stayed uneven after the load had evened out](leaders-stay-uneven.md)
 - [A connection that its client had reset killed the node](reset-connection-kills-its-node.md)
 - [A cancelled call ran again at the next leader](cancelled-call-runs-again.md)

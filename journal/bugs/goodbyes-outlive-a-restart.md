@@ -27,6 +27,14 @@ syncs a *pledge*: it ends no start, its own or another's, until it has heard fro
 
 **What it rests on.** `node confirm` starts a node without its keepers, and so does a restore from before the pledge. Nothing can tell the stopping node of that. So refused dials are still watched, only to doubt:
 a peer that was out of sight for 1.4 s does not count. What is left needs a rejecting firewall, and an operator who confirms nodes while the one that they wait for runs behind it. No design that lets the last node exit 0, and lets an operator end a wait, can close that.
+Take the last node C, and two histories. In one, A and B stay stopped. In the other, a firewall answers for each side with resets, and A and B are confirmed and take a write. C receives the same
+in both. A and B receive the same as if C's process had ended for good, which is the case that `node confirm` is for. So a fix must take one of these from the harmless history:
+
+| Rule | What it takes |
+|---|---|
+| The last node exits 75 | Every orderly stop of a cluster ends in a failure, so that the code no longer tells an operator anything |
+| `node confirm` refuses while the awaited address rejects dials | Recovery, whenever the machine is up and its disk is dead |
+| Believe a reset, but not ICMP's "port unreachable" | Nothing, but it closes nothing either: a firewall can be set to send either |
 
 **Test.** `sim.TestRefusedDialsAreNoEvidenceThatPeersAreStillStopped`, `sim.TestNodesThatReturnBehindAFirewallWaitForTheLastToStop`, `sim.TestFiveNodesThatStopInAnyGroupsAreAllClean`, `sim.TestGoodbyesOfAllWhoThenReturnUnheardAreNoEvidence`.
 `sim.TestNodesThatStopOneByOneAreAllClean` and `faults.TestStopIsCleanOnlyOnEvidence` hold unchanged.

@@ -35,6 +35,7 @@ from before the revocation, which has to take that token for `cluster init` or `
 | Take no token, and have the command answer a challenge with the secret | It closes that case too. But d1d15c9's guide rescues with `FLOTILLA_TOKEN` alone and gives Prometheus such a token, and the console would need the secret in a browser |
 | Have every revocation reach every node | One dead machine would keep any leaked token's revocation from succeeding |
 | Ask for a token that is under 10 s old, which proves the secret | It would close this, but every scraper and every script that follows the guide would stop working just when a majority is lost. And a clock would decide |
+| Refuse it at a node whose disk is unchecked or empty | Those are just the nodes at which `node confirm` and `cluster init` are run, and whose status says for whom they wait |
 | Take them from loopback only | Behind a proxy on the machine, every request comes from there |
 
 **Test.** `security.TestNodesThatRestartWithoutTheirCellServeNoTokenThatMayBeRevoked`, `security.TestASurvivorDoesNoActForATokenThatMayBeRevoked`,

@@ -16,7 +16,7 @@ A seed fixes less than we thought. The check draws numbers while it waits for a 
 Both failures were the case below. One had exactly three violations: the cluster is not healthy, and two ledgers cannot be read. So that is
 probably what the lost run had, which cannot be proved. No run had a stale read or a lost write.
 
-## What happens
+## What happened
 
 1. Three of five nodes fail. A and B sync a few more batches and record each other's positions. None counts, for want of [keepers](keepers.md).
 2. A is restored to before that, and B starts on an empty directory in place of its volume.
@@ -26,17 +26,39 @@ probably what the lost run had, which cannot be proved. No run had a stale read 
 
 A database on both A and B has then lost two of its three disks at once.
 
-## No write is lost
+## No write was lost
 
 Each acknowledged write is on A or on the third replica. A's copy is set aside with its log, and a rescue takes the furthest copy, in service or not.
 
 A scene of just these steps cost some majority in 20 runs of 21. `db rescue --all` then made 50 databases anew, in under a second each time that we looked, and the judge, which
 allows no loss, found none. Two of the runs failed on something else: a client went on asking to delete a database by the id that it had before its rescue.
 
-## Why it is left
+## The remedy
+
+It was left at first, since the first three of these are wrong.
 
 | Remedy | What is wrong with it |
 |---|---|
-| An admitted node ignores a late objection | The same objection is the only sign that A *and* one of the three were restored, in which case promises that counted are gone. Then the price would be wrong answers, in place of a wait |
+| An admitted node ignores every late objection | The same objection is the only sign that A *and* one of the three were restored. The objector may then hold the last copy of a write, which A would help to overwrite |
 | Groups keep B's old replicas until that disk has answered A | In steps 2 to 4 all disks are as if B's were destroyed and A had only restarted. That must heal without an operator |
 | Keep both of B's disks as voters | The volume and the third replica are two of four |
+| Keepers also store which position has counted, and object late only to that | It is exact, but needs a new record and a sync after the last write of each burst |
+| A retires later, once its groups have healed | By then they have gone on from A's history, so the rebuild saves nothing |
+| The volume retires, as after a false `node confirm` | It warns of lost writes where there are none, and leaves copies for an operator |
+| **A volume that has been stood in for counts as silent** | Chosen |
+
+The fault of the first row does not apply to such a volume. Its groups have already gone on as if it were destroyed, and one destroyed keeper is within what
+[the proof](keepers.md) allows. So A logs a warning and goes on (`identity/standin.go`). All of these must hold, and otherwise it retires as before:
+
+- A had seen that volume, has since heard another disk of its node, and shares a group with that one.
+- That was after A's log had parted from what the volume remembers. A snapshot from the time of the stand-in is caught like any other.
+- A's start passes without the volume, and without an operator. If all start together, the volume is the one keeper that may be silent.
+
+Two details were needed. A witness takes a lower position for a late frame, so A skips past the volume's before it vouches for it. And until the volume has synced a later one,
+it counts as a keeper of nothing. No format changes, and the volume's node may run the previous build.
+
+**What it gives up.** If two disks are restored together, and the only one that knew better is unmounted for so long that its replicas are replaced, its return no longer retires them.
+The writes that only those three had were gone from the groups before, too.
+
+**Tests.** `sim.TestAVolumeThatReturnsDoesNotRetireASecondDisk` and `sim.TestAVolumeThatReturnsAsAllStartDoesNotRetireASecondDisk` lost the majority in 30 takes of 30 without the rule, and in none of 300 with it.
+`sim.TestAVolumeThatHasReturnedObjectsToALaterRestore` holds its limit.
