@@ -149,7 +149,7 @@ func (c *Conn) compile(sql []byte) (*Stmt, []byte, error) {
 		}
 	}
 	s.verb, s.dropped, s.altered, s.counts = verb, c.guard.dropped, c.guard.altered, c.guard.counts
-	s.writes = c.guard.writes
+	s.writes, s.revisits = c.guard.writes, c.guard.revisits
 	// The authorizer is not told a table's new name, nor what a foreign key refers to.
 	if c.guard.defines && !s.system && sqltext.MentionsReserved(sql) {
 		s.Release()

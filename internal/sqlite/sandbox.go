@@ -51,6 +51,7 @@ type sighting struct {
 	counts      bool     // one of its triggers or views calls changes()
 	asksVersion bool     // see dataVersionRefusal
 	writes      []string // the tenant's tables that it inserts into or updates, by triggers and keys too
+	revisits    []string // the tables that its triggers read, update or delete from
 	suspects    []string // see admitRead
 	instead     string   // the SQL that answers this PRAGMA
 	refusal     string
@@ -65,6 +66,11 @@ func goAuthorize(conn C.uintptr_t, action C.int, a, b, schema *C.char, inTrigger
 	defer c.contain(&verdict, C.SQLITE_DENY)
 	if c.guard.off {
 		return C.SQLITE_OK
+	}
+	if inTrigger != 0 && c.guard.compiling && (action == C.SQLITE_READ || action == C.SQLITE_UPDATE || action == C.SQLITE_DELETE) {
+		if table := C.GoString(a); !slices.Contains(c.guard.revisits, table) {
+			c.guard.revisits = append(c.guard.revisits, table)
+		}
 	}
 	if action == C.SQLITE_READ {
 		if c.readsAsNull(C.GoString(a), C.GoString(b)) {

@@ -8,6 +8,7 @@ import (
 	"runtime/cgo"
 	"slices"
 
+	"github.com/flotilla-db/flotilla/internal/sqlite/result"
 	"github.com/flotilla-db/flotilla/internal/sqlite/schema"
 )
 
@@ -90,17 +91,30 @@ func (s *Stmt) watch() error {
 	return nil
 }
 
+// The repair comes too late for a trigger, which may have missed the row or taken its index for damaged.
+var errSmallestInTrigger = &Error{Code: "SQLITE_MISMATCH", Message: "a number just below the smallest integer, " +
+	"-9223372036854775808, was written to a column that an index or a stored column computes with. " +
+	"SQLite cannot show such a row to a trigger rightly; CAST the value AS INTEGER"}
+
 // settle follows a statement that may have written the number, even one that has failed: with OR FAIL
 // its rows stay. It may have committed, so a failure to settle is a Fault.
 func (s *Stmt) settle(outcome error) error {
 	c := s.conn
+	tables := slices.DeleteFunc(slices.Clone(s.writes), func(name string) bool {
+		return c.watchlist.tables[name].how == schema.Unwatched
+	})
+	revisited := func(name string) bool { return slices.Contains(s.revisits, name) }
+	if e, failed := outcome.(*Error); failed && e.Code == result.CodeCorrupt && c.fault == nil &&
+		c.c.saw_smallest != 0 && slices.ContainsFunc(tables, revisited) {
+		c.fault = errSmallestInTrigger
+	}
 	if c.fault == nil && c.c.rolled_back == 0 {
 		defer c.SetImpatient(c.c.impatient != 0)
 		c.SetImpatient(false)
-		tables := slices.DeleteFunc(slices.Clone(s.writes), func(name string) bool {
-			return c.watchlist.tables[name].how == schema.Unwatched
-		})
-		err := c.Schema().Settle(tables)
+		repaired, err := c.Schema().Settle(tables)
+		if err == nil && slices.ContainsFunc(repaired, revisited) {
+			err = errSmallestInTrigger
+		}
 		c.fault = cmp.Or(c.fault, err)
 	}
 	c.c.saw_smallest = 0

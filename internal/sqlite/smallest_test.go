@@ -114,3 +114,23 @@ func BenchmarkWatchedInsert(b *testing.B) {
 		})
 	}
 }
+
+// Stock SQLite loses the row from the index, and says SQLITE_CORRUPT if the trigger then needs that entry.
+func TestATriggerThatMeetsThatNumberIsUndoneWithTheCause(t *testing.T) {
+	for _, c := range [][2]string{
+		{"STORED", "UPDATE t SET b = 1; UPDATE t SET a = 5"},
+		{"STORED", "UPDATE t SET b = 1; DELETE FROM t WHERE b"},
+		{"STORED", "UPDATE t SET b = 1; UPDATE t SET b = 2 WHERE g = 'integer'"},
+		{"VIRTUAL", "UPDATE t SET b = 2 WHERE g = 'integer'"},
+	} {
+		for _, begin := range []string{"SELECT 1", "BEGIN"} {
+			define := []string{"CREATE TABLE t(a INTEGER, b, g AS (typeof(a)) " + c[0] + ")", "CREATE INDEX i ON t(g)",
+				"CREATE INDEX j ON t(g, b)", "CREATE TRIGGER r AFTER INSERT ON t BEGIN " + c[1] + "; END", begin}
+			expect(t, open(t, new(memFile), define...), "INSERT INTO t(a) VALUES (CAST("+below+" AS INTEGER));"+integrity, "'ok'")
+			conn := open(t, new(memFile), define...)
+			if err := conn.Query("INSERT INTO t(a) VALUES ("+below+")", nil, nil); err != errSmallestInTrigger || conn.Fault() == nil {
+				t.Errorf("%s, %s: got %v", c, begin, err)
+			}
+		}
+	}
+}

@@ -48,6 +48,7 @@ type Stmt struct {
 	alteration   *schema.Alteration
 	removal      schema.Removal
 	footprint    []prefetch.Span // of s
+	revisits     []string        // see sighting
 	writes       []string        // see sighting
 	watchedUntil int             // the edition of the watchlist that no longer has those
 	watched      schema.Watch    // the costliest way that one of those needs

@@ -45,7 +45,9 @@ followed by the repair below, of that table, in the same call. The number then i
 
 **What it costs.** Each statement that writes -2^63 to such a column reads its whole table. 10,000 inserts in one statement took 27 ms by rowid and 20 by values, against 13 unwatched (one run, on a busy machine).
 Where no hook can see the rows, every statement that writes such a table reads all of it: for a table `WITHOUT ROWID` in a build that lacks `make build`'s tag `sqlite_preupdate_hook`, and for one whose columns hide all three names of the rowid.
-Until the statement ends, its own triggers could still miss that row through the index.
+The repair comes too late for the statement's own triggers. In stock 3.55.0, one that updates its row loses it from the index, and a second change of that row fails with
+`SQLITE_CORRUPT`; 3.40 keeps the real number, and is right. So a statement whose triggers read or change the table is undone, with `SQLITE_MISMATCH` and the cause, if it needed the repair or
+met that error. The smallest integer itself needs none, and is stored as ever.
 **Move on to the first release that passes `smallest_test.go` without the watch,** and delete the files named `smallest`. The module has none after 1.14.58 yet.
 
 ## The repair

@@ -56,20 +56,23 @@ func (c DB) Watch(name string) (_ Watch, probe string, _ error) {
 	return Blindly, "", err
 }
 
-// Settle repairs tables to which the number may have been written. It reads all of each.
-func (c DB) Settle(names []string) error {
+// Settle repairs tables to which the number may have been written. It reads all of each, and returns those
+// that needed it.
+func (c DB) Settle(names []string) (repaired []string, _ error) {
 	defer c.SetOption(FireTriggers, false)()
 	defer c.SetOption(EnforceForeignKeys, false)()
 	for _, name := range names {
 		table, indexes, err := c.tableWithIndexes(name)
-		if err == nil {
-			_, err = repairTable(c, table, indexes)
-		}
 		if err != nil {
-			return err
+			return repaired, err
+		}
+		if changed, err := repairTable(c, table, indexes); err != nil {
+			return repaired, err
+		} else if changed {
+			repaired = append(repaired, name)
 		}
 	}
-	return nil
+	return repaired, nil
 }
 
 // tableWithIndexes returns nothing for a view or a virtual table.
