@@ -28,7 +28,7 @@ When it comes back on another, at whichever node, the node of the first is asked
 | Has closed, or its node does not answer within 5 s | Is refused, unless the client closed it over rows that it did not want |
 | Looks open, has never had rows unread, and the call came on a new one | Is refused, since the client would have taken the first |
 | Looks open otherwise, as with spare connections | The node ends its half, and goes on only if the client closes the other in good order: a reset or silence refuses. After many rows the client may have stopped reading, so its host's acknowledgement will do |
-| Serves other streams too, which only a Rust program's does | Goes on |
+| Serves other streams too, which only a Rust program's does | Goes on, unless another connection from that host to that node has broken since |
 
 A node that stops asks this client to close its connection only between transactions, and waits up to 5 s for open ones.
 
@@ -60,7 +60,8 @@ and must not be committed, since a `ROLLBACK` may follow. For the first, that ve
 |---|---|
 | An HTTP proxy is in between, or the calls come from an address at which HAProxy runs | The connections are the proxy's. The test compares the calls: they differ only in the random baton |
 | A TCP proxy is in between, and hides that it has lost the client | It answers the node's probe in the client's place. Or it closes in good order after a few rows, as the pool of a client that leaves rows unread does now and then. Without a proxy that close proves that nothing was lost, since it comes behind all that was sent |
-| The application had left rows of its last read unread, as `get()` and an unfinished `iterate()` do | The client then dials for its next call, and a dial that fails reaches no node. To refuse here would refuse every such transaction at every attempt, and they worked under d1d15c9. A pool that several Rust streams share dials for the same reason |
+| The application had left rows of its last read unread, as `get()` and an unfinished `iterate()` do | The client then dials for its next call, and a dial that fails reaches no node. To refuse here would refuse every such transaction at every attempt, and they worked under d1d15c9. |
+| Several Rust streams share a pool, and both lost calls went by dials that failed, or by connections whose break the baton's node does not see | Such a client dials whenever its connections are busy, and its calls do not name their pool. The connection that carried the baton stays sound in both histories |
 
 | Option | Why not |
 |---|---|

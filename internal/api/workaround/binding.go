@@ -41,9 +41,11 @@ type directConn struct {
 	// spares says that the client may have opened further connections, while this one had rows unread.
 	spares bool
 	shared bool // it has served one stream amid the transaction of another, as only Rust programs can
-	grant  admission.Grant
-	baton  []byte        // of the transaction that its closing would end, if any
-	ended  chan struct{} // closed when it is
+	// suspect is its latest call, as of when another connection that may be of its pool has broken.
+	suspect uint64
+	grant   admission.Grant
+	baton   []byte        // of the transaction that its closing would end, if any
+	ended   chan struct{} // closed when it is
 
 	last       answer
 	turnaround time.Duration // from the answer before to the latest call, up to maxTurnaround
@@ -87,12 +89,26 @@ func (t *Tracker) Closed(conn net.Conn, orderly bool) {
 	delete(t.direct, conn)
 	delete(t.byID, c.id)
 	t.released.has(c.id, t.wasReleased(c, orderly))
+	if !orderly && c.last.left != manyRows {
+		t.suspectPool(c)
+	}
 	close(c.ended)
 	t.mu.Unlock()
 	if c.baton != nil {
 		t.o.Controller.Submit(&admission.Exchange{
 			Grant: c.grant, Kind: database.PipelineV3, Body: database.HungUp.Sign(closeCall(c.baton)),
 		}, func(database.Reply) {})
+	}
+}
+
+// suspectPool ends the transactions whose calls a broken connection may have taken along. Streams that share
+// a pool send on any of its connections, and only the host tells which those are.
+func (t *Tracker) suspectPool(broken *directConn) {
+	from := hostOf(broken)
+	for _, c := range t.direct {
+		if c.shared && hostOf(c) == from {
+			c.suspect = c.calls
+		}
 	}
 }
 
@@ -158,6 +174,7 @@ func (t *Tracker) unbind(v Visit, baton, rest []byte) []byte {
 	t.mu.Lock()
 	c := t.direct[v.Conn]
 	stays := c != nil && c.id == from.Conn
+	suspect := stays && from.Call <= c.suspect
 	if c != nil {
 		m.Fresh = c.calls == 0
 		t.begin(c, rest, stays)
@@ -170,6 +187,7 @@ func (t *Tracker) unbind(v Visit, baton, rest []byte) []byte {
 	case !bound:
 		return baton
 	case err != nil: // a call that was refused unread has had its mark put behind the binding
+	case suspect:
 	case stays || t.ask(v.Request.Context(), m) == held:
 		return bare
 	case c != nil:

@@ -2,6 +2,7 @@ package workaround
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -51,6 +52,27 @@ func TestAMoveNeedsAReason(t *testing.T) {
 		tracker.byID["old"] = &c.conn
 		if got := tracker.ask(context.Background(), move{binding{Conn: "old", Call: 3}, c.fresh}); got != c.want {
 			t.Errorf("%s: %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func TestABreakInASharedPoolEndsItsTransactions(t *testing.T) {
+	for _, c := range []struct {
+		host    string
+		orderly bool
+		want    fate
+	}{{"10.0.0.1", false, lost}, {"10.0.0.1", true, held}, {"10.0.0.2", false, held}} {
+		tracker := New(Options{})
+		kept := &directConn{Conn: &connFrom{host: "10.0.0.1"}, id: strings.Repeat("K", 26), calls: 3, shared: true}
+		other := &directConn{Conn: &connFrom{host: c.host}, ended: make(chan struct{})}
+		tracker.direct[kept.Conn], tracker.byID[kept.id], tracker.direct[other.Conn] = kept, kept, other
+		tracker.Closed(other.Conn, c.orderly)
+		if got := tracker.ask(t.Context(), move{From: binding{Conn: kept.id, Call: 3}}); got != c.want {
+			t.Errorf("%+v: a call on a third connection finds %d", c, got)
+		}
+		baton := tracker.unbind(Visit{Conn: kept.Conn}, fmt.Appendf(nil, "b."+bindingFormat, kept.id, 3, 0, "n1"), nil)
+		if (string(baton) == "b") != (c.want == held) {
+			t.Errorf("%+v: a call on the same connection has the baton %q", c, baton)
 		}
 	}
 }

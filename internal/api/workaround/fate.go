@@ -89,6 +89,8 @@ func (t *Tracker) knownFate(c *directConn, m move) (_ fate, known bool) {
 		return held, true
 	case c == nil, c.taken == m.From.Call: // the answer to that baton has not arrived
 		return lost, true
+	case m.From.Call <= c.suspect:
+		return lost, true
 	case c.calls != m.From.Call: // another stream has taken it from the pool
 		return held, true
 	case c.shared && !m.Fresh: // a probe could cost another stream its answer
