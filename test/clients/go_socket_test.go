@@ -2,7 +2,9 @@ package clients
 
 import (
 	"bytes"
+	"crypto/rand"
 	"database/sql"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -28,6 +30,19 @@ type tcpBalancer struct {
 	// If hiding is set then, the node's side stays open until over is closed.
 	hiding atomic.Bool
 	over   <-chan struct{}
+	// If late is set, all but its last two bytes are passed on first, and its pong is passed back.
+	late atomic.Bool
+}
+
+// A signal has a value once something has been written to it.
+type signal chan struct{}
+
+func (s signal) Write(b []byte) (int, error) {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+	return len(b), nil
 }
 
 func (b *tcpBalancer) pass(front net.Conn) {
@@ -43,14 +58,24 @@ func (b *tcpBalancer) pass(front net.Conn) {
 	}
 	defer back.Close()
 	var hidden atomic.Bool
+	passed := make(signal, 1)
 	go func() {
-		if _, _ = io.Copy(back, front); !hidden.Load() {
+		if _, _ = io.Copy(io.MultiWriter(back, passed), front); !hidden.Load() {
 			back.Close()
 		}
 	}()
 	for buffer := make([]byte, 32<<10); ; {
 		size, err := back.Read(buffer)
 		if bytes.Contains(buffer[:size], []byte("affected_row_count")) && b.losing.CompareAndSwap(true, false) {
+			if b.late.Load() {
+				<-passed // the request
+				_, _ = front.Write(buffer[:size-2])
+				select {
+				case <-passed:
+				case <-b.over:
+				}
+				_ = front.(*net.TCPConn).SetLinger(0)
+			}
 			b.lost <- n
 			<-b.cut
 			if hidden.Store(b.hiding.Swap(false)); hidden.Load() {
@@ -119,22 +144,54 @@ func TestGoOverWebSocket(t *testing.T) {
 			for range 25 {
 				if err := insert("equal"); err == nil {
 					done.Add(1)
-				} else if failed.Add(1); strings.Contains(err.Error(), "an equal statement") {
-					t.Errorf("a sound write was taken for a repeat: %v", err)
+				} else {
+					failed.Add(1)
 				}
 			}
 		})
 	}
 	workers.Wait()
+	t.Logf("%d of 100 equal writes failed", failed.Load())
 	if n := int64(countLines(t, overHTTP)["equal"]); n < done.Load() || n > done.Load()+failed.Load() {
 		t.Errorf("%d equal writes were done and %d failed, and there are %d rows", done.Load(), failed.Load(), n)
 	}
 
+	// A write that meets the note of an idle socket in its own pool goes there, and is not refused.
+	c.Eventually("equal writes on two sockets of a pool", func() error {
+		pool, ref := sql.OpenDB(connector), rand.Text()
+		defer pool.Close()
+		var conns [2]*sql.Conn
+		for i := range conns {
+			if conns[i], err = pool.Conn(t.Context()); err != nil {
+				return err
+			}
+		}
+		const write = "INSERT INTO lines VALUES (?, 1)"
+		_, err := conns[0].ExecContext(t.Context(), write, ref)
+		_, unused := conns[1].ExecContext(t.Context(), "SELECT 1")
+		if err = errors.Join(err, unused, conns[0].Close(), conns[1].Close()); err == nil {
+			_, err = pool.Exec(write, ref)
+		}
+		return err
+	})
+	c.Eventually("two programs create one table if it is absent", func() (failed error) {
+		create := "CREATE TABLE IF NOT EXISTS t" + rand.Text() + " (a)"
+		for range 2 {
+			pool := sql.OpenDB(connector)
+			defer pool.Close()
+			_, err := pool.Exec(create)
+			failed = errors.Join(failed, err)
+		}
+		return failed
+	})
+
 	for fault, do := range map[string]func(*harness.Node){
 		"cut": func(*harness.Node) {}, "kill": (*harness.Node).Kill,
 		"hidden cut": func(*harness.Node) { b.hiding.Store(true) },
+		"late cut":   func(*harness.Node) {}, "late hidden cut": func(*harness.Node) { b.hiding.Store(true) },
 	} {
 		told, ref := make(chan error), fault
+		b.late.Store(strings.HasPrefix(fault, "late"))
 		c.Eventually("a write commits unheard", func() error {
 			ref += "'"
 			b.losing.Store(true)

@@ -1,7 +1,7 @@
 // Package resend keeps a write from running twice if its client sends it again unasked, as database/sql does
 // when the Go driver's WebSocket breaks. The second attempt has the same bytes, and may come to any node.
 //
-// So a write is noted at a majority of its database's cell before it runs, until its client has the answer.
+// So a write is noted at a majority of its database's cell before it runs, until its client shows that it has the answer.
 // One that meets the note of an equal write asks that write's node whether the answer reaches the client.
 // If not, or if the node is gone, it is refused. Each such note costs at least one refusal, so no more writes
 // run than clients were told of as done or in doubt. See journal/decisions/hrana-1.md.
@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	// Lifetime is how long a note lasts. TCP's keep-alive tells a Go client of a silent break within 3 minutes.
-	Lifetime = 10 * time.Minute
+	// Lifetime is how long a note lasts: as long as an idempotency key. Each program that exits without closing
+	// its socket can leave one, so they cannot be kept for ever.
+	Lifetime = 24 * time.Hour
 	// maxNotes bounds those of one database at a node. Further writes are refused.
 	maxNotes = 4096
 	callTime = 5 * time.Second
@@ -31,9 +32,22 @@ const (
 
 // The errors of [Guard.Begin].
 var (
-	ErrRepeat = errors.New("an equal statement has lost its connection, and may have been applied. This one " +
-		"was not run, since database/sql may have sent it in that one's place")
+	ErrRepeat = errors.New("an equal statement on another connection may have been applied without its answer " +
+		"arriving. This one was not run, since database/sql may have sent it in that one's place. " +
+		"If it is meant to run, put it in a transaction, or use HTTP")
+	// ErrIdle is an ErrRepeat where that connection looks idle. Its next request would end the doubt.
+	ErrIdle    = fmt.Errorf("%w", ErrRepeat)
 	ErrUnnoted = errors.New("too few nodes could take note of this write; send it again, or use HTTP")
+)
+
+// A Delivery is what a write's node knows of its answer.
+type Delivery uint8
+
+// The deliveries.
+const (
+	Lost    Delivery = iota // or nothing shows otherwise
+	Idle                    // all but its last bytes have arrived, and nothing has come since
+	Reaches                 // the client has it, or is still there to wait for it
 )
 
 // An id names a write.
@@ -55,33 +69,34 @@ type erasure struct {
 const (
 	callNote    = rpc.Method[note, []id]("resend-note")
 	callErase   = rpc.Method[erasure, rpc.None]("resend-erase")
-	callReaches = rpc.Method[id, bool]("resend-reaches")
+	callReaches = rpc.Method[id, Delivery]("resend-reaches")
 )
 
 // A Guard is one node's part. It is safe for concurrent use.
 type Guard struct {
-	fs    disk.FS
-	peers *rpc.Peers
-	cell  func(database string) []string
+	fs     disk.FS
+	peers  *rpc.Peers
+	layout func() Layout
 
-	mu    sync.Mutex
-	last  id                                // only its Number changes
-	own   map[id]func(context.Context) bool // see Begin
-	notes map[string]map[note]*time.Timer   // by database; none is empty
+	mu      sync.Mutex
+	last    id                              // only its Number changes
+	own     map[id]*Write                   // those whose answers are not known to have arrived
+	notes   map[string]map[note]*time.Timer // by database; none is empty
+	earlier []Layout                        // see Run
 }
 
-// New makes a Guard that keeps its notes in a data directory. cell gives the names of the nodes in a
-// database's cell. A node that is alone needs neither that nor peers.
-func New(fsys disk.FS, peers *rpc.Peers, cell func(database string) []string) (*Guard, error) {
+// New makes a Guard that keeps its notes in a data directory. layout gives the present one. A node that is
+// alone needs neither that nor peers.
+func New(fsys disk.FS, peers *rpc.Peers, layout func() Layout) (*Guard, error) {
 	g := &Guard{
-		fs: fsys, peers: peers, cell: cell, last: id{Node: "-", Process: rand.Text()},
-		own: map[id]func(context.Context) bool{}, notes: map[string]map[note]*time.Timer{},
+		fs: fsys, peers: peers, layout: layout, last: id{Node: "-", Process: rand.Text()},
+		own: map[id]*Write{}, notes: map[string]map[note]*time.Timer{},
 	}
 	if err := g.load(); err != nil {
 		return nil, err
 	}
 	if peers == nil {
-		g.cell = func(string) []string { return []string{g.last.Node} }
+		g.layout = func() Layout { return func(string) []string { return []string{g.last.Node} } }
 		return g, nil
 	}
 	g.last.Node = peers.Self
@@ -97,34 +112,45 @@ type Write struct {
 	note      note
 	witnesses map[string]chan struct{} // each is closed once its node has the note, or has failed
 	replaces  []id                     // the lost write for which it was refused, if any
+
+	// Guard.mu guards these.
+	ask    func(context.Context) Delivery // nil once it is lost
+	expiry *time.Timer                    // from then on
 }
 
-// Begin returns an error if the write must not run. Either way the caller must end it. Until then, reaches
-// is asked whether the client has its answer, or is still there to wait for it.
-func (g *Guard) Begin(database string, request []byte, reaches func(context.Context) bool) (*Write, error) {
-	w := &Write{guard: g, witnesses: map[string]chan struct{}{}}
+// Begin returns an error if the write must not run. Either way the caller must end it. Until then, ask
+// says what has become of its answer.
+func (g *Guard) Begin(database string, request []byte, ask func(context.Context) Delivery) (*Write, error) {
+	w := &Write{guard: g, witnesses: map[string]chan struct{}{}, ask: ask}
 	w.note = note{Database: database, Digest: fmt.Sprintf("%x", sha256.Sum256(request))}
 	g.mu.Lock()
 	g.last.Number++
-	w.note.ID, g.own[g.last] = g.last, reaches
+	w.note.ID, g.own[g.last] = g.last, w
 	g.mu.Unlock()
 	equals, err := w.announce()
 	for _, other := range equals {
-		if reached, _ := call(g, other.Node, callReaches, g.reaches, other); !reached {
-			w.replaces = []id{other}
-			return w, ErrRepeat
+		if delivery, _ := call(g, other.Node, callReaches, g.reaches, other); delivery != Reaches {
+			if w.replaces, err = []id{other}, ErrRepeat; delivery == Idle {
+				err = ErrIdle
+			}
+			break
 		}
+	}
+	if err != nil {
+		w.erase(w.note.ID)
 	}
 	return w, err
 }
 
-// announce returns the equal writes of which a majority knows.
+// announce returns the equal writes of which a majority knows, in each cell that the database has lately had.
 func (w *Write) announce() (equals []id, _ error) {
 	type answer struct {
+		node   string
 		equals []id
 		err    error
 	}
-	nodes := w.guard.cell(w.note.Database)
+	cells := w.guard.cells(w.note.Database)
+	nodes := slices.Compact(slices.Sorted(slices.Values(slices.Concat(cells...))))
 	answers := make(chan answer, len(nodes))
 	for _, node := range nodes {
 		done := make(chan struct{})
@@ -132,32 +158,52 @@ func (w *Write) announce() (equals []id, _ error) {
 		go func() {
 			defer close(done)
 			equals, err := call(w.guard, node, callNote, w.guard.note, w.note)
-			answers <- answer{equals, err}
+			answers <- answer{node, equals, err}
 		}()
 	}
-	noted := 0
+	noted := map[string]bool{}
+	hasMajority := func(cell []string) bool {
+		lacking := slices.DeleteFunc(slices.Clone(cell), func(node string) bool { return noted[node] })
+		return 2*len(lacking) < len(cell)
+	}
 	for range nodes {
 		a := <-answers
 		if a.err != nil {
 			continue
 		}
 		equals = append(equals, slices.DeleteFunc(a.equals, func(i id) bool { return slices.Contains(equals, i) })...)
-		if noted++; noted > len(nodes)/2 {
+		noted[a.node] = true
+		if cells = slices.DeleteFunc(cells, hasMajority); len(cells) == 0 {
 			return equals, nil
 		}
 	}
 	return nil, ErrUnnoted
 }
 
-// End says that no repeat of the write is to be expected any more, and whether its client has had the answer.
+// End says whether the client has shown that it has the answer. If not, a write that has run keeps its note,
+// and one that was refused leaves in place the note that it met.
 func (w *Write) End(answered bool) {
-	g, e := w.guard, erasure{w.note.Database, []id{w.note.ID}}
-	if answered {
-		e.IDs = append(e.IDs, w.replaces...)
-	}
+	g := w.guard
 	g.mu.Lock()
-	delete(g.own, w.note.ID)
+	ran := g.own[w.note.ID] != nil
+	if ran && !answered {
+		w.ask, w.expiry = nil, time.AfterFunc(Lifetime, func() { w.erase(w.note.ID) })
+	}
 	g.mu.Unlock()
+	if answered && ran {
+		w.erase(w.note.ID)
+	} else if answered && w.replaces != nil {
+		w.erase(w.replaces[0])
+	}
+}
+
+// erase tells the write's witnesses to forget a note, and that note's own node too.
+func (w *Write) erase(i id) {
+	g, e := w.guard, erasure{w.note.Database, []id{i}}
+	_, _ = g.erase(context.Background(), e)
+	if w.witnesses[i.Node] == nil {
+		go func() { _, _ = call(g, i.Node, callErase, g.erase, e) }()
+	}
 	for node, noted := range w.witnesses {
 		go func() {
 			<-noted
@@ -196,6 +242,9 @@ func (g *Guard) remember(n note) {
 	if g.notes[n.Database] == nil {
 		g.notes[n.Database] = map[note]*time.Timer{}
 	}
+	if g.notes[n.Database][n] != nil {
+		return
+	}
 	g.notes[n.Database][n] = time.AfterFunc(Lifetime, func() {
 		_, _ = g.erase(context.Background(), erasure{n.Database, []id{n.ID}})
 	})
@@ -211,6 +260,12 @@ func (g *Guard) erase(_ context.Context, e erasure) (_ rpc.None, err error) {
 func (g *Guard) forget(e erasure) (forgotten []note) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	for _, i := range e.IDs {
+		if w := g.own[i]; w != nil && w.expiry != nil {
+			w.expiry.Stop()
+		}
+		delete(g.own, i)
+	}
 	notes := g.notes[e.Database]
 	for n, expiry := range notes {
 		if slices.Contains(e.IDs, n.ID) {
@@ -225,9 +280,20 @@ func (g *Guard) forget(e erasure) (forgotten []note) {
 	return forgotten
 }
 
-func (g *Guard) reaches(ctx context.Context, i id) (bool, error) {
+func (g *Guard) reaches(ctx context.Context, i id) (Delivery, error) {
+	var ask func(context.Context) Delivery
 	g.mu.Lock()
-	reaches := g.own[i]
+	w := g.own[i]
+	if w != nil {
+		ask = w.ask
+	}
 	g.mu.Unlock()
-	return i.Process == g.last.Process && (reaches == nil || reaches(ctx)), nil
+	switch {
+	case i.Process != g.last.Process:
+	case ask != nil:
+		return ask(ctx), nil
+	case w == nil:
+		return Reaches, nil
+	}
+	return Lost, nil
 }

@@ -53,8 +53,9 @@ type conn struct {
 	hrana1 bool
 	// Once spoiled is set, no more requests run. It is closed when the socket has been.
 	spoiled     atomic.Pointer[chan struct{}]
-	ended       chan struct{} // closed when no more can be read
-	saidGoodbye bool          // the client has closed it as the protocol asks; set before ended
+	ended       chan struct{}                 // closed when no more can be read
+	saidGoodbye bool                          // the client has closed it as the protocol asks; set before ended
+	latest      atomic.Pointer[chan struct{}] // closed when the next message comes
 
 	token  atomic.Pointer[string] // of the last hello; nil before
 	heard  atomic.Int64           // how many messages have come
@@ -179,7 +180,9 @@ func (c *conn) read(session *session) error {
 		if kind != websocket.MessageText {
 			return &violation{websocket.StatusUnsupportedData, "Hrana in JSON uses text frames"}
 		}
-		c.heard.Add(1)
+		if c.heard.Add(1); c.hrana1 {
+			c.noteMessage()
+		}
 		c.slots <- struct{}{}
 		if session.greeted {
 			deadline.Reset(admission.TransferTime(c.server.controller.MaxBody()))

@@ -2,7 +2,9 @@ package socket
 
 import (
 	"context"
-	"sync/atomic"
+	"encoding/json"
+	"slices"
+	"time"
 
 	"github.com/coder/websocket"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/hrana"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
+	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
 // Hrana 1 is a subset of the later versions, and its one remaining user is the Go driver. Under that,
@@ -21,6 +24,10 @@ const (
 	hrana1 = "hrana1"
 	// The driver breaks its socket at a message of over 16 MiB.
 	maxHrana1Answer = 16<<20 - 1<<10
+	// firstStatement is the number of its message on a socket, after hello and open_stream.
+	firstStatement = 3
+	// idlePatience is how long an equal write waits for the next request of a socket that looks idle.
+	idlePatience = 250 * time.Millisecond
 )
 
 // askForGo is ask for one job of Hrana 1.
@@ -31,9 +38,15 @@ func (s *stream) askForGo(j *job) hrana.RawAnswer {
 	}
 	jobs := []*job{j}
 	intent := s.intent(jobs, database.Belief{})
-	if !s.inTransaction && intent.First != sqlite.Other && !intent.MayEnd && !intent.After.Open() {
-		// Either refusal may be all that the application hears of an earlier attempt.
+	if !s.inTransaction && intent.First != sqlite.Other && !intent.MayEnd && !intent.After.Open() &&
+		(intent.First == sqlite.Change || !createsIfAbsent(j.Request)) {
 		if err := s.guard(j); err != nil {
+			if err == resend.ErrIdle && j.delivery.heard > firstStatement {
+				// The pool has an attempt left, since it makes its last on a new socket. If the idle one is
+				// its own, it takes that next, which ends the doubt.
+				s.conn.close(websocket.StatusTryAgainLater, "this statement was not run; send it on another socket")
+			}
+			// Any refusal may be all that the application hears of an earlier attempt.
 			return failure(hrana.CodeOutcomeUnknown, "%v", err)
 		}
 	}
@@ -66,34 +79,47 @@ func (j *job) watchWriting() <-chan struct{} {
 	return j.written
 }
 
+// createsIfAbsent reports whether a request is a CREATE ... IF NOT EXISTS, whose repeat does no harm.
+func createsIfAbsent(request []byte) bool {
+	var r struct{ Stmt struct{ SQL string } }
+	_ = json.Unmarshal(request, &r) // or else it is none
+	w := sqltext.Words(sqltext.SkipEmpty([]byte(r.Stmt.SQL)))
+	if !w.Take("CREATE") {
+		return false
+	}
+	_ = w.Take("UNIQUE") || w.Take("VIRTUAL")
+	return slices.ContainsFunc([]string{"TABLE", "INDEX", "VIEW", "TRIGGER"}, w.Take) && w.Take("IF") && w.Take("NOT")
+}
+
 // guard fails if a write may be a repeat. Otherwise it keeps repeats of this one from running.
 func (s *stream) guard(j *job) error {
-	d := &delivery{conn: s.conn, heard: s.conn.heard.Load()}
+	d := &delivery{conn: s.conn, heard: s.conn.heard.Load(), followed: *s.conn.latest.Load()}
 	write, err := s.conn.server.o.Resends.Begin(s.conn.database, j.Request, d.reaches)
 	written := j.watchWriting()
 	j.delivery = d
 	go func() {
 		<-written
-		ctx, cancel := context.WithTimeout(context.Background(), resend.Lifetime)
-		defer cancel()
-		answered := d.await(ctx)
-		if !answered && err == nil {
-			<-ctx.Done()
-		}
-		write.End(answered)
+		write.End(d.arrives())
 	}()
 	return err
 }
 
-// A delivery is the way of one answer to its client.
-type delivery struct {
-	conn  *conn
-	heard int64 // the socket's messages, up to the request
+func (c *conn) noteMessage() {
+	if before := c.latest.Swap(new(make(chan struct{}))); before != nil {
+		close(*before)
+	}
 }
 
-// send writes an answer with a ping just ahead of its last, empty fragment, in the same write. The driver
-// reads nothing between its calls, so that is the last moment at which it can show that it has the answer.
-// TCP's acknowledgement would not do, since a proxy gives it too.
+// A delivery is the way of one answer to its client. The driver sends nothing between an answer's last byte
+// and its next call, so only that call shows that all has arrived, or a goodbye behind the answer's pong.
+type delivery struct {
+	conn     *conn
+	heard    int64         // the socket's messages, up to the request
+	followed chan struct{} // closed at the next
+}
+
+// send writes an answer with a ping just ahead of its last, empty fragment. The driver also says goodbye on a
+// socket that has ended one way, but it takes an end behind that ping for the end of the answer.
 func (d *delivery) send(message []byte) error {
 	w, err := d.conn.ws.Writer(context.Background(), websocket.MessageText)
 	if err == nil {
@@ -106,40 +132,41 @@ func (d *delivery) send(message []byte) error {
 	return w.Close()
 }
 
-// outcome reports false unless the answer has arrived, or never will.
-func (d *delivery) outcome() (arrived, known bool) {
-	if d.conn.cork.confirmed.Load() >= d.heard || d.conn.heard.Load() > d.heard {
-		return true, true
-	}
+// arrives waits until the client has shown that it has the answer, or never will.
+func (d *delivery) arrives() bool {
 	select {
+	case <-d.followed:
+		return true
 	case <-d.conn.ended:
-		return d.conn.saidGoodbye || d.conn.cork.confirmed.Load() >= d.heard, true
-	default:
-		return false, false
+		return d.conn.heard.Load() > d.heard || d.conn.saidGoodbye && d.ponged()
 	}
 }
 
-func (d *delivery) await(ctx context.Context) (arrived bool) {
-	await(ctx, func() (known bool) {
-		arrived, known = d.outcome()
-		return known
-	})
-	return arrived
-}
+func (d *delivery) ponged() bool { return d.conn.cork.confirmed.Load() >= d.heard }
 
-// reaches reports whether the client has the answer, or shows that it is waiting.
-func (d *delivery) reaches(ctx context.Context) bool {
-	if arrived, known := d.outcome(); known {
-		return arrived
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var waits atomic.Bool
-	go func() {
-		if d.conn.roundTrip() {
-			waits.Store(true)
-			cancel()
+// reaches gives the client some time to show that it has the answer, or is waiting for it.
+func (d *delivery) reaches(ctx context.Context) resend.Delivery {
+	waits := make(chan bool, 1)
+	go func() { waits <- d.conn.roundTrip() }()
+	for {
+		select {
+		case <-d.followed:
+			return resend.Reaches
+		case <-d.conn.ended:
+			if d.arrives() {
+				return resend.Reaches
+			}
+			return resend.Lost
+		case waiting := <-waits:
+			if waiting {
+				return resend.Reaches
+			}
+		case <-time.After(idlePatience):
+			if d.ponged() {
+				return resend.Idle
+			}
+		case <-ctx.Done():
+			return resend.Lost
 		}
-	}()
-	return d.await(ctx) || waits.Load()
+	}
 }

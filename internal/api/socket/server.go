@@ -69,6 +69,9 @@ func NewServer(g *admission.Controller, o Options) *Server {
 	s.open = promauto.With(o.Registerer).NewGauge(prometheus.GaugeOpts{
 		Name: "flotilla_websockets", Help: "Open WebSocket connections.",
 	})
+	if o.Resends != nil {
+		go o.Resends.Run(s.aborted)
+	}
 	return s
 }
 
