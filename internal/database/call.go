@@ -147,4 +147,9 @@ type Reply struct {
 	// Position is the leader's, if the call has a ticket and has had a turn.
 	Position receipts.Position
 	Referral Referral
+	// Bill has been counted if the Status is OK, and has not if it is Unknown. It does not travel between nodes.
+	Bill Bill
 }
+
+// Replayed is the Message of an OK whose Body an earlier attempt made.
+const Replayed = "replayed"

@@ -61,7 +61,7 @@ type executor struct {
 
 	// Set by load.
 	call     *Call
-	bill     *bill
+	bill     *Bill
 	pipeline hrana.Pipeline
 	stream   stream
 	borrowed int64 // from the node, for pipeline
@@ -130,8 +130,8 @@ func (x *executor) load(j *job) error {
 	if err := decode(&x.pipeline, x.call); err != nil {
 		return err
 	}
-	j.bill.due = !j.System && len(x.pipeline.Requests) > 0
-	x.billed = x.billed || j.bill.due
+	j.bill.Due = !j.System && len(x.pipeline.Requests) > 0
+	x.billed = x.billed || j.bill.Due
 	if j.Key != "" && (x.pipeline.Baton != nil || !x.pipeline.Closes()) {
 		return errKeyOnStream
 	}
@@ -226,7 +226,7 @@ func (x *executor) begin(conn *sqlite.Conn, c conditions) {
 	x.streamState, x.halt = stateOf(c.txn), nil
 	x.ranSQL, x.commits, x.emptyCommit = false, conn.Commits(), step{}
 	x.onlyRead, x.commitUnrecorded, x.stuck = true, false, false
-	x.bill.rowsWritten, x.bill.rowsReturned = 0, 0
+	x.bill.RowsWritten, x.bill.RowsReturned = 0, 0
 	x.offClock, x.mask = false, x.call.maskErrors(&x.pipeline)
 	x.lone = loneBeforeClose(&x.pipeline)
 	if c.txn == nil && x.stream.step.txn != 0 {

@@ -12,7 +12,7 @@ type job struct {
 	Call
 	done    func(Reply)
 	arrived time.Duration
-	bill    bill
+	bill    Bill
 
 	admitted    bool              // by a leader that a majority has confirmed since it arrived
 	rationed    bool              // the node's ration has let it through; any other call must ask if it proves large
@@ -33,7 +33,8 @@ type job struct {
 	response []byte
 	borrowed int64 // for that or unrecorded, until the job is answered
 	wrote    bool
-	recorded bool // see Reply.Recorded
+	recorded bool   // see Reply.Recorded
+	message  string // of its OK
 	reader   *reader
 	sharer   leadership // set if a follower may take the reader's place
 }

@@ -26,17 +26,17 @@ type meter struct {
 	hadTurn bool
 }
 
-// A bill is what the latest run of a call will add to the meter, if the call gets its response.
-type bill struct {
-	due                       bool
-	rowsWritten, rowsReturned int64
+// A Bill is what the latest run of a call will add to the Usage, if the call gets its response.
+type Bill struct {
+	Due                       bool // it is a client's, and has a request
+	RowsWritten, RowsReturned int64
 }
 
-func (m *meter) charge(b bill) {
-	if b.due {
+func (m *meter) charge(b Bill) {
+	if b.Due {
 		m.calls.Add(1)
-		m.rowsWritten.Add(b.rowsWritten)
-		m.rowsReturned.Add(b.rowsReturned)
+		m.rowsWritten.Add(b.RowsWritten)
+		m.rowsReturned.Add(b.RowsReturned)
 	}
 }
 
@@ -87,8 +87,8 @@ func (m *Manager) TakeUsage() map[uint64]Usage {
 
 // measure ends a statement that has succeeded.
 func (x *executor) measure(returned, scanned, written int64) hrana.Stats {
-	x.bill.rowsReturned += returned
-	x.bill.rowsWritten += written
+	x.bill.RowsReturned += returned
+	x.bill.RowsWritten += written
 	took := x.endStatement()
 	if returned == 0 {
 		took = took.Truncate(time.Millisecond) // so that a write's result has a short form: see phrases

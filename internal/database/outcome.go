@@ -62,7 +62,7 @@ func (t *tenant) replayCommit(j *job, s step) bool {
 
 func (t *tenant) replay(j *job, result []byte) {
 	t.m.metrics.replays.Inc()
-	j.recorded, j.staysInLine = true, true
+	j.recorded, j.staysInLine, j.message = true, true, Replayed
 	t.holdOr(j, result, Unknown) // an earlier attempt may well have been applied
 }
 

@@ -41,7 +41,8 @@ func (t *tenant) inquire(j *job) {
 			t.answer(j, Reply{Status: Void})
 		case len(response) > 0:
 			t.m.metrics.replays.Inc()
-			t.answer(j, Reply{Status: OK, Body: response, Recorded: true})
+			j.bill = Bill{Due: true}
+			t.answer(j, Reply{Status: OK, Body: response, Message: Replayed, Recorded: true})
 		default:
 			t.answer(j, notApplied("the call's receipt, if it has one, is not at hand"))
 		}

@@ -133,7 +133,7 @@ func (x *executor) sequence(stmt *hrana.Stmt) error {
 			x.note(s)
 			before := s.TotalChanges()
 			if err = s.Exec(); err == nil && s.Verb() == sqlite.Change {
-				x.bill.rowsWritten += s.TotalChanges() - before
+				x.bill.RowsWritten += s.TotalChanges() - before
 			}
 		}
 		err = x.settle(verb, inTxn, err)

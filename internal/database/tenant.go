@@ -178,6 +178,9 @@ func (t *tenant) answer(j *job, r Reply) {
 	if t.debts.repayHeld(j); r.Status == OK {
 		t.meter.charge(j.bill)
 	}
+	if r.Status == OK || r.Status == Unknown {
+		r.Bill = j.bill
+	}
 	t.m.metrics.calls[r.Status].Inc()
 	t.m.callBytes.Add(-int64(len(j.Body)))
 	t.callBytes.Add(-int64(len(j.Body)))

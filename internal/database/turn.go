@@ -289,7 +289,7 @@ func (t *tenant) release(j *job, err error) {
 	}
 	switch {
 	case err == nil:
-		t.answer(j, Reply{Status: OK, Body: j.response, Recorded: j.recorded})
+		t.answer(j, Reply{Status: OK, Body: j.response, Message: j.message, Recorded: j.recorded})
 	case j.wrote && errors.Is(err, multiraft.ErrDiskFull):
 		t.answer(j, notApplied(diskFull))
 	case j.wrote && !errors.Is(err, multiraft.ErrNotApplied):

@@ -67,11 +67,14 @@ type call struct {
 	background bool
 	final      bool // see [Router.MakeFinal]
 
+	unknown []database.Origin // attempts that await a verdict: see verdicts.go
+
 	// The latest attempt.
-	target string // the node asked to run it
-	relay  string // the node it went through, if any
-	sent   time.Duration
-	bulk   bool // the attempt, or its reply, is on transport.Bulk
+	attempt database.Origin // the node that it was handed to, and its number
+	target  string          // the node asked to run it
+	relay   string          // the node it went through, if any
+	sent    time.Duration
+	bulk    bool // the attempt, or its reply, is on transport.Bulk
 
 	// While it is visiting: the leader that referred it, and the nodes that are left.
 	referrer string
@@ -163,6 +166,7 @@ func (r *Router) advance(c *call, now time.Duration) {
 		if r.issueTicket(c, now); node == r.name {
 			r.lastID++
 			c.Origin = database.Origin{Node: node, Attempt: r.lastID}
+			c.attempt = c.Origin
 			r.later(c)
 			return
 		}
@@ -300,6 +304,9 @@ func (r *Router) settle(c *call, reply database.Reply) {
 	if i := slices.Index(r.finalHere, c.Origin.Attempt); i >= 0 {
 		c.final, r.finalHere = true, slices.Delete(r.finalHere, i, i+1)
 	}
+	if reply.Status == database.Unknown {
+		r.noteUnknown(c, &reply)
+	}
 	if c.Stage == database.Visiting {
 		if !r.settleVisit(c, reply) {
 			r.advance(c, r.now())
@@ -341,6 +348,7 @@ func (r *Router) settle(c *call, reply database.Reply) {
 	case database.Void:
 		if c.Stage == database.Inquiring {
 			c.Stage, c.doubt = database.First, false
+			r.judge(c, false)
 		}
 		c.asked, c.absent, c.refusal = c.asked[:0], 0, ""
 		r.reached(c)
@@ -427,6 +435,8 @@ func (r *Router) finish(c *call, reply database.Reply) {
 		reply = unanswered
 	}
 	switch reply.Status {
+	case database.OK:
+		r.judge(c, reply.Message == database.Replayed)
 	case database.NotApplied:
 		r.metrics.refused.Inc()
 	case database.Unknown:

@@ -123,6 +123,7 @@ func (r *Router) forward(c *call, p *contact, now time.Duration) bool {
 	if database.HasBaton(c.Body) {
 		r.host.Hurry() // it may hold its database's write lock
 	}
+	c.attempt = database.Origin{Node: p.name, Attempt: m.id}
 	c.sent, p.pending[m.id], r.kick = now, c, true
 	p.unheard, p.fitAt = cmp.Or(p.unheard, now), now
 	r.sweepBy(now, now+inquireAfter)

@@ -28,6 +28,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
+	"github.com/flotilla-db/flotilla/internal/route/billing"
 	"github.com/flotilla-db/flotilla/internal/transport"
 )
 
@@ -107,6 +108,7 @@ type Router struct {
 	stopped   context.Context
 	stop      context.CancelFunc
 	spare     sync.Pool // of calls
+	book      billing.Book
 
 	// mu guards all below, and every call, place and contact. Release it with unlock.
 	mu               sync.Mutex

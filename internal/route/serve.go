@@ -69,6 +69,9 @@ func (r *Router) passOn(c *call) {
 	if r.admit(c, now) && (r.reach(c, p, now) != near || !r.forward(c, p, now)) {
 		r.finish(c, database.Reply{Status: database.NotLeader, Leader: c.target})
 	}
+	if !c.finished {
+		r.book.PassedOn(c.Origin, c.attempt, now)
+	}
 }
 
 // answer sends a reply and forgets the call in one step, so that no report can overtake the
@@ -78,6 +81,7 @@ func (r *Router) answer(p *contact, id, group uint64, reply database.Reply, came
 	r.mu.Lock()
 	defer r.unlock()
 	delete(p.serving, id)
+	r.book.Answered(database.Origin{Node: p.name, Attempt: id}, group, &reply, now)
 	r.header = (&replyMessage{id: id, reply: reply}).appendHeader(r.header[:0])
 	bulk := cameInBulk || len(reply.Body) > maxSmall
 	if r.send(p, group, bulk, reply.Body) && bulk && !cameInBulk {

@@ -18,6 +18,7 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 - [A part of the directory set replicas aside, though no disk was lost](growing-group-sets-a-replica-aside.md)
 - [Leaders stayed uneven after the load had evened out](leaders-stay-uneven.md)
 - [A connection that its client had reset killed the node](reset-connection-kills-its-node.md)
+- [Usage missed calls at a change of leader, a move or a removal](usage-misses-calls.md)
 - [A cancelled call ran again at the next leader](cancelled-call-runs-again.md)
 - [A database with a majority is refused while the directory has none](database-waits-for-the-directory.md)
 - [A full disk ends reports of a large database whose replica has moved or been replaced](full-disk-ends-snapshots-of-a-large-removed-replica.md)

@@ -8,6 +8,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/usage"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/route"
+	"github.com/flotilla-db/flotilla/internal/route/billing"
 )
 
 func TestUsageHasWhatTheFormerCellHasCounted(t *testing.T) {
@@ -18,12 +19,12 @@ func TestUsageHasWhatTheFormerCellHasCounted(t *testing.T) {
 		w.eventually("it is found", func() (err error) { before, err = p.node.Lookup(p.ctx, name); return err })
 		var ledger *usage.Ledger
 		for _, m := range w.machines {
-			var used map[uint64]database.Usage
+			used := map[uint64]database.Usage{}
 			if m.name == before.Nodes[0] {
 				used = map[uint64]database.Usage{before.Group: {Calls: 7}}
 			}
-			ledger = usage.New(w.running(m).node.Fleet().Members, func() (taken map[uint64]database.Usage) {
-				taken, used = used, nil
+			ledger = usage.New(w.running(m).node.Fleet().Members, w.running(m).router, func() (taken map[uint64]database.Usage) {
+				taken, used = used, map[uint64]database.Usage{}
 				return taken
 			})
 			w.eventually("it has counted, and not written", func() error { return ledger.Flush(p.ctx, before.Group+1) })
@@ -43,5 +44,92 @@ func TestUsageHasWhatTheFormerCellHasCounted(t *testing.T) {
 		if report.Calls != 7 {
 			t.Errorf("it has %+v", report)
 		}
+	})
+}
+
+// metered is a database whose first node counts what is sent to used.
+type metered struct {
+	route.Route
+	w      *world
+	name   string
+	used   chan database.Usage
+	ledger *usage.Ledger
+}
+
+func (w *world) metered() *metered {
+	d, p := &metered{w: w, name: w.fill(1)[0], used: make(chan database.Usage, 1)}, w.any()
+	w.settle()
+	w.eventually("it is found", func() (err error) { d.Route, err = p.node.Lookup(p.ctx, d.name); return err })
+	for _, m := range w.machines {
+		at := w.running(m)
+		ledger := usage.New(at.node.Fleet().Members, at.router, func() map[uint64]database.Usage {
+			if m.name == d.Nodes[0] && len(d.used) > 0 {
+				return map[uint64]database.Usage{d.Group: <-d.used}
+			}
+			return map[uint64]database.Usage{}
+		})
+		if m.name == d.Nodes[1] {
+			d.ledger = ledger
+		}
+	}
+	return d
+}
+
+func (d *metered) expect(calls, rows int64) {
+	d.w.t.Helper()
+	var r usage.Report
+	d.w.eventually("all report", func() (err error) {
+		if r, err = d.ledger.Of(d.w.t.Context(), d.name, usage.Range{}); len(r.SilentNodes) > 0 {
+			return fmt.Errorf("%v are silent", r.SilentNodes)
+		}
+		return err
+	})
+	if r.Calls != calls || r.RowsWritten != rows {
+		d.w.t.Errorf("it has %+v, want %d calls and %d rows", r.Figures, calls, rows)
+	}
+}
+
+func TestUsageHasTheLastCallsOfAReplicaThatHasLeft(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 10, func(w *world) {
+		d, p := w.metered(), w.any()
+		other := 3 - w.topology().CellFor(d.name)
+		w.eventually("it is sent away", func() error { return p.node.MoveToCell(p.ctx, d.name, other) })
+		w.eventually("it has left", func() error {
+			if _, here := w.running(w.byName[d.Nodes[0]]).Status(d.Group); here {
+				return fmt.Errorf("it is on %s", d.Nodes[0])
+			}
+			return nil
+		})
+		d.used <- database.Usage{Calls: 7, RowsWritten: 14}
+		d.expect(7, 14)
+	})
+}
+
+func TestUsageHasWhatARemovedNodeHadCounted(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		d := w.metered()
+		leaving, p := d.Nodes[0], w.running(w.byName[d.Nodes[1]])
+		d.used <- database.Usage{Calls: 7, RowsWritten: 14}
+		w.eventually("it drains", func() error { return p.node.Drain(p.ctx, leaving) })
+		w.eventually("it is removed", func() error { return p.node.Remove(p.ctx, leaving, nil) })
+		d.expect(7, 14)
+	})
+}
+
+func TestAVerdictCorrectsUsageThatHasBeenWritten(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		d := w.metered()
+		leader, entry := w.running(w.byName[d.Nodes[0]]), w.running(w.byName[d.Nodes[1]])
+		d.used <- database.Usage{Calls: 7, RowsWritten: 14}
+		lost := database.Reply{Bill: database.Bill{Due: true, RowsWritten: 2}}
+		leader.router.Book().Answered(database.Origin{Node: entry.name, Attempt: 1}, d.Group, &lost, 0)
+		d.expect(7, 14)
+		entry.router.Book().Owe(leader.name, billing.Verdict{Attempt: 1})
+		d.expect(6, 12)
+		d.used <- database.Usage{Calls: 1, RowsWritten: 2}
+		d.expect(7, 14)
 	})
 }

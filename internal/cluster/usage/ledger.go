@@ -4,6 +4,9 @@
 // for usage, it writes the tallies that have changed to the directory. A tally is a total, so a repeat counts
 // nothing twice, and a change of leader needs no hand-over. A crash loses what was not yet written, so a
 // bill errs low. No tenant's database is read, written or woken.
+//
+// A count stays with the node that did the work until it is written, whatever becomes of the replica. Package
+// billing corrects it if the call took several attempts.
 package usage
 
 import (
@@ -11,6 +14,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -23,6 +27,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/members"
+	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
@@ -33,7 +38,7 @@ import (
 )
 
 const (
-	// collectEvery is short, since only a replica that is still here can name its group.
+	// collectEvery is how late a call can be given to its day, and a verdict to its node.
 	collectEvery = 2 * time.Second
 	flushEvery   = time.Minute
 
@@ -53,6 +58,8 @@ type Ledger struct {
 	members   *members.Members
 	directory *directory.Directory
 	take      func() map[uint64]database.Usage
+	router    Router
+	former    formerNames
 	sizing    singleflight.Group
 
 	mu sync.Mutex
@@ -70,9 +77,10 @@ type tallyKey struct {
 }
 
 // New returns a Ledger for what take hands over, which answers other nodes from now on.
-func New(m *members.Members, take func() map[uint64]database.Usage) *Ledger {
+func New(m *members.Members, router Router, take func() map[uint64]database.Usage) *Ledger {
 	l := &Ledger{
-		Env: m.Env, members: m, directory: m.Directory(), take: take, day: -1,
+		Env: m.Env, members: m, directory: m.Directory(), router: router, take: take, day: -1,
+		former:    formerNames{byGroup: map[uint64]formerName{}},
 		unwritten: map[tallyKey]directory.Tally{}, resized: map[uint64]directory.Score{},
 	}
 	if err := l.load(); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -82,6 +90,8 @@ func New(m *members.Members, take func() map[uint64]database.Usage) *Ledger {
 		return rpc.None{}, l.Flush(ctx, group)
 	})
 	callSizes.Handle(l.Peers, l.sizesHere)
+	l.serveVerdicts()
+	l.Host.Subscribe(multiraft.Events{Gone: l.former.add})
 	return l
 }
 
@@ -89,7 +99,7 @@ func New(m *members.Members, take func() map[uint64]database.Usage) *Ledger {
 func (l *Ledger) Run(ctx context.Context) {
 	first := flushEvery - rand.N(flushEvery/2) // so that nodes which start together do not write together
 	for due, saved := time.Now().Add(first), true; work.Sleep(ctx, collectEvery); {
-		if time.Now().Before(due) {
+		if l.tell(ctx); time.Now().Before(due) {
 			l.collect()
 			continue
 		}
@@ -99,6 +109,7 @@ func (l *Ledger) Run(ctx context.Context) {
 			_ = l.FS.RemoveAll(File) // if it stays, its tallies are only written once more
 		}
 		cancel()
+		l.former.expire()
 		due = time.Now().Add(flushEvery)
 	}
 	if err := l.save(); err != nil {
@@ -109,14 +120,18 @@ func (l *Ledger) Run(ctx context.Context) {
 func (l *Ledger) collect() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	used, before := l.take(), l.today
+	used, corrections, before := l.take(), l.router.Book().TakeCorrections(), l.today
+	for group, change := range corrections {
+		used[group] = used[group].Plus(change)
+	}
 	if day := directory.DayOf(l.Wall()); day != l.day {
 		l.today, l.day = map[uint64]directory.Tally{}, day
 	}
 	l.Host.EachStatus(slices.Collect(maps.Keys(used)), func(group uint64, s *multiraft.Status) {
 		t, counted := l.today[group]
 		if !counted {
-			t = directory.Tally{Day: l.day, Name: before[group].Name, Group: group, ID: rand.Uint32()}
+			t = directory.Tally{Day: l.day, Group: group, ID: rand.Uint32()}
+			t.Name = cmp.Or(before[group].Name, l.former.of(group))
 		}
 		if s != nil {
 			t.Name, t.Size = s.Config.Name, max(t.Size, s.Size)
@@ -127,20 +142,43 @@ func (l *Ledger) collect() {
 		if s != nil {
 			l.resized[group] = directory.Score{Name: t.Name, Group: group, Value: s.Size}
 		}
-		if u := used[group]; u != (database.Usage{}) {
+		switch u := used[group]; {
+		case min(u.Calls, u.RowsWritten, u.RowsReturned) < 0: // a tally cannot shrink, so this is one of its own
+			t.ID, t.Usage = rand.Uint32(), u
+			l.unwritten[tallyKey{group, t.ID}] = t
+		case u != database.Usage{}:
 			t.Usage = t.Plus(u)
 			l.today[group], l.unwritten[tallyKey{group, t.ID}] = t, t
 		}
 	})
 }
 
-var errUnwritten = errors.New("the directory has not taken all of this node's usage")
+// Leave writes what it can before the node stops. The rest waits on disk for the next start.
+func (l *Ledger) Leave(ctx context.Context) {
+	l.tell(ctx)
+	_ = l.Flush(ctx, EveryGroup)
+}
+
+var errUnwritten = fmt.Errorf("%w: the directory has not taken all of the node's usage", outcome.ErrNotApplied)
+
+// SaveBeforeRemoval has a node write what it has counted, which it cannot once it is no member.
+// The node has just answered. So if it is unreachable, it has stopped or is of a release without usage.
+func SaveBeforeRemoval(ctx context.Context, p *rpc.Peers, node string) error {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	_, err := callFlush.Call(ctx, p, node, EveryGroup)
+	if errors.Is(err, outcome.ErrNotApplied) || errors.Is(err, rpc.ErrBroken) {
+		return fmt.Errorf("%w: %s has not saved the usage that it counted; try again", outcome.ErrNotApplied, node)
+	}
+	return nil
+}
 
 // Flush writes to the directory what this node has counted so far, of one group or of [EveryGroup].
 func (l *Ledger) Flush(ctx context.Context, group uint64) error {
 	if err := l.members.Check(); err != nil {
 		return err
 	}
+	uncounted := l.router.Uncounted()
 	l.collect()
 	tallies, sizes := l.pending(group)
 	// In order of name, a batch changes few pages.
@@ -160,7 +198,7 @@ func (l *Ledger) Flush(ctx context.Context, group uint64) error {
 			delete(l.resized, s.Group)
 		}
 	}
-	if len(written) < len(tallies) || len(sized) < len(sizes) {
+	if uncounted || len(written) < len(tallies) || len(sized) < len(sizes) {
 		return errUnwritten
 	}
 	return nil

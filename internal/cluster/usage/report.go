@@ -14,6 +14,7 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/directory"
 	"github.com/flotilla-db/flotilla/internal/cluster/env"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
@@ -100,11 +101,19 @@ func parseDay(text string, open directory.Day) (directory.Day, error) {
 
 // flushEverywhere has all nodes write what they have counted, and returns those that did not.
 func (l *Ledger) flushEverywhere(ctx context.Context, group uint64) []string {
+	nodes := topology.Names(l.members.View().Members())
+	silent := failingAt(ctx, l.Peers, nodes, callTell, rpc.None{})
+	nodes = slices.DeleteFunc(nodes, func(node string) bool { return slices.Contains(silent, node) })
+	silent = append(silent, failingAt(ctx, l.Peers, nodes, callFlush, group)...)
+	slices.Sort(silent)
+	return silent
+}
+
+func failingAt[Q any](ctx context.Context, p *rpc.Peers, nodes []string, m rpc.Method[Q, rpc.None], q Q) []string {
 	ctx, cancel := context.WithTimeout(ctx, nodePatience)
 	defer cancel()
-	nodes := slices.Sorted(slices.Values(topology.Names(l.members.View().Members())))
 	return work.Failing(nodes, fanOut, func(_ int, node string) error {
-		_, err := callFlush.Call(ctx, l.Peers, node, group)
+		_, err := m.Call(ctx, p, node, q)
 		return err
 	})
 }

@@ -1,0 +1,55 @@
+package usage
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/cluster/rpc"
+	"github.com/flotilla-db/flotilla/internal/cluster/work"
+	"github.com/flotilla-db/flotilla/internal/route/billing"
+)
+
+const (
+	// callHear is [billing.Book.Hear] at another node, and callTell is [Ledger.tell].
+	callHear rpc.Method[verdicts, rpc.None] = "usage-verdicts"
+	callTell rpc.Method[rpc.None, rpc.None] = "usage-tell"
+
+	// tellPatience is how long a silent node delays a report or a stop, if it is owed verdicts.
+	tellPatience = 500 * time.Millisecond
+)
+
+type verdicts struct {
+	From string
+	List []billing.Verdict
+}
+
+// Router is what a Ledger needs of a *route.Router.
+type Router interface {
+	Book() *billing.Book
+	Uncounted() bool
+}
+
+func (l *Ledger) serveVerdicts() {
+	callHear.Handle(l.Peers, func(_ context.Context, v verdicts) (rpc.None, error) {
+		l.router.Book().Hear(v.From, v.List)
+		return rpc.None{}, nil
+	})
+	callTell.Handle(l.Peers, func(ctx context.Context, _ rpc.None) (rpc.None, error) {
+		l.tell(ctx)
+		return rpc.None{}, nil
+	})
+}
+
+// tell gives nodes the verdicts that this one owes them. What fails stays for the next time.
+func (l *Ledger) tell(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, tellPatience)
+	defer cancel()
+	owed := l.router.Book().Owed()
+	work.Each(slices.Collect(maps.Keys(owed)), fanOut, func(_ int, node string) {
+		if _, err := callHear.Call(ctx, l.Peers, node, verdicts{l.Self.Name, owed[node]}); err == nil {
+			l.router.Book().Told(node, owed[node])
+		}
+	})
+}
