@@ -88,10 +88,10 @@ func (ds *dormancy) tick() {
 		}
 	}
 	for visits := min(visitsPerTick, ds.all.Len()); visits > 0; visits-- {
-		if n.files.DormantUnfolded() == 0 || ds.excess() >= foldsAtOnce {
+		if n.files.Dormant.Unfolded() == 0 || ds.excess() >= foldsAtOnce {
 			break
 		}
-		if d := previous(&ds.all, &ds.dormantAt); n.files.WouldFold(d.file) {
+		if d := previous(&ds.all, &ds.dormantAt); n.files.Dormant.WouldFold(d.file) {
 			ds.load(d)
 		}
 	}
@@ -118,7 +118,7 @@ func (ds *dormancy) mayUnload(g *group) bool {
 	case g.log.Last() == 1, !g.log.AtRest(): // a new group's followers must go on waiting for its first leader
 	case !mayBeDormant(&g.config), g.members.any(troubled):
 	default:
-		return n.files.MayUnload(g.file) && (g.lead == nil || g.lead.suspended().leads)
+		return n.files.Dormant.MayUnload(g.file) && (g.lead == nil || g.lead.suspended().leads)
 	}
 	return false
 }
@@ -127,7 +127,7 @@ func (ds *dormancy) mayUnload(g *group) bool {
 func (ds *dormancy) unload(g *group) {
 	n := ds.n
 	d := &dormant{
-		stored: g.log.Stored(), replica: g.replica, file: n.files.Unload(g.file), founded: g.founded,
+		stored: g.log.Stored(), replica: g.replica, file: n.files.Dormant.Unload(g.file), founded: g.founded,
 		leader: g.follower.leader, tallied: g.tallied, viewChanges: g.viewChanges, reminded: g.reminded,
 	}
 	if d.receipts.CopyFrom(&g.receipts); g.lead != nil {
@@ -152,7 +152,7 @@ func (ds *dormancy) adopt(stored *raftlog.Stream, base *datadir.Base) (files.Unl
 	case ds.excess() < 0, stored.Last() != at.Index, stored.State().Commit != at.Index:
 	case stored.Rot() != nil, base.Damaged, base.Unpublished, !mayBeDormant(&base.Config):
 	default:
-		d := &dormant{stored: stored, replica: base.Replica, file: n.files.AddDormant(*base), viewChanges: n.sweep.changes}
+		d := &dormant{stored: stored, replica: base.Replica, file: n.files.Dormant.Add(*base), viewChanges: n.sweep.changes}
 		ds.add(d)
 		n.mention(&base.Config, +1)
 		n.tally.list(n, stored.Group(), &d.tallied)
@@ -174,7 +174,7 @@ func (ds *dormancy) load(d *dormant) (g *group) {
 
 	g = n.addGroup(id, d.replica)
 	g.log = n.wal.ResumeStream(d.stored, replica{g})
-	g.file = n.files.Reload(d.file, id, base, g.log, replica{g})
+	g.file = n.files.Dormant.Reload(d.file, id, base, g.log, replica{g})
 	g.setConfig(base.Config)
 	n.mention(&base.Config, -1) // it had stayed counted
 	g.config.Terms, g.founded, g.follower.leader = base.Config.Terms, d.founded, d.leader

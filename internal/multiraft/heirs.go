@@ -83,5 +83,5 @@ func (m *member) fitHeir() bool {
 // Heir implements [files.Owner].
 func (r replica) Heir() bool { return r.g.lead == nil && r.g.follower.heir == r.g.replica }
 
-// RehearseWith is [files.Scheduler.RehearseWith].
-func (n *node) RehearseWith(read func(*pages.Snapshot)) { n.files.RehearseWith(read) }
+// RehearseWith is [files.PageCache.RehearseWith].
+func (n *node) RehearseWith(read func(*pages.Snapshot)) { n.files.Cache.RehearseWith(read) }

@@ -199,7 +199,7 @@ func (g *group) applyConfig(entry *pb.Entry) {
 	g.setConfig(next)
 	g.raft.ApplyConfChange(change)
 	g.file.SaveRecord()
-	g.n.files.PurgeReplaced(g.id, &g.config)
+	g.n.files.Aside.PurgeReplaced(g.id, &g.config)
 	g.wake()
 	if next.Deleted {
 		g.doubt()

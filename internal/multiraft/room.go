@@ -82,10 +82,10 @@ func (l *leader) findRoom(p *proposal) (v verdict) {
 
 func (l *leader) seekRoom(p *proposal, size int64) verdict {
 	g := l.g
-	growth := g.file.Growth(size)
+	growth := g.file.Space.Growth(size)
 	use, logBytes := g.use(growth > 0), g.passingBytes(p)
 	if g.needsOnlyTheLog(growth) {
-		g.file.Promise(size)
+		g.file.Space.Promise(size)
 		return granted
 	}
 	// What cannot be checkpointed is spilled, and that too has a bound.
@@ -102,9 +102,9 @@ func (l *leader) seekRoom(p *proposal, size int64) verdict {
 			(!grows || !m.peer.View().Full && !g.cannotCatchUp(m))
 	})
 	if onCredit && max(p.size, logBytes) <= int64(g.n.limits.Piece) {
-		g.file.Promise(size)
+		g.file.Space.Promise(size)
 	} else {
-		g.file.Hold(use, size, logBytes) // its pieces reach the log over several rounds
+		g.file.Space.Hold(use, size, logBytes) // its pieces reach the log over several rounds
 	}
 	if onCredit {
 		p.credit = need
@@ -148,9 +148,9 @@ func (l *leader) awaitRoom(p *proposal, size int64) verdict {
 		return undecided
 	}
 	// Each repeat keeps the holds from running out.
-	g.file.CancelHold()
-	grows := g.file.Growth(size) > 0
-	if !possible || !g.file.Hold(g.use(grows), size, logBytes) {
+	g.file.Space.CancelHold()
+	grows := g.file.Space.Growth(size) > 0
+	if !possible || !g.file.Space.Hold(g.use(grows), size, logBytes) {
 		*r = roomRequest{}
 		g.broadcast(wire.RoomRequest{})
 		return denied
@@ -164,9 +164,9 @@ func (g *group) receiveRoomRequest(from uint64, r wire.RoomRequest) {
 	switch {
 	case g.lead != nil:
 	case r.ID == 0:
-		g.file.CancelHold()
+		g.file.Space.CancelHold()
 	default:
-		g.send(from, wire.RoomReply{ID: r.ID, Granted: g.file.Hold(g.use(r.Grows), r.Size, r.Bytes)})
+		g.send(from, wire.RoomReply{ID: r.ID, Granted: g.file.Space.Hold(g.use(r.Grows), r.Size, r.Bytes)})
 	}
 }
 
@@ -198,14 +198,14 @@ func (l *leader) sparesDisk(to *member, m *pb.Message) bool {
 // acceptGrowth reports whether a follower has room for what an append does to its file, and if so
 // books it. The leader has seen to a majority, but this replica may not be one of those.
 func (g *group) acceptGrowth(m *pb.Message) bool {
-	growth, use := g.file.Lacks(m.Entries), max(g.use(true), space.Needed)
+	growth, use := g.file.Space.Lacks(m.Entries), max(g.use(true), space.Needed)
 	switch {
 	case g.exhaustsLog(m):
 		growth += int64(entries.DataBytes(m.Entries))
 	case growth == 0 || g.file.Damaged(): // that one never grows
 		return true
 	case g.needsOnlyTheLog(growth) || g.n.space.Fits(use, growth) || g.n.space.Overdraw(growth):
-		g.file.PromiseFor(m.Entries)
+		g.file.Space.PromiseFor(m.Entries)
 		return true
 	}
 	g.n.loop.Fail("keeping up with a database", space.Lack(g.config.Name, growth, g.n.space.Room(use)))

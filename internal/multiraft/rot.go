@@ -60,7 +60,7 @@ func (e *Engine) loadRot(log *raftlog.Log) error {
 			return fmt.Errorf("the log's record %s: %w", key, codec.ErrVersion)
 		}
 		kept := func(c datadir.Copy) bool { return c.Group == group && c.Replica == replica }
-		if e.rotted[group] = replica; e.group(group) != nil || !slices.ContainsFunc(e.files.Copies(), kept) {
+		if e.rotted[group] = replica; e.group(group) != nil || !slices.ContainsFunc(e.files.Aside.Copies(), kept) {
 			e.forgetRot(group)
 		}
 	}

@@ -552,7 +552,7 @@ func (rc *Receiver) LogPiece(group uint64, p *peers.Peer, piece wire.LogPiece) {
 	r.discardCopy()
 	// Entries can make a file far larger than they are.
 	if _, ok := entries.DemandOf(m.Entries); ok && r.priority != wire.PriorityEndangered &&
-		!rc.fits(r, space.Footprint(rc.replicas.Follower(group).File().Lacks(m.Entries))) {
+		!rc.fits(r, space.Footprint(rc.replicas.Follower(group).File().Space.Lacks(m.Entries))) {
 		return
 	}
 	if r.supplier != r.leader { // which could have sent the same: see Sender.standIn

@@ -2,17 +2,25 @@ package files
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
+	"github.com/flotilla-db/flotilla/internal/multiraft/loop"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
+	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 )
 
 // ErrNoCopy means that no copy of that id is set aside.
 var ErrNoCopy = errors.New("no such copy is set aside")
 
-// aside is the books of the copies that are set aside.
-type aside struct {
+// Aside keeps the copies that are set aside, until they are purged.
+type Aside struct {
+	loop        *loop.Loop
+	log         *wal.Writer
+	dir         *datadir.Dir
+	housekeeper *housekeeper
+
 	copies []datadir.Copy
 	// groups counts them by group, since every change of a configuration asks.
 	groups map[uint64]int
@@ -20,18 +28,18 @@ type aside struct {
 	work []func()
 }
 
-func (a *aside) add(copies ...datadir.Copy) {
+func (a *Aside) add(copies ...datadir.Copy) {
 	for _, c := range copies {
 		a.copies = append(a.copies, c)
 		a.groups[c.Group]++
 	}
 }
 
-func (a *aside) find(id string) int {
+func (a *Aside) find(id string) int {
 	return slices.IndexFunc(a.copies, func(c datadir.Copy) bool { return c.ID == id })
 }
 
-func (a *aside) remove(at int) {
+func (a *Aside) remove(at int) {
 	group := a.copies[at].Group
 	if a.groups[group]--; a.groups[group] == 0 {
 		delete(a.groups, group)
@@ -40,20 +48,20 @@ func (a *aside) remove(at int) {
 }
 
 // inTurn runs start once all earlier work has called next.
-func (a *aside) inTurn(start func()) {
+func (a *Aside) inTurn(start func()) {
 	if a.work = append(a.work, start); len(a.work) == 1 {
 		start()
 	}
 }
 
-func (a *aside) next() {
+func (a *Aside) next() {
 	if a.work = a.work[1:]; len(a.work) > 0 {
 		a.work[0]()
 	}
 }
 
 // Copies returns those that are set aside, oldest first. The caller must not change the slice.
-func (s *Scheduler) Copies() []datadir.Copy { return s.aside.copies }
+func (a *Aside) Copies() []datadir.Copy { return a.copies }
 
 // SetAside moves the file and its entries out of the node's use, and keeps them. The replica must
 // have ended. It calls removed as the stream goes, from when the group can have a new replica here,
@@ -63,25 +71,25 @@ func (f *File) SetAside(reason string, removed, done func()) {
 	f.Close()
 	f.setUnfolded(0)
 	f.become(obsolete)
-	f.settle()
+	f.Space.settle()
 	f.Watch() // until then, it must not hold the log
 	var attempt func()
 	attempt = func() {
-		s.aside.inTurn(func() {
+		s.Aside.inTurn(func() {
 			extract, now := f.log.Extract(), s.loop.Wall()
 			var kept datadir.Copy
-			s.housekeep(func() (err error) {
+			s.housekeeper.run(func() (err error) {
 				kept, err = s.dir.Keep(extract, reason, now)
 				return err
 			}, func(err error) {
-				defer s.aside.next()
+				defer s.Aside.next()
 				if err != nil {
-					s.retry("setting a replica aside", err, attempt)
+					s.housekeeper.retry("setting a replica aside", err, attempt)
 					return
 				}
 				s.loop.Logger.Warn("a replica has been set aside", "database", kept.Name,
 					"copy", kept.ID, "why", reason)
-				s.aside.add(kept)
+				s.Aside.add(kept)
 				s.dirty.Remove(f)
 				s.all.Remove(f)
 				f.log.Remove()
@@ -95,21 +103,21 @@ func (f *File) SetAside(reason string, removed, done func()) {
 }
 
 // Purge deletes a copy that is set aside.
-func (s *Scheduler) Purge(id string, done func(error)) {
+func (a *Aside) Purge(id string, done func(error)) {
 	// Not before the log has let go of it, or a restart would miss its file.
-	s.log.WhenSynced(func() {
-		s.aside.inTurn(func() {
-			at := s.aside.find(id)
+	a.log.WhenSynced(func() {
+		a.inTurn(func() {
+			at := a.find(id)
 			if at < 0 {
 				done(ErrNoCopy)
-				s.aside.next()
+				a.next()
 				return
 			}
-			c := s.aside.copies[at]
-			s.housekeep(func() error { return s.dir.Purge(c) }, func(err error) {
-				defer s.aside.next()
+			c := a.copies[at]
+			a.housekeeper.run(func() error { return a.dir.Purge(c) }, func(err error) {
+				defer a.next()
 				if err == nil {
-					s.aside.remove(s.aside.find(id))
+					a.remove(a.find(id))
 				}
 				done(err)
 			})
@@ -118,21 +126,59 @@ func (s *Scheduler) Purge(id string, done func(error)) {
 }
 
 // PurgeReplaced deletes the copies of a group that a committed configuration shows to be replaced.
-func (s *Scheduler) PurgeReplaced(group uint64, c *membership.Config) {
-	if s.aside.groups[group] == 0 {
+func (a *Aside) PurgeReplaced(group uint64, c *membership.Config) {
+	if a.groups[group] == 0 {
 		return
 	}
-	for _, kept := range s.aside.copies {
+	for _, kept := range a.copies {
 		if kept.Group == group && kept.KnownTo(c) && c.Replaced(kept.Replica) {
-			s.purgeOrRetry(kept.ID)
+			a.purgeOrRetry(kept.ID)
 		}
 	}
 }
 
-func (s *Scheduler) purgeOrRetry(id string) {
-	s.Purge(id, func(err error) {
+func (a *Aside) purgeOrRetry(id string) {
+	a.Purge(id, func(err error) {
 		if err != nil && err != ErrNoCopy {
-			s.retry("deleting a copy that has been replaced", err, func() { s.purgeOrRetry(id) })
+			a.housekeeper.retry("deleting a copy that has been replaced", err, func() { a.purgeOrRetry(id) })
 		}
+	})
+}
+
+// tidy repeats [datadir.Dir.Tidy] until it has worked.
+func (a *Aside) tidy(dirs []string, claims map[string]datadir.Claim) {
+	forgetObsolete := func() {
+		for _, dir := range slices.Sorted(maps.Keys(claims)) {
+			if claims[dir] == datadir.Obsolete {
+				a.log.SetMeta(metaObsolete+dir, nil)
+			}
+		}
+	}
+	if len(dirs)+len(a.Copies()) == 0 { // a copy may have yet to be quarantined
+		forgetObsolete()
+		return
+	}
+	a.inTurn(func() {
+		var copies []datadir.Copy
+		now := a.loop.Wall()
+		a.housekeeper.run(func() (err error) {
+			failed := a.dir.Tidy(dirs, claims, now)
+			copies, err = a.dir.Copies()
+			return errors.Join(failed, err)
+		}, func(err error) {
+			defer a.next()
+			for _, c := range copies {
+				if a.find(c.ID) < 0 && slices.ContainsFunc(dirs, c.WasAt) {
+					a.loop.Logger.Warn("a file that the log does not know has been set aside",
+						"database", c.Name, "copy", c.ID)
+					a.add(c)
+				}
+			}
+			if err != nil {
+				a.housekeeper.retry("clearing away files that are not in use", err, func() { a.tidy(dirs, claims) })
+			} else {
+				forgetObsolete()
+			}
+		})
 	})
 }

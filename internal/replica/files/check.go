@@ -7,16 +7,27 @@ package files
 // checksAtOnce is how many files one job opens. There is one job at a time, and at most one a tick.
 const checksAtOnce = 256
 
-// Checking reports whether some files have not been opened since the start.
-func (s *Scheduler) Checking() bool {
-	return len(s.unchecked)+len(s.dormant.unchecked) > 0 || s.checking
+// checker opens each file once after a start.
+type checker struct {
+	s *Scheduler
+	// left are the files that have not been opened since the start, and dormant the groups whose files follow those.
+	left    []*File
+	dormant []uint64
+	running bool
 }
 
-func (s *Scheduler) checkNext() {
-	if s.checking || !s.Checking() || s.loop.Draining() || s.settling() {
+// Checking reports whether some files have not been opened since the start.
+func (s *Scheduler) Checking() bool { return s.checker.unfinished() }
+
+func (ch *checker) unfinished() bool {
+	return len(ch.left)+len(ch.dormant) > 0 || ch.running
+}
+
+func (ch *checker) next() {
+	if ch.running || !ch.unfinished() || ch.s.loop.Draining() || ch.s.settling() {
 		return
 	}
-	s.dormant.loadSome(&s.dormant.unchecked, &s.unchecked, checksAtOnce)
+	ch.s.Dormant.loadSome(&ch.dormant, &ch.left, checksAtOnce)
 	type check struct {
 		f         *File
 		g         *generation
@@ -24,35 +35,35 @@ func (s *Scheduler) checkNext() {
 		err       error
 	}
 	var checks []check
-	n := min(len(s.unchecked), checksAtOnce)
-	for _, f := range s.unchecked[:n:n] {
-		switch f = s.current(f); {
+	n := min(len(ch.left), checksAtOnce)
+	for _, f := range ch.left[:n:n] {
+		switch f = ch.s.Dormant.current(f); {
 		case !f.wantsCheck():
-		case s.loop.Now() < f.retryAt:
-			s.unchecked = append(s.unchecked, f)
+		case ch.s.loop.Now() < f.retryAt:
+			ch.left = append(ch.left, f)
 		default:
 			checks = append(checks, check{f: f, g: f.generation, dir: f.dir(f.generation), name: f.owner.Config().Name})
 		}
 	}
-	if s.unchecked = s.unchecked[n:]; len(s.unchecked) == 0 {
-		s.unchecked = nil
+	if ch.left = ch.left[n:]; len(ch.left) == 0 {
+		ch.left = nil
 	}
 	if len(checks) == 0 {
 		return
 	}
-	s.checking = true
-	s.housekeep(func() error {
+	ch.running = true
+	ch.s.housekeeper.run(func() error {
 		for i := range checks {
-			checks[i].err = s.pool.Check(checks[i].dir, checks[i].name)
+			checks[i].err = ch.s.pool.Check(checks[i].dir, checks[i].name)
 		}
 		return nil
 	}, func(error) {
-		s.checking = false
+		ch.running = false
 		for _, c := range checks {
 			if c.f.unloaded && c.err != nil {
-				s.unchecked = append(s.unchecked, c.f)
+				ch.left = append(ch.left, c.f)
 			} else if c.f.generation == c.g && c.f.wantsCheck() {
-				c.f.checked(c.err)
+				ch.checked(c.f, c.err)
 			}
 		}
 	})
@@ -64,12 +75,12 @@ func (f *File) wantsCheck() bool {
 		f.users == 0
 }
 
-func (f *File) checked(err error) {
+func (ch *checker) checked(f *File, err error) {
 	defer f.owner.Contain()
 	if err == nil {
 		f.failures = 0
 		return
 	}
 	f.failed(err)
-	f.s.unchecked = append(f.s.unchecked, f)
+	ch.left = append(ch.left, f)
 }

@@ -119,7 +119,7 @@ func (c *Copy) Discard() {
 		return
 	}
 	c.claim.Release()
-	c.s.housekeep(func() error {
+	c.s.housekeeper.run(func() error {
 		if c.stage != nil {
 			c.stage.Abort()
 		}

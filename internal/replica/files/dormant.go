@@ -33,21 +33,20 @@ type Unloaded struct {
 	Empty bool
 }
 
-// dormants is the scheduler's part.
-type dormants struct {
-	Dormancy // nil on a node that keeps every replica loaded
-	// unfolded counts the files that are not plain. Their bytes are in [Scheduler.hotBytes].
+// DormantFiles unloads and reloads files, and keeps the books of those that are unloaded.
+type DormantFiles struct {
+	s        *Scheduler
+	replicas Dormancy // nil on a node that keeps every replica loaded
+	// unfolded counts the files that are not plain. Their bytes are in [folder.hotBytes].
 	unfolded int
-	// unchecked have not been opened since the start.
-	unchecked []uint64
 }
 
-// SetDormancy must be called before any file is unloaded.
-func (s *Scheduler) SetDormancy(d Dormancy) { s.dormant.Dormancy = d }
+// SetReplicas must be called before any file is unloaded.
+func (ds *DormantFiles) SetReplicas(d Dormancy) { ds.replicas = d }
 
 // MayUnload reports whether a file needs no work, and its base record says all that there is to know of it.
-func (s *Scheduler) MayUnload(f *File) bool {
-	if s.dirty.Has(f) || s.hurried.Has(f) || f.users > 0 || f.wantsFold() {
+func (ds *DormantFiles) MayUnload(f *File) bool {
+	if ds.s.dirty.Has(f) || ds.s.hurried.Has(f) || f.users > 0 || ds.s.folder.wants(f) {
 		return false
 	}
 	if f.state != sound || f.unpublished || f.failures > 0 || f.Changed() != f.baseChanged {
@@ -57,45 +56,45 @@ func (s *Scheduler) MayUnload(f *File) bool {
 }
 
 // Unload ends the use of such a File. Its owner must report [Suspended] from now on.
-func (s *Scheduler) Unload(f *File) Dormant {
-	d := s.AddDormant(datadir.Base{Unfolded: f.unfolded, Version: f.version})
+func (ds *DormantFiles) Unload(f *File) Dormant {
+	d := ds.Add(datadir.Base{Unfolded: f.unfolded, Version: f.version})
 	d.changedAt, f.unloaded = f.changedAt, true
 	f.setUnfolded(0)
-	s.space.Close(&f.account)
-	s.all.Remove(f)
+	f.Space.close()
+	ds.s.all.Remove(f)
 	return d
 }
 
-// AddDormant takes the place of [Scheduler.LoadFile] for a replica that starts dormant.
-func (s *Scheduler) AddDormant(base datadir.Base) Dormant {
-	if s.hotBytes += base.Unfolded; base.Unfolded > 0 {
-		s.dormant.unfolded++
+// Add takes the place of [Scheduler.LoadFile] for a replica that starts dormant.
+func (ds *DormantFiles) Add(base datadir.Base) Dormant {
+	if ds.s.folder.hotBytes += base.Unfolded; base.Unfolded > 0 {
+		ds.unfolded++
 	}
 	return Dormant{Unfolded: base.Unfolded > 0, Empty: base.Version.Size == 0}
 }
 
 // Reload is LoadFile for a replica that has been dormant.
-func (s *Scheduler) Reload(d Dormant, group uint64, base datadir.Base, log *wal.Stream, owner Owner) *File {
-	if s.hotBytes -= base.Unfolded; d.Unfolded {
-		s.dormant.unfolded--
+func (ds *DormantFiles) Reload(d Dormant, group uint64, base datadir.Base, log *wal.Stream, owner Owner) *File {
+	if ds.s.folder.hotBytes -= base.Unfolded; d.Unfolded {
+		ds.unfolded--
 	}
-	f := s.LoadFile(group, base, log, owner)
+	f := ds.s.LoadFile(group, base, log, owner)
 	f.changedAt = d.changedAt
 	return f
 }
 
-// DormantUnfolded counts the dormant replicas whose file is not plain.
-func (s *Scheduler) DormantUnfolded() int { return s.dormant.unfolded }
+// Unfolded counts the dormant replicas whose file is not plain.
+func (ds *DormantFiles) Unfolded() int { return ds.unfolded }
 
 // WouldFold reports whether a dormant replica should be loaded, for its file to be folded.
-func (s *Scheduler) WouldFold(d Dormant) bool {
-	return d.Unfolded && (s.loop.Since(d.changedAt) > foldAfter || s.crowded())
+func (ds *DormantFiles) WouldFold(d Dormant) bool {
+	return d.Unfolded && (ds.s.loop.Since(d.changedAt) > foldAfter || ds.s.folder.crowded())
 }
 
 // current returns the File that has taken the place of one which may have been unloaded since it was listed.
-func (s *Scheduler) current(f *File) *File {
+func (ds *DormantFiles) current(f *File) *File {
 	if f.unloaded {
-		if loaded := s.dormant.File(f.group); loaded != nil {
+		if loaded := ds.replicas.File(f.group); loaded != nil {
 			return loaded
 		}
 	}
@@ -103,9 +102,9 @@ func (s *Scheduler) current(f *File) *File {
 }
 
 // loadSome moves groups from the end of a list to one of files, until that has as many as are wanted.
-func (d *dormants) loadSome(groups *[]uint64, files *[]*File, wanted int) {
+func (ds *DormantFiles) loadSome(groups *[]uint64, files *[]*File, wanted int) {
 	for n := len(*groups); n > 0 && len(*files) < wanted; n-- {
-		if f := d.File((*groups)[n-1]); f != nil {
+		if f := ds.replicas.File((*groups)[n-1]); f != nil {
 			*files = append(*files, f)
 		}
 		if *groups = (*groups)[:n-1]; n == 1 {

@@ -146,10 +146,10 @@ func (f *File) quarantine(g *generation) {
 	}
 	dir := f.dir(g)
 	g.users++
-	f.s.housekeep(func() error { return f.s.pool.Quarantine(dir) }, func(err error) {
+	f.s.housekeeper.run(func() error { return f.s.pool.Quarantine(dir) }, func(err error) {
 		g.release()
 		if g.quarantined = err == nil; err != nil {
-			f.s.retry("renaming a damaged file", err, func() { f.quarantine(g) })
+			f.s.housekeeper.retry("renaming a damaged file", err, func() { f.quarantine(g) })
 		}
 	})
 }
@@ -172,7 +172,7 @@ func (f *File) probe() {
 		f.unreadableAt = nil
 		f.become(probing)
 		f.recoverTo = f.log.Applied()
-		f.promiseTail()
+		f.Space.promiseTail()
 		f.open()
 	})
 }
@@ -214,5 +214,5 @@ func (f *File) Forgo(index, term uint64) {
 		f.rewind(index)
 		f.loss = loss{at: index, ownTerm: f.loss.ownTerm}
 	}
-	f.settle()
+	f.Space.settle()
 }

@@ -24,7 +24,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/multiraft/wal"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/raftlog"
-	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
 // Owner is the replica that a [File] belongs to.
@@ -124,7 +123,7 @@ type File struct {
 	group, replica uint64
 
 	allSlot, dirtySlot, hurriedSlot, unfoldedSlot loop.Slot
-	account                                       space.Account
+	Space                                         Reservation
 	// pieces is its part of assembly.bytes.
 	pieces int64
 	// unloaded says that its replica has become dormant. It gets another File when it is loaded.
@@ -355,7 +354,7 @@ func (f *File) Close() {
 func (f *File) Abandon() {
 	if f.generation != nil && f.state != obsolete {
 		f.Close()
-		f.settle()
+		f.Space.settle()
 		f.Watch()
 	}
 }
@@ -375,7 +374,7 @@ func (f *File) measure() {
 
 // mayFeed reports whether there is memory for more of the file's deltas.
 func (f *File) mayFeed() bool {
-	return f.fedOn() && (f.s.memory.hasRoom() && f.mayAssemble() || f.owner.Role() == Leader)
+	return f.fedOn() && (f.s.memory.hasRoom() && f.s.assembly.mayAssemble(f) || f.owner.Role() == Leader)
 }
 
 // feed takes in the entry after fed.
@@ -389,13 +388,13 @@ func (f *File) feed(entry *pb.Entry) {
 		if !f.changedSinceBase() {
 			f.checkpointedAt = f.s.loop.Now()
 		}
-		f.tell(delta, entry)
+		f.s.tap.tell(f, delta, entry)
 		f.open().Commit(index, delta.First, delta.Rest...)
 		f.lastDelta, f.changedAt, f.usedAt = index, f.s.loop.Now(), f.s.loop.Now()
 		f.measure()
 	}
 	f.fed = index
-	f.countPieces()
+	f.s.assembly.countPieces(f)
 	if !f.unit.InUnit() {
 		f.whole = index
 	}
@@ -494,7 +493,7 @@ func (f *File) mayCheckpoint() bool {
 
 // checkpoint makes fed deltas durable in the file, and moves the stream's base up to them.
 func (f *File) checkpoint() {
-	store, caching := f.open(), f.s.caching(f)
+	store, caching := f.open(), f.s.Cache.caching(f)
 	upTo, lastDelta, boundary, probed := min(f.log.DurableCommit(), f.whole), f.lastDelta, f.whole, f.probed()
 	f.checkpointedAt = f.s.loop.Now()
 	var out pages.Outcome
@@ -525,39 +524,22 @@ func (f *File) checkpoint() {
 	})
 }
 
-// fold makes the checkpoint a plain file.
-func (f *File) fold() {
-	if f.s.loop.Draining() {
-		f.Close() // no snapshot may stand in the way now
-	}
-	store := f.open()
-	var out pages.Outcome
-	f.run(foldJob, func() (err error) {
-		out, err = store.Fold()
-		return err
-	}, func() {
-		if f.wrote(f.log.Base(), out); !out.Plain {
-			f.foldAt = f.s.loop.Now() + retryAfter
-		}
-	})
-}
-
 // wrote takes the outcome of a checkpoint or a fold, after which the file is durable up to an index.
 func (f *File) wrote(index uint64, out pages.Outcome) {
-	f.version, f.failures, f.warmth = out.Version, 0, f.s.warmthAfterWrite(f)
+	f.version, f.failures, f.warmth = out.Version, 0, f.s.Cache.warmthAfterWrite(f)
 	if f.setUnfolded(0); !out.Plain {
 		f.setUnfolded(max(out.Hot, 1))
 	}
 	f.saveBase(index)
 	f.measure()
-	f.settle()
+	f.Space.settle()
 }
 
 func (f *File) setUnfolded(bytes int64) {
-	if f.s.hotBytes, f.unfolded = f.s.hotBytes+bytes-f.unfolded, bytes; bytes > 0 {
-		f.s.unfolded.Add(f)
+	if f.s.folder.hotBytes, f.unfolded = f.s.folder.hotBytes+bytes-f.unfolded, bytes; bytes > 0 {
+		f.s.folder.unfolded.Add(f)
 	} else {
-		f.s.unfolded.Remove(f)
+		f.s.folder.unfolded.Remove(f)
 	}
 }
 

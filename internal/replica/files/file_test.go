@@ -323,6 +323,6 @@ func TestBusyFollowerReadsItsHotFileAfterAStart(t *testing.T) {
 	s.Round()
 	s.restart(s.Disk.Synced())
 	s.Busy = true
-	s.Until("it is cold", func() bool { return s.Files.Cold() == 1 })
-	s.Until("it has been read", func() bool { return s.Files.Cold() == 0 })
+	s.Until("it is cold", func() bool { return s.Files.Cache.Cold() == 1 })
+	s.Until("it has been read", func() bool { return s.Files.Cache.Cold() == 0 })
 }

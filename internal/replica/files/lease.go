@@ -21,7 +21,7 @@ func (s *Scheduler) lease(store *pages.Store, deleted bool) {
 		}
 		lasts := store.Pinned() && s.loop.Now() < until
 		if store.Lease(lasts); lasts {
-			s.retries = append(s.retries, review)
+			s.housekeeper.later(review)
 		}
 	}
 	review()

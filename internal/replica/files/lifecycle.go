@@ -1,10 +1,7 @@
 package files
 
 import (
-	"errors"
 	"io/fs"
-	"maps"
-	"slices"
 	"strings"
 
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
@@ -27,8 +24,8 @@ import (
 //     at least as new.
 //   - [File.Destroy]: its group has committed its own deletion, has replaced this replica
 //     (membership.Config.Replaced), or was never in use. The caller has that proof; nothing here checks it.
-//   - [Scheduler.PurgeReplaced] has the same proof for a copy that was set aside.
-//   - [Scheduler.Purge] is an operator's order, or has such proof from the caller.
+//   - [Aside.PurgeReplaced] has the same proof for a copy that was set aside.
+//   - [Aside.Purge] is an operator's order, or has such proof from the caller.
 //   - [Copy.Discard]: it never became a replica's.
 //   - [Scheduler.Reconcile], after a start, finishes what a crash has cut short of those: it deletes what
 //     the log has given up, and a copy in step 1 that the log does not name.
@@ -40,7 +37,9 @@ const metaObsolete = "obsolete/"
 
 // NewFile returns the file of a new replica. It is of no use until [File.Install].
 func (s *Scheduler) NewFile(group, replica uint64, log *wal.Stream, owner Owner) *File {
-	return &File{s: s, owner: owner, log: log, group: group, replica: replica}
+	f := &File{s: s, owner: owner, log: log, group: group, replica: replica}
+	f.Space.f = f
+	return f
 }
 
 // LoadFile returns the file that a stream named when the log was opened. It is replayed later, in
@@ -63,11 +62,11 @@ func (s *Scheduler) LoadFile(group uint64, base datadir.Base, log *wal.Stream, o
 	} else if log.Commit() > log.Base() {
 		f.state, f.recoverTo = recovering, log.Commit()
 	}
-	f.settle()
+	f.Space.settle()
 	if log.Last() > log.Base() {
 		f.Watch()
 	}
-	f.promiseTail()
+	f.Space.promiseTail()
 	return f
 }
 
@@ -96,71 +95,33 @@ func (s *Scheduler) Reconcile(loaded []*File, keys []string, unloaded ...Unloade
 	if err != nil {
 		return err
 	}
-	s.atFirstRun = func() { s.tidy(others, claims) }
+	s.atFirstRun = func() { s.Aside.tidy(others, claims) }
 	copies, err := s.dir.Copies()
 	if err != nil {
 		return err
 	}
-	if s.aside.add(copies...); len(copies) > 0 {
+	if s.Aside.add(copies...); len(copies) > 0 {
 		s.loop.Logger.Warn("this node has copies of databases that are set aside",
 			"copies", len(copies), "latest", copies[len(copies)-1].Reason)
 	}
 	for _, u := range unloaded {
-		if s.aside.groups[u.Group] > 0 || !u.Empty && !present[u.Dir] {
-			loaded = append(loaded, s.dormant.File(u.Group))
+		if s.Aside.groups[u.Group] > 0 || !u.Empty && !present[u.Dir] {
+			loaded = append(loaded, s.Dormant.replicas.File(u.Group))
 		} else if !u.Empty {
-			s.dormant.unchecked = append(s.dormant.unchecked, u.Group)
+			s.checker.dormant = append(s.checker.dormant, u.Group)
 		}
 	}
 	for _, f := range loaded {
-		s.PurgeReplaced(f.group, f.owner.Config())
+		s.Aside.PurgeReplaced(f.group, f.owner.Config())
 		if f.state == damaged {
 			f.quarantine(f.generation)
 		} else if !present[f.dir(f.generation)] && f.version.Size > 0 {
 			f.fault(fs.ErrNotExist)
 		} else if f.version.Size > 0 {
-			s.unchecked = append(s.unchecked, f)
+			s.checker.left = append(s.checker.left, f)
 		}
 	}
 	return nil
-}
-
-// tidy repeats [datadir.Dir.Tidy] until it has worked.
-func (s *Scheduler) tidy(dirs []string, claims map[string]datadir.Claim) {
-	forgetObsolete := func() {
-		for _, dir := range slices.Sorted(maps.Keys(claims)) {
-			if claims[dir] == datadir.Obsolete {
-				s.log.SetMeta(metaObsolete+dir, nil)
-			}
-		}
-	}
-	if len(dirs)+len(s.Copies()) == 0 { // a copy may have yet to be quarantined
-		forgetObsolete()
-		return
-	}
-	s.aside.inTurn(func() {
-		var copies []datadir.Copy
-		now := s.loop.Wall()
-		s.housekeep(func() (err error) {
-			failed := s.dir.Tidy(dirs, claims, now)
-			copies, err = s.dir.Copies()
-			return errors.Join(failed, err)
-		}, func(err error) {
-			defer s.aside.next()
-			for _, c := range copies {
-				if s.aside.find(c.ID) < 0 && slices.ContainsFunc(dirs, c.WasAt) {
-					s.loop.Logger.Warn("a file that the log does not know has been set aside",
-						"database", c.Name, "copy", c.ID)
-					s.aside.add(c)
-				}
-			}
-			if err != nil {
-				s.retry("clearing away files that are not in use", err, func() { s.tidy(dirs, claims) })
-			} else {
-				forgetObsolete()
-			}
-		})
-	})
 }
 
 // Install takes steps 2 and 3 for a complete copy of the group's file as of a committed entry. The
@@ -188,9 +149,9 @@ func (f *File) Install(c *Copy, index, term uint64, unpublished bool, done func(
 	f.s.all.Add(f)
 	f.log.Restore(raftlog.Base{Index: index, Term: term, Data: f.record()})
 	c.claim.Release()
-	f.s.space.Close(&f.account) // it was the old file's
-	f.settle()
-	f.promiseTail()
+	f.Space.close() // it was the old file's
+	f.Space.settle()
+	f.Space.promiseTail()
 	f.s.log.WhenSynced(func() {
 		switch {
 		case unpublished || g.state == obsolete:
@@ -212,7 +173,7 @@ func (s *Scheduler) naming(f *File, g *generation) func() error {
 // rename takes step 3. If that fails, the first use of the file tries again.
 func (f *File) rename(g *generation, work func() error, done func()) {
 	g.users++
-	f.s.housekeep(work, func(err error) {
+	f.s.housekeeper.run(work, func(err error) {
 		defer f.owner.Contain()
 		if g.release(); err != nil {
 			f.s.loop.Fail("naming a database's file", err)
@@ -239,11 +200,11 @@ func (f *File) Publish(done func()) {
 // Destroy removes the file and its stream. The replica must have ended. done is called once no
 // restart would bring it back.
 func (f *File) Destroy(done func()) {
-	f.tellEnd()
+	f.s.tap.tellEnd(f)
 	f.closeForGood()
 	f.setUnfolded(0)
 	f.become(obsolete)
-	f.settle()
+	f.Space.settle()
 	f.s.dirty.Remove(f)
 	f.s.all.Remove(f)
 	f.log.Remove()
@@ -269,26 +230,11 @@ func (f *File) discard(g *generation) {
 }
 
 func (s *Scheduler) remove(dir string) {
-	s.housekeep(func() error { return s.dir.Remove(dir) }, func(err error) {
+	s.housekeeper.run(func() error { return s.dir.Remove(dir) }, func(err error) {
 		if err != nil {
-			s.retry("deleting a database's file", err, func() { s.remove(dir) })
+			s.housekeeper.retry("deleting a database's file", err, func() { s.remove(dir) })
 		} else {
 			s.log.SetMeta(metaObsolete+dir, nil)
 		}
 	})
-}
-
-// housekeep runs work on names, which a clean stop waits for.
-func (s *Scheduler) housekeep(work func() error, done func(error)) {
-	s.housekeeping++
-	s.loop.Go(work, func(err error) {
-		s.housekeeping--
-		done(err)
-	})
-}
-
-// retry reports housekeeping that has failed, and calls again in a while.
-func (s *Scheduler) retry(what string, err error, again func()) {
-	s.loop.Fail(what, err)
-	s.retries = append(s.retries, again)
 }

@@ -31,7 +31,7 @@ func (s *scene) setAside(done func()) { s.r.File().SetAside("a reason", func() {
 // wantSetAside checks that the replica is gone, and that one copy has its file and its entries.
 func (s *scene) wantSetAside() {
 	s.T.Helper()
-	copies, kept := s.Files.Copies(), s.paths(datadir.SetAside, ".db.damaged")
+	copies, kept := s.Files.Aside.Copies(), s.paths(datadir.SetAside, ".db.damaged")
 	if s.r != nil || len(copies) != 1 || len(kept) != 1 || len(s.paths(group1, "")) > 0 ||
 		copies[0].Name != "books" || copies[0].Reason != "a reason" {
 		s.T.Fatalf("copies %+v in %v", copies, s.Disk.Files())
@@ -56,7 +56,7 @@ func TestCrashInAnInstallLeavesTheOldFileOrTheNew(t *testing.T) {
 		} else {
 			after.WantContent(after.r, old)
 		}
-		if dirs, _ := after.Disk.List(datadir.Replicas); len(dirs) != 1 || len(after.Files.Copies()) > 0 {
+		if dirs, _ := after.Disk.List(datadir.Replicas); len(dirs) != 1 || len(after.Files.Aside.Copies()) > 0 {
 			t.Fatalf("the other is left in %v", after.Disk.Files())
 		}
 	})
@@ -68,7 +68,7 @@ func TestCrashInADestructionLeavesAllOrNothing(t *testing.T) {
 		func() uint64 { return codec.Bit(done) }, func(after *scene, done uint64) {
 			if after.r != nil && done == 0 {
 				after.wantLevel()
-			} else if after.r != nil || len(after.paths(datadir.Replicas, ""))+len(after.Files.Copies()) > 0 {
+			} else if after.r != nil || len(after.paths(datadir.Replicas, ""))+len(after.Files.Aside.Copies()) > 0 {
 				t.Fatalf("left: %v", after.Disk.Files())
 			}
 		})
@@ -110,7 +110,7 @@ func TestSettingAsideOutlivesAFailureAtEveryCall(t *testing.T) {
 			return nil
 		})
 		s.finish(s.setAside, new(bool))
-		if copies := s.Files.Copies(); len(copies) != 1 {
+		if copies := s.Files.Aside.Copies(); len(copies) != 1 {
 			t.Fatalf("after a failure at call %d: %+v", failing, copies)
 		}
 		s.restart(s.Disk.Synced())
@@ -148,11 +148,11 @@ func TestCopyIsPurgedOnlyWithProof(t *testing.T) {
 	} {
 		s := newScene(t)
 		s.finish(s.setAside, new(bool))
-		s.Files.PurgeReplaced(c.group,
+		s.Files.Aside.PurgeReplaced(c.group,
 			&membership.Config{Members: c.members, Want: []string{"a"}, NextReplica: 6, Rescue: c.rescue})
 		s.Run(time.Second)
-		if (len(s.Files.Copies()) == 0) != c.purged || (len(s.paths(datadir.SetAside, "")) == 0) != c.purged {
-			t.Errorf("%s: %+v in %v", c.about, s.Files.Copies(), s.Disk.Files())
+		if (len(s.Files.Aside.Copies()) == 0) != c.purged || (len(s.paths(datadir.SetAside, "")) == 0) != c.purged {
+			t.Errorf("%s: %+v in %v", c.about, s.Files.Aside.Copies(), s.Disk.Files())
 		}
 	}
 }
@@ -167,7 +167,7 @@ func TestPurgeWaitsForTheLog(t *testing.T) {
 		s.finish(func(done func()) {
 			s.r.File().SetAside("a reason", func() {
 				for range 2 {
-					s.Files.Purge(s.Files.Copies()[0].ID, func(err error) { results = append(results, err) })
+					s.Files.Aside.Purge(s.Files.Aside.Copies()[0].ID, func(err error) { results = append(results, err) })
 				}
 			}, done)
 		}, new(bool))
@@ -186,7 +186,7 @@ func TestFileThatTheLogDoesNotKnowWaitsForTheRightLog(t *testing.T) {
 	s.write()
 	s.Round()
 	s.Check(s.Disk.Rename(datadir.Log, "elsewhere"))
-	if s.restart(s.Disk); len(s.Files.Copies()) != 1 {
+	if s.restart(s.Disk); len(s.Files.Aside.Copies()) != 1 {
 		t.Fatal(s.Disk.Files())
 	}
 	s.Check(s.Disk.RemoveAll(datadir.Log))

@@ -28,6 +28,7 @@ const (
 )
 
 type pass struct {
+	s *Scheduler
 	// files are those that the last survey found behind.
 	files   []*File
 	running bool
@@ -56,11 +57,10 @@ func (s *Scheduler) settling() bool {
 	return s.loop.Now() < settleTime && s.load.CellBusy() && s.hurried.Len() == 0 && !s.rushing() && !s.log.Tight()
 }
 
-// planPass takes the files that a pass will feed out of the survey's queues.
-func (s *Scheduler) planPass() {
-	p := &s.pass
+// plan takes the files that a pass will feed out of the survey's queues.
+func (p *pass) plan() {
 	p.files = nil
-	for _, c := range s.replays {
+	for _, c := range p.s.replays {
 		if _, ok := p.position(c.file); ok {
 			p.files = append(p.files, c.file)
 		}
@@ -69,21 +69,20 @@ func (s *Scheduler) planPass() {
 		p.files, p.buffer = nil, nil
 		return
 	}
-	s.replays = slices.DeleteFunc(s.replays, func(c candidate) bool {
+	p.s.replays = slices.DeleteFunc(p.s.replays, func(c candidate) bool {
 		_, ok := p.position(c.file)
 		return ok && !c.file.recovered()
 	})
 	spared := func(c candidate) bool { return p.spares(c.file) }
-	s.checkpoints, s.spares = slices.DeleteFunc(s.checkpoints, spared), slices.DeleteFunc(s.spares, spared)
+	p.s.checkpoints, p.s.spares = slices.DeleteFunc(p.s.checkpoints, spared), slices.DeleteFunc(p.s.spares, spared)
 }
 
-// continuePass reads the window that begins with the oldest entry that any file lacks.
-func (s *Scheduler) continuePass() {
-	p := &s.pass
-	if p.running || len(p.files) == 0 || s.settling() {
+// next reads the window that begins with the oldest entry that any file lacks.
+func (p *pass) next() {
+	if p.running || len(p.files) == 0 || p.s.settling() {
 		return
 	}
-	if s.earnReplay(); !s.replayPace.HasCredit() && s.Patience() > 0 {
+	if p.s.earnReplay(); !p.s.replayPace.HasCredit() && p.s.Patience() > 0 {
 		return
 	}
 	from, positions := int64(math.MaxInt64), make([]int64, 0, len(p.files))
@@ -97,13 +96,13 @@ func (s *Scheduler) continuePass() {
 	var window raftlog.Window
 	var shares []passShare
 	for i, f := range p.files {
-		if before := from + int64(passChunks*s.limits.Chunk); positions[i] < before {
+		if before := from + int64(passChunks*p.s.limits.Chunk); positions[i] < before {
 			f.log.AddTo(&window, f.fed+1, f.log.Applied()+1, before)
 			shares = append(shares, passShare{file: f, generation: f.generation})
 		}
 	}
 	if len(shares) > 0 {
-		s.readWindow(&window, shares)
+		p.readWindow(&window, shares)
 	}
 }
 
@@ -114,13 +113,12 @@ type passShare struct {
 	entries    []*pb.Entry
 }
 
-func (s *Scheduler) readWindow(window *raftlog.Window, shares []passShare) {
-	p := &s.pass
+func (p *pass) readWindow(window *raftlog.Window, shares []passShare) {
 	buffer := slices.Grow(p.buffer, window.Size())
 	p.running, p.buffer = true, buffer
-	s.jobs[passJob]++
-	s.loop.Go(func() error {
-		read, err := window.Run(buffer, s.InBackground)
+	p.s.jobs[passJob]++
+	p.s.loop.Go(func() error {
+		read, err := window.Run(buffer, p.s.InBackground)
 		for i, stored := range read {
 			for j := range stored {
 				if stored[j].Data != nil {
@@ -131,11 +129,11 @@ func (s *Scheduler) readWindow(window *raftlog.Window, shares []passShare) {
 		}
 		return err
 	}, func(error) {
-		s.jobs[passJob]--
-		p.running, s.changed = false, true
+		p.s.jobs[passJob]--
+		p.running, p.s.changed = false, true
 		for _, share := range shares {
 			if len(share.entries) == 0 {
-				p.retryAt = s.loop.Now() + retryAfter
+				p.retryAt = p.s.loop.Now() + retryAfter
 			}
 			share.feed()
 		}
@@ -164,7 +162,7 @@ func feedMissed(f *File, missed []*pb.Entry) {
 		missed = missed[1:]
 	}
 	f.s.replayPace.Pay(entries.DataBytes(missed))
-	f.PromiseFor(missed)
+	f.Space.PromiseFor(missed)
 	for _, entry := range missed {
 		if entry.GetIndex() == f.fed+1 {
 			f.feed(entry)

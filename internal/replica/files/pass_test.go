@@ -101,7 +101,7 @@ func TestBusyFollowerRehearsesAfterACheckpointThatEmptiesItsCache(t *testing.T) 
 	n, h := filestest.New(t), filestest.NewHistory(5*filestest.Pending)
 	s := &scene{n, h, n.Found(1, h)}
 	var rehearsed []byte
-	s.Files.RehearseWith(func(file *pages.Snapshot) {
+	s.Files.Cache.RehearseWith(func(file *pages.Snapshot) {
 		rehearsed = make([]byte, file.Size())
 		_, err := file.ReadAt(rehearsed, 0)
 		s.Check(err)
@@ -112,7 +112,7 @@ func TestBusyFollowerRehearsesAfterACheckpointThatEmptiesItsCache(t *testing.T) 
 	s.awaitCheckpoint()
 	s.write()
 	s.Until("it has rehearsed", func() bool { return rehearsed != nil })
-	if string(rehearsed) != string(want) || s.Files.Cold() > 0 {
+	if string(rehearsed) != string(want) || s.Files.Cache.Cold() > 0 {
 		t.Error("it has not read the checkpoint, or counts as cold")
 	}
 }

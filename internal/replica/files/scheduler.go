@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/digest"
@@ -92,70 +91,61 @@ type Options struct {
 
 // Scheduler decides which file to work on next.
 type Scheduler struct {
-	loop     *loop.Loop
-	node     Node
-	log      *wal.Writer
-	load     *load.Meter
-	space    *space.Ledger
-	fs       disk.FS
-	dir      *datadir.Dir
-	pool     *pages.Pool
-	digests  *digest.Queue
-	limits   Limits
-	memory   memory
-	assembly assembly
-	aside    aside
-	scrubber scrubber
-	dormant  dormants
-	pass     pass
-	rehearse func(*pages.Snapshot)
-	forecast forecast
+	loop    *loop.Loop
+	node    Node
+	log     *wal.Writer
+	load    *load.Meter
+	space   *space.Ledger
+	fs      disk.FS
+	dir     *datadir.Dir
+	pool    *pages.Pool
+	digests *digest.Queue
+	limits  Limits
+
+	Aside   Aside
+	Cache   PageCache
+	Dormant DormantFiles
+
+	memory      memory
+	forecast    forecast
+	assembly    assembly
+	pass        pass
+	folder      folder
+	checker     checker
+	scrubber    scrubber
+	housekeeper housekeeper
+	tap         tap
+
 	// taken is the share of writes that the node takes, as far as checkpoints decide that.
 	taken float64
 
 	damageFound uint64
-	// tap is nil unless somebody consumes the changes of the files that lead.
-	tap *commit.Buffer
 
 	// all has the files of the replicas that are loaded.
 	all loop.Set[*File]
 	// dirty files have entries beyond their checkpoint, or are open. A request waits for a hurried
 	// one. A quiet file is in neither set.
 	dirty, hurried loop.Set[*File]
-	// unfolded files are not plain, quiet or not. They have hotBytes beside their name.db.
-	unfolded loop.Set[*File]
-	hotBytes int64
-	// dirtyBytes and dirtyHot are the sizes of the dirty files, and of their hot files.
-	dirtyBytes, dirtyHot int64
-	unready              int
+	unready        int
 	// halted says that no further job may start.
 	halted bool
-	// maxCached is the size of the largest hot file that a follower keeps in the page cache.
-	maxCached int64
 	// jobs counts those that run, by kind.
-	jobs         [foldJob + 1]int
-	housekeeping int
+	jobs [foldJob + 1]int
 	// atFirstRun is what Reconcile has left to do.
 	atFirstRun func()
-	// unchecked files have not been opened since the start, and checking says that some are now.
-	unchecked []*File
-	checking  bool
 	// moving says that old hot files are being read into memory.
 	moving bool
-	// retries is the housekeeping that has failed, and is tried again at retryAt.
-	retries []func()
-	retryAt time.Duration
 	// changed asks for another look at the queues, and so does the sync that awaitedSync numbers.
 	changed     bool
 	awaitedSync uint64
 
 	// The last survey's findings. Each is checked again when its turn comes.
-	replays, reliefs, checkpoints, spares, warms, standbys, folds queue
+	replays, reliefs, checkpoints, spares, standbys queue
 	// stuck lists the files that it found holding the log back to no purpose. One at a time is
 	// spilling.
-	stuck                     []*File
-	spilling                  bool
-	spillAt, surveyAt, foldAt time.Duration
+	stuck             []*File
+	spilling          bool
+	spillAt, surveyAt time.Duration
 
 	// overdraft is how far the log has grown beyond where the next checkpoint should have begun, and total
 	// is the cost of all those that are queued.
@@ -179,19 +169,23 @@ func (q queue) sort() {
 
 // NewScheduler returns a scheduler that has no files yet.
 func NewScheduler(o Options) *Scheduler {
-	return &Scheduler{
+	s := &Scheduler{
 		loop: o.Loop, node: o.Node, log: o.Log, load: o.Load, space: o.Space,
 		fs: o.FS, dir: o.Dir, pool: o.Pool, limits: o.Limits,
-		digests:  digest.NewQueue(o.Loop.Go),
-		aside:    aside{groups: map[uint64]int{}},
-		memory:   newMemory(o.Limits.Pending),
-		scrubber: scrubber{stepAt: firstScrub},
-		taken:    1,
-		all:      loop.NewSet(func(f *File) *loop.Slot { return &f.allSlot }),
-		dirty:    loop.NewSet(func(f *File) *loop.Slot { return &f.dirtySlot }),
-		hurried:  loop.NewSet(func(f *File) *loop.Slot { return &f.hurriedSlot }),
-		unfolded: loop.NewSet(func(f *File) *loop.Slot { return &f.unfoldedSlot }),
+		digests:     digest.NewQueue(o.Loop.Go),
+		housekeeper: housekeeper{loop: o.Loop},
+		memory:      newMemory(o.Limits.Pending),
+		assembly:    assembly{loop: o.Loop, limit: o.Limits.Pending / assemblyShare},
+		taken:       1,
+		all:         loop.NewSet(func(f *File) *loop.Slot { return &f.allSlot }),
+		dirty:       loop.NewSet(func(f *File) *loop.Slot { return &f.dirtySlot }),
+		hurried:     loop.NewSet(func(f *File) *loop.Slot { return &f.hurriedSlot }),
 	}
+	s.Aside = Aside{loop: o.Loop, log: o.Log, dir: o.Dir, housekeeper: &s.housekeeper, groups: map[uint64]int{}}
+	s.folder = folder{s: s, unfolded: loop.NewSet(func(f *File) *loop.Slot { return &f.unfoldedSlot })}
+	s.scrubber = scrubber{s: s, stepAt: firstScrub}
+	s.Cache.s, s.Dormant.s, s.pass.s, s.checker.s = s, s, s, s
+	return s
 }
 
 // Dirty returns the files that have entries beyond their checkpoint, or are open. That includes all
@@ -219,7 +213,7 @@ func (s *Scheduler) NoteTaken(share float64) { s.taken = share }
 
 // Unfolded counts the files that are not plain, and the bytes that they have beside their name.db.
 func (s *Scheduler) Unfolded() (files int, bytes int64) {
-	return s.unfolded.Len() + s.dormant.unfolded, s.hotBytes
+	return s.folder.unfolded.Len() + s.Dormant.unfolded, s.folder.hotBytes
 }
 
 // DamageFound counts the files that were found damaged since the start.
@@ -248,7 +242,7 @@ func (s *Scheduler) Unwritable() (n int) {
 			n++
 		}
 	}
-	return n + s.unfolded.Len()
+	return n + s.folder.unfolded.Len()
 }
 
 // CanFreeLog reports whether the node can free some entries by its own work.
@@ -275,7 +269,7 @@ func (s *Scheduler) limitReplaced() {
 		return
 	}
 	s.moving = true
-	s.housekeep(func() error {
+	s.housekeeper.run(func() error {
 		s.pool.MoveReplaced()
 		return nil
 	}, func(error) { s.moving = false })
@@ -284,23 +278,17 @@ func (s *Scheduler) limitReplaced() {
 // Tick does what is due by the clock alone.
 func (s *Scheduler) Tick() {
 	s.digests.Expire(s.loop.Now())
-	s.checkNext()
+	s.checker.next()
 	s.limitReplaced()
 	if s.space.Tick(s.dirty.Len() > 0); s.space.Inheriting() && s.Replaying() == 0 {
 		s.space.Replayed()
 	}
-	if now := s.loop.Now(); now >= s.retryAt && !s.loop.Draining() {
-		retries := s.retries
-		s.retries, s.retryAt = nil, now+retryAfter
-		for _, again := range retries {
-			again()
-		}
-	}
+	s.housekeeper.tick()
 }
 
 // Drain gives every job that has failed a last chance, before the node stops.
 func (s *Scheduler) Drain() {
-	for _, f := range slices.Concat(s.Dirty(), s.unfolded.Members()) {
+	for _, f := range slices.Concat(s.Dirty(), s.folder.unfolded.Members()) {
 		f.retryAt = 0
 	}
 	s.changed = true
@@ -334,11 +322,11 @@ func (s *Scheduler) Run(ticked bool) (drained bool) {
 		s.survey()
 	}
 	candidates := s.candidates()
-	s.continuePass()
+	s.pass.next()
 	s.startJobs()
 	s.spillNext()
-	s.scrubNext()
-	return s.loop.Draining() && surveyed && candidates+s.working()+s.housekeeping == 0 &&
+	s.scrubber.next()
+	return s.loop.Draining() && surveyed && candidates+s.working()+s.housekeeper.running == 0 &&
 		s.awaitedSync == 0 && !s.spilling && s.log.Settled()
 }
 
@@ -362,7 +350,7 @@ func (s *Scheduler) working() (n int) {
 }
 
 func (s *Scheduler) candidates() int {
-	return len(s.replays) + len(s.pass.files) + len(s.reliefs) + len(s.checkpoints) + len(s.spares) + len(s.folds)
+	return len(s.replays) + len(s.pass.files) + len(s.reliefs) + len(s.checkpoints) + len(s.spares) + len(s.folder.queue)
 }
 
 // rushing reports whether no checkpoint can wait.
@@ -391,18 +379,18 @@ func (s *Scheduler) hurry(f *File) {
 // survey looks at every dirty file, and ranks those that need work.
 func (s *Scheduler) survey() {
 	now := s.loop.Now()
-	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.warms, &s.standbys}
+	queues := []*queue{&s.replays, &s.reliefs, &s.checkpoints, &s.spares, &s.Cache.queue, &s.standbys}
 	for _, q := range queues {
 		clear(*q)
 		*q = (*q)[:0]
 	}
-	s.stuck, s.dirtyBytes, s.dirtyHot, s.unready = nil, 0, 0, 0
+	s.stuck, s.Cache.dirtyBytes, s.Cache.dirtyHot, s.unready = nil, 0, 0, 0
 	var owed int64
 	s.dirty.Each(func(f *File) { owed = max(owed, s.inspect(f)) })
 	s.log.SetOwed(owed)
-	s.planPass()
-	s.surveyFolds()
-	s.shareCache()
+	s.pass.plan()
+	s.folder.survey()
+	s.Cache.share()
 	for _, q := range queues {
 		q.sort()
 	}
@@ -443,9 +431,9 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 	if f.store != nil && f.running() && !f.forgone { // which only the copies read, and they check it
 		s.checkStore(f)
 	}
-	f.settle()
-	s.dirtyBytes, s.dirtyHot = s.dirtyBytes+f.size, s.dirtyHot+f.unfolded
-	if f.running() && (f.state == recovering || s.isCold(f)) {
+	f.Space.settle()
+	s.Cache.dirtyBytes, s.Cache.dirtyHot = s.Cache.dirtyBytes+f.size, s.Cache.dirtyHot+f.unfolded
+	if f.running() && (f.state == recovering || s.Cache.isCold(f)) {
 		s.unready++
 	}
 	age, idle := f.log.Age(), f.idleFor() > closeAfter
@@ -508,8 +496,8 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 	if f.wantsReplay() {
 		s.replays = append(s.replays, candidate{f, float64(s.replayRank(f))})
 	}
-	if s.wantsWarming(f) {
-		s.warms = append(s.warms, candidate{f, float64(f.pending)})
+	if s.Cache.wantsWarming(f) {
+		s.Cache.queue = append(s.Cache.queue, candidate{f, float64(f.pending)})
 	}
 	if s.wantsStandby(f) {
 		s.standbys = append(s.standbys, candidate{f, float64(f.pending - f.stoodBy)})
@@ -524,60 +512,6 @@ func (s *Scheduler) enqueue(f *File, age int64, idle bool) {
 		s.loop.Since(f.checkpointedAt) > minCycle {
 		s.spares = append(s.spares, candidate{f, float64(age)})
 	}
-}
-
-// crowded reports whether hot files take more than half of the room that tenants have left. Idle files
-// then give theirs back. Busy ones would have it all to write again, and wait until it is overcrowded.
-func (s *Scheduler) crowded() bool     { return s.hotBytes > s.space.Room(space.Growth) }
-func (s *Scheduler) overcrowded() bool { return s.hotBytes > 8*s.space.Room(space.Growth) }
-
-// surveyFolds ranks the files that should be folded now: those that have been unchanged longest first.
-func (s *Scheduler) surveyFolds() {
-	now := s.loop.Now()
-	if now < s.foldAt && !s.crowded() && !s.loop.Draining() {
-		return
-	}
-	clear(s.folds)
-	s.folds, s.foldAt = s.folds[:0], now+foldEvery
-	for _, f := range s.unfolded.Members() {
-		if f.workable() && f.wantsFold() {
-			s.folds = append(s.folds, candidate{f, float64(now - f.changedAt)})
-		}
-	}
-	s.folds.sort()
-}
-
-// shareCache keeps as many of the followers' hot files in the page cache as fit, the small ones first.
-// If all were kept and did not fit, each would be pushed out just before its turn came again.
-func (s *Scheduler) shareCache() {
-	excess := s.dirtyHot - s.limits.Cache*7/8
-	if s.maxCached = math.MaxInt64; excess <= 0 {
-		return
-	}
-	var sizes []int64
-	for _, f := range s.Dirty() {
-		if f.unfolded > 0 && f.owner.Role() != Leader {
-			sizes = append(sizes, f.unfolded)
-		}
-	}
-	slices.Sort(sizes)
-	for i := len(sizes) - 1; i >= 0 && excess > 0; i-- {
-		excess, s.maxCached = excess-sizes[i], sizes[i]-1
-	}
-}
-
-// caching says how much of a file the page cache should keep. A leader's comes first, and the hot
-// files of followers next, since they may have to lead at any moment.
-func (s *Scheduler) caching(f *File) pages.Caching {
-	switch {
-	case s.dirtyBytes+s.dirtyHot <= s.limits.Cache:
-		return pages.CacheAll
-	case f.owner.Role() == Leader:
-		return pages.CacheUsed
-	case f.unfolded <= s.maxCached:
-		return pages.CacheHot
-	}
-	return pages.CacheNothing
 }
 
 // rest moves the base of a file that needs nothing from the log, and closes it if it is idle.
@@ -603,7 +537,7 @@ func (s *Scheduler) startJobs() {
 		limit = urgentJobs - 1
 	}
 	for started := true; started; {
-		started = s.startFold(limit)
+		started = s.folder.start(limit)
 		// Large writes never stop wanting relief, and the oldest files would wait until the log is full.
 		// Only a shortage of memory that would soon refuse writes comes first.
 		started = s.log.Tight() && !s.Tight() && s.startDue(limit) || started
@@ -614,7 +548,7 @@ func (s *Scheduler) startJobs() {
 				started = true
 			}
 		}
-		started = s.startDue(limit) || s.startWarming(limit) || s.startStandby(limit) || s.startSpare(limit) || started
+		started = s.startDue(limit) || s.Cache.startWarming(limit) || s.startStandby(limit) || s.startSpare(limit) || started
 		if n := len(s.replays); n == 0 || !s.mayReplay(s.replays[n-1].file) {
 			continue
 		}
@@ -643,21 +577,6 @@ func (s *Scheduler) next(q *queue, limit int, wants func(*File) bool) *File {
 		}
 	}
 	return nil
-}
-
-// startFold goes first if the disk is short of room, and otherwise takes only what checkpoints leave.
-func (s *Scheduler) startFold(limit int) bool {
-	switch {
-	case s.overcrowded():
-	case s.loop.Draining() && len(s.checkpoints) == 0:
-	case s.jobs[checkpointJob]+s.jobs[foldJob] > 0 || s.impatient() || s.log.Patience() == 0:
-		return false
-	}
-	f := s.next(&s.folds, limit, (*File).wantsFold)
-	if f != nil {
-		f.fold()
-	}
-	return f != nil
 }
 
 // startDue starts the checkpoint of the oldest file, if the log needs that.
@@ -784,21 +703,6 @@ func (f *File) reliefRank() float64 {
 		return math.Inf(1)
 	}
 	return float64(f.footprint) * float64(f.log.Age()) / f.cost()
-}
-
-func (f *File) wantsFold() bool {
-	s := f.s
-	switch {
-	case f.unfolded == 0 || f.state != sound:
-		return false
-	case s.loop.Draining():
-		return !f.changedSinceBase() && !f.behind()
-	case s.loop.Now() < f.foldAt:
-		return false
-	}
-	unchanged := s.loop.Since(f.changedAt)
-	return s.overcrowded() ||
-		!f.changedSinceBase() && (unchanged > foldAfter || unchanged > closeAfter && s.crowded())
 }
 
 // cost is about the bytes that a checkpoint would read and write. A leader has the changed pages in

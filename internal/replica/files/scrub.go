@@ -29,6 +29,7 @@ var shortages = []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, 
 
 // scrubber is where a pass has got to.
 type scrubber struct {
+	s *Scheduler
 	// left are the files that it has yet to finish. The last has been read up to offset, and the
 	// disk has failed so many times since.
 	left     []*File
@@ -45,30 +46,30 @@ func (sc *scrubber) nextFile() {
 	sc.left, sc.offset, sc.failures = sc.left[:len(sc.left)-1], 0, 0
 }
 
-// scrubNext takes a step, if one is due and no other work on files is pressing.
-func (s *Scheduler) scrubNext() {
-	sc, now := &s.scrubber, s.loop.Now()
-	if now < sc.stepAt || s.jobs[scrubJob] > 0 || s.working() >= backgroundJobs ||
-		s.hurried.Len() > 0 || s.rushing() || s.memory.impatient() || s.log.Patience() == 0 {
+// next takes a step, if one is due and no other work on files is pressing.
+func (sc *scrubber) next() {
+	now := sc.s.loop.Now()
+	if now < sc.stepAt || sc.s.jobs[scrubJob] > 0 || sc.s.working() >= backgroundJobs ||
+		sc.s.hurried.Len() > 0 || sc.s.rushing() || sc.s.memory.impatient() || sc.s.log.Patience() == 0 {
 		return
 	}
 	if sc.left == nil && sc.dormant == nil {
 		// In no fixed order, or a node that restarts often would never reach the last.
-		sc.left, sc.beganAt = slices.Clone(s.all.Members()), now
-		s.loop.Rand.Shuffle(len(sc.left), func(i, j int) { sc.left[i], sc.left[j] = sc.left[j], sc.left[i] })
-		if s.dormant.Dormancy != nil {
-			groups := s.dormant.WithContent()
-			s.loop.Rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
+		sc.left, sc.beganAt = slices.Clone(sc.s.all.Members()), now
+		sc.s.loop.Rand.Shuffle(len(sc.left), func(i, j int) { sc.left[i], sc.left[j] = sc.left[j], sc.left[i] })
+		if sc.s.Dormant.replicas != nil {
+			groups := sc.s.Dormant.replicas.WithContent()
+			sc.s.loop.Rand.Shuffle(len(groups), func(i, j int) { groups[i], groups[j] = groups[j], groups[i] })
 			sc.dormant = groups
 		}
 	}
 	for ; ; sc.nextFile() {
-		if s.dormant.loadSome(&sc.dormant, &sc.left, 1); len(sc.left) == 0 {
+		if sc.s.Dormant.loadSome(&sc.dormant, &sc.left, 1); len(sc.left) == 0 {
 			break
 		}
-		if f := s.current(sc.left[len(sc.left)-1]); f.wantsScrub() {
+		if f := sc.s.Dormant.current(sc.left[len(sc.left)-1]); f.wantsScrub() {
 			if f.users == 0 { // or else a job has it, which will end soon
-				f.scrub()
+				sc.scrub(f)
 			}
 			return
 		}
@@ -89,10 +90,9 @@ func (f *File) scrubFrom(offset int64) func() (read int64, last bool, _ error) {
 }
 
 // scrub checks the next part.
-func (f *File) scrub() {
-	s, sc := f.s, &f.s.scrubber
+func (sc *scrubber) scrub(f *File) {
 	offset, step := sc.offset, f.scrubFrom(sc.offset)
-	sc.stepAt = s.loop.Now() + retryAfter
+	sc.stepAt = sc.s.loop.Now() + retryAfter
 	var read int64
 	var last bool
 	var unreadable error
@@ -106,7 +106,7 @@ func (f *File) scrub() {
 		return err
 	}, func() {
 		if unreadable != nil {
-			s.loop.Fail("checking a database's file", unreadable)
+			sc.s.loop.Fail("checking a database's file", unreadable)
 			if slices.Contains(shortages, cause) {
 				return
 			}
@@ -117,7 +117,7 @@ func (f *File) scrub() {
 			}
 			return
 		}
-		sc.stepAt = s.loop.Now() + time.Duration(max(read, minScrubbed))*time.Second/scrubRate
+		sc.stepAt = sc.s.loop.Now() + time.Duration(max(read, minScrubbed))*time.Second/scrubRate
 		if sc.offset, sc.failures = offset+read, 0; last {
 			sc.nextFile()
 		}

@@ -9,72 +9,79 @@ import (
 	"github.com/flotilla-db/flotilla/internal/replica/space"
 )
 
-// A file keeps its account with package space: it is promised room as entries enter the log, or are
+// Reservation is a file's account with package space: it is promised room as entries enter the log, or are
 // replayed after a restart, and settles as they are checkpointed.
+type Reservation struct {
+	f       *File
+	account space.Account
+}
 
 // Growth returns the space that the file lacks a promise of, to reach a size.
-func (f *File) Growth(size int64) int64 { return f.account.Growth(size) }
+func (r *Reservation) Growth(size int64) int64 { return r.account.Growth(size) }
 
 // Promise books a size that the file's next entries give it.
-func (f *File) Promise(size int64) {
-	f.s.space.Promise(&f.account, size, f.log.Last())
-	f.Watch()
+func (r *Reservation) Promise(size int64) {
+	r.f.s.space.Promise(&r.account, size, r.f.log.Last())
+	r.f.Watch()
 }
 
 // Lacks returns the space that it lacks a promise of, to take some entries.
-func (f *File) Lacks(added []*pb.Entry) int64 {
+func (r *Reservation) Lacks(added []*pb.Entry) int64 {
 	d, _ := entries.DemandOf(added)
-	return f.account.Growth(d.Size) + f.account.Lacks(d.Rewrites)
+	return r.account.Growth(d.Size) + r.account.Lacks(d.Rewrites)
 }
 
 // PromiseFor books that space.
-func (f *File) PromiseFor(added []*pb.Entry) {
+func (r *Reservation) PromiseFor(added []*pb.Entry) {
 	if d, ok := entries.DemandOf(added); ok {
-		f.Promise(d.Size)
-		f.s.space.PromiseRewrites(&f.account, d.Rewrites, max(f.log.Last(), added[len(added)-1].GetIndex()))
+		r.Promise(d.Size)
+		r.f.s.space.PromiseRewrites(&r.account, d.Rewrites, max(r.f.log.Last(), added[len(added)-1].GetIndex()))
 	}
 }
 
 // Logged books entries that have just been added to the replica's log.
-func (f *File) Logged(added []*pb.Entry) {
-	f.PromiseFor(added)
-	f.s.space.Logged(&f.account, int64(entries.DataBytes(added)))
-	f.Watch()
+func (r *Reservation) Logged(added []*pb.Entry) {
+	r.PromiseFor(added)
+	r.f.s.space.Logged(&r.account, int64(entries.DataBytes(added)))
+	r.f.Watch()
 }
 
 // Hold is [space.Ledger.Hold].
-func (f *File) Hold(use space.Use, size, logBytes int64) bool {
-	f.KeepAwake() // for longer than the hold lasts
-	return f.s.space.Hold(&f.account, use, size, logBytes)
+func (r *Reservation) Hold(use space.Use, size, logBytes int64) bool {
+	r.f.KeepAwake() // for longer than the hold lasts
+	return r.f.s.space.Hold(&r.account, use, size, logBytes)
 }
 
 // CancelHold undoes it.
-func (f *File) CancelHold() { f.s.space.Cancel(&f.account) }
+func (r *Reservation) CancelHold() { r.f.s.space.Cancel(&r.account) }
 
 // settle brings the account up to date. A file that is out of use does not grow: its entries are
 // booked again when they are replayed, onto it or onto a copy.
-func (f *File) settle() {
-	if !f.fedOn() || f.owner.Role() == Ended {
-		f.s.space.Close(&f.account)
+func (r *Reservation) settle() {
+	if !r.f.fedOn() || r.f.owner.Role() == Ended {
+		r.close()
 	}
-	size := f.version.Size
-	if f.store != nil {
-		size = max(size, f.store.Reached()) // or a long checkpoint would count twice while it runs
+	size := r.f.version.Size
+	if r.f.store != nil {
+		size = max(size, r.f.store.Reached()) // or a long checkpoint would count twice while it runs
 	}
-	f.s.space.Settle(&f.account, size, f.durable(), f.log.Last())
+	r.f.s.space.Settle(&r.account, size, r.durable(), r.f.log.Last())
 }
 
 // durable returns the last entry that needs no more of the disk.
-func (f *File) durable() uint64 {
-	if f.changedSinceBase() {
-		return f.log.Base()
+func (r *Reservation) durable() uint64 {
+	if r.f.changedSinceBase() {
+		return r.f.log.Base()
 	}
-	return f.whole
+	return r.f.whole
 }
 
 // promiseTail books the entries in memory that follow a file which has just been loaded or installed.
-func (f *File) promiseTail() {
-	if first := max(f.log.FirstInMemory(), f.durable()+1); first <= f.log.Last() {
-		f.Logged(f.log.Slice(first, f.log.Last()+1, math.MaxUint64))
+func (r *Reservation) promiseTail() {
+	if first := max(r.f.log.FirstInMemory(), r.durable()+1); first <= r.f.log.Last() {
+		r.Logged(r.f.log.Slice(first, r.f.log.Last()+1, math.MaxUint64))
 	}
 }
+
+// close gives back all that the file has been promised.
+func (r *Reservation) close() { r.f.s.space.Close(&r.account) }

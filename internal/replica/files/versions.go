@@ -8,27 +8,33 @@ import (
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
+// tap passes the changes of the files that lead to their consumer.
+type tap struct {
+	// buffer is nil unless there is one.
+	buffer *commit.Buffer
+}
+
 // Tap has the changes of the tenants that the node leads put into a buffer, or with nil no longer.
-func (s *Scheduler) Tap(buffer *commit.Buffer) { s.tap = buffer }
+func (s *Scheduler) Tap(buffer *commit.Buffer) { s.tap.buffer = buffer }
 
 // tell comes just before the file takes a unit. One that cannot be read is left out, like one that finds
 // the buffer full.
-func (f *File) tell(unit entries.Unit, last *pb.Entry) {
-	if f.s.tap == nil || f.owner.Role() != Leader || f.state != sound || f.owner.Config().System() {
+func (t tap) tell(f *File, unit entries.Unit, last *pb.Entry) {
+	if t.buffer == nil || f.owner.Role() != Leader || f.state != sound || f.owner.Config().System() {
 		return
 	}
 	if change, err := unit.Change(last); err == nil {
 		if change.Term == f.log.Hard().Term { // an earlier leader's may have been acknowledged long ago
 			change.Time = 0
 		}
-		f.s.tap.Add(f.group, f.owner.Config().Name, commit.Position{File: f.Version(), Changed: f.Changed()}, change)
+		t.buffer.Add(f.group, f.owner.Config().Name, commit.Position{File: f.Version(), Changed: f.Changed()}, change)
 	}
 }
 
 // tellEnd comes just before the file is destroyed.
-func (f *File) tellEnd() {
-	if c := f.owner.Config(); f.s.tap != nil && c.Deleted && !c.System() && f.Readable(f.log.Applied()) {
-		f.s.tap.AddEnd(commit.End{Group: f.group, Name: c.Name, Position: f.Position()})
+func (t tap) tellEnd(f *File) {
+	if c := f.owner.Config(); t.buffer != nil && c.Deleted && !c.System() && f.Readable(f.log.Applied()) {
+		t.buffer.AddEnd(commit.End{Group: f.group, Name: c.Name, Position: f.Position()})
 	}
 }
 

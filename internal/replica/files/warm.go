@@ -21,52 +21,52 @@ const (
 const minWarmed, minRehearsed = 256 << 10, 192 << 10
 
 // RehearseWith names what reads of a file all that a new leader would first. It is called off the loop.
-func (s *Scheduler) RehearseWith(read func(*pages.Snapshot)) { s.rehearse = read }
+func (c *PageCache) RehearseWith(read func(*pages.Snapshot)) { c.rehearse = read }
 
 // Cold counts the busy files whose hot pages have yet to be read, after a start.
-func (s *Scheduler) Cold() (n int) {
-	for _, f := range s.Dirty() {
-		if s.isCold(f) {
+func (c *PageCache) Cold() (n int) {
+	for _, f := range c.s.Dirty() {
+		if c.isCold(f) {
 			n++
 		}
 	}
 	return n
 }
 
-func (s *Scheduler) isCold(f *File) bool { return f.warmth == cold && s.wantsWarming(f) }
+func (c *PageCache) isCold(f *File) bool { return f.warmth == cold && c.wantsWarming(f) }
 
-func (s *Scheduler) wantsWarming(f *File) bool {
-	return f.warmth != warm && f.state == sound && f.changedSinceBase() && s.load.CellBusy() &&
-		!s.loop.Draining() && (f.warmth == cold || s.Patience() > 0)
+func (c *PageCache) wantsWarming(f *File) bool {
+	return f.warmth != warm && f.state == sound && f.changedSinceBase() && c.s.load.CellBusy() &&
+		!c.s.loop.Draining() && (f.warmth == cold || c.s.Patience() > 0)
 }
 
 // warmthAfterWrite is asked as a checkpoint or a fold ends, while its deltas still count as pending.
-func (s *Scheduler) warmthAfterWrite(f *File) warmth {
-	dropped := s.caching(f) < pages.CacheUsed || f.warmth == cold && f.owner.Role() != Leader
-	if s.rehearse != nil && dropped && f.pending > minRehearsed {
+func (c *PageCache) warmthAfterWrite(f *File) warmth {
+	dropped := c.caching(f) < pages.CacheUsed || f.warmth == cold && f.owner.Role() != Leader
+	if c.rehearse != nil && dropped && f.pending > minRehearsed {
 		return unrehearsed
 	}
 	return warm
 }
 
 // startWarming waits for the replays, which need the disk for the log.
-func (s *Scheduler) startWarming(limit int) bool {
-	if len(s.replays)+len(s.pass.files)+s.jobs[replayJob] > 0 || s.jobs[warmJob] >= limit-1 {
+func (c *PageCache) startWarming(limit int) bool {
+	if len(c.s.replays)+len(c.s.pass.files)+c.s.jobs[replayJob] > 0 || c.s.jobs[warmJob] >= limit-1 {
 		return false
 	}
-	f := s.next(&s.warms, limit, s.wantsWarming)
+	f := c.s.next(&c.queue, limit, c.wantsWarming)
 	if f == nil {
 		return false
 	}
-	store, hot := f.open(), f.warmth == cold && s.caching(f) >= pages.CacheHot
-	rehearse := s.rehearse != nil && f.owner.Role() != Leader && (f.warmth == unrehearsed || f.unfolded > 4*minWarmed)
+	store, hot := f.open(), f.warmth == cold && c.caching(f) >= pages.CacheHot
+	rehearse := c.rehearse != nil && f.owner.Role() != Leader && (f.warmth == unrehearsed || f.unfolded > 4*minWarmed)
 	f.warmth = warm // even if it fails: that only costs time
 	f.run(warmJob, func() (err error) {
 		if hot {
 			err = store.Warm()
 		}
 		if err == nil && rehearse {
-			store.Rehearse(s.rehearse)
+			store.Rehearse(c.rehearse)
 		}
 		return err
 	}, func() {})
