@@ -128,7 +128,7 @@ func (ds *dormancy) unload(g *group) {
 	n := ds.n
 	d := &dormant{
 		stored: g.log.Stored(), replica: g.replica, file: n.files.Dormant.Unload(g.file), founded: g.founded,
-		leader: g.follower.leader, tallied: g.tallied, viewChanges: g.viewChanges, reminded: g.reminded,
+		leader: g.follower.leader, tallied: g.tallied, viewChanges: g.viewChanges, reminded: g.sched.reminded,
 	}
 	if d.receipts.CopyFrom(&g.receipts); g.lead != nil {
 		d.lead = g.lead.suspended()
@@ -178,7 +178,7 @@ func (ds *dormancy) load(d *dormant) (g *group) {
 	g.setConfig(base.Config)
 	n.mention(&base.Config, -1) // it had stayed counted
 	g.config.Terms, g.founded, g.follower.leader = base.Config.Terms, d.founded, d.leader
-	g.tallied.counted, g.reminded = d.tallied.counted, d.reminded
+	g.tallied.counted, g.sched.reminded = d.tallied.counted, d.reminded
 	g.receipts.CopyFrom(&d.receipts)
 
 	defer g.contain()

@@ -56,11 +56,9 @@ type group struct {
 	n           *node
 	id, replica uint64
 	state       state
-	slots       struct{ all, touched, awake loop.Slot }
-	// reminded says that the group is in the run queue's backlog.
-	reminded bool
-	nap      nap
-	tallied  tallied
+	slot        loop.Slot // in [node.all]
+	sched       schedule
+	tallied     tallied
 	// viewChanges is [sweep.changes] as of the last news of a peer that it was told.
 	viewChanges uint32
 	// rot is why it cannot read its entries, if so. See rot.go.
@@ -98,7 +96,7 @@ type group struct {
 // addGroup returns a replica that has neither a log nor a file yet.
 func (n *node) addGroup(id, replica uint64) *group {
 	g := &group{n: n, id: id, replica: replica, activeAt: -time.Hour, viewChanges: n.sweep.changes}
-	g.follower.g, g.requests.g, g.proposals.g, g.final.g = g, g, g, g
+	g.follower.g, g.requests.g, g.proposals.g, g.final.g, g.sched.g = g, g, g, g, g
 	n.groups[id] = g
 	n.all.Add(g)
 	n.tally.changed(g)
@@ -278,16 +276,16 @@ func (g *group) receiveAbsent(replica uint64, answer wire.Absent) {
 		m.absent, m.ended, m.check = true, answer.Ended, 0
 		g.n.tally.changed(g)
 		g.lead.tick()
-		g.wake()
+		g.sched.wake()
 	}
 }
 
 // tick is called while the group is awake, and lets it sleep once a tick can no longer help it.
 func (g *group) tick() {
-	if g.now() < g.nap.until && !g.n.leaving {
+	if g.now() < g.sched.nap.until && !g.n.leaving {
 		return
 	}
-	g.nap = nap{}
+	g.sched.nap = nap{}
 	defer g.contain()
 	g.requests.expire()
 	g.proposals.expire()
@@ -306,7 +304,7 @@ func (g *group) tick() {
 		busy = true
 	}
 	if len(g.requests.waiting)+len(g.proposals.waiting) > 0 {
-		g.touch()
+		g.sched.touch()
 	} else if !busy {
 		g.n.queue.awake.Remove(g)
 	}

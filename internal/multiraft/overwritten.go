@@ -56,6 +56,6 @@ func (g *group) receiveSaveCommit(from uint64, ask wire.SaveCommit) {
 func (g *group) receiveCommitSaved(from uint64, answer wire.CommitSaved) {
 	if m := g.members.find(from); m != nil {
 		m.saved = max(m.saved, answer.Index)
-		g.touch()
+		g.sched.touch()
 	}
 }

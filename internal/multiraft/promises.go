@@ -199,7 +199,7 @@ func (v heldVote) release(counted uint64) bool {
 
 func (r heldRead) release(echoed uint64) bool {
 	if r.echo <= echoed {
-		r.g.touch()
+		r.g.sched.touch()
 	}
 	return r.echo <= echoed || len(r.g.proposals.waiting) == 0
 }

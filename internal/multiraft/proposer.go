@@ -237,7 +237,7 @@ func (l *leader) updateAdmission() {
 	t.outruns.Store(l.retention.Refuses(g.now()))
 	t.noLogRoom.Store(!g.members.quorum(hasLogRoom))
 	if t.owes.Store(l.retention.RefusesLarge(g.now())); t.outruns.Load() || t.owes.Load() || t.noLogRoom.Load() {
-		g.remind(catchup.OfferEvery) // the wait may run out, and refused writes do not wake the group
+		g.sched.remind(catchup.OfferEvery) // the wait may run out, and refused writes do not wake the group
 	}
 	t.noRoom.Store(!g.members.quorum((*member).roomy))
 }

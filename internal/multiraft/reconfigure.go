@@ -102,7 +102,7 @@ func (l *leader) hasQuorumWithout(m *member) bool {
 	case m.check == 0:
 		l.checks.ask(l.g.raft, l.g.now())
 		m.check = l.checks.asked
-		l.g.touch()
+		l.g.sched.touch()
 	case m.check > l.checks.confirmed:
 		l.heartbeat()
 	}
@@ -200,7 +200,7 @@ func (g *group) applyConfig(entry *pb.Entry) {
 	g.raft.ApplyConfChange(change)
 	g.file.SaveRecord()
 	g.n.files.Aside.PurgeReplaced(g.id, &g.config)
-	g.wake()
+	g.sched.wake()
 	if next.Deleted {
 		g.doubt()
 	}

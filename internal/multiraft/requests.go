@@ -63,7 +63,7 @@ func (rs *requests) await(need need, index uint64, done func(error)) {
 			g.follower.election.Requested(g.now())
 		}
 		rs.waiting = append(rs.waiting, request{need, index, g.now(), done})
-		g.rouse()
+		g.sched.rouse()
 	}
 }
 

@@ -37,9 +37,9 @@ func (e *Engine) cold() bool {
 }
 
 // tickRestart ends the stop once the log is at rest.
-func (e *Engine) tickRestart() {
-	if e.stop.restart && len(e.ends.unanswered) == 0 && e.wal.Settled() {
-		e.loop.Stop(ErrStopped)
-		e.stop.done()
+func (s *stop) tickRestart() {
+	if s.restart && len(s.n.ends.unanswered) == 0 && s.n.wal.Settled() {
+		s.n.loop.Stop(ErrStopped)
+		s.done()
 	}
 }

@@ -175,7 +175,7 @@ func (g *group) receiveRoomReply(from uint64, r wire.RoomReply) {
 		if m.room = denied; r.Granted && !(g.lead.room.grows && g.cannotCatchUp(m)) {
 			m.room = granted
 		}
-		g.touch()
+		g.sched.touch()
 	}
 }
 

@@ -34,8 +34,8 @@ type reminder struct {
 
 func newRunQueue() runQueue {
 	return runQueue{
-		touched: loop.NewSet(func(g *group) *loop.Slot { return &g.slots.touched }),
-		awake:   loop.NewSet(func(g *group) *loop.Slot { return &g.slots.awake }),
+		touched: loop.NewSet(func(g *group) *loop.Slot { return &g.sched.touched }),
+		awake:   loop.NewSet(func(g *group) *loop.Slot { return &g.sched.awake }),
 	}
 }
 
@@ -54,8 +54,8 @@ func (q *runQueue) drainBacklog(n *node) {
 		if d := n.dormancy.byGroup[id]; d != nil && d.led() {
 			d.reminded = false // its leader has come back meanwhile
 		} else if g := n.group(id); g != nil {
-			g.reminded = false
-			g.wake()
+			g.sched.reminded = false
+			g.sched.wake()
 			turns--
 		}
 	}
@@ -68,40 +68,51 @@ func (q *runQueue) remind(group uint64, listed *bool, at time.Duration) {
 	}
 }
 
+// schedule is one group's place in the run queue.
+type schedule struct {
+	g              *group
+	touched, awake loop.Slot
+	// reminded says that the group is in the backlog.
+	reminded bool
+	nap      nap
+}
+
 // touch has the group processed in this round.
-func (g *group) touch() {
-	if g.state == running {
-		g.n.queue.touched.Add(g)
-		g.n.tally.stir(g)
+func (s *schedule) touch() {
+	if s.g.state == running {
+		s.g.n.queue.touched.Add(s.g)
+		s.g.n.tally.stir(s.g)
 	}
 }
 
 // wake has it ticked.
-func (g *group) wake() {
-	if g.state == running {
-		g.nap = nap{}
-		g.n.queue.awake.Add(g)
-		g.n.tally.stir(g)
+func (s *schedule) wake() {
+	if s.g.state == running {
+		s.nap = nap{}
+		s.g.n.queue.awake.Add(s.g)
+		s.g.n.tally.stir(s.g)
 	}
 }
 
 // rouse does both.
-func (g *group) rouse() {
-	g.wake()
-	g.touch()
+func (s *schedule) rouse() {
+	s.wake()
+	s.touch()
 }
 
 // remind wakes it after the delay, once those before it in the backlog have had their turn.
-func (g *group) remind(delay time.Duration) { g.n.queue.remind(g.id, &g.reminded, g.now()+delay) }
+func (s *schedule) remind(delay time.Duration) {
+	s.g.n.queue.remind(s.g.id, &s.reminded, s.g.now()+delay)
+}
 
 // attend wakes a busy group at once, and any other in its turn.
-func (g *group) attend() {
+func (s *schedule) attend() {
 	switch {
-	case g.active() || g.n.queue.awake.Has(g):
-		g.wake()
-	case g.n.load.CellBusy():
-		g.remind(headStart)
+	case s.g.active() || s.g.n.queue.awake.Has(s.g):
+		s.wake()
+	case s.g.n.load.CellBusy():
+		s.remind(headStart)
 	default:
-		g.remind(0)
+		s.remind(0)
 	}
 }

@@ -23,7 +23,7 @@ func (t *Proposer) GiveBack() {
 			g.requests.sole = nil
 		}
 		if len(g.requests.waiting) > 0 {
-			g.rouse()
+			g.sched.rouse()
 		}
 	})
 }

@@ -26,8 +26,9 @@ const (
 	maxNamed = 20
 )
 
-// stop is the progress of [Engine.Shutdown].
+// stop carries out [Engine.Shutdown].
 type stop struct {
+	n *node
 	// done is called once all work has finished, and drained says that it has.
 	done    func()
 	drained bool
@@ -58,7 +59,7 @@ func (e *Engine) Shutdown(done func()) {
 	e.Leave()
 	e.closing, e.stop.since = true, e.loop.Now()
 	e.all.Each(func(g *group) { g.final.begin() })
-	e.tickStop()
+	e.stop.tick()
 }
 
 // begin ends the calls that have not been proposed.
@@ -79,7 +80,7 @@ func (f *final) hurryElection() {
 	g := f.g
 	if g.lead == nil && g.follower.believed() == nil && f.undecided(f.last, f.term) {
 		g.follower.election.StartOver()
-		g.wake()
+		g.sched.wake()
 	}
 }
 
@@ -136,24 +137,24 @@ func hasMoreToTell(p *peers.Peer) bool {
 	return p != nil && p.Says(wire.FlagLeaving) && !p.Says(wire.FlagToldAll)
 }
 
-// tickStop begins to write the files once there is nothing more to wait for.
-func (e *Engine) tickStop() {
-	if e.tickEnds(); !e.closing {
+// tick begins to write the files once there is nothing more to wait for.
+func (s *stop) tick() {
+	if s.n.tickEnds(); !s.n.closing {
 		return
 	}
-	if e.loop.Draining() {
-		e.sayGoodbye()
-		e.tickRestart()
+	if s.n.loop.Draining() {
+		s.n.sayGoodbye()
+		s.tickRestart()
 		return
 	}
-	if !e.identity.Admitted() && !e.stopping() && !e.identity.Waiting() {
-		e.stop.since = e.loop.Now() // it hears nothing until its start is over, which is soon
+	if !s.n.identity.Admitted() && !s.n.stopping() && !s.n.identity.Waiting() {
+		s.since = s.n.loop.Now() // it hears nothing until its start is over, which is soon
 		return
 	}
 	var telling, peerLeaving bool
-	listening := e.dormancy.review(e.loop.Since(e.stop.since) > commitWait/2)
-	for _, g := range e.all.Members() {
-		if g.state != running || !e.serving() {
+	listening := s.n.dormancy.review(s.n.loop.Since(s.since) > commitWait/2)
+	for _, g := range s.n.all.Members() {
+		if g.state != running || !s.n.serving() {
 			continue
 		}
 		if g.final.unproven() && g.final.outlived() {
@@ -172,36 +173,36 @@ func (e *Engine) tickStop() {
 			return hasMoreToTell(m.peer) && (m.reachable() || g.final.mayAnswer(m))
 		})
 	}
-	waited := e.loop.Since(e.stop.since)
+	waited := s.n.loop.Since(s.since)
 	told := !telling || waited > commitWait
 	if told {
-		e.markLeftBehind()
+		s.markLeftBehind()
 	}
-	if told != e.stop.told {
-		e.stop.told, e.stop.toldAt = told, e.loop.Now()
-		for _, p := range e.peers.All() {
+	if told != s.told {
+		s.told, s.toldAt = told, s.n.loop.Now()
+		for _, p := range s.n.peers.All() {
 			if p.View().Reachable {
 				p.Ping()
 			}
 		}
-		e.peers.PingSoon()
+		s.n.peers.PingSoon()
 	}
-	if e.loop.Now() == e.stop.toldAt {
+	if s.n.loop.Now() == s.toldAt {
 		return // a node with no file to write ends in the round in which it drains, and sends nothing
 	}
 	if (telling || listening) && waited <= commitWait || peerLeaving && waited <= leavingPeerWait {
 		return
 	}
-	e.drain()
+	s.drain()
 }
 
 // markLeftBehind has each peer told whether it lacks commits that this node has made. The flag that
 // says so travels with FlagToldAll, and so reaches even one that is sent no entries any more.
-func (e *Engine) markLeftBehind() {
-	for _, p := range e.peers.All() {
+func (s *stop) markLeftBehind() {
+	for _, p := range s.n.peers.All() {
 		p.LeaveBehind(false)
 	}
-	for _, g := range e.all.Members() {
+	for _, g := range s.n.all.Members() {
 		// Of a group that no client has used, a leader may just not have asked yet.
 		if g.state != running || g.lead == nil || g.activeAt < 0 {
 			continue
@@ -267,40 +268,40 @@ func (f *final) whyBehind(leftAt time.Duration) string {
 }
 
 // drain takes the node out of its groups, and has the files written.
-func (e *Engine) drain() {
-	if e.loop.Drain(); e.Err() != nil {
+func (s *stop) drain() {
+	if s.n.loop.Drain(); s.n.loop.Err() != nil {
 		return
 	}
 	resign := func(g *group) { g.resign(&NotLeaderError{}) }
-	if e.stop.restart {
-		e.files.Halt()
+	if s.restart {
+		s.n.files.Halt()
 	} else {
-		e.judgeFiles()
+		s.judgeFiles()
 	}
-	e.queue.awake.Each(resign)
-	e.eachDirty(resign)
-	e.receiver.CancelAll()
-	e.files.Drain()
-	e.beginGoodbye(e.stop.restart)
-	e.sayGoodbye()
+	s.n.queue.awake.Each(resign)
+	s.n.eachDirty(resign)
+	s.n.receiver.CancelAll()
+	s.n.files.Drain()
+	s.n.beginGoodbye(s.restart)
+	s.n.sayGoodbye()
 }
 
 // judgeFiles counts and names those that may lack writes.
-func (e *Engine) judgeFiles() {
-	inDoubt, unproven := 0, e.dormancy.finish()
-	for _, g := range e.all.Members() {
+func (s *stop) judgeFiles() {
+	inDoubt, unproven := 0, s.n.dormancy.finish()
+	for _, g := range s.n.all.Members() {
 		if g.state != running {
 			continue
 		}
-		inDoubt += bit(g.log.Commit() < min(g.final.last, g.log.Last()) || e.receiver.Has(g.id))
-		if why := g.final.whyBehind(e.stop.leftAt); why != "" {
-			if e.stop.behind++; e.stop.behind <= maxNamed {
-				e.loop.Logger.Warn("a file here may lack the latest writes", "database", g.config.Name, "why", why)
+		inDoubt += bit(g.log.Commit() < min(g.final.last, g.log.Last()) || s.n.receiver.Has(g.id))
+		if why := g.final.whyBehind(s.leftAt); why != "" {
+			if s.behind++; s.behind <= maxNamed {
+				s.n.loop.Logger.Warn("a file here may lack the latest writes", "database", g.config.Name, "why", why)
 			}
 		}
 	}
-	if e.stop.behind += unproven; inDoubt > 0 {
-		e.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+
+	if s.behind += unproven; inDoubt > 0 {
+		s.n.loop.Logger.Warn("some files may lack their latest writes, of which this node has not "+
 			"heard in time; `flotilla salvage` finds all that its log has", "databases", inDoubt)
 	}
 }

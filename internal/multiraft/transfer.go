@@ -127,7 +127,7 @@ func (p *handOverPace) take(elapsed time.Duration) int {
 func (l *leader) startTransfer(successor uint64) {
 	if t := &l.transfer; t.phase == noTransfer && successor != 0 {
 		t.phase, t.successor, t.since, t.optional = intended, successor, l.g.now(), false
-		l.g.wake()
+		l.g.sched.wake()
 	}
 }
 
@@ -196,7 +196,7 @@ func (l *leader) tickTransfer() bool {
 	}
 	if t.phase == begun && g.raft.BasicStatus().LeadTransferee == 0 {
 		t.phase = noTransfer // Raft has given up
-		g.touch()
+		g.sched.touch()
 	}
 	if l.considerTransfer(); t.phase != intended {
 		return t.phase == begun
@@ -217,7 +217,7 @@ func (l *leader) tickTransfer() bool {
 	l.endProposer()
 	t.phase = begun
 	g.raft.TransferLeader(t.successor)
-	g.touch()
+	g.sched.touch()
 	return true
 }
 
