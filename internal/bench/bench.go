@@ -128,6 +128,8 @@ func (r *run) play(ctx context.Context, steps []step) error {
 		switch s.name {
 		case search:
 			r.search(ctx, s)
+		case ascend:
+			r.ascend(ctx, s)
 		case descend:
 			r.descend(ctx, s)
 		default:
@@ -167,6 +169,15 @@ func (r *run) search(ctx context.Context, s step) {
 func (r *run) descend(ctx context.Context, s step) {
 	for _, s.rate = range r.Rates {
 		if r.holds(ctx, s) || ctx.Err() != nil {
+			return
+		}
+	}
+}
+
+// ascend is slower than descend, but no rate has to bear what an overload has left behind.
+func (r *run) ascend(ctx context.Context, s step) {
+	for _, s.rate = range r.Rates {
+		if !r.holds(ctx, s) || ctx.Err() != nil {
 			return
 		}
 	}

@@ -69,6 +69,16 @@ func played(t *testing.T, phase string, capacity float64, rates ...int) *report.
 	return result
 }
 
+func TestAscendStopsAtTheFirstRateThatMisses(t *testing.T) {
+	var rates []float64
+	for _, p := range played(t, ascend, 500, 200, 400, 600, 800).Phases {
+		rates = append(rates, p.Rate)
+	}
+	if !slices.Equal(rates, []float64{200, 400, 600}) {
+		t.Errorf("with a capacity of 500 it played %v", rates)
+	}
+}
+
 func TestDescendStopsAtTheFirstRateThatHolds(t *testing.T) {
 	for capacity, want := range map[float64][]float64{
 		900: {800}, 500: {800, 600, 400}, 100: {800, 600, 400, 200},

@@ -146,6 +146,9 @@ func (c *Config) NodeBytes(nodes int) (bytes int64) {
 	return bytes * replicas / int64(max(nodes, replicas))
 }
 
+// searches are the phases that look for the highest rate.
+var searches = []string{search, descend, ascend}
+
 // A step is one phase to run.
 type step struct {
 	scenario
@@ -172,7 +175,7 @@ func (c *Config) Check(control Control) error {
 		case s.needs > control:
 			return fmt.Errorf("phase %s needs nodes with disks of their own: --reference", s.name)
 		}
-		if (s.name == search || s.name == descend) && c.Parts > 1 {
+		if slices.Contains(searches, s.name) && c.Parts > 1 {
 			return errors.New("several generators cannot search together; give them rates")
 		}
 	}
@@ -254,7 +257,7 @@ func (c *Config) parsePhase(text string) (steps []step, err error) {
 		}
 		if s.quiet {
 			mixes = []report.Mix{{}}
-		} else if name != report.Steady && name != search && name != descend {
+		} else if name != report.Steady && !slices.Contains(searches, name) {
 			mixes = mixes[:1]
 		}
 		for _, s.mix = range mixes {
@@ -278,7 +281,7 @@ func PhaseHelp() string {
 			}
 		}
 	}
-	list("", []string{report.Steady, search, descend})
+	list("", append([]string{report.Steady}, searches...))
 	for _, group := range []string{"faults", "neighbours", "quiet"} {
 		fmt.Fprintf(&b, "  %-14sall of these:\n", group)
 		list("  ", groups[group])

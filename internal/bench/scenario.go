@@ -29,6 +29,7 @@ type scenario struct {
 const (
 	search  = "search"
 	descend = "descend"
+	ascend  = "ascend"
 	brief   = 30 * time.Second
 	// rest follows a rate that did not hold, so that the next starts without its backlog.
 	rest = 3 * time.Second
@@ -56,6 +57,7 @@ var scenarios = map[string]scenario{
 	report.Steady: {about: "the month-end load alone"},
 	search:        {about: "steady phases, until the highest rate that holds is known to 5%"},
 	descend:       {about: "steady phases at each --rate in turn, until one holds"},
+	ascend:        {about: "the same, until one does not"},
 
 	"kill":       fault("kill a node, and start it again after the duration", kill),
 	"wipe":       fault("the same, but it returns with an empty disk", wipe),
