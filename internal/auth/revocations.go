@@ -70,6 +70,8 @@ const (
 	OutOfTouch Awareness = iota
 	// Survivor has seen the others stop, and may have missed their last.
 	Survivor
+	// Unconfirmed has heard its whole cell, but may have missed one that only emptied or restored disks had.
+	Unconfirmed
 	// Current has missed none.
 	Current
 )

@@ -22,7 +22,8 @@ import (
 //     with its cell's reports. Until then a database's leader refuses the token's SQL in its place.
 //  3. Before an administrative request it asks its cell, unless it has lately. Half of the cell include one
 //     that has recorded the entry. With fewer, and without the root, it cannot tell what has been revoked.
-//     That one may have lost the entry with its disk, so it takes more unless all of them have read the root since they started.
+//     That one may have lost the entry with its disk, so all of them must have read the root since they started. Outside the
+//     root's cell few nodes ever do, and one more than half will do instead.
 //
 // A node that cannot tell takes no token that is [auth.Issued]. It must take the others, or nobody could rescue it.
 // So their revocation succeeds only if every node has recorded it.
@@ -100,7 +101,8 @@ func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 	v, departed := c.members.View(), c.env.Host.Departed()
 	mates := slices.DeleteFunc(slices.Clone(v.Mates), v.GivenUp)
 	half, more := int64(len(mates)/2+1), int64(len(mates)+1) // this node counts too
-	if v.Self.Cell != v.Root.Cell {
+	farFromRoot := v.Self.Cell != v.Root.Cell
+	if farFromRoot {
 		more = min(more, half+1) // few nodes there ever read the root, and they must do without it
 	}
 	var heard, informed atomic.Int64
@@ -112,7 +114,7 @@ func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 			}
 		}
 	}
-	sure := func() bool { return informed.Load() >= half || heard.Load() >= more }
+	sure := func() bool { return informed.Load() >= half || farFromRoot && heard.Load() >= more }
 	hear(v.Self.Name)
 	var stopped int64
 	var up, down sync.WaitGroup
@@ -139,6 +141,8 @@ func (c *Cluster) LearnRevocations(ctx context.Context) auth.Awareness {
 	switch down.Wait(); {
 	case sure() || <-root == nil:
 		return auth.Current
+	case heard.Load() >= more:
+		return auth.Unconfirmed
 	case heard.Load()+stopped >= half:
 		return auth.Survivor
 	}

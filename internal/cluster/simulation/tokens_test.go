@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/flotilla-db/flotilla/internal/auth"
 	"github.com/flotilla-db/flotilla/internal/cluster"
 	"github.com/flotilla-db/flotilla/internal/cluster/record"
 	"github.com/flotilla-db/flotilla/internal/disk"
@@ -196,5 +197,36 @@ func TestADeadlineGoesByItsIssuersMonotonicClock(t *testing.T) {
 		w.restart(false)
 		expect(deadline, "after a restart", cluster.ErrRefused)
 		expect("", "given none", cluster.ErrInvalid)
+	})
+}
+
+// One node has missed the revocation, one is restored to before it, and one has started without its volume.
+func TestAWholeCellThatHasNotReadTheRootMayHaveMissedARevocation(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 3, func(w *world) {
+		w.settle()
+		absent, restored, emptied := w.machines[0], w.machines[1], w.machines[2]
+		old, err := disk.ReadFile(restored.fs, record.File)
+		must(t, err)
+		w.kill(absent)
+		w.eventually("the token is revoked", func() error {
+			return w.running(emptied).node.RevokeToken(w.t.Context(), "ISSUEDLEAKED")
+		})
+		w.kill(restored, emptied)
+		for _, m := range w.machines {
+			<-m.last.ended
+		}
+		must(t, disk.WriteFile(restored.fs, record.File, old))
+		w.locked(func() {
+			w.retire(restored)
+			w.format(emptied)
+		})
+		w.start(w.machines...)
+		time.Sleep(time.Minute)
+		for _, m := range w.machines {
+			if aware := w.running(m).node.LearnRevocations(w.t.Context()); aware != auth.Unconfirmed {
+				t.Errorf("%s has awareness %d", m.name, aware)
+			}
+		}
 	})
 }
