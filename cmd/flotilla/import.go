@@ -54,7 +54,9 @@ docs/operations.md shows how to put an export in place of a live database.`,
 		Example: "  flotilla db import acme acme.db\n  flotilla db import backup/2027-01-31",
 		Args:    cobra.RangeArgs(1, 2),
 		RunE: r.run(func(ctx context.Context, args []string) error {
-			if len(args) == 1 {
+			if args[len(args)-1] == "-" {
+				return usageErrorf("an import cannot read standard input; save it to a file, and name that")
+			} else if len(args) == 1 {
 				return im.importAll(ctx, args[0])
 			}
 			return im.importOne(ctx, args[0], args[1])
@@ -83,6 +85,9 @@ func (im *importer) importOne(ctx context.Context, name, path string) error {
 		return err
 	}
 	defer source.Close()
+	if err := refusePacked(path, source); err != nil {
+		return err
+	}
 	if d := dump.Recognize(io.NewSectionReader(source, 0, source.Size())); d != nil {
 		dir, err := os.MkdirTemp("", "flotilla-import-")
 		if err != nil {
@@ -308,6 +313,11 @@ func (im *importer) survey(dir string) (names []string, _ *exports.Manifest, _ e
 		}
 	}
 	if len(names) == 0 && manifest == nil {
+		isDump := func(file os.DirEntry) bool { return strings.EqualFold(filepath.Ext(file.Name()), ".sql") }
+		if i := slices.IndexFunc(files, isDump); i >= 0 {
+			return nil, nil, fmt.Errorf("%s holds dumps and no %s files; import dumps one at a time: "+
+				"flotilla db import NAME %s", dir, exports.Suffix, printable(filepath.Join(dir, files[i].Name())))
+		}
 		return nil, nil, fmt.Errorf("%s holds no %s files", dir, exports.Suffix)
 	}
 	slices.Sort(names)
