@@ -3,6 +3,7 @@ package database
 import (
 	"cmp"
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -114,6 +115,10 @@ func TestALargeWriteWithoutTemporarySpaceIsNotApplied(t *testing.T) {
 	h := withLargeTable(t, Options{TempSpace: space})
 	room.Store(8 << 20)
 	h.expect(NotApplied.String(), updateLarge, closeStream)
+	refused := <-h.submit(Call{Kind: PipelineV3, Body: body("", "VACUUM", closeStream)})
+	if !regexp.MustCompile(`needs up to [1-9]\d+ MiB free`).MatchString(refused.Message) {
+		t.Errorf("VACUUM got %v: %s", refused.Status, refused.Message)
+	}
 	if h.expectLarge(30000); !space.Take(8 << 20) {
 		t.Error("it has kept some of the space")
 	}

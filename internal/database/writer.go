@@ -5,6 +5,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -254,10 +256,18 @@ func (t *tenant) fail(j *job, err error) {
 	}
 }
 
+// tempSpaceAdvice goes by the most that a rewrite has been seen to need: see journal/decisions/large-writes.md.
+func tempSpaceAdvice(size int64) string {
+	return ". To VACUUM or rewrite all of this database, its leader needs up to " + humanize.IBytes(6*uint64(size)) + " free"
+}
+
 // abandon answers a call that the node has failed. After a shortage it is refused. Otherwise the
 // head cannot be used, and the call must look for another.
 func (t *tenant) abandon(j *job, err error) {
 	if refused, ok := shortage(err); ok {
+		if refused.Message == noTempSpace && t.head != nil {
+			refused.Message += tempSpaceAdvice(t.head.Size())
+		}
 		t.answer(j, refused)
 		return
 	}
