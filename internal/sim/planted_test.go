@@ -178,8 +178,8 @@ var plants = []plant{
 	},
 	{
 		name: "list changes at once", caught: lie, scenario: "ListChangesOnlyWithTheOldKeepers", edits: []edit{
-			{"multiraft/identity/list.go", " || !s.suffices(k.list) || !s.suffices(next)", ""},
-			{"multiraft/identity/list.go", "s.change(next, k.list)", "s.change(next, nil)"},
+			{"multiraft/identity/list.go", " || !ks.suffices(ks.list) || !ks.suffices(next)", ""},
+			{"multiraft/identity/list.go", "ks.change(next, ks.list)", "ks.change(next, nil)"},
 		},
 	},
 	{

@@ -92,14 +92,14 @@ func (s *Self) saveExposure() {
 // giveUp is called when an operator has let the node go on without some more keepers.
 func (s *Self) giveUp() {
 	k := &s.keepers
-	if tooFew := func(l list) bool { return s.need(l) < width(len(l)) }; tooFew(k.list) || tooFew(k.before) {
+	if tooFew := func(l list) bool { return s.keepers.need(l) < width(len(l)) }; tooFew(k.list) || tooFew(k.before) {
 		k.exposure = exposure{position: s.sealed.Position}
 		for _, p := range s.peers {
 			k.exposure.to = append(k.exposure.to, keeper{p, p.Incarnation()})
 		}
 		s.saveExposure()
 	}
-	s.count()
+	s.keepers.count()
 }
 
 // endExposure is called when a peer has kept more.

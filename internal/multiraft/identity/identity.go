@@ -75,9 +75,7 @@ type Self struct {
 
 	start   start
 	keepers keepers
-	marks   []witness.Mark
-	// sharedAt is the position at which the last of them was declared to be shared, in this boot.
-	sharedAt uint64
+	marks   marks
 
 	byName map[string]*Peer
 	peers  []*Peer
@@ -96,7 +94,9 @@ type Self struct {
 // New returns a Self that has no identity until [Self.Boot]. It calls retire once it is known that the
 // disk must never vote again.
 func New(l *loop.Loop, retire func(why error)) *Self {
-	return &Self{loop: l, retire: retire, byName: map[string]*Peer{}}
+	s := &Self{loop: l, retire: retire, byName: map[string]*Peer{}}
+	s.keepers.s, s.marks.s = s, s
+	return s
 }
 
 // Blank reports whether a log is new, and has no identity yet.
@@ -149,7 +149,7 @@ func (s *Self) Boot(store Store, witnessed []byte) (err error) {
 // saveKeepers puts the declaration in the open batch, with the list that it is to replace.
 func (s *Self) saveKeepers() (declaration []byte) {
 	k := &s.keepers
-	declaration = witness.Declaration{Keepers: k.list.disks(), Marks: s.marks, Predecessors: s.predecessors}.Append(nil)
+	declaration = witness.Declaration{Keepers: k.list.disks(), Marks: s.marks.own, Predecessors: s.predecessors}.Append(nil)
 	s.store.SetMeta(metaKeepers, witness.AppendDisks(codec.AppendUints(declaration, k.changedAt), k.before.disks()))
 	return declaration
 }
@@ -163,8 +163,8 @@ func (s *Self) loadKeepers() error {
 	}
 	d := codec.NewDecoder(stored)
 	declaration, changedAt, before := witness.DecodeDeclaration(&d), d.Uint(), witness.DecodeDisks(&d)
-	s.marks, s.predecessors, s.declared = declaration.Marks, declaration.Predecessors, declaration.Append(nil)
-	s.setLists(s.listOf(declaration.Keepers), s.listOf(before), changedAt)
+	s.marks.own, s.predecessors, s.declared = declaration.Marks, declaration.Predecessors, declaration.Append(nil)
+	s.keepers.setLists(s.listOf(declaration.Keepers), s.listOf(before), changedAt)
 	return d.Err()
 }
 
@@ -249,12 +249,12 @@ func (s *Self) BeforeSeal(aboutGroups bool) {
 func (s *Self) AfterSync() {
 	// Not the whole standing: its incarnation is read off the loop.
 	s.history.Boot, s.history.Position, s.declared = s.sealed.Boot, s.sealed.Position, s.sealedDeclared
-	hurried := s.loop.Now() < s.keepers.hurryUntil || s.keepers.before != nil || s.keepers.counted < s.sharedAt
+	hurried := s.loop.Now() < s.keepers.hurryUntil || s.keepers.before != nil || s.keepers.counted < s.marks.sharedAt
 	for _, p := range s.peers {
 		p.ping = p.ping || p.waits && p.durable != p.sealed
 		p.durable, hurried = p.sealed, hurried || p.hurries && p.Presence != Away
 	}
-	if s.count(); hurried {
+	if s.keepers.count(); hurried {
 		s.Want()
 	}
 }

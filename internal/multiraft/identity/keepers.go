@@ -16,10 +16,11 @@ const (
 	stuckFor = 5 * time.Second
 )
 
-// keepers is how far this node's promises count.
+// keepers has the list of this node's keepers, and how far its promises count.
 //
 //	counted <= Standing().Position, and echoed <= asked
 type keepers struct {
+	s *Self
 	// list is the one that the node declares. Until before has kept the position changedAt, before is in force.
 	list, before list
 	changedAt    uint64
@@ -61,9 +62,9 @@ func (k keeper) present() bool { return k.runs() && k.Presence != Away }
 func (l list) heeds(k keeper) bool { return k.runs() && (k.admitted || width(len(l)) == 1) }
 
 // serves reports whether one of a list can be counted on.
-func (s *Self) serves(l list, k keeper) bool {
-	stuck := s.keepers.counted < s.keepers.wanted && s.loop.Since(s.keepers.movedAt) > stuckFor
-	return k.present() && l.heeds(k) && !s.givenUp(k) && !(stuck && k.kept <= s.keepers.counted)
+func (ks *keepers) serves(l list, k keeper) bool {
+	stuck := ks.counted < ks.wanted && ks.s.loop.Since(ks.movedAt) > stuckFor
+	return k.present() && l.heeds(k) && !ks.s.givenUp(k) && !(stuck && k.kept <= ks.counted)
 }
 
 // width is the w of the rule, for a list of so many keepers.
@@ -75,23 +76,23 @@ func width(keepers int) int {
 }
 
 // need returns how many of a list must keep a promise: w, or all that an operator has not given up.
-func (s *Self) need(l list) int {
-	return min(width(len(l)), l.count(func(k keeper) bool { return !s.givenUp(k) }))
+func (ks *keepers) need(l list) int {
+	return min(width(len(l)), l.count(func(k keeper) bool { return !ks.s.givenUp(k) }))
 }
 
 // suffices reports whether enough of a list can be counted on.
-func (s *Self) suffices(l list) bool {
-	return l.count(func(k keeper) bool { return s.serves(l, k) }) >= s.need(l)
+func (ks *keepers) suffices(l list) bool {
+	return l.count(func(k keeper) bool { return ks.serves(l, k) }) >= ks.need(l)
 }
 
 // reached returns the last position that enough of a list have on disk, and the last request that
 // enough have echoed.
-func (s *Self) reached(l list) (kept, echoed uint64) {
-	keptBy, echoedBy := [3]uint64{s.history.Position}, [3]uint64{s.keepers.asked}
+func (ks *keepers) reached(l list) (kept, echoed uint64) {
+	keptBy, echoedBy := [3]uint64{ks.s.history.Position}, [3]uint64{ks.asked}
 	rank := func(by *[3]uint64, value uint64) { by[1], by[2] = max(by[1], value), max(by[2], min(by[1], value)) }
 	left := 0
 	for _, k := range l {
-		if s.givenUp(k) {
+		if ks.s.givenUp(k) {
 			continue
 		}
 		if left++; l.heeds(k) {
@@ -104,45 +105,44 @@ func (s *Self) reached(l list) (kept, echoed uint64) {
 }
 
 // count brings counted and echoed up to date.
-func (s *Self) count() {
-	k := &s.keepers
-	if !s.Admitted() {
+func (ks *keepers) count() {
+	if !ks.s.Admitted() {
 		return
 	}
-	kept, echoed := s.reached(k.list)
-	if k.before != nil {
-		if keptBefore, echoedBefore := s.reached(k.before); keptBefore < k.changedAt {
+	kept, echoed := ks.reached(ks.list)
+	if ks.before != nil {
+		if keptBefore, echoedBefore := ks.reached(ks.before); keptBefore < ks.changedAt {
 			kept, echoed = keptBefore, min(echoed, echoedBefore)
 		} else {
-			kept = max(kept, k.changedAt-1)
-			s.setLists(k.list, nil, 0)
-			s.saveKeepers() // or a restart would need the old list again
-			s.unsaved = true
+			kept = max(kept, ks.changedAt-1)
+			ks.setLists(ks.list, nil, 0)
+			ks.s.saveKeepers() // or a restart would need the old list again
+			ks.s.unsaved = true
 		}
 	}
-	kept = s.shareMarks(kept)
-	if k.echoed = max(k.echoed, echoed); kept > k.counted {
-		k.counted, k.movedAt = kept, s.loop.Now()
-		for _, p := range s.peers {
+	kept = ks.s.marks.share(kept)
+	if ks.echoed = max(ks.echoed, echoed); kept > ks.counted {
+		ks.counted, ks.movedAt = kept, ks.s.loop.Now()
+		for _, p := range ks.s.peers {
 			p.ping = p.ping || p.hurries && p.Presence != Away
 		}
 	}
 }
 
-// hearKeeper takes a header's part in all this, for both directions.
-func (s *Self) hearKeeper(p *Peer, h *wire.Header) {
-	k, kept, echoed, wasAdmitted := &s.keepers, p.kept, p.echoed, p.admitted
+// hear takes a header's part in all this, for both directions.
+func (ks *keepers) hear(p *Peer, h *wire.Header) {
+	kept, echoed, wasAdmitted := p.kept, p.echoed, p.admitted
 	p.admitted = p.admitted || h.Flags&wire.FlagStarting == 0 // a node that stops sets the flag again
 	if h.Kept > p.overruled.Position {
 		p.kept = max(p.kept, h.Kept)
 	}
-	if p.counted = max(p.counted, h.Counted); h.Echoed <= k.asked && h.Echoed > s.boot>>1 {
+	if p.counted = max(p.counted, h.Counted); h.Echoed <= ks.asked && h.Echoed > ks.s.boot>>1 {
 		p.echoed = max(p.echoed, h.Echoed)
 	}
 	if p.kept != kept || p.echoed != echoed || p.admitted != wasAdmitted {
-		s.endExposure(p)
-		if s.count(); k.proposed != nil && s.Admitted() {
-			s.review()
+		ks.s.endExposure(p)
+		if ks.count(); ks.proposed != nil && ks.s.Admitted() {
+			ks.review()
 		}
 	}
 
@@ -150,12 +150,12 @@ func (s *Self) hearKeeper(p *Peer, h *wire.Header) {
 		p.asked, p.ping = h.Asked, true
 	}
 	if p.waits = h.Flags&wire.FlagKeep != 0; p.waits {
-		s.keeping = s.keeping || p.unsaved
+		ks.s.keeping = ks.s.keeping || p.unsaved
 		p.ping = p.ping || p.durable == h.Sender // the answer may have been lost
 	}
 	if p.hurries = h.Flags&wire.FlagHurry != 0; p.hurries {
-		p.ping = p.ping || p.toldCounted < k.counted
-		s.Want()
+		p.ping = p.ping || p.toldCounted < ks.counted
+		ks.s.Want()
 	}
 }
 
@@ -173,7 +173,7 @@ func (s *Self) Want() {
 		}
 		k.wanted = s.history.Position
 		for _, p := range s.peers {
-			p.ping = p.ping || s.awaits(p)
+			p.ping = p.ping || s.keepers.awaits(p)
 		}
 	}
 }
@@ -189,15 +189,14 @@ func (s *Self) Hurry() {
 func (s *Self) Hurrying() bool { return s.loop.Now() < s.keepers.hurryUntil }
 
 // awaits reports whether a peer is asked to sync this node's position.
-func (s *Self) awaits(p *Peer) bool {
-	k := &s.keepers
-	if !p.listed || k.counted >= k.wanted || p.kept >= k.wanted || p.Presence == Away {
+func (ks *keepers) awaits(p *Peer) bool {
+	if !p.listed || ks.counted >= ks.wanted || p.kept >= ks.wanted || p.Presence == Away {
 		return false
 	}
 	fewHaveRoom := func(l list) bool {
-		return l.count(func(k keeper) bool { return s.serves(l, k) && k.Presence != Scarce }) < s.need(l)
+		return l.count(func(k keeper) bool { return ks.serves(l, k) && k.Presence != Scarce }) < ks.need(l)
 	}
-	return p.Presence != Scarce || fewHaveRoom(k.list) || fewHaveRoom(k.before)
+	return p.Presence != Scarce || fewHaveRoom(ks.list) || fewHaveRoom(ks.before)
 }
 
 // AskEcho asks the keepers to show that they still listen to this node, and returns the value that
@@ -209,7 +208,7 @@ func (s *Self) AskEcho() uint64 {
 		for _, p := range s.peers {
 			p.ping = p.ping || p.listed && p.Presence != Away
 		}
-		s.count()
+		s.keepers.count()
 	}
 	return k.asked
 }
@@ -226,25 +225,24 @@ func (s *Self) Pending() bool {
 // Unkept reports whether it will not for now, since too few of them are present.
 func (s *Self) Unkept() bool { return s.keepers.short && s.Pending() }
 
-// tickKeepers tells the keepers what they have not heard, or may have missed.
-func (s *Self) tickKeepers() {
-	k := &s.keepers
-	if s.count(); s.suffices(k.list) && s.suffices(k.before) {
-		k.enoughAt = s.loop.Now()
+// tick tells the keepers what they have not heard, or may have missed.
+func (ks *keepers) tick() {
+	if ks.count(); ks.suffices(ks.list) && ks.suffices(ks.before) {
+		ks.enoughAt = ks.s.loop.Now()
 	}
-	s.tickRefusals()
-	k.short = s.loop.Since(k.enoughAt) > shortFor
-	for _, p := range s.peers {
-		behind := p.toldPosition < s.history.Position || k.echoed < k.asked && p.echoed < k.asked
-		p.ping = p.ping || p.listed && p.Presence != Away && behind || s.awaits(p)
+	ks.s.tickRefusals()
+	ks.short = ks.s.loop.Since(ks.enoughAt) > shortFor
+	for _, p := range ks.s.peers {
+		behind := p.toldPosition < ks.s.history.Position || ks.echoed < ks.asked && p.echoed < ks.asked
+		p.ping = p.ping || p.listed && p.Presence != Away && behind || ks.awaits(p)
 	}
 }
 
 // lacking returns the keepers that are away from a list of which too few are present.
-func (s *Self) lacking() (away list) {
-	for _, l := range []list{s.keepers.before, s.keepers.list} {
+func (ks *keepers) lacking() (away list) {
+	for _, l := range []list{ks.before, ks.list} {
 		for _, k := range l {
-			if !s.suffices(l) && !s.serves(l, k) && !s.givenUp(k) && !slices.Contains(away, k) {
+			if !ks.suffices(l) && !ks.serves(l, k) && !ks.s.givenUp(k) && !slices.Contains(away, k) {
 				away = append(away, k)
 			}
 		}

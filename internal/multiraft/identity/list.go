@@ -54,9 +54,9 @@ func (s *Self) listOf(disks []Disk) (l list) {
 	return l
 }
 
-func (s *Self) setLists(next, before list, changedAt uint64) {
-	s.keepers.list, s.keepers.before, s.keepers.changedAt = next, before, changedAt
-	for _, p := range s.peers {
+func (ks *keepers) setLists(next, before list, changedAt uint64) {
+	ks.list, ks.before, ks.changedAt = next, before, changedAt
+	for _, p := range ks.s.peers {
 		p.listed = false
 	}
 	for _, k := range slices.Concat(next, before) {
@@ -71,9 +71,9 @@ func (p *Peer) Listed() bool { return p.listed }
 func (s *Self) Keepers() []Disk { return s.keepers.list.disks() }
 
 // change puts another list in the open batch. It takes effect once before has kept that.
-func (s *Self) change(next, before list) {
-	s.setLists(next, before, s.sealed.Position+1)
-	s.changed = true
+func (ks *keepers) change(next, before list) {
+	ks.setLists(next, before, ks.s.sealed.Position+1)
+	ks.s.changed = true
 }
 
 // Enlist is called with the other members of a replica that the node is being given. If it has no
@@ -82,14 +82,14 @@ func (s *Self) Enlist(members []Disk) {
 	if s.keepers.needed = true; len(s.keepers.list)+len(s.keepers.before) > 0 {
 		return
 	}
-	first, _ := s.candidates()
+	first, _ := s.keepers.candidates()
 	for _, k := range s.listOf(members) {
 		if _, twice := first.at(k.Peer); !twice && !s.givenUp(k) {
 			first, k.presentAt = append(first, k), s.loop.Now()
 		}
 	}
 	if first != nil {
-		s.change(first, nil)
+		s.keepers.change(first, nil)
 	}
 }
 
@@ -105,16 +105,16 @@ func (s *Self) provisional(p *Peer) bool {
 }
 
 // candidate returns the disk of a peer that is fit to be a keeper now, if it has one.
-func (s *Self) candidate(p *Peer) (k keeper, fit bool) {
+func (ks *keepers) candidate(p *Peer) (k keeper, fit bool) {
 	current := keeper{p, p.Incarnation()}
-	listed, _ := s.keepers.list.at(p)
+	listed, _ := ks.list.at(p)
 	switch {
-	case p.Presence == Away || s.givenUp(current):
+	case p.Presence == Away || ks.s.givenUp(current):
 		return k, false
-	case len(s.keepers.list) == 0 || p.Presence != Starting && !s.provisional(p):
+	case len(ks.list) == 0 || p.Presence != Starting && !ks.s.provisional(p):
 		return current, true
 	}
-	return listed, listed.Peer != nil && listed.runs() && !s.givenUp(listed)
+	return listed, listed.Peer != nil && listed.runs() && !ks.s.givenUp(listed)
 }
 
 func (s *Self) mates() (n int) {
@@ -125,13 +125,13 @@ func (s *Self) mates() (n int) {
 }
 
 // candidates returns the disks that are fit to be keepers now, and the keepers that are not.
-func (s *Self) candidates() (fit, away list) {
+func (ks *keepers) candidates() (fit, away list) {
 	// Until the node knows its cell, the nodes that share a group stand in for it.
-	hasCell := s.mates() > 0
-	for _, p := range s.peers {
-		if candidate, ok := s.candidate(p); ok && (p.Mate || !hasCell && len(p.replicas) > 0) {
-			fit, p.presentAt = append(fit, candidate), s.loop.Now()
-		} else if listed, ok := s.keepers.list.at(p); ok && !s.givenUp(listed) {
+	hasCell := ks.s.mates() > 0
+	for _, p := range ks.s.peers {
+		if candidate, ok := ks.candidate(p); ok && (p.Mate || !hasCell && len(p.replicas) > 0) {
+			fit, p.presentAt = append(fit, candidate), ks.s.loop.Now()
+		} else if listed, ok := ks.list.at(p); ok && !ks.s.givenUp(listed) {
 			away = append(away, listed)
 		}
 	}
@@ -139,13 +139,13 @@ func (s *Self) candidates() (fit, away list) {
 }
 
 // review changes the list if others should be on it, and both lists have enough that are present.
-func (s *Self) review() {
-	k, now := &s.keepers, s.loop.Now()
-	next, away := s.candidates()
-	if len(k.list) == 0 && len(next) < s.mates() && (len(next) < 3 || s.JustAdmitted(askFor)) && !k.needed {
+func (ks *keepers) review() {
+	now := ks.s.loop.Now()
+	next, away := ks.candidates()
+	if len(ks.list) == 0 && len(next) < ks.s.mates() && (len(next) < 3 || ks.s.JustAdmitted(askFor)) && !ks.needed {
 		return // a new node has promised nothing, and would depend on the first peers that it happens to hear
 	}
-	large := len(k.list) > 3 || s.mates() > 3
+	large := len(ks.list) > 3 || ks.s.mates() > 3
 	slices.SortStableFunc(away, func(a, b keeper) int { return cmp.Compare(b.presentAt, a.presentAt) })
 	for _, late := range away {
 		short := len(next) == 1 || len(next) == 2 && large
@@ -154,21 +154,21 @@ func (s *Self) review() {
 		}
 	}
 	switch {
-	case next.equal(k.list) || k.before != nil || s.changed || !s.suffices(k.list) || !s.suffices(next):
-		k.proposed = nil
-	case k.proposed == nil || !next.equal(k.proposed):
+	case next.equal(ks.list) || ks.before != nil || ks.s.changed || !ks.suffices(ks.list) || !ks.suffices(next):
+		ks.proposed = nil
+	case ks.proposed == nil || !next.equal(ks.proposed):
 		// Those that seem present may have failed with the one that is away, and not be missed yet.
-		k.proposed, k.proposedAt = append(list{}, next...), s.AskEcho()
+		ks.proposed, ks.proposedAt = append(list{}, next...), ks.s.AskEcho()
 		fallthrough
 	default:
 		unproven := false
 		for _, n := range next {
-			if n.present() && n.echoed < k.proposedAt {
+			if n.present() && n.echoed < ks.proposedAt {
 				n.ping, unproven = true, true
 			}
 		}
 		if !unproven {
-			s.change(next, k.list)
+			ks.change(next, ks.list)
 		}
 	}
 }
@@ -200,6 +200,6 @@ func (s *Self) Loaded(hasReplicas bool) {
 	}
 	if sharing != nil || s.start.unlisted {
 		s.start.unlisted = true
-		s.change(sharing, nil)
+		s.keepers.change(sharing, nil)
 	}
 }

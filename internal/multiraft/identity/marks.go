@@ -24,32 +24,40 @@ var errMarked = errors.New(datadir.Forked + ": its groups have gone on with an o
 // maxMarks bounds those that a disk declares. The oldest goes first.
 const maxMarks = 32
 
-func (s *Self) mark() {
-	from := witness.Standing{Incarnation: s.Incarnation(), Boot: s.boot, Position: s.history.Position}
-	s.marks = append(s.marks[max(0, len(s.marks)+1-maxMarks):], witness.Mark{Standing: from})
-	s.changed = true
+// marks are those that this disk declares.
+type marks struct {
+	s   *Self
+	own []witness.Mark
+	// sharedAt is the position at which the last of them was declared to be shared, in this boot.
+	sharedAt uint64
+}
+
+func (ms *marks) add() {
+	from := witness.Standing{Incarnation: ms.s.Incarnation(), Boot: ms.s.boot, Position: ms.s.history.Position}
+	ms.own = append(ms.own[max(0, len(ms.own)+1-maxMarks):], witness.Mark{Standing: from})
+	ms.s.changed = true
 }
 
 func hasMark(marks []witness.Mark, m witness.Mark) bool {
 	return slices.ContainsFunc(marks, func(other witness.Mark) bool { return other.Standing == m.Standing })
 }
 
-// shareMarks takes the last position that the keepers have, and returns the last that may count.
+// share takes the last position that the keepers have, and returns the last that may count.
 //
 // A mark is shared, and so binds others, only once the keepers have it. Or this disk could be restored to
 // before it unnoticed, and one node that had heard of it would retire all the rest. Nothing that follows a
 // mark counts until they have that news too.
-func (s *Self) shareMarks(kept uint64) uint64 {
-	if len(s.marks) == 0 || s.need(s.keepers.list) == 0 {
+func (ms *marks) share(kept uint64) uint64 {
+	if len(ms.own) == 0 || ms.s.keepers.need(ms.s.keepers.list) == 0 {
 		return kept
 	}
-	for i := range s.marks {
-		if m := &s.marks[i]; !m.Shared && kept > m.Position {
-			m.Shared, s.changed, s.sharedAt = true, true, s.sealed.Position+1
-			s.recheck(func(other *Peer) bool { return !other.checked })
+	for i := range ms.own {
+		if m := &ms.own[i]; !m.Shared && kept > m.Position {
+			m.Shared, ms.s.changed, ms.sharedAt = true, true, ms.s.sealed.Position+1
+			ms.s.recheck(func(other *Peer) bool { return !other.checked })
 		}
 	}
-	if kept < s.sharedAt {
+	if kept < ms.sharedAt {
 		return 0
 	}
 	return kept
@@ -57,8 +65,8 @@ func (s *Self) shareMarks(kept uint64) uint64 {
 
 // outranks reports whether an objection must pass this disk's marks before it counts. Until another disk
 // has gone along with it, this one gives way: to confirm one node by mistake must not retire all others.
-func (s *Self) outranks() bool {
-	return slices.ContainsFunc(s.marks, func(m witness.Mark) bool { return m.Shared })
+func (ms *marks) outranks() bool {
+	return slices.ContainsFunc(ms.own, func(m witness.Mark) bool { return m.Shared })
 }
 
 // recheck stops listening to some peers until they have answered a frame that has all marks in it.
@@ -70,10 +78,10 @@ func (s *Self) recheck(which func(*Peer) bool) {
 	}
 }
 
-// heldMarks returns those that a disk must pass before this node listens to it.
-func (s *Self) heldMarks() (marks []witness.Mark) {
-	marks = slices.Clone(s.marks)
-	for _, p := range s.peers {
+// held returns those that a disk must pass before this node listens to it.
+func (ms *marks) held() (marks []witness.Mark) {
+	marks = slices.Clone(ms.own)
+	for _, p := range ms.s.peers {
 		for _, incarnation := range slices.Sorted(maps.Keys(p.declared)) {
 			marks = append(marks, p.declared[incarnation].Marks...)
 		}

@@ -235,7 +235,7 @@ func (s *Self) Hear(p *Peer, h *wire.Header) bool {
 	}
 	if s.Addressed(h) {
 		s.learn(h.Seen)
-		s.hearKeeper(p, h)
+		s.keepers.hear(p, h)
 	}
 	return true
 }
@@ -266,7 +266,7 @@ func (s *Self) answer(p *Peer, h *wire.Header, checked bool) bool {
 		}
 		p.vouched, p.echo = h.Remembered, h.Nonce
 		return true
-	case !checked && s.outranks(), !slices.ContainsFunc(h.Seen, s.lacks) && s.overrule(p, h):
+	case !checked && s.marks.outranks(), !slices.ContainsFunc(h.Seen, s.lacks) && s.overrule(p, h):
 		s.challenge(p, h)
 	default:
 		s.retire(fmt.Errorf("%w: %s has seen it further on", ErrOld, p.name))
@@ -330,7 +330,7 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 		Counted: k.counted, Asked: k.asked,
 	}
 	if k.unsent = false; to == p.Incarnation() {
-		h.Flags |= wire.FlagKeep.If(s.awaits(p))
+		h.Flags |= wire.FlagKeep.If(s.keepers.awaits(p))
 		h.Echoed, p.toldPosition, p.toldCounted = p.asked, h.Sender.Position, h.Counted
 		h.Seen = p.untold
 	} else {
@@ -340,7 +340,7 @@ func (s *Self) Header(p *Peer, to uint64) wire.Header {
 		h.Kept = p.durable.Position
 	}
 	if to != p.Incarnation() || !p.checked {
-		h.Marks = s.heldMarks()
+		h.Marks = s.marks.held()
 	}
 	return h
 }

@@ -72,12 +72,12 @@ func (s *Self) decide() {
 	st.state, st.admittedAt, s.keepers.enoughAt = admitted, s.loop.Now(), s.loop.Now()
 	if s.endPledge(); unchecked {
 		s.loop.Logger.Warn("an operator has confirmed that this node's disk is its latest")
-		s.mark()
+		s.marks.add()
 	}
 	for _, p := range s.peers {
 		p.ping = p.ping || p.Presence != Away
 	}
-	s.count()
+	s.keepers.count()
 }
 
 func (p *Peer) unheard() bool { return (p.listed || len(p.replicas) > 0) && len(p.answered) == 0 }
@@ -110,11 +110,11 @@ func (s *Self) Tick(settled bool) {
 		return
 	}
 	if !settled {
-		s.review()
+		s.keepers.review()
 	} else {
 		s.keepers.proposed = nil
 	}
-	s.tickKeepers()
+	s.keepers.tick()
 }
 
 // asks reports whether one of a peer's incarnations has yet to answer this node's start.
@@ -185,7 +185,7 @@ func (s *Self) Awaited() []Disk {
 	case s.Waiting():
 		return s.silent().disks()
 	case s.Unkept():
-		return s.lacking().disks()
+		return s.keepers.lacking().disks()
 	}
 	return nil
 }
