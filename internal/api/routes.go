@@ -44,7 +44,7 @@ func (s *Server) routes() *http.ServeMux {
 	guard("POST /v1/tokens", throttle(serveJSON(s.createToken)))
 	endpoints := a.endpoints()
 	if s.o.Usage != nil {
-		oversight{s, a.list}.addTo(endpoints, a)
+		usageRoutes{s, a.list}.addTo(endpoints, a)
 	}
 	endpoints["DELETE /v1/tokens/{id}"] = s.revokeToken
 	if s.o.Backup != nil {

@@ -17,13 +17,13 @@ import (
 	"github.com/flotilla-db/flotilla/internal/sqlite/sqltext"
 )
 
-// oversight has the requests that show what tenants use and run, and stop them.
-type oversight struct {
+// usageRoutes has the requests that show what tenants use and run, and stop them.
+type usageRoutes struct {
 	*Server
 	byName Endpoint // lists databases
 }
 
-func (o oversight) addTo(endpoints map[string]Endpoint, a admin) {
+func (o usageRoutes) addTo(endpoints map[string]Endpoint, a admin) {
 	endpoints["GET /v1/databases"] = o.list
 	endpoints["GET /v1/usage"] = o.allUsage
 	endpoints["GET /v1/databases/{database}/usage"] = o.usage
@@ -42,7 +42,7 @@ func limitOf(params url.Values, standard int) (int, error) {
 	return min(n, maxPage), nil
 }
 
-func (o oversight) list(r *http.Request) (int, any, error) {
+func (o usageRoutes) list(r *http.Request) (int, any, error) {
 	params := r.URL.Query()
 	by := directory.Measure(strings.ToLower(params.Get("sort")))
 	node, ranked := params.Get("node"), by != "" && by != "name"
@@ -64,7 +64,7 @@ func (o oversight) list(r *http.Request) (int, any, error) {
 	return http.StatusOK, page, err
 }
 
-func (o oversight) allUsage(r *http.Request) (int, any, error) {
+func (o usageRoutes) allUsage(r *http.Request) (int, any, error) {
 	params := r.URL.Query()
 	days := usage.RangeOf(params)
 	limit, err := limitOf(params, maxPage)
@@ -82,13 +82,13 @@ func (o oversight) allUsage(r *http.Request) (int, any, error) {
 	return http.StatusOK, page, err
 }
 
-func (o oversight) usage(r *http.Request) (int, any, error) {
+func (o usageRoutes) usage(r *http.Request) (int, any, error) {
 	report, err := o.o.Usage.Of(r.Context(), r.PathValue("database"), usage.RangeOf(r.URL.Query()))
 	return http.StatusOK, report, err
 }
 
 // queries shows the values in a statement's text only to those who may read the rows.
-func (o oversight) queries(r *http.Request) (int, any, error) {
+func (o usageRoutes) queries(r *http.Request) (int, any, error) {
 	list, err := o.o.Activity.Queries(r.Context())
 	if _, _, p := o.controller.AuthorizeAdmin(admission.Bearer(r.Header.Get("Authorization")), nil); p != nil {
 		for i, q := range list.Queries {
@@ -98,12 +98,12 @@ func (o oversight) queries(r *http.Request) (int, any, error) {
 	return http.StatusOK, list, err
 }
 
-func (o oversight) cancel(r *http.Request) (int, any, error) {
+func (o usageRoutes) cancel(r *http.Request) (int, any, error) {
 	id := r.PathValue("id")
 	return http.StatusOK, map[string]string{"id": id}, o.o.Activity.Cancel(r.Context(), id)
 }
 
-func (o oversight) suspend(r *http.Request) (int, any, error) {
+func (o usageRoutes) suspend(r *http.Request) (int, any, error) {
 	var wish struct {
 		WritesOnly bool `json:"writes_only"`
 	}
@@ -116,6 +116,6 @@ func (o oversight) suspend(r *http.Request) (int, any, error) {
 	return o.setSuspension(membership.Suspended)(r)
 }
 
-func (o oversight) setSuspension(to membership.Suspension) Endpoint {
+func (o usageRoutes) setSuspension(to membership.Suspension) Endpoint {
 	return command(func(ctx context.Context, db cluster.Ref) error { return o.o.Activity.Suspend(ctx, db, to) })
 }

@@ -12,10 +12,10 @@ const (
 )
 
 var (
-	silence  = &report.Bar{HoldsFrom: 2, Figures: []report.Bound{{Name: busyWroteAfter, Short: "writes", AtMost: 1000}}}
-	nuisance = &report.Bar{HoldsFrom: 2}
-	crush    = &report.Bar{
-		Event: 1, HoldsFrom: 3, None: []report.Mishap{report.Elections},
+	silence      = &report.Bar{HoldsFrom: 2, Figures: []report.Bound{{Name: busyWroteAfter, Short: "writes", AtMost: 1000}}}
+	interference = &report.Bar{HoldsFrom: 2}
+	crush        = &report.Bar{
+		Event: 1, HoldsFrom: 3, None: []report.ErrorKind{report.Elections},
 		Figures: []report.Bound{{Name: ofHighestRate, Short: "acknowledges", AtLeast: 85}},
 	}
 )
@@ -27,13 +27,13 @@ var bars = map[string]*report.Bar{
 	}},
 	"pause":      silence,
 	"isolate":    silence,
-	"rolling":    {None: []report.Mishap{report.Refused, report.Dropped, report.Unknown}},
+	"rolling":    {None: []report.ErrorKind{report.Refused, report.Dropped, report.Unknown}},
 	"wipe":       {Event: 1, Figures: []report.Bound{{Name: copiedAt, Short: "copies", AtLeast: 50}}},
-	"slow-sync":  nuisance,
-	"slow-disk":  nuisance,
-	"stall-disk": nuisance,
-	"cut":        nuisance,
-	"begin":      {HoldsFrom: 10, None: []report.Mishap{report.Refused}},
+	"slow-sync":  interference,
+	"slow-disk":  interference,
+	"stall-disk": interference,
+	"cut":        interference,
+	"begin":      {HoldsFrom: 10, None: []report.ErrorKind{report.Refused}},
 	"overload":   crush,
 	"stampede":   crush,
 	"power-all":  {Event: 1, HoldsFrom: 20, Figures: []report.Bound{{Name: anyWroteAfter, Short: "a write", AtMost: 6000}}},
@@ -41,7 +41,7 @@ var bars = map[string]*report.Bar{
 
 func (c *Config) bar(phase string) *report.Bar {
 	if phase == "kill" && shapes[c.Preset].wide {
-		return nuisance
+		return interference
 	}
 	return bars[phase]
 }

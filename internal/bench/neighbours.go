@@ -13,9 +13,9 @@ import (
 // In these scenarios the phase's own figures are those of the other firms. The neighbour is a
 // database as large as the largest, and is audited with the rest.
 
-// nuisance does something again and again for the phase's length, while the neighbour posts at
+// interference does something again and again for the phase's length, while the neighbour posts at
 // the given rate. Any tidying between two rounds is not timed.
-func (s *stage) nuisance(what string, rate float64, do, tidy func()) {
+func (s *stage) interference(what string, rate float64, do, tidy func()) {
 	s.sleep(leadIn)
 	began := s.event("%s", what)
 	own := load.Offer(s.system, began, load.OneFirm(load.Batch, s.firms[0], rate))
@@ -46,13 +46,13 @@ func (s *stage) exec(format string, args ...any) func() {
 const counter = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < %d) "
 
 func flood(s *stage) {
-	s.nuisance("a firm floods", 2*s.result.Rate, func() { s.sleep(s.length) }, nil)
+	s.interference("a firm floods", 2*s.result.Rate, func() { s.sleep(s.length) }, nil)
 }
 
 func reports(s *stage) {
 	const aim = 10 * time.Second
 	passes := 2
-	s.nuisance("a firm runs reports", 100, func() {
+	s.interference("a firm runs reports", 100, func() {
 		start := time.Now()
 		s.exec(counter+"SELECT sum(amount %% (i + account_id)) FROM n CROSS JOIN lines", passes)()
 		passes = max(1, passes*int(min(aim, s.length))/int(time.Since(start)))
@@ -61,39 +61,39 @@ func reports(s *stage) {
 
 func bulk(s *stage) {
 	const rowSize = 1000
-	s.nuisance("a firm commits large transactions", 0,
+	s.interference("a firm commits large transactions", 0,
 		s.exec("CREATE TABLE IF NOT EXISTS attachments AS "+counter+"SELECT randomblob(%d) FROM n",
 			int(s.Scale*50e6/rowSize), rowSize),
 		s.exec("DROP TABLE IF EXISTS attachments"))
 }
 
 func index(s *stage) {
-	s.nuisance("a firm builds indexes", 0,
+	s.interference("a firm builds indexes", 0,
 		s.exec("CREATE INDEX IF NOT EXISTS lines_by_amount ON lines(amount)"),
 		s.exec("DROP INDEX IF EXISTS lines_by_amount"))
 }
 
-func vacuum(s *stage) { s.nuisance("a firm runs VACUUM", 0, s.exec("VACUUM"), nil) }
+func vacuum(s *stage) { s.interference("a firm runs VACUUM", 0, s.exec("VACUUM"), nil) }
 
 func imports(s *stage) {
 	name := s.hogName() + "-copy"
 	path, err := ledger.SeedFile(s.flotilla.Seeds, s.firms[0].Seeded)
 	s.check(err)
-	s.nuisance("databases are imported", 0, func() {
+	s.interference("databases are imported", 0, func() {
 		_, err := s.flotilla.Import(s.ctx, name, path)
 		s.check(err)
 	}, func() { s.check(s.flotilla.Delete(s.ctx, name)) })
 }
 
 func exports(s *stage) {
-	s.nuisance("a database is exported", 100,
+	s.interference("a database is exported", 100,
 		func() { s.check(s.flotilla.Export(s.ctx, s.hogName())) }, nil)
 }
 
 // openTransaction abandons transactions that hold the write lock, with postings waiting behind
 // them. One that ever committed would unbalance the books, and so fail the audit.
 func openTransaction(s *stage) {
-	s.nuisance("a firm leaves transactions open", 10, func() {
+	s.interference("a firm leaves transactions open", 10, func() {
 		baton := ""
 		for _, sql := range []string{"BEGIN IMMEDIATE", "UPDATE accounts SET balance = 0"} {
 			_, next, err := s.flotilla.Execute(s.ctx, s.hogName(), baton, sql, true)

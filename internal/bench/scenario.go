@@ -16,7 +16,7 @@ type scenario struct {
 	script func(*stage)  // runs under the load, which ends with it; nil: only the load, for length
 	before func(*stage)  // runs before the load, in place of a warm-up
 	rate   int           // 0: the first of Config.Rates
-	length time.Duration // of the load, the fault or the nuisance; 0: Config.Duration
+	length time.Duration // of the load, the fault or the interference; 0: Config.Duration
 	needs  Control
 
 	atBest bool // the rate is the highest that has held so far, if one has

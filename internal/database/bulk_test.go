@@ -14,13 +14,13 @@ const (
 	countBulk  = "SELECT count(*) FROM bulk"
 )
 
-// crampedLeadership has no room for large writes, and counts those that have run.
-type crampedLeadership struct {
+// lowOnSpaceLeadership has no room for large writes, and counts those that have run.
+type lowOnSpaceLeadership struct {
 	leadership
 	charges *int
 }
 
-func (l crampedLeadership) Charge(int) error {
+func (l lowOnSpaceLeadership) Charge(int) error {
 	*l.charges++
 	return multiraft.ErrOverloaded
 }
@@ -28,7 +28,7 @@ func (l crampedLeadership) Charge(int) error {
 func TestAWriteIsJudgedByItsOwnSize(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h, charges := withSmallAccount(t, Options{IdleTimeout: time.Hour}), 0
-		h.atRest(func(t *tenant) { t.leadership = crampedLeadership{t.leadership, &charges} })
+		h.atRest(func(t *tenant) { t.leadership = lowOnSpaceLeadership{t.leadership, &charges} })
 		for _, before := range []string{"SELECT 1 WHERE 0", smallWrite, smallWrite} {
 			h.expect("ok", before)
 			h.expect("not_applied", bulkWrite)
@@ -46,7 +46,7 @@ func TestAWriteIsJudgedByItsOwnSize(t *testing.T) {
 func TestALargeTransactionIsChargedWhenItCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := withSmallAccount(t, Options{IdleTimeout: time.Hour})
-		h.atRest(func(t *tenant) { t.leadership = crampedLeadership{t.leadership, new(int)} })
+		h.atRest(func(t *tenant) { t.leadership = lowOnSpaceLeadership{t.leadership, new(int)} })
 		c := h.client()
 		c.expect("ok ok", "BEGIN", bulkWrite)
 		c.expect("not_applied", "COMMIT")

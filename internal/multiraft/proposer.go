@@ -233,7 +233,7 @@ func (l *leader) updateAdmission() {
 	}
 	t.backlogged.Store(queued > queuedPieces*piece || len(g.proposals.waiting) > maxProposals)
 	t.noQuorum.Store(!g.members.quorum((*member).reachable))
-	t.fewFiles.Store(l.overspills())
+	t.fewFiles.Store(l.followerAtSpillLimit())
 	t.outruns.Store(l.retention.Refuses(g.now()))
 	t.noLogRoom.Store(!g.members.quorum(hasLogRoom))
 	if t.owes.Store(l.retention.RefusesLarge(g.now())); t.outruns.Load() || t.owes.Load() || t.noLogRoom.Load() {

@@ -89,7 +89,7 @@ func (l *leader) seekRoom(p *proposal, size int64) verdict {
 		return granted
 	}
 	// What cannot be checkpointed is spilled, and that too has a bound.
-	if use != space.System && g.overspilled() || !g.n.space.Fits(use, growth+logBytes) {
+	if use != space.System && g.atSpillLimit() || !g.n.space.Fits(use, growth+logBytes) {
 		return denied
 	}
 	// After a delta that shrank the file, a follower may have given back space that this node still has.

@@ -144,7 +144,7 @@ func (l *leader) bestSuccessor() (best uint64) {
 	bestScore, busy := 0, g.n.load.CellBusy()
 	l.eachFollower(func(m *member, progress tracker.Progress) {
 		score := 1 + g.n.loop.Rand.IntN(1000) + 1e5*(4*bit(g.wants(m.Node))+2*bit(m.soundDisk())+
-			bit(!m.peer.Says(wire.FlagStrained|wire.FlagCold)))
+			bit(!m.peer.Says(wire.FlagSaturated|wire.FlagCold)))
 		switch {
 		case busy && m.Replica == l.heir && g.n.wal.Failing():
 			// All busy groups leave in one tick, before any peer's figure has moved.
@@ -172,8 +172,8 @@ func (l *leader) considerTransfer() {
 			l.startTransfer(m.Replica)
 		}
 	}
-	if l.transfer.phase == noTransfer && g.overspilled() {
-		if m := g.members.find(l.bestSuccessor()); m != nil && !m.overspilled {
+	if l.transfer.phase == noTransfer && g.atSpillLimit() {
+		if m := g.members.find(l.bestSuccessor()); m != nil && !m.atSpillLimit {
 			l.startTransfer(m.Replica)
 		}
 	}

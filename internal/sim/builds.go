@@ -28,11 +28,11 @@ import (
 // build finds in its log and its frames has one bit set in a format or a kind, under a good
 // checksum. Every other node gets the same with the bit clear.
 
-// novelty is what an older build does not understand.
-type novelty int
+// newFeature is what an older build does not understand.
+type newFeature int
 
 const (
-	nothingNew novelty = iota
+	nothingNew newFeature = iota
 	newPieceFormat
 	newPieceKind
 	newDelta
@@ -43,10 +43,10 @@ const (
 
 const novelBit = 0x40
 
-var novelties = []novelty{newPieceFormat, newPieceKind, newDelta, newConfig, newMessage}
+var newFeatures = []newFeature{newPieceFormat, newPieceKind, newDelta, newConfig, newMessage}
 
-// offsetIn returns the byte of an entry that would show the novelty, or -1.
-func (v novelty) offsetIn(kind pb.EntryType, data []byte) int {
+// offsetIn returns the byte of an entry that would show the feature, or -1.
+func (v newFeature) offsetIn(kind pb.EntryType, data []byte) int {
 	switch {
 	case len(data) == 0 || v == newMessage || (v == newConfig) != (kind != pb.EntryNormal):
 		return -1
@@ -73,8 +73,8 @@ func (v novelty) offsetIn(kind pb.EntryType, data []byte) int {
 }
 
 // translate makes an entry look as it would to a build that lacks v, and reports if that changed it.
-func (v novelty) translate(kind pb.EntryType, data []byte) (changed bool) {
-	for _, other := range novelties {
+func (v newFeature) translate(kind pb.EntryType, data []byte) (changed bool) {
+	for _, other := range newFeatures {
 		if at := other.offsetIn(kind, data); at >= 0 && (data[at]&novelBit != 0) != (other == v) {
 			data[at] ^= novelBit
 			changed = true
@@ -84,7 +84,7 @@ func (v novelty) translate(kind pb.EntryType, data []byte) (changed bool) {
 }
 
 // decode returns a frame as a build that lacks v would find it.
-func (v novelty) decode(encoded []byte) (*wire.Frame, error) {
+func (v newFeature) decode(encoded []byte) (*wire.Frame, error) {
 	frame, err := wire.Decode(encoded)
 	if err != nil {
 		return frame, err
@@ -101,7 +101,7 @@ func (v novelty) decode(encoded []byte) (*wire.Frame, error) {
 }
 
 // translateLog returns the disk with one log as a build that lacks v would find it.
-func (w *world) translateLog(mem *disk.Mem, dir string, v novelty) *disk.Mem {
+func (w *world) translateLog(mem *disk.Mem, dir string, v newFeature) *disk.Mem {
 	return w.editLog(mem, dir, func(log *raftlog.Log) (changed bool) {
 		for _, s := range log.Streams() {
 			var stored []raftlog.Entry
@@ -150,16 +150,16 @@ func (w *world) editLog(mem *disk.Mem, dir string, edit func(*raftlog.Log) (chan
 
 // olderBuild takes a node back to a build that does not know what is in the entries.
 func (w *world) olderBuild() func(*node) {
-	v := pick(w.rng, novelties...)
+	v := pick(w.rng, newFeatures...)
 	return func(n *node) {
 		n.changeBuild(v)
 		w.repair(func() { n.changeBuild(nothingNew) })
 	}
 }
 
-func (n *node) changeBuild(lacking novelty) {
+func (n *node) changeBuild(lacking newFeature) {
 	if n.lacks != lacking {
-		n.w.tracef("%s changes to a build that lacks novelty %d", n.name, lacking)
+		n.w.tracef("%s changes to a build that lacks feature %d", n.name, lacking)
 		n.crash(false)
 		n.lacks, n.w.mixedBuilds = lacking, true
 		n.boot()

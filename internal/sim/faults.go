@@ -290,7 +290,7 @@ func (w *world) afflict(n *node) {
 	case 7:
 		n.failure = w.drawFailure(pick(w.rng, "", "log", "db"))
 	case 8:
-		n.changeBuild(pick(w.rng, novelties...))
+		n.changeBuild(pick(w.rng, newFeatures...))
 	case 9:
 		n.readsHang = true
 	}

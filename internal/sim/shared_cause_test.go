@@ -283,7 +283,7 @@ func TestOlderBuildStopsAtAnEntry(t *testing.T) {
 				var before []map[string]uint64
 				for _, n := range replicas {
 					before = append(before, databaseFiles(n))
-					n.changeBuild(novelties[i])
+					n.changeBuild(newFeatures[i])
 				}
 				s.staysUnavailable(replicas...)
 				s.check(s.marks["stopped by an unknown format"]+s.marks["start cut short"] >= 2,
@@ -320,7 +320,7 @@ func TestOlderFollowerStops(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			perform(t, func(s *scene) {
 				s.awaitSilence()
-				s.c.changeBuild(novelties[i])
+				s.c.changeBuild(newFeatures[i])
 				s.awaitPeers()
 				s.expect(s.write(s.a), nil)
 				s.expect(s.operate(s.a, func(e *multiraft.Engine, done func(error)) {

@@ -131,7 +131,7 @@ func TestTheBalancerIsToldOfADiskThatIsNoBetterOff(t *testing.T) {
 		post := s.twentyBusy()
 		s.a.slow, s.b.diskDelay, s.c.diskDelay = true, 50*time.Millisecond, 50*time.Millisecond
 		post(3 * time.Second)
-		s.check(s.a.stats().DiskSlow && s.b.stats().Strained,
+		s.check(s.a.stats().DiskSlow && s.b.stats().Saturated,
 			"a disk with nothing to spare may be given a slow one's leaders")
 		s.a.slow, s.b.diskDelay, s.c.diskDelay = false, 0, 0
 	})

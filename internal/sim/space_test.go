@@ -31,12 +31,12 @@ func (s *scene) expectNoRoom(err error) {
 }
 
 func TestWriteThatDoesNotFitIsNotProposed(t *testing.T) {
-	for _, cramped := range []func(*scene) []*node{
+	for _, lowOnSpace := range []func(*scene) []*node{
 		func(s *scene) []*node { return []*node{s.a} },
 		func(s *scene) []*node { return []*node{s.b, s.c} },
 	} {
 		perform(t, func(s *scene) {
-			s.leave(40<<10, cramped(s)...)
+			s.leave(40<<10, lowOnSpace(s)...)
 			applied := s.status(s.a).Applied
 			s.expectNoRoom(s.finish(s.grow(s.a, s.db, 150<<10)))
 			s.expect(s.read(s.a), nil)

@@ -20,8 +20,8 @@ import (
 type sender struct {
 	*peer
 	conn         net.Conn
-	ours, theirs hello   // as the link was opened
-	outlet       *outlet // below conn
+	ours, theirs hello         // as the link was opened
+	outboundConn *outboundConn // below conn
 
 	// writing guards the next four. Only while run waits for work, with all written, does it let go.
 	writing sync.Mutex
@@ -34,9 +34,9 @@ type sender struct {
 	ended   chan error  // why watch returned
 }
 
-func newSender(p *peer, conn net.Conn, out *outlet, ours, theirs hello) *sender {
+func newSender(p *peer, conn net.Conn, out *outboundConn, ours, theirs hello) *sender {
 	out.framed = true
-	return &sender{peer: p, conn: conn, outlet: out, ours: ours, theirs: theirs, ended: make(chan error, 1)}
+	return &sender{peer: p, conn: conn, outboundConn: out, ours: ours, theirs: theirs, ended: make(chan error, 1)}
 }
 
 // run returns nil if the link was closed in good order, with nothing lost.
@@ -98,20 +98,20 @@ func (s *sender) writeNow() bool {
 		return false
 	}
 	defer s.writing.Unlock()
-	if s.outdated() || !s.outlet.drained() {
+	if s.outdated() || !s.outboundConn.drained() {
 		return false
 	}
 	f, size, more := s.nextFrame()
 	if size > 0 && s.write(f) != nil {
 		s.conn.Close() // which watch reports
 	}
-	return !more && s.outlet.drained()
+	return !more && s.outboundConn.drained()
 }
 
 // drain writes frames until one has taken all that was queued.
 func (s *sender) drain() error {
 	for more := true; ; {
-		if err := s.outlet.drain(s.t.limits.silence); err != nil || !more {
+		if err := s.outboundConn.drain(s.t.limits.silence); err != nil || !more {
 			return err
 		}
 		f, size, rest := s.nextFrame()
@@ -192,7 +192,7 @@ func (s *sender) hangUp(flag uint32) error {
 // lastFrame waits for the other end to confirm that it has read everything, so that the next link's
 // messages cannot overtake this one's.
 func (s *sender) lastFrame(flag uint32) error {
-	if err := cmp.Or(s.write(frame{flags: flag}), s.outlet.drain(s.t.limits.silence)); err != nil {
+	if err := cmp.Or(s.write(frame{flags: flag}), s.outboundConn.drain(s.t.limits.silence)); err != nil {
 		return err
 	}
 	select {

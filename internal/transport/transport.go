@@ -342,7 +342,7 @@ func (t *Transport) broke(node string, cause error) {
 
 // dial connects to a peer port, through TLS if the cluster uses it.
 func (t *Transport) dial(ctx context.Context, addr string, k net.KeepAliveConfig) (
-	net.Conn, *outlet, error) {
+	net.Conn, *outboundConn, error) {
 	ctx, cancel := context.WithTimeout(ctx, t.limits.handshake)
 	defer cancel()
 	dialer := net.Dialer{KeepAliveConfig: k}
@@ -350,7 +350,7 @@ func (t *Transport) dial(ctx context.Context, addr string, k net.KeepAliveConfig
 	if err != nil {
 		return nil, nil, err
 	}
-	conn := &outlet{Conn: raw}
+	conn := &outboundConn{Conn: raw}
 	if t.tls == nil {
 		return &checkedConn{Conn: conn}, conn, nil
 	}

@@ -184,8 +184,8 @@ func TestAMinorityIsNotReady(t *testing.T) {
 	c.says(c.Nodes[0], "status", 3, "AT RISK: 1 node down")
 }
 
-// crampedCluster has five nodes, of which no four have room for the replicas of the fifth.
-func crampedCluster(t *testing.T) *cluster {
+// lowOnSpaceCluster has five nodes, of which no four have room for the replicas of the fifth.
+func lowOnSpaceCluster(t *testing.T) *cluster {
 	const mib = 1 << 20
 	c := start(t, harness.Options{
 		Nodes: 5, DiskSize: 192 * mib, Flags: []string{"--dead-after", "2s"},
@@ -211,7 +211,7 @@ func crampedCluster(t *testing.T) *cluster {
 }
 
 func TestRepairLeavesRoomForWrites(t *testing.T) {
-	c := crampedCluster(t)
+	c := lowOnSpaceCluster(t)
 	via, dead := c.Nodes[0], c.Nodes[4]
 	c.says(via, "status", 0, "Healthy", "5 nodes whose replicas would not fit on the others")
 	c.must(c.try(via, "node remove n5", 1, "the other nodes lack"))
@@ -246,7 +246,7 @@ func TestRepairLeavesRoomForWrites(t *testing.T) {
 
 // An operator who names a node as lost need not wait for room.
 func TestALostNodeIsRemovedEvenIfItsReplicasDoNotFit(t *testing.T) {
-	c := crampedCluster(t)
+	c := lowOnSpaceCluster(t)
 	via, dead := c.Nodes[0], c.Nodes[4]
 	dead.Kill()
 	c.says(via, "status", 3, "short of a replica", "moving replicas: no node has room")

@@ -80,7 +80,7 @@ func (h *handshakes) awaitShare(ctx context.Context) {
 func (d *Listener) handshake(raw net.Conn, st *standing) {
 	ctx, cancel := context.WithTimeout(d.closing, d.o.HeaderTimeout)
 	defer cancel()
-	polite := &politeConn{Conn: raw, all: &d.handshakes, standing: st}
+	polite := &pacedConn{Conn: raw, all: &d.handshakes, standing: st}
 	s := newSocket(polite)
 	secured := tls.Server(s, d.o.TLS)
 	err := secured.HandshakeContext(ctx)
@@ -101,10 +101,10 @@ func (d *Listener) handshake(raw net.Conn, st *standing) {
 	d.release()
 }
 
-// A politeConn makes handshakes take turns at the CPU. When a node fails, its clients all connect
+// A pacedConn makes handshakes take turns at the CPU. When a node fails, its clients all connect
 // to the others at once, and a thousand runnable handshakes would keep the engine waiting behind
 // them. A turn lasts from a read to the next read or write, so a slow client never holds one.
-type politeConn struct {
+type pacedConn struct {
 	net.Conn
 	all      *handshakes
 	holding  bool
@@ -112,7 +112,7 @@ type politeConn struct {
 	standing *standing
 }
 
-func (c *politeConn) Read(p []byte) (int, error) {
+func (c *pacedConn) Read(p []byte) (int, error) {
 	c.yield()
 	n, err := c.Conn.Read(p)
 	if err == nil {
@@ -128,13 +128,13 @@ func (c *politeConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *politeConn) Write(p []byte) (int, error) {
+func (c *pacedConn) Write(p []byte) (int, error) {
 	c.standing.renew() // it is only now the client's turn again
 	c.yield()
 	return c.Conn.Write(p)
 }
 
-func (c *politeConn) yield() {
+func (c *pacedConn) yield() {
 	if c.holding {
 		c.holding = false
 		c.all.charge(threadTime() - c.since)

@@ -52,9 +52,9 @@ func TestAClientThatHasGivenUpCostsNoHandshake(t *testing.T) {
 		conns = append(conns, conn)
 	}
 	await(t.Context(), func() bool {
-		d.lobby.mu.Lock()
-		defer d.lobby.mu.Unlock()
-		return len(d.lobby.waiting) == clients && len(slices.DeleteFunc(slices.Clone(d.lobby.waiting), hungUp)) == 1
+		d.acceptQueue.mu.Lock()
+		defer d.acceptQueue.mu.Unlock()
+		return len(d.acceptQueue.waiting) == clients && len(slices.DeleteFunc(slices.Clone(d.acceptQueue.waiting), hungUp)) == 1
 	})
 	<-d.handshakes.turns
 	for _, conn := range conns {
@@ -66,8 +66,8 @@ func TestAClientThatHasGivenUpCostsNoHandshake(t *testing.T) {
 	}
 }
 
-func TestTheNewestAndTheOldestLeaveTheLobbyByTurns(t *testing.T) {
-	var l lobby
+func TestTheNewestAndTheOldestLeaveTheAcceptQueueByTurns(t *testing.T) {
+	var l acceptQueue
 	var conns []net.Conn
 	for i := range 5 {
 		conns = append(conns, new(net.TCPConn))

@@ -24,17 +24,17 @@ import (
 
 // A Listener serves one listener.
 type Listener struct {
-	o          Options
-	listener   net.Listener
-	loops      []*loop
-	entered    atomic.Uint32 // deals connections out to them
-	slots      chan struct{} // one for each open connection
-	strangers  strangers
-	idlers     idlers
-	lobby      lobby
-	passed     chan *passedConn // to net/http; never full, since each holds a slot
-	handshakes handshakes
-	failed     chan error // of the listener
+	o           Options
+	listener    net.Listener
+	loops       []*loop
+	entered     atomic.Uint32 // deals connections out to them
+	slots       chan struct{} // one for each open connection
+	strangers   strangers
+	idlers      idlers
+	acceptQueue acceptQueue
+	passed      chan *passedConn // to net/http; never full, since each holds a slot
+	handshakes  handshakes
+	failed      chan error // of the listener
 
 	closing context.Context
 	close   context.CancelFunc
@@ -54,7 +54,7 @@ func Open(l net.Listener, o Options) (*Listener, error) {
 		passed:   make(chan *passedConn, o.MaxConnections),
 		failed:   make(chan error, 1),
 	}
-	d.lobby.arrived.L = &d.lobby.mu
+	d.acceptQueue.arrived.L = &d.acceptQueue.mu
 	d.handshakes = handshakes{pace: o.Pace, turns: make(chan struct{}, 1+runtime.NumCPU()/4)}
 	d.strangers.budget = cmp.Or(o.StrangerBudget, defaultStrangerBudget)
 	d.idlers.since = map[*passedConn]time.Time{}
@@ -136,7 +136,7 @@ func (d *Listener) Shutdown(ctx context.Context) error {
 // accept does not wait for room among the strangers. The kernel's backlog would fill, and who gets
 // into it is then a matter of luck, which favours those who try most often.
 func (d *Listener) accept() {
-	defer d.lobby.close()
+	defer d.acceptQueue.close()
 	for d.awaitSlot() {
 		raw, err := d.listener.Accept()
 		switch {
@@ -147,7 +147,7 @@ func (d *Listener) accept() {
 			d.release()
 			time.Sleep(50 * time.Millisecond)
 		default:
-			d.lobby.add(raw)
+			d.acceptQueue.add(raw)
 		}
 	}
 }
@@ -172,12 +172,12 @@ func (d *Listener) admit() {
 	// Newcomers must leave room for going on to net/http, or all would wait until they were evicted.
 	spare := d.strangers.budget / 8
 	room := func() bool { return len(d.passed) < maxQueued && d.strangers.fit(cost+spare) }
-	for secure := d.o.TLS != nil; d.lobby.await(); {
+	for secure := d.o.TLS != nil; d.acceptQueue.await(); {
 		if secure {
 			d.handshakes.awaitShare(d.closing)
 		}
 		admitted := await(d.closing, room)
-		if raw := d.lobby.take(); !admitted || secure && hungUp(raw) {
+		if raw := d.acceptQueue.take(); !admitted || secure && hungUp(raw) {
 			raw.Close()
 			d.release()
 		} else if st := d.strangers.add(cost, interrupt(raw)); secure {

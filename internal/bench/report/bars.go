@@ -13,22 +13,22 @@ type Bar struct {
 	Event     int `json:"event"`
 	HoldsFrom int `json:"holds_from_s"`
 	// None names the counts that must be zero.
-	None    []Mishap `json:"none,omitempty"`
-	Figures []Bound  `json:"figures,omitempty"`
+	None    []ErrorKind `json:"none,omitempty"`
+	Figures []Bound     `json:"figures,omitempty"`
 }
 
-// A Mishap is one of a [Summary]'s counts.
-type Mishap string
+// An ErrorKind is one of a [Summary]'s counts.
+type ErrorKind string
 
 const (
-	Refused   Mishap = "refused"
-	Dropped   Mishap = "dropped"
-	Unknown   Mishap = "unknown"
-	Elections Mishap = "elections"
+	Refused   ErrorKind = "refused"
+	Dropped   ErrorKind = "dropped"
+	Unknown   ErrorKind = "unknown"
+	Elections ErrorKind = "elections"
 )
 
-func (s *Summary) count(m Mishap) int64 {
-	return map[Mishap]int64{
+func (s *Summary) count(m ErrorKind) int64 {
+	return map[ErrorKind]int64{
 		Refused: s.Refused, Dropped: s.Dropped, Unknown: s.Unknown, Elections: int64(s.Usage.Elections),
 	}[m]
 }
@@ -64,7 +64,7 @@ func (p *Phase) judge() (findings []Finding) {
 		held = Finding{fmt.Sprintf("worst 10 s from +%d s %v ms", p.Bar.HoldsFrom, worst), worst < Limit}
 	}
 	findings = append(findings, held)
-	for _, m := range []Mishap{Refused, Dropped, Unknown, Elections} {
+	for _, m := range []ErrorKind{Refused, Dropped, Unknown, Elections} {
 		if n, barred := p.Summary.count(m), slices.Contains(p.Bar.None, m); barred || n > 0 {
 			findings = append(findings, Finding{fmt.Sprint(m, " ", n), n == 0 || !barred})
 		}

@@ -22,7 +22,7 @@ func TestAFaultIsJudgedByEachPartOfItsBar(t *testing.T) {
 		"a figure is in seconds":        {kill, nil, []Figure{{"writes", 12, "s"}}, false},
 		"a figure is missing":           {kill, nil, nil, false},
 		"a figure is too low":           {Bar{Figures: []Bound{{Name: "writes", AtLeast: 500}}}, nil, quick, false},
-		"one refusal is too many":       {Bar{None: []Mishap{Refused}}, map[int]int64{7: 1}, nil, false},
+		"one refusal is too many":       {Bar{None: []ErrorKind{Refused}}, map[int]int64{7: 1}, nil, false},
 		"it counts from a later event":  {Bar{Event: 1, HoldsFrom: 2}, map[int]int64{21: 900}, nil, true},
 		"no whole window is left to it": {Bar{Event: 1, HoldsFrom: 11}, nil, nil, false},
 	} {

@@ -44,9 +44,9 @@ type Local struct {
 	Topology *topology.Topology
 	Replicas []multiraft.Status
 	Down     func(node string) bool
-	// Cramped says that its tenants' databases have no room, and SystemCramped that the cluster's own
+	// LowOnSpace says that its tenants' databases have no room, and SystemLowOnSpace that the cluster's own
 	// have none either, although they may use the reserve.
-	Cramped, SystemCramped bool
+	LowOnSpace, SystemLowOnSpace bool
 
 	zoned bool // as health.Zoned says
 }
@@ -123,15 +123,15 @@ func (l Local) needOneZone(voters []health.Voter) bool {
 }
 
 func (l Local) fault(s *multiraft.Status, node string) health.Fault {
-	cramped := l.Cramped
+	lowOnSpace := l.LowOnSpace
 	if s.Config.System() {
-		cramped = l.SystemCramped
+		lowOnSpace = l.SystemLowOnSpace
 	}
 	switch {
 	case l.Down(node) || slices.Contains(s.Lost, node):
 		return health.Absent
-	case node == l.Name && cramped:
-		return health.Cramped
+	case node == l.Name && lowOnSpace:
+		return health.LowOnSpace
 	case slices.Contains(s.Behind, node):
 		return health.Behind
 	case node == l.Name && s.Damaged:

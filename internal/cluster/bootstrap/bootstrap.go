@@ -51,8 +51,8 @@ type Bootstrap struct {
 	mateDown    work.Bell
 	founding    work.Slots // one try at a time
 
-	mu        sync.Mutex // orders greetings and the node's entry into a cluster
-	canvassed int        // how often a blank first founder has asked whether we are blank
+	mu     sync.Mutex // orders greetings and the node's entry into a cluster
+	polled int        // how often a blank first founder has asked whether we are blank
 }
 
 // New takes what the command line says: the founders, or the peer addresses of some members.
@@ -119,7 +119,7 @@ func (b *Bootstrap) greeted(_ context.Context, from greeting) (greeting, error) 
 	defer b.mu.Unlock()
 	ours := b.greeting()
 	if from.Cluster == "" && from.Node.Name == b.firstFounder() {
-		b.canvassed++
+		b.polled++
 	}
 	b.heard(from)
 	return ours, nil
@@ -275,7 +275,7 @@ func (b *Bootstrap) enter(ctx context.Context) error {
 
 func (b *Bootstrap) tryToEnter(ctx context.Context) error {
 	b.mu.Lock()
-	canvassed := b.canvassed
+	polled := b.polled
 	b.mu.Unlock()
 
 	answers, silence := b.greet(ctx, b.seeds(), 2*time.Second)
@@ -312,7 +312,7 @@ func (b *Bootstrap) tryToEnter(ctx context.Context) error {
 	if b.members.View() != nil {
 		return nil // it has founded one meanwhile
 	}
-	if b.canvassed != canvassed {
+	if b.polled != polled {
 		// We have since told a blank first founder that we are blank too, and it may act on that.
 		return errors.New("the first founder started over")
 	}

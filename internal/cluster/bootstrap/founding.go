@@ -106,7 +106,7 @@ func (b *Bootstrap) lead(ctx context.Context, founders map[string]string) (Found
 		return Founded{}, err
 	}
 	defer b.founding.Free()
-	greetings, err := b.canvass(ctx)
+	greetings, err := b.pollFounders(ctx)
 	if err != nil {
 		return Founded{}, err
 	}
@@ -129,8 +129,8 @@ func otherList(node string) error {
 	return fmt.Errorf("%w: %s was started with another --init list", outcome.ErrNotApplied, node)
 }
 
-// canvass returns every founder's word that it is blank, by name.
-func (b *Bootstrap) canvass(ctx context.Context) (map[string]greeting, error) {
+// pollFounders returns every founder's word that it is blank, by name.
+func (b *Bootstrap) pollFounders(ctx context.Context) (map[string]greeting, error) {
 	answers, silence := b.greet(ctx, b.seeds(), 2*time.Second)
 	answers = append(answers, b.greeting())
 	byName := map[string]greeting{}

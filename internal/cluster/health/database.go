@@ -37,12 +37,12 @@ const (
 	NoRoom     Condition = "no_room"     // its majority needs a full disk or a stuck log
 	CatchingUp Condition = "catching_up" // its majority needs a replica that is behind
 
-	Short      Condition = "short"       // a replica is down or gone
-	OneDamaged Condition = "damaged"     // a replica's file is damaged or cannot be used
-	OneCramped Condition = "low_on_room" // a replica has a full disk or a stuck log
-	OneBehind  Condition = "behind"      // a replica has yet to catch up
-	Leaderless Condition = "no_leader"   // it can elect one, but until then nobody knows who is level
-	OneZone    Condition = "one_zone"    // it has no majority without one of the cluster's zones
+	Short         Condition = "short"       // a replica is down or gone
+	OneDamaged    Condition = "damaged"     // a replica's file is damaged or cannot be used
+	OneLowOnSpace Condition = "low_on_room" // a replica has a full disk or a stuck log
+	OneBehind     Condition = "behind"      // a replica has yet to catch up
+	Leaderless    Condition = "no_leader"   // it can elect one, but until then nobody knows who is level
+	OneZone       Condition = "one_zone"    // it has no majority without one of the cluster's zones
 )
 
 // State returns the verdict that the condition stands for.
@@ -61,11 +61,11 @@ type Fault uint8
 
 // The faults of a voter, from mild to grave.
 const (
-	Sound   Fault = iota
-	Damaged       // it acknowledges writes, but cannot lead
-	Behind        // it must catch up before it can acknowledge a write
-	Cramped       // its node's disk is full, or its log is stuck
-	Absent        // its node is down, or no longer has the replica
+	Sound      Fault = iota
+	Damaged          // it acknowledges writes, but cannot lead
+	Behind           // it must catch up before it can acknowledge a write
+	LowOnSpace       // its node's disk is full, or its log is stuck
+	Absent           // its node is down, or no longer has the replica
 	faults
 )
 
@@ -116,8 +116,8 @@ func (r *Replica) Believed(copies int) Condition {
 		return Short
 	case count[Damaged] > 0:
 		return OneDamaged
-	case count[Cramped] > 0:
-		return OneCramped
+	case count[LowOnSpace] > 0:
+		return OneLowOnSpace
 	case count[Behind] > 0:
 		return OneBehind
 	case !r.Leading:

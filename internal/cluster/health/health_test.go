@@ -34,12 +34,12 @@ func TestConditions(t *testing.T) {
 		{OneBehind, 3, []Fault{Sound, Sound, Behind}},
 		{OneBehind, 3, []Fault{Sound, Sound, Sound, Behind}},
 		{OneDamaged, 3, []Fault{Sound, Damaged, Damaged}},
-		{OneCramped, 3, []Fault{Sound, Cramped, Sound}},
+		{OneLowOnSpace, 3, []Fault{Sound, LowOnSpace, Sound}},
 		{NoMajority, 3, []Fault{Sound, Absent, Absent}},
 		{NoMajority, 3, []Fault{Sound, Sound, Absent, Absent}},
 		{CatchingUp, 3, []Fault{Sound, Behind, Absent}},
-		{NoRoom, 3, []Fault{Sound, Cramped, Absent}},
-		{NoRoom, 3, []Fault{Cramped, Cramped, Cramped}},
+		{NoRoom, 3, []Fault{Sound, LowOnSpace, Absent}},
+		{NoRoom, 3, []Fault{LowOnSpace, LowOnSpace, LowOnSpace}},
 		{AllDamaged, 3, []Fault{Damaged, Damaged, Absent}},
 	} {
 		r := leader(c.faults...)
@@ -72,14 +72,14 @@ func TestFineSurvivesAnyOneMoreNode(t *testing.T) {
 func TestEachVoterSpeaksForItself(t *testing.T) {
 	asleep, damaged, later := leader(Sound, Sound, Sound), follower("n3"), follower("n3")
 	full := follower("n3")
-	damaged.Fault, full.Fault, later.Term = Damaged, Cramped, 3
+	damaged.Fault, full.Fault, later.Term = Damaged, LowOnSpace, 3
 	for want, replicas := range map[Condition][]Replica{
-		Fine:       {follower("n2"), asleep, follower("n3")},
-		Short:      {asleep, follower("n2")},
-		NoMajority: {asleep},
-		OneDamaged: {asleep, follower("n2"), damaged},
-		OneCramped: {asleep, follower("n2"), full},
-		Leaderless: {asleep, follower("n2"), later},
+		Fine:          {follower("n2"), asleep, follower("n3")},
+		Short:         {asleep, follower("n2")},
+		NoMajority:    {asleep},
+		OneDamaged:    {asleep, follower("n2"), damaged},
+		OneLowOnSpace: {asleep, follower("n2"), full},
+		Leaderless:    {asleep, follower("n2"), later},
 	} {
 		if got, _ := Judge(replicas, 3); got != want {
 			t.Errorf("%+v are %s, want %s", replicas, got, want)
@@ -133,7 +133,7 @@ func TestVerdicts(t *testing.T) {
 	}
 	for _, c := range []Condition{
 		Lost, NoMajority, AllDamaged, NoRoom, CatchingUp,
-		Short, OneDamaged, OneCramped, OneBehind, Leaderless, OneZone,
+		Short, OneDamaged, OneLowOnSpace, OneBehind, Leaderless, OneZone,
 	} {
 		facts := Facts{Databases: Counts{By: map[Condition]int{Fine: 5, c: 1}}}
 		outcomes = append(outcomes, outcome{"databases_" + string(c), c.State(), facts})

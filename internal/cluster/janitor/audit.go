@@ -151,7 +151,7 @@ func (a *audit) judgeTenant(ctx context.Context, s *multiraft.Status, doubted bo
 	}
 	switch {
 	case deletion.Tombstone != nil:
-		a.memory.remember(ctx, burial{Group: s.Group, Tombstone: deletion.Tombstone}.deletions())
+		a.memory.remember(ctx, deletionNotice{Group: s.Group, Tombstone: deletion.Tombstone}.deletions())
 		return proof.ByTombstone(deletion.Tombstone, &s.Config, s.Replica), asideDropped
 	case deletion.Mark == directory.Rescued:
 		return proof.SetAside, asideDropped

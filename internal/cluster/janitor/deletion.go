@@ -21,8 +21,8 @@ import (
 	"github.com/flotilla-db/flotilla/internal/route"
 )
 
-// burial tells a node of a group's deletion, which the directory has recorded.
-type burial struct {
+// deletionNotice tells a node of a group's deletion, which the directory has recorded.
+type deletionNotice struct {
 	Group     uint64
 	Tombstone *multiraft.Config // nil if it had no replica left to commit one
 	// Predecessors are the groups that rescues made it from. Copies of those are still set aside, and a shard
@@ -43,7 +43,7 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	if tombstone != nil { // a rebuilt shard may have missed a revocation
 		epoch = tombstone.Settings.NotBefore
 	}
-	b, err := j.burialOf(ctx, name, r.Group, tombstone)
+	b, err := j.noticeOf(ctx, name, r.Group, tombstone)
 	if err != nil {
 		return directory.Entry{}, err
 	}
@@ -61,18 +61,18 @@ func (j *Janitor) Bury(ctx context.Context, name string, r route.Route,
 	return e, nil
 }
 
-func (j *Janitor) burialOf(ctx context.Context, name string, group uint64, tombstone *multiraft.Config) (
-	b burial, err error) {
-	b = burial{Group: group, Tombstone: tombstone}
+func (j *Janitor) noticeOf(ctx context.Context, name string, group uint64, tombstone *multiraft.Config) (
+	b deletionNotice, err error) {
+	b = deletionNotice{Group: group, Tombstone: tombstone}
 	if tombstone == nil || tombstone.Settings.Origin.Group != 0 {
 		b.Predecessors, err = j.directory.Succeeded(ctx, name)
 	}
 	return b, err
 }
 
-// deletions returns what a node must remember of a burial. A group that has lost its name without a tombstone
+// deletions returns what a node must remember of a deletion notice. A group that has lost its name without a tombstone
 // has ended however often it was rescued in place.
-func (b burial) deletions() (all []record.Deletion) {
+func (b deletionNotice) deletions() (all []record.Deletion) {
 	ended := b.Predecessors
 	if b.Tombstone == nil {
 		ended = append(slices.Clip(ended), b.Group)
@@ -88,8 +88,8 @@ func (b burial) deletions() (all []record.Deletion) {
 	return all
 }
 
-// buryHere serves a burial.
-func (j *Janitor) buryHere(ctx context.Context, b burial) (rpc.None, error) {
+// buryHere serves a deletion notice.
+func (j *Janitor) buryHere(ctx context.Context, b deletionNotice) (rpc.None, error) {
 	j.memory.remember(ctx, b.deletions())
 	s, ok := j.Host.Status(b.Group)
 	if !ok || b.Tombstone == nil {

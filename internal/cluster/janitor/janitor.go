@@ -28,7 +28,7 @@ const (
 	// CallCreating asks a node whether it is still creating a group.
 	CallCreating rpc.Method[uint64, bool] = "creating"
 
-	callBury rpc.Method[burial, rpc.None] = "bury"
+	callBury rpc.Method[deletionNotice, rpc.None] = "bury"
 )
 
 // Janitor is safe for concurrent use.

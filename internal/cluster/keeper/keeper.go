@@ -29,10 +29,10 @@ import (
 const (
 	idleRound = survey.Interval
 	busyRound = 300 * time.Millisecond
-	// A node whose cell has not changed for dozeAfter asks only every dozeRound, until something
+	// A node whose cell has not changed for backOffAfter asks only every backOffRound, until something
 	// happens to it. Asking every idleRound was a fifth of an idle node's CPU.
-	dozeAfter = 15 * time.Second
-	dozeRound = 15 * time.Second
+	backOffAfter = 15 * time.Second
+	backOffRound = 15 * time.Second
 	// restPerReplica follows a look at the groups, so that those take a few percent of the CPU at most.
 	restPerReplica = 20 * time.Microsecond
 	// levelAgain is how soon a node that could not even out its leaders tries again, with the loads of then.
@@ -70,8 +70,8 @@ type Keeper struct {
 	events atomic.Uint64
 	// holders are the nodes that hold replicas, as far as this one can tell; none if it cannot.
 	holders atomic.Pointer[[]string]
-	// abroad says that at the last look, some group that it minds had a node or its home in another cell.
-	abroad atomic.Bool
+	// crossCell says that at the last look, some group that it minds had a node or its home in another cell.
+	crossCell atomic.Bool
 
 	rand    *rand.Rand
 	timing  timing
@@ -111,7 +111,7 @@ func New(m *members.Members, sv *survey.Survey, h *hints.Hints, sweep func(),
 
 // concern stands for as much of a view as this node's groups depend on.
 func (k *Keeper) concern(v *members.View) string {
-	if k.abroad.Load() {
+	if k.crossCell.Load() {
 		return fmt.Sprint(v.Version)
 	}
 	return v.Locality()
@@ -135,7 +135,7 @@ func (k *Keeper) Run(ctx context.Context) {
 		now, stats := time.Now(), k.Host.Stats()
 		k.survey.Traffic().Sample(now, stats)
 		pause := idleRound
-		if !k.mayDoze(now, stats) && k.runRound(ctx) {
+		if !k.mayBackOff(now, stats) && k.runRound(ctx) {
 			pause = busyRound
 		}
 		// The jitter keeps a cell's nodes from all acting on the same figures.
@@ -152,10 +152,10 @@ type ownState struct {
 	replicas, leaders int
 }
 
-func (k *Keeper) mayDoze(now time.Time, stats multiraft.Stats) bool {
+func (k *Keeper) mayBackOff(now time.Time, stats multiraft.Stats) bool {
 	own := ownState{k.concern(k.members.View()), k.events.Load(), stats.Replicas, stats.Leaders}
 	if own == k.own && stats.Load < 1 && len(k.timing.downSince) == 0 &&
-		now.Sub(k.changedAt) > dozeAfter && now.Sub(k.ranAt) < dozeRound {
+		now.Sub(k.changedAt) > backOffAfter && now.Sub(k.ranAt) < backOffRound {
 		return true
 	}
 	k.own, k.ranAt = own, now
@@ -239,7 +239,7 @@ func (r *round) assess() {
 		}
 	}
 	r.calm = r.timing.calm(r.now, r.Cell, databases, leaderless)
-	r.Choosy = r.timing.choosy(r.now, r.Cell)
+	r.Selective = r.timing.selective(r.now, r.Cell)
 	r.shed = r.timing.shed(r.now, r.Overloaded())
 }
 
@@ -316,7 +316,7 @@ func (r *round) pace() placement.Budget {
 func (r *round) look() {
 	r.byID = map[uint64]*multiraft.Status{}
 	r.statuses, r.sawAll = r.readSample()
-	abroad := false
+	crossCell := false
 	for i := range r.statuses {
 		s := &r.statuses[i]
 		system := r.view.ByGroup[s.Group]
@@ -342,9 +342,9 @@ func (r *round) look() {
 				g.Voters = append(g.Voters, r.node(m.Node))
 			}
 		}
-		r.groups, r.byID[s.Group], abroad = append(r.groups, g), s, abroad || g.Home != r.Self.Cell
+		r.groups, r.byID[s.Group], crossCell = append(r.groups, g), s, crossCell || g.Home != r.Self.Cell
 	}
-	r.abroad.Store(abroad || len(r.nodes) > len(r.Cell))
+	r.crossCell.Store(crossCell || len(r.nodes) > len(r.Cell))
 	r.allowance = r.pace()
 	r.budget = r.timing.remaining(r.now, r.allowance, r.groups)
 }

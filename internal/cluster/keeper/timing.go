@@ -18,8 +18,8 @@ const (
 	// after that, until the new leaders' averages show what they were given.
 	loadLasts   = 3 * time.Second
 	loadSettles = 2 * time.Second
-	// choosyFor is how long latecomers may go without gaining a replica before any will do.
-	choosyFor = 4 * time.Second
+	// selectiveFor is how long latecomers may go without gaining a replica before any will do.
+	selectiveFor = 4 * time.Second
 	// holdsFor is how long the bytes of one move may keep others from starting.
 	holdsFor = 10 * time.Second
 )
@@ -97,10 +97,10 @@ func (t *timing) calm(now time.Time, cell []*placement.Node, databases, leaderle
 	return now.Sub(t.calmSince) > calmFor
 }
 
-// choosy reports whether the cell's latecomers are still being filled with the databases that suit
+// selective reports whether the cell's latecomers are still being filled with the databases that suit
 // them. Once that has stalled it stays false, until the calm ends.
-func (t *timing) choosy(now time.Time, cell []*placement.Node) bool {
-	if now.Sub(t.lateSince) > choosyFor {
+func (t *timing) selective(now time.Time, cell []*placement.Node) bool {
+	if now.Sub(t.lateSince) > selectiveFor {
 		return false
 	}
 	var late float64

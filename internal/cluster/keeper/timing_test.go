@@ -68,13 +68,13 @@ func TestLatecomersTakeAnyDatabaseOnceTheyStall(t *testing.T) {
 	timing, late := newTiming(time.Minute), &placement.Node{Name: "late", Latecomer: true}
 	cell := []*placement.Node{{Name: "old", Replicas: 100}, late}
 	for _, step := range []struct {
-		second   int
-		replicas float64
-		choosy   bool
+		second    int
+		replicas  float64
+		selective bool
 	}{{0, 0, true}, {5, 10, true}, {9, 20, true}, {13, 20, true}, {14, 20, false}, {15, 30, false}} {
 		late.Replicas = step.replicas
-		if timing.calm(at(step.second), cell, 100, 0); timing.choosy(at(step.second),
-			cell) != step.choosy {
+		if timing.calm(at(step.second), cell, 100, 0); timing.selective(at(step.second),
+			cell) != step.selective {
 			t.Errorf("%+v", step)
 		}
 	}

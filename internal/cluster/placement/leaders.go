@@ -82,8 +82,8 @@ func (s *scale) give(g *Group, weight float64, allowed func(*Node) bool) *Node {
 func load(n *Node) *float64    { return &n.Load }
 func leaders(n *Node) *float64 { return &n.Leaders }
 
-// trifle is a difference in calls a second that is never worth an election.
-const trifle = 25
+// loadTolerance is a difference in calls a second that is never worth an election.
+const loadTolerance = 25
 
 // Overloaded reports whether Self leads so much more of the cell's traffic than another node that
 // it should shed some.
@@ -91,7 +91,7 @@ func (v *View) Overloaded() bool {
 	s := v.weigh(load)
 	// The more calls there are, the less of a gap is chance, and the nearer the busiest node is to its limit.
 	tolerated := min(0.25*s.mean, max(0.06*s.mean, 6*math.Sqrt(s.mean)))
-	return s.excess() > tolerated/5 && s.gap() > max(trifle, tolerated)
+	return s.excess() > tolerated/5 && s.gap() > max(loadTolerance, tolerated)
 }
 
 // Shed returns up to limit transfers of busy groups that bring Self's load down to the mean.
@@ -122,7 +122,7 @@ func (v *View) LeadsTooMany() bool {
 }
 
 // Level returns up to limit transfers that even out the number of leaders. It hands a busy group
-// only to a node that stays less loaded than Self, or within a trifle of every node, so it never
+// only to a node that stays less loaded than Self, or within loadTolerance of every node, so it never
 // undoes the work of Shed.
 func (v *View) Level(groups []*Group, limit int) []Transfer {
 	if !v.LeadsTooMany() {
@@ -152,7 +152,7 @@ func (v *View) level(s *scale, groups []*Group, limit int) []Transfer {
 			break
 		}
 		lighter := func(n *Node) bool {
-			return g.quiet() || n.Load+2*g.Load <= max(v.Self.Load, leastLoad+0.8*trifle)
+			return g.quiet() || n.Load+2*g.Load <= max(v.Self.Load, leastLoad+0.8*loadTolerance)
 		}
 		if !g.Leading {
 			continue

@@ -22,7 +22,7 @@ func TestLeadersReachAShortNodeThroughOthers(t *testing.T) {
 }
 
 // The node that is short shares only groups with a call a second, and has a few more such calls.
-func TestATrifleOfLoadDoesNotKeepLeadersUneven(t *testing.T) {
+func TestASmallDifferenceInLoadDoesNotKeepLeadersUneven(t *testing.T) {
 	for perGroup, want := range map[float64]bool{1.2: true, 120: false} {
 		self := &Node{Name: "a", Up: true, Cell: 1, Leaders: 31, Load: 13 * perGroup}
 		short := &Node{Name: "b", Up: true, Cell: 1, Leaders: 25, Load: 22 * perGroup}

@@ -13,8 +13,8 @@ type View struct {
 	// Replicas is how many a tenant should have.
 	Replicas int
 	Rand     *rand.Rand
-	// Choosy keeps Spread from giving latecomers a group that Stays, while others may yet fill them.
-	Choosy bool
+	// Selective keeps Spread from giving latecomers a group that Stays, while others may yet fill them.
+	Selective bool
 	// NoRoom counts the replicas that Repair left unplaced only for lack of disk space.
 	NoRoom int
 }
@@ -241,7 +241,7 @@ func (v *View) Spread(groups []*Group, budget *Budget) (moves []Move, again bool
 		if to == nil || from.Replicas-to.Replicas <= slack {
 			continue
 		}
-		if again = true; v.Choosy && g.Stays && to.Latecomer && !from.Latecomer {
+		if again = true; v.Selective && g.Stays && to.Latecomer && !from.Latecomer {
 			continue
 		}
 		// Every node of the cell sees the same gap, so count each move as if all had made it. Where

@@ -59,7 +59,7 @@ func (r *rescue) succeed(ctx context.Context, p *target) (node string, _ error) 
 // overtaken reports whether another rescue has put its own successor in a group's place.
 func (r *rescue) overtaken(ctx context.Context, p *target, ours successor) bool {
 	if topology.IsSystem(p.name) {
-		r.members.Pull(ctx, r.chair())
+		r.members.Pull(ctx, r.arbiter())
 		v := r.members.View()
 		return v.ByGroup[p.Group] == nil && v.ByGroup[ours.Group] == nil
 	}
@@ -158,7 +158,7 @@ func (r *rescue) announce(ctx context.Context, next successor) error {
 	return r.members.Spread(ctx, r.roll.Answering())
 }
 
-// rootChange asks the chair to make a group the root.
+// rootChange asks the arbiter to make a group the root.
 type rootChange struct {
 	Old     uint64
 	Root    topology.System
@@ -167,16 +167,16 @@ type rootChange struct {
 	Revoked auth.Revoked // as the backup has them
 }
 
-// chair returns the node that decides between successors of the root, which cannot record its own. It is
+// arbiter returns the node that decides between successors of the root, which cannot record its own. It is
 // the same for all rescues, since each has heard from every node that is not lost.
-func (r *rescue) chair() string { return slices.Min(r.roll.Answering()) }
+func (r *rescue) arbiter() string { return slices.Min(r.roll.Answering()) }
 
 func (r *rescue) succeedRoot(ctx context.Context, p *target, sources []source) (successor, error) {
 	next, err := r.found(ctx, p, sources, r.systemFounding(topology.RootName))
 	if err != nil {
 		return next, err
 	}
-	if err := cmp.Or(r.checkRoll(ctx), r.members.Spread(ctx, []string{r.chair()})); err != nil {
+	if err := cmp.Or(r.checkRoll(ctx), r.members.Spread(ctx, []string{r.arbiter()})); err != nil {
 		return next, err
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*env.Patience)
@@ -186,10 +186,10 @@ func (r *rescue) succeedRoot(ctx context.Context, p *target, sources []source) (
 		return next, err
 	}
 	change := rootChange{p.Group, root, r.missing, r.lost, p.saved.Revoked}
-	if _, err := callRoot.Call(ctx, r.Peers, r.chair(), change); err != nil {
+	if _, err := callRoot.Call(ctx, r.Peers, r.arbiter(), change); err != nil {
 		return next, err
 	}
-	r.members.Pull(ctx, r.chair())
+	r.members.Pull(ctx, r.arbiter())
 	return next, r.announce(ctx, next)
 }
 

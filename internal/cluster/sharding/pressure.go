@@ -20,8 +20,8 @@ const (
 	diskLimit, cpuLimit, tightFrom = 0.75, 0.9, 0.85
 	// cpuFloor is where that way begins, since a node spends spare CPU on answering sooner.
 	cpuFloor = 0.5
-	// leeway is how far below such a bound its use must fall for the pressure to end.
-	leeway = 0.1
+	// hysteresis is how far below such a bound its use must fall for the pressure to end.
+	hysteresis = 0.1
 	// leastLoad is the calls a second below which a node is not busy for its tenants' sake.
 	leastLoad = 100
 	// heatLasts is how long the CPUs must stay in use, or out of it, to count.
@@ -70,9 +70,9 @@ func read(v *members.View, reports map[string]*survey.Report) (r reading) {
 // grade turns a use into a pressure, given the last.
 func grade(use float64, last topology.Pressure) topology.Pressure {
 	switch {
-	case use >= 1 || last == topology.Pressed && use > 1-leeway:
+	case use >= 1 || last == topology.Pressed && use > 1-hysteresis:
 		return topology.Pressed
-	case use >= tightFrom || last >= topology.Tight && use > tightFrom-leeway:
+	case use >= tightFrom || last >= topology.Tight && use > tightFrom-hysteresis:
 		return topology.Tight
 	}
 	return topology.Easy

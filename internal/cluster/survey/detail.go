@@ -42,21 +42,21 @@ type books struct {
 
 // basis is all that the sums depend on besides the replicas.
 type basis struct {
-	nodes                  *topology.Node // the first; versions that change no node share the list
-	shards                 int            // which only ever split
-	down                   string
-	cramped, systemCramped bool
+	nodes                        *topology.Node // the first; versions that change no node share the list
+	shards                       int            // which only ever split
+	down                         string
+	lowOnSpace, systemLowOnSpace bool
 }
 
 func (sv *Survey) local(v *members.View, stats *multiraft.Stats) (account.Local, basis) {
 	down := slices.DeleteFunc(topology.Names(v.Nodes), func(node string) bool { return !sv.Down(node) })
 	local := account.Local{
 		Name: sv.Self.Name, Topology: v.Topology,
-		Down:          func(node string) bool { return slices.Contains(down, node) },
-		Cramped:       stats.DiskFull || stats.LogStuck,
-		SystemCramped: stats.DiskFree <= stats.DiskPromised || stats.LogStuck,
+		Down:             func(node string) bool { return slices.Contains(down, node) },
+		LowOnSpace:       stats.DiskFull || stats.LogStuck,
+		SystemLowOnSpace: stats.DiskFree <= stats.DiskPromised || stats.LogStuck,
 	}
-	return local, basis{&v.Nodes[0], len(v.Shards), strings.Join(down, " "), local.Cramped, local.SystemCramped}
+	return local, basis{&v.Nodes[0], len(v.Shards), strings.Join(down, " "), local.LowOnSpace, local.SystemLowOnSpace}
 }
 
 // Run keeps the books up until ctx ends, on a node with so many replicas that a tally could not catch up in time.

@@ -43,19 +43,19 @@ func (r *Report) Deaf(all map[string]*Report) []string {
 	})
 }
 
-// swamped reports whether the node's disk is too slow for its load.
-func (r *Report) swamped() bool { return r.Stats.DiskSlow || r.Stats.Rationing }
+// overloaded reports whether the node's disk is too slow for its load.
+func (r *Report) overloaded() bool { return r.Stats.DiskSlow || r.Stats.Rationing }
 
-// noBetterOff reports whether the node's disk is swamped, or has nothing to spare for a mate's that is
+// noBetterOff reports whether the node's disk is overloaded, or has nothing to spare for a mate's that is
 // or has lately been. Overload has lulls, in which moving leaders would bring it back all the worse.
-// Strain alone does not count, or a cell whose disks are always slow would never be levelled.
+// Saturation alone does not count, or a cell whose disks are always slow would never be levelled.
 func (r *Report) noBetterOff(cell map[string]*Report) bool {
 	for _, mate := range cell {
-		if mate != r && (mate.swamped() || mate.Stats.Lagged) && (r.Stats.Strained || r.Stats.Lagged) {
+		if mate != r && (mate.overloaded() || mate.Stats.Lagged) && (r.Stats.Saturated || r.Stats.Lagged) {
 			return true
 		}
 	}
-	return r.swamped()
+	return r.overloaded()
 }
 
 // Displaces reports whether any node counts on another disk of this one than it runs on.

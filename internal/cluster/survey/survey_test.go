@@ -37,24 +37,24 @@ func TestANodeThatRefusesCallsIsGivenNoLeaders(t *testing.T) {
 	}
 }
 
-func TestAStrainedNodeIsGivenNoLeadersWhileAMateIsSwamped(t *testing.T) {
+func TestASaturatedNodeIsGivenNoLeadersWhileAMateIsOverloaded(t *testing.T) {
 	type stats = multiraft.Stats
-	sound, strained, lagged := stats{}, stats{Strained: true}, stats{Lagged: true}
-	rationing, slow := stats{Strained: true, Rationing: true}, stats{DiskSlow: true}
+	sound, saturated, lagged := stats{}, stats{Saturated: true}, stats{Lagged: true}
+	rationing, slow := stats{Saturated: true, Rationing: true}, stats{DiskSlow: true}
 	for name, c := range map[string]struct {
 		disks [3]stats
 		moves bool
 	}{
 		"from one that rations to a sound one":      {[3]stats{rationing, sound, sound}, true},
-		"from one that rations to a strained one":   {[3]stats{rationing, strained, sound}, false},
-		"from a slow one to a strained one":         {[3]stats{slow, strained, sound}, false},
-		"to a strained one while a third rations":   {[3]stats{strained, strained, rationing}, false},
+		"from one that rations to a saturated one":  {[3]stats{rationing, saturated, sound}, false},
+		"from a slow one to a saturated one":        {[3]stats{slow, saturated, sound}, false},
+		"to a saturated one while a third rations":  {[3]stats{saturated, saturated, rationing}, false},
 		"to one that has just caught up":            {[3]stats{rationing, lagged, sound}, false},
-		"in a lull":                                 {[3]stats{lagged, strained, lagged}, false},
+		"in a lull":                                 {[3]stats{lagged, saturated, lagged}, false},
 		"to one that has caught up with sound ones": {[3]stats{sound, lagged, sound}, true},
 		"to one that rations":                       {[3]stats{sound, rationing, sound}, false},
 		"to a slow one":                             {[3]stats{sound, slow, sound}, false},
-		"among disks that are always slow":          {[3]stats{strained, strained, strained}, true},
+		"among disks that are always slow":          {[3]stats{saturated, saturated, saturated}, true},
 	} {
 		if moves := sheds(c.disks); moves != c.moves {
 			t.Errorf("%s: a leader moves: %v", name, moves)
@@ -64,12 +64,12 @@ func TestAStrainedNodeIsGivenNoLeadersWhileAMateIsSwamped(t *testing.T) {
 
 // Overload leaves the leaders uneven, and at month end a node with too many is short of CPU.
 func TestACellIsLevelledAMinuteAfterItsDisksHaveRecovered(t *testing.T) {
-	var strain load.Strain
+	var saturation load.Saturation
 	for now := time.Duration(0); now < 11*time.Minute; now += time.Second {
-		strain.Note(now, now < 10*time.Minute)
+		saturation.Note(now, now < 10*time.Minute)
 	}
 	var err error
-	if disk := (multiraft.Stats{Lagged: strain.Lingers()}); !sheds([3]multiraft.Stats{disk, disk, disk}) {
+	if disk := (multiraft.Stats{Lagged: saturation.Lingers()}); !sheds([3]multiraft.Stats{disk, disk, disk}) {
 		err = errors.New("the node with all the load keeps it")
 	}
 	knownbug.Expect(t, "slow-disks-still-bring-elections", err)

@@ -136,9 +136,9 @@ func (t *Topology) lend(to int) {
 	for _, cell := range l.cells() {
 		for _, n := range l[cell] {
 			own := mixOf(l[cell])
-			merit := []int{mixOf(l[to]).gain(n.Zone, 1) + own.gain(n.Zone, -1), len(l[cell]), own[n.Zone]}
-			if len(l[cell]) > MinCell && (best == nil || slices.Compare(merit, top) > 0) {
-				best, top = n, merit
+			score := []int{mixOf(l[to]).gain(n.Zone, 1) + own.gain(n.Zone, -1), len(l[cell]), own[n.Zone]}
+			if len(l[cell]) > MinCell && (best == nil || slices.Compare(score, top) > 0) {
+				best, top = n, score
 			}
 		}
 	}

@@ -25,9 +25,9 @@ const (
 	// is then no better off than another that is slow.
 	relapseWithin, relapsedFor = 30 * time.Second, 5 * time.Minute
 
-	// It labours after slowRun in a row that each took labouredSync. It is then too near to being slow
+	// It has high latency after slowRun in a row that each took highLatencySync. It is then too near to being slow
 	// to take over the work that has made another so.
-	labouredSync = slowSync / 4
+	highLatencySync = slowSync / 4
 
 	// It is stalled once a sync has taken stalledAfter. Followers then elect other leaders.
 	stalledAfter = time.Second
@@ -40,8 +40,8 @@ const (
 
 // Disk is the record of one disk. The zero value is a sound one.
 type Disk struct {
-	// slowSyncs counts the latest syncs in a row that were slow, and labouredSyncs likewise.
-	slowSyncs, labouredSyncs           int
+	// slowSyncs counts the latest syncs in a row that were slow, and highLatencySyncs likewise.
+	slowSyncs, highLatencySyncs        int
 	shakyUntil, slowUntil, jammedUntil time.Duration
 	// stalledUntil bridges the moment between two writes that hang.
 	stalledUntil  time.Duration
@@ -55,8 +55,8 @@ func (d *Disk) NoteSync(now, took time.Duration) {
 	if d.slowSyncs++; took < slowSync {
 		d.slowSyncs = 0
 	}
-	if d.labouredSyncs++; took < labouredSync {
-		d.labouredSyncs = 0
+	if d.highLatencySyncs++; took < highLatencySync {
+		d.highLatencySyncs = 0
 	}
 	if d.slowSyncs > 1 || took > ShakySync {
 		d.shakyUntil = now + shakyFor
@@ -93,8 +93,8 @@ func (d *Disk) Slow(now, wait time.Duration) bool { return wait > HungSync || no
 // Relapsed reports whether it is likely to be slow again if it takes over from a slow one.
 func (d *Disk) Relapsed(now time.Duration) bool { return now < d.relapsedUntil }
 
-// Labours reports whether its latest syncs show it to have little to spare.
-func (d *Disk) Labours() bool { return d.labouredSyncs >= slowRun }
+// HighLatency reports whether its latest syncs show it to have little to spare.
+func (d *Disk) HighLatency() bool { return d.highLatencySyncs >= slowRun }
 
 // Failing reports whether it should give away those of its busy groups.
 func (d *Disk) Failing(now, wait time.Duration, logFull bool) bool {

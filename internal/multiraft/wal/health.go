@@ -38,8 +38,8 @@ func (w *Writer) Shaky() bool { return w.health.Shaky(w.loop.Now(), w.wait()) }
 // Slow is [health.Disk.Slow].
 func (w *Writer) Slow() bool { return w.health.Slow(w.loop.Now(), w.wait()) }
 
-// Labours is [health.Disk.Labours].
-func (w *Writer) Labours() bool { return w.health.Labours() }
+// HighLatency is [health.Disk.HighLatency].
+func (w *Writer) HighLatency() bool { return w.health.HighLatency() }
 
 // Failing is [health.Disk.Failing].
 func (w *Writer) Failing() bool { return w.health.Failing(w.loop.Now(), w.wait(), w.short()) }
@@ -61,14 +61,14 @@ func (w *Writer) OutdoneBy(says func(wire.Flags) bool, syncedAt time.Duration) b
 		return syncedAt > w.sealedAt+health.ShakySync
 	}
 	// A disk that is merely slow under this load gains nothing from one that would be so too.
-	return w.short() || w.space.Full() || !says(wire.FlagStrained)
+	return w.short() || w.space.Full() || !says(wire.FlagSaturated)
 }
 
 // Flags returns what the peers are told.
 func (w *Writer) Flags() wire.Flags {
 	return wire.FlagStalled.If(w.Stalled()) |
 		wire.FlagSlow.If(w.Slow() || w.Shaky()) |
-		wire.FlagStrained.If(w.health.Relapsed(w.loop.Now())) |
+		wire.FlagSaturated.If(w.health.Relapsed(w.loop.Now())) |
 		wire.FlagJammed.If(w.health.Jammed(w.loop.Now())) |
 		wire.FlagCrowded.If(w.owedShare() > overdueAt) |
 		wire.FlagScarce.If(w.OutOfRoom()) |

@@ -79,7 +79,7 @@ func (f *File) failed(err error) {
 	f.retryAt = f.s.loop.Now() + retryAfter
 	// Another copy would not fit on a full disk either.
 	if errors.Is(err, syscall.ENOSPC) {
-		f.crampedAt = cmp.Or(f.crampedAt, f.s.loop.Now())
+		f.outOfSpaceAt = cmp.Or(f.outOfSpaceAt, f.s.loop.Now())
 		return
 	}
 	if f.failures++; f.failures >= faultyAfter {

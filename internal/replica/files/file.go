@@ -183,8 +183,8 @@ type generation struct {
 	// failures counts the jobs in a row that have failed. The next waits until retryAt.
 	failures int
 	retryAt  time.Duration
-	// crampedAt is when its jobs began to find the disk full, or zero.
-	crampedAt time.Duration
+	// outOfSpaceAt is when its jobs began to find the disk full, or zero.
+	outOfSpaceAt time.Duration
 	// foldAt is when a fold that a snapshot was in the way of may be tried again.
 	foldAt time.Duration
 	// unreadableAt is where the search for rot could not read it, until a probe can.
@@ -266,8 +266,8 @@ func (f *File) AwaitsUnit() bool { return f.unit.InUnit() && f.lastDelta <= f.lo
 // Failing reports whether a job on the file has failed within that time.
 func (f *File) Failing(within time.Duration) bool { return f.s.loop.Now() < f.retryAt+within }
 
-// Cramped reports whether it has changes for whose checkpoint the disk has no room.
-func (f *File) Cramped() bool { return f.crampedAt != 0 && f.changedSinceBase() }
+// OutOfSpace reports whether it has changes for whose checkpoint the disk has no room.
+func (f *File) OutOfSpace() bool { return f.outOfSpaceAt != 0 && f.changedSinceBase() }
 
 // Head opens the file for a leader's writes. It must be readable.
 func (f *File) Head() *pages.Head { return f.open().Head() }
@@ -501,7 +501,7 @@ func (f *File) checkpoint() {
 		out, err = store.Checkpoint(upTo, caching)
 		return err
 	}, func() {
-		f.crampedAt = 0
+		f.outOfSpaceAt = 0
 		f.s.noteCheckpoint(f.s.loop.Since(f.checkpointedAt))
 		index := max(out.Index, f.log.Base())
 		if index >= lastDelta {

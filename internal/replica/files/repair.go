@@ -30,7 +30,7 @@ func (s *Scheduler) Repairable(f *File) bool {
 // NewRepair returns a repair of a repairable file, and calls done once that can take a plan. It returns nil
 // while the file has other work to do first: what its own log has need not be sent.
 func (s *Scheduler) NewRepair(f *File, done func(error)) *Copy {
-	own := f.workable() && f.crampedAt == 0
+	own := f.workable() && f.outOfSpaceAt == 0
 	switch {
 	case f.users > 0, s.settling():
 		return nil

@@ -28,8 +28,8 @@ const (
 	// foldAfter is how long it must be unchanged before it is folded, which costs an operation for each
 	// hot page. foldEvery is how often such files are looked for.
 	foldAfter, foldEvery = 30 * time.Minute, 10 * time.Second
-	// crampedFor is how long the log waits for a file that lacks room on a disk that has some.
-	crampedFor = 20 * time.Second
+	// outOfSpaceFor is how long the log waits for a file that lacks room on a disk that has some.
+	outOfSpaceFor = 20 * time.Second
 
 	// Changed files are checkpointed in turn, each as late as the log allows, since that lets many changes
 	// to a page share one write. If many come due together, they are begun early enough to need no more
@@ -459,7 +459,7 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 	case f.workable():
 		s.enqueue(f, age, idle)
 	}
-	if f.owesCheckpoint() && f.failures == 0 && (f.crampedAt == 0 || s.awaitsRoom(f)) {
+	if f.owesCheckpoint() && f.failures == 0 && (f.outOfSpaceAt == 0 || s.awaitsRoom(f)) {
 		return age
 	}
 	if f.log.MustSpill() {
@@ -475,7 +475,7 @@ func (s *Scheduler) inspect(f *File) (owed int64) {
 // spill would lack it too, and a full log is what then stops the writes. If the trouble is the file's
 // own, that shows: others find room, or it lasts although the disk has some.
 func (s *Scheduler) awaitsRoom(f *File) bool {
-	return s.checkpointedAt <= f.crampedAt && (s.loop.Since(f.crampedAt) < crampedFor ||
+	return s.checkpointedAt <= f.outOfSpaceAt && (s.loop.Since(f.outOfSpaceAt) < outOfSpaceFor ||
 		!s.space.Fits(space.InPlace, f.log.Bytes(f.log.Base()+1, f.log.Last()+1)))
 }
 

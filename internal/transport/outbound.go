@@ -8,9 +8,9 @@ import (
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
-// An outlet is a connection that this node has dialled, below TLS. Once it carries a link's frames, Write
+// An outboundConn is a connection that this node has dialled, below TLS. Once it carries a link's frames, Write
 // never waits, so that a round can send them itself.
-type outlet struct {
+type outboundConn struct {
 	net.Conn
 	framed bool // set before the link's goroutines start
 
@@ -18,7 +18,7 @@ type outlet struct {
 	backlog []byte     // at most a frame, since the next waits for drain
 }
 
-func (o *outlet) Write(p []byte) (_ int, err error) {
+func (o *outboundConn) Write(p []byte) (_ int, err error) {
 	if !o.framed {
 		return o.Conn.Write(p)
 	}
@@ -34,14 +34,14 @@ func (o *outlet) Write(p []byte) (_ int, err error) {
 	return len(p), nil
 }
 
-func (o *outlet) drained() bool {
+func (o *outboundConn) drained() bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return len(o.backlog) == 0
 }
 
 // drain waits until the kernel has all that was written.
-func (o *outlet) drain(limit time.Duration) (err error) {
+func (o *outboundConn) drain(limit time.Duration) (err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if len(o.backlog) > 0 {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestOnlyANodeThatIsBehindItselfGoesByItsPeers(t *testing.T) {
-	var s Strain
+	var s Saturation
 	var now time.Duration
 	for _, c := range []struct {
 		lasting          time.Duration
@@ -30,12 +30,12 @@ func TestOnlyANodeThatIsBehindItselfGoesByItsPeers(t *testing.T) {
 	}
 }
 
-func TestStrainOutlastsALullButAHitchIsSoonForgotten(t *testing.T) {
+func TestSaturationOutlastsALullButAHitchIsSoonForgotten(t *testing.T) {
 	for _, c := range []struct{ behind, remembered, forgotten time.Duration }{
 		{time.Second, 5 * time.Second, 10 * time.Second},
 		{10 * time.Minute, 2 * time.Minute, 3 * time.Minute},
 	} {
-		var s Strain
+		var s Saturation
 		for now := time.Duration(0); now <= c.behind; now += 50 * time.Millisecond {
 			s.Note(now, true)
 		}

@@ -11,12 +11,12 @@ import (
 	"github.com/flotilla-db/flotilla/internal/machine/poll"
 )
 
-// A lobby holds the connections that have been accepted, and not yet read from. Each has a slot, which
+// An acceptQueue holds the connections that have been accepted, and not yet read from. Each has a slot, which
 // bounds it.
 //
 // In a long queue that is served in order, everybody waits until they have given up, and so does each health
 // check. So the newest and the oldest leave by turns: the one is served in time, and the other cannot starve.
-type lobby struct {
+type acceptQueue struct {
 	mu      sync.Mutex
 	arrived sync.Cond
 	waiting []net.Conn
@@ -24,14 +24,14 @@ type lobby struct {
 	closed  bool
 }
 
-func (l *lobby) add(conn net.Conn) {
+func (l *acceptQueue) add(conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.waiting = append(l.waiting, conn)
 	l.arrived.Signal()
 }
 
-func (l *lobby) close() {
+func (l *acceptQueue) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.closed = true
@@ -39,7 +39,7 @@ func (l *lobby) close() {
 }
 
 // await reports whether there is a connection to take, once there is or will be none.
-func (l *lobby) await() bool {
+func (l *acceptQueue) await() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for len(l.waiting) == 0 && !l.closed {
@@ -48,7 +48,7 @@ func (l *lobby) await() bool {
 	return len(l.waiting) > 0
 }
 
-func (l *lobby) take() (conn net.Conn) {
+func (l *acceptQueue) take() (conn net.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.newest = !l.newest; l.newest {
