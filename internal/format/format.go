@@ -31,6 +31,8 @@ const (
 	// Entry is the header of an ordinary log entry, and Delta the changes to pages that it carries.
 	Entry = 1
 	Delta = 2
+	// EntryWithReceipts is Entry for the last piece of a unit that has some.
+	EntryWithReceipts = 2
 	// StagedDelta is a step of a unit that is too large for one delta.
 	StagedDelta = 3
 	// Membership is a group's configuration. It is MembershipWithTerms if it records terms,

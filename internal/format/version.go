@@ -10,12 +10,9 @@ type Version int
 
 // Each version says what it allows that the one before did not.
 const (
-	// First is the version of every cluster that has never been upgraded.
+	// First is the version of a cluster that was founded before there were any.
 	First Version = iota + 1
-	// Second allows:
-	//   - StagedDelta, and spooled rows in the response to a cursor.
-	//   - MembershipWithSuspension.
-	//   - EntryWithReceipts, and the tickets of forwarded calls.
+	// Second is that of 0.1.0. Both allow the same, since no earlier build can run beside that one.
 	Second
 
 	next

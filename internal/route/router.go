@@ -116,9 +116,10 @@ type Router struct {
 	calls            int // admitted and not finished
 	background       int // those of them that Drain does not wait for
 	bytes            int
-	lastID           uint64      // starts at random, so that a reply to an earlier run matches nothing
-	finalHere        []uint64    // attempts at this node; see MakeFinal
-	lastTicket       receipts.ID // its serial is zero until UseTickets
+	lastID           uint64   // starts at random, so that a reply to an earlier run matches nothing
+	finalHere        []uint64 // attempts at this node; see MakeFinal
+	lastTicket       receipts.ID
+	withoutTickets   bool // set only by tests, whose replicas may keep no receipts
 
 	directory Directory
 	names     cache[string]

@@ -10,16 +10,9 @@ import (
 // Each attempt at a call that may write, and has no key, gets a ticket. If it goes unanswered, the call asks
 // whoever leads next what became of it: see package receipts.
 
-// UseTickets may be called once every node of the cluster knows them.
-func (r *Router) UseTickets() {
-	r.mu.Lock()
-	defer r.unlock()
-	r.lastTicket.Serial = max(r.lastTicket.Serial, 1)
-}
-
 // issueTicket comes before each attempt at c.target.
 func (r *Router) issueTicket(c *call, now time.Duration) {
-	if r.lastTicket.Serial == 0 || c.Stage == database.Inquiring || c.ReadOnly || c.System || c.Key != "" {
+	if r.withoutTickets || c.Stage == database.Inquiring || c.ReadOnly || c.System || c.Key != "" {
 		return
 	}
 	r.lastTicket.Serial = max(r.lastTicket.Serial+1, uint64(r.epoch.UnixMicro()+now.Microseconds()))

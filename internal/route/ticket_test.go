@@ -11,7 +11,7 @@ import (
 // withTickets has x give tickets, and the replicas go by them. Each node leads in a term of its own.
 func withTickets(t *testing.T, test func(*world)) {
 	simulate(t, func(w *world) {
-		w.nodes["x"].UseTickets()
+		w.nodes["x"].withoutTickets = false
 		receipted := map[receipts.ID]bool{}
 		for name, term := range map[string]uint64{"a": 3, "b": 4, "c": 9} {
 			w.nodes[name].script = func(c database.Call) database.Reply {

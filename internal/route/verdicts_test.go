@@ -20,7 +20,7 @@ func withBills(t *testing.T, status database.Status, commits bool, test func(*bi
 	simulate(t, func(plain *world) {
 		w := &billedWorld{world: plain}
 		for name, n := range w.nodes {
-			n.UseTickets()
+			n.withoutTickets = false
 			n.script = func(c database.Call) database.Reply {
 				reply := database.Reply{Bill: database.Bill{Due: true}, Recorded: c.Key != ""}
 				switch leader := w.groups[1].leader; {

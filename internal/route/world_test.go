@@ -98,6 +98,7 @@ func simulate(t *testing.T, test func(w *world)) {
 
 func (n *node) boot() {
 	n.Router = New(Options{Name: n.name, Host: n, Databases: replicas{n}, Transport: n})
+	n.withoutTickets = true
 	n.SetDirectory(n.w)
 }
 

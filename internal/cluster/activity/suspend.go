@@ -13,7 +13,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/tenants"
 	"github.com/flotilla-db/flotilla/internal/cluster/topology"
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/multiraft/membership"
 	"github.com/flotilla-db/flotilla/internal/route"
@@ -75,9 +74,6 @@ func (m *Monitor) suspend(ctx context.Context, db tenants.Ref, to membership.Sus
 		return err
 	}
 	v, r := m.members.View(), route.Route{Group: e.Group, Nodes: e.Nodes}
-	if !v.Allows(format.Second) {
-		return fmt.Errorf("%w: the cluster's version has no suspensions yet; run `flotilla cluster upgrade`", outcome.ErrRefused)
-	}
 	config, _, err := m.groups.Confirm(reading, r)
 	if err != nil {
 		return err

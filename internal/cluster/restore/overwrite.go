@@ -11,7 +11,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/backup"
 	"github.com/flotilla-db/flotilla/internal/cluster/outcome"
 	"github.com/flotilla-db/flotilla/internal/database/staged"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 	"github.com/flotilla-db/flotilla/internal/pages"
 	"github.com/flotilla-db/flotilla/internal/sqlite"
@@ -132,7 +131,7 @@ func (b *Backup) carryOut(ctx context.Context, o order) (done Rewound, err error
 		}
 		if o.DryRun {
 			done = b.foresee(ctx, o, at, next.Mark)
-			return b.foreseeSize(ctx, o, f)
+			return nil
 		}
 		done, err = b.overwrite(ctx, o, f, last, next)
 		return err
@@ -171,26 +170,6 @@ func (b *Backup) foresee(ctx context.Context, o order, asked backup.At, reached 
 	return Rewound{Restored: Restored{o.Name, reached}, Commits: max(now.Head.Changed, kept) - kept}
 }
 
-// foreseeSize returns the refusal that a restore would meet for its size, if any.
-func (b *Backup) foreseeSize(ctx context.Context, o order, f *scratch) error {
-	if b.Allows(format.Second) {
-		return nil
-	}
-	present, err := b.Host.Export(ctx, o.Group)
-	if err != nil {
-		return errElsewhere
-	}
-	defer present.Close()
-	var size int64
-	if err = b.writeReceipt(f, present, receipt{}); err == nil {
-		size, err = f.Size()
-	}
-	if err == nil {
-		err = backup.Overwrite(ctx, pages.NewEstimate(present.Size()), present, io.NewSectionReader(f, 0, size))
-	}
-	return o.failure(err)
-}
-
 // failure explains an error that has left the database as it was.
 func (o order) failure(err error) error {
 	switch {
@@ -198,7 +177,7 @@ func (o order) failure(err error) error {
 		return nil
 	case errors.Is(err, pages.ErrTooLarge):
 		return fmt.Errorf("%w: that state differs by more than the 256 MiB that one write may change, "+
-			"so nothing has changed; raise the cluster's version, or %s", outcome.ErrRefused, o.detour())
+			"so nothing has changed; %s", outcome.ErrRefused, o.detour())
 	}
 	return fmt.Errorf("%w: restoring %q: %v", outcome.ErrNotApplied, o.Name, err)
 }
@@ -268,7 +247,7 @@ func (b *Backup) saveForUndo(ctx context.Context, o order) (bookmark string, _ e
 // difference returns the delta that makes a proposer's head the same as a file. If either is large, it stages the rest.
 func (b *Backup) difference(ctx context.Context, proposer *multiraft.Proposer, f *io.SectionReader) ([]byte, error) {
 	head := proposer.Head()
-	large := max(head.Size(), f.Size()) >= staged.LargeDatabase && b.Allows(format.Second) && staged.Prepare(proposer)
+	large := max(head.Size(), f.Size()) >= staged.LargeDatabase && staged.Prepare(proposer)
 	before := head.Pin().ForCopying() // which reads in long runs, and leaves the cache alone
 	defer before.Close()
 	if !large {

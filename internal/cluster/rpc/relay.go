@@ -90,7 +90,8 @@ func (m Method[Q, A]) CallFileAround(ctx context.Context, p *Peers, node string,
 	return readAnswer[A](node, body, err)
 }
 
-// CallAround is Call, which goes through one of others if the node is out of this one's reach.
+// CallAround starts the download, through one of others if the node is out of this one's reach.
+// It returns the file and its size.
 func (d Download[Q]) CallAround(ctx context.Context, p *Peers, node string, others []string, q Q) (
 	io.ReadCloser, int64, error) {
 	return p.postAround(ctx, node, others, string(d), q, nil)

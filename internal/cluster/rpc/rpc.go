@@ -161,12 +161,6 @@ func writeFile(w http.ResponseWriter, file io.Reader, size int64) {
 	}
 }
 
-// Call starts the download, and returns the file and its size.
-func (d Download[Q]) Call(ctx context.Context, p *Peers, node string, q Q) (
-	io.ReadCloser, int64, error) {
-	return p.post(ctx, node, string(d), q, nil)
-}
-
 func (p *Peers) post(ctx context.Context, node, method string, q any, file *upload) (
 	io.ReadCloser, int64, error) {
 	encoded, err := json.Marshal(q)

@@ -91,7 +91,7 @@ func TestFiles(t *testing.T) {
 		return io.NopCloser(io.MultiReader(strings.NewReader("half"), iotest.ErrReader(errKnown))),
 			8, nil
 	})
-	body, _, err := download.Call(t.Context(), p, node, 0)
+	body, _, err := download.CallAround(t.Context(), p, node, nil, 0)
 	if err == nil {
 		defer body.Close()
 		_, err = io.ReadAll(body)
@@ -181,7 +181,7 @@ func TestNobodyWaitsForEverOnAPausedNode(t *testing.T) {
 				file := io.NopCloser(bytes.NewReader(make([]byte, 1<<20)))
 				return &watchedBody{file, func() { ended <- errKnown }}, 1 << 20, nil
 			})
-			body, _, err := download.Call(t.Context(), p, "n", 0)
+			body, _, err := download.CallAround(t.Context(), p, "n", nil, 0)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -191,7 +191,7 @@ func TestNobodyWaitsForEverOnAPausedNode(t *testing.T) {
 		"that is called, and not watched": func(t *testing.T, ended chan error) {
 			p := startInBubble(t, everyNode)
 			p.Mux.HandleFunc("/", func(http.ResponseWriter, *http.Request) { <-t.Context().Done() })
-			go func() { _, _, err := download.Call(t.Context(), p, "n", 0); ended <- err }()
+			go func() { _, _, err := download.CallAround(t.Context(), p, "n", nil, 0); ended <- err }()
 			ends(t, time.Minute, ended)
 		},
 	} {
