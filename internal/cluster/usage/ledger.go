@@ -33,7 +33,6 @@ import (
 	"github.com/flotilla-db/flotilla/internal/cluster/work"
 	"github.com/flotilla-db/flotilla/internal/database"
 	"github.com/flotilla-db/flotilla/internal/disk"
-	"github.com/flotilla-db/flotilla/internal/format"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
@@ -221,8 +220,7 @@ func (l *Ledger) pending(group uint64) (tallies []directory.Tally, sizes []direc
 func (l *Ledger) save() error {
 	l.collect()
 	tallies, _ := l.pending(EveryGroup)
-	// An earlier build refuses a data directory with a file that it does not know.
-	if v := l.members.View(); len(tallies) == 0 || v == nil || !v.Allows(format.Second) {
+	if len(tallies) == 0 || l.members.View() == nil {
 		return nil
 	}
 	text, _ := json.Marshal(tallies) // of numbers and strings
