@@ -55,4 +55,19 @@ The runs below are single ones, on two CPUs of a busy machine, with a log of 256
 
 Of the three nodes none passed 752 MiB, which the `INSERT`'s first attempt took. `flotilla sql` printed 1.04 GB of CSV in 53 s at the leader and 59 s through another node, the first row after 16 s, in 44 MiB; the nodes peaked at 223 and 116 MiB.
 
-Not measured: 2 GiB on three nodes, a cloud's disk, and any of it at month end. A write of up to 256 MiB to a small database still goes as one delta: with that small log, one of 226 MiB had 147 of the neighbour's 709 writes refused.
+`large.TestMaintenance` ran once at 1,950 MiB, on three nodes that shared four CPUs and the disk of a busy machine, with the same log and neighbour. Its p99 beside nothing was 13 ms.
+The memory is the most that any node had had by then.
+
+| | Time | Peak memory | Neighbour's p99 | As a migration |
+|---|---|---|---|---|
+| `INSERT` of all rows | 42 s | 547 MiB | 31 ms | |
+| `CREATE INDEX` | 14 s | 547 MiB | 8 ms | 19 s, 571 MiB, 25 ms |
+| `UPDATE` of all | 36 s | 547 MiB | 12 ms | Two of them: 59 s, 571 MiB, 16 ms |
+| `DROP COLUMN` | 42 s | 547 MiB | 25 ms | 56 s, 613 MiB, 41 ms |
+| `VACUUM` | 17 s | 571 MiB | 19 ms | 58 s, 706 MiB, 24 ms |
+| 1.8 GiB of CSV | 45 s | 706 MiB | 21 ms | |
+| Export | 5 s | 706 MiB | 30 ms | |
+
+During the migration that dropped a column, 48 of the neighbour's 3,714 writes were refused because a node was overloaded. The cause was not found. No other call failed. Together the nodes took up to 21 GB of disk.
+
+Not measured: a cloud's disk, and any of it at month end. A write of up to 256 MiB to a small database still goes as one delta: with that small log, one of 226 MiB had 147 of the neighbour's 709 writes refused.

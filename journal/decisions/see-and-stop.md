@@ -31,6 +31,9 @@ Timing old and new alternately showed nothing there: 68, 73 and 70 µs before, a
 The plan had assumed 0.3 µs for a reading of the thread's clock, spread over the calls of a turn. It took about 1 µs here, and at month end a turn has hardly more than one call.
 A short turn is now charged its time by the ordinary clock. If it was preempted, that overcharges it by under 300 µs.
 
+Three later profiles, of 332,000 postings each at 68 to 73 µs, gave 0.78, 0.66 and 0.51 µs a posting for usage together with the clock that ends a statement.
+Keeping a forwarded call's bill [for a verdict](../bugs/usage-misses-calls.md) adds 0.03 µs (`billing.BenchmarkAnswered`). The minute's write to the directory is in neither.
+
 The three fields add 52 bytes to each statement's result, and results are stored under idempotency keys. So they became part of the phrases that abbreviate those, and a statement without rows
 reports whole milliseconds, which is nearly always 0. Deltas stayed at about 600 bytes a posting.
 
