@@ -37,20 +37,16 @@ const maxImportedKeys = 5_000_000
 // can have made of a database here. It returns an *ImportError if the fault is the file's. It does
 // not sync the file. A checkTime of zero is the default.
 func CheckImport(path string, checkTime time.Duration) error {
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	f, err := openImport(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	info, err := f.Stat()
+	size, err := removeChecksum(f.File, f.size)
 	if err != nil {
 		return err
 	}
-	size, err := removeChecksum(f, info.Size())
-	if err != nil {
-		return err
-	}
-	if err := checkHeader(f, size); err != nil {
+	if err := checkHeader(f.File, size); err != nil {
 		return err
 	}
 	limit := cmp.Or(checkTime, DefaultImportCheckTime) + time.Duration(size)*importTimePerByte
@@ -59,7 +55,7 @@ func CheckImport(path string, checkTime time.Duration) error {
 		thread := lockThread()
 		defer thread.release()
 		thread.lowerIfBusy(writerNiceness)
-		outcome <- checkContent(&importFile{f, size}, filepath.Dir(path), limit, size < info.Size())
+		outcome <- checkContent(&importFile{f.File, size}, filepath.Dir(path), limit, size < f.size)
 	}()
 	if err = <-outcome; err == schema.ErrSlowCheck {
 		return &ImportError{fmt.Sprintf("%s within %v; drop it in the file, or import through "+
@@ -90,23 +86,32 @@ func removeChecksum(f *os.File, size int64) (int64, error) {
 // EditImport runs SQL with System access on a file that CheckImport has passed.
 func EditImport(path string, edit func(*sqlite.Conn) error) (err error) {
 	defer sqlite.Contain(&err)
-	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	f, err := openImport(path)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	info, err := f.Stat()
-	if err != nil {
-		return err
-	}
 	o := FileOptions(filepath.Dir(path))
-	return asSystem(&importFile{f, info.Size()}, o, DefaultImportCheckTime, edit)
+	return asSystem(f, o, DefaultImportCheckTime, edit)
 }
 
 // An importFile is a sqlite.File.
 type importFile struct {
 	*os.File
 	size int64
+}
+
+func openImport(path string) (*importFile, error) {
+	f, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	info, err := f.Stat()
+	if err != nil {
+		f.Close()
+		return nil, err
+	}
+	return &importFile{f, info.Size()}, nil
 }
 
 func (f *importFile) Size() int64 { return f.size }
