@@ -15,33 +15,37 @@ import math
 import re
 import string
 import sys
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+Phase = dict[str, Any]  # one of the report's "phases"
 
 LETTERS = string.ascii_letters
 
 
-def number(value):
+def number(value: float | None) -> str:
     if value is None:
         return "inf"
     return f"{value:.0f}" if value >= 20 or value == int(value) else f"{value:.1f}"
 
 
-def letter(step):
+def letter(step: float) -> str:
     return LETTERS[max(0, min(len(LETTERS) - 1, round(step)))]
 
 
-def packed(letters):
+def packed(letters: Iterable[str]) -> str:
     runs = ((key, len(list(run))) for key, run in itertools.groupby(letters))
     return "".join(f"{key}{n}" if n > 2 else key * n for key, n in runs)
 
 
-def series(phase):
+def series(phase: Phase) -> str:
     p99 = (second["p99_ms"] for second in phase["seconds"])
     p = ("!" if ms is None else letter(4 * math.log2(max(ms, 4) / 4)) for ms in p99)
     r = (letter(20 * second["completed"] / phase["rate"]) for second in phase["seconds"])
     return f" p={packed(p)} r={packed(r)}"
 
 
-def summary(phase):
+def summary(phase: Phase) -> str:
     s, usage = phase["summary"], phase["summary"]["usage"]
     latency = "/".join(number(s[key]) for key in ("p50_ms", "p99_ms", "worst_window_p99_ms"))
     fields = {
@@ -63,7 +67,7 @@ def summary(phase):
     ])
 
 
-def details(phase):
+def details(phase: Phase) -> Iterator[str]:
     """Events are at:worst window's p99:windows hold after:seconds hold after:length."""
     keys = ("second", "worst_window_p99_ms", "windows_hold_after_s", "seconds_hold_after_s",
             "length_s")
@@ -77,7 +81,7 @@ def details(phase):
         yield "FAILED " + phase["error"][:200]
 
 
-def main(path):
+def main(path: str) -> None:
     with open(path) as file:
         report = json.load(file)
     for phase in report["phases"]:

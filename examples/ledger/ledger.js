@@ -24,6 +24,7 @@ export class Ledger {
   #database;
 
   // cluster is { url, token }: any node or a load balancer, and a token unless it is insecure.
+  /** @param {{url: string, token?: string}} cluster @param {string} firm */
   constructor(cluster, firm) {
     this.#cluster = cluster;
     this.#firm = encodeURIComponent(firm);
@@ -32,6 +33,7 @@ export class Ledger {
 
   // open creates the firm's database, its tables and the accounts, unless they are there.
   // It needs an admin token.
+  /** @type {(accounts: string[]) => Promise<void>} */
   async open(accounts) {
     const { url, token = "" } = this.#cluster;
     const create = { method: "PUT", headers: { authorization: `Bearer ${token}` } };
@@ -48,6 +50,7 @@ export class Ledger {
   // post records an entry and returns its id. lines maps accounts to cents, which add up to zero.
   // It is one batch and not an interactive transaction, so that it can be repeated as a whole.
   // After OutcomeUnknown, post the same entry with the error's key.
+  /** @type {(memo: string, lines: Record<string, number | bigint | string>, key?: string) => Promise<number>} */
   async post(memo, lines, key) {
     const amounts = Object.entries(lines).map(([account, cents]) => [account, BigInt(cents)]);
     if (amounts.reduce((sum, [, cents]) => sum + cents, 0n) !== 0n) {
@@ -63,6 +66,7 @@ export class Ledger {
   }
 
   // balances maps each account to its cents, counting every entry that has been acknowledged.
+  /** @type {() => Promise<Record<string, number>>} */
   async balances() {
     const sql = "SELECT name, balance FROM accounts ORDER BY name";
     const [{ rows }] = await batchOnce(this.#database, [sql], "read");

@@ -2,6 +2,8 @@ import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { createClient } from "@libsql/client/http"; // only HTTP can carry a key
 
+/** @import { Config, InStatement, ResultSet, TransactionMode } from "@libsql/client" */
+
 // Well within the ten minutes for which Flotilla remembers a key.
 const PATIENCE_MS = 60_000;
 const ATTEMPT_MS = 10_000;
@@ -13,6 +15,7 @@ export class OutcomeUnknown extends Error {
 
 // An HTTP error below 500. This attempt did not run, which says nothing of the others.
 export class Refused extends Error {
+  /** @param {number} status @param {string} body */
   constructor(status, body) {
     super(`HTTP ${status}: ${body}`);
     this.status = status;
@@ -20,12 +23,15 @@ export class Refused extends Error {
 }
 
 // Flotilla records these errors under the key, so they are the answer to every attempt.
+/** @type {(error: Error & {code?: string}) => boolean} */
 const isFinal = (error) => /^(SQLITE_|SQL_|ARGS_INVALID|RESPONSE_TOO_LARGE)/.test(error.code);
+/** @type {(error: Error & {code?: string, status?: number}) => boolean} */
 const isTransient = (error) =>
   ["NOT_APPLIED", "OUTCOME_UNKNOWN"].includes(error.code) || [408, 429].includes(error.status);
 
 // retry calls attempt until it gets an answer. The attempt must be safe to repeat.
 // inDoubt says that an attempt may have been applied already. No refusal can take that back.
+/** @type {<T>(attempt: () => Promise<T>, inDoubt?: boolean) => Promise<T>} */
 export async function retry(attempt, inDoubt = false) {
   const deadline = Date.now() + PATIENCE_MS;
   for (let pause = 20; ; pause = Math.min(2 * pause, 2000)) {
@@ -40,10 +46,12 @@ export async function retry(attempt, inDoubt = false) {
   }
 }
 
+/** @type {(cause: Error) => OutcomeUnknown} */
 const unknown = (cause) =>
   new OutcomeUnknown(`the outcome is unknown; the last attempt got: ${cause.message}`, { cause });
 
 // send is fetch with a timeout. It returns a success, or throws Refused or OutcomeUnknown.
+/** @type {(request: Request) => Promise<Response>} */
 export async function send(request) {
   let response, body;
   try {
@@ -62,6 +70,7 @@ export async function send(request) {
 // Every attempt has the same body and the same Idempotency-Key, so that a repeat gets the first
 // result back. After OutcomeUnknown, call it again with the error's key to find out.
 // A key that is passed in may have been sent before, so a refusal then ends in OutcomeUnknown too.
+/** @type {(config: Config, statements: InStatement[], mode: TransactionMode, earlierKey?: string) => Promise<ResultSet[]>} */
 export async function batchOnce(config, statements, mode, earlierKey = undefined) {
   const key = earlierKey ?? randomUUID();
   const url = config.url.replace(/^ws/i, "http"); // Flotilla serves both at one address

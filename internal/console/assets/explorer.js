@@ -7,6 +7,7 @@ const MATCHES_SHOWN = 10;
 const ROWS_SHOWN = 200;
 
 // The directory is in order of name, so a search is one page that starts just before the prefix.
+/** @type {(prefix: string) => Promise<void>} */
 async function search(prefix) {
   const last = String.fromCharCode(prefix.charCodeAt(prefix.length - 1) - 1);
   const after = encodeURIComponent(`${prefix.slice(0, -1)}${last}~`);
@@ -45,12 +46,14 @@ function showTransaction() {
 onNavigation(open);
 addEventListener("beforeunload", (event) => stream.inTransaction && event.preventDefault());
 
+/** @type {(value: {type: string, value?: string | number, base64?: string}) => HTMLElement} */
 function valueCell({ type, value, base64 }) {
   if (type === "null") return el("td", { className: "quiet" }, "NULL");
   if (type !== "blob") return el("td", { title: value }, String(value));
   return el("td", { className: "quiet" }, `blob of ${bytes(atob(base64).length)}`);
 }
 
+/** @type {(result: {cols: {name: string}[], rows: any[][], affected_row_count: number}, milliseconds: number) => void} */
 function showResult({ cols, rows, affected_row_count: changed }, milliseconds) {
   const summary = cols.length ? plural(rows.length, "row") : `${plural(changed, "row")} changed`;
   const cut = rows.length > ROWS_SHOWN ? `, the first ${ROWS_SHOWN} shown` : "";

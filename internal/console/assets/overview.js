@@ -36,6 +36,7 @@ every(2000, async () => {
   migrations = await call("v1/migrations").then((reply) => reply.migrations, () => migrations);
 });
 
+/** @type {(tone: string, headline: string, details: (Node | string)[], stale?: boolean) => void} */
 function setVerdict(tone, headline, details, stale = false) {
   $("#main").hidden = signedOut();
   $("#live").classList.toggle("stale", stale);
@@ -45,6 +46,7 @@ function setVerdict(tone, headline, details, stale = false) {
   document.title = tone === "good" ? "Flotilla" : `${headline} · Flotilla`;
 }
 
+/** @type {(error: Error) => void} */
 function showSilence(error) {
   const others = (overview?.nodes ?? [])
     .filter((node) => node.state === "up" && node.http !== location.host)
@@ -86,6 +88,7 @@ function replaceLinks(parent, ...children) {
   if (next.innerHTML !== parent.innerHTML && !parent.matches(":has(a:active)")) parent.replaceChildren(...next.childNodes);
 }
 
+/** @type {(findings: Record<string, any>[]) => void} */
 function showFindings(findings) {
   const shown = JSON.stringify(findings);
   if (shown === findingsShown) return; // or a command could not be selected and copied
@@ -116,6 +119,7 @@ function showFigures() {
 }
 
 // drawChart plots values from zero, the newest at the right edge.
+/** @type {(svg: SVGElement, values: number[]) => void} */
 function drawChart(svg, values) {
   const top = 1.1 * Math.max(...values, 1);
   const x = (i) => 100 - (100 * (values.length - 1 - i)) / (CHART_POINTS - 1);
@@ -124,6 +128,7 @@ function drawChart(svg, values) {
   svg.querySelector("polygon").setAttribute("points", `${x(0)},100 ${line} 100,100`);
 }
 
+/** @type {(text: string, value: number, max: number, className?: string) => HTMLElement} */
 const task = (text, value, max, className = "") =>
   el("p", { className }, text, el("progress", { max: Math.max(max, 1), value }));
 
@@ -164,6 +169,7 @@ $("#all-nodes").onclick = () => {
   showNodes();
 };
 
+/** @type {(node: Record<string, any>) => HTMLElement} */
 function nodeRow(node) {
   const tone = { up: "good", down: "bad" }[node.state] ?? "warn";
   const row = el("tr", { id: `node-${node.name}` },

@@ -3,15 +3,20 @@
 export const $ = (selector) => document.querySelector(selector);
 
 // Strings among the children become text, never markup: tenants choose what is shown here.
+/** @type {(tag: string, properties?: object, ...children: (Node | string)[]) => HTMLElement} */
 export function el(tag, properties = {}, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
   element.append(...children);
   return element;
 }
 
+/** @type {(...children: (Node | string)[]) => HTMLElement} */
 export const cell = (...children) => el("td", {}, ...children);
+/** @type {(text: string) => HTMLElement} */
 export const numberCell = (text) => el("td", { className: "n" }, text);
+/** @type {(name: string) => HTMLElement} */
 export const databaseLink = (name) => el("a", { href: `#${name}` }, name);
+/** @type {(text: string) => HTMLElement} */
 export const emptyRow = (text) =>
   el("tr", {}, el("td", { className: "quiet prose", colSpan: 9 }, text));
 
@@ -59,6 +64,7 @@ onNavigation(() => {
 
 // every calls refresh, one call at a time, while someone is looking. An answer that takes
 // long costs the nodes much, so it is asked for less often.
+/** @type {(interval: number, refresh: () => Promise<unknown>) => Promise<void>} */
 export async function every(interval, refresh) {
   while (!signedOut()) {
     const began = performance.now();
@@ -68,9 +74,12 @@ export async function every(interval, refresh) {
   }
 }
 
+/** @type {(n: number) => string} */
 export const count = (n) => Math.round(n).toLocaleString("en-US");
+/** @type {(n: number, noun: string) => string} */
 export const plural = (n, noun) => `${count(n)} ${noun}${n === 1 ? "" : "s"}`;
 
+/** @type {(n: number) => string} */
 export function bytes(n) {
   const power = Math.min(Math.floor(Math.log2(Math.max(n, 1)) / 10), 4);
   const scaled = n / 1024 ** power;
@@ -80,6 +89,7 @@ export function bytes(n) {
 
 // call sends a GET, or with a body a POST. It throws an Error with the node's message, which is
 // marked refused if the request is known to have changed nothing.
+/** @type {(path: string, options?: {body?: object, method?: string, timeout?: number}) => Promise<any>} */
 export async function call(path, { body, method = body ? "POST" : "GET", timeout = 10_000 } = {}) {
   const token = sessionStorage.getItem("token");
   const response = await fetch(path, {
@@ -100,6 +110,7 @@ export async function call(path, { body, method = body ? "POST" : "GET", timeout
 
 export const signedOut = () => !$("#sign-in").hidden;
 
+/** @type {(reason: string) => void} */
 function askForToken(reason) {
   if (signedOut()) return;
   sessionStorage.removeItem("token");

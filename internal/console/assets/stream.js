@@ -20,12 +20,14 @@ export class Stream {
     return this.transaction !== "none";
   }
 
+  /** @param {string} name @param {typeof import("./shared.js").call} call */
   constructor(name, call) {
     this.call = call;
     this.path = `db/${name}/v3/pipeline`;
   }
 
   // execute runs one statement. Unless it may write, it is never committed.
+  /** @type {(sql: string, writes: boolean) => Promise<any>} */
   async execute(sql, writes) {
     if (!sql.isWellFormed() || sql.includes("\0")) {
       throw new Error("Not run: the SQL holds a NUL or half of a character.");
@@ -68,6 +70,7 @@ export class Stream {
   }
 
   // admit refuses a statement that could commit part of the transaction.
+  /** @type {(sql: string) => void} */
   admit(sql) {
     if (ROLLS_BACK.test(sql)) return;
     if (this.transaction === "broken") {
@@ -79,6 +82,7 @@ export class Stream {
   }
 
   // noteFailure takes a statement that was not run, or perhaps was.
+  /** @type {(sql: string, perhaps: boolean) => void} */
   noteFailure(sql, perhaps) {
     if (this.transaction !== "open") return;
     if (!COMMITS.test(sql)) this.transaction = "broken";
