@@ -5,12 +5,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"syscall"
 	"time"
 
-	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft"
-	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
 // call is a client's read or write.
@@ -249,24 +246,6 @@ func (s *session) run(c call) error {
 		}
 	})
 	return nil
-}
-
-// excuses reports whether a fault accounts for an error from the head. One that fails while it
-// opens reports only that it is closed.
-func (s *session) excuses(err error) bool {
-	rot := s.p.node.mayFindDamage(s.db)
-	outdated := s.p.node.lacks == newDelta
-	callFailed := s.p.faulty[s.db] != nil || s.p.hasPanicked(s.db)
-	if errors.Is(err, pages.ErrDamaged) {
-		return rot
-	}
-	return errors.Is(err, syscall.ENOMEM) || errors.Is(err, syscall.ENOSPC) ||
-		isAny(err, s.p.faulty[s.db]) ||
-		errors.Is(err, pages.ErrScratch) && isAny(err, s.p.shared) ||
-		errors.Is(err, syscall.ENOENT) && s.db.fileLost[s.p.node.index] ||
-		errors.Is(err, pages.ErrStale) && s.db.hotLost[s.p.node.index] ||
-		errors.Is(err, pages.ErrClosed) && (rot || outdated || callFailed) ||
-		errors.Is(err, disk.ErrUnknownFormat) && outdated
 }
 
 // commit sometimes dawdles, like a thread that has lost its processor with a delta in its hands.

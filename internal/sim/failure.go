@@ -88,6 +88,8 @@ type troubles struct {
 	panicked map[*database]uint64
 	// shared are the errors of calls on what all replicas need.
 	shared []error
+	// failedAt is when a call last failed with each error.
+	failedAt map[error]time.Duration
 	// failures counts the failed calls, of which the first was at failingSince.
 	failures     int
 	failingSince time.Duration
@@ -144,6 +146,10 @@ func (p *process) demandWarning(op disk.Op, path string) {
 }
 
 func (p *process) noteFailed(path string, err error) {
+	if p.failedAt == nil {
+		p.failedAt = map[error]time.Duration{}
+	}
+	p.failedAt[err] = p.node.w.now
 	if db := p.node.w.ownerOf(path); db != nil {
 		p.faulty[db] = include(p.faulty[db], err)
 	} else {

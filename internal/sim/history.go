@@ -94,7 +94,6 @@ type database struct {
 	// lost beside one such, the last writes may take its log and a third disk's file: they are split.
 	// The group can join those, and has to. Salvage reads one disk at a time.
 	fileless [maxNodes]bool
-	split    bool
 	// hurt is set if it has lost a replica, and doomed if that may have been one too many.
 	hurt, doomed bool
 	// unsoundCopies is set if it was doomed with rot on some disks. Those may go on acknowledging writes

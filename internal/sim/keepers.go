@@ -19,7 +19,7 @@ import (
 func (w *world) confirmWaits(every time.Duration, while func() bool, hopeless []*node,
 	nodes ...*node) {
 	w.after(every, func() {
-		if !while() {
+		if !while() || w.unattended {
 			return
 		}
 		for _, n := range nodes {

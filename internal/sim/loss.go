@@ -89,13 +89,6 @@ func (w *world) mayLose(n *node, databases ...*database) bool {
 
 func (w *world) lose(n *node, databases ...*database) {
 	for _, db := range databases {
-		fileless := 0
-		for _, other := range w.nodes {
-			if other != n && db.fileless[other.index] {
-				fileless++
-			}
-		}
-		db.split = fileless == 1
 		if db.hurt = true; w.riskOf(n)(db) {
 			db.doomed = true
 			w.mark("group may have lost its majority")

@@ -16,7 +16,7 @@ import (
 
 // Whatever becomes of a group, each write that it has acknowledged must be on some disk in a form
 // that salvage can read. Only two things end that: the database's deletion, and faults that have
-// themselves destroyed every copy. Beside a file that has rotted, it may take two disks: see split.go.
+// themselves destroyed every copy. Beside a replica without a file, it may take two disks: see split.go.
 
 type replicaID struct{ group, replica uint64 }
 
@@ -114,10 +114,9 @@ func (w *world) audit() {
 // much as before.
 func (w *world) reckonLosses() {
 	for _, db := range w.databases {
-		if db.doomed || db.split {
+		if db.doomed {
 			db.reckonLoss()
 		}
-		db.split = false
 	}
 }
 
@@ -137,24 +136,15 @@ func (db *database) reckonLoss() {
 			db.unsoundCopies = true
 			continue
 		}
-		// One without a file may yet give up what it was told that the lost disk and another had.
-		if !db.split || !db.fileless[n.index] {
-			sound = append(sound, n.current())
-		}
-		if n.real != nil {
+		if sound = append(sound, n.current()); n.real != nil {
 			sound = append(sound, n.real.disk)
 		}
 	}
 	db.lost, db.left = db.tip, find{}
-	wanted := owed
-	// The lost disk's acknowledgements may still be on their way. Those writes are split just the same.
-	if last := db.versions[len(db.versions)-1]; db.split && owed == db.tip && last.extends(owed) {
-		db.lost, wanted = last, last
-	}
 	for _, mem := range sound {
 		// A power loss may yet keep all or nothing of what is not synced.
-		least := db.bestOf(w.salvage(mem.Synced()), wanted)
-		most := db.bestOf(w.salvage(mem.Clone()), wanted)
+		least := db.bestOf(w.salvage(mem.Synced()), owed)
+		most := db.bestOf(w.salvage(mem.Clone()), owed)
 		if least.version == nil || most.version == nil {
 			continue
 		}

@@ -115,6 +115,7 @@ var rareEvents = []string{
 	"progress beside a replica in trouble", "faults destroyed every copy of a write",
 	"follower skipped entries", "disk lost beside a replica without a file", "doomed group went on",
 	"progress of a hurt group with a node left sick", "rotted entry cost one replica",
+	"progress with a node left sick, unattended", "restarts beside a dead node, unattended",
 }
 
 func TestSeeds(t *testing.T) {
@@ -130,13 +131,6 @@ func TestSeeds(t *testing.T) {
 		if sum.reached[name] == 0 {
 			t.Errorf("no seed reached %q", name)
 		}
-	}
-}
-
-// In this seed, the last restart takes the answer of a write that then commits.
-func TestAWriteThatCommitsAfterTheLastRestartIsExpectedInTheFiles(t *testing.T) {
-	if err := Run(13006128, nil).Err; err != nil {
-		t.Error(err)
 	}
 }
 

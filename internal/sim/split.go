@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
@@ -11,20 +10,19 @@ import (
 	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
-// A replica whose file has rotted unseen may commit a write with one that has no file. That write is
-// split, just as if the rot had come after it: it takes the log of the second and the file of a third.
+// A replica may commit a write with one that has no file. If the first then loses its disk, or its file
+// rots or has rotted unseen, that write is split: it takes the log of the second and the file of a third.
 // Salvage cannot join those, so the audit does, and accepts nothing but the very bytes.
 
 // joins reports whether what is owed can be made of a find and the synced log of a replica without a
-// file, beside a third that has rotted. Nothing on the disk of that third counts for the log.
+// file, in a group that has lost a copy.
 func (h *history) joins(finds []find) bool {
 	db := h.db
-	if h != db.history || !slices.Contains(db.rotten[:], true) {
+	if h != db.history || !db.hurt {
 		return false
 	}
 	for _, n := range db.w.nodes {
-		others := db.rotten
-		if others[n.index] = false; !db.fileless[n.index] || !slices.Contains(others[:], true) {
+		if !db.fileless[n.index] {
 			continue
 		}
 		stream, _ := n.readSynced(db)

@@ -39,6 +39,8 @@ type world struct {
 	stricken *node
 	// sick is the node, if any, without which the rest must go on just now.
 	sick *node
+	// unattended is set once the operator has left for good.
+	unattended bool
 	// moves are the calls that ask for a database to be placed.
 	moves []*trip
 	// era counts the times that everything was healed. Repairs from before then are void.
