@@ -163,7 +163,7 @@ func New(o Options) *Cluster {
 		e.Revocations.SetFloor(auth.UnknownFloor)
 	}
 	o.Host.Subscribe(multiraft.Events{
-		Peer: c.peerChanged, Config: c.configChanged, Doubt: c.janitor.Doubt,
+		Peer: c.peerChanged, Config: c.configChanged, Doubt: c.janitor.Doubt, SetAside: c.Copies.Review,
 	})
 	return c
 }

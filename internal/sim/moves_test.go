@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/flotilla-db/flotilla/internal/multiraft"
 )
 
 // In these scenarios a move is under way, and the replicas disagree on who votes.
@@ -119,5 +121,25 @@ func TestALearnerThatIsDroppedFromAGrowingGroupLeavesNothingToPurge(t *testing.T
 		s.link(s.d, s.a).drops = nil
 		s.check(s.voters(s.a) == 3, "the group has grown")
 		s.check(len(s.d.process.engine.SetAsideCopies()) == 0, "d has set its replica aside")
+	})
+}
+
+// c has missed its removal, and is given another replica.
+func TestTheEngineAnnouncesAReplicaThatItSetsAside(t *testing.T) {
+	perform(t, func(s *scene) {
+		announced := 0
+		s.c.process.engine.Subscribe(multiraft.Events{SetAside: func() { announced++ }})
+		s.cut(s.c, s.nodes...)
+		s.move(s.a, s.a, s.b, s.d)
+		s.awaitPlacement(s.db)
+		s.move(s.a, s.a, s.b, s.c)
+		for _, n := range []*node{s.a, s.b, s.d} {
+			s.link(n, s.c).drops = containing("Removed")
+		}
+		s.mend(s.c, s.nodes...)
+		s.until("c to announce a copy", func() bool { return announced == 1 })
+		for _, n := range []*node{s.a, s.b, s.d} {
+			s.link(n, s.c).drops = nil
+		}
 	})
 }

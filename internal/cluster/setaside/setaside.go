@@ -35,7 +35,7 @@ const (
 	firstReview = 3 * time.Second
 	// reviewEvery is the pause while there are copies.
 	reviewEvery = 10 * time.Second
-	// lookEvery is the pause while there are none, since the engine makes some unannounced.
+	// lookEvery is the pause while there are none, since a start makes some unannounced.
 	lookEvery = time.Minute
 )
 

@@ -144,3 +144,26 @@ func TestARebuiltShardSparesADatabaseThatWasRescuedInPlaceSinceItsDeletion(t *te
 		})
 	}
 }
+
+// The engine sets a replica aside to make way for another, and the group moves on before it has built that.
+func TestACopyThatTheEngineAnnouncesGoesWithinSeconds(t *testing.T) {
+	t.Parallel()
+	simulate(t, 1, 5, func(w *world) {
+		w.settle()
+		group, m := w.any().create("acme"), w.machines
+		time.Sleep(5 * time.Minute)
+		w.placeOn(group, m[0].name, m[1].name, m[2].name)
+		var old *replica
+		w.locked(func() { old = m[0].replicas[group] })
+		w.placeOn(group, m[1].name, m[2].name, m[3].name)
+		time.Sleep(20 * time.Second)
+		w.locked(func() {
+			w.setAside(m[0], old, "its group is building another replica on this node")
+			m[0].process.events.SetAside()
+		})
+		time.Sleep(2 * time.Second)
+		if left := w.running(m[0]).SetAsideCopies(); len(left) > 0 {
+			t.Errorf("still set aside: %v", left)
+		}
+	})
+}
