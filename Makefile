@@ -24,10 +24,22 @@ export GOFLAGS := $(shell go env GOFLAGS) -tags=$(TAGS)
 # Where scripts/install-deps.sh puts a newer Node.js if the system's is too old.
 export PATH := $(CURDIR)/bin/node/node_modules/.bin:$(PATH)
 
-.PHONY: build demo quick test deps lint unit sim race race-database cluster soak fuzz clean
+.PHONY: build release demo quick test deps lint unit sim race race-database cluster soak fuzz clean
 
 build:
 	go build -trimpath -o "$(BINARY)" ./cmd/flotilla
+
+# The same SQLite as in `make build`, with the C library linked in. That library resolves names by
+# loading others, so Go's resolver takes its place. The linker warns of dlopen, which only SQLite's
+# load_extension would call, and that is forbidden. See journal/decisions/release-build.md.
+VERSION = $(shell sed -n 's/^const release = "\(.*\)"/\1/p' internal/format/build.go)
+RELEASE = flotilla-$(VERSION)-linux-$(shell go env GOARCH)
+DIST    = bin/release
+
+release:
+	go build -trimpath -tags $(TAGS),netgo,osusergo -ldflags '-linkmode=external -extldflags=-static' \
+		-o "$(DIST)/$(RELEASE)" ./cmd/flotilla
+	cd "$(DIST)" && sha256sum $(RELEASE) > $(RELEASE).sha256
 
 demo: build
 	"$(BINARY)" dev --demo

@@ -5,7 +5,8 @@ import (
 	"sync"
 )
 
-const release = "0.1.0-dev"
+// The Makefile reads this line.
+const release = "0.1.0"
 
 // Build names this binary for people: its release, and its commit if the build recorded that.
 // Nothing is decided by it.

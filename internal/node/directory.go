@@ -46,6 +46,10 @@ func inspect(fsys disk.FS, node string, log *slog.Logger) (none record.Record, _
 	if err := raftlog.CheckFormat(fsys, datadir.Log); err != nil {
 		return none, err
 	}
+	// A later build may have made files that this one does not know, and they must not be moved away.
+	if _, err := record.Read(fsys, node, slog.New(slog.DiscardHandler)); errors.Is(err, disk.ErrUnknownFormat) {
+		return none, err
+	}
 	names, err := fsys.List(".")
 	if err != nil {
 		return none, err

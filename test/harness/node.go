@@ -20,6 +20,8 @@ type Node struct {
 	Flags []string
 	// Binary, unless empty, is another build to start it with.
 	Binary string
+	// WorkDir, unless empty, is the directory that it runs in.
+	WorkDir string
 	// Stderr, if set, takes its log from the next start on, and Log then lacks that.
 	Stderr *os.File
 
@@ -95,7 +97,7 @@ func (n *Node) Start() {
 	defer log.Close()
 	fmt.Fprintf(log, "---- started at %s\n", time.Now().Format(time.StampMilli))
 	p := &process{cmd: Command(c.t, append(n.args, n.Flags...)...), done: make(chan struct{})}
-	p.cmd.Path = cmp.Or(n.Binary, p.cmd.Path)
+	p.cmd.Path, p.cmd.Dir = cmp.Or(n.Binary, p.cmd.Path), n.WorkDir
 	if c.options.OneCPU {
 		c.must(confine(p.cmd))
 	}

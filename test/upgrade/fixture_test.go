@@ -14,11 +14,14 @@ import (
 )
 
 // A fixture is testdata/RELEASE-ENDING.tar.gz: the data directories of a secure cluster of five, its
-// secret, and in factsFile what the release that wrote them answered last.
+// secret, its backup if it had one, and in factsFile what the release that wrote them answered last.
 
 const (
 	factsFile = "facts.json"
 	forever   = "36500d" // keys and tokens must not expire with the fixture's age
+	// A cluster keeps its backup's URL, so this one leads to wherever the fixture is unpacked.
+	backupDir = "backup"
+	backupURL = "file:///proc/self/cwd/" + backupDir
 )
 
 var options = harness.Options{
@@ -35,6 +38,35 @@ type facts struct {
 	Migrations []string
 	Held       string // a database that is to get no migration
 	SetAside   []setAside
+
+	// The rest is what d1d15c9 did not have.
+	Backup      bool
+	Suspended   string // a database that takes no writes
+	Scoped      []scopedToken
+	Day         string           // of the recording
+	RowsWritten map[string]int64 // on that day, before the last writes
+}
+
+// scopedToken has the statuses of its errors at /metrics and /v1/databases.
+type scopedToken struct {
+	Token, ID     string
+	Metrics, List int
+}
+
+func (k scopedToken) try(n *harness.Node) scopedToken {
+	status := func(path string) int {
+		return harness.Status(harness.Client{URL: n.URL, Token: k.Token}.Admin(http.MethodGet, path, nil, nil))
+	}
+	k.Metrics, k.List = status("/metrics"), status("/v1/databases")
+	return k
+}
+
+func rowsWritten(t *testing.T, n *harness.Node, name, day string) int64 {
+	var usage struct {
+		RowsWritten int64 `json:"rows_written"`
+	}
+	must(t, n.Admin(http.MethodGet, "/v1/databases/"+name+"/usage?from="+day+"&to="+day, nil, &usage))
+	return usage.RowsWritten
 }
 
 type database struct {
@@ -76,8 +108,14 @@ func command(t *testing.T, at *harness.Node, args ...string) *exec.Cmd {
 func awaitHealthy(t *testing.T, c *harness.Cluster) {
 	t.Helper()
 	c.WaitReady()
-	c.Eventually("the cluster is healthy", func() error {
-		if out, err := command(t, c.Nodes[0], "status").CombinedOutput(); err != nil {
+	awaitSuccess(t, c, "status")
+}
+
+// awaitSuccess repeats a command until it exits 0.
+func awaitSuccess(t *testing.T, c *harness.Cluster, args ...string) {
+	t.Helper()
+	c.Eventually(fmt.Sprint(args, " succeeds"), func() error {
+		if out, err := command(t, c.Nodes[0], args...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}
 		return nil

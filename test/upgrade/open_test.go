@@ -9,11 +9,13 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
 
 func TestReleasedDataOpensInPlace(t *testing.T) {
+	t.Parallel()
 	fixtures, _ := filepath.Glob("testdata/*.tar.gz")
 	if len(fixtures) == 0 {
 		t.Fatal("there are no fixtures")
@@ -29,6 +31,9 @@ func TestReleasedDataOpensInPlace(t *testing.T) {
 			}
 			startAll(t, c)
 			f.check(t, c)
+			if f.Backup {
+				f.checkBackupGoesOn(t, c)
+			}
 			f.goOn(t, c)
 		})
 	}
@@ -46,7 +51,7 @@ func unpack(t *testing.T, fixture string) (*harness.Cluster, facts) {
 	must(t, os.Rename(filepath.Join(dir, "secret"), c.SecretFile))
 	c.Token = f.Admin
 	for _, n := range c.Nodes {
-		n.Token = f.Admin
+		n.Token, n.WorkDir = f.Admin, dir
 		must(t, os.Rename(filepath.Join(dir, n.Name), n.Dir))
 	}
 	return c, f
@@ -78,6 +83,16 @@ func (f facts) check(t *testing.T, c *harness.Cluster) {
 		for _, k := range f.Tokens {
 			same(t, "a token at "+n.Name, k.try(n), k)
 		}
+		for _, k := range f.Scoped {
+			same(t, "a scoped token at "+n.Name, k.try(n), k)
+		}
+	}
+	// Usage is kept for 90 days. After that it only has to be readable.
+	day, _ := time.Parse(time.DateOnly, f.Day)
+	for name, want := range f.RowsWritten {
+		if got := rowsWritten(t, n, name, f.Day); got < want && time.Since(day) < 88*24*time.Hour {
+			t.Errorf("%s had written %d rows, and now %d", name, want, got)
+		}
 	}
 	for name, want := range f.Databases {
 		same(t, name, inspect(t, n, name), want)
@@ -108,6 +123,9 @@ func (f facts) lostItsMajority(name string) bool {
 // goOn changes each kind of thing that the release has stored.
 func (f facts) goOn(t *testing.T, c *harness.Cluster) {
 	n := c.Nodes[1]
+	if f.Suspended != "" {
+		run(t, command(t, n, "db", "resume", f.Suspended))
+	}
 	for _, name := range f.Deleted {
 		must(t, n.Create(name, nil))
 		same(t, "the migrations of a new database", inspect(t, n, name).Migrations, f.Migrations)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/flotilla-db/flotilla/test/harness"
 )
@@ -36,8 +37,9 @@ func TestRecord(t *testing.T) {
 	if *release == "" {
 		t.Skip("it runs only with -record")
 	}
-	c := harness.Prepare(t, options)
+	c, dir, first := harness.Prepare(t, options), t.TempDir(), *release == "d1d15c9"
 	for _, n := range c.Nodes {
+		n.WorkDir = dir
 		n.Start()
 	}
 	c.Eventually("the cluster is founded", func() error {
@@ -56,7 +58,13 @@ func TestRecord(t *testing.T) {
 	r.do("migrate", writeMigrations(t, schema))
 	r.write("first")
 	r.issue("before the rescue", r.names...)
-	r.rescue("rescued")
+	r.rescue("rescued", first)
+	if r.Backup = !first; r.Backup {
+		r.do("backup", "start", backupURL, "--keep", forever)
+		r.issueScoped()
+		r.Suspended = "globex"
+		r.do("db", "suspend", r.Suspended, "--writes-only")
+	}
 	r.issue("before a revocation of globex", r.names...)
 	r.issue("of a database that is deleted", "gone")
 	r.do("db", "revoke", "globex")
@@ -96,6 +104,21 @@ func (r *recorder) issue(note string, names ...string) {
 	}
 }
 
+// issueScoped revokes its last token, and one of a database's, by id.
+func (r *recorder) issueScoped() {
+	issue := func(args ...string) (k scopedToken) {
+		must(r.t, json.Unmarshal([]byte(r.do(append(args, "--ttl", forever, "--json")...)), &k))
+		return k
+	}
+	for _, scope := range []string{"metrics", "observe", "admin", "admin"} {
+		r.Scoped = append(r.Scoped, issue("token", "create", "--scope", scope, "--subject", "test"))
+	}
+	one := issue("db", "token", "initech")
+	r.Tokens = append(r.Tokens, token{Note: "revoked by its id", Database: "initech", Token: one.Token})
+	r.do("token", "revoke", one.ID)
+	r.do("token", "revoke", r.Scoped[3].ID)
+}
+
 // write makes enough keyed calls in one database that its keys have summaries too.
 func (r *recorder) write(memo string) {
 	for _, name := range r.names {
@@ -110,7 +133,7 @@ func (r *recorder) write(memo string) {
 }
 
 // rescue gives up two of a database's nodes, which then return and set their replicas aside.
-func (r *recorder) rescue(name string) {
+func (r *recorder) rescue(name string, endsWait bool) {
 	for _, name := range r.names {
 		r.c.Eventually(name+" is level", func() error { return r.n.Healthy(name) })
 	}
@@ -119,11 +142,12 @@ func (r *recorder) rescue(name string) {
 	lost := []*harness.Node{r.c.Node(d.Replicas[0].Node), r.c.Node(d.Replicas[1].Node)}
 	harness.Kill(lost...)
 	r.n = r.c.Node(d.Replicas[2].Node)
-	// Under d1d15c9, a rescue that ends a node's wait leaves a floor under all tokens.
-	r.n.Kill()
-	r.n.Flags = []string{"--strict-start"}
-	r.n.Start()
-	r.n.Flags = nil
+	if endsWait { // which under d1d15c9 leaves a floor under all tokens
+		r.n.Kill()
+		r.n.Flags = []string{"--strict-start"}
+		r.n.Start()
+		r.n.Flags = nil
+	}
 	r.c.Eventually("everything is rescued", func() error {
 		return command(r.t, r.n, "db", "rescue", "--all", "--accept-data-loss",
 			"--lost", lost[0].Name+","+lost[1].Name).Run()
@@ -142,10 +166,22 @@ func (r *recorder) end(ending string, how func(...*harness.Node)) {
 	for i, k := range r.Tokens {
 		r.Tokens[i] = k.try(r.n)
 	}
+	for i, k := range r.Scoped {
+		r.Scoped[i] = k.try(r.n)
+	}
+	if r.Backup {
+		r.Day, r.RowsWritten = time.Now().UTC().Format(time.DateOnly), map[string]int64{}
+		for _, name := range r.names {
+			r.RowsWritten[name] = rowsWritten(t, r.n, name, r.Day)
+		}
+	}
 	r.write("last-" + ending)
 	r.Databases = map[string]database{}
 	for _, name := range r.names {
 		r.Databases[name] = inspect(t, r.n, name)
+	}
+	if r.Backup && ending == "stopped" { // after the crash, the next build must save the rest
+		awaitSaved(t, r.c)
 	}
 	how(r.c.Nodes...)
 
@@ -154,6 +190,9 @@ func (r *recorder) end(ending string, how func(...*harness.Node)) {
 	must(t, err)
 	must(t, os.WriteFile(filepath.Join(dir, factsFile), text, 0o644))
 	run(t, exec.Command("cp", r.c.SecretFile, dir))
+	if r.Backup {
+		run(t, exec.Command("cp", "-a", filepath.Join(r.n.WorkDir, backupDir), dir))
+	}
 	for _, n := range r.c.Nodes {
 		run(t, exec.Command("cp", "-a", n.Dir, filepath.Join(dir, n.Name)))
 	}
