@@ -10,7 +10,10 @@ RUN make build BINARY=/flotilla
 
 FROM debian:bookworm-slim
 RUN useradd --system --uid 10001 flotilla && install -d -o flotilla -m 0700 /var/lib/flotilla
+# Backup to S3 needs the authorities' certificates, which this image lacks.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
 COPY --from=build /flotilla /usr/local/bin/flotilla
+COPY deploy/node.sh /usr/local/bin/flotilla-node
 USER 10001
 ENV FLOTILLA_DATA=/var/lib/flotilla FLOTILLA_HTTP=:8080 FLOTILLA_PEER=:7070
 VOLUME /var/lib/flotilla
