@@ -81,6 +81,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 - [directory.md](directory.md): names, and creates and deletes that survive a crash.
 - [proof.md](proof.md): what may be destroyed, rescued or removed, and on whose word.
 - [rescue.md](rescue.md): why a rescue makes a new group, and a directory is rebuilt once.
+- [release-build.md](release-build.md): a static binary, the gates that were dropped, and containers.
 - [cluster-version.md](cluster-version.md): upgrades that can be undone until an operator says otherwise.
 - [balancing.md](balancing.md): repair and balance without a planner.
 - [cells.md](cells.md): how nodes are grouped, and what broke at each size.

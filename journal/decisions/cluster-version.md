@@ -19,12 +19,16 @@ disk, on a copy from before, or when it was put back in the middle of the reques
 which ends the node with the same code. Such a node has written the record of a start by then, in a format that both builds read. A newcomer
 that cannot read the version is not listed.
 
-A new cluster gets the newest version that all its founders read. One from d1d15c9 is at version 1, as is a new one today: that upgrade changes the
+A new cluster gets the newest version that all its founders read. One from d1d15c9 is at version 1: that upgrade changes the
 log at the first start, since an old build that could still run would promise without keepers.
 
 **Tests.** `upgrade.TestTheClusterVersionRisesOnlyWhenAllCanFollow` builds the same code with one more version, through Go's `-overlay`, so the
 product needs no switch for it. Under writes it rolls forward and back, raises the version, and tries the old build on a current, an old and an empty
-directory. No format differs between the two, so the first real gate will need a test of its own.
+directory. That build has a new kind of log record, of entry and of message, and prints when it first uses each: none before the version
+rises, and all at every node after it. Every client's keyed calls go on while each node is away.
+
+One thing stood in a later release's way. A directory's names were checked before its version, so a file that a later build had added got
+"Flotilla did not make this; move it away" and exit 1. The version is now read first.
 
 `upgrade.TestReleasedDataOpensInPlace` opens what d1d15c9 itself wrote. The fixtures hold that build's own answers beside its files, so the test
 compares with those and not with what we remember of it. With the default log, the two archives took 5.6 MB, nearly all of it compressed zeros;
