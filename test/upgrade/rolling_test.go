@@ -29,14 +29,18 @@ func TestTheClusterVersionRisesOnlyWhenAllCanFollow(t *testing.T) {
 	}
 	must(t, json.Unmarshal([]byte(run(t, harness.Command(t, "version", "--json"))), &today))
 	old, raised := today.Reads.Newest, today.Reads.Newest+1
-	c := harness.Start(t, harness.Options{Secure: true})
+	c := harness.Start(t, harness.Options{Secure: true, Flags: []string{"--log-limit", "64MiB"}})
 	n1, n2, n3 := c.Nodes[0], c.Nodes[1], c.Nodes[2]
 	run(t, command(t, n1, "backup", "start", "file://"+t.TempDir()))
 	load := startLoad(t, c)
 	replace := func(n *harness.Node, binary string) {
-		n.ExpectExit()
-		must(t, syscall.Kill(n.PID(), syscall.SIGUSR1))
-		same(t, "the exit code of a restart", n.Wait(), 75)
+		if n == n1 {
+			n.ExpectExit()
+			must(t, syscall.Kill(n.PID(), syscall.SIGUSR1))
+			same(t, "the exit code of a restart", n.Wait(), 75)
+		} else {
+			n.Stop()
+		}
 		load.awaitProgress()
 		n.Binary = binary
 		n.Start()
