@@ -20,7 +20,7 @@ func (w *world) outlastOneUnattended() {
 	})
 	w.run(steadyFor)
 	w.unattended = true
-	sick := w.victim()
+	sick, era := w.victim(), w.era
 	w.afflict(sick)
 	w.tracef("the operator has left, and all are well but %s", sick.name)
 	if len(w.nodes) >= 5 && sick.process == nil && !w.strict {
@@ -28,7 +28,11 @@ func (w *world) outlastOneUnattended() {
 		for _, n := range w.someNodes(1 + w.rng.IntN(len(w.nodes))) {
 			if n != sick {
 				n.crash(w.oneIn(2))
-				w.after(w.around(time.Second), n.boot)
+				w.after(w.around(time.Second), func() {
+					if w.era == era {
+						n.boot()
+					}
+				})
 			}
 		}
 		w.mark("restarts beside a dead node, unattended")
