@@ -21,6 +21,10 @@ restored a second, and kept the third down: the two served the revoked admin tok
 and a look goes by what is known, as at a survivor. Asking whether the engine has admitted the disk would not do, since it admits an empty one.
 Outside the root's cell few nodes ever read the root, so there one more than half is enough, which allows for one such disk.
 
+**Two disks that forgot.** The whole cell was not enough either. In 2 of 122 [restores among three](../measurements/old-disks.md), one node had missed the revocation, one was restored, and the third ran without
+its volume. All three answered, and served the token. So in the root's cell, nodes that have not read the root no longer vouch for a token that the cluster made, however many they are
+(`simulation.TestAWholeCellThatHasNotReadTheRootMayHaveMissedARevocation`). Another cell that is cut off from the root still allows for only one such disk: otherwise it would take none of those tokens while the root is away.
+
 **The way in.** A node that is out of touch cannot tell a revoked token from the operator's: in one history the token was revoked behind the cut, in the other those machines
 are dead, and the node sees the same in both. The guide's recovery is run with an ordinary admin token at just such a node. At first `status`, `/metrics`, `cluster init`,
 `node confirm` and `db rescue` went by the revocations that the node could learn of, so a token whose revocation had answered 200 could still start a rescue.

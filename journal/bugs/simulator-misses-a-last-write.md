@@ -13,6 +13,6 @@ write under way. That got no answer, and the next leader rightly committed it. N
 the last version that a client saw. A first fix did that for every database, and a second reader showed it to be less strict: a planted fault, which never folds a file
 that has had no entry since the start, was caught in none of 1,000 seeds instead of 8. The same 8 catch it now.
 
-**Test.** `sim.TestAWriteThatCommitsAfterTheLastRestartIsExpectedInTheFiles`. It plays that seed, so a change to the engine may take it past the case.
+**Test.** `sim.TestAWriteThatCommitsAfterTheLastRestartIsExpectedInTheFiles`.
 
 **Cost.** Runs with such a restart end a little later.
