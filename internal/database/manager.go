@@ -58,7 +58,7 @@ type Options struct {
 	MaxResultSize int
 	// MaxMemory bounds a connection, changed pages included (512 MiB; readers get a quarter).
 	MaxMemory int64
-	// MayStage reports whether the cluster's version allows writes that are too large for one delta, and
+	// MayStage reports whether the disk may take writes that are too large for one delta, and
 	// cursors that are too large for one response (never).
 	MayStage func() bool
 	// MaxCallTime bounds the statements of one call together (30 s).

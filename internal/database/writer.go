@@ -244,7 +244,7 @@ func (t *tenant) fail(j *job, err error) {
 		return
 	}
 	if errors.Is(err, pages.ErrTooLarge) {
-		err = &sqlite.Error{Code: "SQLITE_TOOBIG", Message: err.Error() + "; split it up, or run `flotilla cluster upgrade`"}
+		err = &sqlite.Error{Code: "SQLITE_TOOBIG", Message: err.Error() + "; split it up"}
 	}
 	switch e, ok := statementError(err); {
 	case !ok:
