@@ -132,7 +132,7 @@ func Decode(b []byte) (*Topology, error) {
 
 func (t *Topology) check() error {
 	if t.Format != format.Topology {
-		return fmt.Errorf("%w: %d", ErrFormat, t.Format)
+		return fmt.Errorf("%w: %d; see \"From a build with other formats\" in CHANGELOG.md", ErrFormat, t.Format)
 	}
 	if reads := format.Readable(); !reads.Has(t.ClusterVersion) {
 		return fmt.Errorf("%w: the cluster is at version %d, and this build reads %v. "+
