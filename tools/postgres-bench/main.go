@@ -40,7 +40,7 @@ func run(ctx context.Context) (err error) {
 	pflag.Var(&p.cpus, "node-cpus", "the five nodes' CPUs, such as 0-4")
 	pflag.StringVar(&p.bin, "bin", "/usr/lib/postgresql/15/bin", "where PostgreSQL's programs are")
 	pflag.IntVar(&p.port, "port", 21400, "first of fifteen ports")
-	pflag.IntVar(&p.connections, "connections", 40, "connections to each primary")
+	pflag.IntVar(&p.connections, "connections", 0, "connections to each primary (default 40, or 80 on disks of their own)")
 	pflag.StringArrayVar(&p.settings, "set", nil, "one more line of postgresql.conf")
 	pflag.Parse()
 	err = cmp.Or(config.ApplyShape(pflag.CommandLine), config.Check(bench.Elsewhere))
@@ -51,6 +51,10 @@ func run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if hardware.OwnDisk() { // where each commit keeps its connection for longer
+		p.connections = cmp.Or(p.connections, 80)
+	}
+	p.connections = cmp.Or(p.connections, 40)
 	if err := hardware.CheckRoom(nodes); err != nil {
 		return err
 	}

@@ -68,13 +68,14 @@ max_parallel_workers_per_gather = 0
 )
 
 // tuning returns the settings that fit the three servers of a node into its memory and disk, and
-// then those of the command line.
+// then those of the command line. journal/measurements/release-comparisons.md has the others that were tried.
 func (p *postgres) tuning() (lines []string) {
 	if memory := p.machines.Memory; memory != 0 {
-		lines = []string{fmt.Sprintf("shared_buffers = %dMB", memory/6>>20), "wal_buffers = 16MB"}
+		lines = []string{fmt.Sprintf("shared_buffers = %dMB", memory/4>>20), "wal_buffers = 16MB"}
 	}
 	if p.machines.OwnDisk() {
-		lines = append(lines, fmt.Sprintf("max_wal_size = %dMB", p.machines.DiskSize/9>>20))
+		lines = append(lines, fmt.Sprintf("max_wal_size = %dMB", p.machines.DiskSize/5>>20),
+			"wal_compression = lz4", "commit_delay = 5000")
 	}
 	return append(lines, p.settings...)
 }
