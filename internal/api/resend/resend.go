@@ -34,7 +34,7 @@ const (
 var (
 	ErrRepeat = errors.New("an equal statement on another connection may have been applied without its answer " +
 		"arriving. This one was not run, since database/sql may have sent it in that one's place. " +
-		"If it is meant to run, put it in a transaction, or use HTTP")
+		"If it is meant to run, put it in a transaction, or use HTTP. Call db.Close() before a program exits")
 	// ErrIdle is an ErrRepeat where that connection looks idle. Its next request would end the doubt.
 	ErrIdle    = fmt.Errorf("%w", ErrRepeat)
 	ErrUnnoted = errors.New("too few nodes could take note of this write; send it again, or use HTTP")
