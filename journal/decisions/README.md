@@ -122,3 +122,7 @@ One file for each: the problem, every option with its numbers, and what failed.
 
 - [simulator.md](simulator.md): a whole cluster from one seed.
 - [fault-tests.md](fault-tests.md): real processes under load while things fail.
+
+**The source**
+
+- [names-and-parts.md](names-and-parts.md): the large types that were split, and the old and new words.
