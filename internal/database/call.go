@@ -151,5 +151,5 @@ type Reply struct {
 	Bill Bill
 }
 
-// Replayed is the Message of an OK whose Body an earlier attempt made.
+// Replayed is the Message of an OK whose Body an earlier attempt made, and whose rows only that attempt can count.
 const Replayed = "replayed"

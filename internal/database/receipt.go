@@ -1,9 +1,11 @@
 package database
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/flotilla-db/flotilla/internal/buffers"
+	"github.com/flotilla-db/flotilla/internal/multiraft/codec"
 	"github.com/flotilla-db/flotilla/internal/multiraft/receipts"
 )
 
@@ -33,6 +35,7 @@ func (t *tenant) inquire(j *job) {
 		return
 	}
 	t.leadership.Inquire(j.Ticket, func(outcome receipts.Outcome, answer []byte, err error) {
+		bill, answer := cutBill(answer)
 		response, _ := expand(answer, maxReceipted)
 		switch {
 		case err != nil:
@@ -41,8 +44,8 @@ func (t *tenant) inquire(j *job) {
 			t.answer(j, Reply{Status: Void})
 		case len(response) > 0:
 			t.m.metrics.replays.Inc()
-			j.bill = Bill{Due: true}
-			t.answer(j, Reply{Status: OK, Body: response, Message: Replayed, Recorded: true})
+			j.bill = bill // in place of the attempt's own, whose node may be dead
+			t.answer(j, Reply{Status: OK, Body: response, Recorded: true})
 		default:
 			t.answer(j, notApplied("the call's receipt, if it has one, is not at hand"))
 		}
@@ -61,9 +64,25 @@ func receiptsOf(held []*job) []byte {
 			continue
 		}
 		if answer = answer[:0]; len(j.response) <= maxReceipted && len(list) < maxReceipts {
-			answer = abbreviate(answer, j.response)
+			answer = abbreviate(appendBill(answer, j.bill), j.response)
 		}
 		list = receipts.Append(list, j.Ticket.ID, answer)
 	}
 	return buffers.Clone(list)
+}
+
+// billMark begins an answer that has its call's rows before the response. No response begins so.
+const billMark = 0xff
+
+func appendBill(answer []byte, b Bill) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(append(answer, billMark), uint64(b.RowsWritten)), uint64(b.RowsReturned))
+}
+
+func cutBill(answer []byte) (_ Bill, rest []byte) {
+	if len(answer) == 0 || answer[0] != billMark {
+		return Bill{Due: true}, answer
+	}
+	d := codec.NewDecoder(answer[1:])
+	b := Bill{Due: true, RowsWritten: int64(d.Uint()), RowsReturned: int64(d.Uint())}
+	return b, d.Rest()
 }

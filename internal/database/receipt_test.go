@@ -89,20 +89,30 @@ func TestAWriteWhoseResponseIsTooLargeForAReceiptIsNotCalledVoid(t *testing.T) {
 	}
 }
 
+func TestAReceiptsReplayCountsTheCallWithItsRows(t *testing.T) {
+	h := withTable(t, Options{})
+	call, inquiry := ticketed(h, PipelineV3, body("", "INSERT INTO t VALUES (2), (3)", "SELECT a FROM t", closeStream))
+	<-h.submit(call)
+	h.m.TakeUsage() // lost with the leader
+	if r := <-h.submit(inquiry); r.Status != OK || r.Message == Replayed {
+		t.Errorf("the first attempt would count too: %+v", r)
+	}
+	if got := h.m.TakeUsage()[1]; got.Calls != 1 || got.RowsWritten != 2 || got.RowsReturned != 3 {
+		t.Errorf("it counted as %+v", got)
+	}
+}
+
 func TestAReplayIsMarkedAndCountsAsACallWithoutRows(t *testing.T) {
 	h := withTable(t, Options{})
-	call, inquiry := ticketed(h, PipelineV3, body("", "INSERT INTO t VALUES (2), (3)", closeStream))
 	keyed := Call{Kind: PipelineV3, Key: "k", Body: body("", "INSERT INTO t VALUES (4), (5)", closeStream)}
-	for _, attempts := range [][2]Call{{call, inquiry}, {keyed, keyed}} {
-		if first := <-h.submit(attempts[0]); first.Message != "" || first.Bill != (Bill{Due: true, RowsWritten: 2}) {
-			t.Errorf("the first attempt got %+v", first)
-		}
-		h.m.TakeUsage()
-		if again := <-h.submit(attempts[1]); again.Message != Replayed || again.Bill != (Bill{Due: true}) {
-			t.Errorf("the second attempt got %+v", again)
-		}
-		if got := h.m.TakeUsage()[1]; got.Calls != 1 || got.RowsWritten != 0 {
-			t.Errorf("it counted as %+v", got)
-		}
+	if first := <-h.submit(keyed); first.Message != "" || first.Bill != (Bill{Due: true, RowsWritten: 2}) {
+		t.Errorf("the first attempt got %+v", first)
+	}
+	h.m.TakeUsage()
+	if again := <-h.submit(keyed); again.Message != Replayed || again.Bill != (Bill{Due: true}) {
+		t.Errorf("the second attempt got %+v", again)
+	}
+	if got := h.m.TakeUsage()[1]; got.Calls != 1 || got.RowsWritten != 0 {
+		t.Errorf("it counted as %+v", got)
 	}
 }

@@ -21,9 +21,12 @@ Status: fixed
 in a tally of its own if it must subtract, since tallies only grow. A report first has all such verdicts delivered. A replay says that it is one in its reply's message, which was empty, so no format changed.
 The engine names a replica as it leaves, and a removal first has the node write its counts.
 
-**What remains.** The bills that await a verdict are in memory. If either node restarts before they are in touch again, a call that was in flight keeps its first count: without its rows, or,
+At first that left a write without a key counted without its rows, if its leader died. Its receipt now carries them, in three more bytes. The leader that replays it counts all, and the first attempt nothing.
+A receipt without them still reads.
+
+**What remains.** The bills that await a verdict are in memory. If either node restarts before they are in touch again, a call that was in flight keeps its first count: without its rows if it had a key, or,
 if the old leader saved its count, once too often. If two attempts at one call are lost and the second committed, its rows are not counted. A correction goes to the day on which it arrives.
 
-**Tests.** `route.TestACallThatOutlivesItsLeaderCountsOnce`, `database.TestAReplayIsMarkedAndCountsAsACallWithoutRows`, and those in `cluster/simulation/usage_test.go`.
+**Tests.** `route.TestACallThatOutlivesItsLeaderCountsOnce`, `database.TestAReceiptsReplayCountsTheCallWithItsRows`, `database.TestAReplayIsMarkedAndCountsAsACallWithoutRows`, and those in `cluster/simulation/usage_test.go`.
 
 **Found by.** The outside check of the promises.
