@@ -30,7 +30,7 @@ type Config struct {
 	Phases   []string // each [TIMESx]NAME[@RATE][/DURATION]
 	Part     int      // this generator's number, from 0
 	Parts    int
-	Own      []int  // the ranks of this generator's busy firms; empty: they are dealt out
+	Own      []int  // the ranks of this generator's firms; empty: they are dealt out
 	Meter    string // the one node whose usage it reads; empty: its share of them
 	StartAt  int64  // Unix time of the first phase; 0: as soon as possible
 	Out      string // where the report goes, without an extension; empty: nowhere
@@ -89,7 +89,7 @@ func (c *Config) Flags(f *pflag.FlagSet) {
 	f.StringVar(&c.Label, "label", c.Label, "name of the system or build in reports")
 	f.IntVar(&c.Parts, "parts", c.Parts, "number of generators that share the databases and rate")
 	f.IntVar(&c.Part, "part", c.Part, "which of those generators this is, from 0")
-	f.IntSliceVar(&c.Own, "own", nil, "this generator's busy firms by number, such as one cell's")
+	f.IntSliceVar(&c.Own, "own", nil, "this generator's firms by number, such as one cell's")
 	f.StringVar(&c.Meter, "meter", "", "read the usage of this `URL` only, not of a share of nodes")
 	f.Int64Var(&c.StartAt, "start-at", 0, "Unix time at which all the generators begin")
 }
@@ -199,8 +199,8 @@ func (c *Config) plan() (steps []step, err error) {
 		return nil, errors.New("--part must be from 0 to --parts minus 1")
 	case c.Busy < c.Parts || c.Busy > c.Databases || c.Scale <= 0:
 		return nil, errors.New("--busy must be from --parts to --databases, and --scale positive")
-	case slices.ContainsFunc(c.Own, func(rank int) bool { return rank < 0 || rank >= c.Busy }):
-		return nil, errors.New("--own must list numbers from 0 to --busy minus 1")
+	case slices.ContainsFunc(c.Own, func(rank int) bool { return rank < 0 || rank >= c.Databases }):
+		return nil, errors.New("--own must list numbers from 0 to --databases minus 1")
 	case len(c.Rates) == 0 || slices.Min(c.Rates) <= 0:
 		return nil, errors.New("--rate must be positive")
 	case slices.Min(slices.Concat(c.Transactions, c.Reports, []int{c.Pages})) < 0:

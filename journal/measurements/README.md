@@ -6,6 +6,7 @@ Runs and checks, each with its commit and method. [docs/performance.md](../../do
 - [twice-the-rush.md](twice-the-rush.md): 30,000/s, a kill and a pause, against d1d15c9.
 - [bars-at-full-size.md](bars-at-full-size.md): the bars for speed and faults, at full size on a quiet machine.
 - [a-hundred-machines.md](a-hundred-machines.md): whether a hundred machines keep the rate per node of five.
+- [a-thousand-machines.md](a-thousand-machines.md): a million databases on a thousand machines of one core.
 - [posting-cost.md](posting-cost.md): what one write costs its leader.
 - [benchmark-method.md](benchmark-method.md): what each shape sends, and what each figure counts.
 - [executor-cost.md](executor-cost.md): what a call costs around SQLite.

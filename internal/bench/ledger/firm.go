@@ -131,20 +131,22 @@ const (
 
 // Firms returns part i of n of the firms, the largest and busiest first. Each generator takes
 // one part, so it alone knows its firms' histories and can audit them by itself.
-// If busy lists ranks, those are the part's busy firms instead of the ones dealt to it.
-func (s Shape) Firms(i, n int, busy ...int) []*Firm {
+// If own lists ranks, those are the part's busy firms instead of the ones dealt to it. If any of
+// them is a quiet firm's, it is dealt no quiet ones either.
+func (s Shape) Firms(i, n int, own ...int) []*Firm {
 	total := 0.0
 	for rank := range s.Busy {
 		total += s.load(rank)
 	}
 	var firms []*Firm
-	ranks := slices.Sorted(slices.Values(busy))
-	for round := 0; round*n < s.Databases; round++ {
+	ranks := slices.Sorted(slices.Values(own))
+	ownsQuiet := len(ranks) > 0 && ranks[len(ranks)-1] >= s.Busy
+	for round := 0; round*n < s.Databases && !ownsQuiet; round++ {
 		rank := round*n + i
 		if round%2 == 1 { // dealing back and forth evens out the parts' loads
 			rank = round*n + n - 1 - i
 		}
-		if rank < s.Databases && (rank >= s.Busy || len(busy) == 0) {
+		if rank < s.Databases && (rank >= s.Busy || len(own) == 0) {
 			ranks = append(ranks, rank)
 		}
 	}
