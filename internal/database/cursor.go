@@ -106,13 +106,18 @@ func (x *executor) rowsTo(w io.Writer, s *sqlite.Stmt, width int) (err error) {
 	return err
 }
 
-// endSpooling offers the call's files, or closes them if it has no response.
-func (x *executor) endSpooling(failure *error) {
+// endSpooling closes the call's files if it has no response. Otherwise they are offered with its answer, however long
+// its commit takes. That goes for any answer, since a receipt may yet bring the response.
+func (x *executor) endSpooling(j *job, failure *error) {
 	for _, file := range x.spooled {
-		if *failure == nil {
-			file.Offer()
-		} else {
+		if *failure != nil {
 			file.Close()
+			continue
+		}
+		done := j.done
+		j.done = func(r Reply) {
+			file.Offer()
+			done(r)
 		}
 	}
 	x.spooled, x.spooledBytes = nil, 0

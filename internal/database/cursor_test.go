@@ -5,6 +5,8 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/flotilla-db/flotilla/internal/database/spool"
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -59,4 +61,29 @@ func TestSmallStepsAfterALargeOneTakeNoFiles(t *testing.T) {
 	if rows := bytes.Count(reply.Body, []byte(`"row":`)); rows != 101 {
 		t.Errorf("got %d rows: %v %s", rows, reply.Status, reply.Message)
 	}
+}
+
+func TestSpooledRowsOutlastASlowCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := withLargeTable(t, Options{MaxResultSize: 16 << 10})
+		for _, sql := range []string{updateLarge + " RETURNING id", updateLarge + " WHERE id < 1000 RETURNING id"} {
+			h.set(func() { h.paused = true })
+			answer := h.submit(Call{Kind: Cursor, Body: []byte(`{"batch":{"steps":[{"stmt":{"sql":` + quote(sql) + `}}]}}`)})
+			time.Sleep(2 * time.Minute)
+			h.set(func() { h.paused = false })
+			reply, files := <-answer, 0
+			for line := range bytes.Lines(reply.Body) {
+				if spooled, ok := hrana.ParseSpooled(line); ok {
+					file, _, err := h.m.OpenSpooled(spooled.ID)
+					if files++; err != nil {
+						t.Fatalf("%s: %v", sql, err)
+					}
+					file.Close()
+				}
+			}
+			if files != 1 {
+				t.Errorf("%s: %v, with %d files", sql, reply.Status, files)
+			}
+		}
+	})
 }

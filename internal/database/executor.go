@@ -171,7 +171,7 @@ func (x *executor) reset() {
 // run runs the loaded call, and returns its response and the transaction that it leaves open.
 // After an error none is open, but the call may have committed others to the connection's file.
 func (x *executor) run(t *tenant, j *job, conn *sqlite.Conn, c conditions) (_ []byte, _ *transaction, err error) {
-	defer x.endSpooling(&err)
+	defer x.endSpooling(j, &err)
 	defer sqlite.Contain(&err)
 	defer conn.Repay()
 	x.running.Store(conn)

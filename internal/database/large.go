@@ -150,7 +150,7 @@ func (t *tenant) send(x *executor, j *job, draft *pages.Draft) (_ []byte, err er
 	defer func() { err = cmp.Or(x.hide(nil), err) }()
 	x.beginStatement([]byte("COMMIT"))
 	return staged.Send(t.leadership, draft, func() error {
-		if t.m.spool.Keep(t.group); x.stopped.Load() {
+		if x.stopped.Load() {
 			return multiraft.ErrStopped
 		}
 		x.watch.Lock()

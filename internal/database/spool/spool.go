@@ -17,7 +17,7 @@ import (
 const (
 	// A node has at most maxFiles, and one database no more than it leaves to the others.
 	maxFiles = 64
-	// unclaimedFor is how long a file waits to be opened once its call has ended. The reply may have been lost.
+	// unclaimedFor is how long a file waits to be opened once its call is answered. The reply may have been lost.
 	unclaimedFor = 30 * time.Second
 	blockSize    = 256 << 10
 )
@@ -74,17 +74,6 @@ func (f *File) Offer() {
 			unclaimed.Close()
 		}
 	})
-}
-
-// Keep starts the wait of a database's files over, since their call has yet to be answered.
-func (fs *Files) Keep(group uint64) {
-	fs.mu.Lock()
-	defer fs.mu.Unlock()
-	for _, f := range fs.waiting {
-		if f.group == group {
-			f.expiry.Reset(unclaimedFor)
-		}
-	}
 }
 
 // Close removes it.

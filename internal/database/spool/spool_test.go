@@ -9,25 +9,24 @@ import (
 	"github.com/flotilla-db/flotilla/internal/pages"
 )
 
-func TestAFileExpiresUnlessItIsKept(t *testing.T) {
+func TestAFileExpiresOnlyOnceItIsOffered(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		head := pages.NewPool(disk.NewMem(nil), pages.Options{}).Store("d", "t", pages.Position{}).Head()
 		var fs Files
-		var ids []string
+		var files []*File
 		for group := range uint64(2) {
 			f, err := fs.Create(group, head.Scratch(func(int64) bool { return true }))
 			if err != nil {
 				t.Fatal(err)
 			}
-			f.Offer()
-			ids = append(ids, f.ID)
+			files = append(files, f)
 		}
-		for range 5 {
-			time.Sleep(unclaimedFor / 2)
-			fs.Keep(1)
-		}
+		files[0].Offer()
+		time.Sleep(2 * unclaimedFor)
+		files[1].Offer()
+		time.Sleep(unclaimedFor / 2)
 		for group, want := range []error{ErrGone, nil} {
-			if _, _, err := fs.Open(ids[group]); err != want {
+			if _, _, err := fs.Open(files[group].ID); err != want {
 				t.Errorf("opening that of group %d: %v", group, err)
 			}
 		}
