@@ -26,3 +26,15 @@ func (h *Host) ReadChanges(ctx context.Context, group, after uint64, most int) (
 		h.engine.ReadChanges(group, after, most, done)
 	}, nil)
 }
+
+// Retain is that of the [multiraft.Retainer]. It does not wait.
+func (h *Host) Retain(r commit.Retention) { h.post(func() { h.engine.Retainer().Retain(r) }) }
+
+// Release is that of the [multiraft.Retainer], with an index for each group. It does not wait, and keeps the map.
+func (h *Host) Release(indexes map[uint64]uint64) {
+	h.post(func() {
+		for group, index := range indexes {
+			h.engine.Retainer().Release(group, index)
+		}
+	})
+}

@@ -4,11 +4,13 @@ import (
 	"errors"
 
 	"github.com/flotilla-db/flotilla/internal/commit"
+	"github.com/flotilla-db/flotilla/internal/multiraft/datadir"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 	"github.com/flotilla-db/flotilla/internal/pages"
+	"github.com/flotilla-db/flotilla/internal/raftlog"
 )
 
-// The calls here are for the consumers of committed changes. None wakes a group, and none holds the log.
+// The calls here are for the consumers of committed changes. None wakes a group.
 
 // Committed is what a replica has of its group's history.
 type Committed struct {
@@ -21,6 +23,8 @@ type Committed struct {
 	// ever acknowledged, as far as it can tell without asking. Otherwise its Position is zero.
 	Current bool
 	commit.Position
+	// Retains says that its log keeps entries which only a consumer may need. See [Retainer].
+	Retains bool
 }
 
 func (g *group) committed() Committed {
@@ -37,15 +41,25 @@ func (g *group) committed() Committed {
 }
 
 // Committed describes a group's replica, if the node has one.
-func (e *Engine) Committed(id uint64) (Committed, bool) {
+func (e *Engine) Committed(id uint64) (c Committed, ok bool) {
 	if g := e.groups[id]; g != nil {
-		return g.committed(), true
+		c, ok = g.committed(), true
+	} else if d := e.dormancy.byGroup[id]; d != nil {
+		c, ok = d.committed(e.node), true
 	}
-	if d := e.dormancy.byGroup[id]; d != nil {
-		return d.committed(e.node), true
-	}
-	return Committed{}, false
+	c.Retains = e.wal.Retains(id)
+	return c, ok
 }
+
+// A Retainer is the node's log, as far as it keeps changes for their consumer.
+type Retainer interface {
+	Retain(commit.Retention)
+	// Release says that the consumer needs no change of a group up to an index.
+	Release(group, index uint64)
+}
+
+// Retainer returns it.
+func (e *Engine) Retainer() Retainer { return e.wal }
 
 // Tap is [files.Scheduler.Tap].
 func (e *Engine) Tap(buffer *commit.Buffer) {
@@ -83,8 +97,9 @@ func (e *Engine) PinCommitted(id uint64) (Pinned, error) {
 }
 
 // ReadChanges reads from any replica's log the applied changes that follow an entry, as far as most bytes of
-// entries complete them. If those entries are gone, it starts at the last checkpoint instead. The run may be
-// empty. Its From has the file's version at a checkpoint or after a change of one piece, and otherwise none.
+// entries complete them. If those entries are gone, it starts at the first checkpoint since that still has
+// its own. The run may be empty. Its From has the file's version at a checkpoint or after a change of one piece,
+// and otherwise none.
 func (e *Engine) ReadChanges(id, after uint64, most int, done func(*commit.Run, error)) {
 	g, err := e.find(id)
 	if err == nil && (g.state != running || !e.serving() || g.file.Unusable()) {
@@ -101,8 +116,8 @@ func (e *Engine) ReadChanges(id, after uint64, most int, done func(*commit.Run, 
 		read = g.log.Read(after+1, end, most)
 	}
 	if read == nil && base >= after {
-		from = g.file.BasePosition()
-		read = g.log.Read(base+1, end, most)
+		from = checkpointSince(g.log.Stored(), after)
+		read = g.log.Read(from.Index+1, end, most)
 	}
 	run := commit.NewRun(id, g.config.Name, from)
 	if read == nil {
@@ -113,4 +128,14 @@ func (e *Engine) ReadChanges(id, after uint64, most int, done func(*commit.Run, 
 		stored, err := read.Run()
 		return errors.Join(err, entries.AddTo(run, entries.FromLog(stored)))
 	}, func(err error) { done(run, err) })
+}
+
+// checkpointSince returns the first of a stream's bases that is not before an entry, or else the zero position.
+func checkpointSince(log *raftlog.Stream, index uint64) commit.Position {
+	for _, b := range log.Bases() {
+		if record, err := datadir.DecodeBase(b.Data); b.Index >= index && err == nil && !record.Damaged {
+			return commit.Position{Index: b.Index, File: record.Version, Changed: record.Changed}
+		}
+	}
+	return commit.Position{}
 }

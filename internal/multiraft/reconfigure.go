@@ -83,6 +83,9 @@ func (l *leader) reconcile() bool {
 	if replica == 0 {
 		return false
 	}
+	if next.Voters() < g.config.Voters() && !g.config.System() && g.log.AwaitsRelease(min(g.config.Index, g.file.Changed())) {
+		return true // the newcomer's log begins after changes that the old voter's may have to keep
+	}
 	if kind == pb.ConfChangeRemoveNode {
 		if m := g.members.find(replica); m.absent && !m.Learner && !l.hasQuorumWithout(m) {
 			return true

@@ -44,6 +44,7 @@ type reclaimer struct {
 	trimmed   int64  // the files before it may be freed, by a trim that is durable
 	permanent int64  // bounds the size of all records that move forward for ever
 	reads     []*Read
+	retention
 
 	lastSpill   uint64       // numbers the spill files
 	spilled     int64        // the size of those that streams have
@@ -161,7 +162,7 @@ func (l *Log) vacateNext(visits *int) bool {
 func (l *Log) dropOldest(visits *int) bool {
 	oldest := &l.spans[0]
 	for n := len(oldest.streams); n > 0; n-- {
-		if *visits--; *visits < 0 {
+		if *visits--; *visits < 0 || oldest.streams[n-1].holds(l.spans[1].start) {
 			return false
 		}
 		oldest.streams[n-1].dropBefore(l.spans[1].start)

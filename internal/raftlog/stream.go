@@ -48,6 +48,7 @@ type Stream struct {
 
 	rot      error // see Rot
 	listedIn int64 // the start of the last span that lists this stream
+	retained
 }
 
 // An entryRef is all that memory holds of an entry.
@@ -214,13 +215,17 @@ func (s *Stream) footprint() int64 {
 }
 
 func (s *Stream) setBase(b Base) {
+	s.rememberBase(b.Index)
 	s.log.permanent -= s.footprint()
 	s.base, s.basePos = b, s.log.openAt
+	s.pruneEarlier()
 	s.log.permanent += s.footprint()
 	s.log.list(s)
 }
 
-func (s *Stream) clear() { s.first, s.termBefore, s.entries = s.base.Index+1, s.base.Term, nil }
+func (s *Stream) clear() {
+	s.first, s.termBefore, s.entries, s.earlier = s.base.Index+1, s.base.Term, nil, nil
+}
 
 func (s *Stream) unlink() {
 	s.log.permanent -= s.footprint()
@@ -238,6 +243,7 @@ func (s *Stream) drop(n int) {
 	if len(s.entries) == 0 {
 		s.entries = nil // a quiet group keeps no array
 	}
+	s.pruneEarlier()
 }
 
 // dropBefore forgets the entries that will be gone with the log before pos.
@@ -249,7 +255,7 @@ func (s *Stream) dropBefore(pos int64) {
 
 // settle joins the entries that replay found to the base it found, and reports whether they fit.
 func (s *Stream) settle() bool {
-	switch {
+	switch s.pruneEarlier(); {
 	case s.basePos == nowhere:
 		return false
 	case len(s.entries) == 0:
@@ -258,6 +264,8 @@ func (s *Stream) settle() bool {
 		return false
 	case s.base.Index == s.first-1:
 		s.termBefore = s.base.Term
+	case len(s.earlier) > 0 && s.earlier[0].Index == s.first-1:
+		s.termBefore = s.earlier[0].Term
 	default:
 		s.drop(1) // the term before it may have been freed
 	}

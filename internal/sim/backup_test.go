@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
-	"maps"
+	"math"
 	"os"
 	"slices"
 	"sync"
@@ -64,6 +64,9 @@ func performBacked(t *testing.T, script func(*backedScene)) {
 					}
 					b.turn.Unlock()
 					time.Sleep(time.Minute) // in which they end
+					for _, saver := range b.savers {
+						saver.Retain(commit.NoConsumer)
+					}
 					b.turn.Lock()
 				}()
 				b.pass(time.Second)
@@ -106,6 +109,9 @@ func (s *backedScene) startSaver(n *node) {
 			return 1 << 30
 		},
 	})
+	for _, db := range s.databases[1:] { // which no saver knows of
+		n.process.engine.Retainer().Release(db.id, math.MaxUint64)
+	}
 	s.savers[n] = source
 	go source.Run(ctx)
 }
@@ -142,6 +148,7 @@ func (v *simSaver) Replicas() (all []saver.Replica) {
 		if c, ok := e.Committed(v.s.db.id); ok {
 			all = append(all, saver.Replica{
 				Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
+				Retains: c.Retains,
 			})
 		}
 		return nil
@@ -151,6 +158,36 @@ func (v *simSaver) Replicas() (all []saver.Replica) {
 
 func (v *simSaver) Tap(b *commit.Buffer) {
 	v.on(func(e *multiraft.Engine) error { e.Tap(b); return nil })
+}
+
+func (v *simSaver) Retain(r commit.Retention) {
+	v.on(func(e *multiraft.Engine) error { e.Retainer().Retain(r); return nil })
+}
+
+func (v *simSaver) Release(indexes map[uint64]uint64) {
+	for group, index := range indexes {
+		v.on(func(e *multiraft.Engine) error { e.Retainer().Release(group, index); return nil })
+	}
+}
+
+func (v *simSaver) AskLeaders(_ context.Context, groups []uint64, answer func(map[uint64]uint64)) {
+	for _, other := range v.members() {
+		answer(other.Releasable(groups))
+	}
+}
+
+// members returns the savers that run beside the database's replicas.
+func (v *simSaver) members() (savers []*simSaver) {
+	v.on(func(e *multiraft.Engine) error {
+		c, _ := e.Committed(v.s.db.id)
+		for _, name := range c.Config.Nodes() {
+			if saver := v.s.savers[v.s.node(name)]; saver != nil {
+				savers = append(savers, saver)
+			}
+		}
+		return nil
+	})
+	return savers
 }
 
 func (v *simSaver) Pin(_ context.Context, group uint64) (saver.Snapshot, commit.Position, error) {
@@ -190,11 +227,9 @@ func (v *simSaver) ReadChanges(ctx context.Context, group, after uint64, most in
 }
 
 func (v *simSaver) MendElsewhere(ctx context.Context, group uint64, head backup.Point) *backup.Object {
-	var others []*simSaver
-	v.on(func(*multiraft.Engine) error { others = slices.Collect(maps.Values(v.s.savers)); return nil })
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	for _, other := range others {
+	for _, other := range v.members() {
 		if o, err := other.MendFrom(ctx, group, head); o != nil && err == nil {
 			return o
 		}
@@ -235,6 +270,7 @@ func (s *backedScene) restore(index uint64) *version {
 
 func TestEveryAcknowledgedWriteIsRestoredRightlyOrInAListedGap(t *testing.T) {
 	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second) // the history begins with its first base
 		acknowledged, last, away := map[uint64]*version{}, uint64(0), false
 		toggleOutage := func() {
 			from, to := s.bucket, s.bucket+".away"

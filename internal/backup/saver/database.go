@@ -31,6 +31,8 @@ type database struct {
 	ahead []backup.Object
 	// owed is a state that no pack is going to bring the chain to, unless one has.
 	owed backup.Point
+	// released is what the node has been told that it need not keep.
+	released uint64
 	// queued counts the packs with its changes that are on their way.
 	queued int
 	base   baseState
@@ -211,6 +213,7 @@ func (s *Saver) scan() {
 			if r.Current {
 				led[r.Group], p.led = s.see(r, at, p.began), r.Database
 			}
+			p.tenant, p.retains = r.Name != "", r.Retains
 			present[r.Group] = p
 		}
 		for group, p := range s.replicas {
@@ -226,6 +229,8 @@ func (s *Saver) scan() {
 type presence struct {
 	began time.Time       // before its database did, if that is known
 	led   backup.Database // zero unless the node has led it
+
+	tenant, retains bool
 }
 
 func (s *Saver) see(r Replica, at, began time.Time) *database {

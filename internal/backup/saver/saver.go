@@ -5,9 +5,10 @@
 // acknowledged uploads after that. Whatever a chain lacks, for any reason, is mended in one way: from a
 // replica's log, or if that is gone by a new base. So buffers and spools may drop what they like, and
 //
-//  1. the store never delays a write, and never holds the log;
+//  1. the store never delays a write, and while it is away does not hold the log;
 //  2. every acknowledged write is saved, counted in the lag, or inside a listed gap;
-//  3. a database that has not changed is not woken, and nothing is uploaded for it.
+//  3. a database that has not changed is not woken, and nothing is uploaded for it;
+//  4. while the store works, the replicas keep each change until it is saved ([commit.UntilReleased]).
 package saver
 
 import (
@@ -50,6 +51,8 @@ type Replica struct {
 	// Founded is multiraft.Committed.Founded, and Rescued says that its first file was another group's.
 	Founded *commit.Position
 	Rescued bool
+	// Retains is multiraft.Committed.Retains.
+	Retains bool
 }
 
 // A Snapshot is a pinned file.
@@ -63,6 +66,11 @@ type Source interface {
 	Replicas() []Replica
 	// Tap has the changes that the node applies as a leader put into a buffer, or with nil no longer.
 	Tap(*commit.Buffer)
+	// Retain and Release are those of a host.Host.
+	Retain(commit.Retention)
+	Release(indexes map[uint64]uint64)
+	// AskLeaders calls [Saver.Releasable] at the nodes that may lead some groups, and passes each answer on.
+	AskLeaders(ctx context.Context, groups []uint64, answer func(map[uint64]uint64))
 	Pin(ctx context.Context, group uint64) (Snapshot, commit.Position, error)
 	// ReadChanges is multiraft.Engine.ReadChanges.
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
@@ -171,6 +179,9 @@ func (s *Saver) Run(ctx context.Context) {
 		s.open(a)
 	}
 	go s.watchKey(lasting)
+	var retaining sync.WaitGroup
+	defer retaining.Wait() // or it could undo what the caller sets next
+	retaining.Go(func() { s.retain(ctx) })
 	select {
 	case <-s.opened:
 	case <-ctx.Done():
@@ -182,6 +193,7 @@ func (s *Saver) Run(ctx context.Context) {
 	go s.readBackDeleted(ctx)
 	go s.markEnds(ctx)
 	go s.sweepRest(ctx)
+	go s.releaseFollowers(ctx)
 	light, bases := &crew{next: (*database).nextLightJob}, &crew{next: (*database).nextBaseJob}
 	for range planners {
 		go s.work(ctx, light)

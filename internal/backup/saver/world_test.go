@@ -273,6 +273,10 @@ func (n *nodeSource) Replicas() (replicas []Replica) {
 	return replicas
 }
 
+func (n *nodeSource) Retain(commit.Retention)                                       {}
+func (n *nodeSource) Release(map[uint64]uint64)                                     {}
+func (n *nodeSource) AskLeaders(context.Context, []uint64, func(map[uint64]uint64)) {}
+
 func (n *nodeSource) Tap(b *commit.Buffer) {
 	defer n.lock()()
 	n.buffer = b

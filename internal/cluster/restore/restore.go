@@ -34,15 +34,16 @@ import (
 )
 
 const (
-	callProbe    rpc.Method[string, rpc.None]     = "backup-probe"
-	callReport   rpc.Method[inquiry, report]      = "backup-report"
-	callVerify   rpc.Method[rpc.None, rpc.None]   = "backup-verify"
-	callDrill    rpc.Method[rpc.None, rpc.None]   = "backup-drill"
-	callTidy     rpc.Method[rpc.None, rpc.None]   = "backup-tidy"
-	callFlush    rpc.Method[rpc.None, rpc.None]   = "backup-flush"
-	callRecovery rpc.Method[rpc.None, *Recovery]  = "backup-recovery"
-	callMend     rpc.Method[hole, *backup.Object] = "backup-mend"
-	callProgress rpc.Method[rpc.None, []Progress] = "backup-progress"
+	callProbe    rpc.Method[string, rpc.None]            = "backup-probe"
+	callReport   rpc.Method[inquiry, report]             = "backup-report"
+	callVerify   rpc.Method[rpc.None, rpc.None]          = "backup-verify"
+	callDrill    rpc.Method[rpc.None, rpc.None]          = "backup-drill"
+	callTidy     rpc.Method[rpc.None, rpc.None]          = "backup-tidy"
+	callFlush    rpc.Method[rpc.None, rpc.None]          = "backup-flush"
+	callRecovery rpc.Method[rpc.None, *Recovery]         = "backup-recovery"
+	callMend     rpc.Method[hole, *backup.Object]        = "backup-mend"
+	callProgress rpc.Method[rpc.None, []Progress]        = "backup-progress"
+	callRelease  rpc.Method[retained, map[uint64]uint64] = "backup-releasable"
 	// These must reach the group's leader.
 	callSaved   rpc.Method[want, saved]       = "backup-saved"
 	callOrder   rpc.Method[order, orderState] = "backup-restore"
@@ -68,6 +69,8 @@ type Host interface {
 	DiskBudget() *budget.Budget
 	Seize(ctx context.Context, group uint64) (*multiraft.Proposer, error)
 	Tap(*commit.Buffer)
+	Retain(commit.Retention)
+	Release(indexes map[uint64]uint64)
 	PinCommitted(ctx context.Context, group uint64) (multiraft.Pinned, error)
 	ReadChanges(ctx context.Context, group, after uint64, most int) (*commit.Run, error)
 }
@@ -136,6 +139,7 @@ func New(o Options) *Backup {
 	callReport.Handle(b.Peers, b.report)
 	callSaved.Handle(b.Peers, b.savedHere)
 	callMend.Handle(b.Peers, b.mendHere)
+	callRelease.Handle(b.Peers, b.releasableHere)
 	callOrder.Handle(b.Peers, b.orderHere)
 	callApplied.Handle(b.Peers, b.appliedHere)
 	callProgress.Handle(b.Peers, b.progressHere)
@@ -187,8 +191,10 @@ func (b *Backup) Run(ctx context.Context) {
 			if b.Upkeep.Note("starting the backup", err); err == nil {
 				continue
 			}
+			b.o.Host.Retain(commit.BestEffort)
 			pause = time.Second
 		} else {
+			b.o.Host.Retain(commit.NoConsumer)
 			b.Upkeep.Note("starting the backup", b.dropSpools(""))
 		}
 		b.changed.Wait(ctx, pause)

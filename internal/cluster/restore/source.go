@@ -34,15 +34,21 @@ type source struct {
 
 	mu       sync.Mutex
 	settings map[uint64]multiraft.Settings // of the tenants that it led at the last look
+	sharers  map[string]bool               // the nodes of the groups for which it then retained changes
 }
 
 func (s *source) Replicas() (replicas []saver.Replica) {
-	v, settings := s.View(), map[uint64]multiraft.Settings{}
+	v, settings, sharers := s.View(), map[uint64]multiraft.Settings{}, map[string]bool{}
 	for _, c := range s.o.Host.Committed() {
 		r := saver.Replica{
 			Database: backup.Database{Name: c.Config.Name, Group: c.Group}, Current: c.Current, Position: c.Position,
 			Revision: c.Config.Index + uint64(v.Floor), Founding: c.Config.Index == 0,
-			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0,
+			Founded: c.Founded, Rescued: c.Config.Settings.Origin.Group != 0, Retains: c.Retains,
+		}
+		if c.Retains {
+			for _, m := range c.Config.Members {
+				sharers[m.Node] = true
+			}
 		}
 		if c.Config.System() {
 			shard, isShard := shardOf(v.Topology, c.Group)
@@ -56,7 +62,7 @@ func (s *source) Replicas() (replicas []saver.Replica) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.settings = settings
+	s.settings, s.sharers = settings, sharers
 	return replicas
 }
 
@@ -69,7 +75,42 @@ func shardOf(t *topology.Topology, group uint64) (topology.Shard, bool) {
 	return topology.Shard{}, false
 }
 
-func (s *source) Tap(buffer *commit.Buffer) { s.o.Host.Tap(buffer) }
+func (s *source) Tap(buffer *commit.Buffer)         { s.o.Host.Tap(buffer) }
+func (s *source) Retain(r commit.Retention)         { s.o.Host.Retain(r) }
+func (s *source) Release(indexes map[uint64]uint64) { s.o.Host.Release(indexes) }
+
+// retained lists groups whose changes a node keeps for an archive.
+type retained struct {
+	Archive string
+	Groups  []uint64
+}
+
+func (s *source) AskLeaders(ctx context.Context, groups []uint64, answer func(map[uint64]uint64)) {
+	ctx, cancel := context.WithTimeout(ctx, env.Patience)
+	defer cancel()
+	s.mu.Lock()
+	sharers := s.sharers
+	s.mu.Unlock()
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for node := range sharers {
+		if node == s.Self.Name || s.Down(node) {
+			continue
+		}
+		wg.Go(func() {
+			if indexes, err := callRelease.Call(ctx, s.Peers, node, retained{s.archive, groups}); err == nil {
+				answer(indexes)
+			}
+		})
+	}
+}
+
+func (b *Backup) releasableHere(_ context.Context, r retained) (map[uint64]uint64, error) {
+	if s := b.saving.Load(); s != nil && s.archive == r.Archive {
+		return s.Releasable(r.Groups), nil
+	}
+	return nil, nil
+}
 
 func (s *source) Pin(ctx context.Context, group uint64) (saver.Snapshot, commit.Position, error) {
 	pinned, err := s.o.Host.PinCommitted(ctx, group)

@@ -6,6 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/flotilla-db/flotilla/internal/commit"
 	"github.com/flotilla-db/flotilla/internal/disk"
 	"github.com/flotilla-db/flotilla/internal/multiraft/entries"
 )
@@ -15,7 +16,7 @@ import (
 //
 // The log is freed from its old end, after every sync and on every tick (reclaim), as far as no
 // stream needs it. Some more is kept in case a follower lags (toKeep), but not at a clean stop with
-// no peer away ([Writer.Shrink]). One rule keeps the streams young:
+// no peer away ([Writer.Shrink]). So is what a backup has yet to save (toHold). One rule keeps the streams young:
 //
 //	A stream that is too old is checkpointed: its file is synced, and its base moves up to that.
 //	If it cannot be, its entries are spilled to a file of their own.
@@ -93,6 +94,7 @@ type budget struct {
 	// was last kept for it.
 	lagSeenAt time.Duration
 	kept      int64
+	retention commit.Retention
 }
 
 // Capacity returns how many bytes of entries the log may hold.
@@ -312,6 +314,7 @@ func (w *Writer) reclaim() {
 	if w.reclaiming || w.loop.Draining() {
 		return
 	}
+	w.log.Hold(w.toHold())
 	chore := w.log.Maintain(w.toKeep())
 	if chore == nil {
 		return

@@ -91,6 +91,13 @@ func (s *Sender) logIsCheaper(l Leader, after uint64) bool {
 	return file.Unusable() || inFile <= after || log.Bytes(after+1, inFile+1) <= cost
 }
 
+// mustKeepLog reports whether a follower's log, which a copy would replace, may have changes that await their
+// release. It can have more than it knows to be committed.
+func mustKeepLog(l Leader, after uint64) bool {
+	log := l.Log()
+	return !l.Config().System() && log.First() <= after+1 && after <= log.Last() && log.AwaitsRelease(after+1)
+}
+
 func (s *Sender) costOf(file *files.File) int64 {
 	return file.Size() + min(fileCost, s.o.Log.Capacity()/16)
 }
@@ -130,7 +137,8 @@ func (s *Sender) Pull(l Leader, p *peers.Peer, it wire.Item, request wire.Pull) 
 		answer(wire.Decline{ID: request.ID})
 	case l.Retention() == nil:
 		s.standIn(l, it, request, answer)
-	case (!request.NeedFile && !s.scattered(l, request.After) || entriesWillDo) && s.logIsCheaper(l, request.After):
+	case (!request.NeedFile && !s.scattered(l, request.After) || entriesWillDo) && s.logIsCheaper(l, request.After),
+		!request.NeedFile && mustKeepLog(l, request.After):
 		s.sendLog(l, s.judge(l, it.From, request), it, request, answer)
 	default:
 		s.startTransfer(l, s.judge(l, it.From, request), request, answer)

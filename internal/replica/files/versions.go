@@ -53,8 +53,3 @@ func (f *File) Version() pages.Version {
 	}
 	return f.version
 }
-
-// BasePosition is Position as of the log's base.
-func (f *File) BasePosition() commit.Position {
-	return commit.Position{Index: f.log.Base(), File: f.version, Changed: f.baseChanged}
-}

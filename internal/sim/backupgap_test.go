@@ -1,0 +1,155 @@
+package sim
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/flotilla-db/flotilla/internal/backup"
+	"github.com/flotilla-db/flotilla/internal/multiraft"
+)
+
+// In these scenes run is time that passes only for the nodes: their savers are as late as the scene likes.
+
+func (s *backedScene) leader() *node {
+	leads := func(n *node) bool { return s.status(n).Leading }
+	s.insist("nobody leads", func() { s.request(s.db, call{}) }, func() bool { return slices.ContainsFunc(s.nodes, leads) })
+	return s.nodes[max(slices.IndexFunc(s.nodes, leads), 0)]
+}
+
+func (s *backedScene) expectNoGap() {
+	s.awaitWrite(s.db)
+	s.pass(40 * time.Second)
+	h, err := s.archive.Packs(nil).History(s.t.Context(), backup.Database{Name: s.db.name, Group: s.db.id}, time.Time{})
+	if s.expect(err, nil); s.err != nil {
+		return
+	}
+	now, _ := s.leader().process.engine.Committed(s.db.id)
+	if ranges := h.Ranges(); len(ranges) != 1 || ranges[0].To.Index < now.Changed {
+		s.failf("backup: its last change is %d, and its history %+v", now.Changed, ranges)
+	}
+}
+
+// turnLogsOver writes more to another database than logs keep without a reason.
+func (s *backedScene) turnLogsOver() {
+	other := s.create(s.b, s.c, s.a)
+	for range 600 {
+		s.expect(s.finish(s.begin(s.a, other, call{write: true})), nil)
+	}
+	s.run(time.Minute)
+}
+
+func (s *backedScene) logsAreShort() bool {
+	return !slices.ContainsFunc(s.nodes, func(n *node) bool { return n.stats().LogBytes > s.limits.Log/4 })
+}
+
+// The chain ends before the first entry of any replica, and the change after it is in their checkpoints.
+func TestNoGapFromACheckpointAfterAMove(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		for i := range 3 {
+			s.pass(15 * time.Second)
+			s.move(s.leader(), slices.Delete(slices.Clone(s.nodes), i, i+1)...)
+		}
+		s.pass(15 * time.Second)
+		s.awaitWrite(s.db)
+		s.run(10 * time.Second)
+		s.restart(s.nodes...)
+		s.expectNoGap()
+	})
+}
+
+func TestNoGapFromLogsThatTurnOver(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		s.awaitWrite(s.db)
+		s.turnLogsOver()
+		s.restart(s.nodes...)
+		s.expectNoGap()
+		s.check(s.logsAreShort(), "the logs are still held")
+	})
+}
+
+func TestAStoreThatIsAwayHoldsNoLogAndNoMove(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		s.expect(os.RemoveAll(s.bucket), nil)
+		s.awaitWrite(s.db)
+		s.pass(70 * time.Second)
+		s.turnLogsOver()
+		s.check(s.logsAreShort(), "the logs are held")
+		s.awaitWrite(s.db)
+		s.move(s.leader(), s.a, s.b, s.d)
+		s.until("the move", func() bool { _, stays := s.c.status(s.db); return !stays })
+	})
+}
+
+func TestNoGapFromCleanStops(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		s.awaitWrite(s.db)
+		for range 600 {
+			s.expect(s.write(s.a), nil)
+		}
+		s.stopInTurn(0, s.nodes...)
+		s.restart(s.nodes...)
+		s.expectNoGap()
+	})
+}
+
+func TestNoGapFromQuickMoves(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		s.awaitWrite(s.db)
+		for i := range 3 {
+			s.move(s.leader(), slices.Delete(slices.Clone(s.nodes), 2-i, 3-i)...)
+			s.run(3 * time.Second)
+		}
+		s.restart(s.a)
+		s.expectNoGap()
+		_, stays := s.a.status(s.db)
+		s.check(!stays, "the move has not ended")
+	})
+}
+
+// Each follower in turn misses more than a copy of the file would cost. Then the leader is lost for good.
+func TestNoGapFromCopies(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		for _, n := range []*node{s.b, s.c} {
+			s.expect(s.write(s.a), nil)
+			s.run(time.Second)
+			n.crash(false)
+			for range 20 {
+				s.expect(s.finish(s.restoreInPlace(s.a, 40_000, func() {})), nil)
+			}
+			n.boot()
+			s.run(5 * time.Second)
+		}
+		s.a.crash(false)
+		s.expectNoGap()
+	})
+}
+
+func TestNoGapFromKillsAndMovesAtRandom(t *testing.T) {
+	performBacked(t, func(s *backedScene) {
+		s.pass(10 * time.Second)
+		for i := 0; i < 15 && s.err == nil; i++ {
+			s.awaitWrite(s.db)
+			s.pass(s.aroundMillis(100, 5000))
+			leader := s.leader()
+			if to := names(s.someNodes(3)); !s.oneIn(4) {
+				s.operate(leader, func(e *multiraft.Engine, done func(error)) { e.Place(s.db.id, to, done) })
+				s.pass(s.aroundMillis(100, 1000))
+			}
+			if leader.crash(s.oneIn(2)); s.oneIn(4) {
+				s.pass(s.aroundMillis(100, 30_000))
+			}
+			if leader.boot(); s.oneIn(4) {
+				s.restart(s.nodes...)
+			}
+			s.pass(s.aroundMillis(100, 3000))
+		}
+		s.expectNoGap()
+	})
+}
