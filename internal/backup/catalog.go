@@ -285,7 +285,11 @@ func (a *Archive) Choose(ctx context.Context, name string, at At, packs *PackVie
 	if err != nil {
 		return nil, err
 	}
-	if len(all) == 0 {
+	erased, err := a.Erased(ctx) // an upload that was under way outlasts an erasure, until the next sweep
+	if err != nil {
+		return nil, err
+	}
+	if all = slices.DeleteFunc(all, func(h *History) bool { return erased[h.Group] }); len(all) == 0 {
 		return nil, fmt.Errorf("database %q %w", name, ErrNoDatabase)
 	}
 	if at.Bookmark.Group == 0 {

@@ -5,7 +5,7 @@ package commit
 type Retention uint8
 
 const (
-	// BestEffort leaves them readable for as long as a log happens to have them. A node starts so.
+	// BestEffort leaves them readable for as long as a log happens to have them. An engine starts so.
 	BestEffort Retention = iota
 	// UntilReleased keeps each in the logs of a majority of its voters, which is where its commit has put it, until
 	// the consumer has released it. So whoever leads next can reach it. Till then no replica gives it up: not

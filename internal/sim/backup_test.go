@@ -54,6 +54,9 @@ func performBacked(t *testing.T, script func(*backedScene)) {
 				b.archive, err = backup.Create(t.Context(), at, nil)
 				s.expect(err, nil)
 				s.limits.Segment, s.limits.Log = 1<<20, 8<<20 // so that entries outlast a checkpoint, as on real nodes
+				for _, n := range s.nodes {
+					n.retention = commit.UntilReleased // as package node has it
+				}
 				s.restart(s.nodes...)
 				s.awaitWrite(s.db)
 				s.makeLeader(s.a)
@@ -64,10 +67,12 @@ func performBacked(t *testing.T, script func(*backedScene)) {
 					}
 					b.turn.Unlock()
 					time.Sleep(time.Minute) // in which they end
-					for _, saver := range b.savers {
-						saver.Retain(commit.NoConsumer)
-					}
 					b.turn.Lock()
+					for _, n := range s.nodes {
+						if n.retention = commit.NoConsumer; n.process != nil {
+							n.process.engine.Retainer().Retain(n.retention)
+						}
+					}
 				}()
 				b.pass(time.Second)
 				script(b)

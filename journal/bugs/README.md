@@ -15,6 +15,8 @@ were known at 31ebb87. [earlier.md](earlier.md) has the earlier ones.
 
 **Fixed since d1d15c9**
 
+- [Kills left gaps in the backup beside a sound bucket](backup-gaps-beside-a-sound-bucket.md)
+- [Spooled rows expired before their commit](spooled-rows-expire-before-their-commit.md)
 - [A part of the directory set replicas aside, though no disk was lost](growing-group-sets-a-replica-aside.md)
 - [Leaders stayed uneven after the load had evened out](leaders-stay-uneven.md)
 - [A connection that its client had reset killed the node](reset-connection-kills-its-node.md)

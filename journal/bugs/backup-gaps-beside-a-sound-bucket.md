@@ -27,6 +27,8 @@ has them sent from a replica's log. But nothing obliged any replica to keep them
 A leader's saver releases what the archive has. A follower's asks the leaders, and only about replicas that have been checkpointed since. Until then a move does not demote its old voter,
 and a follower that may have such a change is sent entries instead of a file. No format has changed.
 
+At first a node held nothing until its saver had started. `TestNoGapFromCopies` showed a returning follower free its log in that moment, so a node now holds from its start.
+
 **Cost.** A move can wait for the next pack, which is five seconds at most, and a clean stop with backup on leaves some log.
 
 **What remains,** since no write may wait for the bucket: nothing is held while the store fails, for a database that has been unsaved for a minute, or in a log that is seven eighths full or on a full disk.

@@ -20,7 +20,7 @@ const (
 // retain has the node's replicas keep all that is unsaved, for as long as the store is not known to be away. It
 // leaves that so when it ends, since a stop must keep it too.
 func (s *Saver) retain(ctx context.Context) {
-	for was := commit.BestEffort; ; {
+	for {
 		retention, released := commit.BestEffort, map[uint64]uint64{}
 		s.mu.Lock()
 		if s.mayWrite() && s.chores[uploading].err == nil || s.chores[readingKey].err == errUnread {
@@ -32,10 +32,8 @@ func (s *Saver) retain(ctx context.Context) {
 			}
 		}
 		s.mu.Unlock()
-		if retention != was {
-			s.o.Source.Retain(retention)
-		}
-		if was = retention; len(released) > 0 {
+		s.o.Source.Retain(retention)
+		if len(released) > 0 {
 			s.o.Source.Release(released)
 		}
 		if !sleep(ctx, releaseEvery) {
