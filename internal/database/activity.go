@@ -87,10 +87,10 @@ func (x *executor) show(t *tenant, j *job) {
 	if x.txn != nil {
 		w.id = x.txn.step.txn
 	}
-	if x.txn != nil && x.txn.fate.is(endedByOperator) {
-		w.ended = errCancelled
-	} else if t.suspended.ends(j, w.write) {
+	if t.suspended.ends(j, w.write) {
 		w.ended = errSuspended
+	} else if x.txn != nil && x.txn.fate.is(endedByOperator) {
+		w.ended = errTransactionLost // as if the call had come a moment later
 	}
 	if w.ended != nil {
 		x.halt = w.ended
@@ -105,7 +105,7 @@ func (x *executor) hide(open *transaction) error {
 	defer w.Unlock()
 	goesOn := open != nil && w.txn != nil && w.txn.step.txn == open.step.txn
 	if w.txn != nil && !goesOn && x.halt == nil && !w.txn.fate.decide(endedByClient) {
-		w.ended = cmp.Or(w.ended, error(errCancelled))
+		w.ended = cmp.Or(w.ended, error(errTransactionLost))
 	}
 	if open != nil {
 		if goesOn && w.txn.fate != nil {

@@ -68,3 +68,14 @@ func TestOnlyACallThatCouldOutliveItsTransactionNeedsItsSender(t *testing.T) {
 		}
 	}
 }
+
+func TestACallWhoseTransactionEndsOnItsWayIsNotApplied(t *testing.T) {
+	j := new(job)
+	x := &executor{m: withTable(t, Options{}).m, call: &j.Call}
+	x.txn = &transaction{origin: origin{fate: new(fate)}}
+	x.txn.fate.decide(endedByOperator)
+	x.show(new(tenant), j)
+	if err := x.hide(nil); err != errTransactionLost {
+		t.Errorf("it ends with %v", err)
+	}
+}
