@@ -227,7 +227,6 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 			} else if ended {
 				break
 			}
-			returned++
 		}
 		if err := x.coverResponse(); err != nil {
 			return err
@@ -235,6 +234,9 @@ func (x *executor) query(s *sqlite.Stmt, stmt *hrana.Stmt) error {
 	}
 	if err != nil {
 		return err
+	}
+	if stmt.WantRows {
+		returned = s.Rows()
 	}
 	if s.Verb() == sqlite.Change {
 		affected, written = x.conn.Changes(), s.TotalChanges()-before

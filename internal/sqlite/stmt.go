@@ -54,6 +54,7 @@ type Stmt struct {
 	watched      schema.Watch    // the costliest way that one of those needs
 	verb         Verb
 	params       int
+	advances     int64
 	recompiled   C.int
 	readOnly     bool
 	rollsBack    bool // on purpose
@@ -115,6 +116,7 @@ const maxKeptArgs = 16 << 10
 // arguments are NULL.
 func (s *Stmt) Start(args []Value) (bool, error) {
 	c := s.conn
+	s.advances = 0
 	if c.access == ReadOnly && !s.readOnly && !s.IsExplain() {
 		return false, ErrReadOnly
 	}
@@ -198,8 +200,12 @@ func (s *Stmt) Next() (bool, error) {
 	if s.handle() == nil {
 		return false, ErrInterrupted
 	}
+	s.advances++
 	return s.stepped(C.fl_step(s.conn.c, s.s))
 }
+
+// Rows returns how many rows Next has moved past since Start.
+func (s *Stmt) Rows() int64 { return s.advances }
 
 func (s *Stmt) stepped(rc C.int) (bool, error) {
 	more, err := s.outcome(rc)
