@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"slices"
@@ -75,5 +76,25 @@ func TestADeletionOutlastsTheLossOfItsMark(t *testing.T) {
 	must(t, errors.Join(err, a.store.Delete(ctx, marks[0].key)))
 	if dbs, _, err := a.Census(ctx, nil, time.Time{}); err != nil || len(dbs) > 0 {
 		t.Errorf("the census has %v: %v", dbs, err)
+	}
+}
+
+func TestALateUploadDoesNotUndoAnErasure(t *testing.T) {
+	ctx := t.Context()
+	bucket, err := store.Parse("file://" + t.TempDir())
+	must(t, err)
+	a, err := Create(ctx, bucket, nil)
+	must(t, err)
+	db := Database{"erased", 1}
+	upload := func(at int64) {
+		_, err := a.PutDocument(ctx, db, Point{}, Point{Time: at}, []byte(`{"name":"erased"}`))
+		must(t, err)
+	}
+	upload(1)
+	_, err = a.Erase(ctx, db.Name, new(PackView), func(context.Context, Database) (bool, error) { return true, nil })
+	must(t, err)
+	upload(2)
+	if _, err := a.Choose(ctx, db.Name, At{}, new(PackView)); !errors.Is(err, ErrNoDatabase) {
+		t.Errorf("got %v", err)
 	}
 }
