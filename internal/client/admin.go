@@ -114,8 +114,15 @@ func (c *Client) ImportWith(ctx context.Context, name string, file io.ReaderAt, 
 			})
 		})
 	})
-	var created struct{ Migrations []string }
+	var created struct {
+		URL        string
+		NodeURL    string `json:"node_url"`
+		Migrations []string
+	}
 	_ = json.Unmarshal(answer.Bytes(), &created) // the database exists, whatever else is said
+	if public, ok := strings.CutSuffix(created.URL, "/db/"+name+"/"); ok && created.URL != created.NodeURL {
+		c.public.Store(&public)
+	}
 	return created.Migrations, err
 }
 

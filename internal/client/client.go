@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/flotilla-db/flotilla/internal/hrana"
@@ -41,7 +42,11 @@ type Options struct {
 }
 
 // A Client talks to one node, which answers for the whole cluster. It is safe for concurrent use.
-type Client struct{ node transport }
+type Client struct {
+	node transport
+	// public is the cluster's URL that outlives any node, once a creation has told of one.
+	public atomic.Pointer[string]
+}
 
 // New returns a client of the node at address, a URL or a bare HOST:PORT. The latter means plain
 // HTTP, which is never assumed for a token that would leave this machine.
@@ -60,7 +65,7 @@ func New(address string, o Options) (*Client, error) {
 	conns := http.DefaultTransport.(*http.Transport).Clone()
 	conns.TLSClientConfig = o.TLS
 	conns.MaxIdleConnsPerHost = conns.MaxIdleConns
-	return &Client{transport{
+	return &Client{node: transport{
 		base: strings.TrimRight(address, "/"), token: o.Token,
 		timeout: cmp.Or(o.Timeout, DefaultTimeout),
 		http: &http.Client{

@@ -220,4 +220,10 @@ func (s *Stream) call(ctx context.Context, requests ...request) ([]hrana.Answer,
 }
 
 // URL returns the address that libSQL's clients need for a database.
-func (c *Client) URL(database string) string { return c.node.base + "/db/" + database + "/" }
+func (c *Client) URL(database string) string {
+	base := c.node.base
+	if public := c.public.Load(); public != nil {
+		base = *public
+	}
+	return base + "/db/" + database + "/"
+}
