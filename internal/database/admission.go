@@ -96,6 +96,7 @@ func HasBaton(body []byte) bool {
 
 func (m *Manager) open(group uint64, now time.Duration) *tenant {
 	t := &tenant{m: m, group: group, slot: slot{usedAt: now}, debts: debts{m: m}}
+	t.large.t, t.bulk.t = t, t
 	t.snapshots.t = t
 	t.snapshots.pool.Size, t.snapshots.pool.Within = m.options.pool.Size/readersShare, m.options.pool
 	m.tenants[group] = t

@@ -35,51 +35,52 @@ func (w *written) fade() {
 	w.small.Add(-w.small.Load() / 16)
 }
 
-// bulkAccount is a database's part. It belongs to the turn, as do the methods below.
+// bulkAccount is a database's part. It belongs to the turn.
 type bulkAccount struct {
+	t                                  *tenant
 	likelyUntil, debtUntil, stuckUntil time.Duration
 	// yielded is the call for which it last went to the line of the bulk work.
 	yielded *job
 }
 
 // noteCall follows a call that has run. A read changes nothing in the account.
-func (t *tenant) noteCall(now time.Duration, bulk bool, changed int) {
+func (b *bulkAccount) noteCall(now time.Duration, bulk bool, changed int) {
 	if bulk {
-		t.bulk.likelyUntil = now + bulkMemory
-		t.m.written.bulk.Add(int64(changed))
+		b.likelyUntil = now + bulkMemory
+		b.t.m.written.bulk.Add(int64(changed))
 	} else if changed > 0 {
-		t.bulk.likelyUntil = 0
-		t.m.written.small.Add(int64(changed))
+		b.likelyUntil = 0
+		b.t.m.written.small.Add(int64(changed))
 	}
 }
 
 // yield puts a call that seems to write back, to end the turn, if it belongs in the line of the bulk work.
 // Not if that would let those pass it that have waited for a transaction.
-func (t *tenant) yield(j *job) bool {
-	if j.arrived >= t.bulk.likelyUntil || j.System || t.waiting.len() > 0 || t.bulk.yielded == j {
-		t.bulk.yielded = nil
+func (b *bulkAccount) yield(j *job) bool {
+	if j.arrived >= b.likelyUntil || j.System || b.t.waiting.len() > 0 || b.yielded == j {
+		b.yielded = nil
 		return false
 	}
-	t.bulk.yielded = j
-	t.queue.pushFront(j)
+	b.yielded = j
+	b.t.queue.pushFront(j)
 	return true
 }
 
 // yielding reports whether such a call is the next.
-func (t *tenant) yielding() bool { return t.queue.len() > 0 && t.queue.peek() == t.bulk.yielded }
+func (b *bulkAccount) yielding() bool { return b.t.queue.len() > 0 && b.t.queue.peek() == b.yielded }
 
 // mayGetStuck reports whether a call is a read that should not begin on the writer.
-func (t *tenant) mayGetStuck(x *executor, j *job) bool {
-	return j.arrived < t.bulk.stuckUntil && !j.needsWriter && !j.System && !x.seemsToBegin() &&
+func (b *bulkAccount) mayGetStuck(x *executor, j *job) bool {
+	return j.arrived < b.stuckUntil && !j.needsWriter && !j.System && !x.seemsToBegin() &&
 		(j.ReadOnly || !x.seemsToWrite())
 }
 
 // ration says whether it is the turn of a call that seems to write.
-func (t *tenant) ration(j *job) error {
-	if t.bulk.debtUntil > j.arrived && t.bulk.debtUntil > t.m.now() {
+func (b *bulkAccount) ration(j *job) error {
+	if b.debtUntil > j.arrived && b.debtUntil > b.t.m.now() {
 		return multiraft.ErrOverloaded
 	}
-	err, w := t.leadership.Ration(), &t.m.written
+	err, w := b.t.leadership.Ration(), &b.t.m.written
 	if err == nil {
 		j.rationed = true
 	} else if w.bulk.Load() > bulkRatio*w.small.Load() {
@@ -89,19 +90,19 @@ func (t *tenant) ration(j *job) error {
 }
 
 // charge says whether a call that has changed so much may be kept.
-func (t *tenant) charge(j *job, changed int) error {
-	if err := t.leadership.AdmitSize(t.head.Unsealed()); err != nil || changed <= bulkBytes {
+func (b *bulkAccount) charge(j *job, changed int) error {
+	if err := b.t.leadership.AdmitSize(b.t.head.Unsealed()); err != nil || changed <= bulkBytes {
 		return err
 	}
 	var err error
-	if !j.rationed && t.txn == nil {
-		err = t.leadership.Ration()
+	if !j.rationed && b.t.txn == nil {
+		err = b.t.leadership.Ration()
 	}
 	if err == nil {
-		err = t.leadership.Charge(changed)
+		err = b.t.leadership.Charge(changed)
 	}
 	if err != nil {
-		t.bulk.debtUntil = t.m.now() + min(time.Duration(changed)*time.Second/debtRate, bulkMemory)
+		b.debtUntil = b.t.m.now() + min(time.Duration(changed)*time.Second/debtRate, bulkMemory)
 	}
 	return err
 }

@@ -23,6 +23,7 @@ const (
 
 // large is a tenant's part in that. It belongs to the turn.
 type large struct {
+	t *tenant
 	// file is the connection's, if that can stage.
 	file *staged.File
 	// outgrown says that a write has been too large for the other kind lately.
@@ -39,27 +40,27 @@ type large struct {
 }
 
 // outgrowsConnection reports whether the tenant should have a connection that can stage, and has not.
-func (t *tenant) outgrowsConnection() bool {
-	o := &t.m.options
-	return (t.head.Size() >= o.largeDatabase || t.large.outgrown) && t.large.file == nil && t.txn == nil &&
-		t.repairState == checked && o.MayStage() && staged.Prepare(t.leadership)
+func (l *large) outgrowsConnection() bool {
+	o := &l.t.m.options
+	return (l.t.head.Size() >= o.largeDatabase || l.outgrown) && l.file == nil && l.t.txn == nil &&
+		l.t.repairState == checked && o.MayStage() && staged.Prepare(l.t.leadership)
 }
 
-func (t *tenant) newStagedFile() *staged.File {
-	o := &t.m.options
-	t.large.file = &staged.File{
-		Head: t.head, Room: o.TempSpace.Take, Memory: o.spillAfter, Worked: t.allowFor,
-		Commits: func() uint64 { return t.conn.Commits() },
+func (l *large) newStagedFile() *staged.File {
+	o := &l.t.m.options
+	l.file = &staged.File{
+		Head: l.t.head, Room: o.TempSpace.Take, Memory: o.spillAfter, Worked: l.allowFor,
+		Commits: func() uint64 { return l.t.conn.Commits() },
 	}
-	return t.large.file
+	return l.file
 }
 
 // allowFor gives a call its time again for each spillAfter bytes that it reads or writes, up to twice the database.
-func (t *tenant) allowFor(bytes int) {
-	o, l := &t.m.options, &t.large
-	if l.worked += int64(bytes); l.worked > int64(o.spillAfter) && l.worked <= 2*l.file.Size() && t.conn != nil {
-		t.conn.Excuse(o.MaxCallTime * time.Duration(bytes) / time.Duration(o.spillAfter))
-		t.leadership.Hold(true) // or balancing would waste the work
+func (l *large) allowFor(bytes int) {
+	o := &l.t.m.options
+	if l.worked += int64(bytes); l.worked > int64(o.spillAfter) && l.worked <= 2*l.file.Size() && l.t.conn != nil {
+		l.t.conn.Excuse(o.MaxCallTime * time.Duration(bytes) / time.Duration(o.spillAfter))
+		l.t.leadership.Hold(true) // or balancing would waste the work
 	}
 }
 
@@ -72,84 +73,84 @@ type writeAccount struct {
 
 func (a writeAccount) Reserve(bytes int64) (first bool, _ error) {
 	t := a.t
-	if limit := t.m.options.MaxMemory; t.conn != nil && t.conn.Memory()+bytes > limit-limit/32 && t.mayOutgrow() {
+	if limit := t.m.options.MaxMemory; t.conn != nil && t.conn.Memory()+bytes > limit-limit/32 && t.large.mayOutgrow() {
 		return false, pages.ErrTooLarge
 	}
 	return a.Head.Reserve(bytes)
 }
 
-func (t *tenant) mayOutgrow() bool {
-	return t.large.file == nil && t.repairState == checked && t.m.options.MayStage()
+func (l *large) mayOutgrow() bool {
+	return l.file == nil && l.t.repairState == checked && l.t.m.options.MayStage()
 }
 
 // runsAgain reports whether a call that has been undone was too large for its connection, and then gives it another
 // turn. If its transaction began in an earlier call, it learns there that it must start over.
-func (t *tenant) runsAgain(j *job, err error) bool {
-	if !errors.Is(err, pages.ErrTooLarge) || !t.mayOutgrow() || t.large.repeated == j {
+func (l *large) runsAgain(j *job, err error) bool {
+	if !errors.Is(err, pages.ErrTooLarge) || !l.mayOutgrow() || l.repeated == j {
 		return false
 	}
-	t.commit()
-	t.large.outgrown, t.large.repeated, j.arrived = true, j, t.m.now()
-	t.m.outgrownAt.Store(t.group, j.arrived)
-	t.queue.pushFront(j)
+	l.t.commit()
+	l.outgrown, l.repeated, j.arrived = true, j, l.t.m.now()
+	l.t.m.outgrownAt.Store(l.t.group, j.arrived)
+	l.t.queue.pushFront(j)
 	return true
 }
 
-// runOnWriter is [executor.run] on the tenant's connection. [tenant.wroteLarge] must follow.
-func (t *tenant) runOnWriter(x *executor, j *job, c conditions) ([]byte, *transaction, error) {
-	f := t.large.file
+// runOnWriter is [executor.run] on the tenant's connection. [large.wrote] must follow.
+func (l *large) runOnWriter(x *executor, j *job, c conditions) ([]byte, *transaction, error) {
+	f := l.file
 	if f == nil {
-		return x.run(t, j, t.conn, c)
+		return x.run(l.t, j, l.t.conn, c)
 	}
 	f.Begin()
-	t.large.worked = 0
-	response, txn, err := x.run(t, j, t.conn, c)
-	if t.leadership.Hold(t.txn != nil); err == nil && t.conn.Autocommit() {
+	l.worked = 0
+	response, txn, err := x.run(l.t, j, l.t.conn, c)
+	if l.t.leadership.Hold(l.t.txn != nil); err == nil && l.t.conn.Autocommit() {
 		f.RolledBack()
 	}
 	return response, txn, err
 }
 
-// wroteLarge reports whether the call has committed more than the head has.
-func (t *tenant) wroteLarge() bool { return t.large.file != nil && t.large.file.End() }
+// wrote reports whether the call has committed more than the head has.
+func (l *large) wrote() bool { return l.file != nil && l.file.End() }
 
-// commitLarge ends the turn with such a call, and the leadership with the turn. A transaction that the call has left
+// commit ends the turn with such a call, and the leadership with the turn. A transaction that the call has left
 // open is lost. Reads overtake it meanwhile, as they do a long statement.
-func (t *tenant) commitLarge(x *executor, j *job, response []byte) {
-	t.large.file.Begin()
-	if t.conn.Rollback(); t.conn.Fault() != nil {
-		t.fail(j, t.conn.Fault())
+func (l *large) commit(x *executor, j *job, response []byte) {
+	l.file.Begin()
+	if l.t.conn.Rollback(); l.t.conn.Fault() != nil {
+		l.t.fail(j, l.t.conn.Fault())
 		return
 	}
-	t.large.file.End()
-	draft := t.large.file.Take()
-	t.disconnect()
-	t.headState = headSuspect // until the last delta is there, not even a panic may have the held calls confirmed
-	t.held = slices.DeleteFunc(t.held, func(held *job) bool {
+	l.file.End()
+	draft := l.file.Take()
+	l.t.disconnect()
+	l.t.headState = headSuspect // until the last delta is there, not even a panic may have the held calls confirmed
+	l.t.held = slices.DeleteFunc(l.t.held, func(held *job) bool {
 		pins := held.reader != nil
 		if pins {
-			t.releaseAll([]*job{held}, multiraft.ErrNotApplied)
+			l.t.releaseAll([]*job{held}, multiraft.ErrNotApplied)
 		}
 		return pins
 	})
-	last, err := t.send(x, j, draft)
+	last, err := l.send(x, j, draft)
 	if err != nil {
-		t.large.untidy, t.large.tidyAt = true, 0
-		t.failStaged(j, err)
+		l.untidy, l.tidyAt = true, 0
+		l.failStaged(j, err)
 		return
 	}
-	t.headState, t.large.last, j.wrote = headFailed, last, true
-	t.hold(j, response)
-	t.commit()
+	l.t.headState, l.last, j.wrote = headFailed, last, true
+	l.t.hold(j, response)
+	l.t.commit()
 }
 
-func (t *tenant) send(x *executor, j *job, draft *pages.Draft) (_ []byte, err error) {
-	t.loan.set(true)
-	defer t.loan.set(false)
-	x.show(t, j)
+func (l *large) send(x *executor, j *job, draft *pages.Draft) (_ []byte, err error) {
+	l.t.loan.set(true)
+	defer l.t.loan.set(false)
+	x.show(l.t, j)
 	defer func() { err = cmp.Or(x.hide(nil), err) }()
 	x.beginStatement([]byte("COMMIT"))
-	return staged.Send(t.leadership, draft, func() error {
+	return staged.Send(l.t.leadership, draft, func() error {
 		if x.stopped.Load() {
 			return multiraft.ErrStopped
 		}
@@ -161,15 +162,15 @@ func (t *tenant) send(x *executor, j *job, draft *pages.Draft) (_ []byte, err er
 
 // failStaged is [tenant.fail] for a call whose last delta was never proposed. The head is closed, so it takes the
 // next leadership to record a failure under the call's key.
-func (t *tenant) failStaged(j *job, err error) {
+func (l *large) failStaged(j *job, err error) {
 	switch e, ok := statementError(err); {
 	case !ok:
-		t.answer(j, notStaged(err))
+		l.t.answer(j, notStaged(err))
 	case j.recordsKey():
-		j.unrecorded, j.needsWriter, j.arrived = j.failure(e), true, t.m.now()
-		t.queue.pushFront(j)
+		j.unrecorded, j.needsWriter, j.arrived = j.failure(e), true, l.t.m.now()
+		l.t.queue.pushFront(j)
 	default:
-		t.answer(j, Reply{Status: OK, Body: j.failure(e), Recorded: j.recorded})
+		l.t.answer(j, Reply{Status: OK, Body: j.failure(e), Recorded: j.recorded})
 	}
 }
 
@@ -187,30 +188,20 @@ func notStaged(err error) Reply {
 }
 
 // sealHead returns the turn's delta.
-func (t *tenant) sealHead() (delta []byte) {
-	if delta, t.large.last = t.large.last, nil; delta != nil {
+func (l *large) sealHead() (delta []byte) {
+	if delta, l.last = l.last, nil; delta != nil {
 		return delta
 	}
-	return t.head.Seal()
+	return l.t.head.Seal()
 }
 
 // tidy comes first in a leadership. If it finds what a large write has left behind, that takes the whole leadership.
-func (t *tenant) tidy(now time.Duration) {
-	l := &t.large
-	at, ok := t.m.outgrownAt.Load(t.group)
+func (l *large) tidy(now time.Duration) {
+	at, ok := l.t.m.outgrownAt.Load(l.t.group)
 	if l.outgrown, l.repeated = ok && now-at.(time.Duration) < outgrownFor, nil; ok && !l.outgrown {
-		t.m.outgrownAt.Delete(t.group)
+		l.t.m.outgrownAt.Delete(l.t.group)
 	}
-	if now >= l.tidyAt && t.m.options.MayStage() && staged.Tidy(t.leadership) {
-		l.tidyAt, t.headState = now+tidyEvery, headFailed
+	if now >= l.tidyAt && l.t.m.options.MayStage() && staged.Tidy(l.t.leadership) {
+		l.tidyAt, l.t.headState = now+tidyEvery, headFailed
 	}
-}
-
-// refuseLate reports whether it has refused a call that would get no other answer after the turn, which may take minutes.
-func (t *tenant) refuseLate(j *job, now time.Duration) bool {
-	late := !j.System && now-j.arrived > t.m.options.maxWait()
-	if late {
-		t.answer(j, notApplied(waitedTooLong))
-	}
-	return late
 }

@@ -211,3 +211,12 @@ func (t *tenant) expireUnrecorded(now time.Duration) {
 		q.deleteFunc(func(j *job) bool { return t.refuseUnrecorded(j, now) })
 	}
 }
+
+// refuseLate reports whether it has refused a call that would get no other answer after the turn, which may take minutes.
+func (t *tenant) refuseLate(j *job, now time.Duration) bool {
+	late := !j.System && now-j.arrived > t.m.options.maxWait()
+	if late {
+		t.answer(j, notApplied(waitedTooLong))
+	}
+	return late
+}

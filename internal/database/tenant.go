@@ -146,7 +146,7 @@ func (t *tenant) takeTurn(x *executor) {
 	again := t.state == rerun || t.leadership != nil && (t.headState != headSound || t.hasRunnable())
 	t.state, t.backlog, t.inTransaction = resting, t.queue.len(), t.txn != nil
 	t.awaitsGrant = t.asking && t.queue.len()+t.waiting.len() > 0
-	t.bulky, t.shownTxn, t.meter.hadTurn = t.yielding(), t.txn, t.meter.hadTurn || queued > 0
+	t.bulky, t.shownTxn, t.meter.hadTurn = t.bulk.yielding(), t.txn, t.meter.hadTurn || queued > 0
 	if t.txn == nil && m.tenants[t.group] == t { // what a transaction takes has its own limit
 		m.residence.book(t, t.measure())
 	}

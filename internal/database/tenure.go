@@ -63,7 +63,7 @@ func (t *tenant) accept(g *grant, now time.Duration) {
 	t.leadership, t.head, t.headState = g.leadership, g.leadership.Head(), headSound
 	t.repairState = unchecked
 	t.head.WaitWith(t.awaitMemory)
-	t.tidy(now)
+	t.large.tidy(now)
 }
 
 // releaseLeadership ends the leadership, and with it all that was made from its head.

@@ -43,10 +43,10 @@ func (t *tenant) runTurn(x *executor, start, maxWait time.Duration) {
 		began := now
 		if now = t.m.now(); x.conn != nil && !x.noWrites { // a refusal tells nothing
 			changed := max(t.head.Unsealed()-before, 0)
-			t.noteCall(now, t.conn == nil || changed > bulkBytes ||
+			t.bulk.noteCall(now, t.conn == nil || changed > bulkBytes ||
 				now-began > bulkTime && x.diskWaits == diskWaits, changed)
 		}
-		if x.reset(); t.yielding() {
+		if x.reset(); t.bulk.yielding() {
 			break
 		}
 	}
@@ -141,10 +141,10 @@ func (t *tenant) dispatch(x *executor, j *job) {
 		writeRefusal = errSuspended
 	}
 	if writeRefusal == nil && t.txn == nil && x.seemsToWrite() {
-		if t.yield(j) {
+		if t.bulk.yield(j) {
 			return
 		}
-		writeRefusal = t.ration(j)
+		writeRefusal = t.bulk.ration(j)
 	}
 	if writeRefusal != nil {
 		if err := t.leadership.Admit(false); err != nil {
@@ -158,7 +158,7 @@ func (t *tenant) dispatch(x *executor, j *job) {
 	case s.commitRow != 0 && t.recordsTermsFirst(x, j):
 	case t.txn == nil && j.unrecorded != nil:
 		t.recordAlone(j, j.unrecorded)
-	case t.txn == nil && t.mayGetStuck(x, j):
+	case t.txn == nil && t.bulk.mayGetStuck(x, j):
 		t.divert(j)
 	case t.txn == nil:
 		t.write(x, j, writeRefusal)
@@ -250,7 +250,7 @@ func (t *tenant) commit() {
 // seal returns the turn's delta, and gives its readers their snapshots.
 func (t *tenant) seal() (delta []byte, panicked error) {
 	defer sqlite.Contain(&panicked)
-	delta = t.sealHead()
+	delta = t.large.sealHead()
 	for _, j := range t.held {
 		if j.reader == nil {
 			continue

@@ -45,9 +45,9 @@ func (t *tenant) connect() error {
 	if f := t.large.file; f != nil && f.Spilled() && t.txn == nil {
 		t.disconnect()
 	}
-	if t.outgrowsConnection() {
+	if t.large.outgrowsConnection() {
 		t.disconnect()
-		file = t.newStagedFile()
+		file = t.large.newStagedFile()
 	}
 	if t.conn == nil {
 		options := o.forWriter()
@@ -126,7 +126,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 	s := x.stream.step
 	refused := writeRefusal != nil || j.ReadOnly // whatever it would write
 	t.loan.set(true)
-	response, txn, err := t.runOnWriter(x, j, conditions{
+	response, txn, err := t.large.runOnWriter(x, j, conditions{
 		source:    t.head,
 		txn:       t.txn,
 		ended:     j.ended,
@@ -159,9 +159,9 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 			err = t.keys.recordPragma(word)
 		}
 	}
-	large := t.wroteLarge()
+	large := t.large.wrote()
 	if large && err == nil {
-		t.commitLarge(x, j, response)
+		t.large.commit(x, j, response)
 		return
 	}
 	wrote := large || t.head.Unsealed() != before
@@ -170,7 +170,7 @@ func (t *tenant) write(x *executor, j *job, writeRefusal error) {
 		err, writeRefusal = errNeedsWriter, multiraft.ErrDiskFull
 	}
 	if err == nil && wrote {
-		if tooLarge := t.charge(j, t.head.Unsealed()-before); tooLarge != nil {
+		if tooLarge := t.bulk.charge(j, t.head.Unsealed()-before); tooLarge != nil {
 			err, writeRefusal = errNeedsWriter, tooLarge
 		}
 	}
@@ -240,7 +240,7 @@ func (t *tenant) fail(j *job, err error) {
 		t.answer(j, bugOutcomeUnknown)
 		return
 	}
-	if t.undo(); t.runsAgain(j, err) {
+	if t.undo(); t.large.runsAgain(j, err) {
 		return
 	}
 	if errors.Is(err, pages.ErrTooLarge) {

@@ -15,7 +15,7 @@ import (
 const maxMethods = 80
 
 // unsplit are the types that are still over that. Add none.
-var unsplit = []string{"database.tenant", "sim.world"}
+var unsplit = []string{"sim.world"}
 
 func TestNoTypeHasTooManyMethods(t *testing.T) {
 	for path, pkg := range packages(t) {
